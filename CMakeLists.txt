@@ -5,8 +5,16 @@ include(cmake/Targets.cmake)
 enable_testing()
 
 # Lowest layer first. A folder includes only from those listed before it.
-foreach(folder base memory profile simulation store workspace program dwarf sandbox task run vault net schedule engine trail
-               etcd health cluster catalog node client replay debug report dashboard compiler guest doctor cli)
+foreach(folder
+        base base/memory base/profile base/simulation
+        data/store data/workspace
+        execute/program execute/dwarf execute/sandbox execute/task
+        runs/run runs/vault
+        net
+        compute/schedule compute/engine compute/trail
+        cluster/etcd cluster/health cluster/config cluster/catalog cluster/node
+        toolchain/compiler toolchain/guest
+        tools/client tools/replay tools/debug tools/report tools/dashboard tools/doctor tools/cli)
   add_subdirectory(src/${folder})
 endforeach()
 add_subdirectory(packaging)

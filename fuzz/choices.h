@@ -5,8 +5,8 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "base/check.h"
-#include "store/file.h"
-#include "workspace/range.h"
+#include "data/store/file.h"
+#include "data/workspace/range.h"
 
 namespace tine::fuzz {
 

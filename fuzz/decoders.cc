@@ -1,13 +1,13 @@
 // Raw bytes into the frame reader, and into the decoder of everything that is sent or stored.
 
 #include "base/check.h"
-#include "catalog/courier.h"
-#include "engine/wire.h"
+#include "cluster/catalog/courier.h"
+#include "compute/engine/wire.h"
+#include "data/workspace/recipe.h"
+#include "execute/task/event.h"
 #include "net/frame.h"
 #include "net/node_status.h"
 #include "target.h"
-#include "task/event.h"
-#include "workspace/recipe.h"
 
 namespace tine::fuzz {
 namespace {

@@ -1,8 +1,8 @@
 // A fault as a hostile program might report it in its control page.
 
 #include "choices.h"
-#include "program/testing/specimen.h"
-#include "sandbox/emulation.h"
+#include "execute/program/testing/specimen.h"
+#include "execute/sandbox/emulation.h"
 #include "target.h"
 
 namespace tine::fuzz {

@@ -1,10 +1,10 @@
 // Any calls with any arguments, made by a real sandbox to a real Runner. The children of a fork are puppets too.
 
 #include "choices.h"
-#include "program/stamp.h"
+#include "execute/program/stamp.h"
+#include "execute/task/runner.h"
 #include "puppet.h"
 #include "target.h"
-#include "task/runner.h"
 
 namespace tine::fuzz {
 namespace {

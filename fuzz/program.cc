@@ -1,10 +1,10 @@
 // A program file with forged headers, symbols, code and debug information, and a checksum to match.
 
 #include "choices.h"
-#include "dwarf/backtrace.h"
-#include "dwarf/value_text.h"
-#include "program/stamp.h"
-#include "program/testing/specimen.h"
+#include "execute/dwarf/backtrace.h"
+#include "execute/dwarf/value_text.h"
+#include "execute/program/stamp.h"
+#include "execute/program/testing/specimen.h"
 #include "target.h"
 
 namespace tine::fuzz {

@@ -5,10 +5,10 @@
 #include <future>
 
 #include "choices.h"
-#include "etcd/memory_store.h"
+#include "cluster/etcd/memory_store.h"
+#include "cluster/node/roles.h"
+#include "data/store/memory_blobs.h"
 #include "net/testing/memory_network.h"
-#include "node/roles.h"
-#include "store/memory_blobs.h"
 #include "target.h"
 
 namespace tine::fuzz {

@@ -1,12 +1,12 @@
 // The files of a saved run, forged so that their hashes hold: records, logs, trails and export files.
 
-#include "catalog/log_stream.h"
 #include "choices.h"
-#include "replay/export_file.h"
-#include "run/given_log.h"
-#include "run/record_builder.h"
+#include "cluster/catalog/log_stream.h"
+#include "compute/trail/reader.h"
+#include "runs/run/given_log.h"
+#include "runs/run/record_builder.h"
 #include "target.h"
-#include "trail/reader.h"
+#include "tools/replay/export_file.h"
 
 namespace tine::fuzz {
 namespace {

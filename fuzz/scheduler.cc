@@ -1,6 +1,6 @@
 // Three schedulers compute a run while their messages are damaged, reordered and forged.
 
-#include "schedule/scheduler.h"
+#include "compute/schedule/scheduler.h"
 
 #include "choices.h"
 #include "target.h"

@@ -1,10 +1,10 @@
 // Forged snapshots, recipes, masks and edits, read and merged as a joining task would.
 
 #include "choices.h"
+#include "data/workspace/history.h"
+#include "data/workspace/reduction.h"
+#include "data/workspace/test_blobs.h"
 #include "target.h"
-#include "workspace/history.h"
-#include "workspace/reduction.h"
-#include "workspace/test_blobs.h"
 
 namespace tine::fuzz {
 namespace {

@@ -1,6 +1,6 @@
 // A vault whose index and packs have rotted. It may lose a run, but never gives back a different one.
 
-#include "vault/vault.h"
+#include "runs/vault/vault.h"
 
 #include "choices.h"
 #include "target.h"

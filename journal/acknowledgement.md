@@ -46,7 +46,7 @@ The survivor first waits for etcd to say that it has no leader.
 Uploads first sent 4 MiB and waited: submitting a new input of 1 GiB took 19 and 27 s, at a load of 80, when `dd` wrote three
 synced copies in 5.7 s. With four puts under way at once it took 7.4 and 9.7 s, against 5.8.
 
-**Checked** by `src/catalog/acknowledgement_test.cc`: 3,000 seeds of stale proposers, stale reviews and emptied disks. The
+**Checked** by `src/cluster/catalog/acknowledgement_test.cc`: 3,000 seeds of stale proposers, stale reviews and emptied disks. The
 holders' disks are a model there. Four planted bugs were each caught, at seed 0 or 1: settling with two copies, letting go
 without comparing versions, not telling holders of a replacement, and letting a late proposal overwrite a later one.
 

@@ -28,7 +28,7 @@ buffer was passed up, and the parent destroyed the closure as it had been. That 
 | Copy it in every child | No trait finds a `mutable` member, so all would pay. And `vector<unique_ptr>` claims to be copyable, so a lambda that holds one would stop compiling |
 | Merge its bytes | A counter or a random engine that every child advances would conflict |
 | Never destroy it | A captured `shared_ptr` would keep its object for good |
-| **Send its bytes with the will, if they changed along with a free or a pointer to the heap** | Chosen (`src/guest/closures.h`). The parent destroys it as that child left it |
+| **Send its bytes with the will, if they changed along with a free or a pointer to the heap** | Chosen (`src/toolchain/guest/closures.h`). The parent destroys it as that child left it |
 
 If two children change it so, the parent combines their versions word by word, or takes the one that gave up a pointer, and
 fails if each gave up a different one as well as changing the same. At first we never destroyed such a closure, which silently
@@ -53,9 +53,9 @@ A closure's memory is zeroed first, or a stale pointer in the unused part of a s
 ## Handles
 
 A descriptor or a slot of a pool owns something without a pointer. We first listed the ways to give one up, and each list missed some
-([NNK3](bugs/NNK3-closed-capture-closed-again.md)). Now the type says what a handle is, and any change counts (`src/guest/captured_handles.h`).
+([NNK3](bugs/NNK3-closed-capture-closed-again.md)). Now the type says what a handle is, and any change counts (`src/toolchain/guest/captured_handles.h`).
 The compiler lists the closure's members, and the runtime compares the source of its move before and after.
-It also says what each class's copy constructor and destructor do with each number (`src/compiler/pass/number_uses.h`). A number *names something* if it picks what is written, as in
+It also says what each class's copy constructor and destructor do with each number (`src/toolchain/compiler/pass/number_uses.h`). A number *names something* if it picks what is written, as in
 `++closings[slot]`, or goes where the compiler cannot follow. One that is only copied, tested, printed or added up does not. Each guess at the cases between was a wrong value for some program, so those fail.
 
 | A member that the destructor may read | One child changes it | Two do |

@@ -2,7 +2,7 @@
 
 `names[i] = std::string(100, 'x')` must work in 60,000 children at once. So two children must never get one address,
 their allocators must never write one byte, and every address must depend on the fork tree alone. glibc's allocator
-fails all three: its lists run through the chunks themselves. The code is in `src/guest/heap`, with `malloc.cc` and
+fails all three: its lists run through the chunks themselves. The code is in `src/toolchain/guest/heap`, with `malloc.cc` and
 `will.cc` beside it.
 
 ## Addresses

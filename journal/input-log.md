@@ -35,7 +35,7 @@ lost or have restarted, all before the log has been copied afresh. That is on pu
 | The same, each reading the clock once | 0.87 s |
 | 50 MiB through the root's stdin, in reads of 64 KiB | 2.7 s |
 
-**Checked** by `src/catalog/log_test.cc`: 3,000 seeds in which fenced leads carry on, messages are lost, nodes restart and
+**Checked** by `src/cluster/catalog/log_test.cc`: 3,000 seeds in which fenced leads carry on, messages are lost, nodes restart and
 two disks are rolled back. Three planted bugs were each caught: calling an append safe before etcd names its replicas (at
 seed 0), ignoring the seal (seed 0), and believing a restarted replica alone (seed 284).
 

@@ -10,7 +10,7 @@ what should be merged gives a wrong answer in silence. So the default is now to 
 ## The libraries' variables
 
 We listed every writable symbol of libc, libm, libmvec, libstdc++, libgcc, libgcc_eh and libatomic: 1,056, in 278 members.
-`src/compiler/library_state.txt` judges each: 599 merged, 423 private and 34 thread-local. The build makes the linker
+`src/toolchain/compiler/library_state.txt` judges each: 599 merged, 423 private and 34 thread-local. The build makes the linker
 script from it, and a test fails when an archive has a symbol that the list lacks. The judging was by member and by what each
 function is documented to do. We did not read all of glibc.
 

@@ -17,7 +17,7 @@ out, since the thread may have been stuck meanwhile.
 
 ## The other causes
 
-Scenarios are in `recovery_test.cc`, `etcd_members_test.cc` and `stuck_nodes_test.cc`, in `src/node`. Our first six each failed with their fixes undone.
+Scenarios are in `recovery_test.cc`, `etcd_members_test.cc` and `stuck_nodes_test.cc`, in `src/cluster/node`. Our first six each failed with their fixes undone.
 
 | Bug | Fix |
 |---|---|

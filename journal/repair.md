@@ -55,7 +55,7 @@ The benchmark now draws sizes from 400 bytes to 4 MB, can bring the nodes back e
 took 19.6 s, as the check had. Then:
 
 1. **A batch goes through each step together** (7e8eb69). It asks for 64 blobs at a time, of any of its files and from all their
-   holders at once ([pull.h](../src/node/pull.h)), and the vault takes stock of all the files in one write. A pack is 8 MB again.
+   holders at once ([pull.h](../src/cluster/node/pull.h)), and the vault takes stock of all the files in one write. A pack is 8 MB again.
 2. **The whole cluster makes up for an emptied disk** (5bf6ce8). A dead node's copies were always spread over all the others,
    but one that came back empty fetched all of its own, through one link and onto one disk. Now it declines a run of which it lacks
    more than 128 KiB, and another node is chosen. It is asked again if no other is as good, or if one fails, since every other disk may be full.

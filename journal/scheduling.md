@@ -5,7 +5,7 @@ with no master. A waiting parent must not hold a slot, and a child that is being
 unjoined ones hold them all.
 
 Real timings below are single runs on a 32-core VM that other builds kept at a load of 15 to 30, so read them as
-comparisons. "Simulated" means the shipped logic under `src/schedule/testing`, with round trips of about 0.4 ms.
+comparisons. "Simulated" means the shipped logic under `src/compute/schedule/testing`, with round trips of about 0.4 ms.
 
 ## Who hands out work
 

@@ -2,7 +2,7 @@
 
 **The problem.** Three simulations drove the logic that is free of I/O: the scheduler, the input log, and proposals. But
 claiming an epoch, recording, settling, replacing a lead, repairing and collecting are blocking code on threads, in
-`src/node`, over a real vault. None of that was simulated, and it is where the promises are kept or broken.
+`src/cluster/node`, over a real vault. None of that was simulated, and it is where the promises are kept or broken.
 
 **Options.** Compared by argument.
 
@@ -176,7 +176,7 @@ No sweep of 100,000 has yet been clean. Of the 25, we did not read five jobs tha
 ## Known limits
 
 - Tasks are models. The joins that hand results over are shipped code; merging their bytes is not run here, nor are
-  `src/engine`'s threads, the sandbox, TLS, the shipped client or `NodeNetwork`, whose wiring is copied.
+  `src/compute/engine`'s threads, the sandbox, TLS, the shipped client or `NodeNetwork`, whose wiring is copied.
 - etcd commits at once wherever it can reach, so no member has a tail that was never committed. Its client, and so the cross-check between members, is a model.
   A flipped bit spoils what one member serves, not how it judges a transaction. A site's etcd is one host.
 - Threads are switched only where they lock, wait or sync, so this finds no data race.

@@ -52,7 +52,7 @@ def test_a_link_that_loses_some_packets_is_found_out(tmp_path, compile_program):
 
 @pytest.mark.xfail(reason="K47: what the node has just written excuses a wait of up to 30 s", strict=False)
 def test_a_disk_that_hangs_just_after_gigabytes_were_written_is_found_out_as_soon():
-    subprocess.run([BUILD / "src/health/health_test", "--gtest_also_run_disabled_tests", "--gtest_filter=*JustAfterGigabytes*"], check=True)
+    subprocess.run([BUILD / "src/cluster/health/health_test", "--gtest_also_run_disabled_tests", "--gtest_filter=*JustAfterGigabytes*"], check=True)
 
 
 @pytest.mark.parametrize("hog", [
@@ -89,9 +89,9 @@ def test_a_large_run_can_be_removed_from_a_full_disk(tine, compile_program):
 
 @pytest.mark.xfail(reason="K45: while one of three seats moves, etcd has two voters", strict=True)
 def test_a_disk_that_is_lost_while_a_seat_moves_leaves_a_quorum():
-    subprocess.run([BUILD / "src/node/node_test", "--gtest_also_run_disabled_tests", "--gtest_filter=*WhileOneOfThreeSeatsMoves*"], check=True)
+    subprocess.run([BUILD / "src/cluster/node/node_test", "--gtest_also_run_disabled_tests", "--gtest_filter=*WhileOneOfThreeSeatsMoves*"], check=True)
 
 
 @pytest.mark.xfail(reason="NX7: if every node is up and too few can take a copy, its holder writes it to etcd all the same", strict=False)
 def test_a_job_outlasts_the_only_disk_with_a_result_that_no_other_node_could_take():
-    subprocess.run([BUILD / "src/node/node_test", "--gtest_also_run_disabled_tests", "--gtest_filter=*ProposalWhichCouldNotBeCopied*"], check=True)
+    subprocess.run([BUILD / "src/cluster/node/node_test", "--gtest_also_run_disabled_tests", "--gtest_filter=*ProposalWhichCouldNotBeCopied*"], check=True)

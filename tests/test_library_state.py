@@ -1,4 +1,4 @@
-"""Memory is left out of merging only by name: src/compiler/library_state.txt judges every variable of every library."""
+"""Memory is left out of merging only by name: src/toolchain/compiler/library_state.txt judges every variable of every library."""
 
 import collections
 import re
@@ -9,7 +9,7 @@ import pytest
 
 from harness.build import COMPILER
 
-VERDICTS = Path(__file__).parent.parent / "src/compiler/library_state.txt"
+VERDICTS = Path(__file__).parent.parent / "src/toolchain/compiler/library_state.txt"
 LIBRARIES = ["libc", "libm", "libmvec", "libstdc++", "libgcc", "libgcc_eh", "libatomic"]
 WRITABLE = re.compile(r"\w+ .{5}[^d]. ((?:\.t?data|\.t?bss|\*COM\*|__libc_freeres_ptrs)\S*)\s+\w+ (?:\.hidden )?(\S+)")
 

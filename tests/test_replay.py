@@ -31,7 +31,7 @@ def laptop(tmp_path):
 
 
 def forge(tine, run, *what):
-    subprocess.run([BUILD / "src/replay/forge", tine.home / "vault", run, *map(str, what)], check=True)
+    subprocess.run([BUILD / "src/tools/replay/forge", tine.home / "vault", run, *map(str, what)], check=True)
 
 
 def assert_fails(outcome, code, message):

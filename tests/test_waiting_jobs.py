@@ -152,4 +152,4 @@ def test_a_job_that_waits_for_its_turn_on_a_new_lead_can_be_cancelled(start_clus
 
 @pytest.mark.xfail(reason="NOE3: an unfinished transfer spares all that has come since and is in no file", strict=True)
 def test_what_a_former_lead_left_is_freed_during_a_repair():
-    subprocess.run([BUILD / "src/catalog/catalog_test", "--gtest_also_run_disabled_tests", "--gtest_filter=*DuringAnOlderRepair"], check=True)
+    subprocess.run([BUILD / "src/cluster/catalog/catalog_test", "--gtest_also_run_disabled_tests", "--gtest_filter=*DuringAnOlderRepair"], check=True)

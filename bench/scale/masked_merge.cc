@@ -6,9 +6,9 @@
 
 #include "../../examples/flags.h"
 #include "base/check.h"
+#include "data/workspace/recipe.h"
+#include "data/workspace/test_blobs.h"
 #include "sharing.h"
-#include "workspace/recipe.h"
-#include "workspace/test_blobs.h"
 
 namespace tine {
 namespace {

@@ -8,6 +8,6 @@
 
 **Fix:** A retirement carries its epoch, and one of an earlier epoch is ignored. Nor can a root's attempt that has been stopped retire anything. And a task that misses a blob of its own starts again (H5).
 
-**Test:** `src/engine/driver_test.cc`: `AReplacedLeadCannotRetireItsSuccessorsBlobs`. It names the new field, so it cannot be built at 04c87ab.
+**Test:** `src/compute/engine/driver_test.cc`: `AReplacedLeadCannotRetireItsSuccessorsBlobs`. It names the new field, so it cannot be built at 04c87ab.
 
 **Cost:** The engine's wire version is 7.

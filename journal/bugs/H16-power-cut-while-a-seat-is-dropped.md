@@ -8,6 +8,6 @@
 
 **Fix:** three seats that have had no quorum for 10 s, and all have their logs, may all run. Every node then proves etcd, as [it must anyway](../stale-state.md).
 
-**Test:** `EtcdMembers.APowerCutWhileTheFourthSeatIsDroppedLeavesAQuorum` in `src/node`, which fails at 04c87ab.
+**Test:** `EtcdMembers.APowerCutWhileTheFourthSeatIsDroppedLeavesAQuorum` in `src/cluster/node`, which fails at 04c87ab.
 
 **Cost:** such a start takes 10 s longer than another.

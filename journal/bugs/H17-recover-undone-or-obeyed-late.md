@@ -8,6 +8,6 @@
 
 **Fix:** a learner joins only under the lineage of a member that is heard to vote. An order is obeyed only within 20 s of the command's look at that member, and after 2 s of listening with no pause. An order to go on without the witnesses is obeyed only once they have been asked in vain.
 
-**Test:** `FiveMemberTest.OneThatHasNotHeardOfARecoveryDoesNotJoinTheNewEtcd` in `src/etcd`, and the two `EtcdMembers.AnOrderToRecover...` in `src/node`. All three fail at 04c87ab.
+**Test:** `FiveMemberTest.OneThatHasNotHeardOfARecoveryDoesNotJoinTheNewEtcd` in `src/cluster/etcd`, and the two `EtcdMembers.AnOrderToRecover...` in `src/cluster/node`. All three fail at 04c87ab.
 
 **Cost:** `recover` takes 2 s longer.

@@ -8,6 +8,6 @@
 
 **Fix:** They are ordered by name.
 
-**Test:** `src/schedule/scheduler_test.cc`: `DoesNotDeferTheRemakeOfASecondTryBehindThoseThatNeedIt`, which fails at 04c87ab.
+**Test:** `src/compute/schedule/scheduler_test.cc`: `DoesNotDeferTheRemakeOfASecondTryBehindThoseThatNeedIt`, which fails at 04c87ab.
 
 **Cost:** None.

@@ -12,6 +12,6 @@ But a sibling was left: a result that did have its three copies, and lost them a
 **Fix:** such a run is settled with the mark of [L23](L23-acknowledged-without-copies.md), so it is never called acknowledged unless repair finds the file.
 That a proposal is given up, and not computed again, is a needless abort: [NX7](NX7-proposal-on-one-disk.md).
 
-**Test:** `Recovery.AResultThatIsLostBeforeItIsSettledIsNeverCalledAcknowledged` in `src/node`, which fails without the fix. `NoClientIsToldOfAProposalThatOnlyALostDiskHad` has the faults of 20422260, and ends in the abort.
+**Test:** `Recovery.AResultThatIsLostBeforeItIsSettledIsNeverCalledAcknowledged` in `src/cluster/node`, which fails without the fix. `NoClientIsToldOfAProposalThatOnlyALostDiskHad` has the faults of 20422260, and ends in the abort.
 
 **Cost:** none.

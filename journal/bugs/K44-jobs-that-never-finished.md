@@ -12,6 +12,6 @@ In 20461189 two members ran on after their logs had vanished, which 00173d1 mend
 
 **Fix:** The critical attempt is the one that has the loan, whatever else runs on the owner's node. With that rule switched on at d0088e6, 110 s into the stall, the job ended 4 s later.
 
-**Test:** `src/schedule/scheduler_test.cc`: `TellsTheBorrowerOfAChildThatItIsCriticalThoughAnotherAttemptRunsHere`, which fails without the fix; and `StuckNodes.AJobOutlastsHangsOfFourDisksOfFive`, which has the seed's faults but has never shown the bug.
+**Test:** `src/compute/schedule/scheduler_test.cc`: `TellsTheBorrowerOfAChildThatItIsCriticalThoughAnotherAttemptRunsHere`, which fails without the fix; and `StuckNodes.AJobOutlastsHangsOfFourDisksOfFive`, which has the seed's faults but has never shown the bug.
 
 **Cost:** none.

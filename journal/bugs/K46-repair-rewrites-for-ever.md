@@ -10,6 +10,6 @@ in the run's other parts too, or went to the end of their lists. So each try had
 **Fix:** once a second node cannot fetch the part either, the first is forgiven, and the other parts stay where they were. A new order of the same holders is not written.
 That a purge can be undone is [K63](K63-undone-by-etcd.md).
 
-**Test:** `Recovery.RepairWritesNothingWhileItCanDoNothing` in `src/node`, which fails without the fix.
+**Test:** `Recovery.RepairWritesNothingWhileItCanDoNothing` in `src/cluster/node`, which fails without the fix.
 
 **Cost:** none.

@@ -11,6 +11,6 @@
 **Fix:** if the census of that era has yet to hear the node, it only takes the mark of a first era off it. The census then counts the blank disks as lost, as a later one's would. A node that has been heard, or remembers a higher number, still opens an era.
 With a site's etcd or fewer than five members, no job begins before every node has been heard, so nothing has changed there.
 
-**Test:** `EtcdMembers.ANodeThatComesLateToAnEmptiedEtcdAbortsNoJob` in `src/node`, which fails without the fix.
+**Test:** `EtcdMembers.ANodeThatComesLateToAnEmptiedEtcdAbortsNoJob` in `src/cluster/node`, which fails without the fix.
 
 **Cost:** none.

@@ -8,6 +8,6 @@
 
 **Fix:** none is needed for the answer. A lead proposes only once all its logged values are on three disks, and its successor computes from those. So both have the same answer, and only their statistics differ. To refuse such proposals instead [lost results](L6-result-given-up-after-two-losses.md).
 
-**Test:** `Recovery.AReplacedLeadProposedTheSameAnswerAsItsSuccessor` in `src/node`.
+**Test:** `Recovery.AReplacedLeadProposedTheSameAnswerAsItsSuccessor` in `src/cluster/node`.
 
 **Cost:** none.

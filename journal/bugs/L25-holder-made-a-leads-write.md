@@ -8,6 +8,6 @@
 
 **Fix:** a node that has its proof stops comparing.
 
-**Test:** both seeds keep their course at 04c87ab with that one line added, and then pass. `Recovery.ANodeThatHasGotItsProofMakesNoWriteThatWasOnlyProposedToIt` in `src/node` fails without that line.
+**Test:** both seeds keep their course at 04c87ab with that one line added, and then pass. `Recovery.ANodeThatHasGotItsProofMakesNoWriteThatWasOnlyProposedToIt` in `src/cluster/node` fails without that line.
 
 **Cost:** none.

@@ -8,6 +8,6 @@
 
 **Fix:** rule 4 of [the rules](../stale-state.md). The count now decides only whether an unknown id gives 4 or 2.
 
-**Test:** `EtcdMembers.AResultIsKeptHoweverManyDisksACensusCountsAsLost` in `src/node`, which fails at 04c87ab; and `census_test.cc`.
+**Test:** `EtcdMembers.AResultIsKeptHoweverManyDisksACensusCountsAsLost` in `src/cluster/node`, which fails at 04c87ab; and `census_test.cc`.
 
 **Cost:** after three real losses the statistics of a replaced lead may be served: see [K8](K8-replaced-leads-proposal.md).

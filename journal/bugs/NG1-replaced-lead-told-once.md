@@ -8,6 +8,6 @@
 
 **Fix:** It is repeated every 2 s, for as long as an attempt from before the take-over is under way.
 
-**Test:** `src/schedule/scheduler_test.cc`: `KeepsTellingAReplacedLeadWhileAnAttemptMayBeWaitingForIt`, which fails at 04c87ab.
+**Test:** `src/compute/schedule/scheduler_test.cc`: `KeepsTellingAReplacedLeadWhileAnAttemptMayBeWaitingForIt`, which fails at 04c87ab.
 
 **Cost:** None.

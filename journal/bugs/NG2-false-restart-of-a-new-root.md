@@ -8,6 +8,6 @@
 
 **Fix:** A `Want` names the child that waits. If this attempt has not forked it, it only waits. A request that is relayed round a cut names none, and is judged as before.
 
-**Test:** `src/schedule/scheduler_test.cc`: `IsNotStoppedByAChildThatIsAheadOfItNorByAGuess`. It names the new field, so it cannot be built at 04c87ab.
+**Test:** `src/compute/schedule/scheduler_test.cc`: `IsNotStoppedByAChildThatIsAheadOfItNorByAGuess`. It names the new field, so it cannot be built at 04c87ab.
 
 **Cost:** None.

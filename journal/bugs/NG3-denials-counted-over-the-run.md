@@ -8,6 +8,6 @@
 
 **Fix:** They are counted for each blob, and once for each time that the task has run to its end.
 
-**Test:** `src/schedule/scheduler_test.cc`: `RemakesThatNeverEndedDoNotShowThatTheTaskCannotBringItBack`, which fails at 04c87ab.
+**Test:** `src/compute/schedule/scheduler_test.cc`: `RemakesThatNeverEndedDoNotShowThatTheTaskCannotBringItBack`, which fails at 04c87ab.
 
 **Cost:** None.

@@ -8,6 +8,6 @@
 
 **Fix:** It does not while the root's fork is open.
 
-**Test:** `src/schedule/scheduler_test.cc`: `ANodeThatLeadsAgainDoesNotTakeItsNewRootForARemake`, which fails at 04c87ab.
+**Test:** `src/compute/schedule/scheduler_test.cc`: `ANodeThatLeadsAgainDoesNotTakeItsNewRootForARemake`, which fails at 04c87ab.
 
 **Cost:** None.

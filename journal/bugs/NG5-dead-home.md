@@ -8,6 +8,6 @@
 
 **Fix:** A home is dropped when its node is a suspect.
 
-**Test:** `src/schedule/scheduler_test.cc`: `DoesNotKeepChildrenForAHomeThatHasDied`, which fails without the fix.
+**Test:** `src/compute/schedule/scheduler_test.cc`: `DoesNotKeepChildrenForAHomeThatHasDied`, which fails without the fix.
 
 **Cost:** None.

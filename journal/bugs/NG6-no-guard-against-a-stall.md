@@ -8,6 +8,6 @@
 
 **Fix:** If for 90 s no task of a run has executed, or waited for only a slot or its client, and no blob has arrived, its lead logs that and has every attempt on every node stopped and lent again. The fourth time in an epoch the run is aborted, and says what it waited for. The simulator's random faults require that this never happens. Unwanted remakes have no other cure; we could not make them pile up.
 
-**Test:** `src/schedule/scheduler_test.cc`: `StartsARunThatStandsStillAgainAndInTheEndSaysWhatItWaitedFor`, and the two after it.
+**Test:** `src/compute/schedule/scheduler_test.cc`: `StartsARunThatStandsStillAgainAndInTheEndSaysWhatItWaitedFor`, and the two after it.
 
 **Cost:** Two more fields in reports and pulses. A run that stands still four times under one lead is aborted, where it would have waited.

@@ -8,6 +8,6 @@
 
 **Fix:** A repair spares a blob only for as long as its files should take: 10 minutes, and a second for each MiB.
 
-**Test:** `Recovery.ARepairThatCannotSucceedDoesNotKeepLaterRunsFromBeingFreed` in `src/node`, which fails without the fix.
+**Test:** `Recovery.ARepairThatCannotSucceedDoesNotKeepLaterRunsFromBeingFreed` in `src/cluster/node`, which fails without the fix.
 
 **Cost:** space is freed that much later while such a repair is tried. A repair that is held up for longer fetches its first chunks again.

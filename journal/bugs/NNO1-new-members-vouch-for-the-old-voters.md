@@ -10,6 +10,6 @@
 
 A sibling had the same outcome. A second `recover` started etcd empty, so the unfinished census was lost, with what it knew of the first etcd. Three members then came back, and vouched for the second. Now only one member may be away from a census that finds none before it, unless its era is the first.
 
-**Test:** `EtcdMembers.NoJobIsTakenBesideTwoOfThreeOldVotersWhoseSeatsHaveMoved` and `NoJobIsTakenBesideTwoOfThreeOldVotersAfterEtcdHasBeenStartedEmpty` in `src/node`. Each fails without its half of the fix.
+**Test:** `EtcdMembers.NoJobIsTakenBesideTwoOfThreeOldVotersWhoseSeatsHaveMoved` and `NoJobIsTakenBesideTwoOfThreeOldVotersAfterEtcdHasBeenStartedEmpty` in `src/cluster/node`. Each fails without its half of the fix.
 
 **Cost:** availability, and rarely. If an etcd that was once started over opens another era without `recover`, or if etcd is started empty, jobs may wait until all members but one are heard.

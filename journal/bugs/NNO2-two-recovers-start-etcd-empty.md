@@ -8,6 +8,6 @@
 
 **Fix:** the order says whether the member was chosen with a log. If so it never starts empty, and the command chooses again.
 
-**Test:** `EtcdMembers.TwoOrdersToRecoverDoNotStartEtcdEmptyBesideASoundLog` in `src/node`. It fails if the order does not say so.
+**Test:** `EtcdMembers.TwoOrdersToRecoverDoNotStartEtcdEmptyBesideASoundLog` in `src/cluster/node`. It fails if the order does not say so.
 
 **Cost:** the order has one more byte, so `recover` must be of the nodes' release.

@@ -8,6 +8,6 @@
 
 **Fix:** strangers that will give way to a member do not count towards that majority.
 
-**Test:** `Council.OneThatStartedOverLaterStaysWhileTheMajorityGivesWayToIt` in `src/etcd`, which fails without the fix.
+**Test:** `Council.OneThatStartedOverLaterStaysWhileTheMajorityGivesWayToIt` in `src/cluster/etcd`, which fails without the fix.
 
 **Cost:** none.

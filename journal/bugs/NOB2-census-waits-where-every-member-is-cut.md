@@ -10,6 +10,6 @@
 
 **Fix:** it hands over if more are cut off from it than from the best fit member. If every fit one misses two, the census still waits, as it does for nodes that are down.
 
-**Test:** `EtcdMembers.TheCensusEndsThoughEveryMemberIsCutOffFromAnother` in `src/node`, which fails without the fix.
+**Test:** `EtcdMembers.TheCensusEndsThoughEveryMemberIsCutOffFromAnother` in `src/cluster/node`, which fails without the fix.
 
 **Cost:** such cuts may cause one more change of etcd's leader.

@@ -10,6 +10,6 @@
 
 **Fix:** it keeps such a part while no holder is live in the incarnation that proved it. If repair then finds the part lost, the node adds itself as a place to look.
 
-**Test:** `Recovery.ADiskFromBeforeARunMovedKeepsItsCopyWhileNoHolderIsKnownToHaveOne` in `src/node`, which fails without the fix.
+**Test:** `Recovery.ADiskFromBeforeARunMovedKeepsItsCopyWhileNoHolderIsKnownToHaveOne` in `src/cluster/node`, which fails without the fix.
 
 **Cost:** while all three holders of a part are down or unproved, a spare copy is not freed, and its node reads the run's entry every 2 s.

@@ -8,6 +8,6 @@
 
 **Fix:** it says that the run has been told to stop and has not, and exits with 4, as it does without a cluster.
 
-**Test:** `Cancel.FailsIfTheRunHasNotStopped` in `src/client`, which fails without the fix.
+**Test:** `Cancel.FailsIfTheRunHasNotStopped` in `src/tools/client`, which fails without the fix.
 
 **Cost:** none.

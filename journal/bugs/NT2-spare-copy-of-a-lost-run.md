@@ -8,6 +8,6 @@
 
 **Fix:** It also does so if the run has lost a part. As before, it lets go of no part whose holders are not all proved.
 
-**Test:** `Recovery.ACopyThatWasProposedIsFreedThoughItsRunHasLostAPart` in `src/node`, which fails without the fix.
+**Test:** `Recovery.ACopyThatWasProposedIsFreedThoughItsRunHasLostAPart` in `src/cluster/node`, which fails without the fix.
 
 **Cost:** one write to etcd for each such proposal. It can make a repair of that run begin again.

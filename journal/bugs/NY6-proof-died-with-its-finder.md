@@ -8,6 +8,6 @@
 
 **Fix:** it wakes the first eight, and uses the proof once two of them have it, or after 2 s. A node that dies before then has not yet been ready, so the cluster waits for it as for any that is down at a start.
 
-**Test:** `EtcdMembers.AProofOutlivesTheNodeThatFoundIt` in `src/node`, which fails at 76cbc53.
+**Test:** `EtcdMembers.AProofOutlivesTheNodeThatFoundIt` in `src/cluster/node`, which fails at 76cbc53.
 
 **Cost:** two more round trips for that node. The request has one more field.

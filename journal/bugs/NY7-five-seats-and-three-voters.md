@@ -8,6 +8,6 @@
 
 **Fix:** each member counts etcd's voters every second, and keeps in its charter whether two of five are missing. If any says so, reports clear no log: the members ask for `recover`, whose census hears every node. A first try went by which nodes were draining, and missed seats that had moved, and nodes that had been resumed.
 
-**Test:** `EtcdMembers.TwoOldDisksDenyNoRunWhileTwoSeatsHaveBeenVacantSinceARecovery` and `TwoOldDisksDenyNoRunAfterADrainOfTwoMembersWasInterrupted` in `src/node`, which fail without the fix.
+**Test:** `EtcdMembers.TwoOldDisksDenyNoRunWhileTwoSeatsHaveBeenVacantSinceARecovery` and `TwoOldDisksDenyNoRunAfterADrainOfTwoMembersWasInterrupted` in `src/cluster/node`, which fail without the fix.
 
 **Cost:** availability: a power cut while two of five members have no vote aborts the jobs in flight. It needed `recover` until [NC1](NC1-restart-after-recover.md). The charter is in format 2. One more call to etcd each second, on members of a cluster that has been changed.

@@ -1,4 +1,4 @@
-"""A user who writes the requests of src/catalog/messages.h by hand, and so can say what `tine` would not."""
+"""A user who writes the requests of src/cluster/catalog/messages.h by hand, and so can say what `tine` would not."""
 
 import contextlib
 import io

@@ -9,7 +9,7 @@
 #include <string_view>
 
 #include "abi/calls.h"
-#include "sandbox/control.h"
+#include "execute/sandbox/control.h"
 #include "system_call.h"
 
 [[gnu::noinline]] void Take(std::size_t size_bytes, int protection, int flags, int file) {

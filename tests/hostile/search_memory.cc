@@ -8,7 +8,7 @@
 #include <cstdio>
 #include <cstring>
 
-#include "sandbox/control.h"
+#include "execute/sandbox/control.h"
 #include "system_call.h"
 
 namespace {

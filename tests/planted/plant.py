@@ -13,7 +13,7 @@ import tempfile
 from pathlib import Path
 
 FOLDER = Path(__file__).resolve().parent
-SIMULATOR = "build/src/node/node_test"
+SIMULATOR = "build/src/cluster/node/node_test"
 CLEAN, UNCLEAN = "WholeNodes.KeepThePromisesUnderRandomFaults", "WholeNodes.KeepThemUnderUncleanFaults"
 FURTHER, FURTHER_FAULTS = "WholeNodes.KeepThemUnderFurtherFaults", {"failed-sync", "etcd-rewound", "interrupted-change", "growth", "old-configuration"}
 

@@ -1,0 +1,40 @@
+#include "base/memory/account.h"
+
+#include <utility>
+
+#include "base/memory/budget.h"
+
+namespace tine {
+namespace {
+
+constinit thread_local Account* current = nullptr;
+
+}  // namespace
+
+Account::Scope::Scope(Account* account) : outer_(std::exchange(current, account)) {
+  ledger::SetCurrentTag(account != nullptr ? account->tag_ : ledger::Tag::kNobody);
+}
+
+Account::Scope::~Scope() {
+  current = outer_;
+  ledger::SetCurrentTag(outer_ != nullptr ? outer_->tag_ : ledger::Tag::kNobody);
+}
+
+Account::Account(MemoryBudget& budget, RunId run) : budget_(budget), run_(run) { budget.Open(*this); }
+Account::~Account() { budget_.Close(*this); }
+
+Result<> Account::Check() const {
+  if (!stopped_.load(std::memory_order_relaxed)) return {};
+  return Fail(ErrorKind::kAbort,
+              "keeping track of the job (its forks, steps, text, files, logged calls and written blocks) takes too "
+              "much of a node's {} MiB; use fewer or larger tasks, or raise --memory",
+              budget_.limit_bytes() >> 20);
+}
+
+RunId RunOfThisThread() { return current != nullptr ? current->run() : RunId(); }
+
+Result<> MakeRoom(std::uint64_t size_bytes) {
+  return current != nullptr ? current->budget().MakeRoom(*current, size_bytes) : Result<>();
+}
+
+}  // namespace tine

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <chrono>
+#include <vector>
+
+#include "abi/calls.h"
+#include "cluster/catalog/courier.h"
+
+namespace tine {
+
+// The clients that are watching a run, and the tasks that wait for one of them to read stdin or a live file. Neither
+// side has a session: each keeps asking, so either may move to another node or another lead. Not thread-safe.
+class Audience {
+ public:
+  using Time = std::chrono::steady_clock::time_point;
+
+  Audience(const RunSpec& spec, Time now);
+
+  void Watch(WatchRun request, Respond<WatchRun> respond, Time now);
+  void Sample(LogRequest request, Respond<SampleWorld> respond, Time now);
+  // Text that is held back waits for Release, for later text that is not, or until the run is settled.
+  void AddText(abi::Stream stream, ByteView text, bool is_held_back = false);
+  struct TextEnds {
+    std::uint64_t stdout_bytes = 0;
+    std::uint64_t stderr_bytes = 0;
+  };
+  // Nothing unless somebody is waiting for text that is held back.
+  std::optional<TextEnds> TextToRelease() const;
+  void Release(const TextEnds& ends);
+
+  // For when a client may have been unable to get through, so that its silence until now says nothing.
+  void ExcuseSilence(Time now) { last_attended_ = std::max(last_attended_, now); }
+  // Call it a few times a second. kAbort if a task has long been waiting for a client that is gone.
+  Result<> Tick(const Progress& progress, Time now);
+  // Answers everyone, from now on too. An error sends them to look for the run's new lead.
+  void Close(Result<RunEntry> outcome);
+
+ private:
+  // The latest bytes of a stream. A client that falls further behind gets the rest from the record.
+  struct Tail {
+    std::uint64_t offset = 0;
+    Bytes bytes;
+    std::uint64_t released = 0;  // Up to this offset.
+    std::uint64_t end() const { return offset + bytes.size(); }
+    bool Has(std::uint64_t wanted) const { return wanted >= offset && wanted < released; }
+    Bytes From(std::uint64_t wanted, std::size_t most_bytes) const;
+  };
+  struct Watcher {
+    WatchRun request;
+    Respond<WatchRun> respond;
+    Time since;
+  };
+  struct Question {
+    LogRequest request;
+    Respond<SampleWorld> respond;
+    Time since;
+  };
+
+  bool Attends(const WatchRun& request) const { return request.attendant == user_; }
+  std::vector<LogRequest> NewQuestions(const WatchRun& request) const;
+  bool HasTextFor(const WatchRun& request) const;
+  // With at most so much of each stream.
+  void Answer(const Watcher& watcher, std::size_t text_bytes) const;
+
+  const std::string user_;
+  const bool attended_;
+  const std::vector<std::string> live_names_;
+
+  Progress progress_;
+  Tail stdout_;
+  Tail stderr_;
+  std::vector<Watcher> watchers_;
+  std::vector<Question> questions_;
+  Time last_attended_;
+  std::optional<Result<RunEntry>> outcome_;
+};
+
+}  // namespace tine

@@ -1,0 +1,159 @@
+#include "cluster/catalog/census.h"
+
+#include "cluster/catalog/example_cluster.h"
+#include "cluster/catalog/upkeep.h"
+#include "cluster/etcd/memory_store.h"
+
+namespace tine {
+namespace {
+
+using enum RunStage;
+using testing::ElementsAre;
+
+constexpr etcd::Era kBefore{5};
+constexpr etcd::Era kNow{6};
+
+RunEntry Entry(RunStage stage, etcd::Era era, std::uint64_t writes, std::vector<std::uint32_t> holders = {0, 1, 2}) {
+  RunEntry entry = AnsweredRun(stage);
+  entry.version = RunEntry::FirstVersionOf(era) + writes;
+  if (stage == kOpen) entry.status = RunStatus::kRunning, entry.parts.pop_back();
+  for (Part& part : entry.parts) {
+    for (const std::uint32_t id : holders) part.holders.push_back({NodeId{id}, etcd::Incarnation{9}});
+  }
+  return entry;
+}
+
+StoredEntry InEtcd(RunEntry entry) { return {std::move(entry), 100}; }
+
+Census WithLostDisks(std::uint32_t count) {
+  Census census{.era = kNow};
+  while (census.lost.size() < count) census.lost.push_back(NodeId(census.lost.size()));
+  return census;
+}
+
+TEST(Census, ANodeThatIsEmptiedAndLaterRemovedUnheardIsOneLoss) {
+  Census census{.lost = {NodeId{3}}};
+  ClusterConfig cluster{.nodes = std::vector<HostPort>(5)};
+  census.Follow(cluster);
+  cluster.inactive = {{NodeId{3}, NodeState::kRemoved}, {NodeId{4}, NodeState::kRemoved}};
+  census.Follow(cluster);
+  EXPECT_TRUE(census.may_have_lost_runs());
+  EXPECT_FALSE(census.has_lost_three());
+  census.Hear(NodeId{0}, /*disk_is_blank=*/true);
+  EXPECT_TRUE(census.has_lost_three());
+}
+
+TEST(Census, WaitsForEveryNodeThatHasNotBeenRemoved) {
+  ClusterConfig cluster{.nodes = std::vector<HostPort>(4), .inactive = {{NodeId{3}, NodeState::kRemoved}}};
+  Census census;
+  census.Follow(cluster);
+  census.Hear(NodeId{0}, /*disk_is_blank=*/true);
+  census.Hear(NodeId{1}, /*disk_is_blank=*/true);
+  EXPECT_THAT(census.unheard, ElementsAre(NodeId{2}));
+  EXPECT_FALSE(census.may_have_lost_runs());
+  cluster.inactive[NodeId{2}] = NodeState::kRemoved;
+  census.Follow(cluster);
+  EXPECT_TRUE(census.unheard.empty() && census.may_have_lost_runs());
+}
+
+TEST(Census, AHolderThatMissedARestoreCannotSendTheRunBackToTheBin) {
+  RunEntry stale = Entry(kSettled, kBefore, 4);
+  stale.binned.emplace();
+  RunEntry restored = Entry(kSettled, kBefore, 5);
+  restored.restore_time = std::chrono::seconds(1);
+
+  RunEntry entry = *Reconcile(stale, {{.id = stale.id}}, kNow);
+  for (const RunStage stage : {kRecorded, kSettled, kRemoved}) {
+    entry.stage = stage;
+    const StoredEntry current = InEtcd(stage == kRemoved ? entry.Tombstone() : entry);
+    EXPECT_EQ(Judge(NodeId{1}, restored, current), Verdict::kRestore);
+    RunEntry mended = Reconcile(restored, current, kNow).value_or(current.entry);
+    EXPECT_FALSE(mended.removed());
+
+    mended.binned.emplace();  // A removal that comes afterwards stands.
+    EXPECT_FALSE(HasMissedRestore(mended, restored));
+    EXPECT_EQ(Judge(NodeId{1}, restored, InEtcd(mended.Tombstone())), Verdict::kRelease);
+  }
+}
+
+TEST(Census, TheLatestProposalIsAdoptedHoweverManyDisksAreLost) {
+  const RunEntry held = Entry(kRecorded, kBefore, 4);
+  RunEntry earlier = Entry(kRecorded, kBefore, 3);
+  earlier.parts.back().file = FileNamed("other results");
+  for (const StoredEntry& current :
+       {StoredEntry(), InEtcd(Entry(kOpen, kBefore, 4)), InEtcd(Entry(kOpen, kBefore, 6)), InEtcd(earlier)}) {
+    const RunEntry proposal = PutBackProposal(NodeId{2}, held, current, kNow).value();
+    etcd::MemoryStore store;
+    etcd::EraStore unaware(store, "");
+    EXPECT_TRUE(CensusTable(unaware).IsInDoubt(proposal));
+    for (const std::uint32_t lost_disks : {0, 1, 2, 3}) {
+      RunEntry adopted = proposal;
+      ResolveDoubt(adopted, WithLostDisks(lost_disks));
+      EXPECT_TRUE(adopted.HasResultsOf(held) && adopted.stage == kRecorded && adopted.era() == kNow);
+      EXPECT_EQ(adopted.reason, "");
+    }
+  }
+  EXPECT_FALSE(PutBackProposal(NodeId{2}, earlier, InEtcd(held), kNow));
+  EXPECT_FALSE(PutBackProposal(NodeId{2}, held, InEtcd(held), kNow));
+  EXPECT_FALSE(PutBackProposal(NodeId{2}, held, InEtcd(Entry(kOpen, kNow, 0)), kNow));
+  EXPECT_FALSE(PutBackProposal(NodeId{2}, held, InEtcd(Entry(kSettled, kBefore, 3)), kNow));
+  EXPECT_FALSE(PutBackProposal(NodeId{3}, held, StoredEntry(), kNow)) << "it does not have the results";
+}
+
+TEST(Census, ASettledManifestOutranksWhateverEtcdHadBefore) {
+  const RunEntry held = Entry(kSettled, kBefore, 4);
+  RunEntry other = Entry(kRecorded, kBefore, 9);
+  other.parts.back().file = FileNamed("other results");
+  RunEntry aborted = Entry(kOpen, kBefore, 9);
+  aborted.EndWithoutResults(RunStatus::kAborted, "cancelled");
+  for (const StoredEntry& current : {StoredEntry(), InEtcd(Entry(kOpen, kBefore, 9)), InEtcd(other), InEtcd(aborted)}) {
+    const RunEntry back = Reconcile(held, current, kNow).value();
+    EXPECT_TRUE(back.HasResultsOf(held) && back.stage == kSettled && back.era() == kNow);
+    EXPECT_EQ(back.results()->holders[0].incarnation, etcd::Incarnation());
+  }
+  const RunEntry again = Reconcile(held, InEtcd(held), kNow).value();
+  EXPECT_TRUE(again.era() == kNow && std::ranges::none_of(again.parts, &Part::is_proved));
+  EXPECT_FALSE(Reconcile(held, InEtcd(again), kNow));
+  RunEntry tombstone = held.Tombstone();
+  EXPECT_TRUE(Reconcile(held, InEtcd(tombstone), kNow)) << "it was written by an etcd that had forgotten this version";
+  ++tombstone.version;
+  EXPECT_FALSE(Reconcile(held, InEtcd(tombstone), kNow));
+}
+
+TEST(Census, CopiesThatHaveMovedSinceABackupAreFound) {
+  const RunEntry moved = Entry(kSettled, kBefore, 5, {3, 4, 5});
+  for (const std::uint64_t writes : {4, 7}) {
+    const RunEntry back = Reconcile(moved, InEtcd(Entry(kSettled, kBefore, writes)), kNow).value();
+    EXPECT_EQ(back.results()->holders.size(), 6);
+    EXPECT_FALSE(Reconcile(moved, InEtcd(back), kNow));
+  }
+  EXPECT_FALSE(Reconcile(moved, InEtcd(Entry(kSettled, kNow, 1)), kNow));
+}
+
+TEST(Census, ARunThatWasNotSettledIsNeverLeftToBeComputedAgain) {
+  RunEntry back = Reconcile(Entry(kRecorded, kBefore, 3), StoredEntry(), kNow).value();
+  EXPECT_TRUE(back.era() == kBefore && back.results() == nullptr);
+  ResolveDoubt(back, {.era = kNow});
+  EXPECT_TRUE(back.stage == kSettled && back.status == RunStatus::kAborted);
+}
+
+TEST(Census, ARecordedResultStandsHoweverManyDisksAreLost) {
+  for (const std::uint32_t lost_disks : {2, 3}) {
+    RunEntry entry = Entry(kRecorded, kBefore, 3);
+    ResolveDoubt(entry, WithLostDisks(lost_disks));
+    EXPECT_NE(entry.results(), nullptr);
+    EXPECT_EQ(entry.status, RunStatus::kOk);
+  }
+}
+
+TEST(Census, AHolderNeverLetsGoOfAnAnswerForAnother) {
+  const RunEntry held = Entry(kSettled, kBefore, 4);
+  for (const RunStage stage : {kRecorded, kSettled}) {
+    RunEntry other = Entry(stage, kBefore, 9, {3, 4, 5});
+    other.parts.back().file = FileNamed("other results");
+    EXPECT_EQ(Judge(NodeId{0}, held, InEtcd(other)), stage == kRecorded ? Verdict::kRestore : Verdict::kLeave);
+  }
+}
+
+}  // namespace
+}  // namespace tine

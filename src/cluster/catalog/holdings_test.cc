@@ -1,0 +1,107 @@
+#include "cluster/catalog/holdings.h"
+
+#include <gtest/gtest.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <random>
+#include <thread>
+
+#include "base/testing/refused_calls.h"
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+namespace fs = std::filesystem;
+
+class HoldingsTest : public testing::Test {
+ protected:
+  static constexpr NodeId kSelf{0};
+
+  ~HoldingsTest() override { fs::remove_all(folder_); }
+
+  Part PartOf(const Bytes& bytes) { return {.file = *WriteFile(*vault_, bytes), .holders = {{kSelf}}}; }
+
+  const fs::path folder_ = fs::path(testing::TempDir()) / fmt::format("holdings-test-{}", getpid());
+  std::string salvaged_;
+  const std::unique_ptr<Vault> vault_ = Vault::OpenWatched(folder_, salvaged_).value();
+  Holdings holdings_{kSelf, *vault_};
+};
+
+TEST_F(HoldingsTest, ADamagedFileStaysPinnedUntilEtcdGivesItToAnother) {
+  Bytes input(2 * kChunkBytes);
+  std::ranges::generate(input, std::mt19937_64(1));
+  RunEntry entry{.id = RunId{1}, .version = 1, .stage = RunStage::kSettled};
+  entry.parts = {PartOf(input), PartOf(Bytes(100, 1))};
+  ASSERT_EQ(holdings_.Keep(entry), std::vector<FileRef>());
+  std::fstream(fs::directory_iterator(folder_ / "packs")->path()).write("rotten", 6);
+  ASSERT_FALSE(holdings_.Scrub(entry.parts[0].file));
+
+  // A proposal, which may fail, leaves that part out.
+  ++entry.version;
+  entry.parts[0].holders = {{NodeId{1}, etcd::Incarnation{1}}};
+  ASSERT_EQ(holdings_.Keep(entry), std::vector<FileRef>());
+  ASSERT_TRUE(vault_->Collect(0s));
+  EXPECT_EQ(vault_->ListDamagedRuns(), std::vector{entry.id});
+  const auto has_chunk = [&](std::size_t i) {
+    return *vault_->Contains(HashBytes(ByteView(input).subspan(i * kChunkBytes, kChunkBytes)));
+  };
+  EXPECT_TRUE(has_chunk(0) || has_chunk(1));
+
+  EXPECT_EQ(holdings_.Review({entry, /*revision=*/1}), Verdict::kTrim);
+  EXPECT_EQ(vault_->ListDamagedRuns(), std::vector<RunId>());
+}
+
+TEST_F(HoldingsTest, AnOldUploadIsSparedUntilAJobLacksRoom) {
+  const Holdings::Time now = std::chrono::steady_clock::now();
+  const FileRef file = PartOf(Bytes(100, 1)).file;
+  holdings_.Expect({file}, now - 1min);
+  ASSERT_EQ(holdings_.Lacking({file}), std::vector<FileRef>());
+  std::this_thread::sleep_for(Holdings::kGrace + 1s);
+  holdings_.RoomFor(0, now);
+  ASSERT_TRUE(holdings_.Collect(now));
+  EXPECT_EQ(vault_->Contains(file.root), true);
+  std::this_thread::sleep_for(Holdings::kGrace + 1s);
+  holdings_.RoomFor(UINT64_MAX, now);
+  ASSERT_TRUE(holdings_.Collect(now));
+  EXPECT_EQ(vault_->Contains(file.root), false);
+}
+
+TEST_F(HoldingsTest, DISABLED_WhatALeadHasLetGoIsFreedDuringAnOlderRepair) {
+  const Holdings::Time now = std::chrono::steady_clock::now();
+  holdings_.ExpectRepair({{100, HashBytes(Bytes(100, 1))}}, now - 1min);
+  const Hash forsaken = Hold(*vault_).Put(Bytes(100, 2)).value();
+  ASSERT_TRUE(vault_->SaveManifest({}));  // It writes out what has been put.
+  std::this_thread::sleep_for(Holdings::kGrace + 1s);
+  ASSERT_TRUE(holdings_.Collect(now));
+  EXPECT_EQ(vault_->Contains(forsaken), false);
+}
+
+TEST_F(HoldingsTest, ACopyIsNotLetGoWhileTheHoldersThatEtcdNamesAreUnproved) {
+  RunEntry entry{.id = RunId{1}, .version = 1, .stage = RunStage::kSettled, .parts = {PartOf(Bytes(100, 1))}};
+  ASSERT_EQ(holdings_.Keep(entry), std::vector<FileRef>());
+  ++entry.version;
+  entry.parts[0].holders = {{NodeId{1}, etcd::Incarnation{1}}, {NodeId{2}, kUnproven}};
+  EXPECT_EQ(holdings_.Review({entry, /*revision=*/1}), Verdict::kOffer);
+  entry.parts[0].holders[1].incarnation = etcd::Incarnation{1};
+  EXPECT_EQ(holdings_.Review({entry, /*revision=*/1}), Verdict::kRelease);
+}
+
+TEST_F(HoldingsTest, AReviewWaitsForNoSync) {
+  RunEntry entry{.id = RunId{1}, .version = 1, .stage = RunStage::kSettled};
+  entry.parts = {PartOf(Bytes(100, 1)), PartOf(Bytes(100, 2))};
+  ASSERT_EQ(holdings_.Keep(entry), std::vector<FileRef>());
+  WithCallsRefused({SYS_fsync, SYS_fdatasync}, EIO, [&] {
+    for (const Verdict verdict : {Verdict::kTrim, Verdict::kRelease}) {
+      entry.parts[verdict == Verdict::kRelease].holders = {{NodeId{1}, etcd::Incarnation{1}}};
+      ++entry.version;
+      EXPECT_EQ(holdings_.Review({entry, /*revision=*/1}), verdict);
+    }
+  }).join();
+  EXPECT_EQ(holdings_.List(), std::vector<RunId>());
+}
+
+}  // namespace
+}  // namespace tine

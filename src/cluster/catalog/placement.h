@@ -1,0 +1,72 @@
+// Which nodes keep a copy of something, or lead it. Nodes that see the same cluster choose the same, without asking
+// anyone, and a node that comes or goes changes only the choices that it is part of.
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "base/error.h"
+#include "base/ids.h"
+#include "base/rendezvous.h"
+#include "cluster/etcd/membership.h"
+#include "data/store/file.h"
+
+namespace tine {
+
+inline constexpr std::size_t kCopies = 3;
+
+// One life of a node. What it proved about its disk says nothing about its next life.
+struct Member {
+  NodeId node{};
+  etcd::Incarnation incarnation{};
+  TINE_FIELDS(node, incarnation)
+  bool operator==(const Member&) const = default;
+};
+
+// In place of a holder's incarnation, once it has found its copy damaged or etcd has gone back. No node ever has it.
+inline constexpr etcd::Incarnation kUnproven{};
+
+std::vector<NodeId> NodesOf(std::span<const Member> members);
+
+// The cluster as one node sees it, which may be out of date.
+struct ClusterView {
+  std::vector<std::uint32_t> hosts;  // By node id. Nodes with equal numbers fail together.
+  etcd::LiveNodes live;              // Without those that are registered but have failed: see health/verdict.h.
+  std::set<NodeId> silent;           // To this node. They are chosen only for want of others.
+  std::set<NodeId> slow;             // By the cluster's verdict. Likewise.
+  std::set<NodeId> inactive;         // Those that are being drained, of which the same is true; or have been removed.
+  std::set<NodeId> removed;
+  std::set<NodeId> failed;  // Registered, but not live.
+
+  std::size_t copies() const { return std::min(kCopies, hosts.size() - inactive.size()); }
+  bool IsWilling(NodeId node) const {
+    return live.contains(node) && !silent.contains(node) && !slow.contains(node) && !inactive.contains(node);
+  }
+  bool IsLive(const Member& member) const;
+  std::vector<NodeId> LiveNodes() const;
+  // The nodes of both lists, once each, in their order but for those that are not willing, which come last.
+  std::vector<NodeId> LiveFirst(std::vector<NodeId> nodes, std::span<const NodeId> more = {}) const;
+};
+
+inline PlacementKey KeyOf(RunId run) { return PlacementKey{std::to_underlying(run)}; }
+inline PlacementKey KeyOf(const FileRef& file) { return PlacementKey{std::hash<Hash>()(file.root)}; }
+
+// The nodes that did not take a copy, and why. kAbort means that the node answered, and its disk refused.
+using Failures = std::map<NodeId, Error>;
+
+// Up to copies() live nodes that have not failed: those of `current`, and then the best ranked, on different hosts
+// where there are enough.
+std::vector<Member> Place(const ClusterView& view, PlacementKey key, std::span<const Member> current = {},
+                          const Failures& failures = {});
+
+// The best ranked live node; `except` or an unwilling one only if there is no other.
+std::optional<Member> PickOne(const ClusterView& view, PlacementKey key, std::optional<NodeId> except = {});
+
+// Why Place gave too few: kAbort if so many disks refused that no node's return would help, or else kUnavailable.
+Error ExplainShortage(const ClusterView& view, const Failures& failures);
+
+}  // namespace tine

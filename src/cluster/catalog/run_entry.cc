@@ -1,0 +1,129 @@
+#include "cluster/catalog/run_entry.h"
+
+#include <set>
+
+namespace tine {
+namespace {
+
+constexpr std::uint8_t kFormatVersion = 6;
+
+template <class T>
+Result<T> DecodeVersioned(ByteView bytes, std::string_view what) {
+  if (bytes.empty() || bytes[0] != kFormatVersion) {
+    return Fail(ErrorKind::kBadInput, "{} has an unknown format; use the version of Tine that wrote it", what);
+  }
+  return Decode<T>(bytes.subspan(1), what, /*element_bytes=*/4 * bytes.size() + (32 << 20));
+}
+
+}  // namespace
+
+Result<SavedResults> SavedResults::Load(BlobSource& source, const FileRef& file) {
+  return DecodeVersioned<SavedResults>(TRY(FileReader(source, file).ReadAll()), "a run's record");
+}
+
+Result<FileRef> SavedResults::Save(BlobSink& sink) const { return WriteFile(sink, Encode(kFormatVersion, *this)); }
+
+Result<Part> Part::OfResults(const FileRef& file, BlobSource& source) {
+  Part part{.file = file, .role = PartRole::kResults};
+  for (const FileRef& named : TRY(ListFiles(part, source))) part.named_bytes += named == file ? 0 : named.size;
+  return part;
+}
+
+const Part* RunEntry::results() const {
+  const auto found = std::ranges::find_if(parts, &Part::is_results);
+  return found == parts.end() ? nullptr : &*found;
+}
+
+bool RunEntry::HasResultsOf(const RunEntry& other) const {
+  const auto file = [](const Part* results) { return results == nullptr ? FileRef() : results->file; };
+  return file(results()) == file(other.results());
+}
+
+bool RunEntry::acknowledged() const {
+  return stage == RunStage::kSettled && IsAnswer(status) && !has_lost_part &&
+         std::ranges::all_of(parts, [](const Part& part) { return part.holders.size() >= kCopies; });
+}
+
+std::vector<NodeId> RunEntry::Holders() const {
+  std::vector<Part> sorted = parts;
+  std::ranges::sort(sorted, std::greater(),
+                    [](const Part& part) { return std::tuple(part.is_results(), part.bytes(), part.file.root); });
+  std::vector<NodeId> nodes;
+  std::set<NodeId> seen;
+  for (const Part& part : sorted) {
+    for (const Member& holder : part.holders) {
+      if (seen.insert(holder.node).second) nodes.push_back(holder.node);
+    }
+  }
+  return nodes;
+}
+
+std::vector<NodeId> RunEntry::Keepers() const {
+  std::vector<NodeId> nodes = Holders();
+  if (trail && std::ranges::count(nodes, trail->node) == 0) nodes.push_back(trail->node);
+  return nodes;
+}
+
+RunSummary RunEntry::Summary() const {
+  return {id,
+          spec.name,
+          spec.user,
+          spec.priority,
+          spec.submit_time,
+          stage == RunStage::kRecorded ? RunStatus::kRunning : status,
+          acknowledged(),
+          stage == RunStage::kSettled ? gist : Gist()};
+}
+
+void RunEntry::LearnOfRestore(const RunEntry& other) {
+  if (other.restore_time <= restore_time) return;
+  restore_time = other.restore_time;
+  binned = other.binned;
+}
+
+void RunEntry::ForgetProofs() {
+  for (Part& part : parts) {
+    for (Member& holder : part.holders) holder.incarnation = kUnproven;
+  }
+}
+
+void RunEntry::MarkSettled(std::chrono::milliseconds now) {
+  stage = RunStage::kSettled;
+  end_time = now;
+  log.reset();
+}
+
+void RunEntry::EndWithoutResults(RunStatus final_status, std::string why) {
+  stage = RunStage::kSettled;
+  status = final_status;
+  reason = std::move(why);
+  gist = RunRecord{.status = status, .reason = reason}.gist();
+  log.reset();
+}
+
+StoredEntry StoredEntry::Checked(RunEntry entry, etcd::Revision revision) {
+  const Hash checksum = HashValues("stored entry", entry, revision);
+  return {std::move(entry), revision, checksum};
+}
+
+bool StoredEntry::IsDamaged() const {
+  return !checksum.empty() && checksum != HashValues("stored entry", entry, revision);
+}
+
+Bytes EncodeEntry(const RunEntry& entry) { return Encode(kFormatVersion, entry); }
+Result<RunEntry> DecodeEntry(ByteView bytes) { return DecodeVersioned<RunEntry>(bytes, "a run's entry"); }
+
+Result<std::vector<FileRef>> ListFiles(const Part& part, BlobSource& source) {
+  if (part.is_group()) {
+    auto files = TRY(Decode<std::vector<FileRef>>(TRY(FileReader(source, part.file).ReadAll()), "a list of inputs"));
+    files.push_back(part.file);
+    return files;
+  }
+  if (!part.is_results()) return std::vector{part.file};
+  SavedResults results = TRY(SavedResults::Load(source, part.file));
+  std::vector<FileRef> files = Manifest{.record = std::move(results.record), .input_log = results.input_log}.Files();
+  files.push_back(part.file);
+  return files;
+}
+
+}  // namespace tine

@@ -1,0 +1,171 @@
+// What the cluster knows of a run: its value in etcd, of which each node that holds part of the run keeps a copy.
+// docs/formats/catalog.md describes how it is stored.
+#pragma once
+
+#include <compare>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/catalog/placement.h"
+#include "cluster/etcd/era_store.h"
+#include "runs/run/manifest.h"
+
+namespace tine {
+
+// A run only ever moves down this list.
+enum class RunStage : std::uint8_t {
+  kOpen,      // Queued or running.
+  kRecorded,  // Its result is on its holders' disks and chosen for good, but they have not all been told so.
+  kSettled,   // They have. Only now may a client hear of the result.
+  kRemoved,   // Purged. A tombstone, so that the run is never mistaken for one that etcd has lost.
+  kLast = kRemoved,
+};
+
+// What a part's file holds.
+enum class PartRole : std::uint8_t {
+  kFile,        // The program, an input or a given log.
+  kResults,     // A SavedResults. The part includes all that this names.
+  kJob,         // A JobSpec that is too large for the entry.
+  kFirstGroup,  // From here on: a list of inputs, which the part includes.
+  kLast = kFirstGroup + 63,
+};
+
+// Files that are kept together.
+struct Part {
+  FileRef file;
+  PartRole role = PartRole::kFile;
+  std::vector<Member> holders;
+  std::uint64_t named_bytes = 0;  // Of its other files. It only sizes batches and time limits.
+  TINE_FIELDS(file, role, holders, named_bytes)
+  bool operator==(const Part&) const = default;
+
+  // With no holders yet. `file` holds a SavedResults.
+  static Result<Part> OfResults(const FileRef& file, BlobSource& source);
+  bool is_results() const { return role == PartRole::kResults; }
+  bool is_group() const { return role >= PartRole::kFirstGroup; }
+  bool names_files() const { return is_results() || is_group(); }
+  std::uint64_t bytes() const { return file.size + named_bytes; }
+  // A list takes a hash at least for each file that it names.
+  std::uint64_t most_files() const { return 1 + (names_files() ? file.size / sizeof(Hash) : 0); }
+  // False if some holder is only a place to look. No other node may then let go of its copy.
+  bool is_proved() const { return std::ranges::count(holders, kUnproven, &Member::incarnation) == 0; }
+};
+
+struct SavedResults {
+  RunRecord record;
+  FileRef input_log;  // Empty if the run was given its log.
+  TINE_FIELDS(record, input_log)
+
+  static Result<SavedResults> Load(BlobSource& source, const FileRef& file);
+  Result<FileRef> Save(BlobSink& sink) const;
+};
+
+// Names one copying of an input log to a set of replicas. Only one lead ever writes it.
+struct LogGeneration {
+  Epoch epoch{};
+  std::uint32_t number = 0;
+  TINE_FIELDS(epoch, number)
+  auto operator<=>(const LogGeneration&) const = default;
+};
+
+struct LogPlace {
+  LogGeneration generation;
+  std::vector<Member> replicas;
+  TINE_FIELDS(generation, replicas)
+};
+
+// A trail stays on the lead that wrote it. It is never copied, repaired or waited for.
+struct TrailPlace {
+  Trail files;
+  NodeId node{};
+  TINE_FIELDS(files, node)
+};
+
+// A run in the bin is hidden from users, and otherwise looked after like any other.
+struct Binning {
+  std::chrono::milliseconds time{};  // Since 1970.
+  bool expired = false;              // Or else somebody removed it.
+  bool is_timed = true;              // Or else too few clocks agreed on `time` for a purge to rest on it.
+  TINE_FIELDS(time, expired, is_timed)
+};
+
+struct RunEntry {
+  RunId id{};
+  std::uint64_t version = 0;  // Rises with each write, and outlives the loss of etcd. Its top half is era().
+  RunStage stage = RunStage::kOpen;
+  RunSpec spec;  // See LoadJob.
+  std::vector<Part> parts;
+
+  Member lead;  // Who is to bring it to kSettled.
+  Epoch epoch{};
+  std::uint32_t handovers = 0;  // How many leads gave it up while alive, and nodes crashed under it.
+  bool cancelled = false;
+  std::chrono::milliseconds start_time{};  // Since 1970, of the first claim, or of its import.
+  std::chrono::milliseconds end_time{};    // Likewise, of its settling by a lead.
+  std::optional<LogPlace> log;             // While it is open, once it has made a logged call.
+  std::uint64_t shown_appends = 0;         // Text that a client has seen may rest on this many appends to that log.
+
+  RunStatus status = RunStatus::kQueued;
+  std::string reason;  // For a run that ended without results.
+  Gist gist;
+  std::optional<TrailPlace> trail;
+  std::optional<RunId> excerpt;  // The latest that was submitted. It may since have been removed.
+  std::optional<Binning> binned;
+  // When it was last imported, or came out of the bin. Each such time is later than the last.
+  std::chrono::milliseconds restore_time{};
+  bool has_lost_part = false;  // Repair has heard from all who might have some part of its answer that they lack it.
+  TINE_FIELDS(id, version, stage, spec, parts, lead, epoch, handovers, cancelled, start_time, end_time, log, status,
+              reason, gist, trail, excerpt, binned, restore_time, shown_appends, has_lost_part)
+
+  // In which it was submitted, or last put back. A version of an earlier era may repeat one that etcd has forgotten, so
+  // a holder puts the run back before it lets go of anything.
+  etcd::Era era() const { return static_cast<etcd::Era>(version >> 32); }
+  static std::uint64_t FirstVersionOf(etcd::Era era) { return std::uint64_t{std::to_underlying(era)} << 32 | 1; }
+
+  // To a user, there is no such run.
+  bool removed() const { return stage == RunStage::kRemoved || binned; }
+  bool has_been_restored() const { return restore_time.count() != 0 && restore_time != start_time; }
+  const Part* results() const;
+  // Also if neither has any.
+  bool HasResultsOf(const RunEntry& other) const;
+  bool acknowledged() const;
+  // Each once: those of the results, then those of larger parts before those of smaller ones.
+  std::vector<NodeId> Holders() const;
+  // Those, and then the node that has the trail.
+  std::vector<NodeId> Keepers() const;
+  RunSummary Summary() const;
+
+  RunEntry Tombstone() const {
+    return {.id = id, .version = version, .stage = RunStage::kRemoved, .lead = lead, .restore_time = restore_time};
+  }
+  // If `other` has come out of the bin since this copy last did, takes its word on the bin. The versions cannot tell:
+  // whichever copy is put back into etcd first outranks all the others, however old it is.
+  void LearnOfRestore(const RunEntry& other);
+  // No copy counts until repair has proved it again.
+  void ForgetProofs();
+  // For a recorded run. `now` is since 1970.
+  void MarkSettled(std::chrono::milliseconds now);
+  // Ends an open run with nothing to show, which needs no disk but etcd's.
+  void EndWithoutResults(RunStatus final_status, std::string why);
+};
+
+// An entry as it was read from etcd or written there.
+struct StoredEntry {
+  RunEntry entry;
+  etcd::Revision revision = 0;  // 0: it is not in etcd.
+  // Made as it came from etcd or went there, and carried with it. Empty if somebody has put this one together.
+  Hash checksum;
+  TINE_FIELDS(entry, revision, checksum)
+
+  static StoredEntry Checked(RunEntry entry, etcd::Revision revision);
+  bool IsDamaged() const;
+};
+
+Bytes EncodeEntry(const RunEntry& entry);
+Result<RunEntry> DecodeEntry(ByteView bytes);
+
+// The files of a part. For the results or a group, this reads `part.file`.
+Result<std::vector<FileRef>> ListFiles(const Part& part, BlobSource& source);
+
+}  // namespace tine

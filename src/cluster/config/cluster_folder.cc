@@ -1,0 +1,130 @@
+#include "cluster/config/cluster_folder.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include "base/small_file.h"
+#include "base/worker_pool.h"
+#include "net/authority.h"
+
+namespace tine {
+namespace {
+
+namespace fs = std::filesystem;
+
+HostPort ListenAddress(const HostPort& address) {
+  if (IsIpAddress(address.host)) return address;
+  return {address.host == "localhost" ? "127.0.0.1" : "0.0.0.0", address.port};
+}
+
+struct NewNode {
+  NodeId id;
+  HostPort address;
+  NodeResources resources;
+  fs::path data_root;
+};
+
+Result<> WriteNode(const ClusterFolder& folder, const Authority& authority, const NewNode& node,
+                   const std::string& cluster_toml) {
+  const fs::path data_dir = node.data_root.empty() ? "data" : node.data_root / ToString(node.id);
+  TRY(authority.IssueToNode(node.id, node.address.host, folder.node_folder(node.id) / kCredentialsFolder));
+  TRY(WriteNodeFile(folder.node_file(node.id), node.id, ListenAddress(node.address), data_dir, node.resources));
+  return WriteSmallFile(folder.node_folder(node.id) / kClusterFile, cluster_toml);
+}
+
+// Many at once, so that their syncs share the disk's flushes.
+Result<> ForEachPath(const std::vector<fs::path>& paths, const std::function<Result<>(const fs::path&)>& work) {
+  constexpr std::size_t kThreads = 32;
+  std::vector<Result<>> results(paths.size());
+  ForEachInParallel(paths.size(), kThreads, [&](std::size_t i) { results[i] = work(paths[i]); });
+  for (const Result<>& result : results) TRY(result);
+  return {};
+}
+
+}  // namespace
+
+ClusterFolder::ClusterFolder(const fs::path& path) {
+  std::error_code ignored;
+  path_ = fs::absolute(path, ignored);
+}
+
+bool ClusterFolder::has_cluster() const { return access((path_ / kClusterFile).c_str(), F_OK) == 0; }
+
+std::vector<NodeId> ClusterFolder::ListNodes() const {
+  std::vector<NodeId> nodes;
+  std::error_code error;
+  for (fs::directory_iterator entry(path_ / "nodes", error); entry != end(entry); entry.increment(error)) {
+    if (const std::optional<NodeId> node = ParseNodeId(entry->path().filename().native())) nodes.push_back(*node);
+  }
+  return nodes;
+}
+
+Result<> ClusterFolder::Create(const ClusterConfig& cluster, const NodeResources& resources,
+                               const fs::path& data_root) const {
+  if (has_cluster()) return Fail(ErrorKind::kBadInput, "{} already holds a cluster; name a new folder", path_.string());
+  // Its data would be stranded under a new identity, and its credentials lost. One that was never started may go.
+  for (const NodeId node : ListNodes()) {
+    const Result<fs::path> data_dir = DataDirIn(node_file(node));
+    if (!data_dir || access(data_dir->c_str(), F_OK) != 0) continue;
+    return Fail(ErrorKind::kBadInput,
+                "{} holds a cluster that has lost its {}; copy that from {}, or name a new folder", path_.string(),
+                kClusterFile, node_folder(node).string());
+  }
+  TRY(MakeSyncedFolder(path_));
+  const Authority authority = TRY(Authority::Create(authority_folder()));
+  std::vector written = {authority_folder(), path_ / kCredentialsFolder};
+  const std::string cluster_toml = cluster.ToToml();
+  for (const NodeId node : cluster.AllNodes()) {
+    TRY(WriteNode(*this, authority, {node, cluster.address(node), resources, data_root}, cluster_toml));
+    written.push_back(node_folder(node));
+  }
+  TRY(authority.IssueToUser(kAdministrator, path_ / kCredentialsFolder));
+  TRY(ForEachPath(written, SyncTree));
+  return WriteSyncedFile(path_ / kClusterFile, cluster_toml);  // Last, for it marks the folder as whole.
+}
+
+Result<> ClusterFolder::AddNode(const ClusterConfig& cluster, NodeId node, const NodeResources& resources,
+                                const fs::path& data_root) const {
+  TRY(WriteNode(*this, TRY(Authority::Load(authority_folder())), {node, cluster.address(node), resources, data_root},
+                cluster.ToToml()));
+  return SyncTree(node_folder(node));
+}
+
+// Not on the folder itself, whose lock is held for as long as local nodes take to start.
+Result<Fd> ClusterFolder::TryLockConfig() const {
+  Fd lock = TRY(Fd::Open(path_ / kCredentialsFolder, O_RDONLY | O_DIRECTORY));
+  TRY(MakePrivateFolder(path_ / kCredentialsFolder));  // Or any account could hold the lock.
+  // A file system that has no locks is taken on trust.
+  if (flock(lock.get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK) return lock;
+  return Fail(ErrorKind::kUnavailable, "another command is changing the files in {}", path_.string());
+}
+
+Result<> ClusterFolder::Update(const ClusterConfig& cluster) const {
+  const std::string cluster_toml = cluster.ToToml();
+  std::vector<fs::path> files;
+  for (const char* kind : {"nodes", "users"}) {
+    std::error_code error;
+    for (fs::directory_iterator entry(path_ / kind, error); entry != end(entry); entry.increment(error)) {
+      const fs::path file = entry->path() / kClusterFile;
+      if (access(file.c_str(), F_OK) == 0) files.push_back(file);
+    }
+  }
+  TRY(ForEachPath(files, [&](const fs::path& file) { return WriteSyncedFile(file, cluster_toml); }));
+  return WriteSyncedFile(path_ / kClusterFile, cluster_toml);
+}
+
+bool ClusterFolder::has_unfinished_change() const { return access(unfinished_change_file().c_str(), F_OK) == 0; }
+
+Result<> ClusterFolder::BeginChange() const { return WriteSyncedFile(unfinished_change_file(), ""); }
+
+void ClusterFolder::EndChange() const { unlink(unfinished_change_file().c_str()); }
+
+Result<> ClusterFolder::AddUser(const std::string& user) const {
+  const ClusterConfig cluster = TRY(ClientConfig::Load(path_)).cluster;
+  TRY(TRY(Authority::Load(authority_folder())).IssueToUser(user, user_folder(user) / kCredentialsFolder));
+  TRY(WriteSmallFile(user_folder(user) / kClusterFile, cluster.ToToml()));
+  return SyncTree(user_folder(user));
+}
+
+}  // namespace tine

@@ -1,0 +1,354 @@
+#include "cluster/config/config.h"
+
+#include <fmt/ranges.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <set>
+#include <sstream>
+
+#include "base/allowance.h"
+#include "base/hash.h"
+#include "base/memory/budget.h"
+#include "base/small_file.h"
+#include "cluster/config/toml_file.h"
+
+namespace tine {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+constexpr std::uint64_t kMebibyte = 1 << 20;
+constexpr std::uint64_t kMinDefaultMemoryBytes = 128 * kMebibyte;
+constexpr std::uint64_t kMaxMemoryMebibytes = 1 << 26;
+constexpr std::uint64_t kMaxScrubMebibytes = 1 << 20;
+constexpr std::chrono::seconds kLongestLease{3600};
+constexpr std::string_view kCopyAgain = "copy the file again from the cluster's folder";
+
+// Reads addresses, no two of which may be the same.
+class DistinctAddresses {
+ public:
+  explicit DistinctAddresses(const TomlFile& file) : file_(file) {}
+
+  Result<HostPort> Read(const toml::node& value) {
+    HostPort address = TRY(file_.ToAddress(value));
+    if (!seen_.insert(address).second) return file_.Complain(value.source(), address.ToString() + " is used twice");
+    return address;
+  }
+
+ private:
+  const TomlFile& file_;
+  std::set<HostPort> seen_;
+};
+
+Result<const toml::array*> List(const TomlFile& file, std::string_view key) {
+  const toml::node* value = TRY(file.Require(file.root(), key));
+  if (value->is_array() && !value->as_array()->empty()) return value->as_array();
+  return file.Complain(value->source(), fmt::format("'{}' must be a list that is not empty", key));
+}
+
+constexpr std::pair<const char*, NodeState> kInactiveKeys[] = {{"draining", NodeState::kDraining},
+                                                               {"removed", NodeState::kRemoved}};
+
+Result<std::map<NodeId, NodeState>> InactiveNodes(const TomlFile& file, std::size_t nodes) {
+  std::map<NodeId, NodeState> inactive;
+  for (const auto& [key, state] : kInactiveKeys) {
+    if (!file.root().contains(key)) continue;
+    for (const toml::node& value : *TRY(List(file, key))) inactive[TRY(file.ToNode(value, key, nodes))] = state;
+  }
+  return inactive;
+}
+
+Result<std::chrono::seconds> Seconds(const TomlFile& file, std::string_view key, std::chrono::seconds longest,
+                                     std::chrono::seconds otherwise = {}) {
+  return std::chrono::seconds(TRY(file.Count(key, longest.count())).value_or(otherwise.count()));
+}
+
+Result<std::vector<etcd::MemberAddress>> ReadMembers(const TomlFile& file, std::size_t nodes,
+                                                     DistinctAddresses& addresses) {
+  std::vector<etcd::MemberAddress> members;
+  for (const toml::node& value : *TRY(List(file, "etcd"))) {
+    const toml::table* member = value.as_table();
+    if (!member) return file.Complain(value.source(), "each member of etcd must be a table");
+    TRY(file.CheckKeys(*member, {"node", "client", "peer"}));
+    const NodeId node = TRY(file.Node(*member, "node", nodes));
+    if (std::ranges::count(members, node, &etcd::MemberAddress::node) > 0)
+      return file.Complain(value.source(), "a node can run only one member of etcd");
+    HostPort client = TRY(addresses.Read(*TRY(file.Require(*member, "client"))));
+    HostPort peer = TRY(addresses.Read(*TRY(file.Require(*member, "peer"))));
+    members.push_back({node, std::move(client), std::move(peer)});
+  }
+  return members;
+}
+
+constexpr std::pair<const char*, std::string etcd::SiteEtcd::*> kSiteFiles[] = {
+    {"cacert", &etcd::SiteEtcd::ca_file}, {"cert", &etcd::SiteEtcd::cert_file}, {"key", &etcd::SiteEtcd::key_file}};
+
+// A node with another prefix would find no runs there, and take itself for the first of a new cluster.
+std::string ChecksumOfPrefix(const etcd::SiteEtcd& site) {
+  return HashValues("prefix", site.prefix).Hex().substr(0, 16);
+}
+
+Result<etcd::SiteEtcd> ReadSiteEtcd(const TomlFile& file, const toml::node& value) {
+  const toml::table* table = value.as_table();
+  if (!table) return file.Complain(value.source(), "'site_etcd' must be a table");
+  TRY(file.CheckKeys(*table, {"endpoints", "prefix", "prefix_checksum", "cacert", "cert", "key"}));
+  etcd::SiteEtcd site{.prefix = TRY(file.Text(*table, "prefix"))};
+  if (const toml::node* sum = table->get("prefix_checksum");
+      sum && sum->value<std::string>() != ChecksumOfPrefix(site)) {
+    return file.Complain(sum->source(), fmt::format("'prefix' is damaged, or has been edited; {}", kCopyAgain));
+  }
+  for (const auto& [key, field] : kSiteFiles) {
+    if (table->contains(key)) site.*field = TRY(file.Text(*table, key));
+  }
+  const toml::array* list = TRY(file.Require(*table, "endpoints"))->as_array();
+  if (!list || list->empty()) return file.Complain(value.source(), "'endpoints' must be a list that is not empty");
+  std::vector<std::string> urls;
+  for (const toml::node& url : *list) urls.push_back(url.value_or(std::string()));
+  if (const Result<> set = site.SetEndpoints(urls); !set) return file.Complain(list->source(), set.error().message);
+  return site;
+}
+
+std::string SiteEtcdToml(const etcd::SiteEtcd& site) {
+  toml::array urls;
+  for (const std::string& url : site.Urls()) urls.push_back(url);
+  toml::table table{{"endpoints", urls}, {"prefix", site.prefix}, {"prefix_checksum", ChecksumOfPrefix(site)}};
+  for (const auto& [key, field] : kSiteFiles) {
+    if (!(site.*field).empty()) table.insert(key, site.*field);
+  }
+  return (std::ostringstream() << "\n[site_etcd]\n" << table << "\n").str();
+}
+
+// The highest generation wins, all over the cluster. So one wrong digit could let an old file undo every change since,
+// or pass on a setting that nobody made.
+std::string ChecksumOf(const ClusterConfig& config) {
+  return HashValues("cluster.toml", config.Shared()).Hex().substr(0, 16);
+}
+
+Result<ClusterId> ReadId(const TomlFile& file) {
+  const toml::node* value = file.root().get("cluster_id");
+  if (!value) {
+    return file.Complain(file.root().source(),
+                         "it has no 'cluster_id', so it is damaged or of an earlier format; copy it again from the "
+                         "cluster's folder, or use the release that made it");
+  }
+  if (const std::optional<ClusterId> id = ParseClusterId(value->value_or(std::string()))) return *id;
+  return file.Complain(value->source(), fmt::format("'cluster_id' is damaged; {}", kCopyAgain));
+}
+
+Result<fs::path> DataDir(const TomlFile& file) { return file.Path("data_dir", "data"); }
+
+std::string TextWithResources(toml::table table, const NodeResources& resources) {
+  if (resources.slots) table.insert_or_assign("slots", *resources.slots);
+  if (const auto bytes = resources.memory_bytes) {
+    table.insert_or_assign("memory_mib", static_cast<std::int64_t>((*bytes + kMebibyte - 1) / kMebibyte));
+  }
+  return (std::ostringstream() << table << "\n").str();
+}
+
+}  // namespace
+
+Retention Longer(const Retention& a, const Retention& b) {
+  const auto longer = [](std::chrono::seconds x, std::chrono::seconds y) {
+    return std::min(x, y).count() == 0 ? std::chrono::seconds(0) : std::max(x, y);
+  };
+  return {longer(a.ok, b.ok), longer(a.not_ok, b.not_ok), longer(a.bin, b.bin)};
+}
+
+Result<ClusterConfig> ClusterConfig::Load(const fs::path& path) {
+  const TomlFile file = TRY(TomlFile::Parse(path));
+  TRY(file.CheckKeys(
+      file.root(), {"cluster_id", "nodes", "node_count", "etcd", "site_etcd", "lease_seconds", "generation", "checksum",
+                    "draining", "removed", "keep_ok_seconds", "keep_not_ok_seconds", "keep_bin_seconds"}));
+  ClusterConfig config{.id = TRY(ReadId(file))};
+  config.generation = TRY(file.Count("generation", INT64_MAX)).value_or(0);
+  config.lease = TRY(Seconds(file, "lease_seconds", kLongestLease, config.lease));
+  config.retention = {TRY(Seconds(file, "keep_ok_seconds", Retention::kLongest)),
+                      TRY(Seconds(file, "keep_not_ok_seconds", Retention::kLongest))};
+  // A count is never 0, and here leaving it out means the default.
+  const bool bin_is_for_ever = file.root()["keep_bin_seconds"].value<std::int64_t>() == 0;
+  config.retention.bin =
+      bin_is_for_ever ? 0s : TRY(Seconds(file, "keep_bin_seconds", Retention::kLongest, config.retention.bin));
+
+  const toml::array& nodes = *TRY(List(file, "nodes"));
+  config.inactive = TRY(InactiveNodes(file, nodes.size()));
+  DistinctAddresses addresses(file);
+  for (const toml::node& value : nodes) {
+    const bool removed = config.state(NodeId(config.nodes.size())) == NodeState::kRemoved;
+    config.nodes.push_back(TRY(removed ? file.ToAddress(value) : addresses.Read(value)));
+  }
+  if (const toml::node* site = file.root().get("site_etcd")) {
+    if (file.root().contains("etcd")) return file.Complain(site->source(), "give 'etcd' or 'site_etcd', but not both");
+    config.site_etcd = TRY(ReadSiteEtcd(file, *site));
+  } else {
+    config.etcd = TRY(ReadMembers(file, nodes.size(), addresses));
+  }
+  // A file that no command has changed may be edited, and has no checksum. But one wrong byte can turn a node's line
+  // into a comment, and a node that knows of only two keeps only two copies.
+  if (const toml::node* count = file.root().get("node_count"); count && count->value<std::size_t>() != nodes.size()) {
+    return file.Complain(count->source(), fmt::format("'nodes' or 'node_count' is damaged; {}", kCopyAgain));
+  }
+  if (const toml::node* sum = file.root().get("checksum"); sum && sum->value<std::string>() != ChecksumOf(config)) {
+    return file.Complain(
+        sum->source(), fmt::format("'generation' is damaged, or another value is, or has been edited; {}", kCopyAgain));
+  }
+  return config;
+}
+
+std::string ClusterConfig::ToToml() const {
+  std::string text = fmt::format("lease_seconds = {}\nnode_count = {}\nnodes = [\n", lease.count(), nodes.size());
+  for (std::size_t i = 0; i < nodes.size(); ++i) text += fmt::format("  \"{}\",  # n{}\n", nodes[i].ToString(), i);
+  text += fmt::format("]\ncluster_id = \"{}\"\n", ToString(id));
+  for (const auto& [key, state] : kInactiveKeys) {
+    std::vector<std::string> names;
+    for (const NodeId node : NodesIn(state)) names.push_back(ToString(node));
+    if (!names.empty()) text += fmt::format("{} = [\"{}\"]\n", key, fmt::join(names, "\", \""));
+  }
+  const auto add_count = [&](std::string_view key, std::uint64_t count) {
+    if (count != 0) text += fmt::format("{} = {}\n", key, count);
+  };
+  add_count("keep_ok_seconds", retention.ok.count());
+  add_count("keep_not_ok_seconds", retention.not_ok.count());
+  if (retention.bin != Retention().bin) text += fmt::format("keep_bin_seconds = {}\n", retention.bin.count());
+  add_count("generation", generation);
+  if (generation != 0) text += fmt::format("checksum = \"{}\"\n", ChecksumOf(*this));
+  if (site_etcd) text += SiteEtcdToml(*site_etcd);
+  for (const auto& [node, client, peer] : etcd) {
+    text += fmt::format("\n[[etcd]]\nnode = \"{}\"\nclient = \"{}\"\npeer = \"{}\"\n", ToString(node),
+                        client.ToString(), peer.ToString());
+  }
+  return text;
+}
+
+void ClusterConfig::Adopt(ClusterConfig later) {
+  later.site_etcd = std::move(site_etcd);
+  *this = std::move(later);
+}
+
+ClusterConfig ClusterConfig::Shared() const {
+  ClusterConfig shared = *this;
+  shared.site_etcd.reset();
+  return shared;
+}
+
+std::string ClusterConfig::Greeting() const { return ToString(id) + (site_etcd ? " under " + site_etcd->prefix : ""); }
+
+std::optional<std::size_t> ClusterConfig::EtcdPosition(NodeId node) const {
+  const auto member = std::ranges::find(etcd, node, &etcd::MemberAddress::node);
+  if (member == etcd.end()) return std::nullopt;
+  return member - etcd.begin();
+}
+
+bool ClusterConfig::PublishesRoster(NodeId node) const {
+  if (!etcd.empty()) return EtcdPosition(node).has_value();
+  // If they are all down, nobody learns who else is. So they are spread out, since neighbours tend to share a rack.
+  constexpr std::size_t kPublishers = 8;
+  const std::vector<NodeId> active = NodesIn(NodeState::kActive);
+  const std::size_t place = std::ranges::find(active, node) - active.begin();
+  return place < active.size() && place * kPublishers % active.size() < kPublishers;
+}
+
+std::vector<NodeId> ClusterConfig::NodesIn(NodeState wanted) const {
+  std::vector<NodeId> found;
+  for (std::uint32_t id = 0; id < nodes.size(); ++id) {
+    if (state(NodeId{id}) == wanted) found.push_back(NodeId{id});
+  }
+  return found;
+}
+
+std::vector<NodeId> ClusterConfig::AllNodes() const {
+  std::vector<NodeId> all;
+  std::ranges::merge(NodesIn(NodeState::kActive), NodesIn(NodeState::kDraining), std::back_inserter(all));
+  return all;
+}
+
+Result<> ClusterConfig::CheckHas(NodeId node) const {
+  if (std::to_underlying(node) < nodes.size() && state(node) != NodeState::kRemoved) return {};
+  return Fail(ErrorKind::kBadInput, "the cluster has no node {}; see `tine cluster status`", ToString(node));
+}
+
+bool ClusterConfig::Valid() const {
+  const auto is_seated = [&](const etcd::MemberAddress& member) { return CheckHas(member.node).has_value(); };
+  const auto is_inactive = [&](const auto& node) {
+    return std::to_underlying(node.first) < nodes.size() && node.second != NodeState::kActive;
+  };
+  return std::ranges::all_of(etcd, is_seated) && std::ranges::all_of(inactive, is_inactive) &&
+         inactive.size() < nodes.size() && lease.count() > 0 && lease <= kLongestLease;
+}
+
+Result<NodeConfig> NodeConfig::Load(const fs::path& path) {
+  const TomlFile file = TRY(TomlFile::Parse(path));
+  const toml::table& root = file.root();
+  TRY(file.CheckKeys(
+      root, {"id", "listen", "data_dir", "slots", "memory_mib", "scrub_mib_per_second", "credentials", "cluster"}));
+  const toml::node& listen = *TRY(file.Require(root, "listen"));
+
+  NodeConfig config;
+  config.listen = TRY(file.ToAddress(listen));
+  if (!IsIpAddress(config.listen.host)) {
+    return file.Complain(listen.source(), "listen at an IP address, such as 0.0.0.0");
+  }
+  config.data_dir = TRY(DataDir(file));
+  config.credentials = TRY(file.Path("credentials", kCredentialsFolder));
+  const NodeResources given{
+      TRY(file.Count("slots", kMaxSlots)),
+      TRY(file.Count("memory_mib", kMaxMemoryMebibytes)).transform([](auto mib) { return mib * kMebibyte; })};
+  const Result<NodeResources> resources = given.OnThisHost();
+  if (!resources) return file.Complain(root.source(), resources.error().message);
+  config.slots = *resources->slots;
+  config.memory_bytes = *resources->memory_bytes;
+  if (const auto mib = TRY(file.Count("scrub_mib_per_second", kMaxScrubMebibytes))) {
+    config.scrub_bytes_per_second = *mib * kMebibyte;
+  }
+  config.cluster_file = TRY(file.Path("cluster", kClusterFile));
+  config.cluster = TRY(ClusterConfig::Load(config.cluster_file));
+  const Result<ClusterConfig> saved = ClusterConfig::Load(config.data_dir / kClusterFile);
+  if (saved && saved->id == config.cluster.id && saved->generation > config.cluster.generation) {
+    config.cluster.Adopt(*saved);
+  }
+  config.id = TRY(file.Node(root, "id", config.cluster.nodes.size()));
+  return config;
+}
+
+Result<NodeResources> NodeResources::OnThisHost(unsigned nodes) const {
+  const unsigned cores = AllowedCores();
+  const std::uint64_t least_bytes = LeastMemoryBytes(slots.value_or(1));
+  const std::uint64_t bytes =
+      memory_bytes.value_or(std::max({AllowedMemoryBytes() / 2 / nodes, kMinDefaultMemoryBytes, least_bytes}));
+  if (bytes < least_bytes) {
+    return Fail(ErrorKind::kBadInput, "a node{} cannot stay within {} MiB of memory; give it at least {} MiB",
+                slots ? fmt::format(" with {} slots", *slots) : "", bytes / kMebibyte, least_bytes / kMebibyte);
+  }
+  return NodeResources{slots.value_or(std::min((cores + nodes - 1) / nodes, MostSlotsWithin(bytes))), bytes};
+}
+
+Result<> WriteNodeFile(const fs::path& file, NodeId id, const HostPort& listen, const fs::path& data_dir,
+                       const NodeResources& resources) {
+  const toml::table table{{"id", ToString(id)}, {"listen", listen.ToString()}, {"data_dir", data_dir.string()}};
+  return WriteSmallFile(file, TextWithResources(table, resources));
+}
+
+Result<> UpdateNodeFile(const fs::path& file, const NodeResources& resources) {
+  const std::string text = TextWithResources(TRY(TomlFile::Parse(file)).root(), resources);
+  return ReadSmallFile(file) == text ? Result<>() : WriteSyncedFile(file, text);
+}
+
+Result<fs::path> DataDirIn(const fs::path& node_file) { return DataDir(TRY(TomlFile::Parse(node_file))); }
+
+Result<ClientConfig> ClientConfig::Load(const fs::path& folder) {
+  if (access((folder / kClusterFile).c_str(), F_OK) != 0 && (errno == ENOENT || errno == ENOTDIR)) {
+    return Fail(ErrorKind::kBadInput,
+                "there is no cluster in {0}; start one with `tine cluster up --cluster {0} --nodes N`",
+                folder.string());
+  }
+  ClientConfig config;
+  config.cluster = TRY(ClusterConfig::Load(folder / kClusterFile));
+  config.credentials = TRY(Credentials::Load(folder / kCredentialsFolder));
+  if (std::holds_alternative<NodeId>(config.credentials.identity())) {
+    return Fail(ErrorKind::kBadInput, "{} is a node's folder; name the cluster's, or a user's", folder.string());
+  }
+  return config;
+}
+
+}  // namespace tine

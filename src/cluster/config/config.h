@@ -1,0 +1,143 @@
+// The two configuration files. docs/operations.md describes them for people.
+#pragma once
+
+#include <algorithm>
+#include <chrono>
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+#include "base/ids.h"
+#include "cluster/config/cluster_id.h"
+#include "cluster/etcd/site_etcd.h"
+#include "net/credentials.h"
+#include "net/host_port.h"
+
+namespace tine {
+
+// The folder of a node and that of a client each hold these two.
+inline constexpr const char* kClusterFile = "cluster.toml";
+inline constexpr const char* kCredentialsFolder = "credentials";
+
+inline constexpr const char* kAdministrator = "admin";  // The user whose credential is in the cluster's own folder.
+
+inline constexpr const char* kEtcdFolder = "etcd";  // In the data folder of a node that runs a member.
+
+enum class NodeState : std::uint8_t {
+  kActive,
+  kDraining,  // It gets nothing new, and its copies and its seat in etcd go elsewhere.
+  kRemoved,   // For good. Its id is never used again, and no node speaks to it.
+  kLast = kRemoved,
+};
+
+// For how long after its end a run is kept, and then for how long it waits in the bin. 0: for ever.
+struct Retention {
+  static constexpr std::chrono::seconds kLongest = std::chrono::days(36'500);
+  // Expiry gains room: in etcd about 960 bytes for a small run, and on disk the run's three copies, which was not
+  // measured. It is off because a wrong period deletes results. Turn it on, with `tine cluster retain`, before disks or
+  // etcd fill. See journal/bin.md, and journal/bugs/S5-etcd-fills-for-good.md for the figure.
+  std::chrono::seconds ok{};
+  std::chrono::seconds not_ok{};
+  std::chrono::seconds bin = std::chrono::days(7);
+  TINE_FIELDS(ok, not_ok, bin)
+  bool Valid() const { return std::min({ok, not_ok, bin}).count() >= 0 && std::max({ok, not_ok, bin}) <= kLongest; }
+  bool operator==(const Retention&) const = default;
+};
+
+// The times that a command gives.
+struct RetentionChange {
+  std::optional<std::chrono::seconds> ok;
+  std::optional<std::chrono::seconds> not_ok;
+  std::optional<std::chrono::seconds> bin;
+  TINE_FIELDS(ok, not_ok, bin)
+  bool empty() const { return !ok && !not_ok && !bin; }
+};
+
+// Keeps each kind of run for as long as either does.
+Retention Longer(const Retention& a, const Retention& b);
+
+// cluster.toml: the same for every node and client. Once it has been changed on a running cluster, etcd has the latest.
+struct ClusterConfig {
+  ClusterId id{};
+  std::vector<HostPort> nodes;            // By id. Nodes with equal `host`s are taken to fail together.
+  std::vector<etcd::MemberAddress> etcd;  // Empty if there is a `site_etcd`.
+  std::chrono::seconds lease{5};          // How long a silent node counts as live.
+  std::map<NodeId, NodeState> inactive;
+  Retention retention;
+  std::uint64_t generation = 0;  // How often it has been changed.
+  // Each folder goes by its own file for this, and it is never sent: it must be possible to change it when etcd has
+  // moved.
+  std::optional<etcd::SiteEtcd> site_etcd;
+  TINE_FIELDS(id, nodes, etcd, lease, inactive, retention, generation)
+  bool Valid() const;
+  bool operator==(const ClusterConfig&) const = default;
+
+  static Result<ClusterConfig> Load(const std::filesystem::path& file);
+  std::string ToToml() const;
+  // Becomes `later`, but keeps its `site_etcd`.
+  void Adopt(ClusterConfig later);
+  // What every folder must agree on: all but the `site_etcd`.
+  ClusterConfig Shared() const;
+  // What nodes must have in common to work together.
+  std::string Greeting() const;
+
+  // Which member of etcd the node runs, if any.
+  std::optional<std::size_t> EtcdPosition(NodeId node) const;
+  // Whether it is one of the few nodes that keep the roster of live nodes.
+  bool PublishesRoster(NodeId node) const;
+  const HostPort& address(NodeId node) const { return nodes[std::to_underlying(node)]; }
+  NodeState state(NodeId node) const { return inactive.contains(node) ? inactive.at(node) : NodeState::kActive; }
+  std::vector<NodeId> NodesIn(NodeState state) const;
+  // All but those that have been removed.
+  std::vector<NodeId> AllNodes() const;
+  // kBadInput unless it is one of those.
+  Result<> CheckHas(NodeId node) const;
+};
+
+// node.toml, as given to `tine node --config`. Paths in the file are relative to its folder; once loaded, absolute.
+struct NodeConfig {
+  NodeId id{};
+  HostPort listen;
+  std::filesystem::path data_dir;  // All that the node stores.
+  std::filesystem::path credentials;
+  unsigned slots = 0;              // If the file does not say: one for each processor, if the memory allows.
+  std::uint64_t memory_bytes = 0;  // If the file does not say: half of the host's, or of the control group's.
+  std::uint64_t scrub_bytes_per_second = 16 << 20;
+  ClusterConfig cluster;               // Or, if that is later, the one that the node last saved in `data_dir`.
+  std::filesystem::path cluster_file;  // The one that node.toml names.
+
+  static Result<NodeConfig> Load(const std::filesystem::path& file);
+};
+
+inline constexpr unsigned kMaxSlots = 4096;
+
+// What may be chosen for a node.
+struct NodeResources {
+  std::optional<unsigned> slots;
+  std::optional<std::uint64_t> memory_bytes;
+
+  bool any() const { return slots || memory_bytes; }
+  // With what is missing filled in, for one of `nodes` nodes on this host. Fails if the memory is too little.
+  Result<NodeResources> OnThisHost(unsigned nodes = 1) const;
+};
+
+Result<> WriteNodeFile(const std::filesystem::path& file, NodeId id, const HostPort& listen,
+                       const std::filesystem::path& data_dir, const NodeResources& resources);
+// Changes what `resources` gives, and keeps the rest.
+Result<> UpdateNodeFile(const std::filesystem::path& file, const NodeResources& resources);
+
+// Reads that alone.
+Result<std::filesystem::path> DataDirIn(const std::filesystem::path& node_file);
+
+// What `--cluster DIR` names.
+struct ClientConfig {
+  ClusterConfig cluster;
+  Credentials credentials;
+
+  static Result<ClientConfig> Load(const std::filesystem::path& folder);
+};
+
+}  // namespace tine

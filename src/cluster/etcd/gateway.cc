@@ -1,0 +1,376 @@
+#include "cluster/etcd/gateway.h"
+
+#include <algorithm>
+#include <random>
+
+#include "base/threads.h"
+#include "cluster/etcd/gateway_json.h"
+#include "cluster/etcd/pause.h"
+
+namespace tine::etcd {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr milliseconds kFirstPause{10};  // After each round of the members. It doubles.
+constexpr milliseconds kLongestPause{160};
+constexpr milliseconds kLeastPatience{400};
+// A client that gives up on a member costs another a handshake. If all do so too often, etcd does nothing else.
+constexpr milliseconds kPatiencePerClient{4};
+constexpr milliseconds kJitterPerClient{2};
+constexpr int kMostJitters = 4;
+constexpr milliseconds kMemory{10'000};         // Of a slow call.
+constexpr std::size_t kMaxIdleConnections = 4;  // To each member.
+
+constexpr milliseconds kSparesInterval{200};
+
+// Far less than it takes to acknowledge a run, stop etcd, restore it and start it.
+constexpr milliseconds kQuickestRestoration{50};
+
+// A stream's messages have their headers further in.
+std::uint64_t TermOf(const Json& response) {
+  return NumberField(Field(response.contains("result") ? Field(response, "result") : response, "header"), "raft_term");
+}
+
+// When its process began, to a hundredth of a second.
+std::string ProcessOf(GatewayConnection& member) {
+  const std::string metrics = member.Get("/metrics", Gateway::kPatience).value_or("");
+  const std::size_t place = metrics.find("\nprocess_start_time_seconds ");
+  return place == metrics.npos ? "" : metrics.substr(place, metrics.find('\n', place + 1) - place);
+}
+
+std::vector<MemberAddress> Shuffled(std::vector<MemberAddress> members, std::size_t first) {
+  std::swap(members.front(), members[first % members.size()]);
+  std::shuffle(members.begin() + 1, members.end(), std::random_device());
+  return members;
+}
+
+}  // namespace
+
+Gateway::Gateway(std::vector<MemberAddress> members, std::size_t first, Access access, std::size_t clients,
+                 std::string mark_key)
+    : access_(std::move(access)),
+      clients_(static_cast<int>(clients)),
+      mark_key_(std::move(mark_key)),
+      members_(Shuffled(std::move(members), first)) {
+  if (is_sites() && members_.size() > 1)
+    spares_keeper_ = StartThread([this](const std::stop_token& stop) { KeepSpares(stop); });
+}
+
+void Gateway::KeepSpares(const std::stop_token& stop) {
+  do {
+    for (const MemberAddress& member : std::get<SiteEtcd>(access_).Members()) {
+      if (const std::lock_guard lock(spares_mutex_);
+          spares_.contains(member.node) && spares_.at(member.node).connection->Reusable()) {
+        continue;
+      }
+      auto spare = GatewayConnection::Open(member, access_, kPatience, stop);
+      if (!spare) continue;
+      std::string process = ProcessOf(**spare);
+      if (!(*spare)->Reusable()) continue;
+      const Result<Json> status = (*spare)->Call("maintenance/status", Json::object(), kPatience, stop);
+      if (!status) continue;
+      const std::lock_guard lock(spares_mutex_);
+      spares_[member.node] = {*std::move(spare), std::move(process), TermOf(*status)};
+    }
+  } while (PauseUntil(After(kSparesInterval + Jitter()), stop) && !cancelled());
+}
+
+void Gateway::AskSparesIfInDoubt(Deadline opened, const std::stop_token& stop) {
+  const auto doubts = [&] {
+    const std::lock_guard lock(mutex_);
+    return continuity_.Doubts(opened, std::chrono::steady_clock::now());
+  };
+  if (!is_sites() || !doubts()) return;
+  const std::lock_guard spares_lock(spares_mutex_);
+  for (const auto& [member, spare] : spares_) {
+    GatewayConnection& connection = *spare.connection;
+    if (!connection.Reusable() || !doubts()) continue;
+    if (const std::lock_guard lock(mutex_); !continuity_.Knows(connection.opened())) continue;
+    const Deadline began = std::chrono::steady_clock::now();
+    const Result<std::uint64_t> term = ReadThrough(connection, stop);
+    if (!term) continue;
+    const std::lock_guard lock(mutex_);
+    NoteAnswerLocked(connection.opened(), began, *term);
+  }
+}
+
+void Gateway::SeekSurvivorIfNew(std::uint64_t term, NodeId answerer, const std::stop_token& stop) {
+  // 0 if there is nothing to seek.
+  const auto term_before = [&] {
+    const std::lock_guard lock(mutex_);
+    return term > std::max(continuity_.term(), survived_term_) ? continuity_.term() : 0;
+  };
+  if (!is_sites() || reach_ != Reach::kDirect || term_before() == 0) return;
+  const std::lock_guard spares_lock(spares_mutex_);
+  if (const std::uint64_t before = term_before(); before != 0) FindSurvivor(before, term, answerer, stop);
+}
+
+bool Gateway::FindSurvivor(std::uint64_t term_before, std::uint64_t term, NodeId answerer,
+                           const std::stop_token& stop) {
+  const Mark before = mark();
+  if (before.revision != 0) term_before = std::min(term_before, before.term);  // A later one may have come twice.
+  std::vector<NodeId> members = this->members();
+  std::ranges::partition(members, [&](NodeId member) { return member == answerer; });  // Another may be hung.
+  for (const NodeId member : members) {
+    const auto found = spares_.find(member);
+    if (found == spares_.end() || !found->second.connection->Reusable()) continue;
+    const Spare& spare = found->second;
+    if (spare.process.empty() || spare.term > term_before) continue;
+    const auto if_marked = [&](Operation operation) {
+      const Json request = ToJsonOrLater({{{mark_key_, before.revision}}, {std::move(operation)}});
+      return spare.connection->Call("kv/txn", request, kPatience / 2, stop);
+    };
+    Result<Json> answer = if_marked(Put{mark_key_, ""});
+    const bool is_refused = answer && ToRefusal(*answer);
+    if (is_refused) answer = if_marked(Get{mark_key_});
+    if (!answer || !ToOutcome(*answer).succeeded || TermOf(*answer) < term) continue;
+    if (ProcessOf(*spare.connection) != spare.process) {
+      spares_.erase(found);
+      continue;
+    }
+    const std::lock_guard lock(mutex_);
+    survived_term_ = std::max(survived_term_, term);
+    if (!is_refused && mark_ == before) mark_ = {TermOf(*answer), RevisionOf(*answer)};
+    return true;
+  }
+  return false;
+}
+
+// Returns the term. Only a member that is part of a quorum answers.
+Result<std::uint64_t> Gateway::ReadThrough(GatewayConnection& spare, const std::stop_token& stop) {
+  const Json read = ToJson({.then = {Get{std::get<SiteEtcd>(access_).prefix + "any"}}});
+  const Json answer = TRY(spare.Call("kv/txn", read, kPatience / 2, stop));
+  if (const std::optional<Refusal> refusal = ToRefusal(answer)) return std::unexpected(refusal->error);
+  return TermOf(answer);
+}
+
+void Gateway::NoteAnswerLocked(Deadline opened, Deadline began, std::uint64_t term) {
+  const Deadline now = std::chrono::steady_clock::now();
+  const bool is_survived = reach_ == Reach::kDirect && term <= std::max(continuity_.term(), survived_term_);
+  continuity_.OnTerm(term, members_.size() > 1 && (!is_sites() || is_survived), now);
+  continuity_.OnAnswer(opened, began, now);
+}
+
+void Gateway::SetMembers(std::vector<MemberAddress> members, std::size_t first) {
+  const std::lock_guard lock(mutex_);
+  if (std::ranges::is_permutation(members, members_)) return;
+  members_ = Shuffled(std::move(members), first);
+  idle_.clear();
+  std::exchange(abandon_first_, {}).request_stop();
+}
+
+milliseconds Gateway::Jitter() const {
+  return milliseconds(std::random_device()() % (kJitterPerClient.count() * clients_));
+}
+
+std::vector<NodeId> Gateway::members() {
+  const std::lock_guard lock(mutex_);
+  std::vector<NodeId> nodes;
+  nodes.reserve(members_.size());
+  for (const MemberAddress& member : members_) nodes.push_back(member.node);
+  return nodes;
+}
+
+Result<Json> Gateway::Call(std::string_view method, const Json& request, Repeat repeat, const std::stop_token& stop,
+                           milliseconds patience) {
+  return TRY(Ask(method, request, repeat, stop, {}, kPersistence, patience)).response;
+}
+
+Result<Gateway::Answer> Gateway::Ask(std::string_view method, const Json& request, Repeat repeat,
+                                     const std::stop_token& stop, std::span<const NodeId> except,
+                                     milliseconds persistence, milliseconds patience) {
+  const EitherStop stopped(stop, cancel_.get_token());
+  const std::size_t members = this->members().size();
+  const Deadline give_up = After(persistence);
+  const milliseconds first_patience = repeat == Repeat::kAlways && members > 1 ? FirstPatience() : patience;
+  milliseconds pause = kFirstPause;
+  for (std::size_t attempts = 1; !stopped.token().stop_requested(); ++attempts) {
+    // It doubles after two members, since the first two may be a paused one and one that waits for an election.
+    const milliseconds allowed =
+        std::min(first_patience * (1 << std::min<std::size_t>((attempts - 1) / 2, 3)), patience);
+    Result<Line> line = Open(stopped.token(), allowed, except);
+    const Deadline began = std::chrono::steady_clock::now();
+    Refusal refusal{line ? Error() : line.error(), /*harmless=*/true};
+    if (line) {
+      Result<Json> response = line->connection->Call(method, request, allowed, stopped.token());
+      const std::optional<Refusal> refused = response ? ToRefusal(*response) : Refusal{response.error()};
+      if (!refused || refused->error.kind != ErrorKind::kUnavailable) {
+        const NodeId member = line->member;
+        SeekSurvivorIfNew(TermOf(*response), member, stopped.token());
+        AskSparesIfInDoubt(line->connection->opened(), stopped.token());
+        Keep(*std::move(line), began, TermOf(*response));
+        if (refused) return std::unexpected(refused->error);
+        return Answer{member, *std::move(response)};
+      }
+      if (stopped.token().stop_requested()) break;
+      if (!response) NoteFailure(began, allowed);
+      Abandon(line->member);
+      refusal = *refused;
+    }
+    if (Passed(give_up) || repeat == Repeat::kNever || (repeat == Repeat::kIfNoEffect && !refusal.harmless)) {
+      return Fail(ErrorKind::kUnavailable, "etcd is unavailable ({}); `tine cluster status` shows which nodes are down",
+                  refusal.error.message);
+    }
+    if (attempts % members == 0) {
+      PauseUntil(After(pause), stopped.token());
+      pause = std::min(2 * pause, kLongestPause);
+    }
+  }
+  return Fail(ErrorKind::kCancelled, "the node is stopping");
+}
+
+Result<Gateway::Line> Gateway::Open(const std::stop_token& stop, milliseconds patience,
+                                    std::span<const NodeId> except) {
+  std::unique_lock lock(mutex_);
+  const auto found = std::ranges::find_if(
+      members_, [&](const MemberAddress& one) { return std::ranges::count(except, one.node) == 0; });
+  if (found == members_.end()) return Fail(ErrorKind::kUnavailable, "it has no other member");
+  const MemberAddress member = *found;
+  Line line{.member = member.node, .abandoned = abandon_first_.get_token()};
+  for (auto& idle = idle_[member.node]; !idle.empty();) {
+    line.connection = std::move(idle.back());
+    idle.pop_back();
+    if (line.connection->Reusable()) return line;
+    continuity_.OnClosed(std::chrono::steady_clock::now());
+  }
+  const Deadline not_before = next_dial_;
+  lock.unlock();
+  if (!PauseUntil(not_before, stop)) return Fail(ErrorKind::kCancelled, "the node is stopping");
+  const Deadline began = std::chrono::steady_clock::now();
+  auto connection = GatewayConnection::Open(member, access_, patience, stop);
+  if (!connection && !stop.stop_requested()) {
+    NoteFailure(began, patience);
+    Abandon(line.member);
+  }
+  line.connection = TRY(std::move(connection));
+  return line;
+}
+
+void Gateway::Abandon(NodeId member) {
+  const std::lock_guard lock(mutex_);
+  // These may be the only sign that it has restarted.
+  for (const auto& connection : idle_[member]) {
+    if (!connection->Reusable()) continuity_.OnClosed(std::chrono::steady_clock::now());
+  }
+  idle_.erase(member);
+  const auto found = std::ranges::find(members_, member, &MemberAddress::node);
+  const bool was_first = found == members_.begin();
+  if (found == members_.end() || (!was_first && found + 1 == members_.end())) return;
+  std::rotate(found, found + 1, members_.end());
+  next_dial_ = After(Jitter() * failures_);
+  failures_ = std::min(failures_ + 1, kMostJitters);
+  if (was_first) std::exchange(abandon_first_, {}).request_stop();
+}
+
+void Gateway::TryLast(const std::set<NodeId>& nodes) {
+  const std::lock_guard lock(mutex_);
+  const NodeId first = members_.front().node;
+  for (const NodeId node : nodes) {
+    const auto found = std::ranges::find(members_, node, &MemberAddress::node);
+    if (found != members_.end()) std::rotate(found, found + 1, members_.end());
+  }
+  if (members_.front().node != first) std::exchange(abandon_first_, {}).request_stop();
+}
+
+milliseconds Gateway::FirstPatience() {
+  const std::lock_guard lock(mutex_);
+  return std::max({kLeastPatience, kPatiencePerClient * clients_, std::chrono::ceil<milliseconds>(3 * slowest_)});
+}
+
+void Gateway::NoteFailure(Deadline began, milliseconds allowed) {
+  const std::lock_guard lock(mutex_);
+  if (!Passed(began + allowed)) continuity_.OnClosed(std::chrono::steady_clock::now());
+}
+
+void Gateway::NoteClosed() {
+  const std::lock_guard lock(mutex_);
+  continuity_.OnClosed(std::chrono::steady_clock::now());
+}
+
+std::uint64_t Gateway::CountBreaks() {
+  const std::lock_guard lock(mutex_);
+  const std::uint64_t breaks = continuity_.CountBreaks();
+  if (std::exchange(breaks_, breaks) == breaks || !is_sites()) return breaks;
+  survived_term_ = 0;
+  // A watch that a proxy has kept open may be following revisions that are gone.
+  std::exchange(abandon_first_, {}).request_stop();
+  if (reach_ == Reach::kIndirect) reach_ = Reach::kUnknown;  // A member that had never run had no URL yet.
+  return breaks;
+}
+
+// An endpoint that no member calls its own may be a proxy.
+Result<> Gateway::FindReach() {
+  const Result<Json> list = Call("cluster/member/list", Json::object(), Repeat::kAlways);
+  if (!list && list.error().kind == ErrorKind::kUnavailable) return std::unexpected(list.error());
+  std::vector<std::string> others = std::get<SiteEtcd>(access_).Urls();
+  for (const Json answer = list.value_or(Json()); const Json& member : Field(answer, "members")) {
+    for (const Json& url : Field(member, "clientURLs")) {
+      if (url.is_string()) std::erase(others, url.get<std::string>());
+    }
+  }
+  reach_ = others.empty() ? Reach::kDirect : Reach::kIndirect;
+  return {};
+}
+
+Gateway::Mark Gateway::mark() {
+  const std::lock_guard lock(mutex_);
+  return mark_;
+}
+
+Result<> Gateway::CheckMark() {
+  while (true) {
+    const Mark before = mark();
+    const auto [member, read] = TRY(Ask("kv/txn", ToJson({.then = {Get{mark_key_}}}), Repeat::kAlways, {}));
+    const std::vector<Entry> found = ToOutcome(read).entries;
+    const bool is_there = before.revision != 0 && !found.empty() && found.front().modified >= before.revision;
+    if (is_there && TermOf(read) == before.term) return {};
+    const std::lock_guard marking(marking_mutex_);
+    if (is_there && reach_ == Reach::kDirect) {
+      const std::lock_guard spares_lock(spares_mutex_);
+      if (mark() != before) continue;
+      if (FindSurvivor(before.term, TermOf(read), member, cancel_.get_token())) return {};
+    }
+    {
+      const std::lock_guard lock(mutex_);
+      if (mark_ != before) continue;
+      if (std::exchange(mark_, {}).revision != 0) continuity_.OnBreak();
+    }
+    const Json written = TRY(Call("kv/txn", ToJson({.then = {Put{mark_key_, ""}}}), Repeat::kAlways));
+    const std::lock_guard lock(mutex_);
+    mark_ = {TermOf(written), RevisionOf(written)};
+    return {};
+  }
+}
+
+Result<> Gateway::CheckProgress() {
+  const Deadline began = std::chrono::steady_clock::now();
+  if (const std::lock_guard lock(mutex_); began < next_progress_check_ && mark_.term >= continuity_.term()) return {};
+  if (reach_ == Reach::kUnknown) TRY(FindReach());
+  TRY(CheckMark());
+  const Result<Json> status = Call("maintenance/status", Json::object(), Repeat::kAlways);
+  // A site may not let its users ask that.
+  if (!status && status.error().kind != ErrorKind::kUnavailable) return {};
+  const auto number = [&](const char* name) { return static_cast<std::int64_t>(NumberField(*status, name)); };
+  const std::uint64_t member = NumberField(Field(TRY(status), "header"), "member_id");
+  const std::lock_guard lock(mutex_);
+  continuity_.OnProgress({member, RevisionOf(*status), number("raftAppliedIndex"), number("raftIndex")}, began,
+                         std::chrono::steady_clock::now());
+  next_progress_check_ = std::max(next_progress_check_, began + kQuickestRestoration);
+  return {};
+}
+
+void Gateway::Keep(Line line, Deadline began, std::uint64_t term) {
+  const std::lock_guard lock(mutex_);
+  const Deadline now = std::chrono::steady_clock::now();
+  const Deadline::duration took = now - began;
+  NoteAnswerLocked(line.connection->opened(), began, term);
+  failures_ = 0;
+  if (took > slowest_ || Passed(slowest_until_)) slowest_ = took, slowest_until_ = After(kMemory);
+  const bool is_member = std::ranges::count(members_, line.member, &MemberAddress::node) > 0;
+  if (is_member && idle_[line.member].size() < kMaxIdleConnections) {
+    idle_[line.member].push_back(std::move(line.connection));
+  }
+}
+
+}  // namespace tine::etcd

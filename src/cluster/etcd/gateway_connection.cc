@@ -1,0 +1,107 @@
+#include "cluster/etcd/gateway_connection.h"
+
+#include <boost/beast/http/parser.hpp>
+#include <boost/beast/http/string_body.hpp>
+#include <limits>
+#include <nlohmann/json.hpp>
+
+namespace tine::etcd {
+namespace {
+
+namespace http = boost::beast::http;
+
+constexpr std::size_t kReadBytes = 16 << 10;
+
+Result<nlohmann::json> ParseMessage(std::string_view text) {
+  nlohmann::json message = nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false);
+  if (!message.is_object())
+    return Fail(ErrorKind::kUnavailable, "its answer is not JSON: {:.80}", text.substr(0, text.find('\n')));
+  return message;
+}
+
+}  // namespace
+
+struct GatewayConnection::Response {
+  Response() {
+    parser.eager(true);
+    parser.body_limit(std::numeric_limits<std::uint64_t>::max());
+  }
+  std::string& body() { return parser.get().body(); }
+
+  http::response_parser<http::string_body> parser;
+  std::string unparsed;
+};
+
+GatewayConnection::GatewayConnection(std::unique_ptr<MemberStream> stream) : stream_(std::move(stream)) {}
+GatewayConnection::~GatewayConnection() = default;
+
+Result<std::unique_ptr<GatewayConnection>> GatewayConnection::Open(const MemberAddress& member, const Access& access,
+                                                                   std::chrono::milliseconds patience,
+                                                                   const std::stop_token& stop) {
+  std::unique_ptr<MemberStream> stream = TRY(MemberStream::Dial(member, access));
+  stream->Limit(patience);
+  {
+    const std::stop_callback interrupt(stop, [&] { stream->Interrupt(); });
+    TRY(stream->Handshake());
+  }
+  return std::make_unique<GatewayConnection>(std::move(stream));
+}
+
+Result<nlohmann::json> GatewayConnection::Call(std::string_view method, const nlohmann::json& request,
+                                               std::chrono::milliseconds patience, const std::stop_token& stop) {
+  const std::stop_callback interrupt(stop, [&] { stream_->Interrupt(); });
+  TRY(Begin(method, request, patience));
+  while (!response_->parser.is_done()) TRY(ReadMore());
+  return ParseMessage(std::exchange(response_, nullptr)->body());
+}
+
+Result<std::string> GatewayConnection::Get(std::string_view path, std::chrono::milliseconds patience) {
+  response_ = std::make_unique<Response>();
+  stream_->Limit(patience);
+  TRY(stream_->Write(AsBytes(fmt::format("GET {} HTTP/1.1\r\nHost: etcd\r\n\r\n", path))));
+  while (!response_->parser.is_done()) TRY(ReadMore());
+  return std::move(std::exchange(response_, nullptr)->body());
+}
+
+Result<> GatewayConnection::Begin(std::string_view method, const nlohmann::json& request,
+                                  std::chrono::milliseconds patience) {
+  response_ = std::make_unique<Response>();
+  stream_->Limit(patience);
+  const std::string body = request.dump();
+  // With `hasleader`, a member that is cut off says so at once, and ends its streams.
+  TRY(stream_->Write(AsBytes(
+      fmt::format("POST /v3/{} HTTP/1.1\r\nHost: etcd\r\nGrpc-Metadata-Hasleader: true\r\nContent-Length: {}\r\n\r\n",
+                  method, body.size()))));
+  return stream_->Write(AsBytes(body));
+}
+
+Result<nlohmann::json> GatewayConnection::Next(const std::stop_token& stop) {
+  const std::stop_callback interrupt(stop, [&] { stream_->Interrupt(); });
+  std::string& body = response_->body();
+  std::size_t end = body.find('\n');
+  while (end == body.npos) {
+    if (response_->parser.is_done()) return Fail(ErrorKind::kUnavailable, "it ended the stream");
+    const std::size_t searched = body.size();
+    TRY(ReadMore());
+    end = body.find('\n', searched);
+  }
+  Result<nlohmann::json> message = ParseMessage(std::string_view(body).substr(0, end));
+  body.erase(0, end + 1);
+  return message;
+}
+
+bool GatewayConnection::Reusable() const { return !response_ && stream_->Quiet(); }
+
+Result<> GatewayConnection::ReadMore() {
+  std::uint8_t part[kReadBytes];
+  std::string& unparsed = response_->unparsed;
+  unparsed += AsText({part, TRY(stream_->Read(part))});
+  boost::beast::error_code error;
+  while (!error && !unparsed.empty() && !response_->parser.is_done()) {
+    unparsed.erase(0, response_->parser.put(boost::asio::buffer(unparsed), error));
+  }
+  if (error && error != http::error::need_more) return Fail(ErrorKind::kUnavailable, "bad HTTP: {}", error.message());
+  return {};
+}
+
+}  // namespace tine::etcd

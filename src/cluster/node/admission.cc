@@ -1,0 +1,91 @@
+#include "cluster/node/admission.h"
+
+#include "abi/layout.h"
+#include "base/memory/budget.h"
+#include "cluster/catalog/job_parts.h"
+#include "net/authority.h"
+#include "runs/run/run_id.h"
+
+namespace tine {
+namespace {
+
+constexpr std::size_t kMaxSpecBytes = 512 << 10;  // Every node that helps with the run is sent it.
+constexpr std::size_t kMaxStoredFiles = kMaxSpecBytes / sizeof(Hash);
+
+// --memory, up to 64 GiB.
+std::uint64_t MemoryBytes() { return 256 * BufferBytes(32 * kMostBytesReadAtOnce / 256); }
+
+// Each holder reads all of a record, which takes several times its size. Only an imported one has not had to fit in a
+// lead.
+std::uint64_t MaxImportedRecordBytes() {
+  constexpr std::uint64_t kLeastBytes = 4 << 20;
+  return std::max(kLeastBytes, MemoryBytes() / 32);
+}
+
+}  // namespace
+
+Result<> CheckBounds(const SubmitRun& request) {
+  const RunSpec& spec = request.spec;
+  if (spec.job.program.size == 0) return Fail(ErrorKind::kBadInput, "the program is empty");
+  TRY(spec.CheckName());
+  if (spec.submit_time.count() < 0) return Fail(ErrorKind::kBadInput, "the job's time is before 1970; set the clock");
+  if (Encode(spec).size() > kMaxSpecBytes || request.stored.size() > kMaxStoredFiles) {
+    return Fail(ErrorKind::kBadInput, "the job's arguments and list of inputs pass {} KiB; pack them into one input",
+                kMaxSpecBytes >> 10);
+  }
+  if (const std::uint64_t most_bytes = MemoryBytes();
+      !request.imported && spec.given_log && spec.given_log->size > most_bytes) {
+    return Fail(ErrorKind::kBadInput, "the input log, which its lead must hold, passes a node's {} MiB; raise --memory",
+                most_bytes >> 20);
+  }
+  if (!request.imported) return {};
+  if (spec.excerpt) return Fail(ErrorKind::kBadInput, "an excerpt cannot be imported; export the run that it is of");
+  // Every list of runs has it.
+  if (const auto& cause = request.imported->gist.cause;
+      cause && !cause->task.empty() && cause->task.depth() > abi::kMaxDepth) {
+    return Fail(ErrorKind::kBadInput, "the run blames a task that is nested more than {} deep", abi::kMaxDepth);
+  }
+  if (request.imported->results.file.size <= MaxImportedRecordBytes()) return {};
+  return Fail(ErrorKind::kBadInput,
+              "the run's record, with its list of outputs, passes {} MiB; import it to nodes with more --memory",
+              MaxImportedRecordBytes() >> 20);
+}
+
+void AbridgeLiveNames(RunSpec& spec) {
+  constexpr std::size_t kMostBytes = 8 << 10;
+  if (Encode(spec.live_names).size() > kMostBytes) spec.live_names = {kAnyLiveName};
+}
+
+bool IsSameRun(const RunEntry& entry, const SubmitRun& request) {
+  if (entry.stage == RunStage::kRemoved || !HasJob(entry, request.spec.job)) return false;
+  // Anybody may import it again: that can only bring back files that it names.
+  if (const auto& imported = request.imported) {
+    return entry.status == imported->status &&
+           (entry.results() == nullptr || entry.results()->file == imported->results.file);
+  }
+  RunSpec asked = request.spec;
+  asked.job = entry.spec.job;
+  asked.weight = entry.spec.weight;
+  asked.submit_time = std::min(asked.submit_time, entry.spec.submit_time);
+  return Encode(asked) == Encode(entry.spec);
+}
+
+Result<StoredEntry> ReadOwnEntry(const Catalog& catalog, const SubmitRun& request, etcd::Era era) {
+  // In this order, or a run could be put back between the two.
+  const bool knows_every_run = TRY(catalog.census.KnowsEveryRun());
+  StoredEntry stored = TRY(catalog.table.Read(request.run));
+  if (catalog.census.era() != era) return Fail(ErrorKind::kUnavailable, "etcd has just gone back; try again");
+  if (stored.revision != 0) return IsSameRun(stored.entry, request) ? Result<StoredEntry>(stored) : IdNotFree();
+  if (knows_every_run || WasMadeInEra(request.run, std::to_underlying(era))) return stored;
+  if (request.imported || request.era != era) {
+    // It may be this request's own run that was forgotten, so another id will not do until that is known.
+    if (!TRY(catalog.census.ReadComplete()).may_have_lost_runs()) {
+      return Fail(ErrorKind::kUnavailable, "the nodes have only just put back their runs; try again");
+    }
+    if (!request.imported) return stored;  // It will be given up.
+  }
+  // Only the administrator's word will do for what a lost run was.
+  return request.spec.user == kAdministrator ? Result<StoredEntry>(stored) : IdNotFree();
+}
+
+}  // namespace tine

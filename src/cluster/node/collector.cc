@@ -1,0 +1,310 @@
+#include "cluster/node/collector.h"
+
+#include <spdlog/spdlog.h>
+
+#include "runs/run/run_id.h"
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kRoundInterval = 2s;
+constexpr auto kSweepInterval = 30s;
+constexpr auto kLeastPause = 250ms;
+constexpr std::size_t kMaxHints = 1 << 16;
+// A full review comes this long after the last, and later for each run, which bounds each node's load on etcd.
+constexpr auto kFullReviewInterval = 15s;
+constexpr auto kFullReviewIntervalPerRun = 1s;
+
+// Or repair would call a part lost that has only moved to one of them.
+void AddPlacesToLook(RunEntry& entry, std::span<const NodeId> nodes) {
+  for (Part& part : entry.parts) {
+    if (part.holders.size() < kCopies) continue;  // Among the first three they would be taken for copies.
+    for (const NodeId node : nodes) {
+      if (std::ranges::count(part.holders, node, &Member::node) == 0) part.holders.push_back({node, kUnproven});
+    }
+  }
+}
+
+// This copy may be from before the run moved, or came out of the bin. Three nodes saved that, but two may have old
+// disks by now, and the third may be one that it does not name.
+Result<> BringUpToDate(const Catalog& catalog, RunEntry& held) {
+  auto [copies, unheard] = catalog.RecallFromAll(held.id);
+  for (RunEntry& copy : copies) {
+    if (copy.HasResultsOf(held) && copy.era() <= catalog.census.era() && Supersedes(copy, held)) std::swap(held, copy);
+    held.LearnOfRestore(copy);
+  }
+  if (unheard.empty()) return {};
+  if (!held.binned) {
+    AddPlacesToLook(held, unheard);
+    held.end_time = std::max(held.end_time, catalog.bin.LatestClock());  // Its retention may have started again.
+    return {};
+  }
+  return Fail(ErrorKind::kUnavailable, "only {} can say whether it is still in the bin; start them, or remove them",
+              NameNodes(unheard));
+}
+
+// A copy that does not name this node came with another node's disk. If its other holders' disks have been mixed up
+// too, what etcd says of its copies is not true, so it stays until the holders themselves say that they have the run.
+Result<> CheckHoldersHaveMisplacedCopy(const Catalog& catalog, const RunEntry& entry) {
+  const auto names_self = [&](const RunEntry& one) {
+    return std::ranges::count(one.Keepers(), catalog.peers.self()) > 0;
+  };
+  if (entry.stage != RunStage::kSettled || !IsAnswer(entry.status) || names_self(entry)) return {};
+  const RunEntry held = TRY(catalog.holdings.Find(entry.id)).entry;
+  if (names_self(held)) return {};
+  const auto replies = Errand(catalog.peers).AskAll(entry.Holders(), RecallRun{entry.id});
+  if (std::ranges::all_of(replies, [](const Result<RunEntry>& reply) { return reply.has_value(); })) return {};
+  return Fail(ErrorKind::kUnavailable, "this vault was that of one of {}, which may lack the run; put the disk back",
+              NameNodes(held.Keepers()));
+}
+
+// A disk from before a part moved has a copy that etcd does not name. The holders' disks may be as old, so it stays
+// while each of them has gone or restarted since its proof. Repair then proves them again, or finds the part lost.
+bool MayBeLastCopy(const Catalog& catalog, std::span<const FileRef> pins, const Part& part) {
+  return part.is_proved() && std::ranges::count(pins, part.file) > 0 &&
+         std::ranges::count(part.holders, catalog.peers.self(), &Member::node) == 0 &&
+         CopiesOf(part, *catalog.peers.view()).proven == 0;
+}
+
+bool WouldGiveUpLastCopy(const Catalog& catalog, const Holdings::Held& held, const StoredEntry& current) {
+  const RunEntry& entry = current.entry;
+  if (entry.stage != RunStage::kSettled || !IsAnswer(entry.status)) return false;
+  const Verdict verdict = Judge(catalog.peers.self(), held.entry, current);
+  return (verdict == Verdict::kTrim || verdict == Verdict::kRelease) &&
+         std::ranges::any_of(entry.parts, [&](const Part& part) { return MayBeLastCopy(catalog, held.pins, part); });
+}
+
+// Before the copy goes. If the disk is full and the tombstone is needed, the copy has to stay, since it too outranks a
+// replaced lead's proposal.
+Result<> KeepTombstone(const Catalog& catalog, const RunEntry& held, const StoredEntry& current) {
+  const NodeId self = catalog.peers.self();
+  if (current.entry.stage != RunStage::kRemoved || Judge(self, held, current) != Verdict::kRelease) return {};
+  if (!Tombstones::IsNeededFor(held)) {
+    // A run that never began has no results, and then any holder will do.
+    const bool is_ours =
+        held.results() == nullptr || std::ranges::count(held.results()->holders, self, &Member::node) > 0;
+    if (is_ours && !held.spec.excerpt) std::ignore = catalog.tombstones.Save(current.entry);
+    return {};
+  }
+  const Result<> saved = catalog.tombstones.Save(current.entry);
+  if (saved) return {};
+  return Fail(ErrorKind::kUnavailable, "its copy stays until there is room for its tombstone: {}",
+              saved.error().message);
+}
+
+}  // namespace
+
+Collector::Collector(const Catalog& catalog, SharedLogReplica& logs, CensusTaker& census_taker)
+    : catalog_(catalog), logs_(logs), census_taker_(census_taker), thread_(std::bind_front(&Collector::Run, this)) {}
+
+void Collector::Hint(RunId run) {
+  const std::lock_guard lock(mutex_);
+  if (hinted_.size() < kMaxHints) hinted_.insert(run);
+  wakeup_.Ring();
+}
+
+void Collector::ReviewAll() {
+  const std::lock_guard lock(mutex_);
+  next_full_review_ = {};
+  wakeup_.Ring();
+}
+
+void Collector::Run(const std::stop_token& stop) {
+  while (wakeup_.Sleep(kRoundInterval, stop) && Sleep(kLeastPause, stop)) {
+    const Result<> reviewed = ReviewDue();
+    if (!reviewed) spdlog::warn("cannot review the runs kept here: {}", reviewed.error().message);
+    if (const Result<> freed = CollectIfDue(); !freed) spdlog::warn("cannot free space: {}", freed.error().message);
+  }
+}
+
+// Soon after something was unpinned; and now and then for what was never pinned.
+Result<> Collector::CollectIfDue() {
+  const Deadline now = After(0s);
+  const bool owed = last_collected_ < last_unpinned_ + Holdings::kGrace + 1s;
+  if (now < last_collected_ + (owed ? 1s : kSweepInterval)) return {};
+  TRY(catalog_.holdings.Collect(now));
+  last_collected_ = now;
+  return {};
+}
+
+Result<> Collector::ReviewDue() {
+  std::unique_lock lock(mutex_);
+  std::set<RunId> runs = std::exchange(hinted_, {});
+  const Deadline due = next_full_review_;
+  lock.unlock();
+  const auto mend_entries = [&] {
+    for (const RunId run : catalog_.table.TakeUnreadable()) {
+      // A node that was itself told must not pass the word on, or it would go round for ever.
+      const Result<> mended = MendEntry(run, /*tell_others=*/!runs.contains(run));
+      if (!mended) spdlog::error("run {}: cannot read its entry in etcd: {}", ToString(run), mended.error().message);
+    }
+  };
+  mend_entries();
+  if (runs.empty() && !Passed(due)) return {};
+
+  const std::vector<LogName> logs = logs_.With([](LogReplica& replica) { return replica.List(); });
+  if (Passed(due)) {
+    for (const RunId run : TRY(catalog_.holdings.List())) runs.insert(run);
+    for (const LogName& log : logs) runs.insert(log.run);
+  }
+  bool is_too_early = false;
+  TRY(catalog_.table.ReadEach(std::vector(runs.begin(), runs.end()), [&](const StoredEntry& current) -> Result<bool> {
+    is_too_early = !census_taker_.has_reported();
+    if (is_too_early) return false;
+    const Result<> reviewed = Review(current, logs);
+    if (!reviewed && reviewed.error().kind != ErrorKind::kNotFound) {
+      spdlog::warn("run {}: cannot review it: {}", ToString(current.entry.id), reviewed.error().message);
+    }
+    return true;
+  }));
+  if (is_too_early) {
+    lock.lock();
+    next_full_review_ = {};
+    return {};
+  }
+  mend_entries();
+  lock.lock();
+  if (Passed(due) && next_full_review_ == due) {
+    next_full_review_ = After(kFullReviewInterval + runs.size() * kFullReviewIntervalPerRun);
+  }
+  return {};
+}
+
+void Collector::Renew(RunId run) {
+  const MutexLock lock(abandoning_);
+  unknown_since_.erase(run);
+}
+
+// It was never submitted, or was lost with etcd before it had a result.
+Result<bool> Collector::AbandonIfOverdue(const StoredEntry& current) {
+  const RunId run = current.entry.id;
+  if (current.revision != 0) {
+    Renew(run);
+    return false;
+  }
+  const Result<Holdings::Held> held = catalog_.holdings.Find(run);
+  if (!held && held.error().kind == ErrorKind::kUnavailable) return std::unexpected(held.error());
+  {
+    const MutexLock lock(abandoning_);
+    const Deadline since = unknown_since_.try_emplace(run, After(0s)).first->second;
+    if (!Passed(since + SubmitTime(held ? held->entry : current.entry))) return false;
+  }
+  // Its submitter may only be paused, and about to write that this node has it.
+  if (held && !TRY(catalog_.table.FenceUnlessListed(run))) return false;
+  const MutexLock lock(abandoning_);
+  if (!unknown_since_.contains(run)) return false;  // It has been renewed.
+  unknown_since_.erase(run);
+  if (held) TRY(catalog_.holdings.Abandon(run));
+  return true;
+}
+
+Result<> Collector::Review(const StoredEntry& current, std::span<const LogName> logs) {
+  const RunId run = current.entry.id;
+  const bool abandoned = TRY(AbandonIfOverdue(current));
+  for (const LogName& log : logs) {
+    if (log.run != run || !(abandoned || IsObsolete(log.generation, current))) continue;
+    logs_.With([&](LogReplica& replica) { replica.Remove(log); });
+  }
+  TRY(CheckHoldersHaveMisplacedCopy(catalog_, current.entry));
+  const Holdings::Held held = TRY(catalog_.holdings.Find(run));
+  TRY(census_taker_.CheckEraOf(held.entry));
+  TRY(KeepTombstone(catalog_, held.entry, current));
+  if (WouldGiveUpLastCopy(catalog_, held, current)) {
+    if (current.entry.has_lost_part) return Offer(current);
+    const std::lock_guard lock(mutex_);
+    if (hinted_.size() < kMaxHints) hinted_.insert(run);  // For the next round.
+    return {};
+  }
+  const Verdict verdict = TRY(catalog_.holdings.Review(current));
+  if (verdict == Verdict::kTrim || verdict == Verdict::kRelease) last_unpinned_ = After(0s);
+  if (verdict == Verdict::kLeave) return EndForsakenProposal(current);
+  if (verdict == Verdict::kOffer) return Offer(current);
+  if (verdict != Verdict::kRestore || TRY(census_taker_.DetectLoss(TRY(catalog_.holdings.Find(run)).entry))) return {};
+  return Restore(current);
+}
+
+// A repair that stopped being needed, or can do no more, leaves its copy waiting for a version that nobody will write;
+// and so does a proposal that etcd has forgotten. Writing the entry as it is makes that proposal fail for certain, and
+// so the copy can go.
+Result<> Collector::EndForsakenProposal(const StoredEntry& current) {
+  const RunEntry& entry = current.entry;
+  if (entry.stage != RunStage::kSettled || std::ranges::count(entry.Keepers(), catalog_.peers.self()) > 0) return {};
+  const RunEntry held = TRY(catalog_.holdings.Find(entry.id)).entry;
+  const std::vector<NodeId> holders = entry.Holders();
+  const bool was_not_needed =
+      held.version == entry.version + 1 && held.HasResultsOf(entry) &&
+      (entry.has_lost_part || !NeedsRepair(entry, *catalog_.peers.view(), {holders.begin(), holders.end()}));
+  const bool was_forgotten = held.version > entry.version && held.era() < catalog_.census.era() &&
+                             !(held.stage == RunStage::kSettled && IsAnswer(held.status));
+  if (!was_not_needed && !was_forgotten) return {};
+  TRY(catalog_.table.Update(current, [&](RunEntry& next) -> Result<bool> {
+    return std::exchange(next.version, held.version) == entry.version + 1;
+  }));
+  Hint(entry.id);
+  return {};
+}
+
+Result<> Collector::Offer(const StoredEntry& current) {
+  std::vector<FileRef> pins = TRY(catalog_.holdings.Find(current.entry.id)).pins;
+  // Repair relieves a draining node of a part that is lost. If it offered its remains again, the drain would never end.
+  if (catalog_.peers.view()->inactive.contains(catalog_.peers.self())) {
+    for (const Part& part : current.entry.parts) {
+      const Result<std::vector<FileRef>> files = ListFiles(part, catalog_.vault);
+      if (!files || catalog_.vault.Lacking(*files) != std::vector<FileRef>()) std::erase(pins, part.file);
+    }
+  }
+  TRY(catalog_.table.Update(current, [&](RunEntry& entry) -> Result<bool> {
+    if (entry.stage != RunStage::kSettled) return false;
+    bool offered = OfferCopies(catalog_.peers.self(), pins, entry);
+    for (Part& part : entry.parts) {
+      if (!entry.has_lost_part || !MayBeLastCopy(catalog_, pins, part)) continue;
+      part.holders.push_back({catalog_.peers.self(), kUnproven});
+      offered = true;
+    }
+    return offered;
+  }));
+  catalog_.AskForRepair();
+  return {};
+}
+
+Result<> Collector::MendEntry(RunId run, bool tell_others) {
+  const etcd::Correction correction = TRY(catalog_.table.Correct(run));
+  if (correction == etcd::Correction::kMade)
+    spdlog::error("run {}: its entry in etcd is damaged; put it right", ToString(run));
+  const std::optional<etcd::Revision> damaged = TRY(catalog_.table.Mend(run));
+  if (!damaged) return {};
+  if (const auto held = catalog_.holdings.Find(run); held && held->entry.stage == RunStage::kSettled) {
+    // The two reads came from different members. It may be a tombstone, which a second try can put right.
+    if (correction != etcd::Correction::kImpossible) {
+      Hint(run);
+      return {};
+    }
+    spdlog::error("run {}: its entry in etcd is damaged; putting back the copy that is kept here", ToString(run));
+    return Restore({{.id = run}, *damaged});
+  }
+  if (!tell_others) return {};
+  spdlog::error("run {}: its entry in etcd is damaged; asking its holders to put it back", ToString(run));
+  catalog_.peers.Tell(LikelyHolders(*catalog_.peers.view(), run), ReviewRun{run});
+  return {};
+}
+
+Result<> Collector::Restore(const StoredEntry& current) {
+  RunEntry held = TRY(catalog_.holdings.Find(current.entry.id)).entry;
+  const bool is_damaged = current.revision != 0 && current.entry.version == 0;
+  if (held.binned || is_damaged) TRY(BringUpToDate(catalog_, held));
+  const StoredEntry restored = TRY(catalog_.table.Update(current, [&](RunEntry& entry) -> Result<bool> {
+    if (entry.version != current.entry.version + 1) return false;
+    entry = Restored(held, current.entry, catalog_.census.era());
+    // Our copy may be from before it came out of the bin, so its time there starts again.
+    if (entry.binned)
+      entry.binned = {std::max(entry.binned->time, WallClock()), entry.binned->expired, /*is_timed=*/false};
+    return true;
+  }));
+  catalog_.TellLeadOf(restored);
+  catalog_.AskForRepair();
+  return {};
+}
+
+}  // namespace tine

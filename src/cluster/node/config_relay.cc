@@ -1,0 +1,36 @@
+#include "cluster/node/config_relay.h"
+
+#include "cluster/config/config_table.h"
+
+namespace tine {
+
+void ConfigRelay::SetConfig(ClusterConfig config) {
+  const MutexLock lock(mutex_);
+  config_ = std::move(config);
+}
+
+ClusterConfig ConfigRelay::config() const {
+  const MutexLock lock(mutex_);
+  return config_;
+}
+
+std::optional<ClusterConfig> ConfigRelay::LaterThan(std::uint64_t generation) const {
+  const MutexLock lock(mutex_);
+  return config_.generation > generation ? std::optional(config_) : std::nullopt;
+}
+
+void ConfigRelay::CatchUp(const std::stop_token& stop) {
+  const ClusterConfig own = config();
+  constexpr std::size_t kOthersAsked = 3;
+  // The members may all have lost power before they saved it, or be out of reach.
+  std::vector<NodeId> nodes = Rank(KeyFor(PlacementKey{++rounds_}, peers_.self()), own.AllNodes());
+  std::erase_if(nodes, [&](NodeId node) { return node == peers_.self() || own.EtcdPosition(node); });
+  nodes.resize(std::min(nodes.size(), kOthersAsked));
+  for (const etcd::MemberAddress& member : own.etcd) nodes.push_back(member.node);
+  for (const auto& reply : Errand(peers_, stop).AskAll(nodes, ShowConfig{own.generation})) {
+    if (reply && *reply && (*reply)->generation > config().generation)
+      membership_.OfferConfig(ConfigTable::ValueOf(**reply));
+  }
+}
+
+}  // namespace tine

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <atomic>
+
+#include "base/mutex.h"
+#include "cluster/config/config.h"
+#include "cluster/etcd/membership.h"
+#include "cluster/node/peers.h"
+
+namespace tine {
+
+// Passes the cluster's configuration from node to node while etcd is away. A member of etcd that missed a change of
+// seats would otherwise wait for the wrong nodes, and etcd, which would tell it so, for that member. Thread-safe.
+class ConfigRelay {
+ public:
+  ConfigRelay(Peers& peers, etcd::Membership& membership, ClusterConfig config)
+      : peers_(peers), membership_(membership), config_(std::move(config)) {}
+
+  // As this node has applied it.
+  void SetConfig(ClusterConfig config);
+  ClusterConfig config() const;
+  // See ShowConfig.
+  std::optional<ClusterConfig> LaterThan(std::uint64_t generation) const;
+
+  // Asks the nodes that it takes for etcd's members, and a few others, and applies anything later. It blocks.
+  void CatchUp(const std::stop_token& stop);
+
+ private:
+  Peers& peers_;
+  etcd::Membership& membership_;
+  std::atomic<std::uint64_t> rounds_ = 0;
+  mutable Mutex mutex_;
+  ClusterConfig config_ GUARDED_BY(mutex_);
+};
+
+}  // namespace tine

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "cluster/node/copy_mender.h"
+#include "cluster/node/disk_watcher.h"
+#include "cluster/node/leads.h"
+#include "cluster/node/repairer.h"
+#include "cluster/node/scrubber.h"
+
+namespace tine {
+
+// Measures a node's load, for people and their monitoring. Thread-safe.
+struct Gauge {
+  const Catalog& catalog;
+  Engine& engine;
+  const Leads& leads;
+  const Repairer& repairer;
+  const DiskWatcher& disk_watcher;
+  const Scrubber& scrubber;
+  const CopyMender& mender;
+  std::uint64_t memory_budget_bytes;
+
+  NodeLoad Read() const;
+};
+
+}  // namespace tine

@@ -1,0 +1,498 @@
+#include "cluster/node/lead.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/catalog/transfer.h"
+#include "cluster/node/room.h"
+#include "cluster/node/wait_for_room.h"
+#include "compute/schedule/lead_trouble.h"
+#include "runs/run/run_id.h"
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A lead that the kernel kills for its memory, or whose stack overflows, cannot say so; see CrashLog. Faults that are
+// no run's doing come nowhere near this many.
+constexpr Epoch kLastEpoch{100};
+// A run with no answer is worth this many tries at saving what it has to show.
+constexpr unsigned kTriesWithoutAnswer = 3;
+// A file is taken to be lost once all its holders have said so this often in a row, which takes some seconds.
+constexpr unsigned kTriesAtLostFile = 10;
+
+// In a row, though it could read between them.
+constexpr unsigned kLostWritesBeforeRelief = 3;
+
+constexpr std::string_view kInTheWay = "its answer takes room on its lead that another job may need";
+
+// A tick that comes this long after the last shows that the node was held up.
+constexpr auto kOwnPause = 2s;
+
+// Calls `attempt` until it gives anything but kUnavailable, at most `tries` times.
+Result<> Persist(RunId run, const std::stop_token& stop, unsigned tries, const std::function<Result<>()>& attempt) {
+  for (std::chrono::milliseconds pause = 50ms;; pause = std::min<std::chrono::milliseconds>(2 * pause, 1s)) {
+    const Result<> done = attempt();
+    if (done || done.error().kind != ErrorKind::kUnavailable || --tries == 0) return done;
+    if (pause < 1s) spdlog::warn("run {} waits: {}", ToString(run), done.error().message);
+    if (!Sleep(pause, stop)) return Fail(ErrorKind::kCancelled, "stopped");
+  }
+}
+
+// A vault whose disk is full or damaged drops blobs, so the error may be only that one of them is missing.
+bool IsTroubleOnThisNode(const Error& error) {
+  return error.kind == ErrorKind::kUnavailable || error.kind == ErrorKind::kNotFound;
+}
+
+bool IsFull(const Vault& vault) {
+  constexpr std::uint64_t kLeastUsefulBytes = 16 << 20;
+  return vault.FreeBytes() < kLeastUsefulBytes;
+}
+
+Error NameFullDisk(Error error, const Vault& vault) {
+  if (error.kind == ErrorKind::kNotFound && IsFull(vault)) error.message = "its lead's disk is full";
+  return error;
+}
+
+// The time of day lies between these, if at most one of the clocks that gave them is wrong.
+struct TimeOfDay {
+  std::chrono::milliseconds earliest;
+  std::chrono::milliseconds latest;
+};
+
+// A timeout runs from one lead's claim to another's. Only that is worth asking other nodes for the time.
+TimeOfDay TimeOfClaim(Peers& peers, const RunEntry& entry, const std::stop_token& stop) {
+  std::vector<std::chrono::milliseconds> clocks;
+  if (entry.spec.timeout) {
+    // Not only live nodes: one that has just started knows of none but itself.
+    const std::shared_ptr<const ClusterView> view = peers.view();
+    std::vector<NodeId> nodes;
+    for (std::uint32_t id = 0; id < view->hosts.size(); ++id) {
+      if (!view->inactive.contains(NodeId{id})) nodes.push_back(NodeId{id});
+    }
+    nodes = Rank(KeyOf(entry.id), std::move(nodes));
+    std::ranges::stable_partition(nodes,
+                                  [&](NodeId node) { return view->live.contains(node) && view->IsWilling(node); });
+    nodes.resize(std::min(nodes.size(), kCopies));
+    for (const auto& reply : Errand(peers, stop).AskAll(nodes, ReadClock())) {
+      if (reply) clocks.push_back(reply->now);
+    }
+  }
+  if (clocks.empty()) clocks.push_back(WallClock());
+  std::ranges::sort(clocks);
+  return {clocks[(clocks.size() - 1) / 2], clocks[clocks.size() / 2]};
+}
+
+unsigned TriesFor(RunStatus status) { return IsAnswer(status) ? UINT_MAX : kTriesWithoutAnswer; }
+
+// Even an aborted run's text is saved, on three disks, so endless text must be stopped long before they are full.
+Result<> CheckRoomForText(std::uint64_t text_bytes, const Vault& vault) {
+  constexpr std::uint64_t kAlwaysAllowedBytes = 16 << 20;
+  if (text_bytes <= kAlwaysAllowedBytes || text_bytes <= vault.FreeBytes() / 4) return {};
+  return Fail(ErrorKind::kAbort, "it printed {} MiB, over a quarter of what its lead's disk has left; print less",
+              text_bytes >> 20);
+}
+
+}  // namespace
+
+Lead::Lead(const Catalog& catalog, Engine& engine, StoredEntry assigned)
+    : catalog_(catalog),
+      engine_(engine),
+      run_(assigned.entry.id),
+      known_(std::move(assigned)),
+      epoch_(known_.entry.epoch),
+      audience_(known_.entry.spec, After(0s)) {}
+
+void Lead::Run(bool head_start, Computation::AwaitTurn await_turn) {
+  head_start_ = head_start;
+  await_turn_ = std::move(await_turn);
+  if (const Result<> done = Conduct(); !done) {
+    spdlog::info("run {}: no longer leading it: {}", ToString(run_), done.error().message);
+  }
+  Close();
+  std::shared_ptr<Computation> computation;
+  {
+    const std::lock_guard lock(mutex_);
+    computation.swap(computation_);
+  }
+  if (!computation) return;
+  if (known().entry.stage != RunStage::kOpen) computation->run().End();
+  computation->log().Close();
+}
+
+void Lead::Close() {
+  const std::lock_guard lock(mutex_);
+  if (known_.entry.stage == RunStage::kSettled) return audience_.Close(known_.entry);
+  audience_.Close(Fail(ErrorKind::kNotFound, "{} no longer leads the run", ToString(catalog_.peers.self())));
+}
+
+void Lead::Quit() {
+  life_.request_stop();
+  work_.request_stop();
+}
+
+Result<> Lead::Conduct() {
+  const RunEntry claimed = TRY(Claim());
+  if (claimed.stage == RunStage::kOpen) {
+    // A read that waits for a lost blob ends only with the run. A later epoch wants the run's results left alone.
+    const std::stop_callback end_run(work_.get_token(), [&] {
+      if (const auto running = computation(); running && !superseded_) (*running)->run().End();
+    });
+    if (const Result<> answered = ComputeAnswer(claimed); !answered) {
+      std::unique_lock lock(mutex_);
+      const Error why = NameFullDisk(abort_reason_.value_or(answered.error()), catalog_.vault);
+      const bool may_hand_over = known_.entry.handovers < kMaxHandovers;
+      const bool deserves_second_lead = known_.entry.handovers == 0 && schedule::IsOutOfAttempts(why);
+      lock.unlock();
+      if (over() || why.kind == ErrorKind::kCancelled) return answered;
+      const bool crawls = schedule::IsRootCrawling(why);
+      const bool hands_over = (IsTroubleOnThisNode(why) && may_hand_over) || deserves_second_lead || crawls;
+      spdlog::warn("run {}: {}{}", ToString(run_), why.message, hands_over ? "; another node will lead it" : "");
+      TRY(hands_over ? HandOver(/*counts=*/!crawls) : RecordAbort(why));
+    }
+  }
+  return Settle();
+}
+
+Result<RunEntry> Lead::Claim() {
+  const TimeOfDay now = TimeOfClaim(catalog_.peers, known().entry, life_.get_token());
+  TRY(Write(RunStage::kOpen, [&](RunEntry& entry) -> Result<> {
+    entry.epoch = Epoch{std::to_underlying(entry.epoch) + 1};
+    if (std::exchange(entry.status, RunStatus::kRunning) == RunStatus::kQueued) entry.start_time = now.latest;
+    return {};
+  }));
+  const std::lock_guard lock(mutex_);
+  if (known_.entry.epoch != epoch_) return Fail(ErrorKind::kCancelled, "a later epoch has begun");
+  start_ = After(0s) - std::max(now.earliest - known_.entry.start_time, 0ms);
+  spdlog::info("run {}: leading it in epoch {}", ToString(run_), std::to_underlying(epoch_));
+  return known_.entry;
+}
+
+Result<> Lead::ComputeAnswer(const RunEntry& claimed) {
+  const std::stop_token stop = work_.get_token();
+  if (stop.stop_requested()) return Fail(ErrorKind::kCancelled, "stopped");
+  if (claimed.epoch > kLastEpoch) {
+    return Fail(ErrorKind::kAbort, "it has lost {} leads, and may be what ends them; see those nodes' logs",
+                std::to_underlying(kLastEpoch));
+  }
+  LeadLog::Hooks hooks{.abort = std::bind_front(&Lead::Abort, this)};
+  hooks.say_wait = std::bind_front(&Lead::SayWait, this);
+  const auto write_open = [this](const std::function<void(RunEntry&)>& change) -> Result<> {
+    TRY(Write(RunStage::kOpen, [&](RunEntry& entry) -> Result<> {
+      change(entry);
+      return {};
+    }));
+    // Write does nothing, and succeeds, if another lead has already ended the run.
+    if (known().entry.stage != RunStage::kOpen) return Fail(ErrorKind::kCancelled, "the run has ended");
+    return {};
+  };
+  hooks.name = [=](const LogPlace& place) { return write_open([&](RunEntry& entry) { entry.log = place; }); };
+  hooks.note_shown = [=](std::uint64_t appends) {
+    return write_open([&](RunEntry& entry) { entry.shown_appends = std::max(entry.shown_appends, appends); });
+  };
+  const auto computation =
+      TRY(Computation::Start(catalog_, engine_, claimed, head_start_, std::move(hooks), await_turn_, stop));
+  {
+    const std::lock_guard lock(mutex_);
+    computation_ = computation;
+  }
+  std::uint64_t text_bytes = 0;
+  const auto show = [&](const TaskId& /*task*/, abi::Stream stream, ByteView text) -> Result<> {
+    if (Result<> room = CheckRoomForText(text_bytes += text.size(), catalog_.vault); !room) {
+      Abort(room.error());
+      return room;
+    }
+    const LogWriter::Position rests_on = computation->log().safe();
+    const std::lock_guard lock(mutex_);
+    audience_.AddText(stream, text, /*is_held_back=*/rests_on > known_.entry.shown_appends);
+    return {};
+  };
+  return RecordAnswer(*computation, TRY(computation->Compute(stop, show)), stop);
+}
+
+// An answer that this node's disk refuses is left to another lead. The last lead waits for room instead.
+// So does one whose answer may be in another's way; it lets go of that, and writes it again later.
+Result<> Lead::RecordAnswer(Computation& computation, const TaskResult& root, const std::stop_token& stop) {
+  Vault& vault = catalog_.vault;
+  for (WaitForRoom room(catalog_, /*may_hand_over=*/false, std::bind_front(&Lead::SayWait, this));; room.Reset()) {
+    Result<RunRecord> record = computation.SaveAnswer(root, stop);
+    const Result<> done = record ? Record(*std::move(record), stop) : std::unexpected(record.error());
+    if (done) return done;
+    const bool is_in_the_way = done.error().message == kInTheWay;
+    const bool is_refused_here = IsTroubleOnThisNode(done.error()) && vault.state() && IsFull(vault);
+    if (!is_in_the_way && (may_hand_over() || !is_refused_here)) return done;
+    computation.ReleaseResults();
+    if (is_in_the_way) {
+      TrialSink trial(vault);
+      TRY(computation.Rehearse(root, trial, stop));
+      TRY(room.StandBack(trial.disk_bytes(), stop));
+      room.Reset();
+    }
+    const Error refusal = NameFullDisk(done.error(), vault);
+    // It is measured afresh just before a try, since what the last one wrote is freed meanwhile.
+    std::uint64_t room_bytes = 0;
+    do {
+      TRY(room.Pause(refusal, {}, stop));
+      if (catalog_.holdings.RoomFor(room_bytes, After(0s)) < room_bytes) {
+        if (!may_hand_over() || !room.DoEnoughDisksHave(room_bytes, stop)) continue;
+        return Fail(ErrorKind::kUnavailable, "its lead's disk has no room for its answer");
+      }
+      TrialSink trial(vault);
+      TRY(computation.Rehearse(root, trial, stop));
+      if (trial.disk_bytes() > vault.DiskBytes()) return done;
+      room_bytes = trial.room_bytes();
+    } while (vault.FreeBytes() < room_bytes);
+  }
+}
+
+Result<> Lead::Record(RunRecord record, const std::stop_token& stop) {
+  const RunStatus status = record.status;
+  const FileRef saved = TRY(TRY(computation())->SaveResults(record, After(0s) - start_));
+  Part results = TRY(Part::OfResults(saved, catalog_.vault));
+  const std::vector<FileRef> files = TRY(ListFiles(results, catalog_.vault));
+  Errand errand(catalog_.peers, stop);
+  const auto find_nodes_without_room = [&] {
+    if (!IsAnswer(status)) return Failures();  // It does not wait, and makes do with the copies that it gets.
+    return FindNodesWithoutRoom(errand, *catalog_.peers.view(), KeyOf(run_), results.holders, files, catalog_.vault);
+  };
+  std::optional<Failures> known_failures = find_nodes_without_room();
+  results.holders = Place(*catalog_.peers.view(), KeyOf(run_), {}, *known_failures);
+  // Sent ahead, so that every holder syncs in the same round.
+  if (known_failures->empty() || results.holders.size() >= catalog_.peers.view()->copies()) {
+    known_failures->merge(TRY(PushFiles(errand, NodesOf(results.holders), files, catalog_.vault)));
+  }
+
+  const Trail trail = TRY(computation())->trail();
+  const auto write = [&] {
+    return Write(RunStage::kOpen, [&](RunEntry& entry) {
+      entry.stage = RunStage::kRecorded;
+      entry.status = status;
+      entry.gist = record.gist();
+      entry.parts.push_back(results);
+      if (trail.size_bytes() > 0) entry.trail = {trail, catalog_.peers.self()};
+      const Failures failures = known_failures ? *std::exchange(known_failures, {}) : find_nodes_without_room();
+      return catalog_.Secure(entry, Catalog::Sources::kOwnVaultFirst, stop, failures);
+    });
+  };
+  std::optional<std::uint64_t> least_bytes;
+  for (WaitForRoom room(catalog_, may_hand_over(), std::bind_front(&Lead::SayWait, this));;) {
+    const Result<> written = Persist(run_, stop, TriesFor(status), write);
+    if (written) break;
+    if (written.error().kind != ErrorKind::kAbort || !IsAnswer(status)) return written;
+    if (!least_bytes) least_bytes = TRY(LeastBytesOf(files, catalog_.vault));
+    const bool is_in_the_way = room.MayBeInTheWay(*least_bytes);
+    TRY(room.Pause(written.error(), {.disk_bytes = *least_bytes}, stop));
+    if (is_in_the_way && room.MayBeInTheWay(*least_bytes)) return Fail(ErrorKind::kUnavailable, "{}", kInTheWay);
+  }
+  // A holder has pinned its trail along with its share.
+  if (const RunEntry entry = known().entry; entry.Keepers() != entry.Holders())
+    std::ignore = catalog_.holdings.Keep(entry);
+  return {};
+}
+
+Result<> Lead::RecordAbort(const Error& why) {
+  const RunStatus status = StatusAfter(why);
+  if (const auto running = computation()) {
+    (*running)->run().End();
+    const Result<RunRecord> record = (*running)->SoFar(status, why.message);
+    if (record && Record(*record, life_.get_token())) return {};
+  }
+  return Persist(run_, life_.get_token(), UINT_MAX, [&] {
+    return Write(RunStage::kOpen, [&](RunEntry& entry) -> Result<> {
+      entry.EndWithoutResults(status, why.message);
+      entry.end_time = WallClock();
+      return {};
+    });
+  });
+}
+
+Result<> Lead::HandOver(bool counts) {
+  TRY(Write(RunStage::kOpen, [&](RunEntry& entry) -> Result<> {
+    const PlacementKey key{std::to_underlying(run_) + (counts ? ++entry.handovers : ~std::to_underlying(entry.epoch))};
+    entry.lead = PickOne(*catalog_.peers.view(), key, entry.lead.node).value_or(entry.lead);
+    return {};
+  }));
+  catalog_.TellLeadOf(known());
+  return Fail(ErrorKind::kCancelled, "handed over to {}", ToString(known().entry.lead.node));
+}
+
+Result<> Lead::Settle() {
+  const RunEntry recorded = known().entry;
+  unsigned failures = 0;
+  unsigned misses = 0;
+  TRY(Persist(run_, life_.get_token(), UINT_MAX, [&] {
+    return Write(RunStage::kRecorded, [&](RunEntry& entry) -> Result<> {
+      const Result<> secured = catalog_.SecureAsSettled(entry, Catalog::Sources::kOwnVaultFirst, life_.get_token());
+      if (secured) return {};
+      misses = secured.error().kind == ErrorKind::kNotFound ? misses + 1 : 0;
+      // The result has been chosen, so even a full disk can only delay it.
+      if (++failures < TriesFor(recorded.status) && misses < kTriesAtLostFile) {
+        return Fail(ErrorKind::kUnavailable, "{}", secured.error().message);
+      }
+      // Waiting any longer would only keep its other parts from being repaired or freed.
+      spdlog::warn("run {}: {}", ToString(run_), secured.error().message);
+      if (IsUnconfirmed(entry) && IsAnswer(entry.status)) GiveUp(entry);
+      entry.MarkSettled(WallClock());
+      entry.has_lost_part = IsAnswer(entry.status);  // Until repair finds the file after all.
+      entry.ForgetProofs();
+      return {};
+    });
+  }));
+  if (failures > 0) catalog_.AskForRepair();
+  if (recorded.log) catalog_.peers.Tell(NodesOf(recorded.log->replicas), ReviewRun{run_});
+  spdlog::info("run {}: {}", ToString(run_), ToString(known().entry.status));
+  return {};
+}
+
+Result<> Lead::Write(RunStage stage, const std::function<Result<>(RunEntry&)>& change) {
+  // A lead that cannot hear that it has been replaced must not go on giving the holders copies.
+  if (write_failed_) Learn(TRY(catalog_.table.Read(run_)));
+  bool was_sent = false;
+  const Result<StoredEntry> written = catalog_.table.Update(known(), [&](RunEntry& entry) -> Result<bool> {
+    if (entry.stage != stage) return false;
+    if (catalog_.census.IsInDoubt(entry)) return Fail(ErrorKind::kCancelled, "etcd has gone back");
+    {
+      const std::lock_guard lock(mutex_);
+      // Before the claim, any epoch will do: the claim raises it.
+      if (entry.lead.node != catalog_.peers.self() || (start_ != Deadline::max() && entry.epoch != epoch_)) {
+        return Fail(ErrorKind::kCancelled, "{} has taken over", ToString(entry.lead.node));
+      }
+    }
+    TRY(change(entry));
+    const std::lock_guard lock(mutex_);
+    epoch_ = entry.epoch;
+    return was_sent = true;
+  });
+  write_failed_ = !written;
+  lost_writes_ = was_sent && !written && written.error().kind == ErrorKind::kUnavailable ? lost_writes_ + 1 : 0;
+  if (lost_writes_ > 0) AskForReliefIfDue();
+  Learn(TRY(written));
+  return {};
+}
+
+// Its lease and its reads may pass where a larger write does not, and then nobody else would move the run. Before the
+// claim there is no work to lose.
+void Lead::AskForReliefIfDue() {
+  std::unique_lock lock(mutex_);
+  if (start_ != Deadline::max() && lost_writes_ < kLostWritesBeforeRelief) return;
+  const DoubtLead doubt{run_, known_.entry.epoch, catalog_.peers.self(), /*cannot_write=*/true};
+  lock.unlock();
+  const auto any = PlacementKey(After(0s).time_since_epoch().count());
+  const std::optional<Member> other = PickOne(*catalog_.peers.view(), any, doubt.lead);
+  if (other && other->node != doubt.lead) catalog_.peers.Tell({&other->node, 1}, doubt);
+}
+
+void Lead::Learn(const StoredEntry& news) {
+  std::unique_lock lock(mutex_);
+  if (news.entry.version < known_.entry.version && !known_.IsDamaged()) return;
+  known_ = news;
+  const RunEntry& entry = news.entry;
+  const bool finished = entry.stage >= RunStage::kSettled;
+  if (!finished && (entry.lead.node != catalog_.peers.self() || entry.epoch > epoch_)) superseded_ = true;
+  lock.unlock();
+  // Its own thread would see to this, but may be stuck on the disk, and the clients must look for the next lead.
+  if (superseded_) Close();
+  if (finished || superseded_) {
+    Quit();
+    // Likewise: a worker keeps the run for as long as this lead answers it.
+    if (const auto running = computation()) superseded_ ? (*running)->run().Resign() : (*running)->run().End();
+    return;
+  }
+  if (entry.cancelled) Abort({ErrorKind::kAbort, "cancelled"});
+}
+
+void Lead::Abort(Error why) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (!abort_reason_) abort_reason_ = std::move(why);
+  }
+  work_.request_stop();
+}
+
+void Lead::SayWait(std::optional<std::string> what) {
+  const std::lock_guard lock(mutex_);
+  if (what && what != waiting_for_) spdlog::warn("run {} waits for {}", ToString(run_), *what);
+  waiting_for_ = std::move(what);
+}
+
+void Lead::Tick(Deadline now) {
+  // Without etcd, a client that has lost its connection cannot find the run's lead again.
+  const bool is_out_of_touch = catalog_.peers.health().is_out_of_touch();
+  Progress progress;
+  if (const auto running = computation()) {
+    (*running)->log().Tick(now);
+    ReleaseText((*running)->log());
+    progress = (*running)->run().progress();
+  }
+  std::unique_lock lock(mutex_);
+  if (catalog_.census.IsInDoubt(known_.entry)) {
+    lock.unlock();
+    return Quit();
+  }
+  if (now - std::exchange(last_tick_, now) > kOwnPause || is_out_of_touch) audience_.ExcuseSilence(now);
+  Result<> going = audience_.Tick(progress, now);
+  if (const auto& timeout = known_.entry.spec.timeout;
+      timeout && now > start_ && (now - start_) / 1ms >= *timeout / 1ms) {
+    going = Fail(ErrorKind::kAbort, "its --timeout of {} s ran out", *timeout / 1.0s);
+  }
+  lock.unlock();
+  if (!going) Abort(going.error());
+}
+
+void Lead::ReleaseText(LeadLog& log) {
+  std::unique_lock lock(mutex_);
+  std::optional<HeldText> held = std::exchange(held_text_, std::nullopt);
+  const std::optional<Audience::TextEnds> ends = audience_.TextToRelease();
+  lock.unlock();
+  if (!held && ends) held = {*ends, log.safe()};
+  if (!held) return;
+  const bool may_show = log.MayShow(held->rests_on);
+  lock.lock();
+  if (may_show) return audience_.Release(held->ends);
+  held_text_ = held;
+}
+
+void Lead::Watch(WatchRun request, Respond<WatchRun> respond) {
+  const std::lock_guard lock(mutex_);
+  audience_.Watch(std::move(request), std::move(respond), After(0s));
+}
+
+void Lead::Sample(SampleWorld request, Respond<SampleWorld> respond) {
+  const std::lock_guard lock(mutex_);
+  audience_.Sample(std::move(request.request), std::move(respond), After(0s));
+}
+
+Result<std::shared_ptr<Computation>> Lead::computation() const {
+  const std::lock_guard lock(mutex_);
+  if (!computation_) return Fail(ErrorKind::kUnavailable, "the run is not being computed yet");
+  return computation_;
+}
+
+Result<RunRecord> Lead::Show() const {
+  if (const std::optional<std::string> what = waiting_for()) {
+    return RunRecord{.status = RunStatus::kRunning, .reason = "it waits for " + *what};
+  }
+  // Before its first lead has begun, nothing is all that there is.
+  if (!computation() && known().entry.epoch <= Epoch{1}) return RunRecord{.status = RunStatus::kRunning};
+  return TRY(computation())->Show();
+}
+
+Result<Activity> Lead::Observe() const {
+  const std::optional<std::string> what = waiting_for();
+  if (what && !computation()) return Activity{.waiting_for = *what};
+  Activity activity = TRY(computation())->run().Observe();
+  if (what) activity.waiting_for = *what;
+  return activity;
+}
+
+std::optional<std::string> Lead::waiting_for() const {
+  const std::lock_guard lock(mutex_);
+  return waiting_for_;
+}
+
+StoredEntry Lead::known() const {
+  const std::lock_guard lock(mutex_);
+  return known_;
+}
+
+}  // namespace tine

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <stop_token>
+
+#include "cluster/catalog/audience.h"
+#include "cluster/node/computation.h"
+
+namespace tine {
+
+// This node's turn at leading one run: claim an epoch, compute, record the results on their holders, and settle. Each
+// of those ends with a write to etcd that fails if the run has passed to another lead.
+//
+// Run blocks, and Show may. The rest is for the transport's threads.
+class Lead {
+ public:
+  Lead(const Catalog& catalog, Engine& engine, StoredEntry assigned);
+
+  // Call it once, unless the run is over while it is still queued; and then Close.
+  void Run(bool head_start, Computation::AwaitTurn await_turn);
+  void Close();
+  // For when the node has left the network to stop, or etcd has lost the run.
+  void Quit();
+
+  void Learn(const StoredEntry& news);
+  // Whether there is nothing left for this lead to do.
+  bool over() const { return life_.stop_requested(); }
+  void Tick(Deadline now);
+
+  void Watch(WatchRun request, Respond<WatchRun> respond);
+  void Sample(SampleWorld request, Respond<SampleWorld> respond);
+  // kUnavailable until the run is being computed.
+  Result<std::shared_ptr<Computation>> computation() const;
+  Result<RunRecord> Show() const;
+  Result<Activity> Observe() const;
+
+ private:
+  struct HeldText {
+    Audience::TextEnds ends;
+    LogWriter::Position rests_on = 0;
+  };
+
+  // See LeadLog::MayShow.
+  void ReleaseText(LeadLog& log);
+  Result<> Conduct();
+  Result<RunEntry> Claim();
+  Result<> ComputeAnswer(const RunEntry& claimed);
+  Result<> RecordAnswer(Computation& computation, const TaskResult& root, const std::stop_token& stop);
+  Result<> Record(RunRecord record, const std::stop_token& stop);
+  Result<> RecordAbort(const Error& why);
+  Result<> HandOver(bool counts);  // Towards the most that a run may have.
+  Result<> Settle();
+
+  // Changes the entry if it is still this lead's (or else kCancelled), and still at `stage`.
+  Result<> Write(RunStage stage, const std::function<Result<>(RunEntry&)>& change);
+  void AskForReliefIfDue();
+  // Stops the computing. The first reason counts.
+  void Abort(Error why);
+  void SayWait(std::optional<std::string> what);
+  StoredEntry known() const;
+  bool may_hand_over() const { return known().entry.handovers < kMaxHandovers; }
+  std::optional<std::string> waiting_for() const;
+
+  const Catalog& catalog_;
+  Engine& engine_;
+  const RunId run_;
+  bool head_start_ = false;
+  Computation::AwaitTurn await_turn_;
+
+  std::stop_source life_;  // Stopped when the run is settled, removed or another's.
+  std::stop_source work_;  // Stopped then too, or to abort the run.
+  std::atomic<bool> superseded_ = false;
+  std::atomic<bool> write_failed_ = false;
+  std::atomic<unsigned> lost_writes_ = 0;
+
+  mutable std::mutex mutex_;
+  StoredEntry known_;
+  Epoch epoch_;
+  Deadline start_ = Deadline::max();  // When the first lead claimed the run, by this node's clock.
+  std::optional<Error> abort_reason_;
+  Audience audience_;
+  Deadline last_tick_ = After(std::chrono::seconds(0));
+  std::optional<HeldText> held_text_;
+  std::shared_ptr<Computation> computation_;
+  std::optional<std::string> waiting_for_;  // Its input log, or room.
+};
+
+}  // namespace tine

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <memory>
+#include <stop_token>
+
+#include "base/worker_pool.h"
+#include "cluster/catalog/node_load.h"
+#include "cluster/config/config.h"
+#include "net/blocking_stream.h"
+#include "net/node_status.h"
+
+namespace tine {
+
+class CrashLog;
+class NodeNetwork;
+class Roles;
+
+// One node of a cluster: it computes tasks, leads runs, keeps its share of saved runs, and answers clients.
+// Destroying it stops it, and other nodes take over what it led.
+class Node {
+ public:
+  // Answers a user who speaks HTTP to the node's port. Called from a few threads, and may block.
+  using Web = std::function<void(Node& node, BlockingStream& stream)>;
+
+  // Does not wait for etcd, so that a node whose cluster is gone can still give out what it keeps.
+  static Result<std::unique_ptr<Node>> Start(const NodeConfig& config, Web web);
+  ~Node();
+
+  // For the Web. `Ask` gives what that user's own client would get for an encoded UserRequest, and blocks.
+  Bytes Ask(const std::string& user, ByteView request);
+  NodeStatus status() const;
+  NodeLoad load() const;
+
+  // Whether the cluster has removed it, so that it has nothing more to do.
+  bool removed() const;
+
+ private:
+  Node(std::unique_ptr<NodeNetwork> network, std::unique_ptr<Roles> roles, Web web);
+  void Accept(std::shared_ptr<BlockingStream> stream);
+
+  std::unique_ptr<NodeNetwork> network_;
+  std::unique_ptr<Roles> roles_;
+  std::unique_ptr<CrashLog> crash_log_;
+  const Web web_;
+  std::stop_source stop_web_;
+  WorkerPool web_threads_;
+};
+
+}  // namespace tine

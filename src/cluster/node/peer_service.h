@@ -1,0 +1,92 @@
+#pragma once
+
+#include "cluster/node/collector.h"
+#include "cluster/node/dispatch.h"
+#include "cluster/node/gauge.h"
+#include "cluster/node/leads.h"
+#include "cluster/node/log_folder.h"
+#include "cluster/node/succession.h"
+#include "cluster/node/witness.h"
+
+namespace tine {
+
+// Answers the requests of other nodes. Only a repair waits for another node, and only for its reads, so two busy nodes
+// cannot deadlock.
+class PeerService {
+ public:
+  PeerService(const Catalog& catalog, SharedLogReplica& logs, Leads& leads, Collector& collector, Repairer& repairer,
+              const Gauge& gauge, const ConfigRelay& configs, Witness& witness, const etcd::Membership& membership,
+              etcd::EraStore& eras);
+
+  // A Peers::Handler.
+  void Handle(PeerRequest request, Rpc::Reply reply);
+
+ private:
+  static void Serve(Ping /*request*/, const Respond<Ping>& respond) { respond(Done()); }
+  void Serve(ReadClock request, const Respond<ReadClock>& respond);
+  void Serve(ShowConfig request, const Respond<ShowConfig>& respond) {
+    respond(configs_.LaterThan(request.generation));
+  }
+  void Serve(Vouch request, Respond<Vouch> respond) { witness_.Serve(std::move(request), std::move(respond)); }
+  void Serve(ShowLoad request, Respond<ShowLoad> respond);
+  void Serve(OfferFiles request, Respond<OfferFiles> respond);
+  void Serve(OfferBlobs request, Respond<OfferBlobs> respond);
+  void Serve(PutBlobs request, const Respond<PutBlobs>& respond);
+  void Serve(GetBlobs request, Respond<GetBlobs> respond);
+  void Serve(KeepRun request, Respond<KeepRun> respond);
+  void Serve(MendRuns request, Respond<MendRuns> respond);
+  void Serve(RecallRun request, Respond<RecallRun> respond);
+  void Serve(NoteRemoval request, Respond<NoteRemoval> respond);
+  void Serve(SaveTombstone request, Respond<SaveTombstone> respond);
+  void Serve(SaveSettings request, Respond<SaveSettings> respond);
+  void Serve(MeasureDisk request, Respond<MeasureDisk> respond);
+  void Serve(MeasureRoom request, Respond<MeasureRoom> respond);
+  void Serve(DropLog request, Respond<DropLog> respond);
+  void Serve(ReviewRun request, const Respond<ReviewRun>& respond);
+  void Serve(RepairSoon request, const Respond<RepairSoon>& respond);
+  void Serve(ExtendLog request, Respond<ExtendLog> respond);
+  void Serve(SealLog request, Respond<SealLog> respond);
+  void Serve(CountLeads /*request*/, const Respond<CountLeads>& respond) { respond(leads_.RunsPerSlot()); }
+  void Serve(const DoubtLead& request, const Respond<DoubtLead>& respond);
+  void Serve(const TellLead& request, const Respond<TellLead>& respond);
+  void Serve(const ReadChain& request, Respond<ReadChain> respond);
+  void Serve(const AppendChain& request, Respond<AppendChain> respond);
+  void Serve(SampleWorld request, Respond<SampleWorld> respond);
+  void Serve(ShowRun request, Respond<ShowRun> respond);
+  void Serve(ObserveRun request, Respond<ObserveRun> respond);
+  void Serve(WatchRun request, Respond<WatchRun> respond);
+
+  // A node may be running twice, as on a cloned host. One process must not vouch for what is on the other's disk.
+  Result<> CheckIsCredited(std::span<const Member> credited) const;
+  // Before this node is first credited with a copy in an era, it saves that era, so that no other can pass for it. And
+  // it finds its registration in etcd, so that no later one can have the same revision. That once, it blocks.
+  Result<> EnterEraOf(const RunEntry& entry, std::span<const Member> credited);
+  // For a request that may have to read back this much.
+  WorkerPool& PoolToProve(std::uint64_t bytes);
+  Result<std::shared_ptr<Computation>> ComputationOf(RunId run) const;
+
+  const Catalog& catalog_;
+  SharedLogReplica& logs_;
+  Leads& leads_;
+  Collector& collector_;
+  Repairer& repairer_;
+  const Gauge& gauge_;
+  const ConfigRelay& configs_;
+  Witness& witness_;
+  const etcd::Membership& membership_;
+  etcd::EraStore& eras_;
+  Succession succession_{catalog_, leads_};
+
+  Mutex mutex_;
+  std::pair<etcd::Incarnation, etcd::Era> entered_ GUARDED_BY(mutex_);
+
+  // Apart, so that a read or a log's commit never waits behind a large file, nor repair behind new work.
+  WorkerPool reads_;
+  WorkerPool writes_;
+  WorkerPool long_proofs_;
+  WorkerPool uploads_;
+  WorkerPool log_writes_;
+  WorkerPool repairs_;
+};
+
+}  // namespace tine

@@ -1,0 +1,94 @@
+#include "cluster/node/room.h"
+
+namespace tine {
+namespace {
+
+// Less than this is sent without asking. A vault's index needs about as much for itself.
+constexpr std::uint64_t kSmallBytes = 1 << 20;
+constexpr std::size_t kHashesPerOffer = 1024;
+
+using FindLacking = std::function<Result<std::vector<Hash>>(std::vector<Hash>)>;
+
+std::uint64_t WithIndex(std::uint64_t bytes) { return bytes + bytes / 256 + kSmallBytes; }
+
+// Each blob that is there already, or came earlier, spares at most a chunk. One file's hashes are in memory at a time.
+Result<std::uint64_t> LackingBytes(const std::vector<FileRef>& files, BlobSource& source,
+                                   const FindLacking& find_lacking) {
+  std::vector<Hold::Key> lacking;
+  std::vector<Hash> batch;
+  const auto ask = [&]() -> Result<> {
+    for (const Hash& hash : TRY(find_lacking(std::exchange(batch, {})))) lacking.push_back(Hold::KeyOf(hash.bytes));
+    return {};
+  };
+  for (const FileRef& file : files) {
+    for (const Hash& hash : TRY(FileReader(source, file).ListBlobs())) {
+      batch.push_back(hash);
+      if (batch.size() == kHashesPerOffer) TRY(ask());
+    }
+  }
+  TRY(ask());
+  std::ranges::sort(lacking);
+  std::vector<bool> is_counted(lacking.size());
+  std::uint64_t bytes = 0;
+  for (const FileRef& file : files) {
+    std::uint64_t spared_bytes = 0;
+    for (const Hash& hash : TRY(FileReader(source, file).ListBlobs())) {
+      const auto found = std::ranges::equal_range(lacking, Hold::KeyOf(hash.bytes));
+      const std::size_t place = found.begin() - lacking.begin();
+      if (found.empty() || is_counted[place]) spared_bytes += kChunkBytes;
+      if (!found.empty()) is_counted[place] = true;
+    }
+    bytes += file.size - std::min(file.size, spared_bytes);
+  }
+  return bytes;
+}
+
+}  // namespace
+
+Failures FindNodesWithoutRoom(Courier& courier, const ClusterView& view, PlacementKey key,
+                              std::span<const Member> current, const std::vector<FileRef>& files, BlobSource& source) {
+  std::uint64_t most_bytes = 0;
+  for (const FileRef& file : files) most_bytes += file.size;
+  Failures failures;
+  std::set<NodeId> asked;
+  while (most_bytes > kSmallBytes) {
+    std::vector<NodeId> nodes = NodesOf(Place(view, key, current, failures));
+    std::erase_if(nodes, [&](NodeId node) { return !asked.insert(node).second; });
+    if (nodes.empty()) break;
+    const std::vector<Result<std::uint64_t>> rooms = courier.AskAll(nodes, MeasureRoom());
+    for (std::size_t i = 0; i < nodes.size(); ++i) {
+      if (rooms[i].value_or(UINT64_MAX) >= WithIndex(most_bytes)) continue;
+      const auto find_lacking = [&](std::vector<Hash> hashes) {
+        return courier.Ask(nodes[i], OfferBlobs{std::move(hashes)});
+      };
+      const std::uint64_t bytes = LackingBytes(files, source, find_lacking).value_or(0);
+      if (bytes <= kSmallBytes || *rooms[i] >= WithIndex(bytes)) continue;
+      failures[nodes[i]] = {
+          ErrorKind::kAbort,
+          fmt::format("{} cannot save: the disk is full, with {} MiB left where {} are needed; free some "
+                      "space, or remove runs with `tine rm` and `tine bin purge`",
+                      ToString(nodes[i]), *rooms[i] >> 20, (WithIndex(bytes) >> 20) + 1)};
+    }
+  }
+  // Only a job that must wait is worth what those nodes then give up.
+  if (!failures.empty() && Place(view, key, current, failures).size() < view.copies()) {
+    for (const auto& [node, error] : failures) std::ignore = courier.Ask(node, MeasureRoom{WithIndex(most_bytes)});
+  }
+  return failures;
+}
+
+Result<std::uint64_t> LeastBytesOf(const std::vector<FileRef>& files, BlobSource& source) {
+  return LackingBytes(files, source, [](std::vector<Hash> hashes) { return hashes; });
+}
+
+Result<Hash> TrialSink::Put(ByteView bytes) {
+  const Hash hash = HashBytes(bytes);
+  if (!seen_.insert(Hold::KeyOf(hash.bytes)).second) return hash;
+  distinct_bytes_ += bytes.size();
+  if (!TRY(vault_.Contains(hash))) lacking_bytes_ += bytes.size();
+  return hash;
+}
+
+std::uint64_t TrialSink::room_bytes() const { return WithIndex(lacking_bytes_); }
+
+}  // namespace tine

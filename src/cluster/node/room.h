@@ -1,0 +1,38 @@
+// Whether disks have room for some files, found out without sending them. To try would fill a disk that has too little,
+// and so take what it has from jobs that fit.
+#pragma once
+
+#include <unordered_set>
+
+#include "cluster/catalog/courier.h"
+#include "cluster/catalog/placement.h"
+#include "runs/vault/vault.h"
+
+namespace tine {
+
+// The nodes that Place would choose for `files`, which `source` has, but that have too little room.
+// It is only a forecast, and in doubt a node has room.
+Failures FindNodesWithoutRoom(Courier& courier, const ClusterView& view, PlacementKey key,
+                              std::span<const Member> current, const std::vector<FileRef>& files, BlobSource& source);
+
+// The least that `files` would take on an empty disk, where a chunk that they repeat is stored once.
+Result<std::uint64_t> LeastBytesOf(const std::vector<FileRef>& files, BlobSource& source);
+
+// Keeps nothing, and works out what room the same puts would need in `vault`.
+class TrialSink : public BlobSink {
+ public:
+  explicit TrialSink(Vault& vault) : vault_(vault) {}
+
+  Result<Hash> Put(ByteView bytes) override;
+  std::uint64_t room_bytes() const;
+  // The same, were the vault empty.
+  std::uint64_t disk_bytes() const { return distinct_bytes_; }
+
+ private:
+  Vault& vault_;
+  std::unordered_set<Hold::Key> seen_;
+  std::uint64_t distinct_bytes_ = 0;
+  std::uint64_t lacking_bytes_ = 0;
+};
+
+}  // namespace tine

@@ -1,0 +1,116 @@
+#include "cluster/node/steward.h"
+
+#include <spdlog/spdlog.h>
+
+#include "runs/run/run_id.h"
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kRoundInterval = 2s;
+constexpr std::chrono::seconds kLongestSweepInterval = 1min;
+constexpr auto kRetryInterval = 400ms;
+constexpr auto kLeastPause = 100ms;
+
+}  // namespace
+
+Steward::Steward(const Catalog& catalog) : catalog_(catalog), thread_(std::bind_front(&Steward::Run, this)) {}
+
+void Steward::Run(const std::stop_token& stop) {
+  for (std::chrono::milliseconds pause = 1h; Sleep(kLeastPause, stop) && wakeup_.Sleep(pause, stop);) {
+    const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
+    const std::vector<unsigned> shards = StewardedShards(*view, catalog_.peers.self());
+    Result<> tended = shards.empty() ? Result<>() : Tend(shards, *view);
+    if (tended) tended = ForgetProofsOfEarlierEras(shards);
+    if (tended) tended = SweepIfDue(shards, stop);
+    if (!tended) spdlog::warn("cannot look after runs: {}", tended.error().message);
+    // With no shard there is nothing to do until the view changes.
+    pause = shards.empty() ? std::chrono::milliseconds(1h) : tended ? kRoundInterval : kRetryInterval;
+  }
+}
+
+Result<> Steward::Tend(std::span<const unsigned> shards, const ClusterView& view) {
+  std::optional<Result<Census>> census;
+  for (const StoredEntry& stored : TRY(catalog_.table.List(shards, RunTable::Scope::kUnsettled))) {
+    if (catalog_.census.IsInDoubt(stored.entry)) {
+      if (!census) census = catalog_.census.ReadComplete();
+      if (*census) TRY(Resolve(stored, **census));
+      continue;
+    }
+    if (NeedsAnotherLead(stored.entry, view, WallClock())) {
+      TRY(Reassign(stored, view));
+      continue;
+    }
+    catalog_.TellLeadOf(stored);
+  }
+  return {};
+}
+
+Result<> Steward::Resolve(const StoredEntry& stored, const Census& census) {
+  const StoredEntry after = TRY(catalog_.table.Update(stored, [&](RunEntry& entry) -> Result<bool> {
+    if (!catalog_.census.IsInDoubt(entry) || census.era != catalog_.census.era()) return false;
+    ResolveDoubt(entry, census);
+    if (entry.stage == RunStage::kSettled) entry.end_time = WallClock();
+    return true;
+  }));
+  if (after.entry.status == RunStatus::kAborted)
+    spdlog::warn("run {}: {}", ToString(after.entry.id), after.entry.reason);
+  return {};
+}
+
+// Every holder has put back what it keeps. So a run that is left in an earlier era is kept by none that it names.
+Result<> Steward::ForgetProofsOfEarlierEras(std::span<const unsigned> shards) {
+  const etcd::Era era = catalog_.census.era();
+  const auto is_new = [&](unsigned shard) { return checked_in_[shard] != era; };
+  if (catalog_.census.is_first_era() || std::ranges::none_of(shards, is_new)) return {};
+  if (const Result<Census> census = catalog_.census.ReadComplete(); !census || census->era != era) return {};
+  const auto is_stale = [&](const RunEntry& entry) {
+    const auto has_proof = [](const Part& part) {
+      return std::ranges::any_of(part.holders, [](const Member& holder) { return holder.incarnation != kUnproven; });
+    };
+    return entry.stage == RunStage::kSettled && entry.era() < era && std::ranges::any_of(entry.parts, has_proof);
+  };
+  for (const StoredEntry& stored : TRY(catalog_.table.List(shards, RunTable::Scope::kAll, nullptr, is_stale))) {
+    TRY(catalog_.table.Update(stored, [&](RunEntry& entry) -> Result<bool> {
+      if (!is_stale(entry)) return false;
+      entry.ForgetProofs();
+      return true;
+    }));
+    spdlog::warn("run {}: no node has put it back; if it had been purged, remove it again", ToString(stored.entry.id));
+    catalog_.AskForRepair();
+  }
+  for (const unsigned shard : shards) checked_in_[shard] = era;
+  return {};
+}
+
+Result<> Steward::Reassign(const StoredEntry& stored, const ClusterView& view) {
+  const Member earlier = stored.entry.lead;
+  // A node that is back keeps its runs: if it was only cut off, it may still be computing them.
+  const bool is_back = view.live.contains(earlier.node) && !view.IsLive(earlier);
+  const Member next =
+      is_back ? Member{earlier.node, view.live.at(earlier.node)} : *PickOne(view, KeyOf(stored.entry.id));
+  const StoredEntry after = TRY(catalog_.table.Update(stored, [&](RunEntry& entry) -> Result<bool> {
+    return NeedsAnotherLead(entry, view, WallClock()) && std::exchange(entry.lead, next) == earlier;
+  }));
+  spdlog::info("run {}: {} leads it after {}", ToString(after.entry.id), ToString(after.entry.lead.node),
+               ToString(earlier.node));
+  catalog_.TellLeadOf(after);
+  catalog_.peers.Tell({&earlier.node, 1}, TellLead{after});
+  return {};
+}
+
+Result<> Steward::SweepIfDue(std::span<const unsigned> shards, const std::stop_token& stop) {
+  const Retention retention = catalog_.bin.retention();
+  std::chrono::seconds interval = kLongestSweepInterval;
+  for (const std::chrono::seconds kept : {retention.ok, retention.not_ok, retention.bin}) {
+    if (kept > 0s) interval = std::min(interval, kept / 10);
+  }
+  if (std::ranges::equal(shards, swept_shards_) && !Passed(last_sweep_ + interval)) return {};
+  last_sweep_ = After(0s);
+  swept_shards_.assign(shards.begin(), shards.end());
+  return catalog_.bin.Sweep(shards, catalog_.census, stop);
+}
+
+}  // namespace tine

@@ -1,0 +1,169 @@
+#include "cluster/node/task_services.h"
+
+#include "base/wakeup.h"
+#include "cluster/catalog/job_parts.h"
+#include "cluster/catalog/transfer.h"
+#include "cluster/node/succession.h"
+#include "compute/schedule/lead_trouble.h"
+#include "runs/run/task_log.h"
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kMaxHoldersInTicket = 48;
+constexpr auto kRetryPause = 250ms;
+
+// RunTicket::context.
+struct TicketContext {
+  std::vector<NodeId> holders;  // Of the program and the inputs, when the run was claimed.
+  bool log_is_given = false;
+  TINE_FIELDS(holders, log_is_given)
+};
+
+// One attempt's log. The chain is kept by the lead, and the world is this host's clock and the lead's audience.
+class AttemptLog : public TaskLog, private LogStore, private World {
+ public:
+  AttemptLog(Peers& peers, const RunTicket& ticket, std::stop_token stop)
+      : errand_(peers, stop), run_(ticket.run), lead_(ticket.lead), stop_(std::move(stop)) {}
+
+  void Record(const TaskId& task) { log_ = RecordingLog(task, *this, *this); }
+  void Replay(const TaskId& task) { log_ = ReplayingLog(task, *this); }
+
+  Result<std::chrono::nanoseconds> Now() override { return log_->Now(); }
+  Result<std::optional<Bytes>> ReadLive(const std::string& name, std::uint64_t offset, std::uint64_t size) override {
+    return log_->ReadLive(name, offset, size);
+  }
+  Result<Bytes> ReadStdin(std::uint64_t size) override { return log_->ReadStdin(size); }
+  Result<> Commit() override { return log_->Commit(); }
+  bool has_uncommitted() const override { return log_->has_uncommitted(); }
+
+ private:
+  Result<std::vector<LogEntry>> Read(const TaskId& task) override {
+    std::vector<LogEntry> chain;
+    while (true) {
+      Page page = TRY(ReadPage(task, chain.size()));
+      std::ranges::move(page.entries, std::back_inserter(chain));
+      if (page.last) return chain;
+    }
+  }
+
+  Result<Page> ReadPage(const TaskId& task, std::size_t first) override {
+    ChainPage page = TRY(AskLead(ReadChain{run_, task, first}));
+    return Page{std::move(page.entries), page.last};
+  }
+
+  Result<> Append(const TaskId& task, const Hash& head, std::span<const LogEntry> entries) override {
+    TRY(AskLead(AppendChain{run_, {task, head, {entries.begin(), entries.end()}}}));
+    return {};
+  }
+
+  Result<LogValue> Sample(const LogRequest& request) override {
+    if (request.kind != LogRequest::Kind::kNow) return AskLead(SampleWorld{run_, request});
+    return LogValue{.time = std::chrono::system_clock::now().time_since_epoch()};
+  }
+
+  void Close() override {}  // `stop_` ends every wait.
+
+  template <class Request>
+  Result<typename Request::Reply::value_type> AskLead(const Request& request) {
+    while (true) {
+      auto reply = errand_.Ask(lead_, request);
+      if (reply && *reply) return **std::move(reply);
+      if (reply) continue;
+      if (reply.error().kind == ErrorKind::kAbort) return std::unexpected(reply.error());
+      // The attempt will start again, and must not spin while the run has no lead.
+      if (!Sleep(kRetryPause, stop_)) return Fail(ErrorKind::kCancelled, "stopped");
+      if (reply.error().kind == ErrorKind::kUnavailable) return schedule::LeadOutOfReach(reply.error());
+      return Fail(ErrorKind::kUnavailable, "{}", reply.error().message);
+    }
+  }
+
+  Errand errand_;
+  const RunId run_;
+  const NodeId lead_;
+  const std::stop_token stop_;
+  std::unique_ptr<TaskLog> log_;
+};
+
+}  // namespace
+
+RunTicket TicketFor(const RunEntry& entry, bool head_start) {
+  TicketContext context{entry.Holders(), entry.spec.given_log.has_value()};
+  context.holders.resize(std::min(context.holders.size(), kMaxHoldersInTicket));
+  return {.run = entry.id,
+          .epoch = entry.epoch,
+          .lead = entry.lead.node,
+          .resumed = entry.epoch > Epoch{1},
+          .user = entry.spec.user,
+          .weight = std::max(entry.spec.weight, 1U),
+          .priority = entry.spec.priority,
+          .head_start = head_start || entry.epoch > Epoch{1},
+          .job = entry.spec.job,
+          .context = Encode(context)};
+}
+
+Result<JobSpec> FetchJob(const Catalog& catalog, const RunEntry& entry, const std::stop_token& stop) {
+  Errand errand(catalog.peers, stop);
+  const auto fetch = [&](const RunEntry& latest) {
+    RemoteBlobs source(errand, catalog.peers.view()->LiveFirst(JobHolders(latest), latest.Holders()));
+    return LoadJob(latest, source);
+  };
+  if (Result<JobSpec> job = fetch(entry)) return job;
+  // Repair may have moved the file since.
+  while (Sleep(kRetryPause, stop)) {
+    const Result<StoredEntry> current = catalog.table.Read(entry.id);
+    if (!current) continue;
+    if (current->revision == 0 || current->entry.stage != RunStage::kOpen) break;
+    Result<JobSpec> job = fetch(current->entry);
+    if (job) return job;
+    if (job.error().kind == ErrorKind::kNotFound) {
+      return Fail(ErrorKind::kAbort, "every copy of the job's arguments and list of inputs is lost; run the job again");
+    }
+  }
+  return Fail(ErrorKind::kCancelled, "stopped");
+}
+
+Result<Blob> TaskServices::FindSaved(const RunTicket& /*ticket*/, const Hash& hash) {
+  if (catalog_.peers.health().StandingOf(catalog_.peers.self()) != health::Standing::kOk) {
+    return Fail(ErrorKind::kNotFound, "this node is not healthy, so its own disk is the last place to look");
+  }
+  return catalog_.vault.Get({hash});
+}
+
+Result<Blob> TaskServices::FetchSaved(const RunTicket& ticket, const Hash& hash, const std::stop_token& stop) {
+  Errand errand(catalog_.peers, stop);
+  const auto fetch = [&](std::vector<NodeId> holders) {
+    return RemoteBlobs(errand, catalog_.peers.view()->LiveFirst(std::move(holders))).Get({hash});
+  };
+  if (Result<Blob> blob = fetch(TRY(Decode<TicketContext>(ticket.context, "ticket")).holders)) return blob;
+  // Repair may have moved the file since.
+  while (Sleep(kRetryPause, stop)) {
+    const Result<StoredEntry> current = catalog_.table.Read(ticket.run);
+    if (!current) continue;
+    Result<Blob> blob = fetch(current->entry.Holders());
+    if (blob) return blob;
+    if (blob.error().kind == ErrorKind::kNotFound) {
+      return Fail(ErrorKind::kAbort, "every copy of the program or of an input is lost; run the job again");
+    }
+  }
+  return Fail(ErrorKind::kCancelled, "stopped");
+}
+
+Result<std::unique_ptr<TaskLog>> TaskServices::OpenLog(const RunTicket& ticket, const TaskId& task,
+                                                       std::stop_token stop) {
+  auto log = std::make_unique<AttemptLog>(catalog_.peers, ticket, std::move(stop));
+  if (TRY(Decode<TicketContext>(ticket.context, "ticket")).log_is_given) {
+    log->Replay(task);
+  } else {
+    log->Record(task);
+  }
+  return log;
+}
+
+void TaskServices::DoubtLead(const RunTicket& ticket) {
+  Succession::Raise(catalog_.peers, {ticket.run, ticket.epoch, ticket.lead});
+}
+
+}  // namespace tine

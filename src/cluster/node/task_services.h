@@ -1,0 +1,28 @@
+#pragma once
+
+#include "cluster/node/catalog.h"
+#include "compute/engine/engine.h"
+
+namespace tine {
+
+// What a run's lead tells the engines of other nodes.
+// A large job is left out of it.
+RunTicket TicketFor(const RunEntry& entry, bool head_start);
+// All of the run's job. Like a task that reads an input, it waits for as long as some holder may have it.
+Result<JobSpec> FetchJob(const Catalog& catalog, const RunEntry& entry, const std::stop_token& stop);
+
+// Gives this node's engine the programs, inputs and input logs of the runs that it works on.
+class TaskServices : public RunServices {
+ public:
+  explicit TaskServices(const Catalog& catalog) : catalog_(catalog) {}
+
+  Result<Blob> FindSaved(const RunTicket& ticket, const Hash& hash) override;
+  Result<Blob> FetchSaved(const RunTicket& ticket, const Hash& hash, const std::stop_token& stop) override;
+  Result<std::unique_ptr<TaskLog>> OpenLog(const RunTicket& ticket, const TaskId& task, std::stop_token stop) override;
+  void DoubtLead(const RunTicket& ticket) override;
+
+ private:
+  const Catalog& catalog_;
+};
+
+}  // namespace tine

@@ -1,0 +1,110 @@
+#include "cluster/node/testing/model_engine.h"
+
+#include "data/store/memory_blobs.h"
+
+namespace tine::simulation {
+
+using namespace std::chrono_literals;
+using schedule::Scheduler;
+
+class ModelEngine::Led : public LedRun {
+ public:
+  Led(ModelEngine& engine, RunId run, Epoch epoch)
+      : engine_(engine),
+        node_(engine.node_),
+        run_(run),
+        epoch_(epoch),
+        leadership_(engine.leaderships_[{run, epoch}]) {}
+  ~Led() override { Tell(&Scheduler::Resign); }
+
+  void Resign() override { Tell(&Scheduler::Resign); }
+
+  Result<TaskResult> Compute(const std::stop_token& stop, const Publish& /*publish*/,
+                             const Witness& /*witness*/) override {
+    Tell(&Scheduler::StartRoot);
+    const std::optional<schedule::Ending> ending = leadership_.ending().Wait(stop);
+    if (!ending) {
+      Tell(&Scheduler::StopRoot);
+      return Fail(ErrorKind::kCancelled, "the run was stopped");
+    }
+    if (const Error* error = std::get_if<Error>(&*ending)) return std::unexpected(*error);
+    const Bytes& state = *std::get<schedule::Answer>(*ending).bytes;
+    TaskResult result;
+    result.transcript.text.push_back({.task = TaskId::Root(), .text = {state}});
+    const std::vector<Ref> blobs = TRY(Decode<schedule::testing::ModelState>(state, "result")).blobs;
+    for (std::size_t i = 0; i < blobs.size(); i += 4)
+      result.transcript.text.push_back({.task = TaskId::Root(), .text = {blobs[i]}});
+    return result;
+  }
+
+  Result<Blob> Get(const Ref& ref) override {
+    Threads& threads = engine_.threads_;
+    while (!node_.Has(run_, ref.hash)) {
+      if (const std::optional<Error> over = leadership_.failure()) return std::unexpected(*over);
+      const auto failure = std::make_shared<std::optional<Error>>();
+      const std::weak_ptr waiting = failure;
+      node_.Fetch(
+          run_, ref, [waiting] { return !waiting.expired(); },
+          [waiting, &threads](const std::optional<Error>& error) {
+            *waiting.lock() = error;
+            threads.Wake(waiting.lock().get());
+          });
+      threads.Await(failure.get(), 1s);
+      if (*failure) return std::unexpected(**failure);
+    }
+    return Blob(node_.blob(run_, ref.hash));
+  }
+
+  // Only a trail is read this way, and a model has none.
+  std::unique_ptr<BlobSource> OpenReader(std::stop_token /*stop*/) override { return std::make_unique<MemoryBlobs>(); }
+  Progress progress() const override { return {}; }
+  Activity Observe() const override { return {}; }
+  void End() override { Tell(&Scheduler::EndRun); }
+
+ private:
+  void Tell(void (Scheduler::*event)(RunId, Epoch)) {
+    node_.Tell([&](Scheduler& scheduler) { (scheduler.*event)(run_, epoch_); });
+  }
+
+  ModelEngine& engine_;
+  schedule::testing::SimulatedNode& node_;
+  const RunId run_;
+  const Epoch epoch_;
+  engine::Leadership& leadership_;
+};
+
+void ModelEngine::SetPeers(std::vector<NodeId> live, std::set<NodeId> failed) {
+  node_.Tell([&](Scheduler& scheduler) { scheduler.SetPeers(std::move(live), std::move(failed)); });
+}
+
+void ModelEngine::SetDraining(bool draining) {
+  node_.Tell([&](Scheduler& scheduler) { scheduler.SetDraining(draining); });
+}
+
+Result<std::unique_ptr<LedRun>> ModelEngine::Lead(RunTicket ticket) {
+  Result<> leading;
+  node_.Tell([&](Scheduler& scheduler) { leading = scheduler.Lead(ticket); });
+  TRY(leading);
+  return std::make_unique<Led>(*this, ticket.run, ticket.epoch);
+}
+
+void ModelEngine::OnRootEnded(const schedule::RootEnded& ended) {
+  leaderships_[{ended.run, ended.epoch}].OnRootEnded(ended.ending);
+}
+
+Result<Bytes> ModelEngine::Load(const schedule::LoadSaved& load) {
+  Result<Blob> blob = services_.FindSaved(*load.ticket, load.hash);
+  if (!blob && !load.own_disk_only) blob = services_.FetchSaved(*load.ticket, load.hash, {});
+  return ToBytes(TRY(std::move(blob)).bytes());
+}
+
+// A model commits after each call, so it can open its log afresh for each.
+Result<Duration> ModelEngine::ReadClock(const RunTicket& ticket, const schedule::testing::ClockReading& reading) {
+  const std::unique_ptr<TaskLog> log = TRY(services_.OpenLog(ticket, reading.task, {}));
+  for (std::uint32_t earlier = 0; earlier < reading.position; ++earlier) TRY(log->Now());
+  const Duration time = TRY(log->Now());
+  TRY(log->Commit());
+  return time;
+}
+
+}  // namespace tine::simulation

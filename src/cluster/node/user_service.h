@@ -1,0 +1,85 @@
+#pragma once
+
+#include <map>
+
+#include "base/mutex.h"
+#include "base/worker_pool.h"
+#include "cluster/catalog/short_run_counter.h"
+#include "cluster/config/config_table.h"
+#include "cluster/node/catalog.h"
+#include "cluster/node/run_finder.h"
+#include "net/tls_transport.h"
+
+namespace tine {
+
+// Answers clients. It remembers nothing of them, so a client may take any request to any node.
+class UserService {
+ public:
+  using Recover = std::function<Result<NodeId>(bool needs_log)>;  // See RecoverEtcd.
+  using Describe = std::function<Result<etcd::Candidate>()>;      // See ShowCandidate.
+  using Admit = std::function<Result<>(etcd::Era)>;               // Fails while no run may be accepted in that era.
+
+  UserService(const Catalog& catalog, WeightTable& weights, ConfigTable& configs, Recover recover, Describe describe,
+              Admit admit);
+
+  // Call it before any request comes. `check` is asked before each new run is stored.
+  using CheckRoom = std::function<Result<>()>;
+  void LimitSubmissions(CheckRoom check) { check_room_ = std::move(check); }
+
+  // For TlsTransport::ServeClients.
+  void Handle(const ClientRequest& client);
+
+ private:
+  struct Reader {
+    ClientRequest client;
+    std::optional<RunId> first;  // Of a ListRunsFrom.
+  };
+
+  void PassOn(const std::string& user, Relay relay, const Respond<Relay>& respond);
+  void AwaitListing(Reader reader);
+  std::vector<Reader> TakeReaders(const std::string& last_user);
+  void List();
+
+  Result<std::vector<Member>> Serve(const std::string& user, const PlaceFile& request);
+  Result<etcd::Era> Serve(const std::string& user, ReadEra request);
+  Result<RunEntry> Serve(const std::string& user, SubmitRun request);
+  Result<RunEntry> Serve(const std::string& user, FindRun request, Search search = Search::kLikelyHolders);
+  Result<RunEntry> Serve(const std::string& user, SearchForRun request);
+  Result<SurveyNodes::Reply> Serve(const std::string& user, SurveyNodes request);
+  Result<Done> Serve(const std::string& user, StopRun request);
+  Result<SpreadRemoval::Reply> Serve(const std::string& user, SpreadRemoval request);
+  Result<ListBin::Reply> Serve(const std::string& user, ListBin request);
+  Result<ListBinFrom::Reply> Serve(const std::string& user, ListBinFrom request);
+  Result<Done> Serve(const std::string& user, RestoreRun request);
+  Result<PurgeRuns::Reply> Serve(const std::string& user, const PurgeRuns& request);
+  Result<etcd::Revision> Serve(const std::string& user, ReadWeightsRevision request);
+  Result<Weights> Serve(const std::string& user, const WeighUsers& request);
+  Result<NoteRetention::Reply> Serve(const std::string& user, const NoteRetention& request);
+  Result<ClusterConfig> Serve(const std::string& /*user*/, ReadConfig /*request*/) { return configs_.Read(); }
+  Result<Done> Serve(const std::string& user, const WriteConfig& request);
+  Result<NodeId> Serve(const std::string& user, RecoverEtcd request);
+  Result<etcd::Candidate> Serve(const std::string& user, ShowCandidate request);
+  Result<std::uint64_t> Serve(const std::string& user, const CountShortRuns& request);
+  Result<CountDuties::Reply> Serve(const std::string& user, CountDuties request);
+
+  Result<> NameExcerpt(const SubmitRun& request);
+  Result<> RemoveExcerptOf(const RunEntry& entry);
+  StoredEntry Assign(const StoredEntry& stored);
+
+  const Catalog& catalog_;
+  WeightTable& weights_;
+  ConfigTable& configs_;
+  const Recover recover_;
+  const Describe describe_;
+  const Admit admit_;
+  CheckRoom check_room_;
+  ShortRunCounter short_runs_{[this](const RunTable::Filter& filter) { return ListDespiteDamage(catalog_, filter); }};
+  Mutex mutex_;
+  std::map<etcd::Era, Deadline> first_era_waits_ GUARDED_BY(mutex_);
+  std::vector<Reader> readers_ GUARDED_BY(mutex_);
+  bool is_listing_ GUARDED_BY(mutex_) = false;
+  WorkerPool workers_;
+  WorkerPool lister_{1};
+};
+
+}  // namespace tine

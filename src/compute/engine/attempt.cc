@@ -1,0 +1,416 @@
+#include "compute/engine/attempt.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/threads.h"
+#include "base/wakeup.h"
+#include "compute/engine/answer.h"
+#include "compute/engine/driver.h"
+#include "compute/engine/site_folds.h"
+#include "compute/schedule/lead_trouble.h"
+#include "runs/run/run_id.h"
+
+namespace tine::engine {
+namespace {
+
+using schedule::Scheduler;
+
+constexpr std::uint64_t kMostBytesUnpackedAtOnce = 4 << 20;
+constexpr std::uint64_t kShareOfMemoryForLookingAhead = 4;  // A run that holds a quarter joins one by one.
+constexpr std::size_t kMostStepsPublishedInLine = 4096;
+constexpr std::size_t kMostTextBytesPublishedAtOnce = 256 << 10;
+constexpr int kMostSharingThread = 16;  // Each takes more of its stack.
+constexpr std::size_t kMostRefsRetiredAtOnce = 2048;
+constexpr std::uint64_t kShareOfMemoryNeverAborted = 8;  // See MemoryBudget::StopLargest.
+constexpr std::uint64_t kShareOfMemoryForLog = 16;       // Of the lead's. Saving the log takes a few times its size.
+constexpr std::uint32_t kTurnsBetweenLooksAtDisk = 16;
+constexpr std::chrono::milliseconds kPauseWhileShort{10};
+constexpr std::string_view kShortOfMemory = "the node is short of memory";
+
+std::unexpected<Error> Stopped() { return Fail(ErrorKind::kCancelled, "the attempt has been stopped"); }
+
+}  // namespace
+
+Attempt::Attempt(Driver& driver, std::shared_ptr<Site> site, schedule::StartAttempt start)
+    : driver_(driver), site_(std::move(site)), start_(std::move(start)) {}
+
+Attempt::Outcome Attempt::Run(PooledRunner& pooled) {
+  const Account::Scope scope(&site_->cache->account());
+  const TurnWatch::Scope watched(turn_watch_);
+  Outcome outcome;
+  stopwatch_.emplace();
+  is_under_way_ = true;
+  Result<schedule::Answer> answer = RunAndPack(pooled, outcome.cost);
+  is_under_way_ = false;
+  if (const std::string_view* why = why_it_gave_way_; why != nullptr && !answer)
+    answer = Fail(ErrorKind::kUnavailable, "{}", *why);
+  driver_.Start(std::move(held_));
+  FinishPublishing();
+  outcome.cost.made = std::move(made_);
+  // Most were superseded long ago, and the root will not say so again.
+  if (answer && start_.remake) site_->cache->RetireIfFull(remade_);
+  // A node that is alone shares its output with the job.
+  if (!answer && !stop_.stop_requested() && !driver_.alone()) {
+    spdlog::info("run {}: an attempt at task {} ended: {}", ToString(id().run), id().task.ToString(),
+                 answer.error().message);
+  }
+  outcome.ending = answer ? schedule::Ending(*std::move(answer)) : std::move(answer).error();
+  log_.reset();
+  offer_.reset();
+  StopTiming(outcome);
+  return outcome;
+}
+
+void Attempt::GiveWay(bool uses_up_attempt) {
+  why_it_gave_way_ = uses_up_attempt ? &kShortOfMemory : &schedule::kGaveWay;
+  Stop();
+}
+
+void Attempt::StopTiming(Outcome& outcome) {
+  const PhaseTimes read = stopwatch_->Read();
+  used_.node = stopwatch_->TakeProcessorTime(used_.total());
+  stopwatch_.reset();
+  outcome.cost.wall = read.own() + read[Phase::kJoin];
+  const std::uint64_t bytes = reads_.bytes() + outcome.cost.made.size_bytes;
+  outcome.cost.data = {static_cast<std::uint32_t>(std::min<std::uint64_t>(bytes, UINT32_MAX)), read[Phase::kData],
+                       reads_.source()};
+  outcome.cost.cpu = used_.total();
+  outcome.cost.phases = Apportion(read, read, used_);
+  if (auto* answer = std::get_if<schedule::Answer>(&outcome.ending)) {
+    answer->path = std::make_shared<const CriticalPath>(std::move(path_).Finish(read, used_));
+  }
+}
+
+void Attempt::FollowPath(const TaskId& child, const schedule::Answer& answer) {
+  if (answer.path && !answer.needs_heap) path_.OnJoin(child, *answer.path, stopwatch_->Read());
+}
+
+Result<schedule::Answer> Attempt::RunAndPack(PooledRunner& pooled, schedule::Cost& cost) {
+  if (stop_.stop_requested()) return Stopped();
+  if (!pooled.runner || pooled.site != site_) {
+    pooled = TRY(driver_.runners().Take(site_, start_.ticket->job, start_.spec, reader_));
+  }
+  const Result<TaskResult> result = pooled.runner->Run(start_.spec, *this, stop_.get_token());
+  used_ = pooled.runner->TakeProcessorTime();
+  cost.faulted_bytes = pooled.runner->faulted_bytes();
+  if (!result) {
+    pooled.runner.reset();
+    return std::unexpected(text_read_ ? result.error() : text_read_.error());
+  }
+  ReleaseEvents();
+  pooled.last_fork = start_.spec.fork;
+  return PackResult(*result, id().task, *this);
+}
+
+Result<Hash> Attempt::Put(ByteView bytes) {
+  const Hash hash = TRY(site_->cache->Put(bytes));
+  OnMade(hash, bytes.size());
+  return hash;
+}
+
+void Attempt::OnMade(const Hash& hash, std::size_t size_bytes) {
+  made_.Add(hash, size_bytes);
+  if (start_.remake) remade_.push_back(hash);
+  if (!driver_.alone()) fresh_.Add(hash, size_bytes);
+}
+
+void Attempt::OnRead(const Ref& ref, std::size_t size_bytes) {
+  if (!start_.remake) site_->cache->KeepEvenIfFull(ref.hash);  // If it was remade, it is what the remakes were for.
+  if (driver_.alone() || !start_.spec.fork || id().task.Contains(ref.origin)) return;
+  if (site_->recent_reads.Add(ref.hash, start_.spec.fork->first_child)) reads_.Add(ref.origin, size_bytes);
+}
+
+std::uint32_t Attempt::SiblingsHere() const {
+  if (driver_.node_count() == 1) return 0;
+  return start_.spec.fork ? start_.spec.fork->count / driver_.node_count() + 1 : 1;
+}
+
+Result<> Attempt::Reader::Ask(const Ref& ref) {
+  const schedule::AttemptId& id = attempt_.id();
+  // Every attempt makes its own blobs before it reads them. Waiting for one would be waiting for itself.
+  if (ref.origin == id.task && !attempt_.site_->cache->Contains(ref.hash)) {
+    attempt_.driver_.Tell([&](Scheduler& scheduler) { scheduler.OnOwnBlobLost(id); });
+    return std::unexpected(schedule::OwnBlobLost());
+  }
+  attempt_.driver_.Tell([&](Scheduler& scheduler) { scheduler.Fetch(id.run, ref, id.task); });
+  return {};
+}
+
+Result<> Attempt::Reader::OnSlow(schedule::Duration /*waited*/) {
+  attempt_.SetFetching(true);
+  return {};
+}
+
+void Attempt::SetFetching(bool fetching) {
+  fetching ? CoreSeat::Leave() : CoreSeat::Take();
+  driver_.Tell([&](Scheduler& scheduler) { scheduler.SetFetching(id(), fetching); });
+}
+
+void Attempt::BeginAwaitingClient() {
+  CoreSeat::Leave();
+  driver_.Tell([&](Scheduler& scheduler) { scheduler.BeginAwaitingClient(id()); });
+}
+
+std::vector<Edit> Attempt::Fold(std::span<const Reducer> reducers, std::vector<Ref>& bundles) {
+  SiteFolds peers(driver_, *site_, stop_.get_token());
+  SetFetching(true);
+  std::vector<Edit> totals = FoldAtHolders(reducers, bundles, peers);
+  SetFetching(false);
+  return totals;
+}
+
+std::vector<SectionIndex> Attempt::Compare(std::span<const PatchComparison> comparisons) {
+  if (comparisons.empty() || driver_.alone()) return {};
+  SiteFolds peers(driver_, *site_, stop_.get_token());
+  SetFetching(true);
+  std::vector<SectionIndex> apart = CompareAtHolders(comparisons, peers);
+  SetFetching(false);
+  return apart;
+}
+
+Result<> Attempt::Fork(std::shared_ptr<const ForkSpec> fork) {
+  driver_.Start(std::move(held_));
+  path_.OnFork(fork->first_child, fork->count, stopwatch_->Read());
+  const bool hold = quick_joins_.OnFork(fork->count, std::chrono::steady_clock::now());
+  const CompanionChooser::Choice choice = fresh_.Take(fork->count);
+  site_->companions.Add(fork->snapshot.hash, choice.hashes);
+  const schedule::FreshBlobs fresh{choice.made_bytes, choice.size_bytes};
+  driver_.Tell([&](Scheduler& scheduler) { scheduler.Fork(id(), fork, fresh); }, hold ? &held_ : nullptr);
+  if (held_) driver_.TakeBackIfSlow(held_);
+  ReleaseEvents();
+  return {};
+}
+
+void Attempt::RunIfAwaited(std::shared_ptr<Lane> lane, const std::optional<TaskId>& child) {
+  if (!lane) return;
+  static thread_local int sharing = 0;
+  if (child && sharing < kMostSharingThread && lane->IsJust(id().run, *child)) {
+    ++sharing;
+    driver_.RunHere(*lane);
+    --sharing;
+  } else {
+    CoreSeat::Leave();
+    driver_.Start(std::move(lane));
+  }
+}
+
+std::optional<Siblings> Attempt::LookAhead(const Join& join) {
+  if (join.ahead.end == 0) return std::nullopt;
+  const schedule::Preview preview = driver_.Tell([&](Scheduler& scheduler) { return scheduler.LookAhead(id(), join); });
+  if (preview.answers.empty()) return std::nullopt;
+  Siblings shown{preview.first};
+  const Account& account = site_->cache->account();
+  if (account.budget().pressure() != MemoryBudget::Pressure::kNone ||
+      std::cmp_greater(account.bytes(), account.budget().limit_bytes() / kShareOfMemoryForLookingAhead)) {
+    return shown;
+  }
+  std::uint64_t bytes = 0;
+  for (const schedule::Answer& answer : preview.answers) {
+    std::optional<TaskResult> result = UnpackIfInline(answer);
+    if (!result) break;
+    FollowPath(id().task.Child(join.first_child + shown.first + shown.results.size()), answer);
+    shown.results.push_back(std::make_shared<const TaskResult>(*std::move(result)));
+    if ((bytes += answer.bytes->size()) >= kMostBytesUnpackedAtOnce) break;
+  }
+  is_behind_ = preview.answers.size() >= Join::kFewestAhead;
+  return shown;
+}
+
+Result<Siblings> Attempt::Await(const Join& join) {
+  quick_joins_.OnJoin(std::chrono::steady_clock::now());
+  const auto only_child =
+      join.end == join.index + 1 ? std::optional(id().task.Child(join.first_child + join.index)) : std::nullopt;
+  std::vector<schedule::Ending>& taken = taken_[join.first_child];
+  for (bool look = std::exchange(is_behind_, false); taken.empty(); look = true) {
+    if (auto shown = look ? LookAhead(join) : std::nullopt) return *std::move(shown);
+    std::shared_ptr<Lane> started;
+    taken = driver_.Tell([&](Scheduler& scheduler) { return scheduler.Await(id(), join); }, &started);
+    std::ranges::reverse(taken);
+    if (held_) driver_.Start(std::exchange(started, std::move(held_)));
+    RunIfAwaited(std::move(started), only_child);
+    if (!taken.empty()) break;
+    const PhaseScope phase(Phase::kJoin);
+    if (!sleeper_.Sleep(stop_.get_token())) return Stopped();
+    CoreSeat::Take();
+  }
+  Siblings next{join.index};
+  for (std::uint64_t bytes = 0; !taken.empty() && bytes < kMostBytesUnpackedAtOnce; taken.pop_back()) {
+    const TaskId child = id().task.Child(join.first_child + join.index + next.results.size());
+    next.results.push_back(std::make_shared<const TaskResult>(TRY(UnpackResult(taken.back(), child, reader_))));
+    bytes += UnpackedBytes(taken.back());
+    FollowPath(child, std::get<schedule::Answer>(taken.back()));
+  }
+  if (next.results.back()->outcome != tine::Outcome::kNeedsHeap) {
+    path_.OnJoinedUpTo(join.first_child, join.index + next.results.size());
+  }
+  if (taken.empty()) taken_.erase(join.first_child);
+  return next;
+}
+
+void Attempt::Skip(const Join& join) {
+  path_.OnJoinedUpTo(join.first_child, join.end);
+  driver_.Tell([&](Scheduler& scheduler) { scheduler.Skip(id(), join); });
+}
+
+Result<> Attempt::Grant(std::uint32_t first_child, std::uint32_t index, Range grant) {
+  driver_.Tell([&](Scheduler& scheduler) { scheduler.Grant(id(), first_child, index, grant); });
+  return {};
+}
+
+void Attempt::Abandon(std::uint32_t first_child) {
+  path_.OnAbandon(first_child);
+  driver_.Tell([&](Scheduler& scheduler) { scheduler.Abandon(id(), first_child); });
+}
+
+bool Attempt::IsRunShort() {
+  const Account& account = site_->cache->account();
+  const MemoryBudget& budget = account.budget();
+  const bool is_crowded = budget.pressure() != MemoryBudget::Pressure::kNone || budget.MayFragment();
+  const std::uint64_t share = is_crowded ? kShareOfMemoryNeverAborted : kShareOfMemoryForLookingAhead;
+  if (std::cmp_greater(account.bytes(), budget.limit_bytes() / share)) return true;
+  if (site_->logged_bytes > budget.limit_bytes() / kShareOfMemoryForLog / driver_.node_count()) return true;
+  return turns_++ % kTurnsBetweenLooksAtDisk == 0 && site_->cache->IsCramped();
+}
+
+// Nobody can know that a child will never be joined. So every task that no join is waiting for yet is held back.
+Result<> Attempt::AwaitTurn() {
+  // Killing the sandbox does not end a call that the node is serving, and one call can take hours.
+  if (stop_.stop_requested()) return Stopped();
+  const bool has_run = std::exchange(has_had_turn_, true);
+  if (is_awaited_ || !IsRunShort()) return {};
+  const auto ask = [&] {
+    return is_awaited_ = driver_.Tell([&](Scheduler& scheduler) { return scheduler.IsAwaited(id()); });
+  };
+  if (ask()) return {};
+  driver_.Start(std::move(held_));
+  const PhaseScope phase(Phase::kJoin);
+  SetFetching(true);
+  // Rather than have a run stopped, it gives back what it has taken. The next attempt waits here before it takes any.
+  if (has_run) offer_.emplace(site_->cache->account().budget());
+  while (Sleep(kPauseWhileShort, stop_.get_token()) && !ask() && (IsRunShort() || site_->cache->IsCramped())) {
+    if (!offer_ || !offer_->is_wanted()) continue;
+    SetFetching(false);
+    return Fail(ErrorKind::kUnavailable, "{}", schedule::kGaveWay);
+  }
+  SetFetching(false);
+  if (stop_.stop_requested()) return Stopped();
+  offer_.reset();
+  return {};
+}
+
+void Attempt::Publish(Transcript addition) {
+  auto leadership = driver_.FindLeadership(id().run, start_.ticket->epoch);
+  if (!leadership || !text_read_) return;
+  FinishPublishing();
+  text_read_ = PublishText(*leadership, std::exchange(addition.text, {}));
+  if (!text_read_) return Stop();
+  const bool is_bulky = addition.steps.size() > kMostStepsPublishedInLine;
+  auto publish = [this, leadership = std::move(leadership), addition = std::move(addition),
+                  events = std::exchange(events_, {})]() mutable {
+    const Account::Scope scope(&site_->cache->account());
+    leadership->Publish(std::exchange(addition, {}), published_);
+    leadership->Witness(std::move(events), published_);
+  };
+  if (!is_bulky) return publish();
+  publishing_ = StartAsync(std::move(publish));
+}
+
+Result<> Attempt::PublishText(Leadership& leadership, std::vector<TextPiece> text) {
+  const std::span<TextPiece> fresh = std::span(text).subspan(leadership.SkipPublishedText(text.size(), published_));
+  std::vector<Ref> refs;
+  for (const TextPiece& piece : fresh) {
+    if (const Ref* ref = piece.text.ref()) refs.push_back(*ref);
+  }
+  reader_.Prefetch(refs);
+  Transcript batch;
+  std::size_t size_bytes = 0;
+  const auto publish = [&] {
+    size_bytes = 0;
+    if (!batch.text.empty()) leadership.Publish(std::exchange(batch, {}), published_);
+  };
+  for (TextPiece& piece : fresh) {
+    if (const Ref* ref = piece.text.ref()) {
+      if (stop_.stop_requested()) return Stopped();
+      if (size_bytes >= kMostTextBytesPublishedAtOnce || !site_->cache->Contains(ref->hash)) publish();
+      const Blob blob = TRY(reader_.Get(*ref));
+      size_bytes += blob.bytes().size();
+      piece.text.value = ToBytes(blob.bytes());
+    }
+    batch.text.push_back(std::move(piece));
+  }
+  publish();
+  return {};
+}
+
+void Attempt::FinishPublishing() {
+  if (publishing_.valid()) publishing_.get();
+}
+
+void Attempt::Retire(std::vector<Ref> refs, bool are_lineage) {
+  std::vector<NodeId> nodes = driver_.Tell([&](Scheduler& scheduler) {
+    // One that has been stopped must not speak for its successor, which is further behind.
+    return scheduler.IsUnderWay(id()) ? scheduler.BeginRetiring(id().run) : std::vector<NodeId>();
+  });
+  if (nodes.empty()) return;
+  nodes.erase(nodes.begin());  // The lead, which is this node.
+  for (std::span<const Ref> rest = refs; !rest.empty();) {
+    const auto some = rest.first(std::min(rest.size(), kMostRefsRetiredAtOnce));
+    driver_.transfers().Retire(*site_, {start_.ticket->epoch, {some.begin(), some.end()}, are_lineage, nodes});
+    rest = rest.subspan(some.size());
+  }
+}
+
+void Attempt::RetireOwn(std::span<const Hash> hashes) {
+  if (start_.remake) return;  // It may be just these that are wanted.
+  driver_.alone() ? site_->cache->Retire(hashes) : site_->cache->RetireInTime(hashes);
+}
+
+Result<> Attempt::Witness(TaskEvent event) {
+  if (id().task.is_root()) events_.push_back(std::move(event));
+  return {};
+}
+
+void Attempt::ReleaseEvents() {
+  if (!events_.empty()) Publish({});
+}
+
+Result<std::chrono::nanoseconds> Attempt::Now() {
+  CountLogged(0);
+  return TRY(OpenLog())->Now();
+}
+
+Result<std::optional<Bytes>> Attempt::ReadLive(const std::string& name, std::uint64_t offset, std::uint64_t size) {
+  const PhaseScope phase(Phase::kData);
+  TaskLog* log = TRY(OpenLog());
+  BeginAwaitingClient();
+  auto bytes = log->ReadLive(name, offset, size);
+  SetFetching(false);
+  if (bytes) CountLogged(name.size() + (*bytes ? (*bytes)->size() : 0));
+  return bytes;
+}
+
+Result<Bytes> Attempt::ReadStdin(std::uint64_t size) {
+  const PhaseScope phase(Phase::kData);
+  TaskLog* log = TRY(OpenLog());
+  BeginAwaitingClient();
+  auto bytes = log->ReadStdin(size);
+  SetFetching(false);
+  return bytes;
+}
+
+Result<> Attempt::Commit() {
+  if (!log_) return {};
+  const PhaseScope phase(Phase::kData);
+  return log_->Commit();
+}
+
+Result<TaskLog*> Attempt::OpenLog() {
+  if (log_) return log_.get();
+  // The lead may have changed since the attempt started.
+  log_ticket_ = driver_.Tell([&](Scheduler& scheduler) { return scheduler.ticket(id().run); });
+  if (!log_ticket_) return Stopped();
+  log_ = TRY(driver_.services().OpenLog(*log_ticket_, id().task, stop_.get_token()));
+  return log_.get();
+}
+
+}  // namespace tine::engine

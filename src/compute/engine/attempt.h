@@ -1,0 +1,143 @@
+#pragma once
+
+#include <future>
+
+#include "base/profile/critical_path.h"
+#include "base/profile/stopwatch.h"
+#include "compute/engine/cores.h"
+#include "compute/engine/leadership.h"
+#include "compute/engine/quick_joins.h"
+#include "compute/engine/runners.h"
+#include "compute/engine/site_reader.h"
+#include "compute/schedule/effects.h"
+#include "execute/sandbox/turn_watch.h"
+#include "runs/run/input_log.h"
+
+namespace tine::engine {
+
+class Lane;
+
+// One go at a task on this node: the host that its Runner talks to, which turns its calls into the scheduler's events.
+class Attempt final : public TaskHost, private TaskLog, private BlobSink {
+ public:
+  struct Outcome {
+    schedule::Ending ending;
+    schedule::Cost cost;
+  };
+
+  Attempt(Driver& driver, std::shared_ptr<Site> site, schedule::StartAttempt start);
+
+  const schedule::AttemptId& id() const { return start_.id; }
+  // Blocks until the task ends. Uses `pooled` if it can, and leaves its Runner there if that is fit for more.
+  Outcome Run(PooledRunner& pooled);
+
+  // From any thread.
+  void Stop() { stop_.request_stop(); }
+  // Stops it for its node's memory, which has come back when it is no longer under way. It will be tried again.
+  void GiveWay(bool uses_up_attempt);
+  bool is_under_way() const { return is_under_way_; }
+  void Wake() { sleeper_.Wake(); }
+  TurnWatch& turn_watch() { return turn_watch_; }
+
+ private:
+  // Gives up the attempt's slot while a fetch is slow.
+  class Reader final : public SiteReader {
+   public:
+    explicit Reader(Attempt& attempt)
+        : SiteReader(attempt.driver_, attempt.site_, attempt.stop_.get_token()), attempt_(attempt) {}
+
+   private:
+    Result<> Ask(const Ref& ref) override;
+    bool IsImpatient() const override { return attempt_.start_.waits_often; }
+    Result<> OnSlow(schedule::Duration waited) override;
+    void OnSlowEnded() override { attempt_.SetFetching(false); }
+
+    Attempt& attempt_;
+  };
+
+  Result<schedule::Answer> RunAndPack(PooledRunner& pooled, schedule::Cost& cost);
+  void StopTiming(Outcome& outcome);
+  void FollowPath(const TaskId& child, const schedule::Answer& answer);
+  void SetFetching(bool fetching);
+  void BeginAwaitingClient();  // SetFetching(false) ends it.
+  // Runs it on this thread, which has nothing else to do, if it is just that child; otherwise on another.
+  void RunIfAwaited(std::shared_ptr<Lane> lane, const std::optional<TaskId>& child);
+  // Nothing, if there is nothing to show yet.
+  std::optional<Siblings> LookAhead(const Join& join);
+  // Reads the text as the attempt reads all else: with no lock held, without a slot while it waits, and only until it
+  // is stopped. The lead is handed the bytes themselves.
+  Result<> PublishText(Leadership& leadership, std::vector<TextPiece> text);
+  void FinishPublishing();
+  // Whether the run has used so much of this node's memory or disk, or of its share of the input log, that what is left
+  // must be kept for the tasks that it is waiting for.
+  bool IsRunShort();
+  void CountLogged(std::uint64_t value_bytes) { site_->logged_bytes += sizeof(LogEntry) + value_bytes; }
+
+  Result<Blob> Get(const Ref& ref) override { return reader_.Get(ref); }
+  Result<Blob> GetIfKept(const Ref& ref) override { return reader_.GetIfKept(ref); }
+  void Prefetch(std::span<const Ref> refs) override { reader_.Prefetch(refs); }
+  void OnMade(const Hash& hash, std::size_t size_bytes) override;
+  void OnRead(const Ref& ref, std::size_t size_bytes) override;
+  std::uint32_t SiblingsHere() const override;
+  // For a result that is too large to travel.
+  Result<Hash> Put(ByteView bytes) override;
+  std::vector<Edit> Fold(std::span<const Reducer> reducers, std::vector<Ref>& bundles) override;
+  std::vector<SectionIndex> Compare(std::span<const PatchComparison> comparisons) override;
+
+  Result<> Fork(std::shared_ptr<const ForkSpec> fork) override;
+  Result<Siblings> Await(const Join& join) override;
+  void Skip(const Join& join) override;
+  Result<> Grant(std::uint32_t first_child, std::uint32_t index, Range grant) override;
+  void Abandon(std::uint32_t first_child) override;
+  Result<> AwaitTurn() override;
+  void Publish(Transcript addition) override;
+  void Retire(std::vector<Ref> refs, bool are_lineage) override;
+  void RetireOwn(std::span<const Hash> hashes) override;
+  Result<> Witness(TaskEvent event) override;
+  // Hands the root's events to its lead. The log must have been committed, or another attempt might differ.
+  void ReleaseEvents();
+
+  // The real log is opened at the first logged call.
+  TaskLog& log() override { return *this; }
+  Result<TaskLog*> OpenLog();
+  Result<std::chrono::nanoseconds> Now() override;
+  // These wait for a client, so the slot is given up meanwhile.
+  Result<std::optional<Bytes>> ReadLive(const std::string& name, std::uint64_t offset, std::uint64_t size) override;
+  Result<Bytes> ReadStdin(std::uint64_t size) override;
+  Result<> Commit() override;
+  bool has_uncommitted() const override { return log_ && log_->has_uncommitted(); }
+
+  Driver& driver_;
+  std::shared_ptr<Site> site_;
+  schedule::StartAttempt start_;
+  std::stop_source stop_;
+  std::atomic<const std::string_view*> why_it_gave_way_ = nullptr;
+  std::atomic<bool> is_under_way_ = false;
+  Reader reader_{*this};
+  Sleeper sleeper_;
+  TurnWatch turn_watch_;
+  // From the scheduler, for the join that is under way, and for a second try inside it: by fork. The next is last.
+  std::map<std::uint32_t, std::vector<schedule::Ending>> taken_;
+  bool is_behind_ = false;  // The last look ahead was long, so there may be more to see at once.
+  bool is_awaited_ = false;
+  bool has_had_turn_ = false;
+  std::optional<MemoryBudget::Offer> offer_;  // While it is held back, and until it has then given back its memory.
+  std::uint32_t turns_ = 0;
+  schedule::MadeBlobs made_;
+  std::vector<Hash> remade_;  // All that it has made, if it is a remake.
+  CompanionChooser fresh_;
+  ReadTally reads_;
+  std::optional<Stopwatch> stopwatch_;  // While it runs.
+  ProcessorTime used_;
+  CriticalPathFinder path_;
+  QuickJoins quick_joins_;
+  std::shared_ptr<Lane> held_;  // The child just forked, if it is left for this thread to run at its join.
+  std::shared_ptr<const RunTicket> log_ticket_;
+  std::unique_ptr<TaskLog> log_;
+  Leadership::Position published_;
+  Result<> text_read_;  // An error here has stopped the attempt, and is its ending.
+  std::vector<TaskEvent> events_;
+  std::future<void> publishing_;  // It has `published_` to itself.
+};
+
+}  // namespace tine::engine

@@ -1,0 +1,109 @@
+// Computes runs, alone or with the engines of other nodes. Everything here is thread-safe.
+//
+//   auto engine = Engine::Start(options, services, transport);
+//   auto run = TRY(engine->Lead(ticket));
+//   TaskResult result = TRY(run->Compute(stop, publish));
+//   ... save the text and files, reading them through *run ...
+//   run->End();
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <set>
+#include <stop_token>
+#include <vector>
+
+#include "compute/schedule/ticket.h"
+#include "data/store/blob.h"
+#include "execute/task/host.h"
+#include "net/transport.h"
+
+namespace tine {
+
+// What an engine needs from the rest of its node, for any run that it works on, whoever leads it. Called from many
+// threads at once, with no lock held. Whatever blocks must give up when `stop` is requested.
+class RunServices {
+ public:
+  virtual ~RunServices() = default;
+
+  // A blob of the program or of an input, from this node's own disk. kNotFound if it is not there.
+  virtual Result<Blob> FindSaved(const RunTicket& ticket, const Hash& hash) = 0;
+  // The same from wherever it is saved. Asked only when no peer's engine, the lead's included, has supplied it.
+  virtual Result<Blob> FetchSaved(const RunTicket& ticket, const Hash& hash, const std::stop_token& stop) = 0;
+
+  // The log of one attempt. Asked for at the attempt's first logged call, so most tasks never open one. The ticket
+  // outlives the log.
+  virtual Result<std::unique_ptr<TaskLog>> OpenLog(const RunTicket& ticket, const TaskId& task,
+                                                   std::stop_token stop) = 0;
+
+  // The ticket's lead does not answer this node. It must not block.
+  virtual void DoubtLead(const RunTicket& ticket) = 0;
+};
+
+// A run that this node leads. As a BlobSource it reads the blobs that the root's result and transcript name, from
+// whichever node has them, and makes them again if they are lost.
+//
+// Destroying it without End gives up the lead: other nodes keep their results for a while, for a successor. It must
+// be destroyed before its Engine, after Compute has returned, and after every Blob that it handed out.
+class LedRun : public BlobSource {
+ public:
+  // Called on the root's thread with each addition to the root's transcript, once even if the root is retried. Its
+  // text is all inline. It must not wait for a blob, since the root's next attempt would wait for it.
+  using Publish = std::function<void(const Transcript& addition)>;
+  // The same for the root's events, once they are final. It must not block.
+  using Witness = std::function<void(std::vector<TaskEvent> events)>;
+
+  // Runs the root here, and blocks until it ends. Call it once. kCancelled if stopped, or fenced by a later epoch;
+  // kBadInput if the program is not one, or is for other rules; kAbort, with the reason, if the job cannot be finished.
+  virtual Result<TaskResult> Compute(const std::stop_token& stop, const Publish& publish, const Witness& witness) = 0;
+
+  // Reads as this does, but gives up when `stop` is requested, and a blob that this node made and has retired is
+  // kNotFound. It must not outlive this.
+  virtual std::unique_ptr<BlobSource> OpenReader(std::stop_token stop) = 0;
+
+  // For threads that keep things for the run. Null if memory is not counted.
+  virtual Account* account() const { return nullptr; }
+
+  // Slightly behind while the run is going.
+  virtual Progress progress() const = 0;
+  // The same and much more, which takes some milliseconds to copy.
+  virtual Activity Observe() const = 0;
+
+  // Stops leading, and leaves what has been computed for a later epoch. The destructor does the same.
+  virtual void Resign() = 0;
+
+  // The run is over for good: stops its tasks and frees its blobs on every node. Blocked and later calls fail with
+  // kCancelled, but for those two.
+  virtual void End() = 0;
+};
+
+class Engine {
+ public:
+  struct Options {
+    NodeId node{};
+    std::uint32_t slots = 1;                  // How many tasks run at once.
+    std::uint64_t memory_bytes = 1ULL << 30;  // For all of this process and its sandboxes.
+    std::filesystem::path spill_folder;
+  };
+
+  // `transport` is null for a node that is alone. Both it and `services` must outlive the engine.
+  static std::unique_ptr<Engine> Start(const Options& options, RunServices& services, Transport* transport);
+
+  // Stops every task, and waits for their threads.
+  virtual ~Engine() = default;
+
+  // The nodes believed to be alive, this one included or not. Only a hint: a wrong list costs time, never an answer.
+  // The `failed` may still speak, but nothing is to wait for them.
+  virtual void SetPeers(std::vector<NodeId> live, std::set<NodeId> failed) = 0;
+  // While it is draining, the node takes no tasks from others.
+  virtual void SetDraining(bool draining) = 0;
+
+  // `ticket.lead` must be this node. If an earlier epoch left results on any node, they are used. kCancelled if this
+  // node has seen a later epoch.
+  virtual Result<std::unique_ptr<LedRun>> Lead(RunTicket ticket) = 0;
+
+  virtual Workload workload() = 0;
+};
+
+}  // namespace tine

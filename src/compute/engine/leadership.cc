@@ -1,0 +1,50 @@
+#include "compute/engine/leadership.h"
+
+namespace tine::engine {
+namespace {
+
+template <class T>
+std::vector<T> Unpublished(std::vector<T> addition, std::size_t& position, std::size_t& published) {
+  const std::size_t repeated = std::min(addition.size(), published - position);
+  position += addition.size();
+  published = std::max(published, position);
+  addition.erase(addition.begin(), addition.begin() + static_cast<std::ptrdiff_t>(repeated));
+  return addition;
+}
+
+}  // namespace
+
+void Leadership::OnRootEnded(const schedule::Ending& ending) {
+  ending_.Post(ending);
+  const Error* error = std::get_if<Error>(&ending);
+  if (error == nullptr) return;
+  failure_.Post(*error);
+  if (error->kind == ErrorKind::kCancelled) lost_.request_stop();
+}
+
+void Leadership::SetPublisher(const LedRun::Publish* publish, const LedRun::Witness* witness) {
+  const std::lock_guard lock(publish_mutex_);
+  publish_ = publish;
+  witness_ = witness;
+}
+
+void Leadership::Publish(const Transcript& addition, Position& position) {
+  const std::lock_guard lock(publish_mutex_);
+  const Transcript fresh{Unpublished(addition.text, position.text, published_.text),
+                         Unpublished(addition.steps, position.steps, published_.steps)};
+  if (publish_ != nullptr && *publish_ && !(fresh.text.empty() && fresh.steps.empty())) (*publish_)(fresh);
+}
+
+std::size_t Leadership::SkipPublishedText(std::size_t count, Position& position) {
+  const std::lock_guard lock(publish_mutex_);
+  const std::size_t repeated = std::min(count, published_.text - position.text);
+  position.text += repeated;
+  return repeated;
+}
+
+void Leadership::Witness(std::vector<TaskEvent> events, Position& position) {
+  const std::lock_guard lock(publish_mutex_);
+  if (witness_ != nullptr) (*witness_)(Unpublished(std::move(events), position.events, published_.events));
+}
+
+}  // namespace tine::engine

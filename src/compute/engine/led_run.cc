@@ -1,0 +1,137 @@
+#include "compute/engine/led_run.h"
+
+#include "compute/engine/answer.h"
+#include "compute/engine/driver.h"
+#include "compute/engine/site_reader.h"
+
+namespace tine::engine {
+namespace {
+
+using schedule::Scheduler;
+
+// What an aborted run has to show is worth a short wait, but its blobs may never come.
+constexpr schedule::Duration kLongestWaitAfterAbort = std::chrono::seconds(3);
+
+class LeadReader final : public SiteReader {
+ public:
+  LeadReader(Driver& driver, std::shared_ptr<Site> site, Leadership& leadership, std::stop_token stop)
+      : SiteReader(driver, std::move(site), std::move(stop)), leadership_(leadership) {}
+
+ private:
+  Result<> OnSlow(schedule::Duration waited) override {
+    const std::optional<Error> failure = leadership_.failure();
+    if (failure && waited > kLongestWaitAfterAbort) return std::unexpected(*failure);
+    return {};
+  }
+
+  Leadership& leadership_;
+};
+
+// Does not ask for what this node has retired, since that would have it made again.
+class ThriftyReader final : public BlobSource {
+ public:
+  ThriftyReader(Driver& driver, std::shared_ptr<Site> site, Leadership& leadership, std::stop_token stop)
+      : driver_(driver), site_(site), reader_(driver, std::move(site), leadership, std::move(stop)) {}
+
+  Result<Blob> Get(const Ref& ref) override {
+    if (IsElsewhere(ref)) return reader_.Get(ref);
+    if (std::optional<Blob> blob = site_->cache->Find(ref.hash)) return *std::move(blob);
+    return Fail(ErrorKind::kNotFound, "the blob has been retired");
+  }
+
+  void Prefetch(std::span<const Ref> refs) override {
+    std::vector<Ref> elsewhere;
+    std::ranges::copy_if(refs, std::back_inserter(elsewhere), [&](const Ref& ref) { return IsElsewhere(ref); });
+    reader_.Prefetch(elsewhere);
+  }
+
+ private:
+  bool IsElsewhere(const Ref& ref) const {
+    return !driver_.Tell([&](Scheduler& scheduler) { return scheduler.IsHolder(site_->run, ref.origin); });
+  }
+
+  Driver& driver_;
+  std::shared_ptr<Site> site_;
+  LeadReader reader_;
+};
+
+class Led final : public LedRun {
+ public:
+  Led(Driver& driver, std::shared_ptr<Site> site, Epoch epoch, std::shared_ptr<Leadership> leadership)
+      : driver_(driver),
+        run_(site->run),
+        epoch_(epoch),
+        site_(std::move(site)),
+        leadership_(std::move(leadership)),
+        reader_(driver, site_, *leadership_, leadership_->lost()) {}
+
+  ~Led() override { Resign(); }
+
+  void Resign() override {
+    driver_.Tell([&](Scheduler& scheduler) { scheduler.Resign(run_, epoch_); });
+  }
+
+  Result<TaskResult> Compute(const std::stop_token& stop, const Publish& publish, const Witness& witness) override {
+    leadership_->SetPublisher(&publish, &witness);
+    driver_.Tell([&](Scheduler& scheduler) { scheduler.StartRoot(run_, epoch_); });
+    std::optional<schedule::Ending> ending = leadership_->ending().Wait(stop);
+    if (!ending) {
+      driver_.Tell([&](Scheduler& scheduler) { scheduler.StopRoot(run_, epoch_); });
+      leadership_->OnRootEnded(Error{ErrorKind::kAbort, "the run was stopped before its data could be fetched"});
+      ending = Error{ErrorKind::kCancelled, "the run was stopped"};
+    }
+    leadership_->SetPublisher(nullptr, nullptr);
+    if (const auto* answer = std::get_if<schedule::Answer>(&*ending)) {
+      driver_.Tell([&](Scheduler& /*scheduler*/) { path_ = answer->path; });
+    }
+    return UnpackResult(*ending, TaskId::Root(), *this);
+  }
+
+  std::unique_ptr<BlobSource> OpenReader(std::stop_token stop) override {
+    return std::make_unique<ThriftyReader>(driver_, site_, *leadership_, std::move(stop));
+  }
+
+  Account* account() const override { return &site_->cache->account(); }
+
+  Progress progress() const override {
+    return driver_.Tell(
+        [&](Scheduler& scheduler) { return scheduler.progress(run_, epoch_).value_or(last_.progress); });
+  }
+
+  Activity Observe() const override {
+    return driver_.Tell([&](Scheduler& scheduler) {
+      Activity activity = scheduler.Observe(run_, epoch_).value_or(last_);
+      if (path_) activity.path = *path_;
+      return activity;
+    });
+  }
+
+  void End() override {
+    driver_.Tell([&](Scheduler& scheduler) {
+      if (std::optional<Activity> last = scheduler.Observe(run_, epoch_)) last_ = *std::move(last);
+      scheduler.EndRun(run_, epoch_);
+    });
+  }
+
+  Result<Blob> Get(const Ref& ref) override { return reader_.Get(ref); }
+  void Prefetch(std::span<const Ref> refs) override { reader_.Prefetch(refs); }
+
+ private:
+  Driver& driver_;
+  RunId run_;
+  Epoch epoch_;
+  std::shared_ptr<Site> site_;
+  std::shared_ptr<Leadership> leadership_;
+  LeadReader reader_;
+  Activity last_;                             // As of End. Under the driver's lock.
+  std::shared_ptr<const CriticalPath> path_;  // The root's. Likewise.
+};
+
+}  // namespace
+
+std::unique_ptr<LedRun> MakeLedRun(Driver& driver, std::shared_ptr<Site> site, Epoch epoch,
+                                   std::shared_ptr<Leadership> leadership) {
+  return std::make_unique<Led>(driver, std::move(site), epoch, std::move(leadership));
+}
+
+}  // namespace tine::engine

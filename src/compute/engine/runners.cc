@@ -1,0 +1,115 @@
+#include "compute/engine/runners.h"
+
+#include <sched.h>
+
+namespace tine::engine {
+namespace {
+
+constexpr std::size_t kMostPrograms = 8;
+// Unless memory is plentiful, a Runner that has been idle for this long is not worth its window.
+constexpr std::chrono::milliseconds kLongestIdleWhenCrowded{50};
+// The number of waiting parents in a tree of forks rises and falls by dozens.
+constexpr std::chrono::seconds kLongestIdleBeyondMost{1};
+
+std::size_t DepthOf(const std::shared_ptr<const ForkSpec>& fork) { return fork ? fork->parent.depth() + 1 : 0; }
+
+}  // namespace
+
+Runners::Runners(MemoryBudget& budget, std::size_t most_idle, std::uint64_t window_bytes)
+    : budget_(budget), most_idle_(most_idle), window_bytes_(window_bytes) {
+  budget.set_release_idle([this] { ReleaseAll(); });
+}
+
+Result<PooledRunner> Runners::Take(const std::shared_ptr<Site>& site, const JobSpec& job, const TaskSpec& task,
+                                   BlobSource& source) {
+  {
+    const std::lock_guard lock(mutex_);
+    const auto fitness = [&, core = sched_getcpu()](const PooledRunner& idle) {
+      return std::tuple(idle.site == site, idle.last_fork == task.fork, DepthOf(idle.last_fork) == DepthOf(task.fork),
+                        idle.core == core);
+    };
+    const auto found = std::ranges::max_element(idle_, {}, fitness);
+    if (found != idle_.end() && found->site == site) {
+      PooledRunner taken = std::move(*found);
+      idle_.erase(found);
+      return taken;
+    }
+  }
+  const RunContext* context = TRY(ContextOf(*site, job, source));
+  return PooledRunner{site, TRY(Runner::Create(*context))};
+}
+
+void Runners::Put(PooledRunner runner) {
+  std::list<PooledRunner> evicted;  // Destroyed without the lock: that waits for a process to die.
+  const std::lock_guard lock(mutex_);
+  if (runner.site->ended.stop_requested()) return;
+  const auto now = runner.idle_since = std::chrono::steady_clock::now();
+  runner.core = sched_getcpu();
+  idle_.push_front(std::move(runner));
+  const bool is_crowded = budget_.pressure() != MemoryBudget::Pressure::kNone;
+  const auto is_spare = [&](std::chrono::nanoseconds idle_for) {
+    if (is_crowded) return idle_.size() > most_idle_ || idle_for > kLongestIdleWhenCrowded;
+    return idle_.size() > most_idle_ && idle_for > kLongestIdleBeyondMost;
+  };
+  // Two, so that the surplus shrinks.
+  while (evicted.size() < 2 && is_spare(now - idle_.back().idle_since)) {
+    evicted.splice(evicted.end(), idle_, std::prev(idle_.end()));
+  }
+}
+
+void Runners::ReleaseAll() {
+  decltype(idle_) idle;
+  decltype(programs_) programs;
+  const std::lock_guard lock(mutex_);
+  idle.swap(idle_);
+  programs.swap(programs_);
+}
+
+void Runners::Purge(const Site& site) {
+  std::list<PooledRunner> purged;
+  const std::lock_guard lock(mutex_);
+  for (auto it = idle_.begin(); it != idle_.end();) {
+    const auto idle = it++;
+    if (idle->site.get() == &site) purged.splice(purged.end(), idle_, idle);
+  }
+  for (const PooledRunner& pooled : purged) pooled.runner->Kill();  // Each may have gigabytes to unmap.
+}
+
+void Runners::ForgetPrograms() {
+  const std::lock_guard lock(mutex_);
+  programs_.clear();
+}
+
+Result<const RunContext*> Runners::ContextOf(Site& site, const JobSpec& job, BlobSource& source) {
+  const std::lock_guard lock(site.context_mutex);
+  if (!site.context) {
+    auto program = TRY(LoadProgram(job.program, source, site.ended.get_token()));
+    site.context = std::make_unique<const RunContext>(job, std::move(program), *site.cache, window_bytes_);
+  }
+  return site.context.get();
+}
+
+Result<std::shared_ptr<const Program>> Runners::LoadProgram(const FileRef& file, BlobSource& source,
+                                                            const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  const auto loaded = std::ranges::find_if(programs_, [&](const auto& entry) { return entry.first == file; });
+  if (loaded != programs_.end()) {
+    programs_.splice(programs_.begin(), programs_, loaded);
+    return loaded->second;
+  }
+  lock.unlock();
+  const auto checked = Program::Load(TRY(FileReader(source, file).ReadAll()), stop);
+  TRY(MakeRoom());  // A run that is stopped for its memory is aborted.
+  // One that was built for other rules is refused, like any other that this node cannot take.
+  if (!checked && checked.error().kind == ErrorKind::kAbort) {
+    return Fail(ErrorKind::kBadInput, "{}", checked.error().message);
+  }
+  auto program = TRY(checked);
+  lock.lock();
+  programs_.emplace_front(file, program);
+  const bool crowded = budget_.pressure() != MemoryBudget::Pressure::kNone;
+  if (programs_.size() > (crowded ? 1 : kMostPrograms)) programs_.pop_back();
+  return program;
+}
+
+}  // namespace tine::engine

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <list>
+
+#include "compute/engine/site.h"
+
+namespace tine::engine {
+
+struct PooledRunner {
+  std::shared_ptr<Site> site;
+  std::unique_ptr<Runner> runner;
+  std::shared_ptr<const ForkSpec> last_fork;
+  std::chrono::steady_clock::time_point idle_since{};
+  int core = 0;  // Where it last ran.
+};
+
+// A node's idle Runners, and the programs that it has loaded lately. Both are costly to make. Thread-safe.
+class Runners {
+ public:
+  Runners(MemoryBudget& budget, std::size_t most_idle, std::uint64_t window_bytes);
+
+  // Prefers one that last ran a sibling of the task, then one that has the right stacks mapped, and then one that last
+  // ran on this core. The program is read from `source` if need be.
+  Result<PooledRunner> Take(const std::shared_ptr<Site>& site, const JobSpec& job, const TaskSpec& task,
+                            BlobSource& source);
+  void Put(PooledRunner runner);
+  // For a site that has ended.
+  void Purge(const Site& site);
+  // Frees those that no run is using.
+  void ForgetPrograms();
+
+ private:
+  void ReleaseAll();
+  Result<const RunContext*> ContextOf(Site& site, const JobSpec& job, BlobSource& source);
+  Result<std::shared_ptr<const Program>> LoadProgram(const FileRef& file, BlobSource& source,
+                                                     const std::stop_token& stop);
+
+  MemoryBudget& budget_;
+  const std::size_t most_idle_;
+  const std::uint64_t window_bytes_;
+  std::mutex mutex_;
+  std::list<PooledRunner> idle_;  // Both lists have the most recently used first.
+  std::list<std::pair<FileRef, std::shared_ptr<const Program>>> programs_;
+};
+
+}  // namespace tine::engine

@@ -1,0 +1,76 @@
+// What engines send each other: Mail on Channel::kSchedule, and Cargo on Channel::kBlobs.
+#pragma once
+
+#include "compute/engine/fold_tree.h"
+#include "compute/schedule/messages.h"
+#include "data/workspace/range.h"
+
+namespace tine::engine {
+
+inline constexpr std::uint8_t kWireVersion = 7;
+
+// All that one event gave a node to tell another about a run. It is received as one event, so the replies travel
+// together too.
+struct Mail {
+  RunId run{};
+  std::vector<schedule::Message> messages;
+  TINE_FIELDS(run, messages)
+};
+
+// The receiver finds out which blobs they are by hashing them. They are views: of the cache, or of the message.
+struct BlobCargo {
+  static constexpr std::size_t kMostBlobs = 256;
+
+  std::vector<ByteView> blobs;
+  std::optional<Hash> head;  // If they are its Companions.
+  TINE_FIELDS(blobs, head)
+  bool Valid() const {
+    return blobs.size() <= kMostBlobs &&
+           std::ranges::all_of(blobs, [](ByteView blob) { return blob.size() <= kMaxBlobBytes; });
+  }
+};
+
+// The sender was about to send these, and found that it no longer has them.
+struct Lacking {
+  std::vector<Hash> hashes;
+  TINE_FIELDS(hashes)
+};
+
+// See TaskHost::Retire. It goes down a tree: the receiver passes it on to the nodes in `onward`.
+struct Retirement {
+  Epoch epoch{};  // The root's. One of a later epoch may be further behind, and still live on these blobs.
+  std::vector<Ref> refs;
+  bool are_lineage = false;
+  std::vector<NodeId> onward;
+  TINE_FIELDS(epoch, refs, are_lineage, onward)
+};
+
+struct Cargo {
+  RunId run{};
+  std::variant<BlobCargo, FoldRequest, FoldReply, Retirement, Lacking> body;
+  TINE_FIELDS(run, body)
+};
+
+Bytes ToWire(const auto& message, std::size_t likely_bytes = 0) {
+  Encoder encoder;
+  encoder.Reserve(likely_bytes);
+  encoder.Put(kWireVersion);
+  encoder.Put(message);
+  return std::move(encoder).Take();
+}
+
+// Both kinds of message begin with their run.
+inline RunId RunOnWire(ByteView bytes) {
+  Decoder decoder(bytes);
+  std::uint8_t version = 0;
+  RunId run{};
+  return decoder.Get(version) && decoder.Get(run) ? run : RunId();
+}
+
+template <class T>
+Result<T> FromWire(ByteView bytes) {
+  if (bytes.empty() || bytes[0] != kWireVersion) return Fail(ErrorKind::kBadInput, "message of another version");
+  return Decode<T>(bytes.subspan(1), "message");
+}
+
+}  // namespace tine::engine

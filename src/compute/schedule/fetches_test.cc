@@ -1,0 +1,102 @@
+#include "compute/schedule/fetches.h"
+
+#include <gtest/gtest.h>
+
+#include "base/codec.h"
+
+namespace tine::schedule {
+namespace {
+
+constexpr NodeId kLead{1};
+constexpr std::uint32_t kHolders = 3;
+
+// Child k of the root has run on node 2 + k.
+class FetchesTest : public ::testing::Test {
+ protected:
+  static NodeId HolderOf(std::uint32_t child) { return NodeId{2 + child}; }
+  static Ref RefOf(std::uint32_t child, std::uint32_t blob) {
+    return {HashBytes(Encode(child, blob)), TaskId::Root().Child(child)};
+  }
+
+  void GuessAll(std::uint32_t blobs_each) {
+    std::vector<Ref> refs;
+    for (std::uint32_t child = 0; child < kHolders; ++child) {
+      for (std::uint32_t blob = 0; blob < blobs_each; ++blob) refs.push_back(RefOf(child, blob));
+    }
+    fetches_.Guess(refs);
+  }
+
+  // The lead answers at once. What the holders are asked for is added to `asked_`.
+  void Deliver() {
+    while (!node_.effects.empty()) {
+      for (const Effect& effect : std::exchange(node_.effects, {})) {
+        const Send* send = std::get_if<Send>(&effect);
+        if (send == nullptr) continue;
+        const Want& want = std::get<Want>(send->message.body);
+        const Location location{want.ref.origin, HolderOf(want.ref.origin.number()), 1};
+        send->to == kLead ? fetches_.OnHint({want.ref.hash, want.serial, Hint::Kind::kLocated, location})
+                          : asked_[send->to].push_back(want.ref.hash);
+      }
+    }
+  }
+
+  // Returns how many it was asked for.
+  std::size_t Answer(NodeId holder) {
+    const std::vector<Hash> hashes = std::exchange(asked_[holder], {});
+    for (const Hash& hash : hashes) {
+      EXPECT_TRUE(stored_.insert(hash).second);
+      fetches_.OnStored(hash);
+    }
+    Deliver();
+    return hashes.size();
+  }
+
+  std::set<Hash> stored_;
+  Node node_{{.self = NodeId{0}, .has_blob = [this](RunId, const Hash& hash) { return stored_.contains(hash); }}};
+  Link link_{node_, {.lead = kLead}};
+  Fetches fetches_{link_};
+  std::map<NodeId, std::vector<Hash>> asked_;
+};
+
+TEST_F(FetchesTest, EveryGuessIsAskedForOnceAndNoHolderForManyAtATime) {
+  constexpr std::uint32_t kEach = 2000;
+  GuessAll(kEach);
+  GuessAll(kEach);
+  Deliver();
+  for (std::size_t answered = 1; answered > 0;) {
+    answered = 0;
+    for (std::uint32_t child = 0; child < kHolders; ++child) {
+      ASSERT_LE(asked_[HolderOf(child)].size(), 64);
+      answered += Answer(HolderOf(child));
+    }
+  }
+  EXPECT_EQ(stored_.size(), kHolders * kEach);
+  EXPECT_TRUE(fetches_.empty());
+}
+
+TEST_F(FetchesTest, LaterGuessesDoNotWaitForTheHolderOfEarlierOnes) {
+  GuessAll(2000);
+  Deliver();
+  for (int turn = 0; turn < 5; ++turn) Answer(HolderOf(0));
+  EXPECT_FALSE(asked_[HolderOf(1)].empty());
+  EXPECT_FALSE(asked_[HolderOf(2)].empty());
+}
+
+TEST_F(FetchesTest, ADemandDoesNotWaitBehindGuesses) {
+  GuessAll(2000);
+  Deliver();
+  fetches_.Demand(RefOf(0, 1999));
+  Deliver();
+  EXPECT_EQ(asked_[HolderOf(0)].back(), RefOf(0, 1999).hash);
+}
+
+TEST_F(FetchesTest, ABlobThatItsHolderFindsDamagedIsAskedForAgainAtOnce) {
+  fetches_.Demand(RefOf(0, 0));
+  Deliver();
+  fetches_.OnLacking(HolderOf(0), RefOf(0, 0).hash);
+  Deliver();
+  EXPECT_EQ(asked_[HolderOf(0)].size(), 2);
+}
+
+}  // namespace
+}  // namespace tine::schedule

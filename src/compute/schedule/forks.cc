@@ -1,0 +1,563 @@
+#include "compute/schedule/forks.h"
+
+#include <ranges>
+
+#include "compute/schedule/lead_trouble.h"
+
+namespace tine::schedule {
+namespace {
+
+using namespace std::chrono_literals;
+namespace icl = boost::icl;
+
+constexpr std::uint32_t kWakeBatch = 128;
+constexpr std::size_t kMostTaken = 4096;
+constexpr std::size_t kMostPreviewed = 512;  // The parent is busy with these if the awaited child ends just then.
+constexpr std::uint32_t kLongestGap = 1024;  // Its children are joined one by one.
+constexpr Duration kSweepPeriod = 100ms;
+constexpr Duration kSlownessRemembered = 10s;
+constexpr std::uint64_t kLastRounds = 4;  // Of a fork on all its slots, which a slow node sits out.
+
+constexpr int kMostPassedOver = 64;  // Forks whose children are meant for other nodes. The next is taken anyway.
+
+// With doubling pauses, these span about 25 s.
+constexpr int kMostFailures = 10;
+constexpr Duration kFirstRetryPause = 25ms;
+
+// What a result costs while it waits for its join. A small one's bytes are the least of that: it has a path, the node
+// of a map and two shared pointers, and the parent unpacks it to look ahead.
+constexpr std::uint64_t kBytesBesideAnswer = 512;
+constexpr std::uint64_t kLoansAlwaysAllowed = 4096;
+
+std::uint64_t SizeOf(const Ending& ending) {
+  const Answer* answer = std::get_if<Answer>(&ending);
+  return sizeof(Ending) + (answer != nullptr ? kBytesBesideAnswer + answer->bytes->size() : 0);
+}
+
+// Whether the parent must deal with this ending before it looks at the next.
+bool Interrupts(const Ending& ending) {
+  const Answer* answer = std::get_if<Answer>(&ending);
+  return answer == nullptr || answer->needs_heap;
+}
+
+}  // namespace
+
+std::vector<Range> Forks::Fork::GrantsOf(std::uint32_t index) const {
+  const auto found = grants.find(index);
+  return found == grants.end() ? std::vector<Range>() : found->second;
+}
+
+std::optional<std::uint32_t> Forks::Fork::FirstToPreview(const Join& join) const {
+  if (join.ahead.end == 0 || ready.contains(join.index)) return std::nullopt;
+  const auto can_begin = [&](std::uint32_t index, std::uint32_t count) {
+    const auto first = ready.find(index);
+    return first != ready.end() && !Interrupts(first->second) && std::uint64_t{index} + count <= join.ahead.end &&
+           !icl::intersects(unfinished, Interval(index, index + count));
+  };
+  if (join.ahead.first) return can_begin(*join.ahead.first, 1) ? join.ahead.first : std::nullopt;
+  for (const Interval& gap : unfinished) {
+    if (gap.upper() - join.index > kLongestGap) break;
+    if (can_begin(gap.upper(), Join::kFewestAhead)) return gap.upper();
+  }
+  return std::nullopt;
+}
+
+void Forks::Open(const Lineage::Family& family, bool held, std::uint64_t fresh_bytes) {
+  const std::uint32_t count = family.spec ? family.spec->count : 1;
+  const Indexes all(Interval(0, count));
+  Fork& fork = open_[family.id] = {&family, count, held, all, all};
+  link_.progress().forked += count;
+  for (const auto& [key, record] : family.records) {
+    if (key.second == 0 && key.first < count && record.answer.bytes) MakeReady(fork, key.first, record.answer);
+  }
+  // Workers that were recalled may be busy with some children already.
+  const TaskId end = family.ChildId(count);
+  for (auto loan = loans_.lower_bound(family.ChildId(0)); loan != loans_.end() && loan->first < end; ++loan) {
+    if (loan->first.Parent() == family.id.parent) fork.pending.subtract(fork.IndexOf(loan->first));
+  }
+  UpdateBacklog(fork);
+  if (family.spec && !fork.unfinished.empty() && !link_.peers().live().empty()) BeginPlacing(fork, fresh_bytes);
+}
+
+void Forks::BeginPlacing(Fork& fork, std::uint64_t fresh_bytes) {
+  const ForkId& id = fork.family->id;
+  if (const Fork* before = id.first_child > 0 ? Find(id.parent.Child(id.first_child - 1)) : nullptr) {
+    if (!before->unfinished.empty() || !before->ready.empty()) fork.rank = before->rank + 1;
+  }
+  fork.placement = std::make_unique<Placement>(link_, lineage_, *fork.family->spec, fork.pending);
+  rounds_.Guide(id.parent, {fork.count, fork.rank}, fresh_bytes, *fork.placement);
+  fork.pace.Expect(fork.placement->each());
+}
+
+void Forks::Release(const TaskId& parent) {
+  for (auto it = open_.lower_bound({parent}); it != open_.end() && it->first.parent == parent; ++it) {
+    it->second.held = false;
+    UpdateBacklog(it->second);
+  }
+}
+
+// On a thousand nodes, half of a fork may be on loan at once. Any one child may be late, and all the rest pile up.
+bool Forks::MayLendToOthers() const {
+  const std::uint64_t most_bytes = link_.options().result_bytes;
+  return ready_bytes_ <= most_bytes &&
+         loans_.size() < std::max(most_bytes / kBytesBesideAnswer / 2, kLoansAlwaysAllowed);
+}
+
+std::vector<TaskId> Forks::Close(const TaskId& parent, std::uint32_t first, std::uint32_t last) {
+  std::vector<TaskId> lent_here;
+  rounds_.Forget(parent, first, last);
+  auto it = open_.lower_bound({parent, first});
+  for (; it != open_.end() && it->first.parent == parent && it->first.first_child <= last; it = open_.erase(it)) {
+    Fork& fork = it->second;
+    const TaskId end = fork.family->ChildId(fork.count);
+    for (auto loan = loans_.lower_bound(fork.family->ChildId(0)); loan != loans_.end() && loan->first < end;) {
+      const bool ends = !loan->second.remake && loan->first.Parent() == parent;
+      if (ends && loan->second.node == link_.self()) lent_here.push_back(loan->first);
+      if (ends) NoteEnd(loan->first, loan->second, Span::Kind::kStopped);
+      loan = ends ? loans_.erase(loan) : std::next(loan);
+    }
+    for (const auto& [index, ending] : fork.ready) ready_bytes_ -= SizeOf(ending);
+    ready_bytes_ -= fork.shed_bytes;
+    link_.progress().forked -= icl::length(fork.unfinished);
+    fork.pending.clear();
+    UpdateBacklog(fork);
+  }
+  return lent_here;
+}
+
+bool Forks::CanTake(const TaskId& parent, const Join& join, bool in_bulk) const {
+  const Fork& fork = open_.at({parent, join.first_child});
+  const auto first = fork.ready.find(join.index);
+  if (first == fork.ready.end()) return false;
+  if (!in_bulk || Interrupts(first->second)) return true;
+  return !icl::intersects(fork.unfinished,
+                          Interval(join.index, join.index + std::min(join.end - join.index, kWakeBatch)));
+}
+
+std::vector<Ending> Forks::Take(const TaskId& parent, const Join& join) {
+  Fork& fork = open_.at({parent, join.first_child});
+  if (const std::uint32_t end = std::max(join.end, join.ahead.end); end > fork.asked_end) {
+    fork.asked_end = end;
+    ready_bytes_ -= std::exchange(fork.shed_bytes, 0);
+  }
+  auto& ready = fork.ready;
+  std::vector<Ending> taken;
+  auto it = ready.find(join.index);
+  while (it != ready.end() && it->first == join.index + taken.size() && it->first < join.end) {
+    // An error goes by itself, since the joins before it may end the parent first.
+    if (taken.size() == kMostTaken || (!taken.empty() && std::holds_alternative<Error>(it->second))) break;
+    ready_bytes_ -= SizeOf(it->second);
+    taken.push_back(std::move(it->second));
+    it = ready.erase(it);
+    if (Interrupts(taken.back())) break;
+  }
+  return taken;
+}
+
+bool Forks::CanPreview(const TaskId& parent, const Join& join) const {
+  return open_.at({parent, join.first_child}).FirstToPreview(join).has_value();
+}
+
+Preview Forks::PreviewFor(const TaskId& parent, const Join& join) const {
+  const Fork& fork = open_.at({parent, join.first_child});
+  const std::optional<std::uint32_t> first = fork.FirstToPreview(join);
+  if (!first) return {};
+  std::vector<Answer> answers;
+  for (const auto& [index, ending] : std::ranges::subrange(fork.ready.find(*first), fork.ready.end())) {
+    if (index != *first + answers.size() || index == join.ahead.end || Interrupts(ending)) break;
+    answers.push_back(std::get<Answer>(ending));
+    if (answers.size() == kMostPreviewed) break;
+  }
+  return {*first, std::move(answers)};
+}
+
+void Forks::Skip(const TaskId& parent, const Join& join) {
+  auto& ready = open_.at({parent, join.first_child}).ready;
+  for (auto it = ready.find(join.index); it != ready.end() && it->first < join.end; it = ready.erase(it)) {
+    ready_bytes_ -= SizeOf(it->second);
+  }
+}
+
+void Forks::Grant(const ForkId& id, std::uint32_t index, Range grant) {
+  Fork& fork = open_.at(id);
+  fork.grants[index].push_back(grant);
+  --link_.progress().done;
+  const Lineage::Record* record = fork.family->Find(index, fork.grants[index].size());
+  if (record != nullptr && record->answer.bytes) return MakeReady(fork, index, record->answer);
+  fork.unfinished.add(index);
+  MarkAgain(fork.family->ChildId(index));
+  Requeue(fork.family->ChildId(index));
+}
+
+void Forks::ShedResultsAhead() {
+  for (auto& [id, fork] : open_) {
+    if (!fork.family->spec) continue;
+    for (auto it = fork.ready.lower_bound(fork.asked_end); it != fork.ready.end();) {
+      const std::uint32_t index = it->first;
+      if (Interrupts(it->second)) {
+        ++it;
+        continue;
+      }
+      fork.shed_bytes += SizeOf(it->second);
+      it = fork.ready.erase(it);
+      --link_.progress().done;
+      fork.unfinished.add(index);
+      Requeue(fork.family->ChildId(index));
+    }
+  }
+}
+
+std::optional<std::size_t> Forks::DeepestPending() const {
+  const Fork* fork = DeepestForHere();
+  if (fork == nullptr) return std::nullopt;
+  const TaskId& parent = fork->family->id.parent;
+  return parent.empty() ? 0 : parent.depth() + 1;
+}
+
+// Of those at one depth, the first.
+const Forks::Fork* Forks::DeepestForHere() const {
+  int passed_over = 0;
+  for (auto end = backlog_.end(); end != backlog_.begin();) {
+    const auto begin = backlog_.lower_bound({std::prev(end)->first, {}});
+    for (const auto& [depth, id] : std::ranges::subrange(begin, std::exchange(end, begin))) {
+      const Fork& fork = open_.at(id);
+      if (fork.HasWorkFor(link_.self()) || ++passed_over > kMostPassedOver) return &fork;
+    }
+  }
+  return nullptr;
+}
+
+bool Forks::IsMeantForAnother(const TaskId& task) const {
+  const Fork* fork = Find(task);
+  return fork != nullptr && fork->placement && fork->placement->IsMeantForAnother(fork->IndexOf(task));
+}
+
+std::vector<NodeId> Forks::Hosts() const {
+  std::vector<NodeId> hosts;
+  for (const auto& [depth, id] : backlog_ | std::views::take(kMostPassedOver)) {
+    if (const auto& placement = open_.at(id).placement)
+      std::ranges::copy(placement->Hosts(), std::back_inserter(hosts));
+  }
+  std::erase(hosts, link_.self());
+  std::ranges::sort(hosts);
+  hosts.erase(std::ranges::unique(hosts).begin(), hosts.end());
+  return hosts;
+}
+
+bool Forks::IsPending(const TaskId& task) const {
+  const Fork* fork = Find(task);
+  return fork != nullptr && !fork->held && icl::contains(fork->pending, fork->IndexOf(task));
+}
+
+bool Forks::IsPausing(const TaskId& task) const {
+  return std::ranges::any_of(retries_, [&](const auto& retry) { return retry.second == task; });
+}
+
+std::uint64_t Forks::Backlog() const {
+  std::uint64_t leases = 0;
+  for (const auto& [depth, id] : backlog_) {
+    if (leases > link_.peers().live().size()) break;
+    const Fork& fork = open_.at(id);
+    if (depth == 0 || (fork.placement && fork.placement->IsKeptHere())) continue;
+    leases += (icl::length(fork.pending) - 1) / fork.pace.TasksPerLease() + 1;
+  }
+  return leases;
+}
+
+Duration Forks::BacklogTime() const {
+  if (backlog_.empty()) return {};
+  const Fork& fork = open_.at(backlog_.rbegin()->second);
+  Duration each = fork.pace.Typical();
+  // A child that has been running here for long tells as much as one that has ended.
+  const Loan* first = FindLoan(fork.family->ChildId(icl::first(fork.unfinished)));
+  if (first != nullptr && first->node == link_.self() && link_.now() - first->confirmed > Pace::kLong) {
+    each = std::max(each, link_.now() - first->confirmed);
+  }
+  return std::min<Duration>(each, 1h) * std::min<std::int64_t>(icl::length(fork.pending) + backlog_.size(), 1 << 20);
+}
+
+Forks::Lent Forks::LendDeepest() {
+  return LendNext(const_cast<Fork&>(*DeepestForHere()), 1, link_.self(), link_.options().slots);
+}
+
+Forks::Lent Forks::LendSiblings(const Lineage::Family& family, std::uint64_t most) {
+  const auto fork = open_.find(family.id);
+  if (fork == open_.end() || fork->second.held || !fork->second.HasWorkFor(link_.self())) return {&family};
+  const std::uint64_t share = icl::length(fork->second.pending) / (2 * link_.options().slots);
+  return LendNext(fork->second, std::min(most, share), link_.self(), link_.options().slots);
+}
+
+Forks::Lent Forks::LendHere(const TaskId& task) {
+  Fork& fork = *Find(task);
+  return {fork.family, {Lend(fork, fork.IndexOf(task), link_.self())}};
+}
+
+std::optional<Forks::Lent> Forks::LendShallowest(NodeId to, std::uint32_t slots, std::size_t rivals) {
+  auto shallowest = backlog_.lower_bound({1, {}});  // The root runs only on the lead.
+  for (int passed_over = 0; shallowest != backlog_.end() && passed_over < kMostPassedOver; ++passed_over) {
+    if (open_.at(shallowest->second).HasWorkFor(to)) break;
+    ++shallowest;
+  }
+  if (shallowest == backlog_.end()) return std::nullopt;
+  Fork& fork = open_.at(shallowest->second);
+  if (IsKnownSlow(to) && icl::length(fork.pending) <= kLastRounds * rivals * slots) return std::nullopt;
+  // Leases shrink as the fork nears its end, so that all nodes finish together.
+  const std::uint64_t share = std::max<std::uint64_t>(slots, icl::length(fork.pending) / (2 * (rivals + 1)));
+  return LendNext(fork, std::min(slots * fork.pace.TasksPerLease(), share), to, slots);
+}
+
+bool Forks::IsKeptTooLong(const TaskId& task) const {
+  const Fork* fork = Find(task);
+  const Loan* loan = FindLoan(task);
+  return !task.is_root() && fork != nullptr && fork->pending.empty() && loan != nullptr && !loan->remake &&
+         loan->node == link_.self() && link_.now() - loan->lent > Pace::kLong;
+}
+
+std::optional<Forks::Lent> Forks::LendBackup(const TaskId& task, NodeId to) {
+  if (IsKnownSlow(to)) return std::nullopt;
+  NoteEnd(task, loans_.at(task), Span::Kind::kSlow);
+  ++link_.progress().retried;
+  MarkAgain(task);
+  Fork& fork = *Find(task);
+  loans_[task] = {to, link_.now()};
+  return Lent{fork.family, {{fork.IndexOf(task), fork.GrantsOf(fork.IndexOf(task)), /*again=*/true}}};
+}
+
+const Forks::Loan* Forks::FindLoan(const TaskId& task) const {
+  const auto loan = loans_.find(task);
+  return loan == loans_.end() ? nullptr : &loan->second;
+}
+
+bool Forks::Confirm(const TaskId& task, NodeId node, bool expected) {
+  if (const auto loan = loans_.find(task); loan != loans_.end()) {
+    if (loan->second.node == node) loan->second.confirmed = link_.now();
+    return true;
+  }
+  Fork* fork = Find(task);
+  if (fork != nullptr ? !icl::contains(fork->unfinished, fork->IndexOf(task)) : !expected) return false;
+  loans_[task] = {node, link_.now()};
+  if (fork != nullptr) Unpend(*fork, fork->IndexOf(task));
+  return true;
+}
+
+void Forks::OnReturned(const TaskId& task, NodeId from) {
+  const Loan* loan = FindLoan(task);
+  if (loan == nullptr || loan->node != from) return;
+  loans_.erase(task);
+  Requeue(task);
+  if (const Fork* fork = Find(task); fork != nullptr && fork->placement) {
+    fork->placement->OnReturned(fork->IndexOf(task), from);
+  }
+}
+
+bool Forks::OnFinished(const Finished& finished, NodeId from) {
+  const TaskId& task = finished.task;
+  Fork* fork = Find(task);
+  const bool due = fork != nullptr && icl::contains(fork->unfinished, fork->IndexOf(task)) &&
+                   fork->GrantsOf(fork->IndexOf(task)).size() == finished.grants.size();
+  const auto loan = loans_.find(task);
+  const bool borrower = loan != loans_.end() && loan->second.node == from;
+  const bool remake = borrower && loan->second.remake;
+  const bool erred = std::holds_alternative<Error>(finished.ending);
+  if (loan != loans_.end() && (erred ? borrower : due && !borrower)) {
+    NoteEnd(task, loan->second, erred ? Span::Kind::kError : Span::Kind::kStopped);
+  }
+  if (!erred && (due || remake) && finished.took > 0s) {
+    const Time end = std::max(link_.now() - finished.age_ms * 1ms, Time());
+    link_.timeline().Add(task, from, remake ? Span::Kind::kRetry : Span::Kind::kFinished, end - finished.took, end);
+  }
+  if (borrower) loans_.erase(loan);
+
+  if (const Error* error = std::get_if<Error>(&finished.ending)) {
+    if (!borrower) return false;
+    const std::optional<Error> last = RetryOrGiveUp(task, *error);
+    if (last && remake) link_.Abort(last->message);
+    if (last && due) MakeReady(*fork, fork->IndexOf(task), *last);
+    return last && due;
+  }
+  if (!due) {
+    if (borrower) Requeue(task);
+    return false;
+  }
+  if (const Loan* rival = FindLoan(task); rival != nullptr && !rival->remake) loans_.erase(task);
+  fork->pace.Observe(from, finished.took, finished.data.waited);
+  if (from != link_.self() && fork->pace.IsSteadilySlow(from)) slow_until_[from] = link_.now() + kSlownessRemembered;
+  if (fork->placement) {
+    fork->placement->Observe(fork->IndexOf(task), from, finished);
+    if (IsKnownSlow(from)) fork->placement->Avoid(from);
+    // Results can be joined only in order, and those that wait for it are bounded.
+    if (ready_bytes_ > link_.options().result_bytes / 2) fork->placement->LendInOrder();
+  }
+  MakeReady(*fork, fork->IndexOf(task), finished.ending);
+  return true;
+}
+
+void Forks::OnCrawling(NodeId node) { slow_until_[node] = link_.now() + kSlownessRemembered; }
+
+void Forks::Tick(const std::function<bool(const TaskId&)>& claimed) {
+  for (; !retries_.empty() && retries_.begin()->first <= link_.now(); retries_.erase(retries_.begin())) {
+    Requeue(retries_.begin()->second);
+  }
+  if (link_.now() < next_sweep_) return;
+  next_sweep_ = link_.now() + kSweepPeriod;
+  NoteCrawlingNode();
+  DropSuspectHomes();
+  std::vector<std::pair<TaskId, bool>> late;
+  for (const auto& [task, loan] : loans_) {
+    const bool is_late = loan.node == link_.self() ? !claimed(task) : IsLate(task, loan);
+    if (is_late || IsQuickerHere(task, loan)) late.emplace_back(task, !is_late);
+  }
+  for (const auto& [task, is_quicker_here] : late) {
+    const Loan& loan = loans_.at(task);
+    Fork* fork = Find(task);
+    if (fork != nullptr && fork->placement) {
+      is_quicker_here ? fork->placement->KeepHere() : fork->placement->Avoid(loan.node);
+    }
+    const bool slow = (is_quicker_here || IsKnownSlow(loan.node)) && !link_.peers().IsSuspect(loan.node);
+    NoteEnd(task, loan, slow ? Span::Kind::kSlow : Span::Kind::kLost);
+    loans_.erase(task);
+    ++link_.progress().retried;
+    MarkAgain(task);
+    Requeue(task);
+  }
+}
+
+void Forks::ShowLoans(TimelineBuilder& timeline) const {
+  for (const auto& [task, loan] : loans_) {
+    if (link_.now() - loan.lent < kSweepPeriod) continue;
+    timeline.Add(task, loan.node, Span::Kind::kRunning, loan.lent, link_.now());
+  }
+}
+
+const Forks::Fork* Forks::Find(const TaskId& task) const {
+  const auto fork = FindForkOf(open_, task);
+  return fork != open_.end() && fork->second.IndexOf(task) < fork->second.count ? &fork->second : nullptr;
+}
+
+bool Forks::IsKnownSlow(NodeId node) const {
+  const auto slow = slow_until_.find(node);
+  return slow != slow_until_.end() && link_.now() < slow->second;
+}
+
+// A node may be too slow to have any pace. That shows if it has finished nothing, and it alone has several outliers.
+void Forks::NoteCrawlingNode() {
+  std::optional<NodeId> crawler;
+  int outliers = 0;
+  for (const auto& [task, loan] : loans_) {
+    const Fork* fork = Find(task);
+    if (fork == nullptr || !fork->pace.IsOutlier(link_.now() - loan.lent)) continue;
+    if (crawler.value_or(loan.node) != loan.node || fork->pace.HasFinishedAny(loan.node)) return;
+    crawler = loan.node;
+    ++outliers;
+  }
+  if (outliers > 1 && crawler != link_.self()) slow_until_[*crawler] = link_.now() + kSlownessRemembered;
+}
+
+// One that dies with nothing on loan is never late, and its children would wait to be stolen.
+void Forks::DropSuspectHomes() {
+  for (const auto& [depth, id] : backlog_ | std::views::take(kMostPassedOver)) {
+    Placement* placement = open_.at(id).placement.get();
+    for (const NodeId host : placement != nullptr ? placement->Hosts() : std::vector<NodeId>()) {
+      if (link_.peers().IsSuspect(host)) placement->Avoid(host);
+    }
+  }
+}
+
+bool Forks::IsLate(const TaskId& task, const Loan& loan) {
+  Peers& peers = link_.peers();
+  const bool overdue = link_.now() - loan.confirmed > peers.patience();
+  if (overdue) peers.SuspectIfSilent(loan.node);
+  if (overdue || peers.IsSuspect(loan.node)) return true;
+  const Fork* fork = Find(task);
+  if (fork == nullptr || loan.remake || !fork->pending.empty()) return false;
+  if (fork->pace.IsSlow(loan.node)) slow_until_[loan.node] = link_.now() + kSlownessRemembered;
+  return IsKnownSlow(loan.node);
+}
+
+bool Forks::IsQuickerHere(const TaskId& task, const Loan& loan) const {
+  const Fork* fork = Find(task);
+  if (fork == nullptr || !fork->placement || !fork->pending.empty()) return false;
+  return !loan.remake && loan.node != link_.self() &&
+         fork->placement->IsQuickerHere(fork->IndexOf(task), link_.now() - loan.lent);
+}
+
+void Forks::UpdateBacklog(const Fork& fork) {
+  const ForkId& id = fork.family->id;
+  const BacklogKey key{id.parent.empty() ? 0 : id.parent.depth() + 1, id};
+  if (fork.held || fork.pending.empty()) {
+    backlog_.erase(key);
+  } else {
+    backlog_.insert(key);
+  }
+}
+
+void Forks::Unpend(Fork& fork, std::uint32_t index) {
+  fork.pending.subtract(index);
+  if (fork.placement) fork.placement->OnGone(index);
+  if (fork.pending.empty()) UpdateBacklog(fork);
+}
+
+Forks::Lent Forks::LendNext(Fork& fork, std::uint64_t most, NodeId to, std::uint32_t slots) {
+  Lent lent{fork.family};
+  if (most == 0) return lent;
+  for (const Interval& stretch : fork.placement ? fork.placement->Take(to, slots, most) : Indexes()) {
+    for (std::uint32_t index = stretch.lower(); index < stretch.upper(); ++index) {
+      lent.children.push_back(Lend(fork, index, to));
+    }
+  }
+  if (!lent.children.empty()) return lent;
+  while (lent.children.size() < most && !fork.pending.empty()) {
+    lent.children.push_back(Lend(fork, icl::first(fork.pending), to));
+  }
+  return lent;
+}
+
+Assignment Forks::Lend(Fork& fork, std::uint32_t index, NodeId to) {
+  const TaskId task = fork.family->ChildId(index);
+  Unpend(fork, index);
+  loans_[task] = {to, link_.now()};
+  return {index, fork.GrantsOf(index), again_.contains(task)};
+}
+
+void Forks::NoteEnd(const TaskId& task, const Loan& loan, Span::Kind kind) {
+  link_.timeline().Add(task, loan.node, kind, loan.lent, link_.now());
+}
+
+void Forks::Requeue(const TaskId& task) {
+  Fork* fork = Find(task);
+  if (fork == nullptr || loans_.contains(task) || !icl::contains(fork->unfinished, fork->IndexOf(task))) return;
+  fork->pending.add(fork->IndexOf(task));
+  UpdateBacklog(*fork);
+}
+
+void Forks::MakeReady(Fork& fork, std::uint32_t index, Ending ending) {
+  ++link_.progress().done;
+  ready_bytes_ += SizeOf(ending);
+  fork.ready.emplace(index, std::move(ending));
+  fork.unfinished.subtract(index);
+  if (icl::contains(fork.pending, index)) Unpend(fork, index);
+  if (!fork.unfinished.empty() || !fork.placement) return;
+  fork.placement->OnAllFinished();
+  rounds_.Add(fork.family->id, {fork.count, fork.rank}, std::move(fork.placement));
+}
+
+std::optional<Error> Forks::RetryOrGiveUp(const TaskId& task, const Error& error) {
+  if (error.kind == ErrorKind::kAbort || error.kind == ErrorKind::kBadInput) return error;
+  // Without a lead no logged call can succeed, and that is no reason to give up on the task.
+  const bool leaderless =
+      IsLeadOutOfReach(error) ||
+      (link_.unanswered_since() && link_.now() - *link_.unanswered_since() > link_.peers().patience());
+  int& failures = failures_[task];
+  if (error.message != kGaveWay && (!leaderless || failures < kMostFailures / 2)) ++failures;
+  if (failures > kMostFailures) {
+    // The root has been tried only on this node, and another lead may do better.
+    return Error{task.is_root() ? ErrorKind::kUnavailable : ErrorKind::kAbort,
+                 fmt::format("task {} {} {} attempts: {}", task.ToString(), kOutOfAttempts, failures, error.message)};
+  }
+  ++link_.progress().retried;
+  MarkAgain(task);
+  retries_.emplace(link_.now() + kFirstRetryPause * (1 << std::max(failures - 1, 0)), task);
+  return std::nullopt;
+}
+
+}  // namespace tine::schedule

@@ -1,0 +1,166 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "compute/schedule/lineage.h"
+#include "compute/schedule/pace.h"
+#include "compute/schedule/rounds.h"
+#include "execute/task/join.h"
+
+namespace tine::schedule {
+
+// Results of consecutive children, which stay ready.
+struct Preview {
+  std::uint32_t first = 0;
+  std::vector<Answer> answers;
+};
+
+// The owner's side of the forks that this node's attempts have open. Each child goes from pending to lent, perhaps
+// several times, and then to ready and taken exactly once, however many results arrive for it.
+class Forks {
+ public:
+  struct Loan {
+    NodeId node{};  // May be this one.
+    Time confirmed{};
+    bool remake = false;
+    Time lent = confirmed;
+  };
+  struct Lent {
+    const Lineage::Family* family;
+    std::vector<Assignment> children;
+  };
+
+  Forks(Link& link, const Lineage& lineage) : link_(link), lineage_(lineage) {}
+
+  // Children whose results are remembered are ready at once. If `held`, the rest are not lent until Release.
+  // The parent has made `fresh_bytes` of blobs since its last fork.
+  void Open(const Lineage::Family& family, bool held, std::uint64_t fresh_bytes = 0);
+  void Release(const TaskId& parent);
+  // Closes the forks of `parent` whose first child is in [first, last]. Returns the children lent to this node.
+  std::vector<TaskId> Close(const TaskId& parent, std::uint32_t first, std::uint32_t last);
+
+  // Whether Take would return anything; if `in_bulk`, enough to be worth waking the parent for.
+  bool CanTake(const TaskId& parent, const Join& join, bool in_bulk) const;
+  std::vector<Ending> Take(const TaskId& parent, const Join& join);
+  // What the join asks to see while it waits. Nothing, if Take would return anything.
+  bool CanPreview(const TaskId& parent, const Join& join) const;
+  Preview PreviewFor(const TaskId& parent, const Join& join) const;
+  // As Take, for children that have all been previewed.
+  void Skip(const TaskId& parent, const Join& join);
+  // Makes a child that was taken pending again.
+  void Grant(const ForkId& id, std::uint32_t index, Range grant);
+  // Makes pending again each child that is ready, and that no join has asked for. Their results still count in
+  // ready_bytes until a join asks for more of that fork, so that they do not just come back.
+  void ShedResultsAhead();
+
+  // The depth of the deepest pending child that this node should run, if there is any.
+  std::optional<std::size_t> DeepestPending() const;
+  bool IsPending(const TaskId& task) const;
+  // Whether its fork is.
+  bool IsOpen(const TaskId& task) const { return Find(task) != nullptr; }
+  // An attempt at it has just failed, and it is too soon for the next.
+  bool IsPausing(const TaskId& task) const;
+  // A new lead deserves as many attempts as the last had.
+  void ForgetFailures() { failures_.clear(); }
+  // It is pending, but had better wait for another node.
+  bool IsMeantForAnother(const TaskId& task) const;
+  // The other nodes that children are waiting for.
+  std::vector<NodeId> Hosts() const;
+  // How many other nodes the pending children could keep busy.
+  std::uint64_t Backlog() const;
+  // And for how much slot time, going by their siblings.
+  Duration BacklogTime() const;
+
+  // To this node, which goes deep first so that few parents are blocked at a time. There must be such a child.
+  Lent LendDeepest();
+  Lent LendHere(const TaskId& task);
+  // Up to `most` of its first pending children, leaving enough for the node's other slots.
+  Lent LendSiblings(const Lineage::Family& family, std::uint64_t most);
+  // To another, which gets big subtrees, and enough to outlast a round trip. `rivals` others want some too.
+  // A slow node gets none of a fork's last children.
+  std::optional<Lent> LendShallowest(NodeId to, std::uint32_t slots, std::size_t rivals);
+  // Whether this node has had the child for long, and its fork has nothing else to lend.
+  bool IsKeptTooLong(const TaskId& task) const;
+  // Moves such a child's loan to another node, unless that is slow too. The attempt here goes on.
+  std::optional<Lent> LendBackup(const TaskId& task, NodeId to);
+  void LendRemake(const TaskId& task, NodeId to) { loans_[task] = {to, link_.now(), true}; }
+
+  const Loan* FindLoan(const TaskId& task) const;
+  // `node` says that it is working on `task`. Returns whether that is wanted. `expected`: its fork is yet to be opened.
+  bool Confirm(const TaskId& task, NodeId node, bool expected);
+  void OnReturned(const TaskId& task, NodeId from);
+  // Returns whether the child became ready.
+  bool OnFinished(const Finished& finished, NodeId from);
+  // The node says so itself. Its tasks are backed up like those of one that has shown itself slow.
+  void OnCrawling(NodeId node);
+  // An earlier attempt at the child has left results of its descendants about.
+  void MarkAgain(const TaskId& task) { again_.insert(task); }
+
+  // Takes back what was lent to nodes that have gone quiet, and to slow ones once their fork has nothing else to lend.
+  // `claimed` says whether this node is still working on a task.
+  void Tick(const std::function<bool(const TaskId&)>& claimed);
+
+  // Adds the attempts that have been under way for a while.
+  void ShowLoans(TimelineBuilder& timeline) const;
+
+  bool empty() const { return open_.empty() && loans_.empty(); }
+  // Whether there is room for the results of more children than are ready or lent already.
+  bool MayLendToOthers() const;
+  std::uint64_t ready_bytes() const { return ready_bytes_; }
+
+ private:
+  struct Fork {
+    const Lineage::Family* family;
+    std::uint32_t count = 0;
+    bool held = false;
+    Indexes unfinished;  // Neither ready nor taken.
+    Indexes pending;     // Unfinished, and not lent.
+    std::map<std::uint32_t, Ending> ready;
+    std::map<std::uint32_t, std::vector<Range>> grants;
+    std::uint32_t asked_end = 0;  // Of all that joins have asked for.
+    std::uint64_t shed_bytes = 0;
+    Pace pace;
+    std::uint32_t rank = 0;                // See Rounds::Shape.
+    std::unique_ptr<Placement> placement;  // Null once all have finished, and on a node that is alone.
+
+    std::uint32_t IndexOf(const TaskId& task) const { return task.number() - family->id.first_child; }
+    bool HasWorkFor(NodeId node) const { return !placement || placement->HasWorkFor(node); }
+    std::vector<Range> GrantsOf(std::uint32_t index) const;
+    std::optional<std::uint32_t> FirstToPreview(const Join& join) const;
+  };
+  using BacklogKey = std::pair<std::size_t, ForkId>;  // The children's depth comes first.
+
+  const Fork* Find(const TaskId& task) const;
+  Fork* Find(const TaskId& task) { return const_cast<Fork*>(std::as_const(*this).Find(task)); }
+  void BeginPlacing(Fork& fork, std::uint64_t fresh_bytes);
+  const Fork* DeepestForHere() const;
+  bool IsKnownSlow(NodeId node) const;
+  void NoteCrawlingNode();
+  void DropSuspectHomes();
+  bool IsLate(const TaskId& task, const Loan& loan);
+  bool IsQuickerHere(const TaskId& task, const Loan& loan) const;
+  void UpdateBacklog(const Fork& fork);
+  void Unpend(Fork& fork, std::uint32_t index);
+  Lent LendNext(Fork& fork, std::uint64_t most, NodeId to, std::uint32_t slots);
+  Assignment Lend(Fork& fork, std::uint32_t index, NodeId to);
+  void NoteEnd(const TaskId& task, const Loan& loan, Span::Kind kind);
+  void Requeue(const TaskId& task);
+  void MakeReady(Fork& fork, std::uint32_t index, Ending ending);
+  std::optional<Error> RetryOrGiveUp(const TaskId& task, const Error& error);
+
+  Link& link_;
+  const Lineage& lineage_;
+  std::map<ForkId, Fork> open_;
+  Rounds rounds_;
+  std::set<BacklogKey> backlog_;  // Forks that have children to lend.
+  std::map<TaskId, Loan> loans_;
+  std::map<NodeId, Time> slow_until_;  // What one fork has shown of a node holds for the next.
+  std::set<TaskId> again_;
+  std::map<TaskId, int> failures_;
+  std::multimap<Time, TaskId> retries_;
+  std::uint64_t ready_bytes_ = 0;
+  Time next_sweep_{};
+};
+
+}  // namespace tine::schedule

@@ -1,0 +1,113 @@
+#include "compute/schedule/invitations.h"
+
+#include "base/rendezvous.h"
+
+namespace tine::schedule {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint64_t kFirstInvitations = 8;
+constexpr Duration kRenewal = 3s;  // In case the invitation was lost, or its node restarted.
+constexpr Duration kLapse = 2 * kRenewal + 1s;
+// The invited may all be busy with other jobs, so their number doubles this often, a few times.
+constexpr Duration kWidening = 300ms;
+constexpr std::int64_t kMostWidenings = 3;
+constexpr Duration kSlotReservation = 30ms;
+
+// What it costs a node, in processor time at both ends, to join in a run; and how much work makes that worth while.
+constexpr Duration kSandboxWarmUp = 20ms;
+constexpr Duration kFetchTimePerByte = 5ns;
+constexpr Duration kDearFetch = 100ms;
+constexpr std::int64_t kWorkPerWarmUp = 10;
+
+}  // namespace
+
+void Recruiter::Tick(std::uint64_t backlog, Duration work) {
+  if (backlog == 0) return backlog_since_.reset();
+  const Time now = link_.now();
+  if (!backlog_since_) backlog_since_ = now;
+  const Duration fetch_time = kFetchTimePerByte * static_cast<std::int64_t>(footprint_bytes_);
+  const Duration warm_up = kSandboxWarmUp + fetch_time;
+  const bool was_urgent = std::exchange(urgent_, work >= warm_up * kWorkPerWarmUp * std::int64_t{kFirstInvitations});
+  tied_ = !urgent_ && fetch_time > kDearFetch;
+  std::erase_if(invited_, [&](const auto& entry) {
+    if (urgent_ && !was_urgent && !entry.second.accepted) return true;
+    return now - entry.second.renewed > kRenewal || link_.peers().IsSuspect(entry.first);
+  });
+  const std::uint64_t working = accepted();
+  const std::uint64_t unanswered = std::min(backlog, kFirstInvitations + 2 * working)
+                                   << std::min((now - *backlog_since_) / kWidening, kMostWidenings);
+  // Even an idle node is little help unless it will work for longer than it fetches.
+  const Duration time_alone = work > 0s ? work / link_.options().slots : now - *backlog_since_;
+  const std::uint64_t helpful = fetch_time > kSandboxWarmUp ? time_alone / fetch_time : UINT64_MAX;
+  const std::uint64_t wanted = std::min({working + unanswered, helpful, link_.peers().live().size()});
+  if (wanted > invited_.size()) InviteMore(wanted - invited_.size());
+}
+
+void Recruiter::Summon(const std::vector<NodeId>& nodes) {
+  for (const NodeId node : nodes) {
+    if (link_.peers().IsSuspect(node) || !invited_.try_emplace(node, link_.now()).second) continue;
+    link_.Tell(node, Invite{*link_.ticket(), /*urgent=*/true});
+  }
+}
+
+void Recruiter::OnLeased(NodeId node) { invited_[node] = {link_.now(), true}; }
+
+std::size_t Recruiter::accepted() const {
+  return std::ranges::count_if(invited_, [](const auto& entry) { return entry.second.accepted; });
+}
+
+void Recruiter::InviteMore(std::size_t count) {
+  // Always in the same order, so that a run returns to the nodes that have its data; but each owner has its own.
+  const PlacementKey key = KeyFor(PlacementKey{std::to_underlying(link_.run())}, link_.self());
+  std::vector<NodeId> candidates = Rank(key, link_.peers().Trusted());
+  std::erase_if(candidates, [&](NodeId node) { return invited_.contains(node); });
+  candidates.resize(std::min(count, candidates.size()));
+  for (const NodeId node : candidates) {
+    invited_[node] = {link_.now()};
+    link_.Tell(node, Invite{*link_.ticket(), urgent_});
+  }
+}
+
+void Offers::OnInvite(NodeId owner, bool urgent) {
+  pulled_.try_emplace(owner);
+  invited_ = link_.now();
+  urgent_ = urgent;
+}
+
+bool Offers::Promising() const {
+  return std::ranges::any_of(pulled_, [&](const auto& entry) { return !entry.second || ReplyDue(entry.second); });
+}
+
+void Offers::PullOrWait(std::uint32_t slots) {
+  if (AnyReplyDue()) return;
+  // Stay with an owner while it has work: its children share a snapshot.
+  auto offer = pulled_.find(last_);
+  if (offer == pulled_.end() || offer->second) {
+    offer = std::ranges::find_if(pulled_, [](const auto& entry) { return !entry.second; });
+  }
+  last_ = offer->first;
+  offer->second = link_.now();
+  link_.Tell(last_, Pull{slots});
+}
+
+void Offers::Tick() {
+  std::erase_if(pulled_, [&](const auto& entry) {
+    return link_.draining() || (entry.second && link_.now() - *entry.second > link_.peers().patience());
+  });
+}
+
+void Offers::LapseUnlessRenewed() {
+  if (link_.now() - invited_ > kLapse) pulled_.clear();
+}
+
+bool Offers::AnyReplyDue() const {
+  return std::ranges::any_of(pulled_, [&](const auto& entry) { return ReplyDue(entry.second); });
+}
+
+bool Offers::ReplyDue(const std::optional<Time>& pulled) const {
+  return pulled && link_.now() - *pulled < kSlotReservation;
+}
+
+}  // namespace tine::schedule

@@ -1,0 +1,127 @@
+// How the parts of a scheduler see their node, and act on the world.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <set>
+
+#include "compute/schedule/effects.h"
+#include "compute/schedule/peers.h"
+
+namespace tine::schedule {
+
+// The blobs of one run that have gone between this node and others.
+struct BlobTraffic {
+  std::uint64_t sent_bytes = 0;
+  std::uint64_t received_bytes = 0;
+};
+
+struct Options {
+  NodeId self{};
+  std::uint32_t slots = 1;
+  // For each run. It bounds results that wait for their join, and, separately, results kept for a parent's next
+  // attempt.
+  std::uint64_t result_bytes = 64 << 20;
+  // For each run, as far as memory goes: each holds a sandbox, and what it has written so far.
+  std::size_t most_waiting_remakes = SIZE_MAX;
+  // For all runs together: each task that waits for data holds a sandbox and a window, but no slot.
+  std::size_t most_fetching = SIZE_MAX;
+  // Whether a blob is in a run's cache.
+  std::function<bool(RunId, const Hash&)> has_blob;
+  // RunCache::spill_faults.
+  std::function<std::uint32_t(RunId)> spill_faults = [](RunId) { return 0U; };
+  std::function<BlobTraffic(RunId)> traffic = [](RunId) { return BlobTraffic(); };
+};
+
+// What all the runs on a node share.
+struct Node {
+  explicit Node(Options given) : options(std::move(given)) {}
+
+  // For messages that are about no run.
+  void Tell(NodeId to, Message::Body body) { effects.push_back(Send{to, {.body = std::move(body)}}); }
+
+  Options options;
+  Time now{};
+  Peers peers{options.self, now};
+  std::uint32_t busy_slots = 0;
+  std::uint32_t fetching = 0;  // Attempts, of all runs.
+  bool draining = false;       // It takes no tasks from other nodes.
+  std::uint64_t next_serial = 1;
+  std::set<RunId> awake;  // Most runs on a busy node only wait for a slot. These others need every tick.
+  std::vector<Effect> effects;
+  std::deque<Message> loopback;  // Messages to itself, handled before the current event returns.
+};
+
+// One run's side of that.
+class Link {
+ public:
+  Link(Node& node, RunTicket ticket) : node_(node) { SetTicket(std::move(ticket)); }
+
+  Node& node() const { return node_; }
+  const Options& options() const { return node_.options; }
+  bool draining() const { return node_.draining; }
+  NodeId self() const { return node_.options.self; }
+  Time now() const { return node_.now; }
+  Peers& peers() const { return node_.peers; }
+
+  RunId run() const { return ticket_->run; }
+  NodeId lead() const { return ticket_->lead; }
+  const std::shared_ptr<const RunTicket>& ticket() const { return ticket_; }
+  void SetTicket(RunTicket ticket) { ticket_ = std::make_shared<const RunTicket>(std::move(ticket)); }
+
+  void Emit(Effect effect) {
+    Stir();
+    node_.effects.push_back(std::move(effect));
+  }
+  void Tell(NodeId to, Message::Body body) {
+    Message message{run(), ticket_->epoch, std::move(body)};
+    if (to == self()) return node_.loopback.push_back(std::move(message));
+    Emit(Send{to, std::move(message)});
+  }
+
+  // The run has done something, and its timers may have to follow that up.
+  void Stir() {
+    if (!std::exchange(stirred_, now())) node_.awake.insert(run());
+  }
+  void DozeIfStillFor(Duration time) {
+    if (!stirred_ || now() - *stirred_ < time) return;
+    stirred_.reset();
+    node_.awake.erase(run());
+  }
+
+  // For how long the run has stood still, on this node and on those that report to it: no task has executed or had
+  // only a slot or its client to wait for, and no blob has arrived.
+  Duration still() const { return now() - moved_; }
+  void NoteMovement(Duration ago = {}) { moved_ = std::max(moved_, now() - std::clamp(ago, Duration(), still())); }
+  // Whether its tasks here have lately got only a small share of a processor.
+  bool crawling() const { return now() < crawling_until_; }
+  void NoteCrawling() { crawling_until_ = now() + std::chrono::seconds(2); }
+
+  // The job cannot go on, whichever tasks it joins. The first reason is kept, and finds its way to the lead.
+  void Abort(std::string reason) {
+    Stir();
+    if (!abort_) abort_ = Error{ErrorKind::kAbort, std::move(reason)};
+  }
+  void ForgetAbort() { abort_.reset(); }
+  const std::optional<Error>& abort() const { return abort_; }
+
+  // When the first pulse was sent that the lead has not answered. It may be dead, or not yet have begun.
+  std::optional<Time>& unanswered_since() { return unanswered_since_; }
+
+  // This node's share of the run's.
+  Progress& progress() { return progress_; }
+  TimelineBuilder& timeline() { return timeline_; }
+
+ private:
+  Node& node_;
+  std::shared_ptr<const RunTicket> ticket_;
+  std::optional<Time> stirred_;  // While it is awake.
+  Time moved_ = node_.now;
+  Time crawling_until_ = Time::min();
+  std::optional<Error> abort_;
+  std::optional<Time> unanswered_since_;
+  Progress progress_;
+  TimelineBuilder timeline_{node_.now};
+};
+
+}  // namespace tine::schedule

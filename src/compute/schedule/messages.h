@@ -1,0 +1,284 @@
+// What schedulers say to each other. Any message may be lost, repeated or late, and its sender may since have restarted
+// empty. That can cost time but never an answer, since a result is named by its task and is the same whoever made it.
+#pragma once
+
+#include <map>
+#include <variant>
+#include <vector>
+
+#include "compute/schedule/ticket.h"
+
+namespace tine::schedule {
+
+using Duration = std::chrono::nanoseconds;
+using Time = std::chrono::nanoseconds;  // Since some moment. Never compared between nodes.
+
+// 64 bits of a hash: enough to notice that two attempts differ, which is an accident and not an attack.
+enum class Fingerprint : std::uint64_t {};
+inline Fingerprint FingerprintOf(ByteView bytes) { return Fingerprint{std::hash<Hash>()(HashBytes(bytes))}; }
+
+// A task's result, which the scheduler never looks into.
+struct Answer {
+  std::shared_ptr<const Bytes> bytes;
+  Fingerprint fingerprint{};
+  bool needs_heap = false;  // The task will run again with one more grant.
+  std::shared_ptr<const CriticalPath>
+      path;  // It differs between attempts, so it is beside the fingerprint. May be null.
+  TINE_FIELDS(bytes, fingerprint, needs_heap, path)
+  bool Valid() const { return bytes != nullptr; }
+};
+
+// An error of kind kAbort or kBadInput is final, and reaches the parent at its join. Any other means "try again".
+using Ending = std::variant<Answer, Error>;
+
+// Where a task's blobs are, and who knows where its children's are.
+struct Location {
+  TaskId task;
+  NodeId node{};
+  std::uint32_t generation = 0;  // Rises with each remake. 0 if not known, or while the task is running.
+  TINE_FIELDS(task, node, generation)
+  bool operator==(const Location&) const = default;
+};
+
+// Handing out work. The owner of a fork is the node of the task that forked; a worker is any node that runs a child.
+
+struct Invite {
+  RunTicket ticket;
+  bool urgent = false;  // There is so much work that warming up for it pays, even on a node that has other work.
+  TINE_FIELDS(ticket, urgent)
+};
+
+struct Pull {
+  std::uint32_t slots = 0;
+  TINE_FIELDS(slots)
+};
+
+// Also withdraws the invitation.
+struct NoWork {
+  TINE_FIELDS()
+};
+
+struct Assignment {
+  std::uint32_t index = 0;
+  std::vector<Range> grants;
+  bool again = false;  // An earlier attempt may have left children's results about.
+  TINE_FIELDS(index, grants, again)
+};
+
+struct Lease {
+  std::shared_ptr<const ForkSpec> fork;
+  std::vector<Assignment> children;
+  bool remake = false;           // Not pulled: the worker asked for a blob that is lost.
+  std::vector<NodeId> suspects;  // The owner's, so that the worker need not wait for them in its turn.
+  bool awaited = false;          // All of them are, already. See Tasks::IsAwaited.
+  TINE_FIELDS(fork, children, remake, suspects, awaited)
+  bool Valid() const {
+    return fork && std::ranges::all_of(children, [&](const Assignment& child) { return child.index < fork->count; });
+  }
+};
+
+// What an attempt shows of where its siblings had best run.
+struct DataUse {
+  std::uint32_t bytes = 0;  // That it made, or read and no sibling on its node had just read.
+  Duration waited{};        // For other nodes.
+  TaskId source;            // The task that made most of what it read, if any did.
+  TINE_FIELDS(bytes, waited, source)
+};
+
+struct Finished {
+  TaskId task;
+  std::uint32_t first_child = 0;  // With the task's parent, names its fork.
+  Fingerprint fork{};
+  std::vector<Range> grants;
+  Ending ending;
+  Duration took{};           // Zero if it was only remembered.
+  std::uint16_t age_ms = 0;  // How long it had waited to be reported. Only the timeline needs this.
+  DataUse data;
+  TINE_FIELDS(task, first_child, fork, grants, ending, took, age_ms, data)
+  bool Valid() const { return !task.empty() && first_child <= task.number() && task.number() < UINT32_MAX; }
+};
+
+// Leased, but it waited too long for a slot.
+struct Returned {
+  TaskId task;
+  TINE_FIELDS(task)
+};
+
+// The end of a node's reply to Recall.
+struct Recalled {
+  TaskId task;
+  std::vector<TaskId> deeper;  // The task's children whose own descendants the node has run.
+  TINE_FIELDS(task, deeper)
+};
+
+using ReportItem = std::variant<Finished, Returned, Recalled>;
+
+// From worker to owner. It is also the worker's heartbeat.
+struct Report {
+  std::vector<ReportItem> items;
+  std::uint64_t through = 0;    // To be echoed. Zero if there are no items.
+  std::vector<TaskId> holding;  // All else that the worker owes this owner.
+  Progress progress;            // So that a lead's counts are whole when the last result arrives.
+  bool crawling = false;        // Its tasks get only a small share of a processor.
+  Duration still{};             // See Link::still.
+  TINE_FIELDS(items, through, holding, progress, crawling, still)
+  bool Valid() const { return std::ranges::none_of(holding, &TaskId::empty); }
+};
+
+struct Receipt {
+  std::uint64_t through = 0;
+  std::vector<TaskId> unwanted;
+  std::vector<TaskId> critical;  // The run cannot end until these do.
+  std::vector<TaskId> awaited;   // See Tasks::IsAwaited.
+  TINE_FIELDS(through, unwanted, critical, awaited)
+};
+
+// "I am running this task again: report its children to me from now on, those that you have finished too."
+struct Recall {
+  TaskId task;
+  RunTicket ticket;  // This may be the first news of a new lead.
+  TINE_FIELDS(task, ticket)
+  bool Valid() const { return !task.empty(); }
+};
+
+// The blobs that an attempt made.
+struct MadeBlobs {
+  static constexpr std::uint64_t kMostListedBytes = 2 << 20;
+
+  std::vector<Hash> hashes;  // None, if there are more bytes than the above.
+  std::uint64_t size_bytes = 0;
+  TINE_FIELDS(hashes, size_bytes)
+
+  void Add(const Hash& hash, std::size_t blob_bytes) {
+    size_bytes += sizeof hash + blob_bytes;
+    size_bytes <= kMostListedBytes ? hashes.push_back(hash) : hashes.clear();
+  }
+};
+
+struct Spare {
+  Finished result;
+  MadeBlobs made;  // Empty unless they are worth copying.
+  TINE_FIELDS(result, made)
+  bool Valid() const {
+    return std::holds_alternative<Answer>(result.ending) && made.size_bytes <= MadeBlobs::kMostListedBytes;
+  }
+};
+
+// From a lead: "these are results that I made myself; report them too, if my successor recalls the root's children."
+struct Keep {
+  RunTicket ticket;
+  std::vector<Spare> spares;
+  std::vector<Bytes> blobs;  // Those that the spares list, as far as the lead still had them.
+  TINE_FIELDS(ticket, spares, blobs)
+};
+
+// Between a run's lead and its crew, the nodes that have worked on it.
+
+struct Pulse {
+  Progress progress;
+  std::uint32_t crew_known = 0;
+  std::optional<Error> abort;
+  Timeline timeline;  // Of the children of this node's forks, since its last pulse.
+  Duration still{};   // See Link::still.
+  TINE_FIELDS(progress, crew_known, abort, timeline, still)
+};
+
+struct Roster {
+  std::uint32_t first = 0;
+  std::vector<NodeId> crew;  // From position `first` on.
+  std::uint32_t stalls = 0;  // In this epoch. When it rises, every attempt is stopped.
+  TINE_FIELDS(first, crew, stalls)
+};
+
+// Asks for a Pulse at once.
+struct RollCall {
+  TINE_FIELDS()
+};
+
+// The reply to anything from an earlier epoch.
+struct NewEpoch {
+  RunTicket ticket;
+  TINE_FIELDS(ticket)
+};
+
+struct End {
+  TINE_FIELDS()
+};
+
+// Finding blobs. The reply to a Want is the blob itself, which the driver carries, or a Hint.
+
+struct Want {
+  Ref ref;
+  std::uint64_t serial = 0;
+  // The origin or its ancestor, which the receiver is thought to have run. Empty: it is asked as the lead.
+  TaskId via;
+  bool via_ended = false;  // It is thought to have run it to its end, so an attempt that is under way is no answer.
+  bool as_peer = false;    // Or it is asked only because it asked for this blob before.
+  // The next task from `via` towards the origin, if asking there failed.
+  std::optional<Location> failed;
+  bool denied = false;  // It failed by a denial rather than by silence.
+  // If not 0, the receiver is to fetch the blob for a sender that is cut off from it. It counts the hops so far.
+  std::uint8_t relay = 0;
+  bool guess = false;  // No task has to have it, so no attempt is stopped for it.
+  // The origin's child that waits for it, or whose descendant does. An attempt that has forked that child has made it.
+  std::optional<std::uint32_t> reader;
+  TINE_FIELDS(ref, serial, via, via_ended, as_peer, failed, denied, relay, guess, reader)
+  bool Valid() const { return via.Contains(ref.origin); }
+};
+
+struct Hint {
+  enum class Kind : std::uint8_t {
+    kLocated,  // `location` is one step nearer to the origin.
+    kTryPeer,  // `location.node` has the blob, or soon will.
+    kParked,   // The blob is on its way here, and will be passed on.
+    kWait,     // It is being made: ask again.
+    kDenied,   // This node has neither the blob nor news of it.
+    kLast = kDenied,
+  };
+  Hash hash;
+  std::uint64_t serial = 0;
+  Kind kind = Kind::kWait;
+  Location location;
+  std::vector<Location> siblings;  // Unasked for, and so perhaps out of date.
+  TINE_FIELDS(hash, serial, kind, location, siblings)
+};
+
+// About no run in particular.
+
+// To a suspect, which answers with Alive.
+struct Probe {
+  TINE_FIELDS()
+};
+
+struct Alive {
+  TINE_FIELDS()
+};
+
+struct SlotTime {
+  Duration all{};
+  Duration at_home{};  // The part that was had on nodes where the user had work waiting that no other node was taking.
+  TINE_FIELDS(all, at_home)
+};
+using SlotTimes = std::map<std::string, SlotTime>;  // By user.
+
+// See Shares.
+struct Spent {
+  SlotTimes times;
+  TINE_FIELDS(times)
+};
+
+struct Totals {
+  SlotTimes times;
+  TINE_FIELDS(times)
+};
+
+struct Message {
+  using Body = std::variant<Invite, Pull, NoWork, Lease, Report, Receipt, Recall, Pulse, Roster, RollCall, NewEpoch,
+                            End, Want, Hint, Keep, Probe, Alive, Spent, Totals>;
+  RunId run{};
+  Epoch epoch{};
+  Body body;
+  TINE_FIELDS(run, epoch, body)
+};
+
+}  // namespace tine::schedule

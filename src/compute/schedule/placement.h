@@ -1,0 +1,95 @@
+#pragma once
+
+#include "compute/schedule/homes.h"
+#include "compute/schedule/layout.h"
+#include "compute/schedule/lineage.h"
+#include "compute/schedule/payoff.h"
+#include "compute/schedule/source_line.h"
+
+namespace tine::schedule {
+
+// Which of one fork's pending children each node should get.
+//
+// Children with little data for their time go in order to whoever asks, so that they are joined as they end. The others
+// have Homes: at first where the same fraction of an earlier fork ran, and where their sources ran if that proves
+// wrong. With nothing to go by, each node is given a stretch of neighbours, which the next fork can then follow.
+class Placement {
+ public:
+  // `pending` is the fork's own set, which is looked at only while it has unfinished children.
+  Placement(Link& link, const Lineage& lineage, const ForkSpec& fork, const Indexes& pending);
+
+  // Learns from a finished fork of the same parent. If it is `alike` it is taken for the previous round of one loop.
+  // The parent has made `fresh_bytes` of blobs since its last fork.
+  void FollowData(const Placement& earlier, bool alike, std::uint64_t fresh_bytes);
+  void FollowPayoff(const Placement& earlier);
+  // Whether its children read or made enough for it to matter where they ran.
+  bool HasData() const;
+
+  bool HasWorkFor(NodeId node) const;
+  bool IsMeantForAnother(std::uint32_t index) const;
+  // The next children for a node that HasWorkFor, or none if they are simply the first that are pending.
+  Indexes Take(NodeId node, std::uint32_t slots, std::uint64_t most);
+  // Other nodes with children waiting for them.
+  std::vector<NodeId> Hosts() const { return IsKeptHere() ? std::vector<NodeId>() : homes_.Nodes(); }
+  // No other node is to have any, for now.
+  bool IsKeptHere() const { return payoff_.IsKeptHere(); }
+  // Whether this node, if idle, should run a child itself that `node` has had for so long.
+  bool IsQuickerHere(std::uint32_t index, Duration age) const;
+
+  // These are for when the child has been taken out of `pending`, and for when the last has ended.
+  void OnGone(std::uint32_t index) { homes_.Remove(index); }
+  void OnAllFinished() { payoff_.OnAllFinished(); }
+  // It was lent, but found no slot in time. Its data is still there.
+  void OnReturned(std::uint32_t index, NodeId node);
+  void Observe(std::uint32_t index, NodeId node, const Finished& finished);
+  void Avoid(NodeId node) { homes_.Drop(node); }
+  void KeepHere() { payoff_.KeepHere(); }
+  // From now on, whatever their data.
+  void LendInOrder();
+
+  // Zero if unknown.
+  Duration each() const { return each_; }
+
+ private:
+  std::uint64_t BytesEach() const;
+  bool UsesHomes() const;
+  Homes::Times times() const;
+  std::optional<NodeId> HolderOf(double number) const;
+  // How far through its fork that sibling is, from 0 to 1.
+  std::optional<double> FractionOf(double number) const;
+  Layout LayoutAlong(const SourceLine& line);
+  void SetHomes(const Layout& layout);
+  void ObserveSource(std::uint32_t index, NodeId node, const TaskId& source);
+
+  Link& link_;
+  const Lineage& lineage_;
+  const ForkSpec& fork_;
+  const Indexes& pending_;
+  Homes homes_;
+  Balance balance_;
+  Payoff payoff_;
+  std::optional<SourceLine> line_;
+  bool in_order_ = false;
+  Indexes placed_;  // Those that were expected to find their data at their home.
+  Indexes stolen_;
+
+  std::uint64_t finished_ = 0;
+  std::uint64_t from_parent_ = 0;  // How many read mostly what their parent had made.
+  std::uint64_t total_bytes_ = 0;
+  std::uint64_t most_bytes_ = 0;
+  std::uint64_t earlier_bytes_each_ = 0;
+  bool alike_ = false;
+  Duration each_{};
+  Duration took_here_{};  // A recent mean.
+  // Sums, over this round.
+  Duration waits_at_home_{};
+  Duration waits_of_stolen_{};
+  std::int64_t stolen_finished_ = 0;
+  Duration earlier_move_{};
+
+  std::vector<SourceLine::Sample> samples_;  // Since the last look at them.
+  std::uint32_t misplaced_ = 0;              // Of those.
+  std::uint32_t samples_wanted_ = 8;
+};
+
+}  // namespace tine::schedule

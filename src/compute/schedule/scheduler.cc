@@ -1,0 +1,358 @@
+#include "compute/schedule/scheduler.h"
+
+#include <ranges>
+
+namespace tine::schedule {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kLoneTick = 50ms;  // With no peers to answer to, wake-ups would only take time from the tasks.
+constexpr Duration kIdleTick = 200ms;
+// A longer gap between events means that this node was paused, and must not be held against its peers.
+constexpr Duration kLongestStep = 2 * kIdleTick;
+
+constexpr std::size_t kMostEndedKept = 4096;
+
+}  // namespace
+
+Scheduler::Scheduler(Options options) : node_(std::move(options)) {}
+Scheduler::~Scheduler() = default;
+
+void Scheduler::Advance(Time now) {
+  const Duration step = std::max(now - last_advance_.value_or(now), Duration(0));
+  node_.now += runs_.empty() ? step : std::min(step, kLongestStep);
+  last_advance_ = now;
+}
+
+void Scheduler::Tick() {
+  std::vector<RunId> due;
+  if (node_.now - all_ticked_ >= Run::kDozingTick) {
+    all_ticked_ = node_.now;
+    std::ranges::copy(std::views::keys(runs_), std::back_inserter(due));
+  } else {
+    due.assign(node_.awake.begin(), node_.awake.end());
+  }
+  for (const RunId id : due) {
+    Run& run = *Find(id);
+    run.Tick();
+    if (run.expired()) Forget(id);
+  }
+  for (const NodeId suspect : node_.peers.TakeDueProbes()) node_.Tell(suspect, Probe{});
+  shares_.Tick();
+  slots_.Tick();
+}
+
+std::optional<Duration> Scheduler::TickPeriod() const {
+  if (runs_.empty()) return std::nullopt;
+  Duration period = kIdleTick;
+  for (const auto& [id, run] : runs_) {
+    if (!run->busy()) continue;
+    if (!node_.peers.live().empty() || run->tasks().lined_up()) return kBusyTick;
+    period = kLoneTick;
+  }
+  return period;
+}
+
+void Scheduler::TakeEffects(std::vector<Effect>& effects) {
+  while (!node_.loopback.empty()) {
+    const Message message = std::move(node_.loopback.front());
+    node_.loopback.pop_front();
+    if (Run* run = Find(message.run)) run->OnMessage(node_.options.self, message);
+  }
+  slots_.Fill();
+  std::ranges::move(node_.effects, std::back_inserter(effects));
+  node_.effects.clear();
+}
+
+void Scheduler::OnMessage(NodeId from, const Message& message) {
+  node_.peers.OnHeard(from);
+  std::visit(
+      [&]<class Body>(const Body& body) {
+        if constexpr (requires { shares_.On(from, body); }) {
+          shares_.On(from, body);
+        } else if constexpr (std::is_same_v<Body, Probe>) {
+          node_.Tell(from, Alive{});
+        } else if constexpr (!std::is_same_v<Body, Alive>) {
+          OnRunMessage(from, message);
+        }
+      },
+      message.body);
+}
+
+void Scheduler::OnRunMessage(NodeId from, const Message& message) {
+  if (node_.draining && std::holds_alternative<Invite>(message.body)) return;
+  Run* run = Find(message.run);
+  if (std::holds_alternative<End>(message.body)) {
+    Bury(message.run, message.epoch);
+    if (run != nullptr && run->ticket().epoch <= message.epoch) Forget(message.run);
+    return;
+  }
+  if (const auto* news = std::get_if<NewEpoch>(&message.body)) {
+    if (run != nullptr && news->ticket.run == message.run) run->Adopt(news->ticket);
+    return;
+  }
+  const RunTicket* ticket = nullptr;
+  if (const auto* recall = std::get_if<Recall>(&message.body); recall && run != nullptr) ticket = &recall->ticket;
+  if (const auto* invite = std::get_if<Invite>(&message.body)) ticket = &invite->ticket;
+  if (const auto* keep = std::get_if<Keep>(&message.body)) ticket = &keep->ticket;
+  if (ticket != nullptr && ticket->run == message.run && !Buried(message.run, message.epoch)) run = &Admit(*ticket);
+  if (run == nullptr) return OnUnknownRun(from, message);
+  run->OnMessage(from, message);
+}
+
+Result<> Scheduler::Lead(const RunTicket& ticket) {
+  const Run* known = Find(ticket.run);
+  if (Buried(ticket.run, ticket.epoch) ||
+      (known != nullptr && (known->ticket().epoch > ticket.epoch || FindLed(ticket.run, ticket.epoch) != nullptr))) {
+    return Fail(ErrorKind::kCancelled, "the run has ended, or has another lead");
+  }
+  Admit(ticket).Lead();
+  return {};
+}
+
+void Scheduler::StartRoot(RunId run, Epoch epoch) {
+  if (Run* led = FindLed(run, epoch)) led->tasks().StartRoot();
+}
+
+void Scheduler::StopRoot(RunId run, Epoch epoch) {
+  if (Run* led = FindLed(run, epoch)) led->tasks().StopRoot();
+}
+
+void Scheduler::Resign(RunId run, Epoch epoch) {
+  if (Run* led = FindLed(run, epoch)) led->Resign({ErrorKind::kCancelled, "the lead was given up"});
+}
+
+void Scheduler::EndRun(RunId run, Epoch epoch) {
+  if (FindLed(run, epoch) == nullptr) return;
+  Bury(run, epoch);
+  Forget(run);
+}
+
+std::optional<Progress> Scheduler::progress(RunId run, Epoch epoch) const {
+  const Run* led = FindLed(run, epoch);
+  return led != nullptr ? std::optional(led->crew().Total()) : std::nullopt;
+}
+
+std::optional<Activity> Scheduler::Observe(RunId run, Epoch epoch) const {
+  Run* led = FindLed(run, epoch);
+  return led != nullptr ? std::optional(led->Observe()) : std::nullopt;
+}
+
+std::vector<NodeId> Scheduler::BeginRetiring(RunId run) {
+  Run* led = Find(run);
+  return led != nullptr && led->directory().BeginRetiring() ? led->crew().members() : std::vector<NodeId>();
+}
+
+bool Scheduler::IsHolder(RunId run, const TaskId& origin) const {
+  const Run* known = Find(run);
+  if (known == nullptr || origin.empty()) return false;
+  if (origin.is_root()) return known->leading();
+  const std::optional<Lineage::Done> done = known->tasks().lineage().FindDone(origin);
+  return done && done->record->holder == node_.options.self;
+}
+
+void Scheduler::Abort(RunId run, std::string reason) {
+  if (Run* known = Find(run)) known->link().Abort(std::move(reason));
+}
+
+void Scheduler::Fork(const AttemptId& id, const std::shared_ptr<const ForkSpec>& spec, const FreshBlobs& fresh) {
+  if (Run* run = Find(id.run)) run->tasks().Fork(id, spec, fresh);
+}
+
+std::vector<Ending> Scheduler::Await(const AttemptId& id, const Join& join) {
+  Run* run = Find(id.run);
+  return run != nullptr ? run->tasks().Await(id, join) : std::vector<Ending>();
+}
+
+Preview Scheduler::LookAhead(const AttemptId& id, const Join& join) {
+  Run* run = Find(id.run);
+  return run != nullptr ? run->tasks().LookAhead(id, join) : Preview();
+}
+
+void Scheduler::Skip(const AttemptId& id, const Join& join) {
+  if (Run* run = Find(id.run)) run->tasks().Skip(id, join);
+}
+
+void Scheduler::Grant(const AttemptId& id, std::uint32_t first_child, std::uint32_t index, Range grant) {
+  if (Run* run = Find(id.run)) run->tasks().Grant(id, first_child, index, grant);
+}
+
+void Scheduler::Abandon(const AttemptId& id, std::uint32_t first_child) {
+  if (Run* run = Find(id.run)) run->tasks().Abandon(id, first_child);
+}
+
+bool Scheduler::IsUnderWay(const AttemptId& id) const {
+  const Run* run = Find(id.run);
+  const Claim* claim = run != nullptr ? run->tasks().FindClaim(id.task) : nullptr;
+  return claim != nullptr && claim->serial == id.serial;
+}
+
+bool Scheduler::IsAwaited(const AttemptId& id) const {
+  const Run* run = Find(id.run);
+  return run != nullptr && run->tasks().IsAwaited(id.task);
+}
+
+bool Scheduler::IsInUnawaitedTree(const AttemptId& id) const {
+  if (!IsUnderWay(id) || IsAwaited(id)) return false;
+  const Tasks& tasks = Find(id.run)->tasks();
+  const Claim::Phase phase = tasks.FindClaim(id.task)->phase;
+  if (phase == Claim::Phase::kLinedUp) return false;
+  return phase == Claim::Phase::kAwaiting || (tasks.FindClaim(id.task.Parent()) && !tasks.IsAwaited(id.task.Parent()));
+}
+
+bool Scheduler::IsYoungAndFetching(const AttemptId& id) const {
+  constexpr std::chrono::seconds kYouth{10};
+  if (!IsUnderWay(id) || id.task.is_root()) return false;
+  const Claim& claim = *Find(id.run)->tasks().FindClaim(id.task);
+  return claim.phase == Claim::Phase::kFetching && !claim.awaits_client && !claim.remake && claim.forked == 0 &&
+         node_.now - claim.since < kYouth;
+}
+
+std::uint64_t Scheduler::BytesToShed(RunId id) const {
+  const Run* run = Find(id);
+  return run != nullptr ? run->tasks().lineage().answer_bytes() : 0;
+}
+
+void Scheduler::ShedResults(RunId id) {
+  if (Run* run = Find(id)) run->tasks().ShedResults();
+}
+
+void Scheduler::SetFetching(const AttemptId& id, bool fetching) {
+  if (Run* run = Find(id.run)) run->tasks().SetFetching(id, fetching);
+}
+
+void Scheduler::BeginAwaitingClient(const AttemptId& id) {
+  if (Run* run = Find(id.run)) run->tasks().SetFetching(id, /*fetching=*/true, /*from_client=*/true);
+}
+
+void Scheduler::OnCrawling(const AttemptId& id) {
+  if (IsUnderWay(id)) Find(id.run)->OnCrawling(id.task);
+}
+
+void Scheduler::FailAttempt(const AttemptId& id, Error error) {
+  if (IsUnderWay(id)) Find(id.run)->tasks().FailAttempt(id.task, std::move(error));
+}
+
+void Scheduler::Finish(const AttemptId& id, Ending ending, const Cost& cost) {
+  ++attempts_;
+  task_cpu_ += cost.cpu;
+  Run* run = Find(id.run);
+  if (run == nullptr) return;
+  run->link().progress().task_cpu += cost.cpu;
+  run->link().progress().usage.Count(id.task, cost.phases, node_.options.slots);
+  run->tasks().Finish(id, std::move(ending), cost);
+}
+
+void Scheduler::Promote(const AttemptId& id) {
+  if (Run* run = Find(id.run)) run->tasks().Promote(id);
+}
+
+void Scheduler::PutBack(const AttemptId& id) {
+  if (Run* run = Find(id.run)) run->tasks().PutBack(id);
+}
+
+void Scheduler::Fetch(RunId run, const Ref& ref, const TaskId& reader) {
+  if (Run* known = Find(run)) known->fetches().Demand(ref, /*relay=*/0, reader);
+}
+
+void Scheduler::TryFetch(RunId run, const Ref& ref) {
+  if (Run* known = Find(run)) known->fetches().Try(ref);
+}
+
+void Scheduler::Prefetch(RunId run, std::span<const Ref> refs) {
+  if (Run* known = Find(run)) known->fetches().Guess(refs);
+}
+
+void Scheduler::OnBlobStored(RunId run, const Hash& hash) {
+  if (Run* known = Find(run)) known->directory().OnStored(hash);
+}
+
+void Scheduler::OnBlobLacking(RunId run, NodeId node, const Hash& hash) {
+  if (Run* known = Find(run)) known->fetches().OnLacking(node, hash);
+}
+
+void Scheduler::OnOwnBlobLost(const AttemptId& id) {
+  if (IsUnderWay(id)) Find(id.run)->directory().OnOwnBlobLost(id.task);
+}
+
+void Scheduler::OnSavedMissing(RunId run, const Hash& hash, const Error& error) {
+  if (Run* known = Find(run)) known->directory().OnSavedMissing(hash, error);
+}
+
+std::shared_ptr<const RunTicket> Scheduler::ticket(RunId run) const {
+  Run* known = Find(run);
+  return known != nullptr ? known->link().ticket() : nullptr;
+}
+
+std::set<NodeId> Scheduler::HealthyCrew(RunId run) const {
+  const Run* known = Find(run);
+  if (known == nullptr) return {};
+  std::set<NodeId> crew;
+  for (const NodeId node : known->crew().members()) {
+    if (std::ranges::binary_search(peers().live(), node) && !peers().IsSuspect(node)) crew.insert(node);
+  }
+  return crew;
+}
+
+std::optional<NodeId> Scheduler::HolderOf(RunId run, const TaskId& task) const {
+  const Run* known = Find(run);
+  const auto done = known != nullptr ? known->tasks().lineage().FindDone(task) : std::nullopt;
+  return done ? std::optional(done->record->holder) : std::nullopt;
+}
+
+Run* Scheduler::Find(RunId run) const {
+  const auto entry = runs_.find(run);
+  return entry == runs_.end() ? nullptr : entry->second.get();
+}
+
+Run* Scheduler::FindLed(RunId run, Epoch epoch) const {
+  Run* known = Find(run);
+  return known != nullptr && known->leading() && known->ticket().epoch == epoch ? known : nullptr;
+}
+
+Run& Scheduler::Admit(const RunTicket& ticket) {
+  std::unique_ptr<Run>& run = runs_[ticket.run];
+  if (!run) slots_.Add(*(run = std::make_unique<Run>(node_, ticket)));
+  run->Adopt(ticket);
+  return *run;
+}
+
+// Says so to whoever would otherwise wait for a timeout.
+void Scheduler::OnUnknownRun(NodeId from, const Message& message) {
+  std::optional<Message::Body> reply;
+  if (Buried(message.run, message.epoch)) {
+    reply = End{};
+  } else if (std::holds_alternative<Pull>(message.body)) {
+    reply = NoWork{};
+  } else if (const auto* want = std::get_if<Want>(&message.body)) {
+    reply = HintFor(*want, Hint::Kind::kDenied);
+  } else if (const auto* recall = std::get_if<Recall>(&message.body)) {
+    reply = Report{.items = {Recalled{recall->task}}};
+  }
+  if (reply) node_.effects.push_back(Send{from, {message.run, message.epoch, *std::move(reply)}});
+}
+
+void Scheduler::Forget(RunId run) {
+  Find(run)->End();
+  slots_.Remove(*Find(run));
+  runs_.erase(run);
+  node_.awake.erase(run);
+  node_.effects.push_back(ForgetRun{run});
+}
+
+void Scheduler::Bury(RunId run, Epoch epoch) {
+  const auto [entry, added] = ended_.try_emplace(run, epoch);
+  entry->second = std::max(entry->second, epoch);
+  if (added) ended_order_.push_back(run);
+  if (ended_order_.size() <= kMostEndedKept) return;
+  ended_.erase(ended_order_.front());
+  ended_order_.pop_front();
+}
+
+bool Scheduler::Buried(RunId run, Epoch epoch) const {
+  const auto ended = ended_.find(run);
+  return ended != ended_.end() && epoch <= ended->second;
+}
+
+}  // namespace tine::schedule

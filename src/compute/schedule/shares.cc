@@ -1,0 +1,91 @@
+#include "compute/schedule/shares.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace tine::schedule {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kHalfLife = 10s;
+constexpr Duration kFadeStep = 100ms;
+constexpr Duration kForgotten = 1ms;
+
+// While these last, a user's use counts for that many times less on this node. Other nodes make up for it.
+constexpr Duration kStint = 2s;
+constexpr int kStintDiscount = 2;
+constexpr int kTieDiscount = 4;
+
+// A large cluster tells its accountant less often.
+constexpr Duration kTellingPeriod = 250ms;
+constexpr Duration kTellingPeriodPerNode = 2ms;
+
+// Whatever another node sends, no sum overflows.
+void Add(SlotTime& sum, const SlotTime& more) {
+  constexpr Duration kMost = std::chrono::years(100);
+  const auto add = [&](Duration had, Duration used) {
+    return std::min(had + std::clamp<Duration>(used, 0s, kMost), kMost);
+  };
+  sum = {add(sum.all, more.all), add(sum.at_home, more.at_home)};
+}
+
+void Add(SlotTimes& sums, const SlotTimes& more) {
+  for (const auto& [user, used] : more) Add(sums[user], used);
+}
+
+}  // namespace
+
+void Shares::Charge(const std::string& user, Duration used) {
+  if (used == 0s) return;
+  if (untold_.empty()) untold_since_ = node_.now;
+  const SlotTime more{used, at_home_.contains(user) ? used : 0s};
+  Add(totals_[user], more);
+  Add(untold_[user], more);
+}
+
+void Shares::OnServed(const std::string& user) {
+  // One who only fills a gap in the favoured user's work, as between two rounds, does not take their place.
+  if (node_.now < favoured_until_ && Usage(user) >= Usage(favoured_)) return;
+  favoured_ = user;
+  favoured_until_ = node_.now + kStint;
+}
+
+Duration Shares::Usage(const std::string& user) const {
+  const auto found = totals_.find(user);
+  if (found == totals_.end()) return {};
+  const int discount = IsFavoured(user) ? kStintDiscount : 1;
+  const auto at_home = at_home_.find(user);
+  if (at_home == at_home_.end()) return found->second.all / discount;
+  return found->second.at_home / discount / (at_home->second ? kTieDiscount : 1);
+}
+
+void Shares::On(NodeId from, const Spent& spent) {
+  Fade();
+  Add(totals_, spent.times);
+  node_.Tell(from, Totals{totals_});
+}
+
+void Shares::On(NodeId /*from*/, const Totals& totals) {
+  totals_ = untold_;
+  Add(totals_, totals.times);
+}
+
+void Shares::Tick() {
+  Fade();
+  const std::vector<NodeId>& live = node_.peers.live();
+  const Duration period = std::max<Duration>(kTellingPeriod, kTellingPeriodPerNode * std::ssize(live));
+  if (untold_.empty() || node_.now - untold_since_ < period) return;
+  if (!live.empty() && live.back() > node_.options.self) node_.Tell(live.back(), Spent{untold_});
+  untold_.clear();
+}
+
+void Shares::Fade() {
+  if (node_.now - faded_ < kFadeStep) return;
+  const double kept = std::exp2((std::exchange(faded_, node_.now) - node_.now) / (1.0 * kHalfLife));
+  const auto fade = [&](Duration used) { return std::chrono::duration_cast<Duration>(used * kept); };
+  for (auto& [user, used] : totals_) used = {fade(used.all), fade(used.at_home)};
+  std::erase_if(totals_, [](const auto& entry) { return entry.second.all < kForgotten; });
+}
+
+}  // namespace tine::schedule

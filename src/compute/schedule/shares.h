@@ -1,0 +1,44 @@
+#pragma once
+
+#include "compute/schedule/link.h"
+
+namespace tine::schedule {
+
+// How much slot time each user has lately had in the whole cluster, as far as this node knows.
+//
+// A busy node tells the *accountant*, the live node with the highest id, what it has spent, and is told the totals. So
+// every node has the books, and any can carry on with them. A lost message makes shares a little less fair.
+class Shares {
+ public:
+  explicit Shares(Node& node) : node_(node) {}
+
+  void Charge(const std::string& user, Duration used);
+  // A slot has gone to the user. The node then favours them for a while, since changing means cold caches.
+  void OnServed(const std::string& user);
+  // Those who have work waiting here that no other node is taking. A share is spent on such work first: here they are
+  // judged only by what they have had in the same way, and elsewhere by all, so their work that can move makes room.
+  // With each, whether some of it is *tied*: too dear to move even to an idle node. That goes first of all, or it would
+  // be left for last, with the rest of the cluster unable to help.
+  void SetAtHome(std::map<std::string, bool> users) { at_home_ = std::move(users); }
+  // Whoever has least is next. Use fades, so nobody saves up by staying away, or pays for long for an idle cluster.
+  Duration Usage(const std::string& user) const;
+
+  void On(NodeId from, const Spent& spent);
+  void On(NodeId from, const Totals& totals);
+  void Tick();
+
+ private:
+  bool IsFavoured(const std::string& user) const { return node_.now < favoured_until_ && user == favoured_; }
+  void Fade();
+
+  Node& node_;
+  SlotTimes totals_;
+  SlotTimes untold_;  // Counted in `totals_` already.
+  Time faded_{};
+  Time untold_since_{};
+  std::map<std::string, bool> at_home_;
+  std::string favoured_;
+  Time favoured_until_{};
+};
+
+}  // namespace tine::schedule

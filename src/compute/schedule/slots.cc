@@ -1,0 +1,134 @@
+#include "compute/schedule/slots.h"
+
+#include <bit>
+#include <ranges>
+
+namespace tine::schedule {
+namespace {
+
+using namespace std::chrono_literals;
+
+// In slot time.
+constexpr Duration kHeadStart = 500ms;
+constexpr Duration kSmallRun = 2s;
+
+constexpr Duration kChoiceLife = 30ms;  // Comparing a hundred runs for each short task would show.
+
+constexpr Duration kStall = 400ms;
+constexpr Duration kStallOfHeadStart = 50ms;
+constexpr std::ptrdiff_t kMostStallDoublings = 14;
+constexpr Duration kShortestBoost = 1s;
+
+}  // namespace
+
+void Slots::Add(Run& run) {
+  if (contenders_.empty()) charged_ = node_.now;
+  contenders_.emplace(run.ticket().run, Contender{run, node_.next_serial++});
+}
+
+void Slots::Remove(const Run& run) {
+  chosen_ = nullptr;
+  std::erase_if(boosted_, [&](const Contender* contender) { return &contender->run == &run; });
+  contenders_.erase(run.ticket().run);
+}
+
+bool Slots::Contender::HasHeadStart() const { return usage < kHeadStart && run.leading() && run.ticket().head_start; }
+
+// Lowest first. Work that costs more to bring here than it is worth is only for a slot that would otherwise idle.
+// Before that comes the user who has had least. Of that user's runs come the highest priority, then work that is here
+// already, and of that the node's own before another's, then runs whose data is, then the smallest, then one that came
+// by itself, then the oldest. So runs are finished one by one, and a node that dies loses little.
+auto Slots::StandingOf(const Contender& contender) const {
+  const RunTicket& ticket = contender.run.ticket();
+  const Tasks& tasks = contender.run.tasks();
+  const bool here = tasks.HasWorkHere();
+  // Past usage counts too, or a run of endless small rounds would always look small.
+  const Duration size = tasks.forks().BacklogTime() + contender.usage / 4;
+  return std::tuple(!contender.HasHeadStart(), !here && !tasks.invited_urgently(),
+                    shares_.Usage(ticket.user) / ticket.weight, std::string_view(ticket.user),
+                    -std::int64_t{ticket.priority}, !here, tasks.HasOnlyLeasedWork(), !contender.run.crew().enlisted(),
+                    std::bit_width(static_cast<std::uint64_t>(size / kSmallRun)), !ticket.head_start,
+                    contender.arrival);
+}
+
+template <class Predicate>
+Slots::Contender* Slots::MostDeserving(Predicate eligible) {
+  Contender* best = nullptr;
+  decltype(StandingOf(*best)) best_standing;
+  for (auto& [run, contender] : contenders_) {
+    if (!contender.run.busy()) continue;
+    const auto standing = StandingOf(contender);
+    if ((best != nullptr && standing >= best_standing) || !eligible(contender)) continue;
+    best = &contender;
+    best_standing = standing;
+  }
+  return best;
+}
+
+Slots::Contender* Slots::Choose() {
+  const auto can_use_slot = [](const Contender& contender) { return contender.run.tasks().CanUseSlot(); };
+  if (chosen_ != nullptr && node_.now - chosen_at_ < kChoiceLife && can_use_slot(*chosen_)) return chosen_;
+  chosen_at_ = node_.now;
+  std::map<std::string, bool> at_home;
+  for (const auto& [run, contender] : contenders_) {
+    const Tasks& tasks = contender.run.tasks();
+    if (tasks.unhelped()) at_home[contender.run.ticket().user] |= tasks.tied();
+  }
+  shares_.SetAtHome(std::move(at_home));
+  chosen_ = MostDeserving(can_use_slot);
+  if (chosen_ != nullptr && !chosen_->HasHeadStart()) shares_.OnServed(chosen_->run.ticket().user);
+  return chosen_;
+}
+
+void Slots::Fill() {
+  while (node_.busy_slots < node_.options.slots) {
+    last_free_slot_ = node_.now;
+    const Contender* best = Choose();
+    if (best == nullptr || !best->run.tasks().UseSlot(node_.options.slots - node_.busy_slots)) break;
+  }
+  for (const Contender* contender : boosted_) {
+    if (Tasks& tasks = contender->run.tasks(); tasks.CanStartExtra()) tasks.StartExtra();
+  }
+}
+
+void Slots::Tick() {
+  Charge();
+  BoostIfStalled();
+}
+
+void Slots::Charge() {
+  const Duration elapsed = node_.now - std::exchange(charged_, node_.now);
+  for (const RunId run : node_.awake) {
+    Contender& contender = contenders_.at(run);
+    const std::int64_t running = static_cast<std::int64_t>(contender.run.link().progress().running);
+    if (running == 0) continue;
+    contender.usage += elapsed * running;
+    shares_.Charge(contender.run.ticket().user, elapsed * running);
+  }
+}
+
+// If no slot has come free for a while, their tasks may be endless. Then a run may start its critical tasks beside
+// them, until one does. More likely they are only long, so each further run waits twice as long, unless it has a head
+// start.
+void Slots::BoostIfStalled() {
+  std::erase_if(boosted_, [&](Contender* contender) {
+    std::optional<Time>& since = contender->boosted_since;
+    if (last_free_slot_ > *since && node_.now - *since >= kShortestBoost) since.reset();
+    return !since;
+  });
+  const Duration stalled = node_.now - std::max(last_free_slot_, last_boost_);
+  if (stalled < kStallOfHeadStart || node_.now - looked_for_starved_ < kStallOfHeadStart) return;
+  looked_for_starved_ = node_.now;
+  const auto all = std::views::values(contenders_);
+  const std::ptrdiff_t extras =
+      std::ranges::count_if(all, [](const Contender& contender) { return contender.run.tasks().extra_running(); });
+  const bool anybody = stalled >= kStall * (1 << std::min(extras, kMostStallDoublings));
+  const auto is_starved = [&](const Contender& contender) {
+    return (anybody || contender.HasHeadStart()) && !contender.boosted_since && contender.run.tasks().CanStartExtra();
+  };
+  if (std::ranges::none_of(all, is_starved)) return;
+  Contender* starved = boosted_.emplace_back(MostDeserving(is_starved));
+  starved->boosted_since = last_boost_ = node_.now;
+}
+
+}  // namespace tine::schedule

@@ -1,0 +1,136 @@
+#pragma once
+
+#include "compute/schedule/claims.h"
+#include "compute/schedule/crew.h"
+#include "compute/schedule/fetches.h"
+#include "compute/schedule/invitations.h"
+#include "compute/schedule/recalls.h"
+#include "compute/schedule/reports.h"
+#include "compute/schedule/spares.h"
+
+namespace tine::schedule {
+
+// The life of one run's tasks on a node, as owner and as worker: from fork, through lease and attempt, to join.
+//
+// A task is *critical* if the run cannot end before it does: the root, a remake, and the child that a critical task is
+// joining, on whichever node. Critical tasks go first, and are exempt from every limit; so others, which may be endless
+// and never joined, can be held back freely.
+class Tasks {
+ public:
+  Tasks(Link& link, Crew& crew, Fetches& fetches) : link_(link), crew_(crew), fetches_(fetches) {}
+
+  // The root's ending is emitted as RootEnded.
+  void StartRoot();
+  void StopRoot();
+  void StopAll();
+
+  // From attempts. They are ignored, or give false or nothing, if the attempt has been stopped.
+  void Fork(const AttemptId& id, const std::shared_ptr<const ForkSpec>& spec, const FreshBlobs& fresh);
+  std::vector<Ending> Await(const AttemptId& id, const Join& join);
+  Preview LookAhead(const AttemptId& id, const Join& join);
+  void Skip(const AttemptId& id, const Join& join);
+  void Grant(const AttemptId& id, std::uint32_t first_child, std::uint32_t index, Range grant);
+  void Abandon(const AttemptId& id, std::uint32_t first_child);
+  // Whether the task is the root, a remake, or part of a join that an awaited task has begun. Any other may never be
+  // joined. A task that is on loan learns it with its lease, or else within a heartbeat.
+  bool IsAwaited(TaskId task) const;
+  void SetFetching(const AttemptId& id, bool fetching, bool from_client = false);
+  void Finish(const AttemptId& id, Ending ending, const Cost& cost);
+  void Promote(const AttemptId& id);
+  void PutBack(const AttemptId& id);
+
+  // From owners.
+  void On(NodeId from, const Invite& invite) { offers_.OnInvite(from, invite.urgent); }
+  void On(NodeId from, const NoWork&) { offers_.OnNoWork(from); }
+  void On(NodeId from, const Lease& lease);
+  void On(NodeId from, const Receipt& receipt);
+  void On(NodeId from, const Recall& recall);
+  void On(NodeId from, const Keep& keep);
+  // From workers.
+  void On(NodeId from, const Pull& pull);
+  void On(NodeId from, const Report& report);
+
+  bool CanUseSlot() const;
+  bool HasWorkHere() const { return claims_.NextQueued() != nullptr || forks_.DeepestPending(); }
+  // Its owner can as well lend it to another node.
+  bool HasOnlyLeasedWork() const { return claims_.queued() > 0 && !forks_.DeepestPending() && !CriticalUnstarted(); }
+  // Returns false if the slot is being kept for the reply to a pull.
+  bool UseSlot(std::uint32_t idle_slots);
+  // For when endless tasks hold every slot. A run has at most one extra attempt running.
+  bool CanStartExtra() const { return !claims_.extra_running() && CriticalUnstarted(); }
+  bool extra_running() const { return claims_.extra_running(); }
+  void StartExtra() { StartHere(*CriticalUnstarted(), Seat::kExtra); }
+
+  // Has a finished task run again on `node`, for the sake of its blobs.
+  void Remake(const Lineage::Done& done, NodeId node);
+  // Stops the task's attempt, as if it had ended with that error.
+  void FailAttempt(const TaskId& task, Error error);
+
+  // Gives up the results that no join is waiting for. Those that are wanted after all are made again.
+  void ShedResults() {
+    lineage_.ShedAnswers();
+    forks_.ShedResultsAhead();
+  }
+
+  void ForgetFailures() { forks_.ForgetFailures(); }
+
+  void Tick();
+  bool working() const { return !claims_.all().empty() || !forks_.empty() || !reports_.empty(); }
+  // Whether one is executing, or waits for what no other task of the run can give: a slot, or its client.
+  bool CanMove() const;
+  bool lined_up() const { return claims_.lined_up(); }
+  // Children of this node's tasks are waiting, and no other node is taking any.
+  bool unhelped() const { return forks_.DeepestPending() && recruiter_.accepted() == 0; }
+  bool tied() const { return recruiter_.tied(); }
+  bool invited() const { return !offers_.empty(); }
+  bool invited_urgently() const { return offers_.urgent(); }
+
+  const Lineage& lineage() const { return lineage_; }
+  const Forks& forks() const { return forks_; }
+  const Claim* FindClaim(const TaskId& task) const;
+  // Whether an attempt that is under way here has got as far as forking this child.
+  bool HasForked(const TaskId& child) const;
+  // Whether any is under way whose serial is lower.
+  bool HasAttemptBefore(std::uint64_t serial) const;
+
+ private:
+  // Where each chain of critical joins leaves this node's started attempts.
+  std::vector<TaskId> CriticalEnds() const;
+  std::optional<TaskId> CriticalUnstarted() const;
+  bool Throttled() const;
+
+  // These two return the fork of what they started, or null if it was under way already.
+  const Lineage::Family* StartHere(const TaskId& task, Seat seat);
+  const Lineage::Family* StartLent(const Forks::Lent& lent, Seat seat);
+  void LineUpSiblings(const Lineage::Family& family);
+  void BeginRecall(const TaskId& task, const std::vector<NodeId>& nodes);
+  void Return(const TaskId& task);
+  // Returns whether there is now a claim to run.
+  bool Undertake(const Lineage::Family& family, const Assignment& child, NodeId owner, bool remake);
+  void Conclude(const TaskId& task, Ending ending, const Cost& cost);
+  void Accept(NodeId from, const Finished& finished);
+  void WakeIfReady(const TaskId& parent, bool in_bulk);
+  void Stop(const TaskId& task);
+  void Drop(const TaskId& task);
+  void LimitWaitingRemakes();
+  // The children that this node has lent to itself and is running, if it crawls. Each attempt gets one backup.
+  std::vector<TaskId> InNeedOfBackups() const;
+  // Those who want a task's blobs are sent where its loan is, so that attempt is the critical one, and not this node's.
+  bool IsLentToAnother(const TaskId& task) const;
+  void CloseForks(const TaskId& parent, std::uint32_t first, std::uint32_t last);
+
+  Link& link_;
+  Crew& crew_;
+  Fetches& fetches_;
+  Lineage lineage_{link_};
+  Forks forks_{link_, lineage_};
+  Claims claims_{link_};
+  Reports reports_{link_, claims_};
+  Recalls recalls_{link_};
+  Spares spares_{link_, lineage_};
+  Recruiter recruiter_{link_};
+  Offers offers_{link_};
+  std::set<TaskId> backed_up_;  // See Claim::backed_up.
+};
+
+}  // namespace tine::schedule

@@ -1,0 +1,93 @@
+// A World whose nodes are real Schedulers, running ModelTasks. Who leads a run, and where its files and its input log
+// are, is up to a subclass.
+#pragma once
+
+#include "base/simulation/world.h"
+#include "compute/schedule/testing/simulated_node.h"
+
+namespace tine::schedule::testing {
+
+struct Job {
+  ModelProgram program;
+  RunTicket ticket;
+  // Set once a lead has the root's ending, and has read every blob that it names.
+  std::optional<Ending> ending;
+  Time ended_at{};
+  int stalls = 0;
+  std::map<TaskId, int> starts;
+  std::map<TaskId, NodeId> finished_on;
+  // Bulk data: where each task last made some, and how often it has; and how much has moved for each task.
+  std::map<TaskId, std::pair<NodeId, std::uint32_t>> made_on;
+  std::map<TaskId, std::uint64_t> moved_bytes;
+};
+
+struct Traffic {
+  std::uint64_t messages_received = 0;
+  std::uint64_t spare_blobs_sent = 0;
+  std::map<Hash, int> copies_sent;
+  BlobTraffic bulk;
+};
+
+class ComputeWorld : public simulation::World {
+ public:
+  // The other hosts come after the nodes, and have no Scheduler.
+  ComputeWorld(std::uint64_t seed, std::uint32_t nodes, std::uint32_t slots, std::uint32_t other_hosts = 0);
+
+  bool AllForgotten() const;
+  void SetTimePerBlobSent(NodeId node, Duration time) { machine(node).time_per_blob = time; }
+  void Slow(NodeId node, int factor) { machine(node).slowness = factor; }
+
+  // As if every node had so little memory. It starts them afresh, so it is for before the first job.
+  void LimitWaitingRemakes(std::size_t most);
+
+  std::uint64_t Below(std::uint64_t bound) { return dice().Below(bound); }
+  std::uint32_t node_count() const { return static_cast<std::uint32_t>(machines_.size()); }
+  std::uint32_t slots() const { return slots_; }
+  SimulatedNode& node(NodeId id) { return *machine(id).node; }
+  Traffic& traffic(NodeId node) { return machine(node).traffic; }
+  std::size_t most_attempts_on_a_node() const { return most_attempts_; }
+
+ protected:
+  void OnCrash(NodeId node) override { machine(node).node.reset(); }
+  void OnRestart(NodeId node) override { machine(node).node = std::make_unique<SimulatedNode>(*this, node, slots_); }
+
+  std::map<RunId, Job> jobs_;
+
+ private:
+  friend SimulatedNode;
+
+  struct Machine {
+    std::unique_ptr<SimulatedNode> node;  // Null while down.
+    int slowness = 1;
+    Duration time_per_blob{};
+    Time link_busy_until{};
+    Time bulk_busy_until{};
+    Traffic traffic;
+  };
+
+  virtual void OnRootEnded(NodeId lead, const RootEnded& ended) = 0;
+  // Whether a node that is up has started far enough to take messages.
+  virtual bool IsListening(NodeId /*node*/) { return true; }
+  virtual void OnLeadDoubted(NodeId /*doubter*/, const RunTicket& /*ticket*/) {}
+  // These two call `then` later, on that node, unless it crashes first.
+  virtual void Load(NodeId node, const LoadSaved& load, std::function<void(Result<Bytes>)> then) = 0;
+  virtual void ReadClock(NodeId node, const RunTicket& ticket, const ClockReading& reading,
+                         std::function<void(Result<Duration>)> then) = 0;
+
+  void Carry(NodeId from, NodeId to, simulation::Line line, const std::function<void(SimulatedNode&)>& deliver);
+  // How long until the blob has left.
+  Duration QueueBlob(NodeId from);
+  // How long until that much bulk data has come.
+  Duration MoveBulk(NodeId from, NodeId to, std::uint64_t size_bytes);
+  bool SandboxFails() { return dice().Chance(weather().sandbox_failure); }
+  int slowness(NodeId node) { return machine(node).slowness; }
+  Job& job(RunId run) { return jobs_.at(run); }
+  Machine& machine(NodeId node) { return machines_[std::to_underlying(node)]; }
+
+  std::uint32_t slots_;
+  std::vector<Machine> machines_;
+  std::size_t most_attempts_ = 0;
+  std::size_t most_waiting_remakes_ = SIZE_MAX;
+};
+
+}  // namespace tine::schedule::testing

@@ -1,0 +1,86 @@
+#pragma once
+
+#include "compute/schedule/scheduler.h"
+#include "compute/schedule/testing/model_task.h"
+
+namespace tine::schedule::testing {
+
+class ComputeWorld;
+
+// The shipped Scheduler under a driver that runs ModelTasks in simulated time. A restart makes a new one.
+class SimulatedNode {
+ public:
+  using Fetched = std::function<void(const std::optional<Error>&)>;
+
+  SimulatedNode(ComputeWorld& world, NodeId id, std::uint32_t slots);
+
+  // Gives the scheduler an event, and carries out the effects.
+  void Tell(const std::function<void(Scheduler&)>& event);
+  void Store(RunId run, const Bytes& blob);
+  // Calls `then` once the blob is here or never will be, unless the run is forgotten or `wanted` stops being true
+  // first.
+  void Fetch(RunId run, const Ref& ref, const std::function<bool()>& wanted, const Fetched& then,
+             const TaskId& reader = {});
+
+  // For each of its attempts, once.
+  void SayThatItCrawls();
+
+  // It has no run, attempt or blob.
+  bool empty() const { return !scheduler_.TickPeriod() && attempts_.empty() && blobs_.empty(); }
+  const Bytes& blob(RunId run, const Hash& hash) const { return blobs_.at(run).at(hash); }
+  bool Has(RunId run, const Hash& hash) const { return blobs_.contains(run) && blobs_.at(run).contains(hash); }
+
+ private:
+  struct Attempt {
+    AttemptId id;
+    ModelTask task;
+    Time started;
+    std::shared_ptr<const RunTicket> ticket;
+    std::uint64_t scanned_bytes = 0;
+    DataUse data;
+    std::uint64_t fresh_bytes = 0;
+  };
+
+  void Later(Duration delay, std::function<void()> action);
+  void ScheduleTick();
+  void Continue(std::uint64_t serial);
+  void ContinueAfter(Duration delay, std::uint64_t serial);
+
+  void Apply(const Send& send);
+  void Apply(const StartAttempt& start);
+  void Apply(const StopAttempt& stop) { attempts_.erase(stop.serial); }
+  void Apply(const WakeAttempt& wake) { ContinueAfter({}, wake.serial); }
+  void Apply(const SendBlob& send);
+  void Apply(const SendSpares& send);
+  void Apply(const StoreSpares& store);
+  void Apply(const LoadSaved& load);
+  void Apply(const FetchEnded& ended);
+  void Apply(const RootEnded& ended);
+  void Apply(const DoubtLead& doubt);
+  void Apply(const Stalled& stalled);
+  void Apply(const ForgetRun& forget) { blobs_.erase(forget.run); }
+
+  void Serve(Attempt& attempt, const ModelTask::Compute& compute);
+  void Serve(Attempt& attempt, const ModelTask::Scan& scan);
+  void Serve(Attempt& attempt, const ModelTask::Make& make);
+  void Serve(Attempt& attempt, const ModelTask::Use& use);
+  void Serve(Attempt& attempt, const Ref& ref);
+  void Serve(Attempt& attempt, const std::shared_ptr<const ForkSpec>& fork);
+  void Serve(Attempt& attempt, const ClockReading& reading);
+  void Serve(Attempt& attempt, const Join& join);
+  void Serve(Attempt& attempt, const ModelTask::Grant& grant);
+  void Serve(Attempt& attempt, const ModelTask::Abandon& abandon);
+  void Serve(Attempt& attempt, const Ending& ending);
+
+  ComputeWorld& world_;
+  NodeId id_;
+  Scheduler scheduler_;
+  std::map<RunId, BlobMap> blobs_;
+  std::map<std::uint64_t, Attempt> attempts_;
+  std::multimap<std::pair<RunId, Hash>, Fetched> waiting_;
+  std::map<std::pair<RunId, Hash>, Time> whole_from_;  // Snapshots that were made or scanned here.
+  std::map<std::tuple<RunId, TaskId, std::uint32_t, std::uint32_t>, Time> bulk_from_;  // By origin, version and piece.
+  std::optional<Time> next_tick_;
+};
+
+}  // namespace tine::schedule::testing

@@ -1,0 +1,65 @@
+// What a node is told about a run, and what it tells in return.
+#pragma once
+
+#include <chrono>
+#include <string>
+
+#include "base/ids.h"
+#include "base/profile/profile.h"
+#include "compute/schedule/timeline.h"
+#include "execute/task/spec.h"
+
+namespace tine {
+
+// All that a node needs to work on a run. It travels with the first work that the node is given.
+struct RunTicket {
+  RunId run{};
+  Epoch epoch{};  // A node that has seen a higher one for this run ignores this ticket's lead.
+  NodeId lead{};
+  bool resumed = false;  // An earlier epoch may have left results on other nodes, so the lead asks them all.
+  // Slots are shared between users by their weights. Priority orders one user's runs, highest first.
+  std::string user;
+  std::uint32_t weight = 1;
+  std::int32_t priority = 0;
+  bool head_start = false;  // Its first moments on its lead come before all else. See LeadQueue.
+  JobSpec job;
+  Bytes context;  // Opaque here: whatever RunServices needs on other nodes. Keep it small.
+  TINE_FIELDS(run, epoch, lead, resumed, user, weight, priority, head_start, job, context)
+  bool Valid() const { return weight > 0; }
+};
+
+// Counted over all nodes. Only the timing of a run shows in these, never its answer.
+struct Progress {
+  std::uint64_t forked = 0;  // The root included.
+  std::uint64_t done = 0;
+  std::uint64_t running = 0;
+  std::uint64_t retried = 0;  // Tasks given out again because an attempt or its result was lost or late.
+  std::uint64_t attempts = 0;
+  std::chrono::nanoseconds task_cpu{};
+  Usage usage;
+  TINE_FIELDS(forked, done, running, retried, attempts, task_cpu, usage)
+  bool operator==(const Progress&) const = default;
+};
+
+// What a run is doing, as its lead sees it.
+struct Activity {
+  Progress progress;
+  Timeline timeline;
+  std::string waiting_for;           // Such as "task 0.17, which n3 has had for 12 s".
+  std::optional<CriticalPath> path;  // Once the root has ended.
+  TINE_FIELDS(progress, timeline, waiting_for, path)
+
+  Profile profile() const { return {progress.usage, path}; }
+};
+
+// One node's work on all runs.
+struct Workload {
+  std::uint32_t slots = 0;
+  std::uint32_t busy_slots = 0;
+  std::uint64_t runs = 0;
+  std::uint64_t attempts = 0;  // That have ended since the node started.
+  std::chrono::nanoseconds task_cpu{};
+  TINE_FIELDS(slots, busy_slots, runs, attempts, task_cpu)
+};
+
+}  // namespace tine

@@ -1,0 +1,236 @@
+#include "data/store/arena.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <bit>
+
+#include "base/allocated_bytes.h"
+
+namespace tine {
+namespace {
+
+// Frames that sandboxes have mapped cannot be evicted, so an arena needs room beyond the budget. It is only addresses.
+constexpr std::uint64_t kSlackBytes = 16ULL << 30;
+constexpr std::uint32_t kAllFrames = ~0U;
+constexpr std::int64_t kEnoughSpareFrames = 8 * kFramesPerSlab;
+constexpr std::int64_t kMostSpareFrames = 4 * kEnoughSpareFrames;
+constexpr std::int64_t kFramesOfLargeRun = (256 << 20) / kFrameBytes;
+constexpr int kCollapse = 25;  // MADV_COLLAPSE, which Linux has had for files in memory since 6.1.
+constexpr int kSmallSlabsAfterRefusal = 64;
+constexpr std::uint64_t kMostHarmlessStrayBytes = 4 * kSlabBytes;  // The rest of a few huge pages.
+
+std::size_t ThreadNumber() {
+  static std::atomic<std::size_t> count;
+  thread_local const std::size_t number = count++;
+  return number;
+}
+
+std::uint32_t LowestOf(std::uint32_t frames) { return frames & -frames; }
+std::int64_t BytesOf(std::uint32_t frames) { return std::popcount(frames) * std::int64_t{kFrameBytes}; }
+std::uint64_t OffsetOf(std::uint32_t slab, std::uint32_t frames) {
+  return slab * kSlabBytes + std::countr_zero(frames) * kFrameBytes;
+}
+
+}  // namespace
+
+Result<std::shared_ptr<Arena>> Arena::Create(MemoryBudget& budget) {
+  const std::uint64_t capacity_bytes = budget.limit_bytes() / kSlabBytes * kSlabBytes + kSlackBytes;
+  const Fd file = TRY(Fd::InMemory("tine-arena", capacity_bytes));
+  auto arena = std::make_shared<Arena>(budget);
+  arena->read_only_file_ = TRY(file.ReopenReadOnly());
+  arena->mapping_ = TRY(Mapping::Aligned(file, capacity_bytes, kSlabBytes));
+  return arena;
+}
+
+Arena::~Arena() {
+  // Unmapping gigabytes at once would keep every other thread from changing the node's mappings meanwhile.
+  for (SlabIndex index = 0; index < slabs_.size(); ++index) Advise(index, kAllFrames, MADV_DONTNEED);
+  mapping_ = {};
+  read_only_file_ = {};
+  budget_.AddFrames(-resident_frames_ * std::int64_t{kFrameBytes});
+  budget_.EndWarm(warm_frames_ * kFrameBytes);
+  if (closed_) budget_.EndLeaving();
+}
+
+void Arena::Close() {
+  if (!closed_.exchange(true)) budget_.BeginLeaving();
+}
+
+bool Arena::Lane::StartsSlab(std::uint32_t position) {
+  if (std::exchange(next_position, position + 1) != position) {
+    if (run > 1) last_run = run;  // A task's stack and the like come between its runs.
+    run = 0;
+  }
+  ++run;
+  return position % kFramesPerSlab == 0 && (run > kFramesPerSlab || last_run >= 2 * kFramesPerSlab);
+}
+
+Result<std::uint64_t> Arena::Take(Position position) {
+  std::unique_lock lock(mutex_);
+  Lane& lane = lanes_[ThreadNumber() % lanes_.size()];
+  if (position && lane.StartsSlab(*position)) ChangeToWholeSlab(lane);
+  const auto is_usable = [&](const Slab& slab) {
+    return slab.warm != 0 || slab.cold == kAllFrames || (slab.cold != 0 && warm_slabs_.empty());
+  };
+  if (!lane.slab || !is_usable(slabs_[*lane.slab])) {
+    ChangeSlab(lane, warm_slabs_.empty() ? TRY(FindColdSlab(/*wholly=*/false)) : warm_slabs_.begin()->second);
+  }
+  const SlabIndex index = *lane.slab;
+  Slab& slab = slabs_[index];
+  ++lane.frames_taken;
+  if (const Frames frame = LowestOf(slab.warm)) {
+    Set(index, {slab.warm & ~frame, slab.cold, slab.is_current});
+    budget_.EndWarm(kFrameBytes);
+    return OffsetOf(index, frame);
+  }
+
+  // A lane that has used one slab will hardly waste the next. But small pages that were freed a moment ago are better
+  // than a huge one that a virtual machine has to ask its host for, and a host has enough of those for a small run.
+  const bool is_bulk = std::max(lane.run, lane.last_run) >= kFramesPerSlab / 4 || resident_frames_ >= kFramesOfLargeRun;
+  const Frames frame = LowestOf(slab.cold);
+  const bool is_whole = slab.cold == kAllFrames && lane.frames_taken > kFramesPerSlab && is_bulk &&
+                        budget_.KeepWarm(kSlabBytes - kFrameBytes);
+  const Frames ahead = is_whole ? ~frame : 0;
+  slab.cold &= ~(frame | ahead);
+  if (const Result<> populated = Populate(lock, index, frame | ahead); !populated) {
+    budget_.EndWarm(BytesOf(ahead));
+    return std::unexpected(populated.error());
+  }
+  Set(index, {slabs_[index].warm | ahead, slabs_[index].cold, slabs_[index].is_current});
+  return OffsetOf(index, frame);
+}
+
+Result<std::uint64_t> Arena::TakeSlab() {
+  std::unique_lock lock(mutex_);
+  const std::optional<SlabIndex> warm = FindWhollyWarmSlab();
+  const SlabIndex index = warm ? *warm : TRY(FindColdSlab(/*wholly=*/true));
+  Set(index, {.cold = 0});
+  if (warm) {
+    budget_.EndWarm(kSlabBytes);
+  } else {
+    TRY(Populate(lock, index, kAllFrames));
+  }
+  return OffsetOf(index, kAllFrames);
+}
+
+void Arena::Release(std::uint64_t offset) {
+  if (closed_) return;
+  const auto index = static_cast<SlabIndex>(offset / kSlabBytes);
+  const Frames frame = 1U << (offset % kSlabBytes / kFrameBytes);
+  std::unique_lock lock(mutex_);
+  const bool may_stay = budget_.KeepWarm(kFrameBytes);
+  if (may_stay) Set(index, {slabs_[index].warm | frame, slabs_[index].cold, slabs_[index].is_current});
+  if (!may_stay) Empty(lock, index, frame);
+  if (may_stay ? spare_frames_ <= kMostSpareFrames : spare_frames_ < kFramesPerSlab) return;
+
+  // The warmest goes, since emptying only part of a slab breaks up its huge page.
+  const SlabIndex warmest = warm_slabs_.begin()->second;
+  const Frames frames = slabs_[warmest].warm;
+  Set(warmest, {.cold = slabs_[warmest].cold});
+  budget_.EndWarm(BytesOf(frames));
+  Empty(lock, warmest, frames);
+}
+
+bool Arena::ChargeForStrays() {
+  const std::lock_guard lock(mutex_);  // A frame counts as resident from before it is filled until it has been emptied.
+  const std::uint64_t known_bytes = resident_frames_ * kFrameBytes + kMostHarmlessStrayBytes;
+  const std::uint64_t stray_bytes = std::max(AllocatedBytes(read_only_file_), known_bytes) - known_bytes;
+  if (!strays_) strays_.emplace(ledger::CurrentTag());
+  strays_->Resize(stray_bytes);
+  return stray_bytes > 0;
+}
+
+bool Arena::HasSpare() const { return spare_frames_ >= kEnoughSpareFrames; }
+
+void Arena::Set(SlabIndex index, const Slab& slab) {
+  const Slab old = std::exchange(slabs_[index], slab);
+  const int were_warm = std::popcount(old.warm);
+  const int are_warm = std::popcount(slab.warm);
+  warm_frames_ += are_warm - were_warm;
+  if (!old.is_current) {
+    if (warm_slabs_.erase({-were_warm, index}) != 0) spare_frames_ -= were_warm;
+    cold_slabs_.erase(index);
+  }
+  if (slab.is_current) return;
+  const Account::Scope nobody(nullptr);
+  if (are_warm != 0) warm_slabs_.emplace(-are_warm, index);
+  spare_frames_ += are_warm;
+  if (slab.cold == kAllFrames) cold_slabs_.insert(index);
+}
+
+Result<Arena::SlabIndex> Arena::FindColdSlab(bool wholly) {
+  if (!cold_slabs_.empty()) return *cold_slabs_.begin();
+  if (slabs_.size() < mapping_.bytes().size() / kSlabBytes) {
+    slabs_.emplace_back();
+    return slabs_.size() - 1;
+  }
+  const auto found = std::ranges::find_if(slabs_, [](const Slab& slab) { return slab.cold != 0 && !slab.is_current; });
+  if (wholly || found == slabs_.end()) {
+    return Fail(ErrorKind::kUnavailable, "the run's tasks have more blocks mapped than the node can hold");
+  }
+  return found - slabs_.begin();
+}
+
+std::optional<Arena::SlabIndex> Arena::FindWhollyWarmSlab() const {
+  if (warm_slabs_.empty() || slabs_[warm_slabs_.begin()->second].warm != kAllFrames) return std::nullopt;
+  return warm_slabs_.begin()->second;
+}
+
+void Arena::ChangeSlab(Lane& lane, SlabIndex next) {
+  if (lane.slab) Set(*lane.slab, {slabs_[*lane.slab].warm, slabs_[*lane.slab].cold});
+  Set(next, {slabs_[next].warm, slabs_[next].cold, /*is_current=*/true});
+  lane.slab = next;
+}
+
+// Unless that would take fresh memory while much is spare.
+void Arena::ChangeToWholeSlab(Lane& lane) {
+  if (lane.slab && slabs_[*lane.slab].warm == kAllFrames) return;
+  if (const std::optional<SlabIndex> warm = FindWhollyWarmSlab()) return ChangeSlab(lane, *warm);
+  if (HasSpare()) return;
+  if (const Result<SlabIndex> cold = FindColdSlab(/*wholly=*/true)) ChangeSlab(lane, *cold);
+}
+
+Result<> Arena::Populate(std::unique_lock<std::mutex>& lock, SlabIndex index, Frames frames) {
+  resident_frames_ += std::popcount(frames);
+  lock.unlock();
+  budget_.AddFrames(BytesOf(frames));
+  if (frames == kAllFrames) Collapse(index);
+  // One call instead of a fault for each page, and an error instead of SIGBUS. pwrite would take the whole file's lock.
+  Result<> result;
+  if (!Advise(index, frames, MADV_POPULATE_WRITE)) result = FailWithErrno("the host has no memory for a block");
+  lock.lock();
+  if (!result) Empty(lock, index, frames);
+  return result;
+}
+
+void Arena::Empty(std::unique_lock<std::mutex>& lock, SlabIndex index, Frames frames) {
+  lock.unlock();
+  Advise(index, frames, MADV_REMOVE);
+  budget_.AddFrames(-BytesOf(frames));
+  lock.lock();
+  resident_frames_ -= std::popcount(frames);
+  Set(index, {slabs_[index].warm, slabs_[index].cold | frames, slabs_[index].is_current});
+}
+
+// Unlike a fault, this gives a huge page whatever the host's shmem_enabled says. It needs one small page to start from.
+void Arena::Collapse(SlabIndex index) {
+  if (slabs_to_keep_small_ > 0) {
+    --slabs_to_keep_small_;
+    return;
+  }
+  const bool is_huge =
+      madvise(At(index * kSlabBytes).data(), 1, MADV_POPULATE_WRITE) == 0 && Advise(index, kAllFrames, kCollapse);
+  if (!is_huge && errno != EAGAIN) slabs_to_keep_small_ = kSmallSlabsAfterRefusal;
+}
+
+bool Arena::Advise(SlabIndex index, Frames frames, int advice) const {
+  while (frames != 0) {
+    const Frames run = frames & ~(frames + LowestOf(frames));
+    if (madvise(At(OffsetOf(index, run)).data(), BytesOf(run), advice) != 0) return false;
+    frames &= ~run;
+  }
+  return true;
+}
+
+}  // namespace tine

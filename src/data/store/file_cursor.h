@@ -1,0 +1,64 @@
+// Reading a file a little at a time, so that no more than a chunk or two of it is in memory.
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "base/codec.h"
+#include "data/store/file.h"
+
+namespace tine {
+
+// Reads a file forwards, in pieces of the caller's choice.
+class FileCursor {
+ public:
+  FileCursor(BlobSource& source, const FileRef& file) : source_(source), file_(file), reader_(source, file) {}
+
+  // At least one byte, valid until the next call.
+  Result<ByteView> ReadUpTo(std::uint64_t offset, std::uint64_t size);
+
+ private:
+  BlobSource& source_;
+  FileRef file_;
+  FileReader reader_;
+  std::uint64_t announced_ = 0;
+  std::optional<std::uint64_t> chunk_index_;
+  Blob chunk_;
+};
+
+// Reads a file of encoded values, one after another. None may be longer than a chunk.
+template <class T>
+class SequenceReader {
+ public:
+  // `what` names the file in errors.
+  SequenceReader(BlobSource& source, const FileRef& file, std::string_view what)
+      : cursor_(source, file), size_(file.size), what_(what) {}
+
+  // Nothing at the end.
+  Result<std::optional<T>> Next() {
+    // A few blobs that repeat can make a file of any size.
+    if (size_ > kMostBytesReadAtOnce) return Fail(ErrorKind::kAbort, "the {} is too large: {} bytes", what_, size_);
+    while (buffer_.size() - used_ < kChunkBytes && offset_ < size_) {
+      const ByteView more = TRY(cursor_.ReadUpTo(offset_, kChunkBytes));
+      buffer_.erase(buffer_.begin(), buffer_.begin() + static_cast<std::ptrdiff_t>(std::exchange(used_, 0)));
+      Append(buffer_, more);
+      offset_ += more.size();
+    }
+    if (used_ == buffer_.size()) return std::nullopt;
+    Decoder decoder(ByteView(buffer_).subspan(used_));
+    T value;
+    if (!decoder.Get(value)) return Fail(ErrorKind::kBadInput, "malformed {}", what_);
+    used_ += Encode(value).size();  // Each value has only one encoding.
+    return value;
+  }
+
+ private:
+  FileCursor cursor_;
+  const std::uint64_t size_;
+  const std::string_view what_;
+  std::uint64_t offset_ = 0;  // Of the end of `buffer_`.
+  Bytes buffer_;
+  std::size_t used_ = 0;
+};
+
+}  // namespace tine

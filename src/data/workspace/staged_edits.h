@@ -1,0 +1,36 @@
+#pragma once
+
+#include <ranges>
+#include <set>
+
+#include "data/workspace/workspace.h"
+#include "data/workspace/write_log.h"
+
+namespace tine {
+
+// Edits that share no byte, made ready for a workspace before it is their turn. Other edits may be applied to the
+// workspace meanwhile, but no snapshot taken. It only points to its edits, which must outlive it.
+class StagedEdits {
+ public:
+  explicit StagedEdits(Workspace& workspace) : workspace_(workspace), branch_(workspace.Branch()) {}
+
+  bool Overlaps(const Edit& edit) const;
+  // After an error it is of no more use.
+  Result<> Add(const Edit& edit);
+  // In the order that they were added.
+  std::span<const Edit* const> To(BlockIndex block) const;
+  auto blocks() const { return std::views::keys(by_block_); }
+
+  // Leaves the workspace just as applying each in turn would. That is done for the blocks that have had other edits
+  // since the last snapshot, and for those with very many; the rest cost nothing. Only once.
+  Result<> Apply();
+
+ private:
+  Workspace& workspace_;
+  Workspace branch_;
+  WriteLog written_;
+  std::map<BlockIndex, std::vector<const Edit*>> by_block_;
+  std::set<BlockIndex> crowded_;  // These are not in `branch_`.
+};
+
+}  // namespace tine

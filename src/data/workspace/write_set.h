@@ -1,0 +1,102 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "data/workspace/contributions.h"
+#include "data/workspace/held_patches.h"
+#include "data/workspace/own_write.h"
+#include "data/workspace/reducer.h"
+#include "data/workspace/workspace.h"
+
+namespace tine {
+
+// What a child hands to its parent, in block order.
+struct Delta {
+  std::vector<Patch> patches;          // They share no byte.
+  std::vector<Edit> edits;             // They come after the patches.
+  std::vector<NetChange> net_changes;  // None for the root, whose writes go nowhere.
+  Contributions contributions;
+};
+
+// All that a task has written or merged, in the places that its parent will look at. At the task's end it becomes a
+// Delta.
+class WriteSet {
+ public:
+  // `start` is the task's fork snapshot, and `siblings` the size of that fork.
+  WriteSet(const Workspace& workspace, Ref start, const RangeSet& keep, std::span<const Reducer> reducers,
+           std::uint32_t siblings);
+  WriteSet(const WriteSet&) = delete;
+
+  std::uint32_t siblings() const { return siblings_; }
+
+  // Each follows the same change to the workspace.
+  void Wrote(const OwnWrite& write) {
+    Add(write.edit.block, write.stored, write.changed, write.is_exact() ? &write.edit : nullptr);
+  }
+  // `net_changes` are all those of the child that made the edit.
+  void Merged(const Edit& edit, std::span<const NetChange> net_changes);
+  void Merged(const Patch& patch) { held_.Add(patch); }
+  void Reduced(const RangeSet& places);
+  Result<> Zeroed(BlockIndex block);
+
+  // Whether it holds a marked store there. Only the range's first two blocks are looked at.
+  bool HasStored(Range range) const;
+  // Whether it holds a store or a net change there. Held patches count wherever they are.
+  Result<bool> HasWritten(const RangeSet& ranges) const;
+
+  // The end of the task, in three steps. First the ranges that turned out not to be kept; then each block with changes
+  // that the workspace has not seen; then the rest. A block gives the same edits by either way.
+  void Drop(const RangeSet& ranges);
+  Result<> FinishBlock(BlockIndex block, const BlockChanges& changes, const Block& contents);
+  // The same, and far cheaper, for a fresh block. Its lines are in order, and so few that an edit carries no others.
+  static constexpr std::size_t kMostLines = kBlockBytes / 2 / WrittenLine::kBytes;
+  Result<> FinishLines(BlockIndex block, std::span<const WrittenLine> lines);
+  // Whether nothing has been written or merged there, as far as this has been told.
+  bool IsFresh(BlockIndex block) const { return !written_.contains(block) && !held_.Touches(block); }
+  // Whether the parent will look at any of it.
+  bool Wanted(BlockIndex block) const {
+    return keep_.Touches(block) || floating_.Touches(block) || integer_.Touches(block);
+  }
+  Result<Delta> Finish() &&;
+
+ private:
+  struct Written {
+    std::vector<Mask> stored;
+    std::vector<Mask> changed;
+    std::optional<Edit> only_edit;  // If just one edit was ever made, it can be passed on without reading the block.
+  };
+
+  // A block that can go into a patch, as FinishLines was given it.
+  struct Lines {
+    BlockIndex block{};
+    std::size_t first = 0;  // In `lines_`.
+    std::size_t count = 0;
+  };
+
+  void Add(BlockIndex block, const Mask& stored, const Mask& changed, const Edit* edit);
+  Result<> MakeEdits(BlockIndex block, const BlockChanges& changes, const Block& contents, std::size_t most_held_bytes);
+  Result<> MakeEdits(BlockIndex block, std::span<const WrittenLine> lines);
+  bool PassOn(const Written& written);
+  bool CanBePatched(const Edit& edit) const;
+  // Turns the lightly written blocks into patches, if there are many.
+  Result<> MakePatches();
+  std::span<const WrittenLine> LinesOf(const Lines& lines) const {
+    return std::span(lines_).subspan(lines.first, lines.count);
+  }
+
+  const Workspace& workspace_;
+  const Workspace start_;
+  RangeSet keep_;
+  RangeSet floating_;  // The reducers' places.
+  RangeSet integer_;
+  std::uint32_t siblings_;
+  bool parent_has_a_parent_;
+  std::map<BlockIndex, Written> written_;
+  HeldPatches held_{[this](BlockIndex block, const Mask& mask) { Add(block, mask, {}, nullptr); }};
+  std::vector<Lines> lined_blocks_;
+  std::vector<WrittenLine> lines_;
+  Delta delta_;
+};
+
+}  // namespace tine

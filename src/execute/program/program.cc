@@ -1,0 +1,198 @@
+#include "execute/program/program.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/memory/account.h"
+#include "execute/program/labels.h"
+#include "execute/program/scan.h"
+#include "execute/program/stamp.h"
+
+namespace tine {
+namespace {
+
+using Access = Segment::Access;
+
+constexpr std::uint64_t RoundDown(std::uint64_t bytes) { return bytes / abi::kBlockBytes * abi::kBlockBytes; }
+constexpr std::uint64_t RoundUp(std::uint64_t bytes) { return RoundDown(bytes + abi::kBlockBytes - 1); }
+
+bool HaveCodeAt(std::span<const Segment> segments, abi::Address address) {
+  return std::ranges::any_of(segments, [&](const Segment& segment) {
+    return segment.access == Access::kExecute && segment.range.Contains(address);
+  });
+}
+
+Result<Segment> PlaceSegment(const Elf64_Phdr& load) {
+  if (!abi::kImage.Contains(load.p_vaddr) || load.p_memsz > abi::kImage.end - load.p_vaddr) {
+    return FailAsForeign("a segment lies outside the addresses kept for programs");
+  }
+  const bool writable = (load.p_flags & PF_W) != 0;
+  const bool executable = (load.p_flags & PF_X) != 0;
+  if (writable && executable) return FailAsForeign("it has writable code");
+  const abi::Range range = {RoundDown(load.p_vaddr), RoundUp(load.p_vaddr + load.p_memsz)};
+  if (load.p_filesz > load.p_memsz || (!writable && RoundUp(load.p_vaddr + load.p_filesz) != range.end)) {
+    return FailAsForeign("a segment's sizes disagree");
+  }
+  return Segment{range, writable ? Access::kWrite : executable ? Access::kExecute : Access::kRead};
+}
+
+Result<std::vector<Segment>> PlaceSegments(const ElfFile& elf) {
+  std::vector<Segment> segments;
+  for (const ElfFile::Load& load : elf.loads) {
+    const Segment segment = TRY(PlaceSegment(load.header));
+    if (!segments.empty() && segment.range.begin < segments.back().range.end) {
+      return FailAsForeign("two segments share a block");
+    }
+    segments.push_back(segment);
+  }
+  return segments;
+}
+
+Result<abi::Descriptor> ReadDescriptor(const ElfFile& elf) {
+  const ElfFile::Section* section = elf.FindSection(abi::kDescriptorSection);
+  const ByteView bytes = section == nullptr ? ByteView() : section->bytes;
+  // Under other rules it may have another size, but it begins the same way.
+  abi::Descriptor descriptor{};
+  std::copy_n(bytes.begin(), std::min(bytes.size(), sizeof descriptor), reinterpret_cast<std::uint8_t*>(&descriptor));
+  if (descriptor.magic != abi::kDescriptorMagic) return FailAsForeign("it lacks Tine's runtime");
+  if (descriptor.rules_version != abi::kRulesVersion) {
+    return Fail(ErrorKind::kAbort,
+                "the program was built for version {} of Tine's rules, and this node has version {}; "
+                "build it again with this version's `tine c++`",
+                descriptor.rules_version, abi::kRulesVersion);
+  }
+  return descriptor;
+}
+
+struct CheckedFile {
+  ElfFile elf;
+  abi::Descriptor descriptor;
+  std::vector<Segment> segments;  // As yet without bytes.
+};
+
+Result<CheckedFile> CheckFile(ByteView file) {
+  ElfFile elf = TRY(ElfFile::Parse(file));
+  TRY(CheckStamp(elf));
+  const abi::Descriptor descriptor = TRY(ReadDescriptor(elf));
+  std::vector<Segment> segments = TRY(PlaceSegments(elf));
+  for (const auto entry : {descriptor.start_root, descriptor.start_child, descriptor.on_syscall, descriptor.on_fault}) {
+    if (!HaveCodeAt(segments, entry)) return FailAsForeign("an entry point is not in its code");
+  }
+  return CheckedFile{std::move(elf), descriptor, std::move(segments)};
+}
+
+std::int32_t Int32At(ByteView bytes, std::size_t at) {
+  std::int32_t value = 0;
+  if (at + sizeof value <= bytes.size()) std::memcpy(&value, &bytes[at], sizeof value);
+  return value;
+}
+
+// By the unwinder's tables, which a stripped file still has.
+std::vector<abi::Range> IndexedFunctions(const ElfFile& elf) {
+  constexpr std::size_t kHeaderBytes = 12, kEntryBytes = 8, kSizeOffset = 12, kWideSizeOffset = 16;
+  const ElfFile::Section* index = elf.FindSection(".eh_frame_hdr");
+  if (index == nullptr) return {};
+  // lld leaves room for entries that it then drops.
+  const std::size_t count = static_cast<std::uint32_t>(Int32At(index->bytes, kHeaderBytes - 4));
+  const std::size_t end = std::min(index->bytes.size(), kHeaderBytes + count * kEntryBytes);
+  std::vector<abi::Range> functions;
+  for (std::size_t at = kHeaderBytes; at + kEntryBytes <= end; at += kEntryBytes) {
+    const abi::Address begin = index->header.sh_addr + Int32At(index->bytes, at);
+    const ByteView entry = elf.LoadedAt(index->header.sh_addr + Int32At(index->bytes, at + 4));
+    // With -mcmodel=large the fields are twice as wide. The code comes after the tables, so the high half is zero.
+    const bool is_wide = Int32At(entry, kSizeOffset) == 0 && Int32At(entry, kWideSizeOffset + 4) == 0;
+    functions.push_back({begin, begin + std::max(0, Int32At(entry, is_wide ? kWideSizeOffset : kSizeOffset))});
+  }
+  return functions;
+}
+
+CodeClues CluesIn(const ElfFile& elf, const abi::Descriptor& descriptor) {
+  CodeClues clues{.functions = IndexedFunctions(elf), .labels = LabelsOf(elf)};
+  for (const auto entry : {descriptor.start_root, descriptor.start_child, descriptor.on_syscall, descriptor.on_fault}) {
+    clues.functions.push_back({entry, entry});
+  }
+  for (const abi::Range& function : clues.functions) clues.vouched.push_back(function.begin);
+  for (const ElfFile::Symbol& symbol : elf.symbols) {
+    const std::uint64_t size = symbol.function ? symbol.size : std::max<std::uint64_t>(symbol.size, 1);
+    (symbol.function ? clues.functions : clues.variables).push_back({symbol.address, symbol.address + size});
+  }
+  for (const ElfFile::Section& section : elf.sections) {
+    if ((section.header.sh_flags & SHF_ALLOC) == 0 || section.name.starts_with(".eh_frame")) continue;
+    if (section.name == kLabelsSection) continue;
+    const std::size_t misaligned = -section.header.sh_addr % sizeof(abi::Address);
+    if (misaligned >= section.bytes.size()) continue;
+    clues.data.push_back({section.header.sh_addr + misaligned, section.bytes.subspan(misaligned)});
+  }
+  return clues;
+}
+
+}  // namespace
+
+Result<> Program::Check(ByteView file) {
+  TRY(CheckFile(file));
+  return {};
+}
+
+Result<std::shared_ptr<const Program>> Program::Load(Bytes file, const std::stop_token& stop) {
+  CheckedFile checked = TRY(CheckFile(file));
+  std::shared_ptr<Program> program(new Program(std::move(file), std::move(checked.elf)));
+  program->descriptor_ = checked.descriptor;
+  program->segments_ = std::move(checked.segments);
+  TRY(program->BuildImage(stop));
+  return program;
+}
+
+Program::Program(Bytes file, ElfFile elf)
+    : file_(std::move(file)), elf_(std::move(elf)), symbols_(elf_), lines_(elf_) {}
+
+Result<> Program::BuildImage(const std::stop_token& stop) {
+  std::uint64_t size_bytes = 0;
+  for (std::size_t i = 0; i < segments_.size(); ++i) {
+    segments_[i].image_offset = size_bytes;
+    size_bytes += RoundUp(elf_.loads[i].header.p_vaddr % abi::kBlockBytes + elf_.loads[i].bytes.size());
+  }
+  TRY(MakeRoom(size_bytes));
+  image_charge_.Resize(size_bytes);
+  const Fd writable = TRY(Fd::InMemory("tine-program", size_bytes));
+  image_ = TRY(writable.ReopenReadOnly());
+  image_bytes_ = TRY(Mapping::Of(writable, size_bytes));
+
+  for (std::size_t i = 0; i < segments_.size(); ++i) {
+    Segment& segment = segments_[i];
+    const auto& [header, original] = elf_.loads[i];
+    const std::uint64_t lead_bytes = header.p_vaddr - segment.range.begin;
+    TRY(writable.WriteAt(segment.image_offset + lead_bytes, original));
+    const MutableByteView bytes = image_bytes_.bytes().subspan(segment.image_offset, lead_bytes + original.size());
+    if (segment.access == Access::kExecute) {
+      TRY(MakeRoom(kScanBytesPerByte * original.size()));
+      CodeClues clues = CluesIn(elf_, descriptor_);
+      clues.base = header.p_vaddr;
+      TRY(PatchCode(original, bytes.subspan(lead_bytes), std::move(clues), stop));
+    }
+    segment.bytes = bytes;
+  }
+  return {};
+}
+
+bool Program::IsCode(abi::Address address) const { return HaveCodeAt(segments_, address); }
+
+Instruction Program::InstructionAt(abi::Address address) const {
+  Instruction instruction = Instruction::Decode(OriginalAt(address));
+  if (!instruction.runs_natively()) return instruction;
+  const auto segment = std::ranges::find_if(segments_, [&](const Segment& s) { return s.range.Contains(address); });
+  const std::uint8_t first_byte = segment->bytes[address - segment->range.begin];
+  if (first_byte == kOverlapTrapByte) instruction.kind = Instruction::Kind::kOverlapping;
+  if (first_byte != kTrapByte) return instruction;
+  const bool reads_conditions = instruction.conditions == Instruction::Conditions::kRead;
+  instruction.kind = reads_conditions ? Instruction::Kind::kStoreX87Status : Instruction::Kind::kUndefinedFlags;
+  return instruction;
+}
+
+std::string Program::DescribeCode(abi::Address address) const {
+  if (abi::kMonitor.Contains(address)) return "in Tine's runtime";
+  const std::optional<Symbol> function = SymbolAt(address);
+  const std::string place = lines_.Find(address).value_or(fmt::format("{:#x}", address));
+  return function ? fmt::format("in {} at {}", function->name, place) : "at " + place;
+}
+
+}  // namespace tine

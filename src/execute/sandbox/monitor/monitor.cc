@@ -1,0 +1,214 @@
+#include "execute/sandbox/monitor/monitor.h"
+
+#include <asm/prctl.h>
+#include <sys/prctl.h>
+#include <sys/uio.h>
+
+namespace tine::monitor {
+namespace {
+
+constexpr abi::Address kVsyscallPage = 0xffff'ffff'ff60'0000;
+constexpr std::uint16_t kX87ConditionBits = 0x4700;
+
+abi::Address thread_pointer = 0;
+Listener listener;
+
+void SetThreadPointer(abi::Address address) {
+  if (address != thread_pointer) Syscall(SYS_arch_prctl, ARCH_SET_FS, address);
+  thread_pointer = address;
+}
+
+void RingAndWait() {
+  char byte = 0;
+  if (control.report_bell.Ring()) Syscall(SYS_write, kReportsPipe, &byte, 1);
+  const auto sleep = [&] { return Syscall(SYS_read, kOrdersPipe, &byte, 1) == 1; };
+  if (!(control.hands_over ? sleep() : listener.Wait(control.order_bell, sleep))) Quit(Exit::kNodeGone);
+}
+
+void CopyRegisters(gregset_t& to, const gregset_t& from) {
+  for (int i = 0; i < NGREG; ++i) to[i] = from[i];
+}
+
+void CopyVectorState(void* to, const void* from) {
+  if (control.traced) __builtin_memcpy_inline(to, from, sizeof(VectorState));
+}
+
+auto StandInFor(Order::Action action) -> void (*)() {
+  using enum Order::Action;
+  if (action == kStoreX87Environment) return StoreX87Environment;
+  if (action == kStoreX87Status) return StoreX87Status;
+  if (action == kLoadX87Status) return LoadX87Status;
+  if (action == kLoadMxcsr) return LoadMxcsr;
+  if (action == kRemainder) return Remainder;
+  return action == kNearestRemainder ? NearestRemainder : nullptr;
+}
+
+void Copy(abi::Address to, abi::Address from, std::uint64_t size_bytes) {
+  asm volatile("rep movsb" : "+D"(to), "+S"(from), "+c"(size_bytes) : : "memory");
+}
+
+void Clear(abi::Address at, std::uint64_t size_bytes) {
+  asm volatile("rep stosb" : "+D"(at), "+c"(size_bytes) : "a"(0) : "memory");
+}
+
+constexpr std::uint64_t kLineBytes = 64;
+using Line = std::uint64_t[kLineBytes / 8];
+
+bool IsZero(const Line& line) {
+  return (line[0] | line[1] | line[2] | line[3] | line[4] | line[5] | line[6] | line[7]) == 0;
+}
+
+// The pages are cold, and far apart. So it prefetches the `next` as it goes.
+void CopyToTray(const Change& change, abi::Address next) {
+  const bool is_whole = change.kind == Change::Kind::kCopyToTray;
+  const abi::Address page = change.range.begin;
+  std::uint64_t copied = 0;
+  for (std::uint64_t at = 0; at < kPageBytes; at += kLineBytes) {
+    asm volatile("prefetcht1 (%0); prefetcht1 %%gs:(%0)" : : "r"(next + at));
+    const Line& contents = *reinterpret_cast<const Line*>(page + at);
+    const Line& marks = *reinterpret_cast<const Line*>(page + at + abi::kMarksOffset);
+    if (IsZero(marks) && (is_whole || IsZero(contents))) continue;
+    __builtin_memcpy_inline(&control.tray.marks[change.offset + at], marks, kLineBytes);
+    if (!is_whole) __builtin_memcpy_inline(&control.tray.contents[change.offset + at], contents, kLineBytes);
+    copied |= 1ULL << at / kLineBytes;
+  }
+  if (is_whole) Copy(reinterpret_cast<abi::Address>(&control.tray.contents[change.offset]), page, kPageBytes);
+  control.tray.lines[change.offset / kPageBytes] = copied;
+}
+
+// Carries out the first few changes, which are of this kind, and returns how many. Together they share one flush of
+// the TLB, which is most of the cost.
+std::uint32_t DropCopies(const Change* changes, std::uint32_t most) {
+  constexpr std::uint32_t kMostAtOnce = 256;
+  iovec ranges[kMostAtOnce];
+  std::uint32_t count = 0;
+  long total_bytes = 0;
+  for (; count < most && count < kMostAtOnce && changes[count].kind == Change::Kind::kDropCopies; ++count) {
+    ranges[count] = {reinterpret_cast<void*>(changes[count].range.begin), changes[count].range.size()};
+    total_bytes += static_cast<long>(ranges[count].iov_len);
+  }
+  if (Syscall(SYS_process_madvise, kThisProcess, ranges, count, MADV_DONTNEED) == total_bytes) return count;
+  for (std::uint32_t i = 0; i < count; ++i) {
+    if (Syscall(SYS_madvise, ranges[i].iov_base, ranges[i].iov_len, MADV_DONTNEED) < 0) Quit(Exit::kCannotMap);
+  }
+  return count;
+}
+
+long MoveScratch(abi::Address from, abi::Address to, std::uint64_t size_bytes, std::uint64_t offset) {
+  if (Syscall(SYS_mremap, from, size_bytes, size_bytes, kMoveFlags, to) >= 0) return 0;
+  // Before 6.17, Linux moves only one mapping at a time.
+  const auto [protection, flags, file] = ArgumentsFor(Change::Kind::kScratch);
+  if (Syscall(SYS_munmap, from, size_bytes) < 0) return -1;
+  return Syscall(SYS_mmap, to, size_bytes, protection, flags, file, offset);
+}
+
+long Make(const Change& change) {
+  const auto& [kind, range, offset] = change;
+  const auto [protection, flags, file] = ArgumentsFor(kind);
+  switch (kind) {
+    case Change::Kind::kUnmap:
+      return Syscall(SYS_munmap, range.begin, range.size());
+    case Change::Kind::kProtect:
+      return Syscall(SYS_mprotect, range.begin, range.size(), protection);
+    case Change::Kind::kPrivateZeros:
+      if (Syscall(SYS_mmap, range.begin, range.size(), protection, flags, file) < 0) return -1;
+      Syscall(SYS_madvise, range.begin, range.size(), MADV_NOHUGEPAGE);  // It fails if the kernel has none.
+      return 0;
+    case Change::Kind::kSetTimer: {
+      const timespec period = {0, static_cast<long>(offset)};
+      const itimerspec setting = {period, period};
+      return Syscall(SYS_timer_settime, kTimer, TIMER_ABSTIME, &setting);  // So the first is due at once.
+    }
+    case Change::Kind::kPark:
+      return MoveScratch(range.begin, kParking + offset, range.size(), offset);
+    case Change::Kind::kUnpark:
+      return MoveScratch(kParking + offset, range.begin, range.size(), offset);
+    case Change::Kind::kHide:
+      return Syscall(SYS_prctl, PR_SET_DUMPABLE, 0);
+    case Change::Kind::kRestoreFromTray:
+      Copy(range.begin, reinterpret_cast<abi::Address>(&control.tray.contents[offset]), range.size());
+      Clear(range.begin + abi::kMarksOffset, range.size());
+      return 0;
+    default:
+      return Syscall(SYS_mmap, range.begin, range.size(), protection, flags, file, offset);
+  }
+}
+
+}  // namespace
+
+void MakeChanges() {
+  const std::uint32_t count = control.order.change_count;
+  for (std::uint32_t i = 0; i < count;) {
+    const Change& change = control.changes[i];
+    if (change.kind == Change::Kind::kDropCopies) {
+      i += DropCopies(&change, count - i);
+    } else if (change.kind == Change::Kind::kCopyToTray || change.kind == Change::Kind::kCopyLinesToTray) {
+      CopyToTray(change, ++i < count ? control.changes[i].range.begin : change.range.begin);
+    } else if (Make(control.changes[i++]) < 0) {
+      Quit(Exit::kCannotMap);
+    }
+  }
+  Clear(reinterpret_cast<abi::Address>(control.changes), count * sizeof(Change));
+  control.order.change_count = 0;
+}
+
+void ReportAndWait(Report::Event event) {
+  const Order& order = control.order;
+  do {
+    control.report.event = event;
+    RingAndWait();
+    MakeChanges();
+    event = Report::Event::kWaiting;
+  } while (order.action == Order::Action::kWait);
+  // A wild load can land here, so leave as little as possible that depends on the host or on earlier stops.
+  control.report = {};
+  if (control.hands_over) control.report_bell.ringer_cpu.store(0, std::memory_order_relaxed);
+  SetThreadPointer(order.thread_pointer);
+  if (order.action == Order::Action::kEnter) EnterProgram(order.values[0], order.values[1], order.target, order.stack);
+}
+
+std::uint64_t OnGateCall(std::uint64_t call, abi::Address arguments) {
+  control.report.call = call;
+  control.report.address = arguments;
+  ReportAndWait(Report::Event::kGateCall);
+  return_flags = (return_flags & ~kTrapFlag) | (control.step_on_return ? kTrapFlag : 0);
+  return control.order.values[0];
+}
+
+void OnSignal(int signal, siginfo_t* info, void* context) {
+  mcontext_t& machine = static_cast<ucontext_t*>(context)->uc_mcontext;
+  gregset_t& registers = machine.gregs;
+  if (signal == SIGINT || signal == SIGPROF) {
+    if (abi::kMonitor.Contains(registers[REG_RIP])) return;
+  } else if (info->si_code <= 0) {
+    Quit(Exit::kSignalled);  // Sent by a process, so it is not the program's doing.
+  }
+
+  if (signal == SIGSYS) {
+    const auto after_call = reinterpret_cast<greg_t>(info->si_call_addr);
+    if (static_cast<abi::Address>(after_call) < kVsyscallPage) {
+      registers[REG_RCX] = after_call;
+      registers[REG_R11] = 0;
+      registers[REG_RIP] = static_cast<greg_t>(control.on_syscall);
+      return;
+    }
+    // Some kernels emulate a call to that page, and have already returned from it. On the others it faults.
+    registers[REG_RIP] = after_call;
+  }
+
+  control.report.signal = signal;
+  control.report.address = reinterpret_cast<abi::Address>(info->si_addr);
+  CopyRegisters(control.registers.values, registers);
+  CopyVectorState(&control.vector_state, machine.fpregs);
+  ReportAndWait(Report::Event::kFault);
+  CopyVectorState(machine.fpregs, &control.vector_state);
+  CopyRegisters(registers, control.registers.values);
+  if (!control.traced) Clear(reinterpret_cast<abi::Address>(&control.registers), sizeof control.registers);
+  if (const auto code = StandInFor(control.order.action)) {
+    if (code != LoadMxcsr) machine.fpregs->swd &= ~kX87ConditionBits;
+    stand_in = {control.order.target, static_cast<abi::Address>(registers[REG_RIP])};
+    registers[REG_RIP] = reinterpret_cast<greg_t>(code);
+  }
+}
+
+}  // namespace tine::monitor

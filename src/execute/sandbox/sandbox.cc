@@ -1,0 +1,240 @@
+#include "execute/sandbox/sandbox.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <csignal>
+#include <ranges>
+
+#include "base/check.h"
+#include "base/profile/stopwatch.h"
+#include "execute/sandbox/emulation.h"
+#include "execute/sandbox/fault.h"
+
+namespace tine {
+namespace {
+
+using monitor::Change;
+using monitor::Order;
+using monitor::Report;
+
+constexpr std::chrono::milliseconds kAuditPeriod{4};
+
+std::vector<Change> ImageChanges(const Program& program) {
+  std::vector<Change> changes;
+  for (const Segment& segment : program.segments()) {
+    if (segment.access == Segment::Access::kWrite) continue;
+    const bool code = segment.access == Segment::Access::kExecute;
+    changes.push_back({code ? Change::Kind::kCode : Change::Kind::kConstants, segment.range, segment.image_offset});
+  }
+  return changes;
+}
+
+bool Extends(const Change& next, const Change& last) {
+  const bool has_file = last.kind >= Change::Kind::kArena;
+  return next.kind == last.kind && next.range.begin == last.range.end &&
+         (!has_file || next.offset == last.offset + last.range.size());
+}
+
+abi::Range ParkingOf(std::uint64_t offset, std::uint64_t size_bytes) {
+  return {monitor::kParking + offset, monitor::kParking + offset + size_bytes};
+}
+
+// Whether their order matters.
+bool Interfere(const Change& a, const Change& b) {
+  const auto parking = [](const Change& change) {
+    const bool moves = change.kind == Change::Kind::kPark || change.kind == Change::Kind::kUnpark;
+    return moves ? ParkingOf(change.offset, change.range.size()) : change.range;
+  };
+  const auto overlap = [](abi::Range x, abi::Range y) { return x.begin < y.end && y.begin < x.end; };
+  return overlap(a.range, b.range) || overlap(parking(a), parking(b));
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Sandbox>> Sandbox::Start(std::shared_ptr<const Program> program, const Fd& arena,
+                                                std::uint64_t scratch_bytes, std::uint64_t private_bytes, bool traced) {
+  std::unique_ptr<Sandbox> sandbox(new Sandbox);
+  sandbox->program_ = program;
+  sandbox->scratch_file_ = TRY(Fd::InMemory("tine-scratch", scratch_bytes));
+  sandbox->scratch_ = TRY(Mapping::Of(sandbox->scratch_file_, scratch_bytes));
+  const Fd control = TRY(Fd::InMemory("tine-control", sizeof(monitor::Control)));
+  sandbox->control_ = TRY(Mapping::Of(control, sizeof(monitor::Control)));
+
+  sandbox->control().on_syscall = program->descriptor().on_syscall;
+  sandbox->Post({.action = Order::Action::kWait}, ImageChanges(*program));
+  if (traced) sandbox->tracer_ = TRY(Tracer::Create(*program, sandbox->control()));
+  const Fd& image = traced ? sandbox->tracer_->image() : program->image();
+  sandbox->process_ = TRY(MonitorProcess::Spawn({arena, sandbox->scratch_file_, image, control}, sandbox->control()));
+  if (traced) sandbox->tracer_->set_pid(sandbox->pid());
+  TRY(sandbox->process_->Wait());
+  sandbox->private_pages_ = PrivatePages::Of(sandbox->pid(), private_bytes);
+  if (traced || !sandbox->control().has_timer) sandbox->private_pages_.reset();
+  if (!traced) sandbox->changes_.push_back({Change::Kind::kHide});  // It would keep ptrace out.
+  return sandbox;
+}
+
+void Sandbox::ReleaseScratch(std::uint64_t offset, std::uint64_t size_bytes) {
+  const int result = TEMP_FAILURE_RETRY(fallocate(scratch_file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                                                  static_cast<off_t>(offset), static_cast<off_t>(size_bytes)));
+  if (result != 0) std::ranges::fill(scratch().subspan(offset, size_bytes), 0);
+  if (size_bytes > 0) changes_.push_back({Change::Kind::kUnmap, ParkingOf(offset, size_bytes)});
+}
+
+void Sandbox::MapArena(abi::Range range, std::uint64_t offset) { Queue({Change::Kind::kArena, range, offset}); }
+
+void Sandbox::MapScratch(abi::Range range, std::uint64_t offset, bool populate) {
+  Queue({populate ? Change::Kind::kPopulatedScratch : Change::Kind::kScratch, range, offset});
+}
+
+void Sandbox::MapScratchToRead(abi::Range range, std::uint64_t offset) {
+  Queue({Change::Kind::kScratchToRead, range, offset});
+}
+
+void Sandbox::ParkScratch(abi::Range range, std::uint64_t offset) { Queue({Change::Kind::kPark, range, offset}); }
+
+void Sandbox::UnparkScratch(abi::Range range, std::uint64_t offset) { Queue({Change::Kind::kUnpark, range, offset}); }
+
+void Sandbox::Protect(abi::Range range) { Queue({Change::Kind::kProtect, range}); }
+
+void Sandbox::MapZeros(abi::Range range) { Queue({Change::Kind::kZeros, range}); }
+
+void Sandbox::Unmap(abi::Range range) { Queue({Change::Kind::kUnmap, range}); }
+
+Result<> Sandbox::Flush() {
+  if (!changes_.empty()) TRY(Exchange({.action = Order::Action::kWait}));
+  return {};
+}
+
+Result<std::vector<abi::Address>> Sandbox::FindCopies(std::span<const abi::Range> ranges) {
+  std::vector<abi::Address> pages;
+  if (ranges.empty()) return pages;
+  TRY(Flush());
+  for (const abi::Range& range : ranges) TRY(private_pages_->Find(range, pages));
+  // A process that has been killed can lose its pages before it exits, and the kernel then lists none, without an
+  // error. But it never runs again. So the list is true if the monitor answers afterwards.
+  TRY(Exchange({.action = Order::Action::kWait}));
+  return pages;
+}
+
+void Sandbox::MapPrivateArena(abi::Range range, std::uint64_t offset) {
+  Queue({Change::Kind::kPrivateArena, range, offset});
+}
+
+void Sandbox::MapPrivateZeros(abi::Range range) { Queue({Change::Kind::kPrivateZeros, range}); }
+
+void Sandbox::DropCopies(abi::Range range) { Queue({Change::Kind::kDropCopies, range}); }
+
+// These two touch more than their ranges, so they keep their places in the queue.
+void Sandbox::CopyToTray(abi::Address page, std::uint64_t offset, bool skips_zeros) {
+  const Change::Kind kind = skips_zeros ? Change::Kind::kCopyLinesToTray : Change::Kind::kCopyToTray;
+  changes_.push_back({kind, {page, page + monitor::kPageBytes}, offset});
+}
+
+void Sandbox::RestoreFromTray(abi::Range range, std::uint64_t offset) {
+  changes_.push_back({Change::Kind::kRestoreFromTray, range, offset});
+}
+
+void Sandbox::KeepTimerRunning(bool on) {
+  if (std::exchange(keeps_timer_, on) != on && timer_period_.count() == 0) SetTimer(timer_period_);
+}
+
+void Sandbox::SetTimer(std::chrono::nanoseconds period) {
+  timer_period_ = period;
+  if (period.count() == 0 && keeps_timer_) period = std::chrono::milliseconds(50);
+  changes_.push_back({Change::Kind::kSetTimer, {}, static_cast<std::uint64_t>(period.count())});
+}
+
+void Sandbox::SetThreadPointer(abi::Address address) {
+  thread_pointer_ = address < monitor::kAddressLimit ? address : 0;
+}
+
+Result<Stop> Sandbox::Enter(abi::Address function, abi::Address stack_top, std::uint64_t first, std::uint64_t second) {
+  return Run({.action = Order::Action::kEnter,
+              .target = function,
+              .stack = stack_top / 16 * 16 - sizeof(abi::Address),
+              .values = {first, second}});
+}
+
+Result<Stop> Sandbox::Return(std::uint64_t value) { return Run({.action = Order::Action::kReturn, .values = {value}}); }
+
+Result<Stop> Sandbox::Continue() { return Run({.action = Order::Action::kResume}); }
+
+void Sandbox::Interrupt() const { kill(pid(), SIGPROF); }
+
+void Sandbox::Queue(const Change& change) {
+  CHECK(change.range.end <= abi::kMonitor.begin);
+  if (change.range.empty()) return;
+  // Changes to blocks alternate with those to their marks, so the one before last is as likely to be continued.
+  for (Change& earlier : changes_ | std::views::reverse | std::views::take(2)) {
+    if (Extends(change, earlier)) {
+      earlier.range.end = change.range.end;
+      return;
+    }
+    if (Interfere(change, earlier)) break;
+  }
+  changes_.push_back(change);
+}
+
+void Sandbox::Post(Order order, std::span<const Change> changes) {
+  order.change_count = changes.size();
+  order.thread_pointer = thread_pointer_;
+  control().order = order;
+  std::ranges::copy(changes, control().changes);
+}
+
+Result<Report> Sandbox::Exchange(const Order& order) {
+  std::span<const Change> rest = changes_;
+  do {
+    const auto batch = rest.first(std::min<std::size_t>(rest.size(), monitor::kMaxChanges));
+    rest = rest.subspan(batch.size());
+    Post(rest.empty() ? order : Order{.action = Order::Action::kWait}, batch);
+    process_->Ring();
+    Result<> audited;
+    const Result<> answered = process_->Wait([&] {
+      if (audited) audited = AuditIfDue(/*is_settled=*/false);
+      if (!audited) Kill();
+    });
+    TRY(audited);
+    TRY(answered);
+  } while (!rest.empty());
+  changes_.clear();
+  TRY(AuditIfDue(/*is_settled=*/true));
+  return control().report;
+}
+
+Result<> Sandbox::AuditIfDue(bool is_settled) {
+  const auto now = std::chrono::steady_clock::now();
+  if (!audit_ || now < next_audit_) return {};
+  next_audit_ = now + kAuditPeriod;
+  return audit_(is_settled);
+}
+
+std::uint64_t Sandbox::MeasureBytes() const {
+  struct stat scratch{};
+  fstat(scratch_file_.get(), &scratch);
+  // A host may give it huge pages. The rest of the last in each half is none of the program's doing.
+  const std::int64_t scratch_bytes = std::max<std::int64_t>(scratch.st_blocks * S_BLKSIZE - 2 * scratch.st_blksize, 0);
+  return scratch_bytes + (private_pages_ ? private_pages_->ResidentBytes().value_or(0) : 0);
+}
+
+Result<Stop> Sandbox::Run(Order order) {
+  const PhaseScope phase(Phase::kProgram);
+  for (;;) {
+    const Report report = TRY(Exchange(order));
+    if (report.event == Report::Event::kGateCall) return GateCall{report.call, report.address};
+    if (report.signal == SIGPROF) return TimerExpired();
+    if (tracer_ && (report.signal == SIGTRAP || report.signal == SIGINT)) return Crash{"trap", report.signal};
+    Fault fault = {report.signal, report.address, control().registers};
+    std::atomic_signal_fence(std::memory_order_seq_cst);  // The compiler must not read the shared page again instead.
+    const std::optional<Order> resumption = Emulate(*program_, thread_pointer_, fault);
+    if (!resumption) return Diagnose(*program_, fault);
+    control().registers = fault.registers;
+    order = *resumption;
+  }
+}
+
+}  // namespace tine

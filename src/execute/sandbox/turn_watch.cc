@@ -1,0 +1,56 @@
+#include "execute/sandbox/turn_watch.h"
+
+#include <utility>
+
+#include "execute/sandbox/process.h"
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A longer gap means that the whole node was paused. Once is not held against its sandboxes.
+constexpr TurnWatch::Duration kLongestGap = 1s;
+constexpr TurnWatch::Duration kStretch = 8s;
+constexpr int kCrawlingFactor = 8;
+
+thread_local TurnWatch* current = nullptr;
+
+}  // namespace
+
+TurnWatch::Scope::Scope(TurnWatch& watch) : outer_(std::exchange(current, &watch)) {}
+TurnWatch::Scope::~Scope() { current = outer_; }
+
+TurnWatch::Turn::Turn(const MonitorProcess& process) {
+  if (current != nullptr) current->SetProcess(&process);
+}
+
+TurnWatch::Turn::~Turn() {
+  if (current != nullptr) current->SetProcess(nullptr);
+}
+
+void TurnWatch::SetProcess(const MonitorProcess* process) {
+  const std::lock_guard lock(mutex_);
+  process_ = process;
+}
+
+TurnWatch::Verdict TurnWatch::Look(Duration since_last_look) {
+  const std::lock_guard lock(mutex_);
+  if (process_ == nullptr) return is_crawling_ ? Verdict::kCrawling : Verdict::kMoving;
+  const Duration gap = std::min(since_last_look, kLongestGap);
+  const Duration cpu = process_->cpu_time();
+  const Duration before = std::exchange(cpu_seen_, cpu);
+  stopped_for_ = cpu == before ? stopped_for_ + gap : 0s;
+  if (stopped_for_ >= kLongestStop) {
+    process_->Kill();
+    return Verdict::kStopped;
+  }
+  if (before > 0s) {
+    offered_ += gap;
+    used_ += cpu - before;
+  }
+  if (offered_ >= kStretch) is_crawling_ = std::exchange(used_, 0s) * kCrawlingFactor < std::exchange(offered_, 0s);
+  return is_crawling_ ? Verdict::kCrawling : Verdict::kMoving;
+}
+
+}  // namespace tine

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "execute/program/program.h"
+#include "execute/task/spec.h"
+
+namespace tine {
+
+// What lies at each address of a run's tasks. It depends on the job and the task's depth alone, so a wild access does
+// the same whatever happens to be mapped.
+class AddressMap {
+ public:
+  enum class Kind : std::uint8_t {
+    kNothing,
+    kConstant,   // The program's code and read-only data.
+    kInput,      // Read-only.
+    kWorkspace,  // Writable, and part of snapshots.
+  };
+  struct Input {
+    std::string name;
+    Range bytes;
+    FileRef file;
+  };
+
+  static Result<AddressMap> Create(const Program& program, const JobSpec& job);
+
+  Kind KindOf(BlockIndex block, std::size_t depth) const;
+  bool IsWritable(Range range, std::size_t depth) const;
+  const Segment* SegmentAt(Address address) const;
+  const Input* InputAt(BlockIndex block) const;
+  const Input* FindInput(std::string_view name) const;
+  const std::vector<Input>& inputs() const { return inputs_; }
+
+  // For the report of a conflict between `task` and its parent or a sibling.
+  Symbol SymbolAt(Address address, const TaskId& task) const;
+  // Why a task fails when it makes an access that KindOf forbids.
+  std::string DescribeBadAccess(Address address, Address instruction, std::size_t depth) const;
+
+ private:
+  explicit AddressMap(const Program& program) : program_(&program) {}
+
+  const Program* program_;
+  std::vector<Input> inputs_;  // By name, and so by address.
+};
+
+}  // namespace tine

@@ -1,0 +1,378 @@
+#include "execute/task/attempt.h"
+
+#include <csignal>
+
+#include "execute/program/instruction.h"
+
+namespace tine {
+namespace {
+
+constexpr std::uint64_t kMostChildren = TaskId::kSecondTry - 1;
+constexpr std::uint64_t kMostReasonBytes = 64 << 10;
+constexpr std::uint64_t kMostBytesPerLoggedRead = 1 << 20;
+constexpr std::uint64_t kMostLiveReadBytes = 256 << 20;  // A device may have no end.
+constexpr std::uint64_t kMostReducedBytes = 4ULL << 30;  // A fork fills each block of them, and cannot be interrupted.
+
+Result<std::optional<Stop>> Next(Result<Stop> stop) { return TRY(std::move(stop)); }
+
+bool IsBlocksOfHeap(Range range) {
+  return range.Valid() && range.Intersect(abi::kHeap) == range && (range.begin | range.end) % kBlockBytes == 0;
+}
+
+}  // namespace
+
+Attempt::Attempt(Stage& stage, const TaskSpec& task, const Ref& snapshot, TaskHost& host)
+    : stage_(stage),
+      task_(task),
+      id_(task.id()),
+      snapshot_(snapshot),
+      host_(host),
+      guest_(stage.pager, stage.map),
+      memory_(task, snapshot, stage.trees, stage.blobs, stage.pager, host),
+      files_(task.fork.get(), stage.blobs),
+      transcriber_(stage.blobs, host),
+      children_(memory_, stage.blobs, files_, transcriber_, stage.map, host) {}
+
+Result<TaskResult> Attempt::Run() && {
+  TRY(memory_.Begin(snapshot_));
+  const abi::Descriptor& program = stage_.context.program->descriptor();
+  const Address stack_top = abi::StackAt(id_.depth()).end;
+  SetThreadPointer(task_.fork ? task_.fork->thread_pointer : 0);
+  if (inspector_ != nullptr) inspector_->Begin({*stage_.sandbox, guest_, children_});
+  std::optional<Stop> stop =
+      TRY(task_.fork ? stage_.sandbox->Enter(program.start_child, stack_top, task_.fork->argument,
+                                             task_.fork->first_index + task_.index)
+                     : stage_.sandbox->Enter(program.start_root, stack_top, 0, 0));
+  while (stop) stop = TRY(Dispatch(*stop));
+
+  if (result_.outcome != Outcome::kNeedsHeap) {
+    TRY(std::move(files_).Finish(result_));
+    TRY(transcriber_.CheckPublished());
+    result_.transcript = std::move(transcriber_).Finish();
+  }
+  TRY(host_.log().Commit());
+  return std::move(result_);
+}
+
+Result<std::optional<Stop>> Attempt::Dispatch(const Stop& stop) {
+  TRY(host_.AwaitTurn());
+  if (inspector_ != nullptr) {
+    if (std::optional<Stop> next = TRY(inspector_->Intercept(stop))) return next;
+  }
+  return std::visit([&](const auto& why) { return this->Handle(why); }, stop);
+}
+
+Result<std::optional<Stop>> Attempt::Handle(const PageFault& fault) {
+  // A mark can fault, if its block was evicted just after the store. Anything else up there is a wild access.
+  const Program& program = *stage_.context.program;
+  const bool is_wild = fault.address >= abi::kMemoryLimit &&
+                       !(program.IsCode(fault.instruction) && IsMark(program.OriginalAt(fault.instruction)));
+  if (!is_wild && TRY(stage_.pager.Fault(fault.address, fault.write))) return Next(stage_.sandbox->Continue());
+  // With more memory it would not have faulted. So, as for a store that lands there, a failure must not be its answer.
+  if (is_wild && TRY(stage_.pager.IsAmongMarksInUse(fault.address))) {
+    return Fail(ErrorKind::kAbort, "task {} used a wild pointer into Tine's own memory {}", id_.ToString(),
+                program.DescribeCode(fault.instruction));
+  }
+  return Dispatch(Crash{stage_.map.DescribeBadAccess(fault.address, fault.instruction, id_.depth()), SIGSEGV});
+}
+
+Result<std::optional<Stop>> Attempt::Handle(TimerExpired) {
+  TRY(stage_.pager.KeepWithinBudget());
+  early_commits_.OnTimer();
+  stage_.sandbox->KeepTimerRunning(host_.log().has_uncommitted());
+  return Next(stage_.sandbox->Continue());
+}
+
+Result<std::optional<Stop>> Attempt::Handle(const Crash& crash) {
+  if (result_.outcome == Outcome::kFailed) return std::nullopt;  // It crashed again while flushing.
+  result_.outcome = Outcome::kFailed;
+  result_.reason = crash.reason;
+  result_.exit_code = 128 + crash.signal;
+  const abi::Descriptor& program = stage_.context.program->descriptor();
+  return Next(stage_.sandbox->Enter(program.on_fault, program.fault_stack_top, 0, 0));
+}
+
+Result<std::optional<Stop>> Attempt::Handle(const GateCall& call) {
+  TRY(MakeRoom());
+  std::uint64_t value = 0;
+  try {
+    value = TRY(Serve(static_cast<abi::Call>(call.call), call.arguments));
+  } catch (const TaskFault& fault) {
+    return Dispatch(Crash{fault.reason, SIGSYS});
+  }
+  if (ended_) return std::nullopt;
+  stage_.sandbox->KeepTimerRunning(host_.log().has_uncommitted());
+  return Next(stage_.sandbox->Return(value));
+}
+
+Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
+  using enum abi::Call;
+  switch (call) {
+    case kTakeAnswer: {
+      const auto into = TRY(guest_.Read<abi::Buffer>(arguments));
+      TRY(guest_.Write(into.address, ByteView(answer_).first(std::min(into.size, answer_.size()))));
+      return 0;
+    }
+    case kArguments:
+      return AnswerWithList(stage_.context.job.arguments);
+    case kSetThreadPointer:
+      SetThreadPointer(TRY(guest_.Read<Address>(arguments)));
+      return 0;
+    case kExit:
+      TRY(Exit(TRY(guest_.Read<abi::Exit>(arguments))));
+      return 0;
+    case kFork:
+      TRY(Fork(TRY(guest_.Read<abi::Fork>(arguments))));
+      return 0;
+    case kJoin:
+      return Join(TRY(guest_.Read<abi::Join>(arguments)));
+    case kAbandon:
+      children_.Abandon(TRY(guest_.Read<std::uint64_t>(arguments)));
+      return 0;
+    case kGrowHeap:
+      early_commits_.BeforeWaiting();
+      TRY(GrowHeap(arguments));
+      return 0;
+    case kPickHeap:
+      return PickHeap(TRY(guest_.Read<abi::Range>(arguments))) ? 1 : 0;
+    case kDiscard:
+      for (const abi::Range& range : TRY(guest_.Read(TRY(guest_.Read<abi::Array<abi::Range>>(arguments))))) {
+        TRY(Discard(range));
+      }
+      return 0;
+    case kStoreZeros:
+      TRY(StoreZeros(TRY(guest_.Read<abi::Range>(arguments))));
+      return 0;
+    case kHasStored:
+      return TRY(memory_.HasStored(TRY(guest_.Read(TRY(guest_.Read<abi::Array<abi::Range>>(arguments)))))) ? 1 : 0;
+    case kHasWritten:
+      return TRY(memory_.HasWritten(TRY(guest_.ReadRanges(TRY(guest_.Read<abi::Array<abi::Range>>(arguments)))))) ? 1
+                                                                                                                  : 0;
+    case kWriteText:
+      TRY(WriteText(TRY(guest_.Read<abi::WriteText>(arguments))));
+      return 0;
+    case kRouteText:
+      TRY(RouteText(TRY(guest_.Read<abi::RouteText>(arguments))));
+      return 0;
+    case kFindInput:
+      return FindInput(arguments);
+    case kListFiles:
+      return ListFiles(TRY(guest_.Read<abi::Folder>(arguments)));
+    case kFileSize:
+    case kResizeFile:
+    case kWriteFile:
+    case kReadFile:
+    case kRemoveFile:
+    case kRenameFile:
+      return AccessFile(call, TRY(guest_.Read<abi::FileAccess>(arguments)));
+    case kRandom:
+      return std::bit_cast<std::array<std::uint64_t, 4>>(
+          HashValues("random", stage_.context.job.seed, id_.Name(), random_calls_++))[0];
+    case kNow:
+      return TRY(host_.log().Now()).count();
+    case kReadLive:
+      early_commits_.BeforeWaiting();
+      return ReadLive(TRY(guest_.Read<abi::ReadLive>(arguments)));
+    case kReadStdin:
+      early_commits_.BeforeWaiting();
+      return ReadStdin(TRY(guest_.Read<std::uint64_t>(arguments)));
+  }
+  throw TaskFault{"the task made a call that its node does not know"};
+}
+
+std::uint64_t Attempt::Answer(Bytes answer) {
+  answer_ = std::move(answer);
+  return answer_.size();
+}
+
+std::uint64_t Attempt::AnswerWithList(const std::vector<std::string>& items) {
+  Bytes list;
+  for (const std::string& item : items) Append(list, AsBytes({item.c_str(), item.size() + 1}));
+  return Answer(std::move(list));
+}
+
+void Attempt::SetThreadPointer(Address address) {
+  if (address >= abi::kMemoryLimit) throw TaskFault{"the task set its thread pointer outside its memory"};
+  if (std::exchange(stage_.thread_pointer, address) != address) stage_.sandbox->SetThreadPointer(address);
+}
+
+Result<> Attempt::Exit(const abi::Exit& exit) {
+  if (result_.outcome == Outcome::kFailed) {
+    // The reason for the crash stands.
+  } else if (exit.failed != 0) {
+    result_.reason = TRY(guest_.ReadText({exit.reason.address, std::min(exit.reason.size, kMostReasonBytes)}));
+    result_.exit_code = static_cast<std::int32_t>(exit.exit_code);
+    result_.outcome = Outcome::kFailed;
+  } else if (task_.fork) {
+    const RangeSet dropped = TRY(guest_.ReadRanges(exit.drop));
+    result_.message = ToBytes(AsBytes(TRY(guest_.ReadText(exit.message))));
+    RangeSet picks = TRY(guest_.ReadRanges(exit.picks));
+    Delta delta = TRY(memory_.Finish(dropped));
+    result_.picks = std::move(picks);
+    result_.patches = std::move(delta.patches);
+    result_.edits = std::move(delta.edits);
+    result_.net_changes = std::move(delta.net_changes);
+    result_.contributions = std::move(delta.contributions);
+  }
+  ended_ = true;
+  return {};
+}
+
+Result<> Attempt::Fork(const abi::Fork& fork) {
+  if (fork.count > kMostChildren || fork.first_child > kMostChildren - fork.count) {
+    throw TaskFault{fmt::format("a task cannot fork more than {} children", kMostChildren)};
+  }
+  ForkSpec spec{
+      .parent = id_,
+      .first_child = static_cast<std::uint32_t>(fork.first_child),
+      .count = static_cast<std::uint32_t>(fork.count),
+      .argument = fork.argument,
+      .thread_pointer = stage_.thread_pointer,
+      .keep = TRY(guest_.ReadRanges(fork.keep)),
+  };
+  std::uint64_t reduced_bytes = 0;
+  for (const abi::Reducer& given : TRY(guest_.Read(fork.reducers))) {
+    const Reducer reducer{given.place, given.op, given.element};
+    if (!reducer.Valid() || !stage_.map.IsWritable(reducer.place, id_.depth())) {
+      throw TaskFault{"a reducer's place is not writable memory"};
+    }
+    if ((reduced_bytes += reducer.place.size()) > kMostReducedBytes) {
+      throw TaskFault{fmt::format("a fork's reducers cover more than {} GiB", kMostReducedBytes >> 30)};
+    }
+    if (!reducer.place.empty()) spec.reducers.push_back(reducer);
+  }
+  if (!PlacesOf(spec.reducers).Valid()) throw TaskFault{"the places of two reducers overlap"};
+  children_.nested_forks().set_max_ticks(fork.max_ticks);
+  return children_.Fork(std::move(spec));
+}
+
+Result<std::uint64_t> Attempt::Join(const abi::Join& join) {
+  early_commits_.BeforeWaiting();
+  Children::Joined joined = TRY(inspector_ != nullptr ? inspector_->Join(join) : children_.Join(join));
+  if (joined.conflict) {
+    result_ = {.outcome = Outcome::kConflict, .conflict = std::move(joined.conflict)};
+    ended_ = true;
+  } else if (children_.nested_forks().are_too_many()) {
+    throw TaskFault{children_.nested_forks().Describe()};
+  } else if (joined.reports.size() <= join.room.size) {
+    TRY(guest_.Write(join.room.address, joined.reports));
+  }
+  return Answer(std::move(joined.reports));
+}
+
+Result<> Attempt::GrowHeap(Address arguments) {
+  const auto request = TRY(guest_.Read<abi::GrowHeap>(arguments));
+  if (!task_.fork) throw TaskFault{"the root has no parent to ask for heap"};
+  const std::optional<Range> grant = grants_used_ < task_.heap_grants.size()
+                                         ? task_.heap_grants[grants_used_++]
+                                         : TRY(host_.AwaitGrant(request.size_bytes));
+  if (grant) return guest_.Write(arguments + offsetof(abi::GrowHeap, grant), BytesOf(*grant));
+  result_ = {.outcome = Outcome::kNeedsHeap, .wanted_heap_bytes = request.size_bytes};
+  ended_ = true;
+  return {};
+}
+
+bool Attempt::PickHeap(Range blocks) {
+  if (id_ != id_.Name()) return false;
+  children_.NotePick(blocks);
+  return true;
+}
+
+Result<> Attempt::Discard(Range range) {
+  if (!IsBlocksOfHeap(range)) throw TaskFault{"the task discarded memory that is not whole blocks of the heap"};
+  return memory_.Discard(range);
+}
+
+Result<> Attempt::StoreZeros(Range range) {
+  if (!IsBlocksOfHeap(range) || range.size() > abi::kMostStoredZeros) {
+    throw TaskFault{"the task asked its node to zero memory that is not a few whole blocks of the heap"};
+  }
+  return stage_.pager.StoreZeros(range);
+}
+
+Result<> Attempt::WriteText(const abi::WriteText& write) {
+  if (write.stream > abi::Stream::kLast) throw TaskFault{"the task wrote to a stream that does not exist"};
+  TRY(guest_.ForEachPiece(write.text, [&](ByteView piece) { return transcriber_.AddOwnText(write.stream, piece); }));
+  return transcriber_.Publish();
+}
+
+Result<> Attempt::RouteText(const abi::RouteText& route) {
+  if (std::max(route.from, route.stream) > abi::Stream::kLast || route.kind > abi::RouteText::kLast) {
+    throw TaskFault{"the task sent its children's text to a stream that does not exist"};
+  }
+  Transcriber::Route to = std::monostate();
+  if (route.kind == abi::RouteText::kToStream) to = route.stream;
+  if (route.kind == abi::RouteText::kToEndOfFile) to = TRY(guest_.ReadName(route.file));
+  transcriber_.SetRoute(route.from, std::move(to));
+  return {};
+}
+
+Result<std::uint64_t> Attempt::FindInput(Address arguments) {
+  const AddressMap::Input* input =
+      stage_.map.FindInput(TRY(guest_.ReadName(TRY(guest_.Read<abi::FindInput>(arguments)).name)));
+  if (input == nullptr) return 0;
+  TRY(guest_.Write(arguments + offsetof(abi::FindInput, bytes), BytesOf(input->bytes)));
+  return 1;
+}
+
+Result<std::uint64_t> Attempt::ListFiles(abi::Folder folder) {
+  if (folder != abi::Folder::kIn) return AnswerWithList(TRY(files_.Names()));
+  std::vector<std::string> names;
+  for (const AddressMap::Input& input : stage_.map.inputs()) names.push_back(input.name);
+  return AnswerWithList(names);
+}
+
+Result<std::uint64_t> Attempt::AccessFile(abi::Call call, const abi::FileAccess& access) {
+  const std::string name = TRY(guest_.ReadName(access.name));
+  if (call == abi::Call::kFileSize) return TRY(files_.Size(name)).value_or(abi::kNoFile);
+  if (call == abi::Call::kRemoveFile) return TRY(files_.Remove(name)) ? 1 : 0;
+  if (call == abi::Call::kRenameFile) return TRY(files_.Rename(name, TRY(guest_.ReadName(access.data)))) ? 1 : 0;
+  if (call == abi::Call::kReadFile) return ReadFile(name, access.offset, access.data);
+
+  std::uint64_t offset = access.offset;
+  if (call == abi::Call::kResizeFile) {
+    TRY(TRY(files_.Make(name, offset, /*kept_bytes=*/offset))->Resize(offset));
+    return 0;
+  }
+  DraftFile* file = TRY(files_.Make(name, std::max({offset, access.data.size, offset + access.data.size})));
+  TRY(guest_.ForEachPiece(
+      access.data, [&](ByteView piece) { return file->Write(std::exchange(offset, offset + piece.size()), piece); }));
+  return access.data.size;
+}
+
+Result<std::uint64_t> Attempt::ReadFile(const std::string& name, std::uint64_t offset, abi::Buffer into) {
+  std::uint64_t done = 0;
+  while (done < into.size) {
+    TRY(host_.AwaitTurn());
+    const Blob some = TRY(files_.ReadSome(name, offset + done));
+    if (some.bytes().empty()) break;
+    const ByteView piece = some.bytes().first(std::min(some.bytes().size(), into.size - done));
+    TRY(guest_.Write(into.address + done, piece));
+    done += piece.size();
+  }
+  return done;
+}
+
+Result<std::uint64_t> Attempt::ReadLive(const abi::ReadLive& read) {
+  const std::string name = TRY(guest_.ReadName(read.name));
+  Bytes all;
+  while (true) {
+    const std::uint64_t size = std::min(read.size - all.size(), kMostBytesPerLoggedRead);
+    const std::optional<Bytes> piece = TRY(host_.log().ReadLive(name, read.offset + all.size(), size));
+    if (!piece) return abi::kNoFile;
+    Append(all, *piece);
+    if (piece->size() < size || all.size() >= read.size) return Answer(std::move(all));
+    if (all.size() >= kMostLiveReadBytes) {
+      return Fail(ErrorKind::kAbort, "a read of {} is over {} MiB; give it as an --input", name,
+                  kMostLiveReadBytes >> 20);
+    }
+    TRY(host_.AwaitTurn());
+    TRY(MakeRoom(all.size()));  // The log has it all too, and may grow just as `all` does.
+  }
+}
+
+Result<std::uint64_t> Attempt::ReadStdin(std::uint64_t size) {
+  return Answer(id_.is_root() ? TRY(host_.log().ReadStdin(std::min(size, kMostBytesPerLoggedRead))) : Bytes());
+}
+
+}  // namespace tine

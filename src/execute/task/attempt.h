@@ -1,0 +1,93 @@
+#pragma once
+
+#include <optional>
+
+#include "execute/sandbox/sandbox.h"
+#include "execute/task/children.h"
+#include "execute/task/early_commits.h"
+#include "execute/task/guest_memory.h"
+#include "execute/task/inspector.h"
+#include "execute/task/runner.h"
+
+namespace tine {
+
+// The parts of a Runner that outlive a task.
+struct Stage {
+  // What a sandbox's process takes, besides its window.
+  static constexpr std::uint64_t kUncountedBytes = 256 << 10;
+
+  Stage(const RunContext& run, AddressMap address_map, std::unique_ptr<Sandbox> process)
+      : context(run),
+        map(std::move(address_map)),
+        sandbox(std::move(process)),
+        blobs(run.cache),
+        trees(blobs),
+        pager(*sandbox, run.cache.account().budget(), blobs, map, run.window_bytes) {}
+
+  const RunContext& context;
+  const AddressMap map;
+  const std::unique_ptr<Sandbox> sandbox;
+  const ledger::Charge charge{ledger::CurrentTag(), kUncountedBytes};
+  AttemptBlobs blobs;
+  SnapshotTrees trees;
+  Pager pager;
+  std::uint64_t thread_pointer = 0;  // The sandbox's.
+};
+
+// One execution of one task: runs its code, and answers its faults and its calls (abi/calls.h) until it ends.
+class Attempt {
+ public:
+  Attempt(Stage& stage, const TaskSpec& task, const Ref& snapshot, TaskHost& host);
+  Result<TaskResult> Run() &&;
+
+ private:
+  // Each lets the task go on to its next stop, unless it has ended.
+  Result<std::optional<Stop>> Dispatch(const Stop& stop);
+  Result<std::optional<Stop>> Handle(const PageFault& fault);
+  Result<std::optional<Stop>> Handle(TimerExpired);
+  Result<std::optional<Stop>> Handle(const Crash& crash);
+  Result<std::optional<Stop>> Handle(const GateCall& call);
+
+  Result<std::uint64_t> Serve(abi::Call call, Address arguments);
+  std::uint64_t Answer(Bytes answer);
+  std::uint64_t AnswerWithList(const std::vector<std::string>& items);
+  void SetThreadPointer(Address address);
+
+  Result<> Exit(const abi::Exit& exit);
+  Result<> Fork(const abi::Fork& fork);
+  Result<std::uint64_t> Join(const abi::Join& join);
+  Result<> GrowHeap(Address arguments);
+  bool PickHeap(Range blocks);
+  Result<> Discard(Range range);
+  Result<> StoreZeros(Range range);
+  Result<> WriteText(const abi::WriteText& write);
+  Result<> RouteText(const abi::RouteText& route);
+  Result<std::uint64_t> FindInput(Address arguments);
+  Result<std::uint64_t> ListFiles(abi::Folder folder);
+  Result<std::uint64_t> AccessFile(abi::Call call, const abi::FileAccess& access);
+  Result<std::uint64_t> ReadFile(const std::string& name, std::uint64_t offset, abi::Buffer into);
+  Result<std::uint64_t> ReadLive(const abi::ReadLive& read);
+  Result<std::uint64_t> ReadStdin(std::uint64_t size);
+
+  Stage& stage_;
+  const TaskSpec& task_;
+  const TaskId id_;
+  const Ref snapshot_;
+  TaskHost& host_;
+  EarlyCommits early_commits_{host_};
+  Inspector* const inspector_ = stage_.context.inspector;
+
+  GuestMemory guest_;
+  TaskMemory memory_;
+  OutFiles files_;
+  Transcriber transcriber_;
+  Children children_;
+
+  Bytes answer_;
+  std::size_t grants_used_ = 0;
+  std::uint64_t random_calls_ = 0;
+  TaskResult result_;  // Its outcome is kFailed from the first crash, while the task flushes its text.
+  bool ended_ = false;
+};
+
+}  // namespace tine

@@ -1,0 +1,80 @@
+#include "execute/task/draft_file.h"
+
+#include <algorithm>
+
+#include "base/memory/account.h"
+
+namespace tine {
+namespace {
+
+constexpr std::size_t kMostOpenChunks = 8;
+
+}  // namespace
+
+Result<> DraftFile::Resize(std::uint64_t size) {
+  if (size == size_) return {};
+  sealed_.reset();
+  // Only the chunk in which the shorter file ends changes its length.
+  const std::uint64_t shorter = std::min(size, size_);
+  const std::uint64_t last = shorter / kChunkBytes;
+  Bytes* chunk = shorter % kChunkBytes != 0 ? TRY(Open(last)) : nullptr;
+  size_ = size;
+  if (chunk != nullptr) chunk->resize(ChunkSize(last));
+  const std::uint64_t count = FileRef{size}.chunk_count();
+  stored_.erase(stored_.lower_bound(count), stored_.end());
+  open_.erase(open_.lower_bound(count), open_.end());
+  return {};
+}
+
+Result<> DraftFile::Write(std::uint64_t offset, ByteView bytes) {
+  sealed_.reset();
+  TRY(Resize(std::max(size_, offset + bytes.size())));
+  while (!bytes.empty()) {
+    const std::size_t size = std::min(bytes.size(), kChunkBytes - offset % kChunkBytes);
+    std::ranges::copy(bytes.first(size), TRY(Open(offset / kChunkBytes))->data() + offset % kChunkBytes);
+    offset += size;
+    bytes = bytes.subspan(size);
+  }
+  return {};
+}
+
+Result<Blob> DraftFile::Chunk(std::uint64_t index) const {
+  if (const auto open = open_.find(index); open != open_.end()) return Blob(open->second, nullptr);
+  if (const auto stored = stored_.find(index); stored != stored_.end()) {
+    return blobs_.Get({stored->second, blobs_.task()});
+  }
+  return Blob(ByteView(ZeroBlock()).first(ChunkSize(index)), nullptr);
+}
+
+Result<Bytes*> DraftFile::Open(std::uint64_t index) {
+  if (const auto open = open_.find(index); open != open_.end()) return &open->second;
+  if (open_.size() == kMostOpenChunks) TRY(Flush());
+  const Blob chunk = TRY(Chunk(index));
+  return &(open_[index] = ToBytes(chunk.bytes()));
+}
+
+Result<> DraftFile::Flush() {
+  for (const auto& [index, bytes] : open_) stored_[index] = TRY(blobs_.Put(bytes));
+  open_.clear();
+  return {};
+}
+
+Result<FileRef> DraftFile::Seal() {
+  if (sealed_) return *sealed_;
+  TRY(Flush());
+  TRY(MakeRoom(FileRef{size_}.chunk_count() * sizeof(Hash)));
+  std::vector<Hash> chunks(FileRef{size_}.chunk_count());
+  for (const auto& [index, hash] : stored_) chunks[index] = hash;
+  Hash zeros;
+  for (std::uint64_t index = 0; index < chunks.size(); ++index) {
+    if (!chunks[index].empty()) continue;
+    if (zeros.empty() || index + 1 == chunks.size()) {
+      zeros = TRY(blobs_.Put(ByteView(ZeroBlock()).first(ChunkSize(index))));
+    }
+    chunks[index] = zeros;
+  }
+  sealed_ = TRY(IndexChunks(blobs_, std::move(chunks), size_));
+  return *sealed_;
+}
+
+}  // namespace tine

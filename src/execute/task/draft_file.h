@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+
+#include "data/store/file.h"
+#include "data/workspace/edit.h"
+
+namespace tine {
+
+// A file that its maker is still writing, in any order. It holds a few chunks in memory; the rest are blobs.
+class DraftFile {
+ public:
+  explicit DraftFile(TaskBlobs& blobs) : blobs_(blobs) {}
+
+  std::uint64_t size() const { return size_; }
+  Result<> Resize(std::uint64_t size);
+  Result<> Write(std::uint64_t offset, ByteView bytes);
+  // A chunk that is within the file.
+  Result<Blob> Chunk(std::uint64_t index) const;
+
+  // Lets go of the chunks in memory.
+  Result<> Flush();
+  // Its contents now. It can still be written afterwards.
+  Result<FileRef> Seal();
+
+ private:
+  std::size_t ChunkSize(std::uint64_t index) const { return std::min(kChunkBytes, size_ - index * kChunkBytes); }
+  Result<Bytes*> Open(std::uint64_t index);
+
+  TaskBlobs& blobs_;
+  std::uint64_t size_ = 0;
+  std::map<std::uint64_t, Hash> stored_;  // A chunk that is in neither map is zeros.
+  std::map<std::uint64_t, Bytes> open_;
+  std::optional<FileRef> sealed_;
+};
+
+}  // namespace tine

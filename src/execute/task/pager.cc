@@ -1,0 +1,452 @@
+#include "execute/task/pager.h"
+
+#include <algorithm>
+#include <fstream>
+
+#include "base/check.h"
+#include "base/profile/stopwatch.h"
+
+namespace tine {
+namespace {
+
+constexpr std::uint32_t kMostRecipesReadAlone = 4;
+constexpr std::uint32_t kMostBlocksAhead = 32;
+constexpr std::uint32_t kGroupBlocks = ReadableBlocks::kGroupBlocks;
+constexpr std::size_t kMostRecipesRemembered = 64;
+constexpr std::uint32_t kUsualSparseFaults = 8;  // Of a task: its stack, its heap and a few globals.
+constexpr std::size_t kMostUsualDepth = 3;
+constexpr std::uint64_t kMonitorBytes = 256 << 10;  // Its Stage is charged for these.
+constexpr std::uint64_t kUsualPageTableBytes = 256 << 10;
+// In less processor time, a sandbox cannot touch much more than its monitor takes.
+constexpr std::chrono::microseconds kWorthAnAudit{250};
+
+std::vector<BlockIndex> KeysIn(const auto& blocks, Range range = {0, abi::kMemoryLimit}) {
+  std::vector<BlockIndex> keys;
+  for (auto at = blocks.lower_bound(range.first_block()); at != blocks.end() && at->first < range.end_block(); ++at) {
+    keys.push_back(at->first);
+  }
+  return keys;
+}
+
+std::uint64_t Excess(std::uint64_t bytes, std::uint64_t allowed_bytes) {
+  return bytes - std::min(bytes, allowed_bytes);
+}
+
+std::uint64_t PageTableBytes(const Sandbox& sandbox) {
+  if (sandbox.private_pages() == nullptr) return 0;  // Then /proc may not be ours.
+  constexpr std::string_view kName = "VmPTE:";
+  std::ifstream status(fmt::format("/proc/{}/status", sandbox.pid()));
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with(kName)) return std::strtoull(line.c_str() + kName.size(), nullptr, 10) << 10;
+  }
+  return 0;
+}
+
+// Of blocks that are added in order.
+struct LongestRun {
+  void Add(BlockIndex block) {
+    length = block == end ? length + 1 : 1;
+    end = block + 1;
+    longest = std::max(longest, length);
+  }
+
+  BlockIndex end{};
+  std::uint32_t length = 0;
+  std::uint32_t longest = 0;
+};
+
+}  // namespace
+
+Pager::Pager(Sandbox& sandbox, MemoryBudget& budget, AttemptBlobs& blobs, const AddressMap& map,
+             std::uint64_t window_bytes)
+    : sandbox_(sandbox),
+      budget_(budget),
+      blobs_(blobs),
+      map_(map),
+      readable_(sandbox, blobs.cache(), {.own_bytes = window_bytes / 2, .mappings = MostMappings() / 2}),
+      writable_(sandbox, budget, window_bytes / 2),
+      private_(sandbox, budget, window_bytes / 2),
+      prefetcher_(*this, blobs, map, window_bytes, budget.limit_bytes()) {
+  sandbox.set_audit([this](bool is_settled) { return Audit(is_settled); });
+}
+
+Result<> Pager::Audit(bool is_settled) {
+  const std::uint64_t charged_bytes = 2 * kBlockBytes * writable_.share().size() + private_.bytes();
+  granted_bytes_ = is_settled ? charged_bytes : std::max(granted_bytes_, charged_bytes);
+  const std::uint64_t stray_bytes =
+      Excess(sandbox_.MeasureBytes(), granted_bytes_ + kMonitorBytes) +
+      Excess(PageTableBytes(sandbox_), std::max(kUsualPageTableBytes, budget_.limit_bytes() / 256));
+  strays_.Resize(stray_bytes);
+  audited_cpu_time_ = stray_bytes > 0 ? -kWorthAnAudit : sandbox_.cpu_time();
+  // A task that takes no fault would keep its window.
+  if (!is_settled && MustShrink()) sandbox_.Interrupt();
+  return blobs_.cache().ChargeForStrays() || stray_bytes > 0 ? MakeRoom() : Result<>();
+}
+
+Result<> Pager::AuditBeforeWaiting() {
+  if (sandbox_.cpu_time() - audited_cpu_time_ < kWorthAnAudit) return {};
+  TRY(sandbox_.Flush());
+  return Audit(/*is_settled=*/true);
+}
+
+bool Pager::MustShrink() const { return budget_.pressure() == MemoryBudget::Pressure::kTight && !IsWindowLeast(); }
+
+Result<> Pager::Shrink() {
+  TRY(EvictWritable(KeysIn(writable_.entries())));
+  TRY(EvictPrivate({0, abi::kMemoryLimit}));
+  ClearWindow();
+  return {};
+}
+
+Result<> Pager::Begin(const Workspace& workspace, const Ref& snapshot, std::size_t depth, bool is_only_child) {
+  if (!finished_) TRY(Finish(nullptr));
+  finished_ = false;
+  faulted_blocks_ = recipes_read_alone_ = 0;
+  is_only_child_ = is_only_child;
+  workspace_ = &workspace;
+  prefetcher_.Begin(workspace, depth);
+  const bool same = shown_ == snapshot && depth_ == depth;
+  shown_ = snapshot;
+  depth_ = depth;
+  return same ? Result<>() : Revalidate();
+}
+
+Result<> Pager::Revalidate() {
+  const PhaseScope phase(Phase::kPaging);
+  prefetcher_.Forget();
+  private_.Clear();
+  TRY(RevalidateReadable());
+  for (const BlockIndex block : KeysIn(writable_.entries())) {
+    WritableBlock& writable = *writable_.Find(block);
+    const bool accessible = map_.KindOf(block, depth_) == Kind::kWorkspace;
+    const std::optional<Leaf> leaf = accessible ? TRY(workspace_->LeafOf(block)) : std::nullopt;
+    if (leaf && leaf == writable.leaf()) continue;
+    // Every sandbox would wait for the same overlays to be merged, in the same order.
+    if (leaf && !leaf->overlaid && writable.is_hot()) {
+      TRY(Reload(block, writable));
+    } else {
+      writable_.Remove(block);
+    }
+  }
+  return {};
+}
+
+Result<> Pager::RevalidateReadable() {
+  if (readable_.is_overflowing()) readable_.Clear();  // A new fork may well want other blocks.
+  const auto leaf_of = [&](BlockIndex block) -> Result<std::optional<Leaf>> {
+    return map_.KindOf(block, depth_) == Kind::kWorkspace ? workspace_->LeafOf(block) : std::nullopt;
+  };
+  // Which stacks may be read goes by the task's depth, which no snapshot shows.
+  for (const BlockIndex group : readable_.ListSpans(kGroupBlocks, kStacks)) {
+    TRY(readable_.Revalidate(group, /*stamp=*/std::nullopt, leaf_of));
+  }
+  std::vector<BlockIndex> regions = readable_.ListSpans(Outline::kRegionBlocks);
+  std::erase_if(regions, [](BlockIndex region) {
+    return abi::kInputs.Contains(StartOf(region)) || kStacks.Contains(StartOf(region));
+  });
+  std::vector<Range> suspect = TRY(outline_.MoveTo(workspace_->trees(), *shown_, regions));
+  for (const BlockIndex group : std::exchange(groups_read_since_seal_, {})) suspect.push_back(RangeOf(group));
+  for (const Range& range : suspect) {
+    for (const BlockIndex group : readable_.ListSpans(kGroupBlocks, range)) {
+      TRY(readable_.Revalidate(group, TRY(workspace_->StampOf(group, group + kGroupBlocks)), leaf_of));
+    }
+  }
+  return {};
+}
+
+Result<bool> Pager::Fault(Address address, bool write) {
+  return Fault(address, write ? Access::kWrite : Access::kRead);
+}
+
+Result<bool> Pager::Fault(Address address, Access access) {
+  const PhaseScope phase(Phase::kPaging);
+  if (address >= abi::kHeap.end + abi::kMarksOffset) return false;
+  // A block's marks come and go with the block. They fault by themselves only if it was evicted just after the store.
+  const bool is_mark = address >= abi::kMemoryLimit;
+  const bool write = is_mark || access != Access::kRead;
+  const BlockIndex block = BlockOf(is_mark ? address - abi::kMarksOffset : address);
+  const Kind kind = map_.KindOf(block, depth_);
+  if (kind != Kind::kWorkspace && (write || kind != Kind::kInput)) return false;
+  const std::uint32_t offset = address % kBlockBytes;
+  if (write && writable_.Find(block) != nullptr && writable_.Open(block, PagesOf(offset, offset + 1))) return true;
+  if (IsWritable(block) || (!write && IsMapped(block))) {
+    return Fail(ErrorKind::kUnavailable, "the sandbox faulted on a block that it should have had");
+  }
+  if (MustShrink()) TRY(Shrink());
+  TRY(MakeRoom());
+  // Reading has what writing leaves. The last eighth is for blocks that are split, and for what this fault adds.
+  readable_.SetMostMappings(MostMappings() / 8 * 7 - std::min(MappingsToWrite(), MostMappings() / 4 * 3));
+  TRY(prefetcher_.OnFault(block, RunBelow(block)));
+  if (access == Access::kWrite && TRY(TryMapPrivate(block))) return true;
+  // A scan that has changed the last block will change this one too, once it has read it.
+  const bool will_write = write || (kind == Kind::kWorkspace && (IsDense(block - 1) || IsDense(block + 1)));
+  TRY(will_write ? FaultToWrite(block) : FaultToRead(block));
+  return true;
+}
+
+Result<bool> Pager::IsAmongMarksInUse(Address address) {
+  if (address < abi::kImage.begin + abi::kMarksOffset || address >= abi::kHeap.end + abi::kMarksOffset) return false;
+  const BlockIndex block = BlockOf(address - abi::kMarksOffset);
+  if (map_.KindOf(block, depth_) != Kind::kWorkspace) return false;
+  // Blocks are also mapped ahead of a fill, and with the rest of a private group.
+  for (BlockIndex other = block - kGroupBlocks; other <= block + kGroupBlocks; ++other) {
+    if (IsDense(other) || private_.Contains(other) || evicted_.contains(other)) return true;
+  }
+  return IsWritable(block) || TRY(workspace_->LeafOf(block)) != Leaf();
+}
+
+Result<> Pager::KeepWithinBudget() {
+  if (readable_.is_recalled()) readable_.Clear();
+  if (MustShrink()) TRY(Shrink());
+  if (!TRY(private_.Measure())) TRY(EvictPrivate({0, abi::kMemoryLimit}));
+  return MakeRoom();
+}
+
+Result<const Block*> Pager::View(BlockIndex block) {
+  if (private_.Contains(block)) TRY(EvictPrivate(RangeOf(block)));
+  if (!IsMapped(block) && !TRY(Fault(StartOf(block), /*write=*/false))) return nullptr;
+  if (const WritableBlock* writable = writable_.Find(block)) return &writable->contents();
+  return readable_.Find(block);
+}
+
+Result<Block*> Pager::ViewToWrite(BlockIndex block, Pages pages) {
+  if (private_.Contains(block)) TRY(EvictPrivate(RangeOf(block)));
+  if (writable_.Find(block) == nullptr && !TRY(Fault(StartOf(block), Access::kWriteByNode))) return nullptr;
+  writable_.Open(block, pages);
+  return &writable_.Find(block)->contents();
+}
+
+Result<> Pager::FaultToRead(BlockIndex block) {
+  const std::optional<Leaf> source = TRY(SourceOf(block));
+  // A block that changes at every fork or join is cheaper to patch in a copy of our own than to map anew each time.
+  const bool has_few_such = sparse_faults_ < kSparseFaultsToGoPrivate / 2;
+  const bool is_changing = source && source->is_recipe && IsChanging(block, source->key()) && has_few_such;
+  // And the first that an only child reads are its parent's stack and closure, whose frames nobody else would use.
+  const bool is_read_alone =
+      source && source->is_recipe && is_only_child_ && ++recipes_read_alone_ <= kMostRecipesReadAlone;
+  if (!source || is_changing || is_read_alone) {
+    WritableBlock& writable = *TRY(MapSlot(block, evicted_.contains(block) ? Use::kWrite : Use::kRead));
+    is_changing ? writable.MakeHot() : writable.Used();
+    return {};
+  }
+
+  const std::uint32_t run = RunBelow(block);
+  // A group that is mapped all at once can be one huge page.
+  const BlockIndex end =
+      std::min(block + std::min(run, readable_.MakeRoom()), ReadableBlocks::GroupOf(block) + kGroupBlocks);
+  const Kind kind = map_.KindOf(block, depth_);
+  if (!shown_ && kind == Kind::kWorkspace) groups_read_since_seal_.insert(ReadableBlocks::GroupOf(block));
+  TRY(MapToRead(block, *source));
+  TRY(MapAround(block, kind));
+  for (BlockIndex next = block + 1; next < end && map_.KindOf(next, depth_) == kind; ++next) {
+    const std::optional<Leaf> leaf = IsMapped(next) ? std::nullopt : TRY(SourceOf(next));
+    if (!leaf) continue;
+    if (!TRY(IsAtHand(*leaf))) break;
+    TRY(MapToRead(next, *leaf));
+  }
+  return {};
+}
+
+Result<> Pager::MapAround(BlockIndex block, Kind kind) {
+  const ReadableBlocks::Appetite appetite = readable_.AppetiteAt(block);
+  if (appetite == ReadableBlocks::Appetite::kNothing) return {};
+  const BlockIndex group = ReadableBlocks::GroupOf(block);
+  // A window that overflows faults all the time, so it first looks at just one neighbour.
+  const BlockIndex neighbour{std::to_underlying(block) ^ 1};
+  if (appetite == ReadableBlocks::Appetite::kPinned && map_.KindOf(neighbour, depth_) == kind &&
+      !TRY(FindFrameAround(neighbour, appetite))) {
+    return {};
+  }
+  RunCache::Slab frames;
+  ReadableBlocks::Members members = 0;
+  for (std::uint32_t member = 0; member < kGroupBlocks; ++member) {
+    if (IsMapped(group + member) || map_.KindOf(group + member, depth_) != kind) continue;
+    std::optional<Frame> frame = TRY(FindFrameAround(group + member, appetite));
+    if (!frame) continue;
+    frames[member] = *std::move(frame);
+    members |= 1U << member;
+  }
+  return readable_.AddAround(group, std::move(frames), members);
+}
+
+Result<std::optional<Frame>> Pager::FindFrameAround(BlockIndex block, ReadableBlocks::Appetite appetite) {
+  using enum ReadableBlocks::Appetite;
+  const std::optional<Leaf> leaf = TRY(SourceOf(block));
+  if (!leaf) return std::nullopt;
+  if (leaf->is_zero()) return appetite >= kZerosToo ? std::optional(Frame()) : std::nullopt;
+  std::optional<Frame> frame = blobs_.cache().FindFrameInMemory(ReadableBlocks::KeyOf(*leaf), appetite == kPinned);
+  if (!frame && appetite == kAll && TRY(IsAtHand(*leaf))) return FrameOf(*leaf);
+  faulted_blocks_ += frame ? 1 : 0;
+  return frame;
+}
+
+bool Pager::IsChanging(BlockIndex block, const Hash& recipe) {
+  if (recipes_read_.size() > kMostRecipesRemembered) recipes_read_.clear();
+  const auto [last, first] = recipes_read_.try_emplace(block, recipe);
+  return std::exchange(last->second, recipe) != recipe;
+}
+
+std::uint32_t Pager::RunBelow(BlockIndex block) {
+  std::uint32_t run = 0;
+  while (run < kMostBlocksAhead && IsMapped(block - (run + 1))) ++run;
+  return run;
+}
+
+Result<std::optional<Leaf>> Pager::SourceOf(BlockIndex block) {
+  if (const AddressMap::Input* input = map_.InputAt(block)) {
+    return Leaf{TRY(FileReader(blobs_, input->file).ChunkRef((StartOf(block) - input->bytes.begin) / kBlockBytes))};
+  }
+  const auto evicted = evicted_.find(block);
+  if (evicted == evicted_.end()) return workspace_->LeafOf(block);
+  const Edit& edit = evicted->second.edit;
+  if (!Edit::CarriesWholeBlock(edit.mask.count())) return std::nullopt;
+  return edit.bytes.ref() != nullptr ? Leaf{*edit.bytes.ref()} : Leaf();
+}
+
+Result<bool> Pager::IsAtHand(const Leaf& leaf) {
+  if (leaf.is_zero()) return true;
+  if (!blobs_.AreHere({&leaf.ref, 1})) return false;
+  return !leaf.is_recipe || blobs_.AreHere(TRY(ReadRecipe(blobs_, leaf)).Ingredients());
+}
+
+Result<Frame> Pager::FrameOf(const Leaf& source) {
+  if (source.is_zero()) return Frame();
+  ++faulted_blocks_;
+  return blobs_.FrameOf(source);
+}
+
+Result<> Pager::MapToRead(BlockIndex block, const Leaf& source) {
+  readable_.Add(block, TRY(FrameOf(source)));
+  return {};
+}
+
+Result<std::vector<OwnWrite>> Pager::Seal() {
+  if (streaming_credit_ < 0) streaming_credit_ /= kCreditPerComeback;  // What follows a fork may be different.
+  shown_.reset();
+  sparse_faults_ -= std::min(sparse_faults_, kUsualSparseFaults);
+  TRY(EvictPrivate({0, abi::kMemoryLimit}));
+  for (const BlockIndex block : KeysIn(writable_.entries())) {
+    WritableBlock& writable = *writable_.Find(block);
+    if (writable.TakeChanges(changes_)) {
+      TRY(SetAside(block, writable));
+      writable.IsStreamed(changes_) ? writable_.Remove(block) : writable.Accept(changes_);
+    } else if (writable.is_idle()) {
+      writable_.Remove(block);
+    }
+  }
+  writable_.CloseUnusedPages();
+  return TakeEvicted();
+}
+
+std::vector<OwnWrite> Pager::TakeEvicted() {
+  std::vector<OwnWrite> writes;
+  streamed_blocks_ = streamed_.size();
+  streamed_.clear();
+  HideEvicted();
+  writes.reserve(evicted_.size());
+  while (!evicted_.empty()) writes.push_back(std::move(evicted_.extract(evicted_.begin()).mapped()));
+  return writes;
+}
+
+void Pager::HideEvicted() {
+  for (auto at = evicted_.begin(); at != evicted_.end();) {
+    const BlockIndex first = at->first;
+    BlockIndex end = first;
+    for (; at != evicted_.end() && at->first == end; ++at) ++end;
+    readable_.Remove({StartOf(first), StartOf(end)});
+  }
+}
+
+Result<> Pager::Show(const Edit& edit) {
+  prefetcher_.Forget();
+  readable_.Remove(RangeOf(edit.block));
+  WritableBlock* writable = writable_.Find(edit.block);
+  if (writable == nullptr) return {};
+  const Ref* ref = edit.bytes.ref();
+  if (ref == nullptr || blobs_.AreHere({ref, 1})) return writable->Apply(edit, blobs_);
+  writable_.Remove(edit.block);  // A join fetches nothing.
+  return {};
+}
+
+Result<> Pager::Show(const StagedEdits& edits) {
+  prefetcher_.Forget();
+  if (edits.blocks().size() < readable_.bytes() / kBlockBytes) {
+    for (const BlockIndex block : edits.blocks()) {
+      for (const Edit* edit : edits.To(block)) TRY(Show(*edit));
+    }
+    return {};
+  }
+  for (const std::vector<BlockIndex>& blocks : {readable_.List(), KeysIn(writable_.entries())}) {
+    for (const BlockIndex block : blocks) {
+      for (const Edit* edit : edits.To(block)) TRY(Show(*edit));
+    }
+  }
+  return {};
+}
+
+void Pager::Park() {
+  using enum MemoryBudget::Pressure;
+  // Nothing can take the window back while the task waits, and a deep task may have hundreds like it below.
+  const std::uint64_t bytes = readable_.bytes() + writable_.share().bytes() + private_.bytes();
+  const bool is_one_of_too_many = depth_ > kMostUsualDepth && 2 * abi::kMaxDepth * bytes > budget_.limit_bytes();
+  if (is_one_of_too_many || budget_.pressure() > (IsWindowLeast() ? kCrowded : kNone)) ClearWindow();
+  readable_.Park();
+}
+
+void Pager::ClearWindow() {
+  readable_.Clear();
+  writable_.Clear();
+  private_.Clear();
+}
+
+void Pager::Discard(Range range) {
+  shown_.reset();
+  readable_.Remove(range);
+  private_.Remove(range);
+  for (const BlockIndex block : KeysIn(writable_.entries(), range)) {
+    writable_.Find(block)->TakeChanges(changes_);  // Clears its marks.
+    writable_.Remove(block);
+  }
+  evicted_.erase(evicted_.lower_bound(range.first_block()), evicted_.lower_bound(range.end_block()));
+}
+
+Result<> Pager::Finish(WriteSet* writes) {
+  streamed_.clear();
+  HideEvicted();
+  evicted_.clear();
+  std::vector<BlockIndex> dropped;
+  LongestRun run;
+  for (const BlockIndex block : KeysIn(writable_.entries())) {
+    WritableBlock& writable = *writable_.Find(block);
+    if (std::ranges::binary_search(dropped_by_last_task_, block)) writable.MakeHot();
+    const bool changed = writable.TakeChanges(changes_);
+    if (changed) run.Add(block);
+    if (changed && writes != nullptr) TRY(writes->FinishBlock(block, changes_, writable.contents()));
+    if (changed ? writable.IsStreamed(changes_) : writable.is_idle()) {
+      writable_.Remove(block);
+      dropped.push_back(block);
+    } else if (changed) {
+      writable.Undo(changes_);
+    }
+  }
+  dropped_by_last_task_ = std::move(dropped);
+  usual_run_ = std::min(std::exchange(streamed_blocks_, 0) + run.longest, kLongestUsualRun);
+  writable_.CloseUnusedPages();
+  sparse_faults_ -= std::min(sparse_faults_, kUsualSparseFaults);
+  TRY(private_.LookAndUndo(
+      [&](BlockIndex block, const Block& baseline, std::span<const WrittenLine> lines) -> Result<> {
+        if (writes == nullptr || !writes->Wanted(block)) return {};
+        if (lines.size() <= WriteSet::kMostLines && writes->IsFresh(block)) return writes->FinishLines(block, lines);
+        Block contents = baseline;
+        Expand(lines, changes_, contents);
+        return writes->FinishBlock(block, changes_, contents);
+      }));
+  const bool is_crowded = budget_.pressure() != MemoryBudget::Pressure::kNone;
+  if (writable_.share().is_beyond_own() && (is_crowded || depth_ > kMostUsualDepth)) Park();
+  if (readable_.is_beyond_own() && is_crowded) readable_.Clear();
+  if (private_.is_beyond_own() && is_crowded) private_.Clear();
+  finished_ = true;
+  return {};
+}
+
+}  // namespace tine

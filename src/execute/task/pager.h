@@ -1,0 +1,163 @@
+#pragma once
+
+#include <map>
+
+#include "data/workspace/outline.h"
+#include "data/workspace/staged_edits.h"
+#include "data/workspace/write_set.h"
+#include "execute/task/address_map.h"
+#include "execute/task/attempt_blobs.h"
+#include "execute/task/prefetcher.h"
+#include "execute/task/private_blocks.h"
+#include "execute/task/readable_blocks.h"
+#include "execute/task/writable_blocks.h"
+
+namespace tine {
+
+// Shows a task's workspace and inputs to a sandbox, through a bounded window of mappings, and finds what the task
+// writes. The window outlives the task, so a sibling usually runs without a single fault.
+//
+// What is mapped, read ahead or evicted depends on the host and on earlier tasks. Nothing that the Pager returns does.
+class Pager final : private Prefetcher::Window {
+ public:
+  Pager(Sandbox& sandbox, MemoryBudget& budget, AttemptBlobs& blobs, const AddressMap& map, std::uint64_t window_bytes);
+  ~Pager() { sandbox_.set_audit(nullptr); }
+
+  // Forgets the last task, however it ended. `workspace` is at `snapshot`, and must stay valid until the next call.
+  Result<> Begin(const Workspace& workspace, const Ref& snapshot, std::size_t depth, bool is_only_child = false);
+
+  // The blocks, other than zeros, that have been mapped since.
+  std::uint64_t faulted_bytes() const { return faulted_blocks_ * kBlockBytes; }
+
+  // Maps the block; false if the task may not make this access.
+  Result<bool> Fault(Address address, bool write);
+  // Whether the address is among the marks of memory that the task uses, which another node may well have mapped.
+  Result<bool> IsAmongMarksInUse(Address address);
+  // After a TimerExpired.
+  Result<> KeepWithinBudget();
+  // A block as the task sees it, until the next call. Null if the task may not make this access.
+  Result<const Block*> View(BlockIndex block);
+  Result<Block*> ViewToWrite(BlockIndex block, Pages pages);
+  // As if the task's marked code had zeroed these whole blocks of the heap.
+  Result<> StoreZeros(Range range);
+
+  // What the task has written since the last call, in block order. The caller must apply it to the workspace.
+  Result<std::vector<OwnWrite>> Seal();
+  // Between Seal and the task's next instruction. If nobody will ask which bytes it wrote, Seal gives only the edits.
+  void set_masks_matter(bool matter) { masks_matter_ = matter; }
+  // Between Seal and the task's next instruction: this edit is being made to the workspace.
+  Result<> Show(const Edit& edit);
+  // The same for all of these, at a cost that goes by the size of the window if that is less.
+  Result<> Show(const StagedEdits& edits);
+  // After Seal, for a task that may wait: it keeps its window only if the node can spare that.
+  void Park();
+  // After Park. Nobody measures a sandbox while its task waits.
+  Result<> AuditBeforeWaiting();
+  // These whole blocks are being zeroed in the workspace, and what the task wrote to them no longer counts.
+  void Discard(Range range);
+
+  // The end of a task, cheaper than Seal: the writes that have left the window, then those that are still in it.
+  std::vector<OwnWrite> TakeEvicted();
+  Result<> Finish(WriteSet* writes);
+
+ private:
+  using Kind = AddressMap::Kind;
+  using Step = std::int32_t;  // Of a fill, from block to block: 1 or -1.
+  using Use = WritableBlocks::Use;
+
+  static constexpr abi::Range kStacks = {abi::kInputs.end, abi::kHeap.begin};
+  static constexpr std::uint32_t kLongestUsualRun = 64;
+  static constexpr std::int64_t kCreditPerComeback = 16;
+  static constexpr std::uint32_t kSparseFaultsToGoPrivate = 48;
+
+  enum class Access : std::uint8_t { kRead, kWrite, kWriteByNode };
+
+  Result<bool> Fault(Address address, Access access);
+  // Charges the run for any memory that its sandbox has helped itself to, so that the budget's usual rule stops it.
+  Result<> Audit(bool is_settled);
+  bool MustShrink() const;
+  Result<> Shrink();
+  Result<> Revalidate();
+  Result<> RevalidateReadable();
+  Result<> FaultToRead(BlockIndex block);
+  // Maps the blocks around this one that cost nothing to map, if the task seems to be reading most of them.
+  Result<> MapAround(BlockIndex block, Kind kind);
+  Result<std::optional<Frame>> FindFrameAround(BlockIndex block, ReadableBlocks::Appetite appetite);
+  // Whether the last read fault on the block found another recipe.
+  bool IsChanging(BlockIndex block, const Hash& recipe);
+  Result<> FaultToWrite(BlockIndex block);
+  Result<WritableBlock*> MapSlot(BlockIndex block, Use use);
+  // Maps the block and its group as private, if tasks have lately been writing a little in many places.
+  Result<bool> TryMapPrivate(BlockIndex block);
+  bool IsDense(BlockIndex block);
+  // Those to map for a fill that has got this far: up to where the last task's ended, and then more and more.
+  Result<std::vector<BlockIndex>> BlocksAhead(BlockIndex block, Step step);
+  std::uint32_t MappingsToWrite() const;
+  bool HasSpareMappings() const;
+  Result<> EvictPrivate(Range range);
+  // A task that fills its memory once is best served by a few slots, each emptied while it is still in the processor's
+  // cache.
+  Result<> EvictFilledBehind(BlockIndex block, Step step);
+  // How many of the blocks just below this one are mapped: the length of the scan that seems to be going on.
+  std::uint32_t RunBelow(BlockIndex block);
+  bool IsMapped(BlockIndex block) override { return readable_.Contains(block) || IsWritable(block); }
+  bool IsWritable(BlockIndex block) { return writable_.Find(block) != nullptr || private_.Contains(block); }
+
+  // The snapshot's leaf, the input's chunk or a whole evicted block; nothing if the block has other changes.
+  Result<std::optional<Leaf>> SourceOf(BlockIndex block) override;
+  Result<bool> IsAtHand(const Leaf& leaf);
+  Result<Frame> FrameOf(const Leaf& source);
+  Result<> MapToRead(BlockIndex block, const Leaf& source);
+  Result<> Load(BlockIndex block, WritableBlock& writable);
+  void ForgetEvicted(BlockIndex block);
+  // Unmaps those that were mapped to be read again, since they show no snapshot.
+  void HideEvicted();
+  // For a block that was loaded from an earlier snapshot, and has no changes.
+  Result<> Reload(BlockIndex block, WritableBlock& writable);
+  Result<> EvictWritable(std::span<const BlockIndex> blocks);
+  bool IsWindowLeast() const { return readable_.is_least() && writable_.share().is_least() && private_.empty(); }
+  // No writable block may have changes.
+  void ClearWindow();
+  // Moves `changes_` into `evicted_`.
+  Result<> SetAside(BlockIndex block, const Block& contents, const Block& baseline, Pages pages = kAllPages);
+  Result<> SetAside(BlockIndex block, WritableBlock& writable) {
+    return SetAside(block, writable.contents(), writable.baseline(), writable.open_pages().all());
+  }
+
+  Sandbox& sandbox_;
+  MemoryBudget& budget_;
+  AttemptBlobs& blobs_;
+  const AddressMap& map_;
+  ReadableBlocks readable_;
+  WritableBlocks writable_;
+  PrivateBlocks private_;
+  Prefetcher prefetcher_;
+  std::map<BlockIndex, OwnWrite> evicted_;        // Not yet sealed, so that eviction never moves a baseline.
+  std::map<BlockIndex, Hash> recipes_read_;       // By the last few read faults on merged blocks.
+  std::vector<BlockIndex> dropped_by_last_task_;  // In order. If its sibling wants one back, so will the next.
+
+  const Workspace* workspace_ = nullptr;
+  std::size_t depth_ = 0;
+  bool is_only_child_ = false;
+  std::uint64_t recipes_read_alone_ = 0;
+  std::optional<Ref> shown_;  // The snapshot that every baseline and read-only block shows, if there is one.
+  Outline outline_;  // Of the snapshot that the task began with. Read-only blocks show that, unless they are in these:
+  std::set<BlockIndex> groups_read_since_seal_;
+  std::uint64_t faulted_blocks_ = 0;
+  // Evicting a filled block early earns one, and wanting it again costs several. In debt, it stops.
+  static constexpr std::int64_t kMostStreamingCredit = 256;
+  std::map<BlockIndex, std::uint32_t> streamed_;  // How often each has left early, since the last Seal.
+  std::int64_t streaming_credit_ = kMostStreamingCredit;
+  std::uint32_t sparse_faults_ = 0;  // Lately: each fork, join and end of a task forgives a few.
+  BlockIndex last_write_fault_{};
+  std::uint32_t streamed_blocks_ = 0;
+  std::uint32_t usual_run_ = 0;      // How many blocks in a row the last task wrote, roughly.
+  std::uint64_t granted_bytes_ = 0;  // The most that the sandbox may still hold, by the changes that it has made.
+  ledger::Charge strays_{ledger::CurrentTag()};
+  std::chrono::nanoseconds audited_cpu_time_{};  // The sandbox's, when it was last found to have no strays.
+  bool finished_ = true;
+  bool masks_matter_ = true;
+  BlockChanges changes_;  // Scratch space.
+};
+
+}  // namespace tine

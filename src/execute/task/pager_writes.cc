@@ -1,0 +1,234 @@
+// The part of Pager that makes blocks writable, and takes them back.
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/profile/stopwatch.h"
+#include "execute/task/pager.h"
+
+namespace tine {
+namespace {
+
+constexpr std::uint32_t kGroupBlocks = PrivateBlocks::kGroupBlocks;
+static_assert(kGroupBlocks == ReadableBlocks::kGroupBlocks);
+constexpr std::uint32_t kBlocksStreamedAtOnce = 16;  // With their marks, they fit in a processor's cache.
+constexpr std::uint32_t kMostStreamedPasses = 3;     // A new slot costs as much as streaming its block this often.
+// A blob can be spilled and a mask cannot, so a whole block is better than an intricate mask that nobody needs.
+constexpr std::size_t kMostNeedlessMaskBytes = 256;
+constexpr std::size_t kMostExactMaskBytes = 64;  // Beyond that, whole lines are quicker to copy than their bytes.
+
+Mask SimpleCoverOf(Bitmap bytes) {
+  if (Edit::CarriesWholeBlock(bytes.count())) return Mask::Full();
+  if (Mask exact(bytes); exact.code_bytes() <= kMostExactMaskBytes) return exact;
+  for (std::uint64_t& line : bytes.words()) line = line != 0 ? ~0ULL : 0;
+  Mask lines(bytes);
+  return lines.code_bytes() <= kMostNeedlessMaskBytes && !Edit::CarriesWholeBlock(lines.count()) ? lines : Mask::Full();
+}
+
+}  // namespace
+
+Result<> Pager::StoreZeros(Range range) {
+  const PhaseScope phase(Phase::kPaging);
+  readable_.Remove(range);
+  private_.Remove(range);
+  for (BlockIndex block = range.first_block(); block < range.end_block(); ++block) {
+    // Without masks, the edit depends on which bytes change.
+    if (writable_.Find(block) != nullptr || (!masks_matter_ && TRY(workspace_->LeafOf(block)) != Leaf())) {
+      TRY(ViewToWrite(block, kAllPages))->fill(0);
+      writable_.Find(block)->Mark(Mask::Full());
+      continue;
+    }
+    ForgetEvicted(block);
+    streamed_.erase(block);
+    if (masks_matter_) evicted_.emplace(block, OwnWrite{.stored = Mask::Full(), .edit = {block, Mask::Full()}});
+  }
+  return {};
+}
+
+Result<> Pager::FaultToWrite(BlockIndex block) {
+  if (const auto streamed = streamed_.find(block); streamed != streamed_.end() && evicted_.contains(block)) {
+    const bool is_cheaper_so = evicted_.size() > writable_.share().own() && streamed->second < kMostStreamedPasses;
+    if (!is_cheaper_so) streaming_credit_ -= kCreditPerComeback;
+  }
+  // The first block of a fill may be written only at its end.
+  const bool starts_as_usual = block == std::exchange(last_write_fault_, block) + 1 && usual_run_ > 2 &&
+                               writable_.Find(block - 1) != nullptr && writable_.Find(block - 2) == nullptr;
+  const Step step = IsDense(block - 1) || starts_as_usual ? 1 : IsDense(block + 1) ? -1 : 0;
+  if (step == 0) {
+    TRY(MapSlot(block, Use::kWrite));
+    return {};
+  }
+
+  TRY(EvictFilledBehind(block, step));
+  const bool beyond_own = evicted_.contains(block) && HasSpareMappings();
+  const std::vector<BlockIndex> ahead = TRY(BlocksAhead(block, step));
+  // Always upwards, so that neighbours share a mapping.
+  if (step > 0) TRY(MapSlot(block, Use::kFill));
+  for (const BlockIndex next : ahead) {
+    WritableBlock* writable = writable_.Add(next, Use::kFill, beyond_own && evicted_.contains(next));
+    if (writable == nullptr) break;
+    TRY(Load(next, *writable));
+  }
+  if (step < 0) TRY(MapSlot(block, Use::kFill));
+  return {};
+}
+
+Result<WritableBlock*> Pager::MapSlot(BlockIndex block, Use use) {
+  const bool beyond_own = evicted_.contains(block) && HasSpareMappings();
+  WritableBlock* writable = writable_.Add(block, use, beyond_own);
+  if (writable == nullptr) {
+    TRY(EvictWritable(writable_.PickVictims()));
+    writable = writable_.Add(block, use, beyond_own);
+    CHECK(writable != nullptr);
+  }
+  TRY(Load(block, *writable));
+  return writable;
+}
+
+Result<std::vector<BlockIndex>> Pager::BlocksAhead(BlockIndex block, Step step) {
+  std::uint32_t run = 0;
+  const auto is_in_run = [&](BlockIndex other) { return writable_.Find(other) != nullptr || evicted_.contains(other); };
+  while (run < kLongestUsualRun + kBlocksStreamedAtOnce && is_in_run(block - step * (run + 1))) ++run;
+  const std::uint32_t count =
+      std::min(run < usual_run_ ? usual_run_ - run : run - usual_run_ + 1, kBlocksStreamedAtOnce);
+
+  std::vector<BlockIndex> ahead;
+  for (BlockIndex next = block + step; ahead.size() + 1 < count; next = next + step) {
+    if (IsWritable(next) || map_.KindOf(next, depth_) != Kind::kWorkspace) break;
+    const std::optional<Leaf> source = TRY(SourceOf(next));
+    if (!source || !TRY(IsAtHand(*source))) break;
+    ahead.push_back(next);
+  }
+  std::ranges::sort(ahead);
+  return ahead;
+}
+
+Result<bool> Pager::TryMapPrivate(BlockIndex block) {
+  const bool is_stack = kStacks.Contains(StartOf(block));  // The node reads it.
+  if (is_stack || evicted_.contains(block) || IsDense(block - 1) || IsDense(block + 1)) return false;
+  sparse_faults_ = std::min(sparse_faults_ + 1, kSparseFaultsToGoPrivate);
+  if (sparse_faults_ < kSparseFaultsToGoPrivate || !private_.may_grow() || !HasSpareMappings()) return false;
+  const std::optional<Leaf> source = TRY(SourceOf(block));
+  if (!source) return false;
+
+  const BlockIndex first = ReadableBlocks::GroupOf(block);
+  for (BlockIndex other = first; other < first + kGroupBlocks; ++other) {
+    if (IsWritable(other) || evicted_.contains(other) || map_.KindOf(other, depth_) != Kind::kWorkspace) continue;
+    std::optional<Frame> baseline;
+    if (other == block || private_.may_grow())
+      baseline = TRY(FindFrameAround(other, ReadableBlocks::Appetite::kZerosToo));
+    if (!baseline && other == block) baseline = TRY(FrameOf(*source));
+    if (!baseline) continue;
+    readable_.Forget(other);
+    private_.Add(other, *std::move(baseline));
+  }
+  return true;
+}
+
+bool Pager::IsDense(BlockIndex block) {
+  const WritableBlock* writable = writable_.Find(block);
+  return writable != nullptr && writable->LooksDense();
+}
+
+std::uint32_t Pager::MappingsToWrite() const { return 2 * writable_.share().size() + private_.mappings(); }
+
+bool Pager::HasSpareMappings() const { return MappingsToWrite() < MostMappings() / 2; }
+
+Result<> Pager::Load(BlockIndex block, WritableBlock& writable) {
+  const std::optional<Leaf> leaf = TRY(workspace_->LeafOf(block));
+  // A recipe is not merged into a frame for one task's sake.
+  if (leaf && (!leaf->is_recipe || leaf->overlaid || readable_.Contains(block))) {
+    writable.Load(leaf->is_zero() ? Frame() : TRY(blobs_.FrameOf(*leaf)), leaf);
+  } else {
+    TRY(workspace_->Read(block, writable.contents()));
+    writable.Loaded(leaf);
+  }
+  if (readable_.Contains(block)) readable_.Forget(block);
+  if (const auto evicted = evicted_.find(block); evicted != evicted_.end()) {
+    TRY(evicted->second.edit.ApplyTo(writable.contents(), blobs_));
+    writable.Mark(evicted->second.stored);
+    ForgetEvicted(block);
+  }
+  return {};
+}
+
+void Pager::ForgetEvicted(BlockIndex block) {
+  const auto evicted = evicted_.extract(block);
+  if (const Ref* ref = evicted ? evicted.mapped().edit.bytes.ref() : nullptr) blobs_.Withdraw(*ref);
+}
+
+Result<> Pager::Reload(BlockIndex block, WritableBlock& writable) {
+  const Recipe recipe = TRY(workspace_->RecipeOf(block));
+  const std::optional<Leaf> leaf = TRY(workspace_->LeafOf(block));
+  if (leaf && blobs_.AreHere(recipe.Ingredients()) && TRY(writable.Follow(*leaf, recipe, blobs_))) return {};
+  TRY(Load(block, writable));
+  writable.Remember(recipe);
+  return {};
+}
+
+Result<> Pager::EvictFilledBehind(BlockIndex block, Step step) {
+  if (streaming_credit_ < 0) return {};
+  // Once slots have piled up, a pass that changes only some of each block is streamed too.
+  const bool are_many = writable_.entries().size() > kLongestUsualRun;
+  std::vector<BlockIndex> filled;
+  for (std::uint32_t distance = 2; distance <= 2 * kBlocksStreamedAtOnce; ++distance) {  // A store may straddle.
+    const WritableBlock* writable = writable_.Find(block - step * distance);
+    if (writable == nullptr) break;
+    if (writable->LooksFilledOnce() || (are_many && writable->is_new() && writable->LooksDense())) {
+      filled.push_back(block - step * distance);
+    }
+  }
+  if (filled.size() < kBlocksStreamedAtOnce / 2) return {};
+  std::ranges::sort(filled);
+  streaming_credit_ = std::min(streaming_credit_ + std::ssize(filled), kMostStreamingCredit);
+  for (const BlockIndex other : filled) ++streamed_[other];
+  return EvictWritable(filled);
+}
+
+Result<> Pager::EvictWritable(std::span<const BlockIndex> blocks) {
+  const PhaseScope phase(Phase::kMerging);
+  for (const BlockIndex block : blocks) {
+    WritableBlock& writable = *writable_.Find(block);
+    if (writable.TakeChanges(changes_)) TRY(SetAside(block, writable));
+    writable_.Remove(block);
+  }
+  return {};
+}
+
+Result<> Pager::EvictPrivate(Range range) {
+  if (private_.empty()) return {};
+  const PhaseScope phase(Phase::kMerging);
+  TRY(private_.Look(range,
+                    [&](BlockIndex block, const Block& baseline, std::span<const WrittenLine> lines) -> Result<> {
+                      TRY(MakeRoom());
+                      Block contents = baseline;
+                      Expand(lines, changes_, contents);
+                      return SetAside(block, contents, baseline);
+                    }));
+  private_.Remove(range);
+  return {};
+}
+
+Result<> Pager::SetAside(BlockIndex block, const Block& contents, const Block& baseline, Pages pages) {
+  OwnWrite write;
+  Mask mask;
+  if (masks_matter_) {
+    write.stored = Mask(changes_.stored);
+    write.changed = Mask(changes_.changed);
+    mask = write.changed.empty() ? write.stored : Mask(changes_.All());
+    // An only child may well be a level of a divide and conquer, whose own children would each have to merge this.
+    if (is_only_child_ && mask.code_bytes() > kMostNeedlessMaskBytes && mask.count() > kBlockBytes / 8 &&
+        !Edit::CarriesWholeBlock(mask.count())) {
+      mask = Mask::Full();
+    }
+  } else {
+    // An evicted block then keeps no marks, so the edit must not depend on them.
+    mask = SimpleCoverOf(Bitmap::OfDifferences(contents.data(), baseline.data(), pages));
+  }
+  if (mask.empty()) return {};
+  write.edit = TRY(Edit::Of(block, std::move(mask), contents, blobs_));
+  evicted_.emplace(block, std::move(write));
+  return {};
+}
+
+}  // namespace tine

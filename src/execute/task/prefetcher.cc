@@ -1,0 +1,128 @@
+#include "execute/task/prefetcher.h"
+
+#include <algorithm>
+
+namespace tine {
+namespace {
+
+using Kind = AddressMap::Kind;
+
+constexpr std::uint64_t kMostBytesAhead = 64 << 20;
+// It must reach over what several nodes made, since one link is slower than a node.
+constexpr std::uint64_t kMostBytesAheadOfRoot = 512 << 20;
+constexpr std::uint32_t kFewestBlocksForLeaves = 32;
+constexpr std::size_t kMostAwaitingRecipes = 256;
+constexpr BlockIndex kLastBlock = BlockOf(abi::kMemoryLimit - 1);
+
+std::uint32_t MostBlocksAhead(std::uint64_t window_bytes) {
+  return std::min(window_bytes / 4, kMostBytesAhead) / kBlockBytes;
+}
+
+BlockIndex Mirror(BlockIndex block) { return kLastBlock - std::to_underlying(block); }
+
+}  // namespace
+
+Prefetcher::Prefetcher(Window& window, AttemptBlobs& blobs, const AddressMap& map, std::uint64_t window_bytes,
+                       std::uint64_t node_bytes)
+    : window_(window),
+      blobs_(blobs),
+      map_(map),
+      most_blocks_for_root_(std::min(node_bytes / 16, kMostBytesAheadOfRoot) / kBlockBytes),
+      up_(MostBlocksAhead(window_bytes)),
+      down_(MostBlocksAhead(window_bytes)),
+      islands_(MostBlocksAhead(window_bytes)),
+      around_(node_bytes / 4 * 3) {}
+
+void Prefetcher::Begin(const Workspace& workspace, std::size_t depth) {
+  workspace_ = &workspace;
+  depth_ = depth;
+  const std::uint32_t siblings = blobs_.siblings_here();
+  has_peers_ = siblings > 0;
+  const auto most_alone = depth == 0 && has_peers_ ? std::optional(most_blocks_for_root_) : std::nullopt;
+  up_.SetAlone(most_alone);
+  down_.SetAlone(most_alone);
+  islands_.Forget();
+  around_.BeginTask(siblings);
+  wanted_.clear();
+  awaiting_recipes_.clear();
+}
+
+void Prefetcher::Forget() {
+  up_.Forget();
+  down_.Forget();
+  islands_.Forget();
+  around_.Forget();
+  awaiting_recipes_.clear();
+}
+
+Result<> Prefetcher::OnFault(BlockIndex block, std::uint32_t run) {
+  if (has_peers_) TRY(FollowOtherWays(block, run));
+  return FollowScanUp(block, run);
+}
+
+Result<> Prefetcher::FollowScanUp(BlockIndex block, std::uint32_t run) {
+  const Blocks blocks = up_.OnFault(block, run);
+  TRY(Want(blocks));
+  AskForWanted();
+  // The next leaves too, or else the wait for them would be behind all these blocks, and leave the link idle.
+  if (blocks.end < block + kFewestBlocksForLeaves || map_.KindOf(block, depth_) != Kind::kWorkspace) return {};
+  return workspace_->PrefetchLeaves(blocks.end, blocks.end + Blocks{block, blocks.end}.size());
+}
+
+Result<> Prefetcher::FollowOtherWays(BlockIndex block, std::uint32_t run) {
+  TRY(Want(block));
+  const bool is_miss = !blobs_.AreHere(wanted_);
+  for (const BlockIndex awaiting : std::exchange(awaiting_recipes_, {})) TRY(Want(awaiting));
+
+  std::uint32_t run_above = 0;
+  while (run == 0 && run_above < kFewestBlocksForLeaves && window_.IsMapped(block + (run_above + 1))) ++run_above;
+  // One neighbour above is as likely to be another task's piece.
+  const Blocks mirrored = down_.OnFault(Mirror(block), run_above > 1 ? run_above : 0);
+  for (BlockIndex next = mirrored.begin; next < std::min(mirrored.end, kLastBlock); ++next) TRY(Want(Mirror(next)));
+
+  if (map_.KindOf(block, depth_) == Kind::kWorkspace) {
+    for (const Blocks island : TRY(islands_.OnFault(block, is_miss, *this))) TRY(Want(island));
+  }
+
+  if (is_miss && run == 0 && run_above == 0) around_.OnLoneMiss(block);
+  if (!is_miss || !around_.IsInTable(block)) return {};
+  const BlockIndex group = block - std::to_underlying(block) % ReadAround::kGroupBlocks;
+  return Want({group, group + ReadAround::kGroupBlocks});
+}
+
+Result<> Prefetcher::Want(Blocks blocks) {
+  for (BlockIndex block = blocks.begin; block < blocks.end; ++block) TRY(Want(block));
+  return {};
+}
+
+Result<> Prefetcher::Want(BlockIndex block) {
+  const Kind kind = map_.KindOf(block, depth_);
+  if ((kind != Kind::kWorkspace && kind != Kind::kInput) || window_.IsMapped(block)) return {};
+  const std::optional<Leaf> leaf = TRY(window_.SourceOf(block));
+  if (!leaf) {
+    std::ranges::move(workspace_->IngredientsIfEdited(block), std::back_inserter(wanted_));
+  } else if (leaf->overlaid) {
+    blobs_.MergeAhead(*leaf);
+  } else if (leaf->is_recipe && blobs_.AreHere({&leaf->ref, 1})) {
+    std::ranges::move(TRY(ReadRecipe(blobs_, *leaf)).Ingredients(), std::back_inserter(wanted_));
+  } else if (!leaf->is_zero()) {
+    wanted_.push_back(leaf->ref);
+    if (has_peers_ && leaf->is_recipe && awaiting_recipes_.size() < kMostAwaitingRecipes) {
+      awaiting_recipes_.push_back(block);
+    }
+  }
+  return {};
+}
+
+void Prefetcher::AskForWanted() {
+  blobs_.Prefetch(wanted_);
+  wanted_.clear();
+}
+
+Result<bool> Prefetcher::IsInUse(BlockIndex block) {
+  return map_.KindOf(block, depth_) == Kind::kWorkspace && TRY(workspace_->LeafOf(block)) != Leaf();
+}
+
+Result<std::optional<BlockIndex>> Prefetcher::NextInUse(BlockIndex block) { return workspace_->NextInUse(block); }
+
+}  // namespace tine

@@ -1,0 +1,65 @@
+#pragma once
+
+#include "data/workspace/workspace.h"
+#include "execute/task/address_map.h"
+#include "execute/task/attempt_blobs.h"
+#include "execute/task/island_scan.h"
+#include "execute/task/read_around.h"
+
+namespace tine {
+
+// Sees a task's faults, and asks other nodes for the blobs that it is likely to want next. These are only hints.
+// ReadAhead, IslandScan and ReadAround each know one way of going through memory. See journal/read-ahead.md.
+class Prefetcher final : private IslandScan::Memory {
+ public:
+  // What the Pager knows.
+  class Window {
+   public:
+    virtual bool IsMapped(BlockIndex block) = 0;
+    // Nothing, if no one blob or recipe has the block as it is now.
+    virtual Result<std::optional<Leaf>> SourceOf(BlockIndex block) = 0;
+
+   protected:
+    ~Window() = default;
+  };
+
+  Prefetcher(Window& window, AttemptBlobs& blobs, const AddressMap& map, std::uint64_t window_bytes,
+             std::uint64_t node_bytes);
+
+  // For each task. `workspace` must stay valid until the next call.
+  void Begin(const Workspace& workspace, std::size_t depth);
+  // What was asked for may no longer be what the blocks hold.
+  void Forget();
+  // Before the block is mapped. The task has the `run` blocks just below it.
+  Result<> OnFault(BlockIndex block, std::uint32_t run);
+
+ private:
+  using Blocks = ReadAhead::Blocks;
+
+  Result<> FollowScanUp(BlockIndex block, std::uint32_t run);
+  Result<> FollowOtherWays(BlockIndex block, std::uint32_t run);
+  // Adds to `wanted_` what these are made of.
+  Result<> Want(Blocks blocks);
+  Result<> Want(BlockIndex block);
+  void AskForWanted();
+
+  Result<bool> IsInUse(BlockIndex block) override;
+  Result<std::optional<BlockIndex>> NextInUse(BlockIndex block) override;
+
+  Window& window_;
+  AttemptBlobs& blobs_;
+  const AddressMap& map_;
+  const std::uint32_t most_blocks_for_root_;
+  ReadAhead up_;
+  ReadAhead down_;  // It sees the blocks in a mirror.
+  IslandScan islands_;
+  ReadAround around_;
+
+  const Workspace* workspace_ = nullptr;
+  std::size_t depth_ = 0;
+  bool has_peers_ = false;
+  std::vector<Ref> wanted_;
+  std::vector<BlockIndex> awaiting_recipes_;  // Their ingredients can be asked for once those are here.
+};
+
+}  // namespace tine

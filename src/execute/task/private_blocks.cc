@@ -1,0 +1,209 @@
+#include "execute/task/private_blocks.h"
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+
+#include "execute/task/writable_blocks.h"
+
+namespace tine {
+namespace {
+
+constexpr std::uint32_t kGroupBlocks = PrivateBlocks::kGroupBlocks;
+constexpr std::uint64_t kFixedBytesPerBlock = 512;  // Its page tables, and its share of a Group.
+
+// Nothing tells the node when a page is copied. So beyond a point the sandbox is measured by a timer, which the kernel
+// looks at every 10 ms at worst; and a page takes over half a microsecond.
+constexpr std::chrono::milliseconds kMeasuringPeriod{2};
+constexpr std::uint64_t kMostGrowthBytes = 80 << 20;
+
+// Mapping a group again costs about as much as this many looks at it.
+constexpr std::uint32_t kMostIdleLooks = 32;
+
+BlockIndex GroupOf(BlockIndex block) { return block - std::to_underlying(block) % kGroupBlocks; }
+std::uint32_t PlaceOf(BlockIndex block) { return std::to_underlying(block) % kGroupBlocks; }
+abi::Range MarksOf(abi::Range range) { return {range.begin + abi::kMarksOffset, range.end + abi::kMarksOffset}; }
+bool IsZeros(const Frame& frame) { return frame.blob.bytes().empty(); }
+
+void PrefetchPage(const std::uint8_t* page) {
+  for (std::uint32_t at = 0; at < kPageBytes; at += WrittenLine::kBytes) __builtin_prefetch(page + at, 0, 2);
+}
+
+bool SharesMapping(const Frame& below, const Frame& above) {
+  return IsZeros(below) ? IsZeros(above) : !IsZeros(above) && above.arena_offset == below.arena_offset + kBlockBytes;
+}
+
+}  // namespace
+
+std::uint64_t PrivateBlocks::MostMappedBytes(const MemoryBudget& budget) { return 2 * budget.limit_bytes(); }
+
+PrivateBlocks::PrivateBlocks(Sandbox& sandbox, MemoryBudget& budget, std::uint64_t own_bytes)
+    : sandbox_(sandbox), budget_(budget), own_bytes_(own_bytes) {}
+
+bool PrivateBlocks::Contains(BlockIndex block) const {
+  const auto found = groups_.find(GroupOf(block));
+  return found != groups_.end() && (found->second.mapped >> PlaceOf(block) & 1) != 0;
+}
+
+std::uint64_t PrivateBlocks::bytes() const {
+  if (empty()) return 0;
+  const std::uint64_t copies = std::min(2 * kBlockBytes * blocks_, resident_bytes_ + kMostGrowthBytes);
+  return copies + kFixedBytesPerBlock * blocks_ + sizeof(monitor::Tray);
+}
+
+bool PrivateBlocks::may_grow() const {
+  using enum MemoryBudget::Pressure;
+  return sandbox_.private_pages() != nullptr && 2 * kBlockBytes * (blocks_ + 1) <= MostMappedBytes(budget_) &&
+         budget_.pressure() <= (is_beyond_own() ? kNone : kCrowded) && budget_.MayPinMore();
+}
+
+void PrivateBlocks::Add(BlockIndex block, Frame baseline) {
+  Group& group = groups_[GroupOf(block)];
+  const std::uint32_t place = PlaceOf(block);
+  !IsZeros(baseline) ? sandbox_.MapPrivateArena(RangeOf(block), baseline.arena_offset)
+                     : sandbox_.MapPrivateZeros(RangeOf(block));
+  sandbox_.MapPrivateZeros(MarksOf(RangeOf(block)));
+  group.baselines[place] = std::move(baseline);
+
+  const bool follows = place > 0 && (group.mapped >> (place - 1) & 1) != 0;
+  AddMappings(group, !follows ? 2 : SharesMapping(group.baselines[place - 1], group.baselines[place]) ? 0 : 1);
+  group.mapped |= 1U << place;
+  ++blocks_;
+  Recharge();
+}
+
+Result<bool> PrivateBlocks::Measure() {
+  using enum MemoryBudget::Pressure;
+  if (empty()) return true;
+  resident_bytes_ = TRY(sandbox_.private_pages()->ResidentBytes());
+  Recharge();
+  return budget_.pressure() <= (is_beyond_own() ? kCrowded : kFull);
+}
+
+Result<> PrivateBlocks::LookAndUndo(const Visitor& visit) {
+  if (empty()) return {};
+  for (auto& [first, group] : groups_) ++group.idle_looks;
+  TRY(Scan({0, abi::kMemoryLimit}, /*undo=*/true, visit));
+  std::vector<BlockIndex> idle;
+  for (const auto& [first, group] : groups_) {
+    if (group.idle_looks >= kMostIdleLooks) idle.push_back(first);
+  }
+  for (const BlockIndex first : idle) Remove({StartOf(first), StartOf(first + kGroupBlocks)});
+  return {};
+}
+
+const Frame& PrivateBlocks::Copy::baseline() const { return group->baselines[PlaceOf(BlockOf(page))]; }
+
+Result<std::vector<PrivateBlocks::Copy>> PrivateBlocks::FindCopies(Range range) {
+  const auto first = groups_.lower_bound(GroupOf(range.first_block()));
+  std::vector<abi::Range> mapped;
+  for (auto at = first; at != groups_.end() && at->first < range.end_block();) {
+    const BlockIndex begin = at->first;
+    BlockIndex end = begin;
+    for (; at != groups_.end() && at->first == end && end < range.end_block(); ++at) end = end + kGroupBlocks;
+    mapped.push_back(range.Intersect({StartOf(begin), StartOf(end)}));
+  }
+  const std::vector<Address> pages = TRY(sandbox_.FindCopies(mapped));
+  std::vector<Copy> copies;
+  copies.reserve(pages.size());
+  auto group = first;
+  for (const Address page : pages) {
+    while (group->first != GroupOf(BlockOf(page))) ++group;
+    if ((group->second.mapped >> PlaceOf(BlockOf(page)) & 1) != 0) copies.push_back({page, &group->second});
+  }
+  return copies;
+}
+
+Result<> PrivateBlocks::CopyToTray(std::span<const Copy> copies) {
+  for (std::size_t place = 0; place < std::min(monitor::Tray::kPages, copies.size()); ++place) {
+    sandbox_.CopyToTray(copies[place].page, place * kPageBytes, /*skips_zeros=*/IsZeros(copies[place].baseline()));
+  }
+  return sandbox_.Flush();
+}
+
+bool PrivateBlocks::Compare(const Copy& copy, std::size_t place, bool undo, std::vector<WrittenLine>& lines) {
+  monitor::Tray& tray = sandbox_.tray();
+  const Block& baseline = ContentsOf(copy.baseline());
+  const std::uint32_t offset = copy.page % kBlockBytes;
+  const std::uint64_t in_tray = place * kPageBytes;
+  const std::uint64_t copied = tray.lines[place];
+  const std::size_t lines_before = lines.size();
+  FindWrittenLines({offset, &tray.contents[in_tray], &tray.marks[in_tray], &baseline[offset],
+                    IsZeros(copy.baseline()) ? copied : ~0ULL, copied},
+                   lines);
+  if (lines.size() == lines_before) return false;
+  if (undo) {
+    const std::uint32_t begin = lines[lines_before].offset - offset;
+    const std::uint32_t end = lines.back().offset + WrittenLine::kBytes - offset;
+    std::memcpy(&tray.contents[in_tray + begin], &baseline[offset + begin], end - begin);
+    sandbox_.RestoreFromTray({copy.page + begin, copy.page + end}, in_tray + begin);
+  }
+  return true;
+}
+
+Result<> PrivateBlocks::Scan(Range range, bool undo, const Visitor& visit) {
+  const std::vector<Copy> copies = TRY(FindCopies(range));
+  std::vector<WrittenLine> lines;
+  std::vector<Address> unwritten;
+  for (std::size_t i = 0; i < copies.size(); ++i) {
+    const std::size_t place = i % monitor::Tray::kPages;
+    if (place == 0) TRY(CopyToTray(std::span(copies).subspan(i)));
+    if (i + 1 < copies.size() && !IsZeros(copies[i + 1].baseline())) {
+      PrefetchPage(&ContentsOf(copies[i + 1].baseline())[copies[i + 1].page % kBlockBytes]);
+    }
+    if (!Compare(copies[i], place, undo, lines)) unwritten.push_back(copies[i].page);
+    const BlockIndex block = BlockOf(copies[i].page);
+    if (lines.empty() || (i + 1 < copies.size() && BlockOf(copies[i + 1].page) == block)) continue;
+    copies[i].group->idle_looks = 0;
+    TRY(visit(block, ContentsOf(copies[i].baseline()), lines));
+    lines.clear();
+  }
+  if (!undo) return {};
+  for (const Address page : unwritten) {
+    sandbox_.DropCopies({page, page + kPageBytes});
+    sandbox_.DropCopies(MarksOf({page, page + kPageBytes}));
+  }
+  return sandbox_.Flush();
+}
+
+void PrivateBlocks::Remove(Range range) {
+  if (empty()) return;
+  auto at = groups_.lower_bound(GroupOf(range.first_block()));
+  while (at != groups_.end() && at->first < range.end_block()) {
+    auto& [first, group] = *at;
+    const Range part = range.Intersect({StartOf(first), StartOf(first + kGroupBlocks)});
+    const std::uint32_t mapped_before = group.mapped;
+    for (BlockIndex block = part.first_block(); block < part.end_block(); ++block) {
+      if ((group.mapped >> PlaceOf(block) & 1) == 0) continue;
+      sandbox_.Unmap(RangeOf(block));
+      sandbox_.Unmap(MarksOf(RangeOf(block)));
+      group.baselines[PlaceOf(block)] = {};
+      group.mapped &= ~(1U << PlaceOf(block));
+      --blocks_;
+    }
+    if (group.mapped == 0) {
+      mappings_ -= group.mappings;
+      at = groups_.erase(at);
+      continue;
+    }
+    if (group.mapped != mapped_before) AddMappings(group, 2);  // The hole may have split two.
+    ++at;
+  }
+  if (empty()) resident_bytes_ = 0;
+  Recharge();
+}
+
+void PrivateBlocks::AddMappings(Group& group, std::int32_t count) {
+  count = std::min<std::int32_t>(count, 2 * kGroupBlocks - group.mappings);
+  group.mappings += count;
+  mappings_ += count;
+}
+
+void PrivateBlocks::Recharge() {
+  charge_.Resize(bytes());
+  const bool needs_timer = 2 * kBlockBytes * blocks_ > kMostGrowthBytes;
+  if (std::exchange(timer_runs_, needs_timer) == needs_timer) return;
+  sandbox_.SetTimer(needs_timer ? kMeasuringPeriod : std::chrono::milliseconds(0));
+}
+
+}  // namespace tine

@@ -1,0 +1,94 @@
+// What a task gives its parent. Every attempt at a task gives the same result, byte for byte when encoded.
+// Bulky parts are Refs to blobs that stay on the node that made them.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "abi/calls.h"
+#include "data/store/file.h"
+#include "data/workspace/contributions.h"
+#include "data/workspace/patch.h"
+
+namespace tine {
+
+struct Conflict {
+  TaskId task;   // The child being joined.
+  TaskId other;  // Whose write came last, or who first made the file.
+  std::uint64_t address = 0;
+  std::string symbol;  // "table+24", "heap", or "stack of task 0.3".
+  std::string file;    // If not empty, it stands in place of `address` and `symbol`.
+  bool function_local_static = false;
+  TINE_FIELDS(task, other, address, symbol, file, function_local_static)
+};
+
+struct Step {
+  static constexpr std::size_t kMostFailureBytes = 2048;  // Every ancestor holds a copy of every step.
+
+  TaskId task;
+  Hash digest;
+  std::optional<std::string> failure;  // The start of the reason, if that child failed.
+  TINE_FIELDS(task, digest, failure)
+};
+
+// Consecutive bytes that one task wrote to one stream.
+struct TextPiece {
+  TaskId task;
+  abi::Stream stream = abi::Stream::kStdout;
+  Payload text;
+  TINE_FIELDS(task, stream, text)
+};
+
+struct OutputFile {
+  TaskId maker;  // Also the origin of its blobs.
+  FileRef contents;
+  TINE_FIELDS(maker, contents)
+};
+
+// What a task and the children that it joined have to show, in program order. It is kept whatever the outcome.
+struct Transcript {
+  std::vector<TextPiece> text;
+  std::vector<Step> steps;
+  TINE_FIELDS(text, steps)
+};
+
+enum class Outcome : std::uint8_t {
+  kOk,
+  kFailed,
+  kConflict,
+  kNeedsHeap,  // Not an end: the parent will have it run again with one more grant.
+  kLast = kNeedsHeap,
+};
+
+struct TaskResult {
+  Outcome outcome = Outcome::kOk;
+  std::int32_t exit_code = 0;  // For a failure that is not an exit, 128 plus the signal that Linux would send.
+  std::string reason;          // kFailed.
+  // kConflict: the report. Otherwise, a file that this task made a second time, which conflicts at its own join.
+  std::optional<Conflict> conflict;
+  std::uint64_t wanted_heap_bytes = 0;  // kNeedsHeap.
+
+  Bytes message;                       // kOk: for the parent's guest runtime.
+  std::vector<Patch> patches;          // kOk: its writes. These share no byte, and come first.
+  std::vector<Edit> edits;             // kOk: the rest, in block order.
+  std::vector<NetChange> net_changes;  // kOk: parts of the edits, in the same order.
+  Contributions contributions;         // kOk.
+  RangeSet picks;                      // kOk: see abi::Exit.
+
+  Transcript transcript;
+  std::map<std::string, OutputFile> files;  // Made by it or its descendants.
+  TINE_FIELDS(outcome, exit_code, reason, conflict, wanted_heap_bytes, message, patches, edits, net_changes,
+              contributions, picks, transcript, files)
+
+  // Whether it has a write to any byte of `range`. Contributions do not count.
+  Result<bool> Writes(Range range, BlobSource& source) const {
+    for (const Patch& patch : patches) {
+      if (TRY(patch.Touches(range, source))) return true;
+    }
+    return Touches(edits, range);
+  }
+};
+
+}  // namespace tine

@@ -1,0 +1,46 @@
+#include "execute/task/runner.h"
+
+#include "execute/task/attempt.h"
+
+namespace tine {
+
+struct Runner::State : Stage {
+  using Stage::Stage;
+};
+
+Result<std::unique_ptr<Runner>> Runner::Create(const RunContext& context) {
+  const Account::Scope scope(&context.cache.account());
+  TRY(MakeRoom(Stage::kUncountedBytes));
+  AddressMap map = TRY(AddressMap::Create(*context.program, context.job));
+  auto sandbox = TRY(Sandbox::Start(context.program, context.cache.arena(),
+                                    WritableBlocks::ScratchBytes(context.cache.account().budget()),
+                                    PrivateBlocks::MostMappedBytes(context.cache.account().budget()),
+                                    /*traced=*/context.inspector != nullptr));
+  return std::unique_ptr<Runner>(new Runner(std::make_unique<State>(context, std::move(map), std::move(sandbox))));
+}
+
+Runner::Runner(std::unique_ptr<State> state) : state_(std::move(state)) {}
+Runner::~Runner() = default;
+
+Result<TaskResult> Runner::Run(const TaskSpec& task, TaskHost& host, const std::stop_token& stop) {
+  const Account::Scope scope(&state_->context.cache.account());
+  const auto run = [&]() -> Result<TaskResult> {
+    const std::stop_callback interrupt(stop, [&] { state_->sandbox->Kill(); });
+    state_->blobs.Begin(task.id(), host);
+    const Ref snapshot =
+        task.fork ? task.fork->snapshot : TRY(InitialSnapshot(*state_->context.program, state_->trees, state_->blobs));
+    return Attempt(*state_, task, snapshot, host).Run();
+  };
+  Result<TaskResult> result = run();
+  // Even if it finished, the sandbox may have been killed since.
+  if (stop.stop_requested()) return Fail(ErrorKind::kCancelled, "task {} was stopped", task.id().ToString());
+  return result;
+}
+
+void Runner::Kill() { state_->sandbox->Kill(); }
+
+ProcessorTime Runner::TakeProcessorTime() { return state_->sandbox->TakeProcessorTime(); }
+
+std::uint64_t Runner::faulted_bytes() const { return state_->pager.faulted_bytes(); }
+
+}  // namespace tine

@@ -1,0 +1,54 @@
+// What a task is a pure function of. All of it can be sent to another node.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "data/store/file.h"
+#include "data/workspace/range.h"
+#include "data/workspace/reducer.h"
+
+namespace tine {
+
+// What all the tasks of a run share.
+struct JobSpec {
+  FileRef program;
+  std::vector<std::string> arguments;
+  std::map<std::string, FileRef> inputs;
+  std::uint64_t seed = 0;
+  TINE_FIELDS(program, arguments, inputs, seed)
+};
+
+// What the children of one fork share.
+struct ForkSpec {
+  TaskId parent;
+  std::uint32_t first_child = 0;
+  std::uint32_t count = 0;
+  Ref snapshot;
+  FileRef files;  // The table of the parent's /out files. Its origin is `parent`.
+  Hash digest;    // Covers the parent's memory at the fork.
+  std::uint64_t argument = 0;
+  std::uint64_t thread_pointer = 0;
+  RangeSet keep;
+  std::vector<Reducer> reducers;
+  std::uint32_t first_index = 0;  // What the program calls the first child. Only a second try's is not 0.
+  TINE_FIELDS(parent, first_child, count, snapshot, files, digest, argument, thread_pointer, keep, reducers,
+              first_index)
+  bool Valid() const { return !parent.empty() && count > 0 && count <= UINT32_MAX - first_child; }
+
+  TaskId ChildId(std::uint32_t index) const { return parent.Child(first_child + index); }
+};
+
+struct TaskSpec {
+  std::shared_ptr<const ForkSpec> fork;  // Null for the root.
+  std::uint32_t index = 0;               // Position in its fork.
+  std::vector<Range> heap_grants;        // The parent's replies to the task's requests for more heap, in order.
+  TINE_FIELDS(fork, index, heap_grants)
+  bool Valid() const { return !fork || index < fork->count; }
+
+  TaskId id() const { return fork ? fork->ChildId(index) : TaskId::Root(); }
+};
+
+}  // namespace tine

@@ -1,0 +1,50 @@
+#include "execute/task/staged_joins.h"
+
+#include <algorithm>
+
+namespace tine {
+namespace {
+
+bool MayHaveRivalIn(OutFiles& files, const TaskId& child, const TaskResult& result) {
+  const Result<std::optional<Conflict>> conflict = files.Check(child, result);
+  return !conflict || conflict->has_value();
+}
+
+}  // namespace
+
+Hash HashOfJoin(const TaskId& child, bool conflicted, const TaskResult& result) {
+  return HashValues("join", child, conflicted, result.outcome, result.reason, result.message, result.patches,
+                    result.edits, result.contributions);
+}
+
+bool StagedJoins::Add(std::span<const std::shared_ptr<const TaskResult>> results) {
+  closed_ = results.empty();
+  for (const auto& result : results) {
+    const TaskId child = parent_.fork.ChildId(end());
+    closed_ = !Admits(child, *result);
+    if (closed_) break;
+    results_.push_back(result);
+    hashes_.push_back(HashOfJoin(child, /*conflicted=*/false, *result));
+    files_.Join(result->files);
+    // An error belongs to this child's turn, which may never come.
+    if (!std::ranges::all_of(result->edits, [&](const Edit& edit) { return edits_.Add(edit).has_value(); })) {
+      return false;
+    }
+  }
+  return true;
+}
+
+bool StagedJoins::MayClashWith(const TaskId& child, const TaskResult& result) {
+  return !result.patches.empty() ||
+         std::ranges::any_of(result.edits, [&](const Edit& edit) { return edits_.Overlaps(edit); }) ||
+         MayHaveRivalIn(files_, child, result);
+}
+
+bool StagedJoins::Admits(const TaskId& child, const TaskResult& result) {
+  const bool is_plain = result.outcome == Outcome::kOk || (result.outcome == Outcome::kFailed && result.edits.empty());
+  const auto may_clash = [&](const Edit& edit) { return parent_.history.MayClash(parent_.point, edit); };
+  return is_plain && result.picks.ranges.empty() && !MayClashWith(child, result) &&
+         std::ranges::none_of(result.edits, may_clash) && !MayHaveRivalIn(parent_.files, child, result);
+}
+
+}  // namespace tine

@@ -1,0 +1,162 @@
+#include "execute/task/task_memory.h"
+
+#include <algorithm>
+
+#include "base/profile/stopwatch.h"
+
+namespace tine {
+
+TaskMemory::TaskMemory(const TaskSpec& task, const Ref& snapshot, SnapshotTrees& trees, TaskBlobs& blobs, Pager& pager,
+                       TaskHost& host)
+    : pager_(pager), host_(host), workspace_(trees, blobs, snapshot), history_(workspace_) {
+  if (task.fork) {
+    writes_.emplace(workspace_, snapshot, task.fork->keep, task.fork->reducers, task.fork->count);
+    digest_ = task.fork->digest;
+  }
+  FoldIntoDigest("start", snapshot.hash, task.index);
+}
+
+Result<> TaskMemory::Begin(const Ref& snapshot) {
+  Resume();
+  return pager_.Begin(workspace_, snapshot, workspace_.blobs().task().depth(), writes_ && writes_->siblings() == 1);
+}
+
+Result<> TaskMemory::Pause() {
+  std::vector<OwnWrite> writes = TRY(pager_.Seal());
+  pager_.Park();  // From here on the task may wait for long: at a join or, in a replay, at any event.
+  TRY(pager_.AuditBeforeWaiting());
+  return Absorb(std::move(writes));
+}
+
+Result<> TaskMemory::Absorb(std::vector<OwnWrite> writes) {
+  for (OwnWrite& write : writes) {
+    TRY(MakeRoom());
+    history_.Wrote(write.edit.block, write.stored, write.changed);
+    if (writes_) writes_->Wrote(write);
+    if (const Ref* ref = write.edit.bytes.ref(); ref != nullptr && writes_) own_blobs_.insert(ref->hash);
+    // All of a block, as the task itself left it, needs no recipe.
+    if (Edit::CarriesWholeBlock(write.edit.mask.count())) write.edit.mask = Mask::Full();
+    FoldIntoDigest("write", write.edit);
+    TRY(host_.Witness(event::Wrote{write.edit}));
+    TRY(workspace_.Apply(std::move(write.edit)));
+  }
+  return {};
+}
+
+Result<> TaskMemory::Merge(const TaskId& child, const TaskResult& result, std::span<const Patch* const> checked) {
+  for (const Patch* patch : checked) history_.Merged(child, *patch);
+  std::set<BlockIndex> patched;  // Of the edits' blocks.
+  for (const Patch& patch : result.patches) {
+    TRY(MakeRoom());
+    if (writes_) writes_->Merged(patch.is_closed() ? TRY(patch.Open(workspace_.blobs())) : patch);
+    patch.ForEachPart([&](const PatchPart& part) {
+      unshown_[part.section] |= part.blocks;
+      for (const Edit& edit : EditsIn(result.edits, RangeOf(part.section))) {
+        if (Has(part.blocks, PositionOf(edit.block))) patched.insert(edit.block);
+      }
+    });
+    TRY(workspace_.Apply(patch));
+  }
+  for (const Edit& edit : result.edits) {
+    TRY(MakeRoom());
+    history_.Merged(child, edit);
+    if (writes_) writes_->Merged(edit, result.net_changes);
+    TRY(pager_.Show(edit));
+    // It has no conflict with another child's patches, but may lie over this child's own.
+    TRY(patched.contains(edit.block) ? workspace_.Apply(edit) : workspace_.ApplyBesidePatches(edit));
+  }
+  return {};
+}
+
+Result<std::vector<BlockIndex>> TaskMemory::ShowPatches() {
+  std::vector<BlockIndex> firsts;
+  Range range;
+  for (const auto& [section, blocks] : std::map(unshown_.begin(), unshown_.end())) {
+    firsts.push_back(BlockAt(section, *PositionsIn{blocks}));
+    for (const std::uint32_t position : PositionsIn{blocks}) {
+      const Range block = RangeOf(BlockAt(section, position));
+      if (range.end != block.begin && !range.empty()) pager_.Discard(std::exchange(range, {}));
+      range = {range.empty() ? block.begin : range.begin, block.end};
+    }
+  }
+  if (!range.empty()) pager_.Discard(range);
+  if (!unshown_.empty()) unshown_.clear();
+  // While more children may come, an overlay for each call would pile up.
+  if (history_.open_forks() == 0) TRY(workspace_.SealPatches());
+  return firsts;
+}
+
+Result<> TaskMemory::Merge(StagedEdits& edits) {
+  TRY(pager_.Show(edits));
+  return edits.Apply();
+}
+
+void TaskMemory::NoteMerged(const TaskId& child, const TaskResult& result, bool ends_fork) {
+  if (!ends_fork || history_.open_forks() > 1) {
+    for (const Edit& edit : result.edits) history_.Merged(child, edit);
+  }
+  if (!writes_) return;
+  for (const Edit& edit : result.edits) writes_->Merged(edit, result.net_changes);
+}
+
+Result<> TaskMemory::MergeReduction(const TaskId& child, const RangeSet& places, std::vector<Edit> totals) {
+  history_.Reduced(child, places);
+  if (writes_) writes_->Reduced(places);
+  for (const Edit& edit : totals) {
+    TRY(pager_.Show(edit));
+    TRY(workspace_.Apply(edit));
+  }
+  return host_.Witness(event::Reduced{std::move(totals)});
+}
+
+Result<> TaskMemory::Discard(Range range) {
+  pager_.Discard(range);
+  FoldIntoDigest("discard", range);
+  for (const BlockIndex block : TRY(workspace_.Zero(range))) {
+    history_.Wrote(block, {}, Mask::Full());
+    if (writes_) TRY(writes_->Zeroed(block));
+  }
+  return host_.Witness(event::Discarded{range});
+}
+
+Result<bool> TaskMemory::HasStored(std::span<const abi::Range> ranges) {
+  if (!writes_) return false;
+  TRY(Absorb(TRY(pager_.Seal())));
+  return std::ranges::any_of(ranges, [&](abi::Range range) { return writes_->HasStored(range); });
+}
+
+Result<bool> TaskMemory::HasWritten(const RangeSet& ranges) {
+  if (!writes_) return false;
+  TRY(Absorb(TRY(pager_.Seal())));
+  return writes_->HasWritten(ranges);
+}
+
+Result<Delta> TaskMemory::Finish(const RangeSet& dropped) {
+  const PhaseScope phase(Phase::kMerging);
+  writes_->Drop(dropped);
+  TRY(Absorb(pager_.TakeEvicted()));
+  TRY(pager_.Finish(&*writes_));
+  Delta delta = TRY(std::move(*writes_).Finish());
+  if (own_blobs_.empty()) return delta;
+  for (const Edit& edit : delta.edits) {
+    if (const Ref* ref = edit.bytes.ref()) own_blobs_.erase(ref->hash);
+  }
+  host_.RetireOwn(std::vector(own_blobs_.begin(), own_blobs_.end()));
+  return delta;
+}
+
+Result<Ref> InitialSnapshot(const Program& program, SnapshotTrees& trees, TaskBlobs& blobs) {
+  Workspace workspace(trees, blobs, Ref());
+  for (const Segment& segment : program.segments()) {
+    if (segment.access != Segment::Access::kWrite) continue;
+    for (std::size_t offset = 0; offset < segment.bytes.size(); offset += kBlockBytes) {
+      Block contents{};
+      std::ranges::copy(segment.bytes.subspan(offset, std::min(kBlockBytes, segment.bytes.size() - offset)),
+                        contents.begin());
+      TRY(workspace.Apply(TRY(Edit::Of(BlockOf(segment.range.begin + offset), Mask::Full(), contents, blobs))));
+    }
+  }
+  return workspace.TakeSnapshot();
+}
+
+}  // namespace tine

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <optional>
+#include <unordered_set>
+
+#include "data/workspace/history.h"
+#include "data/workspace/write_set.h"
+#include "execute/task/pager.h"
+#include "execute/task/result.h"
+#include "execute/task/spec.h"
+
+namespace tine {
+
+// One attempt's memory. Every change goes through here, which keeps its four views in step: the workspace (what it is),
+// the pager (what the sandbox sees), the history (what a child would conflict with) and the write set (what the parent
+// will get). The digest covers them all.
+class TaskMemory {
+ public:
+  TaskMemory(const TaskSpec& task, const Ref& snapshot, SnapshotTrees& trees, TaskBlobs& blobs, Pager& pager,
+             TaskHost& host);
+  Result<> Begin(const Ref& snapshot);
+
+  // Takes in what the task's own code has written. Forks and joins come between this and Resume.
+  Result<> Pause();
+  void Resume() { pager_.set_masks_matter(writes_ || history_.open_forks() > 0); }
+
+  // `checked` are its patches again, open or not, for the history.
+  Result<> Merge(const TaskId& child, const TaskResult& result, std::span<const Patch* const> checked);
+  // At the end of each call that joins. Returns a block of each section that it has patched.
+  Result<std::vector<BlockIndex>> ShowPatches();
+  // Merge, in two parts: first all the edits, and then each child that made some. The history need not hear of them
+  // if their fork is about to be closed, and no other is open.
+  Result<> Merge(StagedEdits& edits);
+  void NoteMerged(const TaskId& child, const TaskResult& result, bool ends_fork);
+  // `child` is the last whose contribution is in `totals`.
+  Result<> MergeReduction(const TaskId& child, const RangeSet& places, std::vector<Edit> totals);
+  Result<> Discard(Range range);
+  // Whether the parent would get a marked store in one of these ranges.
+  Result<bool> HasStored(std::span<const abi::Range> ranges);
+  // The same for any write, at any size.
+  Result<bool> HasWritten(const RangeSet& ranges);
+  // The end of a task that is not the root. Writes in `dropped` are left out.
+  Result<Delta> Finish(const RangeSet& dropped);
+
+  // Two tasks whose memory differs have different digests, provided that each merge is folded in by its caller.
+  const Hash& digest() const { return digest_; }
+  void FoldIntoDigest(std::string_view purpose, const auto&... values) {
+    digest_ = HashValues(purpose, digest_, values...);
+  }
+  // For a hash that could be made in advance. It takes one round of the hash function.
+  void ChainIntoDigest(const Hash& hash) { digest_ = HashBytes(BytesOf(std::array{digest_, hash})); }
+
+  Workspace& workspace() { return workspace_; }
+  History& history() { return history_; }
+
+ private:
+  Result<> Absorb(std::vector<OwnWrite> writes);
+
+  Pager& pager_;
+  TaskHost& host_;
+  Workspace workspace_;
+  History history_;
+  std::optional<WriteSet> writes_;                    // The root has none.
+  std::unordered_map<SectionIndex, Blocks> unshown_;  // Patched, and perhaps still in the pager's window.
+  std::unordered_set<Hash> own_blobs_;                // Of its own writes, unless it is the root.
+  Hash digest_;
+};
+
+// The root's snapshot: the program's initialised data.
+Result<Ref> InitialSnapshot(const Program& program, SnapshotTrees& trees, TaskBlobs& blobs);
+
+}  // namespace tine

@@ -1,0 +1,81 @@
+#include "execute/task/transcriber.h"
+
+namespace tine {
+namespace {
+
+// Endless output aborts its job, before it fills a node's memory or disk.
+constexpr std::uint64_t kMostTextBytes = 1ULL << 30;
+constexpr std::size_t kMostPieces = 1 << 22;
+
+Hash Chain(Hash chain, const auto& items) {
+  for (const auto& item : items) chain = HashValues("published", chain, item);
+  return chain;
+}
+
+}  // namespace
+
+Result<> Transcriber::AddOwnText(abi::Stream stream, ByteView text) {
+  stream = Own(stream);
+  own_text_bytes_ += text.size();
+  if (own_text_bytes_ > kMostTextBytes || own_pieces_ > kMostPieces) {
+    return Fail(ErrorKind::kAbort, "task {} printed more than {} GiB or {} pieces of text; write to a file under /out",
+                blobs_.task().ToString(), kMostTextBytes >> 30, kMostPieces);
+  }
+  if (transcript_.text.size() > published_pieces_) {
+    TextPiece& last = transcript_.text.back();
+    Bytes* bytes = std::get_if<Bytes>(&last.text.value);
+    if (bytes != nullptr && last.stream == stream && last.task == blobs_.task()) {
+      Append(*bytes, text);
+      if (bytes->size() > Payload::kMostInlineBytes) last.text = TRY(Payload::Of(*bytes, blobs_));
+      return {};
+    }
+  }
+  ++own_pieces_;
+  transcript_.text.push_back({blobs_.task(), stream, TRY(Payload::Of(text, blobs_))});
+  return {};
+}
+
+Result<> Transcriber::AddChildText(const Transcript& child, OutFiles& files) {
+  for (const TextPiece& piece : child.text) {
+    const auto route = routes_.find(piece.stream);
+    if (route == routes_.end()) {
+      transcript_.text.push_back({piece.task, Own(piece.stream), piece.text});
+    } else if (const auto* stream = std::get_if<abi::Stream>(&route->second)) {
+      transcript_.text.push_back({piece.task, Own(*stream), piece.text});
+    } else if (const auto* name = std::get_if<std::string>(&route->second)) {
+      const Blob text = TRY(piece.text.Read(blobs_));
+      const std::uint64_t end = TRY(files.Size(*name)).value_or(0);
+      TRY(TRY(files.Make(*name, end + text.bytes().size()))->Write(end, text.bytes()));
+    }
+  }
+  return {};
+}
+
+void Transcriber::AddChildSteps(const Transcript& child, Step join) {
+  transcript_.steps.insert(transcript_.steps.end(), child.steps.begin(), child.steps.end());
+  transcript_.steps.push_back(std::move(join));
+}
+
+Result<> Transcriber::Publish() {
+  if (!blobs_.task().is_root()) return {};
+  const auto take_new = [](const auto& all, std::size_t& published) {
+    const auto first = all.begin() + static_cast<std::ptrdiff_t>(std::exchange(published, all.size()));
+    return std::vector(first, all.end());
+  };
+  TRY(host_.log().Commit());
+  Transcript addition{take_new(transcript_.text, published_pieces_), take_new(transcript_.steps, published_steps_)};
+  text_checksum_ = Chain(text_checksum_, addition.text);
+  steps_checksum_ = Chain(steps_checksum_, addition.steps);
+  host_.Publish(std::move(addition));
+  return {};
+}
+
+Result<> Transcriber::CheckPublished() const {
+  if (Chain({}, std::span(transcript_.text).first(published_pieces_)) == text_checksum_ &&
+      Chain({}, std::span(transcript_.steps).first(published_steps_)) == steps_checksum_) {
+    return {};
+  }
+  return Fail(ErrorKind::kUnavailable, "the run's text or steps have changed in memory; check that host's memory");
+}
+
+}  // namespace tine

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "execute/task/host.h"
+#include "execute/task/out_files.h"
+#include "execute/task/result.h"
+
+namespace tine {
+
+// Keeps one attempt's transcript, and publishes the root's as it grows.
+class Transcriber {
+ public:
+  // A stream, the end of a file, or nowhere.
+  using Route = std::variant<abi::Stream, std::string, std::monostate>;
+
+  Transcriber(TaskBlobs& blobs, TaskHost& host) : blobs_(blobs), host_(host) {}
+
+  Result<> AddOwnText(abi::Stream stream, ByteView text);
+  // See abi::RouteText.
+  void SetRoute(abi::Stream from, Route to) { routes_.insert_or_assign(from, std::move(to)); }
+  Result<> AddChildText(const Transcript& child, OutFiles& files);
+  void AddChildSteps(const Transcript& child, Step join);
+
+  // Does nothing, except in the root.
+  Result<> Publish();
+  // That is kept until the run ends. kUnavailable if a byte of it has gone wrong since.
+  Result<> CheckPublished() const;
+  Transcript Finish() && { return std::move(transcript_); }
+
+ private:
+  // The root has no parent.
+  abi::Stream Own(abi::Stream stream) const { return blobs_.task().is_root() ? JobStreamOf(stream) : stream; }
+
+  TaskBlobs& blobs_;
+  TaskHost& host_;
+  Transcript transcript_;
+  std::map<abi::Stream, Route> routes_;
+  std::uint64_t own_text_bytes_ = 0;
+  std::size_t own_pieces_ = 0;
+  std::size_t published_pieces_ = 0;
+  std::size_t published_steps_ = 0;
+  Hash text_checksum_;
+  Hash steps_checksum_;
+};
+
+}  // namespace tine

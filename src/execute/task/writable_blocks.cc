@@ -1,0 +1,253 @@
+#include "execute/task/writable_blocks.h"
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+
+namespace tine {
+namespace {
+
+constexpr std::uint64_t kSlotBytes = 3 * kBlockBytes;  // Contents, marks and baseline.
+constexpr std::uint32_t kFewestSlots = 12;
+constexpr std::uint32_t kMostIdlePageLooks = 64;
+// A block with both open and closed pages can take 32 mappings.
+constexpr std::size_t kMostSplitBlocks = 128;
+
+// Contents in one half of the file and marks in the other, so that neighbouring slots can share a mapping.
+std::uint64_t ContentsOffset(std::uint32_t slot) { return slot * kBlockBytes; }
+
+// Each takes two mappings, and they may have half of all.
+std::uint32_t MostSlots(const MemoryBudget& budget) {
+  return std::max<std::uint64_t>(kFewestSlots,
+                                 std::min<std::uint64_t>(MostMappings() / 4, budget.limit_bytes() / kSlotBytes));
+}
+
+abi::Range MarksOf(BlockIndex block) {
+  return {StartOf(block) + abi::kMarksOffset, StartOf(block + 1) + abi::kMarksOffset};
+}
+
+std::unique_ptr<Block> NewBaseline(const Block& contents) {
+  const Account::Scope nobody(nullptr);  // A window shrinks when it must, so its run is not blamed for it.
+  return std::make_unique<Block>(contents);
+}
+
+// Calls `visit(offset, size_bytes)` for each run of neighbours.
+void ForEachRun(Pages pages, auto visit) {
+  for (std::uint32_t rest = pages; rest != 0;) {
+    const int first = std::countr_zero(rest);
+    const int count = std::countr_one(rest >> first);
+    visit(first * kPageBytes, count * kPageBytes);
+    rest &= ~0U << (first + count);
+  }
+}
+
+abi::Range PartOf(abi::Range range, std::uint64_t offset, std::uint64_t size_bytes) {
+  return {range.begin + offset, range.begin + offset + size_bytes};
+}
+
+Bitmap EditedBy(const Recipe& recipe) {
+  Bitmap edited;
+  for (const Edit& edit : recipe.edits) edit.mask.AddTo(edited);
+  return edited;
+}
+
+}  // namespace
+
+void WritableBlock::Loaded(std::optional<Leaf> leaf) {
+  if (leaf && leaf->is_zero()) {
+    baseline_.reset();
+  } else if (baseline_) {
+    *baseline_ = contents_;
+  } else {
+    baseline_ = NewBaseline(contents_);
+  }
+  frame_ = {};
+  leaf_ = std::move(leaf);
+  base_and_edited_.reset();
+}
+
+void WritableBlock::Load(Frame frame, std::optional<Leaf> leaf) {
+  contents_ = ContentsOf(frame);
+  baseline_.reset();
+  frame_ = std::move(frame);
+  leaf_ = std::move(leaf);
+  base_and_edited_.reset();
+}
+
+void WritableBlock::Remember(const Recipe& recipe) { base_and_edited_.emplace(recipe.base.key(), EditedBy(recipe)); }
+
+Result<bool> WritableBlock::Follow(const Leaf& leaf, const Recipe& recipe, BlobSource& source) {
+  if (!leaf_ || !base_and_edited_ || base_and_edited_->first != recipe.base.key()) return false;
+  const Bitmap edited = EditedBy(recipe);
+  if (!base_and_edited_->second.IsWithin(edited)) return false;
+  leaf_.reset();
+  for (const Edit& edit : recipe.edits) TRY(edit.ApplyTo(contents_, source));
+  edited.CopyLines(contents_.data(), MutableBaseline().data());
+  leaf_ = leaf;
+  base_and_edited_->second = Mask(edited);
+  return true;
+}
+
+void WritableBlock::Mark(const Mask& mask) {
+  static const auto kMarked = [] {
+    auto marked = std::make_unique<Block>();
+    marked->fill(0xff);
+    return marked;
+  }();
+  mask.Copy(*kMarked, marks_);
+}
+
+bool WritableBlock::TakeChanges(BlockChanges& changes) {
+  changes.stored = Bitmap::OfNonZero(marks_.data(), open_pages_.all());
+  changes.changed = changes.stored.full() ? Bitmap() : Differences();
+  const Pages stored = changes.stored.pages();
+  const Pages written = stored | changes.changed.pages();
+  open_pages_.OnLook(written);
+  if (written == 0) {
+    ++idle_looks_;
+    return false;
+  }
+  if (stored != 0) {
+    changes.stored.CopyLines(ZeroBlock().data(), marks_.data());
+    changes.changed -= changes.stored;
+  }
+  Used();
+  return true;
+}
+
+bool WritableBlock::LooksDense() const {
+  constexpr std::size_t kLineBytes = 64;
+  int written = 0;
+  for (Pages pages = open_pages_.all(); pages != 0; pages &= pages - 1) {
+    const std::size_t at = std::countr_zero(pages) * (kPageBytes + 3 * kLineBytes);  // Not in step with a stride.
+    written += std::memcmp(&marks_[at], ZeroBlock().data(), kLineBytes) != 0 ||
+               std::memcmp(&contents_[at], &baseline()[at], kLineBytes) != 0;
+  }
+  return 4 * written >= std::popcount(kAllPages);
+}
+
+bool WritableBlock::IsStreamed(const BlockChanges& changes) const {
+  return !is_hot() && Edit::CarriesWholeBlock(changes.stored.count() + changes.changed.count());
+}
+
+void WritableBlock::Accept(const BlockChanges& changes) {
+  changes.CopyLines(contents_.data(), MutableBaseline().data());
+  leaf_.reset();
+}
+
+void WritableBlock::Undo(const BlockChanges& changes) { changes.CopyLines(baseline().data(), contents_.data()); }
+
+Result<> WritableBlock::Apply(const Edit& edit, BlobSource& source) {
+  leaf_.reset();
+  idle_looks_ = 0;
+  TRY(edit.ApplyTo(contents_, source));
+  return edit.ApplyTo(MutableBaseline(), source);
+}
+
+bool WritableBlock::is_idle() const {
+  const std::uint32_t page_looks = idle_looks_ * std::popcount(open_pages_.all());
+  return idle_looks_ > 0 && (idle_looks_ >= std::min(2 * uses_, kMostIdleLooks) || page_looks >= kMostIdlePageLooks);
+}
+
+void WritableBlock::Used() {
+  uses_ = std::min(uses_ + 1, kMostIdleLooks);
+  idle_looks_ = 0;
+}
+
+Block& WritableBlock::MutableBaseline() {
+  if (!baseline_) baseline_ = NewBaseline(ContentsOf(std::exchange(frame_, {})));
+  return *baseline_;
+}
+
+std::uint64_t WritableBlocks::ScratchBytes(const MemoryBudget& budget) { return 2 * kBlockBytes * MostSlots(budget); }
+
+WritableBlocks::WritableBlocks(Sandbox& sandbox, MemoryBudget& budget, std::uint64_t own_bytes)
+    : sandbox_(sandbox), share_(budget, kSlotBytes, {kFewestSlots, MostSlots(budget)}, own_bytes) {}
+
+WritableBlock* WritableBlocks::Find(BlockIndex block) {
+  const auto found = entries_.find(block);
+  return found == entries_.end() ? nullptr : &found->second;
+}
+
+WritableBlock* WritableBlocks::Add(BlockIndex block, Use use, bool beyond_own) {
+  if (free_slots_.empty()) {
+    if (!share_.Grow(beyond_own)) return nullptr;
+    free_slots_.insert(share_.size() - 1);
+    is_parked_.push_back(false);
+    scratch_charge_.Resize(2 * kBlockBytes * share_.size());
+  }
+  const std::uint32_t slot = free_slots_.extract(free_slots_.begin()).value();
+  if (use == Use::kRead) {
+    sandbox_.MapScratchToRead(RangeOf(block), ContentsOffset(slot));
+  } else if (is_parked_[slot]) {
+    is_parked_[slot] = false;
+    sandbox_.UnparkScratch(RangeOf(block), ContentsOffset(slot));
+    sandbox_.UnparkScratch(MarksOf(block), MarksOffset(slot));
+  } else {
+    sandbox_.MapScratch(RangeOf(block), ContentsOffset(slot), /*populate=*/use == Use::kFill);
+    sandbox_.MapScratch(MarksOf(block), MarksOffset(slot), /*populate=*/use == Use::kFill);
+  }
+  const auto at = [&](std::uint64_t offset) -> Block& {
+    return *reinterpret_cast<Block*>(&sandbox_.scratch()[offset]);
+  };
+  WritableBlock& writable =
+      entries_.try_emplace(block, slot, at(ContentsOffset(slot)), at(MarksOffset(slot))).first->second;
+  if (use == Use::kRead) writable.open_pages().CloseAll();
+  return &writable;
+}
+
+bool WritableBlocks::Open(BlockIndex block, Pages pages) {
+  WritableBlock& writable = entries_.at(block);
+  const bool splits = writable.open_pages().all() == 0;
+  const Pages opened = writable.open_pages().Open(splits && !may_split_blocks() ? kAllPages : pages);
+  ForEachRun(opened, [&](std::uint64_t offset, std::uint64_t size_bytes) {
+    sandbox_.MapScratch(PartOf(RangeOf(block), offset, size_bytes), ContentsOffset(writable.slot()) + offset, true);
+    sandbox_.MapScratch(PartOf(MarksOf(block), offset, size_bytes), MarksOffset(writable.slot()) + offset, false);
+  });
+  return opened != 0;
+}
+
+void WritableBlocks::CloseUnusedPages() {
+  if (!may_split_blocks()) return;
+  for (auto& [block, writable] : entries_) Protect(block, writable.open_pages().CloseUnused());
+}
+
+bool WritableBlocks::may_split_blocks() const { return entries_.size() <= kMostSplitBlocks; }
+
+void WritableBlocks::Protect(BlockIndex block, Pages pages) {
+  ForEachRun(pages, [&](std::uint64_t offset, std::uint64_t size_bytes) {
+    sandbox_.Protect(PartOf(RangeOf(block), offset, size_bytes));
+    sandbox_.Protect(PartOf(MarksOf(block), offset, size_bytes));
+  });
+}
+
+void WritableBlocks::Remove(BlockIndex block) {
+  auto entry = entries_.extract(block);
+  const std::uint32_t slot = entry.mapped().slot();
+  if (entry.mapped().open_pages().all() == kAllPages) {
+    is_parked_[slot] = true;
+    sandbox_.ParkScratch(RangeOf(block), ContentsOffset(slot));
+    sandbox_.ParkScratch(MarksOf(block), MarksOffset(slot));
+  } else {
+    Unmap(block);
+  }
+  free_slots_.insert(slot);
+}
+
+void WritableBlocks::Unmap(BlockIndex block) {
+  sandbox_.Unmap(RangeOf(block));
+  sandbox_.Unmap(MarksOf(block));
+}
+
+void WritableBlocks::Clear() {
+  for (const auto& [block, writable] : entries_) Unmap(block);
+  entries_.clear();
+  sandbox_.ReleaseScratch(ContentsOffset(0), share_.size() * kBlockBytes);
+  sandbox_.ReleaseScratch(MarksOffset(0), share_.size() * kBlockBytes);
+  free_slots_.clear();
+  is_parked_.clear();
+  share_.Clear();
+  scratch_charge_.Resize(0);
+}
+
+}  // namespace tine

@@ -1,0 +1,25 @@
+#include "runs/run/manifest.h"
+
+#include <algorithm>
+
+namespace tine {
+
+std::vector<FileRef> Trail::Files() const {
+  std::vector files = {journal, index, blobs};
+  std::erase(files, FileRef());
+  return files;
+}
+
+std::vector<FileRef> Manifest::Files() const {
+  if (share) return share->files;
+  std::vector<FileRef> files = record.Files();
+  std::ranges::copy(spec.Files(), std::back_inserter(files));
+  std::ranges::copy(trail.Files(), std::back_inserter(files));
+  files.push_back(input_log);
+  std::erase_if(files, [](const FileRef& file) { return file.size == 0; });
+  std::ranges::sort(files, {}, [](const FileRef& file) { return file.Fields(); });
+  files.erase(std::unique(files.begin(), files.end()), files.end());
+  return files;
+}
+
+}  // namespace tine

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <vector>
+
+#include "base/ids.h"
+#include "runs/run/record.h"
+#include "runs/run/run_spec.h"
+
+namespace tine {
+
+// One line of `tine ls`.
+struct RunSummary {
+  RunId id{};
+  std::string name;
+  std::string user;
+  std::int32_t priority = 0;
+  std::chrono::milliseconds submit_time{};
+  RunStatus status = RunStatus::kQueued;
+  bool acknowledged = false;
+  Gist gist;
+  TINE_FIELDS(id, name, user, priority, submit_time, status, acknowledged, gist)
+};
+
+// In a cluster, a run's files are spread over several nodes. This is what one of them keeps.
+struct Share {
+  std::vector<FileRef> files;  // None is empty, and none comes twice.
+  Bytes entry;                 // The cluster's description of the run, which says where the rest is.
+  TINE_FIELDS(files, entry)
+};
+
+// What a run keeps so that one task or step can be reached without running all the rest. It is only a cache: there is
+// one copy, and any part of it may be missing. docs/formats/trail.md describes it.
+struct Trail {
+  FileRef journal;  // The root's events.
+  FileRef index;
+  FileRef blobs;
+  TINE_FIELDS(journal, index, blobs)
+
+  // Those that are not empty.
+  std::vector<FileRef> Files() const;
+  std::uint64_t size_bytes() const { return journal.size + index.size + blobs.size; }
+};
+
+// A run that describes itself: with the files that it names, this is all that `wait` or a replay needs.
+struct Manifest {
+  RunId id{};
+  Epoch epoch{};  // Of the lead that wrote it.
+  RunSpec spec;
+  RunRecord record;
+  FileRef input_log;  // Written by InputLog::Save, or `spec.given_log`. An empty file is an empty log.
+  Trail trail;
+  bool acknowledged = false;
+  std::vector<NodeId> replicas;
+  std::optional<Share> share;  // In a node's vault, this stands in place of all the above but `id`.
+  TINE_FIELDS(id, epoch, spec, record, input_log, trail, acknowledged, replicas, share)
+
+  // Every file that it names, other than empty ones, once each.
+  std::vector<FileRef> Files() const;
+  RunSummary Summary() const {
+    return {id, spec.name, spec.user, spec.priority, spec.submit_time, record.status, acknowledged, record.gist()};
+  }
+};
+
+}  // namespace tine

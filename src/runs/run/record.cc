@@ -1,0 +1,75 @@
+#include "runs/run/record.h"
+
+#include "data/store/file_cursor.h"
+
+namespace tine {
+namespace {
+
+std::optional<Cause> CauseOf(const RunRecord& record) {
+  if (record.status == RunStatus::kFailed) return record.cause;
+  if (const std::optional<Conflict>& conflict = record.conflict) {
+    return Cause{conflict->task, conflict->file.empty() ? "two tasks wrote " + conflict->symbol
+                                                        : "two tasks made /out/" + conflict->file};
+  }
+  return record.status >= RunStatus::kAborted ? std::optional(Cause{{}, record.reason}) : std::nullopt;
+}
+
+}  // namespace
+
+std::string_view ToString(RunStatus status) {
+  constexpr std::array kNames = {"queued", "running", "ok", "failed", "conflict", "aborted", "refused"};
+  return kNames.at(std::to_underlying(status));
+}
+
+std::vector<FileRef> RunRecord::Files() const {
+  std::vector<FileRef> all = {stdout_text, stderr_text, text_spans, steps, stats.timeline};
+  for (const auto& [name, file] : files) all.push_back(file);
+  return all;
+}
+
+Gist RunRecord::gist() const {
+  std::optional<Cause> first = CauseOf(*this);
+  if (first) first->reason = first->reason.substr(0, std::min(first->reason.find('\n'), Gist::kMostReasonBytes));
+  return {std::move(first), stats.tasks, failed_step_count, stats.wall_time};
+}
+
+bool HaveSameOutput(const RunRecord& one, const RunRecord& other) {
+  return one.status == other.status && one.output_hash == other.output_hash && one.stdout_text == other.stdout_text &&
+         one.stderr_text == other.stderr_text &&
+         (!IsAnswer(one.status) || (one.reason == other.reason && one.text_spans == other.text_spans));
+}
+
+Result<std::vector<Step>> ReadSteps(const RunRecord& record, BlobSource& source) {
+  std::vector<Step> steps;
+  TRY(VisitSteps(record, source, [&](Step step) { steps.push_back(std::move(step)); }));
+  return steps;
+}
+
+Result<> VisitSteps(const RunRecord& record, BlobSource& source, const std::function<void(Step)>& visit) {
+  SequenceReader<Step> steps(source, record.steps, "list of steps");
+  while (std::optional<Step> step = TRY(steps.Next())) visit(*std::move(step));
+  return {};
+}
+
+Result<> ReadText(const RunRecord& record, BlobSource& source, const TextVisitor& visit, TextPosition from,
+                  const TaskId& subtree) {
+  if (from.stdout_bytes >= record.stdout_text.size && from.stderr_bytes >= record.stderr_text.size) return {};
+  FileCursor out(source, record.stdout_text);
+  FileCursor err(source, record.stderr_text);
+  SequenceReader<TextSpan> spans(source, record.text_spans, "index of text");
+  TextPosition span_end;
+  while (const std::optional<TextSpan> next = TRY(spans.Next())) {
+    const TextSpan& span = *next;
+    FileCursor& cursor = span.stream == abi::Stream::kStdout ? out : err;
+    const std::uint64_t end = span_end[span.stream] += span.size;
+    if (!subtree.Contains(span.task.Name())) from[span.stream] = std::max(from[span.stream], end);
+    for (std::uint64_t& offset = from[span.stream]; offset < end;) {
+      const ByteView text = TRY(cursor.ReadUpTo(offset, end - offset));
+      TRY(visit(span.task, span.stream, text));
+      offset += text.size();
+    }
+  }
+  return {};
+}
+
+}  // namespace tine

@@ -1,0 +1,173 @@
+#include "runs/run/record_builder.h"
+
+namespace tine {
+namespace {
+
+class StoppableSource final : public BlobSource {
+ public:
+  StoppableSource(BlobSource& source, std::stop_token stop) : source_(source), stop_(std::move(stop)) {}
+
+  Result<Blob> Get(const Ref& ref) override {
+    if (stop_.stop_requested()) return Fail(ErrorKind::kCancelled, "the run was stopped");
+    return source_.Get(ref);
+  }
+  void Prefetch(std::span<const Ref> refs) override { source_.Prefetch(refs); }
+
+ private:
+  BlobSource& source_;
+  const std::stop_token stop_;
+};
+
+RunStatus StatusOf(const TaskResult& root) {
+  // No join is left to report a file that the root itself made a second time, so that counts here.
+  if (root.conflict) return RunStatus::kConflict;
+  return root.outcome == Outcome::kOk && root.exit_code == 0 ? RunStatus::kOk : RunStatus::kFailed;
+}
+
+Hash OutputHashOf(const RunRecord& record) {
+  return HashValues("output 1", ToBytes(AsBytes(ToString(record.status))), record.exit_code, record.stdout_text,
+                    record.stderr_text, record.files, record.conflict);
+}
+
+bool IsExit(std::string_view reason) { return reason.starts_with("exit with status"); }
+
+Cause FindCause(std::string_view reason, const std::vector<Step>& steps) {
+  // A task's own joins come before the join of it, so going backwards meets each culprit after its parent.
+  Cause cause{TaskId::Root(), std::string(reason)};
+  for (auto step = steps.rbegin(); step != steps.rend(); ++step) {
+    if (step->failure && cause.reason.contains(fmt::format("TaskFailed: task {} failed: ", step->task.ToString()))) {
+      cause = {step->task, *step->failure};
+    }
+  }
+  if (!cause.task.is_root() || !IsExit(cause.reason)) return cause;
+  const auto first = std::ranges::find_if(steps, [](const Step& step) { return step.failure.has_value(); });
+  return first == steps.end() ? cause : Cause{first->task, *first->failure};
+}
+
+// Verilator ends a simulation on stdout, with the message of the assertion, if it has one; the place of the $stop; and
+// "Aborting...". Empty if the task's text does not end so.
+Result<std::string> VerilatorsError(const TaskId& task, const std::vector<TextPiece>& text, BlobSource& source) {
+  constexpr std::size_t kMostBytes = 2 * Step::kMostFailureBytes;
+  constexpr std::string_view kLastLine = "\nAborting...\n";
+  std::string end;
+  for (auto piece = text.rbegin(); piece != text.rend() && end.size() < kMostBytes; ++piece) {
+    if (piece->task != task || piece->stream != abi::Stream::kStdout) continue;
+    const Blob blob = TRY(piece->text.Read(source));
+    end.insert(0, AsText(blob.bytes().last(std::min(blob.bytes().size(), kMostBytes - end.size()))));
+  }
+  if (!end.ends_with(kLastLine)) return std::string();
+  std::string_view rest = std::string_view(end).substr(0, end.size() - kLastLine.size()), error;
+  for (int lines = 0; lines < 2; ++lines) {
+    const std::size_t begin = rest.rfind('\n') + 1;
+    const std::size_t mark = std::min(rest.find("%Error", begin), rest.find("%Fatal", begin));
+    if (mark == rest.npos) break;
+    error = rest.substr(mark, Step::kMostFailureBytes);
+    rest = rest.substr(0, begin == 0 ? 0 : begin - 1);
+  }
+  return std::string(error);
+}
+
+// A task that exits or aborts has usually just said why.
+Result<Cause> WithLastWords(Cause cause, const std::vector<TextPiece>& text, BlobSource& source) {
+  if (!IsExit(cause.reason) && !cause.reason.starts_with("abort")) return cause;
+  if (cause.reason.starts_with("abort")) {
+    const std::string error = TRY(VerilatorsError(cause.task, text, source));
+    if (!error.empty()) cause.reason += fmt::format(", for {}", error);
+  }
+  const auto last = std::find_if(text.rbegin(), text.rend(), [&](const TextPiece& piece) {
+    return piece.task == cause.task && piece.stream == abi::Stream::kStderr;
+  });
+  if (last == text.rend()) return cause;
+  const Blob blob = TRY(last->text.Read(source));
+  std::string_view words = AsText(blob.bytes());
+  words = words.substr(0, words.find_last_not_of('\n') + 1);
+  words = words.substr(words.rfind('\n') + 1, Step::kMostFailureBytes);
+  if (!words.empty()) cause.reason += fmt::format(", after: {}", words);
+  return cause;
+}
+
+Result<FileRef> Copy(const OutputFile& file, BlobSource& source, BlobSink& sink) {
+  FileWriter writer(sink);
+  TRY(FileReader(source, file.contents, file.maker).ForEachChunk([&](ByteView chunk) { return writer.Append(chunk); }));
+  return std::move(writer).Finish();
+}
+
+}  // namespace
+
+RecordBuilder::RecordBuilder(BlobSource& source, BlobSink& sink)
+    : source_(source), stdout_text_(sink), stderr_text_(sink), text_spans_(sink), steps_(sink) {}
+
+Result<RunRecord> RecordBuilder::ForAnswer(const TaskResult& root, BlobSource& blobs, BlobSink& sink,
+                                           const std::stop_token& stop) {
+  StoppableSource source(blobs, stop);
+  RecordBuilder builder(source, sink);
+  TRY(builder.Add(root.transcript));
+  RunRecord record = TRY(builder.SoFar(StatusOf(root)));
+  record.exit_code = root.exit_code;
+  record.conflict = root.conflict;
+  if (record.status == RunStatus::kFailed) {
+    record.reason = root.reason.empty() ? fmt::format("exit code {}", root.exit_code) : root.reason;
+    record.cause = TRY(WithLastWords(FindCause(record.reason, root.transcript.steps), root.transcript.text, source));
+  }
+
+  std::vector<Ref> roots;
+  for (const auto& [name, file] : root.files) {
+    if (file.contents.size > 0) roots.push_back({file.contents.root, file.maker});
+  }
+  source.Prefetch(roots);
+  for (const auto& [name, file] : root.files) record.files[name] = TRY(Copy(file, source, sink));
+
+  record.output_hash = OutputHashOf(record);
+  record.steps_hash = HashValues("steps 1", builder.steps_chain_);
+  return record;
+}
+
+Result<> RecordBuilder::CheckIntact(const RunRecord& record) {
+  if (record.output_hash ? *record.output_hash == OutputHashOf(record) : !IsAnswer(record.status)) return {};
+  return Fail(ErrorKind::kUnavailable, "the run's record has changed in memory; check that host's memory");
+}
+
+Result<> RecordBuilder::Add(const Transcript& addition, const TextVisitor& visit) {
+  std::vector<Ref> remote;
+  for (const TextPiece& piece : addition.text) {
+    if (const Ref* ref = std::get_if<Ref>(&piece.text.value)) remote.push_back(*ref);
+  }
+  source_.Prefetch(remote);
+  for (const TextPiece& piece : addition.text) TRY(AddText(piece, visit));
+
+  for (const Step& step : addition.steps) {
+    TRY(steps_.Append(Encode(step)));
+    steps_chain_ = HashValues("step", steps_chain_, step.task, step.digest);
+    ++step_count_;
+    failed_step_count_ += step.failure.has_value();
+  }
+  return {};
+}
+
+Result<> RecordBuilder::AddText(const TextPiece& piece, const TextVisitor& visit) {
+  const Blob text = TRY(piece.text.Read(source_));
+  if (text.bytes().empty()) return {};
+  TRY((piece.stream == abi::Stream::kStdout ? stdout_text_ : stderr_text_).Append(text.bytes()));
+  if (piece.task != open_span_.task || piece.stream != open_span_.stream) {
+    if (open_span_.size > 0) TRY(text_spans_.Append(Encode(open_span_)));
+    open_span_ = {piece.task, piece.stream, 0};
+  }
+  open_span_.size += text.bytes().size();
+  return visit ? visit(piece.task, piece.stream, text.bytes()) : Result<>();
+}
+
+Result<RunRecord> RecordBuilder::SoFar(RunStatus status, std::string reason) const {
+  RunRecord record{.status = status,
+                   .reason = std::move(reason),
+                   .step_count = step_count_,
+                   .failed_step_count = failed_step_count_};
+  FileWriter spans = text_spans_;
+  if (open_span_.size > 0) TRY(spans.Append(Encode(open_span_)));
+  record.text_spans = TRY(std::move(spans).Finish());
+  record.stdout_text = TRY(FileWriter(stdout_text_).Finish());
+  record.stderr_text = TRY(FileWriter(stderr_text_).Finish());
+  record.steps = TRY(FileWriter(steps_).Finish());
+  return record;
+}
+
+}  // namespace tine

@@ -1,0 +1,17 @@
+#include "runs/run/run_spec.h"
+
+namespace tine {
+
+std::vector<FileRef> RunSpec::Files() const {
+  std::vector<FileRef> files = {job.program};
+  for (const auto& [name, file] : job.inputs) files.push_back(file);
+  if (given_log) files.push_back(*given_log);
+  return files;
+}
+
+Result<> RunSpec::CheckName() const {
+  if (name.size() <= kMaxNameBytes) return {};
+  return Fail(ErrorKind::kBadInput, "the run's name passes {} bytes; give a shorter --name", kMaxNameBytes);
+}
+
+}  // namespace tine

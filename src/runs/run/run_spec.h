@@ -1,0 +1,60 @@
+#pragma once
+
+#include <chrono>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "execute/task/spec.h"
+
+namespace tine {
+
+// The root's fork of one of its children, or its join of that child.
+struct Milestone {
+  std::uint32_t child = 0;  // k, for 0.k.
+  bool joined = false;
+  TINE_FIELDS(child, joined)
+};
+
+// Marks a rerun whose only purpose is its trail. It is stopped at `end`, is in no list, and is removed along with the
+// run that it is of, or when that gets another. Only a cluster makes them.
+struct Excerpt {
+  RunId of{};
+  Milestone end;
+  TINE_FIELDS(of, end)
+};
+
+// All that a client says when it submits a run. Only `job` and `given_log` can affect the answer.
+struct RunSpec {
+  static constexpr std::size_t kMaxNameBytes = 256;  // Every list of runs has it.
+
+  JobSpec job;
+  // With --input-log: the other run's InputLog, from which every logged value is taken. `job.seed` is that run's too.
+  std::optional<FileRef> given_log;
+
+  std::string name;
+  std::string user;
+  std::int32_t priority = 0;  // Among the user's own runs, higher goes first.
+  std::uint32_t weight =
+      1;  // The user's share of a busy cluster, against others'. The cluster sets it, as it does `user`.
+  std::chrono::milliseconds submit_time{};           // Since 1970.
+  std::optional<std::chrono::milliseconds> timeout;  // The run is aborted if it has run for this long.
+
+  // The client stays, and serves the root's stdin and the --live files. Otherwise stdin is empty.
+  bool attended = false;
+  std::vector<std::string> live_names;
+
+  std::optional<std::uint64_t>
+      trail_bytes;  // The most that its Trail may take. By default, its processor time decides.
+  std::optional<Excerpt> excerpt;
+
+  TINE_FIELDS(job, given_log, name, user, priority, weight, submit_time, timeout, attended, live_names, trail_bytes,
+              excerpt)
+
+  // What must be stored before the run can start: the program, the inputs and the given log.
+  std::vector<FileRef> Files() const;
+  Result<> CheckName() const;
+};
+
+}  // namespace tine

@@ -1,0 +1,159 @@
+#include "runs/run/task_log.h"
+
+namespace tine {
+namespace {
+
+std::string Describe(const LogRequest& request) {
+  if (request.kind == LogRequest::Kind::kNow) return "the time";
+  return fmt::format("{} bytes at {} of {}", request.size, request.offset,
+                     request.kind == LogRequest::Kind::kReadLive ? "live file " + request.name : "stdin");
+}
+
+// Puts each call as a LogRequest, and answers from a chain for as long as that lasts.
+class ChainLog : public TaskLog {
+ public:
+  Result<std::chrono::nanoseconds> Now() final {
+    latest_time_ = TRY(Next({.kind = LogRequest::Kind::kNow})).time;
+    return latest_time_;
+  }
+  Result<std::optional<Bytes>> ReadLive(const std::string& name, std::uint64_t offset, std::uint64_t size) final {
+    return TRY(Next({LogRequest::Kind::kReadLive, name, offset, size})).bytes;
+  }
+  Result<Bytes> ReadStdin(std::uint64_t size) final {
+    Bytes bytes = TRY(Next({LogRequest::Kind::kReadStdin, {}, stdin_offset_, size})).bytes.value_or(Bytes());
+    stdin_offset_ += bytes.size();
+    return bytes;
+  }
+
+ protected:
+  explicit ChainLog(TaskId task) : task_(std::move(task)) {}
+
+  virtual Result<std::optional<LogEntry>> NextInChain() = 0;
+  // The answer to a call that comes after the end of the chain.
+  virtual Result<LogValue> Beyond(const LogRequest& request) = 0;
+
+  const TaskId task_;
+  std::chrono::nanoseconds latest_time_{};
+
+ private:
+  Result<LogValue> Next(const LogRequest& request) {
+    std::optional<LogEntry> next = TRY(NextInChain());
+    if (!next) return Beyond(request);
+    LogEntry& entry = *next;
+    if (entry.request != request || (entry.value.bytes && entry.value.bytes->size() > request.size)) {
+      return Fail(ErrorKind::kAbort, "task {} asked for {}, where the input log has {}", task_.ToString(),
+                  Describe(request), Describe(entry.request));
+    }
+    return std::move(entry.value);
+  }
+
+  std::uint64_t stdin_offset_ = 0;
+};
+
+class Recording : public ChainLog {
+ public:
+  Recording(TaskId task, LogStore& store, World& world) : ChainLog(std::move(task)), store_(store), world_(world) {}
+
+  Result<> Commit() override {
+    if (fresh_.empty()) return {};
+    TRY(store_.Append(task_, head_, fresh_));
+    head_ = ExtendChain(head_, fresh_);
+    fresh_.clear();
+    fresh_bytes_ = 0;
+    return {};
+  }
+  bool has_uncommitted() const override { return !fresh_.empty(); }
+
+ private:
+  // Entries are committed early once there are this many bytes of them, which bounds the size of an append.
+  static constexpr std::size_t kMaxFreshBytes = 512 << 10;
+  // A saved log is read whole.
+  static constexpr std::size_t kMaxTotalBytes = 1 << 30;
+
+  Result<std::optional<LogEntry>> NextInChain() override {
+    while (position_ == page_.entries.size()) {
+      // Another attempt may have gone on since that page was read, and this one could then never commit.
+      if (page_.last && page_.entries.empty()) return std::nullopt;
+      page_ = TRY(store_.ReadPage(task_, entries_read_));
+      position_ = 0;
+      entries_read_ += page_.entries.size();
+      head_ = ExtendChain(head_, page_.entries);
+    }
+    return std::move(page_.entries[position_++]);
+  }
+
+  Result<LogValue> Beyond(const LogRequest& request) override {
+    LogValue value = TRY(world_.Sample(request));
+    // An earlier attempt may have run on a host whose clock is ahead of this one's.
+    if (request.kind == LogRequest::Kind::kNow) value.time = std::max(value.time, latest_time_);
+    fresh_.push_back({request, value});
+    const std::size_t entry_bytes = sizeof(LogEntry) + request.name.size() + (value.bytes ? value.bytes->size() : 0);
+    fresh_bytes_ += entry_bytes;
+    total_bytes_ += entry_bytes;
+    if (total_bytes_ > kMaxTotalBytes) {
+      return Fail(ErrorKind::kAbort, "task {} logged over {} GiB; read the clock less often, or use an --input",
+                  task_.ToString(), kMaxTotalBytes >> 30);
+    }
+    if (fresh_bytes_ >= kMaxFreshBytes) TRY(Commit());
+    return value;
+  }
+
+  LogStore& store_;
+  World& world_;
+  LogStore::Page page_{.last = false};  // Of what earlier attempts logged.
+  std::size_t entries_read_ = 0;
+  std::size_t position_ = 0;
+  Hash head_;  // Of all that has been committed.
+  std::vector<LogEntry> fresh_;
+  std::size_t fresh_bytes_ = 0;
+  std::size_t total_bytes_ = 0;
+};
+
+class Replaying : public ChainLog {
+ public:
+  using NextEntry = std::function<Result<std::optional<LogEntry>>()>;
+
+  Replaying(TaskId task, NextEntry next) : ChainLog(std::move(task)), next_(std::move(next)) {}
+  Result<> Commit() override { return {}; }
+
+ private:
+  Result<std::optional<LogEntry>> NextInChain() override { return next_(); }
+  Result<LogValue> Beyond(const LogRequest& request) override {
+    return Fail(ErrorKind::kAbort, "task {} asked for {}, which the input log lacks; run it without --input-log",
+                task_.ToString(), Describe(request));
+  }
+
+  const NextEntry next_;
+};
+
+}  // namespace
+
+Result<LogStore::Page> LogStore::ReadPage(const TaskId& task, std::size_t first) {
+  std::vector<LogEntry> chain = TRY(Read(task));
+  chain.erase(chain.begin(), chain.begin() + static_cast<std::ptrdiff_t>(std::min(first, chain.size())));
+  return Page{std::move(chain)};
+}
+
+std::unique_ptr<TaskLog> RecordingLog(TaskId task, LogStore& store, World& world) {
+  return std::make_unique<Recording>(std::move(task), store, world);
+}
+
+std::unique_ptr<TaskLog> ReplayingLog(TaskId task, const GivenLog& given) {
+  auto next = [chain = given.ChainOf(task)]() mutable { return chain.Next(); };
+  return std::make_unique<Replaying>(std::move(task), std::move(next));
+}
+
+std::unique_ptr<TaskLog> ReplayingLog(TaskId task, LogStore& store) {
+  auto next = [task, &store, page = LogStore::Page{.last = false}, first = std::size_t{0},
+               position = std::size_t{0}]() mutable -> Result<std::optional<LogEntry>> {
+    while (position == page.entries.size()) {
+      if (page.last) return std::nullopt;
+      page = TRY(store.ReadPage(task, first + position));
+      first += std::exchange(position, 0);
+    }
+    return std::move(page.entries[position++]);
+  };
+  return std::make_unique<Replaying>(std::move(task), std::move(next));
+}
+
+}  // namespace tine

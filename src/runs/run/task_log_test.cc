@@ -1,0 +1,123 @@
+#include "runs/run/task_log.h"
+
+#include <gtest/gtest.h>
+
+#include "data/store/memory_blobs.h"
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+
+class TaskLogTest : public testing::Test, protected LogStore, protected World {
+ protected:
+  std::unique_ptr<TaskLog> Attempt() { return RecordingLog(task_, *this, *this); }
+
+  Result<std::vector<LogEntry>> Read(const TaskId& task) override {
+    ++store_calls_;
+    return std::vector(log_.Chain(task).begin(), log_.Chain(task).end());
+  }
+  Result<> Append(const TaskId& task, const Hash& head, std::span<const LogEntry> entries) override {
+    ++store_calls_;
+    if (!log_.Append(task, head, entries)) return Fail(ErrorKind::kUnavailable, "not current");
+    return {};
+  }
+  Result<LogValue> Sample(const LogRequest& request) override {
+    if (request.kind == LogRequest::Kind::kNow) return LogValue{.time = clock_};
+    if (request.name == "absent") return LogValue();
+    return LogValue{.bytes = ToBytes(AsBytes(text_.substr(request.offset, request.size)))};
+  }
+
+  const TaskId task_ = TaskId::Root().Child(7);
+  InputLog log_;
+  int store_calls_ = 0;
+  std::chrono::nanoseconds clock_ = 10s;
+  std::string_view text_ = "abcdef";
+};
+
+TEST_F(TaskLogTest, ATaskThatLogsNothingCostsNothing) {
+  EXPECT_TRUE(Attempt()->Commit());
+  EXPECT_EQ(store_calls_, 0);
+}
+
+TEST_F(TaskLogTest, ALaterAttemptSeesWhatWasCommittedAndNothingElse) {
+  const auto first = Attempt();
+  EXPECT_EQ(AsText(*first->ReadStdin(2)), "ab");
+  ASSERT_TRUE(first->Commit());
+  EXPECT_EQ(AsText(*first->ReadStdin(2)), "cd");
+
+  text_ = "ABCDEF";
+  const auto second = Attempt();
+  EXPECT_EQ(AsText(*second->ReadStdin(2)), "ab");
+  EXPECT_EQ(AsText(*second->ReadStdin(2)), "CD");
+}
+
+TEST_F(TaskLogTest, ABackupFollowsWhatIsCommittedWhileItCatchesUpAndThenWins) {
+  const auto slow = Attempt();
+  const auto backup = Attempt();
+  for (clock_ = 10s; clock_ < 13s; clock_ += 1s) {
+    ASSERT_TRUE(slow->Now() && slow->Commit());
+    const auto logged = std::exchange(clock_, 99s);
+    EXPECT_EQ(backup->Now(), logged);
+    clock_ = logged;
+  }
+  ASSERT_TRUE(slow->Now());
+  clock_ += 1s;
+  ASSERT_TRUE(backup->Now());
+  EXPECT_TRUE(backup->Commit());
+  EXPECT_FALSE(slow->Commit());
+}
+
+TEST_F(TaskLogTest, OfTwoAttemptsThatSawDifferentValuesOnlyOneCommits) {
+  const auto winner = Attempt();
+  const auto loser = Attempt();
+  EXPECT_EQ(winner->Now(), 10s);
+  clock_ = 11s;
+  EXPECT_EQ(loser->Now(), 11s);
+  ASSERT_TRUE(winner->Commit());
+  EXPECT_EQ(loser->Commit().error().kind, ErrorKind::kUnavailable);
+  EXPECT_EQ(Attempt()->Now(), 10s);
+}
+
+TEST_F(TaskLogTest, TheClockNeverGoesBackwardsEvenOnAnotherHost) {
+  const auto first = Attempt();
+  ASSERT_TRUE(first->Now() && first->Commit());
+  clock_ = 5s;
+  const auto second = Attempt();
+  EXPECT_EQ(second->Now(), 10s);
+  EXPECT_EQ(second->Now(), 10s);
+}
+
+TEST_F(TaskLogTest, AnAppendThatIsSentTwiceCountsOnce) {
+  const std::vector<LogEntry> entries = {{.value = {.time = 1s}}};
+  EXPECT_TRUE(log_.Append(task_, {}, entries));
+  EXPECT_TRUE(log_.Append(task_, {}, entries));
+  EXPECT_EQ(log_.Chain(task_).size(), 1);
+}
+
+TEST_F(TaskLogTest, ASavedLogIsReplayedAndAnythingBeyondItAborts) {
+  const auto recording = Attempt();
+  ASSERT_TRUE(recording->ReadLive("f", 1, 2) && recording->ReadLive("absent", 0, 1) && recording->Commit());
+  MemoryBlobs blobs;
+  const GivenLog saved = GivenLog::Load(blobs, *log_.Save(blobs)).value();
+
+  const auto replay = ReplayingLog(task_, saved);
+  EXPECT_EQ(AsText(**replay->ReadLive("f", 1, 2)), "bc");
+  EXPECT_EQ(*replay->ReadLive("absent", 0, 1), std::nullopt);
+  EXPECT_EQ(replay->Now().error().kind, ErrorKind::kAbort);
+  EXPECT_EQ(ReplayingLog(task_, saved)->ReadLive("f", 0, 2).error().kind, ErrorKind::kAbort);
+  EXPECT_EQ(ReplayingLog(TaskId::Root(), saved)->ReadLive("f", 1, 2).error().kind, ErrorKind::kAbort);
+}
+
+TEST_F(TaskLogTest, ALogWithAnAlteredEntryDoesNotLoad) {
+  const auto recording = Attempt();
+  ASSERT_TRUE(recording->ReadStdin(6) && recording->Commit());
+  MemoryBlobs blobs;
+  Bytes bytes = *FileReader(blobs, *log_.Save(blobs)).ReadAll();
+  bytes[AsText(bytes).find("abcdef")] = 'A';
+  EXPECT_FALSE(InputLog::Load(blobs, *WriteFile(blobs, bytes)));
+  EXPECT_FALSE(GivenLog::Load(blobs, *WriteFile(blobs, bytes)));
+}
+
+}  // namespace
+}  // namespace tine

@@ -1,0 +1,58 @@
+// tine-c++ and tine-cc: clang++ and clang, set up to build Tine programs.
+
+#include <unistd.h>
+
+#include <cstdio>
+
+#include "toolchain/compiler/clang_command.h"
+#include "toolchain/compiler/response_files.h"
+
+namespace tine {
+namespace {
+
+constexpr char kHelp[] = R"(Builds a Tine program.
+
+Usage: tine c++ [CLANG++ ARGUMENTS]      (or CXX=tine-c++; for C, CC=tine-cc)
+  e.g. tine c++ -O2 prog.cc -o prog
+
+  -fno-tine-marks   Judge this code's writes by net change only. Faster; meant for generated simulator models.
+  -ftine-marks      Record every store, even of the value already there. The default.
+
+Defaults: -std=gnu++20 -march=x86-64-v3 -ffp-contract=off -g -fstandalone-debug
+The program is always static. -flto, -mrecip and any -march beyond x86-64-v3 are ignored.
+For the other arguments, see clang++ --help.
+)";
+
+// Returns only an errno.
+int Exec(Arguments command) {
+  std::vector<char*> argv;
+  for (std::string& argument : command) argv.push_back(argument.data());
+  argv.push_back(nullptr);
+  execv(argv[0], argv.data());
+  return errno;
+}
+
+// Returns only if there is no need to run clang, or no way.
+Result<> BecomeClang(std::string_view name, std::span<const char* const> arguments) {
+  Arguments given = TRY(ExpandResponseFiles(arguments));
+  if (given == Arguments{"--help"} || given == Arguments{"-h"}) {
+    fmt::print("{}", kHelp);
+    return {};
+  }
+  if (name.ends_with("tine-cc")) given.emplace(given.begin(), kAsCCompiler);
+  ClangCommand command = TRY(MakeClangCommand(Toolchain::AroundThisExecutable(1), given));
+  for (const std::string& warning : command.warnings) fmt::print(stderr, "tine-c++: warning: {}\n", warning);
+  int error = Exec(command.arguments);
+  if (error == E2BIG) error = Exec(TRY(WithResponseFile(command.arguments)));
+  errno = error;
+  return FailWithErrno(fmt::format("cannot run {} (install clang-19)", command.arguments[0]));
+}
+
+}  // namespace
+}  // namespace tine
+
+int main(int argc, char** argv) {
+  const tine::Result<> result = tine::BecomeClang(argv[0], {argv + 1, argv + argc});
+  if (!result) fmt::print(stderr, "tine-c++: {}\n", result.error().message);
+  return result ? 0 : 2;
+}

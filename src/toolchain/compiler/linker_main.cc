@@ -1,0 +1,131 @@
+// tine-ld: the linker that tine-c++ names to clang. It runs lld, then stamps the program with its checksum.
+
+#include <llvm/Support/MemoryBuffer.h>
+#include <llvm/Support/Program.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <cstdio>
+#include <fstream>
+
+#include "base/scratch_folder.h"
+#include "execute/program/labels.h"
+#include "execute/program/stamp.h"
+#include "toolchain/compiler/link_command.h"
+#include "toolchain/compiler/namesakes.h"
+#include "toolchain/compiler/old_constructors.h"
+#include "toolchain/compiler/response_files.h"
+
+namespace tine {
+namespace {
+
+// lld's exit code. What it prints goes to the file `printed`, if there is one.
+Result<int> RunLld(const Arguments& arguments, std::optional<llvm::StringRef> printed = {}) {
+  std::vector<llvm::StringRef> argv(arguments.begin(), arguments.end());
+  Arguments shortened;
+  if (!llvm::sys::commandLineFitsWithinSystemLimits(argv[0], argv)) {
+    shortened = TRY(WithResponseFile(arguments));
+    argv.assign(shortened.begin(), shortened.end());
+  }
+  std::string error;
+  const int exit_code =
+      llvm::sys::ExecuteAndWait(argv[0], argv, std::nullopt, {std::nullopt, printed, std::nullopt}, 0, 0, &error);
+  if (exit_code < 0) return Fail(ErrorKind::kUnavailable, "{}: {} (is lld-19 installed?)", Toolchain::Lld(), error);
+  return exit_code;
+}
+
+bool AsksForMap(std::string_view argument) {
+  if (argument.starts_with("--")) argument.remove_prefix(1);
+  return argument.starts_with("-Map") || argument == "-M" || argument == "-print-map" || argument == "-cref";
+}
+
+// Calls `look` with the program.
+auto Inspect(const std::filesystem::path& program, auto look) -> decltype(look(ElfFile())) {
+  const auto file = llvm::MemoryBuffer::getFile(program.string());
+  if (!file) return Fail(ErrorKind::kUnavailable, "{}: {}", program.native(), file.getError().message());
+  return look(TRY(ElfFile::Parse(AsBytes(std::string_view((*file)->getBuffer())))));
+}
+
+// The unwinder's index, which says where each function lies.
+Result<Bytes> LayoutOf(const ElfFile& program) {
+  const ElfFile::Section* index = program.FindSection(".eh_frame_hdr");
+  return index == nullptr ? Bytes() : ToBytes(index->bytes);
+}
+
+// Each link must shuffle alike, so `*` leaves out the relocations and debugging sections that only some of them have.
+Arguments WithSameShuffle(const Arguments& given) {
+  constexpr std::string_view kShuffleAll = "--shuffle-sections=*=";
+  Arguments result;
+  for (const std::string& argument : given) {
+    if (!argument.starts_with(kShuffleAll)) {
+      result.push_back(argument);
+      continue;
+    }
+    for (const char* kind : {"text", "rodata", "data", "bss", "init_array", "fini_array"})
+      result.push_back(fmt::format("--shuffle-sections=.{}*={}", kind, argument.substr(kShuffleAll.size())));
+  }
+  return result;
+}
+
+Result<int> Link(std::span<const char* const> arguments) {
+  const Toolchain toolchain = Toolchain::AroundThisExecutable(2);
+  const Arguments given = WithSameShuffle(TRY(ExpandResponseFiles(arguments)));
+  const std::string flags_file = "@" + toolchain.SupportFile("link_flags.txt");
+  const Arguments usual_flags = TRY(ExpandResponseFiles(std::array{flags_file.c_str()}));
+  const LinkCommand command = MakeLinkCommand(toolchain, usual_flags, given);
+  if (!command.program) return RunLld(command.arguments);
+
+  const ScratchFolder scratch = TRY(ScratchFolder::In(std::filesystem::absolute(*command.program).parent_path()));
+  const std::filesystem::path map_file = scratch.path() / "map";
+  const auto link = [&](const Arguments& flags, const Arguments& more, std::optional<llvm::StringRef> printed = {}) {
+    Arguments all = MakeLinkCommand(toolchain, flags, given).arguments;
+    all.insert(all.end(), more.begin(), more.end());
+    return RunLld(all, printed);
+  };
+  Namesakes namesakes(toolchain, usual_flags);
+  const std::string trace_file = scratch.path() / "trace";
+  const Arguments quietly = {"--unresolved-symbols=ignore-all", "--no-warnings", "-o", scratch.path() / "trial"};
+  if (const int exit_code = TRY(link(namesakes.TrialFlags(), quietly, trace_file))) return exit_code;
+  std::ifstream trace(trace_file);
+  for (std::string line; std::getline(trace, line);) namesakes.Note(line);
+  const Arguments flags = namesakes.SparingFlags();
+  // This link has the program's own name and inputs, so it is the one to write any list of dependencies.
+  const Arguments with_relocations = {"--unresolved-symbols=ignore-all", "--no-warnings", "--emit-relocs",
+                                      "--strip-debug"};
+  if (const int exit_code = TRY(link(flags, with_relocations, trace_file))) return exit_code;
+  const std::string labels = scratch.path() / "labels.ld";
+  const std::string aside = "--dependency-file=" + (scratch.path() / "dependencies").string();
+  const Result<Bytes> layout = Inspect(*command.program, [&](const ElfFile& program) -> Result<Bytes> {
+    if (!(std::ofstream(labels) << ScriptForLabels(program) << std::flush)) return FailWithErrno(labels);
+    return LayoutOf(program);
+  });
+  unlink(command.program->c_str());  // It would pass for up to date, should the next link fail.
+  TRY(layout);
+  if (const int exit_code = TRY(link(flags, {labels, aside, "-Map=" + map_file.string()}))) return exit_code;
+  if (TRY(Inspect(*command.program, LayoutOf)) != *layout) {
+    unlink(command.program->c_str());
+    return Fail(
+        ErrorKind::kBadInput,
+        "two links of the program put its code in different places; give --shuffle-sections a seed other than 0");
+  }
+  // lld writes only the last map that it is asked for.
+  if (std::ranges::any_of(given, AsksForMap)) {
+    if (const int exit_code = TRY(link(flags, {labels, aside}))) return exit_code;
+  }
+  // It has every symbol's name spelt out, and so is no small file.
+  const auto text = llvm::MemoryBuffer::getFile(map_file.string());
+  if (!text) return Fail(ErrorKind::kUnavailable, "{}: {}", map_file.native(), text.getError().message());
+  TRY(ReverseOldConstructors(*command.program, (*text)->getBuffer()));
+  TRY(StampProgram(*command.program));
+  return 0;
+}
+
+}  // namespace
+}  // namespace tine
+
+int main(int argc, char** argv) {
+  const tine::Result<int> exit_code = tine::Link({argv + 1, argv + argc});
+  if (!exit_code) fmt::print(stderr, "tine-ld: {}\n", exit_code.error().message);
+  return exit_code.value_or(1);
+}

@@ -1,0 +1,184 @@
+#include "toolchain/compiler/pass/library_reports.h"
+
+#include <llvm/ADT/SmallVectorExtras.h>
+#include <llvm/IR/IRBuilder.h>
+#include <llvm/IR/InstIterator.h>
+#include <llvm/IR/Module.h>
+
+namespace tine {
+namespace {
+
+// Starts of mangled names: the members of those classes that are not const, and two const ones that fill a cache.
+constexpr llvm::StringLiteral kStreamMembers[] = {"_ZNSt8ios_base",
+                                                  "_ZNSt9basic_ios",
+                                                  "_ZNSt15basic_streambuf",
+                                                  "_ZNSt13basic_filebuf",
+                                                  "_ZNSt13basic_istream",
+                                                  "_ZNSt13basic_ostream",
+                                                  "_ZNSt14basic_iostream",
+                                                  "_ZNSt14basic_ifstream",
+                                                  "_ZNSt14basic_ofstream",
+                                                  "_ZNSt13basic_fstream",
+                                                  "_ZNSi",
+                                                  "_ZNSo",
+                                                  "_ZNSd",
+                                                  "_ZNKSt5ctypeIcE6narrow"};
+// Parts of the names of those that change their argument too.
+constexpr llvm::StringLiteral kExchanges[] = {"4swapE", "4moveE", "aSEO", "C1EO", "C2EO"};
+// Of a facet's virtual functions, which the program may override. The library gives the first kind its own caches to
+// fill, and the second a filebuf's state.
+constexpr llvm::StringLiteral kFillers[] = {"8do_widenE", "9do_narrowE"};
+constexpr llvm::StringLiteral kConverters[] = {"5do_inER", "6do_outER", "10do_unshiftER", "9do_lengthER"};
+constexpr llvm::StringLiteral kString = "_ZNSt7__cxx1112basic_stringI";
+constexpr llvm::StringLiteral kVector = "_ZNSt6vectorI";
+constexpr llvm::StringLiteral kRelocate = "_ZSt14__relocate_a_1I";
+constexpr llvm::StringLiteral kShrink = "16_M_shrink_to_fitEv";
+constexpr llvm::StringLiteral kMovingBuffer = "__tine_moving_buffer";
+
+bool HasAnyOf(llvm::StringRef name, llvm::ArrayRef<llvm::StringLiteral> parts) {
+  return llvm::any_of(parts, [&](llvm::StringRef part) { return name.contains(part); });
+}
+
+bool IsPointer(const llvm::Function& function, unsigned argument) {
+  return argument < function.arg_size() && function.getArg(argument)->getType()->isPointerTy();
+}
+
+llvm::StringRef CalleeOf(const llvm::Instruction& instruction) {
+  const auto* call = llvm::dyn_cast<llvm::CallBase>(&instruction);
+  return call == nullptr || call->getCalledFunction() == nullptr ? "" : call->getCalledFunction()->getName();
+}
+
+// Whether a vector has Boost's kind of pointer, which holds its distance from what it points to. Its `_M_deallocate` is
+// given a copy of one.
+bool HasOffsetPointers(const llvm::Function& member) {
+  // A member that frees nothing itself has only the class's name to go by.
+  const llvm::StringRef type = member.getName().drop_front(kVector.size());
+  const llvm::Function* destructor =
+      member.getParent()->getFunction(("_ZNSt12_Vector_baseI" + type.substr(0, type.rfind(kShrink)) + "D2Ev").str());
+  return llvm::any_of(llvm::instructions(destructor != nullptr ? *destructor : member), [](const auto& instruction) {
+    if (!CalleeOf(instruction).contains("13_M_deallocateE")) return false;
+    const auto& call = llvm::cast<llvm::CallBase>(instruction);
+    const auto* copy = call.arg_size() == 3 ? llvm::dyn_cast<llvm::AllocaInst>(call.getArgOperand(1)) : nullptr;
+    const auto* type = copy == nullptr ? nullptr : llvm::dyn_cast<llvm::StructType>(copy->getAllocatedType());
+    return type != nullptr && type->hasName() && type->getName().starts_with("class.boost::interprocess::offset_ptr");
+  });
+}
+
+// Each of these containers has its allocator's state, if any, and then the pointer to its buffer. A string's length
+// follows that, or a vector's end.
+void ReportBufferOf(llvm::Function& member, llvm::Instruction& before) {
+  llvm::StringRef name = member.getName();
+  const bool is_string = name.consume_front(kString);
+  const bool is_bits = name.starts_with("_ZNSt6vectorIb");
+  const std::uint64_t usual_bytes = is_string ? 32 : is_bits ? 40 : 24;
+  const std::uint64_t size_bytes =
+      std::max({usual_bytes, member.getParamDereferenceableBytes(0), member.getParamDereferenceableOrNullBytes(0)});
+  llvm::IRBuilder<> builder(&before);
+  const auto load = [&](llvm::Type* type, std::uint64_t offset) -> llvm::Value* {
+    llvm::Value* field =
+        builder.CreateConstGEP1_64(builder.getInt8Ty(), member.getArg(0), size_bytes - usual_bytes + offset);
+    if (is_string || !HasOffsetPointers(member)) return builder.CreateLoad(type, field);
+    llvm::Value* distance = builder.CreateLoad(builder.getInt64Ty(), field);
+    llvm::Value* address = builder.CreateAdd(builder.CreatePtrToInt(field, builder.getInt64Ty()), distance);
+    llvm::Value* is_null = builder.CreateICmpEQ(distance, builder.getInt64(1));
+    return builder.CreateIntToPtr(builder.CreateSelect(is_null, builder.getInt64(0), address), type);
+  };
+  llvm::Value* buffer = load(builder.getPtrTy(), 0);
+  if (!is_string) {
+    llvm::Value* end = load(builder.getPtrTy(), is_bits ? 32 : 8);
+    return Report(builder, kMovingBuffer, {buffer, builder.CreatePtrDiff(builder.getInt8Ty(), end, buffer)});
+  }
+  const int character_bytes = name.starts_with("w") || name.starts_with("Di") ? 4 : name.starts_with("Ds") ? 2 : 1;
+  const auto bytes = [&](llvm::Value* count) { return builder.CreateMul(count, builder.getInt64(character_bytes)); };
+  llvm::Value* length = load(builder.getInt64Ty(), 8);
+  if (!name.contains("9_M_mutateEmm")) return Report(builder, kMovingBuffer, {buffer, bytes(length)});
+  // Its first two arguments say which characters are replaced, and those go nowhere.
+  llvm::Value* tail = builder.CreateAdd(member.getArg(1), member.getArg(2));
+  Report(builder, kMovingBuffer, {buffer, bytes(member.getArg(1))});
+  Report(builder, kMovingBuffer,
+         {builder.CreateGEP(builder.getInt8Ty(), buffer, bytes(tail)), bytes(builder.CreateSub(length, tail))});
+}
+
+void ReportGrowth(llvm::Function& function) {
+  constexpr llvm::StringLiteral kGrowers[] = {
+      "17_M_realloc_insert", "17_M_default_append", "14_M_fill_insert", "15_M_range_insert", "13_M_insert_aux",
+      "15_M_insert_range",   "13_M_reallocate",     "7reserveE",        "9_M_mutateE",       kShrink};
+  if (!HasAnyOf(function.getName(), kGrowers)) return;
+  for (llvm::Instruction& instruction : llvm::instructions(function)) {
+    if (HasAnyOf(CalleeOf(instruction), {"13_M_deallocateE", "10_M_disposeEv", "10_M_destroyEm", "8_S_do_itE"}))
+      ReportBufferOf(function, instruction);
+  }
+}
+
+// A vector with any other kind of pointer moves its elements one by one, if nothing can throw, and there their
+// addresses are plain.
+void ReportRelocation(llvm::Function& function) {
+  for (llvm::Instruction& instruction : llvm::instructions(function)) {
+    if (!CalleeOf(instruction).starts_with("_ZSt19__relocate_object_aI")) continue;
+    auto& call = llvm::cast<llvm::CallBase>(instruction);
+    // It gives the allocator's `construct` a reference to the element, which has its size.
+    for (const llvm::Instruction& inner : llvm::instructions(*call.getCalledFunction())) {
+      if (!CalleeOf(inner).contains("9constructI") || call.arg_size() != 3) continue;
+      const auto& construct = llvm::cast<llvm::CallBase>(inner);
+      llvm::IRBuilder<> builder(&call);
+      Report(
+          builder, kMovingBuffer,
+          {call.getArgOperand(1), builder.getInt64(construct.getParamDereferenceableBytes(construct.arg_size() - 1))});
+    }
+  }
+}
+
+// As in `other.descriptor = -1`, or `std::swap(descriptor, other.descriptor)`.
+bool ResetsANumber(const llvm::Instruction& instruction) {
+  if (const auto* store = llvm::dyn_cast<llvm::StoreInst>(&instruction))
+    return llvm::isa<llvm::ConstantInt>(store->getValueOperand());
+  llvm::StringRef callee = CalleeOf(instruction);
+  return (callee.consume_front("_ZSt4swapI") || callee.consume_front("_ZSt8exchangeI")) &&
+         llvm::StringRef("bcahstijlmxy").contains(callee.front());
+}
+
+}  // namespace
+
+void Report(llvm::IRBuilder<>& builder, llvm::StringRef name, llvm::ArrayRef<llvm::Value*> arguments) {
+  const auto types = llvm::map_to_vector(arguments, [](const llvm::Value* value) { return value->getType(); });
+  auto* type = llvm::FunctionType::get(builder.getVoidTy(), types, /*isVarArg=*/false);
+  llvm::CallInst* call =
+      builder.CreateCall(builder.GetInsertBlock()->getModule()->getOrInsertFunction(name, type), arguments);
+  call->setDoesNotThrow();
+  call->setOnlyAccessesInaccessibleMemory();
+  call->addFnAttr(llvm::Attribute::WillReturn);
+  call->addParamAttr(0, llvm::Attribute::NoCapture);
+}
+
+void ReportMoves(llvm::Function& function) {
+  const llvm::StringRef name = function.getName();
+  if (function.isDeclaration() || !IsPointer(function, 0)) return;
+  if (name.starts_with(kVector) || name.starts_with(kString)) return ReportGrowth(function);
+  if (name.starts_with(kRelocate) && !name.drop_front(kRelocate.size()).starts_with("P"))
+    return ReportRelocation(function);
+  if (name.starts_with("_ZNS") || function.arg_size() != 2 || !IsPointer(function, 1) ||
+      !HasAnyOf(name, {"C2EOS", "aSEOS"}))
+    return;
+  if (llvm::none_of(llvm::instructions(function), ResetsANumber)) return;
+  llvm::IRBuilder<> builder(&*function.getEntryBlock().getFirstNonPHIOrDbgOrAlloca());
+  Report(builder, "__tine_moved_from",
+         {function.getArg(1), builder.getInt64(function.getArg(1)->getDereferenceableBytes())});
+}
+
+void ReportLibraryUse(llvm::Function& function) {
+  const llvm::StringRef name = function.getName();
+  const bool is_member = llvm::any_of(kStreamMembers, [&](llvm::StringRef start) { return name.starts_with(start); }) ||
+                         (name.starts_with("_ZNKSt9basic_ios") && name.ends_with("4fillEv"));
+  const bool converts = HasAnyOf(name, kConverters);
+  if (function.isDeclaration() || (!is_member && !converts && !HasAnyOf(name, kFillers))) return;
+  const unsigned self = function.hasStructRetAttr() || converts ? 1 : 0;
+  if (!IsPointer(function, self)) return;
+  llvm::IRBuilder<> builder(&*function.getEntryBlock().getFirstNonPHIOrDbgOrAlloca());
+  Report(builder, "__tine_library_used", function.getArg(self));
+  const unsigned last = function.arg_size() - 1;
+  if (last > self && IsPointer(function, last) && HasAnyOf(name, kExchanges)) {
+    Report(builder, "__tine_library_used", function.getArg(last));
+  }
+}
+
+}  // namespace tine

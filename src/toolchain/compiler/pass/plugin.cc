@@ -1,0 +1,124 @@
+// The plugin that tine-c++ loads into clang. It instruments the code that the optimiser has finished with, at every -O
+// level, so it neither hinders an optimisation nor can be undone by one.
+
+#include <llvm/BinaryFormat/Dwarf.h>
+#include <llvm/IR/DebugInfoMetadata.h>
+#include <llvm/Passes/PassBuilder.h>
+#include <llvm/Passes/PassPlugin.h>
+#include <llvm/Support/CommandLine.h>
+
+#include "toolchain/compiler/pass/assembly.h"
+#include "toolchain/compiler/pass/captures.h"
+#include "toolchain/compiler/pass/copies.h"
+#include "toolchain/compiler/pass/facet_ids.h"
+#include "toolchain/compiler/pass/library_calls.h"
+#include "toolchain/compiler/pass/library_reports.h"
+#include "toolchain/compiler/pass/marks.h"
+#include "toolchain/compiler/pass/number_uses.h"
+#include "toolchain/compiler/pass/shared_definitions.h"
+#include "toolchain/compiler/pass/stream_buffers.h"
+#include "toolchain/compiler/pass/ticks.h"
+#include "toolchain/compiler/pass/visible_stores.h"
+#include "toolchain/compiler/pass/whole_variables.h"
+
+namespace tine {
+namespace {
+
+llvm::cl::opt<bool> with_marks("tine-marks", llvm::cl::desc("Mark every store"), llvm::cl::init(true));
+
+// A class lists no instances of its templates, and one that is optimised away is described nowhere. But `peek` must
+// know that the class has an operator[] of its own. So the file keeps a type that is only a name: see dwarf/type.cc.
+void NoteIndexTemplate(const llvm::Function& function) {
+  const llvm::DISubprogram* definition = function.getSubprogram();
+  if (definition == nullptr || !definition->getName().starts_with("operator[]<") || !definition->getScope()) return;
+  llvm::DICompileUnit* unit = definition->getUnit();
+  const std::string name = "__tine_own_index_of_" + definition->getScope()->getName().str();
+  auto* note = llvm::DIBasicType::get(function.getContext(), llvm::dwarf::DW_TAG_unspecified_type, name);
+  if (unit == nullptr || llvm::is_contained(unit->getRetainedTypes(), note)) return;
+  llvm::SmallVector<llvm::Metadata*> types(unit->getRetainedTypes().begin(), unit->getRetainedTypes().end());
+  types.push_back(note);
+  unit->replaceRetainedTypes(llvm::MDTuple::get(function.getContext(), types));
+}
+
+// Runs before inlining, while functions still have their names.
+struct PreparePass : llvm::PassInfoMixin<PreparePass> {
+  static bool isRequired() { return true; }
+
+  static llvm::PreservedAnalyses run(llvm::Module& module, llvm::ModuleAnalysisManager& /*analyses*/) {
+    if (with_marks) KeepLibraryCalls(module);
+    NumberFacetsAtStart(module);
+    ExportUses(module);
+    const NumberUses numbers(module);
+    for (llvm::Function& function : module) {
+      NoteIndexTemplate(function);
+      ExemptReferenceCounts(function);
+      ReportStreamBufferUse(function);
+      if (with_marks) ReportLibraryUse(function);
+      ReportMoves(function);
+      ReportReleases(function);
+      ReportClosure(function, numbers);
+    }
+    return llvm::PreservedAnalyses::none();
+  }
+};
+
+struct KeepWholePass : llvm::PassInfoMixin<KeepWholePass> {
+  static bool isRequired() { return true; }
+
+  static llvm::PreservedAnalyses run(llvm::Module& module, llvm::ModuleAnalysisManager& /*analyses*/) {
+    KeepVariablesWhole(module);
+    return llvm::PreservedAnalyses::none();
+  }
+};
+
+struct HidePass : llvm::PassInfoMixin<HidePass> {
+  static bool isRequired() { return true; }
+
+  static llvm::PreservedAnalyses run(llvm::Module& module, llvm::ModuleAnalysisManager& /*analyses*/) {
+    HideUnreadVariables(module);
+    return llvm::PreservedAnalyses::none();
+  }
+};
+
+struct InstrumentPass : llvm::PassInfoMixin<InstrumentPass> {
+  static bool isRequired() { return true; }
+
+  static llvm::PreservedAnalyses run(llvm::Module& module, llvm::ModuleAnalysisManager& analyses) {
+    auto& function_analyses = analyses.getResult<llvm::FunctionAnalysisManagerModuleProxy>(module).getManager();
+    CloneCopiers(module);
+    // Planned first, because a volatile mark makes a loop harder to reason about, and a tick must not be marked.
+    const TickPlan ticks = PlanTicks(module, function_analyses);
+    for (llvm::Function& function : module) ReportCopies(function);
+    if (with_marks) {
+      for (llvm::Function& function : module) AddMarks(function);
+      RedirectLibraryCalls(module);
+    }
+    AddTicks(module, ticks);
+    for (llvm::Function& function : module) VouchForCode(function);
+    AddTicksToAssembly(module);
+    SeparateSharedDefinitions(module, with_marks);
+    return llvm::PreservedAnalyses::none();
+  }
+};
+
+template <class Pass>
+void Add(llvm::ModulePassManager& passes, llvm::OptimizationLevel /*level*/) {
+  passes.addPass(Pass());
+}
+
+template <class Pass>
+void AddIfOptimised(llvm::ModulePassManager& passes, llvm::OptimizationLevel level) {
+  if (level != llvm::OptimizationLevel::O0) passes.addPass(Pass());
+}
+
+}  // namespace
+}  // namespace tine
+
+extern "C" llvm::PassPluginLibraryInfo llvmGetPassPluginInfo() {
+  return {LLVM_PLUGIN_API_VERSION, "tine", "1", [](llvm::PassBuilder& builder) {
+            builder.registerPipelineStartEPCallback(tine::Add<tine::PreparePass>);
+            builder.registerPipelineStartEPCallback(tine::AddIfOptimised<tine::KeepWholePass>);
+            builder.registerOptimizerLastEPCallback(tine::AddIfOptimised<tine::HidePass>);
+            builder.registerOptimizerLastEPCallback(tine::Add<tine::InstrumentPass>);
+          }};
+}

@@ -1,0 +1,41 @@
+#include "toolchain/compiler/pass/stream_buffers.h"
+
+#include <llvm/IR/IRBuilder.h>
+#include <llvm/IR/Module.h>
+
+namespace tine {
+namespace {
+
+// Ends of mangled names, narrow and wide. They match thunks too, whose `this` is the one that a stream points to.
+constexpr llvm::StringLiteral kPuts[] = {"8overflowEi", "8overflowEj", "6xsputnEPKcl", "6xsputnEPKwl"};
+constexpr llvm::StringLiteral kSync = "4syncEv";
+
+// Clang gives `unnamed_addr` to virtual functions, and to no others that could have these names.
+bool MayOverride(const llvm::Function& function) {
+  return !function.isDeclaration() && function.hasGlobalUnnamedAddr() && function.getReturnType()->isIntegerTy() &&
+         !function.arg_empty() && function.getArg(0)->getType()->isPointerTy();
+}
+
+void CallBefore(llvm::Instruction& instruction, llvm::StringRef name) {
+  llvm::Function& function = *instruction.getFunction();
+  llvm::IRBuilder<> builder(&instruction);
+  const auto callee = function.getParent()->getOrInsertFunction(name, builder.getVoidTy(), builder.getPtrTy());
+  builder.CreateCall(callee, function.getArg(0))->setDoesNotThrow();
+}
+
+}  // namespace
+
+void ReportStreamBufferUse(llvm::Function& function) {
+  const llvm::StringRef name = function.getName();
+  const bool puts = llvm::any_of(kPuts, [&](llvm::StringRef put) { return name.ends_with(put); });
+  if ((!puts && !name.ends_with(kSync)) || !MayOverride(function)) return;
+  // As it returns, because each of these may call the others.
+  for (llvm::BasicBlock& block : function) {
+    if (!llvm::isa<llvm::ReturnInst>(block.getTerminator())) continue;
+    llvm::Instruction* tail_call = block.getTerminatingMustTailCall();
+    CallBefore(tail_call != nullptr ? *tail_call : *block.getTerminator(),
+               puts ? "__tine_buffer_took_text" : "__tine_buffer_synced");
+  }
+}
+
+}  // namespace tine

@@ -1,0 +1,94 @@
+#include "toolchain/guest/borrowed_objects.h"
+
+#include <unistd.h>
+
+#include <cstdlib>
+#include <ios>
+
+#include "toolchain/guest/exit.h"
+#include "toolchain/guest/gate.h"
+#include "toolchain/guest/image.h"
+#include "toolchain/guest/malloc.h"
+#include "toolchain/guest/streams.h"
+
+namespace tine::guest {
+namespace {
+
+constinit const char* random_state = nullptr;  // The last array that initstate or setstate accepted.
+constinit Address random_state_end = 0;
+
+constexpr ClaimKind kRandomArray = {.is_sound = [](Address) { return true; }, .forget = [](Address) {}};
+
+// Only the generator of rand and random is private. The program may have others.
+int NoteRandomState(int status, const char* state, const random_data* generator) {
+  if (status != 0 || !LibraryData().Contains(AddressOf(generator))) return status;
+  random_state = state;
+  random_state_end = AddressOf(generator->state + std::max(generator->rand_deg, 1));
+  return status;
+}
+
+Address VtableAt(Address object) { return *reinterpret_cast<const Address*>(object); }
+
+}  // namespace
+
+BorrowedObjects::BorrowedObjects() {
+  for (const std::ios* stream : StandardStreams()) {
+    if (stream == nullptr) continue;
+    Add(stream->rdbuf(), true, "the buffer that was given to a standard stream's rdbuf()");
+    Add(stream->tie(), true, "the stream that was given to a standard stream's tie()");
+  }
+  for (const auto& [filebuf, stream] : ForkedFileStreams()) {
+    Add(stream->tie(), true, "the stream that was given to a file stream's tie()", filebuf);
+  }
+  Add(random_state, false, "the array that was given to initstate or setstate");
+  Add(environ, false, "the list that environ points to");
+  for (char** variable = environ; variable != nullptr && *variable != nullptr; ++variable) {
+    Add(*variable, false, "a string that was given to putenv");
+  }
+}
+
+void BorrowedObjects::Add(const void* object, bool has_vtable, const char* description, Address filebuf) {
+  const Address address = AddressOf(object);
+  if (address == 0 || LibraryData().Contains(address)) return;
+  objects_.push_back({address, has_vtable ? VtableAt(address) : 0, description, filebuf});
+}
+
+void BorrowedObjects::CheckNotIn(Address freed) const {
+  for (const Borrowed& borrowed : objects_) {
+    if (borrowed.object >= freed && borrowed.object - freed < AllocatedBytesAt(freed)) FailIfInUse(borrowed);
+  }
+}
+
+void BorrowedObjects::CheckNoneWasDestroyed() const {
+  for (const Borrowed& borrowed : objects_) {
+    if (borrowed.vtable != 0 && VtableAt(borrowed.object) != borrowed.vtable) FailIfInUse(borrowed);
+  }
+}
+
+void BorrowedObjects::FailIfInUse(const Borrowed& borrowed) {
+  if (borrowed.filebuf != 0 && !IsForkedFileStream(borrowed.filebuf)) return;  // The child destroyed both.
+  FailTask(PrivateString("a child destroyed ") + borrowed.description +
+           ", which its parent still uses: take it back in the parent before the join, or destroy it there");
+}
+
+Address RemoveRandomArray(RangeSet& kept, Claims& claims) {
+  const Range array = {AddressOf(random_state), random_state_end};
+  return !array.empty() && claims.Add(kRandomArray, array.begin, {&array, 1}, {}, kept) ? array.begin : 0;
+}
+
+// What initstate and setstate call: a program may use those two names for something else. The references are weak so
+// that they draw nothing into a program.
+extern "C" {
+
+[[gnu::weak]] int __real___initstate_r(unsigned seed, char* state, std::size_t size_bytes, random_data* generator);
+int __wrap___initstate_r(unsigned seed, char* state, std::size_t size_bytes, random_data* generator) {
+  return NoteRandomState(__real___initstate_r(seed, state, size_bytes, generator), state, generator);
+}
+
+[[gnu::weak]] int __real___setstate_r(char* state, random_data* generator);
+int __wrap___setstate_r(char* state, random_data* generator) {
+  return NoteRandomState(__real___setstate_r(state, generator), state, generator);
+}
+
+}  // extern "C"
+}  // namespace tine::guest

@@ -1,0 +1,235 @@
+// The parent's side of fork and join.
+#include "tine/detail/children.h"
+
+#include <xmmintrin.h>
+
+#include <algorithm>
+#include <array>
+#include <cfenv>
+#include <cstring>
+#include <optional>
+
+#include "tine/tine.h"
+#include "toolchain/guest/borrowed_objects.h"
+#include "toolchain/guest/closures.h"
+#include "toolchain/guest/exit.h"
+#include "toolchain/guest/freed_places.h"
+#include "toolchain/guest/gate.h"
+#include "toolchain/guest/linux/descriptors.h"
+#include "toolchain/guest/locales.h"
+#include "toolchain/guest/malloc.h"
+#include "toolchain/guest/numbers.h"
+#include "toolchain/guest/options.h"
+#include "toolchain/guest/stream_indices.h"
+#include "toolchain/guest/streams.h"
+#include "toolchain/guest/task.h"
+#include "toolchain/guest/will.h"
+
+namespace tine::guest {
+namespace {
+
+using abi::JoinReport;
+using abi::kWantsIndices;
+
+void DestroyClosure(const detail::Body& body) {
+  if (body.destroy != nullptr) body.destroy(body.closure);
+}
+
+PrivateVector<abi::Reducer> CheckOptions(const detail::Body& body, const ForkOptions& options) try {
+  if (!options.keep.all && body.returns == detail::Returns::kHeapObject) {
+    throw std::invalid_argument("tine: a child forked with only(...) must return a trivially copyable value");
+  }
+  return CheckedReducers(options.reduce);
+} catch (...) {
+  DestroyClosure(body);
+  throw;
+}
+
+// A cap of 0 is none.
+std::int64_t CapOr(std::uint64_t cap, std::int64_t otherwise, std::int64_t most) {
+  return cap == 0 ? otherwise : std::cmp_less(cap, most) ? static_cast<std::int64_t>(cap) : most;
+}
+
+// With the x87's exception flags added: fetestexcept asks both units, and only this one's can be set without a trap.
+std::uint32_t Mxcsr() { return _mm_getcsr() | std::fetestexcept(FE_ALL_EXCEPT); }
+
+std::uint16_t X87Control() {
+  std::uint16_t control = 0;
+  asm volatile("fnstcw %0" : "=m"(control));
+  return control;
+}
+
+void StartChildren(std::uint64_t count, const detail::Body& body, const ForkOptions& options,
+                   std::span<const abi::Reducer> reducers, ClosureNotes notes) {
+  if (task.depth + 1 >= abi::kMaxDepth) {
+    FailTask("forks are nested more than " + NumberText(abi::kMaxDepth - 1) + " deep");
+  }
+  NoteInHistory(AddressOf(__builtin_frame_address(0)));
+  NoteInHistory(reinterpret_cast<Address>(body.run));
+  NoteInHistory(count);
+  FlushStreams();
+  if (!task.heap.has_children() && task.copied_own.made()) task.copied_own->Clear();
+  const std::uint64_t first_child = std::exchange(task.children_forked, task.children_forked + count);
+  Fork planned = {.first_child = first_child,
+                  .count = count,
+                  .body = body,
+                  .keep = Ranges(PrivateMemory()),
+                  .true_bools = BoolsThatStartTrue(options.reduce),
+                  .keeps_heap = options.keep.all,
+                  .wants_copies = MindsCopies(),
+                  .heap_budget_bytes = CapOr(options.heap_bytes, task.heap.budget_bytes(), task.heap.budget_bytes()),
+                  .tick_cap = CapOr(options.max_ticks, task.tick_cap, kNoTickCap),
+                  .mxcsr = Mxcsr(),
+                  .x87_control = X87Control()};
+  const Ranges watched = ChooseWhatIsKept(options, planned);  // It may allocate, so before any addresses are lent.
+  planned.loan = task.heap.space().BeginFork(options.keep.all ? count : 0);
+  for (const abi::Reducer& reducer : reducers) planned.reduced_places.push_back(reducer.place.begin);
+  RememberClosure(planned, std::move(notes));
+  WatchReducedPlaces(planned);
+  const Fork& fork = task.forks->emplace(first_child, std::move(planned)).first->second;
+  const std::uint64_t own_cap = task.tick_cap == kNoTickCap ? 0 : task.tick_cap;
+  CallNode(Call::kFork, abi::Fork{first_child, count, AddressOf(&fork), ArrayOf(watched), ArrayOf(reducers), own_cap});
+}
+
+void Retire(Fork& fork) {
+  const detail::Body body = fork.body;
+  const ForkNumber number = fork.loan.fork;
+  UnwatchReducedPlaces(fork);
+  SettleClosure(fork);
+  task.forks->erase(std::uint64_t{fork.first_child});
+  task.heap.space().EndFork(number);
+  DestroyClosure(body);
+}
+
+// Null if all its children have been joined.
+Fork* FindFork(std::uint64_t first_child) {
+  const auto fork = task.forks->find(first_child);
+  return fork == task.forks->end() ? nullptr : &fork->second;
+}
+
+struct Report {
+  std::uint64_t index;
+  JoinReport::Kind kind;
+  std::span<const char> bytes;
+};
+
+PrivateVector<Report> SplitReports(std::span<const char> answer) {
+  PrivateVector<Report> reports;
+  while (!answer.empty()) {
+    const auto& header = *reinterpret_cast<const JoinReport*>(answer.data());
+    reports.push_back({header.index, header.kind, answer.subspan(sizeof(header), header.size)});
+    answer = answer.subspan(sizeof(header) + RoundUp(header.size, 8));
+  }
+  return reports;
+}
+
+void AddFailure(std::vector<TaskFailed>& failures, const Fork& fork, const Report& report) {
+  const UncappedHeap uncapped;
+  const PrivateString name = TaskName() + "." + NumberText(fork.first_child + report.index);
+  failures.emplace_back(std::string(report.bytes.begin(), report.bytes.end()), std::string(name), report.index);
+}
+
+PrivateVector<char> CallJoin(abi::Join join) {
+  std::array<char, 256> room;
+  join.room = ArrayOf(room);
+  const std::uint64_t size_bytes = CallNode(Call::kJoin, join);
+  if (size_bytes > room.size()) return TakeAnswer(size_bytes);
+  return PrivateVector<char>(room.begin(), room.begin() + size_bytes);
+}
+
+Range GrantIndices(std::uint64_t wanted) {
+  if (wanted < abi::kWantsFacet) return TakeStreamIndices(wanted);
+  const std::uint64_t index = IndexOfFacet(wanted - abi::kWantsFacet);
+  return {index, index + 1};
+}
+
+// Joins the children up to `end`. Returns those that failed.
+std::vector<TaskFailed> JoinUpTo(Fork& fork, std::uint64_t end, std::span<std::byte> value) {
+  CheckReducedPlacesExist(fork);
+  FlushStreams();
+  BeforeJoiningText();
+  const BorrowedObjects borrowed;
+  AddressSpace& space = task.heap.space();
+  std::vector<TaskFailed> failures;
+  std::optional<Range> grant;
+  std::int64_t gained_bytes = 0;
+  while (fork.joined < end) {
+    const PrivateVector<char> answer =
+        CallJoin({fork.first_child, end - fork.joined, grant.has_value(), grant.value_or(Range{})});
+    const PrivateVector<Report> reports = SplitReports(answer);
+    const bool stopped = !reports.empty() && reports.back().kind == JoinReport::kNeedsHeap;
+    const std::uint64_t joined = stopped ? reports.back().index : end;
+    if (joined != fork.joined) space.TakeBack(fork.loan, std::exchange(fork.joined, joined), joined);
+
+    // Nothing may be allocated until all that the children kept is known.
+    for (const Report& report : reports) {
+      if (report.kind != JoinReport::kMessage) continue;
+      const std::int64_t budget_bytes = task.heap.budget_bytes();
+      std::ranges::copy(std::as_bytes(ExecuteWill(fork, report.bytes, borrowed)).first(value.size()), value.begin());
+      gained_bytes += budget_bytes - task.heap.budget_bytes();
+    }
+    borrowed.CheckNoneWasDestroyed();
+    RegisterJoinedExitHandlers();
+    for (const Report& report : reports) {
+      if (report.kind == JoinReport::kFailed) AddFailure(failures, fork, report);
+    }
+    if (!stopped) continue;
+    const auto wanted = *reinterpret_cast<const std::uint64_t*>(reports.back().bytes.data());
+    grant = wanted >= kWantsIndices ? GrantIndices(wanted - kWantsIndices) : space.Grant(fork.loan, wanted);
+  }
+  if (AfterJoiningText()) ForgetStandardPositions();
+  if (end == fork.count) Retire(fork);
+  // Each child may use all that its parent had left, since none sees what its siblings take.
+  if (gained_bytes > 0 && task.heap.budget_bytes() < 0) throw HeapCapPassed(std::move(failures));
+  return failures;
+}
+
+void CheckParentIs(std::uint64_t parent) {
+  if (parent != task.identity) throw std::logic_error("tine: only the task that forked a child can join it");
+}
+
+}  // namespace
+}  // namespace tine::guest
+
+namespace tine::detail {
+
+using guest::task;
+
+Children::Children(std::size_t count, const Body& body, const ForkOptions& options)
+    : name_{task.identity, task.children_forked, count} {
+  guest::ClosureNotes notes = guest::TakeClosureNotes();
+  const auto reducers = guest::CheckOptions(body, options);
+  if (count == 0) {
+    guest::DestroyClosure(body);
+  } else {
+    guest::StartChildren(count, body, options, reducers, std::move(notes));
+  }
+}
+
+Children::~Children() {
+  if (name_.count == 0 || name_.parent != task.identity) return;
+  guest::Fork* fork = guest::FindFork(name_.first_child);
+  if (fork == nullptr) return;
+  guest::CallNode(abi::Call::kAbandon, name_.first_child);
+  task.heap.space().TakeBack(fork->loan, fork->joined, fork->count);
+  guest::Retire(*fork);
+}
+
+void Children::JoinNext(std::span<std::byte> value) const {
+  if (name_.count == 0) throw std::logic_error("tine: there is no child to join");
+  guest::CheckParentIs(name_.parent);
+  guest::Fork* fork = guest::FindFork(name_.first_child);
+  if (fork == nullptr) throw std::logic_error("tine: each child has already been joined");
+  std::vector<TaskFailed> failures = guest::JoinUpTo(*fork, fork->joined + 1, value);
+  if (!failures.empty()) throw std::move(failures.front());
+}
+
+std::vector<TaskFailed> Children::JoinRest() const {
+  if (name_.count == 0) return {};
+  guest::CheckParentIs(name_.parent);
+  guest::Fork* fork = guest::FindFork(name_.first_child);
+  if (fork == nullptr) return {};
+  return guest::JoinUpTo(*fork, fork->count, {});
+}
+
+}  // namespace tine::detail

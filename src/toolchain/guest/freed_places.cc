@@ -1,0 +1,53 @@
+#include "toolchain/guest/freed_places.h"
+
+#include <algorithm>
+
+#include "toolchain/guest/exit.h"
+#include "toolchain/guest/malloc.h"
+#include "toolchain/guest/numbers.h"
+
+namespace tine::guest {
+namespace {
+
+[[noreturn]] void FailFreedPlace(const char* kind, Address place) {
+  FailTask(PrivateString(kind) + " place at 0x" + NumberText(place, 16) +
+           " was freed before the join: give a container its full size before the fork, and do not assign to it");
+}
+
+void CheckNotNamedByParent(Range freed) {
+  const Fork& origin = *task.origin;
+  const auto reduced = std::ranges::lower_bound(origin.reduced_places, freed.begin);
+  if (reduced != origin.reduced_places.end() && freed.Contains(*reduced)) FailFreedPlace("a reducer's", *reduced);
+  if (origin.keeps_heap) return;
+  const auto kept = std::ranges::upper_bound(origin.keep, freed.begin, {}, &Range::end);
+  if (kept != origin.keep.end() && kept->begin < freed.end) FailFreedPlace("only(...)'s", kept->begin);
+}
+
+}  // namespace
+
+void WatchReducedPlaces(const Fork& fork) {
+  for (const Address place : fork.reduced_places) task.reduced_places->emplace(place, fork.first_child);
+}
+
+void UnwatchReducedPlaces(const Fork& fork) {
+  for (const Address place : fork.reduced_places) task.reduced_places->erase({place, fork.first_child});
+}
+
+void NoteFreeOfPlaces(Address object) {
+  const bool has_parents = !task.is_root() && (!task.origin->reduced_places.empty() || !task.origin->keeps_heap);
+  const bool has_own = task.reduced_places.made() && !task.reduced_places->empty();
+  if (!has_parents && !has_own) return;  // Without reading the object's header, which may be on another node.
+  const Range freed = {object, object + AllocatedBytesAt(object)};
+  if (has_parents) CheckNotNamedByParent(freed);
+  if (!has_own) return;
+  auto& watched = *task.reduced_places;
+  for (auto at = watched.lower_bound({object, 0}); at != watched.end() && freed.Contains(at->first); ++at) {
+    task.forks->at(at->second).freed_place = at->first;
+  }
+}
+
+void CheckReducedPlacesExist(const Fork& fork) {
+  if (fork.freed_place != 0) FailFreedPlace("a reducer's", fork.freed_place);
+}
+
+}  // namespace tine::guest

@@ -1,0 +1,248 @@
+#include "toolchain/guest/heap/heap.h"
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+#include <optional>
+#include <utility>
+
+namespace tine::guest {
+
+constinit std::uint64_t heap_history asm("__tine_heap_history") = 0;  // See abi::kHeapHistorySymbol.
+
+void NoteInHistory(std::uint64_t value) { heap_history = (std::rotl(heap_history, 29) + value) * 0x9E3779B97F4A7C15; }
+
+namespace {
+
+std::uint64_t Noted(std::uint64_t value) {
+  NoteInHistory(value);
+  return value;
+}
+
+std::size_t SizeClassOf(std::uint64_t size_bytes) {
+  return kSizeClassOfUnits[(size_bytes + kMinAlignment - 1) / kMinAlignment];
+}
+
+// The position in its span of a live small object.
+std::optional<std::uint32_t> IndexOf(const SmallSpan* span, Address object) {
+  const SizeClass& size_class = kSizeClasses[span->size_class];
+  const std::uint32_t offset = object - reinterpret_cast<Address>(span) - size_class.first_offset;
+  const std::uint32_t index = std::uint64_t{offset} * size_class.reciprocal >> 32;
+  if (index >= size_class.count || index * size_class.size_bytes != offset) return std::nullopt;
+  if ((span->free[index / 64] >> index % 64 & 1) != 0) return std::nullopt;
+  return index;
+}
+
+LargeSpan* LargeSpanOf(Address object) {
+  auto* span = HeaderOf<LargeSpan>(object);
+  return span->kind == SpanKind::kLarge && span->object == object ? span : nullptr;
+}
+
+}  // namespace
+
+Address Heap::Allocate(std::uint64_t size_bytes) {
+  if (size_bytes > kMaxSmallBytes) [[unlikely]] {
+    return AllocateLarge(size_bytes, size_bytes, kMinAlignment, false);
+  }
+  return AllocateSmall(SizeClassOf(size_bytes));
+}
+
+Address Heap::AllocateZeroed(std::uint64_t size_bytes, std::uint64_t alignment) {
+  if (size_bytes > kMaxSmallBytes) return AllocateLarge(size_bytes, size_bytes, alignment, true);
+  const Address object = AllocateAligned(size_bytes, alignment);
+  if (object != 0) std::memset(reinterpret_cast<void*>(object), 0, size_bytes);
+  return object;
+}
+
+Address Heap::AllocateAligned(std::uint64_t size_bytes, std::uint64_t alignment) {
+  if (size_bytes <= kMaxSmallBytes) {
+    for (std::size_t size_class = SizeClassOf(size_bytes); size_class < kSizeClasses.size(); ++size_class) {
+      if ((kSizeClasses[size_class].size_bytes & (alignment - 1)) == 0) return AllocateSmall(size_class);
+    }
+  }
+  size_bytes = std::max(size_bytes, kMinAlignment);
+  return AllocateLarge(size_bytes, size_bytes, alignment, false);
+}
+
+Address Heap::AllocateGrowing(std::uint64_t size_bytes) {
+  if (size_bytes <= kMaxSmallBytes) return Allocate(size_bytes);
+  return AllocateLarge(size_bytes, size_bytes + size_bytes / 2, kMinAlignment, false);
+}
+
+[[gnu::always_inline]] inline Address Heap::AllocateSmall(std::size_t size_class) {
+  const SizeClass& sizes = kSizeClasses[size_class];
+  if (budget_bytes_ < sizes.size_bytes) return 0;
+  SmallSpan* span = spans_with_room_[size_class];
+  if (span == nullptr) [[unlikely]] {
+    span = NewSpan(size_class);
+    if (span == nullptr) return 0;
+  }
+  CheckIsFirst(span, size_class);
+  budget_bytes_ -= sizes.size_bytes;
+  ++span->live;
+  const int word = std::countr_zero(span->words_with_room);
+  const int index = word * 64 + std::countr_zero(span->free[word]);
+  span->free[word] &= span->free[word] - 1;
+  if (span->free[word] == 0) {
+    span->words_with_room &= span->words_with_room - 1;
+    if (span->words_with_room == 0) Unlist(span);
+  }
+  return Noted(reinterpret_cast<Address>(span) + sizes.first_offset + index * sizes.size_bytes);
+}
+
+Address Heap::AllocateLarge(std::uint64_t size_bytes, std::uint64_t capacity_bytes, std::uint64_t alignment,
+                            bool zeroed) {
+  if (!Affords(size_bytes) || alignment > abi::kHeap.size()) return 0;
+  const std::uint64_t most_lead_bytes = std::max(alignment, sizeof(LargeSpan));
+  const auto [extent, zero] = TakeExtent(RoundUp(most_lead_bytes + capacity_bytes, kSpanBytes), zeroed);
+  if (extent.empty()) return 0;
+  budget_bytes_ -= size_bytes;
+  const Address object = RoundUp(extent.begin + sizeof(LargeSpan), alignment);
+  *HeaderOf<LargeSpan>(object) = {SpanKind::kLarge, object, size_bytes, extent};
+  if (zeroed && !zero) std::memset(reinterpret_cast<void*>(object), 0, size_bytes);
+  Noted(size_bytes);
+  return Noted(object);
+}
+
+bool Heap::Affords(std::uint64_t size_bytes) const {
+  return size_bytes <= abi::kHeap.size() && std::cmp_less_equal(size_bytes, budget_bytes_);
+}
+
+std::uint64_t Heap::SizeOf(Address object) {
+  if (const auto* span = HeaderOf<SmallSpan>(object); span->kind == SpanKind::kSmall) {
+    return IndexOf(span, object) ? kSizeClasses[span->size_class].size_bytes : 0;
+  }
+  const LargeSpan* span = LargeSpanOf(object);
+  return span == nullptr ? 0 : span->size_bytes;
+}
+
+bool Heap::Free(Address object) {
+  Noted(object);
+  auto* span = HeaderOf<SmallSpan>(object);
+  if (span->kind != SpanKind::kSmall) [[unlikely]] {
+    return FreeLarge(object);
+  }
+  const std::optional<std::uint32_t> index = IndexOf(span, object);
+  if (!index) return false;
+  budget_bytes_ += kSizeClasses[span->size_class].size_bytes;
+  span->free[*index / 64] |= 1ULL << *index % 64;
+  span->words_with_room |= 1U << *index / 64;
+  if (!span->listed) List(span);
+  // The last span with room stays, or a loop over one object would take and release a span on each turn.
+  if (--span->live == 0 && (span->previous != nullptr || span->next != nullptr)) ReleaseSpan(span);
+  return true;
+}
+
+bool Heap::FreeLarge(Address object) {
+  LargeSpan* span = LargeSpanOf(object);
+  if (span == nullptr) return false;
+  // FreeUnseen leaves a header that looks live.
+  if (span->extent.size() / kSpanBytes >= spare_extents_.size() && space().IsPartlyFree(span->extent)) return false;
+  span->kind = SpanKind::kFreed;
+  budget_bytes_ += span->size_bytes;
+  ReleaseExtent(span->extent);
+  return true;
+}
+
+bool Heap::FreeUnseen(Address object, std::uint64_t size_bytes) {
+  if (size_bytes / kSpanBytes < spare_extents_.size() || object % kSpanBytes != sizeof(LargeSpan)) return false;
+  const Range extent = {object - sizeof(LargeSpan), RoundUp(object + size_bytes, kSpanBytes)};
+  if (space().IsPartlyFree(extent)) return false;
+  budget_bytes_ += size_bytes;
+  space().Release(extent);
+  Noted(object);
+  return true;
+}
+
+bool Heap::Resize(Address object, std::uint64_t size_bytes) {
+  Noted(size_bytes);
+  LargeSpan* span = LargeSpanOf(object);
+  if (span == nullptr) {
+    const std::uint64_t room_bytes = SizeOf(object);
+    return size_bytes <= room_bytes && size_bytes >= room_bytes / 2;
+  }
+  if (size_bytes > span->extent.end - object || size_bytes <= span->size_bytes / 2) return false;
+  const auto growth_bytes = static_cast<std::int64_t>(size_bytes - span->size_bytes);
+  if (growth_bytes > 0 && !Affords(growth_bytes)) return false;
+  budget_bytes_ -= growth_bytes;
+  span->size_bytes = size_bytes;
+  return true;
+}
+
+AddressSpace& Heap::space() {
+  if (space_ == nullptr) {
+    space_ = std::pmr::polymorphic_allocator<>(host_->memory()).new_object<AddressSpace>(*host_, slice_, parent_);
+  }
+  return *space_;
+}
+
+Legacy Heap::Finish() {
+  for (std::size_t size_class = 0; size_class < spans_with_room_.size(); ++size_class) {
+    while (SmallSpan* span = spans_with_room_[size_class]) {
+      CheckIsFirst(span, size_class);  // So each turn unlists one for good.
+      span->live == 0 ? ReleaseSpan(span) : Unlist(span);
+    }
+  }
+  for (const Range extent : spare_extents_) {
+    if (!extent.empty()) space().Release(extent);
+  }
+  return space().Finish();
+}
+
+[[gnu::noinline]] SmallSpan* Heap::NewSpan(std::size_t size_class) {
+  const Range extent = TakeExtent(kSpanBytes, false).range;
+  if (extent.empty()) return nullptr;
+  auto* span = new (reinterpret_cast<void*>(extent.begin))
+      SmallSpan{.kind = SpanKind::kSmall, .size_class = static_cast<std::uint8_t>(size_class)};
+  const std::uint32_t count = kSizeClasses[size_class].count;
+  for (std::uint32_t first = 0; first < count; first += 64) {
+    span->free[first / 64] = ~0ULL >> (64 - std::min(count - first, 64U));
+    span->words_with_room |= 1U << first / 64;
+  }
+  List(span);
+  return span;
+}
+
+// A store past the end of one span's last object lands in the next span's header.
+[[gnu::always_inline]] inline void Heap::CheckIsFirst(const SmallSpan* span, std::size_t size_class) const {
+  if (span->kind != SpanKind::kSmall || span->size_class != size_class || !span->listed || span->previous != nullptr)
+      [[unlikely]] {
+    host_->FailDamaged(reinterpret_cast<Address>(span));
+  }
+}
+
+void Heap::List(SmallSpan* span) {
+  span->listed = true;
+  span->previous = nullptr;
+  span->next = std::exchange(spans_with_room_[span->size_class], span);
+  if (span->next != nullptr) span->next->previous = span;
+}
+
+void Heap::Unlist(SmallSpan* span) {
+  span->listed = false;
+  (span->previous == nullptr ? spans_with_room_[span->size_class] : span->previous->next) = span->next;
+  if (span->next != nullptr) span->next->previous = span->previous;
+}
+
+[[gnu::noinline]] void Heap::ReleaseSpan(SmallSpan* span) {
+  Unlist(span);
+  span->kind = SpanKind::kFreed;
+  const auto begin = reinterpret_cast<Address>(span);
+  ReleaseExtent({begin, begin + kSpanBytes});
+}
+
+AddressSpace::Extent Heap::TakeExtent(std::uint64_t size_bytes, bool prefer_zero) {
+  const std::uint64_t spans = size_bytes / kSpanBytes;
+  if (spans < spare_extents_.size() && !spare_extents_[spans].empty()) {
+    return {std::exchange(spare_extents_[spans], {})};
+  }
+  return space().Take(size_bytes, prefer_zero);
+}
+
+void Heap::ReleaseExtent(Range extent) {
+  const std::uint64_t spans = extent.size() / kSpanBytes;
+  if (spans < spare_extents_.size()) std::swap(extent, spare_extents_[spans]);
+  if (!extent.empty()) space().Release(extent);
+}
+
+}  // namespace tine::guest

@@ -1,0 +1,194 @@
+// Mappings are heap objects. Protections are not enforced, except that nothing can become executable.
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdlib>
+#include <cstring>
+
+#include "toolchain/guest/exit.h"
+#include "toolchain/guest/linux/descriptors.h"
+#include "toolchain/guest/linux/identity.h"
+#include "toolchain/guest/linux/mappings.h"
+#include "toolchain/guest/linux/system_call.h"
+#include "toolchain/guest/malloc.h"
+#include "toolchain/guest/task.h"
+
+namespace tine::guest {
+namespace {
+
+// Merged, as the memory below it is.
+[[gnu::section(".tine.merged")]] constinit Address program_break = kBreakArea.begin;
+
+void Zero(Range bytes) {
+  if (!bytes.empty()) std::memset(reinterpret_cast<void*>(bytes.begin), 0, bytes.size());
+}
+
+// Empty if a system call would refuse them.
+Range PagesAt(Address first, std::size_t size_bytes) {
+  if (first % kPageBytes != 0 || size_bytes > abi::kMemoryLimit) return {};
+  return {first, first + RoundUp(size_bytes, kPageBytes)};
+}
+
+long SetBreak(Address wanted) {
+  if (!kBreakArea.Contains(wanted)) return static_cast<long>(program_break);
+  Zero({RoundUp(wanted, kPageBytes), RoundUp(program_break, kPageBytes)});  // For whoever takes them again.
+  program_break = wanted;
+  return static_cast<long>(program_break);
+}
+
+long MapZeros(std::size_t size_bytes) {
+  if (size_bytes > kProgramHeap.size()) return -ENOMEM;
+  const Address pages = task.heap.AllocateZeroed(RoundUp(size_bytes, kPageBytes), kPageBytes);
+  return pages == 0 ? -ENOMEM : static_cast<long>(pages);
+}
+
+long Map(Address, std::size_t size_bytes, int protection, int flags, int descriptor, std::uint64_t offset) {
+  if (size_bytes == 0 || offset % kPageBytes != 0 || (flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) != 0) return -EINVAL;
+  if ((flags & (MAP_SHARED | MAP_PRIVATE)) == 0) return -EINVAL;
+  if ((flags & MAP_32BIT) != 0) return -ENOMEM;
+  if ((protection & PROT_EXEC) != 0) return -EPERM;
+
+  Mapping mapping = {{.offset = offset,
+                      .shared = (flags & MAP_SHARED) != 0,
+                      .may_write = true,
+                      .writable = (protection & PROT_WRITE) != 0},
+                     {FileKind::kZero},
+                     task.depth};
+  if ((flags & MAP_ANONYMOUS) == 0) {
+    const OpenFile* open = FileOf(descriptor);
+    if (open == nullptr) return -EBADF;
+    mapping.file = open->file();
+    mapping.opened = open->opened();
+    mapping.may_write = !mapping.shared || (open->flags() & O_ACCMODE) == O_RDWR;
+    if ((open->flags() & O_ACCMODE) == O_WRONLY || (mapping.writable && !mapping.may_write)) return -EACCES;
+    if (!mapping.file.is_regular() && mapping.file.kind != FileKind::kZero) return -ENODEV;
+    if (mapping.file.kind == FileKind::kInput && !mapping.writable && offset < mapping.file.input.size()) {
+      return static_cast<long>(mapping.file.input.begin + offset);
+    }
+  }
+  const long first = MapZeros(size_bytes);
+  if (first < 0 || (mapping.file.kind == FileKind::kZero && !mapping.shared)) return first;
+  mapping.pages = PagesAt(first, size_bytes);
+  ReadPages(mapping, mapping.pages);
+  SetMapping(mapping);
+  return first;
+}
+
+// Memory is freed once all of a mapping is unmapped, at once or after mremap has shrunk it.
+long Unmap(Address first, std::size_t size_bytes) {
+  const Range pages = PagesAt(first, size_bytes);
+  if (pages.empty()) return -EINVAL;
+  const PrivateVector<Mapping> known = MappingsIn(pages);
+  const bool is_whole = AllocatedBytesAt(first) == pages.size() ||
+                        (!known.empty() && known.front().pages == pages && known.front().is_whole_object);
+  ForgetMappings(pages);
+  if (is_whole) std::free(reinterpret_cast<void*>(first));
+  return 0;
+}
+
+long Remap(Address first, std::size_t old_bytes, std::size_t new_bytes, int flags) {
+  const Range old_pages = PagesAt(first, old_bytes);
+  const Range new_pages = PagesAt(first, new_bytes);
+  if (old_pages.empty() || new_pages.empty() || (flags & ~MREMAP_MAYMOVE) != 0) return -EINVAL;
+  if (abi::kInputs.Contains(first)) return static_cast<long>(first);  // The rest of the input is there already.
+
+  const PrivateVector<Mapping> known = MappingsIn(old_pages);
+  if (known.size() > 1 || (known.size() == 1 && (known[0].pages.begin > first || known[0].pages.end < old_pages.end))) {
+    return -EFAULT;
+  }
+  Mapping mapping =
+      known.empty() ? Mapping{{.pages = old_pages, .may_write = true}, {FileKind::kZero}, task.depth} : known[0];
+  if (new_pages.size() <= old_pages.size()) {
+    if (known.empty() && AllocatedBytesAt(first) == old_pages.size() && task.heap.Owns(first)) SetMapping(mapping);
+    ForgetMappings({new_pages.end, old_pages.end});
+    return static_cast<long>(first);
+  }
+  if (flags != MREMAP_MAYMOVE) return -ENOMEM;
+
+  const long moved = MapZeros(new_bytes);
+  if (moved < 0) return moved;
+  std::memcpy(reinterpret_cast<void*>(moved), reinterpret_cast<void*>(first), old_pages.size());
+  StoreMovedBytes(old_pages);
+  mapping.offset += first - mapping.pages.begin;
+  mapping.pages = PagesAt(moved, new_bytes);
+  mapping.depth = task.depth;
+  mapping.is_whole_object = true;
+  ReadPages(mapping, {moved + old_pages.size(), mapping.pages.end});
+  // The new one keeps an unlinked file alive meanwhile, and is shared only once the old one has gone.
+  const bool shared = std::exchange(mapping.shared, false);
+  if (!known.empty()) SetMapping(mapping);
+  Unmap(first, old_bytes);
+  mapping.shared = shared;
+  if (shared) SetMapping(mapping);
+  return moved;
+}
+
+long Protect(Address first, std::size_t size_bytes, int protection) {
+  if (first % kPageBytes != 0) return -EINVAL;
+  if ((protection & PROT_EXEC) != 0) return -EPERM;
+  if ((protection & PROT_WRITE) == 0) return 0;
+  if (abi::kInputs.Contains(first)) return -EACCES;
+  for (Mapping& mapping : MappingsIn(PagesAt(first, size_bytes))) {
+    if (!mapping.may_write) return -EACCES;
+    if (mapping.writable || !mapping.is_shared_file()) continue;
+    if (mapping.depth < task.depth) {
+      FailTask("mprotect cannot make an inherited mapping of " + mapping.file.path +
+               " writable: map it so before the fork");
+    }
+    mapping.writable = true;
+    SetMapping(mapping);
+  }
+  return 0;
+}
+
+// Private pages go back to what they were when they were mapped.
+void DropPages(Range pages) {
+  if (abi::kInputs.Contains(pages.begin)) return;
+  if (abi::kImage.Contains(pages.begin)) {
+    FailTask("madvise(MADV_DONTNEED) is not supported on the program's code or variables: use memory from mmap");
+  }
+  Address done = pages.begin;
+  for (const Mapping& mapping : MappingsIn(pages)) {
+    const Range part = {std::max(pages.begin, mapping.pages.begin), std::min(pages.end, mapping.pages.end)};
+    Zero({std::exchange(done, part.end), mapping.shared ? part.begin : part.end});
+    if (!mapping.shared) ReadPages(mapping, part);
+  }
+  Zero({done, pages.end});
+}
+
+long Advise(Address first, std::size_t size_bytes, int advice) {
+  if (first % kPageBytes != 0 || advice == MADV_REMOVE) return -EINVAL;
+  const Range pages = PagesAt(first, size_bytes);
+  if (!pages.empty() && (advice == MADV_DONTNEED || advice == MADV_DONTNEED_LOCKED)) DropPages(pages);
+  return 0;
+}
+
+}  // namespace
+
+Answer AnswerMemoryCall(const SystemCall& call) {
+  switch (call.number) {
+    case SYS_brk:
+      return call(SetBreak);
+    case SYS_mmap:
+      return call(Map);
+    case SYS_munmap:
+      return call(Unmap);
+    case SYS_mremap:
+      return call(Remap);
+    case SYS_mprotect:
+      return call(Protect);
+    case SYS_madvise:
+      return call(Advise);
+    case SYS_msync:
+    case SYS_mlock:
+    case SYS_munlock:
+      return 0;
+    default:
+      return std::nullopt;
+  }
+}
+
+}  // namespace tine::guest

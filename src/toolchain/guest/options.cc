@@ -1,0 +1,88 @@
+#include "toolchain/guest/options.h"
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+#include "toolchain/guest/borrowed_objects.h"
+#include "toolchain/guest/gate.h"
+#include "toolchain/guest/image.h"
+#include "toolchain/guest/library_objects.h"
+#include "toolchain/guest/locales.h"
+#include "toolchain/guest/streams.h"
+#include "toolchain/guest/task.h"
+
+namespace tine::guest {
+namespace {
+
+Range RangeOf(detail::Bytes bytes) { return {bytes.address, bytes.address + bytes.size}; }
+
+abi::Element ElementOf(const detail::Numbers& numbers) {
+  if (numbers.is_floating) return numbers.width_bytes == sizeof(float) ? abi::Element::kF32 : abi::Element::kF64;
+  const abi::Element narrowest = numbers.is_signed ? abi::Element::kI8 : abi::Element::kU8;
+  return static_cast<abi::Element>(std::to_underlying(narrowest) + std::countr_zero(numbers.width_bytes));
+}
+
+abi::ReduceOp OpOf(const Reducer& reducer) {
+  using enum abi::ReduceOp;
+  if (reducer.place.is_bool && reducer.operation == detail::Operation::kSum) return kOr;  // As `+=` does.
+  return std::array{kSum, kMin, kMax, kOr, kAnd, kXor}[std::to_underlying(reducer.operation)];
+}
+
+}  // namespace
+
+Ranges ChooseWhatIsKept(const ForkOptions& options, Fork& fork) {
+  const Keep& keep = options.keep;
+  for (const detail::Bytes place : keep.places) fork.claims.Exempt(RangeOf(place));
+  for (const Reducer& reducer : options.reduce) fork.claims.Exempt(RangeOf(reducer.place.bytes));
+  RangeSet kept(PrivateMemory());
+  if (keep.all) {
+    kept.Add(abi::kImage);
+    kept.Add({abi::StackAt(0).begin, abi::StackAt(task.depth).end});
+    kept.Add(kProgramHeap);
+    kept.Add(ProgramThreadLocals());
+    kept.Add(ThreadSpecificValues());
+    kept.Add(ProgramBreakArea());
+    kept.Add(kThreadKeys);
+  }
+  for (const detail::Bytes place : keep.places) kept.Add(RangeOf(place));
+  kept.Remove(LibraryData());
+  kept.Remove(RangeOf(fork.body.unmerged));
+  fork.files = RemoveStreams(kept, fork.claims);
+  if (keep.all) fork.formats = RemoveFormats(kept, fork.claims);
+  RemoveLocales(kept, fork.claims);
+  fork.random_array = RemoveRandomArray(kept, fork.claims);
+  library_objects.RemoveFrom(kept);
+  fork.keep = kept.ToVector();
+  fork.moment = NextMoment();
+  return fork.claims.Close(kept);
+}
+
+Ranges BoolsThatStartTrue(const std::vector<Reducer>& reducers) {
+  Ranges places(PrivateMemory());
+  for (const auto& [operation, place] : reducers) {
+    const bool identity = operation == detail::Operation::kAnd || operation == detail::Operation::kMin;
+    if (place.is_bool && identity) places.push_back(RangeOf(place.bytes));
+  }
+  return places;
+}
+
+PrivateVector<abi::Reducer> CheckedReducers(const std::vector<Reducer>& reducers) {
+  PrivateVector<abi::Reducer> checked;
+  for (const Reducer& reducer : reducers) {
+    const detail::Numbers& place = reducer.place;
+    if (place.bytes.size == 0) continue;
+    if (place.bytes.address % place.width_bytes != 0) {
+      throw std::invalid_argument("tine: a reducer's place is not aligned to its elements");
+    }
+    checked.push_back({RangeOf(place.bytes), OpOf(reducer), ElementOf(place)});
+  }
+  std::ranges::sort(checked, {}, [](const abi::Reducer& reducer) { return reducer.place.begin; });
+  const auto overlap = [](const abi::Reducer& a, const abi::Reducer& b) { return a.place.end > b.place.begin; };
+  if (std::ranges::adjacent_find(checked, overlap) != checked.end()) {
+    throw std::invalid_argument("tine: the places of two reducers overlap");
+  }
+  return checked;
+}
+
+}  // namespace tine::guest

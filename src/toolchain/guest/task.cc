@@ -1,0 +1,78 @@
+#include "toolchain/guest/task.h"
+
+#include <algorithm>
+#include <array>
+
+#include "toolchain/guest/exit.h"
+#include "toolchain/guest/gate.h"
+#include "toolchain/guest/numbers.h"
+
+constinit std::uint64_t __tine_work_left = tine::guest::WorkWithin(tine::guest::kNoTickCap);
+
+namespace tine::guest {
+namespace {
+
+class NodeHeapHost final : public HeapHost {
+  void Discard(std::span<const Range> blocks) override { CallNode(Call::kDiscard, ArrayOf(blocks)); }
+
+  Range AskParent(std::uint64_t size_bytes) override {
+    abi::GrowHeap request = {.size_bytes = size_bytes};
+    if (!task.is_root()) CallNode(Call::kGrowHeap, request);
+    return request.grant;
+  }
+
+  Range Pick(std::uint64_t size_bytes) override {
+    const Range blocks = common().Choose(size_bytes, task.common_cursor);
+    return !blocks.empty() && CallNode(Call::kPickHeap, blocks) != 0 ? blocks : Range{};
+  }
+
+  [[noreturn]] void FailDamaged(Address header) override {
+    FailTask("the heap is damaged at 0x" + NumberText(header, 16) +
+             ": look for a store past the end of the block before it");
+  }
+
+  CommonHeap& common() override { return *common_; }
+  std::pmr::memory_resource* memory() override { return PrivateMemory(); }
+
+  struct Common : CommonHeap {
+    Common() : CommonHeap(kCommonHeap, PrivateMemory()) {}
+  };
+  Lazy<Common> common_;
+};
+
+constinit NodeHeapHost heap_host;
+
+// The numbers in the task's name, after the root's.
+constinit std::array<std::uint64_t, abi::kMaxDepth> path{};
+
+}  // namespace
+
+constinit ThisTask task = {.heap = Heap(heap_host, kRootsHeap, nullptr, Heap::kNoCap)};
+
+bool ThisTask::Keeps(Address address) const {
+  const auto range = std::ranges::upper_bound(origin->keep, address, {}, &Range::end);
+  return range != origin->keep.end() && range->Contains(address);
+}
+
+void BecomeChild(const Fork& origin, std::uint64_t index) {
+  __tine_work_left = WorkWithin(origin.tick_cap);
+  const std::uint64_t number = origin.first_child + index;
+  path[task.depth] = number;
+  AddressSpace* borrowed = origin.keeps_heap ? nullptr : &task.heap.space();
+  task = {.origin = &origin,
+          .depth = task.depth + 1,
+          .identity = Scramble(Scramble(task.identity) + number),
+          .parents_identity = task.identity,
+          .number = number,
+          .tick_cap = origin.tick_cap,
+          .heap = Heap(heap_host, origin.loan.SliceOf(index), borrowed, origin.heap_budget_bytes)};
+  task.common_cursor.random = task.identity;
+}
+
+PrivateString TaskName() {
+  PrivateString name = "0";
+  for (const std::uint64_t number : std::span(path).first(task.depth)) name += "." + NumberText(number);
+  return name;
+}
+
+}  // namespace tine::guest

@@ -1,0 +1,118 @@
+// What the runtime knows about the task that it is running. A child starts by replacing its copy of its parent's.
+#pragma once
+
+#include <regex.h>
+
+#include <cstdint>
+#include <span>
+
+#include "tine/detail/children.h"
+#include "toolchain/guest/captured_handles.h"
+#include "toolchain/guest/claims.h"
+#include "toolchain/guest/copied_bytes.h"
+#include "toolchain/guest/exit_handlers.h"
+#include "toolchain/guest/heap/heap.h"
+#include "toolchain/guest/private_memory.h"
+#include "toolchain/guest/stream_formats.h"
+#include "toolchain/guest/streams.h"
+#include "toolchain/guest/ticks.h"
+
+namespace tine::guest {
+
+inline constexpr std::int64_t kNoTickCap = INT64_MAX / abi::kWorkPerTick;
+
+// A fork with children still to be joined. They read it in their snapshot.
+struct Fork {
+  std::uint64_t first_child;
+  std::uint64_t count;
+  std::uint64_t joined = 0;
+  const Fork* above = nullptr;  // The one that made the parent.
+  detail::Body body;
+  Ranges keep;
+  Ranges true_bools;
+  bool keeps_heap;
+  bool wants_copies;  // Whether its children must say what they copied: see copied_bytes.h.
+  std::int64_t heap_budget_bytes;
+  std::int64_t tick_cap;
+  std::uint32_t mxcsr;
+  std::uint16_t x87_control;
+  Loan loan;
+
+  PrivateVector<Address> reduced_places;  // Where each begins, in order.
+  Address freed_place = 0;                // One of those that the parent has freed since.
+  PrivateVector<char> closure_at_fork;    // Empty unless the closure owns something, yet is not merged.
+  ClosureNotes closure_notes;
+  CapturedHandles handles;
+  PrivateSet<std::uint64_t> taken_bytes;                // Offsets in it: see CheckReleases.
+  int closure_claim = 0;                                // See AdoptClosure.
+  PrivateMap<std::uint64_t, Address> closure_releases;  // Those of the joined children: see CheckReleases.
+
+  // What `keep` leaves out although the parent can see it. A child compares these as it ends, and its will says what
+  // differs.
+  Moment moment;
+  Claims claims;
+  Address random_array = 0;  // If initstate's is among them.
+  PrivateVector<StreamFile> files;
+  PrivateVector<StreamFormat> formats;
+};
+
+struct PrivateRangeSet : RangeSet {
+  PrivateRangeSet() : RangeSet(PrivateMemory()) {}
+};
+
+struct ThisTask {
+  const Fork* origin = nullptr;  // The fork that made it. The root has none.
+  std::uint32_t depth = 0;
+  std::uint64_t identity = 1;  // A hash of its name.
+  std::uint64_t parents_identity = 0;
+  std::uint64_t number = 0;  // k, for T.k.
+  std::int64_t tick_cap = kNoTickCap;
+  Heap heap;
+  CommonHeap::Cursor common_cursor;
+
+  Range spare_indices;  // See stream_indices.h.
+  std::uint64_t indices_granted = 0;
+  std::uint64_t children_forked = 0;
+  bool has_written_beside_a_buffer = false;      // See linux/open_file.cc.
+  std::uint64_t moves_in_inherited_files = 0;    // Reads and seeks that moved a descriptor.
+  Lazy<PrivateMap<std::uint64_t, Fork>> forks;   // By Fork::first_child.
+  Lazy<PrivateVector<Address>> freed_inherited;  // For the parent to free.
+  Lazy<CopiedBytes> copied_inherited;
+  Lazy<CopiedBytes> copied_own;                       // Since it last had no children.
+  Lazy<PrivateSet<Address>> used_handles;             // See claims.h.
+  Lazy<PrivateSet<Address>> destroyed_streams;        // Each ios_base that it inherited and destroyed.
+  Lazy<PrivateMap<Address, Address>> moved_captures;  // The beginning and end of each. See closures.h.
+  Lazy<ClosureNotes> closure_notes;                   // Of the closure that it is about to fork with.
+  Lazy<PrivateSet<std::uint64_t>> thread_keys;        // Made by it, or by one that it joined. See thread_keys.h.
+  Lazy<PrivateSet<Address>> moved_readers;            // See cookie_readers.h.
+  Lazy<PrivateVector<FormerStream>> former_streams;
+  Lazy<PrivateRangeSet> childrens_descriptors;                         // Those that its own joins have brought.
+  Lazy<PrivateVector<Range>> unmapped_inherited;                       // For the parent to forget.
+  Lazy<PrivateVector<ExitHandler>> exit_handlers;                      // On their way to the root.
+  Lazy<PrivateSet<std::pair<Address, std::uint64_t>>> reduced_places;  // Of `forks`, each with its key there.
+  Lazy<PrivateMap<Address, regex_t>> regex_copies;  // By the automaton of the original. See regexes.h.
+
+  bool is_root() const { return origin == nullptr; }
+  // Whether a write there reaches the parent. Not for the root.
+  bool Keeps(Address address) const;
+};
+
+extern constinit ThisTask task;
+
+void BecomeChild(const Fork& origin, std::uint64_t index);
+
+PrivateString TaskName();
+
+// Lifts the cap on the heap while it lives, so that running out can still be reported.
+class UncappedHeap {
+ public:
+  UncappedHeap() { task.heap.Charge(-kLiftBytes); }
+  ~UncappedHeap() { task.heap.Charge(kLiftBytes); }
+  UncappedHeap(const UncappedHeap&) = delete;
+  UncappedHeap& operator=(const UncappedHeap&) = delete;
+
+ private:
+  static constexpr std::int64_t kLiftBytes = abi::kHeap.size();
+};
+
+}  // namespace tine::guest

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <chrono>
+#include <string_view>
+
+#include "data/store/file.h"
+#include "tools/client/run_service.h"
+
+namespace tine {
+
+// Stdout and stderr, as shared by a job's text, Tine's messages, and on a terminal the progress line.
+class Console {
+ public:
+  Console();
+  ~Console() { EraseProgress(); }
+
+  // Prints whatever part of the text, which is at `offset` in the job's stream, comes next. So nothing is repeated.
+  void PrintJobText(abi::Stream stream, std::uint64_t offset, ByteView text);
+  // Prints what the record has beyond that. Once only. kAbort if the run has an answer, and what has been printed is
+  // not its text: a lead that finds every copy of the input log spoilt can take other values than the one before it.
+  Result<> PrintRestOfJobText(const RunRecord& record, BlobSource& blobs);
+  void Print(abi::Stream stream, std::string_view text);
+  // A line of our own, on stderr.
+  void Say(std::string_view message);
+  void ShowProgress(const RunProgress& progress);
+  // `text` in the colour of `status`, if the stream is a terminal and NO_COLOR is not set.
+  std::string Paint(abi::Stream stream, RunStatus status, const std::string& text) const;
+
+  // An error if some of stdout was lost, other than because its reader had had enough.
+  Result<> status() const { return status_; }
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  // Keeps nothing, for a file of which only the FileRef is wanted.
+  struct Hasher : BlobSink {
+    Result<Hash> Put(ByteView bytes) override { return HashBytes(bytes); }
+  };
+
+  void EraseProgress();
+
+  const bool stdout_is_terminal_;
+  const bool stderr_is_terminal_;
+  TextPosition printed_;
+  Hasher hasher_;
+  FileWriter printed_stdout_{hasher_};
+  FileWriter printed_stderr_{hasher_};
+  bool in_mid_line_ = false;  // Where stderr goes.
+  Result<> status_;
+
+  const Clock::time_point start_ = Clock::now();
+  Clock::time_point last_progress_ = start_;
+  bool progress_is_shown_ = false;
+};
+
+}  // namespace tine

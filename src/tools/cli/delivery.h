@@ -1,0 +1,40 @@
+// Handing a finished run to the user: what `run` and `wait` have in common.
+#pragma once
+
+#include <filesystem>
+
+#include "tools/cli/console.h"
+#include "tools/cli/exit_code.h"
+#include "tools/client/run_service.h"
+
+namespace tine {
+
+// Each is empty if it was not asked for.
+struct Destinations {
+  std::filesystem::path out_folder;
+  std::filesystem::path result_file;
+  std::filesystem::path junit_file;
+  bool no_backtrace = false;  // Nor the source lines of a conflict.
+};
+
+// To be called before anything else can fail, so that no earlier run's report is taken for this one's.
+Result<> DiscardEarlierReports(const Destinations& destinations);
+
+// Makes the folders that they need, so that a bad path is found before the run rather than after it.
+Result<> PrepareDestinations(const Destinations& destinations);
+
+// Shows a run's text and progress on `console`.
+Watcher WatchOn(Console& console);
+
+// Prints the rest of the run's text and its outcome, and writes the files that were asked for. `cluster` is the
+// folder that the service was opened with. `memory_bytes` bounds the search for the cause of a failure.
+Result<ExitCode> Deliver(RunService& service, const std::string& cluster, const Manifest& manifest,
+                         const Destinations& destinations, Console& console,
+                         std::optional<std::uint64_t> memory_bytes = {});
+
+// Writes a run's or a task's /out files. One that cannot be written here does not keep back the others. A name that is
+// too long for Linux is shortened, and `console` is told. `origins` has the makers of those that are not saved.
+Result<> WriteOutputs(const std::filesystem::path& folder, const std::map<std::string, FileRef>& outputs,
+                      BlobSource& blobs, Console& console, const std::map<std::string, TaskId>& origins = {});
+
+}  // namespace tine

@@ -1,0 +1,216 @@
+// `tine peek`, `blame` and `diff`.
+#include "execute/dwarf/sequence.h"
+#include "runs/run/run_id.h"
+#include "tools/cli/command_line.h"
+#include "tools/cli/console.h"
+#include "tools/cli/memory_text.h"
+#include "tools/cli/open_past.h"
+#include "tools/cli/open_service.h"
+#include "tools/replay/blame.h"
+#include "tools/report/json.h"
+
+namespace tine {
+namespace {
+
+using enum abi::Stream;
+
+constexpr std::size_t kMostChanges = 24;
+constexpr std::uint64_t kRawBytesAtOnce = 16 << 20;
+
+struct Flags {
+  std::string cluster;
+  std::string run;
+  std::string other_run;
+  StepNumber step = 0;
+  std::string place;
+  std::string task = "0";
+  bool raw = false;
+  bool json = false;
+};
+
+Result<Destination> AfterStep(const SavedRun& saved, StepNumber number) {
+  const TaskId child = TRY(saved.StepAt(number)).task;
+  return Destination{child.Parent(), child.number()};
+}
+
+// With --raw, it goes on after the `printed_bytes` of an earlier try.
+Result<> PrintPlace(PastRun& past, const Flags& flags, std::uint64_t& printed_bytes, Console& console) {
+  const Places places(past.context().program->elf());
+  const std::unique_ptr<PastMemory> memory = TRY(PastMemory::At(past, flags.step));
+  if (!flags.raw) {
+    console.Print(kStdout, TRY(DescribePlace(places, *memory, flags.place)));
+    return {};
+  }
+  const Range place = TRY(places.Find(flags.place, ReaderOf(*memory))).range;
+  TRY(memory->CheckKnown(place));
+  for (; printed_bytes < place.size(); printed_bytes += kRawBytesAtOnce) {
+    const Address at = place.begin + printed_bytes;
+    console.Print(kStdout, AsText(TRY(memory->Read({at, std::min(place.end, at + kRawBytesAtOnce)}))));
+  }
+  return {};
+}
+
+Result<ExitCode> Peek(RunService& /*service*/, SavedRun& saved, const Flags& flags, Console& console) {
+  std::uint64_t printed_bytes = 0;
+  TRY(OpenPast(saved, flags.cluster, TRY(AfterStep(saved, flags.step)), console,
+               [&](PastRun& past) { return PrintPlace(past, flags, printed_bytes, console); }));
+  return ExitCode::kOk;
+}
+
+struct BlamedBytes {
+  std::vector<Range> ranges;  // The place, and then its elements if it is a vector or a string.
+  bool has_more = false;      // Whether `peek` shows others too.
+  bool may_move = false;      // Whether a pointer was followed.
+};
+
+Result<BlamedBytes> FindBytes(const Places& places, std::string_view text, const ReadMemory& read, bool with_elements) {
+  const auto [found, type] = TRY(places.Find(text, read));
+  const Range range = found;
+  if (!range.Valid()) return Fail(ErrorKind::kBadInput, "{} is outside a task's memory", text);
+  BlamedBytes blamed = {{range}, type && HasBuffersWithin(*type)};
+  if (!type || !HasBuffer(*type) || !with_elements) return blamed;
+  const std::optional<Sequence> elements = TRY(ElementsOf(*type, range.begin, read));
+  const Range buffer = elements ? Range(elements->begin, elements->AddressOf(elements->count)) : Range();
+  if (!buffer.empty() && buffer.Valid()) blamed.ranges.push_back(buffer);
+  blamed.has_more |= !elements;
+  return blamed;
+}
+
+Result<BlamedBytes> FindBytesAfterLastJoin(PastRun& past, const TaskId& task, std::string_view text) {
+  const std::span<const TaskId> joins = past.saved().JoinsOf(task);
+  bool has_read = false;
+  const auto read = [&](Address address, MutableByteView bytes) -> Result<> {
+    if (joins.empty()) return Fail(ErrorKind::kBadInput, "task {} has no steps", task.ToString());
+    has_read = true;
+    return ReaderOf(*TRY(PastMemory::At(past, *past.saved().StepOf(joins.back()))))(address, bytes);
+  };
+  BlamedBytes blamed = TRY(FindBytes(Places(past.context().program->elf()), text, read, !joins.empty()));
+  blamed.may_move = has_read;
+  return blamed;
+}
+
+Result<ExitCode> PrintBlame(RunService& /*service*/, SavedRun& saved, const Flags& flags, Console& console) {
+  const TaskId task = saved.TaskNamed(TRY(ParseTask(flags.task)));
+  if (!task.is_root() && !saved.StepOf(task)) {
+    return Fail(ErrorKind::kNotFound, "run {} joined no task {}", ToString(saved.manifest().id), flags.task);
+  }
+  BlamedBytes blamed;
+  // Looking into children that have joins of their own is left out of this, since no trail would spare it.
+  const auto prepare = [&](PastRun& past) -> Result<> {
+    blamed = TRY(FindBytesAfterLastJoin(past, task, flags.place));
+    if (!saved.JoinsOf(task).empty()) TRY(past.AwaitJoinOf(saved.JoinsOf(task).back()));
+    return {};
+  };
+  const std::unique_ptr<PastRun> past = TRY(OpenPast(saved, flags.cluster, {task}, console, prepare));
+  const Places places(past->context().program->elf());
+  BlamedPlace followed = {.at_end = blamed.ranges};
+  if (blamed.may_move) {
+    followed.follow = [&](const ReadMemory& read) -> Result<std::vector<Range>> {
+      return TRY(FindBytes(places, flags.place, read, /*with_elements=*/true)).ranges;
+    };
+  }
+  const auto [found, unsure] = TRY(FindBlame(*past, task, followed));
+  const Range place = blamed.ranges.back();
+  std::string text;
+  for (const Blame& blame : found) {
+    text += flags.json ? Dump(BlameJson(blame))
+                       : fmt::format("{:>7}  {:12}  {}\n", blame.step, blame.task.ToString(), ToString(blame.effect));
+  }
+  console.Print(kStdout, text);
+  if (!unsure.empty()) {
+    console.Say(fmt::format(
+        "tine: the bytes that {0} has in the end were also written while it did not have them, last at step {1} by "
+        "task {2}; if they came to it by a move or a swap, blame {3:#x}:{4} too",
+        flags.place, unsure.back().step, unsure.back().task.ToString(), place.begin, place.size()));
+  }
+  if (blamed.has_more) {
+    console.Say(
+        fmt::format("tine: {} holds elements elsewhere, and writes to those are not listed; name the vector or "
+                    "string itself, or an address",
+                    flags.place));
+  } else if (found.empty() && unsure.empty()) {
+    console.Say(fmt::format("tine: no step wrote {} ({:#x}:{}); task {} itself may have", flags.place, place.begin,
+                            place.size(), flags.task));
+  }
+  return ExitCode::kOk;
+}
+
+std::string DescribeSide(const SavedRun& saved, StepNumber number) {
+  const std::string run = ToString(saved.manifest().id);
+  const Result<Step> step = saved.StepAt(number);
+  if (!step) return fmt::format("  {}: has ended, {}\n", run, ToString(saved.manifest().record.status));
+  return fmt::format("  {}: joins task {}, digest {:.16}{}\n", run, step->task.ToString(), step->digest.Hex(),
+                     step->failure ? ", failed: " + Printable(*step->failure) : "");
+}
+
+Result<ExitCode> Diff(RunService& service, SavedRun& first, const Flags& flags, Console& console) {
+  const std::unique_ptr<SavedRun> second =
+      TRY(SavedRun::Open(service, TRY(ResolveRun(service, flags.other_run)), &first));
+  const std::optional<StepNumber> number = FirstDifference(first.steps(), second->steps());
+  if (!number) {
+    const bool same = HaveSameOutput(first.manifest().record, second->manifest().record);
+    console.Print(kStdout,
+                  fmt::format("every step is the same{}\n", same ? "" : ", but the status, text or files differ"));
+    return same ? ExitCode::kOk : ExitCode::kFailed;
+  }
+  console.Print(kStdout, fmt::format("the runs first differ at step {}\n{}{}", *number, DescribeSide(first, *number),
+                                     DescribeSide(*second, *number)));
+  const Result<Step> one = first.StepAt(*number);
+  const Result<Step> other = second->StepAt(*number);
+  if (!one || !other || one->task.Parent() != other->task.Parent()) return ExitCode::kFailed;
+  Changes changes;
+  TRY(OpenPast(first, flags.cluster, TRY(AfterStep(first, *number)), console, [&](PastRun& first_past) -> Result<> {
+    TRY(OpenPast(*second, flags.cluster, TRY(AfterStep(*second, *number)), console, [&](PastRun& past) -> Result<> {
+      changes = TRY(ChangesBetweenRuns(first_past, past, *number, kMostChanges));
+      return {};
+    }));
+    return {};
+  }));
+  console.Print(kStdout,
+                fmt::format("the memory of task {} after it{}\n{}", one->task.Parent().ToString(),
+                            changes.first.empty() ? " is the same; the child returned or failed otherwise" : ":",
+                            DescribeChanges(changes, "|")));
+  return ExitCode::kFailed;
+}
+
+void AddPlaceArgument(CLI::App& command, std::string& place) {
+  command.add_option("PLACE", place, "A variable, such as table or cpu.regs[3]; or 0xADDRESS:LENGTH")
+      ->required()
+      ->type_name("");
+}
+
+}  // namespace
+
+void AddInspectCommands(CommandLine& command_line) {
+  const auto flags = std::make_shared<Flags>();
+  const auto add = [&](const std::string& name, const std::string& description, auto action) -> CLI::App& {
+    CLI::App& command = command_line.Add(command_line.root(), name, description, [flags, action]() -> Result<ExitCode> {
+      const std::unique_ptr<RunService> service = TRY(OpenService(flags->cluster));
+      const std::unique_ptr<SavedRun> saved = TRY(SavedRun::Open(*service, TRY(ResolveRun(*service, flags->run))));
+      Console console;
+      const ExitCode code = TRY(action(*service, *saved, *flags, console));
+      TRY(console.status());
+      return code;
+    });
+    AddRunArgument(command, flags->run);
+    AddClusterOption(command, flags->cluster);
+    return command;
+  };
+
+  CLI::App& peek = add("peek", "Show the joining task's memory after a step", Peek);
+  AddPlaceArgument(peek, flags->place);
+  peek.add_option("--step", flags->step, "As `tine steps` numbers them")->required()->type_name("K");
+  peek.add_flag("--raw", flags->raw, "Write just the bytes");
+
+  CLI::App& blame = add("blame", "List the steps that wrote a place, down to the innermost task", PrintBlame);
+  AddPlaceArgument(blame, flags->place);
+  blame.add_option("--task", flags->task, "Only the steps inside that task")->type_name("ID");
+  blame.add_flag("--json", flags->json, "One JSON object a line");
+
+  add("diff", "Find the first step at which two runs differ, and the bytes", Diff)
+      .add_option("OTHER", flags->other_run, "Another run")
+      ->required()
+      ->type_name("RUN");
+}
+
+}  // namespace tine

@@ -1,0 +1,167 @@
+// `tine run`, `submit` and `wait`.
+#include "runs/run/run_id.h"
+#include "tools/cli/command_line.h"
+#include "tools/cli/delivery.h"
+#include "tools/cli/interruption.h"
+#include "tools/cli/job.h"
+#include "tools/cli/open_service.h"
+#include "tools/client/private_cluster.h"
+
+namespace tine {
+namespace {
+
+constexpr std::int32_t kMaxPriority = 999;
+
+constexpr double kMaxTimeoutSeconds = 1e9;
+
+struct Flags {
+  std::string cluster;
+  JobFlags job;
+  std::optional<unsigned> nodes;
+  NodeResources resources;
+  std::string run;
+  Destinations destinations;
+};
+
+// Submits the job and stays with it. If we are interrupted, so is the run.
+Result<Manifest> Attend(Job& job, RunService& service, Console& console) {
+  TRY(job.Store(service, /*attended=*/true));
+  const Interruption interruption;  // The run exists before we hear that it does.
+  const RunId run = TRY(job.Submit(service));
+  console.Say("tine: run " + ToString(run));
+  Watcher watcher = WatchOn(console);
+  watcher.world = job.world();
+  watcher.stop = interruption.token();
+  Result<Manifest> manifest = service.Wait(run, watcher);
+  if (manifest || !watcher.stop.stop_requested()) return manifest;
+  TRY(service.Cancel(run));
+  return service.Wait(run, WatchOn(console));
+}
+
+// Leaves the run in TINE_HOME, and no node behind.
+Result<Manifest> AttendOnPrivateCluster(Job& job, const Flags& flags, Console& console) {
+  const std::unique_ptr<PrivateCluster> cluster =
+      TRY(PrivateCluster::Start(TRY(Home::DefaultFolder()), {flags.nodes, flags.resources}));
+  return cluster->Keep(TRY(Attend(job, cluster->service(), console)));
+}
+
+Result<ExitCode> Run(const Flags& flags) {
+  TRY(DiscardEarlierReports(flags.destinations));
+  const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster, flags.resources));
+  Job job = TRY(Job::Prepare(flags.job, *service));
+  TRY(PrepareDestinations(flags.destinations));
+  Console console;
+  if (flags.cluster.empty() && flags.nodes) {
+    return Deliver(*service, flags.cluster, TRY(AttendOnPrivateCluster(job, flags, console)), flags.destinations,
+                   console, flags.resources.memory_bytes);
+  }
+  if (!flags.cluster.empty() && (flags.nodes || flags.resources.any())) {
+    console.Say("tine: --nodes, --slots and --memory have no effect on a cluster that is already up");
+  }
+  return Deliver(*service, flags.cluster, TRY(Attend(job, *service, console)), flags.destinations, console,
+                 flags.resources.memory_bytes);
+}
+
+Result<ExitCode> Submit(const Flags& flags) {
+  const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster, flags.resources));
+  Job job = TRY(Job::Prepare(flags.job, *service));
+  TRY(job.Store(*service, /*attended=*/false));
+  const RunId run = TRY(job.Submit(*service));
+  Console console;
+  console.Print(abi::Stream::kStdout, ToString(run) + "\n");
+  TRY(console.status());
+  return ExitCode::kOk;
+}
+
+Result<ExitCode> Wait(const Flags& flags) {
+  TRY(DiscardEarlierReports(flags.destinations));
+  const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster));
+  const RunId run = TRY(ResolveRun(*service, flags.run));
+  TRY(PrepareDestinations(flags.destinations));
+  Console console;
+  return Deliver(*service, flags.cluster, TRY(service->Wait(run, WatchOn(console))), flags.destinations, console);
+}
+
+// The parser alone would take "-1", and numbers too large to hold.
+std::string CheckSeed(const std::string& text) {
+  errno = 0;
+  char* end = nullptr;
+  std::strtoull(text.c_str(), &end, 0);
+  const bool is_number = !text.empty() && std::isdigit(text[0]) != 0 && *end == '\0' && errno == 0;
+  return is_number ? "" : fmt::format("'{}' is not a number from 0 to 2^64 - 1", text);
+}
+
+std::string CheckTimeout(const std::string& text) {
+  const double seconds = std::strtod(text.c_str(), nullptr);
+  return seconds > 0 && seconds <= kMaxTimeoutSeconds ? "" : fmt::format("'{}' is not a positive number", text);
+}
+
+void AddJobOptions(CLI::App& command, Flags& flags) {
+  JobFlags& job = flags.job;
+  command.add_option("PROGRAM", job.program, "Built with `tine c++`; its arguments follow --")
+      ->required()
+      ->type_name("");
+  command.add_option("--input", job.inputs, "A file that the program finds at /in/NAME")
+      ->type_name("NAME=PATH")
+      ->allow_extra_args(false);
+  command.add_option("--live", job.live, "A file that `tine run` serves to tine::io::read, as it is at each read")
+      ->type_name("NAME=PATH")
+      ->allow_extra_args(false);
+  command.add_option("--seed", job.seed, "Decides all randomness; by default it is fresh")
+      ->type_name("N")
+      ->check(CheckSeed);
+  command.add_option("--input-log", job.input_log, "Take every logged value from that run, the seed included")
+      ->type_name("RUN");
+  command.add_option("--name", job.name, "Shown by `tine ls`; by default the program's");
+  command.add_option("--priority", job.priority, "Among your own runs on a cluster, higher goes first; by default 0")
+      ->type_name("N")
+      ->check(CLI::Range(-kMaxPriority, kMaxPriority));
+  // It ends a hang that max_ticks cannot, as in a prebuilt library; there is no gain to measure. It is off because an
+  // abort by the clock is not repeatable, and no one limit fits all jobs. Set it for jobs that nobody watches. See
+  // journal/bugs/H10-hangs-past-max-ticks.md.
+  command.add_option("--timeout", job.timeout_seconds, "Abort the run if it takes longer")
+      ->type_name("SECONDS")
+      ->check(CheckTimeout);
+  AddSizeOption(command, "--trail", job.trail_bytes,
+                "Keep up to this much for peek and debug; by default 4M a core-second");
+  AddResourceOptions(command, flags.resources);
+  AddClusterOption(command, flags.cluster);
+}
+
+void AddDestinationOptions(CLI::App& command, Destinations& destinations) {
+  command.add_option("--out", destinations.out_folder, "Write the run's /out files here")->type_name("DIR");
+  command.add_option("--result", destinations.result_file, "Write the status, hashes and statistics, as JSON")
+      ->type_name("FILE");
+  command.add_option("--junit", destinations.junit_file, "Write one JUnit test case for each child of the root")
+      ->type_name("FILE");
+  // It gains up to 5 s after a failure or a conflict; the usual gain was not measured. It is off because the source
+  // lines are what one wants next. Turn it on in a script that reads only the result. See journal/debugger.md.
+  command.add_flag("--no-backtrace", destinations.no_backtrace,
+                   "After a failure or a conflict, do not run tasks again to find source lines");
+}
+
+}  // namespace
+
+void AddJobCommands(CommandLine& command_line) {
+  const auto flags = std::make_shared<Flags>();
+  const auto add = [&](const std::string& name, const std::string& description, auto action) -> CLI::App& {
+    return command_line.Add(command_line.root(), name, description, [flags, action, &command_line] {
+      flags->job.arguments = command_line.program_arguments();
+      return action(*flags);
+    });
+  };
+
+  CLI::App& run = add("run", "Submit a job, wait for it, and print its text", Run);
+  AddJobOptions(run, *flags);
+  AddNodesOption(run, flags->nodes, "Run on a cluster of this many nodes, started on this host for this run");
+  AddDestinationOptions(run, flags->destinations);
+
+  AddJobOptions(add("submit", "Submit a job, print the run's id, and return", Submit), *flags);
+
+  CLI::App& wait = add("wait", "Wait for a run, or fetch a finished one, and print its text", Wait);
+  AddRunArgument(wait, flags->run);
+  AddDestinationOptions(wait, flags->destinations);
+  AddClusterOption(wait, flags->cluster);
+}
+
+}  // namespace tine

@@ -1,0 +1,49 @@
+#include "tools/cli/open_service.h"
+
+#include "runs/run/run_id.h"
+#include "tools/client/cluster_service.h"
+#include "tools/client/home.h"
+#include "tools/client/standalone_service.h"
+
+namespace tine {
+namespace {
+
+std::string ForShell(const std::string& word) {
+  const auto is_plain = [](unsigned char c) { return std::isalnum(c) != 0 || std::strchr("/._-", c) != nullptr; };
+  if (std::ranges::all_of(word, is_plain)) return word;
+  std::string quoted = "'";
+  for (const char c : word) quoted += c == '\'' ? "'\\''" : std::string(1, c);
+  return quoted + "'";
+}
+
+}  // namespace
+
+Result<std::unique_ptr<RunService>> OpenService(const std::string& cluster_folder, const NodeResources& limits) {
+  if (!cluster_folder.empty()) return ConnectToCluster(cluster_folder);
+  TRY(limits.OnThisHost());
+  return OpenStandalone(TRY(Home::DefaultFolder()), limits);
+}
+
+std::string ClusterFlag(const std::string& cluster_folder) {
+  const char* usual = std::getenv("TINE_CLUSTER");
+  return cluster_folder == (usual == nullptr ? "" : usual) ? "" : " --cluster " + ForShell(cluster_folder);
+}
+
+Result<RunId> ResolveRun(RunService& service, const std::string& text) {
+  // A whole id needs no list, which a cluster that has lost its quorum could not give.
+  const std::optional<RunId> whole = ParseRunId(text);
+  if (whole && text.size() >= kRunIdDigits) return *whole;
+  const std::vector<RunSummary> runs = TRY(service.List());
+  std::vector<RunId> ids;
+  std::ranges::transform(runs, std::back_inserter(ids), &RunSummary::id);
+  const Result<RunId> found = FindRunId(text, ids);
+  if (found || found.error().kind != ErrorKind::kNotFound) return found;
+  // A list does not say whether runs may have been lost. What the service says of an id that no run has does.
+  const Result<Manifest> none = service.Describe(RunId{});
+  if (none || none.error().kind == ErrorKind::kNotFound) return found;
+  if (none.error().kind != ErrorKind::kAbort) return std::unexpected(none.error());
+  return Fail(ErrorKind::kAbort,
+              "the cluster cannot tell whether there was a run '{}': no node keeps it, but some runs were lost", text);
+}
+
+}  // namespace tine

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "cluster/config/config.h"
+#include "tools/client/run_service.h"
+
+namespace tine {
+
+// The cluster in `cluster_folder`; or if that is empty, TINE_HOME and this host.
+Result<std::unique_ptr<RunService>> OpenService(const std::string& cluster_folder, const NodeResources& limits = {});
+
+// What a command that we suggest needs at its end to reach the same place: " --cluster DIR", or nothing.
+std::string ClusterFlag(const std::string& cluster_folder);
+
+// `text` is a run's id, or the start of only one.
+Result<RunId> ResolveRun(RunService& service, const std::string& text);
+
+}  // namespace tine

@@ -1,0 +1,105 @@
+// `tine replay`.
+#include <unistd.h>
+
+#include "runs/run/run_id.h"
+#include "tools/cli/command_line.h"
+#include "tools/cli/interruption.h"
+#include "tools/cli/open_service.h"
+#include "tools/cli/stepper.h"
+#include "tools/client/private_cluster.h"
+#include "tools/replay/rerun.h"
+
+namespace tine {
+namespace {
+
+struct Flags {
+  std::string cluster;
+  std::string run;
+  std::string task = "0";
+  RerunOptions rerun;
+  std::optional<unsigned> nodes;
+  NodeResources resources;
+  bool interactive = isatty(STDIN_FILENO) != 0 && isatty(STDOUT_FILENO) != 0;
+};
+
+struct ChosenSteps {
+  std::uint64_t count = 0;
+  StepNumber first = 1;
+  StepNumber last = 0;
+};
+
+// The steps that are to be compared: those inside the task, and its own join.
+Result<ChosenSteps> ChooseSteps(const SavedRun& saved, const TaskId& task, std::optional<StepNumber> last) {
+  if (last) TRY(saved.CheckHasStep(*last));
+  const StepNumber end = last.value_or(saved.step_count());
+  if (task.is_root()) return ChosenSteps{end, 1, end};
+  ChosenSteps chosen;
+  for (StepNumber number = 1; number <= end; ++number) {
+    if (!task.Contains(saved.steps()[number - 1].task)) continue;
+    if (chosen.count++ == 0) chosen.first = number;
+    chosen.last = number;
+  }
+  if (chosen.count > 0) return chosen;
+  return Fail(ErrorKind::kBadInput, "run {0} has no step of task {1}{2}; `tine steps {0}` lists those it has",
+              ToString(saved.manifest().id), task.ToString(), last ? fmt::format(" up to step {}", *last) : "");
+}
+
+Result<RerunOutcome> ReplayAll(SavedRun& saved, RunService& keeper, const Flags& flags, Console& console) {
+  std::unique_ptr<PrivateCluster> cluster;
+  if (flags.nodes) {
+    cluster = TRY(PrivateCluster::Start(TRY(Home::DefaultFolder()), {flags.nodes, flags.resources}));
+  }
+  const Interruption interruption;
+  return Rerun(saved, cluster ? cluster->service() : keeper, flags.rerun,
+               {.on_progress = std::bind_front(&Console::ShowProgress, &console), .stop = interruption.token()});
+}
+
+Result<RerunOutcome> ReplayTask(SavedRun& saved, const TaskId& task, StepNumber last, const Flags& flags) {
+  return RerunOutcome{TRY(TRY(PastRun::Open(saved, {}, flags.resources.memory_bytes))->Verify(task, last))};
+}
+
+Result<ExitCode> Replay(const Flags& flags) {
+  const TaskId name = TRY(ParseTask(flags.task));
+  const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster, flags.resources));
+  const std::unique_ptr<SavedRun> saved =
+      TRY(SavedRun::OpenWithoutSteps(*service, TRY(ResolveRun(*service, flags.run))));
+  if (!name.is_root()) TRY(saved->LoadSteps(flags.resources.memory_bytes));
+  const TaskId task = saved->TaskNamed(name);
+  const ChosenSteps steps = TRY(ChooseSteps(*saved, task, flags.rerun.last_step));
+  Console console;
+  const auto [mismatch, kept] =
+      TRY(task.is_root() ? ReplayAll(*saved, *service, flags, console) : ReplayTask(*saved, task, steps.last, flags));
+
+  const std::string matching = steps.count == 1 ? "1 step matches" : fmt::format("all {} steps match", steps.count);
+  console.Say(fmt::format("tine: replay of {}: {}", ToString(saved->manifest().id),
+                          mismatch.value_or(matching + " the record")));
+  if (mismatch) return ExitCode::kFailed;
+  if (kept) console.Print(abi::Stream::kStdout, ToString(*kept) + "\n");
+  if (flags.interactive && steps.count > 0) {
+    TRY(saved->LoadSteps());
+    StepThrough(*TRY(PastRun::Open(*saved)), flags.rerun.last_step ? steps.last : steps.first, console);
+  }
+  return ExitCode::kOk;
+}
+
+}  // namespace
+
+void AddReplayCommand(CommandLine& command_line) {
+  const auto flags = std::make_shared<Flags>();
+  CLI::App& replay =
+      command_line.Add(command_line.root(), "replay", "Execute a run again, and compare every step with the record",
+                       [flags] { return Replay(*flags); });
+  AddRunArgument(replay, flags->run);
+  replay.add_option("--task", flags->task, "Only that task and what it joined, on this host")->type_name("ID");
+  replay.add_option("--to-step", flags->rerun.last_step, "Stop after this step")->type_name("K");
+  replay.add_flag("--interactive,!--batch", flags->interactive,
+                  "Then go through the steps, forward and back; by default, on a terminal");
+  AddNodesOption(replay, flags->nodes, "Execute it on a cluster of this many nodes, started on this host for that");
+  AddSizeOption(replay, "--trail", flags->rerun.trail_bytes,
+                "Keep the replay as a run, with such a trail, and print its id")
+      ->excludes("--task", "--nodes");
+  AddResourceOptions(replay, flags->resources);
+  AddClusterOption(replay, flags->cluster);
+}
+
+}  // namespace tine

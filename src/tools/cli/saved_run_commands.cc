@@ -1,0 +1,147 @@
+// `tine logs`, `steps`, `profile`, `cancel` and `rm`.
+#include "cluster/catalog/census.h"
+#include "runs/run/run_id.h"
+#include "tools/cli/command_line.h"
+#include "tools/cli/console.h"
+#include "tools/cli/open_service.h"
+#include "tools/replay/saved_run.h"
+#include "tools/report/json.h"
+#include "tools/report/outcome_text.h"
+#include "tools/report/profile.h"
+
+namespace tine {
+namespace {
+
+using enum abi::Stream;
+
+struct Flags {
+  std::string cluster;
+  std::string run;
+  std::string task = "0";
+  bool json = false;
+};
+
+Result<bool> WasJoined(const TaskId& task, const RunRecord& record, BlobSource& blobs) {
+  if (task.is_root() || (record.conflict && task.Contains(record.conflict->task.Name()))) return true;
+  return std::ranges::any_of(TRY(ReadSteps(record, blobs)),
+                             [&](const Step& step) { return task.Contains(step.task.Name()); });
+}
+
+// What a run in flight shows goes with its lead. Then `read` is called again, if the next lead has come as far.
+Result<> ReadRecord(RunService& service, const Flags& flags,
+                    const std::function<Result<>(const Manifest&, BlobSource&)>& read) {
+  for (Manifest manifest = TRY(service.Describe(TRY(ResolveRun(service, flags.run))));;) {
+    const RunRecord& record = manifest.record;
+    if (record.status == RunStatus::kRunning && !record.reason.empty()) {
+      return Fail(ErrorKind::kUnavailable, "run {} cannot be shown yet: {}", ToString(manifest.id), record.reason);
+    }
+    const Result<> done = read(manifest, *TRY(service.OpenBlobs(manifest)));
+    if (done || done.error().kind != ErrorKind::kUnavailable || IsFinished(record.status)) return done;
+    Manifest later = TRY(service.Describe(manifest.id));
+    const RunRecord& next = later.record;
+    if ((later.epoch == manifest.epoch && !IsFinished(next.status)) || next.step_count < record.step_count ||
+        next.stdout_text.size < record.stdout_text.size || next.stderr_text.size < record.stderr_text.size) {
+      return done;
+    }
+    manifest = std::move(later);
+  }
+}
+
+Result<> Logs(RunService& service, const Flags& flags, Console& console) {
+  const TaskId wanted = TRY(ParseTask(flags.task));
+  TextPosition printed;  // Of the wanted text.
+  return ReadRecord(service, flags, [&](const Manifest& manifest, BlobSource& blobs) -> Result<> {
+    if (IsFinished(manifest.record.status) && !TRY(WasJoined(wanted, manifest.record, blobs))) {
+      return Fail(ErrorKind::kNotFound, "run {0} joined no task {1}; `tine steps {0}` lists those it did",
+                  ToString(manifest.id), flags.task);
+    }
+    TextPosition to_skip = printed;
+    const auto print = [&](const TaskId& /*task*/, abi::Stream stream, ByteView text) {
+      const std::size_t skipped = std::min(to_skip[stream], text.size());
+      to_skip[stream] -= skipped;
+      printed[stream] += text.size() - skipped;
+      if (skipped < text.size()) console.Print(stream, AsText(text.subspan(skipped)));
+      return console.status();
+    };
+    return ReadText(manifest.record, blobs, print, {}, wanted);
+  });
+}
+
+Result<> Steps(RunService& service, const Flags& flags, Console& console) {
+  std::vector<Step> steps;
+  TRY(ReadRecord(service, flags, [&](const Manifest& manifest, BlobSource& blobs) -> Result<> {
+    steps = TRY(ReadSteps(manifest.record, blobs));
+    return {};
+  }));
+  std::string text;
+  for (std::uint64_t number = 1; const Step& step : steps) {
+    text += flags.json ? Dump(StepJson(number, step))
+                       : fmt::format("{:>7}  {:12}  {:.16}{}\n", number, step.task.ToString(), step.digest.Hex(),
+                                     step.failure ? "  failed: " + OneLine(*step.failure) : "");
+    ++number;
+  }
+  console.Print(kStdout, text);
+  return {};
+}
+
+Result<> ShowProfile(RunService& service, const Flags& flags, Console& console) {
+  const Manifest manifest = TRY(service.Describe(TRY(ResolveRun(service, flags.run))));
+  const RunRecord& record = manifest.record;
+  if (!IsFinished(record.status)) {
+    return Fail(ErrorKind::kBadInput, "run {0} is still {1}; `tine wait {0}` first", ToString(manifest.id),
+                ToString(record.status));
+  }
+  const ProfileReport report = MakeProfileReport(record.stats, manifest.epoch);
+  console.Print(kStdout, flags.json ? Dump(ProfileJson(report), 2) : ProfileText(report));
+  return {};
+}
+
+Result<> Cancel(RunService& service, const Flags& flags, Console& /*console*/) {
+  return service.Cancel(TRY(ResolveRun(service, flags.run)));
+}
+
+Result<> Remove(RunService& service, const Flags& flags, Console& console) {
+  const RunId run = TRY(ResolveRun(service, flags.run));
+  const std::vector<NodeId> unaware = TRY(service.Remove(run));
+  if (unaware.empty()) return {};
+  console.Say(
+      fmt::format("tine: run {} is removed, but {} may not have heard of that yet, and may give it out while etcd is "
+                  "away; start any of those that is down",
+                  ToString(run), NameNodes(unaware)));
+  return {};
+}
+
+}  // namespace
+
+void AddSavedRunCommands(CommandLine& command_line) {
+  const auto flags = std::make_shared<Flags>();
+  const auto add = [&](const std::string& name, const std::string& description, auto action) -> CLI::App& {
+    CLI::App& command = command_line.Add(command_line.root(), name, description, [flags, action]() -> Result<ExitCode> {
+      const std::unique_ptr<RunService> service = TRY(OpenService(flags->cluster));
+      Console console;
+      TRY(action(*service, *flags, console));
+      TRY(console.status());
+      return ExitCode::kOk;
+    });
+    AddClusterOption(command, flags->cluster);
+    return command;
+  };
+
+  CLI::App& logs = add("logs", "Print the text that a run has so far", Logs);
+  AddRunArgument(logs, flags->run);
+  logs.add_option("--task", flags->task, "Only that task's, with what it joined")->type_name("ID");
+
+  CLI::App& steps = add("steps", "List a run's joins, in program order", Steps);
+  AddRunArgument(steps, flags->run);
+  steps.add_flag("--json", flags->json, "One JSON object a line");
+
+  CLI::App& profile = add("profile", "Show where a run's time went, and what to change", ShowProfile);
+  AddRunArgument(profile, flags->run);
+  profile.add_flag("--json", flags->json, "As one JSON object");
+
+  AddRunArgument(add("cancel", "Abort a run, unless it has finished", Cancel), flags->run);
+  AddRunArgument(add("rm", "Cancel a run, and put it in the cluster's bin; with no cluster, delete it", Remove),
+                 flags->run);
+}
+
+}  // namespace tine

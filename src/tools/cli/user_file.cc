@@ -1,0 +1,111 @@
+#include "tools/cli/user_file.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <optional>
+#include <random>
+#include <set>
+
+#include "base/fd.h"
+
+namespace tine {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kMostLinks = 40;
+
+fs::path FolderOf(const fs::path& file) { return file.has_parent_path() ? file.parent_path() : "."; }
+
+// What the path's symbolic links lead to. Nothing, if that is a descriptor, as with /dev/stdout.
+std::optional<fs::path> FollowLinks(fs::path path) {
+  for (int links = 0; links < kMostLinks; ++links) {
+    struct statfs system{};
+    if (statfs(FolderOf(path).c_str(), &system) == 0 && system.f_type == PROC_SUPER_MAGIC) break;
+    std::error_code is_no_link;
+    const fs::path target = fs::read_symlink(path, is_no_link);
+    if (is_no_link) return path;
+    path = FolderOf(path) / target;
+  }
+  return std::nullopt;
+}
+
+// Whether another file may take its name. One that the user could not overwrite is not replaced either.
+bool IsReplaceable(const fs::path& file) {
+  struct statx status{};
+  if (statx(AT_FDCWD, file.c_str(), 0, STATX_TYPE, &status) != 0) return errno == ENOENT;
+  return S_ISREG(status.stx_mode) && (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0 &&
+         access(file.c_str(), W_OK) == 0 && access(FolderOf(file).c_str(), W_OK) == 0;
+}
+
+Result<> Sync(const fs::path& path) {
+  if (std::error_code ignored; !fs::is_regular_file(path, ignored) && !fs::is_directory(path, ignored)) return {};
+  const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  // Neither a folder that may only be written, nor a file system that has no sync, is a reason to fail.
+  if (file ? fsync(file.get()) == 0 || errno == EINVAL : errno == EACCES) return {};
+  return FailWithErrno("cannot write " + path.native());
+}
+
+Result<> Fill(const fs::path& file, const fs::path& shown, const FillFile& fill) {
+  std::ofstream stream(file, std::ios::binary);
+  if (stream) TRY(fill(stream));
+  if (stream) stream.close();
+  if (!stream) return FailWithErrno("cannot write " + shown.native());
+  return {};
+}
+
+Result<> Write(const fs::path& path, const FillFile& fill, bool sync) {
+  const std::optional<fs::path> target = FollowLinks(path);
+  if (!target || !IsReplaceable(*target)) {
+    TRY(Fill(path, path, fill));
+    return sync ? Sync(path) : Result<>();
+  }
+  std::random_device entropy;
+  const fs::path draft = FolderOf(*target) / fmt::format(".tine-{:08x}{:08x}", entropy(), entropy());
+  const Fd file(open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
+  if (!file) return FailWithErrno("cannot write " + path.native());
+  if (struct stat old{}; stat(target->c_str(), &old) == 0) {
+    std::ignore = fchown(file.get(), old.st_uid, old.st_gid);
+    fchmod(file.get(), (old.st_mode & ACCESSPERMS) | S_IWUSR);
+  }
+  const Result<> written = [&]() -> Result<> {
+    TRY(Fill(draft, path, fill));
+    sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE);  // So that many files share the wait for the disk.
+    if ((!sync || fsync(file.get()) == 0 || errno == EINVAL) && rename(draft.c_str(), target->c_str()) == 0) return {};
+    return FailWithErrno("cannot write " + path.native());
+  }();
+  if (!written) unlink(draft.c_str());
+  return written && sync ? Sync(FolderOf(*target)) : written;
+}
+
+}  // namespace
+
+Result<> WriteUserFile(const fs::path& path, const FillFile& fill) { return Write(path, fill, /*sync=*/true); }
+
+Result<> WriteUnsyncedUserFile(const fs::path& path, const FillFile& fill) { return Write(path, fill, /*sync=*/false); }
+
+Result<> SyncUserFiles(std::span<const fs::path> paths, const fs::path& top) {
+  std::set<fs::path> synced;
+  for (fs::path path : paths) {
+    for (; path.native().size() > top.native().size() && synced.insert(path).second; path = path.parent_path()) {
+      TRY(Sync(path));
+    }
+  }
+  TRY(Sync(top));
+  return Sync(top / "..");
+}
+
+Result<> DiscardUserFile(const fs::path& path) {
+  const std::optional<fs::path> target = FollowLinks(path);
+  if (std::error_code ignored; !target || !fs::is_regular_file(*target, ignored)) return {};
+  if (IsReplaceable(*target) && unlink(target->c_str()) == 0) return Sync(FolderOf(*target));
+  if (truncate(target->c_str(), 0) == 0) return Sync(*target);
+  return FailWithErrno("cannot write " + path.native());
+}
+
+}  // namespace tine

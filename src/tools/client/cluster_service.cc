@@ -1,0 +1,433 @@
+#include "tools/client/cluster_service.h"
+
+#include <thread>
+
+#include "base/small_file.h"
+#include "cluster/catalog/job_parts.h"
+#include "cluster/catalog/transfer.h"
+#include "data/store/memory_blobs.h"
+#include "runs/run/run_id.h"
+#include "tools/client/attendant.h"
+#include "tools/client/cluster_link.h"
+#include "tools/client/stand_in.h"
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr unsigned kMaxPlacings = 8;
+constexpr unsigned kMaxUploads = 4;
+constexpr unsigned kMaxDraws = 32;
+constexpr unsigned kReadTries = 4;
+constexpr auto kLongestPause = 500ms;
+constexpr auto kCancelPatience = 15s;
+constexpr auto kSettlingPatience = 3s;
+constexpr auto kLeadPatience = 3s;
+constexpr std::string_view kBetweenLeads = "it may be between leads";
+// Without etcd a lookup takes seconds, and tells nothing new.
+constexpr auto kBetweenLookups = 10s;
+// By how much the time that reads have lost to failed tries may outgrow all other time.
+constexpr auto kMostLostTime = 20s;
+constexpr auto kMostLostByOneTry = 10s;  // This process may have been stopped meanwhile.
+
+// A run's files. If none of the nodes that had them answers, it asks where they are now, and gives them
+// time to come back.
+class RunBlobs : public BlobSource {
+ public:
+  RunBlobs(ClusterLink& link, const RunEntry& entry, std::span<const NodeId> likeliest = {})
+      : link_(link), run_(entry.id), was_settled_(entry.stage == RunStage::kSettled), entry_(entry) {
+    Locate(likeliest);
+  }
+
+  Result<Blob> Get(const Ref& ref) override {
+    std::optional<Deadline> give_up;
+    for (unsigned tries = 1;; ++tries) {
+      const Deadline start = After(0s);
+      insists_ |= tries > 1;
+      link_.SetInsisting(insists_);
+      Result<Blob> blob = remote_->Get(ref);
+      link_.SetInsisting(true);
+      if (!blob && blob.error().kind == ErrorKind::kNotFound && tries >= kReadTries) {
+        // Until then, a record names blocks that only one lead has made.
+        if (!was_settled_) {
+          return Fail(ErrorKind::kUnavailable, "run {} lost its lead while it was being read; try again",
+                      ToString(run_));
+        }
+        return Fail(ErrorKind::kAbort,
+                    "part of run {} is lost on all its holders ({}); put their disks back, or run the job again",
+                    ToString(run_), blob.error().message);
+      }
+      if (blob || (tries >= kReadTries && blob.error().kind != ErrorKind::kUnavailable)) return blob;
+      // While etcd elects a leader, one lookup can outlast all our patience. And two nodes may be of no help.
+      if (give_up && tries < kReadTries) give_up = std::max(*give_up, After(kLongestPause));
+      TRY(link_.MoveOn(blob.error(), give_up));
+      if (tries + 1 >= kReadTries || Passed(next_lookup_)) {
+        entry_ = TRY(link_.Call(FindRun{run_, /*was_accepted=*/true}));
+        next_lookup_ = After(kBetweenLookups);
+      }
+      Locate();
+      // One blob has its own patience. This is for a command that reads thousands, each with some trouble.
+      if (tries == 1 && start + kMostLostTime < made_up_) {
+        return Fail(ErrorKind::kUnavailable,
+                    "the nodes that hold run {} keep failing to answer ({}); see `tine cluster status`, and try again",
+                    ToString(run_), blob.error().message);
+      }
+      made_up_ = std::max(made_up_, start) + 2 * std::min<Deadline::duration>(After(0s) - start, kMostLostByOneTry);
+    }
+  }
+  void Prefetch(std::span<const Ref> refs) override { remote_->Prefetch(refs); }
+
+ private:
+  void Locate(std::span<const NodeId> likeliest = {}) {
+    std::vector<NodeId> nodes = entry_.Holders();
+    if (entry_.stage != RunStage::kSettled) nodes.insert(nodes.begin(), entry_.lead.node);
+    // The node that we are talking to is known to be alive.
+    if (const auto here = std::ranges::find(nodes, link_.node()); here != nodes.end()) {
+      std::rotate(nodes.begin(), here, here + 1);
+    }
+    std::ranges::stable_partition(nodes, [&](NodeId node) { return std::ranges::count(likeliest, node) > 0; });
+    remote_.emplace(link_, std::move(nodes));
+  }
+
+  ClusterLink& link_;
+  const RunId run_;
+  const bool was_settled_;
+  RunEntry entry_;
+  Deadline next_lookup_;
+  Deadline made_up_;  // By when the time that has been lost will have been matched by as much that has not.
+  std::optional<RemoteBlobs> remote_;
+  bool insists_ = false;
+};
+
+// Its text and steps, which a running run shows too, but not its answer.
+RunRecord AsIfRunning(const RunRecord& record) {
+  return {.status = RunStatus::kRunning,
+          .stdout_text = record.stdout_text,
+          .stderr_text = record.stderr_text,
+          .text_spans = record.text_spans,
+          .steps = record.steps,
+          .step_count = record.step_count,
+          .failed_step_count = record.failed_step_count};
+}
+
+// New blobs, in front of those of a source.
+class Overlay : public MemoryBlobs {
+ public:
+  explicit Overlay(BlobSource& below) : below_(below) {}
+  Result<Blob> Get(const Ref& ref) override {
+    const Result<Blob> blob = MemoryBlobs::Get(ref);
+    return blob ? blob : below_.Get(ref);
+  }
+
+ private:
+  BlobSource& below_;
+};
+
+// Passes what a lead says on to a Watcher, and the Watcher's answers back.
+class Following {
+ public:
+  Following(const ClusterLink& link, RunId run, const Watcher& watcher) : watcher_(watcher), request_{.run = run} {
+    if (!watcher.world) return;
+    attendant_.emplace(watcher.world);
+    request_.attendant.emplace();
+    stand_in_.emplace(link, run);
+  }
+
+  const WatchRun& NextRequest() {
+    if (attendant_) attendant_->Report(request_);
+    return request_;
+  }
+
+  void Hear(const RunNews& news) {
+    stand_in_ ? stand_in_->While([&] { PassOn(news); }) : PassOn(news);
+  }
+
+ private:
+  void PassOn(const RunNews& news) {
+    Show(abi::Stream::kStdout, request_.stdout_offset, news.stdout_text);
+    Show(abi::Stream::kStderr, request_.stderr_offset, news.stderr_text);
+    const Progress& progress = news.progress;
+    if (watcher_.on_progress) {
+      watcher_.on_progress({progress.forked, progress.done, progress.running, progress.retried});
+    }
+    if (attendant_) attendant_->Ask(news.questions);
+  }
+
+  void Show(abi::Stream stream, std::uint64_t& offset, ByteView text) const {
+    if (watcher_.on_text && !text.empty()) watcher_.on_text(stream, offset, text);
+    offset += text.size();
+  }
+
+  const Watcher& watcher_;
+  WatchRun request_;
+  std::optional<Attendant> attendant_;
+  std::optional<StandIn> stand_in_;
+};
+
+class ClusterService : public RunService {
+ public:
+  ClusterService(ClientConfig config, const Hash& identity) : identity_(identity), link_(std::move(config)) {}
+  ClusterService(NodeId self, ClusterLink::Door door) : link_(self, std::move(door)) {}
+
+  RunId NewId() const override {
+    const Hash cluster = identity_.value_or(Hash());
+    return refused_in_ ? MarkWithEra(NewRunId(), std::to_underlying(*refused_in_), cluster) : NewRunId(cluster);
+  }
+
+  Result<> Store(const RunSpec& spec, const FileRef& file, BlobSource& source) override {
+    if (file.size == 0) return {};
+    const PartRole role = RoleOf(file, spec);
+    return Put(uploads_.emplace_back(Part{file}, std::vector{file}, &source,
+                                     role == PartRole::kFile ? file : LandmarkOf(role)));
+  }
+
+  Result<RunId> Submit(RunId run, const RunSpec& spec) override {
+    const std::vector<Upload> uploads = uploads_;
+    for (unsigned draws = 1;; ++draws, run = NewId(), uploads_ = uploads) {
+      const Result<> accepted = SubmitUploads({run, spec});
+      if (accepted) return run;
+      if (!IsIdNotFree(accepted.error()) || draws == kMaxDraws) return std::unexpected(accepted.error());
+    }
+  }
+
+  Result<> Import(const Manifest& manifest, BlobSource& source) override {
+    for (const FileRef& file : manifest.spec.Files()) TRY(Store(manifest.spec, file, source));
+    Overlay blobs(source);
+    const SavedResults saved{manifest.record, manifest.spec.given_log ? FileRef() : manifest.input_log};
+    const Part results = TRY(Part::OfResults(TRY(saved.Save(blobs)), blobs));
+    TRY(Put(uploads_.emplace_back(results, TRY(ListFiles(results, blobs)), &blobs, results.file)));
+    TRY(SubmitUploads({.run = manifest.id,
+                       .spec = manifest.spec,
+                       .imported = {{.status = manifest.record.status, .gist = manifest.record.gist()}}}));
+    TRY(Wait(manifest.id, {}));
+    return {};
+  }
+
+  Result<Manifest> Wait(RunId run, const Watcher& watcher) override {
+    TRY(Recollect(run));
+    link_.BeginWait(watcher.stop);
+    const Result<> settled = AwaitSettled(watcher, Deadline::max());
+    Result<Manifest> manifest = settled ? ManifestOfLatest() : std::unexpected(settled.error());
+    link_.EndWait();
+    return manifest;
+  }
+
+  // A lead that does not answer may only be slow, or may just have finished. A new one has yet to catch up.
+  Result<Manifest> Describe(RunId run) override {
+    std::optional<Manifest> unshown;
+    for (const Deadline give_up = After(kLeadPatience);; std::this_thread::sleep_for(kLongestPause)) {
+      latest_ = TRY(Find(run));
+      if (unshown && latest_.stage == RunStage::kOpen && latest_.epoch != unshown->epoch) return *std::move(unshown);
+      // While etcd was away, its holders may have told a client the result. It must not seem to have gone.
+      if (latest_.stage == RunStage::kRecorded) TRY(AwaitSettled({}, After(kSettlingPatience)));
+      Manifest manifest = TRY(ManifestOfLatest());
+      const bool is_unshown = latest_.stage == RunStage::kOpen && manifest.record.reason.starts_with(kBetweenLeads);
+      if (!is_unshown || (unshown && Passed(give_up))) return manifest;
+      unshown = std::move(manifest);
+    }
+  }
+
+  Result<std::shared_ptr<BlobSource>> OpenBlobs(const Manifest& manifest) override {
+    TRY(Recollect(manifest.id));
+    return std::make_shared<RunBlobs>(link_, latest_);
+  }
+
+  Result<JobSpec> JobOf(const Manifest& manifest) override {
+    if (!IsLeftOut(manifest.spec.job)) return manifest.spec.job;
+    TRY(Recollect(manifest.id));
+    RunBlobs blobs(link_, latest_, JobHolders(latest_));
+    Result<JobSpec> job = LoadJob(latest_, blobs);
+    if (job || job.error().kind != ErrorKind::kNotFound) return job;
+    return Fail(ErrorKind::kAbort, "run {}: {}; run the job again", ToString(manifest.id), job.error().message);
+  }
+
+  Result<std::shared_ptr<BlobSource>> OpenTrail(const Manifest& manifest) override {
+    TRY(Recollect(manifest.id));
+    return std::make_shared<RemoteBlobs>(link_,
+                                         latest_.trail ? std::vector{latest_.trail->node} : std::vector<NodeId>());
+  }
+
+  Result<std::optional<RunId>> ExcerptOf(const Manifest& manifest) override {
+    TRY(Recollect(manifest.id));
+    return latest_.excerpt;
+  }
+
+  Result<std::vector<RunSummary>> List() override {
+    std::vector<RunSummary> runs;
+    for (std::optional<RunId> next = RunId{}; next;) {
+      ListRunsFrom::Reply some = TRY(link_.Call(ListRunsFrom{*next}));
+      std::ranges::move(some.runs, std::back_inserter(runs));
+      next = some.next;
+    }
+    return runs;
+  }
+
+  Result<Activity> Observe(RunId run) override {
+    TRY(Recollect(run));
+    const std::string lead = ToString(latest_.lead.node);
+    if (latest_.status == RunStatus::kQueued) {
+      return Activity{.waiting_for = fmt::format("its turn on {}, its lead", lead)};
+    }
+    Activity activity = link_.Ask(latest_.lead.node, ObserveRun{run})
+                            .value_or(Activity{.waiting_for = fmt::format("its lead, {}, or a successor", lead)});
+    if (latest_.stage == RunStage::kRecorded) activity.waiting_for = "its results to be on three disks";
+    return activity;
+  }
+
+  Result<std::vector<SurveyedNode>> ListNodes() override { return link_.Call(SurveyNodes()); }
+
+  Result<> Cancel(RunId run) override {
+    const RunEntry found = TRY(Find(run));  // Only that can tell a run that is lost from one that never was.
+    TRY(link_.Call(StopRun{SeenRun::Of(found)}));
+    TRY(Recollect(run));
+    TRY(AwaitSettled({}, After(kCancelPatience)));
+    if (latest_.stage == RunStage::kSettled) return {};
+    return Fail(ErrorKind::kUnavailable,
+                "the run has been told to stop, but has not done so after {} s; `tine wait` will say when it has",
+                kCancelPatience.count());
+  }
+
+  Result<std::vector<NodeId>> Remove(RunId run) override {
+    // Looked for first, since a request that had to be repeated finds the run gone.
+    const RunEntry found = TRY(Find(run));
+    const Result<Done> removed = link_.Call(StopRun{SeenRun::Of(found), true});
+    if (!removed && removed.error().kind != ErrorKind::kNotFound) return std::unexpected(removed.error());
+    latest_ = {};
+    return link_.Call(SpreadRemoval{run}).value_or(found.Keepers());
+  }
+
+ private:
+  struct Upload {
+    Part part;
+    std::vector<FileRef> files;
+    BlobSource* source;
+    FileRef landmark;  // They go where this file belongs.
+  };
+
+  Result<RunEntry> Find(RunId run) { return link_.Call(FindRun{run, identity_ && WasMadeFor(run, *identity_)}); }
+
+  Result<> Put(Upload& upload) {
+    upload.part.holders = TRY(StoreTogether(upload));
+    return {};
+  }
+
+  // Until a run pins it, an upload is not even synced. So it is gone if its nodes have restarted; or if it was already
+  // there for another run, and that has been removed.
+  Result<> SubmitUploads(SubmitRun request) {
+    std::vector<Upload> uploads = std::exchange(uploads_, {});
+    link_.BeginWait({});
+    const Result<etcd::Era> era = link_.Call(ReadEra());
+    link_.EndWait();
+    request.era = TRY(era);
+    for (unsigned tries = 1;; ++tries) {
+      request.stored.clear();
+      for (const Upload& upload : uploads) {
+        (upload.part.is_results() ? request.imported->results : request.stored.emplace_back()) = upload.part;
+      }
+      link_.BeginWait({});  // As long as a third node may take to restart.
+      Result<RunEntry> accepted = link_.Call(request);
+      link_.EndWait();
+      if (!accepted && IsIdNotFree(accepted.error())) {
+        refused_in_ = request.era;
+        if (request.imported) return NoSuchRun(ToString(request.run));
+      }
+      if (accepted || accepted.error().kind != ErrorKind::kNotFound || tries == kMaxUploads) {
+        latest_ = TRY(std::move(accepted));
+        return {};
+      }
+      for (Upload& upload : uploads) TRY(Put(upload));
+    }
+  }
+
+  Result<std::vector<Member>> StoreTogether(const Upload& upload) {
+    Failures failures;
+    Error last{ErrorKind::kUnavailable, "no node is alive"};
+    for (unsigned placing = 0; placing < kMaxPlacings; ++placing) {
+      std::vector<Member> holders = TRY(link_.Call(PlaceFile{upload.landmark, failures}));
+      Failures fresh = TRY(PushFiles(link_, NodesOf(holders), upload.files, *upload.source));
+      if (fresh.empty() && !holders.empty()) return holders;
+      if (!fresh.empty()) last = fresh.begin()->second;
+      failures.merge(fresh);
+      if (!holders.empty()) continue;
+      failures.clear();
+      link_.Switch();
+    }
+    return Fail(ErrorKind::kUnavailable, "cannot store a file in the cluster: {}", last.message);
+  }
+
+  // Makes `latest_` an entry of this run, though perhaps an old one.
+  Result<> Recollect(RunId run) {
+    if (latest_.version == 0 || latest_.id != run) latest_ = TRY(Find(run));
+    return {};
+  }
+
+  // Follows `latest_`. It is no error if `until` comes first.
+  Result<> AwaitSettled(const Watcher& watcher, Deadline until) {
+    const RunId run = latest_.id;
+    Following following(link_, run, watcher);
+    std::chrono::milliseconds pause = 0ms;
+    while (latest_.stage != RunStage::kSettled && !Passed(until)) {
+      if (watcher.stop.stop_requested()) return Fail(ErrorKind::kCancelled, "interrupted");
+      link_.SwitchIfCutOff();
+      Result<RunNews> news = link_.Ask(latest_.lead.node, following.NextRequest());
+      if (news) {
+        following.Hear(*news);
+        if (news->settled) latest_ = *std::move(news->settled);
+        pause = 0ms;
+        continue;
+      }
+      if (news.error().kind == ErrorKind::kUnavailable) link_.Switch();
+      std::this_thread::sleep_for(std::exchange(pause, std::min(2 * pause + 10ms, kLongestPause)));
+      latest_ = TRY(Find(run));
+    }
+    return {};
+  }
+
+  Result<Manifest> ManifestOfLatest() {
+    const RunEntry& entry = latest_;
+    Manifest manifest{.id = entry.id, .epoch = entry.epoch, .spec = entry.spec, .acknowledged = entry.acknowledged()};
+    manifest.record.status = entry.Summary().status;
+    manifest.record.reason = entry.reason;
+    if (const Part* results = entry.results(); results != nullptr && entry.stage == RunStage::kSettled) {
+      RunBlobs blobs(link_, entry);
+      SavedResults saved = TRY(SavedResults::Load(blobs, results->file));
+      manifest.record = std::move(saved.record);
+      manifest.input_log = saved.input_log;
+      if (entry.trail) manifest.trail = entry.trail->files;
+      manifest.replicas = NodesOf(results->holders);
+      manifest.replicas.resize(std::min(manifest.replicas.size(), kCopies));  // The rest are only places to look.
+      std::ranges::sort(manifest.replicas);
+    } else if (results != nullptr) {
+      RunBlobs blobs(link_, entry);
+      manifest.record = AsIfRunning(TRY(SavedResults::Load(blobs, results->file)).record);
+    } else if (manifest.record.status == RunStatus::kRunning) {
+      Result<RunRecord> shown = link_.Ask(entry.lead.node, ShowRun{entry.id});
+      if (shown) manifest.record = *std::move(shown);
+      if (!shown) manifest.record.reason = fmt::format("{} ({}); try again", kBetweenLeads, shown.error().message);
+    }
+    if (entry.spec.given_log) manifest.input_log = *entry.spec.given_log;
+    return manifest;
+  }
+
+  const std::optional<Hash> identity_;  // Of the cluster. A client inside a node has none.
+  ClusterLink link_;
+  std::vector<Upload> uploads_;          // Since the last Submit.
+  std::optional<etcd::Era> refused_in_;  // In which an id was not free.
+  RunEntry latest_;                      // The last that we heard of, which saves asking again.
+};
+
+}  // namespace
+
+Result<std::unique_ptr<RunService>> ConnectToCluster(const std::filesystem::path& cluster_folder) {
+  ClientConfig config = TRY(ClientConfig::Load(cluster_folder));
+  // It is the same in every folder of the cluster, however old.
+  const std::string authority = TRY(ReadSmallFile(config.credentials.folder() / Credentials::kNodeAuthorityFile));
+  return std::make_unique<ClusterService>(std::move(config), HashBytes(AsBytes(authority)));
+}
+
+std::unique_ptr<RunService> ClusterFromInside(NodeId self, std::function<Bytes(ByteView)> door) {
+  return std::make_unique<ClusterService>(self, std::move(door));
+}
+
+}  // namespace tine

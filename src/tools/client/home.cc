@@ -1,0 +1,103 @@
+#include "tools/client/home.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "base/small_file.h"
+
+namespace tine {
+namespace {
+
+constexpr char kGarbageNote[] = "has-garbage";
+// Commands that find the same damage together each let go for a moment, until one of them is alone.
+constexpr int kTriesToBeAlone = 40;
+constexpr std::chrono::milliseconds kPauseBetweenTries{25};
+
+std::filesystem::path PathFromEnvironment(const char* name) {
+  const char* value = std::getenv(name);
+  return value == nullptr ? "" : value;
+}
+
+// With a shared lock on `in_use`. A vault that cannot be opened is salvaged, if nobody else is using it.
+Result<std::unique_ptr<Vault>> OpenVault(const std::filesystem::path& folder, const Fd& in_use) {
+  const auto salvage_if_alone = [&]() -> Result<bool> {
+    flock(in_use.get(), LOCK_UN);
+    if (flock(in_use.get(), LOCK_EX | LOCK_NB) != 0) return false;
+    const std::string report = TRY(Vault::SalvageIfDamaged(folder));
+    if (!report.empty()) fmt::print(stderr, "tine: {} was damaged; {}\n", folder.native(), report);
+    return true;
+  };
+  // If this fails, all that is not unread can still be had.
+  if (Vault::CanSalvageMore(folder)) std::ignore = salvage_if_alone();
+  bool was_alone = false;
+  for (int tries = 0;; ++tries) {
+    if (flock(in_use.get(), LOCK_SH) != 0) return FailWithErrno("cannot lock " + folder.parent_path().native());
+    Result<std::unique_ptr<Vault>> vault = Vault::Open(folder);
+    if (vault || was_alone || !Vault::IsDamaged(folder)) return vault;
+    if (tries == kTriesToBeAlone) {
+      return Fail(ErrorKind::kUnavailable, "{}; it will be salvaged once no other command or run is using it",
+                  vault.error().message);
+    }
+    was_alone = TRY(salvage_if_alone());
+    if (!was_alone) std::this_thread::sleep_for(kPauseBetweenTries);
+  }
+}
+
+}  // namespace
+
+Result<std::filesystem::path> Home::DefaultFolder() {
+  if (auto folder = PathFromEnvironment("TINE_HOME"); !folder.empty()) return folder;
+  if (const auto data = PathFromEnvironment("XDG_DATA_HOME"); data.is_absolute()) return data / "tine";
+  if (const auto home = PathFromEnvironment("HOME"); !home.empty()) return home / ".local/share/tine";
+  return Fail(ErrorKind::kBadInput, "there is nowhere to keep runs; set TINE_HOME to a folder");
+}
+
+Result<std::unique_ptr<Home>> Home::Open(const std::filesystem::path& folder) {
+  if (const Result<> made = MakePrivateFolder(folder / "scratch"); !made) {
+    return Fail(ErrorKind::kBadInput, "{}; set TINE_HOME to a folder that you can write", made.error().message);
+  }
+  // The folder itself may be the user's for other things too, so it is left open, and any account could lock it.
+  Fd in_use = TRY(Fd::Open(folder / "scratch", O_RDONLY | O_DIRECTORY));
+  std::unique_ptr<Vault> vault = TRY(OpenVault(folder / "vault", in_use));
+  if (vault->has_unread()) {
+    fmt::print(stderr,
+               "tine: some of {0} cannot be read, so runs may seem to be missing; check its disk and its modes, or "
+               "give that part up by deleting {0}/vault/unread\n",
+               folder.native());
+  }
+  std::unique_ptr<Home> home(new Home(std::filesystem::absolute(folder), std::move(in_use), std::move(vault)));
+  if (Result<Fd> whole = Fd::Open(folder, O_RDONLY | O_DIRECTORY)) home->whole_in_use_ = *std::move(whole);
+  for (int tries = 0; tries < kTriesToBeAlone && flock(home->whole_in_use_.get(), LOCK_SH | LOCK_NB) != 0; ++tries) {
+    std::this_thread::sleep_for(kPauseBetweenTries);
+  }
+  return home;
+}
+
+Home::~Home() {
+  // Letting go first means that of two processes that leave together, the second finds itself alone.
+  flock(whole_in_use_.get(), LOCK_UN);
+  flock(in_use_.get(), LOCK_UN);
+  const std::filesystem::path note = folder_ / kGarbageNote;
+  const bool has_failed = !vault_->state();
+  if ((!has_failed && access(note.c_str(), F_OK) != 0) || flock(in_use_.get(), LOCK_EX | LOCK_NB) != 0) return;
+  // The command has said what is wrong. The next one finds all that could be salvaged.
+  if (has_failed) {
+    std::ignore = vault_->Recover({});
+    return;
+  }
+  if (flock(whole_in_use_.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) return;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(scratch_folder(), error); entry != end(entry);
+       entry.increment(error)) {
+    const Result<Fd> held = Fd::Open(entry->path(), O_RDONLY);
+    if (held && flock(held->get(), LOCK_EX | LOCK_NB) == 0) std::filesystem::remove_all(*entry, error);
+  }
+  if (vault_->Collect(std::chrono::seconds(0))) unlink(note.c_str());
+}
+
+void Home::NoteGarbage() const { std::ignore = Fd::Open(folder_ / kGarbageNote, O_WRONLY | O_CREAT); }
+
+}  // namespace tine

@@ -1,0 +1,66 @@
+#include "tools/client/host_file.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include "runs/run/run_id.h"
+
+namespace tine {
+namespace {
+
+// The first byte is not zero once someone wants the run cancelled. An encoded RunProgress follows, padded with zeros.
+constexpr std::uint64_t kCancelOffset = 0;
+constexpr std::uint64_t kProgressOffset = 1;
+constexpr std::size_t kProgressBytes = 63;
+
+std::filesystem::path PathOf(const Home& home, RunId run) { return home.scratch_folder() / (ToString(run) + ".host"); }
+
+}  // namespace
+
+Result<HostFile> HostFile::Create(const Home& home, RunId run) {
+  const std::filesystem::path path = PathOf(home, run);
+  Fd file = TRY(Fd::Open(path, O_RDWR | O_CREAT | O_TRUNC));
+  if (flock(file.get(), LOCK_EX) != 0) return FailWithErrno("cannot lock " + path.native());
+  HostFile host_file(path, std::move(file));
+  host_file.SetProgress({});
+  return host_file;
+}
+
+Result<std::optional<HostFile>> HostFile::Find(const Home& home, RunId run) {
+  const std::filesystem::path path = PathOf(home, run);
+  Result<Fd> file = Fd::Open(path, O_RDWR);
+  if (!file && file.error().kind != ErrorKind::kNotFound) return std::unexpected(file.error());
+  if (!file) return std::nullopt;
+  HostFile host_file(path, *std::move(file));
+  if (!host_file.host_is_alive()) return std::nullopt;
+  return host_file;
+}
+
+bool HostFile::cancel_requested() const {
+  std::array<std::uint8_t, 1> flag{};
+  return file_.ReadAt(kCancelOffset, flag) && flag[0] != 0;
+}
+
+void HostFile::SetProgress(const RunProgress& progress) const {
+  Bytes bytes = Encode(progress);
+  bytes.resize(kProgressBytes);
+  std::ignore = file_.WriteAt(kProgressOffset, bytes);
+}
+
+void HostFile::Remove() && {
+  unlink(path_.c_str());
+  flock(file_.get(), LOCK_UN);
+}
+
+bool HostFile::host_is_alive() const { return flock(file_.get(), LOCK_SH | LOCK_NB) != 0; }
+
+Result<> HostFile::RequestCancel() const { return file_.WriteAt(kCancelOffset, Encode(true)); }
+
+RunProgress HostFile::progress() const {
+  std::array<std::uint8_t, kProgressBytes> bytes{};
+  RunProgress progress;
+  return file_.ReadAt(kProgressOffset, bytes) && Decoder(bytes).Get(progress) ? progress : RunProgress();
+}
+
+}  // namespace tine

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+
+#include "tools/client/home.h"
+#include "tools/client/run_service.h"
+
+namespace tine {
+
+// All that passes between the process that hosts a standalone run and any other: a small file, which the host keeps
+// locked. The kernel drops the lock however the host ends, so nobody relies on a process id.
+class HostFile {
+ public:
+  // For the host. A process that it forks shares the lock.
+  static Result<HostFile> Create(const Home& home, RunId run);
+  // For the others. Nothing, if the run has no host.
+  static Result<std::optional<HostFile>> Find(const Home& home, RunId run);
+
+  int descriptor() const { return file_.get(); }
+
+  // The host's side.
+  bool cancel_requested() const;
+  void SetProgress(const RunProgress& progress) const;
+  void Remove() &&;
+
+  // The others' side.
+  bool host_is_alive() const;
+  Result<> RequestCancel() const;
+  RunProgress progress() const;
+
+ private:
+  HostFile(std::filesystem::path path, Fd file) : path_(std::move(path)), file_(std::move(file)) {}
+
+  std::filesystem::path path_;
+  Fd file_;
+};
+
+}  // namespace tine

@@ -1,0 +1,171 @@
+#include "tools/client/hosted_run.h"
+
+#include <future>
+
+#include "base/threads.h"
+#include "cluster/config/config.h"
+#include "compute/trail/keeper.h"
+#include "runs/run/record_builder.h"
+#include "runs/run/run_id.h"
+#include "tools/client/lone_node.h"
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+// For a cancel or a timeout; the run's end is noticed at once. Each wake-up takes the processor from a task.
+constexpr auto kPollInterval = 100ms;
+
+Result<Engine::Options> EngineOptions(const Home& home, const NodeResources& limits) {
+  const NodeResources resources = TRY(limits.OnThisHost());
+  return Engine::Options{
+      .slots = *resources.slots, .memory_bytes = *resources.memory_bytes, .spill_folder = home.scratch_folder()};
+}
+
+// Watches over a run that an engine is leading, and keeps its manifest.
+class Supervisor {
+ public:
+  Supervisor(Home& home, Manifest& manifest, LoneNode& node, LedRun& run, Clock::time_point start)
+      : home_(home), manifest_(manifest), node_(node), run_(run), start_(start), builder_(run, home.vault()) {}
+
+  // Blocks until the root has ended or been stopped. An error is the reason why the run was aborted.
+  Result<RunRecord> Compute(const HostFile& host_file, World& world, const std::stop_token& stop) {
+    TrailKeeper keeper(run_, home_.vault(), manifest_.spec.trail_bytes);
+    const auto compute = [&](const std::stop_token& work) {
+      return run_.Compute(work, [&](const Transcript& addition) { Publish(addition); }, keeper.witness());
+    };
+    const Result<TaskResult> root = Supervise<TaskResult>(host_file, stop, compute, [&] { world.Close(); });
+    world.Close();
+    manifest_.trail = keeper.Finish().value_or(Trail());
+    if (!root) return std::unexpected(root.error());
+    const auto save = [&](const std::stop_token& work) {
+      return RecordBuilder::ForAnswer(*root, run_, home_.vault(), work);
+    };
+    return Supervise<RunRecord>(host_file, stop, save, [&] { run_.End(); });
+  }
+
+  Result<RunRecord> SoFar(RunStatus status, std::string reason = {}) {
+    const std::lock_guard lock(mutex_);
+    unsaved_ = false;
+    return builder_.SoFar(status, std::move(reason));
+  }
+
+  Result<> Save(RunRecord record) {
+    const Activity activity = run_.Observe();
+    record.SetStats(Clock::now() - start_, activity.progress.task_cpu, activity.progress.attempts,
+                    TRY(WriteFile(home_.vault(), Encode(activity.timeline))), activity.profile());
+    manifest_.record = std::move(record);
+    // After the record was made, so that the log has all that its steps rest on.
+    if (!manifest_.spec.given_log) manifest_.input_log = TRY(node_.SaveLog());
+    TRY(RecordBuilder::CheckIntact(manifest_.record));
+    // A synced save waits for every other command's reads. That is no reason to hold up a run, or to abort it.
+    const Durability durability = IsFinished(manifest_.record.status) ? Durability::kSynced : Durability::kUnsynced;
+    return home_.vault().SaveManifests({&manifest_, 1}, /*may_be_damaged=*/{}, durability);
+  }
+
+ private:
+  // Has another thread do `work`, and stops it if the run is to be aborted. `unblock` ends waits that its token cannot.
+  template <class T>
+  Result<T> Supervise(const HostFile& host_file, const std::stop_token& stop, const auto& work, const auto& unblock) {
+    std::stop_source work_stop;
+    std::future<Result<T>> done = StartAsync([&] { return work(work_stop.get_token()); });
+    Result<> going;
+    while (going && done.wait_for(kPollInterval) != std::future_status::ready) going = Poll(host_file, stop);
+    if (going) return done.get();
+    work_stop.request_stop();
+    unblock();
+    Result<T> result = done.get();
+    return result ? std::move(result) : std::unexpected(going.error());
+  }
+
+  void Publish(const Transcript& addition) {
+    const std::lock_guard lock(mutex_);
+    if (published_) published_ = builder_.Add(addition);
+    unsaved_ = true;
+  }
+
+  // An error is a reason to abort the run.
+  Result<> Poll(const HostFile& host_file, const std::stop_token& stop) {
+    if (stop.stop_requested()) return Fail(ErrorKind::kCancelled, "interrupted");
+    if (host_file.cancel_requested()) return Fail(ErrorKind::kCancelled, "cancelled");
+    if (const auto& timeout = manifest_.spec.timeout; timeout && Clock::now() - start_ >= *timeout) {
+      return Fail(ErrorKind::kCancelled, "its --timeout of {} s ran out", *timeout / 1.0s);
+    }
+    const Progress progress = run_.progress();
+    host_file.SetProgress({progress.forked, progress.done, progress.running, progress.retried});
+    return SaveIfDue();
+  }
+
+  // Often while the run is young and someone is likely to be watching, and never for more than a twentieth of the time.
+  Result<> SaveIfDue() {
+    const Clock::time_point now = Clock::now();
+    if (now < next_save_) return {};
+    {
+      const std::lock_guard lock(mutex_);
+      if (!published_ || !unsaved_) return published_;
+    }
+    home_.NoteGarbage();
+    TRY(Save(TRY(SoFar(RunStatus::kRunning))));
+    next_save_ = now + std::max(std::clamp<Clock::duration>((now - start_) / 20, 200ms, 2s), (Clock::now() - now) * 20);
+    return {};
+  }
+
+  Home& home_;
+  Manifest& manifest_;
+  LoneNode& node_;
+  LedRun& run_;
+  const Clock::time_point start_;
+  Clock::time_point next_save_ = start_ + 200ms;
+
+  std::mutex mutex_;
+  RecordBuilder builder_;
+  Result<> published_;  // The first error in adding to `builder_`.
+  bool unsaved_ = false;
+};
+
+// An error means that the run's end has not been saved.
+Result<> ComputeAndSave(Home& home, Manifest& manifest, const NodeResources& limits, const HostFile& host_file,
+                        World& world, const std::stop_token& stop) {
+  const Clock::time_point start = Clock::now();
+  const RunSpec& spec = manifest.spec;
+  std::optional<GivenLog> given_log;
+  if (spec.given_log) given_log = TRY(GivenLog::Load(home.vault(), *spec.given_log));
+  LoneNode node(home.vault(), world, std::move(given_log));
+  const std::unique_ptr<Engine> engine = Engine::Start(TRY(EngineOptions(home, limits)), node, /*transport=*/nullptr);
+  const std::unique_ptr<LedRun> run =
+      TRY(engine->Lead({.run = manifest.id, .epoch = manifest.epoch, .user = spec.user, .job = spec.job}));
+
+  Supervisor supervisor(home, manifest, node, *run, start);
+  Result<RunRecord> record = supervisor.Compute(host_file, world, stop);
+  run->End();
+  if (record) return supervisor.Save(*std::move(record));
+  // What ended the run, such as a full disk, may also keep it from being saved. It is still the thing to report.
+  const Result<RunRecord> reached = supervisor.SoFar(StatusAfter(record.error()), record.error().message);
+  if (reached && supervisor.Save(*reached)) return {};
+  return std::unexpected(record.error());
+}
+
+}  // namespace
+
+Result<> HostRun(Home& home, Manifest manifest, const NodeResources& limits, const HostFile& host_file, World& world,
+                 const std::stop_token& stop) {
+  const Result<> saved = ComputeAndSave(home, manifest, limits, host_file, world, stop);
+  if (saved) return {};
+  // The run as it was last saved needs no new blobs, so this may succeed even on a full disk.
+  home.NoteGarbage();
+  manifest = TRY(home.vault().LoadManifest(manifest.id));
+  // A save can fail after its commit, and others may have seen that answer.
+  if (IsAnswer(manifest.record.status)) {
+    return Fail(ErrorKind::kUnavailable,
+                "run {} has ended, and `tine wait` has its answer, but a crash might lose it: {}",
+                ToString(manifest.id), saved.error().message);
+  }
+  manifest.record.status = RunStatus::kAborted;
+  manifest.record.reason = saved.error().message;
+  if (home.vault().SaveManifest(manifest)) return {};
+  return Fail(ErrorKind::kAbort, "the run was aborted: {}", saved.error().message);
+}
+
+}  // namespace tine

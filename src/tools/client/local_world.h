@@ -1,0 +1,16 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "runs/run/task_log.h"
+
+namespace tine {
+
+// This host's clock, these --live files as they are at each read, and this process's stdin, which is read only when
+// and as far as it is asked for. kBadInput if one of the files cannot be read now.
+Result<std::shared_ptr<World>> OpenLocalWorld(std::map<std::string, std::filesystem::path> live_files);
+
+}  // namespace tine

@@ -1,0 +1,35 @@
+#include "tools/client/lone_node.h"
+
+namespace tine {
+
+Result<Blob> LoneNode::FindSaved(const RunTicket& /*ticket*/, const Hash& hash) { return vault_.Get({hash}); }
+
+Result<Blob> LoneNode::FetchSaved(const RunTicket& ticket, const Hash& hash, const std::stop_token& /*stop*/) {
+  Result<Blob> blob = FindSaved(ticket, hash);
+  if (blob) return blob;
+  return Fail(ErrorKind::kAbort, "cannot read the stored program or an input ({}); run it again", blob.error().message);
+}
+
+Result<std::unique_ptr<TaskLog>> LoneNode::OpenLog(const RunTicket& /*ticket*/, const TaskId& task,
+                                                   std::stop_token /*stop*/) {
+  return given_log_ ? ReplayingLog(task, *given_log_) : RecordingLog(task, *this, world_);
+}
+
+Result<FileRef> LoneNode::SaveLog() {
+  const std::lock_guard lock(mutex_);
+  return recorded_.Save(vault_);
+}
+
+Result<std::vector<LogEntry>> LoneNode::Read(const TaskId& task) {
+  const std::lock_guard lock(mutex_);
+  const std::span<const LogEntry> chain = recorded_.Chain(task);
+  return std::vector(chain.begin(), chain.end());
+}
+
+Result<> LoneNode::Append(const TaskId& task, const Hash& head, std::span<const LogEntry> entries) {
+  const std::lock_guard lock(mutex_);
+  if (recorded_.Append(task, head, entries)) return {};
+  return Fail(ErrorKind::kUnavailable, "another attempt at task {} logged first", task.ToString());
+}
+
+}  // namespace tine

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <mutex>
+
+#include "compute/engine/engine.h"
+#include "runs/run/task_log.h"
+#include "runs/vault/vault.h"
+
+namespace tine {
+
+// What the engine of one standalone run needs. The input log is in memory until it is saved with the run: there is no
+// other node to which anything could leave before that.
+class LoneNode : public RunServices, private LogStore {
+ public:
+  LoneNode(Vault& vault, World& world, std::optional<GivenLog> given_log)
+      : vault_(vault), world_(world), given_log_(std::move(given_log)) {}
+
+  Result<Blob> FindSaved(const RunTicket& ticket, const Hash& hash) override;
+  Result<Blob> FetchSaved(const RunTicket& ticket, const Hash& hash, const std::stop_token& stop) override;
+  Result<std::unique_ptr<TaskLog>> OpenLog(const RunTicket& ticket, const TaskId& task, std::stop_token stop) override;
+  void DoubtLead(const RunTicket& /*ticket*/) override {}  // There is no other.
+
+  // Puts what has been recorded so far in the vault.
+  Result<FileRef> SaveLog();
+
+ private:
+  Result<std::vector<LogEntry>> Read(const TaskId& task) override;
+  Result<> Append(const TaskId& task, const Hash& head, std::span<const LogEntry> entries) override;
+
+  Vault& vault_;
+  World& world_;
+  const std::optional<GivenLog> given_log_;
+  std::mutex mutex_;
+  InputLog recorded_;
+};
+
+}  // namespace tine

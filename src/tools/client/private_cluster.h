@@ -1,0 +1,32 @@
+#pragma once
+
+#include <memory>
+
+#include "cluster/config/local_cluster.h"
+#include "tools/client/home.h"
+#include "tools/client/run_service.h"
+
+namespace tine {
+
+// A local cluster for one `tine run --nodes N`, in TINE_HOME's scratch folder. Its nodes end when this is destroyed, or
+// with the thread that started it, however that ends.
+class PrivateCluster {
+ public:
+  static Result<std::unique_ptr<PrivateCluster>> Start(const std::filesystem::path& home_folder,
+                                                       LocalClusterOptions options);
+  ~PrivateCluster();
+
+  RunService& service() { return *service_; }
+  // Copies a finished run into TINE_HOME, and returns the copy. It is not acknowledged, since the replicas go with the
+  // cluster.
+  Result<Manifest> Keep(Manifest manifest);
+
+ private:
+  explicit PrivateCluster(std::unique_ptr<Home> home);
+
+  std::unique_ptr<Home> home_;
+  std::filesystem::path folder_;
+  std::unique_ptr<RunService> service_;
+};
+
+}  // namespace tine

@@ -1,0 +1,82 @@
+// What the commands need from whoever runs jobs and keeps runs: this process, or a cluster.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <stop_token>
+
+#include "cluster/catalog/node_load.h"
+#include "runs/run/manifest.h"
+#include "runs/run/run_id.h"
+#include "runs/run/task_log.h"
+
+namespace tine {
+
+struct RunProgress {
+  std::uint64_t tasks_forked = 0;  // So far, with the root.
+  std::uint64_t tasks_done = 0;
+  std::uint64_t tasks_running = 0;
+  std::uint64_t tasks_retried = 0;
+  TINE_FIELDS(tasks_forked, tasks_done, tasks_running, tasks_retried)
+};
+
+// A client that is waiting for a run. Its functions are called on the thread that waits.
+struct Watcher {
+  // At least every second or so. It may ask the service about the run.
+  std::function<void(const RunProgress&)> on_progress;
+  // Text that the root has published, at `offset` in its stream. It may repeat, and it may stop short: the client
+  // takes the rest from the record.
+  std::function<void(abi::Stream stream, std::uint64_t offset, ByteView text)> on_text;
+  // Serves stdin and the --live files, if this is the client that attends the run. A read of stdin can block until the
+  // World is closed, so it needs a thread of its own.
+  std::shared_ptr<World> world;
+  std::stop_token stop;
+};
+
+// Used by one thread. A run that does not exist is NoSuchRun(). No call hangs on a service that cannot be reached.
+class RunService {
+ public:
+  virtual ~RunService() = default;
+
+  // For a run that is about to be submitted or imported. It must be shown to nobody until that has succeeded, since a
+  // cluster that has no trace of such an id takes it for one that it has lost.
+  virtual RunId NewId() const { return NewRunId(); }
+
+  // Makes sure that the service has one of `spec.Files()`, getting from `source` only what it lacks.
+  // `source` may be read again until the next Submit returns.
+  virtual Result<> Store(const RunSpec& spec, const FileRef& file, BlobSource& source) = 0;
+  // `spec.Files()` have been stored. Returns the new run's id, which is `run` unless that is not free.
+  virtual Result<RunId> Submit(RunId run, const RunSpec& spec) = 0;
+
+  // Adds a finished run that was made elsewhere, whose files `source` has. The service must have no other run of that
+  // id. NoSuchRun() if it can never take the id, having removed such a run.
+  virtual Result<> Import(const Manifest& manifest, BlobSource& source) = 0;
+
+  // Returns when the run has finished and, if the service can acknowledge it, that has been done.
+  // kCancelled soon after `watcher.stop` is requested.
+  virtual Result<Manifest> Wait(RunId run, const Watcher& watcher) = 0;
+  // The run as it is now. The record of one that is going on has the text and steps that it has reached, or else a
+  // `reason` why they cannot be shown yet.
+  virtual Result<Manifest> Describe(RunId run) = 0;
+  // A large job is left out of a cluster's manifests, so that an answer needs no file but its own.
+  virtual Result<JobSpec> JobOf(const Manifest& manifest) { return manifest.spec.job; }
+  // Reads the files of a manifest that Wait or Describe gave, but for its trail. It must not outlive the service.
+  virtual Result<std::shared_ptr<BlobSource>> OpenBlobs(const Manifest& manifest) = 0;
+  // The same for the files of its trail. They have one holder, which is not waited for: they can be done without.
+  virtual Result<std::shared_ptr<BlobSource>> OpenTrail(const Manifest& manifest) = 0;
+  // The run that was last submitted as an Excerpt of that manifest's, if any. It may be gone, or still going.
+  virtual Result<std::optional<RunId>> ExcerptOf(const Manifest& /*manifest*/) { return std::nullopt; }
+  // In any order.
+  virtual Result<std::vector<RunSummary>> List() = 0;
+  // What a run that has not finished is doing. If there is no timeline, that of its record is the latest.
+  virtual Result<Activity> Observe(RunId run) = 0;
+  // Empty if there is no cluster.
+  virtual Result<std::vector<SurveyedNode>> ListNodes() { return {}; }
+
+  // Aborts the run, unless it has finished.
+  virtual Result<> Cancel(RunId run) = 0;
+  // Cancels the run and forgets it. Returns the holders that are not known to have heard of that.
+  virtual Result<std::vector<NodeId>> Remove(RunId run) = 0;
+};
+
+}  // namespace tine

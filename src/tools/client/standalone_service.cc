@@ -1,0 +1,205 @@
+#include "tools/client/standalone_service.h"
+
+#include "base/threads.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <future>
+
+#include "runs/run/run_id.h"
+#include "tools/client/hosted_run.h"
+#include "tools/client/local_world.h"
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+constexpr auto kPollInterval = 20ms;
+constexpr auto kShowInterval = 100ms;
+constexpr auto kCancelPatience = 30s;
+
+// Leaves the terminal, and every descriptor but `kept`: whoever started us may be waiting for a pipe to close.
+void LeaveCaller(int kept) {
+  setsid();
+  const int null = open("/dev/null", O_RDWR);
+  for (const int standard : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) dup2(null, standard);
+  close_range(STDERR_FILENO + 1, kept - 1, 0);
+  close_range(kept + 1, ~0U, 0);
+}
+
+class StandaloneService : public RunService {
+ public:
+  StandaloneService(std::unique_ptr<Home> home, const NodeResources& limits)
+      : home_(std::move(home)), limits_(limits) {}
+
+  Result<> Store(const RunSpec& /*spec*/, const FileRef& file, BlobSource& source) override {
+    if (!TRY(vault().HasFile(file))) home_->NoteGarbage();  // If we are killed before a manifest pins it.
+    return vault().CopyAndMendFile(file, source);
+  }
+
+  Result<RunId> Submit(RunId run, const RunSpec& spec) override {
+    while (TRY(IsTaken(run))) run = NewId();
+    HostFile host_file = TRY(HostFile::Create(*home_, run));
+    TRY(vault().SaveManifest({.id = run,
+                              .epoch = Epoch{1},
+                              .spec = spec,
+                              .record = {.status = RunStatus::kRunning},
+                              .input_log = spec.given_log.value_or(FileRef())}));
+    if (spec.attended) {
+      to_host_.emplace(run, std::move(host_file));
+    } else {
+      TRY(Detach(run, std::move(host_file)));
+    }
+    return run;
+  }
+
+  Result<> Import(const Manifest& manifest, BlobSource& source) override {
+    for (const FileRef& file : manifest.Files()) TRY(Store(manifest.spec, file, source));
+    return vault().SaveManifest(manifest);
+  }
+
+  Result<Manifest> Wait(RunId run, const Watcher& watcher) override {
+    std::future<Result<>> hosting;
+    if (auto ours = to_host_.extract(run)) {
+      hosting = StartAsync([this, run, &watcher, host_file = std::move(ours.mapped())]() mutable {
+        return Host(run, std::move(host_file), *watcher.world, watcher.stop);
+      });
+    }
+    const std::optional<HostFile> host_file = TRY(HostFile::Find(*home_, run));
+    TextPosition shown;
+    while (host_file && host_file->host_is_alive()) {
+      if (hosting.valid()) {
+        if (hosting.wait_for(kShowInterval) == std::future_status::ready) break;
+      } else if (watcher.stop.stop_requested()) {
+        return Fail(ErrorKind::kCancelled, "interrupted");
+      } else {
+        std::this_thread::sleep_for(kPollInterval);
+      }
+      if (watcher.on_progress) watcher.on_progress(host_file->progress());
+      // The client takes whatever this misses from the final record.
+      if (watcher.on_text) std::ignore = ShowText(run, watcher, shown);
+    }
+    if (hosting.valid()) TRY(hosting.get());
+    return Describe(run);
+  }
+
+  Result<Manifest> Describe(RunId run) override {
+    // In this order: a host saves the run's end before it lets go.
+    const bool has_host = TRY(HostFile::Find(*home_, run)).has_value();
+    Manifest manifest = TRY(vault().LoadManifest(run));
+    if (!has_host && !IsFinished(manifest.record.status)) {
+      manifest.record.status = RunStatus::kAborted;
+      manifest.record.reason = "the process that was running it died";
+    }
+    return manifest;
+  }
+
+  Result<std::shared_ptr<BlobSource>> OpenBlobs(const Manifest& /*manifest*/) override {
+    return std::shared_ptr<BlobSource>(&vault(), [](BlobSource*) {});
+  }
+
+  Result<std::shared_ptr<BlobSource>> OpenTrail(const Manifest& manifest) override { return OpenBlobs(manifest); }
+
+  Result<std::vector<RunSummary>> List() override {
+    std::vector<RunSummary> runs = TRY(vault().ListManifests());
+    for (RunSummary& run : runs) {
+      if (IsFinished(run.status)) continue;
+      if (const Result<Manifest> now = Describe(run.id)) run = now->Summary();
+    }
+    return runs;
+  }
+
+  Result<Activity> Observe(RunId run) override {
+    const std::optional<HostFile> host_file = TRY(HostFile::Find(*home_, run));
+    const RunProgress now = host_file ? host_file->progress() : RunProgress();
+    return Activity{.progress = {now.tasks_forked, now.tasks_done, now.tasks_running, now.tasks_retried}};
+  }
+
+  Result<> Cancel(RunId run) override {
+    to_host_.erase(run);
+    const std::optional<HostFile> host_file = TRY(HostFile::Find(*home_, run));
+    if (!host_file) {
+      // A run whose manifest is damaged can still be cancelled, and so removed.
+      const Result<Manifest> saved = vault().LoadManifest(run);
+      return saved || saved.error().kind == ErrorKind::kBadInput ? Result<>() : std::unexpected(saved.error());
+    }
+    TRY(host_file->RequestCancel());
+    for (const auto deadline = Clock::now() + kCancelPatience; host_file->host_is_alive();) {
+      if (Clock::now() > deadline) {
+        return Fail(ErrorKind::kUnavailable, "the process that hosts run {} does not answer; resume it or kill it",
+                    ToString(run));
+      }
+      std::this_thread::sleep_for(kPollInterval);
+    }
+    return {};
+  }
+
+  Result<std::vector<NodeId>> Remove(RunId run) override {
+    TRY(Cancel(run));
+    home_->NoteGarbage();
+    TRY(vault().RemoveManifest(run));
+    return {};
+  }
+
+ private:
+  Vault& vault() { return home_->vault(); }
+
+  // Also by a run whose manifest is damaged.
+  Result<bool> IsTaken(RunId run) {
+    const Result<Manifest> saved = vault().LoadManifest(run);
+    if (saved || saved.error().kind == ErrorKind::kBadInput) return true;
+    return saved.error().kind == ErrorKind::kNotFound ? Result<bool>(false) : std::unexpected(saved.error());
+  }
+
+  Result<> Host(RunId run, HostFile host_file, World& world, const std::stop_token& stop) {
+    const Result<> saved = HostRun(*home_, TRY(vault().LoadManifest(run)), limits_, host_file, world, stop);
+    std::move(host_file).Remove();
+    return saved;
+  }
+
+  Result<> Detach(RunId run, HostFile host_file) {
+    const std::filesystem::path folder = home_->folder();
+    home_.reset();  // An SQLite connection must not cross a fork.
+    const pid_t child = fork();
+    if (child < 0) return FailWithErrno("cannot start a process for the run");
+    if (child == 0) {
+      LeaveCaller(host_file.descriptor());
+      const Result<> saved = HostDetached(folder, run, std::move(host_file));
+      home_.reset();
+      _exit(saved ? EXIT_SUCCESS : EXIT_FAILURE);
+    }
+    home_ = TRY(Home::Open(folder));
+    return {};
+  }
+
+  Result<> HostDetached(const std::filesystem::path& folder, RunId run, HostFile host_file) {
+    home_ = TRY(Home::Open(folder));
+    const std::shared_ptr<World> world = TRY(OpenLocalWorld({}));
+    return Host(run, std::move(host_file), *world, {});
+  }
+
+  Result<> ShowText(RunId run, const Watcher& watcher, TextPosition& shown) {
+    const auto show = [&](const TaskId& /*task*/, abi::Stream stream, ByteView text) -> Result<> {
+      watcher.on_text(stream, shown[stream], text);
+      shown[stream] += text.size();
+      return {};
+    };
+    return ReadText(TRY(vault().LoadManifest(run)).record, vault(), show, shown);
+  }
+
+  std::unique_ptr<Home> home_;
+  const NodeResources limits_;
+  std::map<RunId, HostFile> to_host_;  // Attended runs that have not yet been waited for.
+};
+
+}  // namespace
+
+Result<std::unique_ptr<RunService>> OpenStandalone(const std::filesystem::path& home_folder,
+                                                   const NodeResources& limits) {
+  return std::make_unique<StandaloneService>(TRY(Home::Open(home_folder)), limits);
+}
+
+}  // namespace tine

@@ -1,0 +1,126 @@
+#include "tools/dashboard/site.h"
+
+#include <boost/algorithm/string/split.hpp>
+#include <filesystem>
+#include <thread>
+
+#include "runs/run/run_id.h"
+#include "tools/dashboard/run_views.h"
+#include "tools/report/morning.h"
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::pair<std::string_view, std::string_view> kPageFiles[] = {
+#include "page_files.inc"
+};
+
+std::unexpected<Error> NoSuchPage() { return Fail(ErrorKind::kNotFound, "there is no such page"); }
+
+HttpResponse PageFile(std::string_view name) {
+  const std::map<std::string, std::string> types = {
+      {".html", "text/html"}, {".css", "text/css"}, {".js", "text/javascript"}, {".svg", "image/svg+xml"}};
+  for (const auto& [known, text] : kPageFiles) {
+    if (known != name) continue;
+    return {.content_type = types.at(std::filesystem::path(name).extension()) + "; charset=utf-8", .body{text}};
+  }
+  return HttpResponse::For(NoSuchPage().error());
+}
+
+Json NodeJson(const SurveyedNode& node) {
+  Json json = {{"id", ToString(node.id)},
+               {"state", node.load   ? "up"
+                         : node.live ? "unresponsive"
+                                     : "down"},
+               {"draining", node.draining}};
+  if (const std::optional<NodeLoad>& load = node.load) {
+    json.update({{"host", load->host},
+                 {"slots", load->work.slots},
+                 {"busy_slots", load->work.busy_slots},
+                 {"attempts", load->work.attempts},
+                 {"runs_led", load->runs_led},
+                 {"runs_queued", load->runs_queued},
+                 {"memory_budget_bytes", load->memory_budget_bytes},
+                 {"resident_bytes", load->resident_bytes},
+                 {"free_disk_bytes", load->free_disk_bytes}});
+  }
+  return json;
+}
+
+Result<Json> AboutRun(std::span<const std::string> words, RunService& service) {
+  const std::optional<RunId> run = ParseRunId(words[1]);
+  if (!run) return NoSuchRun(words[1]);
+  if (words[0] == "run" && words.size() == 2) return RunView(service, *run);
+  if (words.size() != 3) return NoSuchPage();
+  if (words[0] == "steps" || words[0] == "failed-steps") {
+    return StepsView(service, *run, words[0] != "steps", std::strtoull(words[2].c_str(), nullptr, 10));
+  }
+  const std::optional<TaskId> task = TaskId::Parse(words[2]);
+  return words[0] == "text" && task ? TextView(service, *run, *task) : NoSuchPage();
+}
+
+}  // namespace
+
+template <class T>
+Result<T> Site::Shared<T>::Get(const std::function<Result<T>()>& make) {
+  const std::lock_guard lock(mutex_);
+  if (Passed(stale_)) {
+    const Deadline start = After(0s);
+    value_ = TRY(make());
+    stale_ = After(std::clamp<Deadline::duration>(9 * (After(0s) - start), 500ms, 15s));
+  }
+  return value_;
+}
+
+template <class T>
+Result<T> Site::Shared<T>::GetCurrent(const std::function<Result<T>()>& make) {
+  const Deadline asked = After(0s);
+  const std::lock_guard lock(mutex_);
+  if (begun_ > asked) return value_;
+  std::this_thread::sleep_until(stale_);
+  const Deadline start = After(0s);
+  value_ = TRY(make());
+  begun_ = start;
+  stale_ = After(std::min<Deadline::duration>(9 * (After(0s) - start), 2s));
+  return value_;
+}
+
+HttpResponse Site::Get(std::string_view path, const Viewer& viewer, RunService& service) {
+  constexpr std::string_view kApi = "/api/";
+  if (!path.starts_with(kApi)) return PageFile(path.size() > 1 ? path.substr(1) : "index.html");
+  std::vector<std::string> words;
+  boost::split(words, path.substr(kApi.size()), [](char c) { return c == '/'; });
+  const Result<Json> json = Api(words, viewer, service);
+  return json ? HttpResponse{.content_type = "application/json", .body = Dump(*json)} : HttpResponse::For(json.error());
+}
+
+Result<Json> Site::Api(std::span<const std::string> words, const Viewer& viewer, RunService& service) {
+  if (words[0] == "viewer") return Json{{"user", viewer.user}, {"server", viewer.server}};
+  if (words[0] == "nodes") return Nodes(service);
+  if (words.size() < 2) return NoSuchPage();
+  if (words[0] == "night") return Night(words[1], service);
+  const std::lock_guard lock(one_run_at_a_time_);
+  return AboutRun(words, service);
+}
+
+Result<Json> Site::Night(std::string_view age, RunService& service) {
+  // An older list might call a run that has been acknowledged running.
+  const std::vector<RunSummary> runs =
+      RunFilter{TRY(ParseSince(age))}.Apply(TRY(runs_.GetCurrent([&] { return service.List(); })));
+  Json groups = Json::array();
+  for (const FailureGroup& group : GroupFailures(runs)) {
+    Json& ids = groups.emplace_back(Json::array());
+    for (const RunSummary& run : group.runs) ids.push_back(ToString(run.id));
+  }
+  return Json{{"runs", RunsJson(runs)}, {"groups", std::move(groups)}};
+}
+
+Result<Json> Site::Nodes(RunService& service) {
+  Json list = Json::array();
+  for (const SurveyedNode& node : TRY(nodes_.Get([&] { return service.ListNodes(); }))) list.push_back(NodeJson(node));
+  return list;
+}
+
+}  // namespace tine

@@ -1,0 +1,191 @@
+#include "tools/debug/gdb_server.h"
+
+#include <algorithm>
+#include <csignal>
+
+#include "base/wakeup.h"
+#include "tools/debug/gdb_registers.h"
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+using Why = Pause::Why;
+
+constexpr auto kListenInterval = 20ms;
+constexpr char kOk[] = "OK";
+constexpr char kError[] = "E01";
+constexpr char kInterrupted[] = "T02";
+constexpr char kUnsupported[] = "";
+
+// gdb has numbers of its own. Of the signals that fail a task, only these differ from Linux's.
+int GdbSignal(int signal) { return signal == SIGBUS ? 10 : signal == SIGSYS ? 12 : signal; }
+
+std::string StopReply(const Pause& pause) {
+  switch (pause.why) {
+    case Why::kBreakpoint:
+      return "T05swbreak:;";
+    case Why::kWatch:
+    case Why::kMerge:
+      // With SIGTRAP, gdb would count a breakpoint there once more.
+      return fmt::format("T{:02x}watch:{:x};", pause.again ? 0 : SIGTRAP, pause.watched);
+    case Why::kInterrupt:
+      return kInterrupted;
+    case Why::kFailure:
+      return fmt::format("T{:02x}", GdbSignal(pause.signal));
+    default:
+      return "T05";
+  }
+}
+
+// The thread-local variables lie just below the thread pointer.
+std::uint64_t ThreadLocalBytes(const ElfFile& elf) {
+  abi::Range range = {UINT64_MAX, 0};
+  std::uint64_t alignment = 1;
+  for (const auto& [name, header, bytes] : elf.sections) {
+    if ((header.sh_flags & SHF_TLS) == 0) continue;
+    range = {std::min(range.begin, header.sh_addr), std::max(range.end, header.sh_addr + header.sh_size)};
+    alignment = std::max(alignment, header.sh_addralign);
+  }
+  return (range.size() + alignment - 1) / alignment * alignment;
+}
+
+}  // namespace
+
+GdbServer::GdbServer(Fd socket, Debuggee& debuggee, Process sandbox, std::function<void()> on_gone)
+    : link_(std::move(socket)),
+      debuggee_(debuggee),
+      on_gone_(std::move(on_gone)),
+      sandbox_(std::move(sandbox)),
+      listener_(std::bind_front(&GdbServer::ListenWhileRunning, this)) {}
+
+Result<std::optional<Resume>> GdbServer::Serve(const Pause& pause) {
+  const std::lock_guard lock(mutex_);
+  stop_reply_ = StopReply(pause);
+  if (std::exchange(running_, false)) {
+    if (pause.why == Why::kFailure) Say("the task fails: " + pause.reason);
+    link_.Send(stop_reply_);
+  }
+  while (const std::optional<std::string> packet = link_.Receive()) {
+    const char command = packet->empty() ? '\0' : packet->front();
+    if (command == 'k') break;
+    if (std::string_view("cCsS").contains(command)) {  // The capitals deliver a signal.
+      // A long `next` is a series of steps, each too short to be interrupted.
+      if (link_.TakeLateInterrupt() && stop_reply_ != kInterrupted) {
+        link_.Send(stop_reply_ = kInterrupted);
+        continue;
+      }
+      running_ = true;
+      return Resume{.step = command == 's' || command == 'S', .retry = command == 'c' || command == 's'};
+    }
+    link_.Send(TRY(Answer(*packet)));
+    if (*packet == "QStartNoAckMode") link_.StopAcknowledging();
+    if ((detached_ = command == 'D')) break;
+  }
+  return std::nullopt;
+}
+
+void GdbServer::ReportEnd(const Result<TaskResult>& result) {
+  const std::lock_guard lock(mutex_);
+  if (!std::exchange(running_, false)) return;
+  if (!result) {
+    Say(result.error().message);
+    return link_.Send(fmt::format("X{:02x}", SIGKILL));
+  }
+  if (result->outcome == Outcome::kConflict) {
+    Say("the task ends with a conflict, at the join of " + result->conflict->task.ToString());
+    return link_.Send("W03");
+  }
+  const std::optional<int> signal = SignalFor(result->exit_code, result->reason);
+  link_.Send(signal ? fmt::format("X{:02x}", GdbSignal(*signal)) : fmt::format("W{:02x}", result->exit_code & 0xff));
+}
+
+Result<std::string> GdbServer::Answer(std::string_view packet) {
+  std::string_view rest = packet.substr(packet.empty() ? 0 : 1);
+  if (packet.starts_with('P') || packet.starts_with('M')) debuggee_.NoteAltered();
+  switch (packet.empty() ? '\0' : packet.front()) {
+    case '?':
+      return stop_reply_;
+    case 'g':
+      return ToHex(ReadRegisters(debuggee_));
+    case 'P': {
+      const std::uint64_t number = TakeHexField(rest);
+      WriteRegister(debuggee_, number, FromHex(rest));
+      return kOk;
+    }
+    case 'm': {
+      const abi::Address address = TakeHexField(rest);
+      const std::uint64_t size_bytes = std::min(TakeHexField(rest), GdbLink::kMostPacketBytes / 2);
+      const Bytes bytes = TRY(debuggee_.ReadSome(address, debuggee_.KnownBytes(address, size_bytes)));
+      return bytes.empty() ? kError : ToHex(bytes);
+    }
+    case 'M': {
+      const abi::Address address = TakeHexField(rest);
+      TakeHexField(rest);  // The length.
+      return TRY(debuggee_.Write(address, FromHex(rest))) ? kOk : kError;
+    }
+    case 'Z':
+    case 'z':
+      return SetOrClear(packet);
+    case 'D':  // Detach.
+    case 'H':  // Choose a thread.
+    case 'T':  // Is the thread alive?
+      return kOk;
+    default:
+      return AnswerQuery(packet);
+  }
+}
+
+std::string GdbServer::AnswerQuery(std::string_view packet) const {
+  const auto take = [&](std::string_view prefix) {
+    return packet.starts_with(prefix) && (packet.remove_prefix(prefix.size()), true);
+  };
+  if (take("qSupported")) {
+    return fmt::format("PacketSize={:x};QStartNoAckMode+;qXfer:features:read+;swbreak+", GdbLink::kMostPacketBytes);
+  }
+  if (take("QStartNoAckMode")) return kOk;
+  if (take("qAttached")) return "0";  // So gdb kills the task when it quits.
+  if (take("qXfer:features:read:target.xml:")) {
+    const std::string xml = DescribeRegisters();
+    const std::uint64_t offset = std::min(TakeHexField(packet), xml.size());
+    const std::string part = xml.substr(offset, TakeHexField(packet));
+    return (offset + part.size() == xml.size() ? "l" : "m") + part;
+  }
+  if (take("qGetTLSAddr:")) {
+    packet.remove_prefix(packet.find(',') + 1);  // The thread.
+    const abi::Address begin = debuggee_.thread_pointer() - ThreadLocalBytes(debuggee_.program().elf());
+    return fmt::format("{:x}", begin + TakeHexField(packet));
+  }
+  return kUnsupported;
+}
+
+std::string GdbServer::SetOrClear(std::string_view packet) {
+  enum Kind : std::uint64_t { kBreakpoint, kHardwareBreakpoint, kWriteWatch, kReadWatch, kAccessWatch };
+  const bool set = packet.front() == 'Z';
+  packet.remove_prefix(1);
+  const std::uint64_t kind = TakeHexField(packet);
+  const abi::Address address = TakeHexField(packet);
+  if (kind == kBreakpoint || kind == kHardwareBreakpoint) {
+    set ? debuggee_.SetBreakpoint(address) : debuggee_.ClearBreakpoint(address);
+    return kOk;
+  }
+  // The processor cannot watch reads alone. gdb then asks for all accesses, and ignores those that change the value.
+  if (kind != kWriteWatch && kind != kAccessWatch) return kUnsupported;
+  const Tracer::Watch watch = {{address, address + TakeHexField(packet)}, kind == kAccessWatch};
+  if (set) return debuggee_.watchpoints().Add(watch) ? kOk : kError;
+  debuggee_.watchpoints().Remove(watch);
+  return kOk;
+}
+
+void GdbServer::Say(std::string_view line) { link_.Send("O" + ToHex(AsBytes(fmt::format("tine: {}\n", line)))); }
+
+void GdbServer::ListenWhileRunning(const std::stop_token& stop) {
+  while (Sleep(kListenInterval, stop)) {
+    const std::lock_guard lock(mutex_);
+    const GdbLink::News news = running_ ? link_.Poll() : GdbLink::News::kNone;
+    if (news == GdbLink::News::kInterrupt) sandbox_.Signal(SIGINT);
+    if (news == GdbLink::News::kGone) return on_gone_();
+  }
+}
+
+}  // namespace tine

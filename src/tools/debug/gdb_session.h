@@ -1,0 +1,23 @@
+// What `tine debug` does.
+#pragma once
+
+#include "tools/debug/debuggee.h"
+
+namespace tine {
+
+struct GdbSession {
+  DebugTarget target;
+  std::vector<std::string> gdb_arguments;
+  bool run_to_end = false;  // Once gdb has left it.
+  std::function<void(abi::Stream stream, ByteView text)> on_text;
+};
+
+struct GdbSessionEnd {
+  bool gdb_succeeded = false;
+  std::optional<TaskResult> result;  // If the task ran to its end.
+};
+
+// Starts gdb once the task has been reached, and returns when the user has left it. Nothing of the run is changed.
+Result<GdbSessionEnd> Debug(PastRun& past, const GdbSession& session);
+
+}  // namespace tine

@@ -1,0 +1,48 @@
+#include "tools/replay/altered_log.h"
+
+#include "runs/run/task_log.h"
+
+namespace tine {
+namespace {
+
+class Altered final : public TaskLog {
+ public:
+  Altered(std::unique_ptr<TaskLog> recorded, std::optional<std::chrono::nanoseconds> spare_time,
+          std::function<bool()> is_altered)
+      : recorded_(std::move(recorded)), spare_time_(spare_time), is_altered_(std::move(is_altered)) {}
+
+  Result<std::chrono::nanoseconds> Now() override {
+    if (!is_altered_()) return recorded_->Now();
+    if (spare_time_) return *spare_time_;
+    if (const auto now = recorded_->Now()) return now;
+    return Fail(ErrorKind::kAbort, "since gdb changed it, the task reads the clock where it did not in the run");
+  }
+  Result<std::optional<Bytes>> ReadLive(const std::string& name, std::uint64_t offset, std::uint64_t size) override {
+    return recorded_->ReadLive(name, offset, size);
+  }
+  Result<Bytes> ReadStdin(std::uint64_t size) override { return recorded_->ReadStdin(size); }
+  Result<> Commit() override { return {}; }
+
+ private:
+  const std::unique_ptr<TaskLog> recorded_;
+  const std::optional<std::chrono::nanoseconds> spare_time_;
+  const std::function<bool()> is_altered_;
+};
+
+bool ReadsClock(GivenLog::Chain chain) {
+  while (const std::optional<LogEntry> entry = chain.Next()) {
+    if (entry->request.kind == LogRequest::Kind::kNow) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+std::unique_ptr<TaskLog> AlteredLog(const TaskId& task, const SavedRun& saved, const GivenLog& given,
+                                    std::function<bool()> is_altered) {
+  std::optional<std::chrono::nanoseconds> spare_time;
+  if (!ReadsClock(given.ChainOf(task))) spare_time = saved.manifest().spec.submit_time;
+  return std::make_unique<Altered>(ReplayingLog(task, given), spare_time, std::move(is_altered));
+}
+
+}  // namespace tine

@@ -1,0 +1,196 @@
+#include "tools/replay/export_file.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <map>
+
+#include "base/quoted.h"
+#include "base/relative_name.h"
+#include "runs/run/run_id.h"
+
+namespace tine {
+namespace {
+
+constexpr std::string_view kMagic = "tine run";
+
+constexpr std::uint64_t kMostManifestBytes = 256 << 20;
+
+// Little-endian, like every processor that Tine runs on.
+struct Header {
+  std::array<char, kMagic.size()> magic{};
+  std::uint64_t version = kExportVersion;
+  std::uint64_t manifest_bytes = 0;
+  Hash manifest_hash;
+};
+
+bool CanRead(BlobSource& source, const FileRef& file) {
+  return FileReader(source, file).ForEachChunk([](ByteView) { return Result<>(); }).has_value();
+}
+
+// Reads each blob of `source` only once, and keeps it in a temporary file that has no name.
+class Spool : public BlobSource {
+ public:
+  explicit Spool(BlobSource& source) : source_(source) {}
+
+  Result<Blob> Get(const Ref& ref) override {
+    const auto kept = extents_.find(ref.hash);
+    if (kept == extents_.end()) return Fetch(ref);
+    Bytes bytes(kept->second.size);
+    TRY(file_.ReadAt(kept->second.offset, bytes));
+    if (HashBytes(bytes) != ref.hash) return Fail(ErrorKind::kUnavailable, "a temporary file is damaged; check TMPDIR");
+    return Blob(std::move(bytes));
+  }
+
+  void Prefetch(std::span<const Ref> refs) override {
+    std::vector<Ref> wanted;
+    std::ranges::copy_if(refs, std::back_inserter(wanted),
+                         [&](const Ref& ref) { return !extents_.contains(ref.hash); });
+    if (!wanted.empty()) source_.Prefetch(wanted);
+  }
+
+ private:
+  struct Extent {
+    std::uint64_t offset = 0;
+    std::uint64_t size = 0;
+  };
+
+  Result<Blob> Fetch(const Ref& ref) {
+    std::error_code no_folder;
+    if (!file_) file_ = TRY(Fd::Open(std::filesystem::temp_directory_path(no_folder), O_TMPFILE | O_RDWR, 0600));
+    Blob blob = TRY(source_.Get(ref));
+    TRY(file_.WriteAt(end_, blob.bytes()));
+    extents_[ref.hash] = {end_, blob.bytes().size()};
+    end_ += blob.bytes().size();
+    return blob;
+  }
+
+  BlobSource& source_;
+  Fd file_;
+  std::uint64_t end_ = 0;
+  std::map<Hash, Extent> extents_;
+};
+
+// What no run that Tine made could have.
+Result<> CheckSense(const Manifest& manifest) {
+  const RunSpec& spec = manifest.spec;
+  if (manifest.share || !IsFinished(manifest.record.status) || spec.job.program.size == 0 ||
+      ParseRunId(ToString(manifest.id)) != manifest.id ||
+      spec.given_log.value_or(manifest.input_log) != manifest.input_log) {
+    return Fail(ErrorKind::kBadInput, "it does not describe a finished run");
+  }
+  for (const auto* files : {&spec.job.inputs, &manifest.record.files}) {
+    for (const auto& [name, file] : *files) {
+      if (!IsPlainRelativeName(name)) {
+        return Fail(ErrorKind::kBadInput, "it has a file with the unsafe name {}", Quoted(name));
+      }
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> WriteExport(SavedRun& saved, ExportedTrail trail, std::ostream& out) {
+  Manifest manifest = saved.manifest();
+  manifest.acknowledged = false;
+  manifest.replicas.clear();
+  Spool spool(saved.trail());
+  BlobSource& trail_source = trail == ExportedTrail::kCopiedFirst ? spool : saved.trail();
+  if (trail == ExportedTrail::kNone ||
+      !std::ranges::all_of(manifest.trail.Files(), std::bind_front(CanRead, std::ref(trail_source)))) {
+    manifest.trail = {};
+  }
+  const Bytes encoded = Encode(manifest);
+  Header header{.manifest_bytes = encoded.size(), .manifest_hash = HashBytes(encoded)};
+  std::ranges::copy(kMagic, header.magic.begin());
+  out << AsText(BytesOf(header)) << AsText(encoded);
+  for (const FileRef& file : manifest.Files()) {
+    BlobSource& source = std::ranges::count(manifest.trail.Files(), file) > 0 ? trail_source : saved;
+    TRY(saved.Explained(file, FileReader(source, file).ForEachChunk([&](ByteView chunk) -> Result<> {
+      if (!(out << AsText(chunk))) return FailWithErrno("cannot write the file");
+      return {};
+    })));
+  }
+  return {};
+}
+
+Result<ExportFile> ExportFile::Open(const std::filesystem::path& path) {
+  Result<Fd> fd = Fd::Open(path, O_RDONLY | O_NONBLOCK);
+  if (!fd) return Fail(ErrorKind::kBadInput, "{}; check the path", fd.error().message);
+  ExportFile file;
+  file.fd_ = *std::move(fd);
+  if (const Result<> checked = file.Check(); !checked) {
+    return Fail(ErrorKind::kBadInput, "cannot import {}: {}; make it again with `tine export`", path.native(),
+                checked.error().message);
+  }
+  return file;
+}
+
+Result<> ExportFile::Check() {
+  struct stat status{};
+  if (fstat(fd_.get(), &status) != 0 || !S_ISREG(status.st_mode)) {
+    return Fail(ErrorKind::kBadInput, "it is not a regular file");
+  }
+  size_ = status.st_size;
+  TRY(ReadManifest());
+  TRY(CheckSense(manifest_));
+  manifest_.acknowledged = false;
+  manifest_.replicas.clear();
+  for (const FileRef& file : manifest_.Files()) TRY(ScanFile(file));
+  if (position_ != size_) return Fail(ErrorKind::kBadInput, "it has {} bytes too many", size_ - position_);
+  if (TRY(ReadSteps(manifest_.record, *this)).size() != manifest_.record.step_count) {
+    return Fail(ErrorKind::kBadInput, "its list of steps is not as long as its record says");
+  }
+  TRY(InputLog::Load(*this, manifest_.input_log));
+  return {};
+}
+
+Result<> ExportFile::ReadManifest() {
+  Bytes start(std::min<std::uint64_t>(size_, kMagic.size()));
+  TRY(fd_.ReadAt(0, start));
+  if (!kMagic.starts_with(AsText(start))) return Fail(ErrorKind::kBadInput, "it is not an exported run");
+  Header header;
+  std::memcpy(&header, TRY(Take(sizeof header)).data(), sizeof header);
+  if (header.version != kExportVersion) {
+    return Fail(ErrorKind::kBadInput, "its format is version {}, and this Tine reads {}", header.version,
+                kExportVersion);
+  }
+  const Bytes encoded = header.manifest_bytes <= kMostManifestBytes ? TRY(Take(header.manifest_bytes)) : Bytes();
+  if (HashBytes(encoded) != header.manifest_hash) {
+    return Fail(ErrorKind::kBadInput, "the description of the run does not match its hash");
+  }
+  manifest_ =
+      TRY(Decode<Manifest>(encoded, "description of the run", /*element_bytes=*/4 * encoded.size() + (64 << 20)));
+  return {};
+}
+
+Result<> ExportFile::ScanFile(const FileRef& file) {
+  std::vector<Hash> hashes;
+  for (std::uint64_t done = 0; done < file.size; done += kChunkBytes) {
+    const Extent extent{position_, std::min(kChunkBytes, file.size - done)};
+    hashes.push_back(HashBytes(TRY(Take(extent.size))));
+    chunks_.emplace(hashes.back(), extent);
+  }
+  if (TRY(IndexChunks(indexes_, std::move(hashes), file.size)) == file) return {};
+  return Fail(ErrorKind::kBadInput, "{} does not match its hash", NameOfFile(manifest_, file));
+}
+
+Result<Bytes> ExportFile::Take(std::uint64_t size) {
+  if (size > size_ - position_) return Fail(ErrorKind::kBadInput, "it is cut short, after {} bytes", size_);
+  Bytes bytes(size);
+  TRY(fd_.ReadAt(std::exchange(position_, position_ + size), bytes));
+  return bytes;
+}
+
+Result<Blob> ExportFile::Get(const Ref& ref) {
+  const auto chunk = chunks_.find(ref.hash);
+  if (chunk == chunks_.end()) return indexes_.Get(ref);
+  Bytes bytes(chunk->second.size);
+  if (!fd_.ReadAt(chunk->second.offset, bytes) || HashBytes(bytes) != ref.hash) {
+    return Fail(ErrorKind::kBadInput, "the file changed while it was being imported; try again when it is complete");
+  }
+  return Blob(std::move(bytes));
+}
+
+}  // namespace tine

@@ -1,0 +1,217 @@
+#include "tools/replay/past_run.h"
+
+#include <set>
+
+#include <unordered_set>
+
+#include "base/check.h"
+#include "base/quoted.h"
+#include "cluster/config/config.h"
+#include "data/workspace/recipe.h"
+#include "execute/task/task_memory.h"
+#include "runs/run/record_builder.h"
+
+namespace tine {
+namespace {
+
+constexpr std::uint64_t kWindowBytes = 32 << 20;  // Runners have more while memory is plentiful.
+
+std::filesystem::path SpillFolder() {
+  std::error_code error;
+  const std::filesystem::path folder = std::filesystem::temp_directory_path(error);
+  return error ? "/tmp" : folder;
+}
+
+class HashingSink : public BlobSink {
+ public:
+  Result<Hash> Put(ByteView bytes) override { return HashBytes(bytes); }
+};
+
+// An ancestor may have sent any of the task's streams, as a whole, to another stream, a file or nowhere.
+Result<bool> MatchesRecordedText(SavedRun& saved, const TaskId& task, std::span<const TextPiece> text,
+                                 BlobSource& blobs) {
+  HashingSink sink;
+  RecordBuilder recorded(blobs, sink);
+  const auto add = [&](const TaskId& writer, abi::Stream /*stream*/, ByteView bytes) {
+    return recorded.Add({.text = {{writer, abi::Stream::kStdout, Payload{ToBytes(bytes)}}}});
+  };
+  TRY(ReadText(saved.manifest().record, saved, add, {}, task.Name()));
+  constexpr std::size_t kMostStreams = 8;  // A task that has more is left to a whole replay.
+  std::map<abi::Stream, unsigned> bits;
+  for (const TextPiece& piece : text) {
+    bits.try_emplace(piece.stream, 1U << bits.size());
+    if (bits.size() > kMostStreams) return true;
+  }
+  for (unsigned shown = (1U << bits.size()) - 1;; --shown) {
+    Transcript kept;
+    for (const TextPiece& piece : text) {
+      if ((shown & bits[piece.stream]) != 0) kept.text.push_back({piece.task, abi::Stream::kStdout, piece.text});
+    }
+    RecordBuilder replayed(blobs, sink);
+    TRY(replayed.Add(kept));
+    if (HaveSameOutput(TRY(recorded.SoFar(RunStatus::kOk)), TRY(replayed.SoFar(RunStatus::kOk)))) return true;
+    if (shown == 0) return false;
+  }
+}
+
+// A step's digest covers neither the text nor the files of the task that it joins.
+Result<std::optional<std::string>> CompareOutput(SavedRun& saved, const TaskId& task, const TaskResult& result,
+                                                 BlobSource& blobs) {
+  const RunRecord& record = saved.manifest().record;
+  const std::string step = DescribeStep(*saved.StepOf(task), task);
+  if (!TRY(MatchesRecordedText(saved, task, result.transcript.text, blobs))) {
+    return fmt::format("{} differs from the record in the text that was printed", step);
+  }
+  // After a conflict, the record may have another task's file of the same name.
+  if (record.status == RunStatus::kConflict) return std::nullopt;
+  for (const auto& [name, file] : result.files) {
+    if (!record.files.contains(name)) continue;
+    HashingSink sink;
+    FileWriter writer(sink);
+    TRY(FileReader(blobs, file.contents, file.maker).ForEachChunk([&](ByteView chunk) {
+      return writer.Append(chunk);
+    }));
+    if (TRY(std::move(writer).Finish()) != record.files.at(name)) {
+      return fmt::format("{} differs from the record in the file {}", step, Quoted(name));
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+struct PastRun::State {
+  State(SavedRun& run, std::stop_token stop, std::optional<std::uint64_t> most_bytes)
+      : saved(run), caller{std::move(stop)}, trail(run.trail(), run.manifest().trail), memory_bytes(most_bytes) {}
+  State(SavedRun& run, const Trail& files, std::shared_ptr<BlobSource> source)
+      : saved(run), trail_source(std::move(source)), trail(*trail_source, files) {}
+  PastHost::Past past() { return {saved, log, trail, *run_cache, *executions, *executions}; }
+  PastHost::Past past_apart() { return {saved, log, trail, *run_cache, *executions_apart, *executions}; }
+
+  SavedRun& saved;
+  const Executions::Caller caller;
+  const std::shared_ptr<BlobSource> trail_source;
+  TrailReader trail;
+  GivenLog log;
+  const std::optional<std::uint64_t> memory_bytes;
+  Cache cache{memory_bytes.value_or(*NodeResources().OnThisHost()->memory_bytes), SpillFolder()};
+  std::unique_ptr<RunCache> run_cache;
+  std::optional<RunContext> context;
+  Ref first_snapshot;
+  std::optional<Executions> executions;
+  std::optional<Executions> executions_apart;
+  std::optional<PastBlobs> blobs;
+};
+
+Result<std::unique_ptr<PastRun>> PastRun::Open(SavedRun& saved, std::stop_token stop,
+                                               std::optional<std::uint64_t> memory_bytes) {
+  return Open(std::make_unique<State>(saved, std::move(stop), memory_bytes));
+}
+
+Result<std::unique_ptr<PastRun>> PastRun::Open(SavedRun& saved, const Trail& trail,
+                                               std::shared_ptr<BlobSource> source) {
+  return Open(std::make_unique<State>(saved, trail, std::move(source)));
+}
+
+Result<std::unique_ptr<PastRun>> PastRun::Open(std::unique_ptr<State> state) {
+  SavedRun& saved = state->saved;
+  const Manifest& manifest = saved.manifest();
+  state->log = TRY(saved.Explained(manifest.input_log, GivenLog::Load(saved, manifest.input_log)));
+  state->run_cache = TRY(state->cache.OpenRun());
+  auto program = TRY(Program::Load(TRY(saved.Read(manifest.spec.job.program))));
+  const RunContext& context =
+      state->context.emplace(manifest.spec.job, std::move(program), *state->run_cache, kWindowBytes);
+  state->executions.emplace(saved, context, state->trail.ReadJournal(),
+                            [&s = *state](const TaskId& task, const Executions::Caller& caller) {
+                              return std::make_unique<PastHost>(s.past(), task, caller);
+                            });
+  state->blobs.emplace(saved, state->trail, *state->run_cache, *state->executions, state->caller);
+
+  PastHost host(state->past(), TaskId::Root(), state->caller);
+  AttemptBlobs root_blobs(*state->run_cache);
+  root_blobs.Begin(TaskId::Root(), host);
+  SnapshotTrees trees(root_blobs);
+  state->first_snapshot = TRY(InitialSnapshot(*context.program, trees, root_blobs));
+  return std::unique_ptr<PastRun>(new PastRun(std::move(state)));
+}
+
+PastRun::PastRun(std::unique_ptr<State> state) : state_(std::move(state)) {}
+PastRun::~PastRun() {
+  if (state_->executions_apart) state_->executions_apart->Stop();
+  state_->executions->Stop();
+}
+
+SavedRun& PastRun::saved() const { return state_->saved; }
+const RunContext& PastRun::context() const { return *state_->context; }
+const Ref& PastRun::first_snapshot() const { return state_->first_snapshot; }
+BlobSource& PastRun::blobs() const { return *state_->blobs; }
+const GivenLog& PastRun::log() const { return state_->log; }
+
+Result<TaskSpec> PastRun::Reach(const TaskId& task) { return state_->executions->SpecOf(task, state_->caller); }
+
+Result<TaskSpec> PastRun::Reach(const TaskId& task, std::stop_token stop) {
+  return state_->executions->SpecOf(task, {std::move(stop)});
+}
+
+std::unique_ptr<TaskHost> PastRun::HostFor(const TaskId& task, std::stop_token stop, PastHost::OnEvent on_event) {
+  return std::make_unique<PastHost>(state_->past(), task, Executions::Caller{std::move(stop)}, std::move(on_event));
+}
+
+std::unique_ptr<TaskHost> PastRun::HostApartFor(const TaskId& task, std::stop_token stop) {
+  CHECK(!state_->executions_apart);
+  const auto make_host = [&s = *state_](const TaskId& each, const Executions::Caller& caller) {
+    return std::make_unique<PastHost>(s.past_apart(), each, caller);
+  };
+  state_->executions_apart.emplace(saved(), context(), task, make_host);
+  return make_host(task, {std::move(stop)});
+}
+
+Result<std::vector<TaskEvent>> PastRun::EventsThroughJoinOf(const TaskId& child) {
+  return state_->executions->JournalThroughJoinOf(child, state_->caller);
+}
+
+Result<> PastRun::AwaitJoinOf(const TaskId& child) { return state_->executions->AwaitJoinOf(child, state_->caller); }
+
+Result<> PastRun::AwaitJoinOf(const TaskId& child, std::stop_token stop) {
+  return state_->executions->AwaitJoinOf(child, {std::move(stop)});
+}
+
+void PastRun::ExecuteSoon(const TaskId& task) { state_->executions->Wish(task); }
+
+void PastRun::Ration(std::size_t count, TaskId exempt) { state_->executions->Ration(count, std::move(exempt)); }
+bool PastRun::EndRation() { return state_->executions->EndRation(); }
+
+Result<> PastRun::ChargeForSnapshot(const TaskId& task) {
+  std::set<TaskId> makers;
+  std::unordered_set<Hash> described;
+  const auto note = [&](const Ref& ref, std::size_t /*size_bytes*/, bool is_description) {
+    if (is_description) return described.insert(ref.hash).second;
+    if (!ref.origin.empty() && !context().cache.Contains(ref.hash) && !state_->trail.Has(ref.hash)) {
+      makers.insert(ref.origin);
+    }
+    return true;
+  };
+  TRY(SnapshotTrees::Walk(blobs(), TRY(Reach(task)).fork->snapshot,
+                          [&](const Leaf& leaf, bool is_node) -> Result<bool> {
+                            if (!is_node) TRY(ForEachIngredient(blobs(), leaf, note));
+                            return true;
+                          }));
+  return state_->executions->Charge(std::vector(makers.begin(), makers.end()));
+}
+
+Result<std::optional<std::string>> PastRun::Verify(const TaskId& task, StepNumber last) {
+  Executions& executions = *state_->executions;
+  const auto execute = [&]() -> Result<std::optional<std::string>> {
+    for (const Step& step : std::span(saved().steps()).first(last)) {
+      std::shared_ptr<const TaskResult> result;
+      if (step.task == task) result = TRY(executions.Execute(task, state_->caller));
+      if (task.Contains(step.task)) TRY(executions.AwaitJoinOf(step.task, state_->caller));
+      if (result) return CompareOutput(saved(), task, *result, blobs());
+    }
+    return std::nullopt;
+  };
+  const Result<std::optional<std::string>> difference = execute();
+  return !difference && executions.mismatch() ? executions.mismatch() : difference;
+}
+
+}  // namespace tine

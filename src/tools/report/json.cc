@@ -1,0 +1,103 @@
+#include "tools/report/json.h"
+
+#include <fmt/chrono.h>
+
+#include "runs/run/run_id.h"
+#include "tools/report/morning.h"
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+using Seconds = std::chrono::duration<double>;
+
+Json HashJson(const std::optional<Hash>& hash) { return hash ? Json(hash->Hex()) : Json(); }
+
+Json ConflictJson(const Conflict& conflict) {
+  Json json = {{"task", conflict.task.ToString()}, {"other", conflict.other.ToString()}};
+  if (conflict.file.empty()) {
+    json["address"] = fmt::format("{:#x}", conflict.address);
+    json["symbol"] = conflict.symbol;
+  } else {
+    json["file"] = conflict.file;
+  }
+  return json;
+}
+
+Json TextOrNull(const std::string& text) { return text.empty() ? Json() : Json(text); }
+
+Json CauseJson(const RunSummary& run) {
+  const auto& [task, reason] = *run.gist.cause;
+  const Commands commands = CommandsFor(run);
+  return {{"task", task.empty() ? Json() : Json(task.ToString())},
+          {"reason", reason},
+          {"signature", SignatureOf(reason)},
+          {"replay", TextOrNull(commands.replay)},
+          {"debug", TextOrNull(commands.debug)}};
+}
+
+}  // namespace
+
+std::string Dump(const Json& json, int indent) {
+  return json.dump(indent, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace) + "\n";
+}
+
+Json ResultJson(const Manifest& manifest) {
+  const RunRecord& record = manifest.record;
+  const bool is_answer = IsAnswer(record.status);
+  Json replicas = Json::array();
+  for (const NodeId node : manifest.replicas) replicas.push_back(ToString(node));
+  return {{"run", ToString(manifest.id)},
+          {"name", manifest.spec.name},
+          {"seed", manifest.spec.job.seed},
+          {"status", ToString(record.status)},
+          {"exit_code", is_answer ? Json(record.exit_code) : Json()},
+          {"output_hash", HashJson(record.output_hash)},
+          {"steps", record.step_count},
+          {"steps_hash", HashJson(record.steps_hash)},
+          {"conflict", record.conflict ? ConflictJson(*record.conflict) : Json()},
+          {"failure", record.status == RunStatus::kFailed ? Json{{"task", "0"}, {"reason", record.reason}} : Json()},
+          {"reason", is_answer ? Json() : Json(record.reason)},
+          {"acknowledged", manifest.acknowledged},
+          {"replicas", replicas},
+          {"stats",
+           {{"wall_seconds", record.stats.wall_time / Seconds(1)},
+            {"task_cpu_seconds", record.stats.task_cpu_time / Seconds(1)},
+            {"tasks", record.stats.tasks},
+            {"attempts", record.stats.attempts},
+            {"trail_bytes", manifest.trail.size_bytes()}}}};
+}
+
+Json RunJson(const RunSummary& run) {
+  return {{"run", ToString(run.id)},
+          {"name", run.name},
+          {"user", run.user},
+          {"priority", run.priority},
+          {"submitted", fmt::format("{:%FT%TZ}", fmt::gmtime(run.submit_time / 1s))},
+          {"status", ToString(run.status)},
+          {"acknowledged", run.acknowledged},
+          {"tasks", run.gist.tasks},
+          {"failed_tasks", run.gist.failed_tasks},
+          {"wall_seconds", run.gist.wall_time / Seconds(1)},
+          {"first_error", run.gist.cause ? CauseJson(run) : Json()}};
+}
+
+Json RunsJson(std::span<const RunSummary> runs) {
+  Json list = Json::array();
+  for (const RunSummary& run : runs) list.push_back(RunJson(run));
+  return list;
+}
+
+Json StepJson(std::uint64_t number, const Step& step) {
+  Json json = {{"step", number}, {"task", step.task.ToString()}, {"digest", step.digest.Hex()}};
+  if (step.failure) json["failure"] = *step.failure;
+  return json;
+}
+
+Json BlameJson(const Blame& blame) {
+  return {{"step", blame.step}, {"task", blame.task.ToString()}, {"effect", ToString(blame.effect)}};
+}
+
+std::string AsValidUtf8(const std::string& text) { return Json::parse(Dump(text)); }
+
+}  // namespace tine

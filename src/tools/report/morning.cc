@@ -1,0 +1,73 @@
+#include "tools/report/morning.h"
+
+#include <charconv>
+#include <regex>
+
+#include "base/quoted.h"
+#include "net/deadline.h"
+#include "runs/run/run_id.h"
+
+namespace tine {
+
+using namespace std::chrono_literals;
+
+std::vector<RunSummary> RunFilter::Apply(std::vector<RunSummary> runs) const {
+  std::erase_if(runs, [&](const RunSummary& run) {
+    return (IsFinished(run.status) && run.submit_time < since) || (!user.empty() && run.user != user);
+  });
+  std::ranges::sort(runs, {}, [](const RunSummary& run) { return std::pair(run.submit_time, run.id); });
+  return runs;
+}
+
+Result<std::chrono::milliseconds> ParseSince(std::string_view age) {
+  if (age == "all") return 0ms;
+  const std::map<std::string_view, std::chrono::seconds> units = {{"s", 1s}, {"m", 1min}, {"h", 1h}, {"d", 24h}};
+  std::uint32_t count = 0;
+  const auto [rest, error] = std::from_chars(age.begin(), age.end(), count);
+  const auto unit = units.find({rest, age.end()});
+  if (error != std::errc() || unit == units.end()) {
+    return Fail(ErrorKind::kBadInput, "{} is not an age; give one such as 90m, 12h or 3d, or all", Quoted(age));
+  }
+  return WallClock() - count * unit->second;
+}
+
+std::string SignatureOf(const std::string& reason) {
+  static const std::regex kVarying(R"((\w+\.[a-z]+:\d+))"              // FILE:LINE.
+                                   R"(|0x[0-9a-f]+|\d*'s?[bodh]\w+)"   // C's and Verilog's constants.
+                                   R"(|\b(?=\w*\d|\w{8})[0-9a-f]+\b)"  // Bare hexadecimal, but not a word like "face".
+                                   R"(|\d+)",
+                                   std::regex::icase);
+  static const std::regex kCompound(R"(-?#(\.#)*)");  // Fractions, signs and the names of tasks.
+  std::string signature;
+  auto rest = reason.begin();
+  for (std::smatch match; std::regex_search(rest, reason.end(), match, kVarying); rest = match.suffix().first) {
+    signature += match.prefix().str() + (match[1].matched ? match.str() : "#");
+  }
+  return std::regex_replace(signature.append(rest, reason.end()), kCompound, "#");
+}
+
+std::vector<FailureGroup> GroupFailures(std::span<const RunSummary> runs) {
+  std::map<std::pair<RunStatus, std::string>, std::vector<RunSummary>> alike;
+  for (const RunSummary& run : runs) {
+    if (run.gist.cause) alike[{run.status, SignatureOf(run.gist.cause->reason)}].push_back(run);
+  }
+  std::vector<FailureGroup> groups;
+  for (auto& [key, members] : alike) groups.push_back({key.first, key.second, std::move(members)});
+  std::ranges::sort(groups, std::greater(), [](const FailureGroup& group) {
+    return std::tuple(IsAnswer(group.status), group.runs.size(), -std::to_underlying(group.status),
+                      std::string_view(group.signature));
+  });
+  return groups;
+}
+
+Commands CommandsFor(const RunSummary& run) {
+  const std::string id = ToString(run.id);
+  if (run.gist.tasks == 0) return {};
+  const TaskId& task = run.gist.cause->task;
+  // A conflict is found only by the join, and so not by running the task alone.
+  const bool alone = run.status == RunStatus::kFailed && !task.is_root();
+  return {.replay = alone ? fmt::format("tine replay {} --task {}", id, task.ToString()) : "tine replay " + id,
+          .debug = fmt::format("tine debug {} --task {}", id, task.empty() ? "0" : task.ToString())};
+}
+
+}  // namespace tine

@@ -1,0 +1,64 @@
+#include "tools/report/outcome_text.h"
+
+#include "runs/run/run_id.h"
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+
+std::string Remedy(const Conflict& conflict) {
+  if (conflict.function_local_static) {
+    return "it is a function-local static: if each initialised it, touch it before the fork; if not, give each task "
+           "its own";
+  }
+  const std::string variable = conflict.symbol.substr(0, conflict.symbol.rfind('+'));
+  const bool is_named = !variable.empty() && variable != "heap" && !variable.contains(' ');
+  return fmt::format("give each task its own element, or fork with .reduce = {{tine::sum({})}}",
+                     is_named ? variable : "...");
+}
+
+std::string DescribeSafety(const Manifest& manifest) {
+  if (!manifest.acknowledged) return "not acknowledged, which takes copies on three nodes of a lasting cluster";
+  std::string text = "acknowledged on";
+  for (const NodeId node : manifest.replicas) text += " " + ToString(node);
+  return text;
+}
+
+}  // namespace
+
+std::string DescribeConflict(const Conflict& conflict) {
+  const std::string tasks = fmt::format("tasks {} and {}", conflict.other.ToString(), conflict.task.ToString());
+  if (!conflict.file.empty()) {
+    return fmt::format("{} both made the file /out/{}\n  give each task's file a name of its own", tasks,
+                       conflict.file);
+  }
+  return fmt::format("{} both wrote {} ({:#x})\n  {}", tasks, conflict.symbol, conflict.address, Remedy(conflict));
+}
+
+std::string DescribeCause(const RunRecord& record) {
+  return record.conflict ? "conflict: " + DescribeConflict(*record.conflict) : "failed: task 0: " + record.reason;
+}
+
+std::string DescribeOutcome(const Manifest& manifest) {
+  const RunRecord& record = manifest.record;
+  const std::string text = fmt::format("tine: run {}: {}", ToString(manifest.id), ToString(record.status));
+  if (!record.output_hash) return fmt::format("{}: {}", text, record.reason);
+  return fmt::format("{}, {} step{} in {}, output hash {:.12}; {}", text, record.step_count,
+                     record.step_count == 1 ? "" : "s", DescribeDuration(record.stats.wall_time),
+                     record.output_hash->Hex(), DescribeSafety(manifest));
+}
+
+std::string DescribeDuration(std::chrono::duration<double> time) {
+  if (time < 1min) return fmt::format("{:.{}f} s", time.count(), time < 1s ? 2 : time < 10s ? 1 : 0);
+  const auto whole = std::chrono::round<std::chrono::seconds>(time);
+  if (whole < 1h) return fmt::format("{} min {} s", whole / 1min, whole % 1min / 1s);
+  return fmt::format("{} h {} min", whole / 1h, whole % 1h / 1min);
+}
+
+std::string OneLine(std::string text) {
+  std::ranges::replace_if(text, [](unsigned char c) { return std::iscntrl(c) != 0; }, ' ');
+  return text;
+}
+
+}  // namespace tine

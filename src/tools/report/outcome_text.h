@@ -1,0 +1,25 @@
+// What a person is told about the end of a run.
+#pragma once
+
+#include <string>
+
+#include "runs/run/manifest.h"
+
+namespace tine {
+
+// What happened and where; then, on a line of its own, what to do.
+std::string DescribeConflict(const Conflict& conflict);
+
+// Of a run that failed or had a conflict.
+std::string DescribeCause(const RunRecord& record);
+
+// A line with the run's id, status and safety, or the reason why it has no answer.
+std::string DescribeOutcome(const Manifest& manifest);
+
+// "42 s", "3 min 5 s", "2 h 10 min".
+std::string DescribeDuration(std::chrono::duration<double> time);
+
+// For a table's cell, which must stay on its line and must not steer the terminal.
+std::string OneLine(std::string text);
+
+}  // namespace tine
