@@ -108,7 +108,7 @@ NW2, NW8 and ND2 were not attacked, and W18's new abort was only read. Nobody ha
 Another such reader went through every user of a run's parts at 6025a77, for one that forgets a group's files or the job's own. None does. It found NND1 to NND6, none with a wrong answer or a denial. These held:
 
 - The simulator's tests with every job made large: 120 unclean seeds, 40 further ones and the scenarios. Three scenarios crash in their own code, which looks for the program in the entry. The 1,000 clean seeds were stopped after 400 s, with none failed. `scripts/sweep large` now does this, and seeds 1,000 to 1,399 pass at a4e550c.
-- On real nodes, with 150 inputs: etcd and two disks put back; the lists rotten on two holders; two nodes removed after a run with the same inputs was purged. All are in `tests/test_many_inputs.py`.
+- On real nodes, with 150 inputs: etcd and two disks put back; the lists rotten on two holders; two nodes removed after a run with the same inputs was purged. All are in `tests/durability/test_many_inputs.py`.
 - `make promises` with `--kinds large`, on six nodes: 30 jobs and a dozen faults, with the copies of each input counted on the disks.
 - Four nodes of seven were removed in turn under 51 jobs. No job failed, no lead changed, and no era began.
 - A job with 2,500 inputs and 5,000 outputs ran and was exported, on nodes of 256 MiB.

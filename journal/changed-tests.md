@@ -428,7 +428,7 @@ The reader wrote none of them. Three were weaker, and have been mended.
 | Change | Verdict |
 |---|---|
 | The ordeal's excuse for an etcd that starts over by itself | Weaker than its row said. It has been narrowed, as above |
-| The two `PurgeIsForgotten` scenarios | As strict. They still reach the state whose count they check. `tests/test_forgotten_purge.py` has the case in which the tombstones are kept |
+| The two `PurgeIsForgotten` scenarios | As strict. They still reach the state whose count they check. `tests/one_answer/test_forgotten_purge.py` has the case in which the tombstones are kept |
 | `test_a_full_disk_is_no_reason_to_give_up_a_log` | As strict. The fault lasts longer, and the demands are the same |
 | NL3's test was removed | The seeds showed nothing any more. But the simulator was left to report a false breach. Its administrator is now mended, and the dismissal stands |
 | `test_no_job_is_taken_beside_two_old_members_of_three...` restarts the new nodes | It hides no hang. The harness kills a command with all its descendants, and those nodes are the children of `add`. It still fails at cb8a028, at the denial |

@@ -1,7 +1,7 @@
 # The compiler driver
 
 `tine-c++` has to stand in for `clang++` under make, CMake and Verilator, which call it to preprocess, probe, compile and
-link. The choices here are by argument unless a number is given; `tests/test_compiler.py` holds them.
+link. The choices here are by argument unless a number is given; `tests/toolchain/test_compiler.py` holds them.
 
 **Knowing when to link.** A program needs our runtime, our layout and a checksum stamped afterwards. Working out from the
 arguments whether clang will link means copying clang's option table. Instead the driver always adds the same flags,

@@ -1,7 +1,7 @@
 # When the cluster may say that there is no such run
 
 A reading of the code behind [forgetting.md](forgetting.md) suggested ways to deny an acknowledged run, and each below was then reproduced on a real
-cluster at 62afba3. [test_denials.py](../tests/test_denials.py) has them.
+cluster at 62afba3. [test_denials.py](../tests/one_answer/test_denials.py) has them.
 
 ## Four nodes, four members
 

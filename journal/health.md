@@ -2,7 +2,7 @@
 
 **The problem.** Outside tests of 1d053b8 stopped jobs in three ways, none of which kills anything: one of nine nodes had a disk that hung; one of seven could
 dial but not be dialled; and three nodes were cut off from three others while all reached etcd. Every node stayed `ready`. Our own tests of the same faults
-([test_health.py](../tests/test_health.py)) confirm it: at that commit, jobs of a second or two had not ended after 40 s.
+([test_health.py](../tests/progress/test_health.py)) confirm it: at that commit, jobs of a second or two had not ended after 40 s.
 
 Health was judged in six places, and each asked a question that such a node can answer. A lease asks whether it reaches etcd. A ping is answered without the disk, and
 over whichever connection exists, including one that the deaf node dialled itself; meanwhile the separate connection for bulk could not be made. And what a node found

@@ -117,8 +117,8 @@ Earlier runs, newest first, each run once on nine nodes of one busy host. In non
 | 7444411 | None | 292 | 2,165 | **Broken**: runs were lost while repair lagged, [and more](promise-checker.md) |
 
 Single scenarios, each with a job held in flight or a run that is known to be on the lost nodes, are in
-[test_jobs_in_flight.py](../tests/test_jobs_in_flight.py), [test_cluster_losses.py](../tests/test_cluster_losses.py) and
-[test_life_of_a_run.py](../tests/test_life_of_a_run.py).
+[test_jobs_in_flight.py](../tests/progress/test_jobs_in_flight.py), [test_cluster_losses.py](../tests/durability/test_cluster_losses.py) and
+[test_life_of_a_run.py](../tests/durability/test_life_of_a_run.py).
 
 ## On separate machines
 

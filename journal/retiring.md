@@ -33,7 +33,7 @@ of the run's nodes. Each drops its copies, and what it made itself.
 
 A task that comes back to a block that was evicted retires that version too, so thrashing no longer fills the disk.
 
-**Measured** by `tests/test_rounds.py`: 80 rounds over 16 MiB, or 1.3 GB in all, spill at most 64 MiB on a node of 64 MiB,
+**Measured** by `tests/bounds/test_rounds.py`: 80 rounds over 16 MiB, or 1.3 GB in all, spill at most 64 MiB on a node of 64 MiB,
 and run no task twice. On four nodes with disks of 512 MiB the job survives losing one before its last round. A fault campaign
 of the night peaks at 422 MB instead of 2,606.
 

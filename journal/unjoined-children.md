@@ -3,7 +3,7 @@
 "A child that is never joined has no effect." But one that polled the clock filled the input log, and the job was aborted with two
 slots and `ok` with one. An attempt's own errors already wait for its join. What did not are the things that a run shares and never
 gives back: the log, the spill file, and the memory of forks and results. Before the change, a hog of the log, of files, of text or of
-disk aborted the job in `tests/test_limits.py`. Hogs of forks and of scattered memory were too slow to, in the test's three seconds.
+disk aborted the job in `tests/bounds/test_limits.py`. Hogs of forks and of scattered memory were too slow to, in the test's three seconds.
 
 | Option | Verdict |
 |---|---|

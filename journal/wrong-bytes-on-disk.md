@@ -32,8 +32,8 @@ row names are hashed. For 1 GiB that took 0.7 to 0.9 s. If the first page of a c
 | An input log | Was taken for the log's end, if the other two were lost. Now that copy counts as lost, and the scrubber has it replaced | `InputLog.NoWrongByte...` |
 | A saved `cluster.toml` | A higher generation or shorter retention could be written to etcd. Now it has a checksum, once it has been changed | `ConfigTest.AFileWithAWrongByte...` |
 | The spill file | Each blob is hashed when it is read back, and made again | Reading |
-| Trails; exports | Blobs like any other; every byte is under a hash | `tests/test_replay.py` |
-| Messages | [Refused](wrong-bytes-in-messages.md), and sent again | `tests/test_wrong_messages.py` |
+| Trails; exports | Blobs like any other; every byte is under a hash | `tests/debugging/test_replay.py` |
+| Messages | [Refused](wrong-bytes-in-messages.md), and sent again | `tests/progress/test_wrong_messages.py` |
 
 The first sweep was also run once with `TINE_FLIPS=1500`, which is about 4,500 bytes over the three files. Nothing was lost.
 

@@ -8,6 +8,6 @@
 
 **Fix:** Such a part is shortened round a hash, with a message. Any other file that cannot be written is reported after the rest have been.
 
-**Test:** `tests/test_user_files.py::test_names_that_are_too_long_for_linux_are_shortened` and `test_an_output_that_cannot_be_written_does_not_keep_back_the_others`, which fail at 04c87ab.
+**Test:** `tests/commands/test_user_files.py::test_names_that_are_too_long_for_linux_are_shortened` and `test_an_output_that_cannot_be_written_does_not_keep_back_the_others`, which fail at 04c87ab.
 
 **Cost:** None.

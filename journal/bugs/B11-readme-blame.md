@@ -8,6 +8,6 @@
 
 **Fix:** It is a global, in the README and in examples/regression. The command is unchanged.
 
-**Test:** `tests/test_peek.py::test_the_readmes_blame_works_on_the_regression`, which fails at 04c87ab.
+**Test:** `tests/debugging/test_peek.py::test_the_readmes_blame_works_on_the_regression`, which fails at 04c87ab.
 
 **Cost:** None.

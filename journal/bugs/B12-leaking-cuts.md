@@ -8,6 +8,6 @@
 
 **Fix:** Each connection is marked with its dialler, and is dropped in both directions. `isolate` also closes the ports of the node's etcd.
 
-**Test:** `tests/test_health.py::test_an_isolated_node_hears_nothing_on_a_connection_that_it_dialled`, which fails with the old harness.
+**Test:** `tests/progress/test_health.py::test_an_isolated_node_hears_nothing_on_a_connection_that_it_dialled`, which fails with the old harness.
 
 **Cost:** Those tests need the kernel's connection tracking.

@@ -8,6 +8,6 @@
 
 **Fix:** A command that cannot open the vault salvages it, once it is alone. The salvage uses the first page of an empty index in place of a ruined one, so no run is lost.
 
-**Test:** `tests/test_damaged_home.py::test_a_ruined_first_page_of_the_index_loses_nothing`, which fails at 04c87ab.
+**Test:** `tests/durability/test_damaged_home.py::test_a_ruined_first_page_of_the_index_loses_nothing`, which fails at 04c87ab.
 
 **Cost:** none.

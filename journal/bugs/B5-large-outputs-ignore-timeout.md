@@ -8,6 +8,6 @@
 
 **Fix:** an attempt looks at its token for each blob that it stores, each piece of a file that it reads and each piece of text that it publishes. The copying takes a token, and is watched like the root.
 
-**Test:** `tests/test_stopping.py::test_a_timeout_stops_a_run_with_large_outputs` and `::test_cancel_stops_a_run_whose_outputs_are_being_saved`, which fail at 04c87ab.
+**Test:** `tests/commands/test_stopping.py::test_a_timeout_stops_a_run_with_large_outputs` and `::test_cancel_stops_a_run_whose_outputs_are_being_saved`, which fail at 04c87ab.
 
 **Cost:** one more thread for a run without a cluster.

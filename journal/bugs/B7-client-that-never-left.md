@@ -8,6 +8,6 @@
 
 **Fix:** the client's 20 s start again whenever the lead has been held up for 2 s, or is out of touch with etcd.
 
-**Test:** `tests/test_stopping.py::test_a_lead_does_not_take_its_own_pause_for_its_clients_silence`, which fails at 04c87ab.
+**Test:** `tests/commands/test_stopping.py::test_a_lead_does_not_take_its_own_pause_for_its_clients_silence`, which fails at 04c87ab.
 
 **Cost:** a client that has really gone is missed later, after such a fault.

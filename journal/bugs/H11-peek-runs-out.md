@@ -8,6 +8,6 @@
 
 **Fix:** A task can be executed again. At most 64 stay parked.
 
-**Test:** `tests/test_peek.py::test_peek_needs_no_sandbox_for_each_task_that_it_reads` and `test_peek_and_blame_make_again_what_a_small_host_has_let_go`, which fail at 04c87ab.
+**Test:** `tests/debugging/test_peek.py::test_peek_needs_no_sandbox_for_each_task_that_it_reads` and `test_peek_and_blame_make_again_what_a_small_host_has_let_go`, which fail at 04c87ab.
 
 **Cost:** Time, only where it failed before or more than 64 tasks are read in turn.

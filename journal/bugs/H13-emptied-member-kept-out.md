@@ -8,6 +8,6 @@
 
 **Fix:** the learner keeps its id, and says that it is turned away. A member that is no part of the quorum then stops its etcd for 5 s, from a thread that touches no disk.
 
-**Test:** `tests/test_etcd_members.py::test_an_emptied_member_rejoins_beside_one_whose_disk_hangs`, which fails at 04c87ab.
+**Test:** `tests/progress/test_etcd_members.py::test_an_emptied_member_rejoins_beside_one_whose_disk_hangs`, which fails at 04c87ab.
 
 **Cost:** the lagging member's etcd restarts. Members' announcements have one more field.

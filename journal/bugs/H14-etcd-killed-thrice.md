@@ -8,6 +8,6 @@
 
 **Fix:** an end by SIGKILL does not count. And a log on which etcd has failed three times is tried again every 30 s, while there is no quorum to rejoin.
 
-**Test:** `tests/test_etcd_members.py::test_etcd_is_started_again_however_often_it_is_killed`, which fails at 04c87ab. The later tries have none.
+**Test:** `tests/progress/test_etcd_members.py::test_etcd_is_started_again_however_often_it_is_killed`, which fails at 04c87ab. The later tries have none.
 
 **Cost:** none.

@@ -8,6 +8,6 @@
 
 **Fix:** if any is ahead, a write through each shows who skips entries. Those are rebuilt one at a time, in the order of their seats.
 
-**Test:** `tests/test_etcd_members.py::test_two_members_of_three_that_apply_nothing_are_rebuilt`, which fails at 04c87ab.
+**Test:** `tests/progress/test_etcd_members.py::test_two_members_of_three_that_apply_nothing_are_rebuilt`, which fails at 04c87ab.
 
 **Cost:** none.

@@ -8,6 +8,6 @@
 
 **Fix:** a watch never resumes. It lists its keys again after any failure or break.
 
-**Test:** `tests/test_stale_etcd.py::test_the_roster_is_kept_up_after_a_restore_that_other_users_writes_have_hidden`, which fails at 04c87ab.
+**Test:** `tests/one_answer/test_stale_etcd.py::test_the_roster_is_kept_up_after_a_restore_that_other_users_writes_have_hidden`, which fails at 04c87ab.
 
 **Cost:** one more read whenever a watch reconnects.

@@ -13,7 +13,7 @@
 No fix is possible for the rest. Two disks may be old without knowing it, so the nodes that are up hold the same bytes whether or not the absent one has the last copy of a run. To remove it would lose that run, and to let `ls` go on without it would deny the run. Only the administrator knows that the node is gone, and `--force` is how to say so.
 It was tried: NJ1 is what came of it. `test_replace_after_recover_spares_the_last_holder_beside_two_old_disks` demands that `replace` does not remove such a node.
 
-**Test:** `tests/test_overlapping_changes.py::test_a_node_that_is_gone_is_replaced_after_recover` is expected to fail, and `test_replace_after_recover_ends_and_names_a_way_on_that_works` shows what it does. Also `test_up_starts_a_cluster_whose_add_was_interrupted`, `test_up_starts_the_nodes_that_an_interrupted_add_did_not_note_in_the_folder`, `test_a_node_that_dies_as_it_is_given_the_second_seat_is_removed` and `test_a_waiting_removal_ends_when_its_node_is_resumed`, which fail at 04c87ab.
+**Test:** `tests/administration/test_overlapping_changes.py::test_a_node_that_is_gone_is_replaced_after_recover` is expected to fail, and `test_replace_after_recover_ends_and_names_a_way_on_that_works` shows what it does. Also `test_up_starts_a_cluster_whose_add_was_interrupted`, `test_up_starts_the_nodes_that_an_interrupted_add_did_not_note_in_the_folder`, `test_a_node_that_dies_as_it_is_given_the_second_seat_is_removed` and `test_a_waiting_removal_ends_when_its_node_is_resumed`, which fail at 04c87ab.
 
 **Cost:** none.
 

@@ -8,6 +8,6 @@
 
 **Fix:** The attempt reads the text itself, as it reads all else, and hands the lead the bytes. Nobody waits for a blob under that lock.
 
-**Test:** `tests/test_waits.py::test_a_root_that_waits_for_lost_text_can_be_run_again`, which fails at 04c87ab.
+**Test:** `tests/progress/test_waits.py::test_a_root_that_waits_for_lost_text_can_be_run_again`, which fails at 04c87ab.
 
 **Cost:** One more copy of bulky text, 256 KiB at a time.

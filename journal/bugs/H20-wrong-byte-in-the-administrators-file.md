@@ -8,6 +8,6 @@
 
 **Fix:** The first change is refused unless the file equals that of the node which is asked. Later changes start from what the cluster has.
 
-**Test:** `tests/test_identity.py::test_a_wrong_byte_in_the_administrators_first_file_is_not_spread`, which fails at 04c87ab.
+**Test:** `tests/one_answer/test_identity.py::test_a_wrong_byte_in_the_administrators_first_file_is_not_spread`, which fails at 04c87ab.
 
 **Cost:** An edit before the first change must be made in every copy.

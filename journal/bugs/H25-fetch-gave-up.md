@@ -8,6 +8,6 @@
 
 **Fix:** a read is tried at least four times, each through another node, however long the lookups take. See also [NNA1](NNA1-export-loses-its-trail.md).
 
-**Test:** `RecordedRunTest.IsStillReadAfterALookupHasUsedUpTheClientsPatience`, in `src/tools/client`, which fails without the fix; and `tests/test_fetching.py::test_a_fetch_outlasts_the_loss_of_two_holders`.
+**Test:** `RecordedRunTest.IsStillReadAfterALookupHasUsedUpTheClientsPatience`, in `src/tools/client`, which fails without the fix; and `tests/durability/test_fetching.py::test_a_fetch_outlasts_the_loss_of_two_holders`.
 
 **Cost:** a run whose holders are all away can take longer to say so.

@@ -8,6 +8,6 @@
 
 **Fix:** A node whose sandbox has used under an eighth of 8 s of its turns says so in its reports. Owners treat it as slow, and back up its tasks once their fork has no others. The first result counts. For a slow owner, see NG7.
 
-**Test:** `tests/test_waits.py::test_a_long_task_on_a_node_that_hardly_runs_is_backed_up`, which fails at 04c87ab; and `BacksUpALongChildOfANodeThatSaysThatItCrawls`.
+**Test:** `tests/progress/test_waits.py::test_a_long_task_on_a_node_that_hardly_runs_is_backed_up`, which fails at 04c87ab; and `BacksUpALongChildOfANodeThatSaysThatItCrawls`.
 
 **Cost:** On hosts that are overloaded eightfold, long tasks may run twice.

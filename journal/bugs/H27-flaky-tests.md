@@ -9,6 +9,6 @@
 
 **Fix:** (1) Entries are kept side by side, in a pool for each shard. (2) A thread that is over the budget and can evict nothing waits for those frames, for 5 s at most.
 
-**Test:** `tests/test_memory_bounds.py::test_text_that_has_been_spilled_leaves_no_holes_in_the_heap`, which fails at 04c87ab; `Cache.WaitsForTheMemoryOfARunThatHasEnded`. Neither of the two flaky tests was changed.
+**Test:** `tests/bounds/test_memory_bounds.py::test_text_that_has_been_spilled_leaves_no_holes_in_the_heap`, which fails at 04c87ab; `Cache.WaitsForTheMemoryOfARunThatHasEnded`. Neither of the two flaky tests was changed.
 
 **Cost:** that wait. A pool keeps the room of its most entries until it is empty.

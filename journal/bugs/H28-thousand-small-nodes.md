@@ -9,7 +9,7 @@
 **Fix:** each counts for 512 bytes more. The lead's peak is then 56 MiB on 8 nodes, and 74 on 150. On 1,000 the lead also has up to 2,048 connections. 1,500 idle ones took 24 KiB each, so 48 MiB at most, of the 112 at which a run is stopped. And half of a fork could be on loan when lending stopped,
 which is some 25 MiB more of results. So an owner now has at most 64 children on loan for each MiB of `--memory`, or 4,096. It has not been tried on 1,000.
 
-**Test:** `tests/test_memory_bounds.py::test_small_results_do_not_pile_up_behind_a_late_child`, which fails at 04c87ab; `LendsNoMoreChildrenAtOnceThanItHasRoomForTheResultsOf`; and `tests/test_memory_bounds.py::test_a_job_that_fits_on_one_small_node_fits_on_a_thousand`, which has not been run, and needs `TINE_TEST_THOUSAND_NODES=1`.
+**Test:** `tests/bounds/test_memory_bounds.py::test_small_results_do_not_pile_up_behind_a_late_child`, which fails at 04c87ab; `LendsNoMoreChildrenAtOnceThanItHasRoomForTheResultsOf`; and `tests/bounds/test_memory_bounds.py::test_a_job_that_fits_on_one_small_node_fits_on_a_thousand`, which has not been run, and needs `TINE_TEST_THOUSAND_NODES=1`.
 
 **Cost:** a fork runs about 100 small children ahead of a late one for each MiB of `--memory`, where it ran about 500.
 

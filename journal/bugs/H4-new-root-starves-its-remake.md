@@ -8,6 +8,6 @@
 
 **Fix:** That of H2: the attempt's own reader gives up its seat.
 
-**Test:** `tests/test_waits.py::test_a_new_root_leaves_its_seat_to_the_child_whose_text_it_waits_for`, which fails at 04c87ab.
+**Test:** `tests/progress/test_waits.py::test_a_new_root_leaves_its_seat_to_the_child_whose_text_it_waits_for`, which fails at 04c87ab.
 
 **Cost:** None.

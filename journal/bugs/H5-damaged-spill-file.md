@@ -8,6 +8,6 @@
 
 **Fix:** A task that misses a blob of its own ends at once, and runs again. So does one whose own child misses one: a `Want` names that child, which shows that this attempt has made the blob. A holder says what it lacks, and its reader asks again at once.
 
-**Test:** `tests/test_waits.py::test_a_task_that_has_not_forked_outlasts_a_wrong_bit_in_what_it_spilled`, which fails at 04c87ab. For the rest, `WhoeverWasToBeSentABlobIsToldIfItHasGone`, `ABlobThatItsHolderFindsDamagedIsAskedForAgainAtOnce` and `SecondRoot.*`.
+**Test:** `tests/progress/test_waits.py::test_a_task_that_has_not_forked_outlasts_a_wrong_bit_in_what_it_spilled`, which fails at 04c87ab. For the rest, `WhoeverWasToBeSentABlobIsToldIfItHasGone`, `ABlobThatItsHolderFindsDamagedIsAskedForAgainAtOnce` and `SecondRoot.*`.
 
 **Cost:** The engine's wire version is 7.

@@ -8,6 +8,6 @@
 
 **Fix:** `TurnWatch` does, four times a second. After 10 s with none the sandbox is killed, and the attempt fails without waiting for it to die. That holds for the root too, and with no cluster.
 
-**Test:** `tests/test_waits.py::test_a_task_whose_sandbox_is_stopped_runs_again`, which fails at 04c87ab.
+**Test:** `tests/progress/test_waits.py::test_a_task_whose_sandbox_is_stopped_runs_again`, which fails at 04c87ab.
 
 **Cost:** Two uncontended locks for each turn of a sandbox. A debugger that is attached to a node's sandbox by hand has 10 s.

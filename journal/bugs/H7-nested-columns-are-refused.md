@@ -8,6 +8,6 @@
 
 **Fix:** A section is also sealed before a part that its overlay would have no room for.
 
-**Test:** `tests/test_rounds.py::test_a_child_can_hand_on_all_the_columns_that_its_own_children_wrote`, which fails at 04c87ab.
+**Test:** `tests/bounds/test_rounds.py::test_a_child_can_hand_on_all_the_columns_that_its_own_children_wrote`, which fails at 04c87ab.
 
 **Cost:** A section that gets between 768 KiB and 1 MiB of parts now has two overlays instead of one.

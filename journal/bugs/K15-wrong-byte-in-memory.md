@@ -11,7 +11,7 @@ One bit of a running task's own memory gives a wrong answer.
 For a running task no fix is possible short of computing everything twice: a wrong byte there cannot be told from a store. The same goes for any value before its first checksum.
 A fork's description is checked as each child ends, on whichever node, and at each join. The root's text and steps are checked as it ends, and the record that is saved against its output hash.
 
-**Test:** the first two of `tests/test_wrong_bytes_in_memory.py`, which fail at 04c87ab; the second only because a fork happened to disagree. `test_text_that_changes_in_its_lead_is_not_saved_as_the_answer`, `Lead.GivesNoResultOfAChildWhoseForkHasChangedInMemory` and `Children.AJoinFailsIfItsForkHasChangedInMemory`. `test_a_byte_that_changes_in_a_running_task_changes_no_answer` is expected to fail.
+**Test:** the first two of `tests/semantics/test_wrong_bytes_in_memory.py`, which fail at 04c87ab; the second only because a fork happened to disagree. `test_text_that_changes_in_its_lead_is_not_saved_as_the_answer`, `Lead.GivesNoResultOfAChildWhoseForkHasChangedInMemory` and `Children.AJoinFailsIfItsForkHasChangedInMemory`. `test_a_byte_that_changes_in_a_running_task_changes_no_answer` is expected to fail.
 
 **Cost:** a log is hashed once more, and a task's chain once for each attempt at it. A fork is hashed for each child and each call that joins, and each of the run's steps twice more. Not timed.
 

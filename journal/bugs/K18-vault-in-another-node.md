@@ -8,6 +8,6 @@
 
 **Fix:** Both have the mark of L11, which names the node too. A node refuses another's, untouched, and says to whom it belongs.
 
-**Test:** `tests/test_identity.py::test_disks_that_are_passed_round_are_refused_until_they_are_put_back`, which fails at 04c87ab.
+**Test:** `tests/one_answer/test_identity.py::test_disks_that_are_passed_round_are_refused_until_they_are_put_back`, which fails at 04c87ab.
 
 **Cost:** Availability: such a node stays down until it is given its own disk, or an empty one.

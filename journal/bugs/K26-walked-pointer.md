@@ -15,9 +15,9 @@ and so do all in an object whose destructor or move is prebuilt, or is a base cl
 What is left is a clear error, never a wrong value, and no fix is possible from what the compiler sees. `test_children_may_walk_a_pointer_in_a_prebuilt_class` and the prebuilt case of `test_children_may_not_both_take_a_pointer_that_another_file_frees` have the same source, and their children make the same stores. They differ only in the machine code of a destructor, which frees the pointer in one. To let both pass would be a wrong answer.
 To learn it by running the destructor would do whatever else that does, and would show one path of it. That was not tried.
 
-**Test:** `tests/programs/fork/closure_whose_children_walk_a_pointer*.cc` and `tests/test_open_holes.py::test_children_may_walk_a_pointer_in_a_class_with_a_destructor`, which fail at cb8a028.
+**Test:** `tests/programs/fork/closure_whose_children_walk_a_pointer*.cc` and `tests/semantics/test_open_holes.py::test_children_may_walk_a_pointer_in_a_class_with_a_destructor`, which fail at cb8a028.
 `closure_whose_own_class_owns_a_pointer_fails.cc` and `closure_frees_what_a_child_put_in_it.cc` hold the check to real owners.
-`tests/test_open_holes.py::test_children_may_walk_a_pointer_in_a_class_from_another_file` and `::test_children_may_walk_a_pointer_in_a_class_whose_destructor_is_elsewhere` fail at e3333e2, and
+`tests/semantics/test_open_holes.py::test_children_may_walk_a_pointer_in_a_class_from_another_file` and `::test_children_may_walk_a_pointer_in_a_class_whose_destructor_is_elsewhere` fail at e3333e2, and
 `::test_children_may_not_both_take_a_pointer_that_another_file_frees` holds them to real owners. `::test_children_may_walk_a_pointer_in_a_prebuilt_class` is expected to fail.
 
 **Cost:** A fork whose closure owns something keeps one more copy of the closure's bytes. An object file has a small table for each such function, which the link drops unless a closure needs it.

@@ -8,6 +8,6 @@
 
 **Fix:** The folder keeps the cluster's id, and where the data is. An allocation that would not find it is refused. The command starts once `ls` succeeds, which needs every node's word. That all three copies may be on one file server is the user's choice, and the manual says so.
 
-**Test:** `tests/test_slurm.py::test_runs_on_the_hosts_own_disks_are_not_denied_by_other_hosts`, which fails at 04c87ab.
+**Test:** `tests/administration/test_slurm.py::test_runs_on_the_hosts_own_disks_are_not_denied_by_other_hosts`, which fails at 04c87ab.
 
 **Cost:** A folder of the earlier format is refused.

@@ -11,6 +11,6 @@ A second reading narrowed it. A member that is cleared by the others' commit nee
 
 A restore could also bring back a term that a node has already seen. So each node writes a *mark* of its own in every term, and reads it after its transactions (`Gateway::CheckMark`). A backup from before the mark lacks it, and one from after it leads to a later term. After an election the mark is renewed only if the old one is there, and only through the member that is then shown to be the same process.
 
-**Test:** `tests/test_stale_etcd.py::test_a_restore_of_several_members_behind_proxies_is_not_believed`, whose case `[True]` fails at cb8a028. `test_a_restore_to_a_term_that_was_seen_is_not_believed`, there too, fails at e3333e2.
+**Test:** `tests/one_answer/test_stale_etcd.py::test_a_restore_of_several_members_behind_proxies_is_not_believed`, whose case `[True]` fails at cb8a028. `test_a_restore_to_a_term_that_was_seen_is_not_believed`, there too, fails at e3333e2.
 
 **Cost:** see L5. Each node also reads `/metrics` of each member once, and of one member after each election. If the members do not serve that, or all have restarted behind proxies since the last election, an election counts as a restart. The mark is one key for each node, one write for each node and election, and one more read after a transaction, 20 a second at most.

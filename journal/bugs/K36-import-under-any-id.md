@@ -10,6 +10,6 @@
 brings back files by their hashes. The rest is dismissed: an export that is forged under a free id is its importer's own run, listed under their name, and `tine replay` finds
 it out; an `http://` etcd is the site's choice, of which operations.md warns.
 
-**Test:** `tests/test_chosen_ids.py::test_only_the_administrator_can_import_under_the_id_of_a_run_that_may_be_lost`, which fails at 04c87ab.
+**Test:** `tests/isolation/test_chosen_ids.py::test_only_the_administrator_can_import_under_the_id_of_a_run_that_may_be_lost`, which fails at 04c87ab.
 
 **Cost:** in such a cluster, a user's import gets a new id each time.

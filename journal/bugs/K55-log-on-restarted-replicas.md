@@ -10,6 +10,6 @@
 
 A first fix waited for an hour, and only for a node that was down. A replica across a split, or with a hung disk, still cost the job after one to four minutes. Now a lead that cannot reach a live replica hands the run over, and the last lead waits.
 
-**Test:** `tests/test_waits.py::test_a_job_says_which_replica_of_its_input_log_it_waits_for`; `StuckNodes.AJobWaitsForAReplicaOfItsLogForOverAnHour`, `AJobOutlastsALongSplitThatKeepsItsLeadFromItsLog` and `AJobDoesNotWaitForAReplicaOfItsLogThatIsLeaving`. The first two of `StuckNodes` fail without the second fix; the last guards what it must keep.
+**Test:** `tests/progress/test_waits.py::test_a_job_says_which_replica_of_its_input_log_it_waits_for`; `StuckNodes.AJobWaitsForAReplicaOfItsLogForOverAnHour`, `AJobOutlastsALongSplitThatKeepsItsLeadFromItsLog` and `AJobDoesNotWaitForAReplicaOfItsLogThatIsLeaving`. The first two of `StuckNodes` fail without the second fix; the last guards what it must keep.
 
 **Cost:** If that node never returns, the job waits until somebody removes the node or cancels the job.

@@ -17,7 +17,7 @@ At first `cluster weights` showed what etcd had meanwhile, as seed 10036 of the 
 
 `rm` waits for the holders, and names any that it has not reached. What is left of that is [NNI5](NNI5-a-lone-holder-serves-a-removed-run.md).
 
-**Test:** in `tests/test_histories.py`, `test_a_weight_outlasts_a_restore_of_etcd`, `test_weights_that_etcd_forgot_come_back_with_their_node_and_undo_no_later_one` and `test_a_purge_that_no_holder_heard_of_outlasts_a_restore_of_etcd` fail at 17e3f3b.
-`test_a_purged_run_and_a_removed_one_stay_gone_when_etcd_is_restored` fails at cb8a028, as do `test_a_damaged_weight_is_mended` and `test_a_damaged_tombstone_is_mended` in `tests/test_wrong_bytes_in_etcd.py`.
+**Test:** in `tests/one_answer/test_histories.py`, `test_a_weight_outlasts_a_restore_of_etcd`, `test_weights_that_etcd_forgot_come_back_with_their_node_and_undo_no_later_one` and `test_a_purge_that_no_holder_heard_of_outlasts_a_restore_of_etcd` fail at 17e3f3b.
+`test_a_purged_run_and_a_removed_one_stay_gone_when_etcd_is_restored` fails at cb8a028, as do `test_a_damaged_weight_is_mended` and `test_a_damaged_tombstone_is_mended` in `tests/one_answer/test_wrong_bytes_in_etcd.py`.
 
 **Cost:** a small file on three nodes for each purged run, for good, which a census reads; `purge` waits for it to be synced. Two new messages. One read of etcd by each node as it starts, in each census, and for each change of weights. A weight's value has a stamp, which earlier releases pass over, and a weight of 1 keeps its key.

@@ -13,7 +13,7 @@ gdb's own `watch` loses nothing, since it reports only changes, and `rwatch` and
 To await the children before the call would work, but needs a second copy of the join's rules for where it stops (conflicts, grants of heap, second tries), in the path of every session.
 To see a store while stepping, each instruction must be decoded for its address, masks and string lengths included, or the pager must map a block for reading alone, which it does not do for a debugger.
 
-**Test:** `tests/test_debug.py::test_a_task_that_waits_in_a_join_can_be_interrupted` and `::test_a_store_of_the_same_value_is_named_on_a_host_that_forbids_ptrace` are expected to fail.
+**Test:** `tests/debugging/test_debug.py::test_a_task_that_waits_in_a_join_can_be_interrupted` and `::test_a_store_of_the_same_value_is_named_on_a_host_that_forbids_ptrace` are expected to fail.
 
 **Cost:** none.
 

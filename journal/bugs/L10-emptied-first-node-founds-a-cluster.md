@@ -12,7 +12,7 @@
 
 No fix is possible for a host that gets back both an *old disk* and its old file while all later nodes are down: it and an equally old user's folder hold just the bytes that they held before the growth, when they had to answer. A second reader agrees: the only ways out are that such a cluster never grows, or never answers `ls`, and both are promised. A third reader tried two more. The administrator's word at every start of such a cluster would break the promise that a node comes back by itself. The inode of the data folder shows a copy of its files, but not an image of its disk, nor whether the cluster has grown.
 
-**Test:** `tests/test_identity.py::test_an_emptied_first_node_does_not_found_a_cluster_of_its_own`, which fails at 04c87ab. `test_a_first_host_that_is_put_back_whole_denies_no_run_to_a_user_who_knows_no_better` is expected to fail.
+**Test:** `tests/one_answer/test_identity.py::test_an_emptied_first_node_does_not_found_a_cluster_of_its_own`, which fails at 04c87ab. `test_a_first_host_that_is_put_back_whole_denies_no_run_to_a_user_who_knows_no_better` is expected to fail.
 
 **Cost:** Availability: on real hosts, a cluster of one or two nodes needs one more command at its first start, and after n0 loses its disk.
 

@@ -8,6 +8,6 @@
 
 **Fix:** Both now do, and any process that does not hold that registration refuses. Nothing stops the second process, but the log names the mistake, and each change of the registration makes repair prove the node's copies again.
 
-**Test:** `tests/test_identity.py::test_a_second_process_of_a_node_is_not_given_copies_that_are_credited_to_the_first`, which fails at 04c87ab.
+**Test:** `tests/one_answer/test_identity.py::test_a_second_process_of_a_node_is_not_given_copies_that_are_credited_to_the_first`, which fails at 04c87ab.
 
 **Cost:** Protocol: two requests have a new field. A node that has just restarted takes no copy until the asker has seen it register.

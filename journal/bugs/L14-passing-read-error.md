@@ -8,6 +8,6 @@
 
 **Fix:** Such a pack or index is noted in `vault/unread`, and nothing that it may hold or pin is deleted. The vault is salvaged again when it can be read. Errors of `stat` and shortages now fail a salvage, where they dropped rows.
 
-**Test:** `tests/test_damaged_home.py::test_a_read_error_that_passes_loses_nothing[pack]` and `VaultDamage.WhatCannotBeReadDuringASalvageIsKeptAndTakenBack`, which fail at 04c87ab.
+**Test:** `tests/durability/test_damaged_home.py::test_a_read_error_that_passes_loses_nothing[pack]` and `VaultDamage.WhatCannotBeReadDuringASalvageIsKeptAndTakenBack`, which fail at 04c87ab.
 
 **Cost:** a pack with a bad sector keeps its space until `vault/unread` is deleted. A node leaves for a second salvage.

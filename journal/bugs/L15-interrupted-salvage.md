@@ -8,6 +8,6 @@
 
 **Fix:** No vault is opened without its index while it has packs or `index.salvaged`. The command finishes the salvage first. The old index and its log now move together, and never over an earlier one.
 
-**Test:** `tests/test_damaged_home.py::test_a_salvage_that_is_killed_in_its_last_step_is_finished_by_the_next_command`, which fails at 04c87ab.
+**Test:** `tests/durability/test_damaged_home.py::test_a_salvage_that_is_killed_in_its_last_step_is_finished_by_the_next_command`, which fails at 04c87ab.
 
 **Cost:** none.

@@ -8,7 +8,7 @@
 
 **Fix:** Before a recovery the log is surveyed, and one wrong byte in a header is undone. A worse break with commits after it makes the index damaged, and the salvage reads on past it. For a last commit that is ruined beyond one byte, see NX4.
 
-**Test:** `VaultDamage.OneWrongByteInTheLogOfAClosedIndexLosesNothing` and `RunsAfterARuinedStretchOfTheLogAreSalvaged`, and `tests/test_damaged_home.py::test_one_wrong_bit_in_the_log_after_a_crash_loses_no_run`, which all fail at 04c87ab.
+**Test:** `VaultDamage.OneWrongByteInTheLogOfAClosedIndexLosesNothing` and `RunsAfterARuinedStretchOfTheLogAreSalvaged`, and `tests/durability/test_damaged_home.py::test_one_wrong_bit_in_the_log_after_a_crash_loses_no_run`, which all fail at 04c87ab.
 
 The testers' reproducer for TINE_HOME can no longer set itself up. It flips a bit in the frames of three saves, and since [NX4](NX4-ruined-end-of-the-log.md) a save leaves none. The last test has the same runs and crash, and flips each word of the log's first two headers in turn.
 

@@ -8,6 +8,6 @@
 
 **Fix:** It is a retry only if the user and all of the request are the same. Otherwise the client draws another id.
 
-**Test:** `tests/test_chosen_ids.py::test_a_job_that_draws_a_taken_id_gets_another`, which fails at 04c87ab.
+**Test:** `tests/isolation/test_chosen_ids.py::test_a_job_that_draws_a_taken_id_gets_another`, which fails at 04c87ab.
 
 **Cost:** none.

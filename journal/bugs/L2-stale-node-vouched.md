@@ -8,6 +8,6 @@
 
 **Fix:** rule 1 of [the rules](../stale-state.md). That switch is gone.
 
-**Test:** `tests/test_stale_etcd.py::test_a_node_with_an_old_configuration_does_not_vouch_for_an_old_etcd`, which fails at 04c87ab.
+**Test:** `tests/one_answer/test_stale_etcd.py::test_a_node_with_an_old_configuration_does_not_vouch_for_an_old_etcd`, which fails at 04c87ab.
 
 **Cost:** two more reads of etcd when a node starts.

@@ -8,6 +8,6 @@
 
 **Fix:** It shows the copy. Repair marks the entry when every source has said that it lacks a part, and clears the mark when a copy turns up.
 
-**Test:** `tests/test_cli.py::test_a_private_cluster_takes_its_log_from_home_and_leaves_its_run_there` and `Recovery.ARunIsNotCalledAcknowledgedWhileItsResultsAreLost`, which fail at 04c87ab.
+**Test:** `tests/commands/test_cli.py::test_a_private_cluster_takes_its_log_from_home_and_leaves_its_run_there` and `Recovery.ARunIsNotCalledAcknowledgedWhileItsResultsAreLost`, which fail at 04c87ab.
 
 **Cost:** the entry's format is 6.

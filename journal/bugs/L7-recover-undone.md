@@ -8,6 +8,6 @@
 
 **Fix:** rule 3 of [the rules](../stale-state.md).
 
-**Test:** `tests/test_stale_etcd.py::test_no_job_is_taken_after_recover_while_the_old_members_could_go_on`, which fails at 04c87ab; and `EtcdMembers.NoRunIsAcknowledgedInAHistoryThatOneOldDiskCanUndo`.
+**Test:** `tests/one_answer/test_stale_etcd.py::test_no_job_is_taken_after_recover_while_the_old_members_could_go_on`, which fails at 04c87ab; and `EtcdMembers.NoRunIsAcknowledgedInAHistoryThatOneOldDiskCanUndo`.
 
 **Cost:** availability: after `recover`, jobs are refused until three members' nodes are up, or the lost ones are removed.

@@ -8,6 +8,6 @@
 
 **Fix:** A command that changes the cluster refuses a folder with another id, and says what to do. Nodes greet each other with the id and the prefix. The manual now has the new authority copied into the cluster's own folder.
 
-**Test:** `tests/test_identity.py::test_new_credentials_do_not_split_a_cluster`, which fails at 04c87ab.
+**Test:** `tests/one_answer/test_identity.py::test_new_credentials_do_not_split_a_cluster`, which fails at 04c87ab.
 
 **Cost:** None beyond L11's.

@@ -8,7 +8,7 @@
 
 **Fix:** the nodes that are about to be removed must say so too. Until then the command waits, and names `remove --force`.
 
-**Test:** `tests/test_histories.py::test_replace_spares_the_last_holder_of_a_run_whose_entry_is_damaged`, which fails at 29c6648.
+**Test:** `tests/one_answer/test_histories.py::test_replace_spares_the_last_holder_of_a_run_whose_entry_is_damaged`, which fails at 29c6648.
 
 **Cost:** while an entry is damaged and no holder has the run, removing a node that is down takes `--force`, and `drain` of it does not end. A tombstone with one wrong byte is [mended](K63-undone-by-etcd.md); with more, that lasts.
 

@@ -8,6 +8,6 @@
 
 **Fix:** while it is held up, another thread tells the lead every 3 s that the client is there. The job waits, as a plain program would.
 
-**Test:** `tests/test_stopping.py::test_a_client_whose_stdout_is_not_being_read_has_not_gone`, which fails at 04c87ab.
+**Test:** `tests/commands/test_stopping.py::test_a_client_whose_stdout_is_not_being_read_has_not_gone`, which fails at 04c87ab.
 
 **Cost:** one idle thread in each `tine run` on a cluster.

@@ -8,6 +8,6 @@
 
 **Fix:** The charter says that two seats lack votes from the moment that etcd starts over, and a member that rejoins inherits that. If such an etcd stops, and all members have reported, the one with the greatest log starts it over by itself. That is what a second `recover` did. It must hear all the others directly; failing that, the members ask for `recover` after 20 s. This covers three and four seats too.
 
-**Test:** `tests/test_restart_after_recover.py::test_a_power_cut_after_recover_needs_no_second_recover`, and `EtcdMembers.APowerCutBeforeTheOthersHaveRejoinedNeedsNoSecondRecovery` in `src/cluster/node`. Both fail at cb8a028.
+**Test:** `tests/one_answer/test_restart_after_recover.py::test_a_power_cut_after_recover_needs_no_second_recover`, and `EtcdMembers.APowerCutBeforeTheOthersHaveRejoinedNeedsNoSecondRecovery` in `src/cluster/node`. Both fail at cb8a028.
 
 **Cost:** It takes about 6 s more than a plain restart, and aborts the jobs in flight, as the second `recover` did.

@@ -8,6 +8,6 @@
 
 **Fix:** The end of the function counts too.
 
-**Test:** `tests/test_code_and_data.py::test_the_last_label_of_a_computed_goto_is_code`, which fails without it.
+**Test:** `tests/toolchain/test_code_and_data.py::test_the_last_label_of_a_computed_goto_is_code`, which fails without it.
 
 **Cost:** none.

@@ -9,6 +9,6 @@ ran, if it defined any wrapped name.
 
 **Fix:** `tine-ld` asks in a trial link without those wrappers, and then wraps only the names that are the library's (`compiler/namesakes.h`).
 
-**Test:** `tests/test_plain_builds.py::test_a_function_may_have_the_name_of_one_of_zlibs_though_that_is_linked` and `::test_a_namesake_that_nothing_uses_stays_in_its_archive`, which fail at cb8a028.
+**Test:** `tests/semantics/test_plain_builds.py::test_a_function_may_have_the_name_of_one_of_zlibs_though_that_is_linked` and `::test_a_namesake_that_nothing_uses_stays_in_its_archive`, which fail at cb8a028.
 
 **Cost:** Every program is linked twice. An empty one takes about 0.25 s more of processor time to build.

@@ -9,6 +9,6 @@ read as a wrong value, as it did at 04c87ab. And a program's `gzread` was taken 
 
 **Fix:** the whole path is compared, as the linker script does. A name is zlib's only if the very file that defines it also defines two more of zlib's.
 
-**Test:** `tests/test_plain_builds.py::test_a_namesake_may_be_in_an_archive_with_the_name_of_the_c_library` and `::test_one_of_zlibs_names_does_not_make_another_zlibs`, which fail at cb8a028.
+**Test:** `tests/semantics/test_plain_builds.py::test_a_namesake_may_be_in_an_archive_with_the_name_of_the_c_library` and `::test_one_of_zlibs_names_does_not_make_another_zlibs`, which fail at cb8a028.
 
 **Cost:** none.

@@ -8,6 +8,6 @@
 
 **Fix:** a node keeps a spare connection to each of a site's members, and asks on those before it counts a break.
 
-**Test:** `tests/test_stale_etcd.py::test_the_sites_members_restart_in_turn_at_no_cost_while_a_node_is_down`, which did not end within 40 s in 4 runs of 4 at 04c87ab.
+**Test:** `tests/one_answer/test_stale_etcd.py::test_the_sites_members_restart_in_turn_at_no_cost_while_a_node_is_down`, which did not end within 40 s in 4 runs of 4 at 04c87ab.
 
 **Cost:** one idle connection from each node to each of a site's members.

@@ -18,8 +18,8 @@ If the forgotten history had more changes, it replaced the later one on every no
 Removals are not merged. A forgotten one would take effect at once, on nodes that the later history has given copies to; an undone one loses nothing.
 No merge is possible if both histories have given one id to different hosts: both have a credential for it.
 
-**Test:** these fail at 17e3f3b: `tests/test_histories.py::test_a_change_that_etcd_forgot_does_not_keep_a_node_from_the_next[another]` and `test_a_change_outlasts_more_changes_that_etcd_forgot[add]`; and
-`tests/test_wrong_clocks.py::test_the_retention_that_was_last_asked_for_outlasts_a_configuration_of_another_history`.
+**Test:** these fail at 17e3f3b: `tests/one_answer/test_histories.py::test_a_change_that_etcd_forgot_does_not_keep_a_node_from_the_next[another]` and `test_a_change_outlasts_more_changes_that_etcd_forgot[add]`; and
+`tests/durability/test_wrong_clocks.py::test_the_retention_that_was_last_asked_for_outlasts_a_configuration_of_another_history`.
 The case `[same]` fails at cb8a028, and `test_nodes_that_keep_a_shorter_retention_which_etcd_forgot_expire_no_run` at e3333e2. The case `[remove]` is expected to fail.
 
 **Cost:** one more synced file for each change, and one more generation after one that failed. Four reads of etcd by a sweep that finds a run due. `retain` has a new request, which nodes of an earlier release refuse, and waits for every live node.

@@ -8,6 +8,6 @@
 
 **Fix:** a node takes an etcd for the cluster's home only if it has itself known all nodes to use it, or has founded the cluster on it (see [NNJ1](NNJ1-a-late-founder-on-an-etcd-that-was-left.md)).
 
-**Test:** `tests/test_histories.py::test_blank_nodes_take_no_job_on_an_etcd_that_the_others_have_left`, which fails at cb8a028.
+**Test:** `tests/one_answer/test_histories.py::test_blank_nodes_take_no_job_on_an_etcd_that_the_others_have_left`, which fails at cb8a028.
 
 **Cost:** after a site's etcd has gone back, a blank node takes no submission until every node has been heard. The others do.

@@ -8,6 +8,6 @@
 
 **Fix:** that of [K64](K64-wrong-key-in-a-lone-member.md): a holder whose copy is later than etcd's seeks the stray. So does a node whose listing has a stray that is later than the sound entry.
 
-**Test:** `tests/test_wrong_bytes_in_etcd.py::test_a_lone_member_that_restarts_with_the_key_of_a_removal_flipped_does_not_undo_it`, which fails at cb8a028.
+**Test:** `tests/one_answer/test_wrong_bytes_in_etcd.py::test_a_lone_member_that_restarts_with_the_key_of_a_removal_flipped_does_not_undo_it`, which fails at cb8a028.
 
 **Cost:** see K64.

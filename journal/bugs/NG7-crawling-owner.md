@@ -10,6 +10,6 @@
 
 A lead hands the run over once its root has crawled for 17 s, and for half of the time that it has led. That does not count towards the run's hand-overs, so it can never abort it. Only a run's first three leads do so, since every host may be overloaded.
 
-**Test:** `tests/test_waits.py::test_a_long_task_on_a_lead_that_hardly_runs_is_backed_up` and `::test_a_long_root_on_a_lead_that_hardly_runs_is_moved`, which was expected to fail until now; `CrawlingLead.*`; `BacksUpItsOwnLongChildIfItCrawlsAndStopsItWithItsFork`; and `RandomFaults.AJobFinishesThoughItsLeadAndOthersCrawl`.
+**Test:** `tests/progress/test_waits.py::test_a_long_task_on_a_lead_that_hardly_runs_is_backed_up` and `::test_a_long_root_on_a_lead_that_hardly_runs_is_moved`, which was expected to fail until now; `CrawlingLead.*`; `BacksUpItsOwnLongChildIfItCrawlsAndStopsItWithItsFork`; and `RandomFaults.AJobFinishesThoughItsLeadAndOthersCrawl`.
 
 **Cost:** On hosts that are all overloaded eightfold, an owner's long children may run twice, and a root may start again three times. From its fourth lead on, a root that crawls stays where it is.

@@ -8,6 +8,6 @@
 
 **Fix:** Only the longest is kept, and of the others only how sound they are. It is parsed once, when it is adopted.
 
-**Test:** `tests/test_waits.py::test_a_new_lead_needs_no_more_memory_for_copies_of_the_log_that_differ`, which fails at 04c87ab and with H9's fix alone; and `InputLog.KeepingOnlyTheLongestCopyChangesNoChoice`.
+**Test:** `tests/progress/test_waits.py::test_a_new_lead_needs_no_more_memory_for_copies_of_the_log_that_differ`, which fails at 04c87ab and with H9's fix alone; and `InputLog.KeepingOnlyTheLongestCopyChangesNoChoice`.
 
 **Cost:** A take-over checks the longest copy up to seven times, instead of up to three.

@@ -8,6 +8,6 @@
 
 **Fix:** A folder in which a node has data is refused, with a message that says from where to copy the file.
 
-**Test:** `tests/test_identity.py::test_a_cluster_whose_own_file_is_lost_is_not_made_anew_over_its_data`, which fails at 04c87ab.
+**Test:** `tests/one_answer/test_identity.py::test_a_cluster_whose_own_file_is_lost_is_not_made_anew_over_its_data`, which fails at 04c87ab.
 
 **Cost:** None.

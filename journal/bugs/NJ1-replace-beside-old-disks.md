@@ -8,6 +8,6 @@
 
 **Fix:** nothing can show that a disk is not old. So `replace` never removes a node that the census waits for, and NY4's two checks have gone. It says why for 45 s, and then exits with 4. That takes back part of [H19](H19-changes-that-never-end.md).
 
-**Test:** `tests/test_histories.py::test_replace_after_recover_spares_the_last_holder_beside_two_old_disks`, which fails at 76b2526.
+**Test:** `tests/one_answer/test_histories.py::test_replace_after_recover_spares_the_last_holder_beside_two_old_disks`, which fails at 76b2526.
 
 **Cost:** after `recover`, a node that is gone takes `remove --force`.

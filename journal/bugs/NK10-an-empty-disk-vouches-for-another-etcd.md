@@ -8,6 +8,6 @@
 
 **Fix:** only a census that is complete names the home.
 
-**Test:** `tests/test_histories.py::test_an_empty_disk_does_not_make_another_etcd_of_the_sites_pass_for_the_same`, which fails at cb8a028.
+**Test:** `tests/one_answer/test_histories.py::test_an_empty_disk_does_not_make_another_etcd_of_the_sites_pass_for_the_same`, which fails at cb8a028.
 
 **Cost:** if a site's etcd goes back before every node has ever been started, jobs wait for those nodes too.

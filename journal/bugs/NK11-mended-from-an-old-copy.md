@@ -8,6 +8,6 @@
 
 **Fix:** an entry is mended from the latest copy that any node has. A holder whose copy is two versions ahead of etcd puts it back. And any node offers a part that is marked as lost. If some node is not heard, the run's retention starts again, since it may have come out of the bin.
 
-**Test:** `tests/test_denials.py::test_an_entry_that_an_old_disk_mends_does_not_lose_the_runs_holders`, which fails at cb8a028. It rests on the second rule; the others have none.
+**Test:** `tests/one_answer/test_denials.py::test_an_entry_that_an_old_disk_mends_does_not_lose_the_runs_holders`, which fails at cb8a028. It rests on the second rule; the others have none.
 
 **Cost:** mending an entry asks every node.

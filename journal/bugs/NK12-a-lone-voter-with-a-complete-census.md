@@ -8,6 +8,6 @@
 
 **Fix:** with four or five seats, the first three members' nodes are heard only once they vote. So no etcd denies a run until it has had three voters, and then [NK1](NK1-jobs-beside-two-old-members-of-three.md) covers it.
 
-**Test:** `tests/test_histories.py::test_a_member_that_is_still_the_only_voter_denies_no_run_of_a_second_recovery`, which fails at cb8a028.
+**Test:** `tests/one_answer/test_histories.py::test_a_member_that_is_still_the_only_voter_denies_no_run_of_a_second_recovery`, which fails at cb8a028.
 
 **Cost:** after `recover`, `ls` waits until three members vote: a few seconds more.

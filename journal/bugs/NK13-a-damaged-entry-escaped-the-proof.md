@@ -8,6 +8,6 @@
 
 **Fix:** a read takes a damaged entry from its second key, if it has one.
 
-**Test:** `tests/test_denials.py::test_a_wrong_byte_in_a_backup_does_not_hide_that_a_run_has_ended`, which fails at cb8a028.
+**Test:** `tests/one_answer/test_denials.py::test_a_wrong_byte_in_a_backup_does_not_hide_that_a_run_has_ended`, which fails at cb8a028.
 
 **Cost:** none.

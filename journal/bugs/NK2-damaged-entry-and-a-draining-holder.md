@@ -8,6 +8,6 @@
 
 **Fix:** a run is left out only if every node that has not been removed says that it has none.
 
-**Test:** `tests/test_denials.py::test_a_damaged_entry_is_not_left_out_of_the_list_while_its_last_holder_is_draining`, which fails at cb8a028. Clusters of over 32 nodes have none.
+**Test:** `tests/one_answer/test_denials.py::test_a_damaged_entry_is_not_left_out_of_the_list_while_its_last_holder_is_draining`, which fails at cb8a028. Clusters of over 32 nodes have none.
 
 **Cost:** while an entry is damaged, each list asks every node. If none that answers has the run, `ls` exits with 4 until the others are up or removed.

@@ -8,6 +8,6 @@
 
 **Fix:** a binned copy is put back only once every node that has not been removed has been asked about later restores.
 
-**Test:** `tests/test_denials.py::test_two_old_disks_do_not_mend_an_entry_as_it_was_in_the_bin`, which fails at cb8a028.
+**Test:** `tests/one_answer/test_denials.py::test_two_old_disks_do_not_mend_an_entry_as_it_was_in_the_bin`, which fails at cb8a028.
 
 **Cost:** while such an entry is damaged and any node is down, `ls` exits with 4. Start that node, or remove it.

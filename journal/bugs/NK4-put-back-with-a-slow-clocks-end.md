@@ -8,6 +8,6 @@
 
 **Fix:** the clocks are read first. Putting a run back never makes its end earlier.
 
-**Test:** `tests/test_wrong_clocks.py::test_a_run_that_is_put_back_does_not_expire_by_its_leads_slow_clock`, which fails at cb8a028.
+**Test:** `tests/durability/test_wrong_clocks.py::test_a_run_that_is_put_back_does_not_expire_by_its_leads_slow_clock`, which fails at cb8a028.
 
 **Cost:** none, but for one more round trip if a holder is replaced while the run is being settled.

@@ -8,6 +8,6 @@
 
 **Fix:** it does so for a change of the retention too.
 
-**Test:** `tests/test_wrong_clocks.py::test_two_old_disks_do_not_bring_back_a_shorter_retention`, which fails at cb8a028.
+**Test:** `tests/durability/test_wrong_clocks.py::test_two_old_disks_do_not_bring_back_a_shorter_retention`, which fails at cb8a028.
 
 **Cost:** a node whose file is read-only warns after `retain`.

@@ -8,6 +8,6 @@
 
 **Fix:** a member counts as back only once its node says that it has no log, or has voted in the very etcd that holds the census.
 
-**Test:** `tests/test_histories.py::test_a_member_that_still_runs_the_old_log_is_waited_for_though_its_node_is_heard`, which fails at cb8a028.
+**Test:** `tests/one_answer/test_histories.py::test_a_member_that_still_runs_the_old_log_is_waited_for_though_its_node_is_heard`, which fails at cb8a028.
 
 **Cost:** one more write for each member in a census. Jobs after `recover` may wait a second or two longer.

@@ -8,6 +8,6 @@
 
 **Fix:** the table has the cluster's id.
 
-**Test:** `tests/test_denials.py::test_nodes_put_the_configuration_back_by_themselves`, which fails at cb8a028.
+**Test:** `tests/one_answer/test_denials.py::test_nodes_put_the_configuration_back_by_themselves`, which fails at cb8a028.
 
 **Cost:** none.

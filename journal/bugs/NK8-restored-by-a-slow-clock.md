@@ -8,6 +8,6 @@
 
 **Fix:** a restore needs another node's clock, as does an import that renews a run which is there.
 
-**Test:** `tests/test_wrong_clocks.py::test_a_run_that_is_restored_by_a_slow_clock_alone_does_not_expire_again`, which fails at cb8a028.
+**Test:** `tests/durability/test_wrong_clocks.py::test_a_run_that_is_restored_by_a_slow_clock_alone_does_not_expire_again`, which fails at cb8a028.
 
 **Cost:** none to speak of: both need three disks anyway.

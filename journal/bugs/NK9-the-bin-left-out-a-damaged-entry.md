@@ -8,6 +8,6 @@
 
 **Fix:** it asks the nodes, as `ls` does, and exits with 4 until the entry has been mended.
 
-**Test:** `tests/test_denials.py::test_a_damaged_entry_is_not_left_out_of_the_bin`, which fails at cb8a028.
+**Test:** `tests/one_answer/test_denials.py::test_a_damaged_entry_is_not_left_out_of_the_bin`, which fails at cb8a028.
 
 **Cost:** the bin's commands wait whenever `ls` does.

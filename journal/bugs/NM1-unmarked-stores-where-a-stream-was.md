@@ -16,7 +16,7 @@ The rest cannot be fixed, because a live stream needs another answer to the same
 end as 5. Two that store 1 and 5 in those bytes of an array need 261. And a child's `precision(7)` on a file stream is its own, where its store of 7 at that address must arrive.
 A prebuilt archive makes such calls with no mark and no call of ours. Checking the stream's pointers catches most other stores.
 
-**Test:** `tests/test_open_holes.py::test_unmarked_stores_where_a_stream_was_abandoned_are_merged`. Its first case fails at cb8a028, and the other two are expected to fail.
+**Test:** `tests/semantics/test_open_holes.py::test_unmarked_stores_where_a_stream_was_abandoned_are_merged`. Its first case fails at cb8a028, and the other two are expected to fail.
 
 **Cost:** none.
 

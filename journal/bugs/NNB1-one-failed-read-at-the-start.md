@@ -8,6 +8,6 @@
 
 **Fix:** That read now fails the vault, which the running node salvages. Any other failure to open it is tried once more, after another look for damage.
 
-**Test:** `tests/test_starting_on_a_bad_disk.py::test_one_failed_read_at_its_start_does_not_end_a_node`, which fails without the fix; and `VaultDamage.NoOneFailedReadKeepsANodeFromOpeningItsVault`.
+**Test:** `tests/progress/test_starting_on_a_bad_disk.py::test_one_failed_read_at_its_start_does_not_end_a_node`, which fails without the fix; and `VaultDamage.NoOneFailedReadKeepsANodeFromOpeningItsVault`.
 
 **Cost:** none.

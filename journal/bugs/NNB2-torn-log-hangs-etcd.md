@@ -11,6 +11,6 @@ With the fix 2 of 48 still failed, and neither had hung: etcd had found room and
 
 **Fix:** if the log is not whole when etcd starts, the node borrows etcd's descriptor only once etcd has answered.
 
-**Test:** `tests/test_torn_etcd_log.py::test_a_member_with_a_torn_log_comes_back`, which fails at cb8a028.
+**Test:** `tests/progress/test_torn_etcd_log.py::test_a_member_with_a_torn_log_comes_back`, which fails at cb8a028.
 
 **Cost:** the node reads the log once more before each start of etcd.

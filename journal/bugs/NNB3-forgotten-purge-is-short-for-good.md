@@ -8,6 +8,6 @@
 
 **Fix:** that of [K63](K63-undone-by-etcd.md): the holders keep the tombstone, and put it back.
 
-**Test:** `tests/test_forgotten_purge.py`, which fails at cb8a028.
+**Test:** `tests/one_answer/test_forgotten_purge.py`, which fails at cb8a028.
 
 **Cost:** see K63.

@@ -10,6 +10,6 @@ Inside a function the first was so at cb8a028. Outside one, both came with H10's
 **Fix:** No tick goes in a section of data, in 16-bit or 32-bit code, or in assembly that takes the address of a numbered label. Outside any C++ function, a tick goes only between the label of a
 declared function and the first way out of it.
 
-**Test:** `tests/test_plain_builds.py::test_assembly_that_is_read_keeps_its_bytes` and `::test_stubs_of_assembly_keep_their_places`, which fail without the fix.
+**Test:** `tests/semantics/test_plain_builds.py::test_assembly_that_is_read_keeps_its_bytes` and `::test_stubs_of_assembly_keep_their_places`, which fail without the fix.
 
 **Cost:** Other loops in assembly count no ticks. The bytes of a function are not promised to be a plain build's, in assembly or not.

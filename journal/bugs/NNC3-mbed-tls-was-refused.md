@@ -8,6 +8,6 @@
 
 **Fix:** The scan follows the subroutine. If it comes to a `ret` with the stack as it was, and has no other use for `%rsp`, what follows the call is code.
 
-**Test:** `tests/test_code_and_data.py::test_a_trap_can_follow_a_call_of_a_local_subroutine`, which fails without the fix.
+**Test:** `tests/toolchain/test_code_and_data.py::test_a_trap_can_follow_a_call_of_a_local_subroutine`, which fails without the fix.
 
 **Cost:** Up to 128 more instructions are decoded for each such call.

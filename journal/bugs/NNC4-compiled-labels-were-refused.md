@@ -8,6 +8,6 @@
 
 **Fix:** The compiler knows. It begins such a function with a `nopl` of its own, unless inline assembly there may have a directive, and the scan trusts what follows.
 
-**Test:** `tests/test_code_and_data.py::test_a_compiled_function_may_take_the_address_of_its_own_label`, which fails without the fix.
+**Test:** `tests/toolchain/test_code_and_data.py::test_a_compiled_function_may_take_the_address_of_its_own_label`, which fails without the fix.
 
 **Cost:** Seven bytes in each such function. One that another compiler built is still refused, like assembly, if a doubted instruction must trap. None in 40 Debian archives was.

@@ -8,6 +8,6 @@
 
 **Fix:** A holder of such a part fetches and pins all of it that live nodes have. If fewer than three holders are alive, others are added. None counts as a proved copy.
 
-**Test:** `tests/test_many_inputs.py`: `test_an_input_that_is_lost_takes_no_other_with_it` and `test_nor_does_an_output`, which fail without it.
+**Test:** `tests/durability/test_many_inputs.py`: `test_an_input_that_is_lost_takes_no_other_with_it` and `test_nor_does_an_output`, which fail without it.
 
 **Cost:** each try at repairing such a run also looks for those files. Its entry may list more than three holders of the part.

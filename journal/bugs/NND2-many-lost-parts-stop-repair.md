@@ -8,6 +8,6 @@
 
 **Fix:** Each such part allows two more.
 
-**Test:** `tests/test_many_inputs.py::test_what_is_left_is_repaired_however_many_groups_are_lost`, which fails without it.
+**Test:** `tests/durability/test_many_inputs.py::test_what_is_left_is_repaired_however_many_groups_are_lost`, which fails without it.
 
 **Cost:** none.

@@ -8,6 +8,6 @@
 
 **Fix:** Beyond that the entry has none of them, and the lead asks the client about any name.
 
-**Test:** `tests/test_many_inputs.py::test_a_job_may_have_thousands_of_live_files`, which fails without it.
+**Test:** `tests/durability/test_many_inputs.py::test_a_job_may_have_thousands_of_live_files`, which fails without it.
 
 **Cost:** such a job needs its client even to learn that there is no live file of some name.

@@ -8,6 +8,6 @@
 
 **Fix:** A private folder is refused if it is another account's, and that account's part of the path begins in a folder that all may write.
 
-**Test:** `tests/test_other_accounts.py::test_root_keeps_nothing_in_a_folder_that_another_account_has_planted`, which fails without it.
+**Test:** `tests/isolation/test_other_accounts.py::test_root_keeps_nothing_in_a_folder_that_another_account_has_planted`, which fails without it.
 
 **Cost:** root cannot use a user's cluster or TINE_HOME that lies under /tmp. It must act as that user.

@@ -8,6 +8,6 @@
 
 **Fix:** an import sets the run's restore time, as importing it again already did. A later restore time outranks a tombstone everywhere.
 
-**Test:** `tests/test_forgotten_purge.py::test_a_tombstone_that_is_put_back_spares_a_run_that_was_imported_since`, which fails at 5c6837c.
+**Test:** `tests/one_answer/test_forgotten_purge.py::test_a_tombstone_that_is_put_back_spares_a_run_that_was_imported_since`, which fails at 5c6837c.
 
 **Cost:** none.

@@ -16,6 +16,6 @@
 2. A census is complete only once all seats but one have voted. So an etcd that has never had four voters denies nothing.
 3. `resume` first moves or drops the seats of such members. Until then they are draining, which the census can see.
 
-**Test:** the three in `tests/test_three_voters.py`, which fail at cb8a028. The first two were also seen to fail at 5c6837c.
+**Test:** the three in `tests/one_answer/test_three_voters.py`, which fail at cb8a028. The first two were also seen to fail at 5c6837c.
 
 **Cost:** availability. After `recover` with two members of five away, jobs wait for one of them, or for their removal, if any of the other three had lost its log, or restarts before it has rejoined. With five seats, `ls` waits for a fourth vote. The census has one more field.

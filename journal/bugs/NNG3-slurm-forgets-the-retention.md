@@ -8,6 +8,6 @@
 
 **Fix:** the script keeps the retention in its folder, and writes it into every node's file before any starts.
 
-**Test:** `tests/test_slurm.py::test_a_later_allocation_keeps_runs_for_as_long_as_an_earlier_one_was_told_to`, which fails at 5c6837c.
+**Test:** `tests/administration/test_slurm.py::test_a_later_allocation_keeps_runs_for_as_long_as_an_earlier_one_was_told_to`, which fails at 5c6837c.
 
 **Cost:** none.

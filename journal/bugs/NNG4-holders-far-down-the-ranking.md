@@ -10,6 +10,6 @@
 
 To ask every node each time would flood a large cluster whenever etcd is away, since each waiting client asks again and again. So that is a request of its own, `SearchForRun`. A client makes it once, when it would otherwise give up. The node asks 32 others at a time, and stops at an answer.
 
-**Test:** `tests/test_far_holder.py`, which was expected to fail; `Recovery.OneHolderAnswersWithoutEtcdAfterTheClusterHasGrown`, `Recovery.AHolderOfAnyRankIsFoundWithoutEtcd` and `RecordedRunTest.IsSearchedForOnceBeforeTheClientGivesUp`. Those three fail with the node's or the client's part of the fix undone.
+**Test:** `tests/durability/test_far_holder.py`, which was expected to fail; `Recovery.OneHolderAnswersWithoutEtcdAfterTheClusterHasGrown`, `Recovery.AHolderOfAnyRankIsFoundWithoutEtcd` and `RecordedRunTest.IsSearchedForOnceBeforeTheClientGivesUp`. Those three fail with the node's or the client's part of the fix undone.
 
 **Cost:** a new request. Without etcd, in a cluster of over 32 nodes, a far holder is found only after the client's patience of 6 s. A run that cannot be found costs one message to each node, and gives 4 some 3 s later; and up to 3 s more for each 32 hosts that are silent.

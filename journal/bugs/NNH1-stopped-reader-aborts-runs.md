@@ -10,6 +10,6 @@ A job whose save of its progress failed was aborted. And a last save failed afte
 **Fix:** A job's progress is saved without a sync, and so waits for no reader. A save that does wait lets others write meanwhile. An answer that has been committed is never replaced:
 `tine run` gives 4 and says that a crash might lose it, and `tine wait` gives it.
 
-**Test:** `tests/test_damaged_home.py::test_a_command_that_stops_in_the_middle_of_a_read_costs_no_run`, which fails without the fix.
+**Test:** `tests/durability/test_damaged_home.py::test_a_command_that_stops_in_the_middle_of_a_read_costs_no_run`, which fails without the fix.
 
 **Cost:** A run in TINE_HOME that a power cut aborts may lack its last seconds of text and steps.

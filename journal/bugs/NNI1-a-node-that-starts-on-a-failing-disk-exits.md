@@ -8,6 +8,6 @@
 
 **Fix:** `tine node` says so in its log, and starts again every 2 s for as long as the error is an I/O error of the kernel's or of SQLite's. It holds neither its port nor its folder meanwhile. Any other error ends it as before.
 
-**Test:** `tests/test_starting_on_a_bad_disk.py::test_a_node_that_starts_while_its_disk_gives_errors_joins_once_it_is_mended`, which fails at cb8a028. It also passed by hand with 5% to 70% of reads, writes and syncs failing.
+**Test:** `tests/progress/test_starting_on_a_bad_disk.py::test_a_node_that_starts_while_its_disk_gives_errors_joins_once_it_is_mended`, which fails at cb8a028. It also passed by hand with 5% to 70% of reads, writes and syncs failing.
 
 **Cost:** `up` and `restart` wait for such a node, where they failed at once.

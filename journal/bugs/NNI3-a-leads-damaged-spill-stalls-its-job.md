@@ -8,6 +8,6 @@
 
 **Fix:** A fault of the spill file is looked at first, as for any other task. The root starts again at the first ask, once for each fault, and may go on retiring.
 
-**Test:** `tests/test_cut_spill_of_a_lead.py`, which failed four times of four without the fix; and `ARootThatRetiresBlobsStartsAgainAtOnceAfterAFaultOfTheSpillFile`.
+**Test:** `tests/progress/test_cut_spill_of_a_lead.py`, which failed four times of four without the fix; and `ARootThatRetiresBlobsStartsAgainAtOnceAfterAFaultOfTheSpillFile`.
 
 **Cost:** A root may start again for a fault that took none of its blobs.

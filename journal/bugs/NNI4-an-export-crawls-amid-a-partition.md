@@ -8,6 +8,6 @@
 
 **Fix:** A reader asks where the files are at most every 10 s, unless one blob has failed three times. And it has a patience for all its reads: it gives up, with 4, once the time lost to failed tries outgrows all other time by 20 s. `replay`, `debug` and `wait --out` read in the same way. The other commands that repeat a request (`submit`, `ls`, `bin restore` and `purge`) stay with a node that works, and stop at the first item that fails.
 
-**Test:** `tests/test_export_amid_a_partition.py`, which was expected to fail, and `RecordedRunTest.IsNotReadForEverIfEachBlobTakesASecondTry`.
+**Test:** `tests/durability/test_export_amid_a_partition.py`, which was expected to fail, and `RecordedRunTest.IsNotReadForEverIfEachBlobTakesASecondTry`.
 
 **Cost:** A command that would have crawled to its end amid a partition may now exit with 4.

@@ -12,7 +12,7 @@
 
 No whole fix is possible. A holder that starts alone has the same disk whether or not the run was removed while it was down, and P39 demands that it serve the run if not. So P58 could hold only if `rm` failed while any node is down that has ever had a copy, since repair takes such a node off the list. But `rm` must succeed with a holder down: `test_a_holder_that_missed_a_restore_does_not_send_the_run_back_to_the_bin` demands that.
 
-**Test:** `Recovery.AHolderThatLosesPowerJustAfterARemovalDoesNotServeTheRun`, which fails if the holder does not note the removal or does not sync it; and `test_rm_names_a_holder_that_it_has_not_reached` in `tests/test_removal_missed_by_a_holder.py`, which fails without the fix. The other test there is expected to fail.
+**Test:** `Recovery.AHolderThatLosesPowerJustAfterARemovalDoesNotServeTheRun`, which fails if the holder does not note the removal or does not sync it; and `test_rm_names_a_holder_that_it_has_not_reached` in `tests/durability/test_removal_missed_by_a_holder.py`, which fails without the fix. The other test there is expected to fail.
 
 **Cost:** two new messages, and a sync on each holder for each `rm`.
 

@@ -8,6 +8,6 @@
 
 **Fix:** on a site's etcd, a first census hears its last node only once that has a proof, which shows that all still use this etcd. The proof is read before the census too, since `recover` gives one a moment before the node knows of the new era.
 
-**Test:** `tests/test_histories.py::test_a_blank_node_takes_no_job_on_an_etcd_that_the_others_left_before_it_first_came`, which fails without the fix.
+**Test:** `tests/one_answer/test_histories.py::test_a_blank_node_takes_no_job_on_an_etcd_that_the_others_left_before_it_first_came`, which fails without the fix.
 
 **Cost:** a new cluster on a site's etcd is ready a little later: up to a quarter of a second, or 3 ms for each node if that is more. Not timed. If an earlier node has been stopped meanwhile, `ls` names the last one, and `cluster status` the one that is missing.

@@ -8,6 +8,6 @@
 
 **Fix:** If its parent has ended without an answer, the replay refuses the request, and the child counts on from what it inherited. Nobody else gets those indices.
 
-**Test:** `tests/test_debug.py::test_a_child_that_is_never_joined_runs_past_xalloc`, which fails without the fix.
+**Test:** `tests/debugging/test_debug.py::test_a_child_that_is_never_joined_runs_past_xalloc`, which fails without the fix.
 
 **Cost:** `debug` first executes that parent to its end.

@@ -15,8 +15,8 @@ To fail whenever children change what a destructor may read would close the rest
 
 A handle that was empty at the fork shows nothing when it is moved. What a child puts in it is never merged, as rule 3 says, and so is never closed.
 
-**Test:** `tests/test_open_holes.py::test_a_capture_that_a_child_closed_is_not_closed_again`, `tests/programs/fork/closure_does_not_close_what_a_child_closed.cc`, `closure_does_not_drop_a_count_that_a_child_dropped.cc`, and the `stored` cases of `closure_whose_number_two_children_release_fails.cc`, which fail at e3333e2. `closure_whose_children_change_their_own_state.cc` holds ordinary state to what it did before.
-`tests/test_open_holes.py::test_a_count_that_a_child_dropped_is_not_dropped_again_if_its_copy_is_elsewhere` fails at e3333e2 too. `::test_a_capture_that_two_children_changed_is_not_closed_again_in_silence`, `::test_a_slot_that_a_child_replaced_beside_its_owner_is_not_closed_again` and `closure_whose_slot_two_children_change_fails.cc` fail at 17e3f3b. Two cases of the second are expected to fail. `closure_whose_children_fill_its_containers.cc` holds containers to what they did.
+**Test:** `tests/semantics/test_open_holes.py::test_a_capture_that_a_child_closed_is_not_closed_again`, `tests/programs/fork/closure_does_not_close_what_a_child_closed.cc`, `closure_does_not_drop_a_count_that_a_child_dropped.cc`, and the `stored` cases of `closure_whose_number_two_children_release_fails.cc`, which fail at e3333e2. `closure_whose_children_change_their_own_state.cc` holds ordinary state to what it did before.
+`tests/semantics/test_open_holes.py::test_a_count_that_a_child_dropped_is_not_dropped_again_if_its_copy_is_elsewhere` fails at e3333e2 too. `::test_a_capture_that_two_children_changed_is_not_closed_again_in_silence`, `::test_a_slot_that_a_child_replaced_beside_its_owner_is_not_closed_again` and `closure_whose_slot_two_children_change_fails.cc` fail at 17e3f3b. Two cases of the second are expected to fail. `closure_whose_children_fill_its_containers.cc` holds containers to what they did.
 
 **Cost:** Two children that both close or replace one captured descriptor now fail their parent, though closing it twice may be harmless. So do two that change a counter which a move resets, and the destructor gives to a container or to prebuilt code: a list of free slots looks the same. If only one child changes a count that a move resets, the destructor sees it. A program has 48 bytes for each member of a closure that owns something, and a fork with a handle keeps one more copy of its closure.
 

@@ -8,6 +8,6 @@
 
 **Fix:** a member that is starting over is not ordered again. The next choice is made from fresh answers. For an order from a second `recover`, see [NNO2](NNO2-two-recovers-start-etcd-empty.md).
 
-**Test:** `tests/test_denials.py::test_recover_does_not_order_a_member_again_as_it_gives_up_its_broken_database`. It widens the race, and without the fix it fails in some of its runs.
+**Test:** `tests/one_answer/test_denials.py::test_recover_does_not_order_a_member_again_as_it_gives_up_its_broken_database`. It widens the race, and without the fix it fails in some of its runs.
 
 **Cost:** none.

@@ -8,6 +8,6 @@
 
 **Fix:** an unfinished census with fewer than three informed passes on a `most_away` of one. Its sibling is [NNO1](NNO1-new-members-vouch-for-the-old-voters.md).
 
-**Test:** `tests/test_three_voters.py::test_two_voters_deny_no_run_after_a_seat_has_moved_and_etcd_has_started_over_again`, which failed twice of twice without the fix.
+**Test:** `tests/one_answer/test_three_voters.py::test_two_voters_deny_no_run_after_a_seat_has_moved_and_etcd_has_started_over_again`, which failed twice of twice without the fix.
 
 **Cost:** after a second `recover` with two members away since before the first, jobs may wait until one of them is back or removed.

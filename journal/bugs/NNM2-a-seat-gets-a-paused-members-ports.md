@@ -8,6 +8,6 @@
 
 **Fix:** while a node of the same host is draining and has lost its seat, a new seat takes ports above those of every seat there. It leaves out two more for each such node, whose member may have had the highest.
 
-**Test:** `tests/test_histories.py::test_two_paused_members_on_one_host_can_both_lose_their_seats`, which fails at e3333e2.
+**Test:** `tests/one_answer/test_histories.py::test_two_paused_members_on_one_host_can_both_lose_their_seats`, which fails at e3333e2.
 
 **Cost:** where nodes share a host, etcd may use higher ports than before. Nothing changes with one node on each host.

@@ -8,6 +8,6 @@
 
 **Fix:** After the first silence it dials as many as it has time for, 5 ms apart, and then goes on to the next such batch. That is over 1,000 hosts in the 10 s.
 
-**Test:** `test_a_client_finds_the_last_holder_among_hosts_that_say_nothing` in `tests/test_far_holder.py`, which fails without the fix.
+**Test:** `test_a_client_finds_the_last_holder_among_hosts_that_say_nothing` in `tests/durability/test_far_holder.py`, which fails without the fix.
 
 **Cost:** A client whose network is down holds up to 450 sockets for 3 s.

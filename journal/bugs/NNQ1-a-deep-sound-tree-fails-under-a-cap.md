@@ -14,7 +14,7 @@ The tree that is the same up to there, and in which every task that is not yet j
 
 The bound stays. Without it a runaway takes its whole job to the `--timeout`; with it, one task fails, and its reason gives the remedy.
 
-**Test:** `tests/test_recursions_of_forks.py::test_a_deep_tree_that_ends_passes_if_each_task_keeps_to_its_cap`, expected to fail; it passes at 04c87ab.
+**Test:** `tests/semantics/test_recursions_of_forks.py::test_a_deep_tree_that_ends_passes_if_each_task_keeps_to_its_cap`, expected to fail; it passes at 04c87ab.
 The other test there shows that the failure is the same on one node and three, with second tries, in a replay and in the debugger.
 
 **Cost:** none.

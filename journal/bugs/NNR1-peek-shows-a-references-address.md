@@ -8,6 +8,6 @@
 
 **Fix:** The name of a reference means what it refers to. Within a larger value it is shown as `@ADDRESS`, as in gdb.
 
-**Test:** `tests/test_peek.py::test_a_reference_means_what_it_refers_to`, which fails without the fix.
+**Test:** `tests/debugging/test_peek.py::test_a_reference_means_what_it_refers_to`, which fails without the fix.
 
 **Cost:** none.

@@ -17,7 +17,7 @@ A tester found two faults in that rule (part of NOF6): a seek did not count as m
 A stream that does read another file may have a merged position besides, as a decompressor has. That is W17's first open case: its stores cannot be told from a count of bytes read, which rule 8 allows.
 To merge the `FILE` would tear each stream whose cookie leads to another file. To judge a seek by elimination would fail a `rewind` of a file that is at its start.
 
-**Test:** `tests/programs/files/cookie_that_a_child_moved_fails.cc`, which fails without the first part. `cookie_whose_place_is_elsewhere_fails.cc` and `tests/test_torn_readers.py::test_a_cookie_stream_whose_place_is_elsewhere_reads_in_order_or_fails` fail at 17e3f3b.
+**Test:** `tests/programs/files/cookie_that_a_child_moved_fails.cc`, which fails without the first part. `cookie_whose_place_is_elsewhere_fails.cc` and `tests/semantics/test_torn_readers.py::test_a_cookie_stream_whose_place_is_elsewhere_reads_in_order_or_fails` fail at 17e3f3b.
 `::test_siblings_may_read_a_cookie_stream_that_keeps_no_place_in_memory` fails with those two faults. `::test_a_cookie_stream_with_a_second_buffer_reads_in_order_or_fails` is expected to fail.
 
 **Cost:** That comparison, of up to 1 MiB, and one call to the node. The parent also fails if what changed in the cookie was only a statistic; or if the stream has no position at all, as one of zeros, and the child had written inherited memory or forked before its first refill.

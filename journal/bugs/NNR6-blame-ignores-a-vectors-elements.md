@@ -8,6 +8,6 @@
 
 **Fix:** The elements count too. If the place has further vectors or strings within it, `blame` says that writes to their elements are not listed.
 
-**Test:** `tests/test_peek.py::test_blame_of_a_vector_or_a_string_counts_its_elements`, which fails without the fix.
+**Test:** `tests/debugging/test_peek.py::test_blame_of_a_vector_or_a_string_counts_its_elements`, which fails without the fix.
 
 **Cost:** Such a `blame` reads the task's memory after its last join, as one with an index does.

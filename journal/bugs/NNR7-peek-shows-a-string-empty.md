@@ -8,6 +8,6 @@
 
 **Fix:** An expression that only adds a constant is read.
 
-**Test:** `tests/test_peek.py::test_peek_shows_the_members_that_dwarf_2_describes`, which fails without the fix.
+**Test:** `tests/debugging/test_peek.py::test_peek_shows_the_members_that_dwarf_2_describes`, which fails without the fix.
 
 **Cost:** none.

@@ -14,8 +14,8 @@ The format of a living stream cannot be merged, since two children that each use
 `peek`, `blame` and gdb apply it by the runtime's own rule, unless the parent's record shows that it has since destroyed that stream (`replay/late_writes.h`).
 What becomes of a file stream that a child opened or moved takes more of the runtime than that, so `peek` and gdb refuse its bytes until the call returns.
 
-**Test:** `tests/test_peek.py::test_peek_and_blame_see_what_a_child_put_in_a_streams_place` fails without the first part. The three tests after it, and
-`tests/test_debug.py::test_the_middle_of_a_join_all_shows_the_streams_as_its_children_left_them`, fail at 17e3f3b.
+**Test:** `tests/debugging/test_peek.py::test_peek_and_blame_see_what_a_child_put_in_a_streams_place` fails without the first part. The three tests after it, and
+`tests/debugging/test_debug.py::test_the_middle_of_a_join_all_shows_the_streams_as_its_children_left_them`, fail at 17e3f3b.
 `::test_a_function_that_gdb_calls_in_the_middle_of_a_join_all_finds_a_childs_file_stream_open` is expected to fail.
 
 **Cost:** 64 bytes in a will for each word of a format that the child changed. At those steps a place that holds such a file stream is refused whole; and a function that gdb calls there finds that stream as it still is, not yet opened.

@@ -8,6 +8,6 @@
 
 **Fix:** Every node that is not heard as an entry is mended goes into it as a place to look. So nothing is called lost until those have answered. Repair drops them once it has proved three copies.
 
-**Test:** `tests/test_denials.py::test_an_entry_that_an_old_disk_mends_does_not_lose_the_runs_holders[True]`, which fails at e3333e2.
+**Test:** `tests/one_answer/test_denials.py::test_an_entry_that_an_old_disk_mends_does_not_lose_the_runs_holders[True]`, which fails at e3333e2.
 
 **Cost:** Such an entry is larger until it is repaired. If its run really is lost, that is said only when those nodes are back, or removed.

@@ -8,6 +8,6 @@
 
 **Fix:** a stamp from before etcd was started over is neither held against a log from after it, nor passed on with one.
 
-**Test:** `tests/test_recover_from_an_old_disk.py`, which fails at e3333e2; and `Council.StampsFromBeforeARecoveryDoNotProveItsLogOld` in `src/cluster/etcd`, which fails with either half of the fix undone.
+**Test:** `tests/one_answer/test_recover_from_an_old_disk.py`, which fails at e3333e2; and `Council.StampsFromBeforeARecoveryDoNotProveItsLogOld` in `src/cluster/etcd`, which fails with either half of the fix undone.
 
 **Cost:** none.

@@ -8,6 +8,6 @@
 
 **Fix:** The lobby waits again if there is nothing to read. A command that is hung up on goes round the nodes once more.
 
-**Test:** `tests/test_one_dropped_connection.py` has one for each. Both fail at e3333e2. The one of the node passes at 04c87ab.
+**Test:** `tests/durability/test_one_dropped_connection.py` has one for each. Both fail at e3333e2. The one of the node passes at 04c87ab.
 
 **Cost:** Such a command dials each node twice before it gives up.

@@ -8,6 +8,6 @@
 
 **Fix:** if the renewal is refused, the node keeps its old mark. Until a renewal succeeds, each check finds that mark through a member that has been the same process since the mark's term.
 
-**Test:** `tests/test_stale_etcd.py::test_an_election_in_a_full_etcd_costs_nothing_while_a_node_is_down`, which fails without the fix. `test_a_restore_to_a_term_that_began_while_etcd_was_full_is_not_believed`, there too, guards the other side.
+**Test:** `tests/one_answer/test_stale_etcd.py::test_an_election_in_a_full_etcd_costs_nothing_while_a_node_is_down`, which fails without the fix. `test_a_restore_to_a_term_that_began_while_etcd_was_full_is_not_believed`, there too, guards the other side.
 
 **Cost:** from such an election until etcd has room, each transaction also reads a member's `/metrics`. If all members restart in turn during that time, it counts as a restart of etcd.

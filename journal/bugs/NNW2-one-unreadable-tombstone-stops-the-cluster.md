@@ -8,6 +8,6 @@
 
 **Fix:** the file's name says which run it is of. It is read only if etcd lacks the purge. Then it may be all that stands before a second answer, so the node still waits until it can be read or is deleted, and names it.
 
-**Test:** `tests/test_forgotten_purge.py::test_a_tombstone_that_cannot_be_read_holds_up_nothing_while_etcd_has_it`, which fails without the fix.
+**Test:** `tests/one_answer/test_forgotten_purge.py::test_a_tombstone_that_cannot_be_read_holds_up_nothing_while_etcd_has_it`, which fails without the fix.
 
 **Cost:** a proof now reads etcd's entries for the tombstones of earlier eras too, but as a rule none of the files.

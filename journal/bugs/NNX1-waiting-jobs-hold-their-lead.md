@@ -8,6 +8,6 @@
 
 **Fix:** A run that had been started before is claimed at once, and joins its lead's queue only when it has its log.
 
-**Test:** `tests/test_waiting_jobs.py`: `test_jobs_that_wait_for_a_replica_leave_their_places_to_others` and `test_a_job_that_waits_for_a_replica_does_not_keep_its_leads_disk_full`. Both fail without the fix.
+**Test:** `tests/progress/test_waiting_jobs.py`: `test_jobs_that_wait_for_a_replica_leave_their_places_to_others` and `test_a_job_that_waits_for_a_replica_does_not_keep_its_leads_disk_full`. Both fail without the fix.
 
 **Cost:** Such a run has a thread, and its log in memory, while it is queued. New runs may start ahead of it while it reads the log.

@@ -8,6 +8,6 @@
 
 **Fix:** That of [NNX1](NNX1-waiting-jobs-hold-their-lead.md): it has its thread and its epoch while it is queued.
 
-**Test:** `tests/test_waiting_jobs.py::test_a_job_that_waits_for_its_turn_on_a_new_lead_can_be_cancelled`, which fails without the fix.
+**Test:** `tests/progress/test_waiting_jobs.py::test_a_job_that_waits_for_its_turn_on_a_new_lead_can_be_cancelled`, which fails without the fix.
 
 **Cost:** as NNX1.

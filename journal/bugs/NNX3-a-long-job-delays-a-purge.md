@@ -10,6 +10,6 @@
 
 **Fix:** A lead puts its blobs through a `Hold`, and the vault spares just those, for as long as the hold lasts. That rests on no clock.
 
-**Test:** In `tests/test_waiting_jobs.py`, `test_a_long_job_does_not_keep_its_leads_disk_full` and `test_a_lead_frees_the_outputs_of_a_purged_run_and_keeps_the_text_of_an_older_one`, which fail at 17e3f3b. `VaultTest.FreesAllButWhatIsHeldWhoeverElseHasPutIt`.
+**Test:** In `tests/progress/test_waiting_jobs.py`, `test_a_long_job_does_not_keep_its_leads_disk_full` and `test_a_lead_frees_the_outputs_of_a_purged_run_and_keeps_the_text_of_an_older_one`, which fail at 17e3f3b. `VaultTest.FreesAllButWhatIsHeldWhoeverElseHasPutIt`.
 
 **Cost:** up to 32 bytes of the lead's memory for each blob of a run's results and trail. A collection deletes blobs with two statements each, where it took two for a batch. Not timed.

@@ -10,6 +10,6 @@
 
 **Fix:** Before it sends an answer of over a MiB, a lead asks the holders what room they have. If one has less than the whole, it asks which chunks that one lacks, so results that share chunks with saved runs still fit. A node without room is passed over as if it had refused. A waiting input log is likewise tried only when enough disks have room for it.
 
-**Test:** `tests/test_full_input_logs.py::test_a_job_that_waits_for_room_leaves_what_there_is_to_small_jobs`, which fails at 17e3f3b.
+**Test:** `tests/durability/test_full_input_logs.py::test_a_job_that_waits_for_room_leaves_what_there_is_to_small_jobs`, which fails at 17e3f3b.
 
 **Cost:** a new message, and one more round trip to save such an answer. A file system that compresses must have room for the answer as it is, and blocks that are reserved for root do not count.

@@ -8,6 +8,6 @@
 
 **Fix:** That fix is undone, since a wrong value is worse than a hang. No guard can work: a call and a read may both begin with the same `lea` of the function.
 
-**Test:** `tests/test_assembly_files.py::test_a_function_that_is_read_or_measured_keeps_its_bytes`, whose three cases with a file fail without the fix.
+**Test:** `tests/toolchain/test_assembly_files.py::test_a_function_that_is_read_or_measured_keeps_its_bytes`, whose three cases with a file fail without the fix.
 
 **Cost:** `max_ticks` does not stop a loop in a file of assembly, as at e3333e2. H10 lists it.

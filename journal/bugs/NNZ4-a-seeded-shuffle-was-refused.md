@@ -8,6 +8,6 @@
 
 **Fix:** `*` stands for the sections of code, data, constructors and destructors.
 
-**Test:** `tests/test_compiler.py::test_a_program_may_have_its_sections_shuffled`, whose case `*=7` fails without the fix.
+**Test:** `tests/toolchain/test_compiler.py::test_a_program_may_have_its_sections_shuffled`, whose case `*=7` fails without the fix.
 
 **Cost:** Sections with other names keep their order. A seed of 0 is still refused, as K24 says.

@@ -24,6 +24,6 @@ Seed 9301 [then held](../promise-runs.md#seed-9301-and-repair).
 A restart still has every run of that node read and written again, and no repair meets a fixed time on a host that is starved enough.
 
 **What is left:** At 9fc130e, with the host at a load of about 240, seeds 9401 and 9402 each passed the 60 s, eight times in their first 200 faults. Up to 47 runs were short; those that we looked up had two copies of a shared file after some 90 s. We did not trace why.
-`tests/test_starved_host.py` repeats that check, and is expected to fail. It takes an hour of a whole host, so it runs only when asked, and has not been run in that form.
+`tests/durability/test_starved_host.py` repeats that check, and is expected to fail. It takes an hour of a whole host, so it runs only when asked, and has not been run in that form.
 
 **Known issue:** On hosts that have several times more work than processors, while faults come every few seconds, lost copies can take over a minute to be made again. Two more losses in that time can take a run. Do not overload the nodes' hosts, and watch `runs_short_of_copies` in `tine cluster status`.

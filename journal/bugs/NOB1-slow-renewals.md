@@ -10,6 +10,6 @@
 
 **Fix:** with a site's etcd it gets those 2.5 s too, but no more than half the lease. An etcd that is slower still counts as away, for every call.
 
-**Test:** `tests/test_stale_etcd.py::test_a_node_is_ready_though_the_sites_etcd_is_slow_to_renew_its_lease`, which fails at 17e3f3b.
+**Test:** `tests/one_answer/test_stale_etcd.py::test_a_node_is_ready_though_the_sites_etcd_is_slow_to_renew_its_lease`, which fails at 17e3f3b.
 
 **Cost:** with one endpoint, or after slow answers, a renewal that gets no answer is sent again after 2.5 s instead of 1.25 s.

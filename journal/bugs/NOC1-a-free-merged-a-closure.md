@@ -11,7 +11,7 @@
 **Fix:** None. To take nothing for a free alone was tried. The counter was then right, but a guard that a child had fired freed its block again. In the test the two have the same child, and each destructor only tests the member.
 To fail the parent instead would fail every such closure whose children both count and assign to a string.
 
-**Test:** `tests/test_open_holes.py::test_a_child_that_frees_a_block_changes_only_the_capture_that_owned_it`, whose `counter` case is expected to fail.
+**Test:** `tests/semantics/test_open_holes.py::test_a_child_that_frees_a_block_changes_only_the_capture_that_owned_it`, whose `counter` case is expected to fail.
 
 **Cost:** none.
 

@@ -11,6 +11,6 @@
 **Fix:** After a minute, a lead whose disk could not take a second such answer lets go of its copy. It writes it again once enough disks have room, or after a minute or two, at a random moment. Then all jobs ended in five trials of the first case, within four minutes, and in four of the second.
 A node that has already pinned an answer keeps it until the job ends. Two tries that race for the last room can leave such pins; no trial got stuck on them. Making room, or `cancel`, ends any wait.
 
-**Test:** `tests/test_full_input_logs.py::test_a_lead_lets_go_of_a_waiting_answer_that_may_be_in_the_way_of_another`, which fails without the fix.
+**Test:** `tests/durability/test_full_input_logs.py::test_a_lead_lets_go_of_a_waiting_answer_that_may_be_in_the_way_of_another`, which fails without the fix.
 
 **Cost:** such a lead writes its answer again every two or three minutes while it waits, and may have to compute lost parts of it again.

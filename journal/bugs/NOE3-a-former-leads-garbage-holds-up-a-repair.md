@@ -10,7 +10,7 @@
 
 **Fix:** None; it was traced, and no fix was tried. A lead's puts could be entered with no time, since its `Hold` spares them.
 
-**Test:** `tests/test_waiting_jobs.py::test_what_a_former_lead_left_is_freed_during_a_repair`, which is expected to fail.
+**Test:** `tests/progress/test_waiting_jobs.py::test_what_a_former_lead_left_is_freed_during_a_repair`, which is expected to fail.
 
 **Cost:** none.
 

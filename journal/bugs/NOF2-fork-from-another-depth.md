@@ -10,6 +10,6 @@
 
 **Fix:** The stack pointer and the closure's code at each fork go into the same hash.
 
-**Test:** `tests/test_debug_changes.py::test_childrens_writes_find_the_locals_of_a_task_that_gdb_sent_deeper`, which fails without the fix.
+**Test:** `tests/debugging/test_debug_changes.py::test_childrens_writes_find_the_locals_of_a_task_that_gdb_sent_deeper`, which fails without the fix.
 
 **Cost:** None known.

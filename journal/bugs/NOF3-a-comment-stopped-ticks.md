@@ -10,6 +10,6 @@
 
 **Fix:** Comments and quoted characters are blanked before the text is judged.
 
-**Test:** `tests/test_assembly_files.py::test_comments_do_not_keep_a_loop_from_counting` and `::test_a_quoted_full_stop_does_not_keep_a_loop_from_counting`.
+**Test:** `tests/toolchain/test_assembly_files.py::test_comments_do_not_keep_a_loop_from_counting` and `::test_a_quoted_full_stop_does_not_keep_a_loop_from_counting`.
 
 **Cost:** none.

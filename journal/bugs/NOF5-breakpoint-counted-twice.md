@@ -10,6 +10,6 @@
 
 **Fix:** Such a stop has no signal. We first put it off by an instruction, which was [NOM2](NOM2-late-watchpoint-missed-changes.md).
 
-**Test:** `tests/test_debug_changes.py::test_a_breakpoint_counts_each_pass_once_however_many_watchpoints_fire_before_it`, which fails without the fix.
+**Test:** `tests/debugging/test_debug_changes.py::test_a_breakpoint_counts_each_pass_once_however_many_watchpoints_fire_before_it`, which fails without the fix.
 
 **Cost:** None known.

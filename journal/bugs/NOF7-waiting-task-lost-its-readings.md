@@ -10,6 +10,6 @@
 
 **Fix:** So are a read of stdin or of a live file, and a request for heap.
 
-**Test:** `tests/test_debug_changes.py::test_a_task_that_waited_for_stdin_after_reading_the_clock_can_be_debugged`, which fails without the fix.
+**Test:** `tests/debugging/test_debug_changes.py::test_a_task_that_waited_for_stdin_after_reading_the_clock_can_be_debugged`, which fails without the fix.
 
 **Cost:** A few more appends; not measured.

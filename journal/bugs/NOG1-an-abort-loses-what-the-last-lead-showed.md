@@ -13,7 +13,7 @@
 - Keep in etcd how many steps have been shown, and compute that far before the abort. Then `cancel` and `--timeout` could take as long as the job had, and a job that is aborted because it ends its leads could not be.
 - Save the text and steps on three disks before they are shown. That is a new kind of part, which repair, the census and collection would all have to know.
 
-**Test:** `tests/test_showing_between_leads.py`, which is expected to fail.
+**Test:** `tests/progress/test_showing_between_leads.py`, which is expected to fail.
 
 **Cost:** none.
 

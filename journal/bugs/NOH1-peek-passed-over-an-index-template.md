@@ -10,6 +10,6 @@
 
 **Fix:** Every file's description of the class is searched for an instance, and such an index is refused, as for any other operator of the class's own.
 
-**Test:** `tests/test_peek.py::test_an_index_operator_that_is_a_template_is_not_taken_for_the_librarys`, which fails without the fix.
+**Test:** `tests/debugging/test_peek.py::test_an_index_operator_that_is_a_template_is_not_taken_for_the_librarys`, which fails without the fix.
 
 **Cost:** An index into a class that only inherits its operator reads the outline of all the debug information; not measured.

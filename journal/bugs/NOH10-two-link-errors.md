@@ -10,6 +10,6 @@
 
 **Fix:** A command line that is too long goes through a response file again. The script provides `etext` and `edata`. With those `-pg` links, but its counters make every two tasks conflict, so it is refused by name. So are `--coverage` and `-fprofile-arcs`, whose counters did the same.
 
-**Test:** `tests/test_compiler.py::test_a_response_file_may_be_longer_than_a_command_line` and `test_the_linkers_usual_symbols_exist`; `ClangCommand.RefusesWhatWouldMakeAllTasksConflict`.
+**Test:** `tests/toolchain/test_compiler.py::test_a_response_file_may_be_longer_than_a_command_line` and `test_the_linkers_usual_symbols_exist`; `ClangCommand.RefusesWhatWouldMakeAllTasksConflict`.
 
 **Cost:** `--coverage` is refused even for a program whose tasks would not have conflicted.

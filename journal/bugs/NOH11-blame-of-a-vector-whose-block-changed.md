@@ -10,6 +10,6 @@
 
 **Fix:** PLACE is followed in the joining task's memory just before each join and just after. Nothing recorded tells a block that was moved or swapped into PLACE from one that was freed and used again. So a step that wrote only the bytes which PLACE has in the end is not listed: `blame` says that there is one, and gives the address that lists them.
 
-**Test:** `tests/test_peek.py::test_blame_follows_a_vector_whose_block_changes` and `test_blame_gives_the_address_of_a_block_that_was_written_under_another_name`.
+**Test:** `tests/debugging/test_peek.py::test_blame_follows_a_vector_whose_block_changes` and `test_blame_gives_the_address_of_a_block_that_was_written_under_another_name`.
 
 **Cost:** After a move or a swap, the earlier writers take a second command. Pointers are read again whenever they may have changed: over 27,000 steps with 3,000 such changes, 4.1 core-seconds against 2.4.

@@ -10,6 +10,6 @@
 
 **Fix:** All the places that were touched are kept, and each is a stop of its own before the task moves.
 
-**Test:** `tests/test_debug_changes.py::test_each_watchpoint_sees_what_one_join_or_call_changes`, which fails without the fix.
+**Test:** `tests/debugging/test_debug_changes.py::test_each_watchpoint_sees_what_one_join_or_call_changes`, which fails without the fix.
 
 **Cost:** None known.

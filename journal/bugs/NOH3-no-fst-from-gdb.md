@@ -10,6 +10,6 @@
 
 **Fix:** A changed task that read no clock in the run is told the time of the submission. One that did read it is still ended, as debugging.md says, now with a true reason: the writer would take the program's reading, and the later ones would all be false.
 
-**Test:** `tests/test_debug_changes.py::test_a_waveform_that_gdb_switches_on_has_a_date_unless_it_would_take_the_programs`, which fails without the fix. The tester's Verilator bench now gives its FST.
+**Test:** `tests/debugging/test_debug_changes.py::test_a_waveform_that_gdb_switches_on_has_a_date_unless_it_would_take_the_programs`, which fails without the fix. The tester's Verilator bench now gives its FST.
 
 **Cost:** None known.

@@ -10,6 +10,6 @@
 
 **Fix:** If an aborted task's stdout ends with that line, the `%Error` before it is added: the assertion's if there is one, or else that of the `$stop`.
 
-**Test:** `tests/test_morning_report.py::test_verilators_errors_are_grouped_by_their_assertions`.
+**Test:** `tests/commands/test_morning_report.py::test_verilators_errors_are_grouped_by_their_assertions`.
 
 **Cost:** Runs that were saved earlier keep their first error, and so group apart from new ones. It is in no hash.

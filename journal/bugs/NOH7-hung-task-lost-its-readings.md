@@ -10,7 +10,7 @@
 
 **Fix:** They are also committed as they age, and before a join (`EarlyCommits`): after half a second, and then at gaps that double up to 16 s. What a task read in its last moments before the abort can still be missing, as debugging.md now says; the session then ends with an error. Only a commit at every reading would close that, at a round trip to three disks each.
 
-**Test:** `tests/test_debug_changes.py::test_tasks_that_hung_after_reading_the_clock_can_be_debugged`, which fails without the fix. `test_a_task_that_read_the_clock_between_two_joins_can_be_debugged` is expected to fail: a wait that comes soon after a commit makes none, and no timer runs during it, however long it is. No fix of that has been tried.
+**Test:** `tests/debugging/test_debug_changes.py::test_tasks_that_hung_after_reading_the_clock_can_be_debugged`, which fails without the fix. `test_a_task_that_read_the_clock_between_two_joins_can_be_debugged` is expected to fail: a wait that comes soon after a commit makes none, and no timer runs during it, however long it is. No fix of that has been tried.
 
 **Cost:** A long task that reads the clock makes a few more appends, and is stopped every 50 ms while it has values that are not committed. Not measured. It also waits for each such append: a tester saw one stand still through a 70 s outage of etcd, where it used to compute on and wait only at its end. The fix brought [NOL2](NOL2-a-backup-never-overtook-a-task-that-reads-the-clock.md). An early commit blocks, so such a task stands still while its run's log cannot be saved, as when etcd is away before the run's first append.
 

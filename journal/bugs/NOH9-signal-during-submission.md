@@ -10,6 +10,6 @@
 
 **Fix:** It is installed after the files are stored and before the request is sent. The run is then aborted and reported as usual. During the upload a signal still ends the command at once.
 
-**Test:** `tests/test_life_of_a_run.py::test_a_signal_at_any_point_of_a_submission_leaves_no_run_going`.
+**Test:** `tests/durability/test_life_of_a_run.py::test_a_signal_at_any_point_of_a_submission_leaves_no_run_going`.
 
 **Cost:** The first signal waits for the reply. A second one leaves at once, as ever, and may leave the run going.

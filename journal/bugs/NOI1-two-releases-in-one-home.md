@@ -10,6 +10,6 @@
 
 **Fix:** Both are locked. Nothing waits more than a second for the folder's lock, since another account may be able to take it.
 
-**Test:** `tests/test_user_files.py::test_no_release_collects_under_another`, which fails without the fix.
+**Test:** `tests/commands/test_user_files.py::test_no_release_collects_under_another`, which fails without the fix.
 
 **Cost:** If TINE_HOME is open to other accounts, one of them can put off collection, or slow each command by a second, by holding that lock. `chmod 700` ends that.

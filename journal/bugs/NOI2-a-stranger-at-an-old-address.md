@@ -10,6 +10,6 @@
 
 **Fix:** It sets that node aside and goes on. The refusal is the answer only if every node refuses, or most do and none has ever taken this client. Otherwise the cluster cannot be reached (exit 4), and the message gives the refusal too.
 
-**Test:** `tests/test_identity.py::test_a_client_passes_over_a_host_that_now_serves_another_cluster`.
+**Test:** `tests/one_answer/test_identity.py::test_a_client_passes_over_a_host_that_now_serves_another_cluster`.
 
 **Cost:** A client with a wrong credential tries every node, for up to 10 s, before it says so. If half of them or more are down, it exits with 4 and not 2.

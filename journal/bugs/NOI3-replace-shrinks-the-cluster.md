@@ -10,6 +10,6 @@
 
 **Fix:** it refuses, with 2 and before any change, the address of a node that is to go, and fewer distinct addresses than nodes. The address of another active node must pass, since that is how an interrupted `replace` is repeated; `add` and `replace` then say that the node is in the cluster already.
 
-**Test:** `tests/test_cluster_changes.py::test_replace_refuses_hosts_with_which_the_cluster_would_shrink`, which fails at 17e3f3b.
+**Test:** `tests/administration/test_cluster_changes.py::test_replace_refuses_hosts_with_which_the_cluster_would_shrink`, which fails at 17e3f3b.
 
 **Cost:** none.

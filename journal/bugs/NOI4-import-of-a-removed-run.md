@@ -10,6 +10,6 @@
 
 **Fix:** It draws up to four ids.
 
-**Test:** `tests/test_chosen_ids.py::test_a_user_imports_a_removed_run_though_runs_may_be_lost`.
+**Test:** `tests/isolation/test_chosen_ids.py::test_a_user_imports_a_removed_run_though_runs_may_be_lost`.
 
 **Cost:** none.

@@ -10,6 +10,6 @@
 
 **Fix:** the restore time is written to etcd first, as `bin restore` does, and only then do the holders get it.
 
-**Test:** `tests/test_full_disks_and_etcd.py::test_an_import_that_failed_does_not_undo_a_later_purge`, which fails at 17e3f3b.
+**Test:** `tests/durability/test_full_disks_and_etcd.py::test_an_import_that_failed_does_not_undo_a_later_purge`, which fails at 17e3f3b.
 
 **Cost:** one more write for a repeated import. One that fails may still have started the run's retention again.

@@ -10,6 +10,6 @@
 
 **Fix:** `tine` restores the default as it starts.
 
-**Test:** `tests/test_debug.py::test_the_caller_may_ignore_sigchld`.
+**Test:** `tests/debugging/test_debug.py::test_the_caller_may_ignore_sigchld`.
 
 **Cost:** None.

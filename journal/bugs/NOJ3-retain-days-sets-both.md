@@ -10,6 +10,6 @@
 
 **Fix:** None. operations.md now says it outright.
 
-**Test:** `tests/test_cluster_changes.py` relies on it.
+**Test:** `tests/administration/test_cluster_changes.py` relies on it.
 
 **Cost:** None.

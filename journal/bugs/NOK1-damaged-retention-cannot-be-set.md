@@ -10,6 +10,6 @@
 
 **Fix:** a node puts its copy back over a value that the checksum cannot put right: at once for the retention, and for a weight when it next exchanges its settings. If it has none, only the configuration counts.
 
-**Test:** `tests/test_histories.py::test_a_retention_and_a_weight_that_are_damaged_beyond_their_checksums_are_put_back`, which fails at 1b4c857.
+**Test:** `tests/one_answer/test_histories.py::test_a_retention_and_a_weight_that_are_damaged_beyond_their_checksums_are_put_back`, which fails at 1b4c857.
 
 **Cost:** none.

@@ -10,6 +10,6 @@
 
 **Fix:** a run leaves the bin only with a later restore time. So a holder that has it in the bin, with one as late as etcd's, puts that back in the census; and a repair that reaches it first does not make it forget. The run's time in the bin starts again.
 
-**Test:** `tests/test_histories.py::test_a_removal_that_etcd_forgot_outlasts_a_holder_that_missed_it_and_is_heard_first`, which fails at 17e3f3b.
+**Test:** `tests/one_answer/test_histories.py::test_a_removal_that_etcd_forgot_outlasts_a_holder_that_missed_it_and_is_heard_first`, which fails at 17e3f3b.
 
 **Cost:** none.

@@ -10,6 +10,6 @@
 
 **Fix:** a member first gives back the unused part of the old log, and its spare room: when it starts over with little room, and whenever it sets a log aside to rejoin. If it cannot start over, its log now says why.
 
-**Test:** `tests/test_full_disks_and_etcd.py::test_etcd_can_start_over_on_full_disks`, which fails at 17e3f3b.
+**Test:** `tests/durability/test_full_disks_and_etcd.py::test_etcd_can_start_over_on_full_disks`, which fails at 17e3f3b.
 
 **Cost:** none.

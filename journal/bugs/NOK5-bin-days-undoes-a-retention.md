@@ -10,6 +10,6 @@
 
 **Fix:** each is a setting of its own, written only if the command gives it.
 
-**Test:** `tests/test_histories.py::test_a_change_of_the_bins_time_does_not_undo_a_retention_that_etcd_forgot`, which fails at 95217de.
+**Test:** `tests/one_answer/test_histories.py::test_a_change_of_the_bins_time_does_not_undo_a_retention_that_etcd_forgot`, which fails at 95217de.
 
 **Cost:** two more keys.

@@ -10,7 +10,7 @@
 
 **Fix:** A negation counts too, and so does a choice with a negative in it, as an argument or as the amount. To follow the amount as well as the number, through other files, was not tried.
 
-**Test:** `tests/test_open_holes.py::test_a_count_may_be_lowered_by_a_flag_or_a_negated_amount`, which fails without the fix. `::test_statistics_that_are_kept_with_a_negative_argument_are_not_merged` is expected to fail.
+**Test:** `tests/semantics/test_open_holes.py::test_a_count_may_be_lowered_by_a_flag_or_a_negated_amount`, which fails without the fix. `::test_statistics_that_are_kept_with_a_negative_argument_are_not_merged` is expected to fail.
 
 **Cost:** More arguments can mislead it.
 

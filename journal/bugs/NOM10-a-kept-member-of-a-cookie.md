@@ -12,7 +12,7 @@
 
 The second has no fix: the two programs make the same calls and stores, and differ only in which member the reader's bytes depend on. We keep the error, since the skip that it replaces was silent.
 
-**Test:** `tests/test_torn_readers.py::test_a_kept_place_that_a_grandchild_moved_is_noticed`. `::test_a_kept_statistic_of_a_cookie_tears_nothing` is expected to fail.
+**Test:** `tests/semantics/test_torn_readers.py::test_a_kept_place_that_a_grandchild_moved_is_noticed`. `::test_a_kept_statistic_of_a_cookie_tears_nothing` is expected to fail.
 
 **Cost:** That error now comes after a grandchild's read too.
 

@@ -10,7 +10,7 @@
 
 **Fix:** None. To take every amount that is no constant for either sign was tried, and merged statistics in silence ([NOC2](NOC2-statistics-passed-for-a-count.md)). To follow the amount through locals was not tried. It would widen what is merged, and the error is the safer side.
 
-**Test:** The `Step` case of `tests/test_open_holes.py::test_a_count_may_be_lowered_by_a_flag_or_a_negated_amount` is expected to fail.
+**Test:** The `Step` case of `tests/semantics/test_open_holes.py::test_a_count_may_be_lowered_by_a_flag_or_a_negated_amount` is expected to fail.
 
 **Cost:** none.
 

@@ -10,6 +10,6 @@
 
 **Fix:** Nothing is put off. A further stop at one instruction has no signal, so gdb looks at the watchpoint and counts no breakpoint.
 
-**Test:** `tests/test_debug_changes.py::test_a_breakpoint_hides_no_change_from_a_watchpoint`, which fails without the fix.
+**Test:** `tests/debugging/test_debug_changes.py::test_a_breakpoint_hides_no_change_from_a_watchpoint`, which fails without the fix.
 
 **Cost:** None known.

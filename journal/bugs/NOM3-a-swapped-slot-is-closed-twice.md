@@ -10,7 +10,7 @@
 
 **Fix:** It follows `std::destroy_at`, so the parent fails with the remedy. A swap by hand is left. So is an assignment that closes by a virtual call or by a member function of another file, since only numbers are followed there, and an inline one that the program never uses, since the compiler never sees it. To doubt the member whatever the assignment does was tried, and is NOF1. To tell a store to `other` from one to `this` was not tried.
 
-**Test:** `tests/test_open_holes.py::test_a_slot_is_not_closed_again_however_its_assignment_gives_it_up`. Its `destroyed` case fails without the fix, and `swapped` is expected to fail.
+**Test:** `tests/semantics/test_open_holes.py::test_a_slot_is_not_closed_again_however_its_assignment_gives_it_up`. Its `destroyed` case fails without the fix, and `swapped` is expected to fail.
 
 **Cost:** A class whose assignment destroys it, and whose destructor reports a count, is in doubt again.
 

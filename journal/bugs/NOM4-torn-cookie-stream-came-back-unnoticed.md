@@ -10,6 +10,6 @@
 
 **Fix:** A child that made the stream puts the note in it. One under `only(...)` notes a change to a byte of the cookie that it keeps, and passes on its children's notes if it keeps part of the cookie ([NOM10](NOM10-a-kept-member-of-a-cookie.md)). The next refill then fails, as in NNR3, which has the cases that are left.
 
-**Test:** `tests/test_torn_readers.py::test_a_torn_cookie_stream_fails_however_its_cookie_comes_back`.
+**Test:** `tests/semantics/test_torn_readers.py::test_a_torn_cookie_stream_fails_however_its_cookie_comes_back`.
 
 **Cost:** NNR3's comparison, also under an `only(...)` that names part of the cookie.

@@ -10,6 +10,6 @@
 
 **Fix:** It has the number. The debugger also compares the two stacks wherever both hold an address of code. A pointer that is itself changed in gdb still does not redirect the children, who do what they did, as debugging.md says.
 
-**Test:** `tests/test_debug_changes.py::test_recorded_results_go_to_no_other_fork`, which fails without the fix.
+**Test:** `tests/debugging/test_debug_changes.py::test_recorded_results_go_to_no_other_fork`, which fails without the fix.
 
 **Cost:** A stale word on the stack can make children run anew needlessly.

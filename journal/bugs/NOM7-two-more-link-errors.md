@@ -10,6 +10,6 @@
 
 **Fix:** The script has it, and empty arguments stay on the command line, between response files.
 
-**Test:** `tests/test_compiler.py::test_a_long_link_keeps_an_empty_argument_and_has_the_start_of_bss`, which fails without the fix.
+**Test:** `tests/toolchain/test_compiler.py::test_a_long_link_keeps_an_empty_argument_and_has_the_start_of_bss`, which fails without the fix.
 
 **Cost:** None known.

@@ -10,6 +10,6 @@
 
 **Fix:** Such children have the same log.
 
-**Test:** `tests/test_debug_changes.py::test_a_hung_task_that_gdb_has_freed_can_fork_and_its_child_ask_the_date`, which fails without the fix.
+**Test:** `tests/debugging/test_debug_changes.py::test_a_hung_task_that_gdb_has_freed_can_fork_and_its_child_ask_the_date`, which fails without the fix.
 
 **Cost:** None known.

@@ -10,6 +10,6 @@
 
 **Fix:** It hands the job over once three other disks have room and its own has not. After three handovers the lead still waits for its own disk, as limits.md says.
 
-**Test:** `tests/test_full_input_logs.py::test_a_lead_that_has_let_go_of_its_answer_hands_over_once_other_disks_have_room`, which is the tester's case. That failed at 6bf1a47.
+**Test:** `tests/durability/test_full_input_logs.py::test_a_lead_that_has_let_go_of_its_answer_hands_over_once_other_disks_have_room`, which is the tester's case. That failed at 6bf1a47.
 
 **Cost:** none.

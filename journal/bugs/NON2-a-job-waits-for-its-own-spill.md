@@ -10,7 +10,7 @@
 
 **Fix:** None; it was found after the last change of code. That fix stays, since without it jobs that fit are aborted.
 
-**Test:** `tests/test_full_input_logs.py::test_a_job_does_not_wait_for_good_for_room_that_its_own_spill_takes` is expected to fail.
+**Test:** `tests/durability/test_full_input_logs.py::test_a_job_does_not_wait_for_good_for_room_that_its_own_spill_takes` is expected to fail.
 
 **Cost:** None.
 

@@ -10,6 +10,6 @@
 
 **Fix:** After such a stop the breakpoint is lifted for one instruction.
 
-**Test:** `tests/test_debug_changes.py::test_a_breakpoint_counts_each_pass_once_though_a_second_watchpoint_is_silent`, which fails without the fix.
+**Test:** `tests/debugging/test_debug_changes.py::test_a_breakpoint_counts_each_pass_once_though_a_second_watchpoint_is_silent`, which fails without the fix.
 
 **Cost:** A `stepi` from the first of those stops does not move, if gdb passes over the second.

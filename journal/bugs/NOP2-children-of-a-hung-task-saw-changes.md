@@ -10,6 +10,6 @@
 
 **Fix:** The untouched execution is given 10 s to come to such a fork. Only then do the children run anew, with a notice.
 
-**Test:** `tests/test_debug_changes.py::test_children_of_an_unjoined_task_do_what_they_did_until_it_hung`, which fails without the fix.
+**Test:** `tests/debugging/test_debug_changes.py::test_children_of_an_unjoined_task_do_what_they_did_until_it_hung`, which fails without the fix.
 
 **Cost:** A freed task pauses for 10 s at its first new fork. If the untouched one is merely slower than that, the children run anew needlessly.

@@ -10,6 +10,6 @@
 
 **Fix:** As for [NOP2](NOP2-children-of-a-hung-task-saw-changes.md), in a run of any status.
 
-**Test:** `tests/test_debug_changes.py::test_children_of_an_unjoined_task_do_what_they_did_until_it_hung`, which fails without the fix.
+**Test:** `tests/debugging/test_debug_changes.py::test_children_of_an_unjoined_task_do_what_they_did_until_it_hung`, which fails without the fix.
 
 **Cost:** NOP2's.

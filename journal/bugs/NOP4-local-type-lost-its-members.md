@@ -10,6 +10,6 @@
 
 **Fix:** The class is left alone. The file keeps one type for it, which is only a name.
 
-**Test:** `tests/test_debug_changes.py::test_a_local_type_that_indexes_keeps_its_members`, which fails without the fix.
+**Test:** `tests/debugging/test_debug_changes.py::test_a_local_type_that_indexes_keeps_its_members`, which fails without the fix.
 
 **Cost:** None known.

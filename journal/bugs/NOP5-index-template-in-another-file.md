@@ -10,6 +10,6 @@
 
 **Fix:** [NOP4](NOP4-local-type-lost-its-members.md)'s note is always kept.
 
-**Test:** `tests/test_peek.py::test_nor_is_one_that_left_no_code_in_another_file_than_the_variables`, which fails without the fix.
+**Test:** `tests/debugging/test_peek.py::test_nor_is_one_that_left_no_code_in_another_file_than_the_variables`, which fails without the fix.
 
 **Cost:** A class of the same name in another namespace is refused too.

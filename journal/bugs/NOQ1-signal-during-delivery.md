@@ -10,7 +10,7 @@
 
 **Fix:** None; it was found after the last change of code.
 
-**Test:** `tests/test_user_files.py::test_sigterm_just_after_a_run_has_ended_still_leaves_its_result` is expected to fail.
+**Test:** `tests/commands/test_user_files.py::test_sigterm_just_after_a_run_has_ended_still_leaves_its_result` is expected to fail.
 
 **Cost:** None.
 

@@ -10,7 +10,7 @@
 
 **Fix:** None; it was found after the last change of code.
 
-**Test:** `tests/test_full_input_logs.py::test_small_jobs_are_saved_in_roots_reserve` repeats that record, and is expected to fail. It needs root, so it runs only when asked, and has not been run in that form.
+**Test:** `tests/durability/test_full_input_logs.py::test_small_jobs_are_saved_in_roots_reserve` repeats that record, and is expected to fail. It needs root, so it runs only when asked, and has not been run in that form.
 
 **Cost:** None.
 

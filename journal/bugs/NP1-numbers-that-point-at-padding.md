@@ -8,6 +8,6 @@
 
 **Fix:** padding that leads straight to known code is no way in, whatever seems to point at it. Nor is the middle of an instruction of a function, if only a word of data does.
 
-**Test:** `tests/test_code_and_data.py::test_numbers_that_look_like_addresses_of_code_get_no_program_refused`, which failed at cb8a028, but now passes without this fix. `::test_a_number_is_no_way_into_padding_or_an_instruction` has a case for each half, which fails without it.
+**Test:** `tests/toolchain/test_code_and_data.py::test_numbers_that_look_like_addresses_of_code_get_no_program_refused`, which failed at cb8a028, but now passes without this fix. `::test_a_number_is_no_way_into_padding_or_an_instruction` has a case for each half, which fails without it.
 
 **Cost:** none, now that the linker tells pointers from numbers: see [K24](K24-what-the-scan-cannot-see.md).

@@ -8,6 +8,6 @@
 
 **Fix:** each piece and step is hashed as it is published, and again as the root ends. If they differ, the root runs again.
 
-**Test:** `tests/test_wrong_bytes_in_memory.py::test_text_that_changes_in_its_lead_is_not_saved_as_the_answer`, which fails at cb8a028.
+**Test:** `tests/semantics/test_wrong_bytes_in_memory.py::test_text_that_changes_in_its_lead_is_not_saved_as_the_answer`, which fails at cb8a028.
 
 **Cost:** two more hashes of each step.

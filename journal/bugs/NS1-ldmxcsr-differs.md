@@ -8,6 +8,6 @@
 
 **Fix:** it traps, and the monitor carries it out, failing the task for any bit above the low 16.
 
-**Test:** `tests/test_code_and_data.py::test_a_reserved_bit_of_mxcsr_fails_on_every_processor`, which fails at 04c87ab on AMD.
+**Test:** `tests/toolchain/test_code_and_data.py::test_a_reserved_bit_of_mxcsr_fails_on_every_processor`, which fails at 04c87ab on AMD.
 
 **Cost:** each change of the rounding mode or of the exception flags is an exchange with the node, about 10 µs. So is each call of a libm function that must switch the mode, while it is not the default.

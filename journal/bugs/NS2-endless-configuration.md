@@ -8,6 +8,6 @@
 
 **Fix:** one of over 32 MiB is refused, and the opening does not wait.
 
-**Test:** `tests/test_host.py::test_a_configuration_that_never_ends_or_never_begins_is_an_error`.
+**Test:** `tests/bounds/test_host.py::test_a_configuration_that_never_ends_or_never_begins_is_an_error`.
 
 **Cost:** none.

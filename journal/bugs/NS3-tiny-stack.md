@@ -8,6 +8,6 @@
 
 **Fix:** under 256 KiB, every command says so and exits with 2.
 
-**Test:** `tests/test_host.py::test_a_tiny_stack_is_an_error_and_no_crash`, which fails at 04c87ab.
+**Test:** `tests/bounds/test_host.py::test_a_tiny_stack_is_an_error_and_no_crash`, which fails at 04c87ab.
 
 **Cost:** none.

@@ -10,6 +10,6 @@
 **Fix:** Reviews read 120 entries at a time. A steward repairs the most urgent runs that fit in an eighth of `--memory`, and then looks again. A node makes one listing at a time, for all who had asked when it began.
 It gives as many runs as fit in a sixteenth of `--memory`, and the client asks again from the next id.
 
-**Test:** `tests/test_full_etcd.py::test_more_runs_than_a_node_can_hold_at_once_are_all_listed`; `RepairQueueTest.OfMoreRunsThanFitInMemoryTheMostUrgentAreChosenAndTheRestGetTheirTurn`. `RunTable.ABatchIsReadOnlyOnceTheLastHasBeenVisited`. Each fails without its part of the fix. S5's page has the figures for 50,000 runs.
+**Test:** `tests/progress/test_full_etcd.py::test_more_runs_than_a_node_can_hold_at_once_are_all_listed`; `RepairQueueTest.OfMoreRunsThanFitInMemoryTheMostUrgentAreChosenAndTheRestGetTheirTurn`. `RunTable.ABatchIsReadOnlyOnceTheLastHasBeenVisited`. Each fails without its part of the fix. S5's page has the figures for 50,000 runs.
 
 **Cost:** each further part of a list, or of a repair, reads the runs in etcd once more. A client of an earlier release cannot list more than one part.

@@ -8,6 +8,6 @@
 
 **Fix:** Watchers that are answered together share 2 MiB of each stream. One that is answered alone, for a question or after the end, gets 4 KiB. They ask again for the rest, or get it from the record.
 
-**Test:** `tests/test_greedy_requests.py::test_a_crowd_that_watches_one_run_shares_its_text`, which fails without it.
+**Test:** `tests/bounds/test_greedy_requests.py::test_a_crowd_that_watches_one_run_shares_its_text`, which fails without it.
 
 **Cost:** with many watchers of one run, text is shown more slowly.

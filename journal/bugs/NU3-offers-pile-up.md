@@ -8,6 +8,6 @@
 
 **Fix:** It remembers one for each 2 KiB of `--memory`, up to a million.
 
-**Test:** `tests/test_greedy_requests.py::test_offers_of_files_that_never_come_do_not_pile_up`, which fails without it.
+**Test:** `tests/bounds/test_greedy_requests.py::test_offers_of_files_that_never_come_do_not_pile_up`, which fails without it.
 
 **Cost:** an upload that is not remembered may have to be sent again.

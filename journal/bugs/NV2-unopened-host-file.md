@@ -8,6 +8,6 @@
 
 **Fix:** Only its absence does. Other errors are reported.
 
-**Test:** `tests/test_damaged_home.py::test_a_live_run_whose_host_file_cannot_be_opened_is_not_called_aborted`, which fails at 04c87ab.
+**Test:** `tests/durability/test_damaged_home.py::test_a_live_run_whose_host_file_cannot_be_opened_is_not_called_aborted`, which fails at 04c87ab.
 
 **Cost:** none.

@@ -9,7 +9,7 @@ function `gzread` lost arguments, and its own `quick_exit` ended it. Some of the
 
 **Fix:** `tine-ld` has lld trace who defines each wrapped name, and links again without the wrappers of the program's own (`compiler/namesakes.h`).
 
-**Test:** `tests/test_plain_builds.py::test_a_variable_may_have_the_name_of_a_wrapped_function` and
+**Test:** `tests/semantics/test_plain_builds.py::test_a_variable_may_have_the_name_of_a_wrapped_function` and
 `::test_a_function_may_have_the_name_of_one_of_another_library`, which fail without the fix.
 
 **Cost:** Such a program is linked twice. A prebuilt `memcpy` of its own counts no ticks, like other prebuilt code.

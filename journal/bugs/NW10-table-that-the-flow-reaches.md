@@ -13,7 +13,7 @@ The linker's list of labels ([K24](K24-what-the-scan-cannot-see.md)) now also sh
 Not patching at all is impossible. Of what must trap, Linux traps only `rdtsc` everywhere; `cpuid` only on some processors, and `rdrand`, `rcpps` or AVX-512 on none. A page that can be run can be read, without
 protection keys. Refusing every patch in a function whose address is taken would refuse libc, and any `main` with a `cpuid`.
 
-**Test:** `tests/test_code_and_data.py::test_a_table_that_reads_as_a_function_keeps_its_bytes_or_is_refused`, which fails at cb8a028, and in the case `found_from_an_absolute_address` at e3333e2.
+**Test:** `tests/toolchain/test_code_and_data.py::test_a_table_that_reads_as_a_function_keeps_its_bytes_or_is_refused`, which fails at cb8a028, and in the case `found_from_an_absolute_address` at e3333e2.
 `::test_a_table_that_is_a_function_to_the_unwinder_too_keeps_its_bytes_or_is_refused` is expected to fail.
 
 **Cost:** Such a program is refused even if it never reads the table. So is one with a function of assembly that has under 16 instructions, one of which must trap, no `.cfi_startproc`, and is

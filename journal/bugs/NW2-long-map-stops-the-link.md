@@ -8,6 +8,6 @@
 
 **Fix:** The map is read with no bound.
 
-**Test:** `tests/test_plain_builds.py::test_a_program_with_a_long_map_is_linked`, which fails without the fix.
+**Test:** `tests/semantics/test_plain_builds.py::test_a_program_with_a_long_map_is_linked`, which fails without the fix.
 
 **Cost:** none.

@@ -8,6 +8,6 @@
 
 **Fix:** Assembly with a computed jump, a distance from `.` or a string is left as it is, and so are comments.
 
-**Test:** `tests/test_plain_builds.py::test_assembly_that_depends_on_its_own_text_is_left_alone`, which fails without the fix.
+**Test:** `tests/semantics/test_plain_builds.py::test_assembly_that_depends_on_its_own_text_is_left_alone`, which fails without the fix.
 
 **Cost:** A loop in such assembly counts no ticks, as before H10.

@@ -9,6 +9,6 @@ them.
 
 **Fix:** `pthread_mutex_init`, `_trylock` and `_destroy` are always linked.
 
-**Test:** `tests/test_plain_builds.py::test_an_archive_that_refers_weakly_to_mutexes_finds_them`, which fails without the fix.
+**Test:** `tests/semantics/test_plain_builds.py::test_an_archive_that_refers_weakly_to_mutexes_finds_them`, which fails without the fix.
 
 **Cost:** About 3 KiB in each program.

@@ -8,6 +8,6 @@
 
 **Fix:** Before a chunk is forgotten, or a salvage drops its row, its pack is noted in `vault/doubted`. It is kept while any run lacks anything, and is read again whenever it has changed.
 
-**Test:** `tests/test_damaged_home.py::test_a_pack_that_is_missing_for_a_while_loses_nothing`, which fails at 04c87ab; `VaultDamage.APackThatIsPutRightIsTakenBack` and `ADamagedPackGoesOnceNoRunLacksAnything`.
+**Test:** `tests/durability/test_damaged_home.py::test_a_pack_that_is_missing_for_a_while_loses_nothing`, which fails at 04c87ab; `VaultDamage.APackThatIsPutRightIsTakenBack` and `ADamagedPackGoesOnceNoRunLacksAnything`.
 
 **Cost:** one sync for each damaged pack, which keeps its space until every run is whole or removed.

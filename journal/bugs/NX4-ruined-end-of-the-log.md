@@ -9,7 +9,7 @@
 **Fix:** In TINE_HOME a save succeeds only once the log has been moved into `index.db`, and emptied, and both are synced. So no save that was reported rests on the log. The two empty commits of the first fix are gone.
 A node's vault is left as it was. One whose log lost its end while it was down is an old disk, which the promises allow for: it is asked for its copies after each start, and repair makes them again.
 
-**Test:** `tests/test_damaged_home.py::test_a_log_that_is_cut_short_after_a_crash_loses_no_run`, which fails at cb8a028; `VaultDamage.ASaveInAHomeOutlastsAnyDamageToTheEndOfTheLog`.
+**Test:** `tests/durability/test_damaged_home.py::test_a_log_that_is_cut_short_after_a_crash_loses_no_run`, which fails at cb8a028; `VaultDamage.ASaveInAHomeOutlastsAnyDamageToTheEndOfTheLog`.
 For a node, `Recovery.ACopyIsMadeAgainIfAVaultsLogLostItsEndWhileItsNodeWasDown`, which needed no fix.
 
 **Cost:** four more syncs for each save in TINE_HOME, less those that closing it took. A save waits for other commands that are in the middle of a read, and fails if one stays there for a minute. At first that [aborted runs](NNH1-stopped-reader-aborts-runs.md).

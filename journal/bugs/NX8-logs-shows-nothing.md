@@ -8,6 +8,6 @@
 
 **Fix:** The lead says why it cannot show the run yet, and they exit with 4.
 
-**Test:** `tests/test_jobs_in_flight.py::test_logs_says_so_if_etcd_is_too_slow_for_its_text_to_be_shown`.
+**Test:** `tests/progress/test_jobs_in_flight.py::test_logs_says_so_if_etcd_is_too_slow_for_its_text_to_be_shown`.
 
 **Cost:** none.

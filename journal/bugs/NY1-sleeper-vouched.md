@@ -8,6 +8,6 @@
 
 **Fix:** a node's word counts only if it has the asker's configuration. Having to go by its connections from now on is itself a break. And after any break of its connections, a node reads etcd's configuration before it believes anything else there.
 
-**Test:** `EtcdMembers.ANodeThatLostItsSeatDuringAPauseDoesNotVouchForTwoOldDisks` in `src/cluster/node`, and `tests/test_histories.py::test_a_node_that_was_drained_during_a_pause_does_not_vouch_for_what_it_slept_through`. Both fail without the fix. The reading after a break has no test of its own.
+**Test:** `EtcdMembers.ANodeThatLostItsSeatDuringAPauseDoesNotVouchForTwoOldDisks` in `src/cluster/node`, and `tests/one_answer/test_histories.py::test_a_node_that_was_drained_during_a_pause_does_not_vouch_for_what_it_slept_through`. Both fail without the fix. The reading after a break has no test of its own.
 
 **Cost:** one more read of etcd after a break. A node without a seat asks a member for a proof when etcd shrinks below five, or when it loses its seat in such an etcd.

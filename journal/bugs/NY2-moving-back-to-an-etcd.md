@@ -8,6 +8,6 @@
 
 **Fix:** each node remembers which etcd it has used since all were known to use one. If that is another, it strikes the home from the census.
 
-**Test:** `tests/test_histories.py::test_no_job_is_taken_while_a_move_to_another_etcd_is_being_undone`, which fails at 247e310.
+**Test:** `tests/one_answer/test_histories.py::test_no_job_is_taken_while_a_move_to_another_etcd_is_being_undone`, which fails at 247e310.
 
 **Cost:** a small file, `etcd-home`, on nodes of a site's etcd. Until a census is complete, each submission reads it.

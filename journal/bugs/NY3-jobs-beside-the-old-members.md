@@ -8,6 +8,6 @@
 
 **Fix:** the census keeps who has had a seat, and a first era waits like any other. `recover` no longer says that jobs are taken, and a `remove` that lacks votes says to name all the lost at once.
 
-**Test:** `tests/test_histories.py::test_an_etcd_that_starts_over_on_an_empty_disk_does_not_pass_for_a_new_cluster` and `test_members_that_are_drained_and_resumed_after_recover_are_still_waited_for`, which fail at 247e310.
+**Test:** `tests/one_answer/test_histories.py::test_an_etcd_that_starts_over_on_an_empty_disk_does_not_pass_for_a_new_cluster` and `test_members_that_are_drained_and_resumed_after_recover_are_still_waited_for`, which fail at 247e310.
 
 **Cost:** a new cluster's first job waits until three members' nodes have been heard. The census has one more field.

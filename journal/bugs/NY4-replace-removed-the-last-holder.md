@@ -8,7 +8,7 @@
 
 **Fix:** it waits, and names the run, while etcd lists an answer on that node which no other has put back. etcd may have forgotten the run too, so it also waits if those nodes and the disks known to be lost are three.
 
-**Test:** `tests/test_histories.py::test_replace_after_recover_does_not_remove_the_last_holder_of_a_run`, which fails at 247e310.
+**Test:** `tests/one_answer/test_histories.py::test_replace_after_recover_does_not_remove_the_last_holder_of_a_run`, which fails at 247e310.
 
 **Cost:** such a `replace` needs the node, or `remove --force`.
 

@@ -8,6 +8,6 @@
 
 **Fix:** etcd inherits the descriptor, and the list grows in place.
 
-**Test:** `tests/test_identity.py::test_etcd_serves_a_node_whose_descriptors_it_may_not_open`, which fails at 247e310.
+**Test:** `tests/one_answer/test_identity.py::test_etcd_serves_a_node_whose_descriptors_it_may_not_open`, which fails at 247e310.
 
 **Cost:** a connection that is made during that one write may be refused, and is made again.

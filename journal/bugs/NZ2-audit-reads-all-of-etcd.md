@@ -8,6 +8,6 @@
 
 **Fix:** It hashes pages of about 2 MiB, at one revision, within the same time as before.
 
-**Test:** `tests/test_full_etcd.py::test_no_node_reads_all_of_etcd_at_once_to_audit_its_member`, which fails without it.
+**Test:** `tests/progress/test_full_etcd.py::test_no_node_reads_all_of_etcd_at_once_to_audit_its_member`, which fails without it.
 
 **Cost:** a few more calls for each audit. As before, an etcd that cannot be read in 2.5 s is not audited; every read is still checked against a second member.

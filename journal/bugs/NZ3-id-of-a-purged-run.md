@@ -9,6 +9,6 @@ purged runs and replays, one job in seventy would meet one.
 
 **Fix:** A tombstone's id is not free, so the client draws another.
 
-**Test:** `tests/test_chosen_ids.py::test_a_job_that_draws_the_id_of_a_purged_run_gets_another`, which fails without it.
+**Test:** `tests/isolation/test_chosen_ids.py::test_a_job_that_draws_the_id_of_a_purged_run_gets_another`, which fails without it.
 
 **Cost:** a job that is removed and purged before its client has heard that it was accepted is submitted again.

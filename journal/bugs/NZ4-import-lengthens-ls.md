@@ -8,6 +8,6 @@
 
 **Fix:** The task may be no deeper than forks can nest.
 
-**Test:** `tests/test_chosen_ids.py::test_an_import_cannot_lengthen_the_list_of_runs_by_the_task_that_it_blames`, which fails without it.
+**Test:** `tests/isolation/test_chosen_ids.py::test_an_import_cannot_lengthen_the_list_of_runs_by_the_task_that_it_blames`, which fails without it.
 
 **Cost:** none.

@@ -9,6 +9,6 @@ the repair of that shard would fail for good.
 
 **Fix:** No user can make an entry of more than about 18 KiB; see S5. A page has at most one entry for each MiB of `--memory`, from 250 to 1,000. One that fails is read again 16 entries at a time.
 
-**Test:** `tests/test_full_etcd.py::test_large_runs_with_adjacent_ids_do_not_swell_a_node_that_lists_them`, which fails at cb8a028; `RunTable.LargeEntriesThatLieTogetherAmongSmallOnesDoNotEndAListing`.
+**Test:** `tests/progress/test_full_etcd.py::test_large_runs_with_adjacent_ids_do_not_swell_a_node_that_lists_them`, which fails at cb8a028; `RunTable.LargeEntriesThatLieTogetherAmongSmallOnesDoNotEndAListing`.
 
 **Cost:** on a small node a listing takes up to four times as many reads of etcd. One that loses etcd midway asks once more before it fails.

@@ -12,7 +12,7 @@ job stood still until the strangers stopped.
 all get one within 2 s, the host with fewest first. Each of the two queues takes at most an eighth of the node's descriptors.
 A node also looks at its etcd's sockets twice a second, and beyond 1,500 that have been sent no more than a handshake, it shuts the oldest down.
 
-**Test:** `tests/test_greedy_requests.py`: `test_silent_strangers_shut_nobody_out` and `test_strangers_cannot_keep_many_connections_to_etcd`, which fail at 04c87ab;
+**Test:** `tests/bounds/test_greedy_requests.py`: `test_silent_strangers_shut_nobody_out` and `test_strangers_cannot_keep_many_connections_to_etcd`, which fail at 04c87ab;
 `test_strangers_who_keep_dialling_hold_no_job_up` and `test_strangers_who_begin_handshakes_shut_nobody_out`, which fail at cb8a028.
 
 **Cost:** strangers who begin handshakes and never end them can delay each new connection from their own host by 2 s. The systemd unit allows `pidfd_getfd`. Before Linux 5.6, or where a process may not

@@ -8,6 +8,6 @@
 
 **Fix:** the thread that waits for a sandbox measures the arena, the scratch file and the private pages every 4 to 10 ms, and charges any excess to the run. The budget's usual rule then aborts it. See K35 for what is left.
 
-**Test:** `tests/test_hostile_programs.py::test_memory_that_a_program_takes_through_its_monitor_counts_against_it`, which fails at 04c87ab.
+**Test:** `tests/isolation/test_hostile_programs.py::test_memory_that_a_program_takes_through_its_monitor_counts_against_it`, which fails at 04c87ab.
 
 **Cost:** two `fstat`s and a read of `statm` for each such look, and a timeout on each wait for a sandbox.

@@ -9,6 +9,6 @@
 **Fix:** `ReadOwnEntry` comes before all else. An id that etcd has must be of the same user and job. One that it lacks is free only if the census is complete and nothing may have
 been lost. Otherwise the id must carry a hash of the present era, which the client then draws, so new jobs still run at once.
 
-**Test:** `tests/test_chosen_ids.py::test_no_result_can_be_planted_under_the_id_of_a_running_job` and `test_while_a_node_is_unheard_only_ids_that_are_surely_new_are_taken`, which fail at 04c87ab.
+**Test:** `tests/isolation/test_chosen_ids.py::test_no_result_can_be_planted_under_the_id_of_a_running_job` and `test_while_a_node_is_unheard_only_ids_that_are_surely_new_are_taken`, which fail at 04c87ab.
 
 **Cost:** three more reads of etcd for each submission, and a second request while the census is incomplete or runs may be lost. One old id in 16 million carries the mark by chance.

@@ -10,7 +10,7 @@
 back it counts that in the run's entry, along with handovers, and the third aborts the run. A kill or a power cut blames nobody. For what leaves no word (the kernel's
 killer, a stack overflow, nodes that are never restarted) a run is aborted after 100 leads.
 
-**Test:** `tests/test_crashing_leads.py::test_a_run_is_aborted_once_three_of_its_leads_have_crashed`, which fails at 04c87ab. For the bound of 100, `StuckNodes.ARunThatHasLostAHundredLeadsIsAborted` and
+**Test:** `tests/progress/test_crashing_leads.py::test_a_run_is_aborted_once_three_of_its_leads_have_crashed`, which fails at 04c87ab. For the bound of 100, `StuckNodes.ARunThatHasLostAHundredLeadsIsAborted` and
 `ARunOutlivesNinetyLeads`, in `src/cluster/node`.
 
 **Cost:** a run that shares its lead with the culprit three times may be aborted too, if the crash was on a thread that works for no one run. A run that loses 100 leads in any way is aborted.

@@ -10,7 +10,7 @@
 No entry is large any more. A job of over 4 KiB is a file, and more than 64 inputs are kept in 64 groups; see [the format](../../docs/formats/catalog.md#large-jobs). Those are parts like any other, on three disks before the
 job is accepted. With 1,000 inputs an entry has under 4 KiB, so by calculation 6 GiB is some 1,700 nights of 900.
 
-**Test:** `tests/test_full_etcd.py`, whose first two tests fail at 04c87ab, and whose `test_a_year_of_runs_with_a_thousand_inputs_fits_in_etcd` fails at cb8a028; `tests/test_many_inputs.py`; `JobParts`, in `src/cluster/catalog`; `WholeNodes.KeepThemForLargeJobs`.
+**Test:** `tests/progress/test_full_etcd.py`, whose first two tests fail at 04c87ab, and whose `test_a_year_of_runs_with_a_thousand_inputs_fits_in_etcd` fails at cb8a028; `tests/durability/test_many_inputs.py`; `JobParts`, in `src/cluster/catalog`; `WholeNodes.KeepThemForLargeJobs`.
 With a quota of 24 MiB, 629 jobs on three nodes kept their answers through alarms every few seconds and a dozen kills, and no era began.
 
 50,000 small runs were stored on four nodes of 256 MiB: 13,000 had run, and the rest were imports that share one record. The code was 253518c with the fixes of S5 and NU1, which are in 6025a77.

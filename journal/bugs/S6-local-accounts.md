@@ -8,6 +8,6 @@
 
 **Fix:** A data folder, a vault, TINE_HOME's `scratch` and a local cluster's `nodes` are made private, and are closed again at each start. Every lock is on one of those.
 
-**Test:** `tests/test_other_accounts.py`, which fails at 04c87ab.
+**Test:** `tests/isolation/test_other_accounts.py`, which fails at 04c87ab.
 
 **Cost:** accounts cannot share a TINE_HOME. A node refuses a data folder that it cannot close, or that all accounts use, like /tmp.

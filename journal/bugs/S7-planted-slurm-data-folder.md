@@ -8,6 +8,6 @@
 
 **Fix:** `tine-slurm` makes the folder for its user alone, and starts no node in one that is a link or another's. Small files are not written through a link.
 
-**Test:** `tests/test_slurm.py::test_a_data_folder_that_was_planted_is_not_used`, which fails at 04c87ab.
+**Test:** `tests/administration/test_slurm.py::test_a_data_folder_that_was_planted_is_not_used`, which fails at 04c87ab.
 
 **Cost:** Whoever makes that folder first keeps the allocation from starting, with a message.

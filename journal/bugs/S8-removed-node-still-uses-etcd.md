@@ -10,6 +10,6 @@
 
 Nothing outside etcd shows whose a connection is. So within half a second of the list's growing, the node shuts down every connection that its member has accepted. The others dial again; no member restarts.
 
-**Test:** `tests/test_identity.py`: `test_etcd_refuses_a_node_that_has_been_removed`, which fails at 04c87ab, and `test_etcd_hangs_up_on_a_node_that_has_been_removed`, which fails at cb8a028.
+**Test:** `tests/one_answer/test_identity.py`: `test_etcd_refuses_a_node_that_has_been_removed`, which fails at 04c87ab, and `test_etcd_hangs_up_on_a_node_that_has_been_removed`, which fails at cb8a028.
 
 **Cost:** etcd reads a small list for each new connection. At each removal every node dials etcd again, and calls that are under way are repeated. Before Linux 5.6, or where a process may not trace its child, open connections are left.

@@ -8,6 +8,6 @@
 
 **Fix:** Both are keyed by root and size.
 
-**Test:** `tests/test_chosen_ids.py::test_a_job_that_names_anothers_input_with_other_sizes_does_not_stall_its_repair`, which fails at 04c87ab.
+**Test:** `tests/isolation/test_chosen_ids.py::test_a_job_that_names_anothers_input_with_other_sizes_does_not_stall_its_repair`, which fails at 04c87ab.
 
 **Cost:** none.

@@ -8,6 +8,6 @@
 
 **Fix:** It does, by priority. `tine-ld` then reverses each file's entries, as GNU ld does, finding them in lld's map.
 
-**Test:** `tests/test_plain_builds.py::test_old_constructors_run_in_their_order`, which fails at 04c87ab.
+**Test:** `tests/semantics/test_plain_builds.py::test_old_constructors_run_in_their_order`, which fails at 04c87ab.
 
 **Cost:** Each link writes a map, and one that asks for its own map runs lld twice.

@@ -24,8 +24,8 @@ the same bytes again. If it is a reader's, the parent has used those bytes up an
 We keep the second as the lesser evil. It is repeatable, and its message gives a cure of one line. Without it, `directory_iterator` and every library's reader on a descriptor would skip and repeat data in a job that is `ok`.
 
 **Test:** `tests/programs/files/inherited_gzfile_has_a_private_position.cc`, `directory_iterator_comes_with_the_join.cc` and
-`reader_that_a_child_refilled_fails.cc`, which fail at 04c87ab. `tasks_read_a_file_through_one_array.cc` and `tests/test_torn_readers.py::test_child_and_parent_read_into_one_array`, which fail at cb8a028.
-`files/torn_readers_*.cc` hold the check to real readers. The rest of `tests/test_torn_readers.py` shows what is open.
+`reader_that_a_child_refilled_fails.cc`, which fail at 04c87ab. `tasks_read_a_file_through_one_array.cc` and `tests/semantics/test_torn_readers.py::test_child_and_parent_read_into_one_array`, which fail at cb8a028.
+`files/torn_readers_*.cc` hold the check to real readers. The rest of `tests/semantics/test_torn_readers.py` shows what is open.
 
 **Cost:** That second case. A child that reads so asks its node twice, which seals its writes; `kHasWritten` is a new call, under rules version 10. A
 child that is the first to read an inherited `gzFile`, and does not close it, leaks zlib's buffers.

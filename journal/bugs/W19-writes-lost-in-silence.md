@@ -33,8 +33,8 @@ A member that no destructor reads is no handle, since `handle.number = -1` is th
 `fork/closure_whose_number_two_children_release_fails.cc` and `fork/closure_does_not_close_what_a_child_released.cc`, which fail at cb8a028.
 `fork/closure_does_not_destroy_what_a_child_reset.cc` and `closure_whose_optional_two_children_reset_fails.cc`, which fail without the fix for `optional`.
 `conflict/moved_by_a_helper.cc`, and the `shrink` case of `growing_writes_all_of_a_buffer_behind_an_offset.cc`, which fail at e3333e2.
-In `tests/test_open_holes.py`, `test_a_store_to_a_buffer_that_a_siblings_child_copied_under_only_conflicts`, `test_a_block_that_a_task_copied_and_its_child_freed_is_written` and `test_a_vector_whose_pointers_cannot_throw_writes_just_what_it_moves` fail at 17e3f3b. `test_which_reads_count_as_copies_is_as_rule_4_says` holds the contract to the cost below.
-`tests/test_open_holes.py::test_a_store_to_a_buffer_that_a_sibling_moved_through_another_file_conflicts`, `::test_a_store_to_a_vector_with_any_kind_of_pointer_that_a_sibling_grew_conflicts` and `::test_two_children_that_reset_a_capture_from_outside_fail` are expected to fail.
+In `tests/semantics/test_open_holes.py`, `test_a_store_to_a_buffer_that_a_siblings_child_copied_under_only_conflicts`, `test_a_block_that_a_task_copied_and_its_child_freed_is_written` and `test_a_vector_whose_pointers_cannot_throw_writes_just_what_it_moves` fail at 17e3f3b. `test_which_reads_count_as_copies_is_as_rule_4_says` holds the contract to the cost below.
+`tests/semantics/test_open_holes.py::test_a_store_to_a_buffer_that_a_sibling_moved_through_another_file_conflicts`, `::test_a_store_to_a_vector_with_any_kind_of_pointer_that_a_sibling_grew_conflicts` and `::test_two_children_that_reset_a_capture_from_outside_fail` are expected to fail.
 
 **Cost:** Rule 4 first said that a free writes only its first byte, and programs that were `ok` by that now conflict. In each, one task stores to bytes of a block that another both read and freed or moved. Of 19 ways to read a block and free it:
 

@@ -8,6 +8,6 @@
 
 **Fix:** `run` and `wait` remove `--result` and `--junit` before anything else.
 
-**Test:** `tests/test_user_files.py::test_a_run_that_fails_leaves_no_earlier_report`, which fails at 04c87ab.
+**Test:** `tests/commands/test_user_files.py::test_a_run_that_fails_leaves_no_earlier_report`, which fails at 04c87ab.
 
 **Cost:** None.

@@ -17,7 +17,7 @@ fork leaves out: `FILE`s and locales are on lists that only their own destructio
 by the linker.
 
 **Test:** `tests/programs/bookkeeping/stores_where_a_stream_was_*.cc` and
-`tests/test_plain_builds.py::test_what_a_namesake_allocates_is_merged`, which fail at 04c87ab.
+`tests/semantics/test_plain_builds.py::test_what_a_namesake_allocates_is_merged`, which fail at 04c87ab.
 
 **Cost:** A call in each inline function of a stream. A child that changed an inherited stream makes one more call of its node,
 which seals its writes. A new call, `kHasStored`, under rules version 9.

@@ -10,6 +10,6 @@
 its own assignment that cannot be made from nothing. For any other range, `only` throws if an element lies outside it.
 
 **Test:** `tests/programs/only/range_of_scattered_elements_is_refused.cc` and
-`tests/test_plain_builds.py::test_a_column_of_a_matrix_is_no_place`, which fail at 04c87ab.
+`tests/semantics/test_plain_builds.py::test_a_column_of_a_matrix_is_no_place`, which fail at 04c87ab.
 
 **Cost:** A class that is not trivially copyable, is no aggregate and has no default constructor no longer compiles as a place.

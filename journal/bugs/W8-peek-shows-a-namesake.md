@@ -8,6 +8,6 @@
 
 **Fix:** Constants rank as the program's own. A library's variable is found only by its whole name. `::name` means the global.
 
-**Test:** `tests/test_peek.py::test_no_namesake_stands_in_for_a_constant`, which fails at 04c87ab.
+**Test:** `tests/debugging/test_peek.py::test_no_namesake_stands_in_for_a_constant`, which fails at 04c87ab.
 
 **Cost:** None.

@@ -1,4 +1,4 @@
-// What tests/test_debug.py looks at in gdb. It finds lines by the words in their comments.
+// What tests/debugging/test_debug.py looks at in gdb. It finds lines by the words in their comments.
 // clang-format off
 #include <sys/socket.h>
 #include <tine/tine.h>

@@ -98,7 +98,7 @@ def test_a_store_to_a_buffer_that_a_sibling_moved_through_another_file_conflicts
 
 @pytest.mark.xfail(reason="W19: the pass knows only Boost's pointers that hold no address", strict=True)
 def test_a_store_to_a_vector_with_any_kind_of_pointer_that_a_sibling_grew_conflicts(tine, compile_program):
-    program = Path(__file__).parent / "programs/conflict/growing_writes_all_of_a_buffer_behind_an_offset.cc"
+    program = Path(__file__).parents[1] / "programs/conflict/growing_writes_all_of_a_buffer_behind_an_offset.cc"
     source = program.read_text().replace("offset_ptr", "relative_pointer")
     assert tine.run(compile_program(source)).result["status"] == "conflict"
 
@@ -106,7 +106,7 @@ def test_a_store_to_a_vector_with_any_kind_of_pointer_that_a_sibling_grew_confli
 @pytest.mark.parametrize("optimisation", ["-O0", "-O2"])
 @pytest.mark.parametrize("element, status", [(99, "conflict"), (100, "ok")])
 def test_a_vector_whose_pointers_cannot_throw_writes_just_what_it_moves(tine, compile_program, optimisation, element, status):
-    program = Path(__file__).parent / "programs/conflict/growing_writes_all_of_a_buffer_behind_an_offset.cc"
+    program = Path(__file__).parents[1] / "programs/conflict/growing_writes_all_of_a_buffer_behind_an_offset.cc"
     source = program.read_text().replace("offset_ptr", "relative_pointer").replace("other) :", "other) noexcept :")
     source = source.replace("*() const {", "*() const noexcept {").replace("if (shrinks) results.reserve", "results.reserve")
     source = source.replace("results[90]", f"arena[100 + {element}]")

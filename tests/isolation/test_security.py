@@ -111,7 +111,7 @@ def test_a_user_cannot_cancel_or_remove_anothers_run(cluster, compile_program):
 
 
 def test_a_task_that_takes_over_its_monitor_finds_only_its_own_runs_data(cluster, compile_program, tmp_path):
-    program = compile_program(Path(__file__).parent / "hostile/search_memory.cc", f"-I{REPO}/src")
+    program = compile_program(Path(__file__).parents[1] / "hostile/search_memory.cc", f"-I{REPO}/src")
 
     def job(secret, *arguments):
         (tmp_path / secret).write_text(f"secret:{secret}.".ljust(1 << 16))

@@ -61,7 +61,7 @@ def import_under(mallory, own, run):
 
 @pytest.mark.parametrize("where", ["home", "cluster"])
 def test_a_job_that_draws_a_taken_id_gets_another(where, cluster, tmp_path, compile_program):
-    unlucky = {"LD_PRELOAD": str(compile_tool(Path(__file__).parent / "harness/same_draws.cc", "-shared", "-fPIC"))}
+    unlucky = {"LD_PRELOAD": str(compile_tool(Path(__file__).parents[1] / "harness/same_draws.cc", "-shared", "-fPIC"))}
     program = compile_program(SAYS)
     with Tine(tmp_path / "alone") as alone:
         tine = alone if where == "home" else cluster.up(1, "--slots", 1)
@@ -71,7 +71,7 @@ def test_a_job_that_draws_a_taken_id_gets_another(where, cluster, tmp_path, comp
 
 
 def test_a_job_that_draws_the_id_of_a_purged_run_gets_another(cluster, compile_program):
-    unlucky = {"LD_PRELOAD": str(compile_tool(Path(__file__).parent / "harness/same_draws.cc", "-shared", "-fPIC"))}
+    unlucky = {"LD_PRELOAD": str(compile_tool(Path(__file__).parents[1] / "harness/same_draws.cc", "-shared", "-fPIC"))}
     program = compile_program(SAYS)
     cluster.up(1, "--slots", 1)
     cluster.check("rm", cluster.run(program, "--", "first", env=unlucky).result["run"])

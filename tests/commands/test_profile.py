@@ -13,7 +13,7 @@ ON_A_PROCESSOR = ("program", "paging", "merging", "overhead")
 
 @pytest.fixture(scope="module")
 def slow(compile_program):
-    return compile_program(Path(__file__).parent / "cli/slow.cc")
+    return compile_program(Path(__file__).parents[1] / "cli/slow.cc")
 
 
 def profile_of(tine, run):

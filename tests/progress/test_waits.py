@@ -17,7 +17,7 @@ from harness.etcd import SiteEtcd
 from harness.half_working import HalfWorkingCluster
 from harness.processes import descendants, is_running, send_signal, wait_until
 
-FAULTS = Path(__file__).parent / "faults"
+FAULTS = Path(__file__).parents[1] / "faults"
 
 
 @pytest.fixture

@@ -20,7 +20,7 @@ from harness.processes import descendants, is_running, wait_until
 @pytest.fixture(scope="module")
 def program(compile_program):
     """Does what its first argument names."""
-    return compile_program(Path(__file__).parent / "cli/scenarios.cc")
+    return compile_program(Path(__file__).parents[1] / "cli/scenarios.cc")
 
 
 @pytest.fixture(scope="module")

@@ -8,7 +8,7 @@ import pytest
 from harness.half_working import HalfWorkingCluster, can_cut
 from harness.processes import wait_until
 from test_bin import new_job
-from test_histories import HELLO, SMALL
+from one_answer.test_histories import HELLO, SMALL
 
 
 def test_the_last_holder_serves_a_run_that_was_placed_while_most_nodes_were_down(start_cluster, new_job):

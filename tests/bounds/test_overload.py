@@ -112,7 +112,7 @@ def test_a_user_who_floods_the_queue_is_refused_and_others_are_not(start_cluster
 @pytest.mark.parametrize("resource", ["tasks", "forks", "failures", "memory", "dense_memory", "log", "fresh_text", "childrens_text"])
 def test_a_hog_harms_only_its_own_job(resource, small_disks, compile_program):
     cluster, program = small_disks, compile_program(SUMS)
-    hog = compile_program(Path(__file__).parent / "hostile/exhaust.cc", f"-I{REPO}/src")
+    hog = compile_program(Path(__file__).parents[1] / "hostile/exhaust.cc", f"-I{REPO}/src")
     nodes = cluster.nodes()
     disks = [f"/proc/{node['pid']}/root{node['data_dir']}" for node in nodes]
     is_bomb = resource in ("tasks", "forks")  # These take hours to reach a limit.

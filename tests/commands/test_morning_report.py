@@ -17,7 +17,7 @@ from harness.cluster import Cluster
 
 @pytest.fixture(scope="module")
 def bugs(compile_program):
-    return compile_program(Path(__file__).parent / "cli/bugs.cc")
+    return compile_program(Path(__file__).parents[1] / "cli/bugs.cc")
 
 
 @pytest.fixture(params=["standalone", "cluster"])

@@ -7,7 +7,7 @@ import pytest
 
 from harness.build import COMPILER
 
-LIBRARIES = Path(__file__).parent / "libraries"
+LIBRARIES = Path(__file__).parents[1] / "libraries"
 PLAIN = "clang++-19"
 
 

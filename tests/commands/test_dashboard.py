@@ -26,7 +26,7 @@ int main() { return tine::fork_each(60'000, [](std::size_t i) { if (i == 59'990)
 
 @pytest.fixture(scope="module")
 def bugs(compile_program):
-    return compile_program(Path(__file__).parent / "cli/bugs.cc")
+    return compile_program(Path(__file__).parents[1] / "cli/bugs.cc")
 
 
 @pytest.fixture
@@ -89,7 +89,7 @@ def test_the_page_follows_a_run_through_the_loss_of_a_node_and_then_of_its_own_s
     cluster = start_cluster(5, "--slots", 1)
     go = tmp_path / "go"
     go.touch()
-    running = cluster.start_run("--live", f"go={go}", compile_program(Path(__file__).parent / "cli/patient.cc"))
+    running = cluster.start_run("--live", f"go={go}", compile_program(Path(__file__).parents[1] / "cli/patient.cc"))
     run = wait_until(running.run_id, "the run has an id")
     address = start_dashboard(cluster)[1]
     browser.open(address)

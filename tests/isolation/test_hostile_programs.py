@@ -20,7 +20,7 @@ EXIT_CODES = {"ok": 0, "failed": 1, "conflict": 3, "aborted": 4}
 
 @pytest.fixture
 def hostile(compile_program):
-    return lambda name: compile_program(Path(__file__).parent / "hostile" / f"{name}.cc", f"-I{REPO}/src")
+    return lambda name: compile_program(Path(__file__).parents[1] / "hostile" / f"{name}.cc", f"-I{REPO}/src")
 
 
 def assert_node_survived(outcome):
@@ -66,7 +66,7 @@ def test_a_wild_store_never_gives_an_answer_that_depends_on_what_is_mapped(how, 
 
 
 def test_forged_debug_information_swells_neither_a_node_nor_its_client(tine, compile_program):
-    program = compile_program(Path(__file__).parent / "hostile/swollen_line_table.cc", "-g0")
+    program = compile_program(Path(__file__).parents[1] / "hostile/swollen_line_table.cc", "-g0")
     running = tine.start("run", "--memory", "64M", program)
     while running.process.poll() is None:
         assert max(map(peak_memory_bytes, [running.pid, *descendants(running.pid)])) < 512 << 20

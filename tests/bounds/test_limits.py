@@ -10,7 +10,7 @@ import pytest
 
 from harness.build import TINE
 
-UNJOINED_HOG = Path(__file__).parent / "hostile/unjoined_hog.cc"
+UNJOINED_HOG = Path(__file__).parents[1] / "hostile/unjoined_hog.cc"
 
 # The name of `crash` doubles with each level, and is a gigabyte long when spelt out.
 LONG_NAME = (

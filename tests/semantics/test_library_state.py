@@ -9,7 +9,7 @@ import pytest
 
 from harness.build import COMPILER
 
-VERDICTS = Path(__file__).parent.parent / "src/toolchain/compiler/library_state.txt"
+VERDICTS = Path(__file__).parents[2] / "src/toolchain/compiler/library_state.txt"
 LIBRARIES = ["libc", "libm", "libmvec", "libstdc++", "libgcc", "libgcc_eh", "libatomic"]
 WRITABLE = re.compile(r"\w+ .{5}[^d]. ((?:\.t?data|\.t?bss|\*COM\*|__libc_freeres_ptrs)\S*)\s+\w+ (?:\.hidden )?(\S+)")
 
