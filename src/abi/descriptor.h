@@ -8,7 +8,9 @@
 namespace tine::abi {
 
 // Rises with any change that could alter an answer: this folder, the instruction scan, the merge, the digests.
-inline constexpr std::uint64_t kRulesVersion = 10;
+inline constexpr std::uint64_t kRulesVersion = 11;
+// A saved run replays for ever, so a node treats each program by the rules that it was built for, from these up.
+inline constexpr std::uint64_t kOldestRulesVersion = 10;
 
 inline constexpr char kDescriptorSection[] = ".tine";
 inline constexpr std::uint64_t kDescriptorMagic = 0x676f'7270'656e'6974;  // "tineprog"

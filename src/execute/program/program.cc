@@ -55,7 +55,7 @@ Result<abi::Descriptor> ReadDescriptor(const ElfFile& elf) {
   abi::Descriptor descriptor{};
   std::copy_n(bytes.begin(), std::min(bytes.size(), sizeof descriptor), reinterpret_cast<std::uint8_t*>(&descriptor));
   if (descriptor.magic != abi::kDescriptorMagic) return FailAsForeign("it lacks Tine's runtime");
-  if (descriptor.rules_version != abi::kRulesVersion) {
+  if (descriptor.rules_version < abi::kOldestRulesVersion || descriptor.rules_version > abi::kRulesVersion) {
     return Fail(ErrorKind::kAbort,
                 "the program was built for version {} of Tine's rules, and this node has version {}; "
                 "build it again with this version's `tine c++`",
