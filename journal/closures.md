@@ -1,7 +1,7 @@
 # Closures and return values
 
-The contract says that a closure is never merged, and it may be a dead temporary by the time of the join. Yet a closure
-can own heap memory, which is merged. The choices below are by argument; `tests/programs/fork/closure_*.cc` hold them.
+A closure may be a dead temporary by the time of the join, and yet it can own heap memory, which is merged.
+`tests/programs/fork/closure_*.cc` and `tests/semantics/test_closures.py` hold what follows.
 
 The obvious design is for each child to run and destroy its snapshot's copy. Then the parent and every child each free the
 same captured vector, which is a conflict. If the child does not destroy it, a child that grows or moves from the vector
@@ -11,61 +11,46 @@ captures, and costs 60,000 copies of a large one. So it depends on the type (`in
 | Closure | Where it runs | Its bytes |
 |---|---|---|
 | Trivially copyable | Where it is, on the parent's stack | Left out of the merge |
-| Any other, in `fork` | On the heap, until the parent destroys it after the join | Merged, so that the parent destroys what the child left. Nothing else can see them |
-| Any other, in `fork_each`, callable as const | On the heap, until the last join | Left out, unless a child changes what it owns: see below |
-| Mutable, or a `std::function`, in `fork_each` | A copy of the child's own | Freed before the child ends |
+| Copyable, and mutable or a `std::function`, in `fork_each` | A copy of the child's own, freed before the child ends | The original's are merged, so a mistaken trait is harmless |
+| Any other | On the heap, until the parent destroys it after the last join | Merged, like any object's |
 
-`std::function` is singled out because its const call runs a mutable target. A mutable closure that cannot be copied
-runs in place, and its children conflict if two change what it owns.
+This is sound because nothing with a destructor is left out of a merge. `std::function` is singled out because its const call runs
+a mutable target. We do not copy every copyable closure: `vector<unique_ptr>` claims to be copyable, so a lambda that holds one
+would stop compiling. For the same reason the one child of a `fork` gets the closure itself.
 
-## A const closure can still change
+## What we did first: never merge a closure
 
-We took "callable as const" to mean "does not change what it owns". A `mutable` cache does: one child grew it, its free of the old
-buffer was passed up, and the parent destroyed the closure as it had been. That was a double free.
+The contract first said that a closure is never merged, so that a counter beside a `unique_ptr` could not conflict. But a child's
+frees are merged. One child grew a `mutable` cache, the parent destroyed the closure as it had been, and that was a double free.
+So the parent had to take *some* of a child's changes: those to members that own something. Each step below fixed the last one's bug.
 
-| Option | Why not |
+| Step | What got past it |
 |---|---|
-| Copy it in every child | No trait finds a `mutable` member, so all would pay. And `vector<unique_ptr>` claims to be copyable, so a lambda that holds one would stop compiling |
-| Merge its bytes | A counter or a random engine that every child advances would conflict |
-| Never destroy it | A captured `shared_ptr` would keep its object for good |
-| **Send its bytes with the will, if they changed along with a free or a pointer to the heap** | Chosen (`src/toolchain/guest/closures.h`). The parent destroys it as that child left it |
+| Send the closure with the will if a pointer to the heap changed, or the child freed something | Two children moved one capture out, and it had two owners ([W19](bugs/W19-writes-lost-in-silence.md)). An unrelated free merged a counter ([NOC1](bugs/NOC1-a-free-merged-a-closure.md)) |
+| Fail the parent if two children give up one pointer | Two that walked a list failed ([K26](bugs/K26-walked-pointer.md)) |
+| Have the compiler say which words a destructor can read | Descriptors and slots own with no pointer ([NNK3](bugs/NNK3-closed-capture-closed-again.md)) |
+| Call a member a handle if a move resets it, or a copy counts it | Sizes, logs and statistics look the same ([NNR5](bugs/NNR5-a-count-was-taken-for-a-handle.md), [NNZ3](bugs/NNZ3-a-logged-member-was-merged.md)) |
+| Follow each number through the functions of other files, and fail when in doubt | A swap by hand, and a sign that goes through a local ([NOM3](bugs/NOM3-a-swapped-slot-is-closed-twice.md), [NOM1](bugs/NOM1-a-count-by-a-flag-failed-its-parent.md), [NOM11](bugs/NOM11-a-count-through-a-local-fails-its-parent.md)) |
 
-If two children change it so, the parent combines their versions word by word, or takes the one that gave up a pointer, and
-fails if each gave up a different one as well as changing the same. At first we never destroyed such a closure, which silently
-kept a captured `shared_ptr`'s object. If they change the same buffer, they conflict, and the cure is to mark
-the lambda `mutable`, which gives each a copy.
+It could not end. `lease.slot = 2` and `model.cycles = 2` are the same store, and a prebuilt destructor does not say which it was.
+Our wrong guess was that merging a closure, which we had rejected in one line because "counters would conflict", cost more than not merging it.
+The guessing came to 12 files and 1,690 lines, and still had eight open bugs, five of them silent. Its code is in 4659980.
 
-## Two children take one capture
+## The trade
 
-Two children that each did `out[i] = std::move(owned)` wrote no byte in common, and the parent got two owners of one object.
-
-| Option | Why not |
-|---|---|
-| Refuse to compile a mutable closure that cannot be copied | Most are sound, and a `mutable` member gets past it |
-| Merge its bytes | Counters would conflict, as above |
-| Giving up a pointer writes the byte that it points to, as a free does | A real conflict report, but the end of a vector points at its neighbour |
-| **Each child lists the words that stopped pointing to their object. The parent fails at the second for one word** | Chosen. Only a child that changed its closure pays |
-
-We cannot see which pointers own. One that stays within its object is taken for an iterator, and so is one that the children all leave at the same
-inherited object. Any other counts, unless the compiler has shown that no destructor reads it, and the closure's move left it as it was ([K26](bugs/K26-walked-pointer.md)).
-A closure's memory is zeroed first, or a stale pointer in the unused part of a short string could count. A capture that owns something by a number is seen by its move constructor or assignment, or its `release()` ([W19](bugs/W19-writes-lost-in-silence.md)).
-
-## Handles
-
-A descriptor or a slot of a pool owns something without a pointer. We first listed the ways to give one up, and each list missed some
-([NNK3](bugs/NNK3-closed-capture-closed-again.md)). Now the type says what a handle is, and any change counts (`src/toolchain/guest/captured_handles.h`).
-The compiler lists the closure's members, and the runtime compares the source of its move before and after.
-It also says what each class's copy constructor and destructor do with each number (`src/toolchain/compiler/pass/number_uses.h`). A number *names something* if it picks what is written, as in
-`++closings[slot]`, or goes where the compiler cannot follow. One that is only copied, tested, printed or added up does not. Each guess at the cases between was a wrong value for some program, so those fail.
-
-| A member that the destructor may read | One child changes it | Two do |
+| | Never merged | An ordinary object |
 |---|---|---|
-| A handle: the move reset it, or a copy raised its count and the destructor lowers that | The parent takes that child's version of the object that it is in | The parent fails if it names something to the destructor, and its object has no array or buffer. Or if either left it null, or at what a move leaves if that is not zero. Otherwise it is taken for each child's own state, and not merged ([NNR5](bugs/NNR5-a-count-was-taken-for-a-handle.md)) |
-| A number beside a pointer to the heap that was also reset, or the tag of a union that holds a handle | The same, unless another child changed that object's pointers | It is not merged |
-| In doubt: its object was copied, and it names something to the copy, or the destructor undoes a total that the copy kept by it. Or its object was moved, the move left it, and it names something to both the destructor and the move assignment ([NOF1](bugs/NOF1-a-reported-number-failed-its-parent.md)); but not 0 or -1 beside an array or a buffer | The parent fails, unless it came with a handle or a pointer that the child changed too | It is not merged. Two that drop one count conflict there |
-| One of the library's containers or streams | Only its pointers count | |
+| Two children change a counter, a cursor or a cache in a shared closure | `ok`, mostly | A conflict, as it would be a race between threads. The report names the closure and three remedies |
+| Two children take one capture | The parent failed, mostly | A conflict |
+| One child changes a member | The destructor saw it if it was taken for a handle | The destructor sees it |
+| A fork | Kept up to three more copies of the closure's bytes, and the program 48 bytes for each member | Nothing more |
 
-The rest of the closure is not taken with it, so a counter in another capture is still never merged.
+Under `only(...)` no write to the closure is kept, so nothing changes there.
+
+The node knows a conflict only as `heap`. So once it has found one, it lets the joining task's runtime run a little further, to say
+what lies there (`src/toolchain/guest/conflicts.h`). To tell the node of each closure at each fork would cost every fork a call. The runtime asks whether
+any byte of the closure conflicts, since the lowest byte is often in a buffer that the closure owns. The name is the
+compiler's own for the type, which for a lambda is its file and line; the symbol table has only `main::$_3`. None of it is in a hash.
 
 ## The rest
 

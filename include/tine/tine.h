@@ -140,7 +140,9 @@ class Group {
   return Task<decltype(f())>(detail::ForkOne(f, options));
 }
 
-// Starts children that call f(0) .. f(n-1), all from one snapshot.
+// Starts children that call f(0) .. f(n-1), all from one snapshot. Each has its own copy of f if that is trivially
+// copyable, or is copyable and either mutable or a std::function. Any other f is one ordinary object: the children's
+// writes to it merge and conflict, and it is destroyed after the last join.
 [[nodiscard]] Group fork_each(std::size_t n, auto f, ForkOptions options = {}) {
   return Group(detail::ForkMany(n, f, options));
 }

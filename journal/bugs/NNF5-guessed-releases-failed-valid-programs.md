@@ -8,6 +8,6 @@
 
 **Fix:** A member that no destructor reads owns nothing. The report does not change what a tick is. What is left, a destructor that cannot be seen, is [K26](K26-walked-pointer.md).
 
-**Test:** `tests/programs/fork/closure_whose_children_change_what_its_destructor_ignores.cc` and `ticks/a_loop_that_resets_members_calls_nothing.cc`, which fail without the fix.
+**Test:** That code has since gone, with the rule that needed it ([closures.md](../closures.md)). The `unread` case of `tests/programs/fork/closure_that_is_shared_conflicts_like_any_object.cc`, and `ticks/a_loop_that_resets_members_calls_nothing.cc` holds the new rule.
 
 **Cost:** That loop is no longer vectorised, so it counts 15,625 ticks: one for 64 turns, as rule 12 says.

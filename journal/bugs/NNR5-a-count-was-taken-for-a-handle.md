@@ -8,6 +8,6 @@
 
 **Fix:** A number that is zero when empty fails no parent. One that several children change is not merged.
 
-**Test:** The `Writer` of `tests/programs/fork/closure_whose_children_change_their_own_state.cc`, which fails without the fix.
+**Test:** That code has since gone, with the rule that needed it ([closures.md](../closures.md)). `tests/programs/fork/closure_is_each_childs_own_under_only.cc` holds the new rule.
 
 **Cost:** Two children that both change a handle which is zero when empty are not noticed: NNK3 lists that as open.

@@ -10,6 +10,6 @@
 
 **Fix:** Such an addition lowers a count only if the number was passed along with a negative ([NOM1](NOM1-a-count-by-a-flag-failed-its-parent.md)). So two children may change `kind`. One alone gets NNZ3's error, since `++acquired[slot]` and `++released[slot]` look the same.
 
-**Test:** The `statistics` cases of `tests/programs/fork/closure_whose_copy_may_count_a_member_fails.cc` and `closure_whose_copy_counts_nothing_is_not_merged.cc`, which fail without the fix.
+**Test:** That code has since gone, with the rule that needed it ([closures.md](../closures.md)). The `statistics` case of `tests/programs/fork/closure_is_destroyed_as_a_child_left_it.cc` holds the new rule.
 
 **Cost:** A count that is lowered by a variable which happens to be negative is in doubt.

@@ -10,6 +10,6 @@
 
 **Fix:** The class's move assignment must do so too. A lease's gives up the old slot, and a bench's only overwrites the count.
 
-**Test:** The `reported` case of `tests/programs/fork/closure_whose_copy_counts_nothing_is_not_merged.cc`, which fails without the fix.
+**Test:** That code has since gone, with the rule that needed it ([closures.md](../closures.md)). `tests/programs/fork/closure_is_destroyed_as_a_child_left_it.cc` holds the new rule.
 
 **Cost:** A slot that a child replaces in a class with no such assignment is closed again, as at 17e3f3b: NNK3 lists that as open. A class whose assignment swaps such a count is still in doubt.

@@ -10,6 +10,6 @@
 
 **Fix:** It reads each function once.
 
-**Test:** `tests/semantics/test_open_holes.py::test_a_destructor_that_tests_many_members_adds_little_to_a_build`, which fails without the fix. It compares processor time, so load does not matter.
+**Test:** `tests/semantics/test_closures.py::test_a_destructor_that_tests_many_members_adds_little_to_a_build`, which fails without the fix. It compares processor time, so load does not matter.
 
 **Cost:** none.

@@ -1,6 +1,6 @@
 # NOM1: a count that was lowered by a flag or a negated amount failed its parent
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** a tester of NOC2's fix
 
@@ -8,10 +8,10 @@
 
 **Cause:** [NOC2](NOC2-statistics-passed-for-a-count.md)'s fix knew that an addition may lower a count only by a negative constant among a call's arguments, and does not ask which argument is the amount.
 
-**Fix:** A negation counts too, and so does a choice with a negative in it, as an argument or as the amount. To follow the amount as well as the number, through other files, was not tried.
+**Fix:** Rule 3 changed: a closure that children share is an ordinary object, and nothing guesses which of its members own something ([closures.md](../closures.md)). Counts and statistics are merged alike.
 
-**Test:** `tests/semantics/test_open_holes.py::test_a_count_may_be_lowered_by_a_flag_or_a_negated_amount`, which fails without the fix. `::test_statistics_that_are_kept_with_a_negative_argument_are_not_merged` is expected to fail.
+Before that, a negation or a choice with a negative in it was taken to lower a count, which more arguments could mislead.
 
-**Cost:** More arguments can mislead it.
+**Test:** `tests/semantics/test_closures.py::test_a_count_may_be_lowered_by_a_flag_or_a_negated_amount`, whose `Step` case fails at 4659980, and `::test_statistics_that_a_destructor_keeps_see_a_childs_change`.
 
-**Known issue:** If a closure cannot be copied, and a captured class's copy constructor and destructor both add to a table by a member, through a function that is also given some negative number, that member is taken for a counted handle. The parent's destructor then sees one child's change to it, in silence, and two children's fail the parent. Change a local copy.
+**Cost:** Two children that change one member of a shared closure conflict, even if it owns nothing.

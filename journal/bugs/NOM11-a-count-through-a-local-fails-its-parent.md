@@ -1,6 +1,6 @@
 # NOM11: a count whose step goes through a local fails its parent
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** a tester of NOM1's fix
 
@@ -8,10 +8,10 @@
 
 **Cause:** [NOM1](NOM1-a-count-by-a-flag-failed-its-parent.md)'s fix sees a negative amount only where it is written in place.
 
-**Fix:** None. To take every amount that is no constant for either sign was tried, and merged statistics in silence ([NOC2](NOC2-statistics-passed-for-a-count.md)). To follow the amount through locals was not tried. It would widen what is merged, and the error is the safer side.
+**Fix:** Rule 3 changed: a closure that children share is an ordinary object, and nothing guesses which of its members own something ([closures.md](../closures.md)). The child's change is merged, however the count is written.
 
-**Test:** The `Step` case of `tests/semantics/test_open_holes.py::test_a_count_may_be_lowered_by_a_flag_or_a_negated_amount` is expected to fail.
+To take every amount that is no constant for either sign had been tried ([NOC2](NOC2-statistics-passed-for-a-count.md)).
 
-**Cost:** none.
+**Test:** The `Step` case of `tests/semantics/test_closures.py::test_a_count_may_be_lowered_by_a_flag_or_a_negated_amount`, which fails at 4659980.
 
-**Known issue:** If a closure cannot be copied, and a captured class has no move constructor and lowers its count of references by adding a variable, one child's change to that object fails the parent. Write `--` or `-=`, or change a local copy.
+**Cost:** Two children that change one member of a shared closure conflict, even if it owns nothing.

@@ -1,6 +1,6 @@
 # NOM3: a lease that its assignment destroyed or swapped was closed twice
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** a tester of NOF1's fix
 
@@ -8,10 +8,10 @@
 
 **Cause:** [NOF1](NOF1-a-reported-number-failed-its-parent.md)'s fix doubts a member only if the assignment is seen to look something up by it. It did not look inside the library, and takes a store to a member for a copy.
 
-**Fix:** It follows `std::destroy_at`, so the parent fails with the remedy. A swap by hand is left. So is an assignment that closes by a virtual call or by a member function of another file, since only numbers are followed there, and an inline one that the program never uses, since the compiler never sees it. To doubt the member whatever the assignment does was tried, and is NOF1. To tell a store to `other` from one to `this` was not tried.
+**Fix:** Rule 3 changed: a closure that children share is an ordinary object, and nothing guesses which of its members own something ([closures.md](../closures.md)). The parent destroys the lease as the child left it.
 
-**Test:** `tests/semantics/test_open_holes.py::test_a_slot_is_not_closed_again_however_its_assignment_gives_it_up`. Its `destroyed` case fails without the fix, and `swapped` is expected to fail.
+Before that, the compiler followed `std::destroy_at`, but not a swap by hand, a virtual call or another file.
 
-**Cost:** A class whose assignment destroys it, and whose destructor reports a count, is in doubt again.
+**Test:** `tests/semantics/test_closures.py::test_a_slot_is_not_closed_again_however_its_assignment_gives_it_up`, which fails at 4659980.
 
-**Known issue:** If a closure cannot be copied, and a child replaces a captured handle that its class's move leaves as it was, the parent's closure can close the old handle again, in silence. It does if the class's move assignment swaps the handle by hand, closes it by a virtual call or in another file, or is never used. Make the move constructor reset the handle, or move the object to a local first.
+**Cost:** Two children that change one member of a shared closure conflict, even if it owns nothing.

@@ -22,8 +22,9 @@ enum class Returns { kNothing, kBytes, kHeapObject };
 struct Body {
   void (*run)(void* closure, std::size_t index) = nullptr;
   void* closure = nullptr;
-  void (*destroy)(void* closure) = nullptr;  // If set, the parent calls it once it is done with the children.
-  Bytes unmerged = {};
+  std::size_t closure_bytes = 0;
+  // If set, the parent calls it once it is done with the children. If not, their writes to the closure are not merged.
+  void (*destroy)(void* closure) = nullptr;
   Returns returns = Returns::kNothing;
 };
 

@@ -23,27 +23,25 @@ inline constexpr bool kIsFunctionWrapper = false;
 template <class Signature>
 inline constexpr bool kIsFunctionWrapper<std::function<Signature>> = true;
 
-// The runtime looks for pointers in a closure, so the bytes that its constructor leaves alone must hold no stale ones.
+// So that a closure's own operator new is not used.
 template <class F>
 struct KeptClosure {
-  explicit KeptClosure(F& from) : f((Zero(this), std::move(from))) {}
-  static void Zero(void* place) {
-    __builtin_memset(place, 0, sizeof(F));
-    asm volatile("" : : "r"(place) : "memory");
-  }
+  explicit KeptClosure(F& from) : f(std::move(from)) {}
   F f;
 };
 
-// A closure that owns nothing runs where it is, and the parent need not keep it. Any other must outlive its children.
+// A closure that owns nothing runs where it is, and each child's changes to it are its own. Any other is an ordinary
+// object on the heap, which the parent destroys after the last join.
 template <class F>
 Body BodyOf(F& f, void (*run)(void*, std::size_t)) {
+  Body body = {.run = run, .closure_bytes = sizeof(F)};
   if constexpr (PlainData<F>) {
-    return {.run = run, .closure = std::addressof(f)};
+    body.closure = std::addressof(f);
   } else {
-    return {.run = run, .closure = new KeptClosure<F>(f), .destroy = [](void* kept) {
-              delete static_cast<KeptClosure<F>*>(kept);
-            }};
+    body.closure = new KeptClosure<F>(f);
+    body.destroy = [](void* kept) { delete static_cast<KeptClosure<F>*>(kept); };
   }
+  return body;
 }
 
 template <class T>
@@ -95,8 +93,6 @@ R JoinForValue(const Children& child) {
 template <class F>
 Children ForkOne(F& f, const ForkOptions& options) {
   Body body = BodyOf(f, RunOne<F>);
-  // A closure that owns something is this child's alone. The parent destroys it as the child left it.
-  if constexpr (PlainData<F>) body.unmerged = {reinterpret_cast<std::uintptr_t>(body.closure), sizeof(F)};
   body.returns = kReturns<decltype(f())>;
   return Children(1, body, options);
 }
@@ -123,9 +119,7 @@ void RunOneOfMany(void* closure, std::size_t index) {
 
 template <class F>
 Children ForkMany(std::size_t count, F& f, const ForkOptions& options) {
-  Body body = BodyOf(f, RunOneOfMany<F>);
-  body.unmerged = {reinterpret_cast<std::uintptr_t>(body.closure), sizeof(F)};
-  return Children(count, body, options);
+  return Children(count, BodyOf(f, RunOneOfMany<F>), options);
 }
 
 }  // namespace tine::detail

@@ -11,7 +11,6 @@
 
 #include "tine/tine.h"
 #include "toolchain/guest/borrowed_objects.h"
-#include "toolchain/guest/closures.h"
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/freed_places.h"
 #include "toolchain/guest/gate.h"
@@ -60,7 +59,7 @@ std::uint16_t X87Control() {
 }
 
 void StartChildren(std::uint64_t count, const detail::Body& body, const ForkOptions& options,
-                   std::span<const abi::Reducer> reducers, ClosureNotes notes) {
+                   std::span<const abi::Reducer> reducers) {
   if (task.depth + 1 >= abi::kMaxDepth) {
     FailTask("forks are nested more than " + NumberText(abi::kMaxDepth - 1) + " deep");
   }
@@ -84,7 +83,6 @@ void StartChildren(std::uint64_t count, const detail::Body& body, const ForkOpti
   const Ranges watched = ChooseWhatIsKept(options, planned);  // It may allocate, so before any addresses are lent.
   planned.loan = task.heap.space().BeginFork(options.keep.all ? count : 0);
   for (const abi::Reducer& reducer : reducers) planned.reduced_places.push_back(reducer.place.begin);
-  RememberClosure(planned, std::move(notes));
   WatchReducedPlaces(planned);
   const Fork& fork = task.forks->emplace(first_child, std::move(planned)).first->second;
   const std::uint64_t own_cap = task.tick_cap == kNoTickCap ? 0 : task.tick_cap;
@@ -95,7 +93,6 @@ void Retire(Fork& fork) {
   const detail::Body body = fork.body;
   const ForkNumber number = fork.loan.fork;
   UnwatchReducedPlaces(fork);
-  SettleClosure(fork);
   task.forks->erase(std::uint64_t{fork.first_child});
   task.heap.space().EndFork(number);
   DestroyClosure(body);
@@ -197,12 +194,11 @@ using guest::task;
 
 Children::Children(std::size_t count, const Body& body, const ForkOptions& options)
     : name_{task.identity, task.children_forked, count} {
-  guest::ClosureNotes notes = guest::TakeClosureNotes();
   const auto reducers = guest::CheckOptions(body, options);
   if (count == 0) {
     guest::DestroyClosure(body);
   } else {
-    guest::StartChildren(count, body, options, reducers, std::move(notes));
+    guest::StartChildren(count, body, options, reducers);
   }
 }
 

@@ -47,7 +47,7 @@ Ranges ChooseWhatIsKept(const ForkOptions& options, Fork& fork) {
   }
   for (const detail::Bytes place : keep.places) kept.Add(RangeOf(place));
   kept.Remove(LibraryData());
-  kept.Remove(RangeOf(fork.body.unmerged));
+  if (fork.body.destroy == nullptr) kept.Remove(fork.closure());
   fork.files = RemoveStreams(kept, fork.claims);
   if (keep.all) fork.formats = RemoveFormats(kept, fork.claims);
   RemoveLocales(kept, fork.claims);

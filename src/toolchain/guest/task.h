@@ -7,7 +7,6 @@
 #include <span>
 
 #include "tine/detail/children.h"
-#include "toolchain/guest/captured_handles.h"
 #include "toolchain/guest/claims.h"
 #include "toolchain/guest/copied_bytes.h"
 #include "toolchain/guest/exit_handlers.h"
@@ -26,7 +25,6 @@ struct Fork {
   std::uint64_t first_child;
   std::uint64_t count;
   std::uint64_t joined = 0;
-  const Fork* above = nullptr;  // The one that made the parent.
   detail::Body body;
   Ranges keep;
   Ranges true_bools;
@@ -40,12 +38,6 @@ struct Fork {
 
   PrivateVector<Address> reduced_places;  // Where each begins, in order.
   Address freed_place = 0;                // One of those that the parent has freed since.
-  PrivateVector<char> closure_at_fork;    // Empty unless the closure owns something, yet is not merged.
-  ClosureNotes closure_notes;
-  CapturedHandles handles;
-  PrivateSet<std::uint64_t> taken_bytes;                // Offsets in it: see CheckReleases.
-  int closure_claim = 0;                                // See AdoptClosure.
-  PrivateMap<std::uint64_t, Address> closure_releases;  // Those of the joined children: see CheckReleases.
 
   // What `keep` leaves out although the parent can see it. A child compares these as it ends, and its will says what
   // differs.
@@ -54,6 +46,11 @@ struct Fork {
   Address random_array = 0;  // If initstate's is among them.
   PrivateVector<StreamFile> files;
   PrivateVector<StreamFormat> formats;
+
+  Range closure() const {
+    const auto begin = reinterpret_cast<Address>(body.closure);
+    return {begin, begin + body.closure_bytes};
+  }
 };
 
 struct PrivateRangeSet : RangeSet {
@@ -78,13 +75,11 @@ struct ThisTask {
   Lazy<PrivateMap<std::uint64_t, Fork>> forks;   // By Fork::first_child.
   Lazy<PrivateVector<Address>> freed_inherited;  // For the parent to free.
   Lazy<CopiedBytes> copied_inherited;
-  Lazy<CopiedBytes> copied_own;                       // Since it last had no children.
-  Lazy<PrivateSet<Address>> used_handles;             // See claims.h.
-  Lazy<PrivateSet<Address>> destroyed_streams;        // Each ios_base that it inherited and destroyed.
-  Lazy<PrivateMap<Address, Address>> moved_captures;  // The beginning and end of each. See closures.h.
-  Lazy<ClosureNotes> closure_notes;                   // Of the closure that it is about to fork with.
-  Lazy<PrivateSet<std::uint64_t>> thread_keys;        // Made by it, or by one that it joined. See thread_keys.h.
-  Lazy<PrivateSet<Address>> moved_readers;            // See cookie_readers.h.
+  Lazy<CopiedBytes> copied_own;                 // Since it last had no children.
+  Lazy<PrivateSet<Address>> used_handles;       // See claims.h.
+  Lazy<PrivateSet<Address>> destroyed_streams;  // Each ios_base that it inherited and destroyed.
+  Lazy<PrivateSet<std::uint64_t>> thread_keys;  // Made by it, or by one that it joined. See thread_keys.h.
+  Lazy<PrivateSet<Address>> moved_readers;      // See cookie_readers.h.
   Lazy<PrivateVector<FormerStream>> former_streams;
   Lazy<PrivateRangeSet> childrens_descriptors;                         // Those that its own joins have brought.
   Lazy<PrivateVector<Range>> unmapped_inherited;                       // For the parent to forget.

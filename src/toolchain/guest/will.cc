@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "toolchain/guest/closures.h"
 #include "toolchain/guest/cookie_readers.h"
 #include "toolchain/guest/linux/descriptors.h"
 #include "toolchain/guest/linux/mappings.h"
@@ -32,10 +31,7 @@ struct Header {
   std::uint64_t readers = 0;
   std::uint64_t unmapped = 0;
   std::uint64_t mappings = 0;
-  std::uint64_t moved_captures = 0;
   std::uint64_t copied = 0;
-  std::uint64_t closure_releases = 0;
-  std::uint64_t closure_bytes = 0;
 };
 
 template <class T>
@@ -76,19 +72,16 @@ struct LibraryChanges {
   PrivateVector<StreamFile> files;
   PrivateVector<FormatChange> formats;
   PrivateVector<Address> locales;
-  PrivateVector<Range> moved_captures;
   PrivateVector<std::uint64_t> thread_keys;
 
-  bool empty() const {
-    return files.empty() && formats.empty() && locales.empty() && moved_captures.empty() && thread_keys.empty();
-  }
+  bool empty() const { return files.empty() && formats.empty() && locales.empty() && thread_keys.empty(); }
 };
 
 LibraryChanges FindLibraryChanges() {
   const Fork& origin = *task.origin;
   if (!origin.keeps_heap) return {};
   return {ChangedStreams(origin.files, origin.moment), ChangedFormats(origin.formats, origin.moment), OwnLocales(),
-          MovedCaptures(), KeptThreadKeys()};
+          KeptThreadKeys()};
 }
 
 void AppendLateWrites(PrivateVector<char>& message, const LibraryChanges& library) {
@@ -139,14 +132,13 @@ PrivateVector<Range> CopiedForTheParent() {
 }
 
 bool HasAnythingToLeave() {
-  return task.origin->keeps_heap && (task.heap.used() || task.freed_inherited.made() || task.former_streams.made() ||
-                                     task.exit_handlers.made() || !ChangedClosure().empty());
+  return task.origin->keeps_heap &&
+         (task.heap.used() || task.freed_inherited.made() || task.former_streams.made() || task.exit_handlers.made());
 }
 
 }  // namespace
 
 std::optional<WrittenWill> WriteWill(std::span<const char> value) {
-  RestorePlainCaptures();
   StoreWhatWasCopiedAndFreed();
   const LibraryChanges library = FindLibraryChanges();
   const FileChanges files = FindFileChanges();
@@ -157,12 +149,10 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
   if (task.former_streams.made()) streams = *task.former_streams;
   std::span<const ExitHandler> handlers;
   if (task.origin->keeps_heap && task.exit_handlers.made()) handlers = *task.exit_handlers;
-  const std::span<const char> closure = ChangedClosure();
-  const PrivateVector<Release> releases = closure.empty() ? PrivateVector<Release>() : ReleasesOfClosure();
   Legacy legacy = FinishHeap();
   WrittenWill will = {.unused = std::move(legacy.unused), .picks = std::move(legacy.picks)};
-  if (value.empty() && freed.empty() && streams.empty() && handlers.empty() && closure.empty() && library.empty() &&
-      files.empty() && copied.empty() && legacy.kept_blocks.empty())
+  if (value.empty() && freed.empty() && streams.empty() && handlers.empty() && library.empty() && files.empty() &&
+      copied.empty() && legacy.kept_blocks.empty())
     return will;
 
   const Header header = {
@@ -181,10 +171,7 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
       .readers = files.readers.size(),
       .unmapped = files.unmapped.size(),
       .mappings = files.mappings.size(),
-      .moved_captures = library.moved_captures.size(),
-      .copied = copied.size(),
-      .closure_releases = releases.size(),
-      .closure_bytes = closure.size()};
+      .copied = copied.size()};
   AppendLateWrites(will.message, library);
   Append(will.message, std::span(&header, 1));
   Append<Range>(will.message, legacy.kept_blocks);
@@ -205,10 +192,7 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
   Append<Address>(will.message, files.readers);
   Append<Range>(will.message, files.unmapped);
   Append<LeftMapping>(will.message, files.mappings);
-  Append<Range>(will.message, library.moved_captures);
   Append<Range>(will.message, copied);
-  Append<Release>(will.message, releases);
-  Append(will.message, closure);
   Append(will.message, value);
   return will;
 }
@@ -235,12 +219,7 @@ std::span<const char> ExecuteWill(Fork& fork, std::span<const char> message, con
   for (const Address reader : Consume<Address>(message, header.readers)) AdoptMovedReader(reader);
   for (const Range pages : Consume<Range>(message, header.unmapped)) ForgetMappings(pages);
   for (const LeftMapping& mapping : Consume<LeftMapping>(message, header.mappings)) AdoptMapping(mapping, fork.moment);
-  for (const Range capture : Consume<Range>(message, header.moved_captures)) NoteMovedFrom(capture);
   for (const Range bytes : Consume<Range>(message, header.copied)) NoteCopiedByChild(bytes);
-  const auto releases = Consume<Release>(message, header.closure_releases);
-  if (const auto closure = Consume<char>(message, header.closure_bytes); !closure.empty()) {
-    JoinClosure(fork, closure, !freed.empty(), releases);
-  }
   for (const Address object : freed) borrowed.CheckNotIn(object);
   for (const Address object : freed) FreeForChild(object);
   return message;

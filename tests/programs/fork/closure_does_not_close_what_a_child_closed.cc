@@ -13,7 +13,7 @@
 #include <variant>
 #include <vector>
 
-int closings[300], lengths[300], calls_seen;
+int closings[300], lengths[300];
 
 struct Slot {
   Slot(int number = 0) : number(number), length(number) {}
@@ -46,20 +46,12 @@ struct Stack {
   size_t size = 2;
 };
 
-struct Calls {
-  ~Calls() { calls_seen += count; }
-  int count = 0;
-};
-
 void Replace(Slot& slot, int number) { slot.Close(), slot.number = slot.length = number; }
 
-// Three children each count a call, and `change` it. Each of `closed` must then be closed once.
+// Three children each `change` it. Each of `closed` must then be closed once.
 template <class Capture>
 void Check(Capture capture, void (*change)(Capture&, size_t), std::vector<int> closed) {
-  tine::parallel_for(3, [change, capture = std::move(capture), calls = Calls()](size_t i) mutable {
-    ++calls.count;
-    change(capture, i);
-  });
+  tine::parallel_for(3, [change, capture = std::move(capture)](size_t i) mutable { change(capture, i); });
   for (const int number : closed) assert(std::exchange(closings[number], 0) == 1);
   for (const int count : closings) assert(count == 0);
 }
@@ -74,7 +66,7 @@ int main(int, char** argv) {
     Check<Slot>(1, [](Slot& slot, size_t i) { i == 1 ? Replace(slot, 257) : void(); }, {1, 257});
     assert(lengths[257] == 257);
   }
-  if (how == "outside") Check<Slot>(1, [](Slot& slot, size_t i) { slot.number *= i != 1; }, {});
+  if (how == "outside") Check<Slot>(1, [](Slot& slot, size_t i) { i == 1 && (slot.number = 0); }, {});
   if (how == "deep") {
     Check<Slot>(1, [](Slot& slot, size_t i) { tine::fork([&] { i == 1 ? slot.Close() : void(); }).join(); }, {1});
   }
@@ -98,11 +90,10 @@ int main(int, char** argv) {
   }
   if (how == "popped")
     Check<Stack>({}, [](Stack& s, size_t i) { i == 1 ? s.slots[--s.size].~Slot() : void(); }, {1, 2});
-  assert(calls_seen == 0 || how == "nested");
   if (how == "beside_string") {
     const auto change = [](File& file, size_t i) {
       if (i == 0) file.slot.Close();
-      file.name.append(100 * i + 1, 'x');
+      if (i == 1) file.name.append(100, 'x');
     };
     Check<File>({1}, change, {1});
   }

@@ -1,5 +1,4 @@
-// A child that empties or refills a captured optional has destroyed its value, so the closure does not. Every child may
-// use one that was empty, or that owns nothing.
+// A child that empties or refills a captured optional has destroyed its value, so the closure does not.
 
 #include <tine/tine.h>
 
@@ -26,10 +25,8 @@ int main() {
   assert(token.use_count() == 2);
 
   tine::parallel_for(2, [scratch = std::optional<Handle>(), number = std::optional(1),
-                         text = std::optional<std::string>("short")](size_t) mutable {
-    scratch.emplace(-1);
-    scratch.emplace(-2);
-    number.reset();
-    text.reset();
+                         text = std::optional<std::string>("short")](size_t i) mutable {
+    if (i == 0) scratch.emplace(-1), scratch.emplace(-2);
+    if (i == 1) number.reset(), text.reset();
   });
 }

@@ -1,4 +1,4 @@
-// A counted handle has no move to reset it, but its copy shows what it counts. One child's change to that is taken.
+// A counted handle has no move to reset it. The parent destroys it as a child left it.
 //
 // each: reset assigned array
 
@@ -25,8 +25,8 @@ struct Counted {
 
 int main(int, char** argv) {
   const std::string how = argv[1];
-  tine::parallel_for(2, [owned = std::make_unique<int>(), one = Counted(1)](size_t) mutable { ++one.uses; });
-  assert(uses_seen == 0);
+  tine::parallel_for(1, [owned = std::make_unique<int>(), one = Counted(1)](size_t) mutable { ++one.uses; });
+  assert(uses_seen == 1);
   tine::parallel_for(2, [&, owned = std::make_unique<int>(), one = Counted(1),
                          two = std::array{Counted(2), Counted(2)}](size_t i) mutable {
     if (i == 0) return;

@@ -1,6 +1,6 @@
-// A group's closure is destroyed once, after the last join, however its children changed what it owns.
+// A group's closure is destroyed once, after the last join, when its children have changed different things.
 //
-// each: same different counter
+// each: different elsewhere
 
 #include <tine/tine.h>
 
@@ -13,14 +13,11 @@ struct Body {
   std::shared_ptr<int> token;
   std::string mode;
   std::vector<std::string>* names;
-  mutable std::vector<int> empty, grown[2] = {{1}, {2}};
-  mutable int calls = 0;
+  mutable std::vector<int> grown[2] = {{1}, {2}};
 
   void operator()(size_t i) const {
-    ++calls;
-    if (mode == "same") empty.resize(100 + i);
     if (mode == "different") grown[i].resize(100);
-    if (mode == "counter") (*names)[i] = std::string(200, 'y');
+    if (mode == "elsewhere") (*names)[i] = std::string(200, 'y');
   }
 };
 

@@ -1,4 +1,4 @@
-// One child, or each, may fill and empty a captured container whose destructor hands its size to the library.
+// A child may fill a captured container whose destructor hands its size to the library.
 
 #include <tine/tine.h>
 
@@ -22,11 +22,9 @@ struct Writer {
 
 template <class Room>
 void Check(Room make()) {
-  for (const size_t children : {1, 2}) {
-    for (const size_t size : {0, 3}) {
-      tine::parallel_for(children, [writer = Writer(make(), size)](size_t i) mutable { writer.size = i + 1; });
-      assert(std::exchange(flushed, "").size() == (children == 1 && size != 0 ? 1 : size));
-    }
+  for (const size_t size : {0, 3}) {
+    tine::parallel_for(2, [writer = Writer(make(), size)](size_t i) mutable { i == 1 && (writer.size = 2); });
+    assert(std::exchange(flushed, "").size() == 2);
   }
 }
 

@@ -26,8 +26,8 @@ int main() {
   tine::parallel_for(4, [shared, table = Table()](size_t i) { out[i] = table.At(i == 2 ? 50 : 0); });
   assert(out[2] == 51 && shared.use_count() == 1);
 
-  tine::parallel_for(4, [shared, counter = Counter()](size_t i) { out[i] = ++counter.calls; });
-  assert(out[3] == 1 && shared.use_count() == 1);
+  tine::parallel_for(4, [shared, counter = Counter()](size_t i) { out[i] = i == 2 ? ++counter.calls : counter.calls; });
+  assert(out[2] == 1 && out[3] == 0 && shared.use_count() == 1);
 
   // One that cannot be copied, changed by a grandchild.
   tine::parallel_for(4, [shared, owned = std::make_unique<int>(1)](size_t i) mutable {

@@ -7,9 +7,7 @@ inline int closings[4];
 
 struct Handle {
   explicit Handle(int number) : number(number) {}
-  Handle(Handle&& other) : events(other.events), number(other.number), owns(std::exchange(other.owns, false)) {
-    other.number = -1;
-  }
+  Handle(Handle&& other) : number(other.number), owns(std::exchange(other.owns, false)) { other.number = -1; }
   ~Handle() {
     if (owns && number >= 0) ++closings[number];
   }
@@ -24,9 +22,7 @@ struct Handle {
     owns = false;
     return number;
   }
-  int TakeEvents() { return std::exchange(events, 0); }
 
-  int events = 5;
   int number;
   bool owns = true;
 };

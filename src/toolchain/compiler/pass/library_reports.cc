@@ -128,15 +128,6 @@ void ReportRelocation(llvm::Function& function) {
   }
 }
 
-// As in `other.descriptor = -1`, or `std::swap(descriptor, other.descriptor)`.
-bool ResetsANumber(const llvm::Instruction& instruction) {
-  if (const auto* store = llvm::dyn_cast<llvm::StoreInst>(&instruction))
-    return llvm::isa<llvm::ConstantInt>(store->getValueOperand());
-  llvm::StringRef callee = CalleeOf(instruction);
-  return (callee.consume_front("_ZSt4swapI") || callee.consume_front("_ZSt8exchangeI")) &&
-         llvm::StringRef("bcahstijlmxy").contains(callee.front());
-}
-
 }  // namespace
 
 void Report(llvm::IRBuilder<>& builder, llvm::StringRef name, llvm::ArrayRef<llvm::Value*> arguments) {
@@ -154,15 +145,7 @@ void ReportMoves(llvm::Function& function) {
   const llvm::StringRef name = function.getName();
   if (function.isDeclaration() || !IsPointer(function, 0)) return;
   if (name.starts_with(kVector) || name.starts_with(kString)) return ReportGrowth(function);
-  if (name.starts_with(kRelocate) && !name.drop_front(kRelocate.size()).starts_with("P"))
-    return ReportRelocation(function);
-  if (name.starts_with("_ZNS") || function.arg_size() != 2 || !IsPointer(function, 1) ||
-      !HasAnyOf(name, {"C2EOS", "aSEOS"}))
-    return;
-  if (llvm::none_of(llvm::instructions(function), ResetsANumber)) return;
-  llvm::IRBuilder<> builder(&*function.getEntryBlock().getFirstNonPHIOrDbgOrAlloca());
-  Report(builder, "__tine_moved_from",
-         {function.getArg(1), builder.getInt64(function.getArg(1)->getDereferenceableBytes())});
+  if (name.starts_with(kRelocate) && !name.drop_front(kRelocate.size()).starts_with("P")) ReportRelocation(function);
 }
 
 void ReportLibraryUse(llvm::Function& function) {

@@ -15,7 +15,6 @@ void Report(llvm::IRBuilder<>& builder, llvm::StringRef name, llvm::ArrayRef<llv
 void ReportLibraryUse(llvm::Function& function);
 
 // Makes a vector or a string say that the buffer which it is about to free has moved to another: see guest/malloc.cc.
-// And makes a move of the program's that resets a number say what it moved from: see guest/closures.h.
 void ReportMoves(llvm::Function& function);
 
 }  // namespace tine

@@ -8,8 +8,6 @@
 
 #include <optional>
 
-#include "toolchain/compiler/pass/captures.h"
-
 namespace tine {
 namespace {
 
@@ -70,8 +68,7 @@ bool CallsNothing(const llvm::Loop& loop) {
   return llvm::all_of(loop.blocks(), [](const llvm::BasicBlock* block) {
     return llvm::none_of(*block, [](const llvm::Instruction& instruction) {
       const auto* call = dyn_cast<llvm::CallBase>(&instruction);
-      return call != nullptr && !llvm::isa<llvm::IntrinsicInst>(call) && !call->isInlineAsm() &&
-             !ReportsARelease(*call);
+      return call != nullptr && !llvm::isa<llvm::IntrinsicInst>(call) && !call->isInlineAsm();
     });
   });
 }

@@ -8,13 +8,11 @@
 #include <llvm/Support/CommandLine.h>
 
 #include "toolchain/compiler/pass/assembly.h"
-#include "toolchain/compiler/pass/captures.h"
 #include "toolchain/compiler/pass/copies.h"
 #include "toolchain/compiler/pass/facet_ids.h"
 #include "toolchain/compiler/pass/library_calls.h"
 #include "toolchain/compiler/pass/library_reports.h"
 #include "toolchain/compiler/pass/marks.h"
-#include "toolchain/compiler/pass/number_uses.h"
 #include "toolchain/compiler/pass/shared_definitions.h"
 #include "toolchain/compiler/pass/stream_buffers.h"
 #include "toolchain/compiler/pass/ticks.h"
@@ -47,16 +45,12 @@ struct PreparePass : llvm::PassInfoMixin<PreparePass> {
   static llvm::PreservedAnalyses run(llvm::Module& module, llvm::ModuleAnalysisManager& /*analyses*/) {
     if (with_marks) KeepLibraryCalls(module);
     NumberFacetsAtStart(module);
-    ExportUses(module);
-    const NumberUses numbers(module);
     for (llvm::Function& function : module) {
       NoteIndexTemplate(function);
       ExemptReferenceCounts(function);
       ReportStreamBufferUse(function);
       if (with_marks) ReportLibraryUse(function);
       ReportMoves(function);
-      ReportReleases(function);
-      ReportClosure(function, numbers);
     }
     return llvm::PreservedAnalyses::none();
   }

@@ -40,9 +40,6 @@ void __tine_library_used(const void* /*object*/) {}
 void __tine_moving_buffer(const void* /*buffer*/, std::size_t /*moved_bytes*/) {}
 void __tine_copied_to(const void* /*to*/, const void* /*from*/, std::size_t /*size_bytes*/) {}
 void __tine_copied(const void* /*from*/, std::size_t /*size_bytes*/) {}
-void __tine_released(const void* /*member*/, std::size_t /*size_bytes*/) {}
-void __tine_emptied(const void* /*optional*/, std::size_t /*value_bytes*/) {}
-void __tine_moved_from(const void* /*object*/, std::size_t /*size_bytes*/) {}
 
 // Not static, so the library's own cannot be watched.
 char* __tine_strtok_rest = nullptr;

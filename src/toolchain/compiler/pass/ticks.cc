@@ -17,7 +17,6 @@
 #include <llvm/Transforms/Utils/PromoteMemToReg.h>
 
 #include "abi/ticks.h"
-#include "toolchain/compiler/pass/captures.h"
 #include "toolchain/compiler/pass/loop_length.h"
 
 namespace tine {
@@ -107,7 +106,7 @@ using Functions = llvm::SmallPtrSet<const llvm::Function*, 4>;
 
 // Whether the call goes to code that this file cannot see, and that may call anything.
 bool IsOpaque(const llvm::CallBase& call, const llvm::TargetLibraryInfo& library) {
-  if (call.isInlineAsm() || llvm::isa<llvm::IntrinsicInst>(call) || ReportsARelease(call)) return false;
+  if (call.isInlineAsm() || llvm::isa<llvm::IntrinsicInst>(call)) return false;
   const llvm::Function* callee = call.getCalledFunction();
   if (callee == nullptr || callee->isInterposable()) return true;
   llvm::LibFunc known{};

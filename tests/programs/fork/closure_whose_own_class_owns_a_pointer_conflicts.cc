@@ -1,7 +1,7 @@
-// A pointer may own if a move resets it, or if a destructor can see it. Two children may not both take one.
+// Two children may not both take a pointer from the closure that they share.
 //
 // each: moved destroyed
-// failure: two children each took or replaced the same capture
+// conflict: task=0.1 other=0.0 symbol=heap
 
 #include <tine/tine.h>
 

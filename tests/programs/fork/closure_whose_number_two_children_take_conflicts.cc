@@ -1,7 +1,7 @@
 // Two children that take one capture would both own it, even if it has no pointer.
 //
 // each: assigned constructed deep
-// failure: two children each took or replaced the same capture
+// conflict: task=0.1 other=0.0 symbol=heap
 
 #include <tine/tine.h>
 

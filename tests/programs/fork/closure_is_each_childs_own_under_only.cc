@@ -1,5 +1,4 @@
-// Every child may change and clear what its closure holds, though a move resets it and the destructor may read anything.
-// The parent destroys the counters as they were.
+// Under only(...), every child may change and clear what its closure holds. The parent destroys it as it was.
 
 #include <tine/tine.h>
 
@@ -27,7 +26,6 @@ struct Cursor {
   int at = 0;
 };
 
-// Its room is within it, so nothing shows that `size` is no handle but that it is empty at zero.
 struct Writer {
   Writer() = default;
   Writer(Writer&& other) : size(std::exchange(other.size, 0)), is_open(std::exchange(other.is_open, false)) {}
@@ -63,23 +61,30 @@ Model::~Model() {
 }
 
 int main() {
-  tine::parallel_for(3, [model = Model()](size_t i) mutable {
-    model.cycles += i + 1;
-    model.name.clear(), model.label->clear(), model.value = 1, model.bits.clear();
-    model.hook = nullptr;
-    model.log.ignore(i + 1);
-    model.stack.size = i / 2;
-    model.cursor.at = i + 1;
-  });
-  tine::parallel_for(3, [model = Model()](size_t i) mutable {
-    model.cycles += i + 1;
-    model.name.clear(), model.label->clear(), model.bits.clear();
-    model.hook = nullptr;
-    model.stack.size = i / 2;
-    model.cursor.at = i + 1;
-  });
+  const tine::ForkOptions nothing = {.keep = tine::only()};
+  tine::parallel_for(
+      3,
+      [model = Model()](size_t i) mutable {
+        model.cycles += i + 1;
+        model.name.clear(), model.label->clear(), model.value = 1, model.bits.clear();
+        model.hook = nullptr;
+        model.log.ignore(i + 1);
+        model.stack.size = i / 2;
+        model.cursor.at = i + 1;
+      },
+      nothing);
+  tine::parallel_for(
+      3,
+      [model = Model()](size_t i) mutable {
+        model.cycles += i + 1;
+        model.name.clear(), model.label->clear(), model.bits.clear();
+        model.hook = nullptr;
+        model.stack.size = i / 2;
+        model.cursor.at = i + 1;
+      },
+      nothing);
   assert(cycles_at_the_end == 5);
-  tine::parallel_for(3, [writer = Writer()](size_t) mutable { writer.size = 0, writer.is_open = false; });
-  tine::parallel_for(3, [writer = Writer()](size_t i) mutable { writer.size += i + 1; });
+  tine::parallel_for(3, [writer = Writer()](size_t) mutable { writer.size = 0, writer.is_open = false; }, nothing);
+  tine::parallel_for(3, [writer = Writer()](size_t i) mutable { writer.size += i + 1; }, nothing);
   assert(Writer::flushed == 10);
 }

@@ -1,6 +1,6 @@
-// Two children each free another member of their closure, and both set a third. Neither's version can be destroyed.
+// Two children each free another member of their closure, and both set a third.
 //
-// failure: two children changed what their closure owns in ways that cannot be combined
+// conflict: task=0.1 other=0.0 symbol=heap
 
 #include <tine/tine.h>
 

@@ -1,6 +1,6 @@
 // Each would close the same handle.
 //
-// failure: two children each took or replaced the same capture
+// conflict: task=0.1 other=0.0 symbol=heap
 
 #include <tine/tine.h>
 #include <unistd.h>

@@ -1,7 +1,7 @@
 // Each child finds the closure as it was at the fork. If two take one capture from it, both would own that.
 //
 // each: unique vector string shared second_base swapped refilled moved_and_freed one_at_a_time const
-// failure: two children each took or replaced the same capture
+// conflict: task=0.1 other=0.0 symbol=heap
 
 #include <tine/tine.h>
 
@@ -18,7 +18,7 @@ struct Second {
 };
 struct Both : First, Second {};
 
-// The places outlive the test: a double free must not be what fails it.
+// The places outlive the test: a double free must not be what ends it.
 template <class T>
 void MoveOut(T owned) {
   T* const out = new T[2];

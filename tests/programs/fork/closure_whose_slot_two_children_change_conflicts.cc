@@ -1,7 +1,7 @@
-// A destructor looks something up by this handle. So two children may not both change it, even though it is 0 when empty.
+// Two children may not both change a handle in the closure that they share, whatever its destructor does.
 //
 // each: taken replaced listed pointer counted
-// failure: two children each took or replaced the same capture
+// conflict: task=0.1 other=0.0 symbol=heap
 
 #include <tine/tine.h>
 

@@ -1,3 +1,0 @@
-// A captured pointer owns nothing, so any number of children may change it.
-
-#include "walkers.h"
