@@ -13,6 +13,7 @@
 #include "toolchain/compiler/pass/library_calls.h"
 #include "toolchain/compiler/pass/library_reports.h"
 #include "toolchain/compiler/pass/marks.h"
+#include "toolchain/compiler/pass/reseeding.h"
 #include "toolchain/compiler/pass/shared_definitions.h"
 #include "toolchain/compiler/pass/stream_buffers.h"
 #include "toolchain/compiler/pass/ticks.h"
@@ -46,6 +47,7 @@ struct PreparePass : llvm::PassInfoMixin<PreparePass> {
     if (with_marks) KeepLibraryCalls(module);
     NumberFacetsAtStart(module);
     for (llvm::Function& function : module) {
+      ReportRandomness(function);
       NoteIndexTemplate(function);
       ExemptReferenceCounts(function);
       ReportStreamBufferUse(function);

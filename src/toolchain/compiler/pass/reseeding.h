@@ -1,0 +1,10 @@
+#pragma once
+
+#include <llvm/IR/Function.h>
+
+namespace tine {
+
+// Tells guest/reseeding.h of each seed, generator and random number of Verilator's. Must run before inlining.
+void ReportRandomness(llvm::Function& function);
+
+}  // namespace tine

@@ -1,0 +1,15 @@
+// Verilator's randSeed starts one generator afresh. But each process and each object has its own, UVM seeds those from
+// a number that it drew at boot, and $random(seed) has a variable. So tests that were forked from one boot would all
+// draw alike. No state is searched for: each number is mixed with the test's seed as it is drawn. The compiler's pass
+// makes the calls. See journal/reseeding.md.
+#pragma once
+
+#include <cstdint>
+
+namespace tine::guest {
+
+// From now on, every number that Verilator draws in this task and its descendants depends on `seed`. Fails the task if
+// the program has a Verilator whose draws cannot be seen.
+void Reseed(std::uint64_t seed);
+
+}  // namespace tine::guest
