@@ -139,9 +139,8 @@ fuzz-%:
 format:
 	@clang-format-19 -i $(SOURCES)
 
-lint: all
-	@clang-format-19 --dry-run -Werror $(SOURCES)
-	run-clang-tidy-19 -quiet -j $(JOBS) -p $(BUILD) '$(CURDIR)/src/.*\.cc'
+lint: all | test-packages
+	TINE_BUILD=$(BUILD) JOBS=$(JOBS) scripts/lint
 
 clean:
 	rm -rf build build-*
