@@ -47,6 +47,8 @@ enum class Call : std::uint64_t {
   kHasStored,   // An Array<Range> that its fork keeps. Returns 1 if it has stored there with marks, or merged such a
                 // store.
   kHasWritten,  // An Array<Range>, sorted and disjoint. Returns 1 if its parent would get a write there, of any kind.
+
+  kWarn,  // Warn.
 };
 
 inline constexpr std::uint64_t kMostStoredZeros = 256 * kMiB;
@@ -167,6 +169,13 @@ struct FileAccess {
   Buffer name;  // An output's lacks "/out/", and a scratch file's starts with "/". No empty, "." or ".." parts.
   std::uint64_t offset;
   Buffer data;
+};
+
+// For the result's warnings, which are in no hash. It keeps the first few different texts of each kind.
+struct Warn {
+  enum class Kind : std::uint8_t { kCall, kFile, kLast = kFile };
+  Buffer text;
+  Kind kind;
 };
 
 struct ReadLive {

@@ -31,8 +31,10 @@ void Leadership::SetPublisher(const LedRun::Publish* publish, const LedRun::Witn
 void Leadership::Publish(const Transcript& addition, Position& position) {
   const std::lock_guard lock(publish_mutex_);
   const Transcript fresh{Unpublished(addition.text, position.text, published_.text),
-                         Unpublished(addition.steps, position.steps, published_.steps)};
-  if (publish_ != nullptr && *publish_ && !(fresh.text.empty() && fresh.steps.empty())) (*publish_)(fresh);
+                         Unpublished(addition.steps, position.steps, published_.steps),
+                         Unpublished(addition.warnings, position.warnings, published_.warnings)};
+  const bool is_empty = fresh.text.empty() && fresh.steps.empty() && fresh.warnings.empty();
+  if (publish_ != nullptr && *publish_ && !is_empty) (*publish_)(fresh);
 }
 
 std::size_t Leadership::SkipPublishedText(std::size_t count, Position& position) {

@@ -13,6 +13,7 @@ class Leadership {
   struct Position {
     std::size_t text = 0;
     std::size_t steps = 0;
+    std::size_t warnings = 0;
     std::size_t events = 0;
   };
 

@@ -176,6 +176,9 @@ Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
     case kReadStdin:
       early_commits_.BeforeWaiting();
       return ReadStdin(TRY(guest_.Read<std::uint64_t>(arguments)));
+    case kWarn:
+      TRY(Warn(TRY(guest_.Read<abi::Warn>(arguments))));
+      return 0;
   }
   throw TaskFault{"the task made a call that its node does not know"};
 }
@@ -294,6 +297,12 @@ Result<> Attempt::WriteText(const abi::WriteText& write) {
   if (write.stream > abi::Stream::kLast) throw TaskFault{"the task wrote to a stream that does not exist"};
   TRY(guest_.ForEachPiece(write.text, [&](ByteView piece) { return transcriber_.AddOwnText(write.stream, piece); }));
   return transcriber_.Publish();
+}
+
+Result<> Attempt::Warn(const abi::Warn& warn) {
+  if (warn.kind > abi::Warn::Kind::kLast) throw TaskFault{"the task gave a kind of warning that does not exist"};
+  std::string text = TRY(guest_.ReadText({warn.text.address, std::min(warn.text.size, Warning::kMostBytes)}));
+  return transcriber_.AddWarning({id_, warn.kind, std::move(text)}) ? transcriber_.Publish() : Result<>();
 }
 
 Result<> Attempt::RouteText(const abi::RouteText& route) {

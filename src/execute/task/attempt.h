@@ -61,6 +61,7 @@ class Attempt {
   Result<> Discard(Range range);
   Result<> StoreZeros(Range range);
   Result<> WriteText(const abi::WriteText& write);
+  Result<> Warn(const abi::Warn& warn);
   Result<> RouteText(const abi::RouteText& route);
   Result<std::uint64_t> FindInput(Address arguments);
   Result<std::uint64_t> ListFiles(abi::Folder folder);

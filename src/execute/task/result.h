@@ -47,10 +47,23 @@ struct OutputFile {
   TINE_FIELDS(maker, contents)
 };
 
+// See abi::Warn.
+struct Warning {
+  static constexpr std::size_t kMostBytes = 512;
+  static constexpr std::ptrdiff_t kMostOfAKind = 16;
+
+  TaskId task;  // The first to give it.
+  abi::Warn::Kind kind = abi::Warn::Kind::kCall;
+  std::string text;
+  TINE_FIELDS(task, kind, text)
+  bool Valid() const { return text.size() <= kMostBytes; }
+};
+
 // What a task and the children that it joined have to show, in program order. It is kept whatever the outcome.
 struct Transcript {
   std::vector<TextPiece> text;
   std::vector<Step> steps;
+  std::vector<Warning> warnings;
   TINE_FIELDS(text, steps)
 };
 

@@ -54,6 +54,15 @@ Result<> Transcriber::AddChildText(const Transcript& child, OutFiles& files) {
 void Transcriber::AddChildSteps(const Transcript& child, Step join) {
   transcript_.steps.insert(transcript_.steps.end(), child.steps.begin(), child.steps.end());
   transcript_.steps.push_back(std::move(join));
+  for (const Warning& warning : child.warnings) AddWarning(warning);
+}
+
+bool Transcriber::AddWarning(const Warning& warning) {
+  std::vector<Warning>& all = transcript_.warnings;
+  const bool is_kept = std::ranges::count(all, warning.kind, &Warning::kind) < Warning::kMostOfAKind &&
+                       std::ranges::count(all, warning.text, &Warning::text) == 0;
+  if (is_kept) all.push_back(warning);
+  return is_kept;
 }
 
 Result<> Transcriber::Publish() {
@@ -63,7 +72,8 @@ Result<> Transcriber::Publish() {
     return std::vector(first, all.end());
   };
   TRY(host_.log().Commit());
-  Transcript addition{take_new(transcript_.text, published_pieces_), take_new(transcript_.steps, published_steps_)};
+  Transcript addition{take_new(transcript_.text, published_pieces_), take_new(transcript_.steps, published_steps_),
+                      take_new(transcript_.warnings, published_warnings_)};
   text_checksum_ = Chain(text_checksum_, addition.text);
   steps_checksum_ = Chain(steps_checksum_, addition.steps);
   host_.Publish(std::move(addition));

@@ -18,7 +18,10 @@ class Transcriber {
   // See abi::RouteText.
   void SetRoute(abi::Stream from, Route to) { routes_.insert_or_assign(from, std::move(to)); }
   Result<> AddChildText(const Transcript& child, OutFiles& files);
+  // With its warnings.
   void AddChildSteps(const Transcript& child, Step join);
+  // False if it is a repeat, or one too many.
+  bool AddWarning(const Warning& warning);
 
   // Does nothing, except in the root.
   Result<> Publish();
@@ -38,6 +41,7 @@ class Transcriber {
   std::size_t own_pieces_ = 0;
   std::size_t published_pieces_ = 0;
   std::size_t published_steps_ = 0;
+  std::size_t published_warnings_ = 0;
   Hash text_checksum_;
   Hash steps_checksum_;
 };

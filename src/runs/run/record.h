@@ -91,6 +91,7 @@ struct RunRecord {
   std::optional<Hash> output_hash;  // Only an answer has these two.
   std::optional<Hash> steps_hash;
   RunStats stats;
+  std::vector<Warning> warnings;
 
   TINE_FIELDS(status, exit_code, reason, conflict, cause, stdout_text, stderr_text, text_spans, steps, step_count,
               failed_step_count, files, output_hash, steps_hash, stats)

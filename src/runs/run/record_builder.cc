@@ -141,6 +141,7 @@ Result<> RecordBuilder::Add(const Transcript& addition, const TextVisitor& visit
     ++step_count_;
     failed_step_count_ += step.failure.has_value();
   }
+  warnings_.insert(warnings_.end(), addition.warnings.begin(), addition.warnings.end());
   return {};
 }
 
@@ -160,7 +161,8 @@ Result<RunRecord> RecordBuilder::SoFar(RunStatus status, std::string reason) con
   RunRecord record{.status = status,
                    .reason = std::move(reason),
                    .step_count = step_count_,
-                   .failed_step_count = failed_step_count_};
+                   .failed_step_count = failed_step_count_,
+                   .warnings = warnings_};
   FileWriter spans = text_spans_;
   if (open_span_.size > 0) TRY(spans.Append(Encode(open_span_)));
   record.text_spans = TRY(std::move(spans).Finish());

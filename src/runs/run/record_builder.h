@@ -37,6 +37,7 @@ class RecordBuilder {
   std::uint64_t step_count_ = 0;
   std::uint64_t failed_step_count_ = 0;
   Hash steps_chain_;
+  std::vector<Warning> warnings_;
 };
 
 }  // namespace tine

@@ -29,6 +29,11 @@ abi::Array<std::ranges::range_value_t<Elements>> ArrayOf(const Elements& element
   return {AddressOf(std::ranges::data(elements)), std::ranges::size(elements)};
 }
 
+// Adds a line to the result's warnings. Repeats are dropped, and no kind can crowd out another.
+inline void Warn(std::string_view text, abi::Warn::Kind kind = abi::Warn::Kind::kCall) {
+  CallNode(Call::kWarn, abi::Warn{ArrayOf(text), kind});
+}
+
 inline void TakeAnswer(void* into, std::uint64_t size_bytes) {
   if (size_bytes != 0) CallNode(Call::kTakeAnswer, abi::Buffer{AddressOf(into), size_bytes});
 }

@@ -118,6 +118,9 @@ Result<ExitCode> Deliver(RunService& service, const std::string& cluster, const 
   const RunRecord& record = manifest.record;
   const std::shared_ptr<BlobSource> blobs = TRY(service.OpenBlobs(manifest));
   TRY(console.PrintRestOfJobText(record, *blobs));
+  for (const Warning& warning : record.warnings) {
+    console.Say(fmt::format("tine: warning: task {}: {}", warning.task.ToString(), OneLine(warning.text)));
+  }
   const bool went_wrong = IsAnswer(record.status) && record.status != RunStatus::kOk;
   if (went_wrong) console.Say(DescribeCause(record));
   // Before the search for the cause, so that whoever waits for them need not wait longer.

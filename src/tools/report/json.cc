@@ -47,6 +47,10 @@ Json ResultJson(const Manifest& manifest) {
   const bool is_answer = IsAnswer(record.status);
   Json replicas = Json::array();
   for (const NodeId node : manifest.replicas) replicas.push_back(ToString(node));
+  Json warnings = Json::array();
+  for (const Warning& warning : record.warnings) {
+    warnings.push_back({{"task", warning.task.ToString()}, {"text", warning.text}});
+  }
   return {{"run", ToString(manifest.id)},
           {"name", manifest.spec.name},
           {"seed", manifest.spec.job.seed},
@@ -58,6 +62,7 @@ Json ResultJson(const Manifest& manifest) {
           {"conflict", record.conflict ? ConflictJson(*record.conflict) : Json()},
           {"failure", record.status == RunStatus::kFailed ? Json{{"task", "0"}, {"reason", record.reason}} : Json()},
           {"reason", is_answer ? Json() : Json(record.reason)},
+          {"warnings", warnings},
           {"acknowledged", manifest.acknowledged},
           {"replicas", replicas},
           {"stats",
