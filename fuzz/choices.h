@@ -88,6 +88,9 @@ class Choices {
   }
   void Fill(HasFields auto& value) {
     std::apply([&](auto&... fields) { (this->Fill(fields), ...); }, value.Fields());
+    if constexpr (requires { value.AddedFields(); }) {
+      if (OneIn(2)) std::apply([&](auto&... fields) { (this->Fill(fields), ...); }, value.AddedFields());
+    }
   }
 
   FuzzedDataProvider input_;

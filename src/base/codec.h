@@ -5,6 +5,9 @@
 //   optional, shared_ptr     0, or 1 and the value     variant     index, then the value
 //   array, pair              the elements              struct      its TINE_FIELDS, in order
 //
+// An outermost struct is preceded by the TINE_ADDED_FIELDS that are set in it, or in any struct within it, if there are
+// any. docs/formats/encoding.md has their layout.
+//
 // Decoding never trusts its input. An enum with a `kLast` is checked against it, and a struct with `bool Valid() const`
 // is asked. Whoever stores or sends an encoding puts a version in front of it.
 #pragma once
@@ -21,6 +24,7 @@
 #include <variant>
 
 #include "base/bytes.h"
+#include "base/check.h"
 #include "base/error.h"
 #include "base/fields.h"
 
@@ -29,8 +33,35 @@ namespace tine {
 template <class T>
 concept HasFields = requires(const T& value) { value.Fields(); };
 
+template <class T>
+concept HasAddedFields = requires(const T& value) { value.AddedFields(); };
+
+// Begins the added fields. It is zero in two bytes, which is not the shortest form of any number.
+inline constexpr std::array<std::uint8_t, 2> kAddedFieldsMark = {0x80, 0};
+
+// Such a value may begin like that mark. So a struct that does is never the outermost, though its fields may be.
+template <class T>
+inline constexpr bool kBeginsWithRawBytes = false;
+template <std::size_t N>
+inline constexpr bool kBeginsWithRawBytes<std::array<std::uint8_t, N>> = true;
+template <class First, class Second>
+inline constexpr bool kBeginsWithRawBytes<std::pair<First, Second>> = kBeginsWithRawBytes<std::remove_cv_t<First>>;
+template <class First, class... Rest>
+inline constexpr bool kBeginsWithRawBytes<std::tuple<const First&, Rest...>> = kBeginsWithRawBytes<First>;
+template <HasFields T>
+inline constexpr bool kBeginsWithRawBytes<T> = kBeginsWithRawBytes<decltype(std::declval<const T&>().Fields())>;
+
+template <HasAddedFields T>
+auto DefaultAddedFields() {
+  static const T* const defaults = new T{};  // Never destroyed: other threads may be encoding at exit.
+  return defaults->AddedFields();
+}
+
 class Encoder {
  public:
+  enum class Which : std::uint8_t { kAll, kFixed };
+  explicit Encoder(Which fields = Which::kAll) : fields_(fields) {}
+
   std::size_t size_bytes() const { return out_.size(); }
   void Reserve(std::size_t size_bytes) { out_.reserve(size_bytes); }
   Bytes Take() && { return std::move(out_); }
@@ -90,11 +121,61 @@ class Encoder {
     Put(value.index());
     std::visit([&](const auto& alternative) { this->Put(alternative); }, value);
   }
-  void Put(const HasFields auto& value) {
-    std::apply([&](const auto&... fields) { (this->Put(fields), ...); }, value.Fields());
+  template <HasFields T>
+  void Put(const T& value) {
+    if constexpr (kBeginsWithRawBytes<T>) {
+      // Put such a struct inside another, or put another field first.
+      if constexpr (HasAddedFields<T>) CHECK(in_struct_ || fields_ == Which::kFixed);
+      PutStruct(value);
+    } else {
+      const std::size_t start = out_.size();
+      const bool is_outermost = !std::exchange(in_struct_, true);
+      if (is_outermost) structs_passed_ = 0;
+      PutStruct(value);
+      if (!is_outermost) return;
+      in_struct_ = false;
+      if (!added_.empty()) InsertAddedFields(start);
+    }
   }
 
  private:
+  template <class T>
+  void PutStruct(const T& value) {
+    ++structs_passed_;
+    if constexpr (HasAddedFields<T>) {
+      if (fields_ == Which::kAll) NoteAddedFields(value);
+    }
+    std::apply([&](const auto&... fields) { (this->Put(fields), ...); }, value.Fields());
+  }
+  template <class T>
+  void NoteAddedFields(const T& value) {
+    Encoder own;
+    [&]<std::size_t... I>(std::index_sequence<I...>) {
+      (own.PutUnlessDefault(I, std::get<I>(value.AddedFields()), std::get<I>(DefaultAddedFields<T>())), ...);
+    }(std::make_index_sequence<std::tuple_size_v<decltype(value.AddedFields())>>());
+    Append(own.out_, value.unknown_fields.bytes());
+    if (!own.out_.empty()) NoteStruct(own.out_);
+  }
+  template <class T>
+  void PutUnlessDefault(std::size_t number, const T& field, const T& by_default) {
+    if constexpr (std::is_integral_v<T> || std::is_enum_v<T>) {
+      if (field == by_default) return;
+    } else if constexpr (std::ranges::sized_range<T>) {
+      if (std::ranges::empty(field) && std::ranges::empty(by_default)) return;
+    } else if constexpr (requires { field.has_value(); }) {
+      if (!field && !by_default) return;
+    }
+    Encoder set;
+    Encoder unset;
+    set.Put(field);
+    unset.Put(by_default);
+    if (set.out_ == unset.out_) return;
+    Put(number);
+    Put(set.out_);
+  }
+  void NoteStruct(ByteView added_fields);
+  void InsertAddedFields(std::size_t at);
+
   void PutCounted(const auto& values) {
     Put(values.size());
     for (const auto& value : values) Put(value);
@@ -104,7 +185,11 @@ class Encoder {
     if (value) Put(*value);
   }
 
+  Which fields_;
   Bytes out_;
+  bool in_struct_ = false;
+  Bytes added_;                     // Of the outermost struct, so far.
+  std::size_t structs_passed_ = 0;  // Since the last one that is in `added_`.
 };
 
 // Each Get returns false if the input is malformed.
@@ -113,6 +198,7 @@ class Decoder {
   // An element of one byte may take a hundred in memory. `element_bytes` is how much all of them together may take.
   explicit Decoder(ByteView in, std::size_t element_bytes = SIZE_MAX) : in_(in), element_bytes_(element_bytes) {}
   bool done() const { return in_.empty(); }
+  ByteView rest() const { return in_; }
 
   template <std::unsigned_integral T>
   bool Get(T& number) {
@@ -214,13 +300,60 @@ class Decoder {
       return ((index == I && Get(value.template emplace<I>())) || ...);
     }(std::index_sequence_for<Ts...>());
   }
-  bool Get(HasFields auto& value) {
+  template <HasFields T>
+  bool Get(T& value) {
+    if (kBeginsWithRawBytes<T> || in_struct_) return GetStruct(value);
+    structs_to_added_ = kNever;
+    if (AtAddedFields() && !BeginAddedFields()) return false;
+    in_struct_ = true;
+    const bool got = GetStruct(value);
+    in_struct_ = false;
+    return std::exchange(structs_to_added_, kNever) == kNever && got;
+  }
+
+  // For a reader that takes the next struct's fixed fields one by one. The bytes passed over; none if malformed.
+  ByteView SkipAddedFields();
+
+ private:
+  static constexpr std::size_t kNever = SIZE_MAX;
+
+  template <class T>
+  bool GetStruct(T& value) {
+    ByteView added;
+    if (structs_to_added_ != kNever && !PassStruct(added)) return false;
+    if constexpr (HasAddedFields<T>) {
+      if (!GetAddedFields(added, value)) return false;
+    }
     if (!std::apply([&](auto&... fields) { return (this->Get(fields) && ...); }, value.Fields())) return false;
     if constexpr (requires { value.Valid(); }) return value.Valid();
     return true;
   }
+  template <class T>
+  bool GetAddedFields(ByteView added, T& value) {
+    value.AddedFields() = DefaultAddedFields<T>();
+    const bool got = [&]<std::size_t... I>(std::index_sequence<I...>) {
+      return (GetIfNext(added, I, std::get<I>(value.AddedFields())) && ...);
+    }(std::make_index_sequence<std::tuple_size_v<decltype(value.AddedFields())>>());
+    value.unknown_fields = UnknownFields(added);
+    return got;
+  }
+  bool GetIfNext(ByteView& added, std::size_t wanted, auto& field) {
+    Decoder fields(added);
+    std::size_t number = 0;
+    ByteView bytes;
+    if (!fields.Get(number) || number != wanted || !fields.Get(bytes)) return true;
+    added = fields.in_;
+    Decoder one(bytes, element_bytes_);
+    return one.Get(field) && one.done() && (element_bytes_ = one.element_bytes_, true);
+  }
+  bool AtAddedFields() const {
+    return in_.size() > 1 && in_[0] == kAddedFieldsMark[0] && in_[1] == kAddedFieldsMark[1];
+  }
+  bool BeginAddedFields();
+  // Gives the added fields of the struct that begins here, which are well formed, if it has any.
+  bool PassStruct(ByteView& added);
+  bool FindNextStruct();
 
- private:
   // Every element takes at least a byte, so no count can exceed what was sent.
   bool GetCount(std::size_t& count) { return Get(count) && count <= in_.size(); }
   bool Afford(std::size_t bytes) { return bytes <= element_bytes_ && (element_bytes_ -= bytes, true); }
@@ -228,10 +361,20 @@ class Decoder {
 
   ByteView in_;
   std::size_t element_bytes_;
+  bool in_struct_ = false;
+  ByteView added_;  // What is left of the outermost struct's.
+  std::size_t structs_to_added_ = kNever;
 };
 
 Bytes Encode(const auto&... values) {
   Encoder encoder;
+  (encoder.Put(values), ...);
+  return std::move(encoder).Take();
+}
+
+// Without added fields, so that every release gives the same bytes. It decodes as if they had their defaults.
+Bytes EncodeFixed(const auto&... values) {
+  Encoder encoder(Encoder::Which::kFixed);
   (encoder.Put(values), ...);
   return std::move(encoder).Take();
 }

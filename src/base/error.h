@@ -21,11 +21,15 @@ enum class ErrorKind : std::uint8_t {
   kLast = kAbort,
 };
 
+enum class ErrorCode : std::uint16_t;  // See base/error_code.h.
+
 // A fault in the world. It can delay or abort a job, and never changes its answer.
 struct Error {
   ErrorKind kind = ErrorKind::kUnavailable;
   std::string message;  // One line: what happened, where, and what to do.
+  ErrorCode code{};     // For code to go by, where the kind does not say enough. The message is only for people.
   TINE_FIELDS(kind, message)
+  TINE_ADDED_FIELDS(code)
 };
 
 template <class T = void>
@@ -34,6 +38,12 @@ using Result = std::expected<T, Error>;
 template <class... Args>
 [[nodiscard]] std::unexpected<Error> Fail(ErrorKind kind, fmt::format_string<Args...> format, Args&&... args) {
   return std::unexpected(Error{kind, fmt::format(format, std::forward<Args>(args)...)});
+}
+
+template <class... Args>
+[[nodiscard]] std::unexpected<Error> Fail(ErrorKind kind, ErrorCode code, fmt::format_string<Args...> format,
+                                          Args&&... args) {
+  return std::unexpected(Error{kind, fmt::format(format, std::forward<Args>(args)...), code});
 }
 
 // "`what`: " followed by the text of errno.

@@ -1,8 +1,46 @@
+// How a struct tells base/codec.h about its members. docs/formats/encoding.md has the rules for changing them.
 #pragma once
 
+#include <memory>
 #include <tuple>
 
-// Lists the members of a struct that base/codec.h encodes, in their order in the encoding.
+#include "base/bytes.h"
+
+// Lists a struct's fixed fields, in their order in the encoding. Once a release has stored, sent or hashed the struct,
+// this list never changes.
 #define TINE_FIELDS(...)                          \
   auto Fields() { return std::tie(__VA_ARGS__); } \
   auto Fields() const { return std::tie(__VA_ARGS__); }
+
+// Lists the fields that it has gained since. Only append to this list, and never change a default: a field that has its
+// default is left out of the encoding. They are in no hash but HashWithAddedFields.
+//
+// It also declares a member that keeps whatever a later release has added, so it goes after the others. A record that
+// nodes rewrite has it even while the list is empty.
+#define TINE_ADDED_FIELDS(...)                               \
+  auto AddedFields() { return std::tie(__VA_ARGS__); }       \
+  auto AddedFields() const { return std::tie(__VA_ARGS__); } \
+  ::tine::UnknownFields unknown_fields = {};
+
+namespace tine {
+
+// Added fields that this build does not know, as they were encoded. There are seldom any, so it is only a pointer.
+class UnknownFields {
+ public:
+  UnknownFields() = default;
+  explicit UnknownFields(ByteView bytes) : bytes_(bytes.empty() ? nullptr : std::make_unique<Bytes>(ToBytes(bytes))) {}
+  UnknownFields(const UnknownFields& other) : UnknownFields(other.bytes()) {}
+  UnknownFields(UnknownFields&&) = default;
+  UnknownFields& operator=(const UnknownFields& other) { return *this = UnknownFields(other); }
+  UnknownFields& operator=(UnknownFields&&) = default;
+  ~UnknownFields() = default;
+
+  ByteView bytes() const { return bytes_ ? ByteView(*bytes_) : ByteView(); }
+  bool operator==(const UnknownFields& other) const { return AsText(bytes()) == AsText(other.bytes()); }
+  auto operator<=>(const UnknownFields& other) const { return AsText(bytes()) <=> AsText(other.bytes()); }
+
+ private:
+  std::unique_ptr<Bytes> bytes_;
+};
+
+}  // namespace tine

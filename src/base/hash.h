@@ -24,8 +24,13 @@ struct Hash {
 
 Hash HashBytes(ByteView bytes);
 
-// The hash of the values' encoding. `purpose` keeps hashes of different things apart.
+// The hash of the values' fixed fields, on which all releases agree. `purpose` keeps hashes of different things apart.
 Hash HashValues(std::string_view purpose, const auto&... values) {
+  return HashBytes(EncodeFixed(AsBytes(purpose), values...));
+}
+
+// The same, unless an added field is set. For a checksum, which must cover all that is stored or sent.
+Hash HashWithAddedFields(std::string_view purpose, const auto&... values) {
   return HashBytes(Encode(AsBytes(purpose), values...));
 }
 

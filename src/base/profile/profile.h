@@ -36,6 +36,7 @@ struct Profile {
   Usage usage;
   std::optional<CriticalPath> path;  // The root's, if it has ended.
   TINE_FIELDS(usage, path)
+  TINE_ADDED_FIELDS()
 };
 
 }  // namespace tine

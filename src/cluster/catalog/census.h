@@ -25,6 +25,7 @@ struct Census {
   std::uint32_t most_away = 2;   // So many of the others are no quorum there, whatever seats it had.
   std::uint32_t informed = 0;    // How many that rejoined would know if it had only three voters. It takes three.
   TINE_FIELDS(era, unheard, listed, lost, has_removed_unheard, home, seated, rejoined, most_away, informed)
+  TINE_ADDED_FIELDS()
   bool operator==(const Census&) const = default;
 
   // Lists the nodes that it did not know of, and gives up on those that have been removed.

@@ -32,6 +32,7 @@ struct LogAppend {
   Hash head;
   std::vector<LogEntry> entries;
   TINE_FIELDS(task, head, entries)
+  TINE_ADDED_FIELDS()
 };
 
 // Adds the frame of an encoded LogAppend to `stream`, which begins at `start`.

@@ -102,12 +102,12 @@ void RunEntry::EndWithoutResults(RunStatus final_status, std::string why) {
 }
 
 StoredEntry StoredEntry::Checked(RunEntry entry, etcd::Revision revision) {
-  const Hash checksum = HashValues("stored entry", entry, revision);
+  const Hash checksum = HashWithAddedFields("stored entry", entry, revision);
   return {std::move(entry), revision, checksum};
 }
 
 bool StoredEntry::IsDamaged() const {
-  return !checksum.empty() && checksum != HashValues("stored entry", entry, revision);
+  return !checksum.empty() && checksum != HashWithAddedFields("stored entry", entry, revision);
 }
 
 Bytes EncodeEntry(const RunEntry& entry) { return Encode(kFormatVersion, entry); }

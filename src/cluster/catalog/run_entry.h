@@ -38,6 +38,7 @@ struct Part {
   std::vector<Member> holders;
   std::uint64_t named_bytes = 0;  // Of its other files. It only sizes batches and time limits.
   TINE_FIELDS(file, role, holders, named_bytes)
+  TINE_ADDED_FIELDS()
   bool operator==(const Part&) const = default;
 
   // With no holders yet. `file` holds a SavedResults.
@@ -56,6 +57,7 @@ struct SavedResults {
   RunRecord record;
   FileRef input_log;  // Empty if the run was given its log.
   TINE_FIELDS(record, input_log)
+  TINE_ADDED_FIELDS()
 
   static Result<SavedResults> Load(BlobSource& source, const FileRef& file);
   Result<FileRef> Save(BlobSink& sink) const;
@@ -73,6 +75,7 @@ struct LogPlace {
   LogGeneration generation;
   std::vector<Member> replicas;
   TINE_FIELDS(generation, replicas)
+  TINE_ADDED_FIELDS()
 };
 
 // A trail stays on the lead that wrote it. It is never copied, repaired or waited for.
@@ -80,6 +83,7 @@ struct TrailPlace {
   Trail files;
   NodeId node{};
   TINE_FIELDS(files, node)
+  TINE_ADDED_FIELDS()
 };
 
 // A run in the bin is hidden from users, and otherwise looked after like any other.
@@ -88,6 +92,7 @@ struct Binning {
   bool expired = false;              // Or else somebody removed it.
   bool is_timed = true;              // Or else too few clocks agreed on `time` for a purge to rest on it.
   TINE_FIELDS(time, expired, is_timed)
+  TINE_ADDED_FIELDS()
 };
 
 struct RunEntry {
@@ -117,6 +122,7 @@ struct RunEntry {
   bool has_lost_part = false;  // Repair has heard from all who might have some part of its answer that they lack it.
   TINE_FIELDS(id, version, stage, spec, parts, lead, epoch, handovers, cancelled, start_time, end_time, log, status,
               reason, gist, trail, excerpt, binned, restore_time, shown_appends, has_lost_part)
+  TINE_ADDED_FIELDS()
 
   // In which it was submitted, or last put back. A version of an earlier era may repeat one that etcd has forgotten, so
   // a holder puts the run back before it lets go of anything.

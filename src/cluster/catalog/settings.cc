@@ -26,14 +26,15 @@ struct Copy {
   etcd::Era era{};                            // The latest in which etcd was given what it lacked of these.
   std::map<std::string, std::string> values;  // By key.
   TINE_FIELDS(era, values)
+  TINE_ADDED_FIELDS()
 };
 
 struct Sealed {
   std::uint8_t version = kVersion;
   Copy copy;
-  Hash checksum = HashValues("settings", copy);
+  Hash checksum = HashWithAddedFields("settings", copy);
   TINE_FIELDS(version, copy, checksum)
-  bool Valid() const { return version == kVersion && checksum == HashValues("settings", copy); }
+  bool Valid() const { return version == kVersion && checksum == HashWithAddedFields("settings", copy); }
 };
 
 // One that cannot be read is as lost as on an emptied disk.

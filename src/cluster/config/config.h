@@ -72,6 +72,7 @@ struct ClusterConfig {
   // moved.
   std::optional<etcd::SiteEtcd> site_etcd;
   TINE_FIELDS(id, nodes, etcd, lease, inactive, retention, generation)
+  TINE_ADDED_FIELDS()
   bool Valid() const;
   bool operator==(const ClusterConfig&) const = default;
 

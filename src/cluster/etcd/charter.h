@@ -44,6 +44,7 @@ struct Charter {
   Revision revision = 0;          // The latest that it is known to have applied. 0: it has not voted with this log.
   bool lacks_two_voters = false;  // Two seats have no vote, or are about to lose it. Saved before that is so.
   TINE_FIELDS(phase, nonce, lineage, stamps, revision, lacks_two_voters)
+  TINE_ADDED_FIELDS()
   bool operator==(const Charter&) const = default;
 
   static Charter Empty(std::size_t members, std::uint64_t nonce);

@@ -34,18 +34,18 @@ bool Writes(const std::vector<Operation>& operations) {
 }
 
 template <class T>
-std::string Seal(const T& value) {
-  return std::string(AsText(Encode(kVersion, value, HashValues("era", value))));
-}
-
-template <class T>
 struct Sealed {
   std::uint8_t version = 0;
   T value;
   Hash checksum;
   TINE_FIELDS(version, value, checksum)
-  bool Valid() const { return version == kVersion && checksum == HashValues("era", value); }
+  bool Valid() const { return version == kVersion && checksum == HashWithAddedFields("era", value); }
 };
+
+template <class T>
+std::string Seal(const T& value) {
+  return std::string(AsText(Encode(Sealed<T>{kVersion, value, HashWithAddedFields("era", value)})));
+}
 
 template <class T>
 std::optional<T> Unseal(const std::optional<Entry>& found) {

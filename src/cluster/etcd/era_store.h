@@ -59,6 +59,7 @@ class EraStore final : public KeyValueStore {
     bool first = false;
     std::uint64_t nonce = 0;  // Tells apart two eras that were given one number, by clocks that were behind.
     TINE_FIELDS(era, cluster, first, nonce)
+    TINE_ADDED_FIELDS()
   };
   // In the file.
   struct Memory {
@@ -66,6 +67,7 @@ class EraStore final : public KeyValueStore {
     Revision last_write = 0;  // Through an EraStore. Other writes, as of a site's own, must not hide a step back.
     std::uint64_t nonce = 0;  // 0 if it knows only the era's number.
     TINE_FIELDS(era, last_write, nonce)
+    TINE_ADDED_FIELDS()
     bool operator==(const Memory&) const = default;
   };
   struct Known {

@@ -51,9 +51,9 @@ constexpr std::size_t kSeatsWithoutWitnesses = 5;
 struct Sealed {
   std::uint8_t version = kVersion;
   Charter charter;
-  Hash checksum = HashValues("charter", charter);
+  Hash checksum = HashWithAddedFields("charter", charter);
   TINE_FIELDS(version, charter, checksum)
-  bool Valid() const { return version == kVersion && checksum == HashValues("charter", charter); }
+  bool Valid() const { return version == kVersion && checksum == HashWithAddedFields("charter", charter); }
 };
 
 // It may be passed on by another member, so that all can be heard across a link that is cut.
@@ -65,9 +65,9 @@ struct Announcement {
   bool voting = false;
   std::optional<std::vector<NodeId>> asks;  // For the receiver's in return, and for the latest that it has of these.
   bool is_turned_away = false;              // Its etcd cannot join, since some member's list of members is stale.
-  Hash checksum = HashValues("announcement", author, report, life, voting);
+  Hash checksum = HashWithAddedFields("announcement", author, report, life, voting);
   TINE_FIELDS(author, sealed, report, life, voting, asks, is_turned_away, checksum)
-  bool Valid() const { return checksum == HashValues("announcement", author, report, life, voting); }
+  bool Valid() const { return checksum == HashWithAddedFields("announcement", author, report, life, voting); }
 };
 
 bool MayBeLearner(const Charter& charter, std::size_t seat) {

@@ -32,6 +32,7 @@ struct LogReport {
   bool dependable = true;
   bool has_voted = false;  // Since it was cleared. So it has had every commit, whatever its disk was like before.
   TINE_FIELDS(lives, log, cleared, dependable, has_voted)
+  TINE_ADDED_FIELDS()
 };
 
 constexpr std::size_t QuorumOf(std::size_t members) { return members / 2 + 1; }

@@ -9,42 +9,59 @@ using Packed = std::variant<TaskResult, FileRef>;
 constexpr std::size_t kInlineAlternative = 0;
 
 // It may have passed through several nodes since it was made, and waited long for its join.
-bool IsIntact(const schedule::Answer& answer) { return schedule::FingerprintOf(*answer.bytes) == answer.fingerprint; }
+bool IsIntact(const schedule::Answer& answer) {
+  return schedule::FingerprintOf(*answer.bytes) == answer.fingerprint &&
+         (!answer.added || schedule::FingerprintOf(*answer.added) == answer.added_fingerprint);
+}
 
-Result<TaskResult> Unpack(ByteView bytes, const TaskId& task, BlobSource& source) {
-  Packed packed = TRY(Decode<Packed>(bytes, "task result"));
-  if (auto* result = std::get_if<TaskResult>(&packed)) return std::move(*result);
-  return Unpack(TRY(FileReader(source, std::get<FileRef>(packed), task).ReadAll()), task, source);
+// Nothing, if `packed` holds the result itself.
+std::optional<FileRef> FileIn(ByteView packed) {
+  Decoder decoder(packed);
+  std::size_t alternative = kInlineAlternative;
+  FileRef file;
+  const bool is_file = decoder.Get(alternative) && alternative != kInlineAlternative && decoder.Get(file);
+  return is_file ? std::optional(file) : std::nullopt;
+}
+
+Result<TaskResult> UnpackInline(ByteView packed, const schedule::Answer& answer) {
+  if (packed.empty() || packed[0] != kInlineAlternative) return Fail(ErrorKind::kBadInput, "malformed task result");
+  if (!answer.added) return Decode<TaskResult>(packed.subspan(1), "task result");
+  Bytes whole = *answer.added;
+  Append(whole, packed.subspan(1));
+  return Decode<TaskResult>(whole, "task result");
 }
 
 }  // namespace
 
 Result<schedule::Answer> PackResult(const TaskResult& result, const TaskId& task, BlobSink& sink) {
+  schedule::Answer answer{.needs_heap = result.outcome == Outcome::kNeedsHeap};
   Bytes bytes = Encode(kInlineAlternative, result);
-  const bool needs_heap = result.outcome == Outcome::kNeedsHeap;
+  // They stay out of the file too, since any attempt must be able to make that again.
+  if (const ByteView added = Decoder(ByteView(bytes).subspan(1)).SkipAddedFields(); !added.empty()) {
+    answer.added = std::make_shared<const Bytes>(ToBytes(added));
+    answer.added_fingerprint = schedule::FingerprintOf(added);
+    bytes.erase(bytes.begin() + 1, bytes.begin() + 1 + std::ssize(added));
+  }
   // The root's result never travels, and only a task that has ended can be run again for its blobs.
-  if (bytes.size() > kLargestInline && !task.is_root() && !needs_heap) {
+  if (bytes.size() > kLargestInline && !task.is_root() && !answer.needs_heap) {
     bytes = Encode(Packed(TRY(WriteFile(sink, bytes))));
   }
-  const schedule::Fingerprint fingerprint = schedule::FingerprintOf(bytes);
-  return schedule::Answer{std::make_shared<const Bytes>(std::move(bytes)), fingerprint, needs_heap};
+  answer.fingerprint = schedule::FingerprintOf(bytes);
+  answer.bytes = std::make_shared<const Bytes>(std::move(bytes));
+  return answer;
 }
 
 std::uint64_t UnpackedBytes(const schedule::Ending& ending) {
   const auto* answer = std::get_if<schedule::Answer>(&ending);
   if (answer == nullptr) return 0;
-  Decoder decoder(*answer->bytes);
-  std::size_t alternative = kInlineAlternative;
-  FileRef file;
-  const bool is_file = decoder.Get(alternative) && alternative != kInlineAlternative && decoder.Get(file);
-  return is_file ? file.size : answer->bytes->size();
+  const std::optional<FileRef> file = FileIn(*answer->bytes);
+  return answer->size_bytes() + (file ? file->size - answer->bytes->size() : 0);
 }
 
 std::optional<TaskResult> UnpackIfInline(const schedule::Answer& answer) {
-  if (!IsIntact(answer)) return std::nullopt;
-  Result<Packed> packed = Decode<Packed>(*answer.bytes, "task result");
-  if (!packed || packed->index() != kInlineAlternative) return std::nullopt;
-  return std::get<TaskResult>(*std::move(packed));
+  if (!IsIntact(answer) || FileIn(*answer.bytes)) return std::nullopt;
+  Result<TaskResult> result = UnpackInline(*answer.bytes, answer);
+  return result ? std::optional(*std::move(result)) : std::nullopt;
 }
 
 Result<TaskResult> UnpackResult(const schedule::Ending& ending, const TaskId& task, BlobSource& source) {
@@ -54,7 +71,9 @@ Result<TaskResult> UnpackResult(const schedule::Ending& ending, const TaskId& ta
     return Fail(ErrorKind::kAbort, "the result of task {} was damaged in a node's memory; run the job again",
                 task.ToString());
   }
-  return Unpack(*answer.bytes, task, source);
+  const std::optional<FileRef> file = FileIn(*answer.bytes);
+  if (!file) return UnpackInline(*answer.bytes, answer);
+  return UnpackInline(TRY(FileReader(source, *file, task).ReadAll()), answer);
 }
 
 }  // namespace tine::engine

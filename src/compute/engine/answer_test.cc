@@ -43,5 +43,22 @@ TEST(Answer, ResultsThatDifferHaveDifferentFingerprints) {
   EXPECT_NE(PackResult(result, kChild, maker)->fingerprint, first);
 }
 
+TEST(Answer, AddedFieldsTravelBesideTheFingerprint) {
+  for (const std::size_t size : {std::size_t{3}, 3 * kMaxBlobBytes}) {
+    MemoryBlobs blobs;
+    TaskResult result{.message = Bytes(size, 7)};
+    const schedule::Fingerprint plain = PackResult(result, kChild, blobs)->fingerprint;
+    result.unknown_fields = UnknownFields(Encode(1000U, std::string("of a later release")));
+    auto answer = Decode<schedule::Answer>(Encode(PackResult(result, kChild, blobs).value()), "answer").value();
+    EXPECT_EQ(answer.fingerprint, plain);
+    EXPECT_EQ(Encode(UnpackResult(answer, kChild, blobs).value()), Encode(result));
+
+    Bytes damaged = *answer.added;
+    damaged.back() ^= 1;
+    answer.added = std::make_shared<const Bytes>(damaged);
+    EXPECT_FALSE(UnpackResult(answer, kChild, blobs));
+  }
+}
+
 }  // namespace
 }  // namespace tine::engine

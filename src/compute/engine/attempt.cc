@@ -210,7 +210,7 @@ std::optional<Siblings> Attempt::LookAhead(const Join& join) {
     if (!result) break;
     FollowPath(id().task.Child(join.first_child + shown.first + shown.results.size()), answer);
     shown.results.push_back(std::make_shared<const TaskResult>(*std::move(result)));
-    if ((bytes += answer.bytes->size()) >= kMostBytesUnpackedAtOnce) break;
+    if ((bytes += answer.size_bytes()) >= kMostBytesUnpackedAtOnce) break;
   }
   is_behind_ = preview.answers.size() >= Join::kFewestAhead;
   return shown;

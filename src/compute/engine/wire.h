@@ -64,7 +64,9 @@ inline RunId RunOnWire(ByteView bytes) {
   Decoder decoder(bytes);
   std::uint8_t version = 0;
   RunId run{};
-  return decoder.Get(version) && decoder.Get(run) ? run : RunId();
+  if (!decoder.Get(version)) return {};
+  decoder.SkipAddedFields();
+  return decoder.Get(run) ? run : RunId();
 }
 
 template <class T>

@@ -31,7 +31,7 @@ constexpr std::uint64_t kLoansAlwaysAllowed = 4096;
 
 std::uint64_t SizeOf(const Ending& ending) {
   const Answer* answer = std::get_if<Answer>(&ending);
-  return sizeof(Ending) + (answer != nullptr ? kBytesBesideAnswer + answer->bytes->size() : 0);
+  return sizeof(Ending) + (answer != nullptr ? kBytesBesideAnswer + answer->size_bytes() : 0);
 }
 
 // Whether the parent must deal with this ending before it looks at the next.

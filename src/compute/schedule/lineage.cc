@@ -23,7 +23,7 @@ Finished Lineage::Family::Remember(std::uint32_t index, std::size_t grant_count)
 }
 
 Lineage::Family* Lineage::Learn(const std::shared_ptr<const ForkSpec>& spec) {
-  Family* family = FindOrAdd(ForkId::Of(spec), FingerprintOf(Encode(spec)));
+  Family* family = FindOrAdd(ForkId::Of(spec), FingerprintOf(EncodeFixed(spec)));
   if (family != nullptr && !family->spec) family->spec = spec;
   return family;
 }
@@ -48,9 +48,9 @@ bool Lineage::Note(const Finished& finished, NodeId holder, bool preferred) {
     family->grants[index] = finished.grants;
   }
   // A new lead runs the root again in any case, for what it publishes on the way.
-  const std::uint64_t cost = answer.bytes->size() + sizeof(CriticalPath) + 2 * kAllocationBytes;
+  const std::uint64_t cost = answer.size_bytes() + sizeof(CriticalPath) + 2 * kAllocationBytes;
   if (finished.task.is_root() || answer_bytes_ + cost > link_.options().result_bytes) {
-    record.answer.bytes = nullptr;
+    record.answer.DropBytes();
     record.answer.path = nullptr;
   } else {
     answer_bytes_ += cost;
@@ -67,7 +67,7 @@ void Lineage::KeepSpare(const Finished& finished, NodeId holder) {
 void Lineage::ShedAnswers() {
   for (auto& [id, family] : families_) {
     for (auto& [key, record] : family.records) {
-      record.answer.bytes = nullptr;
+      record.answer.DropBytes();
       record.answer.path = nullptr;
     }
   }

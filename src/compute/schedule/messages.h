@@ -24,8 +24,15 @@ struct Answer {
   bool needs_heap = false;  // The task will run again with one more grant.
   std::shared_ptr<const CriticalPath>
       path;  // It differs between attempts, so it is beside the fingerprint. May be null.
+  // The result's added fields, if any is set. Two attempts may differ in these, and two releases.
+  std::shared_ptr<const Bytes> added;
+  Fingerprint added_fingerprint{};
   TINE_FIELDS(bytes, fingerprint, needs_heap, path)
+  TINE_ADDED_FIELDS(added, added_fingerprint)
   bool Valid() const { return bytes != nullptr; }
+  std::size_t size_bytes() const { return bytes->size() + (added ? added->size() : 0); }
+  // Leaves enough to compare another attempt with.
+  void DropBytes() { bytes = added = nullptr; }
 };
 
 // An error of kind kAbort or kBadInput is final, and reaches the parent at its join. Any other means "try again".

@@ -15,7 +15,7 @@ constexpr std::size_t kMostUnsentListed = 8192;
 std::size_t SizeOf(const ReportItem& item) {
   const Finished* finished = std::get_if<Finished>(&item);
   const Answer* answer = finished != nullptr ? std::get_if<Answer>(&finished->ending) : nullptr;
-  return sizeof item + (answer != nullptr ? answer->bytes->size() : 0);
+  return sizeof item + (answer != nullptr ? answer->size_bytes() : 0);
 }
 
 }  // namespace

@@ -417,7 +417,7 @@ bool Tasks::Undertake(const Lineage::Family& family, const Assignment& child, No
 
 void Tasks::Conclude(const TaskId& task, Ending ending, const Cost& cost) {
   const Claim claim = *claims_.Find(task);
-  if (FingerprintOf(Encode(claim.family->spec)) != claim.family->fingerprint) {
+  if (FingerprintOf(EncodeFixed(claim.family->spec)) != claim.family->fingerprint) {
     ending =
         Error{ErrorKind::kAbort,
               fmt::format("the fork of task {} was damaged in a node's memory; run the job again", task.ToString())};

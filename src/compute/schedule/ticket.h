@@ -25,6 +25,7 @@ struct RunTicket {
   JobSpec job;
   Bytes context;  // Opaque here: whatever RunServices needs on other nodes. Keep it small.
   TINE_FIELDS(run, epoch, lead, resumed, user, weight, priority, head_start, job, context)
+  TINE_ADDED_FIELDS()
   bool Valid() const { return weight > 0; }
 };
 

@@ -48,7 +48,7 @@ class SequenceReader {
     Decoder decoder(ByteView(buffer_).subspan(used_));
     T value;
     if (!decoder.Get(value)) return Fail(ErrorKind::kBadInput, "malformed {}", what_);
-    used_ += Encode(value).size();  // Each value has only one encoding.
+    used_ = buffer_.size() - decoder.rest().size();
     return value;
   }
 

@@ -22,6 +22,7 @@ struct Conflict {
   std::string file;    // If not empty, it stands in place of `address` and `symbol`.
   bool function_local_static = false;
   TINE_FIELDS(task, other, address, symbol, file, function_local_static)
+  TINE_ADDED_FIELDS()
 };
 
 struct Step {
@@ -94,6 +95,7 @@ struct TaskResult {
   std::map<std::string, OutputFile> files;  // Made by it or its descendants.
   TINE_FIELDS(outcome, exit_code, reason, conflict, wanted_heap_bytes, message, patches, edits, net_changes,
               contributions, picks, transcript, files)
+  TINE_ADDED_FIELDS()
 
   // Whether it has a write to any byte of `range`. Contributions do not count.
   Result<bool> Writes(Range range, BlobSource& source) const {

@@ -19,6 +19,7 @@ struct JobSpec {
   std::map<std::string, FileRef> inputs;
   std::uint64_t seed = 0;
   TINE_FIELDS(program, arguments, inputs, seed)
+  TINE_ADDED_FIELDS()
 };
 
 // What the children of one fork share.
@@ -36,6 +37,7 @@ struct ForkSpec {
   std::uint32_t first_index = 0;  // What the program calls the first child. Only a second try's is not 0.
   TINE_FIELDS(parent, first_child, count, snapshot, files, digest, argument, thread_pointer, keep, reducers,
               first_index)
+  TINE_ADDED_FIELDS()
   bool Valid() const { return !parent.empty() && count > 0 && count <= UINT32_MAX - first_child; }
 
   TaskId ChildId(std::uint32_t index) const { return parent.Child(first_child + index); }
@@ -46,6 +48,7 @@ struct TaskSpec {
   std::uint32_t index = 0;               // Position in its fork.
   std::vector<Range> heap_grants;        // The parent's replies to the task's requests for more heap, in order.
   TINE_FIELDS(fork, index, heap_grants)
+  TINE_ADDED_FIELDS()
   bool Valid() const { return !fork || index < fork->count; }
 
   TaskId id() const { return fork ? fork->ChildId(index) : TaskId::Root(); }

@@ -34,6 +34,7 @@ struct LogEntry {
   LogRequest request;
   LogValue value;
   TINE_FIELDS(request, value)
+  TINE_ADDED_FIELDS()
   bool operator==(const LogEntry&) const = default;
 };
 

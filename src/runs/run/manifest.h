@@ -19,6 +19,7 @@ struct RunSummary {
   bool acknowledged = false;
   Gist gist;
   TINE_FIELDS(id, name, user, priority, submit_time, status, acknowledged, gist)
+  TINE_ADDED_FIELDS()
 };
 
 // In a cluster, a run's files are spread over several nodes. This is what one of them keeps.
@@ -26,6 +27,7 @@ struct Share {
   std::vector<FileRef> files;  // None is empty, and none comes twice.
   Bytes entry;                 // The cluster's description of the run, which says where the rest is.
   TINE_FIELDS(files, entry)
+  TINE_ADDED_FIELDS()
 };
 
 // What a run keeps so that one task or step can be reached without running all the rest. It is only a cache: there is
@@ -35,6 +37,7 @@ struct Trail {
   FileRef index;
   FileRef blobs;
   TINE_FIELDS(journal, index, blobs)
+  TINE_ADDED_FIELDS()
 
   // Those that are not empty.
   std::vector<FileRef> Files() const;
@@ -53,6 +56,7 @@ struct Manifest {
   std::vector<NodeId> replicas;
   std::optional<Share> share;  // In a node's vault, this stands in place of all the above but `id`.
   TINE_FIELDS(id, epoch, spec, record, input_log, trail, acknowledged, replicas, share)
+  TINE_ADDED_FIELDS()
 
   // Every file that it names, other than empty ones, once each.
   std::vector<FileRef> Files() const;

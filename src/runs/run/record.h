@@ -42,6 +42,7 @@ struct RunStats {
   FileRef timeline;  // An encoded Timeline, as the last lead saw it.
   Profile profile;
   TINE_FIELDS(wall_time, task_cpu_time, tasks, attempts, timeline, profile)
+  TINE_ADDED_FIELDS()
 };
 
 // What went wrong first.
@@ -49,6 +50,7 @@ struct Cause {
   TaskId task;  // Empty if no task is to blame.
   std::string reason;
   TINE_FIELDS(task, reason)
+  TINE_ADDED_FIELDS()
 };
 
 // What a list of runs shows of one's record.
@@ -60,6 +62,7 @@ struct Gist {
   std::uint64_t failed_tasks = 0;
   std::chrono::nanoseconds wall_time{};
   TINE_FIELDS(cause, tasks, failed_tasks, wall_time)
+  TINE_ADDED_FIELDS()
   bool Valid() const { return !cause || cause->reason.size() <= kMostReasonBytes; }
 };
 
@@ -95,6 +98,7 @@ struct RunRecord {
 
   TINE_FIELDS(status, exit_code, reason, conflict, cause, stdout_text, stderr_text, text_spans, steps, step_count,
               failed_step_count, files, output_hash, steps_hash, stats)
+  TINE_ADDED_FIELDS()
 
   // The tasks are the root and those that were joined. A node that was lost takes its own counts with it.
   void SetStats(std::chrono::nanoseconds wall_time, std::chrono::nanoseconds task_cpu_time, std::uint64_t attempts,

@@ -15,6 +15,7 @@ struct Milestone {
   std::uint32_t child = 0;  // k, for 0.k.
   bool joined = false;
   TINE_FIELDS(child, joined)
+  TINE_ADDED_FIELDS()
 };
 
 // Marks a rerun whose only purpose is its trail. It is stopped at `end`, is in no list, and is removed along with the
@@ -23,6 +24,7 @@ struct Excerpt {
   RunId of{};
   Milestone end;
   TINE_FIELDS(of, end)
+  TINE_ADDED_FIELDS()
 };
 
 // All that a client says when it submits a run. Only `job` and `given_log` can affect the answer.
@@ -51,6 +53,7 @@ struct RunSpec {
 
   TINE_FIELDS(job, given_log, name, user, priority, weight, submit_time, timeout, attended, live_names, trail_bytes,
               excerpt)
+  TINE_ADDED_FIELDS()
 
   // What must be stored before the run can start: the program, the inputs and the given log.
   std::vector<FileRef> Files() const;

@@ -301,7 +301,7 @@ Result<> Executions::Conclude(const TaskId& id, TaskResult result) {
   auto& results = tasks_[id].results;
   if (results.empty() || results.back()->outcome == Outcome::kNeedsHeap) {
     results.push_back(std::make_shared<const TaskResult>(std::move(result)));
-  } else if (Encode(*results.back()) != Encode(result)) {
+  } else if (EncodeFixed(*results.back()) != EncodeFixed(result)) {
     return NoteMismatch({ErrorKind::kAbort, fmt::format("{} differs from the record: the task gave another result",
                                                         DescribeStep(saved_.StepOf(id).value_or(0), id))});
   }
