@@ -8,6 +8,23 @@ namespace tine {
 // Only append. A node may be sent a code that it does not know: it then goes by the error's kind, and passes both on.
 enum class ErrorCode : std::uint16_t {
   kNone = 0,
+  kUnknownRequest = 1,  // The node is of a release that has no such request.
+  kIdNotFree = 2,       // The run's id is another's, or may be. The client draws another.
+
+  // Why an attempt at a task failed. The first two say nothing against the task.
+  kLeadOutOfReach = 3,
+  kGaveWay = 4,        // Its node was short of memory, which may have gone to another run.
+  kOutOfAttempts = 5,  // Retries mostly go to its parent's node, so the fault may be the lead's.
+  kRootCrawls = 6,     // The root has no backup, so the run moves. That is never a reason to abort it.
+
+  kInTheWay = 7,  // An answer that cannot be saved yet takes room on its lead that another job may need.
+
+  // In a run's entry, after etcd has gone back to an earlier state.
+  kOnlyProposed = 8,  // A node has a result that may never have been chosen.
+  kCannotTell = 9,    // No node that is left has its result.
+
+  kFutureRevision = 10,  // That member of etcd has not got as far.
+  kIndexInUse = 11,      // Another process keeps a vault's log from being moved into its index.
 };
 
 }  // namespace tine

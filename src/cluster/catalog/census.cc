@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "base/error_code.h"
 #include "base/small_file.h"
 #include "cluster/catalog/upkeep.h"
 
@@ -13,6 +14,7 @@ constexpr std::uint8_t kVersion = 4;
 constexpr const char* kSeveralHomes = "several";
 constexpr std::uint32_t kMostAwayOfThreeVoters = 1;
 constexpr std::size_t kMostNodesNamed = 10;
+// Release 0.1.0 stored these words with no code. Others may be shown, but these must still be recognised.
 constexpr const char* kCannotTell =
     "etcd went back to an earlier state, and the cluster cannot tell how this run ended, if it did: no node that is "
     "left has its result; submit it again";
@@ -269,12 +271,14 @@ std::optional<RunEntry> PutBackProposal(NodeId self, const RunEntry& held, const
   if (current.revision != 0 && (entry.stage >= RunStage::kSettled || !is_later)) return std::nullopt;
   RunEntry proposal = held;
   proposal.reason = kOnlyProposed;
+  proposal.reason_code = ErrorCode::kOnlyProposed;
   AddHolders(proposal, entry);
   return proposal;
 }
 
 bool IsOnlyProposed(const RunEntry& entry) {
-  return entry.stage == RunStage::kRecorded && entry.reason == kOnlyProposed;
+  return entry.stage == RunStage::kRecorded &&
+         (entry.reason_code == ErrorCode::kOnlyProposed || entry.reason == kOnlyProposed);
 }
 
 RunEntry Restored(const RunEntry& held, const RunEntry& current, etcd::Era now) {
@@ -285,6 +289,7 @@ RunEntry Restored(const RunEntry& held, const RunEntry& current, etcd::Era now) 
   if (current.stage != RunStage::kRemoved) entry.LearnOfRestore(is_later ? held : current);
   entry.version = std::max({held.version, current.version, RunEntry::FirstVersionOf(now)}) + 1;
   entry.reason = held.reason;
+  entry.reason_code = held.reason_code;
   if (held.stage == RunStage::kSettled) entry.MarkSettled(std::max(held.end_time, entry.end_time));
   entry.ForgetProofs();
   return entry;
@@ -294,7 +299,7 @@ void ResolveDoubt(RunEntry& entry, const Census& census) {
   // A lead that had not yet noticed may have recorded it afresh. But then the first answer would have been put back.
   // A mere proposal is adopted even if no disk was found lost, since those that had it as settled may be old.
   if (entry.stage == RunStage::kRecorded) {
-    if (IsOnlyProposed(entry)) entry.reason.clear();
+    if (IsOnlyProposed(entry)) std::tie(entry.reason, entry.reason_code) = std::tuple("", ErrorCode::kNone);
     entry = Restored(entry, entry, census.era);
     return;
   }
@@ -311,9 +316,11 @@ bool IsUnconfirmed(const RunEntry& entry) {
 
 void GiveUp(RunEntry& entry) {
   DropResults(entry);
-  entry.EndWithoutResults(RunStatus::kAborted, kCannotTell);
+  entry.EndWithoutResults(RunStatus::kAborted, kCannotTell, ErrorCode::kCannotTell);
 }
 
-bool WasGivenUp(const RunEntry& entry) { return entry.reason == kCannotTell; }
+bool WasGivenUp(const RunEntry& entry) {
+  return entry.reason_code == ErrorCode::kCannotTell || entry.reason == kCannotTell;
+}
 
 }  // namespace tine

@@ -5,6 +5,7 @@
 #include <memory>
 #include <span>
 
+#include "base/error_code.h"
 #include "cluster/catalog/messages.h"
 
 namespace tine {
@@ -18,6 +19,10 @@ template <class AnyRequest>
 Result<AnyRequest> DecodeRequest(ByteView bytes, std::size_t most_element_bytes = 64 << 20) {
   if (bytes.empty() || bytes[0] != kCatalogProtocol) {
     return Fail(ErrorKind::kBadInput, "the node speaks another protocol; use one version of Tine everywhere");
+  }
+  if (std::size_t index = 0; Decoder(bytes.subspan(1)).Get(index) && index >= std::variant_size_v<AnyRequest>) {
+    return Fail(ErrorKind::kBadInput, ErrorCode::kUnknownRequest,
+                "the node is of an earlier release, which has no such request; upgrade it");
   }
   return Decode<AnyRequest>(bytes.subspan(1), "request", most_element_bytes);
 }

@@ -93,10 +93,11 @@ void RunEntry::MarkSettled(std::chrono::milliseconds now) {
   log.reset();
 }
 
-void RunEntry::EndWithoutResults(RunStatus final_status, std::string why) {
+void RunEntry::EndWithoutResults(RunStatus final_status, std::string why, ErrorCode code) {
   stage = RunStage::kSettled;
   status = final_status;
   reason = std::move(why);
+  reason_code = code;
   gist = RunRecord{.status = status, .reason = reason}.gist();
   log.reset();
 }

@@ -120,9 +120,10 @@ struct RunEntry {
   // When it was last imported, or came out of the bin. Each such time is later than the last.
   std::chrono::milliseconds restore_time{};
   bool has_lost_part = false;  // Repair has heard from all who might have some part of its answer that they lack it.
+  ErrorCode reason_code{};     // Of `reason`.
   TINE_FIELDS(id, version, stage, spec, parts, lead, epoch, handovers, cancelled, start_time, end_time, log, status,
               reason, gist, trail, excerpt, binned, restore_time, shown_appends, has_lost_part)
-  TINE_ADDED_FIELDS()
+  TINE_ADDED_FIELDS(reason_code)
 
   // In which it was submitted, or last put back. A version of an earlier era may repeat one that etcd has forgotten, so
   // a holder puts the run back before it lets go of anything.
@@ -153,7 +154,7 @@ struct RunEntry {
   // For a recorded run. `now` is since 1970.
   void MarkSettled(std::chrono::milliseconds now);
   // Ends an open run with nothing to show, which needs no disk but etcd's.
-  void EndWithoutResults(RunStatus final_status, std::string why);
+  void EndWithoutResults(RunStatus final_status, std::string why, ErrorCode code = {});
 };
 
 // An entry as it was read from etcd or written there.

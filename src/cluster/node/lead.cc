@@ -2,10 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/error_code.h"
 #include "cluster/catalog/transfer.h"
 #include "cluster/node/room.h"
 #include "cluster/node/wait_for_room.h"
-#include "compute/schedule/lead_trouble.h"
 #include "runs/run/run_id.h"
 
 namespace tine {
@@ -23,8 +23,6 @@ constexpr unsigned kTriesAtLostFile = 10;
 
 // In a row, though it could read between them.
 constexpr unsigned kLostWritesBeforeRelief = 3;
-
-constexpr std::string_view kInTheWay = "its answer takes room on its lead that another job may need";
 
 // A tick that comes this long after the last shows that the node was held up.
 constexpr auto kOwnPause = 2s;
@@ -142,10 +140,10 @@ Result<> Lead::Conduct() {
       std::unique_lock lock(mutex_);
       const Error why = NameFullDisk(abort_reason_.value_or(answered.error()), catalog_.vault);
       const bool may_hand_over = known_.entry.handovers < kMaxHandovers;
-      const bool deserves_second_lead = known_.entry.handovers == 0 && schedule::IsOutOfAttempts(why);
+      const bool deserves_second_lead = known_.entry.handovers == 0 && why.code == ErrorCode::kOutOfAttempts;
       lock.unlock();
       if (over() || why.kind == ErrorKind::kCancelled) return answered;
-      const bool crawls = schedule::IsRootCrawling(why);
+      const bool crawls = why.code == ErrorCode::kRootCrawls;
       const bool hands_over = (IsTroubleOnThisNode(why) && may_hand_over) || deserves_second_lead || crawls;
       spdlog::warn("run {}: {}{}", ToString(run_), why.message, hands_over ? "; another node will lead it" : "");
       TRY(hands_over ? HandOver(/*counts=*/!crawls) : RecordAbort(why));
@@ -218,7 +216,7 @@ Result<> Lead::RecordAnswer(Computation& computation, const TaskResult& root, co
     Result<RunRecord> record = computation.SaveAnswer(root, stop);
     const Result<> done = record ? Record(*std::move(record), stop) : std::unexpected(record.error());
     if (done) return done;
-    const bool is_in_the_way = done.error().message == kInTheWay;
+    const bool is_in_the_way = done.error().code == ErrorCode::kInTheWay;
     const bool is_refused_here = IsTroubleOnThisNode(done.error()) && vault.state() && IsFull(vault);
     if (!is_in_the_way && (may_hand_over() || !is_refused_here)) return done;
     computation.ReleaseResults();
@@ -282,7 +280,10 @@ Result<> Lead::Record(RunRecord record, const std::stop_token& stop) {
     if (!least_bytes) least_bytes = TRY(LeastBytesOf(files, catalog_.vault));
     const bool is_in_the_way = room.MayBeInTheWay(*least_bytes);
     TRY(room.Pause(written.error(), {.disk_bytes = *least_bytes}, stop));
-    if (is_in_the_way && room.MayBeInTheWay(*least_bytes)) return Fail(ErrorKind::kUnavailable, "{}", kInTheWay);
+    if (is_in_the_way && room.MayBeInTheWay(*least_bytes)) {
+      return Fail(ErrorKind::kUnavailable, ErrorCode::kInTheWay,
+                  "its answer takes room on its lead that another job may need");
+    }
   }
   // A holder has pinned its trail along with its share.
   if (const RunEntry entry = known().entry; entry.Keepers() != entry.Holders())

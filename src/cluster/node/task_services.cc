@@ -1,10 +1,10 @@
 #include "cluster/node/task_services.h"
 
+#include "base/error_code.h"
 #include "base/wakeup.h"
 #include "cluster/catalog/job_parts.h"
 #include "cluster/catalog/transfer.h"
 #include "cluster/node/succession.h"
-#include "compute/schedule/lead_trouble.h"
 #include "runs/run/task_log.h"
 
 namespace tine {
@@ -75,7 +75,10 @@ class AttemptLog : public TaskLog, private LogStore, private World {
       if (reply.error().kind == ErrorKind::kAbort) return std::unexpected(reply.error());
       // The attempt will start again, and must not spin while the run has no lead.
       if (!Sleep(kRetryPause, stop_)) return Fail(ErrorKind::kCancelled, "stopped");
-      if (reply.error().kind == ErrorKind::kUnavailable) return schedule::LeadOutOfReach(reply.error());
+      if (reply.error().kind == ErrorKind::kUnavailable) {
+        return Fail(ErrorKind::kUnavailable, ErrorCode::kLeadOutOfReach, "the run's lead is out of reach: {}",
+                    reply.error().message);
+      }
       return Fail(ErrorKind::kUnavailable, "{}", reply.error().message);
     }
   }

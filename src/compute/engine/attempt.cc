@@ -2,12 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/error_code.h"
 #include "base/threads.h"
 #include "base/wakeup.h"
 #include "compute/engine/answer.h"
 #include "compute/engine/driver.h"
 #include "compute/engine/site_folds.h"
-#include "compute/schedule/lead_trouble.h"
 #include "runs/run/run_id.h"
 
 namespace tine::engine {
@@ -25,7 +25,9 @@ constexpr std::uint64_t kShareOfMemoryNeverAborted = 8;  // See MemoryBudget::St
 constexpr std::uint64_t kShareOfMemoryForLog = 16;       // Of the lead's. Saving the log takes a few times its size.
 constexpr std::uint32_t kTurnsBetweenLooksAtDisk = 16;
 constexpr std::chrono::milliseconds kPauseWhileShort{10};
-constexpr std::string_view kShortOfMemory = "the node is short of memory";
+const Error kShortOfMemory{ErrorKind::kUnavailable, "the node is short of memory"};
+const Error kGaveWay{ErrorKind::kUnavailable, "its node was short of memory before any join was waiting for it",
+                     ErrorCode::kGaveWay};
 
 std::unexpected<Error> Stopped() { return Fail(ErrorKind::kCancelled, "the attempt has been stopped"); }
 
@@ -42,8 +44,7 @@ Attempt::Outcome Attempt::Run(PooledRunner& pooled) {
   is_under_way_ = true;
   Result<schedule::Answer> answer = RunAndPack(pooled, outcome.cost);
   is_under_way_ = false;
-  if (const std::string_view* why = why_it_gave_way_; why != nullptr && !answer)
-    answer = Fail(ErrorKind::kUnavailable, "{}", *why);
+  if (const Error* why = why_it_gave_way_; why != nullptr && !answer) answer = std::unexpected(*why);
   driver_.Start(std::move(held_));
   FinishPublishing();
   outcome.cost.made = std::move(made_);
@@ -62,7 +63,7 @@ Attempt::Outcome Attempt::Run(PooledRunner& pooled) {
 }
 
 void Attempt::GiveWay(bool uses_up_attempt) {
-  why_it_gave_way_ = uses_up_attempt ? &kShortOfMemory : &schedule::kGaveWay;
+  why_it_gave_way_ = uses_up_attempt ? &kShortOfMemory : &kGaveWay;
   Stop();
 }
 
@@ -290,7 +291,7 @@ Result<> Attempt::AwaitTurn() {
   while (Sleep(kPauseWhileShort, stop_.get_token()) && !ask() && (IsRunShort() || site_->cache->IsCramped())) {
     if (!offer_ || !offer_->is_wanted()) continue;
     SetFetching(false);
-    return Fail(ErrorKind::kUnavailable, "{}", schedule::kGaveWay);
+    return std::unexpected(kGaveWay);
   }
   SetFetching(false);
   if (stop_.stop_requested()) return Stopped();

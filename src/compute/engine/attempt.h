@@ -111,7 +111,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   std::shared_ptr<Site> site_;
   schedule::StartAttempt start_;
   std::stop_source stop_;
-  std::atomic<const std::string_view*> why_it_gave_way_ = nullptr;
+  std::atomic<const Error*> why_it_gave_way_ = nullptr;
   std::atomic<bool> is_under_way_ = false;
   Reader reader_{*this};
   Sleeper sleeper_;

@@ -32,7 +32,7 @@ void Crew::Enlist() {
 }
 
 void Crew::OnPulse(NodeId from, const Pulse& pulse) {
-  if (pulse.abort) link_.Abort(pulse.abort->message);
+  if (pulse.abort) link_.Abort(pulse.abort->message, pulse.abort->code);
   OnProgress(from, pulse.progress);
   link_.NoteMovement(pulse.still);
   link_.timeline().Merge(pulse.timeline, link_.now());

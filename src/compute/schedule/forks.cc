@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "compute/schedule/lead_trouble.h"
+#include "base/error_code.h"
 
 namespace tine::schedule {
 namespace {
@@ -371,7 +371,7 @@ bool Forks::OnFinished(const Finished& finished, NodeId from) {
   if (const Error* error = std::get_if<Error>(&finished.ending)) {
     if (!borrower) return false;
     const std::optional<Error> last = RetryOrGiveUp(task, *error);
-    if (last && remake) link_.Abort(last->message);
+    if (last && remake) link_.Abort(last->message, last->code);
     if (last && due) MakeReady(*fork, fork->IndexOf(task), *last);
     return last && due;
   }
@@ -545,14 +545,15 @@ std::optional<Error> Forks::RetryOrGiveUp(const TaskId& task, const Error& error
   if (error.kind == ErrorKind::kAbort || error.kind == ErrorKind::kBadInput) return error;
   // Without a lead no logged call can succeed, and that is no reason to give up on the task.
   const bool leaderless =
-      IsLeadOutOfReach(error) ||
+      error.code == ErrorCode::kLeadOutOfReach ||
       (link_.unanswered_since() && link_.now() - *link_.unanswered_since() > link_.peers().patience());
   int& failures = failures_[task];
-  if (error.message != kGaveWay && (!leaderless || failures < kMostFailures / 2)) ++failures;
+  if (error.code != ErrorCode::kGaveWay && (!leaderless || failures < kMostFailures / 2)) ++failures;
   if (failures > kMostFailures) {
     // The root has been tried only on this node, and another lead may do better.
     return Error{task.is_root() ? ErrorKind::kUnavailable : ErrorKind::kAbort,
-                 fmt::format("task {} {} {} attempts: {}", task.ToString(), kOutOfAttempts, failures, error.message)};
+                 fmt::format("task {} could not be run in {} attempts: {}", task.ToString(), failures, error.message),
+                 ErrorCode::kOutOfAttempts};
   }
   ++link_.progress().retried;
   MarkAgain(task);

@@ -98,9 +98,9 @@ class Link {
   void NoteCrawling() { crawling_until_ = now() + std::chrono::seconds(2); }
 
   // The job cannot go on, whichever tasks it joins. The first reason is kept, and finds its way to the lead.
-  void Abort(std::string reason) {
+  void Abort(std::string reason, ErrorCode code = {}) {
     Stir();
-    if (!abort_) abort_ = Error{ErrorKind::kAbort, std::move(reason)};
+    if (!abort_) abort_ = Error{ErrorKind::kAbort, std::move(reason), code};
   }
   void ForgetAbort() { abort_.reset(); }
   const std::optional<Error>& abort() const { return abort_; }

@@ -1,6 +1,6 @@
 #include "compute/schedule/run.h"
 
-#include "compute/schedule/lead_trouble.h"
+#include "base/error_code.h"
 
 namespace tine::schedule {
 namespace {
@@ -32,7 +32,7 @@ void Run::Adopt(const RunTicket& ticket) {
   }
   replaced_leads_.erase(ticket.lead);
   // That may be just why the run has been handed over.
-  if (link_.abort() && IsOutOfAttempts(*link_.abort())) link_.ForgetAbort();
+  if (link_.abort() && link_.abort()->code == ErrorCode::kOutOfAttempts) link_.ForgetAbort();
   tasks_.ForgetFailures();
   crew_.OnNewEpoch();
 }
@@ -98,7 +98,9 @@ void Run::OnCrawling(const TaskId& task) {
   const Duration gap = link_.now() - std::exchange(root_seen_crawling_, link_.now());
   if (gap < kLongestGapInCrawling) root_crawled_ += gap;
   if (!IsRootWorthMoving()) return;
-  link_.Emit(RootEnded{link_.run(), ticket().epoch, Error{ErrorKind::kUnavailable, std::string(kRootCrawls)}});
+  const Error why{ErrorKind::kUnavailable, "its root gets only a small share of a processor on its lead",
+                  ErrorCode::kRootCrawls};
+  link_.Emit(RootEnded{link_.run(), ticket().epoch, why});
   tasks_.StopRoot();
 }
 

@@ -152,8 +152,8 @@ bool Scheduler::IsHolder(RunId run, const TaskId& origin) const {
   return done && done->record->holder == node_.options.self;
 }
 
-void Scheduler::Abort(RunId run, std::string reason) {
-  if (Run* known = Find(run)) known->link().Abort(std::move(reason));
+void Scheduler::Abort(RunId run, std::string reason, ErrorCode code) {
+  if (Run* known = Find(run)) known->link().Abort(std::move(reason), code);
 }
 
 void Scheduler::Fork(const AttemptId& id, const std::shared_ptr<const ForkSpec>& spec, const FreshBlobs& fresh) {

@@ -48,7 +48,7 @@ class Scheduler {
   std::optional<Activity> Observe(RunId run, Epoch epoch) const;
 
   // The run cannot go on, whoever leads it.
-  void Abort(RunId run, std::string reason);
+  void Abort(RunId run, std::string reason, ErrorCode code = {});
 
   // From attempts, as in TaskHost. Those from an attempt that has been stopped are ignored.
   void Fork(const AttemptId& id, const std::shared_ptr<const ForkSpec>& spec, const FreshBlobs& fresh = {});

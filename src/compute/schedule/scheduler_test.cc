@@ -5,7 +5,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "compute/schedule/lead_trouble.h"
+#include "base/error_code.h"
 
 namespace tine::schedule {
 namespace {
@@ -266,7 +266,7 @@ TEST_F(Lead, NeverGivesUpOnATaskForGivingWay) {
   Fork(1);
   for (int i = 0; i < 20; ++i) {
     ASSERT_THAT(PullFor(kWorker), ElementsAre(0)) << i;
-    ReportFrom(kWorker, 0, Error{ErrorKind::kUnavailable, std::string(kGaveWay)});
+    ReportFrom(kWorker, 0, Error{ErrorKind::kUnavailable, "in any words", ErrorCode::kGaveWay});
     Pass(20s);
   }
 }
@@ -437,7 +437,7 @@ TEST_F(LostBlob, RemakesThatNeverEndedDoNotShowThatTheTaskCannotBringItBack) {
 }
 
 TEST_F(Lead, ANewEpochForgetsThatTheLastRanOutOfAttempts) {
-  scheduler_.Abort(kRun, fmt::format("task 0.1 {} 11 attempts", kOutOfAttempts));
+  scheduler_.Abort(kRun, "in any words", ErrorCode::kOutOfAttempts);
   Pass(10ms);
   const Epoch later{std::to_underlying(kEpoch) + 1};
   ASSERT_TRUE(scheduler_.Lead({.run = kRun, .epoch = later}));
@@ -516,7 +516,7 @@ TEST_F(Lead, NeverGivesUpOnATaskForWantOfItsLead) {
   std::vector<StartAttempt> starts{{root_}};
   for (int failures = 0; failures < 30; ++failures, starts = Take<StartAttempt>()) {
     ASSERT_EQ(starts.size(), 1);
-    scheduler_.Finish(starts[0].id, LeadOutOfReach({ErrorKind::kUnavailable, "lost the connection"}).error(), {});
+    scheduler_.Finish(starts[0].id, Error{ErrorKind::kUnavailable, "in any words", ErrorCode::kLeadOutOfReach}, {});
     Pass(20s);
   }
   EXPECT_THAT(Take<RootEnded>(), IsEmpty());
@@ -575,8 +575,9 @@ class CrawlingLead : public Lead {
   // Returns whether it has given up the root.
   bool Crawl(Duration time) {
     for (const Time end = now_ + time; now_ < end; Pass(250ms)) scheduler_.OnCrawling(root_);
-    return std::ranges::any_of(Take<RootEnded>(),
-                               [](const RootEnded& ended) { return IsRootCrawling(std::get<Error>(ended.ending)); });
+    return std::ranges::any_of(Take<RootEnded>(), [](const RootEnded& ended) {
+      return std::get<Error>(ended.ending).code == ErrorCode::kRootCrawls;
+    });
   }
 };
 

@@ -3,6 +3,8 @@
 #include <charconv>
 #include <random>
 
+#include "base/error_code.h"
+
 namespace tine {
 namespace {
 
@@ -10,7 +12,6 @@ constexpr int kCheckBits = 12;
 constexpr std::uint64_t kLeastStem = 0xa000'0000'0000;
 constexpr std::uint64_t kGreatestStem = 0xffff'ffff'ffff;
 constexpr int kEraBits = 24;
-constexpr const char* kIdNotFree = "the run's id is another's, or may be; submit it again";
 
 std::uint64_t WithEraDigits(std::uint64_t stem, std::uint32_t era) {
   const std::uint64_t drawn = stem >> kEraBits;
@@ -71,8 +72,10 @@ std::unexpected<Error> NoSuchRun(std::string_view id) {
   return Fail(ErrorKind::kNotFound, "there is no run '{}'; `tine ls` lists the runs", id);
 }
 
-std::unexpected<Error> IdNotFree() { return std::unexpected(Error{ErrorKind::kBadInput, kIdNotFree}); }
+std::unexpected<Error> IdNotFree() {
+  return Fail(ErrorKind::kBadInput, ErrorCode::kIdNotFree, "the run's id is another's, or may be; submit it again");
+}
 
-bool IsIdNotFree(const Error& error) { return error.message == kIdNotFree; }
+bool IsIdNotFree(const Error& error) { return error.code == ErrorCode::kIdNotFree; }
 
 }  // namespace tine

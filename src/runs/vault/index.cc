@@ -7,6 +7,7 @@
 
 #include <thread>
 
+#include "base/error_code.h"
 #include "base/small_file.h"
 #include "runs/vault/checked_pages.h"
 #include "runs/vault/write_ahead_log.h"
@@ -23,7 +24,6 @@ constexpr std::uint64_t kMostRowsPerStep = kStepDivisor * kStepDivisor * kStepDi
 constexpr std::chrono::seconds kPatienceWithCheckpoint{60};
 constexpr std::chrono::milliseconds kFirstPauseForCheckpoint{2};
 constexpr std::chrono::milliseconds kLongestTryAtCheckpoint{100};
-constexpr std::string_view kInUse = "is in use by a process that does not go on; resume it or kill it";
 constexpr std::size_t kScrubBytes = 64 * kIndexPageBytes;
 constexpr std::uint64_t kLockPageOffset = 1 << 30;  // SQLite never writes that page.
 
@@ -247,7 +247,8 @@ Result<> VaultIndex::Commit(Durability durability, const std::function<Result<>(
 Result<> VaultIndex::SecureCommit(Durability durability) {
   if (durability != Durability::kSynced || alarm_->is_watched()) return {};
   const Result<> moved = Checkpoint();
-  if (moved || !alarm_->Check() || moved.error().message.ends_with(kInUse) || PendingGrowth(writer_) == 0) return moved;
+  if (moved || !alarm_->Check() || moved.error().code == ErrorCode::kIndexInUse || PendingGrowth(writer_) == 0)
+    return moved;
   return MakeRoom();
 }
 
@@ -354,7 +355,8 @@ Result<> VaultIndex::Checkpoint() {
   for (auto pause = kFirstPauseForCheckpoint; !TRY(TryCheckpoint(writer_));
        pause = std::min(2 * pause, 2 * kLongestTryAtCheckpoint)) {
     if (std::chrono::steady_clock::now() > give_up)
-      return Fail(ErrorKind::kUnavailable, "{} {}", file_.native(), kInUse);
+      return Fail(ErrorKind::kUnavailable, ErrorCode::kIndexInUse,
+                  "{} is in use by a process that does not go on; resume it or kill it", file_.native());
     std::this_thread::sleep_for(pause);
   }
   // Or a power cut could bring the old log back. If it were then cut short, older pages would replace newer ones.

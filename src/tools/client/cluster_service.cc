@@ -24,7 +24,6 @@ constexpr auto kLongestPause = 500ms;
 constexpr auto kCancelPatience = 15s;
 constexpr auto kSettlingPatience = 3s;
 constexpr auto kLeadPatience = 3s;
-constexpr std::string_view kBetweenLeads = "it may be between leads";
 // Without etcd a lookup takes seconds, and tells nothing new.
 constexpr auto kBetweenLookups = 10s;
 // By how much the time that reads have lost to failed tries may outgrow all other time.
@@ -221,8 +220,8 @@ class ClusterService : public RunService {
       if (unshown && latest_.stage == RunStage::kOpen && latest_.epoch != unshown->epoch) return *std::move(unshown);
       // While etcd was away, its holders may have told a client the result. It must not seem to have gone.
       if (latest_.stage == RunStage::kRecorded) TRY(AwaitSettled({}, After(kSettlingPatience)));
-      Manifest manifest = TRY(ManifestOfLatest());
-      const bool is_unshown = latest_.stage == RunStage::kOpen && manifest.record.reason.starts_with(kBetweenLeads);
+      bool is_unshown = false;
+      Manifest manifest = TRY(ManifestOfLatest(&is_unshown));
       if (!is_unshown || (unshown && Passed(give_up))) return manifest;
       unshown = std::move(manifest);
     }
@@ -384,7 +383,8 @@ class ClusterService : public RunService {
     return {};
   }
 
-  Result<Manifest> ManifestOfLatest() {
+  // Sets `is_unshown` if the run is open, and its lead did not say what it has to show.
+  Result<Manifest> ManifestOfLatest(bool* is_unshown = nullptr) {
     const RunEntry& entry = latest_;
     Manifest manifest{.id = entry.id, .epoch = entry.epoch, .spec = entry.spec, .acknowledged = entry.acknowledged()};
     manifest.record.status = entry.Summary().status;
@@ -404,7 +404,9 @@ class ClusterService : public RunService {
     } else if (manifest.record.status == RunStatus::kRunning) {
       Result<RunRecord> shown = link_.Ask(entry.lead.node, ShowRun{entry.id});
       if (shown) manifest.record = *std::move(shown);
-      if (!shown) manifest.record.reason = fmt::format("{} ({}); try again", kBetweenLeads, shown.error().message);
+      if (!shown)
+        manifest.record.reason = fmt::format("it may be between leads ({}); try again", shown.error().message);
+      if (is_unshown != nullptr) *is_unshown = !shown && entry.stage == RunStage::kOpen;
     }
     if (entry.spec.given_log) manifest.input_log = *entry.spec.given_log;
     return manifest;
