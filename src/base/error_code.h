@@ -25,6 +25,8 @@ enum class ErrorCode : std::uint16_t {
 
   kFutureRevision = 10,  // That member of etcd has not got as far.
   kIndexInUse = 11,      // Another process keeps a vault's log from being moved into its index.
+  kOlderFormat = 12,     // A vault must be migrated before it is opened.
+  kOtherLevel = 13,      // The peer's release, or its cluster, shares no level with ours.
 };
 
 }  // namespace tine

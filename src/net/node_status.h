@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <string>
 
-#include "base/fields.h"
+#include "base/level.h"
 
 namespace tine {
 
@@ -26,9 +26,12 @@ struct NodeStatus {
   std::string health = "ok";            // Or "slow" or "failed": see health/report.h.
   std::string health_reason;
   bool cluster_file_is_fixed = false;  // It may not rewrite the cluster.toml that it was given.
+  std::string release;
+  LevelRange levels;  // At which that release can work.
   TINE_FIELDS(ready, newest_incarnation, generation, bytes_sent, bytes_received, messages_sent, messages_received,
               connections, memory_bytes, peak_memory_bytes, trouble, waiting, needs_recover, vacant_seats, health,
               health_reason, cluster_file_is_fixed)
+  TINE_ADDED_FIELDS(release, levels)
 };
 
 }  // namespace tine

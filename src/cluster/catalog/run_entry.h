@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "base/level.h"
 #include "cluster/catalog/placement.h"
 #include "cluster/etcd/era_store.h"
 #include "runs/run/manifest.h"
@@ -121,9 +122,11 @@ struct RunEntry {
   std::chrono::milliseconds restore_time{};
   bool has_lost_part = false;  // Repair has heard from all who might have some part of its answer that they lack it.
   ErrorCode reason_code{};     // Of `reason`.
+  // The cluster's, when the run was submitted. It keeps that, so that all attempts at a task encode alike.
+  Level level = kFirstLevel;
   TINE_FIELDS(id, version, stage, spec, parts, lead, epoch, handovers, cancelled, start_time, end_time, log, status,
               reason, gist, trail, excerpt, binned, restore_time, shown_appends, has_lost_part)
-  TINE_ADDED_FIELDS(reason_code)
+  TINE_ADDED_FIELDS(reason_code, level)
 
   // In which it was submitted, or last put back. A version of an earlier era may repeat one that etcd has forgotten, so
   // a holder puts the run back before it lets go of anything.

@@ -11,6 +11,7 @@
 
 #include "base/error.h"
 #include "base/ids.h"
+#include "base/level.h"
 #include "cluster/config/cluster_id.h"
 #include "cluster/etcd/site_etcd.h"
 #include "net/credentials.h"
@@ -71,8 +72,9 @@ struct ClusterConfig {
   // Each folder goes by its own file for this, and it is never sent: it must be possible to change it when etcd has
   // moved.
   std::optional<etcd::SiteEtcd> site_etcd;
+  Level level = kFirstLevel;
   TINE_FIELDS(id, nodes, etcd, lease, inactive, retention, generation)
-  TINE_ADDED_FIELDS()
+  TINE_ADDED_FIELDS(level)
   bool Valid() const;
   bool operator==(const ClusterConfig&) const = default;
 

@@ -104,7 +104,8 @@ RunTicket TicketFor(const RunEntry& entry, bool head_start) {
           .priority = entry.spec.priority,
           .head_start = head_start || entry.epoch > Epoch{1},
           .job = entry.spec.job,
-          .context = Encode(context)};
+          .context = Encode(context),
+          .level = entry.level};
 }
 
 Result<JobSpec> FetchJob(const Catalog& catalog, const RunEntry& entry, const std::stop_token& stop) {

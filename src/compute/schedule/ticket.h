@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/ids.h"
+#include "base/level.h"
 #include "base/profile/profile.h"
 #include "compute/schedule/timeline.h"
 #include "execute/task/spec.h"
@@ -23,9 +24,10 @@ struct RunTicket {
   std::int32_t priority = 0;
   bool head_start = false;  // Its first moments on its lead come before all else. See LeadQueue.
   JobSpec job;
-  Bytes context;  // Opaque here: whatever RunServices needs on other nodes. Keep it small.
+  Bytes context;               // Opaque here: whatever RunServices needs on other nodes. Keep it small.
+  std::optional<Level> level;  // See RunEntry::level. Nothing outside a cluster, where there is only one release.
   TINE_FIELDS(run, epoch, lead, resumed, user, weight, priority, head_start, job, context)
-  TINE_ADDED_FIELDS()
+  TINE_ADDED_FIELDS(level)
   bool Valid() const { return weight > 0; }
 };
 

@@ -1,0 +1,41 @@
+#include "base/level.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "abi/descriptor.h"
+
+namespace tine {
+namespace {
+
+struct LevelRow {
+  Level level;
+  std::uint64_t newest_rules;
+};
+
+// Oldest first. A row never changes once it is released.
+constexpr std::array kLevels = {
+    LevelRow{kFirstLevel, 11},
+};
+static_assert(kLevels.back().newest_rules == abi::kRulesVersion, "new rules need a new level");
+
+}  // namespace
+
+std::string LevelRange::ToString() const {
+  if (oldest == newest) return fmt::format("level {}", std::to_underlying(oldest));
+  return fmt::format("levels {} to {}", std::to_underlying(oldest), std::to_underlying(newest));
+}
+
+std::string_view OwnRelease() { return TINE_VERSION; }
+
+LevelRange OwnLevels() { return {kLevels.front().level, kLevels.back().level}; }
+
+std::uint64_t NewestRulesAt(Level level) {
+  const auto* row = std::ranges::find(kLevels, level, &LevelRow::level);
+  return (row == kLevels.end() ? kLevels.back() : *row).newest_rules;
+}
+
+}  // namespace tine
