@@ -66,6 +66,7 @@ struct Transcript {
   std::vector<Step> steps;
   std::vector<Warning> warnings;
   TINE_FIELDS(text, steps)
+  TINE_ADDED_FIELDS(warnings)
 };
 
 enum class Outcome : std::uint8_t {

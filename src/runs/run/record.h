@@ -98,7 +98,7 @@ struct RunRecord {
 
   TINE_FIELDS(status, exit_code, reason, conflict, cause, stdout_text, stderr_text, text_spans, steps, step_count,
               failed_step_count, files, output_hash, steps_hash, stats)
-  TINE_ADDED_FIELDS()
+  TINE_ADDED_FIELDS(warnings)
 
   // The tasks are the root and those that were joined. A node that was lost takes its own counts with it.
   void SetStats(std::chrono::nanoseconds wall_time, std::chrono::nanoseconds task_cpu_time, std::uint64_t attempts,

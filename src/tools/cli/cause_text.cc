@@ -87,7 +87,8 @@ Result<std::string> StoreLines(SavedRun& saved, const Conflict& conflict, std::u
 
 std::string FailureLines(SavedRun& saved, std::uint64_t memory_bytes) {
   const std::string& reason = saved.manifest().record.reason;
-  const auto& [cause, its_reason] = saved.manifest().record.cause;
+  const TaskId& cause = saved.manifest().record.cause.task;
+  const std::string& its_reason = saved.manifest().record.cause.reason;
   std::string text;
   if (cause.is_root()) {
     if (reason.starts_with("exit with status")) return text;

@@ -27,7 +27,8 @@ Json ConflictJson(const Conflict& conflict) {
 Json TextOrNull(const std::string& text) { return text.empty() ? Json() : Json(text); }
 
 Json CauseJson(const RunSummary& run) {
-  const auto& [task, reason] = *run.gist.cause;
+  const TaskId& task = run.gist.cause->task;
+  const std::string& reason = run.gist.cause->reason;
   const Commands commands = CommandsFor(run);
   return {{"task", task.empty() ? Json() : Json(task.ToString())},
           {"reason", reason},
