@@ -30,5 +30,27 @@ Instructions that share bytes all trap if one must. Every step is linear, or is 
 **Checked** on all of 18 Debian archives, among them libcrypto, libgcrypt, nettle, GMP, GnuTLS and libjpeg-turbo, with and without symbols, against a sweep of each function.
 None was refused. The one thing in a function that was left unpatched is a string in `RC4_options`. Stripping loses only functions that nothing calls.
 
-**Still not caught.** Code that is declared a variable and called through a pointer that the last rule misses, or a few unnamed instructions outside any function that are reached by arithmetic alone,
+**What that missed.** Code that is declared a variable and called through a pointer that the last rule misses, or a few unnamed instructions outside any function that are reached by arithmetic alone,
 is taken for data, and runs unpatched. A short table that reads as code is taken for it if it has an unwinder's entry of its own, is a declared function that traps only for a flag, lies in a function that jumps indirectly, or is found only by arithmetic on a function's address. So is a copy of a long run of real code.
+
+## Rule 11: ask who made the bytes
+
+Each fix above was a finer guess, and NW10 and K24 survived them all: the same bytes can be a function or a table, and only their author knows. The link knows the author.
+
+| Option | Verdict |
+|---|---|
+| Refuse all that is not proved | It refuses libc, and every function pointer |
+| Trust each object that Tine compiled | `asm` in it can hold a table |
+| Keep the scan in the node, and tell it the origins | Not built. The refusal would come at the run, with no file's name, and every later change of the scan would need the old one kept |
+| **The link scans, by origin, and writes the traps into the program** | Chosen: `program/link_scan.cc` |
+
+The compiler lists the functions that hold no data, by LLVM's `pcsections`, which follows a function through `--gc-sections` and moves no code. Those are decoded from end to end.
+The system's archives are still judged by evidence, as above, and rest on the tests. All else is never changed. It is decoded from everything that names it, and refused if anything must trap but `rdtsc` and `hlt`,
+which trap by themselves. Instructions that share bytes are now refused too, if one must trap.
+
+A node only fills the listed bytes, 5 KB of list for an empty program. It keeps the old scan for programs of rules 10, so `called_data` and the doubts could not be deleted. The link of an empty program went from about 0.65 s of processor time to 0.8, on a busy host.
+
+**Checked** on 109 of Debian's archives, each linked whole. In their own place none was refused. Copied elsewhere, and so foreign, 17 were. Fifteen have `cpuid`, an instruction beyond x86-64-v3 or the like, or a table among their assembly.
+libstdc++ cannot be copied at all. Tk has a flag read after a call, probably of a function that never returns, whose archive was left out of that link.
+
+**A wrong turn.** At first any indirect jump was taken to reach any case of a foreign `switch`. GCC keeps a flag across the jump in libjpeg, fontconfig and GLU, which were refused. Now that is assumed only where something other than the function's own table has the address.

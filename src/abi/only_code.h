@@ -1,12 +1,9 @@
 #pragma once
 
-#include <array>
-#include <cstdint>
-
 namespace tine::abi {
 
-// A function that takes an address within itself may be finding a table there. The compiler begins it with this `nopl`
-// if it has none, and the scan then need not doubt its instructions.
-inline constexpr std::array<std::uint8_t, 7> kOnlyCodeFollows = {0x0f, 0x1f, 0x80, 'c', 'o', 'd', 'e'};
+// In an object file: the functions that the compiler made, and that hold no data. Each has its distance from here, and
+// then its size in 32 bits, as LLVM's `pcsections` writes them. The link reads the section, and drops it.
+inline constexpr char kOnlyCodeSection[] = ".tine.only_code";
 
 }  // namespace tine::abi

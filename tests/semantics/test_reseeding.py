@@ -79,7 +79,8 @@ endmodule
 def build(folder, model, compiler=COMPILER, name="tine"):
     (folder / "top.sv").write_text(model)
     (folder / "main.cc").write_text(MAIN)
-    command = [VERILATOR, "--cc", "--exe", "--build", "-j", "2", "-Wno-fatal", "--Mdir", name, "top.sv", "main.cc", "-CFLAGS", "-std=gnu++20 -w"]
+    command = [VERILATOR, "--cc", "--exe", "--build", "-j", "2", "-Wno-fatal", "--Mdir", name, "top.sv", "main.cc"]
+    command += ["-CFLAGS", "-std=gnu++20 -w"]
     command += ["-MAKEFLAGS", f"CXX={compiler} LINK={compiler} AR=ar OPT_FAST=-O0 OPT_GLOBAL=-O1"]
     subprocess.run(command, cwd=folder, check=True, stdout=subprocess.DEVNULL, timeout=600)
     return folder / name / "Vtop"

@@ -4,7 +4,6 @@
 #include <cstring>
 #include <ranges>
 
-#include "abi/only_code.h"
 #include "base/worker_pool.h"
 
 namespace tine {
@@ -16,6 +15,8 @@ using Kind = Instruction::Kind;
 constexpr std::size_t kBytesPerThread = 128 << 10;
 constexpr std::size_t kMaxThreads = 8;
 constexpr std::uint8_t kBreakpoint = 0xcc;
+// Under rules 10, the compiler began a function with this `nopl` if it took an address within itself, and had no data.
+constexpr std::array<std::uint8_t, 7> kOnlyCodeFollows = {0x0f, 0x1f, 0x80, 'c', 'o', 'd', 'e'};
 
 // Real programs need under one trial for each byte.
 constexpr std::int64_t kTrialsPerByte = 4;
@@ -191,8 +192,8 @@ void CodeMap::FindSure(std::size_t stretch) {
 
 // Compiled code must pass whatever numbers the program holds, and any number may look like an address in it.
 bool CodeMap::IsTrustedWayIn(std::size_t stretch, std::size_t at, bool after_last_call) const {
-  const bool is_only_code = std::ranges::equal(
-      code_.subspan(bounds_[stretch]) | std::views::take(abi::kOnlyCodeFollows.size()), abi::kOnlyCodeFollows);
+  const bool is_only_code =
+      std::ranges::equal(code_.subspan(bounds_[stretch]) | std::views::take(kOnlyCodeFollows.size()), kOnlyCodeFollows);
   if (is_only_code && (facts_[at] & kInFunction) != 0) return true;
   const Sample sample = SampleFrom(at);
   if (sample.unlikely == 0 && sample.instructions >= kConvincingInstructions) return true;

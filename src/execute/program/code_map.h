@@ -26,7 +26,7 @@ struct CodeClues {
   std::vector<abi::Address> vouched;  // Those of them that the unwinder's tables or the descriptor name too.
   std::vector<abi::Range> variables;
   std::vector<Data> data;            // Each word may be a pointer.
-  std::vector<abi::Address> labels;  // See labels.h.
+  std::vector<abi::Address> labels;  // See references.h.
 };
 
 class CodeMap {
@@ -41,6 +41,7 @@ class CodeMap {
   bool StartsInstruction(std::size_t at) const { return (facts_[at] & kStart) != 0; }
   // Whether the table of an indirect jump leads there, or the linker says that the program has its address.
   bool HasAddressTaken(std::size_t at) const { return (facts_[at] & (kCase | kLinked)) != 0; }
+  bool IsCase(std::size_t at) const { return (facts_[at] & kCase) != 0; }
   // Whether the program surely has that address, and no instruction was found there.
   bool IsLabelOfData(std::size_t at) const {
     return (facts_[at] & (kLabel | kLinked)) != 0 && (facts_[at] & kCode) == 0;

@@ -2,6 +2,7 @@
 
 #include <elf.h>
 
+#include <algorithm>
 #include <string_view>
 #include <vector>
 
@@ -41,6 +42,14 @@ struct ElfFile {
   std::vector<Section> sections;
   std::vector<Symbol> symbols;  // Functions and variables, but not thread-local ones.
 };
+
+// A copy, because nothing in a file need be aligned.
+template <class T>
+std::vector<T> ElementsOf(ByteView bytes) {
+  std::vector<T> elements(bytes.size() / sizeof(T));
+  std::copy_n(bytes.begin(), elements.size() * sizeof(T), reinterpret_cast<std::uint8_t*>(elements.data()));
+  return elements;
+}
 
 // The two ways in which a program file is refused. `why` is a few words.
 [[nodiscard]] std::unexpected<Error> FailAsForeign(std::string_view why);

@@ -48,7 +48,7 @@ std::vector<std::size_t> FlagFlow::FindTraps(const std::stop_token& stop) && {
       if (stop.stop_requested()) return {};
       if (!IsForged(at)) continue;
       forged_returns.push_back(at);
-      function.forges_return = true;
+      function.is_entered_from_anywhere = true;
     }
   }
   for (const Function& function : functions_) {
@@ -180,7 +180,8 @@ void FlagFlow::FollowBack(std::size_t at) {
 // A compiler may keep flags across a `switch`, but never from one function to another.
 void FlagFlow::FollowBackFromUnknown(std::size_t at) {
   Function& function = FunctionAt(at);
-  if (function.indirect_jumps.empty() || function.forges_return || at == function.begin) return traps_.push_back(at);
+  if (function.indirect_jumps.empty() || function.is_entered_from_anywhere || at == function.begin)
+    return traps_.push_back(at);
   const FlagSet fresh = sites_[at].live & ~function.read_after_indirect_jumps;
   if (fresh == 0) return;
   function.read_after_indirect_jumps |= fresh;

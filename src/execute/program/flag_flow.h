@@ -28,7 +28,7 @@ class FlagFlow {
     std::vector<std::size_t> readers;  // Of flags or of the x87's condition bits.
     std::vector<std::size_t> indirect_jumps;
     std::vector<std::size_t> returns;
-    bool forges_return = false;
+    bool is_entered_from_anywhere = false;  // As by a forged return.
     FlagSet read_after_indirect_jumps = 0;
   };
 
@@ -38,6 +38,9 @@ class FlagFlow {
   // For every instruction, each function's in order. Threads may fill different functions at once.
   // `has_address_taken` need not allow for `lea`.
   void Add(std::size_t function, std::size_t at, const Instruction& instruction, bool has_address_taken);
+
+  // For code that may not be a compiler's: any indirect jump may lead into it, and not only its own.
+  void AllowEntryFromAnywhere(std::size_t function) { functions_[function].is_entered_from_anywhere = true; }
 
   // Where the instructions are that must trap, if no flag whose value depends on the processor is to be read:
   //  - one that leaves a flag undefined that later code reads;

@@ -1,3 +1,6 @@
+// The scan that a node makes of a program of rules 10. Saved runs depend on it, so what it finds must never change: nor
+// may the verdicts of code_map, called_data, flag_flow and instruction, where it uses them. See link_scan.h for
+// today's.
 #pragma once
 
 #include <stop_token>

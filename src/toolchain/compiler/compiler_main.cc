@@ -17,6 +17,7 @@ Usage: tine c++ [CLANG++ ARGUMENTS]      (or CXX=tine-c++; for C, CC=tine-cc)
 
   -fno-tine-marks   Judge this code's writes by net change only. Faster; meant for generated simulator models.
   -ftine-marks      Record every store, even of the value already there. The default.
+  -Wl,--tine-trust=FILE   Let Tine patch this prebuilt archive or object, as it does the system's. For a refused link.
 
 Defaults: -std=gnu++20 -march=x86-64-v3 -ffp-contract=off -g -fstandalone-debug
 The program is always static. -flto, -mrecip and any -march beyond x86-64-v3 are ignored.

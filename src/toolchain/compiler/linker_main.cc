@@ -1,4 +1,4 @@
-// tine-ld: the linker that tine-c++ names to clang. It runs lld, then stamps the program with its checksum.
+// tine-ld: the linker that tine-c++ names to clang. It runs lld, and adds the program's traps and its checksum.
 
 #include <llvm/Support/MemoryBuffer.h>
 #include <llvm/Support/Program.h>
@@ -10,8 +10,9 @@
 #include <fstream>
 
 #include "base/scratch_folder.h"
-#include "execute/program/labels.h"
+#include "execute/program/link_scan.h"
 #include "execute/program/stamp.h"
+#include "execute/program/traps.h"
 #include "toolchain/compiler/link_command.h"
 #include "toolchain/compiler/namesakes.h"
 #include "toolchain/compiler/old_constructors.h"
@@ -33,11 +34,6 @@ Result<int> RunLld(const Arguments& arguments, std::optional<llvm::StringRef> pr
       llvm::sys::ExecuteAndWait(argv[0], argv, std::nullopt, {std::nullopt, printed, std::nullopt}, 0, 0, &error);
   if (exit_code < 0) return Fail(ErrorKind::kUnavailable, "{}: {} (is lld-19 installed?)", Toolchain::Lld(), error);
   return exit_code;
-}
-
-bool AsksForMap(std::string_view argument) {
-  if (argument.starts_with("--")) argument.remove_prefix(1);
-  return argument.starts_with("-Map") || argument == "-M" || argument == "-print-map" || argument == "-cref";
 }
 
 // Calls `look` with the program.
@@ -70,7 +66,11 @@ Arguments WithSameShuffle(const Arguments& given) {
 
 Result<int> Link(std::span<const char* const> arguments) {
   const Toolchain toolchain = Toolchain::AroundThisExecutable(2);
-  const Arguments given = WithSameShuffle(TRY(ExpandResponseFiles(arguments)));
+  Arguments given, trusted;
+  for (const std::string& argument : WithSameShuffle(TRY(ExpandResponseFiles(arguments)))) {
+    argument.starts_with(kTrustFlag) ? trusted.push_back(argument.substr(kTrustFlag.size()))
+                                     : given.push_back(argument);
+  }
   const std::string flags_file = "@" + toolchain.SupportFile("link_flags.txt");
   const Arguments usual_flags = TRY(ExpandResponseFiles(std::array{flags_file.c_str()}));
   const LinkCommand command = MakeLinkCommand(toolchain, usual_flags, given);
@@ -92,31 +92,29 @@ Result<int> Link(std::span<const char* const> arguments) {
   const Arguments flags = namesakes.SparingFlags();
   // This link has the program's own name and inputs, so it is the one to write any list of dependencies.
   const Arguments with_relocations = {"--unresolved-symbols=ignore-all", "--no-warnings", "--emit-relocs",
-                                      "--strip-debug"};
+                                      "--strip-debug", "-Map=" + map_file.string()};
   if (const int exit_code = TRY(link(flags, with_relocations, trace_file))) return exit_code;
-  const std::string labels = scratch.path() / "labels.ld";
+  // It has every symbol's name spelt out, and so is no small file.
+  const auto map = llvm::MemoryBuffer::getFile(map_file.string());
+  if (!map) return Fail(ErrorKind::kUnavailable, "{}: {}", map_file.native(), map.getError().message());
+  const std::vector<LinkedSection> sections = SectionsInMap((*map)->getBuffer());
+  const std::string script = scratch.path() / "traps.ld";
   const std::string aside = "--dependency-file=" + (scratch.path() / "dependencies").string();
   const Result<Bytes> layout = Inspect(*command.program, [&](const ElfFile& program) -> Result<Bytes> {
-    if (!(std::ofstream(labels) << ScriptForLabels(program) << std::flush)) return FailWithErrno(labels);
+    const auto traps = FindTrapsAtLink(program, sections, TrustedRanges(sections, toolchain.SupportFile(""), trusted));
+    if (!(std::ofstream(script) << TRY(ScriptForTraps(TRY(traps))) << std::flush)) return FailWithErrno(script);
     return LayoutOf(program);
   });
   unlink(command.program->c_str());  // It would pass for up to date, should the next link fail.
   TRY(layout);
-  if (const int exit_code = TRY(link(flags, {labels, aside, "-Map=" + map_file.string()}))) return exit_code;
+  if (const int exit_code = TRY(link(flags, {script, aside}))) return exit_code;
   if (TRY(Inspect(*command.program, LayoutOf)) != *layout) {
     unlink(command.program->c_str());
     return Fail(
         ErrorKind::kBadInput,
         "two links of the program put its code in different places; give --shuffle-sections a seed other than 0");
   }
-  // lld writes only the last map that it is asked for.
-  if (std::ranges::any_of(given, AsksForMap)) {
-    if (const int exit_code = TRY(link(flags, {labels, aside}))) return exit_code;
-  }
-  // It has every symbol's name spelt out, and so is no small file.
-  const auto text = llvm::MemoryBuffer::getFile(map_file.string());
-  if (!text) return Fail(ErrorKind::kUnavailable, "{}: {}", map_file.native(), text.getError().message());
-  TRY(ReverseOldConstructors(*command.program, (*text)->getBuffer()));
+  TRY(ReverseOldConstructors(*command.program, sections));
   TRY(StampProgram(*command.program));
   return 0;
 }

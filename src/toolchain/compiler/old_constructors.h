@@ -3,13 +3,13 @@
 #pragma once
 
 #include <filesystem>
-#include <string_view>
 
 #include "base/error.h"
+#include "execute/program/origins.h"
 
 namespace tine {
 
 // `map` is what lld's -Map wrote for that program.
-Result<> ReverseOldConstructors(const std::filesystem::path& program, std::string_view map);
+Result<> ReverseOldConstructors(const std::filesystem::path& program, std::span<const LinkedSection> sections);
 
 }  // namespace tine

@@ -1,5 +1,6 @@
 // An undefined flag cannot be read after a return, a call or an indirect jump either, nor a long way on.
 //
+// flags: -Wl,--tine-trust=undefined_flags_that_travel.o
 // each: return call function_pointer jump jump_to_a_label_that_is_run_into far
 // failure: cannot be made repeatable.*flag
 

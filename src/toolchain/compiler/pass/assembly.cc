@@ -3,8 +3,9 @@
 #include <llvm/IR/Constants.h>
 #include <llvm/IR/InlineAsm.h>
 #include <llvm/IR/InstIterator.h>
-#include <llvm/IR/Intrinsics.h>
+#include <llvm/IR/MDBuilder.h>
 #include <llvm/IR/Module.h>
+#include <llvm/Support/Regex.h>
 
 #include <optional>
 #include <string>
@@ -38,6 +39,17 @@ void ForEachAssembly(llvm::Module& module, llvm::function_ref<void(llvm::CallBas
       }
     }
   }
+}
+
+// Whether it has a directive that is not known to be harmless.
+bool MayPlaceData(llvm::StringRef text) {
+  static const llvm::Regex kDirective("(^|[^[:alnum:]_$])[.]([[:alnum:]_]+|[ \t]*=)");
+  static const llvm::Regex kHarmless("^(L.*|cfi_.*|(p2|b)?align|(att|intel)_syntax|rept|irpc?|endr|if.*|else|endif)$");
+  llvm::SmallVector<llvm::StringRef> found;
+  for (; kDirective.match(text, &found); text = text.substr(found[0].end() - text.begin())) {
+    if (!kHarmless.match(found[2]) || found[2].equals_insensitive("long")) return true;
+  }
+  return false;
 }
 
 // Spares code whose address anything in the file takes, since it may be read, or entered at a distance from its label.
@@ -102,20 +114,21 @@ llvm::SmallVector<MemoryOutput, 1> MemoryOutputsOf(const llvm::Instruction& inst
   return outputs;
 }
 
-void VouchForCode(llvm::Function& function) {
-  if (function.isDeclaration() || function.hasPrologueData() || function.hasFnAttribute(llvm::Attribute::Naked)) return;
-  const llvm::Module& module = *function.getParent();
-  bool has_label = module.getCodeModel() == llvm::CodeModel::Large && module.getPICLevel() != llvm::PICLevel::NotPIC;
-  for (const llvm::Instruction& instruction : llvm::instructions(function)) {
-    has_label |= instruction.getParent()->hasAddressTaken();
-    const auto* call = dyn_cast<llvm::CallBase>(&instruction);
-    if (call == nullptr) continue;
-    has_label |= call->getIntrinsicID() == llvm::Intrinsic::eh_sjlj_setjmp;
-    const auto* assembly = dyn_cast<InlineAsm>(call->getCalledOperand());
-    if (assembly != nullptr && assembly->getAsmString().find('.') != std::string::npos)
-      return;  // A directive, perhaps.
+void VouchForCode(llvm::Module& module) {
+  constexpr char kDefinesMacros[] = "[.](macro|include)";
+  bool has_macros = Matches(module.getModuleInlineAsm(), kDefinesMacros);
+  ForEachAssembly(module, [&](llvm::CallBase& /*call*/, const InlineAsm& assembly) {
+    has_macros |= Matches(assembly.getAsmString(), kDefinesMacros);
+  });
+  llvm::SmallPtrSet<const llvm::Function*, 8> may_hold_data;
+  ForEachAssembly(module, [&](llvm::CallBase& call, const InlineAsm& assembly) {
+    if (has_macros || MayPlaceData(assembly.getAsmString())) may_hold_data.insert(call.getFunction());
+  });
+  llvm::MDNode* listed = llvm::MDBuilder(module.getContext()).createPCSections({{abi::kOnlyCodeSection, {}}});
+  for (llvm::Function& function : module) {
+    if (function.isDeclaration() || may_hold_data.contains(&function)) continue;
+    function.setMetadata(llvm::LLVMContext::MD_pcsections, listed);
   }
-  if (has_label) function.setPrologueData(llvm::ConstantDataArray::get(function.getContext(), abi::kOnlyCodeFollows));
 }
 
 void AddTicksToAssembly(llvm::Module& module) {

@@ -14,8 +14,8 @@ struct MemoryOutput {
 // count if the text never names it, as in a barrier, or if it does atomic arithmetic.
 llvm::SmallVector<MemoryOutput, 1> MemoryOutputsOf(const llvm::Instruction& instruction);
 
-// Says that a function holds no data, if the scan might think so: see abi/only_code.h.
-void VouchForCode(llvm::Function& function);
+// Lists the functions that hold no data: see abi/only_code.h.
+void VouchForCode(llvm::Module& module);
 
 // Counts a tick before each jump backwards, in assembly whose bytes and distances nothing can see.
 void AddTicksToAssembly(llvm::Module& module);

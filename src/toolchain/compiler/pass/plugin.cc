@@ -90,7 +90,7 @@ struct InstrumentPass : llvm::PassInfoMixin<InstrumentPass> {
       RedirectLibraryCalls(module);
     }
     AddTicks(module, ticks);
-    for (llvm::Function& function : module) VouchForCode(function);
+    VouchForCode(module);
     AddTicksToAssembly(module);
     SeparateSharedDefinitions(module, with_marks);
     return llvm::PreservedAnalyses::none();
