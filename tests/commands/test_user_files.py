@@ -150,7 +150,6 @@ def test_no_release_collects_under_another(tine, saver, compile_program):
     os.close(theirs)
 
 
-@pytest.mark.xfail(reason="NOQ1: signals are not handled while a run is delivered", strict=False)
 def test_sigterm_just_after_a_run_has_ended_still_leaves_its_result(tine, compile_program, tmp_path):
     source = '#include <fstream>\nint main() { for (int i = 0; i < 3000; ++i) std::ofstream("/out/" + std::to_string(i)) << i; }'
     running = tine.start("run", "--out", tmp_path / "out", "--result", tmp_path / "result", compile_program(source))

@@ -52,6 +52,15 @@ Result<> Computation::Rehearse(const TaskResult& root, BlobSink& sink, const std
   return {};
 }
 
+Result<RunRecord> Computation::SaveSalvage(const Error& why, const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  if (spec_.excerpt || !published_whole_) return published_.SoFar(StatusAfter(why), why.message);
+  RecordBuilder published = published_;
+  lock.unlock();
+  ReleaseResults();
+  return RecordWithSalvage(std::move(published), why, run_->Gather(stop), vault_.FreeBytes(), hold_);
+}
+
 Result<RunRecord> Computation::SoFar(RunStatus status, std::string reason) {
   const std::unique_lock lock(mutex_, std::chrono::seconds(2));
   if (!lock) return Fail(ErrorKind::kUnavailable, "the run's text is being fetched; try again");

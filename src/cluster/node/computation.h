@@ -29,6 +29,8 @@ class Computation {
   Result<> Rehearse(const TaskResult& root, BlobSink& sink, const std::stop_token& stop);
   // Lets the vault free what those two have written.
   void ReleaseResults() { results_hold_.Release(); }
+  // Writes all that a run which is being aborted has to show.
+  Result<RunRecord> SaveSalvage(const Error& why, const std::stop_token& stop);
   // What the root has published.
   Result<RunRecord> SoFar(RunStatus status, std::string reason = {});
   // The same for a client, once LeadLog::MayShow it. If that takes long, a record that has only a reason.

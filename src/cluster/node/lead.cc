@@ -132,9 +132,11 @@ void Lead::Quit() {
 Result<> Lead::Conduct() {
   const RunEntry claimed = TRY(Claim());
   if (claimed.stage == RunStage::kOpen) {
-    // A read that waits for a lost blob ends only with the run. A later epoch wants the run's results left alone.
+    // A read that waits for a lost blob ends only with the root. A later epoch wants the run's results left alone.
     const std::stop_callback end_run(work_.get_token(), [&] {
-      if (const auto running = computation(); running && !superseded_) (*running)->run().End();
+      if (const auto running = computation(); running && !superseded_) {
+        over() ? (*running)->run().End() : (*running)->run().Halt();
+      }
     });
     if (const Result<> answered = ComputeAnswer(claimed); !answered) {
       std::unique_lock lock(mutex_);
@@ -146,6 +148,7 @@ Result<> Lead::Conduct() {
       const bool crawls = why.code == ErrorCode::kRootCrawls;
       const bool hands_over = (IsTroubleOnThisNode(why) && may_hand_over) || deserves_second_lead || crawls;
       spdlog::warn("run {}: {}{}", ToString(run_), why.message, hands_over ? "; another node will lead it" : "");
+      if (const auto running = computation(); running && hands_over && work_.stop_requested()) (*running)->run().End();
       TRY(hands_over ? HandOver(/*counts=*/!crawls) : RecordAbort(why));
     }
   }
@@ -294,7 +297,11 @@ Result<> Lead::Record(RunRecord record, const std::stop_token& stop) {
 Result<> Lead::RecordAbort(const Error& why) {
   const RunStatus status = StatusAfter(why);
   if (const auto running = computation()) {
+    const Result<RunRecord> salvage = (*running)->SaveSalvage(why, life_.get_token());
+    if (over()) return Fail(ErrorKind::kCancelled, "stopped");
     (*running)->run().End();
+    if (salvage && Record(*salvage, life_.get_token())) return {};
+    // The disks may have room for less.
     const Result<RunRecord> record = (*running)->SoFar(status, why.message);
     if (record && Record(*record, life_.get_token())) return {};
   }

@@ -18,6 +18,7 @@
 #include "data/store/blob.h"
 #include "execute/task/host.h"
 #include "net/transport.h"
+#include "runs/run/salvage.h"
 
 namespace tine {
 
@@ -57,6 +58,11 @@ class LedRun : public BlobSource {
   // Runs the root here, and blocks until it ends. Call it once. kCancelled if stopped, or fenced by a later epoch;
   // kBadInput if the program is not one, or is for other rules; kAbort, with the reason, if the job cannot be finished.
   virtual Result<TaskResult> Compute(const std::stop_token& stop, const Publish& publish, const Witness& witness) = 0;
+
+  // Stops the root, and so all tasks, but keeps what they have made. Reads that are blocked give up soon.
+  virtual void Halt() = 0;
+  // For a run that is being aborted, after Compute has returned and before End. Its `blobs` must not outlive this.
+  virtual Salvage Gather(std::stop_token stop) = 0;
 
   // Reads as this does, but gives up when `stop` is requested, and a blob that this node made and has retired is
   // kNotFound. It must not outlive this.

@@ -33,6 +33,7 @@ void Leadership::Publish(const Transcript& addition, Position& position) {
   const Transcript fresh{Unpublished(addition.text, position.text, published_.text),
                          Unpublished(addition.steps, position.steps, published_.steps),
                          Unpublished(addition.warnings, position.warnings, published_.warnings)};
+  if (publish_ != nullptr) joined_.OnPublished(fresh.text);
   const bool is_empty = fresh.text.empty() && fresh.steps.empty() && fresh.warnings.empty();
   if (publish_ != nullptr && *publish_ && !is_empty) (*publish_)(fresh);
 }
@@ -46,7 +47,10 @@ std::size_t Leadership::SkipPublishedText(std::size_t count, Position& position)
 
 void Leadership::Witness(std::vector<TaskEvent> events, Position& position) {
   const std::lock_guard lock(publish_mutex_);
-  if (witness_ != nullptr) (*witness_)(Unpublished(std::move(events), position.events, published_.events));
+  if (witness_ == nullptr) return;
+  events = Unpublished(std::move(events), position.events, published_.events);
+  joined_.OnWitnessed(events);
+  (*witness_)(std::move(events));
 }
 
 }  // namespace tine::engine

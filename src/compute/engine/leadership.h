@@ -1,6 +1,7 @@
 #pragma once
 
 #include "compute/engine/engine.h"
+#include "compute/engine/joined_children.h"
 #include "compute/engine/mailbox.h"
 #include "compute/schedule/messages.h"
 
@@ -32,6 +33,8 @@ class Leadership {
   void Witness(std::vector<TaskEvent> events, Position& position);
   // Advances `position` over those of the next `count` pieces that have been published, and returns how many they are.
   std::size_t SkipPublishedText(std::size_t count, Position& position);
+  // It does not change while there is no publisher.
+  const JoinedChildren& joined() const { return joined_; }
 
  private:
   Mailbox<schedule::Ending> ending_;
@@ -42,6 +45,7 @@ class Leadership {
   const LedRun::Publish* publish_ = nullptr;
   const LedRun::Witness* witness_ = nullptr;
   Position published_;
+  JoinedChildren joined_;
 };
 
 }  // namespace tine::engine

@@ -2,6 +2,7 @@
 
 #include "compute/engine/answer.h"
 #include "compute/engine/driver.h"
+#include "compute/engine/salvage_reader.h"
 #include "compute/engine/site_reader.h"
 
 namespace tine::engine {
@@ -76,8 +77,7 @@ class Led final : public LedRun {
     driver_.Tell([&](Scheduler& scheduler) { scheduler.StartRoot(run_, epoch_); });
     std::optional<schedule::Ending> ending = leadership_->ending().Wait(stop);
     if (!ending) {
-      driver_.Tell([&](Scheduler& scheduler) { scheduler.StopRoot(run_, epoch_); });
-      leadership_->OnRootEnded(Error{ErrorKind::kAbort, "the run was stopped before its data could be fetched"});
+      Halt();
       ending = Error{ErrorKind::kCancelled, "the run was stopped"};
     }
     leadership_->SetPublisher(nullptr, nullptr);
@@ -85,6 +85,31 @@ class Led final : public LedRun {
       driver_.Tell([&](Scheduler& /*scheduler*/) { path_ = answer->path; });
     }
     return UnpackResult(*ending, TaskId::Root(), *this);
+  }
+
+  void Halt() override {
+    driver_.Tell([&](Scheduler& scheduler) { scheduler.StopRoot(run_, epoch_); });
+    leadership_->OnRootEnded(Error{ErrorKind::kAbort, "the run was stopped before its data could be fetched"});
+  }
+
+  Salvage Gather(std::stop_token stop) override {
+    Halt();
+    schedule::RootsChildren all =
+        driver_.Tell([&](Scheduler& scheduler) { return scheduler.ListRootsChildren(run_, epoch_); });
+    const JoinedChildren& joined = leadership_->joined();
+    Salvage salvage{.ended = joined.children(), .blobs = std::make_unique<SalvageReader>(driver_, site_, stop)};
+    schedule::Indexes unfinished = all.forked - joined.numbers();
+    for (const auto& [task, answer] : all.ended) {
+      const std::uint32_t number = TaskId::FirstTryOf(task.number());
+      if (boost::icl::contains(joined.numbers(), number)) continue;
+      Result<TaskResult> result = UnpackResult(answer, task, *salvage.blobs);
+      result ? unfinished.subtract(number) : unfinished.add(number);
+      if (result) salvage.ended.push_back(joined.Unjoined(task, *std::move(result)));
+    }
+    for (const schedule::Interval& numbers : unfinished) {
+      salvage.unfinished.push_back({numbers.lower(), numbers.upper() - numbers.lower()});
+    }
+    return salvage;
   }
 
   std::unique_ptr<BlobSource> OpenReader(std::stop_token stop) override {

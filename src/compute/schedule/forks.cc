@@ -67,6 +67,7 @@ void Forks::Open(const Lineage::Family& family, bool held, std::uint64_t fresh_b
   const Indexes all(Interval(0, count));
   Fork& fork = open_[family.id] = {&family, count, held, all, all};
   link_.progress().forked += count;
+  if (family.id.parent.is_root()) left_by_root_.clear();
   for (const auto& [key, record] : family.records) {
     if (key.second == 0 && key.first < count && record.answer.bytes) MakeReady(fork, key.first, record.answer);
   }
@@ -109,6 +110,7 @@ std::vector<TaskId> Forks::Close(const TaskId& parent, std::uint32_t first, std:
   auto it = open_.lower_bound({parent, first});
   for (; it != open_.end() && it->first.parent == parent && it->first.first_child <= last; it = open_.erase(it)) {
     Fork& fork = it->second;
+    if (parent.is_root()) OnRootsForkClosed(fork, /*is_abandoned=*/first == last);
     const TaskId end = fork.family->ChildId(fork.count);
     for (auto loan = loans_.lower_bound(fork.family->ChildId(0)); loan != loans_.end() && loan->first < end;) {
       const bool ends = !loan->second.remake && loan->first.Parent() == parent;
@@ -123,6 +125,30 @@ std::vector<TaskId> Forks::Close(const TaskId& parent, std::uint32_t first, std:
     UpdateBacklog(fork);
   }
   return lent_here;
+}
+
+void Forks::OnRootsForkClosed(const Fork& fork, bool is_abandoned) {
+  if (is_abandoned) {
+    const std::uint32_t first = TaskId::FirstTryOf(fork.family->id.first_child);
+    abandoned_by_root_.add(Interval(first, first + fork.count));
+    return;
+  }
+  for (const auto& [index, ending] : fork.ready) {
+    if (!Interrupts(ending)) left_by_root_[fork.family->ChildId(index)] = std::get<Answer>(ending);
+  }
+}
+
+RootsChildren Forks::ListRootsChildren() const {
+  RootsChildren children{lineage_.ForkedBy(TaskId::Root()) - abandoned_by_root_,
+                         lineage_.EndedChildrenOf(TaskId::Root())};
+  children.ended.insert(left_by_root_.begin(), left_by_root_.end());
+  std::erase_if(children.ended, [&](const auto& child) {
+    const std::uint32_t number = child.first.number();
+    const bool has_second_try =
+        number < TaskId::kSecondTry && lineage_.FindDone(TaskId::Root().Child(number + TaskId::kSecondTry));
+    return has_second_try || icl::contains(abandoned_by_root_, TaskId::FirstTryOf(number));
+  });
+  return children;
 }
 
 bool Forks::CanTake(const TaskId& parent, const Join& join, bool in_bulk) const {

@@ -16,6 +16,12 @@ struct Preview {
   std::vector<Answer> answers;
 };
 
+// The root's children, joined or not, but for those of forks that it has abandoned.
+struct RootsChildren {
+  Indexes forked;  // By number.
+  std::map<TaskId, Answer> ended;
+};
+
 // The owner's side of the forks that this node's attempts have open. Each child goes from pending to lent, perhaps
 // several times, and then to ready and taken exactly once, however many results arrive for it.
 class Forks {
@@ -39,6 +45,9 @@ class Forks {
   void Release(const TaskId& parent);
   // Closes the forks of `parent` whose first child is in [first, last]. Returns the children lent to this node.
   std::vector<TaskId> Close(const TaskId& parent, std::uint32_t first, std::uint32_t last);
+
+  // Once the root has been stopped. It may lack the answer of a child that was joined.
+  RootsChildren ListRootsChildren() const;
 
   // Whether Take would return anything; if `in_bulk`, enough to be worth waking the parent for.
   bool CanTake(const TaskId& parent, const Join& join, bool in_bulk) const;
@@ -133,6 +142,7 @@ class Forks {
 
   const Fork* Find(const TaskId& task) const;
   Fork* Find(const TaskId& task) { return const_cast<Fork*>(std::as_const(*this).Find(task)); }
+  void OnRootsForkClosed(const Fork& fork, bool is_abandoned);
   void BeginPlacing(Fork& fork, std::uint64_t fresh_bytes);
   const Fork* DeepestForHere() const;
   bool IsKnownSlow(NodeId node) const;
@@ -157,6 +167,8 @@ class Forks {
   std::map<TaskId, Loan> loans_;
   std::map<NodeId, Time> slow_until_;  // What one fork has shown of a node holds for the next.
   std::set<TaskId> again_;
+  Indexes abandoned_by_root_;
+  std::map<TaskId, Answer> left_by_root_;  // Ready when its last attempt ended. The lineage may have had no room.
   std::map<TaskId, int> failures_;
   std::multimap<Time, TaskId> retries_;
   std::uint64_t ready_bytes_ = 0;

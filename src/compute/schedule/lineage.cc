@@ -86,6 +86,24 @@ std::optional<Lineage::Done> Lineage::FindDone(const TaskId& task) const {
   return Done{&family, record, {index, family.Grants(index, grant_count), /*again=*/true}};
 }
 
+Indexes Lineage::ForkedBy(const TaskId& parent) const {
+  Indexes numbers;
+  for (auto it = families_.lower_bound({parent}); it != families_.lower_bound({parent, TaskId::kSecondTry}); ++it) {
+    if (const auto& spec = it->second.spec) numbers.add(Interval(spec->first_child, spec->first_child + spec->count));
+  }
+  return numbers;
+}
+
+std::map<TaskId, Answer> Lineage::EndedChildrenOf(const TaskId& parent) const {
+  std::map<TaskId, Answer> answers;
+  for (auto it = families_.lower_bound({parent}); it != families_.end() && it->first.parent == parent; ++it) {
+    for (const auto& [key, record] : it->second.records) {
+      if (record.answer.bytes && !record.answer.needs_heap) answers[it->second.ChildId(key.first)] = record.answer;
+    }
+  }
+  return answers;
+}
+
 std::vector<Finished> Lineage::OwnResults(const TaskId& parent) const {
   std::vector<Finished> results;
   for (auto it = families_.lower_bound({parent}); it != families_.end() && it->first.parent == parent; ++it) {

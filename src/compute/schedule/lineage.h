@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "compute/schedule/indexes.h"
 #include "compute/schedule/link.h"
 
 namespace tine::schedule {
@@ -71,6 +72,10 @@ class Lineage {
   std::uint64_t answer_bytes() const { return answer_bytes_ - shed_bytes_; }
 
   std::optional<Done> FindDone(const TaskId& task) const;
+  // The numbers of the children of every fork that `parent` is known to have made.
+  Indexes ForkedBy(const TaskId& parent) const;
+  // The answers that are kept of its children that ran to their ends.
+  std::map<TaskId, Answer> EndedChildrenOf(const TaskId& parent) const;
   // The results that this node made, or keeps as spares, for the children of `parent`.
   std::vector<Finished> OwnResults(const TaskId& parent) const;
   // The children of `parent` for whose descendants this node has worked under another owner.

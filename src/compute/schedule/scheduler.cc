@@ -129,6 +129,11 @@ void Scheduler::EndRun(RunId run, Epoch epoch) {
   Forget(run);
 }
 
+RootsChildren Scheduler::ListRootsChildren(RunId run, Epoch epoch) const {
+  const Run* led = FindLed(run, epoch);
+  return led != nullptr ? led->tasks().forks().ListRootsChildren() : RootsChildren();
+}
+
 std::optional<Progress> Scheduler::progress(RunId run, Epoch epoch) const {
   const Run* led = FindLed(run, epoch);
   return led != nullptr ? std::optional(led->crew().Total()) : std::nullopt;

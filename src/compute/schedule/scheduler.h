@@ -44,6 +44,7 @@ class Scheduler {
   void StopRoot(RunId run, Epoch epoch);
   void Resign(RunId run, Epoch epoch);
   void EndRun(RunId run, Epoch epoch);
+  RootsChildren ListRootsChildren(RunId run, Epoch epoch) const;
   std::optional<Progress> progress(RunId run, Epoch epoch) const;
   std::optional<Activity> Observe(RunId run, Epoch epoch) const;
 

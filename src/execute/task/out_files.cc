@@ -20,16 +20,6 @@ constexpr std::size_t kMostBufferedFiles = 64;
 bool IsScratch(const std::string& name) { return name.starts_with('/'); }
 std::string PathOf(const std::string& name) { return IsScratch(name) ? name : "/out/" + name; }
 
-template <class File>
-const File* RivalIn(const std::map<std::string, File>& files, const std::string& name) {
-  const std::string folder = name + "/";
-  for (std::size_t end = folder.find('/'); end != folder.npos; end = folder.find('/', end + 1)) {
-    if (const auto found = files.find(name.substr(0, end)); found != files.end()) return &found->second;
-  }
-  const auto inside = files.lower_bound(folder);
-  return inside != files.end() && inside->first.starts_with(folder) ? &inside->second : nullptr;
-}
-
 }  // namespace
 
 Result<OutFiles::Table*> OutFiles::Inherited() {

@@ -1,9 +1,11 @@
 #include "execute/task/transcriber.h"
 
+#include "execute/task/task_fault.h"
+
 namespace tine {
 namespace {
 
-// Endless output aborts its job, before it fills a node's memory or disk.
+// Endless output fails its task, before it fills a node's memory or disk.
 constexpr std::uint64_t kMostTextBytes = 1ULL << 30;
 constexpr std::size_t kMostPieces = 1 << 22;
 
@@ -16,10 +18,12 @@ Hash Chain(Hash chain, const auto& items) {
 
 Result<> Transcriber::AddOwnText(abi::Stream stream, ByteView text) {
   stream = Own(stream);
-  own_text_bytes_ += text.size();
-  if (own_text_bytes_ > kMostTextBytes || own_pieces_ > kMostPieces) {
-    return Fail(ErrorKind::kAbort, "task {} printed more than {} GiB or {} pieces of text; write to a file under /out",
-                blobs_.task().ToString(), kMostTextBytes >> 30, kMostPieces);
+  // The task has failed, and must be able to flush its files.
+  if (has_passed_limit_) return {};
+  has_passed_limit_ = (own_text_bytes_ += text.size()) > kMostTextBytes || own_pieces_ > kMostPieces;
+  if (has_passed_limit_) {
+    throw TaskFault{fmt::format("the task printed more than {} GiB or {} pieces of text; write to a file under /out",
+                                kMostTextBytes >> 30, kMostPieces)};
   }
   if (transcript_.text.size() > published_pieces_) {
     TextPiece& last = transcript_.text.back();

@@ -14,6 +14,7 @@ class Transcriber {
 
   Transcriber(TaskBlobs& blobs, TaskHost& host) : blobs_(blobs), host_(host) {}
 
+  // Throws TaskFault when the task passes its limit, and drops all later text.
   Result<> AddOwnText(abi::Stream stream, ByteView text);
   // See abi::RouteText.
   void SetRoute(abi::Stream from, Route to) { routes_.insert_or_assign(from, std::move(to)); }
@@ -39,6 +40,7 @@ class Transcriber {
   std::map<abi::Stream, Route> routes_;
   std::uint64_t own_text_bytes_ = 0;
   std::size_t own_pieces_ = 0;
+  bool has_passed_limit_ = false;
   std::size_t published_pieces_ = 0;
   std::size_t published_steps_ = 0;
   std::size_t published_warnings_ = 0;

@@ -1,3 +1,4 @@
-tine_library(run SOURCES given_log.cc input_log.cc manifest.cc record.cc record_builder.cc run_id.cc run_spec.cc task_log.cc
-             LINKS tine_workspace)
+tine_library(run SOURCES cause.cc given_log.cc input_log.cc manifest.cc record.cc record_builder.cc run_id.cc run_spec.cc
+             salvage.cc task_log.cc
+             LINKS tine_task)
 tine_test(run SOURCES record_test.cc run_id_test.cc task_log_test.cc)

@@ -7,14 +7,15 @@ namespace {
 
 std::optional<Cause> CauseOf(const RunRecord& record) {
   if (record.status == RunStatus::kFailed) return record.cause;
-  if (const std::optional<Conflict>& conflict = record.conflict) {
-    return Cause{conflict->task, conflict->file.empty() ? "two tasks wrote " + conflict->symbol
-                                                        : "two tasks made /out/" + conflict->file};
-  }
+  if (record.conflict) return Cause{record.conflict->task, Summarise(*record.conflict)};
   return record.status >= RunStatus::kAborted ? std::optional(Cause{{}, record.reason}) : std::nullopt;
 }
 
 }  // namespace
+
+std::string Summarise(const Conflict& conflict) {
+  return conflict.file.empty() ? "two tasks wrote " + conflict.symbol : "two tasks made /out/" + conflict.file;
+}
 
 std::string_view ToString(RunStatus status) {
   constexpr std::array kNames = {"queued", "running", "ok", "failed", "conflict", "aborted", "refused"};
@@ -22,7 +23,7 @@ std::string_view ToString(RunStatus status) {
 }
 
 std::vector<FileRef> RunRecord::Files() const {
-  std::vector<FileRef> all = {stdout_text, stderr_text, text_spans, steps, stats.timeline};
+  std::vector<FileRef> all = {stdout_text, stderr_text, text_spans, steps, stats.timeline, leftovers};
   for (const auto& [name, file] : files) all.push_back(file);
   return all;
 }
@@ -30,7 +31,7 @@ std::vector<FileRef> RunRecord::Files() const {
 Gist RunRecord::gist() const {
   std::optional<Cause> first = CauseOf(*this);
   if (first) first->reason = first->reason.substr(0, std::min(first->reason.find('\n'), Gist::kMostReasonBytes));
-  return {std::move(first), stats.tasks, failed_step_count, stats.wall_time};
+  return {std::move(first), stats.tasks, failed_step_count + failed_leftover_count, stats.wall_time};
 }
 
 bool HaveSameOutput(const RunRecord& one, const RunRecord& other) {
@@ -49,6 +50,13 @@ Result<> VisitSteps(const RunRecord& record, BlobSource& source, const std::func
   SequenceReader<Step> steps(source, record.steps, "list of steps");
   while (std::optional<Step> step = TRY(steps.Next())) visit(*std::move(step));
   return {};
+}
+
+Result<std::vector<Leftover>> ReadLeftovers(const RunRecord& record, BlobSource& source) {
+  std::vector<Leftover> leftovers;
+  SequenceReader<Leftover> reader(source, record.leftovers, "list of children that were not joined");
+  while (std::optional<Leftover> leftover = TRY(reader.Next())) leftovers.push_back(*std::move(leftover));
+  return leftovers;
 }
 
 Result<> ReadText(const RunRecord& record, BlobSource& source, const TextVisitor& visit, TextPosition from,

@@ -74,7 +74,20 @@ struct TextSpan {
   TINE_FIELDS(task, stream, size)
 };
 
-// Made by RecordBuilder. A run that has no answer shows the text and steps that it has reached, and no files.
+// Consecutive children of an aborted run's root, of which its steps do not tell, or not all.
+struct Leftover {
+  enum class Verdict : std::uint8_t { kUnfinished, kPassed, kFailed, kLast = kFailed };
+
+  std::uint32_t first = 0;  // k, for 0.k.
+  std::uint32_t count = 0;
+  Verdict verdict = Verdict::kUnfinished;
+  std::string reason;  // Why it failed; or, if it is unfinished and yet had ended, why its text and files are missing.
+  TINE_FIELDS(first, count, verdict, reason)
+  bool Valid() const { return count > 0 && std::uint64_t{first} + count <= TaskId::kSecondTry; }
+};
+
+// Made by RecordBuilder. A run that has no answer shows the text and steps that it has reached. If it was aborted, it
+// also has the text and files of every child of the root that had ended.
 struct RunRecord {
   RunStatus status = RunStatus::kQueued;
   std::int32_t exit_code = 0;
@@ -96,9 +109,12 @@ struct RunRecord {
   RunStats stats;
   std::vector<Warning> warnings;
 
+  FileRef leftovers;  // Encoded Leftovers, one after another, in order.
+  std::uint64_t failed_leftover_count = 0;
+
   TINE_FIELDS(status, exit_code, reason, conflict, cause, stdout_text, stderr_text, text_spans, steps, step_count,
               failed_step_count, files, output_hash, steps_hash, stats)
-  TINE_ADDED_FIELDS(warnings)
+  TINE_ADDED_FIELDS(warnings, leftovers, failed_leftover_count)
 
   // The tasks are the root and those that were joined. A node that was lost takes its own counts with it.
   void SetStats(std::chrono::nanoseconds wall_time, std::chrono::nanoseconds task_cpu_time, std::uint64_t attempts,
@@ -119,6 +135,11 @@ bool HaveSameOutput(const RunRecord& one, const RunRecord& other);
 Result<std::vector<Step>> ReadSteps(const RunRecord& record, BlobSource& source);
 // The same, one at a time, which takes less memory.
 Result<> VisitSteps(const RunRecord& record, BlobSource& source, const std::function<void(Step)>& visit);
+
+Result<std::vector<Leftover>> ReadLeftovers(const RunRecord& record, BlobSource& source);
+
+// "two tasks wrote hits+24".
+std::string Summarise(const Conflict& conflict);
 
 // How far a reader has come in each stream.
 struct TextPosition {

@@ -1,5 +1,7 @@
 #include "runs/run/record_builder.h"
 
+#include "runs/run/cause.h"
+
 namespace tine {
 namespace {
 
@@ -29,70 +31,13 @@ Hash OutputHashOf(const RunRecord& record) {
                     record.stderr_text, record.files, record.conflict);
 }
 
-bool IsExit(std::string_view reason) { return reason.starts_with("exit with status"); }
+}  // namespace
 
-Cause FindCause(std::string_view reason, const std::vector<Step>& steps) {
-  // A task's own joins come before the join of it, so going backwards meets each culprit after its parent.
-  Cause cause{TaskId::Root(), std::string(reason)};
-  for (auto step = steps.rbegin(); step != steps.rend(); ++step) {
-    if (step->failure && cause.reason.contains(fmt::format("TaskFailed: task {} failed: ", step->task.ToString()))) {
-      cause = {step->task, *step->failure};
-    }
-  }
-  if (!cause.task.is_root() || !IsExit(cause.reason)) return cause;
-  const auto first = std::ranges::find_if(steps, [](const Step& step) { return step.failure.has_value(); });
-  return first == steps.end() ? cause : Cause{first->task, *first->failure};
-}
-
-// Verilator ends a simulation on stdout, with the message of the assertion, if it has one; the place of the $stop; and
-// "Aborting...". Empty if the task's text does not end so.
-Result<std::string> VerilatorsError(const TaskId& task, const std::vector<TextPiece>& text, BlobSource& source) {
-  constexpr std::size_t kMostBytes = 2 * Step::kMostFailureBytes;
-  constexpr std::string_view kLastLine = "\nAborting...\n";
-  std::string end;
-  for (auto piece = text.rbegin(); piece != text.rend() && end.size() < kMostBytes; ++piece) {
-    if (piece->task != task || piece->stream != abi::Stream::kStdout) continue;
-    const Blob blob = TRY(piece->text.Read(source));
-    end.insert(0, AsText(blob.bytes().last(std::min(blob.bytes().size(), kMostBytes - end.size()))));
-  }
-  if (!end.ends_with(kLastLine)) return std::string();
-  std::string_view rest = std::string_view(end).substr(0, end.size() - kLastLine.size()), error;
-  for (int lines = 0; lines < 2; ++lines) {
-    const std::size_t begin = rest.rfind('\n') + 1;
-    const std::size_t mark = std::min(rest.find("%Error", begin), rest.find("%Fatal", begin));
-    if (mark == rest.npos) break;
-    error = rest.substr(mark, Step::kMostFailureBytes);
-    rest = rest.substr(0, begin == 0 ? 0 : begin - 1);
-  }
-  return std::string(error);
-}
-
-// A task that exits or aborts has usually just said why.
-Result<Cause> WithLastWords(Cause cause, const std::vector<TextPiece>& text, BlobSource& source) {
-  if (!IsExit(cause.reason) && !cause.reason.starts_with("abort")) return cause;
-  if (cause.reason.starts_with("abort")) {
-    const std::string error = TRY(VerilatorsError(cause.task, text, source));
-    if (!error.empty()) cause.reason += fmt::format(", for {}", error);
-  }
-  const auto last = std::find_if(text.rbegin(), text.rend(), [&](const TextPiece& piece) {
-    return piece.task == cause.task && piece.stream == abi::Stream::kStderr;
-  });
-  if (last == text.rend()) return cause;
-  const Blob blob = TRY(last->text.Read(source));
-  std::string_view words = AsText(blob.bytes());
-  words = words.substr(0, words.find_last_not_of('\n') + 1);
-  words = words.substr(words.rfind('\n') + 1, Step::kMostFailureBytes);
-  if (!words.empty()) cause.reason += fmt::format(", after: {}", words);
-  return cause;
-}
-
-Result<FileRef> Copy(const OutputFile& file, BlobSource& source, BlobSink& sink) {
+Result<FileRef> CopyOutput(const OutputFile& file, BlobSource& source, BlobSink& sink) {
   FileWriter writer(sink);
   TRY(FileReader(source, file.contents, file.maker).ForEachChunk([&](ByteView chunk) { return writer.Append(chunk); }));
   return std::move(writer).Finish();
 }
-
-}  // namespace
 
 RecordBuilder::RecordBuilder(BlobSource& source, BlobSink& sink)
     : source_(source), stdout_text_(sink), stderr_text_(sink), text_spans_(sink), steps_(sink) {}
@@ -107,7 +52,7 @@ Result<RunRecord> RecordBuilder::ForAnswer(const TaskResult& root, BlobSource& b
   record.conflict = root.conflict;
   if (record.status == RunStatus::kFailed) {
     record.reason = root.reason.empty() ? fmt::format("exit code {}", root.exit_code) : root.reason;
-    record.cause = TRY(WithLastWords(FindCause(record.reason, root.transcript.steps), root.transcript.text, source));
+    record.cause = TRY(FindCause(record.reason, root.transcript, source));
   }
 
   std::vector<Ref> roots;
@@ -115,7 +60,7 @@ Result<RunRecord> RecordBuilder::ForAnswer(const TaskResult& root, BlobSource& b
     if (file.contents.size > 0) roots.push_back({file.contents.root, file.maker});
   }
   source.Prefetch(roots);
-  for (const auto& [name, file] : root.files) record.files[name] = TRY(Copy(file, source, sink));
+  for (const auto& [name, file] : root.files) record.files[name] = TRY(CopyOutput(file, source, sink));
 
   record.output_hash = OutputHashOf(record);
   record.steps_hash = HashValues("steps 1", builder.steps_chain_);

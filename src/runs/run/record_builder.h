@@ -6,6 +6,8 @@
 
 namespace tine {
 
+Result<FileRef> CopyOutput(const OutputFile& file, BlobSource& source, BlobSink& sink);
+
 // Turns what the root task gives into a RunRecord. The record's files are written to `sink`, so that they outlive the
 // run's cache, which `source` reads. The caller fills in the stats.
 class RecordBuilder {

@@ -92,9 +92,8 @@ std::string FailureLines(SavedRun& saved, std::uint64_t memory_bytes) {
   std::string text;
   if (cause.is_root()) {
     if (reason.starts_with("exit with status")) return text;
-  } else {
-    text = reason.ends_with(its_reason) ? fmt::format("  in task {}:\n", cause.ToString())
-                                        : fmt::format("  task {} failed first: {}\n", cause.ToString(), its_reason);
+  } else if (reason.ends_with(its_reason)) {
+    text = fmt::format("  in task {}:\n", cause.ToString());
   }
   const TimeLimit limit;
   return text + BacktraceLines([&]() -> Result<UsersStack> {

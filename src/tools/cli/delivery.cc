@@ -112,6 +112,11 @@ Watcher WatchOn(Console& console) {
           .on_text = std::bind_front(&Console::PrintJobText, &console)};
 }
 
+Result<> SayWhatIsUnfinished(const RunRecord& record, BlobSource& blobs, Console& console) {
+  if (const std::string text = TRY(DescribeUnfinished(record, blobs)); !text.empty()) console.Say(text);
+  return {};
+}
+
 Result<ExitCode> Deliver(RunService& service, const std::string& cluster, const Manifest& manifest,
                          const Destinations& destinations, Console& console,
                          std::optional<std::uint64_t> memory_bytes) {
@@ -123,6 +128,7 @@ Result<ExitCode> Deliver(RunService& service, const std::string& cluster, const 
   }
   const bool went_wrong = IsAnswer(record.status) && record.status != RunStatus::kOk;
   if (went_wrong) console.Say(DescribeCause(record));
+  TRY(SayWhatIsUnfinished(record, *blobs, console));
   // Before the search for the cause, so that whoever waits for them need not wait longer.
   const Result<> written = WriteFiles(manifest, destinations, *blobs, console);
   if (went_wrong && !destinations.no_backtrace) console.Say(LocateCause(service, manifest, cluster, memory_bytes));

@@ -26,6 +26,9 @@ Result<> PrepareDestinations(const Destinations& destinations);
 // Shows a run's text and progress on `console`.
 Watcher WatchOn(Console& console);
 
+// See DescribeUnfinished.
+Result<> SayWhatIsUnfinished(const RunRecord& record, BlobSource& blobs, Console& console);
+
 // Prints the rest of the run's text and its outcome, and writes the files that were asked for. `cluster` is the
 // folder that the service was opened with. `memory_bytes` bounds the search for the cause of a failure.
 Result<ExitCode> Deliver(RunService& service, const std::string& cluster, const Manifest& manifest,

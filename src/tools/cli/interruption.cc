@@ -34,7 +34,8 @@ Interruption::Interruption() {
     // `timeout` sends its signal twice, to the process and to the group. That is not a second request.
     Sleep(250ms, leaving);
     Handle(SIG_DFL);
-    if (Sleep(2s, leaving)) std::fputs("\ntine: still stopping the run; interrupt again to leave now\n", stderr);
+    if (Sleep(2s, leaving))
+      std::fputs("\ntine: still stopping the run and saving its results; interrupt again to leave now\n", stderr);
   });
 }
 

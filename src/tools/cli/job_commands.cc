@@ -23,15 +23,16 @@ struct Flags {
   Destinations destinations;
 };
 
-// Submits the job and stays with it. If we are interrupted, so is the run.
-Result<Manifest> Attend(Job& job, RunService& service, Console& console) {
+// Submits the job and stays with it. If we are interrupted, so is the run. The caller keeps `interruption`, so that
+// whatever the run has to show is delivered whole.
+Result<Manifest> Attend(Job& job, RunService& service, std::optional<Interruption>& interruption, Console& console) {
   TRY(job.Store(service, /*attended=*/true));
-  const Interruption interruption;  // The run exists before we hear that it does.
+  interruption.emplace();  // The run exists before we hear that it does.
   const RunId run = TRY(job.Submit(service));
   console.Say("tine: run " + ToString(run));
   Watcher watcher = WatchOn(console);
   watcher.world = job.world();
-  watcher.stop = interruption.token();
+  watcher.stop = interruption->token();
   Result<Manifest> manifest = service.Wait(run, watcher);
   if (manifest || !watcher.stop.stop_requested()) return manifest;
   TRY(service.Cancel(run));
@@ -39,10 +40,11 @@ Result<Manifest> Attend(Job& job, RunService& service, Console& console) {
 }
 
 // Leaves the run in TINE_HOME, and no node behind.
-Result<Manifest> AttendOnPrivateCluster(Job& job, const Flags& flags, Console& console) {
+Result<Manifest> AttendOnPrivateCluster(Job& job, const Flags& flags, std::optional<Interruption>& interruption,
+                                        Console& console) {
   const std::unique_ptr<PrivateCluster> cluster =
       TRY(PrivateCluster::Start(TRY(Home::DefaultFolder()), {flags.nodes, flags.resources}));
-  return cluster->Keep(TRY(Attend(job, cluster->service(), console)));
+  return cluster->Keep(TRY(Attend(job, cluster->service(), interruption, console)));
 }
 
 Result<ExitCode> Run(const Flags& flags) {
@@ -51,15 +53,16 @@ Result<ExitCode> Run(const Flags& flags) {
   Job job = TRY(Job::Prepare(flags.job, *service));
   TRY(PrepareDestinations(flags.destinations));
   Console console;
+  std::optional<Interruption> interruption;
   if (flags.cluster.empty() && flags.nodes) {
-    return Deliver(*service, flags.cluster, TRY(AttendOnPrivateCluster(job, flags, console)), flags.destinations,
-                   console, flags.resources.memory_bytes);
+    return Deliver(*service, flags.cluster, TRY(AttendOnPrivateCluster(job, flags, interruption, console)),
+                   flags.destinations, console, flags.resources.memory_bytes);
   }
   if (!flags.cluster.empty() && (flags.nodes || flags.resources.any())) {
     console.Say("tine: --nodes, --slots and --memory have no effect on a cluster that is already up");
   }
-  return Deliver(*service, flags.cluster, TRY(Attend(job, *service, console)), flags.destinations, console,
-                 flags.resources.memory_bytes);
+  return Deliver(*service, flags.cluster, TRY(Attend(job, *service, interruption, console)), flags.destinations,
+                 console, flags.resources.memory_bytes);
 }
 
 Result<ExitCode> Submit(const Flags& flags) {

@@ -3,6 +3,7 @@
 #include "runs/run/run_id.h"
 #include "tools/cli/command_line.h"
 #include "tools/cli/console.h"
+#include "tools/cli/delivery.h"
 #include "tools/cli/open_service.h"
 #include "tools/replay/saved_run.h"
 #include "tools/report/json.h"
@@ -21,8 +22,12 @@ struct Flags {
   bool json = false;
 };
 
-Result<bool> WasJoined(const TaskId& task, const RunRecord& record, BlobSource& blobs) {
+Result<bool> HasTextOf(const TaskId& task, const RunRecord& record, BlobSource& blobs) {
   if (task.is_root() || (record.conflict && task.Contains(record.conflict->task.Name()))) return true;
+  const std::uint32_t child = task.AncestorAt(1).number();
+  for (const Leftover& leftover : TRY(ReadLeftovers(record, blobs))) {
+    if (leftover.first == child && leftover.verdict != Leftover::Verdict::kUnfinished) return true;
+  }
   return std::ranges::any_of(TRY(ReadSteps(record, blobs)),
                              [&](const Step& step) { return task.Contains(step.task.Name()); });
 }
@@ -51,7 +56,7 @@ Result<> Logs(RunService& service, const Flags& flags, Console& console) {
   const TaskId wanted = TRY(ParseTask(flags.task));
   TextPosition printed;  // Of the wanted text.
   return ReadRecord(service, flags, [&](const Manifest& manifest, BlobSource& blobs) -> Result<> {
-    if (IsFinished(manifest.record.status) && !TRY(WasJoined(wanted, manifest.record, blobs))) {
+    if (IsFinished(manifest.record.status) && !TRY(HasTextOf(wanted, manifest.record, blobs))) {
       return Fail(ErrorKind::kNotFound, "run {0} joined no task {1}; `tine steps {0}` lists those it did",
                   ToString(manifest.id), flags.task);
     }
@@ -63,7 +68,8 @@ Result<> Logs(RunService& service, const Flags& flags, Console& console) {
       if (skipped < text.size()) console.Print(stream, AsText(text.subspan(skipped)));
       return console.status();
     };
-    return ReadText(manifest.record, blobs, print, {}, wanted);
+    TRY(ReadText(manifest.record, blobs, print, {}, wanted));
+    return wanted.is_root() ? SayWhatIsUnfinished(manifest.record, blobs, console) : Result<>();
   });
 }
 

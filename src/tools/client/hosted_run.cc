@@ -43,13 +43,19 @@ class Supervisor {
     const auto save = [&](const std::stop_token& work) {
       return RecordBuilder::ForAnswer(*root, run_, home_.vault(), work);
     };
-    return Supervise<RunRecord>(host_file, stop, save, [&] { run_.End(); });
+    return Supervise<RunRecord>(host_file, stop, save, [&] { run_.Halt(); });
   }
 
   Result<RunRecord> SoFar(RunStatus status, std::string reason = {}) {
     const std::lock_guard lock(mutex_);
     unsaved_ = false;
     return builder_.SoFar(status, std::move(reason));
+  }
+
+  // Once Compute has failed.
+  Result<RunRecord> Salvage(const Error& why) {
+    TRY(published_);
+    return RecordWithSalvage(builder_, why, run_.Gather({}), home_.vault().FreeBytes(), home_.vault());
   }
 
   Result<> Save(RunRecord record) {
@@ -139,8 +145,10 @@ Result<> ComputeAndSave(Home& home, Manifest& manifest, const NodeResources& lim
 
   Supervisor supervisor(home, manifest, node, *run, start);
   Result<RunRecord> record = supervisor.Compute(host_file, world, stop);
+  const Result<RunRecord> salvage = record ? Result<RunRecord>() : supervisor.Salvage(record.error());
   run->End();
   if (record) return supervisor.Save(*std::move(record));
+  if (salvage && supervisor.Save(*salvage)) return {};
   // What ended the run, such as a full disk, may also keep it from being saved. It is still the thing to report.
   const Result<RunRecord> reached = supervisor.SoFar(StatusAfter(record.error()), record.error().message);
   if (reached && supervisor.Save(*reached)) return {};

@@ -62,6 +62,7 @@ Json ResultJson(const Manifest& manifest) {
           {"steps_hash", HashJson(record.steps_hash)},
           {"conflict", record.conflict ? ConflictJson(*record.conflict) : Json()},
           {"failure", record.status == RunStatus::kFailed ? Json{{"task", "0"}, {"reason", record.reason}} : Json()},
+          {"first_error", record.gist().cause ? CauseJson(manifest.Summary()) : Json()},
           {"reason", is_answer ? Json() : Json(record.reason)},
           {"warnings", warnings},
           {"acknowledged", manifest.acknowledged},

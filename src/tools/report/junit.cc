@@ -1,27 +1,17 @@
 #include "tools/report/junit.h"
 
-#include <deque>
+#include <algorithm>
 
 #include "data/store/file_cursor.h"
 #include "runs/run/run_id.h"
 #include "tools/report/json.h"
-#include "tools/report/outcome_text.h"
+#include "tools/report/test_cases.h"
 
 namespace tine {
 namespace {
 
-// Where some of a stream's text is.
-struct Stretch {
-  std::uint64_t begin = 0;
-  std::uint64_t end = 0;
-};
-
-struct TestCase {
-  TaskId task;
-  std::optional<std::string> failure;
-  std::vector<Stretch> out;
-  std::vector<Stretch> err;
-};
+// By default libxml2 refuses a document that has a text of over 10,000,000 bytes.
+constexpr std::uint64_t kMostBytesAtEachEnd = 4'900'000;
 
 // XML has no way to write most control characters, nor U+FFFE and U+FFFF.
 std::string XmlText(const std::string& raw, bool is_attribute = true) {
@@ -45,33 +35,53 @@ std::string XmlText(const std::string& raw, bool is_attribute = true) {
   return xml;
 }
 
-// The last character may go on in the next piece.
-std::size_t SizeOfWholeCharacters(std::string_view text) {
-  for (std::size_t back = 1; back <= std::min<std::size_t>(text.size(), 3); ++back) {
-    if (static_cast<unsigned char>(text[text.size() - back]) >= 0xc0) return text.size() - back;
-  }
-  return text.size();
-}
-
-Result<> WriteText(std::ostream& xml, std::string_view tag, std::span<const Stretch> stretches, FileCursor& stream) {
-  if (stretches.empty()) return {};
-  xml << "      <" << tag << ">";
-  std::string text;
-  for (auto [offset, end] : stretches) {
-    while (offset < end && xml) {
-      const ByteView piece = TRY(stream.ReadUpTo(offset, end - offset));
-      offset += piece.size();
-      text += AsText(piece);
-      const std::size_t whole = SizeOfWholeCharacters(text);
-      xml << XmlText(text.substr(0, whole), /*is_attribute=*/false);
-      text.erase(0, whole);
+// One stream of one test's text.
+class CaseText {
+ public:
+  CaseText(const TestCase& test, abi::Stream stream, FileCursor& cursor) : cursor_(cursor) {
+    for (const Stretch& stretch : test.text) {
+      if (stretch.stream != stream) continue;
+      stretches_.push_back(stretch);
+      size_ += stretch.end - stretch.begin;
     }
   }
-  xml << XmlText(text, /*is_attribute=*/false) << "</" << tag << ">\n";
+
+  // As valid UTF-8, in which one byte may have become three. If that is too long, `gap` stands for its middle.
+  Result<std::string> Read(std::string_view gap) {
+    const bool is_whole = size_ <= 2 * kMostBytesAtEachEnd;
+    const std::string start = AsValidUtf8(TRY(ReadPart(0, is_whole ? size_ : kMostBytesAtEachEnd)));
+    if (is_whole && start.size() <= 2 * kMostBytesAtEachEnd) return start;
+    const std::string end = AsValidUtf8(TRY(ReadPart(size_ - std::min(size_, kMostBytesAtEachEnd), size_)));
+    return fmt::format("{}\n[{}]\n{}", start.substr(0, kMostBytesAtEachEnd), gap,
+                       end.substr(end.size() - std::min(end.size(), kMostBytesAtEachEnd)));
+  }
+
+ private:
+  Result<std::string> ReadPart(std::uint64_t from, std::uint64_t to) {
+    std::string text;
+    for (std::uint64_t before = 0; const Stretch& stretch : stretches_) {
+      const std::uint64_t size = stretch.end - stretch.begin;
+      for (std::uint64_t at = std::max(from, before); at < std::min(to, before + size);) {
+        const ByteView piece = TRY(cursor_.ReadUpTo(stretch.begin + at - before, std::min(to, before + size) - at));
+        text += AsText(piece);
+        at += piece.size();
+      }
+      before += size;
+    }
+    return text;
+  }
+
+  FileCursor& cursor_;
+  std::vector<Stretch> stretches_;
+  std::uint64_t size_ = 0;
+};
+
+Result<> WriteText(std::ostream& xml, std::string_view tag, CaseText text, const std::string& where) {
+  const std::string shown = TRY(text.Read("the middle is left out; to see all: tine logs " + where));
+  if (!shown.empty()) xml << fmt::format("      <{0}>{1}</{0}>\n", tag, XmlText(shown, /*is_attribute=*/false));
   return {};
 }
 
-// The root is no test case, so this is all that tells of a run that went wrong in none of its children.
 void WriteProperties(std::ostream& xml, const Manifest& manifest) {
   const auto add = [&](const char* name, const std::string& value) {
     xml << fmt::format("      <property name=\"{}\" value=\"{}\" />\n", name, XmlText(value));
@@ -84,61 +94,34 @@ void WriteProperties(std::ostream& xml, const Manifest& manifest) {
   xml << "    </properties>\n";
 }
 
-Result<std::deque<TestCase>> GatherCases(const RunRecord& record, BlobSource& blobs) {
-  std::deque<TestCase> cases;
-  std::map<TaskId, TestCase*> by_task;
-  const auto is_below_root = [](const TaskId& task) { return !task.empty() && !task.is_root(); };
-  const auto case_of = [&](const TaskId& task) -> TestCase& {
-    const auto [found, is_new] = by_task.try_emplace(task.AncestorAt(1));
-    if (is_new) found->second = &cases.emplace_back(found->first);
-    return *found->second;
-  };
-
-  TRY(VisitSteps(record, blobs, [&](Step step) {
-    if (is_below_root(step.task) && step.task.depth() == 1) case_of(step.task).failure = std::move(step.failure);
-  }));
-  if (record.conflict && is_below_root(record.conflict->task)) {
-    case_of(record.conflict->task).failure = "conflict: " + DescribeConflict(*record.conflict);
-  }
-  SequenceReader<TextSpan> spans(blobs, record.text_spans, "index of text");
-  TextPosition position;
-  while (const std::optional<TextSpan> span = TRY(spans.Next())) {
-    const Stretch stretch{position[span->stream], position[span->stream] += span->size};
-    if (!is_below_root(span->task)) continue;
-    TestCase& test = case_of(span->task);
-    std::vector<Stretch>& stretches = span->stream == abi::Stream::kStdout ? test.out : test.err;
-    if (stretches.empty() || stretches.back().end != stretch.begin) stretches.push_back(stretch);
-    stretches.back().end = stretch.end;
-  }
-  return cases;
-}
-
 }  // namespace
 
 Result<> WriteJunitReport(const Manifest& manifest, BlobSource& blobs, std::ostream& xml) {
   const RunRecord& record = manifest.record;
-  const std::deque<TestCase> cases = TRY(GatherCases(record, blobs));
+  const std::deque<TestCase> cases = TRY(ListTestCases(record, blobs));
   const std::string name = manifest.spec.name.empty() ? ToString(manifest.id) : XmlText(manifest.spec.name);
 
   xml << "<?xml version=\"1.0\"?>\n<testsuites>\n";
-  xml << fmt::format("  <testsuite name=\"{}\" tests=\"{}\" failures=\"{}\" errors=\"0\" time=\"{:.3f}\">\n", name,
+  xml << fmt::format("  <testsuite name=\"{}\" tests=\"{}\" failures=\"{}\" errors=\"{}\" time=\"{:.3f}\">\n", name,
                      cases.size(),
                      std::ranges::count_if(cases, [](const TestCase& test) { return test.failure.has_value(); }),
+                     std::ranges::count_if(cases, [](const TestCase& test) { return test.error.has_value(); }),
                      std::chrono::duration<double>(record.stats.wall_time).count());
   WriteProperties(xml, manifest);
   FileCursor out(blobs, record.stdout_text);
   FileCursor err(blobs, record.stderr_text);
   for (const TestCase& test : cases) {
-    const bool is_empty = !test.failure && test.out.empty() && test.err.empty();
-    xml << fmt::format("    <testcase classname=\"{}\" name=\"{}\"{}>\n", name, test.task.ToString(),
+    const bool is_empty = test.is_green() && test.text.empty();
+    xml << fmt::format("    <testcase classname=\"{}\" name=\"{}\"{}>\n", name, NameChildren(test.task, test.count),
                        is_empty ? " /" : "");
     if (is_empty) continue;
-    if (test.failure) {
-      xml << fmt::format("      <failure message=\"{}\">to look: tine debug {} --task {}</failure>\n",
-                         XmlText(*test.failure), ToString(manifest.id), test.task.ToString());
+    const std::string where = fmt::format("{} --task {}", ToString(manifest.id), test.task.ToString());
+    for (const auto& [tag, message] : {std::pair("failure", test.failure), std::pair("error", test.error)}) {
+      if (!message) continue;
+      xml << fmt::format("      <{0} message=\"{1}\">to look: tine debug {2}</{0}>\n", tag, XmlText(*message), where);
     }
-    TRY(WriteText(xml, "system-out", test.out, out));
-    TRY(WriteText(xml, "system-err", test.err, err));
+    TRY(WriteText(xml, "system-out", {test, abi::Stream::kStdout, out}, where));
+    TRY(WriteText(xml, "system-err", {test, abi::Stream::kStderr, err}, where));
     xml << "    </testcase>\n";
   }
   xml << "  </testsuite>\n</testsuites>\n";

@@ -6,8 +6,7 @@
 
 namespace tine {
 
-// A JUnit XML report with one test case for each child that the root joined, in that order. A case fails if that child
-// failed, or brought the conflict. It has the text of the child and its descendants.
+// A JUnit XML report of ListTestCases. Each case has the text of the child and its descendants, or both ends of it.
 // That may be far more than fits in memory. The errors are those of `blobs`: the caller must look at `xml` itself.
 Result<> WriteJunitReport(const Manifest& manifest, BlobSource& blobs, std::ostream& xml);
 

@@ -1,6 +1,9 @@
 #include "tools/report/outcome_text.h"
 
+#include <fmt/ranges.h>
+
 #include "runs/run/run_id.h"
+#include "tools/report/test_cases.h"
 
 namespace tine {
 namespace {
@@ -37,7 +40,35 @@ std::string DescribeConflict(const Conflict& conflict) {
 }
 
 std::string DescribeCause(const RunRecord& record) {
-  return record.conflict ? "conflict: " + DescribeConflict(*record.conflict) : "failed: task 0: " + record.reason;
+  if (record.conflict) return "conflict: " + DescribeConflict(*record.conflict);
+  const TaskId& task = record.cause.task;
+  const std::string& reason = record.cause.reason;
+  if (task.is_root()) return "failed: task 0: " + reason;
+  if (record.reason.ends_with(reason)) return "failed: task 0: " + record.reason;
+  return fmt::format("failed: task 0: {}\n  task {} failed first: {}", record.reason, task.ToString(), reason);
+}
+
+Result<std::string> DescribeUnfinished(const RunRecord& record, BlobSource& blobs) {
+  constexpr std::size_t kMostNamed = 20;
+  std::vector<std::string> lines;
+  std::vector<std::string> names;
+  std::uint64_t unfinished = 0;
+  for (const Leftover& leftover : TRY(ReadLeftovers(record, blobs))) {
+    const std::string name = NameChildren(TaskId::Root().Child(leftover.first), leftover.count);
+    if (leftover.verdict == Leftover::Verdict::kUnfinished) {
+      unfinished += leftover.count;
+      if (names.size() <= kMostNamed) names.push_back(names.size() < kMostNamed ? name : "more, which --junit lists");
+    }
+    if (leftover.reason.empty() || lines.size() == kMostNamed) continue;
+    lines.push_back(fmt::format("tine: task {}{}: {}", name,
+                                leftover.verdict == Leftover::Verdict::kFailed ? " failed" : "",
+                                OneLine(leftover.reason)));
+  }
+  if (unfinished == 1) lines.push_back(fmt::format("tine: task {} did not finish", names.front()));
+  if (unfinished > 1) {
+    lines.push_back(fmt::format("tine: {} tasks did not finish: {}", unfinished, fmt::join(names, ", ")));
+  }
+  return fmt::format("{}", fmt::join(lines, "\n"));
 }
 
 std::string DescribeOutcome(const Manifest& manifest) {

@@ -13,6 +13,10 @@ std::string DescribeConflict(const Conflict& conflict);
 // Of a run that failed or had a conflict.
 std::string DescribeCause(const RunRecord& record);
 
+// Of an aborted run: lines that name the root's children that did not finish, and those that failed and were not
+// joined. Empty if there are none.
+Result<std::string> DescribeUnfinished(const RunRecord& record, BlobSource& blobs);
+
 // A line with the run's id, status and safety, or the reason why it has no answer.
 std::string DescribeOutcome(const Manifest& manifest);
 

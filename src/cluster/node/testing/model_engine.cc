@@ -55,6 +55,13 @@ class ModelEngine::Led : public LedRun {
     return Blob(node_.blob(run_, ref.hash));
   }
 
+  void Halt() override {
+    Tell(&Scheduler::StopRoot);
+    leadership_.OnRootEnded(Error{ErrorKind::kAbort, "the run was stopped"});
+  }
+  // A model's children have no text or files.
+  Salvage Gather(std::stop_token /*stop*/) override { return {}; }
+
   // Only a trail is read this way, and a model has none.
   std::unique_ptr<BlobSource> OpenReader(std::stop_token /*stop*/) override { return std::make_unique<MemoryBlobs>(); }
   Progress progress() const override { return {}; }

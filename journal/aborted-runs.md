@@ -1,0 +1,38 @@
+# What an aborted run keeps, and what a failure says
+
+## The problem
+
+Eight tests, of which the first hangs, under `--timeout`. At 4659980 the JUnit file said `tests="0" failures="0" errors="0"`, and `--out` was empty: joins are in
+order, so the seven finished tests had never been joined, and an aborted run kept no files even of those that had. A CI server shows that as green.
+
+## Where to gather
+
+| Option | For | Against |
+|---|---|---|
+| Tell the root's attempt to wind up: join whatever is ready, without merging, and seal its files | It reuses the join's code, and would keep the root's own files | Many aborts *are* the end of that attempt: a child's error, its memory, a retry that has yet to start. Its files may also rest on logged values that were never committed |
+| Read the lineage, where the lead remembers each child's answer | No new state | The answers are kept only up to a sixteenth of `--memory`, so a large night would lose the files of its last tests |
+| **The root's events for what it joined; the scheduler for the rest** | It outlives any attempt, and events are final when they are witnessed | The lead holds each joined file's name twice |
+
+Only the third was built; the others were rejected by reading. Text is published before the join is witnessed, so `JoinedChildren` counts each child's published
+pieces, or an abort between the two would show them twice.
+
+Children of a fork that the root abandoned are left out, since a whole run shows nothing of them. Those of a fork that is still open are kept, though the root might never have joined them.
+
+## How long to wait
+
+A finished test's files may be on a dead node, and running it again can take hours. Three rules were considered. One allowance for all waits loses files on a busy
+host, where many waits are slow and none is in vain. A fresh patience for each blob makes `cancel` take 15 s for each lost test. So each *node* is waited for in vain
+once, and after that none that the scheduler distrusts is waited for at all.
+
+A sparse file costs its task nothing and its copy minutes, and an existing test demands that a timeout stops just that. Hence the bound of 16 GiB on one child.
+
+## Runaway text
+
+Passing 1 GiB now fails the task where it aborted the job. The first version threw at every later write too. The runtime flushes stdout before its files, so that
+second fault would have dropped the failed test's buffered files; later text is dropped instead. Keeping only both ends of such a text would spare the lead's disk on a night with hundreds of runaways, but
+rule 7 says that a failed task's text is kept, so it is.
+
+## The simulator's first error
+
+The old rule knew one ending: Verilator 5.006's `Aborting...` followed by `abort`. Verilator 5.052 exits with 1, so every assertion fell into one group. The new rule looks only at lines, and not at how
+the task ended. It runs where the text is read anyway (on the lead for the run's first error, in the client for JUnit), so no result grew, and runs of 4659980 get it in their JUnit too.

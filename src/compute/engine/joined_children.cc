@@ -1,0 +1,45 @@
+#include "compute/engine/joined_children.h"
+
+#include <algorithm>
+
+namespace tine::engine {
+
+void JoinedChildren::OnPublished(const std::vector<TextPiece>& text) {
+  for (const TextPiece& piece : text) {
+    if (!piece.task.is_root()) ++published_pieces_[piece.task.AncestorAt(1).number()];
+  }
+}
+
+void JoinedChildren::OnWitnessed(const std::vector<TaskEvent>& events) {
+  for (const TaskEvent& event : events) {
+    const auto* joined = std::get_if<event::Joined>(&event);
+    if (joined == nullptr) continue;
+    numbers_.add(TaskId::FirstTryOf(joined->child));
+    const auto published = published_pieces_.extract(joined->child);
+    if (joined->conflicted) continue;
+
+    Salvage::Child child{
+        .task = TaskId::Root().Child(joined->child), .was_joined = true, .files = joined->result->files};
+    // The root's own files are not kept, so text that it has sent to one would be lost.
+    const std::vector<TextPiece>& text = joined->result->transcript.text;
+    std::ranges::copy_if(text, std::back_inserter(child.text),
+                         [](const TextPiece& piece) { return piece.stream != abi::JobStreamOf(piece.stream); });
+    if ((published ? published.mapped() : 0) == text.size()) child.text.clear();
+    if (!child.text.empty() || !child.files.empty()) children_.push_back(std::move(child));
+  }
+}
+
+Salvage::Child JoinedChildren::Unjoined(const TaskId& task, TaskResult result) const {
+  Salvage::Child child{.task = task, .text = std::move(result.transcript.text), .files = std::move(result.files)};
+  if (const auto published = published_pieces_.find(task.number()); published != published_pieces_.end()) {
+    child.text.erase(child.text.begin(), child.text.begin() + std::min(published->second, child.text.size()));
+  }
+  if (result.conflict) {
+    child.failure = "conflict: " + Summarise(*result.conflict);
+  } else if (result.outcome == Outcome::kFailed) {
+    child.failure = result.reason.substr(0, Step::kMostFailureBytes);
+  }
+  return child;
+}
+
+}  // namespace tine::engine

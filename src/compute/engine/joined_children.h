@@ -1,0 +1,31 @@
+#pragma once
+
+#include <map>
+
+#include "compute/schedule/indexes.h"
+#include "execute/task/event.h"
+#include "runs/run/salvage.h"
+
+namespace tine::engine {
+
+// Keeps what the root's joins have brought and it has not published, in case the run is aborted. That outlives any one
+// attempt at the root.
+class JoinedChildren {
+ public:
+  // A child's text is published before its join is witnessed.
+  void OnPublished(const std::vector<TextPiece>& text);
+  void OnWitnessed(const std::vector<TaskEvent>& events);
+
+  const schedule::Indexes& numbers() const { return numbers_; }
+  // In the order of their joins. One with nothing to add is left out.
+  const std::vector<Salvage::Child>& children() const { return children_; }
+  // What a child that has not been joined has to add.
+  Salvage::Child Unjoined(const TaskId& task, TaskResult result) const;
+
+ private:
+  schedule::Indexes numbers_;
+  std::vector<Salvage::Child> children_;
+  std::map<std::uint32_t, std::size_t> published_pieces_;  // Of children whose joins are yet to be witnessed.
+};
+
+}  // namespace tine::engine

@@ -1,0 +1,53 @@
+#include "execute/task/simulator_error.h"
+
+#include <fmt/format.h>
+
+#include <regex>
+
+namespace tine {
+namespace {
+
+std::string ErrorIn(const std::string& line) {
+  if (!line.contains("Error") && !line.contains("%Fatal") && !line.contains("UVM_ERROR") &&
+      !line.contains("UVM_FATAL")) {
+    return {};
+  }
+  static const std::regex kStart(
+      R"((?:\[ *[\d.]+ *[munpf]?s? *\] *|@ *[\d.]+ *[munpf]?s?:? +| *[\d.]+ *[munpf]?s:? +)?)"  // [302], @302: or 302
+                                                                                                // ns:
+      R"((%Error|%Fatal|UVM_(?:ERROR|FATAL)(?= +[^ :])|Error:))");  // UVM's summary has a colon next.
+  std::smatch match;
+  if (!std::regex_search(line, match, kStart, std::regex_constants::match_continuous)) return {};
+  return {match[1].first, line.end() - (line.ends_with('\r') ? 1 : 0)};
+}
+
+}  // namespace
+
+void SimulatorErrorFinder::Add(abi::Stream stream, std::string_view text) {
+  std::string& line = lines_[stream];
+  while (!is_decided()) {
+    const std::size_t end = text.find('\n');
+    line += text.substr(0, std::min(end, kMostLineBytes - line.size()));
+    if (end == std::string_view::npos) return;
+    error_ = ErrorIn(line);
+    line.clear();
+    text.remove_prefix(end + 1);
+  }
+}
+
+std::string SimulatorErrorFinder::Finish() && {
+  for (const auto& [stream, line] : lines_) {
+    if (!is_decided()) error_ = ErrorIn(line);
+  }
+  return std::move(error_);
+}
+
+std::string WithSimulatorError(std::string reason, std::string_view error) {
+  constexpr std::size_t kMostBytesBefore = 120;
+  if (error.empty() || reason.contains(error)) return reason;
+  const std::size_t end = std::min(reason.find('\n'), reason.size());
+  if (end > kMostBytesBefore) return fmt::format("{}\n{}", error, reason);
+  return reason.insert(end, fmt::format(", for {}", error));
+}
+
+}  // namespace tine

@@ -1,0 +1,61 @@
+#include "runs/run/cause.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "execute/task/simulator_error.h"
+
+namespace tine {
+namespace {
+
+bool IsExit(std::string_view reason) { return reason.starts_with("exit with status"); }
+
+Cause FindCulprit(std::string_view reason, const std::vector<Step>& steps) {
+  // A task's own joins come before the join of it, so going backwards meets each culprit after its parent.
+  Cause cause{TaskId::Root(), std::string(reason)};
+  for (const Step& step : steps | std::views::reverse) {
+    if (step.failure && cause.reason.contains(fmt::format("TaskFailed: task {} failed: ", step.task.ToString()))) {
+      cause = {step.task, *step.failure};
+    }
+  }
+  if (!cause.task.is_root() || !IsExit(cause.reason)) return cause;
+  const auto first = std::ranges::find_if(steps, [](const Step& step) { return step.failure.has_value(); });
+  return first == steps.end() ? cause : Cause{first->task, *first->failure};
+}
+
+Result<std::string> FindSimulatorError(const TaskId& task, const std::vector<TextPiece>& text, BlobSource& source) {
+  SimulatorErrorFinder finder;
+  for (const TextPiece& piece : text) {
+    if (piece.task == task && !finder.is_decided())
+      finder.Add(piece.stream, AsText(TRY(piece.text.Read(source)).bytes()));
+  }
+  return std::move(finder).Finish();
+}
+
+// Its last line on stderr.
+Result<std::string> FindLastWords(const TaskId& task, const std::vector<TextPiece>& text, BlobSource& source) {
+  const auto last = std::find_if(text.rbegin(), text.rend(), [&](const TextPiece& piece) {
+    return piece.task == task && piece.stream == abi::Stream::kStderr;
+  });
+  if (last == text.rend()) return std::string();
+  const Blob blob = TRY(last->text.Read(source));
+  std::string_view words = AsText(blob.bytes());
+  words = words.substr(0, words.find_last_not_of('\n') + 1);
+  return std::string(words.substr(words.rfind('\n') + 1, Step::kMostFailureBytes));
+}
+
+}  // namespace
+
+Result<Cause> FindCause(std::string_view reason, const Transcript& transcript, BlobSource& source) {
+  Cause cause = FindCulprit(reason, transcript.steps);
+  if (const std::string error = TRY(FindSimulatorError(cause.task, transcript.text, source)); !error.empty()) {
+    cause.reason = WithSimulatorError(std::move(cause.reason), error);
+  } else if (IsExit(cause.reason) || cause.reason.starts_with("abort")) {
+    // A task that exits or aborts has usually just said why.
+    const std::string words = TRY(FindLastWords(cause.task, transcript.text, source));
+    if (!words.empty()) cause.reason += fmt::format(", after: {}", words);
+  }
+  return cause;
+}
+
+}  // namespace tine

@@ -1,0 +1,96 @@
+#include "runs/run/salvage.h"
+
+#include <algorithm>
+
+#include "base/relative_name.h"
+
+namespace tine {
+namespace {
+
+// A sparse file takes its task no time, and would hold up a cancel for minutes.
+constexpr std::uint64_t kMostBytesOfChild = 16ULL << 30;
+constexpr std::size_t kChildrenPrefetchedAtOnce = 256;
+
+void Prefetch(std::span<const Salvage::Child> children, BlobSource& source) {
+  std::vector<Ref> refs;
+  for (const Salvage::Child& child : children) {
+    for (const TextPiece& piece : child.text) {
+      if (const Ref* ref = piece.text.ref()) refs.push_back(*ref);
+    }
+    for (const auto& [name, file] : child.files) {
+      if (file.contents.size > 0) refs.push_back({file.contents.root, file.maker});
+    }
+  }
+  source.Prefetch(refs);
+}
+
+// Brings all of the child's data to this node, and returns its size.
+Result<std::uint64_t> Fetch(const Salvage::Child& child, std::uint64_t room_bytes, BlobSource& source) {
+  std::uint64_t size_bytes = 0;
+  const auto count = [&](std::uint64_t bytes) -> Result<> {
+    if ((size_bytes += bytes) <= std::min(room_bytes, kMostBytesOfChild)) return {};
+    return Fail(ErrorKind::kAbort, "they take over {} MiB", std::min(room_bytes, kMostBytesOfChild) >> 20);
+  };
+  for (const auto& [name, file] : child.files) TRY(count(file.contents.size));
+  for (const TextPiece& piece : child.text) TRY(count(TRY(piece.text.Read(source)).bytes().size()));
+  for (const auto& [name, file] : child.files) {
+    TRY(FileReader(source, file.contents, file.maker).ForEachChunk([](ByteView) { return Result<>(); }));
+  }
+  return size_bytes;
+}
+
+Result<> AddText(const Salvage::Child& child, BlobSource& source, RecordBuilder& builder) {
+  for (const TextPiece& piece : child.text) {
+    const Blob text = TRY(piece.text.Read(source));
+    TRY(builder.Add({.text = {{piece.task, abi::JobStreamOf(piece.stream), Payload{ToBytes(text.bytes())}}}}));
+  }
+  return {};
+}
+
+Leftover LeftoverOf(const Salvage::Child& child) {
+  using enum Leftover::Verdict;
+  return {TaskId::FirstTryOf(child.task.number()), 1, child.failure ? kFailed : kPassed, child.failure.value_or("")};
+}
+
+}  // namespace
+
+Result<RunRecord> RecordWithSalvage(RecordBuilder published, const Error& why, const Salvage& salvage,
+                                    std::uint64_t free_bytes, BlobSink& sink) {
+  std::uint64_t room_bytes = free_bytes / 2;
+  std::vector<Leftover> leftovers = salvage.unfinished;
+  std::map<std::string, FileRef> files;
+  std::uint64_t failed_count = 0;
+  for (std::size_t i = 0; i < salvage.ended.size(); ++i) {
+    const auto rest = std::span(salvage.ended).subspan(i);
+    if (i % kChildrenPrefetchedAtOnce == 0) {
+      Prefetch(rest.first(std::min(rest.size(), kChildrenPrefetchedAtOnce)), *salvage.blobs);
+    }
+    const Salvage::Child& child = rest.front();
+    if (!child.was_joined) {
+      leftovers.push_back(LeftoverOf(child));
+      failed_count += child.failure ? 1 : 0;
+    }
+    const Result<std::uint64_t> size_bytes = Fetch(child, room_bytes, *salvage.blobs);
+    if (!size_bytes) {
+      leftovers.push_back({LeftoverOf(child).first, 1, Leftover::Verdict::kUnfinished,
+                           "it had ended, but its text and files could not be kept: " + size_bytes.error().message});
+      continue;
+    }
+    room_bytes -= *size_bytes;
+    TRY(AddText(child, *salvage.blobs, published));
+    for (const auto& [name, file] : child.files) {
+      if (RivalIn(files, name) == nullptr) files[name] = TRY(CopyOutput(file, *salvage.blobs, sink));
+    }
+  }
+
+  RunRecord record = TRY(published.SoFar(StatusAfter(why), why.message));
+  record.files = std::move(files);
+  record.failed_leftover_count = failed_count;
+  std::ranges::sort(leftovers, {}, [](const Leftover& leftover) { return std::pair(leftover.first, leftover.verdict); });
+  FileWriter writer(sink);
+  for (const Leftover& leftover : leftovers) TRY(writer.Append(Encode(leftover)));
+  record.leftovers = TRY(std::move(writer).Finish());
+  return record;
+}
+
+}  // namespace tine

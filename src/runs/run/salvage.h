@@ -1,0 +1,30 @@
+// Rule 17 of the contract: an aborted run keeps all that had finished.
+#pragma once
+
+#include <memory>
+
+#include "runs/run/record_builder.h"
+
+namespace tine {
+
+// What a run whose root will never end has to show, beyond what the root has published.
+struct Salvage {
+  struct Child {
+    TaskId task;
+    bool was_joined = false;
+    std::optional<std::string> failure;
+    std::vector<TextPiece> text;  // That which has not been published.
+    std::map<std::string, OutputFile> files;
+  };
+
+  std::vector<Child> ended;  // Of two that have a file of one name, the first keeps it.
+  std::vector<Leftover> unfinished;
+  std::unique_ptr<BlobSource> blobs;
+};
+
+// Adds each child whole, or else names it as unfinished: if some of its data cannot be had, or if that would take the
+// sum past half of `free_bytes`. An error is one of `sink`, to which `published` must also write.
+Result<RunRecord> RecordWithSalvage(RecordBuilder published, const Error& why, const Salvage& salvage,
+                                    std::uint64_t free_bytes, BlobSink& sink);
+
+}  // namespace tine
