@@ -3,3 +3,6 @@ foreach(name masked_merge plain_storm)
   add_executable(${name} ${name}.cc)
   target_link_libraries(${name} PRIVATE tine_workspace)
 endforeach()
+
+add_executable(seed_runs seed_runs.cc)
+target_link_libraries(seed_runs PRIVATE tine_catalog)

@@ -1,5 +1,6 @@
 """What becomes of a run whose copies are not where etcd says."""
 
+import json
 import shutil
 
 import pytest
@@ -35,11 +36,10 @@ def test_disks_that_end_up_in_other_nodes_keep_their_runs_until_repair_finds_the
 def test_a_vault_whose_log_is_dropped_for_a_wrong_byte_is_given_its_copies_again(start_cluster, stamped):
     cluster = start_cluster(3, "--slots", 1)
     before = cluster.run(stamped, "--", 0)
-    logged = cluster.node_logs().count("repaired 1 runs")
     with open(cluster.kill("n0") / "vault/index.db-wal", "r+b") as log:
         log.write(b"?")
     cluster.restart("n0")
-    wait_until(lambda: cluster.node_logs().count("repaired 1 runs") > logged, "its copy has been proved")
+    wait_until(lambda: json.loads(cluster.check("cluster", "status", "--json"))["runs_short_of_copies"] == 0, "its copy counts")
     for node_id in ("n1", "n2"):
         cluster.destroy(node_id)
     assert_kept(cluster, before)

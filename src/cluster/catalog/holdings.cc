@@ -26,12 +26,13 @@ void SortAndDeduplicate(std::vector<FileRef>& files) {
   files.erase(std::unique(files.begin(), files.end()), files.end());
 }
 
-// A node's copy of an entry names it in its present life only for parts that it has proved in that life.
+// A node's copy of an entry names it in some life only for parts that it has proved in that life.
 bool HasSameProof(const RunEntry& held, const Part& part, NodeId self) {
   const auto own = std::ranges::find(part.holders, self, &Member::node);
   if (own == part.holders.end() || own->incarnation == kUnproven) return false;
+  const auto is_proof = [&](const Member& holder) { return holder.node == self && holder.incarnation != kUnproven; };
   return std::ranges::any_of(held.parts, [&](const Part& before) {
-    return before.file == part.file && before.role == part.role && std::ranges::count(before.holders, *own) > 0 &&
+    return before.file == part.file && before.role == part.role && std::ranges::any_of(before.holders, is_proof) &&
            std::ranges::is_permutation(NodesOf(before.holders), NodesOf(part.holders));
   });
 }

@@ -38,11 +38,12 @@ class Holdings {
     std::vector<FileRef> files;
     std::vector<FileRef> lacking;  // Those of them that cannot be proved to be here, pinned or not.
   };
+  Result<std::vector<FileRef>> ShareOf(const RunEntry& entry);
   // One for each entry.
   std::vector<Result<Stock>> TakeStock(std::span<const RunEntry> entries, const Proofs::Freshness& freshness = {},
                                        const std::set<FileRef>& proved = {});
-  // The files that a repair to this entry need not read again: this node has proved their parts as the incarnation
-  // that is named, and their holders stay the same. Or else to move a program would have all its runs' results read.
+  // The files that a repair to this entry need not read again: this node has proved their parts in this era, and
+  // their holders stay the same. Or else to move a program would have all its runs' results read.
   std::set<FileRef> StillProved(const RunEntry& entry);
   // Syncs and pins shares that lack nothing, all or none. Pins are only ever added, since an earlier Proposal may be
   // counting on them. That goes for a damaged file too: its pin is how the node knows that the copy must not count.
@@ -87,7 +88,6 @@ class Holdings {
   };
 
   Time FirstHeardOf(RunId run);
-  Result<std::vector<FileRef>> ShareOf(const RunEntry& entry);
   // Adds whatever this node still has of the run's trail.
   std::vector<FileRef> WithTrail(std::vector<FileRef> files, const RunEntry& entry);
   // `stock`, added to what is kept of its run. The run's mutex is held.

@@ -5,6 +5,7 @@
 #include <variant>
 #include <vector>
 
+#include "cluster/catalog/index_messages.h"
 #include "cluster/catalog/log_replica.h"
 #include "cluster/catalog/log_stream.h"
 #include "cluster/catalog/node_load.h"
@@ -190,7 +191,10 @@ struct ReviewRun {
 // To a steward: a hint that one of its runs needs repair, although no node has come or gone.
 struct RepairSoon {
   using Reply = Done;
+  std::optional<std::uint32_t>
+      stand_in_for;  // To a deputy, from the steward of that shard, which is still indexing it.
   TINE_FIELDS()
+  TINE_ADDED_FIELDS(stand_in_for)
 };
 
 // ---- To a replica of an input log. See LogReplica.
@@ -318,7 +322,7 @@ using PeerRequest =
     std::variant<Ping, OfferFiles, OfferBlobs, PutBlobs, GetBlobs, KeepRun, RecallRun, ReviewRun, ExtendLog, SealLog,
                  TellLead, ReadChain, AppendChain, SampleWorld, ShowRun, WatchRun, MendRuns, CountLeads, DoubtLead,
                  ShowLoad, ObserveRun, RepairSoon, ReadClock, ShowConfig, Vouch, NoteRemoval, MeasureDisk, DropLog,
-                 MeasureRoom, SaveTombstone, SaveSettings>;
+                 MeasureRoom, SaveTombstone, SaveSettings, CheckCopies, SearchShard>;
 
 // ---- From a client, to any node.
 
@@ -392,11 +396,16 @@ struct ListRuns {
 struct ListRunsFrom {
   struct Reply {
     std::vector<RunSummary> runs;
-    std::optional<RunId> next;  // From which to ask again, if there are more.
+    std::optional<RunId> next;   // From which to ask again, if there are more.
+    std::uint64_t left_out = 0;  // By `only`, which may also be ignored.
     TINE_FIELDS(runs, next)
+    TINE_ADDED_FIELDS(left_out)
   };
   RunId first{};
+  RunQuery::Recent only;
   TINE_FIELDS(first)
+  TINE_ADDED_FIELDS(only)
+  bool operator==(const ListRunsFrom&) const = default;
 };
 
 // A run as the client found it. A node that is paused may serve a request long after the client has had it served by

@@ -13,6 +13,11 @@ bool ClusterView::IsLive(const Member& member) const {
   return found != live.end() && found->second == member.incarnation;
 }
 
+bool ClusterView::ShareRack(NodeId a, NodeId b) const {
+  const auto [first, second] = std::pair(std::to_underlying(a), std::to_underlying(b));
+  return std::max(first, second) < racks.size() && racks[first] == racks[second];
+}
+
 std::vector<NodeId> ClusterView::LiveNodes() const {
   std::vector<NodeId> nodes;
   for (const auto& [node, incarnation] : live) nodes.push_back(node);
@@ -32,27 +37,43 @@ std::vector<NodeId> ClusterView::LiveFirst(std::vector<NodeId> nodes, std::span<
 
 std::vector<Member> Place(const ClusterView& view, PlacementKey key, std::span<const Member> current,
                           const Failures& failures) {
-  std::vector<Member> chosen;
-  const auto consider = [&](NodeId node, bool may_share_host) {
-    if (chosen.size() == view.copies() || failures.contains(node) || !view.live.contains(node)) return;
-    const bool clashes = std::ranges::any_of(chosen, [&](const Member& other) {
-      if (may_share_host) return other.node == node;
-      return view.hosts[std::to_underlying(other.node)] == view.hosts[std::to_underlying(node)];
-    });
-    if (!clashes) chosen.push_back({node, view.live.at(node)});
+  struct Apart {
+    bool racks = false;
+    bool hosts = false;
   };
+  std::vector<Member> chosen;
   for (const bool willing : {true, false}) {
-    for (const NodeId node : NodesOf(current)) {
-      if (view.IsWilling(node) == willing) consider(node, true);
-    }
+    const auto choose_from = [&](std::span<const NodeId> nodes, Apart apart) {
+      for (const NodeId node : nodes) {
+        if (chosen.size() == view.copies()) return;
+        if (failures.contains(node) || !view.live.contains(node) || view.IsWilling(node) != willing) continue;
+        const auto clashes = [&](NodeId other) {
+          return other == node || (apart.racks && view.ShareRack(other, node)) ||
+                 (apart.hosts && view.ShareHost(other, node));
+        };
+        if (std::ranges::none_of(chosen, clashes, &Member::node)) chosen.push_back({node, view.live.at(node)});
+      }
+    };
+    choose_from(NodesOf(current), {.racks = true});
     if (chosen.size() == view.copies()) break;
-    std::vector<NodeId> ranked = Rank(key, view.LiveNodes());
-    std::erase_if(ranked, [&](NodeId node) { return view.IsWilling(node) != willing; });
-    for (const bool may_share_host : {false, true}) {
-      for (const NodeId node : ranked) consider(node, may_share_host);
-    }
+    const std::vector<NodeId> ranked = Rank(PlacementGroupOf(key), view.LiveNodes());
+    choose_from(ranked, {.racks = true, .hosts = true});
+    choose_from(ranked, {.racks = true});
+    choose_from(NodesOf(current), {});
+    choose_from(ranked, {.hosts = true});
+    choose_from(ranked, {});
   }
   return chosen;
+}
+
+bool CouldUseAnotherRack(std::span<const Member> holders, const ClusterView& view) {
+  const auto holders_in_rack_of = [&](NodeId node) {
+    return std::ranges::count_if(holders, [&](const Member& holder) { return view.ShareRack(holder.node, node); });
+  };
+  return std::ranges::any_of(holders, [&](const Member& one) { return holders_in_rack_of(one.node) > 1; }) &&
+         std::ranges::any_of(view.live, [&](const auto& live) {
+           return view.IsWilling(live.first) && holders_in_rack_of(live.first) == 0;
+         });
 }
 
 std::optional<Member> PickOne(const ClusterView& view, PlacementKey key, std::optional<NodeId> except) {

@@ -24,7 +24,7 @@ struct Member {
   NodeId node{};
   etcd::Incarnation incarnation{};
   TINE_FIELDS(node, incarnation)
-  bool operator==(const Member&) const = default;
+  auto operator<=>(const Member&) const = default;
 };
 
 // In place of a holder's incarnation, once it has found its copy damaged or etcd has gone back. No node ever has it.
@@ -35,6 +35,7 @@ std::vector<NodeId> NodesOf(std::span<const Member> members);
 // The cluster as one node sees it, which may be out of date.
 struct ClusterView {
   std::vector<std::uint32_t> hosts;  // By node id. Nodes with equal numbers fail together.
+  std::vector<std::uint32_t> racks;  // Likewise. Empty if the cluster has none.
   etcd::LiveNodes live;              // Without those that are registered but have failed: see health/verdict.h.
   std::set<NodeId> silent;           // To this node. They are chosen only for want of others.
   std::set<NodeId> slow;             // By the cluster's verdict. Likewise.
@@ -42,26 +43,39 @@ struct ClusterView {
   std::set<NodeId> removed;
   std::set<NodeId> failed;  // Registered, but not live.
 
+  bool operator==(const ClusterView&) const = default;
   std::size_t copies() const { return std::min(kCopies, hosts.size() - inactive.size()); }
   bool IsWilling(NodeId node) const {
     return live.contains(node) && !silent.contains(node) && !slow.contains(node) && !inactive.contains(node);
   }
+  bool ShareHost(NodeId a, NodeId b) const { return hosts[std::to_underlying(a)] == hosts[std::to_underlying(b)]; }
+  bool ShareRack(NodeId a, NodeId b) const;
   bool IsLive(const Member& member) const;
   std::vector<NodeId> LiveNodes() const;
   // The nodes of both lists, once each, in their order but for those that are not willing, which come last.
   std::vector<NodeId> LiveFirst(std::vector<NodeId> nodes, std::span<const NodeId> more = {}) const;
 };
 
-inline PlacementKey KeyOf(RunId run) { return PlacementKey{std::to_underlying(run)}; }
-inline PlacementKey KeyOf(const FileRef& file) { return PlacementKey{std::hash<Hash>()(file.root)}; }
+// Three failures lose data only if those three nodes hold something together. So there are only this many keys, and
+// so as many *copysets*, however much is stored. journal/copysets.md works out the number.
+inline constexpr std::uint64_t kPlacementGroups = 16384;
+inline PlacementKey PlacementGroupOf(PlacementKey key) {
+  return PlacementKey{std::to_underlying(key) % kPlacementGroups};
+}
+
+inline PlacementKey KeyOf(RunId run) { return PlacementGroupOf(PlacementKey{std::to_underlying(run)}); }
+inline PlacementKey KeyOf(const FileRef& file) { return PlacementGroupOf(PlacementKey{std::hash<Hash>()(file.root)}); }
 
 // The nodes that did not take a copy, and why. kAbort means that the node answered, and its disk refused.
 using Failures = std::map<NodeId, Error>;
 
 // Up to copies() live nodes that have not failed: those of `current`, and then the best ranked, on different hosts
-// where there are enough.
+// where there are enough. But one of `current` that shares a rack with another gives way to a node of a third rack.
 std::vector<Member> Place(const ClusterView& view, PlacementKey key, std::span<const Member> current = {},
                           const Failures& failures = {});
+
+// Whether two of them share a rack, while some willing node is in one that has none.
+bool CouldUseAnotherRack(std::span<const Member> holders, const ClusterView& view);
 
 // The best ranked live node; `except` or an unwilling one only if there is no other.
 std::optional<Member> PickOne(const ClusterView& view, PlacementKey key, std::optional<NodeId> except = {});

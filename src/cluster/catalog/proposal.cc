@@ -22,7 +22,7 @@ bool IsAsGood(std::span<const Member> holders, std::span<const Member> than, con
       hosts.insert(view.hosts[std::to_underlying(member.node)]);
       willing += view.IsWilling(member.node);
     }
-    return std::array{members.size(), hosts.size(), willing};
+    return std::array{members.size(), hosts.size(), willing, std::size_t{!CouldUseAnotherRack(members, view)}};
   };
   return std::ranges::equal(merits(holders), merits(than), std::greater_equal());
 }

@@ -10,8 +10,11 @@ using namespace std::chrono_literals;
 
 // So that a small run seldom waits for a large one's copy.
 constexpr std::uint64_t kBatchFileBytes = 256 << 20;
+constexpr std::size_t kRunsReadAtOnce = 240;
 constexpr RepairQueue::Time::duration kFirstPause = 1s;
 constexpr RepairQueue::Time::duration kLongestPause = 30s;
+
+bool CanWait(const NeedyRun& needy, const ClusterView& view) { return needy.own.likely >= view.copies(); }
 
 std::map<Hash, std::uint64_t> BytesInDoubt(const RunEntry& entry, const ClusterView& view) {
   std::map<Hash, std::uint64_t> bytes;
@@ -49,114 +52,71 @@ class RepairQueue::Batch {
   std::set<Hash> files_;
 };
 
-RepairQueue::Urgency RepairQueue::UrgencyOf(const RunEntry& entry, const ClusterView& view, Covered& covered) const {
-  // If it is forgotten, one more run stands for each shared file.
-  constexpr std::size_t kMostCovered = 1 << 16;
-  if (covered.size() >= kMostCovered) covered.clear();
-  Urgency urgency;
-  for (const Part& part : entry.parts) {
-    const Copies copies = CopiesOf(part, view);
-    const Inventory::Estimate estimate = inventory_.EstimateOf(part, view, lost_);
-    urgency.any = std::min(urgency.any, copies);
-    urgency.any_estimate = std::min(urgency.any_estimate, estimate);
-    if (copies < Urgency().own && covered.insert(HashValues("copies", part.file.root, NodesOf(part.holders))).second) {
-      urgency.own = std::min(urgency.own, copies);
-      urgency.own_estimate = std::min(urgency.own_estimate, estimate);
-    }
-  }
-  return urgency;
-}
-
 bool RepairQueue::IsPutOff(RunId run, Time now) const {
   const auto failed = failed_.find(run);
   return failed != failed_.end() && now < failed->second.not_before;
 }
 
-bool RepairQueue::Shortlist::Add(const RunEntry& entry) {
-  // An attempt holds several copies of the entry, each a few times as large as it is when encoded.
-  const std::uint64_t bytes = (2 << 10) + 12 * EncodeEntry(entry).size();
-  ++count_;
-  bytes_ += bytes;
-  queue_.inventory_.Note(entry, view_);
-  if (!queue_.IsPutOff(entry.id, now_))
-    candidates_.push_back({queue_.UrgencyOf(entry, view_, covered_), entry.id, bytes});
-  return bytes_ <= memory_bytes_;
-}
-
-std::optional<std::vector<RunId>> RepairQueue::Shortlist::Choose() {
-  if (bytes_ <= memory_bytes_) return std::nullopt;
-  std::ranges::sort(candidates_);
-  std::vector<RunId> runs;
-  for (std::uint64_t bytes = 0; const Candidate& candidate : candidates_) {
-    if (bytes >= memory_bytes_) break;
-    bytes += candidate.bytes;
-    runs.push_back(candidate.run);
-  }
-  return runs;
-}
-
-std::size_t RepairQueue::Plan(std::span<const StoredEntry> runs, const ClusterView& view, const std::set<NodeId>& lost,
-                              Time now, bool are_only_some) {
+void RepairQueue::Plan(const RunIndex::Backlog& backlog, const ClusterView& view, std::uint64_t memory_bytes) {
   std::map<RunId, Attempt> earlier = std::exchange(attempts_, {});
-  const auto live = std::make_shared<const etcd::LiveNodes>(view.live);
-  lost_ = lost;
-  std::set<RunId> needy;
-  for (const StoredEntry& stored : runs) {
-    const RunEntry& entry = stored.entry;
-    if (!NeedsRepair(entry, view, lost)) continue;
-    needy.insert(entry.id);
-    if (IsPutOff(entry.id, now)) continue;
-    // One that is still waiting for its turn starts afresh, or it would replace each holder that was ever silent.
-    auto kept = earlier.extract(entry.id);
-    if (kept && kept.mapped().has_asked && kept.mapped().repair.before().revision == stored.revision) {
-      kept.mapped().bytes = BytesInDoubt(entry, view);
-      kept.mapped().repair.Step(view);
-      attempts_.insert(std::move(kept));
-    } else {
-      attempts_.emplace(entry.id, Begin(stored, view, live));
+  std::map<RunId, Failed> failed = std::exchange(failed_, {});
+  order_.clear();
+  unread_.clear();
+  for (const RunId run : backlog.put_off) failed_.insert(failed.extract(run));
+  for (std::uint64_t bytes = 0; const NeedyRun& needy : backlog.runs) {
+    failed_.insert(failed.extract(needy.run));
+    if (bytes >= memory_bytes) continue;
+    // An attempt holds several copies of the entry, each a few times as large as it is when encoded.
+    bytes += (2 << 10) + 12 * std::uint64_t{needy.entry_bytes};
+    order_.push_back(needy.run);
+    auto kept = earlier.extract(needy.run);
+    if (!kept || kept.mapped().repair.before().revision != needy.revision) {
+      unread_.push_back(needy);
+      continue;
     }
+    kept.mapped().can_wait = CanWait(needy, view);
+    Resume(kept.mapped(), view);
+    attempts_.insert(std::move(kept));
   }
-  if (!are_only_some) std::erase_if(failed_, [&](const auto& failed) { return !needy.contains(failed.first); });
-  Rank(view);
-  return needy.size();
 }
 
-RepairQueue::Attempt RepairQueue::Begin(const StoredEntry& stored, const ClusterView& view,
-                                        std::shared_ptr<const etcd::LiveNodes> live) {
-  Attempt attempt{RunRepair(stored), ++numbers_, EncodeEntry(stored.entry).size(), std::move(live)};
+void RepairQueue::Resume(Attempt& attempt, const ClusterView& view) {
+  const etcd::LiveNodes& before = attempt.began_with->live;
+  const auto has_come_back = [&](NodeId node) {
+    return view.IsWilling(node) && (!before.contains(node) || before.at(node) != view.live.at(node));
+  };
+  // One that is still waiting for its turn starts afresh, or it would replace each holder that was ever silent. And to
+  // move a copy takes a word from every holder of the run, whereas to prove it again takes one.
+  const bool starts_afresh = attempt.has_asked ? attempt.can_wait && !attempt.repair.is_over() &&
+                                                     std::ranges::any_of(attempt.repair.relieved(), has_come_back)
+                                               : *attempt.began_with != view;
+  if (starts_afresh) {
+    const bool can_wait = attempt.can_wait;
+    attempt = Begin(attempt.repair.before(), view);
+    attempt.can_wait = can_wait;
+  } else if (attempt.has_asked) {
+    attempt.bytes = BytesInDoubt(attempt.repair.before().entry, view);
+    attempt.repair.Step(view);
+  }
+}
+
+std::vector<NeedyRun> RepairQueue::TakeUnread() {
+  const auto end = unread_.begin() + static_cast<std::ptrdiff_t>(std::min(unread_.size(), kRunsReadAtOnce));
+  std::vector<NeedyRun> some(unread_.begin(), end);
+  unread_.erase(unread_.begin(), end);
+  return some;
+}
+
+void RepairQueue::Add(const NeedyRun& needy, const StoredEntry& stored, const ClusterView& view) {
+  attempts_.emplace(needy.run, Begin(stored, view)).first->second.can_wait = CanWait(needy, view);
+}
+
+RepairQueue::Attempt RepairQueue::Begin(const StoredEntry& stored, const ClusterView& view) {
+  if (!view_ || *view_ != view) view_ = std::make_shared<const ClusterView>(view);
+  Attempt attempt{RunRepair(stored), ++numbers_, EncodeEntry(stored.entry).size(), view_};
   attempt.bytes = BytesInDoubt(stored.entry, view);
   attempt.repair.Step(view);
   return attempt;
-}
-
-void RepairQueue::Rank(const ClusterView& view) {
-  const auto live = std::make_shared<const etcd::LiveNodes>(view.live);
-  // Of equals, the one that has waited longest: the others may need repair again before the turn of the last has come.
-  std::vector<std::tuple<Urgency, etcd::Revision, RunId>> ranking;
-  Covered covered;
-  for (auto& [run, attempt] : attempts_) {
-    const Urgency urgency = UrgencyOf(attempt.repair.before().entry, view, covered);
-    const bool can_wait = urgency.own_estimate.likely >= view.copies();
-    const auto has_come_back = [&](NodeId node) {
-      const auto earlier = attempt.began_with->find(node);
-      return view.IsWilling(node) && (earlier == attempt.began_with->end() || earlier->second != view.live.at(node));
-    };
-    // To move a copy takes a word from every holder of the run, and to prove it again takes one.
-    if (can_wait && !attempt.repair.is_over() && std::ranges::any_of(attempt.repair.relieved(), has_come_back)) {
-      attempt = Begin(attempt.repair.before(), view, live);
-    }
-    attempt.can_wait = can_wait;
-    ranking.emplace_back(urgency, attempt.repair.before().revision, run);
-  }
-  std::ranges::sort(ranking);
-  order_.clear();
-  for (const auto& [urgency, revision, run] : ranking) order_.push_back(run);
-}
-
-void RepairQueue::OnAnswer(const Inventory::Question& question, const Result<std::vector<Hash>>& lacking,
-                           const ClusterView& view) {
-  inventory_.OnAnswer(question, lacking);
-  if (lacking) Rank(view);
 }
 
 std::vector<RepairQueue::Message> RepairQueue::TakeMessages() {
@@ -168,8 +128,7 @@ std::vector<RepairQueue::Message> RepairQueue::TakeMessages() {
     Attempt& attempt = found->second;
     for (const NodeId holder : attempt.repair.wanted()) {
       if (!attempt.repair.Wants(holder)) continue;
-      // Until the holder has said what it lacks, any run may be one that can wait.
-      const bool can_wait = attempt.can_wait || inventory_.IsAsking(holder);
+      const bool can_wait = attempt.can_wait;
       const bool has_enough = can_wait && given_what_can_wait_.contains(holder);
       const bool may_join =
           open.contains(holder) && (!has_enough || sent_[messages[open[holder].first].id].has_any_that_can_wait);

@@ -23,19 +23,31 @@ class RepairQueueTest : public testing::Test {
   }
 
   void Add(std::uint64_t run, std::initializer_list<std::uint32_t> holders, FileRef file = FileNamed("program")) {
-    RunEntry& entry = runs_.emplace_back(RunEntry{.id = RunId{run}, .parts = {{file}}}).entry;
+    RunEntry& entry = runs_.emplace_back(RunEntry{.id = RunId{run}, .parts = {{file}}}, 1).entry;
     for (const std::uint32_t node : holders) entry.parts[0].holders.push_back({NodeId{node}, etcd::Incarnation{1}});
   }
 
-  std::size_t Plan(RepairQueue::Time now = {}) { return queue_.Plan(runs_, view_, lost_, now); }
-
-  // As a steward does. Each holder that is asked has every root but the `lacking`.
-  void Survey(const std::vector<Hash>& lacking = {}) {
-    RepairQueue::Shortlist list(queue_, view_, 1 << 30, {});
-    for (const StoredEntry& run : runs_) list.Add(run.entry);
-    const std::vector<Inventory::Question> questions = queue_.TakeQuestions();
-    Plan();
-    for (const Inventory::Question& question : questions) queue_.OnAnswer(question, lacking, view_);
+  // As a steward does. Each holder that has restarted says that it lacks the runs that are `lacking`, or else all.
+  std::size_t Plan(RepairQueue::Time now = {}, const std::optional<std::vector<RunId>>& lacking = {},
+                   std::uint64_t memory_bytes = 1 << 30) {
+    std::map<RunId, const StoredEntry*> by_id;
+    RunIndex index;
+    for (const StoredEntry& run : runs_) index.Set(run), by_id[run.entry.id] = &run;
+    const auto questions = [&] { return index.Questions(view_, [](NodeId /*node*/) { return false; }); };
+    for (auto some = questions(); !some.empty(); some = questions()) {
+      for (const CheckCopies& question : some) {
+        std::vector<RunId> all;
+        for (const auto& [run, digest] : question.runs) all.push_back(run);
+        index.OnAnswer(question, lacking.value_or(all));
+      }
+    }
+    const RunIndex::Backlog backlog =
+        index.FindNeedy(view_, lost_, [&](RunId run) { return queue_.IsPutOff(run, now); });
+    queue_.Plan(backlog, view_, memory_bytes);
+    for (auto unread = queue_.TakeUnread(); !unread.empty(); unread = queue_.TakeUnread()) {
+      for (const NeedyRun& needy : unread) queue_.Add(needy, *by_id.at(needy.run), view_);
+    }
+    return backlog.runs.size() + backlog.put_off.size();
   }
 
   // The runs of each message that goes to the holder. The messages stay unanswered, in `sent_`.
@@ -121,63 +133,62 @@ TEST_F(RepairQueueTest, ANewLossOvertakesABacklogThatSharesItsFile) {
   EXPECT_EQ(Send(2).at(0).front(), RunId{1000});
 }
 
-TEST_F(RepairQueueTest, ACopyThatIsGoneOrDamagedGoesBeforeAllThatAreOnlyUnproved) {
-  Restart(view_, NodeId{3});
+TEST_F(RepairQueueTest, OfARestartedHoldersCopiesOnlyThoseThatAreGoneOrDamagedAreRepaired) {
   for (std::uint64_t run = 1; run <= 1000; ++run) Add(run, {2, 3, 4}, FileNamed(std::to_string(run)));
   Add(1001, {2, 4, 5}, FileNamed("gone"));
   Add(1002, {2, 4, 5}, FileNamed("1"));
   runs_.back().entry.parts[0].holders[0].incarnation = kUnproven;
-  Survey({FileNamed("gone").root});
-  std::vector<RunId> first = Send(2).at(0);
-  first.resize(2);
-  EXPECT_THAT(first, ElementsAre(RunId{1001}, RunId{1002}));
+  EXPECT_EQ(Plan({}, std::vector{RunId{1001}}), 2);
+  EXPECT_THAT(Send(2), ElementsAre(ElementsAre(RunId{1001}, RunId{1002})));
 }
 
 TEST_F(RepairQueueTest, ALossFindsRoomBesideWhatCanWaitAndIsNotWeighedDownWithIt) {
-  for (std::uint64_t run = 1; run <= 1000; ++run) Add(run, {2, 3, 4}, FileNamed(std::to_string(run)));
-  Survey();
+  for (std::uint64_t run = 1; run <= 1000; ++run) Add(run, {2, 3, 4});
+  Plan();
   EXPECT_THAT(Send(2), ElementsAre(SizeIs(RepairQueue::kBatchRuns)));
   Add(1001, {2, 4, 5}, FileNamed("gone"));
-  Survey({FileNamed("gone").root});
+  Plan();
   EXPECT_THAT(Send(2), ElementsAre(ElementsAre(RunId{1001})));
   Answer(Done());
   EXPECT_THAT(Finished(), SizeIs(1001));
 }
 
-TEST_F(RepairQueueTest, WhatAHolderHadInAnEarlierLifeSaysNothing) {
-  for (const std::uint64_t run : {1, 2}) Add(run, {2, 3, 4}, FileNamed(std::to_string(run)));
-  Survey();
-  Restart(view_, NodeId{2});
-  Survey({FileNamed("2").root});
-  EXPECT_THAT(Send(2), ElementsAre(ElementsAre(RunId{2}, RunId{1})));
-}
-
 TEST_F(RepairQueueTest, OfEqualsTheOneThatHasWaitedLongestGoesFirst) {
   for (const std::uint64_t run : {1, 2}) Add(run, {2, 3, 4}, FileNamed(std::to_string(run)));
   runs_[0].revision = 5;
-  Survey();
+  Plan();
   EXPECT_THAT(Send(2), ElementsAre(ElementsAre(RunId{2}, RunId{1})));
 }
 
 TEST_F(RepairQueueTest, AHolderThatWasSilentWhileARunAwaitedItsTurnKeepsItsCopy) {
   Add(1, {2, 3, 4});
   view_.silent = {NodeId{3}};
-  Survey();
+  Plan();
   view_.silent.clear();
-  Survey();
+  Plan();
   Answer(Done());
   EXPECT_THAT(Finished(), ElementsAre(Pair(RunId{1}, testing::UnorderedElementsAre(NodeId{2}, NodeId{3}, NodeId{4}))));
 }
 
-TEST_F(RepairQueueTest, SoDoesOneThatIsKilledInTheMiddleOfARepairAndComesBackWithIt) {
-  Add(1, {2, 3, 4});
-  Survey();
+TEST_F(RepairQueueTest, SoDoesOneThatIsKilledInTheMiddleOfARepairThatCanWaitAndComesBack) {
+  for (const std::uint64_t run : {1, 2}) Add(run, {2, 3, 4});
+  Plan();
   Send(2);
   queue_.OnReply(std::exchange(sent_, {}).at(0).id, Fail(ErrorKind::kUnavailable, "gone"), view_);
   Restart(view_, NodeId{2});
-  Survey();
+  Plan();
   Answer(Done());
-  EXPECT_THAT(Finished(), ElementsAre(Pair(RunId{1}, testing::UnorderedElementsAre(NodeId{2}, NodeId{3}, NodeId{4}))));
+  EXPECT_THAT(Finished().at(RunId{2}), testing::UnorderedElementsAre(NodeId{2}, NodeId{3}, NodeId{4}));
+}
+
+TEST_F(RepairQueueTest, ARepairIsDroppedOnceItsHolderIsBackWithItsCopy) {
+  Add(1, {0, 3, 4});
+  Plan();
+  Send(3);
+  view_.live[NodeId{0}] = etcd::Incarnation{2};
+  EXPECT_EQ(Plan({}, std::vector<RunId>()), 0);
+  Answer(Done());
+  EXPECT_THAT(Finished(), IsEmpty());
 }
 
 TEST_F(RepairQueueTest, ALargeFileGoesWithOnlyTheRunsThatShareIt) {
@@ -304,17 +315,15 @@ TEST_F(RepairQueueTest, OfMoreRunsThanFitInMemoryTheMostUrgentAreChosenAndTheRes
   for (std::uint64_t run = 0; run < 1000; ++run) Add(run, {0, 3, 4}, FileNamed(std::to_string(run)));
   Add(1000, {0, 1, 3}, FileNamed("last copy"));
   const auto choose = [&](std::uint64_t memory_bytes) {
-    RepairQueue::Shortlist list(queue_, view_, memory_bytes, {});
-    for (const StoredEntry& run : runs_) list.Add(run.entry);
-    EXPECT_EQ(list.count(), runs_.size());
-    return list.Choose();
+    EXPECT_EQ(Plan({}, {}, memory_bytes), runs_.size());
+    Answer(Done());
+    return Finished();
   };
-  EXPECT_EQ(choose(1 << 30), std::nullopt);
-  EXPECT_THAT(choose(1).value(), ElementsAre(RunId{1000}));
-  EXPECT_THAT(choose(256 << 10).value(), SizeIs(AllOf(testing::Gt(10), testing::Lt(128))));
+  EXPECT_THAT(choose(1 << 30), SizeIs(runs_.size()));
+  EXPECT_THAT(choose(1), ElementsAre(testing::Key(RunId{1000})));
+  EXPECT_THAT(choose(256 << 10), SizeIs(AllOf(testing::Gt(10), testing::Lt(128))));
   queue_.PutOff(RunId{1000}, {});
-  queue_.Plan({}, view_, lost_, {}, /*are_only_some=*/true);
-  EXPECT_THAT(choose(1).value(), ElementsAre(RunId{0}));
+  EXPECT_THAT(choose(1), ElementsAre(testing::Key(RunId{0})));
 }
 
 }  // namespace

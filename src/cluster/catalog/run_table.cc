@@ -12,10 +12,11 @@ constexpr const char* kFenceKey = "/tine/abandoned";
 
 using enum RunTable::Scope;
 
-// An entry is written under two keys. The rest is left for the layers below, which may add conditions of their own.
-constexpr std::size_t kEntriesPerWrite = 60;
-constexpr std::size_t kReadsPerTransaction = 2 * kEntriesPerWrite;
+// The rest is left for the layers below, which may add operations of their own.
+constexpr std::size_t kReadsPerTransaction = 120;
 static_assert(kReadsPerTransaction < etcd::Transaction::kMaxOperations);
+// An entry is written under two keys, and each shard has one record of its changes.
+constexpr std::size_t kEntriesPerWrite = (kReadsPerTransaction - RunTable::kShards) / 2;
 
 std::string ScopePrefix(RunTable::Scope scope) { return scope == kAll ? "/tine/runs/" : "/tine/unsettled/"; }
 
@@ -23,9 +24,7 @@ std::string ShardPrefix(RunTable::Scope scope, unsigned shard) {
   return fmt::format("{}{}/", ScopePrefix(scope), shard);
 }
 
-std::string Key(RunTable::Scope scope, RunId run) {
-  return ShardPrefix(scope, std::to_underlying(run) % RunTable::kShards) + ToString(run);
-}
+std::string Key(RunTable::Scope scope, RunId run) { return ShardPrefix(scope, RunTable::ShardOf(run)) + ToString(run); }
 
 std::optional<RunEntry> Sound(const std::optional<etcd::Entry>& found) {
   Result<RunEntry> entry = DecodeEntry(AsBytes(found ? found->value : ""));
@@ -74,14 +73,25 @@ Result<std::optional<StoredEntry>> ReadSecondKey(etcd::KeyValueStore& store, Run
 
 static_assert(RunTable::kPageEntries == etcd::kMostPageEntries);
 
-Result<> ReadInPages(etcd::KeyValueStore& store, std::span<const std::string> prefixes,
-                     const std::function<void(etcd::Entry)>& visit) {
+// A part of a listing. It ends with the page that makes `count` entries.
+struct Stretch {
+  std::string from;
+  std::size_t count = SIZE_MAX;
+};
+struct StretchEnd {
+  etcd::Revision revision = 0;
+  std::optional<std::string> next;
+};
+
+Result<StretchEnd> ReadInPages(etcd::KeyValueStore& store, std::span<const std::string> prefixes,
+                               const std::function<void(etcd::Entry)>& visit, const Stretch& stretch = {}) {
   // Users can make a page's worth of entries lie together, with 18 KiB in each. This is all of it from 1 GiB of
   // --memory.
-  const std::size_t most_entries = std::max<std::size_t>(BufferBytes(4 << 20) / 4096, 250);
+  const std::size_t most_entries = std::min(std::max<std::size_t>(BufferBytes(4 << 20) / 4096, 250), stretch.count);
+  std::size_t visited = 0;
   std::optional<etcd::Revision> first;
   for (const std::string& prefix : prefixes) {
-    etcd::Get get{.key = prefix, .prefix = true, .limit = etcd::kSafePageEntries};
+    etcd::Get get{.key = prefix, .prefix = true, .from = stretch.from, .limit = etcd::kSafePageEntries};
     std::size_t wary_entries = 0;   // So many more are read in small pages.
     std::size_t stuck_entries = 0;  // Beyond the most, to get past damaged ones.
     for (bool is_last = false, is_sample = true; !is_last;) {
@@ -114,9 +124,11 @@ Result<> ReadInPages(etcd::KeyValueStore& store, std::span<const std::string> pr
                                           wary_entries > 0 ? etcd::kSafePageEntries : 2 * get.limit);
       }
       for (etcd::Entry& entry : page.entries) visit(std::move(entry));
+      visited += page.entries.size();
+      if (!is_last && visited >= stretch.count) return StretchEnd{*first, get.from};
     }
   }
-  return {};
+  return StretchEnd{first.value_or(0)};
 }
 
 etcd::Transaction CompareAndSet(const RunEntry& entry, etcd::Revision basis) {
@@ -126,6 +138,12 @@ etcd::Transaction CompareAndSet(const RunEntry& entry, etcd::Revision basis) {
   if (entry.stage < RunStage::kSettled) listing = etcd::Put{Key(kUnsettled, entry.id), value};
   return etcd::Transaction{
       .conditions = {{key, basis}}, .then = {etcd::Put{key, value}, listing}, .otherwise = {etcd::Get{key}}};
+}
+
+void RecordChanges(std::span<const RunId> runs, etcd::Transaction& write) {
+  std::map<unsigned, std::vector<RunId>> by_shard;
+  for (const RunId run : runs) by_shard[RunTable::ShardOf(run)].push_back(run);
+  for (const auto& [shard, some] : by_shard) write.then.emplace_back(ChangeLog::RecordOf(shard, some));
 }
 
 }  // namespace
@@ -222,6 +240,23 @@ Result<std::vector<StoredEntry>> RunTable::ListUnder(std::span<const std::string
   return entries;
 }
 
+Result<RunTable::Page> RunTable::ListPage(unsigned shard, const std::string& from, std::size_t count) {
+  std::vector<etcd::Entry> listed;
+  const auto keep = [&](etcd::Entry found) { listed.push_back(std::move(found)); };
+  auto [revision, next] = TRY(ReadInPages(store_, std::array{ShardPrefix(kAll, shard)}, keep, {from, count}));
+  Page page{.next = std::move(next), .revision = revision};
+  for (const etcd::Entry& found : listed) {
+    // The sound entry of which it is a stray may be on any page.
+    if (const Result<RunEntry> unchecked = DecodeEntry(AsBytes(found.damaged.value_or("")))) {
+      const std::optional<RunEntry> sound = Sound(TRY(store_.Read(Key(kAll, unchecked->id))));
+      if (sound && IsStray(found, std::array{std::pair(sound->id, sound->version)})) continue;
+    }
+    Result<StoredEntry> stored = Parse(found);
+    stored ? page.entries.push_back(*std::move(stored)) : page.left_out.merge(SuspectsOf(found));
+  }
+  return page;
+}
+
 Result<bool> RunTable::FenceUnlessListed(RunId run) {
   return TRY(store_.Commit({{{Key(kAll, run), 0}}, {etcd::Put{kFenceKey, ""}}})).succeeded;
 }
@@ -235,6 +270,7 @@ Result<StoredEntry> RunTable::Update(StoredEntry known, const Change& change) {
     const etcd::Revision fence = fence_;  // From before `change` asks any holder.
     if (!TRY(change(next))) return known;
     etcd::Transaction write = CompareAndSet(next, known.revision);
+    RecordChanges({&next.id, 1}, write);
     if (known.revision == 0) write.conditions.push_back({kFenceKey, fence});
     const etcd::Outcome outcome = TRY(store_.Commit(write));
     if (outcome.succeeded) return StoredEntry::Checked(std::move(next), outcome.revision);
@@ -285,12 +321,15 @@ Result<std::set<RunId>> RunTable::Replace(std::vector<StoredEntry> entries) {
   }
   while (!entries.empty()) {
     etcd::Transaction all;
+    std::vector<RunId> runs;
     for (const auto& [entry, basis, checksum] : entries) {
+      runs.push_back(entry.id);
       etcd::Transaction one = CompareAndSet(entry, basis);
       std::ranges::move(one.conditions, std::back_inserter(all.conditions));
       std::ranges::move(one.then, std::back_inserter(all.then));
       std::ranges::move(one.otherwise, std::back_inserter(all.otherwise));
     }
+    RecordChanges(runs, all);
     const etcd::Outcome outcome = TRY(store_.Commit(all));
     if (outcome.succeeded) break;
     std::erase_if(entries, [&](const StoredEntry& stored) {
@@ -308,7 +347,11 @@ std::set<RunId> RunTable::TakeUnreadable() {
 }
 
 Result<etcd::Correction> RunTable::Correct(RunId run) {
-  return store_.Correct(Key(kAll, run), etcd::KeyValueStore::Strays::kSeek);
+  const etcd::Correction correction = TRY(store_.Correct(Key(kAll, run), etcd::KeyValueStore::Strays::kSeek));
+  // If this fails, an audit finds the change.
+  if (correction == etcd::Correction::kMade)
+    std::ignore = store_.Commit({.then = {ChangeLog::RecordOf(ShardOf(run), {&run, 1})}});
+  return correction;
 }
 
 Result<std::optional<etcd::Revision>> RunTable::Mend(RunId run) {

@@ -8,6 +8,7 @@
 #include <stop_token>
 
 #include "base/mutex.h"
+#include "cluster/catalog/change_log.h"
 #include "cluster/catalog/run_entry.h"
 #include "cluster/etcd/key_value_store.h"
 
@@ -25,6 +26,8 @@ class RunTable {
   // A listing reads this many entries at a time, or fewer if they are large, and so is no snapshot. A member of etcd
   // that is late with an answer is taken for a failed one, so no request may grow with the number of runs.
   static constexpr std::size_t kPageEntries = 1000;
+
+  static unsigned ShardOf(RunId run) { return std::to_underlying(run) % kShards; }
 
   enum class Scope : std::uint8_t { kAll, kUnsettled };
 
@@ -48,6 +51,16 @@ class RunTable {
   // Every shard, tombstones and all.
   Result<std::vector<StoredEntry>> ListAll(Scope scope = Scope::kAll, std::set<RunId>* left_out = nullptr,
                                            const Filter& filter = {});
+
+  // About `count` entries of a shard, tombstones and all. `from` is empty, or the `next` of the page before.
+  struct Page {
+    std::vector<StoredEntry> entries;
+    std::set<RunId> left_out;
+    std::optional<std::string> next;
+    etcd::Revision revision = 0;
+  };
+  Result<Page> ListPage(unsigned shard, const std::string& from, std::size_t count);
+  ChangeLog LogOf(unsigned shard) const { return {store_, shard}; }
 
   // Applies `change` to `known` and writes that, unless the entry is no longer as known; then it starts again from the
   // current one. Returns the entry afterwards. kNotFound if it has vanished. After kUnavailable it may have been

@@ -22,9 +22,9 @@ std::vector<NodeId> FitForDuty(const ClusterView& view) {
 
 }  // namespace
 
-Copies CopiesOf(const Part& part, const ClusterView& view) {
+Copies CopiesOf(std::span<const Member> holders, const ClusterView& view) {
   Copies copies;
-  for (const Member& holder : part.holders) {
+  for (const Member& holder : holders) {
     copies.proven += view.IsLive(holder);
     copies.live += view.live.contains(holder.node);
   }
@@ -61,14 +61,19 @@ std::vector<NodeId> Stewards(const ClusterView& view) {
   return {stewards.begin(), stewards.end()};
 }
 
+std::vector<NodeId> InLineFor(unsigned shard, const ClusterView& view) {
+  std::vector<NodeId> nodes = Rank(PlacementKey{shard}, FitForDuty(view));
+  nodes.resize(std::min(nodes.size(), kInLine));
+  return nodes;
+}
+
 RepairDuty RepairDutyOf(const ClusterView& view, NodeId self) {
-  constexpr std::size_t kDeputies = 2;
   RepairDuty duty;
   std::set<NodeId> seniors;
   for (unsigned shard = 0; shard < RunTable::kShards; ++shard) {
-    std::vector<NodeId> in_line = Rank(PlacementKey{shard}, FitForDuty(view));
+    std::vector<NodeId> in_line = InLineFor(shard, view);
     const std::size_t place = std::ranges::find(in_line, self) - in_line.begin();
-    if (place == in_line.size() || place > kDeputies) continue;
+    if (place == in_line.size()) continue;
     in_line.resize(place);
     seniors.insert(in_line.begin(), in_line.end());
     if (std::ranges::all_of(in_line, [&](NodeId node) { return view.silent.contains(node); }))
@@ -91,23 +96,26 @@ bool NeedsRepair(const RunEntry& entry, const ClusterView& view, const std::set<
   // Its lead is securing it. And a holder that may have told a client must stay listed, so that it is asked.
   if (entry.stage == RunStage::kRecorded) return false;
   if (entry.Holders().empty()) return false;  // All of it has been given up.
-  return std::ranges::any_of(entry.parts, [&](const Part& part) {
-    const Copies copies = CopiesOf(part, view);
-    const std::vector<NodeId> holders = NodesOf(part.holders);
-    const auto is_going = [&](NodeId node) {
-      return view.inactive.contains(node) || (lost.contains(node) && !view.live.contains(node));
-    };
-    const auto could_take_it = [&](const auto& live) {
-      return !view.inactive.contains(live.first) && std::ranges::count(holders, live.first) == 0;
-    };
-    const auto stays_slow = [&](NodeId node) { return lost.contains(node) && view.slow.contains(node); };
-    const auto would_be_better = [&](const auto& live) { return could_take_it(live) && view.IsWilling(live.first); };
-    if (std::ranges::any_of(holders, stays_slow) && std::ranges::any_of(view.live, would_be_better)) return true;
-    // Places to look that are no longer needed.
-    if (holders.size() > kCopies && copies.proven >= view.copies()) return true;
-    const bool is_short = holders.size() < view.copies() || std::ranges::any_of(holders, is_going);
-    return copies.proven < copies.live || (is_short && std::ranges::any_of(view.live, could_take_it));
-  });
+  return std::ranges::any_of(entry.parts, [&](const Part& part) { return NeedsRepair(part.holders, view, lost); });
+}
+
+bool NeedsRepair(std::span<const Member> holders, const ClusterView& view, const std::set<NodeId>& lost) {
+  const Copies copies = CopiesOf(holders, view);
+  const auto is_going = [&](NodeId node) {
+    return view.inactive.contains(node) || (lost.contains(node) && !view.live.contains(node));
+  };
+  const auto could_take_it = [&](const auto& live) {
+    return !view.inactive.contains(live.first) && std::ranges::count(holders, live.first, &Member::node) == 0;
+  };
+  const auto stays_slow = [&](NodeId node) { return lost.contains(node) && view.slow.contains(node); };
+  const auto would_be_better = [&](const auto& live) { return could_take_it(live) && view.IsWilling(live.first); };
+  if (std::ranges::any_of(holders, stays_slow, &Member::node) && std::ranges::any_of(view.live, would_be_better))
+    return true;
+  if (copies.live == holders.size() && CouldUseAnotherRack(holders, view)) return true;
+  // Places to look that are no longer needed.
+  if (holders.size() > kCopies && copies.proven >= view.copies()) return true;
+  const bool is_short = holders.size() < view.copies() || std::ranges::any_of(holders, is_going, &Member::node);
+  return copies.proven < copies.live || (is_short && std::ranges::any_of(view.live, could_take_it));
 }
 
 bool GiveUpParts(RunEntry& entry) {
@@ -118,18 +126,26 @@ bool GiveUpParts(RunEntry& entry) {
   return true;
 }
 
-bool HasExpired(const RunEntry& entry, const Retention& retention, std::chrono::milliseconds now) {
-  const std::chrono::seconds kept =
-      entry.status == RunStatus::kOk || entry.spec.excerpt ? retention.ok : retention.not_ok;
-  // These are by up to four clocks, of which any may have been behind.
-  const std::chrono::milliseconds ended =
-      std::max({entry.spec.submit_time, entry.start_time, entry.end_time, entry.restore_time});
-  return entry.stage == RunStage::kSettled && !entry.binned && kept.count() > 0 && ended <= now - kept;
+Lifetime::Lifetime(const RunEntry& entry)
+    : binned(entry.binned),
+      // These are by up to four clocks, of which any may have been behind.
+      ended(std::max({entry.spec.submit_time, entry.start_time, entry.end_time, entry.restore_time})),
+      stage(entry.stage),
+      is_kept_as_ok(entry.status == RunStatus::kOk || entry.spec.excerpt) {}
+
+bool HasExpired(const Lifetime& run, const Retention& retention, std::chrono::milliseconds now) {
+  const std::chrono::seconds kept = run.is_kept_as_ok ? retention.ok : retention.not_ok;
+  return run.stage == RunStage::kSettled && !run.binned && kept.count() > 0 && run.ended <= now - kept;
 }
 
-std::optional<std::chrono::milliseconds> PurgeTime(const RunEntry& entry, const Retention& retention) {
-  if (!entry.binned || !entry.binned->is_timed || retention.bin.count() == 0) return std::nullopt;
-  return entry.binned->time + retention.bin;
+std::optional<std::chrono::milliseconds> PurgeTime(const Lifetime& run, const Retention& retention) {
+  if (!run.binned || !run.binned->is_timed || retention.bin.count() == 0) return std::nullopt;
+  return run.binned->time + retention.bin;
+}
+
+bool IsDue(const Lifetime& run, const Retention& retention, std::chrono::milliseconds now) {
+  return (run.binned && !run.binned->is_timed) || HasExpired(run, retention, now) ||
+         PurgeTime(run, retention).value_or(std::chrono::milliseconds::max()) <= now;
 }
 
 bool Supersedes(const RunEntry& offered, const RunEntry& held) {

@@ -9,6 +9,10 @@
 
 namespace tine {
 
+// A shard's steward, and then its two deputies. Each keeps an index of it.
+std::vector<NodeId> InLineFor(unsigned shard, const ClusterView& view);
+inline constexpr std::size_t kInLine = 3;
+
 // The shards of the RunTable that `self` looks after. While views differ a shard may have two stewards or none, which
 // costs only time.
 std::vector<unsigned> StewardedShards(const ClusterView& view, NodeId self);
@@ -27,9 +31,12 @@ RepairDuty RepairDutyOf(const ClusterView& view, NodeId self);
 // to do again. `now` is since 1970.
 bool NeedsAnotherLead(const RunEntry& entry, const ClusterView& view, std::chrono::milliseconds now);
 
-// Whether a Proposal would give some part more proven copies. A holder that has restarted must prove its share again.
-// One that is merely down, or slow, is replaced only once it is among the `lost`; one that is inactive, at once.
+// Whether a Proposal would give some part more proven copies, or spread them over more racks. A holder that has
+// restarted must prove its share again. One that is merely down, or slow, is replaced only once it is among the `lost`;
+// one that is inactive, at once.
 bool NeedsRepair(const RunEntry& entry, const ClusterView& view, const std::set<NodeId>& lost);
+// The same for one part of a run that is not recorded.
+bool NeedsRepair(std::span<const Member> holders, const ClusterView& view, const std::set<NodeId>& lost);
 
 // Of one part. The lesser is the nearer to being lost.
 struct Copies {
@@ -37,7 +44,8 @@ struct Copies {
   std::size_t live = 0;    // Those, and the ones that have, perhaps with an empty disk.
   auto operator<=>(const Copies&) const = default;
 };
-Copies CopiesOf(const Part& part, const ClusterView& view);
+Copies CopiesOf(std::span<const Member> holders, const ClusterView& view);
+inline Copies CopiesOf(const Part& part, const ClusterView& view) { return CopiesOf(part.holders, view); }
 // Whether some part has fewer proven copies on live nodes than it should, whether or not repair can help.
 bool IsShortOfCopies(const RunEntry& entry, const ClusterView& view);
 
@@ -50,10 +58,22 @@ std::vector<NodeId> LikelyHolders(const ClusterView& view, RunId run);
 // is left as it was.
 bool GiveUpParts(RunEntry& entry);
 
+// All of an entry that decides how long its run is kept.
+struct Lifetime {
+  Lifetime(const RunEntry& entry);  // NOLINT(google-explicit-constructor): an entry will do wherever this is wanted.
+
+  std::optional<Binning> binned;
+  std::chrono::milliseconds ended;  // Since 1970.
+  RunStage stage;
+  bool is_kept_as_ok;
+};
+
 // Whether the run has been kept for long enough, and should go to the bin. `now` is since 1970.
-bool HasExpired(const RunEntry& entry, const Retention& retention, std::chrono::milliseconds now);
+bool HasExpired(const Lifetime& run, const Retention& retention, std::chrono::milliseconds now);
 // When it is to be purged from there, if ever.
-std::optional<std::chrono::milliseconds> PurgeTime(const RunEntry& entry, const Retention& retention);
+std::optional<std::chrono::milliseconds> PurgeTime(const Lifetime& run, const Retention& retention);
+// Whether either time has come, or its time in the bin has yet to begin.
+bool IsDue(const Lifetime& run, const Retention& retention, std::chrono::milliseconds now);
 
 // Whether a holder should store `offered` in place of `held`. A fenced lead's late word never undoes a later one.
 bool Supersedes(const RunEntry& offered, const RunEntry& held);

@@ -2,7 +2,7 @@ find_package(spdlog REQUIRED)
 
 tine_library(node
   SOURCES admission.cc bin.cc catalog.cc census_taker.cc collector.cc computation.cc config_relay.cc copy_mender.cc crash_log.cc
-          disk_watcher.cc gauge.cc lead.cc lead_choice.cc lead_log.cc leads.cc
+          disk_watcher.cc gauge.cc indexer.cc lead.cc lead_choice.cc lead_log.cc leads.cc
           log_folder.cc mend.cc node.cc peer_service.cc peers.cc pull.cc repairer.cc
           roles.cc run_finder.cc scrubber.cc steward.cc succession.cc task_services.cc user_service.cc
           room.cc wait_for_room.cc witness.cc
@@ -11,7 +11,7 @@ tine_library(node
 # The sanitizers, too, replace the C library's threads.
 if(NOT TINE_SANITIZE)
   tine_test(node SHARDS 8
-    SOURCES etcd_members_test.cc peers_test.cc recovery_test.cc room_test.cc simulation_test.cc stuck_nodes_test.cc
+    SOURCES etcd_members_test.cc peers_test.cc recovery_test.cc restart_test.cc room_test.cc simulation_test.cc stuck_nodes_test.cc
             testing/administration.cc testing/catastrophe.cc
             testing/census.cc testing/etcd_connection.cc testing/etcd_log.cc testing/fault_budget.cc
             testing/fault_injector.cc testing/fault_mix.cc testing/model_administrator.cc testing/model_client.cc

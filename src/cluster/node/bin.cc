@@ -31,7 +31,7 @@ Retention Bin::retention() const {
   return retention_;
 }
 
-Bin::Size Bin::size() const {
+BinSize Bin::size() const {
   const MutexLock lock(mutex_);
   return size_;
 }
@@ -175,15 +175,19 @@ Result<> Bin::SpreadTombstones(const std::vector<RunId>& runs, std::map<RunId, s
   return {};
 }
 
-Result<> Bin::Sweep(std::span<const unsigned> shards, CensusTable& census, const std::stop_token& stop) {
-  std::vector<StoredEntry> runs;
-  Size size;
-  const auto may_be_due = [&, own = retention(), now = WallClock()](const RunEntry& entry) {
-    if (entry.binned) ++size.runs, size.bytes += BytesOf(entry);
-    return IsUntimed(entry) || HasExpired(entry, own, now) ||
-           PurgeTime(entry, own).value_or(std::chrono::milliseconds::max()) <= now;
-  };
-  if (!shards.empty()) runs = TRY(table_.List(shards, RunTable::Scope::kAll, nullptr, may_be_due));
+Result<> Bin::Sweep(std::span<const unsigned> shards, Indexer& indexer, CensusTable& census,
+                    const std::stop_token& stop) {
+  std::vector<RunId> due;
+  BinSize size;
+  for (const unsigned shard : shards) {
+    const std::shared_ptr<ShardIndex> index = indexer.Of(shard);
+    TRY(index->CatchUp());
+    index->With([&](const RunIndex& runs) {
+      std::ranges::copy(runs.FindDue(retention(), WallClock()), std::back_inserter(due));
+      size = {size.runs + runs.bin_size().runs, size.bytes + runs.bin_size().bytes};
+    });
+  }
+  std::vector<StoredEntry> runs = TRY(table_.Read(due));
   Retention agreed;
   {
     const MutexLock lock(mutex_);
@@ -191,11 +195,7 @@ Result<> Bin::Sweep(std::span<const unsigned> shards, CensusTable& census, const
     agreed = retention_;
   }
   std::chrono::milliseconds earliest = WallClock(), latest = earliest;
-  const auto is_not_due = [&](const StoredEntry& stored) {
-    const std::optional<std::chrono::milliseconds> purge_time = PurgeTime(stored.entry, agreed);
-    return !IsUntimed(stored.entry) && !HasExpired(stored.entry, agreed, earliest) &&
-           !(purge_time && *purge_time <= earliest);
-  };
+  const auto is_not_due = [&](const StoredEntry& stored) { return !IsDue(stored.entry, agreed, earliest); };
   std::erase_if(runs, is_not_due);
   if (runs.empty()) return {};
   // After etcd has gone back, a run may seem to be in the bin until its holders have said that it came out. The listing

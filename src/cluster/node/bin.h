@@ -10,18 +10,13 @@
 #include "cluster/catalog/run_table.h"
 #include "cluster/catalog/settings.h"
 #include "cluster/config/config_table.h"
-#include "cluster/node/peers.h"
+#include "cluster/node/indexer.h"
 
 namespace tine {
 
 // The bin is a mark on a run's entry, so this holds no runs. Thread-safe; calls block.
 class Bin {
  public:
-  struct Size {
-    std::uint64_t runs = 0;
-    std::uint64_t bytes = 0;
-  };
-
   Bin(RunTable& table, Peers& peers, ConfigTable& configs, Settings& settings, const Retention& retention)
       : table_(table), peers_(peers), configs_(configs), settings_(settings), retention_(retention) {}
 
@@ -49,9 +44,9 @@ class Bin {
   // clock or configuration must not cost a run, so three nodes must each find that its time has come, and
   // so must etcd's configuration, and the retention that was last asked for: any of the former may be of another
   // history.
-  Result<> Sweep(std::span<const unsigned> shards, CensusTable& census, const std::stop_token& stop);
+  Result<> Sweep(std::span<const unsigned> shards, Indexer& indexer, CensusTable& census, const std::stop_token& stop);
   // Of the shards' part of the bin, at the last Sweep.
-  Size size() const;
+  BinSize size() const;
 
  private:
   struct Clocks {
@@ -76,7 +71,7 @@ class Bin {
 
   mutable Mutex mutex_;
   Retention retention_ GUARDED_BY(mutex_);
-  Size size_ GUARDED_BY(mutex_);
+  BinSize size_ GUARDED_BY(mutex_);
 };
 
 }  // namespace tine

@@ -21,6 +21,7 @@ struct Catalog {
   CensusTable& census;
   Bin& bin;
   Settings& settings;
+  Indexer& indexer;
 
   // Only a lead has files that no holder has. Nobody can give up on this node's own disk, so all others stay off it.
   enum class Sources : bool { kHolders, kOwnVaultFirst };

@@ -60,8 +60,25 @@ Result<> CheckHoldersHaveMisplacedCopy(const Catalog& catalog, const RunEntry& e
               NameNodes(held.Keepers()));
 }
 
+// As a steward's index has it: the copies of a holder that has restarted count if it says that it still has them.
+RunEntry WithPresentCopies(const Catalog& catalog, RunEntry entry) {
+  const std::shared_ptr<const ClusterView> view = catalog.peers.view();
+  std::map<NodeId, CheckCopies> questions;
+  for (const Part& part : entry.parts) {
+    for (const Member& holder : part.holders) {
+      if (!HasRestarted(holder, *view) || !view->IsWilling(holder.node)) continue;
+      questions[holder.node] = {{holder.node, view->live.at(holder.node)}, {{entry.id, ShareDigestOf(entry)}}};
+    }
+  }
+  for (const auto& [node, lacking] : Errand(catalog.peers).AskEach(questions)) {
+    if (!lacking || !lacking->empty()) continue;
+    for (Part& part : entry.parts) Credit(questions.at(node).holder, part.holders);
+  }
+  return entry;
+}
+
 // A disk from before a part moved has a copy that etcd does not name. The holders' disks may be as old, so it stays
-// while each of them has gone or restarted since its proof. Repair then proves them again, or finds the part lost.
+// until one of them is known to have its own, or repair finds the part lost.
 bool MayBeLastCopy(const Catalog& catalog, std::span<const FileRef> pins, const Part& part) {
   return part.is_proved() && std::ranges::count(pins, part.file) > 0 &&
          std::ranges::count(part.holders, catalog.peers.self(), &Member::node) == 0 &&
@@ -72,8 +89,11 @@ bool WouldGiveUpLastCopy(const Catalog& catalog, const Holdings::Held& held, con
   const RunEntry& entry = current.entry;
   if (entry.stage != RunStage::kSettled || !IsAnswer(entry.status)) return false;
   const Verdict verdict = Judge(catalog.peers.self(), held.entry, current);
-  return (verdict == Verdict::kTrim || verdict == Verdict::kRelease) &&
-         std::ranges::any_of(entry.parts, [&](const Part& part) { return MayBeLastCopy(catalog, held.pins, part); });
+  const auto may_have_last = [&](const RunEntry& one) {
+    return std::ranges::any_of(one.parts, [&](const Part& part) { return MayBeLastCopy(catalog, held.pins, part); });
+  };
+  return (verdict == Verdict::kTrim || verdict == Verdict::kRelease) && may_have_last(entry) &&
+         may_have_last(WithPresentCopies(catalog, entry));
 }
 
 // Before the copy goes. If the disk is full and the tombstone is needed, the copy has to stay, since it too outranks a
@@ -235,7 +255,8 @@ Result<> Collector::EndForsakenProposal(const StoredEntry& current) {
   const std::vector<NodeId> holders = entry.Holders();
   const bool was_not_needed =
       held.version == entry.version + 1 && held.HasResultsOf(entry) &&
-      (entry.has_lost_part || !NeedsRepair(entry, *catalog_.peers.view(), {holders.begin(), holders.end()}));
+      (entry.has_lost_part ||
+       !NeedsRepair(WithPresentCopies(catalog_, entry), *catalog_.peers.view(), {holders.begin(), holders.end()}));
   const bool was_forgotten = held.version > entry.version && held.era() < catalog_.census.era() &&
                              !(held.stage == RunStage::kSettled && IsAnswer(held.status));
   if (!was_not_needed && !was_forgotten) return {};

@@ -53,7 +53,9 @@ PeerService::PeerService(const Catalog& catalog, SharedLogReplica& logs, Leads& 
       long_proofs_(64, kMaxQueued),  // Most of them wait for a reading that they share.
       uploads_(4, kMaxQueuedUploads),
       log_writes_(1, kMaxQueued),
-      repairs_(4, kMaxQueuedRepairs) {}
+      repairs_(4, kMaxQueuedRepairs),
+      checks_(2, kMaxQueued),
+      searches_(RunTable::kShards, kMaxQueued) {}
 
 void PeerService::Handle(PeerRequest request, Rpc::Reply reply) {
   Dispatch(std::move(request), std::move(reply),
@@ -141,6 +143,17 @@ void PeerService::Serve(MendRuns request, Respond<MendRuns> respond) {
   });
 }
 
+void PeerService::Serve(CheckCopies request, Respond<CheckCopies> respond) {
+  if (const Result<> own = CheckIsCredited({&request.holder, 1}); !own) return respond(std::unexpected(own.error()));
+  RespondFrom(checks_, std::move(respond), [this, request = std::move(request)] { return presence_.Check(request); });
+}
+
+void PeerService::Serve(SearchShard request, Respond<SearchShard> respond) {
+  RespondFrom(searches_, std::move(respond), [this, request = std::move(request)] {
+    return catalog_.indexer.Of(request.shard % RunTable::kShards)->Search(request.query, *catalog_.peers.view());
+  });
+}
+
 void PeerService::Serve(RecallRun request, Respond<RecallRun> respond) {
   RespondFrom(reads_, std::move(respond), [this, run = request.run]() -> Result<RunEntry> {
     RunEntry entry = TRY(catalog_.holdings.Find(run)).entry;
@@ -168,7 +181,8 @@ void PeerService::Serve(ReviewRun request, const Respond<ReviewRun>& respond) {
   respond(Done());
 }
 
-void PeerService::Serve(RepairSoon /*request*/, const Respond<RepairSoon>& respond) {
+void PeerService::Serve(const RepairSoon& request, const Respond<RepairSoon>& respond) {
+  if (request.stand_in_for) repairer_.StandIn(*request.stand_in_for % RunTable::kShards);
   repairer_.OnViewChanged();
   respond(Done());
 }

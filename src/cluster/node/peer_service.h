@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/catalog/presence.h"
 #include "cluster/node/collector.h"
 #include "cluster/node/dispatch.h"
 #include "cluster/node/gauge.h"
@@ -35,6 +36,8 @@ class PeerService {
   void Serve(GetBlobs request, Respond<GetBlobs> respond);
   void Serve(KeepRun request, Respond<KeepRun> respond);
   void Serve(MendRuns request, Respond<MendRuns> respond);
+  void Serve(CheckCopies request, Respond<CheckCopies> respond);
+  void Serve(SearchShard request, Respond<SearchShard> respond);
   void Serve(RecallRun request, Respond<RecallRun> respond);
   void Serve(NoteRemoval request, Respond<NoteRemoval> respond);
   void Serve(SaveTombstone request, Respond<SaveTombstone> respond);
@@ -43,7 +46,7 @@ class PeerService {
   void Serve(MeasureRoom request, Respond<MeasureRoom> respond);
   void Serve(DropLog request, Respond<DropLog> respond);
   void Serve(ReviewRun request, const Respond<ReviewRun>& respond);
-  void Serve(RepairSoon request, const Respond<RepairSoon>& respond);
+  void Serve(const RepairSoon& request, const Respond<RepairSoon>& respond);
   void Serve(ExtendLog request, Respond<ExtendLog> respond);
   void Serve(SealLog request, Respond<SealLog> respond);
   void Serve(CountLeads /*request*/, const Respond<CountLeads>& respond) { respond(leads_.RunsPerSlot()); }
@@ -75,6 +78,7 @@ class PeerService {
   Witness& witness_;
   const etcd::Membership& membership_;
   etcd::EraStore& eras_;
+  Presence presence_{catalog_.holdings, catalog_.vault};
   Succession succession_{catalog_, leads_};
 
   Mutex mutex_;
@@ -87,6 +91,8 @@ class PeerService {
   WorkerPool uploads_;
   WorkerPool log_writes_;
   WorkerPool repairs_;
+  WorkerPool checks_;
+  WorkerPool searches_;
 };
 
 }  // namespace tine

@@ -21,7 +21,9 @@ std::chrono::milliseconds Hold(const PeerRequest& request) {
 
 health::Judge::Need NeedOf(const PeerRequest& request) {
   using enum health::Judge::Need;
-  return IsOneOf<OfferFiles, OfferBlobs, PutBlobs, KeepRun, MendRuns, ExtendLog>(request) ? kAnyNode : kThisNode;
+  return IsOneOf<OfferFiles, OfferBlobs, PutBlobs, KeepRun, MendRuns, ExtendLog, CheckCopies, SearchShard>(request)
+             ? kAnyNode
+             : kThisNode;
 }
 
 }  // namespace
@@ -35,7 +37,7 @@ std::chrono::seconds Patience(const PeerRequest& request) {
     return 3s;
   if (IsOneOf<Ping>(request)) return 4s;
   if (IsOneOf<GetBlobs, SealLog, ShowRun, ObserveRun, ReadChain, AppendChain, SampleWorld, NoteRemoval, SaveTombstone,
-              SaveSettings>(request))
+              SaveSettings, SearchShard>(request))
     return 15s;
   // Each file is read by itself, however small.
   constexpr std::uint64_t kSlowestProofsPerSecond = 4;

@@ -45,29 +45,40 @@ void Repairer::OnViewChanged() {
   inbox_->wakeup.Ring();
 }
 
+void Repairer::StandIn(unsigned shard) {
+  const MutexLock lock(inbox_->mutex);
+  inbox_->standing_in[shard] = After(kVigilance);
+}
+
+std::vector<unsigned> Repairer::WithStandIns(std::vector<unsigned> shards) {
+  const MutexLock lock(inbox_->mutex);
+  for (const auto& [shard, until] : inbox_->standing_in) {
+    if (!Passed(until) && std::ranges::count(shards, shard) == 0) shards.push_back(shard);
+  }
+  return shards;
+}
+
 void Repairer::Run(const std::stop_token& stop) {
   Deadline rested;
   for (Deadline next_survey = After(1h); inbox_->wakeup.Sleep(next_survey - After(0s), stop);) {
     Replies replies;
-    Answers answers;
     {
       const MutexLock lock(inbox_->mutex);
       replies.swap(inbox_->replies);
-      answers.swap(inbox_->answers);
       if (std::exchange(inbox_->view_changed, false))
         next_survey = std::min(next_survey, std::max(After(kLeastPause), rested));
     }
     for (const auto& [message, reply] : replies) queue_.OnReply(message, reply, *catalog_.peers.view());
-    for (const auto& [question, lacking] : answers) queue_.OnAnswer(question, lacking, *catalog_.peers.view());
     if (Passed(next_survey)) {
       const Deadline start = After(0s);
       const std::chrono::nanoseconds stands = Survey();
-      // A survey grows with the number of runs, and nothing is sent or written meanwhile. Views may change without a
+      // A survey grows with the backlog, and nothing is sent or written meanwhile. Views may change without a
       // break, so without this rest a backlog would get one write for each survey.
       const std::chrono::nanoseconds rest = std::min<std::chrono::nanoseconds>(2 * (After(0s) - start), kLongestRest);
       rested = After(backlog_ > 0 && short_runs_ >= 0 ? rest : 0s);
       next_survey = std::max(After(stands), rested);
     }
+    if (ReadEntries()) inbox_->wakeup.Ring();
     SendMessages();
     // One write at a time, so that holders are kept busy in between.
     if (const std::vector<RunRepair> finished = queue_.TakeFinished(); !finished.empty()) {
@@ -82,32 +93,35 @@ std::chrono::nanoseconds Repairer::Survey() {
   const ClusterView last = std::exchange(last_view_, *view);
   const bool changed = last.live != view->live || last.inactive != view->inactive || last.hosts != view->hosts;
   if (changed) vigilant_until_ = After(kVigilance);
-  std::set<NodeId> lost = TrackAbsences(*view, After(0s));
-  lost.merge(TrackSlowness(*view, After(0s)));
-  const auto [shards, seniors] = RepairDutyOf(*view, catalog_.peers.self());
+  lost_ = TrackAbsences(*view, After(0s));
+  lost_.merge(TrackSlowness(*view, After(0s)));
+  const auto [duty, seniors] = RepairDutyOf(*view, catalog_.peers.self());
+  const std::vector<unsigned> shards = WithStandIns(duty);
   const bool is_on_call = !seniors.empty() && !Passed(vigilant_until_);
   if (is_on_call) catalog_.peers.Tell(seniors, Ping());  // Which is how silence is found.
-  Result<std::vector<StoredEntry>> runs;
   if (changed) queue_.ForgetFailures();
-  // An eighth of --memory.
-  RepairQueue::Shortlist needy(queue_, *view, 32 * BufferBytes(32 << 20), After(0s));
-  // Not those of a shard for which it only stands in, so that the nodes' counts add up to the cluster's.
-  const std::vector<unsigned> own = shards.empty() ? shards : StewardedShards(*view, catalog_.peers.self());
+  const auto is_put_off = [&, now = After(0s)](RunId run) { return queue_.IsPutOff(run, now); };
+  const std::vector<unsigned> own = StewardedShards(*view, catalog_.peers.self());
+  RunIndex::Backlog backlog;
   std::int64_t short_runs = 0;
-  const auto is_wanting = [&](const RunEntry& entry) {
-    short_runs +=
-        std::ranges::count(own, std::to_underlying(entry.id) % RunTable::kShards) > 0 && IsShortOfCopies(entry, *view);
-    return NeedsRepair(entry, *view, lost) && needy.Add(entry);
-  };
-  if (!shards.empty()) runs = catalog_.table.List(shards, RunTable::Scope::kAll, nullptr, is_wanting);
-  if (runs) SendQuestions();
-  const std::optional<std::vector<RunId>> chosen = runs ? needy.Choose() : std::nullopt;
-  if (chosen) runs = catalog_.table.Read(*chosen);
-
-  short_runs_ = runs ? short_runs : -1;
-  if (!runs) return kBusyInterval;
-  queue_.Plan(*runs, *view, lost, After(0s), /*are_only_some=*/chosen.has_value());
-  backlog_ = needy.count();
+  bool is_complete = true;
+  for (const unsigned shard : shards) {
+    const std::shared_ptr<ShardIndex> index = catalog_.indexer.Of(shard);
+    if (!index->CatchUp()) return short_runs_ = -1, kBusyInterval;
+    is_complete &= index->is_complete();
+    // Or a steward that keeps restarting would never get to the end of its shard.
+    if (const std::vector<NodeId> in_line = InLineFor(shard, *view);
+        !index->is_complete() && std::ranges::count(own, shard) > 0 && in_line.size() > 1)
+      catalog_.peers.Tell({&in_line[1], 1}, RepairSoon{shard});
+    index->With([&](const RunIndex& runs) {
+      backlog.Merge(runs.FindNeedy(*view, lost_, is_put_off));
+      // Not those of a shard for which it only stands in, so that the nodes' counts add up to the cluster's.
+      if (std::ranges::count(own, shard) > 0) short_runs += static_cast<std::int64_t>(runs.CountShort(*view));
+    });
+  }
+  short_runs_ = is_complete ? short_runs : -1;
+  queue_.Plan(backlog, *view, /*memory_bytes=*/32 * BufferBytes(32 << 20));  // An eighth of --memory.
+  backlog_ = backlog.runs.size() + backlog.put_off.size();
   if (shards.empty() && !is_on_call) return 1h;
   if (backlog_ > 0 || !Passed(vigilant_until_)) return kBusyInterval;
   return view->slow.empty() ? kQuietInterval : kSlownessGrace;
@@ -137,15 +151,23 @@ std::set<NodeId> Repairer::TrackSlowness(const ClusterView& view, Deadline now) 
   return lasting;
 }
 
-void Repairer::SendQuestions() {
-  for (const Inventory::Question& question : queue_.TakeQuestions()) {
-    const auto post = [inbox = inbox_, question](const std::vector<Bytes>& replies) {
-      const MutexLock lock(inbox->mutex);
-      inbox->answers.emplace_back(question, DecodeReply<OfferBlobs::Reply>(replies.front()));
-      inbox->wakeup.Ring();
-    };
-    catalog_.peers.Scatter({&question.holder.node, 1}, OfferBlobs{question.roots}, post);
+// One that is not read here is unread again after the next survey.
+bool Repairer::ReadEntries() {
+  std::map<RunId, NeedyRun> unread;
+  std::vector<RunId> runs;
+  for (const NeedyRun& needy : queue_.TakeUnread()) unread[runs.emplace_back(needy.run)] = needy;
+  if (runs.empty()) return false;
+  const Result<std::vector<StoredEntry>> entries = catalog_.table.Read(runs);
+  if (!entries) return false;
+  const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
+  for (const StoredEntry& stored : *entries) {
+    const NeedyRun needy = unread.at(stored.entry.id);
+    if (stored.revision != needy.revision) continue;
+    unread.erase(needy.run);
+    if (NeedsRepair(stored.entry, *view, lost_)) queue_.Add(needy, stored, *view);
   }
+  for (const auto& [run, needy] : unread) catalog_.indexer.Of(RunTable::ShardOf(run))->Doubt(run);
+  return true;
 }
 
 void Repairer::SendMessages() {

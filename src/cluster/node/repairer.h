@@ -19,6 +19,8 @@ class Repairer {
   explicit Repairer(const Catalog& catalog);
 
   void OnViewChanged();
+  // Repairs that shard too, for a while.
+  void StandIn(unsigned shard);
   // How many runs needed repair when it last looked.
   std::size_t backlog() const { return backlog_; }
   // How many runs of the shards that it stewards were short of copies then. Nothing if etcd did not answer.
@@ -28,24 +30,26 @@ class Repairer {
 
  private:
   using Replies = std::vector<std::pair<RepairQueue::MessageId, Result<MendRuns::Reply>>>;
-  using Answers = std::vector<std::pair<Inventory::Question, Result<OfferBlobs::Reply>>>;
   // What other threads tell this one. A reply may come after the Repairer is gone.
   struct Inbox {
     Wakeup wakeup;
     Mutex mutex;
     bool view_changed GUARDED_BY(mutex) = false;
+    std::map<unsigned, Deadline> standing_in GUARDED_BY(mutex);
     Replies replies GUARDED_BY(mutex);
-    Answers answers GUARDED_BY(mutex);
   };
 
   void Run(const std::stop_token& stop);
-  // Lists the runs, and plans their repair. Returns how long that plan may stand, unless the view changes.
+  // Finds the runs that need repair, and plans their repair. Returns how long that plan may stand, unless the view
+  // changes.
   std::chrono::nanoseconds Survey();
+  std::vector<unsigned> WithStandIns(std::vector<unsigned> shards);
   // Those that have been absent for so long that their copies are made elsewhere.
   std::set<NodeId> TrackAbsences(const ClusterView& view, Deadline now);
   // Likewise, those that have been slow.
   std::set<NodeId> TrackSlowness(const ClusterView& view, Deadline now);
-  void SendQuestions();
+  // Whether there were any.
+  bool ReadEntries();
   void SendMessages();
   void Commit(const std::vector<RunRepair>& finished);
 
@@ -58,6 +62,7 @@ class Repairer {
   ClusterView last_view_;
   std::map<NodeId, Deadline> absent_since_;
   std::map<NodeId, Deadline> slow_since_;
+  std::set<NodeId> lost_;
   Deadline vigilant_until_;
   RepairQueue queue_;
 

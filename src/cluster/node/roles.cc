@@ -237,6 +237,7 @@ void Roles::ApplyView() {
     if (!registered_.empty() && !ever_registered_.contains(node)) distrusted.insert(node);
   }
   engine_->SetPeers(view.LiveNodes(), std::move(distrusted));
+  indexer_.OnViewChanged();
   steward_.OnViewChanged();
   repairer_.OnViewChanged();
   if (!view.live.contains(self) || before->IsLive({self, view.live.at(self)})) return;

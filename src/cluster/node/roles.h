@@ -92,8 +92,9 @@ class Roles {
   health::Monitor health_;
   Peers peers_;
   ConfigRelay config_relay_;
+  Indexer indexer_{table_, peers_};
   Bin bin_{table_, peers_, configs_, settings_, cluster_.retention};
-  const Catalog catalog_{table_, peers_, *vault_, holdings_, tombstones_, census_, bin_, settings_};
+  const Catalog catalog_{table_, peers_, *vault_, holdings_, tombstones_, census_, bin_, settings_, indexer_};
   TaskServices task_services_{catalog_};
   std::unique_ptr<Engine> engine_;
   Leads leads_;

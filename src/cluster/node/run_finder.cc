@@ -56,10 +56,10 @@ std::vector<NodeId> EveryNode(const Catalog& catalog) {
 }
 
 // A run stays where it is as the cluster grows. These were among the best ranked when they were added: 30 or so of 400.
-std::vector<NodeId> OnceBestRanked(const Catalog& catalog, RunId run) {
+std::vector<NodeId> OnceBestRanked(const Catalog& catalog, PlacementKey key) {
   const std::shared_ptr<const ClusterView> view = catalog.peers.view();
   std::vector<NodeId> nodes;
-  for (const NodeId node : Rank(KeyOf(run), EveryNode(catalog))) {
+  for (const NodeId node : Rank(key, EveryNode(catalog))) {
     const std::size_t seniors = std::ranges::count_if(nodes, [&](NodeId better) { return better < node; });
     if (seniors < kLikelyReplacements && !view->removed.contains(node)) nodes.push_back(node);
   }
@@ -79,9 +79,13 @@ void AskTheRest(const Catalog& catalog, RunId run, Recollection& found) {
 }
 
 std::optional<RunEntry> Recall(const Catalog& catalog, const RunEntry& known, Search search) {
-  std::vector<NodeId> holders = catalog.peers.view()->LiveFirst(known.Holders(), OnceBestRanked(catalog, known.id));
+  std::vector<NodeId> holders =
+      catalog.peers.view()->LiveFirst(known.Holders(), OnceBestRanked(catalog, KeyOf(known.id)));
   Recollection found = Ask(catalog, known.id, std::move(holders), EveryNode(catalog), kNodesToRecallFrom);
   AskMore(catalog, known.id, {catalog.peers.self()}, found);
+  // A run that was saved before there were placement groups was placed by its whole id.
+  if (!found.settled)
+    AskMore(catalog, known.id, OnceBestRanked(catalog, PlacementKey{std::to_underlying(known.id)}), found);
   if (search == Search::kEveryNode) AskTheRest(catalog, known.id, found);
   if (!found.settled) return std::nullopt;
   // That copy may be an old one, and the holders that it names may know better.
@@ -163,6 +167,31 @@ std::unexpected<Error> NoTraceOf(RunId run, bool was_accepted, const Census& cen
               ToString(run), ToString(self));
 }
 
+// For runs whose entries etcd cannot give.
+Result<> AddFromElsewhere(const Catalog& catalog, std::set<RunId> left_out, std::vector<StoredEntry>& entries) {
+  if (left_out.empty()) return {};
+  for (StoredEntry& stored : TRY(catalog.table.ListAll(RunTable::Scope::kUnsettled))) {
+    if (left_out.erase(stored.entry.id) > 0) entries.push_back(std::move(stored));
+  }
+  for (const RunId run : left_out) {
+    const auto [copies, unheard] = catalog.RecallFromAll(run);
+    if (copies.empty() && unheard.empty()) continue;
+    if (copies.empty()) {
+      return Fail(ErrorKind::kUnavailable,
+                  "the entry of run {} in etcd is damaged, and {} may have its last copy; start them, or if they are "
+                  "lost for good, use `tine cluster remove --force`",
+                  ToString(run), NameNodes(unheard));
+    }
+    const RunEntry* latest = &copies.front();
+    for (const RunEntry& copy : copies) latest = Supersedes(copy, *latest) ? &copy : latest;
+    // The holder may have missed its coming out of the bin.
+    if (latest->removed()) return BeingPutBack(run);
+    spdlog::warn("run {}: its entry in etcd is damaged; listing it by a holder's copy", ToString(run));
+    entries.push_back({*latest});
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<RunEntry> FindEntry(const Catalog& catalog, RunId run, bool was_accepted, Search search) {
@@ -204,31 +233,41 @@ Result<std::vector<StoredEntry>> ListDespiteDamage(const Catalog& catalog, const
       }));
   if (left_out.empty()) return entries;
   for (const RunId run : listed) left_out.erase(run);
-  for (StoredEntry& stored : TRY(catalog.table.ListAll(RunTable::Scope::kUnsettled))) {
-    if (left_out.erase(stored.entry.id) > 0) entries.push_back(std::move(stored));
-  }
-  for (const RunId run : left_out) {
-    const auto [copies, unheard] = catalog.RecallFromAll(run);
-    if (copies.empty() && unheard.empty()) continue;
-    if (copies.empty()) {
-      return Fail(ErrorKind::kUnavailable,
-                  "the entry of run {} in etcd is damaged, and {} may have its last copy; start them, or if they are "
-                  "lost for good, use `tine cluster remove --force`",
-                  ToString(run), NameNodes(unheard));
-    }
-    const RunEntry* latest = &copies.front();
-    for (const RunEntry& copy : copies) latest = Supersedes(copy, *latest) ? &copy : latest;
-    // The holder may have missed its coming out of the bin.
-    if (latest->removed()) return BeingPutBack(run);
-    spdlog::warn("run {}: its entry in etcd is damaged; listing it by a holder's copy", ToString(run));
-    entries.push_back({*latest});
-  }
+  TRY(AddFromElsewhere(catalog, std::move(left_out), entries));
   return entries;
 }
 
-Result<ListRunsFrom::Reply> ListSummaries(const Catalog& catalog, RunId first) {
+Result<std::vector<StoredEntry>> SearchDespiteDamage(const Catalog& catalog, const RunQuery& query,
+                                                     const RunTable::Filter& filter, std::uint64_t* count) {
+  Result<SearchShard::Reply> found = catalog.indexer.Search(query);
+  if (!found) return ListDespiteDamage(catalog, filter);
+  std::set<RunId> unread(found->runs.begin(), found->runs.end());
+  unread.insert(found->unreadable.begin(), found->unreadable.end());
+  std::vector<StoredEntry> entries;
+  TRY(catalog.table.ReadEach(std::vector(unread.begin(), unread.end()), [&](const StoredEntry& stored) -> Result<bool> {
+    if (stored.revision == 0) return true;
+    unread.erase(stored.entry.id);
+    if (filter(stored.entry)) entries.push_back(stored);
+    return true;
+  }));
+  TRY(AddFromElsewhere(catalog, std::move(unread), entries));
+  if (count != nullptr) *count = found->count;
+  return entries;
+}
+
+Result<std::uint64_t> CountShort(const Catalog& catalog, std::vector<NodeId> absent) {
+  ClusterView view = *catalog.peers.view();
+  for (const NodeId node : absent) view.live.erase(node);
+  const SearchShard::Reply found = TRY(catalog.indexer.Search({RunQuery::Short{std::move(absent)}}));
+  std::vector<StoredEntry> others;
+  TRY(AddFromElsewhere(catalog, {found.unreadable.begin(), found.unreadable.end()}, others));
+  return found.count +
+         std::ranges::count_if(others, [&](const StoredEntry& one) { return IsShortOfCopies(one.entry, view); });
+}
+
+Result<ListRunsFrom::Reply> ListSummaries(const Catalog& catalog, const ListRunsFrom& request) {
   const Census census = TRY(catalog.census.ReadComplete());
-  LowestIds<RunSummary> runs(first);
+  LowestIds<RunSummary> runs(request.first);
   const auto add = [&](const RunEntry& entry) {
     if (!entry.removed() && !entry.spec.excerpt && runs.Wants(entry.id)) runs.Add(entry.id, entry.Summary());
   };
@@ -237,12 +276,16 @@ Result<ListRunsFrom::Reply> ListSummaries(const Catalog& catalog, RunId first) {
     add(entry);
     return false;
   };
-  for (const StoredEntry& stored : TRY(ListDespiteDamage(catalog, needs_closer_look))) {
+  std::uint64_t left_out = 0;
+  const bool wants_all = request.only.since.count() == 0 && request.only.id_prefix.empty();
+  for (const StoredEntry& stored :
+       TRY(wants_all ? ListDespiteDamage(catalog, needs_closer_look)
+                     : SearchDespiteDamage(catalog, {request.only}, needs_closer_look, &left_out))) {
     if (catalog.census.IsInDoubt(stored.entry)) return BeingPutBack(stored.entry.id);
     add(TRY(ConfirmRecorded(catalog, stored)));
   }
   if (catalog.census.era() != census.era) return Fail(ErrorKind::kUnavailable, "etcd has just gone back; try again");
-  return ListRunsFrom::Reply{runs.Take(), runs.next()};
+  return ListRunsFrom::Reply{runs.Take(), runs.next(), left_out};
 }
 
 Result<StoredEntry> FindEntryToChange(const Catalog& catalog, RunId run) {

@@ -15,8 +15,11 @@ enum class Search : bool { kLikelyHolders, kEveryNode };
 Result<RunEntry> FindEntry(const Catalog& catalog, RunId run, bool was_accepted = false,
                            Search search = Search::kLikelyHolders);
 
-// The runs that a user may see, from `first` on, as far as LowestIds keeps them.
-Result<ListRunsFrom::Reply> ListSummaries(const Catalog& catalog, RunId first);
+// How many runs are short of copies, if those on `absent` nodes do not count.
+Result<std::uint64_t> CountShort(const Catalog& catalog, std::vector<NodeId> absent);
+
+// The runs that a user may see, as far as LowestIds keeps them.
+Result<ListRunsFrom::Reply> ListSummaries(const Catalog& catalog, const ListRunsFrom& request);
 
 // etcd's entry, for a caller that is to change it. kUnavailable while it has yet to be put back.
 Result<StoredEntry> FindEntryToChange(const Catalog& catalog, RunId run);
@@ -24,5 +27,8 @@ Result<StoredEntry> FindEntryToChange(const Catalog& catalog, RunId run);
 // revision that could be written on, and whatever `filter` would say. It is left out only if every node says that it
 // has no such run.
 Result<std::vector<StoredEntry>> ListDespiteDamage(const Catalog& catalog, const RunTable::Filter& filter);
+// The same for those that the query finds, and perhaps others. If the indexes have answered, `count` is theirs.
+Result<std::vector<StoredEntry>> SearchDespiteDamage(const Catalog& catalog, const RunQuery& query,
+                                                     const RunTable::Filter& filter, std::uint64_t* count = nullptr);
 
 }  // namespace tine

@@ -72,7 +72,14 @@ Result<> Steward::ForgetProofsOfEarlierEras(std::span<const unsigned> shards) {
     };
     return entry.stage == RunStage::kSettled && entry.era() < era && std::ranges::any_of(entry.parts, has_proof);
   };
-  for (const StoredEntry& stored : TRY(catalog_.table.List(shards, RunTable::Scope::kAll, nullptr, is_stale))) {
+  std::vector<RunId> runs;
+  for (const unsigned shard : shards) {
+    const auto found = catalog_.indexer.Of(shard)->Search({RunQuery::ProvedBefore{era}}, *catalog_.peers.view());
+    if (!found) return {};  // It is still being listed.
+    std::ranges::copy(found->runs, std::back_inserter(runs));
+  }
+  for (const StoredEntry& stored : TRY(catalog_.table.Read(runs))) {
+    if (!is_stale(stored.entry)) continue;
     TRY(catalog_.table.Update(stored, [&](RunEntry& entry) -> Result<bool> {
       if (!is_stale(entry)) return false;
       entry.ForgetProofs();
@@ -110,7 +117,7 @@ Result<> Steward::SweepIfDue(std::span<const unsigned> shards, const std::stop_t
   if (std::ranges::equal(shards, swept_shards_) && !Passed(last_sweep_ + interval)) return {};
   last_sweep_ = After(0s);
   swept_shards_.assign(shards.begin(), shards.end());
-  return catalog_.bin.Sweep(shards, catalog_.census, stop);
+  return catalog_.bin.Sweep(shards, catalog_.indexer, catalog_.census, stop);
 }
 
 }  // namespace tine

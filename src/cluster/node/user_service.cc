@@ -142,12 +142,12 @@ Result<> SecureRestored(const Catalog& catalog, const SeenRun& seen) {
   return {};
 }
 
-// The reply to a ListRunsFrom; or, with no `first`, to a ListRuns.
-Bytes EncodeListing(const Catalog& catalog, std::optional<RunId> first) {
-  Result<ListRunsFrom::Reply> some = ListSummaries(catalog, first.value_or(RunId{}));
+// The reply to a ListRunsFrom; or, with no `request`, to a ListRuns.
+Bytes EncodeListing(const Catalog& catalog, const std::optional<ListRunsFrom>& request) {
+  Result<ListRunsFrom::Reply> some = ListSummaries(catalog, request.value_or(ListRunsFrom()));
   // This node is stopping. The client should ask another.
   if (!some && some.error().kind == ErrorKind::kCancelled) some.error().kind = ErrorKind::kUnavailable;
-  if (!some || first) return EncodeReply(some);
+  if (!some || request) return EncodeReply(some);
   if (some->next)
     return EncodeError({ErrorKind::kBadInput, "there are too many runs for one reply; use a later `tine`"});
   return EncodeReply(Result<ListRuns::Reply>(std::move(some->runs)));
@@ -181,7 +181,7 @@ void UserService::Handle(const ClientRequest& client) {
     } else if constexpr (std::is_same_v<Request, ListRuns>) {
       AwaitListing({client});
     } else if constexpr (std::is_same_v<Request, ListRunsFrom>) {
-      AwaitListing({client, request.first});
+      AwaitListing({client, std::move(request)});
     } else {
       RespondFrom(workers_, std::move(respond),
                   [this, user = client.user, connected = client.connected,
@@ -363,9 +363,9 @@ std::vector<UserService::Reader> UserService::TakeReaders(const std::string& las
   std::erase_if(readers_, [](const Reader& one) { return !one.client.connected(); });
   is_listing_ = !readers_.empty();
   if (!is_listing_) return {};
-  const std::optional<RunId> first =
-      std::ranges::min_element(readers_, {}, [&](const Reader& one) { return one.client.user == last_user; })->first;
-  const auto asks_the_same = [&](const Reader& one) { return one.first == first; };
+  const std::optional<ListRunsFrom> request =
+      std::ranges::min_element(readers_, {}, [&](const Reader& one) { return one.client.user == last_user; })->request;
+  const auto asks_the_same = [&](const Reader& one) { return one.request == request; };
   std::vector<Reader> taken;
   std::ranges::copy_if(readers_, std::back_inserter(taken), asks_the_same);
   std::erase_if(readers_, asks_the_same);
@@ -374,8 +374,8 @@ std::vector<UserService::Reader> UserService::TakeReaders(const std::string& las
 
 void UserService::List() {
   for (std::vector<Reader> readers = TakeReaders(""); !readers.empty(); readers = TakeReaders(readers[0].client.user)) {
-    const auto reply = std::make_shared<const Bytes>(EncodeListing(catalog_, readers[0].first));
-    for (const auto& [client, first] : readers) {
+    const auto reply = std::make_shared<const Bytes>(EncodeListing(catalog_, readers[0].request));
+    for (const auto& [client, request] : readers) {
       client.await_room(reply->size(), [reply, send = client.reply] { send(*reply); });
     }
   }
@@ -474,7 +474,7 @@ Result<ListBinFrom::Reply> UserService::Serve(const std::string& user, ListBinFr
   TRY(catalog_.census.ReadComplete());
   LowestIds<ListBin::Item> items(request.first);
   // A damaged entry of which a holder has a binned copy makes this fail.
-  TRY(ListDespiteDamage(catalog_, [&](const RunEntry& entry) {
+  TRY(SearchDespiteDamage(catalog_, {RunQuery::Binned()}, [&](const RunEntry& entry) {
     if (entry.binned && items.Wants(entry.id)) items.Add(entry.id, catalog_.bin.ItemOf(entry));
     return false;
   }));
@@ -523,10 +523,8 @@ Result<etcd::Candidate> UserService::Serve(const std::string& user, ShowCandidat
 }
 
 Result<std::uint64_t> UserService::Serve(const std::string& /*user*/, const CountShortRuns& request) {
-  ClusterView view = *catalog_.peers.view();
-  if (view.live.empty()) return NotJoined();
-  for (const NodeId node : request.absent) view.live.erase(node);
-  return short_runs_.Count(view);
+  if (catalog_.peers.view()->live.empty()) return NotJoined();
+  return CountShort(catalog_, request.absent);
 }
 
 Result<CountDuties::Reply> UserService::Serve(const std::string& /*user*/, CountDuties request) {
@@ -548,7 +546,8 @@ Result<CountDuties::Reply> UserService::Serve(const std::string& /*user*/, Count
     duties.runs_held += logs_there || std::ranges::any_of(entry.Holders(), is_named);
     return false;
   };
-  for (const StoredEntry& damaged : TRY(ListDespiteDamage(catalog_, count))) count(damaged.entry);
+  for (const StoredEntry& damaged : TRY(SearchDespiteDamage(catalog_, {RunQuery::HeldBy{request.nodes}}, count)))
+    count(damaged.entry);
   return duties;
 }
 

@@ -4,7 +4,6 @@
 
 #include "base/mutex.h"
 #include "base/worker_pool.h"
-#include "cluster/catalog/short_run_counter.h"
 #include "cluster/config/config_table.h"
 #include "cluster/node/catalog.h"
 #include "cluster/node/run_finder.h"
@@ -32,7 +31,7 @@ class UserService {
  private:
   struct Reader {
     ClientRequest client;
-    std::optional<RunId> first;  // Of a ListRunsFrom.
+    std::optional<ListRunsFrom> request;  // Nothing for a ListRuns.
   };
 
   void PassOn(const std::string& user, Relay relay, const Respond<Relay>& respond);
@@ -73,7 +72,6 @@ class UserService {
   const Describe describe_;
   const Admit admit_;
   CheckRoom check_room_;
-  ShortRunCounter short_runs_{[this](const RunTable::Filter& filter) { return ListDespiteDamage(catalog_, filter); }};
   Mutex mutex_;
   std::map<etcd::Era, Deadline> first_era_waits_ GUARDED_BY(mutex_);
   std::vector<Reader> readers_ GUARDED_BY(mutex_);

@@ -72,9 +72,10 @@ std::string Describe(const FailureGroup& group, const Flags& flags, const Consol
 Result<ExitCode> List(const Flags& flags) {
   // A script that asks for all the runs should get them.
   const RunFilter filter{TRY(ParseSince(flags.since.value_or(flags.json ? "all" : "24h"))), flags.user};
-  const std::vector<RunSummary> all = RunFilter{.user = flags.user}.Apply(TRY(TRY(OpenService(flags.cluster))->List()));
+  RunService::Listing listing = TRY(TRY(OpenService(flags.cluster))->ListSome({filter.since, filter.user}));
+  const std::vector<RunSummary> all = RunFilter{.user = flags.user}.Apply(std::move(listing.runs));
   std::vector<RunSummary> runs = filter.Apply(all);
-  const std::size_t older = all.size() - runs.size();
+  const std::size_t older = listing.left_out + all.size() - runs.size();
   if (flags.failed) std::erase_if(runs, [](const RunSummary& run) { return !run.gist.cause; });
 
   Console console;

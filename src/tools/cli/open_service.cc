@@ -33,7 +33,7 @@ Result<RunId> ResolveRun(RunService& service, const std::string& text) {
   // A whole id needs no list, which a cluster that has lost its quorum could not give.
   const std::optional<RunId> whole = ParseRunId(text);
   if (whole && text.size() >= kRunIdDigits) return *whole;
-  const std::vector<RunSummary> runs = TRY(service.List());
+  const std::vector<RunSummary> runs = TRY(service.ListSome({.id_prefix = text})).runs;
   std::vector<RunId> ids;
   std::ranges::transform(runs, std::back_inserter(ids), &RunSummary::id);
   const Result<RunId> found = FindRunId(text, ids);

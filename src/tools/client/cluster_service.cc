@@ -252,14 +252,17 @@ class ClusterService : public RunService {
     return latest_.excerpt;
   }
 
-  Result<std::vector<RunSummary>> List() override {
-    std::vector<RunSummary> runs;
+  Result<std::vector<RunSummary>> List() override { return TRY(ListSome({})).runs; }
+
+  Result<Listing> ListSome(const Wanted& wanted) override {
+    Listing listing;
     for (std::optional<RunId> next = RunId{}; next;) {
-      ListRunsFrom::Reply some = TRY(link_.Call(ListRunsFrom{*next}));
-      std::ranges::move(some.runs, std::back_inserter(runs));
+      ListRunsFrom::Reply some = TRY(link_.Call(ListRunsFrom{*next, {wanted.since, wanted.user, wanted.id_prefix}}));
+      std::ranges::move(some.runs, std::back_inserter(listing.runs));
+      listing.left_out = some.left_out;
       next = some.next;
     }
-    return runs;
+    return listing;
   }
 
   Result<Activity> Observe(RunId run) override {

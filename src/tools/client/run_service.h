@@ -68,6 +68,18 @@ class RunService {
   virtual Result<std::optional<RunId>> ExcerptOf(const Manifest& /*manifest*/) { return std::nullopt; }
   // In any order.
   virtual Result<std::vector<RunSummary>> List() = 0;
+  // The same, but it may leave out finished runs that were submitted before `since`, or whose ids start otherwise. Of
+  // those it counts the `user`'s, or anyone's.
+  struct Wanted {
+    std::chrono::milliseconds since{};
+    std::string user;
+    std::string id_prefix;
+  };
+  struct Listing {
+    std::vector<RunSummary> runs;
+    std::uint64_t left_out = 0;
+  };
+  virtual Result<Listing> ListSome(const Wanted& /*wanted*/) { return Listing{TRY(List())}; }
   // What a run that has not finished is doing. If there is no timeline, that of its record is the latest.
   virtual Result<Activity> Observe(RunId run) = 0;
   // Empty if there is no cluster.

@@ -106,9 +106,14 @@ Result<Json> Site::Api(std::span<const std::string> words, const Viewer& viewer,
 }
 
 Result<Json> Site::Night(std::string_view age, RunService& service) {
+  const RunFilter filter{TRY(ParseSince(age))};
+  const std::chrono::milliseconds week_ago = TRY(ParseSince("8d"));
+  const bool is_recent = filter.since > week_ago + std::chrono::hours(1);
+  const auto list = [&]() -> Result<std::vector<RunSummary>> {
+    return is_recent ? TRY(service.ListSome({.since = week_ago})).runs : service.List();
+  };
   // An older list might call a run that has been acknowledged running.
-  const std::vector<RunSummary> runs =
-      RunFilter{TRY(ParseSince(age))}.Apply(TRY(runs_.GetCurrent([&] { return service.List(); })));
+  const std::vector<RunSummary> runs = filter.Apply(TRY((is_recent ? last_weeks_runs_ : runs_).GetCurrent(list)));
   Json groups = Json::array();
   for (const FailureGroup& group : GroupFailures(runs)) {
     Json& ids = groups.emplace_back(Json::array());

@@ -49,6 +49,7 @@ class Site {
   Result<Json> Nodes(RunService& service);
 
   Shared<std::vector<RunSummary>> runs_;
+  Shared<std::vector<RunSummary>> last_weeks_runs_;
   Shared<std::vector<SurveyedNode>> nodes_;
   std::mutex one_run_at_a_time_;  // A large one takes megabytes, out of the node's budget.
 };

@@ -1,0 +1,68 @@
+// The requests between nodes that serve the index of runs. See run_index.h.
+#pragma once
+
+#include <variant>
+
+#include "cluster/catalog/run_entry.h"
+
+namespace tine {
+
+// Of all in an entry that a holder's copy of it must agree with: everything but proofs, versions and bookkeeping.
+enum class ShareDigest : std::uint64_t {};
+
+// To a holder that has restarted: does it still keep each of these runs as described, with all its files? Answered with
+// those that it does not, in order. See Presence.
+struct CheckCopies {
+  static constexpr std::size_t kMaxRuns = 1024;
+  using Reply = std::vector<RunId>;
+  Member holder;  // Any other life or process of that node refuses.
+  std::vector<std::pair<RunId, ShareDigest>> runs;
+  TINE_FIELDS(holder, runs)
+  bool Valid() const { return runs.size() <= kMaxRuns; }
+};
+
+// But for Short, each finds those runs and all that are not settled.
+struct RunQuery {
+  // Counts the runs that are short of copies, if those on `absent` nodes do not count.
+  struct Short {
+    std::vector<NodeId> absent;
+    TINE_FIELDS(absent)
+  };
+  // Submitted since then, with an id that starts so. It counts the others that `ls` would show of that user, or of any.
+  struct Recent {
+    std::chrono::milliseconds since{};
+    std::string user;
+    std::string id_prefix;
+    TINE_FIELDS(since, user, id_prefix)
+    bool operator==(const Recent&) const = default;
+  };
+  struct Binned {
+    TINE_FIELDS()
+  };
+  struct HeldBy {
+    std::vector<NodeId> nodes;
+    TINE_FIELDS(nodes)
+  };
+  // They have a proof from an earlier era.
+  struct ProvedBefore {
+    etcd::Era era{};
+    TINE_FIELDS(era)
+  };
+  std::variant<Short, Recent, Binned, HeldBy, ProvedBefore> what;
+  TINE_FIELDS(what)
+};
+
+// To a node that is in line for the shard. The reply takes in every write that was made before the request.
+struct SearchShard {
+  struct Reply {
+    std::vector<RunId> runs;
+    std::vector<RunId> unreadable;  // They may or may not be wanted, or exist.
+    std::uint64_t count = 0;
+    TINE_FIELDS(runs, unreadable, count)
+  };
+  std::uint32_t shard = 0;
+  RunQuery query;
+  TINE_FIELDS(shard, query)
+};
+
+}  // namespace tine

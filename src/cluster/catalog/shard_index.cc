@@ -1,0 +1,114 @@
+#include "cluster/catalog/shard_index.h"
+
+namespace tine {
+namespace {
+
+constexpr std::size_t kEntriesListedAtOnce = 2 * RunTable::kPageEntries;
+constexpr std::size_t kEntriesAuditedAtOnce = 500;
+
+}  // namespace
+
+Result<> ShardIndex::CatchUp() {
+  const MutexLock reading(reading_);
+  TRY(Follow());
+  return is_complete() ? Result<>() : ListMore(kEntriesListedAtOnce);
+}
+
+Result<> ShardIndex::Audit() {
+  const MutexLock reading(reading_);
+  TRY(Follow());
+  return ListMore(kEntriesAuditedAtOnce);
+}
+
+Result<> ShardIndex::TrimLog(Time now) {
+  const MutexLock reading(reading_);
+  ChangeLog::News news = TRY(Follow());
+  history_.emplace_back(now, news.revision);
+  etcd::Revision old = 0;
+  for (; history_.front().first <= now - kLogKept; history_.pop_front()) old = history_.front().second;
+  return old == 0 ? Result<>() : log_.Trim(std::move(news), old);
+}
+
+Result<ChangeLog::News> ShardIndex::Follow() {
+  ChangeLog::News news = TRY(log_.ReadAfter(revision_));
+  std::set<RunId> runs;
+  {
+    const MutexLock lock(mutex_);
+    if (news.has_gap) {
+      // Within an era no entry is deleted, so the listing replaces what is out of date, and repair has the rest by
+      // then.
+      if (!etcd::AreOfOneEra(revision_, news.revision)) index_ = {}, doubted_ = unreadable_ = hidden_ = {};
+      is_complete_ = false;
+      next_page_.clear();
+      suspects_.clear();
+    } else {
+      doubted_.insert(news.runs.begin(), news.runs.end());
+    }
+    // If the reading fails, those that are doubted stay so.
+    revision_ = news.revision;
+    runs = doubted_;
+    runs.insert(unreadable_.begin(), unreadable_.end());
+  }
+  std::set<RunId> unread = runs;
+  TRY(table_.ReadEach(std::vector(runs.begin(), runs.end()), [&](const StoredEntry& stored) -> Result<bool> {
+    if (stored.revision == 0) return true;
+    const MutexLock lock(mutex_);
+    index_.Set(stored);
+    for (std::set<RunId>* set : {&unread, &doubted_, &unreadable_, &hidden_}) set->erase(stored.entry.id);
+    return true;
+  }));
+  const MutexLock lock(mutex_);
+  for (const RunId run : unread) {
+    if (doubted_.erase(run) > 0) hidden_.insert(run);
+    unreadable_.insert(run);
+    index_.Erase(run);
+  }
+  return news;
+}
+
+Result<> ShardIndex::ListMore(std::size_t count) {
+  const RunTable::Page page = TRY(table_.ListPage(shard_, next_page_, count));
+  // The next Follow would see that too, but this may be the last page.
+  if (!etcd::AreOfOneEra(revision_, page.revision)) {
+    return Fail(ErrorKind::kUnavailable, "etcd has just gone back to an earlier state; try again");
+  }
+  const MutexLock lock(mutex_);
+  for (const RunId run : page.left_out) {
+    if (index_.Contains(run)) hidden_.insert(run);
+    suspects_.insert(run);
+    unreadable_.insert(run);
+    index_.Erase(run);
+  }
+  for (const StoredEntry& stored : page.entries) {
+    index_.Set(stored);
+    unreadable_.erase(stored.entry.id);
+  }
+  next_page_ = page.next.value_or("");
+  if (page.next) return {};
+  is_complete_ = true;
+  const std::set<RunId> suspects = std::exchange(suspects_, {});
+  std::erase_if(unreadable_,
+                [&](RunId run) REQUIRES(mutex_) { return !suspects.contains(run) && !hidden_.contains(run); });
+  return {};
+}
+
+void ShardIndex::Doubt(RunId run) {
+  const MutexLock lock(mutex_);
+  doubted_.insert(run);
+}
+
+bool ShardIndex::is_complete() const {
+  const MutexLock lock(mutex_);
+  return is_complete_;
+}
+
+Result<SearchShard::Reply> ShardIndex::Search(const RunQuery& query, const ClusterView& view) {
+  TRY(CatchUp());
+  const MutexLock lock(mutex_);
+  if (!is_complete_) return Fail(ErrorKind::kUnavailable, "the runs are still being indexed; try again");
+  SearchShard::Reply reply = index_.Search(query, view);
+  reply.unreadable.assign(unreadable_.begin(), unreadable_.end());
+  return reply;
+}
+
+}  // namespace tine
