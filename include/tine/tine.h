@@ -5,7 +5,7 @@
 //
 // A child starts with a snapshot of all its parent's memory, and sees no later write of anyone else. Joining it copies
 // the bytes that it wrote into the parent. If the parent or a sibling also wrote one of them since the fork, that is a
-// conflict, which ends the job with a report.
+// conflict, which ends the job with a report. Freeing a block writes all of it.
 //
 // Build with `tine c++ -O2 prog.cc -o prog`, and run with `tine run prog`.
 #pragma once

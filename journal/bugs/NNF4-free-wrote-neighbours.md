@@ -8,6 +8,6 @@
 
 **Fix:** It is exact: long copies are kept as ranges, and short ones as a bit for each byte.
 
-**Test:** `tests/programs/conflict/freeing_writes_no_neighbour_of_what_was_copied.cc`, which fails without the fix, and `freeing_writes_the_ends_of_what_was_copied.cc`.
+**Test:** Rule 4 has since changed, and such a store conflicts ([frees.md](../frees.md)). `tests/programs/conflict/freeing_writes_all_of_a_block.cc` holds the new rule.
 
 **Cost:** Copies under 3 KiB take up to a sixth of the memory that they were made from, where it was 1%. Longer ones take next to nothing.

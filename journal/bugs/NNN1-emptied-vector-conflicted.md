@@ -8,6 +8,6 @@
 
 **Fix:** Only the bytes that move are written, as for any other copy. The note of which buffer is about to be freed is gone.
 
-**Test:** `tests/programs/conflict/freeing_writes_nothing_that_did_not_move.cc`, which fails without the fix in all but `child`.
+**Test:** Rule 4 has since changed, and such a store conflicts ([frees.md](../frees.md)). `tests/programs/conflict/leaving_a_block_writes_what_did_not_move_too.cc` holds the new rule.
 
 **Cost:** none. Unused capacity no longer counts ticks.

@@ -8,6 +8,6 @@
 
 **Fix:** A child sends its eight longest runs. One under `only(...)` notes only what it copies to a place that is kept.
 
-**Test:** `tests/semantics/test_open_holes.py::test_a_grandchild_may_copy_from_millions_of_places`, which fails without the fix.
+**Test:** `tests/semantics/test_frees.py::test_a_grandchild_may_copy_from_millions_of_places`, which fails without the fix.
 
 **Cost:** The other copies are not seen: W19 lists them as open.

@@ -49,6 +49,11 @@ enum class Call : std::uint64_t {
   kHasWritten,  // An Array<Range>, sorted and disjoint. Returns 1 if its parent would get a write there, of any kind.
 
   kWarn,  // Warn.
+
+  kFree,  // An Array<Range> of what it has freed or moved from. They count as written, and stay as they are.
+  // After a JoinReport::kConflict these two are the only calls. Any other, or a crash, ends the task with no text.
+  kConflictsIn,      // A Range. Returns 1 if any of its bytes conflicts at that join.
+  kExplainConflict,  // A Buffer: what the memory is, and the remedy; or empty. Does not return.
 };
 
 inline constexpr std::uint64_t kMostStoredZeros = 256 * kMiB;
@@ -94,7 +99,8 @@ struct Fork {
 };
 
 // Joins the next `count` children of a fork, in order. It stops early at a child that needs more heap, which is then
-// the last report and is not yet joined. It never returns from a conflict, nor from passing MostNestedForks.
+// the last report and is not yet joined. It never returns from passing MostNestedForks. It returns from a conflict only
+// with a kConflict: if that is in memory, is first found at this join, and the program's rules are 11 or later.
 struct Join {
   std::uint64_t first_child;  // Names the fork.
   std::uint64_t count;
@@ -109,6 +115,7 @@ struct JoinReport {
     kMessage,    // Exit::message, if it was not empty.
     kFailed,     // The reason.
     kNeedsHeap,  // A uint64_t, GrowHeap::size_bytes.
+    kConflict,   // An Address, the lowest that conflicts. It is the only report.
   };
   std::uint64_t index;  // Position in its fork.
   Kind kind;
@@ -155,6 +162,9 @@ inline constexpr char kUnsentTextSymbol[] = "__tine_unsent_text";
 // A hash, in 8 bytes, of what a task has allocated and freed, and of where it has forked. A debugger compares it with
 // that of the recorded task.
 inline constexpr char kHeapHistorySymbol[] = "__tine_heap_history";
+
+// A function of (Address begin, Address end), called for each block of a kFree as it is freed. A debugger stops there.
+inline constexpr char kFreedSymbol[] = "__tine_freed";
 
 struct FindInput {
   Buffer name;

@@ -17,7 +17,7 @@ CONFLICTS = REPO / "tests/debug/conflicts.cc"
         ("nested", "task 0.0 merged it from 0.0.1", "grandchild", "second"),
         ("library", "task 0.0 wrote", "strcpy", "character"),
         ("string", "task 0.0 wrote", "element", "assign"),
-        ("free", "task 0.0 wrote", "delete", "use"),
+        ("free", "task 0.0 freed", "delete", "use"),
     ],
 )
 def test_a_conflict_names_the_lines_of_both_stores(tine, optimise, how, other, first, second):

@@ -5,13 +5,14 @@ conflicts, begun by the root itself.
 """
 
 import dataclasses
+import itertools
 import random
 import re
 from pathlib import Path
 
 from model.generator import Generator, choose_window
 from model.machine import Conflict, Task, Unspecified
-from model.script import WINDOWS, encode
+from model.script import CELL_BYTES, CELLS, WINDOWS, encode
 
 INTERPRETER = Path(__file__).with_name("interpreter.cc")
 SCRIPTS_THAT_END_WELL = 10
@@ -31,6 +32,11 @@ def _predict(script, name, task_class, first_child=0):
     except Conflict as conflict:
         return _Prediction(task.text, task.steps, conflict)
     return _Prediction(task.text, task.steps)
+
+
+def _address_of(offset, areas):
+    start, base = max(area for area in areas if area[0] <= offset)
+    return base + offset - start
 
 
 class Batch:
@@ -74,9 +80,9 @@ class Batch:
         assert outcome.result["status"] == "conflict", where
 
         bases = [int(base, 16) for base in re.search(r"memory at (.*)", outcome.stderr)[1].split()]
-        window = self._scripts[-1].window
-        areas = {offset: min(offset // window, WINDOWS) for offset in self._conflict.others}
-        address, offset = min((bases[area] + offset - area * window, offset) for offset, area in areas.items())
+        sizes = [self._scripts[-1].window] * WINDOWS + [1] * CELLS * CELL_BYTES
+        areas = list(zip(itertools.accumulate(sizes, initial=0), bases, strict=True))
+        address, offset = min((_address_of(offset, areas), offset) for offset in self._conflict.others)
         report = outcome.result["conflict"]
         expected = (self._conflict.task, self._conflict.others[offset], address)
         assert (report["task"], report["other"], int(report["address"], 16)) == expected, where

@@ -4,6 +4,8 @@ import itertools
 import struct
 
 from model.script import (
+    CELL_BYTES,
+    CELLS,
     ELEMENTS,
     FAILURES,
     REDUCTIONS,
@@ -11,6 +13,7 @@ from model.script import (
     WINDOWS,
     Fail,
     Fork,
+    Free,
     Join,
     Nudge,
     Reducer,
@@ -38,6 +41,7 @@ class Generator:
         self._window = window
         self._stripe = random.choice([1, 1, 2, 3, 4, 8])
         self._straying = random.choice([0.02, 0.1, 0.4])
+        self._using_cells = random.choice([0, 0.5, 1])
         self._tasks_left = random.randint(4, 20)
         self._lanes = itertools.cycle(range(LANES))
         self._reducers = [self._reducer(window) for window in range(WINDOWS)]
@@ -94,6 +98,11 @@ class Generator:
         size = self._random.choice([0, 0, 1, 24, 100, 3000, self._random.choice([20, 40000, 70000])])
         return Resize(slot, size, self._value(), self._chance(0.5))
 
+    def _use_of_a_cell(self, cell):
+        offset = WINDOWS * self._window + cell * CELL_BYTES + self._random.randrange(CELL_BYTES)
+        uses = [Store(offset, 1, 1, 0, self._value()), StoreSame(offset, 1), Nudge(offset, 1, 1), Free(cell)]
+        return self._random.choices(uses, [2, 1, 1, 4])[0]
+
     def _fork(self, depth):
         single = self._chance(0.5)
         count = 1 if single else min(self._random.choice([0, 1, 2, 2, 3, 5]), self._tasks_left)
@@ -125,6 +134,9 @@ class Generator:
                 body.append(self._resize(lane))
             else:
                 body.append(Say(random.randrange(1000)) if action == "say" else self._write(lane))
+        if self._chance(self._using_cells):
+            cell = random.randrange(CELLS) if self._chance(0.4) else lane
+            body.insert(random.randint(0, len(body)), self._use_of_a_cell(cell))
         for reducer in reducers:
             if self._chance(0.8):
                 body.append(Store(reducer.offset, len(reducer.place), 1, 0, self._value()))

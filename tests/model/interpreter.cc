@@ -61,12 +61,22 @@ struct Slot {
   volatile std::size_t size;
 };
 
+// Nothing else has these sizes, and the large ones fill whole blocks. So the place of one that is freed is not used
+// again.
+constexpr std::size_t kCellBytes[] = {640, 640, 640, 640, 640, 5376, 3 * kBlockBytes - 64, 40 * kBlockBytes - 64};
+constexpr std::size_t kBytesOfCells = 4 * std::size(kCellBytes);
+
+std::uint8_t* cells[std::size(kCellBytes)];
 std::uint8_t global_area[kAreaBytes];
 Slot slots[4];
 std::uint8_t* windows[3];
 std::size_t window_bytes;
 
-std::uint8_t* At(std::size_t offset) { return windows[offset / window_bytes] + offset % window_bytes; }
+std::uint8_t* At(std::size_t offset) {
+  if (offset < 3 * window_bytes) return windows[offset / window_bytes] + offset % window_bytes;
+  const std::size_t cell = (offset - 3 * window_bytes) / 4, size = kCellBytes[cell];
+  return cells[cell] + std::array<std::size_t, 4>{0, 1, size / 2, size - 1}[offset % 4];
+}
 
 std::uint32_t Checksum() {
   std::uint32_t crc = ~0U;
@@ -141,8 +151,8 @@ class Body {
   explicit Body(Words words) : words_(words) {}
 
   std::uint32_t Run() {
-    constexpr std::array kOperations = {&Body::Store, &Body::StoreSame, &Body::Nudge, &Body::Resize,
-                                        &Body::Say,   &Body::Fail,      &Body::Join,  &Body::Fork};
+    constexpr std::array kOperations = {&Body::Store, &Body::StoreSame, &Body::Nudge, &Body::Resize, &Body::Say,
+                                        &Body::Fail,  &Body::Join,      &Body::Fork,  &Body::Free};
     Print("starts", Checksum());
     Scatter();
     while (!words_.empty()) (this->*kOperations[words_.Take()])();
@@ -181,6 +191,8 @@ class Body {
     slot.bytes = bytes;
     slot.size = size;
   }
+
+  void Free() { free(cells[words_.Take()]); }
 
   void Say() { Print("says", words_.Take()); }
 
@@ -235,7 +247,13 @@ void RunScript(Words script) {
     windows[i] = reinterpret_cast<std::uint8_t*>(middle - window_bytes / 2);
   }
   memset(windows[1], 0, window_bytes);
-  if (tine::task_id() == "0") fprintf(stderr, "memory at %p %p %p %p\n", windows[0], windows[1], windows[2], slots);
+  [[maybe_unused]] void* volatile keep_their_spans[] = {malloc(640), malloc(5376)};
+  for (std::size_t i = 0; i < std::size(cells); ++i) cells[i] = static_cast<std::uint8_t*>(calloc(kCellBytes[i], 1));
+  if (tine::task_id() == "0") {
+    fprintf(stderr, "memory at %p %p %p", windows[0], windows[1], windows[2]);
+    for (std::size_t i = 0; i < kBytesOfCells; ++i) fprintf(stderr, " %p", At(3 * window_bytes + i));
+    fprintf(stderr, " %p\n", slots);
+  }
   Body(script.TakeSized()).Run();
 }
 

@@ -9,9 +9,10 @@ import operator
 import struct
 import zlib
 
-from model.script import REDUCTIONS, SLOT_BYTES, SLOTS, WINDOWS, Fork
+from model.script import CELL_BYTES, CELLS, REDUCTIONS, SLOT_BYTES, SLOTS, WINDOWS, Fork
 
 _COMBINE = [operator.add, min, max, operator.or_, operator.and_, operator.xor]
+_TAIL_BYTES = CELLS * CELL_BYTES + SLOTS * SLOT_BYTES
 
 
 class Unspecified(Exception):
@@ -41,6 +42,7 @@ class _Forked:
     time: int
     memory: bytes
     blocks: list[bytes]
+    freed: set[int]
     waiting: list[tuple[str, list]]
 
 
@@ -63,10 +65,11 @@ def _combine(reducer, left, right):
 
 
 class Task:
-    def __init__(self, name, memory, blocks, steps, first_child=0):
+    def __init__(self, name, memory, blocks, steps, first_child=0, freed=()):
         self.name = name
         self.memory = bytearray(memory)
         self.blocks = list(blocks)
+        self.freed = set(freed)  # The offsets in cells that are no longer there.
         self.text = ""
         self.steps = steps  # The whole run's.
         self._start = bytes(memory)
@@ -81,10 +84,10 @@ class Task:
 
     @classmethod
     def first(cls, name, script, steps, first_child=0):
-        return cls(name, bytes(WINDOWS * script.window + SLOTS * SLOT_BYTES), [b""] * SLOTS, steps, first_child)
+        return cls(name, bytes(WINDOWS * script.window + _TAIL_BYTES), [b""] * SLOTS, steps, first_child)
 
     def checksum(self):
-        return zlib.crc32(self.memory[: -SLOTS * SLOT_BYTES] + b"".join(self.blocks))
+        return zlib.crc32(self.memory[:-_TAIL_BYTES] + b"".join(self.blocks))
 
     def run(self, body):
         """Returns whether the task ended well."""
@@ -112,7 +115,12 @@ class Task:
     def _note_nudges(self):
         self._nudged_at_a_step.update(at for at, before in self._before_nudges.items() if self.memory[at] != before)
 
+    def _check_not_freed(self, offset):
+        if offset in self.freed:
+            raise Unspecified
+
     def store(self, offsets, values):
+        self._check_not_freed(offsets.start)
         self.memory[offsets.start : offsets.stop] = values
         self._stored.update(dict.fromkeys(offsets, True))
         self._note(offsets, _Write(self._time, self.name))
@@ -126,6 +134,7 @@ class Task:
         self.store(range(same.offset, same.offset + same.size), self.memory[same.offset : same.offset + same.size])
 
     def _do_nudge(self, nudge):
+        self._check_not_freed(nudge.offset)
         for offset in range(nudge.offset, nudge.offset + nudge.size):
             self._before_nudges.setdefault(offset, self.memory[offset])
             self.memory[offset] = (self.memory[offset] + nudge.amount) % 256
@@ -134,6 +143,16 @@ class Task:
         self.blocks[resize.slot] = self.blocks[resize.slot][: resize.size].ljust(resize.size, bytes([resize.value]))
         self._stored.update(dict.fromkeys(self._slot(resize.slot), True))
         self._note(self._slot(resize.slot), _Write(self._time, self.name))
+
+    def _do_free(self, free):
+        begin = len(self.memory) - _TAIL_BYTES + free.cell * CELL_BYTES
+        cell = range(begin, begin + CELL_BYTES)
+        written = self.written_by_a_free(cell)
+        self.store(written, self.memory[written.start : written.stop])
+        self.freed.update(cell)
+
+    def written_by_a_free(self, cell):
+        return cell
 
     def _do_say(self, say):
         self._print(f"says {say.number}")
@@ -147,7 +166,7 @@ class Task:
         names = [f"{self.name}.{self._next_child + index}" for index in range(len(fork.bodies))]
         self._next_child += len(names)
         waiting = list(zip(names, fork.bodies))
-        self._forks.append(_Forked(fork, self._time, bytes(self.memory), list(self.blocks), waiting))
+        self._forks.append(_Forked(fork, self._time, bytes(self.memory), list(self.blocks), set(self.freed), waiting))
 
     def _do_join(self, join):
         forked = self._forks[join.fork]
@@ -165,7 +184,7 @@ class Task:
         memory = bytearray(forked.memory)
         for reducer in forked.fork.reducers:
             memory[reducer.place.start : reducer.place.stop] = _identity(reducer)
-        child = type(self)(name, memory, forked.blocks, self.steps)
+        child = type(self)(name, memory, forked.blocks, self.steps, freed=forked.freed)
         try:
             ended_well = child.run(body)
         except Conflict:
@@ -199,6 +218,8 @@ class Task:
 
         for offset in plain:
             self.memory[offset] = child.memory[offset]
+        if fork.only is None:
+            self.freed |= child.freed
         for slot in range(SLOTS):
             if self._slot(slot).start in plain:
                 self.blocks[slot] = child.blocks[slot]

@@ -1,14 +1,16 @@
 """A script: a fork/join program as data, which interpreter.cc carries out with real stores and real forks.
 
 A task's body is a list of the operations below. A script's memory is one row of offsets: three windows of `window`
-bytes, in a global, on the first task's stack and on the heap, each with a block boundary at its middle; and then
-SLOTS pointers to blocks from malloc.
+bytes, in a global, on the first task's stack and on the heap, each with a block boundary at its middle; then the
+first, second, middle and last byte of each of CELLS blocks that may be freed; and then SLOTS pointers to blocks from malloc.
 """
 
 import dataclasses
 import struct
 
 WINDOWS = 3
+CELLS = 8
+CELL_BYTES = 4
 SLOTS = 4
 SLOT_BYTES = 16
 ELEMENTS = "BHIQbhiqfd"  # As in the struct module.
@@ -52,6 +54,13 @@ class Resize:
     size: int
     value: int
     in_place: int
+
+
+@dataclasses.dataclass
+class Free:
+    """Frees a cell, and leaves the pointer to it alone."""
+
+    cell: int
 
 
 @dataclasses.dataclass
@@ -102,7 +111,7 @@ class Script:
     body: list
 
 
-_OPERATIONS = [Store, StoreSame, Nudge, Resize, Say, Fail, Join, Fork]
+_OPERATIONS = [Store, StoreSame, Nudge, Resize, Say, Fail, Join, Fork, Free]
 
 
 def _encode_body(body):

@@ -46,6 +46,7 @@ int main() {
 def assert_conflict_in_the_closure(outcome):
     conflict = outcome.result["conflict"]
     assert conflict and (conflict["other"], conflict["task"], conflict["symbol"]) == ("0.0", "0.1", "heap"), outcome
+    assert conflict["explanation"].startswith("both changed the closure (lambda at program.cc:"), outcome
 
 
 @pytest.mark.parametrize("capture, change", [
@@ -360,3 +361,19 @@ def test_children_may_walk_a_local_copy_of_a_pointer_or_keep_only_their_results(
     source = source.replace("CHANGE", change).replace("KEEP", "tine::only(seen)" if change.startswith("list") else "tine::everything()")
     outcome = tine.run(compile_program(source, prebuilt(LISTS_OWN_FILE.replace("<tine/tine.h>", "<utility>"), tmp_path)))
     assert outcome.code == 0, outcome
+
+
+@pytest.mark.parametrize("change, is_named", [("++counts[0], ++numbers[0]", True), ("++counts[i], ++numbers[0]", False)])
+def test_a_report_names_the_closure_just_if_it_conflicts_though_a_lower_byte_does(tine, compile_program, change, is_named):
+    source = """
+    #include <tine/tine.h>
+    #include <array>
+    #include <memory>
+    int numbers[2];
+    int main() {
+      tine::parallel_for(2, [counts = std::array<int, 2>(), owned = std::make_unique<int>()](std::size_t i) mutable { CHANGE; });
+    }
+    """
+    outcome = tine.run(compile_program(source.replace("CHANGE", change)))
+    assert outcome.result["conflict"]["symbol"].startswith("numbers"), outcome
+    assert ("both changed the closure (lambda at program.cc:7:29)" in outcome.stderr) == is_named, outcome

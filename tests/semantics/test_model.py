@@ -50,6 +50,11 @@ class TakesMergedArithmeticForStores(Task):
         return dict.fromkeys(self._last.keys() - self._stored.keys(), True) | super().written()
 
 
+class FreesWriteOnlyTheFirstByte(Task):
+    def written_by_a_free(self, cell):
+        return cell[:1]
+
+
 class AlwaysBlamesTheParent(Task):
     def plain_conflicts(self, offsets, forked):
         return ((offset, other and self.name) for offset, other in super().plain_conflicts(offsets, forked))
@@ -66,6 +71,7 @@ class ReportsTheHighestByte(Task):
         IgnoresStoresOfTheSameValue,
         LosesOneWrittenByte,
         TakesMergedArithmeticForStores,
+        FreesWriteOnlyTheFirstByte,
         AlwaysBlamesTheParent,
         ReportsTheHighestByte,
     ],

@@ -1,7 +1,6 @@
 """Programs that still get past the contract. journal/bugs has what was tried for each."""
 
 import subprocess
-from pathlib import Path
 
 import subprocess
 
@@ -26,20 +25,6 @@ int main() {
 }
 """
 
-MOVED_BY_A_LOOP_OF_CALLS = """
-#include <tine/tine.h>
-int* results = new int[4]();
-[[gnu::noinline]] int Get(int i) { return results[i]; }
-int main() {
-  tine::parallel_for(2, [](std::size_t i) {
-    if (i == 1) return void(results[2] = 7);
-    int* larger = new int[8];
-    for (int k = 0; k < 4; ++k) larger[k] = Get(k);
-    delete[] std::exchange(results, larger);
-  });
-}
-"""
-
 TAKES_A_KEY = """
 #include <pthread.h>
 #include <tine/tine.h>
@@ -49,95 +34,6 @@ int main() {
   return keys[0] == keys[1];
 }
 """
-
-
-def test_a_store_to_a_buffer_that_a_sibling_moved_through_calls_conflicts(tine, compile_program):
-    assert tine.run(compile_program(MOVED_BY_A_LOOP_OF_CALLS)).result["status"] == "conflict"
-
-
-@pytest.mark.xfail(reason="W19: loads leave no trace, so a copy by a function in another file is not seen", strict=True)
-def test_a_store_to_a_buffer_that_a_sibling_moved_through_another_file_conflicts(tine, compile_program):
-    source = MOVED_BY_A_LOOP_OF_CALLS.replace("gnu::noinline", "gnu::weak")
-    assert tine.run(compile_program(source)).result["status"] == "conflict"
-
-
-@pytest.mark.xfail(reason="W19: the pass knows only Boost's pointers that hold no address", strict=True)
-def test_a_store_to_a_vector_with_any_kind_of_pointer_that_a_sibling_grew_conflicts(tine, compile_program):
-    program = Path(__file__).parents[1] / "programs/conflict/growing_writes_all_of_a_buffer_behind_an_offset.cc"
-    source = program.read_text().replace("offset_ptr", "relative_pointer")
-    assert tine.run(compile_program(source)).result["status"] == "conflict"
-
-
-@pytest.mark.parametrize("optimisation", ["-O0", "-O2"])
-@pytest.mark.parametrize("element, status", [(99, "conflict"), (100, "ok")])
-def test_a_vector_whose_pointers_cannot_throw_writes_just_what_it_moves(tine, compile_program, optimisation, element, status):
-    program = Path(__file__).parents[1] / "programs/conflict/growing_writes_all_of_a_buffer_behind_an_offset.cc"
-    source = program.read_text().replace("offset_ptr", "relative_pointer").replace("other) :", "other) noexcept :")
-    source = source.replace("*() const {", "*() const noexcept {").replace("if (shrinks) results.reserve", "results.reserve")
-    source = source.replace("results[90]", f"arena[100 + {element}]")
-    assert tine.run(compile_program(source, optimisation)).result["status"] == status
-
-
-@pytest.mark.parametrize("copied, status", [(3, "conflict"), (2, "ok")])
-def test_a_block_that_a_task_copied_and_its_child_freed_is_written(tine, compile_program, copied, status):
-    source = MOVED_BY_A_LOOP_OF_CALLS.replace("for (int k = 0; k < 4; ++k) larger[k] = Get(k)",
-                                              f"volatile int count = {copied}; std::copy_n(results, +count, larger)")
-    source = source.replace("delete[] std::exchange(results, larger)", "tine::fork([&] { delete[] std::exchange(results, larger); }).join()")
-    assert tine.run(compile_program(source)).result["status"] == status
-
-
-def test_a_copy_that_only_drops_adds_no_conflict(tine, compile_program):
-    copy = "tine::fork([&] { std::copy_n(results, 4 + i, larger); }, {.keep = tine::only()}).join()"
-    source = MOVED_BY_A_LOOP_OF_CALLS.replace("for (int k = 0; k < 4; ++k) larger[k] = Get(k)", copy)
-    assert tine.run(compile_program(source)).result["status"] == "ok"
-
-
-@pytest.mark.parametrize("optimisation, read, status", [
-    ("-O2", "total = block[5]", "ok"),
-    ("-O2", "kept = new int(3 * block[5])", "conflict"),
-    ("-O0", "total = block[5]", "conflict"),
-    ("-O0", "if (block[5] == 1) total = 1", "ok"),
-])
-def test_which_reads_count_as_copies_is_as_rule_4_says(tine, compile_program, optimisation, read, status):
-    source = """
-    #include <tine/tine.h>
-    int *block = new int[8](), *kept, total;
-    int main() {
-      tine::parallel_for(2, [](std::size_t i) {
-        if (i == 0) return void(block[5] = 7);
-        READ;
-        delete[] block;
-      });
-    }
-    """
-    assert tine.run(compile_program(source.replace("READ", read), optimisation)).result["status"] == status
-
-
-def test_a_store_to_a_buffer_that_a_siblings_child_copied_conflicts(tine, compile_program):
-    source = MOVED_BY_A_LOOP_OF_CALLS.replace("for (int k = 0; k < 4; ++k) larger[k] = Get(k)",
-                                              "tine::fork([&] { std::copy_n(results, 4 + i, larger); }).join()")
-    assert tine.run(compile_program(source)).result["status"] == "conflict"
-
-
-def test_a_store_to_a_buffer_that_a_siblings_child_copied_under_only_conflicts(tine, compile_program):
-    copy = "tine::fork([&] { std::copy_n(results, 4 + i, larger); }, {.keep = tine::only(std::span(larger, 4))}).join()"
-    source = MOVED_BY_A_LOOP_OF_CALLS.replace("for (int k = 0; k < 4; ++k) larger[k] = Get(k)", copy)
-    assert tine.run(compile_program(source)).result["status"] == "conflict"
-
-
-@pytest.mark.parametrize("keep", ["tine::only(line)", "tine::everything()"])
-def test_a_grandchild_may_copy_from_millions_of_places(tine, compile_program, keep):
-    source = """
-    #include <tine/tine.h>
-    #include <cstring>
-    std::vector<char> memory(10'000'000);
-    char line[1];
-    volatile std::size_t size = 1;
-    void Read() { for (std::size_t at = 0; at < memory.size(); at += 2) std::memcpy(line, &memory[at], size); }
-    int main() { tine::fork([] { tine::fork(Read, {.keep = KEEP}).join(); }).join(); }
-    """
-    outcome = tine.run(compile_program(source.replace("KEEP", keep)))
-    assert outcome.code == 0, outcome
 
 
 def test_max_ticks_stops_a_recursion_of_forks(tine, compile_program):

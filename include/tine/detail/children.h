@@ -25,6 +25,8 @@ struct Body {
   std::size_t closure_bytes = 0;
   // If set, the parent calls it once it is done with the children. If not, their writes to the closure are not merged.
   void (*destroy)(void* closure) = nullptr;
+  const char* shared_closure =
+      nullptr;  // Names it for a conflict's report, if the children have no copies of their own.
   Returns returns = Returns::kNothing;
 };
 

@@ -103,12 +103,22 @@ F CopyClosure(const F& f) {
   return F(f);
 }
 
+// Whether each child of a group copies a closure that owns something. One that is called as const is not asked if it
+// can be copied: a vector of unique_ptr would say yes.
+template <class F>
+inline constexpr bool kIsCopiedByEachChild =
+    !PlainData<F> && (kIsFunctionWrapper<F> || !std::is_invocable_v<const F&, std::size_t&>) &&
+    std::is_copy_constructible_v<F>;
+
+template <class F>
+const char* SignatureWith() {
+  return __PRETTY_FUNCTION__;
+}
+
 template <class F>
 void RunOneOfMany(void* closure, std::size_t index) {
   F& f = *static_cast<F*>(closure);
-  constexpr bool kMayChangeWhatItOwns =
-      !PlainData<F> && (kIsFunctionWrapper<F> || !std::is_invocable_v<const F&, std::size_t&>);
-  if constexpr (kMayChangeWhatItOwns && std::is_copy_constructible_v<F>) {
+  if constexpr (kIsCopiedByEachChild<F>) {
     F copy = CopyClosure(f);
     static_cast<void>(copy(index));
   } else {
@@ -119,7 +129,9 @@ void RunOneOfMany(void* closure, std::size_t index) {
 
 template <class F>
 Children ForkMany(std::size_t count, F& f, const ForkOptions& options) {
-  return Children(count, BodyOf(f, RunOneOfMany<F>), options);
+  Body body = BodyOf(f, RunOneOfMany<F>);
+  if constexpr (!PlainData<F> && !kIsCopiedByEachChild<F>) body.shared_closure = SignatureWith<F>();
+  return Children(count, body, options);
 }
 
 }  // namespace tine::detail

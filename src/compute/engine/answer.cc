@@ -23,19 +23,35 @@ std::optional<FileRef> FileIn(ByteView packed) {
   return is_file ? std::optional(file) : std::nullopt;
 }
 
+// Frees are an added field, but every attempt has the same ones, and they may be many. So they follow the fixed fields,
+// and are fingerprinted and left behind with those.
+Bytes EncodeInline(const TaskResult& result) {
+  if (result.frees.empty()) return Encode(kInlineAlternative, result);
+  TaskResult rest = result;
+  const std::vector<Freed> frees = std::exchange(rest.frees, {});
+  return Encode(kInlineAlternative, rest, frees);
+}
+
+Result<TaskResult> DecodeInline(ByteView bytes) {
+  Decoder decoder(bytes);
+  TaskResult result;
+  if (decoder.Get(result) && (decoder.done() || decoder.Get(result.frees)) && decoder.done()) return result;
+  return Fail(ErrorKind::kBadInput, "malformed task result");
+}
+
 Result<TaskResult> UnpackInline(ByteView packed, const schedule::Answer& answer) {
   if (packed.empty() || packed[0] != kInlineAlternative) return Fail(ErrorKind::kBadInput, "malformed task result");
-  if (!answer.added) return Decode<TaskResult>(packed.subspan(1), "task result");
+  if (!answer.added) return DecodeInline(packed.subspan(1));
   Bytes whole = *answer.added;
   Append(whole, packed.subspan(1));
-  return Decode<TaskResult>(whole, "task result");
+  return DecodeInline(whole);
 }
 
 }  // namespace
 
 Result<schedule::Answer> PackResult(const TaskResult& result, const TaskId& task, BlobSink& sink) {
   schedule::Answer answer{.needs_heap = result.outcome == Outcome::kNeedsHeap};
-  Bytes bytes = Encode(kInlineAlternative, result);
+  Bytes bytes = EncodeInline(result);
   // They stay out of the file too, since any attempt must be able to make that again.
   if (const ByteView added = Decoder(ByteView(bytes).subspan(1)).SkipAddedFields(); !added.empty()) {
     answer.added = std::make_shared<const Bytes>(ToBytes(added));

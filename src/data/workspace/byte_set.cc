@@ -163,6 +163,17 @@ Bitmap SectionSet::In(std::uint32_t position) const {
   return bitmap;
 }
 
+SectionIndex ByteSet::NextSection(SectionIndex section) const {
+  const auto next = in_order_.lower_bound(section);
+  return next == in_order_.end() ? kNoSection : *next;
+}
+
+void ByteSet::Add(const PatchPart& part) {
+  const auto [at, is_new] = sections_.try_emplace(part.section);
+  if (is_new) in_order_.insert(part.section);
+  at->second.Add(part);
+}
+
 bool ByteSet::Overlaps(const PatchPart& part) const {
   const SectionSet* set = Find(part.section);
   return set != nullptr && set->Overlaps(part);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <unordered_map>
 
 #include "data/workspace/patch.h"
@@ -52,7 +53,9 @@ class SectionSet {
 class ByteSet {
  public:
   bool Touches(SectionIndex section) const { return sections_.contains(section); }
-  void Add(const PatchPart& part) { sections_[part.section].Add(part); }
+  // The first from `section` on that it touches.
+  SectionIndex NextSection(SectionIndex section) const;
+  void Add(const PatchPart& part);
   bool Overlaps(const PatchPart& part) const;
   bool Overlaps(BlockIndex block, const Mask& mask) const;
   bool PlainlyContains(const PatchPart& part) const;
@@ -61,6 +64,7 @@ class ByteSet {
   const SectionSet* Find(SectionIndex section) const;
 
   std::unordered_map<SectionIndex, SectionSet> sections_;
+  std::set<SectionIndex> in_order_;
 };
 
 }  // namespace tine

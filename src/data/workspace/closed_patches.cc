@@ -36,6 +36,11 @@ bool ClosedPatches::Touch(SectionIndex section, Blocks blocks) const {
   return found != sections_.end() && (found->second.blocks & blocks) != 0;
 }
 
+SectionIndex ClosedPatches::NextSection(SectionIndex section) const {
+  const auto next = sections_.lower_bound(section);
+  return next == sections_.end() ? kNoSection : next->first;
+}
+
 std::vector<ClosedPatches::Write> ClosedPatches::Take(SectionIndex section) {
   std::vector<Write> taken;
   const auto here = sections_.extract(section);

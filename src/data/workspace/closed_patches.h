@@ -29,6 +29,8 @@ class ClosedPatches {
   bool empty() const { return sections_.empty(); }
 
   bool Touch(SectionIndex section, Blocks blocks) const;
+  // The first from `section` on that they may touch.
+  SectionIndex NextSection(SectionIndex section) const;
   // Removes all that have a part in the section, and returns them.
   std::vector<Write> Take(SectionIndex section);
   // If all of these hold, the `incoming` share no byte with each other or with those here.

@@ -18,6 +18,7 @@ void History::CloseFork(const ForkPoint& fork) {
   if (!open_.empty() && clock_ < next_sweep_) return;
   const Moment oldest = open_.empty() ? Moment{++clock_} : *open_.begin();
   for (WriteLog* log : {&stored_, &changed_, &merged_, &reduced_}) log->ForgetBefore(oldest);
+  freed_.ForgetBefore(oldest);
   // A sweep costs as much as what is left, so wait until as much again has been added.
   next_sweep_ = clock_ + (clock_ - std::to_underlying(oldest));
 }
@@ -43,6 +44,10 @@ void History::Merged(const TaskId& child, const Patch& patch) {
   patch.is_closed() ? closed_.Add(patch, StampFor(child)) : patched_.Add(*open_.rbegin(), patch, StampFor(child));
 }
 
+void History::NoteFreed(const TaskId& author, const Freed& freed) {
+  if (!open_.empty()) freed_.Add(freed, StampFor(author));
+}
+
 Result<> History::OpenPatchesIn(SectionIndex section, Blocks blocks) {
   if (!closed_.Touch(section, blocks)) return {};
   std::vector<ClosedPatches::Write> writes = closed_.Take(section);
@@ -57,10 +62,17 @@ Result<> History::OpenPatchesIn(SectionIndex section, Blocks blocks) {
 }
 
 Blocks History::BlocksWritten(const ForkPoint& fork, SectionIndex section) const {
-  Blocks written = 0;
+  Blocks written = freed_.BlocksWritten(section, fork.moment);
   for (const WriteLog* log : {&stored_, &changed_, &merged_, &reduced_})
     written |= log->BlocksWritten(section, fork.moment);
   return written;
+}
+
+SectionIndex History::NextSection(const ForkPoint& fork, SectionIndex section) const {
+  SectionIndex next = std::min(closed_.NextSection(section), patched_.NextSection(section, fork.moment));
+  for (const WriteLog* log : {&stored_, &changed_, &merged_, &reduced_})
+    next = std::min(next, log->NextSection(section));
+  return next;
 }
 
 bool History::MayClash(const ForkPoint& fork, const Patch& patch) const {
@@ -77,7 +89,7 @@ void History::Reduced(const TaskId& child, const RangeSet& places) {
 
 Result<std::optional<History::Clash>> History::CheckEdits(const ForkPoint& fork, std::span<const Edit> edits) const {
   for (const Edit& edit : edits) {
-    std::uint32_t lowest = Bitmap::kBits;
+    std::uint32_t lowest = freed_.FirstOverlap(edit.block, edit.mask, fork.moment);
     for (const WriteLog* log : {&stored_, &merged_, &reduced_}) {
       if (const auto overlap = log->Overlap(edit.block, edit.mask, fork.moment)) {
         lowest = std::min(lowest, overlap->Find(true));
@@ -97,8 +109,13 @@ Result<std::optional<History::Clash>> History::CheckEdits(const ForkPoint& fork,
   return std::nullopt;
 }
 
-History::Clash History::ClashAt(const ForkPoint& fork, Address address, std::span<const WriteLog* const> logs) const {
+History::Clash History::ClashAt(const ForkPoint& fork, Address address, std::span<const WriteLog* const> logs,
+                                const TaskId& except) const {
   const WriteLog::Stamp* last = patched_.LastWrite(address, fork.moment);
+  const FreeLog::Entry* free = FreeAt(fork, address);
+  if (free != nullptr && free->stamp.author != except && (last == nullptr || free->stamp.moment > last->moment)) {
+    last = &free->stamp;
+  }
   for (const WriteLog* log : logs) {
     const WriteLog::Stamp* write = log->LastWrite(address, fork.moment);
     if (write != nullptr && (last == nullptr || write->moment > last->moment)) last = write;
@@ -129,7 +146,53 @@ Result<std::optional<History::Clash>> History::CheckPatch(const ForkPoint& fork,
   return lowest;
 }
 
+Result<std::optional<History::Clash>> History::CheckFrees(const ForkPoint& fork, std::span<const Freed> frees) {
+  // First the lowest byte that another task has freed too. Only the blocks up to there that have other writes are
+  // looked at.
+  Range rest = {0, abi::kMemoryLimit};
+  std::optional<Address> freed_twice;
+  for (const Freed& freed : frees) {
+    const FreeLog::Entry* earlier = freed_.First(freed.bytes, fork.moment);
+    if (earlier == nullptr) continue;
+    freed_twice = std::max(freed.bytes.begin, earlier->freed.bytes.begin);
+    rest.end = *freed_twice;
+    break;
+  }
+  for (auto ahead = FreesIn(frees, rest); !ahead.empty(); ahead = FreesIn(ahead, rest)) {
+    const SectionIndex section = NextSection(fork, SectionOf(std::max(rest.begin, ahead.front().bytes.begin)));
+    if (section == kNoSection) break;
+    const Range here = rest.Intersect(RangeOf(section));
+    rest.begin = RangeOf(section).end;
+    if (FreesIn(ahead, here).empty()) continue;
+    if (std::optional<Clash> clash = TRY(CheckFreesIn(fork, ahead, here))) return clash;
+  }
+  if (!freed_twice) return std::nullopt;
+  return CheckFreesIn(fork, frees, {*freed_twice, *freed_twice + 1});
+}
+
+Result<std::optional<History::Clash>> History::CheckFreesIn(const ForkPoint& fork, std::span<const Freed> frees,
+                                                            Range range) {
+  const SectionIndex section = SectionOf(range.begin);
+  const Blocks written = BlocksWritten(fork, section);
+  for (BlockIndex block = range.first_block(); block < range.end_block(); ++block) {
+    const Range here = range.Intersect(RangeOf(block));
+    const std::span<const Freed> some = FreesIn(frees, here);
+    if (some.empty()) continue;
+    TRY(OpenPatchesIn(section, OnlyAt(PositionOf(block))));
+    if (!Has(written, PositionOf(block)) && !patched_.Touches(section, fork.moment)) continue;
+    Bitmap bytes;
+    for (const Freed& freed : some) {
+      const auto [begin, end] = here.Intersect(freed.bytes).OffsetsIn(block);
+      bytes.Set(begin, end);
+    }
+    const Edit edit{block, Mask(bytes)};
+    if (std::optional<Clash> clash = TRY(CheckEdits(fork, {&edit, 1}))) return clash;
+  }
+  return std::nullopt;
+}
+
 bool History::MayClash(const ForkPoint& fork, const Edit& edit) const {
+  if (freed_.FirstOverlap(edit.block, edit.mask, fork.moment) < Bitmap::kBits) return true;
   if (closed_.Touch(SectionOf(edit.block), OnlyAt(PositionOf(edit.block)))) return true;
   if (patched_.Overlap(edit.block, edit.mask, fork.moment)) return true;
   return std::ranges::any_of(std::array{&stored_, &changed_, &merged_, &reduced_}, [&](const WriteLog* log) {
@@ -149,15 +212,16 @@ Result<std::unique_ptr<Bitmap>> History::NetChanges(const ForkPoint& fork, const
 }
 
 std::optional<History::Clash> History::CheckReductions(const ForkPoint& fork, const RangeSet& places) const {
+  const TaskId& self = workspace_.blobs().task();
   std::optional<Clash> clash;
   places.ForEachBlock([&](BlockIndex block, const Mask& mask) {
     if (clash) return;
-    std::uint32_t lowest = Bitmap::kBits;
+    std::uint32_t lowest = freed_.FirstOverlap(block, mask, fork.moment, /*except=*/self);
     for (const auto& overlap :
          {merged_.Overlap(block, mask, fork.moment), patched_.Overlap(block, mask, fork.moment)}) {
       if (overlap) lowest = std::min(lowest, overlap->Find(true));
     }
-    if (lowest < Bitmap::kBits) clash = ClashAt(fork, StartOf(block) + lowest, std::array{&merged_});
+    if (lowest < Bitmap::kBits) clash = ClashAt(fork, StartOf(block) + lowest, std::array{&merged_}, /*except=*/self);
   });
   return clash;
 }

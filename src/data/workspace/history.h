@@ -4,6 +4,7 @@
 #include <set>
 
 #include "data/workspace/closed_patches.h"
+#include "data/workspace/free_log.h"
 #include "data/workspace/own_write.h"
 #include "data/workspace/patch_log.h"
 #include "data/workspace/workspace.h"
@@ -38,6 +39,8 @@ class History {
   void Wrote(BlockIndex block, const Mask& stored, const Mask& changed);
   void Merged(const TaskId& child, const Edit& edit);
   void Merged(const TaskId& child, const Patch& patch);
+  // By the task itself, or by a child that it has merged.
+  void NoteFreed(const TaskId& author, const Freed& freed);
   void Reduced(const TaskId& child, const RangeSet& places);
 
   // Each check below must come after this, for all that it is to look at. It reads the outlines of the closed patches
@@ -51,9 +54,16 @@ class History {
   Result<std::optional<Clash>> CheckEdits(const ForkPoint& fork, std::span<const Edit> edits) const;
   // For one that is open.
   Result<std::optional<Clash>> CheckPatch(const ForkPoint& fork, const Patch& patch) const;
+  // For a child's frees, in address order. It opens the patches that it needs, and its cost does not grow with their
+  // size.
+  Result<std::optional<Clash>> CheckFrees(const ForkPoint& fork, std::span<const Freed> frees);
+  // The last free of that byte since the fork, if there was one.
+  const FreeLog::Entry* FreeAt(const ForkPoint& fork, Address address) const {
+    return freed_.First({address, address + 1}, fork.moment);
+  }
   // Whether CheckEdits might find a clash. It reads no block, and needs no patch to be opened.
   bool MayClash(const ForkPoint& fork, const Edit& edit) const;
-  // For a child's reductions, which clash only with what other children stored.
+  // For a child's reductions, which clash only with what other children stored or freed.
   std::optional<Clash> CheckReductions(const ForkPoint& fork, const RangeSet& places) const;
 
  private:
@@ -61,8 +71,13 @@ class History {
   void Add(WriteLog& log, BlockIndex block, const TaskId& author, const Mask& mask);
   // Of all but patches.
   Blocks BlocksWritten(const ForkPoint& fork, SectionIndex section) const;
-  // Of these logs and the patches.
-  Clash ClashAt(const ForkPoint& fork, Address address, std::span<const WriteLog* const> logs) const;
+  // No section from `section` up to the result has a write other than a free.
+  SectionIndex NextSection(const ForkPoint& fork, SectionIndex section) const;
+  // Of these logs, the patches, and the frees of any task but `except`.
+  Clash ClashAt(const ForkPoint& fork, Address address, std::span<const WriteLog* const> logs,
+                const TaskId& except = {}) const;
+  // For their bytes in `range`, which is within one section.
+  Result<std::optional<Clash>> CheckFreesIn(const ForkPoint& fork, std::span<const Freed> frees, Range range);
   // The parent's unmarked changes to the edit's bytes, less those that it has undone since the fork.
   Result<std::unique_ptr<Bitmap>> NetChanges(const ForkPoint& fork, const Edit& edit) const;
 
@@ -77,6 +92,7 @@ class History {
   PatchLog patched_;
   ClosedPatches closed_;
   WriteLog reduced_;
+  FreeLog freed_;
 };
 
 }  // namespace tine

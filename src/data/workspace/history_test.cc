@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <random>
 
 #include "data/workspace/test_blobs.h"
@@ -68,6 +69,61 @@ TEST_F(HistoryTest, AgreesWithAPlainListAsWritesCoverEachOther) {
                 writers[piece].empty() ? "none" : fmt::format("{} at {}", writers[piece].ToString(), piece * kPiece));
     }
   }
+}
+
+TEST_F(HistoryTest, FreesAgreeWithAPlainList) {
+  constexpr Address kPiece = 3 * kBlockBytes / 8;  // Over several sections, and across the edges of blocks.
+  constexpr std::size_t kPieces = 200;
+  std::mt19937 random(1);
+  const auto some_pieces = [&] {
+    const std::size_t first = random() % kPieces;
+    const std::size_t end = std::min(kPieces, first + 1 + random() % (random() % 8 == 0 ? 90 : 3));
+    return Range(kAt + first * kPiece, kAt + end * kPiece);
+  };
+  std::deque<std::pair<History::ForkPoint, std::array<TaskId, kPieces>>> forks;  // Each with the last writers since.
+  for (std::uint32_t child = 0; child < 3000; ++child) {
+    if (child % 5 == 0) forks.emplace_back(Fork(), std::array<TaskId, kPieces>());
+    if (forks.size() > 3) {
+      history_.CloseFork(forks.front().first);
+      forks.pop_front();
+    }
+    const Range written = some_pieces();
+    if (random() % 2 == 0) {
+      history_.NoteFreed(Child(child), Freed::Of(written));
+    } else {
+      RangeSet{{written}}.ForEachBlock(
+          [&](BlockIndex block, const Mask& mask) { history_.Merged(Child(child), {block, mask}); });
+    }
+    for (auto& [fork, writers] : forks) {
+      for (Address at = written.begin; at < written.end; at += kPiece) writers[(at - kAt) / kPiece] = Child(child);
+      const Range probe = some_pieces();
+      std::string expected = "none";
+      for (Address at = probe.begin; at < probe.end && expected == "none"; at += kPiece) {
+        const TaskId& writer = writers[(at - kAt) / kPiece];
+        if (!writer.empty()) expected = fmt::format("{} at {}", writer.ToString(), at - kAt);
+      }
+      std::vector<Edit> edits;
+      RangeSet{{probe}}.ForEachBlock([&](BlockIndex block, const Mask& mask) { edits.push_back({block, mask}); });
+      ASSERT_EQ(Show(history_.CheckEdits(fork, edits).value()), expected);
+      ASSERT_EQ(Show(history_.CheckFrees(fork, std::array{Freed::Of(probe)}).value()), expected);
+    }
+  }
+}
+
+TEST(FreeLog, KeepsLikeNeighboursAsOneRowAndStillNamesEach) {
+  FreeLog log;
+  for (const Range block :
+       {Range(kAt + 96, kAt + 144), {kAt, kAt + 48}, {kAt + 48, kAt + 96}, {kAt + 144, kAt + 160}}) {
+    log.Add(Freed::Of(block));
+  }
+  EXPECT_EQ(log.Within({{abi::kHeap}}).size(), 2);
+  log.Remove({kAt + 10, kAt + 50});
+  const std::vector<Freed> rows = log.Within({{abi::kHeap}});
+  ASSERT_EQ(rows.size(), 3);
+  EXPECT_EQ(rows[0].bytes, Range(kAt, kAt + 10));
+  EXPECT_EQ(rows[1].bytes, Range(kAt + 50, kAt + 144));
+  EXPECT_EQ(rows[1].AllocationAt(kAt + 100), Range(kAt + 96, kAt + 144));
+  EXPECT_EQ(rows[2].AllocationAt(kAt + 150), Range(kAt + 144, kAt + 160));
 }
 
 TEST_F(HistoryTest, CountsOnlyWritesSinceThatChildsFork) {

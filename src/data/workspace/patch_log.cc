@@ -36,6 +36,12 @@ bool PatchLog::Touches(SectionIndex section, Moment fork) const {
   return std::ranges::any_of(Since(fork), [&](const Interval& interval) { return interval.all.Touches(section); });
 }
 
+SectionIndex PatchLog::NextSection(SectionIndex section, Moment fork) const {
+  SectionIndex next = kNoSection;
+  for (const Interval& interval : Since(fork)) next = std::min(next, interval.all.NextSection(section));
+  return next;
+}
+
 bool PatchLog::Overlaps(const PatchPart& part, Moment fork) const {
   return std::ranges::any_of(Since(fork), [&](const Interval& interval) { return interval.all.Overlaps(part); });
 }

@@ -17,6 +17,8 @@ class PatchLog {
 
   // Whether it has anything in the section.
   bool Touches(SectionIndex section, Moment fork) const;
+  // The first from `section` on that it touches.
+  SectionIndex NextSection(SectionIndex section, Moment fork) const;
   // Exact, and quick.
   bool Overlaps(const PatchPart& part, Moment fork) const;
   // These two look at every patch once they have found an overlap, which ends the task.

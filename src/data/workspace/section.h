@@ -12,6 +12,8 @@ inline constexpr std::uint32_t kSectionBytes = kSectionBlocks * kBlockBytes;
 
 enum class SectionIndex : std::uint32_t {};  // An address, divided by kSectionBytes.
 
+inline constexpr SectionIndex kNoSection{UINT32_MAX};  // Above all others.
+
 constexpr SectionIndex SectionOf(Address address) { return static_cast<SectionIndex>(address / kSectionBytes); }
 constexpr SectionIndex SectionOf(BlockIndex block) { return SectionOf(StartOf(block)); }
 constexpr Address StartOf(SectionIndex section) { return static_cast<Address>(section) * kSectionBytes; }

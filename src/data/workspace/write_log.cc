@@ -80,6 +80,15 @@ Blocks WriteLog::BlocksWritten(SectionIndex section, Moment since) const {
   return written;
 }
 
+SectionIndex WriteLog::NextSection(SectionIndex section) const {
+  const BlockIndex first = BlockAt(section, 0);
+  const auto run = runs_.lower_bound(first);
+  if (run != runs_.begin() && std::prev(run)->second.end > first) return section;
+  const auto block = blocks_.lower_bound(first);
+  return std::min(run == runs_.end() ? kNoSection : SectionOf(run->first),
+                  block == blocks_.end() ? kNoSection : SectionOf(block->first));
+}
+
 std::unique_ptr<Bitmap> WriteLog::Overlap(BlockIndex block, const Mask& mask, Moment since) const {
   if (LastWhole(block, since) != nullptr) return std::make_unique<Bitmap>(mask.ToBitmap());
   const auto found = blocks_.find(block);

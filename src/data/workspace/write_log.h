@@ -31,6 +31,9 @@ class WriteLog {
   // At least the blocks of that section that were written after `since`.
   Blocks BlocksWritten(SectionIndex section, Moment since) const;
 
+  // No section from `section` up to the result has a write.
+  SectionIndex NextSection(SectionIndex section) const;
+
  private:
   struct Write {
     Stamp stamp;

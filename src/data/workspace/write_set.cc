@@ -257,6 +257,7 @@ Result<Delta> WriteSet::Finish() && {
   std::uint64_t place_bytes = 0;
   for (const Range& place : integer_.ranges) place_bytes += place.size();
   TRY(delta_.contributions.BundleIfBulky(siblings_, place_bytes, workspace_.blobs()));
+  delta_.frees = freed_.Within(keep_);
   return std::move(delta_);
 }
 

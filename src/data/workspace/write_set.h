@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "data/workspace/contributions.h"
+#include "data/workspace/free_log.h"
 #include "data/workspace/held_patches.h"
 #include "data/workspace/own_write.h"
 #include "data/workspace/reducer.h"
@@ -17,6 +18,7 @@ struct Delta {
   std::vector<Edit> edits;             // They come after the patches.
   std::vector<NetChange> net_changes;  // None for the root, whose writes go nowhere.
   Contributions contributions;
+  std::vector<Freed> frees;
 };
 
 // All that a task has written or merged, in the places that its parent will look at. At the task's end it becomes a
@@ -39,6 +41,11 @@ class WriteSet {
   void Merged(const Patch& patch) { held_.Add(patch); }
   void Reduced(const RangeSet& places);
   Result<> Zeroed(BlockIndex block);
+  void NoteFreed(const Freed& freed) {
+    if (!keep_.Overlapping(freed.bytes).empty()) freed_.Add(freed);
+  }
+  // Those addresses have gone back to where another task may take them.
+  void ForgetFrees(Range range) { freed_.Remove(range); }
 
   // Whether it holds a marked store there. Only the range's first two blocks are looked at.
   bool HasStored(Range range) const;
@@ -94,6 +101,7 @@ class WriteSet {
   bool parent_has_a_parent_;
   std::map<BlockIndex, Written> written_;
   HeldPatches held_{[this](BlockIndex block, const Mask& mask) { Add(block, mask, {}, nullptr); }};
+  FreeLog freed_;
   std::vector<Lines> lined_blocks_;
   std::vector<WrittenLine> lines_;
   Delta delta_;

@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::uint64_t kMostChildren = TaskId::kSecondTry - 1;
 constexpr std::uint64_t kMostReasonBytes = 64 << 10;
+constexpr std::uint64_t kMostExplanationBytes = 1024;
 constexpr std::uint64_t kMostBytesPerLoggedRead = 1 << 20;
 constexpr std::uint64_t kMostLiveReadBytes = 256 << 20;  // A device may have no end.
 constexpr std::uint64_t kMostReducedBytes = 4ULL << 30;  // A fork fills each block of them, and cannot be interrupted.
@@ -84,7 +85,8 @@ Result<std::optional<Stop>> Attempt::Handle(TimerExpired) {
 }
 
 Result<std::optional<Stop>> Attempt::Handle(const Crash& crash) {
-  if (result_.outcome == Outcome::kFailed) return std::nullopt;  // It crashed again while flushing.
+  if (result_.outcome == Outcome::kConflict) return std::nullopt;  // It crashed while explaining that.
+  if (result_.outcome == Outcome::kFailed) return std::nullopt;    // It crashed again while flushing.
   result_.outcome = Outcome::kFailed;
   result_.reason = crash.reason;
   result_.exit_code = 128 + crash.signal;
@@ -107,6 +109,7 @@ Result<std::optional<Stop>> Attempt::Handle(const GateCall& call) {
 
 Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
   using enum abi::Call;
+  if (result_.outcome == Outcome::kConflict) return ServeAfterConflict(call, arguments);
   switch (call) {
     case kTakeAnswer: {
       const auto into = TRY(guest_.Read<abi::Buffer>(arguments));
@@ -148,6 +151,12 @@ Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
     case kHasWritten:
       return TRY(memory_.HasWritten(TRY(guest_.ReadRanges(TRY(guest_.Read<abi::Array<abi::Range>>(arguments)))))) ? 1
                                                                                                                   : 0;
+    case kFree:
+      TRY(Free(TRY(guest_.Read<abi::Array<abi::Range>>(arguments))));
+      return 0;
+    case kConflictsIn:
+    case kExplainConflict:
+      throw TaskFault{"the task spoke of a conflict that it does not have"};
     case kWriteText:
       TRY(WriteText(TRY(guest_.Read<abi::WriteText>(arguments))));
       return 0;
@@ -183,6 +192,19 @@ Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
   throw TaskFault{"the task made a call that its node does not know"};
 }
 
+Result<std::uint64_t> Attempt::ServeAfterConflict(abi::Call call, Address arguments) {
+  if (call == abi::Call::kConflictsIn) {
+    const Range range = TRY(guest_.Read<abi::Range>(arguments));
+    return range.Valid() && TRY(children_.ClashesIn(range)) ? 1 : 0;
+  }
+  if (call == abi::Call::kExplainConflict) {
+    const auto text = TRY(guest_.Read<abi::Buffer>(arguments));
+    result_.conflict->explanation = TRY(guest_.ReadText({text.address, std::min(text.size, kMostExplanationBytes)}));
+  }
+  ended_ = true;
+  return 0;
+}
+
 std::uint64_t Attempt::Answer(Bytes answer) {
   answer_ = std::move(answer);
   return answer_.size();
@@ -216,6 +238,7 @@ Result<> Attempt::Exit(const abi::Exit& exit) {
     result_.edits = std::move(delta.edits);
     result_.net_changes = std::move(delta.net_changes);
     result_.contributions = std::move(delta.contributions);
+    result_.frees = std::move(delta.frees);
   }
   ended_ = true;
   return {};
@@ -254,12 +277,14 @@ Result<std::uint64_t> Attempt::Join(const abi::Join& join) {
   Children::Joined joined = TRY(inspector_ != nullptr ? inspector_->Join(join) : children_.Join(join));
   if (joined.conflict) {
     result_ = {.outcome = Outcome::kConflict, .conflict = std::move(joined.conflict)};
-    ended_ = true;
+    ended_ = !children_.has_clashed() || stage_.context.program->descriptor().rules_version < 11;
+    if (ended_) return 0;
+    joined.reports = ToBytes(BytesOf(abi::JoinReport{0, abi::JoinReport::kConflict, sizeof(Address)}));
+    Append(joined.reports, BytesOf(result_.conflict->address));
   } else if (children_.nested_forks().are_too_many()) {
     throw TaskFault{children_.nested_forks().Describe()};
-  } else if (joined.reports.size() <= join.room.size) {
-    TRY(guest_.Write(join.room.address, joined.reports));
   }
+  if (joined.reports.size() <= join.room.size) TRY(guest_.Write(join.room.address, joined.reports));
   return Answer(std::move(joined.reports));
 }
 
@@ -279,6 +304,15 @@ bool Attempt::PickHeap(Range blocks) {
   if (id_ != id_.Name()) return false;
   children_.NotePick(blocks);
   return true;
+}
+
+Result<> Attempt::Free(abi::Array<abi::Range> allocations) {
+  for (const Range allocation : TRY(guest_.Read(allocations))) {
+    if (!allocation.Valid() || allocation.empty()) throw TaskFault{"the task freed memory that it cannot have"};
+    TRY(MakeRoom());
+    memory_.Free(allocation);
+  }
+  return {};
 }
 
 Result<> Attempt::Discard(Range range) {

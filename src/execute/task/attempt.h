@@ -49,6 +49,7 @@ class Attempt {
   Result<std::optional<Stop>> Handle(const GateCall& call);
 
   Result<std::uint64_t> Serve(abi::Call call, Address arguments);
+  Result<std::uint64_t> ServeAfterConflict(abi::Call call, Address arguments);
   std::uint64_t Answer(Bytes answer);
   std::uint64_t AnswerWithList(const std::vector<std::string>& items);
   void SetThreadPointer(Address address);
@@ -58,6 +59,7 @@ class Attempt {
   Result<std::uint64_t> Join(const abi::Join& join);
   Result<> GrowHeap(Address arguments);
   bool PickHeap(Range blocks);
+  Result<> Free(abi::Array<abi::Range> allocations);
   Result<> Discard(Range range);
   Result<> StoreZeros(Range range);
   Result<> WriteText(const abi::WriteText& write);

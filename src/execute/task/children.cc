@@ -86,7 +86,7 @@ Result<Children::Joined> Children::Join(const abi::Join& join) {
     return Fail(ErrorKind::kUnavailable, "a fork of task {} has changed in memory; check that host's memory",
                 blobs_.task().ToString());
   }
-  if (fork.next == spec.count) Close(fork);
+  if (fork.next == spec.count && !clashed_) Close(fork);
   TRY(MergeAhead(TRY(memory_.ShowPatches())));
   memory_.Resume();
   return std::move(joining.joined);
@@ -167,7 +167,7 @@ Result<> Children::JoinOne(Joining& joining, const std::shared_ptr<const TaskRes
   fork.second_try.reset();
   for (const Range& blocks : result.picks.ranges) NotePick(blocks);
   if (joining.staged && joining.staged->MayClashWith(child, result)) DropStaged(joining);
-  joining.joined.conflict = TRY(FindConflict(joining, child, result));
+  joining.joined.conflict = TRY(FindConflict(joining, child, shared));
   const bool conflicted = joining.joined.conflict.has_value();
   if (!conflicted && result.outcome == Outcome::kOk) TRY(memory_.Merge(child, result, joining.patches.checked()));
   return Record(joining, child, shared, HashOfJoin(child, conflicted, result));
@@ -200,12 +200,14 @@ Result<> Children::Record(Joining& joining, const TaskId& child, const std::shar
 }
 
 Result<std::optional<Conflict>> Children::FindConflict(Joining& joining, const TaskId& child,
-                                                       const TaskResult& result) {
+                                                       const std::shared_ptr<const TaskResult>& shared) {
+  const TaskResult& result = *shared;
   if (result.outcome == Outcome::kConflict) return result.conflict;
 
   const OpenFork& fork = joining.fork;
   std::optional<History::Clash> clash = TRY(joining.patches.Check(fork.point, result, fork.reduced));
   clash = History::Lower(std::move(clash), TRY(memory_.history().CheckEdits(fork.point, result.edits)));
+  clash = History::Lower(std::move(clash), TRY(memory_.history().CheckFrees(fork.point, result.frees)));
   // No child of this fork can store to its reducers' places, so one look serves all that one call joins.
   if (result.outcome == Outcome::kOk && joining.last_contributor.empty()) {
     clash = History::Lower(std::move(clash), memory_.history().CheckReductions(fork.point, fork.reduced));
@@ -213,13 +215,52 @@ Result<std::optional<Conflict>> Children::FindConflict(Joining& joining, const T
   if (!clash) return files_.Check(child, result);
 
   const Symbol symbol = map_.SymbolAt(clash->address, child);
-  return Conflict{
+  Conflict conflict{
       .task = child,
       .other = clash->other,
       .address = clash->address,
       .symbol = symbol.ToString(),
       .function_local_static = symbol.function_local_static,
   };
+  if (const FreeLog::Entry* earlier = memory_.history().FreeAt(fork.point, clash->address)) {
+    conflict.freed = earlier->freed.AllocationAt(clash->address);
+    conflict.freed_by.push_back(earlier->stamp.author);
+  }
+  for (const Freed& freed : FreesIn(result.frees, {clash->address, clash->address + 1})) {
+    conflict.freed = freed.AllocationAt(clash->address);
+    conflict.freed_by.push_back(child);
+  }
+  clashed_ = {fork.point, shared};
+  return conflict;
+}
+
+Result<bool> Children::ClashesIn(Range range) {
+  const auto& [fork, result] = *clashed_;
+  std::vector<Freed> frees;
+  for (const Freed& freed : FreesIn(result->frees, range)) frees.push_back(freed.Within(range));
+  if (TRY(memory_.history().CheckFrees(fork, frees))) return true;
+
+  const auto clashes = [&](BlockIndex block, Bitmap bytes) -> Result<bool> {
+    const Edit edit{block, Mask(bytes &= RangeSet{{range}}.In(block))};
+    if (edit.mask.empty()) return false;
+    TRY(memory_.history().OpenPatchesIn(SectionOf(block), OnlyAt(PositionOf(block))));
+    return TRY(memory_.history().CheckEdits(fork, {&edit, 1})).has_value();
+  };
+  for (const Edit& edit : EditsIn(result->edits, range)) {
+    if (TRY(clashes(edit.block, edit.mask.ToBitmap()))) return true;
+  }
+  for (const Patch& patch : result->patches) {
+    if (!TRY(patch.Touches(range, blobs_))) continue;
+    const Patch open = patch.is_closed() ? TRY(patch.Open(blobs_)) : patch;
+    std::vector<BlockIndex> blocks;
+    open.ForEachPart([&](const PatchPart& part) {
+      for (const std::uint32_t position : PositionsIn{part.blocks}) blocks.push_back(BlockAt(part.section, position));
+    });
+    for (const BlockIndex block : blocks) {
+      if (!range.Intersect(RangeOf(block)).empty() && TRY(clashes(block, open.In(block)))) return true;
+    }
+  }
+  return false;
 }
 
 Result<> Children::Accept(Joining& joining, const TaskId& child, const TaskResult& result) {

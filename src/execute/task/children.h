@@ -32,6 +32,9 @@ class Children {
   // `fork` holds what the program chose; this adds the snapshot.
   Result<> Fork(ForkSpec fork);
   Result<Joined> Join(const abi::Join& join);
+  // Whether the last join conflicted over memory, and not just because its child had. If so, whether it did in `range`.
+  bool has_clashed() const { return clashed_.has_value(); }
+  Result<bool> ClashesIn(Range range);
   void Abandon(std::uint64_t first_child);
   // The task has taken these from the common heap.
   void NotePick(Range blocks);
@@ -64,6 +67,11 @@ class Children {
     std::uint32_t no_staging_below = 0;  // Where the last that was dropped began.
   };
 
+  struct Clashed {
+    History::ForkPoint fork;
+    std::shared_ptr<const TaskResult> result;
+  };
+
   bool HasStopped(const Joining& joining) const {
     return joining.joined.conflict || joining.fork.next_needs_heap || nested_forks_.are_too_many();
   }
@@ -77,7 +85,8 @@ class Children {
   Result<> AwaitSome(Joining& joining);
   Result<> StartSecondTry(OpenFork& fork);
   Result<> JoinOne(Joining& joining, const std::shared_ptr<const TaskResult>& shared);
-  Result<std::optional<Conflict>> FindConflict(Joining& joining, const TaskId& child, const TaskResult& result);
+  Result<std::optional<Conflict>> FindConflict(Joining& joining, const TaskId& child,
+                                               const std::shared_ptr<const TaskResult>& shared);
   // All of a join but its edits. `hash` is its HashOfJoin.
   Result<> Record(Joining& joining, const TaskId& child, const std::shared_ptr<const TaskResult>& shared,
                   const Hash& hash);
@@ -95,6 +104,7 @@ class Children {
   TaskHost& host_;
   std::map<std::uint64_t, OpenFork> open_;  // By first child.
   std::uint64_t forked_ = 0;
+  std::optional<Clashed> clashed_;  // Its fork stays open.
   Picks picks_;
   NestedForks nested_forks_;
   std::optional<Superseded> superseded_;  // The root's.

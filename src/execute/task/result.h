@@ -10,6 +10,7 @@
 #include "abi/calls.h"
 #include "data/store/file.h"
 #include "data/workspace/contributions.h"
+#include "data/workspace/free_log.h"
 #include "data/workspace/patch.h"
 
 namespace tine {
@@ -21,8 +22,11 @@ struct Conflict {
   std::string symbol;  // "table+24", "heap", or "stack of task 0.3".
   std::string file;    // If not empty, it stands in place of `address` and `symbol`.
   bool function_local_static = false;
+  Range freed;  // The allocation that has `address`, if one of the writes is a free of it.
+  std::vector<TaskId> freed_by;
+  std::string explanation;  // From the program's runtime: what that memory is, and the remedy.
   TINE_FIELDS(task, other, address, symbol, file, function_local_static)
-  TINE_ADDED_FIELDS()
+  TINE_ADDED_FIELDS(freed, freed_by, explanation)
 };
 
 struct Step {
@@ -91,19 +95,20 @@ struct TaskResult {
   std::vector<NetChange> net_changes;  // kOk: parts of the edits, in the same order.
   Contributions contributions;         // kOk.
   RangeSet picks;                      // kOk: see abi::Exit.
+  std::vector<Freed> frees;            // kOk: writes that change nothing, in address order. None under rules 10.
 
   Transcript transcript;
   std::map<std::string, OutputFile> files;  // Made by it or its descendants.
   TINE_FIELDS(outcome, exit_code, reason, conflict, wanted_heap_bytes, message, patches, edits, net_changes,
               contributions, picks, transcript, files)
-  TINE_ADDED_FIELDS()
+  TINE_ADDED_FIELDS(frees)
 
   // Whether it has a write to any byte of `range`. Contributions do not count.
   Result<bool> Writes(Range range, BlobSource& source) const {
     for (const Patch& patch : patches) {
       if (TRY(patch.Touches(range, source))) return true;
     }
-    return Touches(edits, range);
+    return Touches(edits, range) || !FreesIn(frees, range).empty();
   }
 };
 

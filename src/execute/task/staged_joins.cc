@@ -13,8 +13,9 @@ bool MayHaveRivalIn(OutFiles& files, const TaskId& child, const TaskResult& resu
 }  // namespace
 
 Hash HashOfJoin(const TaskId& child, bool conflicted, const TaskResult& result) {
-  return HashValues("join", child, conflicted, result.outcome, result.reason, result.message, result.patches,
-                    result.edits, result.contributions);
+  const Hash hash = HashValues("join", child, conflicted, result.outcome, result.reason, result.message, result.patches,
+                               result.edits, result.contributions);
+  return result.frees.empty() ? hash : HashValues("frees", hash, result.frees);
 }
 
 bool StagedJoins::Add(std::span<const std::shared_ptr<const TaskResult>> results) {
@@ -35,7 +36,7 @@ bool StagedJoins::Add(std::span<const std::shared_ptr<const TaskResult>> results
 }
 
 bool StagedJoins::MayClashWith(const TaskId& child, const TaskResult& result) {
-  return !result.patches.empty() ||
+  return !result.patches.empty() || !result.frees.empty() ||
          std::ranges::any_of(result.edits, [&](const Edit& edit) { return edits_.Overlaps(edit); }) ||
          MayHaveRivalIn(files_, child, result);
 }

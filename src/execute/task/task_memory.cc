@@ -45,6 +45,10 @@ Result<> TaskMemory::Absorb(std::vector<OwnWrite> writes) {
 
 Result<> TaskMemory::Merge(const TaskId& child, const TaskResult& result, std::span<const Patch* const> checked) {
   for (const Patch* patch : checked) history_.Merged(child, *patch);
+  for (const Freed& freed : result.frees) {
+    TRY(MakeRoom());
+    NoteFreed(child, freed);
+  }
   std::set<BlockIndex> patched;  // Of the edits' blocks.
   for (const Patch& patch : result.patches) {
     TRY(MakeRoom());
@@ -109,7 +113,13 @@ Result<> TaskMemory::MergeReduction(const TaskId& child, const RangeSet& places,
   return host_.Witness(event::Reduced{std::move(totals)});
 }
 
+void TaskMemory::NoteFreed(const TaskId& author, const Freed& freed) {
+  history_.NoteFreed(author, freed);
+  if (writes_) writes_->NoteFreed(freed);
+}
+
 Result<> TaskMemory::Discard(Range range) {
+  if (writes_) writes_->ForgetFrees(range);
   pager_.Discard(range);
   FoldIntoDigest("discard", range);
   for (const BlockIndex block : TRY(workspace_.Zero(range))) {

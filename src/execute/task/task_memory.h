@@ -34,6 +34,8 @@ class TaskMemory {
   void NoteMerged(const TaskId& child, const TaskResult& result, bool ends_fork);
   // `child` is the last whose contribution is in `totals`.
   Result<> MergeReduction(const TaskId& child, const RangeSet& places, std::vector<Edit> totals);
+  // Counts as a write of all of it, and changes nothing.
+  void Free(Range allocation) { NoteFreed(workspace_.blobs().task(), Freed::Of(allocation)); }
   Result<> Discard(Range range);
   // Whether the parent would get a marked store in one of these ranges.
   Result<bool> HasStored(std::span<const abi::Range> ranges);
@@ -54,6 +56,7 @@ class TaskMemory {
   History& history() { return history_; }
 
  private:
+  void NoteFreed(const TaskId& author, const Freed& freed);
   Result<> Absorb(std::vector<OwnWrite> writes);
 
   Pager& pager_;

@@ -1,7 +1,7 @@
 # libtine_guest.a: the runtime that is linked, whole, into every program. It has no marks or ticks, and no line
 # tables, so that gdb steps over it.
 set(heap_sources heap/address_space.cc heap/common_heap.cc heap/heap.cc heap/open_forks.cc heap/range_set.cc)
-add_library(tine_guest STATIC ${heap_sources} api.cc borrowed_objects.cc children.cc claims.cc copied_bytes.cc entry.S exit.cc exit_handlers.cc freed_places.cc image.cc library_calls.cc
+add_library(tine_guest STATIC ${heap_sources} api.cc borrowed_objects.cc children.cc claims.cc conflicts.cc entry.S exit.cc exit_handlers.cc freed_places.cc frees.cc image.cc library_calls.cc
             library_loops.cc library_objects.cc locales.cc locks.cc malloc.cc options.cc own_buffers.cc
             private_memory.cc regexes.cc start.cc stream_buffers.cc stream_formats.cc stream_indices.cc stream_parts.cc streams.cc task.cc text.cc thread_keys.cc will.cc linux/clock.cc linux/descriptors.cc
             linux/file_tree.cc linux/memory_calls.cc linux/open_file.cc linux/path_calls.cc linux/process_calls.cc

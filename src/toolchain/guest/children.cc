@@ -11,6 +11,7 @@
 
 #include "tine/tine.h"
 #include "toolchain/guest/borrowed_objects.h"
+#include "toolchain/guest/conflicts.h"
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/freed_places.h"
 #include "toolchain/guest/gate.h"
@@ -67,7 +68,6 @@ void StartChildren(std::uint64_t count, const detail::Body& body, const ForkOpti
   NoteInHistory(reinterpret_cast<Address>(body.run));
   NoteInHistory(count);
   FlushStreams();
-  if (!task.heap.has_children() && task.copied_own.made()) task.copied_own->Clear();
   const std::uint64_t first_child = std::exchange(task.children_forked, task.children_forked + count);
   Fork planned = {.first_child = first_child,
                   .count = count,
@@ -75,7 +75,6 @@ void StartChildren(std::uint64_t count, const detail::Body& body, const ForkOpti
                   .keep = Ranges(PrivateMemory()),
                   .true_bools = BoolsThatStartTrue(options.reduce),
                   .keeps_heap = options.keep.all,
-                  .wants_copies = MindsCopies(),
                   .heap_budget_bytes = CapOr(options.heap_bytes, task.heap.budget_bytes(), task.heap.budget_bytes()),
                   .tick_cap = CapOr(options.max_ticks, task.tick_cap, kNoTickCap),
                   .mxcsr = Mxcsr(),
@@ -86,6 +85,7 @@ void StartChildren(std::uint64_t count, const detail::Body& body, const ForkOpti
   WatchReducedPlaces(planned);
   const Fork& fork = task.forks->emplace(first_child, std::move(planned)).first->second;
   const std::uint64_t own_cap = task.tick_cap == kNoTickCap ? 0 : task.tick_cap;
+  SendFrees();
   CallNode(Call::kFork, abi::Fork{first_child, count, AddressOf(&fork), ArrayOf(watched), ArrayOf(reducers), own_cap});
 }
 
@@ -129,6 +129,7 @@ void AddFailure(std::vector<TaskFailed>& failures, const Fork& fork, const Repor
 PrivateVector<char> CallJoin(abi::Join join) {
   std::array<char, 256> room;
   join.room = ArrayOf(room);
+  SendFrees();
   const std::uint64_t size_bytes = CallNode(Call::kJoin, join);
   if (size_bytes > room.size()) return TakeAnswer(size_bytes);
   return PrivateVector<char>(room.begin(), room.begin() + size_bytes);
@@ -154,6 +155,9 @@ std::vector<TaskFailed> JoinUpTo(Fork& fork, std::uint64_t end, std::span<std::b
     const PrivateVector<char> answer =
         CallJoin({fork.first_child, end - fork.joined, grant.has_value(), grant.value_or(Range{})});
     const PrivateVector<Report> reports = SplitReports(answer);
+    if (!reports.empty() && reports.back().kind == JoinReport::kConflict) {
+      EndInConflict(fork, *reinterpret_cast<const Address*>(reports.back().bytes.data()));
+    }
     const bool stopped = !reports.empty() && reports.back().kind == JoinReport::kNeedsHeap;
     const std::uint64_t joined = stopped ? reports.back().index : end;
     if (joined != fork.joined) space.TakeBack(fork.loan, std::exchange(fork.joined, joined), joined);

@@ -92,6 +92,7 @@ void FinishChild(std::span<const char> value) {
   std::span<const Range> dropped = will ? std::span(will->unused) : std::span(&slice, slice.empty() ? 0 : 1);
   Ranges both(PrivateMemory());
   if (!librarys.empty()) dropped = both = Union(librarys, dropped);
+  SendFrees();
   if (!will) Exit({.drop = ArrayOf(dropped)});
   Exit({.message = ArrayOf(will->message), .drop = ArrayOf(dropped), .picks = ArrayOf(will->picks)});
 }

@@ -13,7 +13,6 @@
 #include <set>
 
 #include "toolchain/guest/exit.h"
-#include "toolchain/guest/malloc.h"
 #include "toolchain/guest/ticks.h"
 
 namespace tine::guest {
@@ -120,7 +119,6 @@ TreeNode* Previous(TreeNode* node) {
 #define COPIES(name)                                            \
   WRAP(char*, name, char* to, const char* from, size_t count) { \
     SpendOnBytes(count, 1);                                     \
-    NoteCopiedByLibrary(to, from, count);                       \
     return __real_##name(to, from, count);                      \
   }
 COPIES(memcpy)
@@ -138,7 +136,6 @@ template <class Char>
 bool CopiesOverItself(Char* to, const Char* from) {
   const size_t length = UnpaidLength(from);
   SpendOnBytes(length, sizeof(Char));
-  NoteCopiedByLibrary(to, from, (length + 1) * sizeof(Char));
   if (to <= from || to > from + length) return false;
   std::memmove(to, from, (length + 1) * sizeof(Char));
   return true;

@@ -24,8 +24,6 @@ namespace {
 
 constinit int counting_scopes = 0;
 
-extern "C" void* MARKED(memset)(void* to, int byte, std::size_t size);
-
 void* PointerOrError(Address object) {
   // operator new tries again for as long as there is a handler.
   if (object == 0 || counting_scopes != 0) [[unlikely]] {
@@ -39,18 +37,6 @@ void* PointerOrError(Address object) {
   return reinterpret_cast<void*>(object);
 }
 
-// Counts as storing what is there already. One real store makes a page writable, and the marks do the rest.
-void StoreAgain(Range bytes) {
-  for (Address at = bytes.begin; at < bytes.end; at = RoundUp(at + 1, kPageBytes)) {
-    auto* byte = reinterpret_cast<volatile char*>(at);
-    *byte = *byte;
-  }
-  marked::MarkBytes(bytes.begin, bytes.size());
-}
-
-// So that two tasks that free one object conflict.
-void StoreFirstByte(Address object) { StoreAgain({object, object + 1}); }
-
 // An object that the parent cannot see being changed, such as an open FILE, is still in use there.
 void PassFreeUp(Address object) {
   const Fork& origin = *task.origin;
@@ -58,23 +44,12 @@ void PassFreeUp(Address object) {
     task.freed_inherited->push_back(object);
 }
 
-// The bytes of a block that this task has copied elsewhere.
-void TakeCopiedBytes(Address object, bool owned, void (*visit)(Range) = [](Range) {}) {
-  Lazy<CopiedBytes>& copied = owned ? task.copied_own : task.copied_inherited;
-  if (copied.made()) copied->Take({object, object + AllocatedBytesAt(object)}, visit);
-}
-
-void StoreZeros(Range bytes) { MARKED(memset)(reinterpret_cast<void*>(bytes.begin), 0, bytes.size()); }
-
 [[gnu::noinline]] void FreeShared(Address object) {
-  if (AllocatedBytesAt(object) == 0) FailBadFree(object);
+  const std::uint64_t size_bytes = AllocatedBytesAt(object);
+  if (size_bytes == 0) FailBadFree(object);
   NoteFreeOfPlaces(object);
-  const bool owned = task.heap.Owns(object);
-  if (task.heap.has_children() || task.Keeps(object)) {
-    TakeCopiedBytes(object, owned, StoreZeros);  // Another task's store to them would be lost, so it must conflict.
-    StoreFirstByte(object);
-  }
-  if (!owned) return PassFreeUp(object);
+  if (task.heap.has_children() || task.Keeps(object)) NoteFreed({object, object + size_bytes});
+  if (!task.heap.Owns(object)) return PassFreeUp(object);
   if (!task.heap.Free(object)) FailBadFree(object);
 }
 
@@ -95,78 +70,17 @@ std::uint64_t AllocatedBytesAt(Address object) { return kProgramHeap.Contains(ob
 void FreeForChild(Address object) {
   NoteFreeOfPlaces(object);
   if (!task.heap.Owns(object)) return PassFreeUp(object);
-  TakeCopiedBytes(object, /*owned=*/true);  // Its place may be used again.
   if (!task.heap.Free(object)) FailBadFree(object);
-}
-
-void StoreWhatWasCopiedAndFreed() {
-  if (!task.freed_inherited.made()) return;
-  for (const Address object : *task.freed_inherited) TakeCopiedBytes(object, /*owned=*/false, StoreAgain);
 }
 
 void FailBadFree(Address object) {
   FailTask("invalid or double free of 0x" + NumberText(object, 16) + ": it is not an allocated block");
 }
 
-void StoreMovedBytes(Range bytes) {
-  if (kProgramHeap.Contains(bytes.begin) && IsThisTasksAlone(bytes.begin)) return;
-  if (!task.heap.has_children() && (task.is_root() || !task.Keeps(bytes.begin))) return;
-  if (IsVariable(bytes.begin) && IsVariable(bytes.end - 1)) StoreAgain(bytes);
-}
-
-void NoteCopied(Range bytes) {
-  if (!kProgramHeap.Contains(bytes.begin) || bytes.empty()) return;
-  if (task.heap.Owns(bytes.begin)) {
-    if (task.heap.has_children()) task.copied_own->Add(bytes);
-  } else if (MindsCopies()) {
-    task.copied_inherited->Add(bytes);
-  }
-}
-
-void NoteCopiedByChild(Range bytes) {
-  // A run may go on from a block of this task's into one that it inherited.
-  for (Address end; !bytes.empty(); bytes.begin = end) {
-    end = std::min(bytes.end, RoundUp(bytes.begin + 1, kSpanBytes));
-    NoteCopied({bytes.begin, end});
-  }
-}
-
-void NoteCopiedByLibrary(const void* to, const void* from, std::size_t size_bytes) {
-  const Address source = AddressOf(from), target = AddressOf(to);
-  if (!kProgramHeap.Contains(source) || !kProgramHeap.Contains(target) || IsThisTasksAlone(source)) return;
-  if (task.heap.Owns(target)) NoteCopied({source, source + size_bytes});
-}
-
-bool MindsCopies() { return task.heap.has_children() || (!task.is_root() && task.origin->keeps_heap); }
-
 CountedAllocations::CountedAllocations() { ++counting_scopes; }
 CountedAllocations::~CountedAllocations() { --counting_scopes; }
 
 extern "C" {
-
-// Called by the wrappers in marked/strings.cc. Under only(...), just a copy to a place that is kept outlives the task.
-void __tine_copied_to(const void* to, const void* from, std::size_t size_bytes) {
-  const Range bytes = {AddressOf(from), AddressOf(from) + size_bytes};
-  if (task.is_root() || MindsCopies()) return NoteCopied(bytes);
-  if (task.origin->wants_copies && kProgramHeap.Contains(bytes.begin) && !task.heap.Owns(bytes.begin) &&
-      task.Keeps(AddressOf(to)))
-    task.copied_inherited->Add(bytes);
-}
-
-// Called by the code that compiler/pass/copies.h adds.
-void __tine_copied(const void* from, std::size_t size_bytes) {
-  NoteCopied({AddressOf(from), AddressOf(from) + size_bytes});
-}
-
-// Called by the code that compiler/pass/library_reports.h adds. No free comes for a part of an arena or a string's own
-// room, so the bytes that have moved are stored here too.
-void __tine_moving_buffer(const void* buffer, std::size_t moved_bytes) {
-  // An allocator may have pointers of another kind, which the pass misreads.
-  if (moved_bytes - 1 >= kProgramHeap.size()) return;
-  const Range bytes = {AddressOf(buffer), AddressOf(buffer) + moved_bytes};
-  NoteCopied(bytes);
-  StoreMovedBytes(bytes);
-}
 
 void* malloc(std::size_t size) noexcept { return PointerOrError(task.heap.Allocate(size)); }
 
@@ -195,7 +109,6 @@ void* realloc(void* pointer, std::size_t size) noexcept {
     moved = PointerOrError(size > old_size ? task.heap.AllocateGrowing(size) : task.heap.Allocate(size));
     if (moved == nullptr) return nullptr;
     std::memcpy(moved, pointer, std::min(size, old_size));
-    __tine_copied(pointer, std::min(size, old_size));
   }
   free(pointer);
   return moved;

@@ -13,7 +13,10 @@ namespace tine::guest {
 namespace {
 
 class NodeHeapHost final : public HeapHost {
-  void Discard(std::span<const Range> blocks) override { CallNode(Call::kDiscard, ArrayOf(blocks)); }
+  void Discard(std::span<const Range> blocks) override {
+    SendFrees();
+    CallNode(Call::kDiscard, ArrayOf(blocks));
+  }
 
   Range AskParent(std::uint64_t size_bytes) override {
     abi::GrowHeap request = {.size_bytes = size_bytes};
@@ -49,9 +52,9 @@ constinit std::array<std::uint64_t, abi::kMaxDepth> path{};
 
 constinit ThisTask task = {.heap = Heap(heap_host, kRootsHeap, nullptr, Heap::kNoCap)};
 
-bool ThisTask::Keeps(Address address) const {
-  const auto range = std::ranges::upper_bound(origin->keep, address, {}, &Range::end);
-  return range != origin->keep.end() && range->Contains(address);
+bool ThisTask::Keeps(Range bytes) const {
+  const auto range = std::ranges::upper_bound(origin->keep, bytes.begin, {}, &Range::end);
+  return range != origin->keep.end() && range->begin < bytes.end;
 }
 
 void BecomeChild(const Fork& origin, std::uint64_t index) {

@@ -8,8 +8,8 @@
 
 #include "tine/detail/children.h"
 #include "toolchain/guest/claims.h"
-#include "toolchain/guest/copied_bytes.h"
 #include "toolchain/guest/exit_handlers.h"
+#include "toolchain/guest/frees.h"
 #include "toolchain/guest/heap/heap.h"
 #include "toolchain/guest/private_memory.h"
 #include "toolchain/guest/stream_formats.h"
@@ -29,7 +29,6 @@ struct Fork {
   Ranges keep;
   Ranges true_bools;
   bool keeps_heap;
-  bool wants_copies;  // Whether its children must say what they copied: see copied_bytes.h.
   std::int64_t heap_budget_bytes;
   std::int64_t tick_cap;
   std::uint32_t mxcsr;
@@ -74,8 +73,7 @@ struct ThisTask {
   std::uint64_t moves_in_inherited_files = 0;    // Reads and seeks that moved a descriptor.
   Lazy<PrivateMap<std::uint64_t, Fork>> forks;   // By Fork::first_child.
   Lazy<PrivateVector<Address>> freed_inherited;  // For the parent to free.
-  Lazy<CopiedBytes> copied_inherited;
-  Lazy<CopiedBytes> copied_own;                 // Since it last had no children.
+  Lazy<Frees> frees;
   Lazy<PrivateSet<Address>> used_handles;       // See claims.h.
   Lazy<PrivateSet<Address>> destroyed_streams;  // Each ios_base that it inherited and destroyed.
   Lazy<PrivateSet<std::uint64_t>> thread_keys;  // Made by it, or by one that it joined. See thread_keys.h.
@@ -88,8 +86,9 @@ struct ThisTask {
   Lazy<PrivateMap<Address, regex_t>> regex_copies;  // By the automaton of the original. See regexes.h.
 
   bool is_root() const { return origin == nullptr; }
-  // Whether a write there reaches the parent. Not for the root.
-  bool Keeps(Address address) const;
+  // Whether a write to any of that reaches the parent. Not for the root.
+  bool Keeps(Range bytes) const;
+  bool Keeps(Address address) const { return Keeps({address, address + 1}); }
 };
 
 extern constinit ThisTask task;

@@ -31,7 +31,6 @@ struct Header {
   std::uint64_t readers = 0;
   std::uint64_t unmapped = 0;
   std::uint64_t mappings = 0;
-  std::uint64_t copied = 0;
 };
 
 template <class T>
@@ -118,19 +117,6 @@ FileChanges FindFileChanges() {
           task.unmapped_inherited.made() ? *task.unmapped_inherited : PrivateVector<Range>(), MappingsLeft()};
 }
 
-// Only the longest, since the job keeps every child's will. A child that copies its share of an array has just one.
-PrivateVector<Range> CopiedForTheParent() {
-  constexpr std::size_t kMostRuns = 8;
-  if (!task.origin->wants_copies || !task.copied_inherited.made()) return {};
-  PrivateVector<Range> copied;
-  task.copied_inherited->Take(kProgramHeap, [&](Range bytes) {
-    if (copied.size() < kMostRuns) return copied.push_back(bytes);
-    Range& shortest = *std::ranges::min_element(copied, {}, &Range::size);
-    if (bytes.size() > shortest.size()) shortest = bytes;
-  });
-  return copied;
-}
-
 bool HasAnythingToLeave() {
   return task.origin->keeps_heap &&
          (task.heap.used() || task.freed_inherited.made() || task.former_streams.made() || task.exit_handlers.made());
@@ -139,11 +125,9 @@ bool HasAnythingToLeave() {
 }  // namespace
 
 std::optional<WrittenWill> WriteWill(std::span<const char> value) {
-  StoreWhatWasCopiedAndFreed();
   const LibraryChanges library = FindLibraryChanges();
   const FileChanges files = FindFileChanges();
-  const PrivateVector<Range> copied = CopiedForTheParent();
-  if (value.empty() && library.empty() && files.empty() && copied.empty() && !HasAnythingToLeave()) return std::nullopt;
+  if (value.empty() && library.empty() && files.empty() && !HasAnythingToLeave()) return std::nullopt;
   const std::span<const Address> freed = SortedFrees();
   std::span<const FormerStream> streams;
   if (task.former_streams.made()) streams = *task.former_streams;
@@ -152,7 +136,7 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
   Legacy legacy = FinishHeap();
   WrittenWill will = {.unused = std::move(legacy.unused), .picks = std::move(legacy.picks)};
   if (value.empty() && freed.empty() && streams.empty() && handlers.empty() && library.empty() && files.empty() &&
-      copied.empty() && legacy.kept_blocks.empty())
+      legacy.kept_blocks.empty())
     return will;
 
   const Header header = {
@@ -170,8 +154,7 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
       .refills = files.refills.size(),
       .readers = files.readers.size(),
       .unmapped = files.unmapped.size(),
-      .mappings = files.mappings.size(),
-      .copied = copied.size()};
+      .mappings = files.mappings.size()};
   AppendLateWrites(will.message, library);
   Append(will.message, std::span(&header, 1));
   Append<Range>(will.message, legacy.kept_blocks);
@@ -192,7 +175,6 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
   Append<Address>(will.message, files.readers);
   Append<Range>(will.message, files.unmapped);
   Append<LeftMapping>(will.message, files.mappings);
-  Append<Range>(will.message, copied);
   Append(will.message, value);
   return will;
 }
@@ -219,7 +201,6 @@ std::span<const char> ExecuteWill(Fork& fork, std::span<const char> message, con
   for (const Address reader : Consume<Address>(message, header.readers)) AdoptMovedReader(reader);
   for (const Range pages : Consume<Range>(message, header.unmapped)) ForgetMappings(pages);
   for (const LeftMapping& mapping : Consume<LeftMapping>(message, header.mappings)) AdoptMapping(mapping, fork.moment);
-  for (const Range bytes : Consume<Range>(message, header.copied)) NoteCopiedByChild(bytes);
   for (const Address object : freed) borrowed.CheckNotIn(object);
   for (const Address object : freed) FreeForChild(object);
   return message;

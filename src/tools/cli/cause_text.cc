@@ -69,9 +69,9 @@ std::string StoreLine(const TaskId& writer, const Result<Store>& store) {
   if (!store) return fmt::format("{}: its store was not found: {}\n", who, WhyNot(store.error()));
   if (store->stack.empty()) return "";
   const auto own = std::ranges::find_if_not(store->stack, IsLibrary);
-  return fmt::format("{}{} wrote it {}\n", who,
-                     store->task == writer ? "" : " merged it from " + store->task.ToString() + ", which",
-                     Describe(own == store->stack.end() ? store->stack.front() : *own));
+  return fmt::format(
+      "{}{} {} it {}\n", who, store->task == writer ? "" : " merged it from " + store->task.ToString() + ", which",
+      store->is_free ? "freed" : "wrote", Describe(own == store->stack.end() ? store->stack.front() : *own));
 }
 
 Result<std::string> StoreLines(SavedRun& saved, const Conflict& conflict, std::uint64_t memory_bytes) {

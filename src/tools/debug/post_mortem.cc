@@ -43,35 +43,55 @@ struct FailureFinder final : Debuggee::Driver {
   std::optional<UsersStack> stack;
 };
 
-// Watches one task for a store to a byte. A child is watched from its start, and may get the byte from a child of its
-// own. The parent is watched from the fork, and only its own stores count.
+// Watches one task for a store to a byte, or for a free of it. A child is watched from its start, and may get the write
+// from a child of its own. The parent is watched from the fork, and only its own writes count.
 struct StoreFinder final : Debuggee::Driver {
-  StoreFinder(BlobSource& source, abi::Address byte, std::optional<std::uint32_t> forked)
-      : blobs(source), address(byte), from_fork_of(forked) {}
+  StoreFinder(BlobSource& source, abi::Address address, bool is_free, std::optional<std::uint32_t> forked)
+      : blobs(source), byte(address, address + 1), wants_free(is_free), from_fork_of(forked) {}
 
   Result<Resume> OnPause(Debuggee& debuggee, const Pause& pause) override {
-    if (pause.why == Pause::Why::kStart && !from_fork_of) debuggee.watchpoints().Add(watch());
-    if (pause.why != Pause::Why::kWatch) return Resume();
-    stack = StackOf(debuggee, /*after_instruction=*/true);
+    const bool is_start = pause.why == Pause::Why::kStart && !from_fork_of;
+    if (is_start && !wants_free) debuggee.watchpoints().Add({byte});
+    if ((is_start && wants_free) || pause.why == Pause::Why::kStep) StopAtFrees(debuggee);
+    if (pause.why == Pause::Why::kBreakpoint) {
+      const monitor::Registers& registers = debuggee.tracer().registers();
+      if (!Range(registers[REG_RDI], registers[REG_RSI]).Contains(byte.begin)) {
+        debuggee.ClearBreakpoint(registers[REG_RIP]);  // For one step.
+        return Resume{.step = true};
+      }
+    } else if (pause.why != Pause::Why::kWatch) {
+      return Resume();
+    }
+    stack = StackOf(debuggee, /*after_instruction=*/!wants_free);
     return Enough();
   }
 
   Result<> OnEvent(Debuggee& debuggee, const TaskEvent& event) override {
     if (const auto* forked = std::get_if<event::Forked>(&event); forked && from_fork_of) {
-      if (*from_fork_of - forked->fork->first_child < forked->fork->count) debuggee.WatchFromReturn(watch());
+      if (*from_fork_of - forked->fork->first_child < forked->fork->count) {
+        wants_free ? StopAtFrees(debuggee) : debuggee.WatchFromReturn({byte});
+      }
     }
     const auto* joined = std::get_if<event::Joined>(&event);
-    if (from_fork_of || joined == nullptr || !joined->merged()) return {};
-    const Range byte(address, address + 1);
-    if (!TRY(joined->result->Writes(byte, blobs)) && !TRY(joined->result->contributions.Touch(byte, blobs))) return {};
+    if (from_fork_of || joined == nullptr || !joined->merged() || !TRY(HasWrite(*joined->result))) return {};
     merged_from = joined->child;
     return Enough();
   }
 
-  Tracer::Watch watch() const { return {{address, address + 1}}; }
+  Result<bool> HasWrite(const TaskResult& result) const {
+    if (wants_free) return !FreesIn(result.frees, byte).empty();
+    return TRY(result.Writes(byte, blobs)) || TRY(result.contributions.Touch(byte, blobs));
+  }
+
+  static void StopAtFrees(Debuggee& debuggee) {
+    const auto& symbols = debuggee.program().elf().symbols;
+    const auto freed = std::ranges::find(symbols, abi::kFreedSymbol, &ElfFile::Symbol::name);
+    if (freed != symbols.end()) debuggee.SetBreakpoint(freed->address);
+  }
 
   BlobSource& blobs;
-  const abi::Address address;
+  const Range byte;
+  const bool wants_free;
   const std::optional<std::uint32_t> from_fork_of;
   std::optional<UsersStack> stack;
   std::optional<std::uint32_t> merged_from;
@@ -89,10 +109,13 @@ Result<UsersStack> FindFailure(PastRun& past, const TaskId& task, const std::sto
 
 Result<Store> FindStore(PastRun& past, const Conflict& conflict, const TaskId& writer, const std::stop_token& stop) {
   const bool is_parent = writer == conflict.task.Parent();
-  StoreFinder finder(past.blobs(), conflict.address,
+  const bool is_free = std::ranges::any_of(conflict.freed_by, [&](const TaskId& freer) {
+    return is_parent || freer == conflict.task.Parent() ? freer == writer : freer.Contains(writer);
+  });
+  StoreFinder finder(past.blobs(), conflict.address, is_free,
                      is_parent ? std::optional(TaskId::FirstTryOf(conflict.task.number())) : std::nullopt);
   const Result<TaskResult> end = Debuggee::Run(past, {writer}, finder, stop);
-  if (finder.stack) return Store{writer, *std::move(finder.stack)};
+  if (finder.stack) return Store{writer, *std::move(finder.stack), is_free};
   if (finder.merged_from) return FindStore(past, conflict, writer.Child(*finder.merged_from), stop);
   TRY(end);
   return Fail(ErrorKind::kNotFound, "no store of task {} was seen", writer.ToString());

@@ -16,9 +16,11 @@ Result<UsersStack> FindFailure(PastRun& past, const TaskId& task, const std::sto
 struct Store {
   TaskId task;  // The writer itself, or a descendant whose write it merged.
   UsersStack stack;
+  bool is_free = false;
 };
 
-// The first store to the conflicting byte, since the fork, by `conflict.task` or `conflict.other`.
+// The first store to the conflicting byte, since the fork, by `conflict.task` or `conflict.other`; or its free, if the
+// report says that it made one.
 Result<Store> FindStore(PastRun& past, const Conflict& conflict, const TaskId& writer, const std::stop_token& stop);
 
 // Whether a frame is in the standard library or a system header, or has no source at all.

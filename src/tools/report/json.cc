@@ -18,6 +18,11 @@ Json ConflictJson(const Conflict& conflict) {
   if (conflict.file.empty()) {
     json["address"] = fmt::format("{:#x}", conflict.address);
     json["symbol"] = conflict.symbol;
+    if (!conflict.explanation.empty()) json["explanation"] = conflict.explanation;
+    if (!conflict.freed_by.empty()) {
+      json["freed"] = {{"address", fmt::format("{:#x}", conflict.freed.begin)}, {"bytes", conflict.freed.size()}};
+      for (const TaskId& task : conflict.freed_by) json["freed"]["by"].push_back(task.ToString());
+    }
   } else {
     json["file"] = conflict.file;
   }

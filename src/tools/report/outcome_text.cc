@@ -10,7 +10,17 @@ namespace {
 
 using namespace std::chrono_literals;
 
+std::string DescribeFree(const Conflict& conflict) {
+  const std::vector<TaskId>& tasks = conflict.freed_by;
+  return fmt::format(
+      "{} freed or moved the block of {} bytes at {:#x}, which writes all of it: do that after the join, or fork with "
+      ".keep = tine::only(...)",
+      tasks.size() == 1 ? "task " + tasks.front().ToString() : "both", conflict.freed.size(), conflict.freed.begin);
+}
+
 std::string Remedy(const Conflict& conflict) {
+  if (!conflict.explanation.empty()) return OneLine(conflict.explanation);
+  if (!conflict.freed_by.empty()) return DescribeFree(conflict);
   if (conflict.function_local_static) {
     return "it is a function-local static: if each initialised it, touch it before the fork; if not, give each task "
            "its own";

@@ -1,4 +1,4 @@
-// A free also writes what a function, a library or a child copied out of the block for its task.
+// A free writes its block, whether a function, a library or a child has copied it.
 //
 // each: function member library child grandchild beside_a_fork
 // conflict: task=0.1

@@ -1,4 +1,4 @@
-// The parent's free after the fork is a write of the first byte too.
+// The parent's free after the fork is a write too.
 //
 // each: 40 1000000
 // conflict: task=0.0 other=0 address=stdout

@@ -3,6 +3,7 @@
 //
 // each: counter same_value pointer iterator view popped text cache const_counter unread grandchildren
 // conflict: task=0.1 other=0.0 symbol=heap
+// stderr_like: both changed the closure (Cache|\(lambda at closure_that_is_shared\w+\.cc:\d+:\d+\)), .*change a local copy
 
 #include <tine/tine.h>
 

@@ -32,6 +32,7 @@ constexpr llvm::StringLiteral kConverters[] = {"5do_inER", "6do_outER", "10do_un
 constexpr llvm::StringLiteral kString = "_ZNSt7__cxx1112basic_stringI";
 constexpr llvm::StringLiteral kVector = "_ZNSt6vectorI";
 constexpr llvm::StringLiteral kRelocate = "_ZSt14__relocate_a_1I";
+constexpr llvm::StringLiteral kMoveRange = "_ZSt22__uninitialized_copy_aISt13move_iteratorI";
 constexpr llvm::StringLiteral kShrink = "16_M_shrink_to_fitEv";
 constexpr llvm::StringLiteral kMovingBuffer = "__tine_moving_buffer";
 
@@ -128,6 +129,22 @@ void ReportRelocation(llvm::Function& function) {
   }
 }
 
+// If such a pointer may throw, or the vector shrinks or gains several elements, they go through a move_iterator
+// instead.
+void ReportMovedRange(llvm::Function& function) {
+  llvm::StringRef pointer = function.getName().drop_front(kMoveRange.size());
+  pointer.consume_front("N9__gnu_cxx17__normal_iteratorI");
+  if (pointer.starts_with("P") || pointer.starts_with("St") || pointer.starts_with("NSt")) return;
+  for (llvm::Instruction& instruction : llvm::instructions(function)) {
+    if (!CalleeOf(instruction).contains("9constructI")) continue;
+    auto& construct = llvm::cast<llvm::CallBase>(instruction);
+    const unsigned source = construct.arg_size() - 1;
+    llvm::IRBuilder<> builder(&construct);
+    Report(builder, kMovingBuffer,
+           {construct.getArgOperand(source), builder.getInt64(construct.getParamDereferenceableBytes(source))});
+  }
+}
+
 }  // namespace
 
 void Report(llvm::IRBuilder<>& builder, llvm::StringRef name, llvm::ArrayRef<llvm::Value*> arguments) {
@@ -143,7 +160,9 @@ void Report(llvm::IRBuilder<>& builder, llvm::StringRef name, llvm::ArrayRef<llv
 
 void ReportMoves(llvm::Function& function) {
   const llvm::StringRef name = function.getName();
-  if (function.isDeclaration() || !IsPointer(function, 0)) return;
+  if (function.isDeclaration()) return;
+  if (name.starts_with(kMoveRange)) return ReportMovedRange(function);
+  if (!IsPointer(function, 0)) return;
   if (name.starts_with(kVector) || name.starts_with(kString)) return ReportGrowth(function);
   if (name.starts_with(kRelocate) && !name.drop_front(kRelocate.size()).starts_with("P")) ReportRelocation(function);
 }

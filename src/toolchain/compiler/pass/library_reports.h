@@ -14,7 +14,7 @@ void Report(llvm::IRBuilder<>& builder, llvm::StringRef name, llvm::ArrayRef<llv
 // the program's own, and the runtime must tell the two apart: see guest/claims.h.
 void ReportLibraryUse(llvm::Function& function);
 
-// Makes a vector or a string say that the buffer which it is about to free has moved to another: see guest/malloc.cc.
+// Makes a vector or a string say that the buffer which it is about to free has moved to another: see guest/frees.cc.
 void ReportMoves(llvm::Function& function);
 
 }  // namespace tine

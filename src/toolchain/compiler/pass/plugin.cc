@@ -8,7 +8,6 @@
 #include <llvm/Support/CommandLine.h>
 
 #include "toolchain/compiler/pass/assembly.h"
-#include "toolchain/compiler/pass/copies.h"
 #include "toolchain/compiler/pass/facet_ids.h"
 #include "toolchain/compiler/pass/library_calls.h"
 #include "toolchain/compiler/pass/library_reports.h"
@@ -81,10 +80,8 @@ struct InstrumentPass : llvm::PassInfoMixin<InstrumentPass> {
 
   static llvm::PreservedAnalyses run(llvm::Module& module, llvm::ModuleAnalysisManager& analyses) {
     auto& function_analyses = analyses.getResult<llvm::FunctionAnalysisManagerModuleProxy>(module).getManager();
-    CloneCopiers(module);
     // Planned first, because a volatile mark makes a loop harder to reason about, and a tick must not be marked.
     const TickPlan ticks = PlanTicks(module, function_analyses);
-    for (llvm::Function& function : module) ReportCopies(function);
     if (with_marks) {
       for (llvm::Function& function : module) AddMarks(function);
       RedirectLibraryCalls(module);

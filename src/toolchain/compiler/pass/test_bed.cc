@@ -38,8 +38,6 @@ std::uint64_t __tine_work_left = INT64_MAX;
 [[noreturn]] void __tine_out_of_ticks() { std::longjmp(out_of_ticks, 1); }
 void __tine_library_used(const void* /*object*/) {}
 void __tine_moving_buffer(const void* /*buffer*/, std::size_t /*moved_bytes*/) {}
-void __tine_copied_to(const void* /*to*/, const void* /*from*/, std::size_t /*size_bytes*/) {}
-void __tine_copied(const void* /*from*/, std::size_t /*size_bytes*/) {}
 
 // Not static, so the library's own cannot be watched.
 char* __tine_strtok_rest = nullptr;

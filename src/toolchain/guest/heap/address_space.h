@@ -71,6 +71,8 @@ class AddressSpace {
   // Whether whatever lies there was allocated by this task or by one that it joined.
   bool Owns(Address address) const { return owned_.Overlaps({address, address + 1}); }
   bool has_children() const { return forks_.count() != 0; }
+  // For a task that has children: whether none of them has any of that in use.
+  bool IsUnseen(Range bytes) const { return forks_.IsUnseen(bytes); }
 
   Extent Take(std::uint64_t size_bytes, bool prefer_zero);
   void Release(Range extent);

@@ -24,6 +24,9 @@ class OpenForks {
   void End(ForkNumber fork, RangeSet& free);
   void EndAll(RangeSet& free);
 
+  // Whether all of it came into use after the last fork, of which there must be one.
+  bool IsUnseen(Range bytes) const { return eras_.rbegin()->second.born.Contains(bytes); }
+
   void NoteUsed(Range blocks);
   // Adds to `free` those that need not be held back.
   void NoteFreed(Range blocks, RangeSet& free);

@@ -42,6 +42,10 @@ class RangeSet {
   Range Take(std::uint64_t size_bytes);
 
   bool Overlaps(Range range) const;
+  bool Contains(Range range) const {
+    const auto holder = by_address_.lower_bound(range);
+    return holder != by_address_.end() && holder->begin <= range.begin;
+  }
   // The parts of the set that lie in `range`.
   Ranges Within(Range range) const;
   Range largest() const { return by_size_.empty() ? Range{} : *by_size_.rbegin(); }

@@ -35,6 +35,7 @@ Range PagesAt(Address first, std::size_t size_bytes) {
 long SetBreak(Address wanted) {
   if (!kBreakArea.Contains(wanted)) return static_cast<long>(program_break);
   Zero({RoundUp(wanted, kPageBytes), RoundUp(program_break, kPageBytes)});  // For whoever takes them again.
+  NoteFreed({wanted, program_break});
   program_break = wanted;
   return static_cast<long>(program_break);
 }
@@ -85,7 +86,7 @@ long Unmap(Address first, std::size_t size_bytes) {
   const bool is_whole = AllocatedBytesAt(first) == pages.size() ||
                         (!known.empty() && known.front().pages == pages && known.front().is_whole_object);
   ForgetMappings(pages);
-  if (is_whole) std::free(reinterpret_cast<void*>(first));
+  is_whole ? std::free(reinterpret_cast<void*>(first)) : NoteFreed(pages);
   return 0;
 }
 
@@ -104,6 +105,7 @@ long Remap(Address first, std::size_t old_bytes, std::size_t new_bytes, int flag
   if (new_pages.size() <= old_pages.size()) {
     if (known.empty() && AllocatedBytesAt(first) == old_pages.size() && task.heap.Owns(first)) SetMapping(mapping);
     ForgetMappings({new_pages.end, old_pages.end});
+    NoteFreed({new_pages.end, old_pages.end});
     return static_cast<long>(first);
   }
   if (flags != MREMAP_MAYMOVE) return -ENOMEM;
@@ -111,7 +113,6 @@ long Remap(Address first, std::size_t old_bytes, std::size_t new_bytes, int flag
   const long moved = MapZeros(new_bytes);
   if (moved < 0) return moved;
   std::memcpy(reinterpret_cast<void*>(moved), reinterpret_cast<void*>(first), old_pages.size());
-  StoreMovedBytes(old_pages);
   mapping.offset += first - mapping.pages.begin;
   mapping.pages = PagesAt(moved, new_bytes);
   mapping.depth = task.depth;
@@ -150,13 +151,14 @@ void DropPages(Range pages) {
   if (abi::kImage.Contains(pages.begin)) {
     FailTask("madvise(MADV_DONTNEED) is not supported on the program's code or variables: use memory from mmap");
   }
+  const auto drop = [](Range bytes) { Zero(bytes), NoteFreed(bytes); };
   Address done = pages.begin;
   for (const Mapping& mapping : MappingsIn(pages)) {
     const Range part = {std::max(pages.begin, mapping.pages.begin), std::min(pages.end, mapping.pages.end)};
-    Zero({std::exchange(done, part.end), mapping.shared ? part.begin : part.end});
+    drop({std::exchange(done, part.end), mapping.shared ? part.begin : part.end});
     if (!mapping.shared) ReadPages(mapping, part);
   }
-  Zero({done, pages.end});
+  drop({done, pages.end});
 }
 
 long Advise(Address first, std::size_t size_bytes, int advice) {

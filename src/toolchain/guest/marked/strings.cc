@@ -15,18 +15,8 @@ extern "C" [[noreturn]] void __chk_fail();
 // Where the library's last strtok stopped. Unmarked code calls that too, so the position must stay the library's.
 extern "C" char* __tine_strtok_rest;
 
-// See guest/copied_bytes.h.
-extern "C" void __tine_copied_to(const void* to, const void* from, size_t size_bytes);
-
 namespace tine::marked {
 namespace {
-
-// Returns `result`.
-template <class Char>
-Char* Copied(Char* result, const Char* from, size_t count) {
-  __tine_copied_to(result, from, count * sizeof(Char));
-  return result;
-}
 
 // Marks from `begin` to the terminator at `end`, inclusive. Returns `end`.
 template <class Char>
@@ -90,7 +80,6 @@ void* MARKED(memcpy)(void* to, const void* from, size_t size) {
   FillInPieces(to, size, [=](char* piece, size_t offset, size_t count) {
     memcpy(piece, static_cast<const char*>(from) + offset, count);
   });
-  __tine_copied_to(to, from, size);
   return to;
 }
 void* MARKED(memmove)(void* to, const void* from, size_t size) {
@@ -99,7 +88,6 @@ void* MARKED(memmove)(void* to, const void* from, size_t size) {
   FillInPieces(to, size, [=](char* piece, size_t offset, size_t count) {
     memmove(piece, static_cast<const char*>(from) + offset, count);
   });
-  __tine_copied_to(to, from, size);
   return to;
 }
 void* MARKED(memset)(void* to, int byte, size_t size) {
@@ -123,19 +111,9 @@ void MARKED(swab)(const void* from, void* to, ssize_t size) {
   if (size > 0) Mark(to, size & ~1);
 }
 
-char* MARKED(strcpy)(char* to, const char* from) {
-  strcpy(to, from);
-  const size_t count = strlen(to) + 1;
-  return Copied(Mark(to, count), from, count);
-}
-char* MARKED(stpcpy)(char* to, const char* from) {
-  char* const end = MarkThrough(to, stpcpy(to, from));
-  return Copied(end, from, end + 1 - to);
-}
-char* MARKED(strncpy)(char* to, const char* from, size_t size) {
-  Mark(strncpy(to, from, size), size);
-  return Copied(to, from, std::min(strnlen(to, size) + 1, size));
-}
+char* MARKED(strcpy)(char* to, const char* from) { return MarkString(strcpy(to, from)); }
+char* MARKED(stpcpy)(char* to, const char* from) { return MarkThrough(to, stpcpy(to, from)); }
+char* MARKED(strncpy)(char* to, const char* from, size_t size) { return Mark(strncpy(to, from, size), size); }
 char* MARKED(stpncpy)(char* to, const char* from, size_t size) {
   char* end = stpncpy(to, from, size);
   Mark(to, size);
@@ -171,10 +149,10 @@ char* MARKED(strsep)(char** rest, const char* delimiters) {
 }
 
 wchar_t* MARKED(wmemcpy)(wchar_t* to, const wchar_t* from, size_t count) {
-  return Copied(Mark(wmemcpy(to, from, count), count), from, count);
+  return Mark(wmemcpy(to, from, count), count);
 }
 wchar_t* MARKED(wmemmove)(wchar_t* to, const wchar_t* from, size_t count) {
-  return Copied(Mark(wmemmove(to, from, count), count), from, count);
+  return Mark(wmemmove(to, from, count), count);
 }
 wchar_t* MARKED(wmemset)(wchar_t* to, wchar_t value, size_t count) { return Mark(wmemset(to, value, count), count); }
 wchar_t* MARKED(wmempcpy)(wchar_t* to, const wchar_t* from, size_t count) {

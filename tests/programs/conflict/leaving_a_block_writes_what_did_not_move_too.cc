@@ -1,6 +1,8 @@
-// A vector or a string that leaves its block writes only what it takes along. So does a task whose child copied a part.
+// A vector or a string that frees its block writes all of it, whatever it takes along.
 //
 // each: emptied shortened refilled assigned realloc child
+// conflict: task=0.1 other=0.0 symbol=heap
+// stderr_like: task 0.1 freed or moved the block of (448|112) bytes
 
 #include <tine/tine.h>
 
