@@ -54,6 +54,15 @@ enum class Call : std::uint64_t {
   // After a JoinReport::kConflict these two are the only calls. Any other, or a crash, ends the task with no text.
   kConflictsIn,      // A Range. Returns 1 if any of its bytes conflicts at that join.
   kExplainConflict,  // A Buffer: what the memory is, and the remedy; or empty. Does not return.
+
+  // An Array<Protection>, to be set in order. Returns 0 at the first that is not all variables, heap or stack. A task
+  // starts with none, and what a join merges ignores them.
+  kProtect,
+  kGrowStack,  // A uint64_t. Lets each stack have that many bytes, up to kMostStackBytes. Returns what each now has.
+  // An int64_t: how many nanoseconds to wait for stdin. Returns 0 if a read would block, or else one more than the
+  // bytes that are ready. Logged.
+  kPollStdin,
+  kPollTimer,  // PollTimer. Returns 0 if it is due, or else the work to do before asking again. Logged.
 };
 
 inline constexpr std::uint64_t kMostStoredZeros = 256 * kMiB;
@@ -186,6 +195,18 @@ struct Warn {
   enum class Kind : std::uint8_t { kCall, kFile, kLast = kFile };
   Buffer text;
   Kind kind;
+};
+
+enum class Access : std::uint64_t { kNone, kRead, kAll, kLast = kAll };
+
+struct Protection {
+  Range pages;
+  Access access;
+};
+
+struct PollTimer {
+  std::int64_t due;          // As kNow counts.
+  std::uint64_t slice_work;  // Done since it last asked. See abi/ticks.h.
 };
 
 struct ReadLive {

@@ -34,11 +34,12 @@ inline constexpr Range kHeap = {4 * kTiB, 60 * kTiB};
 
 // A task's stack depends on its depth alone. Its ancestors' stacks stay accessible; the gaps between them never are.
 inline constexpr std::uint32_t kMaxDepth = 256;
-inline constexpr std::uint64_t kStackBytes = 8 * kMiB;
+inline constexpr std::uint64_t kStackBytes = 8 * kMiB;  // Unless the job or the task asks for more.
+inline constexpr std::uint64_t kMostStackBytes = 960 * kMiB;
 inline constexpr std::uint64_t kStackSpacing = 1024 * kMiB;
-constexpr Range StackAt(std::uint64_t depth) {
+constexpr Range StackAt(std::uint64_t depth, std::uint64_t size_bytes = kStackBytes) {
   const Address top = 3 * kTiB + (depth + 1) * kStackSpacing;
-  return {top - kStackBytes, top};
+  return {top - size_bytes, top};
 }
 
 // All of a task's memory lies below this, and all of its marks above.

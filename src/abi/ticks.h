@@ -1,6 +1,9 @@
 // How compiled code and the guest runtime count a task's work towards max_ticks.
 //
-// Both subtract units of work from `__tine_work_left`, and call `__tine_out_of_ticks` if there were not that many.
+// Both subtract units of work from `__tine_work_left`. While a timer is set that is only a slice of what the task has
+// left, and the rest is in `__tine_work_in_reserve`. If there were not that many, compiled code calls
+// `__tine_end_of_slice`, which may run a signal's handler, and returns with a new slice. Other code draws on the
+// reserve. With too little there too, the task fails in `__tine_out_of_ticks`.
 #pragma once
 
 #include <cstdint>
@@ -11,6 +14,11 @@ namespace tine::abi {
 inline constexpr std::uint64_t kWorkPerTick = 64;
 // That a string function or a system call passes over.
 inline constexpr std::uint64_t kBytesPerWork = 64;
+
+// In units of work. The longest bounds how late a signal is when ticks suddenly become slow; the node is asked after
+// each.
+inline constexpr std::uint64_t kShortestSlice = 4 * kWorkPerTick;
+inline constexpr std::uint64_t kLongestSlice = kWorkPerTick << 18;
 
 // Each child has a whole cap of its own, so a recursion of forks is bounded apart. Among the tasks that a capped one
 // has joined, at any depth below its own children, only so many may be twigs: parents, but no grandparents. A chain has

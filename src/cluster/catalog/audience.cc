@@ -43,8 +43,10 @@ void Audience::Watch(WatchRun request, Respond<WatchRun> respond, Time now) {
 
 void Audience::Sample(LogRequest request, Respond<SampleWorld> respond, Time now) {
   if (outcome_) return respond(Fail(ErrorKind::kUnavailable, "the run's lead has finished"));
-  const bool is_stdin = request.kind == LogRequest::Kind::kReadStdin;
-  if (is_stdin && !attended_) return respond(LogValue{.bytes = Bytes()});
+  const bool is_stdin = request.is_of_stdin();
+  if (is_stdin && !attended_) {  // It is at its end.
+    return respond(request.kind == LogRequest::Kind::kPollStdin ? LogValue{.time = 1ns} : LogValue{.bytes = Bytes()});
+  }
   const auto may_be_it = [&](const std::string& name) { return name == request.name || name == kAnyLiveName; };
   if (!is_stdin && std::ranges::none_of(live_names_, may_be_it)) return respond(LogValue());
   questions_.push_back({std::move(request), std::move(respond), now});
@@ -88,7 +90,7 @@ Result<> Audience::Tick(const Progress& progress, Time now) {
   if (!questions_.empty() && now - last_attended_ > kClientPatience) {
     const LogRequest& request = questions_.front().request;
     return Fail(ErrorKind::kAbort, "the job read {}, but the `tine run` that serves it is gone; run the job again",
-                request.kind == LogRequest::Kind::kReadStdin ? "stdin" : "the live file " + request.name);
+                request.is_of_stdin() ? "stdin" : "the live file " + request.name);
   }
   std::erase_if(questions_, [&](const Question& question) {
     if (now - question.since < kQuestionHold) return false;

@@ -36,6 +36,10 @@ class AttemptLog : public TaskLog, private LogStore, private World {
     return log_->ReadLive(name, offset, size);
   }
   Result<Bytes> ReadStdin(std::uint64_t size) override { return log_->ReadStdin(size); }
+  Result<std::uint64_t> PollStdin(std::chrono::nanoseconds patience) override { return log_->PollStdin(patience); }
+  Result<std::uint64_t> PollTimer(const std::function<std::uint64_t()>& decide) override {
+    return log_->PollTimer(decide);
+  }
   Result<> Commit() override { return log_->Commit(); }
   bool has_uncommitted() const override { return log_->has_uncommitted(); }
 

@@ -399,6 +399,20 @@ Result<Bytes> Attempt::ReadStdin(std::uint64_t size) {
   return bytes;
 }
 
+Result<std::uint64_t> Attempt::PollStdin(std::chrono::nanoseconds patience) {
+  TaskLog* log = TRY(OpenLog());
+  if (patience.count() <= 0) return log->PollStdin(patience);
+  const PhaseScope phase(Phase::kData);
+  BeginAwaitingClient();
+  auto answer = log->PollStdin(patience);
+  SetFetching(false);
+  return answer;
+}
+
+Result<std::uint64_t> Attempt::PollTimer(const std::function<std::uint64_t()>& decide) {
+  return TRY(OpenLog())->PollTimer(decide);
+}
+
 Result<> Attempt::Commit() {
   if (!log_) return {};
   const PhaseScope phase(Phase::kData);

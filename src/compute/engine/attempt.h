@@ -104,6 +104,8 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   // These wait for a client, so the slot is given up meanwhile.
   Result<std::optional<Bytes>> ReadLive(const std::string& name, std::uint64_t offset, std::uint64_t size) override;
   Result<Bytes> ReadStdin(std::uint64_t size) override;
+  Result<std::uint64_t> PollStdin(std::chrono::nanoseconds patience) override;
+  Result<std::uint64_t> PollTimer(const std::function<std::uint64_t()>& decide) override;
   Result<> Commit() override;
   bool has_uncommitted() const override { return log_ && log_->has_uncommitted(); }
 

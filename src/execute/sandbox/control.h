@@ -35,7 +35,8 @@ inline constexpr std::uint64_t kPageBytes = 4096;
 struct Change {
   enum class Kind : std::uint64_t {
     kUnmap,
-    kProtect,
+    kProtect,  // Read-only.
+    kClose,    // No access.
     kZeros,
     kPrivateZeros,
     kDropCopies,

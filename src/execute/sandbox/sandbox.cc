@@ -109,6 +109,12 @@ Result<> Sandbox::Flush() {
   return {};
 }
 
+Result<> Sandbox::SetProtection(const abi::Protection& protection) {
+  TRY(Flush());
+  protections_.Set(protection);
+  return {};
+}
+
 Result<std::vector<abi::Address>> Sandbox::FindCopies(std::span<const abi::Range> ranges) {
   std::vector<abi::Address> pages;
   if (ranges.empty()) return pages;
@@ -187,6 +193,7 @@ void Sandbox::Post(Order order, std::span<const Change> changes) {
 }
 
 Result<Report> Sandbox::Exchange(const Order& order) {
+  if (!protections_.empty()) changes_ = protections_.LayOver(changes_);
   std::span<const Change> rest = changes_;
   do {
     const auto batch = rest.first(std::min<std::size_t>(rest.size(), monitor::kMaxChanges));

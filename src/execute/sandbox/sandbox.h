@@ -12,6 +12,7 @@
 #include "execute/sandbox/control.h"
 #include "execute/sandbox/private_pages.h"
 #include "execute/sandbox/process.h"
+#include "execute/sandbox/protections.h"
 #include "execute/sandbox/stop.h"
 #include "execute/sandbox/tracer.h"
 
@@ -48,6 +49,10 @@ class Sandbox {
   void Protect(abi::Range range);
   // Makes all these changes now.
   Result<> Flush();
+
+  // None of the pages may be mapped, once the changes so far are made. It outlasts Enter().
+  Result<> SetProtection(const abi::Protection& protection);
+  const Protections& protections() const { return protections_; }
 
   // The private pages of these ranges that may have been written, in order. It first makes the changes.
   Result<std::vector<abi::Address>> FindCopies(std::span<const abi::Range> ranges);
@@ -110,6 +115,7 @@ class Sandbox {
   Mapping scratch_;
   Mapping control_;
   std::vector<monitor::Change> changes_;
+  Protections protections_;
   std::chrono::nanoseconds timer_period_{};
   bool keeps_timer_ = false;
   abi::Address thread_pointer_ = 0;

@@ -54,6 +54,8 @@ TEST_F(SealTest, AProgramThatJumpsIntoTheMonitorStillCannotReachTheHost) {
       {SYS_mmap, kHeap, kBlock, PROT_READ | PROT_WRITE, kPrivate, ~0ULL},
       {SYS_mprotect, kHeap, kBlock, PROT_READ | PROT_WRITE},
       {SYS_mprotect, kHeap, kBlock, PROT_READ | PROT_EXEC},
+      {SYS_mprotect, kHeap, kBlock, PROT_WRITE},
+      {SYS_mprotect, kHeap, kBlock, PROT_EXEC},
       {SYS_mmap, kHeap, kBlock, PROT_READ | PROT_WRITE | PROT_EXEC, kPrivate | MAP_NORESERVE, ~0ULL},
       {SYS_mremap, kHeap, kBlock, 2 * kBlock, MREMAP_MAYMOVE | MREMAP_FIXED, HeapBlock(2).begin},
       {SYS_mremap, kHeap, kBlock, kBlock + (1ULL << 32), MREMAP_MAYMOVE | MREMAP_FIXED, HeapBlock(2).begin},
@@ -66,7 +68,8 @@ TEST_F(SealTest, AProgramThatJumpsIntoTheMonitorStillCannotReachTheHost) {
   };
   constexpr std::uint64_t kUretprobe = 335, kUprobe = 336;  // No filter sees these.
   for (std::uint64_t number = 0; number < 470; ++number) {
-    const std::array<std::uint64_t, 5> harmless = {SYS_munmap, SYS_rt_sigreturn, SYS_exit_group, kUretprobe, kUprobe};
+    const std::array<std::uint64_t, 6> harmless = {SYS_munmap,     SYS_mprotect, SYS_rt_sigreturn,
+                                                   SYS_exit_group, kUretprobe,   kUprobe};
     if (!std::ranges::count(harmless, number)) attacks.push_back({number});
   }
   for (const SyscallWords& attack : attacks) {

@@ -15,7 +15,11 @@ std::optional<std::size_t> StackDepthAt(Address address) {
 }  // namespace
 
 Result<AddressMap> AddressMap::Create(const Program& program, const JobSpec& job) {
+  if (job.stack_bytes != abi::kStackBytes && program.descriptor().rules_version < 11) {
+    return Fail(ErrorKind::kBadInput, "the program was built before there was --stack; build it again");
+  }
   AddressMap map(program);
+  map.stack_bytes_ = job.stack_bytes;
   Address next = abi::kInputs.begin;
   for (const auto& [name, file] : job.inputs) {
     next += kBlockBytes;
@@ -32,7 +36,7 @@ AddressMap::Kind AddressMap::KindOf(BlockIndex block, std::size_t depth) const {
   const Address address = StartOf(block);
   if (abi::kHeap.Contains(address)) return Kind::kWorkspace;
   if (const auto stack = StackDepthAt(address)) {
-    return *stack <= depth && abi::StackAt(*stack).Contains(address) ? Kind::kWorkspace : Kind::kNothing;
+    return *stack <= depth && abi::StackAt(*stack, stack_bytes_).Contains(address) ? Kind::kWorkspace : Kind::kNothing;
   }
   if (const Segment* segment = SegmentAt(address)) {
     return segment->access == Segment::Access::kWrite ? Kind::kWorkspace : Kind::kConstant;
@@ -75,7 +79,7 @@ Symbol AddressMap::SymbolAt(Address address, const TaskId& task) const {
 std::string AddressMap::DescribeBadAccess(Address address, Address instruction, std::size_t depth) const {
   const std::string where = program_->DescribeCode(instruction);
   if (StackDepthAt(address) == depth) {
-    return fmt::format("stack overflow ({} MiB) {}", abi::kStackBytes / abi::kMiB, where);
+    return fmt::format("stack overflow ({} MiB) {}", stack_bytes_ / abi::kMiB, where);
   }
   const bool read_only = address < abi::kMemoryLimit && KindOf(BlockOf(address), depth) != Kind::kNothing;
   return fmt::format("bad access to {}address {:#x} {}", read_only ? "read-only " : "", address, where);

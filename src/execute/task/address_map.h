@@ -8,8 +8,8 @@
 
 namespace tine {
 
-// What lies at each address of a run's tasks. It depends on the job and the task's depth alone, so a wild access does
-// the same whatever happens to be mapped.
+// What lies at each address of a run's tasks. It depends on the job, the task's depth and its stack's size alone, so a
+// wild access does the same whatever happens to be mapped.
 class AddressMap {
  public:
   enum class Kind : std::uint8_t {
@@ -32,6 +32,8 @@ class AddressMap {
   const Input* InputAt(BlockIndex block) const;
   const Input* FindInput(std::string_view name) const;
   const std::vector<Input>& inputs() const { return inputs_; }
+  std::uint64_t stack_bytes() const { return stack_bytes_; }
+  void set_stack_bytes(std::uint64_t size_bytes) { stack_bytes_ = size_bytes; }
 
   // For the report of a conflict between `task` and its parent or a sibling.
   Symbol SymbolAt(Address address, const TaskId& task) const;
@@ -42,6 +44,7 @@ class AddressMap {
   explicit AddressMap(const Program& program) : program_(&program) {}
 
   const Program* program_;
+  std::uint64_t stack_bytes_ = abi::kStackBytes;
   std::vector<Input> inputs_;  // By name, and so by address.
 };
 

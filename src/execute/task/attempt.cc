@@ -8,6 +8,7 @@ namespace tine {
 namespace {
 
 constexpr std::uint64_t kMostChildren = TaskId::kSecondTry - 1;
+constexpr std::size_t kMostProtections = 1 << 16;  // Linux allows about as many mappings.
 constexpr std::uint64_t kMostReasonBytes = 64 << 10;
 constexpr std::uint64_t kMostExplanationBytes = 1024;
 constexpr std::uint64_t kMostBytesPerLoggedRead = 1 << 20;
@@ -36,6 +37,10 @@ Attempt::Attempt(Stage& stage, const TaskSpec& task, const Ref& snapshot, TaskHo
 
 Result<TaskResult> Attempt::Run() && {
   TRY(memory_.Begin(snapshot_));
+  if (const std::uint64_t usual_bytes = stage_.context.job.stack_bytes; stage_.map.stack_bytes() != usual_bytes) {
+    TRY(stage_.pager.Evict({abi::kInputs.end, abi::kHeap.begin}));  // The last task's had grown.
+    stage_.map.set_stack_bytes(usual_bytes);
+  }
   const abi::Descriptor& program = stage_.context.program->descriptor();
   const Address stack_top = abi::StackAt(id_.depth()).end;
   SetThreadPointer(task_.fork ? task_.fork->thread_pointer : 0);
@@ -64,8 +69,15 @@ Result<std::optional<Stop>> Attempt::Dispatch(const Stop& stop) {
 }
 
 Result<std::optional<Stop>> Attempt::Handle(const PageFault& fault) {
-  // A mark can fault, if its block was evicted just after the store. Anything else up there is a wild access.
   const Program& program = *stage_.context.program;
+  const Address page = fault.address / kPageBytes * kPageBytes;
+  if (stage_.pager.protections().FindForbidden({page, page + 1}, fault.write)) {
+    return Dispatch(Crash{fmt::format("bad access to the protected page at {:#x} {}: if it guards a coroutine's stack, "
+                                      "make that larger",
+                                      page, program.DescribeCode(fault.instruction)),
+                          SIGSEGV});
+  }
+  // A mark can fault, if its block was evicted just after the store. Anything else up there is a wild access.
   const bool is_wild = fault.address >= abi::kMemoryLimit &&
                        !(program.IsCode(fault.instruction) && IsMark(program.OriginalAt(fault.instruction)));
   if (!is_wild && TRY(stage_.pager.Fault(fault.address, fault.write))) return Next(stage_.sandbox->Continue());
@@ -90,6 +102,7 @@ Result<std::optional<Stop>> Attempt::Handle(const Crash& crash) {
   result_.outcome = Outcome::kFailed;
   result_.reason = crash.reason;
   result_.exit_code = 128 + crash.signal;
+  TRY(stage_.pager.Protect({{0, abi::kMemoryLimit}, abi::Access::kAll}));  // Its text may lie under one.
   const abi::Descriptor& program = stage_.context.program->descriptor();
   return Next(stage_.sandbox->Enter(program.on_fault, program.fault_stack_top, 0, 0));
 }
@@ -100,7 +113,7 @@ Result<std::optional<Stop>> Attempt::Handle(const GateCall& call) {
   try {
     value = TRY(Serve(static_cast<abi::Call>(call.call), call.arguments));
   } catch (const TaskFault& fault) {
-    return Dispatch(Crash{fault.reason, SIGSYS});
+    return Dispatch(Crash{fault.reason, fault.signal});
   }
   if (ended_) return std::nullopt;
   stage_.sandbox->KeepTimerRunning(host_.log().has_uncommitted());
@@ -185,6 +198,14 @@ Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
     case kReadStdin:
       early_commits_.BeforeWaiting();
       return ReadStdin(TRY(guest_.Read<std::uint64_t>(arguments)));
+    case kProtect:
+      return TRY(Protect(TRY(guest_.Read<abi::Array<abi::Protection>>(arguments)))) ? 1 : 0;
+    case kGrowStack:
+      return GrowStack(TRY(guest_.Read<std::uint64_t>(arguments)));
+    case kPollStdin:
+      return PollStdin(TRY(guest_.Read<std::chrono::nanoseconds>(arguments)));
+    case kPollTimer:
+      return PollTimer(TRY(guest_.Read<abi::PollTimer>(arguments)));
     case kWarn:
       TRY(Warn(TRY(guest_.Read<abi::Warn>(arguments))));
       return 0;
@@ -324,7 +345,29 @@ Result<> Attempt::StoreZeros(Range range) {
   if (!IsBlocksOfHeap(range) || range.size() > abi::kMostStoredZeros) {
     throw TaskFault{"the task asked its node to zero memory that is not a few whole blocks of the heap"};
   }
+  guest_.CheckProtections(range, /*write=*/true);
   return stage_.pager.StoreZeros(range);
+}
+
+Result<bool> Attempt::Protect(abi::Array<abi::Protection> protections) {
+  for (const abi::Protection& protection : TRY(guest_.Read(protections))) {
+    const Range pages = protection.pages;
+    if (pages.empty() || pages.end > abi::kMemoryLimit || (pages.begin | pages.end) % kPageBytes != 0 ||
+        protection.access > abi::Access::kLast || !stage_.map.IsWritable(pages, id_.depth())) {
+      return false;
+    }
+    TRY(stage_.pager.Protect(protection));
+    if (stage_.pager.protections().size() > kMostProtections) {
+      throw TaskFault{fmt::format("mmap and mprotect have protected more than {} separate ranges", kMostProtections)};
+    }
+  }
+  return true;
+}
+
+std::uint64_t Attempt::GrowStack(std::uint64_t size_bytes) {
+  const std::uint64_t rounded = (std::min(size_bytes, abi::kMostStackBytes) + abi::kMiB - 1) / abi::kMiB * abi::kMiB;
+  stage_.map.set_stack_bytes(std::max(stage_.map.stack_bytes(), rounded));
+  return stage_.map.stack_bytes();
 }
 
 Result<> Attempt::WriteText(const abi::WriteText& write) {
@@ -416,6 +459,20 @@ Result<std::uint64_t> Attempt::ReadLive(const abi::ReadLive& read) {
 
 Result<std::uint64_t> Attempt::ReadStdin(std::uint64_t size) {
   return Answer(id_.is_root() ? TRY(host_.log().ReadStdin(std::min(size, kMostBytesPerLoggedRead))) : Bytes());
+}
+
+Result<std::uint64_t> Attempt::PollStdin(std::chrono::nanoseconds patience) {
+  if (!id_.is_root()) return 1;
+  if (patience.count() > 0) early_commits_.BeforeWaiting();
+  return host_.log().PollStdin(patience);
+}
+
+Result<std::uint64_t> Attempt::PollTimer(const abi::PollTimer& poll) {
+  const std::chrono::nanoseconds took = pacer_.EndSlice(std::chrono::steady_clock::now());
+  return host_.log().PollTimer([&]() -> std::uint64_t {
+    const std::chrono::nanoseconds now = std::chrono::system_clock::now().time_since_epoch(), due{poll.due};
+    return now >= due ? 0 : SlicePacer::NextSlice(poll.slice_work, took, due - now);
+  });
 }
 
 }  // namespace tine

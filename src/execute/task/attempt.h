@@ -8,6 +8,7 @@
 #include "execute/task/guest_memory.h"
 #include "execute/task/inspector.h"
 #include "execute/task/runner.h"
+#include "execute/task/slice_pacer.h"
 
 namespace tine {
 
@@ -25,7 +26,7 @@ struct Stage {
         pager(*sandbox, run.cache.account().budget(), blobs, map, run.window_bytes) {}
 
   const RunContext& context;
-  const AddressMap map;
+  AddressMap map;
   const std::unique_ptr<Sandbox> sandbox;
   const ledger::Charge charge{ledger::CurrentTag(), kUncountedBytes};
   AttemptBlobs blobs;
@@ -62,6 +63,8 @@ class Attempt {
   Result<> Free(abi::Array<abi::Range> allocations);
   Result<> Discard(Range range);
   Result<> StoreZeros(Range range);
+  Result<bool> Protect(abi::Array<abi::Protection> protections);
+  std::uint64_t GrowStack(std::uint64_t size_bytes);
   Result<> WriteText(const abi::WriteText& write);
   Result<> Warn(const abi::Warn& warn);
   Result<> RouteText(const abi::RouteText& route);
@@ -71,6 +74,8 @@ class Attempt {
   Result<std::uint64_t> ReadFile(const std::string& name, std::uint64_t offset, abi::Buffer into);
   Result<std::uint64_t> ReadLive(const abi::ReadLive& read);
   Result<std::uint64_t> ReadStdin(std::uint64_t size);
+  Result<std::uint64_t> PollStdin(std::chrono::nanoseconds patience);
+  Result<std::uint64_t> PollTimer(const abi::PollTimer& poll);
 
   Stage& stage_;
   const TaskSpec& task_;
@@ -86,6 +91,7 @@ class Attempt {
   Transcriber transcriber_;
   Children children_;
 
+  SlicePacer pacer_;
   Bytes answer_;
   std::size_t grants_used_ = 0;
   std::uint64_t random_calls_ = 0;

@@ -101,6 +101,8 @@ class Host : public TaskHost, private TaskLog {
     return {};
   }
   Result<Bytes> ReadStdin(std::uint64_t /*size*/) override { return {}; }
+  Result<std::uint64_t> PollStdin(std::chrono::nanoseconds /*patience*/) override { return {}; }
+  Result<std::uint64_t> PollTimer(const std::function<std::uint64_t()>& /*decide*/) override { return {}; }
   Result<> Commit() override { return {}; }
 
   bool in_order_;

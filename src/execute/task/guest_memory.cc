@@ -17,9 +17,18 @@ std::size_t PieceSize(Address address, std::uint64_t size) {
 
 }  // namespace
 
+void GuestMemory::CheckProtections(Range range, bool write) const {
+  if (const std::optional<Address> address = pager_.protections().FindForbidden(range, write)) {
+    throw TaskFault{
+        fmt::format("bad access to the protected address {:#x}, passed to a system call or to memset", *address),
+        SIGSEGV};
+  }
+}
+
 Result<> GuestMemory::ForEachPiece(abi::Buffer buffer, const std::function<Result<>(ByteView)>& visit) const {
   for (auto [address, left] = buffer; left > 0;) {
     const std::size_t size = PieceSize(address, left);
+    CheckProtections({address, address + size}, /*write=*/false);
     ByteView piece;
     if (const Segment* segment = map_.SegmentAt(address); segment && segment->access != Segment::Access::kWrite) {
       const std::size_t offset = address - segment->range.begin;
@@ -40,6 +49,7 @@ Result<> GuestMemory::ForEachPiece(abi::Buffer buffer, const std::function<Resul
 Result<> GuestMemory::Write(Address address, ByteView bytes) const {
   while (!bytes.empty()) {
     const std::size_t size = PieceSize(address, bytes.size());
+    CheckProtections({address, address + size}, /*write=*/true);
     const std::uint32_t offset = address % kBlockBytes;
     Block* block = TRY(pager_.ViewToWrite(BlockOf(address), PagesOf(offset, offset + size)));
     if (block == nullptr) ThrowBadAccess(address);

@@ -17,6 +17,8 @@ class GuestMemory {
   // In order, at most a block at a time. `visit` must not use the Pager.
   Result<> ForEachPiece(abi::Buffer buffer, const std::function<Result<>(ByteView)>& visit) const;
   Result<> Write(Address address, ByteView bytes) const;
+  // Only throws, if the task has protected any of it.
+  void CheckProtections(Range range, bool write) const;
 
   template <class T>
   Result<T> Read(Address address) const {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -23,6 +24,10 @@ class TaskLog {
   // Nothing, if the job has no such --live file.
   virtual Result<std::optional<Bytes>> ReadLive(const std::string& name, std::uint64_t offset, std::uint64_t size) = 0;
   virtual Result<Bytes> ReadStdin(std::uint64_t size) = 0;
+  // A task may poll for hours, so a run of equal answers to either of these is one entry. See abi::Call::kPollStdin.
+  virtual Result<std::uint64_t> PollStdin(std::chrono::nanoseconds patience) = 0;
+  // For whatever interrupts a task at a tick. `decide` is called only when the chain has no more entries.
+  virtual Result<std::uint64_t> PollTimer(const std::function<std::uint64_t()>& decide) = 0;
   // Called before anything that depends on the entries leaves the attempt. Returns once they are safe; kUnavailable if
   // another attempt appended first, in which case this one must start again. Free if there is nothing new.
   virtual Result<> Commit() = 0;

@@ -108,7 +108,27 @@ Result<> Pager::Begin(const Workspace& workspace, const Ref& snapshot, std::size
   const bool same = shown_ == snapshot && depth_ == depth;
   shown_ = snapshot;
   depth_ = depth;
+  for (const abi::Protection& left : protections().In({0, abi::kMemoryLimit})) {
+    TRY(Protect({left.pages, abi::Access::kAll}));
+  }
   return same ? Result<>() : Revalidate();
+}
+
+Result<> Pager::Evict(Range range) {
+  range = {StartOf(range.first_block()), StartOf(range.end_block())};
+  TRY(EvictWritable(KeysIn(writable_.entries(), range)));
+  TRY(EvictPrivate(range));
+  readable_.Remove(range);
+  return {};
+}
+
+Result<> Pager::Protect(const abi::Protection& protection) {
+  // A program may open far more than it had closed.
+  for (const abi::Protection& part :
+       protection.access == abi::Access::kAll ? protections().In(protection.pages) : std::vector{protection}) {
+    TRY(Evict(part.pages));
+  }
+  return sandbox_.SetProtection(protection);
 }
 
 Result<> Pager::Revalidate() {
@@ -172,7 +192,7 @@ Result<bool> Pager::Fault(Address address, Access access) {
   if (IsWritable(block) || (!write && IsMapped(block))) {
     return Fail(ErrorKind::kUnavailable, "the sandbox faulted on a block that it should have had");
   }
-  if (MustShrink()) TRY(Shrink());
+  if (MustShrink() || protections().mappings() > MostMappings() / 4) TRY(Shrink());
   TRY(MakeRoom());
   // Reading has what writing leaves. The last eighth is for blocks that are split, and for what this fault adds.
   readable_.SetMostMappings(MostMappings() / 8 * 7 - std::min(MappingsToWrite(), MostMappings() / 4 * 3));

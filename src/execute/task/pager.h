@@ -38,6 +38,11 @@ class Pager final : private Prefetcher::Window {
   // A block as the task sees it, until the next call. Null if the task may not make this access.
   Result<const Block*> View(BlockIndex block);
   Result<Block*> ViewToWrite(BlockIndex block, Pages pages);
+  // Takes the blocks of this range out of the window. What the task wrote there still counts.
+  Result<> Evict(Range range);
+  // Until the next Begin. The sandbox then faults on what this forbids, and it is for the caller not to map that.
+  Result<> Protect(const abi::Protection& protection);
+  const Protections& protections() const { return sandbox_.protections(); }
   // As if the task's marked code had zeroed these whole blocks of the heap.
   Result<> StoreZeros(Range range);
 

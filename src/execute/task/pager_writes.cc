@@ -105,13 +105,15 @@ Result<std::vector<BlockIndex>> Pager::BlocksAhead(BlockIndex block, Step step) 
 
 Result<bool> Pager::TryMapPrivate(BlockIndex block) {
   const bool is_stack = kStacks.Contains(StartOf(block));  // The node reads it.
+  // And the monitor reads private pages.
+  const BlockIndex first = ReadableBlocks::GroupOf(block);
+  if (!protections().In({StartOf(first), StartOf(first + kGroupBlocks)}).empty()) return false;
   if (is_stack || evicted_.contains(block) || IsDense(block - 1) || IsDense(block + 1)) return false;
   sparse_faults_ = std::min(sparse_faults_ + 1, kSparseFaultsToGoPrivate);
   if (sparse_faults_ < kSparseFaultsToGoPrivate || !private_.may_grow() || !HasSpareMappings()) return false;
   const std::optional<Leaf> source = TRY(SourceOf(block));
   if (!source) return false;
 
-  const BlockIndex first = ReadableBlocks::GroupOf(block);
   for (BlockIndex other = first; other < first + kGroupBlocks; ++other) {
     if (IsWritable(other) || evicted_.contains(other) || map_.KindOf(other, depth_) != Kind::kWorkspace) continue;
     std::optional<Frame> baseline;
@@ -130,7 +132,9 @@ bool Pager::IsDense(BlockIndex block) {
   return writable != nullptr && writable->LooksDense();
 }
 
-std::uint32_t Pager::MappingsToWrite() const { return 2 * writable_.share().size() + private_.mappings(); }
+std::uint32_t Pager::MappingsToWrite() const {
+  return 2 * writable_.share().size() + private_.mappings() + protections().mappings();
+}
 
 bool Pager::HasSpareMappings() const { return MappingsToWrite() < MostMappings() / 2; }
 

@@ -18,8 +18,10 @@ struct JobSpec {
   std::vector<std::string> arguments;
   std::map<std::string, FileRef> inputs;
   std::uint64_t seed = 0;
+  std::uint64_t stack_bytes = abi::kStackBytes;  // Of each task, in whole MiB.
   TINE_FIELDS(program, arguments, inputs, seed)
-  TINE_ADDED_FIELDS()
+  TINE_ADDED_FIELDS(stack_bytes)
+  bool Valid() const { return stack_bytes > 0 && stack_bytes <= abi::kMostStackBytes && stack_bytes % abi::kMiB == 0; }
 };
 
 // What the children of one fork share.

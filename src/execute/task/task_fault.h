@@ -1,5 +1,6 @@
 #pragma once
 
+#include <csignal>
 #include <string>
 
 namespace tine {
@@ -8,6 +9,7 @@ namespace tine {
 // an answer and must be as repeatable as any other; that is why it does not travel with the Errors.
 struct TaskFault {
   std::string reason;
+  int signal = SIGSYS;
 };
 
 }  // namespace tine

@@ -14,17 +14,19 @@ namespace tine {
 
 // One logged call.
 struct LogRequest {
-  enum class Kind : std::uint8_t { kNow, kReadLive, kReadStdin, kLast = kReadStdin };
+  enum class Kind : std::uint8_t { kNow, kReadLive, kReadStdin, kPollStdin, kPollTimer, kLast = kPollTimer };
   Kind kind = Kind::kNow;
   std::string name;          // kReadLive.
   std::uint64_t offset = 0;  // In the live file, or in stdin.
-  std::uint64_t size = 0;    // The most bytes wanted.
+  std::uint64_t size = 0;    // The most bytes wanted. A poll's is how often in a row it had this answer.
   TINE_FIELDS(kind, name, offset, size)
   bool operator==(const LogRequest&) const = default;
+
+  bool is_of_stdin() const { return kind == Kind::kReadStdin || kind == Kind::kPollStdin; }
 };
 
 struct LogValue {
-  std::chrono::nanoseconds time{};  // kNow: since 1970.
+  std::chrono::nanoseconds time{};  // kNow: since 1970. A poll's answer is its count.
   std::optional<Bytes> bytes;       // The reads. Nothing, if there is no such live file.
   TINE_FIELDS(time, bytes)
   bool operator==(const LogValue&) const = default;

@@ -3,8 +3,13 @@
 namespace tine {
 namespace {
 
+using namespace std::chrono_literals;
+using Decide = std::function<Result<std::uint64_t>()>;
+
 std::string Describe(const LogRequest& request) {
   if (request.kind == LogRequest::Kind::kNow) return "the time";
+  if (request.kind == LogRequest::Kind::kPollStdin) return "a poll of stdin";
+  if (request.kind == LogRequest::Kind::kPollTimer) return "a poll of its timers";
   return fmt::format("{} bytes at {} of {}", request.size, request.offset,
                      request.kind == LogRequest::Kind::kReadLive ? "live file " + request.name : "stdin");
 }
@@ -24,6 +29,12 @@ class ChainLog : public TaskLog {
     stdin_offset_ += bytes.size();
     return bytes;
   }
+  Result<std::uint64_t> PollStdin(std::chrono::nanoseconds patience) final {
+    return Poll(LogRequest::Kind::kPollStdin, [&] { return AwaitStdin(stdin_offset_, patience); });
+  }
+  Result<std::uint64_t> PollTimer(const std::function<std::uint64_t()>& decide) final {
+    return Poll(LogRequest::Kind::kPollTimer, decide);
+  }
 
  protected:
   explicit ChainLog(TaskId task) : task_(std::move(task)) {}
@@ -31,22 +42,44 @@ class ChainLog : public TaskLog {
   virtual Result<std::optional<LogEntry>> NextInChain() = 0;
   // The answer to a call that comes after the end of the chain.
   virtual Result<LogValue> Beyond(const LogRequest& request) = 0;
+  virtual Result<std::uint64_t> PollBeyond(LogRequest::Kind kind, const Decide& /*decide*/) {
+    return TRY(Beyond({.kind = kind})).time.count();
+  }
+  virtual Result<std::uint64_t> AwaitStdin(std::uint64_t /*offset*/, std::chrono::nanoseconds /*patience*/) {
+    return 0;
+  }
 
   const TaskId task_;
   std::chrono::nanoseconds latest_time_{};
 
  private:
   Result<LogValue> Next(const LogRequest& request) {
-    std::optional<LogEntry> next = TRY(NextInChain());
+    std::optional<LogEntry> next = polls_.request.size > 0 ? polls_ : TRY(NextInChain());
     if (!next) return Beyond(request);
     LogEntry& entry = *next;
     if (entry.request != request || (entry.value.bytes && entry.value.bytes->size() > request.size)) {
-      return Fail(ErrorKind::kAbort, "task {} asked for {}, where the input log has {}", task_.ToString(),
-                  Describe(request), Describe(entry.request));
+      return Mismatch(request, entry.request);
     }
     return std::move(entry.value);
   }
 
+  Result<std::uint64_t> Poll(LogRequest::Kind kind, const Decide& decide) {
+    if (polls_.request.size == 0) {
+      std::optional<LogEntry> next = TRY(NextInChain());
+      if (!next) return PollBeyond(kind, decide);
+      polls_ = *std::move(next);
+    }
+    if (polls_.request.kind != kind || polls_.request.size == 0) return Mismatch({.kind = kind}, polls_.request);
+    --polls_.request.size;
+    return polls_.value.time.count();
+  }
+
+  std::unexpected<Error> Mismatch(const LogRequest& asked, const LogRequest& logged) const {
+    return Fail(ErrorKind::kAbort, "task {} asked for {}, where the input log has {}", task_.ToString(),
+                Describe(asked), Describe(logged));
+  }
+
+  LogEntry polls_;  // What is left of a run of them.
   std::uint64_t stdin_offset_ = 0;
 };
 
@@ -69,6 +102,7 @@ class Recording : public ChainLog {
   static constexpr std::size_t kMaxFreshBytes = 512 << 10;
   // A saved log is read whole.
   static constexpr std::size_t kMaxTotalBytes = 1 << 30;
+  static constexpr auto kLongestWaitForStdin = 1s;  // For one request.
 
   Result<std::optional<LogEntry>> NextInChain() override {
     while (position_ == page_.entries.size()) {
@@ -86,6 +120,41 @@ class Recording : public ChainLog {
     LogValue value = TRY(world_.Sample(request));
     // An earlier attempt may have run on a host whose clock is ahead of this one's.
     if (request.kind == LogRequest::Kind::kNow) value.time = std::max(value.time, latest_time_);
+    TRY(Add(request, value));
+    return value;
+  }
+
+  // That nothing has happened is logged too, so no other attempt can be interrupted where this one was not.
+  Result<std::uint64_t> PollBeyond(LogRequest::Kind kind, const Decide& decide) override {
+    const LogValue value{.time = std::chrono::nanoseconds(TRY(decide()))};
+    if (!fresh_.empty() && fresh_.back().request.kind == kind && fresh_.back().value == value) {
+      ++fresh_.back().request.size;
+    } else {
+      TRY(Add({.kind = kind, .size = 1}, value));
+    }
+    return value.time.count();
+  }
+
+  Result<std::uint64_t> AwaitStdin(std::uint64_t offset, std::chrono::nanoseconds patience) override {
+    using Clock = std::chrono::steady_clock;
+    const Clock::time_point start = Clock::now();
+    // The client may be far away, and a console's model polls in every cycle.
+    if (offset < stdin_ready_end_) return 1 + stdin_ready_end_ - offset;
+    if (patience <= 0ns && start < next_look_at_stdin_) return 0;
+    for (std::chrono::nanoseconds waited{};;) {
+      const auto wait = std::chrono::ceil<std::chrono::milliseconds>(
+          std::clamp<std::chrono::nanoseconds>(patience - waited, 0ns, kLongestWaitForStdin));
+      const LogRequest request{LogRequest::Kind::kPollStdin, {}, offset, static_cast<std::uint64_t>(wait.count())};
+      const std::uint64_t answer = TRY(world_.Sample(request)).time.count();
+      waited = Clock::now() - start;
+      if (answer != 0) stdin_ready_end_ = offset + answer - 1;
+      if (answer == 0 && patience <= 0ns)
+        next_look_at_stdin_ = start + std::clamp<std::chrono::nanoseconds>(20 * waited, 1ms, 1s);
+      if (answer != 0 || waited >= patience) return answer;
+    }
+  }
+
+  Result<> Add(const LogRequest& request, const LogValue& value) {
     fresh_.push_back({request, value});
     const std::size_t entry_bytes = sizeof(LogEntry) + request.name.size() + (value.bytes ? value.bytes->size() : 0);
     fresh_bytes_ += entry_bytes;
@@ -94,8 +163,7 @@ class Recording : public ChainLog {
       return Fail(ErrorKind::kAbort, "task {} logged over {} GiB; read the clock less often, or use an --input",
                   task_.ToString(), kMaxTotalBytes >> 30);
     }
-    if (fresh_bytes_ >= kMaxFreshBytes) TRY(Commit());
-    return value;
+    return fresh_bytes_ >= kMaxFreshBytes ? Commit() : Result<>();
   }
 
   LogStore& store_;
@@ -107,6 +175,8 @@ class Recording : public ChainLog {
   std::vector<LogEntry> fresh_;
   std::size_t fresh_bytes_ = 0;
   std::size_t total_bytes_ = 0;
+  std::uint64_t stdin_ready_end_ = 0;
+  std::chrono::steady_clock::time_point next_look_at_stdin_;
 };
 
 class Replaying : public ChainLog {

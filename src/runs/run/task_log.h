@@ -14,6 +14,7 @@ class World {
  public:
   virtual ~World() = default;
   // Every read of the same offset of stdin gives the same bytes, so an attempt that is lost consumes none.
+  // kPollStdin waits for at most `size` milliseconds, and gives what TaskLog::PollStdin does.
   virtual Result<LogValue> Sample(const LogRequest& request) = 0;
   // The run is over: calls that wait for stdin, now or later, fail with kCancelled.
   virtual void Close() {}

@@ -52,6 +52,23 @@ TEST_F(TaskLogTest, ALaterAttemptSeesWhatWasCommittedAndNothingElse) {
   EXPECT_EQ(AsText(*second->ReadStdin(2)), "CD");
 }
 
+TEST_F(TaskLogTest, NoAttemptIsInterruptedWhereACommittedOneWasNot) {
+  const auto first = Attempt(), rival = Attempt();
+  EXPECT_EQ(rival->PollTimer([] { return 0; }), 0);
+  for (int poll = 0; poll < 1000; ++poll) ASSERT_EQ(first->PollTimer([] { return 5; }), 5);
+  ASSERT_TRUE(first->Commit());
+  EXPECT_FALSE(rival->Commit());
+  EXPECT_EQ(log_.Chain(task_).size(), 1);
+
+  const auto later = Attempt();
+  for (int poll = 0; poll < 1000; ++poll) ASSERT_EQ(later->PollTimer([] { return 0; }), 5);
+  EXPECT_EQ(later->PollTimer([] { return 0; }), 0);
+
+  const auto astray = Attempt();
+  ASSERT_TRUE(astray->PollTimer([] { return 0; }));
+  EXPECT_EQ(astray->Now().error().kind, ErrorKind::kAbort);
+}
+
 TEST_F(TaskLogTest, ABackupFollowsWhatIsCommittedWhileItCatchesUpAndThenWins) {
   const auto slow = Attempt();
   const auto backup = Attempt();

@@ -12,10 +12,14 @@
 namespace tine {
 namespace {
 
-// It changes no flag and no register, and uses no stack. The swaps bring the counter's sign into the low byte.
+// It changes no flag and no register, and uses no stack. The swaps bring a counter's sign into the low byte. No call
+// could return with the flags, so at the end of a slice it draws on the reserve.
 constexpr char kTick[] =
     "movq %rcx, __tine_saved_register(%rip); movq __tine_work_left(%rip), %rcx; leaq -64(%rcx), %rcx\n"
     "movq %rcx, __tine_work_left(%rip); bswapq %rcx; movsbq %cl, %rcx; bswapq %rcx; movzbl %cl, %ecx\n"
+    "jrcxz 71937f; leaq 0, %rcx; movq %rcx, __tine_work_left(%rip)\n"
+    "movq __tine_work_in_reserve(%rip), %rcx; leaq -64(%rcx), %rcx\n"
+    "movq %rcx, __tine_work_in_reserve(%rip); bswapq %rcx; movsbq %cl, %rcx; bswapq %rcx; movzbl %cl, %ecx\n"
     "jrcxz 71937f; call __tine_out_of_ticks_unaligned; ud2\n"
     "71937: movq __tine_saved_register(%rip), %rcx\n";
 static_assert(abi::kWorkPerTick == 64);

@@ -6,7 +6,14 @@ add_library(tine_guest STATIC ${heap_sources} api.cc borrowed_objects.cc childre
             private_memory.cc regexes.cc start.cc stream_buffers.cc stream_formats.cc stream_indices.cc stream_parts.cc streams.cc task.cc text.cc thread_keys.cc will.cc linux/clock.cc linux/descriptors.cc
             linux/file_tree.cc linux/memory_calls.cc linux/open_file.cc linux/path_calls.cc linux/process_calls.cc
             linux/system_call.cc linux/descriptor_numbers.cc linux/mappings.cc filesystem_calls.cc host_data.cc cookie_readers.cc zlib_readers.cc)
-target_include_directories(tine_guest PRIVATE ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
+target_sources(tine_guest PRIVATE linux/protections.cc linux/signals.cc linux/timers.cc linux/waiting_calls.cc)
+# Each system call's name, for messages.
+find_file(SYSTEM_CALL_NUMBERS asm/unistd_64.h REQUIRED)
+file(STRINGS ${SYSTEM_CALL_NUMBERS} names REGEX "^#define __NR_")
+list(TRANSFORM names REPLACE "#define __NR_([^ ]+) (.*)" "{\\2, \"\\1\"}")
+list(JOIN names ",\n" names)
+file(CONFIGURE OUTPUT system_call_names.inc CONTENT "${names}")
+target_include_directories(tine_guest PRIVATE ${CMAKE_CURRENT_BINARY_DIR} ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
 target_compile_options(tine_guest PRIVATE $<$<COMPILE_LANGUAGE:CXX>:-O2 -g0 -march=x86-64-v3 -fno-pic -fno-stack-protector
                        -fno-c++-static-destructors -fno-strict-aliasing -ffunction-sections -Wall -Wextra -Werror
                        -Wno-missing-field-initializers> -ffile-prefix-map=${PROJECT_SOURCE_DIR}/=)

@@ -13,7 +13,7 @@ using guest::CallNode;
 
 std::string task_id() { return std::string(guest::TaskName()); }
 
-std::uint64_t ticks() { return guest::task.tick_cap - __tine_work_left / abi::kWorkPerTick; }
+std::uint64_t ticks() { return guest::task.tick_cap - guest::WorkLeft() / abi::kWorkPerTick; }
 
 std::span<const std::byte> input(std::string_view name) {
   const std::optional<abi::Range> bytes = guest::FindInput(name);

@@ -179,6 +179,7 @@ std::vector<TaskFailed> JoinUpTo(Fork& fork, std::uint64_t end, std::span<std::b
     grant = wanted >= kWantsIndices ? GrantIndices(wanted - kWantsIndices) : space.Grant(fork.loan, wanted);
   }
   if (AfterJoiningText()) ForgetStandardPositions();
+  if (__tine_work_in_reserve != 0) CutSlice(0);  // A timer may have come due during the wait.
   if (end == fork.count) Retire(fork);
   // Each child may use all that its parent had left, since none sees what its siblings take.
   if (gained_bytes > 0 && task.heap.budget_bytes() < 0) throw HeapCapPassed(std::move(failures));

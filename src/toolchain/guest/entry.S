@@ -82,4 +82,45 @@ __tine_on_syscall:
         .cfi_endproc
         .size __tine_on_syscall, . - __tine_on_syscall
 
+// Changes only %r11 and the flags. With no reserve, the task fails as if its own code had made that call.
+        .globl __tine_end_of_slice
+        .type __tine_end_of_slice, @function
+__tine_end_of_slice:
+        .cfi_startproc
+        cmpq $0, __tine_work_in_reserve(%rip)
+        je __tine_out_of_ticks
+        .irp register, rax, rcx
+        push %\register
+        .cfi_adjust_cfa_offset 8
+        .endr
+        movabs $0x7fffffffffffffff, %rax  // kEndOfSlice.
+        lea 1f(%rip), %rcx
+        jmp __tine_on_syscall
+1:
+        .irp register, rcx, rax
+        pop %\register
+        .cfi_adjust_cfa_offset -8
+        .endr
+        ret
+        .cfi_endproc
+        .size __tine_end_of_slice, . - __tine_end_of_slice
+
+// void(int signal, siginfo_t*, ucontext_t*, handler, Address stack_top). 0 stands for the present stack.
+        .globl __tine_call_handler
+        .type __tine_call_handler, @function
+__tine_call_handler:
+        .cfi_startproc
+        push %rbp
+        mov %rsp, %rbp
+        .cfi_def_cfa rbp, 16
+        .cfi_offset rbp, -16
+        and $-16, %r8
+        cmovnz %r8, %rsp
+        call *%rcx
+        leave
+        .cfi_def_cfa rsp, 8
+        ret
+        .cfi_endproc
+        .size __tine_call_handler, . - __tine_call_handler
+
         .section .note.GNU-stack, "", @progbits

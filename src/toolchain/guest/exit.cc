@@ -8,6 +8,7 @@
 
 #include "tine/tine.h"
 #include "toolchain/guest/gate.h"
+#include "toolchain/guest/linux/timers.h"
 #include "toolchain/guest/numbers.h"
 #include "toolchain/guest/regexes.h"
 #include "toolchain/guest/streams.h"
@@ -27,6 +28,7 @@ namespace {
 // Describing a failure and flushing the task's text are work too, and must not be cut short by a small cap.
 void AllowTicksToFail() {
   constexpr std::int64_t kFewestTicks = 1 << 20;
+  ForgetTimers();
   __tine_work_left = WorkWithin(std::max(task.tick_cap, kFewestTicks));
 }
 

@@ -15,6 +15,7 @@
 #include "toolchain/guest/image.h"
 #include "toolchain/guest/library_objects.h"
 #include "toolchain/guest/linux/identity.h"
+#include "toolchain/guest/linux/protections.h"
 #include "toolchain/guest/marked/mark.h"
 #include "toolchain/guest/numbers.h"
 #include "toolchain/guest/task.h"
@@ -68,6 +69,7 @@ bool DeleteIsPlainFree(void (*sized)(void*, std::size_t)) {
 std::uint64_t AllocatedBytesAt(Address object) { return kProgramHeap.Contains(object - 1) ? Heap::SizeOf(object) : 0; }
 
 void FreeForChild(Address object) {
+  DropProtections(object);
   NoteFreeOfPlaces(object);
   if (!task.heap.Owns(object)) return PassFreeUp(object);
   if (!task.heap.Free(object)) FailBadFree(object);
@@ -87,6 +89,7 @@ void* malloc(std::size_t size) noexcept { return PointerOrError(task.heap.Alloca
 void free(void* pointer) noexcept {
   const Address object = AddressOf(pointer);
   if (object == 0) return;
+  DropProtections(object);
   library_objects.NoteFreed(object);
   if (!IsThisTasksAlone(object)) [[unlikely]] {
     return FreeShared(object);
@@ -103,6 +106,7 @@ void* realloc(void* pointer, std::size_t size) noexcept {
   if (object == 0) return malloc(size);
   const std::uint64_t old_size = AllocatedBytesAt(object);
   if (old_size == 0) FailBadFree(object);
+  DropProtections(object);
   void* moved = nullptr;
   if (size != 0) {
     if (IsThisTasksAlone(object) && task.heap.Resize(object, size)) return pointer;
@@ -147,7 +151,7 @@ int malloc_info(int, FILE*) noexcept { return 0; }
 // one, for when it would certainly end in the free above: that reads the object's header, which may be on another node.
 extern "C" void __real__ZdlPvm(void* pointer, std::size_t size) noexcept;
 extern "C" void __wrap__ZdlPvm(void* pointer, std::size_t size) noexcept {
-  if (size > kMaxSmallBytes && DeleteIsPlainFree(__real__ZdlPvm)) {
+  if (size > kMaxSmallBytes && !has_protections && DeleteIsPlainFree(__real__ZdlPvm)) {
     const Address object = AddressOf(pointer);
     if (IsThisTasksAlone(object) && task.heap.FreeUnseen(object, size)) return;
   }

@@ -15,6 +15,7 @@
 #include "toolchain/guest/image.h"
 #include "toolchain/guest/linux/descriptors.h"
 #include "toolchain/guest/linux/identity.h"
+#include "toolchain/guest/linux/system_call.h"
 #include "toolchain/guest/streams.h"
 #include "toolchain/guest/task.h"
 
@@ -86,6 +87,7 @@ extern "C" {
 
 [[noreturn]] void __tine_run_child(const Fork& origin, std::uint64_t index) {
   BecomeChild(origin, index);
+  InheritProcess();
   DetachStandardFiles();
   for (const Range place : origin.true_bools) std::fill_n(reinterpret_cast<bool*>(place.begin), place.size(), true);
   if (_mm_getcsr() != origin.mxcsr) _mm_setcsr(origin.mxcsr);  // Setting it traps.

@@ -8,6 +8,7 @@
 #include "toolchain/guest/numbers.h"
 
 constinit std::uint64_t __tine_work_left = tine::guest::WorkWithin(tine::guest::kNoTickCap);
+constinit std::uint64_t __tine_work_in_reserve = 0;
 
 namespace tine::guest {
 namespace {

@@ -9,16 +9,26 @@
 #include "abi/ticks.h"
 
 extern "C" {
-extern std::uint64_t __tine_work_left;
+extern std::uint64_t __tine_work_left, __tine_work_in_reserve;
 [[noreturn]] void __tine_out_of_ticks();
 }
 
 namespace tine::guest {
 
+inline std::uint64_t WorkLeft() { return __tine_work_left + __tine_work_in_reserve; }
+
+// The next slice ends after this much work.
+inline void CutSlice(std::uint64_t work) {
+  const std::uint64_t total = WorkLeft();
+  __tine_work_left = std::min(work, total);
+  __tine_work_in_reserve = total - __tine_work_left;
+}
+
 // Fails the task unless it has that much left.
 inline void RequireWork(std::uint64_t work) {
   if (work > __tine_work_left) [[unlikely]] {
-    __tine_out_of_ticks();
+    if (work > WorkLeft()) __tine_out_of_ticks();
+    CutSlice(work);
   }
 }
 
@@ -40,7 +50,7 @@ inline void SpendOnBytes(std::uint64_t count, std::uint64_t bytes_each = 1) {
 // How many of `count` elements may be passed over before paying: enough to run out of ticks, if that is fewer.
 template <class Element>
 std::size_t Affordable(std::size_t count) {
-  const std::uint64_t work = std::min(__tine_work_left, abi::kMemoryLimit) + 1;
+  const std::uint64_t work = std::min(WorkLeft(), abi::kMemoryLimit) + 1;
   return std::min(count, work * abi::kBytesPerWork / sizeof(Element));
 }
 

@@ -5,6 +5,7 @@
 #include "toolchain/guest/cookie_readers.h"
 #include "toolchain/guest/linux/descriptors.h"
 #include "toolchain/guest/linux/mappings.h"
+#include "toolchain/guest/linux/protections.h"
 #include "toolchain/guest/locales.h"
 #include "toolchain/guest/malloc.h"
 #include "toolchain/guest/task.h"
@@ -31,6 +32,7 @@ struct Header {
   std::uint64_t readers = 0;
   std::uint64_t unmapped = 0;
   std::uint64_t mappings = 0;
+  std::uint64_t protections = 0;
 };
 
 template <class T>
@@ -105,9 +107,11 @@ struct FileChanges {
   PrivateVector<Address> readers;
   PrivateVector<Range> unmapped;
   PrivateVector<LeftMapping> mappings;
+  PrivateVector<Protection> protections = ProtectionsLeft();
 
   bool empty() const {
-    return descriptors.empty() && refills.empty() && readers.empty() && unmapped.empty() && mappings.empty();
+    return descriptors.empty() && refills.empty() && readers.empty() && unmapped.empty() && mappings.empty() &&
+           protections.empty();
   }
 };
 
@@ -154,7 +158,8 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
       .refills = files.refills.size(),
       .readers = files.readers.size(),
       .unmapped = files.unmapped.size(),
-      .mappings = files.mappings.size()};
+      .mappings = files.mappings.size(),
+      .protections = files.protections.size()};
   AppendLateWrites(will.message, library);
   Append(will.message, std::span(&header, 1));
   Append<Range>(will.message, legacy.kept_blocks);
@@ -175,6 +180,7 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
   Append<Address>(will.message, files.readers);
   Append<Range>(will.message, files.unmapped);
   Append<LeftMapping>(will.message, files.mappings);
+  Append<Protection>(will.message, files.protections);
   Append(will.message, value);
   return will;
 }
@@ -201,6 +207,7 @@ std::span<const char> ExecuteWill(Fork& fork, std::span<const char> message, con
   for (const Address reader : Consume<Address>(message, header.readers)) AdoptMovedReader(reader);
   for (const Range pages : Consume<Range>(message, header.unmapped)) ForgetMappings(pages);
   for (const LeftMapping& mapping : Consume<LeftMapping>(message, header.mappings)) AdoptMapping(mapping, fork.moment);
+  for (const Protection& protection : Consume<Protection>(message, header.protections)) SetProtection(protection);
   for (const Address object : freed) borrowed.CheckNotIn(object);
   for (const Address object : freed) FreeForChild(object);
   return message;

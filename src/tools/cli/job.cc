@@ -89,6 +89,12 @@ Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
     for (const auto& [name, path] : live_files) spec.live_names.push_back(name);
     job.world_ = TRY(OpenLocalWorld(live_files));
   }
+  if (flags.stack_bytes) {
+    if (*flags.stack_bytes < abi::kMiB || *flags.stack_bytes > abi::kMostStackBytes) {
+      return Fail(ErrorKind::kBadInput, "--stack must be from 1M to {}M", abi::kMostStackBytes / abi::kMiB);
+    }
+    spec.job.stack_bytes = (*flags.stack_bytes + abi::kMiB - 1) / abi::kMiB * abi::kMiB;
+  }
   for (const auto& [name, path] : inputs) spec.job.inputs[name] = TRY(job.AddFile(path));
   return job;
 }
@@ -121,6 +127,7 @@ Result<> Job::TakeLogFrom(RunService& saved_runs, const std::string& run) {
                 ToString(other.id));
   }
   spec_.job.seed = other.spec.job.seed;
+  spec_.job.stack_bytes = other.spec.job.stack_bytes;
   spec_.given_log = other.input_log;
   files_.emplace_back(other.input_log, TRY(saved_runs.OpenBlobs(other)));
   return {};

@@ -22,6 +22,7 @@ struct JobFlags {
   std::int32_t priority = 0;
   std::optional<double> timeout_seconds;
   std::optional<std::uint64_t> trail_bytes;
+  std::optional<std::uint64_t> stack_bytes;
 };
 
 // A job whose flags and files have been checked.

@@ -125,6 +125,7 @@ void AddJobOptions(CLI::App& command, Flags& flags) {
   command.add_option("--timeout", job.timeout_seconds, "Abort the run if it takes longer")
       ->type_name("SECONDS")
       ->check(CheckTimeout);
+  AddSizeOption(command, "--stack", job.stack_bytes, "Each task's stack, such as 64M; by default 8M");
   AddSizeOption(command, "--trail", job.trail_bytes,
                 "Keep up to this much for peek and debug; by default 4M a core-second");
   AddResourceOptions(command, flags.resources);

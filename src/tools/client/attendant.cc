@@ -22,7 +22,7 @@ Attendant::~Attendant() {
 
 void Attendant::Ask(const std::vector<LogRequest>& questions) {
   for (const LogRequest& question : questions) {
-    if (question.kind == LogRequest::Kind::kReadStdin) {
+    if (question.is_of_stdin()) {
       if (stdin_answer_.valid()) continue;
       stdin_question_ = question;
       stdin_answer_ = StartAsync([this, question] { return AnswerTo(question); });

@@ -13,6 +13,7 @@ namespace tine {
 namespace {
 
 constexpr std::uint64_t kPieceBytes = 256 << 10;
+constexpr std::uint64_t kPipeBytes = 64 << 10;
 
 Result<Bytes> ReadLiveFile(const std::filesystem::path& path, std::uint64_t offset, std::uint64_t size) {
   const Result<Fd> file = Fd::Open(path, O_RDONLY | O_NONBLOCK);
@@ -42,6 +43,9 @@ class LocalWorld : public World {
     if (request.kind == LogRequest::Kind::kReadStdin) {
       return LogValue{.bytes = TRY(ReadStdin(request.offset, request.size))};
     }
+    if (request.kind == LogRequest::Kind::kPollStdin) {
+      return LogValue{.time = std::chrono::nanoseconds(TRY(PollStdin(request.offset, request.size)))};
+    }
     const auto file = live_files_.find(request.name);
     if (file == live_files_.end()) return LogValue();
     return LogValue{.bytes = TRY(ReadLiveFile(file->second, request.offset, request.size))};
@@ -57,10 +61,17 @@ class LocalWorld : public World {
     return ToBytes(rest.first(std::min(size, rest.size())));
   }
 
-  Result<> ReadMoreStdin(std::uint64_t size) {
+  Result<std::uint64_t> PollStdin(std::uint64_t offset, std::uint64_t patience_ms) {
+    const std::lock_guard lock(stdin_mutex_);
+    if (offset >= stdin_so_far_.size() && !stdin_ended_) TRY(ReadMoreStdin(kPipeBytes, static_cast<int>(patience_ms)));
+    return offset < stdin_so_far_.size() ? 1 + stdin_so_far_.size() - offset : stdin_ended_ ? 1 : 0;
+  }
+
+  Result<> ReadMoreStdin(std::uint64_t size, int patience_ms = -1) {
     std::array<pollfd, 2> events = {{{STDIN_FILENO, POLLIN}, {closed_.get(), POLLIN}}};
-    if (poll(events.data(), events.size(), -1) < 0) return errno == EINTR ? Result<>() : FailWithErrno("poll");
+    if (poll(events.data(), events.size(), patience_ms) < 0) return errno == EINTR ? Result<>() : FailWithErrno("poll");
     if (events[1].revents != 0) return Fail(ErrorKind::kCancelled, "the run is over");
+    if (events[0].revents == 0) return {};
     Bytes piece(std::min(size, kPieceBytes));
     const ssize_t count = read(STDIN_FILENO, piece.data(), piece.size());
     if (count > 0) {

@@ -74,7 +74,7 @@ Result<bool> AlteredHost::FitsRecord(const ForkSpec& fork) {
 
 // A stale word that looks like a return address only makes children run anew.
 Result<bool> AlteredHost::HaveSameCallers(const Ref& recorded, const Ref& own) {
-  const abi::Range stack = abi::StackAt(task_.depth());
+  const abi::Range stack = abi::StackAt(task_.depth(), abi::kMostStackBytes);
   const Range live = {callbacks_.stack_in_use() / sizeof(std::uint64_t) * sizeof(std::uint64_t), stack.end};
   if (!stack.Contains(live.begin)) return true;
   const Program& program = *past_.context().program;

@@ -21,6 +21,10 @@ class Altered final : public TaskLog {
     return recorded_->ReadLive(name, offset, size);
   }
   Result<Bytes> ReadStdin(std::uint64_t size) override { return recorded_->ReadStdin(size); }
+  Result<std::uint64_t> PollStdin(std::chrono::nanoseconds patience) override { return recorded_->PollStdin(patience); }
+  Result<std::uint64_t> PollTimer(const std::function<std::uint64_t()>& decide) override {
+    return recorded_->PollTimer(decide);
+  }
   Result<> Commit() override { return {}; }
 
  private:

@@ -77,6 +77,7 @@ constexpr Filter kFilter = [] {
   filter.Allow({Number(SYS_rt_sigreturn)});
   filter.Allow({Number(SYS_munmap)});
   filter.Allow({Number(SYS_mprotect), Argument(2, PROT_READ)});
+  filter.Allow({Number(SYS_mprotect), Argument(2, PROT_NONE)});
   using enum Change::Kind;
   for (const Change::Kind kind :
        {kArena, kScratchToRead, kScratch, kPopulatedScratch, kZeros, kPrivateZeros, kPrivateArena}) {

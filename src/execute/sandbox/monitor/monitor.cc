@@ -110,6 +110,8 @@ long Make(const Change& change) {
       return Syscall(SYS_munmap, range.begin, range.size());
     case Change::Kind::kProtect:
       return Syscall(SYS_mprotect, range.begin, range.size(), protection);
+    case Change::Kind::kClose:
+      return Syscall(SYS_mprotect, range.begin, range.size(), PROT_NONE);
     case Change::Kind::kPrivateZeros:
       if (Syscall(SYS_mmap, range.begin, range.size(), protection, flags, file) < 0) return -1;
       Syscall(SYS_madvise, range.begin, range.size(), MADV_NOHUGEPAGE);  // It fails if the kernel has none.

@@ -36,6 +36,8 @@ extern "C" {
 
 std::uint64_t __tine_work_left = INT64_MAX;
 [[noreturn]] void __tine_out_of_ticks() { std::longjmp(out_of_ticks, 1); }
+std::uint64_t __tine_work_in_reserve = 0;
+[[noreturn]] void __tine_end_of_slice() { __tine_out_of_ticks(); }
 void __tine_library_used(const void* /*object*/) {}
 void __tine_moving_buffer(const void* /*buffer*/, std::size_t /*moved_bytes*/) {}
 

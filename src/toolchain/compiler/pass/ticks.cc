@@ -205,10 +205,10 @@ bool IsSelfContained(const llvm::Loop& loop) {
 // Decrementing memory makes each turn wait for the last one's store. So a loop that calls nothing counts in a register.
 class Ticker {
  public:
-  Ticker(llvm::Function& function, llvm::Constant* counter, llvm::FunctionCallee out_of_ticks)
+  Ticker(llvm::Function& function, llvm::Constant* counter, llvm::FunctionCallee end_of_slice)
       : function_(function),
         counter_(counter),
-        out_of_ticks_(out_of_ticks),
+        end_of_slice_(end_of_slice),
         dominators_(function),
         loops_(dominators_) {}
 
@@ -262,14 +262,18 @@ class Ticker {
     llvm::Value* ran_out = constant != nullptr && !constant->isNegative() ? builder.CreateIsNeg(after)
                                                                           : builder.CreateICmpULT(before, work);
     llvm::MDNode* unlikely = llvm::MDBuilder(builder.getContext()).createUnlikelyBranchWeights();
-    builder.SetInsertPoint(llvm::SplitBlockAndInsertIfThen(ran_out, place, true, unlikely));
+    builder.SetInsertPoint(llvm::SplitBlockAndInsertIfThen(ran_out, place, false, unlikely));
     builder.SetCurrentDebugLocation(place->getDebugLoc());
-    builder.CreateCall(out_of_ticks_)->addFnAttr(llvm::Attribute::NoMerge);
+    if (counter != counter_) builder.CreateStore(after, counter_);
+    llvm::CallInst* call = builder.CreateCall(end_of_slice_);
+    call->setCallingConv(llvm::CallingConv::PreserveAll);
+    call->addFnAttr(llvm::Attribute::NoMerge);
+    if (counter != counter_) builder.CreateStore(builder.CreateLoad(builder.getInt64Ty(), counter_), counter);
   }
 
   llvm::Function& function_;
   llvm::Constant* counter_;
-  llvm::FunctionCallee out_of_ticks_;
+  llvm::FunctionCallee end_of_slice_;
   llvm::DominatorTree dominators_;
   llvm::LoopInfo loops_;
   llvm::MapVector<llvm::Loop*, llvm::AllocaInst*> copies_;
@@ -307,12 +311,13 @@ void AddTicks(llvm::Module& module, const TickPlan& plan) {
   auto* counter =
       llvm::cast<llvm::GlobalValue>(module.getOrInsertGlobal("__tine_work_left", llvm::Type::getInt64Ty(context)));
   counter->setDSOLocal(true);
-  const auto attributes =
-      llvm::AttributeList::get(context, llvm::AttributeList::FunctionIndex,
-                               {llvm::Attribute::NoReturn, llvm::Attribute::NoUnwind, llvm::Attribute::Cold});
-  const llvm::FunctionCallee out_of_ticks =
-      module.getOrInsertFunction("__tine_out_of_ticks", attributes, llvm::Type::getVoidTy(context));
-  for (const auto& [function, charges] : plan) Ticker(*function, counter, out_of_ticks).Add(charges);
+  const auto attributes = llvm::AttributeList::get(context, llvm::AttributeList::FunctionIndex,
+                                                   {llvm::Attribute::NoUnwind, llvm::Attribute::Cold});
+  llvm::FunctionCallee end_of_slice =
+      module.getOrInsertFunction("__tine_end_of_slice", attributes, llvm::Type::getVoidTy(context));
+  // So that no loop spills a register for the sake of it.
+  llvm::cast<llvm::Function>(end_of_slice.getCallee())->setCallingConv(llvm::CallingConv::PreserveAll);
+  for (const auto& [function, charges] : plan) Ticker(*function, counter, end_of_slice).Add(charges);
 }
 
 }  // namespace tine

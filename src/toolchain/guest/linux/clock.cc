@@ -16,6 +16,9 @@ namespace {
 using std::chrono::nanoseconds;
 using namespace std::chrono_literals;
 
+// This keeps the clock within 64 bits of nanoseconds.
+constexpr std::chrono::seconds kLongest = std::chrono::years(100);
+
 constinit nanoseconds first_logged{};
 constinit nanoseconds last_logged{};
 constinit nanoseconds slept{};
@@ -32,16 +35,14 @@ nanoseconds ProcessorTime() {
   return now - first_logged;
 }
 
-timeval TimevalOf(nanoseconds time) { return {time / 1s, time % 1s / 1us}; }
-
 long ClockGetTime(clockid_t clock, timespec* result) {
   if (clock > CLOCK_TAI) return -EINVAL;
-  const bool processor = clock < 0 || clock == CLOCK_PROCESS_CPUTIME_ID || clock == CLOCK_THREAD_CPUTIME_ID;
-  const nanoseconds time = processor ? ProcessorTime() : Now();
-  return Fill(result, {time / 1s, time % 1s / 1ns});
+  return Fill(result, TimespecOf(IsProcessorClock(clock) ? ProcessorTime() : Now()));
 }
 
-long ClockGetResolution(clockid_t, timespec* result) { return Fill(result, {0, 1}); }
+long ClockGetResolution(clockid_t clock, timespec* result) {
+  return clock > CLOCK_TAI ? -EINVAL : Fill(result, {0, 1});
+}
 
 long GetTimeOfDay(timeval* result, struct timezone* zone) {
   Fill(zone, {});
@@ -60,26 +61,25 @@ long Times(tms* result) {
   return hundredths;
 }
 
-long GetUsage(int, rusage* result) { return Fill(result, {.ru_utime = TimevalOf(ProcessorTime())}); }
-
-long ClockSleep(clockid_t, int flags, const timespec* time) {
-  if (time->tv_sec < 0 || time->tv_nsec < 0 || nanoseconds(time->tv_nsec) >= 1s) return -EINVAL;
-  Sleep(*time, (flags & TIMER_ABSTIME) != 0);
-  return 0;
+long GetUsage(int whose, rusage* result) {
+  return Fill(result, {.ru_utime = TimevalOf(whose == RUSAGE_CHILDREN ? 0ns : ProcessorTime())});
 }
-
-long NanoSleep(const timespec* time) { return ClockSleep(CLOCK_MONOTONIC, 0, time); }
 
 }  // namespace
 
 nanoseconds Now() { return LoggedTime() + slept; }
 
-void Sleep(const timespec& time, bool absolute) {
-  // These keep the clock within 64 bits of nanoseconds.
-  constexpr std::chrono::seconds kLongest = std::chrono::years(140);
-  const nanoseconds length = std::min(std::chrono::seconds(time.tv_sec), kLongest) + nanoseconds(time.tv_nsec);
-  slept = std::clamp<nanoseconds>(absolute ? length - LoggedTime() : slept + length, slept, kLongest);
+nanoseconds LastLoggedTime() { return last_logged; }
+nanoseconds LastReading(bool is_processors) { return is_processors ? last_logged - first_logged : last_logged + slept; }
+void Sleep(nanoseconds length) { slept = std::min<nanoseconds>(slept + length, kLongest); }
+
+std::optional<nanoseconds> LengthOf(const timespec& time) {
+  if (time.tv_sec < 0 || time.tv_nsec < 0 || nanoseconds(time.tv_nsec) >= 1s) return std::nullopt;
+  return std::min(std::chrono::seconds(time.tv_sec), kLongest) + nanoseconds(time.tv_nsec);
 }
+
+timespec TimespecOf(nanoseconds time) { return {time / 1s, time % 1s / 1ns}; }
+timeval TimevalOf(nanoseconds time) { return {time / 1s, time % 1s / 1us}; }
 
 Answer AnswerClockCall(const SystemCall& call) {
   switch (call.number) {
@@ -95,10 +95,9 @@ Answer AnswerClockCall(const SystemCall& call) {
       return call(Times);
     case SYS_getrusage:
       return call(GetUsage);
-    case SYS_clock_nanosleep:
-      return call(ClockSleep);
-    case SYS_nanosleep:
-      return call(NanoSleep);
+    case SYS_clock_settime:
+    case SYS_settimeofday:
+      return -EPERM;
     default:
       return std::nullopt;
   }

@@ -6,6 +6,7 @@
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/linux/descriptors.h"
+#include "toolchain/guest/linux/protections.h"
 #include "toolchain/guest/task.h"
 
 namespace tine::guest {
@@ -23,6 +24,7 @@ char* BytesAt(const Mapping& mapping, std::uint64_t offset) {
 void ForEachChange(const Mapping& mapping, auto visit) {
   const abi::Buffer name = ArrayOf(StoredNameOf(mapping.file.path));
   const Range offsets = Common(mapping.part_of_file(), {0, mapping.file.Size()});
+  const Unprotected unprotected(mapping.pages);
   PrivateVector<char> stored(abi::kBlockBytes);
   for (std::uint64_t offset = offsets.begin; offset < offsets.end; offset += stored.size()) {
     const std::span piece(BytesAt(mapping, offset), std::min(stored.size(), offsets.end - offset));
@@ -138,6 +140,7 @@ void OverlaySharedMappings(std::string_view name, std::uint64_t offset, std::spa
   for (const auto& [begin, mapping] : *mappings) {
     if (!mapping.writes_file() || StoredNameOf(mapping.file.path) != name) continue;
     const Range offsets = Common(mapping.part_of_file(), {offset, offset + bytes.size()});
+    const Unprotected unprotected(mapping.pages);
     if (!offsets.empty()) std::memmove(&bytes[offsets.begin - offset], BytesAt(mapping, offsets.begin), offsets.size());
   }
 }

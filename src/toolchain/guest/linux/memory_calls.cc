@@ -1,4 +1,4 @@
-// Mappings are heap objects. Protections are not enforced, except that nothing can become executable.
+// Mappings are heap objects. Nothing can become executable.
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
@@ -9,9 +9,11 @@
 #include <cstring>
 
 #include "toolchain/guest/exit.h"
+#include "toolchain/guest/image.h"
 #include "toolchain/guest/linux/descriptors.h"
 #include "toolchain/guest/linux/identity.h"
 #include "toolchain/guest/linux/mappings.h"
+#include "toolchain/guest/linux/protections.h"
 #include "toolchain/guest/linux/system_call.h"
 #include "toolchain/guest/malloc.h"
 #include "toolchain/guest/task.h"
@@ -32,8 +34,20 @@ Range PagesAt(Address first, std::size_t size_bytes) {
   return {first, first + RoundUp(size_bytes, kPageBytes)};
 }
 
+abi::Access AccessOf(int protection) {
+  return (protection & PROT_WRITE) != 0  ? abi::Access::kAll
+         : (protection & PROT_READ) != 0 ? abi::Access::kRead
+                                         : abi::Access::kNone;
+}
+
+// The node is not asked to open what is open.
+void Open(Range pages) {
+  if (!ProtectionsIn(pages).empty()) SetProtection({pages, abi::Access::kAll});
+}
+
 long SetBreak(Address wanted) {
   if (!kBreakArea.Contains(wanted)) return static_cast<long>(program_break);
+  Open({RoundUp(wanted, kPageBytes), RoundUp(program_break, kPageBytes)});
   Zero({RoundUp(wanted, kPageBytes), RoundUp(program_break, kPageBytes)});  // For whoever takes them again.
   NoteFreed({wanted, program_break});
   program_break = wanted;
@@ -46,11 +60,26 @@ long MapZeros(std::size_t size_bytes) {
   return pages == 0 ? -ENOMEM : static_cast<long>(pages);
 }
 
-long Map(Address, std::size_t size_bytes, int protection, int flags, int descriptor, std::uint64_t offset) {
-  if (size_bytes == 0 || offset % kPageBytes != 0 || (flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) != 0) return -EINVAL;
-  if ((flags & (MAP_SHARED | MAP_PRIVATE)) == 0) return -EINVAL;
-  if ((flags & MAP_32BIT) != 0) return -ENOMEM;
-  if ((protection & PROT_EXEC) != 0) return -EPERM;
+// MAP_FIXED, as a program commits part of what it has reserved.
+long Replace(Range pages) {
+  if (pages.empty()) return -EINVAL;
+  if (!kProgramHeap.Contains(pages.begin) || !kProgramHeap.Contains(pages.end)) {
+    Refuse("mmap with MAP_FIXED at an address that mmap did not give", "leave the address to mmap");
+  }
+  ForgetMappings(pages);
+  Open(pages);
+  Zero(pages);
+  NoteFreed(pages);
+  return static_cast<long>(pages.begin);
+}
+
+long Map(Address wanted, std::size_t size_bytes, int protection, int flags, int descriptor, std::uint64_t offset) {
+  if (size_bytes == 0 || offset % kPageBytes != 0 || (flags & (MAP_SHARED | MAP_PRIVATE)) == 0) return -EINVAL;
+  if ((flags & MAP_FIXED_NOREPLACE) != 0) return Decline("mmap with MAP_FIXED_NOREPLACE", EEXIST);
+  if ((flags & MAP_32BIT) != 0) return Decline("mmap with MAP_32BIT", ENOMEM);
+  if ((protection & PROT_EXEC) != 0) return Decline("mmap with PROT_EXEC", EPERM);
+  const bool is_fixed = (flags & MAP_FIXED) != 0;
+  const abi::Access access = AccessOf(protection);
 
   Mapping mapping = {{.offset = offset,
                       .shared = (flags & MAP_SHARED) != 0,
@@ -66,15 +95,18 @@ long Map(Address, std::size_t size_bytes, int protection, int flags, int descrip
     mapping.may_write = !mapping.shared || (open->flags() & O_ACCMODE) == O_RDWR;
     if ((open->flags() & O_ACCMODE) == O_WRONLY || (mapping.writable && !mapping.may_write)) return -EACCES;
     if (!mapping.file.is_regular() && mapping.file.kind != FileKind::kZero) return -ENODEV;
-    if (mapping.file.kind == FileKind::kInput && !mapping.writable && offset < mapping.file.input.size()) {
+    if (mapping.file.kind == FileKind::kInput && access == abi::Access::kRead && !is_fixed &&
+        offset < mapping.file.input.size()) {
       return static_cast<long>(mapping.file.input.begin + offset);
     }
   }
-  const long first = MapZeros(size_bytes);
-  if (first < 0 || (mapping.file.kind == FileKind::kZero && !mapping.shared)) return first;
+  const long first = is_fixed ? Replace(PagesAt(wanted, size_bytes)) : MapZeros(size_bytes);
+  if (first < 0) return first;
   mapping.pages = PagesAt(first, size_bytes);
+  mapping.is_whole_object = !is_fixed;
   ReadPages(mapping, mapping.pages);
-  SetMapping(mapping);
+  if (mapping.file.kind != FileKind::kZero || mapping.shared) SetMapping(mapping);
+  if (access != abi::Access::kAll) SetProtection({mapping.pages, access});
   return first;
 }
 
@@ -93,7 +125,8 @@ long Unmap(Address first, std::size_t size_bytes) {
 long Remap(Address first, std::size_t old_bytes, std::size_t new_bytes, int flags) {
   const Range old_pages = PagesAt(first, old_bytes);
   const Range new_pages = PagesAt(first, new_bytes);
-  if (old_pages.empty() || new_pages.empty() || (flags & ~MREMAP_MAYMOVE) != 0) return -EINVAL;
+  if ((flags & ~MREMAP_MAYMOVE) != 0) return Decline("mremap with MREMAP_FIXED or MREMAP_DONTUNMAP", EINVAL);
+  if (old_pages.empty() || new_pages.empty()) return -EINVAL;
   if (abi::kInputs.Contains(first)) return static_cast<long>(first);  // The rest of the input is there already.
 
   const PrivateVector<Mapping> known = MappingsIn(old_pages);
@@ -110,8 +143,11 @@ long Remap(Address first, std::size_t old_bytes, std::size_t new_bytes, int flag
   }
   if (flags != MREMAP_MAYMOVE) return -ENOMEM;
 
+  const PrivateVector<Protection> protections = ProtectionsIn(old_pages);
+  if (!protections.empty() && protections[0].pages != old_pages) return -EFAULT;
   const long moved = MapZeros(new_bytes);
   if (moved < 0) return moved;
+  Open(old_pages);
   std::memcpy(reinterpret_cast<void*>(moved), reinterpret_cast<void*>(first), old_pages.size());
   mapping.offset += first - mapping.pages.begin;
   mapping.pages = PagesAt(moved, new_bytes);
@@ -124,15 +160,21 @@ long Remap(Address first, std::size_t old_bytes, std::size_t new_bytes, int flag
   Unmap(first, old_bytes);
   mapping.shared = shared;
   if (shared) SetMapping(mapping);
+  if (!protections.empty()) SetProtection({mapping.pages, protections[0].access});
   return moved;
 }
 
 long Protect(Address first, std::size_t size_bytes, int protection) {
   if (first % kPageBytes != 0) return -EINVAL;
-  if ((protection & PROT_EXEC) != 0) return -EPERM;
-  if ((protection & PROT_WRITE) == 0) return 0;
-  if (abi::kInputs.Contains(first)) return -EACCES;
-  for (Mapping& mapping : MappingsIn(PagesAt(first, size_bytes))) {
+  if ((protection & PROT_EXEC) != 0) return Decline("mprotect with PROT_EXEC", EPERM);
+  if (size_bytes == 0) return 0;
+  const Range pages = PagesAt(first, size_bytes);
+  const abi::Access access = AccessOf(protection);
+  if (abi::kInputs.Contains(first) || (abi::kImage.Contains(first) && first < LibraryData().begin)) {
+    if (access == abi::Access::kRead) return 0;
+    return Decline("mprotect of an input's read-only mapping, or of the program's code or constants,", EACCES);
+  }
+  for (Mapping& mapping : MappingsIn(access == abi::Access::kAll ? pages : Range{})) {
     if (!mapping.may_write) return -EACCES;
     if (mapping.writable || !mapping.is_shared_file()) continue;
     if (mapping.depth < task.depth) {
@@ -142,7 +184,7 @@ long Protect(Address first, std::size_t size_bytes, int protection) {
     mapping.writable = true;
     SetMapping(mapping);
   }
-  return 0;
+  return SetProtection({pages, access}) ? 0 : -ENOMEM;
 }
 
 // Private pages go back to what they were when they were mapped.
@@ -151,6 +193,7 @@ void DropPages(Range pages) {
   if (abi::kImage.Contains(pages.begin)) {
     FailTask("madvise(MADV_DONTNEED) is not supported on the program's code or variables: use memory from mmap");
   }
+  const Unprotected unprotected(pages);
   const auto drop = [](Range bytes) { Zero(bytes), NoteFreed(bytes); };
   Address done = pages.begin;
   for (const Mapping& mapping : MappingsIn(pages)) {
@@ -162,10 +205,19 @@ void DropPages(Range pages) {
 }
 
 long Advise(Address first, std::size_t size_bytes, int advice) {
-  if (first % kPageBytes != 0 || advice == MADV_REMOVE) return -EINVAL;
+  constexpr int kLastAdvice = 25;  // Of the Linux that uname names. All but two change only speed, or fork(2).
+  if (first % kPageBytes != 0 || advice < 0 || advice > kLastAdvice) return -EINVAL;
+  if (advice == MADV_REMOVE) return Decline("madvise(MADV_REMOVE)", EINVAL);
   const Range pages = PagesAt(first, size_bytes);
   if (!pages.empty() && (advice == MADV_DONTNEED || advice == MADV_DONTNEED_LOCKED)) DropPages(pages);
   return 0;
+}
+
+long CreateMemoryFile(const char*, unsigned flags) {
+  if ((flags & MFD_HUGETLB) != 0) return Decline("memfd_create with MFD_HUGETLB", EINVAL);
+  const File file = {FileKind::kStored, NewUnlinkedPath()};
+  ResizeFile(StoredNameOf(file.path), 0);
+  return AddDescriptor({file, O_RDWR | ((flags & MFD_CLOEXEC) != 0 ? O_CLOEXEC : 0)});
 }
 
 }  // namespace
@@ -184,8 +236,13 @@ Answer AnswerMemoryCall(const SystemCall& call) {
       return call(Protect);
     case SYS_madvise:
       return call(Advise);
-    case SYS_msync:
+    case SYS_memfd_create:
+      return call(CreateMemoryFile);
+    case SYS_msync:  // A file always shows its shared mappings.
     case SYS_mlock:
+    case SYS_mlock2:
+    case SYS_mlockall:
+    case SYS_munlockall:
     case SYS_munlock:
       return 0;
     default:

@@ -1,28 +1,26 @@
 // One fixed process, with one thread, on one processor.
 #include <asm/prctl.h>
-#include <linux/futex.h>
 #include <sched.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/sysinfo.h>
 #include <sys/utsname.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cstring>
 
 #include "toolchain/guest/exit.h"
-#include "toolchain/guest/linux/clock.h"
 #include "toolchain/guest/linux/identity.h"
 #include "toolchain/guest/linux/open_file.h"
+#include "toolchain/guest/linux/protections.h"
 #include "toolchain/guest/linux/system_call.h"
+#include "toolchain/guest/linux/timers.h"
 #include "toolchain/guest/numbers.h"
 
 namespace tine::guest {
 namespace {
-
-[[noreturn]] void Refuse(const char* calls, const char* remedy) {
-  FailTask(PrivateString(calls) + " is not supported: " + remedy, SIGSYS);
-}
 
 constexpr char kNoProcesses[] = "a task cannot start a process; use tine::fork";
 constexpr char kNoSockets[] = "a task has no network; use --input or --live";
@@ -36,68 +34,67 @@ long Clone(std::uint64_t flags) {
 
 long Clone3(const std::uint64_t* flags) { return Clone(*flags); }
 
-long Signal(int signal) {
-  if (signal == 0) return 0;
-  if (signal < 0 || signal >= NSIG) return -EINVAL;
-  if (signal == SIGABRT) FailTask("abort was called");
-  const char* name = sigabbrev_np(signal);
-  FailTask("raised signal " + (name == nullptr ? NumberText(signal) : PrivateString("SIG") + name), signal);
-}
-
-long Kill(pid_t process, int signal) { return process == kProcessId || process == 0 ? Signal(signal) : -ESRCH; }
-long KillThread(pid_t, pid_t thread, int signal) { return Kill(thread, signal); }
-
-// No signal is ever delivered, so handlers and masks are only remembered.
-using SignalAction = std::array<std::uint64_t, 4>;
-constinit Lazy<PrivateMap<int, SignalAction>> signal_actions;
-constinit std::uint64_t signal_mask = 0;
-
-long SetSignalAction(int signal, const SignalAction* wanted, SignalAction* old) {
-  if (signal <= 0 || signal >= NSIG || (wanted != nullptr && (signal == SIGKILL || signal == SIGSTOP))) return -EINVAL;
-  SignalAction& action = (*signal_actions)[signal];
-  return Fill(old, std::exchange(action, wanted != nullptr ? *wanted : SignalAction(action)));
-}
-
-long SetSignalMask(int how, const std::uint64_t* signals, std::uint64_t* old) {
-  const std::uint64_t former = signal_mask;
-  if (signals != nullptr) {
-    if (how != SIG_BLOCK && how != SIG_UNBLOCK && how != SIG_SETMASK) return -EINVAL;
-    signal_mask = how == SIG_BLOCK ? former | *signals : how == SIG_UNBLOCK ? former & ~*signals : *signals;
-  }
-  return Fill(old, former);
-}
-
-long SetSignalStack(const stack_t* wanted, stack_t* old) {
-  constinit static stack_t stack = {.ss_flags = SS_DISABLE};
-  return Fill(old, std::exchange(stack, wanted != nullptr ? *wanted : stack_t(stack)));
-}
-
-long Futex(const std::uint32_t* word, int operation, std::uint32_t expected, const timespec* timeout) {
-  const int command = operation & FUTEX_CMD_MASK;
-  // The C library asks for a lock that inherits priority only once it has found it taken.
-  const bool locks = command == FUTEX_LOCK_PI || command == FUTEX_LOCK_PI2;
-  if (command != FUTEX_WAIT && command != FUTEX_WAIT_BITSET && !locks) return 0;
-  if (!locks && *word != expected) return -EAGAIN;
-  if (timeout == nullptr) FailTask("deadlock: waiting on a lock or condition, with no other thread to end the wait");
-  Sleep(*timeout, command != FUTEX_WAIT);
-  return -ETIMEDOUT;
-}
-
 long SetArchitectureState(int code, abi::Address address) {
-  if (code != ARCH_SET_FS) return -EINVAL;
+  if (code == ARCH_GET_FS) return Fill(reinterpret_cast<void**>(address), __builtin_thread_pointer());
+  if (code != ARCH_SET_FS) return Decline("arch_prctl(" + NumberText(code) + ")", EINVAL);
   CallNode(Call::kSetThreadPointer, address);
   return 0;
 }
 
-long GetLimit(int resource, rlimit* result) {
-  const rlim_t limit = resource == RLIMIT_STACK    ? abi::kStackBytes
-                       : resource == RLIMIT_NOFILE ? kMaxDescriptors
-                                                   : RLIM_INFINITY;
-  return Fill(result, {limit, limit});
+long ControlProcess(int option, char* name) {
+  constinit static char own_name[16] = "program";
+  if (option != PR_SET_NAME && option != PR_GET_NAME) return Decline("prctl(" + NumberText(option) + ")", EINVAL);
+  option == PR_SET_NAME ? std::strncpy(own_name, name, sizeof own_name - 1)
+                        : std::memcpy(name, own_name, sizeof own_name);
+  return 0;
 }
 
-long ChangeLimit(pid_t, int resource, const rlimit* wanted, rlimit* old) {
-  return wanted == nullptr ? GetLimit(resource, old) : -EPERM;
+constinit Lazy<PrivateMap<int, rlimit>> limits;  // Those that have been set.
+
+rlimit LimitOf(int resource) {
+  if (limits.made() && limits->contains(resource)) return limits->at(resource);
+  if (resource == RLIMIT_STACK) return {CallNode(Call::kGrowStack, std::uint64_t{0}), RLIM_INFINITY};
+  return resource == RLIMIT_NOFILE ? rlimit{kMaxDescriptors, kMaxDescriptors} : rlimit{RLIM_INFINITY, RLIM_INFINITY};
+}
+
+long ChangeLimit(pid_t process, int resource, const rlimit* wanted, rlimit* old) {
+  if (process != 0 && process != kProcessId) return -ESRCH;
+  if (resource < 0 || resource >= RLIM_NLIMITS) return -EINVAL;
+  const rlimit former = LimitOf(resource);
+  if (wanted == nullptr) return Fill(old, former);
+  if (wanted->rlim_cur > wanted->rlim_max) return -EINVAL;
+  if (wanted->rlim_max > former.rlim_max) return -EPERM;
+  // No core is ever dumped. Any other limit that was lowered would not be enforced.
+  if (wanted->rlim_cur < former.rlim_cur && resource != RLIMIT_CORE)
+    return Decline("lowering a limit with setrlimit", EPERM);
+  if (resource == RLIMIT_STACK) CallNode(Call::kGrowStack, wanted->rlim_cur);
+  (*limits)[resource] = *wanted;
+  return Fill(old, former);
+}
+
+long GetLimit(int resource, rlimit* result) { return ChangeLimit(0, resource, nullptr, result); }
+long SetLimit(int resource, const rlimit* wanted) { return ChangeLimit(0, resource, wanted, nullptr); }
+
+// The process has its processor to itself, however nice it is.
+constinit int niceness = 0;
+
+long SetNiceness(int, int, int wanted) {
+  if (wanted < niceness) return -EACCES;
+  niceness = std::min(wanted, PRIO_MAX - 1);
+  return 0;
+}
+
+long SetAffinity(pid_t, std::size_t, const std::uint8_t* mask) {
+  if ((*mask & 1) == 0) Warn("sched_setaffinity had no effect: a task has only processor 0");
+  return 0;
+}
+
+long SetScheduler(pid_t, int policy) { return policy == SCHED_OTHER ? 0 : Decline("sched_setscheduler", EPERM); }
+long GetPriority(pid_t, int* result) { return Fill(result, 0); }
+bool IsRealTime(long policy) { return policy == SCHED_FIFO || policy == SCHED_RR; }
+
+long GetIds(uid_t* real, uid_t* effective, uid_t* saved) {
+  return Fill(real, kUserId) + Fill(effective, kUserId) + Fill(saved, kUserId);
 }
 
 long GetAffinity(pid_t, std::size_t size_bytes, std::uint64_t* mask) {
@@ -119,27 +116,17 @@ long GetRandom(char* bytes, std::size_t size_bytes) {
 
 }  // namespace
 
+void InheritProcess() {
+  ForgetTimers();
+  InheritProtections();
+  if (limits.made() && limits->contains(RLIMIT_STACK)) CallNode(Call::kGrowStack, limits->at(RLIMIT_STACK).rlim_cur);
+}
+
 Answer AnswerProcessCall(const SystemCall& call) {
   switch (call.number) {
     case SYS_exit:
     case SYS_exit_group:
       ExitWithStatus(static_cast<int>(call.arguments[0]));
-    case SYS_kill:
-    case SYS_tkill:
-      return call(Kill);
-    case SYS_tgkill:
-      return call(KillThread);
-    case SYS_rt_sigaction:
-      return call(SetSignalAction);
-    case SYS_rt_sigprocmask:
-      return call(SetSignalMask);
-    case SYS_sigaltstack:
-      return call(SetSignalStack);
-    case SYS_pause:
-    case SYS_rt_sigsuspend:
-      Refuse("pause", "no signal will ever come");
-    case SYS_futex:
-      return call(Futex);
 
     case SYS_clone:
       return call(Clone);
@@ -159,6 +146,13 @@ Answer AnswerProcessCall(const SystemCall& call) {
       Refuse("socket", kNoSockets);
     case SYS_socketpair:
       Refuse("socketpair", kNoSockets);
+    case SYS_getsockname:
+    case SYS_getpeername:
+    case SYS_getsockopt:
+      return -ENOTSOCK;
+    case SYS_epoll_create:
+    case SYS_epoll_create1:
+      Refuse("epoll_create", "use poll or select");
     case SYS_wait4:
     case SYS_waitid:
       return -ECHILD;
@@ -166,6 +160,8 @@ Answer AnswerProcessCall(const SystemCall& call) {
     case SYS_getpid:
     case SYS_gettid:
     case SYS_getpgrp:
+    case SYS_getpgid:
+    case SYS_getsid:
     case SYS_set_tid_address:
       return kProcessId;
     case SYS_getppid:
@@ -175,14 +171,41 @@ Answer AnswerProcessCall(const SystemCall& call) {
     case SYS_getgid:
     case SYS_getegid:
       return kUserId;
+    case SYS_getresuid:
+    case SYS_getresgid:
+      return call(GetIds);
+    case SYS_setuid:
+    case SYS_setgid:
+      return call.arguments[0] == kUserId ? 0 : -EPERM;
+    case SYS_setsid:  // It leads its session already.
+    case SYS_setpgid:
+      return -EPERM;
+    case SYS_prctl:
+      return call(ControlProcess);
     case SYS_arch_prctl:
       return call(SetArchitectureState);
     case SYS_getrlimit:
       return call(GetLimit);
+    case SYS_setrlimit:
+      return call(SetLimit);
     case SYS_prlimit64:
       return call(ChangeLimit);
     case SYS_sched_getaffinity:
       return call(GetAffinity);
+    case SYS_sched_setaffinity:
+      return call(SetAffinity);
+    case SYS_getpriority:
+      return PRIO_MAX - niceness;
+    case SYS_setpriority:
+      return call(SetNiceness);
+    case SYS_sched_setscheduler:
+      return call(SetScheduler);
+    case SYS_sched_getparam:
+      return call(GetPriority);
+    case SYS_sched_get_priority_min:
+      return IsRealTime(call.arguments[0]) ? 1 : 0;
+    case SYS_sched_get_priority_max:
+      return IsRealTime(call.arguments[0]) ? 99 : 0;
     case SYS_getcpu:
       return call(GetProcessor);
     case SYS_uname:
@@ -192,10 +215,12 @@ Answer AnswerProcessCall(const SystemCall& call) {
     case SYS_getrandom:
       return call(GetRandom);
     case SYS_sched_yield:
-    case SYS_sched_setaffinity:
+    case SYS_sched_getscheduler:
+    case SYS_getgroups:
     case SYS_set_robust_list:
-    case SYS_alarm:
       return 0;
+    case SYS_rseq:  // The C library asks as each program starts, so a warning would say nothing.
+      return -ENOSYS;
     default:
       return std::nullopt;
   }

@@ -1,18 +1,76 @@
 #include "toolchain/guest/linux/system_call.h"
 
-#include <cerrno>
+#include <sys/syscall.h>
 
+#include <algorithm>
+#include <cerrno>
+#include <cstring>
+
+#include "toolchain/guest/exit.h"
+#include "toolchain/guest/linux/timers.h"
+#include "toolchain/guest/numbers.h"
 #include "toolchain/guest/ticks.h"
 
 namespace tine::guest {
+namespace {
 
-extern "C" long __tine_answer_syscall(const SystemCall& call) {
-  SpendWork(abi::kWorkPerTick);  // The loop that makes it may be a library's.
-  for (const auto answerer :
-       {AnswerDescriptorCall, AnswerClockCall, AnswerPathCall, AnswerMemoryCall, AnswerProcessCall}) {
+constexpr long kEndOfSlice = INT64_MAX;  // From entry.S, in place of a call's number.
+
+constexpr std::pair<long, const char*> kNames[] = {
+#include "system_call_names.inc"
+};
+
+// Kernels are built or confined without these, so a caller has another way, or does without.
+constexpr long kOptional[] = {SYS_statx,           SYS_copy_file_range,  SYS_sendfile,      SYS_splice,
+                              SYS_close_range,     SYS_openat2,          SYS_preadv2,       SYS_pwritev2,
+                              SYS_sync_file_range, SYS_readahead,        SYS_getxattr,      SYS_lgetxattr,
+                              SYS_fgetxattr,       SYS_listxattr,        SYS_llistxattr,    SYS_flistxattr,
+                              SYS_inotify_init,    SYS_inotify_init1,    SYS_io_setup,      SYS_io_uring_setup,
+                              SYS_perf_event_open, SYS_userfaultfd,      SYS_membarrier,    SYS_mincore,
+                              SYS_mbind,           SYS_get_mempolicy,    SYS_set_mempolicy, SYS_move_pages,
+                              SYS_pkey_alloc,      SYS_personality,      SYS_ptrace,        SYS_capget,
+                              SYS_seccomp,         SYS_process_vm_readv, SYS_sched_getattr, SYS_sched_setattr,
+                              SYS_ioprio_get,      SYS_ioprio_set,       SYS_pidfd_open,    SYS_getdents,
+                              SYS_setxattr,        SYS_lsetxattr,        SYS_fsetxattr,     SYS_sched_setparam,
+                              SYS_adjtimex,        SYS_clock_adjtime,    SYS_chown,         SYS_fchown,
+                              SYS_fchownat,        SYS_fstatfs,          SYS_lchown,        SYS_link,
+                              SYS_linkat,          SYS_preadv,           SYS_pwritev,       SYS_statfs,
+                              SYS_symlink,         SYS_symlinkat,        SYS_sync,          SYS_syncfs,
+                              SYS_utimensat};
+
+long AnswerCall(const SystemCall& call) {
+  for (const auto answerer : {AnswerWaitingCall, AnswerDescriptorCall, AnswerClockCall, AnswerPathCall,
+                              AnswerMemoryCall, AnswerSignalCall, AnswerTimerCall, AnswerProcessCall}) {
     if (const Answer answer = answerer(call)) return *answer;
   }
-  return -ENOSYS;
+  const auto* known = std::ranges::find(kNames, call.number, &std::pair<long, const char*>::first);
+  if (known == std::end(kNames)) return Decline("system call " + NumberText(call.number), ENOSYS);
+  if (std::ranges::count(kOptional, call.number) != 0) return Decline(known->second, ENOSYS);
+  Refuse(PrivateString("the system call ") + known->second, "docs/environment.md lists those that a task has");
+}
+
+}  // namespace
+
+long Decline(std::string_view what, int error) {
+  Warn(PrivateString(what) + " is not supported, and returned " + strerrorname_np(error));
+  return -error;
+}
+
+void Refuse(std::string_view what, std::string_view remedy) {
+  FailTask(PrivateString(what).append(" is not supported: ").append(remedy), SIGSYS);
+}
+
+extern "C" long __tine_answer_syscall(const SystemCall& call) {
+  long result = 0;
+  if (call.number == kEndOfSlice) {
+    SpendWork(-std::exchange(__tine_work_left, 0));
+  } else {
+    SpendWork(abi::kWorkPerTick);  // The loop that makes it may be a library's.
+    result = AnswerCall(call);
+  }
+  CheckTimers();
+  DeliverSignals();
+  return result;
 }
 
 }  // namespace tine::guest

@@ -41,6 +41,17 @@ Answer AnswerPathCall(const SystemCall& call);
 Answer AnswerMemoryCall(const SystemCall& call);
 Answer AnswerClockCall(const SystemCall& call);
 Answer AnswerProcessCall(const SystemCall& call);
+Answer AnswerSignalCall(const SystemCall& call);
+Answer AnswerTimerCall(const SystemCall& call);
+Answer AnswerWaitingCall(const SystemCall& call);
+
+// For what Tine cannot do, if some kernels cannot either, and so callers have another way. Warns, and returns -error.
+long Decline(std::string_view what, int error);
+// For the rest.
+[[noreturn]] void Refuse(std::string_view what, std::string_view remedy);
+
+// As a child starts: it has its parent's protections and stack size, but no timer or pending signal.
+void InheritProcess();
 
 // Fills a result that the caller may have left out. Returns 0.
 template <class T>

@@ -1,0 +1,241 @@
+// The calls that wait. Only stdin takes real time: any other wait moves the clock on to its end, or to a timer's
+// signal.
+#include <fcntl.h>
+#include <linux/futex.h>
+#include <poll.h>
+#include <sys/ioctl.h>
+#include <sys/select.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <cerrno>
+
+#include "toolchain/guest/exit.h"
+#include "toolchain/guest/linux/clock.h"
+#include "toolchain/guest/linux/descriptors.h"
+#include "toolchain/guest/linux/identity.h"
+#include "toolchain/guest/linux/system_call.h"
+#include "toolchain/guest/linux/timers.h"
+#include "toolchain/guest/text.h"
+#include "toolchain/guest/ticks.h"
+
+namespace tine::guest {
+namespace {
+
+using std::chrono::nanoseconds;
+using namespace std::chrono_literals;
+using Timeout = std::optional<nanoseconds>;  // Nothing: for ever.
+
+// See Call::kPollStdin.
+std::uint64_t PollStdin(Timeout patience) {
+  SendText();  // A prompt must be seen before its answer is waited for.
+  return CallNode(Call::kPollStdin, patience.value_or(nanoseconds::max()).count());
+}
+
+bool IsStdin(const OpenFile* open) {
+  return open != nullptr && open->file().kind == FileKind::kStdin && (open->flags() & O_ACCMODE) != O_WRONLY;
+}
+
+struct Awaited {
+  const char* name;
+  bool input = false;
+  SignalSet signals = 0;  // Besides those that interrupt it.
+};
+
+// Returns 1 if stdin is ready, -EINTR if a signal is pending, or 0 at the timeout. Leaves in that what is left of it.
+long Wait(const Awaited& awaited, Timeout& timeout) {
+  const SignalSet signals = awaited.signals | LiveSignals();
+  for (;;) {
+    Timeout step = timeout == 0ns ? std::nullopt : TimeToSignal(signals);
+    if ((PendingSignals() & signals) != 0) return -EINTR;
+    if (timeout == 0ns) return 0;
+    if (timeout) step = std::min(*timeout, step.value_or(*timeout));
+    if (awaited.input) {
+      const nanoseconds start = timeout ? Now() : 0ns;
+      if (PollStdin(step) != 0) {
+        if (timeout) timeout = std::max(*timeout - (Now() - start), 0ns);
+        return 1;
+      }
+    } else if (step) {
+      Sleep(*step);
+    } else {
+      FailTask(PrivateString("deadlock: waiting ") + awaited.name + ", with no other thread or timer to end the wait");
+    }
+    if (timeout) *timeout -= *step;
+    SpendWork(abi::kWorkPerTick);
+  }
+}
+
+// `wait` is given the timeout. `left` is set to what it leaves.
+long WithTimeout(const timespec* time, bool is_absolute, timespec* left, auto wait) {
+  Timeout timeout = time == nullptr ? std::nullopt : LengthOf(*time);
+  if (time != nullptr && !timeout) return -EINVAL;
+  if (timeout && is_absolute) timeout = std::max(*timeout - Now(), 0ns);
+  const long result = wait(timeout);
+  if (timeout && !is_absolute) Fill(left, TimespecOf(*timeout));
+  return result;
+}
+
+long WithMask(const SignalSet* mask, auto wait) {
+  if (mask == nullptr) return wait();
+  const SignalSet former = SetBlockedSignals(*mask);
+  const long result = wait();
+  if (result == -EINTR) DeliverSignals();
+  SetBlockedSignals(former);
+  return result;
+}
+
+long ClockSleep(clockid_t clock, int flags, const timespec* time, timespec* left) {
+  if (time == nullptr) return -EFAULT;
+  if (clock > CLOCK_TAI) return -EINVAL;
+  return WithTimeout(time, (flags & TIMER_ABSTIME) != 0, nullptr, [&](Timeout& timeout) {
+    const long result = Wait({"in a sleep"}, timeout);
+    if (result == -EINTR && (flags & TIMER_ABSTIME) == 0) Fill(left, TimespecOf(*timeout));
+    return result;
+  });
+}
+
+long NanoSleep(const timespec* time, timespec* left) { return ClockSleep(CLOCK_MONOTONIC, 0, time, left); }
+
+long Suspend(const SignalSet* mask) {
+  Timeout never;
+  return WithMask(mask, [&] { return Wait({"in pause or sigsuspend"}, never); });
+}
+
+long AwaitSignal(const SignalSet* signals, siginfo_t* result, const timespec* time) {
+  const long error = WithTimeout(time, false, nullptr,
+                                 [&](Timeout& timeout) { return Wait({"in sigwait", false, *signals}, timeout); });
+  if ((PendingSignals() & *signals) == 0) return error == 0 ? -EAGAIN : error;
+  const siginfo_t info = TakeSignal(*signals);
+  Fill(result, info);
+  return info.si_signo;
+}
+
+long Futex(const std::uint32_t* word, int operation, std::uint32_t expected, const timespec* time) {
+  const int command = operation & FUTEX_CMD_MASK;
+  // The C library asks for a lock that inherits priority only once it has found it taken.
+  const bool locks = command == FUTEX_LOCK_PI || command == FUTEX_LOCK_PI2;
+  if (command == FUTEX_WAKE_OP) FailTask("futex(FUTEX_WAKE_OP) is not supported: a task has one thread", SIGSYS);
+  if (command != FUTEX_WAIT && command != FUTEX_WAIT_BITSET && !locks) return 0;  // Nobody is waiting.
+  if (!locks && *word != expected) return -EAGAIN;
+  const long error = WithTimeout(time, command != FUTEX_WAIT, nullptr,
+                                 [](Timeout& timeout) { return Wait({"on a lock or condition"}, timeout); });
+  return error == 0 ? -ETIMEDOUT : error;
+}
+
+// All but stdin are always ready. That is at its end both readable and hung up, so as to pass for a file or a pipe.
+long PollFiles(std::span<pollfd> files, Timeout& timeout) {
+  constexpr int kIn = POLLIN | POLLRDNORM, kOut = POLLOUT | POLLWRNORM;
+  bool wants_input = false;
+  for (pollfd& file : files) {
+    const OpenFile* open = file.fd < 0 ? nullptr : FileOf(file.fd);
+    int ready = open == nullptr ? 0 : open->file().kind == FileKind::kText ? kOut : kIn | kOut;
+    if (IsStdin(open)) {
+      const std::uint64_t input = (file.events & kIn) != 0 ? PollStdin(0ns) : 0;
+      ready = input == 0 ? 0 : input == 1 ? kIn | POLLHUP : kIn;
+      wants_input |= (file.events & kIn) != 0;
+    }
+    file.revents = static_cast<short>(open == nullptr && file.fd >= 0 ? POLLNVAL : ready & (file.events | POLLHUP));
+  }
+  const long count = std::ranges::count_if(files, [](const pollfd& file) { return file.revents != 0; });
+  if (count != 0) return count;
+  const long result = Wait({"in poll or select", wants_input}, timeout);
+  return result == 1 ? PollFiles(files, timeout) : result;
+}
+
+long PollWithMask(pollfd* files, unsigned count, timespec* time, const SignalSet* mask) {
+  if (count > kMaxDescriptors) return -EINVAL;
+  return WithTimeout(time, false, time, [&](Timeout& timeout) {
+    return WithMask(mask, [&] { return PollFiles({files, count}, timeout); });
+  });
+}
+
+long Poll(pollfd* files, unsigned count, int milliseconds) {
+  timespec time = TimespecOf(milliseconds * 1ms);
+  return PollWithMask(files, count, milliseconds < 0 ? nullptr : &time, nullptr);
+}
+
+long SelectWithMask(int end, fd_set* in, fd_set* out, fd_set* urgent, timespec* time, const SignalSet* const* mask) {
+  if (end < 0) return -EINVAL;
+  const std::pair<fd_set*, short> sets[] = {{in, POLLIN}, {out, POLLOUT}, {urgent, POLLPRI}};
+  PrivateVector<pollfd> files;
+  for (int descriptor = 0; descriptor < std::min(end, FD_SETSIZE); ++descriptor) {
+    short events = 0;
+    for (const auto& [set, event] : sets) events |= set != nullptr && FD_ISSET(descriptor, set) ? event : 0;
+    if (events != 0 && FileOf(descriptor) == nullptr) return -EBADF;
+    if (events != 0) files.push_back({descriptor, events});
+  }
+  long count = PollWithMask(files.data(), files.size(), time, mask == nullptr ? nullptr : *mask);
+  if (count < 0) return count;
+  count = 0;
+  for (const pollfd& file : files) {
+    for (const auto& [set, event] : sets) {
+      count += (file.revents & event) != 0;
+      if ((file.events & ~file.revents & event) != 0) FD_CLR(file.fd, set);
+    }
+  }
+  return count;
+}
+
+long Select(int end, fd_set* in, fd_set* out, fd_set* urgent, timeval* given) {
+  timespec time = given == nullptr ? timespec{} : TimespecOf(*given);
+  const long result = SelectWithMask(end, in, out, urgent, given == nullptr ? nullptr : &time, nullptr);
+  if (result != -EINVAL) Fill(given, TimevalOf(*LengthOf(time)));
+  return result;
+}
+
+// Nothing, once the read can go ahead.
+Answer BeforeReading(int descriptor) {
+  for (Timeout never; IsStdin(FileOf(descriptor));) {
+    if ((FileOf(descriptor)->flags() & O_NONBLOCK) != 0) return PollStdin(0ns) == 0 ? Answer(-EAGAIN) : std::nullopt;
+    const bool may_be_interrupted = TimeToSignal(LiveSignals()) || (PendingSignals() & LiveSignals()) != 0;
+    if (!may_be_interrupted || PollStdin(0ns) != 0 || Wait({"for stdin", true}, never) == 1) break;
+    if (!DeliverSignals()) return -EINTR;
+  }
+  return std::nullopt;
+}
+
+Answer ControlWaiting(int descriptor, unsigned request, int* value) {
+  OpenFile* open = FileOf(descriptor);
+  if (request == FIONREAD && IsStdin(open)) return Fill(value, std::max<int>(PollStdin(0ns), 1) - 1);
+  if (request != FIONBIO || open == nullptr) return std::nullopt;
+  open->SetFlags(*value != 0 ? open->flags() | O_NONBLOCK : open->flags() & ~O_NONBLOCK);
+  return 0;
+}
+
+}  // namespace
+
+Answer AnswerWaitingCall(const SystemCall& call) {
+  const auto [a, b, c, d, e, f] = call.arguments;
+  switch (call.number) {
+    case SYS_read:
+    case SYS_readv:
+      return c == 0 ? std::nullopt : BeforeReading(a);
+    case SYS_ioctl:
+      return ControlWaiting(a, b, SystemCall::As<int*>(c));
+    case SYS_poll:
+      return call(Poll);
+    case SYS_ppoll:
+      return call(PollWithMask);
+    case SYS_select:
+      return call(Select);
+    case SYS_pselect6:
+      return call(SelectWithMask);
+    case SYS_nanosleep:
+      return call(NanoSleep);
+    case SYS_clock_nanosleep:
+      return call(ClockSleep);
+    case SYS_pause:
+      return Suspend(nullptr);
+    case SYS_rt_sigsuspend:
+      return call(Suspend);
+    case SYS_rt_sigtimedwait:
+      return call(AwaitSignal);
+    case SYS_futex:
+      return call(Futex);
+    default:
+      return std::nullopt;
+  }
+}
+
+}  // namespace tine::guest
