@@ -1,5 +1,6 @@
 // The files of a saved run, forged so that their hashes hold: records, logs, trails and export files.
 
+#include "base/format_versions.h"
 #include "choices.h"
 #include "cluster/catalog/log_stream.h"
 #include "compute/trail/reader.h"
@@ -46,7 +47,7 @@ Manifest ForgeRun(Choices& choices, MemoryBlobs& blobs) {
 Bytes ForgeExport(Choices& choices, const Manifest& manifest, BlobSource& blobs) {
   const Bytes encoded = choices.Damage(Encode(manifest));
   Bytes file = ToBytes(AsBytes("tine run"));
-  Append(file, BytesOf(std::array<std::uint64_t, 2>{kExportVersion, encoded.size()}));
+  Append(file, BytesOf(std::array<std::uint64_t, 2>{kExportFormat, encoded.size()}));
   Append(file, HashBytes(encoded).bytes);
   Append(file, encoded);
   for (const FileRef& part : manifest.Files()) Append(file, FileReader(blobs, part).ReadAll().value_or(Bytes()));

@@ -9,4 +9,4 @@ tine_library(base SOURCES affinity.cc allowance.cc check.cc checksum.cc codec.cc
           scratch_folder.cc small_file.cc task_id.cc worker_pool.cc
   LINKS blake3)
 set_source_files_properties(level.cc PROPERTIES COMPILE_DEFINITIONS TINE_VERSION="${PROJECT_VERSION}")
-tine_test(base SOURCES allowance_test.cc checksum_test.cc codec_test.cc task_id_test.cc threads_test.cc worker_pool_test.cc)
+tine_test(base SOURCES allowance_test.cc checksum_test.cc codec_test.cc level_test.cc task_id_test.cc threads_test.cc worker_pool_test.cc)

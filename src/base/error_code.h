@@ -27,6 +27,7 @@ enum class ErrorCode : std::uint16_t {
   kIndexInUse = 11,      // Another process keeps a vault's log from being moved into its index.
   kOlderFormat = 12,     // A vault must be migrated before it is opened.
   kOtherLevel = 13,      // The peer's release, or its cluster, shares no level with ours.
+  kOtherFormat = 14,     // Only another release can read it.
 };
 
 }  // namespace tine

@@ -33,9 +33,14 @@ std::string_view OwnRelease() { return TINE_VERSION; }
 
 LevelRange OwnLevels() { return {kLevels.front().level, kLevels.back().level}; }
 
-std::uint64_t NewestRulesAt(Level level) {
-  const auto* row = std::ranges::find(kLevels, level, &LevelRow::level);
-  return (row == kLevels.end() ? kLevels.back() : *row).newest_rules;
+Result<> CheckRulesAt(Level level, std::uint64_t rules_version) {
+  const auto allows = [&](const LevelRow& row) { return row.level <= level && row.newest_rules >= rules_version; };
+  if (std::ranges::any_of(kLevels, allows)) return {};
+  return Fail(
+      ErrorKind::kBadInput,
+      "the program was built for version {} of Tine's rules, which a node of level {} may lack; build it with the "
+      "earlier release, or submit it again after `tine cluster finish-upgrade`",
+      rules_version, std::to_underlying(level));
 }
 
 }  // namespace tine

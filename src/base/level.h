@@ -6,7 +6,7 @@
 #include <string>
 #include <string_view>
 
-#include "base/fields.h"
+#include "base/error.h"
 
 namespace tine {
 
@@ -32,7 +32,7 @@ struct LevelRange {
 std::string_view OwnRelease();
 // Those at which this build can work.
 LevelRange OwnLevels();
-// The newest rules for programs that every release of that level can run.
-std::uint64_t NewestRulesAt(Level level);
+// kBadInput unless every release of that level can run programs of those rules.
+Result<> CheckRulesAt(Level level, std::uint64_t rules_version);
 
 }  // namespace tine

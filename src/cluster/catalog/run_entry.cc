@@ -2,14 +2,14 @@
 
 #include <set>
 
+#include "base/format_versions.h"
+
 namespace tine {
 namespace {
 
-constexpr std::uint8_t kFormatVersion = 6;
-
 template <class T>
 Result<T> DecodeVersioned(ByteView bytes, std::string_view what) {
-  if (bytes.empty() || bytes[0] != kFormatVersion) {
+  if (bytes.empty() || bytes[0] != kCatalogFormat) {
     return Fail(ErrorKind::kBadInput, "{} has an unknown format; use the version of Tine that wrote it", what);
   }
   return Decode<T>(bytes.subspan(1), what, /*element_bytes=*/4 * bytes.size() + (32 << 20));
@@ -21,7 +21,7 @@ Result<SavedResults> SavedResults::Load(BlobSource& source, const FileRef& file)
   return DecodeVersioned<SavedResults>(TRY(FileReader(source, file).ReadAll()), "a run's record");
 }
 
-Result<FileRef> SavedResults::Save(BlobSink& sink) const { return WriteFile(sink, Encode(kFormatVersion, *this)); }
+Result<FileRef> SavedResults::Save(BlobSink& sink) const { return WriteFile(sink, Encode(kCatalogFormat, *this)); }
 
 Result<Part> Part::OfResults(const FileRef& file, BlobSource& source) {
   Part part{.file = file, .role = PartRole::kResults};
@@ -111,7 +111,7 @@ bool StoredEntry::IsDamaged() const {
   return !checksum.empty() && checksum != HashWithAddedFields("stored entry", entry, revision);
 }
 
-Bytes EncodeEntry(const RunEntry& entry) { return Encode(kFormatVersion, entry); }
+Bytes EncodeEntry(const RunEntry& entry) { return Encode(kCatalogFormat, entry); }
 Result<RunEntry> DecodeEntry(ByteView bytes) { return DecodeVersioned<RunEntry>(bytes, "a run's entry"); }
 
 Result<std::vector<FileRef>> ListFiles(const Part& part, BlobSource& source) {

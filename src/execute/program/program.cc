@@ -55,11 +55,19 @@ Result<abi::Descriptor> ReadDescriptor(const ElfFile& elf) {
   abi::Descriptor descriptor{};
   std::copy_n(bytes.begin(), std::min(bytes.size(), sizeof descriptor), reinterpret_cast<std::uint8_t*>(&descriptor));
   if (descriptor.magic != abi::kDescriptorMagic) return FailAsForeign("it lacks Tine's runtime");
-  if (descriptor.rules_version < abi::kOldestRulesVersion || descriptor.rules_version > abi::kRulesVersion) {
+  if (descriptor.rules_version < abi::kOldestRulesVersion) {
     return Fail(ErrorKind::kAbort,
-                "the program was built for version {} of Tine's rules, and this node has version {}; "
-                "build it again with this version's `tine c++`",
-                descriptor.rules_version, abi::kRulesVersion);
+                "the program was built for version {} of Tine's rules, and this release runs {} to {}; "
+                "build it again with this version's `tine c++`. To replay or debug a saved run of it, `tine export` "
+                "the run, and `tine import` it into a new TINE_HOME with the build of Tine 0.1.0 that made it "
+                "(commit 04c87ab has rules 8)",
+                descriptor.rules_version, abi::kOldestRulesVersion, abi::kRulesVersion);
+  }
+  if (descriptor.rules_version > abi::kRulesVersion) {
+    return Fail(ErrorKind::kAbort,
+                "the program was built for version {} of Tine's rules, and this release runs {} to {}; "
+                "use the later release, or build it again with this version's `tine c++`",
+                descriptor.rules_version, abi::kOldestRulesVersion, abi::kRulesVersion);
   }
   return descriptor;
 }

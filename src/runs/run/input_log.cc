@@ -1,13 +1,9 @@
 #include "runs/run/input_log.h"
 
+#include "base/format_versions.h"
 #include "base/memory/account.h"
 
 namespace tine {
-namespace {
-
-constexpr std::uint8_t kFormatVersion = 1;
-
-}  // namespace
 
 Hash ExtendChain(Hash head, std::span<const LogEntry> entries) {
   for (const LogEntry& entry : entries) head = HashValues("log entry", head, entry);
@@ -41,9 +37,9 @@ Result<> InputLog::Check(const TaskId& task) const {
 
 Result<FileRef> InputLog::Save(BlobSink& sink) const {
   if (chains_.empty()) return FileRef();
-  // Encode(kFormatVersion, *this), an entry at a time: the log may already be as large as the node has room for.
+  // Encode(kInputLogFormat, *this), an entry at a time: the log may already be as large as the node has room for.
   FileWriter file(sink);
-  TRY(file.Append(Encode(kFormatVersion, chains_.size())));
+  TRY(file.Append(Encode(kInputLogFormat, chains_.size())));
   for (const auto& [task, chain] : chains_) {
     TRY(file.Append(Encode(task, chain.entries.size())));
     for (const LogEntry& entry : chain.entries) TRY(file.Append(Encode(entry)));
@@ -81,7 +77,7 @@ Result<InputLog> InputLog::Load(BlobSource& source, const FileRef& file) {
 }
 
 Result<ByteView> InputLog::WithoutVersion(ByteView bytes) {
-  if (bytes[0] != kFormatVersion) {
+  if (bytes[0] != kInputLogFormat) {
     return Fail(ErrorKind::kBadInput, "the input log has format {}; use the version of Tine that wrote it", bytes[0]);
   }
   return bytes.subspan(1);

@@ -8,14 +8,15 @@
 #include <thread>
 
 #include "base/error_code.h"
+#include "base/format_versions.h"
 #include "base/small_file.h"
 #include "runs/vault/checked_pages.h"
+#include "runs/vault/schema.h"
 #include "runs/vault/write_ahead_log.h"
 
 namespace tine {
 namespace {
 
-constexpr std::uint64_t kFormatVersion = 4;
 constexpr char kReserveFile[] = "reserve";
 constexpr off_t kReserveBytes = 1 << 20;
 constexpr std::uint64_t kMostGrowthReserved = 64 << 20;
@@ -26,31 +27,6 @@ constexpr std::chrono::milliseconds kFirstPauseForCheckpoint{2};
 constexpr std::chrono::milliseconds kLongestTryAtCheckpoint{100};
 constexpr std::size_t kScrubBytes = 64 * kIndexPageBytes;
 constexpr std::uint64_t kLockPageOffset = 1 << 30;  // SQLite never writes that page.
-
-// docs/formats/vault.md explains each table.
-constexpr char kSchema[] = R"sql(
-  PRAGMA auto_vacuum = FULL;
-  PRAGMA journal_mode = WAL;
-  BEGIN;
-  CREATE TABLE blobs(hash BLOB PRIMARY KEY, pack INTEGER, position INTEGER, bytes BLOB);
-  CREATE INDEX blobs_by_pack ON blobs(pack, position) WHERE pack IS NOT NULL;
-  CREATE TABLE suspects(hash BLOB PRIMARY KEY, put_ms INTEGER) WITHOUT ROWID;
-  CREATE TABLE files(id INTEGER PRIMARY KEY, root BLOB, size INTEGER, whole INTEGER, used_ms INTEGER,
-                     UNIQUE(root, size));
-  CREATE TABLE contents(file INTEGER REFERENCES files ON DELETE CASCADE, hash BLOB, PRIMARY KEY(file, hash))
-    WITHOUT ROWID;
-  CREATE INDEX contents_by_hash ON contents(hash);
-  CREATE TRIGGER suspect_blob AFTER DELETE ON contents BEGIN INSERT OR IGNORE INTO suspects VALUES(old.hash, 0); END;
-  CREATE TABLE manifests(run INTEGER PRIMARY KEY, summary BLOB, manifest BLOB);
-  CREATE TABLE pins(run INTEGER, file INTEGER REFERENCES files, PRIMARY KEY(run, file)) WITHOUT ROWID;
-  CREATE INDEX pins_by_file ON pins(file);
-  PRAGMA user_version = 4;
-  COMMIT;
-)sql";
-
-Result<std::uint64_t> VersionOf(Database& database) {
-  return std::get<0>(TRY(database.Rows<std::uint64_t>("PRAGMA user_version")).at(0));
-}
 
 // Whether it could. Nobody can write while SQLite waits for readers, so that wait is short.
 Result<bool> TryCheckpoint(Database& database) {
@@ -66,7 +42,7 @@ Result<bool> TryCheckpoint(Database& database) {
 }  // namespace
 
 Result<std::unique_ptr<VaultIndex>> VaultIndex::Open(const std::filesystem::path& file,
-                                                     std::shared_ptr<DiskAlarm> alarm) {
+                                                     std::shared_ptr<DiskAlarm> alarm, Formats formats) {
   // Of several processes that find the folder new, one must make the tables.
   const std::filesystem::path folder = file.parent_path();
   const Fd turn = TRY(Fd::Open(folder, O_RDONLY | O_DIRECTORY));
@@ -79,13 +55,13 @@ Result<std::unique_ptr<VaultIndex>> VaultIndex::Open(const std::filesystem::path
   const Sharing sharing = alarm->is_watched() ? Sharing::kOneProcess : Sharing::kManyProcesses;
   const MutexLock writing(index.writer_mutex_);
   index.writer_ = TRY(Database::Open(file, alarm, sharing));
-  const std::uint64_t version = TRY(VersionOf(index.writer_));
-  if (version == 0) {
-    TRY(index.writer_.RunScript(kSchema));
-  } else if (version != kFormatVersion) {
+  const std::uint64_t format = TRY(FormatOf(index.writer_));
+  if (format == 0) {
+    TRY(CreateTables(index.writer_));
+  } else if (const Result<> usable = CheckFormat(format, folder);
+             !usable && (formats == Formats::kPresent || !IsKnownFormat(format))) {
     index.writer_.Abandon();
-    return Fail(ErrorKind::kBadInput, "{} has format {}; use the version of Tine that wrote it", folder.native(),
-                version);
+    return std::unexpected(usable.error());
   }
   TRY(index.writer_.RunScript("PRAGMA foreign_keys = ON"));
   const MutexLock reading(index.reader_mutex_);
@@ -93,6 +69,11 @@ Result<std::unique_ptr<VaultIndex>> VaultIndex::Open(const std::filesystem::path
   if (alarm->is_watched()) TRY(index.StartWatching());
   index.Reserve();
   return opened;
+}
+
+Result<> VaultIndex::Migrate(const std::filesystem::path& file) {
+  const auto index = TRY(Open(file, std::make_shared<DiskAlarm>(/*is_watched=*/false), Formats::kAllKnown));
+  return index->Write(Durability::kSynced, MigrateTables);
 }
 
 Result<> VaultIndex::StartWatching() {
@@ -184,8 +165,8 @@ bool VaultIndex::IsDamaged(const std::filesystem::path& file) {
   const auto alarm = std::make_shared<DiskAlarm>(/*is_watched=*/true);
   Result<Database> database = Database::Open(file, alarm);
   if (!database) return !alarm->Check();
-  const std::uint64_t version = VersionOf(*database).value_or(kFormatVersion);
-  const bool is_foreign = version != 0 && version != kFormatVersion;
+  const std::uint64_t format = FormatOf(*database).value_or(kVaultFormat);
+  const bool is_foreign = format != 0 && !IsKnownFormat(format);
   // Not quick_check, which passes a table that disagrees with its index. No row of that kind can ever be deleted.
   const bool is_sound =
       is_foreign || database->Any("SELECT 1 FROM pragma_integrity_check WHERE integrity_check = 'ok'").value_or(true);

@@ -22,7 +22,11 @@ class VaultIndex {
   static constexpr const char* kFileName = "index.db";
 
   // Makes the tables if they are not there.
-  static Result<std::unique_ptr<VaultIndex>> Open(const std::filesystem::path& file, std::shared_ptr<DiskAlarm> alarm);
+  enum class Formats : bool { kPresent, kAllKnown };
+  static Result<std::unique_ptr<VaultIndex>> Open(const std::filesystem::path& file, std::shared_ptr<DiskAlarm> alarm,
+                                                  Formats formats = Formats::kPresent);
+  // See Vault::Migrate.
+  static Result<> Migrate(const std::filesystem::path& file);
   // Reads all of it. One wrong byte counts, although it could be corrected.
   static bool IsDamaged(const std::filesystem::path& file);
   // Only for reading, whatever state it is in. Null if it cannot even be opened. It raises `alarm`.

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/error_code.h"
 #include "base/worker_pool.h"
 #include "runs/run/run_id.h"
 #include "runs/vault/doubted_packs.h"
@@ -79,12 +80,19 @@ Result<std::unique_ptr<Vault>> Vault::OpenWatched(const std::filesystem::path& f
   std::unique_ptr<Vault> vault(new Vault(folder));
   const auto open = [&]() -> Result<> {
     salvaged += TRY(SalvageIfDamaged(folder));
+    Result<> opened = vault->OpenFiles(/*is_watched=*/true);
+    if (opened || opened.error().code != ErrorCode::kOlderFormat) return opened;
+    TRY(Migrate(folder));
     return vault->OpenFiles(/*is_watched=*/true);
   };
   salvaged.clear();
   // What the disk has just refused either passes, or calls for a salvage.
   if (!open()) TRY(open());
   return vault;
+}
+
+Result<> Vault::Migrate(const std::filesystem::path& folder) {
+  return VaultIndex::Migrate(folder / VaultIndex::kFileName);
 }
 
 bool Vault::IsDamaged(const std::filesystem::path& folder) { return NeedsSalvage(folder); }

@@ -39,6 +39,9 @@ class Vault : public BlobSource, public BlobSink {
   static bool CanSalvageMore(const std::filesystem::path& folder);
   // Nobody may have it open. Returns a line about what was saved, or nothing if there was no need.
   static Result<std::string> SalvageIfDamaged(const std::filesystem::path& folder);
+  // For one that Open refuses with kOlderFormat; OpenWatched does this itself. Nobody may have it open. Afterwards the
+  // release that wrote it refuses it.
+  static Result<> Migrate(const std::filesystem::path& folder);
   ~Vault() override;
 
   // An error says why it has failed. It never waits.

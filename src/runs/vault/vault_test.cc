@@ -79,6 +79,17 @@ TEST_F(VaultTest, OneOfAnotherVersionIsRefusedAndNotTakenForDamaged) {
   EXPECT_TRUE(Vault::Open(folder_).error().message.contains("has format 1"));
 }
 
+TEST_F(VaultTest, OneOfALaterReleaseIsNeitherOpenedNorMigrated) {
+  ASSERT_TRUE(SaveRun(*Open(), 1, RandomBytes(100, 1)));
+  ASSERT_TRUE(Database::Open(folder_ / "index.db")->RunScript("PRAGMA user_version = 99"));
+  const auto written = fs::last_write_time(folder_ / "index.db");
+  std::string salvaged;
+  EXPECT_TRUE(Vault::OpenWatched(folder_, salvaged).error().message.contains("use the later release"));
+  EXPECT_FALSE(Vault::Migrate(folder_));
+  EXPECT_EQ(salvaged, "");
+  EXPECT_EQ(fs::last_write_time(folder_ / "index.db"), written);
+}
+
 TEST_F(VaultTest, IsDamagedIfATableAndItsIndexDisagree) {
   const Bytes program = RandomBytes(100, 1);
   ASSERT_TRUE(SaveRun(*Open(), 1, program));

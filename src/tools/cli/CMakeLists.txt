@@ -42,4 +42,3 @@ target_link_libraries(tine PRIVATE
 )
 set_source_files_properties(old_processor.cc PROPERTIES COMPILE_OPTIONS "-march=x86-64;-fno-sanitize=all")
 set_target_properties(tine PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
-set_source_files_properties(command_line.cc PROPERTIES COMPILE_DEFINITIONS TINE_VERSION="${PROJECT_VERSION}")

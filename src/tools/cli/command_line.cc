@@ -2,6 +2,8 @@
 
 #include <iostream>
 #include "abi/descriptor.h"
+#include "base/format_versions.h"
+#include "base/level.h"
 #include "cluster/config/local_cluster.h"
 
 namespace tine {
@@ -28,14 +30,23 @@ void ReadNumbersAsDecimal(CLI::App& app) {
   for (CLI::App* command : app.get_subcommands({})) ReadNumbersAsDecimal(*command);
 }
 
+std::string VersionText() {
+  return fmt::format(
+      "tine {}, for programs of rules version {}\n"
+      "rules: it runs {} to {}\n"
+      "protocol: {}\n"
+      "formats: vault {} (it opens {} and later), export {} (it reads {} and later), catalog {}, input log {}",
+      OwnRelease(), abi::kRulesVersion, abi::kOldestRulesVersion, abi::kRulesVersion, OwnLevels().ToString(),
+      kVaultFormat, kOldestVaultFormat, kExportFormat, kOldestExportFormat, kCatalogFormat, kInputLogFormat);
+}
+
 }  // namespace
 
 CommandLine::CommandLine()
     : root_("Runs parallel C++ programs, with the same result whatever the timing, the nodes or their failures.",
             "tine") {
   root_.require_subcommand(0, 1);
-  root_.set_version_flag("--version",
-                         fmt::format("tine {}, for programs of rules version {}", TINE_VERSION, abi::kRulesVersion));
+  root_.set_version_flag("--version", VersionText());
 }
 
 CLI::App& CommandLine::Add(CLI::App& parent, const std::string& name, const std::string& description, Action action) {

@@ -6,6 +6,7 @@
 
 #include <thread>
 
+#include "base/error_code.h"
 #include "base/small_file.h"
 
 namespace tine {
@@ -21,27 +22,35 @@ std::filesystem::path PathFromEnvironment(const char* name) {
   return value == nullptr ? "" : value;
 }
 
-// With a shared lock on `in_use`. A vault that cannot be opened is salvaged, if nobody else is using it.
+// Mends a vault that cannot be opened, unless somebody else is using it. Returns whether it was alone.
+Result<bool> MendIfAlone(const std::filesystem::path& folder, const Fd& in_use, bool migrates) {
+  flock(in_use.get(), LOCK_UN);
+  if (flock(in_use.get(), LOCK_EX | LOCK_NB) != 0) return false;
+  const std::string report = TRY(Vault::SalvageIfDamaged(folder));
+  if (!report.empty()) fmt::print(stderr, "tine: {} was damaged; {}\n", folder.native(), report);
+  if (!migrates) return true;
+  // A process of 04c87ab locks only this, and would go on as if the format had not changed.
+  const Fd whole = TRY(Fd::Open(folder.parent_path(), O_RDONLY | O_DIRECTORY));
+  if (flock(whole.get(), LOCK_EX | LOCK_NB) != 0) return false;
+  TRY(Vault::Migrate(folder));
+  return true;
+}
+
+// With a shared lock on `in_use`.
 Result<std::unique_ptr<Vault>> OpenVault(const std::filesystem::path& folder, const Fd& in_use) {
-  const auto salvage_if_alone = [&]() -> Result<bool> {
-    flock(in_use.get(), LOCK_UN);
-    if (flock(in_use.get(), LOCK_EX | LOCK_NB) != 0) return false;
-    const std::string report = TRY(Vault::SalvageIfDamaged(folder));
-    if (!report.empty()) fmt::print(stderr, "tine: {} was damaged; {}\n", folder.native(), report);
-    return true;
-  };
   // If this fails, all that is not unread can still be had.
-  if (Vault::CanSalvageMore(folder)) std::ignore = salvage_if_alone();
+  if (Vault::CanSalvageMore(folder)) std::ignore = MendIfAlone(folder, in_use, /*migrates=*/false);
   bool was_alone = false;
   for (int tries = 0;; ++tries) {
     if (flock(in_use.get(), LOCK_SH) != 0) return FailWithErrno("cannot lock " + folder.parent_path().native());
     Result<std::unique_ptr<Vault>> vault = Vault::Open(folder);
-    if (vault || was_alone || !Vault::IsDamaged(folder)) return vault;
+    const bool is_older = !vault && vault.error().code == ErrorCode::kOlderFormat;
+    if (vault || was_alone || (!is_older && !Vault::IsDamaged(folder))) return vault;
     if (tries == kTriesToBeAlone) {
-      return Fail(ErrorKind::kUnavailable, "{}; it will be salvaged once no other command or run is using it",
-                  vault.error().message);
+      return Fail(ErrorKind::kUnavailable, "{}; it will be {} once no other command or run is using it",
+                  vault.error().message, is_older ? "migrated" : "salvaged");
     }
-    was_alone = TRY(salvage_if_alone());
+    was_alone = TRY(MendIfAlone(folder, in_use, is_older));
     if (!was_alone) std::this_thread::sleep_for(kPauseBetweenTries);
   }
 }

@@ -5,6 +5,9 @@
 
 #include <map>
 
+#include "base/error_code.h"
+#include "base/format_versions.h"
+#include "base/level.h"
 #include "base/quoted.h"
 #include "base/relative_name.h"
 #include "runs/run/run_id.h"
@@ -19,7 +22,7 @@ constexpr std::uint64_t kMostManifestBytes = 256 << 20;
 // Little-endian, like every processor that Tine runs on.
 struct Header {
   std::array<char, kMagic.size()> magic{};
-  std::uint64_t version = kExportVersion;
+  std::uint64_t version = 0;
   std::uint64_t manifest_bytes = 0;
   Hash manifest_hash;
 };
@@ -102,7 +105,10 @@ Result<> WriteExport(SavedRun& saved, ExportedTrail trail, std::ostream& out) {
     manifest.trail = {};
   }
   const Bytes encoded = Encode(manifest);
-  Header header{.manifest_bytes = encoded.size(), .manifest_hash = HashBytes(encoded)};
+  // The oldest that will do, so that a run can be taken back to the release that made it.
+  Header header{.version = encoded == EncodeFixed(manifest) ? kOldestExportFormat : kExportFormat,
+                .manifest_bytes = encoded.size(),
+                .manifest_hash = HashBytes(encoded)};
   std::ranges::copy(kMagic, header.magic.begin());
   out << AsText(BytesOf(header)) << AsText(encoded);
   for (const FileRef& file : manifest.Files()) {
@@ -121,8 +127,8 @@ Result<ExportFile> ExportFile::Open(const std::filesystem::path& path) {
   ExportFile file;
   file.fd_ = *std::move(fd);
   if (const Result<> checked = file.Check(); !checked) {
-    return Fail(ErrorKind::kBadInput, "cannot import {}: {}; make it again with `tine export`", path.native(),
-                checked.error().message);
+    return Fail(ErrorKind::kBadInput, "cannot import {}: {}{}", path.native(), checked.error().message,
+                checked.error().code == ErrorCode::kOtherFormat ? "" : "; make it again with `tine export`");
   }
   return file;
 }
@@ -152,9 +158,11 @@ Result<> ExportFile::ReadManifest() {
   if (!kMagic.starts_with(AsText(start))) return Fail(ErrorKind::kBadInput, "it is not an exported run");
   Header header;
   std::memcpy(&header, TRY(Take(sizeof header)).data(), sizeof header);
-  if (header.version != kExportVersion) {
-    return Fail(ErrorKind::kBadInput, "its format is version {}, and this Tine reads {}", header.version,
-                kExportVersion);
+  if (header.version < kOldestExportFormat || header.version > kExportFormat) {
+    return Fail(ErrorKind::kBadInput, ErrorCode::kOtherFormat,
+                "its format is version {}, and Tine {} reads {} to {}; unless it is damaged, use {} release",
+                header.version, OwnRelease(), kOldestExportFormat, kExportFormat,
+                header.version > kExportFormat ? "a later" : "an earlier");
   }
   const Bytes encoded = header.manifest_bytes <= kMostManifestBytes ? TRY(Take(header.manifest_bytes)) : Bytes();
   if (HashBytes(encoded) != header.manifest_hash) {

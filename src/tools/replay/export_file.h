@@ -11,8 +11,6 @@
 
 namespace tine {
 
-inline constexpr std::uint64_t kExportVersion = 3;
-
 // A trail has one copy, whose node may fail at any moment. Once the export has begun that is an error, unless the trail
 // was first copied to a temporary file.
 enum class ExportedTrail : std::uint8_t { kNone, kStreamed, kCopiedFirst };
