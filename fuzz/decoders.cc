@@ -32,7 +32,21 @@ void RoundTrip(ByteView bytes) {
   if (!Decoder(bytes).Get(value)) return;
   const Bytes encoded = Encode(value);
   CHECK(Encode(Decode<T>(encoded, "value").value()) == encoded);
+  // Whatever was added, the rest reads as it does to a release that knows of none.
+  const Bytes fixed = EncodeFixed(value);
+  if (const Result<T> bare = Decode<T>(fixed, "value")) CHECK(Encode(*bare) == fixed);
 }
+
+// Raw bytes seldom make a whole record, so this puts any added fields in front of one that is sound.
+template <class T>
+void AddFields(ByteView section) {
+  const Bytes bytes = Encode(kAddedFieldsMark, section, T{});
+  RoundTrip<T>(bytes);
+  CHECK(Decoder(bytes).SkipAddedFields().size() <= bytes.size());
+  if (const Result<T> value = Decode<T>(bytes, "value")) CHECK(EncodeFixed(*value) == Encode(T{}));
+}
+
+void ReadHello(ByteView body) { std::ignore = CheckHello({FrameKind::kHello, Channel{}, ToBytes(body)}, "a"); }
 
 constexpr std::array kReaders = {
     ReadFrames,
@@ -46,6 +60,13 @@ constexpr std::array kReaders = {
     RoundTrip<InputLog>,
     RoundTrip<TaskEvent>,
     RoundTrip<Recipe>,
+    RoundTrip<StoredEntry>,
+    RoundTrip<ClusterConfig>,
+    AddFields<RunEntry>,
+    AddFields<Manifest>,
+    AddFields<TaskResult>,
+    AddFields<NodeStatus>,
+    ReadHello,
 };
 
 }  // namespace

@@ -54,7 +54,9 @@ Result<ClientConnection> ClientConnection::Open(NodeId node, const HostPort& add
   ClientConnection connection;
   connection.where_ = fmt::format("node {} at {}", ToString(node), address.ToString());
   auto stream = Connect(node, std::move(socket), credentials, deadline);
-  if (!stream) return Fail(stream.error().kind, "cannot connect to {}: {}", connection.where_, stream.error().message);
+  if (!stream)
+    return Fail(stream.error().kind, stream.error().code, "cannot connect to {}: {}", connection.where_,
+                stream.error().message);
   connection.stream_ = *std::move(stream);
   return connection;
 }

@@ -3,12 +3,14 @@
 #include <nmmintrin.h>
 
 #include <algorithm>
+#include <charconv>
 #include <cstring>
+
+#include "base/error_code.h"
 
 namespace tine {
 namespace {
 
-constexpr std::string_view kProtocol = "tine 5";
 constexpr std::size_t kGrowthBytes = 128 << 10;
 constexpr std::size_t kDroppedBytesAtOnce = 4 << 10;
 constexpr std::size_t kChecksumOffset = 6;
@@ -23,6 +25,27 @@ std::uint32_t ExtendCrc(std::uint64_t crc, ByteView bytes) {
   return static_cast<std::uint32_t>(crc);
 }
 
+// Takes `prefix` and a number from the front of `text`.
+std::optional<Level> TakeLevel(std::string_view& text, std::string_view prefix) {
+  if (!text.starts_with(prefix)) return std::nullopt;
+  std::uint32_t number = 0;
+  const auto [end, error] = std::from_chars(text.begin() + prefix.size(), text.end(), number);
+  if (error != std::errc()) return std::nullopt;
+  text = {end, text.end()};
+  return Level{number};
+}
+
+std::unexpected<Error> NoCommonLevel(LevelRange theirs, LevelRange ours) {
+  if (theirs.newest < kFirstLevel) {
+    return Fail(ErrorKind::kBadInput, ErrorCode::kOtherLevel,
+                "it runs Tine 0.1.0, which cannot work with {}; stop every node, install one release on all nodes and "
+                "clients, and start them",
+                OwnRelease());
+  }
+  return Fail(ErrorKind::kBadInput, ErrorCode::kOtherLevel, "it works at {}, and this Tine {} at {}; upgrade {}",
+              theirs.ToString(), OwnRelease(), ours.ToString(), theirs.newest < ours.oldest ? "that one" : "this one");
+}
+
 }  // namespace
 
 WireFrame::Header WireFrame::HeaderOf(FrameKind kind, Channel channel, ByteView body) {
@@ -34,18 +57,21 @@ WireFrame::Header WireFrame::HeaderOf(FrameKind kind, Channel channel, ByteView 
   return header;
 }
 
-WireFrame Hello(Channel channel, std::string_view greeting) {
-  const std::string body = greeting.empty() ? std::string(kProtocol) : fmt::format("{} {}", kProtocol, greeting);
+WireFrame Hello(Channel channel, std::string_view greeting, LevelRange levels) {
+  const std::string body = fmt::format("tine {}-{}{}{}", std::to_underlying(levels.oldest),
+                                       std::to_underlying(levels.newest), greeting.empty() ? "" : " ", greeting);
   return {FrameKind::kHello, channel, ToBytes(AsBytes(body))};
 }
 
-Result<> CheckHello(const WireFrame& frame, std::string_view greeting) {
-  if (frame.kind == FrameKind::kHello && frame.body == Hello({}, greeting).body) return {};
-  if (frame.kind == FrameKind::kHello && AsText(frame.body).starts_with(fmt::format("{} ", kProtocol))) {
-    return Fail(ErrorKind::kBadInput, "it belongs to another cluster than {}; give both nodes the same cluster.toml",
-                greeting);
-  }
-  return Fail(ErrorKind::kBadInput, "it speaks another version of Tine's protocol; run the same release on both");
+Result<> CheckHello(const WireFrame& frame, std::string_view greeting, LevelRange levels) {
+  std::string_view text = AsText(frame.body);
+  const std::optional<Level> oldest = frame.kind == FrameKind::kHello ? TakeLevel(text, "tine ") : std::nullopt;
+  if (!oldest) return Fail(ErrorKind::kBadInput, "it does not speak Tine's protocol");
+  const LevelRange theirs{*oldest, TakeLevel(text, "-").value_or(*oldest)};
+  if (!theirs.Overlaps(levels)) return NoCommonLevel(theirs, levels);
+  if (text == (greeting.empty() ? "" : fmt::format(" {}", greeting))) return {};
+  return Fail(ErrorKind::kBadInput, "it belongs to another cluster than {}; give both nodes the same cluster.toml",
+              greeting);
 }
 
 MutableByteView FrameReader::Space() {

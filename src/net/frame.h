@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "base/level.h"
 #include "net/transport.h"
 
 namespace tine {
@@ -38,10 +39,10 @@ struct WireFrame {
   Header header() const { return sealed ? *sealed : HeaderOf(kind, channel, body); }
 };
 
-// Only nodes have a `greeting` for each other.
-WireFrame Hello(Channel channel, std::string_view greeting = {});
-// kBadInput unless `frame` is a hello in our version of the protocol, and with that greeting.
-Result<> CheckHello(const WireFrame& frame, std::string_view greeting = {});
+// Only nodes have a `greeting` for each other. `levels` are those at which the sender is willing to work.
+WireFrame Hello(Channel channel, std::string_view greeting = {}, LevelRange levels = OwnLevels());
+// kBadInput unless `frame` is a hello with that greeting, and with one of those levels.
+Result<> CheckHello(const WireFrame& frame, std::string_view greeting = {}, LevelRange levels = OwnLevels());
 
 // Cuts a stream of untrusted bytes into frames. It touches memory only as the bytes arrive.
 class FrameReader {

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/error_code.h"
+
 namespace tine {
 namespace {
 
@@ -58,6 +60,15 @@ TEST(FrameReader, GivesOutNoFrameWithAWrongByte) {
 TEST(Hello, OneOfAnotherVersionIsRefused) {
   EXPECT_TRUE(CheckHello(Hello(Channel{})));
   EXPECT_EQ(CheckHello({FrameKind::kHello, Channel{}, ToBytes(AsBytes("tine 1"))}).error().kind, ErrorKind::kBadInput);
+}
+
+TEST(Hello, AnyLevelInCommonIsEnough) {
+  const auto check = [](LevelRange theirs, LevelRange ours) { return CheckHello(Hello({}, "a", theirs), "a", ours); };
+  EXPECT_TRUE(check({Level{6}, Level{7}}, {Level{6}, Level{6}}));
+  EXPECT_TRUE(check({Level{6}, Level{7}}, {Level{7}, Level{10}}));
+  EXPECT_EQ(check({Level{6}, Level{6}}, {Level{7}, Level{7}}).error().code, ErrorCode::kOtherLevel);
+  EXPECT_EQ(check({Level{8}, Level{9}}, {Level{6}, Level{7}}).error().code, ErrorCode::kOtherLevel);
+  EXPECT_FALSE(CheckHello(Hello({}, "a"), "b"));
 }
 
 }  // namespace

@@ -60,9 +60,9 @@ class Handshaker : public std::enable_shared_from_this<Handshaker> {
       if (reader_.is_too_large()) return Fail(ErrorKind::kBadInput, "its hello is too long");
       if (const std::optional<WireFrame> hello = TRY(reader_.Filled(size))) {
         TRY(stream_->Flush());  // Our own, so that the other side too can say what is wrong.
-        if (dialled_ && CheckHello(*hello, Dismissal()))
+        if (dialled_ && CheckHello(*hello, Dismissal(), levels_))
           return Fail(ErrorKind::kAbort, "it says that this node has been removed");
-        TRY(CheckHello(*hello, greeting()));
+        TRY(CheckHello(*hello, greeting(), levels_));
         if (!dialled_) channel_ = hello->channel;
         stage_ = Stage::kGreeted;
       }
@@ -80,7 +80,7 @@ class Handshaker : public std::enable_shared_from_this<Handshaker> {
     stage_ = is_http_ ? Stage::kGreeted : Stage::kHello;
     if (is_http_) return {};
     const NodeId* node = std::get_if<NodeId>(&stream_->peer());
-    const WireFrame hello = Hello(channel_, node != nullptr && bans_(*node) ? Dismissal() : greeting());
+    const WireFrame hello = Hello(channel_, node != nullptr && bans_(*node) ? Dismissal() : greeting(), levels_);
     TRY(stream_->Write(hello.header()));
     return stream_->Write(hello.body);
   }
@@ -94,6 +94,7 @@ class Handshaker : public std::enable_shared_from_this<Handshaker> {
   }
 
   const TransportOptions& options_;
+  const LevelRange levels_ = options_.levels();
   std::unique_ptr<TlsStream> stream_;  // Gone once finished.
   std::optional<SocketWaiter> waiter_;
   Alarm alarm_;

@@ -38,6 +38,8 @@ struct TransportOptions {
   unsigned bulk_threads = 2;    // One more serves the other channels, and another makes connections.
 
   std::string greeting;  // Names the cluster. A node that has another is hung up on.
+  // Likewise a node or a client that has none of these. It is called for each new connection, on any thread.
+  std::function<LevelRange()> levels = OwnLevels;
 
   // Beyond this many, the connections to nodes that were used least recently are closed as soon as they are quiet.
   std::size_t max_node_connections = 2048;

@@ -124,7 +124,7 @@ def test_replies_that_are_not_read_do_not_pile_up(cluster, zeros, program, conne
     four_mib = wire.request(wire.RELAY, TO_N0 + number(GET_BLOBS) + counted([root] * 64) + bytes(2))
     for _ in range(150):
         connection = connections.enter_context(mallory.dial())
-        connection.sendall(wire.frame(wire.HELLO, b"tine 5") + four_mib)
+        connection.sendall(wire.frame(wire.HELLO, wire.LEVELS) + four_mib)
         with connection.makefile("rb") as stream:
             while (header := stream.read(10))[0] != wire.REPLY:
                 stream.read(int.from_bytes(header[2:6], "little"))
@@ -156,7 +156,7 @@ def test_many_large_requests_at_once_wait_their_turn(cluster, program):
 
     def ask(_):
         with mallory.dial() as connection, connection.makefile("rb") as stream:
-            connection.sendall(wire.frame(wire.HELLO, b"tine 5"))
+            connection.sendall(wire.frame(wire.HELLO, wire.LEVELS))
             everyone.wait(TIMEOUT_S)
             connection.sendall(request)
             while (header := stream.read(10))[0] != wire.REPLY:
@@ -190,7 +190,7 @@ def test_a_crowd_that_watches_one_run_shares_its_text(cluster, compile_program, 
     crowd = []
     for _ in range(150):
         crowd.append(connections.enter_context(mallory.dial()))
-        crowd[-1].sendall(wire.frame(wire.HELLO, b"tine 5"))
+        crowd[-1].sendall(wire.frame(wire.HELLO, wire.LEVELS))
     for connection in crowd:
         connection.sendall(wire.request(wire.RELAY, from_the_start))
     for connection in crowd:
@@ -202,7 +202,7 @@ def test_a_crowd_that_watches_one_run_shares_its_text(cluster, compile_program, 
 
 def test_requests_that_are_not_finished_do_not_pile_up(cluster, connections):
     mallory = Intruder(cluster, "mallory")
-    unfinished = wire.frame(wire.HELLO, b"tine 5") + wire.frame(wire.REQUEST, bytes(30 * MIB))[:-1]
+    unfinished = wire.frame(wire.HELLO, wire.LEVELS) + wire.frame(wire.REQUEST, bytes(30 * MIB))[:-1]
     sockets = [connections.enter_context(mallory.dial()) for _ in range(4)]
     for one in sockets:
         with contextlib.suppress(OSError):

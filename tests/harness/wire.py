@@ -11,6 +11,7 @@ from harness.build import compile_tool
 from harness.command import TIMEOUT_S
 
 HELLO, ALIVE, MESSAGE, GOODBYE, REQUEST, PROBE, REPLY = range(7)
+LEVELS = b"tine 6-6"  # The body of a client's hello.
 CATALOG_PROTOCOL = 5  # As in src/cluster/catalog/courier.h.
 RELAY, PLACE_FILE, SUBMIT_RUN, FIND_RUN, LIST_RUNS, STOP_RUN = range(6)
 
@@ -57,7 +58,7 @@ def dial(address, identity=None, tls=True):
 def ask(connection, *frames):
     """Says hello and sends the frames. Returns the body of the first reply, or None if it is hung up on first."""
     try:
-        connection.sendall(frame(HELLO, b"tine 5") + b"".join(frames))
+        connection.sendall(frame(HELLO, LEVELS) + b"".join(frames))
         with connection.makefile("rb") as stream:
             while len(header := stream.read(10)) == 10:
                 kind, _, size, _ = struct.unpack("<BBII", header)

@@ -89,7 +89,7 @@ void Attempt::FollowPath(const TaskId& child, const schedule::Answer& answer) {
 Result<schedule::Answer> Attempt::RunAndPack(PooledRunner& pooled, schedule::Cost& cost) {
   if (stop_.stop_requested()) return Stopped();
   if (!pooled.runner || pooled.site != site_) {
-    pooled = TRY(driver_.runners().Take(site_, start_.ticket->job, start_.spec, reader_));
+    pooled = TRY(driver_.runners().Take(site_, *start_.ticket, start_.spec, reader_));
   }
   const Result<TaskResult> result = pooled.runner->Run(start_.spec, *this, stop_.get_token());
   used_ = pooled.runner->TakeProcessorTime();

@@ -20,7 +20,7 @@ Runners::Runners(MemoryBudget& budget, std::size_t most_idle, std::uint64_t wind
   budget.set_release_idle([this] { ReleaseAll(); });
 }
 
-Result<PooledRunner> Runners::Take(const std::shared_ptr<Site>& site, const JobSpec& job, const TaskSpec& task,
+Result<PooledRunner> Runners::Take(const std::shared_ptr<Site>& site, const RunTicket& ticket, const TaskSpec& task,
                                    BlobSource& source) {
   {
     const std::lock_guard lock(mutex_);
@@ -35,7 +35,7 @@ Result<PooledRunner> Runners::Take(const std::shared_ptr<Site>& site, const JobS
       return taken;
     }
   }
-  const RunContext* context = TRY(ContextOf(*site, job, source));
+  const RunContext* context = TRY(ContextOf(*site, ticket, source));
   return PooledRunner{site, TRY(Runner::Create(*context))};
 }
 
@@ -80,11 +80,12 @@ void Runners::ForgetPrograms() {
   programs_.clear();
 }
 
-Result<const RunContext*> Runners::ContextOf(Site& site, const JobSpec& job, BlobSource& source) {
+Result<const RunContext*> Runners::ContextOf(Site& site, const RunTicket& ticket, BlobSource& source) {
   const std::lock_guard lock(site.context_mutex);
   if (!site.context) {
-    auto program = TRY(LoadProgram(job.program, source, site.ended.get_token()));
-    site.context = std::make_unique<const RunContext>(job, std::move(program), *site.cache, window_bytes_);
+    auto program = TRY(LoadProgram(ticket.job.program, source, site.ended.get_token()));
+    if (ticket.level) TRY(CheckRulesAt(*ticket.level, program->descriptor().rules_version));
+    site.context = std::make_unique<const RunContext>(ticket.job, std::move(program), *site.cache, window_bytes_);
   }
   return site.context.get();
 }

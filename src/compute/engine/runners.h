@@ -21,7 +21,7 @@ class Runners {
 
   // Prefers one that last ran a sibling of the task, then one that has the right stacks mapped, and then one that last
   // ran on this core. The program is read from `source` if need be.
-  Result<PooledRunner> Take(const std::shared_ptr<Site>& site, const JobSpec& job, const TaskSpec& task,
+  Result<PooledRunner> Take(const std::shared_ptr<Site>& site, const RunTicket& ticket, const TaskSpec& task,
                             BlobSource& source);
   void Put(PooledRunner runner);
   // For a site that has ended.
@@ -31,7 +31,7 @@ class Runners {
 
  private:
   void ReleaseAll();
-  Result<const RunContext*> ContextOf(Site& site, const JobSpec& job, BlobSource& source);
+  Result<const RunContext*> ContextOf(Site& site, const RunTicket& ticket, BlobSource& source);
   Result<std::shared_ptr<const Program>> LoadProgram(const FileRef& file, BlobSource& source,
                                                      const std::stop_token& stop);
 
