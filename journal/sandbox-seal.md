@@ -10,7 +10,7 @@ a stop, is often forbidden, and would keep gdb out. User namespaces are often fo
 of code shares the address space with the program, and we assume that the program can jump into it. The filter lets the
 monitor do only what is harmless with any arguments: use its two pipes, map the run's arena read-only and its own
 scratch file, map a bounded amount of [private memory](sparse-writes.md), unmap, move a mapping, drop its own pages, set its timer,
-make pages read-only, return from a signal, set `%fs` and exit. A test jumps to its `syscall` instruction with every
+protect pages or open them again (the arena and the image were opened only to be read, so the kernel refuses for those), return from a signal, set `%fs` and exit. A test jumps to its `syscall` instruction with every
 other number. The node copies each report once, and believes it no more than it believes the program.
 
 The monitor decides nothing. Even `cpuid` goes to the node, which costs a round trip, and keeps the table and the

@@ -44,3 +44,32 @@ So a wild fault in the marks of a block that is in use, or near blocks that the 
 **A wrong turn.** A masked store cannot be volatile. Given the same address in `%gs`, the code generator took the mark for a
 later store to the same place, and deleted the program's own store. An existing test caught it. The address now passes through an
 empty `asm`.
+
+## Rule 13: one outcome, and not always a fault
+
+All of the above tried to make the access fault, and a load that lands cannot be seen. So rules 11 take the first table's first option: the marks act as memory. Programs of rules 10 keep the old failures.
+
+| What varied | Now |
+|---|---|
+| A fault in the marks was a bad access, or an abort | It is served like a mark's own. A marked store then always lands, and its mark always faults, which gives the store's address and the old reason |
+| The root kept no marks of an evicted block, unless it had children | `EvictedMarks` keeps them: full blocks as ranges, simple masks in memory, and intricate ones as blobs that can be spilled |
+| An eviction kept one bit of what an unmarked wild store had left | Lines with any byte but 0 and 0xff are kept whole |
+| The monitor's stacks, and the last order | Wiped on every way out |
+| The kernel's frame for the last signal | The signal returns to a row of stores that need no register. They wipe it, and jump to the program |
+| The tray, and parked slots, which held other tasks' bytes | Closed with `mprotect` while the program runs. So the filter now allows opening a page, which the read-only descriptors make harmless |
+
+We first meant to serve only the marks of memory in use, so that a pointer made of six letters would still fault. But a sandbox keeps marks mapped that a sibling used, or that were mapped ahead, and no
+rule that goes by the task alone covers just those. So such a load now gives 0. That is the price, and the first table had refused to pay it.
+
+Seconds of processor time, user and kernel together, in two runs each on a busy host, against a build from just before:
+
+| | Before | First version | Final |
+|---|---|---|---|
+| `writes prepare` | 4.6 to 4.9 | 5.3 | 4.7 to 4.9 |
+| `writes fill` | 5.6 to 6.1 | 6.5 to 6.7 | 6.0 to 6.2 |
+| A million `getppid` | 1.6 to 1.8 | 2.3 | 1.8 to 1.9 |
+| 100,000 empty tasks | 2.9 to 3.3 | 3.7 to 3.8 | 2.6 to 2.9 |
+
+The first version closed every slot that it parked, though a fill takes most straight back, and wiped 4 KiB whatever the frame's size. The last row shows how noisy the host was.
+
+**What is left** is in [limits.md](../docs/limits.md#ticks-and-wild-addresses). A dump of the whole monitor, after paging on nodes of two sizes and on two cores, differs in at most one word.

@@ -1,5 +1,6 @@
 // Stores where only a one-in-millions wild pointer would: in marks that may or may not be mapped, or in the monitor.
 
+#include <cstdio>
 #include <cstring>
 #include <string_view>
 #include <vector>
@@ -14,8 +15,8 @@ int main(int, char** argv) {
   const Address address = target == "monitor"  ? kMonitor.begin + (32 << 10)  // The far end of its stack for signals.
                           : target == "mapped" ? reinterpret_cast<Address>(written.data()) + kMarksOffset
                                                : kHeap.begin + kTiB + kMarksOffset;
+  std::printf("%#lx", address);
   const volatile size_t size = 300;
   if (how == "store") *reinterpret_cast<volatile char*>(address) = 7;
-  if (how == "load") static_cast<void>(+*reinterpret_cast<volatile char*>(address));
   if (how == "memset") std::memset(reinterpret_cast<char*>(address), 7, size);
 }

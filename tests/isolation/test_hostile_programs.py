@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import re
 import signal
 import socket
 import subprocess
@@ -55,16 +54,6 @@ def test_garbage_at_the_gate_has_one_answer(seed, tine, hostile, tmp_path):
     assert tine.run("--slots", 4, "--input-log", first.result["run"], *command).answer == first.answer
 
 
-@pytest.mark.parametrize("how", ["store", "memset"])
-def test_a_wild_store_never_gives_an_answer_that_depends_on_what_is_mapped(how, tine, hostile):
-    program = hostile("store_in_the_runtime")
-    faulted = tine.run(program, "--", "unmapped", how)
-    assert faulted.result["failure"]["reason"].startswith("bad access to address"), faulted
-    for target in ["mapped", "monitor"]:
-        landed = tine.run(program, "--", target, how)
-        assert landed.result["status"] == "aborted" and "wild pointer" in landed.stderr, landed
-
-
 def test_forged_debug_information_swells_neither_a_node_nor_its_client(tine, compile_program):
     program = compile_program(Path(__file__).parents[1] / "hostile/swollen_line_table.cc", "-g0")
     running = tine.start("run", "--memory", "64M", program)
@@ -73,41 +62,6 @@ def test_forged_debug_information_swells_neither_a_node_nor_its_client(tine, com
         time.sleep(0.01)
     outcome = running.wait()
     assert outcome.code == 1 and "bad access to address 0x0 in main" in outcome.stderr, outcome
-
-
-@pytest.mark.xfail(reason="W18: a load from the marks or the monitor faults only if they are not mapped", strict=True)
-@pytest.mark.parametrize("target", ["mapped", "monitor"])
-def test_a_wild_load_is_a_bad_access_whatever_is_mapped(target, tine, hostile):
-    outcome = tine.run(hostile("store_in_the_runtime"), "--", target, "load")
-    assert outcome.result["status"] != "ok", outcome
-
-
-def test_a_wild_load_from_marks_that_were_evicted_gives_no_second_answer(tine, hostile):
-    runs = [tine.run("--slots", 1, "--memory", memory, hostile("load_from_old_marks")) for memory in ["64M", "2G"]]
-    assert len({run.result["output_hash"] for run in runs if run.code != 4}) <= 1, runs
-    assert "wild pointer" in runs[0].stderr, runs[0]
-
-
-def test_a_wild_load_from_the_monitor_does_not_tell_which_core_ran_the_task(tine, compile_program):
-    if tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) < (6, 6):
-        pytest.skip("the doorbell needs to know")
-    program = compile_program("""
-        #include <cstdio>
-        #include "abi/layout.h"
-        int main() {
-          unsigned long sum = 0;
-          for (int at = 96 << 10; at < 160 << 10; ++at) sum = sum * 31 + *(volatile char*)(tine::abi::kMonitor.begin + at);
-          printf("%lx", sum);
-        }""", f"-I{REPO}/src")
-    cores = os.sched_getaffinity(0)
-    sums = set()
-    try:
-        for core in min(cores), max(cores):
-            os.sched_setaffinity(0, {core})
-            sums.add(tine.check("run", "--slots", 1, program))
-    finally:
-        os.sched_setaffinity(0, cores)
-    assert len(sums) == 1
 
 
 @pytest.mark.parametrize("where", ["arena", "scratch", "private", "page_tables"])

@@ -16,13 +16,6 @@ void EmulateCpuid(Registers& registers) {
   registers.Set(REG_RDX, answer.edx);
 }
 
-AddressRegisters ForAddresses(const Registers& r, abi::Address thread_pointer) {
-  return {{r[REG_RAX], r[REG_RCX], r[REG_RDX], r[REG_RBX], r[REG_RSP], r[REG_RBP], r[REG_RSI], r[REG_RDI], r[REG_R8],
-           r[REG_R9], r[REG_R10], r[REG_R11], r[REG_R12], r[REG_R13], r[REG_R14], r[REG_R15]},
-          r[REG_RIP],
-          thread_pointer};
-}
-
 }  // namespace
 
 std::optional<Order> Emulate(const Program& program, abi::Address thread_pointer, Fault& fault) {

@@ -53,10 +53,16 @@ Crash BadJump(abi::Address target) {
 }
 
 // Likewise, such an address is a page fault on one host and a protection fault, which has no address, on another.
-Result<Stop> BadOperand(const Program& program, abi::Address at) {
-  // A mark follows its store, so that succeeded, and yet was too high to have a mark: it hit marks or the monitor. Had
-  // they not been mapped, the task would have failed there, for another reason. So we must not give this as its answer.
+Result<Stop> BadOperand(const Program& program, const Fault& fault) {
+  const abi::Address at = fault.registers[REG_RIP];
+  // A mark follows its store, so that succeeded, and yet was too high to have a mark: it hit marks or the monitor.
   if (program.IsCode(at) && IsMark(program.OriginalAt(at))) {
+    if (program.descriptor().rules_version >= 11) {
+      const auto mark = OperandAddress(program.OriginalAt(at), ForAddresses(fault.registers, /*thread_pointer=*/0));
+      const abi::Address stored = mark.value_or(abi::kMarksOffset) - abi::kMarksOffset;
+      return Crash{fmt::format("bad access to address {:#x} {}", stored, program.DescribeCode(at)), SIGSEGV};
+    }
+    // Under rules 10, where they were not mapped, the task failed at the store. So we must not give another answer.
     return Fail(ErrorKind::kAbort, "a task stored through a wild pointer into Tine's own memory, just before it was {}",
                 program.DescribeCode(at));
   }
@@ -67,16 +73,24 @@ Result<Stop> BadOperand(const Program& program, abi::Address at) {
 Result<Stop> DiagnoseAccess(const Program& program, const Fault& fault) {
   const abi::Address at = fault.registers[REG_RIP];
   const std::uint64_t exception = fault.registers[REG_TRAPNO];
-  if (exception == kGeneralProtection || exception == kStackFault) return BadOperand(program, at);
+  if (exception == kGeneralProtection || exception == kStackFault) return BadOperand(program, fault);
   if (exception != kPageFault || fault.signal != SIGSEGV) {
     return Fail(ErrorKind::kUnavailable, "the host refused a task's memory access; it may be out of memory");
   }
   if ((fault.registers[REG_ERR] & kFetchBit) != 0) return BadJump(fault.address);
-  if (fault.address >= monitor::kAddressLimit) return BadOperand(program, at);
+  if (fault.address >= monitor::kAddressLimit) return BadOperand(program, fault);
   return PageFault{fault.address, (fault.registers[REG_ERR] & kWriteBit) != 0, at};
 }
 
 }  // namespace
+
+AddressRegisters ForAddresses(const monitor::Registers& registers, abi::Address thread_pointer) {
+  const monitor::Registers& r = registers;
+  return {{r[REG_RAX], r[REG_RCX], r[REG_RDX], r[REG_RBX], r[REG_RSP], r[REG_RBP], r[REG_RSI], r[REG_RDI], r[REG_R8],
+           r[REG_R9], r[REG_R10], r[REG_R11], r[REG_R12], r[REG_R13], r[REG_R14], r[REG_R15]},
+          r[REG_RIP],
+          thread_pointer};
+}
 
 std::optional<Instruction> TrappedInstruction(const Program& program, const Fault& fault) {
   const abi::Address at = fault.registers[REG_RIP];

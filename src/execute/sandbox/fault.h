@@ -16,6 +16,8 @@ struct Fault {
   monitor::Registers registers{};
 };
 
+AddressRegisters ForAddresses(const monitor::Registers& registers, abi::Address thread_pointer);
+
 // If the fault is one of the scan's traps, the instruction that it stands for.
 std::optional<Instruction> TrappedInstruction(const Program& program, const Fault& fault);
 

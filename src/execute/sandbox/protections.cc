@@ -55,7 +55,9 @@ std::vector<Change> Protections::LayOver(const std::vector<Change>& changes) {
     if (kind == kPark && !inside.empty()) {
       // A mapping that is moved takes its protections along, to the slot's next block.
       all.push_back({kUnmap, range});
-      all.push_back({kScratch, {monitor::kParking + offset, monitor::kParking + offset + range.size()}, offset});
+      const abi::Range parked = {monitor::kParking + offset, monitor::kParking + offset + range.size()};
+      all.push_back({kScratch, parked, offset});
+      all.push_back({kClose, parked});
       continue;
     }
     all.push_back(change);

@@ -52,7 +52,7 @@ TEST_F(SealTest, AProgramThatJumpsIntoTheMonitorStillCannotReachTheHost) {
       {SYS_mmap, kHeap, kBlock, PROT_READ | PROT_EXEC, kShared, monitor::kScratchFile},
       {SYS_mmap, kHeap, kBlock, PROT_READ | PROT_WRITE, kShared, monitor::kArenaFile},
       {SYS_mmap, kHeap, kBlock, PROT_READ | PROT_WRITE, kPrivate, ~0ULL},
-      {SYS_mprotect, kHeap, kBlock, PROT_READ | PROT_WRITE},
+      {SYS_mprotect, kHeap, kBlock, PROT_READ | PROT_WRITE | PROT_EXEC},
       {SYS_mprotect, kHeap, kBlock, PROT_READ | PROT_EXEC},
       {SYS_mprotect, kHeap, kBlock, PROT_WRITE},
       {SYS_mprotect, kHeap, kBlock, PROT_EXEC},
@@ -87,6 +87,19 @@ TEST_F(SealTest, AProgramThatJumpsIntoTheMonitorGetsOnlySoMuchPrivateMemory) {
   EXPECT_EQ(Expect<GateCall>(SyscallAt(instruction, attack)).call, -std::uint64_t{ENOMEM});
 }
 
+TEST_F(SealTest, AProgramThatJumpsIntoTheMonitorCanMakeNothingWritableThatOthersSee) {
+  const abi::Address instruction = FindSyscallInMonitor();
+  sandbox_->MapArena(HeapBlock(1), 0);
+  for (const abi::Address page : {HeapBlock(1).begin, SpecimenAddress("Spin") / 4096 * 4096, abi::kImage.begin}) {
+    const SyscallWords attack = {SYS_mprotect, page, 4096, PROT_READ | PROT_WRITE};
+    EXPECT_EQ(Expect<GateCall>(SyscallAt(instruction, attack)).call, -std::uint64_t{EACCES});
+  }
+  const abi::Range zeros = {HeapBlock(2).begin, HeapBlock(2).begin + 4 * kPrivateBytes};
+  sandbox_->MapZeros(zeros);
+  const SyscallWords attack = {SYS_mprotect, zeros.begin, zeros.size(), PROT_READ | PROT_WRITE};
+  EXPECT_EQ(Expect<GateCall>(SyscallAt(instruction, attack)).call, -std::uint64_t{ENOMEM});
+}
+
 TEST_F(SealTest, A32BitSystemCallHiddenFromTheScanNeverRuns) {
   constexpr std::uint64_t kGetpid32 = 20;
   const Result<Stop> stop = SyscallAt(SpecimenAddress("Hidden") + 1, {kGetpid32});
@@ -96,7 +109,7 @@ TEST_F(SealTest, A32BitSystemCallHiddenFromTheScanNeverRuns) {
 TEST_F(SealTest, ScribblingOnTheMonitorCannotHarmTheNode) {
   abi::Address end = abi::kMonitor.begin;
   while (std::holds_alternative<GateCall>(Run("Load", end).value())) end += 4096;
-  const abi::Address control = (end - sizeof(monitor::Control)) / 4096 * 4096;
+  const abi::Address control = end - offsetof(monitor::Control, tray);  // The tray is closed.
   std::mt19937_64 random(1);
   for (abi::Address address = control; address < control + offsetof(monitor::Control, changes); address += 8) {
     Restart();

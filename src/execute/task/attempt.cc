@@ -77,8 +77,9 @@ Result<std::optional<Stop>> Attempt::Handle(const PageFault& fault) {
                                       page, program.DescribeCode(fault.instruction)),
                           SIGSEGV});
   }
-  // A mark can fault, if its block was evicted just after the store. Anything else up there is a wild access.
-  const bool is_wild = fault.address >= abi::kMemoryLimit &&
+  // A wild access to marks cannot be made to fault where they are mapped, so it is served where they are not. Under
+  // rules 10 only a mark's own store was, which faults if its block was evicted just before.
+  const bool is_wild = program.descriptor().rules_version < 11 && fault.address >= abi::kMemoryLimit &&
                        !(program.IsCode(fault.instruction) && IsMark(program.OriginalAt(fault.instruction)));
   if (!is_wild && TRY(stage_.pager.Fault(fault.address, fault.write))) return Next(stage_.sandbox->Continue());
   // With more memory it would not have faulted. So, as for a store that lands there, a failure must not be its answer.

@@ -181,8 +181,10 @@ Result<bool> Pager::Fault(Address address, bool write) {
 Result<bool> Pager::Fault(Address address, Access access) {
   const PhaseScope phase(Phase::kPaging);
   if (address >= abi::kHeap.end + abi::kMarksOffset) return false;
-  // A block's marks come and go with the block. They fault by themselves only if it was evicted just after the store.
+  // A block's marks come and go with the block. They fault by themselves only if it was evicted just after the store,
+  // or for a wild pointer.
   const bool is_mark = address >= abi::kMemoryLimit;
+  if (is_mark && address < abi::kMarksOffset) return false;
   const bool write = is_mark || access != Access::kRead;
   const BlockIndex block = BlockOf(is_mark ? address - abi::kMarksOffset : address);
   const Kind kind = map_.KindOf(block, depth_);
@@ -245,7 +247,7 @@ Result<> Pager::FaultToRead(BlockIndex block) {
   const bool is_read_alone =
       source && source->is_recipe && is_only_child_ && ++recipes_read_alone_ <= kMostRecipesReadAlone;
   if (!source || is_changing || is_read_alone) {
-    WritableBlock& writable = *TRY(MapSlot(block, evicted_.contains(block) ? Use::kWrite : Use::kRead));
+    WritableBlock& writable = *TRY(MapSlot(block, HasEvictedMarks(block) ? Use::kWrite : Use::kRead));
     is_changing ? writable.MakeHot() : writable.Used();
     return {};
   }
@@ -362,6 +364,7 @@ std::vector<OwnWrite> Pager::TakeEvicted() {
   std::vector<OwnWrite> writes;
   streamed_blocks_ = streamed_.size();
   streamed_.clear();
+  evicted_marks_.Clear();
   HideEvicted();
   writes.reserve(evicted_.size());
   while (!evicted_.empty()) writes.push_back(std::move(evicted_.extract(evicted_.begin()).mapped()));
@@ -427,6 +430,7 @@ void Pager::Discard(Range range) {
     writable_.Find(block)->TakeChanges(changes_);  // Clears its marks.
     writable_.Remove(block);
   }
+  evicted_marks_.Forget(range);
   evicted_.erase(evicted_.lower_bound(range.first_block()), evicted_.lower_bound(range.end_block()));
 }
 
@@ -434,6 +438,7 @@ Result<> Pager::Finish(WriteSet* writes) {
   streamed_.clear();
   HideEvicted();
   evicted_.clear();
+  evicted_marks_.Clear();
   std::vector<BlockIndex> dropped;
   LongestRun run;
   for (const BlockIndex block : KeysIn(writable_.entries())) {

@@ -31,7 +31,7 @@ class Pager final : private Prefetcher::Window {
 
   // Maps the block; false if the task may not make this access.
   Result<bool> Fault(Address address, bool write);
-  // Whether the address is among the marks of memory that the task uses, which another node may well have mapped.
+  // For rules 10: whether the address is among the marks of memory that the task uses.
   Result<bool> IsAmongMarksInUse(Address address);
   // After a TimerExpired.
   Result<> KeepWithinBudget();
@@ -114,6 +114,7 @@ class Pager final : private Prefetcher::Window {
   Result<Frame> FrameOf(const Leaf& source);
   Result<> MapToRead(BlockIndex block, const Leaf& source);
   Result<> Load(BlockIndex block, WritableBlock& writable);
+  bool HasEvictedMarks(BlockIndex block) const { return evicted_.contains(block) || evicted_marks_.Contains(block); }
   void ForgetEvicted(BlockIndex block);
   // Unmaps those that were mapped to be read again, since they show no snapshot.
   void HideEvicted();
@@ -137,7 +138,8 @@ class Pager final : private Prefetcher::Window {
   WritableBlocks writable_;
   PrivateBlocks private_;
   Prefetcher prefetcher_;
-  std::map<BlockIndex, OwnWrite> evicted_;        // Not yet sealed, so that eviction never moves a baseline.
+  std::map<BlockIndex, OwnWrite> evicted_;  // Not yet sealed, so that eviction never moves a baseline.
+  EvictedMarks evicted_marks_{blobs_};
   std::map<BlockIndex, Hash> recipes_read_;       // By the last few read faults on merged blocks.
   std::vector<BlockIndex> dropped_by_last_task_;  // In order. If its sibling wants one back, so will the next.
 

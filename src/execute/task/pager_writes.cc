@@ -31,6 +31,7 @@ Result<> Pager::StoreZeros(Range range) {
   const PhaseScope phase(Phase::kPaging);
   readable_.Remove(range);
   private_.Remove(range);
+  evicted_marks_.Forget(range);
   for (BlockIndex block = range.first_block(); block < range.end_block(); ++block) {
     // Without masks, the edit depends on which bytes change.
     if (writable_.Find(block) != nullptr || (!masks_matter_ && TRY(workspace_->LeafOf(block)) != Leaf())) {
@@ -40,7 +41,11 @@ Result<> Pager::StoreZeros(Range range) {
     }
     ForgetEvicted(block);
     streamed_.erase(block);
-    if (masks_matter_) evicted_.emplace(block, OwnWrite{.stored = Mask::Full(), .edit = {block, Mask::Full()}});
+    if (masks_matter_) {
+      evicted_.emplace(block, OwnWrite{.stored = Mask::Full(), .edit = {block, Mask::Full()}});
+    } else {
+      evicted_marks_.KeepFull(RangeOf(block));
+    }
   }
   return {};
 }
@@ -108,14 +113,14 @@ Result<bool> Pager::TryMapPrivate(BlockIndex block) {
   // And the monitor reads private pages.
   const BlockIndex first = ReadableBlocks::GroupOf(block);
   if (!protections().In({StartOf(first), StartOf(first + kGroupBlocks)}).empty()) return false;
-  if (is_stack || evicted_.contains(block) || IsDense(block - 1) || IsDense(block + 1)) return false;
+  if (is_stack || HasEvictedMarks(block) || IsDense(block - 1) || IsDense(block + 1)) return false;
   sparse_faults_ = std::min(sparse_faults_ + 1, kSparseFaultsToGoPrivate);
   if (sparse_faults_ < kSparseFaultsToGoPrivate || !private_.may_grow() || !HasSpareMappings()) return false;
   const std::optional<Leaf> source = TRY(SourceOf(block));
   if (!source) return false;
 
   for (BlockIndex other = first; other < first + kGroupBlocks; ++other) {
-    if (IsWritable(other) || evicted_.contains(other) || map_.KindOf(other, depth_) != Kind::kWorkspace) continue;
+    if (IsWritable(other) || HasEvictedMarks(other) || map_.KindOf(other, depth_) != Kind::kWorkspace) continue;
     std::optional<Frame> baseline;
     if (other == block || private_.may_grow())
       baseline = TRY(FindFrameAround(other, ReadableBlocks::Appetite::kZerosToo));
@@ -153,7 +158,7 @@ Result<> Pager::Load(BlockIndex block, WritableBlock& writable) {
     writable.Mark(evicted->second.stored);
     ForgetEvicted(block);
   }
-  return {};
+  return evicted_marks_.Restore(block, writable.marks());
 }
 
 void Pager::ForgetEvicted(BlockIndex block) {
@@ -193,7 +198,11 @@ Result<> Pager::EvictWritable(std::span<const BlockIndex> blocks) {
   const PhaseScope phase(Phase::kMerging);
   for (const BlockIndex block : blocks) {
     WritableBlock& writable = *writable_.Find(block);
-    if (writable.TakeChanges(changes_)) TRY(SetAside(block, writable));
+    writable.KeepWildStores(block, evicted_marks_);
+    if (writable.TakeChanges(changes_)) {
+      TRY(SetAside(block, writable));
+      if (!masks_matter_) TRY(evicted_marks_.Keep(block, changes_.stored));
+    }
     writable_.Remove(block);
   }
   return {};
@@ -202,13 +211,14 @@ Result<> Pager::EvictWritable(std::span<const BlockIndex> blocks) {
 Result<> Pager::EvictPrivate(Range range) {
   if (private_.empty()) return {};
   const PhaseScope phase(Phase::kMerging);
-  TRY(private_.Look(range,
-                    [&](BlockIndex block, const Block& baseline, std::span<const WrittenLine> lines) -> Result<> {
-                      TRY(MakeRoom());
-                      Block contents = baseline;
-                      Expand(lines, changes_, contents);
-                      return SetAside(block, contents, baseline);
-                    }));
+  const auto set_aside = [&](BlockIndex block, const Block& baseline, std::span<const WrittenLine> lines) -> Result<> {
+    TRY(MakeRoom());
+    Block contents = baseline;
+    Expand(lines, changes_, contents);
+    if (!masks_matter_) TRY(evicted_marks_.Keep(block, changes_.stored));
+    return SetAside(block, contents, baseline);
+  };
+  TRY(private_.Look(range, set_aside, &evicted_marks_));
   private_.Remove(range);
   return {};
 }
@@ -226,7 +236,6 @@ Result<> Pager::SetAside(BlockIndex block, const Block& contents, const Block& b
       mask = Mask::Full();
     }
   } else {
-    // An evicted block then keeps no marks, so the edit must not depend on them.
     mask = SimpleCoverOf(Bitmap::OfDifferences(contents.data(), baseline.data(), pages));
   }
   if (mask.empty()) return {};

@@ -141,7 +141,15 @@ bool PrivateBlocks::Compare(const Copy& copy, std::size_t place, bool undo, std:
   return true;
 }
 
-Result<> PrivateBlocks::Scan(Range range, bool undo, const Visitor& visit) {
+void PrivateBlocks::KeepWildStores(Address page, std::size_t place, EvictedMarks& kept) const {
+  const monitor::Tray& tray = sandbox_.tray();
+  for (std::uint64_t lines = tray.lines[place]; lines != 0; lines &= lines - 1) {
+    const std::uint64_t at = std::countr_zero(lines) * std::uint64_t{WrittenLine::kBytes};
+    kept.KeepWildStores(page + at, {&tray.marks[place * kPageBytes + at], WrittenLine::kBytes});
+  }
+}
+
+Result<> PrivateBlocks::Scan(Range range, bool undo, const Visitor& visit, EvictedMarks* kept) {
   const std::vector<Copy> copies = TRY(FindCopies(range));
   std::vector<WrittenLine> lines;
   std::vector<Address> unwritten;
@@ -151,6 +159,7 @@ Result<> PrivateBlocks::Scan(Range range, bool undo, const Visitor& visit) {
     if (i + 1 < copies.size() && !IsZeros(copies[i + 1].baseline())) {
       PrefetchPage(&ContentsOf(copies[i + 1].baseline())[copies[i + 1].page % kBlockBytes]);
     }
+    if (kept != nullptr) KeepWildStores(copies[i].page, place, *kept);
     if (!Compare(copies[i], place, undo, lines)) unwritten.push_back(copies[i].page);
     const BlockIndex block = BlockOf(copies[i].page);
     if (lines.empty() || (i + 1 < copies.size() && BlockOf(copies[i + 1].page) == block)) continue;

@@ -7,6 +7,7 @@
 #include "data/store/cache.h"
 #include "data/workspace/own_write.h"
 #include "execute/sandbox/sandbox.h"
+#include "execute/task/evicted_marks.h"
 
 namespace tine {
 
@@ -43,7 +44,9 @@ class PrivateBlocks {
 
   // Each visits the blocks that have changes, in order. The first leaves them as they are. The second puts every block
   // back to its baseline, and keeps the pages that were written, since the next sibling tends to write the same ones.
-  Result<> Look(Range range, const Visitor& visit) { return Scan(range, /*undo=*/false, visit); }
+  Result<> Look(Range range, const Visitor& visit, EvictedMarks* kept = nullptr) {
+    return Scan(range, /*undo=*/false, visit, kept);
+  }
   Result<> LookAndUndo(const Visitor& visit);
   // Their changes and marks are lost.
   void Remove(Range range);
@@ -69,7 +72,8 @@ class PrivateBlocks {
   Result<> CopyToTray(std::span<const Copy> copies);
   // Appends the written lines of the page at that place in the tray. Returns whether it has any.
   bool Compare(const Copy& copy, std::size_t place, bool undo, std::vector<WrittenLine>& lines);
-  Result<> Scan(Range range, bool undo, const Visitor& visit);
+  Result<> Scan(Range range, bool undo, const Visitor& visit, EvictedMarks* kept = nullptr);
+  void KeepWildStores(Address page, std::size_t place, EvictedMarks& kept) const;
   void AddMappings(Group& group, std::int32_t count);
   void Recharge();
 

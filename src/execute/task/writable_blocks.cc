@@ -88,13 +88,12 @@ Result<bool> WritableBlock::Follow(const Leaf& leaf, const Recipe& recipe, BlobS
   return true;
 }
 
-void WritableBlock::Mark(const Mask& mask) {
-  static const auto kMarked = [] {
-    auto marked = std::make_unique<Block>();
-    marked->fill(0xff);
-    return marked;
-  }();
-  mask.Copy(*kMarked, marks_);
+void WritableBlock::Mark(const Mask& mask) { mask.Copy(MarkedBlock(), marks_); }
+
+void WritableBlock::KeepWildStores(BlockIndex block, EvictedMarks& kept) const {
+  ForEachRun(open_pages_.all(), [&](std::uint64_t offset, std::uint64_t size_bytes) {
+    kept.KeepWildStores(StartOf(block) + offset, std::span(marks_).subspan(offset, size_bytes));
+  });
 }
 
 bool WritableBlock::TakeChanges(BlockChanges& changes) {

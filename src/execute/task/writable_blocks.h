@@ -10,6 +10,7 @@
 #include "data/workspace/recipe.h"
 #include "data/workspace/snapshot.h"
 #include "execute/sandbox/sandbox.h"
+#include "execute/task/evicted_marks.h"
 #include "execute/task/open_pages.h"
 #include "execute/task/window_share.h"
 
@@ -27,6 +28,7 @@ class WritableBlock {
   WritableBlock(std::uint32_t slot, Block& contents, Block& marks) : slot_(slot), contents_(contents), marks_(marks) {}
 
   Block& contents() const { return contents_; }
+  Block& marks() const { return marks_; }
   const Block& baseline() const { return baseline_ ? *baseline_ : ContentsOf(frame_); }
   std::uint32_t slot() const { return slot_; }
   OpenPages& open_pages() { return open_pages_; }
@@ -41,6 +43,7 @@ class WritableBlock {
   // With no changes: becomes that leaf by making only its edits. False unless they hide all those that it had before.
   Result<bool> Follow(const Leaf& leaf, const Recipe& recipe, BlobSource& source);
   void Mark(const Mask& mask);
+  void KeepWildStores(BlockIndex block, EvictedMarks& kept) const;
 
   Bitmap Differences() const { return Bitmap::OfDifferences(contents_.data(), baseline().data(), open_pages_.all()); }
   // What has happened since the baseline. Returns false if nothing has. Clears the marks.

@@ -1,5 +1,8 @@
 // A pointer that a bug has made, of text, small numbers or a flipped bit, does the same whatever is mapped or evicted.
-// All of these are above the task's memory, so every access fails, whether it is marked or not.
+// All of these are above the task's memory, so every access fails. But among the heap's marks a load gives 0, and a store
+// that has no mark succeeds.
+//
+// stdout_like: (0\nby the library\n){5}
 
 #include <tine/tine.h>
 
@@ -46,6 +49,13 @@ int main() {
                                },
                                {.keep = tine::only()});
   const auto failures = group.join_all();
-  assert(failures.size() == group.size());
+  std::vector<size_t> expected, failed_ones;
+  for (size_t i = 0; i < group.size(); ++i) {
+    const uintptr_t marked = addresses[i / kinds] - 0x4085'cfff'0000;
+    const bool is_mark = marked >= 4ULL << 40 && marked < 60ULL << 40;
+    if (!is_mark || i % kinds == 1 || i % kinds == 4) expected.push_back(i);
+  }
+  for (const auto& failed : failures) failed_ones.push_back(failed.index);
+  assert(failed_ones == expected);
   for (const auto& failed : failures) assert(std::string_view(failed.what()).starts_with("bad access"));
 }

@@ -5,6 +5,26 @@
 #define CLEAN_FLAGS 0x202
 #define X87_INCOMPLETE 0x400  // C2.
 #define VECTOR_STATE 0xe7  // x87, SSE, AVX and AVX-512, as far as the processor has them.
+#define FRAME_BYTES 4096   // The kernel's, for a signal. It takes 3.4 KiB with AVX-512.
+#define STACK_BYTES 1024   // What the monitor's own calls take.
+#define MOST_NESTED_SIGNALS 6
+
+// From %rdi up to %rcx. It changes %rax too.
+.macro wipe
+  sub %rdi, %rcx
+  xor %eax, %eax
+  rep stosb
+.endm
+
+// Wipes the signals' stack up to `end`, from as deep as it has been used since it held what lies from `used` on.
+.macro wipe_signal_stack used, end
+  lea -STACK_BYTES+\used, %rdi
+  lea signal_stack(%rip), %rax
+  cmpb $0, signals_have_nested(%rip)
+  cmovne %rax, %rdi
+  lea \end, %rcx
+  wipe
+.endm
 
 .macro zero registers:vararg
   .irp register, \registers
@@ -18,6 +38,11 @@ Gate:
   lea stack_top(%rip), %rsp
   cld
   call OnGateCall
+  mov %rax, %rdx
+  lea stack(%rip), %rdi
+  mov %rsp, %rcx
+  wipe
+  mov %rdx, %rax
   push return_flags(%rip)
   popfq
   zero ecx, edx, esi, edi, r8d, r9d, r10d, r11d
@@ -26,19 +51,26 @@ Gate:
 
   .text
   .globl _start, EnterProgram, RawSyscall, ReturnFromSignal, stand_in, return_flags
+  .globl ReturnFromSignalEnd, Resume, ResumeWiped, ResumeEnd
+  .globl resume_at, signals_have_nested, signal_stack, signal_stack_top
   .globl StoreX87Environment, StoreX87Status, LoadX87Status, Remainder, NearestRemainder, LoadMxcsr
 _start:
   lea stack_top(%rip), %rsp
   call Start
 
 EnterProgram:
+  lea stack_top(%rip), %rsp
+  mov %rdi, %r8
+  mov %rcx, %r9
+  wipe_signal_stack -FRAME_BYTES+signal_stack_top(%rip), variables_end(%rip)
+  mov %r8, %rdi
   mov %rdx, program_entry(%rip)
   mov $VECTOR_STATE, %eax
   xor %edx, %edx
   xrstor64 clean_state(%rip)
   push $CLEAN_FLAGS
   popfq
-  mov %rcx, %rsp
+  mov %r9, %rsp
   zero eax, ebx, ecx, ebp, r8d, r9d, r10d, r11d, r12d, r13d, r14d, r15d
   jmp *program_entry(%rip)
 
@@ -49,8 +81,22 @@ RawSyscall:
   ret
 
 ReturnFromSignal:
+  wipe_signal_stack 0(%rsp), -8(%rsp)
   mov $SYS_rt_sigreturn, %eax
   syscall
+ReturnFromSignalEnd:
+
+// No register or flag is free here, so it cannot be a loop. And `resume_at` has to stay.
+Resume:
+  .set left, FRAME_BYTES
+  .rept FRAME_BYTES / 8
+  movq $0, signal_stack_top-left(%rip)
+  .set left, left - 8
+  .endr
+ResumeWiped:
+  movb $0, signals_have_nested(%rip)
+  jmp *resume_at(%rip)
+ResumeEnd:
 
 // Processors differ in what they record of the last x87 instruction and its operand, and in the reserved words.
 StoreX87Environment:
@@ -124,9 +170,17 @@ return_flags:
   .quad CLEAN_FLAGS
 
   .bss
-  .balign 16
-  .skip 16384
+  .balign 64
+resume_at:
+  .skip 64
+signal_stack:
+  .skip MOST_NESTED_SIGNALS * (FRAME_BYTES + STACK_BYTES)
+signal_stack_top:  // EnterProgram wipes all that follows too.
+stack:
+  .skip STACK_BYTES
 stack_top:
+signals_have_nested:
+  .skip 8
 stand_in:
   .skip 16
 program_stack:
@@ -137,5 +191,6 @@ program_rcx:
   .skip 8
 program_rax:
   .skip 8
+variables_end:
 
   .section .note.GNU-stack, "", @progbits

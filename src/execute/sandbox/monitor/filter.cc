@@ -78,6 +78,8 @@ constexpr Filter kFilter = [] {
   filter.Allow({Number(SYS_munmap)});
   filter.Allow({Number(SYS_mprotect), Argument(2, PROT_READ)});
   filter.Allow({Number(SYS_mprotect), Argument(2, PROT_NONE)});
+  // The arena and the image were opened only to be read, so the kernel lets no shared mapping of them be written.
+  filter.Allow({Number(SYS_mprotect), Argument(2, PROT_READ | PROT_WRITE)});
   using enum Change::Kind;
   for (const Change::Kind kind :
        {kArena, kScratchToRead, kScratch, kPopulatedScratch, kZeros, kPrivateZeros, kPrivateArena}) {

@@ -12,6 +12,7 @@ constexpr std::uint16_t kX87ConditionBits = 0x4700;
 
 abi::Address thread_pointer = 0;
 Listener listener;
+bool is_tray_open = true;
 
 void SetThreadPointer(abi::Address address) {
   if (address != thread_pointer) Syscall(SYS_arch_prctl, ARCH_SET_FS, address);
@@ -51,6 +52,17 @@ void Clear(abi::Address at, std::uint64_t size_bytes) {
   asm volatile("rep stosb" : "+D"(at), "+c"(size_bytes) : "a"(0) : "memory");
 }
 
+long SetOpen(abi::Address at, std::uint64_t size_bytes, bool open) {
+  return Syscall(SYS_mprotect, at, size_bytes, open ? PROT_READ | PROT_WRITE : PROT_NONE);
+}
+
+// It holds what earlier tasks wrote, so it is closed while the program runs.
+void SetTrayOpen(bool open) {
+  if (is_tray_open == open) return;
+  is_tray_open = open;
+  if (SetOpen(reinterpret_cast<abi::Address>(&control.tray), sizeof control.tray, open) < 0) Quit(Exit::kCannotMap);
+}
+
 constexpr std::uint64_t kLineBytes = 64;
 using Line = std::uint64_t[kLineBytes / 8];
 
@@ -63,6 +75,7 @@ void CopyToTray(const Change& change, abi::Address next) {
   const bool is_whole = change.kind == Change::Kind::kCopyToTray;
   const abi::Address page = change.range.begin;
   std::uint64_t copied = 0;
+  SetTrayOpen(true);
   for (std::uint64_t at = 0; at < kPageBytes; at += kLineBytes) {
     asm volatile("prefetcht1 (%0); prefetcht1 %%gs:(%0)" : : "r"(next + at));
     const Line& contents = *reinterpret_cast<const Line*>(page + at);
@@ -80,17 +93,19 @@ void CopyToTray(const Change& change, abi::Address next) {
 // the TLB, which is most of the cost.
 std::uint32_t DropCopies(const Change* changes, std::uint32_t most) {
   constexpr std::uint32_t kMostAtOnce = 256;
-  iovec ranges[kMostAtOnce];
+  static iovec ranges[kMostAtOnce];
   std::uint32_t count = 0;
   long total_bytes = 0;
   for (; count < most && count < kMostAtOnce && changes[count].kind == Change::Kind::kDropCopies; ++count) {
     ranges[count] = {reinterpret_cast<void*>(changes[count].range.begin), changes[count].range.size()};
     total_bytes += static_cast<long>(ranges[count].iov_len);
   }
-  if (Syscall(SYS_process_madvise, kThisProcess, ranges, count, MADV_DONTNEED) == total_bytes) return count;
-  for (std::uint32_t i = 0; i < count; ++i) {
-    if (Syscall(SYS_madvise, ranges[i].iov_base, ranges[i].iov_len, MADV_DONTNEED) < 0) Quit(Exit::kCannotMap);
+  if (Syscall(SYS_process_madvise, kThisProcess, ranges, count, MADV_DONTNEED) != total_bytes) {
+    for (std::uint32_t i = 0; i < count; ++i) {
+      if (Syscall(SYS_madvise, ranges[i].iov_base, ranges[i].iov_len, MADV_DONTNEED) < 0) Quit(Exit::kCannotMap);
+    }
   }
+  Clear(reinterpret_cast<abi::Address>(ranges), count * sizeof(iovec));
   return count;
 }
 
@@ -100,6 +115,18 @@ long MoveScratch(abi::Address from, abi::Address to, std::uint64_t size_bytes, s
   const auto [protection, flags, file] = ArgumentsFor(Change::Kind::kScratch);
   if (Syscall(SYS_munmap, from, size_bytes) < 0) return -1;
   return Syscall(SYS_mmap, to, size_bytes, protection, flags, file, offset);
+}
+
+// Keeps wild pointers out of what stays parked. A fill mostly takes it straight back.
+long CloseParked(const Change& park) {
+  constexpr int kMostLookedAt = 8;
+  abi::Range stays = {park.offset, park.offset + park.range.size()};
+  const Change* const end = control.changes + control.order.change_count;
+  for (const Change* later = &park + 1; later < end && later <= &park + kMostLookedAt; ++later) {
+    const abi::Range leaves = {later->offset, later->offset + later->range.size()};
+    if (later->kind == Change::Kind::kUnpark && leaves.Contains(stays.begin)) stays.begin = leaves.end;
+  }
+  return stays.empty() ? 0 : SetOpen(kParking + stays.begin, stays.size(), false);
 }
 
 long Make(const Change& change) {
@@ -122,17 +149,69 @@ long Make(const Change& change) {
       return Syscall(SYS_timer_settime, kTimer, TIMER_ABSTIME, &setting);  // So the first is due at once.
     }
     case Change::Kind::kPark:
-      return MoveScratch(range.begin, kParking + offset, range.size(), offset);
+      if (MoveScratch(range.begin, kParking + offset, range.size(), offset) < 0) return -1;
+      return CloseParked(change);
     case Change::Kind::kUnpark:
-      return MoveScratch(kParking + offset, range.begin, range.size(), offset);
+      if (MoveScratch(kParking + offset, range.begin, range.size(), offset) < 0) return -1;
+      return SetOpen(range.begin, range.size(), true);
     case Change::Kind::kHide:
       return Syscall(SYS_prctl, PR_SET_DUMPABLE, 0);
     case Change::Kind::kRestoreFromTray:
+      SetTrayOpen(true);
       Copy(range.begin, reinterpret_cast<abi::Address>(&control.tray.contents[offset]), range.size());
       Clear(range.begin + abi::kMarksOffset, range.size());
       return 0;
     default:
       return Syscall(SYS_mmap, range.begin, range.size(), protection, flags, file, offset);
+  }
+}
+
+void ClearRegisters() {
+  if (!control.traced) Clear(reinterpret_cast<abi::Address>(&control.registers), sizeof control.registers);
+}
+
+bool IsBetween(greg_t address, auto* begin, auto* end) {
+  return reinterpret_cast<greg_t>(begin) <= address && address < reinterpret_cast<greg_t>(end);
+}
+
+greg_t WayToResume(const char* frame) {
+  constexpr greg_t kInstructionBytes = 11;
+  const greg_t entry = reinterpret_cast<greg_t>(ResumeWiped) - (signal_stack_top - frame) / 8 * kInstructionBytes;
+  return entry > reinterpret_cast<greg_t>(Resume) ? entry : reinterpret_cast<greg_t>(Resume);
+}
+
+void Handle(int signal, const siginfo_t& info, mcontext_t& machine) {
+  gregset_t& registers = machine.gregs;
+  if (signal == SIGINT || signal == SIGPROF) {
+    if (abi::kMonitor.Contains(registers[REG_RIP])) return;
+  } else if (info.si_code <= 0) {
+    Quit(Exit::kSignalled);  // Sent by a process, so it is not the program's doing.
+  }
+
+  if (signal == SIGSYS) {
+    const auto after_call = reinterpret_cast<greg_t>(info.si_call_addr);
+    if (static_cast<abi::Address>(after_call) < kVsyscallPage) {
+      registers[REG_RCX] = after_call;
+      registers[REG_R11] = 0;
+      registers[REG_RIP] = static_cast<greg_t>(control.on_syscall);
+      return;
+    }
+    // Some kernels emulate a call to that page, and have already returned from it. On the others it faults.
+    registers[REG_RIP] = after_call;
+  }
+
+  control.report.signal = signal;
+  control.report.address = reinterpret_cast<abi::Address>(info.si_addr);
+  CopyRegisters(control.registers.values, registers);
+  CopyVectorState(&control.vector_state, machine.fpregs);
+  const Order order = ReportAndWait(Report::Event::kFault);
+  CopyVectorState(machine.fpregs, &control.vector_state);
+  CopyRegisters(registers, control.registers.values);
+  ClearRegisters();
+  if (const auto code = StandInFor(order.action)) {
+    if (code != LoadMxcsr) machine.fpregs->swd &= ~kX87ConditionBits;
+    stand_in = {order.target, static_cast<abi::Address>(registers[REG_RIP])};
+    registers[REG_RIP] = reinterpret_cast<greg_t>(code);
   }
 }
 
@@ -154,62 +233,45 @@ void MakeChanges() {
   control.order.change_count = 0;
 }
 
-void ReportAndWait(Report::Event event) {
-  const Order& order = control.order;
+Order ReportAndWait(Report::Event event) {
   do {
     control.report.event = event;
     RingAndWait();
     MakeChanges();
     event = Report::Event::kWaiting;
-  } while (order.action == Order::Action::kWait);
-  // A wild load can land here, so leave as little as possible that depends on the host or on earlier stops.
+  } while (control.order.action == Order::Action::kWait);
+  const Order order = control.order;
+  // A wild load can land here, so leave nothing that depends on the host or on earlier stops.
+  control.order = {};
   control.report = {};
+  SetTrayOpen(false);
   if (control.hands_over) control.report_bell.ringer_cpu.store(0, std::memory_order_relaxed);
   SetThreadPointer(order.thread_pointer);
-  if (order.action == Order::Action::kEnter) EnterProgram(order.values[0], order.values[1], order.target, order.stack);
+  if (order.action != Order::Action::kEnter) return order;
+  ClearRegisters();
+  EnterProgram(order.values[0], order.values[1], order.target, order.stack);
 }
 
 std::uint64_t OnGateCall(std::uint64_t call, abi::Address arguments) {
   control.report.call = call;
   control.report.address = arguments;
-  ReportAndWait(Report::Event::kGateCall);
+  const Order order = ReportAndWait(Report::Event::kGateCall);
   return_flags = (return_flags & ~kTrapFlag) | (control.step_on_return ? kTrapFlag : 0);
-  return control.order.values[0];
+  return order.values[0];
 }
 
 void OnSignal(int signal, siginfo_t* info, void* context) {
   mcontext_t& machine = static_cast<ucontext_t*>(context)->uc_mcontext;
-  gregset_t& registers = machine.gregs;
-  if (signal == SIGINT || signal == SIGPROF) {
-    if (abi::kMonitor.Contains(registers[REG_RIP])) return;
-  } else if (info->si_code <= 0) {
-    Quit(Exit::kSignalled);  // Sent by a process, so it is not the program's doing.
-  }
-
-  if (signal == SIGSYS) {
-    const auto after_call = reinterpret_cast<greg_t>(info->si_call_addr);
-    if (static_cast<abi::Address>(after_call) < kVsyscallPage) {
-      registers[REG_RCX] = after_call;
-      registers[REG_R11] = 0;
-      registers[REG_RIP] = static_cast<greg_t>(control.on_syscall);
-      return;
-    }
-    // Some kernels emulate a call to that page, and have already returned from it. On the others it faults.
-    registers[REG_RIP] = after_call;
-  }
-
-  control.report.signal = signal;
-  control.report.address = reinterpret_cast<abi::Address>(info->si_addr);
-  CopyRegisters(control.registers.values, registers);
-  CopyVectorState(&control.vector_state, machine.fpregs);
-  ReportAndWait(Report::Event::kFault);
-  CopyVectorState(machine.fpregs, &control.vector_state);
-  CopyRegisters(registers, control.registers.values);
-  if (!control.traced) Clear(reinterpret_cast<abi::Address>(&control.registers), sizeof control.registers);
-  if (const auto code = StandInFor(control.order.action)) {
-    if (code != LoadMxcsr) machine.fpregs->swd &= ~kX87ConditionBits;
-    stand_in = {control.order.target, static_cast<abi::Address>(registers[REG_RIP])};
-    registers[REG_RIP] = reinterpret_cast<greg_t>(code);
+  greg_t& next = machine.gregs[REG_RIP];
+  const bool is_nested = IsBetween(machine.gregs[REG_RSP], signal_stack, signal_stack_top);
+  if (IsBetween(next, Resume, ResumeEnd)) next = static_cast<greg_t>(resume_at);
+  if (IsBetween(next, ReturnFromSignal, ReturnFromSignalEnd)) next = reinterpret_cast<greg_t>(ReturnFromSignal);
+  Handle(signal, *info, machine);
+  if (is_nested) {
+    signals_have_nested = true;
+  } else if (!control.traced) {  // A debugger would step through it.
+    resume_at = next;
+    next = WayToResume(static_cast<char*>(context) - sizeof(abi::Address));
   }
 }
 

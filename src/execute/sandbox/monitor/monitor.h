@@ -21,7 +21,16 @@ extern Control control;  // The last thing in the monitor's memory.
 long RawSyscall(long a, long b, long c, long d, long e, long f, long number);
 // Leaves nothing in any register of what ran before, and abandons any fault or gate call that is under way.
 [[noreturn]] void EnterProgram(std::uint64_t first, std::uint64_t second, abi::Address function, abi::Address stack);
-void ReturnFromSignal();
+// A wild load can land in the monitor, and must find nothing that depends on the host or on earlier stops. So every way
+// out wipes the stack that it used. These two may be started again from any instruction.
+void ReturnFromSignal();  // Wipes what lies below the signal's frame.
+void ReturnFromSignalEnd();
+void Resume();       // Wipes the frame itself, and jumps to `resume_at`.
+void ResumeWiped();  // It has an instruction for each word up to here, and may be entered at any.
+void ResumeEnd();
+extern abi::Address resume_at;
+extern bool signals_have_nested;
+extern char signal_stack[], signal_stack_top[];
 // These run as if they were the program's own code, so that they can fault and be tried again.
 void StoreX87Environment();
 void StoreX87Status();
@@ -89,7 +98,7 @@ inline constexpr int kTimer = 0;             // The id of a process's first.
 // Carries out control.changes.
 void MakeChanges();
 // Tells the node, and obeys it until it orders a return or a resumption.
-void ReportAndWait(Report::Event event);
+Order ReportAndWait(Report::Event event);
 void OnSignal(int signal, siginfo_t* info, void* context);
 
 // From then on, a system call from outside the monitor raises SIGSYS, and one from inside is either harmless or fatal.

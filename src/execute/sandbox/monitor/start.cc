@@ -12,9 +12,6 @@
 namespace tine::monitor {
 namespace {
 
-// Room for a signal frame with any processor's registers.
-alignas(64) char signal_stack[64 << 10];
-
 // The kernel's own form, which is not the C library's.
 struct SignalAction {
   long handler;
@@ -60,7 +57,8 @@ void SetAction(int signal, long handler, unsigned long flags = 0) {
 }
 
 void TakeSignals() {
-  const stack_t stack = {.ss_sp = signal_stack, .ss_flags = 0, .ss_size = sizeof signal_stack};
+  const stack_t stack = {
+      .ss_sp = signal_stack, .ss_flags = 0, .ss_size = static_cast<std::size_t>(signal_stack_top - signal_stack)};
   Must(Syscall(SYS_sigaltstack, &stack));
   for (int signal : {SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGTRAP, SIGSYS}) {
     SetAction(signal, reinterpret_cast<long>(&OnSignal));
