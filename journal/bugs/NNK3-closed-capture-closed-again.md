@@ -12,6 +12,6 @@
 
 Before that, a member was a handle if a move reset it and a destructor read it, or a copy counted it. That missed any class that was prebuilt, or only tested the member: `lease.slot = 2` and `model.cycles = 2` are the same store.
 
-**Test:** `tests/semantics/test_closures.py::test_a_slot_that_a_child_replaced_beside_its_owner_is_not_closed_again`, two cases of which fail at 4659980; `tests/programs/fork/closure_does_not_close_what_a_child_closed.cc`.
+**Test:** `tests/semantics/test_closures.py::test_a_slot_that_a_child_replaced_beside_its_owner_is_not_closed_again`, which fails at 4659980; `tests/programs/fork/closure_does_not_close_what_a_child_closed.cc`.
 
 **Cost:** Two children that change one member of a shared closure conflict, even if it owns nothing.

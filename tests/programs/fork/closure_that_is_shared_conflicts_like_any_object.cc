@@ -24,7 +24,7 @@ struct Counter {
 
 struct Buffer {
   Buffer() = default;
-  Buffer(Buffer&& other) : data(std::exchange(other.data, nullptr)), size(other.size) {}
+  Buffer(Buffer&& other) noexcept : data(std::exchange(other.data, nullptr)), size(other.size) {}
   ~Buffer() { delete[] data; }
   char* data = new char[8];
   size_t size = 3;
