@@ -6,6 +6,8 @@ This page is about the state that they put on the heap or inside the program's o
 came from reading the libraries' headers and symbols, and nothing here was timed. Most have a program in
 `tests/programs/bookkeeping` or `tests/programs/files`.
 
+C++ file streams, `DIR` and `gzFile` have since become ordinary memory: see [the rule for streams](streams.md). What follows about them is how they were handled before.
+
 **The rule.** A child's writes to such state are dropped. So its frees must be too: a free is passed up only if the fork
 keeps the object's first byte.
 

@@ -1,6 +1,6 @@
 # NOM10: `only(...)` of one member of a stream's cookie skipped data, or fails a valid program
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** a tester of NOM4's fix.
 
@@ -8,12 +8,10 @@
 
 **Cause:** [NOM4](NOM4-torn-cookie-stream-came-back-unnoticed.md)'s fix passed a note on only if the cookie's first byte was kept. And it takes any kept byte that a read changes for the place.
 
-**Fix:** The note is passed on if any of a cookie on the heap is kept.
+**Fix:** By [the rule for streams](../streams.md): whatever a stream's functions change is part of its reader, and an `only(...)` that keeps any of it moves the stream, at any depth. So the skip is an error, and so, by the contract, is the kept statistic.
 
-The second has no fix: the two programs make the same calls and stores, and differ only in which member the reader's bytes depend on. We keep the error, since the skip that it replaces was silent.
+A statistic cannot be told from a position: the two programs make the same calls and stores.
 
-**Test:** `tests/semantics/test_torn_readers.py::test_a_kept_place_that_a_grandchild_moved_is_noticed`. `::test_a_kept_statistic_of_a_cookie_tears_nothing` is expected to fail.
+**Test:** `tests/semantics/test_torn_readers.py::test_keeping_any_part_of_a_reader_moves_it` and `::test_a_cookie_stream_whose_place_is_elsewhere_fails`.
 
-**Cost:** That error now comes after a grandchild's read too.
-
-**Known issue:** If a child reads an inherited stream from `fopencookie` under an `only(...)` that names part of the cookie, the parent's next refill can fail, even if that part is only a statistic. Return the statistic instead, or seek before reading again.
+**Cost:** Up to 64 KiB of each kept place is compared at each refill. Return a statistic instead of keeping it.

@@ -63,6 +63,13 @@ enum class Call : std::uint64_t {
   // bytes that are ready. Logged.
   kPollStdin,
   kPollTimer,  // PollTimer. Returns 0 if it is due, or else the work to do before asking again. Logged.
+
+  // FileAccess. Like kWriteFile; but bytes at the end of an output that the task inherited do not make that again. Its
+  // join adds them to the end of its parent's.
+  kWriteOrAppend,
+  kLookUp,      // LookUp. Returns a LookUp::Found.
+  kListFolder,  // LookUp. The answer: the names directly in it, in order, each ending in NUL, and a folder's in "/"
+                // before that.
 };
 
 inline constexpr std::uint64_t kMostStoredZeros = 256 * kMiB;
@@ -181,6 +188,13 @@ struct FindInput {
 };
 
 enum class Folder : std::uint64_t { kIn, kStored };
+
+// The node knows only files. A folder is a name through which a file's name passes.
+struct LookUp {
+  enum Found : std::uint8_t { kNothing, kFile, kFolder, kBelowFile };
+  Folder folder;
+  Buffer name;  // An input's, or as in FileAccess. Empty for /in or /out itself.
+};
 
 // A task sees the files that it made, inherited or joined. Changing an output that another task made is making it
 // again. A scratch file is never merged, so a child may do as it likes with one that it inherited.

@@ -135,3 +135,18 @@ def test_a_run_that_went_wrong_in_no_child_is_not_green(body, kind, tine, compil
     program = compile_program(f"int main() {{ {body} }}")
     tine.run("--junit", tmp_path / "junit", *(["--timeout", 1] if kind == "error" else []), program)
     assert kinds(verdicts(tmp_path / "junit")) == {"0": kind}
+
+
+def test_what_a_child_appended_to_the_roots_log_is_kept_as_its_text(tine, compile_program):
+    running = tine.start_run(compile_program(r"""#include <tine/tine.h>
+    #include <cstdio>
+    int main() {
+      FILE* log = fopen("log", "w");
+      tine::fork([=] { fputs("a test's line\n", log); }).join();
+      puts("joined"), fflush(stdout);
+      tine::fork([] { for (volatile bool spins = true; spins;) continue; }).join();
+    }"""))
+    wait_until(lambda: "joined" in running.text_so_far(), "the first child is joined")
+    tine.check("cancel", running.run_id())
+    outcome = running.wait()
+    assert outcome.result["status"] == "aborted" and "a test's line" in outcome.stdout, outcome

@@ -276,6 +276,7 @@ def test_bad_input_gets_one_line_and_exit_code_2(tine, program, tmp_path):
     (tmp_path / "cut").write_bytes(whole[:middle])
     (tmp_path / "corrupted").write_bytes(whole[:middle] + bytes([whole[middle] ^ 1]) + whole[middle + 1 :])
     (tmp_path / "empty").touch()
+    (tmp_path / "no files").mkdir()
     commands = [("run", tmp_path / name) for name in ("cut", "corrupted", "empty", "absent", ".")]
     commands += [("run", "/bin/sh"), ("run",), (), ("frobnicate",), ("submit", "--live", f"a={program}", program)]
     commands += [
@@ -285,7 +286,7 @@ def test_bad_input_gets_one_line_and_exit_code_2(tine, program, tmp_path):
             ("--input", "no-equals"),
             ("--input", f"../up={program}"),
             ("--input", f"a={tmp_path}/absent"),
-            ("--input", f"a={tmp_path}"),
+            ("--input", f"a={tmp_path}/no files"),
             ("--input", f"a={program}", "--input", f"a={program}"),
             ("--live", f"a={tmp_path}/absent"),
             ("--seed", "-1"),

@@ -139,17 +139,16 @@ def test_the_middle_of_a_join_all_shows_the_streams_as_its_children_left_them(ti
     std::ofstream file;
     long Precision() { return stream.precision(); }
     int main() {
-      tine::parallel_for(3, [](size_t i) { i == 0 ? file.open("/dev/null") : (void)stream.precision(10 + i); });
+      tine::parallel_for(3, [](size_t i) { i == 0 ? file.open("/dev/null") : (void)(i == 1 ? stream.precision(11) : stream.width(3)); });
       tine::fork([] { tine::fork([] {}).join(); }).join();
-      return Precision() != 12;
+      return Precision() != 11;
     }"""
     run, show = tine.run(compile_program(code, "-O0")).result["run"], "print ((long*)&stream)[2]"
-    text = gdb(tine, run, 2, show, "print ((long*)&file)[14]", "continue")
-    assert_in_order(text, "$1 = 11\n", "exited normally", "Cannot access memory")
+    text = gdb(tine, run, 2, show, "print ((long*)&file)[14] != 0", "continue")
+    assert_in_order(text, "$1 = 11\n", "$2 = true\n", "exited normally")
     assert_in_order(gdb(tine, run, 2, "print Precision()", show, "continue"), "$1 = 11\n", "$2 = 11\n", "exited normally")
 
 
-@pytest.mark.xfail(reason="NNR8: the parent's runtime opens a child's file stream only as the call returns", strict=True)
 def test_a_function_that_gdb_calls_in_the_middle_of_a_join_all_finds_a_childs_file_stream_open(tine, compile_program):
     code = """#include <tine/tine.h>
     #include <fstream>

@@ -285,30 +285,25 @@ def test_peek_and_blame_follow_a_format_through_each_step(tine, compile_program)
     std::optional<std::ostream> stream(std::in_place, nullptr);
     void Show() { std::printf("%ld ", stream->precision()); }
     int main() {
-      tine::parallel_for(4, [](size_t i) { if (i % 2) stream->precision(10 + i); else stream->width(1); }), Show();
+      tine::parallel_for(2, [](size_t i) { if (i % 2) stream->precision(10 + i); else stream->width(1); }), Show();
       stream->precision(20), tine::fork([] {}).join(), Show();
-      auto child = tine::fork([] { stream->precision(30); });
-      stream.emplace(nullptr), child.join(), Show();
-      tine::parallel_for(2, [](size_t i) { (i ? *stream : stream.emplace(nullptr)).precision(40 + i); }), Show();
+      tine::parallel_for(2, [](size_t i) { if (i == 0) stream.emplace(nullptr).precision(40); }), Show();
     }"""
     outcome = tine.run("--trail", "64M", compile_program(code))
     run = outcome.result["run"]
-    assert outcome.stdout == "13 20 6 40 "
-    assert [story.peek(tine, run, step, "stream+16:1")[0] for step in range(1, 9)] == [6, 11, 11, 13, 20, 6, 40, 40]
-    assert [step for step, *_ in blame(tine, run, "stream+16:1")] == [2, 4, 6, 7, 8]
+    assert outcome.stdout == "11 20 40 "
+    assert [story.peek(tine, run, step, "stream+16:1")[0] for step in range(1, 6)] == [6, 11, 20, 40, 40]
+    assert [step for step, *_ in blame(tine, run, "stream+16:1")] == [2, 4]
 
 
-def test_peek_refuses_a_file_stream_that_a_join_has_yet_to_open(tine, compile_program):
+def test_peek_sees_a_file_stream_that_a_child_opened(tine, compile_program):
     code = """#include <tine/tine.h>
     #include <fstream>
     struct { long lines; std::ofstream file; } sink;
     int main() { tine::fork([] { sink.file.open("/dev/null"), sink.lines = 3; }).join(), tine::fork([] {}).join(); }"""
     run = tine.run(compile_program(code)).result["run"]
-    for flags in [], ["--raw"]:
-        refused = tine("peek", run, "--step", 1, "sink:256", *flags)
-        assert refused.code == 2 and "file stream" in refused.stderr and not refused.stdout, refused
     assert tine.check("peek", run, "--step", 1, "sink.lines") == "3\n"
-    assert len(story.peek(tine, run, 2, "sink:256")) == 256
+    assert story.peek(tine, run, 1, "sink:256") == story.peek(tine, run, 2, "sink:256")
     assert blame(tine, run, "sink.file") == [(1, "0.0", "merged")]
 
 

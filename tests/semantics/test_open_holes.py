@@ -2,8 +2,6 @@
 
 import subprocess
 
-import subprocess
-
 import pytest
 
 RECURSION_OF_FORKS = """
@@ -12,17 +10,6 @@ void Split(int depth) {
   if (depth > 0) tine::parallel_for(2, [=](std::size_t) { Split(depth - 1); });
 }
 int main() { return tine::fork_each(1, [](std::size_t) { Split(60); }, {.max_ticks = 1000}).join_all().size() != 1; }
-"""
-
-STORE_WHERE_A_STREAM_WAS = """
-#include <tine/tine.h>
-#include <fstream>
-alignas(64) long arena[80];
-int main() {
-  new (arena) std::STREAM;
-  tine::parallel_for(2, [](std::size_t i) { reinterpret_cast<ELEMENT*>(&arena[WORD])[i] = 7; });
-  return arena[WORD] != (7L << 8 * sizeof(ELEMENT) | 7);
-}
 """
 
 TAKES_A_KEY = """
@@ -49,19 +36,6 @@ def test_max_ticks_lets_a_long_chain_of_forks_end(tine, compile_program):
     """
     outcome = tine.run("--slots", 1, "--memory", "1G", compile_program(source))
     assert outcome.code == 0, outcome
-
-
-NM1 = pytest.mark.xfail(reason="NM1: without marks, a store to an abandoned stream looks like the library's", strict=True)
-
-
-@pytest.mark.parametrize("stream, word, element", [
-    ("ostream(nullptr)", 2, "int"),
-    pytest.param("ostream(nullptr)", 2, "char", marks=NM1),
-    pytest.param("ofstream", 32, "int", marks=NM1),
-])
-def test_unmarked_stores_where_a_stream_was_abandoned_are_merged(tine, compile_program, stream, word, element):
-    source = STORE_WHERE_A_STREAM_WAS.replace("STREAM", stream).replace("WORD", str(word)).replace("ELEMENT", element)
-    assert tine.run(compile_program(source, "-fno-tine-marks")).code == 0
 
 
 @pytest.mark.xfail(reason="H10: ticks in a file of assembly changed what other files read of it", strict=True)

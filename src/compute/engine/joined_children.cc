@@ -18,19 +18,24 @@ void JoinedChildren::OnWitnessed(const std::vector<TaskEvent>& events) {
     const auto published = published_pieces_.extract(joined->child);
     if (joined->conflicted) continue;
 
-    Salvage::Child child{
-        .task = TaskId::Root().Child(joined->child), .was_joined = true, .files = joined->result->files};
+    Salvage::Child child{.task = TaskId::Root().Child(joined->child),
+                         .was_joined = true,
+                         .files = joined->result->files,
+                         .appended = joined->result->appended};
     // The root's own files are not kept, so text that it has sent to one would be lost.
     const std::vector<TextPiece>& text = joined->result->transcript.text;
     std::ranges::copy_if(text, std::back_inserter(child.text),
                          [](const TextPiece& piece) { return piece.stream != abi::JobStreamOf(piece.stream); });
     if ((published ? published.mapped() : 0) == text.size()) child.text.clear();
-    if (!child.text.empty() || !child.files.empty()) children_.push_back(std::move(child));
+    if (!child.text.empty() || !child.files.empty() || !child.appended.empty()) children_.push_back(std::move(child));
   }
 }
 
 Salvage::Child JoinedChildren::Unjoined(const TaskId& task, TaskResult result) const {
-  Salvage::Child child{.task = task, .text = std::move(result.transcript.text), .files = std::move(result.files)};
+  Salvage::Child child{.task = task,
+                       .text = std::move(result.transcript.text),
+                       .files = std::move(result.files),
+                       .appended = std::move(result.appended)};
   if (const auto published = published_pieces_.find(task.number()); published != published_pieces_.end()) {
     child.text.erase(child.text.begin(), child.text.begin() + std::min(published->second, child.text.size()));
   }

@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "execute/program/instruction.h"
+#include "execute/task/folders.h"
 
 namespace tine {
 namespace {
@@ -31,7 +32,7 @@ Attempt::Attempt(Stage& stage, const TaskSpec& task, const Ref& snapshot, TaskHo
       host_(host),
       guest_(stage.pager, stage.map),
       memory_(task, snapshot, stage.trees, stage.blobs, stage.pager, host),
-      files_(task.fork.get(), stage.blobs),
+      files_(task.fork.get(), stage.blobs, stage.context.program->descriptor().rules_version),
       transcriber_(stage.blobs, host),
       children_(memory_, stage.blobs, files_, transcriber_, stage.map, host) {}
 
@@ -181,9 +182,14 @@ Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
       return FindInput(arguments);
     case kListFiles:
       return ListFiles(TRY(guest_.Read<abi::Folder>(arguments)));
+    case kLookUp:
+      return LookUp(TRY(guest_.Read<abi::LookUp>(arguments)));
+    case kListFolder:
+      return ListFolder(TRY(guest_.Read<abi::LookUp>(arguments)));
     case kFileSize:
     case kResizeFile:
     case kWriteFile:
+    case kWriteOrAppend:
     case kReadFile:
     case kRemoveFile:
     case kRenameFile:
@@ -409,6 +415,22 @@ Result<std::uint64_t> Attempt::ListFiles(abi::Folder folder) {
   return AnswerWithList(names);
 }
 
+Result<std::uint64_t> Attempt::LookUp(const abi::LookUp& wanted) {
+  const std::string name = TRY(guest_.ReadName(wanted.name));
+  return wanted.folder == abi::Folder::kIn ? LookUpIn(stage_.context.job.inputs, name) : TRY(files_.LookUp(name));
+}
+
+Result<std::uint64_t> Attempt::ListFolder(const abi::LookUp& wanted) {
+  const std::string folder = TRY(guest_.ReadName(wanted.name));
+  std::set<std::string> names;
+  if (wanted.folder == abi::Folder::kIn) {
+    ListIn(stage_.context.job.inputs, folder, names);
+  } else {
+    TRY(files_.List(folder, names));
+  }
+  return AnswerWithList({names.begin(), names.end()});
+}
+
 Result<std::uint64_t> Attempt::AccessFile(abi::Call call, const abi::FileAccess& access) {
   const std::string name = TRY(guest_.ReadName(access.name));
   if (call == abi::Call::kFileSize) return TRY(files_.Size(name)).value_or(abi::kNoFile);
@@ -420,6 +442,10 @@ Result<std::uint64_t> Attempt::AccessFile(abi::Call call, const abi::FileAccess&
   if (call == abi::Call::kResizeFile) {
     TRY(TRY(files_.Make(name, offset, /*kept_bytes=*/offset))->Resize(offset));
     return 0;
+  }
+  if (call == abi::Call::kWriteOrAppend && TRY(files_.EndsInherited(name, offset))) {
+    TRY(guest_.ForEachPiece(access.data, [&](ByteView piece) { return files_.Append(name, piece); }));
+    return access.data.size;
   }
   DraftFile* file = TRY(files_.Make(name, std::max({offset, access.data.size, offset + access.data.size})));
   TRY(guest_.ForEachPiece(

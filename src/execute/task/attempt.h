@@ -70,6 +70,8 @@ class Attempt {
   Result<> RouteText(const abi::RouteText& route);
   Result<std::uint64_t> FindInput(Address arguments);
   Result<std::uint64_t> ListFiles(abi::Folder folder);
+  Result<std::uint64_t> LookUp(const abi::LookUp& wanted);
+  Result<std::uint64_t> ListFolder(const abi::LookUp& wanted);
   Result<std::uint64_t> AccessFile(abi::Call call, const abi::FileAccess& access);
   Result<std::uint64_t> ReadFile(const std::string& name, std::uint64_t offset, abi::Buffer into);
   Result<std::uint64_t> ReadLive(const abi::ReadLive& read);

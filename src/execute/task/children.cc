@@ -37,7 +37,7 @@ Result<> Children::Fork(ForkSpec fork) {
   TRY(memory_.Pause());
   const Ref own = TRY(memory_.workspace().TakeSnapshot());
   fork.snapshot = TRY(WithIdentities(memory_.workspace().At(own), fork.reducers));
-  fork.files = TRY(files_.SaveTable());
+  fork.files = TRY(files_.SaveTable(forked_));
   fork.digest = memory_.digest();
 
   const auto spec = std::make_shared<const ForkSpec>(std::move(fork));
@@ -184,6 +184,7 @@ Result<> Children::Record(Joining& joining, const TaskId& child, const std::shar
   if (!conflict || result.outcome == Outcome::kConflict) {
     TRY(transcriber_.AddChildText(result.transcript, files_));
     files_.Join(result.files);
+    TRY(files_.JoinAppended(result.appended));
   } else if (child.Contains(conflict->other) && result.files.contains(conflict->file)) {
     files_.Join({*result.files.find(conflict->file)});
   }

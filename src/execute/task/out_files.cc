@@ -6,6 +6,7 @@
 
 #include "base/quoted.h"
 #include "base/relative_name.h"
+#include "execute/task/folders.h"
 #include "execute/task/task_fault.h"
 
 namespace tine {
@@ -19,6 +20,11 @@ constexpr std::size_t kMostBufferedFiles = 64;
 
 bool IsScratch(const std::string& name) { return name.starts_with('/'); }
 std::string PathOf(const std::string& name) { return IsScratch(name) ? name : "/out/" + name; }
+
+void CheckSize(const std::string& name, std::uint64_t size) {
+  if (size <= kMostFileBytes) return;
+  throw TaskFault{fmt::format("{} would be larger than {} GiB", PathOf(name), kMostFileBytes >> 30)};
+}
 
 }  // namespace
 
@@ -47,7 +53,9 @@ Result<const OutputFile*> OutFiles::FindRival(const std::string& name) {
 Result<std::optional<std::uint64_t>> OutFiles::Size(const std::string& name) {
   if (const auto draft = drafts_.find(name); draft != drafts_.end()) return draft->second.size();
   const OutputFile* file = TRY(FindOthers(name));
-  return file != nullptr ? std::optional(file->contents.size) : std::nullopt;
+  if (file == nullptr) return std::nullopt;
+  const auto tail = tails_.find(name);
+  return file->contents.size + (tail == tails_.end() ? 0 : tail->second.bytes.size());
 }
 
 Result<Blob> OutFiles::ReadSome(const std::string& name, std::uint64_t offset) {
@@ -55,9 +63,11 @@ Result<Blob> OutFiles::ReadSome(const std::string& name, std::uint64_t offset) {
   Blob chunk;
   if (const auto draft = drafts_.find(name); draft != drafts_.end()) {
     chunk = TRY(draft->second.Chunk(offset / kChunkBytes));
-  } else {
-    const OutputFile* file = TRY(FindOthers(name));
+  } else if (const OutputFile* file = TRY(FindOthers(name)); offset < file->contents.size) {
     chunk = TRY(FileReader(blobs_, file->contents, file->maker).Chunk(offset / kChunkBytes));
+  } else {
+    offset -= file->contents.size;
+    chunk = TRY(tails_.at(name).bytes.Chunk(offset / kChunkBytes));
   }
   return Blob(ToBytes(chunk.bytes().subspan(offset % kChunkBytes)));
 }
@@ -68,6 +78,19 @@ Result<std::vector<std::string>> OutFiles::Names() {
   for (const auto& [name, file] : joined_) names.insert(name);
   for (const auto& [name, draft] : drafts_) names.insert(name);
   return std::vector(names.begin(), names.end());
+}
+
+Result<abi::LookUp::Found> OutFiles::LookUp(const std::string& name) {
+  if (const auto own = LookUpIn(drafts_, name); own != abi::LookUp::kNothing) return own;
+  if (const auto joined = LookUpIn(joined_, name); joined != abi::LookUp::kNothing) return joined;
+  return LookUpIn(*TRY(Inherited()), name);
+}
+
+Result<> OutFiles::List(const std::string& folder, std::set<std::string>& names) {
+  ListIn(drafts_, folder, names);
+  ListIn(joined_, folder, names);
+  ListIn(*TRY(Inherited()), folder, names);
+  return {};
 }
 
 Result<> OutFiles::Claim(const std::string& name) {
@@ -84,31 +107,60 @@ Result<> OutFiles::Claim(const std::string& name) {
   return {};
 }
 
-Result<DraftFile*> OutFiles::Make(const std::string& name, std::uint64_t size, std::uint64_t kept_bytes) {
-  if (size > kMostFileBytes) {
-    throw TaskFault{fmt::format("{} would be larger than {} GiB", PathOf(name), kMostFileBytes >> 30)};
+Result<> OutFiles::CopyRest(const std::string& name, std::uint64_t size, DraftFile& copy) {
+  while (copy.size() < size) {
+    const Blob some = TRY(ReadSome(name, copy.size()));
+    if (some.bytes().empty()) break;
+    TRY(copy.Write(copy.size(), some.bytes()));
   }
-  if (!drafts_.contains(name)) {
-    const OutputFile* found = TRY(FindOthers(name));
-    const OutputFile original = found != nullptr ? *found : OutputFile();
-    TRY(Claim(name));
-    DraftFile& copy = drafts_.try_emplace(name, blobs_).first->second;
-    FileReader reader(blobs_, original.contents, original.maker);
-    for (std::uint64_t at = 0; at < std::min(kept_bytes, original.contents.size); at += kChunkBytes) {
-      TRY(copy.Write(at, TRY(reader.Chunk(at / kChunkBytes)).bytes()));
-    }
-  }
-  DraftFile* draft = &drafts_.at(name);
-  if (last_written_ != nullptr && last_written_ != draft && drafts_.size() > kMostBufferedFiles) {
+  return {};
+}
+
+Result<DraftFile*> OutFiles::BeforeWriting(DraftFile& draft) {
+  if (last_written_ != nullptr && last_written_ != &draft && drafts_.size() + tails_.size() > kMostBufferedFiles) {
     TRY(last_written_->Flush());
   }
   saved_table_.reset();
-  return last_written_ = draft;
+  return last_written_ = &draft;
+}
+
+Result<DraftFile*> OutFiles::Make(const std::string& name, std::uint64_t size, std::uint64_t kept_bytes) {
+  CheckSize(name, size);
+  if (!drafts_.contains(name)) {
+    DraftFile copy(blobs_);
+    TRY(CopyRest(name, kept_bytes, copy));
+    TRY(Claim(name));
+    drafts_.emplace(name, std::move(copy));
+  }
+  return BeforeWriting(drafts_.at(name));
+}
+
+Result<bool> OutFiles::EndsInherited(const std::string& name, std::uint64_t offset) {
+  return !IsScratch(name) && !drafts_.contains(name) && TRY(Inherited())->contains(name) && TRY(Size(name)) == offset;
+}
+
+Result<> OutFiles::Append(const std::string& name, ByteView bytes) {
+  CheckSize(name, TRY(Size(name)).value_or(0) + bytes.size());
+  const auto own = drafts_.find(name);
+  DraftFile* end =
+      TRY(BeforeWriting(own != drafts_.end() ? own->second : tails_.try_emplace(name, blobs_).first->second.bytes));
+  return end->Write(end->size(), bytes);
+}
+
+Result<> OutFiles::AddText(const std::string& name, ByteView text) {
+  const std::uint64_t end = TRY(Size(name)).value_or(0);
+  if (rules_version_ > 10 && TRY(EndsInherited(name, end))) return Append(name, text);
+  return TRY(Make(name, end + text.size()))->Write(end, text);
+}
+
+void OutFiles::NoteDisplaced(const std::string& name) {
+  if (children_forked_ > 0 && !IsScratch(name) && drafts_.contains(name)) displaced_[name] = children_forked_;
 }
 
 Result<bool> OutFiles::Remove(const std::string& name) {
   saved_table_.reset();
   last_written_ = nullptr;
+  NoteDisplaced(name);
   return drafts_.erase(name) > 0 || (IsScratch(name) && TRY(Inherited())->erase(name) > 0);
 }
 
@@ -117,16 +169,24 @@ Result<bool> OutFiles::Rename(const std::string& from, const std::string& to) {
   if (from == to) return true;
   TRY(Make(from, 0));
   if (!TRY(Remove(to))) TRY(Claim(to));
+  NoteDisplaced(from);
   auto draft = drafts_.extract(from);
   draft.key() = to;
   drafts_.insert(std::move(draft));
   return true;
 }
 
-Result<FileRef> OutFiles::SaveTable() {
+Result<OutputFile> OutFiles::SealWhole(const std::string& name, Tail& tail) {
+  TRY(CopyRest(name, UINT64_MAX, tail.whole));
+  return OutputFile{blobs_.task(), TRY(tail.whole.Seal())};
+}
+
+Result<FileRef> OutFiles::SaveTable(std::uint64_t children_forked) {
+  children_forked_ = children_forked;
   if (saved_table_) return *saved_table_;
   Table table = *TRY(Inherited());
   table.insert(joined_.begin(), joined_.end());
+  for (auto& [name, tail] : tails_) table[name] = TRY(SealWhole(name, tail));
   for (auto& [name, draft] : drafts_) table.try_emplace(name, blobs_.task(), TRY(draft.Seal()));
   saved_table_ = table.empty() ? FileRef() : TRY(WriteFile(blobs_, Encode(table)));
   return *saved_table_;
@@ -140,6 +200,12 @@ Result<std::optional<Conflict>> OutFiles::Check(const TaskId& child, const TaskR
     }
     if (RivalIn(drafts_, name) != nullptr) return Conflict{.task = child, .other = blobs_.task(), .file = name};
   }
+  for (const auto& [name, file] : result.appended) {
+    const auto displaced = displaced_.find(name);
+    if (displaced != displaced_.end() && child.number() < displaced->second) {
+      return Conflict{.task = child, .other = blobs_.task(), .file = name};
+    }
+  }
   return std::nullopt;
 }
 
@@ -151,7 +217,23 @@ void OutFiles::Join(const Table& files) {
   }
 }
 
+Result<> OutFiles::JoinAppended(const Table& appended) {
+  for (const auto& [name, file] : appended) {
+    if (!TRY(Size(name))) continue;  // Only beside a conflict.
+    const FileReader reader(blobs_, file.contents, file.maker);
+    TRY(reader.ForEachChunk([&](ByteView chunk) { return Append(name, chunk); }));
+  }
+  return {};
+}
+
 Result<> OutFiles::Finish(TaskResult& result) && {
+  for (auto& [name, tail] : tails_) {
+    if (const auto joined = joined_.find(name); joined == joined_.end()) {
+      result.appended.try_emplace(name, blobs_.task(), TRY(tail.bytes.Seal()));
+    } else if (!drafts_.contains(name)) {
+      joined->second = TRY(SealWhole(name, tail));
+    }
+  }
   for (auto& [name, draft] : drafts_) {
     if (!IsScratch(name) && TRY(FindRival(name)) == nullptr)
       result.files.try_emplace(name, blobs_.task(), TRY(draft.Seal()));

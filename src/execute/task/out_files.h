@@ -2,8 +2,10 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
+#include "abi/descriptor.h"
 #include "execute/task/draft_file.h"
 #include "execute/task/result.h"
 #include "execute/task/spec.h"
@@ -18,30 +20,54 @@ class OutFiles {
   using Table = std::map<std::string, OutputFile>;
 
   // `fork` is null for the root.
-  OutFiles(const ForkSpec* fork, TaskBlobs& blobs) : fork_(fork), blobs_(blobs) {}
+  OutFiles(const ForkSpec* fork, TaskBlobs& blobs, std::uint64_t rules_version = abi::kRulesVersion)
+      : fork_(fork), blobs_(blobs), rules_version_(rules_version) {}
 
   Result<std::optional<std::uint64_t>> Size(const std::string& name);
   // The bytes from `offset` to the end of its chunk; none at the end of the file.
   Result<Blob> ReadSome(const std::string& name, std::uint64_t offset);
   Result<std::vector<std::string>> Names();
+  // See abi::LookUp.
+  Result<abi::LookUp::Found> LookUp(const std::string& name);
+  Result<> List(const std::string& folder, std::set<std::string>& names);
 
   // The task's own file of this name. If need be it is new, or a copy of the first `kept_bytes` of another task's.
   // `size` is the most that it is about to grow to.
   Result<DraftFile*> Make(const std::string& name, std::uint64_t size, std::uint64_t kept_bytes = UINT64_MAX);
+  // Whether it is an output that the task inherited, and `offset` is its end.
+  Result<bool> EndsInherited(const std::string& name, std::uint64_t offset);
+  // Adds to the end of a file that exists. Another task's stays that task's.
+  Result<> Append(const std::string& name, ByteView bytes);
+  // For a child's text, which this task has sent to that file.
+  Result<> AddText(const std::string& name, ByteView text);
   // These change nothing, and give false, if the file is missing or is another task's output.
   Result<bool> Remove(const std::string& name);
   Result<bool> Rename(const std::string& from, const std::string& to);
 
-  // For the children of a fork.
-  Result<FileRef> SaveTable();
-  // A child's file that someone else made first.
+  // For the children of a fork. With them, the task has forked that many.
+  Result<FileRef> SaveTable(std::uint64_t children_forked);
+  // A child's file that someone else made first, or one that it appended to and this task has since removed or renamed.
   Result<std::optional<Conflict>> Check(const TaskId& child, const TaskResult& result);
   void Join(const Table& files);
+  Result<> JoinAppended(const Table& appended);
 
   // Sets the result's files, and its conflict if it has none and the task made a file a second time.
   Result<> Finish(TaskResult& result) &&;
 
  private:
+  // What has been appended here to another task's file.
+  struct Tail {
+    explicit Tail(TaskBlobs& blobs) : bytes(blobs), whole(blobs) {}
+    DraftFile bytes;
+    DraftFile whole;  // A copy of the file with them, as far as anyone has needed one.
+  };
+
+  // Extends `copy`, which has the start of that file, to at least `size` bytes or the file's end.
+  Result<> CopyRest(const std::string& name, std::uint64_t size, DraftFile& copy);
+  Result<OutputFile> SealWhole(const std::string& name, Tail& tail);
+  Result<DraftFile*> BeforeWriting(DraftFile& draft);
+  void NoteDisplaced(const std::string& name);
+
   // A file that another task made.
   Result<const OutputFile*> FindOthers(const std::string& name);
   // One that cannot exist beside `name`: it has that name, or one of the two is the other's folder.
@@ -52,9 +78,13 @@ class OutFiles {
 
   const ForkSpec* fork_;
   TaskBlobs& blobs_;
+  const std::uint64_t rules_version_;
   std::optional<Table> inherited_;  // Read when first needed.
   Table joined_;
   std::map<std::string, DraftFile> drafts_;
+  std::map<std::string, Tail> tails_;
+  std::uint64_t children_forked_ = 0;
+  std::map<std::string, std::uint64_t> displaced_;  // Outputs that lost their names, with `children_forked_` then.
   DraftFile* last_written_ = nullptr;
   std::optional<Conflict> remade_;
   std::optional<FileRef> saved_table_;

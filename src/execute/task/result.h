@@ -98,10 +98,11 @@ struct TaskResult {
   std::vector<Freed> frees;            // kOk: writes that change nothing, in address order. None under rules 10.
 
   Transcript transcript;
-  std::map<std::string, OutputFile> files;  // Made by it or its descendants.
+  std::map<std::string, OutputFile> files;     // Made by it or its descendants.
+  std::map<std::string, OutputFile> appended;  // For the ends of files that it inherited.
   TINE_FIELDS(outcome, exit_code, reason, conflict, wanted_heap_bytes, message, patches, edits, net_changes,
               contributions, picks, transcript, files)
-  TINE_ADDED_FIELDS(frees)
+  TINE_ADDED_FIELDS(frees, appended)
 
   // Whether it has a write to any byte of `range`. Contributions do not count.
   Result<bool> Writes(Range range, BlobSource& source) const {

@@ -29,7 +29,8 @@ void Superseded::OnJoin(const TaskResult& child) {
     waiting_.back().refs.push_back(patch.outline);
   }
   children_left_blobs_ =
-      children_left_blobs_ || !child.files.empty() || !std::ranges::all_of(child.patches, &Patch::is_inline) ||
+      children_left_blobs_ || !child.files.empty() || !child.appended.empty() ||
+      !std::ranges::all_of(child.patches, &Patch::is_inline) ||
       std::ranges::any_of(child.edits, [](const Edit& edit) { return edit.bytes.ref(); }) ||
       std::ranges::any_of(child.transcript.text, [](const TextPiece& piece) { return piece.text.ref(); });
 }

@@ -47,9 +47,7 @@ Result<> Transcriber::AddChildText(const Transcript& child, OutFiles& files) {
     } else if (const auto* stream = std::get_if<abi::Stream>(&route->second)) {
       transcript_.text.push_back({piece.task, Own(*stream), piece.text});
     } else if (const auto* name = std::get_if<std::string>(&route->second)) {
-      const Blob text = TRY(piece.text.Read(blobs_));
-      const std::uint64_t end = TRY(files.Size(*name)).value_or(0);
-      TRY(TRY(files.Make(*name, end + text.bytes().size()))->Write(end, text.bytes()));
+      TRY(files.AddText(*name, TRY(piece.text.Read(blobs_)).bytes()));
     }
   }
   return {};

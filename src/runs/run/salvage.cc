@@ -31,10 +31,14 @@ Result<std::uint64_t> Fetch(const Salvage::Child& child, std::uint64_t room_byte
     if ((size_bytes += bytes) <= std::min(room_bytes, kMostBytesOfChild)) return {};
     return Fail(ErrorKind::kAbort, "they take over {} MiB", std::min(room_bytes, kMostBytesOfChild) >> 20);
   };
-  for (const auto& [name, file] : child.files) TRY(count(file.contents.size));
+  for (const auto* files : {&child.files, &child.appended}) {
+    for (const auto& [name, file] : *files) TRY(count(file.contents.size));
+  }
   for (const TextPiece& piece : child.text) TRY(count(TRY(piece.text.Read(source)).bytes().size()));
-  for (const auto& [name, file] : child.files) {
-    TRY(FileReader(source, file.contents, file.maker).ForEachChunk([](ByteView) { return Result<>(); }));
+  for (const auto* files : {&child.files, &child.appended}) {
+    for (const auto& [name, file] : *files) {
+      TRY(FileReader(source, file.contents, file.maker).ForEachChunk([](ByteView) { return Result<>(); }));
+    }
   }
   return size_bytes;
 }
@@ -43,6 +47,11 @@ Result<> AddText(const Salvage::Child& child, BlobSource& source, RecordBuilder&
   for (const TextPiece& piece : child.text) {
     const Blob text = TRY(piece.text.Read(source));
     TRY(builder.Add({.text = {{piece.task, abi::JobStreamOf(piece.stream), Payload{ToBytes(text.bytes())}}}}));
+  }
+  for (const auto& [name, file] : child.appended) {
+    TRY(FileReader(source, file.contents, file.maker).ForEachChunk([&](ByteView chunk) {
+      return builder.Add({.text = {{child.task, abi::Stream::kStdout, Payload{ToBytes(chunk)}}}});
+    }));
   }
   return {};
 }
@@ -86,7 +95,8 @@ Result<RunRecord> RecordWithSalvage(RecordBuilder published, const Error& why, c
   RunRecord record = TRY(published.SoFar(StatusAfter(why), why.message));
   record.files = std::move(files);
   record.failed_leftover_count = failed_count;
-  std::ranges::sort(leftovers, {}, [](const Leftover& leftover) { return std::pair(leftover.first, leftover.verdict); });
+  std::ranges::sort(leftovers, {},
+                    [](const Leftover& leftover) { return std::pair(leftover.first, leftover.verdict); });
   FileWriter writer(sink);
   for (const Leftover& leftover : leftovers) TRY(writer.Append(Encode(leftover)));
   record.leftovers = TRY(std::move(writer).Finish());

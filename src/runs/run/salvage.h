@@ -15,6 +15,7 @@ struct Salvage {
     std::optional<std::string> failure;
     std::vector<TextPiece> text;  // That which has not been published.
     std::map<std::string, OutputFile> files;
+    std::map<std::string, OutputFile> appended;  // To files that may not be kept, so it counts as text.
   };
 
   std::vector<Child> ended;  // Of two that have a file of one name, the first keeps it.

@@ -3,9 +3,11 @@
 set(heap_sources heap/address_space.cc heap/common_heap.cc heap/heap.cc heap/open_forks.cc heap/range_set.cc)
 add_library(tine_guest STATIC ${heap_sources} api.cc borrowed_objects.cc children.cc claims.cc conflicts.cc entry.S exit.cc exit_handlers.cc freed_places.cc frees.cc image.cc library_calls.cc
             library_loops.cc library_objects.cc locales.cc locks.cc malloc.cc options.cc own_buffers.cc
-            private_memory.cc regexes.cc start.cc stream_buffers.cc stream_formats.cc stream_indices.cc stream_parts.cc streams.cc task.cc text.cc thread_keys.cc will.cc linux/clock.cc linux/descriptors.cc
+            private_memory.cc regexes.cc start.cc stream_indices.cc streams.cc task.cc text.cc thread_keys.cc will.cc linux/clock.cc linux/descriptors.cc
             linux/file_tree.cc linux/memory_calls.cc linux/open_file.cc linux/path_calls.cc linux/process_calls.cc
-            linux/system_call.cc linux/descriptor_numbers.cc linux/mappings.cc filesystem_calls.cc host_data.cc cookie_readers.cc zlib_readers.cc)
+            linux/system_call.cc linux/descriptor_numbers.cc linux/mappings.cc filesystem_calls.cc host_data.cc
+            cookie_streams.cc file_buffers.cc file_moves.cc stream_conflicts.cc linux/attributes.cc linux/folder_calls.cc
+            linux/paths.cc linux/transfer_calls.cc linux/working_folder.cc)
 target_sources(tine_guest PRIVATE linux/protections.cc linux/signals.cc linux/timers.cc linux/waiting_calls.cc)
 # Each system call's name, for messages.
 find_file(SYSTEM_CALL_NUMBERS asm/unistd_64.h REQUIRED)
@@ -17,7 +19,7 @@ target_include_directories(tine_guest PRIVATE ${CMAKE_CURRENT_BINARY_DIR} ${PROJ
 target_compile_options(tine_guest PRIVATE $<$<COMPILE_LANGUAGE:CXX>:-O2 -g0 -march=x86-64-v3 -fno-pic -fno-stack-protector
                        -fno-c++-static-destructors -fno-strict-aliasing -ffunction-sections -Wall -Wextra -Werror
                        -Wno-missing-field-initializers> -ffile-prefix-map=${PROJECT_SOURCE_DIR}/=)
-set_source_files_properties(locales.cc own_buffers.cc stream_buffers.cc stream_formats.cc stream_parts.cc streams.cc PROPERTIES
+set_source_files_properties(locales.cc own_buffers.cc file_buffers.cc stream_conflicts.cc streams.cc PROPERTIES
                             COMPILE_OPTIONS "-fno-access-control;-Wno-invalid-offsetof")
 set_source_files_properties(malloc.cc PROPERTIES COMPILE_OPTIONS -fno-builtin)
 set_target_properties(tine_guest PROPERTIES ARCHIVE_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib/tine)

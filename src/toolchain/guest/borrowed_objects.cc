@@ -37,9 +37,6 @@ BorrowedObjects::BorrowedObjects() {
     Add(stream->rdbuf(), true, "the buffer that was given to a standard stream's rdbuf()");
     Add(stream->tie(), true, "the stream that was given to a standard stream's tie()");
   }
-  for (const auto& [filebuf, stream] : ForkedFileStreams()) {
-    Add(stream->tie(), true, "the stream that was given to a file stream's tie()", filebuf);
-  }
   Add(random_state, false, "the array that was given to initstate or setstate");
   Add(environ, false, "the list that environ points to");
   for (char** variable = environ; variable != nullptr && *variable != nullptr; ++variable) {
@@ -47,26 +44,25 @@ BorrowedObjects::BorrowedObjects() {
   }
 }
 
-void BorrowedObjects::Add(const void* object, bool has_vtable, const char* description, Address filebuf) {
+void BorrowedObjects::Add(const void* object, bool has_vtable, const char* description) {
   const Address address = AddressOf(object);
   if (address == 0 || LibraryData().Contains(address)) return;
-  objects_.push_back({address, has_vtable ? VtableAt(address) : 0, description, filebuf});
+  objects_.push_back({address, has_vtable ? VtableAt(address) : 0, description});
 }
 
 void BorrowedObjects::CheckNotIn(Address freed) const {
   for (const Borrowed& borrowed : objects_) {
-    if (borrowed.object >= freed && borrowed.object - freed < AllocatedBytesAt(freed)) FailIfInUse(borrowed);
+    if (borrowed.object >= freed && borrowed.object - freed < AllocatedBytesAt(freed)) FailAsInUse(borrowed);
   }
 }
 
 void BorrowedObjects::CheckNoneWasDestroyed() const {
   for (const Borrowed& borrowed : objects_) {
-    if (borrowed.vtable != 0 && VtableAt(borrowed.object) != borrowed.vtable) FailIfInUse(borrowed);
+    if (borrowed.vtable != 0 && VtableAt(borrowed.object) != borrowed.vtable) FailAsInUse(borrowed);
   }
 }
 
-void BorrowedObjects::FailIfInUse(const Borrowed& borrowed) {
-  if (borrowed.filebuf != 0 && !IsForkedFileStream(borrowed.filebuf)) return;  // The child destroyed both.
+void BorrowedObjects::FailAsInUse(const Borrowed& borrowed) {
   FailTask(PrivateString("a child destroyed ") + borrowed.description +
            ", which its parent still uses: take it back in the parent before the join, or destroy it there");
 }

@@ -1,5 +1,5 @@
-// The program's objects that the libraries' private variables point to: a standard stream's buffer and tie, a file
-// stream's tie, the strings given to putenv, and initstate's array. A child can make its own variables let go of one,
+// The program's objects that the libraries' private variables point to: a standard stream's buffer and tie, the
+// strings given to putenv, and initstate's array. A child can make its own variables let go of one,
 // but not its parent's. So a join that brings the end of such an object fails the joining task, rather than leave it a
 // dangling pointer.
 #pragma once
@@ -25,11 +25,10 @@ class BorrowedObjects {
     abi::Address object;
     abi::Address vtable;  // 0 if it has none.
     const char* description;
-    abi::Address filebuf;  // Of the file stream that points to it, or 0.
   };
 
-  void Add(const void* object, bool has_vtable, const char* description, abi::Address filebuf = 0);
-  static void FailIfInUse(const Borrowed& borrowed);
+  void Add(const void* object, bool has_vtable, const char* description);
+  [[noreturn]] static void FailAsInUse(const Borrowed& borrowed);
 
   PrivateVector<Borrowed> objects_;
 };

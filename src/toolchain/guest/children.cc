@@ -71,6 +71,7 @@ void StartChildren(std::uint64_t count, const detail::Body& body, const ForkOpti
   const std::uint64_t first_child = std::exchange(task.children_forked, task.children_forked + count);
   Fork planned = {.first_child = first_child,
                   .count = count,
+                  .above = task.origin,
                   .body = body,
                   .keep = Ranges(PrivateMemory()),
                   .true_bools = BoolsThatStartTrue(options.reduce),
@@ -145,7 +146,7 @@ Range GrantIndices(std::uint64_t wanted) {
 std::vector<TaskFailed> JoinUpTo(Fork& fork, std::uint64_t end, std::span<std::byte> value) {
   CheckReducedPlacesExist(fork);
   FlushStreams();
-  BeforeJoiningText();
+  const FileEnds ends = BeforeJoiningText();
   const BorrowedObjects borrowed;
   AddressSpace& space = task.heap.space();
   std::vector<TaskFailed> failures;
@@ -178,7 +179,7 @@ std::vector<TaskFailed> JoinUpTo(Fork& fork, std::uint64_t end, std::span<std::b
     const auto wanted = *reinterpret_cast<const std::uint64_t*>(reports.back().bytes.data());
     grant = wanted >= kWantsIndices ? GrantIndices(wanted - kWantsIndices) : space.Grant(fork.loan, wanted);
   }
-  if (AfterJoiningText()) ForgetStandardPositions();
+  AfterJoiningText(ends);
   if (__tine_work_in_reserve != 0) CutSlice(0);  // A timer may have come due during the wait.
   if (end == fork.count) Retire(fork);
   // Each child may use all that its parent had left, since none sees what its siblings take.

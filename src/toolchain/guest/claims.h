@@ -1,4 +1,4 @@
-// A library's object that lies in the program's memory: a stream, a facet, the array of initstate. A program may reuse
+// A library's object that lies in the program's memory: a facet, or the array of initstate. A program may reuse
 // that memory and run no destructor, and then it looks just as it did. So a fork only claims those bytes for the
 // library. Each child settles the claim as it ends, and if the program stored there, they are merged like any others.
 #pragma once

@@ -3,6 +3,7 @@
 #include <string_view>
 
 #include "toolchain/guest/gate.h"
+#include "toolchain/guest/stream_conflicts.h"
 
 namespace tine::guest {
 namespace {
@@ -25,7 +26,7 @@ PrivateString Explain(const Fork& fork, [[maybe_unused]] Address lowest) {
            ", which is one object unless it is both copyable and mutable: make it so, change a local copy, or fork "
            "with .keep = tine::only(...)";
   }
-  return {};
+  return ExplainStreamConflict(ConflictsIn);
 }
 
 }  // namespace

@@ -34,7 +34,6 @@ KEEPS_WHAT_IT_ALLOCATES(fmemopen)
 KEEPS_WHAT_IT_ALLOCATES(_nl_find_locale)
 KEEPS_WHAT_IT_ALLOCATES(__gconv_find_transform)
 KEEPS_WHAT_IT_ALLOCATES(_nl_find_domain)
-KEEPS_WHAT_IT_ALLOCATES(opendir)  // A DIR is its position, which is each task's own.
 KEEPS_WHAT_IT_ALLOCATES(dlopen)
 KEEPS_WHAT_IT_ALLOCATES(dlsym)
 KEEPS_WHAT_IT_ALLOCATES(dlerror)

@@ -32,8 +32,6 @@ class LibraryObjects {
   }
 
   void RemoveFrom(RangeSet& kept);
-  // Changes when a gzFile or a DIR is read, since each keeps its position in its first words.
-  std::uint64_t DigestOfPositions();
 
  private:
   void Add(Address object);

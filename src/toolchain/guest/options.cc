@@ -48,8 +48,8 @@ Ranges ChooseWhatIsKept(const ForkOptions& options, Fork& fork) {
   for (const detail::Bytes place : keep.places) kept.Add(RangeOf(place));
   kept.Remove(LibraryData());
   if (fork.body.destroy == nullptr) kept.Remove(fork.closure());
-  fork.files = RemoveStreams(kept, fork.claims);
-  if (keep.all) fork.formats = RemoveFormats(kept, fork.claims);
+  RemoveStreams(kept);
+  if (keep.all) fork.read_positions = ReadPositions();
   RemoveLocales(kept, fork.claims);
   fork.random_array = RemoveRandomArray(kept, fork.claims);
   library_objects.RemoveFrom(kept);

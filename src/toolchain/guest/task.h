@@ -12,7 +12,6 @@
 #include "toolchain/guest/frees.h"
 #include "toolchain/guest/heap/heap.h"
 #include "toolchain/guest/private_memory.h"
-#include "toolchain/guest/stream_formats.h"
 #include "toolchain/guest/streams.h"
 #include "toolchain/guest/ticks.h"
 
@@ -25,6 +24,7 @@ struct Fork {
   std::uint64_t first_child;
   std::uint64_t count;
   std::uint64_t joined = 0;
+  const Fork* above = nullptr;  // The one that made the parent.
   detail::Body body;
   Ranges keep;
   Ranges true_bools;
@@ -43,8 +43,7 @@ struct Fork {
   Moment moment;
   Claims claims;
   Address random_array = 0;  // If initstate's is among them.
-  PrivateVector<StreamFile> files;
-  PrivateVector<StreamFormat> formats;
+  PrivateVector<ReadPosition> read_positions;
 
   Range closure() const {
     const auto begin = reinterpret_cast<Address>(body.closure);
@@ -69,19 +68,17 @@ struct ThisTask {
   Range spare_indices;  // See stream_indices.h.
   std::uint64_t indices_granted = 0;
   std::uint64_t children_forked = 0;
-  bool has_written_beside_a_buffer = false;      // See linux/open_file.cc.
-  std::uint64_t moves_in_inherited_files = 0;    // Reads and seeks that moved a descriptor.
   Lazy<PrivateMap<std::uint64_t, Fork>> forks;   // By Fork::first_child.
   Lazy<PrivateVector<Address>> freed_inherited;  // For the parent to free.
   Lazy<Frees> frees;
-  Lazy<PrivateSet<Address>> used_handles;       // See claims.h.
-  Lazy<PrivateSet<Address>> destroyed_streams;  // Each ios_base that it inherited and destroyed.
-  Lazy<PrivateSet<std::uint64_t>> thread_keys;  // Made by it, or by one that it joined. See thread_keys.h.
-  Lazy<PrivateSet<Address>> moved_readers;      // See cookie_readers.h.
-  Lazy<PrivateVector<FormerStream>> former_streams;
-  Lazy<PrivateRangeSet> childrens_descriptors;                         // Those that its own joins have brought.
-  Lazy<PrivateVector<Range>> unmapped_inherited;                       // For the parent to forget.
-  Lazy<PrivateVector<ExitHandler>> exit_handlers;                      // On their way to the root.
+  Lazy<PrivateSet<Address>> used_handles;               // See claims.h.
+  Lazy<PrivateSet<std::uint64_t>> thread_keys;          // Made by it, or by one that it joined. See thread_keys.h.
+  Lazy<PrivateMap<Moment, std::uint64_t>> moved_files;  // See FileMove.
+  Lazy<PrivateMap<int, Moment>> replaced_descriptors;   // Inherited ones that it has closed, with their open files.
+  Lazy<PrivateMap<Address, bool>> changed_filebufs;     // See FileBufferChange.
+  Lazy<PrivateRangeSet> childrens_descriptors;          // Those that its own joins have brought.
+  Lazy<PrivateVector<Range>> unmapped_inherited;        // For the parent to forget.
+  Lazy<PrivateVector<ExitHandler>> exit_handlers;       // On their way to the root.
   Lazy<PrivateSet<std::pair<Address, std::uint64_t>>> reduced_places;  // Of `forks`, each with its key there.
   Lazy<PrivateMap<Address, regex_t>> regex_copies;  // By the automaton of the original. See regexes.h.
 

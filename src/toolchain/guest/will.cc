@@ -2,7 +2,8 @@
 
 #include <algorithm>
 
-#include "toolchain/guest/cookie_readers.h"
+#include "toolchain/guest/file_buffers.h"
+#include "toolchain/guest/file_moves.h"
 #include "toolchain/guest/linux/descriptors.h"
 #include "toolchain/guest/linux/mappings.h"
 #include "toolchain/guest/linux/protections.h"
@@ -14,22 +15,18 @@
 namespace tine::guest {
 namespace {
 
-// After any late writes. Followed by those lists, in order, with the bytes of each former stream after their list, and
-// then the value.
+// Followed by those lists, in order, and then the value.
 struct Header {
   std::int64_t allocated_bytes = 0;
   std::uint64_t kept_blocks = 0;
   std::uint64_t scraps = 0;
   std::uint64_t freed = 0;
   std::uint64_t exit_handlers = 0;
-  std::uint64_t former_streams = 0;
-  std::uint64_t files = 0;
-  std::uint64_t formats = 0;
+  std::uint64_t file_buffers = 0;
   std::uint64_t locales = 0;
   std::uint64_t thread_keys = 0;
   std::uint64_t descriptors = 0;
-  std::uint64_t refills = 0;
-  std::uint64_t readers = 0;
+  std::uint64_t moves = 0;
   std::uint64_t unmapped = 0;
   std::uint64_t mappings = 0;
   std::uint64_t protections = 0;
@@ -70,60 +67,40 @@ std::span<const Address> SortedFrees() {
 
 // What the child did to state that its fork leaves out.
 struct LibraryChanges {
-  PrivateVector<StreamFile> files;
-  PrivateVector<FormatChange> formats;
+  PrivateVector<FileBufferChange> file_buffers;
   PrivateVector<Address> locales;
   PrivateVector<std::uint64_t> thread_keys;
 
-  bool empty() const { return files.empty() && formats.empty() && locales.empty() && thread_keys.empty(); }
+  bool empty() const { return file_buffers.empty() && locales.empty() && thread_keys.empty(); }
 };
 
 LibraryChanges FindLibraryChanges() {
   const Fork& origin = *task.origin;
   if (!origin.keeps_heap) return {};
-  return {ChangedStreams(origin.files, origin.moment), ChangedFormats(origin.formats, origin.moment), OwnLocales(),
-          KeptThreadKeys()};
-}
-
-void AppendLateWrites(PrivateVector<char>& message, const LibraryChanges& library) {
-  PrivateVector<abi::LateWrite> writes;
-  for (const StreamFile& file : library.files) ListLateWrites(file, task.origin->files, writes);
-  for (const FormatChange& change : library.formats) ListLateWrites(change, task.origin->formats, writes);
-  if (writes.empty()) return;
-  const abi::LateWritesHeader header = {.count = writes.size()};
-  Append(message, std::span(&header, 1));
-  Append<abi::LateWrite>(message, writes);
-}
-
-void SkipLateWrites(std::span<const char>& message) {
-  if (reinterpret_cast<const abi::LateWritesHeader*>(message.data())->tag != abi::LateWritesHeader::kTag) return;
-  Consume<abi::LateWrite>(message, Consume<abi::LateWritesHeader>(message, 1).front().count);
+  return {FileBufferChanges(), OwnLocales(), KeptThreadKeys()};
 }
 
 // What the parent must know of the child's files, because memory that refers to them comes with the join.
 struct FileChanges {
   PrivateVector<Range> descriptors;
-  PrivateVector<Refill> refills;
-  PrivateVector<Address> readers;
+  PrivateVector<FileMove> moves;
   PrivateVector<Range> unmapped;
   PrivateVector<LeftMapping> mappings;
   PrivateVector<Protection> protections = ProtectionsLeft();
 
   bool empty() const {
-    return descriptors.empty() && refills.empty() && readers.empty() && unmapped.empty() && mappings.empty() &&
-           protections.empty();
+    return descriptors.empty() && moves.empty() && unmapped.empty() && mappings.empty() && protections.empty();
   }
 };
 
 FileChanges FindFileChanges() {
-  if (!task.origin->keeps_heap) return {.descriptors = DescriptorsLeftOpen(), .readers = MovedReaders()};
-  return {DescriptorsLeftOpen(), RefilledBuffers(), MovedReaders(),
+  if (!task.origin->keeps_heap) return {.descriptors = DescriptorsLeftOpen(), .moves = FileMoves()};
+  return {DescriptorsLeftOpen(), FileMoves(),
           task.unmapped_inherited.made() ? *task.unmapped_inherited : PrivateVector<Range>(), MappingsLeft()};
 }
 
 bool HasAnythingToLeave() {
-  return task.origin->keeps_heap &&
-         (task.heap.used() || task.freed_inherited.made() || task.former_streams.made() || task.exit_handlers.made());
+  return task.origin->keeps_heap && (task.heap.used() || task.freed_inherited.made() || task.exit_handlers.made());
 }
 
 }  // namespace
@@ -133,13 +110,11 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
   const FileChanges files = FindFileChanges();
   if (value.empty() && library.empty() && files.empty() && !HasAnythingToLeave()) return std::nullopt;
   const std::span<const Address> freed = SortedFrees();
-  std::span<const FormerStream> streams;
-  if (task.former_streams.made()) streams = *task.former_streams;
   std::span<const ExitHandler> handlers;
   if (task.origin->keeps_heap && task.exit_handlers.made()) handlers = *task.exit_handlers;
   Legacy legacy = FinishHeap();
   WrittenWill will = {.unused = std::move(legacy.unused), .picks = std::move(legacy.picks)};
-  if (value.empty() && freed.empty() && streams.empty() && handlers.empty() && library.empty() && files.empty() &&
+  if (value.empty() && freed.empty() && handlers.empty() && library.empty() && files.empty() &&
       legacy.kept_blocks.empty())
     return will;
 
@@ -149,35 +124,24 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
       .scraps = legacy.scraps.size(),
       .freed = freed.size(),
       .exit_handlers = handlers.size(),
-      .former_streams = streams.size(),
-      .files = library.files.size(),
-      .formats = library.formats.size(),
+      .file_buffers = library.file_buffers.size(),
       .locales = library.locales.size(),
       .thread_keys = library.thread_keys.size(),
       .descriptors = files.descriptors.size(),
-      .refills = files.refills.size(),
-      .readers = files.readers.size(),
+      .moves = files.moves.size(),
       .unmapped = files.unmapped.size(),
       .mappings = files.mappings.size(),
       .protections = files.protections.size()};
-  AppendLateWrites(will.message, library);
   Append(will.message, std::span(&header, 1));
   Append<Range>(will.message, legacy.kept_blocks);
   Append<Range>(will.message, legacy.scraps);
   Append(will.message, freed);
   Append(will.message, handlers);
-  Append(will.message, streams);
-  for (const FormerStream& stream : streams) {
-    for (const Range part : stream.parts)
-      Append(will.message, std::span(reinterpret_cast<const char*>(part.begin), part.size()));
-  }
-  Append<StreamFile>(will.message, library.files);
-  Append<FormatChange>(will.message, library.formats);
+  Append<FileBufferChange>(will.message, library.file_buffers);
   Append<Address>(will.message, library.locales);
   Append<std::uint64_t>(will.message, library.thread_keys);
   Append<Range>(will.message, files.descriptors);
-  Append<Refill>(will.message, files.refills);
-  Append<Address>(will.message, files.readers);
+  Append<FileMove>(will.message, files.moves);
   Append<Range>(will.message, files.unmapped);
   Append<LeftMapping>(will.message, files.mappings);
   Append<Protection>(will.message, files.protections);
@@ -186,7 +150,6 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
 }
 
 std::span<const char> ExecuteWill(Fork& fork, std::span<const char> message, const BorrowedObjects& borrowed) {
-  SkipLateWrites(message);
   const Header header = Consume<Header>(message, 1).front();
   const auto kept_blocks = Consume<Range>(message, header.kept_blocks);
   task.heap.space().Adopt(kept_blocks, Consume<Range>(message, header.scraps));
@@ -194,17 +157,11 @@ std::span<const char> ExecuteWill(Fork& fork, std::span<const char> message, con
   const auto freed = Consume<Address>(message, header.freed);
   for (const ExitHandler& handler : Consume<ExitHandler>(message, header.exit_handlers))
     task.exit_handlers->push_back(handler);
-  for (const FormerStream& stream : Consume<FormerStream>(message, header.former_streams)) {
-    ReplaceStream(stream, Consume<char>(message, stream.size_bytes()));
-  }
-  for (const StreamFile& file : Consume<StreamFile>(message, header.files)) AdoptStream(file, fork.files, fork.moment);
-  for (const FormatChange& change : Consume<FormatChange>(message, header.formats))
-    AdoptFormat(change, fork.formats, fork.moment);
+  for (const auto& change : Consume<FileBufferChange>(message, header.file_buffers)) AdoptFileBuffer(change);
   for (const Address locale : Consume<Address>(message, header.locales)) AdoptLocale(locale);
   for (const std::uint64_t key : Consume<std::uint64_t>(message, header.thread_keys)) AdoptThreadKey(key);
   for (const Range numbers : Consume<Range>(message, header.descriptors)) AdoptDescriptorsLeftOpen(numbers);
-  for (const Refill& refill : Consume<Refill>(message, header.refills)) AdoptRefill(refill);
-  for (const Address reader : Consume<Address>(message, header.readers)) AdoptMovedReader(reader);
+  for (const FileMove& move : Consume<FileMove>(message, header.moves)) AdoptMove(move);
   for (const Range pages : Consume<Range>(message, header.unmapped)) ForgetMappings(pages);
   for (const LeftMapping& mapping : Consume<LeftMapping>(message, header.mappings)) AdoptMapping(mapping, fork.moment);
   for (const Protection& protection : Consume<Protection>(message, header.protections)) SetProtection(protection);

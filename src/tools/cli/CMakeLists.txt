@@ -19,6 +19,7 @@ add_executable(tine
   list_command.cc log_sink.cc
   main.cc
   memory_text.cc
+  named_paths.cc
   node_command.cc
   old_processor.cc
   open_past.cc

@@ -42,7 +42,6 @@ Result<> PrintPlace(PastRun& past, const Flags& flags, std::uint64_t& printed_by
     return {};
   }
   const Range place = TRY(places.Find(flags.place, ReaderOf(*memory))).range;
-  TRY(memory->CheckKnown(place));
   for (; printed_bytes < place.size(); printed_bytes += kRawBytesAtOnce) {
     const Address at = place.begin + printed_bytes;
     console.Print(kStdout, AsText(TRY(memory->Read({at, std::min(place.end, at + kRawBytesAtOnce)}))));

@@ -5,10 +5,10 @@
 
 #include <random>
 
-#include "base/relative_name.h"
 #include "execute/program/program.h"
 #include "net/deadline.h"
 #include "runs/run/run_id.h"
+#include "tools/cli/named_paths.h"
 #include "tools/cli/open_service.h"
 #include "tools/client/local_file.h"
 #include "tools/client/local_world.h"
@@ -17,22 +17,6 @@ namespace tine {
 namespace {
 
 namespace fs = std::filesystem;
-
-Result<std::map<std::string, fs::path>> ParseNamedPaths(std::string_view flag, std::span<const std::string> values) {
-  std::map<std::string, fs::path> paths;
-  for (const std::string& value : values) {
-    const std::size_t equals = value.find('=');
-    const std::string name = value.substr(0, equals);
-    if (equals == std::string::npos || equals + 1 == value.size() || !IsPlainRelativeName(name)) {
-      return Fail(ErrorKind::kBadInput, "{} '{}' is not NAME=PATH; write it as in {} netlist=cpu.bench", flag, value,
-                  flag);
-    }
-    if (!paths.emplace(name, value.substr(equals + 1)).second) {
-      return Fail(ErrorKind::kBadInput, "{} has the name '{}' twice; give each its own", flag, name);
-    }
-  }
-  return paths;
-}
 
 // A program that was built for other rules passes: refusing it is up to whoever would run it.
 Result<> CheckProgram(const fs::path& path, const FileRef& file, BlobSource& source) {
@@ -63,8 +47,8 @@ std::uint64_t FreshSeed() {
 }  // namespace
 
 Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
-  const auto inputs = TRY(ParseNamedPaths("--input", flags.inputs));
-  const auto live_files = TRY(ParseNamedPaths("--live", flags.live));
+  const auto inputs = TRY(ListInputs(flags.inputs));
+  const auto live_files = TRY(ParseLiveFiles(flags.live));
   Job job;
   RunSpec& spec = job.spec_;
   spec.name = flags.name.empty() ? flags.program.filename().string() : flags.name;

@@ -104,8 +104,8 @@ void AddJobOptions(CLI::App& command, Flags& flags) {
   command.add_option("PROGRAM", job.program, "Built with `tine c++`; its arguments follow --")
       ->required()
       ->type_name("");
-  command.add_option("--input", job.inputs, "A file that the program finds at /in/NAME")
-      ->type_name("NAME=PATH")
+  command.add_option("--input", job.inputs, "A file or folder that the program finds as NAME, and at /in/NAME")
+      ->type_name("[NAME=]PATH")
       ->allow_extra_args(false);
   command.add_option("--live", job.live, "A file that `tine run` serves to tine::io::read, as it is at each read")
       ->type_name("NAME=PATH")

@@ -24,7 +24,6 @@ class ReadAhead {
   Result<> operator()(Address address, MutableByteView bytes) {
     const Range wanted(address, address + bytes.size());
     if (!wanted.Valid()) return ReaderOf(memory_)(address, bytes);
-    TRY(memory_.CheckKnown(wanted));
     if (wanted.begin < held_.begin || wanted.end > held_.end) {
       Address end = address == held_.end ? address + kGrowth * held_.size() : wanted.end;
       if (place_.Contains(address)) end = place_.end;
@@ -49,7 +48,6 @@ class ReadAhead {
 
 ReadMemory ReaderOf(PastMemory& memory) {
   return [&memory](Address address, MutableByteView bytes) -> Result<> {
-    TRY(memory.CheckKnown({address, address + bytes.size()}));
     std::ranges::copy(TRY(memory.Read({address, address + bytes.size()})), bytes.begin());
     return {};
   };

@@ -64,6 +64,7 @@ Result<> LocalFile::Scan() {
     size += chunk.size();
   }
   if (copy) fd_ = std::move(copy);
+  if (offsets_.empty()) fd_ = Fd();  // A folder may have more files than a process can keep open.
   ref_ = TRY(IndexChunks(*this, std::move(chunks), size));
   return {};
 }

@@ -48,40 +48,6 @@ Debuggee::Debuggee(PastRun& past, const DebugTarget& target, Driver& driver)
 }
 
 Result<Bytes> Debuggee::ReadSome(abi::Address address, std::uint64_t size_bytes) const {
-  Bytes bytes = TRY(ReadStored(address, size_bytes));
-  if (!put_off_ || bytes.empty()) return bytes;
-  TRY(put_off_->late.ApplyTo({address, address + bytes.size()}, bytes, [this](Range range) -> Result<Bytes> {
-    Bytes stored = TRY(ReadStored(range.begin, range.size()));
-    stored.resize(range.size());
-    return stored;
-  }));
-  return bytes;
-}
-
-std::uint64_t Debuggee::KnownBytes(abi::Address address, std::uint64_t size_bytes) const {
-  const auto unknown = put_off_ ? put_off_->late.FirstUnknownIn({address, address + size_bytes}) : std::nullopt;
-  return unknown ? *unknown - address : size_bytes;
-}
-
-Result<> Debuggee::LendLateWrites() {
-  if (put_off_->late.words().empty()) return {};
-  for (const auto& [address, writes] : put_off_->late.words()) {
-    const std::uint64_t size_bytes = writes.front().place.size();
-    put_off_->lent.push_back({address, TRY(ReadStored(address, size_bytes)), TRY(ReadSome(address, size_bytes))});
-  }
-  put_off_->late.ForgetWords();
-  for (const LentWord& word : put_off_->lent) TRY(Write(word.address, word.after));
-  return {};
-}
-
-Result<> Debuggee::TakeBackLateWrites() {
-  for (const LentWord& word : put_off_->lent) {
-    if (TRY(ReadStored(word.address, word.after.size())) == word.after) TRY(Write(word.address, word.before));
-  }
-  return {};
-}
-
-Result<Bytes> Debuggee::ReadStored(abi::Address address, std::uint64_t size_bytes) const {
   Bytes bytes;
   try {
     TRY(subject_->memory.ForEachPiece({address, size_bytes}, [&](ByteView piece) -> Result<> {
@@ -104,7 +70,6 @@ ReadMemory Debuggee::reader() const {
 }
 
 Result<bool> Debuggee::Write(abi::Address address, ByteView bytes) try {
-  if (put_off_) TRY(LendLateWrites());
   TRY(subject_->memory.Write(address, bytes));
   return true;
 } catch (const TaskFault&) {
@@ -191,9 +156,7 @@ Result<std::optional<Pause>> Debuggee::PauseBefore(const abi::Exit& exit) const 
 }
 
 Debuggee::Next Debuggee::PutOffLastCall(Pause pause) {
-  const bool has_joined = pause.why == Why::kJoined || pause.why == Why::kJoinedPart;
   put_off_ = {last_call_, std::move(pause)};
-  if (has_joined) put_off_->late = split_join_->TakeLateWrites();
   tracer().SetSteppingOnReturn(true);
   return TRY(subject_->sandbox.Return(0));
 }
@@ -288,7 +251,6 @@ Debuggee::Next Debuggee::GoOn() {
     registers.Set(REG_RDI, put_off_->call.call);
     registers.Set(REG_RSI, put_off_->call.arguments);
     failing_ |= put_off_->pause.why == Why::kFailure;
-    TRY(TakeBackLateWrites());
     put_off_.reset();
   }
   tracer().SetStepping(registers[REG_RIP] != abi::kGate && (stepping_ || watchpoints_->need_steps() || lifted_));

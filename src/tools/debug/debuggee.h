@@ -66,8 +66,6 @@ class Debuggee final : private Inspector {
 
   // Any of the task's memory, mapped or not, up to the first byte that it could not read itself.
   Result<Bytes> ReadSome(abi::Address address, std::uint64_t size_bytes) const;
-  // How many of those bytes, from the first, are known. In the middle of a call to join, a file stream's may not be.
-  std::uint64_t KnownBytes(abi::Address address, std::uint64_t size_bytes) const;
   ReadMemory reader() const;
   // False if the task could not write there.
   Result<bool> Write(abi::Address address, ByteView bytes);
@@ -83,21 +81,12 @@ class Debuggee final : private Inspector {
 
  private:
   using Next = Result<std::optional<Stop>>;
-  // A late write that was made early, for a function that the debugger may call. The runtime will make it again.
-  struct LentWord {
-    abi::Address address;
-    Bytes before;
-    Bytes after;
-  };
   // A gate call shows no registers. So to pause at one, we return from it at once, and later have it made again.
   struct PutOffCall {
     GateCall call;
     Pause pause;
     abi::Address return_address = 0;  // 0 until the task is back there.
     abi::Address stack = 0;
-    // Of the children that it has joined already. They are only shown, until the debugger changes memory.
-    LateWrites late;
-    std::vector<LentWord> lent;
   };
   // One instruction or join may touch several watched places, and a pause names only one.
   struct Hits {
@@ -113,11 +102,6 @@ class Debuggee final : private Inspector {
   void Begin(const Subject& subject) override;
   Next Intercept(const Stop& stop) override;
   Result<Children::Joined> Join(const abi::Join& join) override;
-
-  // Without late writes.
-  Result<Bytes> ReadStored(abi::Address address, std::uint64_t size_bytes) const;
-  Result<> LendLateWrites();
-  Result<> TakeBackLateWrites();
 
   Next OnCall(const GateCall& call);
   Result<std::optional<Pause>> PauseBefore(const GateCall& call);

@@ -116,7 +116,7 @@ Result<std::string> GdbServer::Answer(std::string_view packet) {
     case 'm': {
       const abi::Address address = TakeHexField(rest);
       const std::uint64_t size_bytes = std::min(TakeHexField(rest), GdbLink::kMostPacketBytes / 2);
-      const Bytes bytes = TRY(debuggee_.ReadSome(address, debuggee_.KnownBytes(address, size_bytes)));
+      const Bytes bytes = TRY(debuggee_.ReadSome(address, size_bytes));
       return bytes.empty() ? kError : ToHex(bytes);
     }
     case 'M': {

@@ -13,7 +13,6 @@ void SplitJoin::Witness(const TaskEvent& event) {
              joined && TaskId::FirstTryOf(joined->child) == next_ && next_ < end_) {
     ++next_;
     all_merged_ &= joined->merged();
-    if (is_in_first_part_) late_.Add(*joined);
   }
 }
 
@@ -22,10 +21,7 @@ Result<bool> SplitJoin::JoinFirstPart(Children& children, const abi::Join& join)
   abi::Join part = join;
   part.count = child_ - next_ + 1;
   all_merged_ = true;
-  late_ = {};
-  is_in_first_part_ = true;
   first_part_ = TRY(children.Join(part));
-  is_in_first_part_ = false;
   // It stops short at a conflict, or at a child that needs more heap. Then so must the whole call.
   const bool reached = next_ > child_;
   rest_ = reached && !first_part_->conflict ? join.count - part.count : 0;

@@ -2,7 +2,6 @@
 
 #include "execute/task/children.h"
 #include "execute/task/event.h"
-#include "tools/replay/late_writes.h"
 
 namespace tine {
 
@@ -26,9 +25,6 @@ class SplitJoin {
   // Then the task has the recorded bytes, but made by other edits, so its later snapshots may have other hashes.
   bool has_reduced_in_parts() const { return reduces_ && rest_ > 0; }
 
-  // Those of the first part, once JoinFirstPart has returned true.
-  LateWrites TakeLateWrites() { return std::exchange(late_, {}); }
-
  private:
   const std::uint32_t child_;
   std::optional<std::uint32_t> fork_;  // The first child of its fork, once there is one.
@@ -39,8 +35,6 @@ class SplitJoin {
   std::optional<Children::Joined> first_part_;
   std::uint64_t rest_ = 0;
   bool all_merged_ = true;
-  bool is_in_first_part_ = false;
-  LateWrites late_;
 };
 
 }  // namespace tine

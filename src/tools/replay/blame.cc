@@ -1,6 +1,5 @@
 #include "tools/replay/blame.h"
 
-#include "tools/replay/late_writes.h"
 #include "tools/replay/past_memory.h"
 
 namespace tine {
@@ -10,7 +9,7 @@ Result<std::optional<Blame::Effect>> EffectOn(std::span<const Range> places, con
                                               BlobSource& blobs) {
   bool stored = false, reduced = false;
   for (const Range place : places) {
-    stored = stored || LateWrites::Touch(*joined.result, place) || TRY(joined.result->Writes(place, blobs));
+    stored = stored || TRY(joined.result->Writes(place, blobs));
     reduced = reduced || (!stored && TRY(joined.result->contributions.Touch(place, blobs)));
   }
   if (!stored && !reduced) return std::nullopt;

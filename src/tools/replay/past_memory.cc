@@ -68,10 +68,7 @@ PastMemory::PastMemory(PastRun& past, AddressMap map, TaskId task, Ref snapshot,
   blobs_.Begin(task_, *host_);
 }
 
-void PastMemory::Apply(const event::Wrote& wrote) {
-  edits_[wrote.edit.block].emplace_back(&wrote.edit);
-  late_ = {};  // The task has run since its last join, which always changes its memory.
-}
+void PastMemory::Apply(const event::Wrote& wrote) { edits_[wrote.edit.block].emplace_back(&wrote.edit); }
 
 void PastMemory::Apply(const event::Discarded& discarded) {
   edits_.erase(edits_.lower_bound(discarded.range.first_block()), edits_.lower_bound(discarded.range.end_block()));
@@ -81,7 +78,6 @@ void PastMemory::Apply(const event::Discarded& discarded) {
 
 void PastMemory::Apply(const event::Joined& joined) {
   if (!joined.merged()) return;
-  late_.Add(joined);
   for (const Patch& patch : joined.result->patches) {
     patch.ForEachBlock([&](BlockIndex block) {
       std::vector<Change>& changes = edits_[block];
@@ -105,29 +101,10 @@ std::vector<Range> PastMemory::RangesOfJoin() const {
   }
   std::ranges::transform(join_->result->edits, std::back_inserter(ranges), &Edit::extent);
   std::ranges::move(join_->result->contributions.Extents(), std::back_inserter(ranges));
-  for (const auto& [address, writes] : late_.words()) {
-    ranges.push_back(Range(writes.back().place).Intersect(RangeOf(BlockOf(address))));
-  }
   return ranges;
 }
 
 Result<Bytes> PastMemory::Read(Range range) {
-  Bytes bytes = TRY(ReadMerged(range));
-  TRY(late_.ApplyTo(range, bytes, [this](Range other) { return ReadMerged(other); }));
-  return bytes;
-}
-
-Result<> PastMemory::CheckKnown(Range range) const {
-  const std::optional<Address> unknown = late_.FirstUnknownIn(range);
-  if (!unknown) return {};
-  return Fail(
-      ErrorKind::kBadInput,
-      "{} ({:#x}) is in a file stream that a child opened or moved, and cannot be known until this call to join "
-      "has returned; look at a step of a later call, or at a place without that stream",
-      NameOf(*unknown), *unknown);
-}
-
-Result<Bytes> PastMemory::ReadMerged(Range range) {
   if (!range.Valid()) return Fail(ErrorKind::kBadInput, "{:#x} is outside a task's memory", range.begin);
   Bytes bytes;
   Block contents;

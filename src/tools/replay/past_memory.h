@@ -6,7 +6,6 @@
 #include "data/workspace/snapshot.h"
 #include "execute/task/address_map.h"
 #include "execute/task/attempt_blobs.h"
-#include "tools/replay/late_writes.h"
 #include "tools/replay/past_run.h"
 
 namespace tine {
@@ -32,8 +31,6 @@ class PastMemory {
 
   // kBadInput if the task could not have read all of it.
   Result<Bytes> Read(Range range);
-  // kBadInput if Read would give, for some of it, only what was there before this call to join.
-  Result<> CheckKnown(Range range) const;
   bool CanRead(BlockIndex block) const { return map_.KindOf(block, task_.depth()) != AddressMap::Kind::kNothing; }
   // The writable blocks that may not be zero, each with a hash. Equal hashes mean equal contents; it reads none of
   // them.
@@ -58,8 +55,6 @@ class PastMemory {
   void Apply(const event::Reduced& reduced);
   void Apply(const auto& /*about the heap*/) {}
 
-  // Without `late_`.
-  Result<Bytes> ReadMerged(Range range);
   Result<Leaf> LeafOf(BlockIndex block);
   // Each gets right at least the part of `range` that is in the block.
   Result<> ReadBlock(BlockIndex block, Range range, Block& out);
@@ -82,7 +77,6 @@ class PastMemory {
   std::map<std::uint32_t, const ForkSpec*> forks_;  // By first child.
   std::span<const Reducer> reducers_;
   std::vector<const TaskResult*> unreduced_;  // Joined, by a call that has yet to apply `reducers_`.
-  LateWrites late_;
   std::map<Address, Word> words_;
 };
 

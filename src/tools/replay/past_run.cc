@@ -54,6 +54,20 @@ Result<bool> MatchesRecordedText(SavedRun& saved, const TaskId& task, std::span<
   }
 }
 
+Result<bool> StartsWith(const FileReader& whole, std::uint64_t whole_bytes, const OutputFile& start,
+                        BlobSource& blobs) {
+  bool is_same = start.contents.size <= whole_bytes;
+  std::uint64_t index = 0;
+  TRY(FileReader(blobs, start.contents, start.maker).ForEachChunk([&](ByteView chunk) -> Result<> {
+    if (is_same && TRY(whole.ChunkRef(index)).hash != HashBytes(chunk)) {
+      is_same = whole_bytes > start.contents.size && AsText(TRY(whole.Chunk(index)).bytes()).starts_with(AsText(chunk));
+    }
+    ++index;
+    return {};
+  }));
+  return is_same;
+}
+
 // A step's digest covers neither the text nor the files of the task that it joins.
 Result<std::optional<std::string>> CompareOutput(SavedRun& saved, const TaskId& task, const TaskResult& result,
                                                  BlobSource& blobs) {
@@ -65,13 +79,10 @@ Result<std::optional<std::string>> CompareOutput(SavedRun& saved, const TaskId& 
   // After a conflict, the record may have another task's file of the same name.
   if (record.status == RunStatus::kConflict) return std::nullopt;
   for (const auto& [name, file] : result.files) {
-    if (!record.files.contains(name)) continue;
-    HashingSink sink;
-    FileWriter writer(sink);
-    TRY(FileReader(blobs, file.contents, file.maker).ForEachChunk([&](ByteView chunk) {
-      return writer.Append(chunk);
-    }));
-    if (TRY(std::move(writer).Finish()) != record.files.at(name)) {
+    const auto recorded = record.files.find(name);
+    if (recorded == record.files.end()) continue;
+    // Later tasks may have appended to it.
+    if (!TRY(StartsWith(FileReader(saved, recorded->second), recorded->second.size, file, blobs))) {
       return fmt::format("{} differs from the record in the file {}", step, Quoted(name));
     }
   }

@@ -1,4 +1,4 @@
-// A file stream's bytes are never merged. But once a child has destroyed it, what it puts there is.
+// What a child puts in the place of a file stream is merged.
 
 #include <tine/tine.h>
 
@@ -19,7 +19,6 @@ int main() {
   });
   for (size_t i = 0; i < 3; ++i) assert(std::get<std::string>(sinks[i]) == text);
 
-  // The place is ordinary memory from now on.
   tine::fork([&] { std::get<std::string>(sinks[0]) = "short"; }).join();
   assert(std::get<std::string>(sinks[0]) == "short");
 
@@ -27,6 +26,7 @@ int main() {
   std::optional<std::ofstream> stream(std::in_place, "/dev/null");
   tine::fork([&] { stream.emplace("/dev/null").setstate(std::ios::badbit); }).join();
   assert(stream->is_open() && stream->bad());
+  stream->close();
   stream->open("/dev/null");
   assert(*stream << text << std::flush);
 }

@@ -42,6 +42,7 @@ int main() {
   for (int i = 0; i < 4; ++i) assert(times[i].tm_hour == 2 + i && times[i].tm_zone == std::string(3, 'C' + i));
   assert(getenv("NAME") == std::string("1") && !getenv("MORE40") && tzname[0] == std::string("BBB"));
   assert(strstr(error, "1001") && strstr(signal, "101"));
+  assert(fseek(in_memory, 0, SEEK_SET) == 0 && fseek(wide, 1, SEEK_SET) == 0);
   assert(fgetc(in_memory) == 'x' && fclose(in_memory) == 0 && fgetwc(wide) == 'b' && fclose(wide) == 0);
   assert(Replace(7).tm_hour == 7);
 

@@ -1,6 +1,6 @@
 // A stream that a child opened, failed to open or moved is open, failed or closed in its parent, and can be opened again.
 //
-// each: failed opened moved deep again parents_own
+// each: failed opened moved deep again
 // input: word=abc
 
 #include <tine/tine.h>
@@ -30,19 +30,15 @@ int main(int, char** argv) {
   } else if (mode == "deep") {
     tine::fork([&] { tine::fork([&] { in = std::move(other); }).join(); }).join();
     assert(in.is_open() && !other.is_open());
-  } else if (mode == "again") {
-    for (int round = 0; round < 2; ++round) {
-      tine::parallel_for(3, [&](size_t) {
-        in.open("/in/word");
-        assert(in.get() == 'a');
-      });
-      assert(in.is_open());
-    }
   } else {
-    auto child = tine::fork([&] { in.open("/in/none"), other.close(), other.open("/in/none"); });
-    in.open("/in/word");
-    child.join();
-    assert(in.get() == 'a' && other.fail());
+    for (int round = 0; round < 2; ++round) {
+      tine::fork([&] { assert((in.open("/in/word"), in.get()) == 'a'); }).join();
+      assert(in.is_open());
+      in.close();
+    }
+  }
+  if (in.is_open()) {
+    assert(in.get() == 'a');
     in.close();
   }
   in.open("/in/word");

@@ -1,5 +1,4 @@
-// Only the library's parts of a class that derives from a file stream are private. Its own members and its other bases,
-// wherever they lie, are merged.
+// A class that derives from a file stream is merged, with its own members and its other bases, wherever they lie.
 //
 // input: word=abc
 
@@ -46,11 +45,11 @@ int main() {
   assert(like.own == 5);
 
   tine::parallel_for(4, [&](size_t i) {
-    output << std::hex << std::setw(5 + i);
-    both << std::hex;
-    assert(input.get() == 'a');
+    if (i == 0) output << std::hex << std::setw(5);
+    if (i == 1) assert(input.get() == 'a');
     output.after[i] = input.after[i] = both.after[i] = 200 + i;
   });
   for (int i = 0; i < 4; ++i)
     assert(output.after[i] == 200 + i && input.after[i] == 200 + i && both.after[i] == 200 + i);
+  assert(output.width() == 5 && (output.flags() & std::ios::hex) && input.gcount() == 1);
 }

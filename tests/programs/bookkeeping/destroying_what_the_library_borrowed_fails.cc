@@ -1,13 +1,12 @@
 // A child cannot take back what its parent lent to a stream, to random or to the environment, so it must not destroy that.
 //
-// each: freed destroyed tied putenv deep initstate setstate file_tied
+// each: freed destroyed tied putenv deep initstate setstate
 // failure: a child destroyed .* which its parent still uses
 
 #include <tine/tine.h>
 
 #include <cstdlib>
 #include <cstring>
-#include <fstream>
 #include <iostream>
 #include <optional>
 #include <sstream>
@@ -24,15 +23,11 @@ int main(int, char** argv) {
   initstate(1, first_state, 64);
   initstate(2, second_state, 64);
   if (mode == "setstate") setstate(first_state);
-  std::ofstream file("/dev/null");
-  if (mode == "file_tied") file.tie(on_heap);
   tine::fork([&] {
     static char own_state[64];
     initstate(3, own_state, sizeof own_state);
     if (mode == "initstate") delete[] second_state;
     if (mode == "setstate") delete[] first_state;
-    file.tie(nullptr);
-    if (mode == "file_tied") delete on_heap;
     std::cout.rdbuf(usual);
     std::cin.tie(nullptr);
     unsetenv("NAME");

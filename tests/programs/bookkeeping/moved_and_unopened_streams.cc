@@ -1,4 +1,4 @@
-// File streams never conflict, wherever they live and however they got there.
+// Under only(...) each child has its own file streams, which are flushed wherever they live and however they got there.
 //
 // file: 0.txt=0
 // file: 1.txt=1
@@ -21,14 +21,16 @@ int main() {
   int number = 0;
   readers[0] >> number;
 
-  tine::parallel_for(3, [&](size_t i) {
-    int first = 0, second = 0;
-    readers[4] >> first;
-    readers[0] >> second;
-    assert(first == 10 && second == 20);
-    readers[0].close();
-    unopened.open("/out/" + std::to_string(i) + ".txt");
-    unopened << i;
-  });
-  assert(readers[0] >> number && number == 20 && unopened.is_open());
+  tine::parallel_for(3,
+                     [&](size_t i) {
+                       int first = 0, second = 0;
+                       readers[4] >> first;
+                       readers[0] >> second;
+                       assert(first == 10 && second == 20);
+                       readers[0].close();
+                       unopened.open("/out/" + std::to_string(i) + ".txt");
+                       unopened << i;
+                     },
+                     {.keep = tine::only()});
+  assert(readers[0] >> number && number == 20 && !unopened.is_open());
 }

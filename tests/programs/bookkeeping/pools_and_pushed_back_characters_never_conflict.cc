@@ -1,6 +1,6 @@
-// Nor do a key that a child makes and deletes, the count of an istream's last read, or a wide FILE's pushed-back text.
+// Nor do a key that a child makes and deletes, or a wide FILE's pushed-back text.
 //
-// each: pool key istream ungetwc
+// each: pool key ungetwc
 // input: digits=0123456789
 
 #include <pthread.h>
@@ -9,15 +9,12 @@
 #include <cassert>
 #include <cstdio>
 #include <cwchar>
-#include <fstream>
 #include <memory_resource>
 #include <string>
 #include <vector>
 
 int main(int, char** argv) {
   const std::string use = argv[1];
-  std::filebuf buffer;
-  std::istream stream(buffer.open("/in/digits", std::ios::in));
   FILE* wide = fopen("/in/digits", "r");
   ungetwc(L'!', wide);
   fgetwc(wide);
@@ -32,13 +29,9 @@ int main(int, char** argv) {
         assert(pthread_key_create(&key, nullptr) == 0 && pthread_getspecific(key) == nullptr);
         assert(pthread_setspecific(key, &key) == 0 && pthread_key_delete(key) == 0);
       }
-    } else if (use == "istream") {
-      char text[4];
-      assert(stream.read(text, i + 1) && text[0] == '0');
     } else {
       ungetwc(L'a' + i, wide);
       assert(fgetwc(wide) == L'a' + i);
     }
   });
-  if (use == "istream") assert(stream.gcount() == 3 && stream.get() == '0');
 }

@@ -1,4 +1,4 @@
-// The program's own codecvt stores inside a file stream, which is each task's own all the same.
+// The program's own codecvt stores inside a file stream, which is merged like any other memory.
 //
 // input: word=abc
 
@@ -21,6 +21,8 @@ int main() {
   std::ifstream in;
   in.imbue(std::locale(in.getloc(), new Capitals));
   in.open("/in/word");
-  tine::parallel_for(2, [&](size_t) { assert(in.get() == 'A'); });
+  tine::parallel_for(2, [&](size_t) { assert(in.get() == 'A'); }, {.keep = tine::only()});
   assert(in.get() == 'A');
+  tine::fork([&] { assert(in.get() == 'B'); }).join();
+  assert(in.get() == 'C');
 }

@@ -1,6 +1,6 @@
-// A file belongs to the task that made it, whether that was before or after the fork.
+// A file belongs to the task that made it, whether that was before or after the fork. Only appending is no making.
 //
-// each: before after inherited
+// each: before after overwritten positioned
 // conflict: task=0.0 other=0 file=report
 // file: report=parent
 
@@ -20,7 +20,11 @@ FILE* Make(const char* text) {
 int main(int, char** argv) {
   const std::string_view when = argv[1];
   FILE* file = when == "after" ? nullptr : Make("parent");
-  auto task = tine::fork([=] { when == "inherited" ? void(fputs("child", file)) : void(Make("child")); });
+  auto task = tine::fork([=] {
+    if (when == "overwritten") return rewind(file), void(fputs("child", file));
+    if (when == "positioned") return void(pwrite(fileno(file), "child", 5, 6));
+    Make("child");
+  });
   if (when == "after") Make("parent");
   task.join();
 }

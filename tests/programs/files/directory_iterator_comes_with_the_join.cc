@@ -1,6 +1,6 @@
 // The parent goes on from where a child left it. If the child read on past what the C library had fetched, it fails.
 //
-// failure: a child read on in /tmp/d through a buffer
+// failure: a child moved on in /tmp/d, so
 // stdout: 0 1 2 3 4
 // stdout: 0 1 2 3 4
 

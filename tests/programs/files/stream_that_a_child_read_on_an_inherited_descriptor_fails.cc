@@ -2,7 +2,7 @@
 // One that the child only made is as good as the parent's own.
 //
 // input: word=abcdef
-// failure: a stream that a child opened
+// failure: a child moved on in /in/word, so
 // stdout: a
 
 #include <fcntl.h>

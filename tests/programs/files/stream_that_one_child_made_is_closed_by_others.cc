@@ -1,4 +1,4 @@
-// A stream that came with a join is like any other: later children may each close it, or open it again, or replace it.
+// A stream that came with a join is like any other: a later child may close it, or open it again, or replace it.
 //
 // each: close reopen replace close_the_first
 
@@ -16,7 +16,7 @@ int main(int, char** argv) {
   const std::string_view how = argv[1];
   if (how != "close_the_first") std::ofstream("/dev/null") << "the parent's own";
   tine::fork([] { stream.emplace("/dev/null"); }).join();
-  if (how.starts_with("close")) tine::parallel_for(2, [](std::size_t) { stream->close(); });
+  if (how.starts_with("close")) tine::fork([] { stream->close(); }).join();
   if (how == "reopen") tine::fork([] { stream->close(), stream->open("/dev/null"); }).join();
   if (how == "replace") tine::fork([] { stream.emplace("/dev/null"); }).join();
   tine::fork([] { other.emplace("/dev/zero"); }).join();
@@ -24,8 +24,8 @@ int main(int, char** argv) {
   tine::fork([] { input.emplace("/dev/zero"), tine::fork([] {}).join(); }).join();
   tine::fork([] { input.emplace("/dev/zero"); }).join();
   tine::fork([] { new std::ifstream(std::move(*other)); }).join();
-  assert(stream->is_open() && !other->is_open());
-  stream->close();
+  assert(stream->is_open() != how.starts_with("close") && !other->is_open());
+  if (stream->is_open()) stream->close();
   stream->open("/dev/null");
   assert(*stream << "text" << std::flush);
 }

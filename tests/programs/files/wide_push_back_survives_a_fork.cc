@@ -19,6 +19,6 @@ int main() {
     for (wint_t c; (c = fgetwc(file)) != WEOF;) rest += c;
     assert(rest == L"+#bcdefgh");
   };
-  tine::parallel_for(2, read_on);
+  tine::parallel_for(2, read_on, {.keep = tine::only()});
   read_on(0);
 }

@@ -10,7 +10,7 @@ void Report(llvm::IRBuilder<>& builder, llvm::StringRef name, llvm::ArrayRef<llv
 
 // These know functions by name, so call them before inlining.
 
-// Makes the inline functions of the C++ library's streams say which object they work on. Their stores are marked like
+// Makes the functions that fill a ctype facet's caches say which object they work on. Their stores are marked like
 // the program's own, and the runtime must tell the two apart: see guest/claims.h.
 void ReportLibraryUse(llvm::Function& function);
 

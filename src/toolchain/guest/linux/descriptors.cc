@@ -1,10 +1,10 @@
 #include "toolchain/guest/linux/descriptors.h"
 
 #include <fcntl.h>
+#include <linux/close_range.h>
 #include <sys/file.h>
 #include <sys/ioctl.h>
 #include <sys/syscall.h>
-#include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -13,10 +13,12 @@
 #include <memory>
 
 #include "toolchain/guest/exit.h"
+#include "toolchain/guest/file_moves.h"
 #include "toolchain/guest/linux/identity.h"
 #include "toolchain/guest/linux/mappings.h"
 #include "toolchain/guest/linux/system_call.h"
 #include "toolchain/guest/numbers.h"
+#include "toolchain/guest/streams.h"
 #include "toolchain/guest/task.h"
 
 namespace tine::guest {
@@ -49,14 +51,17 @@ struct StandardFile {
 };
 constexpr StandardFile kStandardFiles[] = {{STDOUT_FILENO, abi::Stream::kStdout},
                                            {STDERR_FILENO, abi::Stream::kStderr}};
-constinit std::uint64_t sizes_before_join[STDERR_FILENO + 1] = {};
 
 bool IsWritableFile(const OpenFile* open) {
-  return open != nullptr && open->file().kind == FileKind::kStored && (open->flags() & O_ACCMODE) != O_RDONLY;
+  return open != nullptr && open->file().kind == FileKind::kStored && open->can_write();
 }
 
 // Null closes the descriptor.
 long Assign(int descriptor, SharedFile file, bool close_on_exec = false) {
+  const auto old = table->entries.find(descriptor);
+  if (old != table->entries.end() && old->second.depth < task.depth && old->second.open->can_read()) {
+    task.replaced_descriptors->emplace(descriptor, old->second.open->opened());
+  }
   standard_files_redirected |=
       (descriptor == STDOUT_FILENO || descriptor == STDERR_FILENO) && IsWritableFile(file.get());
   const auto former = table->entries.extract(descriptor);
@@ -66,7 +71,7 @@ long Assign(int descriptor, SharedFile file, bool close_on_exec = false) {
 }
 
 long AddFrom(int descriptor, SharedFile file, bool close_on_exec) {
-  if (table->entries.size() >= kMaxDescriptors) return -EMFILE;
+  if (!HasRoomForDescriptor()) return -EMFILE;
   for (;; ++descriptor) {
     if (descriptor > STDERR_FILENO) descriptor = NextOwnNumber(descriptor);
     if (!table->entries.contains(descriptor)) return Assign(descriptor, std::move(file), close_on_exec);
@@ -75,43 +80,48 @@ long AddFrom(int descriptor, SharedFile file, bool close_on_exec) {
 
 Entry& EntryOf(int descriptor) { return table->entries.at(descriptor); }
 
-// The rest are called only with a descriptor that is open.
-
-long Read(int descriptor, char* bytes, std::size_t size) { return FileOf(descriptor)->Read(descriptor, {bytes, size}); }
-long Write(int descriptor, char* bytes, std::size_t size) { return FileOf(descriptor)->Write({bytes, size}); }
-
-long ReadAt(int descriptor, char* bytes, std::size_t size, off_t offset) {
-  if (FileOf(descriptor)->file().is_pipe()) return -ESPIPE;
-  return offset < 0 ? -EINVAL : FileOf(descriptor)->ReadAt(offset, {bytes, size});
-}
-
-long WriteAt(int descriptor, const char* bytes, std::size_t size, off_t offset) {
-  if (FileOf(descriptor)->file().is_pipe()) return -ESPIPE;
-  return offset < 0 ? -EINVAL : FileOf(descriptor)->WriteAt(offset, {bytes, size});
-}
-
-template <auto kTransfer>
-long TransferPieces(int descriptor, const iovec* pieces, unsigned count) {
-  long total = 0;
-  for (const iovec& piece : std::span(pieces, count)) {
-    const long result = kTransfer(descriptor, static_cast<char*>(piece.iov_base), piece.iov_len);
-    if (result < 0) return total > 0 ? total : result;
-    total += result;
-    if (std::cmp_less(result, piece.iov_len)) break;
+void RouteStandardFiles() {
+  for (const auto& [descriptor, stream] : kStandardFiles) {
+    const OpenFile* open = FileOf(descriptor);
+    abi::RouteText route = {.from = StreamOf(task.depth, stream), .kind = abi::RouteText::kNowhere};
+    if (IsWritableFile(open)) {
+      route.kind = abi::RouteText::kToEndOfFile;
+      route.file = ArrayOf(StoredNameOf(open->file().path));
+    } else if (open != nullptr && open->file().kind == FileKind::kText) {
+      route.kind = abi::RouteText::kToStream;
+      route.stream = open->file().stream;
+    }
+    CallNode(Call::kRouteText, route);
   }
-  return total;
 }
+
+bool IsStandardFile(const OpenFile* open) {
+  return standard_files_redirected && (open == FileOf(STDOUT_FILENO) || open == FileOf(STDERR_FILENO));
+}
+
+// The rest are called only with a descriptor that is open.
 
 long Seek(int descriptor, off_t offset, int whence) { return FileOf(descriptor)->Seek(offset, whence); }
 long Resize(int descriptor, off_t size_bytes) { return FileOf(descriptor)->Resize(size_bytes); }
-long Status(int descriptor, struct stat* result) { return Fill(result, FileOf(descriptor)->file().Status()); }
 
 long ReadEntries(int descriptor, char* bytes, std::size_t size) {
+  NoteReadInPlaceOfParents(descriptor);
   return FileOf(descriptor)->ReadEntries({bytes, size});
 }
 
 long Close(int descriptor) {
   Assign(descriptor, nullptr);
+  return 0;
+}
+
+long CloseRange(unsigned first, unsigned last, unsigned flags) {
+  if (first > last || (flags & ~(CLOSE_RANGE_UNSHARE | CLOSE_RANGE_CLOEXEC)) != 0) return -EINVAL;
+  for (auto next = table->entries.begin(); next != table->entries.end();) {
+    auto& [descriptor, entry] = *next++;
+    if (std::cmp_less(descriptor, first) || std::cmp_greater(descriptor, last)) continue;
+    entry.close_on_exec = true;
+    if ((flags & CLOSE_RANGE_CLOEXEC) == 0) Close(descriptor);
+  }
   return 0;
 }
 
@@ -127,8 +137,17 @@ long DuplicateTo(int descriptor, int copy) {
   return copy == descriptor ? copy : DuplicateWithFlags(descriptor, copy, 0);
 }
 
+// These locks are the process's, and there is no other.
+long LockRecords(const OpenFile& open, int command, struct flock* lock) {
+  if (lock == nullptr) return -EFAULT;
+  if (lock->l_type != F_RDLCK && lock->l_type != F_WRLCK && (lock->l_type != F_UNLCK || command == F_GETLK))
+    return -EINVAL;
+  if (command == F_GETLK) lock->l_type = F_UNLCK;
+  return (lock->l_type == F_RDLCK && !open.can_read()) || (lock->l_type == F_WRLCK && !open.can_write()) ? -EBADF : 0;
+}
+
 long Control(int descriptor, int command, long argument) {
-  constexpr int kChangeableFlags = O_APPEND | O_NONBLOCK;
+  constexpr int kChangeableFlags = O_APPEND | O_NONBLOCK | O_DIRECT | O_NOATIME;
   Entry& entry = EntryOf(descriptor);
   const int number = static_cast<int>(argument);
   switch (command) {
@@ -143,17 +162,15 @@ long Control(int descriptor, int command, long argument) {
     case F_GETFL:
       return entry.open->flags() & ~(O_CREAT | O_EXCL | O_NOCTTY | O_TRUNC | O_CLOEXEC);
     case F_SETFL:
+      if ((number & O_ASYNC) != 0 && entry.open->file().is_pipe()) Refuse("O_ASYNC", "use poll, or O_NONBLOCK");
       entry.open->SetFlags((entry.open->flags() & ~kChangeableFlags) | (number & kChangeableFlags));
       return 0;
-    // These locks are the process's, and there is no other.
     case F_GETLK:
-      SystemCall::As<struct flock*>(argument)->l_type = F_UNLCK;
-      return 0;
     case F_SETLK:
     case F_SETLKW:
-      return 0;
+      return LockRecords(*entry.open, command, SystemCall::As<struct flock*>(argument));
     default:
-      return -EINVAL;
+      return Decline("fcntl's command " + NumberText(command), EINVAL);
   }
 }
 
@@ -172,23 +189,22 @@ long Lock(int descriptor, int operation) {
   return 0;
 }
 
-long Allocate(int descriptor, int mode, off_t offset, off_t size_bytes) {
-  const OpenFile& open = *FileOf(descriptor);
-  off_t end = 0;
-  if (offset < 0 || size_bytes <= 0 || __builtin_add_overflow(offset, size_bytes, &end)) return -EINVAL;
-  if (!IsWritableFile(&open)) return -EBADF;
-  if (mode != 0) return -EOPNOTSUPP;
-  return std::cmp_greater(end, open.file().Size()) ? open.Resize(end) : 0;
-}
-
 // Nothing is a terminal.
 long ControlDevice(int descriptor, unsigned request, int* result) {
   const OpenFile& open = *FileOf(descriptor);
+  if (request == FIOCLEX || request == FIONCLEX)
+    return Control(descriptor, F_SETFD, request == FIOCLEX ? FD_CLOEXEC : 0);
+  if (request == FIONBIO)
+    return Control(descriptor, F_SETFL, (open.flags() & ~O_NONBLOCK) | (*result != 0 ? O_NONBLOCK : 0));
   if (request != FIONREAD || !open.file().is_regular()) return -ENOTTY;
+  open.CheckHasPosition();
   const std::uint64_t size_bytes = open.file().Size();
   return Fill(result, std::min<std::uint64_t>(size_bytes - std::min(size_bytes, open.position()), INT_MAX));
 }
 
+// Outputs are synced before the run is acknowledged, and nothing of a task outlasts a loss before that.
+long Sync(int descriptor) { return FileOf(descriptor)->file().kind > FileKind::kStored ? -EINVAL : 0; }
+long Advise(int descriptor) { return FileOf(descriptor)->file().is_pipe() ? -ESPIPE : 0; }
 long NothingToDo() { return 0; }
 
 }  // namespace
@@ -210,6 +226,14 @@ OpenFile* FileOf(int descriptor) {
 long AddDescriptor(OpenFile file) {
   const bool close_on_exec = (file.flags() & O_CLOEXEC) != 0;
   return AddFrom(0, Share(std::move(file)), close_on_exec);
+}
+
+bool HasRoomForDescriptor() { return table->entries.size() < kMaxDescriptors; }
+
+PrivateVector<OpenFile*> OpenFiles() {
+  PrivateVector<OpenFile*> files;
+  for (const auto& [descriptor, entry] : table->entries) files.push_back(entry.open.get());
+  return files;
 }
 
 void RedirectDescriptors(const PrivateString& path, const File& file) {
@@ -238,40 +262,30 @@ void DetachStandardFiles() {
   }
 }
 
-void BeforeJoiningText() {
-  if (!standard_files_redirected) return;
-  for (const auto& [descriptor, stream] : kStandardFiles) {
-    const OpenFile* open = FileOf(descriptor);
-    abi::RouteText route = {.from = StreamOf(task.depth, stream), .kind = abi::RouteText::kNowhere};
-    if (IsWritableFile(open)) {
-      route.kind = abi::RouteText::kToEndOfFile;
-      route.file = ArrayOf(StoredNameOf(open->file().path));
-      sizes_before_join[descriptor] = open->file().Size();
-    } else if (open != nullptr && open->file().kind == FileKind::kText) {
-      route.kind = abi::RouteText::kToStream;
-      route.stream = open->file().stream;
-    }
-    CallNode(Call::kRouteText, route);
+FileEnds BeforeJoiningText() {
+  FileEnds ends;
+  if (!table.made()) return ends;
+  if (standard_files_redirected) RouteStandardFiles();
+  for (const auto& [descriptor, entry] : table->entries) {
+    OpenFile* open = entry.open.get();
+    if (IsWritableFile(open) && (open->file().is_output() || IsStandardFile(open))) ends[open] = open->file().Size();
   }
+  return ends;
 }
 
-bool AfterJoiningText() {
-  if (!standard_files_redirected) return false;
-  bool moved = false;
-  for (const auto& [descriptor, stream] : kStandardFiles) {
-    OpenFile* open = FileOf(descriptor);
-    if (!IsWritableFile(open) || open->file().Size() == sizes_before_join[descriptor]) continue;
-    CheckNotShared(StoredNameOf(open->file().path), {sizes_before_join[descriptor], open->file().Size()});
-    open->Seek(0, SEEK_END);
-    moved = true;
+void AfterJoiningText(const FileEnds& ends) {
+  for (const auto& [open, former_size] : ends) {
+    const std::uint64_t size_bytes = open->file().Size();
+    if (size_bytes == former_size) continue;
+    CheckNotShared(StoredNameOf(open->file().path), {former_size, size_bytes});
+    open->FollowEnd(IsStandardFile(open) ? open->position() : former_size);
+    ForgetCachedPosition(open->opened());
   }
-  return moved;
 }
 
 bool HidesParentsDescriptor(int descriptor) {
   const auto entry = table->entries.find(descriptor);
-  if (entry == table->entries.end() || IsOwnNumber(descriptor)) return false;
-  return entry->second.depth == task.depth || entry->second.open->HasLeftParentsPosition();
+  return entry != table->entries.end() && !IsOwnNumber(descriptor) && entry->second.depth == task.depth;
 }
 
 PrivateVector<Range> DescriptorsLeftOpen() {
@@ -297,19 +311,22 @@ void AdoptDescriptorsLeftOpen(Range numbers) {
   if (!task.is_root()) task.childrens_descriptors->Add(numbers);
 }
 
-PrivateVector<Refill> RefilledBuffers() {
-  PrivateVector<Refill> refills;
-  if (!table.made()) return refills;
-  for (const auto& [descriptor, entry] : table->entries) {
-    entry.open->ForgetRefillIfNoReader();
-    for (const Range buffer : entry.open->RefilledBuffers()) refills.push_back({entry.open->opened(), buffer});
-  }
-  return refills;
+Moment OpenedAt(int descriptor) {
+  const auto entry = table->entries.find(descriptor);
+  return entry == table->entries.end() ? Moment{} : entry->second.open->opened();
 }
 
-void AdoptRefill(const Refill& refill) {
+void NoteReadInPlaceOfParents(int descriptor) {
+  if (!task.replaced_descriptors.made()) return;
+  const auto replaced = task.replaced_descriptors->find(descriptor);
+  if (replaced != task.replaced_descriptors->end()) NoteMove(replaced->second);
+}
+
+void LoseFilePosition(Moment opened) {
   for (const auto& [descriptor, entry] : table->entries) {
-    if (entry.open->opened() == refill.opened) entry.open->NoteChildsRefill(refill.buffer);
+    if (entry.open->opened() != opened) continue;
+    entry.open->LosePosition();
+    NoteReadInPlaceOfParents(descriptor);
   }
 }
 
@@ -319,28 +336,16 @@ Answer AnswerDescriptorCall(const SystemCall& call) {
   // A child's file was complete, and closed, when the child ended.
   const auto unless_childs = [&](auto answer) { return IsChildsDescriptor(descriptor) ? 0 : if_open(answer); };
   switch (call.number) {
-    case SYS_read:
-      return if_open(Read);
-    case SYS_write:
-      return if_open(Write);
-    case SYS_pread64:
-      return if_open(ReadAt);
-    case SYS_pwrite64:
-      return if_open(WriteAt);
-    case SYS_readv:
-      return if_open(TransferPieces<Read>);
-    case SYS_writev:
-      return if_open(TransferPieces<Write>);
     case SYS_lseek:
       return if_open(Seek);
     case SYS_ftruncate:
       return if_open(Resize);
-    case SYS_fstat:
-      return if_open(Status);
     case SYS_getdents64:
       return if_open(ReadEntries);
     case SYS_close:
       return unless_childs(Close);
+    case SYS_close_range:
+      return call(CloseRange);
     case SYS_dup:
       return if_open(Duplicate);
     case SYS_dup2:
@@ -353,15 +358,17 @@ Answer AnswerDescriptorCall(const SystemCall& call) {
       return if_open(ControlDevice);
     case SYS_flock:
       return if_open(Lock);
-    case SYS_fallocate:
-      return if_open(Allocate);
     case SYS_fsync:
     case SYS_fdatasync:
+      return unless_childs(Sync);
     case SYS_fadvise64:
-    case SYS_fchmod:
+      return unless_childs(Advise);
+    case SYS_syncfs:
       return unless_childs(NothingToDo);
+    case SYS_sync:
+      return 0;
     default:
-      return std::nullopt;
+      return AnswerTransferCall(call);
   }
 }
 

@@ -12,6 +12,8 @@ OpenFile* FileOf(int descriptor);
 
 // Returns the lowest free descriptor of the standard three and this task's own, or -EMFILE.
 long AddDescriptor(OpenFile file);
+bool HasRoomForDescriptor();
+PrivateVector<OpenFile*> OpenFiles();
 
 // Makes all that have `path` open or mapped refer to `file` instead.
 void RedirectDescriptors(const PrivateString& path, const File& file);
@@ -21,23 +23,23 @@ void RemoveUnlessOpen(const PrivateString& path);
 // A child's stdout and stderr appear in its parent's at the join, even where the parent has sent those to a file. The
 // child calls the first as it starts, and the parent the others around each join.
 void DetachStandardFiles();
-void BeforeJoiningText();
-// Returns whether the join has moved either descriptor.
-bool AfterJoiningText();
+// Each file that is open for writing, with its size. A join may add to it: a child's text, or what the child appended.
+using FileEnds = PrivateMap<OpenFile*, std::uint64_t>;
+FileEnds BeforeJoiningText();
+void AfterJoiningText(const FileEnds& ends);
 
-// Whether the number means something else to this task's parent: another file, as after dup2, or another position.
+// Whether the number means something else to this task's parent, as after dup2.
 bool HidesParentsDescriptor(int descriptor);
 
 // For a child's will: the numbers that it, and the children that it joined, left open.
 PrivateVector<Range> DescriptorsLeftOpen();
 void AdoptDescriptorsLeftOpen(Range numbers);
 
-// For a child's will: see OpenFile::Read.
-struct Refill {
-  Moment opened;  // Names the open file.
-  Range buffer;
-};
-PrivateVector<Refill> RefilledBuffers();
-void AdoptRefill(const Refill& refill);
+// What names its open file: see file_moves.h. Moment{} if it is not open.
+Moment OpenedAt(int descriptor);
+void LoseFilePosition(Moment opened);
+// If a child has put another file on an inherited number, a reader of that may come with its join, and would then go on
+// in the parent's file. So reading there moves the parent's.
+void NoteReadInPlaceOfParents(int descriptor);
 
 }  // namespace tine::guest

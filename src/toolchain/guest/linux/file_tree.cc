@@ -4,14 +4,15 @@
 #include <utility>
 
 #include "toolchain/guest/gate.h"
+#include "toolchain/guest/linux/attributes.h"
 #include "toolchain/guest/linux/identity.h"
 #include "toolchain/guest/linux/mappings.h"
+#include "toolchain/guest/linux/working_folder.h"
 #include "toolchain/guest/numbers.h"
 
 namespace tine::guest {
 namespace {
 
-constexpr std::string_view kInPrefix = "/in/";
 constexpr std::string_view kOutPrefix = "/out/";
 constexpr std::string_view kTmpPrefix = "/tmp/";
 constexpr std::string_view kUnlinkedPrefix = "//unlinked/";
@@ -31,8 +32,8 @@ constexpr auto kFixedFiles = std::to_array<std::pair<std::string_view, FileKind>
     {"/dev/stderr", FileKind::kText},
 });
 
-constinit Lazy<PrivateSet<PrivateString>> made_folders;
-constinit Lazy<PrivateMap<PrivateString, ino_t>> moved_inodes;  // Any other is a hash of its path.
+// The target of each link. A folder has none, and the folder above each of these is here too.
+constinit Lazy<PrivateMap<PrivateString, PrivateString>> made_names;
 constinit std::uint64_t unlinked_files = 0;
 
 // Removes and returns what comes before the first `separator`, or all of `text`.
@@ -44,22 +45,72 @@ std::string_view TakePart(std::string_view& text, char separator) {
 
 std::uint64_t StoredSize(std::string_view name) { return CallNode(Call::kFileSize, abi::FileAccess{ArrayOf(name)}); }
 
+abi::LookUp::Found LookUp(abi::Folder folder, std::string_view name) {
+  return static_cast<abi::LookUp::Found>(CallNode(Call::kLookUp, abi::LookUp{folder, ArrayOf(name)}));
+}
+
+void AddEntries(abi::Folder folder, std::string_view name, FolderEntries& entries) {
+  const PrivateVector<char> answer = TakeAnswer(CallNode(Call::kListFolder, abi::LookUp{folder, ArrayOf(name)}));
+  for (std::string_view names(answer.data(), answer.size()); !names.empty();) {
+    std::string_view entry = TakePart(names, '\0');
+    const FileKind kind = entry.ends_with('/') ? FileKind::kFolder : FileKind::kStored;
+    entries.emplace(TakePart(entry, '/'), kind);
+  }
+}
+
+// Calls `visit` with each entry of a sorted table whose path starts with `prefix`, and the rest of that path.
+void ForEachBelow(const auto& table, const PrivateString& prefix, auto visit) {
+  for (auto entry = table.lower_bound(prefix); entry != table.end() && entry->first.starts_with(prefix); ++entry) {
+    visit(std::string_view(entry->first).substr(prefix.size()), entry->second);
+  }
+}
+
+File FindInputAt(const PrivateString& path) {
+  const std::optional<PrivateString> name = InputNameAt(path);
+  const abi::LookUp::Found found = name ? LookUp(abi::Folder::kIn, *name) : abi::LookUp::kNothing;
+  if (found == abi::LookUp::kFile) return {FileKind::kInput, path, FindInput(*name).value_or(abi::Range{})};
+  if (found == abi::LookUp::kFolder || (name && name->empty())) return {FileKind::kFolder, path};
+  // That input may be hidden, or covered by a folder.
+  if (found == abi::LookUp::kBelowFile) {
+    const File above = FindFile(AbsolutePath(path, ".."));
+    if (above.is_regular() || above.path.empty()) return Missing(ENOTDIR);
+  }
+  bool leads_to_input = false;
+  ForEachBelow(InputsUnderOut(), path + "/", [&](std::string_view, const auto&) { leads_to_input = true; });
+  return {leads_to_input ? FileKind::kFolder : FileKind::kMissing, path};
+}
+
 }  // namespace
 
+PrivateString File::Name() const { return IsUnlinked(path) ? "a file that has no name" : path; }
+
 std::uint64_t File::Size() const {
-  if (kind != FileKind::kStored) return input.size();
+  if (kind != FileKind::kStored) return kind == FileKind::kLink ? LinkAt(path).size() : input.size();
   const std::uint64_t size_bytes = StoredSize(StoredNameOf(path));
   return size_bytes == abi::kNoFile ? 0 : size_bytes;
 }
 
+// An input is not 0444, or a copy that keeps its permissions could not be written.
+mode_t File::Mode() const {
+  const mode_t usual = kind == FileKind::kFolder ? 0755
+                       : kind == FileKind::kLink ? 0777
+                       : is_regular()            ? 0644
+                       : is_pipe()               ? 0600
+                                                 : 0666;
+  return ModeAt(path).value_or(usual);
+}
+
 struct stat File::Status() const {
   struct stat status = {.st_dev = 1, .st_nlink = IsUnlinked(path) ? 0U : 1U, .st_uid = kUserId, .st_gid = kUserId};
-  status.st_ino = InodeOf(path);
-  status.st_mode = kind == FileKind::kFolder   ? S_IFDIR | 0755
-                   : kind == FileKind::kInput  ? S_IFREG | 0444
-                   : kind == FileKind::kStored ? S_IFREG | 0644
-                   : kind >= FileKind::kStdin  ? S_IFIFO | 0600
-                                               : S_IFCHR | 0666;
+  const Attributes attributes = AttributesAt(path);
+  status.st_ino = attributes.inode;
+  status.st_atim = attributes.accessed;
+  status.st_mtim = status.st_ctim = attributes.modified;
+  status.st_mode = Mode() | (kind == FileKind::kFolder ? S_IFDIR
+                             : kind == FileKind::kLink ? S_IFLNK
+                             : is_regular()            ? S_IFREG
+                             : is_pipe()               ? S_IFIFO
+                                                       : S_IFCHR);
   status.st_size = static_cast<off_t>(Size());
   status.st_blksize = abi::kBlockBytes;
   status.st_blocks = (status.st_size + 511) / 512;
@@ -84,61 +135,66 @@ File FindFile(const PrivateString& path) {
     if (path == fixed_path)
       return {kind, path, {}, path == "/dev/stderr" ? abi::Stream::kStderr : abi::Stream::kStdout};
   }
-  if (path.starts_with(kInPrefix)) {
-    const std::optional<abi::Range> bytes = FindInput(std::string_view(path).substr(kInPrefix.size()));
-    if (bytes) return {FileKind::kInput, path, *bytes};
-  } else if (const std::string_view name = StoredNameOf(path); !name.empty()) {
-    if (made_folders->contains(path)) return {FileKind::kFolder, path};
-    if (StoredSize(name) != abi::kNoFile) return {FileKind::kStored, path};
+  if (const std::string_view name = StoredNameOf(path); !name.empty()) {
+    // A join may have brought a file where this task had a folder or a link.
+    const abi::LookUp::Found found = LookUp(abi::Folder::kStored, name);
+    if (found == abi::LookUp::kBelowFile) return Missing(ENOTDIR);
+    if (found != abi::LookUp::kNothing)
+      return {found == abi::LookUp::kFile ? FileKind::kStored : FileKind::kFolder, path};
+    if (made_names->contains(path)) return {LinkAt(path).empty() ? FileKind::kFolder : FileKind::kLink, path};
   }
-  return {FileKind::kMissing, path};
-}
-
-File FindFileOrFolder(const PrivateString& path) {
-  File file = FindFile(path);
-  if (file.kind == FileKind::kMissing && !ListFolder(path).empty()) file.kind = FileKind::kFolder;
-  return file;
+  return FindInputAt(path);
 }
 
 FolderEntries ListFolder(const PrivateString& path) {
   const PrivateString prefix = path == "/" ? path : path + "/";
   FolderEntries entries;
-  const auto consider = [&](std::string_view candidate, bool is_folder) {
-    if (candidate.size() <= prefix.size() || !candidate.starts_with(prefix)) return;
-    candidate.remove_prefix(prefix.size());
-    const std::string_view name = TakePart(candidate, '/');
-    entries.emplace(name, is_folder || !candidate.empty());
+  const auto add = [&](std::string_view name, FileKind kind) {
+    if (!name.empty() && !name.contains('/')) entries.emplace(name, kind);
   };
-  for (const auto& [fixed_path, kind] : kFixedFiles) consider(fixed_path, kind == FileKind::kFolder);
-  for (const PrivateString& folder : *made_folders) consider(folder, true);
-  const auto consider_all = [&](abi::Folder folder, std::string_view top) {
-    const PrivateVector<char> answer = TakeAnswer(CallNode(Call::kListFiles, folder));
-    for (std::string_view names(answer.data(), answer.size()); !names.empty();) {
-      const std::string_view name = TakePart(names, '\0');
-      consider(PrivateString(name.starts_with('/') ? "" : top).append(name), false);
+  for (const auto& [fixed_path, kind] : kFixedFiles) {
+    if (fixed_path.starts_with(prefix)) add(fixed_path.substr(prefix.size()), kind);
+  }
+  if (path == "/out" || path == "/tmp" || !StoredNameOf(path).empty()) {
+    AddEntries(abi::Folder::kStored, path == "/tmp" ? "/tmp" : StoredNameOf(path), entries);
+  }
+  ForEachBelow(*made_names, prefix, [&](std::string_view name, const PrivateString& target) {
+    add(name, target.empty() ? FileKind::kFolder : FileKind::kLink);
+  });
+  ForEachBelow(InputsUnderOut(), prefix, [&](std::string_view rest, const auto&) {
+    const std::string_view name = TakePart(rest, '/');
+    const File shown = FindFile(PrivateString(prefix).append(name));
+    if (shown.exists()) add(name, shown.is_regular() ? FileKind::kStored : shown.kind);
+  });
+  if (const std::optional<PrivateString> inputs = InputNameAt(path)) {
+    FolderEntries shown;
+    AddEntries(abi::Folder::kIn, *inputs, shown);
+    for (const auto& [name, kind] : shown) {
+      if (InputNameAt(prefix + name)) add(name, kind);
     }
-  };
-  if (prefix.starts_with(kInPrefix)) consider_all(abi::Folder::kIn, kInPrefix);
-  if (prefix.starts_with(kOutPrefix) || prefix.starts_with(kTmpPrefix)) consider_all(abi::Folder::kStored, kOutPrefix);
+  }
   return entries;
 }
 
-void MakeFolder(const PrivateString& path) { made_folders->insert(path); }
-void RemoveFolder(const PrivateString& path) { made_folders->erase(path); }
-
-ino_t InodeOf(const PrivateString& path) {
-  if (moved_inodes.made() && moved_inodes->contains(path)) return moved_inodes->at(path);
-  return std::hash<std::string_view>()(path);
+void MakeFolder(const PrivateString& path) {
+  if (!StoredNameOf(path).empty() && made_names->emplace(path, "").second) MakeFolder(AbsolutePath(path, ".."));
 }
 
-void MoveInode(const PrivateString& from, const PrivateString& to) {
-  const ino_t inode = InodeOf(from);
-  (*moved_inodes)[to] = inode;
-  if (IsUnlinked(from)) {
-    moved_inodes->erase(from);
-  } else {
-    (*moved_inodes)[from] = Scramble(inode + unlinked_files);
-  }
+void MakeLink(const PrivateString& path, const PrivateString& target) {
+  MakeFolder(path);
+  made_names->at(path) = target;
+}
+
+std::string_view LinkAt(const PrivateString& path) {
+  if (!made_names.made()) return {};
+  const auto found = made_names->find(path);
+  return found == made_names->end() ? std::string_view() : found->second;
+}
+
+void RemoveName(const PrivateString& path) {
+  made_names->erase(path);
+  if (FindInputAt(path).exists()) HideInput(path);
+  MakeFolder(AbsolutePath(path, ".."));
 }
 
 std::string_view StoredNameOf(std::string_view path) {
@@ -170,6 +226,11 @@ void WriteFile(std::string_view name, std::uint64_t offset, std::span<const char
   if (!bytes.empty()) CallNode(Call::kWriteFile, abi::FileAccess{ArrayOf(name), offset, ArrayOf(bytes)});
 }
 
+void WriteOrAppend(std::string_view name, std::uint64_t offset, std::span<const char> bytes) {
+  CheckNotShared(name, {offset, offset + bytes.size()});
+  CallNode(Call::kWriteOrAppend, abi::FileAccess{ArrayOf(name), offset, ArrayOf(bytes)});
+}
+
 std::uint64_t ReadFile(std::string_view name, std::uint64_t offset, std::span<char> bytes) {
   const std::uint64_t size_bytes = CallNode(Call::kReadFile, abi::FileAccess{ArrayOf(name), offset, ArrayOf(bytes)});
   OverlaySharedMappings(name, offset, bytes.first(size_bytes));
@@ -177,7 +238,7 @@ std::uint64_t ReadFile(std::string_view name, std::uint64_t offset, std::span<ch
 }
 
 bool RemoveFile(std::string_view name) {
-  if (moved_inodes.made()) moved_inodes->erase(PrivateString("/").append(name));  // If it was unlinked.
+  ForgetAttributes(PrivateString("/").append(name));  // If it was unlinked.
   return CallNode(Call::kRemoveFile, abi::FileAccess{ArrayOf(name)}) == 1;
 }
 

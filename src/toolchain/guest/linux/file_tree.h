@@ -1,5 +1,5 @@
 // The files that a task can see: /in, /out, /tmp and a few devices. Paths here are absolute and have no "." or ".."
-// parts.
+// parts, and no link before their last.
 //
 // The node knows only files, so a folder exists if a file's name passes through it, or if this task or an ancestor made
 // it. A file can be made in a folder that does not exist.
@@ -7,6 +7,7 @@
 
 #include <sys/stat.h>
 
+#include <cerrno>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -18,36 +19,43 @@
 namespace tine::guest {
 
 // The node stores a task's outputs and its scratch files: those of /tmp, and those that are open but unlinked.
-enum class FileKind { kMissing, kFolder, kInput, kStored, kNull, kZero, kRandom, kStdin, kText };
+enum class FileKind { kMissing, kFolder, kLink, kInput, kStored, kNull, kZero, kRandom, kStdin, kText };
 
 struct File {
   FileKind kind = FileKind::kMissing;
   PrivateString path;
   abi::Range input;                           // Where a kInput's bytes are.
   abi::Stream stream = abi::Stream::kStdout;  // A kText's.
+  int error = ENOENT;                         // A kMissing's.
 
+  bool exists() const { return kind != FileKind::kMissing; }
+  bool is_read_only() const { return path == "/" || path == "/dev" || path == "/in" || path.starts_with("/in/"); }
   bool is_regular() const { return kind == FileKind::kInput || kind == FileKind::kStored; }
   bool is_pipe() const { return kind >= FileKind::kStdin; }
+  bool is_output() const { return kind == FileKind::kStored && path.starts_with("/out/"); }
+  PrivateString Name() const;  // For a message.
   std::uint64_t Size() const;
+  mode_t Mode() const;  // Its permissions.
   struct stat Status() const;
 };
+
+inline File Missing(int error) { return {.error = error}; }
 
 // `path` as seen from `folder`.
 PrivateString AbsolutePath(std::string_view folder, std::string_view path);
 
-// Telling a folder from nothing means listing all files, which FindFile avoids: it finds only folders that were made.
 File FindFile(const PrivateString& path);
-File FindFileOrFolder(const PrivateString& path);
 
-// The names directly in a folder, in order, and whether each is a folder.
-using FolderEntries = PrivateMap<PrivateString, bool>;
+// The names directly in a folder, in order. Every regular file counts as kStored.
+using FolderEntries = PrivateMap<PrivateString, FileKind>;
 FolderEntries ListFolder(const PrivateString& path);
-void MakeFolder(const PrivateString& path);
-void RemoveFolder(const PrivateString& path);
 
-// It stays with a file that is renamed, and a later file of the old name has another.
-ino_t InodeOf(const PrivateString& path);
-void MoveInode(const PrivateString& from, const PrivateString& to);
+// Empty folders and symbolic links are known only to the task that made them, and to its descendants.
+void MakeFolder(const PrivateString& path);
+void MakeLink(const PrivateString& path, const PrivateString& target);
+std::string_view LinkAt(const PrivateString& path);  // Empty if it is no link.
+// Takes away a folder, a link or an input that shows under /out. The folder above it stays.
+void RemoveName(const PrivateString& path);
 
 // What the node calls the file. Empty unless the path is one at which a file can be stored.
 std::string_view StoredNameOf(std::string_view path);
@@ -60,6 +68,8 @@ bool IsFileName(std::string_view name);
 std::optional<abi::Range> FindInput(std::string_view name);
 void ResizeFile(std::string_view name, std::uint64_t size_bytes);
 void WriteFile(std::string_view name, std::uint64_t offset, std::span<const char> bytes);
+// At the end of an inherited output, the bytes are added at this task's join, after whatever it holds by then.
+void WriteOrAppend(std::string_view name, std::uint64_t offset, std::span<const char> bytes);
 std::uint64_t ReadFile(std::string_view name, std::uint64_t offset, std::span<char> bytes);
 // False, with nothing changed, if it is an output that another task made.
 bool RemoveFile(std::string_view name);

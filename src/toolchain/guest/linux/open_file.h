@@ -1,13 +1,12 @@
 #pragma once
 
+#include <fcntl.h>
 #include <sys/file.h>
 
 #include <cstdint>
-#include <optional>
 #include <span>
 #include <utility>
 
-#include "toolchain/guest/heap/range_set.h"
 #include "toolchain/guest/linux/file_tree.h"
 #include "toolchain/guest/moment.h"
 
@@ -21,26 +20,26 @@ class OpenFile {
 
   const File& file() const { return file_; }
   int flags() const { return flags_; }
+  bool can_read() const { return (flags_ & (O_ACCMODE | O_PATH)) == O_RDONLY || (flags_ & O_ACCMODE) == O_RDWR; }
+  bool can_write() const { return (flags_ & O_ACCMODE) == O_WRONLY || (flags_ & O_ACCMODE) == O_RDWR; }
   void SetFlags(int flags) { flags_ = flags; }
   std::uint64_t position() const { return position_; }
   Moment opened() const { return opened_; }
   int lock() const { return lock_; }  // As flock calls it.
   void SetLock(int lock) { lock_ = lock; }
-  // Whether this task has read or sought in it, and its parent has it too.
-  bool HasLeftParentsPosition() const;
+  abi::Address reader() const { return reader_; }  // The gzFile or DIR that owns it, or 0.
+  void SetReader(abi::Address reader) { reader_ = reader; }
   // For when the file is renamed or removed.
   void Redirect(File file) { file_ = std::move(file); }
 
-  // A reader with a buffer of its own is torn if a child refills that: the buffer comes with the join, and the position
-  // does not. So reading into it again, with no seek between, fails the task. A stream on `descriptor` is no such
-  // reader: its own buffer is private, and what it reads past that is not read ahead.
-  long Read(int descriptor, std::span<char> bytes);
-  // In a child: the inherited, merged buffers that it has read into. A reader may take several in turn.
-  Ranges RefilledBuffers() const;
-  // Keeps those unless it can be shown that no reader is using them.
-  void ForgetRefillIfNoReader();
-  void NoteChildsRefill(abi::Range buffer);
+  // After a child has moved it. Then whatever needs a position fails the task, until it seeks from the start or the
+  // end.
+  void LosePosition();
+  void CheckHasPosition() const;
+  // After a join has made the file longer than `former_size`. What is written next must not cover the child's bytes.
+  void FollowEnd(std::uint64_t former_size);
 
+  long Read(std::span<char> bytes);
   long ReadAt(std::uint64_t offset, std::span<char> bytes) const;
   long Write(std::span<const char> bytes);
   long WriteAt(std::uint64_t offset, std::span<const char> bytes) const;
@@ -49,24 +48,17 @@ class OpenFile {
   long ReadEntries(std::span<char> bytes);
 
  private:
-  void CheckNotRefilled(abi::Range buffer) const;
-  abi::Range LastRefilled() const;
-  bool IsMergedRefill(abi::Range buffer) const;
-  void NoteRefill(abi::Range buffer);
-
   File file_;
   int flags_;
   int lock_ = LOCK_UN;
   Moment opened_ = NextMoment();
   std::uint64_t position_ = 0;  // In a folder, it counts entries.
-  std::uint32_t moved_at_depth_ = 0;
+  abi::Address reader_ = 0;
+  bool has_position_ = true;
+  bool was_read_last_ = false;
+  bool writes_next_at_end_ = false;  // See FollowEnd.
   // As they were at position 0, so that removing them while reading skips none.
-  PrivateVector<std::pair<PrivateString, bool>> entries_;
-  abi::Range last_refilled_;
-  RangeSet refilled_{PrivateMemory()};  // It means nothing while there is no last one.
-  std::uint32_t refilled_at_depth_ = 0;
-  RangeSet refilled_by_child_{PrivateMemory()};
-  std::optional<std::uint32_t> first_filled_at_depth_;  // Of the highest task that has filled a buffer since it sought.
+  PrivateVector<std::pair<PrivateString, FileKind>> entries_;
 };
 
 }  // namespace tine::guest

@@ -1,241 +1,237 @@
-// The system calls that name a file. There are no links, owners, permissions or times.
+// The system calls that open a file, or read or change its attributes.
 #include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/statfs.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
-#include <cstdio>
+#include <climits>
 #include <cstring>
 
 #include "toolchain/guest/exit.h"
+#include "toolchain/guest/linux/attributes.h"
 #include "toolchain/guest/linux/descriptors.h"
+#include "toolchain/guest/linux/identity.h"
+#include "toolchain/guest/linux/paths.h"
 #include "toolchain/guest/linux/system_call.h"
 
 namespace tine::guest {
 namespace {
 
-// So that the logs and waveforms that a bench names by relative paths are among the outputs.
-struct WorkingFolder {
-  PrivateString path = "/out";
-};
-constinit Lazy<WorkingFolder> working_folder;
-constinit mode_t creation_mask = S_IWGRP | S_IWOTH;
+// The libraries look for the host's files there by themselves, and do without.
+constexpr std::string_view kHostsFolders[] = {"/etc/", "/proc/", "/sys/", "/usr/lib/", "/usr/share/locale/"};
 
-// Empty, which names nothing, if `path` is empty or `folder` is not an open folder.
-PrivateString Resolve(int folder, const char* path) {
-  if (path == nullptr || *path == '\0') return {};
-  if (folder == AT_FDCWD || *path == '/') return AbsolutePath(working_folder->path, path);
-  const OpenFile* open = FileOf(folder);
-  return open == nullptr || open->file().kind != FileKind::kFolder ? PrivateString()
-                                                                   : AbsolutePath(open->file().path, path);
-}
-
-File Find(int folder, const char* path) {
-  const PrivateString absolute = Resolve(folder, path);
-  return absolute.empty() ? File() : FindFileOrFolder(absolute);
-}
-
-long OpenUnlinked(int folder, const char* path, int flags) {
-  if (Find(folder, path).kind != FileKind::kFolder) return -ENOENT;
-  const File file = {FileKind::kStored, NewUnlinkedPath()};
+long OpenNew(File file, int flags, mode_t mode) {
+  file.kind = FileKind::kStored;
   ResizeFile(StoredNameOf(file.path), 0);
-  return AddDescriptor({file, flags});
-}
-
-// /dev/stdout and its like are the descriptor, wherever that now leads.
-const OpenFile* StandardFileNamed(const File& file) {
-  if (file.kind == FileKind::kStdin) return FileOf(STDIN_FILENO);
-  if (file.kind != FileKind::kText) return nullptr;
-  return FileOf(file.stream == abi::Stream::kStdout ? STDOUT_FILENO : STDERR_FILENO);
-}
-
-// A relative path would have worked on the host, and a simulator does not look at the error.
-long RefuseToCreate(const char* path, const PrivateString& absolute) {
-  if (*path == '/') return -EROFS;
-  FailTask(PrivateString("cannot make the file ") + path + ", which is " + absolute + ": write under /out or /tmp");
-}
-
-long OpenAt(int folder, const char* path, int flags) {
-  if ((flags & O_TMPFILE) == O_TMPFILE) return OpenUnlinked(folder, path, flags);
-  const bool creating = (flags & O_CREAT) != 0;
-  const bool writing = (flags & O_ACCMODE) != O_RDONLY;
-  File file = creating ? FindFile(Resolve(folder, path)) : Find(folder, path);
-  if (const OpenFile* standard = StandardFileNamed(file)) file = standard->file();
-  const bool existed = file.kind != FileKind::kMissing;
-  if (!existed) {
-    if (!creating) return -ENOENT;
-    if (file.path.empty()) return -ENOENT;
-    if (StoredNameOf(file.path).empty()) return RefuseToCreate(path, file.path);
-    file.kind = FileKind::kStored;
-  }
-  if (existed && creating && (flags & O_EXCL) != 0) return -EEXIST;
-  if (file.kind == FileKind::kFolder && writing) return -EISDIR;
-  if (file.kind != FileKind::kFolder && (flags & O_DIRECTORY) != 0) return -ENOTDIR;
-  if (file.kind == FileKind::kInput && writing) return -EROFS;
-  if (file.kind == FileKind::kStored && (!existed || (writing && (flags & O_TRUNC) != 0))) {
-    ResizeFile(StoredNameOf(file.path), 0);
-  }
+  SetModeOfNew(file, mode);
   return AddDescriptor({std::move(file), flags});
 }
 
-long StatusAt(int folder, const char* path, struct stat* result, int flags) {
-  const bool of_descriptor = (flags & AT_EMPTY_PATH) != 0 && (path == nullptr || *path == '\0');
-  if (of_descriptor && folder != AT_FDCWD && FileOf(folder) == nullptr) return -EBADF;
-  const File file =
-      of_descriptor && folder != AT_FDCWD ? FileOf(folder)->file() : Find(folder, of_descriptor ? "." : path);
-  return file.kind == FileKind::kMissing ? -ENOENT : Fill(result, file.Status());
-}
-
-long AccessAt(int folder, const char* path, int mode) {
-  const File file = Find(folder, path);
-  if (file.kind == FileKind::kMissing) return -ENOENT;
-  return (mode & W_OK) != 0 && (file.path == "/" || file.path.starts_with("/in")) ? -EROFS : 0;
-}
-
-long IgnoreChangeAt(int folder, const char* path) { return AccessAt(folder, path, W_OK); }
-long ReadLinkAt(int folder, const char* path) {
-  return Find(folder, path).kind == FileKind::kMissing ? -ENOENT : -EINVAL;
-}
-
-long MakeFolderAt(int folder, const char* path) {
-  const File file = Find(folder, path);
-  if (file.kind != FileKind::kMissing) return -EEXIST;
-  if (StoredNameOf(file.path).empty()) return -EROFS;
-  MakeFolder(file.path);
-  return 0;
-}
-
-// Takes a file's name away, and returns the path under which it lives on, or nothing if that is not allowed.
-std::optional<PrivateString> Unlink(const PrivateString& path) {
-  const File unlinked = {FileKind::kStored, NewUnlinkedPath()};
-  if (!RenameFile(StoredNameOf(path), StoredNameOf(unlinked.path))) return std::nullopt;
-  RedirectDescriptors(path, unlinked);
-  MoveInode(path, unlinked.path);
-  MakeFolder(AbsolutePath(path, ".."));  // Or it would vanish with its last file.
-  return unlinked.path;
-}
-
-long RemoveAt(int folder, const char* path, int flags) {
-  const File file = Find(folder, path);
-  if (file.kind == FileKind::kMissing) return -ENOENT;
-  if (StoredNameOf(file.path).empty()) return -EROFS;
-  if (file.kind == FileKind::kFolder) {
-    if ((flags & AT_REMOVEDIR) == 0) return -EISDIR;
-    if (!ListFolder(file.path).empty()) return -ENOTEMPTY;
-    RemoveFolder(file.path);
-    MakeFolder(AbsolutePath(file.path, ".."));
-    return 0;
+long Create(const File& file, const char* path, int flags, mode_t mode) {
+  const long refusal = CheckNameCanChange(file);
+  // A relative path would have worked on the host, and a simulator does not look at the error.
+  if (refusal == -EROFS && *path != '/') {
+    FailTask(PrivateString("cannot make the file ") + path + ", which is " + file.path + ": write under /out or /tmp");
   }
-  if ((flags & AT_REMOVEDIR) != 0) return -ENOTDIR;
-  const std::optional<PrivateString> unlinked = Unlink(file.path);
-  if (unlinked) RemoveUnlessOpen(*unlinked);
-  return unlinked ? 0 : -EPERM;
+  if (refusal != 0) return refusal;
+  return std::string_view(path).ends_with('/') ? -EISDIR : OpenNew(file, flags, mode);
 }
 
-long RenameAt(int from_folder, const char* from_path, int to_folder, const char* to_path, unsigned flags) {
-  if ((flags & ~RENAME_NOREPLACE) != 0) return -EINVAL;
-  const File from = Find(from_folder, from_path);
-  const File to = Find(to_folder, to_path);
-  if (from.kind == FileKind::kMissing) return -ENOENT;
-  if (StoredNameOf(from.path).empty() || StoredNameOf(to.path).empty()) return -EROFS;
-  if (to.kind != FileKind::kMissing && flags == RENAME_NOREPLACE) return -EEXIST;
-  if (from.kind == FileKind::kFolder) return -EXDEV;
-  if (to.kind == FileKind::kFolder) return -EISDIR;
-  if (from.path == to.path) return 0;
-  // The step that can be refused comes first. A target that is another task's is made again, which is a conflict.
-  const std::optional<PrivateString> moving = Unlink(from.path);
-  if (!moving) return -EPERM;
-  if (const std::optional<PrivateString> replaced = Unlink(to.path)) RemoveUnlessOpen(*replaced);
-  RenameFile(StoredNameOf(*moving), StoredNameOf(to.path));
-  RedirectDescriptors(*moving, {FileKind::kStored, to.path});
-  MoveInode(*moving, to.path);
-  return 0;
+long Open(int folder, const char* path, int flags, mode_t mode) {
+  if ((flags & O_PATH) != 0) flags &= O_PATH | O_CLOEXEC | O_DIRECTORY | O_NOFOLLOW;
+  const bool creating = (flags & O_CREAT) != 0, must_create = creating && (flags & O_EXCL) != 0;
+  const bool truncating = (flags & O_TRUNC) != 0, writing = truncating || (flags & O_ACCMODE) != O_RDONLY;
+  if (!HasRoomForDescriptor()) return -EMFILE;
+  File file = Find(folder, path, must_create || (flags & O_NOFOLLOW) != 0 ? AT_SYMLINK_NOFOLLOW : 0);
+  if (!file.exists()) return creating ? Create(file, path, flags, mode) : -file.error;
+  if (must_create) return -EEXIST;
+  if (file.kind != FileKind::kFolder && (flags & O_DIRECTORY) != 0) return -ENOTDIR;
+  if ((flags & O_PATH) != 0) return AddDescriptor({std::move(file), flags});
+  if ((flags & O_TMPFILE) == O_TMPFILE) return writing ? OpenNew({.path = NewUnlinkedPath()}, flags, mode) : -EINVAL;
+  if (file.kind == FileKind::kLink) return -ELOOP;
+  if (file.kind == FileKind::kFolder && (writing || creating)) return -EISDIR;
+  if (writing && file.is_read_only()) return -EROFS;
+  if (!IsPermitted(file.path, (writing ? W_OK : 0) | ((flags & O_ACCMODE) != O_WRONLY ? R_OK : 0))) return -EACCES;
+  if (writing) CopyIfInput(file, truncating ? 0 : UINT64_MAX);
+  if (truncating && file.kind == FileKind::kStored) OpenFile(file, O_WRONLY).Resize(0);
+  return AddDescriptor({std::move(file), flags});
+}
+
+// A simulator seldom looks at the error: $readmemh leaves its memory empty.
+long OpenAt(int folder, const char* path, int flags, mode_t mode) {
+  const long result = Open(folder, path, flags, mode);
+  if (result >= 0 || result == -EEXIST || path == nullptr) return result;
+  const std::string_view name(path, strnlen(path, PATH_MAX));
+  if (std::ranges::none_of(kHostsFolders, [&](std::string_view top) { return name.starts_with(top); })) {
+    Warn(PrivateString("cannot open ").append(name) + ": " + strerrordesc_np(static_cast<int>(-result)),
+         abi::Warn::Kind::kFile);
+  }
+  return result;
 }
 
 long Truncate(const char* path, off_t size_bytes) {
+  if (size_bytes < 0) return -EINVAL;
   File file = Find(AT_FDCWD, path);
-  return file.kind == FileKind::kMissing ? -ENOENT : OpenFile(std::move(file), O_WRONLY).Resize(size_bytes);
+  if (!file.exists()) return -file.error;
+  if (file.kind == FileKind::kFolder) return -EISDIR;
+  if (file.is_read_only()) return -EROFS;
+  if (!IsPermitted(file.path, W_OK)) return -EACCES;
+  CopyIfInput(file, size_bytes);
+  return OpenFile(std::move(file), O_WRONLY).Resize(size_bytes);
 }
 
-long ChangeFolder(const char* path) {
-  const File file = Find(AT_FDCWD, path);
-  if (file.kind != FileKind::kFolder) return file.kind == FileKind::kMissing ? -ENOENT : -ENOTDIR;
-  working_folder->path = file.path;
+long StatusAt(int folder, const char* path, struct stat* result, int flags) {
+  const File file = Find(folder, path, flags);
+  if (!file.exists()) return -file.error;
+  return result == nullptr ? -EFAULT : Fill(result, file.Status());
+}
+
+long ExtendedStatusAt(int folder, const char* path, int flags, unsigned /*mask*/, struct statx* result) {
+  struct stat status = {};
+  if (const long error = StatusAt(folder, path, result == nullptr ? nullptr : &status, flags); error != 0) return error;
+  const auto time = [](timespec at) { return statx_timestamp{at.tv_sec, static_cast<std::uint32_t>(at.tv_nsec)}; };
+  *result = {.stx_mask = STATX_BASIC_STATS, .stx_uid = status.st_uid, .stx_gid = status.st_gid};
+  result->stx_blksize = status.st_blksize;
+  result->stx_nlink = status.st_nlink;
+  result->stx_mode = status.st_mode;
+  result->stx_ino = status.st_ino;
+  result->stx_size = status.st_size;
+  result->stx_blocks = status.st_blocks;
+  result->stx_atime = time(status.st_atim);
+  result->stx_ctime = time(status.st_ctim);
+  result->stx_mtime = time(status.st_mtim);
+  result->stx_dev_minor = status.st_dev;
   return 0;
 }
 
-long ChangeToOpenFolder(int descriptor) {
-  const OpenFile* open = FileOf(descriptor);
-  if (open == nullptr) return -EBADF;
-  return open->file().kind == FileKind::kFolder ? ChangeFolder(open->file().path.c_str()) : -ENOTDIR;
+// The room that it reports is the most that one file can take, since the nodes' disks must not show.
+long FileSystemAt(int folder, const char* path, struct statfs* result, int flags) {
+  constexpr long kBlockBytes = 4096, kBlocks = (256L << 30) / kBlockBytes, kFiles = 1 << 18;
+  const File file = Find(folder, path, flags);
+  if (!file.exists()) return -file.error;
+  if (result == nullptr) return -EFAULT;
+  *result = {.f_type = TMPFS_MAGIC, .f_bsize = kBlockBytes, .f_namelen = NAME_MAX, .f_frsize = kBlockBytes};
+  result->f_blocks = result->f_bfree = result->f_bavail = kBlocks;
+  result->f_files = result->f_ffree = kFiles;
+  return 0;
 }
 
-long GetFolder(char* result, std::size_t room_bytes) {
-  const std::size_t size_bytes = working_folder->path.size() + 1;
-  if (size_bytes > room_bytes) return -ERANGE;
-  std::memcpy(result, working_folder->path.c_str(), size_bytes);
-  return static_cast<long>(size_bytes);
+long AccessAt(int folder, const char* path, int wanted, int flags) {
+  if ((wanted & ~(R_OK | W_OK | X_OK)) != 0) return -EINVAL;
+  const File file = Find(folder, path, flags);
+  if (!file.exists()) return -file.error;
+  if ((wanted & W_OK) != 0 && file.is_read_only()) return -EROFS;
+  return (wanted & ~(file.Mode() >> 6)) == 0 ? 0 : -EACCES;
+}
+
+long ReadLinkAt(int folder, const char* path, char* result, int room_bytes) {
+  if (room_bytes <= 0) return -EINVAL;
+  const File file = Find(folder, path, AT_SYMLINK_NOFOLLOW);
+  if (!file.exists()) return -file.error;
+  return file.kind == FileKind::kLink ? static_cast<long>(LinkAt(file.path).copy(result, room_bytes)) : -EINVAL;
+}
+
+// 0, or why the task may not change its attributes.
+long CheckIsOwn(const File& file) {
+  if (!file.exists()) return -file.error;
+  if (file.is_read_only()) return -EROFS;
+  return file.kind > FileKind::kStored && !file.is_pipe() ? -EPERM : 0;
+}
+
+long ChangeModeAt(int folder, const char* path, mode_t mode, int flags) {
+  const File file = Find(folder, path, flags);
+  if (const long error = CheckIsOwn(file); error != 0) return error;
+  ChangeAttributesAt(file.path).mode = mode & ALLPERMS;
+  return 0;
+}
+
+long ChangeOwnerAt(int folder, const char* path, int user, int group, int flags) {
+  if (const long error = CheckIsOwn(Find(folder, path, flags)); error != 0) return error;
+  return (user == -1 || user == kUserId) && (group == -1 || group == kUserId) ? 0 : -EPERM;
+}
+
+long ChangeTimesAt(int folder, const char* path, const timespec* times, int flags) {
+  constexpr timespec kBothNow[] = {{0, UTIME_NOW}, {0, UTIME_NOW}};
+  const std::span wanted(times == nullptr ? kBothNow : times, 2);
+  for (const timespec& time : wanted) {
+    const bool is_valid = time.tv_nsec >= 0 && time.tv_nsec < 1'000'000'000;
+    if (!is_valid && time.tv_nsec != UTIME_NOW && time.tv_nsec != UTIME_OMIT) return -EINVAL;
+  }
+  const File file = Find(folder, path, path == nullptr && folder != AT_FDCWD ? AT_EMPTY_PATH : flags);
+  if (const long error = CheckIsOwn(file); error != 0) return error;
+  Attributes& attributes = ChangeAttributesAt(file.path);
+  const auto set = [](timespec& time, timespec to) {
+    if (to.tv_nsec != UTIME_OMIT) time = to.tv_nsec == UTIME_NOW ? TimeNow() : to;
+  };
+  set(attributes.accessed, wanted[0]);
+  set(attributes.modified, wanted[1]);
+  attributes.has_times = true;
+  return 0;
 }
 
 }  // namespace
 
 Answer AnswerPathCall(const SystemCall& call) {
   const auto [a, b, c, d, e, f] = call.arguments;
-  // The older calls are the newer ones from the working folder.
+  // The older calls are the newer ones from the working folder, or on a descriptor with no path.
   const auto here = [](auto... arguments) { return SystemCall{0, {AT_FDCWD, arguments...}}; };
+  const auto itself = [&](auto... arguments) { return SystemCall{0, {a, 0, arguments..., AT_EMPTY_PATH}}; };
   switch (call.number) {
     case SYS_openat:
       return call(OpenAt);
     case SYS_open:
-      return here(a, b)(OpenAt);
+      return here(a, b, c)(OpenAt);
     case SYS_creat:
-      return here(a, O_CREAT | O_WRONLY | O_TRUNC)(OpenAt);
+      return here(a, O_CREAT | O_WRONLY | O_TRUNC, b)(OpenAt);
+    case SYS_truncate:
+      return call(Truncate);
     case SYS_newfstatat:
       return call(StatusAt);
     case SYS_stat:
-    case SYS_lstat:
       return here(a, b)(StatusAt);
-    case SYS_faccessat:
+    case SYS_lstat:
+      return here(a, b, AT_SYMLINK_NOFOLLOW)(StatusAt);
+    case SYS_fstat:
+      return itself(b)(StatusAt);
+    case SYS_statx:
+      return call(ExtendedStatusAt);
+    case SYS_statfs:
+      return here(a, b)(FileSystemAt);
+    case SYS_fstatfs:
+      return itself(b)(FileSystemAt);
     case SYS_faccessat2:
       return call(AccessAt);
+    case SYS_faccessat:
+      return SystemCall{0, {a, b, c}}(AccessAt);
     case SYS_access:
       return here(a, b)(AccessAt);
-    case SYS_fchmodat:
-      return call(IgnoreChangeAt);
-    case SYS_chmod:
-      return here(a)(IgnoreChangeAt);
     case SYS_readlinkat:
       return call(ReadLinkAt);
     case SYS_readlink:
-      return here(a)(ReadLinkAt);
-    case SYS_mkdirat:
-      return call(MakeFolderAt);
-    case SYS_mkdir:
-      return here(a)(MakeFolderAt);
-    case SYS_unlinkat:
-      return call(RemoveAt);
-    case SYS_unlink:
-      return here(a)(RemoveAt);
-    case SYS_rmdir:
-      return here(a, AT_REMOVEDIR)(RemoveAt);
-    case SYS_renameat2:
-      return call(RenameAt);
-    case SYS_renameat:
-      return SystemCall{0, {a, b, c, d}}(RenameAt);
-    case SYS_rename:
-      return here(a, AT_FDCWD, b)(RenameAt);
-    case SYS_truncate:
-      return call(Truncate);
-    case SYS_chdir:
-      return call(ChangeFolder);
-    case SYS_fchdir:
-      return call(ChangeToOpenFolder);
-    case SYS_getcwd:
-      return call(GetFolder);
+      return here(a, b, c)(ReadLinkAt);
+    case SYS_fchmodat:
+      return SystemCall{0, {a, b, c}}(ChangeModeAt);
+    case SYS_chmod:
+      return here(a, b)(ChangeModeAt);
+    case SYS_fchmod:
+      return itself(b)(ChangeModeAt);
+    case SYS_fchownat:
+      return call(ChangeOwnerAt);
+    case SYS_chown:
+      return here(a, b, c)(ChangeOwnerAt);
+    case SYS_lchown:
+      return here(a, b, c, AT_SYMLINK_NOFOLLOW)(ChangeOwnerAt);
+    case SYS_fchown:
+      return itself(b, c)(ChangeOwnerAt);
+    case SYS_utimensat:  // The C library's utime and utimes come here.
+      return call(ChangeTimesAt);
     case SYS_umask:
-      return std::exchange(creation_mask, a & ACCESSPERMS);
+      return ExchangeUmask(a);
     default:
-      return std::nullopt;
+      return AnswerFolderCall(call);
   }
 }
 

@@ -21,22 +21,14 @@ constexpr std::pair<long, const char*> kNames[] = {
 };
 
 // Kernels are built or confined without these, so a caller has another way, or does without.
-constexpr long kOptional[] = {SYS_statx,           SYS_copy_file_range,  SYS_sendfile,      SYS_splice,
-                              SYS_close_range,     SYS_openat2,          SYS_preadv2,       SYS_pwritev2,
-                              SYS_sync_file_range, SYS_readahead,        SYS_getxattr,      SYS_lgetxattr,
-                              SYS_fgetxattr,       SYS_listxattr,        SYS_llistxattr,    SYS_flistxattr,
-                              SYS_inotify_init,    SYS_inotify_init1,    SYS_io_setup,      SYS_io_uring_setup,
-                              SYS_perf_event_open, SYS_userfaultfd,      SYS_membarrier,    SYS_mincore,
-                              SYS_mbind,           SYS_get_mempolicy,    SYS_set_mempolicy, SYS_move_pages,
-                              SYS_pkey_alloc,      SYS_personality,      SYS_ptrace,        SYS_capget,
-                              SYS_seccomp,         SYS_process_vm_readv, SYS_sched_getattr, SYS_sched_setattr,
-                              SYS_ioprio_get,      SYS_ioprio_set,       SYS_pidfd_open,    SYS_getdents,
-                              SYS_setxattr,        SYS_lsetxattr,        SYS_fsetxattr,     SYS_sched_setparam,
-                              SYS_adjtimex,        SYS_clock_adjtime,    SYS_chown,         SYS_fchown,
-                              SYS_fchownat,        SYS_fstatfs,          SYS_lchown,        SYS_link,
-                              SYS_linkat,          SYS_preadv,           SYS_pwritev,       SYS_statfs,
-                              SYS_symlink,         SYS_symlinkat,        SYS_sync,          SYS_syncfs,
-                              SYS_utimensat};
+constexpr long kOptional[] = {
+    SYS_splice,        SYS_openat2,       SYS_preadv2,    SYS_pwritev2,       SYS_sync_file_range, SYS_readahead,
+    SYS_getxattr,      SYS_lgetxattr,     SYS_fgetxattr,  SYS_listxattr,      SYS_llistxattr,      SYS_flistxattr,
+    SYS_inotify_init,  SYS_inotify_init1, SYS_io_setup,   SYS_io_uring_setup, SYS_perf_event_open, SYS_userfaultfd,
+    SYS_membarrier,    SYS_mincore,       SYS_mbind,      SYS_get_mempolicy,  SYS_set_mempolicy,   SYS_move_pages,
+    SYS_pkey_alloc,    SYS_personality,   SYS_ptrace,     SYS_capget,         SYS_seccomp,         SYS_process_vm_readv,
+    SYS_sched_getattr, SYS_sched_setattr, SYS_ioprio_get, SYS_ioprio_set,     SYS_pidfd_open,      SYS_getdents,
+    SYS_setxattr,      SYS_lsetxattr,     SYS_fsetxattr,  SYS_sched_setparam, SYS_adjtimex,        SYS_clock_adjtime};
 
 long AnswerCall(const SystemCall& call) {
   for (const auto answerer : {AnswerWaitingCall, AnswerDescriptorCall, AnswerClockCall, AnswerPathCall,

@@ -37,7 +37,9 @@ struct SystemCall {
 // A result, or minus an errno. Nothing if the call is not of that kind.
 using Answer = std::optional<long>;
 Answer AnswerDescriptorCall(const SystemCall& call);
+Answer AnswerTransferCall(const SystemCall& call);
 Answer AnswerPathCall(const SystemCall& call);
+Answer AnswerFolderCall(const SystemCall& call);
 Answer AnswerMemoryCall(const SystemCall& call);
 Answer AnswerClockCall(const SystemCall& call);
 Answer AnswerProcessCall(const SystemCall& call);

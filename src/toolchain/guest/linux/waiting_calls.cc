@@ -198,9 +198,7 @@ Answer BeforeReading(int descriptor) {
 Answer ControlWaiting(int descriptor, unsigned request, int* value) {
   OpenFile* open = FileOf(descriptor);
   if (request == FIONREAD && IsStdin(open)) return Fill(value, std::max<int>(PollStdin(0ns), 1) - 1);
-  if (request != FIONBIO || open == nullptr) return std::nullopt;
-  open->SetFlags(*value != 0 ? open->flags() | O_NONBLOCK : open->flags() & ~O_NONBLOCK);
-  return 0;
+  return std::nullopt;
 }
 
 }  // namespace

@@ -1,17 +1,17 @@
-// A stream from fopencookie has a private buffer. If its place is in its cookie, and a join brings that, then reading on
-// would skip what the child read. A cookie that only leads to another file has a private position, like any stream.
+// A stream from fopencookie or fmemopen is a FILE like any other, wherever it keeps its place.
 //
-// each: global heap
-// failure: a child read on in a stream from fopencookie
+// each: global heap wrapped memory
+// failure: a child moved on in a stream from f(opencookie|memopen), so
 // stdout: sound so far
 
 #include <tine/tine.h>
 
 #include <cassert>
 #include <cstdio>
-#include <string_view>
+#include <string>
 
 long global_place;
+char numbers[50'000];
 
 FILE* OpenCounter(long* place) {
   const auto read = [](void* place, char* bytes, size_t size) -> ssize_t {
@@ -30,7 +30,10 @@ FILE* Wrap(FILE* inner) {
   const auto read = [](void* inner, char* bytes, size_t size) -> ssize_t {
     return fread(bytes, 1, size, static_cast<FILE*>(inner));
   };
-  return fopencookie(inner, "r", {.read = read});
+  const auto seek = [](void* inner, off64_t* offset, int whence) {
+    return fseek(static_cast<FILE*>(inner), *offset, whence);
+  };
+  return fopencookie(inner, "r", {.read = read, .seek = seek});
 }
 
 void ReadOn(FILE* file, long from) {
@@ -38,24 +41,23 @@ void ReadOn(FILE* file, long from) {
 }
 
 int main(int, char** argv) {
-  FILE* inner = tmpfile();
-  for (int i = 0; i < 50'000; ++i) fputc(i % 101, inner);
-  rewind(inner);
-  FILE* wrapped = Wrap(inner);
-  tine::parallel_for(2, [=](size_t) { ReadOn(wrapped, 0), fclose(wrapped); });
-  ReadOn(wrapped, 0);
-
+  // One that a child made comes whole with its join.
   FILE* childs = tine::fork([] { return OpenCounter(new long()); }).join();
   tine::fork([=] { ReadOn(childs, 0); }).join();
   ReadOn(childs, 20'000);
 
-  FILE* file = OpenCounter(std::string_view(argv[1]) == "heap" ? new long() : &global_place);
+  const std::string kind = argv[1];
+  for (size_t i = 0; i < sizeof numbers; ++i) numbers[i] = i % 101;
+  FILE* file = kind == "global" ? OpenCounter(&global_place)
+               : kind == "heap" ? OpenCounter(new long())
+                                : fmemopen(numbers, sizeof numbers, "r");
+  if (kind == "wrapped") file = Wrap(file);
   tine::parallel_for(2, [=](size_t) { ReadOn(file, 0); }, {.keep = tine::only()});
   ReadOn(file, 0);
   tine::fork([=] { ReadOn(file, 20'000); }).join();
   rewind(file);
   ReadOn(file, 0);
   puts("sound so far");
-  tine::fork([=] { tine::fork([=] { ReadOn(file, 20'000); }).join(); }).join();
-  for (int i = 0; i < 20'000; ++i) fgetc(file);
+  tine::fork([=] { tine::fork([=] { fgetc(file); }).join(); }).join();
+  fgetc(file);
 }

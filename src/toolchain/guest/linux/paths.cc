@@ -1,0 +1,102 @@
+#include "toolchain/guest/linux/paths.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <charconv>
+#include <climits>
+
+#include "toolchain/guest/linux/attributes.h"
+#include "toolchain/guest/linux/descriptors.h"
+#include "toolchain/guest/linux/working_folder.h"
+#include "toolchain/guest/ticks.h"
+
+namespace tine::guest {
+namespace {
+
+constexpr int kMostLinks = 40;
+
+constinit mode_t creation_mask = S_IWGRP | S_IWOTH;
+
+// /dev/stdout, /dev/fd/1 and their like are that descriptor, wherever it now leads.
+const OpenFile* DescriptorNamed(std::string_view path) {
+  if (path == "/dev/stdin") return FileOf(STDIN_FILENO);
+  if (path == "/dev/stdout") return FileOf(STDOUT_FILENO);
+  if (path == "/dev/stderr") return FileOf(STDERR_FILENO);
+  const std::string_view folder = path.substr(0, path.rfind('/'));
+  if (folder != "/dev/fd" && folder != "/proc/self/fd") return nullptr;
+  int descriptor = -1;
+  return std::from_chars(path.begin() + folder.size() + 1, path.end(), descriptor).ptr == path.end()
+             ? FileOf(descriptor)
+             : nullptr;
+}
+
+// A folder on the way need not exist, since a file can be made in one that does not.
+File Walk(PrivateString at, PrivateString rest, bool follows_last) {
+  bool must_be_folder = false;
+  for (int links = 0; !rest.empty();) {
+    if (rest.starts_with('/')) at = "/";
+    const std::size_t begin = std::min(rest.find_first_not_of('/'), rest.size());
+    const std::size_t end = std::min(rest.find('/', begin), rest.size());
+    const PrivateString part = rest.substr(begin, end - begin);
+    must_be_folder = end < rest.size() || part == "." || part == "..";
+    rest.erase(0, std::min(rest.find_first_not_of('/', end), rest.size()));
+    if (part.size() > NAME_MAX) return Missing(ENAMETOOLONG);
+    if (!IsPermitted(at, X_OK)) return Missing(EACCES);
+    if (part == ".." && FindFile(at).is_regular()) return Missing(ENOTDIR);
+    const PrivateString next = AbsolutePath(at, part);
+    const std::string_view target = follows_last || must_be_folder ? LinkAt(next) : "";
+    if (target.empty()) {
+      at = next;
+    } else {
+      if (++links > kMostLinks) return Missing(ELOOP);
+      rest = PrivateString(target) + (must_be_folder ? "/" : "") + rest;
+    }
+  }
+  const OpenFile* open = follows_last ? DescriptorNamed(at) : nullptr;
+  File file = open != nullptr ? open->file() : FindFile(at);
+  if (must_be_folder && file.exists() && file.kind != FileKind::kFolder) return Missing(ENOTDIR);
+  return file;
+}
+
+}  // namespace
+
+File Find(int folder, const char* path, int flags) {
+  const bool is_empty = path == nullptr || *path == '\0';
+  if (is_empty && (flags & AT_EMPTY_PATH) == 0) return Missing(path == nullptr ? EFAULT : ENOENT);
+  const PrivateString text = is_empty ? "" : path;
+  if (text.size() >= PATH_MAX) return Missing(ENAMETOOLONG);
+  const bool follows_last = (flags & AT_SYMLINK_NOFOLLOW) == 0;
+  if (folder == AT_FDCWD || text.starts_with('/')) return Walk(WorkingFolder(), text, follows_last);
+  const OpenFile* open = FileOf(folder);
+  if (open == nullptr) return Missing(EBADF);
+  if (is_empty) return open->file();
+  return open->file().kind == FileKind::kFolder ? Walk(open->file().path, text, follows_last) : Missing(ENOTDIR);
+}
+
+long CheckNameCanChange(const File& file) {
+  if (file.path.empty()) return -file.error;
+  if (StoredNameOf(file.path).empty()) return -EROFS;
+  return IsPermitted(AbsolutePath(file.path, ".."), W_OK) ? 0 : -EACCES;
+}
+
+void CopyIfInput(File& file, std::uint64_t size_bytes) {
+  const std::string_view name = StoredNameOf(file.path);
+  if (file.kind != FileKind::kInput || name.empty()) return;
+  const std::span bytes(reinterpret_cast<const char*>(file.input.begin), std::min(size_bytes, file.input.size()));
+  SpendOnBytes(bytes.size());
+  ResizeFile(name, 0);
+  WriteFile(name, 0, bytes);
+  file = {FileKind::kStored, file.path};
+  RedirectDescriptors(file.path, file);
+}
+
+void SetModeOfNew(const File& file, mode_t mode) {
+  mode &= ALLPERMS & ~creation_mask;
+  if (mode != file.Mode()) ChangeAttributesAt(file.path).mode = mode;
+}
+
+mode_t ExchangeUmask(mode_t mask) { return std::exchange(creation_mask, mask & ACCESSPERMS); }
+
+}  // namespace tine::guest

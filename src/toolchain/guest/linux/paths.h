@@ -1,0 +1,22 @@
+// From the paths that a program gives to the files that they name.
+#pragma once
+
+#include "toolchain/guest/linux/file_tree.h"
+
+namespace tine::guest {
+
+// As the *at calls do: `folder` is a descriptor or AT_FDCWD, and `flags` may have AT_SYMLINK_NOFOLLOW and
+// AT_EMPTY_PATH. If there is no such file, the result has the error, and has a path only if one could be made there.
+File Find(int folder, const char* path, int flags = 0);
+
+// 0, or why no name can be made or removed at that file's path.
+long CheckNameCanChange(const File& file);
+
+// Replaces an input that shows under /out with an output that has its first `size_bytes`. Leaves other files alone.
+void CopyIfInput(File& file, std::uint64_t size_bytes = UINT64_MAX);
+
+// Gives a new file or folder `mode`, less the task's umask.
+void SetModeOfNew(const File& file, mode_t mode);
+mode_t ExchangeUmask(mode_t mask);
+
+}  // namespace tine::guest

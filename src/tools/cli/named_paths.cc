@@ -1,0 +1,99 @@
+#include "tools/cli/named_paths.h"
+
+#include "base/quoted.h"
+#include "base/relative_name.h"
+
+namespace tine {
+namespace {
+
+namespace fs = std::filesystem;
+
+// No more can fit in a job's description. It stops a walk that was pointed at the wrong folder, before anything is
+// read.
+constexpr std::size_t kMostInputs = 16'384;
+
+Result<std::pair<std::string, fs::path>> Split(std::string_view flag, const std::string& value) {
+  const std::size_t equals = value.find('=');
+  const std::string name = value.substr(0, equals);
+  if (equals == std::string::npos || equals + 1 == value.size() || !IsPlainRelativeName(name)) {
+    return Fail(ErrorKind::kBadInput, "{} '{}' is not NAME=PATH; write it as in {} netlist=cpu.bench", flag, value,
+                flag);
+  }
+  return std::pair(name, fs::path(value.substr(equals + 1)));
+}
+
+Result<std::pair<std::string, fs::path>> NameByLastPart(const std::string& path) {
+  std::error_code error;
+  const fs::path whole = fs::absolute(path, error).lexically_normal();
+  const fs::path name = (whole.has_filename() ? whole : whole.parent_path()).filename();
+  if (name.empty())
+    return Fail(ErrorKind::kBadInput, "--input '{}' has no last part to name it by; write NAME=PATH", path);
+  return std::pair(name.string(), fs::path(path));
+}
+
+Result<> Add(std::string_view flag, const std::string& name, const fs::path& path, NamedPaths& paths) {
+  if (paths.emplace(name, path).second) return {};
+  return Fail(ErrorKind::kBadInput, "{} has the name '{}' twice; give each its own", flag, name);
+}
+
+// Links are followed, and one that leads nowhere is left out, since no program could open it here either.
+Result<> AddFolder(const std::string& name, const fs::path& folder, NamedPaths& inputs) {
+  std::error_code error;
+  for (fs::directory_iterator entry(folder, error); !error && entry != fs::directory_iterator();
+       entry.increment(error)) {
+    const std::string inner = name + "/" + entry->path().filename().string();
+    const fs::file_type type = entry->status(error).type();
+    if (type == fs::file_type::not_found) continue;
+    if (error) return Fail(ErrorKind::kBadInput, "{}: {}; check --input", entry->path().native(), error.message());
+    if (type != fs::file_type::directory && type != fs::file_type::regular) {
+      return Fail(ErrorKind::kBadInput,
+                  "{} is neither a file nor a folder; move it out of the folder that --input names",
+                  entry->path().native());
+    }
+    TRY(type == fs::file_type::directory ? AddFolder(inner, entry->path(), inputs)
+                                         : Add("--input", inner, entry->path(), inputs));
+    if (inputs.size() > kMostInputs) {
+      return Fail(ErrorKind::kBadInput, "with {}, --input names more than {} files; name only those that the job needs",
+                  folder.native(), kMostInputs);
+    }
+  }
+  if (error) return Fail(ErrorKind::kBadInput, "{}: {}; check --input", folder.native(), error.message());
+  return {};
+}
+
+Result<> CheckNoFileIsAFolder(const NamedPaths& inputs) {
+  for (const auto& [name, path] : inputs) {
+    const auto inside = inputs.lower_bound(name + "/");
+    if (inside == inputs.end() || !inside->first.starts_with(name + "/")) continue;
+    return Fail(ErrorKind::kBadInput, "--input makes {} both a file and the folder of {}; rename one", Quoted(name),
+                Quoted(inside->first));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<NamedPaths> ParseLiveFiles(std::span<const std::string> values) {
+  NamedPaths files;
+  for (const std::string& value : values) {
+    const auto [name, path] = TRY(Split("--live", value));
+    TRY(Add("--live", name, path, files));
+  }
+  return files;
+}
+
+Result<NamedPaths> ListInputs(std::span<const std::string> values) {
+  NamedPaths inputs;
+  for (const std::string& value : values) {
+    const auto [name, path] = TRY(value.contains('=') ? Split("--input", value) : NameByLastPart(value));
+    const std::size_t before = inputs.size();
+    std::error_code error;  // Opening it will say what is wrong.
+    TRY(fs::is_directory(path, error) ? AddFolder(name, path, inputs) : Add("--input", name, path, inputs));
+    if (inputs.size() == before)
+      return Fail(ErrorKind::kBadInput, "--input {} is a folder with no files; check the path", path.native());
+  }
+  TRY(CheckNoFileIsAFolder(inputs));
+  return inputs;
+}
+
+}  // namespace tine

@@ -1,0 +1,21 @@
+// The values of --input and --live.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <span>
+#include <string>
+
+#include "base/error.h"
+
+namespace tine {
+
+using NamedPaths = std::map<std::string, std::filesystem::path>;
+
+// Each value is NAME=PATH. Every error is kBadInput.
+Result<NamedPaths> ParseLiveFiles(std::span<const std::string> values);
+
+// A value may also be just PATH, which is named by its last part. A folder stands for all the files below it.
+Result<NamedPaths> ListInputs(std::span<const std::string> values);
+
+}  // namespace tine

@@ -1,7 +1,0 @@
-// A torn reader fails, even if it filled its buffer in two reads, or its place in it ends as it began.
-//
-// flags: -fno-tine-marks
-// each: short same_place to_the_end
-// failure: a child read on in /tmp/text through a buffer
-
-#include "torn_readers.h"
