@@ -19,6 +19,17 @@ Result<nlohmann::json> ParseMessage(std::string_view text) {
   return message;
 }
 
+// Only the status says that a call was refused: etcd 3.6 gives just a code and a message, and a proxy may give
+// anything. Some answers about maintenance are empty; every other has a header.
+nlohmann::json MarkFailure(nlohmann::json message, std::string_view method, unsigned status) {
+  const nlohmann::json& answer = message.contains("result") ? message["result"] : message;
+  if (status == 200 && (answer.contains("header") || method.starts_with("maintenance/")) && !message.contains("error"))
+    return message;
+  nlohmann::json error = message.contains("error") && message["error"].is_object() ? message["error"] : message;
+  if (!error["message"].is_string()) error["message"] = fmt::format("HTTP {}: {:.80}", status, message.dump());
+  return {{"error", std::move(error)}};
+}
+
 }  // namespace
 
 struct GatewayConnection::Response {
@@ -27,12 +38,17 @@ struct GatewayConnection::Response {
     parser.body_limit(std::numeric_limits<std::uint64_t>::max());
   }
   std::string& body() { return parser.get().body(); }
+  Result<nlohmann::json> Parse(std::string_view text) const {
+    return MarkFailure(TRY(ParseMessage(text)), method, parser.get().result_int());
+  }
 
+  std::string method;
   http::response_parser<http::string_body> parser;
   std::string unparsed;
 };
 
-GatewayConnection::GatewayConnection(std::unique_ptr<MemberStream> stream) : stream_(std::move(stream)) {}
+GatewayConnection::GatewayConnection(std::unique_ptr<MemberStream> stream, const HostPort& address)
+    : stream_(std::move(stream)), host_(address.ToString()) {}
 GatewayConnection::~GatewayConnection() = default;
 
 Result<std::unique_ptr<GatewayConnection>> GatewayConnection::Open(const MemberAddress& member, const Access& access,
@@ -44,7 +60,7 @@ Result<std::unique_ptr<GatewayConnection>> GatewayConnection::Open(const MemberA
     const std::stop_callback interrupt(stop, [&] { stream->Interrupt(); });
     TRY(stream->Handshake());
   }
-  return std::make_unique<GatewayConnection>(std::move(stream));
+  return std::make_unique<GatewayConnection>(std::move(stream), member.client);
 }
 
 Result<nlohmann::json> GatewayConnection::Call(std::string_view method, const nlohmann::json& request,
@@ -52,13 +68,14 @@ Result<nlohmann::json> GatewayConnection::Call(std::string_view method, const nl
   const std::stop_callback interrupt(stop, [&] { stream_->Interrupt(); });
   TRY(Begin(method, request, patience));
   while (!response_->parser.is_done()) TRY(ReadMore());
-  return ParseMessage(std::exchange(response_, nullptr)->body());
+  const std::unique_ptr<Response> response = std::move(response_);
+  return response->Parse(response->body());
 }
 
 Result<std::string> GatewayConnection::Get(std::string_view path, std::chrono::milliseconds patience) {
   response_ = std::make_unique<Response>();
   stream_->Limit(patience);
-  TRY(stream_->Write(AsBytes(fmt::format("GET {} HTTP/1.1\r\nHost: etcd\r\n\r\n", path))));
+  TRY(stream_->Write(AsBytes(fmt::format("GET {} HTTP/1.1\r\nHost: {}\r\n\r\n", path, host_))));
   while (!response_->parser.is_done()) TRY(ReadMore());
   return std::move(std::exchange(response_, nullptr)->body());
 }
@@ -66,12 +83,13 @@ Result<std::string> GatewayConnection::Get(std::string_view path, std::chrono::m
 Result<> GatewayConnection::Begin(std::string_view method, const nlohmann::json& request,
                                   std::chrono::milliseconds patience) {
   response_ = std::make_unique<Response>();
+  response_->method = method;
   stream_->Limit(patience);
   const std::string body = request.dump();
   // With `hasleader`, a member that is cut off says so at once, and ends its streams.
   TRY(stream_->Write(AsBytes(
-      fmt::format("POST /v3/{} HTTP/1.1\r\nHost: etcd\r\nGrpc-Metadata-Hasleader: true\r\nContent-Length: {}\r\n\r\n",
-                  method, body.size()))));
+      fmt::format("POST /v3/{} HTTP/1.1\r\nHost: {}\r\nGrpc-Metadata-Hasleader: true\r\nContent-Length: {}\r\n\r\n",
+                  method, host_, body.size()))));
   return stream_->Write(AsBytes(body));
 }
 
@@ -85,7 +103,7 @@ Result<nlohmann::json> GatewayConnection::Next(const std::stop_token& stop) {
     TRY(ReadMore());
     end = body.find('\n', searched);
   }
-  Result<nlohmann::json> message = ParseMessage(std::string_view(body).substr(0, end));
+  Result<nlohmann::json> message = response_->Parse(std::string_view(body).substr(0, end));
   body.erase(0, end + 1);
   return message;
 }

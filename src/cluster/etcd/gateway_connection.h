@@ -16,10 +16,10 @@ class GatewayConnection {
   static Result<std::unique_ptr<GatewayConnection>> Open(const MemberAddress& member, const Access& access,
                                                          std::chrono::milliseconds patience,
                                                          const std::stop_token& stop);
-  explicit GatewayConnection(std::unique_ptr<MemberStream> stream);
+  GatewayConnection(std::unique_ptr<MemberStream> stream, const HostPort& address);
   ~GatewayConnection();
 
-  // Returns the answer, which may be etcd's report of an error.
+  // Returns the answer. Any that is not a success is given as {"error": {"message", ...}}, for ToRefusal.
   Result<nlohmann::json> Call(std::string_view method, const nlohmann::json& request,
                               std::chrono::milliseconds patience, const std::stop_token& stop);
 
@@ -42,6 +42,7 @@ class GatewayConnection {
 
   const Deadline opened_ = std::chrono::steady_clock::now();
   std::unique_ptr<MemberStream> stream_;
+  const std::string host_;
   std::unique_ptr<Response> response_;
 };
 

@@ -145,10 +145,11 @@ Changes ToChanges(const Json& events) {
 std::optional<Refusal> ToRefusal(const Json& response) {
   const Json& error = Field(response, "error");
   if (error.is_null()) return std::nullopt;
-  const bool of_stream = error.is_object();
-  const std::string message = TextField(of_stream ? error : response, "message");
-  const std::uint64_t code = of_stream ? NumberField(error, "grpc_code") : NumberField(response, "code");
-  const ErrorKind kind = code == kNotFound                                 ? ErrorKind::kNotFound
+  const std::string message = TextField(error, "message");
+  const std::uint64_t code = NumberField(error, error.contains("grpc_code") ? "grpc_code" : "code");
+  // The gateway gives the same code for a path that it does not serve, which says nothing of any key or lease.
+  const bool is_absent = code == kNotFound && message.starts_with("etcdserver: ");
+  const ErrorKind kind = is_absent                                         ? ErrorKind::kNotFound
                          : code == kInvalidArgument || code == kOutOfRange ? ErrorKind::kBadInput
                                                                            : ErrorKind::kUnavailable;
   if (message.ends_with("database space exceeded")) {

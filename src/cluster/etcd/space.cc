@@ -116,6 +116,7 @@ Result<> Space::CheckRoom() const {
 
 Result<Space> ReadSpace(GatewayConnection& member) {
   const Json status = TRY(member.Call("maintenance/status", Json::object(), kPatience, {}));
+  if (const std::optional<Refusal> refusal = ToRefusal(status)) return std::unexpected(refusal->error);
   return Space{NumberField(status, "dbSizeInUse"), TRY(ReadQuota(member, status))};
 }
 
