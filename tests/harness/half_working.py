@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import functools
 import http.client
+import json
 import os
 import re
 import shutil
@@ -14,7 +15,6 @@ from pathlib import Path
 
 from harness.build import TINE, compile_tool
 from harness.cluster import Cluster
-from harness.etcd import Member
 from harness.processes import wait_until
 
 FOR_EVER_MS = 10**9
@@ -46,6 +46,7 @@ class HalfWorkingCluster(Cluster):
     def __init__(self, folder, own_network=False):
         super().__init__(folder)
         self._network = None
+        self._enter = []
         self._ports = {}
         if own_network:
             script = f"ip link set lo up && nft '{_RULES}' && echo && exec cat"
@@ -174,11 +175,15 @@ class HalfWorkingCluster(Cluster):
         return [node_id for node_id, size in stored.items() if size > program.stat().st_size // 2]
 
     def etcd_leader(self):
-        """The node whose member says that it leads etcd, if any does. Not for a cluster with its own network."""
-        for node in self.nodes():
-            status = node["etcd"] and Member(self, node["id"]).call("maintenance/status")
+        """The node whose member says that it leads etcd, if any does."""
+        credentials = self.dir / "nodes/n0/credentials"
+        tls = "--cacert", credentials / "node-authority.pem", "--cert", credentials / "identity.pem", "--key", credentials / "identity.pem"
+        for seat in tomllib.loads((self.dir / "cluster.toml").read_text())["etcd"]:
+            command = *self._enter, "etcdctl", f"--endpoints=https://{seat['client']}", *tls, "endpoint", "status", "-w", "json"
+            asked = subprocess.run(command, capture_output=True)
+            status = asked.returncode == 0 and json.loads(asked.stdout)[0]["Status"]
             if status and status.get("leader") == status["header"]["member_id"]:
-                return node["id"]
+                return seat["node"]
         return None
 
     def _drop(self, diallers, ports):

@@ -233,6 +233,16 @@ def test_jobs_go_on_when_a_holder_of_their_program_drops_large_packets(seven_beh
 
 
 @needs_firewall
+def test_jobs_go_on_when_the_leader_of_etcd_drops_large_packets(seven_behind_firewalls, program):
+    cluster, job = seven_behind_firewalls, (program, *SMALL, "x" * 1000)  # Its entry fits in no packet.
+    first = cluster.run(*job)
+    leader = wait_until(cluster.etcd_leader, "etcd has a leader")
+    cluster.drop_large_packets(leader)
+    run_many(cluster, 24, first, *job)
+    assert cluster.etcd_leader() != leader
+
+
+@needs_firewall
 def test_a_lead_whose_writes_do_not_reach_etcd_passes_its_runs_on(seven_behind_firewalls, program):
     cluster, job = seven_behind_firewalls, (program, *SMALL, "x" * 3000)
     first = cluster.run(*job)

@@ -22,6 +22,7 @@
 #include "cluster/etcd/space.h"
 #include "cluster/etcd/spare_room.h"
 #include "cluster/etcd/strangers.h"
+#include "cluster/etcd/stuck_leader.h"
 #include "net/deadline.h"
 #include "net/socket.h"
 
@@ -39,13 +40,17 @@ constexpr std::uintmax_t kReservedBytes = 2 * kLogFileBytes;
 constexpr std::uintmax_t kMaxOutputBytes = 4 << 20;
 // The etcd of a node that was just killed may hold the ports a moment longer.
 constexpr milliseconds kWaitForPorts{1000};
+// With a leader that commits nothing. It doubles each time, up to a limit, in case all disks are slow.
+constexpr milliseconds kPatienceWithLeader{2500};
+constexpr unsigned kMostDoublings = 3;
+constexpr std::chrono::seconds kTimeToElect{5};
 
 // Returns why etcd must end; or nothing, if this is stopped first.
 std::optional<std::string_view> AwaitReasonToEnd(const std::atomic<Deadline>& stands_down_until,
                                                  const std::stop_token& stop) {
   for (Deadline due = After(kPauseCheckInterval); PauseUntil(due, stop); due += kPauseCheckInterval) {
     if (Passed(due + kLongPause)) return "this node was paused";
-    if (!Passed(stands_down_until)) return "this node's member lags, and keeps another from rejoining";
+    if (!Passed(stands_down_until)) return "this node's member holds the others back";
   }
   return std::nullopt;
 }
@@ -148,6 +153,14 @@ Result<> ServerProcess::Start(const Bootstrap& bootstrap) {
   });
   running_->space_keeper = StartThread([own = options_.own(), credentials = options_.credentials](
                                            const std::stop_token& stop) { KeepSpace(stop, own, credentials); });
+  running_->leader_watch = StartThread([options = options_, until = stands_down_until_,
+                                        times = times_stuck_](const std::stop_token& stop) {
+    const milliseconds patience = kPatienceWithLeader * (1U << std::min(times->load(), kMostDoublings));
+    if (!AwaitStuckLeader(options.members, options.self, options.credentials, patience, stop)) return;
+    spdlog::warn("etcd's member leads but commits nothing, so it stands down; check whether large packets get through");
+    ++*times;
+    *until = After(kTimeToElect);
+  });
   running_->doorkeeper = StartThread([&running = *running_, own = options_.own(), list = options_.revocation_list,
                                       revoked_bytes](const std::stop_token& stop) {
     off_t seen = revoked_bytes;

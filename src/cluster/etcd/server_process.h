@@ -48,7 +48,8 @@ void ReleaseUnusedSpace(const std::filesystem::path& member_folder);
 // The etcd program, as a child in our process group. It dies with the thread that starts it.
 //
 // It is also killed when our process wakes from a long pause. An etcd 3.4 that was leader when it was paused wakes to
-// find that every lease has run out, and has the new leader revoke them.
+// find that every lease has run out, and has the new leader revoke them. And it is killed if it leads but commits
+// nothing: see stuck_leader.h.
 class ServerProcess {
  public:
   // Fails if etcd is not installed or its ports are taken.
@@ -97,6 +98,7 @@ class ServerProcess {
     std::atomic<bool> was_stopped = false;
     std::jthread pause_watch;
     std::jthread space_keeper;
+    std::jthread leader_watch;
     std::jthread doorkeeper;
   };
 
@@ -124,6 +126,7 @@ class ServerProcess {
   std::uintmax_t earlier_output_bytes_ = 0;
   bool was_killed_ = false;
   std::shared_ptr<std::atomic<Deadline>> stands_down_until_ = std::make_shared<std::atomic<Deadline>>();
+  std::shared_ptr<std::atomic<unsigned>> times_stuck_ = std::make_shared<std::atomic<unsigned>>();
 };
 
 }  // namespace tine::etcd
