@@ -17,4 +17,4 @@ It was tried: NJ1 is what came of it. `test_replace_after_recover_spares_the_las
 
 **Cost:** none.
 
-**Known issue:** After `tine cluster recover`, `replace` of a node that has stayed down adds its successor, and then exits with 4, since the old node may have the last copy of a run. Start it, or use `tine cluster remove --force`.
+**Known issue:** After `tine cluster recover`, `replace` of a node that has stayed down exits with 4, since that node may have the last copy of a run. Start it, or use `tine cluster remove --force` and then `add`.

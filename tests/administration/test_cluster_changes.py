@@ -11,6 +11,7 @@ import pytest
 
 from harness.build import REPO
 from harness.cluster import ClusterClient
+from harness.grown import Growing
 from harness.processes import wait_until
 
 # Its children read the clock, so that its input log is on the nodes too.
@@ -67,10 +68,11 @@ def members_of(client):
     return [node["id"] for node in client.nodes() if node["etcd"]]
 
 
-def test_a_cluster_grows_from_one_node_and_then_outlasts_that_one(start_cluster, load):
-    cluster = start_cluster(1, "--slots", 1)
+def test_a_cluster_that_has_grown_from_one_node_outlasts_that_one(start_cluster, load):
+    growing = Growing(start_cluster, 1, 4, "--slots", 1)
+    cluster = growing.cluster
     with load(cluster) as outcomes:
-        assert cluster.check("cluster", "add", "--nodes", 4).split() == ["n1", "n2", "n3", "n4"]
+        growing.grow()
         assert len(members_of(cluster)) == 5
         runs = lambda: json.loads(cluster.check("ls", "--json"))
         wait_until(lambda: all(run["acknowledged"] for run in runs() if run["status"] == "ok"), "all are copied")

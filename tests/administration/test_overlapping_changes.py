@@ -8,6 +8,7 @@ import pytest
 
 from harness.build import BUILD
 from harness.forgetting import assert_kept, restart_together
+from harness.grown import Growing
 from harness.processes import wait_until
 
 HELLO = BUILD / "examples/hello"
@@ -80,8 +81,9 @@ def test_up_starts_the_nodes_that_an_interrupted_add_did_not_note_in_the_folder(
 
 
 def test_a_node_that_dies_as_it_is_given_the_second_seat_is_removed(start_cluster):
-    cluster = start_cluster(1, *SMALL)
-    interrupt_add(cluster, 3)
+    growing = Growing(start_cluster, 1, 3, *SMALL)
+    cluster = growing.cluster
+    growing.name_the_rest()
     cluster.check("cluster", "restart", "--node", "n1", env={"PATH": "/nowhere"})  # So it never joins etcd.
     assert "etcd" in cluster("cluster", "add", "--hosts", cluster.node("n1")["address"]).stderr
     assert [node["id"] for node in cluster.nodes() if node["etcd"]] == ["n0", "n1"]
@@ -112,8 +114,9 @@ def test_replace_after_recover_ends_and_names_a_way_on_that_works(start_cluster)
     cluster.check("cluster", "recover")
     replaced = cluster("cluster", "replace", "--node", "n4")
     assert replaced.code == 4 and "remove --force" in replaced.stderr.splitlines()[-1], replaced
-    assert cluster.node("n5")["ready"]
+    assert len(cluster.nodes()) == 5
     cluster.check("cluster", "remove", "--force", "--node", "n4")
+    assert cluster.check("cluster", "add") == "n5\n"
     wait_until(lambda: before.result["run"] in cluster("ls").stdout, "the runs are listed")
     assert_kept(cluster, before)
 

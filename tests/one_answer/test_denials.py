@@ -14,6 +14,7 @@ import pytest
 from harness.build import REPO
 from harness.etcd import Member, SiteEtcd, key_of
 from harness.forgetting import add_bystander, all_ready, assert_cannot_tell, assert_kept, back_up, data_of, listed, restart_together, restore_without
+from harness.grown import Growing
 from harness.processes import wait_until
 
 
@@ -72,9 +73,10 @@ def found_anew(cluster):
 
 def test_a_client_passes_over_an_emptied_node_that_takes_itself_for_the_whole_cluster(start_cluster, stamped):
     """Its host has the configuration from before the cluster grew."""
-    cluster = start_cluster(1, "--slots", 1)
+    growing = Growing(start_cluster, 1, 2, "--slots", 1)
+    cluster = growing.cluster
     original = (file := cluster.dir / "nodes/n0/cluster.toml").read_text()
-    cluster.check("cluster", "add", "--nodes", 2)
+    growing.grow()
     before = cluster.run(stamped, "--", 0)
     cluster.destroy("n0")
     # With another port for its etcd, no other node comes across that.
@@ -87,9 +89,10 @@ def test_a_client_passes_over_an_emptied_node_that_takes_itself_for_the_whole_cl
 
 
 def test_a_client_does_not_believe_such_a_node_when_it_is_the_only_one_up(start_cluster, stamped):
-    cluster = start_cluster(1, "--slots", 1)
+    growing = Growing(start_cluster, 1, 2, "--slots", 1)
+    cluster = growing.cluster
     original = (file := cluster.dir / "nodes/n0/cluster.toml").read_text()
-    cluster.check("cluster", "add", "--nodes", 2)
+    growing.grow()
     before = cluster.run(stamped, "--", 0)
     cluster.down()
     shutil.rmtree(data_of(cluster, "n0"))
@@ -121,9 +124,10 @@ def await_saved(cluster, *node_ids):
 
 
 def test_an_emptied_first_node_remembers_that_the_cluster_has_grown(start_cluster, stamped, tine):
-    cluster = start_cluster(1, "--slots", 1)
+    growing = Growing(start_cluster, 1, 2, "--slots", 1)
+    cluster = growing.cluster
     user = on_other_hosts(cluster, "n0")
-    cluster.check("cluster", "add", "--nodes", 2)
+    growing.grow()
     before = cluster.run(stamped, "--", 0)
     await_saved(cluster, "n0")
     cluster.down()
@@ -136,10 +140,11 @@ def test_an_emptied_first_node_remembers_that_the_cluster_has_grown(start_cluste
 
 
 def test_an_emptied_first_node_with_its_first_configuration_denies_no_run_to_a_user_who_knows_no_better(start_cluster, stamped, tine):
-    cluster = start_cluster(1, "--slots", 1)
+    growing = Growing(start_cluster, 1, 2, "--slots", 1)
+    cluster = growing.cluster
     user = on_other_hosts(cluster)
     original = (file := cluster.dir / "nodes/n0/cluster.toml").read_text()
-    cluster.check("cluster", "add", "--nodes", 2)
+    growing.grow()
     run = cluster.run(stamped, "--", 0).result["run"]
     cluster.down()
     shutil.rmtree(data_of(cluster, "n0"))

@@ -33,6 +33,14 @@ def assert_refused(cluster, *command, naming):
     assert refused.code == 4 and f"while {naming} could go on" in refused.stderr, refused
 
 
+def assert_no_change(cluster, *command, naming):
+    before = (cluster.dir / "cluster.toml").read_text()
+    changing = cluster.start("cluster", *command)
+    wait_until(lambda: f"waiting: {naming} may have the last copy" in changing.text_so_far("stderr"), "it waits for them")
+    changing.kill()
+    assert (cluster.dir / "cluster.toml").read_text() == before
+
+
 def test_a_node_that_was_drained_during_a_pause_does_not_vouch_for_what_it_slept_through(start_cluster):
     cluster = start_cluster(5, *SMALL)
     send = sender(cluster)
@@ -91,7 +99,7 @@ def test_an_etcd_that_starts_over_on_an_empty_disk_does_not_pass_for_a_new_clust
     cluster.destroy("n0")
     cluster.restart("n0")
     cluster.check("cluster", "recover")
-    cluster.check("cluster", "add", "--nodes", 2)
+    assert_no_change(cluster, "add", "--nodes", 2, naming="n1, n2, n3, n4")
     await_census(cluster, "n1, n2, n3, n4")
     assert_refused(cluster, "submit", HELLO, naming="n1, n2, n3, n4")
     send(signal.SIGCONT, "n1", "n2", "n3", "n4")
@@ -99,15 +107,12 @@ def test_an_etcd_that_starts_over_on_an_empty_disk_does_not_pass_for_a_new_clust
     assert_kept(cluster, before, cluster.run(HELLO))
 
 
-def test_members_that_are_drained_and_resumed_after_recover_are_still_waited_for(start_cluster):
+def test_members_that_are_away_after_recover_are_not_drained_and_are_still_waited_for(start_cluster):
     cluster = start_cluster(7, *SMALL)
     for node_id in "n0", "n1", "n2":
         cluster.kill(node_id)
     cluster.check("cluster", "recover")
-    draining = cluster.start("cluster", "drain", "--node", "n0,n1")
-    wait_until(lambda: "n6 now runs a member" in draining.text_so_far("stderr"), "their seats have moved", timeout_s=90)
-    draining.kill()
-    cluster.check("cluster", "resume", "--node", "n0,n1")
+    assert_no_change(cluster, "drain", "--node", "n0,n1", naming="n0, n1, n2")
     assert_refused(cluster, "submit", HELLO, naming="n0, n1, n2")
 
 
@@ -169,28 +174,14 @@ def test_replace_spares_the_last_holder_of_a_run_whose_entry_is_damaged(start_cl
         assert_kept(cluster, before)
 
 
-def test_no_job_is_taken_beside_two_old_members_of_three_however_etcd_has_grown(start_cluster):
+def test_neither_a_job_nor_a_node_is_taken_beside_two_old_members_of_three(start_cluster):
     cluster = start_cluster(3, *SMALL)
-    user = cluster.new_folder()
-    shutil.copy(cluster.dir / "cluster.toml", user)
-    shutil.copytree(cluster.dir / "credentials", user / "credentials")
     cluster.run(HELLO)
     send = sender(cluster)
     send(signal.SIGSTOP, "n1", "n2")
     cluster.check("cluster", "recover")
-    adding = cluster.start("cluster", "add", "--nodes", 4)
-    wait_until(lambda: "n6" in adding.text_so_far(), "the new nodes have been started")
-    adding.kill()
-    restart_together(cluster, "n3", "n4", "n5", "n6")  # Those that were not yet ready may have gone with it.
-    cluster.start("cluster", "drain", "--node", "n1,n2")
-    wait_until(lambda: sum(node["etcd"] and node["ready"] for node in cluster.nodes()) == 5, "etcd has five other members")
-    job = cluster.run(HELLO)
-    if job.code == 4:
-        assert "while n1, n2 could go on" in job.stderr, job
-        return
-    sender(cluster)(signal.SIGKILL, "n0", "n3", "n4", "n5", "n6")
-    send(signal.SIGCONT, "n1", "n2")
-    assert [cluster("wait", "--cluster", user, job.result["run"][:8]).code for _ in range(3)] == [4, 4, 4]
+    assert_no_change(cluster, "add", "--nodes", 4, naming="n1, n2")
+    assert_refused(cluster, "submit", HELLO, naming="n1, n2")
 
 
 @pytest.mark.skipif(not can_cut(), reason="needs root, and nftables")
@@ -226,7 +217,7 @@ def test_an_empty_disk_does_not_make_another_etcd_of_the_sites_pass_for_the_same
             file.write_text(file.read_text().replace(old.urls[0], new.urls[0]))
         cluster.restart("n0")
         cluster.check("cluster", "recover")
-        cluster.check("cluster", "add", "--nodes", 2)
+        assert_no_change(cluster, "add", "--nodes", 2, naming="n1, n2, n3, n4")
         await_census(cluster, "n1, n2, n3, n4")
         assert_refused(cluster, "submit", HELLO, naming="n1, n2, n3, n4")
 
@@ -278,8 +269,7 @@ def test_a_key_that_is_wrong_in_its_prefix_hides_no_run_from_remove(start_cluste
         assert_kept(cluster, before)
 
 
-@pytest.mark.parametrize("folder", ["same", "another"])
-def test_a_change_that_etcd_forgot_does_not_keep_a_node_from_the_next(start_cluster, tmp_path, folder):
+def test_a_change_that_etcd_forgot_does_not_keep_a_node_from_the_next(start_cluster, tmp_path):
     with SiteEtcd(tmp_path / "etcd") as site:
         cluster = start_cluster(4, *SMALL, *site.flags)
         send, saved = sender(cluster), cluster.dir / "nodes/n3/data/cluster.toml"
@@ -290,8 +280,6 @@ def test_a_change_that_etcd_forgot_does_not_keep_a_node_from_the_next(start_clus
         failed = cluster("cluster", "retain", "--days", 1)
         assert failed.code != 0 and "nobody" in failed.stderr, failed
         shutil.rmtree(in_the_way.parent)
-        if folder == "another":
-            (cluster.dir / "unfinished-change").unlink()
         wait_until(lambda: saved.exists() and "generation" in saved.read_text(), "n3 has the change")
         send(signal.SIGKILL, "n3")  # `status` would bring the folder up to date.
         for node_id in "n0", "n1", "n2":
@@ -299,16 +287,11 @@ def test_a_change_that_etcd_forgot_does_not_keep_a_node_from_the_next(start_clus
         site.restore()
         restart_together(cluster, "n0", "n1", "n2")
         cluster.check("cluster", "recover")
-        on_its_host = (cluster.dir / "nodes/n3/cluster.toml").read_text()
-        cluster.check("cluster", "retain", "--days", 90)
-        (cluster.dir / "nodes/n3/cluster.toml").write_text(on_its_host)  # No command rewrites a file on another host.
+        assert_no_change(cluster, "retain", "--days", 90, naming="n3")
         cluster.restart("n3")
-        checksum = lambda file: tomllib.loads(file.read_text())["checksum"]
-        # A tie is settled by a new generation, which the nodes have before the folder does.
-        latest = cluster.dir / ("cluster.toml" if folder == "same" else "nodes/n0/data/cluster.toml")
-        wait_until(lambda: checksum(saved) == checksum(latest), "n3 has the later change", timeout_s=20)
+        cluster.check("cluster", "retain", "--days", 90)
         assert tomllib.loads(saved.read_text())["keep_ok_seconds"] == 90 * 24 * 3600
-        cluster.check("cluster", "retain")  # It brings the folder up to date.
+        checksum = lambda file: tomllib.loads(file.read_text())["checksum"]
         assert checksum(saved) == checksum(cluster.dir / "cluster.toml")
 
 
@@ -356,7 +339,7 @@ def test_a_blank_node_takes_no_job_on_an_etcd_that_the_others_left_before_it_fir
         move(new, old, folders[0])
         cluster.restart("n0")
         cluster.check("cluster", "recover")
-        cluster.check("cluster", "add", "--nodes", 2)
+        assert_no_change(cluster, "add", "--nodes", 2, naming="n1, n2, n3")
         await_census(cluster, "n1, n2, n3")
         assert_refused(cluster, "submit", HELLO, naming="n1, n2, n3")
 
@@ -431,8 +414,9 @@ def test_a_change_of_the_bins_time_does_not_undo_a_retention_that_etcd_forgot(st
             copy.write_text(first)
         cluster.restart("n0")
         cluster.check("cluster", "recover")
-        cluster.check("cluster", "retain", "--bin-days", 14)
+        assert_no_change(cluster, "retain", "--bin-days", 14, naming="n1")
         cluster.restart("n1")
+        cluster.check("cluster", "retain", "--bin-days", 14)
         wait_until(lambda: cluster("ls").code == 0, "every node has been heard")
         assert json.loads(cluster.check("cluster", "retain", "--json")) == {"days": 30, "not_ok_days": 30, "bin_days": 14}
 
@@ -480,8 +464,7 @@ def test_a_purge_that_no_holder_heard_of_outlasts_a_restore_of_etcd(start_cluste
         assert json.loads(cluster.check("bin", "list", "--json")) == []
 
 
-@pytest.mark.parametrize("change", ["add", pytest.param("remove", marks=pytest.mark.xfail(
-    reason="NF2: of two histories of the configuration, the one with more changes prevails", strict=True))])
+@pytest.mark.parametrize("change", ["add", "remove"])
 def test_a_change_outlasts_more_changes_that_etcd_forgot(start_cluster, tmp_path, change):
     with SiteEtcd(tmp_path / "etcd") as site:
         cluster = start_cluster(4, *SMALL, *site.flags)
@@ -513,3 +496,62 @@ def test_two_paused_members_on_one_host_can_both_lose_their_seats(start_cluster)
     have_moved = lambda: draining.text_so_far("stderr").count("now runs a member") == 2
     wait_until(lambda: is_in_use() or have_moved(), "their seats have moved", timeout_s=90)
     assert not is_in_use()
+
+
+def forget_changes(cluster, site, changes, knowing):
+    """Only the nodes `knowing` hear of the changes, and they go down. etcd, and the folder, go back to before them."""
+    others = [node["id"] for node in cluster.nodes() if node["id"] not in knowing]
+    first = (cluster.dir / "cluster.toml").read_text()
+    site.back_up()
+    for node_id in others:
+        cluster.kill(node_id)
+    for change in changes:
+        cluster.check("cluster", *change)
+    cluster.down()
+    site.restore()
+    for folder in cluster.dir, *(cluster.dir / "nodes" / node_id for node_id in others):
+        (folder / "cluster.toml").write_text(first)
+    restart_together(cluster, *others)
+    cluster.check("cluster", "recover")
+
+
+def test_two_folders_do_not_give_one_id_to_two_hosts(start_cluster, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(4, *SMALL, *site.flags)
+        host = cluster.node("n0")["address"].split(":")[0]
+        forget_changes(cluster, site, [("add", "--hosts", f"{host}:25100", *SMALL)], knowing=["n3"])
+        assert_no_change(cluster, "add", "--hosts", f"{host}:25200", naming="n3")
+        cluster.start("node", "--config", cluster.dir / "nodes/n3/node.toml")
+        cluster.start("node", "--config", cluster.dir / "nodes/n4/node.toml")
+        assert cluster.check("cluster", "add", "--hosts", f"{host}:25200") == "n5\n"
+
+
+def test_a_forced_removal_and_the_changes_that_etcd_forgot_both_hold(start_cluster, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(6, *SMALL, *site.flags)
+        changes = [("drain", "--node", "n0"), *(("retain", "--days", days) for days in (30, 20, 10))]
+        forget_changes(cluster, site, changes, knowing=["n3", "n4", "n5"])
+        cluster.check("cluster", "remove", "--force", "--node", "n5")
+        running = [cluster.start("node", "--config", cluster.dir / "nodes" / name / "node.toml") for name in ("n3", "n4")]
+        wait_until(lambda: cluster("ls").code == 0, "every node has been heard")
+        assert json.loads(cluster.check("cluster", "retain", "--json"))["days"] == 10
+        assert {node["id"]: node["draining"] for node in cluster.nodes()} == {f"n{index}": index == 0 for index in range(5)}
+        assert all(node.process.poll() is None for node in running) and cluster.run(HELLO).result["acknowledged"]
+
+
+def test_a_cluster_of_three_goes_on_after_two_are_lost_for_good(start_cluster):
+    cluster = start_cluster(3, *SMALL)
+    before = cluster.run(HELLO)
+    cluster.destroy("n1")
+    cluster.destroy("n2")
+    cluster.check("cluster", "recover")
+    removal = cluster("cluster", "remove", "--force", "--node", "n1,n2")
+    assert removal.code == 0 and "tine cluster add" in removal.stderr, removal
+    assert cluster("submit", HELLO).code == 4
+    cluster.down()
+    cluster.restart("n0")
+    cluster.check("cluster", "recover")
+    assert cluster.check("cluster", "add", "--nodes", 2).split() == ["n3", "n4"]
+    assert [node["id"] for node in cluster.nodes() if node["etcd"]] == ["n0", "n3", "n4"]
+    wait_until(lambda: cluster.wait(before.result["run"]).result["replicas"] == ["n0", "n3", "n4"], "it is repaired")
+    assert_kept(cluster, before, cluster.run(HELLO))

@@ -18,6 +18,7 @@ from harness.cluster import Cluster, ClusterClient
 from harness.disks import can_mount
 from harness.etcd import SiteEtcd
 from harness.forgetting import all_ready, assert_kept, back_up, data_of
+from harness.grown import Growing
 from harness.processes import wait_until
 
 HELLO = BUILD / "examples/hello"
@@ -149,9 +150,10 @@ def test_a_client_passes_over_a_host_that_now_serves_another_cluster(tmp_path):
 
 
 def test_an_emptied_first_node_does_not_found_a_cluster_of_its_own(start_cluster, tmp_path):
-    cluster = start_cluster(1, *SMALL)
+    growing = Growing(start_cluster, 1, 2, *SMALL)
+    cluster = growing.cluster
     first_days = shutil.copytree(cluster.dir, tmp_path / "first", ignore=shutil.ignore_patterns("data"))
-    cluster.check("cluster", "add", "--nodes", 2)
+    growing.grow()
     before = cluster.run(HELLO)
     cluster.down()
     shutil.rmtree(data_of(cluster, "n0"))
@@ -183,8 +185,8 @@ def test_the_systemd_unit_lets_a_node_rewrite_its_configuration():
 
 
 @pytest.mark.skipif(not can_mount(), reason="needs user namespaces")
-def test_a_small_cluster_does_not_grow_while_a_node_could_not_remember_that(start_cluster):
-    cluster = start_cluster(1, *SMALL)
+def test_a_cluster_of_three_does_not_grow_while_a_node_could_not_remember_that(start_cluster):
+    cluster = start_cluster(3, *SMALL)
     given = cluster.new_folder()
     shutil.copy(cluster.dir / "cluster.toml", given)
     with open(cluster.dir / "nodes/n0/node.toml", "a") as file:
@@ -194,7 +196,7 @@ def test_a_small_cluster_does_not_grow_while_a_node_could_not_remember_that(star
     refused = cluster("cluster", "add", "--nodes", 2)
     assert refused.code == 2 and "n0 may not rewrite its cluster.toml" in refused.stderr, refused
     cluster.restart("n0")
-    assert cluster.check("cluster", "add", "--nodes", 2).split() == ["n1", "n2"]
+    assert cluster.check("cluster", "add", "--nodes", 2).split() == ["n3", "n4"]
 
 
 def test_a_second_process_of_a_node_is_not_given_copies_that_are_credited_to_the_first(tmp_path):
@@ -292,17 +294,16 @@ def test_etcd_hangs_up_on_a_node_that_has_been_removed(start_cluster):
     assert cluster.run(HELLO).code == 0
 
 
-@pytest.mark.xfail(reason="L10: a host that is put back whole knows only what it knew then", strict=True)
-def test_a_first_host_that_is_put_back_whole_denies_no_run_to_a_user_who_knows_no_better(start_cluster, tmp_path):
-    cluster = start_cluster(1, *SMALL)
-    first_days = shutil.copytree(cluster.dir, tmp_path / "first", ignore=shutil.ignore_patterns("data"))
-    put_back = back_up(cluster, ["n0"])
-    cluster.check("cluster", "add", "--nodes", 2)
-    run = cluster.run(HELLO).result["run"]
-    cluster.down()
-    put_back()
-    shutil.copy(first_days / "cluster.toml", cluster.dir / "nodes/n0")
-    cluster("cluster", "restart", "--node", "n0")
-    with ClusterClient(tmp_path / "user", first_days) as user:
-        listed = user("ls")
-    assert listed.code == 4 or run in listed.stdout
+@pytest.mark.parametrize("nodes", [1, 2])
+def test_a_cluster_of_fewer_than_three_nodes_does_not_grow_and_its_runs_can_be_moved(start_cluster, tmp_path, nodes):
+    """So an old image of its first host can never be taken for a larger cluster, and deny that one's runs."""
+    small = start_cluster(nodes, *SMALL)
+    before = small.run(HELLO)
+    for command in ("add", "--nodes", 2), ("add",), ("replace", "--node", "n0"):
+        refused = small("cluster", *command)
+        assert refused.code == 2 and "does not grow" in refused.stderr and "tine export" in refused.stderr, refused
+    assert len(small.nodes()) == len(list(small.dir.glob("nodes/*"))) == nodes
+    small.check("export", before.result["run"], tmp_path / "run")
+    large = start_cluster(3, *SMALL)
+    large.check("import", tmp_path / "run")
+    assert_kept(large, before)

@@ -12,6 +12,7 @@ from harness.build import REPO
 from harness.etcd import SiteEtcd
 from harness.etcd_proxy import HidingProxy
 from harness.forgetting import all_ready, assert_cannot_tell, assert_kept, back_up, restart_together
+from harness.grown import Growing
 from harness.processes import wait_until
 
 SMALL = "--slots", 1, "--memory", "256M"
@@ -28,15 +29,13 @@ def sender(cluster):
 
 
 def test_a_node_with_an_old_configuration_does_not_vouch_for_an_old_etcd(start_cluster, job):
-    cluster = start_cluster(2, *SMALL)
+    growing = Growing(start_cluster, 2, 2, *SMALL)
+    cluster = growing.cluster
     folder = cluster.dir / "nodes/n1"
     shutil.copy(folder / "cluster.toml", folder / "given.toml")
     (folder / "node.toml").write_text((folder / "node.toml").read_text() + '\ncluster = "given.toml"\n')
     cluster.kill("n1")
-    host, port = cluster.node("n0")["address"].split(":")
-    adding = cluster.start("cluster", "add", "--hosts", f"{host}:{int(port) + 10},{host}:{int(port) + 20}", *SMALL)
-    wait_until(lambda: "n3" in adding.text_so_far(), "it waits for the new hosts")
-    adding.kill()
+    growing.name_the_rest()
     restart_together(cluster, "n2", "n3")
     wait_until(lambda: sum(node["ready"] for node in cluster.nodes()) == 3, "they are ready")
     put_back = back_up(cluster, ["n0"])

@@ -11,7 +11,7 @@ from harness.etcd import Member
 from harness.forgetting import back_up, restart_together
 from harness.half_working import HalfWorkingCluster, can_cut
 from harness.processes import wait_until
-from test_histories import SMALL, assert_refused, sender
+from test_histories import SMALL, assert_no_change, assert_refused, sender
 
 HELLO = BUILD / "examples/hello"
 
@@ -112,7 +112,7 @@ def test_two_voters_deny_no_run_when_the_third_gets_a_disk_from_before_a_drain_t
     assert_that_n1_and_n2_deny_no_run(cluster, lambda: send(signal.SIGCONT, "n1", "n2"))
 
 
-def test_two_voters_deny_no_run_after_a_seat_has_moved_and_etcd_has_started_over_again(start_cluster):
+def test_two_voters_keep_their_seats_and_deny_no_run_after_etcd_has_started_over_again(start_cluster):
     cluster = start_cluster(7, *SMALL)
     user = cluster.new_folder()
     shutil.copy(cluster.dir / "cluster.toml", user)
@@ -129,15 +129,13 @@ def test_two_voters_deny_no_run_after_a_seat_has_moved_and_etcd_has_started_over
     gate.unlink()
     recover(cluster)
     wait_until(lambda: "while n1, n2 could go on" in cluster.run(HELLO).stderr, "jobs are refused", timeout_s=90)
-    draining = cluster.start("cluster", "drain", "--node", "n1")
-    wait_until(lambda: "n5 now runs a member" in draining.text_so_far("stderr"), "its seat has moved", timeout_s=90)
-    wait_until(lambda: count_voters(cluster, "n0") >= 4, "four vote", timeout_s=90)
-    draining.kill()
+    wait_until(lambda: count_voters(cluster, "n0") == 3, "three vote", timeout_s=90)
+    assert_no_change(cluster, "drain", "--node", "n1", naming="n1, n2")
     assert_refused(cluster, "submit", HELLO, naming="n1, n2")
     again = sender(cluster)
-    again(signal.SIGSTOP, "n4", "n5")
+    again(signal.SIGSTOP, "n3", "n4")
     recover(cluster)
-    again(signal.SIGCONT, "n4", "n5")
+    again(signal.SIGCONT, "n3", "n4")
 
     def is_decided():
         job = cluster.run(HELLO)

@@ -3,6 +3,7 @@
 from harness.build import BUILD
 from harness.etcd import SiteEtcd
 from harness.forgetting import assert_cannot_tell, assert_kept, back_up, restart_together
+from harness.grown import Growing
 from harness.processes import wait_until
 
 HELLO = BUILD / "examples/hello"
@@ -10,11 +11,9 @@ SMALL = "--slots", 1, "--memory", "512M"
 
 
 def test_a_lone_member_with_an_old_disk_is_not_believed_after_an_interrupted_add(start_cluster):
-    cluster = start_cluster(1, *SMALL)
-    host = cluster.nodes()[0]["address"].split(":")[0]
-    adding = cluster.start("cluster", "add", "--hosts", f"{host}:25100,{host}:25200", *SMALL)
-    wait_until(lambda: "waiting" in adding.text_so_far("stderr"), "it waits for the new hosts")
-    adding.kill()
+    growing = Growing(start_cluster, 1, 2, *SMALL)
+    cluster = growing.cluster
+    growing.name_the_rest()
 
     def start_others():
         return [cluster.start("node", "--config", cluster.dir / "nodes" / name / "node.toml") for name in ("n1", "n2")]

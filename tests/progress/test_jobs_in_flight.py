@@ -14,6 +14,7 @@ from harness.build import BUILD, REPO, TINE, compile_program
 from harness.command import Tine
 from harness.etcd import SiteEtcd, key_of
 from harness.etcd_proxy import HidingProxy
+from harness.grown import Growing
 from harness.processes import descendants, wait_until
 
 NODES = 5
@@ -254,12 +255,13 @@ def test_a_job_outlasts_stopping_the_drained_replicas_of_its_log_and_losing_its_
 
 
 def test_a_job_that_began_on_one_node_outlasts_that_node_once_the_cluster_has_grown(start_cluster, compile_program):
-    cluster = start_cluster(1, "--slots", 1)
+    growing = Growing(start_cluster, 1, 4, "--slots", 1)
+    cluster = growing.cluster
     (gate := cluster.new_folder() / "gate").write_text("0")
     running = cluster.start_run("--live", f"gate={gate}", compile_program(LOGS_AND_WAITS, "-I", REPO / "tests/faults"))
     wait_until(running.text_so_far, "the time is in the log")
     (first_copy,) = cluster.dir.glob(f"nodes/n0/data/input-logs/{running.run_id()}-*")
-    cluster.check("cluster", "add", "--nodes", 4)
+    growing.grow()
     wait_until(lambda: not first_copy.exists(), "etcd names a later generation of the log")
     restart_empty(cluster, "n0")  # The client, which began before the cluster grew, knows no other node.
     with open(gate, "r+") as file:

@@ -50,7 +50,9 @@ void Census::Follow(const ClusterConfig& cluster) {
   }
   for (const etcd::MemberAddress& member : cluster.etcd) NoteSeat(*this, member.node);
   // Three members are one more than may have old disks, and leave the others no quorum.
-  most_away = std::min<std::uint32_t>(most_away, cluster.etcd.size() - std::min(cluster.etcd.size(), kCopies));
+  const std::size_t seats = std::ranges::count_if(
+      cluster.etcd, [&](const etcd::MemberAddress& seat) { return cluster.state(seat.node) != NodeState::kRemoved; });
+  most_away = std::min<std::uint32_t>(most_away, seats - std::min(seats, kCopies));
   for (const NodeId node : cluster.NodesIn(NodeState::kRemoved)) {
     if (std::erase(unheard, node) == 0) continue;
     NoteLoss(*this, node);
@@ -63,7 +65,9 @@ void Census::Hear(NodeId node, bool disk_is_blank) {
 }
 
 bool Census::NeedsVoteOf(NodeId node, const ClusterConfig& cluster) const {
-  const auto is_heard = [&](const etcd::MemberAddress& seat) { return std::ranges::count(unheard, seat.node) == 0; };
+  const auto is_heard = [&](const etcd::MemberAddress& seat) {
+    return std::ranges::count(unheard, seat.node) == 0 && cluster.state(seat.node) != NodeState::kRemoved;
+  };
   const std::size_t heard = std::ranges::count_if(cluster.etcd, is_heard);
   return cluster.etcd.size() > kCopies && cluster.EtcdPosition(node) && heard + 1 < cluster.etcd.size();
 }
@@ -120,7 +124,7 @@ Result<Census> CensusTable::Update(const ClusterConfig& cluster, const std::func
     if (before.era == etcd::Era::kUnknown && !store_.is_first_era()) census.most_away = kMostAwayOfThreeVoters;
     if (is_new) {
       // A node that is leaving may only just have lost its seat, or its vote.
-      const std::vector<NodeId> leaving = cluster.NodesIn(NodeState::kDraining);
+      const std::vector<NodeId> leaving = cluster.Leaving();
       for (const NodeId node : leaving) NoteSeat(census, node);
       if (leaving.size() >= 2) census.most_away = std::min(census.most_away, kMostAwayOfThreeVoters);
     }

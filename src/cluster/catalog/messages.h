@@ -510,11 +510,28 @@ struct ReadConfig {
   TINE_FIELDS()
 };
 
-// Only for the administrator. See ConfigTable::Write.
+// Only for the administrator: to put back what etcd has forgotten, or for a forced change. See ConfigTable::Write.
 struct WriteConfig {
   using Reply = Done;
   ClusterConfig config;
   TINE_FIELDS(config)
+};
+
+// Likewise, for any other change. kUnavailable until the census is complete, since etcd may have forgotten one.
+struct ChangeConfig {
+  using Reply = Done;
+  ClusterConfig config;
+  TINE_FIELDS(config)
+};
+
+// The nodes for which the census waits.
+struct ListUnheard {
+  struct Reply {
+    std::vector<NodeId> all;
+    std::vector<NodeId> down;
+    TINE_FIELDS(all, down)
+  };
+  TINE_FIELDS()
 };
 
 // Only for the administrator, and to a node that runs a member of etcd: see etcd::Member::Recover. With a site's etcd,
@@ -536,12 +553,10 @@ struct CountDuties {
   struct Reply {
     std::uint64_t runs_led = 0;
     std::uint64_t runs_held = 0;
-    std::vector<NodeId> awaited;  // If there are any, nothing was counted.
-    TINE_FIELDS(runs_led, runs_held, awaited)
+    TINE_FIELDS(runs_led, runs_held)
   };
   std::vector<NodeId> nodes;
-  bool names_awaited = false;  // Those of them that are down, and without which the census cannot end.
-  TINE_FIELDS(nodes, names_awaited)
+  TINE_FIELDS(nodes)
 };
 
 // How many runs are short of copies. Those on `absent` nodes do not count, even if their leases have not run out.
@@ -551,9 +566,9 @@ struct CountShortRuns {
   TINE_FIELDS(absent)
 };
 
-using UserRequest =
-    std::variant<Relay, PlaceFile, SubmitRun, FindRun, ListRuns, StopRun, WeighUsers, SurveyNodes, ReadConfig,
-                 WriteConfig, RecoverEtcd, CountShortRuns, CountDuties, ListBin, RestoreRun, PurgeRuns, ShowCandidate,
-                 ReadEra, ReadWeightsRevision, ListRunsFrom, ListBinFrom, SearchForRun, SpreadRemoval, NoteRetention>;
+using UserRequest = std::variant<Relay, PlaceFile, SubmitRun, FindRun, ListRuns, StopRun, WeighUsers, SurveyNodes,
+                                 ReadConfig, WriteConfig, RecoverEtcd, CountShortRuns, CountDuties, ListBin, RestoreRun,
+                                 PurgeRuns, ShowCandidate, ReadEra, ReadWeightsRevision, ListRunsFrom, ListBinFrom,
+                                 SearchForRun, SpreadRemoval, NoteRetention, ChangeConfig, ListUnheard>;
 
 }  // namespace tine

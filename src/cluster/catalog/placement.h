@@ -44,7 +44,7 @@ struct ClusterView {
   std::set<NodeId> failed;  // Registered, but not live.
 
   bool operator==(const ClusterView&) const = default;
-  std::size_t copies() const { return std::min(kCopies, hosts.size() - inactive.size()); }
+  std::size_t copies() const { return std::min(kCopies, hosts.size()); }
   bool IsWilling(NodeId node) const {
     return live.contains(node) && !silent.contains(node) && !slow.contains(node) && !inactive.contains(node);
   }

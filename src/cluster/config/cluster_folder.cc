@@ -114,12 +114,6 @@ Result<> ClusterFolder::Update(const ClusterConfig& cluster) const {
   return WriteSyncedFile(path_ / kClusterFile, cluster_toml);
 }
 
-bool ClusterFolder::has_unfinished_change() const { return access(unfinished_change_file().c_str(), F_OK) == 0; }
-
-Result<> ClusterFolder::BeginChange() const { return WriteSyncedFile(unfinished_change_file(), ""); }
-
-void ClusterFolder::EndChange() const { unlink(unfinished_change_file().c_str()); }
-
 Result<> ClusterFolder::AddUser(const std::string& user) const {
   const ClusterConfig cluster = TRY(ClientConfig::Load(path_)).cluster;
   TRY(TRY(Authority::Load(authority_folder())).IssueToUser(user, user_folder(user) / kCredentialsFolder));

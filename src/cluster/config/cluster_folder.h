@@ -39,16 +39,11 @@ class ClusterFolder {
   Result<Fd> TryLockConfig() const;
   // Rewrites every cluster.toml that is here.
   Result<> Update(const ClusterConfig& cluster) const;
-  // A change is *unfinished* from before it is sent until the folder has been updated. Some nodes may have it.
-  bool has_unfinished_change() const;
-  Result<> BeginChange() const;
-  void EndChange() const;
   // Running nodes accept the new credential at once.
   Result<> AddUser(const std::string& user) const;
 
  private:
   std::filesystem::path authority_folder() const { return path_ / "authority"; }
-  std::filesystem::path unfinished_change_file() const { return path_ / "unfinished-change"; }
 
   std::filesystem::path path_;  // Absolute.
 };

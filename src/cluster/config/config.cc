@@ -11,6 +11,7 @@
 #include "base/hash.h"
 #include "base/memory/budget.h"
 #include "base/small_file.h"
+#include "cluster/config/plan.h"
 #include "cluster/config/toml_file.h"
 
 namespace tine {
@@ -257,6 +258,14 @@ std::vector<NodeId> ClusterConfig::NodesIn(NodeState wanted) const {
   return found;
 }
 
+std::vector<NodeId> ClusterConfig::Leaving() const {
+  std::vector<NodeId> leaving;
+  for (const auto& [node, state] : inactive) {
+    if (state == NodeState::kDraining || EtcdPosition(node)) leaving.push_back(node);
+  }
+  return leaving;
+}
+
 std::vector<NodeId> ClusterConfig::AllNodes() const {
   std::vector<NodeId> all;
   std::ranges::merge(NodesIn(NodeState::kActive), NodesIn(NodeState::kDraining), std::back_inserter(all));
@@ -269,7 +278,9 @@ Result<> ClusterConfig::CheckHas(NodeId node) const {
 }
 
 bool ClusterConfig::Valid() const {
-  const auto is_seated = [&](const etcd::MemberAddress& member) { return CheckHas(member.node).has_value(); };
+  const auto is_seated = [&](const etcd::MemberAddress& member) {
+    return std::to_underlying(member.node) < nodes.size();
+  };
   const auto is_inactive = [&](const auto& node) {
     return std::to_underlying(node.first) < nodes.size() && node.second != NodeState::kActive;
   };
@@ -304,9 +315,7 @@ Result<NodeConfig> NodeConfig::Load(const fs::path& path) {
   config.cluster_file = TRY(file.Path("cluster", kClusterFile));
   config.cluster = TRY(ClusterConfig::Load(config.cluster_file));
   const Result<ClusterConfig> saved = ClusterConfig::Load(config.data_dir / kClusterFile);
-  if (saved && saved->id == config.cluster.id && saved->generation > config.cluster.generation) {
-    config.cluster.Adopt(*saved);
-  }
+  if (saved && saved->id == config.cluster.id) config.cluster.Adopt(Latest(*saved, config.cluster));
   config.id = TRY(file.Node(root, "id", config.cluster.nodes.size()));
   return config;
 }

@@ -68,7 +68,10 @@ struct ClusterConfig {
   std::chrono::seconds lease{5};          // How long a silent node counts as live.
   std::map<NodeId, NodeState> inactive;
   Retention retention;
-  std::uint64_t generation = 0;  // How often it has been changed.
+  // It rises with each change: by 1 for one that is made with knowledge of all before it, and by kForcedStep for any
+  // other. See MergeHistories.
+  std::uint64_t generation = 0;
+  static constexpr std::uint64_t kForcedStep = 1'000'000'000;
   // Each folder goes by its own file for this, and it is never sent: it must be possible to change it when etcd has
   // moved.
   std::optional<etcd::SiteEtcd> site_etcd;
@@ -94,6 +97,8 @@ struct ClusterConfig {
   const HostPort& address(NodeId node) const { return nodes[std::to_underlying(node)]; }
   NodeState state(NodeId node) const { return inactive.contains(node) ? inactive.at(node) : NodeState::kActive; }
   std::vector<NodeId> NodesIn(NodeState state) const;
+  // Those that are draining, and those that were removed by force and whose seats have yet to be moved.
+  std::vector<NodeId> Leaving() const;
   // All but those that have been removed.
   std::vector<NodeId> AllNodes() const;
   // kBadInput unless it is one of those.

@@ -21,13 +21,33 @@ std::optional<ClusterConfig> ConfigTable::Parse(std::string_view value) {
 
 std::string ConfigTable::ValueOf(const ClusterConfig& config) { return std::string(AsText(Encode(kVersion, config))); }
 
-ClusterConfig ConfigTable::Merge(etcd::KeyValueStore& store, const ClusterConfig& own, ClusterConfig found) {
-  std::optional<ClusterConfig> merged = MergeHistories(own, found);
-  if (!merged) return found;
-  spdlog::warn(
-      "the cluster was changed both before and after etcd went back; check `tine cluster status` and `retain`");
-  std::ignore = ConfigTable(store, own).Write(*merged);
-  return *std::move(merged);
+std::optional<ClusterConfig> ConfigTable::Follow(etcd::KeyValueStore& store, NodeId self, const ClusterConfig& own,
+                                                 std::string_view value) {
+  const std::optional<ClusterConfig> found = Parse(value);
+  if (found && found->id != own.id) {
+    spdlog::error("etcd has another cluster's configuration");
+    return std::nullopt;
+  }
+  ClusterConfig latest = Latest(own, found);
+  if (latest.generation > std::max(own.generation, found ? found->generation : 0)) {
+    spdlog::warn("the cluster was changed both before and after etcd went back; the changes are merged");
+  }
+  // Once it has been removed, the others have gone on without what it knew.
+  if (latest.generation > (found ? found->generation : 0) && latest.state(self) != NodeState::kRemoved) {
+    std::ignore = ConfigTable(store, latest).PutBack();
+  }
+  return latest.generation > own.generation ? std::optional(std::move(latest)) : std::nullopt;
+}
+
+Result<> ConfigTable::PutBack() {
+  while (true) {
+    const etcd::Entry found = TRY(store_.Read(etcd::kConfigKey)).value_or(etcd::Entry());
+    const std::optional<ClusterConfig> stored = Parse(found.value);
+    const ClusterConfig latest = Latest(initial_, stored);
+    if (latest.generation <= (stored ? stored->generation : 0)) return {};
+    const etcd::Put put{etcd::kConfigKey, ValueOf(latest)};
+    if (TRY(store_.Commit({{{put.key, found.modified}}, {put}})).succeeded) return {};
+  }
 }
 
 Result<ClusterConfig> ConfigTable::Read() {

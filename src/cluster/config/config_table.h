@@ -15,14 +15,17 @@ class ConfigTable {
   static std::optional<ClusterConfig> Parse(std::string_view value);
   static std::string ValueOf(const ClusterConfig& config);
 
-  // What a node that has `own` should make of `found`, which is in etcd. A merged one is written there too, if it can
-  // be.
-  static ClusterConfig Merge(etcd::KeyValueStore& store, const ClusterConfig& own, ClusterConfig found);
+  // What node `self`, which has `own`, should adopt now that etcd has `value`, if anything. It puts back what etcd
+  // lacks.
+  static std::optional<ClusterConfig> Follow(etcd::KeyValueStore& store, NodeId self, const ClusterConfig& own,
+                                             std::string_view value);
 
   Result<ClusterConfig> Read();
   // Does nothing if etcd has just this. kBadInput if it has another, of this generation or a later one. If it
   // has an earlier one that is seen to be of another history, the two are merged: see MergeHistories.
   Result<> Write(const ClusterConfig& config);
+  // Sees to it that etcd's has all that `initial` has.
+  Result<> PutBack();
 
  private:
   etcd::KeyValueStore& store_;

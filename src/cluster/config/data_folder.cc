@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/small_file.h"
+#include "cluster/config/plan.h"
 #include "net/deadline.h"
 
 namespace tine {
@@ -15,7 +16,6 @@ namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
 constexpr std::string_view kMarkPrefix = "cluster-";
-constexpr std::size_t kFewestThatNeedNoFounding = 3;
 
 // One wrong byte in `data_dir` can name a neighbour's folder, and two nodes in one folder ruin its vault in turn.
 Result<Fd> Lock(const fs::path& folder) {
@@ -80,9 +80,7 @@ std::string MarkOf(const NodeConfig& config) {
   return fmt::format("{}{}-{}", kMarkPrefix, ToString(config.cluster.id), ToString(config.id));
 }
 
-bool NeedsFounding(const ClusterConfig& cluster, NodeId node) {
-  return cluster.nodes.size() < kFewestThatNeedNoFounding && node == NodeId{0};
-}
+bool NeedsFounding(const ClusterConfig& cluster, NodeId node) { return IsSmall(cluster) && node == NodeId{0}; }
 
 Result<Fd> OpenDataFolder(const NodeConfig& config) {
   Fd lock = TRY(Lock(config.data_dir));

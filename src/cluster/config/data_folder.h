@@ -20,7 +20,7 @@ std::string MarkOf(const NodeConfig& config);
 Result<Fd> OpenDataFolder(const NodeConfig& config);
 
 // Whether the node's disk alone would tell it from the first of a new cluster. With three nodes or more it takes more
-// lost disks than are allowed for.
+// lost disks than are allowed for. A small cluster does not grow, but release 0.1.0 let it.
 bool NeedsFounding(const ClusterConfig& cluster, NodeId node);
 
 // The administrator's word that the cluster has no more nodes than `config` lists, so that this one may start with an

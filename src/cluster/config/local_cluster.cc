@@ -82,7 +82,9 @@ Result<> Create(const ClusterFolder& folder, const LocalClusterOptions& options)
 std::vector<NodeId> EtcdNodes(const ClusterConfig& cluster) {
   std::vector<NodeId> nodes;
   nodes.reserve(cluster.etcd.size());
-  for (const etcd::MemberAddress& member : cluster.etcd) nodes.push_back(member.node);
+  for (const etcd::MemberAddress& member : cluster.etcd) {
+    if (cluster.CheckHas(member.node)) nodes.push_back(member.node);
+  }
   return nodes;
 }
 

@@ -113,16 +113,10 @@ void NodeNetwork::Connect(const ClusterConfig& cluster) {
 }
 
 void NodeNetwork::OnConfig(std::string_view value) {
-  std::optional<ClusterConfig> cluster = ConfigTable::Parse(value);
-  if (cluster && cluster->id != heard_.id) return spdlog::error("etcd has another cluster's configuration");
-  if (cluster) cluster = ConfigTable::Merge(*store_, heard_, *std::move(cluster));
-  if (cluster) cluster->site_etcd = heard_.site_etcd;
-  const std::uint64_t generation = cluster ? cluster->generation : 0;
-  // etcd has been founded afresh, or restored from a member that lagged.
-  if (generation < heard_.generation) std::ignore = ConfigTable(*store_, heard_).Write(heard_);
-  if (generation <= heard_.generation) return;
-  heard_ = *std::move(cluster);
-  latest_generation_ = generation;
+  std::optional<ClusterConfig> later = ConfigTable::Follow(*store_, config_.id, heard_, value);
+  if (!later) return;
+  heard_.Adopt(*std::move(later));
+  latest_generation_ = heard_.generation;
   transport_->SetNodes(heard_.nodes, Removed(heard_));
   if (const Result<> listed = revoked_->Extend(Removed(heard_)); !listed) spdlog::error("{}", listed.error().message);
   if (!heard_.site_etcd) client_->SetMembers(heard_.etcd);
@@ -148,7 +142,7 @@ Result<> NodeNetwork::Apply(const ClusterConfig& cluster) {
   const std::optional<std::size_t> position = cluster.EtcdPosition(config_.id);
   if (member_ && position == config_.cluster.EtcdPosition(config_.id)) {
     member_->Reseat(cluster.etcd, cluster.generation);
-    member_->SetLeaving(cluster.NodesIn(NodeState::kDraining));
+    member_->SetLeaving(cluster.Leaving());
     return {};
   }
   if (member_) {
@@ -173,7 +167,7 @@ Result<> NodeNetwork::TakeSeat(const ClusterConfig& cluster) {
   auto member = TRY(etcd::Member::Open(
       {cluster.etcd, *position, config_.listen.host, folder, credentials_, cluster.generation, revoked_->descriptor()},
       *transport_));
-  member->SetLeaving(cluster.NodesIn(NodeState::kDraining));
+  member->SetLeaving(cluster.Leaving());
   const std::lock_guard lock(mutex_);
   member_ = std::move(member);
   return {};

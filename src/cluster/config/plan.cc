@@ -17,7 +17,7 @@ std::size_t SeatsFor(const ClusterConfig& cluster) {
   const std::size_t active = cluster.NodesIn(NodeState::kActive).size();
   // Not three of four: two old disks would be a majority, and could forget a run whose third copy is on the fourth
   // node.
-  return active >= 3 ? std::min(active, kMostSeats) : 1;
+  return IsSmall(cluster) ? 1 : std::clamp(active, kFewestToAcknowledge, kMostSeats);
 }
 
 Result<HostPort> TakeFreePort(HostPort address, std::set<HostPort>& taken) {
@@ -34,7 +34,7 @@ Result<HostPort> TakeFreePort(HostPort address, std::set<HostPort>& taken) {
 HostPort LowestPortForSeat(const ClusterConfig& cluster, NodeId node) {
   HostPort lowest = cluster.address(node);
   unsigned unseated = 0;
-  for (const NodeId other : cluster.NodesIn(NodeState::kDraining)) {
+  for (const NodeId other : cluster.Leaving()) {
     unseated += other != node && cluster.address(other).host == lowest.host && !cluster.EtcdPosition(other);
   }
   if (unseated == 0) return lowest;
@@ -64,6 +64,12 @@ Result<etcd::MemberAddress> NewSeat(const ClusterConfig& cluster, std::vector<No
 }
 
 }  // namespace
+
+bool IsSmall(const ClusterConfig& cluster) { return cluster.nodes.size() < kFewestToAcknowledge; }
+
+bool LacksNodes(const ClusterConfig& cluster) {
+  return !IsSmall(cluster) && cluster.NodesIn(NodeState::kActive).size() < kFewestToAcknowledge;
+}
 
 Result<ClusterConfig> PlanCluster(std::vector<HostPort> nodes, std::optional<etcd::SiteEtcd> site_etcd) {
   std::set<HostPort> taken;
@@ -111,10 +117,13 @@ Result<> DrainNodes(ClusterConfig& cluster, std::span<const NodeId> nodes) {
 std::optional<ClusterConfig> MergeHistories(const ClusterConfig& own, const ClusterConfig& found) {
   // A file that no command has changed may have been edited.
   if (own.id != found.id || own.generation == 0 || found.generation == 0) return std::nullopt;
-  ClusterConfig merged = own.generation > found.generation ? own : found;
-  const ClusterConfig& other = own.generation > found.generation ? found : own;
+  const auto informed_changes = [](const ClusterConfig& one) { return one.generation % ClusterConfig::kForcedStep; };
+  const auto rank = [&](const ClusterConfig& one) { return std::pair(informed_changes(one), one.generation); };
+  const ClusterConfig& newest = own.generation > found.generation ? own : found;
+  const ClusterConfig& other = rank(own) > rank(found) ? found : own;
+  ClusterConfig merged = rank(own) > rank(found) ? own : found;
   const bool is_tie = own.generation == found.generation && own.Shared() != found.Shared();
-  if (!is_tie && other.nodes.size() <= merged.nodes.size()) return std::nullopt;
+  if (is_tie || other.nodes.size() > merged.nodes.size()) merged.retention = Longer(merged.retention, other.retention);
   for (std::uint32_t id = 0; id < other.nodes.size(); ++id) {
     const NodeState state = other.state(NodeId{id});
     if (id < merged.nodes.size()) {
@@ -125,16 +134,30 @@ std::optional<ClusterConfig> MergeHistories(const ClusterConfig& own, const Clus
     merged.nodes.push_back(other.nodes[id]);
     if (state != NodeState::kActive) merged.inactive[NodeId{id}] = state;
   }
-  merged.retention = Longer(merged.retention, other.retention);
-  ++merged.generation;
+  for (const NodeId node : other.NodesIn(NodeState::kRemoved)) merged.inactive[node] = NodeState::kRemoved;
+  merged.level = std::max(merged.level, other.level);
+  // etcd's members have followed the newest. A node of the other history may have been given a port of theirs.
+  const auto is_in_the_way = [&, taken = AddressesOf(newest)](NodeId node) {
+    return std::to_underlying(node) >= newest.nodes.size() && taken.contains(merged.address(node));
+  };
+  if (std::ranges::none_of(merged.AllNodes(), is_in_the_way)) merged.etcd = newest.etcd;
+
+  const std::uint64_t changes = informed_changes(merged);
+  merged.generation = newest.generation;
+  if (!merged.Valid() || (!is_tie && merged.Shared() == newest.Shared())) return std::nullopt;
+  merged.generation += ClusterConfig::kForcedStep - informed_changes(newest) + changes;
   return merged;
+}
+
+ClusterConfig Latest(const ClusterConfig& own, const std::optional<ClusterConfig>& found) {
+  if (!found) return own;
+  return MergeHistories(own, *found).value_or(own.generation > found->generation ? own : *found);
 }
 
 std::vector<NodeId> WitnessesOf(const ClusterConfig& cluster) {
   if (cluster.etcd.size() >= kMostSeats) return {};
   std::vector<NodeId> nodes = cluster.AllNodes();
-  if (nodes.size() < kFewestToAcknowledge)
-    std::erase_if(nodes, [&](NodeId node) { return !cluster.EtcdPosition(node); });
+  if (IsSmall(cluster)) std::erase_if(nodes, [&](NodeId node) { return !cluster.EtcdPosition(node); });
   return nodes;
 }
 

@@ -8,7 +8,13 @@
 
 namespace tine {
 
-// etcd has a member on each active node, up to five; but only one if there are fewer than three. They go on different
+// Whether it has fewer than three nodes, and so acknowledges nothing. It never gets more: an old image of its first
+// host could not be told from the present, and would deny the runs of the larger cluster.
+bool IsSmall(const ClusterConfig& cluster);
+// Whether nodes that were removed by force have left it too few to take a job.
+bool LacksNodes(const ClusterConfig& cluster);
+
+// etcd has a member on each active node, up to five; but only one in a small cluster. They go on different
 // hosts where there are enough, at the first ports above their nodes' that the cluster leaves free. With a
 // `site_etcd` it has none.
 Result<ClusterConfig> PlanCluster(std::vector<HostPort> nodes, std::optional<etcd::SiteEtcd> site_etcd = {});
@@ -21,11 +27,16 @@ Result<NodeId> AddNode(ClusterConfig& cluster, const HostPort& address);
 // kBadInput if fewer than three active nodes would be left.
 Result<> DrainNodes(ClusterConfig& cluster, std::span<const NodeId> nodes);
 
-// After etcd has gone back, the cluster may have been changed in two histories. That shows if `own` and `found` differ
-// in one generation, or if the earlier has nodes that the later lacks. Then this gives a configuration that outranks
-// both: the later, or else `found`, with the nodes of both and the longer retention. Nothing if they have given one id
-// to two hosts, or one address to two uses.
+// After etcd has gone back, the cluster is changed only once every node has put its configuration back, so there is one
+// history. But to get there, nodes that are lost may be removed by force and their seats moved, in ignorance of what
+// the others know. This gives the configuration that has had the most informed changes, with the removals of both and
+// the newest seats, in a generation that outranks both. Nothing if that is just the newer of the two.
+//
+// If every disk with some change was lost, and a copy turns up later, it also has the nodes of both and the longer
+// retention; or is nothing, if they have given one id to two hosts, or one address to two uses.
 std::optional<ClusterConfig> MergeHistories(const ClusterConfig& own, const ClusterConfig& found);
+// That, or else the newer.
+ClusterConfig Latest(const ClusterConfig& own, const std::optional<ClusterConfig>& found);
 
 // Whether etcd has as many members as it should, all on active nodes.
 bool IsWellSeated(const ClusterConfig& cluster);

@@ -143,12 +143,35 @@ TEST(Plan, TwoHistoriesAreMergedOnlyIfTheyShowThatTheyAreTwo) {
     other.generation = generation;
     ClusterConfig both = grown;
     both.retention.ok = days(9);
-    both.generation = generation + 1;
+    both.generation = generation + ClusterConfig::kForcedStep;
     EXPECT_EQ(MergeHistories(grown, other), both);
     EXPECT_EQ(MergeHistories(other, grown), both);
     EXPECT_FALSE(MergeHistories(grown, both));
     ASSERT_TRUE(AddNode(other, {"e", 7420}));
     EXPECT_FALSE(MergeHistories(grown, other));
+  }
+}
+
+TEST(Plan, AForcedRemovalUndoesNoChangeThatItDidNotKnowOf) {
+  ClusterConfig forced = Plan({"a", "b", "c", "d"});
+  ClusterConfig informed = forced;
+  informed.generation = 3;
+  informed.retention.ok = std::chrono::days(1);
+  informed.inactive[NodeId{0}] = NodeState::kDraining;
+  ASSERT_TRUE(AddNode(informed, {"e", 7420}));
+  forced.generation = 2 * ClusterConfig::kForcedStep;
+  forced.inactive[NodeId{3}] = NodeState::kRemoved;
+  forced.etcd.pop_back();
+
+  ClusterConfig both = informed;
+  both.inactive[NodeId{3}] = NodeState::kRemoved;
+  both.etcd = forced.etcd;
+  both.generation = 3 * ClusterConfig::kForcedStep + 3;
+  EXPECT_EQ(MergeHistories(forced, informed), both);
+  EXPECT_EQ(MergeHistories(informed, forced), both);
+  for (const ClusterConfig& earlier : {forced, informed}) {
+    EXPECT_FALSE(MergeHistories(earlier, both));
+    EXPECT_FALSE(MergeHistories(both, earlier));
   }
 }
 

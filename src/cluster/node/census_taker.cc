@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/config/config_table.h"
 #include "runs/run/run_id.h"
 
 namespace tine {
@@ -105,6 +106,7 @@ Result<> CensusTaker::Enrol(etcd::Era era, bool was_counted) {
 // Many at a time, since no run can be listed or removed until every node has finished.
 Result<> CensusTaker::PutBackAll(etcd::Era era) {
   catalog_.holdings.AwaitPins();  // Any later one knows of this era.
+  TRY(ConfigTable(eras_, configs_.config()).PutBack());
   TRY(catalog_.settings.Exchange());
   has_settings_ = true;
   TRY(PutBackTombstones());

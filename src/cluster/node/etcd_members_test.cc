@@ -530,6 +530,7 @@ void CheckNoJobIsTaken(SimulatedCluster& cluster, Scenario& scenario, Duration t
 TEST(EtcdMembers, NoJobIsTakenBesideTwoOfThreeOldVotersWhoseSeatsHaveMoved) {
   CheckScenario(4, 7, [](SimulatedCluster& cluster, Scenario& scenario) {
     RecoverBesideTwoOfThreeVoters(cluster, scenario);
+    scenario.administrator().IgnoreTheCensus();
     scenario.Finish("their seats move", [&] { scenario.administrator().Drain({NodeId{1}, NodeId{2}}); });
     CheckNoJobIsTaken(cluster, scenario, 30s);
   });
@@ -540,6 +541,7 @@ TEST(EtcdMembers, NoJobIsTakenBesideTwoOfThreeOldVotersWhoseSeatsHaveMoved) {
 TEST(EtcdMembers, NoJobIsTakenBesideTwoOfThreeOldVotersAfterEtcdHasBeenStartedEmpty) {
   CheckScenario(2, 6, [](SimulatedCluster& cluster, Scenario& scenario) {
     RecoverBesideTwoOfThreeVoters(cluster, scenario);
+    scenario.administrator().IgnoreTheCensus();
     scenario.Finish("a seat moves", [&] { scenario.administrator().Drain({NodeId{1}}); });
     cluster.RunFor(5s);
     for (const std::uint32_t id : {0, 3, 4}) cluster.Crash(NodeId{id}, 40s);

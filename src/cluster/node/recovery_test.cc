@@ -1156,7 +1156,7 @@ TEST(Recovery, AnAcknowledgedRunSurvivesTheRemovalOfTheOnlyHolderThatHadItAsSett
     cluster.RunFor(1s);
     cluster.Destroy(lead);
     cluster.dice().OneIn(2) ? scenario.RestoreSiteEtcd() : scenario.EmptySiteEtcd();
-    scenario.Finish("it is removed", [&] { scenario.administrator().Remove({lead}); });
+    scenario.Finish("it is removed", [&] { scenario.administrator().RemoveUnheard({lead}); });
     scenario.Finish("it is settled", [&] {
       if (!client.Wait().HasResultsOf(recorded)) cluster.Breach("it was given up");
     });

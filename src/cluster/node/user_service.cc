@@ -504,6 +504,23 @@ Result<Done> UserService::Serve(const std::string& user, const WriteConfig& requ
   return AsDone(configs_.Write(request.config));
 }
 
+Result<Done> UserService::Serve(const std::string& user, const ChangeConfig& request) {
+  if (user != kAdministrator) return MayNotChange();
+  TRY(weights_.Of(user));
+  TRY(catalog_.census.ReadComplete());
+  return AsDone(configs_.Write(request.config));
+}
+
+Result<ListUnheard::Reply> UserService::Serve(const std::string& user, ListUnheard /*request*/) {
+  TRY(weights_.Of(user));
+  const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
+  if (view->live.empty()) return NotJoined();
+  const Census census = TRY(catalog_.census.Update(TRY(configs_.Read()), [](Census& /*census*/) {}));
+  ListUnheard::Reply unheard{census.unheard, census.unheard};
+  std::erase_if(unheard.down, [&](NodeId node) { return view->live.contains(node); });
+  return unheard;
+}
+
 Result<NodeId> UserService::Serve(const std::string& user, RecoverEtcd request) {
   if (user != kAdministrator || !recover_) return MayNotRecover();
   return recover_(request.needs_log);
@@ -531,13 +548,6 @@ Result<CountDuties::Reply> UserService::Serve(const std::string& /*user*/, Count
   std::ranges::sort(request.nodes);
   const auto is_named = [&](NodeId node) { return std::ranges::binary_search(request.nodes, node); };
   CountDuties::Reply duties;
-  if (const std::shared_ptr<const ClusterView> view = catalog_.peers.view(); request.names_awaited) {
-    if (view->live.empty()) return NotJoined();
-    const Census census = TRY(catalog_.census.ReadPresent());
-    duties.awaited = census.unheard;
-    std::erase_if(duties.awaited, [&](NodeId node) { return !is_named(node) || view->live.contains(node); });
-    if (!duties.awaited.empty()) return duties;
-  }
   // A node that is being drained may keep runs that etcd does not know of yet.
   TRY(catalog_.census.ReadComplete());
   const auto count = [&](const RunEntry& entry) {

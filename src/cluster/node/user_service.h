@@ -56,6 +56,8 @@ class UserService {
   Result<NoteRetention::Reply> Serve(const std::string& user, const NoteRetention& request);
   Result<ClusterConfig> Serve(const std::string& /*user*/, ReadConfig /*request*/) { return configs_.Read(); }
   Result<Done> Serve(const std::string& user, const WriteConfig& request);
+  Result<Done> Serve(const std::string& user, const ChangeConfig& request);
+  Result<ListUnheard::Reply> Serve(const std::string& user, ListUnheard request);
   Result<NodeId> Serve(const std::string& user, RecoverEtcd request);
   Result<etcd::Candidate> Serve(const std::string& user, ShowCandidate request);
   Result<std::uint64_t> Serve(const std::string& user, const CountShortRuns& request);

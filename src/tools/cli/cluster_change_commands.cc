@@ -46,23 +46,25 @@ class Change {
 
   Result<> Resume() { return administrator_.Resume(nodes_); }
 
-  Result<> Remove() { return DrainAndRemove(Administrator::IfDownAndUnheard::kWait); }
-
-  Result<> DrainAndRemove(Administrator::IfDownAndUnheard unheard) {
-    TRY(administrator_.Drain(nodes_));
-    if (!flags_.force) TRY(administrator_.AwaitIdle(nodes_, unheard));
-    TRY(administrator_.Remove(nodes_));
+  Result<> Remove() {
+    const std::vector<NodeId> heard = flags_.force ? TRY(administrator_.RemoveUnheard(nodes_)) : nodes_;
     for (const NodeId node : nodes_) {
-      std::cerr << fmt::format("{0} is removed; its data, and {1}, can be deleted\n", ToString(node),
-                               folder_.node_folder(node).string());
+      if (std::ranges::count(heard, node) == 0) SayRemoved(node);
     }
+    if (!heard.empty()) {
+      TRY(administrator_.Drain(heard));
+      if (!flags_.force) TRY(administrator_.AwaitIdle(heard));
+      TRY(administrator_.Remove(heard));
+    }
+    for (const NodeId node : heard) SayRemoved(node);
+    if (LacksNodes(cluster())) std::cerr << "no job is taken until there are three nodes; use `tine cluster add`\n";
     return administrator_.SeatEtcd();
   }
 
   Result<> Replace() {
     TRY(CheckHostsCanReplace());
     TRY(administrator_.AwaitReady(TRY(AddNodes(nodes_.size()))));
-    return DrainAndRemove(Administrator::IfDownAndUnheard::kGiveUp);
+    return Remove();
   }
 
   Result<> Retain() {
@@ -83,6 +85,11 @@ class Change {
 
  private:
   const ClusterConfig& cluster() const { return administrator_.cluster(); }
+
+  void SayRemoved(NodeId node) const {
+    std::cerr << fmt::format("{} is removed; its data, and {}, can be deleted\n", ToString(node),
+                             folder_.node_folder(node).string());
+  }
 
   // Or the cluster would shrink. A host that already has a node passes, since the command may have been interrupted.
   Result<> CheckHostsCanReplace() const {
@@ -149,7 +156,13 @@ Result<ExitCode> Make(Result<> (Change::*act)(), const Flags& flags) {
       TRY(Administrator::Open(ClusterFolder(flags.folder), [](const std::string& line) { std::cerr << line << "\n"; }));
   std::vector<NodeId> nodes;
   for (const std::string& name : flags.names) {
-    TRY(administrator.cluster().CheckHas(nodes.emplace_back(TRY(ParseNodeName(name)))));
+    const NodeId node = TRY(ParseNodeName(name));
+    // A removal that was interrupted has yet to move that seat.
+    if (act == &Change::Remove && !administrator.cluster().CheckHas(node) &&
+        administrator.cluster().EtcdPosition(node)) {
+      continue;
+    }
+    TRY(administrator.cluster().CheckHas(nodes.emplace_back(node)));
   }
   TRY((Change(flags, std::move(administrator), std::move(nodes)).*act)());
   return ExitCode::kOk;

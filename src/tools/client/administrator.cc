@@ -1,7 +1,9 @@
 #include "tools/client/administrator.h"
 
+#include <ranges>
 #include <thread>
 
+#include "cluster/catalog/census.h"
 #include "cluster/config/node_process.h"
 #include "cluster/config/plan.h"
 #include "cluster/config/survey.h"
@@ -15,6 +17,7 @@ using namespace std::chrono_literals;
 constexpr auto kPollInterval = 300ms;
 constexpr auto kQuietTime = 2s;  // Between two reports, and before the first.
 constexpr auto kRecoveryPatience = 90s;
+constexpr auto kPatienceWithUnheard = 45s;
 
 template <class Request>
 Result<typename Request::Reply> Ask(const ClientConfig& client, NodeId node, Request request) {
@@ -156,8 +159,13 @@ Result<std::vector<NodeId>> Administrator::Add(const ChooseAddresses& choose, co
   return nodes;
 }
 
-// A node with an old disk goes by that file. Up to this many, such nodes could be a quorum of the cluster as it was.
 Result<> Administrator::CheckMayGrow() const {
+  if (IsSmall(cluster())) {
+    return Fail(ErrorKind::kBadInput,
+                "a cluster of fewer than three nodes does not grow; make a new one of three or more, and move the runs "
+                "that you want to keep with `tine export` and `tine import`");
+  }
+  // A node with an old disk goes by that file. Up to this many, such nodes could be a quorum of the cluster as it was.
   constexpr std::size_t kMostThatMustRemember = 3;
   if (cluster().AllNodes().size() > kMostThatMustRemember) return {};
   for (const NodeReport& report : Survey(folder_, client_, cluster().AllNodes())) {
@@ -193,7 +201,7 @@ Result<> Administrator::SeatEtcd(std::span<const NodeId> draining) {
     const std::vector<etcd::MemberAddress>& seats = cluster().etcd;
     return !draining.empty() && seats.size() == 1 && std::ranges::count(draining, seats[0].node) == 0;
   };
-  while (!IsWellSeated(cluster()) && !must_stay_alone()) {
+  while (!IsWellSeated(cluster()) && !must_stay_alone() && !LacksNodes(cluster())) {
     const ClusterConfig before = cluster();
     TRY(Persist([&]() -> Result<> {
       // A write that seemed to fail may have been made.
@@ -201,7 +209,7 @@ Result<> Administrator::SeatEtcd(std::span<const NodeId> draining) {
       if (cluster().generation != before.generation) return {};
       const std::set<NodeId> ready = TRY(Ready(cluster().AllNodes()));
       unfit_.slow.merge(LackRoomForSeat(client_));
-      return Change([&](ClusterConfig& next) {
+      return ChangeNow([&](ClusterConfig& next) {
         return next.generation == before.generation ? ChangeOneSeat(next, ready, vacant_seats_, unfit_) : Result<>();
       });
     }));
@@ -221,28 +229,13 @@ Result<> Administrator::Drain(std::span<const NodeId> nodes) {
   return SeatEtcd(nodes);
 }
 
-Result<> Administrator::AwaitIdle(std::vector<NodeId> nodes, IfDownAndUnheard unheard) {
+Result<> Administrator::AwaitIdle(std::vector<NodeId> nodes) {
   // Some node may have been about to give them more, before it heard of the change.
   Deadline idle_enough = After(1s);
-  constexpr auto kPatienceWithUnheard = 45s;
-  std::optional<Deadline> give_up;
   return Persist([&]() -> Result<> {
     TRY(LockLatest());
     TRY(CheckAreDraining(cluster(), nodes));
-    auto [led, held, awaited] =
-        TRY(ClusterLink(client_).Call(CountDuties{nodes, unheard == IfDownAndUnheard::kGiveUp}));
-    if (!awaited.empty()) {
-      for (const NodeReport& report : Survey(folder_, client_, awaited)) {
-        if (report.state != NodeReport::State::kUp) continue;
-        return Fail(ErrorKind::kUnavailable, "{} is up, and has yet to say which runs it keeps", ToString(report.id));
-      }
-      // Any other disk may be an old one, so nothing can show that these are not the last holders of a run.
-      if (!give_up) give_up = After(kPatienceWithUnheard);
-      return Fail(Passed(*give_up) ? ErrorKind::kAbort : ErrorKind::kUnavailable,
-                  "{} may have the last copy of a run that etcd has forgotten; start it, or if it is lost for good, "
-                  "use `tine cluster remove --force`",
-                  ToString(awaited.front()));
-    }
+    const auto [led, held] = TRY(ClusterLink(client_).Call(CountDuties{nodes}));
     if (led + held > 0) idle_enough = After(1s);
     if (Passed(idle_enough)) return {};
     return Fail(ErrorKind::kUnavailable, "{} runs have yet to end, and {} to be copied elsewhere", led, held);
@@ -269,10 +262,37 @@ Result<> Administrator::Remove(std::span<const NodeId> nodes) {
   TRY(Change([&](ClusterConfig& next) -> Result<> {
     TRY(CheckAreDraining(next, nodes));
     for (const NodeId node : nodes) next.inactive[node] = NodeState::kRemoved;
-    if (next.Valid()) return {};
+    if (std::ranges::none_of(nodes, [&](NodeId node) { return next.EtcdPosition(node).has_value(); })) return {};
     return Fail(ErrorKind::kBadInput, "someone else has just given one of them a seat in etcd; run the command again");
   }));
   return KillNodeProcesses(folder_, nodes);
+}
+
+Result<std::vector<NodeId>> Administrator::RemoveUnheard(std::vector<NodeId> nodes) {
+  // One that is up is about to be heard, and one that has just died is about to lose its lease.
+  Result<ListUnheard::Reply> unheard;
+  TRY(Persist([&]() -> Result<> {
+    unheard = ClusterLink(client_).Call(ListUnheard());
+    if (!unheard) return {};
+    for (const NodeId node : nodes) {
+      if (std::ranges::count(unheard->all, node) == std::ranges::count(unheard->down, node)) continue;
+      return Fail(ErrorKind::kUnavailable, "{} is up, and has yet to say which runs it keeps; stop it if it cannot",
+                  ToString(node));
+    }
+    return {};
+  }));
+  std::vector<NodeId> removed = TRY(unheard).down;
+  std::erase_if(removed, [&](NodeId node) { return std::ranges::count(nodes, node) == 0; });
+  if (removed.empty()) return nodes;
+  TRY(ChangeNow([&](ClusterConfig& next) -> Result<> {
+    for (const NodeId node : removed) next.inactive[node] = NodeState::kRemoved;
+    if (!next.NodesIn(NodeState::kActive).empty() && !IsSmall(next)) return {};
+    return Fail(ErrorKind::kBadInput,
+                "too few nodes would be left; start them again, with empty data folders if need be");
+  }));
+  TRY(KillNodeProcesses(folder_, removed));
+  std::erase_if(nodes, [&](NodeId node) { return std::ranges::count(removed, node) > 0; });
+  return nodes;
 }
 
 Result<Retention> Administrator::Retain(const RetentionChange& change) {
@@ -307,25 +327,60 @@ Result<Fd> Administrator::LockLatest() {
   return lock;
 }
 
-Result<> Administrator::Change(const std::function<Result<>(ClusterConfig&)>& change) {
+Result<> Administrator::Change(const Edit& edit) {
+  TRY(AwaitCensus());
+  return Write(edit, /*is_forced=*/false);
+}
+
+Result<> Administrator::ChangeNow(const Edit& edit) {
+  return Write(edit, /*is_forced=*/!TRY(ClusterLink(client_).Call(ListUnheard())).all.empty());
+}
+
+Result<> Administrator::Write(const Edit& edit, bool is_forced) {
   const Fd lock = TRY(LockLatest());
   ClusterConfig next = cluster();
-  TRY(change(next));
+  TRY(edit(next));
   if (next == cluster()) return {};
-  // etcd may have forgotten that change. A node that has it would ignore any other of the same generation, so that
-  // generation is used up first.
-  if (folder_.has_unfinished_change()) TRY(WriteNext(cluster()));
-  TRY(folder_.BeginChange());
-  TRY(WriteNext(std::move(next)));
-  folder_.EndChange();
+  next.generation += is_forced ? ClusterConfig::kForcedStep : 1;
+  ClusterLink link(client_);
+  TRY(is_forced ? link.Call(WriteConfig{next}) : link.Call(ChangeConfig{next}));
+  client_.cluster = std::move(next);
+  TRY(folder_.Update(cluster()));
+  return AwaitSaved();
+}
+
+Result<> Administrator::AwaitCensus() {
+  const Deadline give_up = After(kPatienceWithUnheard);
+  Result<ListUnheard::Reply> unheard;
+  TRY(Persist([&]() -> Result<> {
+    unheard = ClusterLink(client_).Call(ListUnheard());
+    if (!unheard || unheard->all.empty()) return {};
+    if (unheard->down.empty()) {
+      return Fail(ErrorKind::kUnavailable,
+                  "{} have yet to say which runs they keep; stop any that cannot, and remove it by force",
+                  NameNodes(unheard->all));
+    }
+    // Any other disk may be an old one, so nothing can show that these know no more than etcd.
+    return Fail(Passed(give_up) ? ErrorKind::kAbort : ErrorKind::kUnavailable,
+                "{} may have the last copy of a run, or of a change of the cluster, that etcd lacks; start them, or if "
+                "they are lost for good, use `tine cluster remove --force`",
+                NameNodes(unheard->down));
+  }));
+  TRY(unheard);
   return {};
 }
 
-Result<> Administrator::WriteNext(ClusterConfig next) {
-  next.generation = cluster().generation + 1;
-  TRY(ClusterLink(client_).Call(WriteConfig{next}));
-  client_.cluster = std::move(next);
-  return folder_.Update(cluster());
+// So that the census would find the change, if etcd forgot it. A node that is sick, or out of touch, is not waited for.
+Result<> Administrator::AwaitSaved() {
+  const auto lags = [&](const NodeReport& report) {
+    return report.status.ready && report.status.health == "ok" && report.status.generation < cluster().generation;
+  };
+  for (std::vector<NodeId> pending = cluster().AllNodes(); !pending.empty();) {
+    std::vector<NodeReport> reports = Survey(folder_, client_, std::exchange(pending, {}));
+    for (const NodeReport& report : reports | std::views::filter(lags)) pending.push_back(report.id);
+    if (!pending.empty()) std::this_thread::sleep_for(kPollInterval / 10);
+  }
+  return {};
 }
 
 Result<> Administrator::Persist(const std::function<Result<>()>& attempt) {

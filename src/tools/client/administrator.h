@@ -18,7 +18,8 @@ Result<> RefreshConfig(const ClusterFolder& folder, ClientConfig& client);
 Result<std::optional<NodeId>> RecoverCluster(const ClusterFolder& folder);
 
 // Changes a running cluster. Every call may be interrupted and made again, or overlap with another command's. Those
-// that wait do so without end, unless another command undoes what they wait for.
+// that wait do so without end, unless another command undoes what they wait for. But after etcd has gone back, a node
+// that is yet to be heard may know of a change. Then all but RemoveUnheard and SeatEtcd wait a while, and give up.
 class Administrator {
  public:
   // Is told what is being waited for, when that changes.
@@ -39,14 +40,15 @@ class Administrator {
 
   // They get nothing new from now on, and run no member of etcd once this returns.
   Result<> Drain(std::span<const NodeId> nodes);
-  // After etcd has gone back, nobody can tell what a node holds until it has been heard or removed.
-  enum class IfDownAndUnheard : bool { kWait, kGiveUp };
   // Until they lead and hold nothing.
-  Result<> AwaitIdle(std::vector<NodeId> nodes, IfDownAndUnheard unheard = IfDownAndUnheard::kWait);
+  Result<> AwaitIdle(std::vector<NodeId> nodes);
   // For nodes that are being drained.
   Result<> Resume(std::span<const NodeId> nodes);
   // For nodes that have been drained. Local ones are also stopped.
   Result<> Remove(std::span<const NodeId> nodes);
+  // Removes at once those of `nodes` that are down and for which the census waits, and returns the rest. The cluster
+  // may be left with too few nodes to take a job, and their seats are yet to be moved.
+  Result<std::vector<NodeId>> RemoveUnheard(std::vector<NodeId> nodes);
 
   // Returns what holds afterwards. With an empty `change`, it only reads that.
   Result<Retention> Retain(const RetentionChange& change);
@@ -57,10 +59,15 @@ class Administrator {
 
   // Waits for any other command that is changing the folder, and then refreshes the configuration.
   Result<Fd> LockLatest();
-  // Applies `change` to the latest configuration.
-  Result<> Change(const std::function<Result<>(ClusterConfig&)>& change);
-  // As the next generation, to etcd and then to the folder.
-  Result<> WriteNext(ClusterConfig next);
+  using Edit = std::function<Result<>(ClusterConfig&)>;
+  // Once the census is complete, applies `edit` to the latest configuration.
+  Result<> Change(const Edit& edit);
+  // The same at once. If the census is not complete, it is a forced change: see MergeHistories.
+  Result<> ChangeNow(const Edit& edit);
+  // As the next generation: to etcd, the folder and the nodes' disks.
+  Result<> Write(const Edit& edit, bool is_forced);
+  Result<> AwaitCensus();
+  Result<> AwaitSaved();
   Result<> CheckMayGrow() const;
   // Calls `attempt` until it gives anything but kUnavailable.
   Result<> Persist(const std::function<Result<>()>& attempt);

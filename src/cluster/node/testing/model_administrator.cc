@@ -43,7 +43,7 @@ void ModelAdministrator::Persist(const std::function<Result<>()>& attempt) {
     obstacle_ = done.error().message;
 }
 
-Result<> ModelAdministrator::Change(const std::function<Result<>(ClusterConfig&)>& change) {
+Result<> ModelAdministrator::Change(const std::function<Result<>(ClusterConfig&)>& change, bool may_force) {
   ClusterConfig& config = cluster_.config();
   // A write that seemed to fail may have been made.
   const ClusterConfig latest = TRY(Call(ReadConfig()));
@@ -52,8 +52,9 @@ Result<> ModelAdministrator::Change(const std::function<Result<>(ClusterConfig&)
   ClusterConfig next = config;
   TRY(change(next));
   if (next == config) return {};
-  ++next.generation;
-  TRY(Call(WriteConfig{next}));
+  const bool is_forced = may_force && !ignores_census_ && !TRY(Call(ListUnheard())).all.empty();
+  next.generation += is_forced ? ClusterConfig::kForcedStep : 1;
+  TRY(is_forced || ignores_census_ ? Call(WriteConfig{next}) : Call(ChangeConfig{next}));
   config = next;
   std::string seats;
   for (const etcd::MemberAddress& seat : next.etcd) seats += " " + ToString(seat.node);
@@ -70,27 +71,31 @@ bool ModelAdministrator::IsReady(NodeId node) {
 void ModelAdministrator::SeatEtcd() {
   std::vector<etcd::MemberAddress> settled = cluster_.config().etcd;
   Persist([&]() -> Result<> {
-    TRY(Change([&](ClusterConfig& next) -> Result<> {
-      const auto is_active = [&](NodeId node) { return !next.inactive.contains(node) && next.CheckHas(node); };
-      std::vector<NodeId> broken;
-      std::ranges::copy_if(broken_, std::back_inserter(broken), is_active);
-      if (!broken.empty()) return DrainNodes(next, broken);
-      if (cluster_.has_site_etcd()) return {};
-      std::set<NodeId> ready;
-      std::ranges::copy_if(next.AllNodes(), std::inserter(ready, ready.end()), [&](NodeId id) { return IsReady(id); });
-      for (const etcd::MemberAddress& seat : next.etcd) {
-        if (std::ranges::count(settled, seat) > 0 || ready.contains(seat.node) || broken_.contains(seat.node)) continue;
-        return Fail(ErrorKind::kUnavailable, "{} is not ready yet", ToString(seat.node));
-      }
-      settled = next.etcd;
-      std::optional<std::size_t> vacant;
-      for (const NodeId node : ready) {
-        const SimulatedProcess* process = cluster_.process(node);
-        if (process == nullptr) return Fail(ErrorKind::kUnavailable, "{} has just crashed", ToString(node));
-        if (next.EtcdPosition(node)) vacant = std::min(vacant.value_or(SIZE_MAX), process->vacant_seats());
-      }
-      return IsWellSeated(next) ? Result<>() : ChangeOneSeat(next, ready, vacant.value_or(0));
-    }));
+    TRY(Change(
+        [&](ClusterConfig& next) -> Result<> {
+          const auto is_active = [&](NodeId node) { return !next.inactive.contains(node) && next.CheckHas(node); };
+          std::vector<NodeId> broken;
+          std::ranges::copy_if(broken_, std::back_inserter(broken), is_active);
+          if (!broken.empty()) return DrainNodes(next, broken);
+          if (cluster_.has_site_etcd()) return {};
+          std::set<NodeId> ready;
+          std::ranges::copy_if(next.AllNodes(), std::inserter(ready, ready.end()),
+                               [&](NodeId id) { return IsReady(id); });
+          for (const etcd::MemberAddress& seat : next.etcd) {
+            if (std::ranges::count(settled, seat) > 0 || ready.contains(seat.node) || broken_.contains(seat.node))
+              continue;
+            return Fail(ErrorKind::kUnavailable, "{} is not ready yet", ToString(seat.node));
+          }
+          settled = next.etcd;
+          std::optional<std::size_t> vacant;
+          for (const NodeId node : ready) {
+            const SimulatedProcess* process = cluster_.process(node);
+            if (process == nullptr) return Fail(ErrorKind::kUnavailable, "{} has just crashed", ToString(node));
+            if (next.EtcdPosition(node)) vacant = std::min(vacant.value_or(SIZE_MAX), process->vacant_seats());
+          }
+          return IsWellSeated(next) ? Result<>() : ChangeOneSeat(next, ready, vacant.value_or(0));
+        },
+        /*may_force=*/true));
     if (cluster_.has_site_etcd()) return {};
     if (IsWellSeated(cluster_.config()) && settled == cluster_.config().etcd) return {};
     return Fail(ErrorKind::kUnavailable, "etcd's seats are being moved");
@@ -148,6 +153,24 @@ void ModelAdministrator::Remove(const std::vector<NodeId>& nodes) {
       return {};
     });
   });
+}
+
+std::vector<NodeId> ModelAdministrator::RemoveUnheard(std::vector<NodeId> nodes) {
+  Persist([&]() -> Result<> {
+    const ListUnheard::Reply unheard = TRY(Call(ListUnheard()));
+    const auto remove = [&](ClusterConfig& next) -> Result<> {
+      for (const NodeId node : nodes) {
+        if (std::ranges::count(unheard.all, node) == 0) continue;
+        if (std::ranges::count(unheard.down, node) == 0) return Fail(ErrorKind::kUnavailable, "it has its lease");
+        next.inactive[node] = NodeState::kRemoved;
+      }
+      if (cluster_.has_site_etcd())
+        std::erase_if(next.etcd, [&](const auto& seat) { return !next.CheckHas(seat.node); });
+      return {};
+    };
+    return Change(remove, /*may_force=*/true);
+  });
+  return NotRemoved(cluster_.config(), std::move(nodes));
 }
 
 Result<> ModelAdministrator::Refresh() {

@@ -16,6 +16,8 @@ class ModelAdministrator {
   // From now on it asks no node again that has refused it and is still not ready. As the shipped command does, it
   // passes over two such nodes at most.
   void PassOverRefusers() { passes_over_ = true; }
+  // From now on it changes the cluster whoever is unheard, as release 0.1.0 did. What that left must stay safe.
+  void IgnoreTheCensus() { ignores_census_ = true; }
   // Adds the next spare, or the one that an interrupted command was adding.
   void Add(NodeId node);
   void Add() { Add(NodeId(cluster_.config().nodes.size())); }
@@ -24,6 +26,8 @@ class ModelAdministrator {
   void AwaitIdle(const std::vector<NodeId>& nodes);
   void Resume(const std::vector<NodeId>& nodes);
   void Remove(const std::vector<NodeId>& nodes);
+  // Returns the rest.
+  std::vector<NodeId> RemoveUnheard(std::vector<NodeId> nodes);
   // What every command does first, even one that is repeated and has nothing left to change.
   Result<> Refresh();
   // Tries once to start etcd over.
@@ -47,7 +51,7 @@ class ModelAdministrator {
   }
   NodeId ChooseNode();
   void Persist(const std::function<Result<>()>& attempt);
-  Result<> Change(const std::function<Result<>(ClusterConfig&)>& change);
+  Result<> Change(const std::function<Result<>(ClusterConfig&)>& change, bool may_force = false);
   void SeatEtcd();
   bool IsReady(NodeId node);
   bool is_interrupted() const { return cluster_.now() >= interrupted_at_; }
@@ -56,6 +60,7 @@ class ModelAdministrator {
   const std::set<NodeId>& broken_;
   std::string obstacle_;
   bool passes_over_ = false;
+  bool ignores_census_ = false;
   std::set<NodeId> refusers_;
   Time interrupted_at_ = Time::max();
 };

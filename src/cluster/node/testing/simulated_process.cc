@@ -80,11 +80,8 @@ bool SimulatedProcess::ready() const {
 }
 
 void SimulatedProcess::OnConfig(std::string_view value) {
-  std::optional<ClusterConfig> next = ConfigTable::Parse(value);
-  if (next) next = ConfigTable::Merge(store_, heard_, *std::move(next));
-  const std::uint64_t generation = next ? next->generation : 0;
-  if (generation < heard_.generation) std::ignore = ConfigTable(store_, {}).Write(heard_);
-  if (generation <= heard_.generation) return;
+  const std::optional<ClusterConfig> next = ConfigTable::Follow(store_, config_.id, heard_, value);
+  if (!next) return;
   heard_ = *next;
   Connect(heard_);
   membership_.SetPublishing(PublishesRoster(heard_));
@@ -97,7 +94,7 @@ void SimulatedProcess::Adopt(const ClusterConfig& next) {
   const std::optional<std::size_t> position = next.EtcdPosition(config_.id);
   if (member_ && position == cluster().EtcdPosition(config_.id)) {
     member_->Reseat(next.etcd, next.generation);
-    member_->SetLeaving(next.NodesIn(NodeState::kDraining));
+    member_->SetLeaving(next.Leaving());
   } else {
     if (member_) std::exchange(member_, nullptr)->Stop();
     if (const Result<> seated = TakeSeat(next); !seated) spdlog::error("{}", seated.error().message);
@@ -123,7 +120,7 @@ Result<> SimulatedProcess::TakeSeat(const ClusterConfig& cluster) {
   const std::filesystem::path folder = config_.data_dir / kEtcdFolder;
   if (const std::optional<std::size_t> position = cluster.EtcdPosition(config_.id)) {
     member_ = TRY(etcd::Member::Open({cluster.etcd, *position, "", folder, {}, cluster.generation}, wire_));
-    member_->SetLeaving(cluster.NodesIn(NodeState::kDraining));
+    member_->SetLeaving(cluster.Leaving());
   } else if (cluster.generation > 0) {
     std::filesystem::remove_all(folder);
     etcd_.DropLog(config_.id);
