@@ -7,6 +7,7 @@
 #include <map>
 
 #include "base/bytes.h"
+#include "base/error_code.h"
 
 namespace tine::etcd {
 namespace {
@@ -155,9 +156,10 @@ std::optional<Refusal> ToRefusal(const Json& response) {
   if (message.ends_with("database space exceeded")) {
     return Refusal{{kind, "it is full: " + message + "; see \"When etcd is full\" in operations.md"}};
   }
+  if (message.ends_with("is a future revision")) return Refusal{{kind, message, ErrorCode::kFutureRevision}};
   return Refusal{{kind, message}, message.ends_with("no leader") || message.ends_with("not supported for learner")};
 }
 
-bool IsFutureRevision(const Error& error) { return error.message.ends_with("is a future revision"); }
+bool IsFutureRevision(const Error& error) { return error.code == ErrorCode::kFutureRevision; }
 
 }  // namespace tine::etcd
