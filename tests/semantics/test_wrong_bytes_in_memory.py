@@ -4,12 +4,12 @@ import contextlib
 import os
 import re
 import signal
-from pathlib import Path
 
 import pytest
 
 from harness.build import REPO
-from harness.processes import descendants, wait_until
+from harness.memory_faults import flip, sandboxes
+from harness.processes import wait_until
 
 LOGGED, COMPUTED = b"a value from the world", b"A VALUE FROM THE WORLD"
 HOLDS_A_VALUE = r"""
@@ -41,18 +41,6 @@ int main() {
 """
 
 
-def flip(pid, found, permissions):
-    """Flips a bit of each copy of these bytes, in those of the process's mappings. Returns how many."""
-    places = 0
-    mappings = re.findall(rf"(?ms)^(\w+)-(\w+) {permissions} .*?^Rss: +(\d+)", Path(f"/proc/{pid}/smaps").read_text())
-    with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
-        for start, end in ((int(start, 16), int(end, 16)) for start, end, resident in mappings if int(resident)):
-            with contextlib.suppress(OSError):  # It has just been unmapped.
-                for match in re.finditer(found, os.pread(memory.fileno(), min(end - start, 64 << 20), start)):
-                    places += os.pwrite(memory.fileno(), bytes([found[0] ^ 1]), start + match.start())
-    return places
-
-
 @pytest.fixture
 def held(request, start_cluster, compile_program, tmp_path):
     """The cluster, its lead's pid, and a function that lets the job end and gives its outcome."""
@@ -71,14 +59,6 @@ def held(request, start_cluster, compile_program, tmp_path):
         return running.wait()
 
     return cluster, cluster.node(cluster.lead_of(running.run_id()))["pid"], finish
-
-
-def sandboxes(pid):
-    found = []
-    for child in descendants(pid):
-        with contextlib.suppress(OSError):
-            found += [child] * (Path(f"/proc/{child}/comm").read_text() != "etcd\n")
-    return found
 
 
 def test_a_logged_value_that_changes_in_its_lead_is_not_saved(held):
@@ -105,12 +85,3 @@ def test_text_that_changes_in_its_lead_is_not_saved_as_the_answer(held):
     assert flip(lead, SAID, "rw-p") > 0
     saved = cluster("wait", re.search(r"run (\w+)", finish().stderr)[1])
     assert saved.stdout == "read: words that were said\n" or saved.code == 4 and "aborted" in saved.stderr, saved
-
-
-@pytest.mark.xfail(reason="K15: only computing everything twice would show it", strict=False)
-def test_a_byte_that_changes_in_a_running_task_changes_no_answer(held):
-    _, lead, finish = held
-    for pid in lead, *sandboxes(lead):
-        flip(pid, COMPUTED, "rw-[ps]")
-    outcome = finish()
-    assert outcome.stdout == f"read\n{sum(COMPUTED)}\n" or outcome.code == 4, outcome

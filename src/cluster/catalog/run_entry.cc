@@ -91,6 +91,7 @@ void RunEntry::MarkSettled(std::chrono::milliseconds now) {
   stage = RunStage::kSettled;
   end_time = now;
   log.reset();
+  verification.reset();
 }
 
 void RunEntry::EndWithoutResults(RunStatus final_status, std::string why, ErrorCode code) {
@@ -100,6 +101,7 @@ void RunEntry::EndWithoutResults(RunStatus final_status, std::string why, ErrorC
   reason_code = code;
   gist = RunRecord{.status = status, .reason = reason}.gist();
   log.reset();
+  verification.reset();
 }
 
 StoredEntry StoredEntry::Checked(RunEntry entry, etcd::Revision revision) {

@@ -9,6 +9,7 @@
 
 #include "base/level.h"
 #include "cluster/catalog/placement.h"
+#include "cluster/catalog/verification.h"
 #include "cluster/etcd/era_store.h"
 #include "runs/run/manifest.h"
 
@@ -124,9 +125,10 @@ struct RunEntry {
   ErrorCode reason_code{};     // Of `reason`.
   // The cluster's, when the run was submitted. It keeps that, so that all attempts at a task encode alike.
   Level level = kFirstLevel;
+  std::optional<Verification> verification;  // With --verify, from its first claim until it is settled.
   TINE_FIELDS(id, version, stage, spec, parts, lead, epoch, handovers, cancelled, start_time, end_time, log, status,
               reason, gist, trail, excerpt, binned, restore_time, shown_appends, has_lost_part)
-  TINE_ADDED_FIELDS(reason_code, level)
+  TINE_ADDED_FIELDS(reason_code, level, verification)
 
   // In which it was submitted, or last put back. A version of an earlier era may repeat one that etcd has forgotten, so
   // a holder puts the run back before it lets go of anything.

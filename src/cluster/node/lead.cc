@@ -169,27 +169,19 @@ Result<RunEntry> Lead::Claim() {
   return known_.entry;
 }
 
-Result<> Lead::ComputeAnswer(const RunEntry& claimed) {
+Result<> Lead::ComputeAnswer(RunEntry claimed) {
   const std::stop_token stop = work_.get_token();
   if (stop.stop_requested()) return Fail(ErrorKind::kCancelled, "stopped");
   if (claimed.epoch > kLastEpoch) {
     return Fail(ErrorKind::kAbort, "it has lost {} leads, and may be what ends them; see those nodes' logs",
                 std::to_underlying(kLastEpoch));
   }
+  if (claimed.spec.verify) claimed = TRY(verifier().Begin(std::move(claimed)));
   LeadLog::Hooks hooks{.abort = std::bind_front(&Lead::Abort, this)};
   hooks.say_wait = std::bind_front(&Lead::SayWait, this);
-  const auto write_open = [this](const std::function<void(RunEntry&)>& change) -> Result<> {
-    TRY(Write(RunStage::kOpen, [&](RunEntry& entry) -> Result<> {
-      change(entry);
-      return {};
-    }));
-    // Write does nothing, and succeeds, if another lead has already ended the run.
-    if (known().entry.stage != RunStage::kOpen) return Fail(ErrorKind::kCancelled, "the run has ended");
-    return {};
-  };
-  hooks.name = [=](const LogPlace& place) { return write_open([&](RunEntry& entry) { entry.log = place; }); };
-  hooks.note_shown = [=](std::uint64_t appends) {
-    return write_open([&](RunEntry& entry) { entry.shown_appends = std::max(entry.shown_appends, appends); });
+  hooks.name = [this](const LogPlace& place) { return WriteOpen([&](RunEntry& entry) { entry.log = place; }); };
+  hooks.note_shown = [this](std::uint64_t appends) {
+    return WriteOpen([&](RunEntry& entry) { entry.shown_appends = std::max(entry.shown_appends, appends); });
   };
   const auto computation =
       TRY(Computation::Start(catalog_, engine_, claimed, head_start_, std::move(hooks), await_turn_, stop));
@@ -217,6 +209,9 @@ Result<> Lead::RecordAnswer(Computation& computation, const TaskResult& root, co
   Vault& vault = catalog_.vault;
   for (WaitForRoom room(catalog_, /*may_hand_over=*/false, std::bind_front(&Lead::SayWait, this));; room.Reset()) {
     Result<RunRecord> record = computation.SaveAnswer(root, stop);
+    if (const RunEntry entry = known().entry; record && entry.verification) {
+      TRY(verifier().Check(entry, *record, vault, [&] { computation.run().End(); }));
+    }
     const Result<> done = record ? Record(*std::move(record), stop) : std::unexpected(record.error());
     if (done) return done;
     const bool is_in_the_way = done.error().code == ErrorCode::kInTheWay;
@@ -376,6 +371,24 @@ Result<> Lead::Write(RunStage stage, const std::function<Result<>(RunEntry&)>& c
   if (lost_writes_ > 0) AskForReliefIfDue();
   Learn(TRY(written));
   return {};
+}
+
+Result<> Lead::WriteOpen(const std::function<void(RunEntry&)>& change) {
+  TRY(Write(RunStage::kOpen, [&](RunEntry& entry) -> Result<> {
+    change(entry);
+    return {};
+  }));
+  // Write does nothing, and succeeds, if another lead has already ended the run.
+  if (known().entry.stage != RunStage::kOpen) return Fail(ErrorKind::kCancelled, "the run has ended");
+  return {};
+}
+
+Verifier Lead::verifier() {
+  const auto write = [this](const std::function<void(RunEntry&)>& change) -> Result<StoredEntry> {
+    TRY(WriteOpen(change));
+    return known();
+  };
+  return {catalog_, {write, std::bind_front(&Lead::SayWait, this)}, work_.get_token()};
 }
 
 // Its lease and its reads may pass where a larger write does not, and then nobody else would move the run. Before the

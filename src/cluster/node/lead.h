@@ -6,6 +6,7 @@
 
 #include "cluster/catalog/audience.h"
 #include "cluster/node/computation.h"
+#include "cluster/node/verifier.h"
 
 namespace tine {
 
@@ -45,7 +46,7 @@ class Lead {
   void ReleaseText(LeadLog& log);
   Result<> Conduct();
   Result<RunEntry> Claim();
-  Result<> ComputeAnswer(const RunEntry& claimed);
+  Result<> ComputeAnswer(RunEntry claimed);
   Result<> RecordAnswer(Computation& computation, const TaskResult& root, const std::stop_token& stop);
   Result<> Record(RunRecord record, const std::stop_token& stop);
   Result<> RecordAbort(const Error& why);
@@ -54,6 +55,9 @@ class Lead {
 
   // Changes the entry if it is still this lead's (or else kCancelled), and still at `stage`.
   Result<> Write(RunStage stage, const std::function<Result<>(RunEntry&)>& change);
+  // The same at kOpen; but kCancelled if it is past that.
+  Result<> WriteOpen(const std::function<void(RunEntry&)>& change);
+  Verifier verifier();
   void AskForReliefIfDue();
   // Stops the computing. The first reason counts.
   void Abort(Error why);

@@ -109,7 +109,8 @@ RunTicket TicketFor(const RunEntry& entry, bool head_start) {
           .head_start = head_start || entry.epoch > Epoch{1},
           .job = entry.spec.job,
           .context = Encode(context),
-          .level = entry.level};
+          .level = entry.level,
+          .nodes = entry.verification.transform(&Verification::nodes)};
 }
 
 Result<JobSpec> FetchJob(const Catalog& catalog, const RunEntry& entry, const std::stop_token& stop) {

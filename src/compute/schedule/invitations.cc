@@ -61,7 +61,7 @@ std::size_t Recruiter::accepted() const {
 void Recruiter::InviteMore(std::size_t count) {
   // Always in the same order, so that a run returns to the nodes that have its data; but each owner has its own.
   const PlacementKey key = KeyFor(PlacementKey{std::to_underlying(link_.run())}, link_.self());
-  std::vector<NodeId> candidates = Rank(key, link_.peers().Trusted());
+  std::vector<NodeId> candidates = Rank(key, link_.Helpers());
   std::erase_if(candidates, [&](NodeId node) { return invited_.contains(node); });
   candidates.resize(std::min(count, candidates.size()));
   for (const NodeId node : candidates) {

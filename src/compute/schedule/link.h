@@ -67,6 +67,12 @@ class Link {
   RunId run() const { return ticket_->run; }
   NodeId lead() const { return ticket_->lead; }
   const std::shared_ptr<const RunTicket>& ticket() const { return ticket_; }
+  // The other nodes that are trusted, and may work on the run.
+  std::vector<NodeId> Helpers() const {
+    std::vector<NodeId> nodes = peers().Trusted();
+    std::erase_if(nodes, [&](NodeId node) { return !ticket_->Admits(node); });
+    return nodes;
+  }
   void SetTicket(RunTicket ticket) { ticket_ = std::make_shared<const RunTicket>(std::move(ticket)); }
 
   void Emit(Effect effect) {

@@ -4,7 +4,7 @@ namespace tine::schedule {
 
 void Recalls::Begin(const TaskId& task, const std::vector<NodeId>& nodes) {
   for (const NodeId node : nodes) {
-    if (node == link_.self()) continue;
+    if (node == link_.self() || !link_.ticket()->Admits(node)) continue;
     link_.Tell(node, Recall{task, *link_.ticket()});
     if (link_.peers().IsSuspect(node) || !std::ranges::binary_search(link_.peers().live(), node)) continue;
     recalls_[task].nodes.insert(node);

@@ -108,7 +108,7 @@ void Run::OnCrawling(const TaskId& task) {
 bool Run::IsRootWorthMoving() const {
   return root_crawled_ > kTimeToNoticeCrawling + kLongestGapInCrawling &&
          2 * (root_crawled_ + kTimeToNoticeCrawling) > link_.now() - leading_since_ &&
-         ticket().epoch <= kLastEpochToMoveRoot && !link_.peers().Trusted().empty();
+         ticket().epoch <= kLastEpochToMoveRoot && !link_.Helpers().empty();
 }
 
 // The first telling may have been lost.

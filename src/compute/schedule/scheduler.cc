@@ -83,6 +83,7 @@ void Scheduler::OnMessage(NodeId from, const Message& message) {
 void Scheduler::OnRunMessage(NodeId from, const Message& message) {
   if (node_.draining && std::holds_alternative<Invite>(message.body)) return;
   Run* run = Find(message.run);
+  if (run != nullptr && !run->ticket().Admits(from)) return;
   if (std::holds_alternative<End>(message.body)) {
     Bury(message.run, message.epoch);
     if (run != nullptr && run->ticket().epoch <= message.epoch) Forget(message.run);

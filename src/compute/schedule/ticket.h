@@ -7,10 +7,23 @@
 #include "base/ids.h"
 #include "base/level.h"
 #include "base/profile/profile.h"
+#include "base/rendezvous.h"
 #include "compute/schedule/timeline.h"
 #include "execute/task/spec.h"
 
 namespace tine {
+
+// The nodes whose keys for a run lie on one side of a boundary. So it is fixed whichever nodes come and go. By default,
+// all nodes.
+struct NodeSubset {
+  PlacementKey boundary{};
+  bool is_below = false;
+  TINE_FIELDS(boundary, is_below)
+
+  static PlacementKey KeyOf(RunId run, NodeId node) { return KeyFor(PlacementKey{~std::to_underlying(run)}, node); }
+  bool Contains(RunId run, NodeId node) const { return (KeyOf(run, node) < boundary) == is_below; }
+  NodeSubset Complement() const { return {boundary, !is_below}; }
+};
 
 // All that a node needs to work on a run. It travels with the first work that the node is given.
 struct RunTicket {
@@ -24,11 +37,13 @@ struct RunTicket {
   std::int32_t priority = 0;
   bool head_start = false;  // Its first moments on its lead come before all else. See LeadQueue.
   JobSpec job;
-  Bytes context;               // Opaque here: whatever RunServices needs on other nodes. Keep it small.
-  std::optional<Level> level;  // See RunEntry::level. Nothing outside a cluster, where there is only one release.
+  Bytes context;                    // Opaque here: whatever RunServices needs on other nodes. Keep it small.
+  std::optional<Level> level;       // See RunEntry::level. Nothing outside a cluster, where there is only one release.
+  std::optional<NodeSubset> nodes;  // No other is given its tasks, or asked for results, or heard.
   TINE_FIELDS(run, epoch, lead, resumed, user, weight, priority, head_start, job, context)
-  TINE_ADDED_FIELDS(level)
+  TINE_ADDED_FIELDS(level, nodes)
   bool Valid() const { return weight > 0; }
+  bool Admits(NodeId node) const { return !nodes || nodes->Contains(run, node); }
 };
 
 // Counted over all nodes. Only the timing of a run shows in these, never its answer.

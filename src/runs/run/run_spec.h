@@ -50,10 +50,11 @@ struct RunSpec {
   std::optional<std::uint64_t>
       trail_bytes;  // The most that its Trail may take. By default, its processor time decides.
   std::optional<Excerpt> excerpt;
+  bool verify = false;  // It has an answer only if a replay on other nodes gives the same.
 
   TINE_FIELDS(job, given_log, name, user, priority, weight, submit_time, timeout, attended, live_names, trail_bytes,
               excerpt)
-  TINE_ADDED_FIELDS()
+  TINE_ADDED_FIELDS(verify)
 
   // What must be stored before the run can start: the program, the inputs and the given log.
   std::vector<FileRef> Files() const;

@@ -56,6 +56,7 @@ Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
   spec.user = UserName();
   spec.priority = flags.priority;
   spec.trail_bytes = flags.trail_bytes;
+  spec.verify = flags.verify;
   spec.job.arguments = flags.arguments;
   spec.job.seed = flags.seed ? *flags.seed : FreshSeed();
   if (flags.timeout_seconds) {

@@ -21,6 +21,7 @@ struct JobFlags {
   std::string name;
   std::int32_t priority = 0;
   std::optional<double> timeout_seconds;
+  bool verify = false;
   std::optional<std::uint64_t> trail_bytes;
   std::optional<std::uint64_t> stack_bytes;
 };

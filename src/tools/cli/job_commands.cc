@@ -126,6 +126,10 @@ void AddJobOptions(CLI::App& command, Flags& flags) {
       ->type_name("SECONDS")
       ->check(CheckTimeout);
   AddSizeOption(command, "--stack", job.stack_bytes, "Each task's stack, such as 64M; by default 8M");
+  // It catches a bit that flips in a running task, which nothing else can. It is off because it doubles the processor
+  // time, and each pass has half of the nodes. Give it for sign-off runs, and on hosts without ECC memory. See
+  // journal/verifying.md.
+  command.add_flag("--verify", job.verify, "Give an answer only if a replay on other nodes matches it");
   AddSizeOption(command, "--trail", job.trail_bytes,
                 "Keep up to this much for peek and debug; by default 4M a core-second");
   AddResourceOptions(command, flags.resources);

@@ -41,6 +41,10 @@ class StandaloneService : public RunService {
   }
 
   Result<RunId> Submit(RunId run, const RunSpec& spec) override {
+    if (spec.verify) {
+      return Fail(ErrorKind::kBadInput,
+                  "--verify needs other nodes to replay on; use a cluster, or `tine run --nodes 2`");
+    }
     while (TRY(IsTaken(run))) run = NewId();
     HostFile host_file = TRY(HostFile::Create(*home_, run));
     TRY(vault().SaveManifest({.id = run,

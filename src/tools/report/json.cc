@@ -71,6 +71,7 @@ Json ResultJson(const Manifest& manifest) {
           {"reason", is_answer ? Json() : Json(record.reason)},
           {"warnings", warnings},
           {"acknowledged", manifest.acknowledged},
+          {"verified", is_answer && manifest.spec.verify},
           {"replicas", replicas},
           {"stats",
            {{"wall_seconds", record.stats.wall_time / Seconds(1)},
