@@ -58,11 +58,10 @@ void Runners::Put(PooledRunner runner) {
 }
 
 void Runners::ReleaseAll() {
+  programs_.ForgetUnused();
   decltype(idle_) idle;
-  decltype(programs_) programs;
   const std::lock_guard lock(mutex_);
   idle.swap(idle_);
-  programs.swap(programs_);
 }
 
 void Runners::Purge(const Site& site) {
@@ -75,42 +74,16 @@ void Runners::Purge(const Site& site) {
   for (const PooledRunner& pooled : purged) pooled.runner->Kill();  // Each may have gigabytes to unmap.
 }
 
-void Runners::ForgetPrograms() {
-  const std::lock_guard lock(mutex_);
-  programs_.clear();
-}
-
 Result<const RunContext*> Runners::ContextOf(Site& site, const RunTicket& ticket, BlobSource& source) {
   const std::lock_guard lock(site.context_mutex);
   if (!site.context) {
-    auto program = TRY(LoadProgram(ticket.job.program, source, site.ended.get_token()));
+    const bool is_crowded = budget_.pressure() != MemoryBudget::Pressure::kNone;
+    auto program =
+        TRY(programs_.Get(ticket.job.program, source, is_crowded ? 1 : kMostPrograms, site.ended.get_token()));
     if (ticket.level) TRY(CheckRulesAt(*ticket.level, program->descriptor().rules_version));
     site.context = std::make_unique<const RunContext>(ticket.job, std::move(program), *site.cache, window_bytes_);
   }
   return site.context.get();
-}
-
-Result<std::shared_ptr<const Program>> Runners::LoadProgram(const FileRef& file, BlobSource& source,
-                                                            const std::stop_token& stop) {
-  std::unique_lock lock(mutex_);
-  const auto loaded = std::ranges::find_if(programs_, [&](const auto& entry) { return entry.first == file; });
-  if (loaded != programs_.end()) {
-    programs_.splice(programs_.begin(), programs_, loaded);
-    return loaded->second;
-  }
-  lock.unlock();
-  const auto checked = Program::Load(TRY(FileReader(source, file).ReadAll()), stop);
-  TRY(MakeRoom());  // A run that is stopped for its memory is aborted.
-  // One that was built for other rules is refused, like any other that this node cannot take.
-  if (!checked && checked.error().kind == ErrorKind::kAbort) {
-    return Fail(ErrorKind::kBadInput, "{}", checked.error().message);
-  }
-  auto program = TRY(checked);
-  lock.lock();
-  programs_.emplace_front(file, program);
-  const bool crowded = budget_.pressure() != MemoryBudget::Pressure::kNone;
-  if (programs_.size() > (crowded ? 1 : kMostPrograms)) programs_.pop_back();
-  return program;
 }
 
 }  // namespace tine::engine

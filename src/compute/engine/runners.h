@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "compute/engine/program_cache.h"
 #include "compute/engine/site.h"
 
 namespace tine::engine {
@@ -27,20 +28,18 @@ class Runners {
   // For a site that has ended.
   void Purge(const Site& site);
   // Frees those that no run is using.
-  void ForgetPrograms();
+  void ForgetPrograms() { programs_.ForgetUnused(); }
 
  private:
   void ReleaseAll();
   Result<const RunContext*> ContextOf(Site& site, const RunTicket& ticket, BlobSource& source);
-  Result<std::shared_ptr<const Program>> LoadProgram(const FileRef& file, BlobSource& source,
-                                                     const std::stop_token& stop);
 
   MemoryBudget& budget_;
   const std::size_t most_idle_;
   const std::uint64_t window_bytes_;
   std::mutex mutex_;
-  std::list<PooledRunner> idle_;  // Both lists have the most recently used first.
-  std::list<std::pair<FileRef, std::shared_ptr<const Program>>> programs_;
+  std::list<PooledRunner> idle_;  // The most recently used first.
+  ProgramCache programs_;
 };
 
 }  // namespace tine::engine
