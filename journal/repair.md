@@ -177,3 +177,4 @@ So we stored 4,376 of the checker's own jobs, and let 26 kills, pauses and empti
 The loads differ, so the rows do not show how much each change gave. In the first three, reading back took four fifths of the holders' time, and their threads mostly waited for that one connection.
 
 We did not part a program's repair from that of its runs' results, which would end most of this work. It needs an entry for each file, and so a new format.
+[An index of the runs](run-index.md) later ended the listings, and the rewriting after a restart, without one.

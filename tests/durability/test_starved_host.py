@@ -9,7 +9,6 @@ import pytest
 from harness.build import REPO
 
 
-@pytest.mark.xfail(reason="NOA1: repair can pass its 60 s on a starved host", strict=False)
 @pytest.mark.skipif(not os.environ.get("TINE_TEST_STARVED_HOST"), reason="it takes the whole of a host for an hour")
 def test_lost_copies_are_made_again_in_time(tmp_path):
     hogs = [subprocess.Popen(["sh", "-c", "while :; do :; done"]) for _ in range(7 * os.cpu_count())]

@@ -83,12 +83,14 @@ void RunIndex::Unlink(RunId run, const Row& row) {
   for (const ByHolders::iterator holders : emptied) by_holders_.erase(holders);
 }
 
-std::set<RunId> RunIndex::RunsWith(const std::function<bool(const Holders&)>& is_wanted) const {
-  std::set<RunId> found;
+std::vector<RunId> RunIndex::RunsWith(const std::function<bool(const Holders&)>& is_wanted,
+                                      std::vector<RunId> others) const {
   for (const auto& [holders, runs] : by_holders_) {
-    if (is_wanted(holders)) found.insert(runs.begin(), runs.end());
+    if (is_wanted(holders)) others.insert(others.end(), runs.begin(), runs.end());
   }
-  return found;
+  std::ranges::sort(others);
+  others.erase(std::ranges::unique(others).begin(), others.end());
+  return others;
 }
 
 bool RunIndex::Lacks(NodeId node, RunId run, const ClusterView& view) const {
@@ -158,18 +160,19 @@ void RunIndex::Backlog::Merge(Backlog other) {
 
 RunIndex::Backlog RunIndex::FindNeedy(const ClusterView& view, const std::set<NodeId>& lost,
                                       const std::function<bool(RunId)>& is_put_off) const {
-  std::set<RunId> needy = RunsWith([&](Holders holders) {
+  std::vector<RunId> lacking;
+  for (const auto& [run, holders] : lacking_) {
+    if (std::ranges::any_of(holders, [&](const Member& one) { return view.IsLive(one); })) lacking.push_back(run);
+  }
+  const auto needs_repair = [&](Holders holders) {
     for (Member& holder : holders) {
       if (HasRestarted(holder, view)) holder.incarnation = view.live.at(holder.node);
     }
     return NeedsRepair(holders, view, lost);
-  });
-  for (const auto& [run, holders] : lacking_) {
-    if (std::ranges::any_of(holders, [&](const Member& one) { return view.IsLive(one); })) needy.insert(run);
-  }
+  };
   Backlog backlog;
   std::unordered_set<std::uint64_t> covered;  // The files for which some run stands.
-  for (const RunId run : needy) {
+  for (const RunId run : RunsWith(needs_repair, std::move(lacking))) {
     const Row& row = rows_.at(run);
     if (row.lifetime.stage == RunStage::kRecorded) continue;
     if (is_put_off(run)) {

@@ -97,7 +97,9 @@ class RunIndex {
   void Link(RunId run, Row& row, std::vector<Holders> holders);
   void Unlink(RunId run, const Row& row);
   static bool IsWanted(const RunQuery& query, RunId run, const Row& row);
-  std::set<RunId> RunsWith(const std::function<bool(const Holders&)>& is_wanted) const;
+  // In order.
+  std::vector<RunId> RunsWith(const std::function<bool(const Holders&)>& is_wanted,
+                              std::vector<RunId> others = {}) const;
   bool Lacks(NodeId node, RunId run, const ClusterView& view) const;
   CopyEstimate EstimateOf(RunId run, const Holders& holders, const ClusterView& view,
                           const std::set<NodeId>& lost) const;

@@ -6,11 +6,15 @@ namespace {
 constexpr std::size_t kEntriesListedAtOnce = 2 * RunTable::kPageEntries;
 constexpr std::size_t kEntriesAuditedAtOnce = 500;
 
+std::unexpected<Error> StillListing() {
+  return Fail(ErrorKind::kUnavailable, "the runs are still being indexed; try again");
+}
+
 }  // namespace
 
-Result<> ShardIndex::CatchUp() {
+Result<> ShardIndex::CatchUp(Time asked) {
   const MutexLock reading(reading_);
-  TRY(Follow());
+  if (followed_from_ <= asked) TRY(Follow());
   return is_complete() ? Result<>() : ListMore(kEntriesListedAtOnce);
 }
 
@@ -30,6 +34,7 @@ Result<> ShardIndex::TrimLog(Time now) {
 }
 
 Result<ChangeLog::News> ShardIndex::Follow() {
+  const Time start = std::chrono::steady_clock::now();
   ChangeLog::News news = TRY(log_.ReadAfter(revision_));
   std::set<RunId> runs;
   {
@@ -63,6 +68,7 @@ Result<ChangeLog::News> ShardIndex::Follow() {
     unreadable_.insert(run);
     index_.Erase(run);
   }
+  followed_from_ = start;
   return news;
 }
 
@@ -84,6 +90,7 @@ Result<> ShardIndex::ListMore(std::size_t count) {
     unreadable_.erase(stored.entry.id);
   }
   next_page_ = page.next.value_or("");
+  is_long_listing_ = page.next && !is_complete_;
   if (page.next) return {};
   is_complete_ = true;
   const std::set<RunId> suspects = std::exchange(suspects_, {});
@@ -102,10 +109,11 @@ bool ShardIndex::is_complete() const {
   return is_complete_;
 }
 
-Result<SearchShard::Reply> ShardIndex::Search(const RunQuery& query, const ClusterView& view) {
-  TRY(CatchUp());
+Result<SearchShard::Reply> ShardIndex::Search(const RunQuery& query, const ClusterView& view, Time asked) {
+  if (const MutexLock lock(mutex_); is_long_listing_) return StillListing();
+  TRY(CatchUp(asked));
   const MutexLock lock(mutex_);
-  if (!is_complete_) return Fail(ErrorKind::kUnavailable, "the runs are still being indexed; try again");
+  if (!is_complete_) return StillListing();
   SearchShard::Reply reply = index_.Search(query, view);
   reply.unreadable.assign(unreadable_.begin(), unreadable_.end());
   return reply;

@@ -20,8 +20,9 @@ class ShardIndex {
 
   ShardIndex(RunTable& table, unsigned shard) : table_(table), shard_(shard), log_(table.LogOf(shard)) {}
 
-  // Takes in every write that was made before the call. While it is not complete, it also lists some more.
-  Result<> CatchUp() EXCLUDES(reading_);
+  // Takes in every write that was made before `asked`. Callers that wait share one reading. While it is not complete,
+  // it also lists some more.
+  Result<> CatchUp(Time asked = std::chrono::steady_clock::now()) EXCLUDES(reading_);
   // Lists a little more of the shard, round and round. That finds entries that have been damaged where they lie.
   Result<> Audit() EXCLUDES(reading_);
   // For the shard's steward, now and then: catches up, and deletes the records that it had read kLogKept ago.
@@ -31,8 +32,9 @@ class ShardIndex {
 
   // Whether it had every run at the last CatchUp, but for the unreadable.
   bool is_complete() const;
-  // As of a CatchUp that it makes. kUnavailable unless it is then complete.
-  Result<SearchShard::Reply> Search(const RunQuery& query, const ClusterView& view);
+  // As of a CatchUp that it makes. kUnavailable unless it is then complete; and at once, amid a long listing.
+  Result<SearchShard::Reply> Search(const RunQuery& query, const ClusterView& view,
+                                    Time asked = std::chrono::steady_clock::now());
   auto With(const auto& body) {
     const MutexLock lock(mutex_);
     return body(index_);
@@ -48,6 +50,7 @@ class ShardIndex {
 
   Mutex reading_;  // Held from reading etcd until that has been taken in. Taken before the other.
   etcd::Revision revision_ GUARDED_BY(reading_) = 0;
+  Time followed_from_ GUARDED_BY(reading_) = Time::min();  // When the last Follow that succeeded began.
   std::string next_page_ GUARDED_BY(reading_);
   std::set<RunId> suspects_ GUARDED_BY(reading_);  // The listing that is under way has left them out.
   std::deque<std::pair<Time, etcd::Revision>> history_ GUARDED_BY(reading_);
@@ -55,6 +58,7 @@ class ShardIndex {
   mutable Mutex mutex_;
   RunIndex index_ GUARDED_BY(mutex_);
   bool is_complete_ GUARDED_BY(mutex_) = false;
+  bool is_long_listing_ GUARDED_BY(mutex_) = false;
   std::set<RunId> doubted_ GUARDED_BY(mutex_);
   // They are not in the index, and are tried again at each CatchUp. Those that are *hidden* have been written, but etcd
   // does not show them; the others may be no more than the wrong key of another run.

@@ -13,6 +13,8 @@ constexpr auto kRoundInterval = 2s;
 constexpr auto kSweepInterval = 30s;
 constexpr auto kLeastPause = 250ms;
 constexpr std::size_t kMaxHints = 1 << 16;
+// Of a full review. After a restart, all of a large vault at once would crowd out hints here, and repair in etcd.
+constexpr std::size_t kRunsReviewedPerRound = 1000;
 // A full review comes this long after the last, and later for each run, which bounds each node's load on etcd.
 constexpr auto kFullReviewInterval = 15s;
 constexpr auto kFullReviewIntervalPerRun = 1s;
@@ -162,13 +164,16 @@ Result<> Collector::ReviewDue() {
     }
   };
   mend_entries();
-  if (runs.empty() && !Passed(due)) return {};
+  if (runs.empty() && unreviewed_.empty() && !Passed(due)) return {};
 
   const std::vector<LogName> logs = logs_.With([](LogReplica& replica) { return replica.List(); });
   if (Passed(due)) {
-    for (const RunId run : TRY(catalog_.holdings.List())) runs.insert(run);
+    unreviewed_ = TRY(catalog_.holdings.List());
     for (const LogName& log : logs) runs.insert(log.run);
   }
+  const std::size_t reviewed_in_all = runs.size() + unreviewed_.size();
+  const std::size_t left = unreviewed_.size() - std::min(unreviewed_.size(), kRunsReviewedPerRound);
+  runs.insert(unreviewed_.begin() + static_cast<std::ptrdiff_t>(left), unreviewed_.end());
   bool is_too_early = false;
   TRY(catalog_.table.ReadEach(std::vector(runs.begin(), runs.end()), [&](const StoredEntry& current) -> Result<bool> {
     is_too_early = !census_taker_.has_reported();
@@ -184,10 +189,11 @@ Result<> Collector::ReviewDue() {
     next_full_review_ = {};
     return {};
   }
+  unreviewed_.resize(left);
   mend_entries();
   lock.lock();
   if (Passed(due) && next_full_review_ == due) {
-    next_full_review_ = After(kFullReviewInterval + runs.size() * kFullReviewIntervalPerRun);
+    next_full_review_ = After(kFullReviewInterval + reviewed_in_all * kFullReviewIntervalPerRun);
   }
   return {};
 }

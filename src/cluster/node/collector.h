@@ -45,6 +45,7 @@ class Collector {
   std::map<RunId, Deadline> unknown_since_ GUARDED_BY(abandoning_);  // Runs that etcd does not have.
 
   // These belong to `thread_`.
+  std::vector<RunId> unreviewed_;  // What is left of a full review.
   Deadline last_unpinned_;
   Deadline last_collected_;
 

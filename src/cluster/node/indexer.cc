@@ -76,9 +76,8 @@ void Indexer::Run(const std::stop_token& stop) {
     for (const auto& [shard, index] : indexes) {
       const bool is_listing = !index->is_complete();
       if (!is_listing && !is_round) continue;
-      const bool trims = !is_listing && std::ranges::count(own, shard) > 0;
-      Result<> read = is_audit && !is_listing ? index->Audit() : Result<>();
-      if (read) read = trims ? index->TrimLog(After(0s)) : index->CatchUp();
+      Result<> read = is_listing ? index->CatchUp() : is_audit ? index->Audit() : Result<>();
+      if (read && is_round) read = std::ranges::count(own, shard) > 0 ? index->TrimLog(After(0s)) : index->CatchUp();
       if (!read) {
         spdlog::debug("cannot index the runs: {}", read.error().message);
         if (is_listing) pause = std::min<std::chrono::nanoseconds>(pause, 4 * kRetryInterval);

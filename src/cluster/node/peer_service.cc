@@ -149,8 +149,8 @@ void PeerService::Serve(CheckCopies request, Respond<CheckCopies> respond) {
 }
 
 void PeerService::Serve(SearchShard request, Respond<SearchShard> respond) {
-  RespondFrom(searches_, std::move(respond), [this, request = std::move(request)] {
-    return catalog_.indexer.Of(request.shard % RunTable::kShards)->Search(request.query, *catalog_.peers.view());
+  RespondFrom(searches_, std::move(respond), [this, request = std::move(request), asked = After(0s)] {
+    return catalog_.indexer.Of(request.shard % RunTable::kShards)->Search(request.query, *catalog_.peers.view(), asked);
   });
 }
 
