@@ -25,6 +25,7 @@ constexpr std::uint64_t kMinDefaultMemoryBytes = 128 * kMebibyte;
 constexpr std::uint64_t kMaxMemoryMebibytes = 1 << 26;
 constexpr std::uint64_t kMaxScrubMebibytes = 1 << 20;
 constexpr std::chrono::seconds kLongestLease{3600};
+constexpr std::string_view kRackNames = "a rack's name is 1 to 64 letters, digits, '.', '_' or '-'";
 constexpr std::string_view kCopyAgain = "copy the file again from the cluster's folder";
 
 // Reads addresses, no two of which may be the same.
@@ -59,6 +60,28 @@ Result<std::map<NodeId, NodeState>> InactiveNodes(const TomlFile& file, std::siz
     for (const toml::node& value : *TRY(List(file, key))) inactive[TRY(file.ToNode(value, key, nodes))] = state;
   }
   return inactive;
+}
+
+bool IsRackName(std::string_view name) {
+  constexpr std::size_t kMostBytes = 64;
+  const auto is_plain = [](unsigned char one) {
+    return std::isalnum(one) != 0 || std::string_view("._-").contains(one);
+  };
+  return !name.empty() && name.size() <= kMostBytes && std::ranges::all_of(name, is_plain);
+}
+
+Result<std::map<NodeId, std::string>> ReadRacks(const TomlFile& file, std::size_t nodes) {
+  std::map<NodeId, std::string> racks;
+  if (!file.root().contains("racks")) return racks;
+  const toml::array& names = *TRY(List(file, "racks"));
+  if (names.size() != nodes) return file.Complain(names.source(), "'racks' must have one name for each node");
+  for (std::uint32_t id = 0; id < nodes; ++id) {
+    const std::string name = names[id].value_or(std::string("?"));
+    if (name.empty()) continue;
+    if (!IsRackName(name)) return file.Complain(names[id].source(), std::string(kRackNames));
+    racks[NodeId{id}] = name;
+  }
+  return racks;
 }
 
 Result<std::chrono::seconds> Seconds(const TomlFile& file, std::string_view key, std::chrono::seconds longest,
@@ -150,6 +173,15 @@ std::string TextWithResources(toml::table table, const NodeResources& resources)
 
 }  // namespace
 
+Result<> CheckRacks(std::span<const std::string> racks, std::size_t nodes) {
+  if (!racks.empty() && racks.size() != nodes) {
+    return Fail(ErrorKind::kBadInput, "--racks names {} for {} nodes; give the rack of each node, in order",
+                racks.size(), nodes);
+  }
+  if (std::ranges::all_of(racks, IsRackName)) return {};
+  return Fail(ErrorKind::kBadInput, "--racks: {}", kRackNames);
+}
+
 Retention Longer(const Retention& a, const Retention& b) {
   const auto longer = [](std::chrono::seconds x, std::chrono::seconds y) {
     return std::min(x, y).count() == 0 ? std::chrono::seconds(0) : std::max(x, y);
@@ -161,7 +193,7 @@ Result<ClusterConfig> ClusterConfig::Load(const fs::path& path) {
   const TomlFile file = TRY(TomlFile::Parse(path));
   TRY(file.CheckKeys(
       file.root(), {"cluster_id", "nodes", "node_count", "etcd", "site_etcd", "lease_seconds", "generation", "checksum",
-                    "draining", "removed", "keep_ok_seconds", "keep_not_ok_seconds", "keep_bin_seconds"}));
+                    "draining", "removed", "racks", "keep_ok_seconds", "keep_not_ok_seconds", "keep_bin_seconds"}));
   ClusterConfig config{.id = TRY(ReadId(file))};
   config.generation = TRY(file.Count("generation", INT64_MAX)).value_or(0);
   config.lease = TRY(Seconds(file, "lease_seconds", kLongestLease, config.lease));
@@ -174,6 +206,7 @@ Result<ClusterConfig> ClusterConfig::Load(const fs::path& path) {
 
   const toml::array& nodes = *TRY(List(file, "nodes"));
   config.inactive = TRY(InactiveNodes(file, nodes.size()));
+  config.racks = TRY(ReadRacks(file, nodes.size()));
   DistinctAddresses addresses(file);
   for (const toml::node& value : nodes) {
     const bool removed = config.state(NodeId(config.nodes.size())) == NodeState::kRemoved;
@@ -205,6 +238,11 @@ std::string ClusterConfig::ToToml() const {
     std::vector<std::string> names;
     for (const NodeId node : NodesIn(state)) names.push_back(ToString(node));
     if (!names.empty()) text += fmt::format("{} = [\"{}\"]\n", key, fmt::join(names, "\", \""));
+  }
+  if (!racks.empty()) {
+    text += "racks = [\n";
+    for (std::uint32_t i = 0; i < nodes.size(); ++i) text += fmt::format("  \"{}\",  # n{}\n", rack(NodeId{i}), i);
+    text += "]\n";
   }
   const auto add_count = [&](std::string_view key, std::uint64_t count) {
     if (count != 0) text += fmt::format("{} = {}\n", key, count);
@@ -245,7 +283,8 @@ bool ClusterConfig::PublishesRoster(NodeId node) const {
   if (!etcd.empty()) return EtcdPosition(node).has_value();
   // If they are all down, nobody learns who else is. So they are spread out, since neighbours tend to share a rack.
   constexpr std::size_t kPublishers = 8;
-  const std::vector<NodeId> active = NodesIn(NodeState::kActive);
+  std::vector<NodeId> active = NodesIn(NodeState::kActive);
+  std::ranges::sort(active, {}, [&](NodeId one) { return std::pair(rack(one), one); });
   const std::size_t place = std::ranges::find(active, node) - active.begin();
   return place < active.size() && place * kPublishers % active.size() < kPublishers;
 }
@@ -278,6 +317,10 @@ Result<> ClusterConfig::CheckHas(NodeId node) const {
 }
 
 bool ClusterConfig::Valid() const {
+  const auto is_racked = [&](const auto& one) {
+    return std::to_underlying(one.first) < nodes.size() && IsRackName(one.second);
+  };
+  if (!std::ranges::all_of(racks, is_racked)) return false;
   const auto is_seated = [&](const etcd::MemberAddress& member) {
     return std::to_underlying(member.node) < nodes.size();
   };

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -60,6 +61,9 @@ struct RetentionChange {
 // Keeps each kind of run for as long as either does.
 Retention Longer(const Retention& a, const Retention& b);
 
+// kBadInput unless there are none, or one sound name for each of so many nodes.
+Result<> CheckRacks(std::span<const std::string> racks, std::size_t nodes);
+
 // cluster.toml: the same for every node and client. Once it has been changed on a running cluster, etcd has the latest.
 struct ClusterConfig {
   ClusterId id{};
@@ -76,8 +80,9 @@ struct ClusterConfig {
   // moved.
   std::optional<etcd::SiteEtcd> site_etcd;
   Level level = kFirstLevel;
+  std::map<NodeId, std::string> racks;  // The nodes of one rack may fail together. A node that has none shares none.
   TINE_FIELDS(id, nodes, etcd, lease, inactive, retention, generation)
-  TINE_ADDED_FIELDS(level)
+  TINE_ADDED_FIELDS(level, racks)
   bool Valid() const;
   bool operator==(const ClusterConfig&) const = default;
 
@@ -96,6 +101,8 @@ struct ClusterConfig {
   bool PublishesRoster(NodeId node) const;
   const HostPort& address(NodeId node) const { return nodes[std::to_underlying(node)]; }
   NodeState state(NodeId node) const { return inactive.contains(node) ? inactive.at(node) : NodeState::kActive; }
+  std::string rack(NodeId node) const { return racks.contains(node) ? racks.at(node) : ""; }
+  bool ShareRack(NodeId a, NodeId b) const { return a == b || (racks.contains(a) && rack(a) == rack(b)); }
   std::vector<NodeId> NodesIn(NodeState state) const;
   // Those that are draining, and those that were removed by force and whose seats have yet to be moved.
   std::vector<NodeId> Leaving() const;

@@ -45,7 +45,7 @@ Result<> CheckPortsAreFree(const ClusterConfig& cluster) {
 }
 
 // With an address of its own, a cluster loses no port to another, even if both start at once or it is down for a while.
-Result<ClusterConfig> PlanOnLoopback(unsigned nodes, const std::optional<etcd::SiteEtcd>& site_etcd) {
+Result<ClusterConfig> PlanOnLoopback(unsigned nodes, const LocalClusterOptions& options) {
   std::random_device entropy;
   for (int attempt = 1;; ++attempt) {
     const std::string host = RandomLoopbackHost();
@@ -53,7 +53,7 @@ Result<ClusterConfig> PlanOnLoopback(unsigned nodes, const std::optional<etcd::S
     std::vector<HostPort> addresses;
     addresses.reserve(nodes);
     for (unsigned i = 0; i < nodes; ++i) addresses.push_back({host, static_cast<std::uint16_t>(first_port + i)});
-    ClusterConfig cluster = TRY(PlanCluster(std::move(addresses), site_etcd));
+    ClusterConfig cluster = TRY(PlanCluster(std::move(addresses), options.site_etcd, options.racks));
     const Result<> free = CheckPortsAreFree(cluster);
     if (free) return cluster;
     if (attempt == kPlacementAttempts) return std::unexpected(free.error());
@@ -74,7 +74,7 @@ Result<> Create(const ClusterFolder& folder, const LocalClusterOptions& options)
   }
   const NodeResources each = TRY(options.resources.OnThisHost(*options.nodes));
   if (options.site_etcd) TRY(CheckReaches(*options.site_etcd));
-  ClusterConfig cluster = TRY(PlanOnLoopback(*options.nodes, options.site_etcd));
+  ClusterConfig cluster = TRY(PlanOnLoopback(*options.nodes, options));
   cluster.id = NewClusterId();
   return folder.Create(cluster, each);
 }
@@ -246,6 +246,11 @@ Result<> StartLocalCluster(const fs::path& path, const LocalClusterOptions& opti
   if (const std::size_t nodes = client.cluster.AllNodes().size(); options.nodes.value_or(nodes) != nodes) {
     return Fail(ErrorKind::kBadInput, "the cluster in {0} has {1} nodes; use --nodes {1}, or another folder",
                 path.string(), nodes);
+  }
+  const auto rack_of = [&](NodeId node) { return client.cluster.rack(node); };
+  if (!options.racks.empty() && !std::ranges::equal(options.racks, client.cluster.AllNodes(), {}, {}, rack_of)) {
+    return Fail(ErrorKind::kBadInput, "the cluster in {} has other racks; leave out --racks, or use another folder",
+                path.string());
   }
   const std::optional<etcd::SiteEtcd>& site = client.cluster.site_etcd;
   if (options.site_etcd && (!site || site->Urls() != options.site_etcd->Urls())) {

@@ -20,6 +20,7 @@ struct LocalClusterOptions {
   // The nodes are killed when the calling thread ends, however it ends.
   bool die_with_caller = false;
   std::optional<etcd::SiteEtcd> site_etcd;  // For a new cluster. An existing one must have these endpoints.
+  std::vector<std::string> racks;           // Likewise. None, or one for each node.
 };
 
 // Makes the cluster if `folder` has none, starts the nodes that are not running, and returns when all take jobs. If

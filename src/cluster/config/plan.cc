@@ -45,7 +45,13 @@ HostPort LowestPortForSeat(const ClusterConfig& cluster, NodeId node) {
   return lowest;
 }
 
-// For the first of `candidates` that is active and fit, has no seat, and whose host has the fewest.
+std::size_t SeatsInRackOf(const ClusterConfig& cluster, NodeId node) {
+  return std::ranges::count_if(cluster.etcd, [&](const etcd::MemberAddress& member) {
+    return !cluster.inactive.contains(member.node) && cluster.ShareRack(member.node, node);
+  });
+}
+
+// For the first of `candidates` that is active and fit, has no seat, and whose rack, and then host, has the fewest.
 Result<etcd::MemberAddress> NewSeat(const ClusterConfig& cluster, std::vector<NodeId> candidates,
                                     const UnfitToSeat& unfit = {}) {
   std::erase_if(candidates, [&](NodeId node) {
@@ -56,7 +62,7 @@ Result<etcd::MemberAddress> NewSeat(const ClusterConfig& cluster, std::vector<No
     const auto seats_on_host = std::ranges::count_if(cluster.etcd, [&](const etcd::MemberAddress& member) {
       return !cluster.inactive.contains(member.node) && member.peer.host == cluster.address(candidate).host;
     });
-    return std::pair(unfit.slow.contains(candidate), seats_on_host);
+    return std::tuple(unfit.slow.contains(candidate), SeatsInRackOf(cluster, candidate), seats_on_host);
   });
   std::set<HostPort> taken = AddressesOf(cluster);
   const HostPort client = TRY(TakeFreePort(LowestPortForSeat(cluster, node), taken));
@@ -71,7 +77,9 @@ bool LacksNodes(const ClusterConfig& cluster) {
   return !IsSmall(cluster) && cluster.NodesIn(NodeState::kActive).size() < kFewestToAcknowledge;
 }
 
-Result<ClusterConfig> PlanCluster(std::vector<HostPort> nodes, std::optional<etcd::SiteEtcd> site_etcd) {
+Result<ClusterConfig> PlanCluster(std::vector<HostPort> nodes, std::optional<etcd::SiteEtcd> site_etcd,
+                                  std::span<const std::string> racks) {
+  TRY(CheckRacks(racks, nodes.size()));
   std::set<HostPort> taken;
   for (const HostPort& node : nodes) {
     if (taken.insert(node).second) continue;
@@ -79,6 +87,7 @@ Result<ClusterConfig> PlanCluster(std::vector<HostPort> nodes, std::optional<etc
                 node.ToString());
   }
   ClusterConfig cluster{.nodes = std::move(nodes), .site_etcd = std::move(site_etcd)};
+  for (std::uint32_t id = 0; id < racks.size(); ++id) cluster.racks[NodeId{id}] = racks[id];
   if (cluster.nodes.size() > kLargeCluster) {
     cluster.lease = std::max(kLeaseInLargeCluster, std::chrono::seconds(cluster.nodes.size() / kNodesPerLeaseSecond));
   }
@@ -93,13 +102,19 @@ std::set<HostPort> AddressesOf(const ClusterConfig& cluster) {
   return addresses;
 }
 
-Result<NodeId> AddNode(ClusterConfig& cluster, const HostPort& address) {
+Result<NodeId> AddNode(ClusterConfig& cluster, const HostPort& address, const std::string& rack) {
   for (const NodeId node : cluster.NodesIn(NodeState::kActive)) {
-    if (cluster.address(node) == address) return node;
+    if (cluster.address(node) != address) continue;
+    if (!rack.empty()) cluster.racks[node] = rack;
+    return node;
   }
   if (AddressesOf(cluster).contains(address)) {
     return Fail(ErrorKind::kBadInput, "the cluster already uses {}; give another port", address.ToString());
   }
+  if (rack.empty() && !cluster.racks.empty()) {
+    return Fail(ErrorKind::kBadInput, "the cluster's nodes are in racks; give each new node's with --racks");
+  }
+  if (!rack.empty()) cluster.racks[NodeId(cluster.nodes.size())] = rack;
   cluster.nodes.push_back(address);
   return NodeId(cluster.nodes.size() - 1);
 }
@@ -132,6 +147,7 @@ std::optional<ClusterConfig> MergeHistories(const ClusterConfig& own, const Clus
     }
     if (state != NodeState::kRemoved && AddressesOf(merged).contains(other.nodes[id])) return std::nullopt;
     merged.nodes.push_back(other.nodes[id]);
+    if (other.racks.contains(NodeId{id})) merged.racks[NodeId{id}] = other.rack(NodeId{id});
     if (state != NodeState::kActive) merged.inactive[NodeId{id}] = state;
   }
   for (const NodeId node : other.NodesIn(NodeState::kRemoved)) merged.inactive[node] = NodeState::kRemoved;
@@ -214,6 +230,18 @@ Result<> ChangeOneSeat(ClusterConfig& cluster, const std::set<NodeId>& ready, st
       ErrorKind::kUnavailable,
       "only {} of etcd's {} members are ready; start the others, or if they are lost, remove them all in one command",
       voting, seats.size());
+}
+
+bool MoveSeatToEmptierRack(ClusterConfig& cluster, const std::set<NodeId>& ready, const UnfitToSeat& unfit) {
+  const auto is_ready = [&](const etcd::MemberAddress& seat) { return ready.contains(seat.node); };
+  if (cluster.etcd.empty() || !IsWellSeated(cluster) || !std::ranges::all_of(cluster.etcd, is_ready)) return false;
+  const Result<etcd::MemberAddress> fresh = NewSeat(cluster, {ready.begin(), ready.end()}, unfit);
+  if (!fresh || unfit.slow.contains(fresh->node)) return false;
+  const auto crowd = [&](const etcd::MemberAddress& seat) { return SeatsInRackOf(cluster, seat.node); };
+  etcd::MemberAddress& most_crowded = *std::ranges::max_element(cluster.etcd.rbegin(), cluster.etcd.rend(), {}, crowd);
+  if (crowd(most_crowded) < crowd(*fresh) + 2) return false;
+  most_crowded = *fresh;
+  return true;
 }
 
 }  // namespace tine

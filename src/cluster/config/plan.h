@@ -14,16 +14,18 @@ bool IsSmall(const ClusterConfig& cluster);
 // Whether nodes that were removed by force have left it too few to take a job.
 bool LacksNodes(const ClusterConfig& cluster);
 
-// etcd has a member on each active node, up to five; but only one in a small cluster. They go on different
-// hosts where there are enough, at the first ports above their nodes' that the cluster leaves free. With a
-// `site_etcd` it has none.
-Result<ClusterConfig> PlanCluster(std::vector<HostPort> nodes, std::optional<etcd::SiteEtcd> site_etcd = {});
+// etcd has a member on each active node, up to five; but only one in a small cluster. They go in different
+// racks and on different hosts where there are enough, at the first ports above their nodes' that the cluster leaves
+// free. With a `site_etcd` it has none.
+Result<ClusterConfig> PlanCluster(std::vector<HostPort> nodes, std::optional<etcd::SiteEtcd> site_etcd = {},
+                                  std::span<const std::string> racks = {});
 
 // Every port of the cluster's nodes and of its etcd.
 std::set<HostPort> AddressesOf(const ClusterConfig& cluster);
 
-// Returns its id. If an active node already has that address, that is the one.
-Result<NodeId> AddNode(ClusterConfig& cluster, const HostPort& address);
+// Returns its id. If an active node already has that address, that is the one, and it moves to any `rack` that is
+// given.
+Result<NodeId> AddNode(ClusterConfig& cluster, const HostPort& address, const std::string& rack = "");
 // kBadInput if fewer than three active nodes would be left.
 Result<> DrainNodes(ClusterConfig& cluster, std::span<const NodeId> nodes);
 
@@ -54,5 +56,8 @@ struct UnfitToSeat {
 // the `vacant` seats: see Member::vacant_seats.
 Result<> ChangeOneSeat(ClusterConfig& cluster, const std::set<NodeId>& ready, std::size_t vacant = 0,
                        const UnfitToSeat& unfit = {});
+// For a cluster that is well seated: moves one seat to a `ready` node whose rack has at least two fewer. False if there
+// is none, or if some member is not ready.
+bool MoveSeatToEmptierRack(ClusterConfig& cluster, const std::set<NodeId>& ready, const UnfitToSeat& unfit = {});
 
 }  // namespace tine

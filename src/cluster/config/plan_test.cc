@@ -175,5 +175,40 @@ TEST(Plan, AForcedRemovalUndoesNoChangeThatItDidNotKnowOf) {
   }
 }
 
+ClusterConfig PlanInRacks(std::string_view letters) {
+  std::vector<HostPort> nodes;
+  std::vector<std::string> racks;
+  for (const char rack : letters) {
+    nodes.push_back({fmt::format("h{}", nodes.size()), 7420});
+    racks.emplace_back(1, rack);
+  }
+  return PlanCluster(nodes, {}, racks).value();
+}
+
+std::string RacksOfSeats(const ClusterConfig& cluster) {
+  std::string racks;
+  for (const etcd::MemberAddress& member : cluster.etcd) racks += cluster.rack(member.node);
+  std::ranges::sort(racks);
+  return racks;
+}
+
+TEST(Racks, NoneHasMostOfEtcdIfThereAreThree) {
+  EXPECT_EQ(RacksOfSeats(PlanInRacks("aaaaabbbbbccccc")), "aabbc");
+  EXPECT_EQ(RacksOfSeats(PlanInRacks("aabbccddeeff")), "abcde");
+}
+
+TEST(Racks, SeatsMoveToNewOnesOneAtATimeAndOnlyWhileEveryMemberIsReady) {
+  ClusterConfig cluster = PlanInRacks("aaaaa");
+  EXPECT_FALSE(AddNode(cluster, {"new", 7420}));
+  for (const char* rack : {"b", "b", "b", "c", "c"}) {
+    ASSERT_TRUE(AddNode(cluster, {fmt::format("h{}", cluster.nodes.size()), 7420}, rack));
+  }
+  const std::vector<NodeId> all = cluster.AllNodes();
+  EXPECT_FALSE(MoveSeatToEmptierRack(cluster, {all.begin() + 1, all.end()}));
+  std::vector<std::string> steps;
+  while (MoveSeatToEmptierRack(cluster, {all.begin(), all.end()})) steps.push_back(RacksOfSeats(cluster));
+  EXPECT_EQ(steps, (std::vector<std::string>{"aaaab", "aaabc", "aabbc"}));
+}
+
 }  // namespace
 }  // namespace tine

@@ -91,7 +91,8 @@ void Repairer::Run(const std::stop_token& stop) {
 std::chrono::nanoseconds Repairer::Survey() {
   const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
   const ClusterView last = std::exchange(last_view_, *view);
-  const bool changed = last.live != view->live || last.inactive != view->inactive || last.hosts != view->hosts;
+  const bool changed = last.live != view->live || last.inactive != view->inactive || last.hosts != view->hosts ||
+                       last.racks != view->racks;
   if (changed) vigilant_until_ = After(kVigilance);
   lost_ = TrackAbsences(*view, After(0s));
   lost_.merge(TrackSlowness(*view, After(0s)));

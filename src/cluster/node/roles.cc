@@ -25,6 +25,12 @@ ClusterView ViewOf(const ClusterConfig& cluster, const etcd::LiveNodes& register
   std::map<std::string, std::uint32_t> numbers;
   for (const HostPort& node : cluster.nodes)
     view.hosts.push_back(numbers.try_emplace(node.host, numbers.size()).first->second);
+  // Those that have no rack each get a number of their own, above all the others.
+  std::map<std::string, std::uint32_t> racks;
+  for (std::uint32_t id = 0; id < cluster.nodes.size() && !cluster.racks.empty(); ++id) {
+    const std::string rack = cluster.rack(NodeId{id});
+    view.racks.push_back(rack.empty() ? UINT32_MAX - id : racks.try_emplace(rack, racks.size()).first->second);
+  }
   for (const auto& [node, state] : cluster.inactive) view.inactive.insert(node);
   for (const NodeId node : cluster.NodesIn(NodeState::kRemoved)) view.removed.insert(node);
   for (const auto& [node, verdict] : verdicts) {

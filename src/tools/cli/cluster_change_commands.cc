@@ -3,6 +3,7 @@
 
 #include "cluster/config/local_cluster.h"
 #include "cluster/config/node_process.h"
+#include "cluster/config/plan.h"
 #include "tools/cli/command_line.h"
 #include "tools/client/administrator.h"
 #include "tools/report/json.h"
@@ -18,6 +19,7 @@ struct Flags {
   bool force = false;
   std::optional<unsigned> new_nodes;
   std::vector<std::string> hosts;
+  std::vector<std::string> racks;
   std::string data_dir;
   NodeResources resources;
   std::optional<double> days;
@@ -33,7 +35,10 @@ class Change {
       : flags_(flags), folder_(flags.folder), administrator_(std::move(administrator)), nodes_(std::move(nodes)) {}
 
   Result<> Add() {
-    TRY(AddNodes(flags_.new_nodes.value_or(1)));
+    const std::vector<NodeId> added = TRY(AddNodes(flags_.new_nodes.value_or(std::max<std::size_t>(racks_.size(), 1))));
+    const std::vector<NodeId> all = cluster().AllNodes();
+    if (ClusterConfig trial = cluster(); MoveSeatToEmptierRack(trial, {all.begin(), all.end()}))
+      TRY(administrator_.AwaitReady(added));
     return administrator_.SeatEtcd();
   }
 
@@ -63,6 +68,10 @@ class Change {
 
   Result<> Replace() {
     TRY(CheckHostsCanReplace());
+    const auto has_rack = [&](NodeId node) { return cluster().racks.contains(node); };
+    if (racks_.empty() && std::ranges::all_of(nodes_, has_rack)) {
+      for (const NodeId node : nodes_) racks_.push_back(cluster().rack(node));
+    }
     TRY(administrator_.AwaitReady(TRY(AddNodes(nodes_.size()))));
     return Remove();
   }
@@ -123,7 +132,7 @@ class Change {
     const NodeResources resources{flags_.resources.slots.value_or(like.slots),
                                   flags_.resources.memory_bytes.value_or(like.memory_bytes)};
     const auto free_addresses = [&](const ClusterConfig& latest) { return FreeLocalAddresses(latest, count); };
-    std::vector<NodeId> added = TRY(administrator_.Add(free_addresses, resources, flags_.data_dir));
+    std::vector<NodeId> added = TRY(administrator_.Add(free_addresses, racks_, resources, flags_.data_dir));
     for (const NodeId node : added) TRY(RestartLocalNode(folder_.path(), node));
     return added;
   }
@@ -135,7 +144,7 @@ class Change {
     }
     const auto given = [&](const ClusterConfig& /*latest*/) { return addresses; };
     const std::size_t known = cluster().nodes.size();
-    std::vector<NodeId> added = TRY(administrator_.Add(given, flags_.resources, flags_.data_dir));
+    std::vector<NodeId> added = TRY(administrator_.Add(given, racks_, flags_.resources, flags_.data_dir));
     for (const NodeId node : added) {
       if (std::to_underlying(node) < known)
         std::cerr << ToString(node) << " is in the cluster already; if it has never run, ";
@@ -149,6 +158,7 @@ class Change {
   const ClusterFolder folder_;
   Administrator administrator_;
   const std::vector<NodeId> nodes_;
+  std::vector<std::string> racks_ = flags_.racks;  // Of the new nodes.
 };
 
 Result<ExitCode> Make(Result<> (Change::*act)(), const Flags& flags) {
@@ -180,6 +190,9 @@ void AddRetentionOptions(CLI::App& command, Flags& flags) {
 
 CLI::Option* AddNewNodeOptions(CLI::App& command, Flags& flags) {
   AddResourceOptions(command, flags.resources);
+  command.add_option("--racks", flags.racks, "The rack of each new node, in order")
+      ->delimiter(',')
+      ->type_name("RACK,...");
   command.add_option("--data-dir", flags.data_dir, "As for `init`")->type_name("DIR");
   return command.add_option("--hosts", flags.hosts, "One for each new node, unless the cluster is local")
       ->delimiter(',')

@@ -25,6 +25,7 @@ struct Flags {
   std::string node;
   bool json = false;
   std::vector<std::string> hosts;
+  std::vector<std::string> racks;
   std::uint16_t port = kDefaultPort;
   std::string data_dir;
   std::string cluster_id;
@@ -85,8 +86,9 @@ void PrintSiteEtcd(const etcd::SiteEtcd& site) {
 }
 
 Result<> Up(const Flags& flags) {
-  TRY(StartLocalCluster(flags.folder,
-                        {.nodes = flags.nodes, .resources = flags.resources, .site_etcd = TRY(SiteEtcdOf(flags))}));
+  TRY(StartLocalCluster(
+      flags.folder,
+      {.nodes = flags.nodes, .resources = flags.resources, .site_etcd = TRY(SiteEtcdOf(flags)), .racks = flags.racks}));
   std::cerr << fmt::format("the cluster is up; use it with --cluster {}\n", flags.folder);
   return {};
 }
@@ -152,6 +154,7 @@ void PrintJson(const ClusterFolder& folder, const ClusterConfig& cluster, const 
                      {"draining", cluster.state(report.id) == NodeState::kDraining},
                      {"pid", report.pid ? Json(*report.pid) : Json()},
                      {"address", cluster.address(report.id).ToString()},
+                     {"rack", cluster.racks.contains(report.id) ? Json(cluster.rack(report.id)) : Json()},
                      {"data_dir", data_dir ? Json(data_dir->string()) : Json()},
                      {"bytes_sent", report.status.bytes_sent},
                      {"bytes_received", report.status.bytes_received},
@@ -242,7 +245,7 @@ Result<> Init(const Flags& flags) {
   for (const std::string& user : flags.users) TRY(Authority::CheckUserName(user));
   const ClusterFolder folder(flags.folder);
   TRY(flags.resources.OnThisHost());
-  ClusterConfig cluster = TRY(PlanCluster(nodes, TRY(SiteEtcdOf(flags))));
+  ClusterConfig cluster = TRY(PlanCluster(nodes, TRY(SiteEtcdOf(flags)), flags.racks));
   const std::optional<ClusterId> id = flags.cluster_id.empty() ? NewClusterId() : ParseClusterId(flags.cluster_id);
   if (!id) return Fail(ErrorKind::kBadInput, "'{}' is not a cluster's id; see its cluster.toml", flags.cluster_id);
   cluster.id = *id;
@@ -268,6 +271,11 @@ void AddClusterCommands(CommandLine& command_line) {
     AddClusterOption(command, flags->folder)->required(flags->folder.empty());
     return command;
   };
+  const auto add_racks = [&](CLI::App& command) {
+    command.add_option("--racks", flags->racks, "The rack of each node, in order; copies go to different ones")
+        ->delimiter(',')
+        ->type_name("RACK,...");
+  };
   const auto add_users = [&](CLI::App& command) {
     return command.add_option("--user", flags->users, "Who gets a credential")->delimiter(',')->type_name("NAME");
   };
@@ -275,6 +283,7 @@ void AddClusterCommands(CommandLine& command_line) {
   CLI::App& up = add("up", "Start a cluster on this host, or resume one", Up);
   AddNodesOption(up, flags->nodes, "How many nodes; needed for a new cluster");
   AddResourceOptions(up, flags->resources);
+  add_racks(up);
   AddSiteEtcdOptions(up, *flags);
 
   add("status", "Show each node's state", Status).add_flag("--json", flags->json, "Write JSON");
@@ -298,6 +307,7 @@ void AddClusterCommands(CommandLine& command_line) {
   // For tine-slurm, whose cluster has other hosts in each allocation.
   init.add_option("--cluster-id", flags->cluster_id)->group("");
   AddResourceOptions(init, flags->resources);
+  add_racks(init);
   AddSiteEtcdOptions(init, *flags);
   add_users(init);
 

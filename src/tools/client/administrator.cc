@@ -144,13 +144,15 @@ Result<Administrator> Administrator::Open(const ClusterFolder& folder, Report re
   return administrator;
 }
 
-Result<std::vector<NodeId>> Administrator::Add(const ChooseAddresses& choose, const NodeResources& resources,
-                                               const std::filesystem::path& data_root) {
+Result<std::vector<NodeId>> Administrator::Add(const ChooseAddresses& choose, std::span<const std::string> racks,
+                                               const NodeResources& resources, const std::filesystem::path& data_root) {
   TRY(CheckMayGrow());
   std::vector<NodeId> nodes;
   TRY(Change([&](ClusterConfig& next) -> Result<> {
     const std::vector<HostPort> addresses = TRY(choose(cluster()));
-    for (const HostPort& address : addresses) nodes.push_back(TRY(AddNode(next, address)));
+    TRY(CheckRacks(racks, addresses.size()));
+    for (std::size_t i = 0; i < addresses.size(); ++i)
+      nodes.push_back(TRY(AddNode(next, addresses[i], racks.empty() ? "" : racks[i])));
     for (std::size_t id = cluster().nodes.size(); id < next.nodes.size(); ++id) {
       TRY(folder_.AddNode(next, NodeId(id), resources, data_root));
     }
@@ -214,13 +216,39 @@ Result<> Administrator::SeatEtcd(std::span<const NodeId> draining) {
       });
     }));
     TRY(CheckAreDraining(cluster(), draining));
-    std::vector<NodeId> seated;
-    for (const etcd::MemberAddress& member : cluster().etcd) {
-      if (!before.EtcdPosition(member.node)) seated.push_back(member.node);
-    }
-    TRY(AwaitReady(seated));
-    for (const NodeId node : seated) report_(fmt::format("{} now runs a member of etcd", ToString(node)));
+    TRY(AwaitNewMembers(before));
   }
+  return SpreadSeatsOverRacks();
+}
+
+// It waits for no node: a rack that is down must not hold up a change.
+Result<> Administrator::SpreadSeatsOverRacks() {
+  while (!cluster().racks.empty()) {
+    const ClusterConfig before = cluster();
+    TRY(Persist([&]() -> Result<> {
+      TRY(LockLatest());
+      if (cluster().generation != before.generation) return {};
+      const std::set<NodeId> ready = TRY(Ready(cluster().AllNodes()));
+      unfit_.slow.merge(LackRoomForSeat(client_));
+      if (ClusterConfig trial = before; !MoveSeatToEmptierRack(trial, ready, unfit_)) return {};
+      return ChangeNow([&](ClusterConfig& next) -> Result<> {
+        if (next.generation == before.generation) MoveSeatToEmptierRack(next, ready, unfit_);
+        return {};
+      });
+    }));
+    if (cluster().generation == before.generation) break;
+    TRY(AwaitNewMembers(before));
+  }
+  return {};
+}
+
+Result<> Administrator::AwaitNewMembers(const ClusterConfig& before) {
+  std::vector<NodeId> seated;
+  for (const etcd::MemberAddress& member : cluster().etcd) {
+    if (!before.EtcdPosition(member.node)) seated.push_back(member.node);
+  }
+  TRY(AwaitReady(seated));
+  for (const NodeId node : seated) report_(fmt::format("{} now runs a member of etcd", ToString(node)));
   return {};
 }
 

@@ -31,8 +31,8 @@ class Administrator {
 
   // Writes their folders, and tells the cluster of them. It starts nothing.
   using ChooseAddresses = std::function<Result<std::vector<HostPort>>(const ClusterConfig& latest)>;
-  Result<std::vector<NodeId>> Add(const ChooseAddresses& choose, const NodeResources& resources,
-                                  const std::filesystem::path& data_root);
+  Result<std::vector<NodeId>> Add(const ChooseAddresses& choose, std::span<const std::string> racks,
+                                  const NodeResources& resources, const std::filesystem::path& data_root);
   Result<> AwaitReady(std::span<const NodeId> nodes);
   // Returns once etcd has the members that it should; or has one, which is not `draining`, while some are. It could not
   // grow from there without those, and they may be dead.
@@ -54,6 +54,8 @@ class Administrator {
   Result<Retention> Retain(const RetentionChange& change);
 
  private:
+  Result<> SpreadSeatsOverRacks();
+  Result<> AwaitNewMembers(const ClusterConfig& before);
   Administrator(ClusterFolder folder, ClientConfig client, Report report)
       : folder_(std::move(folder)), client_(std::move(client)), report_(std::move(report)) {}
 
