@@ -80,6 +80,27 @@ def test_a_console_gets_a_late_key_in_the_same_cycle_of_each_rerun_and_its_log_s
     assert (tmp_path / "export").stat().st_size < program.stat().st_size + 200000
 
 
+CHATTY = r"""
+    #include <unistd.h>
+    #include <cstdio>
+    int main() {
+      alarm(3600);
+      for (int line = 0; line < 2000; ++line) {
+        for (volatile int turn = 0; turn < 300000; turn = turn + 1) {}
+        std::printf("%d\n", line), std::fflush(stdout);
+      }
+      alarm(0);
+      for (;;) asm volatile("");
+    }
+"""
+
+
+def test_a_root_with_a_watchdog_shows_all_its_text_while_it_hangs(tine):
+    running = tine.start("run", compile_program(CHATTY))
+    wait_until(lambda: running.text_so_far().endswith("1999\n"), "the last line")
+    assert running.text_so_far().split() == [str(line) for line in range(2000)]
+
+
 WARNINGS = r"""
     #include <sys/mman.h>
     #include <sys/prctl.h>

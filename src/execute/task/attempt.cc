@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::uint64_t kMostChildren = TaskId::kSecondTry - 1;
 constexpr std::size_t kMostProtections = 1 << 16;  // Linux allows about as many mappings.
+constexpr std::chrono::milliseconds kLongestHoldOfText{100};
 constexpr std::uint64_t kMostReasonBytes = 64 << 10;
 constexpr std::uint64_t kMostExplanationBytes = 1024;
 constexpr std::uint64_t kMostBytesPerLoggedRead = 1 << 20;
@@ -54,6 +55,7 @@ Result<TaskResult> Attempt::Run() && {
 
   if (result_.outcome != Outcome::kNeedsHeap) {
     TRY(std::move(files_).Finish(result_));
+    TRY(transcriber_.Release());
     TRY(transcriber_.CheckPublished());
     result_.transcript = std::move(transcriber_).Finish();
   }
@@ -93,8 +95,9 @@ Result<std::optional<Stop>> Attempt::Handle(const PageFault& fault) {
 
 Result<std::optional<Stop>> Attempt::Handle(TimerExpired) {
   TRY(stage_.pager.KeepWithinBudget());
+  TRY(ReleaseTextIfDue());
   early_commits_.OnTimer();
-  stage_.sandbox->KeepTimerRunning(host_.log().has_uncommitted());
+  KeepTimerRunning();
   return Next(stage_.sandbox->Continue());
 }
 
@@ -118,7 +121,7 @@ Result<std::optional<Stop>> Attempt::Handle(const GateCall& call) {
     return Dispatch(Crash{fault.reason, fault.signal});
   }
   if (ended_) return std::nullopt;
-  stage_.sandbox->KeepTimerRunning(host_.log().has_uncommitted());
+  KeepTimerRunning();
   return Next(stage_.sandbox->Return(value));
 }
 
@@ -148,7 +151,7 @@ Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
       children_.Abandon(TRY(guest_.Read<std::uint64_t>(arguments)));
       return 0;
     case kGrowHeap:
-      early_commits_.BeforeWaiting();
+      TRY(BeforeWaiting());
       TRY(GrowHeap(arguments));
       return 0;
     case kPickHeap:
@@ -200,10 +203,10 @@ Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
     case kNow:
       return TRY(host_.log().Now()).count();
     case kReadLive:
-      early_commits_.BeforeWaiting();
+      TRY(BeforeWaiting());
       return ReadLive(TRY(guest_.Read<abi::ReadLive>(arguments)));
     case kReadStdin:
-      early_commits_.BeforeWaiting();
+      TRY(BeforeWaiting());
       return ReadStdin(TRY(guest_.Read<std::uint64_t>(arguments)));
     case kProtect:
       return TRY(Protect(TRY(guest_.Read<abi::Array<abi::Protection>>(arguments)))) ? 1 : 0;
@@ -231,6 +234,23 @@ Result<std::uint64_t> Attempt::ServeAfterConflict(abi::Call call, Address argume
   }
   ended_ = true;
   return 0;
+}
+
+Result<> Attempt::BeforeWaiting() {
+  TRY(transcriber_.Release());
+  early_commits_.BeforeWaiting();
+  return {};
+}
+
+Result<> Attempt::ReleaseTextIfDue() {
+  if (!transcriber_.is_holding() || std::chrono::steady_clock::now() < text_held_until_) return {};
+  TRY(transcriber_.Release());
+  text_held_until_ = std::chrono::steady_clock::now() + kLongestHoldOfText;
+  return {};
+}
+
+void Attempt::KeepTimerRunning() {
+  stage_.sandbox->KeepTimerRunning(host_.log().has_uncommitted() || transcriber_.is_holding());
 }
 
 std::uint64_t Attempt::Answer(Bytes answer) {
@@ -301,7 +321,7 @@ Result<> Attempt::Fork(const abi::Fork& fork) {
 }
 
 Result<std::uint64_t> Attempt::Join(const abi::Join& join) {
-  early_commits_.BeforeWaiting();
+  TRY(BeforeWaiting());
   Children::Joined joined = TRY(inspector_ != nullptr ? inspector_->Join(join) : children_.Join(join));
   if (joined.conflict) {
     result_ = {.outcome = Outcome::kConflict, .conflict = std::move(joined.conflict)};
@@ -380,7 +400,9 @@ std::uint64_t Attempt::GrowStack(std::uint64_t size_bytes) {
 Result<> Attempt::WriteText(const abi::WriteText& write) {
   if (write.stream > abi::Stream::kLast) throw TaskFault{"the task wrote to a stream that does not exist"};
   TRY(guest_.ForEachPiece(write.text, [&](ByteView piece) { return transcriber_.AddOwnText(write.stream, piece); }));
-  return transcriber_.Publish();
+  if (!has_polled_ || !host_.log().has_uncommitted()) return transcriber_.Publish();
+  transcriber_.Hold();
+  return ReleaseTextIfDue();
 }
 
 Result<> Attempt::Warn(const abi::Warn& warn) {
@@ -490,12 +512,15 @@ Result<std::uint64_t> Attempt::ReadStdin(std::uint64_t size) {
 
 Result<std::uint64_t> Attempt::PollStdin(std::chrono::nanoseconds patience) {
   if (!id_.is_root()) return 1;
-  if (patience.count() > 0) early_commits_.BeforeWaiting();
+  has_polled_ = true;
+  TRY(patience.count() > 0 ? BeforeWaiting() : ReleaseTextIfDue());
   return host_.log().PollStdin(patience);
 }
 
 Result<std::uint64_t> Attempt::PollTimer(const abi::PollTimer& poll) {
   const std::chrono::nanoseconds took = pacer_.EndSlice(std::chrono::steady_clock::now());
+  has_polled_ = true;
+  TRY(ReleaseTextIfDue());
   return host_.log().PollTimer([&]() -> std::uint64_t {
     const std::chrono::nanoseconds now = std::chrono::system_clock::now().time_since_epoch(), due{poll.due};
     return now >= due ? 0 : SlicePacer::NextSlice(poll.slice_work, took, due - now);

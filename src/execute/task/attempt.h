@@ -51,6 +51,10 @@ class Attempt {
 
   Result<std::uint64_t> Serve(abi::Call call, Address arguments);
   Result<std::uint64_t> ServeAfterConflict(abi::Call call, Address arguments);
+  // Before the task may wait for long.
+  Result<> BeforeWaiting();
+  Result<> ReleaseTextIfDue();
+  void KeepTimerRunning();
   std::uint64_t Answer(Bytes answer);
   std::uint64_t AnswerWithList(const std::vector<std::string>& items);
   void SetThreadPointer(Address address);
@@ -94,6 +98,8 @@ class Attempt {
   Children children_;
 
   SlicePacer pacer_;
+  bool has_polled_ = false;
+  std::chrono::steady_clock::time_point text_held_until_;
   Bytes answer_;
   std::size_t grants_used_ = 0;
   std::uint64_t random_calls_ = 0;

@@ -25,7 +25,7 @@ Result<> Transcriber::AddOwnText(abi::Stream stream, ByteView text) {
     throw TaskFault{fmt::format("the task printed more than {} GiB or {} pieces of text; write to a file under /out",
                                 kMostTextBytes >> 30, kMostPieces)};
   }
-  if (transcript_.text.size() > published_pieces_) {
+  if (transcript_.text.size() > sealed_pieces_) {
     TextPiece& last = transcript_.text.back();
     Bytes* bytes = std::get_if<Bytes>(&last.text.value);
     if (bytes != nullptr && last.stream == stream && last.task == blobs_.task()) {
@@ -67,14 +67,25 @@ bool Transcriber::AddWarning(const Warning& warning) {
   return is_kept;
 }
 
+void Transcriber::Hold() {
+  if (blobs_.task().is_root()) sealed_pieces_ = transcript_.text.size();
+}
+
 Result<> Transcriber::Publish() {
   if (!blobs_.task().is_root()) return {};
-  const auto take_new = [](const auto& all, std::size_t& published) {
-    const auto first = all.begin() + static_cast<std::ptrdiff_t>(std::exchange(published, all.size()));
-    return std::vector(first, all.end());
+  Hold();
+  return PublishSealed();
+}
+
+Result<> Transcriber::PublishSealed() {
+  const auto take_new = [](const auto& all, std::size_t& published, std::size_t end = SIZE_MAX) {
+    const auto some = std::span(all).first(std::min(end, all.size())).subspan(published);
+    published += some.size();
+    return std::vector(some.begin(), some.end());
   };
   TRY(host_.log().Commit());
-  Transcript addition{take_new(transcript_.text, published_pieces_), take_new(transcript_.steps, published_steps_),
+  Transcript addition{take_new(transcript_.text, published_pieces_, sealed_pieces_),
+                      take_new(transcript_.steps, published_steps_),
                       take_new(transcript_.warnings, published_warnings_)};
   text_checksum_ = Chain(text_checksum_, addition.text);
   steps_checksum_ = Chain(steps_checksum_, addition.steps);

@@ -26,11 +26,18 @@ class Transcriber {
 
   // Does nothing, except in the root.
   Result<> Publish();
+  // In place of Publish, for a task that polls: it has new entries in its log for nearly every line, and each commit
+  // takes three disks. The pieces are the same as if it had published, and a later Publish has them.
+  void Hold();
+  // Publishes what is held, if anything is.
+  Result<> Release() { return is_holding() ? PublishSealed() : Result<>(); }
+  bool is_holding() const { return sealed_pieces_ > published_pieces_; }
   // That is kept until the run ends. kUnavailable if a byte of it has gone wrong since.
   Result<> CheckPublished() const;
   Transcript Finish() && { return std::move(transcript_); }
 
  private:
+  Result<> PublishSealed();
   // The root has no parent.
   abi::Stream Own(abi::Stream stream) const { return blobs_.task().is_root() ? JobStreamOf(stream) : stream; }
 
@@ -41,6 +48,7 @@ class Transcriber {
   std::uint64_t own_text_bytes_ = 0;
   std::size_t own_pieces_ = 0;
   bool has_passed_limit_ = false;
+  std::size_t sealed_pieces_ = 0;  // No text is added to these.
   std::size_t published_pieces_ = 0;
   std::size_t published_steps_ = 0;
   std::size_t published_warnings_ = 0;
