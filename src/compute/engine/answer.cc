@@ -23,19 +23,22 @@ std::optional<FileRef> FileIn(ByteView packed) {
   return is_file ? std::optional(file) : std::nullopt;
 }
 
-// Frees are an added field, but every attempt has the same ones, and they may be many. So they follow the fixed fields,
-// and are fingerprinted and left behind with those.
+// Frees and appends are added fields, but every attempt has the same ones, and they may be many. So they follow the
+// fixed fields, and are fingerprinted and left behind with those.
 Bytes EncodeInline(const TaskResult& result) {
-  if (result.frees.empty()) return Encode(kInlineAlternative, result);
+  if (result.frees.empty() && result.appended.empty()) return Encode(kInlineAlternative, result);
   TaskResult rest = result;
   const std::vector<Freed> frees = std::exchange(rest.frees, {});
-  return Encode(kInlineAlternative, rest, frees);
+  const auto appended = std::exchange(rest.appended, {});
+  return Encode(kInlineAlternative, rest, frees, appended);
 }
 
 Result<TaskResult> DecodeInline(ByteView bytes) {
   Decoder decoder(bytes);
   TaskResult result;
-  if (decoder.Get(result) && (decoder.done() || decoder.Get(result.frees)) && decoder.done()) return result;
+  if (decoder.Get(result) && (decoder.done() || (decoder.Get(result.frees) && decoder.Get(result.appended))) &&
+      decoder.done())
+    return result;
   return Fail(ErrorKind::kBadInput, "malformed task result");
 }
 

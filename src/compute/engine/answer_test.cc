@@ -43,6 +43,15 @@ TEST(Answer, ResultsThatDifferHaveDifferentFingerprints) {
   EXPECT_NE(PackResult(result, kChild, maker)->fingerprint, first);
 }
 
+TEST(Answer, WhatATaskAppendedIsInItsFingerprint) {
+  MemoryBlobs blobs;
+  TaskResult result{.appended = {{"log", {kChild, WriteFile(blobs, AsBytes("one")).value()}}}};
+  const schedule::Answer answer = PackResult(result, kChild, blobs).value();
+  EXPECT_EQ(Encode(UnpackResult(answer, kChild, blobs).value()), Encode(result));
+  result.appended["log"].contents = WriteFile(blobs, AsBytes("two")).value();
+  EXPECT_NE(PackResult(result, kChild, blobs)->fingerprint, answer.fingerprint);
+}
+
 TEST(Answer, AddedFieldsTravelBesideTheFingerprint) {
   for (const std::size_t size : {std::size_t{3}, 3 * kMaxBlobBytes}) {
     MemoryBlobs blobs;

@@ -1,5 +1,7 @@
 #include "toolchain/guest/linux/working_folder.h"
 
+#include "toolchain/guest/linux/file_tree.h"
+
 namespace tine::guest {
 namespace {
 
@@ -17,6 +19,7 @@ void ChangeWorkingFolder(const PrivateString& path) { folder->path = path; }
 
 void StartInFolder(const PrivateString& path, ShownInputs shown) {
   *folder = {.path = path, .shown = std::move(shown)};
+  MakeFolder(path);
 }
 
 const ShownInputs& InputsUnderOut() { return folder->shown; }
