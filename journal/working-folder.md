@@ -22,4 +22,4 @@ Hard links need two names for one stored file, so `link` answers as on a file sy
 
 Telling a folder from nothing used to list every file of the task. It is now one look-up in the node's sorted tables.
 
-`tests/calls/files_like_linux.cc` prints about 250 answers, which must equal those of a plain build.
+`tests/calls/files_like_linux.cc` prints 220 answers, which must equal those of a plain build.

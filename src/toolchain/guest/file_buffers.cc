@@ -11,8 +11,8 @@
 #include "toolchain/guest/malloc.h"
 #include "toolchain/guest/task.h"
 
-[[gnu::weak]] extern const void* const narrow_filebuf_vtable[] asm("_ZTVSt13basic_filebufIcSt11char_traitsIcEE");
-[[gnu::weak]] extern const void* const wide_filebuf_vtable[] asm("_ZTVSt13basic_filebufIwSt11char_traitsIwEE");
+[[gnu::weak]] extern const char narrow_filebuf_vtable[] asm("_ZTVSt13basic_filebufIcSt11char_traitsIcEE");
+[[gnu::weak]] extern const char wide_filebuf_vtable[] asm("_ZTVSt13basic_filebufIwSt11char_traitsIwEE");
 
 namespace tine::guest {
 namespace {

@@ -39,7 +39,7 @@ Address NoteReader(Address reader, int descriptor) {
 
 PrivateString ExplainStreamConflict(bool (*conflicts_in)(Range)) {
   for (const std::filebuf* buffer : FileBuffers()) {
-    if (conflicts_in({AddressOf(buffer), AddressOf(buffer + 1)}) ||
+    if (conflicts_in({AddressOf(buffer), AddressOf(buffer) + sizeof(*buffer)}) ||
         (buffer->_M_buf_allocated && conflicts_in(BlockAt(AddressOf(buffer->_M_buf))))) {
       return Explain(Describe(*buffer));
     }

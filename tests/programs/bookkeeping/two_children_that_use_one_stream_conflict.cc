@@ -10,6 +10,7 @@
 #include <tine/tine.h>
 #include <zlib.h>
 
+#include <cassert>
 #include <fstream>
 #include <string>
 
@@ -24,7 +25,7 @@ int main(int, char** argv) {
     if (kind == "ofstream") out << "line";
     if (kind == "unopened") unopened.open("/in/word");
     if (kind == "gzfile") gzgetc(compressed);
-    if (kind == "dir") readdir(folder);
+    if (kind == "dir") assert(readdir(folder) != nullptr);
   };
   tine::parallel_for(2, use, {.keep = tine::only()});
   tine::parallel_for(2, use);

@@ -36,7 +36,7 @@ int main(int, char** argv) {
   fputs(" (parent)", log);
   assert(kept.join_all().size() == 1);
   if (mode == "after_reading") {
-    rewind(log);
+    assert(fseek(log, 0, SEEK_SET) == 0);
     while (fgetc(log) != EOF) continue;
   }
   tine::fork([&] { std::ofstream("log", std::ios::app) << " 4"; }, {.keep = tine::only()}).join();

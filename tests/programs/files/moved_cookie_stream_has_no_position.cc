@@ -55,7 +55,7 @@ int main(int, char** argv) {
   tine::parallel_for(2, [=](size_t) { ReadOn(file, 0); }, {.keep = tine::only()});
   ReadOn(file, 0);
   tine::fork([=] { ReadOn(file, 20'000); }).join();
-  rewind(file);
+  assert(fseek(file, 0, SEEK_SET) == 0);
   ReadOn(file, 0);
   puts("sound so far");
   tine::fork([=] { tine::fork([=] { fgetc(file); }).join(); }).join();

@@ -44,7 +44,7 @@ int main(int, char** argv) {
   tine::fork([&] { tine::fork(move).join(); }, {.keep = tine::only()}).join();
   use();
   tine::fork(move).join();
-  lseek(descriptor, 0, SEEK_SET), lseek(folder, 0, SEEK_SET), rewind(file);
+  lseek(descriptor, 0, SEEK_SET), lseek(folder, 0, SEEK_SET), assert(fseek(file, 0, SEEK_SET) == 0);
   if (how == "wide") assert(fgetwc(file) == L'a');
   if (how == "buffered") assert(fgetc(file) == 'a');
   use();

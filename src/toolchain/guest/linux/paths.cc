@@ -51,7 +51,7 @@ File Walk(PrivateString at, PrivateString rest, bool follows_last) {
       at = next;
     } else {
       if (++links > kMostLinks) return Missing(ELOOP);
-      rest = PrivateString(target) + (must_be_folder ? "/" : "") + rest;
+      rest.insert(0, must_be_folder ? "/" : "").insert(0, target);
     }
   }
   const OpenFile* open = follows_last ? DescriptorNamed(at) : nullptr;
