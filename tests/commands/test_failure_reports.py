@@ -1,6 +1,7 @@
 """Rules 7 and 16: a failure is reported with its simulator's first error, and no test's text spoils the others' report."""
 
 import json
+import shlex
 import xml.etree.ElementTree as xml
 
 import pytest
@@ -87,3 +88,11 @@ def test_no_text_in_a_junit_report_is_too_large_for_libxml2(size, byte, is_cut, 
     text = xml.parse(tmp_path / "junit").findtext(".//system-out")
     assert text.startswith("first\n") and text.endswith("\nlast\n") and 9_000_000 < len(text.encode()) <= 10_000_000
     assert ("to see all: tine logs" in text) == is_cut
+
+
+def test_the_command_in_a_junit_report_names_the_cluster(start_cluster, tine, compile_program, tmp_path):
+    folder = start_cluster(1).dir
+    (link := tmp_path / "R&D <farm>").symlink_to(folder)
+    outcome = tine.run("--cluster", link, "--junit", tmp_path / "junit", compile_program(BENCH), "--", "", "exit")
+    (failure,) = xml.parse(tmp_path / "junit").iter("failure")
+    assert shlex.split(failure.text)[-2:] == ["--cluster", str(link)] and failure.text in outcome.stderr

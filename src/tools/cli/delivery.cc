@@ -7,6 +7,7 @@
 #include "base/quoted.h"
 #include "base/relative_name.h"
 #include "tools/cli/cause_text.h"
+#include "tools/cli/open_service.h"
 #include "tools/cli/user_file.h"
 #include "tools/report/json.h"
 #include "tools/report/junit.h"
@@ -64,10 +65,11 @@ Result<Result<>> WriteOutput(const fs::path& path, const FileReader& contents) {
   return Result<Result<>>(std::in_place, written);
 }
 
-Result<> WriteFiles(const Manifest& manifest, const Destinations& destinations, BlobSource& blobs, Console& console) {
+Result<> WriteFiles(const Manifest& manifest, const std::string& cluster, const Destinations& destinations,
+                    BlobSource& blobs, Console& console) {
   if (!destinations.junit_file.empty()) {
     TRY(WriteUserFile(destinations.junit_file,
-                      [&](std::ostream& xml) { return WriteJunitReport(manifest, blobs, xml); }));
+                      [&](std::ostream& xml) { return WriteJunitReport(manifest, ClusterFlag(cluster), blobs, xml); }));
   }
   if (!destinations.out_folder.empty())
     TRY(WriteOutputs(destinations.out_folder, manifest.record.files, blobs, console));
@@ -130,7 +132,7 @@ Result<ExitCode> Deliver(RunService& service, const std::string& cluster, const 
   if (went_wrong) console.Say(DescribeCause(record));
   TRY(SayWhatIsUnfinished(record, *blobs, console));
   // Before the search for the cause, so that whoever waits for them need not wait longer.
-  const Result<> written = WriteFiles(manifest, destinations, *blobs, console);
+  const Result<> written = WriteFiles(manifest, cluster, destinations, *blobs, console);
   if (went_wrong && !destinations.no_backtrace) console.Say(LocateCause(service, manifest, cluster, memory_bytes));
   console.Say(console.Paint(abi::Stream::kStderr, record.status, DescribeOutcome(manifest)));
   TRY(written);

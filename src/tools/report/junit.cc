@@ -96,7 +96,8 @@ void WriteProperties(std::ostream& xml, const Manifest& manifest) {
 
 }  // namespace
 
-Result<> WriteJunitReport(const Manifest& manifest, BlobSource& blobs, std::ostream& xml) {
+Result<> WriteJunitReport(const Manifest& manifest, std::string_view cluster_flag, BlobSource& blobs,
+                          std::ostream& xml) {
   const RunRecord& record = manifest.record;
   const std::deque<TestCase> cases = TRY(ListTestCases(record, blobs));
   const std::string name = manifest.spec.name.empty() ? ToString(manifest.id) : XmlText(manifest.spec.name);
@@ -115,10 +116,11 @@ Result<> WriteJunitReport(const Manifest& manifest, BlobSource& blobs, std::ostr
     xml << fmt::format("    <testcase classname=\"{}\" name=\"{}\"{}>\n", name, NameChildren(test.task, test.count),
                        is_empty ? " /" : "");
     if (is_empty) continue;
-    const std::string where = fmt::format("{} --task {}", ToString(manifest.id), test.task.ToString());
+    const std::string where = fmt::format("{} --task {}{}", ToString(manifest.id), test.task.ToString(), cluster_flag);
     for (const auto& [tag, message] : {std::pair("failure", test.failure), std::pair("error", test.error)}) {
       if (!message) continue;
-      xml << fmt::format("      <{0} message=\"{1}\">to look: tine debug {2}</{0}>\n", tag, XmlText(*message), where);
+      xml << fmt::format("      <{0} message=\"{1}\">to look: tine debug {2}</{0}>\n", tag, XmlText(*message),
+                         XmlText(where, /*is_attribute=*/false));
     }
     TRY(WriteText(xml, "system-out", {test, abi::Stream::kStdout, out}, where));
     TRY(WriteText(xml, "system-err", {test, abi::Stream::kStderr, err}, where));
