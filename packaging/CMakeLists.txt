@@ -20,7 +20,7 @@ foreach(folder vendor-completions site-functions)
   install(FILES ${CMAKE_CURRENT_BINARY_DIR}/completion.zsh DESTINATION share/zsh/${folder} RENAME _tine)
 endforeach()
 
-install(FILES ../README.md ../LICENSE DESTINATION share/doc/tine)
+install(FILES ../README.md ../CHANGELOG.md ../LICENSE DESTINATION share/doc/tine)
 install(DIRECTORY ../docs ../examples ../journal DESTINATION share/doc/tine USE_SOURCE_PERMISSIONS)
 
 set(CPACK_GENERATOR DEB)

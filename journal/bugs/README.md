@@ -3,7 +3,7 @@
 One page for each: how it showed, its cause, the fix, its test and what the fix cost. Independent testers found those of the first five
 kinds at 04c87ab. **L** is a lost, denied or twice answered run; **W** a wrong answer; **S** one user harming another; **H** a hang, crash or
 needless abort; **B** any other broken promise. **N** was found while mending those, and **K** had been admitted in this journal before.
-`scripts/index-bugs` writes this table, and the known issues in the main README, from the pages.
+`scripts/index-bugs` writes this table, and [the known issues](../../docs/known-issues.md), from the pages.
 
 | Id | What happened | Status |
 |---|---|---|
@@ -16,7 +16,7 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [L7](L7-recover-undone.md) | One old disk, or pauses, undid `recover` | fixed |
 | [L8](L8-moving-to-another-etcd.md) | Moving to another etcd node by node denied runs | fixed |
 | [L9](L9-new-credentials-split-a-cluster.md) | New credentials split a cluster on a site's etcd | fixed |
-| [L10](L10-emptied-first-node-founds-a-cluster.md) | An emptied first node founded a cluster of its own | partly fixed |
+| [L10](L10-emptied-first-node-founds-a-cluster.md) | An emptied first node founded a cluster of its own | fixed |
 | [L11](L11-another-clusters-data-folder.md) | Another cluster's data folder purged every run, or redirected every node | fixed |
 | [L12](L12-twin-takes-copies.md) | A node that ran twice was credited with copies that it lacked | fixed |
 | [L13](L13-writes-after-failed-sync.md) | Writing went on after a failed sync | fixed |
@@ -48,9 +48,9 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [W14](W14-old-constructors.md) | Constructors in `.ctors` never ran | fixed |
 | [W15](W15-readsome-reads-nothing.md) | `readsome` found nothing in a file | fixed |
 | [W16](W16-grandchilds-errors-are-lost.md) | A grandchild's stderr went to the wrong file | fixed |
-| [W17](W17-reader-torn-by-a-join.md) | A library's reader skipped and repeated lines after a child had used it | partly fixed |
-| [W18](W18-wild-loads.md) | A load from the marks or the monitor depends on the node | partly fixed |
-| [W19](W19-writes-lost-in-silence.md) | A grown vector lost stores, a capture got two owners, and `rand` changed | partly fixed |
+| [W17](W17-reader-torn-by-a-join.md) | A library's reader skipped and repeated lines after a child had used it | fixed |
+| [W18](W18-wild-loads.md) | A load from the marks or the monitor depends on the node | fixed |
+| [W19](W19-writes-lost-in-silence.md) | A grown vector lost stores, a capture got two owners, and `rand` changed | fixed |
 | [W20](W20-small-silent-differences.md) | Six rare uses of the C library differed from a plain build | fixed |
 | [W21](W21-stale-result.md) | A failed `run` left an earlier `--result` | fixed |
 | [S1](S1-forged-excerpt.md) | Any user chose what gdb showed for another's run | fixed |
@@ -116,7 +116,7 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [ND4](ND4-own-archive-named-libc.md) | A program's own `libc.a` is taken for the system's | fixed |
 | [NE1](NE1-rolling-restart-of-a-sites-etcd.md) | Restarting a site's members in turn stopped a cluster that had a node down | fixed |
 | [NF1](NF1-two-voters-lacked-a-second-late.md) | That two seats had no vote was saved a second late | fixed |
-| [NF2](NF2-two-changes-with-one-generation.md) | Two changes of the cluster could have one generation | partly fixed |
+| [NF2](NF2-two-changes-with-one-generation.md) | Two changes of the cluster could have one generation | fixed |
 | [NF3](NF3-blank-nodes-on-an-etcd-that-was-left.md) | Blank nodes took jobs on an etcd that the cluster had left | fixed |
 | [NF4](NF4-wrong-key-shows-the-version-before.md) | A wrong key in a lone member showed the version before the last | fixed |
 | [NG1](NG1-replaced-lead-told-once.md) | A replaced lead was told so only once | fixed |
@@ -146,7 +146,7 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [NL1](NL1-lost-reply.md) | A reply that was lost in a cut kept its caller waiting for a minute | fixed |
 | [NL2](NL2-hog-leaves-holes.md) | A child that was never joined could still abort its job, by holes in the heap | fixed |
 | [NL3](NL3-jobs-wait-after-recover-beside-a-cut.md) | After `recover` beside a lasting cut, new jobs wait for over half a minute | dismissed |
-| [NM1](NM1-unmarked-stores-where-a-stream-was.md) | A store without marks is lost where a stream was abandoned | partly fixed |
+| [NM1](NM1-unmarked-stores-where-a-stream-was.md) | A store without marks is lost where a stream was abandoned | fixed |
 | [NP1](NP1-numbers-that-point-at-padding.md) | A table of numbers got an ordinary program refused | fixed |
 | [NP2](NP2-text-that-changes-in-its-lead.md) | A wrong byte in the text that a lead held was acknowledged | fixed |
 | [NQ1](NQ1-suspicions-of-the-security-review.md) | What the security review suspected | fixed |
@@ -173,7 +173,7 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [NW7](NW7-fortran-crashes-at-exit.md) | A program with libgfortran crashed as it ended | fixed |
 | [NW8](NW8-fread-taken-for-a-refill.md) | A large `fread` in a child and then its parent failed the task | fixed |
 | [NW9](NW9-zone-with-digits-is-utc.md) | The path of a missing time zone gave UTC if it had a digit | fixed |
-| [NW10](NW10-table-that-the-flow-reaches.md) | The scan still overwrote a table that the flow seemed to reach | partly fixed |
+| [NW10](NW10-table-that-the-flow-reaches.md) | The scan still overwrote a table that the flow seemed to reach | fixed |
 | [NX1](NX1-missing-pack-is-deleted.md) | A pack that was missing for a while was deleted when it came back | fixed |
 | [NX2](NX2-unread-runs-lose-their-chunks.md) | Runs in an unread index lost their chunks | fixed |
 | [NX3](NX3-removed-run-comes-back.md) | A removed run came back from an unread index | fixed |
@@ -230,7 +230,7 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [NNJ1](NNJ1-a-late-founder-on-an-etcd-that-was-left.md) | A blank node completed the founding of an etcd that the others had left | fixed |
 | [NNK1](NNK1-owner-reached-through-a-base.md) | A handle that its destructor reached through a base class was released twice | fixed |
 | [NNK2](NNK2-debug-stopped-at-xalloc.md) | `debug` could not take an unjoined child past `xalloc` | fixed |
-| [NNK3](NNK3-closed-capture-closed-again.md) | A captured handle that a child closed is closed again | partly fixed |
+| [NNK3](NNK3-closed-capture-closed-again.md) | A captured handle that a child closed is closed again | fixed |
 | [NNL1](NNL1-recover-starts-empty-beside-a-sound-log.md) | `recover` started etcd empty beside a sound log | fixed |
 | [NNM1](NNM1-a-second-recover-forgets-three-voters.md) | A second `recover` forgets that the first etcd may have had three voters | fixed |
 | [NNM2](NNM2-a-seat-gets-a-paused-members-ports.md) | On one host, a new seat gets the ports of a member that is only paused | fixed |
@@ -243,12 +243,12 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [NNQ1](NNQ1-a-deep-sound-tree-fails-under-a-cap.md) | A deep tree of forks that would end can fail under `max_ticks` | open, after a real attempt |
 | [NNR1](NNR1-peek-shows-a-references-address.md) | `peek` showed a reference's address as its value, and `blame` found no writer | fixed |
 | [NNR2](NNR2-reader-with-two-buffers.md) | A reader with two buffers repeated data in silence | fixed |
-| [NNR3](NNR3-stream-from-fopencookie-is-torn.md) | A stream from `fopencookie` skipped data after a child had read it | partly fixed |
+| [NNR3](NNR3-stream-from-fopencookie-is-torn.md) | A stream from `fopencookie` skipped data after a child had read it | fixed |
 | [NNR4](NNR4-lists-of-copies-ended-jobs.md) | Children's lists of what they had copied ended their job | fixed |
 | [NNR5](NNR5-a-count-was-taken-for-a-handle.md) | The size of a container with its room inside was taken for a handle | fixed |
 | [NNR6](NNR6-blame-ignores-a-vectors-elements.md) | `blame` said that no step wrote a vector that children had filled | fixed |
 | [NNR7](NNR7-peek-shows-a-string-empty.md) | With `-gdwarf-2`, `peek` showed a string or a struct as `{}` | fixed |
-| [NNR8](NNR8-peek-misses-what-a-will-brings.md) | `peek` showed a dead stream's bytes in place of what a child had put there | partly fixed |
+| [NNR8](NNR8-peek-misses-what-a-will-brings.md) | `peek` showed a dead stream's bytes in place of what a child had put there | fixed |
 | [NNR9](NNR9-childs-stream-freed-twice.md) | A file stream that one child had made was freed twice when a later child closed it | fixed |
 | [NNT1](NNT1-a-purged-run-is-computed-again.md) | A purged run came back, and was computed again | fixed |
 | [NNT2](NNT2-census-waits-across-a-split.md) | After `recover`, the census waited for ever across a split | fixed |
@@ -268,13 +268,13 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [NNY2](NNY2-giving-way-used-up-a-tasks-attempts.md) | Giving way to other jobs used up a task's attempts | fixed |
 | [NNZ1](NNZ1-ticks-changed-files-of-assembly.md) | Ticks changed a file of assembly that was read or measured | fixed |
 | [NNZ2](NNZ2-ticks-changed-assembly-that-is-measured.md) | Ticks changed an `asm` that was read or measured | fixed |
-| [NNZ3](NNZ3-a-logged-member-was-merged.md) | A member that a copy constructor logged was merged from a closure | partly fixed |
+| [NNZ3](NNZ3-a-logged-member-was-merged.md) | A member that a copy constructor logged was merged from a closure | fixed |
 | [NNZ4](NNZ4-a-seeded-shuffle-was-refused.md) | A link that shuffled all sections by a fixed seed was refused | fixed |
-| [NOA1](NOA1-repair-falls-behind.md) | Repair fell behind as runs accumulated, and an acknowledged run was lost | partly fixed |
+| [NOA1](NOA1-repair-falls-behind.md) | Repair fell behind as runs accumulated, and an acknowledged run was lost | fixed |
 | [NOA2](NOA2-last-copy-of-an-unfinished-repair.md) | The last copy was let go, if only an unfinished repair had made it | fixed |
 | [NOB1](NOB1-slow-renewals.md) | No node was ready while a site's etcd took over 1.25 s to answer | fixed |
 | [NOB2](NOB2-census-waits-where-every-member-is-cut.md) | The census waited for ever where every member was cut off from another | fixed |
-| [NOC1](NOC1-a-free-merged-a-closure.md) | A child that frees a block has all of its closure merged | open |
+| [NOC1](NOC1-a-free-merged-a-closure.md) | A child that frees a block has all of its closure merged | fixed |
 | [NOC2](NOC2-statistics-passed-for-a-count.md) | Statistics by kind passed for a count of references | fixed |
 | [NOE1](NOE1-waiting-tasks-crowd-out-a-run.md) | Tasks that waited for data had a job aborted that fits | fixed |
 | [NOE2](NOE2-leads-wait-for-each-others-disks.md) | Leads waited for good for room that each other's answers took | fixed |
@@ -317,17 +317,17 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [NOL1](NOL1-shared-file-counted-unread.md) | A drain counted a rotten copy, since another run there shared the file | fixed |
 | [NOL2](NOL2-a-backup-never-overtook-a-task-that-reads-the-clock.md) | A backup never won against a crawling task that reads the clock | fixed |
 | [NOL3](NOL3-uploads-were-given-up-for-answers-that-fit.md) | A slow upload was given up again and again for answers that fit | fixed |
-| [NOM1](NOM1-a-count-by-a-flag-failed-its-parent.md) | A count that was lowered by a flag or a negated amount failed its parent | partly fixed |
+| [NOM1](NOM1-a-count-by-a-flag-failed-its-parent.md) | A count that was lowered by a flag or a negated amount failed its parent | fixed |
 | [NOM2](NOM2-late-watchpoint-missed-changes.md) | A watchpoint that was reported late missed changes | fixed |
-| [NOM3](NOM3-a-swapped-slot-is-closed-twice.md) | A lease that its assignment destroyed or swapped was closed twice | partly fixed |
+| [NOM3](NOM3-a-swapped-slot-is-closed-twice.md) | A lease that its assignment destroyed or swapped was closed twice | fixed |
 | [NOM4](NOM4-torn-cookie-stream-came-back-unnoticed.md) | A torn stream from `fopencookie` skipped data, if a child had made it or kept only its cookie | fixed |
 | [NOM5](NOM5-index-template-that-left-no-code.md) | `peek` passed over an `operator[]` that was optimised away | fixed |
 | [NOM6](NOM6-results-went-to-another-fork.md) | In gdb, recorded results went to another fork | fixed |
 | [NOM7](NOM7-two-more-link-errors.md) | Two more links failed that plain clang makes | fixed |
 | [NOM8](NOM8-freed-task-hung-at-its-fork.md) | `debug` hung when a task that gdb had freed came to a fork | fixed |
 | [NOM9](NOM9-no-date-for-children-that-run-anew.md) | A child that ran anew could not ask the date | fixed |
-| [NOM10](NOM10-a-kept-member-of-a-cookie.md) | `only(...)` of one member of a stream's cookie skipped data, or fails a valid program | partly fixed |
-| [NOM11](NOM11-a-count-through-a-local-fails-its-parent.md) | A count whose step goes through a local fails its parent | open |
+| [NOM10](NOM10-a-kept-member-of-a-cookie.md) | `only(...)` of one member of a stream's cookie skipped data, or fails a valid program | fixed |
+| [NOM11](NOM11-a-count-through-a-local-fails-its-parent.md) | A count whose step goes through a local fails its parent | fixed |
 | [NON1](NON1-a-lead-waited-for-its-own-disk.md) | A lead that had let go of its answer waited for its own disk, though three others had room | fixed |
 | [NON2](NON2-a-job-waits-for-its-own-spill.md) | A job waits for good for room that its own spill takes | open, not tried |
 | [NOP1](NOP1-breakpoint-counted-twice-again.md) | A breakpoint counted twice after a watchpoint that gdb passed over | fixed |
@@ -335,12 +335,17 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [NOP3](NOP3-freed-task-of-a-failed-run-hung.md) | A freed task still hung at its fork, if its run had not been aborted | fixed |
 | [NOP4](NOP4-local-type-lost-its-members.md) | Gdb showed no members of a local type that had been used as an index | fixed |
 | [NOP5](NOP5-index-template-in-another-file.md) | `peek` still passed over an `operator[]` that was optimised away in another file | fixed |
-| [NOQ1](NOQ1-signal-during-delivery.md) | SIGTERM just after a run has ended kills `tine run` before it reports | open, not tried |
+| [NOQ1](NOQ1-signal-during-delivery.md) | SIGTERM just after a run has ended kills `tine run` before it reports | fixed |
 | [NOQ2](NOQ2-roots-reserve-is-no-room.md) | A node that runs as root is called full though it can write in ext4's reserve | open, not tried |
+| [NPC1](NPC1-calls-that-pretend.md) | System calls that report success and do nothing | fixed |
+| [NPD1](NPD1-forked-tests-draw-alike.md) | Tests forked from one boot drew the same random numbers | fixed |
+| [NPG1](NPG1-a-burst-of-one-program-was-aborted.md) | Jobs of one large program that started together were aborted for memory | fixed |
+| [NPH1](NPH1-refusal-taken-for-an-answer.md) | A refusal from etcd 3.6 was taken for an answer | fixed |
+| [NPH2](NPH2-leader-of-etcd-commits-nothing.md) | A leader of etcd that dropped large packets stopped the whole cluster | fixed |
 | [K0](K0-other-admitted-holes.md) | The other holes that had been admitted | fixed |
 | [K8](K8-replaced-leads-proposal.md) | A replaced lead's proposal may be adopted | dismissed |
 | [K11](K11-results-given-up.md) | Results were given up, and a client was told of one that was lost | fixed |
-| [K15](K15-wrong-byte-in-memory.md) | A byte that goes wrong in memory is believed | partly fixed |
+| [K15](K15-wrong-byte-in-memory.md) | A byte that goes wrong in memory is believed | fixed |
 | [K16](K16-two-eras-with-one-number.md) | Two eras could have one number | fixed |
 | [K17](K17-purge-without-a-tombstone.md) | A full disk let a purged run go without its tombstone | fixed |
 | [K18](K18-vault-in-another-node.md) | A vault that was put into another node was trimmed, or not served | fixed |
@@ -348,8 +353,8 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [K20](K20-recorded-run-is-not-repaired.md) | A recorded run's parts are not repaired while all holders of one part are down | dismissed |
 | [K22](K22-late-write-of-a-submission.md) | A paused node can write a submission whose holders have let go | fixed |
 | [K23](K23-first-configuration-has-no-checksum.md) | A cluster.toml that no command has changed has no checksum | fixed |
-| [K24](K24-what-the-scan-cannot-see.md) | An undefined flag can reach a reader by a computed address | partly fixed |
-| [K26](K26-walked-pointer.md) | Two children that walk a captured pointer failed their parent | partly fixed |
+| [K24](K24-what-the-scan-cannot-see.md) | An undefined flag can reach a reader by a computed address | fixed |
+| [K26](K26-walked-pointer.md) | Two children that walk a captured pointer failed their parent | fixed |
 | [K28](K28-slurm-builds-a-cluster-round-old-disks.md) | A Slurm allocation built a new cluster round old disks | fixed |
 | [K29](K29-proofs-that-rest-on-time.md) | Two proofs rested on time | fixed |
 | [K32](K32-credentials-do-not-expire.md) | Credentials never expire | dismissed |
