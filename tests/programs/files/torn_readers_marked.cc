@@ -1,0 +1,6 @@
+// A torn reader fails, even if it filled its buffer in two reads, or its place in it ends as it began.
+//
+// each: short same_place to_the_end
+// failure: a child moved on in /tmp/text, so
+
+#include "torn_readers.h"
