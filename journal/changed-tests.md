@@ -576,3 +576,25 @@ The lead must still give the same answer, within the same 30 s. This comes after
 gives up, as it always has. So the test held only if its middle took under 25 s, which is no part of what it demands. The three later nodes are now added and drained before the clients start, and are resumed
 where they used to be added. The jobs, the fault, the limits and the assertions are the same.
 A second reader found the old test wrong, and the new one as strict. It also passes with a pause of 30 s in its middle. It was not run again without NNX1's fix.
+
+## Since 4659980: new rules in place of guesses
+
+A reader who wrote none of these changes read each line of a test, harness, simulator or planted bug that they remove or alter. The verdicts are by reading. Only the restored tests were run.
+
+| Change | Verdict |
+|---|---|
+| Five tests of hand-written readers, and those of an inherited `DIR`, a `gzFile` and cookies over other readers, were deleted (rule 8) | **Weaker, and mended.** The rule changed their demands, not their subjects, and nothing else had a reader without marks, a `gzFile` that is being written, or `fdopendir`. The five are back with the new message; the rest are `gzfile_that_is_being_written_...`, `under_only_each_child_may_close_...` and `cookie_stream_over_any_reader_...`. All pass |
+| The other programs of streams and files gain a seek or `only()`, or demand the merge or the conflict | By rule 8. Each "in order, or fails" of `test_torn_readers.py` now demands the failure, and the marks of W17, NM1, NNR3, NNR8 and NOM10 are off. Siblings that read a cookie stream do so under `only()` |
+| `test_debug.py` and `test_peek.py` on streams; `--input` of a folder; a path of megabytes | By rules 8, 14 and 15. Two children no longer set one precision, which now conflicts. Values are still exact |
+| Closures: `*_fails` became `*_conflicts`, shared counters were cut from nine programs, and six files were deleted | By rule 3. Both tasks are named, and what was cut must now conflict, in `closure_that_is_shared_...`. Every "ok, or says to change a local copy" is now one outcome |
+| Frees: five programs were deleted, and three tests that demanded `ok` demand the conflict | By rule 4. Neighbours, reads and a place that is used again must still not conflict, and `calloc_is_zero_after_any_history` has the zeros |
+| The model's scripts free blocks | Stricter, with one more wrong model to catch. Each seed draws other scripts, as with any new operation |
+| `test_code_and_data.py` demands a refusal at the link, or adds `--tine-trust` | By rule 11, and with no either/or left. But **K24's `a_sum` passes only because its target is exported**. Without that it links and reads the flag, which the contract now puts outside the rule |
+| Four tests of wild addresses became `test_wild_addresses.py`; `smashed_pointers` lists the accesses that fail | By rule 13. Stricter on stores and marks. The monitor is now compared whole, on two cores, but one word may differ, as limits.md says |
+| `SealTest` no longer expects `mprotect(READ \| WRITE)`, or one with no access, to kill | **The filter is wider.** A new test demands that the arena, the code and the constants refuse it, and anything with `PROT_EXEC` still kills. No hole was found by reading |
+| Ten tests grow their cluster by `harness/grown.py`; L10's expected failure became a test of the refusal | By the rule on small clusters. Their faults and assertions are the same |
+| Eight tests made a change while a node was unheard, and now demand that it waits and changes nothing (NF2) | By the new rule. They no longer reach a moved seat beside old voters, but two scenarios of `EtcdMembers` still do, through `IgnoreTheCensus`. The model administrator follows the shipped command, and no check of the simulator changed |
+| K15's expected failure became `test_verify.py` | By rule 21. Without `--verify` a flipped bit still gives a wrong answer, and a test now demands that it does |
+| `repair_queue_test.cc` goes through the index; `ShortRunCounter`'s test went with its class | As strict. A copy that is only unproved needs no repair now, and `ShardIndexTest` has the counts and the test of an earlier life. `...KilledInTheMiddleOfARepair...` holds only for a repair that can wait; any other is dropped, which a new test demands |
+| `test_a_vault_whose_log_is_dropped...` waits for no run to be short, not for a line in the log | As strict: it still destroys both other holders |
+| Errors by their codes, the hello, `etcd_leader` by `etcdctl`, marks off NOA1 and NOQ1 | No demand changed. NOA1's test is skipped unless it is asked for |
