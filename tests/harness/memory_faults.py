@@ -8,7 +8,7 @@ from pathlib import Path
 from harness.processes import descendants
 
 
-def flip(pid, found, permissions):
+def flip(pid: int, found: bytes, permissions: str) -> int:
     """Flips a bit of each copy of these bytes, in those of the process's mappings. Returns how many."""
     places = 0
     mappings = re.findall(rf"(?ms)^(\w+)-(\w+) {permissions} .*?^Rss: +(\d+)", Path(f"/proc/{pid}/smaps").read_text())
@@ -20,7 +20,7 @@ def flip(pid, found, permissions):
     return places
 
 
-def sandboxes(pid):
+def sandboxes(pid: int) -> list[int]:
     found = []
     for child in descendants(pid):
         with contextlib.suppress(OSError):
