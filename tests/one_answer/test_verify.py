@@ -14,7 +14,8 @@ from harness.processes import wait_until
 
 SMALL = "--slots", 1, "--memory", "256M"
 COMPUTED = b"A VALUE FROM THE WORLD"
-# Each task waits at a gate, for what is logged; and then for a while, which a replay does too.
+# One task computes a value and waits at a gate: a child, or the root before or after its children. No fork comes in
+# between, so the value is in no snapshot yet. The sums take a while, in a replay too.
 PROGRAM = r"""
 #include <cctype>
 #include <cstdio>
@@ -37,14 +38,14 @@ int sums[8];
 int main(int, char** argv) {
   const std::string where = argv[1];
   const int rounds = std::stoi(argv[2]);
-  if (where == "root") Compute();
   tine::parallel_for(1, [](std::size_t) { std::puts("begun"); });
+  if (where == "first") Compute(), WaitAtGate(1);
   tine::parallel_for(8, [&](std::size_t i) {
     if (where == "child" && i == 5) Compute(), WaitAtGate(1);
     sums[i] = Sum(rounds);
   });
-  WaitAtGate(1);
-  std::printf("%d\n", where == "root" ? Sum(1) : sums[5]);
+  if (where == "last") Compute(), WaitAtGate(1);
+  std::printf("%d\n", where == "last" ? Sum(1) : sums[5]);
   return argv[3] != nullptr;
 }
 """
@@ -113,16 +114,16 @@ def test_a_verified_run_has_the_answer_of_any_other_and_replays(start_cluster, p
 @needs_root
 def test_a_flipped_bit_gives_a_wrong_answer_without_it(start_cluster, program):
     """So the flips below are known to matter."""
-    job = Job(start_cluster(3, *SMALL), program, "child", 1, flags=())
+    job = Job(start_cluster(1, *SMALL), program, "child", 1, flags=())
     job.flip_in_a_task()
     outcome = job.finish()
     assert outcome.code == 0 and outcome.stdout != RIGHT, outcome
 
 
 @needs_root
-@pytest.mark.parametrize("where, said", [("child", "step 7 (task 0.6) differed"), ("root", "differed")])
+@pytest.mark.parametrize("where, said", [("child", "step 7 (task 0.6) differed"), ("last", "every step matched, but its stdout")])
 def test_a_bit_that_flips_in_a_running_task_aborts_the_run(start_cluster, program, where, said):
-    cluster = start_cluster(4, *SMALL)
+    cluster = start_cluster(2, *SMALL)  # With one node to a pass, no backup of the task can win.
     job = Job(cluster, program, where, 1)
     job.flip_in_a_task()
     outcome = job.finish()
@@ -131,17 +132,16 @@ def test_a_bit_that_flips_in_a_running_task_aborts_the_run(start_cluster, progra
 
 
 @needs_root
-def test_a_wrong_result_that_outlives_its_lead_is_not_reused(start_cluster, program):
-    """A second lead of the second pass asks every node that it may for what earlier leads have left."""
+def test_a_wrong_first_answer_is_found_out_though_the_leads_of_both_passes_die(start_cluster, program):
     cluster = start_cluster(6, *SMALL)
-    job = Job(cluster, program, "child", SLOW)
+    job = Job(cluster, program, "first", SLOW)
     job.flip_in_a_task()
     job.open_gate()
     (second,) = wait_until(lambda: job.leads("second"), "the second pass has begun")
     cluster.kill(second)
     cluster.kill(job.leads("first")[0])
     outcome = job.running.wait()
-    assert outcome.code == 4 and "step 7 (task 0.6) differed" in outcome.stderr, outcome
+    assert outcome.code == 4 and "step 2 (task 0.1) differed" in outcome.stderr, outcome
 
 
 def test_the_passes_keep_to_different_nodes_and_outlast_a_lead_each(start_cluster, program):
