@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "base/allowance.h"
+#include "base/error_code.h"
 #include "base/hash.h"
 #include "base/memory/budget.h"
 #include "base/small_file.h"
@@ -147,18 +148,33 @@ std::string SiteEtcdToml(const etcd::SiteEtcd& site) {
 // The highest generation wins, all over the cluster. So one wrong digit could let an old file undo every change since,
 // or pass on a setting that nobody made.
 std::string ChecksumOf(const ClusterConfig& config) {
-  return HashValues("cluster.toml", config.Shared()).Hex().substr(0, 16);
+  return HashWithAddedFields("cluster.toml", config.Shared()).Hex().substr(0, 16);
 }
 
 Result<ClusterId> ReadId(const TomlFile& file) {
   const toml::node* value = file.root().get("cluster_id");
   if (!value) {
-    return file.Complain(file.root().source(),
-                         "it has no 'cluster_id', so it is damaged or of an earlier format; copy it again from the "
-                         "cluster's folder, or use the release that made it");
+    return file.Complain(
+        file.root().source(),
+        fmt::format("it has no 'cluster_id', so it is damaged or of an earlier format; copy it again from the "
+                    "cluster's folder. {}",
+                    kIfOfEarlierFormat));
   }
   if (const std::optional<ClusterId> id = ParseClusterId(value->value_or(std::string()))) return *id;
   return file.Complain(value->source(), fmt::format("'cluster_id' is damaged; {}", kCopyAgain));
+}
+
+// Those that the release which wrote the file did not know. This one may.
+Result<> ReadAddedFields(const TomlFile& file, ClusterConfig& config) {
+  if (!file.root().contains("added_fields")) return {};
+  const toml::array& list = *TRY(List(file, "added_fields"));
+  Bytes bytes;
+  for (const toml::node& byte : list) bytes.push_back(byte.value_or(std::uint8_t{0}));
+  config.unknown_fields = UnknownFields(bytes);
+  Result<ClusterConfig> decoded = Decode<ClusterConfig>(Encode(config), "configuration");
+  if (!decoded) return file.Complain(list.source(), fmt::format("'added_fields' is damaged; {}", kCopyAgain));
+  config.Adopt(*std::move(decoded));
+  return {};
 }
 
 Result<fs::path> DataDir(const TomlFile& file) { return file.Path("data_dir", "data"); }
@@ -191,11 +207,12 @@ Retention Longer(const Retention& a, const Retention& b) {
 
 Result<ClusterConfig> ClusterConfig::Load(const fs::path& path) {
   const TomlFile file = TRY(TomlFile::Parse(path));
-  TRY(file.CheckKeys(
-      file.root(), {"cluster_id", "nodes", "node_count", "etcd", "site_etcd", "lease_seconds", "generation", "checksum",
-                    "draining", "removed", "racks", "keep_ok_seconds", "keep_not_ok_seconds", "keep_bin_seconds"}));
+  TRY(file.CheckKeys(file.root(), {"cluster_id", "nodes", "node_count", "etcd", "site_etcd", "lease_seconds",
+                                   "generation", "checksum", "draining", "removed", "racks", "keep_ok_seconds",
+                                   "keep_not_ok_seconds", "keep_bin_seconds", "level", "added_fields"}));
   ClusterConfig config{.id = TRY(ReadId(file))};
   config.generation = TRY(file.Count("generation", INT64_MAX)).value_or(0);
+  config.level = static_cast<Level>(TRY(file.Count("level", UINT32_MAX)).value_or(std::to_underlying(kFirstLevel)));
   config.lease = TRY(Seconds(file, "lease_seconds", kLongestLease, config.lease));
   config.retention = {TRY(Seconds(file, "keep_ok_seconds", Retention::kLongest)),
                       TRY(Seconds(file, "keep_not_ok_seconds", Retention::kLongest))};
@@ -218,6 +235,7 @@ Result<ClusterConfig> ClusterConfig::Load(const fs::path& path) {
   } else {
     config.etcd = TRY(ReadMembers(file, nodes.size(), addresses));
   }
+  TRY(ReadAddedFields(file, config));
   // A file that no command has changed may be edited, and has no checksum. But one wrong byte can turn a node's line
   // into a comment, and a node that knows of only two keeps only two copies.
   if (const toml::node* count = file.root().get("node_count"); count && count->value<std::size_t>() != nodes.size()) {
@@ -250,6 +268,9 @@ std::string ClusterConfig::ToToml() const {
   add_count("keep_ok_seconds", retention.ok.count());
   add_count("keep_not_ok_seconds", retention.not_ok.count());
   if (retention.bin != Retention().bin) text += fmt::format("keep_bin_seconds = {}\n", retention.bin.count());
+  add_count("level", std::to_underlying(level));
+  if (const ByteView added = unknown_fields.bytes(); !added.empty())
+    text += fmt::format("added_fields = [{}]\n", fmt::join(added, ", "));
   add_count("generation", generation);
   if (generation != 0) text += fmt::format("checksum = \"{}\"\n", ChecksumOf(*this));
   if (site_etcd) text += SiteEtcdToml(*site_etcd);
@@ -269,6 +290,14 @@ ClusterConfig ClusterConfig::Shared() const {
   ClusterConfig shared = *this;
   shared.site_etcd.reset();
   return shared;
+}
+
+Result<> ClusterConfig::CheckLevel() const {
+  if (OwnLevels().Contains(level)) return {};
+  return Fail(ErrorKind::kBadInput, ErrorCode::kOtherLevel, "the cluster is at level {}, and Tine {} works at {}; {}",
+              std::to_underlying(level), OwnRelease(), OwnLevels().ToString(),
+              level > OwnLevels().newest ? "install the release that the other nodes run"
+                                         : "first use a release in between, and its `tine cluster finish-upgrade`");
 }
 
 std::string ClusterConfig::Greeting() const { return ToString(id) + (site_etcd ? " under " + site_etcd->prefix : ""); }

@@ -28,6 +28,11 @@ inline constexpr const char* kAdministrator = "admin";  // The user whose creden
 
 inline constexpr const char* kEtcdFolder = "etcd";  // In the data folder of a node that runs a member.
 
+// Ends the refusal of a cluster from before there were ids.
+inline constexpr const char* kIfOfEarlierFormat =
+    "If Tine 0.1.0 of commit 04c87ab made it, start it with that build, `tine export` the runs that you need, and "
+    "`tine import` them into a new cluster";
+
 enum class NodeState : std::uint8_t {
   kActive,
   kDraining,  // It gets nothing new, and its copies and its seat in etcd go elsewhere.
@@ -92,6 +97,8 @@ struct ClusterConfig {
   void Adopt(ClusterConfig later);
   // What every folder must agree on: all but the `site_etcd`.
   ClusterConfig Shared() const;
+  // kBadInput unless this release can work at its level.
+  Result<> CheckLevel() const;
   // What nodes must have in common to work together.
   std::string Greeting() const;
 

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/codec.h"
 #include "base/small_file.h"
 #include "cluster/config/cluster_folder.h"
 #include "cluster/config/plan.h"
@@ -54,6 +55,19 @@ TEST_F(ConfigTest, ANodeStartsFromTheLaterOfItsFileAndWhatItSaved) {
   later.generation = 4;
   Must(WriteSmallFile(folder_.node_folder(NodeId{1}) / "data" / kClusterFile, later.ToToml()));
   EXPECT_TRUE(Must(NodeConfig::Load(folder_.node_file(NodeId{1}))).cluster == later);
+}
+
+TEST_F(ConfigTest, KeepsItsLevelAndWhatALaterReleaseHasAdded) {
+  ClusterConfig later = Plan();
+  later.generation = 4;
+  later.level = Level{7};
+  later.unknown_fields = UnknownFields(Encode(100U, std::string("zones")));
+  const std::filesystem::path file = folder_.node_folder(NodeId{1}) / kClusterFile;
+  Must(WriteSmallFile(file, later.ToToml()));
+  EXPECT_TRUE(Must(ClusterConfig::Load(file)) == later);
+  EXPECT_THAT(ErrorAfter(kClusterFile, "level = 7", "level = 6"), testing::HasSubstr("damaged"));
+  EXPECT_THAT(ErrorAfter(kClusterFile, "[100, 5,", "[100, 6,"), testing::HasSubstr("damaged"));
+  EXPECT_THAT(ErrorAfter(kClusterFile, "[100, 5,", "[101, 5,"), testing::HasSubstr("damaged"));
 }
 
 TEST_F(ConfigTest, AWrongDigitCannotMakeAnOldFileTheLatest) {

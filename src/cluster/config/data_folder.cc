@@ -70,8 +70,8 @@ Result<bool> IsOwn(const NodeConfig& config) {
   if (!fs::exists(vault, ignored)) return false;
   return Fail(ErrorKind::kBadInput,
               "{} does not say which cluster it belongs to, so it is of an earlier format; give {} an empty data "
-              "folder, and read the old runs with the release that made them",
-              config.data_dir.native(), ToString(config.id));
+              "folder. {}",
+              config.data_dir.native(), ToString(config.id), kIfOfEarlierFormat);
 }
 
 }  // namespace

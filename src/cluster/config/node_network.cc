@@ -28,7 +28,7 @@ Result<> UpdateClusterFile(const NodeConfig& config, const ClusterConfig& later)
   ClusterConfig given = TRY(ClusterConfig::Load(config.cluster_file));
   if (given.id != later.id) return Fail(ErrorKind::kBadInput, "it is now another cluster's");
   const bool is_as_good = given.nodes == later.nodes && given.racks == later.racks && given.etcd == later.etcd &&
-                          given.retention == later.retention;
+                          given.retention == later.retention && given.level == later.level;
   if (given.generation >= later.generation || is_as_good) return {};
   given.Adopt(later);
   // Under a name of its own, since the administrator or another node may be writing the same file.
@@ -53,7 +53,10 @@ std::set<NodeId> Removed(const ClusterConfig& cluster) {
 }  // namespace
 
 NodeNetwork::NodeNetwork(NodeConfig config, Credentials credentials)
-    : credentials_(std::move(credentials)), config_(std::move(config)), heard_(config_.cluster) {}
+    : credentials_(std::move(credentials)),
+      level_(config.cluster.level),
+      config_(std::move(config)),
+      heard_(config_.cluster) {}
 
 NodeNetwork::~NodeNetwork() {
   if (membership_) Stop();
@@ -70,8 +73,10 @@ Result<std::unique_ptr<NodeNetwork>> NodeNetwork::Open(const NodeConfig& config)
   if (network->removed()) {
     return Fail(ErrorKind::kBadInput, "{} has been removed; `tine cluster add` makes a new node", ToString(config.id));
   }
+  TRY(cluster.CheckLevel());
   TransportOptions options{config.listen, cluster.nodes, BulkThreads(config.slots)};
   options.greeting = cluster.Greeting();
+  options.levels = [&level = network->level_] { return LevelRange{level, OwnLevels().newest}; };
   options.max_queued_bytes_per_connection = std::min(options.max_queued_bytes_per_connection, config.memory_bytes / 8);
   options.max_queued_bytes = std::min(options.max_queued_bytes, config.memory_bytes / 4);
   options.max_handshakes = std::min(options.max_handshakes, config.memory_bytes / 8 / (256 << 10));
@@ -118,6 +123,7 @@ void NodeNetwork::OnConfig(std::string_view value) {
   if (!later) return;
   heard_.Adopt(*std::move(later));
   latest_generation_ = heard_.generation;
+  level_ = heard_.level;
   transport_->SetNodes(heard_.nodes, Removed(heard_));
   if (const Result<> listed = revoked_->Extend(Removed(heard_)); !listed) spdlog::error("{}", listed.error().message);
   if (!heard_.site_etcd) client_->SetMembers(heard_.etcd);
@@ -215,6 +221,11 @@ bool NodeNetwork::removed() const {
   return config_.cluster.state(config_.id) == NodeState::kRemoved;
 }
 
+Result<> NodeNetwork::CheckLevel() const {
+  const std::lock_guard lock(mutex_);
+  return config_.cluster.CheckLevel();
+}
+
 etcd::KeyValueStore& NodeNetwork::store() { return *store_; }
 
 void NodeNetwork::Avoid(etcd::Unfit unfit) {
@@ -245,7 +256,9 @@ NodeStatus NodeNetwork::Status() const {
                     .memory_bytes = config_.memory_bytes,
                     .peak_memory_bytes = PeakMemoryBytes(),
                     .trouble = member_ ? member_->trouble() : trouble_,
-                    .cluster_file_is_fixed = cluster_file_is_fixed_};
+                    .cluster_file_is_fixed = cluster_file_is_fixed_,
+                    .release = std::string(OwnRelease()),
+                    .levels = OwnLevels()};
   if (member_) {
     etcd::Member::Wait wait = member_->wait();
     status.waiting = std::move(wait.reason);

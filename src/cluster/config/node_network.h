@@ -39,6 +39,8 @@ class NodeNetwork {
 
   // Whether the cluster has removed this node, which should then stop.
   bool removed() const;
+  // Fails once the cluster is at a level that this release lacks. Then too it should stop.
+  Result<> CheckLevel() const;
   // As far as it knows it.
   NodeStatus Status() const;
 
@@ -72,6 +74,7 @@ class NodeNetwork {
   std::shared_ptr<etcd::Member> member() const;
 
   const Credentials credentials_;
+  std::atomic<Level> level_;  // That of `heard_`. The transport reads it.
   Fd data_lock_;
   bool cluster_file_is_fixed_ = false;
   std::optional<RevocationList> revoked_;

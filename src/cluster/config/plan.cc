@@ -86,7 +86,7 @@ Result<ClusterConfig> PlanCluster(std::vector<HostPort> nodes, std::optional<etc
     return Fail(ErrorKind::kBadInput, "{} is listed twice; give each node of a host a port of its own",
                 node.ToString());
   }
-  ClusterConfig cluster{.nodes = std::move(nodes), .site_etcd = std::move(site_etcd)};
+  ClusterConfig cluster{.nodes = std::move(nodes), .site_etcd = std::move(site_etcd), .level = OwnLevels().newest};
   for (std::uint32_t id = 0; id < racks.size(); ++id) cluster.racks[NodeId{id}] = racks[id];
   if (cluster.nodes.size() > kLargeCluster) {
     cluster.lease = std::max(kLeaseInLargeCluster, std::chrono::seconds(cluster.nodes.size() / kNodesPerLeaseSecond));

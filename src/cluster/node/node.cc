@@ -75,6 +75,7 @@ Bytes Node::Ask(const std::string& user, ByteView request) {
   return future.get();
 }
 
+Result<> Node::CheckLevel() const { return network_->CheckLevel(); }
 NodeStatus Node::status() const { return network_->transport().Status(); }
 NodeLoad Node::load() const { return roles_->gauge().Read(); }
 

@@ -33,6 +33,8 @@ class Node {
 
   // Whether the cluster has removed it, so that it has nothing more to do.
   bool removed() const;
+  // See NodeNetwork::CheckLevel.
+  Result<> CheckLevel() const;
 
  private:
   Node(std::unique_ptr<NodeNetwork> network, std::unique_ptr<Roles> roles, Web web);

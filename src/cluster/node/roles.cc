@@ -142,7 +142,7 @@ Roles::Roles(const NodeConfig& config, const Surroundings& surroundings, std::un
       gauge_{catalog_, *engine_, leads_, repairer_, disk_watcher_, scrubber_, mender_, config.memory_bytes},
       peer_service_(catalog_, logs_, leads_, collector_, repairer_, gauge_, config_relay_, witness_,
                     surroundings.membership, eras_),
-      user_service_(catalog_, weights_, configs_, std::bind_front(&Roles::Recover, this),
+      user_service_(catalog_, weights_, configs_, config_relay_, std::bind_front(&Roles::Recover, this),
                     std::bind_front(&Roles::DescribeMember, this),
                     std::bind_front(&CensusTaker::AwaitAdmission, &census_taker_)) {}
 

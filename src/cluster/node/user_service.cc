@@ -155,11 +155,12 @@ Bytes EncodeListing(const Catalog& catalog, const std::optional<ListRunsFrom>& r
 
 }  // namespace
 
-UserService::UserService(const Catalog& catalog, WeightTable& weights, ConfigTable& configs, Recover recover,
-                         Describe describe, Admit admit)
+UserService::UserService(const Catalog& catalog, WeightTable& weights, ConfigTable& configs, const ConfigRelay& applied,
+                         Recover recover, Describe describe, Admit admit)
     : catalog_(catalog),
       weights_(weights),
       configs_(configs),
+      applied_(applied),
       recover_(std::move(recover)),
       describe_(std::move(describe)),
       admit_(std::move(admit)),
@@ -261,6 +262,7 @@ Result<RunEntry> UserService::Serve(const std::string& user, SubmitRun request) 
     TRY(admit_(era));
     entry.version = RunEntry::FirstVersionOf(era);
     entry.spec = request.spec;
+    entry.level = applied_.config().level;
     // It would keep the run from expiring.
     if (auto& time = entry.spec.submit_time; time > WallClock() + kMostClockLead) {
       time = std::min(time, catalog_.bin.LatestClock());

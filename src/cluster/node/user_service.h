@@ -6,6 +6,7 @@
 #include "base/worker_pool.h"
 #include "cluster/config/config_table.h"
 #include "cluster/node/catalog.h"
+#include "cluster/node/config_relay.h"
 #include "cluster/node/run_finder.h"
 #include "net/tls_transport.h"
 
@@ -18,8 +19,8 @@ class UserService {
   using Describe = std::function<Result<etcd::Candidate>()>;      // See ShowCandidate.
   using Admit = std::function<Result<>(etcd::Era)>;               // Fails while no run may be accepted in that era.
 
-  UserService(const Catalog& catalog, WeightTable& weights, ConfigTable& configs, Recover recover, Describe describe,
-              Admit admit);
+  UserService(const Catalog& catalog, WeightTable& weights, ConfigTable& configs, const ConfigRelay& applied,
+              Recover recover, Describe describe, Admit admit);
 
   // Call it before any request comes. `check` is asked before each new run is stored.
   using CheckRoom = std::function<Result<>()>;
@@ -70,6 +71,7 @@ class UserService {
   const Catalog& catalog_;
   WeightTable& weights_;
   ConfigTable& configs_;
+  const ConfigRelay& applied_;
   const Recover recover_;
   const Describe describe_;
   const Admit admit_;

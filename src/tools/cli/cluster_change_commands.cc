@@ -1,4 +1,4 @@
-// `tine cluster add`, `drain`, `resume`, `remove`, `replace` and `retain`.
+// `tine cluster add`, `drain`, `resume`, `remove`, `replace`, `retain` and `finish-upgrade`.
 #include <iostream>
 
 #include "cluster/config/local_cluster.h"
@@ -89,6 +89,13 @@ class Change {
     std::cout << (flags_.json ? Dump({{"days", ok}, {"not_ok_days", not_ok}, {"bin_days", bin}})
                               : fmt::format("ok runs are kept for {}, and others for {}; the bin keeps a run for {}\n",
                                             in_words(ok), in_words(not_ok), in_words(bin)));
+    return {};
+  }
+
+  Result<> FinishUpgrade() {
+    using enum Administrator::IfNodeIsSilent;
+    TRY(administrator_.FinishUpgrade(flags_.force ? kGoOn : kRefuse));
+    std::cout << fmt::format("the cluster is at level {}\n", std::to_underlying(cluster().level));
     return {};
   }
 
@@ -226,6 +233,11 @@ void AddClusterChangeCommands(CommandLine& command_line) {
       .add_flag("--force", flags->force, "Do not wait for their runs and copies");
   AddNewNodeOptions(of_nodes(add("replace", "Add nodes, wait for them, and remove others", &Change::Replace)), *flags);
   AddRetentionOptions(add("retain", "Show or set for how long finished runs are kept", &Change::Retain), *flags);
+  // --force lets an upgrade end while some node is down; there is no gain to measure. It is off because such a node, if
+  // it has the earlier release, is then shut out until it is upgraded. Give it when those nodes are known to be down.
+  // See journal/formats-that-evolve.md.
+  add("finish-upgrade", "Use all that this release can do; no node can go back afterwards", &Change::FinishUpgrade)
+      .add_flag("--force", flags->force, "Even if some nodes do not answer");
 }
 
 }  // namespace tine

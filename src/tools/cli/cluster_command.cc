@@ -1,6 +1,7 @@
 #include <iostream>
 #include <random>
 
+#include "base/error_code.h"
 #include "cluster/config/data_folder.h"
 #include "cluster/config/local_cluster.h"
 #include "cluster/config/plan.h"
@@ -140,6 +141,26 @@ std::optional<std::uint64_t> AskForShortRuns(const ClientConfig& client, const s
   return count ? std::optional(*count) : std::nullopt;
 }
 
+Json LevelsJson(const NodeReport& report) {
+  if (report.state != NodeReport::State::kUp) return {};
+  return {{"oldest", std::to_underlying(report.status.levels.oldest)},
+          {"newest", std::to_underlying(report.status.levels.newest)}};
+}
+
+void PrintLevel(const ClusterConfig& cluster, const std::vector<NodeReport>& reports) {
+  std::map<std::string, std::size_t> releases;
+  bool can_rise = true;
+  for (const NodeReport& report : reports) {
+    if (report.state != NodeReport::State::kUp) continue;
+    ++releases[report.status.release];
+    can_rise &= report.status.levels.newest > cluster.level;
+  }
+  std::cout << fmt::format("level {}", std::to_underlying(cluster.level));
+  for (const auto& [release, nodes] : releases)
+    std::cout << fmt::format("; Tine {} on {} of {} nodes", release, nodes, reports.size());
+  std::cout << (can_rise && !releases.empty() ? "; `tine cluster finish-upgrade` raises the level\n" : "\n");
+}
+
 void PrintJson(const ClusterFolder& folder, const ClusterConfig& cluster, const std::vector<NodeReport>& reports,
                std::optional<std::uint64_t> short_runs) {
   Json nodes = Json::array();
@@ -152,6 +173,8 @@ void PrintJson(const ClusterFolder& folder, const ClusterConfig& cluster, const 
                      {"health_reason", report.status.health_reason},
                      {"waiting", report.status.waiting.empty() ? Json() : Json(report.status.waiting)},
                      {"draining", cluster.state(report.id) == NodeState::kDraining},
+                     {"release", report.state == NodeReport::State::kUp ? Json(report.status.release) : Json()},
+                     {"levels", LevelsJson(report)},
                      {"pid", report.pid ? Json(*report.pid) : Json()},
                      {"address", cluster.address(report.id).ToString()},
                      {"rack", cluster.racks.contains(report.id) ? Json(cluster.rack(report.id)) : Json()},
@@ -166,6 +189,7 @@ void PrintJson(const ClusterFolder& folder, const ClusterConfig& cluster, const 
                      {"etcd", cluster.EtcdPosition(report.id).has_value()}});
   }
   std::cout << Dump({{"nodes", nodes},
+                     {"level", std::to_underlying(cluster.level)},
                      {"runs_short_of_copies", short_runs ? Json(*short_runs) : Json()},
                      {"site_etcd", cluster.site_etcd ? SiteEtcdJson(*cluster.site_etcd) : Json()}});
 }
@@ -186,7 +210,10 @@ void PrintTable(const ClusterConfig& cluster, const std::vector<NodeReport>& rep
     }
     if (!report.status.waiting.empty()) std::cout << fmt::format("      {}\n", report.status.waiting);
     if (!report.status.trouble.empty()) std::cout << fmt::format("      {}\n", report.status.trouble);
+    if (report.problem && report.problem->code == ErrorCode::kOtherLevel)
+      std::cout << fmt::format("      {}\n", report.problem->message);
   }
+  PrintLevel(cluster, reports);
   if (cluster.site_etcd) PrintSiteEtcd(*cluster.site_etcd);
 }
 

@@ -54,7 +54,10 @@ Result<ExitCode> RunNode(const Flags& flags) {
   const std::unique_ptr<Node> node = TRY(StartOnceTheDiskWorks(config, interruption.token()));
   spdlog::info("listening on {}, with {} slots", config.listen.ToString(), config.slots);
   // Each thread's heap would otherwise keep all that it ever had.
-  while (!node->removed() && Sleep(std::chrono::seconds(2), interruption.token())) malloc_trim(0);
+  while (!node->removed() && Sleep(std::chrono::seconds(2), interruption.token())) {
+    TRY(node->CheckLevel());
+    malloc_trim(0);
+  }
   spdlog::info(node->removed() ? "stopping, since the cluster has removed this node" : "stopping");
   return ExitCode::kOk;
 }

@@ -345,6 +345,26 @@ Result<Retention> Administrator::Retain(const RetentionChange& change) {
   return cluster().retention;
 }
 
+Result<> Administrator::FinishUpgrade(IfNodeIsSilent silent) {
+  return Change([&](ClusterConfig& next) -> Result<> {
+    next.level = std::max(next.level, OwnLevels().newest);
+    for (const NodeReport& report : Survey(folder_, client_, next.AllNodes())) {
+      if (report.rejected()) return std::unexpected(*report.problem);
+      if (report.state == NodeReport::State::kUp && !report.status.levels.Contains(next.level)) {
+        return Fail(ErrorKind::kBadInput, "{} runs Tine {}, which lacks level {}; restart it with {} first",
+                    ToString(report.id), report.status.release, std::to_underlying(next.level), OwnRelease());
+      }
+      if (report.state != NodeReport::State::kUp && silent == IfNodeIsSilent::kRefuse) {
+        return Fail(ErrorKind::kBadInput,
+                    "{} does not answer, so its release is not known; start it or remove it, or give --force and "
+                    "upgrade it before it starts again",
+                    ToString(report.id));
+      }
+    }
+    return {};
+  });
+}
+
 Result<Fd> Administrator::LockLatest() {
   Fd lock;
   TRY(Persist([&]() -> Result<> {

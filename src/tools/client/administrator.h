@@ -53,6 +53,10 @@ class Administrator {
   // Returns what holds afterwards. With an empty `change`, it only reads that.
   Result<Retention> Retain(const RetentionChange& change);
 
+  // Raises the cluster's level to the newest of this release, after which no node can go back to one that lacks it.
+  enum class IfNodeIsSilent : bool { kRefuse, kGoOn };
+  Result<> FinishUpgrade(IfNodeIsSilent silent);
+
  private:
   Result<> SpreadSeatsOverRacks();
   Result<> AwaitNewMembers(const ClusterConfig& before);
