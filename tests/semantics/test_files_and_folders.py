@@ -77,8 +77,9 @@ def test_files_that_could_not_be_opened_and_calls_that_were_declined_are_warned_
     outcome = tine.run(compile_program(r"""#include <unistd.h>
     #include <cerrno>
     #include <cstdio>
+    #include <ctime>
     int main() {
-      fopen("program.hex", "r"), fopen("/etc/passwd", "r"), fopen("/scratch/sim.log", "w"), fopen("log", "w");
+      fopen("program.hex", "r"), fopen("/etc/passwd", "r"), tzset(), fopen("/scratch/sim.log", "w"), fopen("log", "w");
       return link("log", "twin") != -1 || errno != EPERM || symlink("log", "latest") != 0;
     }"""))
     assert outcome.code == 0, outcome
@@ -117,3 +118,19 @@ def test_the_runtime_can_give_a_task_a_working_folder_and_inputs_of_its_own(tine
     outcome = tine.run("--input", tmp_path / "all", program)
     assert outcome.stdout == "./a ./a/b ./a/b/boot.hex ./program.hex " * 2, outcome
     assert outcome.files == {"one/log": b"1b", "two/log": b"2b"}
+
+
+def test_only_an_input_itself_can_be_copied_onto_its_name(tine, compile_program, tmp_path):
+    make_files(tmp_path, {"config": "given", "roms/boot": "1"})
+    outcome = tine.run("--input", tmp_path / "config", "--input", tmp_path / "roms", compile_program(r"""#include <filesystem>
+    #include <fstream>
+    #include <iostream>
+    namespace fs = std::filesystem;
+    int main() {
+      std::ofstream("/tmp/defaults") << "usual";
+      std::error_code error;
+      std::cout << fs::copy_file("/tmp/defaults", "config", fs::copy_options::skip_existing);
+      std::cout << fs::copy_file("/tmp/defaults", "config", error) << error.message() << std::ifstream("config").rdbuf();
+      fs::copy("/in/roms", "roms", fs::copy_options::recursive);
+    }"""))
+    assert (outcome.code, outcome.stdout, outcome.files) == (0, "00File existsgiven", {"roms/boot": b"1"}), outcome

@@ -5,6 +5,7 @@
 
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/linux/paths.h"
+#include "toolchain/guest/linux/working_folder.h"
 
 namespace tine::guest {
 namespace {
@@ -15,17 +16,20 @@ struct IfTargetExists {
   bool skip, update, overwrite;
 };
 
-void BeforeCopying(const char* from, const char* to, IfTargetExists choice) {
-  const File target = Find(AT_FDCWD, to);
+// Returns whether it has taken the target away.
+bool BeforeCopying(const char* from, const char* to, IfTargetExists choice) {
+  const File source = Find(AT_FDCWD, from), target = Find(AT_FDCWD, to);
   // To copy /in/NAME to /out/NAME is to ask for an output, though the input shows there already.
-  if (const File source = Find(AT_FDCWD, from);
-      target.kind == FileKind::kInput && !target.is_read_only() && source.is_regular() && source.path != target.path) {
-    return RemoveName(target.path);
+  if (target.kind == FileKind::kInput && !target.is_read_only() && source.is_read_only() &&
+      InputNameAt(source.path) == InputNameAt(target.path)) {
+    RemoveName(target.path);
+    return true;
   }
   // Writing gives a file no time, so an update would find that the target is new enough, and keep its old bytes.
   if (choice.update && target.exists()) {
     FailTask("copy_options::update_existing is not supported, since files have no times: use overwrite_existing");
   }
+  return false;
 }
 
 }  // namespace
@@ -35,7 +39,7 @@ extern "C" {
 #define COPIES(name)                                                                                    \
   [[gnu::weak]] bool __real_##name(const char*, const char*, IfTargetExists, Word, Word, Word);         \
   bool __wrap_##name(const char* from, const char* to, IfTargetExists choice, Word a, Word b, Word c) { \
-    BeforeCopying(from, to, choice);                                                                    \
+    if (BeforeCopying(from, to, choice)) b = 0; /* What the caller knew of the target. */               \
     return __real_##name(from, to, choice, a, b, c);                                                    \
   }
 COPIES(_ZNSt10filesystem12do_copy_fileEPKcS1_NS_26copy_options_existing_fileEP4statS4_RSt10error_code)

@@ -78,6 +78,8 @@ struct ThisTask {
   Lazy<PrivateMap<Address, bool>> changed_filebufs;     // See FileBufferChange.
   Lazy<PrivateRangeSet> childrens_descriptors;          // Those that its own joins have brought.
   Lazy<PrivateVector<Range>> unmapped_inherited;        // For the parent to forget.
+  Lazy<PrivateVector<Range>> unmapped_pages;            // Inherited ones. See mapped_pages.h.
+  Lazy<PrivateSet<Address>> mapped_objects;             // Its own, and those that its joins have brought.
   Lazy<PrivateVector<ExitHandler>> exit_handlers;       // On their way to the root.
   Lazy<PrivateSet<std::pair<Address, std::uint64_t>>> reduced_places;  // Of `forks`, each with its key there.
   Lazy<PrivateMap<Address, regex_t>> regex_copies;  // By the automaton of the original. See regexes.h.

@@ -5,6 +5,7 @@
 #include "toolchain/guest/file_buffers.h"
 #include "toolchain/guest/file_moves.h"
 #include "toolchain/guest/linux/descriptors.h"
+#include "toolchain/guest/linux/mapped_pages.h"
 #include "toolchain/guest/linux/mappings.h"
 #include "toolchain/guest/linux/protections.h"
 #include "toolchain/guest/locales.h"
@@ -29,6 +30,8 @@ struct Header {
   std::uint64_t moves = 0;
   std::uint64_t unmapped = 0;
   std::uint64_t mappings = 0;
+  std::uint64_t unmapped_pages = 0;
+  std::uint64_t mapped_pages = 0;
   std::uint64_t protections = 0;
 };
 
@@ -86,17 +89,21 @@ struct FileChanges {
   PrivateVector<FileMove> moves;
   PrivateVector<Range> unmapped;
   PrivateVector<LeftMapping> mappings;
+  PrivateVector<Range> unmapped_pages;
+  PrivateVector<MappedPages> mapped_pages;
   PrivateVector<Protection> protections = ProtectionsLeft();
 
   bool empty() const {
-    return descriptors.empty() && moves.empty() && unmapped.empty() && mappings.empty() && protections.empty();
+    return descriptors.empty() && moves.empty() && unmapped.empty() && mappings.empty() && unmapped_pages.empty() &&
+           mapped_pages.empty() && protections.empty();
   }
 };
 
 FileChanges FindFileChanges() {
   if (!task.origin->keeps_heap) return {.descriptors = DescriptorsLeftOpen(), .moves = FileMoves()};
-  return {DescriptorsLeftOpen(), FileMoves(),
-          task.unmapped_inherited.made() ? *task.unmapped_inherited : PrivateVector<Range>(), MappingsLeft()};
+  const auto all = [](auto& ranges) { return ranges.made() ? *ranges : PrivateVector<Range>(); };
+  return {DescriptorsLeftOpen(),    FileMoves(),      all(task.unmapped_inherited), MappingsLeft(),
+          all(task.unmapped_pages), MappedPagesLeft()};
 }
 
 bool HasAnythingToLeave() {
@@ -131,6 +138,8 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
       .moves = files.moves.size(),
       .unmapped = files.unmapped.size(),
       .mappings = files.mappings.size(),
+      .unmapped_pages = files.unmapped_pages.size(),
+      .mapped_pages = files.mapped_pages.size(),
       .protections = files.protections.size()};
   Append(will.message, std::span(&header, 1));
   Append<Range>(will.message, legacy.kept_blocks);
@@ -144,6 +153,8 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
   Append<FileMove>(will.message, files.moves);
   Append<Range>(will.message, files.unmapped);
   Append<LeftMapping>(will.message, files.mappings);
+  Append<Range>(will.message, files.unmapped_pages);
+  Append<MappedPages>(will.message, files.mapped_pages);
   Append<Protection>(will.message, files.protections);
   Append(will.message, value);
   return will;
@@ -164,6 +175,8 @@ std::span<const char> ExecuteWill(Fork& fork, std::span<const char> message, con
   for (const FileMove& move : Consume<FileMove>(message, header.moves)) AdoptMove(move);
   for (const Range pages : Consume<Range>(message, header.unmapped)) ForgetMappings(pages);
   for (const LeftMapping& mapping : Consume<LeftMapping>(message, header.mappings)) AdoptMapping(mapping, fork.moment);
+  for (const Range pages : Consume<Range>(message, header.unmapped_pages)) RemoveMappedPages(pages);
+  for (const MappedPages& mapped : Consume<MappedPages>(message, header.mapped_pages)) AddMappedPages(mapped);
   for (const Protection& protection : Consume<Protection>(message, header.protections)) SetProtection(protection);
   for (const Address object : freed) borrowed.CheckNotIn(object);
   for (const Address object : freed) FreeForChild(object);

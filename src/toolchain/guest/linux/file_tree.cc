@@ -246,4 +246,9 @@ bool RenameFile(std::string_view from, std::string_view to) {
   return CallNode(Call::kRenameFile, abi::FileAccess{ArrayOf(from), 0, ArrayOf(to)}) == 1;
 }
 
+// Renaming a file to its own name changes nothing, and says whether that is allowed.
+bool IsAnotherTasks(const File& file) {
+  return file.kind == FileKind::kStored && !RenameFile(StoredNameOf(file.path), StoredNameOf(file.path));
+}
+
 }  // namespace tine::guest

@@ -45,6 +45,8 @@ inline File Missing(int error) { return {.error = error}; }
 PrivateString AbsolutePath(std::string_view folder, std::string_view path);
 
 File FindFile(const PrivateString& path);
+// Whether it is an output that another task made.
+bool IsAnotherTasks(const File& file);
 
 // The names directly in a folder, in order. Every regular file counts as kStored.
 using FolderEntries = PrivateMap<PrivateString, FileKind>;

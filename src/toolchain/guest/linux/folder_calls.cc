@@ -21,11 +21,6 @@ File FindName(int folder, const char* path) { return Find(folder, path, AT_SYMLI
 
 bool IsWithin(const PrivateString& path, const PrivateString& folder) { return (path + "/").starts_with(folder + "/"); }
 
-// Renaming a file to its own name changes nothing, and says whether that is allowed.
-bool IsAnotherTasks(const File& file) {
-  return file.kind == FileKind::kStored && !RenameFile(StoredNameOf(file.path), StoredNameOf(file.path));
-}
-
 long DeclineAnotherTasks(const File& file) {
   return Decline("removing or renaming " + file.path + ", which another task made,", EPERM);
 }

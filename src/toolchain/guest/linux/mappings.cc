@@ -53,7 +53,6 @@ void Insert(const Mapping& mapping) { mappings->insert_or_assign(mapping.pages.b
 void KeepPart(Mapping mapping, Range pages) {
   if (pages.empty()) return;
   mapping.offset += pages.begin - mapping.pages.begin;
-  mapping.is_whole_object &= pages.begin == mapping.pages.begin;
   mapping.pages = pages;
   Insert(mapping);
 }
@@ -90,7 +89,6 @@ void ForgetMappings(Range pages) {
     WriteBack(mapping);
     mappings->erase(mapping.pages.begin);
     if (mapping.depth < task.depth) task.unmapped_inherited->push_back(Common(mapping.pages, pages));
-    mapping.is_whole_object &= pages.end >= mapping.pages.end;
     KeepPart(mapping, {mapping.pages.begin, pages.begin});
     KeepPart(mapping, {pages.end, mapping.pages.end});
     RemoveUnlessOpen(mapping.file.path);

@@ -22,8 +22,7 @@ struct MappingPlace {
   bool shared = false;
   bool may_write = false;  // Its descriptor allowed that.
   bool writable = false;
-  bool is_whole_object = true;       // No other pages of its heap object are still mapped.
-  std::array<char, 4> padding = {};  // It travels in a will.
+  std::array<char, 5> padding = {};  // It travels in a will.
 };
 
 // Plain anonymous memory needs none of these.

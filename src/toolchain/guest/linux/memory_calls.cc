@@ -12,10 +12,10 @@
 #include "toolchain/guest/image.h"
 #include "toolchain/guest/linux/descriptors.h"
 #include "toolchain/guest/linux/identity.h"
+#include "toolchain/guest/linux/mapped_pages.h"
 #include "toolchain/guest/linux/mappings.h"
 #include "toolchain/guest/linux/protections.h"
 #include "toolchain/guest/linux/system_call.h"
-#include "toolchain/guest/malloc.h"
 #include "toolchain/guest/task.h"
 
 namespace tine::guest {
@@ -57,14 +57,17 @@ long SetBreak(Address wanted) {
 long MapZeros(std::size_t size_bytes) {
   if (size_bytes > kProgramHeap.size()) return -ENOMEM;
   const Address pages = task.heap.AllocateZeroed(RoundUp(size_bytes, kPageBytes), kPageBytes);
-  return pages == 0 ? -ENOMEM : static_cast<long>(pages);
+  if (pages == 0) return -ENOMEM;
+  AddMappedPages({PagesAt(pages, size_bytes), pages});
+  return static_cast<long>(pages);
 }
 
 // MAP_FIXED, as a program commits part of what it has reserved.
 long Replace(Range pages) {
   if (pages.empty()) return -EINVAL;
-  if (!kProgramHeap.Contains(pages.begin) || !kProgramHeap.Contains(pages.end)) {
-    Refuse("mmap with MAP_FIXED at an address that mmap did not give", "leave the address to mmap");
+  if (!AreMapped(pages)) {
+    Refuse("mmap with MAP_FIXED at an address that mmap did not give, or that has been unmapped,",
+           "leave the address to mmap, or keep it mapped with PROT_NONE");
   }
   ForgetMappings(pages);
   Open(pages);
@@ -97,28 +100,38 @@ long Map(Address wanted, std::size_t size_bytes, int protection, int flags, int 
     if (!mapping.file.is_regular() && mapping.file.kind != FileKind::kZero) return -ENODEV;
     if (mapping.file.kind == FileKind::kInput && access == abi::Access::kRead && !is_fixed &&
         offset < mapping.file.input.size()) {
-      return static_cast<long>(mapping.file.input.begin + offset);
+      const Address first = mapping.file.input.begin + offset;
+      // It may yet be written to, as a copy under /out.
+      if (mapping.shared && !mapping.file.is_read_only()) {
+        mapping.pages = PagesAt(first, std::min(size_bytes, mapping.file.input.size() - offset));
+        ForgetMappings(mapping.pages);
+        SetMapping(mapping);
+      }
+      return static_cast<long>(first);
     }
   }
   const long first = is_fixed ? Replace(PagesAt(wanted, size_bytes)) : MapZeros(size_bytes);
   if (first < 0) return first;
   mapping.pages = PagesAt(first, size_bytes);
-  mapping.is_whole_object = !is_fixed;
   ReadPages(mapping, mapping.pages);
   if (mapping.file.kind != FileKind::kZero || mapping.shared) SetMapping(mapping);
   if (access != abi::Access::kAll) SetProtection({mapping.pages, access});
   return first;
 }
 
-// Memory is freed once all of a mapping is unmapped, at once or after mremap has shrunk it.
+// A block of the heap is freed with the last of its pages.
 long Unmap(Address first, std::size_t size_bytes) {
   const Range pages = PagesAt(first, size_bytes);
   if (pages.empty()) return -EINVAL;
-  const PrivateVector<Mapping> known = MappingsIn(pages);
-  const bool is_whole = AllocatedBytesAt(first) == pages.size() ||
-                        (!known.empty() && known.front().pages == pages && known.front().is_whole_object);
   ForgetMappings(pages);
-  is_whole ? std::free(reinterpret_cast<void*>(first)) : NoteFreed(pages);
+  Address freed = 0;
+  for (const auto [part, object] : RemoveMappedPages(pages)) {
+    if (HasMappedPages(object)) {
+      NoteFreed(part);
+    } else if (std::exchange(freed, object) != object) {
+      std::free(reinterpret_cast<void*>(object));
+    }
+  }
   return 0;
 }
 
@@ -129,6 +142,7 @@ long Remap(Address first, std::size_t old_bytes, std::size_t new_bytes, int flag
   if (old_pages.empty() || new_pages.empty()) return -EINVAL;
   if (abi::kInputs.Contains(first)) return static_cast<long>(first);  // The rest of the input is there already.
 
+  if (!AreMapped(old_pages)) return -EFAULT;
   const PrivateVector<Mapping> known = MappingsIn(old_pages);
   if (known.size() > 1 || (known.size() == 1 && (known[0].pages.begin > first || known[0].pages.end < old_pages.end))) {
     return -EFAULT;
@@ -136,9 +150,7 @@ long Remap(Address first, std::size_t old_bytes, std::size_t new_bytes, int flag
   Mapping mapping =
       known.empty() ? Mapping{{.pages = old_pages, .may_write = true}, {FileKind::kZero}, task.depth} : known[0];
   if (new_pages.size() <= old_pages.size()) {
-    if (known.empty() && AllocatedBytesAt(first) == old_pages.size() && task.heap.Owns(first)) SetMapping(mapping);
-    ForgetMappings({new_pages.end, old_pages.end});
-    NoteFreed({new_pages.end, old_pages.end});
+    Unmap(new_pages.end, old_pages.end - new_pages.end);
     return static_cast<long>(first);
   }
   if (flags != MREMAP_MAYMOVE) return -ENOMEM;
@@ -152,7 +164,6 @@ long Remap(Address first, std::size_t old_bytes, std::size_t new_bytes, int flag
   mapping.offset += first - mapping.pages.begin;
   mapping.pages = PagesAt(moved, new_bytes);
   mapping.depth = task.depth;
-  mapping.is_whole_object = true;
   ReadPages(mapping, {moved + old_pages.size(), mapping.pages.end});
   // The new one keeps an unlinked file alive meanwhile, and is shared only once the old one has gone.
   const bool shared = std::exchange(mapping.shared, false);

@@ -14,6 +14,7 @@
 #include "toolchain/guest/heap/range_set.h"
 #include "toolchain/guest/linux/attributes.h"
 #include "toolchain/guest/numbers.h"
+#include "toolchain/guest/task.h"
 #include "toolchain/guest/text.h"
 #include "toolchain/guest/ticks.h"
 
@@ -79,12 +80,19 @@ void OpenFile::CheckHasPosition() const {
 void OpenFile::FollowEnd(std::uint64_t former_size) {
   if (position_ != former_size) return;
   writes_next_at_end_ = was_read_last_;
-  if (!was_read_last_) position_ = file_.Size();
+  skipped_to_end_ = !was_read_last_;
+  if (skipped_to_end_) position_ = file_.Size();
+}
+
+void OpenFile::NotePlaced() {
+  if (!can_write() || !file_.is_output() || std::exchange(placed_at_depth_, task.depth) == task.depth) return;
+  is_placed_ = IsAnotherTasks(file_);
 }
 
 long OpenFile::Read(std::span<char> bytes) {
   if (bytes.empty() || !can_read()) return ReadAt(0, bytes);
   CheckHasPosition();
+  if (skipped_to_end_) FailWithoutPosition(file_.Name());
   const long result = ReadAt(position_, bytes);
   if (result < 0) return result;
   if (file_.is_regular()) position_ += result;
@@ -108,10 +116,10 @@ long OpenFile::Write(std::span<const char> bytes) {
   if (bytes.empty()) return 0;
   SpendOnBytes(bytes.size());
   if (std::exchange(writes_next_at_end_, false) || appends) position_ = file_.Size();
-  WriteOrAppend(StoredNameOf(file_.path), position_, bytes);
+  (is_placed_ && !appends ? WriteFile : WriteOrAppend)(StoredNameOf(file_.path), position_, bytes);
   NoteWritten(file_.path);
   position_ += bytes.size();
-  was_read_last_ = false;
+  was_read_last_ = skipped_to_end_ = false;
   if (!file_.is_output()) NoteMove(opened_);
   return std::ssize(bytes);
 }
@@ -143,7 +151,8 @@ long OpenFile::Seek(std::int64_t offset, int whence) {
   if (whence == SEEK_CUR && offset == 0) return position;
   if (std::cmp_not_equal(std::exchange(position_, position), position)) NoteMove(opened_);
   has_position_ = true;
-  writes_next_at_end_ = false;
+  writes_next_at_end_ = skipped_to_end_ = false;
+  NotePlaced();
   return position;
 }
 

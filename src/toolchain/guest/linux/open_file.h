@@ -37,7 +37,11 @@ class OpenFile {
   void LosePosition();
   void CheckHasPosition() const;
   // After a join has made the file longer than `former_size`. What is written next must not cover the child's bytes.
+  // Whether a read should find those depends on which descriptor the child used, so only a reader goes on unasked.
   void FollowEnd(std::uint64_t former_size);
+  // When the program opens it or seeks. In another task's output, its writes then belong at that very place, and so
+  // are no appends.
+  void NotePlaced();
 
   long Read(std::span<char> bytes);
   long ReadAt(std::uint64_t offset, std::span<char> bytes) const;
@@ -57,6 +61,9 @@ class OpenFile {
   bool has_position_ = true;
   bool was_read_last_ = false;
   bool writes_next_at_end_ = false;  // See FollowEnd.
+  bool skipped_to_end_ = false;      // Likewise.
+  bool is_placed_ = false;           // See NotePlaced.
+  std::uint32_t placed_at_depth_ = 0;
   // As they were at position 0, so that removing them while reading skips none.
   PrivateVector<std::pair<PrivateString, FileKind>> entries_;
 };

@@ -21,7 +21,8 @@ namespace tine::guest {
 namespace {
 
 // The libraries look for the host's files there by themselves, and do without.
-constexpr std::string_view kHostsFolders[] = {"/etc/", "/proc/", "/sys/", "/usr/lib/", "/usr/share/locale/"};
+constexpr std::string_view kHostsFolders[] = {
+    "/etc/", "/proc/", "/sys/", "/usr/lib/", "/usr/share/locale/", "/usr/share/zoneinfo/"};
 
 long OpenNew(File file, int flags, mode_t mode) {
   file.kind = FileKind::kStored;
@@ -57,7 +58,9 @@ long Open(int folder, const char* path, int flags, mode_t mode) {
   if (!IsPermitted(file.path, (writing ? W_OK : 0) | ((flags & O_ACCMODE) != O_WRONLY ? R_OK : 0))) return -EACCES;
   if (writing) CopyIfInput(file, truncating ? 0 : UINT64_MAX);
   if (truncating && file.kind == FileKind::kStored) OpenFile(file, O_WRONLY).Resize(0);
-  return AddDescriptor({std::move(file), flags});
+  OpenFile open(std::move(file), flags);
+  open.NotePlaced();
+  return AddDescriptor(std::move(open));
 }
 
 // A simulator seldom looks at the error: $readmemh leaves its memory empty.

@@ -1,0 +1,24 @@
+// Which pages of the heap came from mmap, and have not been unmapped. Any other may belong to malloc.
+#pragma once
+
+#include "toolchain/guest/heap/range_set.h"
+#include "toolchain/guest/private_memory.h"
+
+namespace tine::guest {
+
+struct MappedPages {
+  Range pages;
+  Address object;  // The block of the heap that they are part of.
+};
+
+void AddMappedPages(const MappedPages& mapped);
+// Returns those that were mapped. It frees no memory.
+PrivateVector<MappedPages> RemoveMappedPages(Range pages);
+
+bool AreMapped(Range pages);
+bool HasMappedPages(Address object);
+
+// For a child's will: those that it mapped and has not unmapped.
+PrivateVector<MappedPages> MappedPagesLeft();
+
+}  // namespace tine::guest
