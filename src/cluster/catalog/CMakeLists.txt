@@ -5,6 +5,6 @@ tine_library(catalog
   LINKS tine_cluster tine_run tine_vault)
 tine_test(catalog
   SOURCES acknowledgement_test.cc audience_test.cc census_test.cc holdings_test.cc job_parts_test.cc lead_queue_test.cc log_test.cc
-          placement_test.cc proofs_test.cc proposal_test.cc repair_queue_test.cc run_table_test.cc shard_index_test.cc upkeep_test.cc
+          placement_test.cc presence_test.cc proofs_test.cc proposal_test.cc repair_queue_test.cc run_table_test.cc shard_index_test.cc upkeep_test.cc
           verification_test.cc
   LINKS tine_etcd tine_simulation)

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <unordered_map>
+
 #include "base/mutex.h"
 #include "cluster/catalog/holdings.h"
 #include "cluster/catalog/index_messages.h"
@@ -15,12 +17,17 @@ class Presence {
   Result<CheckCopies::Reply> Check(const CheckCopies& question);
 
  private:
-  Result<> CheckPackSizesIn(etcd::Incarnation life);
+  Result<> LookForDamage(etcd::Incarnation life) REQUIRES(mutex_);
+  bool PinsShare(RunId run, ShareDigest digest);
 
   Holdings& holdings_;
   Vault& vault_;
   Mutex mutex_;
-  etcd::Incarnation packs_checked_in_ GUARDED_BY(mutex_) = kUnproven;
+  // The rest stands for that life, and until the vault has found more damage.
+  etcd::Incarnation life_ GUARDED_BY(mutex_) = kUnproven;
+  std::uint64_t damaged_blobs_ GUARDED_BY(mutex_) = 0;
+  std::set<RunId> damaged_ GUARDED_BY(mutex_);
+  std::unordered_map<RunId, ShareDigest> found_ GUARDED_BY(mutex_);  // Three nodes ask about each run.
 };
 
 }  // namespace tine

@@ -54,7 +54,7 @@ PeerService::PeerService(const Catalog& catalog, SharedLogReplica& logs, Leads& 
       uploads_(4, kMaxQueuedUploads),
       log_writes_(1, kMaxQueued),
       repairs_(4, kMaxQueuedRepairs),
-      checks_(2, kMaxQueued),
+      checks_(1, kMaxQueued),
       searches_(RunTable::kShards, kMaxQueued) {}
 
 void PeerService::Handle(PeerRequest request, Rpc::Reply reply) {
