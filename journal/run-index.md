@@ -38,3 +38,33 @@ The node looks for the manifest, compares it with a digest of the entry, and fin
 Until it has answered, its copies do not count. Rot that came while it was down is found by the scrubber, as it is while it is up. That is a change: a restart used to be a scrub, at the worst moment.
 
 We first overlooked that two rules of the collector waited for the rewriting: a spare copy stayed while every holder had restarted since its proof. It now asks those holders itself.
+
+## Measured
+
+By `make bench-stored-runs`: nine nodes on one host of 32 cores, at a load of 50 to 120, once each. Seconds, with the processor seconds of all nodes and etcd in brackets.
+The last column is from before a holder remembered its answers.
+
+| | 18,000 runs at 4659980 | 18,000 now | 330,000 |
+|---|---|---|---|
+| `ls` of one night | 1.79 (2.4) | 0.64 (1.3) | 0.28 (1.0) |
+| `cluster status` | 1.89 (2.7) | 0.28 (0.7) | 0.07 (0.2) |
+| A killed node starts, until it is ready | 0.58 | 0.43 | 16.6 |
+| The same, until no run is short | 18.1 (42) | 1.3 (2.6) | 97 (625) |
+| Entries rewritten for that | 10,812 | 0 | 4,019, since it was away for longer than its lease |
+| All nodes start, until no run is short | 46 (169) | 6.5 (26) | 194 (1,578) |
+| A node is destroyed, until no run is short; 8 s are to notice | 24 (94), for 7,292 runs | 24 (93), for 9,053 | Stopped after a quarter of 172,797, at 550 a second |
+
+The first version of the index, alone, brought that restart to 3.2 s (9.4). Then the holder stopped looking up each file, and answered the second and third node from memory, which gave the rest.
+The three nodes whose memory we looked at, amid the repair of 330,000 runs, had peaked at 200 to 380 MiB.
+
+**What went wrong at 330,000.** At the first try `status` stayed `unknown`. Seeding had left 6,000 records in each log, a steward that was still listing did not trim it, and every poll read all of it, one after another. Callers that wait now share one reading,
+and a search fails at once during a long listing. Every node also reviewed its whole vault against etcd as it started; that now goes at 1,000 runs a round. We made these changes together, and cannot say what each gave.
+
+**Still weak.**
+
+- On nine nodes, each holds part of 180,000 runs; on 400 it would be some 5,000, which is fewer than in the middle column. A starting node runs SQLite's integrity check over its whole index, which is most of those 16.6 s.
+  We kept that, since an index that disagrees with itself could have live blobs freed. The presence check, and the paced review after it, also grow with what that one node holds.
+- To move a small run costs 10 processor ms, far more than to copy its kilobyte: a write to etcd, and a manifest twice over on each of up to six holders. The profile is flat, over SQLite's page checksums and etcd's JSON.
+  To ask only the holders of the part that moves might save a quarter. So repair grows with what was lost, but for tiny runs it is not within twice the time of copying them.
+- After etcd has gone back, every run is still put back and proved again.
+- Expiry and `ls --since` scan the index in memory, which is a few milliseconds for a shard.
