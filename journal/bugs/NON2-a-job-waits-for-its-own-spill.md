@@ -1,6 +1,6 @@
 # NON2: a job waits for good for room that its own spill takes
 
-**Status:** open, not tried
+**Status:** fixed
 
 **Found by:** a tester of the fixes.
 
@@ -8,10 +8,8 @@
 
 **Cause:** The run's results stay in that node's spill until the run ends, and the answer needs as much again there. Since [NNI2](NNI2-a-full-disk-aborts-jobs-under-way.md)'s second fix, the answer is compared with the whole disk, which leaves the spill out.
 
-**Fix:** None; it was found after the last change of code. That fix stays, since without it jobs that fit are aborted.
+**Fix:** A lead whose own vault has the whole answer, and that has waited a minute for other disks, ends the run's tasks on every node, which frees their spill.
 
-**Test:** `tests/durability/test_full_input_logs.py::test_a_job_does_not_wait_for_good_for_room_that_its_own_spill_takes` is expected to fail.
+**Test:** `tests/durability/test_full_input_logs.py::test_a_job_does_not_wait_for_good_for_room_that_its_own_spill_takes`.
 
-**Cost:** None.
-
-**Known issue:** If a job's outputs take about half of a node's disk and more than its `--memory`, and fewer than three other nodes have room, the job can wait for room without end. `tine logs` says that it waits. Cancel it, and give the nodes larger disks or more `--memory`.
+**Cost:** If that lead is then lost, or must give up its copy, the next one runs again every task that was not saved.

@@ -28,7 +28,8 @@ int main(int, char** argv) {
   const std::string what = argv[1];
   const auto make = [](int i) { return ftruncate(creat(("/out/" + std::to_string(i)).c_str(), 0644), kBytes + i); };
   if (what == "saving") {
-    for (int i = 0; i < 60; ++i) tine::fork([=] { return make(i); }).join();
+    for (int i = 0; i < 16; ++i) make(i);  // More would be packed, which is quick for a sparse file.
+    for (int i = 0; i < 60; ++i) tine::fork([] {}).join();
   }
   if (what == "one_call") tine::output("memory", {static_cast<std::byte*>(calloc(8, kBytes)), 8 * kBytes});
 }"""

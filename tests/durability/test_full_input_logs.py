@@ -310,7 +310,6 @@ int main() {
 """
 
 
-@pytest.mark.xfail(reason="NON2: the wait for room leaves out the run's own spill", strict=False)
 def test_a_job_does_not_wait_for_good_for_room_that_its_own_spill_takes(start_cluster, compile_program, tmp_path):
     with SiteEtcd(tmp_path / "etcd") as site:
         cluster = start_cluster(3, "--slots", 2, "--memory", "64M", *site.flags)
@@ -318,7 +317,7 @@ def test_a_job_does_not_wait_for_good_for_room_that_its_own_spill_takes(start_cl
         subprocess.run(["unshare", "-rm", "sh", "-c", script, TINE, cluster.kill("n0")], env=cluster.env, check=True)
         client = begin(cluster, ("n0",), compile_program(PIECES))
         end(client)
-        client.process.wait(170)
+        assert client.wait(170).result["acknowledged"]
 
 
 @pytest.mark.xfail(reason="NOQ2: blocks that are reserved for root do not count as room", strict=False)

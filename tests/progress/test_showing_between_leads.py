@@ -1,7 +1,5 @@
 """What `logs` and `steps` show of a run that has just lost its lead."""
 
-import pytest
-
 from harness.processes import wait_until
 
 PRINTS_THEN_SPINS = """
@@ -15,7 +13,6 @@ int main() {
 """
 
 
-@pytest.mark.xfail(reason="NOG1: only the lead has a run's text and steps until the run ends", strict=False)
 def test_a_run_that_is_cancelled_as_it_loses_its_lead_keeps_what_it_has_shown(start_cluster, compile_program):
     cluster = start_cluster(4, "--slots", 1, "--memory", "128M")
     run = cluster.submit(compile_program(PRINTS_THEN_SPINS))

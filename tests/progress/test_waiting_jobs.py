@@ -9,7 +9,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.build import BUILD
 from harness.etcd import SiteEtcd
 from harness.processes import is_running, wait_until
 
@@ -148,8 +147,3 @@ def test_a_job_that_waits_for_its_turn_on_a_new_lead_can_be_cancelled(start_clus
     run = wait_until(the_one_left_out, "the others are under way again")
     cluster.check("cancel", run)
     assert cluster.wait(run).result["reason"] == "cancelled"
-
-
-@pytest.mark.xfail(reason="NOE3: an unfinished transfer spares all that has come since and is in no file", strict=True)
-def test_what_a_former_lead_left_is_freed_during_a_repair():
-    subprocess.run([BUILD / "src/cluster/catalog/catalog_test", "--gtest_also_run_disabled_tests", "--gtest_filter=*DuringAnOlderRepair"], check=True)

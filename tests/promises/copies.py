@@ -3,11 +3,13 @@
 A node has a copy of one of a run's files if it has a sound manifest for the run, which pins the file, and every blob of
 that file has the right hash. The files are those that a client sent or was given; the run's record, which is the file
 that contains its output hash; and those whose roots the record contains, such as the steps and the input log.
+An output that is whole in one of those, which is then a pack, needs no copy of its own.
 """
 
 import contextlib
 import dataclasses
 
+from promises import pack_reader
 from promises.vault_reader import CHUNK_BYTES, VaultReader
 
 COPIES = 3
@@ -27,6 +29,7 @@ class Counter:
     def __init__(self):
         self._proofs = set()
         self._named_files = {}  # By run: its record, and what that names. They stay needed if every copy goes.
+        self._packed = {}  # By pack and run: those of the run's files that are whole in it.
 
     def short_runs(self, disks, runs, unreadable=()):
         """Of `runs`, those with a file that has too few copies on readable nodes: {run: {file: all its holders}}.
@@ -61,7 +64,8 @@ class Counter:
         if not known:
             return short_among(run.files) | {"its record": []}
         self._named_files[run.id] = min(known, key=lambda files: len(short_among(files)))
-        return short_among(run.files | self._named_files[run.id])
+        packed = set().union(*(self._packed.get((file, run.id), ()) for file in self._named_files[run.id]))
+        return short_among(run.files - packed | self._named_files[run.id])
 
     def _read_records(self, run, vaults, pins):
         """For each record of the run's answer that some node has: that file, and those that it names."""
@@ -70,4 +74,13 @@ class Counter:
         for file in (file for file in pinned - run.files if file.size <= CHUNK_BYTES):
             record = next(filter(None, (vaults[node].blob(file.root) for node in vaults if file in pins[node])), b"")
             if bytes.fromhex(run.output_hash) in record:
-                yield {file} | {other for other in pinned if other.root in record} | given_log
+                named = {other for other in pinned if other.root in record}
+                for other in named - run.files:
+                    self._look_inside(run, other, pack_reader.index_bytes_in(record, other), vaults)
+                yield {file} | named | given_log
+
+    def _look_inside(self, run, file, index_bytes, vaults):
+        for vault in vaults.values():
+            if (file, run.id) not in self._packed and vault.is_whole(file):
+                blobs = pack_reader.blobs_in(b"".join(vault.blob(chunk) or b"" for chunk in vault.chunks(file)), index_bytes)
+                self._packed[file, run.id] = {output for output in run.files if pack_reader.is_whole_in(blobs, output)}

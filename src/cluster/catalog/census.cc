@@ -29,7 +29,7 @@ void NoteSeat(Census& census, NodeId node) {
 }
 
 void DropResults(RunEntry& entry) {
-  std::erase_if(entry.parts, [](const Part& part) { return part.is_results(); });
+  std::erase_if(entry.parts, [](const Part& part) { return part.is_output(); });
   entry.trail.reset();
 }
 

@@ -9,6 +9,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kMaxHeardRuns = 1 << 14;  // One that is forgotten has its files read again.
+// One thread cannot keep a fast disk busy with a run's packs.
+constexpr std::size_t kFilesPerProvingThread = 12;
+constexpr std::size_t kMostProvingThreads = 4;
 constexpr std::uint64_t kMostSmallRecordBytes = 256 << 10;
 // A file is overdue after this long, and a second more for each so many bytes or files.
 constexpr auto kUploadTime = 10min;
@@ -48,15 +51,22 @@ Result<std::vector<FileRef>> Holdings::Lacking(const std::vector<FileRef>& files
   if (const Result<> sound = vault_.Check(); !sound) return Refusal(sound.error());
   const Result<std::vector<FileRef>> absent = vault_.Lacking(files);
   if (!absent) return Refusal(absent.error());
-  std::vector<FileRef> lacking;
+  std::vector<Result<bool>> are_whole(files.size(), false);
+  std::vector<std::size_t> unproved;
   auto next_absent = absent->begin();
-  for (const FileRef& file : files) {
-    const bool is_absent = next_absent != absent->end() && *next_absent == file;
-    if (!is_absent && proved.contains(file)) continue;
-    if (is_absent) ++next_absent;
-    const Result<bool> whole = is_absent ? false : proofs_.Prove(file, freshness);
-    if (!whole) return Refusal(whole.error());
-    if (!*whole) lacking.push_back(file);
+  for (std::size_t i = 0; i < files.size(); ++i) {
+    if (next_absent != absent->end() && *next_absent == files[i]) {
+      ++next_absent;
+    } else if (are_whole[i] = proved.contains(files[i]); !*are_whole[i]) {
+      unproved.push_back(i);
+    }
+  }
+  ForEachInParallel(unproved.size(), std::min(unproved.size() / kFilesPerProvingThread + 1, kMostProvingThreads),
+                    [&](std::size_t i) { are_whole[unproved[i]] = proofs_.Prove(files[unproved[i]], freshness); });
+  std::vector<FileRef> lacking;
+  for (std::size_t i = 0; i < files.size(); ++i) {
+    if (!are_whole[i]) return Refusal(are_whole[i].error());
+    if (!*are_whole[i]) lacking.push_back(files[i]);
   }
   return lacking;
 }
@@ -195,6 +205,42 @@ Result<std::vector<FileRef>> Holdings::Keep(const RunEntry& entry, const std::fu
   }
   TRY(Pin({&stock, 1}, may_pin));
   return {};
+}
+
+Result<std::vector<FileRef>> Holdings::LackingForRun(RunId run, const std::vector<FileRef>& files) {
+  return Lacking(files, {.begun_since = FirstHeardOf(run), .is_recent = false});
+}
+
+Result<> Holdings::KeepWhileOpen(const RunEntry& entry, const std::vector<FileRef>& files,
+                                 const std::vector<FileRef>* last_progress) {
+  if (entry.stage != RunStage::kOpen) return Fail(ErrorKind::kCancelled, "the run has ended");
+  const std::lock_guard lock(RunMutex(entry.id));
+  Result<Manifest> manifest = vault_.LoadManifest(entry.id);
+  if (!manifest && manifest.error().kind == ErrorKind::kUnavailable) return std::unexpected(manifest.error());
+  if (!manifest || !manifest->share) manifest = ManifestOf(entry, {});
+  Share& share = *manifest->share;
+  const RunEntry held = TRY(DecodeEntry(share.entry));
+  if (held.stage >= RunStage::kSettled || held.epoch > entry.epoch) {
+    return Fail(ErrorKind::kCancelled, "the run has ended, or has another lead");
+  }
+  // What is held may be a proposal, which only a later lead outdates.
+  if (entry.epoch > held.epoch && Supersedes(entry, held)) share.entry = EncodeEntry(entry);
+
+  // Any other kind of pinning empties `share.progress`, so no Proposal is counting on what is let go here.
+  std::set<FileRef> pins(share.files.begin(), share.files.end());
+  std::set<FileRef> progress;
+  for (const FileRef& file : share.progress) {
+    const bool stays = last_progress == nullptr || std::ranges::count(*last_progress, file) > 0;
+    stays ? void(progress.insert(file)) : void(pins.erase(file));
+  }
+  for (const FileRef& file : files) {
+    if (pins.insert(file).second && last_progress != nullptr) progress.insert(file);
+    if (last_progress == nullptr) progress.erase(file);
+  }
+  share.files.assign(pins.begin(), pins.end());
+  share.progress.assign(progress.begin(), progress.end());
+  for (const FileRef& file : files) pins.erase(file);
+  return Save({&*manifest, 1}, Durability::kSynced, /*may_be_damaged=*/std::vector(pins.begin(), pins.end()));
 }
 
 Result<Verdict> Holdings::Review(const StoredEntry& current) {

@@ -54,6 +54,12 @@ class Holdings {
   // See KeepRun. A settled entry is what acknowledges a run, so for that every file is proved by a recent reading,
   // begun since this node first heard of the run. For an earlier entry those readings are only started.
   Result<std::vector<FileRef>> Keep(const RunEntry& entry, const std::function<Result<>()>& may_pin = {});
+  // Lacking, by readings that will also do for acknowledging the run while they are recent.
+  Result<std::vector<FileRef>> LackingForRun(RunId run, const std::vector<FileRef>& files);
+  // Syncs and pins files that are here, until the run is settled. With `last_progress` they are the run's progress,
+  // and replace all earlier progress but that.
+  Result<> KeepWhileOpen(const RunEntry& entry, const std::vector<FileRef>& files,
+                         const std::vector<FileRef>* last_progress);
   // Lets go of what Judge and OfferCopies say to, and returns the verdict; but kLeave for a kTrim that found nothing to
   // unpin.
   // It does not sync: a review that a power cut undoes is made again, and a restart or a repair calls for thousands.

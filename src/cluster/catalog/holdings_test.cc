@@ -69,7 +69,7 @@ TEST_F(HoldingsTest, AnOldUploadIsSparedUntilAJobLacksRoom) {
   EXPECT_EQ(vault_->Contains(file.root), false);
 }
 
-TEST_F(HoldingsTest, DISABLED_WhatALeadHasLetGoIsFreedDuringAnOlderRepair) {
+TEST_F(HoldingsTest, WhatALeadHasLetGoIsFreedDuringAnOlderRepair) {
   const Holdings::Time now = std::chrono::steady_clock::now();
   holdings_.ExpectRepair({{100, HashBytes(Bytes(100, 1))}}, now - 1min);
   const Hash forsaken = Hold(*vault_).Put(Bytes(100, 2)).value();

@@ -19,7 +19,7 @@ Result<FileRef> SaveJob(const JobSpec& job, BlobSink& sink) { return WriteFile(s
 PartRole GroupOf(const FileRef& input) {
   return static_cast<PartRole>(std::to_underlying(PartRole::kFirstGroup) + input.root.bytes.back() % kInputGroups);
 }
-static_assert(std::to_underlying(PartRole::kLast) + 1 == std::to_underlying(PartRole::kFirstGroup) + kInputGroups);
+static_assert(std::to_underlying(PartRole::kFirstPacks) == std::to_underlying(PartRole::kFirstGroup) + kInputGroups);
 
 FileRef LandmarkOf(PartRole group) { return {1, HashValues("group of inputs", group)}; }
 

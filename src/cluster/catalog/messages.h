@@ -9,6 +9,7 @@
 #include "cluster/catalog/log_replica.h"
 #include "cluster/catalog/log_stream.h"
 #include "cluster/catalog/node_load.h"
+#include "cluster/catalog/pack_ledger.h"
 #include "cluster/catalog/run_entry.h"
 #include "cluster/catalog/weight_table.h"
 #include "cluster/config/config.h"
@@ -124,6 +125,20 @@ struct KeepRun {
   // The incarnations that will be credited with a copy. Any other process of one of those nodes refuses.
   std::vector<Member> credited;
   TINE_FIELDS(entry, credited)
+};
+
+// Prove, sync and pin files of an open run that its entry does not name. It first fetches from `sources` what it lacks.
+// Answered with those that it still lacks, and all the sources too. It has pinned the others.
+struct KeepPacks {
+  using Reply = std::vector<FileRef>;
+  RunEntry entry;
+  std::vector<FileRef> files;
+  std::vector<Member> credited;  // As in KeepRun.
+  std::vector<NodeId> sources;
+  // They are no packs, but the run's progress. It lets go of all earlier progress but `last_progress`.
+  bool is_progress = false;
+  std::vector<FileRef> last_progress;
+  TINE_FIELDS(entry, files, credited, sources, is_progress, last_progress)
 };
 
 // As KeepRun, for many runs and with one sync; but it first fetches what it lacks.
@@ -279,6 +294,38 @@ struct SampleWorld {
   TINE_FIELDS(run, request)
 };
 
+// Where should a worker put a pack of about this size, before compression?
+struct PlacePack {
+  struct Reply {
+    RunEntry entry;
+    PackGroup group{};
+    std::vector<Member> holders;
+    TINE_FIELDS(entry, group, holders)
+  };
+  RunId run{};
+  std::uint64_t bytes = 0;
+  bool passed = false;             // All of its tasks did.
+  std::optional<PackGroup> group;  // Of the last answer, if these nodes have failed since.
+  Failures failures;
+  TINE_FIELDS(run, bytes, passed, group, failures)
+};
+
+// Those holders have pinned it.
+struct NotePack {
+  using Reply = Done;
+  RunId run{};
+  PackContents contents;
+  std::vector<Member> holders;
+  TINE_FIELDS(run, contents, holders)
+};
+
+// From the lead, to a worker: see PackSaver::Flush.
+struct FlushPacks {
+  using Reply = bool;
+  RunId run{};
+  TINE_FIELDS(run)
+};
+
 // What a running run has to show. Its files are in the lead's vault.
 struct ShowRun {
   using Reply = RunRecord;
@@ -318,11 +365,11 @@ struct WatchRun {
   TINE_FIELDS(run, stdout_offset, stderr_offset, attendant, answers, pondering)
 };
 
-using PeerRequest =
-    std::variant<Ping, OfferFiles, OfferBlobs, PutBlobs, GetBlobs, KeepRun, RecallRun, ReviewRun, ExtendLog, SealLog,
-                 TellLead, ReadChain, AppendChain, SampleWorld, ShowRun, WatchRun, MendRuns, CountLeads, DoubtLead,
-                 ShowLoad, ObserveRun, RepairSoon, ReadClock, ShowConfig, Vouch, NoteRemoval, MeasureDisk, DropLog,
-                 MeasureRoom, SaveTombstone, SaveSettings, CheckCopies, SearchShard>;
+using PeerRequest = std::variant<Ping, OfferFiles, OfferBlobs, PutBlobs, GetBlobs, KeepRun, RecallRun, ReviewRun,
+                                 ExtendLog, SealLog, TellLead, ReadChain, AppendChain, SampleWorld, ShowRun, WatchRun,
+                                 MendRuns, CountLeads, DoubtLead, ShowLoad, ObserveRun, RepairSoon, ReadClock,
+                                 ShowConfig, Vouch, NoteRemoval, MeasureDisk, DropLog, MeasureRoom, SaveTombstone,
+                                 SaveSettings, CheckCopies, SearchShard, KeepPacks, PlacePack, NotePack, FlushPacks>;
 
 // ---- From a client, to any node.
 

@@ -11,7 +11,7 @@ constexpr unsigned kMaxCopiesPerNode = 8;
 
 PlacementKey KeyOfPart(const RunEntry& entry, const Part& part) {
   if (part.is_group()) return KeyOf(LandmarkOf(part.role));
-  return part.role == PartRole::kFile ? KeyOf(part.file) : KeyOf(entry.id);
+  return part.role == PartRole::kFile ? KeyOf(part.file) : KeyOf(entry.id, part.role);
 }
 
 bool IsAsGood(std::span<const Member> holders, std::span<const Member> than, const ClusterView& view) {

@@ -17,6 +17,18 @@ Result<T> DecodeVersioned(ByteView bytes, std::string_view what) {
 
 }  // namespace
 
+PartRole RoleOf(PackGroup group) {
+  if (group == PackGroup::kWithRecord) return PartRole::kResults;
+  return static_cast<PartRole>(std::to_underlying(PartRole::kFirstPacks) + std::to_underlying(group) - 1);
+}
+
+PlacementKey KeyOf(RunId run, PartRole role) {
+  const unsigned number =
+      (std::to_underlying(role) - std::to_underlying(PartRole::kFirstPacks)) % kPackGroupsOfEachKind;
+  if (role < PartRole::kFirstPacks || number == 0) return KeyOf(run);
+  return KeyOf(FileRef{1, HashValues("group of packs", run, number)});
+}
+
 Result<SavedResults> SavedResults::Load(BlobSource& source, const FileRef& file) {
   return DecodeVersioned<SavedResults>(TRY(FileReader(source, file).ReadAll()), "a run's record");
 }
@@ -29,8 +41,8 @@ Result<Part> Part::OfResults(const FileRef& file, BlobSource& source) {
   return part;
 }
 
-const Part* RunEntry::results() const {
-  const auto found = std::ranges::find_if(parts, &Part::is_results);
+const Part* RunEntry::FindPart(PartRole role) const {
+  const auto found = std::ranges::find(parts, role, &Part::role);
   return found == parts.end() ? nullptr : &*found;
 }
 
@@ -92,6 +104,7 @@ void RunEntry::MarkSettled(std::chrono::milliseconds now) {
   end_time = now;
   log.reset();
   verification.reset();
+  progress.reset();
 }
 
 void RunEntry::EndWithoutResults(RunStatus final_status, std::string why, ErrorCode code) {
@@ -102,6 +115,7 @@ void RunEntry::EndWithoutResults(RunStatus final_status, std::string why, ErrorC
   gist = RunRecord{.status = status, .reason = reason}.gist();
   log.reset();
   verification.reset();
+  progress.reset();
 }
 
 StoredEntry StoredEntry::Checked(RunEntry entry, etcd::Revision revision) {
@@ -117,13 +131,14 @@ Bytes EncodeEntry(const RunEntry& entry) { return Encode(kCatalogFormat, entry);
 Result<RunEntry> DecodeEntry(ByteView bytes) { return DecodeVersioned<RunEntry>(bytes, "a run's entry"); }
 
 Result<std::vector<FileRef>> ListFiles(const Part& part, BlobSource& source) {
-  if (part.is_group()) {
-    auto files = TRY(Decode<std::vector<FileRef>>(TRY(FileReader(source, part.file).ReadAll()), "a list of inputs"));
+  if (part.is_list()) {
+    auto files = TRY(Decode<std::vector<FileRef>>(TRY(FileReader(source, part.file).ReadAll()), "a list of files"));
     files.push_back(part.file);
     return files;
   }
   if (!part.is_results()) return std::vector{part.file};
   SavedResults results = TRY(SavedResults::Load(source, part.file));
+  std::erase_if(results.record.packs, [](const Pack& pack) { return pack.group != PackGroup::kWithRecord; });
   std::vector<FileRef> files = Manifest{.record = std::move(results.record), .input_log = results.input_log}.Files();
   files.push_back(part.file);
   return files;

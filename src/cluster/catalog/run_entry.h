@@ -27,11 +27,18 @@ enum class RunStage : std::uint8_t {
 // What a part's file holds.
 enum class PartRole : std::uint8_t {
   kFile,        // The program, an input or a given log.
-  kResults,     // A SavedResults. The part includes all that this names.
+  kResults,     // A SavedResults. The part includes all that this names, but for the packs of other groups.
   kJob,         // A JobSpec that is too large for the entry.
   kFirstGroup,  // From here on: a list of inputs, which the part includes.
-  kLast = kFirstGroup + 63,
+  kFirstPacks = kFirstGroup + 64,  // From here on: a list of packs, likewise. See RoleOf.
+  kLast = kFirstPacks + std::to_underlying(PackGroup::kLast) - 1,
 };
+
+// Of the part that has the group's packs.
+PartRole RoleOf(PackGroup group);
+// For the results, the job or a group of packs. The first group of each kind goes with the results, so that a small run
+// is on three nodes.
+PlacementKey KeyOf(RunId run, PartRole role);
 
 // Files that are kept together.
 struct Part {
@@ -46,8 +53,11 @@ struct Part {
   // With no holders yet. `file` holds a SavedResults.
   static Result<Part> OfResults(const FileRef& file, BlobSource& source);
   bool is_results() const { return role == PartRole::kResults; }
-  bool is_group() const { return role >= PartRole::kFirstGroup; }
-  bool names_files() const { return is_results() || is_group(); }
+  bool is_group() const { return is_list() && !is_packs(); }  // Of inputs.
+  bool is_packs() const { return role >= PartRole::kFirstPacks; }
+  bool is_list() const { return role >= PartRole::kFirstGroup; }
+  bool is_output() const { return is_results() || is_packs(); }
+  bool names_files() const { return is_results() || is_list(); }
   std::uint64_t bytes() const { return file.size + named_bytes; }
   // A list takes a hash at least for each file that it names.
   std::uint64_t most_files() const { return 1 + (names_files() ? file.size / sizeof(Hash) : 0); }
@@ -78,6 +88,17 @@ struct LogPlace {
   std::vector<Member> replicas;
   TINE_FIELDS(generation, replicas)
   TINE_ADDED_FIELDS()
+};
+
+// What the lead of an open run last saved for its successor. Repair knows nothing of it. See node/progress_keeper.h.
+struct ProgressPlace {
+  FileRef file;
+  std::vector<NodeId> holders;
+  std::uint64_t log_appends = 0;   // It rests on this many appends to the input log.
+  bool is_of_second_pass = false;  // With --verify. That pass may use none of the first one's results.
+  TINE_FIELDS(file, holders, log_appends, is_of_second_pass)
+  TINE_ADDED_FIELDS()
+  bool operator==(const ProgressPlace&) const = default;
 };
 
 // A trail stays on the lead that wrote it. It is never copied, repaired or waited for.
@@ -126,9 +147,10 @@ struct RunEntry {
   // The cluster's, when the run was submitted. It keeps that, so that all attempts at a task encode alike.
   Level level = kFirstLevel;
   std::optional<Verification> verification;  // With --verify, from its first claim until it is settled.
+  std::optional<ProgressPlace> progress;
   TINE_FIELDS(id, version, stage, spec, parts, lead, epoch, handovers, cancelled, start_time, end_time, log, status,
               reason, gist, trail, excerpt, binned, restore_time, shown_appends, has_lost_part)
-  TINE_ADDED_FIELDS(reason_code, level, verification)
+  TINE_ADDED_FIELDS(reason_code, level, verification, progress)
 
   // In which it was submitted, or last put back. A version of an earlier era may repeat one that etcd has forgotten, so
   // a holder puts the run back before it lets go of anything.
@@ -138,7 +160,8 @@ struct RunEntry {
   // To a user, there is no such run.
   bool removed() const { return stage == RunStage::kRemoved || binned; }
   bool has_been_restored() const { return restore_time.count() != 0 && restore_time != start_time; }
-  const Part* results() const;
+  const Part* FindPart(PartRole role) const;
+  const Part* results() const { return FindPart(PartRole::kResults); }
   // Also if neither has any.
   bool HasResultsOf(const RunEntry& other) const;
   bool acknowledged() const;
@@ -177,7 +200,7 @@ struct StoredEntry {
 Bytes EncodeEntry(const RunEntry& entry);
 Result<RunEntry> DecodeEntry(ByteView bytes);
 
-// The files of a part. For the results or a group, this reads `part.file`.
+// The files of a part. For the results or a list, this reads `part.file`.
 Result<std::vector<FileRef>> ListFiles(const Part& part, BlobSource& source);
 
 }  // namespace tine

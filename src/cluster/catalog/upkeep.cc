@@ -120,7 +120,7 @@ bool NeedsRepair(std::span<const Member> holders, const ClusterView& view, const
 
 bool GiveUpParts(RunEntry& entry) {
   if (entry.stage != RunStage::kSettled || IsAnswer(entry.status)) return false;
-  if (std::erase_if(entry.parts, [](const Part& part) { return !part.is_results(); }) == 0) {
+  if (std::erase_if(entry.parts, [](const Part& part) { return !part.is_output(); }) == 0) {
     for (Part& results : entry.parts) results.holders.clear();
   }
   return true;

@@ -54,10 +54,11 @@ Result<RunEntry> CarryOut(const Catalog& catalog, Proposal proposal, BlobSource*
 
 }  // namespace
 
-Result<> Catalog::Secure(RunEntry& entry, Sources from, const std::stop_token& stop, const Failures& failures) const {
+Result<> Catalog::Secure(RunEntry& entry, Sources from, const std::stop_token& stop, const Failures& failures,
+                         std::span<const NodeId> more_sources) const {
   Proposal proposal(entry);
   for (const auto& [node, error] : failures) proposal.OnFailure(node, error);
-  entry = TRY(CarryOut(*this, std::move(proposal), FirstSource(*this, from), stop));
+  entry = TRY(CarryOut(*this, std::move(proposal), FirstSource(*this, from), stop, more_sources));
   entry.has_lost_part = false;
   return {};
 }

@@ -28,7 +28,8 @@ struct Catalog {
 
   // Carries out a Proposal, and leaves its holders in `entry`. kAbort if disks refuse, and kNotFound if none of them
   // has a file. `failures` are nodes known not to be worth asking. kCancelled if a holder keeps another answer.
-  Result<> Secure(RunEntry& entry, Sources from, const std::stop_token& stop, const Failures& failures = {}) const;
+  Result<> Secure(RunEntry& entry, Sources from, const std::stop_token& stop, const Failures& failures = {},
+                  std::span<const NodeId> more_sources = {}) const;
   // The same for a run that is being submitted. Its files are in `lists`, or on its holders or on `uploaded_to`.
   Result<> SecureUploads(RunEntry& entry, BlobSource& lists, std::span<const NodeId> uploaded_to) const;
 

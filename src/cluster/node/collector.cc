@@ -54,8 +54,10 @@ Result<> CheckHoldersHaveMisplacedCopy(const Catalog& catalog, const RunEntry& e
     return std::ranges::count(one.Keepers(), catalog.peers.self()) > 0;
   };
   if (entry.stage != RunStage::kSettled || !IsAnswer(entry.status) || names_self(entry)) return {};
-  const RunEntry held = TRY(catalog.holdings.Find(entry.id)).entry;
-  if (names_self(held)) return {};
+  const auto [held, pins] = TRY(catalog.holdings.Find(entry.id));
+  // Or it is no copy of any part, but what the run's workers or lead put here while it was open.
+  const auto is_pinned = [&](const Part& part) { return std::ranges::count(pins, part.file) > 0; };
+  if (names_self(held) || std::ranges::none_of(held.parts, is_pinned)) return {};
   const auto replies = Errand(catalog.peers).AskAll(entry.Holders(), RecallRun{entry.id});
   if (std::ranges::all_of(replies, [](const Result<RunEntry>& reply) { return reply.has_value(); })) return {};
   return Fail(ErrorKind::kUnavailable, "this vault was that of one of {}, which may lack the run; put the disk back",

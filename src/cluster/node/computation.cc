@@ -3,15 +3,77 @@
 #include <spdlog/spdlog.h>
 
 #include "base/memory/account.h"
+#include "base/threads.h"
 #include "cluster/node/task_services.h"
+#include "runs/run/run_id.h"
 
 namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Less is fetched from the workers' engines sooner than they could save it.
+constexpr std::uint64_t kLeastBytesWorthFlushing = 256 << 10;
+constexpr std::size_t kFewestFilesWorthFlushing = 64;
+constexpr auto kPatienceWithLogAtAbort = 8s;
+constexpr auto kPatienceWithWorkersAtAbort = 20s;
+
+// Stops when `stop` does, or when the time is up.
+class TimeLimit {
+ public:
+  TimeLimit(std::chrono::seconds time, const std::stop_token& stop)
+      : pass_on_(stop, [this] { source_.request_stop(); }),
+        timer_(StartThread([this, time](const std::stop_token& end) {
+          if (Sleep(time, end)) source_.request_stop();
+        })) {}
+  std::stop_token token() const { return source_.get_token(); }
+
+ private:
+  std::stop_source source_;
+  std::stop_callback<std::function<void()>> pass_on_;
+  std::jthread timer_;
+};
+
+// How many of the files are in no pack, and their size.
+std::pair<std::size_t, std::uint64_t> CountUnpacked(const TaskResult& root, const PackedFiles& packed, bool with_own) {
+  std::pair<std::size_t, std::uint64_t> unpacked;
+  for (const auto& [name, file] : root.files) {
+    if (packed.Has(file.contents) || (file.maker.is_root() && !with_own)) continue;
+    ++unpacked.first;
+    unpacked.second += file.contents.size;
+  }
+  return unpacked;
+}
+
+}  // namespace
+
+Computation::Computation(const Catalog& catalog, const RunEntry& entry, std::unique_ptr<LeadLog> log,
+                         std::unique_ptr<LedRun> run, Hooks hooks)
+    : catalog_(catalog),
+      id_(entry.id),
+      spec_(entry.spec),
+      hooks_(std::move(hooks)),
+      hold_(catalog.vault),
+      results_hold_(catalog.vault),
+      log_(std::move(log)),
+      run_(std::move(run)),
+      packs_(std::make_shared<RunPacks>(catalog, entry.id)),
+      published_(*run_, hold_),
+      progress_(catalog, *packs_, hooks_.entry, std::bind_front(&Computation::TakeSnapshot, this)) {
+  run_->UseSaved(packs_);
+}
 
 Result<std::shared_ptr<Computation>> Computation::Start(const Catalog& catalog, Engine& engine, const RunEntry& entry,
-                                                        bool head_start, LeadLog::Hooks hooks,
-                                                        const AwaitTurn& await_turn, const std::stop_token& stop) {
+                                                        bool head_start, Hooks hooks, const AwaitTurn& await_turn,
+                                                        const std::stop_token& stop) {
   // The log comes first: results that earlier epochs left may be used only with the entries that they rest on.
-  std::unique_ptr<LeadLog> log = TRY(LeadLog::Open(catalog, entry, std::move(hooks), stop));
+  std::unique_ptr<LeadLog> log = TRY(LeadLog::Open(catalog, entry, hooks.log, stop));
+  std::optional<ProgressPlace> progress = entry.progress;
+  if (progress && progress->log_appends > log->adopted_appends()) {
+    // For good, and before the log can grow again with other values.
+    TRY(hooks.entry.write([](RunEntry& open) { open.progress.reset(); }));
+    progress.reset();
+  }
   TRY(await_turn(stop));
   RunTicket ticket = TicketFor(entry, head_start);
   ticket.job = TRY(FetchJob(catalog, entry, stop));
@@ -20,21 +82,64 @@ Result<std::shared_ptr<Computation>> Computation::Start(const Catalog& catalog, 
     const Account::Scope scope(run->account());
     TRY(log->LoadGiven(catalog, entry, stop));
   }
-  return std::shared_ptr<Computation>(new Computation(catalog.vault, std::move(log), std::move(run), entry.spec));
+  const std::shared_ptr<Computation> computation(
+      new Computation(catalog, entry, std::move(log), std::move(run), std::move(hooks)));
+  if (progress)
+    computation->TakeOver(*progress, /*with_packs=*/progress->is_of_second_pass == IsInSecondPass(entry), stop);
+  // It may have taken over only some.
+  if (progress && stop.stop_requested()) return Fail(ErrorKind::kCancelled, "stopped");
+  return computation;
 }
 
-Result<TaskResult> Computation::Compute(const std::stop_token& stop, const TextVisitor& visit) {
+Result<std::shared_ptr<Computation>> Computation::StartToAbort(const Catalog& catalog, Engine& engine,
+                                                               const RunEntry& entry, Hooks hooks,
+                                                               const std::stop_token& stop) {
+  Result<std::unique_ptr<LeadLog>> log =
+      LeadLog::Open(catalog, entry, hooks.log, TimeLimit(kPatienceWithLogAtAbort, stop).token());
+  if (!log) {
+    spdlog::warn("run {}: it is saved without its input log: {}", ToString(entry.id), log.error().message);
+    log = LeadLog::Open(catalog, {.id = entry.id, .spec = entry.spec, .epoch = entry.epoch}, hooks.log, stop);
+  }
+  std::unique_ptr<LeadLog> opened = TRY(std::move(log));
+  opened->Close();
+  std::unique_ptr<LedRun> run = TRY(engine.Lead(TicketFor(entry, /*head_start=*/false)));
+  const std::shared_ptr<Computation> computation(
+      new Computation(catalog, entry, std::move(opened), std::move(run), std::move(hooks)));
+  computation->StopSaving();
+  if (entry.progress) computation->TakeOver(*entry.progress, /*with_packs=*/true, stop);
+  computation->run_->Recall(stop);
+  return computation;
+}
+
+// All of it can be made again, so the run goes on without whatever cannot be had.
+void Computation::TakeOver(const ProgressPlace& place, bool with_packs, const std::stop_token& stop) {
+  const Account::Scope scope(run_->account());
+  const auto resume = [&](const Published& saved, BlobSource& source) {
+    ++published_count_;
+    return published_.Resume(saved, source, hooks_.show);
+  };
+  if (const Result<> loaded = progress_.Load(place, with_packs, resume, stop); !loaded && !stop.stop_requested()) {
+    spdlog::warn("run {}: cannot read what its last lead saved: {}", ToString(id_), loaded.error().message);
+  }
+  packs_->ReadAnswers(std::bind_front(&LedRun::Restore, run_.get()), stop);
+}
+
+Result<TaskResult> Computation::Compute(const std::stop_token& stop) {
   const auto publish = [&](const Transcript& addition) {
     const std::lock_guard lock(mutex_);
-    // After an error it stays as it was, rather than go on with a gap. The answer does not depend on it.
-    published_whole_ = published_whole_ && published_.Add(addition, visit);
+    ++published_count_;
+    published_.Add(addition, hooks_.show);
   };
   std::stop_source root_stop;
   const std::stop_callback pass_on(stop, [&] { root_stop.request_stop(); });
   std::optional<TrailKeeper::End> end;
   if (spec_.excerpt) end = {spec_.excerpt->end, root_stop};
   TrailKeeper keeper(*run_, hold_, spec_.trail_bytes, std::move(end));
-  Result<TaskResult> root = run_->Compute(root_stop.get_token(), publish, keeper.witness());
+  const auto witness = [&, keep = keeper.witness()](std::vector<TaskEvent> events) {
+    published_.Witness(events);
+    keep(std::move(events));
+  };
+  Result<TaskResult> root = run_->Compute(root_stop.get_token(), publish, witness);
   const Result<Trail> trail = keeper.Finish();
   if (!trail) spdlog::warn("a run's trail is lost: {}", trail.error().message);
   trail_ = trail.value_or(Trail());
@@ -42,52 +147,91 @@ Result<TaskResult> Computation::Compute(const std::stop_token& stop, const TextV
   return root;
 }
 
+void Computation::Tick(Deadline now) {
+  log_->Tick(now);
+  progress_.Tick(published_count_);
+}
+
+Result<ProgressKeeper::Snapshot> Computation::TakeSnapshot(BlobSink& sink) {
+  const std::unique_lock lock(mutex_, 2s);
+  if (!lock) return Fail(ErrorKind::kUnavailable, "the run's text is being written");
+  return ProgressKeeper::Snapshot{TRY(published_.SoFar(sink)), published_count_, log_->safe()};
+}
+
+PackedFiles Computation::CollectPacks(bool flush, const std::stop_token& stop) {
+  if (flush) {
+    std::vector<NodeId> nodes = run_->Workers();
+    nodes.push_back(catalog_.peers.self());
+    packs_->Flush(std::move(nodes), stop);
+  }
+  packs_->MendAll(entry(), stop);
+  return packs_->AtHand();
+}
+
 Result<RunRecord> Computation::SaveAnswer(const TaskResult& root, const std::stop_token& stop) {
-  return RecordBuilder::ForAnswer(root, *run_, results_hold_, stop);
+  const auto [count, bytes] = CountUnpacked(root, packs_->AtHand(), /*with_own=*/false);
+  PackedFiles packed = CollectPacks(count >= kFewestFilesWorthFlushing || bytes >= kLeastBytesWorthFlushing, stop);
+  if (!packed.packs.empty()) {
+    const auto [rest, rest_bytes] = CountUnpacked(root, packed, /*with_own=*/true);
+    spdlog::info("run {}: its workers have saved {} packs; {} of its {} files, of {} bytes, are left to its lead",
+                 ToString(id_), packed.packs.size(), rest, root.files.size(), rest_bytes);
+  }
+  return RecordBuilder::ForAnswer(root, *run_, results_hold_, stop, std::move(packed));
 }
 
 Result<> Computation::Rehearse(const TaskResult& root, BlobSink& sink, const std::stop_token& stop) {
-  TRY(RecordBuilder::ForAnswer(root, *run_, sink, stop));
+  TRY(RecordBuilder::ForAnswer(root, *run_, sink, stop, packs_->AtHand()));
   TRY(log_->Save(sink));
   return {};
 }
 
 Result<RunRecord> Computation::SaveSalvage(const Error& why, const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
-  if (spec_.excerpt || !published_whole_) return published_.SoFar(StatusAfter(why), why.message);
-  RecordBuilder published = published_;
+  if (spec_.excerpt || !published_.is_whole()) return published_.builder().SoFar(StatusAfter(why), why.message);
   lock.unlock();
   ReleaseResults();
-  return RecordWithSalvage(std::move(published), why, run_->Gather(stop), vault_.FreeBytes(), hold_);
+  Salvage salvage = run_->Gather(stop);
+  if (std::ranges::any_of(salvage.ended, [](const Salvage::Child& child) { return !child.files.empty(); })) {
+    salvage.packed = CollectPacks(/*flush=*/true, TimeLimit(kPatienceWithWorkersAtAbort, stop).token());
+  }
+  StopSaving();  // So that nothing else writes through the builder's sink.
+  lock.lock();
+  published_.Correct(salvage);
+  RecordBuilder published = published_.builder();
+  lock.unlock();
+  return RecordWithSalvage(std::move(published), why, salvage, catalog_.vault.FreeBytes(), hold_);
 }
 
 Result<RunRecord> Computation::SoFar(RunStatus status, std::string reason) {
-  const std::unique_lock lock(mutex_, std::chrono::seconds(2));
-  if (!lock) return Fail(ErrorKind::kUnavailable, "the run's text is being fetched; try again");
-  return published_.SoFar(status, std::move(reason));
+  const std::unique_lock lock(mutex_, 2s);
+  if (!lock) return Fail(ErrorKind::kUnavailable, "its text is being written");
+  return published_.builder().SoFar(status, std::move(reason));
+}
+
+void Computation::StopSaving() {
+  progress_.Close();
+  log_->Close();
 }
 
 Result<RunRecord> Computation::Show() {
   constexpr std::chrono::seconds kPatience{2};
   constexpr std::chrono::milliseconds kPollInterval{10};
   const Deadline give_up = After(kPatience);
-  const auto not_yet = [](std::string why) {
-    return RunRecord{.status = RunStatus::kRunning, .reason = std::move(why)};
-  };
   Result<RunRecord> record = SoFar(RunStatus::kRunning);
-  if (!record) return not_yet(record.error().message);
-  for (const LogWriter::Position rests_on = log_->safe(); !log_->MayShow(rests_on); Sleep(kPollInterval, {})) {
-    if (Passed(give_up)) return not_yet("etcd has yet to hear how long the run's input log is; try again");
+  for (const ProgressKeeper::Count count = published_count_; record && !progress_.MayShow(count);) {
+    if (Passed(give_up)) return Fail(ErrorKind::kUnavailable, "its latest text and steps are still being saved");
+    Sleep(kPollInterval, {});
   }
   return record;
 }
 
 Result<FileRef> Computation::SaveResults(RunRecord& record, std::chrono::nanoseconds wall_time) {
+  StopSaving();
   const Activity activity = run_->Observe();
   record.SetStats(wall_time, activity.progress.task_cpu, activity.progress.attempts,
                   TRY(WriteFile(results_hold_, Encode(activity.timeline))), activity.profile());
   const FileRef saved = TRY(SavedResults{record, TRY(log_->Save(results_hold_))}.Save(results_hold_));
-  TRY(RecordBuilder::CheckIntact(TRY(SavedResults::Load(vault_, saved)).record));
+  TRY(RecordBuilder::CheckIntact(TRY(SavedResults::Load(catalog_.vault, saved)).record));
   return saved;
 }
 

@@ -3,67 +3,95 @@
 #include <mutex>
 
 #include "cluster/node/lead_log.h"
+#include "cluster/node/progress_keeper.h"
 #include "compute/engine/engine.h"
 #include "compute/trail/keeper.h"
-#include "runs/run/record_builder.h"
 
 namespace tine {
 
-// One epoch's computing of a run, on its lead: the engine's run, the input log, and the transcript so far. What it
-// writes to the vault is not pinned, but is held for as long as this lives. Thread-safe.
+// One epoch's computing of a run, on its lead: the engine's run, the input log, the transcript so far, and the packs
+// that workers have saved. What it writes to the vault is not pinned, but is held for as long as this lives.
+// Thread-safe.
 class Computation {
  public:
   // Blocks until the run may use this node's memory and vault.
   using AwaitTurn = std::function<Result<>(const std::stop_token&)>;
+  struct Hooks {
+    LeadLog::Hooks log;
+    ProgressKeeper::EntryHooks entry;
+    TextVisitor show;  // Is given the run's text as it comes, from its start. May be empty.
+  };
 
+  // It takes over what the last lead had saved.
   static Result<std::shared_ptr<Computation>> Start(const Catalog& catalog, Engine& engine, const RunEntry& entry,
-                                                    bool head_start, LeadLog::Hooks hooks, const AwaitTurn& await_turn,
+                                                    bool head_start, Hooks hooks, const AwaitTurn& await_turn,
                                                     const std::stop_token& stop);
+  // For a run that is aborted before this lead has begun. It runs no task, and waits only briefly for anything.
+  static Result<std::shared_ptr<Computation>> StartToAbort(const Catalog& catalog, Engine& engine,
+                                                           const RunEntry& entry, Hooks hooks,
+                                                           const std::stop_token& stop);
+  ~Computation() { packs_->Close(); }
 
-  // Blocks until the root ends, showing its text to `visit` as it comes. The errors are LedRun::Compute's. An
-  // excerpt that comes to its end is kAbort.
-  Result<TaskResult> Compute(const std::stop_token& stop, const TextVisitor& visit);
-  // Writes the files of the root's answer.
+  // Blocks until the root ends. The errors are LedRun::Compute's. An excerpt that comes to its end is kAbort.
+  Result<TaskResult> Compute(const std::stop_token& stop);
+  // Call it a few times a second.
+  void Tick(Deadline now);
+  // Has the workers save the last of the files of the root's answer, and writes those that they have not.
   Result<RunRecord> SaveAnswer(const TaskResult& root, const std::stop_token& stop);
   // Puts in `sink` what SaveAnswer and SaveResults would write, but for a few small blobs.
   Result<> Rehearse(const TaskResult& root, BlobSink& sink, const std::stop_token& stop);
   // Lets the vault free what those two have written.
   void ReleaseResults() { results_hold_.Release(); }
+  BlobSink& results_sink() { return results_hold_; }
   // Writes all that a run which is being aborted has to show.
   Result<RunRecord> SaveSalvage(const Error& why, const std::stop_token& stop);
   // What the root has published.
   Result<RunRecord> SoFar(RunStatus status, std::string reason = {});
-  // The same for a client, once LeadLog::MayShow it. If that takes long, a record that has only a reason.
+  // The same for a client, once it may be shown. kUnavailable if that takes long.
   Result<RunRecord> Show();
-  // Closes the log, fills in the record's stats, and writes the file that stands for the run's results.
+  // Calls StopSaving, fills in the record's stats, and writes the file that stands for the run's results.
   Result<FileRef> SaveResults(RunRecord& record, std::chrono::nanoseconds wall_time);
+  // Closes the log, saves no more progress, and calls no more hooks that write.
+  void StopSaving();
+  // For a run whose answer must wait, so that its text need not.
+  void ResumeProgress() { progress_.Reopen(); }
+
+  // It covers all text that `show` has been given.
+  ProgressKeeper::Count published_count() const { return published_count_; }
+  bool MayShow(ProgressKeeper::Count count) { return progress_.MayShow(count); }
 
   // Once Compute has returned.
   const Trail& trail() const { return trail_; }
   LedRun& run() { return *run_; }
   LeadLog& log() { return *log_; }
+  RunPacks& packs() { return *packs_; }
+  RunEntry entry() const { return hooks_.entry.read(); }
 
  private:
-  Computation(Vault& vault, std::unique_ptr<LeadLog> log, std::unique_ptr<LedRun> run, RunSpec spec)
-      : vault_(vault),
-        hold_(vault),
-        results_hold_(vault),
-        spec_(std::move(spec)),
-        log_(std::move(log)),
-        run_(std::move(run)),
-        published_(*run_, hold_) {}
+  Computation(const Catalog& catalog, const RunEntry& entry, std::unique_ptr<LeadLog> log, std::unique_ptr<LedRun> run,
+              Hooks hooks);
 
-  Vault& vault_;
+  void TakeOver(const ProgressPlace& place, bool with_packs, const std::stop_token& stop);
+  Result<ProgressKeeper::Snapshot> TakeSnapshot(BlobSink& sink);
+  // The packs that can be relied on. With `flush`, the workers first save all that they have.
+  PackedFiles CollectPacks(bool flush, const std::stop_token& stop);
+
+  const Catalog& catalog_;
+  const RunId id_;
+  const RunSpec spec_;
+  const Hooks hooks_;
   Hold hold_;  // The trail, and what has been published.
   Hold results_hold_;
-  const RunSpec spec_;
   const std::unique_ptr<LeadLog> log_;
   const std::unique_ptr<LedRun> run_;
+  const std::shared_ptr<RunPacks> packs_;
+  Trail trail_;
 
   std::timed_mutex mutex_;  // Publishing holds it while it writes to the vault.
-  RecordBuilder published_;
-  bool published_whole_ = true;
-  Trail trail_;
+  Publication published_;
+  std::atomic<ProgressKeeper::Count> published_count_ = 0;
+
+  ProgressKeeper progress_;
 };
 
 }  // namespace tine

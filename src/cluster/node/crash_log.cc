@@ -92,10 +92,13 @@ Result<> CrashLog::Report(RunId run) {
     if (entry.stage != RunStage::kOpen || catalog_.census.IsInDoubt(entry)) return false;
     spdlog::warn("run {}: this node crashed while it was working for it", ToString(run));
     if (++entry.handovers < kMostCrashes) return true;
-    entry.EndWithoutResults(RunStatus::kAborted,
-                            fmt::format("it keeps ending its leads: {} nodes have crashed or failed under it, of which "
-                                        "{} crashed; report that, with the node's log",
-                                        entry.handovers, ToString(catalog_.peers.self())));
+    entry.reason = fmt::format(
+        "it keeps ending its leads: {} nodes have crashed or failed under it, of which {} crashed; report that, with "
+        "the node's log",
+        entry.handovers, ToString(catalog_.peers.self()));
+    // One more lead saves what it has shown, and runs none of its tasks.
+    if (entry.progress && !std::exchange(entry.cancelled, true)) return true;
+    entry.EndWithoutResults(RunStatus::kAborted, entry.reason);
     entry.end_time = WallClock();
     return true;
   }));

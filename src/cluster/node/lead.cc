@@ -3,9 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error_code.h"
-#include "cluster/catalog/transfer.h"
-#include "cluster/node/room.h"
-#include "cluster/node/wait_for_room.h"
 #include "runs/run/run_id.h"
 
 namespace tine {
@@ -16,8 +13,6 @@ using namespace std::chrono_literals;
 // A lead that the kernel kills for its memory, or whose stack overflows, cannot say so; see CrashLog. Faults that are
 // no run's doing come nowhere near this many.
 constexpr Epoch kLastEpoch{100};
-// A run with no answer is worth this many tries at saving what it has to show.
-constexpr unsigned kTriesWithoutAnswer = 3;
 // A file is taken to be lost once all its holders have said so this often in a row, which takes some seconds.
 constexpr unsigned kTriesAtLostFile = 10;
 
@@ -26,31 +21,6 @@ constexpr unsigned kLostWritesBeforeRelief = 3;
 
 // A tick that comes this long after the last shows that the node was held up.
 constexpr auto kOwnPause = 2s;
-
-// Calls `attempt` until it gives anything but kUnavailable, at most `tries` times.
-Result<> Persist(RunId run, const std::stop_token& stop, unsigned tries, const std::function<Result<>()>& attempt) {
-  for (std::chrono::milliseconds pause = 50ms;; pause = std::min<std::chrono::milliseconds>(2 * pause, 1s)) {
-    const Result<> done = attempt();
-    if (done || done.error().kind != ErrorKind::kUnavailable || --tries == 0) return done;
-    if (pause < 1s) spdlog::warn("run {} waits: {}", ToString(run), done.error().message);
-    if (!Sleep(pause, stop)) return Fail(ErrorKind::kCancelled, "stopped");
-  }
-}
-
-// A vault whose disk is full or damaged drops blobs, so the error may be only that one of them is missing.
-bool IsTroubleOnThisNode(const Error& error) {
-  return error.kind == ErrorKind::kUnavailable || error.kind == ErrorKind::kNotFound;
-}
-
-bool IsFull(const Vault& vault) {
-  constexpr std::uint64_t kLeastUsefulBytes = 16 << 20;
-  return vault.FreeBytes() < kLeastUsefulBytes;
-}
-
-Error NameFullDisk(Error error, const Vault& vault) {
-  if (error.kind == ErrorKind::kNotFound && IsFull(vault)) error.message = "its lead's disk is full";
-  return error;
-}
 
 // The time of day lies between these, if at most one of the clocks that gave them is wrong.
 struct TimeOfDay {
@@ -80,8 +50,6 @@ TimeOfDay TimeOfClaim(Peers& peers, const RunEntry& entry, const std::stop_token
   std::ranges::sort(clocks);
   return {clocks[(clocks.size() - 1) / 2], clocks[clocks.size() / 2]};
 }
-
-unsigned TriesFor(RunStatus status) { return IsAnswer(status) ? UINT_MAX : kTriesWithoutAnswer; }
 
 // Even an aborted run's text is saved, on three disks, so endless text must be stopped long before they are full.
 Result<> CheckRoomForText(std::uint64_t text_bytes, const Vault& vault) {
@@ -115,7 +83,9 @@ void Lead::Run(bool head_start, Computation::AwaitTurn await_turn) {
   }
   if (!computation) return;
   if (known().entry.stage != RunStage::kOpen) computation->run().End();
-  computation->log().Close();
+  computation->StopSaving();
+  // Any that the entry does not name may let go.
+  if (known().entry.stage >= RunStage::kSettled) catalog_.peers.Tell(computation->packs().nodes(), ReviewRun{run_});
 }
 
 void Lead::Close() {
@@ -145,11 +115,11 @@ Result<> Lead::Conduct() {
       const bool deserves_second_lead = known_.entry.handovers == 0 && why.code == ErrorCode::kOutOfAttempts;
       lock.unlock();
       if (over() || why.kind == ErrorKind::kCancelled) return answered;
-      const bool crawls = why.code == ErrorCode::kRootCrawls;
-      const bool hands_over = (IsTroubleOnThisNode(why) && may_hand_over) || deserves_second_lead || crawls;
+      const bool is_blameless = why.code == ErrorCode::kRootCrawls || why.code == ErrorCode::kMustStartAgain;
+      const bool hands_over = (IsTroubleOnThisNode(why) && may_hand_over) || deserves_second_lead || is_blameless;
       spdlog::warn("run {}: {}{}", ToString(run_), why.message, hands_over ? "; another node will lead it" : "");
       if (const auto running = computation(); running && hands_over && work_.stop_requested()) (*running)->run().End();
-      TRY(hands_over ? HandOver(/*counts=*/!crawls) : RecordAbort(why));
+      TRY(hands_over ? HandOver(/*counts=*/!is_blameless) : RecordAbort(why));
     }
   }
   return Settle();
@@ -177,128 +147,64 @@ Result<> Lead::ComputeAnswer(RunEntry claimed) {
                 std::to_underlying(kLastEpoch));
   }
   if (claimed.spec.verify) claimed = TRY(verifier().Begin(std::move(claimed)));
-  LeadLog::Hooks hooks{.abort = std::bind_front(&Lead::Abort, this)};
-  hooks.say_wait = std::bind_front(&Lead::SayWait, this);
-  hooks.name = [this](const LogPlace& place) { return WriteOpen([&](RunEntry& entry) { entry.log = place; }); };
-  hooks.note_shown = [this](std::uint64_t appends) {
-    return WriteOpen([&](RunEntry& entry) { entry.shown_appends = std::max(entry.shown_appends, appends); });
-  };
+  Computation::Hooks hooks = ComputationHooks();
+  hooks.show = [this](const TaskId& /*task*/, abi::Stream stream, ByteView text) { return AddText(stream, text); };
   const auto computation =
       TRY(Computation::Start(catalog_, engine_, claimed, head_start_, std::move(hooks), await_turn_, stop));
-  {
-    const std::lock_guard lock(mutex_);
-    computation_ = computation;
+  SetComputation(computation);
+  const TaskResult root = TRY(computation->Compute(stop));
+  Recorder::Hooks recording = RecorderHooks();
+  if (claimed.verification) {
+    recording.approve = [&](const RunRecord& record) {
+      computation->StopSaving();
+      return verifier().Check(known().entry, record, catalog_.vault, [&] { computation->run().End(); });
+    };
   }
-  std::uint64_t text_bytes = 0;
-  const auto show = [&](const TaskId& /*task*/, abi::Stream stream, ByteView text) -> Result<> {
-    if (Result<> room = CheckRoomForText(text_bytes += text.size(), catalog_.vault); !room) {
-      Abort(room.error());
-      return room;
-    }
-    const LogWriter::Position rests_on = computation->log().safe();
-    const std::lock_guard lock(mutex_);
-    audience_.AddText(stream, text, /*is_held_back=*/rests_on > known_.entry.shown_appends);
-    return {};
-  };
-  return RecordAnswer(*computation, TRY(computation->Compute(stop, show)), stop);
+  return Recorder(catalog_, *computation, start_, std::move(recording), stop).RecordAnswer(root);
 }
 
-// An answer that this node's disk refuses is left to another lead. The last lead waits for room instead.
-// So does one whose answer may be in another's way; it lets go of that, and writes it again later.
-Result<> Lead::RecordAnswer(Computation& computation, const TaskResult& root, const std::stop_token& stop) {
-  Vault& vault = catalog_.vault;
-  for (WaitForRoom room(catalog_, /*may_hand_over=*/false, std::bind_front(&Lead::SayWait, this));; room.Reset()) {
-    Result<RunRecord> record = computation.SaveAnswer(root, stop);
-    if (const RunEntry entry = known().entry; record && entry.verification) {
-      TRY(verifier().Check(entry, *record, vault, [&] { computation.run().End(); }));
-    }
-    const Result<> done = record ? Record(*std::move(record), stop) : std::unexpected(record.error());
-    if (done) return done;
-    const bool is_in_the_way = done.error().code == ErrorCode::kInTheWay;
-    const bool is_refused_here = IsTroubleOnThisNode(done.error()) && vault.state() && IsFull(vault);
-    if (!is_in_the_way && (may_hand_over() || !is_refused_here)) return done;
-    computation.ReleaseResults();
-    if (is_in_the_way) {
-      TrialSink trial(vault);
-      TRY(computation.Rehearse(root, trial, stop));
-      TRY(room.StandBack(trial.disk_bytes(), stop));
-      room.Reset();
-    }
-    const Error refusal = NameFullDisk(done.error(), vault);
-    // It is measured afresh just before a try, since what the last one wrote is freed meanwhile.
-    std::uint64_t room_bytes = 0;
-    do {
-      TRY(room.Pause(refusal, {}, stop));
-      if (catalog_.holdings.RoomFor(room_bytes, After(0s)) < room_bytes) {
-        if (!may_hand_over() || !room.DoEnoughDisksHave(room_bytes, stop)) continue;
-        return Fail(ErrorKind::kUnavailable, "its lead's disk has no room for its answer");
-      }
-      TrialSink trial(vault);
-      TRY(computation.Rehearse(root, trial, stop));
-      if (trial.disk_bytes() > vault.DiskBytes()) return done;
-      room_bytes = trial.room_bytes();
-    } while (vault.FreeBytes() < room_bytes);
-  }
+Computation::Hooks Lead::ComputationHooks() {
+  const auto name_log = [this](const LogPlace& place) {
+    return WriteOpen([&](RunEntry& entry) { entry.log = place; });
+  };
+  return {.log = {.name = name_log,
+                  .abort = std::bind_front(&Lead::Abort, this),
+                  .say_wait = std::bind_front(&Lead::SayWait, this)},
+          .entry = {.read = [this] { return known().entry; }, .write = std::bind_front(&Lead::WriteOpen, this)}};
 }
 
-Result<> Lead::Record(RunRecord record, const std::stop_token& stop) {
-  const RunStatus status = record.status;
-  const FileRef saved = TRY(TRY(computation())->SaveResults(record, After(0s) - start_));
-  Part results = TRY(Part::OfResults(saved, catalog_.vault));
-  const std::vector<FileRef> files = TRY(ListFiles(results, catalog_.vault));
-  Errand errand(catalog_.peers, stop);
-  const auto find_nodes_without_room = [&] {
-    if (!IsAnswer(status)) return Failures();  // It does not wait, and makes do with the copies that it gets.
-    return FindNodesWithoutRoom(errand, *catalog_.peers.view(), KeyOf(run_), results.holders, files, catalog_.vault);
-  };
-  std::optional<Failures> known_failures = find_nodes_without_room();
-  results.holders = Place(*catalog_.peers.view(), KeyOf(run_), {}, *known_failures);
-  // Sent ahead, so that every holder syncs in the same round.
-  if (known_failures->empty() || results.holders.size() >= catalog_.peers.view()->copies()) {
-    known_failures->merge(TRY(PushFiles(errand, NodesOf(results.holders), files, catalog_.vault)));
-  }
+Recorder::Hooks Lead::RecorderHooks() {
+  return {.entry = [this] { return known().entry; },
+          .write = std::bind_front(&Lead::Write, this, RunStage::kOpen),
+          .say_wait = std::bind_front(&Lead::SayWait, this)};
+}
 
-  const Trail trail = TRY(computation())->trail();
-  const auto write = [&] {
-    return Write(RunStage::kOpen, [&](RunEntry& entry) {
-      entry.stage = RunStage::kRecorded;
-      entry.status = status;
-      entry.gist = record.gist();
-      entry.parts.push_back(results);
-      if (trail.size_bytes() > 0) entry.trail = {trail, catalog_.peers.self()};
-      const Failures failures = known_failures ? *std::exchange(known_failures, {}) : find_nodes_without_room();
-      return catalog_.Secure(entry, Catalog::Sources::kOwnVaultFirst, stop, failures);
-    });
-  };
-  std::optional<std::uint64_t> least_bytes;
-  for (WaitForRoom room(catalog_, may_hand_over(), std::bind_front(&Lead::SayWait, this));;) {
-    const Result<> written = Persist(run_, stop, TriesFor(status), write);
-    if (written) break;
-    if (written.error().kind != ErrorKind::kAbort || !IsAnswer(status)) return written;
-    if (!least_bytes) least_bytes = TRY(LeastBytesOf(files, catalog_.vault));
-    const bool is_in_the_way = room.MayBeInTheWay(*least_bytes);
-    TRY(room.Pause(written.error(), {.disk_bytes = *least_bytes}, stop));
-    if (is_in_the_way && room.MayBeInTheWay(*least_bytes)) {
-      return Fail(ErrorKind::kUnavailable, ErrorCode::kInTheWay,
-                  "its answer takes room on its lead that another job may need");
-    }
+void Lead::SetComputation(std::shared_ptr<Computation> computation) {
+  const std::lock_guard lock(mutex_);
+  computation_ = std::move(computation);
+}
+
+Result<> Lead::AddText(abi::Stream stream, ByteView text) {
+  if (Result<> room = CheckRoomForText(text_bytes_ += text.size(), catalog_.vault); !room) {
+    Abort(room.error());
+    return room;
   }
-  // A holder has pinned its trail along with its share.
-  if (const RunEntry entry = known().entry; entry.Keepers() != entry.Holders())
-    std::ignore = catalog_.holdings.Keep(entry);
+  const std::lock_guard lock(mutex_);
+  audience_.AddText(stream, text, /*is_held_back=*/true);
   return {};
 }
 
 Result<> Lead::RecordAbort(const Error& why) {
   const RunStatus status = StatusAfter(why);
+  if (const RunEntry entry = known().entry; !computation() && entry.progress) {
+    SetComputation(
+        Computation::StartToAbort(catalog_, engine_, entry, ComputationHooks(), life_.get_token()).value_or(nullptr));
+  }
   if (const auto running = computation()) {
-    const Result<RunRecord> salvage = (*running)->SaveSalvage(why, life_.get_token());
-    if (over()) return Fail(ErrorKind::kCancelled, "stopped");
-    (*running)->run().End();
-    if (salvage && Record(*salvage, life_.get_token())) return {};
-    // The disks may have room for less.
-    const Result<RunRecord> record = (*running)->SoFar(status, why.message);
-    if (record && Record(*record, life_.get_token())) return {};
+    const Result<> recorded =
+        Recorder(catalog_, **running, start_, RecorderHooks(), life_.get_token()).RecordAbort(why);
+    if (recorded || over()) return recorded;
+    (*running)->StopSaving();
   }
   return Persist(run_, life_.get_token(), UINT_MAX, [&] {
     return Write(RunStage::kOpen, [&](RunEntry& entry) -> Result<> {
@@ -419,7 +325,7 @@ void Lead::Learn(const StoredEntry& news) {
     if (const auto running = computation()) superseded_ ? (*running)->run().Resign() : (*running)->run().End();
     return;
   }
-  if (entry.cancelled) Abort({ErrorKind::kAbort, "cancelled"});
+  if (entry.cancelled) Abort({ErrorKind::kAbort, entry.reason.empty() ? "cancelled" : entry.reason});
 }
 
 void Lead::Abort(Error why) {
@@ -441,8 +347,8 @@ void Lead::Tick(Deadline now) {
   const bool is_out_of_touch = catalog_.peers.health().is_out_of_touch();
   Progress progress;
   if (const auto running = computation()) {
-    (*running)->log().Tick(now);
-    ReleaseText((*running)->log());
+    (*running)->Tick(now);
+    ReleaseText(**running);
     progress = (*running)->run().progress();
   }
   std::unique_lock lock(mutex_);
@@ -460,14 +366,14 @@ void Lead::Tick(Deadline now) {
   if (!going) Abort(going.error());
 }
 
-void Lead::ReleaseText(LeadLog& log) {
+void Lead::ReleaseText(Computation& computation) {
   std::unique_lock lock(mutex_);
   std::optional<HeldText> held = std::exchange(held_text_, std::nullopt);
   const std::optional<Audience::TextEnds> ends = audience_.TextToRelease();
   lock.unlock();
-  if (!held && ends) held = {*ends, log.safe()};
+  if (!held && ends) held = {*ends, computation.published_count()};
   if (!held) return;
-  const bool may_show = log.MayShow(held->rests_on);
+  const bool may_show = computation.MayShow(held->count);
   lock.lock();
   if (may_show) return audience_.Release(held->ends);
   held_text_ = held;

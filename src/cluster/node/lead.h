@@ -5,7 +5,7 @@
 #include <stop_token>
 
 #include "cluster/catalog/audience.h"
-#include "cluster/node/computation.h"
+#include "cluster/node/recorder.h"
 #include "cluster/node/verifier.h"
 
 namespace tine {
@@ -39,16 +39,18 @@ class Lead {
  private:
   struct HeldText {
     Audience::TextEnds ends;
-    LogWriter::Position rests_on = 0;
+    ProgressKeeper::Count count = 0;
   };
 
-  // See LeadLog::MayShow.
-  void ReleaseText(LeadLog& log);
+  Result<> AddText(abi::Stream stream, ByteView text);
+  // See ProgressKeeper::MayShow.
+  void ReleaseText(Computation& computation);
   Result<> Conduct();
   Result<RunEntry> Claim();
   Result<> ComputeAnswer(RunEntry claimed);
-  Result<> RecordAnswer(Computation& computation, const TaskResult& root, const std::stop_token& stop);
-  Result<> Record(RunRecord record, const std::stop_token& stop);
+  Computation::Hooks ComputationHooks();
+  Recorder::Hooks RecorderHooks();
+  void SetComputation(std::shared_ptr<Computation> computation);
   Result<> RecordAbort(const Error& why);
   Result<> HandOver(bool counts);  // Towards the most that a run may have.
   Result<> Settle();
@@ -63,7 +65,6 @@ class Lead {
   void Abort(Error why);
   void SayWait(std::optional<std::string> what);
   StoredEntry known() const;
-  bool may_hand_over() const { return known().entry.handovers < kMaxHandovers; }
   std::optional<std::string> waiting_for() const;
 
   const Catalog& catalog_;
@@ -77,6 +78,7 @@ class Lead {
   std::atomic<bool> superseded_ = false;
   std::atomic<bool> write_failed_ = false;
   std::atomic<unsigned> lost_writes_ = 0;
+  std::atomic<std::uint64_t> text_bytes_ = 0;
 
   mutable std::mutex mutex_;
   StoredEntry known_;

@@ -16,7 +16,6 @@ using namespace std::chrono_literals;
 constexpr std::size_t kPageBytes = 4 << 20;
 constexpr auto kHold = 2s;
 constexpr auto kRetryPause = 500ms;
-constexpr auto kPauseBetweenNotes = 1s;
 constexpr auto kPatienceWithReplicas = 5s;
 constexpr std::size_t kGoBetweensAtOnce = 8;
 
@@ -125,8 +124,8 @@ LeadLog::LeadLog(const Catalog& catalog, const RunEntry& entry, std::vector<LogA
       run_(entry.id),
       may_hand_over_(entry.handovers < kMaxHandovers),
       hooks_(std::move(hooks)),
-      writer_(entry.id, entry.epoch, std::move(adopted)),
-      noted_(entry.shown_appends) {}
+      adopted_appends_(adopted.size()),
+      writer_(entry.id, entry.epoch, std::move(adopted)) {}
 
 Result<std::unique_ptr<LeadLog>> LeadLog::Open(const Catalog& catalog, const RunEntry& entry, Hooks hooks,
                                                const std::stop_token& stop) {
@@ -196,37 +195,12 @@ LogWriter::Position LeadLog::safe() {
   return writer_.safe();
 }
 
-bool LeadLog::MayShow(LogWriter::Position position) {
-  const std::lock_guard lock(mutex_);
-  if (position <= noted_) return true;
-  if (closed_) return false;
-  if (!noter_.joinable()) noter_ = StartThread(std::bind_front(&LeadLog::NoteShown, this));
-  note_wanted_.Ring();
-  return false;
-}
-
-void LeadLog::NoteShown(const std::stop_token& stop) {
-  while (note_wanted_.Sleep(1h, stop)) {
-    std::unique_lock lock(mutex_);
-    const LogWriter::Position position = writer_.safe();
-    if (position <= noted_) continue;
-    lock.unlock();
-    if (hooks_.note_shown(position)) {
-      lock.lock();
-      noted_ = position;
-      lock.unlock();
-    }
-    Sleep(kPauseBetweenNotes, stop);
-  }
-}
-
 void LeadLog::Close() {
   {
     const std::lock_guard lock(mutex_);
     closed_ = true;
   }
   replicator_ = {};
-  noter_ = {};
 }
 
 Result<FileRef> LeadLog::Save(BlobSink& sink) {

@@ -20,8 +20,7 @@ inline constexpr std::uint32_t kMaxHandovers = 3;
 class LeadLog {
  public:
   struct Hooks {
-    std::function<Result<>(const LogPlace&)> name;            // See LogWriter::Name.
-    std::function<Result<>(LogWriter::Position)> note_shown;  // Raises RunEntry::shown_appends in etcd.
+    std::function<Result<>(const LogPlace&)> name;  // See LogWriter::Name.
     std::function<void(const Error&)> abort;
     WaitForRoom::SayWait say_wait;  // Also what Open is waiting for, once that has taken some seconds.
   };
@@ -39,9 +38,7 @@ class LeadLog {
 
   // All that the run has printed so far rests on no more than this.
   LogWriter::Position safe();
-  // Whether etcd knows that the log is that long. Until it does, a successor could go on from copies that were all cut
-  // short, and contradict the text. If not, it is told soon.
-  bool MayShow(LogWriter::Position position);
+  std::uint64_t adopted_appends() const { return adopted_appends_; }
 
   // Takes no more appends, and calls no more hooks.
   void Close();
@@ -59,7 +56,6 @@ class LeadLog {
   void AwaitLocked(LogWriter::Position position, std::function<void(bool safe)> wake);
   void KickLocked();
   void Replicate(const std::stop_token& stop);
-  void NoteShown(const std::stop_token& stop);
   Result<> Perform(const LogWriter::Step& step, const std::stop_token& stop);
 
   const Catalog& catalog_;
@@ -67,6 +63,7 @@ class LeadLog {
   const RunId run_;
   const bool may_hand_over_;
   const Hooks hooks_;
+  const std::uint64_t adopted_appends_;
   std::optional<InputLog> given_;
 
   std::mutex mutex_;
@@ -75,10 +72,6 @@ class LeadLog {
   bool closed_ = false;
   Wakeup wakeup_;
   std::jthread replicator_;
-
-  LogWriter::Position noted_ = 0;
-  Wakeup note_wanted_;
-  std::jthread noter_;  // Not the replicator, since logged calls must go on while etcd is away.
 };
 
 }  // namespace tine

@@ -43,9 +43,9 @@ std::uint32_t PartWith(const FileRef& file, const RunEntry& entry, NodeId node, 
     const Part& part = entry.parts[i];
     if (std::ranges::count(part.holders, node, &Member::node) == 0) continue;
     if (part.file == file) return i;
-    if (part.role == GroupOf(file)) {
+    if (part.role == GroupOf(file) || part.is_packs()) {
       const Result<std::vector<FileRef>> files = ListFiles(part, vault);
-      if (!files || std::ranges::count(*files, file) > 0) return i;
+      if (files ? std::ranges::count(*files, file) > 0 : part.is_group()) return i;
     }
     if (part.is_results()) suspect = i;
   }

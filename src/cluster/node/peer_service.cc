@@ -37,7 +37,7 @@ void PassOn(Peers& peers, NodeId node, const Request& request, const Respond<Req
 
 PeerService::PeerService(const Catalog& catalog, SharedLogReplica& logs, Leads& leads, Collector& collector,
                          Repairer& repairer, const Gauge& gauge, const ConfigRelay& configs, Witness& witness,
-                         const etcd::Membership& membership, etcd::EraStore& eras)
+                         const etcd::Membership& membership, etcd::EraStore& eras, PackSaver& pack_saver)
     : catalog_(catalog),
       logs_(logs),
       leads_(leads),
@@ -48,6 +48,7 @@ PeerService::PeerService(const Catalog& catalog, SharedLogReplica& logs, Leads& 
       witness_(witness),
       membership_(membership),
       eras_(eras),
+      pack_saver_(pack_saver),
       reads_(4, kMaxQueued),
       writes_(8, kMaxQueued),
       long_proofs_(64, kMaxQueued),  // Most of them wait for a reading that they share.
@@ -55,7 +56,9 @@ PeerService::PeerService(const Catalog& catalog, SharedLogReplica& logs, Leads& 
       log_writes_(1, kMaxQueued),
       repairs_(4, kMaxQueuedRepairs),
       checks_(1, kMaxQueued),
-      searches_(RunTable::kShards, kMaxQueued) {}
+      searches_(RunTable::kShards, kMaxQueued),
+      packs_(16, kMaxQueued),
+      showings_(32, kMaxQueued) {}
 
 void PeerService::Handle(PeerRequest request, Rpc::Reply reply) {
   Dispatch(std::move(request), std::move(reply),
@@ -131,6 +134,33 @@ void PeerService::Serve(KeepRun request, Respond<KeepRun> respond) {
                 if (!lacking && lacking.error().kind == ErrorKind::kCancelled) collector_.Hint(entry.id);
                 return lacking;
               });
+}
+
+void PeerService::Serve(KeepPacks request, Respond<KeepPacks> respond) {
+  if (const Result<> own = CheckIsCredited(request.credited); !own) return respond(std::unexpected(own.error()));
+  RespondFrom(packs_, std::move(respond), [this, request = std::move(request)]() -> Result<KeepPacks::Reply> {
+    TRY(EnterEraOf(request.entry, request.credited));
+    collector_.Renew(request.entry.id);
+    return KeepPacksHere(catalog_, request);
+  });
+}
+
+void PeerService::Serve(const PlacePack& request, const Respond<PlacePack>& respond) {
+  respond([&]() -> Result<PlacePack::Reply> {
+    const std::shared_ptr<Lead> lead = TRY(leads_.Find(request.run));
+    const std::shared_ptr<Computation> computation = TRY(lead->computation());
+    PlacePack::Reply place = TRY(computation->packs().Place(request));
+    place.entry = computation->entry();
+    return place;
+  }());
+}
+
+void PeerService::Serve(const NotePack& request, const Respond<NotePack>& respond) {
+  const auto computation = ComputationOf(request.run);
+  if (!computation) return respond(std::unexpected(computation.error()));
+  const Account::Scope scope((*computation)->run().account());
+  (*computation)->packs().Add(request.contents, request.holders);
+  respond(Done());
 }
 
 void PeerService::Serve(MendRuns request, Respond<MendRuns> respond) {
@@ -245,7 +275,7 @@ void PeerService::Serve(SampleWorld request, Respond<SampleWorld> respond) {
 }
 
 void PeerService::Serve(ShowRun request, Respond<ShowRun> respond) {
-  RespondFrom(writes_, std::move(respond),
+  RespondFrom(showings_, std::move(respond),
               [this, run = request.run]() -> Result<RunRecord> { return TRY(leads_.Find(run))->Show(); });
 }
 

@@ -6,18 +6,19 @@
 #include "cluster/node/gauge.h"
 #include "cluster/node/leads.h"
 #include "cluster/node/log_folder.h"
+#include "cluster/node/pack_saver.h"
 #include "cluster/node/succession.h"
 #include "cluster/node/witness.h"
 
 namespace tine {
 
-// Answers the requests of other nodes. Only a repair waits for another node, and only for its reads, so two busy nodes
-// cannot deadlock.
+// Answers the requests of other nodes. Only a repair or a KeepPacks waits for another node, and only for its reads, so
+// two busy nodes cannot deadlock.
 class PeerService {
  public:
   PeerService(const Catalog& catalog, SharedLogReplica& logs, Leads& leads, Collector& collector, Repairer& repairer,
               const Gauge& gauge, const ConfigRelay& configs, Witness& witness, const etcd::Membership& membership,
-              etcd::EraStore& eras);
+              etcd::EraStore& eras, PackSaver& pack_saver);
 
   // A Peers::Handler.
   void Handle(PeerRequest request, Rpc::Reply reply);
@@ -35,6 +36,10 @@ class PeerService {
   void Serve(PutBlobs request, const Respond<PutBlobs>& respond);
   void Serve(GetBlobs request, Respond<GetBlobs> respond);
   void Serve(KeepRun request, Respond<KeepRun> respond);
+  void Serve(KeepPacks request, Respond<KeepPacks> respond);
+  void Serve(const PlacePack& request, const Respond<PlacePack>& respond);
+  void Serve(const NotePack& request, const Respond<NotePack>& respond);
+  void Serve(FlushPacks request, const Respond<FlushPacks>& respond) { respond(pack_saver_.Flush(request.run)); }
   void Serve(MendRuns request, Respond<MendRuns> respond);
   void Serve(CheckCopies request, Respond<CheckCopies> respond);
   void Serve(SearchShard request, Respond<SearchShard> respond);
@@ -78,6 +83,7 @@ class PeerService {
   Witness& witness_;
   const etcd::Membership& membership_;
   etcd::EraStore& eras_;
+  PackSaver& pack_saver_;
   Presence presence_{catalog_.holdings, catalog_.vault};
   Succession succession_{catalog_, leads_};
 
@@ -93,6 +99,8 @@ class PeerService {
   WorkerPool repairs_;
   WorkerPool checks_;
   WorkerPool searches_;
+  WorkerPool packs_;
+  WorkerPool showings_;  // Each may wait for `packs_` on other nodes.
 };
 
 }  // namespace tine

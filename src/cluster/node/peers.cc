@@ -21,7 +21,8 @@ std::chrono::milliseconds Hold(const PeerRequest& request) {
 
 health::Judge::Need NeedOf(const PeerRequest& request) {
   using enum health::Judge::Need;
-  return IsOneOf<OfferFiles, OfferBlobs, PutBlobs, KeepRun, MendRuns, ExtendLog, CheckCopies, SearchShard>(request)
+  return IsOneOf<OfferFiles, OfferBlobs, PutBlobs, KeepRun, KeepPacks, MendRuns, ExtendLog, CheckCopies, SearchShard>(
+             request)
              ? kAnyNode
              : kThisNode;
 }
@@ -33,11 +34,11 @@ health::Judge::Need NeedOf(const PeerRequest& request) {
 std::chrono::seconds Patience(const PeerRequest& request) {
   constexpr std::uint64_t kSlowestProofBytesPerSecond = 10 << 20;
   if (IsOneOf<ShowConfig, Vouch, ReadClock, RecallRun, WatchRun, TellLead, ReviewRun, CountLeads, DoubtLead, ShowLoad,
-              MeasureDisk, MeasureRoom>(request))
+              MeasureDisk, MeasureRoom, FlushPacks>(request))
     return 3s;
   if (IsOneOf<Ping>(request)) return 4s;
   if (IsOneOf<GetBlobs, SealLog, ShowRun, ObserveRun, ReadChain, AppendChain, SampleWorld, NoteRemoval, SaveTombstone,
-              SaveSettings, SearchShard>(request))
+              SaveSettings, SearchShard, PlacePack, NotePack>(request))
     return 15s;
   // Each file is read by itself, however small.
   constexpr std::uint64_t kSlowestProofsPerSecond = 4;
@@ -52,6 +53,9 @@ std::chrono::seconds Patience(const PeerRequest& request) {
   if (const auto* offer = std::get_if<OfferFiles>(&request)) {
     for (const FileRef& file : offer->files) bytes += file.size;
     files = offer->files.size();
+  } else if (const auto* packs = std::get_if<KeepPacks>(&request)) {
+    for (const FileRef& file : packs->files) bytes += file.size;
+    files = packs->files.size();
   } else if (const auto* keep = std::get_if<KeepRun>(&request)) {
     add(keep->entry);
   } else if (const auto* mend = std::get_if<MendRuns>(&request)) {

@@ -528,7 +528,9 @@ TEST(Recovery, TheLastCopyIsNotLetGoThoughOnlyAnUnfinishedRepairMadeIt) {
     const Catalog& catalog = cluster.roles(newcomer)->catalog();
     RunEntry proposal = before;
     ++proposal.version;
-    proposal.parts.back().holders[0] = {newcomer, catalog.peers.view()->live.at(newcomer)};
+    for (Part& part : proposal.parts) {
+      if (part.is_output()) part.holders[0] = {newcomer, catalog.peers.view()->live.at(newcomer)};
+    }
     cluster.threads().Start(newcomer, [&] { Mend(catalog, {{{proposal, before.Holders()}}}, {}); });
     cluster.RunFor(1s);
     for (const NodeId node : NodesOf(before.results()->holders)) scenario.Empty(node);

@@ -132,6 +132,7 @@ Roles::Roles(const NodeConfig& config, const Surroundings& surroundings, std::un
       peers_(surroundings.transport, health_, ViewOf(config.cluster, {}),
              std::bind_front(&PeerService::Handle, &peer_service_)),
       config_relay_(peers_, surroundings.membership, config.cluster),
+      pack_saver_(catalog_, config.slots, config.data_dir / kSpillFolder),
       engine_(surroundings.start_engine({config.id, config.slots, config.memory_bytes, config.data_dir / kSpillFolder},
                                         task_services_, &surroundings.transport)),
       leads_(catalog_, *engine_, config.slots),
@@ -141,7 +142,7 @@ Roles::Roles(const NodeConfig& config, const Surroundings& surroundings, std::un
       scrubber_(*vault_, logs_, config.scrub_bytes_per_second),
       gauge_{catalog_, *engine_, leads_, repairer_, disk_watcher_, scrubber_, mender_, config.memory_bytes},
       peer_service_(catalog_, logs_, leads_, collector_, repairer_, gauge_, config_relay_, witness_,
-                    surroundings.membership, eras_),
+                    surroundings.membership, eras_, pack_saver_),
       user_service_(catalog_, weights_, configs_, config_relay_, std::bind_front(&Roles::Recover, this),
                     std::bind_front(&Roles::DescribeMember, this),
                     std::bind_front(&CensusTaker::AwaitAdmission, &census_taker_)) {}
@@ -150,6 +151,7 @@ Roles::~Roles() {
   health_.Stop();
   peers_.Cancel();
   holdings_.proofs().Cancel();
+  pack_saver_.Stop();
 }
 
 // Which breaks matter depends on the configuration, which may have changed while this node was out of touch.

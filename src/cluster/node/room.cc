@@ -45,6 +45,22 @@ Result<std::uint64_t> LackingBytes(const std::vector<FileRef>& files, BlobSource
 
 }  // namespace
 
+Result<> CheckHasRoom(NodeId node, std::uint64_t free_bytes, std::uint64_t wanted_bytes) {
+  if (free_bytes >= wanted_bytes) return {};
+  return Fail(ErrorKind::kAbort, "{}'s disk has only {} MiB left", ToString(node), free_bytes >> 20);
+}
+
+Failures FindCrampedNodes(Courier& courier, std::span<const NodeId> nodes, std::uint64_t bytes) {
+  const std::vector<Result<std::uint64_t>> rooms = courier.AskAll(nodes, MeasureRoom());
+  Failures failures;
+  NoteFailures(nodes, rooms, failures);
+  for (std::size_t i = 0; i < nodes.size(); ++i) {
+    const Result<> has_room = CheckHasRoom(nodes[i], rooms[i].value_or(UINT64_MAX), bytes + kBytesSparedByPacks);
+    if (!has_room) failures.emplace(nodes[i], has_room.error());
+  }
+  return failures;
+}
+
 Failures FindNodesWithoutRoom(Courier& courier, const ClusterView& view, PlacementKey key,
                               std::span<const Member> current, const std::vector<FileRef>& files, BlobSource& source) {
   std::uint64_t most_bytes = 0;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/node/catalog.h"
+#include "cluster/node/pack_saver.h"
 #include "compute/engine/engine.h"
 
 namespace tine {
@@ -14,15 +14,17 @@ Result<JobSpec> FetchJob(const Catalog& catalog, const RunEntry& entry, const st
 // Gives this node's engine the programs, inputs and input logs of the runs that it works on.
 class TaskServices : public RunServices {
  public:
-  explicit TaskServices(const Catalog& catalog) : catalog_(catalog) {}
+  TaskServices(const Catalog& catalog, PackSaver& pack_saver) : catalog_(catalog), pack_saver_(pack_saver) {}
 
   Result<Blob> FindSaved(const RunTicket& ticket, const Hash& hash) override;
   Result<Blob> FetchSaved(const RunTicket& ticket, const Hash& hash, const std::stop_token& stop) override;
   Result<std::unique_ptr<TaskLog>> OpenLog(const RunTicket& ticket, const TaskId& task, std::stop_token stop) override;
   void DoubtLead(const RunTicket& ticket) override;
+  void SaveTask(EndedTask task) override { pack_saver_.Add(std::move(task)); }
 
  private:
   const Catalog& catalog_;
+  PackSaver& pack_saver_;
 };
 
 }  // namespace tine

@@ -3,6 +3,7 @@
 #include <random>
 
 #include "base/wakeup.h"
+#include "cluster/node/room.h"
 
 namespace tine {
 namespace {
@@ -11,7 +12,6 @@ using namespace std::chrono_literals;
 
 constexpr auto kLongestPause = 16s;
 constexpr auto kLeastWait = 1min;
-constexpr std::uint64_t kLeastUsefulBytes = 16 << 20;
 
 // A node that does not say may have any number.
 bool DoEnoughNodesHave(std::uint64_t bytes, const auto& measure, Peers& peers, const std::stop_token& stop) {
@@ -47,8 +47,10 @@ Result<> WaitForRoom::Pause(const Error& refusal, const Need& need, const std::s
   return {};
 }
 
+bool WaitForRoom::has_waited_long() const { return waited_ >= kLeastWait; }
+
 bool WaitForRoom::MayBeInTheWay(std::uint64_t own_bytes) const {
-  return waited_ >= kLeastWait && catalog_.vault.FreeBytes() < kLeastUsefulBytes + own_bytes + own_bytes / 128;
+  return has_waited_long() && catalog_.vault.FreeBytes() < kLeastUsefulBytes + own_bytes + own_bytes / 128;
 }
 
 Result<> WaitForRoom::StandBack(std::uint64_t bytes, const std::stop_token& stop) {

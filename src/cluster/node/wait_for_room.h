@@ -34,6 +34,7 @@ class WaitForRoom {
   Result<> StandBack(std::uint64_t bytes, const std::stop_token& stop);
   // A node that does not say may have any room.
   bool DoEnoughDisksHave(std::uint64_t room_bytes, const std::stop_token& stop) const;
+  bool has_waited_long() const;
   // For when a try has succeeded.
   void Reset();
 

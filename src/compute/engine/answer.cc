@@ -70,6 +70,8 @@ Result<schedule::Answer> PackResult(const TaskResult& result, const TaskId& task
   return answer;
 }
 
+FileRef FileOf(const schedule::Answer& answer) { return FileIn(*answer.bytes).value_or(FileRef()); }
+
 std::uint64_t UnpackedBytes(const schedule::Ending& ending) {
   const auto* answer = std::get_if<schedule::Answer>(&ending);
   if (answer == nullptr) return 0;

@@ -10,6 +10,8 @@ namespace tine::engine {
 Result<schedule::Answer> PackResult(const TaskResult& result, const TaskId& task, BlobSink& sink);
 // Roughly what UnpackResult would bring into memory.
 std::uint64_t UnpackedBytes(const schedule::Ending& ending);
+// Empty unless the result is in a file.
+FileRef FileOf(const schedule::Answer& answer);
 // Nothing, if it is in a file or is malformed.
 std::optional<TaskResult> UnpackIfInline(const schedule::Answer& answer);
 // An ending that is an error is returned as one.

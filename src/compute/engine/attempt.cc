@@ -7,6 +7,7 @@
 #include "base/wakeup.h"
 #include "compute/engine/answer.h"
 #include "compute/engine/driver.h"
+#include "compute/engine/save_task.h"
 #include "compute/engine/site_folds.h"
 #include "runs/run/run_id.h"
 
@@ -100,7 +101,11 @@ Result<schedule::Answer> Attempt::RunAndPack(PooledRunner& pooled, schedule::Cos
   }
   ReleaseEvents();
   pooled.last_fork = start_.spec.fork;
-  return PackResult(*result, id().task, *this);
+  schedule::Answer answer = TRY(PackResult(*result, id().task, *this));
+  if (!driver_.alone() && !start_.remake) {
+    SaveIfWorthIt(driver_, site_, start_.spec, *result, answer, stopwatch_->Read().own());
+  }
+  return answer;
 }
 
 Result<Hash> Attempt::Put(ByteView bytes) {

@@ -38,7 +38,8 @@ std::size_t MostFetching(const Engine::Options& options) {
 
 schedule::Options SchedulerOptions(const Engine::Options& options, std::function<bool(RunId, const Hash&)> has_blob,
                                    std::function<std::uint32_t(RunId)> spill_faults,
-                                   std::function<schedule::BlobTraffic(RunId)> traffic) {
+                                   std::function<schedule::BlobTraffic(RunId)> traffic,
+                                   std::function<bool(RunId, const Ref&)> may_be_packed) {
   return {.self = options.node,
           .slots = options.slots,
           .result_bytes = options.memory_bytes / 16,
@@ -46,7 +47,8 @@ schedule::Options SchedulerOptions(const Engine::Options& options, std::function
           .most_fetching = MostFetching(options),
           .has_blob = std::move(has_blob),
           .spill_faults = std::move(spill_faults),
-          .traffic = std::move(traffic)};
+          .traffic = std::move(traffic),
+          .may_be_packed = std::move(may_be_packed)};
 }
 
 }  // namespace
@@ -70,6 +72,11 @@ Driver::Driver(const Options& options, RunServices& services, Transport* transpo
           [this](RunId run) {
             const auto site = SiteOf(run);
             return site ? schedule::BlobTraffic{site->sent_bytes, site->received_bytes} : schedule::BlobTraffic();
+          },
+          [this](RunId run, const Ref& ref) {
+            const auto site = SiteOf(run);
+            const auto saved = site ? site->saved.lock() : nullptr;
+            return saved && saved->MayHave(ref);
           })),
       task_threads_(options.slots),
       timer_(StartThread([this](const std::stop_token& stop) { KeepTime(stop); })) {
@@ -253,6 +260,13 @@ void Driver::Apply(const schedule::LoadSaved& load) {
     if (site) return transfers_.LoadSaved(*site, load);
     Tell([&](Scheduler& scheduler) { scheduler.OnSavedMissing(load.ticket->run, load.hash, site.error()); });
   });
+}
+
+void Driver::Apply(const schedule::LoadPacked& load) {
+  const auto site = SiteOf(load.run);
+  if (!site) return;
+  deferred_.emplace_back(
+      [this, site, saved = site->saved, ref = load.ref] { transfers_.LoadPacked(site, saved, ref); });
 }
 
 void Driver::Apply(const schedule::FetchEnded& ended) {

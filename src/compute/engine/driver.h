@@ -79,6 +79,7 @@ class Driver final : public Engine {
   void Apply(schedule::SendSpares& send);
   void Apply(schedule::StoreSpares& store);
   void Apply(const schedule::LoadSaved& load);
+  void Apply(const schedule::LoadPacked& load);
   void Apply(const schedule::FetchEnded& ended);
   void Apply(const schedule::RootEnded& ended);
   void Apply(const schedule::DoubtLead& doubt);

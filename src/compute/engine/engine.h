@@ -14,6 +14,7 @@
 #include <stop_token>
 #include <vector>
 
+#include "compute/engine/saved_tasks.h"
 #include "compute/schedule/ticket.h"
 #include "data/store/blob.h"
 #include "execute/task/host.h"
@@ -40,6 +41,10 @@ class RunServices {
 
   // The ticket's lead does not answer this node. It must not block.
   virtual void DoubtLead(const RunTicket& ticket) = 0;
+
+  // It has made files, or would take long to run again. This is called before anybody hears of its end, and must not
+  // block. A node that is alone does not call it.
+  virtual void SaveTask(EndedTask /*task*/) {}
 };
 
 // A run that this node leads. As a BlobSource it reads the blobs that the root's result and transcript name, from
@@ -58,6 +63,15 @@ class LedRun : public BlobSource {
   // Runs the root here, and blocks until it ends. Call it once. kCancelled if stopped, or fenced by a later epoch;
   // kBadInput if the program is not one, or is for other rules; kAbort, with the reason, if the job cannot be finished.
   virtual Result<TaskResult> Compute(const std::stop_token& stop, const Publish& publish, const Witness& witness) = 0;
+
+  // Before Compute. A blob whose node is lost is read from there, if it can be, rather than made again.
+  virtual void UseSaved(std::shared_ptr<SavedTasks> saved) = 0;
+  // Likewise. These children of the root ended on `maker` in an earlier epoch, and are not run again.
+  virtual void Restore(NodeId maker, std::vector<schedule::Finished> answers) = 0;
+  // In place of Compute, for Gather: asks the other nodes for the results that they remember, and waits for them.
+  virtual void Recall(const std::stop_token& stop) = 0;
+  // The other nodes that have worked on the run, and seem to be well.
+  virtual std::vector<NodeId> Workers() const = 0;
 
   // Stops the root, and so all tasks, but keeps what they have made. Reads that are blocked give up soon.
   virtual void Halt() = 0;

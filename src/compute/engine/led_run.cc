@@ -1,5 +1,7 @@
 #include "compute/engine/led_run.h"
 
+#include "base/mutex.h"
+#include "base/wakeup.h"
 #include "compute/engine/answer.h"
 #include "compute/engine/driver.h"
 #include "compute/engine/salvage_reader.h"
@@ -13,19 +15,62 @@ using schedule::Scheduler;
 // What an aborted run has to show is worth a short wait, but its blobs may never come.
 constexpr schedule::Duration kLongestWaitAfterAbort = std::chrono::seconds(3);
 
-class LeadReader final : public SiteReader {
+class LeadReader : public SiteReader {
  public:
   LeadReader(Driver& driver, std::shared_ptr<Site> site, Leadership& leadership, std::stop_token stop)
       : SiteReader(driver, std::move(site), std::move(stop)), leadership_(leadership) {}
 
- private:
+ protected:
   Result<> OnSlow(schedule::Duration waited) override {
     const std::optional<Error> failure = leadership_.failure();
     if (failure && waited > kLongestWaitAfterAbort) return std::unexpected(*failure);
     return {};
   }
 
+ private:
   Leadership& leadership_;
+};
+
+// Reads the root's answer, all of which is needed. A guess has no task run again, so while it waits for one blob it
+// demands those that it has been told will follow. Then their tasks run side by side.
+class AnswerReader final : public LeadReader {
+ public:
+  AnswerReader(Driver& driver, const std::shared_ptr<Site>& site, Leadership& leadership)
+      : LeadReader(driver, site, leadership, leadership.lost()), driver_(driver), site_(site) {}
+
+  void Prefetch(std::span<const Ref> refs) override {
+    LeadReader::Prefetch(refs);
+    const MutexLock lock(mutex_);
+    std::ranges::copy_if(refs, std::back_inserter(wanted_), [&](const Ref& ref) { return !IsHere(ref); });
+    while (!wanted_.empty() && (IsHere(wanted_.front()) || wanted_.size() > kMostWanted)) wanted_.pop_front();
+  }
+
+ private:
+  static constexpr std::size_t kMostWanted = 8192;
+  static constexpr std::size_t kMostDemanded = 256;
+  static constexpr std::chrono::milliseconds kBetweenDemands{50};
+
+  bool IsHere(const Ref& ref) const { return site_->cache->Contains(ref.hash); }
+
+  Result<> OnSlow(schedule::Duration waited) override {
+    TRY(LeadReader::OnSlow(waited));
+    std::vector<Ref> refs;
+    if (const MutexLock lock(mutex_); Passed(next_demand_)) {
+      next_demand_ = After(kBetweenDemands);
+      std::erase_if(wanted_, [&](const Ref& ref) { return IsHere(ref); });
+      std::copy_n(wanted_.begin(), std::min(wanted_.size(), kMostDemanded), std::back_inserter(refs));
+    }
+    driver_.Tell([&](Scheduler& scheduler) {
+      for (const Ref& ref : refs) scheduler.Fetch(site_->run, ref);
+    });
+    return {};
+  }
+
+  Driver& driver_;
+  const std::shared_ptr<Site> site_;
+  Mutex mutex_;
+  std::deque<Ref> wanted_ GUARDED_BY(mutex_);
+  Deadline next_demand_ GUARDED_BY(mutex_);
 };
 
 // Does not ask for what this node has retired, since that would have it made again.
@@ -64,7 +109,7 @@ class Led final : public LedRun {
         epoch_(epoch),
         site_(std::move(site)),
         leadership_(std::move(leadership)),
-        reader_(driver, site_, *leadership_, leadership_->lost()) {}
+        reader_(driver, site_, *leadership_) {}
 
   ~Led() override { Resign(); }
 
@@ -87,6 +132,27 @@ class Led final : public LedRun {
     return UnpackResult(*ending, TaskId::Root(), *this);
   }
 
+  void UseSaved(std::shared_ptr<SavedTasks> saved) override {
+    driver_.Tell([&](Scheduler& /*scheduler*/) { site_->saved = saved; });
+  }
+
+  void Restore(NodeId maker, std::vector<schedule::Finished> answers) override {
+    const Account::Scope scope(account());
+    driver_.Tell([&](Scheduler& scheduler) { scheduler.Restore(run_, epoch_, maker, answers); });
+  }
+
+  void Recall(const std::stop_token& stop) override {
+    driver_.Tell([&](Scheduler& scheduler) { scheduler.RecallRootsChildren(run_, epoch_); });
+    const auto is_waiting = [&](Scheduler& scheduler) { return scheduler.IsRecallingRootsChildren(run_, epoch_); };
+    while (driver_.Tell(is_waiting) && Sleep(Scheduler::kBusyTick, stop)) {
+    }
+  }
+
+  std::vector<NodeId> Workers() const override {
+    const std::set<NodeId> nodes = driver_.Tell([&](Scheduler& scheduler) { return scheduler.HealthyCrew(run_); });
+    return {nodes.begin(), nodes.end()};
+  }
+
   void Halt() override {
     driver_.Tell([&](Scheduler& scheduler) { scheduler.StopRoot(run_, epoch_); });
     leadership_->OnRootEnded(Error{ErrorKind::kAbort, "the run was stopped before its data could be fetched"});
@@ -98,6 +164,7 @@ class Led final : public LedRun {
         driver_.Tell([&](Scheduler& scheduler) { return scheduler.ListRootsChildren(run_, epoch_); });
     const JoinedChildren& joined = leadership_->joined();
     Salvage salvage{.ended = joined.children(), .blobs = std::make_unique<SalvageReader>(driver_, site_, stop)};
+    if (!all.forked.empty()) salvage.forked = all.forked.rbegin()->upper();
     schedule::Indexes unfinished = all.forked - joined.numbers();
     for (const auto& [task, answer] : all.ended) {
       const std::uint32_t number = TaskId::FirstTryOf(task.number());
@@ -147,7 +214,7 @@ class Led final : public LedRun {
   Epoch epoch_;
   std::shared_ptr<Site> site_;
   std::shared_ptr<Leadership> leadership_;
-  LeadReader reader_;
+  AnswerReader reader_;
   Activity last_;                             // As of End. Under the driver's lock.
   std::shared_ptr<const CriticalPath> path_;  // The root's. Likewise.
 };

@@ -57,6 +57,7 @@ void Transfers::Stop() {
   disk_readers_.Stop();
   loaders_.Stop();
   folders_.Stop();
+  unpackers_.Stop();
 }
 
 void Transfers::SendBlobs(const std::shared_ptr<Site>& site, NodeId to, std::span<const Hash> hashes) {
@@ -134,6 +135,16 @@ void Transfers::LoadSaved(std::shared_ptr<Site> site, const schedule::LoadSaved&
       const Error damaged{ErrorKind::kUnavailable, "a saved copy of the program or an input is damaged"};
       scheduler.OnSavedMissing(site->run, load.hash, stored ? damaged : stored.error());
     });
+  });
+}
+
+void Transfers::LoadPacked(std::shared_ptr<Site> site, std::weak_ptr<SavedTasks> saved, const Ref& ref) {
+  unpackers_.Post([this, site = std::move(site), saved = std::move(saved), ref] {
+    const std::shared_ptr<SavedTasks> source = saved.lock();
+    if (!source || site->cache->Contains(ref.hash)) return;
+    const Result<Blob> blob = source->Get(ref);
+    if (!blob || site->cache->PutCopy(blob->bytes()) != ref.hash) return;
+    driver_.Tell([&](Scheduler& scheduler) { scheduler.OnBlobStored(site->run, ref.hash); });
   });
 }
 

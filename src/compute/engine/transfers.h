@@ -21,6 +21,7 @@ class Transfers {
   void SendSpares(std::shared_ptr<Site> site, schedule::SendSpares send);
   void StoreSpares(std::shared_ptr<Site> site, std::vector<Bytes> blobs);
   void LoadSaved(std::shared_ptr<Site> site, const schedule::LoadSaved& load);
+  void LoadPacked(std::shared_ptr<Site> site, std::weak_ptr<SavedTasks> saved, const Ref& ref);
   void RequestFold(const Site& site, const FoldRequest& request) {
     Ship(request.shares.front().node, {site.run, request});
   }
@@ -44,6 +45,7 @@ class Transfers {
   WorkerPool disk_readers_;  // Every node of a run looks in its own vault first, so these are few.
   WorkerPool loaders_;
   WorkerPool folders_;
+  WorkerPool unpackers_{/*max_threads=*/4, /*max_queued=*/4096};  // One that is dropped is asked for again.
 };
 
 }  // namespace tine::engine

@@ -85,7 +85,7 @@ Hint Directory::AnswerForOwn(NodeId from, const Want& want) {
 bool Directory::Oversees(const Want& want) const {
   if (want.via.empty() || (!want.via_ended && tasks_.FindClaim(want.via) != nullptr)) return true;
   const std::optional<Lineage::Done> done = tasks_.lineage().FindDone(want.via);
-  return done && done->record->holder == link_.self();
+  return done && done->record->holder == link_.self() && !done->record->is_restored;
 }
 
 // A node that reads what many children made would otherwise ask here for each, and so would every other such node.
@@ -121,6 +121,10 @@ Hint Directory::AnswerForChild(NodeId from, const Want& want) {
       return hint;
     }
   }
+  if (link_.options().may_be_packed(link_.run(), want.ref)) {
+    link_.Emit(LoadPacked{link_.run(), want.ref});
+    return HintFor(want, Kind::kWait);
+  }
   if (!done || !(done->family->spec || child.is_root())) {
     return HintFor(want, Oversees(want) ? Kind::kWait : Kind::kDenied);
   }
@@ -133,7 +137,10 @@ Hint Directory::AnswerForChild(NodeId from, const Want& want) {
   if (want.denied && count_denial() > kMostDenials) {
     link_.Abort(fmt::format("running task {} again does not bring back its data", child.ToString()));
   } else if (!tasks_.forks().IsPausing(child)) {
-    tasks_.Remake(*done, from);
+    // A lead that is saving the answer wants many at once. After one try elsewhere, it runs where it is sure to be of
+    // use.
+    const bool is_for_answer = from == link_.self() && child.depth() == 1 && !tasks_.forks().IsOpen(TaskId::Root());
+    is_for_answer&& remade_elsewhere_.insert(child).second ? tasks_.RemakeAnywhere(*done) : tasks_.Remake(*done, from);
   }
   return HintFor(want, Kind::kWait);
 }

@@ -42,6 +42,7 @@ class Directory {
   Spread spread_{link_};
   // By blob, the generations of its maker that have denied having it.
   std::map<std::pair<TaskId, Hash>, std::set<std::uint32_t>> denials_;
+  std::set<TaskId> remade_elsewhere_;
   std::map<TaskId, std::uint32_t> spill_faults_;  // How many there had been when it last started again for one.
   std::map<std::pair<NodeId, TaskId>, std::uint32_t> asked_;  // By the first of a stretch of siblings.
   enum class Retiring : std::uint8_t { kNotYet, kBegun, kNeverAgain };

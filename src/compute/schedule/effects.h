@@ -79,6 +79,12 @@ struct LoadSaved {
   bool own_disk_only = false;
 };
 
+// Put the blob in the cache and answer with OnBlobStored; or else see that Options::may_be_packed is false from now on.
+struct LoadPacked {
+  RunId run{};
+  Ref ref;
+};
+
 // The blob is in the cache, or never will be; or nobody has demanded it, and it has been given up.
 struct FetchEnded {
   RunId run{};
@@ -110,6 +116,6 @@ struct ForgetRun {
 };
 
 using Effect = std::variant<Send, StartAttempt, StopAttempt, WakeAttempt, SendBlob, SendSpares, StoreSpares, LoadSaved,
-                            FetchEnded, RootEnded, DoubtLead, Stalled, ForgetRun>;
+                            LoadPacked, FetchEnded, RootEnded, DoubtLead, Stalled, ForgetRun>;
 
 }  // namespace tine::schedule

@@ -275,6 +275,12 @@ bool Forks::IsPending(const TaskId& task) const {
   return fork != nullptr && !fork->held && icl::contains(fork->pending, fork->IndexOf(task));
 }
 
+std::map<NodeId, std::size_t> Forks::CountRemakes() const {
+  std::map<NodeId, std::size_t> counts;
+  for (const auto& [task, loan] : loans_) counts[loan.node] += loan.remake ? 1 : 0;
+  return counts;
+}
+
 bool Forks::IsPausing(const TaskId& task) const {
   return std::ranges::any_of(retries_, [&](const auto& retry) { return retry.second == task; });
 }

@@ -94,6 +94,7 @@ class Forks {
   // Moves such a child's loan to another node, unless that is slow too. The attempt here goes on.
   std::optional<Lent> LendBackup(const TaskId& task, NodeId to);
   void LendRemake(const TaskId& task, NodeId to) { loans_[task] = {to, link_.now(), true}; }
+  std::map<NodeId, std::size_t> CountRemakes() const;
 
   const Loan* FindLoan(const TaskId& task) const;
   // `node` says that it is working on `task`. Returns whether that is wanted. `expected`: its fork is yet to be opened.

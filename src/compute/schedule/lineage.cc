@@ -64,6 +64,13 @@ void Lineage::KeepSpare(const Finished& finished, NodeId holder) {
   family.records.at({finished.task.number() - finished.first_child, finished.grants.size()}).spare = true;
 }
 
+void Lineage::Restore(const Finished& finished, NodeId holder) {
+  const bool was_known = FindDone(finished.task).has_value();
+  if (!Note(finished, holder, /*preferred=*/false) || was_known) return;
+  Family& family = families_.at({finished.task.Parent(), finished.first_child});
+  family.records.at({finished.task.number() - finished.first_child, finished.grants.size()}).is_restored = true;
+}
+
 void Lineage::ShedAnswers() {
   for (auto& [id, family] : families_) {
     for (auto& [key, record] : family.records) {

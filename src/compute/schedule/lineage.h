@@ -36,6 +36,8 @@ class Lineage {
     NodeId holder{};
     std::uint32_t generation = 1;
     bool spare = false;  // Kept for the holder's successor.
+    bool is_restored =
+        false;  // From a pack. So even if the holder is this node, it knows nothing of the task's children.
   };
 
   struct Family {
@@ -67,6 +69,7 @@ class Lineage {
   // `finished` holds an Answer. The first holder stands, unless this one is `preferred`.
   bool Note(const Finished& finished, NodeId holder, bool preferred);
   void KeepSpare(const Finished& finished, NodeId holder);
+  void Restore(const Finished& finished, NodeId holder);
   // Keeps the records, but not their answers' bytes, whose room is not used again.
   void ShedAnswers();
   std::uint64_t answer_bytes() const { return answer_bytes_ - shed_bytes_; }

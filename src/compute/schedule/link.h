@@ -31,6 +31,8 @@ struct Options {
   // RunCache::spill_faults.
   std::function<std::uint32_t(RunId)> spill_faults = [](RunId) { return 0U; };
   std::function<BlobTraffic(RunId)> traffic = [](RunId) { return BlobTraffic(); };
+  // On a run's lead: whether the blob may have been saved when its task ended.
+  std::function<bool(RunId, const Ref&)> may_be_packed = [](RunId, const Ref&) { return false; };
 };
 
 // What all the runs on a node share.

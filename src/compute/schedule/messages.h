@@ -105,6 +105,11 @@ struct Finished {
   bool Valid() const { return !task.empty() && first_child <= task.number() && task.number() < UINT32_MAX; }
 };
 
+inline Finished FinishedOf(const TaskSpec& spec, Answer answer, Duration took) {
+  return {spec.id(),        spec.fork->first_child, FingerprintOf(EncodeFixed(spec.fork)),
+          spec.heap_grants, std::move(answer),      took};
+}
+
 // Leased, but it waited too long for a slot.
 struct Returned {
   TaskId task;

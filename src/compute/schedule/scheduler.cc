@@ -124,6 +124,19 @@ void Scheduler::Resign(RunId run, Epoch epoch) {
   if (Run* led = FindLed(run, epoch)) led->Resign({ErrorKind::kCancelled, "the lead was given up"});
 }
 
+void Scheduler::Restore(RunId run, Epoch epoch, NodeId maker, std::span<const Finished> results) {
+  if (Run* led = FindLed(run, epoch)) led->tasks().Restore(maker, results);
+}
+
+void Scheduler::RecallRootsChildren(RunId run, Epoch epoch) {
+  if (Run* led = FindLed(run, epoch)) led->tasks().RecallRootsChildren();
+}
+
+bool Scheduler::IsRecallingRootsChildren(RunId run, Epoch epoch) const {
+  const Run* led = FindLed(run, epoch);
+  return led != nullptr && led->tasks().IsRecalling(TaskId::Root());
+}
+
 void Scheduler::EndRun(RunId run, Epoch epoch) {
   if (FindLed(run, epoch) == nullptr) return;
   Bury(run, epoch);

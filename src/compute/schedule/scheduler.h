@@ -43,6 +43,11 @@ class Scheduler {
   void StartRoot(RunId run, Epoch epoch);
   void StopRoot(RunId run, Epoch epoch);
   void Resign(RunId run, Epoch epoch);
+  // Before the root is started: results of its children, which an earlier epoch has saved.
+  void Restore(RunId run, Epoch epoch, NodeId maker, std::span<const Finished> results);
+  // In place of starting it.
+  void RecallRootsChildren(RunId run, Epoch epoch);
+  bool IsRecallingRootsChildren(RunId run, Epoch epoch) const;
   void EndRun(RunId run, Epoch epoch);
   RootsChildren ListRootsChildren(RunId run, Epoch epoch) const;
   std::optional<Progress> progress(RunId run, Epoch epoch) const;

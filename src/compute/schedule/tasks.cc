@@ -30,6 +30,18 @@ void Tasks::StartRoot() {
 
 void Tasks::StopRoot() { CloseForks(TaskId(), 0, 0); }
 
+void Tasks::Restore(NodeId maker, std::span<const Finished> results) {
+  for (const Finished& finished : results) {
+    if (std::holds_alternative<Answer>(finished.ending)) lineage_.Restore(finished, maker);
+  }
+}
+
+void Tasks::RecallRootsChildren() {
+  crew_.Enlist();
+  fetches_.Learn({TaskId::Root(), link_.self()});
+  BeginRecall(TaskId::Root(), link_.peers().live());
+}
+
 void Tasks::StopAll() {
   while (!claims_.all().empty()) Stop(TaskId(claims_.all().begin()->first));
 }
@@ -257,6 +269,18 @@ void Tasks::Remake(const Lineage::Done& done, NodeId node) {
   } else {
     link_.Tell(node, Lease{done.family->spec, {done.assignment}, /*remake=*/true});
   }
+}
+
+void Tasks::RemakeAnywhere(const Lineage::Done& done) {
+  std::map<NodeId, std::size_t> remakes = forks_.CountRemakes();
+  NodeId least = link_.self();
+  for (const NodeId node : crew_.members()) {
+    const bool is_well = !link_.peers().IsSuspect(node) && std::ranges::binary_search(link_.peers().live(), node);
+    if (is_well && remakes[node] < remakes[least]) least = node;
+  }
+  // It may have restarted, and so know nothing of the run.
+  if (least != link_.self() && remakes[least] == 0) link_.Tell(least, Keep{*link_.ticket()});
+  Remake(done, least);
 }
 
 void Tasks::FailAttempt(const TaskId& task, Error error) {

@@ -23,6 +23,9 @@ class Tasks {
   void StartRoot();
   void StopRoot();
   void StopAll();
+  void Restore(NodeId maker, std::span<const Finished> results);
+  void RecallRootsChildren();
+  bool IsRecalling(const TaskId& task) const { return recalls_.Waiting(task); }
 
   // From attempts. They are ignored, or give false or nothing, if the attempt has been stopped.
   void Fork(const AttemptId& id, const std::shared_ptr<const ForkSpec>& spec, const FreshBlobs& fresh);
@@ -63,6 +66,8 @@ class Tasks {
 
   // Has a finished task run again on `node`, for the sake of its blobs.
   void Remake(const Lineage::Done& done, NodeId node);
+  // The same, on whichever node of the crew has the fewest such tasks.
+  void RemakeAnywhere(const Lineage::Done& done);
   // Stops the task's attempt, as if it had ended with that error.
   void FailAttempt(const TaskId& task, Error error);
 

@@ -24,10 +24,11 @@ struct RunSummary {
 
 // In a cluster, a run's files are spread over several nodes. This is what one of them keeps.
 struct Share {
-  std::vector<FileRef> files;  // None is empty, and none comes twice.
-  Bytes entry;                 // The cluster's description of the run, which says where the rest is.
+  std::vector<FileRef> files;     // None is empty, and none comes twice.
+  Bytes entry;                    // The cluster's description of the run, which says where the rest is.
+  std::vector<FileRef> progress;  // Those of `files` that only an open run's progress needs.
   TINE_FIELDS(files, entry)
-  TINE_ADDED_FIELDS()
+  TINE_ADDED_FIELDS(progress)
 };
 
 // What a run keeps so that one task or step can be reached without running all the rest. It is only a cache: there is

@@ -24,8 +24,16 @@ std::string_view ToString(RunStatus status) {
 
 std::vector<FileRef> RunRecord::Files() const {
   std::vector<FileRef> all = {stdout_text, stderr_text, text_spans, steps, stats.timeline, leftovers};
-  for (const auto& [name, file] : files) all.push_back(file);
+  for (std::size_t place = 0; const auto& [name, file] : files) {
+    if (PackNumberAt(place++) == 0) all.push_back(file);
+  }
+  for (const Pack& pack : packs) all.push_back(pack.file);
   return all;
+}
+
+bool RunRecord::Valid() const {
+  return pack_numbers.size() == (packs.empty() ? 0 : files.size()) &&
+         std::ranges::all_of(pack_numbers, [&](std::uint32_t number) { return number <= packs.size(); });
 }
 
 Gist RunRecord::gist() const {

@@ -10,6 +10,7 @@
 
 #include "base/profile/profile.h"
 #include "execute/task/result.h"
+#include "runs/run/pack.h"
 
 namespace tine {
 
@@ -112,9 +113,13 @@ struct RunRecord {
   FileRef leftovers;  // Encoded Leftovers, one after another, in order.
   std::uint64_t failed_leftover_count = 0;
 
+  // See outputs.h. For each of `files` in order, unless none is packed: 0, or its pack's place in `packs`, from 1.
+  std::vector<Pack> packs;
+  std::vector<std::uint32_t> pack_numbers;
+
   TINE_FIELDS(status, exit_code, reason, conflict, cause, stdout_text, stderr_text, text_spans, steps, step_count,
               failed_step_count, files, output_hash, steps_hash, stats)
-  TINE_ADDED_FIELDS(warnings, leftovers, failed_leftover_count)
+  TINE_ADDED_FIELDS(warnings, leftovers, failed_leftover_count, packs, pack_numbers)
 
   // The tasks are the root and those that were joined. A node that was lost takes its own counts with it.
   void SetStats(std::chrono::nanoseconds wall_time, std::chrono::nanoseconds task_cpu_time, std::uint64_t attempts,
@@ -123,7 +128,12 @@ struct RunRecord {
              timeline,  std::move(profile)};
   }
 
-  // Every file named above.
+  using NamedFile = decltype(files)::value_type;
+  // For the file at that place in `files`.
+  std::uint32_t PackNumberAt(std::size_t place) const { return place < pack_numbers.size() ? pack_numbers[place] : 0; }
+  bool Valid() const;
+
+  // What is stored: every file named above, with packs in place of the files that they have.
   std::vector<FileRef> Files() const;
   Gist gist() const;
 };

@@ -33,17 +33,11 @@ Hash OutputHashOf(const RunRecord& record) {
 
 }  // namespace
 
-Result<FileRef> CopyOutput(const OutputFile& file, BlobSource& source, BlobSink& sink) {
-  FileWriter writer(sink);
-  TRY(FileReader(source, file.contents, file.maker).ForEachChunk([&](ByteView chunk) { return writer.Append(chunk); }));
-  return std::move(writer).Finish();
-}
-
 RecordBuilder::RecordBuilder(BlobSource& source, BlobSink& sink)
     : source_(source), stdout_text_(sink), stderr_text_(sink), text_spans_(sink), steps_(sink) {}
 
 Result<RunRecord> RecordBuilder::ForAnswer(const TaskResult& root, BlobSource& blobs, BlobSink& sink,
-                                           const std::stop_token& stop) {
+                                           const std::stop_token& stop, PackedFiles packed) {
   StoppableSource source(blobs, stop);
   RecordBuilder builder(source, sink);
   TRY(builder.Add(root.transcript));
@@ -55,12 +49,7 @@ Result<RunRecord> RecordBuilder::ForAnswer(const TaskResult& root, BlobSource& b
     record.cause = TRY(FindCause(record.reason, root.transcript, source));
   }
 
-  std::vector<Ref> roots;
-  for (const auto& [name, file] : root.files) {
-    if (file.contents.size > 0) roots.push_back({file.contents.root, file.maker});
-  }
-  source.Prefetch(roots);
-  for (const auto& [name, file] : root.files) record.files[name] = TRY(CopyOutput(file, source, sink));
+  TRY(SaveOutputs(root.files, std::move(packed), source, sink, record));
 
   record.output_hash = OutputHashOf(record);
   record.steps_hash = HashValues("steps 1", builder.steps_chain_);

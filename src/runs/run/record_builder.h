@@ -2,11 +2,9 @@
 
 #include <stop_token>
 
-#include "runs/run/record.h"
+#include "runs/run/outputs.h"
 
 namespace tine {
-
-Result<FileRef> CopyOutput(const OutputFile& file, BlobSource& source, BlobSink& sink);
 
 // Turns what the root task gives into a RunRecord. The record's files are written to `sink`, so that they outlive the
 // run's cache, which `source` reads. The caller fills in the stats.
@@ -14,10 +12,10 @@ class RecordBuilder {
  public:
   RecordBuilder(BlobSource& source, BlobSink& sink);
 
-  // The record of a run whose root has ended. It depends on nothing but `root`. A sparse file takes its task no time,
-  // and may take minutes here; so this gives kCancelled soon after `stop`.
+  // The record of a run whose root has ended. Its hashes depend on nothing but `root`. A sparse file takes its task no
+  // time, and may take minutes here; so this gives kCancelled soon after `stop`.
   static Result<RunRecord> ForAnswer(const TaskResult& root, BlobSource& blobs, BlobSink& sink,
-                                     const std::stop_token& stop = {});
+                                     const std::stop_token& stop = {}, PackedFiles packed = {});
 
   // kUnavailable if its output hash is no longer that of its fields.
   static Result<> CheckIntact(const RunRecord& record);

@@ -11,31 +11,34 @@ namespace {
 constexpr std::uint64_t kMostBytesOfChild = 16ULL << 30;
 constexpr std::size_t kChildrenPrefetchedAtOnce = 256;
 
-void Prefetch(std::span<const Salvage::Child> children, BlobSource& source) {
+void Prefetch(std::span<const Salvage::Child> children, const Salvage& salvage) {
   std::vector<Ref> refs;
   for (const Salvage::Child& child : children) {
     for (const TextPiece& piece : child.text) {
       if (const Ref* ref = piece.text.ref()) refs.push_back(*ref);
     }
     for (const auto& [name, file] : child.files) {
-      if (file.contents.size > 0) refs.push_back({file.contents.root, file.maker});
+      if (!salvage.packed.Has(file.contents)) refs.push_back({file.contents.root, file.maker});
     }
   }
-  source.Prefetch(refs);
+  salvage.blobs->Prefetch(refs);
 }
 
-// Brings all of the child's data to this node, and returns its size.
-Result<std::uint64_t> Fetch(const Salvage::Child& child, std::uint64_t room_bytes, BlobSource& source) {
+// Brings all of the child's data that is not saved to this node, and returns its size.
+Result<std::uint64_t> Fetch(const Salvage::Child& child, std::uint64_t room_bytes, const Salvage& salvage) {
+  BlobSource& source = *salvage.blobs;
+  std::map<std::string, OutputFile> unsaved = child.files;
+  std::erase_if(unsaved, [&](const auto& file) { return salvage.packed.Has(file.second.contents); });
   std::uint64_t size_bytes = 0;
   const auto count = [&](std::uint64_t bytes) -> Result<> {
     if ((size_bytes += bytes) <= std::min(room_bytes, kMostBytesOfChild)) return {};
     return Fail(ErrorKind::kAbort, "they take over {} MiB", std::min(room_bytes, kMostBytesOfChild) >> 20);
   };
-  for (const auto* files : {&child.files, &child.appended}) {
+  for (const auto* files : {&std::as_const(unsaved), &child.appended}) {
     for (const auto& [name, file] : *files) TRY(count(file.contents.size));
   }
   for (const TextPiece& piece : child.text) TRY(count(TRY(piece.text.Read(source)).bytes().size()));
-  for (const auto* files : {&child.files, &child.appended}) {
+  for (const auto* files : {&std::as_const(unsaved), &child.appended}) {
     for (const auto& [name, file] : *files) {
       TRY(FileReader(source, file.contents, file.maker).ForEachChunk([](ByteView) { return Result<>(); }));
     }
@@ -44,9 +47,11 @@ Result<std::uint64_t> Fetch(const Salvage::Child& child, std::uint64_t room_byte
 }
 
 Result<> AddText(const Salvage::Child& child, BlobSource& source, RecordBuilder& builder) {
-  for (const TextPiece& piece : child.text) {
+  for (std::uint64_t published = child.published_bytes; const TextPiece& piece : child.text) {
     const Blob text = TRY(piece.text.Read(source));
-    TRY(builder.Add({.text = {{piece.task, abi::JobStreamOf(piece.stream), Payload{ToBytes(text.bytes())}}}}));
+    const ByteView fresh = text.bytes().subspan(std::min<std::uint64_t>(published, text.bytes().size()));
+    published -= text.bytes().size() - fresh.size();
+    TRY(builder.Add({.text = {{piece.task, abi::JobStreamOf(piece.stream), Payload{ToBytes(fresh)}}}}));
   }
   for (const auto& [name, file] : child.appended) {
     TRY(FileReader(source, file.contents, file.maker).ForEachChunk([&](ByteView chunk) {
@@ -67,19 +72,19 @@ Result<RunRecord> RecordWithSalvage(RecordBuilder published, const Error& why, c
                                     std::uint64_t free_bytes, BlobSink& sink) {
   std::uint64_t room_bytes = free_bytes / 2;
   std::vector<Leftover> leftovers = salvage.unfinished;
-  std::map<std::string, FileRef> files;
+  std::map<std::string, OutputFile> files;
   std::uint64_t failed_count = 0;
   for (std::size_t i = 0; i < salvage.ended.size(); ++i) {
     const auto rest = std::span(salvage.ended).subspan(i);
     if (i % kChildrenPrefetchedAtOnce == 0) {
-      Prefetch(rest.first(std::min(rest.size(), kChildrenPrefetchedAtOnce)), *salvage.blobs);
+      Prefetch(rest.first(std::min(rest.size(), kChildrenPrefetchedAtOnce)), salvage);
     }
     const Salvage::Child& child = rest.front();
     if (!child.was_joined) {
       leftovers.push_back(LeftoverOf(child));
       failed_count += child.failure ? 1 : 0;
     }
-    const Result<std::uint64_t> size_bytes = Fetch(child, room_bytes, *salvage.blobs);
+    const Result<std::uint64_t> size_bytes = Fetch(child, room_bytes, salvage);
     if (!size_bytes) {
       leftovers.push_back({LeftoverOf(child).first, 1, Leftover::Verdict::kUnfinished,
                            "it had ended, but its text and files could not be kept: " + size_bytes.error().message});
@@ -88,12 +93,12 @@ Result<RunRecord> RecordWithSalvage(RecordBuilder published, const Error& why, c
     room_bytes -= *size_bytes;
     TRY(AddText(child, *salvage.blobs, published));
     for (const auto& [name, file] : child.files) {
-      if (RivalIn(files, name) == nullptr) files[name] = TRY(CopyOutput(file, *salvage.blobs, sink));
+      if (RivalIn(files, name) == nullptr) files[name] = file;
     }
   }
 
   RunRecord record = TRY(published.SoFar(StatusAfter(why), why.message));
-  record.files = std::move(files);
+  TRY(SaveOutputs(files, salvage.packed, *salvage.blobs, sink, record));
   record.failed_leftover_count = failed_count;
   std::ranges::sort(leftovers, {},
                     [](const Leftover& leftover) { return std::pair(leftover.first, leftover.verdict); });

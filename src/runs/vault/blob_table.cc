@@ -44,22 +44,22 @@ auto RowsOf(const Hash& hash) {
 
 }  // namespace
 
-Result<> BlobTable::Put(const Hash& hash, ByteView bytes) {
-  if (TRY(Reuse(hash))) return {};
+Result<> BlobTable::Put(const Hash& hash, ByteView bytes, bool is_held) {
+  if (TRY(Reuse(hash, is_held))) return {};
   Blob blob(ToBytes(bytes));
   std::unique_lock lock(mutex_);
-  gathering_.emplace(hash, std::move(blob));
+  gathering_.try_emplace(hash, std::move(blob), is_held).first->second.is_held &= is_held;
   gathered_bytes_ += bytes.size();
   if (gathered_bytes_ < 4 * BufferBytes(kGroupBytes / 4)) return {};
   lock.unlock();
   return Flush();
 }
 
-Result<bool> BlobTable::Reuse(const Hash& hash) {
+Result<bool> BlobTable::Reuse(const Hash& hash, bool is_held) {
   const std::shared_lock not_collecting(collect_mutex_);
   if (!TRY(Contains(hash))) return false;
   const std::lock_guard lock(mutex_);
-  reused_ms_[hash] = MillisecondsSince1970();
+  if (!is_held) reused_ms_[hash] = MillisecondsSince1970();
   return true;
 }
 
@@ -182,7 +182,7 @@ Result<bool> BlobTable::Contains(const Hash& hash) {
 std::optional<Blob> BlobTable::FindUnwritten(const Hash& hash) {
   const std::lock_guard lock(mutex_);
   for (const Group* group : {&gathering_, &writing_}) {
-    if (const auto found = group->find(hash); found != group->end()) return found->second;
+    if (const auto found = group->find(hash); found != group->end()) return found->second.blob;
   }
   return std::nullopt;
 }
@@ -204,9 +204,10 @@ Result<> BlobTable::Flush() {
 Result<> BlobTable::WriteGroup(Database& database, const Group& group) {
   std::vector<Hash> hashes;
   std::vector<ByteView> chunks;
-  for (const auto& [hash, blob] : group) {
+  for (const auto& [hash, unwritten] : group) {
     if (TRY(IsIndexed(database, hash))) continue;
-    TRY(NotePut(database, hash, MillisecondsSince1970()));
+    const Blob& blob = unwritten.blob;
+    TRY(NotePut(database, hash, unwritten.is_held ? 0 : MillisecondsSince1970()));
     if (blob.bytes().size() == kChunkBytes) {
       hashes.push_back(hash);
       chunks.push_back(blob.bytes());

@@ -25,7 +25,8 @@ class BlobTable {
   BlobTable(VaultIndex& index, PackFolder& packs, std::atomic<std::uint64_t>& damaged_blobs)
       : index_(index), packs_(packs), damaged_blobs_(damaged_blobs) {}
 
-  Result<> Put(const Hash& hash, ByteView bytes);
+  // One that a Hold has counts as put long ago, so that it goes as soon as the Hold lets go.
+  Result<> Put(const Hash& hash, ByteView bytes, bool is_held = false);
   Result<Blob> Get(const Hash& hash);
   Result<bool> Contains(const Hash& hash);
 
@@ -55,11 +56,15 @@ class BlobTable {
                    const std::function<std::vector<Hold::Key>()>& list_held);
 
  private:
-  using Group = std::unordered_map<Hash, Blob>;
+  struct Unwritten {
+    Blob blob;
+    bool is_held = false;
+  };
+  using Group = std::unordered_map<Hash, Unwritten>;
   using Chunks = std::vector<std::pair<std::uint64_t, Hash>>;  // Of one pack, each with its position.
 
-  // Whether the blob is here already. If so, it counts as just put.
-  Result<bool> Reuse(const Hash& hash);
+  // Whether the blob is here already. If so, it counts as just put, unless it is held.
+  Result<bool> Reuse(const Hash& hash, bool is_held);
   std::optional<Blob> FindUnwritten(const Hash& hash);
   Result<> WriteGroup(Database& database, const Group& group);
   Result<Chunks> ChunksOf(std::uint64_t pack, std::uint64_t first_position);

@@ -35,7 +35,7 @@ Result<Hash> Hold::Put(ByteView bytes) {
       distinct_keys_ = keys_.size();
     }
   }
-  TRY(vault_.Put(hash, bytes));
+  TRY(vault_.Put(hash, bytes, /*is_held=*/true));
   return hash;
 }
 

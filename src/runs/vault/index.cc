@@ -270,12 +270,15 @@ Result<> VaultIndex::CheckCommitIsSafe() {
 
 Result<> VaultIndex::WriteToFreeSpace(Durability durability, const std::function<Result<>(Database&)>& body) {
   const MutexLock lock(writer_mutex_);
-  if (!Commit(durability, body)) {
+  const bool needs_room = !Commit(durability, body);
+  if (needs_room) {
     std::ignore = MakeRoom();
     TRY(Commit(durability, body));
   }
   // At worst, damage to the log brings back what was deleted. Or the next step has less room.
   std::ignore = SecureCommit(durability);
+  // At once, or a writer that is waiting for room takes all of it, and what was unpinned can never be deleted.
+  if (needs_room) Reserve();
   return alarm_->Check();
 }
 

@@ -1,5 +1,7 @@
 #include "runs/vault/vault.h"
 
+#include <unistd.h>
+
 #include <map>
 
 #include "base/error_code.h"
@@ -153,7 +155,8 @@ Result<> Vault::MarkKeptAll() {
 
 std::uint64_t Vault::FreeBytes() const {
   std::error_code unknown;
-  return std::filesystem::space(folder_, unknown).available;
+  const std::filesystem::space_info space = std::filesystem::space(folder_, unknown);
+  return geteuid() == 0 ? space.free : space.available;  // Root may use what a file system reserves.
 }
 
 std::uint64_t Vault::DiskBytes() const {
@@ -167,13 +170,13 @@ Result<Hash> Vault::Put(ByteView bytes) {
   return hash;
 }
 
-Result<> Vault::Put(const Hash& hash, ByteView bytes) {
+Result<> Vault::Put(const Hash& hash, ByteView bytes, bool is_held) {
   const std::shared_ptr<VaultFiles> open = files();
   TRY(open->alarm->Check());
   // A node reads its copies back before it vouches for them. Elsewhere this is the last sight of these bytes, so the
   // index is not believed: reading forgets a copy that is damaged.
   if (!open->alarm->is_watched()) std::ignore = open->blobs->Get(hash);
-  return open->Doubted(open->blobs->Put(hash, bytes));
+  return open->Doubted(open->blobs->Put(hash, bytes, is_held));
 }
 
 std::vector<Hold::Key> Vault::SortedHeldKeys() const {
@@ -321,7 +324,8 @@ Result<> Vault::CopyAndMendFile(const FileRef& file, BlobSource& source) {
 Result<> Vault::SaveManifests(std::span<const Manifest> manifests, std::span<const FileRef> may_be_damaged,
                               Durability durability) {
   const std::shared_ptr<VaultFiles> open = files();
-  const auto must_be_whole = [&](const FileRef& file) { return std::ranges::count(may_be_damaged, file) == 0; };
+  const std::set<FileRef> excused(may_be_damaged.begin(), may_be_damaged.end());
+  const auto must_be_whole = [&](const FileRef& file) { return !excused.contains(file); };
   TRY(open->blobs->Flush());
   std::vector<ListedFiles> listings;
   for (const Manifest& manifest : manifests) {

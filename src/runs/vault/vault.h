@@ -120,7 +120,7 @@ class Vault : public BlobSource, public BlobSink {
 
   explicit Vault(std::filesystem::path folder) : folder_(std::move(folder)) {}
   Result<> OpenFiles(bool is_watched);
-  Result<> Put(const Hash& hash, ByteView bytes);
+  Result<> Put(const Hash& hash, ByteView bytes, bool is_held = false);
   std::vector<Hold::Key> SortedHeldKeys() const;
   // A call takes these once, so that it never mixes those from before a recovery with those from after.
   std::shared_ptr<VaultFiles> files() const;

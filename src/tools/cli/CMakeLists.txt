@@ -24,6 +24,7 @@ add_executable(tine
   old_processor.cc
   open_past.cc
   open_service.cc
+  output_files.cc
   replay_command.cc
   saved_run_commands.cc
   stepper.cc user_file.cc

@@ -3,6 +3,7 @@
 #include "tools/cli/delivery.h"
 #include "tools/cli/open_past.h"
 #include "tools/cli/open_service.h"
+#include "tools/cli/output_files.h"
 #include "tools/debug/gdb_session.h"
 
 namespace tine {
@@ -28,13 +29,12 @@ Result<DebugTarget> FindTarget(const SavedRun& saved, const Flags& flags) {
 // A file that the run has saved is read from there, which spares executing its maker.
 Result<> WriteFilesOf(const TaskResult& result, PastRun& past, const std::filesystem::path& folder, Console& console) {
   const auto& recorded = past.saved().manifest().record.files;
-  std::map<std::string, FileRef> files;
-  std::map<std::string, TaskId> origins;
+  std::vector<Output> outputs;
   for (const auto& [name, file] : result.files) {
-    files.emplace(name, file.contents);
-    if (!recorded.contains(name) || recorded.at(name) != file.contents) origins.emplace(name, file.maker);
+    const bool is_saved = recorded.contains(name) && recorded.at(name) == file.contents;
+    outputs.push_back({name, file.contents, is_saved ? TaskId() : file.maker});
   }
-  return WriteOutputs(folder, files, past.blobs(), console, origins);
+  return WriteOutputs(folder, outputs, past.blobs(), console);
 }
 
 // The record has joins, not forks. So nothing tells a parent that hangs from one that is still on its way to the fork.

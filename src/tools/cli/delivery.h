@@ -12,6 +12,7 @@ namespace tine {
 // Each is empty if it was not asked for.
 struct Destinations {
   std::filesystem::path out_folder;
+  std::string only;  // See ChooseOutputs.
   std::filesystem::path result_file;
   std::filesystem::path junit_file;
   bool no_backtrace = false;  // Nor the source lines of a conflict.
@@ -34,10 +35,5 @@ Result<> SayWhatIsUnfinished(const RunRecord& record, BlobSource& blobs, Console
 Result<ExitCode> Deliver(RunService& service, const std::string& cluster, const Manifest& manifest,
                          const Destinations& destinations, Console& console,
                          std::optional<std::uint64_t> memory_bytes = {});
-
-// Writes a run's or a task's /out files. One that cannot be written here does not keep back the others. A name that is
-// too long for Linux is shortened, and `console` is told. `origins` has the makers of those that are not saved.
-Result<> WriteOutputs(const std::filesystem::path& folder, const std::map<std::string, FileRef>& outputs,
-                      BlobSource& blobs, Console& console, const std::map<std::string, TaskId>& origins = {});
 
 }  // namespace tine

@@ -169,6 +169,9 @@ void AddJobCommands(CommandLine& command_line) {
   CLI::App& wait = add("wait", "Wait for a run, or fetch a finished one, and print its text", Wait);
   AddRunArgument(wait, flags->run);
   AddDestinationOptions(wait, flags->destinations);
+  wait.add_option("--only", flags->destinations.only, "Write only the files whose name or folder matches this")
+      ->type_name("GLOB")
+      ->needs("--out");
   AddClusterOption(wait, flags->cluster);
 }
 

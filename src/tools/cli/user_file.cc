@@ -19,6 +19,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int kMostLinks = 40;
+// More are synced with their whole file system, which also waits for other programs' writes.
+constexpr std::size_t kMostFilesSyncedSingly = 64;
 
 fs::path FolderOf(const fs::path& file) { return file.has_parent_path() ? file.parent_path() : "."; }
 
@@ -83,13 +85,46 @@ Result<> Write(const fs::path& path, const FillFile& fill, bool sync) {
   return written && sync ? Sync(FolderOf(*target)) : written;
 }
 
+// It appears whole or not at all, for one change to its folder where a draft takes three. False if the name is taken,
+// or for any other reason; Write can say which.
+bool WriteNewFile(const fs::path& path, ByteView bytes) {
+  if (access(path.c_str(), F_OK) == 0) return false;
+  const Fd file(open(FolderOf(path).c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0666));
+  return file && file.WriteAt(0, bytes) &&
+         linkat(AT_FDCWD, fmt::format("/proc/self/fd/{}", file.get()).c_str(), AT_FDCWD, path.c_str(),
+                AT_SYMLINK_FOLLOW) == 0;
+}
+
+// Those that have any of the files. A link may lead from one to another.
+Result<> SyncFileSystems(std::span<const fs::path> paths) {
+  std::set<dev_t> synced;
+  for (const fs::path& path : paths) {
+    struct stat status{};
+    if (stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode) || synced.contains(status.st_dev)) continue;
+    const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    if (!file && errno == EACCES) continue;
+    if (!file || syncfs(file.get()) != 0) return FailWithErrno("cannot write " + path.native());
+    synced.insert(status.st_dev);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<> WriteUserFile(const fs::path& path, const FillFile& fill) { return Write(path, fill, /*sync=*/true); }
 
 Result<> WriteUnsyncedUserFile(const fs::path& path, const FillFile& fill) { return Write(path, fill, /*sync=*/false); }
 
+Result<> WriteUnsyncedUserFile(const fs::path& path, ByteView bytes) {
+  if (WriteNewFile(path, bytes)) return {};
+  return WriteUnsyncedUserFile(path, [&](std::ostream& file) -> Result<> {
+    file << AsText(bytes);
+    return {};
+  });
+}
+
 Result<> SyncUserFiles(std::span<const fs::path> paths, const fs::path& top) {
+  if (paths.size() > kMostFilesSyncedSingly) TRY(SyncFileSystems(std::exchange(paths, {})));
   std::set<fs::path> synced;
   for (fs::path path : paths) {
     for (; path.native().size() > top.native().size() && synced.insert(path).second; path = path.parent_path()) {
@@ -98,6 +133,13 @@ Result<> SyncUserFiles(std::span<const fs::path> paths, const fs::path& top) {
   }
   TRY(Sync(top));
   return Sync(top / "..");
+}
+
+Result<> MakeUserFolder(const fs::path& folder) {
+  std::error_code error;
+  if (!folder.empty()) fs::create_directories(folder, error);
+  if (error) return Fail(ErrorKind::kBadInput, "cannot make the folder {}: {}", folder.native(), error.message());
+  return {};
 }
 
 Result<> DiscardUserFile(const fs::path& path) {

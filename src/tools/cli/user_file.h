@@ -6,6 +6,7 @@
 #include <ostream>
 #include <span>
 
+#include "base/bytes.h"
 #include "base/error.h"
 
 namespace tine {
@@ -18,8 +19,12 @@ Result<> WriteUserFile(const std::filesystem::path& path, const FillFile& fill);
 
 // The same for one of many, which are on the disk only after SyncUserFiles.
 Result<> WriteUnsyncedUserFile(const std::filesystem::path& path, const FillFile& fill);
+Result<> WriteUnsyncedUserFile(const std::filesystem::path& path, ByteView bytes);
 // With the folders that they are in, up to `top`.
 Result<> SyncUserFiles(std::span<const std::filesystem::path> paths, const std::filesystem::path& top);
+
+// With its parents. An empty path is the current folder.
+Result<> MakeUserFolder(const std::filesystem::path& folder);
 
 // Removes an ordinary file, or empties it if that is all that can be done. Anything else is left alone.
 Result<> DiscardUserFile(const std::filesystem::path& path);

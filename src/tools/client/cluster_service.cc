@@ -6,6 +6,7 @@
 #include "cluster/catalog/job_parts.h"
 #include "cluster/catalog/transfer.h"
 #include "data/store/memory_blobs.h"
+#include "runs/run/outputs.h"
 #include "runs/run/run_id.h"
 #include "tools/client/attendant.h"
 #include "tools/client/cluster_link.h"
@@ -193,7 +194,8 @@ class ClusterService : public RunService {
   Result<> Import(const Manifest& manifest, BlobSource& source) override {
     for (const FileRef& file : manifest.spec.Files()) TRY(Store(manifest.spec, file, source));
     Overlay blobs(source);
-    const SavedResults saved{manifest.record, manifest.spec.given_log ? FileRef() : manifest.input_log};
+    SavedResults saved{manifest.record, manifest.spec.given_log ? FileRef() : manifest.input_log};
+    for (Pack& pack : saved.record.packs) pack.group = PackGroup::kWithRecord;
     const Part results = TRY(Part::OfResults(TRY(saved.Save(blobs)), blobs));
     TRY(Put(uploads_.emplace_back(results, TRY(ListFiles(results, blobs)), &blobs, results.file)));
     TRY(SubmitUploads({.run = manifest.id,
@@ -229,7 +231,12 @@ class ClusterService : public RunService {
 
   Result<std::shared_ptr<BlobSource>> OpenBlobs(const Manifest& manifest) override {
     TRY(Recollect(manifest.id));
-    return std::make_shared<RunBlobs>(link_, latest_);
+    // Each group's reader asks its holders first.
+    const auto blobs_of = [&link = link_, entry = latest_](PackGroup group) {
+      const Part* part = entry.FindPart(RoleOf(group));
+      return std::make_shared<RunBlobs>(link, entry, part != nullptr ? NodesOf(part->holders) : std::vector<NodeId>());
+    };
+    return std::make_shared<UnpackedBlobs>(manifest.record, std::make_shared<RunBlobs>(link_, latest_), blobs_of);
   }
 
   Result<JobSpec> JobOf(const Manifest& manifest) override {

@@ -7,6 +7,7 @@
 
 #include <future>
 
+#include "runs/run/outputs.h"
 #include "runs/run/run_id.h"
 #include "tools/client/hosted_run.h"
 #include "tools/client/local_world.h"
@@ -101,11 +102,13 @@ class StandaloneService : public RunService {
     return manifest;
   }
 
-  Result<std::shared_ptr<BlobSource>> OpenBlobs(const Manifest& /*manifest*/) override {
-    return std::shared_ptr<BlobSource>(&vault(), [](BlobSource*) {});
+  Result<std::shared_ptr<BlobSource>> OpenBlobs(const Manifest& manifest) override {
+    return std::make_shared<UnpackedBlobs>(manifest.record, TRY(OpenTrail(manifest)));
   }
 
-  Result<std::shared_ptr<BlobSource>> OpenTrail(const Manifest& manifest) override { return OpenBlobs(manifest); }
+  Result<std::shared_ptr<BlobSource>> OpenTrail(const Manifest& /*manifest*/) override {
+    return std::shared_ptr<BlobSource>(&vault(), [](BlobSource*) {});
+  }
 
   Result<std::vector<RunSummary>> List() override {
     std::vector<RunSummary> runs = TRY(vault().ListManifests());

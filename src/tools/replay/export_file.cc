@@ -10,6 +10,7 @@
 #include "base/level.h"
 #include "base/quoted.h"
 #include "base/relative_name.h"
+#include "runs/run/outputs.h"
 #include "runs/run/run_id.h"
 
 namespace tine {
@@ -145,6 +146,7 @@ Result<> ExportFile::Check() {
   manifest_.replicas.clear();
   for (const FileRef& file : manifest_.Files()) TRY(ScanFile(file));
   if (position_ != size_) return Fail(ErrorKind::kBadInput, "it has {} bytes too many", size_ - position_);
+  TRY(CheckPackedFiles(manifest_.record, *this));
   if (TRY(ReadSteps(manifest_.record, *this)).size() != manifest_.record.step_count) {
     return Fail(ErrorKind::kBadInput, "its list of steps is not as long as its record says");
   }

@@ -118,6 +118,7 @@ std::string NameOfFile(const Manifest& manifest, const FileRef& file) {
   for (const auto& [name, output] : manifest.record.files) {
     if (file == output) return fmt::format("output {}", Quoted(name));
   }
+  if (std::ranges::count(manifest.record.packs, file, &Pack::file) > 0) return "a pack of outputs";
   return std::ranges::count(manifest.trail.Files(), file) > 0 ? "the trail" : "the text";
 }
 

@@ -272,6 +272,15 @@ Result<> ModelClient::Replay(const SavedResults& results, BlobSource& source) {
   if (!AsText(text).starts_with(AsText(*serial.bytes))) {
     Breach("its answer is not the one that a serial run gives from its log");
   }
+  const std::vector<Ref> made = TRY(Decode<schedule::testing::ModelState>(*serial.bytes, "result")).blobs;
+  UnpackedBlobs outputs(results.record, {&source, [](BlobSource*) {}});
+  for (std::size_t i = 0; i < made.size(); ++i) {
+    const auto file = results.record.files.find(std::to_string(i));
+    if (file == results.record.files.end() ||
+        HashBytes(TRY(FileReader(outputs, file->second).ReadAll())) != made[i].hash) {
+      Breach("its files are not those that a serial run makes");
+    }
+  }
   return {};
 }
 

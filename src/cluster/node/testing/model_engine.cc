@@ -7,6 +7,10 @@ namespace tine::simulation {
 using namespace std::chrono_literals;
 using schedule::Scheduler;
 
+// Models are quick. This has their tasks saved as soon as those of real jobs are.
+constexpr int kSlowdown = 100;
+constexpr auto kShortestWorthSaving = 250ms;  // As in a real engine, for a task that makes no file.
+
 class ModelEngine::Led : public LedRun {
  public:
   Led(ModelEngine& engine, RunId run, Epoch epoch)
@@ -34,6 +38,10 @@ class ModelEngine::Led : public LedRun {
     const std::vector<Ref> blobs = TRY(Decode<schedule::testing::ModelState>(state, "result")).blobs;
     for (std::size_t i = 0; i < blobs.size(); i += 4)
       result.transcript.text.push_back({.task = TaskId::Root(), .text = {blobs[i]}});
+    for (std::size_t i = 0; i < blobs.size(); ++i) {
+      result.files[std::to_string(i)] = {blobs[i].origin,
+                                         {schedule::testing::SizeOfBlob(blobs[i].hash), blobs[i].hash}};
+    }
     return result;
   }
 
@@ -53,6 +61,17 @@ class ModelEngine::Led : public LedRun {
       if (*failure) return std::unexpected(**failure);
     }
     return Blob(node_.blob(run_, ref.hash));
+  }
+
+  void UseSaved(std::shared_ptr<SavedTasks> saved) override { engine_.saved_[run_] = saved; }
+  void Restore(NodeId maker, std::vector<schedule::Finished> answers) override {
+    node_.Tell([&](Scheduler& scheduler) { scheduler.Restore(run_, epoch_, maker, answers); });
+  }
+  void Recall(const std::stop_token& /*stop*/) override { Tell(&Scheduler::RecallRootsChildren); }
+  std::vector<NodeId> Workers() const override {
+    std::set<NodeId> nodes;
+    node_.Tell([&](Scheduler& scheduler) { nodes = scheduler.HealthyCrew(run_); });
+    return {nodes.begin(), nodes.end()};
   }
 
   void Halt() override {
@@ -79,6 +98,37 @@ class ModelEngine::Led : public LedRun {
   const Epoch epoch_;
   engine::Leadership& leadership_;
 };
+
+class ModelEngine::Local : public LocalRun {
+ public:
+  Local(schedule::testing::SimulatedNode& node, RunId run) : node_(node), run_(run) {}
+
+  Result<Blob> Get(const Ref& ref) override {
+    if (!node_.Has(run_, ref.hash)) return Fail(ErrorKind::kNotFound, "it is not here");
+    return Blob(node_.blob(run_, ref.hash));
+  }
+
+  std::optional<NodeId> lead() const override {
+    std::shared_ptr<const RunTicket> ticket;
+    node_.Tell([&](Scheduler& scheduler) { ticket = scheduler.ticket(run_); });
+    return ticket ? std::optional(ticket->lead) : std::nullopt;
+  }
+
+ private:
+  schedule::testing::SimulatedNode& node_;
+  const RunId run_;
+};
+
+void ModelEngine::SaveTask(RunId run, const schedule::Finished& finished) {
+  const Bytes& answer = *std::get<schedule::Answer>(finished.ending).bytes;
+  const auto state = Decode<schedule::testing::ModelState>(answer, "result").value();
+  EndedTask task{run, std::make_shared<Local>(node_, run), finished, /*passed=*/state.value % 8 != 0};
+  task.finished.took *= kSlowdown;
+  for (const Ref& ref : state.blobs) {
+    if (ref.origin == finished.task) task.files.push_back({schedule::testing::SizeOfBlob(ref.hash), ref.hash});
+  }
+  if (!task.files.empty() || finished.took >= kShortestWorthSaving) services_.SaveTask(std::move(task));
+}
 
 void ModelEngine::SetPeers(std::vector<NodeId> live, std::set<NodeId> failed) {
   node_.Tell([&](Scheduler& scheduler) { scheduler.SetPeers(std::move(live), std::move(failed)); });

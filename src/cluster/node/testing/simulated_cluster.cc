@@ -193,6 +193,12 @@ void SimulatedCluster::WithEngine(NodeId node, std::function<void(ModelEngine&)>
   });
 }
 
+int SimulatedCluster::CountStartsOfChildren(RunId run) const {
+  int count = 0;
+  for (const auto& [task, starts] : jobs_.at(run).starts) count += task.is_root() ? 0 : starts;
+  return count;
+}
+
 bool SimulatedCluster::HaveSameAnswer(RunId run, Epoch one, Epoch other) const {
   return answers_.contains({run, one}) && answers_.contains({run, other}) &&
          answers_.at({run, one}) == answers_.at({run, other});
@@ -202,6 +208,22 @@ void SimulatedCluster::OnRootEnded(NodeId lead, const schedule::RootEnded& ended
   if (const auto* answer = std::get_if<schedule::Answer>(&ended.ending))
     answers_[{ended.run, ended.epoch}] = *answer->bytes;
   WithEngine(lead, [=](ModelEngine& engine) { engine.OnRootEnded(ended); });
+}
+
+void SimulatedCluster::OnTaskEnded(NodeId node, RunId run, const schedule::Finished& finished) {
+  WithEngine(node, [=](ModelEngine& engine) { engine.SaveTask(run, finished); });
+}
+
+bool SimulatedCluster::MayBePacked(NodeId node, RunId run, const Ref& ref) {
+  const std::shared_ptr<SavedTasks> saved = process(node) != nullptr ? process(node)->engine().saved(run) : nullptr;
+  return saved && saved->MayHave(ref);
+}
+
+void SimulatedCluster::Unpack(NodeId node, const schedule::LoadPacked& load, std::function<void(const Bytes&)> then) {
+  WithEngine(node, [=](ModelEngine& engine) {
+    const std::shared_ptr<SavedTasks> saved = engine.saved(load.run);
+    if (const Result<Blob> blob = saved ? saved->Get(load.ref) : std::unexpected(Error())) then(ToBytes(blob->bytes()));
+  });
 }
 
 void SimulatedCluster::OnLeadDoubted(NodeId doubter, const RunTicket& ticket) {

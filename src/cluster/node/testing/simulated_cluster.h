@@ -43,6 +43,8 @@ class SimulatedCluster : public schedule::testing::ComputeWorld {
 
   // What the run's tasks do.
   void Define(RunId run, schedule::testing::ModelProgram program);
+  int CountStartsOfChildren(RunId run) const;
+  bool HasEnded(RunId run, const TaskId& task) const { return jobs_.at(run).finished_on.contains(task); }
   // Whether the cluster has fewer than three nodes, or some node may think so.
   bool is_small() const { return fewest_nodes_ < kCopies; }
   // From the start. A run that began in a small cluster gets the rest by repair.
@@ -74,6 +76,9 @@ class SimulatedCluster : public schedule::testing::ComputeWorld {
   void OnRestart(NodeId node) override;
   void OnRootEnded(NodeId lead, const schedule::RootEnded& ended) override;
   bool IsListening(NodeId node) override { return process(node) != nullptr; }
+  void OnTaskEnded(NodeId node, RunId run, const schedule::Finished& finished) override;
+  bool MayBePacked(NodeId node, RunId run, const Ref& ref) override;
+  void Unpack(NodeId node, const schedule::LoadPacked& load, std::function<void(const Bytes&)> then) override;
   void OnLeadDoubted(NodeId doubter, const RunTicket& ticket) override;
   void Load(NodeId node, const schedule::LoadSaved& load, std::function<void(Result<Bytes>)> then) override;
   void ReadClock(NodeId node, const RunTicket& ticket, const schedule::testing::ClockReading& reading,

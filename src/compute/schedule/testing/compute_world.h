@@ -69,6 +69,10 @@ class ComputeWorld : public simulation::World {
   // Whether a node that is up has started far enough to take messages.
   virtual bool IsListening(NodeId /*node*/) { return true; }
   virtual void OnLeadDoubted(NodeId /*doubter*/, const RunTicket& /*ticket*/) {}
+  virtual void OnTaskEnded(NodeId /*node*/, RunId /*run*/, const Finished& /*finished*/) {}
+  virtual bool MayBePacked(NodeId /*node*/, RunId /*run*/, const Ref& /*ref*/) { return false; }
+  // Calls `then` later, on that node, if it finds the blob.
+  virtual void Unpack(NodeId /*node*/, const LoadPacked& /*load*/, std::function<void(const Bytes&)> /*then*/) {}
   // These two call `then` later, on that node, unless it crashes first.
   virtual void Load(NodeId node, const LoadSaved& load, std::function<void(Result<Bytes>)> then) = 0;
   virtual void ReadClock(NodeId node, const RunTicket& ticket, const ClockReading& reading,

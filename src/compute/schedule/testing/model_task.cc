@@ -31,7 +31,14 @@ Answer RunSerially(const ModelProgram& program, const ModelClock& clock, const T
   }
 }
 
+std::unordered_map<Hash, std::uint64_t>& Sizes() {
+  static std::unordered_map<Hash, std::uint64_t> sizes;
+  return sizes;
+}
+
 }  // namespace
+
+std::uint64_t SizeOfBlob(const Hash& hash) { return Sizes().at(hash); }
 
 ModelProgram ByDepth(std::vector<Script> scripts) {
   return [scripts](const TaskId& task) { return scripts.at(task.depth()); };
@@ -198,6 +205,7 @@ Ref ModelTask::Write(BlobMap& blobs) {
   Bytes bytes = Encode(state_);
   const Hash hash = HashBytes(bytes);
   made_.Add(hash, bytes.size());
+  Sizes()[hash] = bytes.size();
   blobs[hash] = std::move(bytes);
   return {hash, spec_.id()};
 }

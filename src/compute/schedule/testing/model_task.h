@@ -59,6 +59,9 @@ using ModelClock = std::function<Duration(const ClockReading&)>;
 // What the program and inputs consist of.
 const BlobMap& SavedBlobs();
 
+// Of one that some ModelTask has made. A real result would say.
+std::uint64_t SizeOfBlob(const Hash& hash);
+
 // A task's result, and a snapshot.
 struct ModelState {
   std::uint64_t value = 0;
@@ -101,6 +104,7 @@ class ModelTask {
   Request Next(BlobMap& blobs);
   void Deliver(std::vector<Ending> endings) { delivered_.assign(endings.begin(), endings.end()); }
   void Deliver(Duration time);
+  const TaskSpec& spec() const { return spec_; }
   const MadeBlobs& made() const { return made_; }
 
  private:

@@ -13,7 +13,8 @@ SimulatedNode::SimulatedNode(ComputeWorld& world, NodeId id, std::uint32_t slots
                   .slots = slots,
                   .most_waiting_remakes = world.most_waiting_remakes_,
                   .has_blob = std::bind_front(&SimulatedNode::Has, this),
-                  .traffic = [this](RunId) { return world_.traffic(id_).bulk; }}) {}
+                  .traffic = [this](RunId) { return world_.traffic(id_).bulk; },
+                  .may_be_packed = [this](RunId run, const Ref& ref) { return world_.MayBePacked(id_, run, ref); }}) {}
 
 void SimulatedNode::Tell(const std::function<void(Scheduler&)>& event) {
   scheduler_.Advance(world_.now());
@@ -129,6 +130,10 @@ void SimulatedNode::Apply(const LoadSaved& load) {
   });
 }
 
+void SimulatedNode::Apply(const LoadPacked& load) {
+  world_.Unpack(id_, load, [this, run = load.run](const Bytes& blob) { Store(run, blob); });
+}
+
 void SimulatedNode::Apply(const FetchEnded& ended) {
   while (auto waiter = waiting_.extract({ended.run, ended.hash})) {
     Later({}, std::bind_front(std::move(waiter.mapped()), ended.error));
@@ -241,6 +246,10 @@ void SimulatedNode::Serve(Attempt& attempt, const Ending& ending) {
                   .faulted_bytes = attempt.scanned_bytes,
                   .made = attempt.task.made(),
                   .data = attempt.data};
+  if (const auto* answer = std::get_if<Answer>(&ending);
+      answer != nullptr && !answer->needs_heap && !id.task.is_root()) {
+    world_.OnTaskEnded(id_, id.run, FinishedOf(attempt.task.spec(), *answer, took));
+  }
   attempts_.erase(id.serial);
   Tell([&](Scheduler& scheduler) { scheduler.Finish(id, ending, cost); });
 }

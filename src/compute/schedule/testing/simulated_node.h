@@ -54,6 +54,7 @@ class SimulatedNode {
   void Apply(const SendSpares& send);
   void Apply(const StoreSpares& store);
   void Apply(const LoadSaved& load);
+  void Apply(const LoadPacked& load);
   void Apply(const FetchEnded& ended);
   void Apply(const RootEnded& ended);
   void Apply(const DoubtLead& doubt);

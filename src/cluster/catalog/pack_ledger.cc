@@ -1,0 +1,127 @@
+#include "cluster/catalog/pack_ledger.h"
+
+namespace tine {
+namespace {
+
+// A holder rewrites its list of a run's pins for each pack, so many small ones are spread as if they were larger.
+constexpr std::uint64_t kLeastCountedBytes = 256 << 10;
+constexpr std::uint64_t kMostBytesPerCopy = 256 << 20;
+
+bool Has(std::span<const Member> members, const Member& member) { return std::ranges::count(members, member) > 0; }
+
+}  // namespace
+
+PackGroup PackLedger::ChooseGroup(std::uint64_t bytes, bool passed) {
+  const std::uint64_t groups = std::min<std::uint64_t>(placed_bytes_ / kBytesPerGroup + 1, kPackGroupsOfEachKind);
+  placed_bytes_ += std::clamp(bytes, kLeastCountedBytes, kBytesPerGroup);
+  const PackGroup first = passed ? PackGroup::kFirstPassed : PackGroup::kFirstOther;
+  return static_cast<PackGroup>(std::to_underlying(first) + placed_packs_++ % groups);
+}
+
+std::vector<Member> PackLedger::Place(PackGroup group, const ClusterView& view, const Failures& failures) {
+  std::vector<Member>& holders = groups_[SetOf(group)].holders;
+  const PlacementKey key = KeyOf(run_, RoleOf(group));
+  if (holders.empty()) holders = tine::Place(view, key);
+  std::vector<Member> chosen = tine::Place(view, key, holders, failures);
+  for (const Member& member : chosen) nodes_.insert(member.node);
+  return chosen;
+}
+
+bool PackLedger::Add(const PackContents& contents, std::span<const Member> holders) {
+  const auto [place, is_new] = place_of_pack_.try_emplace(contents.pack.file, entries_.size());
+  if (is_new) entries_.push_back({contents});
+  Entry& entry = entries_[place->second];
+  for (const Member& holder : holders) {
+    if (!Has(entry.holders, holder)) entry.holders.push_back(holder);
+    nodes_.insert(holder.node);
+  }
+  for (const TaskId& task : contents.tasks) place_of_task_[task] = place->second;
+  // A lead that takes over learns in this way where the groups were, and how much the run has saved.
+  std::vector<Member>& usual = groups_[SetOf(contents.pack.group)].holders;
+  if (usual.empty()) std::ranges::copy(holders.last(std::min(holders.size(), kCopies)), std::back_inserter(usual));
+  if (placed_packs_ < entries_.size()) ChooseGroup(contents.pack.file.size, /*passed=*/true);
+  ++version_;
+  return is_new;
+}
+
+void PackLedger::Reconsider(PackGroup group, const ClusterView& view, Time now, bool is_patient) {
+  HolderSet& set = groups_[SetOf(group)];
+  for (Member& holder : set.holders) {
+    if (view.live.contains(holder.node)) holder.incarnation = view.live.at(holder.node);
+  }
+  const auto is_fit = [&](const Member& one) { return view.IsWilling(one.node) && !failures_.contains(one.node); };
+  if (set.holders.size() >= view.copies() && std::ranges::all_of(set.holders, is_fit))
+    return set.troubled_since.reset();
+  if (!set.troubled_since) set.troubled_since = now;
+  if (is_patient && now - *set.troubled_since < kPatience) return;
+  set.holders = tine::Place(view, KeyOf(run_, RoleOf(group)), set.holders, failures_);
+}
+
+std::vector<PackLedger::Copy> PackLedger::Plan(const ClusterView& view, Time now, bool is_patient) {
+  if (now - last_failure_ > 2 * kPatience) failures_.clear();
+  std::set<std::size_t> considered;
+  std::map<NodeId, Copy> copies;
+  std::map<NodeId, std::uint64_t> bytes;
+  for (const auto& [contents, holders] : entries_) {
+    const PackGroup group = contents.pack.group;
+    if (considered.insert(SetOf(group)).second) Reconsider(group, view, now, is_patient);
+    for (const Member& wanted : HoldersOf(group)) {
+      if (Has(holders, wanted) || !view.IsLive(wanted) || failures_.contains(wanted.node)) continue;
+      std::vector<NodeId> sources = NodesOf(holders);
+      std::erase_if(sources, [&](NodeId node) { return !view.live.contains(node); });
+      if (sources.empty() || bytes[wanted.node] >= kMostBytesPerCopy) continue;
+      bytes[wanted.node] += std::max(contents.pack.file.size, kLeastCountedBytes);
+      Copy& copy = copies.try_emplace(wanted.node, wanted).first->second;
+      copy.packs.push_back(contents.pack.file);
+      copy.sources = view.LiveFirst(std::move(copy.sources), sources);
+      nodes_.insert(wanted.node);
+    }
+  }
+  std::vector<Copy> plan;
+  for (auto& [node, copy] : copies) plan.push_back(std::move(copy));
+  return plan;
+}
+
+void PackLedger::OnCopied(const Copy& copy, std::span<const FileRef> lacking) {
+  for (const FileRef& pack : copy.packs) {
+    std::vector<Member>& holders = entries_[place_of_pack_.at(pack)].holders;
+    const bool is_lacking = std::ranges::count(lacking, pack) > 0;
+    std::erase_if(holders, [&](const Member& holder) {
+      return holder.node == copy.to.node || (is_lacking && std::ranges::count(copy.sources, holder.node) > 0);
+    });
+    if (!is_lacking) holders.push_back(copy.to);
+  }
+  ++version_;
+}
+
+void PackLedger::OnFailure(NodeId node, Error error, Time now) {
+  failures_.insert_or_assign(node, std::move(error));
+  last_failure_ = now;
+}
+
+void PackLedger::ForgetProofs() {
+  for (Entry& entry : entries_) {
+    for (Member& holder : entry.holders) holder.incarnation = kUnproven;
+  }
+}
+
+bool PackLedger::IsAtHand(const FileRef& pack, const ClusterView& view) const {
+  const auto place = place_of_pack_.find(pack);
+  return place != place_of_pack_.end() &&
+         std::ranges::any_of(entries_[place->second].holders, [&](const Member& one) { return view.IsLive(one); });
+}
+
+PackedFiles PackLedger::AtHand(const ClusterView& view) const {
+  PackedFiles packed;
+  for (const auto& [contents, holders] : entries_) {
+    if (IsAtHand(contents.pack.file, view)) packed.Add(contents.pack, contents.files);
+  }
+  return packed;
+}
+
+const PackLedger::Entry* PackLedger::FindPackOf(const TaskId& task) const {
+  const auto place = place_of_task_.find(task);
+  return place == place_of_task_.end() ? nullptr : &entries_[place->second];
+}
+
+}  // namespace tine

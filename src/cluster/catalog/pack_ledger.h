@@ -1,0 +1,92 @@
+// What a lead knows of the packs that its run's workers have saved: which files and tasks each has, where it is, and
+// where it should be. Until the run is recorded, repair knows nothing of them. No I/O, and not thread-safe.
+#pragma once
+
+#include <chrono>
+#include <map>
+#include <optional>
+
+#include "cluster/catalog/run_entry.h"
+#include "runs/run/outputs.h"
+
+namespace tine {
+
+struct PackContents {
+  NodeId maker{};
+  Pack pack;
+  std::vector<FileRef> files;  // Each is whole in the pack.
+  std::vector<TaskId> tasks;   // It has their files and text, and their results if those are files.
+  FileRef answers;             // In the pack: an encoded schedule::Finished for each that is a child of the root.
+  TINE_FIELDS(maker, pack, files, tasks, answers)
+  TINE_ADDED_FIELDS()
+};
+
+class PackLedger {
+ public:
+  using Time = std::chrono::steady_clock::time_point;
+  // A run gets one more set of holders for so many bytes. Each set is one more way to lose it to three failures.
+  static constexpr std::uint64_t kBytesPerGroup = 128 << 20;
+  // How long a holder may be away before its packs are copied elsewhere; and how long one that has refused is spared.
+  static constexpr std::chrono::seconds kPatience{8};
+
+  explicit PackLedger(RunId run) : run_(run) {}
+
+  PackGroup ChooseGroup(std::uint64_t bytes, bool passed);
+  // For one pack, whose sender has met `failures`. Those do not move the group.
+  std::vector<Member> Place(PackGroup group, const ClusterView& view, const Failures& failures = {});
+  // False if it was known already. `holders` have pinned it.
+  bool Add(const PackContents& contents, std::span<const Member> holders);
+
+  // That node is to fetch and pin these packs.
+  struct Copy {
+    Member to;
+    std::vector<FileRef> packs;
+    std::vector<NodeId> sources;
+  };
+  // Some of what would put every pack on the holders of its group: at most one Copy for each node.
+  // Unless `is_patient`, a holder that is away is replaced at once.
+  std::vector<Copy> Plan(const ClusterView& view, Time now, bool is_patient);
+  // Neither that node nor any of the sources has those that are `lacking`.
+  void OnCopied(const Copy& copy, std::span<const FileRef> lacking);
+  void OnFailure(NodeId node, Error error, Time now);
+  void ForgetProofs();
+
+  // Whether some node that is alive has pinned it, in its present life.
+  bool IsAtHand(const FileRef& pack, const ClusterView& view) const;
+  PackedFiles AtHand(const ClusterView& view) const;
+  const std::vector<Member>& HoldersOf(PackGroup group) const { return groups_[SetOf(group)].holders; }
+
+  struct Entry {
+    PackContents contents;
+    std::vector<Member> holders;
+  };
+  // In the order in which they were added.
+  const std::vector<Entry>& entries() const { return entries_; }
+  const Entry* FindPackOf(const TaskId& task) const;
+  // Every node that may have pinned something for the run.
+  const std::set<NodeId>& nodes() const { return nodes_; }
+  // Rises whenever entries() changes.
+  std::uint64_t version() const { return version_; }
+
+ private:
+  struct HolderSet {
+    std::vector<Member> holders;
+    std::optional<Time> troubled_since;
+  };
+
+  void Reconsider(PackGroup group, const ClusterView& view, Time now, bool is_patient);
+
+  const RunId run_;
+  std::array<HolderSet, kPackGroupsOfEachKind> groups_;
+  std::uint64_t placed_bytes_ = 0;
+  std::uint64_t placed_packs_ = 0;
+  std::vector<Entry> entries_;
+  std::map<FileRef, std::size_t> place_of_pack_;
+  std::map<TaskId, std::size_t> place_of_task_;
+  std::set<NodeId> nodes_;
+  Failures failures_;
+  Time last_failure_;
+  std::uint64_t version_ = 0;
+};
+
+}  // namespace tine

@@ -1,0 +1,204 @@
+#include "cluster/node/pack_saver.h"
+
+#include <spdlog/spdlog.h>
+
+#include <bit>
+
+#include "base/memory/account.h"
+#include "base/memory/budget.h"
+#include "cluster/catalog/transfer.h"
+#include "cluster/node/room.h"
+#include "data/store/scratch_blobs.h"
+#include "runs/run/run_id.h"
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A task waits this long for others to share its pack; but one that took long does not, unless a pack has just gone.
+constexpr auto kGatheringTime = 1s;
+constexpr auto kLongTask = 250ms;
+constexpr unsigned kMostLooksBetweenTries = 64;
+constexpr std::size_t kMostTasksInPack = 4096;
+constexpr unsigned kMostPlacings = 4;
+
+std::uint64_t FullBytes() { return 4 * BufferBytes(Pack::kFullBytes / 4); }
+
+std::uint64_t BytesOf(const EndedTask& task) {
+  std::uint64_t bytes = std::get<schedule::Answer>(task.finished.ending).bytes->size() + task.result.size;
+  for (const FileRef& file : task.files) bytes += file.size;
+  return bytes + task.text.size() * kChunkBytes / 8;  // Their sizes are not known yet.
+}
+
+Result<> AddBlobs(const EndedTask& task, PackWriter& writer) {
+  const TaskId& origin = task.finished.task;
+  for (const FileRef& file : task.files) TRY(writer.AddFile(*task.local, file, origin));
+  for (const Hash& hash : task.text) TRY(writer.AddBlob(*task.local, {hash, origin}));
+  return writer.AddFile(*task.local, task.result, origin);
+}
+
+Result<PackContents> WritePack(std::span<const EndedTask> tasks, BlobSink& sink) {
+  PackWriter writer(sink);
+  PackContents contents;
+  std::vector<schedule::Finished> answers;
+  for (const EndedTask& task : tasks) {
+    const Result<> added = AddBlobs(task, writer);
+    if (!added && added.error().kind == ErrorKind::kNotFound) continue;  // The cache has lost one.
+    TRY(added);
+    contents.tasks.push_back(task.finished.task);
+    contents.files.insert(contents.files.end(), task.files.begin(), task.files.end());
+    if (task.finished.task.depth() == 1) answers.push_back(task.finished);
+  }
+  if (!answers.empty()) contents.answers = TRY(WriteFile(writer, Encode(answers)));
+  contents.pack = TRY(std::move(writer).Finish());
+  return contents;
+}
+
+// Returns the holders that have not pinned it.
+Result<Failures> Keep(Errand& errand, const PlacePack::Reply& place, const FileRef& pack, BlobSource& source) {
+  const std::vector<NodeId> nodes = NodesOf(place.holders);
+  Failures failures = TRY(PushFiles(errand, nodes, {pack}, source));
+  if (!failures.empty()) return failures;
+  const auto replies = errand.AskAll(nodes, KeepPacks{place.entry, {pack}, place.holders});
+  NoteFailures(nodes, replies, failures);
+  for (std::size_t i = 0; i < nodes.size(); ++i) {
+    if (replies[i] && !replies[i]->empty()) {
+      failures[nodes[i]] = {ErrorKind::kUnavailable, ToString(nodes[i]) + " does not keep what it is sent"};
+    }
+  }
+  return failures;
+}
+
+}  // namespace
+
+PackSaver::PackSaver(const Catalog& catalog, unsigned slots, std::filesystem::path scratch_folder)
+    : catalog_(catalog),
+      most_threads_(std::min(slots + 2, 12U)),  // They mostly wait for other nodes' disks.
+      scratch_folder_(std::move(scratch_folder)),
+      pool_(most_threads_) {}
+
+void PackSaver::Add(EndedTask task) {
+  const Account::Scope unowned(nullptr);  // A batch may outlive its run.
+  const Deadline now = After(0s);
+  const MutexLock lock(mutex_);
+  if (stop_.stop_requested()) return;
+  const auto takes_it = [&](const Batch& one) {
+    return one.is_open && one.run == task.run && one.passed == task.passed;
+  };
+  const auto found = std::find_if(batches_.rbegin(), batches_.rend(), takes_it);
+  Batch& batch = found != batches_.rend() ? *found : batches_.emplace_back(task.run, task.passed);
+  const Deadline was_due = batch.tasks.empty() ? Deadline::max() : batch.due;
+  batch.due = std::min(was_due, now + kGatheringTime);
+  if (task.finished.took >= kLongTask) {
+    std::erase_if(quiet_until_, [&](const auto& run) { return run.second <= now; });
+    batch.due = std::min(batch.due, quiet_until_.contains(task.run) ? quiet_until_.at(task.run) : now);
+  }
+  batch.bytes += BytesOf(task);
+  batch.tasks.push_back(std::move(task));
+  if (batch.bytes >= FullBytes() || batch.tasks.size() == kMostTasksInPack) {
+    batch.is_open = false;
+    batch.due = now;
+  }
+  if (batch.due != was_due) StartThreadIfNeeded();
+}
+
+bool PackSaver::Flush(RunId run) {
+  const MutexLock lock(mutex_);
+  bool is_done = true;
+  for (Batch& batch : batches_) {
+    if (batch.run != run) continue;
+    is_done = false;
+    batch.due = {};
+    if (!std::exchange(batch.is_last_try, true)) StartThreadIfNeeded();
+  }
+  return is_done;
+}
+
+void PackSaver::Stop() {
+  {
+    const MutexLock lock(mutex_);
+    stop_.request_stop();
+    changed_.notify_all();
+  }
+  pool_.Stop();
+  std::list<Batch> dropped;
+  const MutexLock lock(mutex_);
+  dropped.swap(batches_);
+}
+
+void PackSaver::StartThreadIfNeeded() {
+  changed_.notify_all();
+  if (threads_ < std::min(most_threads_, batches_.size()) && pool_.Post([this] { Work(); })) ++threads_;
+}
+
+// The engine is never called, and no run's cache is let go, with the lock held.
+void PackSaver::Work() {
+  const auto urgency = [](const Batch& batch) { return std::pair(batch.is_being_saved, batch.due); };
+  mutex_.lock();
+  while (!stop_.stop_requested() && threads_ <= batches_.size()) {
+    const auto batch = std::ranges::min_element(batches_, {}, urgency);
+    if (!Passed(batch->due)) {
+      changed_.wait_until(mutex_, Deadline(batch->due));
+      continue;
+    }
+    if (std::exchange(batch->is_open, false)) quiet_until_[batch->run] = After(kGatheringTime);
+    batch->is_being_saved = true;
+    const bool is_last_try = batch->is_last_try;
+    // Between tries it only looks whether the run is over, since a batch holds the run's memory.
+    const bool may_try =
+        is_last_try || std::has_single_bit(++batch->looks) || batch->looks % kMostLooksBetweenTries == 0;
+    mutex_.unlock();
+    const std::optional<NodeId> lead = batch->tasks.front().local->lead();
+    const bool is_over = !lead || (may_try && SaveOrSayWhy(*batch, *lead));
+    mutex_.lock();
+    if (is_over || is_last_try) {
+      std::list<Batch> done;
+      done.splice(done.end(), batches_, batch);
+      mutex_.unlock();
+      done.clear();
+      mutex_.lock();
+    } else {
+      batch->is_being_saved = false;
+      if (!batch->is_last_try) batch->due = After(kGatheringTime);
+    }
+  }
+  --threads_;
+  mutex_.unlock();
+}
+
+bool PackSaver::SaveOrSayWhy(const Batch& batch, NodeId lead) {
+  const Result<> saved = Save(batch, lead);
+  if (!saved && batch.looks == kMostLooksBetweenTries) {
+    spdlog::warn("run {}: cannot save its tasks' results yet: {}", ToString(batch.run), saved.error().message);
+  }
+  return saved.has_value();
+}
+
+Result<> PackSaver::Save(const Batch& batch, NodeId lead) {
+  Errand errand(catalog_.peers, stop_.get_token());
+  ScratchBlobs blobs(scratch_folder_, 2 * FullBytes());
+  std::optional<PackContents> contents;
+  PlacePack request{batch.run, batch.bytes, batch.passed};
+  for (unsigned placings = 0; placings < kMostPlacings; ++placings) {
+    const PlacePack::Reply place = TRY(errand.Ask(lead, request));
+    request.group = place.group;
+    const std::vector<NodeId> nodes = NodesOf(place.holders);
+    Failures failures = FindCrampedNodes(errand, nodes, 0);
+    if (failures.empty() && !contents) contents = TRY(WritePack(batch.tasks, blobs));
+    if (failures.empty() && contents->pack.file.size > 2 * Pack::kFullBytes) {
+      failures = FindCrampedNodes(errand, nodes, contents->pack.file.size);
+    }
+    if (failures.empty()) failures = TRY(Keep(errand, place, contents->pack.file, blobs));
+    if (failures.empty()) {
+      contents->maker = catalog_.peers.self();
+      contents->pack.group = place.group;
+      TRY(errand.Ask(lead, NotePack{batch.run, *std::move(contents), place.holders}));
+      return {};
+    }
+    request.failures.merge(failures);
+  }
+  return std::unexpected(request.failures.begin()->second);
+}
+
+}  // namespace tine

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <condition_variable>
+#include <filesystem>
+#include <list>
+
+#include "base/worker_pool.h"
+#include "cluster/node/catalog.h"
+#include "compute/engine/saved_tasks.h"
+
+namespace tine {
+
+// Gathers the tasks that end on this node into packs, has three vaults pin each, and tells the run's lead. Whatever it
+// fails to save, the lead fetches from the engine, or has made again. Thread-safe.
+class PackSaver {
+ public:
+  PackSaver(const Catalog& catalog, unsigned slots, std::filesystem::path scratch_folder);
+  ~PackSaver() { Stop(); }
+
+  // Never blocks.
+  void Add(EndedTask task);
+  // The run's tasks wait no longer, and get only one more try. Returns whether none is left.
+  bool Flush(RunId run);
+  // For before the engine goes.
+  void Stop();
+
+ private:
+  // Tasks of one run that all passed, or that all did not.
+  struct Batch {
+    RunId run{};
+    bool passed = false;
+    std::vector<EndedTask> tasks;
+    std::uint64_t bytes = 0;
+    Deadline due;
+    bool is_open = true;
+    bool is_being_saved = false;
+    bool is_last_try = false;
+    unsigned looks = 0;  // How often it has been due.
+  };
+
+  void StartThreadIfNeeded() REQUIRES(mutex_);
+  void Work();
+  bool SaveOrSayWhy(const Batch& batch, NodeId lead);
+  Result<> Save(const Batch& batch, NodeId lead);
+
+  const Catalog& catalog_;
+  const std::size_t most_threads_;
+  const std::filesystem::path scratch_folder_;
+  std::stop_source stop_;
+
+  Mutex mutex_;
+  std::condition_variable_any changed_;
+  std::list<Batch> batches_ GUARDED_BY(mutex_);               // The oldest first.
+  std::map<RunId, Deadline> quiet_until_ GUARDED_BY(mutex_);  // These have just had a pack that was not full.
+  std::size_t threads_ GUARDED_BY(mutex_) = 0;
+
+  WorkerPool pool_;
+};
+
+}  // namespace tine

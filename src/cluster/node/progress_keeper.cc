@@ -1,0 +1,202 @@
+#include "cluster/node/progress_keeper.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/threads.h"
+#include "cluster/catalog/transfer.h"
+#include "runs/run/run_id.h"
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+using Duration = Deadline::duration;
+
+constexpr std::uint8_t kProgressVersion = 1;
+constexpr Duration kRound = 1s;
+constexpr unsigned kMostPlacings = 4;
+constexpr unsigned kMostTriesAtLoading = 20;
+constexpr Duration kBetweenTries = 250ms;
+
+// Each save is a write to etcd. So they are frequent only while a run is young, or somebody is waiting for its text.
+Duration PauseAfterSave(Duration age, Duration took, bool is_wanted) {
+  const Duration least =
+      is_wanted ? std::clamp<Duration>(age / 200, 100ms, 1s) : std::clamp<Duration>(age / 20, 1s, 10s);
+  return std::clamp<Duration>(took * (is_wanted ? 1 : 10), least, is_wanted ? 1s : 10s);
+}
+
+Result<SavedProgress> ReadProgress(BlobSource& source, const FileRef& file, RunPacks* packs) {
+  const Bytes bytes = TRY(FileReader(source, file).ReadAll());
+  if (bytes.empty() || bytes[0] != kProgressVersion) return Fail(ErrorKind::kBadInput, "its format is unknown");
+  SavedProgress saved = TRY(Decode<SavedProgress>(ByteView(bytes).subspan(1), "a run's progress"));
+  if (packs == nullptr) return saved;
+  const Bytes list = TRY(FileReader(source, saved.packs).ReadAll());
+  Decoder decoder(list);
+  for (const std::vector<Member>& holders : saved.holders) {
+    PackContents contents;
+    if (!decoder.Get(contents)) return Fail(ErrorKind::kBadInput, "malformed list of packs");
+    packs->Add(contents, holders);
+  }
+  return saved;
+}
+
+}  // namespace
+
+ProgressKeeper::ProgressKeeper(const Catalog& catalog, RunPacks& packs, EntryHooks entry, TakeSnapshot take_snapshot)
+    : catalog_(catalog),
+      packs_(packs),
+      entry_(std::move(entry)),
+      take_snapshot_(std::move(take_snapshot)),
+      start_(After(0s)),
+      is_second_pass_(IsInSecondPass(entry_.read())) {}
+
+Result<> ProgressKeeper::Load(const ProgressPlace& place, bool with_packs, const Resume& resume,
+                              const std::stop_token& stop) {
+  Errand errand(catalog_.peers, stop);
+  for (unsigned tries = 1;; ++tries) {
+    RemoteBlobs source(errand, catalog_.peers.view()->LiveFirst(place.holders), &catalog_.vault);
+    const Result<SavedProgress> saved = ReadProgress(source, place.file, with_packs ? &packs_ : nullptr);
+    if (saved) {
+      saved_files_ = Manifest{.record = saved->published.record}.Files();
+      saved_files_.insert(saved_files_.end(), {saved->packs, place.file});
+      return resume(saved->published, source);
+    }
+    if (saved.error().kind != ErrorKind::kUnavailable || tries == kMostTriesAtLoading || !Sleep(kBetweenTries, stop)) {
+      return std::unexpected(saved.error());
+    }
+  }
+}
+
+void ProgressKeeper::Tick(Count published) {
+  published_ = published;
+  if (!Passed(start_ + kRound) || (published == 0 && packs_.version() == 0)) return;
+  const MutexLock lock(mutex_);
+  Start();
+}
+
+bool ProgressKeeper::MayShow(Count count) {
+  const MutexLock lock(mutex_);
+  if (count <= shown_) return true;
+  wanted_ = std::max(wanted_, count);
+  Start();
+  wakeup_.Ring();
+  return false;
+}
+
+void ProgressKeeper::Close() {
+  std::jthread thread;
+  const MutexLock lock(mutex_);
+  is_closed_ = true;
+  thread.swap(thread_);
+}
+
+void ProgressKeeper::Reopen() {
+  const MutexLock lock(mutex_);
+  is_closed_ = false;
+}
+
+void ProgressKeeper::Start() {
+  if (!is_closed_ && !thread_.joinable()) thread_ = StartThread(std::bind_front(&ProgressKeeper::Run, this));
+}
+
+void ProgressKeeper::Run(const std::stop_token& stop) {
+  std::future<bool> mending;
+  Deadline ended;
+  Duration took{};
+  for (Duration pause{}; wakeup_.Sleep(pause, stop);) {
+    // On a thread of its own, since text must not wait while gigabytes are copied.
+    const bool is_mending = mending.valid() && mending.wait_for(0s) != std::future_status::ready;
+    if (!is_mending && packs_.NeedsMending()) {
+      mending = StartAsync([&] { return packs_.Mend(entry_.read(), /*is_patient=*/true, stop); });
+    }
+    mutex_.lock();
+    const bool is_wanted = wanted_ > shown_;
+    mutex_.unlock();
+    const Deadline now = After(0s);
+    const Deadline due = ended + PauseAfterSave(now - start_, took, is_wanted);
+    pause = now < due ? std::min(due - now, kRound) : kRound;
+    if (now < due || !(is_wanted || IsOutOfDate())) continue;
+    std::ignore = Save(is_wanted, stop);  // It is tried again.
+    ended = After(0s);
+    took = ended - now;
+    pause = {};
+  }
+}
+
+bool ProgressKeeper::IsOutOfDate() {
+  if (published_ != saved_count_ || packs_.version() != saved_packs_version_) return true;
+  const std::vector<Member> wanted = packs_.PlaceRecord({});
+  return !std::ranges::is_permutation(wanted, placed_on_);
+}
+
+Result<> ProgressKeeper::Save(bool is_for_showing, const std::stop_token& stop) {
+  // In this order, so that the snapshot says what the packs rest on too.
+  const std::uint64_t packs_version = packs_.version();
+  auto [fresh, holders] = packs_.List(listed_);
+  Hold tails(catalog_.vault);
+  Snapshot snapshot = TRY(take_snapshot_(tails));
+
+  const std::vector<Member> placed_on = packs_.PlaceRecord({});
+  std::optional<ProgressPlace> place;
+  const Result<std::vector<FileRef>> files = Write({snapshot.published, {}, std::move(holders)}, fresh, tails);
+  // Full disks must not hide a run's text. It makes do with the copies that it gets, as an aborted run does.
+  if (const std::vector<NodeId> nodes = files ? Copy(*files, stop) : std::vector<NodeId>(); !nodes.empty()) {
+    place = {files->back(), nodes, snapshot.log_appends, is_second_pass_};
+  }
+  if (stop.stop_requested()) return Fail(ErrorKind::kCancelled, "stopped");
+  const RunEntry known = entry_.read();
+  if ((place && place != known.progress) || (is_for_showing && snapshot.log_appends > known.shown_appends)) {
+    TRY(entry_.write([&](RunEntry& entry) {
+      if (place) entry.progress = place;
+      if (is_for_showing) entry.shown_appends = std::max(entry.shown_appends, snapshot.log_appends);
+    }));
+  }
+  if (place) saved_files_ = *files;
+  if (place && std::exchange(saved_tasks_, listed_tasks_) != listed_tasks_) {
+    spdlog::info("run {}: its progress is saved, with {} tasks in packs", ToString(known.id), saved_tasks_);
+  }
+  saved_count_ = snapshot.count;
+  saved_packs_version_ = packs_version;
+  placed_on_ = place && place->holders.size() == placed_on.size() ? placed_on : std::vector<Member>();
+  if (!is_for_showing) return {};
+  const MutexLock lock(mutex_);
+  shown_ = snapshot.count;
+  return {};
+}
+
+Result<std::vector<FileRef>> ProgressKeeper::Write(SavedProgress progress, std::span<const PackContents> fresh,
+                                                   BlobSink& tails) {
+  for (const PackContents& contents : fresh) {
+    Append(list_, Encode(contents));
+    listed_tasks_ += contents.tasks.size();
+  }
+  listed_ += fresh.size();
+  progress.packs = TRY(WriteFile(tails, list_));
+  std::vector<FileRef> files = Manifest{.record = progress.published.record, .input_log = progress.packs}.Files();
+  files.push_back(TRY(WriteFile(tails, Encode(kProgressVersion, progress))));
+  return files;
+}
+
+std::vector<NodeId> ProgressKeeper::Copy(const std::vector<FileRef>& files, const std::stop_token& stop) {
+  Errand errand(catalog_.peers, stop);
+  std::vector<NodeId> kept;
+  Failures failures;
+  for (unsigned placings = 0; placings < kMostPlacings; ++placings) {
+    const std::vector<Member> holders = packs_.PlaceRecord(failures);
+    std::vector<NodeId> nodes = NodesOf(holders);
+    std::erase_if(nodes, [&](NodeId node) { return std::ranges::count(kept, node) > 0; });
+    if (nodes.empty() || kept.size() >= kCopies) break;
+    const KeepPacks request{entry_.read(), files, holders, {catalog_.peers.self()}, /*is_progress=*/true, saved_files_};
+    const auto replies = errand.AskAll(nodes, request);
+    for (std::size_t i = 0; i < nodes.size(); ++i) {
+      if (replies[i] && replies[i]->empty()) {
+        kept.push_back(nodes[i]);
+      } else {
+        failures[nodes[i]] = replies[i] ? Error() : replies[i].error();
+      }
+    }
+  }
+  return kept;
+}
+
+}  // namespace tine

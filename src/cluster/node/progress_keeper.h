@@ -1,0 +1,89 @@
+#pragma once
+
+#include <thread>
+
+#include "base/wakeup.h"
+#include "cluster/node/run_packs.h"
+#include "runs/run/publication.h"
+
+namespace tine {
+
+// The file that RunEntry::progress names.
+struct SavedProgress {
+  Published published;
+  FileRef packs;                             // Encoded PackContents, one after another.
+  std::vector<std::vector<Member>> holders;  // Of each of those.
+  TINE_FIELDS(published, packs, holders)
+  TINE_ADDED_FIELDS()
+};
+
+inline bool IsInSecondPass(const RunEntry& entry) { return entry.verification && entry.verification->first_answer; }
+
+// On a run's lead: keeps what the root has published, and the list of packs, on three nodes, where the next lead finds
+// them; and keeps the packs on three. A run that ends within a second, and that nobody is watching, costs nothing.
+// Thread-safe.
+class ProgressKeeper {
+ public:
+  // How often the root has published. It begins at 0.
+  using Count = std::uint64_t;
+  struct Snapshot {
+    Published published;
+    Count count = 0;
+    std::uint64_t log_appends = 0;  // It, and every pack that had been added, rest on no more of the input log.
+  };
+  using TakeSnapshot = std::function<Result<Snapshot>(BlobSink&)>;
+  struct EntryHooks {
+    std::function<RunEntry()> read;                                        // As it was last seen.
+    std::function<Result<>(const std::function<void(RunEntry&)>&)> write;  // If it is still open, and this lead's.
+  };
+
+  ProgressKeeper(const Catalog& catalog, RunPacks& packs, EntryHooks entry, TakeSnapshot take_snapshot);
+
+  // Gives what the last lead had published to `resume`, with a source of its files; and, `with_packs`, adds its packs.
+  using Resume = std::function<Result<>(const Published&, BlobSource&)>;
+  Result<> Load(const ProgressPlace& place, bool with_packs, const Resume& resume, const std::stop_token& stop);
+
+  // Never blocks. Call it a few times a second.
+  void Tick(Count published);
+  // Whether a successor would show that much too. If not, it is saved soon.
+  bool MayShow(Count count);
+  // It saves nothing more, and calls no more hooks, unless it is opened again.
+  void Close();
+  void Reopen();
+
+ private:
+  void Start() REQUIRES(mutex_);
+  void Run(const std::stop_token& stop);
+  bool IsOutOfDate();
+  Result<> Save(bool is_for_showing, const std::stop_token& stop);
+  // Returns its files, of which the last stands for it.
+  Result<std::vector<FileRef>> Write(SavedProgress progress, std::span<const PackContents> fresh, BlobSink& tails);
+  std::vector<NodeId> Copy(const std::vector<FileRef>& files, const std::stop_token& stop);
+
+  const Catalog& catalog_;
+  RunPacks& packs_;
+  const EntryHooks entry_;
+  const TakeSnapshot take_snapshot_;
+  const Deadline start_;
+  const bool is_second_pass_;
+  std::atomic<Count> published_ = 0;
+
+  // These belong to `thread_`.
+  Bytes list_;  // Of the first `listed_` packs.
+  std::size_t listed_ = 0;
+  std::size_t listed_tasks_ = 0;
+  std::size_t saved_tasks_ = 0;
+  Count saved_count_ = 0;
+  std::uint64_t saved_packs_version_ = 0;
+  std::vector<FileRef> saved_files_;
+  std::vector<Member> placed_on_;  // Where the last save should have gone, unless it got too few copies.
+
+  mutable Mutex mutex_;
+  Count wanted_ GUARDED_BY(mutex_) = 0;
+  Count shown_ GUARDED_BY(mutex_) = 0;
+  bool is_closed_ GUARDED_BY(mutex_) = false;
+  Wakeup wakeup_;
+  std::jthread thread_ GUARDED_BY(mutex_);
+};
+
+}  // namespace tine

@@ -1,0 +1,38 @@
+// How an engine has its node save what tasks have made, and gets that back when the node that ran them is lost.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "compute/schedule/messages.h"
+#include "data/store/file.h"
+
+namespace tine {
+
+// A run as one node's engine has it. As a BlobSource it reads only that node's cache. Thread-safe; it keeps the cache
+// alive, and must not outlive the engine.
+class LocalRun : public BlobSource {
+ public:
+  // Nothing, once the run is over on this node.
+  virtual std::optional<NodeId> lead() const = 0;
+};
+
+// A task that has run to its end on this node. The refs are those whose origin it is.
+struct EndedTask {
+  RunId run{};
+  std::shared_ptr<LocalRun> local;
+  schedule::Finished finished;
+  bool passed = false;
+  std::vector<FileRef> files;
+  std::vector<Hash> text;  // Blobs of a chunk or so.
+  FileRef result;          // If that is too large to travel.
+};
+
+// On a run's lead: the blobs of tasks that have been saved. Thread-safe.
+class SavedTasks : public BlobSource {
+ public:
+  // Never blocks. It is false once a Get of that blob has failed.
+  virtual bool MayHave(const Ref& ref) = 0;
+};
+
+}  // namespace tine

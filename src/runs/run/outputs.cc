@@ -1,0 +1,169 @@
+#include "runs/run/outputs.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/memory/budget.h"
+#include "base/quoted.h"
+
+namespace tine {
+namespace {
+
+// So few cost little one by one, and runs that make the same file then share it.
+constexpr std::size_t kMostUnpackedFiles = 16;
+constexpr std::size_t kFilesAhead = 2048;
+constexpr std::size_t kMostOpenPacks = 2;
+
+Result<> Copy(const OutputFile& file, BlobSource& source, BlobSink& sink) {
+  FileWriter writer(sink);
+  TRY(FileReader(source, file.contents, file.maker).ForEachChunk([&](ByteView chunk) { return writer.Append(chunk); }));
+  if (TRY(std::move(writer).Finish()) == file.contents) return {};
+  return Fail(ErrorKind::kUnavailable, "an output file has changed in memory; check that host's memory");
+}
+
+// Call it before reading each of `files` in turn.
+void PrefetchRoots(std::span<const OutputFile* const> files, std::size_t next, BlobSource& source) {
+  if (next % kFilesAhead != 0) return;
+  std::vector<Ref> roots;
+  for (const OutputFile* file : files.subspan(next, std::min(2 * kFilesAhead, files.size() - next))) {
+    roots.push_back({file->contents.root, file->maker});
+  }
+  source.Prefetch(roots);
+}
+
+Result<> WritePacks(std::span<const OutputFile* const> files, BlobSource& source, BlobSink& sink, PackedFiles& packed) {
+  for (std::size_t next = 0; next < files.size();) {
+    PackWriter writer(sink);
+    std::vector<FileRef> contents;
+    for (; next < files.size() && !writer.is_full(); ++next) {
+      PrefetchRoots(files, next, source);
+      TRY(writer.AddFile(source, files[next]->contents, files[next]->maker));
+      contents.push_back(files[next]->contents);
+    }
+    packed.Add(TRY(std::move(writer).Finish()), contents);
+  }
+  return {};
+}
+
+std::vector<std::vector<const RunRecord::NamedFile*>> FilesByPackNumber(const RunRecord& record) {
+  std::vector<std::vector<const RunRecord::NamedFile*>> by_pack(record.packs.size() + 1);
+  for (std::size_t place = 0; const auto& file : record.files) by_pack[record.PackNumberAt(place++)].push_back(&file);
+  return by_pack;
+}
+
+std::size_t KeyOf(const Hash& root) { return std::hash<Hash>()(root); }
+
+}  // namespace
+
+void PackedFiles::Add(const Pack& pack, std::span<const FileRef> files) {
+  for (const FileRef& file : files) {
+    const auto [found, is_new] = pack_of.try_emplace(file, packs.size());
+    // The same bytes may be a passing task's, whose pack may be let go, and a failing one's.
+    const auto may_go = [](const Pack& one) { return IsOfPassedTasks(one.group); };
+    if (!is_new && found->second < packs.size() && may_go(packs[found->second]) && !may_go(pack)) {
+      found->second = packs.size();
+    }
+  }
+  packs.push_back(pack);
+}
+
+Result<> SaveOutputs(const std::map<std::string, OutputFile>& files, PackedFiles packed, BlobSource& source,
+                     BlobSink& sink, RunRecord& record) {
+  std::vector<const OutputFile*> rest;
+  std::set<FileRef> seen;
+  for (const auto& [name, file] : files) {
+    if (!packed.Has(file.contents) && seen.insert(file.contents).second) rest.push_back(&file);
+  }
+  if (rest.size() > kMostUnpackedFiles) TRY(WritePacks(std::exchange(rest, {}), source, sink, packed));
+  for (std::size_t next = 0; next < rest.size(); ++next) {
+    PrefetchRoots(rest, next, source);
+    TRY(Copy(*rest[next], source, sink));
+  }
+
+  record.files.clear();
+  record.packs.clear();
+  record.pack_numbers.clear();
+  std::map<FileRef, std::uint32_t> numbers;
+  for (const auto& [name, file] : files) {
+    record.files.emplace_hint(record.files.end(), name, file.contents);
+    const auto found = packed.pack_of.find(file.contents);
+    if (found == packed.pack_of.end()) {
+      record.pack_numbers.push_back(0);
+      continue;
+    }
+    const Pack& pack = packed.packs[found->second];
+    const auto [number, is_new] = numbers.try_emplace(pack.file, record.packs.size() + 1);
+    if (is_new) record.packs.push_back(pack);
+    record.pack_numbers.push_back(number->second);
+  }
+  if (record.packs.empty()) record.pack_numbers.clear();
+  return {};
+}
+
+std::vector<const RunRecord::NamedFile*> InReadingOrder(const RunRecord& record) {
+  const auto by_pack = FilesByPackNumber(record);
+  std::vector<const RunRecord::NamedFile*> files;
+  for (const auto& some : by_pack) files.insert(files.end(), some.begin(), some.end());
+  return files;
+}
+
+UnpackedBlobs::UnpackedBlobs(const RunRecord& record, std::shared_ptr<BlobSource> stored, SourceOf source_of)
+    : stored_(std::move(stored)), source_of_(std::move(source_of)), packs_(record.packs) {
+  for (std::size_t place = 0; const auto& [name, file] : record.files) {
+    if (const std::uint32_t number = record.PackNumberAt(place++)) roots_.emplace_back(KeyOf(file.root), number - 1);
+  }
+  std::ranges::sort(roots_);
+  roots_.erase(std::unique(roots_.begin(), roots_.end()), roots_.end());
+}
+
+Result<Blob> UnpackedBlobs::Get(const Ref& ref) {
+  // Every pack is opened that has a file with this root, since one file's contents may be another's index.
+  const std::span<const Root> candidates = PacksWithRoot(ref.hash);
+  for (const auto& [key, pack] : candidates) {
+    if (const auto found = std::ranges::find(open_, pack, &OpenPack::pack); found != open_.end()) {
+      open_.splice(open_.begin(), open_, found);
+      continue;
+    }
+    std::shared_ptr<BlobSource> source = source_of_ ? source_of_(packs_[pack].group) : stored_;
+    PackReader reader = TRY(PackReader::Open(*source, packs_[pack], 4 * BufferBytes(Pack::kFullBytes / 3)));
+    open_.emplace_front(pack, std::move(source), std::move(reader));
+    if (open_.size() > std::max(kMostOpenPacks, candidates.size())) open_.pop_back();
+  }
+  PackReader* reader = FindOpen(ref.hash);
+  return reader != nullptr ? reader->Get(ref) : stored_->Get(ref);
+}
+
+void UnpackedBlobs::Prefetch(std::span<const Ref> refs) {
+  std::vector<Ref> unpacked;
+  std::ranges::copy_if(refs, std::back_inserter(unpacked), [&](const Ref& ref) {
+    return FindOpen(ref.hash) == nullptr && PacksWithRoot(ref.hash).empty();
+  });
+  if (!unpacked.empty()) stored_->Prefetch(unpacked);
+}
+
+PackReader* UnpackedBlobs::FindOpen(const Hash& hash) {
+  const auto found = std::ranges::find_if(open_, [&](const OpenPack& open) { return open.reader.Contains(hash); });
+  return found == open_.end() ? nullptr : &found->reader;
+}
+
+std::span<const UnpackedBlobs::Root> UnpackedBlobs::PacksWithRoot(const Hash& hash) {
+  return std::ranges::equal_range(roots_, KeyOf(hash), {}, &Root::first);
+}
+
+Result<> CheckPackedFiles(const RunRecord& record, BlobSource& stored) {
+  const auto by_pack = FilesByPackNumber(record);
+  for (std::size_t number = 1; number < by_pack.size(); ++number) {
+    PackReader reader = TRY(PackReader::Open(stored, record.packs[number - 1], 2 * Pack::kFullBytes));
+    for (const RunRecord::NamedFile* file : by_pack[number]) {
+      Result<std::vector<Hash>> hashes = FileReader(reader, file->second).ListBlobs();
+      std::unordered_set<Hash> seen;
+      const auto is_whole = [&](const Hash& hash) { return !seen.insert(hash).second || reader.Get({hash}); };
+      if (!hashes || !std::ranges::all_of(*hashes, is_whole)) {
+        return Fail(ErrorKind::kBadInput, "output {} does not match its hash", Quoted(file->first));
+      }
+    }
+  }
+  return {};
+}
+
+}  // namespace tine

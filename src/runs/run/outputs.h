@@ -1,0 +1,58 @@
+// Between a run's /out files and what is stored for them: packs, or else the files themselves.
+#pragma once
+
+#include "runs/run/record.h"
+
+namespace tine {
+
+// Packs that have been saved already, and the files that are whole in each.
+struct PackedFiles {
+  std::vector<Pack> packs;
+  std::map<FileRef, std::size_t> pack_of;  // A position in `packs`.
+
+  void Add(const Pack& pack, std::span<const FileRef> files);
+  bool Has(const FileRef& file) const { return file.size == 0 || pack_of.contains(file); }
+};
+
+// Makes these the record's files. Those that `packed` lacks are read from `source` and written to `sink`: in new packs,
+// unless they are only a few. The record names no pack that it does not need.
+Result<> SaveOutputs(const std::map<std::string, OutputFile>& files, PackedFiles packed, BlobSource& source,
+                     BlobSink& sink, RunRecord& record);
+
+// The record's files in the order in which they are quickest to read, which is pack by pack.
+std::vector<const RunRecord::NamedFile*> InReadingOrder(const RunRecord& record);
+
+// Reads a record's /out files as if none were packed, and whatever else `stored` has. Not thread-safe.
+class UnpackedBlobs : public BlobSource {
+ public:
+  using SourceOf = std::function<std::shared_ptr<BlobSource>(PackGroup)>;
+
+  // `source_of`, if given, is a quicker way than `stored` to the packs of one group.
+  UnpackedBlobs(const RunRecord& record, std::shared_ptr<BlobSource> stored, SourceOf source_of = {});
+
+  // A file's other blobs can be read only after its root, as FileReader does.
+  Result<Blob> Get(const Ref& ref) override;
+  void Prefetch(std::span<const Ref> refs) override;
+
+ private:
+  struct OpenPack {
+    std::size_t pack;
+    std::shared_ptr<BlobSource> source;
+    PackReader reader;
+  };
+  using Root = std::pair<std::size_t, std::size_t>;  // The start of a file's root, and the file's pack.
+
+  PackReader* FindOpen(const Hash& hash);
+  std::span<const Root> PacksWithRoot(const Hash& hash);
+
+  const std::shared_ptr<BlobSource> stored_;
+  const SourceOf source_of_;
+  const std::vector<Pack> packs_;
+  std::vector<Root> roots_;   // Sorted.
+  std::list<OpenPack> open_;  // The latest first.
+};
+
+// Reads every packed file of the record from `stored`. kBadInput, with its name, if one is not whole in its pack.
+Result<> CheckPackedFiles(const RunRecord& record, BlobSource& stored);
+
+}  // namespace tine

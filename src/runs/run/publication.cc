@@ -1,0 +1,128 @@
+#include "runs/run/publication.h"
+
+#include <algorithm>
+
+namespace tine {
+namespace {
+
+// Of the root's child that the task is, or is below.
+std::uint32_t ChildNumberOf(const TaskId& task) { return TaskId::FirstTryOf(task.AncestorAt(1).number()); }
+
+}  // namespace
+
+Result<> Publication::Resume(const Published& saved, BlobSource& source, const TextVisitor& visit) {
+  has_resumed_ = true;
+  {
+    const MutexLock lock(mutex_);
+    forked_ = saved.forked;
+    for (std::size_t i = 0; i < saved.with_files.size(); i += 2) {
+      for (std::uint32_t child = saved.with_files[i]; child < saved.with_files[i + 1]; ++child)
+        with_files_.insert(child);
+    }
+  }
+  const auto add = [&](const Transcript& addition) {
+    const Result<> added = is_whole_ ? builder_.Add(addition, visit) : Result<>();
+    is_whole_ = is_whole_ && added;
+    return added;
+  };
+  warnings_ahead_ = saved.record.warnings.size();
+  TRY(add({.warnings = saved.record.warnings}));
+  TRY(ReadText(saved.record, source, [&](const TaskId& task, abi::Stream stream, ByteView text) {
+    text_bytes_ahead_ += text.size();
+    if (!task.is_root()) text_bytes_ahead_by_child_[ChildNumberOf(task)] += text.size();
+    return add({.text = {{task, stream, Payload{ToBytes(text)}}}});
+  }));
+  return VisitSteps(saved.record, source, [&](Step step) {
+    ++steps_ahead_;
+    if (step.task.depth() == 1) joined_earlier_.insert(ChildNumberOf(step.task));
+    std::ignore = add({.steps = {std::move(step)}});
+  });
+}
+
+void Publication::Add(const Transcript& addition, const TextVisitor& visit) {
+  const bool is_behind = text_bytes_ahead_ > 0 || steps_ahead_ > 0 || warnings_ahead_ > 0;
+  is_whole_ = is_whole_ && (is_behind ? builder_.Add(WithoutRepeats(addition), visit) : builder_.Add(addition, visit));
+}
+
+Transcript Publication::WithoutRepeats(const Transcript& addition) {
+  Transcript fresh;
+  for (const TextPiece& piece : addition.text) {
+    const Bytes* text = std::get_if<Bytes>(&piece.text.value);
+    const std::size_t repeated = text != nullptr ? std::min<std::uint64_t>(text->size(), text_bytes_ahead_) : 0;
+    if (repeated == 0) {
+      fresh.text.push_back(piece);
+      continue;
+    }
+    text_bytes_ahead_ -= repeated;
+    if (!piece.task.is_root()) text_bytes_ahead_by_child_[ChildNumberOf(piece.task)] -= repeated;
+    fresh.text.push_back({piece.task, piece.stream, Payload{ToBytes(ByteView(*text).subspan(repeated))}});
+  }
+  const auto unrepeated = [](const auto& items, std::uint64_t& ahead) {
+    const std::uint64_t repeated = std::min<std::uint64_t>(items.size(), ahead);
+    ahead -= repeated;
+    return std::vector(items.begin() + static_cast<std::ptrdiff_t>(repeated), items.end());
+  };
+  fresh.steps = unrepeated(addition.steps, steps_ahead_);
+  fresh.warnings = unrepeated(addition.warnings, warnings_ahead_);
+  return fresh;
+}
+
+void Publication::Witness(const std::vector<TaskEvent>& events) {
+  const MutexLock lock(mutex_);
+  for (const TaskEvent& event : events) {
+    if (const auto* forked = std::get_if<event::Forked>(&event)) {
+      const ForkSpec& fork = *forked->fork;
+      if (fork.first_child < TaskId::kSecondTry) forked_ = std::max(forked_, fork.first_child + fork.count);
+    }
+    const auto* joined = std::get_if<event::Joined>(&event);
+    if (joined != nullptr && !joined->result->files.empty()) with_files_.insert(TaskId::FirstTryOf(joined->child));
+  }
+}
+
+Result<Published> Publication::SoFar(BlobSink& sink) {
+  BlobSink* const usual = std::exchange(sink_.to, &sink);
+  Result<RunRecord> record = builder_.SoFar(RunStatus::kRunning);
+  sink_.to = usual;
+  const MutexLock lock(mutex_);
+  Published published{TRY(std::move(record)), forked_};
+  for (const std::uint32_t child : with_files_) {
+    std::vector<std::uint32_t>& ranges = published.with_files;
+    if (ranges.empty() || ranges.back() != child) ranges.insert(ranges.end(), {child, child});
+    ++ranges.back();
+  }
+  return published;
+}
+
+void Publication::Correct(Salvage& salvage) const {
+  if (!has_resumed_) return;
+  const MutexLock lock(mutex_);
+  std::set<std::uint32_t> ended;
+  for (Salvage::Child& child : salvage.ended) {
+    const std::uint32_t number = ChildNumberOf(child.task);
+    ended.insert(number);
+    if (child.was_joined) continue;
+    child.was_joined = joined_earlier_.contains(number);
+    if (const auto ahead = text_bytes_ahead_by_child_.find(number); ahead != text_bytes_ahead_by_child_.end()) {
+      child.published_bytes = ahead->second;
+    }
+  }
+
+  // The engine knows of the children below `salvage.forked`, and of no others but those that have ended.
+  std::vector<Leftover> doubtful = std::exchange(salvage.unfinished, {});
+  if (forked_ > salvage.forked) doubtful.push_back({salvage.forked, forked_ - salvage.forked});
+  for (const Leftover& range : doubtful) {
+    for (std::uint32_t child = range.first; child < range.first + range.count; ++child) {
+      const bool was_joined = joined_earlier_.contains(child);
+      if (ended.contains(child) || (was_joined && !with_files_.contains(child))) continue;
+      const std::string reason = was_joined ? "it had ended, but its files were lost with the node that ran it" : "";
+      Leftover* last = salvage.unfinished.empty() ? nullptr : &salvage.unfinished.back();
+      if (last != nullptr && last->first + last->count == child && last->reason == reason) {
+        ++last->count;
+      } else {
+        salvage.unfinished.push_back({child, 1, Leftover::Verdict::kUnfinished, reason});
+      }
+    }
+  }
+}
+
+}  // namespace tine

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <set>
+
+#include "base/mutex.h"
+#include "execute/task/event.h"
+#include "runs/run/salvage.h"
+
+namespace tine {
+
+// What a run's root has published, in this epoch or in an earlier one.
+struct Published {
+  RunRecord record;                       // Only its text, steps and warnings.
+  std::uint32_t forked = 0;               // How many children the root has forked.
+  std::vector<std::uint32_t> with_files;  // Of those that it has joined, the ranges [first, end) that made files.
+  TINE_FIELDS(record, forked, with_files)
+  TINE_ADDED_FIELDS()
+  bool Valid() const { return with_files.size() % 2 == 0; }
+};
+
+// Builds that. A new lead begins with what the last one saved, and its root then publishes all of it again, which is
+// passed over. So what a run shows never shrinks. Not thread-safe.
+class Publication {
+ public:
+  // `source` has the blobs of the root's additions.
+  Publication(BlobSource& source, BlobSink& sink) : sink_(sink), builder_(source, sink_) {}
+
+  // Before any other call. After an error it has the start of `saved`.
+  Result<> Resume(const Published& saved, BlobSource& source, const TextVisitor& visit);
+  // Its text is all inline. After an error it stays as it was, rather than go on with a gap.
+  void Add(const Transcript& addition, const TextVisitor& visit);
+  // It may be called during any other call, and never blocks.
+  void Witness(const std::vector<TaskEvent>& events);
+
+  // The few blobs that only this record has are written to `sink`.
+  Result<Published> SoFar(BlobSink& sink);
+  bool is_whole() const { return is_whole_; }
+  const RecordBuilder& builder() const { return builder_; }
+  // The engine knows only what its own root has published and joined. This allows for earlier epochs.
+  void Correct(Salvage& salvage) const;
+
+ private:
+  struct Redirected : BlobSink {
+    explicit Redirected(BlobSink& sink) : to(&sink) {}
+    Result<Hash> Put(ByteView bytes) override { return to->Put(bytes); }
+    BlobSink* to;
+  };
+
+  Transcript WithoutRepeats(const Transcript& addition);
+
+  Redirected sink_;
+  RecordBuilder builder_;
+  bool is_whole_ = true;
+  mutable Mutex mutex_;
+  std::uint32_t forked_ GUARDED_BY(mutex_) = 0;
+  std::set<std::uint32_t> with_files_ GUARDED_BY(mutex_);
+
+  // Of earlier epochs: what this one's root has yet to publish, and the children that were joined.
+  bool has_resumed_ = false;
+  std::uint64_t text_bytes_ahead_ = 0;
+  std::uint64_t steps_ahead_ = 0;
+  std::uint64_t warnings_ahead_ = 0;
+  std::map<std::uint32_t, std::uint64_t> text_bytes_ahead_by_child_;
+  std::set<std::uint32_t> joined_earlier_;
+};
+
+}  // namespace tine

@@ -1,0 +1,163 @@
+#include "tools/cli/output_files.h"
+
+#include <fmt/format.h>
+#include <fnmatch.h>
+
+#include <climits>
+#include <deque>
+
+#include "base/quoted.h"
+#include "base/relative_name.h"
+#include "base/threads.h"
+#include "runs/run/outputs.h"
+#include "tools/cli/user_file.h"
+
+namespace tine {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Making a small file takes the kernel longer than it takes us to fetch one, so several threads do it.
+constexpr std::size_t kWritingThreads = 6;
+constexpr std::size_t kFilesPerBatch = 256;
+constexpr std::uint64_t kBytesPerBatch = 4 << 20;
+
+// A part that no Linux file system would take keeps both its ends, around a hash of the whole.
+fs::path WithShortParts(const fs::path& name) {
+  constexpr std::size_t kStartBytes = 180;
+  constexpr std::size_t kEndBytes = 40;
+  if (name.native().size() <= NAME_MAX) return name;
+  fs::path shortened;
+  for (const std::string part : name) {
+    shortened /= part.size() <= NAME_MAX
+                     ? part
+                     : fmt::format("{}~{:.16}~{}", part.substr(0, kStartBytes), HashBytes(AsBytes(part)).Hex(),
+                                   part.substr(part.size() - kEndBytes));
+  }
+  return shortened;
+}
+
+Result<> MakeFolderOf(const fs::path& file) {
+  // kBadInput would say that no run was made.
+  const Result<> made = MakeUserFolder(file.parent_path());
+  return made ? made : Fail(ErrorKind::kUnavailable, "{}", made.error().message);
+}
+
+// Errors of the source are returned at once. The first of this host's waits for Finish.
+class OutputWriter {
+ public:
+  Result<> Add(fs::path path, const FileReader& contents, std::uint64_t size_bytes) {
+    if (size_bytes > kBytesPerBatch) return Stream(std::move(path), contents);
+    batch_.emplace_back(std::move(path), TRY(contents.ReadAll()));
+    batch_bytes_ += size_bytes;
+    if (batch_.size() == kFilesPerBatch || batch_bytes_ >= kBytesPerBatch) StartBatch();
+    return {};
+  }
+
+  Result<> Finish(const fs::path& folder) {
+    StartBatch();
+    while (!writing_.empty()) AwaitBatch();
+    TRY(SyncUserFiles(done_.written, folder));
+    return done_.first_failure;
+  }
+
+ private:
+  using Batch = std::vector<std::pair<fs::path, Bytes>>;
+  struct Outcome {
+    std::vector<fs::path> written;
+    Result<> first_failure;
+
+    void Note(fs::path path, const Result<>& result) {
+      if (result) written.push_back(std::move(path));
+      if (first_failure) first_failure = result;
+    }
+  };
+
+  static Outcome Write(Batch batch) {
+    Outcome outcome;
+    fs::path made;
+    for (auto& [path, bytes] : batch) {
+      Result<> result = path.parent_path() == made ? Result<>() : MakeFolderOf(path);
+      if (result) {
+        made = path.parent_path();
+        result = WriteUnsyncedUserFile(path, bytes);
+      }
+      outcome.Note(std::move(path), result);
+    }
+    return outcome;
+  }
+
+  void StartBatch() {
+    if (batch_.empty()) return;
+    if (writing_.size() == kWritingThreads) AwaitBatch();
+    writing_.push_back(StartAsync([batch = std::exchange(batch_, {})]() mutable { return Write(std::move(batch)); }));
+    batch_bytes_ = 0;
+  }
+
+  void AwaitBatch() {
+    Outcome outcome = writing_.front().get();
+    writing_.pop_front();
+    std::ranges::move(outcome.written, std::back_inserter(done_.written));
+    if (done_.first_failure) done_.first_failure = outcome.first_failure;
+  }
+
+  Result<> Stream(fs::path path, const FileReader& contents) {
+    Result<> read;
+    const auto fill = [&](std::ostream& file) {
+      const Result<> copied = contents.ForEachChunk([&](ByteView chunk) -> Result<> {
+        if (!(file << AsText(chunk))) return FailWithErrno("cannot write " + path.native());
+        return {};
+      });
+      if (file) read = copied;
+      return copied;
+    };
+    Result<> written = MakeFolderOf(path);
+    if (written) written = WriteUnsyncedUserFile(path, fill);
+    done_.Note(std::move(path), written);
+    return read;
+  }
+
+  Batch batch_;
+  std::uint64_t batch_bytes_ = 0;
+  std::deque<std::future<Outcome>> writing_;
+  Outcome done_;
+};
+
+}  // namespace
+
+std::vector<Output> ChooseOutputs(const RunRecord& record, const std::string& glob) {
+  std::vector<Output> outputs;
+  for (const RunRecord::NamedFile* file : InReadingOrder(record)) {
+    if (glob.empty() || fnmatch(glob.c_str(), file->first.c_str(), FNM_PATHNAME | FNM_LEADING_DIR) == 0) {
+      outputs.push_back({file->first, file->second});
+    }
+  }
+  return outputs;
+}
+
+Result<> WriteOutputs(const fs::path& folder, std::span<const Output> outputs, BlobSource& blobs, Console& console) {
+  std::vector<FileRef> files;
+  for (const Output& output : outputs) {
+    if (!IsPlainRelativeName(output.name)) {
+      return Fail(ErrorKind::kBadInput, "the run has a file with the unsafe name {}", Quoted(output.name));
+    }
+    files.push_back(output.contents);
+  }
+  OutputWriter writer;
+  for (std::size_t next = 0; const Output& output : outputs) {
+    PrefetchFiles(blobs, files, next++);
+    const fs::path shortened = WithShortParts(output.name);
+    if (shortened.native() != output.name) {
+      console.Say(fmt::format("tine: the name {} is too long for Linux, so that file is saved as {}",
+                              Quoted(output.name), Quoted(shortened.native())));
+    }
+    const Result<> read =
+        writer.Add(folder / shortened, FileReader(blobs, output.contents, output.origin), output.contents.size);
+    if (read) continue;
+    std::ignore = writer.Finish(folder);
+    return read;
+  }
+  return writer.Finish(folder);
+}
+
+}  // namespace tine

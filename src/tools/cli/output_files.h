@@ -1,0 +1,26 @@
+// Writing a run's or a task's /out files into a folder of the user's.
+#pragma once
+
+#include <filesystem>
+
+#include "runs/run/record.h"
+#include "tools/cli/console.h"
+
+namespace tine {
+
+struct Output {
+  std::string_view name;
+  FileRef contents;
+  TaskId origin;  // Empty if the run has saved it.
+};
+
+// Those of the record's files whose name, or one of whose folders, matches `glob`; all, if that is empty.
+// They point into the record.
+std::vector<Output> ChooseOutputs(const RunRecord& record, const std::string& glob);
+
+// They are on the disk when it returns. One that cannot be written here does not keep back the others. A name that is
+// too long for Linux is shortened, and `console` is told.
+Result<> WriteOutputs(const std::filesystem::path& folder, std::span<const Output> outputs, BlobSource& blobs,
+                      Console& console);
+
+}  // namespace tine
