@@ -28,18 +28,25 @@ void CheckSize(const std::string& name, std::uint64_t size) {
 
 }  // namespace
 
-Result<OutFiles::Table*> OutFiles::Inherited() {
+Result<const OutFiles::Table*> OutFiles::Inherited() {
+  static const Table* const kNone = new Table();  // Never destroyed: tasks may be running at exit.
+  if (fork_ == nullptr || fork_->files.size == 0) return kNone;
   if (!inherited_) {
-    const bool any = fork_ != nullptr && fork_->files.size > 0;
-    inherited_ =
-        any ? TRY(Decode<Table>(TRY(FileReader(blobs_, fork_->files, fork_->parent).ReadAll()), "table of files"))
-            : Table();
+    FileTables own;
+    inherited_ = TRY((tables_ != nullptr ? *tables_ : own).Read(fork_->files, fork_->parent, blobs_));
   }
-  return &*inherited_;
+  return inherited_.get();
+}
+
+Result<bool> OutFiles::Disinherit(const std::string& name) {
+  if (!IsScratch(name) || !TRY(Inherited())->contains(name)) return false;
+  if (!own_inherited_) inherited_ = own_inherited_ = std::make_shared<Table>(*inherited_);
+  own_inherited_->erase(name);
+  return true;
 }
 
 Result<const OutputFile*> OutFiles::FindOthers(const std::string& name) {
-  for (const Table* table : {&joined_, TRY(Inherited())}) {
+  for (const Table* table : {&std::as_const(joined_), TRY(Inherited())}) {
     if (const auto found = table->find(name); found != table->end()) return &found->second;
   }
   return nullptr;
@@ -98,7 +105,7 @@ Result<> OutFiles::Claim(const std::string& name) {
     throw TaskFault{Quoted(name.substr(0, 100)) + " cannot be the name of an output"};
   }
   if (drafts_.size() == kMostFilesOfOneTask) throw TaskFault{"the task made too many files"};
-  if (IsScratch(name)) TRY(Inherited())->erase(name);
+  TRY(Disinherit(name));
   const OutputFile* first = TRY(FindRival(name));
   if (RivalIn(drafts_, name) != nullptr || (first != nullptr && IsScratch(name))) {
     throw TaskFault{fmt::format("{} mixes up a file and a folder", PathOf(name))};
@@ -161,7 +168,7 @@ Result<bool> OutFiles::Remove(const std::string& name) {
   saved_table_.reset();
   last_written_ = nullptr;
   NoteDisplaced(name);
-  return drafts_.erase(name) > 0 || (IsScratch(name) && TRY(Inherited())->erase(name) > 0);
+  return drafts_.erase(name) > 0 || TRY(Disinherit(name));
 }
 
 Result<bool> OutFiles::Rename(const std::string& from, const std::string& to) {

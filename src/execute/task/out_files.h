@@ -7,7 +7,7 @@
 
 #include "abi/descriptor.h"
 #include "execute/task/draft_file.h"
-#include "execute/task/result.h"
+#include "execute/task/file_tables.h"
 #include "execute/task/spec.h"
 
 namespace tine {
@@ -17,11 +17,12 @@ namespace tine {
 // Throws TaskFault for a name or a size that no file can have.
 class OutFiles {
  public:
-  using Table = std::map<std::string, OutputFile>;
+  using Table = FileTables::Table;
 
-  // `fork` is null for the root.
-  OutFiles(const ForkSpec* fork, TaskBlobs& blobs, std::uint64_t rules_version = abi::kRulesVersion)
-      : fork_(fork), blobs_(blobs), rules_version_(rules_version) {}
+  // `fork` is null for the root. Without `tables`, it decodes the fork's for itself.
+  OutFiles(const ForkSpec* fork, TaskBlobs& blobs, std::uint64_t rules_version = abi::kRulesVersion,
+           FileTables* tables = nullptr)
+      : fork_(fork), blobs_(blobs), rules_version_(rules_version), tables_(tables) {}
 
   Result<std::optional<std::uint64_t>> Size(const std::string& name);
   // The bytes from `offset` to the end of its chunk; none at the end of the file.
@@ -72,14 +73,18 @@ class OutFiles {
   Result<const OutputFile*> FindOthers(const std::string& name);
   // One that cannot exist beside `name`: it has that name, or one of the two is the other's folder.
   Result<const OutputFile*> FindRival(const std::string& name);
-  Result<Table*> Inherited();
+  Result<const Table*> Inherited();
+  // Whether it had a scratch file of that name.
+  Result<bool> Disinherit(const std::string& name);
   // Checks a name that the task is about to give a file, and notes the conflict if another task has used it.
   Result<> Claim(const std::string& name);
 
   const ForkSpec* fork_;
   TaskBlobs& blobs_;
   const std::uint64_t rules_version_;
-  std::optional<Table> inherited_;  // Read when first needed.
+  FileTables* const tables_;
+  std::shared_ptr<const Table> inherited_;  // Read when first needed.
+  std::shared_ptr<Table> own_inherited_;    // The same, once it has been copied to be changed.
   Table joined_;
   std::map<std::string, DraftFile> drafts_;
   std::map<std::string, Tail> tails_;

@@ -7,6 +7,7 @@
 #include "base/profile/phase_times.h"
 #include "data/store/cache.h"
 #include "execute/program/program.h"
+#include "execute/task/file_tables.h"
 #include "execute/task/host.h"
 
 namespace tine {
@@ -21,6 +22,7 @@ struct RunContext {
   // How much memory each Runner may count on for what it keeps mapped or unsealed. It never changes an answer.
   std::uint64_t window_bytes = 256 << 20;
   Inspector* inspector = nullptr;  // If a debugger is looking.
+  std::shared_ptr<FileTables> file_tables = std::make_shared<FileTables>();
 };
 
 // Runs one run's tasks, one at a time, in one sandbox process. Reuse it: a sibling of the last task starts in
