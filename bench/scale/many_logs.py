@@ -48,7 +48,8 @@ def show_saving(cluster: Cluster, tests: int, files: int, size: int) -> str:
     lead = moved.pop(cluster.lead_of(result["run"]))
     stored = sum(path.stat().st_size for path in cluster.dir.glob("nodes/*/data/vault/**/*") if path.is_file())
     seconds(cluster, "wait", result["run"], "--out", out, "--only", "ended")
-    print(f"  in all: {took_s:.2f} s; from the last join to the acknowledgement: {acknowledged_at - int((out / 'ended').read_text()) / 1e9:.2f} s")
+    ended_at = int((out / "ended").read_text()) / 1e9
+    print(f"  in all: {took_s:.2f} s; from the last join to the acknowledgement: {acknowledged_at - ended_at:.2f} s")
     print(f"  MB of files: {tests * files * size / rig.MB:.0f}; in the vaults: {stored / rig.MB:.0f}")
     print(f"  MB sent and received by the lead: {lead / rig.MB:.1f}; by the others:", *(f"{each / rig.MB:.0f}" for each in moved.values()))
     return str(result["run"])

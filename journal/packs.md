@@ -1,0 +1,69 @@
+# Saving results where they are made
+
+**The problem.** A night is a million tests and about 1 TB of logs. At 4659980 nothing was saved until the root ended. Then the lead read every file from the workers, and every later step worked file by file.
+
+- 60,000 logs of 8 KiB were joined in 6 s, and acknowledged only after 141 to 174 s.
+- A worker that restarted took its finished tests' files with it. They ran again, one at a time, as the lead came to each.
+- A new lead began from nothing, so an abort just then lost what the last one had shown ([NOG1](bugs/NOG1-an-abort-loses-what-the-last-lead-showed.md)).
+
+The design is in [architecture.md](../docs/architecture.md#a-million-logs-must-not-pass-through-one-node), and the bytes in [formats/run.md](../docs/formats/run.md).
+
+## Options
+
+Only the chosen ones were built, so the others have reasons and no timings.
+
+| Question | Option | Verdict |
+|---|---|---|
+| What is a pack to a vault? | A new kind of object, with its members in the index | A row for each log again, and a new vault format |
+| | **An ordinary file** | Pins, proofs, scrubbing, repair and export needed no change. The price: two runs no longer share a packed file that is the same in both |
+| How is it compressed? | Whole | One log would cost 8 MiB to read |
+| | Each file alone | Small logs are alike, and gain little alone |
+| | **Frames of 256 KiB, and an index at the end** | One log costs the index and a frame or two |
+| Who names the packs of an open run? | Its entry in etcd | 125,000 writes a night, and an entry that grows with the run |
+| | Nobody; a new lead asks every node | It cannot tell a silent node from one that has nothing, so it cannot know what was shown |
+| | **A file on three nodes, which the entry names** | One small write to etcd for each save. A short run that nobody watches makes none |
+| Where do they go? | Each pack by its own hash | A run of 100 GB would touch 12,500 triples of nodes |
+| | All on the run's three nodes | Three disks take the whole run |
+| | **One more set of holders for each 128 MiB, up to 16** | A small run stays on three nodes, and an entry has at most 32 more parts |
+
+On 400 nodes there are 10.6 million triples, so three failures at once lose a given run of 16 sets about once in 600,000 times. [copysets.md](copysets.md) has the figures for a whole cluster.
+
+Passing tests' files are in packs, and parts, of their own. So they can later be dropped by erasing parts from the entry, while verdicts and what a replay needs stay. No command does that yet.
+
+A run that leaves the lead sixteen files or fewer stores those as before. A pack would gain nothing there.
+
+## What it gained
+
+All on one host of 32 cores that was very busy (a load of 70 to 110), one run each. So the times are upper bounds, and the ratios are rough.
+
+| | 4659980 | With packs |
+|---|---|---|
+| 60,000 small logs: from submission to acknowledgement | 141 to 174 s | 8 s, of which 6 s is the tests |
+| A worker restarts: finished tests that run again | All of its own | None |
+| Twelve rounds of tests with logs, against one round of as many | Each task decoded every earlier name | 4.1 core-seconds against 2.9 |
+
+`make bench-many-logs`, on 8 nodes. Its text compresses only to a half.
+
+| | 60,000 tests, two files of 8 KiB | 2,000 tests, one of 1 MB | Target |
+|---|---|---|---|
+| From the last join to the acknowledgement | 4.4 s | 8.1 s | 2 s for the first: **missed** |
+| One test's files | 0.29 s | 0.06 s | 0.3 s |
+| All files, over a plain write and a sync | 1.53 | 6.8 | 1.5: **missed** |
+| MB that the lead sent and received; the other nodes | 394; 241 to 527 | 631; 498 to 929 | 1% of the bytes: not shown |
+
+These tests take no time, so saving falls behind them, and the wait at the end is that backlog. The lead is also a worker and a holder, so on 8 nodes it moves as much as any other.
+A client reads, checks and decompresses in one thread, which is what limits large files.
+
+## What went wrong on the way
+
+- **A result from a pack is not one that was computed here.** A node that had restarted was taken for the overseer of a restored task's children, of which it knew nothing, and the job stood still. Seed 50 of the node sweep found it.
+- **Packs of an open run looked like a misplaced disk.** The collector kept them for as long as any of the run's holders was away. Seed 20 of the large sweep found it.
+- **A full vault could wedge.** Deleting gave up the vault's reserve, a waiting writer took all of that room, and the next deletion had none. The fault was old, but packs made 4 runs of 7 hit it. The reserve is now made again at once.
+- **A test filled the disk.** It relied on children's huge sparse files being slow to save. In packs they were saved at once, and then written out in full by the client.
+- **Showing stale text between leads** was tried, and dropped: `logs` would have passed off an old prefix as the present one. It waits, or says to try again.
+
+## What is left
+
+- The job's stdout and stderr still pass through the lead, uncompressed, since `output_hash` hashes each stream whole.
+- A pin rewrites the run's manifest on that holder. With tests that end far apart, a run has many tiny packs, and that cost grows with their number.
+- The input log ([NNI2](bugs/NNI2-a-full-disk-aborts-jobs-under-way.md)) and the witness ([NX7](bugs/NX7-proposal-on-one-disk.md)) were expected to go with the old design. Neither is on this path, and both remain.
