@@ -9,6 +9,7 @@
 #include <cstddef>
 #include <cstring>
 
+#include "toolchain/guest/exit.h"
 #include "toolchain/guest/file_moves.h"
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/heap/range_set.h"
@@ -35,6 +36,10 @@ std::uint64_t FillRandomly(std::span<char> bytes) {
 std::uint64_t Fetch(const File& file, std::uint64_t offset, std::span<char> bytes) {
   switch (file.kind) {
     case FileKind::kInput: {
+      // Whether Linux would show the new bytes depends on how they were put there, and a join does not say.
+      if (!file.is_read_only() && FindFile(file.path).kind == FileKind::kStored) {
+        FailTask(file.path + " was an input when it was opened, and has since been made an output: open it again");
+      }
       if (offset >= file.input.size()) return 0;
       const std::uint64_t size_bytes = std::min(bytes.size(), file.input.size() - offset);
       std::memcpy(bytes.data(), reinterpret_cast<const void*>(file.input.begin + offset), size_bytes);
