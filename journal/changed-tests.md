@@ -595,6 +595,7 @@ A reader who wrote none of these changes read each line of a test, harness, simu
 | Ten tests grow their cluster by `harness/grown.py`; L10's expected failure became a test of the refusal | By the rule on small clusters. Their faults and assertions are the same |
 | Eight tests made a change while a node was unheard, and now demand that it waits and changes nothing (NF2) | By the new rule. They no longer reach a moved seat beside old voters, but two scenarios of `EtcdMembers` still do, through `IgnoreTheCensus`. The model administrator follows the shipped command, and no check of the simulator changed |
 | K15's expected failure became `test_verify.py` | By rule 21. Without `--verify` a flipped bit still gives a wrong answer, and a test now demands that it does |
+| `test_a_wrong_result_that_outlives_its_lead_is_not_reused`, itself new, moved its flip from a child to the root, since a backup could win | **Weaker, and mended.** A wrong root makes another fork, so no result could have been reused. The child's flip is back, with one node to a pass, and the new test stays |
 | `repair_queue_test.cc` goes through the index; `ShortRunCounter`'s test went with its class | As strict. A copy that is only unproved needs no repair now, and `ShardIndexTest` has the counts and the test of an earlier life. `...KilledInTheMiddleOfARepair...` holds only for a repair that can wait; any other is dropped, which a new test demands |
 | `test_a_vault_whose_log_is_dropped...` waits for no run to be short, not for a line in the log | As strict: it still destroys both other holders |
 | Errors by their codes, the hello, `etcd_leader` by `etcdctl`, marks off NOA1 and NOQ1 | No demand changed. NOA1's test is skipped unless it is asked for |

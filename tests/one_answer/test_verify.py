@@ -144,6 +144,21 @@ def test_a_wrong_first_answer_is_found_out_though_the_leads_of_both_passes_die(s
     assert outcome.code == 4 and "step 2 (task 0.1) differed" in outcome.stderr, outcome
 
 
+@needs_root
+def test_a_wrong_result_that_outlives_its_lead_is_not_reused(start_cluster, program):
+    """The root is sound, so its second lead makes the very fork that the wrong result is of."""
+    cluster = start_cluster(2, *SMALL)  # With one node to a pass, no backup of the task can win.
+    job = Job(cluster, program, "child", 4 * SLOW)
+    job.flip_in_a_task()
+    job.open_gate()
+    (second,) = wait_until(lambda: job.leads("second"), "the second pass has begun")
+    cluster.kill(second)
+    cluster.restart(second)
+    outcome = job.running.wait()
+    assert outcome.code == 4 and "step 7 (task 0.6) differed" in outcome.stderr, outcome
+    assert len(job.leads("second")) >= 2
+
+
 def test_the_passes_keep_to_different_nodes_and_outlast_a_lead_each(start_cluster, program):
     cluster = start_cluster(6, *SMALL)
     pids = {node["id"]: node["pid"] for node in cluster.nodes()}
