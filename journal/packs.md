@@ -61,6 +61,8 @@ A client reads, checks and decompresses in one thread, which is what limits larg
 - **A full vault could wedge.** Deleting gave up the vault's reserve, a waiting writer took all of that room, and the next deletion had none. The fault was old, but packs made 4 runs of 7 hit it. The reserve is now made again at once.
 - **A test filled the disk.** It relied on children's huge sparse files being slow to save. In packs they were saved at once, and then written out in full by the client.
 - **Showing stale text between leads** was tried, and dropped: `logs` would have passed off an old prefix as the present one. It waits, or says to try again.
+- **A second reader found three losses**, each now with a test. An import moved all packs into the record's group, so it no longer matched its own run and could not mend it.
+  An abort that fell while etcd was away used up its three tries, and kept nothing. And an abort for too much text skipped the children's files.
 
 ## What is left
 

@@ -2,6 +2,7 @@
 
 import json
 import signal
+import time
 import xml.etree.ElementTree as xml
 from pathlib import Path
 from urllib.request import urlopen
@@ -9,6 +10,7 @@ from urllib.request import urlopen
 import pytest
 
 from harness.debugger import gdb
+from harness.etcd import SiteEtcd
 from harness.processes import wait_until
 
 NIGHT = Path(__file__).parents[1] / "cli/night.cc"
@@ -104,6 +106,18 @@ def test_the_results_of_a_dead_worker_are_whole_or_named(start_cluster, night, t
     for i in range(1, 8):
         kept = outcome.files.get(f"logs/{i}") == bytes([ord("a") + i]) * (i * 50_000) and f"test {i} at" in outcome.stdout
         assert kept != (found[f"0.{i}"] == "error"), outcome
+
+
+def test_a_timeout_that_falls_while_etcd_is_away_loses_nothing(start_cluster, night, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(3, "--slots", 1, "--memory", "256M", *site.flags)
+        run = cluster.submit("--timeout", 15, night, "--", "plain", "7")
+        wait_until(lambda: "test 6 at" in cluster("logs", run).stdout, "seven are joined")
+        site.kill(0)
+        time.sleep(60)  # The fault's shape: well past the timeout.
+        site.start()
+        wait_until(lambda: cluster("ls").code == 0, "etcd is back")
+        assert len(cluster.wait(run).files) == 8
 
 
 def test_text_that_the_root_sends_to_its_own_file_is_kept_as_text(tine, night, tmp_path):

@@ -31,6 +31,10 @@ int main(int, char** argv) {
     for (int i = 0; i < 16; ++i) make(i);  // More would be packed, which is quick for a sparse file.
     for (int i = 0; i < 60; ++i) tine::fork([] {}).join();
   }
+  if (what == "children") {
+    for (int i = 0; i < 60; ++i) tine::fork([=] { return make(i); }).join();
+    for (volatile bool spins = true; spins;) continue;
+  }
   if (what == "one_call") tine::output("memory", {static_cast<std::byte*>(calloc(8, kBytes)), 8 * kBytes});
 }"""
 
@@ -62,6 +66,21 @@ def test_cancel_stops_a_run_whose_outputs_are_being_saved(start_cluster, compile
     cluster.check("cancel", run)
     outcome = running.wait(40)
     assert outcome.code == 4 and outcome.result["reason"] == "cancelled", outcome
+
+
+def test_a_timeout_is_not_held_up_by_the_large_outputs_of_children_that_ended(tine, compile_program):
+    """With no --out, which would fill the disk."""
+    outcome = tine("run", "--slots", 1, "--memory", "2G", "--timeout", 5, compile_program(LARGE_OUTPUTS), "--", "children", timeout_s=40)
+    assert outcome.code == 4 and "--timeout" in outcome.stderr, outcome
+
+
+def test_cancel_is_not_held_up_by_the_large_outputs_of_children_that_ended(start_cluster, compile_program):
+    cluster = start_cluster(3, "--slots", 1, "--memory", "2G")
+    run = cluster.submit(compile_program(LARGE_OUTPUTS), "--", "children")
+    wait_until(lambda: len(cluster.steps(run)) == 60, "its last join", 60)
+    cluster.check("cancel", run)
+    outcome = cluster("wait", run, timeout_s=40)
+    assert outcome.code == 4 and "cancelled" in outcome.stderr, outcome
 
 
 def test_a_lead_does_not_take_its_own_pause_for_its_clients_silence(start_cluster, compile_program, tmp_path):

@@ -3,6 +3,7 @@
 import http.client
 import json
 import re
+import shutil
 import ssl
 import subprocess
 from pathlib import Path
@@ -80,6 +81,21 @@ def test_packed_files_go_from_a_cluster_to_a_home_and_to_another_cluster(start_c
         imported = place.check("import", exported).split()[0]
         assert place.wait(imported, "--no-backtrace").answer == first.answer
         place.check("replay", imported)
+
+
+def test_an_import_gives_a_run_its_lost_packs_back(start_cluster, program, tmp_path):
+    cluster = start_cluster(7, *SMALL)
+    first = cluster.run(program, "--", "tests=200", "work=30", "fail=199")
+    run, exported = first.result["run"], tmp_path / "run.tine"
+    cluster.check("export", run, exported)
+    for node in first.result["replicas"]:
+        cluster.kill(node)
+    for node in first.result["replicas"]:
+        shutil.rmtree(Path(cluster.node(node)["data_dir"]) / "vault")
+        cluster.restart(node)
+    assert "is lost on all its holders" in cluster.wait(run).stderr
+    assert cluster.check("import", exported).split()[0] == run
+    assert cluster.wait(run, "--no-backtrace").answer == first.answer
 
 
 def test_a_private_cluster_leaves_its_packed_files_in_the_home(tine, program):

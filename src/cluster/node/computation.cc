@@ -187,7 +187,7 @@ Result<> Computation::Rehearse(const TaskResult& root, BlobSink& sink, const std
 
 Result<RunRecord> Computation::SaveSalvage(const Error& why, const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
-  if (spec_.excerpt || !published_.is_whole()) return published_.builder().SoFar(StatusAfter(why), why.message);
+  if (spec_.excerpt) return published_.builder().SoFar(StatusAfter(why), why.message);
   lock.unlock();
   ReleaseResults();
   Salvage salvage = run_->Gather(stop);

@@ -147,7 +147,12 @@ Result<> ProgressKeeper::Save(bool is_for_showing, const std::stop_token& stop) 
   const RunEntry known = entry_.read();
   if ((place && place != known.progress) || (is_for_showing && snapshot.log_appends > known.shown_appends)) {
     TRY(entry_.write([&](RunEntry& entry) {
-      if (place) entry.progress = place;
+      if (place) {
+        entry.progress = place;
+        // A write that seems to fail may yet be applied.
+        std::ranges::copy_if(*files, std::back_inserter(saved_files_),
+                             [&](const FileRef& file) { return std::ranges::count(saved_files_, file) == 0; });
+      }
       if (is_for_showing) entry.shown_appends = std::max(entry.shown_appends, snapshot.log_appends);
     }));
   }

@@ -99,9 +99,17 @@ Result<> Recorder::AwaitRoomHere(const TaskResult& root, const Error& refusal, W
 }
 
 Result<> Recorder::RecordAbort(const Error& why) {
-  const Result<RunRecord> salvage = computation_.SaveSalvage(why, stop_);
-  if (stop_.stop_requested()) return Fail(ErrorKind::kCancelled, "stopped");
-  computation_.run().End();
+  Result<RunRecord> salvage;
+  // The run is not ended yet, since its workers may still have what was in a pack that is lost.
+  for (unsigned losses = 1; losses <= kMostLossesOfPacks; ++losses) {
+    salvage = computation_.SaveSalvage(why, stop_);
+    if (stop_.stop_requested()) return Fail(ErrorKind::kCancelled, "stopped");
+    if (!salvage || salvage->packs.empty()) break;
+    const Result<> done = Record(*salvage);
+    if (done || stop_.stop_requested()) return done;
+    if (done.error().code != ErrorCode::kPackLost) break;
+  }
+  computation_.run().End();  // This frees what its tasks have spilled.
   if (salvage && Record(*salvage)) return {};
   // The disks may have room for less.
   return Record(TRY(computation_.SoFar(StatusAfter(why), why.message)));
@@ -126,7 +134,9 @@ Result<> Recorder::Record(RunRecord record) {
     known_failures->merge(TRY(PushFiles(errand, NodesOf(results.holders), files, catalog_.vault)));
   }
 
-  const auto change = [&](RunEntry& entry) {
+  // Only the holders can use up its tries. While etcd is away, no other end could be written either.
+  unsigned tries = TriesFor(status);
+  const auto change = [&](RunEntry& entry) -> Result<> {
     entry.stage = RunStage::kRecorded;
     entry.status = status;
     entry.gist = record.gist();
@@ -134,7 +144,10 @@ Result<> Recorder::Record(RunRecord record) {
     entry.progress.reset();
     if (const Trail& trail = computation_.trail(); trail.size_bytes() > 0) entry.trail = {trail, catalog_.peers.self()};
     const bool is_retry = !known_failures;
-    return Secure(entry, record, is_retry ? find_nodes_without_room() : *std::exchange(known_failures, {}), is_retry);
+    const Result<> secured =
+        Secure(entry, record, is_retry ? find_nodes_without_room() : *std::exchange(known_failures, {}), is_retry);
+    if (secured || secured.error().kind != ErrorKind::kUnavailable || --tries > 0) return secured;
+    return Fail(ErrorKind::kAbort, "{}", secured.error().message);
   };
   const auto write = [&] {
     const Result<> written = hooks_.write(change);
@@ -143,7 +156,7 @@ Result<> Recorder::Record(RunRecord record) {
   };
   std::optional<std::uint64_t> least_bytes;
   for (WaitForRoom room(catalog_, may_hand_over(), hooks_.say_wait);;) {
-    const Result<> written = Persist(run, stop_, TriesFor(status), write);
+    const Result<> written = Persist(run, stop_, UINT_MAX, write);
     if (written) break;
     if (written.error().kind != ErrorKind::kAbort || !IsAnswer(status)) return written;
     if (!least_bytes) least_bytes = TRY(LeastBytesOf(files, catalog_.vault));

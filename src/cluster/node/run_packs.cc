@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/wakeup.h"
+#include "cluster/catalog/pack_parts.h"
 #include "cluster/catalog/transfer.h"
 #include "cluster/node/pull.h"
 #include "cluster/node/room.h"
@@ -154,15 +155,10 @@ bool RunPacks::AreAtHand(std::span<const Pack> packs) const {
 }
 
 Result<std::vector<Part>> RunPacks::PartsOf(std::span<const Pack> packs, BlobSink& sink) const {
-  std::map<PackGroup, std::vector<FileRef>> groups;
-  for (const Pack& pack : packs) groups[pack.group].push_back(pack.file);
-  groups.erase(PackGroup::kWithRecord);
   std::vector<Part> parts;
-  for (const auto& [group, files] : groups) {
-    Part& part = parts.emplace_back(TRY(WriteFile(sink, Encode(files))), RoleOf(group));
-    for (const FileRef& file : files) part.named_bytes += file.size;
+  for (const auto& [group, part] : TRY(PackParts(packs, sink))) {
     const MutexLock lock(mutex_);
-    part.holders = ledger_.HoldersOf(group);
+    parts.emplace_back(part).holders = ledger_.HoldersOf(group);
   }
   return parts;
 }

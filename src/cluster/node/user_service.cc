@@ -84,7 +84,12 @@ Result<Uploads> UploadsOf(const SubmitRun& request, const ClusterView& view) {
     for (const Member& holder : stored.emplace_back(WithKnownHolders(part, view)).holders) nodes.insert(holder.node);
   }
   Uploads uploads{TRY(JobParts::Of(request.spec, stored)), {nodes.begin(), nodes.end()}};
-  if (request.imported) uploads.parts.push_back(WithKnownHolders(request.imported->results, view));
+  if (!request.imported) return uploads;
+  uploads.parts.push_back(WithKnownHolders(request.imported->results, view));
+  std::set<PartRole> roles;
+  for (const Part& part : stored) {
+    if (part.is_packs() && roles.insert(part.role).second) uploads.parts.push_back(part);
+  }
   return uploads;
 }
 

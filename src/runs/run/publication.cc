@@ -5,6 +5,9 @@
 namespace tine {
 namespace {
 
+// For each child that had ended, once the run has printed too much.
+constexpr std::uint64_t kMostLateTextBytes = 1 << 20;
+
 // Of the root's child that the task is, or is below.
 std::uint32_t ChildNumberOf(const TaskId& task) { return TaskId::FirstTryOf(task.AncestorAt(1).number()); }
 
@@ -20,11 +23,7 @@ Result<> Publication::Resume(const Published& saved, BlobSource& source, const T
         with_files_.insert(child);
     }
   }
-  const auto add = [&](const Transcript& addition) {
-    const Result<> added = is_whole_ ? builder_.Add(addition, visit) : Result<>();
-    is_whole_ = is_whole_ && added;
-    return added;
-  };
+  const auto add = [&](const Transcript& addition) { return AddUnlessBroken(addition, visit); };
   warnings_ahead_ = saved.record.warnings.size();
   TRY(add({.warnings = saved.record.warnings}));
   TRY(ReadText(saved.record, source, [&](const TaskId& task, abi::Stream stream, ByteView text) {
@@ -41,7 +40,25 @@ Result<> Publication::Resume(const Published& saved, BlobSource& source, const T
 
 void Publication::Add(const Transcript& addition, const TextVisitor& visit) {
   const bool is_behind = text_bytes_ahead_ > 0 || steps_ahead_ > 0 || warnings_ahead_ > 0;
-  is_whole_ = is_whole_ && (is_behind ? builder_.Add(WithoutRepeats(addition), visit) : builder_.Add(addition, visit));
+  std::ignore = is_behind ? AddUnlessBroken(WithoutRepeats(addition), visit) : AddUnlessBroken(addition, visit);
+}
+
+Result<> Publication::AddUnlessBroken(const Transcript& addition, const TextVisitor& visit) {
+  const auto visit_and_note = [&](const TaskId& task, abi::Stream stream, ByteView text) {
+    const Result<> taken = visit ? visit(task, stream, text) : Result<>();
+    was_refused_ = !taken;
+    return taken;
+  };
+  const Result<> added = is_whole_ ? builder_.Add(addition, visit_and_note) : Result<>();
+  is_whole_ = is_whole_ && added;
+  if (is_whole_) return {};
+  for (const TextPiece& piece : addition.text) {
+    if (!piece.task.is_root()) dropped_text_.insert(ChildNumberOf(piece.task));
+  }
+  for (const Step& step : addition.steps) {
+    if (step.task.depth() == 1) dropped_steps_.insert(ChildNumberOf(step.task));
+  }
+  return added;
 }
 
 Transcript Publication::WithoutRepeats(const Transcript& addition) {
@@ -94,7 +111,17 @@ Result<Published> Publication::SoFar(BlobSink& sink) {
 }
 
 void Publication::Correct(Salvage& salvage) const {
-  if (!has_resumed_) return;
+  if (has_resumed_) CorrectForEarlierEpochs(salvage);
+  if (is_whole_) return;
+  // A write that failed may have left half a piece, after which no text would be its task's.
+  salvage.most_text_bytes = was_refused_ ? kMostLateTextBytes : 0;
+  for (Salvage::Child& child : salvage.ended) {
+    child.was_joined &= !dropped_steps_.contains(ChildNumberOf(child.task));
+    child.lacks_text = dropped_text_.contains(ChildNumberOf(child.task));
+  }
+}
+
+void Publication::CorrectForEarlierEpochs(Salvage& salvage) const {
   const MutexLock lock(mutex_);
   std::set<std::uint32_t> ended;
   for (Salvage::Child& child : salvage.ended) {

@@ -34,9 +34,9 @@ class Publication {
 
   // The few blobs that only this record has are written to `sink`.
   Result<Published> SoFar(BlobSink& sink);
-  bool is_whole() const { return is_whole_; }
   const RecordBuilder& builder() const { return builder_; }
-  // The engine knows only what its own root has published and joined. This allows for earlier epochs.
+  // The engine knows only what its own root has published and joined. This allows for earlier epochs, and for what was
+  // dropped after an error.
   void Correct(Salvage& salvage) const;
 
  private:
@@ -46,11 +46,17 @@ class Publication {
     BlobSink* to;
   };
 
+  Result<> AddUnlessBroken(const Transcript& addition, const TextVisitor& visit);
   Transcript WithoutRepeats(const Transcript& addition);
+  void CorrectForEarlierEpochs(Salvage& salvage) const;
 
   Redirected sink_;
   RecordBuilder builder_;
   bool is_whole_ = true;
+  // Once it is not: whether it was the visitor that failed, and the children whose steps or text were dropped.
+  bool was_refused_ = false;
+  std::set<std::uint32_t> dropped_steps_;
+  std::set<std::uint32_t> dropped_text_;
   mutable Mutex mutex_;
   std::uint32_t forked_ GUARDED_BY(mutex_) = 0;
   std::set<std::uint32_t> with_files_ GUARDED_BY(mutex_);

@@ -24,6 +24,17 @@ void Prefetch(std::span<const Salvage::Child> children, const Salvage& salvage) 
   salvage.blobs->Prefetch(refs);
 }
 
+bool HasTooMuchText(const Salvage::Child& child, const Salvage& salvage) {
+  if (!salvage.most_text_bytes) return false;
+  std::uint64_t size_bytes = 0;
+  for (const auto& [name, file] : child.appended) size_bytes += file.contents.size;
+  for (const TextPiece& piece : child.text) {
+    if (size_bytes > *salvage.most_text_bytes) break;
+    if (const Result<Blob> text = piece.text.Read(*salvage.blobs)) size_bytes += text->bytes().size();
+  }
+  return size_bytes > *salvage.most_text_bytes;
+}
+
 // Brings all of the child's data that is not saved to this node, and returns its size.
 Result<std::uint64_t> Fetch(const Salvage::Child& child, std::uint64_t room_bytes, const Salvage& salvage) {
   BlobSource& source = *salvage.blobs;
@@ -79,7 +90,12 @@ Result<RunRecord> RecordWithSalvage(RecordBuilder published, const Error& why, c
     if (i % kChildrenPrefetchedAtOnce == 0) {
       Prefetch(rest.first(std::min(rest.size(), kChildrenPrefetchedAtOnce)), salvage);
     }
-    const Salvage::Child& child = rest.front();
+    Salvage::Child child = rest.front();
+    if (child.lacks_text || HasTooMuchText(child, salvage)) {
+      child.lacks_text = true;
+      child.text.clear();
+      child.appended.clear();
+    }
     if (!child.was_joined) {
       leftovers.push_back(LeftoverOf(child));
       failed_count += child.failure ? 1 : 0;
@@ -89,6 +105,10 @@ Result<RunRecord> RecordWithSalvage(RecordBuilder published, const Error& why, c
       leftovers.push_back({LeftoverOf(child).first, 1, Leftover::Verdict::kUnfinished,
                            "it had ended, but its text and files could not be kept: " + size_bytes.error().message});
       continue;
+    }
+    if (child.lacks_text) {
+      leftovers.push_back({LeftoverOf(child).first, 1, Leftover::Verdict::kUnfinished,
+                           "it had ended, and its files are kept, but not all of its text"});
     }
     room_bytes -= *size_bytes;
     TRY(AddText(child, *salvage.blobs, published));

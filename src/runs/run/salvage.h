@@ -17,13 +17,15 @@ struct Salvage {
     std::map<std::string, OutputFile> files;
     std::map<std::string, OutputFile> appended;  // To files that may not be kept, so it counts as text.
     std::uint64_t published_bytes = 0;           // Of `text`, after all: by an earlier lead.
+    bool lacks_text = false;                     // Some that was published has been dropped.
   };
 
   std::vector<Child> ended;  // Of two that have a file of one name, the first keeps it.
   std::vector<Leftover> unfinished;
   std::unique_ptr<BlobSource> blobs;
   PackedFiles packed;
-  std::uint32_t forked = 0;  // How many children the root is known to have forked.
+  std::optional<std::uint64_t> most_text_bytes;  // A child that has more keeps only its files.
+  std::uint32_t forked = 0;                      // How many children the root is known to have forked.
 };
 
 // Adds each child whole, or else names it as unfinished: if some of its data cannot be had, or if that would take the

@@ -4,6 +4,7 @@
 
 #include "base/small_file.h"
 #include "cluster/catalog/job_parts.h"
+#include "cluster/catalog/pack_parts.h"
 #include "cluster/catalog/transfer.h"
 #include "data/store/memory_blobs.h"
 #include "runs/run/outputs.h"
@@ -194,10 +195,13 @@ class ClusterService : public RunService {
   Result<> Import(const Manifest& manifest, BlobSource& source) override {
     for (const FileRef& file : manifest.spec.Files()) TRY(Store(manifest.spec, file, source));
     Overlay blobs(source);
-    SavedResults saved{manifest.record, manifest.spec.given_log ? FileRef() : manifest.input_log};
-    for (Pack& pack : saved.record.packs) pack.group = PackGroup::kWithRecord;
+    const SavedResults saved{manifest.record, manifest.spec.given_log ? FileRef() : manifest.input_log};
     const Part results = TRY(Part::OfResults(TRY(saved.Save(blobs)), blobs));
     TRY(Put(uploads_.emplace_back(results, TRY(ListFiles(results, blobs)), &blobs, results.file)));
+    for (const auto& [group, part] : TRY(PackParts(manifest.record.packs, blobs))) {
+      const FileRef& landmark = SetOf(group) == 0 ? results.file : part.file;
+      TRY(Put(uploads_.emplace_back(part, TRY(ListFiles(part, blobs)), &blobs, landmark)));
+    }
     TRY(SubmitUploads({.run = manifest.id,
                        .spec = manifest.spec,
                        .imported = {{.status = manifest.record.status, .gist = manifest.record.gist()}}}));
