@@ -285,7 +285,7 @@ class Mishaps(faults.Faults):
         """Before the clients begin. Returns whether the cluster is ready at its full size."""
         self.keep_ancient_disks()
         for job in self.world.jobs[:3]:
-            Client(self.world, "alice", 0).start("run", job, small=True)
+            Client(self.world, "alice", 0).start("run", job)
         while len(self.farm.nodes) < to:
             with self.fault("add", self.farm.nodes):
                 self._with_new_hosts(self.rng.randint(1, to - len(self.farm.nodes)), "add")

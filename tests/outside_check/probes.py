@@ -6,7 +6,7 @@ import subprocess
 from clients import Client
 from farm import TINE
 
-HABITS = dict.fromkeys("rules buggy debug damage explain filter trespass other_version doctor".split(), 1)
+HABITS = dict.fromkeys("rules buggy debug damage explain filter trespass other_version doctor grow_small".split(), 1)
 
 
 class Prober(Client):
@@ -86,6 +86,13 @@ class Prober(Client):
         if run:
             self._flip(file, 8)
             self.tine("import", file, probe="other version")
+
+    def do_grow_small(self):
+        """Once, with a cluster of its own."""
+        if not (small := self.folder / "small").exists():
+            if self.tine("cluster", "up", "--cluster", small, "--nodes", 2, "--slots", 1, "--memory", "128M", local=True)["code"] == 0:
+                self.tine("cluster", "add", "--cluster", small, "--nodes", 1, local=True, probe="grow a small cluster")
+            self.tine("cluster", "down", "--cluster", small, local=True)
 
     def do_doctor(self):
         self.tine("doctor", "--json", local=True, search_path="/usr/sbin", probe="no etcd")
