@@ -62,7 +62,9 @@ class Night {
   u64 Test(u64 i, std::FILE* summary, bool is_stuck) const {
     const u64 key = Mix(salt_ + i);
     const bool may_stick = i == tests_ / 2 + salt_ % 3;  // It logs nothing, so a whole run can have a stuck one's log.
-    while (may_stick && is_stuck) Spin(1000, key);
+    if (may_stick && is_stuck) {
+      for (;;) Spin(1000, key);
+    }
     const u64 stamp = may_stick ? 0 : Stamp(/*is_slow=*/i == 1);
     Spin(spin_, key);
     u64 earlier = 0;
