@@ -6,7 +6,7 @@ JOBS ?= $(shell nproc)
 PREFIX ?= /usr/local
 SOURCES = $(shell git ls-files '*.cc' '*.h')
 
-.PHONY: all product install deb packages bench-packages test-packages bench-growth bench-peers bench-shapes peer-programs plots examples demo promises sweep planted-bugs plain-examples bench-overhead night test cluster-test chosen-tests unit-test system-test fuzz format lint clean
+.PHONY: all product install deb packages bench-packages test-packages bench-growth bench-peers bench-shapes peer-programs plots examples demo promises sweep planted-bugs plain-examples bench-overhead night test cluster-test chosen-tests quick-test unit-test system-test fuzz format lint clean
 
 all: $(BUILD)/build.ninja
 	cmake --build $(BUILD) -j $(JOBS)
@@ -117,6 +117,14 @@ CHOICE_test := -m "not cluster"
 CHOICE_cluster-test := -m cluster
 chosen-tests: all examples plain-examples | test-packages
 	$(PYTEST) tests -o python_files="test_*.py unit_tests.py" $(CHOICE_$(filter test cluster-test,$(MAKECMDGOALS)))
+
+# A sample of each kind of promise, for about two minutes on 32 cores.
+QUICK := structure releases unit_tests.py isolation/test_security.py progress/test_jobs_in_flight.py \
+  $(patsubst %,commands/test_%.py,aborted_runs causes cli failure_reports morning_report user_files) \
+  $(patsubst %,semantics/test_%.py,closures examples files_and_folders frees hashes_and_logs no_call_pretends) \
+  $(patsubst %,debugging/test_%.py,debug replay) $(patsubst %,durability/test_%.py,bin fetching life_of_a_run)
+quick-test: all examples plain-examples | test-packages
+	$(PYTEST) $(QUICK:%=tests/%) -k "not (test_ctest and (node_ or etcd_ or schedule or client or workspace))"
 
 unit-test: all
 	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --progress

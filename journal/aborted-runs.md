@@ -29,8 +29,9 @@ A sparse file costs its task nothing and its copy minutes, and an existing test 
 ## Runaway text
 
 Passing 1 GiB now fails the task where it aborted the job. The first version threw at every later write too. The runtime flushes stdout before its files, so that
-second fault would have dropped the failed test's buffered files; later text is dropped instead. Keeping only both ends of such a text would spare the lead's disk on a night with hundreds of runaways, but
-rule 7 says that a failed task's text is kept, so it is.
+second fault would have dropped the failed test's buffered files; later text is dropped instead. 
+The first version also kept the whole gigabyte, since rule 7 says that a failed task's text is kept. That was wrong twice. A hostile test's 100 runaways under `--timeout 3` took over 300 s to abort, on a busy host, since each that had failed
+was now saved on three disks. And twenty runaways in one night would pass the lead's bound on text, and abort the job after all. So a child keeps its first 16 MiB and its last 1 MiB, with its first error between them.
 
 ## The simulator's first error
 

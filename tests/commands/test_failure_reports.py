@@ -1,6 +1,7 @@
 """Rules 7 and 16: a failure is reported with its simulator's first error, and no test's text spoils the others' report."""
 
 import json
+import re
 import shlex
 import xml.etree.ElementTree as xml
 
@@ -35,7 +36,7 @@ int main() {
   const std::string line = std::string(60'000, '.') + "\n";
   const auto failures = tine::fork_each(3, [&](std::size_t i) {
     std::fputs("unflushed", std::fopen(std::to_string(i).c_str(), "w"));
-    while (i == 1) std::fputs(line.c_str(), stdout);
+    for (int count = 0; i == 1; ++count) std::printf("%s%s", count == 9000 ? "%Error: deep in\n" : "", line.c_str());
   }, {.keep = tine::only()}).join_all();
   for (const auto& failure : failures) std::fprintf(stderr, "task %s failed: %s\n", failure.task.c_str(), failure.what());
 }"""
@@ -77,9 +78,11 @@ def test_different_errors_are_different_groups_in_a_root_too(tine, compile_progr
 
 
 def test_a_task_that_prints_without_end_fails_alone_and_keeps_its_files(tine, compile_program):
-    outcome = tine.run("--slots", 2, "--memory", "2G", compile_program(RUNAWAY), keep_stdout=False)
+    outcome = tine.run("--slots", 2, "--memory", "2G", compile_program(RUNAWAY))
     assert outcome.code == 0 and "task 0.1 failed: the task printed more than 1 GiB" in outcome.stderr, outcome
     assert outcome.files == dict.fromkeys("012", b"unflushed")
+    start, cut, end = re.fullmatch(r"(?s)(.*)\n\[tine: (\d+) bytes [^]]*]\n%Error: deep in\n(.*)", outcome.stdout).groups()
+    assert (len(start) >> 20, len(end) >> 20, (len(start) + int(cut) + len(end) >> 20)) in {(16, 1, 1023), (16, 1, 1024)}
 
 
 @pytest.mark.parametrize("size, byte, is_cut", [(9_000_000, ord("x"), False), (15_000_000, ord("x"), True), (4_000_000, 0xFF, True)])

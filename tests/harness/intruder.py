@@ -67,6 +67,11 @@ class Fields(io.BytesIO):
         byte = self.read(1)[0]
         return byte if byte < 0x80 else byte & 0x7F | self.number() << 7
 
+    def skip_added_fields(self):
+        if self.getvalue().startswith(b"\x80\x00", self.tell()):
+            self.read(2)
+            self.read(self.number())
+
     def numbers(self, count):
         return [self.number() for _ in range(count)]
 
@@ -108,6 +113,7 @@ class Intruder:
             reply = Fields(wire.ask(connection, wire.request(kind, fields)))
         if reply.number() == 0:
             return reply
+        reply.skip_added_fields()
         raise (Unavailable if reply.number() == UNAVAILABLE else Refused)(reply.text())
 
     def find(self, run):

@@ -8,7 +8,7 @@ from harness.build import REPO
 
 SOURCE = REPO / "src"
 FOLDERS = re.search(r"foreach\(folder\s([^)]*)\)", (REPO / "CMakeLists.txt").read_text())[1].split()
-FOLDERS.insert(FOLDERS.index("data/store"), "abi")  # It has only headers.
+FOLDERS.insert(0, "abi")  # It has only headers.
 
 
 def layer_of(path):

@@ -2,7 +2,7 @@ tine_library(task
   SOURCES address_map.cc attempt.cc attempt_blobs.cc children.cc draft_file.cc file_tables.cc evicted_marks.cc guest_memory.cc island_scan.cc
           merged_blocks.cc nested_forks.cc open_pages.cc out_files.cc pager.cc pager_writes.cc
           patch_checks.cc picks.cc prefetcher.cc private_blocks.cc read_ahead.cc
-          read_around.cc readable_blocks.cc runner.cc simulator_error.cc staged_joins.cc superseded.cc task_memory.cc
+          read_around.cc readable_blocks.cc runaway_text.cc runner.cc simulator_error.cc staged_joins.cc superseded.cc task_memory.cc
           totals.cc transcriber.cc window_share.cc writable_blocks.cc
   LINKS tine_sandbox tine_workspace)
 tine_test(task

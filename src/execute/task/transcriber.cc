@@ -1,5 +1,6 @@
 #include "execute/task/transcriber.h"
 
+#include "execute/task/runaway_text.h"
 #include "execute/task/task_fault.h"
 
 namespace tine {
@@ -22,6 +23,8 @@ Result<> Transcriber::AddOwnText(abi::Stream stream, ByteView text) {
   if (has_passed_limit_) return {};
   has_passed_limit_ = (own_text_bytes_ += text.size()) > kMostTextBytes || own_pieces_ > kMostPieces;
   if (has_passed_limit_) {
+    // The root's has been published.
+    if (!blobs_.task().is_root()) TRY(CutRunawayText(transcript_.text, blobs_));
     throw TaskFault{fmt::format("the task printed more than {} GiB or {} pieces of text; write to a file under /out",
                                 kMostTextBytes >> 30, kMostPieces)};
   }

@@ -32,7 +32,8 @@ const OpenFile* DescriptorNamed(std::string_view path) {
              : nullptr;
 }
 
-// A folder on the way need not exist, since a file can be made in one that does not.
+// A folder on the way need not exist, since a file can be made in one that does not. A part may pass NAME_MAX, since
+// such an output is delivered under a shorter name.
 File Walk(PrivateString at, PrivateString rest, bool follows_last) {
   bool must_be_folder = false;
   for (int links = 0; !rest.empty();) {
@@ -42,7 +43,6 @@ File Walk(PrivateString at, PrivateString rest, bool follows_last) {
     const PrivateString part = rest.substr(begin, end - begin);
     must_be_folder = end < rest.size() || part == "." || part == "..";
     rest.erase(0, std::min(rest.find_first_not_of('/', end), rest.size()));
-    if (part.size() > NAME_MAX) return Missing(ENAMETOOLONG);
     if (!IsPermitted(at, X_OK)) return Missing(EACCES);
     if (part == ".." && FindFile(at).is_regular()) return Missing(ENOTDIR);
     const PrivateString next = AbsolutePath(at, part);

@@ -43,7 +43,7 @@ struct Awaited {
 };
 
 // Returns 1 if stdin is ready, -EINTR if a signal is pending, or 0 at the timeout. Leaves in that what is left of it.
-long Wait(const Awaited& awaited, Timeout& timeout) {
+long AwaitEvent(const Awaited& awaited, Timeout& timeout) {
   const SignalSet signals = awaited.signals | LiveSignals();
   for (;;) {
     Timeout step = timeout == 0ns ? std::nullopt : TimeToSignal(signals);
@@ -89,7 +89,7 @@ long ClockSleep(clockid_t clock, int flags, const timespec* time, timespec* left
   if (time == nullptr) return -EFAULT;
   if (clock > CLOCK_TAI) return -EINVAL;
   return WithTimeout(time, (flags & TIMER_ABSTIME) != 0, nullptr, [&](Timeout& timeout) {
-    const long result = Wait({"in a sleep"}, timeout);
+    const long result = AwaitEvent({"in a sleep"}, timeout);
     if (result == -EINTR && (flags & TIMER_ABSTIME) == 0) Fill(left, TimespecOf(*timeout));
     return result;
   });
@@ -99,12 +99,12 @@ long NanoSleep(const timespec* time, timespec* left) { return ClockSleep(CLOCK_M
 
 long Suspend(const SignalSet* mask) {
   Timeout never;
-  return WithMask(mask, [&] { return Wait({"in pause or sigsuspend"}, never); });
+  return WithMask(mask, [&] { return AwaitEvent({"in pause or sigsuspend"}, never); });
 }
 
 long AwaitSignal(const SignalSet* signals, siginfo_t* result, const timespec* time) {
-  const long error = WithTimeout(time, false, nullptr,
-                                 [&](Timeout& timeout) { return Wait({"in sigwait", false, *signals}, timeout); });
+  const long error = WithTimeout(
+      time, false, nullptr, [&](Timeout& timeout) { return AwaitEvent({"in sigwait", false, *signals}, timeout); });
   if ((PendingSignals() & *signals) == 0) return error == 0 ? -EAGAIN : error;
   const siginfo_t info = TakeSignal(*signals);
   Fill(result, info);
@@ -119,7 +119,7 @@ long Futex(const std::uint32_t* word, int operation, std::uint32_t expected, con
   if (command != FUTEX_WAIT && command != FUTEX_WAIT_BITSET && !locks) return 0;  // Nobody is waiting.
   if (!locks && *word != expected) return -EAGAIN;
   const long error = WithTimeout(time, command != FUTEX_WAIT, nullptr,
-                                 [](Timeout& timeout) { return Wait({"on a lock or condition"}, timeout); });
+                                 [](Timeout& timeout) { return AwaitEvent({"on a lock or condition"}, timeout); });
   return error == 0 ? -ETIMEDOUT : error;
 }
 
@@ -139,7 +139,7 @@ long PollFiles(std::span<pollfd> files, Timeout& timeout) {
   }
   const long count = std::ranges::count_if(files, [](const pollfd& file) { return file.revents != 0; });
   if (count != 0) return count;
-  const long result = Wait({"in poll or select", wants_input}, timeout);
+  const long result = AwaitEvent({"in poll or select", wants_input}, timeout);
   return result == 1 ? PollFiles(files, timeout) : result;
 }
 
@@ -189,7 +189,7 @@ Answer BeforeReading(int descriptor) {
   for (Timeout never; IsStdin(FileOf(descriptor));) {
     if ((FileOf(descriptor)->flags() & O_NONBLOCK) != 0) return PollStdin(0ns) == 0 ? Answer(-EAGAIN) : std::nullopt;
     const bool may_be_interrupted = TimeToSignal(LiveSignals()) || (PendingSignals() & LiveSignals()) != 0;
-    if (!may_be_interrupted || PollStdin(0ns) != 0 || Wait({"for stdin", true}, never) == 1) break;
+    if (!may_be_interrupted || PollStdin(0ns) != 0 || AwaitEvent({"for stdin", true}, never) == 1) break;
     if (!DeliverSignals()) return -EINTR;
   }
   return std::nullopt;
