@@ -598,4 +598,8 @@ A reader who wrote none of these changes read each line of a test, harness, simu
 | `test_a_wrong_result_that_outlives_its_lead_is_not_reused`, itself new, moved its flip from a child to the root, since a backup could win | **Weaker, and mended.** A wrong root makes another fork, so no result could have been reused. The child's flip is back, with one node to a pass, and the new test stays |
 | `repair_queue_test.cc` goes through the index; `ShortRunCounter`'s test went with its class | As strict. A copy that is only unproved needs no repair now, and `ShardIndexTest` has the counts and the test of an earlier life. `...KilledInTheMiddleOfARepair...` holds only for a repair that can wait; any other is dropped, which a new test demands |
 | `test_a_vault_whose_log_is_dropped...` waits for no run to be short, not for a line in the log | As strict: it still destroys both other holders |
+| `test_stopping.py`'s 60 children with huge files became a root with 16, since packs save the former at once | **A changed workload, and mended.** It keeps the moment of saving, but was the only test that such children do not hold up an abort. Two new tests have the old workload and limits |
+| `test_logs_outlasts_the_lead...` takes a start of the text, where it demanded all | The promise is the text so far, which now outlives its lead. But it let the last 100,000 lines go: **mended**, to demand all that an earlier `logs` showed |
+| An aborted run with a spoilt log keeps its text; `TheLastCopyIsNotLetGo...` moves packs too; the model's tasks make files; marks off NOG1, NOE3 and NON2 | By rule 17, or stricter. `count_a_copy_unread` plants the same bug, and `copies.py` excuses a file only if it is whole in a pack that is itself counted |
+| The outside check lets an aborted run's text go on with children that were not joined, and expects a case for the root in JUnit | By rule 17. Each line must still be a true child's, once and in order, and a run with an answer is judged as before. Its other changes add demands |
 | Errors by their codes, the hello, `etcd_leader` by `etcdctl`, marks off NOA1 and NOQ1 | No demand changed. NOA1's test is skipped unless it is asked for |

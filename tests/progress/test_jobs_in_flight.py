@@ -337,6 +337,7 @@ def test_logs_outlasts_the_lead_whose_text_it_is_reading(cluster, tmp_path):
     running = cluster.start_run("--live", f"gate={tmp_path / 'gate'}", compile_program(source, f"-I{REPO}/tests/faults"))
     run = wait_until(running.run_id, "the run is accepted")
     wait_until(lambda: "line 700000 " in cluster("logs", run).stdout, "the text is there")
+    earlier = cluster.check("logs", run)
     with subprocess.Popen([TINE, "logs", run], env=cluster.env, stdout=subprocess.PIPE, text=True) as reader:
         start = reader.stdout.read(100)
         cluster.kill(cluster.lead_of(run))
@@ -344,5 +345,5 @@ def test_logs_outlasts_the_lead_whose_text_it_is_reading(cluster, tmp_path):
             gate.write("1")
         whole = running.wait().stdout
         shown = start + reader.stdout.read()
-        is_whole = "line 700000 " in shown and whole.startswith(shown)
+        is_whole = "line 700000 " in shown and shown.startswith(earlier) and whole.startswith(shown)
     assert reader.returncode == 0 and is_whole and whole.endswith("the end\n")
