@@ -20,6 +20,11 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Keeping the libraries' bookkeeping out of conflicts](library-bookkeeping.md)
 - [What is never merged, and why the default is to merge](never-merged.md)
 - [Closures and return values](closures.md)
+- [What a free writes](frees.md)
+- [Streams: one rule in place of guesses](streams.md)
+- [The working folder, and calls on files that do not pretend](working-folder.md)
+- [No call pretends](calls.md)
+- [Random numbers after one boot](reseeding.md)
 - [Files that lose their names, and text that is sent to a file](files.md)
 - [The same program files on Intel and AMD](two-processors.md)
 - [Telling code from data](code-and-data.md)
@@ -75,9 +80,17 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Right bytes in the wrong place](misplaced-bytes.md)
 - [Acknowledgement, repair and collection](acknowledgement.md)
 - [Repair](repair.md)
+- [An index of the runs, and restarts that rewrite nothing](run-index.md)
+- [Where copies go: copysets and racks](copysets.md)
+- [Saving results where they are made](packs.md)
+- [What an aborted run keeps, and what a failure says](aborted-runs.md)
+- [`--verify`: computing a run twice](verifying.md)
+- [Formats that evolve: added fields, and a level](formats-that-evolve.md)
 - [Believing etcd: two members, and a checksum](believing-etcd.md)
 - [Wrong bytes in messages](wrong-bytes-in-messages.md)
 - [An etcd that the site already runs](site-etcd.md)
+- [A leader of etcd that commits nothing](stuck-leader.md)
+- [One history of the configuration](one-history.md)
 - [The bin, and what it takes to delete](bin.md)
 - [Late requests, and too few witnesses](late-requests.md)
 - [Adding, draining and replacing nodes](changing-a-cluster.md)
@@ -96,6 +109,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [The promise checker](promise-checker.md)
 - [Its runs, and the simulator's sweeps](promise-runs.md)
 - [The promises, checked from outside](outside-checks.md)
+- [An independent check of the new rules](new-rules-check.md)
 - [Bugs, one page for each](bugs/README.md)
 - [The seeded simulator](simulator.md)
 - [Attacks by people who had not seen the fixes](attacks.md)

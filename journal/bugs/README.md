@@ -278,14 +278,14 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [NOC2](NOC2-statistics-passed-for-a-count.md) | Statistics by kind passed for a count of references | fixed |
 | [NOE1](NOE1-waiting-tasks-crowd-out-a-run.md) | Tasks that waited for data had a job aborted that fits | fixed |
 | [NOE2](NOE2-leads-wait-for-each-others-disks.md) | Leads waited for good for room that each other's answers took | fixed |
-| [NOE3](NOE3-a-former-leads-garbage-holds-up-a-repair.md) | What a former lead left on a full disk holds up a repair | open |
+| [NOE3](NOE3-a-former-leads-garbage-holds-up-a-repair.md) | What a former lead left on a full disk holds up a repair | fixed |
 | [NOF1](NOF1-a-reported-number-failed-its-parent.md) | A number that a destructor only reported failed its parent | fixed |
 | [NOF2](NOF2-fork-from-another-depth.md) | In gdb, a task that forked from another depth lost its children's writes | fixed |
 | [NOF3](NOF3-a-comment-stopped-ticks.md) | A comment in inline assembly kept its loop from counting ticks | fixed |
 | [NOF4](NOF4-a-long-destructor-compiled-slowly.md) | A destructor that tested many members took long to compile | fixed |
 | [NOF5](NOF5-breakpoint-counted-twice.md) | A breakpoint counted one pass twice | fixed |
 | [NOF7](NOF7-waiting-task-lost-its-readings.md) | A task that waited for stdin lost its readings | fixed |
-| [NOG1](NOG1-an-abort-loses-what-the-last-lead-showed.md) | A run that is aborted just after it lost its lead loses the text and steps that it had shown | open |
+| [NOG1](NOG1-an-abort-loses-what-the-last-lead-showed.md) | A run that is aborted just after it lost its lead loses the text and steps that it had shown | fixed |
 | [NOG2](NOG2-logs-shows-nothing-between-leads.md) | `logs` and `steps` printed nothing, and succeeded, while a run was between leads | fixed |
 | [NOG3](NOG3-an-abandoned-upload-keeps-purged-runs.md) | After an interrupted `submit`, a purge freed nothing of any later run | fixed |
 | [NOH1](NOH1-peek-passed-over-an-index-template.md) | `peek` passed over an `operator[]` that is a template | fixed |
@@ -329,7 +329,7 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [NOM10](NOM10-a-kept-member-of-a-cookie.md) | `only(...)` of one member of a stream's cookie skipped data, or fails a valid program | fixed |
 | [NOM11](NOM11-a-count-through-a-local-fails-its-parent.md) | A count whose step goes through a local fails its parent | fixed |
 | [NON1](NON1-a-lead-waited-for-its-own-disk.md) | A lead that had let go of its answer waited for its own disk, though three others had room | fixed |
-| [NON2](NON2-a-job-waits-for-its-own-spill.md) | A job waits for good for room that its own spill takes | open, not tried |
+| [NON2](NON2-a-job-waits-for-its-own-spill.md) | A job waits for good for room that its own spill takes | fixed |
 | [NOP1](NOP1-breakpoint-counted-twice-again.md) | A breakpoint counted twice after a watchpoint that gdb passed over | fixed |
 | [NOP2](NOP2-children-of-a-hung-task-saw-changes.md) | The children of a hung task saw what gdb had changed | fixed |
 | [NOP3](NOP3-freed-task-of-a-failed-run-hung.md) | A freed task still hung at its fork, if its run had not been aborted | fixed |
@@ -342,6 +342,11 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [NPG1](NPG1-a-burst-of-one-program-was-aborted.md) | Jobs of one large program that started together were aborted for memory | fixed |
 | [NPH1](NPH1-refusal-taken-for-an-answer.md) | A refusal from etcd 3.6 was taken for an answer | fixed |
 | [NPH2](NPH2-leader-of-etcd-commits-nothing.md) | A leader of etcd that dropped large packets stopped the whole cluster | fixed |
+| [NPJ1](NPJ1-fixed-mapping-over-freed-pages.md) | `MAP_FIXED` on unmapped pages shared them with `malloc` | fixed |
+| [NPJ2](NPJ2-placed-write-taken-for-an-append.md) | A write at a chosen place was taken for an append | fixed |
+| [NPJ3](NPJ3-false-end-after-appends.md) | A parent found a false end of the file after its children appended | fixed |
+| [NPJ4](NPJ4-copy-onto-an-input.md) | `copy_file` replaced an input that it was told to skip | fixed |
+| [NPJ5](NPJ5-stale-mapping-of-an-input.md) | A mapping or a descriptor of an input did not show a write to it | fixed |
 | [K0](K0-other-admitted-holes.md) | The other holes that had been admitted | fixed |
 | [K8](K8-replaced-leads-proposal.md) | A replaced lead's proposal may be adopted | dismissed |
 | [K11](K11-results-given-up.md) | Results were given up, and a client was told of one that was lost | fixed |

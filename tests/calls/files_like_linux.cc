@@ -82,7 +82,7 @@ void Opening() {
   SHOW(Opens("a/", O_RDONLY)), SHOW(Opens("a/b", O_RDONLY)), SHOW(Opens("a/b", O_CREAT | O_WRONLY));
   SHOW(Opens("a/.", O_RDONLY)), SHOW(Opens("a/../a", O_RDONLY)), SHOW(Opens("d/../a", O_RDONLY));
   SHOW(Opens("new/", O_CREAT | O_WRONLY)), SHOW(Opens("a", O_DIRECTORY)), SHOW(Opens("d", O_WRONLY));
-  SHOW(Opens("d", O_CREAT)), SHOW(Opens("d//", O_DIRECTORY)), SHOW(Opens(std::string(256, 'n').c_str(), O_CREAT));
+  SHOW(Opens("d", O_CREAT)), SHOW(Opens("d//", O_DIRECTORY)), SHOW(Opens(std::string(4096, 'n').c_str(), O_CREAT));
   SHOW(openat(999, "a", O_RDONLY)), SHOW(openat(open("a", O_RDONLY), "a", O_RDONLY));
   SHOW(Next(openat(open("d", O_PATH), "../a", O_RDONLY))), SHOW(Next(open("a", O_PATH)));
   SHOW(Next(open("a", O_WRONLY))), SHOW(Next(open("d", O_RDONLY))), SHOW(write(open("a", O_RDONLY), "x", 1));

@@ -146,8 +146,8 @@ void PackSaver::Work() {
     batch->is_being_saved = true;
     const bool is_last_try = batch->is_last_try;
     // Between tries it only looks whether the run is over, since a batch holds the run's memory.
-    const bool may_try =
-        is_last_try || std::has_single_bit(++batch->looks) || batch->looks % kMostLooksBetweenTries == 0;
+    if (!is_last_try) ++batch->looks;
+    const bool may_try = is_last_try || std::has_single_bit(batch->looks) || batch->looks % kMostLooksBetweenTries == 0;
     mutex_.unlock();
     const std::optional<NodeId> lead = batch->tasks.front().local->lead();
     const bool is_over = !lead || (may_try && SaveOrSayWhy(*batch, *lead));

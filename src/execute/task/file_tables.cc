@@ -18,7 +18,7 @@ Result<std::shared_ptr<const FileTables::Table>> FileTables::Read(const FileRef&
     }
   }
   // Without the lock, since the read may wait for a task that needs another table.
-  const auto table = std::make_shared<const Table>(
+  auto table = std::make_shared<const Table>(
       TRY(Decode<Table>(TRY(FileReader(source, file, origin).ReadAll()), "table of files")));
   const MutexLock lock(mutex_);
   recent_.remove_if(is_it);
