@@ -164,3 +164,23 @@ def test_what_a_child_appended_to_the_roots_log_is_kept_as_its_text(tine, compil
     tine.check("cancel", running.run_id())
     outcome = running.wait()
     assert outcome.result["status"] == "aborted" and "a test's line" in outcome.stdout, outcome
+
+
+@pytest.mark.parametrize("log", ['fopen("log", "w")', 'freopen("log", "w", stdout)'])
+def test_a_child_that_wrote_to_the_roots_log_replays(log, tine, compile_program):
+    running = tine.start_run(compile_program(r"""#include <tine/tine.h>
+    #include <cstdio>
+    int main() {
+      FILE* log = LOG;
+      tine::fork([=] {
+        for (int i = 0; i < 50'000; ++i) fprintf(log, "line %d\n", i);
+        fflush(log), fputs("done\n", stderr);
+      }).join();
+      fputs("joined\n", stderr);
+      tine::fork([] { for (volatile bool spins = true; spins;) continue; }).join();
+    }""".replace("LOG", log)))
+    wait_until(lambda: "joined" in running.text_so_far("stderr"), "the first child is joined")
+    run = running.run_id()
+    tine.check("cancel", run)
+    assert "line 49999" in running.wait().stdout
+    tine.check("replay", run, "--task", "0.0")

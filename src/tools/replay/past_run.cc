@@ -1,5 +1,6 @@
 #include "tools/replay/past_run.h"
 
+#include <algorithm>
 #include <set>
 
 #include <unordered_set>
@@ -54,6 +55,21 @@ Result<bool> MatchesRecordedText(SavedRun& saved, const TaskId& task, std::span<
   }
 }
 
+// An aborted run keeps what a child sent or appended to the root's files as text, after the rest of its text.
+Result<std::vector<TextPiece>> TextAsSalvaged(const TaskId& task, const TaskResult& result, BlobSource& blobs) {
+  constexpr auto kAppended = static_cast<abi::Stream>(-1);
+  std::vector<TextPiece> text = result.transcript.text;
+  std::ranges::stable_partition(text,
+                                [](const TextPiece& piece) { return piece.stream == abi::JobStreamOf(piece.stream); });
+  for (const auto& [name, file] : result.appended) {
+    const FileReader reader(blobs, file.contents, file.maker);
+    for (std::uint64_t index = 0; index < file.contents.chunk_count(); ++index) {
+      text.push_back({task, kAppended, Payload{TRY(reader.ChunkRef(index))}});
+    }
+  }
+  return text;
+}
+
 Result<bool> StartsWith(const FileReader& whole, std::uint64_t whole_bytes, const OutputFile& start,
                         BlobSource& blobs) {
   bool is_same = start.contents.size <= whole_bytes;
@@ -73,9 +89,11 @@ Result<std::optional<std::string>> CompareOutput(SavedRun& saved, const TaskId& 
                                                  BlobSource& blobs) {
   const RunRecord& record = saved.manifest().record;
   const std::string step = DescribeStep(*saved.StepOf(task), task);
-  if (!TRY(MatchesRecordedText(saved, task, result.transcript.text, blobs))) {
-    return fmt::format("{} differs from the record in the text that was printed", step);
+  bool has_same_text = TRY(MatchesRecordedText(saved, task, result.transcript.text, blobs));
+  if (!has_same_text && record.status == RunStatus::kAborted) {
+    has_same_text = TRY(MatchesRecordedText(saved, task, TRY(TextAsSalvaged(task, result, blobs)), blobs));
   }
+  if (!has_same_text) return fmt::format("{} differs from the record in the text that was printed", step);
   // After a conflict, the record may have another task's file of the same name.
   if (record.status == RunStatus::kConflict) return std::nullopt;
   for (const auto& [name, file] : result.files) {
