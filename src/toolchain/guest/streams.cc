@@ -174,8 +174,10 @@ void RemoveStreams(RangeSet& kept) {
 PrivateVector<ReadPosition> ReadPositions() {
   PrivateVector<ReadPosition> positions;
   const auto add = [&](const std::FILE& file, auto* const& next) {
-    if (next != nullptr)
-      positions.push_back({OpenFileOf(file), reinterpret_cast<const Address*>(&next), AddressOf(next)});
+    if (next == nullptr) return;
+    const bool is_drained = file._fileno >= 0 && file._mode <= 0 && file._IO_read_ptr == file._IO_read_end;
+    positions.push_back(
+        {OpenFileOf(file), reinterpret_cast<const Address*>(&next), AddressOf(next), is_drained ? &file : nullptr});
   };
   for (std::FILE* file = _IO_list_all; file != nullptr; file = file->_chain) {
     if (file->_fileno == kClosed || __freadable(file) == 0 || (file->_flags & kWriting) != 0) continue;
@@ -191,6 +193,7 @@ PrivateVector<ReadPosition> ReadPositions() {
 void NoteMovesInBuffers() {
   if (task.is_root()) return;
   for (const ReadPosition& at_fork : task.origin->read_positions) {
+    if (at_fork.drained != nullptr && (at_fork.drained->_flags & kWriting) != 0) continue;
     // Closing a FILE clears its pointers, and it was looked at just before.
     if (*at_fork.place != at_fork.value && *at_fork.place != 0) NoteMove(at_fork.opened);
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <cstdio>
 #include <iosfwd>
 
 #include "toolchain/guest/heap/range_set.h"
@@ -31,6 +32,7 @@ struct ReadPosition {
   Moment opened;
   const Address* place;
   Address value;
+  const std::FILE* drained = nullptr;  // Set if it had nothing left to read. To write on from there is no move.
 };
 PrivateVector<ReadPosition> ReadPositions();
 // In a child, as it ends and before it closes a FILE.

@@ -153,7 +153,10 @@ long OpenFile::Seek(std::int64_t offset, int whence) {
   const std::uint64_t origin = whence == SEEK_SET ? 0 : whence == SEEK_CUR ? position_ : file_.Size();
   const auto position = static_cast<long>(origin + offset);
   if (position < 0) return -EINVAL;
-  if (whence == SEEK_CUR && offset == 0) return position;
+  if (whence == SEEK_CUR && offset == 0) {
+    if (writes_next_at_end_) FailWithoutPosition(file_.Name());  // It reads from one place, and writes at another.
+    return position;
+  }
   if (std::cmp_not_equal(std::exchange(position_, position), position)) NoteMove(opened_);
   has_position_ = true;
   writes_next_at_end_ = skipped_to_end_ = false;
