@@ -58,6 +58,15 @@ def test_only_the_files_that_are_asked_for_are_fetched(tine, program):
     assert missed.code != 0 and "none of the run's 60 files matches" in missed.stderr
 
 
+def test_files_that_take_several_readers_are_all_fetched_while_two_holders_are_down(start_cluster, program):
+    cluster = start_cluster(5, *SMALL)
+    run = cluster.submit(program, "--", "tests=2000", "bytes=80000")
+    result = cluster.wait(run, "--only", "test0").result
+    for node in result["replicas"][:2]:
+        cluster.kill(node)
+    assert cluster.wait(run).files == files_of(range(2000), 80000)
+
+
 def test_packed_files_outlive_the_loss_of_all_their_first_copies(start_cluster, program):
     cluster = start_cluster(6, *SMALL)
     first = cluster.run(program, "--", f"tests={TESTS}", "work=20")

@@ -22,7 +22,7 @@ Result<> WriteUserText(const fs::path& path, const std::string& text) {
 }
 
 Result<> WriteFiles(const Manifest& manifest, const std::string& cluster, const Destinations& destinations,
-                    BlobSource& blobs, Console& console) {
+                    BlobSource& blobs, const OpenSource& open_another, Console& console) {
   if (!destinations.junit_file.empty()) {
     TRY(WriteUserFile(destinations.junit_file,
                       [&](std::ostream& xml) { return WriteJunitReport(manifest, ClusterFlag(cluster), blobs, xml); }));
@@ -33,7 +33,7 @@ Result<> WriteFiles(const Manifest& manifest, const std::string& cluster, const 
       return Fail(ErrorKind::kNotFound, "none of the run's {} files matches --only {}", manifest.record.files.size(),
                   Quoted(destinations.only));
     }
-    TRY(WriteOutputs(destinations.out_folder, outputs, blobs, console));
+    TRY(WriteOutputs(destinations.out_folder, outputs, blobs, console, open_another));
   }
   // Last, so that a script which finds a result can rely on the rest, even if the cluster was lost on the way.
   if (!destinations.result_file.empty()) TRY(WriteUserText(destinations.result_file, Dump(ResultJson(manifest), 2)));
@@ -94,7 +94,8 @@ Result<ExitCode> Deliver(RunService& service, const std::string& cluster, const 
   if (went_wrong) console.Say(DescribeCause(record));
   TRY(SayWhatIsUnfinished(record, *blobs, console));
   // Before the search for the cause, so that whoever waits for them need not wait longer.
-  const Result<> written = WriteFiles(manifest, cluster, destinations, *blobs, console);
+  const Result<> written = WriteFiles(
+      manifest, cluster, destinations, *blobs, [&] { return service.OpenBlobsForAnotherThread(manifest); }, console);
   if (went_wrong && !destinations.no_backtrace) console.Say(LocateCause(service, manifest, cluster, memory_bytes));
   console.Say(console.Paint(abi::Stream::kStderr, record.status, DescribeOutcome(manifest)));
   TRY(written);

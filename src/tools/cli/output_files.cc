@@ -9,6 +9,7 @@
 #include "base/quoted.h"
 #include "base/relative_name.h"
 #include "base/threads.h"
+#include "base/worker_pool.h"
 #include "runs/run/outputs.h"
 #include "tools/cli/user_file.h"
 
@@ -18,7 +19,11 @@ namespace {
 namespace fs = std::filesystem;
 
 // Making a small file takes the kernel longer than it takes us to fetch one, so several threads do it.
-constexpr std::size_t kWritingThreads = 6;
+constexpr std::size_t kWritingThreads = 4;  // For each reader.
+// A reader waits for a node, checks and decompresses in turn. Another costs a connection.
+constexpr std::uint64_t kMostReaders = 6;
+constexpr std::uint64_t kBytesPerReader = 64 << 20;
+constexpr std::uint64_t kBytesLikeOneFile = 16 << 10;
 constexpr std::size_t kFilesPerBatch = 256;
 constexpr std::uint64_t kBytesPerBatch = 4 << 20;
 
@@ -54,10 +59,11 @@ class OutputWriter {
     return {};
   }
 
-  Result<> Finish(const fs::path& folder) {
+  // Adds the files that it has written, none of which is synced yet.
+  Result<> Finish(std::vector<fs::path>& written) {
     StartBatch();
     while (!writing_.empty()) AwaitBatch();
-    TRY(SyncUserFiles(done_.written, folder));
+    std::ranges::move(done_.written, std::back_inserter(written));
     return done_.first_failure;
   }
 
@@ -123,6 +129,34 @@ class OutputWriter {
   Outcome done_;
 };
 
+// Into stretches that take about equally long.
+std::vector<std::span<const Output>> Divide(std::span<const Output> outputs) {
+  std::uint64_t total = 0;
+  for (const Output& output : outputs) total += output.contents.size + kBytesLikeOneFile;
+  const std::uint64_t share = std::max(kBytesPerReader, total / kMostReaders + 1);
+  std::vector<std::span<const Output>> stretches;
+  while (!outputs.empty()) {
+    std::size_t count = 0;
+    for (std::uint64_t bytes = 0; count < outputs.size() && bytes < share; ++count) {
+      bytes += outputs[count].contents.size + kBytesLikeOneFile;
+    }
+    stretches.push_back(outputs.first(count));
+    outputs = outputs.subspan(count);
+  }
+  return stretches;
+}
+
+Result<> Read(std::span<const Output> outputs, BlobSource& blobs, const fs::path& folder, OutputWriter& writer) {
+  std::vector<FileRef> files;
+  for (const Output& output : outputs) files.push_back(output.contents);
+  for (std::size_t next = 0; const Output& output : outputs) {
+    PrefetchFiles(blobs, files, next++);
+    const FileReader contents(blobs, output.contents, output.origin);
+    TRY(writer.Add(folder / WithShortParts(output.name), contents, output.contents.size));
+  }
+  return {};
+}
+
 }  // namespace
 
 std::vector<Output> ChooseOutputs(const RunRecord& record, const std::string& glob) {
@@ -135,29 +169,30 @@ std::vector<Output> ChooseOutputs(const RunRecord& record, const std::string& gl
   return outputs;
 }
 
-Result<> WriteOutputs(const fs::path& folder, std::span<const Output> outputs, BlobSource& blobs, Console& console) {
-  std::vector<FileRef> files;
+Result<> WriteOutputs(const fs::path& folder, std::span<const Output> outputs, BlobSource& blobs, Console& console,
+                      const OpenSource& open_another) {
   for (const Output& output : outputs) {
     if (!IsPlainRelativeName(output.name)) {
       return Fail(ErrorKind::kBadInput, "the run has a file with the unsafe name {}", Quoted(output.name));
     }
-    files.push_back(output.contents);
-  }
-  OutputWriter writer;
-  for (std::size_t next = 0; const Output& output : outputs) {
-    PrefetchFiles(blobs, files, next++);
-    const fs::path shortened = WithShortParts(output.name);
-    if (shortened.native() != output.name) {
+    if (const fs::path shortened = WithShortParts(output.name); shortened.native() != output.name) {
       console.Say(fmt::format("tine: the name {} is too long for Linux, so that file is saved as {}",
                               Quoted(output.name), Quoted(shortened.native())));
     }
-    const Result<> read =
-        writer.Add(folder / shortened, FileReader(blobs, output.contents, output.origin), output.contents.size);
-    if (read) continue;
-    std::ignore = writer.Finish(folder);
-    return read;
   }
-  return writer.Finish(folder);
+  const std::vector<std::span<const Output>> stretches = open_another ? Divide(outputs) : std::vector{outputs};
+  std::vector<std::shared_ptr<BlobSource>> others;
+  while (others.size() + 1 < stretches.size()) others.push_back(TRY(open_another()));
+  std::vector<OutputWriter> writers(stretches.size());
+  std::vector<Result<>> outcomes(stretches.size());  // Those of the sources come first.
+  ForEachInParallel(stretches.size(), kMostReaders, [&](std::size_t i) {
+    outcomes[i] = Read(stretches[i], i == 0 ? blobs : *others[i - 1], folder, writers[i]);
+  });
+  std::vector<fs::path> written;
+  for (OutputWriter& writer : writers) outcomes.push_back(writer.Finish(written));
+  outcomes.push_back(SyncUserFiles(written, folder));
+  for (const Result<>& outcome : outcomes) TRY(outcome);
+  return {};
 }
 
 }  // namespace tine

@@ -18,9 +18,12 @@ struct Output {
 // They point into the record.
 std::vector<Output> ChooseOutputs(const RunRecord& record, const std::string& glob);
 
+// Gives one more source of the same blobs, for another thread.
+using OpenSource = std::function<Result<std::shared_ptr<BlobSource>>()>;
+
 // They are on the disk when it returns. One that cannot be written here does not keep back the others. A name that is
 // too long for Linux is shortened, and `console` is told.
 Result<> WriteOutputs(const std::filesystem::path& folder, std::span<const Output> outputs, BlobSource& blobs,
-                      Console& console);
+                      Console& console, const OpenSource& open_another = {});
 
 }  // namespace tine

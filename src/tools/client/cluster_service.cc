@@ -234,13 +234,11 @@ class ClusterService : public RunService {
   }
 
   Result<std::shared_ptr<BlobSource>> OpenBlobs(const Manifest& manifest) override {
-    TRY(Recollect(manifest.id));
-    // Each group's reader asks its holders first.
-    const auto blobs_of = [&link = link_, entry = latest_](PackGroup group) {
-      const Part* part = entry.FindPart(RoleOf(group));
-      return std::make_shared<RunBlobs>(link, entry, part != nullptr ? NodesOf(part->holders) : std::vector<NodeId>());
-    };
-    return std::make_shared<UnpackedBlobs>(manifest.record, std::make_shared<RunBlobs>(link_, latest_), blobs_of);
+    return OpenBlobsOver(link_, manifest);
+  }
+
+  Result<std::shared_ptr<BlobSource>> OpenBlobsForAnotherThread(const Manifest& manifest) override {
+    return OpenBlobsOver(static_cast<ClusterLink&>(*more_links_.emplace_back(link_.Clone())), manifest);
   }
 
   Result<JobSpec> JobOf(const Manifest& manifest) override {
@@ -319,6 +317,16 @@ class ClusterService : public RunService {
   };
 
   Result<RunEntry> Find(RunId run) { return link_.Call(FindRun{run, identity_ && WasMadeFor(run, *identity_)}); }
+
+  Result<std::shared_ptr<BlobSource>> OpenBlobsOver(ClusterLink& link, const Manifest& manifest) {
+    TRY(Recollect(manifest.id));
+    // Each group's reader asks its holders first.
+    const auto blobs_of = [&link, entry = latest_](PackGroup group) {
+      const Part* part = entry.FindPart(RoleOf(group));
+      return std::make_shared<RunBlobs>(link, entry, part != nullptr ? NodesOf(part->holders) : std::vector<NodeId>());
+    };
+    return std::make_shared<UnpackedBlobs>(manifest.record, std::make_shared<RunBlobs>(link, latest_), blobs_of);
+  }
 
   Result<> Put(Upload& upload) {
     upload.part.holders = TRY(StoreTogether(upload));
@@ -428,9 +436,10 @@ class ClusterService : public RunService {
 
   const std::optional<Hash> identity_;  // Of the cluster. A client inside a node has none.
   ClusterLink link_;
-  std::vector<Upload> uploads_;          // Since the last Submit.
-  std::optional<etcd::Era> refused_in_;  // In which an id was not free.
-  RunEntry latest_;                      // The last that we heard of, which saves asking again.
+  std::vector<std::unique_ptr<Courier>> more_links_;  // Its clones.
+  std::vector<Upload> uploads_;                       // Since the last Submit.
+  std::optional<etcd::Era> refused_in_;               // In which an id was not free.
+  RunEntry latest_;                                   // The last that we heard of, which saves asking again.
 };
 
 }  // namespace

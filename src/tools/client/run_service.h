@@ -62,6 +62,8 @@ class RunService {
   virtual Result<JobSpec> JobOf(const Manifest& manifest) { return manifest.spec.job; }
   // Reads the files of a manifest that Wait or Describe gave, but for its trail. It must not outlive the service.
   virtual Result<std::shared_ptr<BlobSource>> OpenBlobs(const Manifest& manifest) = 0;
+  // The same, but it may be read on another thread while the service, and other such sources, are in use.
+  virtual Result<std::shared_ptr<BlobSource>> OpenBlobsForAnotherThread(const Manifest& manifest) = 0;
   // The same for the files of its trail. They have one holder, which is not waited for: they can be done without.
   virtual Result<std::shared_ptr<BlobSource>> OpenTrail(const Manifest& manifest) = 0;
   // The run that was last submitted as an Excerpt of that manifest's, if any. It may be gone, or still going.

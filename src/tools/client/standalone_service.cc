@@ -106,6 +106,10 @@ class StandaloneService : public RunService {
     return std::make_shared<UnpackedBlobs>(manifest.record, TRY(OpenTrail(manifest)));
   }
 
+  Result<std::shared_ptr<BlobSource>> OpenBlobsForAnotherThread(const Manifest& manifest) override {
+    return OpenBlobs(manifest);
+  }
+
   Result<std::shared_ptr<BlobSource>> OpenTrail(const Manifest& /*manifest*/) override {
     return std::shared_ptr<BlobSource>(&vault(), [](BlobSource*) {});
   }
