@@ -34,7 +34,7 @@ A run that leaves the lead sixteen files or fewer stores those as before. A pack
 
 ## What it gained
 
-All on one host of 32 cores that was very busy (a load of 70 to 110), one run each. So the times are upper bounds, and the ratios are rough.
+All on one host of 32 cores that was very busy (a load of 14 to 110), and one run each unless it says otherwise. So the times are upper bounds, and the ratios are rough.
 
 | | 4659980 | With packs |
 |---|---|---|
@@ -46,13 +46,14 @@ All on one host of 32 cores that was very busy (a load of 70 to 110), one run ea
 
 | | 60,000 tests, two files of 8 KiB | 2,000 tests, one of 1 MB | Target |
 |---|---|---|---|
-| From the last join to the acknowledgement | 4.4 s | 8.1 s | 2 s for the first: **missed** |
-| One test's files | 0.29 s | 0.06 s | 0.3 s |
-| All files, over a plain write and a sync | 1.53 | 6.8 | 1.5: **missed** |
+| From the last join to the acknowledgement, three runs | 3.5 to 4.4 s | 5.9 to 8.1 s | 2 s for the first: **missed** |
+| One test's files, three runs | 0.18 to 0.29 s | 0.05 to 0.06 s | 0.3 s: met |
+| All files, over a plain write and a sync: with one reader, two runs | 1.53, 1.69 | 6.8, 7.0 | |
+| The same with up to six readers, as now | 1.44 | 1.88 | 1.5: **missed** for large files |
 | MB that the lead sent and received; the other nodes | 394; 241 to 527 | 631; 498 to 929 | 1% of the bytes: not shown |
 
 These tests take no time, so saving falls behind them, and the wait at the end is that backlog. The lead is also a worker and a holder, so on 8 nodes it moves as much as any other.
-A client reads, checks and decompresses in one thread, which is what limits large files.
+One reader spent two fifths of its time waiting for nodes, and the rest copying, hashing and decompressing; hence several.
 
 ## What went wrong on the way
 

@@ -56,7 +56,7 @@ Result<> Publication::AddUnlessBroken(const Transcript& addition, const TextVisi
     if (!piece.task.is_root()) dropped_text_.insert(ChildNumberOf(piece.task));
   }
   for (const Step& step : addition.steps) {
-    if (step.task.depth() == 1) dropped_steps_.insert(ChildNumberOf(step.task));
+    if (step.task.depth() == 1) dropped_steps_[ChildNumberOf(step.task)] = step.failure;
   }
   return added;
 }
@@ -115,9 +115,19 @@ void Publication::Correct(Salvage& salvage) const {
   if (is_whole_) return;
   // A write that failed may have left half a piece, after which no text would be its task's.
   salvage.most_text_bytes = was_refused_ ? kMostLateTextBytes : 0;
+  // The engine leaves the verdict of a joined child to its step, and omits the child unless it has files.
+  std::set<std::uint32_t> listed;
+  for (const Salvage::Child& child : salvage.ended) listed.insert(ChildNumberOf(child.task));
+  for (const auto& [number, failure] : dropped_steps_) {
+    if (!listed.contains(number)) salvage.ended.push_back({.task = TaskId::Root().Child(number)});
+  }
   for (Salvage::Child& child : salvage.ended) {
-    child.was_joined &= !dropped_steps_.contains(ChildNumberOf(child.task));
-    child.lacks_text = dropped_text_.contains(ChildNumberOf(child.task));
+    const std::uint32_t number = ChildNumberOf(child.task);
+    child.lacks_text = dropped_text_.contains(number);
+    if (const auto step = dropped_steps_.find(number); step != dropped_steps_.end()) {
+      child.was_joined = false;
+      child.failure = step->second;
+    }
   }
 }
 

@@ -55,7 +55,7 @@ class Publication {
   bool is_whole_ = true;
   // Once it is not: whether it was the visitor that failed, and the children whose steps or text were dropped.
   bool was_refused_ = false;
-  std::set<std::uint32_t> dropped_steps_;
+  std::map<std::uint32_t, std::optional<std::string>> dropped_steps_;  // Each with its failure.
   std::set<std::uint32_t> dropped_text_;
   mutable Mutex mutex_;
   std::uint32_t forked_ GUARDED_BY(mutex_) = 0;

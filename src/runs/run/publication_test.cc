@@ -52,5 +52,27 @@ TEST(Publication, ARunThatPrintedTooMuchStillKeepsTheFilesAndVerdictOfEveryChild
   EXPECT_THAT(without_text, ElementsAre(1, 2, 4));
 }
 
+TEST(Publication, AFailureWhoseStepIsDroppedIsStillAFailure) {
+  MemoryBlobs saved;
+  Publication publication(saved, saved);
+  const auto refuse = [](const TaskId&, abi::Stream, ByteView) -> Result<> {
+    return Fail(ErrorKind::kAbort, "too much");
+  };
+  publication.Add({.text = {TextOf(2, "2")}, .steps = {{Child(0), {}, "zero"}, {Child(1), {}, "one"}, {Child(2)}}},
+                  refuse);
+  Salvage salvage{.blobs = std::make_unique<MemoryBlobs>()};
+  salvage.ended.emplace_back(Child(1), /*was_joined=*/true);  // As if only this one had files.
+
+  publication.Correct(salvage);
+  const RunRecord record =
+      RecordWithSalvage(publication.builder(), {ErrorKind::kAbort, "too much"}, salvage, 1 << 30, saved).value();
+  std::vector<std::string> failures;
+  for (const Leftover& leftover : ReadLeftovers(record, saved).value()) {
+    if (leftover.verdict == Leftover::Verdict::kFailed) failures.push_back(leftover.reason);
+  }
+  EXPECT_THAT(failures, ElementsAre("zero", "one"));
+  EXPECT_EQ(record.failed_leftover_count, 2);
+}
+
 }  // namespace
 }  // namespace tine
