@@ -18,8 +18,8 @@ To refuse a cap in a program that has uncounted loops would refuse every program
 
 **Test:** `tests/programs/heap/store_past_a_block_fails_and_never_hangs.cc` and
 `ticks/hangs_in_searches_callbacks_and_assembly.cc`; their reproducers hang at 04c87ab.
-`tests/semantics/test_open_holes.py::test_max_ticks_stops_a_recursion_of_forks`, which fails at cb8a028, and
-`Children.ARecursionOfForksStopsAtTheSameJoinInAnyOrder`. `tests/semantics/test_open_holes.py::test_max_ticks_stops_a_loop_in_prebuilt_code` and `::test_max_ticks_stops_a_loop_in_a_file_of_assembly` are expected to fail.
+`tests/semantics/test_max_ticks.py::test_max_ticks_stops_a_recursion_of_forks`, which fails at cb8a028, and
+`Children.ARecursionOfForksStopsAtTheSameJoinInAnyOrder`. `tests/semantics/test_max_ticks.py::test_max_ticks_stops_a_loop_in_prebuilt_code` and `::test_max_ticks_stops_a_loop_in_a_file_of_assembly` are expected to fail.
 
 **Cost:** A few comparisons in each small allocation, a `strlen` in each `strcpy`, and ten instructions in each turn of a loop in
 assembly. Rules version 10: a sound tree of forks under a cap can now fail, if it is bushy below 32 levels or has millions of tasks: see [NNQ1](NNQ1-a-deep-sound-tree-fails-under-a-cap.md).

@@ -15,7 +15,7 @@ As shipped, that costs the quorum for about 4 ms as the last seat is dropped, an
 The trial also crashed nodes in 53 of 300 seeds of changes, most likely because it left the old seat's number in the member's process; we did not trace them. A whole fix needs a leaver that runs until it is evicted, and a sixth seat, on which none of the rules for restarts has been proved.
 The trial was given up, since a lost quorum loses no run, and `recover` mends it.
 
-**Test:** `EtcdMembers.ANodeWhoseDiskHasHungGoesStraightToTheLatestConfiguration` in `src/cluster/node`, which fails at cb8a028. `tests/progress/test_admitted_holes.py::test_a_disk_that_is_lost_while_a_seat_moves_leaves_a_quorum` is expected to fail.
+**Test:** `EtcdMembers.ANodeWhoseDiskHasHungGoesStraightToTheLatestConfiguration` in `src/cluster/node`, which fails at cb8a028. `tests/progress/test_one_lost_disk.py::test_a_disk_that_is_lost_while_a_seat_moves_leaves_a_quorum` is expected to fail.
 
 **Cost:** none.
 

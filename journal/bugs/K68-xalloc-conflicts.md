@@ -12,7 +12,7 @@
 A child's thread key is picked by its name, in a sparse table that is merged (`guest/thread_keys.h`). So no child waits, and two that keep the same key still conflict.
 Siblings' keys lie side by side, and never meet. Cousins' can, since a key has 31 bits and there are more names than that. Only asking the parent could rule it out, and then each child that makes a `synchronized_pool_resource` would wait for its join.
 
-**Test:** `tests/programs/bookkeeping/siblings_get_different_numbers.cc`, which fails at cb8a028. `children_keep_their_thread_keys.cc`, `tests/semantics/test_open_holes.py::test_children_that_each_keep_a_thread_key_do_not_conflict` and
+**Test:** `tests/programs/bookkeeping/siblings_get_different_numbers.cc`, which fails at cb8a028. `children_keep_their_thread_keys.cc`, `tests/semantics/test_keys_and_facets.py::test_children_that_each_keep_a_thread_key_do_not_conflict` and
 `::test_children_that_first_use_a_prebuilt_librarys_facets_do_not_conflict`, which fail at e3333e2. `::test_children_whose_names_pick_one_thread_key_do_not_conflict` fails at 17e3f3b. `::test_cousins_whose_names_pick_one_thread_key_do_not_conflict` is expected to fail.
 
 **Cost:** A child that calls `xalloc` waits for its turn to be joined, and may run again from its start, once for each doubling of the number that it has taken. So may one that is the first to use a prebuilt facet, once for each kind.

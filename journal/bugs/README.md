@@ -347,6 +347,7 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [NPJ3](NPJ3-false-end-after-appends.md) | A parent found a false end of the file after its children appended | fixed |
 | [NPJ4](NPJ4-copy-onto-an-input.md) | `copy_file` replaced an input that it was told to skip | fixed |
 | [NPJ5](NPJ5-stale-mapping-of-an-input.md) | A mapping or a descriptor of an input did not show a write to it | fixed |
+| [NPJ6](NPJ6-false-difference-in-an-aborted-run.md) | `replay --task` found a difference in an aborted run that had none | fixed |
 | [K0](K0-other-admitted-holes.md) | The other holes that had been admitted | fixed |
 | [K8](K8-replaced-leads-proposal.md) | A replaced lead's proposal may be adopted | dismissed |
 | [K11](K11-results-given-up.md) | Results were given up, and a client was told of one that was lost | fixed |

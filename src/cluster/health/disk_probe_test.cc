@@ -44,7 +44,7 @@ TEST(DiskProbe, ReadsExcuseAShortWaitButDoNotHideASyncThatHangs) {
   EXPECT_EQ(reading.wait - reading.unexplained, 1s);
 }
 
-// K47. tests/progress/test_admitted_holes.py expects it to fail.
+// K47. tests/progress/test_slight_faults.py expects it to fail.
 TEST(DiskProbe, DISABLED_CountsACallThatHangsJustAfterGigabytesWereWritten) {
   using namespace std::chrono_literals;
   const TestNodes scratch(0);

@@ -615,7 +615,7 @@ TEST(EtcdMembers, ANodeThatComesLateToAnEmptiedEtcdAbortsNoJob) {
   });
 }
 
-// K45, which is open. tests/progress/test_admitted_holes.py runs it, as expected to fail.
+// K45, which is open. tests/progress/test_one_lost_disk.py runs it, as expected to fail.
 TEST(EtcdMembers, DISABLED_ADiskThatIsLostWhileOneOfThreeSeatsMovesLeavesAQuorum) {
   CheckScenario(1, 4, [](SimulatedCluster& cluster, Scenario& scenario) {
     cluster.RunEtcdOnNodes();

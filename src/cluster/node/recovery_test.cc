@@ -658,7 +658,7 @@ TEST(Recovery, AProposalThatCannotBeCopiedHoldsUpNoProof) {
   });
 }
 
-// NX7, which is open. tests/progress/test_admitted_holes.py runs it, as expected to fail.
+// NX7, which is open. tests/progress/test_one_lost_disk.py runs it, as expected to fail.
 TEST(Recovery, DISABLED_AJobOutlastsTheOnlyDiskThatHadAProposalWhichCouldNotBeCopied) {
   CheckScenario(3, 9, [](SimulatedCluster& cluster, Scenario& scenario) {
     ModelClient client(cluster, schedule::testing::FlatProgram(4, 12'000));
