@@ -579,7 +579,7 @@ A second reader found the old test wrong, and the new one as strict. It also pas
 
 ## Since 4659980: new rules in place of guesses
 
-A reader who wrote none of these changes read each line of a test, harness, simulator or planted bug that they remove or alter. The verdicts are by reading. Only the restored tests were run.
+A reader who wrote none of these changes read each line of a test, harness, simulator or planted bug that they remove or alter, up to e16d5761. The verdicts are by reading. Only the restored and mended tests were run. The planted bugs still apply, but were not run.
 
 | Change | Verdict |
 |---|---|
@@ -602,4 +602,6 @@ A reader who wrote none of these changes read each line of a test, harness, simu
 | `test_logs_outlasts_the_lead...` takes a start of the text, where it demanded all | The promise is the text so far, which now outlives its lead. But it let the last 100,000 lines go: **mended**, to demand all that an earlier `logs` showed |
 | An aborted run with a spoilt log keeps its text; `TheLastCopyIsNotLetGo...` moves packs too; the model's tasks make files; marks off NOG1, NOE3 and NON2 | By rule 17, or stricter. `count_a_copy_unread` plants the same bug, and `copies.py` excuses a file only if it is whole in a pack that is itself counted |
 | The outside check lets an aborted run's text go on with children that were not joined, and expects a case for the root in JUnit | By rule 17. Each line must still be a true child's, once and in order, and a run with an answer is judged as before. Its other changes add demands |
+| `files_like_linux.cc`, itself new, tries a name of 4,096 bytes, not 256 | A looser match to Linux, by rule 15: such a name worked at 4659980, and is delivered under a shorter one |
+| `test_open_holes.py` and `test_admitted_holes.py` were split by promise | Every line and mark was moved as it was |
 | Errors by their codes, the hello, `etcd_leader` by `etcdctl`, marks off NOA1 and NOQ1 | No demand changed. NOA1's test is skipped unless it is asked for |
