@@ -110,7 +110,6 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Its runs, and the simulator's sweeps](promise-runs.md)
 - [The promises, checked from outside](outside-checks.md)
 - [An independent check of the new rules](new-rules-check.md)
-- [An independent check of the new rules](new-rules-check.md)
 - [Bugs, one page for each](bugs/README.md)
 - [The seeded simulator](simulator.md)
 - [Attacks by people who had not seen the fixes](attacks.md)

@@ -336,7 +336,7 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [NOP4](NOP4-local-type-lost-its-members.md) | Gdb showed no members of a local type that had been used as an index | fixed |
 | [NOP5](NOP5-index-template-in-another-file.md) | `peek` still passed over an `operator[]` that was optimised away in another file | fixed |
 | [NOQ1](NOQ1-signal-during-delivery.md) | SIGTERM just after a run has ended kills `tine run` before it reports | fixed |
-| [NOQ2](NOQ2-roots-reserve-is-no-room.md) | A node that runs as root is called full though it can write in ext4's reserve | open, not tried |
+| [NOQ2](NOQ2-roots-reserve-is-no-room.md) | A node that runs as root is called full though it can write in ext4's reserve | open |
 | [NPC1](NPC1-calls-that-pretend.md) | System calls that report success and do nothing | fixed |
 | [NPD1](NPD1-forked-tests-draw-alike.md) | Tests forked from one boot drew the same random numbers | fixed |
 | [NPG1](NPG1-a-burst-of-one-program-was-aborted.md) | Jobs of one large program that started together were aborted for memory | fixed |
