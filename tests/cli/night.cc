@@ -31,7 +31,12 @@ int main(int /*argc*/, char** argv) {
   const std::string mode = argv[1];
   const std::string stuck = argv[2];
   if (mode == "redirect" && std::freopen("all.log", "w", stdout) == nullptr) return 2;
-  tine::Group tests = tine::fork_each(8, [&](std::size_t test) { RunTest(test, stuck); }, {.keep = tine::only()});
+  tine::Group tests = tine::fork_each(8,
+                                      [&](std::size_t test) {
+                                        if (mode == "clash" && (test == 2 || test == 4)) std::ofstream("same") << test;
+                                        RunTest(test, stuck);
+                                      },
+                                      {.keep = tine::only()});
   if (mode == "abandon") {
     tests.join_next();
     tests = {};

@@ -127,6 +127,14 @@ def test_text_that_the_root_sends_to_its_own_file_is_kept_as_text(tine, night, t
     assert [i for i in range(8) if stdout.count(f"test {i} at") == 1] == [0, 1, 2, 3, 5, 6, 7]
 
 
+def test_the_second_to_make_a_file_is_not_green_though_neither_was_joined(tine, night, tmp_path):
+    running, run = start_night(tine, night, tmp_path / "junit", "clash", "0")
+    tine.check("cancel", run)
+    assert running.wait().files["same"] == b"2"
+    cases = verdicts(tmp_path / "junit")
+    assert "failure" not in cases["0.2"] and cases["0.4"]["failure"].get("message") == "conflict: two tasks made /out/same"
+
+
 def test_children_that_were_given_up_still_have_no_effect(tine, night, tmp_path):
     running = tine.start_run("--junit", tmp_path / "junit", "--slots", 4, night, "--", "abandon", "")
     wait_until(lambda: "given up" in running.text_so_far(), "the root has given them up")

@@ -139,13 +139,15 @@ void Forks::OnRootsForkClosed(const Fork& fork, bool is_abandoned) {
 }
 
 RootsChildren Forks::ListRootsChildren() const {
-  RootsChildren children{lineage_.ForkedBy(TaskId::Root()) - abandoned_by_root_,
+  const Indexes tries = lineage_.ForkedBy(TaskId::Root());
+  RootsChildren children{(tries & Interval(0, TaskId::kSecondTry)) - abandoned_by_root_,
                          lineage_.EndedChildrenOf(TaskId::Root())};
   children.ended.insert(left_by_root_.begin(), left_by_root_.end());
   std::erase_if(children.ended, [&](const auto& child) {
     const std::uint32_t number = child.first.number();
     const bool has_second_try =
-        number < TaskId::kSecondTry && lineage_.FindDone(TaskId::Root().Child(number + TaskId::kSecondTry));
+        number < TaskId::kSecondTry && (icl::contains(tries, number + TaskId::kSecondTry) ||
+                                        lineage_.FindDone(TaskId::Root().Child(number + TaskId::kSecondTry)));
     return has_second_try || icl::contains(abandoned_by_root_, TaskId::FirstTryOf(number));
   });
   return children;

@@ -95,7 +95,7 @@ std::optional<Lineage::Done> Lineage::FindDone(const TaskId& task) const {
 
 Indexes Lineage::ForkedBy(const TaskId& parent) const {
   Indexes numbers;
-  for (auto it = families_.lower_bound({parent}); it != families_.lower_bound({parent, TaskId::kSecondTry}); ++it) {
+  for (auto it = families_.lower_bound({parent}); it != families_.end() && it->first.parent == parent; ++it) {
     if (const auto& spec = it->second.spec) numbers.add(Interval(spec->first_child, spec->first_child + spec->count));
   }
   return numbers;

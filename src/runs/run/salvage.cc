@@ -97,6 +97,9 @@ Result<RunRecord> RecordWithSalvage(RecordBuilder published, const Error& why, c
       child.appended.clear();
     }
     if (!child.was_joined) {
+      for (const auto& [name, file] : child.files) {
+        if (!child.failure && RivalIn(files, name) != nullptr) child.failure = "conflict: " + Summarise({.file = name});
+      }
       leftovers.push_back(LeftoverOf(child));
       failed_count += child.failure ? 1 : 0;
     }
