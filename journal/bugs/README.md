@@ -342,6 +342,7 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [NPG1](NPG1-a-burst-of-one-program-was-aborted.md) | Jobs of one large program that started together were aborted for memory | fixed |
 | [NPH1](NPH1-refusal-taken-for-an-answer.md) | A refusal from etcd 3.6 was taken for an answer | fixed |
 | [NPH2](NPH2-leader-of-etcd-commits-nothing.md) | A leader of etcd that dropped large packets stopped the whole cluster | fixed |
+| [NPI1](NPI1-spare-copy-behind-a-cut.md) | A node that is cut off from a run's holders keeps its spare copy | open |
 | [NPJ1](NPJ1-fixed-mapping-over-freed-pages.md) | `MAP_FIXED` on unmapped pages shared them with `malloc` | fixed |
 | [NPJ2](NPJ2-placed-write-taken-for-an-append.md) | A write at a chosen place was taken for an append | fixed |
 | [NPJ3](NPJ3-false-end-after-appends.md) | A parent found a false end of the file after its children appended | fixed |
