@@ -48,3 +48,5 @@ Processor seconds of all of `tine run --slots 1`, the median of three, for `benc
 
 We guessed that a small cache would do for a parent that works beside its children. But a listed free costs about 300 ns by the time that it is sorted and
 logged, so every repeat has to be caught. Blocks that came into use since the last fork are not listed at all.
+
+On a quiet machine, the regression example is [no slower than at 4659980](ticks.md#timed-against-4659980).

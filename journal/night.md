@@ -98,3 +98,62 @@ helps its sibling; we could not check.
   jobs as the night does, on no more processes than cores, would be fairer, and is not done.
 
 Times are in [docs/performance.md](../docs/performance.md).
+
+## What the bug fixes cost, up to 4659980
+
+Each page of [the fixes](bugs/README.md) says what it costs in waiting or in format. Nothing was tuned to win this back. These are medians and ranges of three runs in turns, on a quiet machine of 32 cores.
+
+| | 04c87ab | f248880 |
+|---|---|---|
+| `make night ARGS="--scale 0.11 --faults"`: efficiency | 0.737 (0.714 to 0.788) | 0.714 (0.707 to 0.726) |
+| Its last job is acknowledged after | 52.4 s (50.6 to 53.8) | 55.1 s (53.3 to 56.1) |
+| Five nodes, from `cluster up` after `down` to the end of a first job; nine times | 0.74 s (0.59 to 1.05) | 0.81 s (0.64 to 0.95) |
+| `tine run hello`, with no cluster | 84 ms (82 to 86) | 123 ms (114 to 124) |
+
+Each night draws its own faults, and the ranges overlap, but both measures of it point to a loss of 3 to 5%.
+It was measured again, in the same way, after a second batch of fixes:
+
+| | 04c87ab | a50162e |
+|---|---|---|
+| The night's efficiency | 0.694 (0.657 to 0.721) | 0.732 (0.690 to 0.783) |
+| From `cluster up` after `down` to the end of a first job; three times | 0.78 s (0.75 to 0.87) | 0.70 s (0.67 to 0.71) |
+| `tine run hello`, with no cluster | 87 ms (84 to 91) | 125 ms (123 to 135) |
+
+This time the night shows no loss. It shows no gain either: the ranges overlap, and the host was busier during the runs of 04c87ab. And after a third batch:
+
+| | 04c87ab | 362faa2 |
+|---|---|---|
+| The night's efficiency | 0.684 (0.678 to 0.737) | 0.659 (0.656 to 0.714) |
+| Its last job is acknowledged after | 59.4 s (53.4 to 61.6) | 54.9 s (54.6 to 58.6) |
+| From `cluster up` after `down` to the end of a first job; nine times | 0.68 s (0.48 to 0.84) | 0.84 s (0.65 to 1.14) |
+| `tine run hello`, with no cluster | 84 ms (82 to 85) | 139 ms (134 to 142) |
+| `tine c++ -O2 hello.cc`; nine times | 1.27 s (1.24 to 1.33) | 1.68 s (1.60 to 1.90) |
+
+The night's two measures disagree, and their ranges overlap. The restart is probably slower, and the last two clearly are. After a fourth batch:
+
+| | 04c87ab | dbc2229 |
+|---|---|---|
+| The night's efficiency | 0.758 (0.693 to 0.815) | 0.719 (0.714 to 0.747) |
+| Its last job is acknowledged after | 50.5 s (47.1 to 53.3) | 54.3 s (53.3 to 54.7) |
+| From `cluster up` after `down` to the end of a first job; nine times | 0.63 s (0.57 to 0.81) | 0.89 s (0.71 to 1.22) |
+| `tine run hello`, with no cluster; 27 times | 90 ms (70 to 110) | 134 ms (106 to 167) |
+| `tine c++ -O2 hello.cc`; nine times | 1.25 s (1.16 to 1.42) | 1.68 s (1.62 to 1.81) |
+
+Both measures of the night point to a loss of 5 to 7%, though the efficiencies' ranges overlap. The other three cost about what they did after the third batch.
+
+## Against 4659980
+
+Did packs and the rules of version 11 slow the night? The two commits took turns, three times, on a quiet virtual machine of 32 AMD EPYC cores, with
+`make night ARGS="--scale 0.11 --faults --yardstick FILE"`. So all six nights had the same 98 jobs and one yardstick, of 1,281 core-seconds, but each drew its own faults. Every answer was right.
+
+| | 4659980 | f264ca63 |
+|---|---|---|
+| Last job acknowledged after, s, in order | 58.6, 55.5, 56.8 | 53.0, 57.4, 63.6 |
+| Efficiency | 0.683, 0.721, 0.704 | 0.755, 0.697, 0.629 |
+| Median wait, s | 9.4, 10.1, 10.4 | 10.2, 10.0, 9.9 |
+| Core-seconds that the machine waited for its host, in the whole turn | 55, 10, 17 | 8, 22, 108 |
+| `tine run hello`, with no cluster, ms; each run's median of 20 | 127, 143, 131 | 84, 85, 87 |
+| `tine c++ -O2 hello.cc`, s; each run's median of three | 1.72, 1.87, 1.94 | 1.89, 2.01, 1.90 |
+
+The night shows no change: the medians are 1% apart, and the newer commit had both the best and the worst run. For each commit, the more the host held the machine back, the longer
+the night, so a loss of several percent could hide here. `hello` runs in a third less time; we did not find out which change did that. Compiling it may be a little slower, but the ranges overlap.

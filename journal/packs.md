@@ -55,6 +55,31 @@ All on one host of 32 cores that was very busy (a load of 14 to 110), and one ru
 These tests take no time, so saving falls behind them, and the wait at the end is that backlog. The lead is also a worker and a holder, so on 8 nodes it moves as much as any other.
 One reader spent two fifths of its time waiting for nodes, and the rest copying, hashing and decompressing; hence several.
 
+## On a quiet machine
+
+The program and the steps of `make bench-many-logs`, on a virtual machine of 32 AMD EPYC cores, with 8 nodes of one slot. The commits took turns: medians and ranges of three.
+f264ca63 still fetched with one reader. Its figures at full size, with the targets, are in [performance.md](../docs/performance.md#the-latest-figures).
+
+| 10,000 tests, two files of 8 KiB (164 MB) | 4659980 | f264ca63 |
+|---|---|---|
+| From the last join to the acknowledgement, s | 29.2 (28.6 to 31.9) | 0.58 (0.55 to 0.63) |
+| Fetching all, s | 8.49 (8.36 to 9.50) | 1.51 (1.37 to 1.63) |
+| The same, over a plain write and a sync | 7.5 (7.3 to 8.3) | 1.37 (1.32 to 1.48) |
+| Fetching one test's files, s | Only by fetching all | 0.055 (0.047 to 0.061) |
+| MB that the lead sent and received | 489 (488 to 492) | 102 (98 to 106) |
+| The same for the median of the other nodes | 26 (24 to 26) | 40 (40 to 41) |
+
+| 2,000 tests, one file of 1 MB, at f264ca63: MB sent and received in each run | 8 nodes | 32 nodes |
+|---|---|---|
+| The lead | 753, 751, 882 | 753, 447, 422 |
+| The median of the others | 617, 648, 658 | 197, 181, 196 |
+| The busiest of the others | 1,031, 751, 758 | 439, 522, 424 |
+
+We expected the lead's share to fall with the number of nodes, towards the target of 1%. On four times the nodes it fell only from 38% to 22%, and the lead was among the busiest in every run.
+It may be a holder of many packs, but these counters do not tell leading from holding. So the target is **missed** as measured.
+
+In one run of 60,000 tests, the benchmark's limit of 90 s fell while it was deleting its scratch files, after all figures were taken.
+
 ## What went wrong on the way
 
 - **A result from a pack is not one that was computed here.** A node that had restarted was taken for the overseer of a restored task's children, of which it knew nothing, and the job stood still. Seed 50 of the node sweep found it.

@@ -77,3 +77,15 @@ Wrong guesses:
   running after 5 s under a cap of 100,000. They count now, at the price of a second pass for a comparison or a failed search (not timed).
 - That the narrow functions were all that mattered. The wide ones, the `strtol` and `strtod` families, and `jn` and `yn` (a step for each order) count too.
   We wrap glibc's inner names for the last two groups: one covers many callers, and a program may have its own `yn`.
+
+## Timed against 4659980
+
+We feared that the new trap for ticks, and [the rule for frees](frees.md), had slowed ordinary tests. This is the processor time of all of `tine run --slots 1`, by the method of
+`bench/overhead.py`, in turn with the plain build on one core of a quiet AMD EPYC (family 25). The commits took turns too. Medians and ranges of six; the answers agreed.
+
+| `regression` | 4659980, s | f264ca63, s | 4659980 over plain | f264ca63 over plain |
+|---|---|---|---|---|
+| `--tests 30 --length 240` | 5.71 (5.55 to 6.29) | 5.40 (5.32 to 5.82) | 1.17 (1.06 to 1.28) | 1.08 (1.03 to 1.19) |
+| `--tests 500 --length 12` | 4.32 (4.25 to 4.51) | 4.31 (4.02 to 4.61) | 1.05 (1.04 to 1.10) | 1.00 (0.99 to 1.11) |
+
+No loss shows. The ranges overlap, so no gain is shown either, and the two changes were not timed apart. The target of 1.05 for long tests is still missed.
