@@ -1,6 +1,6 @@
 # The promises, checked from outside
 
-People who wrote none of the code run an independent recorder against [the 82 promises](../docs/promise-list.md) while the [bugs of 04c87ab](bugs/README.md) are
+People who wrote none of the code run an independent recorder against [the promises](../docs/promise-list.md) while the [bugs of 04c87ab](bugs/README.md) are
 being fixed. It is in [tests/outside_check](../tests/outside_check/README.md), and shares nothing with `tests/promises` but a few shims. At 04c87ab it had broken 11 promises in 33 runs.
 
 Each node is a process in a network namespace of its own. Two users' clients use only the `tine` command, and each answer is compared with a model in Python.
@@ -24,6 +24,56 @@ No record of the testers' own faults is judged more mildly than before. These al
 | P64, P70 | An abort of a job that began while fewer than three disks had room, if its message names `tine bin purge` | operations.md at 04c87ab says just that. See [the second reading](#the-second-reading) |
 | P71, P69 | A `recover` in the random walk may fail, and after such a walk the recorder may run `recover` once more | It may find every node down, or go on with a disk that is then lost |
 | P72 | One try more, if it began while another fault lasted | The three that count come after that fault |
+
+## Runs on release 0.2.0
+
+Results are now saved in packs by workers, repair goes by an index, and an aborted run keeps its finished children. The old jobs wrote few files, so they would have met little of that.
+A checker who wrote none of the code added [a night](../tests/outside_check/night.h) of tests with logs. Each task takes a *stamp*: 0, the time, or how far a loop got before a timer's signal.
+That goes into its text, its log, an inherited file and its parent's memory, and a later test reads it back from the log. So a pack of one attempt beside the text of another would show.
+The faults are in [nights.py](../tests/outside_check/nights.py), and the new checks are P83 to P88. `doctor.py` made each new check and part fail on a doctored record.
+
+Two checks demanded an old rule, and were rewritten before any record was made:
+
+| Check | Was | Is |
+|---|---|---|
+| P62 | A case for each joined child | Also a failing case `0` if the run went wrong in no child, and no error in a run with an answer |
+| P8, P53 | An aborted run's text is the start of the true text | Such a start; then only lines of later children of the root, in their order, and what children appended, once each. P83 compares each kept child with the model. A run with an answer is judged as before |
+
+Every run is here, each made once, two at a time, at a load of 15 to 100. The last four are on a48d7751, which has the last fixes. The count of faults includes the three of each audit.
+
+| Commit | Arguments | Faults | Runs acknowledged | Verdict |
+|---|---|---|---|---|
+| ccf1d7f7 | `--seed 12000 --nodes 5 --seconds 130 --faults nights --nights --writers 2 --probes` | 10 | 182 of 259 | Held (74 checks) |
+| ccf1d7f7 | `--seed 12001 --nodes 3 --seconds 130 --faults nights,repairs,census --nights --real-disks --writers 2` | 12 | 54 of 95 | Held (61 checks) |
+| ccf1d7f7 | `--seed 12002 --nodes 9 --seconds 150 --faults racks,nights --racks 3 --nights --writers 2` | 12 | 193 of 294 | Held (62 checks) |
+| ccf1d7f7 | `--seed 12003 --nodes 5 --seconds 170 --faults nights,repairs,census --nights --real-disks --writers 2` | 17 | 123 of 186 | Held (66 checks) |
+| ccf1d7f7 | `--seed 12004 --nodes 5 --seconds 150 --faults brief,leads,engine,spill,nights --nights --owning --memory 128M --writers 2` | 17 | 145 of 204 | Held (61 checks) |
+| c1fb646d | `--seed 12005 --nodes 4 --seconds 150 --faults admin,disks,severe --grow-from 3 --nights --noise --writers 2` | 20 | 62 of 98 | Held (59 checks) |
+| c1fb646d | `--seed 12006 --nodes 5 --seconds 150 --faults stock,repairs,removals,purge_beside_long_jobs --stock 600 --nights --writers 1` | 11 | 674 of 712 | Held (62 checks) |
+| c1fb646d | `--seed 12007 --nodes 5 --seconds 150 --faults power,dry,extremes --real-disks --nights --memory 512M --writers 1` | 11 | 59 of 93 | Held (58 checks) |
+| c1fb646d | `--seed 12008 --nodes 3 --seconds 120 --faults site,errors,amid_a_night,abort_a_night --site-etcd 1 --nights --weights --writers 2` | 9 | 58 of 98 | Held (58 checks) |
+| c1fb646d | `--seed 12009 --nodes 5 --seconds 110 --faults wandering,lasting_partial_cut,cancel_as_the_lead_dies --nights --writers 2` | 6 | 110 of 164 | Held (61 checks) |
+| a48d7751 | `--seed 12010 --nodes 9 --seconds 130 --faults racks,nights,repairs --racks 3 --nights --writers 2` | 15 | 138 of 196 | Held (58 checks) |
+| a48d7751 | `--seed 12011 --nodes 5 --seconds 130 --faults nights,leads,disks --nights --owning --probes --writers 2` | 12 | 138 of 200 | Held (71 checks) |
+| a48d7751 | `--seed 12012 --nodes 3 --seconds 110 --faults nights,power_cut_all,kill,restart_without_some_packs --nights --real-disks --writers 2` | 9 | 78 of 112 | Held (60 checks) |
+| a48d7751 | `--seed 12013 --nodes 3 --seconds 40 --faults abort_a_night --nights --writers 1` | 6 | 16 of 32 | Held (51 checks) |
+
+That is 14 records, 29,102 commands, 2,030 acknowledged runs and 167 faults. No promise was broken: no answer was wrong, and no acknowledged run was lost or denied.
+
+- Fifteen nights with a hung test were cancelled, thirteen of them just as nodes or disks went. Each kept every test but the hung one, equal to the model's and to a whole run's with its log.
+- A rack of three nodes, of nine, lost all its disks five times.
+- No aborted run kept fewer steps than it had shown, which was [NOG1](bugs/NOG1-an-abort-loses-what-the-last-lead-showed.md).
+
+**Not checked by these records.** They are short, so each drew only some of the faults that it names.
+
+| Promise | Unchecked |
+|---|---|
+| P61, P66, P75 | No record drew a wrong clock, a lasting fault or 60,000 tasks. P2, P15, P42, P72, P74, P76 and P81 were exercised only before a48d7751 |
+| P41, P85 | A run of over 128 MiB, whose packs have several sets of holders. That a saved task is not run again |
+| P40, P60, P64 | How much repair copies. That a purged run's packs leave the vaults. Full disks |
+| P83 | That the unfinished are named outside JUnit. A child that had ended, but was neither joined nor yet said to be saved |
+| P84 | That a wrong first pass is caught, which `test_verify.py` tries. Here sound runs had only to pass |
+| P80, P89 to P92 | Upgrades, streams, system calls, reseeding and simulators' errors have only their authors' tests |
 
 ## Runs on the code of 4c8630f
 
