@@ -2,7 +2,7 @@
 
 **Status:** open
 
-**Found by:** the simulator: 2 of 1,500 unclean seeds at 71e0dd1e, 880721 and 880899. Both have the fault `split`, which lasts for good.
+**Found by:** the simulator: 2 of 1,500 unclean seeds at 71e0dd1e, 880721 and 880899. Then 6 of 2,500 more, from 890000. All have the fault `split`, which lasts for good; only the first two were traced.
 
 **Showed:** "n4 does not let go of its copy". No run was lost, denied or short of copies.
 

@@ -33,7 +33,9 @@ def test_a_tombstone_that_is_put_back_spares_a_run_that_was_imported_since(start
         cluster.check("export", run, tmp_path / "exported")
         cluster.check("rm", run)
         cluster.check("bin", "purge", run)
-        wait_until(lambda: len(list(cluster.dir.glob(f"nodes/*/data/tombstones/{run}"))) == 3, "the holders have let go")
+        wait_until(lambda: len(list(cluster.dir.glob(f"nodes/*/data/tombstones/{run}"))) == 3, "the holders have its tombstone")
+        # One that still had its copy would put the damaged key right, and the id would not seem free.
+        wait_until(lambda: not list(cluster.dir.glob("nodes/*/data/vault/packs/*")), "the holders have let go")
         site.compact()
         site.damage(0, key_of(run))  # So that its id seems free.
         site.kill(0)
