@@ -605,3 +605,14 @@ A reader who wrote none of these changes read each line of a test, harness, simu
 | `files_like_linux.cc`, itself new, tries a name of 4,096 bytes, not 256 | A looser match to Linux, by rule 15: such a name worked at 4659980, and is delivered under a shorter one |
 | `test_open_holes.py` and `test_admitted_holes.py` were split by promise | Every line and mark was moved as it was |
 | Errors by their codes, the hello, `etcd_leader` by `etcdctl`, marks off NOA1 and NOQ1 | No demand changed. NOA1's test is skipped unless it is asked for |
+
+### The last changes before 0.2.0
+
+Judged by another reader, who ran nothing.
+
+| Change | Verdict |
+|---|---|
+| `test_a_tombstone_that_is_put_back_spares_a_run_that_was_imported_since` waits until the holders' copies are gone. It failed 1 of 16 times at 4659980 and 3 of 16 here, when a node that still had its copy put the damaged key right; now 0 of 32 | As strict. It was not run again at 5c6837c |
+| The outside check of P62 demands JUnit's case `0` | Changed only by rule 17 |
+| The two files of "holes" are split by promise | No test or mark was lost |
+| The outside check of P8 and P53 lets a run's text go on with unjoined children's | **Weaker than rule 17, and not mended.** `History.false_start` allows that for any run with no answer, not only after an abort. Nor does it refuse an unfinished child's text there, or appends out of order |
