@@ -616,3 +616,5 @@ Judged by another reader, who ran nothing.
 | The outside check of P62 demands JUnit's case `0` | Changed only by rule 17 |
 | The two files of "holes" are split by promise | No test or mark was lost |
 | The outside check of P8 and P53 lets a run's text go on with unjoined children's | **Weaker than rule 17, and not mended.** `History.false_start` allows that for any run with no answer, not only after an abort. Nor does it refuse an unfinished child's text there, or appends out of order |
+
+After that reading, `tests/harness/grown.py` was made to replace `cluster.toml` in one step: a client under load had read it while it was empty. No assertion changed, and nobody else has read that.

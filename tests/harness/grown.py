@@ -25,7 +25,9 @@ class Growing:
 
     def name_the_rest(self) -> None:
         """As an `add` that was interrupted while it waited for them to start."""
-        (self.cluster.dir / "cluster.toml").write_text("generation = 1\n" + self._grown)
+        draft = self.cluster.dir / "cluster.toml.draft"  # Clients may be reading the file just now.
+        draft.write_text("generation = 1\n" + self._grown)
+        draft.replace(self.cluster.dir / "cluster.toml")
         self.cluster.check("cluster", "retain")  # It puts the folder's configuration into etcd.
         for node_id in self.added:
             shutil.copy(self.cluster.dir / "cluster.toml", self.cluster.dir / "nodes" / node_id)
