@@ -19,6 +19,7 @@ struct LevelRow {
 // Oldest first. A row never changes once it is released.
 constexpr std::array kLevels = {
     LevelRow{kFirstLevel, 11},
+    LevelRow{kLevelOfLists, 12},
 };
 static_assert(kLevels.back().newest_rules == abi::kRulesVersion, "new rules need a new level");
 

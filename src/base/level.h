@@ -16,6 +16,8 @@ enum class Level : std::uint32_t {};
 
 // That of a record that names none. The numbers below it are protocols that had to match exactly.
 inline constexpr Level kFirstLevel{6};
+// Brings lists of tests, tools and checkpoints.
+inline constexpr Level kLevelOfLists{7};
 
 struct LevelRange {
   Level oldest{};
