@@ -5,6 +5,8 @@ tine_library(task
           read_around.cc readable_blocks.cc runaway_text.cc runner.cc simulator_error.cc staged_joins.cc superseded.cc task_memory.cc
           totals.cc transcriber.cc window_share.cc writable_blocks.cc
   LINKS tine_sandbox tine_workspace)
+target_sources(tine_task PRIVATE checkpoint.cc)
+target_link_options(tine_task INTERFACE LINKER:--build-id=sha1)  # For OwnBuild.
 tine_test(task
   SOURCES children_test.cc draft_file_test.cc file_tables_test.cc island_scan_test.cc open_pages_test.cc read_ahead_test.cc
           merged_blocks_test.cc read_around_test.cc readable_blocks_test.cc patch_checks_test.cc superseded_test.cc

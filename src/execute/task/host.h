@@ -15,6 +15,16 @@
 
 namespace tine {
 
+class CheckpointKeeper;
+
+// How far a task has got in its chain.
+struct LogCursor {
+  std::uint64_t entries = 0;
+  Hash head;                       // Of those entries.
+  std::uint64_t left_of_last = 0;  // If that is a run of answers.
+  TINE_FIELDS(entries, head, left_of_last)
+};
+
 // One attempt's view of its task's chain in the run's input log. Each call gives the chain's next entry, or takes a new
 // value from the world and appends it.
 class TaskLog {
@@ -32,6 +42,11 @@ class TaskLog {
   // another attempt appended first, in which case this one must start again. Free if there is nothing new.
   virtual Result<> Commit() = 0;
   virtual bool has_uncommitted() const { return false; }
+
+  // For a checkpoint. It commits first.
+  virtual Result<LogCursor> Tell() { return Fail(ErrorKind::kNotFound, "this log has no cursor"); }
+  // Before any other call, and only if there are entries to skip. kBadInput if the chain does not begin with them.
+  virtual Result<> Seek(const LogCursor& /*cursor*/) { return Fail(ErrorKind::kBadInput, "this log has no cursor"); }
 };
 
 // The results of consecutive children of one fork.
@@ -101,6 +116,9 @@ class TaskHost : public BlobSource {
   virtual void RetireOwn(std::span<const Hash> /*hashes*/) {}
 
   virtual TaskLog& log() = 0;
+
+  // Asked once, as the attempt begins. Without one it takes no checkpoints.
+  virtual CheckpointKeeper* checkpoint_keeper() { return nullptr; }
 
   // Root only: what has been added to its transcript since the last call, all of it final. It is what a running or
   // aborted run has to show. The root's result holds the whole transcript again.

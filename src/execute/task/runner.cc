@@ -1,5 +1,6 @@
 #include "execute/task/runner.h"
 
+#include "base/error_code.h"
 #include "execute/task/attempt.h"
 
 namespace tine {
@@ -22,7 +23,9 @@ Result<std::unique_ptr<Runner>> Runner::Create(const RunContext& context) {
 Runner::Runner(std::unique_ptr<State> state) : state_(std::move(state)) {}
 Runner::~Runner() = default;
 
-Result<TaskResult> Runner::Run(const TaskSpec& task, TaskHost& host, const std::stop_token& stop) {
+Result<TaskResult> Runner::Run(const TaskSpec& task, TaskHost& host, const std::stop_token& stop,
+                               const Resumption* from) {
+  if (from != nullptr) return Fail(ErrorKind::kBadInput, ErrorCode::kBadCheckpoint, "this build takes no checkpoints");
   const Account::Scope scope(&state_->context.cache.account());
   const auto run = [&]() -> Result<TaskResult> {
     const std::stop_callback interrupt(stop, [&] { state_->sandbox->Kill(); });

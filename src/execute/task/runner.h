@@ -13,6 +13,7 @@
 namespace tine {
 
 class Inspector;
+struct Resumption;
 
 // What a node has set up for a run. It must outlive the run's Runners.
 struct RunContext {
@@ -34,7 +35,12 @@ class Runner {
 
   // Blocks until the task ends, and leaves the blobs that it made in the run's cache. A stop request interrupts the
   // task's own code, but the host must interrupt its own calls. After an error the Runner must be destroyed.
-  Result<TaskResult> Run(const TaskSpec& task, TaskHost& host, const std::stop_token& stop);
+  //
+  // With `from`, the host is told again of the blobs that the task still needs and, for a root, of all that it has
+  // published and witnessed. If that checkpoint is of no use the error's code is kBadCheckpoint. Nothing has then been
+  // published or witnessed, but the host's log may have moved.
+  Result<TaskResult> Run(const TaskSpec& task, TaskHost& host, const std::stop_token& stop,
+                         const Resumption* from = nullptr);
 
   // Lets its sandbox begin to end, so that many can do so at once. It must then be destroyed.
   void Kill();

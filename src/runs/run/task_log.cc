@@ -36,6 +36,30 @@ class ChainLog : public TaskLog {
     return Poll(LogRequest::Kind::kPollTimer, decide);
   }
 
+  Result<LogCursor> Tell() final {
+    TRY(Commit());
+    return LogCursor{entries_passed_, head_, polls_.request.size};
+  }
+
+  Result<> Seek(const LogCursor& cursor) final {
+    LogEntry last;
+    while (entries_passed_ < cursor.entries) {
+      std::optional<LogEntry> next = TRY(PassNext());
+      if (!next) break;
+      last = *std::move(next);
+      if (last.request.kind == LogRequest::Kind::kNow) latest_time_ = last.value.time;
+      if (last.request.kind == LogRequest::Kind::kReadStdin && last.value.bytes) {
+        stdin_offset_ += last.value.bytes->size();
+      }
+    }
+    if (entries_passed_ != cursor.entries || head_ != cursor.head || cursor.left_of_last > last.request.size) {
+      return Fail(ErrorKind::kBadInput, "the input log lacks values that task {} had read", task_.ToString());
+    }
+    polls_ = std::move(last);
+    polls_.request.size = cursor.left_of_last;
+    return {};
+  }
+
  protected:
   explicit ChainLog(TaskId task) : task_(std::move(task)) {}
 
@@ -49,12 +73,25 @@ class ChainLog : public TaskLog {
     return 0;
   }
 
+  void Pass(std::span<const LogEntry> entries) {
+    entries_passed_ += entries.size();
+    head_ = ExtendChain(head_, entries);
+  }
+
   const TaskId task_;
   std::chrono::nanoseconds latest_time_{};
+  std::uint64_t entries_passed_ = 0;  // Read from the chain, or committed to it.
+  Hash head_;                         // Of those.
 
  private:
+  Result<std::optional<LogEntry>> PassNext() {
+    std::optional<LogEntry> next = TRY(NextInChain());
+    if (next) Pass({&*next, 1});
+    return next;
+  }
+
   Result<LogValue> Next(const LogRequest& request) {
-    std::optional<LogEntry> next = polls_.request.size > 0 ? polls_ : TRY(NextInChain());
+    std::optional<LogEntry> next = polls_.request.size > 0 ? polls_ : TRY(PassNext());
     if (!next) return Beyond(request);
     LogEntry& entry = *next;
     if (entry.request != request || (entry.value.bytes && entry.value.bytes->size() > request.size)) {
@@ -65,7 +102,7 @@ class ChainLog : public TaskLog {
 
   Result<std::uint64_t> Poll(LogRequest::Kind kind, const Decide& decide) {
     if (polls_.request.size == 0) {
-      std::optional<LogEntry> next = TRY(NextInChain());
+      std::optional<LogEntry> next = TRY(PassNext());
       if (!next) return PollBeyond(kind, decide);
       polls_ = *std::move(next);
     }
@@ -90,7 +127,7 @@ class Recording : public ChainLog {
   Result<> Commit() override {
     if (fresh_.empty()) return {};
     TRY(store_.Append(task_, head_, fresh_));
-    head_ = ExtendChain(head_, fresh_);
+    Pass(fresh_);
     fresh_.clear();
     fresh_bytes_ = 0;
     return {};
@@ -108,10 +145,8 @@ class Recording : public ChainLog {
     while (position_ == page_.entries.size()) {
       // Another attempt may have gone on since that page was read, and this one could then never commit.
       if (page_.last && page_.entries.empty()) return std::nullopt;
-      page_ = TRY(store_.ReadPage(task_, entries_read_));
+      page_ = TRY(store_.ReadPage(task_, entries_passed_));
       position_ = 0;
-      entries_read_ += page_.entries.size();
-      head_ = ExtendChain(head_, page_.entries);
     }
     return std::move(page_.entries[position_++]);
   }
@@ -169,9 +204,7 @@ class Recording : public ChainLog {
   LogStore& store_;
   World& world_;
   LogStore::Page page_{.last = false};  // Of what earlier attempts logged.
-  std::size_t entries_read_ = 0;
   std::size_t position_ = 0;
-  Hash head_;  // Of all that has been committed.
   std::vector<LogEntry> fresh_;
   std::size_t fresh_bytes_ = 0;
   std::size_t total_bytes_ = 0;

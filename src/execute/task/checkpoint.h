@@ -1,0 +1,66 @@
+// A checkpoint is all of a running task's state, from which another attempt can go on, in any process on any node. The
+// task cannot tell. It is only a cache: see docs/formats/checkpoint.md.
+#pragma once
+
+#include <chrono>
+#include <functional>
+
+#include "data/store/blob.h"
+
+namespace tine {
+
+// A checkpoint's head. The rest of it is blobs, all of which are named by `contents`, directly or not.
+struct Checkpoint {
+  Hash build;  // No other build can use it.
+  Hash contents;
+  // An attempt can use it only if its spec has at least as many of the task's heap grants.
+  std::uint32_t heap_grants = 0;
+  // The processor time that it saves: that of all the attempts that led to it.
+  std::chrono::nanoseconds work{};
+  TINE_FIELDS(heap_grants, work, build, contents)
+  TINE_ADDED_FIELDS()
+};
+
+// What this executable puts in Checkpoint::build.
+const Hash& OwnBuild();
+
+struct CheckpointCost {
+  std::chrono::nanoseconds processor{};  // Of the task's thread and its sandbox, the keeper's own calls included.
+  std::chrono::nanoseconds pause{};      // For how long the task stood still.
+  std::uint64_t added_bytes = 0;         // Of the blobs that the keeper lacked.
+};
+
+// Decides when an attempt takes checkpoints, and is handed them. Every call comes from the thread that runs the task.
+class CheckpointKeeper {
+ public:
+  struct Occasion {
+    // The task is about to make its first fork, after which it takes no more.
+    bool is_last = false;
+    // Roughly the size of a whole checkpoint now. It walks the task's tables, so it is not for every call.
+    std::function<std::uint64_t()> estimate_bytes;
+  };
+
+  virtual ~CheckpointKeeper() = default;
+
+  // Asked at each of the task's faults and calls, before TaskHost::AwaitTurn, and every 10 ms while it computes. So it
+  // must be quick. A yes may not be acted on at once: go on saying it until Finish.
+  virtual bool IsDue(const Occasion& occasion) = 0;
+
+  // While the task stands still, this is called for every blob of the checkpoint, perhaps more than once. If it returns
+  // false, because the keeper does not have that blob, Add follows. Add may block; its error gives the checkpoint up.
+  virtual bool Retain(const Hash& hash) = 0;
+  virtual Result<> Add(const Hash& hash, Blob blob) = 0;
+
+  // The head of the blobs that were retained or added since the last call. Every logged value that it rests on is safe.
+  // Or why there is none this time, which does the task no harm. An error from here ends the attempt.
+  virtual Result<> Finish(const Result<Checkpoint>& checkpoint, const CheckpointCost& cost) = 0;
+};
+
+// Where an attempt starts, if not at its task's beginning.
+struct Resumption {
+  Checkpoint checkpoint;
+  // Is asked for each of its blobs, with no origin, before the task goes on. It need not check their hashes.
+  BlobSource& blobs;
+};
+
+}  // namespace tine
