@@ -33,7 +33,12 @@ struct RunQuery {
     std::chrono::milliseconds since{};
     std::string user;
     std::string id_prefix;
+    std::string night;  // If it is not empty, only that night's.
+    // If it is not empty, only each of these jobs' last runs before those times.
+    std::vector<std::pair<JobKey, std::chrono::milliseconds>> last_before;
     TINE_FIELDS(since, user, id_prefix)
+    TINE_ADDED_FIELDS(night, last_before)
+    bool finds_all() const { return since.count() == 0 && id_prefix.empty() && night.empty() && last_before.empty(); }
     bool operator==(const Recent&) const = default;
   };
   struct Binned {

@@ -77,14 +77,8 @@ std::vector<NodeId> RunEntry::Keepers() const {
 }
 
 RunSummary RunEntry::Summary() const {
-  return {id,
-          spec.name,
-          spec.user,
-          spec.priority,
-          spec.submit_time,
-          stage == RunStage::kRecorded ? RunStatus::kRunning : status,
-          acknowledged(),
-          stage == RunStage::kSettled ? gist : Gist()};
+  return RunSummary::Of(id, spec, stage == RunStage::kRecorded ? RunStatus::kRunning : status, acknowledged(),
+                        stage == RunStage::kSettled ? gist : Gist());
 }
 
 void RunEntry::LearnOfRestore(const RunEntry& other) {

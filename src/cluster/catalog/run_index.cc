@@ -44,6 +44,8 @@ void RunIndex::Set(const StoredEntry& stored) {
           .lifetime = entry,
           .submit_time = entry.spec.submit_time,
           .user = is_listed ? std::optional(ShortHashOf(entry.spec.user)) : std::nullopt,
+          .night = std::hash<std::string>()(entry.spec.night),
+          .job = entry.Summary().job_key(),
           .entry_bytes = static_cast<std::uint32_t>(EncodeEntry(entry).size()),
           .era = entry.era()};
   std::vector<Holders> holders;
@@ -205,8 +207,11 @@ std::vector<RunId> RunIndex::FindDue(const Retention& retention, std::chrono::mi
 
 bool RunIndex::IsWanted(const RunQuery& query, RunId run, const Row& row) {
   if (row.lifetime.stage < RunStage::kSettled) return true;
-  if (const auto* recent = std::get_if<RunQuery::Recent>(&query.what))
-    return row.submit_time >= recent->since && ToString(run).starts_with(recent->id_prefix);
+  if (const auto* recent = std::get_if<RunQuery::Recent>(&query.what)) {
+    return row.submit_time >= recent->since &&
+           (recent->night.empty() || row.night == std::hash<std::string>()(recent->night)) &&
+           ToString(run).starts_with(recent->id_prefix);
+  }
   const auto has_holder = [&](const auto& is_wanted) {
     return std::ranges::any_of(
         row.parts, [&](const IndexedPart& part) { return std::ranges::any_of(part.holders->first, is_wanted); });
@@ -218,6 +223,21 @@ bool RunIndex::IsWanted(const RunQuery& query, RunId run, const Row& row) {
   return row.lifetime.binned.has_value();
 }
 
+std::vector<RunId> RunIndex::FindLastRuns(const RunQuery::Recent& query) const {
+  std::map<JobKey, std::map<std::chrono::milliseconds, RunId>> runs_of;
+  for (const auto& [job, time] : query.last_before) runs_of.try_emplace(job);
+  for (const auto& [run, row] : rows_) {
+    const auto wanted = runs_of.find(row.job);
+    if (wanted != runs_of.end() && row.user) wanted->second[row.submit_time] = run;
+  }
+  std::set<RunId> last;
+  for (const auto& [job, time] : query.last_before) {
+    const auto& runs = runs_of.at(job);
+    if (const auto next = runs.lower_bound(time); next != runs.begin()) last.insert(std::prev(next)->second);
+  }
+  return {last.begin(), last.end()};
+}
+
 SearchShard::Reply RunIndex::Search(const RunQuery& query, const ClusterView& view) const {
   if (const auto* is_short = std::get_if<RunQuery::Short>(&query.what)) {
     ClusterView without = view;
@@ -226,6 +246,7 @@ SearchShard::Reply RunIndex::Search(const RunQuery& query, const ClusterView& vi
   }
   SearchShard::Reply reply;
   const auto* recent = std::get_if<RunQuery::Recent>(&query.what);
+  if (recent != nullptr && !recent->last_before.empty()) return {.runs = FindLastRuns(*recent)};
   const std::uint64_t user = recent == nullptr ? 0 : ShortHashOf(recent->user);
   for (const auto& [run, row] : rows_) {
     if (IsWanted(query, run, row)) {

@@ -89,6 +89,8 @@ class RunIndex {
     Lifetime lifetime;
     std::chrono::milliseconds submit_time;
     std::optional<std::uint64_t> user;  // A hash of the name, if `ls` lists it as finished.
+    std::uint64_t night;                // A hash of the name.
+    JobKey job;
     std::uint64_t bytes;
     std::uint32_t entry_bytes;
     etcd::Era era;
@@ -97,6 +99,7 @@ class RunIndex {
   void Link(RunId run, Row& row, std::vector<Holders> holders);
   void Unlink(RunId run, const Row& row);
   static bool IsWanted(const RunQuery& query, RunId run, const Row& row);
+  std::vector<RunId> FindLastRuns(const RunQuery::Recent& query) const;
   // In order.
   std::vector<RunId> RunsWith(const std::function<bool(const Holders&)>& is_wanted,
                               std::vector<RunId> others = {}) const;

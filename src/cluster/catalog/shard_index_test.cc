@@ -105,6 +105,21 @@ TEST_F(ShardIndexTest, AfterOneListingItReadsOnlyWhatHasChanged) {
   EXPECT_EQ(store_.entries_read, 3);
 }
 
+TEST_F(ShardIndexTest, ANightAndAJobsLastRunAreFoundWithoutReadingAnyEntry) {
+  Store(1, 100);
+  for (const std::uint64_t number : {10, 20, 30}) {
+    Change(number, [](RunEntry& entry) { entry.spec.name = "cpu", entry.spec.night = "friday"; });
+  }
+  Bin(20);
+  Search({RunQuery::Binned()});
+  store_.entries_read = 0;
+  EXPECT_THAT(Search({RunQuery::Recent{.night = "friday"}}).runs, ElementsAre(Nth(10), Nth(20), Nth(30)));
+  const JobKey job = table_.Read(Nth(10))->entry.Summary().job_key();
+  EXPECT_THAT(Search({RunQuery::Recent{.last_before = {{job, 30s}}}}).runs, ElementsAre(Nth(10)));
+  EXPECT_THAT(Search({RunQuery::Recent{.last_before = {{job, 10s}, {job, 99s}}}}).runs, ElementsAre(Nth(30)));
+  EXPECT_EQ(store_.entries_read, 1);  // This test's own.
+}
+
 TEST_F(ShardIndexTest, AWriteDuringTheListingIsNotMissed) {
   Store(1, 5000);
   ASSERT_TRUE(index_.CatchUp());

@@ -277,7 +277,7 @@ Result<ListRunsFrom::Reply> ListSummaries(const Catalog& catalog, const ListRuns
     return false;
   };
   std::uint64_t left_out = 0;
-  const bool wants_all = request.only.since.count() == 0 && request.only.id_prefix.empty();
+  const bool wants_all = request.only.finds_all();
   for (const StoredEntry& stored :
        TRY(wants_all ? ListDespiteDamage(catalog, needs_closer_look)
                      : SearchDespiteDamage(catalog, {request.only}, needs_closer_look, &left_out))) {

@@ -4,6 +4,22 @@
 
 namespace tine {
 
+RunSummary RunSummary::Of(RunId id, const RunSpec& spec, RunStatus status, bool acknowledged, Gist gist) {
+  return {.id = id,
+          .name = spec.name,
+          .user = spec.user,
+          .priority = spec.priority,
+          .submit_time = spec.submit_time,
+          .status = status,
+          .acknowledged = acknowledged,
+          .gist = std::move(gist),
+          .night = spec.night,
+          .test_count = spec.test_count,
+          .choice = spec.choice};
+}
+
+JobKey RunSummary::job_key() const { return JobKey{std::hash<Hash>()(HashValues("job", user, name, choice))}; }
+
 std::vector<FileRef> Trail::Files() const {
   std::vector files = {journal, index, blobs};
   std::erase(files, FileRef());

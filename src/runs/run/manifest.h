@@ -8,6 +8,9 @@
 
 namespace tine {
 
+// Runs have the same one if they have one user, one name and one choice of tests.
+enum class JobKey : std::uint64_t {};
+
 // One line of `tine ls`.
 struct RunSummary {
   RunId id{};
@@ -18,8 +21,14 @@ struct RunSummary {
   RunStatus status = RunStatus::kQueued;
   bool acknowledged = false;
   Gist gist;
+  std::string night;
+  std::uint32_t test_count = 0;
+  std::string choice;
   TINE_FIELDS(id, name, user, priority, submit_time, status, acknowledged, gist)
-  TINE_ADDED_FIELDS()
+  TINE_ADDED_FIELDS(night, test_count, choice)
+
+  static RunSummary Of(RunId id, const RunSpec& spec, RunStatus status, bool acknowledged, Gist gist);
+  JobKey job_key() const;
 };
 
 // In a cluster, a run's files are spread over several nodes. This is what one of them keeps.
@@ -61,9 +70,7 @@ struct Manifest {
 
   // Every file that it names, other than empty ones, once each.
   std::vector<FileRef> Files() const;
-  RunSummary Summary() const {
-    return {id, spec.name, spec.user, spec.priority, spec.submit_time, record.status, acknowledged, record.gist()};
-  }
+  RunSummary Summary() const { return RunSummary::Of(id, spec, record.status, acknowledged, record.gist()); }
 };
 
 }  // namespace tine

@@ -10,7 +10,10 @@ std::vector<FileRef> RunSpec::Files() const {
 }
 
 Result<> RunSpec::CheckName() const {
-  if (name.size() <= kMaxNameBytes) return {};
+  if (night.size() > kMaxNameBytes) {
+    return Fail(ErrorKind::kBadInput, "the night's name passes {} bytes; give a shorter --night", kMaxNameBytes);
+  }
+  if (std::max(name.size(), choice.size()) <= kMaxNameBytes) return {};
   return Fail(ErrorKind::kBadInput, "the run's name passes {} bytes; give a shorter --name", kMaxNameBytes);
 }
 

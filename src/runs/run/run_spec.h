@@ -52,9 +52,14 @@ struct RunSpec {
   std::optional<Excerpt> excerpt;
   bool verify = false;  // It has an answer only if a replay on other nodes gives the same.
 
+  // These only label it, for reports.
+  std::string night;
+  std::uint32_t test_count = 0;  // 0 unless the job is a list of tests.
+  std::string choice;            // The flags that chose among the list's tests, cut to kMaxNameBytes.
+
   TINE_FIELDS(job, given_log, name, user, priority, weight, submit_time, timeout, attended, live_names, trail_bytes,
               excerpt)
-  TINE_ADDED_FIELDS(verify)
+  TINE_ADDED_FIELDS(verify, night, test_count, choice)
 
   // What must be stored before the run can start: the program, the inputs and the given log.
   std::vector<FileRef> Files() const;

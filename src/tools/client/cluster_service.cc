@@ -264,9 +264,10 @@ class ClusterService : public RunService {
   Result<std::vector<RunSummary>> List() override { return TRY(ListSome({})).runs; }
 
   Result<Listing> ListSome(const Wanted& wanted) override {
+    const RunQuery::Recent only{wanted.since, wanted.user, wanted.id_prefix, wanted.night, wanted.last_before};
     Listing listing;
     for (std::optional<RunId> next = RunId{}; next;) {
-      ListRunsFrom::Reply some = TRY(link_.Call(ListRunsFrom{*next, {wanted.since, wanted.user, wanted.id_prefix}}));
+      ListRunsFrom::Reply some = TRY(link_.Call(ListRunsFrom{*next, only}));
       std::ranges::move(some.runs, std::back_inserter(listing.runs));
       listing.left_out = some.left_out;
       next = some.next;

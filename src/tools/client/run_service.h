@@ -76,6 +76,9 @@ class RunService {
     std::chrono::milliseconds since{};
     std::string user;
     std::string id_prefix;
+    std::string night;  // If there is one, it may also leave out those of other nights.
+    // If there are any, it may leave out all but each of these jobs' last finished runs before those times.
+    std::vector<std::pair<JobKey, std::chrono::milliseconds>> last_before;
   };
   struct Listing {
     std::vector<RunSummary> runs;
