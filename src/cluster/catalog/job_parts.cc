@@ -24,7 +24,8 @@ static_assert(std::to_underlying(PartRole::kFirstPacks) == std::to_underlying(Pa
 FileRef LandmarkOf(PartRole group) { return {1, HashValues("group of inputs", group)}; }
 
 PartRole RoleOf(const FileRef& file, const RunSpec& spec) {
-  const bool is_alone = spec.job.inputs.size() <= kInputGroups || file == spec.job.program || file == spec.given_log;
+  const bool is_alone = spec.job.inputs.size() + spec.job.test_files.size() <= kInputGroups ||
+                        file == spec.job.program || file == spec.job.tests || file == spec.given_log;
   return is_alone ? PartRole::kFile : GroupOf(file);
 }
 
@@ -44,7 +45,7 @@ Result<JobParts> JobParts::Of(const RunSpec& spec, std::span<const Part> stored)
   }
   if (Encode(spec.job).size() > kMostJobBytesInEntry) {
     made.parts.push_back({TRY(SaveJob(spec.job, made.lists)), PartRole::kJob});
-    made.job = {.seed = spec.job.seed};
+    made.job = {.seed = spec.job.seed, .tests = spec.job.tests};
   }
   return made;
 }

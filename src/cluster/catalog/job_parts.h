@@ -23,12 +23,12 @@ struct JobParts {
   // `stored` says where the client has put `spec.Files()`, which become the parts' first holders.
   static Result<JobParts> Of(const RunSpec& spec, std::span<const Part> stored = {});
 
-  JobSpec job;  // For the entry. If it is large, it has only its seed, and a part has all of it.
+  JobSpec job;  // For the entry. If it is large, it has only its seed and `tests`, and a part has all of it.
   std::vector<Part> parts;
   MemoryBlobs lists;  // The files of those parts that are the job's, or groups.
 };
 
-// All but its seed is in a part. No job that can be run has an empty program.
+// All but its seed and `tests` is in a part. No job that can be run has an empty program.
 inline bool IsLeftOut(const JobSpec& job) { return job.program.size == 0; }
 // Whether the run is of that job.
 bool HasJob(const RunEntry& entry, const JobSpec& job);

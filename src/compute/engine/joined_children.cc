@@ -35,7 +35,8 @@ Salvage::Child JoinedChildren::Unjoined(const TaskId& task, TaskResult result) c
   Salvage::Child child{.task = task,
                        .text = std::move(result.transcript.text),
                        .files = std::move(result.files),
-                       .appended = std::move(result.appended)};
+                       .appended = std::move(result.appended),
+                       .test = result.test};
   if (const auto published = published_pieces_.find(task.number()); published != published_pieces_.end()) {
     child.text.erase(child.text.begin(), child.text.begin() + std::min(published->second, child.text.size()));
   }

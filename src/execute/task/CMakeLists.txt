@@ -12,3 +12,8 @@ tine_test(task
           merged_blocks_test.cc read_around_test.cc readable_blocks_test.cc patch_checks_test.cc superseded_test.cc
           pager_test.cc private_blocks_test.cc simulator_error_test.cc
   LINKS tine_specimen)
+
+# Lists of tests.
+find_library(RE2_LIBRARY re2 REQUIRED)
+target_sources(tine_task PRIVATE test_list.cc)
+target_link_libraries(tine_task PRIVATE ${RE2_LIBRARY})

@@ -2,6 +2,7 @@
 // Bulky parts are Refs to blobs that stay on the node that made them.
 #pragma once
 
+#include <chrono>
 #include <map>
 #include <optional>
 #include <string>
@@ -29,13 +30,23 @@ struct Conflict {
   TINE_ADDED_FIELDS(freed, freed_by, explanation)
 };
 
+// What a test of a list has to tell, besides why it failed. It is in no hash.
+struct TestEnd {
+  bool timed_out = false;
+  std::chrono::nanoseconds cpu_time{};  // It differs between attempts.
+  TINE_FIELDS(timed_out, cpu_time)
+  TINE_ADDED_FIELDS()
+};
+
 struct Step {
   static constexpr std::size_t kMostFailureBytes = 2048;  // Every ancestor holds a copy of every step.
 
   TaskId task;
   Hash digest;
   std::optional<std::string> failure;  // The start of the reason, if that child failed.
+  std::optional<TestEnd> test;
   TINE_FIELDS(task, digest, failure)
+  TINE_ADDED_FIELDS(test)
 };
 
 // Consecutive bytes that one task wrote to one stream.
@@ -100,9 +111,11 @@ struct TaskResult {
   Transcript transcript;
   std::map<std::string, OutputFile> files;     // Made by it or its descendants.
   std::map<std::string, OutputFile> appended;  // For the ends of files that it inherited.
+  std::optional<TestEnd> test;
+
   TINE_FIELDS(outcome, exit_code, reason, conflict, wanted_heap_bytes, message, patches, edits, net_changes,
               contributions, picks, transcript, files)
-  TINE_ADDED_FIELDS(frees, appended)
+  TINE_ADDED_FIELDS(frees, appended, test)
 
   // Whether it has a write to any byte of `range`. Contributions do not count.
   Result<bool> Writes(Range range, BlobSource& source) const {

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -19,9 +20,20 @@ struct JobSpec {
   std::map<std::string, FileRef> inputs;
   std::uint64_t seed = 0;
   std::uint64_t stack_bytes = abi::kStackBytes;  // Of each task, in whole MiB.
+  std::optional<FileRef> tests;                  // An encoded TestList. AddTestList sets these two.
+  std::vector<FileRef> test_files;               // Those that the list names.
   TINE_FIELDS(program, arguments, inputs, seed)
-  TINE_ADDED_FIELDS(stack_bytes)
+  TINE_ADDED_FIELDS(stack_bytes, tests, test_files)
   bool Valid() const { return stack_bytes > 0 && stack_bytes <= abi::kMostStackBytes && stack_bytes % abi::kMiB == 0; }
+
+  // All that its tasks can read, besides the program.
+  std::vector<FileRef> InputFiles() const {
+    std::vector<FileRef> files;
+    for (const auto& [name, file] : inputs) files.push_back(file);
+    if (tests) files.push_back(*tests);
+    files.insert(files.end(), test_files.begin(), test_files.end());
+    return files;
+  }
 };
 
 // What the children of one fork share.

@@ -83,7 +83,9 @@ struct Leftover {
   std::uint32_t count = 0;
   Verdict verdict = Verdict::kUnfinished;
   std::string reason;  // Why it failed; or, if it is unfinished and yet had ended, why its text and files are missing.
+  std::optional<TestEnd> test;
   TINE_FIELDS(first, count, verdict, reason)
+  TINE_ADDED_FIELDS(test)
   bool Valid() const { return count > 0 && std::uint64_t{first} + count <= TaskId::kSecondTry; }
 };
 

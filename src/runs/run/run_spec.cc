@@ -3,8 +3,8 @@
 namespace tine {
 
 std::vector<FileRef> RunSpec::Files() const {
-  std::vector<FileRef> files = {job.program};
-  for (const auto& [name, file] : job.inputs) files.push_back(file);
+  std::vector<FileRef> files = job.InputFiles();
+  files.insert(files.begin(), job.program);
   if (given_log) files.push_back(*given_log);
   return files;
 }

@@ -74,7 +74,8 @@ Result<> AddText(const Salvage::Child& child, BlobSource& source, RecordBuilder&
 
 Leftover LeftoverOf(const Salvage::Child& child) {
   using enum Leftover::Verdict;
-  return {TaskId::FirstTryOf(child.task.number()), 1, child.failure ? kFailed : kPassed, child.failure.value_or("")};
+  return {TaskId::FirstTryOf(child.task.number()), 1, child.failure ? kFailed : kPassed, child.failure.value_or(""),
+          child.test};
 }
 
 }  // namespace

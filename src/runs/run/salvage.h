@@ -18,6 +18,7 @@ struct Salvage {
     std::map<std::string, OutputFile> appended;  // To files that may not be kept, so it counts as text.
     std::uint64_t published_bytes = 0;           // Of `text`, after all: by an earlier lead.
     bool lacks_text = false;                     // Some that was published has been dropped.
+    std::optional<TestEnd> test;
   };
 
   std::vector<Child> ended;  // Of two that have a file of one name, the first keeps it.

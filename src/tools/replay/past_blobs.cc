@@ -25,7 +25,7 @@ Result<> PastBlobs::Fetch(const Ref& ref) {
 }
 
 Error PastBlobs::ExplainLoss(const Hash& hash, Error error) {
-  for (const auto& [name, file] : saved_.manifest().spec.job.inputs) {
+  for (const FileRef& file : saved_.manifest().spec.job.InputFiles()) {
     const Result<std::vector<Hash>> hashes = FileReader(saved_, file).ListBlobs();
     if (!hashes || std::ranges::count(*hashes, hash) > 0) return saved_.Explain(file, std::move(error));
   }

@@ -112,6 +112,8 @@ std::string NameOfFile(const Manifest& manifest, const FileRef& file) {
   if (file == manifest.spec.job.program) return "the program";
   if (file == manifest.input_log) return "the input log";
   if (file == manifest.record.steps) return "the list of steps";
+  if (file == manifest.spec.job.tests) return "the list of tests";
+  if (std::ranges::count(manifest.spec.job.test_files, file) > 0) return "a file that the list of tests names";
   for (const auto& [name, input] : manifest.spec.job.inputs) {
     if (file == input) return fmt::format("input {}", Quoted(name));
   }

@@ -1,0 +1,94 @@
+#include "execute/task/test_list.h"
+
+#include <re2/re2.h>
+
+#include <algorithm>
+#include <set>
+#include <unordered_set>
+
+#include "base/quoted.h"
+#include "base/relative_name.h"
+
+namespace tine {
+namespace {
+
+constexpr std::uint64_t kRulesOfLists = 12;
+
+Result<> CheckFileName(const std::string& name) {
+  if (IsPlainRelativeName(name)) return {};
+  return Fail(ErrorKind::kBadInput, "{} cannot name a file in a test's working folder", Quoted(name));
+}
+
+Result<> CheckFileNames(const FileSet& files) {
+  for (const auto& [name, file] : files) TRY(CheckFileName(name));
+  return {};
+}
+
+Result<> CheckPlace(std::uint32_t place, const auto& table) {
+  if (place < table.size()) return {};
+  return Fail(ErrorKind::kBadInput, "malformed list of tests");
+}
+
+}  // namespace
+
+Result<> TestList::Check() const {
+  if (tests.empty()) return Fail(ErrorKind::kBadInput, "the list has no tests");
+  for (const FileSet& files : file_sets) TRY(CheckFileNames(files));
+  for (const TestSetup& setup : setups) {
+    for (const std::uint32_t place : setup.file_sets) TRY(CheckPlace(place, file_sets));
+    TRY(CheckFileNames(setup.expect));
+    for (const std::string& log : setup.logs) TRY(CheckFileName(log));
+  }
+  std::unordered_set<std::string_view> names(tests.size());
+  for (const ListedTest& test : tests) {
+    TRY(CheckTestName(test.name));
+    TRY(CheckPlace(test.setup, setups));
+    if (!names.insert(test.name).second) return Fail(ErrorKind::kBadInput, "two tests are named {}", Quoted(test.name));
+  }
+  return boot ? CheckPlace(boot->setup, setups) : Result<>();
+}
+
+Result<> CheckTestName(std::string_view name) {
+  if (name.size() > TestList::kMostNameBytes || name.contains('/') || !IsPlainRelativeName(name)) {
+    return Fail(ErrorKind::kBadInput,
+                "{} cannot name a test, since its files go in a folder of that name; use 1 to {} bytes, with no '/'",
+                Quoted(name), TestList::kMostNameBytes);
+  }
+  if (name == "coverage.dat") {
+    return Fail(ErrorKind::kBadInput, "a test cannot be named coverage.dat, which is the sum of the tests' coverage");
+  }
+  return {};
+}
+
+Result<> CheckPattern(const std::string& pattern) {
+  const RE2 compiled(pattern, RE2::Quiet);
+  if (compiled.ok()) return {};
+  return Fail(ErrorKind::kBadInput, "{} is not an RE2 expression: {}", Quoted(pattern), compiled.error());
+}
+
+Result<> CheckRulesHaveLists(std::uint64_t rules_version) {
+  if (rules_version >= kRulesOfLists) return {};
+  return Fail(ErrorKind::kBadInput, "the program was built before there was --tests; build it again");
+}
+
+Result<> AddTestList(const TestList& list, BlobSink& sink, JobSpec& job) {
+  TRY(list.Check());
+  std::set<FileRef> named;
+  const auto note = [&](const FileSet& files) {
+    for (const auto& [name, file] : files) named.insert(file);
+  };
+  std::ranges::for_each(list.file_sets, note);
+  std::ranges::for_each(list.setups, note, &TestSetup::expect);
+  job.tests = TRY(WriteFile(sink, Encode(list)));
+  job.test_files.assign(named.begin(), named.end());
+  return {};
+}
+
+Result<TestList> ReadTestList(const JobSpec& job, BlobSource& source) {
+  const FileReader reader(source, job.tests.value_or(FileRef()));
+  TestList list = TRY(Decode<TestList>(TRY(reader.ReadAll()), "list of tests"));
+  TRY(list.Check());
+  return list;
+}
+
+}  // namespace tine

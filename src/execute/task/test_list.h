@@ -1,0 +1,83 @@
+// A job's list of tests, as the client has compiled it: all of it that can affect an answer. The test at `tests[k]` is
+// task 0.k. See docs/formats/run.md.
+#pragma once
+
+#include <chrono>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "execute/task/spec.h"
+
+namespace tine {
+
+// A test's text, among its files.
+inline constexpr const char* kStdoutLog = "stdout.log";
+inline constexpr const char* kStderrLog = "stderr.log";
+
+// By their names in a test's working folder, such as "rom.hex" or "data/a.bin".
+using FileSet = std::map<std::string, FileRef>;
+
+// What the seeds of one test share. Each value is final: the list's defaults have been put in.
+struct TestSetup {
+  std::vector<std::string> arguments;    // They follow the job's own. "{seed}" stands for the test's.
+  std::vector<std::uint32_t> file_sets;  // Places in TestList::file_sets. Each covers those before it, and the inputs.
+  FileSet expect;
+  std::optional<std::string> pass;  // For RE2.
+  std::optional<std::string> fail;
+  std::vector<std::string> logs;
+  std::string clock;
+  std::optional<std::uint64_t> max_time;
+  std::optional<std::uint64_t> max_ticks;
+  std::optional<std::chrono::milliseconds> timeout;
+  TINE_FIELDS(arguments, file_sets, expect, pass, fail, logs, clock, max_time, max_ticks, timeout)
+  TINE_ADDED_FIELDS()
+};
+
+struct ListedTest {
+  std::string name;
+  std::uint32_t seed = 0;
+  std::uint32_t setup = 0;  // A place in TestList::setups.
+  TINE_FIELDS(name, seed, setup)
+  TINE_ADDED_FIELDS()
+};
+
+// With `branch_at`: what runs once, in the root.
+struct SharedBoot {
+  std::optional<std::uint64_t> until_time;  // Nothing: until the program calls tine_branch().
+  std::uint32_t seed = 0;
+  std::uint32_t setup = 0;  // That of the list's top.
+  TINE_FIELDS(until_time, seed, setup)
+  TINE_ADDED_FIELDS()
+};
+
+struct TestList {
+  static constexpr std::size_t kMostNameBytes = 255;
+
+  std::vector<FileSet> file_sets;
+  std::vector<TestSetup> setups;
+  std::vector<ListedTest> tests;
+  std::optional<SharedBoot> boot;
+  TINE_FIELDS(file_sets, setups, tests, boot)
+  TINE_ADDED_FIELDS()
+
+  // kBadInput if it has no test, two of one name, a name that no folder or file can have, or a place that is empty.
+  Result<> Check() const;
+};
+
+// kBadInput unless it can be one folder of /out.
+Result<> CheckTestName(std::string_view name);
+// kBadInput unless it can be a `pass` or a `fail`.
+Result<> CheckPattern(const std::string& pattern);
+// kBadInput if a program of those rules cannot be given a list.
+Result<> CheckRulesHaveLists(std::uint64_t rules_version);
+
+// Makes `job` one that runs the list. It writes the file `job.tests` to `sink`. The caller stores that, and the files
+// that the list names, as it does inputs.
+Result<> AddTestList(const TestList& list, BlobSink& sink, JobSpec& job);
+
+// The job must have one.
+Result<TestList> ReadTestList(const JobSpec& job, BlobSource& source);
+
+}  // namespace tine

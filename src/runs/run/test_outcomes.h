@@ -1,0 +1,21 @@
+// How the tests of a run's list have ended. It reads none of their logs.
+#pragma once
+
+#include "execute/task/test_list.h"
+#include "runs/run/record.h"
+
+namespace tine {
+
+struct TestOutcome {
+  // A run that is going on tells only of the tests that its root has joined, which it does in their order.
+  enum class Verdict : std::uint8_t { kUnfinished, kPassed, kFailed, kTimeout };
+
+  Verdict verdict = Verdict::kUnfinished;
+  std::string reason;  // Its first line stands alone, and has the simulator's first error if there was one.
+  std::chrono::nanoseconds cpu_time{};
+};
+
+// One for each of `list.tests`.
+Result<std::vector<TestOutcome>> ReadTestOutcomes(const RunRecord& record, const TestList& list, BlobSource& source);
+
+}  // namespace tine
