@@ -6,7 +6,7 @@ JOBS ?= $(shell nproc)
 PREFIX ?= /usr/local
 SOURCES = $(shell git ls-files '*.cc' '*.h')
 
-.PHONY: all product install deb packages bench-packages test-packages bench-growth bench-peers bench-shapes peer-programs plots examples demo promises sweep planted-bugs plain-examples bench-overhead night test cluster-test chosen-tests quick-test unit-test system-test fuzz format lint clean
+.PHONY: all product install deb packages bench-packages test-packages bench-growth bench-peers bench-shapes peer-programs plots examples demo promises sweep planted-bugs plain-examples bench-overhead night plain-traces real-night plain-soc test cluster-test chosen-tests quick-test unit-test system-test fuzz format lint clean
 
 all: $(BUILD)/build.ninja
 	cmake --build $(BUILD) -j $(JOBS)
@@ -101,9 +101,19 @@ plots: | bench-packages
 	/usr/bin/python3 bench/plots.py $(ARGS)
 
 # make night ARGS="--scale 0.25 --faults"
-night: examples plain-examples
-	$(PLAIN_CXX) -O2 -Ibench/plain bench/night/traces.cc -o $(BUILD)/plain/traces
+night: examples plain-examples plain-traces
 	TINE_BUILD=$(abspath $(BUILD)) PYTHONPATH=tests /usr/bin/python3 bench/night/night.py $(ARGS)
+
+plain-traces: plain-examples
+	$(PLAIN_CXX) -O2 -Ibench/plain bench/night/traces.cc -o $(BUILD)/plain/traces
+
+# make real-night ARGS="--faults steady --steps peer-longest first second"
+real-night: examples plain-soc
+	@$(MAKE) -s -j $(JOBS) -C bench/night/real OUT=$(abspath $(BUILD))/examples CXX=$(abspath $(BUILD))/bin/tine-c++ LINK='$$(CXX)'
+	TINE_BUILD=$(abspath $(BUILD)) PYTHONPATH=tests /usr/bin/python3 bench/night/real_night.py $(ARGS)
+
+plain-soc: plain-traces | bench-packages
+	@$(MAKE) -s -j $(JOBS) -C bench/night/real OUT=$(abspath $(BUILD))/plain CXX="$(PLAIN_CXX)" LINK='$$(CXX)' EXTRA=plain_branch.cc
 
 # A worker for each core keeps them all busy; more would starve the fault tests. See journal/test-time.md.
 PYTEST = TINE_BUILD=$(abspath $(BUILD)) /usr/bin/python3 -m pytest -q -n $$(( $(JOBS) < 16 ? $(JOBS) : 16 ))

@@ -61,13 +61,15 @@ def _cut_off(_, node):
     subprocess.run(["nft", "delete", "table", "ip", "night"], check=True)
 
 
+KINDS = {"killed": _killed, "paused": _paused, "cut off": _cut_off}
+
+
 def inject(cluster, done):
     """Goes on until `done` is set, and returns what it did."""
-    kinds = {"killed": _killed, "paused": _paused, "cut off": _cut_off}
     history = []
     while not done.wait(PERIOD_S - LENGTH_S):
-        node, kind = random.choice(cluster.nodes()), random.choice(list(kinds))
+        node, kind = random.choice(cluster.nodes()), random.choice(list(KINDS))
         history.append(f"{node['id']} {kind}")
-        with kinds[kind](cluster, node):
+        with KINDS[kind](cluster, node):
             done.wait(LENGTH_S)
     return history

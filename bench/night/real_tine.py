@@ -1,0 +1,86 @@
+"""The real night on a cluster of this host."""
+
+import concurrent.futures
+import dataclasses
+import json
+import random
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+from typing import Any
+
+import faults
+import jobs
+import real_faults
+import real_jobs
+import real_peer
+from harness import build
+from harness.cluster import Cluster
+
+
+@dataclasses.dataclass
+class Finished:
+    after_s: float
+    result: dict[str, Any]
+    text: str
+    answer: Any = None  # A list's is real_peer.answer of each test, by name. Any other job's is jobs.answer.
+
+
+def _run_job(cluster: Cluster, name: str, user: str, job: list[str], start: float) -> Finished:
+    result_file = cluster.folder / f"{name}.json"
+    result_file.unlink(missing_ok=True)
+    command = [str(build.TINE), "run", "--cluster", f"{cluster.dir}/users/{user}", "--name", name, "--result", str(result_file), *job]
+    done = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True)
+    after_s = time.monotonic() - start
+    result = json.loads(result_file.read_text()) if result_file.exists() else {}
+    if not result.get("acknowledged") or result["status"] != "ok":
+        sys.exit(f"{name} did not pass:\n{done.stdout}{done.stderr}")
+    return Finished(after_s, result, done.stdout)
+
+
+def _fetch_answer(cluster: Cluster, job: Finished, test_list: real_jobs.TestList | None) -> None:
+    with tempfile.TemporaryDirectory(dir=cluster.folder) as out:
+        cluster.check("wait", job.result["run"], "--out", out)
+        if test_list:
+            job.answer = {test.name: real_peer.answer(Path(out, test.name)) for test in test_list.tests}
+        else:
+            job.answer = jobs.answer(True, job.text, out)
+
+
+def _submissions(night: real_jobs.Night, branched: bool, folder: Path) -> list[tuple[str, str, list[str]]]:
+    programs = {"regression": build.BUILD / "examples/regression", "traces": build.compile_program(Path(__file__).with_name("traces.cc"))}
+    submissions = []
+    for test_list in night.lists:
+        file = folder / f"{test_list.name}.toml"
+        file.write_text(test_list.toml(branched))
+        submissions.append((test_list.name, test_list.user, ["--tests", str(file), str(build.BUILD / "examples/soc")]))
+    for number, job in enumerate(night.forking):
+        submissions.append((f"{job.kind}{number}", job.user, [str(programs[job.program]), "--", *job.arguments]))
+    return submissions
+
+
+def run(night: real_jobs.Night, branched: bool, farm: real_faults.Farm, folder: Path) -> list[Finished]:
+    """The cluster's data stays in `folder`, where an earlier night may have left it. Returns the lists, then the other jobs."""
+    folder.mkdir(exist_ok=True)
+    cluster = Cluster(folder)
+    is_new = not cluster.dir.exists()
+    submissions = _submissions(night, branched, folder)
+    try:
+        cluster.up(farm.nodes, "--slots", farm.slots)
+        if is_new:
+            cluster.check("cluster", "add-user", "--cluster", cluster.dir, "--user", ",".join(jobs.USERS))
+        if farm.faults != "none":
+            faults.prepare(cluster)
+        with concurrent.futures.ThreadPoolExecutor(len(submissions)) as pool:
+            with real_faults.injected(farm, lambda node, kind: faults.KINDS[kind](cluster, cluster.node(f"n{node}"))):
+                start = time.monotonic()
+                running = {job[0]: pool.submit(_run_job, cluster, *job, start) for job in random.sample(submissions, len(submissions))}
+                finished = [running[name].result() for name, _, _ in submissions]
+        print(f"{sum(node['bytes_sent'] or 0 for node in cluster.nodes()) / 1e9:.1f} GB sent by nodes since they last started")
+        for index, job in enumerate(finished):
+            _fetch_answer(cluster, job, night.lists[index] if index < len(night.lists) else None)
+    finally:
+        cluster.down()
+    return finished
