@@ -1,11 +1,13 @@
 """A cluster on this host, or one that somebody else runs."""
 
 import contextlib
+import http.client
 import json
 import os
 import re
 import shutil
 import signal
+import ssl
 from pathlib import Path
 
 from harness.command import Tine
@@ -32,6 +34,14 @@ class ClusterClient(Tine):
 
     def node(self, node_id):
         return next(entry for entry in self.nodes() if entry["id"] == node_id)
+
+    def metric(self, node_id, name):
+        """Not for a cluster with its own network."""
+        context = ssl.create_default_context(cafile=self.dir / "credentials/node-authority.pem")
+        context.load_cert_chain(self.dir / "credentials/identity.pem")
+        with contextlib.closing(http.client.HTTPSConnection(self.node(node_id)["address"], context=context)) as connection:
+            connection.request("GET", "/metrics")
+            return float(re.search(rf"^{name} (.*)", connection.getresponse().read().decode(), re.MULTILINE)[1])
 
 
 class Cluster(ClusterClient):

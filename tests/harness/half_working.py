@@ -3,12 +3,9 @@
 import concurrent.futures
 import contextlib
 import functools
-import http.client
 import json
 import os
-import re
 import shutil
-import ssl
 import subprocess
 import tomllib
 from pathlib import Path
@@ -157,14 +154,6 @@ class HalfWorkingCluster(Cluster):
     def health(self):
         """By node: "ok", "slow" or "failed"; or None if it cannot be asked."""
         return {node["id"]: node.get("health") for node in self.nodes()}
-
-    def metric(self, node_id, name):
-        """Not for a cluster with its own network."""
-        context = ssl.create_default_context(cafile=self.dir / "credentials/node-authority.pem")
-        context.load_cert_chain(self.dir / "credentials/identity.pem")
-        with contextlib.closing(http.client.HTTPSConnection(self.node(node_id)["address"], context=context)) as connection:
-            connection.request("GET", "/metrics")
-            return float(re.search(rf"^{name} (.*)", connection.getresponse().read().decode(), re.MULTILINE)[1])
 
     def holders_of(self, program):
         """By how much is in their vaults, so only while nothing else that is large has been saved."""

@@ -96,8 +96,10 @@ struct ProgressPlace {
   std::vector<NodeId> holders;
   std::uint64_t log_appends = 0;   // It rests on this many appends to the input log.
   bool is_of_second_pass = false;  // With --verify. That pass may use none of the first one's results.
+  std::uint64_t tasks = 0;         // The most that its packs have had.
+  Epoch advanced_in{};             // When that last rose.
   TINE_FIELDS(file, holders, log_appends, is_of_second_pass)
-  TINE_ADDED_FIELDS()
+  TINE_ADDED_FIELDS(tasks, advanced_in)
   bool operator==(const ProgressPlace&) const = default;
 };
 

@@ -11,8 +11,8 @@ namespace {
 using namespace std::chrono_literals;
 
 // A lead that the kernel kills for its memory, or whose stack overflows, cannot say so; see CrashLog. Faults that are
-// no run's doing come nowhere near this many.
-constexpr Epoch kLastEpoch{100};
+// no run's doing come nowhere near this many, while no task ends.
+constexpr std::uint64_t kMostLeadsWithoutProgress = 100;
 // A file is taken to be lost once all its holders have said so this often in a row, which takes some seconds.
 constexpr unsigned kTriesAtLostFile = 10;
 
@@ -142,9 +142,10 @@ Result<RunEntry> Lead::Claim() {
 Result<> Lead::ComputeAnswer(RunEntry claimed) {
   const std::stop_token stop = work_.get_token();
   if (stop.stop_requested()) return Fail(ErrorKind::kCancelled, "stopped");
-  if (claimed.epoch > kLastEpoch) {
+  const Epoch advanced = claimed.progress ? claimed.progress->advanced_in : Epoch{};
+  if (std::to_underlying(claimed.epoch) > std::to_underlying(advanced) + kMostLeadsWithoutProgress) {
     return Fail(ErrorKind::kAbort, "it has lost {} leads, and may be what ends them; see those nodes' logs",
-                std::to_underlying(kLastEpoch));
+                kMostLeadsWithoutProgress);
   }
   if (claimed.spec.verify) claimed = TRY(verifier().Begin(std::move(claimed)));
   Computation::Hooks hooks = ComputationHooks();
@@ -320,9 +321,11 @@ void Lead::Learn(const StoredEntry& news) {
   // Its own thread would see to this, but may be stuck on the disk, and the clients must look for the next lead.
   if (superseded_) Close();
   if (finished || superseded_) {
+    // Likewise: a worker keeps the run for as long as this lead answers it. Resigning comes first, since quitting
+    // would stop the root's children too.
+    if (const auto running = computation(); running && superseded_) (*running)->run().Resign();
     Quit();
-    // Likewise: a worker keeps the run for as long as this lead answers it.
-    if (const auto running = computation()) superseded_ ? (*running)->run().Resign() : (*running)->run().End();
+    if (const auto running = computation(); running && !superseded_) (*running)->run().End();
     return;
   }
   if (entry.cancelled) Abort({ErrorKind::kAbort, entry.reason.empty() ? "cancelled" : entry.reason});

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "base/error_code.h"
 #include "base/memory/account.h"
 #include "base/threads.h"
 #include "cluster/catalog/transfer.h"
@@ -173,8 +174,8 @@ void LeadLog::Append(const AppendChain& request, Respond<AppendChain> respond) {
   const std::lock_guard lock(mutex_);
   if (closed_ || given_) return respond(Fail(ErrorKind::kUnavailable, "the run's input log is closed"));
   if (!writer_.Append(request.append)) {
-    return respond(Fail(ErrorKind::kUnavailable, "another attempt at task {} logged its calls first",
-                        request.append.task.ToString()));
+    return respond(Fail(ErrorKind::kUnavailable, ErrorCode::kLoggedFirst,
+                        "another attempt at task {} logged its calls first", request.append.task.ToString()));
   }
   KickLocked();
   AwaitLocked(writer_.PositionOf(request.append.task),

@@ -145,6 +145,11 @@ Result<> ProgressKeeper::Save(bool is_for_showing, const std::stop_token& stop) 
   }
   if (stop.stop_requested()) return Fail(ErrorKind::kCancelled, "stopped");
   const RunEntry known = entry_.read();
+  if (place) {
+    const ProgressPlace before = known.progress.value_or(ProgressPlace());
+    place->tasks = std::max<std::uint64_t>(before.tasks, listed_tasks_);
+    place->advanced_in = place->tasks > before.tasks ? known.epoch : before.advanced_in;
+  }
   if ((place && place != known.progress) || (is_for_showing && snapshot.log_appends > known.shown_appends)) {
     TRY(entry_.write([&](RunEntry& entry) {
       if (place) {

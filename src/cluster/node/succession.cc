@@ -14,7 +14,8 @@ constexpr std::ptrdiff_t kMostNodesOnHost = 64;
 constexpr std::chrono::milliseconds kLongestRefusal{400};  // Of a connection, by a host whose node has ended.
 constexpr std::size_t kThreads = 8;
 constexpr std::size_t kMaxQueued = 256;
-// A run that has had more leads than this may be in a cluster where everybody is slow to answer.
+// A run that has had more leads than this may be in a cluster where everybody is slow to answer. So its
+// lead is replaced only for a refused connection, or a lost lease.
 constexpr Epoch kLastHastyEpoch{3};
 
 bool IsOnCrowdedHost(const ClusterView& view, NodeId lead) {
@@ -34,7 +35,7 @@ void Succession::Raise(Peers& peers, const DoubtLead& doubt) {
   if (const NodeId self = peers.self(); !peers.view()->live.contains(doubt.lead)) peers.Tell({&self, 1}, doubt);
   std::vector<NodeId> others = peers.view()->LiveNodes();
   std::erase_if(others, [&](NodeId node) { return node == peers.self() || node == doubt.lead; });
-  if (others.empty() || doubt.epoch > kLastHastyEpoch) return;
+  if (others.empty()) return;
   peers.Tell({peers.view()->LiveFirst(Rank(KeyOf(doubt.run), std::move(others))).data(), 1}, doubt);
 }
 
@@ -65,7 +66,8 @@ Result<> Succession::TakeOverIfSilent(const DoubtLead& doubt) {
   const Deadline refused_by = After(kLongestRefusal);
   if (errand.Ask(doubt.lead, Ping()) || stop_.stop_requested()) return {};
   const bool refused = !Passed(refused_by) && !catalog_.peers.view()->silent.contains(doubt.lead);
-  if (!refused && IsOnCrowdedHost(*view, doubt.lead)) return {};
+  const bool awaits_lease = doubt.epoch > kLastHastyEpoch && view->live.contains(doubt.lead);
+  if (!refused && (awaits_lease || IsOnCrowdedHost(*view, doubt.lead))) return {};
   return TakeOver(doubt);
 }
 

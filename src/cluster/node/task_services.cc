@@ -22,11 +22,17 @@ struct TicketContext {
   TINE_FIELDS(holders, log_is_given)
 };
 
-// One attempt's log. The chain is kept by the lead, and the world is this host's clock and the lead's audience.
+// One attempt's log. The chain is kept by whichever node leads, and the world is this host's clock and the lead's
+// audience.
 class AttemptLog : public TaskLog, private LogStore, private World {
  public:
-  AttemptLog(Peers& peers, const RunTicket& ticket, std::stop_token stop)
-      : errand_(peers, stop), run_(ticket.run), lead_(ticket.lead), stop_(std::move(stop)) {}
+  AttemptLog(Peers& peers, const RunTicket& ticket, RunServices::FindLead find_lead, std::stop_token stop)
+      : errand_(peers, stop),
+        run_(ticket.run),
+        lead_(ticket.lead),
+        find_lead_(std::move(find_lead)),
+        may_retry_(ticket.level >= kLevelOfLists),
+        stop_(std::move(stop)) {}
 
   void Record(const TaskId& task) { log_ = RecordingLog(task, *this, *this); }
   void Replay(const TaskId& task) { log_ = ReplayingLog(task, *this); }
@@ -70,15 +76,24 @@ class AttemptLog : public TaskLog, private LogStore, private World {
 
   void Close() override {}  // `stop_` ends every wait.
 
+  // Any request may be repeated, at any lead: an append is a compare-and-set, and a successor has all that was safe.
   template <class Request>
   Result<typename Request::Reply::value_type> AskLead(const Request& request) {
-    while (true) {
+    for (Deadline answered = After(0s);;) {
       auto reply = errand_.Ask(lead_, request);
       if (reply && *reply) return **std::move(reply);
-      if (reply) continue;
+      if (reply) {
+        answered = After(0s);
+        lead_ = find_lead_(0s).value_or(lead_);
+        continue;
+      }
       if (reply.error().kind == ErrorKind::kAbort) return std::unexpected(reply.error());
-      // The attempt will start again, and must not spin while the run has no lead.
       if (!Sleep(kRetryPause, stop_)) return Fail(ErrorKind::kCancelled, "stopped");
+      const bool is_final = !may_retry_ || reply.error().code == ErrorCode::kLoggedFirst;
+      if (const std::optional<NodeId> lead = is_final ? std::nullopt : find_lead_(After(0s) - answered)) {
+        lead_ = *lead;
+        continue;
+      }
       if (reply.error().kind == ErrorKind::kUnavailable) {
         return Fail(ErrorKind::kUnavailable, ErrorCode::kLeadOutOfReach, "the run's lead is out of reach: {}",
                     reply.error().message);
@@ -89,7 +104,9 @@ class AttemptLog : public TaskLog, private LogStore, private World {
 
   Errand errand_;
   const RunId run_;
-  const NodeId lead_;
+  NodeId lead_;
+  const RunServices::FindLead find_lead_;
+  const bool may_retry_;  // A lead of an earlier level does not say which of its errors are final.
   const std::stop_token stop_;
   std::unique_ptr<TaskLog> log_;
 };
@@ -160,9 +177,9 @@ Result<Blob> TaskServices::FetchSaved(const RunTicket& ticket, const Hash& hash,
   return Fail(ErrorKind::kCancelled, "stopped");
 }
 
-Result<std::unique_ptr<TaskLog>> TaskServices::OpenLog(const RunTicket& ticket, const TaskId& task,
+Result<std::unique_ptr<TaskLog>> TaskServices::OpenLog(const RunTicket& ticket, const TaskId& task, FindLead find_lead,
                                                        std::stop_token stop) {
-  auto log = std::make_unique<AttemptLog>(catalog_.peers, ticket, std::move(stop));
+  auto log = std::make_unique<AttemptLog>(catalog_.peers, ticket, std::move(find_lead), std::move(stop));
   if (TRY(Decode<TicketContext>(ticket.context, "ticket")).log_is_given) {
     log->Replay(task);
   } else {

@@ -18,7 +18,8 @@ class TaskServices : public RunServices {
 
   Result<Blob> FindSaved(const RunTicket& ticket, const Hash& hash) override;
   Result<Blob> FetchSaved(const RunTicket& ticket, const Hash& hash, const std::stop_token& stop) override;
-  Result<std::unique_ptr<TaskLog>> OpenLog(const RunTicket& ticket, const TaskId& task, std::stop_token stop) override;
+  Result<std::unique_ptr<TaskLog>> OpenLog(const RunTicket& ticket, const TaskId& task, FindLead find_lead,
+                                           std::stop_token stop) override;
   void DoubtLead(const RunTicket& ticket) override;
   void SaveTask(EndedTask task) override { pack_saver_.Add(std::move(task)); }
 

@@ -26,6 +26,7 @@ constexpr std::uint64_t kShareOfMemoryNeverAborted = 8;  // See MemoryBudget::St
 constexpr std::uint64_t kShareOfMemoryForLog = 16;       // Of the lead's. Saving the log takes a few times its size.
 constexpr std::uint32_t kTurnsBetweenLooksAtDisk = 16;
 constexpr std::chrono::milliseconds kPauseWhileShort{10};
+constexpr std::chrono::seconds kLongestFailover{60};
 const Error kShortOfMemory{ErrorKind::kUnavailable, "the node is short of memory"};
 const Error kGaveWay{ErrorKind::kUnavailable, "its node was short of memory before any join was waiting for it",
                      ErrorCode::kGaveWay};
@@ -429,8 +430,18 @@ Result<TaskLog*> Attempt::OpenLog() {
   // The lead may have changed since the attempt started.
   log_ticket_ = driver_.Tell([&](Scheduler& scheduler) { return scheduler.ticket(id().run); });
   if (!log_ticket_) return Stopped();
-  log_ = TRY(driver_.services().OpenLog(*log_ticket_, id().task, stop_.get_token()));
+  log_ = TRY(driver_.services().OpenLog(*log_ticket_, id().task, std::bind_front(&Attempt::FindLead, this),
+                                        stop_.get_token()));
   return log_.get();
+}
+
+// This node may be the one that is cut off from the lead. The lead then lends the root's children again by itself, but
+// another owner cannot know. So a deeper task waits only for as long as it would take to repeat.
+std::optional<NodeId> Attempt::FindLead(schedule::Duration failing_for) {
+  const schedule::Duration worked = std::chrono::steady_clock::now() - created_ - failing_for;
+  if (failing_for > worked && (id().task.depth() > 1 || failing_for > kLongestFailover)) return std::nullopt;
+  const auto ticket = driver_.Tell([&](Scheduler& scheduler) { return scheduler.ticket(id().run); });
+  return ticket ? std::optional(ticket->lead) : std::nullopt;
 }
 
 }  // namespace tine::engine

@@ -100,6 +100,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   // The real log is opened at the first logged call.
   TaskLog& log() override { return *this; }
   Result<TaskLog*> OpenLog();
+  std::optional<NodeId> FindLead(schedule::Duration failing_for);
   Result<std::chrono::nanoseconds> Now() override;
   // These wait for a client, so the slot is given up meanwhile.
   Result<std::optional<Bytes>> ReadLive(const std::string& name, std::uint64_t offset, std::uint64_t size) override;
@@ -112,6 +113,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   Driver& driver_;
   std::shared_ptr<Site> site_;
   schedule::StartAttempt start_;
+  const std::chrono::steady_clock::time_point created_ = std::chrono::steady_clock::now();
   std::stop_source stop_;
   std::atomic<const Error*> why_it_gave_way_ = nullptr;
   std::atomic<bool> is_under_way_ = false;

@@ -27,7 +27,7 @@ class NoServices : public RunServices {
   Result<Blob> FetchSaved(const RunTicket& /*ticket*/, const Hash& /*hash*/, const std::stop_token& /*stop*/) override {
     return Nothing();
   }
-  Result<std::unique_ptr<TaskLog>> OpenLog(const RunTicket& /*ticket*/, const TaskId& /*task*/,
+  Result<std::unique_ptr<TaskLog>> OpenLog(const RunTicket& /*ticket*/, const TaskId& /*task*/, FindLead /*find_lead*/,
                                            std::stop_token /*stop*/) override {
     return Nothing();
   }

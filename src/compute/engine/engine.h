@@ -34,9 +34,11 @@ class RunServices {
   // The same from wherever it is saved. Asked only when no peer's engine, the lead's included, has supplied it.
   virtual Result<Blob> FetchSaved(const RunTicket& ticket, const Hash& hash, const std::stop_token& stop) = 0;
 
+  // Whom to ask next, when a request to the lead has failed for so long. Nothing, if the attempt had better fail.
+  using FindLead = std::function<std::optional<NodeId>(std::chrono::nanoseconds failing_for)>;
   // The log of one attempt. Asked for at the attempt's first logged call, so most tasks never open one. The ticket
   // outlives the log.
-  virtual Result<std::unique_ptr<TaskLog>> OpenLog(const RunTicket& ticket, const TaskId& task,
+  virtual Result<std::unique_ptr<TaskLog>> OpenLog(const RunTicket& ticket, const TaskId& task, FindLead find_lead,
                                                    std::stop_token stop) = 0;
 
   // The ticket's lead does not answer this node. It must not block.

@@ -53,7 +53,8 @@ std::vector<NodeId> Reports::Tick() {
   for (auto it = outboxes_.begin(); it != outboxes_.end();) {
     auto& [owner, outbox] = *it;
     const bool beat = now - outbox.sent >= kHeartbeat;
-    const bool orphaned = now - outbox.heard > kOrphanLife;
+    // The lead will have a successor for as long as the run is kept. See Crew::Leaderless.
+    const bool orphaned = now - outbox.heard > kOrphanLife && owner != link_.lead();
     if (orphaned) gone.push_back(owner);
     if (orphaned || (beat && outbox.items.empty() && ClaimsOf(owner).empty())) {
       it = outboxes_.erase(it);

@@ -34,6 +34,7 @@ void Run::Adopt(const RunTicket& ticket) {
   // That may be just why the run has been handed over.
   if (link_.abort() && link_.abort()->code == ErrorCode::kOutOfAttempts) link_.ForgetAbort();
   tasks_.ForgetFailures();
+  tasks_.FollowLead();
   crew_.OnNewEpoch();
 }
 
@@ -45,7 +46,7 @@ void Run::Lead() {
 
 void Run::Resign(Error reason) {
   if (!std::exchange(leading_, false)) return;
-  tasks_.StopRoot();
+  tasks_.LeaveRoot();
   crew_.OnNewEpoch();
   link_.Emit(RootEnded{link_.run(), ticket().epoch, std::move(reason)});
 }
@@ -101,7 +102,7 @@ void Run::OnCrawling(const TaskId& task) {
   const Error why{ErrorKind::kUnavailable, "its root gets only a small share of a processor on its lead",
                   ErrorCode::kRootCrawls};
   link_.Emit(RootEnded{link_.run(), ticket().epoch, why});
-  tasks_.StopRoot();
+  tasks_.LeaveRoot();
 }
 
 // The next lead runs the root from its start. So this one first loses as much time as that could.

@@ -28,7 +28,32 @@ void Tasks::StartRoot() {
   if (const Lineage::Family* family = lineage_.Learn(nullptr)) forks_.Open(*family, /*held=*/false);
 }
 
-void Tasks::StopRoot() { CloseForks(TaskId(), 0, 0); }
+void Tasks::StopRoot() {
+  is_root_over_ = true;
+  CloseForks(TaskId(), 0, 0);
+  while (!adopted_.empty()) Stop(TaskId(*adopted_.begin()));
+}
+
+void Tasks::LeaveRoot() {
+  if (!forks_.IsOpen(TaskId::Root())) return;
+  forks_.Close(TaskId::Root(), 0, UINT32_MAX);
+  CloseForks(TaskId(), 0, 0);
+}
+
+void Tasks::FollowLead() {
+  is_root_over_ = false;
+  adopted_.clear();
+  for (const auto& [task, claim] : claims_.all()) {
+    if (task.depth() != 1 || claim.remake) continue;
+    claims_.Find(task)->owner = link_.lead();
+    if (link_.lead() == link_.self()) {
+      adopted_.insert(task);
+    } else {
+      reports_.Serve(link_.lead());
+    }
+  }
+  ConfirmAdopted();
+}
 
 void Tasks::Restore(NodeId maker, std::span<const Finished> results) {
   for (const Finished& finished : results) {
@@ -202,12 +227,7 @@ void Tasks::On(NodeId from, const Report& report) {
   if (report.crawling) forks_.OnCrawling(from);
   Receipt receipt{report.through};
   for (const TaskId& task : report.holding) {
-    const Claim* parent = claims_.Find(task.Parent());
-    // A new lead's root may still be waiting for a slot.
-    const bool expected = parent != nullptr
-                              ? parent->phase != Phase::kDeferred && TaskId::FirstTryOf(task.number()) >= parent->forked
-                              : task.depth() == 1 && forks_.IsPending(TaskId::Root());
-    if (!forks_.Confirm(task, from, expected)) receipt.unwanted.push_back(task);
+    if (!forks_.Confirm(task, from, IsExpected(task))) receipt.unwanted.push_back(task);
     if (IsAwaited(task)) receipt.awaited.push_back(task);
   }
   for (const ReportItem& item : report.items) {
@@ -290,6 +310,7 @@ void Tasks::FailAttempt(const TaskId& task, Error error) {
 
 void Tasks::Tick() {
   forks_.Tick([&](const TaskId& task) { return claims_.Find(task) != nullptr; });
+  ConfirmAdopted();
   for (const TaskId& task : recalls_.Tick()) forks_.Release(task);
   for (const auto& [task, claim] : claims_.all()) {
     if (claim.phase == Phase::kAwaiting) WakeIfReady(task, /*in_bulk=*/false);
@@ -377,6 +398,18 @@ bool Tasks::Throttled() const {
       forks_.DeepestPending().value_or(0) * std::min<std::size_t>(options.slots, kMostDeepChains);
   return claims_.started() >= kAttemptsPerSlot * options.slots + kSpareAttempts + ancestors ||
          claims_.AreTooManyFetching() || forks_.ready_bytes() > options.result_bytes;
+}
+
+bool Tasks::IsExpected(const TaskId& task) const {
+  const Claim* parent = FindClaim(task.Parent());
+  if (parent == nullptr) return task.depth() == 1 && !is_root_over_ && link_.lead() == link_.self();
+  return parent->phase != Phase::kDeferred && TaskId::FirstTryOf(task.number()) >= parent->forked;
+}
+
+void Tasks::ConfirmAdopted() {
+  for (const TaskId& task : std::vector(adopted_.begin(), adopted_.end())) {
+    if (!forks_.Confirm(task, link_.self(), IsExpected(task))) Stop(task);
+  }
 }
 
 const Lineage::Family* Tasks::StartHere(const TaskId& task, Seat seat) {
@@ -500,6 +533,7 @@ void Tasks::Drop(const TaskId& task) {
   const bool remake = claims_.Find(task)->remake;
   claims_.Remove(task);
   backed_up_.erase(task);
+  adopted_.erase(task);
   if (forked) CloseForks(task, 0, UINT32_MAX);
   if (remake) LimitWaitingRemakes();
 }

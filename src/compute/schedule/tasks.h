@@ -22,6 +22,10 @@ class Tasks {
   // The root's ending is emitted as RootEnded.
   void StartRoot();
   void StopRoot();
+  // Stops the root, but leaves its children running for the next lead, on this node too.
+  void LeaveRoot();
+  // In a new epoch. The root's children belong to whichever node leads.
+  void FollowLead();
   void StopAll();
   void Restore(NodeId maker, std::span<const Finished> results);
   void RecallRootsChildren();
@@ -103,6 +107,10 @@ class Tasks {
   std::vector<TaskId> CriticalEnds() const;
   std::optional<TaskId> CriticalUnstarted() const;
   bool Throttled() const;
+  // Whether this node may yet open the task's fork.
+  bool IsExpected(const TaskId& task) const;
+  // Does for the adopted what a Report and its Receipt do for tasks on other nodes.
+  void ConfirmAdopted();
 
   // These two return the fork of what they started, or null if it was under way already.
   const Lineage::Family* StartHere(const TaskId& task, Seat seat);
@@ -136,6 +144,8 @@ class Tasks {
   Recruiter recruiter_{link_};
   Offers offers_{link_};
   std::set<TaskId> backed_up_;  // See Claim::backed_up.
+  std::set<TaskId> adopted_;    // Children of the root that were running here when this node came to lead.
+  bool is_root_over_ = false;   // In this epoch.
 };
 
 }  // namespace tine::schedule

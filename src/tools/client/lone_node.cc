@@ -11,7 +11,7 @@ Result<Blob> LoneNode::FetchSaved(const RunTicket& ticket, const Hash& hash, con
 }
 
 Result<std::unique_ptr<TaskLog>> LoneNode::OpenLog(const RunTicket& /*ticket*/, const TaskId& task,
-                                                   std::stop_token /*stop*/) {
+                                                   FindLead /*find_lead*/, std::stop_token /*stop*/) {
   return given_log_ ? ReplayingLog(task, *given_log_) : RecordingLog(task, *this, world_);
 }
 

@@ -17,7 +17,8 @@ class LoneNode : public RunServices, private LogStore {
 
   Result<Blob> FindSaved(const RunTicket& ticket, const Hash& hash) override;
   Result<Blob> FetchSaved(const RunTicket& ticket, const Hash& hash, const std::stop_token& stop) override;
-  Result<std::unique_ptr<TaskLog>> OpenLog(const RunTicket& ticket, const TaskId& task, std::stop_token stop) override;
+  Result<std::unique_ptr<TaskLog>> OpenLog(const RunTicket& ticket, const TaskId& task, FindLead find_lead,
+                                           std::stop_token stop) override;
   void DoubtLead(const RunTicket& /*ticket*/) override {}  // There is no other.
 
   // Puts what has been recorded so far in the vault.

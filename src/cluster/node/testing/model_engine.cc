@@ -157,7 +157,12 @@ Result<Bytes> ModelEngine::Load(const schedule::LoadSaved& load) {
 
 // A model commits after each call, so it can open its log afresh for each.
 Result<Duration> ModelEngine::ReadClock(const RunTicket& ticket, const schedule::testing::ClockReading& reading) {
-  const std::unique_ptr<TaskLog> log = TRY(services_.OpenLog(ticket, reading.task, {}));
+  const auto find_lead = [&](Duration failing_for) {
+    std::shared_ptr<const RunTicket> latest;
+    node_.Tell([&](Scheduler& scheduler) { latest = scheduler.ticket(ticket.run); });
+    return latest && failing_for < std::chrono::seconds(10) ? std::optional(latest->lead) : std::nullopt;
+  };
+  const std::unique_ptr<TaskLog> log = TRY(services_.OpenLog(ticket, reading.task, find_lead, {}));
   for (std::uint32_t earlier = 0; earlier < reading.position; ++earlier) TRY(log->Now());
   const Duration time = TRY(log->Now());
   TRY(log->Commit());

@@ -25,6 +25,7 @@ class SimulatedNode {
   // For each of its attempts, once.
   void SayThatItCrawls();
 
+  std::size_t attempt_count() const { return attempts_.size(); }
   // It has no run, attempt or blob.
   bool empty() const { return !scheduler_.TickPeriod() && attempts_.empty() && blobs_.empty(); }
   const Bytes& blob(RunId run, const Hash& hash) const { return blobs_.at(run).at(hash); }
