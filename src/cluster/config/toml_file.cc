@@ -8,15 +8,15 @@
 
 namespace tine {
 
-Result<TomlFile> TomlFile::Parse(const std::filesystem::path& path) {
+Result<TomlFile> TomlFile::Parse(const std::filesystem::path& path, std::string_view remedy) {
   const Result<std::string> text = ReadSmallFile(path);
-  if (!text) return Fail(ErrorKind::kBadInput, "cannot read {}; `tine cluster init` writes one", text.error().message);
+  if (!text) return Fail(ErrorKind::kBadInput, "cannot read {}; {}", text.error().message, remedy);
   TomlFile file;
   file.path_ = path;
   try {
     file.root_ = toml::parse(*text);
   } catch (const toml::parse_error& error) {
-    return file.Complain(error.source(), error.description());
+    return file.Complain(error.source(), fmt::format("{}; the file must be TOML, in UTF-8", error.description()));
   }
   return file;
 }

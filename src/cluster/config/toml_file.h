@@ -16,7 +16,9 @@ namespace tine {
 // Reads a configuration file. Every error is kBadInput, and names the file and the line.
 class TomlFile {
  public:
-  static Result<TomlFile> Parse(const std::filesystem::path& path);
+  // `remedy` is for a file that cannot be read.
+  static Result<TomlFile> Parse(const std::filesystem::path& path,
+                                std::string_view remedy = "`tine cluster init` writes one");
 
   const toml::table& root() const { return root_; }
 

@@ -105,10 +105,7 @@ Result<> ScanOldProgram(const ElfFile& elf, const abi::Descriptor& descriptor, c
 
 }  // namespace
 
-Result<> Program::Check(ByteView file) {
-  TRY(CheckFile(file));
-  return {};
-}
+Result<abi::Descriptor> Program::Check(ByteView file) { return TRY(CheckFile(file)).descriptor; }
 
 Result<std::shared_ptr<const Program>> Program::Load(Bytes file, const std::stop_token& stop) {
   CheckedFile checked = TRY(CheckFile(file));

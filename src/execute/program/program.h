@@ -32,7 +32,7 @@ class Program {
   // kBadInput if it is not a whole Tine program, or cannot be scanned; kAbort if it was built for other rules.
   static Result<std::shared_ptr<const Program>> Load(Bytes file, const std::stop_token& stop = {});
   // The same verdict, but for what only the scan finds.
-  static Result<> Check(ByteView file);
+  static Result<abi::Descriptor> Check(ByteView file);
 
   const ElfFile& elf() const { return elf_; }
   const abi::Descriptor& descriptor() const { return descriptor_; }

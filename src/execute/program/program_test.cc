@@ -63,7 +63,7 @@ TEST(Program, RefusesAFileWithAnyBitFlipped) {
     const bool steers_the_check = i < 512 || (i >= stamp && i < stamp + 64) || file.size() - i < 1500;
     if (!steers_the_check && i % 101 != 0) continue;
     file[i] ^= 1 << i % 8;
-    const Result<> checked = Program::Check(file);
+    const auto checked = Program::Check(file);
     ASSERT_TRUE(!checked && checked.error().kind == ErrorKind::kBadInput) << "byte " << i;
     file[i] ^= 1 << i % 8;
   }

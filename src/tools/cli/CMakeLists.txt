@@ -16,7 +16,10 @@ add_executable(tine
   job.cc
   job_commands.cc
   json_log.cc
-  list_command.cc log_sink.cc
+  list_command.cc
+  list_compiler.cc
+  list_file.cc
+  log_sink.cc
   main.cc
   memory_text.cc
   named_paths.cc
@@ -27,7 +30,9 @@ add_executable(tine
   output_files.cc
   replay_command.cc
   saved_run_commands.cc
-  stepper.cc user_file.cc
+  stepper.cc
+  tests_command.cc
+  user_file.cc
 )
 target_link_libraries(tine PRIVATE
   tine_client

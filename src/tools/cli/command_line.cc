@@ -83,6 +83,23 @@ void AddRunArgument(CLI::App& command, std::string& run) {
   command.add_option("RUN", run, "A run's id, or enough of its start")->required()->type_name("");
 }
 
+CLI::Option* AddNightOption(CLI::App& command, std::string& night, const std::string& description) {
+  return command.add_option("--night", night, description)->type_name("NAME")->check([](const std::string& name) {
+    return std::string(name.empty() ? "a night's name cannot be empty" : "");
+  });
+}
+
+void AddRunOrNight(CLI::App& command, std::string& run, std::string& night) {
+  AddRunArgument(command, run);
+  command.get_option("RUN")->required(false);
+  AddNightOption(command, night, "In place of RUN: every run that was submitted with this --night");
+}
+
+Result<> CheckRunOrNight(const std::string& run, const std::string& night) {
+  if (run.empty() != night.empty()) return {};
+  return Fail(ErrorKind::kBadInput, "either RUN or --night NAME is required, and not both; see `tine ls`");
+}
+
 void AddResourceOptions(CLI::App& command, NodeResources& resources) {
   command
       .add_option("--slots", resources.slots, "How many tasks each node runs at once; by default every core is used")

@@ -39,6 +39,11 @@ class CommandLine {
 CLI::Option* AddClusterOption(CLI::App& command, std::string& folder);
 // Adds the positional RUN.
 void AddRunArgument(CLI::App& command, std::string& run);
+// Adds --night NAME.
+CLI::Option* AddNightOption(CLI::App& command, std::string& night, const std::string& description);
+// Adds RUN and --night, of which the action must check that it has one.
+void AddRunOrNight(CLI::App& command, std::string& run, std::string& night);
+Result<> CheckRunOrNight(const std::string& run, const std::string& night);
 // Adds an option whose value is a SIZE, such as 512M or 4GiB.
 CLI::Option* AddSizeOption(CLI::App& command, const std::string& name, auto& bytes, const std::string& description) {
   return command.add_option(name, bytes, description)
@@ -67,5 +72,6 @@ void AddListCommand(CommandLine& command_line);
 void AddNodeCommand(CommandLine& command_line);
 void AddReplayCommand(CommandLine& command_line);
 void AddSavedRunCommands(CommandLine& command_line);
+void AddTestsCommand(CommandLine& command_line);
 
 }  // namespace tine

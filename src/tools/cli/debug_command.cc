@@ -5,6 +5,7 @@
 #include "tools/cli/open_service.h"
 #include "tools/cli/output_files.h"
 #include "tools/debug/gdb_session.h"
+#include "tools/report/test_cases.h"
 
 namespace tine {
 namespace {
@@ -17,11 +18,11 @@ struct Flags {
   std::filesystem::path out_folder;
 };
 
-Result<DebugTarget> FindTarget(const SavedRun& saved, const Flags& flags) {
+Result<DebugTarget> FindTarget(SavedRun& saved, const Flags& flags) {
   if (flags.task.has_value() == flags.step.has_value()) {
     return Fail(ErrorKind::kBadInput, "give either --task ID or --step K; `tine steps {}` lists both", flags.run);
   }
-  if (flags.task) return DebugTarget{saved.TaskNamed(TRY(ParseTask(*flags.task)))};
+  if (flags.task) return DebugTarget{saved.TaskNamed(TRY(FindTask(saved.manifest(), saved, *flags.task)))};
   const TaskId child = TRY(saved.StepAt(*flags.step)).task;
   return DebugTarget{child.Parent(), child.number()};
 }
@@ -78,7 +79,7 @@ void AddDebugCommand(CommandLine& command_line) {
       command_line.Add(command_line.root(), "debug", "Open gdb on one task of a run",
                        [flags, &command_line] { return DebugRun(*flags, command_line.program_arguments()); });
   AddRunArgument(command, flags->run);
-  command.add_option("--task", flags->task, "Stop at the first line of this task")->type_name("ID");
+  command.add_option("--task", flags->task, "Stop at the first line of this task")->type_name("NAME|ID");
   command.add_option("--step", flags->step, "Stop in the joining task, just after this join")->type_name("K");
   command.add_option("--out", flags->out_folder, "After gdb, run the task to its end and save its files here")
       ->type_name("DIR");

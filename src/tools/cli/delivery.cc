@@ -1,5 +1,7 @@
 #include "tools/cli/delivery.h"
 
+#include <ranges>
+
 #include "base/quoted.h"
 #include "tools/cli/cause_text.h"
 #include "tools/cli/open_service.h"
@@ -8,6 +10,7 @@
 #include "tools/report/json.h"
 #include "tools/report/junit.h"
 #include "tools/report/outcome_text.h"
+#include "tools/report/test_text.h"
 
 namespace tine {
 namespace {
@@ -21,11 +24,73 @@ Result<> WriteUserText(const fs::path& path, const std::string& text) {
   });
 }
 
-Result<> WriteFiles(const Manifest& manifest, const std::string& cluster, const Destinations& destinations,
-                    BlobSource& blobs, const OpenSource& open_another, Console& console) {
+Result<> WriteJunitFile(const fs::path& path, const FillFile& write_suites) {
+  return WriteUserFile(path, [&](std::ostream& xml) -> Result<> {
+    TRY(write_suites(xml << kJunitStart));
+    xml << kJunitEnd;
+    return {};
+  });
+}
+
+// They are read only if they will be shown.
+Result<RunTests> ReadTests(RunService& service, const Manifest& manifest, const Destinations& destinations,
+                           BlobSource& blobs) {
+  if (!manifest.spec.job.tests && destinations.junit_file.empty()) return RunTests();
+  RunTests run{manifest.Summary(), TRY(ListTestCases(manifest, blobs))};
+  std::ignore = MarkNewFailures(service, {&run, 1});  // A result must not depend on other runs being at hand.
+  return run;
+}
+
+void SaySummary(const RunTests& run, const std::string& cluster, Console& console) {
+  constexpr std::size_t kMostGroups = 20;
+  constexpr std::size_t kMostInGroup = 5;
+  const std::string see = fmt::format("see `tine tests {}{}`", ToString(run.run.id), ClusterFlag(cluster));
+  const std::vector<TestGroup> groups = GroupFailedTests({&run, 1});
+  for (const TestGroup& group : groups | std::views::take(kMostGroups)) {
+    console.Say(fmt::format("{} {}", console.Paint(abi::Stream::kStderr, RunStatus::kFailed, CountGroup(group) + ":"),
+                            OneLine(FirstErrorOf(*group.members.front().test))));
+    for (const TestGroup::Member& member : group.members | std::views::take(kMostInGroup)) {
+      console.Say(DescribeMember(member, ClusterFlag(cluster)));
+    }
+    if (const std::size_t count = group.members.size(); count > kMostInGroup) {
+      console.Say(fmt::format("  and {} more; {}", count - kMostInGroup, see));
+    }
+  }
+  if (groups.size() > kMostGroups) {
+    console.Say(fmt::format("and {}; {}", Counted(groups.size() - kMostGroups, "other error"), see));
+  }
+  if (const std::string names = NameUnfinished(run.tests); !names.empty()) console.Say(names);
+  console.Say(CountTests(run.tests));
+}
+
+// Whether it failed in a way that no summary of its tests tells.
+bool NeedsCause(const Manifest& manifest, const RunTests& run) {
+  const RunStatus status = manifest.record.status;
+  const auto tells = [](const TestCase& test) { return test.failure && !test.task.is_root(); };
+  return IsAnswer(status) && status != RunStatus::kOk &&
+         !(manifest.spec.job.tests && std::ranges::any_of(run.tests, tells));
+}
+
+Result<> SayWhatHappened(const Manifest& manifest, const RunTests& run, const std::string& cluster, BlobSource& blobs,
+                         Console& console) {
+  if (NeedsCause(manifest, run)) console.Say(DescribeCause(manifest.record));
+  if (!manifest.spec.job.tests) return SayWhatIsUnfinished(manifest.record, blobs, console);
+  SaySummary(run, cluster, console);
+  return {};
+}
+
+std::string NameTask(const TaskId& task, const TestCases& tests) {
+  const auto test = std::ranges::find(tests, task, &TestCase::task);
+  return test == tests.end() || test->name.empty() ? "task " + task.ToString() : "test " + OneLine(test->name);
+}
+
+Result<> WriteFiles(const Manifest& manifest, const TestCases& tests, const std::string& cluster,
+                    const Destinations& destinations, BlobSource& blobs, const OpenSource& open_another,
+                    Console& console) {
   if (!destinations.junit_file.empty()) {
-    TRY(WriteUserFile(destinations.junit_file,
-                      [&](std::ostream& xml) { return WriteJunitReport(manifest, ClusterFlag(cluster), blobs, xml); }));
+    TRY(WriteJunitFile(destinations.junit_file, [&](std::ostream& xml) {
+      return WriteJunitSuite(manifest, tests, ClusterFlag(cluster), blobs, xml);
+    }));
   }
   if (!destinations.out_folder.empty()) {
     const std::vector<Output> outputs = ChooseOutputs(manifest.record, destinations.only);
@@ -52,6 +117,43 @@ ExitCode ExitCodeFor(RunStatus status) {
       return ExitCode::kAborted;
   }
 }
+
+// One run at a time, since a night's records may not fit in memory together.
+struct NightDelivery {
+  RunService& service;
+  const std::string& cluster;
+  const Destinations& destinations;
+  Console& console;
+  Json results = Json::array();
+  std::size_t file_count = 0;
+  std::size_t ok_count = 0;
+  ExitCode code = ExitCode::kOk;
+
+  Result<> Add(RunId id, std::ostream* junit) {
+    const Manifest manifest = TRY(service.Wait(id, {.on_progress = WatchOn(console).on_progress}));
+    const RunRecord& record = manifest.record;
+    const std::shared_ptr<BlobSource> blobs = TRY(service.OpenBlobs(manifest));
+    const RunTests run = TRY(ReadTests(service, manifest, destinations, *blobs));
+    console.Say(fmt::format("{}{}'s {}:", results.empty() ? "" : "\n", OneLine(manifest.spec.user),
+                            OneLine(manifest.spec.name)));
+    TRY(SayWhatHappened(manifest, run, cluster, *blobs, console));
+    console.Say(console.Paint(abi::Stream::kStderr, record.status, DescribeOutcome(manifest)));
+    if (junit != nullptr) TRY(WriteJunitSuite(manifest, run.tests, ClusterFlag(cluster), *blobs, *junit));
+    if (!destinations.out_folder.empty()) TRY(WriteOutputsOf(manifest, *blobs));
+    results.push_back(ResultJson(manifest));
+    ok_count += record.status == RunStatus::kOk;
+    code = std::max(code, ExitCodeFor(record.status));
+    return {};
+  }
+
+  Result<> WriteOutputsOf(const Manifest& manifest, BlobSource& blobs) {
+    const std::vector<Output> outputs = ChooseOutputs(manifest.record, destinations.only);
+    if (outputs.empty()) return {};
+    file_count += outputs.size();
+    return WriteOutputs(destinations.out_folder / ToString(manifest.id), outputs, blobs, console,
+                        [&] { return service.OpenBlobsForAnotherThread(manifest); });
+  }
+};
 
 }  // namespace
 
@@ -87,20 +189,40 @@ Result<ExitCode> Deliver(RunService& service, const std::string& cluster, const 
   const RunRecord& record = manifest.record;
   const std::shared_ptr<BlobSource> blobs = TRY(service.OpenBlobs(manifest));
   TRY(console.PrintRestOfJobText(record, *blobs));
+  const RunTests run = TRY(ReadTests(service, manifest, destinations, *blobs));
   for (const Warning& warning : record.warnings) {
-    console.Say(fmt::format("tine: warning: task {}: {}", warning.task.ToString(), OneLine(warning.text)));
+    console.Say(fmt::format("tine: warning: {}: {}", NameTask(warning.task, run.tests), OneLine(warning.text)));
   }
-  const bool went_wrong = IsAnswer(record.status) && record.status != RunStatus::kOk;
-  if (went_wrong) console.Say(DescribeCause(record));
-  TRY(SayWhatIsUnfinished(record, *blobs, console));
+  TRY(SayWhatHappened(manifest, run, cluster, *blobs, console));
   // Before the search for the cause, so that whoever waits for them need not wait longer.
   const Result<> written = WriteFiles(
-      manifest, cluster, destinations, *blobs, [&] { return service.OpenBlobsForAnotherThread(manifest); }, console);
-  if (went_wrong && !destinations.no_backtrace) console.Say(LocateCause(service, manifest, cluster, memory_bytes));
+      manifest, run.tests, cluster, destinations, *blobs, [&] { return service.OpenBlobsForAnotherThread(manifest); },
+      console);
+  if (NeedsCause(manifest, run) && !destinations.no_backtrace) {
+    console.Say(LocateCause(service, manifest, cluster, memory_bytes));
+  }
   console.Say(console.Paint(abi::Stream::kStderr, record.status, DescribeOutcome(manifest)));
   TRY(written);
   TRY(console.status());
   return ExitCodeFor(record.status);
+}
+
+Result<ExitCode> DeliverNight(RunService& service, const std::string& cluster, std::span<const RunSummary> runs,
+                              const Destinations& destinations, Console& console) {
+  NightDelivery night{service, cluster, destinations, console};
+  const auto add_all = [&](std::ostream* junit) -> Result<> {
+    for (const RunSummary& run : runs) TRY(night.Add(run.id, junit));
+    return {};
+  };
+  TRY(destinations.junit_file.empty()
+          ? add_all(nullptr)
+          : WriteJunitFile(destinations.junit_file, [&](std::ostream& xml) { return add_all(&xml); }));
+  console.Say(fmt::format("\ntine: {} of the night's {} ok", night.ok_count, Counted(runs.size(), "run")));
+  if (night.file_count == 0 && !destinations.only.empty()) {
+    return Fail(ErrorKind::kNotFound, "none of the night's files matches --only {}", Quoted(destinations.only));
+  }
+  if (!destinations.result_file.empty()) TRY(WriteUserText(destinations.result_file, Dump(night.results, 2)));
+  return night.code;
 }
 
 }  // namespace tine

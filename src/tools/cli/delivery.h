@@ -36,4 +36,9 @@ Result<ExitCode> Deliver(RunService& service, const std::string& cluster, const 
                          const Destinations& destinations, Console& console,
                          std::optional<std::uint64_t> memory_bytes = {});
 
+// The same for several runs, each of which it waits for. There is one JUnit report, the result is an array, and each
+// run's files are in a folder that has its id. It prints none of their text. The exit code is the highest of theirs.
+Result<ExitCode> DeliverNight(RunService& service, const std::string& cluster, std::span<const RunSummary> runs,
+                              const Destinations& destinations, Console& console);
+
 }  // namespace tine

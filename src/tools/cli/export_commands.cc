@@ -1,4 +1,6 @@
 // `tine export` and `import`.
+#include <set>
+
 #include "runs/run/run_id.h"
 #include "tools/cli/command_line.h"
 #include "tools/cli/console.h"
@@ -9,26 +11,53 @@
 namespace tine {
 namespace {
 
+constexpr std::string_view kExtension = ".tine";
+
 struct Flags {
   std::string cluster;
   std::string run;
+  std::string night;
   std::filesystem::path file;
   bool no_trail = false;
 };
 
-Result<ExitCode> Export(const Flags& flags) {
-  const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster));
-  const std::unique_ptr<SavedRun> saved = TRY(SavedRun::Open(*service, TRY(ResolveRun(*service, flags.run))));
+Result<> ExportRun(RunService& service, RunId run, const std::filesystem::path& file, const Flags& flags) {
+  const std::unique_ptr<SavedRun> saved = TRY(SavedRun::Open(service, run));
   const auto write = [&](ExportedTrail trail) {
-    return WriteUserFile(flags.file, std::bind_front(WriteExport, std::ref(*saved), trail));
+    return WriteUserFile(file, std::bind_front(WriteExport, std::ref(*saved), trail));
   };
   // What has gone into a pipe cannot be taken back.
   std::error_code ignored;
-  const bool can_start_again = !std::filesystem::is_other(flags.file, ignored);
+  const bool can_start_again = !std::filesystem::is_other(file, ignored);
   const ExportedTrail wanted = can_start_again ? ExportedTrail::kStreamed : ExportedTrail::kCopiedFirst;
   Result<> written = write(flags.no_trail ? ExportedTrail::kNone : wanted);
   if (!written && saved->has_lost_trail() && can_start_again) written = write(ExportedTrail::kNone);
-  TRY(written);
+  return written;
+}
+
+Result<> ExportNight(RunService& service, const Flags& flags) {
+  const std::vector<RunSummary> runs = TRY(ResolveNight(service, flags.night));
+  if (const auto going = std::ranges::find_if_not(runs, IsFinished, &RunSummary::status); going != runs.end()) {
+    return Fail(ErrorKind::kBadInput, "run {} is still going; wait for the night, or cancel it, first",
+                ToString(going->id));
+  }
+  TRY(MakeUserFolder(flags.file));
+  for (const RunSummary& run : runs) {
+    TRY(ExportRun(service, run.id, flags.file / ToString(run.id).append(kExtension), flags));
+  }
+  return SyncUserFiles({}, flags.file);
+}
+
+Result<ExitCode> Export(Flags flags) {
+  if (!flags.night.empty() && flags.file.empty()) flags.file = std::exchange(flags.run, {});
+  if (flags.file.empty()) return Fail(ErrorKind::kBadInput, "FILE is required; see `tine export --help`");
+  TRY(CheckRunOrNight(flags.run, flags.night));
+  const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster));
+  if (flags.night.empty()) {
+    TRY(ExportRun(*service, TRY(ResolveRun(*service, flags.run)), flags.file, flags));
+  } else {
+    TRY(ExportNight(*service, flags));
+  }
   return ExitCode::kOk;
 }
 
@@ -56,11 +85,22 @@ Result<RunId> AddRun(RunService& service, ExportFile& file) {
   return manifest.id;
 }
 
+// A folder stands for the exports in it. If it has none, opening the path will say what is wrong.
+std::set<std::filesystem::path> ExportsAt(const std::filesystem::path& path) {
+  std::set<std::filesystem::path> files;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end; entry.increment(error)) {
+    if (entry->path().extension() == kExtension) files.insert(entry->path());
+  }
+  return error || files.empty() ? std::set{path} : files;
+}
+
 Result<ExitCode> Import(const Flags& flags) {
-  ExportFile file = TRY(ExportFile::Open(flags.file));
-  const RunId run = TRY(AddRun(*TRY(OpenService(flags.cluster)), file));
   Console console;
-  console.Print(abi::Stream::kStdout, ToString(run) + "\n");
+  for (const std::filesystem::path& path : ExportsAt(flags.file)) {
+    ExportFile file = TRY(ExportFile::Open(path));
+    console.Print(abi::Stream::kStdout, ToString(TRY(AddRun(*TRY(OpenService(flags.cluster)), file))) + "\n");
+  }
   TRY(console.status());
   return ExitCode::kOk;
 }
@@ -71,7 +111,7 @@ void AddExportCommands(CommandLine& command_line) {
   const auto flags = std::make_shared<Flags>();
   CLI::App& write = command_line.Add(command_line.root(), "export", "Write one file that holds all of a run",
                                      [flags] { return Export(*flags); });
-  AddRunArgument(write, flags->run);
+  AddRunOrNight(write, flags->run, flags->night);
   // It gains a smaller file: a run of 21 core-minutes had a trail of 2,839 MB. It is off because with the trail, peek
   // and blame answered in about a second, and without it they run tasks again. Turn it on when size matters more, or
   // for an import into a cluster, which drops the trail. See journal/trail.md.
@@ -79,7 +119,9 @@ void AddExportCommands(CommandLine& command_line) {
   CLI::App& read = command_line.Add(command_line.root(), "import", "Add an exported run, and print its id",
                                     [flags] { return Import(*flags); });
   for (CLI::App* command : {&write, &read}) {
-    command->add_option("FILE", flags->file, "The exported run")->required()->type_name("");
+    command->add_option("FILE", flags->file, "The exported run; for a night, a folder of them")
+        ->required(command == &read)
+        ->type_name("");
     AddClusterOption(*command, flags->cluster);
   }
 }

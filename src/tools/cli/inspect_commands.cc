@@ -89,7 +89,7 @@ Result<BlamedBytes> FindBytesAfterLastJoin(PastRun& past, const TaskId& task, st
 }
 
 Result<ExitCode> PrintBlame(RunService& /*service*/, SavedRun& saved, const Flags& flags, Console& console) {
-  const TaskId task = saved.TaskNamed(TRY(ParseTask(flags.task)));
+  const TaskId task = saved.TaskNamed(TRY(FindTask(saved.manifest(), saved, flags.task)));
   if (!task.is_root() && !saved.StepOf(task)) {
     return Fail(ErrorKind::kNotFound, "run {} joined no task {}", ToString(saved.manifest().id), flags.task);
   }
@@ -203,7 +203,7 @@ void AddInspectCommands(CommandLine& command_line) {
 
   CLI::App& blame = add("blame", "List the steps that wrote a place, down to the innermost task", PrintBlame);
   AddPlaceArgument(blame, flags->place);
-  blame.add_option("--task", flags->task, "Only the steps inside that task")->type_name("ID");
+  blame.add_option("--task", flags->task, "Only the steps inside that task")->type_name("NAME|ID");
   blame.add_flag("--json", flags->json, "One JSON object a line");
 
   add("diff", "Find the first step at which two runs differ, and the bytes", Diff)

@@ -1,17 +1,20 @@
 #include "tools/cli/job.h"
 
+#include <fmt/ranges.h>
 #include <pwd.h>
 #include <unistd.h>
 
 #include <random>
 
+#include "data/store/memory_blobs.h"
 #include "execute/program/program.h"
 #include "net/deadline.h"
 #include "runs/run/run_id.h"
+#include "tools/cli/list_compiler.h"
 #include "tools/cli/named_paths.h"
 #include "tools/cli/open_service.h"
-#include "tools/client/local_file.h"
 #include "tools/client/local_world.h"
+#include "tools/report/test_cases.h"
 
 namespace tine {
 namespace {
@@ -19,8 +22,10 @@ namespace {
 namespace fs = std::filesystem;
 
 // A program that was built for other rules passes: refusing it is up to whoever would run it.
-Result<> CheckProgram(const fs::path& path, const FileRef& file, BlobSource& source) {
-  const Result<> verdict = Program::Check(TRY(FileReader(source, file).ReadAll()));
+Result<> CheckProgram(const fs::path& path, const FileRef& file, BlobSource& source, bool has_list) {
+  const Result<abi::Descriptor> descriptor = Program::Check(TRY(FileReader(source, file).ReadAll()));
+  Result<> verdict = descriptor ? Result<>() : std::unexpected(descriptor.error());
+  if (verdict && has_list) verdict = CheckRulesHaveLists(descriptor->rules_version);
   if (verdict || verdict.error().kind == ErrorKind::kAbort) return {};
   return Fail(ErrorKind::kBadInput, "{}: {}", path.native(), verdict.error().message);
 }
@@ -52,6 +57,7 @@ Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
   Job job;
   RunSpec& spec = job.spec_;
   spec.name = flags.name.empty() ? flags.program.filename().string() : flags.name;
+  spec.night = flags.night;
   TRY(spec.CheckName());
   spec.user = UserName();
   spec.priority = flags.priority;
@@ -64,8 +70,8 @@ Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
   }
 
   TRY(CheckCouldBeProgram(flags.program));
-  spec.job.program = TRY(job.AddFile(flags.program));
-  TRY(CheckProgram(flags.program, spec.job.program, *job.files_.back().second));
+  spec.job.program = TRY(job.user_files_.Add(flags.program));
+  TRY(CheckProgram(flags.program, spec.job.program, job.user_files_, flags.tests.has_value()));
   if (flags.input_log) {
     // Its live files are in the log, and may be long gone.
     TRY(job.TakeLogFrom(saved_runs, *flags.input_log));
@@ -80,7 +86,8 @@ Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
     }
     spec.job.stack_bytes = (*flags.stack_bytes + abi::kMiB - 1) / abi::kMiB * abi::kMiB;
   }
-  for (const auto& [name, path] : inputs) spec.job.inputs[name] = TRY(job.AddFile(path));
+  for (const auto& [name, path] : inputs) spec.job.inputs[name] = TRY(job.user_files_.Add(path));
+  if (flags.tests) TRY(job.AddTests(flags, saved_runs));
   return job;
 }
 
@@ -88,7 +95,8 @@ Result<> Job::Store(RunService& service, bool attended) {
   if (!attended && !spec_.live_names.empty()) {
     return Fail(ErrorKind::kBadInput, "a --live file needs a client that stays to serve it; use `tine run`");
   }
-  for (const auto& [file, source] : files_) TRY(service.Store(spec_, file, *source));
+  TRY(service.StoreAll(spec_, user_files_.refs(), user_files_));
+  for (const auto& [file, source] : other_files_) TRY(service.Store(spec_, file, *source));
   spec_.attended = attended;
   return {};
 }
@@ -96,13 +104,49 @@ Result<> Job::Store(RunService& service, bool attended) {
 Result<RunId> Job::Submit(RunService& service) {
   spec_.submit_time = WallClock();
   const RunId run = TRY(service.Submit(service.NewId(), spec_));
-  files_.clear();
+  user_files_ = {};
+  other_files_.clear();
   return run;
 }
 
-Result<FileRef> Job::AddFile(const fs::path& path) {
-  auto file = std::make_shared<LocalFile>(TRY(LocalFile::Open(path)));
-  return files_.emplace_back(file->ref(), file).first;
+Result<> Job::AddTests(const JobFlags& flags, RunService& saved_runs) {
+  const ListFile file = TRY(ListFile::Read(*flags.tests));
+  TestChoice choice{.globs = flags.only};
+  std::vector<std::string> words;
+  if (flags.failed_in) {
+    choice.failed = TRY(TakeFailuresFrom(saved_runs, flags));
+    words.push_back("--failed-in " + *flags.failed_in);
+  }
+  for (const std::string& glob : flags.only) words.push_back("--only " + glob);
+  spec_.choice = fmt::to_string(fmt::join(words, " ")).substr(0, RunSpec::kMaxNameBytes);
+
+  const CompiledList compiled =
+      TRY(CompileList(file, choice, spec_.job.seed, std::bind_front(&LocalFiles::Add, &user_files_)));
+  spec_.test_count = compiled.list.tests.size();
+  const auto blobs = std::make_shared<MemoryBlobs>();
+  TRY(AddTestList(compiled.list, *blobs, spec_.job));
+  other_files_.emplace_back(*spec_.job.tests, blobs);
+  return {};
+}
+
+Result<std::set<std::string>> Job::TakeFailuresFrom(RunService& saved_runs, const JobFlags& flags) {
+  const Manifest other = TRY(saved_runs.Describe(TRY(ResolveRun(saved_runs, *flags.failed_in))));
+  const std::string id = ToString(other.id);
+  if (!other.spec.job.tests)
+    return Fail(ErrorKind::kBadInput, "run {} had no --tests; give --failed-in one that had", id);
+  if (!IsFinished(other.record.status)) {
+    return Fail(ErrorKind::kBadInput, "run {0} is still going; `tine wait {0}` or `tine cancel {0}` first", id);
+  }
+  const std::uint64_t seed = other.spec.job.seed;
+  if (std::exchange(spec_.job.seed, seed) != seed && (flags.seed || flags.input_log)) {
+    return Fail(ErrorKind::kBadInput, "--failed-in takes the seed of run {}, which is {}; leave out {}", id, seed,
+                flags.input_log ? "--input-log" : "--seed");
+  }
+  std::set<std::string> names;
+  for (TestCase& test : TRY(ListTestCases(other, *TRY(saved_runs.OpenBlobs(other))))) {
+    if (!test.is_green() && !test.task.is_root()) names.insert(std::move(test.name));
+  }
+  return names;
 }
 
 Result<> Job::TakeLogFrom(RunService& saved_runs, const std::string& run) {
@@ -114,7 +158,7 @@ Result<> Job::TakeLogFrom(RunService& saved_runs, const std::string& run) {
   spec_.job.seed = other.spec.job.seed;
   spec_.job.stack_bytes = other.spec.job.stack_bytes;
   spec_.given_log = other.input_log;
-  files_.emplace_back(other.input_log, TRY(saved_runs.OpenBlobs(other)));
+  other_files_.emplace_back(other.input_log, TRY(saved_runs.OpenBlobs(other)));
   return {};
 }
 

@@ -2,11 +2,12 @@
 #pragma once
 
 #include <filesystem>
-#include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
+#include "tools/client/local_file.h"
 #include "tools/client/run_service.h"
 
 namespace tine {
@@ -18,7 +19,11 @@ struct JobFlags {
   std::vector<std::string> live;    // NAME=PATH.
   std::optional<std::uint64_t> seed;
   std::optional<std::string> input_log;  // A run.
+  std::optional<std::filesystem::path> tests;
+  std::vector<std::string> only;         // Globs.
+  std::optional<std::string> failed_in;  // A run.
   std::string name;
+  std::string night;
   std::int32_t priority = 0;
   std::optional<double> timeout_seconds;
   bool verify = false;
@@ -29,7 +34,7 @@ struct JobFlags {
 // A job whose flags and files have been checked.
 class Job {
  public:
-  // `saved_runs` has the run that --input-log names, and must outlive the Job.
+  // `saved_runs` has the runs that --input-log and --failed-in name, and must outlive the Job.
   static Result<Job> Prepare(const JobFlags& flags, RunService& saved_runs);
 
   const std::shared_ptr<World>& world() const { return world_; }
@@ -40,11 +45,14 @@ class Job {
   Result<RunId> Submit(RunService& service);
 
  private:
-  Result<FileRef> AddFile(const std::filesystem::path& path);
+  Result<> AddTests(const JobFlags& flags, RunService& saved_runs);
+  // Takes that run's seed, and returns the names of its tests that did not pass.
+  Result<std::set<std::string>> TakeFailuresFrom(RunService& saved_runs, const JobFlags& flags);
   Result<> TakeLogFrom(RunService& saved_runs, const std::string& run);
 
   RunSpec spec_;
-  std::vector<std::pair<FileRef, std::shared_ptr<BlobSource>>> files_;
+  LocalFiles user_files_;
+  std::vector<std::pair<FileRef, std::shared_ptr<BlobSource>>> other_files_;
   std::shared_ptr<World> world_;
 };
 

@@ -20,6 +20,7 @@ struct Flags {
   std::optional<unsigned> nodes;
   NodeResources resources;
   std::string run;
+  std::string night;
   Destinations destinations;
 };
 
@@ -76,9 +77,30 @@ Result<ExitCode> Submit(const Flags& flags) {
   return ExitCode::kOk;
 }
 
+// Runs that join the night meanwhile are waited for too.
+Result<ExitCode> WaitForNight(RunService& service, const Flags& flags) {
+  std::vector<RunSummary> runs = TRY(ResolveNight(service, flags.night));
+  TRY(PrepareDestinations(flags.destinations));
+  const auto is_going = [](const RunSummary& run) { return !IsFinished(run.status); };
+  while (const std::size_t going = std::ranges::count_if(runs, is_going)) {
+    Console().Say(fmt::format("tine: waiting for {} of the night's runs", going));
+    for (const RunSummary& run : runs) {
+      if (!is_going(run)) continue;
+      Console console;
+      const Result<Manifest> ended = service.Wait(run.id, {.on_progress = WatchOn(console).on_progress});
+      if (!ended && ended.error().kind != ErrorKind::kNotFound) return std::unexpected(ended.error());
+    }
+    runs = TRY(ResolveNight(service, flags.night));
+  }
+  Console console;
+  return DeliverNight(service, flags.cluster, runs, flags.destinations, console);
+}
+
 Result<ExitCode> Wait(const Flags& flags) {
   TRY(DiscardEarlierReports(flags.destinations));
+  TRY(CheckRunOrNight(flags.run, flags.night));
   const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster));
+  if (!flags.night.empty()) return WaitForNight(*service, flags);
   const RunId run = TRY(ResolveRun(*service, flags.run));
   TRY(PrepareDestinations(flags.destinations));
   Console console;
@@ -104,6 +126,15 @@ void AddJobOptions(CLI::App& command, Flags& flags) {
   command.add_option("PROGRAM", job.program, "Built with `tine c++`; its arguments follow --")
       ->required()
       ->type_name("");
+  command.add_option("--tests", job.tests, "Run the program once for each test of this list, which is TOML")
+      ->type_name("FILE");
+  command.add_option("--only", job.only, "Only the tests whose names match this; it may be given again")
+      ->type_name("GLOB")
+      ->allow_extra_args(false)
+      ->needs("--tests");
+  command.add_option("--failed-in", job.failed_in, "Only the tests that did not pass in that run, and with its seed")
+      ->type_name("RUN")
+      ->needs("--tests");
   command.add_option("--input", job.inputs, "A file or folder that the program finds as NAME, and at /in/NAME")
       ->type_name("[NAME=]PATH")
       ->allow_extra_args(false);
@@ -115,7 +146,9 @@ void AddJobOptions(CLI::App& command, Flags& flags) {
       ->check(CheckSeed);
   command.add_option("--input-log", job.input_log, "Take every logged value from that run, the seed included")
       ->type_name("RUN");
-  command.add_option("--name", job.name, "Shown by `tine ls`; by default the program's");
+  command.add_option("--name", job.name,
+                     "Shown by `tine ls`, and matches a job from night to night; by default the program's");
+  AddNightOption(command, job.night, "Group it with other runs, for ls, wait, cancel and export");
   command.add_option("--priority", job.priority, "Among your own runs on a cluster, higher goes first; by default 0")
       ->type_name("N")
       ->check(CLI::Range(-kMaxPriority, kMaxPriority));
@@ -140,7 +173,8 @@ void AddDestinationOptions(CLI::App& command, Destinations& destinations) {
   command.add_option("--out", destinations.out_folder, "Write the run's /out files here")->type_name("DIR");
   command.add_option("--result", destinations.result_file, "Write the status, hashes and statistics, as JSON")
       ->type_name("FILE");
-  command.add_option("--junit", destinations.junit_file, "Write one JUnit test case for each child of the root")
+  command
+      .add_option("--junit", destinations.junit_file, "Write one JUnit test case for each test, or child of the root")
       ->type_name("FILE");
   // It gains up to 5 s after a failure or a conflict; the usual gain was not measured. It is off because the source
   // lines are what one wants next. Turn it on in a script that reads only the result. See journal/debugger.md.
@@ -167,9 +201,9 @@ void AddJobCommands(CommandLine& command_line) {
   AddJobOptions(add("submit", "Submit a job, print the run's id, and return", Submit), *flags);
 
   CLI::App& wait = add("wait", "Wait for a run, or fetch a finished one, and print its text", Wait);
-  AddRunArgument(wait, flags->run);
+  AddRunOrNight(wait, flags->run, flags->night);
   AddDestinationOptions(wait, flags->destinations);
-  wait.add_option("--only", flags->destinations.only, "Write only the files whose name or folder matches this")
+  wait.add_option("--only", flags->destinations.only, "Write only the files whose test, folder or name matches this")
       ->type_name("GLOB")
       ->needs("--out");
   AddClusterOption(wait, flags->cluster);

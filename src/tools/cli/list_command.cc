@@ -8,6 +8,7 @@
 #include "tools/report/json.h"
 #include "tools/report/morning.h"
 #include "tools/report/outcome_text.h"
+#include "tools/report/test_text.h"
 
 namespace tine {
 namespace {
@@ -21,12 +22,20 @@ struct Flags {
   std::string cluster;
   std::optional<std::string> since;
   std::string user;
+  std::string night;
   bool failed = false;
   bool json = false;
 };
 
-std::string Counted(std::size_t count, std::string_view noun) {
-  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
+std::string Whose(const RunSummary& run) { return OneLine(fmt::format("{}'s {}", run.user, run.name)); }
+
+std::string Title(const RunSummary& run) {
+  std::vector<std::string> notes;
+  if (run.test_count > 0) notes.push_back(Counted(run.test_count, "test"));
+  if (run.test_count > 0 && run.gist.failed_tasks > 0) notes.push_back(fmt::format("{} failed", run.gist.failed_tasks));
+  if (!run.choice.empty()) notes.push_back(run.choice);
+  if (!run.night.empty()) notes.push_back("--night " + run.night);
+  return OneLine(notes.empty() ? run.name : fmt::format("{} ({})", run.name, fmt::join(notes, ", ")));
 }
 
 std::string Table(std::span<const RunSummary> runs, const Console& console) {
@@ -37,7 +46,7 @@ std::string Table(std::span<const RunSummary> runs, const Console& console) {
   for (const RunSummary& run : runs) {
     text += row(ToString(run.id), console.Paint(kStdout, run.status, fmt::format("{:8}", ToString(run.status))),
                 run.acknowledged ? "yes" : "no", fmt::format("{:%F %T}", fmt::localtime(run.submit_time / 1s)),
-                OneLine(run.user), run.priority, OneLine(run.name));
+                OneLine(run.user), run.priority, Title(run));
   }
   return text;
 }
@@ -60,33 +69,88 @@ std::string Describe(const FailureGroup& group, const Flags& flags, const Consol
   for (const RunSummary& run : std::span(group.runs).first(shown)) {
     const std::string replay = CommandsFor(run).replay;
     const Gist& gist = run.gist;
-    text +=
-        fmt::format("  {:40}  # {}'s {}{}\n", replay.empty() ? ToString(run.id) : replay + ClusterFlag(flags.cluster),
-                    OneLine(run.user), OneLine(run.name),
-                    gist.failed_tasks == 0 ? "" : ", " + Counted(gist.failed_tasks, "failed task"));
+    text += fmt::format("  {:40}  # {}{}\n", replay.empty() ? ToString(run.id) : replay + ClusterFlag(flags.cluster),
+                        Whose(run), gist.failed_tasks == 0 ? "" : ", " + Counted(gist.failed_tasks, "failed task"));
   }
   if (shown < group.runs.size()) text += fmt::format("  and {} more; see --failed\n", group.runs.size() - shown);
   return text;
 }
 
+std::string Describe(const TestGroup& group, const Flags& flags, const Console& console) {
+  std::string text = fmt::format("\n{} {}\n", console.Paint(kStdout, RunStatus::kFailed, CountGroup(group) + ":"),
+                                 OneLine(FirstErrorOf(*group.members.front().test)));
+  const std::size_t count = group.members.size();
+  const std::size_t shown = flags.failed ? count : std::min(count, kExamplesInGroup);
+  for (const TestGroup::Member& member : std::span(group.members).first(shown)) {
+    text += DescribeMember(member, ClusterFlag(flags.cluster), Whose(*member.run)) + "\n";
+  }
+  if (shown < count) text += fmt::format("  and {} more; see --failed\n", count - shown);
+  return text;
+}
+
+// One for each run. What cannot be read costs only detail, since each run's first error is in its summary.
+std::vector<RunTests> ReadFailures(RunService& service, std::span<const RunSummary> runs, Console& console) {
+  std::vector<RunTests> found;
+  bool can_read = true;
+  for (const RunSummary& run : runs) {
+    Result<RunTests> read = can_read ? ReadUnpassedTests(service, run) : RunTests{run};
+    if (!read) {
+      console.Say(fmt::format("tine: cannot read the tests of run {}: {}", ToString(run.id), read.error().message));
+      can_read = read.error().kind != ErrorKind::kUnavailable;
+    }
+    found.push_back(std::move(read).value_or(RunTests{run}));
+  }
+  if (const Result<> marked = can_read ? MarkNewFailures(service, found) : Result<>(); !marked) {
+    console.Say("tine: cannot tell which failures are new: " + marked.error().message);
+  }
+  return found;
+}
+
+bool HasFailed(const TestCase& test) { return test.failure.has_value(); }
+
+std::string Report(RunService& service, std::span<const RunSummary> runs, const Flags& flags, Console& console) {
+  const std::vector<RunTests> failures = ReadFailures(service, runs, console);
+  std::vector<RunSummary> untold;  // By their tests.
+  for (const auto& [run, tests] : failures) {
+    if (run.status != RunStatus::kFailed || std::ranges::none_of(tests, HasFailed)) untold.push_back(run);
+  }
+  std::string text;
+  for (const TestGroup& group : GroupFailedTests(failures)) text += Describe(group, flags, console);
+  for (const FailureGroup& group : GroupFailures(untold)) text += Describe(group, flags, console);
+  for (const auto& [run, tests] : failures) {
+    const std::string names = NameUnfinished(tests);
+    if (!names.empty()) text += fmt::format("\n{}, {}, left {}\n", ToString(run.id), Whose(run), names);
+  }
+  return text.empty() ? text : Totals(runs, console) + text;
+}
+
+Json ReportJson(RunService& service, std::span<const RunSummary> runs, Console& console) {
+  Json list = Json::array();
+  for (const auto& [run, tests] : ReadFailures(service, runs, console)) {
+    Json& unpassed = list.emplace_back(RunJson(run))["unpassed_tests"] = Json::array();
+    for (const TestCase& test : tests) unpassed.push_back(MorningTestJson(test));
+  }
+  return list;
+}
+
 Result<ExitCode> List(const Flags& flags) {
   // A script that asks for all the runs should get them.
-  const RunFilter filter{TRY(ParseSince(flags.since.value_or(flags.json ? "all" : "24h"))), flags.user};
-  RunService::Listing listing = TRY(TRY(OpenService(flags.cluster))->ListSome({filter.since, filter.user}));
+  const std::string age = flags.since.value_or(flags.json || !flags.night.empty() ? "all" : "24h");
+  const RunFilter filter{TRY(ParseSince(age)), flags.user, flags.night};
+  const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster));
+  RunService::Listing listing =
+      TRY(service->ListSome({.since = filter.since, .user = filter.user, .night = filter.night}));
   const std::vector<RunSummary> all = RunFilter{.user = flags.user}.Apply(std::move(listing.runs));
   std::vector<RunSummary> runs = filter.Apply(all);
-  const std::size_t older = listing.left_out + all.size() - runs.size();
+  const std::size_t older = flags.night.empty() ? listing.left_out + all.size() - runs.size() : 0;
   if (flags.failed) std::erase_if(runs, [](const RunSummary& run) { return !run.gist.cause; });
 
   Console console;
   if (flags.json) {
-    console.Print(kStdout, Dump(RunsJson(runs), 2));
+    console.Print(kStdout, Dump(flags.failed ? ReportJson(*service, runs, console) : RunsJson(runs), 2));
   } else {
-    std::string text = flags.failed ? "" : Table(runs, console);
-    const std::vector<FailureGroup> groups = GroupFailures(runs);
-    if (!groups.empty()) text += Totals(runs, console);
-    for (const FailureGroup& group : groups) text += Describe(group, flags, console);
-    console.Print(kStdout, text);
+    if (!flags.failed) console.Print(kStdout, Table(runs, console));
+    console.Print(kStdout, Report(*service, runs, flags, console));
     if (older > 0 && !flags.since) console.Say(fmt::format("tine: --since all adds {}", Counted(older, "older run")));
   }
   TRY(console.status());
@@ -103,6 +167,7 @@ void AddListCommand(CommandLine& command_line) {
   command.add_option("--since", flags->since, "Such as 12h or 3d, or all (default: 24h; with --json, all)")
       ->type_name("AGE");
   command.add_option("--user", flags->user, "Only that user's")->type_name("NAME");
+  AddNightOption(command, flags->night, "Only those that were submitted with this --night, however old");
   command.add_flag("--failed", flags->failed, "Only those that went wrong, and every one of them");
   command.add_flag("--json", flags->json, "As a JSON array, oldest first");
   AddClusterOption(command, flags->cluster);

@@ -85,6 +85,7 @@ ExitCode Main(int argc, char** argv) {
   command_line.root().add_subcommand("c++", "Build a program; it takes clang++'s arguments");
   AddJobCommands(command_line);
   AddListCommand(command_line);
+  AddTestsCommand(command_line);
   AddDashboardCommand(command_line);
   AddSavedRunCommands(command_line);
   AddBinCommands(command_line);

@@ -37,28 +37,35 @@ Result<> Add(std::string_view flag, const std::string& name, const fs::path& pat
 }
 
 // Links are followed, and one that leads nowhere is left out, since no program could open it here either.
-Result<> AddFolder(const std::string& name, const fs::path& folder, NamedPaths& inputs) {
+Result<> AddFolder(std::string_view flag, const std::string& name, const fs::path& folder, NamedPaths& inputs) {
   std::error_code error;
   for (fs::directory_iterator entry(folder, error); !error && entry != fs::directory_iterator();
        entry.increment(error)) {
     const std::string inner = name + "/" + entry->path().filename().string();
     const fs::file_type type = entry->status(error).type();
     if (type == fs::file_type::not_found) continue;
-    if (error) return Fail(ErrorKind::kBadInput, "{}: {}; check --input", entry->path().native(), error.message());
+    if (error) return Fail(ErrorKind::kBadInput, "{}: {}; check {}", entry->path().native(), error.message(), flag);
     if (type != fs::file_type::directory && type != fs::file_type::regular) {
-      return Fail(ErrorKind::kBadInput,
-                  "{} is neither a file nor a folder; move it out of the folder that --input names",
-                  entry->path().native());
+      return Fail(ErrorKind::kBadInput, "{} is neither a file nor a folder; move it out of the folder that {} names",
+                  entry->path().native(), flag);
     }
-    TRY(type == fs::file_type::directory ? AddFolder(inner, entry->path(), inputs)
-                                         : Add("--input", inner, entry->path(), inputs));
+    TRY(type == fs::file_type::directory ? AddFolder(flag, inner, entry->path(), inputs)
+                                         : Add(flag, inner, entry->path(), inputs));
     if (inputs.size() > kMostInputs) {
-      return Fail(ErrorKind::kBadInput, "with {}, --input names more than {} files; name only those that the job needs",
-                  folder.native(), kMostInputs);
+      return Fail(ErrorKind::kBadInput, "with {}, {} names more than {} files; name only those that the job needs",
+                  folder.native(), flag, kMostInputs);
     }
   }
-  if (error) return Fail(ErrorKind::kBadInput, "{}: {}; check --input", folder.native(), error.message());
+  if (error) return Fail(ErrorKind::kBadInput, "{}: {}; check {}", folder.native(), error.message(), flag);
   return {};
+}
+
+Result<> AddPath(std::string_view flag, const std::string& name, const fs::path& path, NamedPaths& inputs) {
+  const std::size_t before = inputs.size();
+  std::error_code error;  // Opening it will say what is wrong.
+  TRY(fs::is_directory(path, error) ? AddFolder(flag, name, path, inputs) : Add(flag, name, path, inputs));
+  if (inputs.size() > before) return {};
+  return Fail(ErrorKind::kBadInput, "{} is a folder with no files; check {}", path.native(), flag);
 }
 
 Result<> CheckNoFileIsAFolder(const NamedPaths& inputs) {
@@ -86,14 +93,16 @@ Result<NamedPaths> ListInputs(std::span<const std::string> values) {
   NamedPaths inputs;
   for (const std::string& value : values) {
     const auto [name, path] = TRY(value.contains('=') ? Split("--input", value) : NameByLastPart(value));
-    const std::size_t before = inputs.size();
-    std::error_code error;  // Opening it will say what is wrong.
-    TRY(fs::is_directory(path, error) ? AddFolder(name, path, inputs) : Add("--input", name, path, inputs));
-    if (inputs.size() == before)
-      return Fail(ErrorKind::kBadInput, "--input {} is a folder with no files; check the path", path.native());
+    TRY(AddPath("--input", name, path, inputs));
   }
   TRY(CheckNoFileIsAFolder(inputs));
   return inputs;
+}
+
+Result<NamedPaths> ListFilesBelow(std::string_view flag, const std::string& name, const fs::path& path) {
+  NamedPaths files;
+  TRY(AddPath(flag, name, path, files));
+  return files;
 }
 
 }  // namespace tine

@@ -18,4 +18,7 @@ Result<NamedPaths> ParseLiveFiles(std::span<const std::string> values);
 // A value may also be just PATH, which is named by its last part. A folder stands for all the files below it.
 Result<NamedPaths> ListInputs(std::span<const std::string> values);
 
+// One file, or all that are below a folder. `flag` is what named it.
+Result<NamedPaths> ListFilesBelow(std::string_view flag, const std::string& name, const std::filesystem::path& path);
+
 }  // namespace tine

@@ -1,9 +1,11 @@
 #include "tools/cli/open_service.h"
 
+#include "base/quoted.h"
 #include "runs/run/run_id.h"
 #include "tools/client/cluster_service.h"
 #include "tools/client/home.h"
 #include "tools/client/standalone_service.h"
+#include "tools/report/morning.h"
 
 namespace tine {
 namespace {
@@ -44,6 +46,12 @@ Result<RunId> ResolveRun(RunService& service, const std::string& text) {
   if (none.error().kind != ErrorKind::kAbort) return std::unexpected(none.error());
   return Fail(ErrorKind::kAbort,
               "the cluster cannot tell whether there was a run '{}': no node keeps it, but some runs were lost", text);
+}
+
+Result<std::vector<RunSummary>> ResolveNight(RunService& service, const std::string& night) {
+  std::vector<RunSummary> runs = RunFilter{.night = night}.Apply(TRY(service.ListSome({.night = night})).runs);
+  if (!runs.empty()) return runs;
+  return Fail(ErrorKind::kNotFound, "no run was submitted with --night {}; `tine ls` shows each run's", Quoted(night));
 }
 
 }  // namespace tine

@@ -17,4 +17,7 @@ std::string ClusterFlag(const std::string& cluster_folder);
 // `text` is a run's id, or the start of only one.
 Result<RunId> ResolveRun(RunService& service, const std::string& text);
 
+// The runs that were submitted with that --night, oldest first. kNotFound if there are none.
+Result<std::vector<RunSummary>> ResolveNight(RunService& service, const std::string& night);
+
 }  // namespace tine

@@ -8,6 +8,7 @@
 #include "tools/cli/stepper.h"
 #include "tools/client/private_cluster.h"
 #include "tools/replay/rerun.h"
+#include "tools/report/test_cases.h"
 
 namespace tine {
 namespace {
@@ -59,10 +60,10 @@ Result<RerunOutcome> ReplayTask(SavedRun& saved, const TaskId& task, StepNumber 
 }
 
 Result<ExitCode> Replay(const Flags& flags) {
-  const TaskId name = TRY(ParseTask(flags.task));
   const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster, flags.resources));
   const std::unique_ptr<SavedRun> saved =
       TRY(SavedRun::OpenWithoutSteps(*service, TRY(ResolveRun(*service, flags.run))));
+  const TaskId name = TRY(FindTask(saved->manifest(), *saved, flags.task));
   if (!name.is_root()) TRY(saved->LoadSteps(flags.resources.memory_bytes));
   const TaskId task = saved->TaskNamed(name);
   const ChosenSteps steps = TRY(ChooseSteps(*saved, task, flags.rerun.last_step));
@@ -90,7 +91,7 @@ void AddReplayCommand(CommandLine& command_line) {
       command_line.Add(command_line.root(), "replay", "Execute a run again, and compare every step with the record",
                        [flags] { return Replay(*flags); });
   AddRunArgument(replay, flags->run);
-  replay.add_option("--task", flags->task, "Only that task and what it joined, on this host")->type_name("ID");
+  replay.add_option("--task", flags->task, "Only that task and what it joined, on this host")->type_name("NAME|ID");
   replay.add_option("--to-step", flags->rerun.last_step, "Stop after this step")->type_name("K");
   replay.add_flag("--interactive,!--batch", flags->interactive,
                   "Then go through the steps, forward and back; by default, on a terminal");

@@ -1,4 +1,5 @@
 // `tine logs`, `steps`, `profile`, `cancel` and `rm`.
+#include "base/worker_pool.h"
 #include "cluster/catalog/census.h"
 #include "runs/run/run_id.h"
 #include "tools/cli/command_line.h"
@@ -18,6 +19,7 @@ using enum abi::Stream;
 struct Flags {
   std::string cluster;
   std::string run;
+  std::string night;
   std::string task = "0";
   bool json = false;
 };
@@ -53,9 +55,9 @@ Result<> ReadRecord(RunService& service, const Flags& flags,
 }
 
 Result<> Logs(RunService& service, const Flags& flags, Console& console) {
-  const TaskId wanted = TRY(ParseTask(flags.task));
   TextPosition printed;  // Of the wanted text.
   return ReadRecord(service, flags, [&](const Manifest& manifest, BlobSource& blobs) -> Result<> {
+    const TaskId wanted = TRY(FindTask(manifest, blobs, flags.task));
     if (IsFinished(manifest.record.status) && !TRY(HasTextOf(wanted, manifest.record, blobs))) {
       return Fail(ErrorKind::kNotFound, "run {0} joined no task {1}; `tine steps {0}` lists those it did",
                   ToString(manifest.id), flags.task);
@@ -102,8 +104,28 @@ Result<> ShowProfile(RunService& service, const Flags& flags, Console& console) 
   return {};
 }
 
-Result<> Cancel(RunService& service, const Flags& flags, Console& /*console*/) {
-  return service.Cancel(TRY(ResolveRun(service, flags.run)));
+Result<> Cancel(RunService& service, const Flags& flags, Console& console) {
+  TRY(CheckRunOrNight(flags.run, flags.night));
+  if (flags.night.empty()) return service.Cancel(TRY(ResolveRun(service, flags.run)));
+  std::vector<RunSummary> runs = TRY(ResolveNight(service, flags.night));
+  std::erase_if(runs, [](const RunSummary& run) { return IsFinished(run.status); });
+  std::ranges::sort(runs, {}, &RunSummary::status);  // Or those that are queued would start.
+  // Each waits while its run saves what had finished, and a service is for one thread.
+  const std::size_t threads = std::min<std::size_t>(runs.size(), 16);
+  std::vector<Result<>> outcomes(runs.size());
+  ForEachInParallel(threads, threads, [&](std::size_t first) {
+    const Result<std::unique_ptr<RunService>> own = OpenService(flags.cluster);
+    for (std::size_t i = first; i < runs.size(); i += threads) {
+      outcomes[i] = own ? (*own)->Cancel(runs[i].id) : std::unexpected(own.error());
+    }
+  });
+  Result<> all;
+  for (std::size_t i = 0; i < runs.size(); ++i) {
+    if (outcomes[i]) continue;
+    console.Say(fmt::format("tine: run {}: {}", ToString(runs[i].id), outcomes[i].error().message));
+    all = Fail(outcomes[i].error().kind, "the night's runs are cancelled, but for those above");
+  }
+  return all;
 }
 
 Result<> Remove(RunService& service, const Flags& flags, Console& console) {
@@ -135,7 +157,7 @@ void AddSavedRunCommands(CommandLine& command_line) {
 
   CLI::App& logs = add("logs", "Print the text that a run has so far", Logs);
   AddRunArgument(logs, flags->run);
-  logs.add_option("--task", flags->task, "Only that task's, with what it joined")->type_name("ID");
+  logs.add_option("--task", flags->task, "Only that task's, with what it joined")->type_name("NAME|ID");
 
   CLI::App& steps = add("steps", "List a run's joins, in program order", Steps);
   AddRunArgument(steps, flags->run);
@@ -145,7 +167,7 @@ void AddSavedRunCommands(CommandLine& command_line) {
   AddRunArgument(profile, flags->run);
   profile.add_flag("--json", flags->json, "As one JSON object");
 
-  AddRunArgument(add("cancel", "Abort a run, unless it has finished", Cancel), flags->run);
+  AddRunOrNight(add("cancel", "Abort a run, unless it has finished", Cancel), flags->run, flags->night);
   AddRunArgument(add("rm", "Cancel a run, and put it in the cluster's bin; with no cluster, delete it", Remove),
                  flags->run);
 }

@@ -177,10 +177,20 @@ class ClusterService : public RunService {
   }
 
   Result<> Store(const RunSpec& spec, const FileRef& file, BlobSource& source) override {
-    if (file.size == 0) return {};
-    const PartRole role = RoleOf(file, spec);
-    return Put(uploads_.emplace_back(Part{file}, std::vector{file}, &source,
-                                     role == PartRole::kFile ? file : LandmarkOf(role)));
+    return StoreAll(spec, {&file, 1}, source);
+  }
+
+  // A node takes the holders of a group to be those of its least file.
+  Result<> StoreAll(const RunSpec& spec, std::span<const FileRef> files, BlobSource& source) override {
+    std::map<FileRef, std::vector<FileRef>> by_landmark;
+    for (const FileRef& file : files) {
+      const PartRole role = RoleOf(file, spec);
+      if (file.size > 0) by_landmark[role == PartRole::kFile ? file : LandmarkOf(role)].push_back(file);
+    }
+    for (const auto& [landmark, group] : by_landmark) {
+      TRY(Put(uploads_.emplace_back(Part{std::ranges::min(group)}, group, &source, landmark)));
+    }
+    return {};
   }
 
   Result<RunId> Submit(RunId run, const RunSpec& spec) override {
@@ -193,7 +203,7 @@ class ClusterService : public RunService {
   }
 
   Result<> Import(const Manifest& manifest, BlobSource& source) override {
-    for (const FileRef& file : manifest.spec.Files()) TRY(Store(manifest.spec, file, source));
+    TRY(StoreAll(manifest.spec, Manifest{.spec = manifest.spec}.Files(), source));
     Overlay blobs(source);
     const SavedResults saved{manifest.record, manifest.spec.given_log ? FileRef() : manifest.input_log};
     const Part results = TRY(Part::OfResults(TRY(saved.Save(blobs)), blobs));

@@ -7,6 +7,7 @@ namespace tine {
 namespace {
 
 constexpr std::uint64_t kMostPipedBytesInMemory = 4 << 20;
+constexpr std::size_t kMostKeptOpen = 256;
 
 Result<> AddToCopy(Fd& copy, std::uint64_t offset, ByteView chunk) {
   const char* chosen = std::getenv("TMPDIR");
@@ -48,6 +49,7 @@ Result<LocalFile> LocalFile::Open(const std::filesystem::path& path) {
 
 Result<> LocalFile::Scan() {
   const bool can_read_again = lseek(fd_.get(), 0, SEEK_CUR) == 0;
+  can_reopen_ = can_read_again;
   std::vector<Hash> chunks;
   std::uint64_t size = 0;
   Bytes buffer(kChunkBytes);
@@ -64,7 +66,6 @@ Result<> LocalFile::Scan() {
     size += chunk.size();
   }
   if (copy) fd_ = std::move(copy);
-  if (offsets_.empty()) fd_ = Fd();  // A folder may have more files than a process can keep open.
   ref_ = TRY(IndexChunks(*this, std::move(chunks), size));
   return {};
 }
@@ -78,11 +79,35 @@ Result<Blob> LocalFile::Get(const Ref& ref) {
   const auto found = offsets_.find(ref.hash);
   if (found == offsets_.end()) return Fail(ErrorKind::kNotFound, "{} has no blob {}", path_.native(), ref.hash.Hex());
   Bytes chunk(kChunkBytes);
-  if (!fd_.ReadAt(found->second, chunk) || HashBytes(chunk) != ref.hash) {
+  const Fd reopened = fd_ ? Fd() : Fd::Open(path_, O_RDONLY).value_or(Fd());
+  if (!(fd_ ? fd_ : reopened).ReadAt(found->second, chunk) || HashBytes(chunk) != ref.hash) {
     return Fail(ErrorKind::kBadInput, "{} changed while it was being stored; try again when it is complete",
                 path_.native());
   }
   return Blob(std::move(chunk));
+}
+
+Result<FileRef> LocalFiles::Add(const std::filesystem::path& path) {
+  LocalFile opened = TRY(LocalFile::Open(path));
+  const FileRef ref = opened.ref();
+  if (files_.size() >= kMostKeptOpen && opened.can_reopen_) opened.fd_ = Fd();
+  LocalFile& file = files_.try_emplace(ref, std::move(opened)).first->second;
+  for (const auto& [hash, offset] : file.offsets_) by_blob_.emplace(hash, &file);
+  for (const auto& [hash, blob] : file.in_memory_) by_blob_.emplace(hash, &file);
+  return ref;
+}
+
+std::vector<FileRef> LocalFiles::refs() const {
+  std::vector<FileRef> refs;
+  refs.reserve(files_.size());
+  for (const auto& [ref, file] : files_) refs.push_back(ref);
+  return refs;
+}
+
+Result<Blob> LocalFiles::Get(const Ref& ref) {
+  const auto found = by_blob_.find(ref.hash);
+  if (found == by_blob_.end()) return Fail(ErrorKind::kNotFound, "no file of the job has the blob {}", ref.hash.Hex());
+  return found->second->Get(ref);
 }
 
 }  // namespace tine

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <unordered_map>
 
 #include "base/fd.h"
@@ -20,14 +21,30 @@ class LocalFile : public BlobSource, private BlobSink {
   Result<Blob> Get(const Ref& ref) override;
 
  private:
+  friend class LocalFiles;
+
   Result<> Scan();
   Result<Hash> Put(ByteView bytes) override;
 
   std::filesystem::path path_;
   Fd fd_;
+  bool can_reopen_ = false;
   FileRef ref_;
   std::unordered_map<Hash, std::uint64_t> offsets_;
   std::unordered_map<Hash, Blob> in_memory_;
+};
+
+// Many files as one source. There may be more of them than a process can keep open.
+class LocalFiles : public BlobSource {
+ public:
+  Result<FileRef> Add(const std::filesystem::path& path);
+  // Equal contents come once.
+  std::vector<FileRef> refs() const;
+  Result<Blob> Get(const Ref& ref) override;
+
+ private:
+  std::map<FileRef, LocalFile> files_;
+  std::unordered_map<Hash, LocalFile*> by_blob_;
 };
 
 }  // namespace tine

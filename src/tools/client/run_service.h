@@ -45,6 +45,11 @@ class RunService {
   // Makes sure that the service has one of `spec.Files()`, getting from `source` only what it lacks.
   // `source` may be read again until the next Submit returns.
   virtual Result<> Store(const RunSpec& spec, const FileRef& file, BlobSource& source) = 0;
+  // The same for many, which is quicker than one by one.
+  virtual Result<> StoreAll(const RunSpec& spec, std::span<const FileRef> files, BlobSource& source) {
+    for (const FileRef& file : files) TRY(Store(spec, file, source));
+    return {};
+  }
   // `spec.Files()` have been stored. Returns the new run's id, which is `run` unless that is not free.
   virtual Result<RunId> Submit(RunId run, const RunSpec& spec) = 0;
 

@@ -124,9 +124,4 @@ std::string NameOfFile(const Manifest& manifest, const FileRef& file) {
   return std::ranges::count(manifest.trail.Files(), file) > 0 ? "the trail" : "the text";
 }
 
-Result<TaskId> ParseTask(std::string_view text) {
-  if (const std::optional<TaskId> task = TaskId::Parse(text)) return *task;
-  return Fail(ErrorKind::kBadInput, "'{}' is not a task's name, such as 0.17", text);
-}
-
 }  // namespace tine

@@ -94,7 +94,4 @@ class SavedRun : public BlobSource {
 // "the input log", "input 'netlist'".
 std::string NameOfFile(const Manifest& manifest, const FileRef& file);
 
-// kBadInput unless it is a task's name.
-Result<TaskId> ParseTask(std::string_view text);
-
 }  // namespace tine

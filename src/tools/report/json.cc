@@ -4,6 +4,7 @@
 
 #include "runs/run/run_id.h"
 #include "tools/report/morning.h"
+#include "tools/report/test_groups.h"
 
 namespace tine {
 namespace {
@@ -85,6 +86,7 @@ Json RunJson(const RunSummary& run) {
   return {{"run", ToString(run.id)},
           {"name", run.name},
           {"user", run.user},
+          {"night", TextOrNull(run.night)},
           {"priority", run.priority},
           {"submitted", fmt::format("{:%FT%TZ}", fmt::gmtime(run.submit_time / 1s))},
           {"status", ToString(run.status)},
@@ -99,6 +101,22 @@ Json RunsJson(std::span<const RunSummary> runs) {
   Json list = Json::array();
   for (const RunSummary& run : runs) list.push_back(RunJson(run));
   return list;
+}
+
+Json TestJson(const TestCase& test) {
+  return {{"name", test.label()},
+          {"task", test.task.ToString()},
+          {"seed", test.seed ? Json(*test.seed) : Json()},
+          {"verdict", ToString(test.verdict())},
+          {"reason", TextOrNull(test.reason())},
+          {"cpu_seconds", test.cpu_time ? Json(*test.cpu_time / Seconds(1)) : Json()}};
+}
+
+Json MorningTestJson(const TestCase& test) {
+  Json json = TestJson(test);
+  json["signature"] = test.failure ? Json(SignatureOf(test)) : Json();
+  json["new"] = test.novelty == Novelty::kUnknown ? Json() : Json(test.is_new());
+  return json;
 }
 
 Json StepJson(std::uint64_t number, const Step& step) {

@@ -3,12 +3,15 @@
 #include <algorithm>
 
 #include "data/store/file_cursor.h"
+#include "execute/task/test_list.h"
 #include "runs/run/run_id.h"
 #include "tools/report/json.h"
-#include "tools/report/test_cases.h"
+#include "tools/report/test_groups.h"
 
 namespace tine {
 namespace {
+
+using Seconds = std::chrono::duration<double>;
 
 // By default libxml2 refuses a document that has a text of over 10,000,000 bytes.
 constexpr std::uint64_t kMostBytesAtEachEnd = 4'900'000;
@@ -82,51 +85,78 @@ Result<> WriteText(std::ostream& xml, std::string_view tag, CaseText text, const
   return {};
 }
 
-void WriteProperties(std::ostream& xml, const Manifest& manifest) {
-  const auto add = [&](const char* name, const std::string& value) {
-    xml << fmt::format("      <property name=\"{}\" value=\"{}\" />\n", name, XmlText(value));
-  };
-  xml << "    <properties>\n";
-  add("run", ToString(manifest.id));
-  add("seed", std::to_string(manifest.spec.job.seed));
-  add("status", std::string(ToString(manifest.record.status)));
-  if (!manifest.record.reason.empty()) add("reason", manifest.record.reason);
-  xml << "    </properties>\n";
+// A list's tests have their text among their files. Its root has that of the shared boot.
+Result<> WriteLogs(std::ostream& xml, const TestCase& test, const RunRecord& record, BlobSource& blobs,
+                   const std::string& where) {
+  for (const auto& [tag, log, of_root] : {std::tuple("system-out", kStdoutLog, record.stdout_text),
+                                          std::tuple("system-err", kStderrLog, record.stderr_text)}) {
+    const auto saved = record.files.find(fmt::format("{}/{}", test.name, log));
+    if (!test.task.is_root() && saved == record.files.end()) continue;
+    const FileRef& file = test.task.is_root() ? of_root : saved->second;
+    FileCursor cursor(blobs, file);
+    TRY(WriteText(xml, tag, {{.text = {{.end = file.size}}}, abi::Stream::kStdout, cursor}, where));
+  }
+  return {};
+}
+
+// Those whose value is empty are left out.
+void WriteProperties(std::ostream& xml, std::string_view indent,
+                     std::initializer_list<std::pair<std::string_view, std::string>> properties) {
+  std::string lines;
+  for (const auto& [name, value] : properties) {
+    if (!value.empty())
+      lines += fmt::format("{}  <property name=\"{}\" value=\"{}\" />\n", indent, name, XmlText(value));
+  }
+  if (!lines.empty()) xml << fmt::format("{0}<properties>\n{1}{0}</properties>\n", indent, lines);
+}
+
+void WriteVerdict(std::ostream& xml, const TestCase& test, const std::string& where) {
+  WriteProperties(xml, "      ",
+                  {{"seed", test.seed ? std::to_string(*test.seed) : ""},
+                   {"new", test.novelty == Novelty::kUnknown ? "" : fmt::to_string(test.is_new())}});
+  if (test.is_green()) return;
+  const std::string advice = XmlText("to look: tine debug " + where, /*is_attribute=*/false);
+  if (test.failure) {
+    xml << fmt::format("      <failure message=\"{}\" type=\"{}\">{}{}</failure>\n", XmlText(*test.failure),
+                       XmlText(SignatureOf(test)), test.is_new() ? "new since this job's last run; " : "", advice);
+  }
+  if (test.error) xml << fmt::format("      <error message=\"{}\">{}</error>\n", XmlText(*test.error), advice);
 }
 
 }  // namespace
 
-Result<> WriteJunitReport(const Manifest& manifest, std::string_view cluster_flag, BlobSource& blobs,
-                          std::ostream& xml) {
+Result<> WriteJunitSuite(const Manifest& manifest, const TestCases& cases, std::string_view cluster_flag,
+                         BlobSource& blobs, std::ostream& xml) {
   const RunRecord& record = manifest.record;
-  const std::deque<TestCase> cases = TRY(ListTestCases(record, blobs));
   const std::string name = manifest.spec.name.empty() ? ToString(manifest.id) : XmlText(manifest.spec.name);
 
-  xml << "<?xml version=\"1.0\"?>\n<testsuites>\n";
   xml << fmt::format("  <testsuite name=\"{}\" tests=\"{}\" failures=\"{}\" errors=\"{}\" time=\"{:.3f}\">\n", name,
                      cases.size(),
                      std::ranges::count_if(cases, [](const TestCase& test) { return test.failure.has_value(); }),
                      std::ranges::count_if(cases, [](const TestCase& test) { return test.error.has_value(); }),
-                     std::chrono::duration<double>(record.stats.wall_time).count());
-  WriteProperties(xml, manifest);
+                     Seconds(record.stats.wall_time).count());
+  WriteProperties(xml, "    ",
+                  {{"run", ToString(manifest.id)},
+                   {"seed", std::to_string(manifest.spec.job.seed)},
+                   {"status", std::string(ToString(record.status))},
+                   {"reason", record.reason},
+                   {"night", manifest.spec.night}});
   FileCursor out(blobs, record.stdout_text);
   FileCursor err(blobs, record.stderr_text);
   for (const TestCase& test : cases) {
-    const bool is_empty = test.is_green() && test.text.empty();
-    xml << fmt::format("    <testcase classname=\"{}\" name=\"{}\"{}>\n", name, NameChildren(test.task, test.count),
+    const bool is_empty = test.is_green() && test.text.empty() && !test.seed;
+    xml << fmt::format("    <testcase classname=\"{}\" name=\"{}\"{}{}>\n", name, XmlText(test.label()),
+                       test.cpu_time ? fmt::format(" time=\"{:.3f}\"", Seconds(*test.cpu_time).count()) : "",
                        is_empty ? " /" : "");
     if (is_empty) continue;
-    const std::string where = fmt::format("{} --task {}{}", ToString(manifest.id), test.task.ToString(), cluster_flag);
-    for (const auto& [tag, message] : {std::pair("failure", test.failure), std::pair("error", test.error)}) {
-      if (!message) continue;
-      xml << fmt::format("      <{0} message=\"{1}\">to look: tine debug {2}</{0}>\n", tag, XmlText(*message),
-                         XmlText(where, /*is_attribute=*/false));
-    }
+    const std::string where = fmt::format("{} --task {}{}", ToString(manifest.id), test.task_word(), cluster_flag);
+    WriteVerdict(xml, test, where);
     TRY(WriteText(xml, "system-out", {test, abi::Stream::kStdout, out}, where));
     TRY(WriteText(xml, "system-err", {test, abi::Stream::kStderr, err}, where));
+    if (manifest.spec.job.tests && test.failure) TRY(WriteLogs(xml, test, record, blobs, where));
     xml << "    </testcase>\n";
   }
-  xml << "  </testsuite>\n</testsuites>\n";
+  xml << "  </testsuite>\n";
   return {};
 }
 

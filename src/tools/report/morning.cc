@@ -1,7 +1,8 @@
 #include "tools/report/morning.h"
 
+#include <re2/re2.h>
+
 #include <charconv>
-#include <regex>
 
 #include "base/quoted.h"
 #include "net/deadline.h"
@@ -13,7 +14,8 @@ using namespace std::chrono_literals;
 
 std::vector<RunSummary> RunFilter::Apply(std::vector<RunSummary> runs) const {
   std::erase_if(runs, [&](const RunSummary& run) {
-    return (IsFinished(run.status) && run.submit_time < since) || (!user.empty() && run.user != user);
+    return (IsFinished(run.status) && run.submit_time < since) || (!user.empty() && run.user != user) ||
+           (!night.empty() && run.night != night);
   });
   std::ranges::sort(runs, {}, [](const RunSummary& run) { return std::pair(run.submit_time, run.id); });
   return runs;
@@ -32,18 +34,29 @@ Result<std::chrono::milliseconds> ParseSince(std::string_view age) {
 }
 
 std::string SignatureOf(const std::string& reason) {
-  static const std::regex kVarying(R"((\w+\.[a-z]+:\d+))"              // FILE:LINE.
-                                   R"(|0x[0-9a-f]+|\d*'s?[bodh]\w+)"   // C's and Verilog's constants.
-                                   R"(|\b(?=\w*\d|\w{8})[0-9a-f]+\b)"  // Bare hexadecimal, but not a word like "face".
-                                   R"(|\d+)",
-                                   std::regex::icase);
-  static const std::regex kCompound(R"(-?#(\.#)*)");  // Fractions, signs and the names of tasks.
+  static const RE2 kVarying(R"((?i)\w+\.[a-z]+(?::\d+|\(\d+\)))"               // FILE:LINE, or UVM's FILE(LINE).
+                            R"(|0x[0-9a-f_xz]+|\d*'s?[bodh]\w+)"               // C's and Verilog's constants.
+                            R"(|\b(?:[a-f]*\d[0-9a-f_xz]*|[0-9a-fxz]{8,})\b)"  // Bare hexadecimal, but not "face".
+                            R"(|\d+)",
+                            RE2::Latin1);
+  static const RE2 kAssigned(R"((?i)(= ?)[a-fxz]+\b)", RE2::Latin1);
+  // Fractions, signs, the names of tasks, and units of simulated time.
+  static const RE2 kCompound(R"(-?#(?:\.#)*(?: ?[munpf]s\b)?)", RE2::Latin1);
+  // Verilog pads numbers to their greatest width.
+  static const RE2 kPadded(R"(([ =@(\[]) +#)", RE2::Latin1);
   std::string signature;
-  auto rest = reason.begin();
-  for (std::smatch match; std::regex_search(rest, reason.end(), match, kVarying); rest = match.suffix().first) {
-    signature += match.prefix().str() + (match[1].matched ? match.str() : "#");
+  std::size_t done = 0;
+  for (re2::StringPiece match; kVarying.Match(reason, done, reason.size(), RE2::UNANCHORED, &match, 1);) {
+    const std::string_view found(match.data(), match.size());
+    const std::size_t start = found.data() - reason.data();
+    signature.append(reason, done, start - done).append(found.contains('.') ? found : "#");
+    done = start + found.size();
   }
-  return std::regex_replace(signature.append(rest, reason.end()), kCompound, "#");
+  signature.append(reason, done);
+  RE2::GlobalReplace(&signature, kAssigned, R"(\1#)");
+  RE2::GlobalReplace(&signature, kCompound, "#");
+  RE2::GlobalReplace(&signature, kPadded, R"(\1#)");
+  return signature;
 }
 
 std::vector<FailureGroup> GroupFailures(std::span<const RunSummary> runs) {

@@ -12,6 +12,7 @@ namespace tine {
 struct RunFilter {
   std::chrono::milliseconds since{};  // Since 1970. A run that has not finished passes however old it is.
   std::string user;                   // Empty: anyone.
+  std::string night;                  // Empty: any, or none.
 
   // Oldest first.
   std::vector<RunSummary> Apply(std::vector<RunSummary> runs) const;

@@ -20,6 +20,15 @@ TEST(Morning, ASignatureKeepsTheLineOfAnAssertion) {
   EXPECT_EQ(SignatureOf("fifo.sv:120: stopped at cycle 99"), "fifo.sv:120: stopped at cycle #");
 }
 
+TEST(Morning, ASignatureHidesPaddingAndUnitsOfTime) {
+  EXPECT_EQ(SignatureOf("at         950 ns: got   7, data=beef [ 3] 8000_12ab"),
+            SignatureOf("at 12 us: got 255, data=00x1 [12] 0000_0000"));
+}
+
+TEST(Morning, ASignatureKeepsTheLineOfAUvmMessage) {
+  EXPECT_EQ(SignatureOf("UVM_ERROR sb.sv(41) @ 1200: env.sb [CMP] bad"), "UVM_ERROR sb.sv(41) @#: env.sb [CMP] bad");
+}
+
 TEST(Morning, OneBugIsOneGroupAndTheLargestComesFirst) {
   using enum RunStatus;
   const std::vector runs = {Ended(kAborted, "cancelled"),    Ended(kAborted, "cancelled"),

@@ -97,6 +97,10 @@ std::string DescribeDuration(std::chrono::duration<double> time) {
   return fmt::format("{} h {} min", whole / 1h, whole % 1h / 1min);
 }
 
+std::string Counted(std::size_t count, std::string_view noun) {
+  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
+}
+
 std::string OneLine(std::string text) {
   std::ranges::replace_if(text, [](unsigned char c) { return std::iscntrl(c) != 0; }, ' ');
   return text;

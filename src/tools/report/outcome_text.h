@@ -23,6 +23,9 @@ std::string DescribeOutcome(const Manifest& manifest);
 // "42 s", "3 min 5 s", "2 h 10 min".
 std::string DescribeDuration(std::chrono::duration<double> time);
 
+// "1 run", "2 runs".
+std::string Counted(std::size_t count, std::string_view noun);
+
 // For a table's cell, which must stay on its line and must not steer the terminal.
 std::string OneLine(std::string text);
 

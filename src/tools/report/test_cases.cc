@@ -2,8 +2,11 @@
 
 #include <algorithm>
 
+#include "base/quoted.h"
 #include "data/store/file_cursor.h"
 #include "execute/task/simulator_error.h"
+#include "runs/run/run_id.h"
+#include "runs/run/test_outcomes.h"
 #include "tools/report/outcome_text.h"
 
 namespace tine {
@@ -12,6 +15,12 @@ namespace {
 constexpr std::uint32_t kMostUnfinishedListedApart = 100'000;
 
 bool IsBelowRoot(const TaskId& task) { return !task.empty() && !task.is_root(); }
+
+std::string WhyUnfinished(const std::string& own_reason, const RunRecord& record) {
+  if (!own_reason.empty()) return own_reason;
+  if (IsAnswer(record.status)) return "unfinished when the job failed: " + record.gist().cause.value_or(Cause()).reason;
+  return fmt::format("unfinished when the run was {}: {}", ToString(record.status), record.reason);
+}
 
 class Cases {
  public:
@@ -22,14 +31,14 @@ class Cases {
     return *found->second;
   }
 
-  void Add(const Leftover& leftover, const std::string& why_aborted) {
+  void Add(const Leftover& leftover, const RunRecord& record) {
     const bool is_series = leftover.count > kMostUnfinishedListedApart;
     for (std::uint32_t i = 0; i < (is_series ? 1 : leftover.count); ++i) {
       TestCase& test = Of(TaskId::Root().Child(leftover.first + i));
       if (is_series) test.count = leftover.count;
       if (leftover.verdict == Leftover::Verdict::kFailed) test.failure = leftover.reason;
       if (leftover.verdict != Leftover::Verdict::kUnfinished) continue;
-      test.error = leftover.reason.empty() ? "unfinished when the run was aborted: " + why_aborted : leftover.reason;
+      test.error = WhyUnfinished(leftover.reason, record);
     }
   }
 
@@ -73,9 +82,26 @@ TestCase CaseOfRoot(const RunRecord& record) {
   return {.task = TaskId::Root(), .failure = record.conflict ? DescribeCause(record) : record.cause.reason};
 }
 
-}  // namespace
+Result<TestCases> CasesOfList(const Manifest& manifest, BlobSource& blobs) {
+  using enum TestOutcome::Verdict;
+  const RunRecord& record = manifest.record;
+  TestList list = TRY(ReadTestList(manifest.spec.job, blobs));
+  TestCases cases;
+  for (TestOutcome& outcome : TRY(ReadTestOutcomes(record, list, blobs))) {
+    ListedTest& listed = list.tests[cases.size()];
+    TestCase& test = cases.emplace_back(TaskId::Root().Child(cases.size()));
+    test.name = std::move(listed.name);
+    test.seed = listed.seed;
+    test.timed_out = outcome.verdict == kTimeout;
+    test.is_pending = outcome.verdict == kUnfinished && !IsFinished(record.status);
+    if (outcome.verdict != kUnfinished) test.cpu_time = outcome.cpu_time;
+    if (outcome.verdict == kUnfinished && !test.is_pending) test.error = WhyUnfinished(outcome.reason, record);
+    if (outcome.verdict == kFailed || test.timed_out) test.failure = std::move(outcome.reason);
+  }
+  return cases;
+}
 
-Result<std::deque<TestCase>> ListTestCases(const RunRecord& record, BlobSource& blobs) {
+Result<TestCases> CasesOfForks(const RunRecord& record, BlobSource& blobs) {
   Cases found;
   TRY(VisitSteps(record, blobs, [&](Step step) {
     if (IsBelowRoot(step.task) && step.task.depth() == 1) found.Of(step.task).failure = std::move(step.failure);
@@ -83,7 +109,7 @@ Result<std::deque<TestCase>> ListTestCases(const RunRecord& record, BlobSource& 
   if (record.conflict && IsBelowRoot(record.conflict->task)) {
     found.Of(record.conflict->task).failure = DescribeCause(record);
   }
-  for (const Leftover& leftover : TRY(ReadLeftovers(record, blobs))) found.Add(leftover, record.reason);
+  for (const Leftover& leftover : TRY(ReadLeftovers(record, blobs))) found.Add(leftover, record);
 
   SequenceReader<TextSpan> spans(blobs, record.text_spans, "index of text");
   TextPosition position;
@@ -94,6 +120,43 @@ Result<std::deque<TestCase>> ListTestCases(const RunRecord& record, BlobSource& 
 
   std::deque<TestCase> cases = std::move(found).Take();
   TRY(AddSimulatorErrors(cases, record, blobs));
+  return cases;
+}
+
+}  // namespace
+
+std::string_view ToString(TestVerdict verdict) {
+  constexpr std::array kWords = {"passed", "failed", "timeout", "running", "waiting", "unfinished"};
+  return kWords.at(std::to_underlying(verdict));
+}
+
+TestVerdict TestCase::verdict() const {
+  if (failure) return timed_out ? TestVerdict::kTimeout : TestVerdict::kFailed;
+  if (is_pending) return running_for ? TestVerdict::kRunning : TestVerdict::kWaiting;
+  return error ? TestVerdict::kUnfinished : TestVerdict::kPassed;
+}
+
+std::string TestCase::label() const { return name.empty() ? NameChildren(task, count) : name; }
+
+std::string TestCase::task_word() const {
+  const auto is_plain = [](unsigned char c) { return std::isalnum(c) != 0 || std::string_view("._-+/:@").contains(c); };
+  const bool will_do = !name.empty() && name[0] != '-' && std::ranges::all_of(name, is_plain) && !TaskId::Parse(name);
+  return will_do ? name : task.ToString();
+}
+
+Result<TaskId> FindTask(const Manifest& manifest, BlobSource& blobs, const std::string& word) {
+  if (const std::optional<TaskId> task = TaskId::Parse(word)) return *task;
+  for (const TestCase& test : TRY(ListTestCases(manifest, blobs))) {
+    if (!word.empty() && test.name == word) return test.task;
+  }
+  return Fail(ErrorKind::kBadInput, "{} is not a task's name, such as 0.17, nor one that `tine tests {}` lists",
+              Quoted(word), ToString(manifest.id));
+}
+
+Result<TestCases> ListTestCases(const Manifest& manifest, BlobSource& blobs) {
+  const RunRecord& record = manifest.record;
+  TestCases cases = TRY(manifest.spec.job.tests ? CasesOfList(manifest, blobs) : CasesOfForks(record, blobs));
+  if (!IsFinished(record.status)) return cases;
   // An aborted run must show an error even beside failures, since more tests might have come.
   const auto tells = [&](const TestCase& test) { return IsAnswer(record.status) ? !test.is_green() : !!test.error; };
   if (record.status != RunStatus::kOk && std::ranges::none_of(cases, tells)) cases.push_back(CaseOfRoot(record));

@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "runs/run/record.h"
+#include "runs/run/manifest.h"
 
 namespace tine {
 
@@ -14,6 +14,17 @@ struct Stretch {
   std::uint64_t end = 0;
 };
 
+enum class TestVerdict : std::uint8_t { kPassed, kFailed, kTimeout, kRunning, kWaiting, kUnfinished };
+std::string_view ToString(TestVerdict verdict);
+
+// How a failure compares with its job's last run.
+enum class Novelty : std::uint8_t {
+  kUnknown,
+  kOld,       // The test failed in this way then too.
+  kNewTest,   // Only other tests did.
+  kNewError,  // None did.
+};
+
 struct TestCase {
   TaskId task;
   std::uint32_t count = 1;  // Over 1 only for a very long series of unfinished ones.
@@ -21,11 +32,32 @@ struct TestCase {
   std::optional<std::string> error;  // Why it has no verdict, or not all of its output.
   std::vector<Stretch> text;         // Its descendants' too, in program order.
 
+  std::string name;  // Empty if it was given none.
+  std::optional<std::uint32_t> seed;
+  std::optional<std::chrono::nanoseconds> cpu_time;
+  bool timed_out = false;
+  bool is_pending = false;  // It has not ended, and nor has the run.
+  std::optional<std::chrono::nanoseconds> running_for;
+  Novelty novelty = Novelty::kUnknown;
+
   bool is_green() const { return !failure && !error; }
+  bool is_new() const { return novelty > Novelty::kOld; }
+  TestVerdict verdict() const;
+  std::string reason() const { return failure.value_or(error.value_or("")); }
+  // Its name, or else its id.
+  std::string label() const;
+  // What to give --task, as a word for the shell.
+  std::string task_word() const;
 };
 
-// Those that were joined come first. Only a run that is ok is all green: if need be, the root is a case too.
-Result<std::deque<TestCase>> ListTestCases(const RunRecord& record, BlobSource& blobs);
+using TestCases = std::deque<TestCase>;
+
+// In a list's order; with no list, those that were joined come first. A run that has ended is all green only if it is
+// ok: if need be, the root is the last case.
+Result<TestCases> ListTestCases(const Manifest& manifest, BlobSource& blobs);
+
+// What --task means: an id, or the name of just one task.
+Result<TaskId> FindTask(const Manifest& manifest, BlobSource& blobs, const std::string& word);
 
 // "0.3", or "0.3 to 0.9".
 std::string NameChildren(const TaskId& first, std::uint32_t count);

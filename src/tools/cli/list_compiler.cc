@@ -1,0 +1,195 @@
+#include "tools/cli/list_compiler.h"
+
+#include <fnmatch.h>
+
+#include <unordered_map>
+
+#include "base/quoted.h"
+#include "base/relative_name.h"
+#include "tools/cli/named_paths.h"
+
+namespace tine {
+namespace {
+
+using Section = ListFile::Section;
+
+// Every node that runs a test holds the whole list.
+constexpr std::uint64_t kMostListBytes = 128 << 20;
+constexpr std::size_t kMostFiles = 100'000;  // With more, a job is too large a request for a node.
+
+struct Test {
+  std::string name;
+  std::uint32_t seed = 0;
+  const Section* section = nullptr;
+};
+
+// Users note these seeds down, and --failed-in counts on them, so this must never change.
+std::uint32_t SeedOf(std::uint64_t run_seed, const std::string& name) {
+  std::uint64_t bits = 0;
+  std::memcpy(&bits, HashValues("seed of a test", run_seed, name).bytes.data(), sizeof bits);
+  return 1 + bits % ListFile::kHighestSeed;
+}
+
+Result<std::vector<Test>> ExpandSeeds(const ListFile& file, std::uint64_t run_seed) {
+  std::vector<Test> tests;
+  for (const Section& section : file.tests) {
+    const auto numbered = [&](std::uint32_t number) { return fmt::format("{}-{}", section.name, number); };
+    const auto draw = [&](const std::string& name) { tests.push_back({name, SeedOf(run_seed, name), &section}); };
+    if (const auto* count = std::get_if<std::uint32_t>(&section.seeds)) {
+      for (std::uint32_t number = 1; number <= *count; ++number) draw(numbered(number));
+    } else if (const auto* seeds = std::get_if<std::vector<std::uint32_t>>(&section.seeds)) {
+      for (const std::uint32_t seed : *seeds) tests.push_back({numbered(seed), seed, &section});
+    } else {
+      draw(section.name);
+    }
+    if (tests.size() <= ListFile::kMostTests) continue;
+    return file.Complain(section.line,
+                         fmt::format("here the list passes {} tests; split it into jobs", ListFile::kMostTests));
+  }
+  return tests;
+}
+
+Result<> CheckNames(const ListFile& file, const std::vector<Test>& tests) {
+  std::unordered_map<std::string_view, const Section*> sections(tests.size());
+  for (const auto& [name, seed, section] : tests) {
+    TRY(file.At(section->line, CheckTestName(name)));
+    const auto [first, is_new] = sections.emplace(name, section);
+    if (is_new) continue;
+    const std::string remedy = first->second == section
+                                   ? "list each of its seeds once"
+                                   : fmt::format("rename this one, or that of line {}", first->second->line);
+    return file.Complain(section->line, fmt::format("two tests are named {}; {}", Quoted(name), remedy));
+  }
+  return {};
+}
+
+bool Matches(const std::string& glob, const std::string& name) {
+  return glob == name || fnmatch(glob.c_str(), name.c_str(), 0) == 0;
+}
+
+Result<> Choose(const ListFile& file, const TestChoice& choice, std::vector<Test>& tests) {
+  const auto is_matched = [&](const std::string& name) {
+    return choice.globs.empty() ||
+           std::ranges::any_of(choice.globs, [&](const std::string& glob) { return Matches(glob, name); });
+  };
+  for (const std::string& glob : choice.globs) {
+    if (std::ranges::any_of(tests, [&](const Test& test) { return Matches(glob, test.name); })) continue;
+    const auto near = std::ranges::find_if(tests, [&](const Test& test) { return test.name.contains(glob); });
+    return Fail(ErrorKind::kBadInput, "{}: no test matches --only {}; give a whole name, such as {}, or use *",
+                file.path.native(), Quoted(glob), Quoted((near == tests.end() ? tests.front() : *near).name));
+  }
+  std::erase_if(tests, [&](const Test& test) { return !is_matched(test.name); });
+  if (!choice.failed) return {};
+  std::set<std::string> missing = *choice.failed;
+  std::erase_if(tests, [&](const Test& test) { return missing.erase(test.name) == 0; });
+  if (const auto gone = std::ranges::find_if(missing, is_matched); gone != missing.end()) {
+    return Fail(ErrorKind::kBadInput, "{} lacks the test {}, which --failed-in chooses; put it back, or add --only",
+                file.path.native(), Quoted(*gone));
+  }
+  if (!tests.empty()) return {};
+  return Fail(ErrorKind::kBadInput, "--failed-in chooses no test: none{} failed in that run; leave the flag out",
+              choice.globs.empty() ? "" : " that matches --only");
+}
+
+class Compiler {
+ public:
+  Compiler(const ListFile& file, const AddListedFile& add_file) : file_(file), add_file_(add_file) {}
+
+  Result<CompiledList> Compile(std::vector<Test> tests, std::uint64_t run_seed) && {
+    if (!file_.top.files.empty()) top_sets_.push_back(AddSet(TRY(ReadFiles(file_.top.files))));
+    if (file_.boot) list_.boot = {file_.boot->until_time, SeedOf(run_seed, ""), TRY(AddSetup(file_.top))};
+    std::vector<const Section*> sections;
+    std::uint32_t setup = 0;
+    for (auto& [name, seed, section] : tests) {
+      if (sections.empty() || sections.back() != section) setup = TRY(AddSetup(*section));
+      sections.push_back(section);
+      list_.tests.push_back({std::move(name), seed, setup});
+    }
+    return CompiledList{std::move(list_), std::move(sections)};
+  }
+
+ private:
+  Result<std::uint32_t> AddSetup(const Section& section) {
+    TestSetup setup = section.setup;
+    setup.file_sets = top_sets_;
+    setup.expect = TRY(ReadFiles(section.expect));
+    if (&section != &file_.top) {
+      const std::vector<std::string>& first = file_.top.setup.arguments;
+      setup.arguments.insert(setup.arguments.begin(), first.begin(), first.end());
+      for (const ListFile::NamedPath& named : section.files) TRY(AddOwnFiles(named, setup));
+    }
+    bytes_ += Encode(setup).size();
+    if (bytes_ > kMostListBytes) {
+      return file_.Complain(
+          section.line, fmt::format("here the tests' arguments and files' names pass {} MiB; split the list into jobs",
+                                    kMostListBytes >> 20));
+    }
+    list_.setups.push_back(std::move(setup));
+    return list_.setups.size() - 1;
+  }
+
+  // Each key has a set of its own, so that a folder is listed once whatever else its tests have.
+  Result<> AddOwnFiles(const ListFile::NamedPath& named, TestSetup& setup) {
+    const auto [known, is_new] = sets_.try_emplace({named.name, named.path.native()});
+    if (is_new) known->second = AddSet(TRY(ReadFiles({&named, 1})));
+    for (const std::uint32_t earlier : setup.file_sets) {
+      const FileSet& others = list_.file_sets[earlier];
+      if (RivalIn(others, named.name) == nullptr || !compared_.emplace(earlier, known->second).second) continue;
+      for (const auto& [name, contents] : list_.file_sets[known->second]) TRY(CheckFits(name, named.line, others));
+    }
+    setup.file_sets.push_back(known->second);
+    return {};
+  }
+
+  Result<> CheckFits(const std::string& name, std::uint32_t line, const FileSet& others) const {
+    if (others.contains(name) || RivalIn(others, name) == nullptr) return {};
+    return file_.Complain(line, fmt::format("with {}, one name is both a file and a folder; rename one", Quoted(name)));
+  }
+
+  std::uint32_t AddSet(FileSet files) {
+    bytes_ += Encode(files).size();
+    list_.file_sets.push_back(std::move(files));
+    return list_.file_sets.size() - 1;
+  }
+
+  Result<FileSet> ReadFiles(std::span<const ListFile::NamedPath> paths) {
+    FileSet files;
+    for (const auto& [key, top, line] : paths) {
+      for (const auto& [name, path] : TRY(file_.At(line, ListFilesBelow("the list", key, top)))) {
+        TRY(CheckFits(name, line, files));
+        files[name] = TRY(file_.At(line, ReadFile(path)));
+      }
+    }
+    return files;
+  }
+
+  Result<FileRef> ReadFile(const std::filesystem::path& path) {
+    const auto [known, is_new] = files_.try_emplace(path.native());
+    if (files_.size() > kMostFiles) {
+      return Fail(ErrorKind::kBadInput, "here the list passes {} files; split it into jobs", kMostFiles);
+    }
+    if (is_new) known->second = TRY(add_file_(path));
+    return known->second;
+  }
+
+  const ListFile& file_;
+  const AddListedFile& add_file_;
+  TestList list_;
+  std::uint64_t bytes_ = 0;
+  std::vector<std::uint32_t> top_sets_;
+  std::map<std::pair<std::string, std::string>, std::uint32_t> sets_;  // By name and path.
+  std::set<std::pair<std::uint32_t, std::uint32_t>> compared_;
+  std::unordered_map<std::string, FileRef> files_;  // By path.
+};
+
+}  // namespace
+
+Result<CompiledList> CompileList(const ListFile& file, const TestChoice& choice, std::uint64_t run_seed,
+                                 const AddListedFile& add_file) {
+  std::vector<Test> tests = TRY(ExpandSeeds(file, run_seed));
+  TRY(CheckNames(file, tests));
+  TRY(Choose(file, choice, tests));
+  return Compiler(file, add_file).Compile(std::move(tests), run_seed);
+}
+
+}  // namespace tine

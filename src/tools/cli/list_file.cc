@@ -1,0 +1,209 @@
+#include "tools/cli/list_file.h"
+
+#include <fmt/ranges.h>
+
+#include <CLI/App.hpp>
+#include <ranges>
+
+#include "base/quoted.h"
+#include "base/relative_name.h"
+#include "cluster/config/toml_file.h"
+
+namespace tine {
+namespace {
+
+constexpr double kMostSeconds = 1e9;
+
+// One value of the file. Whatever is wrong with it, the remedy is to write it like the example.
+class Value {
+ public:
+  Value(const ListFile& file, const toml::node& node, std::string_view example)
+      : file_(file), node_(node), example_(example) {}
+
+  Result<std::string> Text() const {
+    if (!node_.is_string()) return Needs("text, in quotes");
+    if (node_.as_string()->get().contains('\0')) return Needs("text with no zero byte");
+    return node_.as_string()->get();
+  }
+
+  Result<std::string> Checked(const auto& check) const {
+    std::string text = TRY(Text());
+    TRY(file_.At(line(), check(text)));
+    return text;
+  }
+
+  Result<std::uint64_t> Whole(std::int64_t least, std::int64_t most = INT64_MAX) const {
+    const std::optional<std::int64_t> number = node_.value_exact<std::int64_t>();
+    if (number && *number >= least && *number <= most) return *number;
+    return Needs(fmt::format("a whole number from {}{}", least, most == INT64_MAX ? "" : fmt::format(" to {}", most)));
+  }
+
+  Result<double> Seconds(double least) const {
+    const double seconds = node_.is_number() ? node_.value_or(-1.0) : -1;
+    if (seconds >= least && seconds <= kMostSeconds) return seconds;
+    return Needs(fmt::format("a number of seconds from {} to {}", least, kMostSeconds));
+  }
+
+  Result<std::uint64_t> Size() const {
+    if (!node_.is_string()) return Whole(1);
+    std::string text = TRY(Text());
+    std::uint64_t bytes = 0;
+    const bool is_size = !text.contains('-') && CLI::AsSizeValue(/*kb_is_1000=*/false)(text).empty();
+    if (is_size && CLI::detail::lexical_cast(text, bytes) && bytes > 0) return bytes;
+    return Needs("a whole number of K, M or G");
+  }
+
+  Result<std::vector<Value>> Elements() const {
+    if (!node_.is_array()) return Needs("a list, in brackets");
+    std::vector<Value> elements;
+    for (const toml::node& element : *node_.as_array()) elements.emplace_back(file_, element, example_);
+    return elements;
+  }
+
+  Result<std::vector<std::string>> Texts(const auto& check) const {
+    std::vector<std::string> texts;
+    for (const Value& element : TRY(Elements())) texts.push_back(TRY(element.Checked(check)));
+    return texts;
+  }
+
+  Result<std::vector<ListFile::NamedPath>> Paths() const {
+    if (!node_.is_table()) return Needs("names and paths, in braces");
+    std::vector<ListFile::NamedPath> paths;
+    for (const auto& [name, node] : *node_.as_table()) {
+      const Value value(file_, node, example_);
+      if (node.is_table()) return value.Needs("quotes around a name that has a dot");
+      TRY(file_.At(value.line(), CheckFileName(name.str())));
+      const std::string path = TRY(value.Text());
+      if (path.empty()) return value.Needs("a path that is not empty");
+      paths.push_back({std::string(name.str()), file_.path.parent_path() / path, value.line()});
+    }
+    return paths;
+  }
+
+  Result<decltype(ListFile::Section::seeds)> Seeds() const {
+    if (!node_.is_array()) return static_cast<std::uint32_t>(TRY(Whole(1, ListFile::kMostTests)));
+    std::vector<std::uint32_t> seeds;
+    for (const Value& seed : TRY(Elements())) seeds.push_back(TRY(seed.Whole(1, ListFile::kHighestSeed)));
+    if (seeds.empty()) return Needs("at least one seed");
+    return seeds;
+  }
+
+  Result<SharedBoot> Boot() const {
+    if (node_.is_integer()) return SharedBoot{.until_time = TRY(Whole(0))};
+    if (node_.value_exact<std::string>() == "call") return SharedBoot();
+    return Needs(R"(a time in the simulator's steps, or "call")");
+  }
+
+  static Result<> CheckFileName(std::string_view name) {
+    if (IsPlainRelativeName(name)) return {};
+    return Fail(ErrorKind::kBadInput, R"({} is not a name in a test's working folder; write one such as "data/a.hex")",
+                Quoted(name));
+  }
+
+ private:
+  std::uint32_t line() const { return node_.source().begin.line; }
+  std::unexpected<Error> Needs(std::string_view what) const {
+    const std::string_view key = example_.substr(0, example_.find(' '));
+    return file_.Complain(line(), fmt::format("'{}' needs {}; write it as in {}", key, what, example_));
+  }
+
+  const ListFile& file_;
+  const toml::node& node_;
+  std::string_view example_;
+};
+
+const std::map<std::string_view, std::string_view>& Examples() {
+  static const std::map<std::string_view, std::string_view> kByKey = {
+      {"args", R"(args = ["+cycles=100", "+verbose"])"},
+      {"branch_at", "branch_at = 1000"},
+      {"clock", R"(clock = "tb.clk")"},
+      {"cost", "cost = 120"},
+      {"expect", R"(expect = { "signature.txt" = "golden/add.txt" })"},
+      {"fail", R"(fail = "MISMATCH|TIMEOUT")"},
+      {"files", R"(files = { "program.hex" = "tests/add.hex" })"},
+      {"logs", R"(logs = ["sim.log"])"},
+      {"max_ticks", "max_ticks = 1_000_000_000"},
+      {"max_time", "max_time = 5_000_000"},
+      {"memory", R"(memory = "2G")"},
+      {"name", R"(name = "add")"},
+      {"pass", R"(pass = "TEST PASSED")"},
+      {"seeds", "seeds = 20, or seeds = [7, 99]"},
+      {"timeout", "timeout = 3600"}};
+  return kByKey;
+}
+
+Result<> CheckName(const std::string& name) {
+  if (!TaskId::Parse(name)) return CheckTestName(name);
+  return Fail(ErrorKind::kBadInput, "--task would take the name {} for a task's id; put a letter in it", Quoted(name));
+}
+
+Result<> Set(std::string_view key, const Value& value, ListFile::Section& section, std::optional<SharedBoot>& boot) {
+  TestSetup& setup = section.setup;
+  if (key == "args") setup.arguments = TRY(value.Texts([](std::string_view /*any*/) { return Result<>(); }));
+  if (key == "branch_at") boot = TRY(value.Boot());
+  if (key == "clock") setup.clock = TRY(value.Text());
+  if (key == "cost") section.cost_seconds = TRY(value.Seconds(0));
+  if (key == "expect") section.expect = TRY(value.Paths());
+  if (key == "fail") setup.fail = TRY(value.Checked(CheckPattern));
+  if (key == "files") section.files = TRY(value.Paths());
+  if (key == "logs") setup.logs = TRY(value.Texts(Value::CheckFileName));
+  if (key == "max_ticks") setup.max_ticks = TRY(value.Whole(1));
+  if (key == "max_time") setup.max_time = TRY(value.Whole(1));
+  if (key == "memory") section.memory_bytes = TRY(value.Size());
+  if (key == "name") section.name = TRY(value.Checked(CheckName));
+  if (key == "pass") setup.pass = TRY(value.Checked(CheckPattern));
+  if (key == "seeds") section.seeds = TRY(value.Seeds());
+  if (key == "timeout") {
+    const std::chrono::duration<double> time(TRY(value.Seconds(0.001)));
+    setup.timeout = std::chrono::round<std::chrono::milliseconds>(time);
+  }
+  return {};
+}
+
+Result<> ReadSection(const toml::table& table, ListFile::Section& section, ListFile& file) {
+  const bool is_top = &section == &file.top;
+  section.line = (table.contains("name") ? *table.get("name") : table).source().begin.line;
+  for (const auto& [key, node] : table) {
+    if (is_top && key == "test") continue;
+    const std::uint32_t line = key.source().begin.line;
+    const auto example = Examples().find(key.str());
+    if (example == Examples().end()) {
+      return file.Complain(line, fmt::format("unknown key {}; each test begins with [[test]], and the keys are {}",
+                                             Quoted(key.str()), fmt::join(Examples() | std::views::keys, ", ")));
+    }
+    if (is_top && key == "name") return file.Complain(line, "'name' belongs to one test; put [[test]] above it");
+    if (!is_top && key == "branch_at") {
+      return file.Complain(line, "'branch_at' is for the whole list; move it above the first [[test]]");
+    }
+    TRY(Set(key.str(), Value(file, node, example->second), section, file.boot));
+  }
+  if (is_top || !section.name.empty()) return {};
+  return file.Complain(section.line, R"(this test has no 'name'; add one, as in name = "add")");
+}
+
+}  // namespace
+
+Result<ListFile> ListFile::Read(const std::filesystem::path& path) {
+  const TomlFile toml = TRY(TomlFile::Parse(path, "check --tests"));
+  ListFile file{.path = path};
+  TRY(ReadSection(toml.root(), file.top, file));
+  const toml::node* tests = toml.root().get("test");
+  if (tests == nullptr || !tests->is_array_of_tables()) {
+    return file.Complain(tests == nullptr ? 1 : tests->source().begin.line,
+                         "the list has no tests; begin each with the line [[test]], in two pairs of brackets");
+  }
+  Section defaults = file.top;
+  defaults.setup.arguments.clear();
+  defaults.files.clear();
+  file.tests.reserve(tests->as_array()->size());
+  for (const toml::node& test : *tests->as_array()) {
+    TRY(ReadSection(*test.as_table(), file.tests.emplace_back(defaults), file));
+  }
+  return file;
+}
+
+std::unexpected<Error> ListFile::Complain(std::uint32_t line, std::string_view problem) const {
+  return Fail(ErrorKind::kBadInput, "{}:{}: {}", path.native(), line, problem);
+}
+
+}  // namespace tine

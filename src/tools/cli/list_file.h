@@ -1,0 +1,49 @@
+// The file that --tests names, as it is written. docs/tests.md describes it.
+#pragma once
+
+#include <filesystem>
+#include <variant>
+
+#include "execute/task/test_list.h"
+
+namespace tine {
+
+struct ListFile {
+  static constexpr std::uint32_t kMostTests = 1'000'000;
+  static constexpr std::uint32_t kHighestSeed = 0x7fff'ffff;
+
+  // One key of `files` or `expect`.
+  struct NamedPath {
+    std::string name;
+    std::filesystem::path path;  // From the current folder.
+    std::uint32_t line = 0;
+  };
+
+  // The top, or one [[test]] with the top's defaults put in. But its arguments and `files` are only its own.
+  struct Section {
+    std::string name;
+    std::uint32_t line = 0;
+    TestSetup setup;  // Without files.
+    std::vector<NamedPath> files;
+    std::vector<NamedPath> expect;
+    std::variant<std::monostate, std::uint32_t, std::vector<std::uint32_t>> seeds;  // None, how many, or which.
+    std::optional<double> cost_seconds;
+    std::optional<std::uint64_t> memory_bytes;
+  };
+
+  // It opens no other file. Every error is kBadInput, and names the line.
+  static Result<ListFile> Read(const std::filesystem::path& path);
+
+  std::unexpected<Error> Complain(std::uint32_t line, std::string_view problem) const;
+  template <class T>
+  Result<T> At(std::uint32_t line, Result<T> result) const {
+    return result ? std::move(result) : Complain(line, result.error().message);
+  }
+
+  std::filesystem::path path;
+  Section top;
+  std::vector<Section> tests;
+  std::optional<SharedBoot> boot;  // With only its time.
+};
+
+}  // namespace tine

@@ -1,0 +1,72 @@
+// `tine tests`.
+#include "tools/cli/command_line.h"
+#include "tools/cli/console.h"
+#include "tools/cli/open_service.h"
+#include "tools/report/json.h"
+#include "tools/report/outcome_text.h"
+#include "tools/report/test_text.h"
+
+namespace tine {
+namespace {
+
+using abi::Stream::kStdout;
+
+struct Flags {
+  std::string cluster;
+  std::string run;
+  bool json = false;
+};
+
+std::string NoteOn(const TestCase& test) {
+  if (test.running_for) return "for " + DescribeDuration(*test.running_for);
+  return (test.is_new() ? "new: " : "") + OneLine(FirstErrorOf(test));
+}
+
+std::string Table(const TestCases& tests, const Console& console) {
+  constexpr std::size_t kWidestName = 48;
+  std::size_t width = 4;
+  for (const TestCase& test : tests) width = std::clamp(test.label().size(), width, kWidestName);
+  std::string text;
+  const auto add_row = [&](const std::string& name, const auto&... cells) {
+    text += fmt::format("{:{}}  {:8}  {:>10}  {}  {:>11}  {}", name, width, cells...);
+    text.erase(text.find_last_not_of(' ') + 1) += '\n';
+  };
+  add_row("NAME", "TASK", "SEED", "VERDICT   ", "CPU", "");
+  for (const TestCase& test : tests) {
+    add_row(OneLine(test.label()), test.task.ToString(), test.seed ? std::to_string(*test.seed) : "",
+            console.Paint(kStdout, StatusLike(test.verdict()), fmt::format("{:10}", ToString(test.verdict()))),
+            test.cpu_time ? DescribeDuration(*test.cpu_time) : "", NoteOn(test));
+  }
+  return text;
+}
+
+Result<ExitCode> ListTests(const Flags& flags) {
+  const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster));
+  const Manifest manifest = TRY(service->Describe(TRY(ResolveRun(*service, flags.run))));
+  RunTests run{manifest.Summary(), TRY(ListTestCases(manifest, *TRY(service->OpenBlobs(manifest))))};
+  std::erase_if(run.tests, [](const TestCase& test) { return test.task.is_root(); });
+  Console console;
+  if (flags.json) {
+    std::string lines;
+    for (const TestCase& test : run.tests) lines += Dump(TestJson(test));
+    console.Print(kStdout, lines);
+  } else {
+    std::ignore = MarkNewFailures(*service, {&run, 1});
+    console.Print(kStdout, fmt::format("{}\n{}\n", Table(run.tests, console), CountTests(run.tests)));
+  }
+  TRY(console.status());
+  return ExitCode::kOk;
+}
+
+}  // namespace
+
+void AddTestsCommand(CommandLine& command_line) {
+  const auto flags = std::make_shared<Flags>();
+  CLI::App& command = command_line.Add(command_line.root(), "tests", "List a run's tests, and how each stands",
+                                       [flags] { return ListTests(*flags); });
+  AddRunArgument(command, flags->run);
+  command.add_flag("--json", flags->json, "One JSON object a line");
+  AddClusterOption(command, flags->cluster);
+}
+
+}  // namespace tine

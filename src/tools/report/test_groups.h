@@ -1,0 +1,42 @@
+// Tests that failed in the same way, and which of them are new.
+#pragma once
+
+#include "tools/client/run_service.h"
+#include "tools/report/test_cases.h"
+
+namespace tine {
+
+// A run, with some or all of its tests.
+struct RunTests {
+  RunSummary run;
+  TestCases tests;
+};
+
+// Only those that did not pass, of a run that has ended. None, unless its tests have names.
+Result<RunTests> ReadUnpassedTests(RunService& service, const RunSummary& run);
+
+// Sets each failure's `novelty`, by the last earlier run of its job in which that test was not left unfinished. If
+// there is none, or on an error, it stays unknown.
+Result<> MarkNewFailures(RunService& service, std::span<RunTests> runs);
+
+struct TestGroup {
+  struct Member {
+    const RunSummary* run;
+    const TestCase* test;
+  };
+
+  TestVerdict verdict = TestVerdict::kFailed;
+  std::string signature;
+  std::vector<Member> members;  // The new ones come first.
+  std::size_t new_count = 0;
+  bool is_new_error = false;  // The last run of none of its jobs had it.
+};
+
+// Of the tests that failed or timed out, by SignatureOf. New errors come first, and then larger groups.
+std::vector<TestGroup> GroupFailedTests(std::span<const RunTests> runs);
+
+// Of a test that has a `failure`: its first line, and the signature of that.
+std::string FirstErrorOf(const TestCase& test);
+std::string SignatureOf(const TestCase& test);
+
+}  // namespace tine

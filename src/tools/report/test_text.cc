@@ -1,0 +1,59 @@
+#include "tools/report/test_text.h"
+
+#include <fmt/ranges.h>
+
+#include "tools/report/outcome_text.h"
+
+namespace tine {
+
+RunStatus StatusLike(TestVerdict verdict) {
+  using enum RunStatus;
+  constexpr std::array kByVerdict = {kOk, kFailed, kFailed, kRunning, kQueued, kAborted};
+  return kByVerdict.at(std::to_underlying(verdict));
+}
+
+std::string CountTests(const TestCases& tests) {
+  std::map<TestVerdict, std::size_t> counts;
+  for (const TestCase& test : tests) {
+    if (!test.task.is_root()) counts[test.verdict()] += test.count;
+  }
+  std::size_t total = 0;
+  std::vector<std::string> parts;
+  for (const auto& [verdict, count] : counts) {
+    total += count;
+    parts.push_back(fmt::format("{} {}", count, ToString(verdict)));
+  }
+  return total == 0 ? "no tests" : fmt::format("{}: {}", Counted(total, "test"), fmt::join(parts, ", "));
+}
+
+std::string CountGroup(const TestGroup& group) {
+  const std::string count = fmt::format("{} {}", group.members.size(), ToString(group.verdict));
+  if (group.is_new_error) return count + ", with a new error";
+  return group.new_count == 0 ? count : fmt::format("{}, {} new", count, group.new_count);
+}
+
+std::string DescribeMember(const TestGroup::Member& member, std::string_view cluster_flag, const std::string& whose) {
+  const TestCase& test = *member.test;
+  std::vector<std::string> notes;
+  if (!whose.empty()) notes.push_back(OneLine(whose));
+  if (test.label() != test.task_word()) notes.push_back(OneLine(test.label()));
+  if (test.seed) notes.push_back(fmt::format("seed {}", *test.seed));
+  if (test.is_new()) notes.emplace_back("new");
+  const std::string command =
+      fmt::format("  tine replay {} --task {}{}", ToString(member.run->id), test.task_word(), cluster_flag);
+  return notes.empty() ? command : fmt::format("{:54}  # {}", command, fmt::join(notes, ", "));
+}
+
+std::string NameUnfinished(const TestCases& tests) {
+  constexpr std::size_t kMostNamed = 20;
+  std::size_t count = 0;
+  std::vector<std::string> names;
+  for (const TestCase& test : tests) {
+    if (test.verdict() != TestVerdict::kUnfinished || test.task.is_root()) continue;
+    if (++count <= kMostNamed) names.push_back(OneLine(test.label()));
+  }
+  if (count > kMostNamed) names.push_back(fmt::format("and {} more", count - kMostNamed));
+  return count == 0 ? "" : fmt::format("{} unfinished: {}", count, fmt::join(names, ", "));
+}
+
+}  // namespace tine

@@ -1,0 +1,24 @@
+// What a person is told about a run's tests.
+#pragma once
+
+#include "tools/report/test_groups.h"
+
+namespace tine {
+
+// The status of a run that is shown in the same colour.
+RunStatus StatusLike(TestVerdict verdict);
+
+// "41 tests: 35 passed, 6 failed".
+std::string CountTests(const TestCases& tests);
+
+// "6 failed", "6 failed, 2 new" or "6 failed, with a new error".
+std::string CountGroup(const TestGroup& group);
+
+// "  tine replay 7f3a9c --task add-3   # seed 77, new". `whose`, if any, begins the comment.
+std::string DescribeMember(const TestGroup::Member& member, std::string_view cluster_flag,
+                           const std::string& whose = "");
+
+// "2 unfinished: add-3, add-7". Empty if there are none.
+std::string NameUnfinished(const TestCases& tests);
+
+}  // namespace tine
