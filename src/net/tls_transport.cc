@@ -264,9 +264,17 @@ class LinkedTransport final : public TlsTransport {
     }
   }
 
+  // Of two nodes that dialled at once, each sends on its own link. If ours has died, dialling again may be of no use.
+  void RouteIfNoOther(Link& link) {
+    const RouteKey key(std::get<NodeId>(link.peer()), link.bulk());
+    const std::lock_guard lock(mutex_);
+    if (!stopped_ && !routes_.contains(key) && !link.ending()) RouteLocked(key, link.shared_from_this());
+  }
+
   void OnFrame(Link& link, WireFrame frame, Pacer::Permit permit) {
     if (frame.kind == FrameKind::kMessage) {
       ++messages_received_;
+      RouteIfNoOther(link);
       return Deliver(std::get<NodeId>(link.peer()), frame.channel, std::move(frame.body));
     }
     const std::weak_ptr<Link> client = link.weak_from_this();

@@ -160,6 +160,23 @@ TEST(TlsTransport, HintsAtAPeerThatAcceptsButNeverAnswers) {
   EXPECT_TRUE(Eventually([&] { return a.Losses(kB) > 0; }));
 }
 
+TEST(TlsTransport, AnswersOnThePeersConnectionOnceItsOwnHasFailed) {
+  const TestNodes nodes(3);
+  Peer a(nodes, kA, {.beat = std::chrono::minutes(1)}), b(nodes, kB, {.beat = std::chrono::minutes(1)});
+  auto never_started = nodes.Open(NodeId{2});
+  a.transport->SetNodes({nodes.address(kA), nodes.address(NodeId{2})}, {});
+  a.transport->Send(kB, Channel::kSchedule, {1});
+  b.transport->Send(kA, Channel::kSchedule, {2});
+  a.Await(kB, Channel::kSchedule, 1);
+  never_started.reset();
+  ASSERT_TRUE(Eventually([&] { return a.Losses(kB) > 0; }));
+
+  b.transport->Send(kA, Channel::kSchedule, {3});
+  a.Await(kB, Channel::kSchedule, 2);
+  a.transport->Send(kB, Channel::kSchedule, {4});
+  EXPECT_THAT(b.Await(kA, Channel::kSchedule, 1), ElementsAre(Bytes{4}));
+}
+
 TEST(TlsTransport, DropsWhatOverflowsItsQueueAndSaysSo) {
   const TestNodes nodes(2);
   Peer a(nodes, kA, {.max_queued_bytes_per_connection = 1 << 20, .silent_beats = 1000}), b(nodes, kB);

@@ -162,6 +162,10 @@ void Judge::GiveUpRequests(Time now, Due& due) {
     } else if (peer.disk_stalled && StandingOrFailed(pending.node) > pending.tolerated) {
       // Not before the verdict, which shows that other nodes can do better.
       due.given_up.push_back({request, Resource::kDisk});
+    } else if (StandingOf(pending.node) == Standing::kFailed && pending.tolerated < Standing::kFailed &&
+               pending.node != self_) {
+      // Probes take only one of the connections to it, and its reply may need another.
+      due.given_up.push_back({request, Resource::kLink});
     }
   }
   for (const GivenUp& given_up : due.given_up) pending_.erase(given_up.request);

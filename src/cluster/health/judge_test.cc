@@ -188,6 +188,17 @@ TEST(Judge, GivesUpOnAHungDiskThoughItsOwnHangsToo) {
   EXPECT_THAT(cluster.given_up, ElementsAre(Judge::GivenUp{write, Resource::kDisk}));
 }
 
+TEST(Judge, GivesUpOnANodeThatHasFailedThoughItsOwnProbesPass) {
+  Cluster cluster(7);
+  const Judge::Request write = cluster.Send(0, 4, Judge::Temper::kPatient, Judge::Need::kAnyNode);
+  cluster.round_trip = [](auto from, auto) { return from == 4 ? Duration(1h) : kStep; };
+  cluster.Run(15s);
+  ASSERT_THAT(cluster.standings, ElementsAre(Pair(4, Standing::kFailed)));
+  cluster.Send(0, 4);  // It may have the last copy.
+  cluster.Run(15s);
+  EXPECT_THAT(cluster.given_up, ElementsAre(Judge::GivenUp{write, Resource::kLink}));
+}
+
 TEST(Judge, KeepsOutANodeThatDropsOnlyLargePackets) {
   Cluster cluster(7);
   cluster.Run(10s);
