@@ -12,7 +12,7 @@ import random
 
 import jobs
 
-CYCLES_PER_S = 330_000  # Of a plain build. It is a constant, so that every version is timed on the same night.
+CYCLES_PER_S = 380_000  # Of a plain build. It is a constant, so that every version is timed on the same night.
 LISTS, TESTS, WORK_S, LONGEST_S = 48, 1200, 15_500, 300
 WILD_SHARE, WILD_FACTOR = 0.01, 10
 GIANT_SHARDS = 30
