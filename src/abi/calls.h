@@ -70,6 +70,13 @@ enum class Call : std::uint64_t {
   kLookUp,      // LookUp. Returns a LookUp::Found.
   kListFolder,  // LookUp. The answer: the names directly in it, in order, each ending in NUL, and a folder's in "/"
                 // before that.
+
+  kUseTool,  // UseTool, in abi/tools.h. The answer: a ToolReport. Logged.
+  // A Range of whole pages. The next kRollBack puts all the task's other memory back as it is now, and leaves its
+  // marks.
+  // Meanwhile it may not fork, join, or have the node change its memory.
+  kBeginRollback,
+  kRollBack,  // Nothing.
 };
 
 inline constexpr std::uint64_t kMostStoredZeros = 256 * kMiB;

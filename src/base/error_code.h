@@ -35,6 +35,8 @@ enum class ErrorCode : std::uint16_t {
   kMustStartAgain = 41,  // A lead has let go of what it now needs. That is never a reason to abort the run.
 
   kLoggedFirst = 50,  // Another attempt at the task has appended to its chain, so this one must start again.
+
+  kToolUnfit = 70,  // That node lacks a tool, cannot confine or hold it, or has one that replies otherwise.
 };
 
 }  // namespace tine

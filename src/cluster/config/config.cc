@@ -85,6 +85,13 @@ Result<std::map<NodeId, std::string>> ReadRacks(const TomlFile& file, std::size_
   return racks;
 }
 
+Result<ListedTools> ReadTools(const TomlFile& file) {
+  if (!file.root().contains("tools")) return ListedTools();
+  Result<ListedTools> tools = ListedTools::Parse(TRY(file.Text(file.root(), "tools")));
+  if (!tools) return file.Complain(file.root().get("tools")->source(), tools.error().message);
+  return tools;
+}
+
 Result<std::chrono::seconds> Seconds(const TomlFile& file, std::string_view key, std::chrono::seconds longest,
                                      std::chrono::seconds otherwise = {}) {
   return std::chrono::seconds(TRY(file.Count(key, longest.count())).value_or(otherwise.count()));
@@ -209,7 +216,7 @@ Result<ClusterConfig> ClusterConfig::Load(const fs::path& path) {
   const TomlFile file = TRY(TomlFile::Parse(path));
   TRY(file.CheckKeys(file.root(), {"cluster_id", "nodes", "node_count", "etcd", "site_etcd", "lease_seconds",
                                    "generation", "checksum", "draining", "removed", "racks", "keep_ok_seconds",
-                                   "keep_not_ok_seconds", "keep_bin_seconds", "level", "added_fields"}));
+                                   "keep_not_ok_seconds", "keep_bin_seconds", "level", "tools", "added_fields"}));
   ClusterConfig config{.id = TRY(ReadId(file))};
   config.generation = TRY(file.Count("generation", INT64_MAX)).value_or(0);
   config.level = static_cast<Level>(TRY(file.Count("level", UINT32_MAX)).value_or(std::to_underlying(kFirstLevel)));
@@ -224,6 +231,7 @@ Result<ClusterConfig> ClusterConfig::Load(const fs::path& path) {
   const toml::array& nodes = *TRY(List(file, "nodes"));
   config.inactive = TRY(InactiveNodes(file, nodes.size()));
   config.racks = TRY(ReadRacks(file, nodes.size()));
+  config.tools = TRY(ReadTools(file));
   DistinctAddresses addresses(file);
   for (const toml::node& value : nodes) {
     const bool removed = config.state(NodeId(config.nodes.size())) == NodeState::kRemoved;
@@ -262,6 +270,7 @@ std::string ClusterConfig::ToToml() const {
     for (std::uint32_t i = 0; i < nodes.size(); ++i) text += fmt::format("  \"{}\",  # n{}\n", rack(NodeId{i}), i);
     text += "]\n";
   }
+  if (tools != ListedTools()) text += fmt::format("tools = \"{}\"\n", tools.ToString());
   const auto add_count = [&](std::string_view key, std::uint64_t count) {
     if (count != 0) text += fmt::format("{} = {}\n", key, count);
   };

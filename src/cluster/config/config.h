@@ -15,6 +15,7 @@
 #include "base/level.h"
 #include "cluster/config/cluster_id.h"
 #include "cluster/etcd/site_etcd.h"
+#include "execute/tool/listed_tools.h"
 #include "net/credentials.h"
 #include "net/host_port.h"
 
@@ -86,8 +87,9 @@ struct ClusterConfig {
   std::optional<etcd::SiteEtcd> site_etcd;
   Level level = kFirstLevel;
   std::map<NodeId, std::string> racks;  // The nodes of one rack may fail together. A node that has none shares none.
+  ListedTools tools;
   TINE_FIELDS(id, nodes, etcd, lease, inactive, retention, generation)
-  TINE_ADDED_FIELDS(level, racks)
+  TINE_ADDED_FIELDS(level, racks, tools)
   bool Valid() const;
   bool operator==(const ClusterConfig&) const = default;
 

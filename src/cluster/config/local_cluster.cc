@@ -54,6 +54,7 @@ Result<ClusterConfig> PlanOnLoopback(unsigned nodes, const LocalClusterOptions& 
     addresses.reserve(nodes);
     for (unsigned i = 0; i < nodes; ++i) addresses.push_back({host, static_cast<std::uint16_t>(first_port + i)});
     ClusterConfig cluster = TRY(PlanCluster(std::move(addresses), options.site_etcd, options.racks));
+    cluster.tools = options.tools;
     const Result<> free = CheckPortsAreFree(cluster);
     if (free) return cluster;
     if (attempt == kPlacementAttempts) return std::unexpected(free.error());

@@ -21,6 +21,7 @@ struct LocalClusterOptions {
   bool die_with_caller = false;
   std::optional<etcd::SiteEtcd> site_etcd;  // For a new cluster. An existing one must have these endpoints.
   std::vector<std::string> racks;           // Likewise. None, or one for each node.
+  ListedTools tools;                        // For a new cluster.
 };
 
 // Makes the cluster if `folder` has none, starts the nodes that are not running, and returns when all take jobs. If

@@ -28,7 +28,8 @@ Result<> UpdateClusterFile(const NodeConfig& config, const ClusterConfig& later)
   ClusterConfig given = TRY(ClusterConfig::Load(config.cluster_file));
   if (given.id != later.id) return Fail(ErrorKind::kBadInput, "it is now another cluster's");
   const bool is_as_good = given.nodes == later.nodes && given.racks == later.racks && given.etcd == later.etcd &&
-                          given.retention == later.retention && given.level == later.level;
+                          given.retention == later.retention && given.level == later.level &&
+                          given.tools == later.tools;
   if (given.generation >= later.generation || is_as_good) return {};
   given.Adopt(later);
   // Under a name of its own, since the administrator or another node may be writing the same file.

@@ -116,7 +116,8 @@ Result<> Lead::Conduct() {
       lock.unlock();
       if (over() || why.kind == ErrorKind::kCancelled) return answered;
       const bool is_blameless = why.code == ErrorCode::kRootCrawls || why.code == ErrorCode::kMustStartAgain;
-      const bool hands_over = (IsTroubleOnThisNode(why) && may_hand_over) || deserves_second_lead || is_blameless;
+      const bool is_this_nodes = IsTroubleOnThisNode(why) || why.code == ErrorCode::kToolUnfit;
+      const bool hands_over = (is_this_nodes && may_hand_over) || deserves_second_lead || is_blameless;
       spdlog::warn("run {}: {}{}", ToString(run_), why.message, hands_over ? "; another node will lead it" : "");
       if (const auto running = computation(); running && hands_over && work_.stop_requested()) (*running)->run().End();
       TRY(hands_over ? HandOver(/*counts=*/!is_blameless) : RecordAbort(why));

@@ -41,6 +41,7 @@ class AttemptLog : public TaskLog, private LogStore, private World {
   Result<std::optional<Bytes>> ReadLive(const std::string& name, std::uint64_t offset, std::uint64_t size) override {
     return log_->ReadLive(name, offset, size);
   }
+  Result<> UseTool(ToolUse& use) override { return log_->UseTool(use); }
   Result<Bytes> ReadStdin(std::uint64_t size) override { return log_->ReadStdin(size); }
   Result<std::uint64_t> PollStdin(std::chrono::nanoseconds patience) override { return log_->PollStdin(patience); }
   Result<std::uint64_t> PollTimer(const std::function<std::uint64_t()>& decide) override {
@@ -149,6 +150,16 @@ Result<JobSpec> FetchJob(const Catalog& catalog, const RunEntry& entry, const st
     }
   }
   return Fail(ErrorKind::kCancelled, "stopped");
+}
+
+void TaskServices::SetListedTools(const ListedTools& tools) {
+  const MutexLock lock(tools_mutex_);
+  tools_ = tools;
+}
+
+ListedTools TaskServices::listed_tools() const {
+  const MutexLock lock(tools_mutex_);
+  return tools_;
 }
 
 Result<Blob> TaskServices::FindSaved(const RunTicket& /*ticket*/, const Hash& hash) {

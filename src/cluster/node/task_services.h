@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/mutex.h"
 #include "cluster/node/pack_saver.h"
 #include "compute/engine/engine.h"
 
@@ -14,7 +15,11 @@ Result<JobSpec> FetchJob(const Catalog& catalog, const RunEntry& entry, const st
 // Gives this node's engine the programs, inputs and input logs of the runs that it works on.
 class TaskServices : public RunServices {
  public:
-  TaskServices(const Catalog& catalog, PackSaver& pack_saver) : catalog_(catalog), pack_saver_(pack_saver) {}
+  TaskServices(const Catalog& catalog, PackSaver& pack_saver, ListedTools tools)
+      : catalog_(catalog), pack_saver_(pack_saver), tools_(std::move(tools)) {}
+
+  void SetListedTools(const ListedTools& tools);
+  ListedTools listed_tools() const override;
 
   Result<Blob> FindSaved(const RunTicket& ticket, const Hash& hash) override;
   Result<Blob> FetchSaved(const RunTicket& ticket, const Hash& hash, const std::stop_token& stop) override;
@@ -26,6 +31,8 @@ class TaskServices : public RunServices {
  private:
   const Catalog& catalog_;
   PackSaver& pack_saver_;
+  mutable Mutex tools_mutex_;
+  ListedTools tools_ GUARDED_BY(tools_mutex_);
 };
 
 }  // namespace tine

@@ -396,6 +396,14 @@ Result<std::optional<Bytes>> Attempt::ReadLive(const std::string& name, std::uin
   return bytes;
 }
 
+Result<> Attempt::UseTool(ToolUse& use) {
+  TRY(TRY(OpenLog())->UseTool(use));
+  site_->logged_bytes += use.logged_bytes;
+  return {};
+}
+
+ListedTools Attempt::listed_tools() const { return driver_.services().listed_tools(); }
+
 Result<Bytes> Attempt::ReadStdin(std::uint64_t size) {
   const PhaseScope phase(Phase::kData);
   TaskLog* log = TRY(OpenLog());

@@ -102,6 +102,8 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   Result<TaskLog*> OpenLog();
   std::optional<NodeId> FindLead(schedule::Duration failing_for);
   Result<std::chrono::nanoseconds> Now() override;
+  Result<> UseTool(ToolUse& use) override;
+  ListedTools listed_tools() const override;
   // These wait for a client, so the slot is given up meanwhile.
   Result<std::optional<Bytes>> ReadLive(const std::string& name, std::uint64_t offset, std::uint64_t size) override;
   Result<Bytes> ReadStdin(std::uint64_t size) override;

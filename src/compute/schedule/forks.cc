@@ -404,6 +404,14 @@ bool Forks::OnFinished(const Finished& finished, NodeId from) {
 
   if (const Error* error = std::get_if<Error>(&finished.ending)) {
     if (!borrower) return false;
+    if (error->code == ErrorCode::kToolUnfit && from != link_.self()) {
+      unfit_.insert(from);
+      if (fork != nullptr && fork->placement) fork->placement->Avoid(from);
+      ++link_.progress().retried;
+      MarkAgain(task);
+      Requeue(task);
+      return false;
+    }
     const std::optional<Error> last = RetryOrGiveUp(task, *error);
     if (last && remake) link_.Abort(last->message, last->code);
     if (last && due) MakeReady(*fork, fork->IndexOf(task), *last);
@@ -492,7 +500,7 @@ void Forks::DropSuspectHomes() {
   for (const auto& [depth, id] : backlog_ | std::views::take(kMostPassedOver)) {
     Placement* placement = open_.at(id).placement.get();
     for (const NodeId host : placement != nullptr ? placement->Hosts() : std::vector<NodeId>()) {
-      if (link_.peers().IsSuspect(host)) placement->Avoid(host);
+      if (link_.peers().IsSuspect(host) || IsUnfit(host)) placement->Avoid(host);
     }
   }
 }
@@ -577,6 +585,12 @@ void Forks::MakeReady(Fork& fork, std::uint32_t index, Ending ending) {
 
 std::optional<Error> Forks::RetryOrGiveUp(const TaskId& task, const Error& error) {
   if (error.kind == ErrorKind::kAbort || error.kind == ErrorKind::kBadInput) return error;
+  // An owner runs whatever nobody else takes. So this node's part of the run must move, and the lead's part at once.
+  if (error.code == ErrorCode::kToolUnfit) {
+    if (link_.lead() == link_.self())
+      link_.Abort(fmt::format("task {} cannot be run: {}", task.ToString(), error.message), error.code);
+    return error;
+  }
   // Without a lead no logged call can succeed, and that is no reason to give up on the task.
   const bool leaderless =
       error.code == ErrorCode::kLeadOutOfReach ||

@@ -62,6 +62,7 @@ class Forks {
   // Makes pending again each child that is ready, and that no join has asked for. Their results still count in
   // ready_bytes until a join asks for more of that fork, so that they do not just come back.
   void ShedResultsAhead();
+  bool IsUnfit(NodeId node) const { return unfit_.contains(node); }
 
   // The depth of the deepest pending child that this node should run, if there is any.
   std::optional<std::size_t> DeepestPending() const;
@@ -171,6 +172,7 @@ class Forks {
   Indexes abandoned_by_root_;
   std::map<TaskId, Answer> left_by_root_;  // Ready when its last attempt ended. The lineage may have had no room.
   std::map<TaskId, int> failures_;
+  std::set<NodeId> unfit_;  // See ErrorCode::kToolUnfit. They are lent no more of this run.
   std::multimap<Time, TaskId> retries_;
   std::uint64_t ready_bytes_ = 0;
   Time next_sweep_{};

@@ -32,7 +32,8 @@ void Run::Adopt(const RunTicket& ticket) {
   }
   replaced_leads_.erase(ticket.lead);
   // That may be just why the run has been handed over.
-  if (link_.abort() && link_.abort()->code == ErrorCode::kOutOfAttempts) link_.ForgetAbort();
+  const ErrorCode why = link_.abort() ? link_.abort()->code : ErrorCode::kNone;
+  if (why == ErrorCode::kOutOfAttempts || why == ErrorCode::kToolUnfit) link_.ForgetAbort();
   tasks_.ForgetFailures();
   tasks_.FollowLead();
   crew_.OnNewEpoch();

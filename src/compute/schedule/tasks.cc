@@ -203,6 +203,10 @@ void Tasks::On(NodeId from, const Keep& keep) {
 }
 
 void Tasks::On(NodeId from, const Pull& pull) {
+  if (forks_.IsUnfit(from)) {
+    recruiter_.OnTurnedAway(from);
+    return link_.Tell(from, NoWork{});
+  }
   std::optional<Forks::Lent> lent;
   if (forks_.MayLendToOthers()) {
     lent = forks_.LendShallowest(from, pull.slots, recruiter_.accepted() + 1);

@@ -4,7 +4,8 @@ tine_library(task
           patch_checks.cc picks.cc prefetcher.cc private_blocks.cc read_ahead.cc
           read_around.cc readable_blocks.cc runaway_text.cc runner.cc simulator_error.cc staged_joins.cc superseded.cc task_memory.cc
           totals.cc transcriber.cc window_share.cc writable_blocks.cc
-  LINKS tine_sandbox tine_workspace)
+  LINKS tine_sandbox tine_tool tine_workspace)
+target_sources(tine_task PRIVATE rollback.cc tool_calls.cc)
 target_sources(tine_task PRIVATE checkpoint.cc)
 target_link_options(tine_task INTERFACE LINKER:--build-id=sha1)  # For OwnBuild.
 tine_test(task

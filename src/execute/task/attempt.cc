@@ -4,6 +4,7 @@
 
 #include "execute/program/instruction.h"
 #include "execute/task/folders.h"
+#include "execute/task/tool_calls.h"
 
 namespace tine {
 namespace {
@@ -64,6 +65,11 @@ Result<TaskResult> Attempt::Run() && {
   return std::move(result_);
 }
 
+Attempt::~Attempt() {
+  tools_.StopAll();
+  stage_.tool_time += tools_.processor_time();
+}
+
 Result<std::optional<Stop>> Attempt::Dispatch(const Stop& stop) {
   TRY(host_.AwaitTurn());
   if (inspector_ != nullptr) {
@@ -75,6 +81,7 @@ Result<std::optional<Stop>> Attempt::Dispatch(const Stop& stop) {
 Result<std::optional<Stop>> Attempt::Handle(const PageFault& fault) {
   const Program& program = *stage_.context.program;
   const Address page = fault.address / kPageBytes * kPageBytes;
+  if (fault.write && TRY(rollback_.OnWrite(page))) return Next(stage_.sandbox->Continue());
   if (stage_.pager.protections().FindForbidden({page, page + 1}, fault.write)) {
     return Dispatch(Crash{fmt::format("bad access to the protected page at {:#x} {}: if it guards a coroutine's stack, "
                                       "make that larger",
@@ -108,6 +115,7 @@ Result<std::optional<Stop>> Attempt::Handle(const Crash& crash) {
   result_.outcome = Outcome::kFailed;
   result_.reason = crash.reason;
   result_.exit_code = 128 + crash.signal;
+  rollback_.Abandon();
   TRY(stage_.pager.Protect({{0, abi::kMemoryLimit}, abi::Access::kAll}));  // Its text may lie under one.
   const abi::Descriptor& program = stage_.context.program->descriptor();
   return Next(stage_.sandbox->Enter(program.on_fault, program.fault_stack_top, 0, 0));
@@ -129,6 +137,7 @@ Result<std::optional<Stop>> Attempt::Handle(const GateCall& call) {
 Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
   using enum abi::Call;
   if (result_.outcome == Outcome::kConflict) return ServeAfterConflict(call, arguments);
+  rollback_.CheckAllows(call);
   switch (call) {
     case kTakeAnswer: {
       const auto into = TRY(guest_.Read<abi::Buffer>(arguments));
@@ -209,6 +218,14 @@ Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
     case kReadStdin:
       TRY(BeforeWaiting());
       return ReadStdin(TRY(guest_.Read<std::uint64_t>(arguments)));
+    case kUseTool:
+      return UseTool(TRY(guest_.Read<abi::UseTool>(arguments)));
+    case kBeginRollback:
+      TRY(rollback_.Begin(TRY(guest_.Read<abi::Range>(arguments))));
+      return 0;
+    case kRollBack:
+      TRY(rollback_.Finish());
+      return 0;
     case kProtect:
       return TRY(Protect(TRY(guest_.Read<abi::Array<abi::Protection>>(arguments)))) ? 1 : 0;
     case kGrowStack:
@@ -278,6 +295,7 @@ Result<> Attempt::Exit(const abi::Exit& exit) {
     result_.exit_code = static_cast<std::int32_t>(exit.exit_code);
     result_.outcome = Outcome::kFailed;
   } else if (task_.fork) {
+    rollback_.CheckAllows(abi::Call::kJoin);
     const RangeSet dropped = TRY(guest_.ReadRanges(exit.drop));
     result_.message = ToBytes(AsBytes(TRY(guest_.ReadText(exit.message))));
     RangeSet picks = TRY(guest_.ReadRanges(exit.picks));
@@ -505,6 +523,19 @@ Result<std::uint64_t> Attempt::ReadLive(const abi::ReadLive& read) {
     TRY(host_.AwaitTurn());
     TRY(MakeRoom(all.size()));  // The log has it all too, and may grow just as `all` does.
   }
+}
+
+Result<std::uint64_t> Attempt::UseTool(const abi::UseTool& use) {
+  has_polled_ = true;
+  TRY(ReleaseTextIfDue());
+  return Answer(TRY(ServeToolCall(use, guest_, host_.log(), tools_)));
+}
+
+Result<> Attempt::WhileToolWorks() {
+  TRY(host_.AwaitTurn());
+  TRY(MakeRoom());
+  early_commits_.OnTimer();
+  return ReleaseTextIfDue();
 }
 
 Result<std::uint64_t> Attempt::ReadStdin(std::uint64_t size) {

@@ -7,8 +7,10 @@
 #include "execute/task/early_commits.h"
 #include "execute/task/guest_memory.h"
 #include "execute/task/inspector.h"
+#include "execute/task/rollback.h"
 #include "execute/task/runner.h"
 #include "execute/task/slice_pacer.h"
+#include "execute/tool/live_tools.h"
 
 namespace tine {
 
@@ -32,13 +34,15 @@ struct Stage {
   AttemptBlobs blobs;
   SnapshotTrees trees;
   Pager pager;
-  std::uint64_t thread_pointer = 0;  // The sandbox's.
+  std::uint64_t thread_pointer = 0;      // The sandbox's.
+  std::chrono::nanoseconds tool_time{};  // Of the tools of attempts that have ended, until it is taken.
 };
 
 // One execution of one task: runs its code, and answers its faults and its calls (abi/calls.h) until it ends.
 class Attempt {
  public:
   Attempt(Stage& stage, const TaskSpec& task, const Ref& snapshot, TaskHost& host);
+  ~Attempt();
   Result<TaskResult> Run() &&;
 
  private:
@@ -79,6 +83,8 @@ class Attempt {
   Result<std::uint64_t> AccessFile(abi::Call call, const abi::FileAccess& access);
   Result<std::uint64_t> ReadFile(const std::string& name, std::uint64_t offset, abi::Buffer into);
   Result<std::uint64_t> ReadLive(const abi::ReadLive& read);
+  Result<std::uint64_t> UseTool(const abi::UseTool& use);
+  Result<> WhileToolWorks();
   Result<std::uint64_t> ReadStdin(std::uint64_t size);
   Result<std::uint64_t> PollStdin(std::chrono::nanoseconds patience);
   Result<std::uint64_t> PollTimer(const abi::PollTimer& poll);
@@ -96,6 +102,9 @@ class Attempt {
   OutFiles files_;
   Transcriber transcriber_;
   Children children_;
+  Rollback rollback_{*stage_.context.program, stage_.map, stage_.pager, id_.depth()};
+  LiveTools tools_{[this] { return host_.listed_tools(); }, stage_.context.cache.account().budget().limit_bytes() / 2,
+                   [this] { return WhileToolWorks(); }};
 
   SlicePacer pacer_;
   bool has_polled_ = false;

@@ -12,6 +12,8 @@
 #include "data/workspace/closed_patches.h"
 #include "execute/task/event.h"
 #include "execute/task/join.h"
+#include "execute/tool/exchange.h"
+#include "execute/tool/listed_tools.h"
 
 namespace tine {
 
@@ -34,6 +36,8 @@ class TaskLog {
   // Nothing, if the job has no such --live file.
   virtual Result<std::optional<Bytes>> ReadLive(const std::string& name, std::uint64_t offset, std::uint64_t size) = 0;
   virtual Result<Bytes> ReadStdin(std::uint64_t size) = 0;
+  // Its `source` is used only when the chain has no more entries, and is first made to repeat the earlier calls.
+  virtual Result<> UseTool(ToolUse& /*use*/) { return Fail(ErrorKind::kAbort, "this log has no tools"); }
   // A task may poll for hours, so a run of equal answers to either of these is one entry. See abi::Call::kPollStdin.
   virtual Result<std::uint64_t> PollStdin(std::chrono::nanoseconds patience) = 0;
   // For whatever interrupts a task at a tick. `decide` is called only when the chain has no more entries.
@@ -114,6 +118,8 @@ class TaskHost : public BlobSource {
   // Not the root, and as it ends: it made these for its own snapshots, and its result does not need them. A child of
   // its would, to make its blobs again.
   virtual void RetireOwn(std::span<const Hash> /*hashes*/) {}
+
+  virtual ListedTools listed_tools() const { return {}; }
 
   virtual TaskLog& log() = 0;
 

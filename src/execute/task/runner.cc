@@ -42,7 +42,11 @@ Result<TaskResult> Runner::Run(const TaskSpec& task, TaskHost& host, const std::
 
 void Runner::Kill() { state_->sandbox->Kill(); }
 
-ProcessorTime Runner::TakeProcessorTime() { return state_->sandbox->TakeProcessorTime(); }
+ProcessorTime Runner::TakeProcessorTime() {
+  ProcessorTime used = state_->sandbox->TakeProcessorTime();
+  used.program += std::exchange(state_->tool_time, {});
+  return used;
+}
 
 std::uint64_t Runner::faulted_bytes() const { return state_->pager.faulted_bytes(); }
 

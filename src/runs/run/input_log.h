@@ -14,11 +14,13 @@ namespace tine {
 
 // One logged call.
 struct LogRequest {
-  enum class Kind : std::uint8_t { kNow, kReadLive, kReadStdin, kPollStdin, kPollTimer, kLast = kPollTimer };
+  enum class Kind : std::uint8_t { kNow, kReadLive, kReadStdin, kPollStdin, kPollTimer, kUseTool, kLast = kUseTool };
   Kind kind = Kind::kNow;
   std::string name;          // kReadLive.
   std::uint64_t offset = 0;  // In the live file, or in stdin.
-  std::uint64_t size = 0;    // The most bytes wanted. A poll's is how often in a row it had this answer.
+  // The most bytes wanted. A poll's is how often in a row it had this answer, and kUseTool's how many exchanges it
+  // holds.
+  std::uint64_t size = 0;
   TINE_FIELDS(kind, name, offset, size)
   bool operator==(const LogRequest&) const = default;
 

@@ -1,5 +1,7 @@
 #include "runs/run/task_log.h"
 
+#include "runs/run/tool_entries.h"
+
 namespace tine {
 namespace {
 
@@ -8,6 +10,7 @@ using Decide = std::function<Result<std::uint64_t>()>;
 
 std::string Describe(const LogRequest& request) {
   if (request.kind == LogRequest::Kind::kNow) return "the time";
+  if (request.kind == LogRequest::Kind::kUseTool) return "a tool's reply";
   if (request.kind == LogRequest::Kind::kPollStdin) return "a poll of stdin";
   if (request.kind == LogRequest::Kind::kPollTimer) return "a poll of its timers";
   return fmt::format("{} bytes at {} of {}", request.size, request.offset,
@@ -28,6 +31,23 @@ class ChainLog : public TaskLog {
     Bytes bytes = TRY(Next({LogRequest::Kind::kReadStdin, {}, stdin_offset_, size})).bytes.value_or(Bytes());
     stdin_offset_ += bytes.size();
     return bytes;
+  }
+  Result<> UseTool(ToolUse& use) final {
+    const LogRequest request{.kind = LogRequest::Kind::kUseTool};
+    if (polls_.request.size == 0) {
+      std::optional<LogEntry> next = TRY(PassNext());
+      if (!next) return UseToolBeyond(use);
+      polls_ = *std::move(next);
+    }
+    if (polls_.request.kind != request.kind) return Mismatch(request, polls_.request);
+    if (exchanges_.empty()) exchanges_ = TRY(ExchangesIn(polls_));
+    ToolExchange& logged = exchanges_[exchanges_.size() - polls_.request.size];
+    if (logged.call != use.call) {
+      return Fail(ErrorKind::kAbort, "task {} said something else to a tool than the input log has", task_.ToString());
+    }
+    use.reply = std::move(logged.reply);
+    if (--polls_.request.size == 0) exchanges_ = {};
+    return {};
   }
   Result<std::uint64_t> PollStdin(std::chrono::nanoseconds patience) final {
     return Poll(LogRequest::Kind::kPollStdin, [&] { return AwaitStdin(stdin_offset_, patience); });
@@ -66,6 +86,9 @@ class ChainLog : public TaskLog {
   virtual Result<std::optional<LogEntry>> NextInChain() = 0;
   // The answer to a call that comes after the end of the chain.
   virtual Result<LogValue> Beyond(const LogRequest& request) = 0;
+  virtual Result<> UseToolBeyond(ToolUse& /*use*/) {
+    return std::unexpected(Beyond({.kind = LogRequest::Kind::kUseTool}).error());
+  }
   virtual Result<std::uint64_t> PollBeyond(LogRequest::Kind kind, const Decide& /*decide*/) {
     return TRY(Beyond({.kind = kind})).time.count();
   }
@@ -116,7 +139,8 @@ class ChainLog : public TaskLog {
                 Describe(asked), Describe(logged));
   }
 
-  LogEntry polls_;  // What is left of a run of them.
+  LogEntry polls_;                       // What is left of a run of them, or of exchanges with tools.
+  std::vector<ToolExchange> exchanges_;  // All of those, once one has been needed.
   std::uint64_t stdin_offset_ = 0;
 };
 
@@ -125,6 +149,7 @@ class Recording : public ChainLog {
   Recording(TaskId task, LogStore& store, World& world) : ChainLog(std::move(task)), store_(store), world_(world) {}
 
   Result<> Commit() override {
+    TRY(CloseToolEntry());
     if (fresh_.empty()) return {};
     TRY(store_.Append(task_, head_, fresh_));
     Pass(fresh_);
@@ -132,7 +157,7 @@ class Recording : public ChainLog {
     fresh_bytes_ = 0;
     return {};
   }
-  bool has_uncommitted() const override { return !fresh_.empty(); }
+  bool has_uncommitted() const override { return !fresh_.empty() || !tool_entry_.empty(); }
 
  private:
   // Entries are committed early once there are this many bytes of them, which bounds the size of an append.
@@ -159,9 +184,29 @@ class Recording : public ChainLog {
     return value;
   }
 
+  Result<> UseToolBeyond(ToolUse& use) override {
+    const bool needs_tool = use.call.action != abi::ToolAction::kStart && use.call.action != abi::ToolAction::kStop;
+    if (needs_tool && !use.source.Has(use.call.tool)) TRY(RepeatEarlierCalls(task_, store_, use));
+    use.reply = TRY(use.source.Ask(use.call));
+    tool_entry_.Add({use.call, use.reply});
+    if (tool_entry_.is_full()) TRY(CloseToolEntry());
+    use.logged_bytes = std::exchange(tool_bytes_, 0);
+    return fresh_bytes_ >= kMaxFreshBytes ? Commit() : Result<>();
+  }
+
+  Result<> CloseToolEntry() {
+    if (tool_entry_.empty()) return {};
+    const std::size_t bytes_before = total_bytes_;
+    const LogEntry entry = TRY(tool_entry_.Take());
+    TRY(Push(entry.request, entry.value));
+    tool_bytes_ += total_bytes_ - bytes_before;
+    return {};
+  }
+
   // That nothing has happened is logged too, so no other attempt can be interrupted where this one was not.
   Result<std::uint64_t> PollBeyond(LogRequest::Kind kind, const Decide& decide) override {
     const LogValue value{.time = std::chrono::nanoseconds(TRY(decide()))};
+    TRY(CloseToolEntry());
     if (!fresh_.empty() && fresh_.back().request.kind == kind && fresh_.back().value == value) {
       ++fresh_.back().request.size;
     } else {
@@ -190,6 +235,12 @@ class Recording : public ChainLog {
   }
 
   Result<> Add(const LogRequest& request, const LogValue& value) {
+    TRY(CloseToolEntry());
+    TRY(Push(request, value));
+    return fresh_bytes_ >= kMaxFreshBytes ? Commit() : Result<>();
+  }
+
+  Result<> Push(const LogRequest& request, const LogValue& value) {
     fresh_.push_back({request, value});
     const std::size_t entry_bytes = sizeof(LogEntry) + request.name.size() + (value.bytes ? value.bytes->size() : 0);
     fresh_bytes_ += entry_bytes;
@@ -198,7 +249,7 @@ class Recording : public ChainLog {
       return Fail(ErrorKind::kAbort, "task {} logged over {} GiB; read the clock less often, or use an --input",
                   task_.ToString(), kMaxTotalBytes >> 30);
     }
-    return fresh_bytes_ >= kMaxFreshBytes ? Commit() : Result<>();
+    return {};
   }
 
   LogStore& store_;
@@ -208,6 +259,8 @@ class Recording : public ChainLog {
   std::vector<LogEntry> fresh_;
   std::size_t fresh_bytes_ = 0;
   std::size_t total_bytes_ = 0;
+  ToolEntryBuilder tool_entry_;  // It follows `fresh_`.
+  std::size_t tool_bytes_ = 0;   // See ToolUse::logged_bytes.
   std::uint64_t stdin_ready_end_ = 0;
   std::chrono::steady_clock::time_point next_look_at_stdin_;
 };

@@ -1,4 +1,4 @@
-// `tine cluster add`, `drain`, `resume`, `remove`, `replace`, `retain` and `finish-upgrade`.
+// `tine cluster add`, `drain`, `resume`, `remove`, `replace`, `retain`, `tools` and `finish-upgrade`.
 #include <iostream>
 
 #include "cluster/config/local_cluster.h"
@@ -25,6 +25,7 @@ struct Flags {
   std::optional<double> days;
   std::optional<double> not_ok_days;
   std::optional<double> bin_days;
+  std::optional<std::string> tools;
   bool json = false;
 };
 
@@ -89,6 +90,12 @@ class Change {
     std::cout << (flags_.json ? Dump({{"days", ok}, {"not_ok_days", not_ok}, {"bin_days", bin}})
                               : fmt::format("ok runs are kept for {}, and others for {}; the bin keeps a run for {}\n",
                                             in_words(ok), in_words(not_ok), in_words(bin)));
+    return {};
+  }
+
+  Result<> Tools() {
+    if (flags_.tools) TRY(administrator_.ListTools(TRY(ListedTools::Parse(*flags_.tools))));
+    std::cout << cluster().tools.ToString() << '\n';
     return {};
   }
 
@@ -233,6 +240,9 @@ void AddClusterChangeCommands(CommandLine& command_line) {
       .add_flag("--force", flags->force, "Do not wait for their runs and copies");
   AddNewNodeOptions(of_nodes(add("replace", "Add nodes, wait for them, and remove others", &Change::Replace)), *flags);
   AddRetentionOptions(add("retain", "Show or set for how long finished runs are kept", &Change::Retain), *flags);
+  add("tools", "Show or set the programs that tasks may start", &Change::Tools)
+      .add_option("--set", flags->tools, "Names on the nodes' PATH, or absolute paths; or `none`. At first it is z3")
+      ->type_name("TOOL,...");
   // --force lets an upgrade end while some node is down; there is no gain to measure. It is off because such a node, if
   // it has the earlier release, is then shut out until it is upgraded. Give it when those nodes are known to be down.
   // See journal/formats-that-evolve.md.

@@ -25,10 +25,15 @@ std::string Name(Finding::Verdict verdict) {
 
 Result<doctor::Needs> NeedsOf(const std::optional<NodeConfig>& config) {
   if (config)
-    return doctor::Needs{config->slots, config->memory_bytes, config->data_dir, /*in_cluster=*/true,
-                         config->cluster.site_etcd.has_value()};
+    return doctor::Needs{config->slots,        config->memory_bytes,
+                         config->data_dir,
+                         /*in_cluster=*/true,  config->cluster.site_etcd.has_value(),
+                         config->cluster.tools};
   const NodeResources resources = TRY(NodeResources().OnThisHost());
-  return doctor::Needs{*resources.slots, *resources.memory_bytes, TRY(Home::DefaultFolder())};
+  return doctor::Needs{.slots = *resources.slots,
+                       .memory_bytes = *resources.memory_bytes,
+                       .data_dir = TRY(Home::DefaultFolder()),
+                       .tools = TRY(ListedTools::FromEnvironment())};
 }
 
 void PrintJson(const Findings& findings) {
@@ -57,8 +62,9 @@ Result<ExitCode> Examine(const Flags& flags) {
   if (!flags.config_file.empty()) config = TRY(NodeConfig::Load(flags.config_file));
   const doctor::Needs needs = TRY(NeedsOf(config));
   Findings findings;
-  for (const Findings& some : {doctor::CheckKernel(), doctor::CheckLimits(needs), doctor::CheckDisk(needs),
-                               doctor::CheckTools(needs), config ? doctor::CheckNodeSetup(*config) : Findings()}) {
+  for (const Findings& some :
+       {doctor::CheckKernel(), doctor::CheckLimits(needs), doctor::CheckDisk(needs), doctor::CheckTools(needs),
+        doctor::CheckListedTools(needs), config ? doctor::CheckNodeSetup(*config) : Findings()}) {
     findings.insert(findings.end(), some.begin(), some.end());
   }
   flags.json ? PrintJson(findings) : PrintTable(findings);

@@ -8,6 +8,7 @@
 
 #include "base/out_of_threads.h"
 #include "base/process.h"
+#include "execute/tool/supervisor.h"
 #include "tools/cli/command_line.h"
 
 namespace tine {
@@ -70,6 +71,7 @@ ExitCode ExecCompiler(char** argv) {
 ExitCode Main(int argc, char** argv) {
   // If our caller ignores it, the kernel would discard how each of our children ended.
   std::signal(SIGCHLD, SIG_DFL);
+  if (argc > 0 && argv[0] == supervisor::kName) supervisor::Run(argv + 1);
   // Its arguments are clang++'s, so they must not meet our parser.
   if (argc > 1 && std::string_view(argv[1]) == "c++") return ExecCompiler(argv + 1);
 

@@ -23,6 +23,7 @@ std::string ForShell(const std::string& word) {
 Result<std::unique_ptr<RunService>> OpenService(const std::string& cluster_folder, const NodeResources& limits) {
   if (!cluster_folder.empty()) return ConnectToCluster(cluster_folder);
   TRY(limits.OnThisHost());
+  TRY(ListedTools::FromEnvironment());
   return OpenStandalone(TRY(Home::DefaultFolder()), limits);
 }
 

@@ -345,6 +345,16 @@ Result<Retention> Administrator::Retain(const RetentionChange& change) {
   return cluster().retention;
 }
 
+Result<> Administrator::ListTools(const ListedTools& tools) {
+  return Change([&](ClusterConfig& next) -> Result<> {
+    if (next.level < kLevelOfLists) {
+      return Fail(ErrorKind::kBadInput, "the cluster's level has no tools; first use `tine cluster finish-upgrade`");
+    }
+    next.tools = tools;
+    return {};
+  });
+}
+
 Result<> Administrator::FinishUpgrade(IfNodeIsSilent silent) {
   return Change([&](ClusterConfig& next) -> Result<> {
     next.level = std::max(next.level, OwnLevels().newest);

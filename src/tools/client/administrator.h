@@ -52,6 +52,7 @@ class Administrator {
 
   // Returns what holds afterwards. With an empty `change`, it only reads that.
   Result<Retention> Retain(const RetentionChange& change);
+  Result<> ListTools(const ListedTools& tools);
 
   // Raises the cluster's level to the newest of this release, after which no node can go back to one that lacks it.
   enum class IfNodeIsSilent : bool { kRefuse, kGoOn };

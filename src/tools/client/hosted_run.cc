@@ -138,7 +138,7 @@ Result<> ComputeAndSave(Home& home, Manifest& manifest, const NodeResources& lim
   const RunSpec& spec = manifest.spec;
   std::optional<GivenLog> given_log;
   if (spec.given_log) given_log = TRY(GivenLog::Load(home.vault(), *spec.given_log));
-  LoneNode node(home.vault(), world, std::move(given_log));
+  LoneNode node(home.vault(), world, std::move(given_log), TRY(ListedTools::FromEnvironment()));
   const std::unique_ptr<Engine> engine = Engine::Start(TRY(EngineOptions(home, limits)), node, /*transport=*/nullptr);
   const std::unique_ptr<LedRun> run =
       TRY(engine->Lead({.run = manifest.id, .epoch = manifest.epoch, .user = spec.user, .job = spec.job}));

@@ -12,13 +12,14 @@ namespace tine {
 // other node to which anything could leave before that.
 class LoneNode : public RunServices, private LogStore {
  public:
-  LoneNode(Vault& vault, World& world, std::optional<GivenLog> given_log)
-      : vault_(vault), world_(world), given_log_(std::move(given_log)) {}
+  LoneNode(Vault& vault, World& world, std::optional<GivenLog> given_log, ListedTools tools)
+      : vault_(vault), world_(world), given_log_(std::move(given_log)), tools_(std::move(tools)) {}
 
   Result<Blob> FindSaved(const RunTicket& ticket, const Hash& hash) override;
   Result<Blob> FetchSaved(const RunTicket& ticket, const Hash& hash, const std::stop_token& stop) override;
   Result<std::unique_ptr<TaskLog>> OpenLog(const RunTicket& ticket, const TaskId& task, FindLead find_lead,
                                            std::stop_token stop) override;
+  ListedTools listed_tools() const override { return tools_; }
   void DoubtLead(const RunTicket& /*ticket*/) override {}  // There is no other.
 
   // Puts what has been recorded so far in the vault.
@@ -31,6 +32,7 @@ class LoneNode : public RunServices, private LogStore {
   Vault& vault_;
   World& world_;
   const std::optional<GivenLog> given_log_;
+  const ListedTools tools_;
   std::mutex mutex_;
   InputLog recorded_;
 };

@@ -13,6 +13,7 @@ Result<std::unique_ptr<PrivateCluster>> PrivateCluster::Start(const std::filesys
   std::unique_ptr<PrivateCluster> cluster(new PrivateCluster(TRY(Home::Open(home_folder))));
   cluster->home_->NoteGarbage();  // If we are killed, the cluster's folder stays behind.
   options.die_with_caller = true;
+  options.tools = TRY(ListedTools::FromEnvironment());
   TRY(StartLocalCluster(cluster->folder_, options));
   cluster->service_ = TRY(ConnectToCluster(cluster->folder_));
   return cluster;

@@ -1,4 +1,4 @@
-tine_library(doctor SOURCES disk.cc kernel.cc limits.cc node_setup.cc probe_run.cc tools.cc
+tine_library(doctor SOURCES disk.cc kernel.cc limits.cc listed_tools.cc node_setup.cc probe_run.cc tools.cc
              LINKS tine_cluster tine_sandbox)
 
 # Built beforehand, since a node's host need have no compiler.

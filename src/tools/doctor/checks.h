@@ -29,6 +29,7 @@ struct Needs {
   std::filesystem::path data_dir;  // It need not exist yet.
   bool in_cluster = false;
   bool uses_site_etcd = false;
+  ListedTools tools;
 };
 
 Findings CheckKernel();
@@ -36,6 +37,8 @@ Findings CheckKernel();
 Findings CheckLimits(const Needs& needs);
 Findings CheckDisk(const Needs& needs);
 Findings CheckTools(const Needs& needs);
+// Those that tasks may start. Each is started, confined, with no input.
+Findings CheckListedTools(const Needs& needs);
 // Its credentials, its ports, and the site's etcd if it uses that.
 Findings CheckNodeSetup(const NodeConfig& config);
 

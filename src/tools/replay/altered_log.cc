@@ -20,6 +20,7 @@ class Altered final : public TaskLog {
   Result<std::optional<Bytes>> ReadLive(const std::string& name, std::uint64_t offset, std::uint64_t size) override {
     return recorded_->ReadLive(name, offset, size);
   }
+  Result<> UseTool(ToolUse& use) override { return recorded_->UseTool(use); }
   Result<Bytes> ReadStdin(std::uint64_t size) override { return recorded_->ReadStdin(size); }
   Result<std::uint64_t> PollStdin(std::chrono::nanoseconds patience) override { return recorded_->PollStdin(patience); }
   Result<std::uint64_t> PollTimer(const std::function<std::uint64_t()>& decide) override {

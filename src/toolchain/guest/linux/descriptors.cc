@@ -17,18 +17,13 @@
 #include "toolchain/guest/linux/identity.h"
 #include "toolchain/guest/linux/mappings.h"
 #include "toolchain/guest/linux/system_call.h"
+#include "toolchain/guest/linux/tools.h"
 #include "toolchain/guest/numbers.h"
 #include "toolchain/guest/streams.h"
 #include "toolchain/guest/task.h"
 
 namespace tine::guest {
 namespace {
-
-using SharedFile = std::shared_ptr<OpenFile>;
-
-SharedFile Share(OpenFile file) {
-  return std::allocate_shared<OpenFile>(PrivateAllocator<OpenFile>(), std::move(file));
-}
 
 struct Entry {
   SharedFile open;
@@ -209,6 +204,17 @@ long NothingToDo() { return 0; }
 
 }  // namespace
 
+SharedFile Share(OpenFile file) {
+  return std::allocate_shared<OpenFile>(PrivateAllocator<OpenFile>(), std::move(file));
+}
+
+SharedFile FileOpenedAt(Moment opened) {
+  for (const auto& [descriptor, entry] : table->entries) {
+    if (entry.open->opened() == opened) return entry.open;
+  }
+  return nullptr;
+}
+
 OpenFile* FileOf(int descriptor) {
   if (const auto entry = table->entries.find(descriptor); entry != table->entries.end())
     return entry->second.open.get();
@@ -246,6 +252,7 @@ void RedirectDescriptors(const PrivateString& path, const File& file) {
 void RemoveUnlessOpen(const PrivateString& path) {
   const auto has_it_open = [&](const auto& entry) { return entry.second.open->file().path == path; };
   if (!IsUnlinked(path) || std::ranges::any_of(table->entries, has_it_open) || IsMapped(path)) return;
+  if (std::ranges::any_of(FilesOfTools(), [&](const OpenFile* open) { return open->file().path == path; })) return;
   RemoveFile(StoredNameOf(path));
 }
 

@@ -1,10 +1,17 @@
 // The task's table of file descriptors, and the system calls on them.
 #pragma once
 
+#include <memory>
+
 #include "toolchain/guest/linux/descriptor_numbers.h"
 #include "toolchain/guest/linux/open_file.h"
 
 namespace tine::guest {
+
+using SharedFile = std::shared_ptr<OpenFile>;
+SharedFile Share(OpenFile file);
+// Null unless a descriptor has it.
+SharedFile FileOpenedAt(Moment opened);
 
 // Null if it is not open. Fails the task if a child opened it: otherwise a stream would only set an error flag, which
 // few programs look at.

@@ -19,7 +19,7 @@
 namespace tine::guest {
 
 // The node stores a task's outputs and its scratch files: those of /tmp, and those that are open but unlinked.
-enum class FileKind { kMissing, kFolder, kLink, kInput, kStored, kNull, kZero, kRandom, kStdin, kText };
+enum class FileKind { kMissing, kFolder, kLink, kInput, kStored, kNull, kZero, kRandom, kStdin, kText, kPipe };
 
 struct File {
   FileKind kind = FileKind::kMissing;

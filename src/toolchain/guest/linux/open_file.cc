@@ -14,6 +14,7 @@
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/heap/range_set.h"
 #include "toolchain/guest/linux/attributes.h"
+#include "toolchain/guest/linux/pipes.h"
 #include "toolchain/guest/numbers.h"
 #include "toolchain/guest/task.h"
 #include "toolchain/guest/text.h"
@@ -56,6 +57,8 @@ std::uint64_t Fetch(const File& file, std::uint64_t offset, std::span<char> byte
       return bytes.size();
     case FileKind::kRandom:
       return FillRandomly(bytes);
+    case FileKind::kPipe:
+      return TakeFromPipe(file, bytes);
     case FileKind::kStdin: {
       SendText();  // A prompt must be seen before its answer is waited for.
       const std::uint64_t size_bytes = CallNode(Call::kReadStdin, bytes.size());
@@ -134,6 +137,7 @@ long OpenFile::WriteAt(std::uint64_t offset, std::span<const char> bytes) const 
   SpendOnBytes(bytes.size());
   if ((flags_ & O_APPEND) != 0) offset = file_.Size();  // Even for pwrite, as on Linux.
   if (bytes.empty()) return 0;
+  if (file_.kind == FileKind::kPipe) return AddToPipe(file_, bytes);
   if (file_.kind == FileKind::kStored) WriteFile(StoredNameOf(file_.path), offset, bytes);
   NoteWritten(file_.path);
   if (file_.kind == FileKind::kText) WriteText(file_.stream, {bytes.data(), bytes.size()});

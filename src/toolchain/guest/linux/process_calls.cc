@@ -14,6 +14,7 @@
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/linux/identity.h"
 #include "toolchain/guest/linux/open_file.h"
+#include "toolchain/guest/linux/pipes.h"
 #include "toolchain/guest/linux/protections.h"
 #include "toolchain/guest/linux/system_call.h"
 #include "toolchain/guest/linux/timers.h"
@@ -22,17 +23,7 @@
 namespace tine::guest {
 namespace {
 
-constexpr char kNoProcesses[] = "a task cannot start a process; use tine::fork";
 constexpr char kNoSockets[] = "a task has no network; use --input or --live";
-
-long Clone(std::uint64_t flags) {
-  if ((flags & CLONE_THREAD) != 0) {
-    Refuse("clone, from pthread_create, std::thread or std::async,", "a task has one thread; use tine::fork");
-  }
-  Refuse((flags & CLONE_VFORK) != 0 ? "clone, from system, popen or posix_spawn," : "clone, from fork,", kNoProcesses);
-}
-
-long Clone3(const std::uint64_t* flags) { return Clone(*flags); }
 
 long SetArchitectureState(int code, abi::Address address) {
   if (code == ARCH_GET_FS) return Fill(reinterpret_cast<void**>(address), __builtin_thread_pointer());
@@ -128,20 +119,10 @@ Answer AnswerProcessCall(const SystemCall& call) {
     case SYS_exit_group:
       ExitWithStatus(static_cast<int>(call.arguments[0]));
 
-    case SYS_clone:
-      return call(Clone);
-    case SYS_clone3:
-      return call(Clone3);
-    case SYS_fork:
-      Refuse("fork", kNoProcesses);
-    case SYS_vfork:
-      Refuse("vfork", kNoProcesses);
-    case SYS_execve:
-    case SYS_execveat:
-      Refuse("execve, or execl, execv, execlp or execvp,", kNoProcesses);
     case SYS_pipe:
+      return SystemCall{0, {call.arguments[0]}}(MakePipe);
     case SYS_pipe2:
-      Refuse("pipe or popen", kNoProcesses);
+      return call(MakePipe);
     case SYS_socket:
       Refuse("socket", kNoSockets);
     case SYS_socketpair:
@@ -153,9 +134,6 @@ Answer AnswerProcessCall(const SystemCall& call) {
     case SYS_epoll_create:
     case SYS_epoll_create1:
       Refuse("epoll_create", "use poll or select");
-    case SYS_wait4:
-    case SYS_waitid:
-      return -ECHILD;
 
     case SYS_getpid:
     case SYS_gettid:

@@ -43,6 +43,7 @@ Answer AnswerFolderCall(const SystemCall& call);
 Answer AnswerMemoryCall(const SystemCall& call);
 Answer AnswerClockCall(const SystemCall& call);
 Answer AnswerProcessCall(const SystemCall& call);
+Answer AnswerSpawnCall(const SystemCall& call);
 Answer AnswerSignalCall(const SystemCall& call);
 Answer AnswerTimerCall(const SystemCall& call);
 Answer AnswerWaitingCall(const SystemCall& call);

@@ -72,7 +72,9 @@ long Copy(int from, off_t* from_offset, int to, off_t* to_offset, std::uint64_t 
   while (total < wanted) {
     const long count = Read(from, std::span(buffer).first(std::min(buffer.size(), wanted - total)), from_offset);
     if (count <= 0) break;
-    total += Write(to, std::span(buffer).first(count), to_offset);
+    const long written = Write(to, std::span(buffer).first(count), to_offset);
+    if (written < 0) return written;
+    total += written;
   }
   return static_cast<long>(total);
 }

@@ -1,11 +1,13 @@
-// The calls that wait. Only stdin takes real time: any other wait moves the clock on to its end, or to a timer's
-// signal.
+// The calls that wait. Only stdin and tools take real time: any other wait moves the clock on to its end, or to a
+// timer's signal.
 #include <fcntl.h>
 #include <linux/futex.h>
 #include <poll.h>
 #include <sys/ioctl.h>
+#include <sys/resource.h>
 #include <sys/select.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -14,8 +16,10 @@
 #include "toolchain/guest/linux/clock.h"
 #include "toolchain/guest/linux/descriptors.h"
 #include "toolchain/guest/linux/identity.h"
+#include "toolchain/guest/linux/pipes.h"
 #include "toolchain/guest/linux/system_call.h"
 #include "toolchain/guest/linux/timers.h"
+#include "toolchain/guest/linux/tools.h"
 #include "toolchain/guest/text.h"
 #include "toolchain/guest/ticks.h"
 
@@ -25,6 +29,9 @@ namespace {
 using std::chrono::nanoseconds;
 using namespace std::chrono_literals;
 using Timeout = std::optional<nanoseconds>;  // Nothing: for ever.
+
+constexpr nanoseconds kLongestWaitForTool = 1s;  // Timers and the test's timeout are looked at in between.
+constexpr nanoseconds kLongestWaitBesideStdin = 10ms;
 
 // See Call::kPollStdin.
 std::uint64_t PollStdin(Timeout patience) {
@@ -36,13 +43,32 @@ bool IsStdin(const OpenFile* open) {
   return open != nullptr && open->file().kind == FileKind::kStdin && (open->flags() & O_ACCMODE) != O_WRONLY;
 }
 
+bool IsPipe(const OpenFile* open) { return open != nullptr && open->file().kind == FileKind::kPipe; }
+
+// As poll has them.
+int EventsOfPipe(const OpenFile& end) {
+  const File& pipe = end.file();
+  if (end.can_read()) return (BytesIn(pipe) != 0 ? POLLIN | POLLRDNORM : 0) | (HasWriter(pipe) ? 0 : POLLHUP);
+  return (BytesIn(pipe) < kPipeBytes ? POLLOUT | POLLWRNORM : 0) | (HasReader(pipe) ? 0 : POLLERR);
+}
+
 struct Awaited {
   const char* name;
   bool input = false;
   SignalSet signals = 0;  // Besides those that interrupt it.
+  pid_t tool = 0;
 };
 
-// Returns 1 if stdin is ready, -EINTR if a signal is pending, or 0 at the timeout. Leaves in that what is left of it.
+// It spends no ticks, so that max_ticks does not depend on how long a tool takes.
+void AwaitTool(const Awaited& awaited, Timeout step, Timeout& timeout) {
+  const nanoseconds longest = awaited.input ? kLongestWaitBesideStdin : kLongestWaitForTool;
+  const nanoseconds start = timeout ? Now() : 0ns;
+  ServeTools(awaited.tool, std::min(step.value_or(longest), longest));
+  if (timeout) timeout = std::max(*timeout - (Now() - start), 0ns);
+}
+
+// Returns 1 if stdin is ready or the tool may have news, -EINTR if a signal is pending, or 0 at the timeout. Leaves in
+// that what is left of it.
 long AwaitEvent(const Awaited& awaited, Timeout& timeout) {
   const SignalSet signals = awaited.signals | LiveSignals();
   for (;;) {
@@ -50,6 +76,10 @@ long AwaitEvent(const Awaited& awaited, Timeout& timeout) {
     if ((PendingSignals() & signals) != 0) return -EINTR;
     if (timeout == 0ns) return 0;
     if (timeout) step = std::min(*timeout, step.value_or(*timeout));
+    if (awaited.tool != 0) {
+      AwaitTool(awaited, step, timeout);
+      return 1;
+    }
     if (awaited.input) {
       const nanoseconds start = timeout ? Now() : 0ns;
       if (PollStdin(step) != 0) {
@@ -123,24 +153,37 @@ long Futex(const std::uint32_t* word, int operation, std::uint32_t expected, con
   return error == 0 ? -ETIMEDOUT : error;
 }
 
-// All but stdin are always ready. That is at its end both readable and hung up, so as to pass for a file or a pipe.
-long PollFiles(std::span<pollfd> files, Timeout& timeout) {
+// All but stdin and pipes are always ready. Stdin is at its end both readable and hung up, so as to pass for a file or
+// a pipe. Returns how many are ready, and leaves in `awaited` what could ready the others.
+long LookAtFiles(std::span<pollfd> files, Awaited& awaited) {
   constexpr int kIn = POLLIN | POLLRDNORM, kOut = POLLOUT | POLLWRNORM;
-  bool wants_input = false;
   for (pollfd& file : files) {
     const OpenFile* open = file.fd < 0 ? nullptr : FileOf(file.fd);
     int ready = open == nullptr ? 0 : open->file().kind == FileKind::kText ? kOut : kIn | kOut;
     if (IsStdin(open)) {
       const std::uint64_t input = (file.events & kIn) != 0 ? PollStdin(0ns) : 0;
       ready = input == 0 ? 0 : input == 1 ? kIn | POLLHUP : kIn;
-      wants_input |= (file.events & kIn) != 0;
+      awaited.input |= (file.events & kIn) != 0;
+    } else if (IsPipe(open)) {
+      ready = EventsOfPipe(*open);
+      awaited.tool = std::max(awaited.tool, ToolAcross(*open));
     }
-    file.revents = static_cast<short>(open == nullptr && file.fd >= 0 ? POLLNVAL : ready & (file.events | POLLHUP));
+    ready &= file.events | POLLHUP | POLLERR;
+    file.revents = static_cast<short>(open == nullptr && file.fd >= 0 ? POLLNVAL : ready);
   }
-  const long count = std::ranges::count_if(files, [](const pollfd& file) { return file.revents != 0; });
-  if (count != 0) return count;
-  const long result = AwaitEvent({"in poll or select", wants_input}, timeout);
-  return result == 1 ? PollFiles(files, timeout) : result;
+  return std::ranges::count_if(files, [](const pollfd& file) { return file.revents != 0; });
+}
+
+long PollFiles(std::span<pollfd> files, Timeout& timeout) {
+  for (bool only_looks = timeout == 0ns;; only_looks = false) {
+    Awaited awaited{"in poll or select"};
+    if (const long count = LookAtFiles(files, awaited); count != 0) return count;
+    if (only_looks && awaited.tool != 0) {
+      ServeTools();
+    } else if (const long result = AwaitEvent(awaited, timeout); result != 1) {
+      return result;
+    }
+  }
 }
 
 long PollWithMask(pollfd* files, unsigned count, timespec* time, const SignalSet* mask) {
@@ -195,10 +238,55 @@ Answer BeforeReading(int descriptor) {
   return std::nullopt;
 }
 
+// Likewise.
+Answer BeforeUsingPipe(int descriptor, bool (OpenFile::*can)() const) {
+  for (Timeout never;;) {
+    const OpenFile* end = FileOf(descriptor);
+    if (!IsPipe(end) || !(end->*can)() || EventsOfPipe(*end) != 0) return std::nullopt;
+    if ((end->flags() & O_NONBLOCK) != 0) {
+      ServeTools();
+      return EventsOfPipe(*end) == 0 ? Answer(-EAGAIN) : std::nullopt;
+    }
+    if (AwaitEvent({.name = "on a pipe", .tool = ToolAcross(*end)}, never) == -EINTR && !DeliverSignals())
+      return -EINTR;
+  }
+}
+
 Answer ControlWaiting(int descriptor, unsigned request, int* value) {
   OpenFile* open = FileOf(descriptor);
   if (request == FIONREAD && IsStdin(open)) return Fill(value, std::max<int>(PollStdin(0ns), 1) - 1);
-  return std::nullopt;
+  if (request != FIONREAD || !IsPipe(open)) return std::nullopt;
+  ServeTools();
+  return Fill(value, static_cast<int>(BytesIn(open->file())));
+}
+
+// Returns a tool that has ended, 0 for none yet, or an error.
+long AwaitEndOfTool(pid_t process, int options) {
+  if ((options & WNOHANG) != 0) ServeTools();
+  for (Timeout never;;) {
+    const pid_t tool = FindTool(process);
+    if (tool == 0) return -ECHILD;
+    if (StatusOfTool(tool)) return tool;
+    if ((options & WNOHANG) != 0) return 0;
+    if (AwaitEvent({.name = "for a tool", .tool = tool}, never) == -EINTR && !DeliverSignals()) return -EINTR;
+  }
+}
+
+long Wait(pid_t process, int* status, int options, rusage* usage) {
+  const auto tool = static_cast<pid_t>(AwaitEndOfTool(process, options));
+  if (tool <= 0) return tool;
+  Fill(status, *StatusOfTool(tool));
+  Fill(usage, {});
+  ReapTool(tool);
+  return tool;
+}
+
+long WaitById(idtype_t type, pid_t process, siginfo_t* result, int options) {
+  const auto tool = static_cast<pid_t>(AwaitEndOfTool(type == P_PID ? process : -1, options));
+  if (tool <= 0) return tool == 0 ? Fill(result, {}) : tool;
+  Fill(result, EndOfTool(tool));
+  if ((options & WNOWAIT) == 0) ReapTool(tool);
+  return 0;
 }
 
 }  // namespace
@@ -208,7 +296,14 @@ Answer AnswerWaitingCall(const SystemCall& call) {
   switch (call.number) {
     case SYS_read:
     case SYS_readv:
-      return c == 0 ? std::nullopt : BeforeReading(a);
+      return c == 0 ? std::nullopt : IsPipe(FileOf(a)) ? BeforeUsingPipe(a, &OpenFile::can_read) : BeforeReading(a);
+    case SYS_write:
+    case SYS_writev:
+      return c == 0 ? std::nullopt : BeforeUsingPipe(a, &OpenFile::can_write);
+    case SYS_wait4:
+      return call(Wait);
+    case SYS_waitid:
+      return call(WaitById);
     case SYS_ioctl:
       return ControlWaiting(a, b, SystemCall::As<int*>(c));
     case SYS_poll:

@@ -1,0 +1,26 @@
+#include "execute/task/tool_calls.h"
+
+#include "base/profile/stopwatch.h"
+
+namespace tine {
+
+Result<Bytes> ServeToolCall(const abi::UseTool& given, const GuestMemory& guest, TaskLog& log, ToolSource& source) {
+  if (given.action > abi::ToolAction::kLast || given.input.size > abi::kMostToolInputBytes) {
+    throw TaskFault{"the task made a call to a tool that its node does not know"};
+  }
+  const PhaseScope phase(Phase::kProgram);
+  ToolUse use{.call = {ToolId{given.tool}, given.action, ToBytes(AsBytes(TRY(guest.ReadText(given.input)))),
+                       std::chrono::nanoseconds(given.patience)},
+              .earlier_calls = TRY(guest.Read(given.earlier_calls)),
+              .source = source};
+  TRY(log.UseTool(use));
+  const ToolReply& reply = use.reply;
+  Bytes answer = ToBytes(
+      BytesOf(abi::ToolReport{static_cast<std::uint32_t>(reply.output.size()), reply.exit_status, reply.state}));
+  Append(answer, reply.output);
+  Append(answer, reply.errors);
+  if (answer.size() <= given.room.size) TRY(guest.Write(given.room.address, answer));
+  return answer;
+}
+
+}  // namespace tine

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "abi/tools.h"
+#include "execute/task/guest_memory.h"
+#include "execute/task/host.h"
+#include "execute/tool/exchange.h"
+
+namespace tine {
+
+// Serves abi::Call::kUseTool, and returns its answer.
+Result<Bytes> ServeToolCall(const abi::UseTool& given, const GuestMemory& guest, TaskLog& log, ToolSource& source);
+
+}  // namespace tine

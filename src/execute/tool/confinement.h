@@ -1,0 +1,17 @@
+#pragma once
+
+#include <filesystem>
+
+#include "base/error.h"
+
+namespace tine {
+
+// Confines this process, and all that it starts, for good. It needs no privilege and no namespace, and root loses its
+// own.
+//
+// What is left: reading and running `program`, the shared libraries in the `lib` beside its `bin`, and the system's
+// programs and libraries; and the descriptors that are open. It can open no other file, change none, make no socket,
+// signal or inspect no process, and cannot leave its process group. After an error it must run nothing.
+Result<> ConfineTo(const std::filesystem::path& program);
+
+}  // namespace tine

@@ -1,0 +1,117 @@
+#include "execute/tool/live_tools.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/error_code.h"
+#include "base/quoted.h"
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+using abi::ToolAction;
+using abi::ToolState;
+using std::chrono::nanoseconds;
+
+constexpr nanoseconds kLongestSleep = 100ms;
+// A fresh tool that has done nothing for this much longer than the logged one took is waiting for input.
+constexpr nanoseconds kLongestIdleness = 10s;
+
+}  // namespace
+
+Result<ToolReply> LiveTools::Ask(const ToolCall& call) {
+  if (call.action == ToolAction::kStart) return Start(call);
+  if (call.action == ToolAction::kStop) {
+    Stop(call.tool);
+    return ToolReply{.state = ToolState::kExited};
+  }
+  Tool& tool = *TRY(Find(call.tool));
+  const bool until_fed = tool.process->is_behind();
+  tool.process->AddInput(call.input, call.action == ToolAction::kEndInput);
+  if (!tool.ahead.empty()) return ToolReply{.output = std::exchange(tool.ahead, {})};
+  for (nanoseconds left = std::max(call.patience, 0ns);; left -= kLongestSleep) {
+    ToolReply reply = TRY(tool.process->Wait(std::min(left, kLongestSleep), until_fed));
+    const bool has_exited = reply.state == ToolState::kExited;
+    const bool is_fed = until_fed && reply.state == ToolState::kRunning;
+    if (has_exited) Stop(call.tool);
+    if (has_exited || is_fed || !reply.output.empty() || !reply.errors.empty() || left <= kLongestSleep) return reply;
+    TRY(meanwhile_());
+  }
+}
+
+Result<> LiveTools::Repeat(const ToolExchange& logged) {
+  const ToolCall& call = logged.call;
+  TRY(meanwhile_());
+  if (call.action == ToolAction::kStart) {
+    if (TRY(Start(call)).state != ToolState::kNotListed) return {};
+    const std::string_view words = AsText(call.input);
+    return Fail(ErrorKind::kUnavailable, ErrorCode::kToolUnfit,
+                "the tool {} is no longer listed; see `tine cluster tools`", Quoted(words.substr(0, words.find('\0'))));
+  }
+  Tool& tool = *TRY(Find(call.tool));
+  const nanoseconds time_before = tool.process->processor_time();
+  tool.process->AddInput(call.input, call.action == ToolAction::kEndInput);
+  tool.logged_wait += std::clamp<nanoseconds>(call.patience, 0s, 1h);
+  TRY(AwaitOutput(tool, logged.reply.output));
+  if (!logged.reply.output.empty()) tool.logged_wait = {};
+  repeated_time_ += tool.process->processor_time() - time_before;
+  return {};
+}
+
+Result<> LiveTools::AwaitOutput(Tool& tool, ByteView expected) {
+  nanoseconds idle{}, time_seen{};
+  while (idle <= tool.logged_wait + kLongestIdleness) {
+    const auto [unmatched, rest] = std::ranges::mismatch(tool.ahead, expected);
+    tool.ahead.erase(tool.ahead.begin(), unmatched);
+    expected = {rest, expected.end()};
+    if (expected.empty()) return {};
+    if (!tool.ahead.empty()) break;
+    ToolReply reply = TRY(tool.process->Wait(kLongestSleep));
+    if (reply.state == ToolState::kExited) break;
+    tool.ahead = std::move(reply.output);
+    if (!tool.ahead.empty()) continue;
+    const nanoseconds time = tool.process->processor_time();
+    idle = std::exchange(time_seen, time) == time && reply.errors.empty() ? idle + kLongestSleep : 0ns;
+    TRY(meanwhile_());
+  }
+  return tool.process->FailAsUnfit(
+      "was started again and fed its logged input, but replied otherwise; every node needs the same version of it, "
+      "and its replies must depend on its input alone");
+}
+
+Result<ToolReply> LiveTools::Start(const ToolCall& call) {
+  std::vector<std::string> words;
+  for (const auto word : std::views::split(AsText(call.input), '\0')) words.emplace_back(word.begin(), word.end());
+  const std::optional<std::string> program = words.size() < 2 ? std::nullopt : listed_().Find(words.front());
+  if (!program) return ToolReply{.state = ToolState::kNotListed};
+  if (std::ssize(tools_) >= abi::kMostRunningTools) {
+    return Fail(ErrorKind::kAbort, "a task has more than {} tools running", abi::kMostRunningTools);
+  }
+  tools_[call.tool] = {TRY(ToolProcess::Start(*program, {words.begin() + 1, words.end() - 1}, most_bytes_))};
+  return ToolReply();
+}
+
+Result<LiveTools::Tool*> LiveTools::Find(ToolId tool) {
+  if (const auto found = tools_.find(tool); found != tools_.end()) return &found->second;
+  return Fail(ErrorKind::kAbort, "a task spoke to a tool that it has not started");
+}
+
+void LiveTools::Stop(ToolId tool) {
+  const auto stopped = tools_.extract(tool);
+  if (!stopped) return;
+  stopped.mapped().process->Stop();
+  time_of_stopped_ += stopped.mapped().process->processor_time();
+}
+
+void LiveTools::StopAll() {
+  while (!tools_.empty()) Stop(tools_.begin()->first);
+}
+
+nanoseconds LiveTools::processor_time() const {
+  nanoseconds time = time_of_stopped_;
+  for (const auto& [id, tool] : tools_) time += tool.process->processor_time();
+  return time;
+}
+
+}  // namespace tine
