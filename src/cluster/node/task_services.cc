@@ -48,6 +48,8 @@ class AttemptLog : public TaskLog, private LogStore, private World {
     return log_->PollTimer(decide);
   }
   Result<> Commit() override { return log_->Commit(); }
+  Result<LogCursor> Tell() override { return log_->Tell(); }
+  Result<> Seek(const LogCursor& cursor) override { return log_->Seek(cursor); }
   bool has_uncommitted() const override { return log_->has_uncommitted(); }
 
  private:

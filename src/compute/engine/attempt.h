@@ -110,6 +110,8 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   Result<std::uint64_t> PollStdin(std::chrono::nanoseconds patience) override;
   Result<std::uint64_t> PollTimer(const std::function<std::uint64_t()>& decide) override;
   Result<> Commit() override;
+  Result<LogCursor> Tell() override { return log_ ? log_->Tell() : LogCursor(); }
+  Result<> Seek(const LogCursor& cursor) override { return TRY(OpenLog())->Seek(cursor); }
   bool has_uncommitted() const override { return log_ && log_->has_uncommitted(); }
 
   Driver& driver_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/checkpointed.h"
 #include "data/workspace/edit.h"
 
 namespace tine {
@@ -46,6 +47,7 @@ struct OwnWrite {
   Mask stored;
   Mask changed;
   Edit edit;  // Covers both.
+  TINE_CHECKPOINTED((stored, changed, edit), ())
 
   bool is_exact() const { return edit.mask.count() == stored.count() + changed.count(); }
 };

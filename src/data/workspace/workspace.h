@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 
+#include "base/checkpointed.h"
 #include "data/workspace/overlay.h"
 #include "data/workspace/recipe.h"
 #include "data/workspace/snapshot.h"
@@ -65,8 +66,12 @@ class Workspace {
   struct Edited {
     Recipe recipe;
     std::size_t size_bytes = 0;  // Roughly, of its edits when encoded.
+    TINE_CHECKPOINTED((recipe, size_bytes), ())
   };
 
+  bool RestoreRest(CheckpointReader& /*reader*/) const {
+    return edited_.lower_bound(BlockOf(abi::kMemoryLimit)) == edited_.end();
+  }
   const PendingPatches* PendingIn(BlockIndex block) const;
   Result<> Seal(std::span<const SectionIndex> sections);
   // What an overlay of that shape is to have under it in this block, and the weight of that.
@@ -86,6 +91,7 @@ class Workspace {
   std::unordered_map<SectionIndex, PendingPatches> pending_;  // They lie over `edited_`.
   PendingPatches::LastList last_list_;
   Wear wear_;  // Of the blocks that the last snapshot changed, if they were few.
+  TINE_CHECKPOINTED((edited_), (trees_, blobs_, snapshot_, pending_, last_list_, wear_))
 };
 
 }  // namespace tine

@@ -72,6 +72,7 @@ class WriteSet {
     std::vector<Mask> stored;
     std::vector<Mask> changed;
     std::optional<Edit> only_edit;  // If just one edit was ever made, it can be passed on without reading the block.
+    TINE_CHECKPOINTED((stored, changed, only_edit), ())
   };
 
   // A block that can go into a patch, as FinishLines was given it.
@@ -105,6 +106,8 @@ class WriteSet {
   std::vector<Lines> lined_blocks_;
   std::vector<WrittenLine> lines_;
   Delta delta_;
+  TINE_CHECKPOINTED((written_, freed_), (workspace_, start_, keep_, floating_, integer_, siblings_,
+                                         parent_has_a_parent_, held_, lined_blocks_, lines_, delta_))
 };
 
 }  // namespace tine

@@ -37,6 +37,7 @@ struct Change {
     kUnmap,
     kProtect,  // Read-only.
     kClose,    // No access.
+    kUnprotect,
     kZeros,
     kPrivateZeros,
     kDropCopies,
@@ -67,7 +68,11 @@ struct Order {
     kReturn,  // From the gate, with values[0].
     kResume,  // From a fault, with Control::registers.
 
-    // The same, after a repeatable form of a floating-point instruction.
+    // For a checkpoint. Each reports a fault, without running the program.
+    kTrapInGate,       // In place of kReturn. The registers are those with which the call could be made again.
+    kShowVectorState,  // From a fault, which then resumes with Control::vector_state too.
+
+    // As kResume, after a repeatable form of a floating-point instruction.
     kStoreX87Environment,  // `fnstenv` to `target`.
     kStoreX87Status,       // `fnstsw` to `target`.
     kLoadX87Status,        // `fnstsw %ax`.
@@ -129,7 +134,7 @@ struct Control {
   // For a Tracer.
   bool traced;  // From the start.
   bool step_on_return;
-  VectorState vector_state;  // Goes with `registers`.
+  VectorState vector_state;  // Goes with `registers`. Also after kShowVectorState.
 
   Tray tray;
 };

@@ -100,6 +100,8 @@ void Sandbox::UnparkScratch(abi::Range range, std::uint64_t offset) { Queue({Cha
 
 void Sandbox::Protect(abi::Range range) { Queue({Change::Kind::kProtect, range}); }
 
+void Sandbox::Unprotect(abi::Range range) { Queue({Change::Kind::kUnprotect, range}); }
+
 void Sandbox::MapZeros(abi::Range range) { Queue({Change::Kind::kZeros, range}); }
 
 void Sandbox::Unmap(abi::Range range) { Queue({Change::Kind::kUnmap, range}); }
@@ -192,7 +194,7 @@ void Sandbox::Post(Order order, std::span<const Change> changes) {
   std::ranges::copy(changes, control().changes);
 }
 
-Result<Report> Sandbox::Exchange(const Order& order) {
+Result<Report> Sandbox::Exchange(const Order& order, bool runs_program) {
   if (!protections_.empty()) changes_ = protections_.LayOver(changes_);
   std::span<const Change> rest = changes_;
   do {
@@ -204,6 +206,7 @@ Result<Report> Sandbox::Exchange(const Order& order) {
     const Result<> answered = process_->Wait([&] {
       if (audited) audited = AuditIfDue(/*is_settled=*/false);
       if (!audited) Kill();
+      if (runs_program && wants_stop_ && wants_stop_()) Interrupt();
     });
     TRY(audited);
     TRY(answered);
@@ -230,8 +233,8 @@ std::uint64_t Sandbox::MeasureBytes() const {
 
 Result<Stop> Sandbox::Run(Order order) {
   const PhaseScope phase(Phase::kProgram);
-  for (;;) {
-    const Report report = TRY(Exchange(order));
+  for (bool has_emulated = false;; has_emulated = true) {
+    const Report report = TRY(Exchange(order, /*runs_program=*/true));
     if (report.event == Report::Event::kGateCall) return GateCall{report.call, report.address};
     if (report.signal == SIGPROF) return TimerExpired();
     if (tracer_ && (report.signal == SIGTRAP || report.signal == SIGINT)) return Crash{"trap", report.signal};
@@ -239,6 +242,8 @@ Result<Stop> Sandbox::Run(Order order) {
     std::atomic_signal_fence(std::memory_order_seq_cst);  // The compiler must not read the shared page again instead.
     const std::optional<Order> resumption = Emulate(*program_, thread_pointer_, fault);
     if (!resumption) return Diagnose(*program_, fault);
+    // It will trap there again.
+    if (has_emulated && wants_stop_ && wants_stop_()) return TimerExpired();
     control().registers = fault.registers;
     order = *resumption;
   }

@@ -12,6 +12,7 @@
 #include "execute/sandbox/control.h"
 #include "execute/sandbox/private_pages.h"
 #include "execute/sandbox/process.h"
+#include "execute/sandbox/processor_state.h"
 #include "execute/sandbox/protections.h"
 #include "execute/sandbox/stop.h"
 #include "execute/sandbox/tracer.h"
@@ -45,8 +46,9 @@ class Sandbox {
   // Unmaps a writable part of the scratch file, and maps it again, far more cheaply. ReleaseScratch ends the wait.
   void ParkScratch(abi::Range range, std::uint64_t offset);
   void UnparkScratch(abi::Range range, std::uint64_t offset);
-  // Likewise, makes pages that are mapped read-only.
+  // Likewise, makes pages that are mapped read-only; and then writable again.
   void Protect(abi::Range range);
+  void Unprotect(abi::Range range);
   // Makes all these changes now.
   Result<> Flush();
 
@@ -92,6 +94,14 @@ class Sandbox {
   Result<Stop> Return(std::uint64_t value);  // After a GateCall.
   Result<Stop> Continue();                   // After a PageFault, a TimerExpired, or a Tracer's trap.
 
+  // `stop` is the last, and can still be answered afterwards. From that state the program would stop there again.
+  bool CanSaveProcessor(const Stop& stop) const;
+  Result<ProcessorState> SaveProcessor(const Stop& stop);
+  // In place of Enter().
+  Result<Stop> ContinueFrom(const ProcessorState& state);
+  // It is asked now and then while the program runs without a stop. If it says so, there will soon be a TimerExpired.
+  void set_wants_stop(std::function<bool()> wants_stop) { wants_stop_ = std::move(wants_stop); }
+
   ProcessorTime TakeProcessorTime() { return process_->TakeProcessorTime(); }
 
   // These are thread-safe.
@@ -106,7 +116,7 @@ class Sandbox {
 
   void Queue(const monitor::Change& change);
   void Post(monitor::Order order, std::span<const monitor::Change> changes);
-  Result<monitor::Report> Exchange(const monitor::Order& order);
+  Result<monitor::Report> Exchange(const monitor::Order& order, bool runs_program = false);
   Result<> AuditIfDue(bool is_settled);
   Result<Stop> Run(monitor::Order order);
 
@@ -119,6 +129,7 @@ class Sandbox {
   std::chrono::nanoseconds timer_period_{};
   bool keeps_timer_ = false;
   abi::Address thread_pointer_ = 0;
+  std::function<bool()> wants_stop_;
   std::function<Result<>(bool)> audit_;
   std::chrono::steady_clock::time_point next_audit_;
   std::unique_ptr<Tracer> tracer_;

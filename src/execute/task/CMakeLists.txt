@@ -6,7 +6,7 @@ tine_library(task
           totals.cc transcriber.cc window_share.cc writable_blocks.cc
   LINKS tine_sandbox tine_tool tine_workspace)
 target_sources(tine_task PRIVATE rollback.cc tool_calls.cc)
-target_sources(tine_task PRIVATE checkpoint.cc)
+target_sources(tine_task PRIVATE attempt_checkpoint.cc block_image.cc checkpoint.cc checkpoint_codec.cc pager_checkpoint.cc)
 target_link_options(tine_task INTERFACE LINKER:--build-id=sha1)  # For OwnBuild.
 tine_test(task
   SOURCES children_test.cc draft_file_test.cc file_tables_test.cc island_scan_test.cc open_pages_test.cc read_ahead_test.cc
@@ -18,3 +18,9 @@ tine_test(task
 find_library(RE2_LIBRARY re2 REQUIRED)
 target_sources(tine_task PRIVATE test_list.cc)
 target_link_libraries(tine_task PRIVATE ${RE2_LIBRARY})
+
+tine_library(scripted_task SOURCES testing/scripted_task.cc LINKS tine_task)
+add_dependencies(tine_scripted_task puppet)
+target_include_directories(tine_scripted_task PUBLIC ${PROJECT_SOURCE_DIR}/fuzz)
+target_compile_definitions(tine_scripted_task PRIVATE PUPPET_PATH="$<TARGET_FILE:puppet>")
+tine_test(scripted_task SOURCES checkpoint_test.cc)

@@ -39,21 +39,21 @@ Attempt::Attempt(Stage& stage, const TaskSpec& task, const Ref& snapshot, TaskHo
       transcriber_(stage.blobs, host),
       children_(memory_, stage.blobs, files_, transcriber_, stage.map, host) {}
 
-Result<TaskResult> Attempt::Run() && {
+Result<TaskResult> Attempt::Run(CheckpointKeeper* keeper, const Resumption* from) && {
+  keeper_ = keeper;
   TRY(memory_.Begin(snapshot_));
   if (const std::uint64_t usual_bytes = stage_.context.job.stack_bytes; stage_.map.stack_bytes() != usual_bytes) {
     TRY(stage_.pager.Evict({abi::kInputs.end, abi::kHeap.begin}));  // The last task's had grown.
     stage_.map.set_stack_bytes(usual_bytes);
   }
-  const abi::Descriptor& program = stage_.context.program->descriptor();
-  const Address stack_top = abi::StackAt(id_.depth()).end;
   SetThreadPointer(task_.fork ? task_.fork->thread_pointer : 0);
   if (inspector_ != nullptr) inspector_->Begin({*stage_.sandbox, guest_, children_});
-  std::optional<Stop> stop =
-      TRY(task_.fork ? stage_.sandbox->Enter(program.start_child, stack_top, task_.fork->argument,
-                                             task_.fork->first_index + task_.index)
-                     : stage_.sandbox->Enter(program.start_root, stack_top, 0, 0));
-  while (stop) stop = TRY(Dispatch(*stop));
+  stage_.sandbox->set_wants_stop([this] { return IsCheckpointDue(/*is_last=*/false); });
+  std::optional<Stop> stop = TRY(from != nullptr ? Resume(*from) : Enter());
+  while (stop) {
+    TRY(CheckpointIfDue(*stop));
+    stop = TRY(Dispatch(*stop));
+  }
 
   if (result_.outcome != Outcome::kNeedsHeap) {
     TRY(std::move(files_).Finish(result_));
@@ -68,6 +68,14 @@ Result<TaskResult> Attempt::Run() && {
 Attempt::~Attempt() {
   tools_.StopAll();
   stage_.tool_time += tools_.processor_time();
+}
+
+Result<Stop> Attempt::Enter() {
+  const abi::Descriptor& program = stage_.context.program->descriptor();
+  const Address stack_top = abi::StackAt(id_.depth()).end;
+  return task_.fork ? stage_.sandbox->Enter(program.start_child, stack_top, task_.fork->argument,
+                                            task_.fork->first_index + task_.index)
+                    : stage_.sandbox->Enter(program.start_root, stack_top, 0, 0);
 }
 
 Result<std::optional<Stop>> Attempt::Dispatch(const Stop& stop) {
@@ -88,6 +96,7 @@ Result<std::optional<Stop>> Attempt::Handle(const PageFault& fault) {
                                       page, program.DescribeCode(fault.instruction)),
                           SIGSEGV});
   }
+  if (fault.write && stage_.pager.UnguardAt(fault.address)) return Next(stage_.sandbox->Continue());
   // A wild access to marks cannot be made to fault where they are mapped, so it is served where they are not. Under
   // rules 10 only a mark's own store was, which faults if its block was evicted just before.
   const bool is_wild = program.descriptor().rules_version < 11 && fault.address >= abi::kMemoryLimit &&
@@ -358,10 +367,10 @@ Result<std::uint64_t> Attempt::Join(const abi::Join& join) {
 Result<> Attempt::GrowHeap(Address arguments) {
   const auto request = TRY(guest_.Read<abi::GrowHeap>(arguments));
   if (!task_.fork) throw TaskFault{"the root has no parent to ask for heap"};
-  const std::optional<Range> grant = grants_used_ < task_.heap_grants.size()
-                                         ? task_.heap_grants[grants_used_++]
+  const std::optional<Range> grant = grants_.size() < task_.heap_grants.size()
+                                         ? task_.heap_grants[grants_.size()]
                                          : TRY(host_.AwaitGrant(request.size_bytes));
-  if (grant) return guest_.Write(arguments + offsetof(abi::GrowHeap, grant), BytesOf(*grant));
+  if (grant) return guest_.Write(arguments + offsetof(abi::GrowHeap, grant), BytesOf(grants_.emplace_back(*grant)));
   result_ = {.outcome = Outcome::kNeedsHeap, .wanted_heap_bytes = request.size_bytes};
   ended_ = true;
   return {};

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "execute/sandbox/sandbox.h"
+#include "execute/task/checkpoint.h"
 #include "execute/task/children.h"
 #include "execute/task/early_commits.h"
 #include "execute/task/guest_memory.h"
@@ -10,6 +11,7 @@
 #include "execute/task/rollback.h"
 #include "execute/task/runner.h"
 #include "execute/task/slice_pacer.h"
+#include "execute/task/work_clock.h"
 #include "execute/tool/live_tools.h"
 
 namespace tine {
@@ -43,9 +45,19 @@ class Attempt {
  public:
   Attempt(Stage& stage, const TaskSpec& task, const Ref& snapshot, TaskHost& host);
   ~Attempt();
-  Result<TaskResult> Run() &&;
+  Result<TaskResult> Run(CheckpointKeeper* keeper, const Resumption* from) &&;
 
  private:
+  // Each runs the task to its first stop.
+  Result<Stop> Enter();
+  Result<Stop> Resume(const Resumption& from);
+
+  bool IsCheckpointDue(bool is_last);
+  Result<> CheckpointIfDue(const Stop& stop);
+  // Ties a checkpoint's contents to its head, and to this task of this run.
+  Hash LabelOf(const Checkpoint& head) const;
+  bool RestoreRest(CheckpointReader& reader) const;
+
   // Each lets the task go on to its next stop, unless it has ended.
   Result<std::optional<Stop>> Dispatch(const Stop& stop);
   Result<std::optional<Stop>> Handle(const PageFault& fault);
@@ -110,10 +122,15 @@ class Attempt {
   bool has_polled_ = false;
   std::chrono::steady_clock::time_point text_held_until_;
   Bytes answer_;
-  std::size_t grants_used_ = 0;
+  std::vector<Range> grants_;  // That it has used.
   std::uint64_t random_calls_ = 0;
   TaskResult result_;  // Its outcome is kFailed from the first crash, while the task flushes its text.
   bool ended_ = false;
+  CheckpointKeeper* keeper_ = nullptr;
+  WorkClock work_{*stage_.sandbox};
+  TINE_CHECKPOINTED((has_polled_, answer_, grants_, random_calls_, result_, memory_, files_, transcriber_),
+                    (stage_, task_, id_, snapshot_, host_, early_commits_, inspector_, guest_, children_, rollback_,
+                     tools_, pacer_, text_held_until_, ended_, keeper_, work_))
 };
 
 }  // namespace tine

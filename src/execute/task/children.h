@@ -31,6 +31,7 @@ class Children {
 
   // `fork` holds what the program chose; this adds the snapshot.
   Result<> Fork(ForkSpec fork);
+  bool has_forked() const { return forked_ > 0; }
   Result<Joined> Join(const abi::Join& join);
   // Whether the last join conflicted over memory, and not just because its child had. If so, whether it did in `range`.
   bool has_clashed() const { return clashed_.has_value(); }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/memory/account.h"
+#include "execute/task/checkpoint_codec.h"
 
 namespace tine {
 namespace {
@@ -75,6 +76,23 @@ Result<FileRef> DraftFile::Seal() {
   }
   sealed_ = TRY(IndexChunks(blobs_, std::move(chunks), size_));
   return *sealed_;
+}
+
+void DraftFile::SaveRest(CheckpointWriter& writer) const {
+  for (const auto& [index, hash] : stored_) {
+    if (!open_.contains(index)) writer.AddOwnBlob(hash);
+  }
+}
+
+bool DraftFile::RestoreRest(CheckpointReader& reader) const {
+  const auto fits = [&](std::uint64_t index, std::optional<std::size_t> size) {
+    return index < FileRef{size_}.chunk_count() && size == ChunkSize(index);
+  };
+  return size_ <= kMostBytes &&
+         std::ranges::all_of(open_, [&](const auto& open) { return fits(open.first, open.second.size()); }) &&
+         std::ranges::all_of(stored_, [&](const auto& stored) {
+           return open_.contains(stored.first) || fits(stored.first, reader.RestoreOwnBlob(stored.second));
+         });
 }
 
 }  // namespace tine

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/checkpointed.h"
 #include "data/store/file.h"
 #include "data/workspace/edit.h"
 
@@ -10,6 +11,8 @@ namespace tine {
 // A file that its maker is still writing, in any order. It holds a few chunks in memory; the rest are blobs.
 class DraftFile {
  public:
+  static constexpr std::uint64_t kMostBytes = 256ULL << 30;
+
   explicit DraftFile(TaskBlobs& blobs) : blobs_(blobs) {}
 
   std::uint64_t size() const { return size_; }
@@ -26,12 +29,15 @@ class DraftFile {
  private:
   std::size_t ChunkSize(std::uint64_t index) const { return std::min(kChunkBytes, size_ - index * kChunkBytes); }
   Result<Bytes*> Open(std::uint64_t index);
+  void SaveRest(CheckpointWriter& writer) const;
+  bool RestoreRest(CheckpointReader& reader) const;
 
   TaskBlobs& blobs_;
   std::uint64_t size_ = 0;
   std::map<std::uint64_t, Hash> stored_;  // A chunk that is in neither map is zeros.
   std::map<std::uint64_t, Bytes> open_;
   std::optional<FileRef> sealed_;
+  TINE_CHECKPOINTED((stored_, size_, open_), (blobs_, sealed_))
 };
 
 }  // namespace tine

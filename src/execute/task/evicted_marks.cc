@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "execute/task/checkpoint_codec.h"
+
 namespace tine {
 namespace {
 
@@ -86,6 +88,23 @@ void EvictedMarks::Forget(Range blocks) {
     if (const Ref* ref = std::get_if<Ref>(&at->second)) blobs_.Withdraw(*ref);
   }
   wild_lines_.erase(wild_lines_.lower_bound(blocks.begin), wild_lines_.lower_bound(blocks.end));
+}
+
+void EvictedMarks::SaveRest(CheckpointWriter& writer) const {
+  std::vector<Range> full;
+  for (const auto& blocks : full_) full.emplace_back(boost::icl::first(blocks), boost::icl::last_next(blocks));
+  writer.Put(full);
+}
+
+bool EvictedMarks::RestoreRest(CheckpointReader& reader) {
+  std::vector<Range> full;
+  if (!reader.Get(full)) return false;
+  for (const Range& blocks : full) KeepFull(blocks);
+  return std::ranges::all_of(masks_, [&](const auto& kept) {
+    const Ref* ref = std::get_if<Ref>(&kept.second);
+    return ref == nullptr ||
+           (ref->origin == blobs_.task() && blobs_.Get(*ref).value_or(Blob()).bytes().size() >= sizeof(Bitmap));
+  });
 }
 
 }  // namespace tine

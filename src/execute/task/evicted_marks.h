@@ -5,6 +5,7 @@
 #include <map>
 #include <variant>
 
+#include "base/checkpointed.h"
 #include "data/workspace/mask.h"
 #include "execute/task/attempt_blobs.h"
 
@@ -26,6 +27,7 @@ class EvictedMarks {
 
   // The marks of whole lines of memory, from `address` on. It keeps those with a byte that only a wild store can leave.
   void KeepWildStores(Address address, ByteView marks);
+  bool has_wild_stores() const { return !wild_lines_.empty(); }
 
   // Adds all that was kept of the block to `marks`, and forgets it.
   Result<> Restore(BlockIndex block, Block& marks);
@@ -35,10 +37,14 @@ class EvictedMarks {
  private:
   using Line = std::array<std::uint8_t, 64>;
 
+  void SaveRest(CheckpointWriter& writer) const;
+  bool RestoreRest(CheckpointReader& reader);
+
   AttemptBlobs& blobs_;
   boost::icl::interval_set<Address> full_;
   std::map<BlockIndex, std::variant<Mask, Ref>> masks_;  // An intricate one is a blob, which can be spilled.
   std::map<Address, Line> wild_lines_;
+  TINE_CHECKPOINTED((masks_, wild_lines_), (blobs_, full_))
 };
 
 }  // namespace tine

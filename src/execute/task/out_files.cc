@@ -12,7 +12,7 @@
 namespace tine {
 namespace {
 
-constexpr std::uint64_t kMostFileBytes = 256ULL << 30;
+constexpr std::uint64_t kMostFileBytes = DraftFile::kMostBytes;
 constexpr std::size_t kMostNameBytes = 1024;
 constexpr std::size_t kMostFilesOfOneTask = 1 << 18;
 // Up to this many files of a task can each keep their last chunks in memory.
@@ -20,6 +20,10 @@ constexpr std::size_t kMostBufferedFiles = 64;
 
 bool IsScratch(const std::string& name) { return name.starts_with('/'); }
 std::string PathOf(const std::string& name) { return IsScratch(name) ? name : "/out/" + name; }
+
+bool CanNameFile(const std::string& name) {
+  return name.size() <= kMostNameBytes && IsPlainRelativeName(name.substr(IsScratch(name) ? 1 : 0));
+}
 
 void CheckSize(const std::string& name, std::uint64_t size) {
   if (size <= kMostFileBytes) return;
@@ -101,7 +105,7 @@ Result<> OutFiles::List(const std::string& folder, std::set<std::string>& names)
 }
 
 Result<> OutFiles::Claim(const std::string& name) {
-  if (name.size() > kMostNameBytes || !IsPlainRelativeName(name.substr(IsScratch(name) ? 1 : 0))) {
+  if (!CanNameFile(name)) {
     throw TaskFault{Quoted(name.substr(0, 100)) + " cannot be the name of an output"};
   }
   if (drafts_.size() == kMostFilesOfOneTask) throw TaskFault{"the task made too many files"};
@@ -248,6 +252,12 @@ Result<> OutFiles::Finish(TaskResult& result) && {
   result.files.merge(joined_);
   if (!result.conflict) result.conflict = std::move(remade_);
   return {};
+}
+
+bool OutFiles::RestoreRest(CheckpointReader& /*reader*/) {
+  if (own_inherited_) inherited_ = own_inherited_;
+  return std::ranges::all_of(drafts_ | std::views::keys, CanNameFile) &&
+         std::ranges::all_of(tails_ | std::views::keys, CanNameFile);
 }
 
 }  // namespace tine

@@ -61,6 +61,7 @@ class OutFiles {
     explicit Tail(TaskBlobs& blobs) : bytes(blobs), whole(blobs) {}
     DraftFile bytes;
     DraftFile whole;  // A copy of the file with them, as far as anyone has needed one.
+    TINE_CHECKPOINTED((bytes, whole), ())
   };
 
   // Extends `copy`, which has the start of that file, to at least `size` bytes or the file's end.
@@ -78,6 +79,7 @@ class OutFiles {
   Result<bool> Disinherit(const std::string& name);
   // Checks a name that the task is about to give a file, and notes the conflict if another task has used it.
   Result<> Claim(const std::string& name);
+  bool RestoreRest(CheckpointReader& reader);
 
   const ForkSpec* fork_;
   TaskBlobs& blobs_;
@@ -93,6 +95,9 @@ class OutFiles {
   DraftFile* last_written_ = nullptr;
   std::optional<Conflict> remade_;
   std::optional<FileRef> saved_table_;
+  TINE_CHECKPOINTED((own_inherited_, drafts_, tails_, remade_),
+                    (fork_, blobs_, rules_version_, tables_, inherited_, joined_, children_forked_, displaced_,
+                     last_written_, saved_table_))
 };
 
 }  // namespace tine

@@ -234,6 +234,7 @@ Result<const Block*> Pager::View(BlockIndex block) {
 Result<Block*> Pager::ViewToWrite(BlockIndex block, Pages pages) {
   if (private_.Contains(block)) TRY(EvictPrivate(RangeOf(block)));
   if (writable_.Find(block) == nullptr && !TRY(Fault(StartOf(block), Access::kWriteByNode))) return nullptr;
+  Unguard(block);
   writable_.Open(block, pages);
   return &writable_.Find(block)->contents();
 }
@@ -343,6 +344,7 @@ Result<> Pager::MapToRead(BlockIndex block, const Leaf& source) {
 }
 
 Result<std::vector<OwnWrite>> Pager::Seal() {
+  ForgetImages();
   if (streaming_credit_ < 0) streaming_credit_ /= kCreditPerComeback;  // What follows a fork may be different.
   shown_.reset();
   sparse_faults_ -= std::min(sparse_faults_, kUsualSparseFaults);
@@ -435,6 +437,7 @@ void Pager::Discard(Range range) {
 }
 
 Result<> Pager::Finish(WriteSet* writes) {
+  ForgetImages();
   streamed_.clear();
   HideEvicted();
   evicted_.clear();

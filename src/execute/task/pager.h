@@ -31,6 +31,8 @@ class Pager final : private Prefetcher::Window {
 
   // Maps the block; false if the task may not make this access.
   Result<bool> Fault(Address address, bool write);
+  // First, for a fault on a write. True if only a checkpoint had made that read-only: it is now writable again.
+  bool UnguardAt(Address address);
   // For rules 10: whether the address is among the marks of memory that the task uses.
   Result<bool> IsAmongMarksInUse(Address address);
   // After a TimerExpired.
@@ -76,6 +78,12 @@ class Pager final : private Prefetcher::Window {
   static constexpr std::uint32_t kSparseFaultsToGoPrivate = 48;
 
   enum class Access : std::uint8_t { kRead, kWrite, kWriteByNode };
+
+  struct LastImage {
+    Hash hash;                // Empty, if nothing was written.
+    bool is_guarded = false;  // The block has been read-only since.
+  };
+  struct Saving;
 
   Result<bool> Fault(Address address, Access access);
   // Charges the run for any memory that its sandbox has helped itself to, so that the budget's usual rule stops it.
@@ -130,6 +138,19 @@ class Pager final : private Prefetcher::Window {
     return SetAside(block, writable.contents(), writable.baseline(), writable.open_pages().all());
   }
 
+  void SaveRest(CheckpointWriter& writer);
+  void SaveSlots(Saving& saving);
+  Result<> SavePrivate(Saving& saving);
+  bool RetainIfGuarded(BlockIndex block, Saving& saving);
+  void AddImage(BlockIndex block, ByteView image, bool may_guard, Saving& saving);
+  void Guard(std::span<const BlockIndex> blocks);
+  bool Unguard(BlockIndex block);
+  // Before any baseline moves.
+  void ForgetImages();
+  bool RestoreRest(CheckpointReader& reader);
+  Result<> RestoreImages(std::span<const std::pair<BlockIndex, Hash>> images, EvictedMarks& wild_stores,
+                         CheckpointReader& reader);
+
   Sandbox& sandbox_;
   MemoryBudget& budget_;
   AttemptBlobs& blobs_;
@@ -164,7 +185,14 @@ class Pager final : private Prefetcher::Window {
   std::chrono::nanoseconds audited_cpu_time_{};  // The sandbox's, when it was last found to have no strays.
   bool finished_ = true;
   bool masks_matter_ = true;
-  BlockChanges changes_;  // Scratch space.
+  BlockChanges changes_;                         // Scratch space.
+  std::map<BlockIndex, LastImage> last_images_;  // By checkpoints, since each block last became writable.
+  TINE_CHECKPOINTED((evicted_, evicted_marks_),
+                    (sandbox_, budget_, blobs_, map_, readable_, writable_, private_, prefetcher_, recipes_read_,
+                     dropped_by_last_task_, workspace_, depth_, is_only_child_, recipes_read_alone_, shown_, outline_,
+                     groups_read_since_seal_, faulted_blocks_, streamed_, streaming_credit_, sparse_faults_,
+                     last_write_fault_, streamed_blocks_, usual_run_, granted_bytes_, strays_, audited_cpu_time_,
+                     finished_, masks_matter_, changes_, last_images_))
 };
 
 }  // namespace tine

@@ -127,6 +127,7 @@ Result<bool> Pager::TryMapPrivate(BlockIndex block) {
     if (!baseline && other == block) baseline = TRY(FrameOf(*source));
     if (!baseline) continue;
     readable_.Forget(other);
+    last_images_.erase(other);
     private_.Add(other, *std::move(baseline));
   }
   return true;
@@ -144,6 +145,7 @@ std::uint32_t Pager::MappingsToWrite() const {
 bool Pager::HasSpareMappings() const { return MappingsToWrite() < MostMappings() / 2; }
 
 Result<> Pager::Load(BlockIndex block, WritableBlock& writable) {
+  last_images_.erase(block);
   const std::optional<Leaf> leaf = TRY(workspace_->LeafOf(block));
   // A recipe is not merged into a frame for one task's sake.
   if (leaf && (!leaf->is_recipe || leaf->overlaid || readable_.Contains(block))) {

@@ -72,6 +72,8 @@ void PrivateBlocks::Add(BlockIndex block, Frame baseline) {
   Recharge();
 }
 
+void PrivateBlocks::NoteOwnMappings(BlockIndex block) { AddMappings(groups_.at(GroupOf(block)), 4); }
+
 Result<bool> PrivateBlocks::Measure() {
   using enum MemoryBudget::Pressure;
   if (empty()) return true;

@@ -39,6 +39,8 @@ class PrivateBlocks {
   bool may_grow() const;
   // Maps a block with no marks, which starts as that frame. An empty Frame stands for zeros.
   void Add(BlockIndex block, Frame baseline);
+  // The block is about to be protected unlike its neighbours.
+  void NoteOwnMappings(BlockIndex block);
   // After a TimerExpired. Returns whether they may stay.
   Result<bool> Measure();
 

@@ -1,6 +1,5 @@
 #include "execute/task/runner.h"
 
-#include "base/error_code.h"
 #include "execute/task/attempt.h"
 
 namespace tine {
@@ -25,16 +24,16 @@ Runner::~Runner() = default;
 
 Result<TaskResult> Runner::Run(const TaskSpec& task, TaskHost& host, const std::stop_token& stop,
                                const Resumption* from) {
-  if (from != nullptr) return Fail(ErrorKind::kBadInput, ErrorCode::kBadCheckpoint, "this build takes no checkpoints");
   const Account::Scope scope(&state_->context.cache.account());
   const auto run = [&]() -> Result<TaskResult> {
     const std::stop_callback interrupt(stop, [&] { state_->sandbox->Kill(); });
     state_->blobs.Begin(task.id(), host);
     const Ref snapshot =
         task.fork ? task.fork->snapshot : TRY(InitialSnapshot(*state_->context.program, state_->trees, state_->blobs));
-    return Attempt(*state_, task, snapshot, host).Run();
+    return Attempt(*state_, task, snapshot, host).Run(host.checkpoint_keeper(), from);
   };
   Result<TaskResult> result = run();
+  state_->sandbox->set_wants_stop(nullptr);
   // Even if it finished, the sandbox may have been killed since.
   if (stop.stop_requested()) return Fail(ErrorKind::kCancelled, "task {} was stopped", task.id().ToString());
   return result;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/profile/stopwatch.h"
+#include "execute/task/checkpoint_codec.h"
 
 namespace tine {
 
@@ -12,6 +13,8 @@ TaskMemory::TaskMemory(const TaskSpec& task, const Ref& snapshot, SnapshotTrees&
   if (task.fork) {
     writes_.emplace(workspace_, snapshot, task.fork->keep, task.fork->reducers, task.fork->count);
     digest_ = task.fork->digest;
+  } else {
+    first_discards_.emplace();
   }
   FoldIntoDigest("start", snapshot.hash, task.index);
 }
@@ -22,6 +25,7 @@ Result<> TaskMemory::Begin(const Ref& snapshot) {
 }
 
 Result<> TaskMemory::Pause() {
+  first_discards_.reset();
   std::vector<OwnWrite> writes = TRY(pager_.Seal());
   pager_.Park();  // From here on the task may wait for long: at a join or, in a replay, at any event.
   TRY(pager_.AuditBeforeWaiting());
@@ -126,6 +130,7 @@ Result<> TaskMemory::Discard(Range range) {
     history_.Wrote(block, {}, Mask::Full());
     if (writes_) TRY(writes_->Zeroed(block));
   }
+  if (first_discards_) first_discards_->push_back(range);
   return host_.Witness(event::Discarded{range});
 }
 
@@ -153,6 +158,18 @@ Result<Delta> TaskMemory::Finish(const RangeSet& dropped) {
   }
   host_.RetireOwn(std::vector(own_blobs_.begin(), own_blobs_.end()));
   return delta;
+}
+
+void TaskMemory::SaveRest(CheckpointWriter& writer) {
+  if (writes_) writer.Put(*writes_);
+}
+
+bool TaskMemory::RestoreRest(CheckpointReader& reader) { return !writes_ || reader.Get(*writes_); }
+
+Result<> TaskMemory::WitnessAgain() {
+  if (!first_discards_) return {};
+  for (const Range& range : *first_discards_) TRY(host_.Witness(event::Discarded{range}));
+  return {};
 }
 
 Result<Ref> InitialSnapshot(const Program& program, SnapshotTrees& trees, TaskBlobs& blobs) {

@@ -19,6 +19,8 @@ class TaskMemory {
   TaskMemory(const TaskSpec& task, const Ref& snapshot, SnapshotTrees& trees, TaskBlobs& blobs, Pager& pager,
              TaskHost& host);
   Result<> Begin(const Ref& snapshot);
+  // Once it has been restored from a checkpoint: tells a root's host of its events so far.
+  Result<> WitnessAgain();
 
   // Takes in what the task's own code has written. Forks and joins come between this and Resume.
   Result<> Pause();
@@ -58,6 +60,8 @@ class TaskMemory {
  private:
   void NoteFreed(const TaskId& author, const Freed& freed);
   Result<> Absorb(std::vector<OwnWrite> writes);
+  void SaveRest(CheckpointWriter& writer);
+  bool RestoreRest(CheckpointReader& reader);
 
   Pager& pager_;
   TaskHost& host_;
@@ -67,6 +71,9 @@ class TaskMemory {
   std::unordered_map<SectionIndex, Blocks> unshown_;  // Patched, and perhaps still in the pager's window.
   std::unordered_set<Hash> own_blobs_;                // Of its own writes, unless it is the root.
   Hash digest_;
+  // The root's, until its first fork. It has no other events by then.
+  std::optional<std::vector<Range>> first_discards_;
+  TINE_CHECKPOINTED((digest_, workspace_, own_blobs_, first_discards_, pager_), (host_, history_, writes_, unshown_))
 };
 
 // The root's snapshot: the program's initialised data.

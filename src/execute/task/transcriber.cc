@@ -104,4 +104,8 @@ Result<> Transcriber::CheckPublished() const {
   return Fail(ErrorKind::kUnavailable, "the run's text or steps have changed in memory; check that host's memory");
 }
 
+bool Transcriber::RestoreRest(CheckpointReader& /*reader*/) const {
+  return sealed_pieces_ <= (blobs_.task().is_root() ? transcript_.text.size() : 0) && transcript_.steps.empty();
+}
+
 }  // namespace tine

@@ -32,12 +32,15 @@ class Transcriber {
   // Publishes what is held, if anything is.
   Result<> Release() { return is_holding() ? PublishSealed() : Result<>(); }
   bool is_holding() const { return sealed_pieces_ > published_pieces_; }
+  // Once it has been restored from a checkpoint.
+  Result<> PublishAgain() { return blobs_.task().is_root() ? PublishSealed() : Result<>(); }
   // That is kept until the run ends. kUnavailable if a byte of it has gone wrong since.
   Result<> CheckPublished() const;
   Transcript Finish() && { return std::move(transcript_); }
 
  private:
   Result<> PublishSealed();
+  bool RestoreRest(CheckpointReader& reader) const;
   // The root has no parent.
   abi::Stream Own(abi::Stream stream) const { return blobs_.task().is_root() ? JobStreamOf(stream) : stream; }
 
@@ -54,6 +57,9 @@ class Transcriber {
   std::size_t published_warnings_ = 0;
   Hash text_checksum_;
   Hash steps_checksum_;
+  TINE_CHECKPOINTED((transcript_, routes_, own_text_bytes_, own_pieces_, has_passed_limit_, sealed_pieces_),
+                    (blobs_, host_, published_pieces_, published_steps_, published_warnings_, text_checksum_,
+                     steps_checksum_))
 };
 
 }  // namespace tine

@@ -52,6 +52,38 @@ TEST_F(TaskLogTest, ALaterAttemptSeesWhatWasCommittedAndNothingElse) {
   EXPECT_EQ(AsText(*second->ReadStdin(2)), "CD");
 }
 
+TEST_F(TaskLogTest, AnAttemptGoesOnFromACursorEvenInsideARunOfPolls) {
+  const auto first = Attempt();
+  EXPECT_EQ(first->Now(), 10s);
+  EXPECT_EQ(AsText(*first->ReadStdin(2)), "ab");
+  for (int poll = 0; poll < 3; ++poll) ASSERT_EQ(first->PollTimer([] { return 5; }), 5);
+  ASSERT_TRUE(first->Tell());
+  EXPECT_EQ(log_.Chain(task_).size(), 3);
+
+  const auto second = Attempt();
+  ASSERT_TRUE(second->Now() && second->ReadStdin(2) && second->PollTimer([] { return 0; }));
+  const auto resumed = Attempt();
+  ASSERT_TRUE(resumed->Seek(*second->Tell()));
+  for (const std::uint64_t answer : {5, 5, 0}) EXPECT_EQ(resumed->PollTimer([] { return 0; }), answer);
+  EXPECT_EQ(AsText(*resumed->ReadStdin(2)), "cd");
+  clock_ = 1s;
+  EXPECT_EQ(resumed->Now(), 10s);
+  EXPECT_TRUE(resumed->Commit());
+}
+
+TEST_F(TaskLogTest, ACursorIntoAnotherChainIsRefused) {
+  const auto first = Attempt();
+  ASSERT_TRUE(first->Now());
+  const LogCursor cursor = *first->Tell();
+  log_ = {};
+  EXPECT_EQ(Attempt()->Seek(cursor).error().kind, ErrorKind::kBadInput);
+
+  clock_ = 11s;
+  const auto other = Attempt();
+  ASSERT_TRUE(other->Now() && other->Commit());
+  EXPECT_EQ(Attempt()->Seek(cursor).error().kind, ErrorKind::kBadInput);
+}
+
 TEST_F(TaskLogTest, NoAttemptIsInterruptedWhereACommittedOneWasNot) {
   const auto first = Attempt(), rival = Attempt();
   EXPECT_EQ(rival->PollTimer([] { return 0; }), 0);

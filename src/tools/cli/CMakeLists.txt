@@ -49,3 +49,14 @@ target_link_libraries(tine PRIVATE
 )
 set_source_files_properties(old_processor.cc PROPERTIES COMPILE_OPTIONS "-march=x86-64;-fno-sanitize=all")
 set_target_properties(tine PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+
+# For tests of checkpoints. The two names are those of Runner::Run and Attempt::Run.
+set(RUNNER_RUN _ZN4tine6Runner3RunERKNS_8TaskSpecERNS_8TaskHostERKSt10stop_tokenPKNS_10ResumptionE)
+set(ATTEMPT_RUN _ZNO4tine7Attempt3RunEPNS_16CheckpointKeeperEPKNS_10ResumptionE)
+add_executable(tine-hopping $<TARGET_OBJECTS:tine> ${PROJECT_SOURCE_DIR}/src/execute/task/testing/hopping.cc)
+get_target_property(LIBRARIES tine LINK_LIBRARIES)
+list(REMOVE_ITEM LIBRARIES tine_counted_heap)  # It is among those objects.
+target_link_libraries(tine-hopping PRIVATE ${LIBRARIES})
+target_compile_definitions(tine-hopping PRIVATE RUNNER_RUN="${RUNNER_RUN}" ATTEMPT_RUN="${ATTEMPT_RUN}")
+target_link_options(tine-hopping PRIVATE LINKER:--wrap=${RUNNER_RUN},--wrap=${ATTEMPT_RUN})
+set_target_properties(tine-hopping PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)

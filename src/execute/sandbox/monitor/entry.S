@@ -38,6 +38,8 @@ Gate:
   lea stack_top(%rip), %rsp
   cld
   call OnGateCall
+  test %edx, %edx
+  jnz TrapInGate
   mov %rax, %rdx
   lea stack(%rip), %rdi
   mov %rsp, %rcx
@@ -73,6 +75,15 @@ EnterProgram:
   mov %r9, %rsp
   zero eax, ebx, ecx, ebp, r8d, r9d, r10d, r11d, r12d, r13d, r14d, r15d
   jmp *program_entry(%rip)
+
+// With the stack and the preserved registers as the gate found them.
+TrapInGate:
+  mov program_stack(%rip), %rsp
+  lea stack(%rip), %rdi
+  lea stack_top(%rip), %rcx
+  wipe
+  zero ecx, edx, r8d, r9d, r10d, r11d
+  ud2
 
 RawSyscall:
   mov %rcx, %r10

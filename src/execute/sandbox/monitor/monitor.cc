@@ -30,9 +30,7 @@ void CopyRegisters(gregset_t& to, const gregset_t& from) {
   for (int i = 0; i < NGREG; ++i) to[i] = from[i];
 }
 
-void CopyVectorState(void* to, const void* from) {
-  if (control.traced) __builtin_memcpy_inline(to, from, sizeof(VectorState));
-}
+void CopyVectorState(void* to, const void* from) { __builtin_memcpy_inline(to, from, sizeof(VectorState)); }
 
 auto StandInFor(Order::Action action) -> void (*)() {
   using enum Order::Action;
@@ -139,6 +137,8 @@ long Make(const Change& change) {
       return Syscall(SYS_mprotect, range.begin, range.size(), protection);
     case Change::Kind::kClose:
       return Syscall(SYS_mprotect, range.begin, range.size(), PROT_NONE);
+    case Change::Kind::kUnprotect:
+      return SetOpen(range.begin, range.size(), true);
     case Change::Kind::kPrivateZeros:
       if (Syscall(SYS_mmap, range.begin, range.size(), protection, flags, file) < 0) return -1;
       Syscall(SYS_madvise, range.begin, range.size(), MADV_NOHUGEPAGE);  // It fails if the kernel has none.
@@ -180,6 +180,19 @@ greg_t WayToResume(const char* frame) {
   return entry > reinterpret_cast<greg_t>(Resume) ? entry : reinterpret_cast<greg_t>(Resume);
 }
 
+Order ReportFault(void* vector_state) {
+  Order order{};
+  order.action = Order::Action::kShowVectorState;
+  if (!control.traced) order = ReportAndWait(Report::Event::kFault);
+  while (order.action == Order::Action::kShowVectorState) {
+    CopyVectorState(&control.vector_state, vector_state);
+    order = ReportAndWait(Report::Event::kFault);
+    CopyVectorState(vector_state, &control.vector_state);
+    if (!control.traced) Clear(reinterpret_cast<abi::Address>(&control.vector_state), sizeof(VectorState));
+  }
+  return order;
+}
+
 void Handle(int signal, const siginfo_t& info, mcontext_t& machine) {
   gregset_t& registers = machine.gregs;
   if (signal == SIGINT || signal == SIGPROF) {
@@ -203,9 +216,7 @@ void Handle(int signal, const siginfo_t& info, mcontext_t& machine) {
   control.report.signal = signal;
   control.report.address = reinterpret_cast<abi::Address>(info.si_addr);
   CopyRegisters(control.registers.values, registers);
-  CopyVectorState(&control.vector_state, machine.fpregs);
-  const Order order = ReportAndWait(Report::Event::kFault);
-  CopyVectorState(machine.fpregs, &control.vector_state);
+  const Order order = ReportFault(machine.fpregs);
   CopyRegisters(registers, control.registers.values);
   ClearRegisters();
   if (const auto code = StandInFor(order.action)) {
@@ -252,12 +263,12 @@ Order ReportAndWait(Report::Event event) {
   EnterProgram(order.values[0], order.values[1], order.target, order.stack);
 }
 
-std::uint64_t OnGateCall(std::uint64_t call, abi::Address arguments) {
+GateExit OnGateCall(std::uint64_t call, abi::Address arguments) {
   control.report.call = call;
   control.report.address = arguments;
   const Order order = ReportAndWait(Report::Event::kGateCall);
   return_flags = (return_flags & ~kTrapFlag) | (control.step_on_return ? kTrapFlag : 0);
-  return order.values[0];
+  return {order.values[0], order.action == Order::Action::kTrapInGate};
 }
 
 void OnSignal(int signal, siginfo_t* info, void* context) {

@@ -46,7 +46,11 @@ extern std::uint64_t return_flags;  // What the gate leaves in the flags registe
 
 // Called from entry.S.
 [[noreturn]] void Start();
-std::uint64_t OnGateCall(std::uint64_t call, abi::Address arguments);
+struct GateExit {
+  std::uint64_t value;
+  std::uint64_t traps;  // In place of returning.
+};
+GateExit OnGateCall(std::uint64_t call, abi::Address arguments);
 }
 
 template <class A = long, class B = long, class C = long, class D = long, class E = long, class F = long>

@@ -1,0 +1,72 @@
+"""No answer depends on checkpoints: on when tasks take them, or on which of them they go on from in another process.
+
+It takes a sample of the programs. TINE_HOP_ALL=1 takes every one, and ten times as many random ones.
+"""
+
+import os
+import zlib
+from pathlib import Path
+
+import pytest
+
+from harness import examples
+from harness.command import Tine
+from harness.contract_program import all_cases
+from harness.hopping import HOPPING_TINE, Hops
+from model.batch import INTERPRETER, Batch
+
+RESTLESS = Path(__file__).with_name("restless.cc")
+TAKES_ALL = "TINE_HOP_ALL" in os.environ
+CASES = [case for case in all_cases() if TAKES_ALL or zlib.crc32(case.name.encode()) % 8 == 0]
+BATCHES = 40 if TAKES_ALL else 4
+
+
+@pytest.fixture
+def hops(tmp_path):
+    return Hops(tmp_path / "hops")
+
+
+@pytest.fixture
+def hopping(tine, hops):
+    """It shares the home of `tine`."""
+    with Tine(tine.folder, HOPPING_TINE) as command:
+        command.env |= hops.env
+        yield command
+
+
+def assert_same(tine, plain, hopped):
+    assert hopped.answer == plain.answer, hopped
+    assert tine.steps(hopped.result["run"]) == tine.steps(plain.result["run"])
+
+
+@pytest.mark.parametrize("case", CASES, ids=lambda case: case.name)
+def test_a_contract_program_keeps_its_answer(case, tine, hopping):
+    program = case.compile()
+    plain = case.start(tine, program, "--slots", 2).wait()
+    assert_same(tine, plain, case.start(hopping, program, "--slots", 2, log_of=plain if case.is_logged else None).wait())
+
+
+@pytest.mark.parametrize("seed", range(BATCHES))
+def test_random_programs_keep_their_answers(seed, tine, hopping, hops, compile_program):
+    batch, interpreter = Batch(seed), compile_program(INTERPRETER)
+    flags = ["--slots", 2, *(["--memory", "64M"] if seed % 3 == 0 else [])]
+    arguments = ["scatter"] if seed % 4 == 1 else []
+    plain, hopped = (batch.start(command, interpreter, *flags, arguments=arguments).wait() for command in (tine, hopping))
+    assert_same(tine, plain, hopped)
+    batch.check(hopped, tine.steps(hopped.result["run"]))
+    assert hops.count("resumed") > 0
+
+
+@pytest.mark.parametrize("memory", ["64M", "2G"])
+def test_tasks_can_be_stopped_at_any_instruction(memory, tine, hopping, hops, compile_program):
+    program = compile_program(RESTLESS)
+    hopped = hopping.run("--slots", 2, "--memory", memory, program)
+    assert hopped.code == 0, hopped
+    assert_same(tine, tine.run("--input-log", hopped.result["run"], program), hopped)
+    assert hops.count("resumed") > 0
+
+
+@pytest.mark.parametrize("name", examples.NAMES)
+def test_the_examples_and_their_verilator_models_keep_their_answers(name, tine, hopping, hops):
+    assert_same(tine, examples.start_example(tine, name).wait(), examples.start_example(hopping, name).wait())
+    assert hops.count("taken") > 0
