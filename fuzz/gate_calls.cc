@@ -57,6 +57,7 @@ class Puppeteer : public TaskHost, TaskLog {
   Result<Bytes> ReadStdin(std::uint64_t) override { return {}; }
   Result<std::uint64_t> PollStdin(std::chrono::nanoseconds) override { return 0; }
   Result<std::uint64_t> PollTimer(const std::function<std::uint64_t()>&) override { return 0; }
+  Result<std::optional<TimeoutMark>> NextTimeout(const DecideTimeout& /*decide*/) override { return std::nullopt; }
   Result<> Commit() override { return {}; }
 
   Result<> Fork(std::shared_ptr<const ForkSpec> fork) override {

@@ -77,6 +77,12 @@ enum class Call : std::uint64_t {
   // Meanwhile it may not fork, join, or have the node change its memory.
   kBeginRollback,
   kRollBack,  // Nothing.
+  // See abi/tests.h.
+  kDescribeTest,  // A Test, which it fills. The answer: the test's `clock`.
+  kRunTests,      // A uint64_t, as Fork::argument. Forks all the tests, joins them and ends the root. Does not return.
+  kTestNumber,    // Nothing. Returns k, for a task within 0.k.
+  kStartTimeout,  // Nothing. The task has ended its first slice. Logged from then on.
+  kTimedOut,      // A uint64_t, its ticks. Does not return.
 };
 
 inline constexpr std::uint64_t kMostStoredZeros = 256 * kMiB;

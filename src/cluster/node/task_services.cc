@@ -47,6 +47,9 @@ class AttemptLog : public TaskLog, private LogStore, private World {
   Result<std::uint64_t> PollTimer(const std::function<std::uint64_t()>& decide) override {
     return log_->PollTimer(decide);
   }
+  Result<std::optional<TimeoutMark>> NextTimeout(const DecideTimeout& decide) override {
+    return log_->NextTimeout(decide);
+  }
   Result<> Commit() override { return log_->Commit(); }
   Result<LogCursor> Tell() override { return log_->Tell(); }
   Result<> Seek(const LogCursor& cursor) override { return log_->Seek(cursor); }

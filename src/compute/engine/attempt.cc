@@ -427,6 +427,10 @@ Result<std::uint64_t> Attempt::PollTimer(const std::function<std::uint64_t()>& d
   return TRY(OpenLog())->PollTimer(decide);
 }
 
+Result<std::optional<TimeoutMark>> Attempt::NextTimeout(const DecideTimeout& decide) {
+  return TRY(OpenLog())->NextTimeout(decide);
+}
+
 Result<> Attempt::Commit() {
   if (!log_) return {};
   const PhaseScope phase(Phase::kData);

@@ -109,6 +109,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   Result<Bytes> ReadStdin(std::uint64_t size) override;
   Result<std::uint64_t> PollStdin(std::chrono::nanoseconds patience) override;
   Result<std::uint64_t> PollTimer(const std::function<std::uint64_t()>& decide) override;
+  Result<std::optional<TimeoutMark>> NextTimeout(const DecideTimeout& decide) override;
   Result<> Commit() override;
   Result<LogCursor> Tell() override { return log_ ? log_->Tell() : LogCursor(); }
   Result<> Seek(const LogCursor& cursor) override { return TRY(OpenLog())->Seek(cursor); }

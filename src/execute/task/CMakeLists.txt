@@ -16,7 +16,7 @@ tine_test(task
 
 # Lists of tests.
 find_library(RE2_LIBRARY re2 REQUIRED)
-target_sources(tine_task PRIVATE test_list.cc)
+target_sources(tine_task PRIVATE attempt_tests.cc line_search.cc test_list.cc test_part.cc test_text.cc timeout.cc verdict.cc)
 target_link_libraries(tine_task PRIVATE ${RE2_LIBRARY})
 
 tine_library(scripted_task SOURCES testing/scripted_task.cc LINKS tine_task)
@@ -24,3 +24,4 @@ add_dependencies(tine_scripted_task puppet)
 target_include_directories(tine_scripted_task PUBLIC ${PROJECT_SOURCE_DIR}/fuzz)
 target_compile_definitions(tine_scripted_task PRIVATE PUPPET_PATH="$<TARGET_FILE:puppet>")
 tine_test(scripted_task SOURCES checkpoint_test.cc)
+target_sources(task_test PRIVATE line_search_test.cc)

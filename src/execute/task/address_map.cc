@@ -1,6 +1,9 @@
 #include "execute/task/address_map.h"
 
 #include <algorithm>
+#include <ranges>
+
+#include "execute/task/folders.h"
 
 namespace tine {
 namespace {
@@ -20,16 +23,38 @@ Result<AddressMap> AddressMap::Create(const Program& program, const JobSpec& job
   }
   AddressMap map(program);
   map.stack_bytes_ = job.stack_bytes;
-  Address next = abi::kInputs.begin;
-  for (const auto& [name, file] : job.inputs) {
-    next += kBlockBytes;
+  if (job.tests) TRY(CheckRulesHaveLists(program.descriptor().rules_version));
+  TRY(map.AddLayer(job.inputs));
+  return map;
+}
+
+Address AddressMap::EndOfInputs() const {
+  return inputs_.empty() ? abi::kInputs.begin
+                         : inputs_.back().bytes.begin + inputs_.back().file.chunk_count() * kBlockBytes;
+}
+
+Result<> AddressMap::AddLayer(const FileSet& files) {
+  layers_.push_back({&files, inputs_.size()});
+  for (const auto& [name, file] : files) {
+    const Address next = EndOfInputs() + kBlockBytes;
     if (next > abi::kInputs.end || file.size > abi::kInputs.end - next) {
       return Fail(ErrorKind::kAbort, "a job's inputs must add up to less than {} TiB", abi::kInputs.size() / abi::kTiB);
     }
-    map.inputs_.push_back({name, {next, next + file.size}, file});
-    next += file.chunk_count() * kBlockBytes;
+    inputs_.push_back({name, {next, next + file.size}, file});
   }
-  return map;
+  return {};
+}
+
+Result<Range> AddressMap::ShowTestFiles(std::span<const FileSet* const> sets) {
+  const auto [stale, wanted] = std::ranges::mismatch(std::ranges::subrange(layers_).next(), sets, {}, &Layer::files);
+  Range gone = {EndOfInputs(), EndOfInputs()};
+  if (stale != layers_.end()) {
+    inputs_.resize(stale->first);
+    layers_.erase(stale, layers_.end());
+    gone.begin = EndOfInputs();
+  }
+  for (const FileSet* files : std::span(wanted, sets.end())) TRY(AddLayer(*files));
+  return gone;
 }
 
 AddressMap::Kind AddressMap::KindOf(BlockIndex block, std::size_t depth) const {
@@ -66,8 +91,23 @@ const AddressMap::Input* AddressMap::InputAt(BlockIndex block) const {
 }
 
 const AddressMap::Input* AddressMap::FindInput(std::string_view name) const {
-  const auto input = std::ranges::lower_bound(inputs_, name, {}, &Input::name);
-  return input != inputs_.end() && input->name == name ? &*input : nullptr;
+  for (const Layer& layer : layers_ | std::views::reverse) {
+    const auto inputs = std::span(inputs_).subspan(layer.first, layer.files->size());
+    const auto input = std::ranges::lower_bound(inputs, name, {}, &Input::name);
+    if (input != inputs.end() && input->name == name) return &*input;
+  }
+  return nullptr;
+}
+
+abi::LookUp::Found AddressMap::LookUpInput(const std::string& name) const {
+  for (const Layer& layer : layers_ | std::views::reverse) {
+    if (const auto found = LookUpIn(*layer.files, name); found != abi::LookUp::kNothing) return found;
+  }
+  return abi::LookUp::kNothing;
+}
+
+void AddressMap::ListInputs(const std::string& folder, std::set<std::string>& names) const {
+  for (const Layer& layer : layers_) ListIn(*layer.files, folder, names);
 }
 
 Symbol AddressMap::SymbolAt(Address address, const TaskId& task) const {

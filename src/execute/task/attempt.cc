@@ -3,7 +3,6 @@
 #include <csignal>
 
 #include "execute/program/instruction.h"
-#include "execute/task/folders.h"
 #include "execute/task/tool_calls.h"
 
 namespace tine {
@@ -46,6 +45,7 @@ Result<TaskResult> Attempt::Run(CheckpointKeeper* keeper, const Resumption* from
     TRY(stage_.pager.Evict({abi::kInputs.end, abi::kHeap.begin}));  // The last task's had grown.
     stage_.map.set_stack_bytes(usual_bytes);
   }
+  TRY(FindTestPart());
   SetThreadPointer(task_.fork ? task_.fork->thread_pointer : 0);
   if (inspector_ != nullptr) inspector_->Begin({*stage_.sandbox, guest_, children_});
   stage_.sandbox->set_wants_stop([this] { return IsCheckpointDue(/*is_last=*/false); });
@@ -56,7 +56,8 @@ Result<TaskResult> Attempt::Run(CheckpointKeeper* keeper, const Resumption* from
   }
 
   if (result_.outcome != Outcome::kNeedsHeap) {
-    TRY(std::move(files_).Finish(result_));
+    TRY(timeout_.Finish());
+    TRY(test_.is_test() ? ConcludeTest() : std::move(files_).Finish(result_));
     TRY(transcriber_.Release());
     TRY(transcriber_.CheckPublished());
     result_.transcript = std::move(transcriber_).Finish();
@@ -71,10 +72,11 @@ Attempt::~Attempt() {
 }
 
 Result<Stop> Attempt::Enter() {
+  TRY(test_.Start());
   const abi::Descriptor& program = stage_.context.program->descriptor();
   const Address stack_top = abi::StackAt(id_.depth()).end;
   return task_.fork ? stage_.sandbox->Enter(program.start_child, stack_top, task_.fork->argument,
-                                            task_.fork->first_index + task_.index)
+                                            test_.is_test() ? abi::kTestIndex : task_.fork->first_index + task_.index)
                     : stage_.sandbox->Enter(program.start_root, stack_top, 0, 0);
 }
 
@@ -107,12 +109,14 @@ Result<std::optional<Stop>> Attempt::Handle(const PageFault& fault) {
     return Fail(ErrorKind::kAbort, "task {} used a wild pointer into Tine's own memory {}", id_.ToString(),
                 program.DescribeCode(fault.instruction));
   }
-  return Dispatch(Crash{stage_.map.DescribeBadAccess(fault.address, fault.instruction, id_.depth()), SIGSEGV});
+  const std::size_t stack = test_.is_test() ? 0 : id_.depth();  // A test goes on where the root left off.
+  return Dispatch(Crash{stage_.map.DescribeBadAccess(fault.address, fault.instruction, stack), SIGSEGV});
 }
 
 Result<std::optional<Stop>> Attempt::Handle(TimerExpired) {
   TRY(stage_.pager.KeepWithinBudget());
   TRY(ReleaseTextIfDue());
+  TRY(WatchTimeout());
   early_commits_.OnTimer();
   KeepTimerRunning();
   return Next(stage_.sandbox->Continue());
@@ -132,6 +136,7 @@ Result<std::optional<Stop>> Attempt::Handle(const Crash& crash) {
 
 Result<std::optional<Stop>> Attempt::Handle(const GateCall& call) {
   TRY(MakeRoom());
+  if (!rollback_.is_active()) TRY(timeout_.BeforeServing());
   std::uint64_t value = 0;
   try {
     value = TRY(Serve(static_cast<abi::Call>(call.call), call.arguments));
@@ -139,6 +144,7 @@ Result<std::optional<Stop>> Attempt::Handle(const GateCall& call) {
     return Dispatch(Crash{fault.reason, fault.signal});
   }
   if (ended_) return std::nullopt;
+  TRY(WatchTimeout());
   KeepTimerRunning();
   return Next(stage_.sandbox->Return(value));
 }
@@ -154,7 +160,7 @@ Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
       return 0;
     }
     case kArguments:
-      return AnswerWithList(stage_.context.job.arguments);
+      return AnswerWithList(test_.Arguments());
     case kSetThreadPointer:
       SetThreadPointer(TRY(guest_.Read<Address>(arguments)));
       return 0;
@@ -217,8 +223,7 @@ Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
     case kRenameFile:
       return AccessFile(call, TRY(guest_.Read<abi::FileAccess>(arguments)));
     case kRandom:
-      return std::bit_cast<std::array<std::uint64_t, 4>>(
-          HashValues("random", stage_.context.job.seed, id_.Name(), random_calls_++))[0];
+      return std::bit_cast<std::array<std::uint64_t, 4>>(test_.RandomSource(random_calls_++))[0];
     case kNow:
       return TRY(host_.log().Now()).count();
     case kReadLive:
@@ -243,6 +248,19 @@ Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
       return PollStdin(TRY(guest_.Read<std::chrono::nanoseconds>(arguments)));
     case kPollTimer:
       return PollTimer(TRY(guest_.Read<abi::PollTimer>(arguments)));
+    case kDescribeTest:
+      return DescribeTest(arguments);
+    case kRunTests:
+      TRY(RunTests(TRY(guest_.Read<std::uint64_t>(arguments))));
+      return 0;
+    case kTestNumber:
+      return id_.is_root() ? 0 : id_.AncestorAt(1).number();
+    case kStartTimeout:
+      StartTimeout();
+      return 0;
+    case kTimedOut:
+      TimeOut(TRY(guest_.Read<std::uint64_t>(arguments)));
+
     case kWarn:
       TRY(Warn(TRY(guest_.Read<abi::Warn>(arguments))));
       return 0;
@@ -277,7 +295,8 @@ Result<> Attempt::ReleaseTextIfDue() {
 }
 
 void Attempt::KeepTimerRunning() {
-  stage_.sandbox->KeepTimerRunning(host_.log().has_uncommitted() || transcriber_.is_holding());
+  stage_.sandbox->KeepTimerRunning(host_.log().has_uncommitted() || transcriber_.is_holding() ||
+                                   timeout_.has_started());
 }
 
 std::uint64_t Attempt::Answer(Bytes answer) {
@@ -366,7 +385,7 @@ Result<std::uint64_t> Attempt::Join(const abi::Join& join) {
 
 Result<> Attempt::GrowHeap(Address arguments) {
   const auto request = TRY(guest_.Read<abi::GrowHeap>(arguments));
-  if (!task_.fork) throw TaskFault{"the root has no parent to ask for heap"};
+  if (!task_.fork || test_.is_test()) throw TaskFault{"the root has no parent to ask for heap"};
   const std::optional<Range> grant = grants_.size() < task_.heap_grants.size()
                                          ? task_.heap_grants[grants_.size()]
                                          : TRY(host_.AwaitGrant(request.size_bytes));
@@ -427,7 +446,7 @@ std::uint64_t Attempt::GrowStack(std::uint64_t size_bytes) {
 
 Result<> Attempt::WriteText(const abi::WriteText& write) {
   if (write.stream > abi::Stream::kLast) throw TaskFault{"the task wrote to a stream that does not exist"};
-  TRY(guest_.ForEachPiece(write.text, [&](ByteView piece) { return transcriber_.AddOwnText(write.stream, piece); }));
+  TRY(guest_.ForEachPiece(write.text, [&](ByteView piece) { return test_.AddOwnText(write.stream, piece); }));
   if (!has_polled_ || !host_.log().has_uncommitted()) return transcriber_.Publish();
   transcriber_.Hold();
   return ReleaseTextIfDue();
@@ -444,7 +463,7 @@ Result<> Attempt::RouteText(const abi::RouteText& route) {
     throw TaskFault{"the task sent its children's text to a stream that does not exist"};
   }
   Transcriber::Route to = std::monostate();
-  if (route.kind == abi::RouteText::kToStream) to = route.stream;
+  if (route.kind == abi::RouteText::kToStream) to = test_.RouteTo(route.stream);
   if (route.kind == abi::RouteText::kToEndOfFile) to = TRY(guest_.ReadName(route.file));
   transcriber_.SetRoute(route.from, std::move(to));
   return {};
@@ -467,14 +486,14 @@ Result<std::uint64_t> Attempt::ListFiles(abi::Folder folder) {
 
 Result<std::uint64_t> Attempt::LookUp(const abi::LookUp& wanted) {
   const std::string name = TRY(guest_.ReadName(wanted.name));
-  return wanted.folder == abi::Folder::kIn ? LookUpIn(stage_.context.job.inputs, name) : TRY(files_.LookUp(name));
+  return wanted.folder == abi::Folder::kIn ? stage_.map.LookUpInput(name) : TRY(files_.LookUp(name));
 }
 
 Result<std::uint64_t> Attempt::ListFolder(const abi::LookUp& wanted) {
   const std::string folder = TRY(guest_.ReadName(wanted.name));
   std::set<std::string> names;
   if (wanted.folder == abi::Folder::kIn) {
-    ListIn(stage_.context.job.inputs, folder, names);
+    stage_.map.ListInputs(folder, names);
   } else {
     TRY(files_.List(folder, names));
   }

@@ -11,6 +11,8 @@
 #include "execute/task/rollback.h"
 #include "execute/task/runner.h"
 #include "execute/task/slice_pacer.h"
+#include "execute/task/test_part.h"
+#include "execute/task/timeout.h"
 #include "execute/task/work_clock.h"
 #include "execute/tool/live_tools.h"
 
@@ -101,6 +103,18 @@ class Attempt {
   Result<std::uint64_t> PollStdin(std::chrono::nanoseconds patience);
   Result<std::uint64_t> PollTimer(const abi::PollTimer& poll);
 
+  // In attempt_tests.cc.
+  Result<> FindTestPart();
+  Result<std::uint64_t> DescribeTest(Address arguments);
+  Result<> RunTests(std::uint64_t argument);
+  void StartTimeout();
+  Result<> WatchTimeout();
+  [[noreturn]] void TimeOut(std::uint64_t tick);
+  std::chrono::nanoseconds ReadCpuClock() const;
+  std::chrono::nanoseconds CpuTime() const;
+  Result<> PrepareTestForCheckpoint();
+  Result<> ConcludeTest();
+
   Stage& stage_;
   const TaskSpec& task_;
   const TaskId id_;
@@ -117,6 +131,11 @@ class Attempt {
   Rollback rollback_{*stage_.context.program, stage_.map, stage_.pager, id_.depth()};
   LiveTools tools_{[this] { return host_.listed_tools(); }, stage_.context.cache.account().budget().limit_bytes() / 2,
                    [this] { return WhileToolWorks(); }};
+  TestPart test_{stage_.context, id_, files_, transcriber_};
+  Timeout timeout_{guest_, host_};
+  // Only with a list of tests: what CpuTime and ReadCpuClock gave at the start, or at the last checkpoint.
+  std::chrono::nanoseconds cpu_time_then_{};
+  std::chrono::nanoseconds cpu_clock_then_{};
 
   SlicePacer pacer_;
   bool has_polled_ = false;
@@ -128,9 +147,10 @@ class Attempt {
   bool ended_ = false;
   CheckpointKeeper* keeper_ = nullptr;
   WorkClock work_{*stage_.sandbox};
-  TINE_CHECKPOINTED((has_polled_, answer_, grants_, random_calls_, result_, memory_, files_, transcriber_),
+  TINE_CHECKPOINTED((has_polled_, answer_, grants_, random_calls_, result_, memory_, files_, transcriber_, timeout_,
+                     cpu_time_then_),
                     (stage_, task_, id_, snapshot_, host_, early_commits_, inspector_, guest_, children_, rollback_,
-                     tools_, pacer_, text_held_until_, ended_, keeper_, work_))
+                     tools_, pacer_, text_held_until_, ended_, keeper_, work_, test_, cpu_clock_then_))
 };
 
 }  // namespace tine

@@ -27,6 +27,7 @@ Result<> Attempt::CheckpointIfDue(const Stop& stop) {
   const ProcessorState processor = TRY(stage_.sandbox->SaveProcessor(stop));
   CheckpointWriter writer(stage_.blobs, keeper_);
   const auto write = [&]() -> Result<Checkpoint> {
+    TRY(PrepareTestForCheckpoint());
     const LogCursor cursor = TRY(host_.log().Tell());
     writer.Put(LabelOf(head), processor, cursor, stage_.thread_pointer, stage_.map.stack_bytes(), *this);
     head.contents = TRY(writer.Finish());
@@ -74,6 +75,8 @@ Result<Stop> Attempt::Resume(const Resumption& from) {
   work_.Set(head.work);
   TRY(memory_.WitnessAgain());
   TRY(transcriber_.PublishAgain());
+  TRY(WatchTimeout());
+  KeepTimerRunning();
   return stage_.sandbox->ContinueFrom(processor);
 }
 

@@ -191,9 +191,10 @@ Result<> Children::Record(Joining& joining, const TaskId& child, const std::shar
 
   memory_.ChainIntoDigest(hash);
   const bool failed = result.outcome == Outcome::kFailed;
-  transcriber_.AddChildSteps(result.transcript,
-                             {child, memory_.digest(),
-                              failed ? std::optional(result.reason.substr(0, Step::kMostFailureBytes)) : std::nullopt});
+  transcriber_.AddChildSteps(
+      result.transcript,
+      {child, memory_.digest(), failed ? std::optional(result.reason.substr(0, Step::kMostFailureBytes)) : std::nullopt,
+       result.test});
   nested_forks_.Add(result);
   ++joining.fork.next;
   if (superseded_) superseded_->OnJoin(result);

@@ -103,6 +103,7 @@ class Host : public TaskHost, private TaskLog {
   Result<Bytes> ReadStdin(std::uint64_t /*size*/) override { return {}; }
   Result<std::uint64_t> PollStdin(std::chrono::nanoseconds /*patience*/) override { return {}; }
   Result<std::uint64_t> PollTimer(const std::function<std::uint64_t()>& /*decide*/) override { return {}; }
+  Result<std::optional<TimeoutMark>> NextTimeout(const DecideTimeout& /*decide*/) override { return std::nullopt; }
   Result<> Commit() override { return {}; }
 
   bool in_order_;

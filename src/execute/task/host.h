@@ -27,6 +27,13 @@ struct LogCursor {
   TINE_FIELDS(entries, head, left_of_last)
 };
 
+// A task is not timed out within its first `slices`. See abi::TimeoutCounter.
+struct TimeoutMark {
+  std::uint64_t slices = 0;
+  bool stops_at_next = false;
+  TINE_FIELDS(slices, stops_at_next)
+};
+
 // One attempt's view of its task's chain in the run's input log. Each call gives the chain's next entry, or takes a new
 // value from the world and appends it.
 class TaskLog {
@@ -42,6 +49,9 @@ class TaskLog {
   virtual Result<std::uint64_t> PollStdin(std::chrono::nanoseconds patience) = 0;
   // For whatever interrupts a task at a tick. `decide` is called only when the chain has no more entries.
   virtual Result<std::uint64_t> PollTimer(const std::function<std::uint64_t()>& decide) = 0;
+  // The chain's next entry, if that is a mark. If it has no more, and may have, whatever `decide` gives is appended.
+  using DecideTimeout = std::function<Result<std::optional<TimeoutMark>>()>;
+  virtual Result<std::optional<TimeoutMark>> NextTimeout(const DecideTimeout& decide) = 0;
   // Called before anything that depends on the entries leaves the attempt. Returns once they are safe; kUnavailable if
   // another attempt appended first, in which case this one must start again. Free if there is nothing new.
   virtual Result<> Commit() = 0;

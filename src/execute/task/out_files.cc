@@ -237,6 +237,41 @@ Result<> OutFiles::JoinAppended(const Table& appended) {
   return {};
 }
 
+Result<> OutFiles::CopyInherited() {
+  for (const auto& [name, file] : *TRY(Inherited())) {
+    DraftFile copy(blobs_);
+    TRY(CopyRest(name, UINT64_MAX, copy));
+    TRY(BeforeWriting(drafts_.emplace(name, std::move(copy)).first->second));
+  }
+  inherited_ = own_inherited_ = std::make_shared<Table>();
+  return {};
+}
+
+void OutFiles::ForgetOwn() {
+  last_written_ = nullptr;
+  drafts_.clear();
+}
+
+void OutFiles::MoveAtEnd(const std::string& from, const std::string& to) {
+  const auto move_in = [&](auto& files) {
+    const auto move = [&](auto file) {
+      file.key().replace(0, from.size(), to);
+      files.insert(std::move(file));
+    };
+    if (files.contains(from)) move(files.extract(from));
+    while (LookUpIn(files, from) == abi::LookUp::kFolder) move(files.extract(files.lower_bound(from + "/")));
+  };
+  move_in(drafts_);
+  move_in(joined_);
+  move_in(tails_);
+}
+
+Result<FileRef> OutFiles::Seal(const std::string& name) {
+  if (const auto draft = drafts_.find(name); draft != drafts_.end()) return draft->second.Seal();
+  if (const auto tail = tails_.find(name); tail != tails_.end()) return TRY(SealWhole(name, tail->second)).contents;
+  return TRY(FindOthers(name))->contents;
+}
+
 Result<> OutFiles::Finish(TaskResult& result) && {
   for (auto& [name, tail] : tails_) {
     if (const auto joined = joined_.find(name); joined == joined_.end()) {

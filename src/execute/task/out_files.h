@@ -52,6 +52,15 @@ class OutFiles {
   void Join(const Table& files);
   Result<> JoinAppended(const Table& appended);
 
+  // For a test of a list. It starts with a copy of each file that the root made, and the root keeps none.
+  Result<> CopyInherited();
+  void ForgetOwn();
+  // Once the task has ended: gives a file or a folder a name that is free, whoever made it.
+  void MoveAtEnd(const std::string& from, const std::string& to);
+  // The contents of a file that exists.
+  Result<FileRef> Seal(const std::string& name);
+  const std::optional<Conflict>& remade() const { return remade_; }
+
   // Sets the result's files, and its conflict if it has none and the task made a file a second time.
   Result<> Finish(TaskResult& result) &&;
 

@@ -9,6 +9,7 @@
 #include "execute/program/program.h"
 #include "execute/task/file_tables.h"
 #include "execute/task/host.h"
+#include "execute/task/shared_test_list.h"
 
 namespace tine {
 
@@ -24,6 +25,7 @@ struct RunContext {
   std::uint64_t window_bytes = 256 << 20;
   Inspector* inspector = nullptr;  // If a debugger is looking.
   std::shared_ptr<FileTables> file_tables = std::make_shared<FileTables>();
+  std::shared_ptr<SharedTestList> test_list = std::make_shared<SharedTestList>();
 };
 
 // Runs one run's tasks, one at a time, in one sandbox process. Reuse it: a sibling of the last task starts in

@@ -5,9 +5,9 @@
 #include <regex>
 
 namespace tine {
-namespace {
 
-std::string ErrorIn(const std::string& line) {
+std::string_view SimulatorErrorIn(std::string_view line) {
+  line = line.substr(0, SimulatorErrorFinder::kMostLineBytes);
   if (!line.contains("Error") && !line.contains("%Fatal") && !line.contains("UVM_ERROR") &&
       !line.contains("UVM_FATAL")) {
     return {};
@@ -16,12 +16,10 @@ std::string ErrorIn(const std::string& line) {
       R"((?:\[ *[\d.]+ *[munpf]?s? *\] *|@ *[\d.]+ *[munpf]?s?:? +| *[\d.]+ *[munpf]?s:? +)?)"  // [302], @302: or 302
                                                                                                 // ns:
       R"((%Error|%Fatal|UVM_(?:ERROR|FATAL)(?= +[^ :])|Error:))");  // UVM's summary has a colon next.
-  std::smatch match;
-  if (!std::regex_search(line, match, kStart, std::regex_constants::match_continuous)) return {};
+  std::cmatch match;
+  if (!std::regex_search(line.begin(), line.end(), match, kStart, std::regex_constants::match_continuous)) return {};
   return {match[1].first, line.end() - (line.ends_with('\r') ? 1 : 0)};
 }
-
-}  // namespace
 
 void SimulatorErrorFinder::Add(abi::Stream stream, std::string_view text) {
   std::string& line = lines_[stream];
@@ -29,7 +27,7 @@ void SimulatorErrorFinder::Add(abi::Stream stream, std::string_view text) {
     const std::size_t end = text.find('\n');
     line += text.substr(0, std::min(end, kMostLineBytes - line.size()));
     if (end == std::string_view::npos) return;
-    error_ = ErrorIn(line);
+    error_ = SimulatorErrorIn(line);
     line.clear();
     text.remove_prefix(end + 1);
   }
@@ -37,7 +35,7 @@ void SimulatorErrorFinder::Add(abi::Stream stream, std::string_view text) {
 
 std::string SimulatorErrorFinder::Finish() && {
   for (const auto& [stream, line] : lines_) {
-    if (!is_decided()) error_ = ErrorIn(line);
+    if (!is_decided()) error_ = SimulatorErrorIn(line);
   }
   return std::move(error_);
 }

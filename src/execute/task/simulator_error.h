@@ -9,6 +9,9 @@
 
 namespace tine {
 
+// The line without its time stamp, if it is one. Otherwise empty.
+std::string_view SimulatorErrorIn(std::string_view line);
+
 // Finds the first error in a task's text, which may come in pieces of any size. It holds one line of each stream.
 class SimulatorErrorFinder {
  public:

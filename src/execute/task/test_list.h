@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "abi/calls.h"
 #include "execute/task/spec.h"
 
 namespace tine {
@@ -15,6 +16,9 @@ namespace tine {
 // A test's text, among its files.
 inline constexpr const char* kStdoutLog = "stdout.log";
 inline constexpr const char* kStderrLog = "stderr.log";
+inline std::string LogOf(abi::Stream stream) {
+  return JobStreamOf(stream) == abi::Stream::kStdout ? kStdoutLog : kStderrLog;
+}
 
 // By their names in a test's working folder, such as "rom.hex" or "data/a.bin".
 using FileSet = std::map<std::string, FileRef>;

@@ -19,7 +19,10 @@ Cause FindCulprit(std::string_view reason, const std::vector<Step>& steps) {
     }
   }
   if (!cause.task.is_root() || !IsExit(cause.reason)) return cause;
-  const auto first = std::ranges::find_if(steps, [](const Step& step) { return step.failure.has_value(); });
+  // A test may pass although a child of its has failed.
+  auto first = std::ranges::find_if(steps, [](const Step& step) { return step.failure && step.test; });
+  if (first == steps.end())
+    first = std::ranges::find_if(steps, [](const Step& step) { return step.failure.has_value(); });
   return first == steps.end() ? cause : Cause{first->task, *first->failure};
 }
 

@@ -28,6 +28,12 @@ bool InputLog::Append(const TaskId& task, const Hash& head, std::span<const LogE
   return true;
 }
 
+void InputLog::Rename(const std::function<std::optional<TaskId>(const TaskId&)>& new_name) {
+  for (auto& [task, chain] : std::exchange(chains_, {})) {
+    if (const std::optional<TaskId> name = new_name(task)) chains_.emplace(*name, std::move(chain));
+  }
+}
+
 Result<> InputLog::Check(const TaskId& task) const {
   const auto found = chains_.find(task);
   if (found == chains_.end() || found->second.Valid()) return {};

@@ -14,10 +14,19 @@ namespace tine {
 
 // One logged call.
 struct LogRequest {
-  enum class Kind : std::uint8_t { kNow, kReadLive, kReadStdin, kPollStdin, kPollTimer, kUseTool, kLast = kUseTool };
+  enum class Kind : std::uint8_t {
+    kNow,
+    kReadLive,
+    kReadStdin,
+    kPollStdin,
+    kPollTimer,
+    kUseTool,
+    kTimeout,
+    kLast = kTimeout
+  };
   Kind kind = Kind::kNow;
   std::string name;          // kReadLive.
-  std::uint64_t offset = 0;  // In the live file, or in stdin.
+  std::uint64_t offset = 0;  // In the live file, or in stdin. kTimeout: TimeoutMark::slices.
   // The most bytes wanted. A poll's is how often in a row it had this answer, and kUseTool's how many exchanges it
   // holds.
   std::uint64_t size = 0;
@@ -28,7 +37,7 @@ struct LogRequest {
 };
 
 struct LogValue {
-  std::chrono::nanoseconds time{};  // kNow: since 1970. A poll's answer is its count.
+  std::chrono::nanoseconds time{};  // kNow: since 1970. A poll's answer is its count; kTimeout's is 1 for a stop.
   std::optional<Bytes> bytes;       // The reads. Nothing, if there is no such live file.
   TINE_FIELDS(time, bytes)
   bool operator==(const LogValue&) const = default;
@@ -52,6 +61,9 @@ class InputLog {
   // Compare and set: false, and no change, unless `head` is the hash of the task's chain. Repeating the latest append
   // is true and changes nothing, so that a request whose reply was lost can be sent again.
   [[nodiscard]] bool Append(const TaskId& task, const Hash& head, std::span<const LogEntry> entries);
+
+  // Gives each chain to another task, or drops it.
+  void Rename(const std::function<std::optional<TaskId>(const TaskId&)>& new_name);
 
   // A log may lie in memory for hours. kUnavailable if the task's entries no longer have the hash that they came with.
   Result<> Check(const TaskId& task) const;

@@ -13,6 +13,7 @@ std::string Describe(const LogRequest& request) {
   if (request.kind == LogRequest::Kind::kUseTool) return "a tool's reply";
   if (request.kind == LogRequest::Kind::kPollStdin) return "a poll of stdin";
   if (request.kind == LogRequest::Kind::kPollTimer) return "a poll of its timers";
+  if (request.kind == LogRequest::Kind::kTimeout) return "whether it timed out";
   return fmt::format("{} bytes at {} of {}", request.size, request.offset,
                      request.kind == LogRequest::Kind::kReadLive ? "live file " + request.name : "stdin");
 }
@@ -56,6 +57,15 @@ class ChainLog : public TaskLog {
     return Poll(LogRequest::Kind::kPollTimer, decide);
   }
 
+  Result<std::optional<TimeoutMark>> NextTimeout(const DecideTimeout& decide) final {
+    if (polls_.request.size > 0) return std::nullopt;
+    if (!peeked_) peeked_ = TRY(NextInChain());
+    if (!peeked_) return TimeoutBeyond(decide);
+    if (peeked_->request.kind != LogRequest::Kind::kTimeout) return std::nullopt;
+    const LogEntry mark = *TRY(PassNext());
+    return TimeoutMark{.slices = mark.request.offset, .stops_at_next = mark.value.time != 0ns};
+  }
+
   Result<LogCursor> Tell() final {
     TRY(Commit());
     return LogCursor{entries_passed_, head_, polls_.request.size};
@@ -92,6 +102,7 @@ class ChainLog : public TaskLog {
   virtual Result<std::uint64_t> PollBeyond(LogRequest::Kind kind, const Decide& /*decide*/) {
     return TRY(Beyond({.kind = kind})).time.count();
   }
+  virtual Result<std::optional<TimeoutMark>> TimeoutBeyond(const DecideTimeout& /*decide*/) { return std::nullopt; }
   virtual Result<std::uint64_t> AwaitStdin(std::uint64_t /*offset*/, std::chrono::nanoseconds /*patience*/) {
     return 0;
   }
@@ -108,7 +119,7 @@ class ChainLog : public TaskLog {
 
  private:
   Result<std::optional<LogEntry>> PassNext() {
-    std::optional<LogEntry> next = TRY(NextInChain());
+    std::optional<LogEntry> next = peeked_ ? std::exchange(peeked_, std::nullopt) : TRY(NextInChain());
     if (next) Pass({&*next, 1});
     return next;
   }
@@ -139,6 +150,7 @@ class ChainLog : public TaskLog {
                 Describe(asked), Describe(logged));
   }
 
+  std::optional<LogEntry> peeked_;
   LogEntry polls_;                       // What is left of a run of them, or of exchanges with tools.
   std::vector<ToolExchange> exchanges_;  // All of those, once one has been needed.
   std::uint64_t stdin_offset_ = 0;
@@ -213,6 +225,13 @@ class Recording : public ChainLog {
       TRY(Add({.kind = kind, .size = 1}, value));
     }
     return value.time.count();
+  }
+
+  Result<std::optional<TimeoutMark>> TimeoutBeyond(const DecideTimeout& decide) override {
+    const std::optional<TimeoutMark> mark = TRY(decide());
+    if (!mark) return mark;
+    TRY(Add({.kind = LogRequest::Kind::kTimeout, .offset = mark->slices}, {.time = mark->stops_at_next ? 1ns : 0ns}));
+    return mark;
   }
 
   Result<std::uint64_t> AwaitStdin(std::uint64_t offset, std::chrono::nanoseconds patience) override {

@@ -1,11 +1,8 @@
 // The parent's side of fork and join.
 #include "tine/detail/children.h"
 
-#include <xmmintrin.h>
-
 #include <algorithm>
 #include <array>
-#include <cfenv>
 #include <cstring>
 #include <optional>
 
@@ -50,18 +47,9 @@ std::int64_t CapOr(std::uint64_t cap, std::int64_t otherwise, std::int64_t most)
   return cap == 0 ? otherwise : std::cmp_less(cap, most) ? static_cast<std::int64_t>(cap) : most;
 }
 
-// With the x87's exception flags added: fetestexcept asks both units, and only this one's can be set without a trap.
-std::uint32_t Mxcsr() { return _mm_getcsr() | std::fetestexcept(FE_ALL_EXCEPT); }
-
-std::uint16_t X87Control() {
-  std::uint16_t control = 0;
-  asm volatile("fnstcw %0" : "=m"(control));
-  return control;
-}
-
 void StartChildren(std::uint64_t count, const detail::Body& body, const ForkOptions& options,
                    std::span<const abi::Reducer> reducers) {
-  if (task.depth + 1 >= abi::kMaxDepth) {
+  if (DepthInRun() + 1 >= abi::kMaxDepth) {
     FailTask("forks are nested more than " + NumberText(abi::kMaxDepth - 1) + " deep");
   }
   NoteInHistory(AddressOf(__builtin_frame_address(0)));
@@ -78,8 +66,7 @@ void StartChildren(std::uint64_t count, const detail::Body& body, const ForkOpti
                   .keeps_heap = options.keep.all,
                   .heap_budget_bytes = CapOr(options.heap_bytes, task.heap.budget_bytes(), task.heap.budget_bytes()),
                   .tick_cap = CapOr(options.max_ticks, task.tick_cap, kNoTickCap),
-                  .mxcsr = Mxcsr(),
-                  .x87_control = X87Control()};
+                  .floating_point = FloatingPointState::Now()};
   const Ranges watched = ChooseWhatIsKept(options, planned);  // It may allocate, so before any addresses are lent.
   planned.loan = task.heap.space().BeginFork(options.keep.all ? count : 0);
   for (const abi::Reducer& reducer : reducers) planned.reduced_places.push_back(reducer.place.begin);

@@ -15,6 +15,7 @@
 #include "toolchain/guest/task.h"
 #include "toolchain/guest/text.h"
 #include "toolchain/guest/thread_keys.h"
+#include "toolchain/guest/timeout.h"
 #include "toolchain/guest/will.h"
 
 namespace tine::guest {
@@ -29,6 +30,7 @@ namespace {
 void AllowTicksToFail() {
   constexpr std::int64_t kFewestTicks = 1 << 20;
   ForgetTimers();
+  ForgetTimeout();
   __tine_work_left = WorkWithin(std::max(task.tick_cap, kFewestTicks));
 }
 

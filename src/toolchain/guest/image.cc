@@ -32,7 +32,7 @@ Range LibraryData() { return {AddressOf(__tine_private_begin), AddressOf(__tine_
 bool IsVariable(Address address) {
   const std::uint64_t depth = (address - abi::StackAt(0).begin) / abi::kStackSpacing;
   return Range{AddressOf(__tine_private_begin), AddressOf(_end)}.Contains(address) || abi::kHeap.Contains(address) ||
-         (depth <= task.depth && abi::StackAt(depth).Contains(address));
+         (depth <= DepthInRun() && abi::StackAt(depth).Contains(address));
 }
 
 Range ProgramThreadLocals() {

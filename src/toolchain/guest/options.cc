@@ -38,7 +38,7 @@ Ranges ChooseWhatIsKept(const ForkOptions& options, Fork& fork) {
   RangeSet kept(PrivateMemory());
   if (keep.all) {
     kept.Add(abi::kImage);
-    kept.Add({abi::StackAt(0, abi::kMostStackBytes).begin, abi::StackAt(task.depth).end});
+    kept.Add({abi::StackAt(0, abi::kMostStackBytes).begin, abi::StackAt(DepthInRun()).end});
     kept.Add(kProgramHeap);
     kept.Add(ProgramThreadLocals());
     kept.Add(ThreadSpecificValues());

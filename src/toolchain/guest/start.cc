@@ -3,7 +3,6 @@
 #include <elf.h>
 #include <sys/single_threaded.h>
 #include <unistd.h>
-#include <xmmintrin.h>
 
 #include <algorithm>
 #include <array>
@@ -18,6 +17,8 @@
 #include "toolchain/guest/linux/system_call.h"
 #include "toolchain/guest/streams.h"
 #include "toolchain/guest/task.h"
+#include "toolchain/guest/tests.h"
+#include "toolchain/guest/timeout.h"
 
 extern "C" {
 void __tine_start_root();
@@ -59,6 +60,7 @@ extern "C" {
 
 // Builds the stack that Linux would. The C library is not ready, so this must not call even memcpy.
 [[noreturn, clang::no_builtin]] void __tine_run_root() {
+  StartList();
   const std::uint64_t argument_bytes = CallNode(Call::kArguments);
   char* arguments = static_cast<char*>(alloca(argument_bytes));
   TakeAnswer(arguments, argument_bytes);
@@ -86,12 +88,13 @@ extern "C" {
 }
 
 [[noreturn]] void __tine_run_child(const Fork& origin, std::uint64_t index) {
+  if (index == abi::kTestIndex) ResumeAsTest(AddressOf(&origin));
   BecomeChild(origin, index);
   InheritProcess();
+  RestartTimeout();
   DetachStandardFiles();
   for (const Range place : origin.true_bools) std::fill_n(reinterpret_cast<bool*>(place.begin), place.size(), true);
-  if (_mm_getcsr() != origin.mxcsr) _mm_setcsr(origin.mxcsr);  // Setting it traps.
-  asm volatile("fldcw %0" : : "m"(origin.x87_control));
+  origin.floating_point.Restore();
   // The parent's exceptions belong to the parent's stack. Testing first leaves this block clean in most children.
   if (ExceptionGlobals* exceptions = CurrentExceptions(); exceptions->caught != nullptr || exceptions->uncaught != 0) {
     *exceptions = {};

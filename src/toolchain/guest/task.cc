@@ -6,6 +6,7 @@
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/numbers.h"
+#include "toolchain/guest/tests.h"
 
 constinit std::uint64_t __tine_work_left = tine::guest::WorkWithin(tine::guest::kNoTickCap);
 constinit std::uint64_t __tine_work_in_reserve = 0;
@@ -73,8 +74,11 @@ void BecomeChild(const Fork& origin, std::uint64_t index) {
   task.common_cursor.random = task.identity;
 }
 
+std::uint32_t DepthInRun() { return task.depth + (IsWithinTest() ? 1 : 0); }
+
 PrivateString TaskName() {
   PrivateString name = "0";
+  if (IsWithinTest()) name += "." + NumberText(CallNode(Call::kTestNumber));
   for (const std::uint64_t number : std::span(path).first(task.depth)) name += "." + NumberText(number);
   return name;
 }

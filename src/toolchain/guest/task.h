@@ -9,6 +9,7 @@
 #include "tine/detail/children.h"
 #include "toolchain/guest/claims.h"
 #include "toolchain/guest/exit_handlers.h"
+#include "toolchain/guest/floating_point.h"
 #include "toolchain/guest/frees.h"
 #include "toolchain/guest/heap/heap.h"
 #include "toolchain/guest/private_memory.h"
@@ -31,8 +32,7 @@ struct Fork {
   bool keeps_heap;
   std::int64_t heap_budget_bytes;
   std::int64_t tick_cap;
-  std::uint32_t mxcsr;
-  std::uint16_t x87_control;
+  FloatingPointState floating_point;
   Loan loan;
 
   PrivateVector<Address> reduced_places;  // Where each begins, in order.
@@ -95,6 +95,8 @@ extern constinit ThisTask task;
 void BecomeChild(const Fork& origin, std::uint64_t index);
 
 PrivateString TaskName();
+// As its node counts. That is one more than `task.depth` within a test, which takes the place of the root here.
+std::uint32_t DepthInRun();
 
 // Lifts the cap on the heap while it lives, so that running out can still be reported.
 class UncappedHeap {

@@ -4,6 +4,7 @@
 
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/task.h"
+#include "toolchain/guest/tests.h"
 
 namespace tine::guest {
 namespace {
@@ -27,7 +28,8 @@ void WriteText(abi::Stream stream, std::string_view text) {
   std::ranges::copy(text, pending.bytes + pending.size);
   pending.stream = stream;
   pending.size += text.size();
-  if (task.is_root() && text.find('\n') != text.npos && lines_sent_at_once++ < kMostLinesSentAtOnce) SendText();
+  if (task.is_root() && !IsWithinTest() && text.find('\n') != text.npos && lines_sent_at_once++ < kMostLinesSentAtOnce)
+    SendText();
 }
 
 void SendText() {

@@ -9,6 +9,7 @@
 #include "data/store/memory_blobs.h"
 #include "execute/program/program.h"
 #include "net/deadline.h"
+#include "runs/run/log_by_name.h"
 #include "runs/run/run_id.h"
 #include "tools/cli/list_compiler.h"
 #include "tools/cli/named_paths.h"
@@ -126,6 +127,10 @@ Result<> Job::AddTests(const JobFlags& flags, RunService& saved_runs) {
   const auto blobs = std::make_shared<MemoryBlobs>();
   TRY(AddTestList(compiled.list, *blobs, spec_.job));
   other_files_.emplace_back(*spec_.job.tests, blobs);
+  if (!given_logs_list_) return {};
+  auto& [log, source] = other_files_.front();
+  spec_.given_log = log = TRY(MatchLogByName(log, *given_logs_list_, compiled.list, *source, *blobs));
+  source = blobs;
   return {};
 }
 
@@ -159,6 +164,7 @@ Result<> Job::TakeLogFrom(RunService& saved_runs, const std::string& run) {
   spec_.job.stack_bytes = other.spec.job.stack_bytes;
   spec_.given_log = other.input_log;
   other_files_.emplace_back(other.input_log, TRY(saved_runs.OpenBlobs(other)));
+  if (other.spec.job.tests) given_logs_list_ = TRY(ReadTestList(other.spec.job, *other_files_.back().second));
   return {};
 }
 

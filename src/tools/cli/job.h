@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "execute/task/test_list.h"
 #include "tools/client/local_file.h"
 #include "tools/client/run_service.h"
 
@@ -52,7 +53,8 @@ class Job {
 
   RunSpec spec_;
   LocalFiles user_files_;
-  std::vector<std::pair<FileRef, std::shared_ptr<BlobSource>>> other_files_;
+  std::vector<std::pair<FileRef, std::shared_ptr<BlobSource>>> other_files_;  // A given log is the first.
+  std::optional<TestList> given_logs_list_;
   std::shared_ptr<World> world_;
 };
 

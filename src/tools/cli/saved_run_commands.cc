@@ -2,6 +2,7 @@
 #include "base/worker_pool.h"
 #include "cluster/catalog/census.h"
 #include "runs/run/run_id.h"
+#include "runs/run/text_of_task.h"
 #include "tools/cli/command_line.h"
 #include "tools/cli/console.h"
 #include "tools/cli/delivery.h"
@@ -70,7 +71,7 @@ Result<> Logs(RunService& service, const Flags& flags, Console& console) {
       if (skipped < text.size()) console.Print(stream, AsText(text.subspan(skipped)));
       return console.status();
     };
-    TRY(ReadText(manifest.record, blobs, print, {}, wanted));
+    TRY(ReadTextOfTask(manifest, blobs, wanted, print));
     return wanted.is_root() ? SayWhatIsUnfinished(manifest.record, blobs, console) : Result<>();
   });
 }

@@ -13,6 +13,8 @@ using Why = Pause::Why;
 constexpr std::uint64_t kBreakpointException = 3;
 constexpr std::uint64_t kMostReasonBytes = 4096;
 
+bool RunsMain(const JobSpec& job, const TaskId& task) { return task.depth() <= (job.tests ? 1 : 0); }
+
 }  // namespace
 
 std::optional<int> SignalFor(std::int64_t exit_code, std::string_view reason) {
@@ -40,7 +42,10 @@ Result<TaskResult> Debuggee::Run(PastRun& past, const DebugTarget& target, Drive
 }
 
 Debuggee::Debuggee(PastRun& past, const DebugTarget& target, Driver& driver)
-    : program_(*past.context().program), task_(target.task), driver_(driver) {
+    : program_(*past.context().program),
+      task_(target.task),
+      runs_main_(RunsMain(past.context().job, task_)),
+      driver_(driver) {
   if (target.after_join) split_join_.emplace(*target.after_join);
   const auto& symbols = program_.elf().symbols;
   const auto unsent = std::ranges::find(symbols, abi::kUnsentTextSymbol, &ElfFile::Symbol::name);
@@ -151,7 +156,7 @@ Result<std::optional<Pause>> Debuggee::PauseBefore(const abi::Exit& exit) const 
       TRY(subject_->memory.ReadText({exit.reason.address, std::min(exit.reason.size, kMostReasonBytes)}));
   const std::optional<int> signal = SignalFor(exit.exit_code, reason);
   // When main has returned, there is no cause left to see.
-  if (task_.is_root() && !signal) return std::nullopt;
+  if (runs_main_ && !signal) return std::nullopt;
   return Pause{.why = Why::kFailure, .signal = signal.value_or(SIGABRT), .reason = std::move(reason)};
 }
 
@@ -173,7 +178,7 @@ Debuggee::Next Debuggee::OnCrash(const Crash& crash) {
     registers.Set(REG_RIP, at - 1);
     if (std::exchange(started_, true)) return PauseFor({Why::kBreakpoint});
     ClearBreakpoint(at - 1);
-    return PauseFor({Why::kStart});
+    return PauseFor({.why = Why::kStart, .is_in_test = runs_main_ && !task_.is_root()});
   }
   if (!program_.IsCode(at) && breakpoints_.contains(at)) return PauseFor({Why::kBreakpoint});
   if (failing_) return std::nullopt;

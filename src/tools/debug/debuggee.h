@@ -31,9 +31,10 @@ struct Pause {
   };
   Why why;
   abi::Address watched = 0;
-  bool again = false;  // The task has not moved since it paused for another watched place.
-  int signal = 0;      // kFailure.
-  std::string reason;  // kFailure.
+  bool again = false;       // The task has not moved since it paused for another watched place.
+  int signal = 0;           // kFailure.
+  std::string reason;       // kFailure.
+  bool is_in_test = false;  // kStart: of a list.
 };
 
 // The signal that a task's exit code stands for, if any.
@@ -116,6 +117,7 @@ class Debuggee final : private Inspector {
 
   const Program& program_;
   const TaskId task_;
+  const bool runs_main_;  // It is the root, or a test of a list.
   Driver& driver_;
   std::optional<SplitJoin> split_join_;
   std::optional<Subject> subject_;

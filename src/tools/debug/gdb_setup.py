@@ -70,6 +70,22 @@ def run_to_closure():
         step_to_users_code()
 
 
+def run_into_test():
+    """A test goes on from where the root forked it: before main or, with branch_at, within the program."""
+    run_to("*__tine_test_begins")
+    if is_going() and any(frame.name() == "__tine_run_root" for frame in newest_frames(4)):
+        run_to_main()
+    else:
+        return_from_join()
+
+
+def newest_frames(count):
+    frame = gdb.newest_frame()
+    while frame is not None and count > 0:
+        yield frame
+        frame, count = frame.older(), count - 1
+
+
 def return_from_join():
     while is_going() and (frame := users_frame()) is not None and frame.newer() is not None:
         frame.newer().select()

@@ -26,6 +26,9 @@ class Altered final : public TaskLog {
   Result<std::uint64_t> PollTimer(const std::function<std::uint64_t()>& decide) override {
     return recorded_->PollTimer(decide);
   }
+  Result<std::optional<TimeoutMark>> NextTimeout(const DecideTimeout& decide) override {
+    return recorded_->NextTimeout(decide);
+  }
   Result<> Commit() override { return {}; }
 
  private:

@@ -75,6 +75,12 @@ class Spool : public BlobSource {
   std::map<Hash, Extent> extents_;
 };
 
+// The oldest that will do, so that a run can be taken back to the release that made it.
+std::uint64_t FormatFor(const Manifest& manifest, const Bytes& encoded) {
+  if (manifest.spec.job.tests) return kExportFormat;
+  return encoded == EncodeFixed(manifest) ? kOldestExportFormat : kExportFormatWithoutLists;
+}
+
 // What no run that Tine made could have.
 Result<> CheckSense(const Manifest& manifest) {
   const RunSpec& spec = manifest.spec;
@@ -106,10 +112,8 @@ Result<> WriteExport(SavedRun& saved, ExportedTrail trail, std::ostream& out) {
     manifest.trail = {};
   }
   const Bytes encoded = Encode(manifest);
-  // The oldest that will do, so that a run can be taken back to the release that made it.
-  Header header{.version = encoded == EncodeFixed(manifest) ? kOldestExportFormat : kExportFormat,
-                .manifest_bytes = encoded.size(),
-                .manifest_hash = HashBytes(encoded)};
+  Header header{
+      .version = FormatFor(manifest, encoded), .manifest_bytes = encoded.size(), .manifest_hash = HashBytes(encoded)};
   std::ranges::copy(kMagic, header.magic.begin());
   out << AsText(BytesOf(header)) << AsText(encoded);
   for (const FileRef& file : manifest.Files()) {

@@ -71,6 +71,7 @@ class ScriptedAttempt : private TaskHost, private TaskLog, private MemoryKeeper 
   Result<Bytes> ReadStdin(std::uint64_t /*size*/) override { return {}; }
   Result<std::uint64_t> PollStdin(std::chrono::nanoseconds /*patience*/) override { return 0; }
   Result<std::uint64_t> PollTimer(const std::function<std::uint64_t()>& /*decide*/) override { return 0; }
+  Result<std::optional<TimeoutMark>> NextTimeout(const DecideTimeout& /*decide*/) override { return std::nullopt; }
   Result<> Commit() override { return {}; }
   Result<LogCursor> Tell() override { return LogCursor{.entries = next_move_}; }
   Result<> Seek(const LogCursor& cursor) override;

@@ -10,6 +10,7 @@
 #include "toolchain/guest/linux/timers.h"
 #include "toolchain/guest/numbers.h"
 #include "toolchain/guest/ticks.h"
+#include "toolchain/guest/timeout.h"
 
 namespace tine::guest {
 namespace {
@@ -53,14 +54,15 @@ void Refuse(std::string_view what, std::string_view remedy) {
 }
 
 extern "C" long __tine_answer_syscall(const SystemCall& call) {
-  long result = 0;
-  if (call.number == kEndOfSlice) {
-    SpendWork(-std::exchange(__tine_work_left, 0));
-  } else {
-    SpendWork(abi::kWorkPerTick);  // The loop that makes it may be a library's.
-    result = AnswerCall(call);
-  }
+  const bool is_call = call.number != kEndOfSlice;
+  // A call is a tick, since the loop that makes it may be a library's.
+  const std::uint64_t work = is_call ? abi::kWorkPerTick : -std::exchange(__tine_work_left, 0);
+  UncutTimeoutSlice();
+  SpendWork(work);
+  CheckTimeout();  // Not after a write, or the flush of a failing task would repeat it.
+  const long result = is_call ? AnswerCall(call) : 0;
   CheckTimers();
+  CutTimeoutSlice();
   DeliverSignals();
   return result;
 }

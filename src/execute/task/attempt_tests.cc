@@ -1,0 +1,93 @@
+// What an attempt does for its job's list of tests.
+#include <csignal>
+#include <cstring>
+
+#include "execute/task/attempt.h"
+
+namespace tine {
+namespace {
+
+std::size_t CountFailures(ByteView reports) {
+  std::size_t failures = 0;
+  while (!reports.empty()) {
+    abi::JoinReport report{};
+    std::memcpy(&report, reports.data(), sizeof report);
+    failures += report.kind == abi::JoinReport::kFailed ? 1 : 0;
+    reports = reports.subspan(sizeof report + ((report.size + 7) / 8 * 8));
+  }
+  return failures;
+}
+
+}  // namespace
+
+Result<> Attempt::FindTestPart() {
+  TRY(test_.Find(stage_.blobs));
+  if (test_.list() == nullptr) return {};
+  cpu_clock_then_ = ReadCpuClock();
+  const Range changed = TRY(stage_.map.ShowTestFiles(test_.FileSets()));
+  return changed.empty() ? Result<>() : stage_.pager.Evict(changed);
+}
+
+Result<std::uint64_t> Attempt::DescribeTest(Address arguments) {
+  TRY(guest_.Write(arguments, BytesOf(test_.Describe())));
+  return Answer(ToBytes(AsBytes(test_.setup().clock)));
+}
+
+Result<> Attempt::RunTests(std::uint64_t argument) {
+  if (!id_.is_root() || test_.list() == nullptr || result_.outcome != Outcome::kOk) {
+    throw TaskFault{.reason = "the task asked to run tests that are not its own to run"};
+  }
+  TRY(timeout_.Finish());
+  const auto count = static_cast<std::uint32_t>(test_.list()->tests.size());
+  TRY(children_.Fork({.parent = id_, .count = count, .argument = argument, .thread_pointer = stage_.thread_pointer}));
+  files_.ForgetOwn();  // Each test has its copy.
+
+  TRY(BeforeWaiting());
+  const abi::Join all = {.count = count};
+  const Children::Joined joined = TRY(inspector_ != nullptr ? inspector_->Join(all) : children_.Join(all));
+  if (const std::size_t failures = CountFailures(joined.reports); failures > 0) {
+    result_ = {.outcome = Outcome::kFailed,
+               .exit_code = 1,
+               .reason = fmt::format("exit with status 1: {} of {} tests did not pass", failures, count)};
+  }
+  ended_ = true;
+  return {};
+}
+
+void Attempt::StartTimeout() {
+  if (const auto limit = test_.setup().timeout) timeout_.Start(*limit);
+}
+
+Result<> Attempt::WatchTimeout() {
+  // A rollback takes the task's count of slices back too, so none of those can be its last.
+  return timeout_.has_started() && !rollback_.is_active() ? timeout_.BeforeRunning(CpuTime()) : Result<>();
+}
+
+void Attempt::TimeOut(std::uint64_t tick) {
+  if (test_.is_test()) result_.test = {.timed_out = true};
+  const std::chrono::duration<double> limit = test_.setup().timeout.value_or(std::chrono::milliseconds());
+  throw TaskFault{.reason = fmt::format("timeout: {} s of processor time, at tick {}\nthat is outside input: only "
+                                        "max_time and max_ticks give the same verdict on every host",
+                                        limit.count(), tick),
+                  .signal = SIGXCPU};
+}
+
+std::chrono::nanoseconds Attempt::ReadCpuClock() const {
+  return stage_.sandbox->cpu_time() + tools_.processor_time() - tools_.repeated_time();
+}
+
+std::chrono::nanoseconds Attempt::CpuTime() const { return cpu_time_then_ + ReadCpuClock() - cpu_clock_then_; }
+
+Result<> Attempt::PrepareTestForCheckpoint() {
+  if (test_.list() == nullptr) return {};
+  cpu_time_then_ = CpuTime();
+  cpu_clock_then_ = ReadCpuClock();
+  return timeout_.BeforeCheckpoint();
+}
+
+Result<> Attempt::ConcludeTest() {
+  result_.test = {.timed_out = result_.test && result_.test->timed_out, .cpu_time = CpuTime()};
+  return test_.Conclude(result_, stage_.blobs);
+}
+
+}  // namespace tine

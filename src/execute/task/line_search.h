@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace re2 {
+class RE2;
+}  // namespace re2
+
+namespace tine {
+
+// Looks through a test's text and logs for the lines that decide its verdict. They may be of any size, and come in
+// pieces of any size.
+class LineSearch {
+ public:
+  // A longer line is searched in parts, which overlap by an eighth of this.
+  static constexpr std::size_t kMostLineBytes = 1 << 20;
+
+  struct Line {
+    std::string file;
+    std::uint64_t number = 0;
+    std::string text;  // As much as a reason has room for.
+  };
+
+  // The first of each kind.
+  struct Findings {
+    std::optional<Line> simulator_error;
+    std::optional<Line> fail;
+    bool has_pass = false;
+  };
+
+  LineSearch(const std::optional<std::string>& pass, const std::optional<std::string>& fail);
+  ~LineSearch();
+
+  void BeginFile(std::string name);
+  void Add(std::string_view text);
+  void EndFile();
+
+  // No more text can change the verdict or its reason.
+  bool is_decided() const { return findings_.simulator_error.has_value(); }
+  const Findings& findings() const { return findings_; }
+
+ private:
+  void EndLine(std::string_view line);
+  void Search(std::string_view part, bool ends_line);
+
+  std::unique_ptr<const re2::RE2> pass_;
+  std::unique_ptr<const re2::RE2> fail_;
+  Findings findings_;
+  std::string file_;
+  std::uint64_t line_number_ = 1;
+  std::string unended_;
+  bool has_lost_start_ = false;  // Of the line in `unended_`.
+};
+
+}  // namespace tine

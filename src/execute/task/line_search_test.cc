@@ -1,0 +1,52 @@
+#include "execute/task/line_search.h"
+
+#include <gtest/gtest.h>
+
+namespace tine {
+namespace {
+
+LineSearch::Findings Search(std::string_view text, std::size_t piece_bytes, const std::string& pass,
+                            const std::string& fail) {
+  LineSearch search(pass, fail);
+  search.BeginFile("sim.log");
+  for (std::size_t at = 0; at < text.size(); at += piece_bytes) search.Add(text.substr(at, piece_bytes));
+  search.EndFile();
+  return search.findings();
+}
+
+std::string Show(const std::optional<LineSearch::Line>& line) {
+  return line ? line->file + ":" + std::to_string(line->number) + ": " + line->text : "none";
+}
+
+TEST(LineSearch, FindsTheSameHoweverTheTextIsCut) {
+  const std::string text = "not DONE\n\nDONE\r\nbad 1\nbad 2\n[5] %Error: last";
+  for (std::size_t piece_bytes = 1; piece_bytes <= text.size(); ++piece_bytes) {
+    const LineSearch::Findings found = Search(text, piece_bytes, "^DONE$", R"(bad \d)");
+    EXPECT_TRUE(found.has_pass);
+    EXPECT_EQ(Show(found.fail), "sim.log:4: bad 1");
+    EXPECT_EQ(Show(found.simulator_error), "sim.log:6: %Error: last");
+  }
+}
+
+TEST(LineSearch, NoMatchSpansTwoLinesOrTwoFiles) {
+  LineSearch search(R"(a\s*b)", std::nullopt);
+  for (const char* text : {"a\nb\na", "b"}) {
+    search.BeginFile(text);
+    search.Add(text);
+    search.EndFile();
+  }
+  EXPECT_FALSE(search.findings().has_pass);
+}
+
+TEST(LineSearch, ALongLineHasOneStartAndOneEndAndLosesNoMatch) {
+  constexpr std::size_t kPieceBytes = 64 << 10;
+  std::string line = "<" + std::string(3 * LineSearch::kMostLineBytes, 'x') + ">";
+  line.replace(LineSearch::kMostLineBytes + kPieceBytes - 2, 5, "wrong");  // Across the end of its first part.
+  const LineSearch::Findings found = Search(line, kPieceBytes, "^x|x$|r$", "wrong");
+  EXPECT_FALSE(found.has_pass);
+  EXPECT_TRUE(Show(found.fail).starts_with("sim.log:1: x"));
+  EXPECT_TRUE(Show(found.fail).contains("wrong"));
+}
+
+}  // namespace
+}  // namespace tine

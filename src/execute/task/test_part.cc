@@ -1,0 +1,131 @@
+#include "execute/task/test_part.h"
+
+#include "execute/task/task_fault.h"
+#include "execute/task/verdict.h"
+
+namespace tine {
+namespace {
+
+std::string WithSeed(std::string argument, std::uint32_t seed) {
+  constexpr std::string_view kSeed = "{seed}";
+  for (std::size_t at = argument.find(kSeed); at != std::string::npos; at = argument.find(kSeed, at)) {
+    argument.replace(at, kSeed.size(), std::to_string(seed));
+  }
+  return argument;
+}
+
+// Nothing of a test is merged, so a conflict among its own tasks need go no further.
+std::string DescribeConflict(const Conflict& conflict) {
+  const std::string what = conflict.file.empty() ? "wrote " + conflict.symbol : "made " + conflict.file;
+  const std::string reason =
+      fmt::format("conflict: tasks {} and {} both {}", conflict.other.ToString(), conflict.task.ToString(), what);
+  return conflict.explanation.empty() ? reason : reason + "\n" + conflict.explanation;
+}
+
+}  // namespace
+
+Result<> TestPart::Find(BlobSource& source) {
+  if (!context_.job.tests) return {};
+  list_ = TRY(context_.test_list->Read(context_.job, source));
+  const auto take = [&](const auto& listed) {
+    setup_ = &list_->setups[listed.setup];
+    seed_ = listed.seed;
+  };
+  if (task_.is_root()) {
+    if (list_->boot) take(*list_->boot);
+  } else if (const std::uint32_t number = task_.AncestorAt(1).number(); number < list_->tests.size()) {
+    test_ = &list_->tests[number];
+    take(*test_);
+  }
+  return {};
+}
+
+Result<> TestPart::Start() {
+  if (!is_test()) return {};
+  TRY(files_.CopyInherited());
+  for (const abi::Stream stream : {abi::Stream::kStdout, abi::Stream::kStderr}) {
+    TRY(files_.AddText(TestText::ScratchFileOf(stream), {}));
+    transcriber_.SetRoute(stream, RouteTo(stream));
+  }
+  return {};
+}
+
+abi::Test TestPart::Describe() const {
+  using enum abi::Test::Role;
+  if (setup_ == nullptr) return {.role = list_ == nullptr ? kNone : kList};
+  const std::optional<SharedBoot> boot = test_ == nullptr ? list_->boot : std::nullopt;
+  return {.role = boot ? kBoot : kTest,
+          .seed = seed_,
+          .max_ticks = setup_->max_ticks.value_or(abi::kNoLimit),
+          .max_time = setup_->max_time.value_or(abi::kNoLimit),
+          .branch_time = boot ? boot->until_time.value_or(abi::kNoLimit) : abi::kNoLimit,
+          .has_timeout = setup_->timeout ? 1U : 0U};
+}
+
+const TestSetup& TestPart::setup() const {
+  static const TestSetup* const kNone = new TestSetup();  // Never destroyed: tasks may be running at exit.
+  return setup_ != nullptr ? *setup_ : *kNone;
+}
+
+std::vector<const FileSet*> TestPart::FileSets() const {
+  std::vector<const FileSet*> sets;
+  for (const std::uint32_t place : setup().file_sets) sets.push_back(&list_->file_sets[place]);
+  return sets;
+}
+
+std::vector<std::string> TestPart::Arguments() const {
+  std::vector<std::string> arguments = context_.job.arguments;
+  if (setup_ == nullptr) return arguments;
+  arguments.insert(arguments.end(), setup_->arguments.begin(), setup_->arguments.end());
+  for (std::string& argument : arguments) argument = WithSeed(std::move(argument), seed_);
+  return arguments;
+}
+
+Hash TestPart::RandomSource(std::uint64_t calls) const {
+  const TaskId name = task_.Name();
+  if (test_ == nullptr) return HashValues("random", context_.job.seed, name, calls);
+  std::vector<std::uint32_t> path;
+  for (std::size_t depth = 2; depth <= name.depth(); ++depth) path.push_back(name.AncestorAt(depth).number());
+  return HashValues("random in a test", context_.job.seed, test_->name, path, calls);
+}
+
+Result<> TestPart::AddOwnText(abi::Stream stream, ByteView text) {
+  if (!is_test()) {
+    // A boot's text is the job's, and the start of each test's.
+    if (task_.is_root() && setup_ != nullptr) TRY(text_.Add(stream, text));
+    return transcriber_.AddOwnText(stream, text);
+  }
+  if (TRY(text_.IsTooLong())) return {};  // It must be able to flush its files.
+  TRY(text_.Add(stream, text));
+  if (TRY(text_.IsTooLong())) throw TaskFault{.reason = TestText::DescribeLimit()};
+  return {};
+}
+
+Transcriber::Route TestPart::RouteTo(abi::Stream stream) const {
+  return is_test() ? Transcriber::Route(TestText::ScratchFileOf(stream)) : stream;
+}
+
+Result<> TestPart::Conclude(TaskResult& result, BlobSource& inputs) {
+  const bool has_run_away = TRY(text_.IsTooLong());
+  std::optional<std::string> failure;
+  if (has_run_away) failure = TestText::DescribeLimit();
+  if (const auto& conflict = result.conflict ? result.conflict : files_.remade()) failure = DescribeConflict(*conflict);
+  if (result.outcome == Outcome::kFailed) failure = result.reason;
+
+  for (std::string& note : TRY(text_.MakeOutputs())) {
+    transcriber_.AddWarning({.task = task_, .kind = abi::Warn::Kind::kFile, .text = std::move(note)});
+  }
+  failure = TRY(JudgeTest(setup(), failure, files_, inputs));
+  if (has_run_away) TRY(text_.CutMiddles());
+
+  TaskResult made;
+  TRY(std::move(files_).Finish(made));
+  result = {.outcome = failure ? Outcome::kFailed : Outcome::kOk,
+            .exit_code = failure && result.exit_code == 0 ? 1 : result.exit_code,
+            .reason = failure.value_or(""),
+            .test = result.test};
+  for (auto& [name, file] : made.files) result.files.emplace(test_->name + "/" + name, std::move(file));
+  return {};
+}
+
+}  // namespace tine

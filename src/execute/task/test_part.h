@@ -1,0 +1,55 @@
+#pragma once
+
+#include "abi/tests.h"
+#include "execute/task/runner.h"
+#include "execute/task/test_list.h"
+#include "execute/task/test_text.h"
+#include "execute/task/transcriber.h"
+
+namespace tine {
+
+// One task's part in its job's list of tests: none, the root's, a test's, or that of a test's descendant.
+class TestPart {
+ public:
+  TestPart(const RunContext& context, const TaskId& task, OutFiles& files, Transcriber& transcriber)
+      : context_(context), task_(task), files_(files), transcriber_(transcriber) {}
+
+  // Finds it in the list. That depends only on the job and the task's id.
+  Result<> Find(BlobSource& source);
+  // For a task that starts from its snapshot.
+  Result<> Start();
+
+  const TestList* list() const { return list_; }  // Null if the job has none.
+  bool is_test() const { return test_ != nullptr && task_.depth() == 1; }
+
+  // A test's descendants have these from the test, and a root that boots has the list's top's.
+  abi::Test Describe() const;
+  const TestSetup& setup() const;
+  std::vector<const FileSet*> FileSets() const;
+  std::vector<std::string> Arguments() const;
+
+  // What the task's random numbers are made from. Within a test, it has the test's name in place of its id.
+  Hash RandomSource(std::uint64_t calls) const;
+
+  // Throws TaskFault when the task passes its limit.
+  Result<> AddOwnText(abi::Stream stream, ByteView text);
+
+  // For what its children send to that stream.
+  Transcriber::Route RouteTo(abi::Stream stream) const;
+
+  // For a test that has ended: makes `result` its verdict, and puts its text and files in its folder.
+  Result<> Conclude(TaskResult& result, BlobSource& inputs);
+
+ private:
+  const RunContext& context_;
+  const TaskId& task_;
+  OutFiles& files_;
+  Transcriber& transcriber_;
+  TestText text_{files_};
+  const TestList* list_ = nullptr;
+  const ListedTest* test_ = nullptr;
+  const TestSetup* setup_ = nullptr;
+  std::uint32_t seed_ = 0;
+};
+
+}  // namespace tine

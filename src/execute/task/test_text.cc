@@ -1,0 +1,66 @@
+#include "execute/task/test_text.h"
+
+#include "execute/task/test_list.h"
+
+namespace tine {
+namespace {
+
+using enum abi::Stream;
+
+constexpr std::uint64_t kBytesKeptAtStart = 16 << 20;
+constexpr std::uint64_t kBytesKeptAtEnd = 1 << 20;
+
+}  // namespace
+
+std::string TestText::ScratchFileOf(abi::Stream stream) { return "/" + LogOf(stream); }
+
+Result<> TestText::Add(abi::Stream stream, ByteView text) {
+  return TRY(IsTooLong()) ? Result<>() : files_.AddText(ScratchFileOf(stream), text);
+}
+
+Result<bool> TestText::IsTooLong() {
+  std::uint64_t size = 0;
+  for (const abi::Stream stream : {kStdout, kStderr}) size += TRY(files_.Size(ScratchFileOf(stream))).value_or(0);
+  return size > kMostBytes;
+}
+
+std::string TestText::DescribeLimit() {
+  return fmt::format("the test printed more than {} GiB of text; write to a file, and name it in logs",
+                     kMostBytes >> 30);
+}
+
+Result<std::vector<std::string>> TestText::MakeOutputs() {
+  std::vector<std::string> notes;
+  for (const abi::Stream stream : {kStdout, kStderr}) {
+    const std::string log = LogOf(stream);
+    std::string free_name = log;
+    while (TRY(files_.LookUp(free_name)) != abi::LookUp::kNothing) free_name += ".own";
+    if (free_name != log) {
+      files_.MoveAtEnd(log, free_name);
+      notes.push_back(fmt::format("a test's text is its {0}, so the {0} that it made is kept as {1}", log, free_name));
+    }
+    files_.MoveAtEnd(ScratchFileOf(stream), log);
+  }
+  return notes;
+}
+
+Result<> TestText::CutMiddles() {
+  for (const abi::Stream stream : {kStdout, kStderr}) TRY(CutMiddle(LogOf(stream)));
+  return {};
+}
+
+Result<> TestText::CutMiddle(const std::string& log) {
+  const std::uint64_t size = TRY(files_.Size(log)).value_or(0);
+  if (size <= kBytesKeptAtStart + kBytesKeptAtEnd) return {};
+  std::string end = fmt::format("\n[tine: {} bytes of this test's text are left out here]\n",
+                                size - kBytesKeptAtStart - kBytesKeptAtEnd);
+  for (std::uint64_t offset = size - kBytesKeptAtEnd; offset < size;) {
+    const Blob some = TRY(files_.ReadSome(log, offset));
+    end += AsText(some.bytes());
+    offset += some.bytes().size();
+  }
+  TRY(TRY(files_.Make(log, size))->Resize(kBytesKeptAtStart));
+  return files_.AddText(log, AsBytes(end));
+}
+
+}  // namespace tine

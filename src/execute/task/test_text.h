@@ -1,0 +1,34 @@
+// A test's stdout and stderr. While it runs they are two scratch files that it cannot name. So they go the way of its
+// other files, and never through its run's lead.
+#pragma once
+
+#include "execute/task/out_files.h"
+
+namespace tine {
+
+class TestText {
+ public:
+  static constexpr std::uint64_t kMostBytes = 1ULL << 30;
+
+  explicit TestText(OutFiles& files) : files_(files) {}
+
+  static std::string ScratchFileOf(abi::Stream stream);
+
+  // Once it is too long, no more is added.
+  Result<> Add(abi::Stream stream, ByteView text);
+  Result<bool> IsTooLong();
+  static std::string DescribeLimit();
+
+  // Makes them the outputs kStdoutLog and kStderrLog. If the test has made a file of either name, that gets another,
+  // and the result has a line that says so.
+  Result<std::vector<std::string>> MakeOutputs();
+  // After that, for text that was too long. Whole, a few such would fill the disks that the rest of the night needs.
+  Result<> CutMiddles();
+
+ private:
+  Result<> CutMiddle(const std::string& log);
+
+  OutFiles& files_;
+};
+
+}  // namespace tine

@@ -1,0 +1,142 @@
+#include "execute/task/verdict.h"
+
+#include <algorithm>
+
+#include "base/quoted.h"
+#include "execute/task/line_search.h"
+#include "execute/task/simulator_error.h"
+
+namespace tine {
+namespace {
+
+constexpr std::size_t kMostBytesOfLastLine = 300;
+constexpr std::size_t kMostBytesAroundDifference = 60;
+
+// Up to `size` bytes of a file that is read a chunk at a time.
+Result<std::string> ReadPart(const auto& chunk_at, std::uint64_t file_size, std::uint64_t offset, std::size_t size) {
+  std::string part;
+  for (const std::uint64_t end = std::min(file_size, offset + size); offset < end;) {
+    const Blob chunk = TRY(chunk_at(offset / kChunkBytes));
+    const std::string_view some = AsText(chunk.bytes()).substr(offset % kChunkBytes, end - offset);
+    part += some;
+    offset += some.size();
+  }
+  return part;
+}
+
+auto ChunksOf(OutFiles& files, const std::string& name) {
+  return [&files, &name](std::uint64_t index) { return files.ReadSome(name, index * kChunkBytes); };
+}
+
+Result<LineSearch::Findings> SearchLogs(const TestSetup& setup, OutFiles& files) {
+  std::vector<std::string> logs = {kStdoutLog, kStderrLog};
+  logs.insert(logs.end(), setup.logs.begin(), setup.logs.end());
+  LineSearch search(setup.pass, setup.fail);
+  for (const std::string& log : logs) {
+    search.BeginFile(log);
+    const std::uint64_t size = TRY(files.Size(log)).value_or(0);
+    for (std::uint64_t offset = 0; offset < size && !search.is_decided(); offset += kChunkBytes) {
+      search.Add(AsText(TRY(files.ReadSome(log, offset)).bytes()));
+    }
+    search.EndFile();
+  }
+  return search.findings();
+}
+
+Result<std::string> LastLineOf(const std::string& log, OutFiles& files) {
+  const std::uint64_t size = TRY(files.Size(log)).value_or(0);
+  std::string end = TRY(ReadPart(ChunksOf(files, log), size, size - std::min(size, kMostBytesOfLastLine), size));
+  end.erase(end.find_last_not_of("\r\n") + 1);
+  return end.substr(end.rfind('\n') + 1);
+}
+
+std::string WithPlace(const std::string& reason, const LineSearch::Line& line) {
+  return fmt::format("{}\nat {}:{}", reason, line.file, line.number);
+}
+
+Result<std::string> ExplainFailure(const std::string& failure, const LineSearch::Findings& found, OutFiles& files) {
+  if (const auto& line = found.simulator_error ? found.simulator_error : found.fail) {
+    return WithPlace(WithSimulatorError(failure, line->text), *line);
+  }
+  // A test that exits or aborts has usually just said why.
+  if (!failure.starts_with("exit with status") && !failure.starts_with("abort")) return failure;
+  for (const char* log : {kStderrLog, kStdoutLog}) {
+    const std::string words = TRY(LastLineOf(log, files));
+    if (!words.empty()) return fmt::format("{}, after: {}", failure, words);
+  }
+  return failure;
+}
+
+Result<std::string> ExplainNoPass(const std::string& pass, const std::vector<std::string>& logs, OutFiles& files) {
+  std::string reason = fmt::format("no line matches pass = '{}'", pass);
+  for (const std::string& log : logs) {
+    if (!TRY(files.Size(log))) reason += fmt::format(", and it did not write {}", log);
+  }
+  const std::string words = TRY(LastLineOf(kStdoutLog, files));
+  return words.empty() ? reason : fmt::format("{}\n{} ends: {}", reason, kStdoutLog, words);
+}
+
+// Where two files part. Lines count from 1.
+struct Difference {
+  std::uint64_t offset = 0;
+  std::uint64_t line = 1;
+  std::uint64_t line_offset = 0;
+};
+
+Result<Difference> FindDifference(const auto& one, const auto& other, std::uint64_t shorter_size) {
+  Difference at;
+  while (at.offset < shorter_size) {
+    const Blob ones = TRY(one(at.offset / kChunkBytes));
+    const Blob others = TRY(other(at.offset / kChunkBytes));
+    const std::string_view text = AsText(ones.bytes());
+    const std::string_view same(text.begin(), std::ranges::mismatch(text, AsText(others.bytes())).in1);
+    at.line += std::ranges::count(same, '\n');
+    if (same.contains('\n')) at.line_offset = at.offset + same.rfind('\n') + 1;
+    at.offset += same.size();
+    if (same.size() < kChunkBytes) break;
+  }
+  return at;
+}
+
+Result<std::string> ShowLine(const auto& chunk_at, std::uint64_t size, const Difference& at) {
+  if (at.line_offset == size) return std::string("the end of the file");
+  const std::size_t before = std::min(at.offset - at.line_offset, kMostBytesAroundDifference);
+  const std::string text = TRY(ReadPart(chunk_at, size, at.offset - before, before + kMostBytesAroundDifference));
+  // The line's end is shown only if that is what differs.
+  const std::size_t end = text.find('\n');
+  return Quoted(text.substr(0, end == before ? end + 1 : end));
+}
+
+Result<std::optional<std::string>> Compare(const std::string& name, const FileRef& expected, OutFiles& files,
+                                           BlobSource& inputs) {
+  const std::optional<std::uint64_t> size = TRY(files.Size(name));
+  if (!size) return fmt::format("it did not write {}, which expect names", name);
+  if (TRY(files.Seal(name)) == expected) return std::nullopt;
+
+  const FileReader reader(inputs, expected);
+  const auto written = ChunksOf(files, name);
+  const auto wanted = [&](std::uint64_t index) { return reader.Chunk(index); };
+  const Difference at = TRY(FindDifference(written, wanted, std::min(*size, expected.size)));
+  const std::string is = TRY(ShowLine(written, *size, at));
+  const std::string should_be = TRY(ShowLine(wanted, expected.size, at));
+  return fmt::format(
+      "{} differs at line {}: it has {}, and expect has {}\nfrom byte {}; it has {} bytes, and expect {}", name,
+      at.line, is, should_be, at.offset, *size, expected.size);
+}
+
+}  // namespace
+
+Result<std::optional<std::string>> JudgeTest(const TestSetup& setup, const std::optional<std::string>& failure,
+                                             OutFiles& files, BlobSource& inputs) {
+  const LineSearch::Findings found = TRY(SearchLogs(setup, files));
+  if (failure) return TRY(ExplainFailure(*failure, found, files));
+  if (found.simulator_error) return WithPlace(found.simulator_error->text, *found.simulator_error);
+  if (found.fail) return WithPlace("a line matches fail: " + found.fail->text, *found.fail);
+  if (setup.pass && !found.has_pass) return TRY(ExplainNoPass(*setup.pass, setup.logs, files));
+  for (const auto& [name, expected] : setup.expect) {
+    if (std::optional<std::string> reason = TRY(Compare(name, expected, files, inputs))) return reason;
+  }
+  return std::nullopt;
+}
+
+}  // namespace tine

@@ -1,0 +1,14 @@
+// Whether a test of a list has passed, and if not, why.
+#pragma once
+
+#include "execute/task/out_files.h"
+#include "execute/task/test_list.h"
+
+namespace tine {
+
+// `files` are those of a test that has ended, with its text. `failure` is what rule 7 has against it. The result is
+// nothing if it has passed, or else a reason whose first line stands alone.
+Result<std::optional<std::string>> JudgeTest(const TestSetup& setup, const std::optional<std::string>& failure,
+                                             OutFiles& files, BlobSource& inputs);
+
+}  // namespace tine

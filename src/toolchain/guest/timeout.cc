@@ -1,0 +1,74 @@
+#include "toolchain/guest/timeout.h"
+
+#include "tine/tine.h"
+#include "toolchain/guest/gate.h"
+#include "toolchain/guest/tests.h"
+#include "toolchain/guest/ticks.h"
+
+namespace tine::guest {
+namespace {
+
+// It is never merged, and no stray pointer is likely to lead there.
+static_assert(abi::kTimeoutCounter == kFaultStack.begin);
+
+// Each end is what WorkLeft() will be then.
+struct Slices {
+  bool are_counted = false;
+  std::uint64_t end = 0;
+  std::uint64_t timers_end = 0;
+};
+constinit Slices slices;
+
+abi::TimeoutCounter& Counter() {
+  return *reinterpret_cast<abi::TimeoutCounter*>(abi::kTimeoutCounter);  // NOLINT(performance-no-int-to-ptr)
+}
+
+void BeginSlice() { slices.end = WorkLeft() - std::min(WorkLeft(), abi::kTimeoutSlice); }
+
+// In assembly, so that the count is stored before it is compared, and no register or flag keeps a trace of `stop_at`.
+bool CountIsLast() {
+  std::uint64_t count = Counter().slices + 1;
+  asm volatile("mov %0, %1; cmp %2, %0; sete %b0; and $1, %0"
+               : "+r"(count), "=m"(Counter().slices)
+               : "m"(Counter().stop_at)
+               : "cc");
+  return count != 0;
+}
+
+}  // namespace
+
+void RestartTimeout() {
+  if (ThisTest().has_timeout == 0) return ForgetTimeout();
+  slices.are_counted = true;
+  if (Counter().slices != 0) Counter().slices = 0;
+  BeginSlice();
+  CutTimeoutSlice();
+}
+
+void ForgetTimeout() { slices.are_counted = false; }
+
+void UncutTimeoutSlice() {
+  if (!slices.are_counted || __tine_work_in_reserve != slices.end || slices.timers_end >= slices.end) return;
+  __tine_work_left += slices.end - slices.timers_end;
+  __tine_work_in_reserve = slices.timers_end;
+}
+
+void CutTimeoutSlice() {
+  if (!slices.are_counted) return;
+  slices.timers_end = __tine_work_in_reserve;
+  CutSlice(std::min(__tine_work_left, WorkLeft() - std::min(WorkLeft(), slices.end)));
+}
+
+void CheckTimeout() {
+  if (slices.are_counted && WorkLeft() < slices.end) CheckTimeoutNow();
+}
+
+void CheckTimeoutNow() {
+  if (!slices.are_counted) return;
+  // So a task that is shorter than a slice has nothing to log.
+  if (Counter().slices == 0) CallNode(Call::kStartTimeout);
+  if (CountIsLast()) CallNode(Call::kTimedOut, ticks());
+  BeginSlice();
+}
+
+}  // namespace tine::guest

@@ -1,0 +1,107 @@
+"""A test of a list fails for each cause that the contract names, says why, and keeps its text and files."""
+
+import os
+import signal
+
+import pytest
+
+from harness.listed import SUBJECT, by_name, write_list
+from harness.processes import cpu_seconds_below, descendants, send_signal, wait_until
+
+GOLDEN = {"expect": {"sig": "golden"}}
+# The keys of each test, and how its reason begins. None: it passes.
+CASES = {
+    "quiet": ({}, None),
+    "status": ({"args": ["exit=3"]}, "exit with status 3"),
+    "crash": ({"args": ["crash"]}, "bad access"),
+    "overflow": ({"args": ["recurse"]}, "stack overflow (8 MiB)"),
+    "ticks": ({"args": ["spin=9999999999"], "max_ticks": 100_000}, "passed max_ticks (100000)"),
+    "ticks-and-timeout": ({"args": ["spin=9999999999"], "max_ticks": 100_000, "timeout": 900}, "passed max_ticks (100000)"),
+    "few-ticks": ({"args": ["spin=50000"], "max_ticks": 100_000, "timeout": 900}, None),
+    "uvm": ({"args": ["say=UVM_ERROR a.sv(3) @ 5: bad", "say=UVM_FATAL later"]}, "UVM_ERROR a.sv(3) @ 5: bad\nat stdout.log:2"),
+    "uvm-summary": ({"args": ["say=UVM_ERROR :    0", "say=no %Error here"]}, None),
+    "stamped": ({"args": ["warn=[30] %Error: t.v:1: no"]}, "%Error: t.v:1: no\nat stderr.log:2"),
+    "error-and-status": ({"args": ["say=%Fatal: x", "exit=1"]}, "exit with status 1, for %Fatal: x\nat stdout.log:2"),
+    "error-in-log": ({"args": ["write=sim.log,ok\n%Error: x"], "logs": ["sim.log"]}, "%Error: x\nat sim.log:2"),
+    "error-in-other-file": ({"args": ["write=sim.log,%Error: x"]}, None),
+    "fail": ({"args": ["say=a MISMATCH 7", "say=DONE"], "fail": r"MISMATCH \d", "pass": "DONE"}, "a line matches fail: a MISMATCH 7\n"),
+    "no-fail": ({"args": ["say=MISMATCH", "say=7"], "fail": r"MISMATCH\s\d"}, None),
+    "pass-in-log": ({"args": ["write=d/sim.log,DONE\r\n"], "pass": "^DONE$", "logs": ["d/sim.log"]}, None),
+    "pass-by-child": ({"args": ["fork=1,say=DONE"], "pass": "DONE"}, None),
+    "no-pass": ({"pass": "DONE", "logs": ["sim.log"]}, "no line matches pass = 'DONE', and it did not write sim.log"),
+    "expected": ({"args": ["write=sig,aa\nbb\n"], **GOLDEN}, None),
+    "other": ({"args": ["write=sig,aa\nbc\n"], **GOLDEN}, 'sig differs at line 2: it has "bc", and expect has "bb"'),
+    "short": ({"args": ["write=sig,aa\n"], **GOLDEN}, 'sig differs at line 2: it has the end of the file, and expect has "bb"'),
+    "unwritten": (GOLDEN, "it did not write sig"),
+    "only-given": ({"files": {"sig": "golden"}, **GOLDEN}, "it did not write sig"),
+}
+
+
+@pytest.fixture
+def subject(compile_program):
+    return compile_program(SUBJECT)
+
+
+def test_each_cause_of_failure_has_its_reason_and_loses_nothing(tine, tmp_path, subject):
+    (tmp_path / "golden").write_text("aa\nbb\n")
+    tests = write_list(tmp_path, {name: keys for name, (keys, _) in CASES.items()}, args=["say=unflushed", "leave=open,file"])
+    outcome = tine.run("--slots", 2, "--tests", tests, subject)
+    listed = by_name(tine, outcome.result["run"])
+    for name, (_, reason) in CASES.items():
+        assert listed[name]["verdict"] == ("failed" if reason else "passed"), listed[name]
+        assert not reason or listed[name]["reason"].startswith(reason), listed[name]
+        assert outcome.files[f"{name}/stdout.log"].startswith(b"unflushed\n") and outcome.files[f"{name}/open"] == b"file"
+    tine.check("replay", outcome.result["run"], "--slots", 2)
+
+
+def test_endless_text_fails_its_test_and_both_ends_are_kept(tine, tmp_path, subject):
+    tests = write_list(tmp_path, {"floods": ["say=first", "flood=100", "say=%Error: buried", "flood=2000"], "quiet": []})
+    outcome = tine.run("--slots", 2, "--tests", tests, subject)
+    listed = by_name(tine, outcome.result["run"])
+    assert "more than 1 GiB" in listed["floods"]["reason"] and "%Error: buried" in listed["floods"]["reason"]
+    assert listed["quiet"]["verdict"] == "passed"
+    text = outcome.files["floods/stdout.log"]
+    assert text.startswith(b"first\n") and b"are left out here" in text and len(text) < 18 << 20
+
+
+def test_a_timeout_comes_at_the_same_tick_in_every_replay(tine, tmp_path, subject):
+    hangs = {"spins": ["hang"], "reads-clock": ["hang=clock"], "has-timer": ["hang=alarm"], "forks": ["hang=child"]}
+    tests = write_list(tmp_path, {**hangs, "ends": {"args": ["spin=9000000", "alarm"], "timeout": 900}}, timeout=0.2)
+    first = tine.run("--slots", 2, "--tests", tests, subject)
+    run = first.result["run"]
+    listed = by_name(tine, run)
+    assert {name: test["verdict"] for name, test in listed.items()} == {**dict.fromkeys(hangs, "timeout"), "ends": "passed"}
+    for name in hangs:
+        assert listed[name]["cpu_seconds"] >= 0.2 and "outside input" in listed[name]["reason"]
+        assert first.files[f"{name}/stdout.log"]
+        tine.check("replay", run, "--task", name)
+    tine.check("replay", run, "--slots", 2)
+    again = tine.run("--slots", 2, "--tests", tests, "--input-log", run, subject)
+    assert (again.result["steps_hash"], again.files) == (first.result["steps_hash"], first.files)
+
+
+def test_a_rerun_from_the_log_runs_no_live_timeout(tine, tmp_path, subject):
+    tests = {"long": ["spin=1000000000"]}
+    first = tine.run("--tests", write_list(tmp_path, tests, timeout=900), subject)
+    hasty = write_list(tmp_path, tests, timeout=0.001)
+    assert tine.run("--tests", hasty, subject).result["status"] == "failed"
+    assert tine.run("--tests", hasty, "--input-log", first.result["run"], subject).result["status"] == "ok"
+
+
+def test_a_hung_child_of_a_test_times_out(tine, tmp_path, subject):
+    outcome = tine.run("--slots", 2, "--tests", write_list(tmp_path, {"t": ["fork=1,hang"]}, timeout=0.1), subject)
+    assert "task 0.0.0 failed: timeout" in by_name(tine, outcome.result["run"])["t"]["reason"]
+    tine.check("replay", outcome.result["run"], "--slots", 2)
+
+
+def test_a_pause_does_not_count_towards_a_timeout(tine, tmp_path, subject):
+    timeout_s = 12
+    running = tine.start_run("--tests", write_list(tmp_path, {"t": ["spin=1500000000"]}, timeout=timeout_s), subject)
+    wait_until(lambda: cpu_seconds_below(running.pid) > 0.2 or running.process.poll() is not None, "the test is running")
+    paused, since = [running.pid, *descendants(running.pid)], os.times().elapsed
+    for pid in paused:
+        send_signal(pid, signal.SIGSTOP)
+    wait_until(lambda: os.times().elapsed > since + timeout_s, "the pause is longer than the timeout")
+    for pid in paused:
+        send_signal(pid, signal.SIGCONT)
+    assert running.wait().result["status"] == "ok"
