@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterator
 
 import faults
 import processors
+import real_speed
 
 # Given a node's number and a kind of fault, it keeps that node down while it is entered.
 Fail = Callable[[int, str], contextlib.AbstractContextManager[None]]
@@ -50,13 +51,13 @@ def _inject(farm: Farm, fail: Fail, done: threading.Event) -> int:
 
 
 @contextlib.contextmanager
-def injected(farm: Farm, fail: Fail) -> Iterator[None]:
-    """Makes nodes fail while it is entered, and then says what the processors did."""
+def injected(farm: Farm, fail: Fail) -> Iterator[concurrent.futures.Future[float]]:
+    """Makes nodes fail while it is entered, and then says what the processors did. The future gets their speed."""
     done = threading.Event()
     with concurrent.futures.ThreadPoolExecutor() as pool:
         count, used = pool.submit(_inject, farm, fail, done), pool.submit(processors.watch, done)
         try:
-            yield
+            yield pool.submit(real_speed.watch, done)
         finally:
             done.set()
     print(f"{count.result()} faults;", processors.describe(used.result()))

@@ -8,7 +8,8 @@ Efficiency is the processor time of each test run once natively, over all cores 
   second         Tine, with the history of `first`
   branched       The same, with `branch_at`
 
-A peer's step must come before Tine's, since it measures the native work and finds the right answers.
+A peer's step must come before Tine's, since it measures the native work and finds the right answers. That work is
+scaled by the host's speed, which is sampled throughout each step.
 """
 
 import argparse
@@ -42,7 +43,7 @@ def kept(file: Path, make: Callable[[], Kept]) -> Kept:
     return pickle.loads(file.read_bytes())
 
 
-def run_tine(step: str, night: real_jobs.Night, farm: real_faults.Farm, folder: Path) -> list[real_tine.Finished]:
+def run_tine(step: str, night: real_jobs.Night, farm: real_faults.Farm, folder: Path) -> tuple[float, list[real_tine.Finished]]:
     """Each later step starts from the cluster as `first` left it, so none has the history of its own night."""
     cluster, after_first = folder / "tine", folder / "after-first"
     shutil.rmtree(cluster, ignore_errors=True)
@@ -50,38 +51,44 @@ def run_tine(step: str, night: real_jobs.Night, farm: real_faults.Farm, folder: 
         if not after_first.exists():
             sys.exit(f"the step `first` must come before `{step}`")
         subprocess.run(["cp", "-a", after_first, cluster], check=True)
-    finished = real_tine.run(night, step == "branched", farm, cluster)
+    speed, finished = real_tine.run(night, step == "branched", farm, cluster)
     if step == "first":
         shutil.rmtree(after_first, ignore_errors=True)
         cluster.rename(after_first)
     tasks, attempts, cpu_s = (sum(job.result["stats"][figure] for job in finished) for figure in ("tasks", "attempts", "task_cpu_seconds"))
     median_s = statistics.median(job.after_s for job in finished)
     print(f"{len(finished)} jobs, {tasks} tasks, {attempts} attempts, {cpu_s:.0f} core-seconds in tasks; median wait {median_s:.0f} s")
-    return finished
+    return speed, finished
+
+
+def check(answers: dict[str, str], natives: dict[str, real_peer.Native]) -> None:
+    if wrong := [name for name, native in natives.items() if answers[name] != native.answer]:
+        sys.exit(f"wrong answer from {', '.join(wrong)}")
+    print(f"all {len(answers)} tests wrote the right bytes")
 
 
 def run_step(step: str, nights: tuple[real_jobs.Night, real_jobs.Night], farm: real_faults.Farm, folder: Path) -> None:
     before, night = nights
-    if step.startswith("peer"):
-        last_s, results = real_peer.run(night, before if step == "peer-longest" else None, farm)
-        natives = kept(folder / "natives", lambda: results)
-        answers = {name: result.answer for name, result in results.items()}
-    else:
-        natives = kept(folder / "natives", lambda: sys.exit(f"a peer's step must come before `{step}`"))
     plains = kept(folder / "plains", lambda: yardstick.measure(night.forking))
-    if not step.startswith("peer"):
-        finished = run_tine(step, before if step == "first" else night, farm, folder)
-        last_s = max(job.after_s for job in finished)
-        answers = {name: answer for job in finished[: len(night.lists)] for name, answer in job.answer.items()}
-        if step != "first" and [job.answer for job in finished[len(night.lists):]] != [plain.answer for plain in plains]:
-            sys.exit("wrong answer from a job that forks")
-    if step != "first":
-        if wrong := [name for name, native in natives.items() if answers[name] != native.answer]:
-            sys.exit(f"wrong answer from {', '.join(wrong)}")
-        print(f"all {len(answers)} tests wrote the right bytes")
-    useful_s = sum(native.cpu_s for native in natives.values()) + sum(plain.useful_s for plain in plains)
-    longest_s = max(native.cpu_s for native in natives.values())
-    print(f"{useful_s:.0f} useful core-seconds, the longest test {longest_s:.0f} s")
+    if step.startswith("peer"):
+        last_s, speed, results = real_peer.run(night, before if step == "peer-longest" else None, farm)
+        native_speed, natives = kept(folder / "natives", lambda: (speed, results))
+        check({name: result.answer for name, result in results.items()}, natives)
+        print(f"its tests took {sum(test.cpu_s for test in results.values()):.0f} core-seconds")
+    else:
+        if not (folder / "natives").exists():
+            sys.exit(f"a peer's step must come before `{step}`")
+        native_speed, natives = pickle.loads((folder / "natives").read_bytes())
+        speed, finished = run_tine(step, before if step == "first" else night, farm, folder)
+        last_s, lists = max(job.after_s for job in finished), len(night.lists)
+        if step != "first":
+            check({name: answer for job in finished[:lists] for name, answer in job.answer.items()}, natives)
+            if [job.answer for job in finished[lists:]] != [plain.answer for plain in plains]:
+                sys.exit("wrong answer from a job that forks")
+    slowness = native_speed / speed
+    useful_s = slowness * (sum(test.cpu_s for test in natives.values()) + sum(plain.useful_s for plain in plains))
+    longest_s = slowness * max(test.cpu_s for test in natives.values())
+    print(f"{useful_s:.0f} useful core-seconds, the longest test {longest_s:.0f} s; both scaled by {slowness:.3f} for the host's speed")
     print(f"{step}, faults {farm.faults}: {last_s:.1f} s, efficiency {useful_s / (farm.cores * last_s):.3f}\n", flush=True)
 
 

@@ -64,15 +64,16 @@ def _failed(node: Path, kind: str) -> Iterator[None]:
         _signal_tests(node, signal.SIGCONT)
 
 
-def run(night: real_jobs.Night, history: real_jobs.Night | None, farm: real_faults.Farm) -> tuple[float, dict[str, Native]]:
-    """With a history, the tests that were longest in it start first. Returns the night's seconds, and each test's result."""
+def run(night: real_jobs.Night, history: real_jobs.Night | None, farm: real_faults.Farm) -> tuple[float, float, dict[str, Native]]:
+    """With a history, its longest tests start first. Returns the night's seconds, the host's speed, and each test's result."""
     with tempfile.TemporaryDirectory(prefix="tine-peer-") as folder:
         for node in range(farm.nodes):
             Path(folder, f"nodes/{node}").mkdir(parents=True)
         command = ["parallel", "--jobs", str(farm.cores), "--retries", "50", "--colsep", " ", str(IN_SLOT), "{%}", str(farm.slots), "{}"]
-        with real_faults.injected(farm, lambda node, kind: _failed(Path(folder, f"nodes/{node}"), kind)):
+        with real_faults.injected(farm, lambda node, kind: _failed(Path(folder, f"nodes/{node}"), kind)) as speed:
             start = time.monotonic()
             subprocess.run(command, input="\n".join(_commands(night, history)), text=True, cwd=folder, check=True)
             after_s = time.monotonic() - start
         folders = [Path(folder, "tests", test.name) for _, test in night.tests()]
-        return after_s, {test.name: Native(answer(test), sum(map(float, (test / "seconds").read_text().split()))) for test in folders}
+        results = {test.name: Native(answer(test), sum(map(float, (test / "seconds").read_text().split()))) for test in folders}
+    return after_s, speed.result(), results

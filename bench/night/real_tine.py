@@ -61,8 +61,8 @@ def _submissions(night: real_jobs.Night, branched: bool, folder: Path) -> list[t
     return submissions
 
 
-def run(night: real_jobs.Night, branched: bool, farm: real_faults.Farm, folder: Path) -> list[Finished]:
-    """The cluster's data stays in `folder`, where an earlier night may have left it. Returns the lists, then the other jobs."""
+def run(night: real_jobs.Night, branched: bool, farm: real_faults.Farm, folder: Path) -> tuple[float, list[Finished]]:
+    """Returns the host's speed; and the lists, then the other jobs. The cluster's data stays in `folder`, for a later night."""
     folder.mkdir(exist_ok=True)
     cluster = Cluster(folder)
     is_new = not cluster.dir.exists()
@@ -74,7 +74,7 @@ def run(night: real_jobs.Night, branched: bool, farm: real_faults.Farm, folder: 
         if farm.faults != "none":
             faults.prepare(cluster)
         with concurrent.futures.ThreadPoolExecutor(len(submissions)) as pool:
-            with real_faults.injected(farm, lambda node, kind: faults.KINDS[kind](cluster, cluster.node(f"n{node}"))):
+            with real_faults.injected(farm, lambda node, kind: faults.KINDS[kind](cluster, cluster.node(f"n{node}"))) as speed:
                 start = time.monotonic()
                 running = {job[0]: pool.submit(_run_job, cluster, *job, start) for job in random.sample(submissions, len(submissions))}
                 finished = [running[name].result() for name, _, _ in submissions]
@@ -83,4 +83,4 @@ def run(night: real_jobs.Night, branched: bool, farm: real_faults.Farm, folder: 
             _fetch_answer(cluster, job, night.lists[index] if index < len(night.lists) else None)
     finally:
         cluster.down()
-    return finished
+    return speed.result(), finished
