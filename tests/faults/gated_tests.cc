@@ -1,11 +1,13 @@
-// A boot that lasts until the live file "gate" has reached 1, and then tests that last until it has reached 2. Each keeps
-// changing its memory, its log and its text, so the answer depends on every round of every one.   gated_tests TESTS
+// A boot that lasts until the live file "gate" has reached 1, and then tests that last until it has reached 2. Each
+// keeps changing its memory, its log and its text, so the answer depends on every round of every one.
+//   gated_tests TESTS MEBIBYTES_OF_EACH
 
 #include <tine/tine.h>
 
 #include <cstdint>
 #include <cstdio>
 #include <fstream>
+#include <numeric>
 #include <string>
 #include <vector>
 
@@ -31,9 +33,13 @@ int main(int /*argc*/, char** argv) {
   std::vector<std::uint64_t> model(1 << 15);
   std::uint64_t sum = SimulateUntil(1, 1, model, "boot");
   std::vector<std::uint64_t> results(std::stoul(argv[1]));
-  tine::parallel_for(
-      results.size(), [&](std::size_t i) { results[i] = SimulateUntil(2, sum + i, model, std::to_string(i)); },
-      {.keep = tine::only(results)});
+  tine::parallel_for(results.size(),
+                     [&](std::size_t i) {
+                       std::vector<std::uint64_t> own(std::stoul(argv[2]) << 17);
+                       std::iota(own.begin(), own.end(), sum);
+                       results[i] = SimulateUntil(2, sum + i, own.empty() ? model : own, std::to_string(i));
+                     },
+                     {.keep = tine::only(results)});
   for (const std::uint64_t result : results) sum = sum * 31 + result;
   std::printf("%016lx\n", sum);
 }

@@ -1,6 +1,8 @@
 """Losing a node, the lead too, costs a long task only the work since its last checkpoint."""
 
+import os
 import re
+import signal
 
 import pytest
 
@@ -13,11 +15,11 @@ FLAGS = ("--slots", 1, "--memory", "256M")
 class GatedJob:
     """A run of gated_tests.cc."""
 
-    def __init__(self, cluster, program, tests, gate):
+    def __init__(self, cluster, program, tests, gate=1, mebibytes=0):
         self.cluster = cluster
         self._gate = cluster.folder / "gate"
         self._gate.write_text(str(gate))
-        self._client = cluster.start_run("--live", f"gate={self._gate}", program, "--", tests)
+        self._client = cluster.start_run("--live", f"gate={self._gate}", program, "--", tests, mebibytes)
         self.run = wait_until(self._client.run_id, "the job is accepted")
 
     def open_gate(self, gate):
@@ -38,20 +40,20 @@ class GatedJob:
 
 @pytest.fixture
 def start_job(compile_program):
-    return lambda cluster, tests, gate=1: GatedJob(cluster, compile_program(REPO / "tests/faults/gated_tests.cc"), tests, gate)
+    return lambda cluster, **options: GatedJob(cluster, compile_program(REPO / "tests/faults/gated_tests.cc"), **options)
 
 
 def busy_nodes(cluster):
     return {node["id"] for node in cluster.nodes() if node["state"] == "up" and cluster.metric(node["id"], "tine_busy_slots") > 0}
 
 
-def await_logging(cluster, run):
-    """Until the run's input log has twice been added to."""
+def await_logging(cluster, run, times=3):
+    """Until the run's input log has grown so often. A task commits its values after 0.5 s, 1.5 s, 3.5 s and so on."""
 
     def sizes():
-        return {(copy, copy.stat().st_size) for copy in cluster.dir.glob(f"nodes/*/data/input-logs/{run}-*")}
+        return {copy.stat().st_size for copy in cluster.dir.glob(f"nodes/*/data/input-logs/{run}-*")}
 
-    seen = set()
+    seen = {0}
 
     def has_grown():
         try:
@@ -61,7 +63,7 @@ def await_logging(cluster, run):
         seen.update(fresh)
         return fresh
 
-    for _ in range(3):
+    for _ in range(times):
         wait_until(has_grown, "the input log grows")
 
 
@@ -76,3 +78,72 @@ def test_tests_that_log_values_outlive_one_lead_after_another(start_cluster, sta
         cluster.kill(dead[-1])
     job.finish()
     assert re.findall(r"an attempt at task .*lead.*", cluster.node_logs()) == []
+
+
+def holders(job, task):
+    return {file.parents[2].name for file in job.cluster.dir.glob(f"nodes/*/data/checkpoints/{job.run}.{task}")}
+
+
+def await_copy(job, task, dead=()):
+    wait_until(lambda: len(holders(job, task) - set(dead)) >= 2, f"two nodes have a checkpoint of {task}")
+    return holders(job, task) - set(dead)
+
+
+def await_resumed(job, task, times=1):
+    wait_until(lambda: job.cluster.node_logs().count(f"task {task} goes on from its checkpoint") >= times, f"{task} resumes")
+
+
+def test_a_boot_goes_on_from_its_checkpoint_after_its_holder_and_then_its_lead_are_lost(start_cluster, start_job):
+    cluster = start_cluster(5, *FLAGS)
+    job = start_job(cluster, tests=2, gate=0)
+    lead = cluster.lead_of(job.run)
+    holder = min(await_copy(job, "0") - {lead})
+    cluster.destroy(holder)
+    await_copy(job, "0")
+    cluster.destroy(lead)
+    await_resumed(job, "0")
+    job.finish()
+    wait_until(lambda: not holders(job, "*"), "the checkpoints are dropped")
+
+
+def test_a_lost_test_goes_on_from_its_checkpoint_in_another_rack(start_cluster, start_job):
+    cluster = start_cluster(4, *FLAGS, "--racks", "a,a,b,b")
+    job = start_job(cluster, tests=1)
+    nodes = await_copy(job, "0.0")
+    assert {cluster.node(node)["rack"] for node in nodes} == {"a", "b"}
+    cluster.destroy(min(wait_until(lambda: busy_nodes(cluster), "the test is seen running")))
+    await_resumed(job, "0.0")
+    job.finish()
+
+
+def test_a_job_goes_on_after_down_and_up_without_those_checkpoints_that_are_damaged(start_cluster, start_job):
+    cluster = start_cluster(3, *FLAGS)
+    job = start_job(cluster, tests=2)
+    await_copy(job, "0.0")
+    await_copy(job, "0.1")
+    cluster.down()
+    for file in cluster.dir.glob(f"nodes/*/data/checkpoints/{job.run}.0.1"):
+        contents = bytearray(file.read_bytes())
+        for at in range(1000, len(contents) - 20_000, 1000):  # Its blobs, and not the list of them.
+            contents[at] ^= 1
+        file.write_bytes(contents)
+    cluster.check("cluster", "up")
+    await_resumed(job, "0.0")
+    wait_until(lambda: "task 0.1 does without its checkpoint" in cluster.node_logs(), "the damage is found")
+    job.finish()
+
+
+@pytest.mark.parametrize("how", ["drain", "sigterm"])
+def test_a_node_that_is_leaving_saves_its_test_first(start_cluster, start_job, how):
+    """The test is so large that it would take its first checkpoint only after half a minute."""
+    cluster = start_cluster(4, "--slots", 1, "--memory", "1G")
+    job = start_job(cluster, tests=1, mebibytes=64)
+    await_logging(cluster, job.run, times=4)
+    node = min(wait_until(lambda: busy_nodes(cluster), "the test is seen running"))
+    if how == "drain":
+        cluster.check("cluster", "drain", "--node", node)
+    else:
+        os.kill(cluster.node(node)["pid"], signal.SIGTERM)
+    await_resumed(job, "0.0")
+    wait_until(lambda: busy_nodes(cluster) - {node}, "another node runs it")
+    job.finish()

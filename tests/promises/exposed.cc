@@ -125,8 +125,30 @@ std::size_t Spiller(std::size_t size_words) {
   return 1;
 }
 
+// A boot and some tests that are long enough for checkpoints. Their memory, their text and their files keep changing.
+std::size_t LongTests(std::size_t /*size_words*/) {
+  constexpr std::size_t kTests = 4;
+  const auto simulate = [](std::size_t turns, std::size_t number) {
+    Words table(1 << 16);
+    std::FILE* log = std::fopen(("/out/" + std::to_string(number)).c_str(), "w");
+    for (std::size_t turn = 0; turn < turns; ++turn) {
+      Compute(0.1), Advance(table);
+      for (std::FILE* file : {stdout, log}) std::fprintf(file, "%lx\n", table[number]), std::fflush(file);
+    }
+    std::fclose(log);
+    Check(table, turns);
+  };
+  simulate(50, kTests);
+  SayExposed();
+  tine::parallel_for(kTests, [&](std::size_t i) { Work(i), simulate(200, i); }, Counted());
+  return kTests;
+}
+
 int main(int, char** argv) {
-  const std::map<std::string, std::size_t (*)(std::size_t)> kinds = {
-      {"sweep", Sweep}, {"printers", Printers}, {"second_tries", SecondTries}, {"spiller", Spiller}};
+  const std::map<std::string, std::size_t (*)(std::size_t)> kinds = {{"sweep", Sweep},
+                                                                     {"printers", Printers},
+                                                                     {"second_tries", SecondTries},
+                                                                     {"spiller", Spiller},
+                                                                     {"long_tests", LongTests}};
   Report(kinds.at(argv[1])(std::stoul(argv[2]) << 17));
 }

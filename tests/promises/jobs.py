@@ -7,7 +7,7 @@ from promises import programs
 # These also work out their answers with no fork.
 SHORT_SELF_CHECKING = ["totals", "stripes", "overwrites", "chain", "straggler"]
 LONG_KINDS = ["rounds"]  # Only if they are asked for.
-EXPOSED_KINDS = ["sweep", "printers", "second_tries", "spiller"]  # Only the faults of remaking.py start these.
+EXPOSED_KINDS = ["sweep", "printers", "second_tries", "spiller", "long_tests"]  # Only the faults of remaking.py start these.
 LARGE_KINDS = ["large"]  # Likewise. It is "data" with a long argument and many more inputs, so it is kept in groups.
 SELF_CHECKING = [*SHORT_SELF_CHECKING, *LONG_KINDS, *EXPOSED_KINDS]
 KINDS = ["sums", "nested", "failures", "conflict", "data", "data", "logged", "logged", "regression", *SHORT_SELF_CHECKING]

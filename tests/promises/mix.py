@@ -86,6 +86,8 @@ FAULTS = [
     Fault(remaking.cut_off_lead_as_it_overwrites, 0, every=130, needs_namespaces=True, is_default=False),
     Fault(remaking.kill_lead_after_second_tries, 0, every=170, is_default=False),
     Fault(remaking.kill_worker_that_holds_text, 0, every=230, is_default=False),
+    Fault(remaking.kill_nodes_with_checkpoints, 0, every=190, is_default=False),
+    Fault(remaking.rot_checkpoints_and_kill, 0, every=250, is_default=False),
     Fault(remaking.rot_spill_file, 0, every=270, is_default=False),
     Fault(lasting.hang_disk, 0, disks=1, is_lasting=True),
     Fault(lasting.slow_disk, 0, is_lasting=True),

@@ -78,3 +78,32 @@ def rot_spill_file(scene):
                 for at in scene.random.sample(range(half_bytes), 4):
                     hits += os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, at)[0] ^ 1]), at)
         scene.notes.append(f"{hits} bits")
+
+
+def _checkpoints_of_tests(scene):
+    files = {host: list(host.disk.glob("checkpoints/*.0.*")) for host in list(scene.hosts)}
+    return {host: own for host, own in files.items() if own}
+
+
+def kill_nodes_with_checkpoints(scene):
+    """The lead, and then twice a node that runs a test or holds a copy for one."""
+    with _exposed(scene, "long_tests") as find_lead:
+        for turn in range(3):
+            _await(lambda: len(_checkpoints_of_tests(scene)) > 1, 4 * LEASE_S)
+            time.sleep(2)  # For the copies to be made, or made afresh.
+            host = scene.claim_one_of(list(_checkpoints_of_tests(scene))) if turn else scene.claim(find_lead())
+            crash(scene, [host])
+            scene.turn.release_when_ready(host)
+
+
+def rot_checkpoints_and_kill(scene):
+    """A bit flips in half of the checkpoints, on every node; and one of those nodes is killed."""
+    with _exposed(scene, "long_tests"):
+        _await(lambda: len(_checkpoints_of_tests(scene)) > 1, 4 * LEASE_S)
+        host = scene.claim_one_of(list(_checkpoints_of_tests(scene)))
+        paths = [path for own in _checkpoints_of_tests(scene).values() for path in own]
+        for path in scene.random.sample(paths, len(paths) // 2):
+            with contextlib.suppress(OSError, IndexError, ValueError), open(path, "r+b") as file:
+                at = scene.random.randrange(path.stat().st_size)
+                os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, at)[0] ^ 1]), at)
+        crash(scene, [host])

@@ -59,6 +59,11 @@ Result<> CheckRoomForText(std::uint64_t text_bytes, const Vault& vault) {
               text_bytes >> 20);
 }
 
+bool ShouldLeave(const ClusterView& view, NodeId self) {
+  return view.inactive.contains(self) &&
+         std::ranges::any_of(view.LiveNodes(), [&](NodeId node) { return view.IsWilling(node); });
+}
+
 }  // namespace
 
 Lead::Lead(const Catalog& catalog, Engine& engine, StoredEntry assigned)
@@ -353,6 +358,7 @@ void Lead::Tick(Deadline now) {
   if (const auto running = computation()) {
     (*running)->Tick(now);
     ReleaseText(**running);
+    if (ShouldLeave(*catalog_.peers.view(), catalog_.peers.self())) (*running)->run().MoveIfCheap();
     progress = (*running)->run().progress();
   }
   std::unique_lock lock(mutex_);

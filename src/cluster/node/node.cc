@@ -14,6 +14,7 @@ constexpr std::size_t kWebThreads = 4;
 constexpr std::size_t kMostWebRequestsQueued = 64;
 constexpr std::chrono::seconds kWebPatience{5};
 constexpr std::chrono::seconds kLongestWebRequest{60};
+constexpr std::chrono::seconds kLongestSaving{10};  // The systemd unit kills the node after 20 s, and Slurm after 30.
 
 }  // namespace
 
@@ -62,6 +63,7 @@ Result<std::unique_ptr<Node>> Node::Start(const NodeConfig& config, Web web) {
 }
 
 Node::~Node() {
+  roles_->SaveTasks(After(kLongestSaving));
   stop_web_.request_stop();
   web_threads_.Stop();
   network_->Stop();

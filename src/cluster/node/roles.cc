@@ -15,6 +15,7 @@ constexpr const char* kEraFile = "era";
 constexpr const char* kHomeFile = "etcd-home";
 constexpr const char* kSettingsFile = "settings";
 constexpr const char* kSpillFolder = "spill";
+constexpr const char* kCheckpointFolder = "checkpoints";
 constexpr std::chrono::seconds kTimeToOrder{
     20};  // Enough for `recover` to ask four more members, of which each is slow.
 
@@ -133,7 +134,8 @@ Roles::Roles(const NodeConfig& config, const Surroundings& surroundings, std::un
              std::bind_front(&PeerService::Handle, &peer_service_)),
       config_relay_(peers_, surroundings.membership, config.cluster),
       pack_saver_(catalog_, config.slots, config.data_dir / kSpillFolder),
-      engine_(surroundings.start_engine({config.id, config.slots, config.memory_bytes, config.data_dir / kSpillFolder},
+      engine_(surroundings.start_engine({config.id, config.slots, config.memory_bytes, config.data_dir / kSpillFolder,
+                                         config.data_dir / kCheckpointFolder},
                                         task_services_, &surroundings.transport)),
       leads_(catalog_, *engine_, config.slots),
       census_taker_(catalog_, eras_, proved_, config_relay_, surroundings.allegiance),
@@ -232,6 +234,7 @@ void Roles::ApplyView() {
   };
   if (std::ranges::any_of(cluster_.etcd, can_lead_all)) unfit.sick.insert(out_of_reach_.begin(), out_of_reach_.end());
   if (on_unfit_) on_unfit_(std::move(unfit));
+  engine_->SetRacks(view.racks.empty() ? view.hosts : view.racks);
   engine_->SetDraining(view.inactive.contains(self) || failed_.contains(self));
   // One that was never judged, because it lost its lease first, may have tasks that wait for a disk which hangs. But if
   // this node has lost its own too, then the trouble was probably etcd's.

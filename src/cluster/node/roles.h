@@ -34,6 +34,8 @@ class Roles {
   static Result<std::unique_ptr<Roles>> Start(const NodeConfig& config, const Surroundings& surroundings);
   ~Roles();
 
+  void SaveTasks(Deadline give_up) { engine_->SaveTasks(give_up); }
+
   void LimitSubmissions(UserService::CheckRoom check) { user_service_.LimitSubmissions(std::move(check)); }
   void Serve(const ClientRequest& client) { user_service_.Handle(client); }
 

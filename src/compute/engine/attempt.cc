@@ -88,18 +88,39 @@ void Attempt::FollowPath(const TaskId& child, const schedule::Answer& answer) {
   if (answer.path && !answer.needs_heap) path_.OnJoin(child, *answer.path, stopwatch_->Read());
 }
 
-Result<schedule::Answer> Attempt::RunAndPack(PooledRunner& pooled, schedule::Cost& cost) {
+Result<TaskResult> Attempt::RunFrom(const Resumption* from, PooledRunner& pooled, schedule::Cost& cost) {
   if (stop_.stop_requested()) return Stopped();
   if (!pooled.runner || pooled.site != site_) {
     pooled = TRY(driver_.runners().Take(site_, *start_.ticket, start_.spec, reader_));
   }
-  const Result<TaskResult> result = pooled.runner->Run(start_.spec, *this, stop_.get_token());
+  Result<TaskResult> result = pooled.runner->Run(start_.spec, *this, stop_.get_token(), from);
   used_ = pooled.runner->TakeProcessorTime();
   cost.faulted_bytes = pooled.runner->faulted_bytes();
-  if (!result) {
-    pooled.runner.reset();
-    return std::unexpected(text_read_ ? result.error() : text_read_.error());
+  if (!result) pooled.runner.reset();
+  return result;
+}
+
+Result<TaskResult> Attempt::RunTask(PooledRunner& pooled, schedule::Cost& cost) {
+  for (const NodeId node : start_.checkpoint_on) {
+    if (checkpoint_keeper() == nullptr) break;
+    const Result<Resumption> from = checkpoints_.Fetch(node, stop_.get_token());
+    Result<TaskResult> result = from ? RunFrom(&*from, pooled, cost) : std::unexpected(from.error());
+    if (result || stop_.stop_requested() || (from && result.error().code != ErrorCode::kBadCheckpoint)) return result;
+    checkpoints_.Reject(node, result.error());
+    log_.reset();
+    made_ = {};
   }
+  return RunFrom(nullptr, pooled, cost);
+}
+
+CheckpointKeeper* Attempt::checkpoint_keeper() {
+  return start_.ticket->has_checkpoints() && driver_.checkpoints().is_enabled() ? &checkpoints_ : nullptr;
+}
+
+Result<schedule::Answer> Attempt::RunAndPack(PooledRunner& pooled, schedule::Cost& cost) {
+  const Result<TaskResult> result = RunTask(pooled, cost);
+  checkpoints_.Close();
+  if (!result) return std::unexpected(text_read_ ? result.error() : text_read_.error());
   ReleaseEvents();
   pooled.last_fork = start_.spec.fork;
   schedule::Answer answer = TRY(PackResult(*result, id().task, *this));
@@ -176,6 +197,7 @@ std::vector<SectionIndex> Attempt::Compare(std::span<const PatchComparison> comp
 }
 
 Result<> Attempt::Fork(std::shared_ptr<const ForkSpec> fork) {
+  checkpoints_.Close();
   driver_.Start(std::move(held_));
   path_.OnFork(fork->first_child, fork->count, stopwatch_->Read());
   const bool hold = quick_joins_.OnFork(fork->count, std::chrono::steady_clock::now());

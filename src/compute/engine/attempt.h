@@ -4,6 +4,7 @@
 
 #include "base/profile/critical_path.h"
 #include "base/profile/stopwatch.h"
+#include "compute/engine/attempt_checkpoints.h"
 #include "compute/engine/cores.h"
 #include "compute/engine/leadership.h"
 #include "compute/engine/quick_joins.h"
@@ -37,6 +38,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   void GiveWay(bool uses_up_attempt);
   bool is_under_way() const { return is_under_way_; }
   void Wake() { sleeper_.Wake(); }
+  void TakeCheckpointSoon() { checkpoints_.TakeSoon(); }
   TurnWatch& turn_watch() { return turn_watch_; }
 
  private:
@@ -56,6 +58,9 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   };
 
   Result<schedule::Answer> RunAndPack(PooledRunner& pooled, schedule::Cost& cost);
+  // From the best checkpoint that can be had, or else from its start.
+  Result<TaskResult> RunTask(PooledRunner& pooled, schedule::Cost& cost);
+  Result<TaskResult> RunFrom(const Resumption* from, PooledRunner& pooled, schedule::Cost& cost);
   void StopTiming(Outcome& outcome);
   void FollowPath(const TaskId& child, const schedule::Answer& answer);
   void SetFetching(bool fetching);
@@ -97,6 +102,8 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   // Hands the root's events to its lead. The log must have been committed, or another attempt might differ.
   void ReleaseEvents();
 
+  CheckpointKeeper* checkpoint_keeper() override;
+
   // The real log is opened at the first logged call.
   TaskLog& log() override { return *this; }
   Result<TaskLog*> OpenLog();
@@ -123,6 +130,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   std::atomic<const Error*> why_it_gave_way_ = nullptr;
   std::atomic<bool> is_under_way_ = false;
   Reader reader_{*this};
+  AttemptCheckpoints checkpoints_{driver_, start_};
   Sleeper sleeper_;
   TurnWatch turn_watch_;
   // From the scheduler, for the join that is under way, and for a second try inside it: by fork. The next is last.

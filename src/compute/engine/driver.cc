@@ -39,7 +39,8 @@ std::size_t MostFetching(const Engine::Options& options) {
 schedule::Options SchedulerOptions(const Engine::Options& options, std::function<bool(RunId, const Hash&)> has_blob,
                                    std::function<std::uint32_t(RunId)> spill_faults,
                                    std::function<schedule::BlobTraffic(RunId)> traffic,
-                                   std::function<bool(RunId, const Ref&)> may_be_packed) {
+                                   std::function<bool(RunId, const Ref&)> may_be_packed,
+                                   const CheckpointStore& checkpoints) {
   return {.self = options.node,
           .slots = options.slots,
           .result_bytes = options.memory_bytes / 16,
@@ -48,7 +49,8 @@ schedule::Options SchedulerOptions(const Engine::Options& options, std::function
           .has_blob = std::move(has_blob),
           .spill_faults = std::move(spill_faults),
           .traffic = std::move(traffic),
-          .may_be_packed = std::move(may_be_packed)};
+          .may_be_packed = std::move(may_be_packed),
+          .checkpoints = std::bind_front(&CheckpointStore::List, &checkpoints)};
 }
 
 }  // namespace
@@ -59,6 +61,7 @@ Driver::Driver(const Options& options, RunServices& services, Transport* transpo
       cache_(options.memory_bytes, options.spill_folder),
       runners_(cache_.budget(), 2 * options.slots + 4, WindowBytes(options)),
       transfers_(*this, options, transport),
+      checkpoints_(*this, options.checkpoint_folder, transport),
       scheduler_(SchedulerOptions(
           options,
           [this](RunId run, const Hash& hash) {
@@ -77,7 +80,8 @@ Driver::Driver(const Options& options, RunServices& services, Transport* transpo
             const auto site = SiteOf(run);
             const auto saved = site ? site->saved.lock() : nullptr;
             return saved && saved->MayHave(ref);
-          })),
+          },
+          checkpoints_.store())),
       task_threads_(options.slots),
       timer_(StartThread([this](const std::stop_token& stop) { KeepTime(stop); })) {
   cache_.budget().set_shed([this] { ShedResults(); });
@@ -107,6 +111,7 @@ Driver::~Driver() {
   for (const auto& [run, site] : sites) site->ended.request_stop();
   for (const auto& [serial, attempt] : attempts) attempt->Stop();
   transfers_.Stop();
+  checkpoints_.Stop();
   task_threads_.Stop();
   purger_.Stop();
 }
@@ -116,8 +121,20 @@ void Driver::SetPeers(std::vector<NodeId> live, std::set<NodeId> failed) {
   if (!alone()) Tell([&](Scheduler& scheduler) { scheduler.SetPeers(std::move(live), std::move(failed)); });
 }
 
+void Driver::SetRacks(std::vector<std::uint32_t> racks) {
+  Tell([&](Scheduler& scheduler) { scheduler.SetRacks(std::move(racks)); });
+}
+
 void Driver::SetDraining(bool draining) {
-  Tell([&](Scheduler& scheduler) { scheduler.SetDraining(draining); });
+  Tell([&](Scheduler& scheduler) { scheduler.SetDraining(draining || is_leaving_); });
+}
+
+void Driver::SaveTasks(Deadline give_up) {
+  Tell([&](Scheduler& scheduler) { scheduler.SetDraining(is_leaving_ = true); });
+  while (!Passed(give_up) && Tell([](Scheduler& scheduler) { return scheduler.IsSaving(); })) {
+    std::this_thread::sleep_for(Scheduler::kBusyTick);
+  }
+  checkpoints_.KeepAll();
 }
 
 Result<std::unique_ptr<LedRun>> Driver::Lead(RunTicket ticket) {
@@ -135,7 +152,10 @@ Result<std::unique_ptr<LedRun>> Driver::Lead(RunTicket ticket) {
 
 Workload Driver::workload() {
   const std::lock_guard lock(mutex_);
-  return scheduler_.workload();
+  Workload workload = scheduler_.workload();
+  workload.checkpoint_bytes = checkpoints_.store().size_bytes();
+  workload.checkpoint_cpu = checkpoints_.spent();
+  return workload;
 }
 
 std::shared_ptr<Site> Driver::FindSite(RunId run) {
@@ -293,7 +313,21 @@ void Driver::Apply(const schedule::Stalled& stalled) {
       [stalled] { spdlog::warn("run {}: {}; it starts again", ToString(stalled.run), stalled.how); });
 }
 
+void Driver::Apply(const schedule::TakeCheckpoint& take) {
+  if (const auto attempt = attempts_.find(take.serial); attempt != attempts_.end())
+    attempt->second->TakeCheckpointSoon();
+}
+
+void Driver::Apply(const schedule::CopyCheckpoint& copy) {
+  deferred_.emplace_back([this, copy] { checkpoints_.Copy(copy); });
+}
+
+void Driver::Apply(const schedule::RemoveCheckpoint& remove) {
+  deferred_.emplace_back([this, remove] { checkpoints_.Remove(remove); });
+}
+
 void Driver::Apply(const schedule::ForgetRun& forget) {
+  if (forget.is_over) deferred_.emplace_back([this, run = forget.run] { checkpoints_.RemoveRun(run); });
   auto entry = sites_.extract(forget.run);
   if (!entry) return;
   deferred_.emplace_back([this, site = entry.mapped()] {
@@ -436,10 +470,11 @@ void Driver::KeepTime(const std::stop_token& stop) {
       scheduler.Tick();
       tick_period_ = scheduler.TickPeriod();
     });
+    checkpoints_.Sweep();
     std::unique_lock lock(mutex_);
     const auto has_runs = [&] { return tick_period_.has_value(); };
     if (!tick_period_shortened_.wait_for(lock, stop, kIdleUntilProgramsGo, has_runs)) runners_.ForgetPrograms();
-    tick_period_shortened_.wait(lock, stop, has_runs);
+    if (checkpoints_.store().size_bytes() == 0) tick_period_shortened_.wait(lock, stop, has_runs);
     while (tick_period_) {
       const schedule::Duration period = *tick_period_;
       if (!tick_period_shortened_.wait_for(lock, stop, period, [&] { return tick_period_ != period; })) break;

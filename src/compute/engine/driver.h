@@ -4,6 +4,7 @@
 #include <thread>
 #include <unordered_map>
 
+#include "compute/engine/checkpoint_service.h"
 #include "compute/engine/desk.h"
 #include "compute/engine/lane.h"
 #include "compute/engine/leadership.h"
@@ -22,7 +23,9 @@ class Driver final : public Engine {
   ~Driver() override;
 
   void SetPeers(std::vector<NodeId> live, std::set<NodeId> failed) override;
+  void SetRacks(std::vector<std::uint32_t> racks) override;
   void SetDraining(bool draining) override;
+  void SaveTasks(Deadline give_up) override;
   Result<std::unique_ptr<LedRun>> Lead(RunTicket ticket) override;
   Workload workload() override;
 
@@ -50,6 +53,7 @@ class Driver final : public Engine {
   RunServices& services() const { return services_; }
   Runners& runners() { return runners_; }
   Transfers& transfers() { return transfers_; }
+  CheckpointService& checkpoints() { return checkpoints_; }
 
  private:
   using Deferred = std::vector<std::function<void()>>;
@@ -84,6 +88,9 @@ class Driver final : public Engine {
   void Apply(const schedule::RootEnded& ended);
   void Apply(const schedule::DoubtLead& doubt);
   void Apply(const schedule::Stalled& stalled);
+  void Apply(const schedule::TakeCheckpoint& take);
+  void Apply(const schedule::CopyCheckpoint& copy);
+  void Apply(const schedule::RemoveCheckpoint& remove);
   void Apply(const schedule::ForgetRun& forget);
   void BeginLane(std::shared_ptr<Lane>* next);
   Result<std::shared_ptr<Site>> OpenSite(RunId run);
@@ -105,6 +112,7 @@ class Driver final : public Engine {
   Cache cache_;
   Runners runners_;
   Transfers transfers_;
+  CheckpointService checkpoints_;
 
   Desk<std::shared_ptr<Lane>> ended_lanes_;
 
@@ -125,6 +133,7 @@ class Driver final : public Engine {
   std::optional<schedule::Duration> tick_period_;
   std::condition_variable_any tick_period_shortened_;
   std::chrono::steady_clock::time_point looked_at_sandboxes_;
+  bool is_leaving_ = false;
   bool closing_ = false;
 
   TaskThreads task_threads_;

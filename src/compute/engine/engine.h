@@ -77,6 +77,9 @@ class LedRun : public BlobSource {
   // The other nodes that have worked on the run, and seem to be well.
   virtual std::vector<NodeId> Workers() const = 0;
 
+  // While the node is draining. Compute fails with kMustStartAgain, if another lead would have next to nothing to
+  // repeat.
+  virtual void MoveIfCheap() {}
   // Stops the root, and so all tasks, but keeps what they have made. Reads that are blocked give up soon.
   virtual void Halt() = 0;
   // For a run that is being aborted, after Compute has returned and before End. Its `blobs` must not outlive this.
@@ -109,6 +112,7 @@ class Engine {
     std::uint32_t slots = 1;                  // How many tasks run at once.
     std::uint64_t memory_bytes = 1ULL << 30;  // For all of this process and its sandboxes.
     std::filesystem::path spill_folder;
+    std::filesystem::path checkpoint_folder;  // Without one, tasks take no checkpoints.
   };
 
   // `transport` is null for a node that is alone. Both it and `services` must outlive the engine.
@@ -120,8 +124,12 @@ class Engine {
   // The nodes believed to be alive, this one included or not. Only a hint: a wrong list costs time, never an answer.
   // The `failed` may still speak, but nothing is to wait for them.
   virtual void SetPeers(std::vector<NodeId> live, std::set<NodeId> failed) = 0;
-  // While it is draining, the node takes no tasks from others.
+  // By node. A checkpoint is copied to another rack, if there is one.
+  virtual void SetRacks(std::vector<std::uint32_t> /*racks*/) {}
+  // While it is draining, the node takes no tasks from others, and moves those that it has away.
   virtual void SetDraining(bool draining) = 0;
+  // For a node that is about to stop. It drains for good, and waits until what its tasks have done is saved.
+  virtual void SaveTasks(Deadline /*give_up*/) {}
 
   // `ticket.lead` must be this node. If an earlier epoch left results on any node, they are used. kCancelled if this
   // node has seen a later epoch.

@@ -153,6 +153,10 @@ class Led final : public LedRun {
     return {nodes.begin(), nodes.end()};
   }
 
+  void MoveIfCheap() override {
+    driver_.Tell([&](Scheduler& scheduler) { scheduler.MoveRootIfCheap(run_, epoch_); });
+  }
+
   void Halt() override {
     driver_.Tell([&](Scheduler& scheduler) { scheduler.StopRoot(run_, epoch_); });
     leadership_->OnRootEnded(Error{ErrorKind::kAbort, "the run was stopped before its data could be fetched"});

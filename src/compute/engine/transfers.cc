@@ -174,9 +174,15 @@ void Transfers::Retire(const Site& site, const Retirement& retirement) {
 void Transfers::OnCargo(NodeId from, ByteView bytes) {
   const Result<Cargo> cargo = FromWire<Cargo>(bytes);
   if (!cargo) return spdlog::warn("dropped a message from {}: {}", ToString(from), cargo.error().message);
-  if (const auto site = driver_.FindSite(cargo->run)) {
-    std::visit([&](const auto& body) { On(from, site, body); }, cargo->body);
-  }
+  std::visit(
+      [&](const auto& body) {
+        if constexpr (requires { driver_.checkpoints().On(from, cargo->run, body); }) {
+          driver_.checkpoints().On(from, cargo->run, body);
+        } else if (const auto site = driver_.FindSite(cargo->run)) {
+          On(from, site, body);
+        }
+      },
+      cargo->body);
 }
 
 void Transfers::On(NodeId from, const std::shared_ptr<Site>& site, const BlobCargo& cargo) {

@@ -1,6 +1,7 @@
 // What engines send each other: Mail on Channel::kSchedule, and Cargo on Channel::kBlobs.
 #pragma once
 
+#include "compute/engine/checkpoint_file.h"
 #include "compute/engine/fold_tree.h"
 #include "compute/schedule/messages.h"
 #include "data/workspace/range.h"
@@ -45,9 +46,24 @@ struct Retirement {
   TINE_FIELDS(epoch, refs, are_lineage, onward)
 };
 
+// For bytes of the file that has the task's checkpoint.
+struct CheckpointRequest {
+  TaskId task;
+  std::vector<Extent> extents;
+  Hash name;
+  TINE_FIELDS(task, extents, name)
+  bool Valid() const { return !task.empty(); }
+};
+
+struct CheckpointReply {
+  Hash request;
+  std::optional<ByteView> bytes;
+  TINE_FIELDS(request, bytes)
+};
+
 struct Cargo {
   RunId run{};
-  std::variant<BlobCargo, FoldRequest, FoldReply, Retirement, Lacking> body;
+  std::variant<BlobCargo, FoldRequest, FoldReply, Retirement, Lacking, CheckpointRequest, CheckpointReply> body;
   TINE_FIELDS(run, body)
 };
 

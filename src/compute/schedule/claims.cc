@@ -47,7 +47,8 @@ Claim& Claims::Start(const TaskId& task, Seat seat) {
                           link_.ticket(),
                           seat == Seat::kLinedUp,
                           claim.family == timed_ && WaitsOften(),
-                          claim.remake});
+                          claim.remake,
+                          claim.assignment.checkpoint_on});
   return claim;
 }
 

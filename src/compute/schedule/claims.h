@@ -24,14 +24,15 @@ struct Claim {
   bool remake = false;
 
   Phase phase = Phase::kQueued;
-  Time since{};                // When it was queued.
-  std::uint64_t serial = 0;    // Of its attempt.
-  bool extra = false;          // It runs beside the node's slots rather than in one.
-  bool awaited = false;        // Its owner, on another node, has said that it is.
-  bool backed_up = false;      // Its loan has been moved to another node, though it may have come back.
-  bool awaits_client = false;  // While it is kFetching.
-  Join join;                   // Its latest.
-  std::uint32_t forked = 0;    // How many children it has had, second tries apart.
+  Time since{};                         // When it was queued.
+  std::uint64_t serial = 0;             // Of its attempt.
+  bool extra = false;                   // It runs beside the node's slots rather than in one.
+  bool awaited = false;                 // Its owner, on another node, has said that it is.
+  bool backed_up = false;               // Its loan has been moved to another node, though it may have come back.
+  bool awaits_client = false;           // While it is kFetching.
+  Join join;                            // Its latest.
+  std::uint32_t forked = 0;             // How many children it has had, second tries apart.
+  Time checkpoint_asked = Time::min();  // When its attempt was last told to take one.
   // Claims::LastAwaiting's note of the child that it last found this one waiting for. Null once that has ended.
   mutable const std::pair<const TaskId, Claim>* awaited_child = nullptr;
 };

@@ -26,6 +26,8 @@ struct StartAttempt {
   // Its siblings have spent much of their time waiting for blobs. So whenever it waits for one, SetFetching at once.
   bool waits_often = false;
   bool remake = false;  // It has ended before, and is run for the sake of a blob.
+  // It goes on from the first of these nodes' checkpoints that can be had soon and fits, and says OnCheckpointTaken.
+  std::vector<NodeId> checkpoint_on;
 };
 
 // The blobs that a parent has made since its last fork.
@@ -110,12 +112,33 @@ struct Stalled {
   std::string how;
 };
 
+// As soon as it can, whatever that costs.
+struct TakeCheckpoint {
+  std::uint64_t serial = 0;
+};
+
+// Copy that node's checkpoint to this one's disk, unless it is there, and answer with OnCheckpointCopied.
+struct CopyCheckpoint {
+  RunId run{};
+  TaskId task;
+  NodeId from{};
+  Duration work{};
+};
+
+struct RemoveCheckpoint {
+  RunId run{};
+  TaskId task;
+  Duration most_work{};
+};
+
 // Free all that the run has on this node.
 struct ForgetRun {
   RunId run{};
+  bool is_over = false;  // Otherwise it may yet have another lead, so its checkpoints are kept for a while.
 };
 
 using Effect = std::variant<Send, StartAttempt, StopAttempt, WakeAttempt, SendBlob, SendSpares, StoreSpares, LoadSaved,
-                            LoadPacked, FetchEnded, RootEnded, DoubtLead, Stalled, ForgetRun>;
+                            LoadPacked, FetchEnded, RootEnded, DoubtLead, Stalled, TakeCheckpoint, CopyCheckpoint,
+                            RemoveCheckpoint, ForgetRun>;
 
 }  // namespace tine::schedule

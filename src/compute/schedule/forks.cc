@@ -357,6 +357,20 @@ std::optional<Forks::Lent> Forks::LendBackup(const TaskId& task, NodeId to) {
   return Lent{fork.family, {{fork.IndexOf(task), fork.GrantsOf(fork.IndexOf(task)), /*again=*/true}}};
 }
 
+std::optional<Forks::Lent> Forks::LendOutOfTurn(const TaskId& task, NodeId to) {
+  if (IsKnownSlow(to)) return std::nullopt;
+  Fork& fork = *Find(task);
+  return Lent{fork.family, {Lend(fork, fork.IndexOf(task), to)}};
+}
+
+void Forks::MoveLoan(const TaskId& task, NodeId to) {
+  if (to == link_.self() ? link_.crawling() : IsKnownSlow(to) || link_.peers().IsSuspect(to)) return;
+  Loan& loan = loans_.at(task);
+  NoteEnd(task, loan, Span::Kind::kStopped);
+  loan.node = to;
+  loan.confirmed = link_.now();
+}
+
 const Forks::Loan* Forks::FindLoan(const TaskId& task) const {
   const auto loan = loans_.find(task);
   return loan == loans_.end() ? nullptr : &loan->second;

@@ -73,6 +73,8 @@ class Forks {
   bool IsPausing(const TaskId& task) const;
   // A new lead deserves as many attempts as the last had.
   void ForgetFailures() { failures_.clear(); }
+  // And a task that has got further than ever deserves them afresh.
+  void ForgetFailures(const TaskId& task) { failures_.erase(task); }
   // It is pending, but had better wait for another node.
   bool IsMeantForAnother(const TaskId& task) const;
   // The other nodes that children are waiting for.
@@ -94,6 +96,10 @@ class Forks {
   bool IsKeptTooLong(const TaskId& task) const;
   // Moves such a child's loan to another node, unless that is slow too. The attempt here goes on.
   std::optional<Lent> LendBackup(const TaskId& task, NodeId to);
+  // That very child, which is pending; unless the node is slow.
+  std::optional<Lent> LendOutOfTurn(const TaskId& task, NodeId to);
+  // To a node that has another attempt at the task under way; unless it is slow, or a suspect.
+  void MoveLoan(const TaskId& task, NodeId to);
   void LendRemake(const TaskId& task, NodeId to) { loans_[task] = {to, link_.now(), true}; }
   std::map<NodeId, std::size_t> CountRemakes() const;
 

@@ -33,6 +33,8 @@ struct Options {
   std::function<BlobTraffic(RunId)> traffic = [](RunId) { return BlobTraffic(); };
   // On a run's lead: whether the blob may have been saved when its task ended.
   std::function<bool(RunId, const Ref&)> may_be_packed = [](RunId, const Ref&) { return false; };
+  // The work of those that are on this node's disk. They may be from before it was restarted.
+  std::function<std::map<TaskId, Duration>(RunId)> checkpoints = [](RunId) { return std::map<TaskId, Duration>(); };
 };
 
 // What all the runs on a node share.
@@ -41,13 +43,19 @@ struct Node {
 
   // For messages that are about no run.
   void Tell(NodeId to, Message::Body body) { effects.push_back(Send{to, {.body = std::move(body)}}); }
+  bool SharesRackWith(NodeId node) const {
+    const auto [low, high] = std::minmax({std::to_underlying(node), std::to_underlying(options.self)});
+    return high < racks.size() && racks[low] == racks[high];
+  }
 
   Options options;
+  std::vector<std::uint32_t> racks;  // By node.
   Time now{};
   Peers peers{options.self, now};
   std::uint32_t busy_slots = 0;
   std::uint32_t fetching = 0;  // Attempts, of all runs.
-  bool draining = false;       // It takes no tasks from other nodes.
+  bool draining = false;       // It takes no tasks from other nodes, and gives back those that it has.
+  Time draining_since{};
   std::uint64_t next_serial = 1;
   std::set<RunId> awake;  // Most runs on a busy node only wait for a slot. These others need every tick.
   std::vector<Effect> effects;

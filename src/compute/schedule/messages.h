@@ -68,8 +68,10 @@ struct NoWork {
 struct Assignment {
   std::uint32_t index = 0;
   std::vector<Range> grants;
-  bool again = false;  // An earlier attempt may have left children's results about.
+  bool again = false;                 // An earlier attempt may have left children's results about.
+  std::vector<NodeId> checkpoint_on;  // Where an earlier attempt's checkpoint may be, the best first.
   TINE_FIELDS(index, grants, again)
+  TINE_ADDED_FIELDS(checkpoint_on)
 };
 
 struct Lease {
@@ -123,7 +125,16 @@ struct Recalled {
   TINE_FIELDS(task, deeper)
 };
 
-using ReportItem = std::variant<Finished, Returned, Recalled>;
+// The node's disk has a checkpoint of the task. Of two checkpoints, the one with more work is the later.
+struct Checkpointed {
+  TaskId task;
+  NodeId node{};
+  Duration work{};
+  TINE_FIELDS(task, node, work)
+  bool Valid() const { return !task.empty(); }
+};
+
+using ReportItem = std::variant<Finished, Returned, Recalled, Checkpointed>;
 
 // From worker to owner. It is also the worker's heartbeat.
 struct Report {
@@ -182,6 +193,30 @@ struct Keep {
   std::vector<Spare> spares;
   std::vector<Bytes> blobs;  // Those that the spares list, as far as the lead still had them.
   TINE_FIELDS(ticket, spares, blobs)
+};
+
+// Checkpoints. See CheckpointCopies.
+
+// "Copy this from me, unless you have it."
+struct KeepCheckpoint {
+  RunTicket ticket;
+  TaskId task;
+  Duration work{};
+  TINE_FIELDS(ticket, task, work)
+  bool Valid() const { return !task.empty(); }
+};
+
+struct CheckpointKept {
+  TaskId task;
+  std::optional<Duration> work;  // Nothing, if the sender cannot keep it.
+  TINE_FIELDS(task, work)
+};
+
+// From an owner. A later one stays.
+struct DropCheckpoint {
+  TaskId task;
+  Duration most_work{};
+  TINE_FIELDS(task, most_work)
 };
 
 // Between a run's lead and its crew, the nodes that have worked on it.
@@ -285,8 +320,9 @@ struct Totals {
 };
 
 struct Message {
-  using Body = std::variant<Invite, Pull, NoWork, Lease, Report, Receipt, Recall, Pulse, Roster, RollCall, NewEpoch,
-                            End, Want, Hint, Keep, Probe, Alive, Spent, Totals>;
+  using Body =
+      std::variant<Invite, Pull, NoWork, Lease, Report, Receipt, Recall, Pulse, Roster, RollCall, NewEpoch, End, Want,
+                   Hint, Keep, Probe, Alive, Spent, Totals, KeepCheckpoint, CheckpointKept, DropCheckpoint>;
   RunId run{};
   Epoch epoch{};
   Body body;

@@ -70,6 +70,13 @@ std::vector<NodeId> Reports::Tick() {
   return gone;
 }
 
+bool Reports::OwesCheckpoint() const {
+  const auto is_checkpoint = [](const ReportItem& item) { return std::holds_alternative<Checkpointed>(item); };
+  return std::ranges::any_of(outboxes_, [&](const auto& entry) {
+    return !link_.peers().IsSuspect(entry.first) && std::ranges::any_of(entry.second.items, is_checkpoint);
+  });
+}
+
 Reports::Outbox& Reports::OutboxFor(NodeId owner) {
   const auto [entry, added] = outboxes_.try_emplace(owner);
   if (added) entry->second.sent = entry->second.heard = link_.now();

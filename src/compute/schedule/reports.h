@@ -23,6 +23,8 @@ class Reports {
   // Returns the owners that have been silent for so long that no successor will want their tasks.
   std::vector<NodeId> Tick();
 
+  // Whether an owner that seems well has yet to hear of a checkpoint.
+  bool OwesCheckpoint() const;
   bool empty() const { return outboxes_.empty(); }
 
  private:

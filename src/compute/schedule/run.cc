@@ -41,7 +41,7 @@ void Run::Adopt(const RunTicket& ticket) {
 
 void Run::Lead() {
   leading_ = true;
-  leading_since_ = root_seen_crawling_ = link_.now();
+  root_saved_ = root_seen_crawling_ = link_.now();
   root_crawled_ = {};
 }
 
@@ -99,17 +99,30 @@ void Run::OnCrawling(const TaskId& task) {
   if (!task.is_root() || !leading_) return;
   const Duration gap = link_.now() - std::exchange(root_seen_crawling_, link_.now());
   if (gap < kLongestGapInCrawling) root_crawled_ += gap;
-  if (!IsRootWorthMoving()) return;
-  const Error why{ErrorKind::kUnavailable, "its root gets only a small share of a processor on its lead",
-                  ErrorCode::kRootCrawls};
-  link_.Emit(RootEnded{link_.run(), ticket().epoch, why});
+  if (IsRootWorthMoving())
+    GiveUpRoot("its root gets only a small share of a processor on its lead", ErrorCode::kRootCrawls);
+}
+
+void Run::OnCheckpointTaken(const AttemptId& id, Duration work) {
+  if (id.task.is_root()) root_saved_ = link_.now();
+  tasks_.OnCheckpointTaken(id, work);
+}
+
+void Run::MoveRootIfCheap() {
+  if (link_.draining() && tasks_.IsRootCheapToMove())
+    GiveUpRoot("its lead is being drained", ErrorCode::kMustStartAgain);
+}
+
+void Run::GiveUpRoot(std::string why, ErrorCode code) {
+  link_.Emit(RootEnded{link_.run(), ticket().epoch, Error{ErrorKind::kUnavailable, std::move(why), code}});
   tasks_.LeaveRoot();
 }
 
-// The next lead runs the root from its start. So this one first loses as much time as that could.
+// The next lead runs the root from its last checkpoint, which is before its first fork. So this one first loses as much
+// time as that could.
 bool Run::IsRootWorthMoving() const {
   return root_crawled_ > kTimeToNoticeCrawling + kLongestGapInCrawling &&
-         2 * (root_crawled_ + kTimeToNoticeCrawling) > link_.now() - leading_since_ &&
+         2 * (root_crawled_ + kTimeToNoticeCrawling) > link_.now() - root_saved_ &&
          ticket().epoch <= kLastEpochToMoveRoot && !link_.Helpers().empty();
 }
 

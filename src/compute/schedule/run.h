@@ -16,6 +16,8 @@ class Run {
   // Moves to the ticket's epoch if that is later, which fences this node if it was leading.
   void Adopt(const RunTicket& ticket);
 
+  // So that it is told when the run ends.
+  void Enlist() { crew_.Enlist(); }
   void Lead();
   void Resign(Error reason);
   bool leading() const { return leading_; }
@@ -25,6 +27,8 @@ class Run {
   void OnMessage(NodeId from, const Message& message);
   void Tick();
   void OnCrawling(const TaskId& task);
+  void OnCheckpointTaken(const AttemptId& id, Duration work);
+  void MoveRootIfCheap();
   // It has work in hand, and so needs frequent ticks.
   bool busy() const { return tasks_.working() || tasks_.invited() || !fetches_.empty(); }
   // There is no reason left to keep it.
@@ -48,6 +52,8 @@ class Run {
   void WatchForStall();
   void StartAgain();
   bool IsRootWorthMoving() const;
+  // The lead will hand the run over.
+  void GiveUpRoot(std::string why, ErrorCode code);
 
   void On(NodeId from, const Report& report);
   void On(NodeId from, const Pulse& pulse);
@@ -62,8 +68,8 @@ class Run {
   Tasks tasks_{link_, crew_, fetches_};
   Directory directory_{link_, tasks_, fetches_};
   bool leading_ = false;
-  Time leading_since_{};
-  Duration root_crawled_{};  // Since then, not counting the time that it took to notice.
+  Time root_saved_{};        // When it began, or took its last checkpoint.
+  Duration root_crawled_{};  // In this epoch, not counting the time that it took to notice.
   Time root_seen_crawling_{};
   std::map<NodeId, std::uint64_t> replaced_leads_;  // With the serial of the first attempt that knew better.
   Time replaced_leads_told_{};

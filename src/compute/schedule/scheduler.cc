@@ -36,7 +36,7 @@ void Scheduler::Tick() {
   for (const RunId id : due) {
     Run& run = *Find(id);
     run.Tick();
-    if (run.expired()) Forget(id);
+    if (run.expired()) Forget(id, /*is_over=*/false);
   }
   for (const NodeId suspect : node_.peers.TakeDueProbes()) node_.Tell(suspect, Probe{});
   shares_.Tick();
@@ -86,7 +86,7 @@ void Scheduler::OnRunMessage(NodeId from, const Message& message) {
   if (run != nullptr && !run->ticket().Admits(from)) return;
   if (std::holds_alternative<End>(message.body)) {
     Bury(message.run, message.epoch);
-    if (run != nullptr && run->ticket().epoch <= message.epoch) Forget(message.run);
+    if (run != nullptr && run->ticket().epoch <= message.epoch) Forget(message.run, /*is_over=*/true);
     return;
   }
   if (const auto* news = std::get_if<NewEpoch>(&message.body)) {
@@ -94,11 +94,15 @@ void Scheduler::OnRunMessage(NodeId from, const Message& message) {
     return;
   }
   const RunTicket* ticket = nullptr;
-  if (const auto* recall = std::get_if<Recall>(&message.body); recall && run != nullptr) ticket = &recall->ticket;
+  const auto* recall = std::get_if<Recall>(&message.body);
+  const bool has_checkpoints = recall != nullptr && !node_.options.checkpoints(message.run).empty();
+  if (recall != nullptr && (run != nullptr || has_checkpoints)) ticket = &recall->ticket;
   if (const auto* invite = std::get_if<Invite>(&message.body)) ticket = &invite->ticket;
   if (const auto* keep = std::get_if<Keep>(&message.body)) ticket = &keep->ticket;
+  if (const auto* keep = std::get_if<KeepCheckpoint>(&message.body)) ticket = &keep->ticket;
   if (ticket != nullptr && ticket->run == message.run && !Buried(message.run, message.epoch)) run = &Admit(*ticket);
   if (run == nullptr) return OnUnknownRun(from, message);
+  if (has_checkpoints) run->Enlist();
   run->OnMessage(from, message);
 }
 
@@ -124,6 +128,10 @@ void Scheduler::Resign(RunId run, Epoch epoch) {
   if (Run* led = FindLed(run, epoch)) led->Resign({ErrorKind::kCancelled, "the lead was given up"});
 }
 
+void Scheduler::MoveRootIfCheap(RunId run, Epoch epoch) {
+  if (Run* led = FindLed(run, epoch)) led->MoveRootIfCheap();
+}
+
 void Scheduler::Restore(RunId run, Epoch epoch, NodeId maker, std::span<const Finished> results) {
   if (Run* led = FindLed(run, epoch)) led->tasks().Restore(maker, results);
 }
@@ -140,7 +148,7 @@ bool Scheduler::IsRecallingRootsChildren(RunId run, Epoch epoch) const {
 void Scheduler::EndRun(RunId run, Epoch epoch) {
   if (FindLed(run, epoch) == nullptr) return;
   Bury(run, epoch);
-  Forget(run);
+  Forget(run, /*is_over=*/true);
 }
 
 RootsChildren Scheduler::ListRootsChildren(RunId run, Epoch epoch) const {
@@ -271,6 +279,25 @@ void Scheduler::PutBack(const AttemptId& id) {
   if (Run* run = Find(id.run)) run->tasks().PutBack(id);
 }
 
+bool Scheduler::IsSaving() const {
+  return std::ranges::any_of(runs_, [](const auto& entry) { return entry.second->tasks().IsSaving(); });
+}
+
+bool Scheduler::MayCheckpoint(const AttemptId& id) const {
+  Run* run = Find(id.run);
+  return run != nullptr && run->tasks().MayCheckpoint(id);
+}
+
+void Scheduler::OnCheckpointTaken(const AttemptId& id, Duration work) {
+  if (Run* run = Find(id.run)) return run->OnCheckpointTaken(id, work);
+  node_.effects.push_back(RemoveCheckpoint{id.run, id.task, Duration::max()});
+}
+
+void Scheduler::OnCheckpointCopied(const CopyCheckpoint& copy, std::optional<Duration> work) {
+  if (Run* run = Find(copy.run)) return run->link().Tell(copy.from, CheckpointKept{copy.task, work});
+  node_.effects.push_back(RemoveCheckpoint{copy.run, copy.task, Duration::max()});
+}
+
 void Scheduler::Fetch(RunId run, const Ref& ref, const TaskId& reader) {
   if (Run* known = Find(run)) known->fetches().Demand(ref, /*relay=*/0, reader);
 }
@@ -352,12 +379,12 @@ void Scheduler::OnUnknownRun(NodeId from, const Message& message) {
   if (reply) node_.effects.push_back(Send{from, {message.run, message.epoch, *std::move(reply)}});
 }
 
-void Scheduler::Forget(RunId run) {
+void Scheduler::Forget(RunId run, bool is_over) {
   Find(run)->End();
   slots_.Remove(*Find(run));
   runs_.erase(run);
   node_.awake.erase(run);
-  node_.effects.push_back(ForgetRun{run});
+  node_.effects.push_back(ForgetRun{run, is_over});
 }
 
 void Scheduler::Bury(RunId run, Epoch epoch) {

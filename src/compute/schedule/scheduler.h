@@ -30,7 +30,12 @@ class Scheduler {
   void SetPeers(std::vector<NodeId> live, std::set<NodeId> failed = {}) {
     node_.peers.SetLive(std::move(live), std::move(failed));
   }
-  void SetDraining(bool draining) { node_.draining = draining; }
+  void SetRacks(std::vector<std::uint32_t> racks) { node_.racks = std::move(racks); }
+  void SetDraining(bool draining) {
+    if (!std::exchange(node_.draining, draining)) node_.draining_since = node_.now;
+  }
+  // While it is draining: whether stopping the node now would lose work that is about to be saved.
+  bool IsSaving() const;
   void OnMessage(NodeId from, const Message& message);
   void OnCargo(NodeId from) { node_.peers.OnCargo(from); }
   void OnLoss(NodeId peer) { node_.peers.Suspect(peer); }
@@ -43,6 +48,8 @@ class Scheduler {
   void StartRoot(RunId run, Epoch epoch);
   void StopRoot(RunId run, Epoch epoch);
   void Resign(RunId run, Epoch epoch);
+  // While it is draining: ends the root with kMustStartAgain, if another lead would have next to nothing to repeat.
+  void MoveRootIfCheap(RunId run, Epoch epoch);
   // Before the root is started: results of its children, which an earlier epoch has saved.
   void Restore(RunId run, Epoch epoch, NodeId maker, std::span<const Finished> results);
   // In place of starting it.
@@ -86,6 +93,13 @@ class Scheduler {
   void Promote(const AttemptId& id);
   void PutBack(const AttemptId& id);
 
+  // Not while its last one is being copied.
+  bool MayCheckpoint(const AttemptId& id) const;
+  // It is on this node's disk.
+  void OnCheckpointTaken(const AttemptId& id, Duration work);
+  // With the work of the one that is now here, or nothing if that failed.
+  void OnCheckpointCopied(const CopyCheckpoint& copy, std::optional<Duration> work);
+
   // For blobs that the run's cache lacks. Fetch ends in FetchEnded if it is repeated every second until then.
   // `reader` is the task that waits, if one does.
   void Fetch(RunId run, const Ref& ref, const TaskId& reader = {});
@@ -117,7 +131,7 @@ class Scheduler {
   Run& Admit(const RunTicket& ticket);
   void OnRunMessage(NodeId from, const Message& message);
   void OnUnknownRun(NodeId from, const Message& message);
-  void Forget(RunId run);
+  void Forget(RunId run, bool is_over);
   void Bury(RunId run, Epoch epoch);
   bool Buried(RunId run, Epoch epoch) const;
 

@@ -25,7 +25,8 @@ void Tasks::StartRoot() {
   }
   // A remake of the root under an earlier lead of this node's would not publish.
   if (claims_.Find(TaskId::Root()) != nullptr) Stop(TaskId::Root());
-  if (const Lineage::Family* family = lineage_.Learn(nullptr)) forks_.Open(*family, /*held=*/false);
+  const bool may_have_checkpoint = link_.ticket()->has_checkpoints() && recalls_.Waiting(TaskId::Root());
+  if (const Lineage::Family* family = lineage_.Learn(nullptr)) forks_.Open(*family, /*held=*/may_have_checkpoint);
 }
 
 void Tasks::StopRoot() {
@@ -192,6 +193,7 @@ void Tasks::On(NodeId from, const Recall& recall) {
   for (const auto& [task, claim] : claims_.all()) {
     if (task.Parent() == recall.task && claim.owner != link_.self() && !claim.remake) claims_.Find(task)->owner = from;
   }
+  for (Checkpointed& place : CheckpointsFor(recall.task)) reports_.Add(from, std::move(place));
   for (Finished& finished : lineage_.OwnResults(recall.task)) reports_.Add(from, std::move(finished));
   reports_.Add(from, Recalled{recall.task, lineage_.ChildrenWithLeasesBelow(recall.task)});
   reports_.Flush(from);
@@ -209,7 +211,8 @@ void Tasks::On(NodeId from, const Pull& pull) {
   }
   std::optional<Forks::Lent> lent;
   if (forks_.MayLendToOthers()) {
-    lent = forks_.LendShallowest(from, pull.slots, recruiter_.accepted() + 1);
+    if (const std::optional<TaskId> lost = checkpoints_.NextLost(from)) lent = forks_.LendOutOfTurn(*lost, from);
+    if (!lent) lent = forks_.LendShallowest(from, pull.slots, recruiter_.accepted() + 1);
   }
   if (const std::vector<TaskId> kept = lent ? std::vector<TaskId>() : InNeedOfBackups(); !kept.empty()) {
     lent = forks_.LendBackup(kept.front(), from);
@@ -220,6 +223,7 @@ void Tasks::On(NodeId from, const Pull& pull) {
     return link_.Tell(from, NoWork{});
   }
   recruiter_.OnLeased(from);
+  for (Assignment& child : lent->children) child = WithCheckpoint(*lent->family, std::move(child), from);
   const bool awaited = std::ranges::all_of(
       lent->children, [&](const Assignment& child) { return IsAwaited(lent->family->ChildId(child.index)); });
   link_.Tell(from,
@@ -231,7 +235,7 @@ void Tasks::On(NodeId from, const Report& report) {
   if (report.crawling) forks_.OnCrawling(from);
   Receipt receipt{report.through};
   for (const TaskId& task : report.holding) {
-    if (!forks_.Confirm(task, from, IsExpected(task))) receipt.unwanted.push_back(task);
+    if (!forks_.Confirm(task, from, IsExpected(task)) || MustYield(task, from)) receipt.unwanted.push_back(task);
     if (IsAwaited(task)) receipt.awaited.push_back(task);
   }
   for (const ReportItem& item : report.items) {
@@ -240,10 +244,12 @@ void Tasks::On(NodeId from, const Report& report) {
       Accept(from, *finished);
     } else if (const auto* returned = std::get_if<Returned>(&item)) {
       forks_.OnReturned(returned->task, from);
+    } else if (const auto* place = std::get_if<Checkpointed>(&item)) {
+      NoteCheckpoint(*place, place->node == from && std::ranges::count(report.holding, place->task) > 0);
     } else {
       const auto& recalled = std::get<Recalled>(item);
       for (const TaskId& child : recalled.deeper) forks_.MarkAgain(child);
-      if (recalls_.OnReplied(recalled.task, from)) forks_.Release(recalled.task);
+      if (recalls_.OnReplied(recalled.task, from)) EndRecall(recalled.task);
     }
   }
   for (TaskId& task : CriticalEnds()) {
@@ -268,7 +274,8 @@ bool Tasks::UseSlot(std::uint32_t idle_slots) {
   } else if (queued != nullptr && (!pending || queued->depth() >= *pending)) {
     started = StartHere(TaskId(*queued), Seat::kSlot);
   } else if (pending) {
-    started = StartLent(forks_.LendDeepest(), Seat::kSlot);
+    const std::optional<TaskId> lost = checkpoints_.NextLost(link_.self());
+    started = StartLent(lost ? forks_.LendHere(*lost) : forks_.LendDeepest(), Seat::kSlot);
   } else {
     offers_.PullOrWait(idle_slots);
     return false;
@@ -288,10 +295,12 @@ void Tasks::Remake(const Lineage::Done& done, NodeId node) {
   if (task.is_root()) node = link_.self();
   ++link_.progress().retried;
   forks_.LendRemake(task, node);
+  const Assignment child =
+      done.record->generation == 1 ? WithCheckpoint(*done.family, done.assignment, node) : done.assignment;
   if (node == link_.self()) {
-    Undertake(*done.family, done.assignment, node, /*remake=*/true);
+    Undertake(*done.family, child, node, /*remake=*/true);
   } else {
-    link_.Tell(node, Lease{done.family->spec, {done.assignment}, /*remake=*/true});
+    link_.Tell(node, Lease{done.family->spec, {child}, /*remake=*/true});
   }
 }
 
@@ -315,7 +324,10 @@ void Tasks::FailAttempt(const TaskId& task, Error error) {
 void Tasks::Tick() {
   forks_.Tick([&](const TaskId& task) { return claims_.Find(task) != nullptr; });
   ConfirmAdopted();
-  for (const TaskId& task : recalls_.Tick()) forks_.Release(task);
+  for (const TaskId& task : recalls_.Tick()) EndRecall(task);
+  checkpoints_.Tick([&](const TaskId& task) { return IsExpected(task); });
+  copies_.Tick();
+  if (link_.draining()) MoveTasksAway();
   for (const auto& [task, claim] : claims_.all()) {
     if (claim.phase == Phase::kAwaiting) WakeIfReady(task, /*in_bulk=*/false);
   }
@@ -428,7 +440,8 @@ const Lineage::Family* Tasks::StartHere(const TaskId& task, Seat seat) {
 const Lineage::Family* Tasks::StartLent(const Forks::Lent& lent, Seat seat) {
   const Lineage::Family* started = nullptr;
   for (const Assignment& child : lent.children) {
-    if (!Undertake(*lent.family, child, link_.self(), /*remake=*/false)) continue;
+    if (!Undertake(*lent.family, WithCheckpoint(*lent.family, child, link_.self()), link_.self(), /*remake=*/false))
+      continue;
     started = claims_.Start(lent.family->ChildId(child.index), seat).family;
   }
   return started;
@@ -447,7 +460,13 @@ void Tasks::LineUpSiblings(const Lineage::Family& family) {
 
 void Tasks::BeginRecall(const TaskId& task, const std::vector<NodeId>& nodes) {
   for (const TaskId& child : lineage_.ChildrenWithLeasesBelow(task)) forks_.MarkAgain(child);
+  for (const Checkpointed& place : CheckpointsFor(task)) checkpoints_.Note(place, FindClaim(place.task) != nullptr);
   recalls_.Begin(task, nodes);
+}
+
+void Tasks::EndRecall(const TaskId& task) {
+  forks_.Release(task);
+  if (task.is_root()) forks_.Release(TaskId());
 }
 
 void Tasks::Return(const TaskId& task) {
@@ -490,6 +509,10 @@ void Tasks::Conclude(const TaskId& task, Ending ending, const Cost& cost) {
   const bool waited_for_round_trips = cost.data.bytes <= kMostBytesOfLightTask;
   claims_.ObserveTime(*claim.family, cost.wall, waited_for_round_trips ? cost.data.waited : Duration());
   spares_.OnFinished(finished, cost);
+  const Answer* answer = std::get_if<Answer>(&finished.ending);
+  if (answer != nullptr && !answer->needs_heap && copies_.StateOf(task) != CheckpointCopies::State::kNotTaken) {
+    link_.Emit(RemoveCheckpoint{link_.run(), task, Duration::max()});
+  }
   Drop(task);
   Accept(link_.self(), finished);
   if (claim.remake) fetches_.RetryWaiting(task);
@@ -504,6 +527,8 @@ void Tasks::Accept(NodeId from, const Finished& finished) {
     const Forks::Loan* loan = forks_.FindLoan(task);
     const bool asked = loan != nullptr && loan->node == from;
     if (!lineage_.Note(finished, from, /*preferred=*/asked || from == link_.self())) return;
+  } else {
+    checkpoints_.OnFailure(task, std::get<Error>(finished.ending));
   }
   if (!forks_.OnFinished(finished, from)) return;
   if (const Claim* rival = claims_.Find(task); rival != nullptr && rival->owner == link_.self() && !rival->remake) {
@@ -538,6 +563,7 @@ void Tasks::Drop(const TaskId& task) {
   claims_.Remove(task);
   backed_up_.erase(task);
   adopted_.erase(task);
+  copies_.OnAttemptEnded(task);
   if (forked) CloseForks(task, 0, UINT32_MAX);
   if (remake) LimitWaitingRemakes();
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include "compute/schedule/checkpoint_copies.h"
+#include "compute/schedule/checkpoint_index.h"
 #include "compute/schedule/claims.h"
 #include "compute/schedule/crew.h"
 #include "compute/schedule/fetches.h"
@@ -45,6 +47,8 @@ class Tasks {
   void Finish(const AttemptId& id, Ending ending, const Cost& cost);
   void Promote(const AttemptId& id);
   void PutBack(const AttemptId& id);
+  bool MayCheckpoint(const AttemptId& id);
+  void OnCheckpointTaken(const AttemptId& id, Duration work);
 
   // From owners.
   void On(NodeId from, const Invite& invite) { offers_.OnInvite(from, invite.urgent); }
@@ -53,7 +57,10 @@ class Tasks {
   void On(NodeId from, const Receipt& receipt);
   void On(NodeId from, const Recall& recall);
   void On(NodeId from, const Keep& keep);
+  void On(NodeId, const DropCheckpoint& drop) { copies_.OnDrop(drop); }
   // From workers.
+  void On(NodeId from, const KeepCheckpoint& keep);
+  void On(NodeId from, const CheckpointKept& kept);
   void On(NodeId from, const Pull& pull);
   void On(NodeId from, const Report& report);
 
@@ -82,6 +89,11 @@ class Tasks {
   }
 
   void ForgetFailures() { forks_.ForgetFailures(); }
+
+  // While the node is draining. Whether an attempt has yet to take its checkpoint, or to have it copied.
+  bool IsSaving() const;
+  // Likewise. Whether another lead would have next to nothing to repeat.
+  bool IsRootCheapToMove() const;
 
   void Tick();
   bool working() const { return !claims_.all().empty() || !forks_.empty() || !reports_.empty(); }
@@ -131,6 +143,19 @@ class Tasks {
   // Those who want a task's blobs are sent where its loan is, so that attempt is the critical one, and not this node's.
   bool IsLentToAnother(const TaskId& task) const;
   void CloseForks(const TaskId& parent, std::uint32_t first, std::uint32_t last);
+  void EndRecall(const TaskId& task);
+
+  void TellOwner(const Checkpointed& place);
+  void NoteCheckpoint(const Checkpointed& place, bool is_running_there);
+  // Of two attempts at a task, the one whose checkpoint is the later gets the loan, and the other is stopped.
+  bool MustYield(const TaskId& task, NodeId node);
+  // Those on this node's disk that belong in its reply to a Recall.
+  std::vector<Checkpointed> CheckpointsFor(const TaskId& recalled) const;
+  Assignment WithCheckpoint(const Lineage::Family& family, Assignment child, NodeId borrower) const;
+  bool CanCheckpoint(const Claim& claim) const;
+  bool IsSavedSinceDraining(const TaskId& task, const Claim& claim) const;
+  // Has each attempt take a checkpoint, and returns its task to another node's fork once that has been copied.
+  void MoveTasksAway();
 
   Link& link_;
   Crew& crew_;
@@ -141,6 +166,8 @@ class Tasks {
   Reports reports_{link_, claims_};
   Recalls recalls_{link_};
   Spares spares_{link_, lineage_};
+  CheckpointCopies copies_{link_};
+  CheckpointIndex checkpoints_{link_, forks_};
   Recruiter recruiter_{link_};
   Offers offers_{link_};
   std::set<TaskId> backed_up_;  // See Claim::backed_up.

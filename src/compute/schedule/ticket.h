@@ -43,6 +43,7 @@ struct RunTicket {
   TINE_FIELDS(run, epoch, lead, resumed, user, weight, priority, head_start, job, context)
   TINE_ADDED_FIELDS(level, nodes)
   bool Valid() const { return weight > 0; }
+  bool has_checkpoints() const { return level >= kLevelOfLists; }
   bool Admits(NodeId node) const { return !nodes || nodes->Contains(run, node); }
 };
 
@@ -77,7 +78,10 @@ struct Workload {
   std::uint64_t runs = 0;
   std::uint64_t attempts = 0;  // That have ended since the node started.
   std::chrono::nanoseconds task_cpu{};
+  std::uint64_t checkpoint_bytes = 0;  // On its disk.
+  std::chrono::nanoseconds checkpoint_cpu{};
   TINE_FIELDS(slots, busy_slots, runs, attempts, task_cpu)
+  TINE_ADDED_FIELDS(checkpoint_bytes, checkpoint_cpu)
 };
 
 }  // namespace tine

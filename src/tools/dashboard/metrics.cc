@@ -19,6 +19,9 @@ HttpResponse Metrics(const NodeStatus& status, const NodeLoad& load) {
   add("busy_slots", load.work.busy_slots, "Slots that are running a task.");
   add("attempts_total", load.work.attempts, "Attempts at tasks that have ended here.");
   add("task_cpu_seconds_total", std::chrono::duration<double>(load.work.task_cpu).count(), "Their processor time.");
+  add("checkpoint_bytes", load.work.checkpoint_bytes, "Of its own tasks' checkpoints and others', on its disk.");
+  add("checkpoint_cpu_seconds_total", std::chrono::duration<double>(load.work.checkpoint_cpu).count(),
+      "Processor time spent on taking and copying checkpoints, without the network's.");
   add("runs_known", load.work.runs, "Runs that the node works on, or has been invited to.");
   add("runs_led", load.runs_led, "Runs that the node is leading.");
   add("runs_queued", load.runs_queued, "Runs that wait for the node to lead them.");

@@ -16,6 +16,8 @@ struct Job {
   int stalls = 0;
   std::map<TaskId, int> starts;
   std::map<TaskId, NodeId> finished_on;
+  Duration computed{};  // By all attempts, lost ones too, if the job has checkpoints.
+  int resumed = 0;      // Attempts that went on from a checkpoint.
   // Bulk data: where each task last made some, and how often it has; and how much has moved for each task.
   std::map<TaskId, std::pair<NodeId, std::uint32_t>> made_on;
   std::map<TaskId, std::uint64_t> moved_bytes;
@@ -36,6 +38,10 @@ class ComputeWorld : public simulation::World {
   bool AllForgotten() const;
   void SetTimePerBlobSent(NodeId node, Duration time) { machine(node).time_per_blob = time; }
   void Slow(NodeId node, int factor) { machine(node).slowness = factor; }
+
+  void SetCheckpointInterval(Duration interval) { checkpoint_interval_ = interval; }
+  // They outlast a crash.
+  ModelCheckpoints& checkpoints(NodeId node) { return machine(node).checkpoints; }
 
   // As if every node had so little memory. It starts them afresh, so it is for before the first job.
   void LimitWaitingRemakes(std::size_t most);
@@ -63,6 +69,7 @@ class ComputeWorld : public simulation::World {
     Time link_busy_until{};
     Time bulk_busy_until{};
     Traffic traffic;
+    ModelCheckpoints checkpoints;
   };
 
   virtual void OnRootEnded(NodeId lead, const RootEnded& ended) = 0;
@@ -91,6 +98,7 @@ class ComputeWorld : public simulation::World {
   std::uint32_t slots_;
   std::vector<Machine> machines_;
   std::size_t most_attempts_ = 0;
+  Duration checkpoint_interval_ = std::chrono::milliseconds(200);
   std::size_t most_waiting_remakes_ = SIZE_MAX;
 };
 

@@ -126,6 +126,16 @@ ModelTask::Request ModelTask::Next(BlobMap& blobs) {
   return End(/*needs_heap=*/false);
 }
 
+bool ModelTask::CanResumeFrom(const ModelTask& earlier) const {
+  return EncodeFixed(spec_.fork) == EncodeFixed(earlier.spec_.fork) &&
+         earlier.spec_.heap_grants.size() <= spec_.heap_grants.size();
+}
+
+void ModelTask::ResumeFrom(ModelTask earlier) {
+  earlier.spec_ = spec_;
+  *this = std::move(earlier);
+}
+
 void ModelTask::Deliver(Duration time) {
   Mix(time.count());
   ++clock_readings_;

@@ -104,6 +104,10 @@ class ModelTask {
   Request Next(BlobMap& blobs);
   void Deliver(std::vector<Ending> endings) { delivered_.assign(endings.begin(), endings.end()); }
   void Deliver(Duration time);
+  bool has_forked() const { return forked_ > 0; }
+  // Whether it would come to where that one is.
+  bool CanResumeFrom(const ModelTask& earlier) const;
+  void ResumeFrom(ModelTask earlier);
   const TaskSpec& spec() const { return spec_; }
   const MadeBlobs& made() const { return made_; }
 

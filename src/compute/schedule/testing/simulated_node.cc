@@ -14,7 +14,8 @@ SimulatedNode::SimulatedNode(ComputeWorld& world, NodeId id, std::uint32_t slots
                   .most_waiting_remakes = world.most_waiting_remakes_,
                   .has_blob = std::bind_front(&SimulatedNode::Has, this),
                   .traffic = [this](RunId) { return world_.traffic(id_).bulk; },
-                  .may_be_packed = [this](RunId run, const Ref& ref) { return world_.MayBePacked(id_, run, ref); }}) {}
+                  .may_be_packed = [this](RunId run, const Ref& ref) { return world_.MayBePacked(id_, run, ref); },
+                  .checkpoints = std::bind_front(&SimulatedNode::ListCheckpoints, this)}) {}
 
 void SimulatedNode::Tell(const std::function<void(Scheduler&)>& event) {
   scheduler_.Advance(world_.now());
@@ -70,6 +71,7 @@ void SimulatedNode::Continue(std::uint64_t serial) {
   const auto found = attempts_.find(serial);
   if (found == attempts_.end()) return;
   Attempt& attempt = found->second;
+  if (attempt.progress.left_to_compute > 0s) return ComputeSlice(attempt);
   if (world_.SandboxFails()) return Serve(attempt, Ending(Error{ErrorKind::kUnavailable, "sandbox killed"}));
   std::visit([&](const auto& request) { Serve(attempt, request); }, attempt.task.Next(blobs_[attempt.id.run]));
 }
@@ -93,7 +95,7 @@ void SimulatedNode::Apply(const StartAttempt& start) {
   if (start.lined_up) Later(1ms, [this, id = start.id] { Tell([&](Scheduler& scheduler) { scheduler.Promote(id); }); });
   ++job.starts[start.id.task];
   attempts_.emplace(start.id.serial, Attempt{start.id, ModelTask(job.program, start.spec), world_.now(), start.ticket});
-  ContinueAfter({}, start.id.serial);
+  Resume(start.id, start.checkpoint_on);
 }
 
 void SimulatedNode::Apply(const SendBlob& send) {
@@ -149,6 +151,10 @@ void SimulatedNode::Apply(const DoubtLead& doubt) { world_.OnLeadDoubted(id_, *d
 void SimulatedNode::Apply(const Stalled& stalled) { ++world_.job(stalled.run).stalls; }
 
 void SimulatedNode::Serve(Attempt& attempt, const ModelTask::Compute& compute) {
+  if (compute.time && attempt.ticket->has_checkpoints() && !attempt.task.has_forked()) {
+    attempt.progress.left_to_compute = *compute.time;
+    return ComputeSlice(attempt);
+  }
   if (compute.time) ContinueAfter(*compute.time * world_.slowness(id_), attempt.id.serial);
 }
 
@@ -215,6 +221,7 @@ void SimulatedNode::Serve(Attempt& attempt, const ClockReading& reading) {
     if (found == attempts_.end()) return;
     if (!time) return Serve(found->second, Ending(time.error()));
     found->second.task.Deliver(*time);
+    found->second.progress.readings.push_back(*time);
     Continue(serial);
   });
 }

@@ -7,6 +7,22 @@ namespace tine::schedule::testing {
 
 class ComputeWorld;
 
+// How far a ModelTask has got, beside what it knows itself.
+struct ModelProgress {
+  Duration computed{};
+  Duration left_to_compute{};
+  std::vector<Duration> readings;  // Of the clock.
+};
+
+struct ModelCheckpoint {
+  ModelTask task;
+  ModelProgress progress;
+  BlobMap own_blobs;
+
+  Duration work() const { return progress.computed; }
+};
+using ModelCheckpoints = std::map<std::pair<RunId, TaskId>, ModelCheckpoint>;
+
 // The shipped Scheduler under a driver that runs ModelTasks in simulated time. A restart makes a new one.
 class SimulatedNode {
  public:
@@ -40,12 +56,28 @@ class SimulatedNode {
     std::uint64_t scanned_bytes = 0;
     DataUse data;
     std::uint64_t fresh_bytes = 0;
+    ModelProgress progress;
+    Duration unsaved{};
+    bool is_checkpoint_wanted = false;
   };
 
   void Later(Duration delay, std::function<void()> action);
   void ScheduleTick();
   void Continue(std::uint64_t serial);
   void ContinueAfter(Duration delay, std::uint64_t serial);
+
+  // In simulated_checkpoints.cc.
+  std::map<TaskId, Duration> ListCheckpoints(RunId run) const;
+  void ComputeSlice(Attempt& attempt);
+  void Checkpoint(Attempt& attempt);
+  void Resume(const AttemptId& id, std::vector<NodeId> nodes);
+  void ResumeIfLogged(const AttemptId& id, const ModelCheckpoint& checkpoint, std::function<void()> otherwise);
+  // Calls `then` once, with the work of what has been copied.
+  void Copy(const CopyCheckpoint& copy, std::function<void(std::optional<Duration>)> then);
+  void Apply(const TakeCheckpoint& take);
+  void Apply(const CopyCheckpoint& copy);
+  void Apply(const RemoveCheckpoint& remove);
+  void Apply(const ForgetRun& forget);
 
   void Apply(const Send& send);
   void Apply(const StartAttempt& start);
@@ -60,7 +92,6 @@ class SimulatedNode {
   void Apply(const RootEnded& ended);
   void Apply(const DoubtLead& doubt);
   void Apply(const Stalled& stalled);
-  void Apply(const ForgetRun& forget) { blobs_.erase(forget.run); }
 
   void Serve(Attempt& attempt, const ModelTask::Compute& compute);
   void Serve(Attempt& attempt, const ModelTask::Scan& scan);
@@ -82,6 +113,7 @@ class SimulatedNode {
   std::multimap<std::pair<RunId, Hash>, Fetched> waiting_;
   std::map<std::pair<RunId, Hash>, Time> whole_from_;  // Snapshots that were made or scanned here.
   std::map<std::tuple<RunId, TaskId, std::uint32_t, std::uint32_t>, Time> bulk_from_;  // By origin, version and piece.
+  std::map<std::uint64_t, std::function<void(const std::optional<ModelCheckpoint>&)>> copying_;
   std::optional<Time> next_tick_;
 };
 

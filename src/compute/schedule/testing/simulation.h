@@ -11,6 +11,9 @@ class Simulation : public ComputeWorld {
   Simulation(std::uint64_t seed, std::uint32_t nodes, std::uint32_t slots);
 
   const Job& Submit(ModelProgram program, NodeId lead, std::string user = "ann");
+  const Job& SubmitWithCheckpoints(ModelProgram program, NodeId lead) {
+    return Submit(std::move(program), {.lead = lead, .level = kLevelOfLists});
+  }
   // All but the ticket's run and epoch are up to the caller.
   const Job& Submit(ModelProgram program, RunTicket ticket);
   bool AllEnded() const;

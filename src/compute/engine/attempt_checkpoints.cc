@@ -1,0 +1,75 @@
+#include "compute/engine/attempt_checkpoints.h"
+
+#include <spdlog/spdlog.h>
+
+#include "compute/engine/driver.h"
+#include "runs/run/run_id.h"
+
+namespace tine::engine {
+
+using schedule::Scheduler;
+
+Result<Resumption> AttemptCheckpoints::Fetch(NodeId node, const std::stop_token& stop) {
+  TRY(driver_.checkpoints().Fetch(name(), node, stop));
+  fetched_ = std::make_unique<Fetched>(node);
+  fetched_->read = TRY(driver_.checkpoints().store().Open(name()));
+  fetched_->contents = TRY(CheckpointContents::Read(fetched_->read));
+  if (fetched_->contents.spec != HashOfSpec()) return Fail(ErrorKind::kBadInput, "it is of another fork");
+  return Resumption{fetched_->contents.head, *this};
+}
+
+void AttemptCheckpoints::Reject(NodeId node, const Error& why) {
+  spdlog::info("run {}: task {} does without its checkpoint on {}: {}", ToString(start_.id.run),
+               start_.id.task.ToString(), ToString(node), why.message);
+  // The next would share its damaged blobs.
+  if (std::exchange(fetched_, nullptr)) driver_.checkpoints().store().Remove(name());
+}
+
+void AttemptCheckpoints::Close() {
+  fetched_.reset();
+  writer_.reset();
+}
+
+// With --verify, the second pass has other nodes than the first, and must take nothing from it.
+Hash AttemptCheckpoints::HashOfSpec() const {
+  return HashValues("checkpointed task", start_.id.run, start_.ticket->nodes, start_.spec.fork, start_.spec.index);
+}
+
+void AttemptCheckpoints::OnResumed(const Fetched& fetched) {
+  const schedule::Duration work = fetched.contents.head.work;
+  spdlog::info("run {}: task {} goes on from its checkpoint on {}, after {:.1f} s of work", ToString(start_.id.run),
+               start_.id.task.ToString(), ToString(fetched.from), std::chrono::duration<double>(work).count());
+  pace_.OnResumed();
+  driver_.Tell([&](Scheduler& scheduler) { scheduler.OnCheckpointTaken(start_.id, work); });
+}
+
+bool AttemptCheckpoints::IsDue(const Occasion& occasion) {
+  if (fetched_) OnResumed(*std::exchange(fetched_, nullptr));
+  if (writer_) return true;
+  const Clock::time_point now = Clock::now();
+  if (!saved_) saved_ = now;
+  const auto may_checkpoint = [&](Scheduler& scheduler) { return scheduler.MayCheckpoint(start_.id); };
+  if (is_wanted_ || (pace_.IsDue(now - *saved_, occasion) && (occasion.is_last || driver_.Tell(may_checkpoint)))) {
+    writer_ = driver_.checkpoints().store().BeginWriting(name());
+  }
+  return writer_ != nullptr;
+}
+
+Result<> AttemptCheckpoints::Finish(const Result<Checkpoint>& checkpoint, const CheckpointCost& cost) {
+  const Result<> written =
+      checkpoint ? writer_->Finish(HashOfSpec(), *checkpoint) : std::unexpected(checkpoint.error());
+  writer_.reset();
+  is_wanted_ = false;
+  saved_ = Clock::now();
+  pace_.OnTaken(cost);
+  driver_.checkpoints().Charge(cost.processor);
+  if (written) {
+    driver_.Tell([&](Scheduler& scheduler) { scheduler.OnCheckpointTaken(start_.id, checkpoint->work); });
+  } else if (written.error().kind != ErrorKind::kCancelled && !std::exchange(has_warned_, true)) {
+    spdlog::info("run {}: task {} could not take a checkpoint: {}", ToString(start_.id.run), start_.id.task.ToString(),
+                 written.error().message);
+  }
+  return {};
+}
+
+}  // namespace tine::engine

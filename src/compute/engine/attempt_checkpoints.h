@@ -1,0 +1,58 @@
+#pragma once
+
+#include <stop_token>
+
+#include "compute/engine/checkpoint_pace.h"
+#include "compute/engine/checkpoint_store.h"
+#include "compute/schedule/effects.h"
+
+namespace tine::engine {
+
+class Driver;
+
+// One attempt's checkpoints: the one that it goes on from, and those that it takes. It writes them to its node's store,
+// and the scheduler has them copied from there. For the attempt's thread.
+class AttemptCheckpoints final : public CheckpointKeeper, private BlobSource {
+ public:
+  AttemptCheckpoints(Driver& driver, const schedule::StartAttempt& start) : driver_(driver), start_(start) {}
+
+  // Brings that node's checkpoint here. It can be used until the next call.
+  Result<Resumption> Fetch(NodeId node, const std::stop_token& stop);
+  // Fetch has failed, or what it gave was of no use.
+  void Reject(NodeId node, const Error& why);
+  // The attempt has forked or ended, perhaps while a checkpoint was due.
+  void Close();
+
+  // From any thread.
+  void TakeSoon() { is_wanted_ = true; }
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  struct Fetched {
+    NodeId from{};
+    ReadExtents read;
+    CheckpointContents contents;
+  };
+
+  CheckpointStore::Name name() const { return {start_.id.run, start_.id.task}; }
+  Hash HashOfSpec() const;
+  void OnResumed(const Fetched& fetched);
+
+  bool IsDue(const Occasion& occasion) override;
+  bool Retain(const Hash& hash) override { return writer_->Retain(hash); }
+  Result<> Add(const Hash& hash, Blob blob) override { return writer_->Add(hash, blob.bytes()); }
+  Result<> Finish(const Result<Checkpoint>& checkpoint, const CheckpointCost& cost) override;
+  Result<Blob> Get(const Ref& ref) override { return fetched_->contents.ReadBlob(ref.hash, fetched_->read); }
+
+  Driver& driver_;
+  const schedule::StartAttempt& start_;
+  std::unique_ptr<Fetched> fetched_;                 // Until the task has gone on from it.
+  std::unique_ptr<CheckpointStore::Writer> writer_;  // While one is due.
+  CheckpointPace pace_{start_.id.task.is_root()};
+  std::optional<Clock::time_point> saved_;
+  std::atomic<bool> is_wanted_ = false;
+  bool has_warned_ = false;
+};
+
+}  // namespace tine::engine
