@@ -1,9 +1,12 @@
 // `tine completion`. The script that it prints only asks `tine __complete` what may come next, so it is never stale.
 #include <iostream>
+#include <set>
 
 #include "runs/run/run_id.h"
 #include "tools/cli/command_line.h"
 #include "tools/cli/open_service.h"
+#include "tools/report/morning.h"
+#include "tools/report/test_cases.h"
 
 namespace tine {
 namespace {
@@ -28,6 +31,7 @@ struct Position {
   const CLI::App* command;
   const CLI::Option* wanted = nullptr;  // The option or positional that the next word is for.
   std::string cluster;
+  std::string run;  // The first positional.
 };
 
 Position Follow(const CLI::App& root, std::span<const std::string> words) {
@@ -44,8 +48,8 @@ Position Follow(const CLI::App& root, std::span<const std::string> words) {
       if (option != nullptr && option->get_expected_min() > 0) at.wanted = option;
     } else if (!named.empty()) {
       at.command = named.front();
-    } else {
-      ++positionals;
+    } else if (positionals++ == 0) {
+      at.run = word;
     }
   }
   const auto all = at.command->get_options([](const CLI::Option* option) { return option->get_positional(); });
@@ -69,6 +73,17 @@ Result<std::vector<std::string>> Candidates(const Position& at, std::string_view
     }
   } else if (NamesRun(*at.wanted)) {
     for (const RunSummary& run : TRY(TRY(OpenService(at.cluster))->List())) words.push_back(ToString(run.id));
+  } else if (at.wanted->check_name("--night")) {
+    std::set<std::string> nights;
+    for (const RunSummary& run : TRY(TRY(OpenService(at.cluster))->ListSome({.since = TRY(ParseSince("8d"))})).runs) {
+      if (IsPlainWord(run.night) && nights.insert(run.night).second) words.push_back(run.night);
+    }
+  } else if (at.wanted->check_name("--task") && !at.run.empty()) {
+    const std::unique_ptr<RunService> service = TRY(OpenService(at.cluster));
+    const Manifest manifest = TRY(service->Describe(TRY(ResolveRun(*service, at.run))));
+    for (const TestCase& test : TRY(ListTestCases(manifest, *TRY(service->OpenBlobs(manifest))))) {
+      words.push_back(test.task_word());
+    }
   }
   return words;
 }

@@ -1,5 +1,8 @@
 #include "tools/dashboard/run_views.h"
 
+#include "data/store/file_cursor.h"
+#include "execute/task/test_list.h"
+#include "tools/dashboard/test_views.h"
 #include "tools/report/outcome_text.h"
 #include "tools/report/profile.h"
 
@@ -49,6 +52,24 @@ std::string FailedTasks(const RunRecord& record, BlobSource& blobs) {
   return words;
 }
 
+Result<Json> EndOfLogs(const RunRecord& record, const std::string& test, BlobSource& blobs) {
+  std::string text;
+  bool is_whole = true;
+  for (const char* log : {kStdoutLog, kStderrLog}) {
+    const auto saved = record.files.find(test + "/" + log);
+    if (saved == record.files.end()) continue;
+    const std::uint64_t size = saved->second.size;
+    FileCursor cursor(blobs, saved->second);
+    is_whole &= size <= kMostTextBytes;
+    for (std::uint64_t left = std::min(size, kMostTextBytes); left > 0;) {
+      const ByteView piece = TRY(cursor.ReadUpTo(size - left, left));
+      text += AsText(piece);
+      left -= piece.size();
+    }
+  }
+  return Json{{"text", text}, {"whole", is_whole}, {"is_end", true}, {"is_pending", !IsFinished(record.status)}};
+}
+
 }  // namespace
 
 Result<Json> RunView(RunService& service, RunId run) {
@@ -58,6 +79,8 @@ Result<Json> RunView(RunService& service, RunId run) {
   Json view = RunJson(manifest.Summary());
   view["result"] = ResultJson(manifest);
   view["arguments"] = service.JobOf(manifest).value_or(JobSpec()).arguments;
+  view["choice"] = manifest.spec.choice;
+  view["tests"] = TRY(TestsView(service, manifest, *blobs));
   view["epoch"] = manifest.epoch;
   if (record.conflict) view["conflict"] = DescribeConflict(*record.conflict);
   if (record.status == RunStatus::kFailed) view["cause"] = record.cause.reason;
@@ -93,13 +116,18 @@ Result<Json> StepsView(RunService& service, RunId run, bool only_failed, std::si
 
 Result<Json> TextView(RunService& service, RunId run, const TaskId& task) {
   const Manifest manifest = TRY(service.Describe(run));
+  const std::shared_ptr<BlobSource> blobs = TRY(service.OpenBlobs(manifest));
+  if (manifest.spec.job.tests && task.depth() == 1) {
+    const std::vector<ListedTest> tests = TRY(ReadTestList(manifest.spec.job, *blobs)).tests;
+    if (task.number() < tests.size()) return EndOfLogs(manifest.record, tests[task.number()].name, *blobs);
+  }
   TRY(CheckSize(manifest.record.text_spans, "logs"));
   std::string text;
   const auto add = [&](const TaskId& /*writer*/, abi::Stream /*stream*/, ByteView more) -> Result<> {
     text += AsText(more).substr(0, kMostTextBytes - text.size());
     return text.size() < kMostTextBytes ? Result<>() : Fail(ErrorKind::kCancelled, "enough");
   };
-  const Result<> read = ReadText(manifest.record, *TRY(service.OpenBlobs(manifest)), add, {}, task);
+  const Result<> read = ReadText(manifest.record, *blobs, add, {}, task);
   if (text.size() < kMostTextBytes) TRY(read);
   return Json{{"text", text}, {"whole", read.has_value()}};
 }

@@ -6,13 +6,13 @@
 
 namespace tine {
 
-// Its result so far, its progress, what it is waiting for, and its timeline.
+// Its result so far, its progress and tests, what it is waiting for, and its timeline.
 Result<Json> RunView(RunService& service, RunId run);
 
 // A page of its steps, or of those that failed, after the first `skip`.
 Result<Json> StepsView(RunService& service, RunId run, bool only_failed, std::size_t skip);
 
-// The start of what a task and its descendants wrote.
+// The start of what a task and its descendants wrote; or the end of a listed test's text, where its verdict is.
 Result<Json> TextView(RunService& service, RunId run, const TaskId& task);
 
 }  // namespace tine

@@ -14,6 +14,7 @@
 #include "net/deadline.h"
 #include "tools/client/run_service.h"
 #include "tools/dashboard/http.h"
+#include "tools/dashboard/test_views.h"
 #include "tools/report/json.h"
 
 namespace tine {
@@ -51,6 +52,7 @@ class Site {
   Shared<std::vector<RunSummary>> runs_;
   Shared<std::vector<RunSummary>> last_weeks_runs_;
   Shared<std::vector<SurveyedNode>> nodes_;
+  NightOfTests tests_;
   std::mutex one_run_at_a_time_;  // A large one takes megabytes, out of the node's budget.
 };
 

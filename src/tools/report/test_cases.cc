@@ -139,9 +139,12 @@ TestVerdict TestCase::verdict() const {
 std::string TestCase::label() const { return name.empty() ? NameChildren(task, count) : name; }
 
 std::string TestCase::task_word() const {
-  const auto is_plain = [](unsigned char c) { return std::isalnum(c) != 0 || std::string_view("._-+/:@").contains(c); };
-  const bool will_do = !name.empty() && name[0] != '-' && std::ranges::all_of(name, is_plain) && !TaskId::Parse(name);
-  return will_do ? name : task.ToString();
+  return IsPlainWord(name) && !TaskId::Parse(name) ? name : task.ToString();
+}
+
+bool IsPlainWord(std::string_view text) {
+  const auto is_plain = [](char c) { return std::isalnum(static_cast<unsigned char>(c)) != 0 || std::string_view("._-+/:@").contains(c); };
+  return !text.empty() && text[0] != '-' && std::ranges::all_of(text, is_plain);
 }
 
 Result<TaskId> FindTask(const Manifest& manifest, BlobSource& blobs, const std::string& word) {

@@ -59,6 +59,9 @@ Result<TestCases> ListTestCases(const Manifest& manifest, BlobSource& blobs);
 // What --task means: an id, or the name of just one task.
 Result<TaskId> FindTask(const Manifest& manifest, BlobSource& blobs, const std::string& word);
 
+// Whether a shell, and then `tine`, would take it as one value, just as it is.
+bool IsPlainWord(std::string_view text);
+
 // "0.3", or "0.3 to 0.9".
 std::string NameChildren(const TaskId& first, std::uint32_t count);
 

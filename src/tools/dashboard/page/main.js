@@ -1,4 +1,4 @@
-// Shows the view that the address names: #runs, #nodes or #run/ID.
+// Shows the view that the address names: #runs, #nodes, #run/ID or #run/ID/TASK.
 
 import {get} from './api.js';
 import {showNodes} from './nodes.js';
@@ -11,11 +11,11 @@ function route() {
   leaving.abort();
   leaving = new AbortController();
   const main = document.querySelector('main');
-  const run = location.hash.match(/^#run\/(\w+)$/)?.[1];
+  const [, run, task] = location.hash.match(/^#run\/(\w+)(?:\/([\d.]+))?$/) ?? [];
   const tab = location.hash === '#nodes' ? '#nodes' : '#runs';
   for (const link of document.querySelectorAll('nav a')) link.ariaCurrent = link.hash === tab ? 'page' : null;
   document.title = run ? `${run} - Tine` : 'Tine';
-  (run ? showRun : tab === '#nodes' ? showNodes : showRuns)(main, leaving.signal, run);
+  (run ? showRun : tab === '#nodes' ? showNodes : showRuns)(main, leaving.signal, run, task);
 }
 
 addEventListener('hashchange', route);

@@ -27,6 +27,8 @@ export const badge = (status, text = status) => h(`span.badge.${status}`, text);
 
 export const tile = (label, value, status) => h(status ? `div.tile.${status}` : 'div.tile', label, h('b', value));
 
+export const titled = (text) => h('span', {title: text}, text);
+
 export const runLink = (run) => h('a.mono', {href: `#run/${run.run}`}, run.run);
 
 // `shares` are pairs of a status and its part of `whole`.

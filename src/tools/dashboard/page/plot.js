@@ -38,8 +38,10 @@ export class Plot {
   #note = h('span.faint.rest');
   #zoomOut = h('button', {disabled: true, onclick: () => this.#zoomTo(null)}, 'Zoom out');
 
-  constructor(pick, signal) {
-    const find = h('input', {placeholder: 'Find a task: 0.17', pattern: '0(\\.\\d+)*', required: true});
+  // `pick` takes a task's id or name, and `nameOf` gives what to call a task.
+  constructor(pick, nameOf, signal) {
+    this.nameOf = nameOf;
+    const find = h('input', {placeholder: 'Find a name, or 0.17', required: true});
     find.onchange = () => find.reportValidity() && pick(find.value);
     const heading = h('div.row', h('h2', 'Timeline'), this.#note, find, this.#zoomOut);
     const plot = h('div.plot', this.#canvas, this.#box, this.#tip);
@@ -184,7 +186,7 @@ export class Plot {
     if (!span) return;
     const others = span.attempts > 1 ? ` and ${count(span.attempts - 1)} more` : '';
     const took = duration(span.end - span.start);
-    this.#tip.textContent = `task ${span.task}${others} on n${span.node}\n${span.kind.label}, ${took}`;
+    this.#tip.textContent = `${this.nameOf(span.task)}${others} on n${span.node}\n${span.kind.label}, ${took}`;
     const left = Math.min(event.offsetX + 12, this.#canvas.clientWidth - this.#tip.offsetWidth);
     styled(this.#tip, {left: `${left}px`, top: `${event.offsetY + 16}px`});
   }

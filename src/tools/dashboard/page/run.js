@@ -1,10 +1,11 @@
-// One run: its progress or its outcome, its timeline, its profile, the task that has been picked, and its steps.
+// One run: its progress or its outcome, its tests, timeline and profile, the task that was picked, and its steps.
 
 import {get, poll} from './api.js';
 import {count, duration, moment} from './format.js';
 import {badge, command, fill, h, meter, pager, table, tile} from './parts.js';
 import {Plot} from './plot.js';
 import {profileCard} from './profile.js';
+import {FailedTests, TestsCard, VERDICTS, readTests} from './tests.js';
 import {Timeline} from './timeline.js';
 
 const taskLink = (task, pick) => h('a.mono', {onclick: () => pick(task)}, task);
@@ -21,6 +22,8 @@ function heading(run) {
   const facts = [
     `run ${run.run}`,
     run.user,
+    run.night && `night ${run.night}`,
+    run.choice,
     moment(run.submitted),
     output_hash && `output hash ${output_hash.slice(0, 12)}`,
     acknowledged && `acknowledged on ${replicas.join(', ')}`,
@@ -28,6 +31,18 @@ function heading(run) {
   return [
     h('div.row', h('h1', run.name), badge(run.status), h('code.faint.rest', run.arguments.join(' ').slice(0, 200))),
     h('p.faint', facts.filter(Boolean).join(' · ')),
+  ];
+}
+
+const countVerdicts = (tests) => VERDICTS.map((name) => [name, tests.filter((test) => test.verdict === name).length]);
+
+function totalsOfTests({progress, result}, timeline, tests) {
+  const isShown = ([verdict, n]) => n > 0 || verdict === 'passed' || verdict === 'failed';
+  return [
+    tile('tests', count(tests.length)),
+    ...countVerdicts(tests).filter(isShown).map(([verdict, n]) => tile(verdict, count(n), n && verdict)),
+    progress ? timeline.length > 0 && tile('so far', duration(timeline.length)) : tile('took', duration(result.stats.wall_seconds)),
+    !progress && tile('processor time', duration(result.stats.task_cpu_seconds)),
   ];
 }
 
@@ -58,7 +73,7 @@ function outcome(run, pick) {
     const waiting = run.waiting_for && h('p', h('b', 'Waiting for '), run.waiting_for);
     return card(waiting, meter(forked, [['ok', done], ['running', running]]));
   }
-  if (!run.first_error) return null;
+  if (!run.first_error || (run.status === 'failed' && run.tests?.groups.length > 0)) return null;
   const {task, replay, debug} = run.first_error;
   const title = run.conflict ? 'Conflict' : task ? 'First error' : 'No answer';
   return card(
@@ -68,6 +83,11 @@ function outcome(run, pick) {
   );
 }
 
+function whyNoText({is_end, is_pending}) {
+  if (!is_end) return 'None of its text has reached the root.';
+  return is_pending ? 'Its text can be read once the run has ended.' : 'The run has no text of it.';
+}
+
 class TaskCard {
   element = h('section.card', {id: 'task'});
 
@@ -75,7 +95,10 @@ class TaskCard {
     this.run = run;
   }
 
-  show(task, timeline) {
+  // `test` is there if the task is one.
+  show(task, timeline, test) {
+    if (!/^0(\.\d+)*$/.test(task)) return fill(this.element, h('p.faint', `No test is named ${task}.`));
+    const word = test?.word ?? task;
     const attempts = timeline.attemptsAt(task);
     const columns = [
       ['Node', (span) => `n${span.node}`],
@@ -84,12 +107,12 @@ class TaskCard {
       ['Attempt', (span) => span.kind.label, 'wide'],
     ];
     const text = h('div');
-    const commands = ['replay', 'debug'].map((verb) => command(`tine ${verb} ${this.run} --task ${task}`));
-    const title = h('div.row', h('h2.rest', `Task ${task}`), commands);
-    fill(this.element, title, attempts.length > 0 && table(columns, attempts), text);
-    load(text, `text/${this.run}/${task}`, (written) => [
-      written.text ? h('pre.text', written.text) : h('p.faint', 'None of its text has reached the root.'),
-      !written.whole && command(`tine logs ${this.run} --task ${task}`),
+    const commands = ['replay', 'debug'].map((verb) => command(`tine ${verb} ${this.run} --task ${word}`));
+    const title = h('div.row', h('h2.rest', test?.name ?? `Task ${task}`), commands);
+    fill(this.element, title, test?.reason ? h('pre', test.reason) : null, attempts.length > 0 && table(columns, attempts), text);
+    return load(text, `text/${this.run}/${task}`, (written) => [
+      written.text ? h(written.is_end ? 'div.text.end' : 'div.text', h('pre', written.text)) : h('p.faint', whyNoText(written)),
+      !written.whole && command(`tine logs ${this.run} --task ${word}`),
     ]);
   }
 }
@@ -121,29 +144,39 @@ class StepsCard {
   }
 }
 
-export function showRun(main, signal, id) {
+export function showRun(main, signal, id, firstPick) {
   let timeline;
-  const pick = (task) => {
-    plot.mark(task);
-    taskCard.show(task, timeline);
+  let tests = [];
+  const findTest = (word) => tests.find((test) => test.task === word) ?? tests.find((test) => test.name === word);
+  const pick = async (word) => {
+    const test = findTest(word);
+    plot.mark(test?.task ?? word);
+    await taskCard.show(test?.task ?? word, timeline, test);
     taskCard.element.scrollIntoView({block: 'nearest'});
   };
   const [top, tiles, news, profile] = [h('div'), h('div.tiles'), h('div'), h('div')];
-  const plot = new Plot(pick, signal);
+  const plot = new Plot(pick, (task) => findTest(task)?.name ?? `task ${task}`, signal);
+  const testLink = (test) => h('a.mono', {onclick: () => pick(test.task), title: test.name}, test.name);
+  const [failedTests, testsCard] = [new FailedTests(testLink), new TestsCard(testLink)];
   const taskCard = new TaskCard(id);
   const steps = new StepsCard(id, pick);
-  const body = [top, tiles, news, plot.element, taskCard.element, profile, steps.element];
+  const body = [top, tiles, news, ...[failedTests, testsCard, plot, taskCard].map((card) => card.element), profile, steps.element];
   fill(main, h('p.faint', `Looking for run ${id}.`));
 
   poll(`run/${id}`, signal, (run) => {
-    if (!main.contains(top)) fill(main, body);
+    const isFirst = !main.contains(top);
+    if (isFirst) fill(main, body);
     fill(top, heading(run));
     timeline = new Timeline(run.timeline);
-    fill(tiles, totals(run, timeline));
+    tests = readTests(run.tests?.rows ?? '');
+    fill(tiles, run.tests ? totalsOfTests(run, timeline, tests) : totals(run, timeline));
+    failedTests.show([[run, run.tests?.groups ?? []]]);
+    testsCard.show(tests);
     fill(news, outcome(run, pick));
     plot.show(timeline, run.epoch > 1 ? 'The run changed its lead, and this is what the last one saw.' : '');
     fill(profile, profileCard(run, (task) => taskLink(task, pick)));
     steps.show();
+    if (isFirst && firstPick) pick(firstPick);
     return !run.progress;
   });
 }

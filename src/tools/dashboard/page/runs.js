@@ -1,18 +1,19 @@
-// The morning report: the night's runs, their failures by first error, and the queue.
+// The morning report: the night's runs, their failed tests and other failures by error, and the queue.
 
 import {poll} from './api.js';
 import {count, counted, duration, moment} from './format.js';
-import {PagedTable, badge, command, fill, h, meter, runLink, tile} from './parts.js';
+import {PagedTable, badge, command, fill, h, meter, runLink, tile, titled} from './parts.js';
+import {FailedTests} from './tests.js';
 
 const AGES = {'12h': 'Last 12 hours', '24h': 'Last 24 hours', '3d': 'Last 3 days', '7d': 'Last week', all: 'All time'};
 const STATUSES = ['ok', 'failed', 'conflict', 'aborted', 'refused', 'running', 'queued'];
 const MOST_GROUPS = 100;
 
 // These outlast a visit to a run.
-const chosen = {age: '24h', user: '', search: ''};
+const chosen = {age: '24h', user: '', night: '', search: ''};
 
 const isActive = (run) => run.status === 'running' || run.status === 'queued';
-const titled = (text) => h('span', {title: text}, text);
+const testLink = (test) => h('a.mono', {href: `#run/${test.run.run}/${test.task}`, title: test.name}, test.name);
 
 const RUN = ['Run', runLink];
 const STATUS = ['Status', (run) => badge(run.status)];
@@ -40,9 +41,11 @@ const FINISHED_COLUMNS = [
   ['First error', (run) => titled(run.first_error?.reason ?? ''), 'wide'],
 ];
 
-function matches(run) {
-  const words = `${run.run} ${run.name} ${run.status} ${run.first_error?.reason ?? ''}`.toLowerCase();
-  return (!chosen.user || run.user === chosen.user) && words.includes(chosen.search.toLowerCase());
+function matches(run, testGroups) {
+  const ofTests = testGroups.flatMap((group) => [group.reason, ...group.tests.map((test) => test.name)]);
+  const words = [run.run, run.name, run.status, run.first_error?.reason, ...ofTests].join(' ').toLowerCase();
+  const has = (field) => !chosen[field] || run[field] === chosen[field];
+  return has('user') && has('night') && words.includes(chosen.search.toLowerCase());
 }
 
 // Its element lasts, so that a group stays open, and on its page, when there is news.
@@ -66,9 +69,11 @@ class Group {
 }
 
 class RunsView {
-  #night = {runs: [], groups: []};
+  #night = {runs: [], groups: [], tests: {}};
   #groups = new Map();
   #users = h('select', {ariaLabel: 'User', onchange: () => this.#choose({user: this.#users.value})});
+  #nights = h('select', {ariaLabel: 'Night', onchange: () => this.#choose({night: this.#nights.value})});
+  #failedTests = new FailedTests(testLink, [USER, name('name')]);
   #totals = h('div.tiles');
   #shares = h('div');
   #failures = h('section.card', {id: 'failures'});
@@ -82,9 +87,10 @@ class RunsView {
     fill(this.#queueCard, h('h2', 'Running and queued'), this.#queue.element).hidden = true;
     fill(
       main,
-      h('div.row', h('h1.rest', 'Runs'), search, this.#users, ages),
+      h('div.row', h('h1.rest', 'Runs'), search, this.#users, this.#nights, ages),
       this.#totals,
       this.#shares,
+      this.#failedTests.element,
       this.#failures,
       this.#queueCard,
       h('section.card', {id: 'finished'}, h('h2', 'Finished'), this.#finished.element),
@@ -93,11 +99,16 @@ class RunsView {
 
   show(night) {
     this.#night = night;
-    const users = [...new Set(['', chosen.user, ...night.runs.map((run) => run.user)])].sort();
-    if (users.join() !== [...this.#users.options].map((option) => option.value).join()) {
-      fill(this.#users, users.map((user) => new Option(user || 'All users', user))).value = chosen.user;
-    }
+    this.#offer(this.#users, 'user');
+    this.#offer(this.#nights, 'night');
+    this.#nights.hidden = this.#nights.length === 1;
     this.#draw();
+  }
+
+  #offer(select, field) {
+    const values = [...new Set(['', chosen[field], ...this.#night.runs.map((run) => run[field] ?? '')])].sort();
+    if (values.join() === [...select.options].map((option) => option.value).join() && select.length > 0) return;
+    fill(select, values.map((value) => new Option(value || `All ${field}s`, value))).value = chosen[field];
   }
 
   #choose(change) {
@@ -106,12 +117,15 @@ class RunsView {
   }
 
   #draw() {
-    const runs = this.#night.runs.filter(matches);
+    const groupsOf = (run) => this.#night.tests[run.run] ?? [];
+    const runs = this.#night.runs.filter((run) => matches(run, groupsOf(run)));
     const counts = STATUSES.map((status) => [status, runs.filter((run) => run.status === status).length]);
     const tiles = counts.map(([status, n]) => (n > 0 || status !== 'refused') && tile(status, count(n), n && status));
     fill(this.#totals, tile('runs', count(runs.length)), tiles);
     fill(this.#shares, meter(runs.length, counts));
-    this.#drawGroups(new Map(runs.map((run) => [run.run, run])));
+    this.#failedTests.show(runs.map((run) => [run, groupsOf(run)]));
+    const untold = runs.filter((run) => run.status !== 'failed' || groupsOf(run).length === 0);
+    this.#drawGroups(new Map(untold.map((run) => [run.run, run])));
 
     const active = runs.filter(isActive).sort((a, b) => (a.status === 'queued') - (b.status === 'queued'));
     this.#queueCard.hidden = active.length === 0;
@@ -130,7 +144,7 @@ class RunsView {
     });
     const unseen = groups.length - elements.length;
     const rest = unseen > 0 && h('p.faint', `And ${count(unseen)} more; narrow the search.`);
-    fill(this.#failures, groups.length > 0 && h('h2', 'Failures, by first error'), elements, rest);
+    fill(this.#failures, groups.length > 0 && h('h2', 'Runs that went wrong, by first error'), elements, rest);
   }
 }
 

@@ -1,0 +1,131 @@
+"""Every report goes by tests' names: the summary, `tine tests`, JUnit and `tine ls`, for one run and for a night."""
+
+import json
+import shlex
+from xml.etree import ElementTree
+
+import pytest
+
+from harness.listing import BENCH, listed_tests, verdicts, write_list
+from harness.processes import wait_until
+
+HOSTILE = "<b>$(x) \033[2J'"
+
+
+def mismatch(time, address):
+    return [f"say=[{time:>8}] %Error: alu.sv:12: wrong sum at 0x{address:x}"]
+
+
+UNDERFLOW = ["say=UVM_ERROR fifo.sv(7) @ 30: env [FIFO] underflow"]
+MIXED = {"good": ["say=fine"], "sum-a": mismatch(5, 0xAB), "sum-b": mismatch(12345, 0x8000), HOSTILE: UNDERFLOW}
+
+
+@pytest.fixture(scope="module")
+def bench(compile_program):
+    return compile_program(BENCH)
+
+
+@pytest.fixture(params=["standalone", "cluster"])
+def anywhere(request, tine, start_cluster):
+    return tine if request.param == "standalone" else start_cluster(3, "--slots", 1)
+
+
+def test_a_run_is_reported_and_looked_into_by_names(anywhere, bench, tmp_path):
+    listed = write_list(tmp_path, MIXED)
+    ran = anywhere.run("--tests", listed, "--junit", tmp_path / "junit.xml", bench)
+    run = ran.result["run"]
+    assert ran.code == 1 and "4 tests: 1 passed, 3 failed\n" in ran.stderr and "\033" not in ran.stderr, ran
+    assert [line.split(":")[0] for line in ran.stderr.splitlines() if ".sv" in line] == ["2 failed", "1 failed"]
+    commands = [shlex.split(line, comments=True) for line in ran.stderr.splitlines() if line.startswith("  tine ")]
+    assert [command[-1] for command in commands] == ["sum-a", "sum-b", "0.3"]
+    anywhere.check(*commands[1][1:])
+
+    tests = listed_tests(anywhere, run)
+    assert list(tests) == list(MIXED) and list(tests["good"]) == ["name", "task", "seed", "verdict", "reason", "cpu_seconds"]
+    assert tests["sum-b"]["task"] == "0.2" and "wrong sum at 0x8000" in tests["sum-b"]["reason"]
+    assert "\033" not in anywhere.check("tests", run) + anywhere.check("ls")
+    cases = {case.get("name"): case for case in ElementTree.parse(tmp_path / "junit.xml").iter("testcase")}
+    assert list(cases) == [name.replace("\033", "?") for name in MIXED] and cases["good"].find("failure") is None
+    assert cases["sum-a"].find("failure").get("type") == cases["sum-b"].find("failure").get("type")
+    assert "wrong sum at 0xab" in cases["sum-a"].findtext("system-out")
+
+    assert anywhere.check("logs", run, "--task", "good") == anywhere.check("logs", run, "--task", "0.0") == "fine\n"
+    assert "underflow" in anywhere.check("logs", run, "--task", HOSTILE)
+    for command in "logs", "replay", "debug":
+        refused = anywhere(command, run, "--task", "sum-c")
+        assert refused.code == 2 and f"tine tests {run}" in refused.stderr, refused
+    assert anywhere.check("__complete", "--", "debug", run, "--task", "s").split() == ["sum-a", "sum-b"]
+    assert {name.split("/")[0] for name in anywhere.wait(run, "--only", "sum-*").files} == {"sum-a", "sum-b"}
+
+    again = anywhere.run("--tests", listed, "--failed-in", run[:8], bench)
+    assert again.result["seed"] == ran.result["seed"]
+    assert again.files == {name: data for name, data in ran.files.items() if not name.startswith("good/")}
+
+
+def test_failed_in_never_drops_a_test_or_its_seed_silently(tine, bench, tmp_path):
+    run = tine.run("--tests", write_list(tmp_path, MIXED), "--seed", 1, bench).result["run"]
+    flags = ("--tests", write_list(tmp_path, {"sum-a": []}), "--failed-in", run, bench)
+    for more, message in [((), "lacks the test"), (("--only", "sum-a", "--seed", 2), "leave out --seed")]:
+        refused = tine.run(*flags, *more)
+        assert refused.code == 2 and message in refused.stderr, refused
+    assert tine.run(*flags, "--only", "sum-a").code == 0
+
+
+def test_failures_are_new_or_not_by_the_same_jobs_last_run(anywhere, bench, tmp_path):
+    def run(tests, *flags):
+        return anywhere.run("--tests", write_list(tmp_path, tests), *flags, bench)
+
+    assert "new" not in run({"a": mismatch(1, 2), "b": [], "c": [], "d": mismatch(1, 2)}, "--name", "cpu").stderr
+    tonight = {"a": mismatch(3, 4), "b": mismatch(5, 6), "c": UNDERFLOW, "d": UNDERFLOW}
+    run(tonight, "--name", "another job")
+    run(tonight, "--name", "cpu", "--only", "b")
+    ran = run(tonight, "--name", "cpu", "--night", "friday", "--junit", tmp_path / "junit.xml")
+    for text in ran.stderr, anywhere.check("ls", "--night", "friday"):
+        assert [line.split(":")[0] for line in text.splitlines() if ".sv" in line] == ["2 failed, with a new error", "2 failed, 1 new"]
+    [entry] = json.loads(anywhere.check("ls", "--night", "friday", "--failed", "--json"))
+    assert {test["name"]: test["new"] for test in entry["unpassed_tests"]} == {"a": False, "b": True, "c": True, "d": True}
+    marks = ElementTree.parse(tmp_path / "junit.xml").findall(".//property[@name='new']")
+    assert [mark.get("value") for mark in marks] == ["false", "true", "true", "true"]
+
+
+def test_a_night_is_listed_cancelled_waited_for_and_exported_as_one(anywhere, bench, tmp_path):
+    def submit(name, night, tests):
+        return anywhere.submit("--tests", write_list(tmp_path, tests), "--slots", 2, "--name", name, "--night", night, bench)
+
+    runs = [submit("fine", "friday", {"a": ["say=a"]}), submit("mixed", "friday", MIXED)]
+    assert anywhere("wait", "--night", "friday").code == 1
+    hanging = {"first": ["say=first"], "stuck": ["hang"]}
+    runs.append(submit("hung", "friday", hanging))
+    other = submit("other", "saturday", hanging)
+    try:
+        wait_until(lambda: verdicts(anywhere, runs[2])["first"] == "passed", "one test has passed")
+        assert [entry["run"] for entry in json.loads(anywhere.check("ls", "--night", "friday", "--json"))] == runs
+        assert anywhere.check("__complete", "--", "wait", "--night", "f") == "friday\n"
+        assert anywhere("export", "--night", "friday", tmp_path / "kept").code == 2
+        anywhere.check("cancel", "--night", "friday")
+        assert [entry["status"] for entry in json.loads(anywhere.check("ls", "--json"))][:3] == ["ok", "failed", "aborted"]
+        assert verdicts(anywhere, other)["stuck"] in ("waiting", "running")
+    finally:
+        for run in runs[2], other:
+            anywhere("cancel", run)
+    assert verdicts(anywhere, runs[2]) == {"first": "passed", "stuck": "unfinished"}
+
+    waited = anywhere("wait", "--night", "friday", "--junit", tmp_path / "junit.xml", collect=True)
+    assert waited.code == 4 and "1 unfinished: stuck" in waited.stderr and [result["run"] for result in waited.result] == runs
+    assert waited.files[f"{runs[2]}/first/stdout.log"] == b"first\n"
+    suites = [[suite.get(key) for key in ("name", "tests", "failures", "errors")] for suite in ElementTree.parse(tmp_path / "junit.xml").getroot()]
+    assert suites == [["fine", "1", "0", "0"], ["mixed", "4", "3", "0"], ["hung", "2", "0", "1"]]
+
+    rest = anywhere.run("--tests", write_list(tmp_path, {"first": [], "stuck": []}), "--failed-in", runs[2], bench)
+    assert verdicts(anywhere, rest.result["run"]) == {"stuck": "passed"}
+
+    anywhere.check("export", "--night", "friday", tmp_path / "kept")
+    elsewhere = {"TINE_HOME": str(tmp_path / "elsewhere"), "TINE_CLUSTER": ""}
+    assert sorted(anywhere.check("import", tmp_path / "kept", env=elsewhere).split()) == sorted(runs)
+    assert anywhere("wait", "--night", "friday", collect=True, env=elsewhere).files == waited.files
+
+
+def test_a_night_that_nobody_named_is_bad_usage(tine, tmp_path):
+    for command in ("wait",), ("cancel",), ("export", tmp_path / "kept"):
+        for flags in ("--night", "never"), ("--night", ""), ():
+            assert tine(*command, *flags).code == 2
