@@ -77,6 +77,7 @@ Result<std::shared_ptr<Computation>> Computation::Start(const Catalog& catalog, 
   TRY(await_turn(stop));
   RunTicket ticket = TicketFor(entry, head_start);
   ticket.job = TRY(FetchJob(catalog, entry, stop));
+  ticket.job.test_files = {};  // They may take megabytes, and a task finds its own in the list.
   std::unique_ptr<LedRun> run = TRY(engine.Lead(std::move(ticket)));
   if (entry.spec.given_log) {
     const Account::Scope scope(run->account());

@@ -73,7 +73,8 @@ Json NightOfTests::View(RunService& service, std::span<const RunSummary> runs) {
   Json view = Json::object();
   std::vector<RunSummary> unread;
   for (std::size_t bytes = 0; const RunSummary& run : runs | std::views::reverse) {
-    if (!IsFinished(run.status) || run.gist.failed_tasks == 0 || run.test_count == 0 || bytes > kMostBytesOfNight) continue;
+    if (!IsFinished(run.status) || run.gist.failed_tasks == 0 || run.test_count == 0 || bytes > kMostBytesOfNight)
+      continue;
     if (const auto known = groups_.find(run.id); known != groups_.end()) {
       view[ToString(run.id)] = Json::parse(known->second);
       bytes += known->second.size();
@@ -95,7 +96,8 @@ void NightOfTests::ReadSome(RunService& service, std::span<const RunSummary> run
   for (std::size_t tests = 0; const RunSummary& run : runs) {
     if (Passed(enough) || tests > kMostTests / 10) break;
     if (run.gist.tasks > kMostTests) continue;
-    if (Result<RunTests> one = ReadUnpassedTests(service, run)) tests += read.emplace_back(*std::move(one)).tests.size();
+    if (Result<RunTests> one = ReadUnpassedTests(service, run))
+      tests += read.emplace_back(*std::move(one)).tests.size();
   }
   if (!MarkNewFailures(service, read)) return;
   for (const RunTests& one : read) bytes_ += (groups_[one.run.id] = Dump(GroupsJson(one))).size();

@@ -38,7 +38,9 @@ Result<RunId> Submit(SavedRun& saved, RunService& service, std::uint64_t trail_b
                      .attended = true,
                      .trail_bytes = trail_bytes,
                      .excerpt = excerpt};
-  for (const FileRef& file : spec.Files()) TRY(saved.Explained(file, service.Store(spec, file, saved)));
+  if (!service.StoreAll(spec, Manifest{.spec = spec}.Files(), saved)) {  // One by one, an error can name its file.
+    for (const FileRef& file : spec.Files()) TRY(saved.Explained(file, service.Store(spec, file, saved)));
+  }
   return service.Submit(service.NewId(), spec);
 }
 

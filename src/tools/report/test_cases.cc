@@ -138,12 +138,12 @@ TestVerdict TestCase::verdict() const {
 
 std::string TestCase::label() const { return name.empty() ? NameChildren(task, count) : name; }
 
-std::string TestCase::task_word() const {
-  return IsPlainWord(name) && !TaskId::Parse(name) ? name : task.ToString();
-}
+std::string TestCase::task_word() const { return IsPlainWord(name) && !TaskId::Parse(name) ? name : task.ToString(); }
 
 bool IsPlainWord(std::string_view text) {
-  const auto is_plain = [](char c) { return std::isalnum(static_cast<unsigned char>(c)) != 0 || std::string_view("._-+/:@").contains(c); };
+  const auto is_plain = [](char c) {
+    return std::isalnum(static_cast<unsigned char>(c)) != 0 || std::string_view("._-+/:@").contains(c);
+  };
   return !text.empty() && text[0] != '-' && std::ranges::all_of(text, is_plain);
 }
 
