@@ -29,7 +29,8 @@ Result<> CheckBounds(const SubmitRun& request) {
   if (spec.job.program.size == 0) return Fail(ErrorKind::kBadInput, "the program is empty");
   TRY(spec.CheckName());
   if (spec.submit_time.count() < 0) return Fail(ErrorKind::kBadInput, "the job's time is before 1970; set the clock");
-  if (Encode(spec).size() - Encode(spec.job.test_files).size() > kMaxSpecBytes || request.stored.size() > kMaxStoredFiles) {
+  if (Encode(spec).size() - Encode(spec.job.test_files).size() > kMaxSpecBytes ||
+      request.stored.size() > kMaxStoredFiles) {
     return Fail(ErrorKind::kBadInput, "the job's arguments and list of inputs pass {} KiB; pack them into one input",
                 kMaxSpecBytes >> 10);
   }

@@ -14,6 +14,13 @@ namespace {
 
 constexpr double kMostSeconds = 1e9;
 
+// As the command line reads a SIZE. 0 if it is none.
+std::uint64_t BytesIn(std::string text) try {
+  return text.contains('-') || !CLI::AsSizeValue(/*kb_is_1000=*/false)(text).empty() ? 0 : std::stoull(text);
+} catch (const CLI::ValidationError&) {
+  return 0;
+}
+
 // One value of the file. Whatever is wrong with it, the remedy is to write it like the example.
 class Value {
  public:
@@ -46,10 +53,7 @@ class Value {
 
   Result<std::uint64_t> Size() const {
     if (!node_.is_string()) return Whole(1);
-    std::string text = TRY(Text());
-    std::uint64_t bytes = 0;
-    const bool is_size = !text.contains('-') && CLI::AsSizeValue(/*kb_is_1000=*/false)(text).empty();
-    if (is_size && CLI::detail::lexical_cast(text, bytes) && bytes > 0) return bytes;
+    if (const std::uint64_t bytes = BytesIn(TRY(Text())); bytes > 0) return bytes;
     return Needs("a whole number of K, M or G");
   }
 
