@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <future>
+#include <set>
 
 #include "runs/run/outputs.h"
 #include "runs/run/run_id.h"
@@ -41,6 +42,21 @@ class StandaloneService : public RunService {
     return vault().CopyAndMendFile(file, source);
   }
 
+  // To enter a file in the vault's index costs far more than to copy a small one, so those are entered together.
+  Result<> StoreAll(const RunSpec& spec, std::span<const FileRef> files, BlobSource& source) override {
+    const std::vector<FileRef> lacking = TRY(vault().Lacking(files));
+    if (!lacking.empty()) home_->NoteGarbage();
+    for (const FileRef& file : lacking) {
+      if (file.chunk_count() == 1) TRY(vault().Put(TRY(FileReader(source, file).ReadAll())));
+    }
+    const std::vector<FileRef> rest = TRY(vault().Lacking(lacking));
+    const std::set<FileRef> to_copy(rest.begin(), rest.end());
+    for (const FileRef& file : files) {
+      if (to_copy.contains(file) || !TRY(vault().ReadBack(file))) TRY(Store(spec, file, source));
+    }
+    return {};
+  }
+
   Result<RunId> Submit(RunId run, const RunSpec& spec) override {
     if (spec.verify) {
       return Fail(ErrorKind::kBadInput,
@@ -62,7 +78,7 @@ class StandaloneService : public RunService {
   }
 
   Result<> Import(const Manifest& manifest, BlobSource& source) override {
-    for (const FileRef& file : manifest.Files()) TRY(Store(manifest.spec, file, source));
+    TRY(StoreAll(manifest.spec, manifest.Files(), source));
     return vault().SaveManifest(manifest);
   }
 

@@ -116,7 +116,9 @@ Result<> WriteExport(SavedRun& saved, ExportedTrail trail, std::ostream& out) {
       .version = FormatFor(manifest, encoded), .manifest_bytes = encoded.size(), .manifest_hash = HashBytes(encoded)};
   std::ranges::copy(kMagic, header.magic.begin());
   out << AsText(BytesOf(header)) << AsText(encoded);
-  for (const FileRef& file : manifest.Files()) {
+  const std::vector<FileRef> files = manifest.Files();
+  for (std::size_t next = 0; const FileRef& file : files) {
+    PrefetchFiles(saved, files, next++);
     BlobSource& source = std::ranges::count(manifest.trail.Files(), file) > 0 ? trail_source : saved;
     TRY(saved.Explained(file, FileReader(source, file).ForEachChunk([&](ByteView chunk) -> Result<> {
       if (!(out << AsText(chunk))) return FailWithErrno("cannot write the file");
