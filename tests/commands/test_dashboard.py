@@ -14,6 +14,7 @@ from selenium.webdriver import ActionChains, Keys
 
 from harness.browser import Browser
 from harness.command import TIMEOUT_S
+from harness.listing import BENCH, write_list
 from harness.processes import wait_until
 from harness.wire import identity_in
 
@@ -125,6 +126,29 @@ def test_the_page_follows_a_run_through_the_loss_of_a_node_and_then_of_its_own_s
     browser.await_text("tbody tr", f"{server}\tdown")
     browser.open(f"{address}#run/{run}")
     browser.await_text(".legend", "retry")
+
+
+def test_the_page_goes_by_tests_names_and_says_which_failures_are_new(tine, compile_program, browser, tmp_path):
+    bench, name = compile_program(BENCH), HOSTILE.replace("/", "")
+    tests = {"good": [], "old": ["say=[5] %Error: alu.sv:3: sum is 7"]}
+    tine.run("--tests", write_list(tmp_path, tests), bench)
+    tests |= {"also": ["say=[90] %Error: alu.sv:3: sum is 8"], name: ["say=booted", f"say=%Error: {HOSTILE}"]}
+    run = tine.run("--tests", write_list(tmp_path, tests), "--night", "friday", bench).result["run"]
+    browser.open(start_dashboard(tine)[1])
+
+    browser.await_text("#failed-tests summary", "3 failed")
+    browser.find("option[value=friday]").click()
+    assert [text.split("\n")[:2] for text in browser.texts("summary")] == [["1 failed", "new error"], ["2 failed", "1 new"]]
+    assert HOSTILE in browser.texts("summary")[0] and browser.texts("details[open] .command") == [f"tine debug {run} --task 0.3"]
+    browser.find("details[open] a").click()
+    browser.await_text("#task .text", f"booted\n%Error: {HOSTILE}")
+    assert browser.texts("#task h2") == [name] and browser.texts("#tests td.name") == ["also", name, "old", "good"]
+
+    browser.find("#tests input").send_keys("sum is 7")
+    assert browser.texts("#tests td.name") == ["old"]
+    browser.find("#timeline input").send_keys("also", Keys.ENTER)
+    browser.await_text("#task .command", f"tine debug {run} --task also")
+    assert browser.texts("main img, main script") == [] and browser.complaints() == []
 
 
 def test_a_draining_node_is_marked_and_listed_first(start_cluster, browser):
