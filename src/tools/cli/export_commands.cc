@@ -85,12 +85,13 @@ Result<RunId> AddRun(RunService& service, ExportFile& file) {
   return manifest.id;
 }
 
-// A folder stands for the exports in it. If it has none, opening the path will say what is wrong.
+// A folder stands for a night's exports in it. If it has none, opening the path will say what is wrong.
 std::set<std::filesystem::path> ExportsAt(const std::filesystem::path& path) {
   std::set<std::filesystem::path> files;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end; entry.increment(error)) {
-    if (entry->path().extension() == kExtension) files.insert(entry->path());
+    const std::filesystem::path& file = entry->path();
+    if (file.extension() == kExtension && ParseRunId(file.stem().native())) files.insert(file);
   }
   return error || files.empty() ? std::set{path} : files;
 }
