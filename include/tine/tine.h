@@ -159,6 +159,10 @@ std::string task_id();
 // This task's work so far: turns of loops that might not end. It never depends on time.
 std::uint64_t ticks();
 
+// For a list's max_time and branch_at, in a simulator whose time Tine cannot see; it sees Verilator's and SystemC's.
+// Call it before simulating each time.
+void set_time(std::uint64_t time);
+
 // An --input, fetched as it is touched. It is also the file /in/NAME. Throws std::runtime_error if there is none.
 std::span<const std::byte> input(std::string_view name);
 
@@ -179,3 +183,7 @@ std::vector<std::byte> read(std::string_view name, std::uint64_t offset, std::si
 
 }  // namespace io
 }  // namespace tine
+
+// With `branch_at = "call"` in a list of tests, all up to the first call runs once, and it returns in each test.
+// Otherwise it does nothing. In SystemVerilog: import "DPI-C" function void tine_branch();
+extern "C" void tine_branch();

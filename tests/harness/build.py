@@ -85,3 +85,11 @@ def precompiled_header_flags():
             header.write_text("#include <tine/tine.h>\n")
         compiled = _compile_once(header, ["-Xclang", "-fno-pch-timestamp"], folder / "prelude.pch")
     return "-include-pch", str(compiled)
+
+
+@contextlib.contextmanager
+def shared_folder(*key):
+    """A folder for whatever this toolchain builds from `key`. Other test processes wait until it is given back."""
+    folder = _cache_folder() / _digest(*key)
+    with _exclusively(folder):
+        yield folder

@@ -46,6 +46,7 @@ Result<TaskResult> Attempt::Run(CheckpointKeeper* keeper, const Resumption* from
     stage_.map.set_stack_bytes(usual_bytes);
   }
   TRY(FindTestPart());
+  if (test_.sums_coverage()) return SumShareOfCoverage();
   SetThreadPointer(task_.fork ? task_.fork->thread_pointer : 0);
   if (inspector_ != nullptr) inspector_->Begin({*stage_.sandbox, guest_, children_});
   stage_.sandbox->set_wants_stop([this] { return IsCheckpointDue(/*is_last=*/false); });
@@ -54,6 +55,7 @@ Result<TaskResult> Attempt::Run(CheckpointKeeper* keeper, const Resumption* from
     TRY(CheckpointIfDue(*stop));
     stop = TRY(Dispatch(*stop));
   }
+  ExplainFailedBoot();
 
   if (result_.outcome != Outcome::kNeedsHeap) {
     TRY(timeout_.Finish());

@@ -107,6 +107,7 @@ class Attempt {
   Result<> FindTestPart();
   Result<std::uint64_t> DescribeTest(Address arguments);
   Result<> RunTests(std::uint64_t argument);
+  void ExplainFailedBoot();
   void StartTimeout();
   Result<> WatchTimeout();
   [[noreturn]] void TimeOut(std::uint64_t tick);
@@ -114,6 +115,11 @@ class Attempt {
   std::chrono::nanoseconds CpuTime() const;
   Result<> PrepareTestForCheckpoint();
   Result<> ConcludeTest();
+
+  // In attempt_coverage.cc: the parts of a test, of the root, and of a task that sums.
+  Result<> TellRootOfCoverage();
+  Result<> SumCoverage(ByteView reports_of_tests);
+  Result<TaskResult> SumShareOfCoverage();
 
   Stage& stage_;
   const TaskSpec& task_;

@@ -1,24 +1,10 @@
 // What an attempt does for its job's list of tests.
 #include <csignal>
-#include <cstring>
 
 #include "execute/task/attempt.h"
+#include "execute/task/join_reports.h"
 
 namespace tine {
-namespace {
-
-std::size_t CountFailures(ByteView reports) {
-  std::size_t failures = 0;
-  while (!reports.empty()) {
-    abi::JoinReport report{};
-    std::memcpy(&report, reports.data(), sizeof report);
-    failures += report.kind == abi::JoinReport::kFailed ? 1 : 0;
-    reports = reports.subspan(sizeof report + ((report.size + 7) / 8 * 8));
-  }
-  return failures;
-}
-
-}  // namespace
 
 Result<> Attempt::FindTestPart() {
   TRY(test_.Find(stage_.blobs));
@@ -45,13 +31,20 @@ Result<> Attempt::RunTests(std::uint64_t argument) {
   TRY(BeforeWaiting());
   const abi::Join all = {.count = count};
   const Children::Joined joined = TRY(inspector_ != nullptr ? inspector_->Join(all) : children_.Join(all));
-  if (const std::size_t failures = CountFailures(joined.reports); failures > 0) {
+  TRY(SumCoverage(joined.reports));
+  if (const std::size_t failures = ReportsOfKind(joined.reports, abi::JoinReport::kFailed).size(); failures > 0) {
     result_ = {.outcome = Outcome::kFailed,
                .exit_code = 1,
                .reason = fmt::format("exit with status 1: {} of {} tests did not pass", failures, count)};
   }
   ended_ = true;
   return {};
+}
+
+void Attempt::ExplainFailedBoot() {
+  if (!id_.is_root() || test_.list() == nullptr || children_.has_forked() || result_.outcome != Outcome::kFailed)
+    return;
+  result_.reason = "no test ran, since their shared boot failed: " + result_.reason;
 }
 
 void Attempt::StartTimeout() {
@@ -87,7 +80,8 @@ Result<> Attempt::PrepareTestForCheckpoint() {
 
 Result<> Attempt::ConcludeTest() {
   result_.test = {.timed_out = result_.test && result_.test->timed_out, .cpu_time = CpuTime()};
-  return test_.Conclude(result_, stage_.blobs);
+  TRY(test_.Conclude(result_, stage_.blobs));
+  return TellRootOfCoverage();
 }
 
 }  // namespace tine

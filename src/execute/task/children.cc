@@ -37,7 +37,7 @@ Result<> Children::Fork(ForkSpec fork) {
   TRY(memory_.Pause());
   const Ref own = TRY(memory_.workspace().TakeSnapshot());
   fork.snapshot = TRY(WithIdentities(memory_.workspace().At(own), fork.reducers));
-  fork.files = TRY(files_.SaveTable(forked_));
+  if (fork.files.size == 0) fork.files = TRY(files_.SaveTable(forked_));
   fork.digest = memory_.digest();
 
   const auto spec = std::make_shared<const ForkSpec>(std::move(fork));

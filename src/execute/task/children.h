@@ -29,7 +29,7 @@ class Children {
            TaskHost& host)
       : memory_(memory), blobs_(blobs), files_(files), transcriber_(transcriber), map_(map), host_(host) {}
 
-  // `fork` holds what the program chose; this adds the snapshot.
+  // `fork` holds what the program chose; this adds the snapshot, and the task's files unless it has others.
   Result<> Fork(ForkSpec fork);
   bool has_forked() const { return forked_ > 0; }
   Result<Joined> Join(const abi::Join& join);

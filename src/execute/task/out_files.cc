@@ -252,6 +252,11 @@ void OutFiles::ForgetOwn() {
   drafts_.clear();
 }
 
+void OutFiles::ForgetJoined(std::string_view prefix) {
+  std::erase_if(joined_, [&](const auto& file) { return file.first.starts_with(prefix); });
+  saved_table_.reset();
+}
+
 void OutFiles::MoveAtEnd(const std::string& from, const std::string& to) {
   const auto move_in = [&](auto& files) {
     const auto move = [&](auto file) {

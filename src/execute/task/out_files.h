@@ -55,6 +55,7 @@ class OutFiles {
   // For a test of a list. It starts with a copy of each file that the root made, and the root keeps none.
   Result<> CopyInherited();
   void ForgetOwn();
+  void ForgetJoined(std::string_view prefix);
   // Once the task has ended: gives a file or a folder a name that is free, whoever made it.
   void MoveAtEnd(const std::string& from, const std::string& to);
   // The contents of a file that exists.

@@ -35,8 +35,9 @@ struct TestSetup {
   std::optional<std::uint64_t> max_time;
   std::optional<std::uint64_t> max_ticks;
   std::optional<std::chrono::milliseconds> timeout;
+  bool has_several_seeds = false;  // In the list's file, whichever of them were chosen.
   TINE_FIELDS(arguments, file_sets, expect, pass, fail, logs, clock, max_time, max_ticks, timeout)
-  TINE_ADDED_FIELDS()
+  TINE_ADDED_FIELDS(has_several_seeds)
 };
 
 struct ListedTest {

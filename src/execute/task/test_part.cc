@@ -59,7 +59,8 @@ abi::Test TestPart::Describe() const {
           .max_ticks = setup_->max_ticks.value_or(abi::kNoLimit),
           .max_time = setup_->max_time.value_or(abi::kNoLimit),
           .branch_time = boot ? boot->until_time.value_or(abi::kNoLimit) : abi::kNoLimit,
-          .has_timeout = setup_->timeout ? 1U : 0U};
+          .has_timeout = setup_->timeout ? 1U : 0U,
+          .has_other_seeds = list_->boot && setup_->has_several_seeds ? 1U : 0U};
 }
 
 const TestSetup& TestPart::setup() const {

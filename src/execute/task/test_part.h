@@ -21,6 +21,7 @@ class TestPart {
 
   const TestList* list() const { return list_; }  // Null if the job has none.
   bool is_test() const { return test_ != nullptr && task_.depth() == 1; }
+  bool sums_coverage() const { return list_ != nullptr && test_ == nullptr && !task_.is_root(); }
 
   // A test's descendants have these from the test, and a root that boots has the list's top's.
   abi::Test Describe() const;

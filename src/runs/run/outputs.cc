@@ -5,6 +5,7 @@
 
 #include "base/memory/budget.h"
 #include "base/quoted.h"
+#include "execute/task/coverage_sum.h"
 
 namespace tine {
 namespace {
@@ -74,7 +75,8 @@ Result<> SaveOutputs(const std::map<std::string, OutputFile>& files, PackedFiles
   for (const auto& [name, file] : files) {
     if (!packed.Has(file.contents) && seen.insert(file.contents).second) rest.push_back(&file);
   }
-  if (rest.size() > kMostUnpackedFiles) TRY(WritePacks(std::exchange(rest, {}), source, sink, packed));
+  // Coverage is large, and compresses to a fortieth.
+  if (rest.size() > kMostUnpackedFiles || files.contains(kCoverageSumName)) TRY(WritePacks(std::exchange(rest, {}), source, sink, packed));
   for (std::size_t next = 0; next < rest.size(); ++next) {
     PrefetchRoots(rest, next, source);
     TRY(Copy(*rest[next], source, sink));

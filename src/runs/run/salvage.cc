@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/relative_name.h"
+#include "execute/task/coverage_sum.h"
 
 namespace tine {
 namespace {
@@ -92,6 +93,7 @@ Result<RunRecord> RecordWithSalvage(RecordBuilder published, const Error& why, c
       Prefetch(rest.first(std::min(rest.size(), kChildrenPrefetchedAtOnce)), salvage);
     }
     Salvage::Child child = rest.front();
+    std::erase_if(child.files, [](const auto& file) { return IsCoverageWork(file.first); });
     if (child.lacks_text || HasTooMuchText(child, salvage)) {
       child.lacks_text = true;
       child.text.clear();

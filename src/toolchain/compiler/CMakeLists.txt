@@ -10,7 +10,7 @@ target_compile_definitions(tine_compiler PRIVATE TINE_LLVM_DIR="${LLVM_DIR}")
 add_library(tine_pass MODULE assembly_text.cc pass/assembly.cc pass/facet_ids.cc pass/library_calls.cc pass/library_reports.cc pass/loop_length.cc pass/marks.cc pass/plugin.cc
             pass/shared_definitions.cc pass/stream_buffers.cc pass/ticks.cc pass/visible_stores.cc pass/whole_variables.cc)
 target_include_directories(tine_pass PRIVATE ${PROJECT_SOURCE_DIR}/src)
-target_sources(tine_pass PRIVATE pass/reseeding.cc)
+target_sources(tine_pass PRIVATE pass/arguments.cc pass/reseeding.cc pass/simulated_time.cc)
 target_include_directories(tine_pass SYSTEM PRIVATE ${LLVM_DIR}/include)
 target_compile_options(tine_pass PRIVATE -Wall -Wextra -Werror)
 set_target_properties(tine_pass PROPERTIES PREFIX "" OUTPUT_NAME pass LIBRARY_OUTPUT_DIRECTORY ${SUPPORT_DIR}

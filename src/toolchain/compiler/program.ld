@@ -23,7 +23,13 @@ SECTIONS {
   .tine.checksum : { QUAD(0) QUAD(0) QUAD(0) QUAD(0) QUAD(0) QUAD(0) QUAD(0) QUAD(0) }
   .note : { *(.note.ABI-tag .note.gnu.build-id) }
   .rela.dyn : { *(.rela.dyn .rela.iplt) }
-  .rodata : { *(.rodata .rodata.*) }
+  .rodata : {
+    *(.rodata .rodata.*)
+    . = ALIGN(8);
+    __tine_models_begin = .;  /* See abi/simulator.h. */
+    *(.tine.models)
+    __tine_models_end = .;
+  }
   /* Nothing is relocated at run time, so these are constant. Only libc writes to its own, while it starts. */
   .data.rel.ro : { *(EXCLUDE_FILE(@libc@:*) .data.rel.ro .data.rel.ro.*) }
   .preinit_array : { KEEP(*(.preinit_array)) *(.tine.preinit_if_used) }

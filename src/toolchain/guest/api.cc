@@ -3,6 +3,7 @@
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/linux/clock.h"
 #include "toolchain/guest/linux/file_tree.h"
+#include "toolchain/guest/reseeding.h"
 #include "toolchain/guest/task.h"
 
 namespace tine {
@@ -35,7 +36,7 @@ void output(std::string_view name, std::span<const std::byte> bytes) {
 
 std::chrono::system_clock::time_point io::now() { return std::chrono::system_clock::time_point(guest::Now()); }
 
-std::uint64_t io::random() { return CallNode(Call::kRandom); }
+std::uint64_t io::random() { return guest::DrawEntropy(); }
 
 std::vector<std::byte> io::read(std::string_view name, std::uint64_t offset, std::size_t size) {
   const std::uint64_t size_bytes = CallNode(Call::kReadLive, abi::ReadLive{ArrayOf(name), offset, size});

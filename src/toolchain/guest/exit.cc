@@ -7,6 +7,7 @@
 #include <typeinfo>
 
 #include "tine/tine.h"
+#include "toolchain/guest/branching.h"
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/linux/timers.h"
 #include "toolchain/guest/numbers.h"
@@ -79,6 +80,7 @@ void ExitWithStatus(int status) {
     Fail("exit with status " + NumberText(status), low_byte == 0 ? status : low_byte);
   }
   if (task.is_root()) {
+    BeforePassing();
     FlushStreams();
     Exit({});
   }

@@ -12,4 +12,19 @@ namespace tine::guest {
 // the program has a Verilator whose draws cannot be seen.
 void Reseed(std::uint64_t seed);
 
+// The same for rand, random and the drand48 family.
+void ReseedCLibrary(std::uint64_t seed);
+
+struct RandomnessUsed {
+  bool drew = false;          // From Verilator, the C library or the job's seed. A model's initial values do not count.
+  bool fixed_engine = false;  // An engine of <random> was given a constant as its seed.
+  bool seeded_engine = false;  // One was given any other seed.
+};
+// Call the first before any draw, or straight after reseeding. The second disturbs rand.
+void NoteRandomnessFromNow();
+RandomnessUsed TakeRandomnessUsed();
+
+// The task's next number from the job's seed.
+std::uint64_t DrawEntropy();
+
 }  // namespace tine::guest

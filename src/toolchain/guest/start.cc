@@ -9,6 +9,7 @@
 #include <cstddef>
 
 #include "abi/descriptor.h"
+#include "toolchain/guest/branching.h"
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/image.h"
@@ -51,6 +52,7 @@ void PrepareLibraries() {
   environ = environment_list.data();
   SetStandardBuffers();
   NoteLibrarysBreak();
+  BeforeSimulating();
 }
 [[gnu::used, gnu::section(".preinit_array")]] constexpr auto kPrepareLibraries = PrepareLibraries;
 

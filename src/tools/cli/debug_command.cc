@@ -1,4 +1,5 @@
 // `tine debug`.
+#include "execute/task/coverage_sum.h"
 #include "tools/cli/command_line.h"
 #include "tools/cli/delivery.h"
 #include "tools/cli/open_past.h"
@@ -32,6 +33,7 @@ Result<> WriteFilesOf(const TaskResult& result, PastRun& past, const std::filesy
   const auto& recorded = past.saved().manifest().record.files;
   std::vector<Output> outputs;
   for (const auto& [name, file] : result.files) {
+    if (IsCoverageWork(name)) continue;
     const bool is_saved = recorded.contains(name) && recorded.at(name) == file.contents;
     outputs.push_back({name, file.contents, is_saved ? TaskId() : file.maker});
   }

@@ -112,6 +112,9 @@ class Compiler {
   Result<std::uint32_t> AddSetup(const Section& section) {
     TestSetup setup = section.setup;
     setup.file_sets = top_sets_;
+    const auto* count = std::get_if<std::uint32_t>(&section.seeds);
+    const auto* seeds = std::get_if<std::vector<std::uint32_t>>(&section.seeds);
+    setup.has_several_seeds = (count != nullptr && *count > 1) || (seeds != nullptr && seeds->size() > 1);
     setup.expect = TRY(ReadFiles(section.expect));
     if (&section != &file_.top) {
       const std::vector<std::string>& first = file_.top.setup.arguments;

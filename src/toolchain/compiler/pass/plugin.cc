@@ -7,6 +7,7 @@
 #include <llvm/Passes/PassPlugin.h>
 #include <llvm/Support/CommandLine.h>
 
+#include "toolchain/compiler/pass/arguments.h"
 #include "toolchain/compiler/pass/assembly.h"
 #include "toolchain/compiler/pass/facet_ids.h"
 #include "toolchain/compiler/pass/library_calls.h"
@@ -14,6 +15,7 @@
 #include "toolchain/compiler/pass/marks.h"
 #include "toolchain/compiler/pass/reseeding.h"
 #include "toolchain/compiler/pass/shared_definitions.h"
+#include "toolchain/compiler/pass/simulated_time.h"
 #include "toolchain/compiler/pass/stream_buffers.h"
 #include "toolchain/compiler/pass/ticks.h"
 #include "toolchain/compiler/pass/visible_stores.h"
@@ -45,6 +47,8 @@ struct PreparePass : llvm::PassInfoMixin<PreparePass> {
   static llvm::PreservedAnalyses run(llvm::Module& module, llvm::ModuleAnalysisManager& /*analyses*/) {
     if (with_marks) KeepLibraryCalls(module);
     NumberFacetsAtStart(module);
+    ReportArgumentUse(module);
+    ReportSimulatedTime(module);
     for (llvm::Function& function : module) {
       ReportRandomness(function);
       NoteIndexTemplate(function);

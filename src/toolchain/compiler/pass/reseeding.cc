@@ -1,10 +1,10 @@
 #include "toolchain/compiler/pass/reseeding.h"
 
-#include <llvm/ADT/SmallVectorExtras.h>
-#include <llvm/IR/IRBuilder.h>
 #include <llvm/IR/InstIterator.h>
 #include <llvm/IR/Module.h>
 #include <llvm/Support/Regex.h>
+
+#include "toolchain/compiler/pass/runtime_calls.h"
 
 namespace tine {
 namespace {
@@ -20,20 +20,12 @@ bool Draws(llvm::StringRef name) {
 // $random(seed) and $urandom(seed), which call randSeed themselves.
 bool SeedsForTheBench(llvm::StringRef name) { return name.contains("RANDOM_SEEDED_II") && name.contains("VL_"); }
 
-llvm::Value* CallRuntime(llvm::Instruction& before, llvm::StringRef name, llvm::ArrayRef<llvm::Value*> arguments) {
-  llvm::IRBuilder<> builder(&before);
-  const auto types = llvm::map_to_vector(arguments, [](llvm::Value* argument) { return argument->getType(); });
-  auto* type = llvm::FunctionType::get(builder.getInt64Ty(), types, /*isVarArg=*/false);
-  llvm::CallInst* call = builder.CreateCall(before.getModule()->getOrInsertFunction(name, type), arguments);
-  call->setDoesNotThrow();
-  return call;
-}
-
 void MixResults(llvm::Function& function) {
   function.setMemoryEffects(llvm::MemoryEffects::unknown());
   for (llvm::BasicBlock& block : function) {
     auto* exit = llvm::dyn_cast<llvm::ReturnInst>(block.getTerminator());
-    if (exit != nullptr) exit->setOperand(0, CallRuntime(*exit, "__tine_on_draw", exit->getReturnValue()));
+    if (exit == nullptr) continue;
+    exit->setOperand(0, CallRuntime(*exit, "__tine_on_draw", exit->getReturnValue(), function.getReturnType()));
   }
   // Its presence shows that Verilator's own library went through this pass.
   llvm::Module& module = *function.getParent();
@@ -42,13 +34,32 @@ void MixResults(llvm::Function& function) {
   }
 }
 
+// The constructors and `seed` of the engines in <random>.
+bool SeedsAnEngine(llvm::StringRef name) {
+  static const llvm::Regex kNames(
+      "^_ZNSt[0-9]+(mersenne_twister|linear_congruential|subtract_with_carry|discard_block|independent_bits|"
+      "shuffle_order)_engineI.*E(C[12]|4seed)(E[tjmy]$|I)");
+  return name.contains("_engineI") && kNames.match(name);
+}
+
+void ReportSeedings(llvm::Function& seeder) {
+  for (llvm::CallBase* call : CallsOf(&seeder)) {
+    if (call->arg_size() != 2 || SeedsAnEngine(call->getFunction()->getName())) continue;
+    const bool is_fixed = llvm::isa<llvm::ConstantInt>(call->getArgOperand(1));
+    llvm::CallInst* report = CallRuntime(*call, is_fixed ? "__tine_on_fixed_engine" : "__tine_on_seeded_engine", {});
+    report->setOnlyAccessesInaccessibleMemory();
+    report->addFnAttr(llvm::Attribute::WillReturn);
+  }
+}
+
 }  // namespace
 
 void ReportRandomness(llvm::Function& function) {
   const llvm::StringRef name = function.getName();
+  if (SeedsAnEngine(name)) ReportSeedings(function);
   if (function.isDeclaration()) return;
   llvm::Module& module = *function.getParent();
-  llvm::Instruction& first = *function.getEntryBlock().getFirstNonPHIOrDbgOrAlloca();
+  llvm::Instruction& first = StartOf(function);
   if (name == "_ZN5VlRNGC2Ev" || SeedsForTheBench(name)) {
     CallRuntime(first, "__tine_on_generator", {});
   } else if (name == "_ZL17_vl_dbase_uniformRjii") {

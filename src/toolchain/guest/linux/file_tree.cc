@@ -3,6 +3,7 @@
 #include <array>
 #include <utility>
 
+#include "toolchain/guest/boot_inputs.h"
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/linux/attributes.h"
 #include "toolchain/guest/linux/identity.h"
@@ -46,6 +47,7 @@ std::string_view TakePart(std::string_view& text, char separator) {
 std::uint64_t StoredSize(std::string_view name) { return CallNode(Call::kFileSize, abi::FileAccess{ArrayOf(name)}); }
 
 abi::LookUp::Found LookUp(abi::Folder folder, std::string_view name) {
+  if (folder == abi::Folder::kIn) NoteInputUse(name, InputUse::kLookUp);
   return static_cast<abi::LookUp::Found>(CallNode(Call::kLookUp, abi::LookUp{folder, ArrayOf(name)}));
 }
 
@@ -168,6 +170,7 @@ FolderEntries ListFolder(const PrivateString& path) {
   });
   if (const std::optional<PrivateString> inputs = InputNameAt(path)) {
     FolderEntries shown;
+    NoteInputUse(*inputs, InputUse::kList);
     AddEntries(abi::Folder::kIn, *inputs, shown);
     for (const auto& [name, kind] : shown) {
       if (InputNameAt(prefix + name)) add(name, kind);
@@ -211,6 +214,7 @@ bool IsFileName(std::string_view name) {
 }
 
 std::optional<abi::Range> FindInput(std::string_view name) {
+  NoteInputUse(name, InputUse::kLookUp);
   abi::FindInput find = {.name = ArrayOf(name)};
   if (CallNode(Call::kFindInput, find) == 0) return std::nullopt;
   return find.bytes;

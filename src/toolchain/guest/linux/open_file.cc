@@ -16,6 +16,7 @@
 #include "toolchain/guest/linux/attributes.h"
 #include "toolchain/guest/linux/pipes.h"
 #include "toolchain/guest/numbers.h"
+#include "toolchain/guest/reseeding.h"
 #include "toolchain/guest/task.h"
 #include "toolchain/guest/text.h"
 #include "toolchain/guest/ticks.h"
@@ -26,7 +27,7 @@ namespace {
 // One logged number is stretched over the whole read, or filling a stream's buffer would take a thousand calls.
 std::uint64_t FillRandomly(std::span<char> bytes) {
   SpendOnBytes(bytes.size());
-  const std::uint64_t seed = CallNode(Call::kRandom);
+  const std::uint64_t seed = DrawEntropy();
   for (std::size_t offset = 0; offset < bytes.size(); offset += sizeof(seed)) {
     const std::uint64_t word = offset == 0 ? seed : Scramble(seed + offset);
     std::memcpy(&bytes[offset], &word, std::min(sizeof(word), bytes.size() - offset));

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstring>
+#include <vector>
+
+#include "abi/calls.h"
+#include "base/bytes.h"
+
+namespace tine {
+
+// The bodies of those of one kind, among the reports that Children::Join has made.
+inline std::vector<ByteView> ReportsOfKind(ByteView reports, abi::JoinReport::Kind kind) {
+  std::vector<ByteView> bodies;
+  while (!reports.empty()) {
+    abi::JoinReport report{};
+    std::memcpy(&report, reports.data(), sizeof report);
+    if (report.kind == kind) bodies.push_back(reports.subspan(sizeof report, report.size));
+    reports = reports.subspan(sizeof report + ((report.size + 7) / 8 * 8));
+  }
+  return bodies;
+}
+
+}  // namespace tine

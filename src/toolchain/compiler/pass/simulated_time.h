@@ -1,0 +1,10 @@
+#pragma once
+
+#include <llvm/IR/Module.h>
+
+namespace tine {
+
+// Tells guest/simulated_time.h of Verilator's and SystemC's time, and of each evaluation. Must run before inlining.
+void ReportSimulatedTime(llvm::Module& module);
+
+}  // namespace tine

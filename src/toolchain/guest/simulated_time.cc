@@ -1,0 +1,145 @@
+#include "toolchain/guest/simulated_time.h"
+
+#include <algorithm>
+#include <csignal>
+#include <span>
+
+#include "abi/simulator.h"
+#include "tine/tine.h"
+#include "toolchain/guest/exit.h"
+#include "toolchain/guest/numbers.h"
+
+// NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming,modernize-avoid-c-arrays)
+extern "C" {
+constinit std::uint64_t __tine_time = 0;
+constinit std::uint64_t __tine_watched_from = tine::guest::kNever;
+[[gnu::weak]] extern const char __tine_has_simulator;
+extern const tine::abi::ModelClass __tine_models_begin[], __tine_models_end[];
+}
+
+// Where Verilator looks while its context's time is 0.
+[[gnu::weak]] std::uint64_t vl_time_stamp64();
+[[gnu::weak]] double sc_time_stamp();
+[[gnu::weak]] const std::uint64_t& SystemCsTime() asm("_ZN7sc_core13sc_time_stampEv");
+// As at a $fatal. It closes each waveform, without which an FST cannot be read.
+[[gnu::weak]] void RunVerilatorsExitCallbacks() asm("_ZN9Verilated16runExitCallbacksEv");
+
+namespace tine::guest {
+namespace {
+
+// Past these, a model is taken to be running with no time. A bench that advances it has one or two at time 0.
+constexpr std::uint64_t kMostEvaluationsAtZero = 100'000;
+constexpr std::uint64_t kMostIfItEndsAtZero = 10;
+
+struct Clock {
+  const abi::ModelClass* model_class = nullptr;
+  const abi::ModelClass::Signal* signal = nullptr;
+  bool was_high = true;  // The first evaluation is no edge.
+  std::uint64_t edges = 0;
+};
+
+constinit TimeWatch watch;
+constinit Clock counted;
+constinit bool is_set_by_program = false;
+constinit std::uint64_t last_seen = 0;
+constinit std::uint64_t evaluations_seen = 0;
+
+bool IsWatching() { return std::min(watch.max_time, watch.branch_time) != kNever; }
+PrivateString WatchedKey() { return watch.branch_time == kNever ? "max_time" : "branch_at"; }
+
+bool Names(std::string_view name, const abi::ModelClass& model_class, const abi::ModelClass::Signal& signal) {
+  if (name.starts_with("TOP.")) name.remove_prefix(4);
+  const std::size_t dot = name.find('.');
+  if (dot == std::string_view::npos) return name == signal.name;
+  return name.substr(dot + 1) == signal.name && (*model_class.top == '\0' || name.substr(0, dot) == model_class.top);
+}
+
+Clock FindClock(std::string_view name) {
+  constexpr std::size_t kMostListedBytes = 200;
+  const PrivateString key = PrivateString("clock = \"").append(name) + "\"";
+  Clock found;
+  PrivateString known;
+  for (const abi::ModelClass& model_class : std::span(&__tine_models_begin[0], &__tine_models_end[0])) {
+    for (const abi::ModelClass::Signal& signal : std::span(model_class.signals, model_class.signal_count)) {
+      if (known.size() < kMostListedBytes) known.append(known.empty() ? "" : ", ").append(signal.name);
+      if (!Names(name, model_class, signal)) continue;
+      if (found.signal != nullptr) FailTask(key + " is in two of the program's models; call tine::set_time instead");
+      found = {&model_class, &signal};
+      break;
+    }
+  }
+  if (found.signal != nullptr) return found;
+  FailTask(key + " is no port or signal of a Verilated top module; " +
+           (known.empty() ? "compile the model with tine-c++, and without -g0" : "some that are: " + known));
+}
+
+std::uint64_t TimeOf(const abi::ModelClass* model_class, const char* model) {
+  if (counted.signal != nullptr) {
+    if (model_class != counted.model_class) return counted.edges;
+    const char* root = *reinterpret_cast<const char* const*>(model + counted.model_class->root_offset);
+    const bool is_high = (root[counted.signal->offset] & 1) != 0;
+    return !std::exchange(counted.was_high, is_high) && is_high ? ++counted.edges : counted.edges;
+  }
+  if (is_set_by_program) return last_seen;
+  if (__tine_time != 0) return __tine_time;
+  if (vl_time_stamp64 != nullptr) return vl_time_stamp64();
+  if (sc_time_stamp != nullptr) return static_cast<std::uint64_t>(sc_time_stamp());
+  return SystemCsTime != nullptr ? SystemCsTime() : 0;
+}
+
+[[noreturn]] void FailWithoutTime() {
+  const PrivateString start =
+      WatchedKey() + " can never be reached: in " + NumberText(evaluations_seen) + " evaluations of the model, ";
+  if (counted.signal != nullptr) FailTask(start + "the clock " + counted.signal->name + " never rose; name another");
+  FailTask(start +
+           "the bench never advanced the simulator's time; name its clock in the list, as in clock = \"tb.clk\"");
+}
+
+[[gnu::cold, gnu::noinline]] void OnPassed() {
+  if (last_seen > watch.branch_time) watch.branch();
+  if (last_seen <= watch.max_time) return;
+  if (RunVerilatorsExitCallbacks != nullptr) RunVerilatorsExitCallbacks();
+  FailTask("passed max_time (" + NumberText(watch.max_time) + "): the simulation may never end", SIGXCPU);
+}
+
+}  // namespace
+
+extern "C" [[gnu::noinline]] void __tine_on_evaluation(const abi::ModelClass* model_class, const char* model) {
+  last_seen = TimeOf(model_class, model);
+  if (++evaluations_seen >= kMostEvaluationsAtZero && last_seen == 0 && IsWatching()) FailWithoutTime();
+  if (last_seen > std::min(watch.max_time, watch.branch_time)) OnPassed();
+  // Where the time is __tine_time, compiled code can compare it for itself.
+  if (counted.signal == nullptr && (__tine_time != 0 || !IsWatching())) {
+    __tine_watched_from = std::min(watch.max_time, watch.branch_time);
+  }
+}
+
+void WatchTime(const TimeWatch& wanted, std::string_view clock) {
+  watch = wanted;
+  const Clock named = clock.empty() ? Clock() : FindClock(clock);
+  if (named.signal != counted.signal) counted = named;
+  __tine_watched_from = 0;
+  if (!IsWatching() || &__tine_has_simulator != nullptr) return;
+  FailTask(WatchedKey() +
+           " can never be reached: the program has no Verilated model or SystemC library that tine-c++ compiled; "
+           "compile that with tine-c++, or call tine::set_time");
+}
+// NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming,modernize-avoid-c-arrays)
+
+void CheckTimeAdvanced() {
+  if (IsWatching() && last_seen == 0 && evaluations_seen > kMostIfItEndsAtZero) FailWithoutTime();
+}
+
+std::uint64_t LastTimeSeen() {
+  return counted.signal != nullptr || is_set_by_program || __tine_time == 0 ? last_seen : __tine_time;
+}
+
+bool HasEvaluated() { return evaluations_seen != 0; }
+
+}  // namespace tine::guest
+
+void tine::set_time(std::uint64_t time) {
+  guest::is_set_by_program = true;
+  guest::last_seen = time;
+  guest::__tine_on_evaluation(nullptr, nullptr);
+}

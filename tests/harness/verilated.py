@@ -1,0 +1,31 @@
+"""The Verilator benches in tests/benches, each built once. VERILATOR may name another Verilator than the PATH's."""
+
+import os
+import subprocess
+from pathlib import Path
+
+from harness.build import COMPILER, REPO, shared_folder
+
+VERILATOR = os.environ.get("VERILATOR", "verilator")
+BENCHES = REPO / "tests/benches"
+
+
+def verilate(names: list[str], *flags: str) -> Path:
+    sources = [BENCHES / name for name in names]
+    with shared_folder(VERILATOR, [source.read_text() for source in sources], flags) as folder:
+        program = Path(folder) / "obj_dir/Vtb"
+        if not program.exists():
+            command = [VERILATOR, "--exe", "--build", "-j", "2", "-Wno-fatal", "--top-module", "tb", *flags, *map(str, sources)]
+            command += ["-CFLAGS", "-w", "-MAKEFLAGS", f"CXX={COMPILER} LINK={COMPILER} AR=ar OPT_FAST=-O1 OPT_GLOBAL=-O0"]
+            subprocess.run(command, cwd=folder, check=True, stdout=subprocess.DEVNULL, timeout=900)
+        return program
+
+
+def driven_bench() -> Path:
+    """One with a main of its own, an FST waveform and coverage."""
+    return verilate(["driven.sv", "driven.cpp"], "--cc", "--trace-fst", "--coverage")
+
+
+def timed_bench() -> Path:
+    """One that is all SystemVerilog, with a VCD waveform."""
+    return verilate(["timed.sv"], "--binary", "--timing", "--trace")
