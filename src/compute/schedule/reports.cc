@@ -53,8 +53,8 @@ std::vector<NodeId> Reports::Tick() {
   for (auto it = outboxes_.begin(); it != outboxes_.end();) {
     auto& [owner, outbox] = *it;
     const bool beat = now - outbox.sent >= kHeartbeat;
-    // The lead will have a successor for as long as the run is kept. See Crew::Leaderless.
-    const bool orphaned = now - outbox.heard > kOrphanLife && owner != link_.lead();
+    // The lead's tasks wait for its successor for as long as the run is kept. See Crew::Leaderless.
+    const bool orphaned = now - outbox.heard > kOrphanLife && (owner != link_.lead() || ClaimsOf(owner).empty());
     if (orphaned) gone.push_back(owner);
     if (orphaned || (beat && outbox.items.empty() && ClaimsOf(owner).empty())) {
       it = outboxes_.erase(it);
