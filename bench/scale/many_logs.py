@@ -44,14 +44,18 @@ def show_saving(cluster: Cluster, tests: int, files: int, size: int) -> str:
     acknowledged_at = time.time()
     result = json.loads(result_file.read_text())
     assert result["status"] == "ok" and result["acknowledged"], result
-    moved = {node["id"]: node["bytes_sent"] + node["bytes_received"] for node in cluster.nodes()}
-    lead = moved.pop(cluster.lead_of(result["run"]))
+    others = {node["id"]: node for node in cluster.nodes()}
+    lead = others.pop(cluster.lead_of(result["run"]))
     stored = sum(path.stat().st_size for path in cluster.dir.glob("nodes/*/data/vault/**/*") if path.is_file())
     seconds(cluster, "wait", result["run"], "--out", out, "--only", "ended")
     ended_at = int((out / "ended").read_text()) / 1e9
     print(f"  in all: {took_s:.2f} s; from the last join to the acknowledgement: {acknowledged_at - ended_at:.2f} s")
     print(f"  MB of files: {tests * files * size / rig.MB:.0f}; in the vaults: {stored / rig.MB:.0f}")
-    print(f"  MB sent and received by the lead: {lead / rig.MB:.1f}; by the others:", *(f"{each / rig.MB:.0f}" for each in moved.values()))
+    # Like any worker, the lead sends three copies of its own tasks' files. Whatever passes through it, it first receives.
+    for way in ("received", "sent"):
+        own, rest = lead[f"bytes_{way}"], sorted(node[f"bytes_{way}"] / rig.MB for node in others.values())
+        print(f"  MB {way} by the lead: {own / rig.MB:.1f}, or {own / (tests * files * size):.2%} of the files;", end=" ")
+        print(f"by the others: {rest[len(rest) // 2]:.0f} ({rest[0]:.0f} to {rest[-1]:.0f})")
     return str(result["run"])
 
 

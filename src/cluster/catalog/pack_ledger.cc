@@ -11,18 +11,35 @@ bool Has(std::span<const Member> members, const Member& member) { return std::ra
 
 }  // namespace
 
-PackGroup PackLedger::ChooseGroup(std::uint64_t bytes, bool passed) {
-  const std::uint64_t groups = std::min<std::uint64_t>(placed_bytes_ / kBytesPerGroup + 1, kPackGroupsOfEachKind);
-  placed_bytes_ += std::clamp(bytes, kLeastCountedBytes, kBytesPerGroup);
+// To pass over a set, rather than to put another node in the lead's place, makes no new copyset.
+PackGroup PackLedger::ChooseGroup(std::uint64_t bytes, bool passed, const ClusterView& view) {
   const PackGroup first = passed ? PackGroup::kFirstPassed : PackGroup::kFirstOther;
-  return static_cast<PackGroup>(std::to_underlying(first) + placed_packs_++ % groups);
+  const std::uint64_t wanted = placed_bytes_ < kBytesWithRecord ? 0 : placed_bytes_ / kBytesPerGroup + 1;
+  std::vector<PackGroup> without_lead;
+  std::vector<PackGroup> with_lead;
+  for (unsigned set = 1; set < kPackGroupsOfEachKind && without_lead.size() < wanted; ++set) {
+    const auto group = static_cast<PackGroup>(std::to_underlying(first) + set);
+    auto& kind = std::ranges::count(UsualHolders(group, view), lead_, &Member::node) > 0 ? with_lead : without_lead;
+    if (kind.size() < wanted) kind.push_back(group);
+  }
+  const std::vector<PackGroup>& groups = without_lead.empty() ? with_lead : without_lead;
+  Count(bytes);
+  return groups.empty() ? first : groups[placed_packs_ % groups.size()];
+}
+
+void PackLedger::Count(std::uint64_t bytes) {
+  placed_bytes_ += std::clamp(bytes, kLeastCountedBytes, kBytesPerGroup);
+  ++placed_packs_;
+}
+
+const std::vector<Member>& PackLedger::UsualHolders(PackGroup group, const ClusterView& view) {
+  std::vector<Member>& holders = groups_[SetOf(group)].holders;
+  if (holders.empty()) holders = tine::Place(view, KeyOf(run_, RoleOf(group)));
+  return holders;
 }
 
 std::vector<Member> PackLedger::Place(PackGroup group, const ClusterView& view, const Failures& failures) {
-  std::vector<Member>& holders = groups_[SetOf(group)].holders;
-  const PlacementKey key = KeyOf(run_, RoleOf(group));
-  if (holders.empty()) holders = tine::Place(view, key);
-  std::vector<Member> chosen = tine::Place(view, key, holders, failures);
+  std::vector<Member> chosen = tine::Place(view, KeyOf(run_, RoleOf(group)), UsualHolders(group, view), failures);
   for (const Member& member : chosen) nodes_.insert(member.node);
   return chosen;
 }
@@ -39,7 +56,7 @@ bool PackLedger::Add(const PackContents& contents, std::span<const Member> holde
   // A lead that takes over learns in this way where the groups were, and how much the run has saved.
   std::vector<Member>& usual = groups_[SetOf(contents.pack.group)].holders;
   if (usual.empty()) std::ranges::copy(holders.last(std::min(holders.size(), kCopies)), std::back_inserter(usual));
-  if (placed_packs_ < entries_.size()) ChooseGroup(contents.pack.file.size, /*passed=*/true);
+  if (placed_packs_ < entries_.size()) Count(contents.pack.file.size);
   ++version_;
   return is_new;
 }

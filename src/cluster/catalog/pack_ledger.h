@@ -24,14 +24,17 @@ struct PackContents {
 class PackLedger {
  public:
   using Time = std::chrono::steady_clock::time_point;
+  // So much goes where the record will, which keeps a small run on three nodes. One of those is often its lead.
+  static constexpr std::uint64_t kBytesWithRecord = 16 << 20;
   // A run gets one more set of holders for so many bytes. Each set is one more way to lose it to three failures.
   static constexpr std::uint64_t kBytesPerGroup = 128 << 20;
   // How long a holder may be away before its packs are copied elsewhere; and how long one that has refused is spared.
   static constexpr std::chrono::seconds kPatience{8};
 
-  explicit PackLedger(RunId run) : run_(run) {}
+  PackLedger(RunId run, NodeId lead) : run_(run), lead_(lead) {}
 
-  PackGroup ChooseGroup(std::uint64_t bytes, bool passed);
+  // Beyond kBytesWithRecord, it passes over the sets that the lead is in, unless it is in all.
+  PackGroup ChooseGroup(std::uint64_t bytes, bool passed, const ClusterView& view);
   // For one pack, whose sender has met `failures`. Those do not move the group.
   std::vector<Member> Place(PackGroup group, const ClusterView& view, const Failures& failures = {});
   // False if it was known already. `holders` have pinned it.
@@ -74,9 +77,12 @@ class PackLedger {
     std::optional<Time> troubled_since;
   };
 
+  const std::vector<Member>& UsualHolders(PackGroup group, const ClusterView& view);
+  void Count(std::uint64_t bytes);
   void Reconsider(PackGroup group, const ClusterView& view, Time now, bool is_patient);
 
   const RunId run_;
+  const NodeId lead_;
   std::array<HolderSet, kPackGroupsOfEachKind> groups_;
   std::uint64_t placed_bytes_ = 0;
   std::uint64_t placed_packs_ = 0;

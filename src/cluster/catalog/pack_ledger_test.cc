@@ -23,7 +23,7 @@ class PackLedgerTest : public testing::Test {
   // Returns its holders.
   std::vector<Member> Save(const Failures& failures = {}) {
     const std::size_t number = ledger_.entries().size();
-    const PackGroup group = ledger_.ChooseGroup(Pack::kFullBytes, /*passed=*/true);
+    const PackGroup group = ledger_.ChooseGroup(Pack::kFullBytes, /*passed=*/true, view_);
     const std::vector<Member> holders = ledger_.Place(group, view_, failures);
     ledger_.Add({.pack = {{Pack::kFullBytes, HashValues("pack", number)}, 1, group}}, holders);
     return holders;
@@ -32,19 +32,31 @@ class PackLedgerTest : public testing::Test {
   const FileRef& first_pack() const { return ledger_.entries().front().contents.pack.file; }
 
   ClusterView view_;
-  PackLedger ledger_{RunId{7}};
+  PackLedger ledger_{RunId{7}, NodeId{0}};
   PackLedger::Time now_ = PackLedger::Time() + 1h;
 };
 
 TEST_F(PackLedgerTest, ASmallRunIsOnTheThreeNodesOfItsRecordAndALargeOneOnMany) {
-  for (std::uint64_t bytes = 0; bytes < PackLedger::kBytesPerGroup; bytes += Pack::kFullBytes) {
+  for (std::uint64_t bytes = 0; bytes < PackLedger::kBytesWithRecord; bytes += Pack::kFullBytes) {
     EXPECT_EQ(Save(), Place(view_, KeyOf(RunId{7})));
   }
-  EXPECT_EQ(ledger_.Place(ledger_.ChooseGroup(1, /*passed=*/false), view_).size(), kCopies);
+  EXPECT_EQ(ledger_.Place(ledger_.ChooseGroup(1, /*passed=*/false, view_), view_).size(), kCopies);
   std::set<std::vector<NodeId>> sets;
   for (int packs = 0; packs < 1000; ++packs) sets.insert(NodesOf(Save()));
   EXPECT_THAT(sets, SizeIs(testing::AllOf(testing::Gt(8), testing::Le(kPackGroupsOfEachKind))));
   EXPECT_THAT(Plan(), IsEmpty());
+}
+
+TEST_F(PackLedgerTest, WhicheverNodeLeadsALargeRunHoldsNoMoreThanTheStartOfIt) {
+  for (const NodeId lead : view_.LiveNodes()) {
+    PackLedger ledger(RunId{7}, lead);
+    std::uint64_t held_bytes = 0;
+    for (int packs = 0; packs < 400; ++packs) {
+      const PackGroup group = ledger.ChooseGroup(Pack::kFullBytes, /*passed=*/packs % 3 > 0, view_);
+      held_bytes += Pack::kFullBytes * std::ranges::count(ledger.Place(group, view_), lead, &Member::node);
+    }
+    EXPECT_LE(held_bytes, PackLedger::kBytesWithRecord);
+  }
 }
 
 TEST_F(PackLedgerTest, OneWorkersTroubleMovesOnlyItsOwnPack) {

@@ -34,7 +34,7 @@ class RunPacks::OpenPack {
 Result<PlacePack::Reply> RunPacks::Place(const PlacePack& request) {
   const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
   const MutexLock lock(mutex_);
-  const PackGroup group = request.group ? *request.group : ledger_.ChooseGroup(request.bytes, request.passed);
+  const PackGroup group = request.group ? *request.group : ledger_.ChooseGroup(request.bytes, request.passed, *view);
   std::vector<Member> holders = ledger_.Place(group, *view, request.failures);
   if (holders.size() < view->copies()) return std::unexpected(ExplainShortage(*view, request.failures));
   return PlacePack::Reply{.group = group, .holders = std::move(holders)};

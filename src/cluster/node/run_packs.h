@@ -10,7 +10,7 @@ namespace tine {
 // The packs of a run that this node leads: drives a PackLedger, and reads them for the engine. Thread-safe.
 class RunPacks : public SavedTasks {
  public:
-  RunPacks(const Catalog& catalog, RunId run) : catalog_(catalog), run_(run), ledger_(run) {}
+  RunPacks(const Catalog& catalog, RunId run) : catalog_(catalog), run_(run), ledger_(run, catalog.peers.self()) {}
 
   // These never block. Place fails unless it finds enough holders.
   Result<PlacePack::Reply> Place(const PlacePack& request);
