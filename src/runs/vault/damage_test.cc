@@ -10,6 +10,7 @@
 
 #include "base/testing/refused_calls.h"
 #include "data/store/memory_blobs.h"
+#include "runs/vault/database.h"
 #include "runs/vault/vault_scrub.h"
 
 namespace {
@@ -250,6 +251,27 @@ TEST_F(VaultDamage, AnOlderVersionOfAnyPageFailsAnOpenVault) {
     ++tried;
   }
   EXPECT_GT(tried, 5);
+}
+
+// Each page passes its own checksum. SQLite's one check of the whole is the model for ours, which goes table by table.
+TEST_F(VaultDamage, AnOlderVersionOfAPageInAClosedIndexIsFoundWheneverSqliteWouldFindIt) {
+  const fs::path index = folder_ / "index.db";
+  const auto contents = [&] { return (std::ostringstream() << std::ifstream(index).rdbuf()).str(); };
+  OpenFilled();
+  const std::string older = contents();
+  ASSERT_TRUE(SaveRun(*Open(), kRuns + 1));
+  const std::string newer = contents();
+  int found = 0;
+  for (std::size_t offset = 0; offset < older.size(); offset += kPage) {
+    Edit(index, [&](std::string& file) { (file = newer).replace(offset, kPage, older, offset, kPage); });
+    Result<Database> model = Database::Open(index);
+    const bool is_sound =
+        model && model->Any("SELECT 1 FROM pragma_integrity_check WHERE integrity_check = 'ok'").value_or(false);
+    if (model) model->Abandon();
+    EXPECT_EQ(Vault::IsDamaged(folder_), !is_sound) << offset;
+    found += static_cast<int>(!is_sound);
+  }
+  EXPECT_GT(found, 5);
 }
 
 // The last pages of two long rows, so that the index's structure stays sound.

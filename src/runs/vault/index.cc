@@ -161,19 +161,6 @@ bool VaultIndex::IsCurrent(std::uint64_t offset, MutableByteView page) const {
          UnsealPage(page) == Checksum::Finding::kIntact;
 }
 
-bool VaultIndex::IsDamaged(const std::filesystem::path& file) {
-  const auto alarm = std::make_shared<DiskAlarm>(/*is_watched=*/true);
-  Result<Database> database = Database::Open(file, alarm);
-  if (!database) return !alarm->Check();
-  const std::uint64_t format = FormatOf(*database).value_or(kVaultFormat);
-  const bool is_foreign = format != 0 && !IsKnownFormat(format);
-  // Not quick_check, which passes a table that disagrees with its index. No row of that kind can ever be deleted.
-  const bool is_sound =
-      is_foreign || database->Any("SELECT 1 FROM pragma_integrity_check WHERE integrity_check = 'ok'").value_or(true);
-  database->Abandon();
-  return !is_sound || !alarm->Check();
-}
-
 std::unique_ptr<VaultIndex> VaultIndex::OpenToSalvage(const std::filesystem::path& file, Leniency leniency,
                                                       std::shared_ptr<DiskAlarm> alarm) {
   std::ignore = alarm->Raise(file.native() + " is being salvaged");

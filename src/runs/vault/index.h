@@ -27,8 +27,6 @@ class VaultIndex {
                                                   Formats formats = Formats::kPresent);
   // See Vault::Migrate.
   static Result<> Migrate(const std::filesystem::path& file);
-  // Reads all of it. One wrong byte counts, although it could be corrected.
-  static bool IsDamaged(const std::filesystem::path& file);
   // Only for reading, whatever state it is in. Null if it cannot even be opened. It raises `alarm`.
   static std::unique_ptr<VaultIndex> OpenToSalvage(const std::filesystem::path& file, Leniency leniency,
                                                    std::shared_ptr<DiskAlarm> alarm);

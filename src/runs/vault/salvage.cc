@@ -7,6 +7,7 @@
 
 #include "base/small_file.h"
 #include "runs/vault/doubted_packs.h"
+#include "runs/vault/integrity.h"
 #include "runs/vault/manifest_table.h"
 #include "runs/vault/unread.h"
 
@@ -308,7 +309,7 @@ bool NeedsSalvage(const fs::path& folder) {
   if (!lacks_index || *lacks_index) return lacks_index.has_value();
   const fs::path index = folder / VaultIndex::kFileName;
   std::error_code error;
-  return fs::file_size(index, error) > 0 && !error && (VaultIndex::IsDamaged(index) || CanReadMore(folder));
+  return fs::file_size(index, error) > 0 && !error && (IsIndexDamaged(index) || CanReadMore(folder));
 }
 
 Result<std::string> Salvage(const fs::path& folder, VaultFiles* failed, const std::stop_token& stop) {
