@@ -418,7 +418,7 @@ def test_a_change_of_the_bins_time_does_not_undo_a_retention_that_etcd_forgot(st
         cluster.restart("n1")
         cluster.check("cluster", "retain", "--bin-days", 14)
         wait_until(lambda: cluster("ls").code == 0, "every node has been heard")
-        assert json.loads(cluster.check("cluster", "retain", "--json")) == {"days": 30, "not_ok_days": 30, "bin_days": 14}
+        assert json.loads(cluster.check("cluster", "retain", "--json")) == {"days": 30, "not_ok_days": 30, "bin_days": 14, "files_days": 0}
 
 
 def test_a_weight_that_an_earlier_release_has_ended_is_not_put_back(start_cluster, tmp_path):

@@ -295,6 +295,8 @@ RunEntry Restored(const RunEntry& held, const RunEntry& current, etcd::Era now) 
   entry.reason = held.reason;
   entry.reason_code = held.reason_code;
   if (held.stage == RunStage::kSettled) entry.MarkSettled(std::max(held.end_time, entry.end_time));
+  // Or it would name packs that the holders who heard of that have freed.
+  if (current.HasResultsOf(held) && (held.files_expired || current.files_expired)) entry.ExpireFiles();
   entry.ForgetProofs();
   return entry;
 }

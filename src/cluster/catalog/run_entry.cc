@@ -93,6 +93,11 @@ void RunEntry::ForgetProofs() {
   }
 }
 
+void RunEntry::ExpireFiles() {
+  std::erase_if(parts, std::mem_fn(&Part::is_of_passed_tasks));
+  files_expired = true;
+}
+
 void RunEntry::MarkSettled(std::chrono::milliseconds now) {
   stage = RunStage::kSettled;
   end_time = now;

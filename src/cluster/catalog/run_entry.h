@@ -55,6 +55,7 @@ struct Part {
   bool is_results() const { return role == PartRole::kResults; }
   bool is_group() const { return is_list() && !is_packs(); }  // Of inputs.
   bool is_packs() const { return role >= PartRole::kFirstPacks; }
+  bool is_of_passed_tasks() const { return is_packs() && role < RoleOf(PackGroup::kFirstOther); }
   bool is_list() const { return role >= PartRole::kFirstGroup; }
   bool is_output() const { return is_results() || is_packs(); }
   bool names_files() const { return is_results() || is_list(); }
@@ -150,9 +151,10 @@ struct RunEntry {
   Level level = kFirstLevel;
   std::optional<Verification> verification;  // With --verify, from its first claim until it is settled.
   std::optional<ProgressPlace> progress;
+  bool files_expired = false;  // See ExpireFiles.
   TINE_FIELDS(id, version, stage, spec, parts, lead, epoch, handovers, cancelled, start_time, end_time, log, status,
               reason, gist, trail, excerpt, binned, restore_time, shown_appends, has_lost_part)
-  TINE_ADDED_FIELDS(reason_code, level, verification, progress)
+  TINE_ADDED_FIELDS(reason_code, level, verification, progress, files_expired)
 
   // In which it was submitted, or last put back. A version of an earlier era may repeat one that etcd has forgotten, so
   // a holder puts the run back before it lets go of anything.
@@ -181,6 +183,8 @@ struct RunEntry {
   void LearnOfRestore(const RunEntry& other);
   // No copy counts until repair has proved it again.
   void ForgetProofs();
+  // For a settled answer: lets go of the packs of the tasks that passed. Its record still has their files' hashes.
+  void ExpireFiles();
   // For a recorded run. `now` is since 1970.
   void MarkSettled(std::chrono::milliseconds now);
   // Ends an open run with nothing to show, which needs no disk but etcd's.

@@ -15,10 +15,10 @@ namespace {
 
 constexpr const char* kRetentionPrefix = "/tine/retention/";
 // Each by itself, since a command that gives one knows nothing of what etcd has forgotten of the others.
-constexpr std::pair<const char*, std::chrono::seconds Retention::*> kTimes[] = {
-    {"/tine/retention/ok", &Retention::ok},
-    {"/tine/retention/not-ok", &Retention::not_ok},
-    {"/tine/retention/bin", &Retention::bin}};
+constexpr std::array kTimes = {std::tuple("/tine/retention/ok", &Retention::ok, &RetentionChange::ok),
+                               std::tuple("/tine/retention/not-ok", &Retention::not_ok, &RetentionChange::not_ok),
+                               std::tuple("/tine/retention/bin", &Retention::bin, &RetentionChange::bin),
+                               std::tuple("/tine/retention/files", &Retention::files, &RetentionChange::files)};
 constexpr std::uint8_t kVersion = 1;
 constexpr char kBeforeStamp = '@';
 
@@ -126,15 +126,13 @@ Result<std::chrono::seconds> Settings::ReadTime(const std::string& key) {
 
 Result<Retention> Settings::ReadRetention() {
   Retention retention;
-  for (const auto& [key, time] : kTimes) retention.*time = TRY(ReadTime(key));
+  for (const auto& [key, time, wanted] : kTimes) retention.*time = TRY(ReadTime(key));
   return retention;
 }
 
 Result<> Settings::SetRetention(const RetentionChange& change) {
-  for (const auto& [key, time] : kTimes) {
-    const std::optional<std::chrono::seconds> asked = time == &Retention::ok       ? change.ok
-                                                      : time == &Retention::not_ok ? change.not_ok
-                                                                                   : change.bin;
+  for (const auto& [key, time, wanted] : kTimes) {
+    const std::optional<std::chrono::seconds> asked = change.*wanted;
     while (asked) {
       const etcd::Entry found = TRY(proved_.Read(key)).value_or(etcd::Entry());
       if (TRY(configs_.Read()).retention.*time != *asked) break;

@@ -20,6 +20,12 @@ std::vector<NodeId> FitForDuty(const ClusterView& view) {
   return nodes;
 }
 
+bool MayLackWhatAReplayNeeds(const RunEntry& entry) {
+  return entry.has_lost_part || std::ranges::any_of(entry.parts, [](const Part& part) {
+           return !part.is_of_passed_tasks() && (part.holders.empty() || !part.is_proved());
+         });
+}
+
 }  // namespace
 
 Copies CopiesOf(std::span<const Member> holders, const ClusterView& view) {
@@ -131,7 +137,10 @@ Lifetime::Lifetime(const RunEntry& entry)
       // These are by up to four clocks, of which any may have been behind.
       ended(std::max({entry.spec.submit_time, entry.start_time, entry.end_time, entry.restore_time})),
       stage(entry.stage),
-      is_kept_as_ok(entry.status == RunStatus::kOk || entry.spec.excerpt) {}
+      is_kept_as_ok(entry.status == RunStatus::kOk || entry.spec.excerpt),
+      // Only an answer is sure to have all of its input log.
+      has_files_to_expire(IsAnswer(entry.status) && std::ranges::any_of(entry.parts, &Part::is_of_passed_tasks) &&
+                          !MayLackWhatAReplayNeeds(entry)) {}
 
 bool HasExpired(const Lifetime& run, const Retention& retention, std::chrono::milliseconds now) {
   const std::chrono::seconds kept = run.is_kept_as_ok ? retention.ok : retention.not_ok;
@@ -143,9 +152,31 @@ std::optional<std::chrono::milliseconds> PurgeTime(const Lifetime& run, const Re
   return run.binned->time + retention.bin;
 }
 
+Due WhatIsDue(const Lifetime& run, const Retention& retention, std::chrono::milliseconds now) {
+  if (run.binned && !run.binned->is_timed) return Due::kTiming;
+  if (PurgeTime(run, retention).value_or(std::chrono::milliseconds::max()) <= now) return Due::kPurge;
+  if (HasExpired(run, retention, now)) return Due::kExpiry;
+  const bool are_files_old = retention.files.count() > 0 && run.ended <= now - retention.files;
+  return are_files_old && run.has_files_to_expire && run.stage == RunStage::kSettled && !run.binned
+             ? Due::kExpiryOfFiles
+             : Due::kNothing;
+}
+
+void CarryOut(Due due, RunEntry& entry, std::chrono::milliseconds now) {
+  // An excerpt is only a cache.
+  if (due == Due::kPurge || (due == Due::kExpiry && entry.spec.excerpt)) {
+    entry = entry.Tombstone();
+  } else if (due == Due::kExpiry) {
+    entry.binned = {now, /*expired=*/true};
+  } else if (due == Due::kTiming) {
+    entry.binned = {std::max(now, entry.binned->time), entry.binned->expired};
+  } else if (due == Due::kExpiryOfFiles) {
+    entry.ExpireFiles();
+  }
+}
+
 bool IsDue(const Lifetime& run, const Retention& retention, std::chrono::milliseconds now) {
-  return (run.binned && !run.binned->is_timed) || HasExpired(run, retention, now) ||
-         PurgeTime(run, retention).value_or(std::chrono::milliseconds::max()) <= now;
+  return WhatIsDue(run, retention, now) != Due::kNothing;
 }
 
 bool Supersedes(const RunEntry& offered, const RunEntry& held) {

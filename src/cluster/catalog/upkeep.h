@@ -66,13 +66,24 @@ struct Lifetime {
   std::chrono::milliseconds ended;  // Since 1970.
   RunStage stage;
   bool is_kept_as_ok;
+  bool has_files_to_expire;
 };
 
 // Whether the run has been kept for long enough, and should go to the bin. `now` is since 1970.
 bool HasExpired(const Lifetime& run, const Retention& retention, std::chrono::milliseconds now);
 // When it is to be purged from there, if ever.
 std::optional<std::chrono::milliseconds> PurgeTime(const Lifetime& run, const Retention& retention);
-// Whether either time has come, or its time in the bin has yet to begin.
+
+enum class Due : std::uint8_t {
+  kNothing,
+  kExpiryOfFiles,
+  kExpiry,
+  kTiming,  // Its time in the bin has yet to begin.
+  kPurge,
+};
+Due WhatIsDue(const Lifetime& run, const Retention& retention, std::chrono::milliseconds now);
+// Does that. `now` is by the latest of the clocks that agree on it.
+void CarryOut(Due due, RunEntry& entry, std::chrono::milliseconds now);
 bool IsDue(const Lifetime& run, const Retention& retention, std::chrono::milliseconds now);
 
 // Whether a holder should store `offered` in place of `held`. A fenced lead's late word never undoes a later one.

@@ -209,20 +209,22 @@ Retention Longer(const Retention& a, const Retention& b) {
   const auto longer = [](std::chrono::seconds x, std::chrono::seconds y) {
     return std::min(x, y).count() == 0 ? std::chrono::seconds(0) : std::max(x, y);
   };
-  return {longer(a.ok, b.ok), longer(a.not_ok, b.not_ok), longer(a.bin, b.bin)};
+  return {longer(a.ok, b.ok), longer(a.not_ok, b.not_ok), longer(a.bin, b.bin), longer(a.files, b.files)};
 }
 
 Result<ClusterConfig> ClusterConfig::Load(const fs::path& path) {
   const TomlFile file = TRY(TomlFile::Parse(path));
-  TRY(file.CheckKeys(file.root(), {"cluster_id", "nodes", "node_count", "etcd", "site_etcd", "lease_seconds",
-                                   "generation", "checksum", "draining", "removed", "racks", "keep_ok_seconds",
-                                   "keep_not_ok_seconds", "keep_bin_seconds", "level", "tools", "added_fields"}));
+  TRY(file.CheckKeys(
+      file.root(), {"cluster_id", "nodes", "node_count", "etcd", "site_etcd", "lease_seconds", "generation", "checksum",
+                    "draining", "removed", "racks", "keep_ok_seconds", "keep_not_ok_seconds", "keep_bin_seconds",
+                    "keep_files_seconds", "level", "tools", "added_fields"}));
   ClusterConfig config{.id = TRY(ReadId(file))};
   config.generation = TRY(file.Count("generation", INT64_MAX)).value_or(0);
   config.level = static_cast<Level>(TRY(file.Count("level", UINT32_MAX)).value_or(std::to_underlying(kFirstLevel)));
   config.lease = TRY(Seconds(file, "lease_seconds", kLongestLease, config.lease));
   config.retention = {TRY(Seconds(file, "keep_ok_seconds", Retention::kLongest)),
                       TRY(Seconds(file, "keep_not_ok_seconds", Retention::kLongest))};
+  config.retention.files = TRY(Seconds(file, "keep_files_seconds", Retention::kLongest));
   // A count is never 0, and here leaving it out means the default.
   const bool bin_is_for_ever = file.root()["keep_bin_seconds"].value<std::int64_t>() == 0;
   config.retention.bin =
@@ -277,6 +279,7 @@ std::string ClusterConfig::ToToml() const {
   add_count("keep_ok_seconds", retention.ok.count());
   add_count("keep_not_ok_seconds", retention.not_ok.count());
   if (retention.bin != Retention().bin) text += fmt::format("keep_bin_seconds = {}\n", retention.bin.count());
+  add_count("keep_files_seconds", retention.files.count());
   add_count("level", std::to_underlying(level));
   if (const ByteView added = unknown_fields.bytes(); !added.empty())
     text += fmt::format("added_fields = [{}]\n", fmt::join(added, ", "));

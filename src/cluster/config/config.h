@@ -50,8 +50,15 @@ struct Retention {
   std::chrono::seconds ok{};
   std::chrono::seconds not_ok{};
   std::chrono::seconds bin = std::chrono::days(7);
+  // For the packed files of its tasks that passed, which are nearly all of a night's bytes. It is off because reading
+  // one afterwards takes as long as its test did. Turn it on when the disks cannot hold the runs that are to be kept.
+  // See journal/expiring-files.md.
+  std::chrono::seconds files{};
   TINE_FIELDS(ok, not_ok, bin)
-  bool Valid() const { return std::min({ok, not_ok, bin}).count() >= 0 && std::max({ok, not_ok, bin}) <= kLongest; }
+  TINE_ADDED_FIELDS(files)
+  bool Valid() const {
+    return std::min({ok, not_ok, bin, files}).count() >= 0 && std::max({ok, not_ok, bin, files}) <= kLongest;
+  }
   bool operator==(const Retention&) const = default;
 };
 
@@ -60,8 +67,10 @@ struct RetentionChange {
   std::optional<std::chrono::seconds> ok;
   std::optional<std::chrono::seconds> not_ok;
   std::optional<std::chrono::seconds> bin;
+  std::optional<std::chrono::seconds> files;
   TINE_FIELDS(ok, not_ok, bin)
-  bool empty() const { return !ok && !not_ok && !bin; }
+  TINE_ADDED_FIELDS(files)
+  bool empty() const { return !ok && !not_ok && !bin && !files; }
 };
 
 // Keeps each kind of run for as long as either does.

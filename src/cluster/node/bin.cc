@@ -15,8 +15,6 @@ std::uint64_t BytesOf(const RunEntry& entry) {
   return bytes;
 }
 
-bool IsUntimed(const RunEntry& entry) { return entry.binned && !entry.binned->is_timed; }
-
 void MakeTombstone(RunEntry& entry) { entry = entry.Tombstone(); }
 
 }  // namespace
@@ -215,15 +213,14 @@ Result<> Bin::Sweep(std::span<const unsigned> shards, Indexer& indexer, CensusTa
   if (const std::size_t spared = std::erase_if(runs, is_not_due)) {
     spdlog::info("{} runs are due to go by this node, but not by the clock or the configuration of another", spared);
   }
-  const std::set<RunId> moved = TRY(Rewrite(runs, [&](RunEntry& entry) {
-    if (IsUntimed(entry)) return void(entry.binned = {std::max(latest, entry.binned->time), entry.binned->expired});
-    // An excerpt is only a cache.
-    if (entry.binned || entry.spec.excerpt) return MakeTombstone(entry);
-    entry.binned = {latest, /*expired=*/true};
-  }));
+  const auto due_for = [&](const RunEntry& entry) { return WhatIsDue(entry, agreed, earliest); };
+  const std::set<RunId> changed = TRY(Rewrite(runs, [&](RunEntry& entry) { CarryOut(due_for(entry), entry, latest); }));
   for (const auto& [entry, revision, checksum] : runs) {
-    if (!moved.contains(entry.id) || IsUntimed(entry)) continue;
-    spdlog::info("run {}: {}", ToString(entry.id), entry.binned ? "purged after its time in the bin" : "expired");
+    const Due done = changed.contains(entry.id) ? due_for(entry) : Due::kNothing;
+    if (done == Due::kExpiryOfFiles)
+      spdlog::info("run {}: its passing tests' files have been let go", ToString(entry.id));
+    if (done == Due::kExpiry) spdlog::info("run {}: expired", ToString(entry.id));
+    if (done == Due::kPurge) spdlog::info("run {}: purged after its time in the bin", ToString(entry.id));
   }
   return {};
 }

@@ -111,7 +111,7 @@ Result<> Steward::Reassign(const StoredEntry& stored, const ClusterView& view) {
 Result<> Steward::SweepIfDue(std::span<const unsigned> shards, const std::stop_token& stop) {
   const Retention retention = catalog_.bin.retention();
   std::chrono::seconds interval = kLongestSweepInterval;
-  for (const std::chrono::seconds kept : {retention.ok, retention.not_ok, retention.bin}) {
+  for (const std::chrono::seconds kept : {retention.ok, retention.not_ok, retention.bin, retention.files}) {
     if (kept > 0s) interval = std::min(interval, kept / 10);
   }
   if (std::ranges::equal(shards, swept_shards_) && !Passed(last_sweep_ + interval)) return {};

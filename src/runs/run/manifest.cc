@@ -28,7 +28,7 @@ std::vector<FileRef> Trail::Files() const {
 
 std::vector<FileRef> Manifest::Files() const {
   if (share) return share->files;
-  std::vector<FileRef> files = record.Files();
+  std::vector<FileRef> files = record.Files(files_expired);
   std::ranges::copy(spec.Files(), std::back_inserter(files));
   std::ranges::copy(trail.Files(), std::back_inserter(files));
   files.push_back(input_log);

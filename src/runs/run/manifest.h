@@ -65,6 +65,8 @@ struct Manifest {
   bool acknowledged = false;
   std::vector<NodeId> replicas;
   std::optional<Share> share;  // In a node's vault, this stands in place of all the above but `id`.
+  // Never stored. The cluster has let go of the packs of its tasks that passed, so Files leaves those out.
+  bool files_expired = false;
   TINE_FIELDS(id, epoch, spec, record, input_log, trail, acknowledged, replicas, share)
   TINE_ADDED_FIELDS()
 

@@ -32,7 +32,8 @@ void PrefetchRoots(std::span<const OutputFile* const> files, std::size_t next, B
   source.Prefetch(roots);
 }
 
-Result<> WritePacks(std::span<const OutputFile* const> files, BlobSource& source, BlobSink& sink, PackedFiles& packed) {
+Result<> WritePacks(std::span<const OutputFile* const> files, BlobSource& source, BlobSink& sink, PackGroup group,
+                    PackedFiles& packed) {
   for (std::size_t next = 0; next < files.size();) {
     PackWriter writer(sink);
     std::vector<FileRef> contents;
@@ -41,7 +42,9 @@ Result<> WritePacks(std::span<const OutputFile* const> files, BlobSource& source
       TRY(writer.AddFile(source, files[next]->contents, files[next]->maker));
       contents.push_back(files[next]->contents);
     }
-    packed.Add(TRY(std::move(writer).Finish()), contents);
+    Pack pack = TRY(std::move(writer).Finish());
+    pack.group = group;
+    packed.Add(pack, contents);
   }
   return {};
 }
@@ -69,14 +72,15 @@ void PackedFiles::Add(const Pack& pack, std::span<const FileRef> files) {
 }
 
 Result<> SaveOutputs(const std::map<std::string, OutputFile>& files, PackedFiles packed, BlobSource& source,
-                     BlobSink& sink, RunRecord& record) {
+                     BlobSink& sink, RunRecord& record, PackGroup group) {
   std::vector<const OutputFile*> rest;
   std::set<FileRef> seen;
   for (const auto& [name, file] : files) {
     if (!packed.Has(file.contents) && seen.insert(file.contents).second) rest.push_back(&file);
   }
   // Coverage is large, and compresses to a fortieth.
-  if (rest.size() > kMostUnpackedFiles || files.contains(kCoverageSumName)) TRY(WritePacks(std::exchange(rest, {}), source, sink, packed));
+  if (rest.size() > kMostUnpackedFiles || files.contains(kCoverageSumName))
+    TRY(WritePacks(std::exchange(rest, {}), source, sink, group, packed));
   for (std::size_t next = 0; next < rest.size(); ++next) {
     PrefetchRoots(rest, next, source);
     TRY(Copy(*rest[next], source, sink));
@@ -85,6 +89,7 @@ Result<> SaveOutputs(const std::map<std::string, OutputFile>& files, PackedFiles
   record.files.clear();
   record.packs.clear();
   record.pack_numbers.clear();
+  record.makers.clear();
   std::map<FileRef, std::uint32_t> numbers;
   for (const auto& [name, file] : files) {
     record.files.emplace_hint(record.files.end(), name, file.contents);
@@ -97,6 +102,9 @@ Result<> SaveOutputs(const std::map<std::string, OutputFile>& files, PackedFiles
     const auto [number, is_new] = numbers.try_emplace(pack.file, record.packs.size() + 1);
     if (is_new) record.packs.push_back(pack);
     record.pack_numbers.push_back(number->second);
+    if (!IsOfPassedTasks(pack.group)) continue;
+    record.makers.resize(files.size());
+    record.makers[record.files.size() - 1] = file.maker;
   }
   if (record.packs.empty()) record.pack_numbers.clear();
   return {};
@@ -109,10 +117,13 @@ std::vector<const RunRecord::NamedFile*> InReadingOrder(const RunRecord& record)
   return files;
 }
 
-UnpackedBlobs::UnpackedBlobs(const RunRecord& record, std::shared_ptr<BlobSource> stored, SourceOf source_of)
+UnpackedBlobs::UnpackedBlobs(const RunRecord& record, std::shared_ptr<BlobSource> stored, SourceOf source_of,
+                             bool files_expired)
     : stored_(std::move(stored)), source_of_(std::move(source_of)), packs_(record.packs) {
   for (std::size_t place = 0; const auto& [name, file] : record.files) {
-    if (const std::uint32_t number = record.PackNumberAt(place++)) roots_.emplace_back(KeyOf(file.root), number - 1);
+    const std::uint32_t number = record.PackNumberAt(place++);
+    if (number == 0 || (files_expired && IsOfPassedTasks(packs_[number - 1].group))) continue;
+    roots_.emplace_back(KeyOf(file.root), number - 1);
   }
   std::ranges::sort(roots_);
   roots_.erase(std::unique(roots_.begin(), roots_.end()), roots_.end());

@@ -14,10 +14,10 @@ struct PackedFiles {
   bool Has(const FileRef& file) const { return file.size == 0 || pack_of.contains(file); }
 };
 
-// Makes these the record's files. Those that `packed` lacks are read from `source` and written to `sink`: in new packs,
-// unless they are only a few. The record names no pack that it does not need.
+// Makes these the record's files. Those that `packed` lacks are read from `source` and written to `sink`: in new packs
+// of `group`, unless they are only a few. The record names no pack that it does not need.
 Result<> SaveOutputs(const std::map<std::string, OutputFile>& files, PackedFiles packed, BlobSource& source,
-                     BlobSink& sink, RunRecord& record);
+                     BlobSink& sink, RunRecord& record, PackGroup group = PackGroup::kWithRecord);
 
 // The record's files in the order in which they are quickest to read, which is pack by pack.
 std::vector<const RunRecord::NamedFile*> InReadingOrder(const RunRecord& record);
@@ -28,7 +28,9 @@ class UnpackedBlobs : public BlobSource {
   using SourceOf = std::function<std::shared_ptr<BlobSource>(PackGroup)>;
 
   // `source_of`, if given, is a quicker way than `stored` to the packs of one group.
-  UnpackedBlobs(const RunRecord& record, std::shared_ptr<BlobSource> stored, SourceOf source_of = {});
+  // With `files_expired` it never looks in the packs of tasks that passed.
+  UnpackedBlobs(const RunRecord& record, std::shared_ptr<BlobSource> stored, SourceOf source_of = {},
+                bool files_expired = false);
 
   // A file's other blobs can be read only after its root, as FileReader does.
   Result<Blob> Get(const Ref& ref) override;

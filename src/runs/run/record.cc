@@ -22,17 +22,20 @@ std::string_view ToString(RunStatus status) {
   return kNames.at(std::to_underlying(status));
 }
 
-std::vector<FileRef> RunRecord::Files() const {
+std::vector<FileRef> RunRecord::Files(bool files_expired) const {
   std::vector<FileRef> all = {stdout_text, stderr_text, text_spans, steps, stats.timeline, leftovers};
   for (std::size_t place = 0; const auto& [name, file] : files) {
     if (PackNumberAt(place++) == 0) all.push_back(file);
   }
-  for (const Pack& pack : packs) all.push_back(pack.file);
+  for (const Pack& pack : packs) {
+    if (!files_expired || !IsOfPassedTasks(pack.group)) all.push_back(pack.file);
+  }
   return all;
 }
 
 bool RunRecord::Valid() const {
   return pack_numbers.size() == (packs.empty() ? 0 : files.size()) &&
+         (makers.empty() || makers.size() == files.size()) &&
          std::ranges::all_of(pack_numbers, [&](std::uint32_t number) { return number <= packs.size(); });
 }
 

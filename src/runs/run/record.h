@@ -118,10 +118,12 @@ struct RunRecord {
   // See outputs.h. For each of `files` in order, unless none is packed: 0, or its pack's place in `packs`, from 1.
   std::vector<Pack> packs;
   std::vector<std::uint32_t> pack_numbers;
+  // Likewise: the task that makes the file again. Empty if that is not known, or if its pack never expires.
+  std::vector<TaskId> makers;
 
   TINE_FIELDS(status, exit_code, reason, conflict, cause, stdout_text, stderr_text, text_spans, steps, step_count,
               failed_step_count, files, output_hash, steps_hash, stats)
-  TINE_ADDED_FIELDS(warnings, leftovers, failed_leftover_count, packs, pack_numbers)
+  TINE_ADDED_FIELDS(warnings, leftovers, failed_leftover_count, packs, pack_numbers, makers)
 
   // The tasks are the root and those that were joined. A node that was lost takes its own counts with it.
   void SetStats(std::chrono::nanoseconds wall_time, std::chrono::nanoseconds task_cpu_time, std::uint64_t attempts,
@@ -136,7 +138,7 @@ struct RunRecord {
   bool Valid() const;
 
   // What is stored: every file named above, with packs in place of the files that they have.
-  std::vector<FileRef> Files() const;
+  std::vector<FileRef> Files(bool files_expired = false) const;
   Gist gist() const;
 };
 

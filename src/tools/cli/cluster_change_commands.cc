@@ -26,6 +26,7 @@ struct Flags {
   std::optional<double> not_ok_days;
   std::optional<double> bin_days;
   std::optional<std::string> tools;
+  std::optional<double> files_days;
   bool json = false;
 };
 
@@ -81,15 +82,20 @@ class Change {
     const auto seconds = [](double days) { return std::chrono::ceil<std::chrono::seconds>(Days(days)); };
     const RetentionChange change{flags_.days.transform(seconds),
                                  (flags_.not_ok_days ? flags_.not_ok_days : flags_.days).transform(seconds),
-                                 flags_.bin_days.transform(seconds)};
+                                 flags_.bin_days.transform(seconds), flags_.files_days.transform(seconds)};
     const Retention retention = TRY(administrator_.Retain(change));
     const double ok = Days(retention.ok).count();
     const double not_ok = Days(retention.not_ok).count();
     const double bin = Days(retention.bin).count();
+    const double files = Days(retention.files).count();
     const auto in_words = [](double days) { return days == 0 ? "ever" : fmt::format("{:g} days", days); };
-    std::cout << (flags_.json ? Dump({{"days", ok}, {"not_ok_days", not_ok}, {"bin_days", bin}})
+    std::cout << (flags_.json ? Dump({{"days", ok}, {"not_ok_days", not_ok}, {"bin_days", bin}, {"files_days", files}})
                               : fmt::format("ok runs are kept for {}, and others for {}; the bin keeps a run for {}\n",
                                             in_words(ok), in_words(not_ok), in_words(bin)));
+    if (!flags_.json && files != 0) {
+      std::cout << fmt::format("passing tests' files are kept for {}, and then made again when asked for\n",
+                               in_words(files));
+    }
     return {};
   }
 
@@ -199,6 +205,10 @@ void AddRetentionOptions(CLI::App& command, Flags& flags) {
       ->check(range)
       ->needs(days);
   command.add_option("--bin-days", flags.bin_days, "In the bin, once removed or expired; 0 is for ever")->check(range);
+  command
+      .add_option("--files-days", flags.files_days,
+                  "For passing tests' files, which are then made again when asked for; 0 is for ever")
+      ->check(range);
   command.add_flag("--json", flags.json, "Write JSON");
 }
 

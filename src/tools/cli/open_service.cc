@@ -1,10 +1,13 @@
 #include "tools/cli/open_service.h"
 
+#include "base/mutex.h"
 #include "base/quoted.h"
 #include "runs/run/run_id.h"
+#include "tools/cli/console.h"
 #include "tools/client/cluster_service.h"
 #include "tools/client/home.h"
 #include "tools/client/standalone_service.h"
+#include "tools/replay/remaker.h"
 #include "tools/report/morning.h"
 
 namespace tine {
@@ -18,10 +21,35 @@ std::string ForShell(const std::string& word) {
   return quoted + "'";
 }
 
+// A command's readers share one for each run, so that no test is run twice and the host's cores are counted once.
+class Remakers {
+ public:
+  explicit Remakers(std::string cluster_folder) : cluster_folder_(std::move(cluster_folder)) {}
+
+  Result<std::shared_ptr<BlobSource>> Open(RunId run) {
+    const MutexLock lock(mutex_);
+    if (std::shared_ptr<BlobSource> open = open_[run].lock()) return open;
+    Console().Say(fmt::format(
+        "tine: the files of run {}'s passing tests have expired, so this host runs those that are needed again",
+        ToString(run)));
+    std::shared_ptr<BlobSource> opened = TRY(OpenRemakerOnThisHost(TRY(ConnectToCluster(cluster_folder_)), run));
+    open_[run] = opened;
+    return opened;
+  }
+
+ private:
+  const std::string cluster_folder_;
+  Mutex mutex_;
+  std::map<RunId, std::weak_ptr<BlobSource>> open_ GUARDED_BY(mutex_);
+};
+
 }  // namespace
 
 Result<std::unique_ptr<RunService>> OpenService(const std::string& cluster_folder, const NodeResources& limits) {
-  if (!cluster_folder.empty()) return ConnectToCluster(cluster_folder);
+  if (!cluster_folder.empty()) {
+    return ConnectToCluster(cluster_folder,
+                            std::bind_front(&Remakers::Open, std::make_shared<Remakers>(cluster_folder)));
+  }
   TRY(limits.OnThisHost());
   TRY(ListedTools::FromEnvironment());
   return OpenStandalone(TRY(Home::DefaultFolder()), limits);

@@ -338,7 +338,12 @@ Result<Retention> Administrator::Retain(const RetentionChange& change) {
   TRY(Change([&](ClusterConfig& next) -> Result<> {
     const Retention before = TRY(in_force());
     next.retention = {change.ok.value_or(before.ok), change.not_ok.value_or(before.not_ok),
-                      change.bin.value_or(before.bin)};
+                      change.bin.value_or(before.bin), change.files.value_or(before.files)};
+    if (next.retention.files.count() != 0 && next.level < kLevelOfLists) {
+      return Fail(ErrorKind::kBadInput,
+                  "--files-days needs level {}; upgrade every node, and run `tine cluster finish-upgrade`",
+                  std::to_underlying(kLevelOfLists));
+    }
     return {};
   }));
   TRY(ClusterLink(client_).Call(NoteRetention{change}));

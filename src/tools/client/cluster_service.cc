@@ -168,8 +168,9 @@ class Following {
 
 class ClusterService : public RunService {
  public:
-  ClusterService(ClientConfig config, const Hash& identity) : identity_(identity), link_(std::move(config)) {}
-  ClusterService(NodeId self, ClusterLink::Door door) : link_(self, std::move(door)) {}
+  ClusterService(ClientConfig config, const Hash& identity, OpenRemaker open_remaker)
+      : identity_(identity), open_remaker_(std::move(open_remaker)), link_(std::move(config)) {}
+  ClusterService(NodeId self, ClusterLink::Door door) : open_remaker_(RefuseToRemake), link_(self, std::move(door)) {}
 
   RunId NewId() const override {
     const Hash cluster = identity_.value_or(Hash());
@@ -336,7 +337,10 @@ class ClusterService : public RunService {
       const Part* part = entry.FindPart(RoleOf(group));
       return std::make_shared<RunBlobs>(link, entry, part != nullptr ? NodesOf(part->holders) : std::vector<NodeId>());
     };
-    return std::make_shared<UnpackedBlobs>(manifest.record, std::make_shared<RunBlobs>(link, latest_), blobs_of);
+    auto kept = std::make_shared<UnpackedBlobs>(manifest.record, std::make_shared<RunBlobs>(link, latest_), blobs_of,
+                                                manifest.files_expired);
+    if (!manifest.files_expired || !open_remaker_) return kept;
+    return WithExpiredFiles(manifest, std::move(kept), open_remaker_);
   }
 
   Result<> Put(Upload& upload) {
@@ -427,6 +431,7 @@ class ClusterService : public RunService {
       SavedResults saved = TRY(SavedResults::Load(blobs, results->file));
       manifest.record = std::move(saved.record);
       manifest.input_log = saved.input_log;
+      manifest.files_expired = entry.files_expired;
       if (entry.trail) manifest.trail = entry.trail->files;
       manifest.replicas = NodesOf(results->holders);
       manifest.replicas.resize(std::min(manifest.replicas.size(), kCopies));  // The rest are only places to look.
@@ -446,6 +451,7 @@ class ClusterService : public RunService {
   }
 
   const std::optional<Hash> identity_;  // Of the cluster. A client inside a node has none.
+  const OpenRemaker open_remaker_;
   ClusterLink link_;
   std::vector<std::unique_ptr<Courier>> more_links_;  // Its clones.
   std::vector<Upload> uploads_;                       // Since the last Submit.
@@ -455,11 +461,12 @@ class ClusterService : public RunService {
 
 }  // namespace
 
-Result<std::unique_ptr<RunService>> ConnectToCluster(const std::filesystem::path& cluster_folder) {
+Result<std::unique_ptr<RunService>> ConnectToCluster(const std::filesystem::path& cluster_folder,
+                                                     OpenRemaker open_remaker) {
   ClientConfig config = TRY(ClientConfig::Load(cluster_folder));
   // It is the same in every folder of the cluster, however old.
   const std::string authority = TRY(ReadSmallFile(config.credentials.folder() / Credentials::kNodeAuthorityFile));
-  return std::make_unique<ClusterService>(std::move(config), HashBytes(AsBytes(authority)));
+  return std::make_unique<ClusterService>(std::move(config), HashBytes(AsBytes(authority)), std::move(open_remaker));
 }
 
 std::unique_ptr<RunService> ClusterFromInside(NodeId self, std::function<Bytes(ByteView)> door) {

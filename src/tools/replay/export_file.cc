@@ -4,12 +4,14 @@
 #include <sys/stat.h>
 
 #include <map>
+#include <set>
 
 #include "base/error_code.h"
 #include "base/format_versions.h"
 #include "base/level.h"
 #include "base/quoted.h"
 #include "base/relative_name.h"
+#include "data/store/scratch_blobs.h"
 #include "runs/run/outputs.h"
 #include "runs/run/run_id.h"
 
@@ -81,6 +83,26 @@ std::uint64_t FormatFor(const Manifest& manifest, const Bytes& encoded) {
   return encoded == EncodeFixed(manifest) ? kOldestExportFormat : kExportFormatWithoutLists;
 }
 
+// An export is whole, so expired files are made again. Their packs cannot be: those depended on timing.
+// Returns what it has written to `sink`.
+Result<std::set<FileRef>> PackExpiredFiles(Manifest& manifest, BlobSource& source, BlobSink& sink) {
+  RunRecord& record = manifest.record;
+  const std::vector<FileRef> stored = manifest.Files();
+  std::map<std::string, OutputFile> files;
+  PackedFiles kept{record.packs};
+  for (std::size_t place = 0; const auto& [name, contents] : record.files) {
+    files[name] = {record.makers.empty() ? TaskId() : record.makers[place], contents};
+    const std::uint32_t number = record.PackNumberAt(place++);
+    if (number != 0 && !IsOfPassedTasks(record.packs[number - 1].group)) kept.pack_of[contents] = number - 1;
+  }
+  TRY(SaveOutputs(files, std::move(kept), source, sink, record, PackGroup::kFirstPassed));
+  manifest.files_expired = false;
+  const std::vector<FileRef> all = manifest.Files();
+  std::set<FileRef> written(all.begin(), all.end());
+  for (const FileRef& file : stored) written.erase(file);
+  return written;
+}
+
 // What no run that Tine made could have.
 Result<> CheckSense(const Manifest& manifest) {
   const RunSpec& spec = manifest.spec;
@@ -105,6 +127,10 @@ Result<> WriteExport(SavedRun& saved, ExportedTrail trail, std::ostream& out) {
   Manifest manifest = saved.manifest();
   manifest.acknowledged = false;
   manifest.replicas.clear();
+  std::error_code no_folder;
+  ScratchBlobs scratch(std::filesystem::temp_directory_path(no_folder), Pack::kFullBytes);
+  const std::set<FileRef> remade =
+      manifest.files_expired ? TRY(PackExpiredFiles(manifest, saved, scratch)) : std::set<FileRef>();
   Spool spool(saved.trail());
   BlobSource& trail_source = trail == ExportedTrail::kCopiedFirst ? spool : saved.trail();
   if (trail == ExportedTrail::kNone ||
@@ -119,7 +145,8 @@ Result<> WriteExport(SavedRun& saved, ExportedTrail trail, std::ostream& out) {
   const std::vector<FileRef> files = manifest.Files();
   for (std::size_t next = 0; const FileRef& file : files) {
     PrefetchFiles(saved, files, next++);
-    BlobSource& source = std::ranges::count(manifest.trail.Files(), file) > 0 ? trail_source : saved;
+    BlobSource& stored = std::ranges::count(manifest.trail.Files(), file) > 0 ? trail_source : saved;
+    BlobSource& source = remade.contains(file) ? scratch : stored;
     TRY(saved.Explained(file, FileReader(source, file).ForEachChunk([&](ByteView chunk) -> Result<> {
       if (!(out << AsText(chunk))) return FailWithErrno("cannot write the file");
       return {};

@@ -98,7 +98,7 @@ Result<std::optional<std::string>> CompareOutput(SavedRun& saved, const TaskId& 
   if (record.status == RunStatus::kConflict) return std::nullopt;
   for (const auto& [name, file] : result.files) {
     const auto recorded = record.files.find(name);
-    if (recorded == record.files.end()) continue;
+    if (recorded == record.files.end() || recorded->second == file.contents) continue;
     // Later tasks may have appended to it.
     if (!TRY(StartsWith(FileReader(saved, recorded->second), recorded->second.size, file, blobs))) {
       return fmt::format("{} differs from the record in the file {}", step, Quoted(name));
@@ -203,6 +203,10 @@ Result<> PastRun::AwaitJoinOf(const TaskId& child) { return state_->executions->
 
 Result<> PastRun::AwaitJoinOf(const TaskId& child, std::stop_token stop) {
   return state_->executions->AwaitJoinOf(child, {std::move(stop)});
+}
+
+Result<std::shared_ptr<const TaskResult>> PastRun::Execute(const TaskId& task) {
+  return state_->executions->Execute(task, state_->caller);
 }
 
 void PastRun::ExecuteSoon(const TaskId& task) { state_->executions->Wish(task); }

@@ -48,6 +48,8 @@ class PastRun {
   // Executes what that would, and no more.
   Result<> AwaitJoinOf(const TaskId& child);
   Result<> AwaitJoinOf(const TaskId& child, std::stop_token stop);
+  // All of it, even if its result is known.
+  Result<std::shared_ptr<const TaskResult>> Execute(const TaskId& task);
   // A hint that all of a reached task's events will be wanted.
   void ExecuteSoon(const TaskId& task);
   // Executes a task and all that it joined, up to a step, and compares each of those steps with the record; and, if

@@ -1,0 +1,94 @@
+"""With `retain --files-days`, passing tests' files leave the disks, and whoever asks for one still gets the same bytes."""
+
+import json
+import time
+from pathlib import Path
+
+import pytest
+
+from harness.processes import wait_until
+from promises.vault_reader import VaultReader
+
+SMALL = "--slots", 1, "--memory", "256M"
+A_SECOND = 0.00001
+TESTS = 80
+NOTICE = "runs those that are needed again"
+# Each log depends on a logged value, and does not compress.
+SOURCE = r"""
+#include <tine/tine.h>
+#include <cstdio>
+#include <cstdlib>
+#include <fstream>
+#include <random>
+#include <string>
+int main(int, char** argv) {
+  tine::parallel_for(std::atoi(argv[1]), [](std::size_t test) {
+    std::mt19937_64 random(tine::io::now().time_since_epoch().count() + test);
+    std::ofstream log("test" + std::to_string(test) + "/sim.log");
+    for (int i = 0; i < (test % 2 == 0 ? 150000 : 9000); ++i) log.put(random());
+    log.close();
+    std::printf("test%zu has ended\n", test);
+    if (test == std::size_t(79)) std::exit(1);
+  }, {.keep = tine::only()});
+}
+"""
+
+
+@pytest.fixture
+def program(compile_program, tmp_path):
+    (tmp_path / "noisy.cc").write_text(SOURCE)
+    return compile_program(tmp_path / "noisy.cc")
+
+
+def pinned_bytes(cluster, run):
+    total = 0
+    for node in cluster.nodes():
+        with VaultReader(Path(node["data_dir"])) as vault:
+            total += sum(file.size for file in vault.pinned(run))
+    return total
+
+
+def expire_files(cluster, run, files):
+    """Until three copies of nine tenths of `files` are gone."""
+    goal = pinned_bytes(cluster, run) - 2.7 * sum(map(len, files.values()))
+    assert json.loads(cluster.check("cluster", "retain", "--files-days", A_SECOND, "--json"))["files_days"] > 0
+    wait_until(lambda: pinned_bytes(cluster, run) < goal, "the files are let go", timeout_s=120)
+
+
+def test_files_go_only_when_that_is_asked_for_and_are_made_again_by_whoever_reads_them(start_cluster, tine, program, tmp_path):
+    cluster = start_cluster(3, *SMALL)
+    first = cluster.run(program, "--", TESTS)
+    run = first.result["run"]
+    assert first.result["status"] == "failed" and len(first.files) == TESTS
+    assert json.loads(cluster.check("cluster", "retain", "--bin-days", A_SECOND, "--json"))["files_days"] == 0
+    time.sleep(3)  # With so short a time in the bin, runs are swept in every round.
+    assert NOTICE not in cluster.wait(run).stderr
+
+    expire_files(cluster, run, first.files)
+    failing = cluster.wait(run, "--only", "test79")
+    assert failing.files == {"test79/sim.log": first.files["test79/sim.log"]} and NOTICE not in failing.stderr
+    assert failing.result["acknowledged"] and failing.stdout == first.stdout
+    one = cluster.wait(run, "--only", "test40")
+    assert one.files == {"test40/sim.log": first.files["test40/sim.log"]} and NOTICE in one.stderr
+    assert cluster.wait(run).files == first.files
+    cluster.check("replay", run)
+    cluster.check("replay", run, "--task", "0.40")
+
+    cluster.check("export", run, tmp_path / "run.tine")
+    for place in (tine, cluster):
+        imported = place.wait(place.check("import", tmp_path / "run.tine").split()[0])
+        assert imported.answer == first.answer and imported.files == first.files
+
+
+def test_a_run_whose_files_have_expired_is_still_repaired(start_cluster, program):
+    cluster = start_cluster(5, *SMALL)
+    first = cluster.run(program, "--", TESTS)
+    run = first.result["run"]
+    expire_files(cluster, run, first.files)
+    for node in first.result["replicas"]:
+        cluster.destroy(node)
+        cluster.restart(node)
+        wait_until(lambda: json.loads(cluster.check("cluster", "status", "--json"))["runs_short_of_copies"] == 0, "it is repaired",
+                   timeout_s=120)
+    later = cluster.wait(run)
+    assert later.result["acknowledged"] and later.files == first.files
