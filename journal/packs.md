@@ -28,7 +28,7 @@ Only the chosen ones were built, so the others have reasons and no timings.
 
 On 400 nodes there are 10.6 million triples, so three failures at once lose a given run of 16 sets about once in 600,000 times. [copysets.md](copysets.md) has the figures for a whole cluster.
 
-Passing tests' files are in packs, and parts, of their own. So they can later be dropped by erasing parts from the entry, while verdicts and what a replay needs stay. No command does that yet.
+Passing tests' files are in packs, and parts, of their own. So they can later be dropped by erasing parts from the entry, while verdicts and what a replay needs stay. See [expiring-files.md](expiring-files.md).
 
 A run that leaves the lead sixteen files or fewer stores those as before. A pack would gain nothing there.
 
@@ -79,6 +79,19 @@ We expected the lead's share to fall with the number of nodes, towards the targe
 It may be a holder of many packs, but these counters do not tell leading from holding. So the target is **missed** as measured.
 
 In one run of 60,000 tests, the benchmark's limit of 90 s fell while it was deleting its scratch files, after all figures were taken.
+
+## Why the lead was busy
+
+Counting what it *received* apart from what it sent showed it: the lead was a holder. It is chosen from the first set, and packs went round the sets that were open so far, so the first took a fifth or more.
+Nothing passed through it. What it sends is three copies of its own tasks' files, like any worker.
+
+| 1,000 tests with a file of 1 MB, on 16 nodes; one run each | Before | Sets that have the lead are passed over |
+|---|---|---|
+| MB that the lead received | 220.5 (22%) | 2.2 (0.22%) |
+| MB that it sent; the median of the others | 109; 95 | 137; 107 |
+
+The first 16 MiB still go with the record, whoever leads, so that a small run stays on three nodes. To put another node in the lead's place would have made new copysets, so a set is passed over whole.
+That alone left the busiest holder with a copy of nearly everything (511 MB). So a set is now opened for each 32 MiB, not 128, and a pack goes to the one whose nodes have been given least.
 
 ## What went wrong on the way
 

@@ -23,8 +23,15 @@ PackGroup PackLedger::ChooseGroup(std::uint64_t bytes, bool passed, const Cluste
     if (kind.size() < wanted) kind.push_back(group);
   }
   const std::vector<PackGroup>& groups = without_lead.empty() ? with_lead : without_lead;
+  const auto load_of = [&](PackGroup group) {
+    std::uint64_t given = 0;
+    for (const Member& holder : HoldersOf(group)) given += given_bytes_[holder.node];
+    return given;
+  };
+  const PackGroup chosen = groups.empty() ? first : *std::ranges::min_element(groups, {}, load_of);
+  for (const Member& holder : HoldersOf(chosen)) given_bytes_[holder.node] += std::max(bytes, kLeastCountedBytes);
   Count(bytes);
-  return groups.empty() ? first : groups[placed_packs_ % groups.size()];
+  return chosen;
 }
 
 void PackLedger::Count(std::uint64_t bytes) {

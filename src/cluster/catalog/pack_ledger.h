@@ -24,16 +24,17 @@ struct PackContents {
 class PackLedger {
  public:
   using Time = std::chrono::steady_clock::time_point;
-  // So much goes where the record will, which keeps a small run on three nodes. One of those is often its lead.
+  // So much goes where the record will, which keeps a small run on three nodes. Its first lead is one of those.
   static constexpr std::uint64_t kBytesWithRecord = 16 << 20;
   // A run gets one more set of holders for so many bytes. Each set is one more way to lose it to three failures.
-  static constexpr std::uint64_t kBytesPerGroup = 128 << 20;
+  static constexpr std::uint64_t kBytesPerGroup = 32 << 20;
   // How long a holder may be away before its packs are copied elsewhere; and how long one that has refused is spared.
   static constexpr std::chrono::seconds kPatience{8};
 
   PackLedger(RunId run, NodeId lead) : run_(run), lead_(lead) {}
 
   // Beyond kBytesWithRecord, it passes over the sets that the lead is in, unless it is in all.
+  // Of the rest it takes the one whose nodes have been given least.
   PackGroup ChooseGroup(std::uint64_t bytes, bool passed, const ClusterView& view);
   // For one pack, whose sender has met `failures`. Those do not move the group.
   std::vector<Member> Place(PackGroup group, const ClusterView& view, const Failures& failures = {});
@@ -85,6 +86,7 @@ class PackLedger {
   const NodeId lead_;
   std::array<HolderSet, kPackGroupsOfEachKind> groups_;
   std::uint64_t placed_bytes_ = 0;
+  std::map<NodeId, std::uint64_t> given_bytes_;
   std::uint64_t placed_packs_ = 0;
   std::vector<Entry> entries_;
   std::map<FileRef, std::size_t> place_of_pack_;

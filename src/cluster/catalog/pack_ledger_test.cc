@@ -23,7 +23,7 @@ class PackLedgerTest : public testing::Test {
   // Returns its holders.
   std::vector<Member> Save(const Failures& failures = {}) {
     const std::size_t number = ledger_.entries().size();
-    const PackGroup group = ledger_.ChooseGroup(Pack::kFullBytes, /*passed=*/true, view_);
+    const PackGroup group = ledger_.ChooseGroup(pack_bytes_, /*passed=*/true, view_);
     const std::vector<Member> holders = ledger_.Place(group, view_, failures);
     ledger_.Add({.pack = {{Pack::kFullBytes, HashValues("pack", number)}, 1, group}}, holders);
     return holders;
@@ -31,13 +31,14 @@ class PackLedgerTest : public testing::Test {
   std::vector<PackLedger::Copy> Plan(bool is_patient = true) { return ledger_.Plan(view_, now_, is_patient); }
   const FileRef& first_pack() const { return ledger_.entries().front().contents.pack.file; }
 
+  std::uint64_t pack_bytes_ = 1 << 20;
   ClusterView view_;
   PackLedger ledger_{RunId{7}, NodeId{0}};
   PackLedger::Time now_ = PackLedger::Time() + 1h;
 };
 
 TEST_F(PackLedgerTest, ASmallRunIsOnTheThreeNodesOfItsRecordAndALargeOneOnMany) {
-  for (std::uint64_t bytes = 0; bytes < PackLedger::kBytesWithRecord; bytes += Pack::kFullBytes) {
+  for (std::uint64_t bytes = 0; bytes < PackLedger::kBytesWithRecord; bytes += pack_bytes_) {
     EXPECT_EQ(Save(), Place(view_, KeyOf(RunId{7})));
   }
   EXPECT_EQ(ledger_.Place(ledger_.ChooseGroup(1, /*passed=*/false, view_), view_).size(), kCopies);
