@@ -89,6 +89,16 @@ bool MayBeLastCopy(const Catalog& catalog, std::span<const FileRef> pins, const 
          CopiesOf(part, *catalog.peers.view()).proven == 0;
 }
 
+// As a place to look: for a part that is lost, or whose holders this node cannot ask. Then repair asks them, and says
+// in etcd what they have.
+bool IsWorthOffering(const Catalog& catalog, std::span<const FileRef> pins, const RunEntry& entry, const Part& part) {
+  const auto is_cut_off = [view = catalog.peers.view()](NodeId node) {
+    return view->live.contains(node) && view->silent.contains(node);
+  };
+  return MayBeLastCopy(catalog, pins, part) &&
+         (entry.has_lost_part || std::ranges::any_of(part.holders, is_cut_off, &Member::node));
+}
+
 bool WouldGiveUpLastCopy(const Catalog& catalog, const Holdings::Held& held, const StoredEntry& current) {
   const RunEntry& entry = current.entry;
   if (entry.stage != RunStage::kSettled || !IsAnswer(entry.status)) return false;
@@ -240,7 +250,11 @@ Result<> Collector::Review(const StoredEntry& current, std::span<const LogName> 
   TRY(census_taker_.CheckEraOf(held.entry));
   TRY(KeepTombstone(catalog_, held.entry, current));
   if (WouldGiveUpLastCopy(catalog_, held, current)) {
-    if (current.entry.has_lost_part) return Offer(current);
+    const auto is_worth_it = [&](const Part& part) {
+      return IsWorthOffering(catalog_, held.pins, current.entry, part);
+    };
+    if (std::ranges::any_of(current.entry.parts, is_worth_it)) TRY(Offer(current));
+    if (current.entry.has_lost_part) return {};
     const std::lock_guard lock(mutex_);
     if (hinted_.size() < kMaxHints) hinted_.insert(run);  // For the next round.
     return {};
@@ -288,7 +302,7 @@ Result<> Collector::Offer(const StoredEntry& current) {
     if (entry.stage != RunStage::kSettled) return false;
     bool offered = OfferCopies(catalog_.peers.self(), pins, entry);
     for (Part& part : entry.parts) {
-      if (!entry.has_lost_part || !MayBeLastCopy(catalog_, pins, part)) continue;
+      if (!IsWorthOffering(catalog_, pins, entry, part)) continue;
       part.holders.push_back({catalog_.peers.self(), kUnproven});
       offered = true;
     }

@@ -44,13 +44,18 @@ TEST(Restart, ANodeWithAnOldDiskIsRepairedOnlyForWhatItLacks) {
 }
 
 // No entry says that their copies have been found again, so the node that has the spare one must ask them itself.
-TEST(Restart, ASpareCopyIsFreedThoughEveryHolderHasRestartedSinceItsProof) {
-  CheckScenario(2, 9, [](SimulatedCluster& cluster, Scenario& scenario) {
+void CheckSpareCopyIsFreed(bool is_cut_off) {
+  CheckScenario(2, 9, [=](SimulatedCluster& cluster, Scenario& scenario) {
     const ModelClient& client = scenario.SaveRun();
     const NodeId former = scenario.EntryOf(client).results()->holders[0].node;
     cluster.Crash(former, 2min);
     cluster.RunFor(40s);
     for (const NodeId node : scenario.EntryOf(client).Holders()) cluster.Crash(node, 1s), cluster.RunFor(8s);
+    for (const NodeId holder :
+         is_cut_off ? NodesOf(scenario.EntryOf(client).results()->holders) : std::vector<NodeId>()) {
+      cluster.CutOneWay(former, holder, 1h);
+      cluster.CutOneWay(holder, former, 1h);
+    }
     cluster.RunFor(3min);
     const RunEntry entry = scenario.EntryOf(client);
     scenario.Finish("its vault is looked at", [&] {
@@ -59,6 +64,12 @@ TEST(Restart, ASpareCopyIsFreedThoughEveryHolderHasRestartedSinceItsProof) {
     });
   });
 }
+
+TEST(Restart, ASpareCopyIsFreedThoughEveryHolderHasRestartedSinceItsProof) {
+  CheckSpareCopyIsFreed(/*is_cut_off=*/false);
+}
+
+TEST(Restart, SoIsOneWhoseNodeIsCutOffFromThem) { CheckSpareCopyIsFreed(/*is_cut_off=*/true); }
 
 }  // namespace
 }  // namespace tine::simulation
