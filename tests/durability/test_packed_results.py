@@ -174,3 +174,19 @@ def test_a_run_that_is_cancelled_as_it_loses_its_lead_keeps_the_tests_that_had_e
     assert aborted.result["status"] == "aborted" and aborted.files == files_of(ended)
     assert aborted.stdout == "booted\n" + "".join(f"test{test} says {line}\n" for test in ended for line in range(400))
     assert "task 0.4 did not finish" in aborted.stderr
+
+
+def test_a_cancelled_run_whose_packs_turn_out_to_be_lost_gets_its_files_from_the_workers(start_cluster, program):
+    """The first try at recording it finds the loss, so the workers must still have the run for the second."""
+    cluster = start_cluster(3, *SMALL)
+    cluster.run(program, "--", "tests=0")
+    with_the_program = set(cluster.dir.glob("nodes/*/data/vault/packs/*"))
+    run = cluster.submit(program, "--", "tests=7", "bytes=4000000", "hang=6")
+    await_saved(cluster, run, tests=6)
+    with_the_logs = set(cluster.dir.glob("nodes/*/data/vault/packs/*")) - with_the_program
+    assert with_the_logs
+    for chunks in with_the_logs:
+        chunks.unlink(missing_ok=True)
+    cluster.check("cancel", run)
+    assert cluster.wait(run).files == files_of(range(6), 4000000)
+    assert "of its packs are lost" in cluster.node_logs()

@@ -1,4 +1,5 @@
 // Scenarios on whole nodes: what workers and leads save while a run is open. See journal/packs.md.
+#include "cluster/node/progress_keeper.h"
 #include "cluster/node/testing/scenario.h"
 
 namespace tine::simulation {
@@ -81,6 +82,36 @@ TEST(Packs, ThoseThatAreLostOnAllTheirHoldersAreMadeAgain) {
       });
     }
     AwaitWholeRun(cluster, scenario, client);
+  });
+}
+
+TEST(Packs, ProgressStaysPinnedIfAWriteThatSeemedToFailMayHaveNamedIt) {
+  CheckScenario(2, 4, [](SimulatedCluster& cluster, Scenario& scenario) {
+    const RunEntry open{.id = RunId{77}, .version = scenario.EntryOf(scenario.SaveRun()).version, .epoch = Epoch{1}};
+    bool is_done = false;
+    cluster.threads().Start(NodeId{0}, [&] {
+      RunEntry in_etcd = open;
+      unsigned writes = 0;
+      const auto write = [&](const std::function<void(RunEntry&)>& change) -> Result<> {
+        RunEntry never_applied = open;
+        change(writes++ == 0 ? in_etcd : never_applied);
+        return Fail(ErrorKind::kUnavailable, "etcd did not answer in time");
+      };
+      const auto take_snapshot = [&](BlobSink& /*sink*/) {
+        return ProgressKeeper::Snapshot{{.record = {.step_count = writes}}, writes + 1};
+      };
+      const Catalog& catalog = cluster.roles(NodeId{0})->catalog();
+      RunPacks packs(catalog, open.id);
+      ProgressKeeper keeper(catalog, packs, {[&] { return RunEntry(open); }, write}, take_snapshot);
+      while (writes < 4 && !keeper.MayShow(1)) cluster.threads().Sleep(100ms);
+      keeper.Close();
+      for (const NodeId node : in_etcd.progress->holders) {
+        const std::vector<FileRef> pins = cluster.roles(node)->holdings().Find(open.id)->pins;
+        if (std::ranges::count(pins, in_etcd.progress->file) == 0) cluster.Breach("what etcd names is not pinned");
+      }
+      is_done = true;
+    });
+    scenario.Await("it has saved a few times", [&] { return is_done; });
   });
 }
 
