@@ -62,9 +62,25 @@ and a search fails at once during a long listing. Every node also reviewed its w
 
 **Still weak.**
 
-- On nine nodes, each holds part of 180,000 runs; on 400 it would be some 5,000, which is fewer than in the middle column. A starting node runs SQLite's integrity check over its whole index, which is most of those 16.6 s.
-  We kept that, since an index that disagrees with itself could have live blobs freed. The presence check, and the paced review after it, also grow with what that one node holds.
+- On nine nodes, each holds part of 180,000 runs; on 400 it would be some 5,000, which is fewer than in the middle column. The check of its index, below,
+  the presence check, and the paced review after it all grow with what that one node holds.
 - To move a small run costs 10 processor ms, far more than to copy its kilobyte: a write to etcd, and a manifest twice over on each of up to six holders. The profile is flat, over SQLite's page checksums and etcd's JSON.
   To ask only the holders of the part that moves might save a quarter. So repair grows with what was lost, but for tiny runs it is not within twice the time of copying them.
 - After etcd has gone back, every run is still put back and proved again.
 - Expiry and `ls --since` scan the index in memory, which is a few milliseconds for a shard.
+
+## Checking the index at a start
+
+Those 16.6 s were SQLite's integrity check. It cannot be dropped: an index that disagrees with itself could have live blobs freed, or runs acknowledged onto it.
+We took it for the price of reading the file. But it looks each row up in indexes that are in another order, and with a cache of 2 MB each lookup read a page and hashed it again.
+
+| One node's index of 556 MB, on a busy host | Processor seconds in all | On the longest thread |
+|---|---|---|
+| One check, as it was | 16.9 | 16.9 |
+| With a cache of an eighth of the file | 6.4 | 6.4 |
+| **That, for each table on a thread of its own, beside a `quick_check` of the whole** | 8.6 | 2.3 |
+
+The checks are the same, and still end before the node says anything. The caches are freed by then; while they last they can take over a third of the index's size, and at most 256 MiB for each of six tables.
+
+Two options would not grow with the vault, and were not built. To check in the background would acknowledge runs onto an index that may be broken. To seal the pages' checksums at each commit,
+and skip the check if the seal matches, would miss what bad memory had SQLite write, and would not help after a power cut.

@@ -21,6 +21,7 @@ namespace fs = std::filesystem;
 constexpr int kMostLinks = 40;
 // More are synced with their whole file system, which also waits for other programs' writes.
 constexpr std::size_t kMostFilesSyncedSingly = 64;
+constexpr std::size_t kLeastBytesWrittenEarly = 256 << 10;
 
 fs::path FolderOf(const fs::path& file) { return file.has_parent_path() ? file.parent_path() : "."; }
 
@@ -90,8 +91,10 @@ Result<> Write(const fs::path& path, const FillFile& fill, bool sync) {
 bool WriteNewFile(const fs::path& path, ByteView bytes) {
   if (access(path.c_str(), F_OK) == 0) return false;
   const Fd file(open(FolderOf(path).c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0666));
-  return file && file.WriteAt(0, bytes) &&
-         linkat(AT_FDCWD, fmt::format("/proc/self/fd/{}", file.get()).c_str(), AT_FDCWD, path.c_str(),
+  if (!file || !file.WriteAt(0, bytes)) return false;
+  // Or the disk would be idle until the sync at the end. Small files are quicker to write all together.
+  if (bytes.size() >= kLeastBytesWrittenEarly) sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
+  return linkat(AT_FDCWD, fmt::format("/proc/self/fd/{}", file.get()).c_str(), AT_FDCWD, path.c_str(),
                 AT_SYMLINK_FOLLOW) == 0;
 }
 
