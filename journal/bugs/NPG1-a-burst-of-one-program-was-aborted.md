@@ -12,4 +12,4 @@
 
 **Test:** `ProgramCache.*`.
 
-**Not built:** Scanned images are not kept on disk, so a restart loads a program again. Runs of many *different* large programs on one node can still pass its `--memory`, and then the largest is aborted.
+**See also:** [loading-programs.md](../loading-programs.md), for restarts and for many different programs.

@@ -33,6 +33,7 @@ enum class ErrorCode : std::uint16_t {
 
   kPackLost = 40,        // No node that is alive has one of the packs that a record names. Its files can be made again.
   kMustStartAgain = 41,  // A lead has let go of what it now needs. That is never a reason to abort the run.
+  kNoRoomForProgram = 42,  // Other runs' programs take all the memory that this node has for programs.
 
   kLoggedFirst = 50,  // Another attempt at the task has appended to its chain, so this one must start again.
 

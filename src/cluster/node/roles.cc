@@ -14,6 +14,7 @@ constexpr const char* kTombstoneFolder = "tombstones";
 constexpr const char* kEraFile = "era";
 constexpr const char* kHomeFile = "etcd-home";
 constexpr const char* kSettingsFile = "settings";
+constexpr const char* kProgramFolder = "programs";
 constexpr const char* kSpillFolder = "spill";
 constexpr const char* kCheckpointFolder = "checkpoints";
 constexpr std::chrono::seconds kTimeToOrder{
@@ -44,7 +45,7 @@ ClusterView ViewOf(const ClusterConfig& cluster, const etcd::LiveNodes& register
 // The marks are first, so that a data folder or a vault which has vanished is never made again without its own.
 std::vector<std::filesystem::path> FoldersBesideVault(const NodeConfig& config) {
   return {config.data_dir / MarkOf(config), config.data_dir / kVaultFolder / MarkOf(config),
-          config.data_dir / kLogFolder, config.data_dir / kSpillFolder};
+          config.data_dir / kLogFolder, config.data_dir / kProgramFolder, config.data_dir / kSpillFolder};
 }
 
 Result<std::unique_ptr<Vault>> OpenVault(const std::filesystem::path& folder) {
@@ -135,7 +136,8 @@ Roles::Roles(const NodeConfig& config, const Surroundings& surroundings, std::un
       config_relay_(peers_, surroundings.membership, config.cluster),
       pack_saver_(catalog_, config.slots, config.data_dir / kSpillFolder),
       engine_(surroundings.start_engine({config.id, config.slots, config.memory_bytes, config.data_dir / kSpillFolder,
-                                         config.data_dir / kCheckpointFolder},
+                                         config.data_dir / kCheckpointFolder,
+                                         config.data_dir / kProgramFolder},
                                         task_services_, &surroundings.transport)),
       leads_(catalog_, *engine_, config.slots),
       census_taker_(catalog_, eras_, proved_, config_relay_, surroundings.allegiance),

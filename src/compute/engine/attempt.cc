@@ -27,6 +27,7 @@ constexpr std::uint64_t kShareOfMemoryForLog = 16;       // Of the lead's. Savin
 constexpr std::uint32_t kTurnsBetweenLooksAtDisk = 16;
 constexpr std::chrono::milliseconds kPauseWhileShort{10};
 constexpr std::chrono::seconds kLongestFailover{60};
+constexpr std::chrono::milliseconds kPauseWithoutRoom{200};
 const Error kShortOfMemory{ErrorKind::kUnavailable, "the node is short of memory"};
 const Error kGaveWay{ErrorKind::kUnavailable, "its node was short of memory before any join was waiting for it",
                      ErrorCode::kGaveWay};
@@ -88,8 +89,20 @@ void Attempt::FollowPath(const TaskId& child, const schedule::Answer& answer) {
   if (answer.path && !answer.needs_heap) path_.OnJoin(child, *answer.path, stopwatch_->Read());
 }
 
+Result<std::shared_ptr<void>> Attempt::AwaitAdmission() {
+  bool has_waited = false;
+  auto admission = driver_.runners().AdmitRoot(*site_, *start_.ticket, reader_, [&](const Error& why) -> Result<> {
+    if (!std::exchange(has_waited, true)) spdlog::info("run {} waits: {}", ToString(id().run), why.message);
+    BeginAwaitingClient();  // Like that, it takes no slot, and may last for hours without being a stall.
+    return Sleep(kPauseWithoutRoom, stop_.get_token()) ? Result<>() : Stopped();
+  });
+  if (has_waited) SetFetching(false);
+  return admission;
+}
+
 Result<TaskResult> Attempt::RunFrom(const Resumption* from, PooledRunner& pooled, schedule::Cost& cost) {
   if (stop_.stop_requested()) return Stopped();
+  const std::shared_ptr<void> admission = id().task.is_root() && !start_.remake ? TRY(AwaitAdmission()) : nullptr;
   if (!pooled.runner || pooled.site != site_) {
     pooled = TRY(driver_.runners().Take(site_, *start_.ticket, start_.spec, reader_));
   }

@@ -64,7 +64,8 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   void StopTiming(Outcome& outcome);
   void FollowPath(const TaskId& child, const schedule::Answer& answer);
   void SetFetching(bool fetching);
-  void BeginAwaitingClient();  // SetFetching(false) ends it.
+  Result<std::shared_ptr<void>> AwaitAdmission();  // See Runners::AdmitRoot.
+  void BeginAwaitingClient();                      // SetFetching(false) ends it.
   // Runs it on this thread, which has nothing else to do, if it is just that child; otherwise on another.
   void RunIfAwaited(std::shared_ptr<Lane> lane, const std::optional<TaskId>& child);
   // Nothing, if there is nothing to show yet.

@@ -59,7 +59,7 @@ Driver::Driver(const Options& options, RunServices& services, Transport* transpo
     : services_(services),
       transport_(transport),
       cache_(options.memory_bytes, options.spill_folder),
-      runners_(cache_.budget(), 2 * options.slots + 4, WindowBytes(options)),
+      runners_(cache_.budget(), 2 * options.slots + 4, WindowBytes(options), options.program_folder),
       transfers_(*this, options, transport),
       checkpoints_(*this, options.checkpoint_folder, transport),
       scheduler_(SchedulerOptions(

@@ -2,6 +2,8 @@
 
 #include <sched.h>
 
+#include "base/error_code.h"
+
 namespace tine::engine {
 namespace {
 
@@ -15,8 +17,12 @@ std::size_t DepthOf(const std::shared_ptr<const ForkSpec>& fork) { return fork ?
 
 }  // namespace
 
-Runners::Runners(MemoryBudget& budget, std::size_t most_idle, std::uint64_t window_bytes)
-    : budget_(budget), most_idle_(most_idle), window_bytes_(window_bytes) {
+Runners::Runners(MemoryBudget& budget, std::size_t most_idle, std::uint64_t window_bytes,
+                 std::filesystem::path program_folder)
+    : budget_(budget),
+      most_idle_(most_idle),
+      window_bytes_(window_bytes),
+      programs_(budget.limit_bytes(), std::move(program_folder)) {
   budget.set_release_idle([this] { ReleaseAll(); });
 }
 
@@ -35,8 +41,25 @@ Result<PooledRunner> Runners::Take(const std::shared_ptr<Site>& site, const RunT
       return taken;
     }
   }
-  const RunContext* context = TRY(ContextOf(*site, ticket, source));
+  const RunContext* context = TRY(ContextOf(*site, ticket, source, ProgramCache::Claim::kWorker));
   return PooledRunner{site, TRY(Runner::Create(*context))};
+}
+
+// A root that runs can finish its job on this node alone, and a job that has not begun holds nothing anywhere. But two
+// jobs that have lost their leads may each hold, as a worker, the room that the other's root wants. So such a root
+// waits only for one that runs.
+Result<std::shared_ptr<void>> Runners::AdmitRoot(Site& site, const RunTicket& ticket, BlobSource& source,
+                                                 const std::function<Result<>(const Error&)>& pause) {
+  using enum ProgramCache::Claim;
+  while (true) {
+    std::shared_ptr<void> admission = roots_;
+    const bool insists = ticket.epoch > Epoch{1} && admission.use_count() == 2;
+    const Result<const RunContext*> context = ContextOf(site, ticket, source, insists ? kInsisting : kRoot);
+    if (context) return admission;
+    if (context.error().code != ErrorCode::kNoRoomForProgram) return std::unexpected(context.error());
+    admission.reset();
+    TRY(pause(context.error()));
+  }
 }
 
 void Runners::Put(PooledRunner runner) {
@@ -74,12 +97,13 @@ void Runners::Purge(const Site& site) {
   for (const PooledRunner& pooled : purged) pooled.runner->Kill();  // Each may have gigabytes to unmap.
 }
 
-Result<const RunContext*> Runners::ContextOf(Site& site, const RunTicket& ticket, BlobSource& source) {
+Result<const RunContext*> Runners::ContextOf(Site& site, const RunTicket& ticket, BlobSource& source,
+                                             ProgramCache::Claim claim) {
   const std::lock_guard lock(site.context_mutex);
   if (!site.context) {
     const bool is_crowded = budget_.pressure() != MemoryBudget::Pressure::kNone;
     auto program =
-        TRY(programs_.Get(ticket.job.program, source, is_crowded ? 1 : kMostPrograms, site.ended.get_token()));
+        TRY(programs_.Get(ticket.job.program, source, is_crowded ? 1 : kMostPrograms, site.ended.get_token(), claim));
     if (ticket.level) TRY(CheckRulesAt(*ticket.level, program->descriptor().rules_version));
     site.context = std::make_unique<const RunContext>(ticket.job, std::move(program), *site.cache, window_bytes_);
   }

@@ -18,12 +18,17 @@ struct PooledRunner {
 // A node's idle Runners, and the programs that it has loaded lately. Both are costly to make. Thread-safe.
 class Runners {
  public:
-  Runners(MemoryBudget& budget, std::size_t most_idle, std::uint64_t window_bytes);
+  Runners(MemoryBudget& budget, std::size_t most_idle, std::uint64_t window_bytes,
+          std::filesystem::path program_folder);
 
   // Prefers one that last ran a sibling of the task, then one that has the right stacks mapped, and then one that last
-  // ran on this core. The program is read from `source` if need be.
+  // ran on this core. The program is read from `source` if need be. kNoRoomForProgram if it does not fit.
   Result<PooledRunner> Take(const std::shared_ptr<Site>& site, const RunTicket& ticket, const TaskSpec& task,
                             BlobSource& source);
+  // For a root, before that: loads the program, and waits for room if need be. `pause` is called between tries, with
+  // the refusal, and its error ends the wait. The root keeps what this returns for as long as it runs.
+  Result<std::shared_ptr<void>> AdmitRoot(Site& site, const RunTicket& ticket, BlobSource& source,
+                                          const std::function<Result<>(const Error&)>& pause);
   void Put(PooledRunner runner);
   // For a site that has ended.
   void Purge(const Site& site);
@@ -32,7 +37,8 @@ class Runners {
 
  private:
   void ReleaseAll();
-  Result<const RunContext*> ContextOf(Site& site, const RunTicket& ticket, BlobSource& source);
+  Result<const RunContext*> ContextOf(Site& site, const RunTicket& ticket, BlobSource& source,
+                                      ProgramCache::Claim claim);
 
   MemoryBudget& budget_;
   const std::size_t most_idle_;
@@ -40,6 +46,7 @@ class Runners {
   std::mutex mutex_;
   std::list<PooledRunner> idle_;  // The most recently used first.
   ProgramCache programs_;
+  const std::shared_ptr<void> roots_ = std::make_shared<bool>();  // Shared by those that are loading or running.
 };
 
 }  // namespace tine::engine

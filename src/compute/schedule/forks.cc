@@ -610,7 +610,8 @@ std::optional<Error> Forks::RetryOrGiveUp(const TaskId& task, const Error& error
       error.code == ErrorCode::kLeadOutOfReach ||
       (link_.unanswered_since() && link_.now() - *link_.unanswered_since() > link_.peers().patience());
   int& failures = failures_[task];
-  if (error.code != ErrorCode::kGaveWay && (!leaderless || failures < kMostFailures / 2)) ++failures;
+  const bool gave_way = error.code == ErrorCode::kGaveWay || error.code == ErrorCode::kNoRoomForProgram;
+  if (!gave_way && (!leaderless || failures < kMostFailures / 2)) ++failures;
   if (failures > kMostFailures) {
     // The root has been tried only on this node, and another lead may do better.
     return Error{task.is_root() ? ErrorKind::kUnavailable : ErrorKind::kAbort,

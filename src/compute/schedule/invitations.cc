@@ -20,6 +20,7 @@ constexpr Duration kSandboxWarmUp = 20ms;
 constexpr Duration kFetchTimePerByte = 5ns;
 constexpr Duration kDearFetch = 100ms;
 constexpr std::int64_t kWorkPerWarmUp = 10;
+constexpr std::chrono::seconds kDeclining{10};
 
 }  // namespace
 
@@ -76,7 +77,10 @@ void Offers::OnInvite(NodeId owner, bool urgent) {
   urgent_ = urgent;
 }
 
+void Offers::DeclineForNow() { declined_until_ = link_.now() + kDeclining; }
+
 bool Offers::Promising() const {
+  if (link_.now() < declined_until_) return false;
   return std::ranges::any_of(pulled_, [&](const auto& entry) { return !entry.second || ReplyDue(entry.second); });
 }
 

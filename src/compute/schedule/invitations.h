@@ -50,6 +50,8 @@ class Offers {
 
   void OnInvite(NodeId owner, bool urgent);
   void OnLease(NodeId owner) { pulled_[owner].reset(); }
+  // This node cannot run the run's tasks just now. Owners go on inviting it.
+  void DeclineForNow();
   void OnNoWork(NodeId owner) { pulled_.erase(owner); }
 
   // Whether there is an owner to pull from, or one whose reply is worth keeping a slot idle for.
@@ -72,6 +74,7 @@ class Offers {
   std::map<NodeId, std::optional<Time>> pulled_;  // When, if the pull is unanswered.
   NodeId last_{};
   Time invited_{};
+  Time declined_until_{};
   bool urgent_ = false;
 };
 

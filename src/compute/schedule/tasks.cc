@@ -1,5 +1,7 @@
 #include "compute/schedule/tasks.h"
 
+#include "base/error_code.h"
+
 namespace tine::schedule {
 namespace {
 
@@ -140,6 +142,9 @@ void Tasks::SetFetching(const AttemptId& id, bool fetching, bool from_client) {
 void Tasks::Finish(const AttemptId& id, Ending ending, const Cost& cost) {
   if (claims_.Find(id) == nullptr) return;
   recruiter_.OnFootprint(cost.faulted_bytes);
+  if (const Error* error = std::get_if<Error>(&ending); error && error->code == ErrorCode::kNoRoomForProgram) {
+    offers_.DeclineForNow();
+  }
   Conclude(id.task, std::move(ending), cost);
 }
 

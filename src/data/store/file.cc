@@ -116,6 +116,21 @@ Result<Bytes> FileReader::ReadAll() const {
   return bytes;
 }
 
+Result<Bytes> FileReader::ReadRange(std::uint64_t offset, std::uint64_t size, std::uint64_t chunks_ahead) const {
+  const std::uint64_t end = std::min(FileRef{offset + size}.chunk_count() + chunks_ahead, file_.chunk_count());
+  Bytes bytes;
+  bytes.reserve(size);
+  for (std::uint64_t chunk = offset / kChunkBytes, announced = chunk; bytes.size() < size; ++chunk) {
+    std::vector<Ref> ahead;
+    for (; announced < std::min(chunk + kReadAheadChunks, end); ++announced) ahead.push_back(TRY(ChunkRef(announced)));
+    source_.Prefetch(ahead);
+    const Blob blob = TRY(Chunk(chunk));
+    const ByteView rest = blob.bytes().subspan((offset + bytes.size()) % kChunkBytes);
+    Append(bytes, rest.first(std::min<std::uint64_t>(rest.size(), size - bytes.size())));
+  }
+  return bytes;
+}
+
 Result<std::vector<Hash>> FileReader::ListBlobs() const {
   if (file_.size == 0) return {};
   std::vector<Hash> hashes = {file_.root};

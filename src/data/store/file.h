@@ -52,6 +52,8 @@ class FileReader {
   Result<> ForEachChunk(const std::function<Result<>(ByteView)>& visit) const;
   // kAbort beyond kMostBytesReadAtOnce: a few blobs that repeat can make a file of any size.
   Result<Bytes> ReadAll() const;
+  // It also announces `chunks_ahead` more.
+  Result<Bytes> ReadRange(std::uint64_t offset, std::uint64_t size, std::uint64_t chunks_ahead = 0) const;
   // The hash of every blob of the file, index blobs first. Reads only those, and what repeats only once.
   Result<std::vector<Hash>> ListBlobs() const;
 

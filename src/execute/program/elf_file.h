@@ -3,6 +3,7 @@
 #include <elf.h>
 
 #include <algorithm>
+#include <functional>
 #include <string_view>
 #include <vector>
 
@@ -31,13 +32,23 @@ struct ElfFile {
     bool local;  // Other files could not refer to it.
   };
 
+  // Gives bytes that lie inside the file. They must outlive this.
+  using Read = std::function<Result<ByteView>(std::uint64_t offset, std::uint64_t size)>;
+
   static Result<ElfFile> Parse(ByteView file);
+  // The same in two steps, for a file that is not all in memory. Until the second, nothing has bytes.
+  static Result<ElfFile> ParseHeaders(std::uint64_t file_bytes, const Read& read);
+  // Of the loads, the symbols, and the sections that are wanted.
+  Result<> ReadContents(const Read& read, const std::function<bool(const Section&)>& is_wanted);
+  // Afterwards, for one more.
+  Result<> ReadSection(const Read& read, Section& section) const;
 
   const Section* FindSection(std::string_view name) const;
   // What the loader would put at an address, up to the end of that segment's bytes. Empty if nothing.
   ByteView LoadedAt(std::uint64_t address) const;
 
-  ByteView file;
+  std::uint64_t file_bytes = 0;
+  ByteView file;            // Empty unless it was parsed whole.
   std::vector<Load> loads;  // Those that are not empty.
   std::vector<Section> sections;
   std::vector<Symbol> symbols;  // Functions and variables, but not thread-local ones.

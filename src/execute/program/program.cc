@@ -78,8 +78,7 @@ struct CheckedFile {
   std::vector<Segment> segments;  // As yet without bytes.
 };
 
-Result<CheckedFile> CheckFile(ByteView file) {
-  ElfFile elf = TRY(ElfFile::Parse(file));
+Result<CheckedFile> CheckFile(ElfFile elf) {
   TRY(CheckStamp(elf));
   const abi::Descriptor descriptor = TRY(ReadDescriptor(elf));
   std::vector<Segment> segments = TRY(PlaceSegments(elf));
@@ -103,23 +102,63 @@ Result<> ScanOldProgram(const ElfFile& elf, const abi::Descriptor& descriptor, c
   return PatchCode(load.bytes, code, std::move(clues), stop);
 }
 
+bool IsNeededToRun(const ElfFile::Section& section) {
+  return (section.header.sh_flags & SHF_ALLOC) != 0 || !section.name.starts_with(".debug_") ||
+         section.name.starts_with(".debug_line");
+}
+
+// What is loaded is held as it was and as it runs, and each symbol in two tables besides the file's.
+std::uint64_t MemoryBytesToRun(const ElfFile& elf) {
+  std::uint64_t bytes = 0;
+  for (const ElfFile::Load& load : elf.loads) bytes += 2 * load.header.p_filesz;
+  for (const ElfFile::Section& section : elf.sections) {
+    const Elf64_Shdr& header = section.header;
+    if ((header.sh_flags & SHF_ALLOC) != 0 || header.sh_type == SHT_NOBITS || !IsNeededToRun(section)) continue;
+    bytes += header.sh_size;
+    if (header.sh_type == SHT_SYMTAB) bytes += header.sh_size / sizeof(Elf64_Sym) * 2 * sizeof(ElfFile::Symbol);
+  }
+  return bytes;
+}
+
 }  // namespace
 
-Result<abi::Descriptor> Program::Check(ByteView file) { return TRY(CheckFile(file)).descriptor; }
+Result<abi::Descriptor> Program::Check(ByteView file) { return TRY(CheckFile(TRY(ElfFile::Parse(file)))).descriptor; }
 
 Result<std::shared_ptr<const Program>> Program::Load(Bytes file, const std::stop_token& stop) {
-  CheckedFile checked = TRY(CheckFile(file));
-  std::shared_ptr<Program> program(new Program(std::move(file), std::move(checked.elf)));
+  ElfFile elf = TRY(ElfFile::Parse(file));
+  std::vector<Bytes> pieces;
+  pieces.push_back(std::move(file));
+  std::optional<Scan> scan;
+  return Build(std::move(pieces), std::move(elf), scan, stop);
+}
+
+Result<std::shared_ptr<const Program>> Program::LoadToRun(Source& source, const std::stop_token& stop) {
+  std::vector<Bytes> pieces;
+  const ElfFile::Read read = [&](std::uint64_t offset, std::uint64_t size) -> Result<ByteView> {
+    return pieces.emplace_back(TRY(source.read(offset, size)));
+  };
+  ElfFile elf = TRY(ElfFile::ParseHeaders(source.file_bytes, read));
+  TRY(source.admit(MemoryBytesToRun(elf)));
+  TRY(elf.ReadContents(read, IsNeededToRun));
+  const auto strings = std::ranges::find(elf.sections, ".debug_str", &ElfFile::Section::name);
+  if (strings != elf.sections.end() && SourceLines::NeedsDebugStr(elf)) TRY(elf.ReadSection(read, *strings));
+  return Build(std::move(pieces), std::move(elf), source.scan, stop);
+}
+
+Result<std::shared_ptr<const Program>> Program::Build(std::vector<Bytes> pieces, ElfFile elf, std::optional<Scan>& scan,
+                                                      const std::stop_token& stop) {
+  CheckedFile checked = TRY(CheckFile(std::move(elf)));
+  std::shared_ptr<Program> program(new Program(std::move(pieces), std::move(checked.elf)));
   program->descriptor_ = checked.descriptor;
   program->segments_ = std::move(checked.segments);
-  TRY(program->BuildImage(stop));
+  TRY(program->BuildImage(scan, stop));
   return program;
 }
 
-Program::Program(Bytes file, ElfFile elf)
-    : file_(std::move(file)), elf_(std::move(elf)), symbols_(elf_), lines_(elf_) {}
+Program::Program(std::vector<Bytes> pieces, ElfFile elf)
+    : pieces_(std::move(pieces)), elf_(std::move(elf)), symbols_(elf_), lines_(elf_) {}
 
-Result<> Program::BuildImage(const std::stop_token& stop) {
+Result<> Program::BuildImage(std::optional<Scan>& scan, const std::stop_token& stop) {
   std::uint64_t size_bytes = 0;
   for (std::size_t i = 0; i < segments_.size(); ++i) {
     segments_[i].image_offset = size_bytes;
@@ -131,6 +170,9 @@ Result<> Program::BuildImage(const std::stop_token& stop) {
   image_ = TRY(writable.ReopenReadOnly());
   image_bytes_ = TRY(Mapping::Of(writable, size_bytes));
 
+  const ElfFile::Section* traps = elf_.FindSection(kTrapsSection);
+  const bool must_scan = traps == nullptr && !scan;
+  if (must_scan) scan.emplace();
   for (std::size_t i = 0; i < segments_.size(); ++i) {
     Segment& segment = segments_[i];
     const auto& [header, original] = elf_.loads[i];
@@ -139,11 +181,18 @@ Result<> Program::BuildImage(const std::stop_token& stop) {
     const MutableByteView bytes = image_bytes_.bytes().subspan(segment.image_offset, lead_bytes + original.size());
     if (segment.access == Access::kExecute) {
       const MutableByteView code = bytes.subspan(lead_bytes);
-      const ElfFile::Section* traps = elf_.FindSection(kTrapsSection);
-      TRY(traps != nullptr ? ApplyTraps(*traps, header.p_vaddr, code)
-                           : ScanOldProgram(elf_, descriptor_, elf_.loads[i], code, stop));
+      if (traps != nullptr) TRY(ApplyTraps(*traps, header.p_vaddr, code));
+      if (must_scan) TRY(ScanOldProgram(elf_, descriptor_, elf_.loads[i], code, stop));
+      for (std::size_t at = 0; must_scan && at < code.size(); ++at) {
+        if (code[at] != original[at]) scan->emplace_back(segment.image_offset + lead_bytes + at, code[at]);
+      }
     }
     segment.bytes = bytes;
+  }
+  if (traps != nullptr || must_scan) return {};
+  for (const auto& [offset, byte] : *scan) {
+    if (offset >= size_bytes) return Fail(ErrorKind::kUnavailable, "the scan that this node kept is another program's");
+    image_bytes_.bytes()[offset] = byte;
   }
   return {};
 }

@@ -34,6 +34,20 @@ class Program {
   // The same verdict, but for what only the scan finds.
   static Result<abi::Descriptor> Check(ByteView file);
 
+  // What the scan of a program of rules 10 changed: places in its image, and their new bytes.
+  using Scan = std::vector<std::pair<std::uint64_t, std::uint8_t>>;
+  struct Source {
+    std::uint64_t file_bytes = 0;
+    std::function<Result<Bytes>(std::uint64_t offset, std::uint64_t size)> read;
+    // Asked before much is read, with about how much memory the program will take. An error ends the loading.
+    std::function<Result<>(std::uint64_t memory_bytes)> admit;
+    std::optional<Scan>
+        scan;  // If this build has made one of this file, it is believed. One that is made is left here.
+  };
+  // As Load, but of the debug information it reads only the line tables, and of the checksum it checks only what is
+  // loaded.
+  static Result<std::shared_ptr<const Program>> LoadToRun(Source& source, const std::stop_token& stop);
+
   const ElfFile& elf() const { return elf_; }
   const abi::Descriptor& descriptor() const { return descriptor_; }
   std::span<const Segment> segments() const { return segments_; }  // In address order.
@@ -52,10 +66,12 @@ class Program {
   std::string DescribeCode(abi::Address address) const;
 
  private:
-  Program(Bytes file, ElfFile elf);
-  Result<> BuildImage(const std::stop_token& stop);
+  Program(std::vector<Bytes> pieces, ElfFile elf);
+  static Result<std::shared_ptr<const Program>> Build(std::vector<Bytes> pieces, ElfFile elf, std::optional<Scan>& scan,
+                                                      const std::stop_token& stop);
+  Result<> BuildImage(std::optional<Scan>& scan, const std::stop_token& stop);
 
-  Bytes file_;
+  std::vector<Bytes> pieces_;  // Of the file, which `elf_` views.
   ElfFile elf_;
   SymbolTable symbols_;
   SourceLines lines_;

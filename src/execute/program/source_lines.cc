@@ -107,6 +107,13 @@ class LineTable {
     }
   }
 
+  bool HasPathsInDebugStr() const {
+    if (version_ < 5) return false;
+    Cursor names(names_);
+    TakeEntries(names, UINT64_MAX);
+    return TakeEntries(names, 0).first == DW_FORM_strp;
+  }
+
   std::string_view PathOf(std::uint64_t file, const ElfFile& elf) const {
     Cursor names(names_);
     if (version_ >= 5) {
@@ -202,6 +209,13 @@ class LineTable {
 };
 
 }  // namespace
+
+bool SourceLines::NeedsDebugStr(const ElfFile& elf) {
+  for (Cursor section(SectionOf(elf, ".debug_line")); !section.empty();) {
+    if (LineTable(section).HasPathsInDebugStr()) return true;
+  }
+  return false;
+}
 
 std::optional<std::string> SourceLines::Find(abi::Address address) const {
   std::call_once(listed_, [&] {

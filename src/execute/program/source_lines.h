@@ -19,6 +19,9 @@ class SourceLines {
  public:
   explicit SourceLines(const ElfFile& elf) : file_(elf) {}
 
+  // It always needs .debug_line and .debug_line_str, and no other section but perhaps that one.
+  static bool NeedsDebugStr(const ElfFile& elf);
+
   // "prog.cc:12".
   std::optional<std::string> Find(abi::Address address) const;
 

@@ -69,8 +69,8 @@ Result<> StampProgram(const std::filesystem::path& path) {
 Result<> CheckStamp(const ElfFile& elf) {
   const std::uint64_t offset = TRY(FindStamp(elf));
   Stamp stamp;
-  std::memcpy(&stamp, &elf.file[offset], sizeof stamp);
-  const bool stripped = elf.file.size() < stamp.file_bytes;
+  std::memcpy(&stamp, elf.FindSection(kStampSection)->bytes.data(), sizeof stamp);
+  const bool stripped = elf.file.empty() || elf.file.size() < stamp.file_bytes;
   if (stamp.loaded != HashLoaded(elf, stamp.file_bytes) || (!stripped && stamp.whole != HashWhole(elf.file, offset))) {
     return FailAsCorrupted("wrong checksum");
   }

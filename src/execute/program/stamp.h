@@ -12,7 +12,8 @@ namespace tine {
 // Fills in the checksum section of a file that has just been linked.
 Result<> StampProgram(const std::filesystem::path& path);
 
-// kBadInput if any bit has changed since then. Of a file that has shrunk, as by `strip`, only what is loaded counts.
+// kBadInput if any bit has changed since then. Of a file that has shrunk, as by `strip`, or that was not read whole,
+// only what is loaded counts.
 Result<> CheckStamp(const ElfFile& elf);
 
 }  // namespace tine

@@ -95,7 +95,7 @@ Result<PackReader> PackReader::Open(BlobSource& source, const Pack& pack, std::u
   PackReader reader(source, pack.file);
   reader.most_cached_ = std::max<std::size_t>(cache_bytes / kFullFrameBytes, 2);
   const std::uint64_t frames_end = pack.file.size - pack.index_bytes;
-  const Bytes index = TRY(reader.ReadStored(frames_end, pack.index_bytes, /*chunks_ahead=*/0));
+  const Bytes index = TRY(FileReader(source, pack.file).ReadRange(frames_end, pack.index_bytes));
   if (index[0] != kPackVersion) {
     return Fail(ErrorKind::kBadInput, "a pack of output files has an unknown format; use a later version of Tine");
   }
@@ -131,26 +131,12 @@ Result<Blob> PackReader::Get(const Ref& ref) {
 
 Result<Blob> PackReader::ReadFrame(const Frame& frame) {
   // Whoever wants a second frame is likely to want them all.
-  const Bytes stored = TRY(ReadStored(frame.offset, frame.contents.stored_bytes, cached_.empty() ? 0 : kBlobsAhead));
+  const Bytes stored =
+      TRY(FileReader(*source_, file_)
+              .ReadRange(frame.offset, frame.contents.stored_bytes, cached_.empty() ? 0 : kBlobsAhead));
   std::optional<Bytes> raw = Decompress(frame.contents, stored, frame.raw_bytes);
   if (!raw) return Malformed();
   return Blob(*std::move(raw));
-}
-
-Result<Bytes> PackReader::ReadStored(std::uint64_t offset, std::uint64_t size, std::uint64_t chunks_ahead) {
-  const FileReader reader(*source_, file_);
-  const std::uint64_t end = std::min(FileRef{offset + size}.chunk_count() + chunks_ahead, file_.chunk_count());
-  Bytes stored;
-  for (std::uint64_t chunk = offset / kChunkBytes, announced = chunk; stored.size() < size; ++chunk) {
-    std::vector<Ref> ahead;
-    for (; announced < std::min(chunk + kBlobsAhead, end); ++announced)
-      ahead.push_back(TRY(reader.ChunkRef(announced)));
-    source_->Prefetch(ahead);
-    const Blob blob = TRY(reader.Chunk(chunk));
-    const ByteView rest = blob.bytes().subspan((offset + stored.size()) % kChunkBytes);
-    Append(stored, rest.first(std::min<std::uint64_t>(rest.size(), size - stored.size())));
-  }
-  return stored;
 }
 
 }  // namespace tine

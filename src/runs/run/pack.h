@@ -100,7 +100,6 @@ class PackReader : public BlobSource {
   };
 
   PackReader(BlobSource& source, const FileRef& file) : source_(&source), file_(file) {}
-  Result<Bytes> ReadStored(std::uint64_t offset, std::uint64_t size, std::uint64_t chunks_ahead);
   Result<Blob> ReadFrame(const Frame& frame);
 
   BlobSource* source_;
