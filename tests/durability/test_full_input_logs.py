@@ -320,7 +320,6 @@ def test_a_job_does_not_wait_for_good_for_room_that_its_own_spill_takes(start_cl
         assert client.wait(170).result["acknowledged"]
 
 
-@pytest.mark.xfail(reason="NOQ2: blocks that are reserved for root do not count as room", strict=False)
 @pytest.mark.skipif(not os.environ.get("TINE_TEST_REAL_DISKS"), reason="it mounts ext4, which takes root")
 def test_small_jobs_are_saved_in_roots_reserve(tmp_path):
     flags = "--seed 11015 --nodes 3 --seconds 100 --faults crowding,full_disks_and_a_restart --real-disks --writers 1"
