@@ -1,11 +1,16 @@
 """With `retain --files-days`, passing tests' files leave the disks, and whoever asks for one still gets the same bytes."""
 
 import json
+import shutil
+import subprocess
 import time
 from pathlib import Path
 
 import pytest
 
+from harness.build import TINE
+from harness.disks import can_mount, fill
+from harness.etcd import SiteEtcd
 from harness.processes import wait_until
 from promises.vault_reader import VaultReader
 
@@ -35,9 +40,8 @@ int main(int, char** argv) {
 
 
 @pytest.fixture
-def program(compile_program, tmp_path):
-    (tmp_path / "noisy.cc").write_text(SOURCE)
-    return compile_program(tmp_path / "noisy.cc")
+def program(compile_program):
+    return compile_program(SOURCE)
 
 
 def pinned_bytes(cluster, run):
@@ -52,7 +56,7 @@ def expire_files(cluster, run, files):
     """Until three copies of nine tenths of `files` are gone."""
     goal = pinned_bytes(cluster, run) - 2.7 * sum(map(len, files.values()))
     assert json.loads(cluster.check("cluster", "retain", "--files-days", A_SECOND, "--json"))["files_days"] > 0
-    wait_until(lambda: pinned_bytes(cluster, run) < goal, "the files are let go", timeout_s=120)
+    wait_until(lambda: pinned_bytes(cluster, run) < goal, "the files are let go")
 
 
 def test_files_go_only_when_that_is_asked_for_and_are_made_again_by_whoever_reads_them(start_cluster, tine, program, tmp_path):
@@ -88,7 +92,25 @@ def test_a_run_whose_files_have_expired_is_still_repaired(start_cluster, program
     for node in first.result["replicas"]:
         cluster.destroy(node)
         cluster.restart(node)
-        wait_until(lambda: json.loads(cluster.check("cluster", "status", "--json"))["runs_short_of_copies"] == 0, "it is repaired",
-                   timeout_s=120)
+        wait_until(lambda: json.loads(cluster.check("cluster", "status", "--json"))["runs_short_of_copies"] == 0, "it is repaired")
     later = cluster.wait(run)
     assert later.result["acknowledged"] and later.files == first.files
+
+
+@pytest.mark.skipif(not can_mount(), reason="it needs a small disk")
+def test_letting_files_go_frees_a_disk_that_is_already_full(start_cluster, program, tmp_path):
+    """Workers put no packs on so small a disk, so the run is imported."""
+    maker = start_cluster(3, *SMALL)
+    first = maker.run(program, "--", TESTS)
+    maker.check("export", first.result["run"], tmp_path / "run.tine")
+    maker.down()
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(3, *SMALL, *site.flags)
+        data_dir = cluster.kill("n0")
+        script = 'mount -t tmpfs -o size=96m disk "$1" && exec "$0" cluster restart --node n0'
+        subprocess.run(["unshare", "-rm", "sh", "-c", script, TINE, data_dir], env=cluster.env, check=True)
+        disk = Path(f"/proc/{cluster.node('n0')['pid']}/root{data_dir}")
+        cluster.check("import", tmp_path / "run.tine")
+        fill(disk)
+        cluster.check("cluster", "retain", "--files-days", A_SECOND)
+        wait_until(lambda: shutil.disk_usage(disk).free > 4 << 20, "the packs are freed")

@@ -263,7 +263,8 @@ Result<Verdict> Holdings::Review(const StoredEntry& current) {
   const std::vector<FileRef> lacking =
       TRY(pins == held.pins ? vault_.Lacking(files) : Lacking(files, {.is_recent = false}, StillProved(current.entry)));
   if (!lacking.empty() || TRY(ShareOf(current.entry)) != files) return Verdict::kLeave;
-  TRY(Save(std::array{ManifestOf(current.entry, pins)}, Durability::kUnsynced));
+  const Manifest manifest = ManifestOf(current.entry, pins);
+  TRY(pins.size() < held.pins.size() ? vault_.ShrinkManifest(manifest) : Save({&manifest, 1}, Durability::kUnsynced));
   return pins == held.pins ? Verdict::kLeave : Verdict::kTrim;
 }
 

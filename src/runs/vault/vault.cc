@@ -349,6 +349,16 @@ Result<> Vault::SaveManifests(std::span<const Manifest> manifests, std::span<con
   return open->packs->CheckFolder();
 }
 
+Result<> Vault::ShrinkManifest(const Manifest& manifest) {
+  ListedFiles listed;
+  for (const FileRef& file : manifest.Files()) listed.emplace_back(file, std::vector<Hash>());
+  return files()->index->WriteToFreeSpace(kUnsynced, [&](Database& database) -> Result<> {
+    const std::vector<FileRef> incomplete = TRY(EnterManifest(database, manifest, listed));
+    if (!incomplete.empty()) return NotAllHere(incomplete.front());
+    return {};
+  });
+}
+
 Result<Manifest> Vault::LoadManifest(RunId run) {
   const std::shared_ptr<VaultFiles> open = files();
   return WithDoubt(open->Doubted([&]() -> Result<Manifest> {

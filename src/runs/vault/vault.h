@@ -100,6 +100,8 @@ class Vault : public BlobSource, public BlobSink {
   // The same for all or none of them, with one sync. The files in `may_be_damaged` are pinned in whatever state.
   Result<> SaveManifests(std::span<const Manifest> manifests, std::span<const FileRef> may_be_damaged = {},
                          Durability durability = Durability::kSynced);
+  // For one that pins less than the run's last did. It works on a full disk too, and is not synced.
+  Result<> ShrinkManifest(const Manifest& manifest);
   // kNotFound if there is none, and kBadInput if it is damaged.
   Result<Manifest> LoadManifest(RunId run);
   // Leaves out damaged manifests.
