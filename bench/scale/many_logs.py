@@ -13,7 +13,8 @@ from harness import build
 from harness.cluster import Cluster
 
 # Tests, files for each, and bytes in each file. The large case takes 6 GB of disk for its three copies.
-CASES = {"small": (60000, 2, 8192), "large": (4000, 1, 1000000)}
+# "list" is "small" with --tests. Its root logs no time, so there the clock starts when the last test ends.
+CASES = {"small": (60000, 2, 8192), "list": (60000, 2, 8192), "large": (4000, 1, 1000000)}
 
 
 def seconds(cluster: Cluster, *words: object) -> float:
@@ -36,19 +37,22 @@ def plain_write_s(folder: Path, tests: int, files: int, size: int) -> float:
     return time.monotonic() - start
 
 
-def show_saving(cluster: Cluster, tests: int, files: int, size: int) -> str:
+def show_saving(cluster: Cluster, tests: int, files: int, size: int, as_list: bool) -> str:
     """Returns the run."""
     program = build.compile_program(rig.HERE / "many_logs.cc")
     result_file, out = cluster.folder / "result.json", cluster.folder / "ended"
-    took_s = seconds(cluster, "run", "--result", result_file, program, "--", tests, files, size)
+    listed = cluster.folder / "list.toml"
+    listed.write_text("".join(f'[[test]]\nname = "test{number}"\nargs = ["{number}"]\n' for number in range(tests)))
+    flags = ["--tests", listed] if as_list else []
+    took_s = seconds(cluster, "run", "--result", result_file, *flags, program, "--", tests, files, size)
     acknowledged_at = time.time()
     result = json.loads(result_file.read_text())
     assert result["status"] == "ok" and result["acknowledged"], result
     others = {node["id"]: node for node in cluster.nodes()}
     lead = others.pop(cluster.lead_of(result["run"]))
     stored = sum(path.stat().st_size for path in cluster.dir.glob("nodes/*/data/vault/**/*") if path.is_file())
-    seconds(cluster, "wait", result["run"], "--out", out, "--only", "ended")
-    ended_at = int((out / "ended").read_text()) / 1e9
+    seconds(cluster, "wait", result["run"], "--out", out, "--only", f"test{tests - 1}" if as_list else "ended")
+    ended_at = int(next(out.rglob("ended")).read_text()) / 1e9
     print(f"  in all: {took_s:.2f} s; from the last join to the acknowledgement: {acknowledged_at - ended_at:.2f} s")
     print(f"  MB of files: {tests * files * size / rig.MB:.0f}; in the vaults: {stored / rig.MB:.0f}")
     # Like any worker, the lead sends three copies of its own tasks' files. Whatever passes through it, it first receives.
@@ -67,7 +71,7 @@ def show_fetching(cluster: Cluster, run: str, tests: int, files: int, size: int)
     os.sync()
     plain_s = plain_write_s(cluster.folder / "plain", tests, files, size)
     all_s = seconds(cluster, "wait", run, "--out", out)
-    assert sum(len(names) for _, _, names in os.walk(out)) == tests * files + 1
+    assert sum(name[0].isdigit() for _, _, names in os.walk(out) for name in names) == tests * files
     print(f"  all files: {all_s:.2f} s; a plain write and one sync: {plain_s:.2f} s; ratio {all_s / plain_s:.2f}")
 
 
@@ -78,7 +82,7 @@ def main() -> None:
         tests = max(5, round(tests * options.scale))
         print(f"{tests} tests with {files} file(s) of {size} bytes each, on {options.nodes} nodes", flush=True)
         with rig.local_cluster(options.nodes, options.slots, "--memory", "2G") as cluster:
-            show_fetching(cluster, show_saving(cluster, tests, files, size), tests, files, size)
+            show_fetching(cluster, show_saving(cluster, tests, files, size, as_list=name == "list"), tests, files, size)
 
 
 if __name__ == "__main__":

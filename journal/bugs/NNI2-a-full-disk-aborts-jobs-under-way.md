@@ -16,6 +16,7 @@ That fix still aborted two kinds of job that fit, to keep the wait from doing ha
 - An answer that took over half of a disk was aborted after a minute. Now it must be larger than the whole disk, with each chunk counted once.
 
 What is left is an input log of over half of a disk. After any refusal the log is copied afresh, and the old copy must stay until etcd names the new one. To go on with the old copy would undo the rule that nothing is sent to a replica twice, on which `AdoptLog` rests; to drop it first would leave two copies of values that tasks have seen. Both were only worked through on paper, since either risks a wrong answer to spare a clear abort.
+And neither would be enough: a job that ends writes its log into the vault while the old copy is still there. So such a log needs twice its size even if no disk ever refuses it, unless its chunks repeat, as in the test.
 
 **Test:** `tests/durability/test_full_input_logs.py`. `test_a_job_waits_for_room_if_no_lead_can_save_its_answer` and `test_a_job_that_needs_over_half_of_a_disk_waits_for_it[answer]` fail at 17e3f3b. The case `log` is expected to fail.
 

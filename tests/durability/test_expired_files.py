@@ -114,3 +114,31 @@ def test_letting_files_go_frees_a_disk_that_is_already_full(start_cluster, progr
         fill(disk)
         cluster.check("cluster", "retain", "--files-days", A_SECOND)
         wait_until(lambda: shutil.disk_usage(disk).free > 4 << 20, "the packs are freed")
+
+
+PLAIN_BENCH = r"""
+#include <chrono>
+#include <fstream>
+#include <iostream>
+#include <random>
+int main(int, char** argv) {
+  std::mt19937_64 random(std::chrono::system_clock::now().time_since_epoch().count() + std::stoi(argv[1]));
+  std::ofstream log("sim.log");
+  for (int i = 0; i < 90000; ++i) log.put(random());
+  std::cout << "signature " << random() << std::endl;
+}
+"""
+
+
+def test_one_test_of_a_list_is_run_again_for_its_log(start_cluster, compile_program, tmp_path):
+    (tmp_path / "list.toml").write_text('args = ["{seed}"]\n[[test]]\nname = "alu"\nseeds = 40\n')
+    cluster = start_cluster(3, *SMALL)
+    first = cluster.run("--tests", tmp_path / "list.toml", compile_program(PLAIN_BENCH))
+    run = first.result["run"]
+    verdicts = cluster.check("tests", run, "--json")
+    expire_files(cluster, run, first.files)
+    assert cluster.check("tests", run, "--json") == verdicts
+    assert cluster.check("logs", run, "--task", "alu-31").encode() == first.files["alu-31/stdout.log"]
+    one = cluster.wait(run, "--only", "alu-7")
+    assert NOTICE in one.stderr and one.files == {name: data for name, data in first.files.items() if name.startswith("alu-7/")}
+    assert cluster.wait(run).files == first.files
