@@ -45,22 +45,22 @@ def large_program(tmp_path):
 
 
 def test_a_worker_fetches_no_debug_information_and_nothing_again_after_a_restart(start_cluster, large_program):
-    cluster, program = start_cluster(4, "--slots", 1, "--memory", "256M"), large_program(6 * MIB)
+    cluster, program = start_cluster(3, "--slots", 1, "--memory", "256M"), large_program(6 * MIB)
 
-    def received_once_it_has_loaded_it(node):
+    def kept_once_it_has_loaded_it():
+        """A node writes each chunk that it fetches to its cache. Its traffic would also count a copy for its vault."""
         def is_loaded():
-            outcome = cluster.run(program, "--", "crash")
-            assert "large.cc:11" in json.dumps(outcome.result)
-            return "tine-program" in Path(f"/proc/{cluster.node(node)['pid']}/maps").read_text()
+            assert "large.cc:11" in json.dumps(cluster.run(program, "--", "crash").result)
+            return "tine-program" in Path(f"/proc/{cluster.node('n0')['pid']}/maps").read_text()
         wait_until(is_loaded, "it has run a task")
-        return cluster.node(node)["bytes_received"]
+        return {path: (path.stat().st_size, path.stat().st_mtime_ns) for path in Path(cluster.node("n0")["data_dir"]).glob("programs/*/*")}
 
     assert cluster.run(program).stdout == large_program.text
-    worker = min(cluster.nodes(), key=lambda node: len(list(Path(node["data_dir"]).glob("vault/packs/*"))))["id"]
-    assert 6 * MIB < received_once_it_has_loaded_it(worker) < 20 * MIB
-    cluster.kill(worker)
-    cluster.restart(worker)
-    assert received_once_it_has_loaded_it(worker) < 3 * MIB
+    kept = kept_once_it_has_loaded_it()
+    assert 6 * MIB < sum(size for size, _ in kept.values()) < 12 * MIB
+    cluster.kill("n0")
+    cluster.restart("n0")
+    assert kept_once_it_has_loaded_it() == kept
 
 
 def test_a_burst_of_different_large_programs_waits_and_none_is_aborted(start_cluster, large_program):
