@@ -110,7 +110,7 @@ Result<ProgramCache::Room> ProgramCache::Admit(std::uint64_t bytes, Claim claim)
                 "its program needs {} MiB, and those of other jobs have {} of this node's {}", bytes >> 20,
                 (total - bytes) >> 20, memory_bytes_ >> 20);
   }
-  const Room room = std::make_shared<const std::uint64_t>(bytes);
+  Room room = std::make_shared<const std::uint64_t>(bytes);
   rooms_.push_back(room);
   return room;
 }
