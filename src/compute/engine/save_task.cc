@@ -36,7 +36,9 @@ void SaveIfWorthIt(Driver& driver, const std::shared_ptr<Site>& site, const Task
                    const schedule::Answer& answer, schedule::Duration took) {
   if (!spec.fork || answer.needs_heap || (result.files.empty() && took < kShortestWorthSaving)) return;
   const TaskId id = spec.id();
-  EndedTask task{.run = site->run, .passed = result.outcome == Outcome::kOk && !result.conflict};
+  // A list's other tasks sum the coverage. That must not expire, since making it again would run every test.
+  const bool is_test = result.test || !site->context->job.tests;
+  EndedTask task{.run = site->run, .passed = is_test && result.outcome == Outcome::kOk && !result.conflict};
   for (const auto* files : {&result.files, &result.appended}) {
     for (const auto& [name, file] : *files) {
       if (file.maker == id && file.contents.size > 0) task.files.push_back(file.contents);
