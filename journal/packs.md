@@ -92,6 +92,10 @@ Nothing passed through it. What it sends is three copies of its own tasks' files
 
 The first 16 MiB still go with the record, whoever leads, so that a small run stays on three nodes. To put another node in the lead's place would have made new copysets, so a set is passed over whole.
 That alone left the busiest holder with a copy of nearly everything (511 MB). So a set is now opened for each 32 MiB, not 128, and a pack goes to the one whose nodes have been given least.
+In two runs the busiest then received 171 and 166 MB, and the lead 6.8 and 6.9 (0.7%), mostly its copy of the first 16 MiB. The wait after the last join fell from 4.1 s to 2.8 and 2.9, on a busier host.
+
+With 60,000 tests in a list, each with two files of 8 KiB, the lead still received 40 MB (4%). That run, at a load of 80, was acknowledged 7.4 s after the list's last test ended, and one test's files took 0.69 s.
+A client now also starts each large file on its way to the disk as it writes it. On so busy a host that showed no gain: 1.56 and 2.82 times a plain write, against 1.84 and 2.12.
 
 ## What went wrong on the way
 

@@ -80,6 +80,7 @@ We took it for the price of reading the file. But it looks each row up in indexe
 | With a cache of an eighth of the file | 6.4 | 6.4 |
 | **That, for each table on a thread of its own, beside a `quick_check` of the whole** | 8.6 | 2.3 |
 
+With 330,000 runs on nine nodes, a killed node was then ready in 5.5 and 5.2 s, at a load of 74 on 32 cores.
 The checks are the same, and still end before the node says anything. The caches are freed by then; while they last they can take over a third of the index's size, and at most 256 MiB for each of six tables.
 
 Two options would not grow with the vault, and were not built. To check in the background would acknowledge runs onto an index that may be broken. To seal the pages' checksums at each commit,
