@@ -6,3 +6,6 @@ endforeach()
 
 add_executable(seed_runs seed_runs.cc)
 target_link_libraries(seed_runs PRIVATE tine_catalog)
+
+add_executable(checkpoint_cost checkpoint_cost.cc)
+target_link_libraries(checkpoint_cost PRIVATE tine_counted_heap tine_run)

@@ -24,6 +24,12 @@ struct Line {
     return ~(zeros(low) | zeros(high) << 32);
   }
 
+  // Zero where both halves' bytes are 0 or 0xff.
+  __m256i MixedBytes() const {
+    const auto mixed = [](__m256i half) { return half ^ _mm256_cmpgt_epi8(_mm256_setzero_si256(), half); };
+    return mixed(low) | mixed(high);
+  }
+
   __m256i low{};
   __m256i high{};
 };
@@ -90,18 +96,22 @@ void SetMarks(std::uint64_t bits, std::uint8_t* marks) {
 
 ByteView BlockImageWriter::Write(const Block& contents, const Block& marks, const Block& baseline, Pages pages) {
   Appender image(image_);
+  __m256i mixed = _mm256_setzero_si256();
   for (std::uint32_t rest = pages; rest != 0; rest &= rest - 1) {
     const std::size_t page = std::size_t{kPageBytes} * std::countr_zero(rest);
     for (std::size_t at = page; at < page + kPageBytes; at += kLineBytes) {
       // The processor's own prefetcher stops at the end of each page.
       __builtin_prefetch(&contents[(at + kPageBytes) % kBlockBytes], 0, 2);
       __builtin_prefetch(&marks[(at + kPageBytes) % kBlockBytes], 0, 2);
-      const std::uint64_t stored = Line(&marks[at]).NonZeroBytes();
+      const Line own_marks(&marks[at]);
+      mixed |= own_marks.MixedBytes();
+      const std::uint64_t stored = own_marks.NonZeroBytes();
       if (stored != 0 || std::memcmp(&contents[at], &baseline[at], kLineBytes) != 0) {
         image.Add(at, stored, Line(&contents[at]));
       }
     }
   }
+  saw_wild_store_ = _mm256_testz_si256(mixed, mixed) == 0;
   return image.Finish();
 }
 

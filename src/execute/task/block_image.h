@@ -12,6 +12,8 @@ class BlockImageWriter {
  public:
   // The bytes are valid until the next call. There are none if nothing was written.
   ByteView Write(const Block& contents, const Block& marks, const Block& baseline, Pages pages);
+  // Whether the last of those had a byte of marks that only a wild store can leave. No image has that.
+  bool saw_wild_store() const { return saw_wild_store_; }
   ByteView Write(std::span<const WrittenLine> lines);
 
   // Before each page that has lines. It has a bit for each of them.
@@ -27,6 +29,7 @@ class BlockImageWriter {
       kBlockBytes + sizeof(Bitmap) + kBlockBytes / kPageBytes * sizeof(PageHeader);
 
   Bytes image_ = Bytes(kMostBytes);
+  bool saw_wild_store_ = false;
 };
 
 // `contents` is the block's baseline, and `marks` are clear. False if the image is malformed.

@@ -74,6 +74,21 @@ TEST(Checkpoints, APageStaysProtectedAndACrashStaysTheReason) {
   EXPECT_TRUE(AsText(ScriptedAttempt(script, {}).Run().value()).contains("protected page"));
 }
 
+TEST(Checkpoints, AWildStoreAmongTheMarksIsStillThere) {
+  Script script;
+  script.Store(kHeap + abi::kMarksOffset, 0x1234'5678'9abc'def0, /*marked=*/false);
+  for (int stop = 0; stop < 3; ++stop) script.Checkpoint();
+  script.Call(kRandom, {});
+  script.Call(kFork, {0, 1});
+  const std::uint64_t stored = script.moves()[0].words[0];
+  const auto has_it = [&](const auto& blob) { return AsText(blob.second).contains(AsText(BytesOf(stored))); };
+
+  ScriptedAttempt resumed(script, ScriptedAttempt::Child());
+  resumed.takes_checkpoints = true;
+  ASSERT_TRUE(resumed.Run(&Take(script).at(2).checkpoint));
+  EXPECT_TRUE(std::ranges::any_of(resumed.taken.at(0).checkpoint.blobs, has_it));
+}
+
 TEST(Checkpoints, TheLastIsTakenJustBeforeTheFirstFork) {
   Script script;
   script.Call(kFork, {0, 1});

@@ -73,7 +73,7 @@ void Pager::SaveSlots(Saving& saving) {
     if (saving.writer.has_failed() || RetainIfGuarded(block, saving)) continue;
     const Pages pages = slot.open_pages().all();
     const ByteView image = saving.image_writer.Write(slot.contents(), slot.marks(), slot.baseline(), pages);
-    slot.KeepWildStores(block, saving.wild_stores);
+    if (saving.image_writer.saw_wild_store()) slot.KeepWildStores(block, saving.wild_stores);
     AddImage(block, image, /*may_guard=*/pages == kAllPages, saving);
   }
 }
@@ -175,6 +175,7 @@ Result<> Pager::RestoreImages(std::span<const std::pair<BlockIndex, Hash>> image
       Block& marks = writable_.Find(block)->marks();
       if (!image || !ApplyBlockImage(image->bytes(), contents, marks)) return std::unexpected(reader.error());
       TRY(wild_stores.Restore(block, marks));
+      last_images_[block].hash = hash;
     }
     TRY(sandbox_.Flush());
   }
