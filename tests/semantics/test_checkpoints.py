@@ -10,15 +10,18 @@ from pathlib import Path
 import pytest
 
 from harness import examples
+from harness.cluster import Cluster
 from harness.command import Tine
 from harness.contract_program import all_cases
 from harness.hopping import HOPPING_TINE, Hops
+from harness.tools import CLIENT
 from model.batch import INTERPRETER, Batch
 
 RESTLESS = Path(__file__).with_name("restless.cc")
 TAKES_ALL = "TINE_HOP_ALL" in os.environ
 CASES = [case for case in all_cases() if TAKES_ALL or zlib.crc32(case.name.encode()) % 8 == 0]
 BATCHES = 40 if TAKES_ALL else 4
+SHARDS = 8
 
 
 @pytest.fixture
@@ -70,3 +73,29 @@ def test_tasks_can_be_stopped_at_any_instruction(memory, tine, hopping, hops, co
 def test_the_examples_and_their_verilator_models_keep_their_answers(name, tine, hopping, hops):
     assert_same(tine, examples.start_example(tine, name).wait(), examples.start_example(hopping, name).wait())
     assert hops.count("taken") > 0
+
+
+def test_a_task_goes_on_talking_to_its_tool(hopping, hops, compile_program):
+    steps = [">(declare-const x Int)(declare-const y Int)(assert (= y (+ x 10)))(check-sat)", "<", ">(push)", "fork"]
+    outcome = hopping.run(compile_program(CLIENT), "--", "z3", "-in", *steps, ">(assert (= x %))(check-sat)(eval y)", "<", "<")
+    assert outcome.stdout == "sat\n" + "".join(f"sat\n{10 + i}\n" for i in range(6)), outcome
+    assert hops.count("resumed") > 0
+
+
+@pytest.mark.cluster
+@pytest.mark.parametrize("shard", range(SHARDS if TAKES_ALL else 1))
+def test_tasks_go_on_from_their_checkpoints_on_other_nodes(shard, tine, hops, compile_program, tmp_path):
+    with Cluster(tmp_path / "c") as cluster:
+        cluster._executable = HOPPING_TINE
+        cluster.env |= hops.env
+        cluster.up(3, "--slots", 1, "--memory", "512M")
+        for case in CASES[shard::SHARDS]:
+            if not case.is_logged:
+                assert case.start(cluster, case.compile()).wait().answer == case.start(tine, case.compile()).wait().answer, case.name
+        for _ in range(50):  # Where a task goes is up to the scheduler.
+            outcome = cluster.run(compile_program(RESTLESS))
+            assert outcome.code == 0, outcome
+            tine.check("replay", outcome.result["run"], "--batch", "--cluster", cluster.dir)
+            if hops.count("elsewhere") > 0:
+                return
+    pytest.fail("no task moved to another node")

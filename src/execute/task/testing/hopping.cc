@@ -35,7 +35,7 @@ bool HasChance(double chance) {
 class Hopper final : public MemoryKeeper {
  public:
   explicit Hopper(const TaskSpec& task)
-      : task_(task), path_(Folder() / HashValues("task", task.fork, task.index).Hex()) {}
+      : task_(task), path_(Folder() / HashValues("task", RunOfThisThread(), task.fork, task.index).Hex()) {}
 
   // False if it has left none that this attempt can use.
   bool Load() {
