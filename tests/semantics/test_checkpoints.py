@@ -14,6 +14,7 @@ from harness.cluster import Cluster
 from harness.command import Tine
 from harness.contract_program import all_cases
 from harness.hopping import HOPPING_TINE, Hops
+from harness.listed import SUBJECT, by_name, write_list
 from harness.tools import CLIENT
 from model.batch import INTERPRETER, Batch
 
@@ -73,6 +74,22 @@ def test_tasks_can_be_stopped_at_any_instruction(memory, tine, hopping, hops, co
 def test_the_examples_and_their_verilator_models_keep_their_answers(name, tine, hopping, hops):
     assert_same(tine, examples.start_example(tine, name).wait(), examples.start_example(hopping, name).wait())
     assert hops.count("taken") > 0
+
+
+def test_the_tests_of_a_list_keep_their_files_verdicts_and_timeouts(tine, hopping, hops, compile_program, tmp_path):
+    tests = {
+        "writes": ["write=a,one", "flood=2", "spin=30000000", "append=a,two", "show=a", "stack", "clock"],
+        "forks": ["say=before", "fork=2,id", "child"],
+        "rings": ["alarm", "stack"],
+        "crashes": ["leave=b,text", "crash"],
+        "hangs": {"args": ["hang"], "timeout": 0.3},
+    }
+    job = ("--tests", write_list(tmp_path, tests), compile_program(SUBJECT))
+    hopped = hopping.run("--no-backtrace", *job)
+    verdicts = [test["verdict"] for test in map(by_name(tine, hopped.result["run"]).get, tests)]
+    assert verdicts == ["passed", "passed", "passed", "failed", "timeout"]
+    assert_same(tine, tine.run("--no-backtrace", "--input-log", hopped.result["run"], *job), hopped)
+    assert hops.count("resumed") > 0
 
 
 def test_a_task_goes_on_talking_to_its_tool(hopping, hops, compile_program):

@@ -19,7 +19,8 @@ bool Attempt::IsCheckpointDue(bool is_last) {
 
 Result<> Attempt::CheckpointIfDue(const Stop& stop) {
   const auto* call = std::get_if<GateCall>(&stop);
-  const bool forks = call != nullptr && static_cast<abi::Call>(call->call) == abi::Call::kFork;
+  const auto calls = [&](abi::Call which) { return call != nullptr && call->call == std::to_underlying(which); };
+  const bool forks = calls(abi::Call::kFork) || calls(abi::Call::kRunTests);
   if (!IsCheckpointDue(/*is_last=*/forks) || !stage_.sandbox->CanSaveProcessor(stop)) return {};
 
   const auto began = std::chrono::steady_clock::now();

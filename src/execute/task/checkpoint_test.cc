@@ -98,6 +98,12 @@ TEST(Checkpoints, TheLastIsTakenJustBeforeTheFirstFork) {
   EXPECT_EQ(ExpectSameFromEach(script, {}), 1U);
 }
 
+TEST(Checkpoints, OneIsOfferedJustBeforeARootRunsItsList) {
+  Script script;
+  script.Call(kRunTests, {});
+  EXPECT_EQ(Take(script, {}).size(), 1U);
+}
+
 // Far apart, so that all but the first few dozen are mapped as private.
 Address Scattered(std::size_t block, std::size_t page = 0) {
   return kHeap + 3 * block * kBlockBytes + page * kPageBytes + 64;

@@ -66,7 +66,7 @@ class Hopper final : public MemoryKeeper {
     paused_in_all_ += cost.pause.count();
     if (!checkpoint) return {};
     Log(fmt::format("taken {} {}", task_.id().ToString(), cost.added_bytes));
-    if (!HasChance(0.3)) return {};
+    if (taken_in_all_ > 1 && !HasChance(0.3)) return {};  // So every run has a move, however slow its host.
     const std::filesystem::path partial = Folder() / std::to_string(gettid());
     std::ofstream(partial, std::ios::binary) << AsText(Encode(getpid(), taken_, last));
     std::filesystem::rename(partial, path_);
