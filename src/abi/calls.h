@@ -83,6 +83,7 @@ enum class Call : std::uint64_t {
   kTestNumber,    // Nothing. Returns k, for a task within 0.k.
   kStartTimeout,  // Nothing. The task has ended its first slice. Logged from then on.
   kTimedOut,      // A uint64_t, its ticks. Does not return.
+  kUserFolder,    // Nothing. The answer: JobSpec::user_folder, each ending in NUL.
 };
 
 inline constexpr std::uint64_t kMostStoredZeros = 256 * kMiB;

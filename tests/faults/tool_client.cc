@@ -3,7 +3,7 @@
 //   tool_client TOOL FLAG STEP...
 //
 // ">TEXT" writes a line, in which % is the child's number. "<" prints a line of reply. "gate" waits at the gate, "spin"
-// computes for a while, and "fork" has six children take the remaining steps.
+// computes for a while, "branch" calls tine_branch, and "fork" has six children take the remaining steps.
 #include <unistd.h>
 
 #include <algorithm>
@@ -14,6 +14,8 @@
 
 #include "gate.h"
 
+extern "C" void tine_branch();
+
 namespace {
 
 std::array<int, 2> to_tool, from_tool;
@@ -23,6 +25,7 @@ void Take(std::span<char*> steps, std::size_t child) {
     std::string step = steps.front();
     std::ranges::replace(step, '%', static_cast<char>('0' + child));
     if (step == "fork") return tine::parallel_for(6, [&](std::size_t i) { Take(steps.subspan(1), i); });
+    if (step == "branch") tine_branch();
     if (step == "gate") WaitAtGate(1);
     for (volatile int spin = 0; step == "spin" && spin < 20'000'000; spin = spin + 1) continue;
     if (step[0] == '>') dprintf(to_tool[1], "%s\n", &step[1]);

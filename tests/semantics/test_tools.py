@@ -32,6 +32,12 @@ def test_each_child_has_a_copy_of_an_inherited_tool(tine, compile_program):
     assert outcome.stdout == "sat\n" + "".join(f"sat\n{10 + i}\n" for i in range(6)), outcome
 
 
+def test_each_branched_test_has_a_copy_of_the_boots_tool(tine, compile_program, tmp_path):
+    steps = ["z3", "-in", ">(define-const x Int 6)(check-sat)", "<", "branch", ">(simplify (* x 7))", "<"]
+    outcome = tine.run("--tests", write_list(tmp_path, {"a": [], "b": []}, args=steps, branch_at="call"), compile_program(CLIENT))
+    assert outcome.code == 0 and all(outcome.files[f"{name}/stdout.log"].endswith(b"42\n") for name in "ab"), outcome
+
+
 @pytest.mark.parametrize("name, listed", [("python3", "z3"), ("z3", "none"), ("z3", "/usr/bin/wc")])
 def test_a_program_that_is_not_listed_fails_the_task_by_name(tine, compile_program, name, listed):
     outcome = tine.run("--no-backtrace", compile_program(CLIENT), "--", name, "-in", env={"TINE_TOOLS": listed})

@@ -163,6 +163,8 @@ Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
     }
     case kArguments:
       return AnswerWithList(test_.Arguments());
+    case kUserFolder:
+      return AnswerWithList(stage_.context.job.user_folder);
     case kSetThreadPointer:
       SetThreadPointer(TRY(guest_.Read<Address>(arguments)));
       return 0;

@@ -22,8 +22,9 @@ struct JobSpec {
   std::uint64_t stack_bytes = abi::kStackBytes;  // Of each task, in whole MiB.
   std::optional<FileRef> tests;                  // An encoded TestList. AddTestList sets these two.
   std::vector<FileRef> test_files;               // Those that the list names.
+  std::vector<std::string> user_folder;  // If it was started directly: the absolute paths of the current folder.
   TINE_FIELDS(program, arguments, inputs, seed)
-  TINE_ADDED_FIELDS(stack_bytes, tests, test_files)
+  TINE_ADDED_FIELDS(stack_bytes, tests, test_files, user_folder)
   bool Valid() const { return stack_bytes > 0 && stack_bytes <= abi::kMostStackBytes && stack_bytes % abi::kMiB == 0; }
 
   // All that its tasks can read, besides the program.

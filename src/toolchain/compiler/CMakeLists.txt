@@ -1,7 +1,7 @@
 set(LLVM_DIR /usr/lib/llvm-19 CACHE PATH "Where clang, lld and LLVM's headers are")
 set(SUPPORT_DIR ${PROJECT_BINARY_DIR}/lib/tine)
 
-tine_library(compiler SOURCES clang_command.cc link_command.cc namesakes.cc old_constructors.cc response_files.cc toolchain.cc
+tine_library(compiler SOURCES clang_command.cc link_command.cc namesakes.cc old_constructors.cc response_files.cc shared_libraries.cc toolchain.cc
              LINKS tine_base ${LLVM_DIR}/lib/libLLVMSupport.a ${LLVM_DIR}/lib/libLLVMDemangle.a)
 target_include_directories(tine_compiler SYSTEM PUBLIC ${LLVM_DIR}/include)
 target_compile_definitions(tine_compiler PRIVATE TINE_LLVM_DIR="${LLVM_DIR}")
@@ -22,7 +22,7 @@ set_target_properties(tine-ld PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${SUPPORT_DIR}
 include(library_state.cmake)
 target_compile_definitions(tine_compiler PRIVATE TINE_LIBC="${libc}")
 configure_file(program.ld ${SUPPORT_DIR}/program.ld @ONLY)
-foreach(file run-program toolchain.cmake)
+foreach(file static_only.cmake toolchain.cmake)
   configure_file(${file} ${SUPPORT_DIR}/${file} COPYONLY)
 endforeach()
 

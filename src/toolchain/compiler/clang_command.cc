@@ -34,7 +34,9 @@ struct Refusal {
   std::string_view remedy;
 };
 constexpr Refusal kRefusals[] = {
-    {"-shared", "a Tine program is one static file; build a static library instead"},
+    {"-shared",
+     "a Tine program is one static file; build a static library instead, with `ar rcs`. For DPI code, you can also "
+     "give its sources to verilator"},
     {"-m32", "Tine programs are x86-64"},
     {"-mx32", "Tine programs are x86-64"},
     {"-fopenmp", "a task has no threads; use tine::parallel_for"},

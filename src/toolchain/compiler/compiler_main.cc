@@ -3,9 +3,11 @@
 #include <unistd.h>
 
 #include <cstdio>
+#include <fstream>
 
 #include "toolchain/compiler/clang_command.h"
 #include "toolchain/compiler/response_files.h"
+#include "toolchain/compiler/shared_libraries.h"
 
 namespace tine {
 namespace {
@@ -39,6 +41,11 @@ Result<> BecomeClang(std::string_view name, std::span<const char* const> argumen
   if (given == Arguments{"--help"} || given == Arguments{"-h"}) {
     fmt::print("{}", kHelp);
     return {};
+  }
+  if (const std::optional<std::filesystem::path> twin = VerilatorsSharedTwin(given)) {
+    const std::string note = fmt::format("{} is only a placeholder; link {}.a", twin->native(), twin->stem().native());
+    fmt::print(stderr, "tine-c++: warning: a Tine program is one static file, so {}\n", note);
+    return std::ofstream(*twin) << note << '\n' << std::flush ? Result<>() : FailWithErrno(twin->native());
   }
   if (name.ends_with("tine-cc")) given.emplace(given.begin(), kAsCCompiler);
   ClangCommand command = TRY(MakeClangCommand(Toolchain::AroundThisExecutable(1), given));

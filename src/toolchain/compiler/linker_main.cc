@@ -1,5 +1,6 @@
 // tine-ld: the linker that tine-c++ names to clang. It runs lld, and adds the program's traps and its checksum.
 
+#include <fcntl.h>
 #include <llvm/Support/MemoryBuffer.h>
 #include <llvm/Support/Program.h>
 #include <unistd.h>
@@ -9,6 +10,8 @@
 #include <cstdio>
 #include <fstream>
 
+#include "abi/user_folder.h"
+#include "base/fd.h"
 #include "base/scratch_folder.h"
 #include "execute/program/link_scan.h"
 #include "execute/program/stamp.h"
@@ -17,6 +20,7 @@
 #include "toolchain/compiler/namesakes.h"
 #include "toolchain/compiler/old_constructors.h"
 #include "toolchain/compiler/response_files.h"
+#include "toolchain/compiler/shared_libraries.h"
 
 namespace tine {
 namespace {
@@ -47,6 +51,16 @@ auto Inspect(const std::filesystem::path& program, auto look) -> decltype(look(E
 Result<Bytes> LayoutOf(const ElfFile& program) {
   const ElfFile::Section* index = program.FindSection(".eh_frame_hdr");
   return index == nullptr ? Bytes() : ToBytes(index->bytes);
+}
+
+// For when the program is started directly. A path that does not fit is left out, and the program then goes by the
+// PATH.
+Result<> RecordCommand(const std::filesystem::path& program, const std::string& command) {
+  return Inspect(program, [&](const ElfFile& elf) -> Result<> {
+    const ElfFile::Section* room = elf.FindSection(abi::user_folder::kCommandSection);
+    if (room == nullptr || command.size() >= room->bytes.size()) return {};
+    return TRY(Fd::Open(program, O_WRONLY)).WriteAt(room->header.sh_offset, AsBytes(command));
+  });
 }
 
 // Each link must shuffle alike, so `*` leaves out the relocations and debugging sections that only some of them have.
@@ -86,7 +100,10 @@ Result<int> Link(std::span<const char* const> arguments) {
   Namesakes namesakes(toolchain, usual_flags);
   const std::string trace_file = scratch.path() / "trace";
   const Arguments quietly = {"--unresolved-symbols=ignore-all", "--no-warnings", "-o", scratch.path() / "trial"};
-  if (const int exit_code = TRY(link(namesakes.TrialFlags(), quietly, trace_file))) return exit_code;
+  if (const int exit_code = TRY(link(namesakes.TrialFlags(), quietly, trace_file))) {
+    TRY(CheckNeedsNoSharedLibrary(given));
+    return exit_code;
+  }
   std::ifstream trace(trace_file);
   for (std::string line; std::getline(trace, line);) namesakes.Note(line);
   const Arguments flags = namesakes.SparingFlags();
@@ -115,6 +132,7 @@ Result<int> Link(std::span<const char* const> arguments) {
         "two links of the program put its code in different places; give --shuffle-sections a seed other than 0");
   }
   TRY(ReverseOldConstructors(*command.program, sections));
+  TRY(RecordCommand(*command.program, toolchain.command()));
   TRY(StampProgram(*command.program));
   return 0;
 }

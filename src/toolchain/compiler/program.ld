@@ -4,7 +4,7 @@
    inherits them, but a join never merges them. The build fills in that list, and each library's full path: a file of the
    program's may have any name. */
 
-ENTRY(__tine_start_root)
+ENTRY(__tine_start_directly)
 
 PHDRS {
   constants PT_LOAD FILEHDR PHDRS FLAGS(4);
@@ -21,6 +21,7 @@ SECTIONS {
   .tine : { KEEP(*(.tine)) } :constants
   /* Filled in after the link (program/stamp.h). Loaded, or llvm-strip would remove it. */
   .tine.checksum : { QUAD(0) QUAD(0) QUAD(0) QUAD(0) QUAD(0) QUAD(0) QUAD(0) QUAD(0) }
+  .tine.command : { KEEP(*(.tine.command)) }
   .note : { *(.note.ABI-tag .note.gnu.build-id) }
   .rela.dyn : { *(.rela.dyn .rela.iplt) }
   .rodata : {

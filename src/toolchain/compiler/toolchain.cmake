@@ -4,7 +4,7 @@ get_filename_component(TINE_BIN_DIR "${CMAKE_CURRENT_LIST_DIR}/../../bin" ABSOLU
 set(CMAKE_C_COMPILER "${TINE_BIN_DIR}/tine-cc")
 set(CMAKE_CXX_COMPILER "${TINE_BIN_DIR}/tine-c++")
 
-# A program runs only under Tine, so try_run() and ctest must start it that way.
-set(CMAKE_SYSTEM_NAME Linux)
-set(CMAKE_SYSTEM_PROCESSOR x86_64)
-set(CMAKE_CROSSCOMPILING_EMULATOR "${CMAKE_CURRENT_LIST_DIR}/run-program")
+# A program is one static file, whatever the project's default.
+set(BUILD_SHARED_LIBS OFF CACHE BOOL "Tine builds only archives" FORCE)
+set(CMAKE_USER_MAKE_RULES_OVERRIDE_C "${CMAKE_CURRENT_LIST_DIR}/static_only.cmake")
+set(CMAKE_USER_MAKE_RULES_OVERRIDE_CXX "${CMAKE_CURRENT_LIST_DIR}/static_only.cmake")

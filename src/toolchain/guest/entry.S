@@ -19,6 +19,19 @@
         OUTERMOST __tine_start_root, __tine_run_root
         OUTERMOST __tine_start_child, __tine_run_child
 
+// The program file's own entry point, for the kernel. See direct_start.cc.
+        .globl __tine_start_directly
+        .type __tine_start_directly, @function
+__tine_start_directly:
+        .cfi_startproc
+        .cfi_undefined rip
+        mov %rsp, %rdi
+        sub $16, %rsp
+        call __tine_run_directly
+        ud2
+        .cfi_endproc
+        .size __tine_start_directly, . - __tine_start_directly
+
 // void(void* closure, size_t index, void (*run)(void*, size_t)). `tine debug` finds a child's own code from here.
         .globl __tine_call_closure
         .type __tine_call_closure, @function

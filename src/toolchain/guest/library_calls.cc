@@ -2,6 +2,7 @@
 // link_flags.txt.
 #include <cstdint>
 
+#include "toolchain/guest/gate.h"
 #include "toolchain/guest/library_objects.h"
 #include "toolchain/guest/malloc.h"
 #include "toolchain/guest/namesakes.h"
@@ -34,9 +35,20 @@ KEEPS_WHAT_IT_ALLOCATES(fmemopen)
 KEEPS_WHAT_IT_ALLOCATES(_nl_find_locale)
 KEEPS_WHAT_IT_ALLOCATES(__gconv_find_transform)
 KEEPS_WHAT_IT_ALLOCATES(_nl_find_domain)
-KEEPS_WHAT_IT_ALLOCATES(dlopen)
 KEEPS_WHAT_IT_ALLOCATES(dlsym)
 KEEPS_WHAT_IT_ALLOCATES(dlerror)
+
+extern "C" [[gnu::weak]] void* __real_dlopen(const char* file, int flags);
+extern "C" void* __tine_scoped_dlopen(const char* file, int flags) {
+  const tine::guest::LibraryObjects::Scope scope;
+  if (file != nullptr) {
+    tine::guest::Warn(
+        tine::guest::PrivateString("dlopen cannot load the shared library ") + file +
+        ": link its code into the program, as a static archive or, for DPI code, by giving its sources to verilator");
+  }
+  return __real_dlopen(file, flags);
+}
+UNLESS_THE_PROGRAMS("__wrap_", "__real_", "__tine_scoped_", dlopen);
 
 #define BACKTRACKS(name) RUNS_WITHIN(CountedAllocations, name)
 BACKTRACKS(fnmatch)

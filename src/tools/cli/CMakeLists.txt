@@ -9,6 +9,7 @@ add_executable(tine
   dashboard_command.cc
   debug_command.cc
   delivery.cc
+  direct_run.cc
   doctor_command.cc
   export_commands.cc
   inspect_commands.cc

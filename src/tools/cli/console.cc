@@ -79,8 +79,9 @@ void Console::Print(abi::Stream stream, std::string_view text) {
     EraseProgress();
     in_mid_line_ = !text.ends_with('\n');
   }
-  if (!WriteAll(is_stdout ? STDOUT_FILENO : STDERR_FILENO, text) && is_stdout && errno != EPIPE) {
-    status_ = FailWithErrno("cannot write to stdout");
+  if (!WriteAll(is_stdout ? STDOUT_FILENO : STDERR_FILENO, text) && is_stdout) {
+    has_lost_reader_ = errno == EPIPE;
+    if (!has_lost_reader_) status_ = FailWithErrno("cannot write to stdout");
   }
 }
 

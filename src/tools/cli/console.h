@@ -28,6 +28,7 @@ class Console {
 
   // An error if some of stdout was lost, other than because its reader had had enough.
   Result<> status() const { return status_; }
+  bool has_lost_reader() const { return has_lost_reader_; }
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -47,6 +48,7 @@ class Console {
   FileWriter printed_stderr_{hasher_};
   bool in_mid_line_ = false;  // Where stderr goes.
   Result<> status_;
+  bool has_lost_reader_ = false;
 
   const Clock::time_point start_ = Clock::now();
   Clock::time_point last_progress_ = start_;

@@ -15,6 +15,7 @@ using namespace std::chrono_literals;
 
 // Posting it is one of the few things that a signal handler may do.
 sem_t interrupted;
+std::atomic<int> latest_signal = 0;
 
 void Handle(void (*handler)(int)) {
   for (const int number : {SIGINT, SIGTERM, SIGHUP}) {
@@ -27,7 +28,10 @@ void Handle(void (*handler)(int)) {
 
 Interruption::Interruption() {
   sem_init(&interrupted, /*pshared=*/0, /*value=*/0);
-  Handle([](int) { sem_post(&interrupted); });
+  Handle([](int number) {
+    latest_signal = number;
+    sem_post(&interrupted);
+  });
   listener_ = StartThread([this](const std::stop_token& leaving) {
     while (sem_wait(&interrupted) != 0) continue;
     stop_.request_stop();
@@ -38,6 +42,8 @@ Interruption::Interruption() {
       std::fputs("\ntine: still stopping the run and saving its results; interrupt again to leave now\n", stderr);
   });
 }
+
+int Interruption::signal() { return latest_signal; }
 
 Interruption::~Interruption() {
   listener_.request_stop();

@@ -13,6 +13,8 @@ class Interruption {
   ~Interruption();
 
   std::stop_token token() const { return stop_.get_token(); }
+  // The one that requested the stop.
+  static int signal();
 
  private:
   std::stop_source stop_;

@@ -6,6 +6,7 @@
 
 #include <random>
 
+#include "cluster/catalog/job_parts.h"
 #include "data/store/memory_blobs.h"
 #include "execute/program/program.h"
 #include "net/deadline.h"
@@ -79,6 +80,8 @@ Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
     job.world_ = TRY(OpenLocalWorld({}));
   } else {
     for (const auto& [name, path] : live_files) spec.live_names.push_back(name);
+    spec.job.user_folder = flags.user_folder;
+    if (!flags.user_folder.empty()) spec.live_names = {kAnyLiveName};
     job.world_ = TRY(OpenLocalWorld(live_files));
   }
   if (flags.stack_bytes) {
@@ -162,6 +165,7 @@ Result<> Job::TakeLogFrom(RunService& saved_runs, const std::string& run) {
   }
   spec_.job.seed = other.spec.job.seed;
   spec_.job.stack_bytes = other.spec.job.stack_bytes;
+  spec_.job.user_folder = other.spec.job.user_folder;
   spec_.given_log = other.input_log;
   other_files_.emplace_back(other.input_log, TRY(saved_runs.OpenBlobs(other)));
   if (other.spec.job.tests) given_logs_list_ = TRY(ReadTestList(other.spec.job, *other_files_.back().second));

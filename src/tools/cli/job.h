@@ -30,6 +30,7 @@ struct JobFlags {
   bool verify = false;
   std::optional<std::uint64_t> trail_bytes;
   std::optional<std::uint64_t> stack_bytes;
+  std::vector<std::string> user_folder;  // See JobSpec. The caller serves it.
 };
 
 // A job whose flags and files have been checked.

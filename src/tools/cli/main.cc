@@ -6,10 +6,12 @@
 #include <filesystem>
 #include <iostream>
 
+#include "abi/user_folder.h"
 #include "base/out_of_threads.h"
 #include "base/process.h"
 #include "execute/tool/supervisor.h"
 #include "tools/cli/command_line.h"
+#include "tools/cli/direct_run.h"
 
 namespace tine {
 namespace {
@@ -82,6 +84,9 @@ ExitCode Main(int argc, char** argv) {
   // A closed pipe and a file that is too large are errors to handle, not reasons to die.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
+
+  if (argc > 2 && argv[1] == abi::user_folder::kFlag)
+    return static_cast<ExitCode>(RunDirectly({argv + 2, argv + argc}));
 
   CommandLine command_line;
   command_line.root().add_subcommand("c++", "Build a program; it takes clang++'s arguments");

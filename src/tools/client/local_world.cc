@@ -15,22 +15,6 @@ namespace {
 constexpr std::uint64_t kPieceBytes = 256 << 10;
 constexpr std::uint64_t kPipeBytes = 64 << 10;
 
-Result<Bytes> ReadLiveFile(const std::filesystem::path& path, std::uint64_t offset, std::uint64_t size) {
-  const Result<Fd> file = Fd::Open(path, O_RDONLY | O_NONBLOCK);
-  if (!file) return Fail(ErrorKind::kAbort, "cannot read a --live file: {}", file.error().message);
-  Bytes bytes;
-  while (bytes.size() < size && offset < INT64_MAX / 2) {
-    const std::size_t filled = bytes.size();
-    bytes.resize(filled + std::min(size - filled, kPieceBytes));
-    const ssize_t count =
-        pread(file->get(), &bytes[filled], bytes.size() - filled, static_cast<off_t>(offset + filled));
-    if (count < 0) return FailWithErrno("cannot read the --live file " + path.native(), ErrorKind::kAbort);
-    bytes.resize(filled + count);
-    if (count == 0) break;
-  }
-  return bytes;
-}
-
 class LocalWorld : public World {
  public:
   LocalWorld(std::map<std::string, std::filesystem::path> live_files, Fd closed)
@@ -93,6 +77,22 @@ class LocalWorld : public World {
 };
 
 }  // namespace
+
+Result<Bytes> ReadLiveFile(const std::filesystem::path& path, std::uint64_t offset, std::uint64_t size) {
+  const Result<Fd> file = Fd::Open(path, O_RDONLY | O_NONBLOCK);
+  if (!file) return Fail(ErrorKind::kAbort, "cannot read a --live file: {}", file.error().message);
+  Bytes bytes;
+  while (bytes.size() < size && offset < INT64_MAX / 2) {
+    const std::size_t filled = bytes.size();
+    bytes.resize(filled + std::min(size - filled, kPieceBytes));
+    const ssize_t count =
+        pread(file->get(), &bytes[filled], bytes.size() - filled, static_cast<off_t>(offset + filled));
+    if (count < 0) return FailWithErrno("cannot read the --live file " + path.native(), ErrorKind::kAbort);
+    bytes.resize(filled + count);
+    if (count == 0) break;
+  }
+  return bytes;
+}
 
 Result<std::shared_ptr<World>> OpenLocalWorld(std::map<std::string, std::filesystem::path> live_files) {
   for (const auto& [name, path] : live_files) {

@@ -9,6 +9,9 @@
 
 namespace tine {
 
+// At most `size` bytes of the file as it is now. Its error is kAbort.
+Result<Bytes> ReadLiveFile(const std::filesystem::path& path, std::uint64_t offset, std::uint64_t size);
+
 // This host's clock, these --live files as they are at each read, and this process's stdin, which is read only when
 // and as far as it is asked for. kBadInput if one of the files cannot be read now.
 Result<std::shared_ptr<World>> OpenLocalWorld(std::map<std::string, std::filesystem::path> live_files);

@@ -8,6 +8,7 @@
 #include "toolchain/guest/linux/attributes.h"
 #include "toolchain/guest/linux/identity.h"
 #include "toolchain/guest/linux/mappings.h"
+#include "toolchain/guest/linux/user_folder.h"
 #include "toolchain/guest/linux/working_folder.h"
 #include "toolchain/guest/numbers.h"
 
@@ -51,13 +52,16 @@ abi::LookUp::Found LookUp(abi::Folder folder, std::string_view name) {
   return static_cast<abi::LookUp::Found>(CallNode(Call::kLookUp, abi::LookUp{folder, ArrayOf(name)}));
 }
 
-void AddEntries(abi::Folder folder, std::string_view name, FolderEntries& entries) {
-  const PrivateVector<char> answer = TakeAnswer(CallNode(Call::kListFolder, abi::LookUp{folder, ArrayOf(name)}));
+void AddEntries(const PrivateVector<char>& answer, FolderEntries& entries) {
   for (std::string_view names(answer.data(), answer.size()); !names.empty();) {
     std::string_view entry = TakePart(names, '\0');
     const FileKind kind = entry.ends_with('/') ? FileKind::kFolder : FileKind::kStored;
     entries.emplace(TakePart(entry, '/'), kind);
   }
+}
+
+void AddEntries(abi::Folder folder, std::string_view name, FolderEntries& entries) {
+  AddEntries(TakeAnswer(CallNode(Call::kListFolder, abi::LookUp{folder, ArrayOf(name)})), entries);
 }
 
 // Calls `visit` with each entry of a sorted table whose path starts with `prefix`, and the rest of that path.
@@ -79,7 +83,8 @@ File FindInputAt(const PrivateString& path) {
   }
   bool leads_to_input = false;
   ForEachBelow(InputsUnderOut(), path + "/", [&](std::string_view, const auto&) { leads_to_input = true; });
-  return {leads_to_input ? FileKind::kFolder : FileKind::kMissing, path};
+  if (leads_to_input) return {FileKind::kFolder, path};
+  return name ? FindUsersFile(path) : File{.path = path};
 }
 
 }  // namespace
@@ -172,6 +177,7 @@ FolderEntries ListFolder(const PrivateString& path) {
     FolderEntries shown;
     NoteInputUse(*inputs, InputUse::kList);
     AddEntries(abi::Folder::kIn, *inputs, shown);
+    AddEntries(ListUsersFolder(path), shown);
     for (const auto& [name, kind] : shown) {
       if (InputNameAt(prefix + name)) add(name, kind);
     }

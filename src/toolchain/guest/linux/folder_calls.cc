@@ -12,6 +12,7 @@
 #include "toolchain/guest/linux/descriptors.h"
 #include "toolchain/guest/linux/paths.h"
 #include "toolchain/guest/linux/system_call.h"
+#include "toolchain/guest/linux/user_folder.h"
 #include "toolchain/guest/linux/working_folder.h"
 
 namespace tine::guest {
@@ -30,6 +31,7 @@ long MakeFolderAt(int folder, const char* path, mode_t mode) {
   if (file.exists()) return -EEXIST;
   if (const long error = CheckNameCanChange(file); error != 0) return error;
   MakeFolder(file.path);
+  MakeInUsersFolder(file.path);
   SetModeOfNew({FileKind::kFolder, file.path}, mode);
   return 0;
 }
@@ -59,12 +61,16 @@ long MakeHardLinkAt(int from_folder, const char* from_path, int to_folder, const
 // Gives a file, a link or just a folder's own name another path. Whatever had it open follows.
 void Move(const File& from, const PrivateString& to) {
   if (from.kind == FileKind::kStored) RenameFile(StoredNameOf(from.path), StoredNameOf(to));
-  if (from.kind == FileKind::kFolder && !IsUnlinked(to)) MakeFolder(to);
+  if (from.kind == FileKind::kFolder && !IsUnlinked(to)) {
+    MakeFolder(to);
+    MakeInUsersFolder(to);
+  }
   if (from.kind == FileKind::kLink && !IsUnlinked(to)) {
     MakeLink(to, PrivateString(LinkAt(from.path)));
     WarnIfAmongOutputs(to);
   }
   RemoveName(from.path);
+  if (!to.starts_with("/tmp/")) RemoveFromUsersFolder(from.path);  // Nothing of /tmp is delivered.
   MoveAttributes(from.path, to);
   RedirectDescriptors(from.path, {from.kind, to, from.input});
   if (WorkingFolder() == from.path && !IsUnlinked(to)) ChangeWorkingFolder(to);

@@ -16,6 +16,7 @@
 #include "toolchain/guest/linux/mappings.h"
 #include "toolchain/guest/linux/protections.h"
 #include "toolchain/guest/linux/system_call.h"
+#include "toolchain/guest/linux/user_folder.h"
 #include "toolchain/guest/task.h"
 
 namespace tine::guest {
@@ -98,8 +99,8 @@ long Map(Address wanted, std::size_t size_bytes, int protection, int flags, int 
     mapping.may_write = !mapping.shared || (open->flags() & O_ACCMODE) == O_RDWR;
     if ((open->flags() & O_ACCMODE) == O_WRONLY || (mapping.writable && !mapping.may_write)) return -EACCES;
     if (!mapping.file.is_regular() && mapping.file.kind != FileKind::kZero) return -ENODEV;
-    if (mapping.file.kind == FileKind::kInput && access == abi::Access::kRead && !is_fixed &&
-        offset < mapping.file.input.size()) {
+    if (mapping.file.kind == FileKind::kInput && !IsUsersFile(mapping.file) && access == abi::Access::kRead &&
+        !is_fixed && offset < mapping.file.input.size()) {
       const Address first = mapping.file.input.begin + offset;
       // It may yet be written to, as a copy under /out.
       if (mapping.shared && !mapping.file.is_read_only()) {

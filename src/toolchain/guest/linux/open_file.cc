@@ -15,6 +15,7 @@
 #include "toolchain/guest/heap/range_set.h"
 #include "toolchain/guest/linux/attributes.h"
 #include "toolchain/guest/linux/pipes.h"
+#include "toolchain/guest/linux/user_folder.h"
 #include "toolchain/guest/numbers.h"
 #include "toolchain/guest/reseeding.h"
 #include "toolchain/guest/task.h"
@@ -42,6 +43,7 @@ std::uint64_t Fetch(const File& file, std::uint64_t offset, std::span<char> byte
       if (!file.is_read_only() && FindFile(file.path).kind == FileKind::kStored) {
         FailTask(file.path + " was an input when it was opened, and has since been made an output: open it again");
       }
+      if (IsUsersFile(file)) return ReadUsersFile(file, offset, bytes);
       if (offset >= file.input.size()) return 0;
       const std::uint64_t size_bytes = std::min(bytes.size(), file.input.size() - offset);
       std::memcpy(bytes.data(), reinterpret_cast<const void*>(file.input.begin + offset), size_bytes);

@@ -9,6 +9,7 @@
 
 #include "toolchain/guest/linux/attributes.h"
 #include "toolchain/guest/linux/descriptors.h"
+#include "toolchain/guest/linux/user_folder.h"
 #include "toolchain/guest/linux/working_folder.h"
 #include "toolchain/guest/ticks.h"
 
@@ -48,7 +49,7 @@ File Walk(PrivateString at, PrivateString rest, bool follows_last) {
     const PrivateString next = AbsolutePath(at, part);
     const std::string_view target = follows_last || must_be_folder ? LinkAt(next) : "";
     if (target.empty()) {
-      at = next;
+      at = !next.starts_with("/out/") && IsUsersFolder(next) ? "/out" : next;
     } else {
       if (++links > kMostLinks) return Missing(ELOOP);
       rest.insert(0, must_be_folder ? "/" : "").insert(0, target);
@@ -84,7 +85,9 @@ long CheckNameCanChange(const File& file) {
 void CopyIfInput(File& file, std::uint64_t size_bytes) {
   const std::string_view name = StoredNameOf(file.path);
   if (file.kind != FileKind::kInput || name.empty()) return;
-  const std::span bytes(reinterpret_cast<const char*>(file.input.begin), std::min(size_bytes, file.input.size()));
+  std::span bytes(reinterpret_cast<const char*>(file.input.begin), std::min(size_bytes, file.input.size()));
+  PrivateVector<char> fetched(IsUsersFile(file) ? bytes.size() : 0);
+  if (!fetched.empty()) bytes = std::span(fetched).first(ReadUsersFile(file, 0, fetched));
   SpendOnBytes(bytes.size());
   ResizeFile(name, 0);
   WriteFile(name, 0, bytes);

@@ -1,0 +1,114 @@
+#include "tools/cli/direct_run.h"
+
+#include <csignal>
+
+#include "runs/run/run_id.h"
+#include "tools/cli/exit_code.h"
+#include "tools/cli/interruption.h"
+#include "tools/cli/job.h"
+#include "tools/cli/open_service.h"
+#include "tools/cli/output_files.h"
+#include "tools/client/user_folder.h"
+#include "tools/report/outcome_text.h"
+
+namespace tine {
+namespace {
+
+Result<> DeliverFiles(const RunRecord& record, BlobSource& blobs, UserFolder& folder, Console& console) {
+  const std::vector<Output> outputs = ChooseOutputs(record, {});
+  if (!outputs.empty()) TRY(WriteOutputs(".", outputs, blobs, console));
+  std::set<std::string_view> written;
+  for (const Output& output : outputs) written.insert(output.name);
+  // An aborted run has lost the root's files, so one that it renamed must keep its old name.
+  return IsAnswer(record.status) ? folder.FinishDelivery(written) : Result<>();
+}
+
+// A file that a plain build would have opened.
+bool IsOutOfReach(const Warning& warning) {
+  constexpr std::string_view kStart = "cannot open ", kEnd = ": No such file or directory";
+  const std::string& text = warning.text;
+  if (!text.starts_with(kStart) || !text.ends_with(kEnd)) return false;
+  const std::filesystem::path path = text.substr(kStart.size(), text.size() - kStart.size() - kEnd.size());
+  std::error_code ignored;
+  return is_regular_file(path, ignored) && relative(path, ignored).native().starts_with("../");
+}
+
+void SayWhatTheProgramCouldNot(const Manifest& manifest, Console& console) {
+  const RunRecord& record = manifest.record;
+  for (const Warning& warning : record.warnings) {
+    if (IsOutOfReach(warning)) {
+      console.Say(
+          fmt::format("tine: {}: only the current folder can be read; link the file into it", OneLine(warning.text)));
+    } else if (warning.kind == abi::Warn::Kind::kCall && record.status == RunStatus::kFailed) {
+      console.Say("tine: " + OneLine(warning.text));
+    }
+  }
+  const bool has_exited = record.status == RunStatus::kOk ||
+                          (record.status == RunStatus::kFailed && record.reason.starts_with("exit with status "));
+  if (has_exited) return;
+  console.Say(IsAnswer(record.status) ? fmt::format("tine: run {}: {}", ToString(manifest.id), DescribeCause(record))
+                                      : DescribeOutcome(manifest));
+}
+
+class DirectRun {
+ public:
+  Result<int> Run(std::span<char*> words, Console& console) {
+    const char* cluster = std::getenv("TINE_CLUSTER");
+    const std::unique_ptr<RunService> service = TRY(OpenService(cluster == nullptr ? "" : cluster));
+    Job job = TRY(Job::Prepare(
+        {.program = words[0], .arguments = {words.begin() + 1, words.end()}, .user_folder = TRY(UserFolder::Paths())},
+        *service));
+    const auto folder = std::make_shared<UserFolder>(job.world());
+    TRY(job.Store(*service, /*attended=*/true));
+    const Interruption interruption;
+    const std::stop_callback on_signal(interruption.token(), [&] { Stop(Interruption::signal()); });
+    const auto print = [&](abi::Stream stream, std::uint64_t offset, ByteView text) {
+      console.PrintJobText(stream, offset, text);
+      if (stream == abi::Stream::kStdout && console.has_lost_reader()) Stop(SIGPIPE);
+    };
+    const RunId run = TRY(job.Submit(*service));
+    Result<Manifest> ended = service->Wait(run, {.on_text = print, .world = folder, .stop = stop_.get_token()});
+    if (!ended && stop_.stop_requested()) {
+      TRY(service->Cancel(run));
+      ended = service->Wait(run, {});
+    }
+    const Manifest manifest = TRY(std::move(ended));
+    const RunRecord& record = manifest.record;
+    const std::shared_ptr<BlobSource> blobs = TRY(service->OpenBlobs(manifest));
+    TRY(console.PrintRestOfJobText(record, *blobs));
+    TRY(DeliverFiles(record, *blobs, *folder, console));
+    if (signal_ == 0) SayWhatTheProgramCouldNot(manifest, console);
+    TRY(console.status());
+    if (record.status == RunStatus::kConflict) return std::to_underlying(ExitCode::kConflict);
+    return IsAnswer(record.status) ? record.exit_code : std::to_underlying(ExitCode::kAborted);
+  }
+
+  // The one that stopped it, or 0.
+  int signal() const { return signal_; }
+
+ private:
+  void Stop(int signal) {
+    signal_ = signal;
+    stop_.request_stop();
+  }
+
+  std::stop_source stop_;
+  std::atomic<int> signal_ = 0;
+};
+
+}  // namespace
+
+int RunDirectly(std::span<char*> words) {
+  Console console;
+  DirectRun run;
+  const Result<int> exit_code = run.Run(words, console);
+  if (!exit_code) console.Say("tine: " + exit_code.error().message);
+  // A shell or make stops only if its command was killed by the signal.
+  if (run.signal() != 0) {
+    std::signal(run.signal(), SIG_DFL);
+    std::raise(run.signal());
+  }
+  return exit_code ? *exit_code : std::to_underlying(ExitCodeFor(exit_code.error()));
+}
+
+}  // namespace tine
