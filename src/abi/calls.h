@@ -73,8 +73,7 @@ enum class Call : std::uint64_t {
 
   kUseTool,  // UseTool, in abi/tools.h. The answer: a ToolReport. Logged.
   // A Range of whole pages. The next kRollBack puts all the task's other memory back as it is now, and leaves its
-  // marks.
-  // Meanwhile it may not fork, join, or have the node change its memory.
+  // marks. Meanwhile it may not fork, join, or have the node change its memory.
   kBeginRollback,
   kRollBack,  // Nothing.
   // See abi/tests.h.
@@ -83,7 +82,8 @@ enum class Call : std::uint64_t {
   kTestNumber,    // Nothing. Returns k, for a task within 0.k.
   kStartTimeout,  // Nothing. The task has ended its first slice. Logged from then on.
   kTimedOut,      // A uint64_t, its ticks. Does not return.
-  kUserFolder,    // Nothing. The answer: JobSpec::user_folder, each ending in NUL.
+
+  kUserFolder,  // Nothing. The answer: JobSpec::user_folder, each ending in NUL.
 };
 
 inline constexpr std::uint64_t kMostStoredZeros = 256 * kMiB;

@@ -11,6 +11,7 @@ namespace tine::abi::user_folder {
 inline constexpr std::string_view kLookUp = "/look-up/";  // The bytes are an Entry.
 inline constexpr std::string_view kList = "/list/";       // As for Call::kListFolder.
 inline constexpr std::string_view kRead = "/read/";
+inline constexpr std::string_view kTerminal = "/terminal/";  // One byte, if stdout is one.
 // These have no bytes. They take effect when the run's files are delivered.
 inline constexpr std::string_view kRemove = "/remove/";
 inline constexpr std::string_view kMakeFolder = "/make-folder/";

@@ -2,6 +2,7 @@
 
 import json
 import os
+import select
 import shutil
 import signal
 import subprocess
@@ -68,7 +69,9 @@ def test_children_read_and_write_the_folder(tine, compile_program, tmp_path):
     program = compile_program("""
         #include <tine/tine.h>
         #include <fstream>
-        int main() { tine::parallel_for(3, [](std::size_t i) { std::ofstream(std::to_string(i)) << std::ifstream("in").rdbuf() << i; }); }
+        int main() {
+          tine::parallel_for(3, [](std::size_t i) { std::ofstream(std::to_string(i)) << std::ifstream("in").rdbuf() << i; });
+        }
     """)
     (tmp_path / "in").write_text("child ")
     assert finish(start(tine, program, cwd=tmp_path)) == (b"", b"", 0)
@@ -98,6 +101,13 @@ def test_it_dies_of_an_interrupt_or_a_closed_pipe(tine, compile_program, number)
             process.kill()
         assert (process.returncode, process.stderr.read()) == (-number, b"")
     assert runs(tine)[0]["status"] == "aborted"
+
+
+def test_a_terminal_gets_each_line_unasked(tine, compile_program):
+    program = compile_program('#include <cstdio>\n#include <unistd.h>\nint main() { char c; std::puts("ready"); read(0, &c, 1); }')
+    ours, theirs = os.openpty()
+    with open(ours, "rb", buffering=0) as screen, open(theirs, "wb") as terminal, start(tine, program, stdout=terminal):
+        assert select.select([screen], [], [], 120)[0] and screen.readline() == b"ready\r\n"
 
 
 def test_it_looks_on_the_path_once_the_tine_that_built_it_is_gone(tine, tmp_path):

@@ -5,6 +5,8 @@ import signal
 
 import pytest
 
+from harness.command import Tine
+from harness.hopping import HOPPING_TINE, Hops
 from harness.processes import wait_until
 from harness.tools import CLIENT, processes_below, write_script
 
@@ -52,6 +54,23 @@ def test_a_fresh_tool_that_replies_otherwise_aborts_the_job(tine, compile_progra
     os.kill(*processes_below(run.running.pid, "z3"), signal.SIGKILL)
     outcome = run.finish()
     assert outcome.result["status"] == "aborted" and "replied otherwise" in outcome.stderr, outcome
+
+
+@pytest.mark.parametrize("forks", [False, True])
+def test_a_task_that_resumes_from_a_checkpoint_goes_on_with_a_fresh_tool(tine, compile_program, tmp_path, forks):
+    rounds = range(1, 4 if forks else 13)
+    steps = [step for i in rounds for step in (f">(define-const x{i} Int (+ x{i - 1} % 1))(simplify x{i})", "<", "spin")]
+    job = (compile_program(CLIENT), "--", "z3", "-in", ">(define-const x0 Int 0)(check-sat)", "<", *["fork"] * forks, *steps)
+    expected = ["sat"] + [str(i * (child + 1)) for child in range(6 if forks else 1) for i in rounds]
+    with Tine(tine.folder, HOPPING_TINE) as hopping:
+        recording, rerunning = Hops(tmp_path / "recording"), Hops(tmp_path / "rerunning")
+        while recording.count("resumed") < 5:  # They move at random.
+            first = hopping.run("--slots", 2, *job, env=recording.env)
+            assert first.stdout.split() == expected and recording.count("taken") > 0, first
+        while rerunning.count("resumed") < 5:
+            again = hopping.run("--slots", 2, "--input-log", first.result["run"], *job, env=rerunning.env | {"TINE_TOOLS": "none"})
+            assert again.answer == first.answer
+    tine.check("replay", first.result["run"])
 
 
 def test_a_missing_tool_aborts_the_job(tine, compile_program, tmp_path):

@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from harness import build
+from harness.listed import by_name, write_list
 from harness.processes import wait_until
 from harness.tools import CLIENT
 
@@ -56,6 +57,16 @@ def test_a_tools_processor_time_is_its_tasks(tine, compile_program):
     outcome = tine.run(compile_program(CLIENT), "--", "dash", "-s", burn, "<", env={"TINE_TOOLS": "dash"})
     assert outcome.stdout == "done\n", outcome
     assert outcome.result["stats"]["task_cpu_seconds"] > 0.8
+
+
+def test_a_test_whose_tool_never_replies_times_out(tine, compile_program, tmp_path):
+    tests = {"quick": {"args": [">echo done", "<"], "timeout": 100}, "stuck": {"args": [">while :; do :; done", "<"], "timeout": 1}}
+    listed = write_list(tmp_path, tests, args=["dash", "-s"])
+    outcome = tine.run("--tests", listed, compile_program(CLIENT), env={"TINE_TOOLS": "dash"})
+    run = outcome.result["run"]
+    assert {name: test["verdict"] for name, test in by_name(tine, run).items()} == {"quick": "passed", "stuck": "timeout"}, outcome
+    assert outcome.files["quick/stdout.log"] == b"done\n"
+    tine.check("replay", run)
 
 
 @pytest.mark.parametrize("listed", ["bin/z3", "z3,,wc", "z3,/opt/z3"])

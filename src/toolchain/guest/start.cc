@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <cstddef>
+#include <cstdio>
 
 #include "abi/descriptor.h"
 #include "toolchain/guest/branching.h"
@@ -16,6 +17,7 @@
 #include "toolchain/guest/linux/descriptors.h"
 #include "toolchain/guest/linux/identity.h"
 #include "toolchain/guest/linux/system_call.h"
+#include "toolchain/guest/linux/user_folder.h"
 #include "toolchain/guest/streams.h"
 #include "toolchain/guest/task.h"
 #include "toolchain/guest/tests.h"
@@ -51,6 +53,7 @@ void PrepareLibraries() {
   std::ranges::copy(environment, environment_list.begin());
   environ = environment_list.data();
   SetStandardBuffers();
+  if (IsStdoutUsersTerminal()) setlinebuf(stdout);
   NoteLibrarysBreak();
   BeforeSimulating();
 }

@@ -62,6 +62,7 @@ Result<std::vector<std::string>> UserFolder::Paths() {
 
 Result<LogValue> UserFolder::Sample(const LogRequest& request) {
   if (request.kind != LogRequest::Kind::kReadLive || !request.name.starts_with('/')) return rest_->Sample(request);
+  if (request.name == folder::kTerminal) return PartOf(Bytes(isatty(STDOUT_FILENO)), request);
   const std::string question = request.name.substr(0, request.name.find('/', 1) + 1);
   const std::string name = request.name.substr(question.size());
   if (!IsPlainRelativeName(name)) return request.name == folder::kList ? PartOf(List("."), request) : LogValue();

@@ -32,7 +32,7 @@ constexpr auto kPreparations = std::to_array<long>(
      SYS_umask,  SYS_prlimit64,   SYS_getuid,      SYS_geteuid,      SYS_getgid,         SYS_getegid,        SYS_setuid,
      SYS_setgid, SYS_getpriority, SYS_setpriority, SYS_rt_sigaction, SYS_rt_sigprocmask, SYS_set_robust_list});
 
-// From the child to its parent. It lies at the far end of kFaultStack, which is spared.
+// From the child to its parent. It lies in kFaultStack, which is spared, above abi::kTimeoutCounter.
 struct Note {
   struct StandardFile {
     Moment opened;  // Moment{} if it is closed.
@@ -47,7 +47,7 @@ struct Note {
   std::size_t word_bytes;
   std::array<char, abi::kMostToolInputBytes> words;
 };
-Note& TheNote() { return *reinterpret_cast<Note*>(kFaultStack.begin); }
+Note& TheNote() { return *reinterpret_cast<Note*>(kFaultStack.begin + abi::kBlockBytes); }
 
 constinit std::array<void*, 5> fork_point{};  // For __builtin_setjmp.
 constinit const char* forked_by = nullptr;    // In the child: the call's name.
@@ -150,7 +150,9 @@ long Exec(const char* path, const char* const* arguments) {
            kOnlyForTools);
   }
   PrivateVector<PrivateString> words = {path};
-  while (arguments != nullptr && *arguments != nullptr && *++arguments != nullptr) words.emplace_back(*arguments);
+  for (; arguments != nullptr && arguments[0] != nullptr && arguments[1] != nullptr; ++arguments) {
+    words.emplace_back(arguments[1]);
+  }
   Note& note = TheNote();
   note.is_from_shell = LastPart(path) == "sh" && words.size() >= 3 && words[1] == "-c";
   if (note.is_from_shell) words = Interpret(words[2] == "--" ? words.back() : words[2]);

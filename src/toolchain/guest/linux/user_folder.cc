@@ -38,6 +38,8 @@ bool IsUsersFolder(std::string_view path) {
                              [&](const auto one) { return std::ranges::equal(one, path); });
 }
 
+bool IsStdoutUsersTerminal() { return Ask(folder::kTerminal, kOut, 0, 1) != 0; }
+
 File FindUsersFile(const PrivateString& path) {
   folder::Entry entry{.error = ENOENT};
   TakeAnswer(&entry, Ask(folder::kLookUp, path, 0, sizeof entry));

@@ -9,6 +9,8 @@ namespace tine::guest {
 // Whether that is what the user's host calls the folder.
 bool IsUsersFolder(std::string_view path);
 
+bool IsStdoutUsersTerminal();
+
 // A file is of FileKind::kInput. Its `input` has its size, but is no memory.
 File FindUsersFile(const PrivateString& path);
 inline bool IsUsersFile(const File& file) { return file.input.begin >= abi::kMemoryLimit; }

@@ -22,6 +22,7 @@
 #include "toolchain/guest/linux/tools.h"
 #include "toolchain/guest/text.h"
 #include "toolchain/guest/ticks.h"
+#include "toolchain/guest/timeout.h"
 
 namespace tine::guest {
 namespace {
@@ -64,6 +65,7 @@ void AwaitTool(const Awaited& awaited, Timeout step, Timeout& timeout) {
   const nanoseconds longest = awaited.input ? kLongestWaitBesideStdin : kLongestWaitForTool;
   const nanoseconds start = timeout ? Now() : 0ns;
   ServeTools(awaited.tool, std::min(step.value_or(longest), longest));
+  CheckTimeoutNow();
   if (timeout) timeout = std::max(*timeout - (Now() - start), 0ns);
 }
 
