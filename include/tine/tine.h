@@ -13,6 +13,7 @@
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <new>
 #include <span>
 #include <stdexcept>
@@ -78,6 +79,10 @@ struct ForkOptions {
   // tests. See journal/guest-heap.md and journal/ticks.md.
   std::size_t heap_bytes = 0;   // A cap on what each child and its descendants hold allocated. 0: none.
   std::uint64_t max_ticks = 0;  // A cap on each child's ticks(). 0: the parent's cap; the root has none.
+  // The parent calls each of these once for each child, at the fork. A name is shown in reports, is accepted by --task,
+  // and matches a test from night to night. It has at most 255 bytes, and no NUL; an empty one is none.
+  std::function<std::string(std::size_t)> name = {};
+  std::function<double(std::size_t)> cost = {};  // A guess at the child's length, in any unit. It only orders the work.
 };
 
 // A child threw, aborted, crashed or passed its max_ticks; what() says which. None of its writes was merged, but its

@@ -84,6 +84,7 @@ enum class Call : std::uint64_t {
   kTimedOut,      // A uint64_t, its ticks. Does not return.
 
   kUserFolder,  // Nothing. The answer: JobSpec::user_folder, each ending in NUL.
+  kForkWithHints,  // ForkWithHints.
 };
 
 inline constexpr std::uint64_t kMostStoredZeros = 256 * kMiB;
@@ -126,6 +127,15 @@ struct Fork {
   Array<Range> keep;        // Sorted and disjoint. Writes elsewhere are not merged.
   Array<Reducer> reducers;  // Sorted and disjoint. The node fills them with the identity, and combines them at joins.
   std::uint64_t max_ticks;  // Of the task that forks, or 0 for none. See MostNestedForks.
+};
+
+// Each array is empty, or has one item for each child. They are in no hash.
+struct ForkWithHints {
+  static constexpr std::uint64_t kMostNameBytes = 255;
+
+  Fork fork;
+  Buffer names;  // Each ends in NUL.
+  Array<double> costs;
 };
 
 // Joins the next `count` children of a fork, in order. It stops early at a child that needs more heap, which is then

@@ -23,21 +23,25 @@ std::optional<FileRef> FileIn(ByteView packed) {
   return is_file ? std::optional(file) : std::nullopt;
 }
 
-// Frees and appends are added fields, but every attempt has the same ones, and they may be many. So they follow the
-// fixed fields, and are fingerprinted and left behind with those.
+// Frees, appends and names are added fields, but every attempt has the same ones, and they may be many. So they follow
+// the fixed fields, and are fingerprinted and left behind with those.
 Bytes EncodeInline(const TaskResult& result) {
-  if (result.frees.empty() && result.appended.empty()) return Encode(kInlineAlternative, result);
+  if (result.frees.empty() && result.appended.empty() && result.transcript.names.empty()) {
+    return Encode(kInlineAlternative, result);
+  }
   TaskResult rest = result;
   const std::vector<Freed> frees = std::exchange(rest.frees, {});
   const auto appended = std::exchange(rest.appended, {});
-  return Encode(kInlineAlternative, rest, frees, appended);
+  const std::vector<ForkNames> names = std::exchange(rest.transcript.names, {});
+  return names.empty() ? Encode(kInlineAlternative, rest, frees, appended)
+                       : Encode(kInlineAlternative, rest, frees, appended, names);
 }
 
 Result<TaskResult> DecodeInline(ByteView bytes) {
   Decoder decoder(bytes);
   TaskResult result;
   if (decoder.Get(result) && (decoder.done() || (decoder.Get(result.frees) && decoder.Get(result.appended))) &&
-      decoder.done())
+      (decoder.done() || decoder.Get(result.transcript.names)) && decoder.done())
     return result;
   return Fail(ErrorKind::kBadInput, "malformed task result");
 }

@@ -32,9 +32,10 @@ void Leadership::Publish(const Transcript& addition, Position& position) {
   const std::lock_guard lock(publish_mutex_);
   const Transcript fresh{Unpublished(addition.text, position.text, published_.text),
                          Unpublished(addition.steps, position.steps, published_.steps),
-                         Unpublished(addition.warnings, position.warnings, published_.warnings)};
+                         Unpublished(addition.warnings, position.warnings, published_.warnings),
+                         Unpublished(addition.names, position.names, published_.names)};
   if (publish_ != nullptr) joined_.OnPublished(fresh.text);
-  const bool is_empty = fresh.text.empty() && fresh.steps.empty() && fresh.warnings.empty();
+  const bool is_empty = fresh.text.empty() && fresh.steps.empty() && fresh.warnings.empty() && fresh.names.empty();
   if (publish_ != nullptr && *publish_ && !is_empty) (*publish_)(fresh);
 }
 

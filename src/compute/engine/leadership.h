@@ -15,6 +15,7 @@ class Leadership {
     std::size_t text = 0;
     std::size_t steps = 0;
     std::size_t warnings = 0;
+    std::size_t names = 0;
     std::size_t events = 0;
   };
 

@@ -171,6 +171,9 @@ Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
     case kExit:
       TRY(Exit(TRY(guest_.Read<abi::Exit>(arguments))));
       return 0;
+    case kForkWithHints:
+      TRY(ForkWithHints(TRY(guest_.Read<abi::ForkWithHints>(arguments))));
+      return 0;
     case kFork:
       TRY(Fork(TRY(guest_.Read<abi::Fork>(arguments))));
       return 0;
@@ -369,6 +372,27 @@ Result<> Attempt::Fork(const abi::Fork& fork) {
   if (!PlacesOf(spec.reducers).Valid()) throw TaskFault{"the places of two reducers overlap"};
   children_.nested_forks().set_max_ticks(fork.max_ticks);
   return children_.Fork(std::move(spec));
+}
+
+Result<> Attempt::ForkWithHints(const abi::ForkWithHints& given) {
+  const std::string text = TRY(guest_.ReadText(given.names));
+  const std::vector<double> costs = TRY(guest_.Read(given.costs));
+  const auto name_count = static_cast<std::size_t>(std::ranges::count(text, '\0'));
+  if (std::max(name_count, costs.size()) != given.fork.count) {
+    throw TaskFault{"the task described other children than it forked"};
+  }
+  TRY(MakeRoom(given.fork.count * (sizeof(ChildHint) + sizeof(std::string))));
+  std::vector<ChildHint> hints(given.fork.count);
+  ForkNames names{id_.Name(), static_cast<std::uint32_t>(given.fork.first_child)};
+  for (std::size_t i = 0, offset = 0; i < name_count; offset += hints[i++].name.size() + 1) {
+    hints[i].name = names.names.emplace_back(&text[offset]);
+  }
+  for (std::size_t i = 0; i < costs.size(); ++i) hints[i].cost = costs[i];
+  host_.DescribeChildren(hints);
+  TRY(Fork(given.fork));
+  if (name_count == 0) return {};
+  transcriber_.AddNames(std::move(names));
+  return transcriber_.Publish();
 }
 
 Result<std::uint64_t> Attempt::Join(const abi::Join& join) {

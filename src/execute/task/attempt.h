@@ -78,6 +78,7 @@ class Attempt {
   void SetThreadPointer(Address address);
 
   Result<> Exit(const abi::Exit& exit);
+  Result<> ForkWithHints(const abi::ForkWithHints& given);
   Result<> Fork(const abi::Fork& fork);
   Result<std::uint64_t> Join(const abi::Join& join);
   Result<> GrowHeap(Address arguments);

@@ -25,6 +25,12 @@ Result<> Attempt::RunTests(std::uint64_t argument) {
   }
   TRY(timeout_.Finish());
   const auto count = static_cast<std::uint32_t>(test_.list()->tests.size());
+  std::vector<ChildHint> hints;
+  for (const ListedTest& test : test_.list()->tests) {
+    const TestSetup& setup = test_.list()->setups[test.setup];
+    hints.push_back({.name = test.name, .cost = setup.cost_seconds, .memory_bytes = setup.memory_bytes});
+  }
+  host_.DescribeChildren(hints);
   TRY(children_.Fork({.parent = id_, .count = count, .argument = argument, .thread_pointer = stage_.thread_pointer}));
   files_.ForgetOwn();  // Each test has its copy.
 

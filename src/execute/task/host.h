@@ -10,6 +10,7 @@
 
 #include "data/store/cache.h"
 #include "data/workspace/closed_patches.h"
+#include "execute/task/child_hint.h"
 #include "execute/task/event.h"
 #include "execute/task/join.h"
 #include "execute/tool/exchange.h"
@@ -75,6 +76,8 @@ class TaskHost : public BlobSource {
   // For a blob that would only save work, and may have been retired. It fails soon rather than have a task run again.
   virtual Result<Blob> GetIfKept(const Ref& ref) { return Get(ref); }
 
+  // One for each child of the next fork.
+  virtual void DescribeChildren(std::span<const ChildHint> /*hints*/) {}
   // Lets the children start. From now on, `fork->first_child` names the fork.
   virtual Result<> Fork(std::shared_ptr<const ForkSpec> fork) = 0;
 

@@ -75,13 +75,24 @@ struct Warning {
   bool Valid() const { return text.size() <= kMostBytes; }
 };
 
+// What a task called the children of one fork. An empty name is none.
+struct ForkNames {
+  TaskId parent;
+  std::uint32_t first_child = 0;
+  std::vector<std::string> names;
+  TINE_FIELDS(parent, first_child, names)
+  TINE_ADDED_FIELDS()
+  bool Valid() const { return !parent.empty() && first_child + names.size() <= TaskId::kSecondTry; }
+};
+
 // What a task and the children that it joined have to show, in program order. It is kept whatever the outcome.
 struct Transcript {
   std::vector<TextPiece> text;
   std::vector<Step> steps;
   std::vector<Warning> warnings;
+  std::vector<ForkNames> names;
   TINE_FIELDS(text, steps)
-  TINE_ADDED_FIELDS(warnings)
+  TINE_ADDED_FIELDS(warnings, names)
 };
 
 enum class Outcome : std::uint8_t {

@@ -36,8 +36,11 @@ struct TestSetup {
   std::optional<std::uint64_t> max_ticks;
   std::optional<std::chrono::milliseconds> timeout;
   bool has_several_seeds = false;  // In the list's file, whichever of them were chosen.
+  // These two are only for the scheduler, and are in no hash.
+  std::optional<double> cost_seconds;
+  std::optional<std::uint64_t> memory_bytes;
   TINE_FIELDS(arguments, file_sets, expect, pass, fail, logs, clock, max_time, max_ticks, timeout)
-  TINE_ADDED_FIELDS(has_several_seeds)
+  TINE_ADDED_FIELDS(has_several_seeds, cost_seconds, memory_bytes)
 };
 
 struct ListedTest {

@@ -60,6 +60,7 @@ void Transcriber::AddChildSteps(const Transcript& child, Step join) {
   transcript_.steps.insert(transcript_.steps.end(), child.steps.begin(), child.steps.end());
   transcript_.steps.push_back(std::move(join));
   for (const Warning& warning : child.warnings) AddWarning(warning);
+  transcript_.names.insert(transcript_.names.end(), child.names.begin(), child.names.end());
 }
 
 bool Transcriber::AddWarning(const Warning& warning) {
@@ -87,9 +88,9 @@ Result<> Transcriber::PublishSealed() {
     return std::vector(some.begin(), some.end());
   };
   TRY(host_.log().Commit());
-  Transcript addition{take_new(transcript_.text, published_pieces_, sealed_pieces_),
-                      take_new(transcript_.steps, published_steps_),
-                      take_new(transcript_.warnings, published_warnings_)};
+  Transcript addition{
+      take_new(transcript_.text, published_pieces_, sealed_pieces_), take_new(transcript_.steps, published_steps_),
+      take_new(transcript_.warnings, published_warnings_), take_new(transcript_.names, published_names_)};
   text_checksum_ = Chain(text_checksum_, addition.text);
   steps_checksum_ = Chain(steps_checksum_, addition.steps);
   host_.Publish(std::move(addition));

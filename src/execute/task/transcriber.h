@@ -19,7 +19,8 @@ class Transcriber {
   // See abi::RouteText.
   void SetRoute(abi::Stream from, Route to) { routes_.insert_or_assign(from, std::move(to)); }
   Result<> AddChildText(const Transcript& child, OutFiles& files);
-  // With its warnings.
+  void AddNames(ForkNames names) { transcript_.names.push_back(std::move(names)); }
+  // With its warnings and names.
   void AddChildSteps(const Transcript& child, Step join);
   // False if it is a repeat, or one too many.
   bool AddWarning(const Warning& warning);
@@ -55,11 +56,12 @@ class Transcriber {
   std::size_t published_pieces_ = 0;
   std::size_t published_steps_ = 0;
   std::size_t published_warnings_ = 0;
+  std::size_t published_names_ = 0;
   Hash text_checksum_;
   Hash steps_checksum_;
   TINE_CHECKPOINTED((transcript_, routes_, own_text_bytes_, own_pieces_, has_passed_limit_, sealed_pieces_),
-                    (blobs_, host_, published_pieces_, published_steps_, published_warnings_, text_checksum_,
-                     steps_checksum_))
+                    (blobs_, host_, published_pieces_, published_steps_, published_warnings_, published_names_,
+                     text_checksum_, steps_checksum_))
 };
 
 }  // namespace tine

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runs/run/task_names.h"
+
 namespace tine {
 namespace {
 
@@ -26,6 +28,9 @@ Result<> Publication::Resume(const Published& saved, BlobSource& source, const T
   const auto add = [&](const Transcript& addition) { return AddUnlessBroken(addition, visit); };
   warnings_ahead_ = saved.record.warnings.size();
   TRY(add({.warnings = saved.record.warnings}));
+  std::vector<ForkNames> names = TRY(ReadForkNames(saved.record, source));
+  names_ahead_ = names.size();
+  TRY(add({.names = std::move(names)}));
   TRY(ReadText(saved.record, source, [&](const TaskId& task, abi::Stream stream, ByteView text) {
     text_bytes_ahead_ += text.size();
     if (!task.is_root()) text_bytes_ahead_by_child_[ChildNumberOf(task)] += text.size();
@@ -39,7 +44,7 @@ Result<> Publication::Resume(const Published& saved, BlobSource& source, const T
 }
 
 void Publication::Add(const Transcript& addition, const TextVisitor& visit) {
-  const bool is_behind = text_bytes_ahead_ > 0 || steps_ahead_ > 0 || warnings_ahead_ > 0;
+  const bool is_behind = text_bytes_ahead_ > 0 || steps_ahead_ > 0 || warnings_ahead_ > 0 || names_ahead_ > 0;
   std::ignore = is_behind ? AddUnlessBroken(WithoutRepeats(addition), visit) : AddUnlessBroken(addition, visit);
 }
 
@@ -81,6 +86,7 @@ Transcript Publication::WithoutRepeats(const Transcript& addition) {
   };
   fresh.steps = unrepeated(addition.steps, steps_ahead_);
   fresh.warnings = unrepeated(addition.warnings, warnings_ahead_);
+  fresh.names = unrepeated(addition.names, names_ahead_);
   return fresh;
 }
 

@@ -10,7 +10,7 @@ namespace tine {
 
 // What a run's root has published, in this epoch or in an earlier one.
 struct Published {
-  RunRecord record;                       // Only its text, steps and warnings.
+  RunRecord record;                       // Only its text, steps, warnings and names.
   std::uint32_t forked = 0;               // How many children the root has forked.
   std::vector<std::uint32_t> with_files;  // Of those that it has joined, the ranges [first, end) that made files.
   TINE_FIELDS(record, forked, with_files)
@@ -66,6 +66,7 @@ class Publication {
   std::uint64_t text_bytes_ahead_ = 0;
   std::uint64_t steps_ahead_ = 0;
   std::uint64_t warnings_ahead_ = 0;
+  std::uint64_t names_ahead_ = 0;
   std::map<std::uint32_t, std::uint64_t> text_bytes_ahead_by_child_;
   std::set<std::uint32_t> joined_earlier_;
 };

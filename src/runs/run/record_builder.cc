@@ -34,7 +34,7 @@ Hash OutputHashOf(const RunRecord& record) {
 }  // namespace
 
 RecordBuilder::RecordBuilder(BlobSource& source, BlobSink& sink)
-    : source_(source), stdout_text_(sink), stderr_text_(sink), text_spans_(sink), steps_(sink) {}
+    : source_(source), stdout_text_(sink), stderr_text_(sink), text_spans_(sink), steps_(sink), names_(sink) {}
 
 Result<RunRecord> RecordBuilder::ForAnswer(const TaskResult& root, BlobSource& blobs, BlobSink& sink,
                                            const std::stop_token& stop, PackedFiles packed) {
@@ -75,6 +75,7 @@ Result<> RecordBuilder::Add(const Transcript& addition, const TextVisitor& visit
     ++step_count_;
     failed_step_count_ += step.failure.has_value();
   }
+  for (const ForkNames& names : addition.names) TRY(names_.Append(Encode(names)));
   warnings_.insert(warnings_.end(), addition.warnings.begin(), addition.warnings.end());
   return {};
 }
@@ -103,6 +104,7 @@ Result<RunRecord> RecordBuilder::SoFar(RunStatus status, std::string reason) con
   record.stdout_text = TRY(FileWriter(stdout_text_).Finish());
   record.stderr_text = TRY(FileWriter(stderr_text_).Finish());
   record.steps = TRY(FileWriter(steps_).Finish());
+  record.names = TRY(FileWriter(names_).Finish());
   return record;
 }
 

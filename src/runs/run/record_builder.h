@@ -33,6 +33,7 @@ class RecordBuilder {
   FileWriter stderr_text_;
   FileWriter text_spans_;
   FileWriter steps_;
+  FileWriter names_;
   TextSpan open_span_;  // Not yet in `text_spans_`, since the next piece may extend it.
   std::uint64_t step_count_ = 0;
   std::uint64_t failed_step_count_ = 0;

@@ -32,11 +32,16 @@ void DestroyClosure(const detail::Body& body) {
   if (body.destroy != nullptr) body.destroy(body.closure);
 }
 
-PrivateVector<abi::Reducer> CheckOptions(const detail::Body& body, const ForkOptions& options) try {
+struct CheckedOptions {
+  PrivateVector<abi::Reducer> reducers;
+  Hints hints;
+};
+
+CheckedOptions CheckOptions(std::size_t count, const detail::Body& body, const ForkOptions& options) try {
   if (!options.keep.all && body.returns == detail::Returns::kHeapObject) {
     throw std::invalid_argument("tine: a child forked with only(...) must return a trivially copyable value");
   }
-  return CheckedReducers(options.reduce);
+  return {CheckedReducers(options.reduce), AskForHints(count, options)};
 } catch (...) {
   DestroyClosure(body);
   throw;
@@ -48,7 +53,8 @@ std::int64_t CapOr(std::uint64_t cap, std::int64_t otherwise, std::int64_t most)
 }
 
 void StartChildren(std::uint64_t count, const detail::Body& body, const ForkOptions& options,
-                   std::span<const abi::Reducer> reducers) {
+                   const CheckedOptions& checked) {
+  const auto& [reducers, hints] = checked;
   if (DepthInRun() + 1 >= abi::kMaxDepth) {
     FailTask("forks are nested more than " + NumberText(abi::kMaxDepth - 1) + " deep");
   }
@@ -74,7 +80,12 @@ void StartChildren(std::uint64_t count, const detail::Body& body, const ForkOpti
   const Fork& fork = task.forks->emplace(first_child, std::move(planned)).first->second;
   const std::uint64_t own_cap = task.tick_cap == kNoTickCap ? 0 : task.tick_cap;
   SendFrees();
-  CallNode(Call::kFork, abi::Fork{first_child, count, AddressOf(&fork), ArrayOf(watched), ArrayOf(reducers), own_cap});
+  const abi::Fork call = {first_child, count, AddressOf(&fork), ArrayOf(watched), ArrayOf(reducers), own_cap};
+  if (options.name || options.cost) {
+    CallNode(Call::kForkWithHints, abi::ForkWithHints{call, ArrayOf(hints.names), ArrayOf(hints.costs)});
+  } else {
+    CallNode(Call::kFork, call);
+  }
 }
 
 void Retire(Fork& fork) {
@@ -185,13 +196,13 @@ namespace tine::detail {
 
 using guest::task;
 
-Children::Children(std::size_t count, const Body& body, const ForkOptions& options)
-    : name_{task.identity, task.children_forked, count} {
-  const auto reducers = guest::CheckOptions(body, options);
+Children::Children(std::size_t count, const Body& body, const ForkOptions& options) {
+  const auto checked = guest::CheckOptions(count, body, options);  // It calls the program, which may fork.
+  name_ = {task.identity, task.children_forked, count};
   if (count == 0) {
     guest::DestroyClosure(body);
   } else {
-    guest::StartChildren(count, body, options, reducers);
+    guest::StartChildren(count, body, options, checked);
   }
 }
 

@@ -58,6 +58,19 @@ Ranges ChooseWhatIsKept(const ForkOptions& options, Fork& fork) {
   return fork.claims.Close(kept);
 }
 
+Hints AskForHints(std::size_t count, const ForkOptions& options) {
+  Hints hints;
+  for (std::size_t i = 0; options.name && i < count; ++i) {
+    const std::string name = options.name(i);
+    if (name.size() > abi::ForkWithHints::kMostNameBytes || name.contains('\0')) {
+      throw std::invalid_argument("tine: a child's name has more than 255 bytes, or a NUL");
+    }
+    hints.names.insert(hints.names.end(), name.c_str(), name.c_str() + name.size() + 1);
+  }
+  for (std::size_t i = 0; options.cost && i < count; ++i) hints.costs.push_back(options.cost(i));
+  return hints;
+}
+
 Ranges BoolsThatStartTrue(const std::vector<Reducer>& reducers) {
   Ranges places(PrivateMemory());
   for (const auto& [operation, place] : reducers) {

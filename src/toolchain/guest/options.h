@@ -16,6 +16,14 @@ Ranges ChooseWhatIsKept(const ForkOptions& options, Fork& fork);
 // Sorted. Throws std::invalid_argument if they overlap or are misaligned.
 PrivateVector<abi::Reducer> CheckedReducers(const std::vector<Reducer>& reducers);
 
+// See abi::ForkWithHints.
+struct Hints {
+  PrivateVector<char> names;
+  PrivateVector<double> costs;
+};
+// Calls `name` and `cost` for each child. Throws std::invalid_argument for a name that no child can have.
+Hints AskForHints(std::size_t count, const ForkOptions& options);
+
 // The node fills these places with 0xFF, the identity for bytes, which is no bool. So each child fills them again.
 Ranges BoolsThatStartTrue(const std::vector<Reducer>& reducers);
 

@@ -111,6 +111,8 @@ class Compiler {
  private:
   Result<std::uint32_t> AddSetup(const Section& section) {
     TestSetup setup = section.setup;
+    setup.cost_seconds = section.cost_seconds;
+    setup.memory_bytes = section.memory_bytes;
     setup.file_sets = top_sets_;
     const auto* count = std::get_if<std::uint32_t>(&section.seeds);
     const auto* seeds = std::get_if<std::vector<std::uint32_t>>(&section.seeds);
