@@ -15,6 +15,7 @@ constexpr const char* kEraFile = "era";
 constexpr const char* kHomeFile = "etcd-home";
 constexpr const char* kSettingsFile = "settings";
 constexpr const char* kProgramFolder = "programs";
+constexpr const char* kHistoryFolder = "history";
 constexpr const char* kSpillFolder = "spill";
 constexpr const char* kCheckpointFolder = "checkpoints";
 constexpr std::chrono::seconds kTimeToOrder{
@@ -135,10 +136,10 @@ Roles::Roles(const NodeConfig& config, const Surroundings& surroundings, std::un
              std::bind_front(&PeerService::Handle, &peer_service_)),
       config_relay_(peers_, surroundings.membership, config.cluster),
       pack_saver_(catalog_, config.slots, config.data_dir / kSpillFolder),
-      engine_(surroundings.start_engine({config.id, config.slots, config.memory_bytes, config.data_dir / kSpillFolder,
-                                         config.data_dir / kCheckpointFolder,
-                                         config.data_dir / kProgramFolder},
-                                        task_services_, &surroundings.transport)),
+      engine_(surroundings.start_engine(
+          {config.id, config.slots, config.memory_bytes, config.data_dir / kSpillFolder,
+           config.data_dir / kCheckpointFolder, config.data_dir / kProgramFolder, config.data_dir / kHistoryFolder},
+          task_services_, &surroundings.transport)),
       leads_(catalog_, *engine_, config.slots),
       census_taker_(catalog_, eras_, proved_, config_relay_, surroundings.allegiance),
       witness_(catalog_, surroundings.store, eras_, proved_, config_relay_, etcd_is_sites_),

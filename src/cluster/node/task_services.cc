@@ -133,7 +133,8 @@ RunTicket TicketFor(const RunEntry& entry, bool head_start) {
           .job = entry.spec.job,
           .context = Encode(context),
           .level = entry.level,
-          .nodes = entry.verification.transform(&Verification::nodes)};
+          .nodes = entry.verification.transform(&Verification::nodes),
+          .name = entry.spec.name};
 }
 
 Result<JobSpec> FetchJob(const Catalog& catalog, const RunEntry& entry, const std::stop_token& stop) {

@@ -137,6 +137,8 @@ Result<schedule::Answer> Attempt::RunAndPack(PooledRunner& pooled, schedule::Cos
   ReleaseEvents();
   pooled.last_fork = start_.spec.fork;
   schedule::Answer answer = TRY(PackResult(*result, id().task, *this));
+  const schedule::Duration took = std::max(used_.total(), result->test ? result->test->cpu_time : schedule::Duration());
+  if (took >= schedule::Effort::kLeastTime) answer.effort = {took, pooled.runner->MeasurePeakBytes()};
   if (!driver_.alone() && !start_.remake) {
     SaveIfWorthIt(driver_, site_, start_.spec, *result, answer, stopwatch_->Read().own());
   }
@@ -209,6 +211,13 @@ std::vector<SectionIndex> Attempt::Compare(std::span<const PatchComparison> comp
   return apart;
 }
 
+schedule::Forecast Attempt::Foresee(const ForkSpec& fork) {
+  const std::vector<ChildHint> hints = std::exchange(hints_, {});
+  const auto leadership = id().task.is_root() ? driver_.FindLeadership(id().run, start_.ticket->epoch) : nullptr;
+  if (!leadership) return JobHistory().Foresee(fork, hints);
+  return leadership->history().Foresee(driver_.histories(), *start_.ticket, fork, hints);
+}
+
 Result<> Attempt::Fork(std::shared_ptr<const ForkSpec> fork) {
   checkpoints_.Close();
   driver_.Start(std::move(held_));
@@ -217,7 +226,9 @@ Result<> Attempt::Fork(std::shared_ptr<const ForkSpec> fork) {
   const CompanionChooser::Choice choice = fresh_.Take(fork->count);
   site_->companions.Add(fork->snapshot.hash, choice.hashes);
   const schedule::FreshBlobs fresh{choice.made_bytes, choice.size_bytes};
-  driver_.Tell([&](Scheduler& scheduler) { scheduler.Fork(id(), fork, fresh); }, hold ? &held_ : nullptr);
+  schedule::Forecast forecast = Foresee(*fork);
+  driver_.Tell([&](Scheduler& scheduler) { scheduler.Fork(id(), fork, fresh, std::move(forecast)); },
+               hold ? &held_ : nullptr);
   if (held_) driver_.TakeBackIfSlow(held_);
   ReleaseEvents();
   return {};

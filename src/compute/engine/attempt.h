@@ -90,6 +90,8 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   std::vector<Edit> Fold(std::span<const Reducer> reducers, std::vector<Ref>& bundles) override;
   std::vector<SectionIndex> Compare(std::span<const PatchComparison> comparisons) override;
 
+  void DescribeChildren(std::span<const ChildHint> hints) override { hints_.assign(hints.begin(), hints.end()); }
+  schedule::Forecast Foresee(const ForkSpec& fork);
   Result<> Fork(std::shared_ptr<const ForkSpec> fork) override;
   Result<Siblings> Await(const Join& join) override;
   void Skip(const Join& join) override;
@@ -148,6 +150,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   std::optional<Stopwatch> stopwatch_;  // While it runs.
   ProcessorTime used_;
   CriticalPathFinder path_;
+  std::vector<ChildHint> hints_;  // For the next fork.
   QuickJoins quick_joins_;
   std::shared_ptr<Lane> held_;  // The child just forked, if it is left for this thread to run at its join.
   std::shared_ptr<const RunTicket> log_ticket_;

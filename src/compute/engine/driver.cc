@@ -46,6 +46,7 @@ schedule::Options SchedulerOptions(const Engine::Options& options, std::function
           .result_bytes = options.memory_bytes / 16,
           .most_waiting_remakes = std::max<std::size_t>(options.memory_bytes / kMemoryPerWaitingRemake, 1),
           .most_fetching = MostFetching(options),
+          .task_bytes = options.memory_bytes / 4 * 3,
           .has_blob = std::move(has_blob),
           .spill_faults = std::move(spill_faults),
           .traffic = std::move(traffic),
@@ -59,6 +60,7 @@ Driver::Driver(const Options& options, RunServices& services, Transport* transpo
     : services_(services),
       transport_(transport),
       cache_(options.memory_bytes, options.spill_folder),
+      histories_(options.history_folder),
       runners_(cache_.budget(), 2 * options.slots + 4, WindowBytes(options), options.program_folder),
       transfers_(*this, options, transport),
       checkpoints_(*this, options.checkpoint_folder, transport),
@@ -93,6 +95,7 @@ Driver::Driver(const Options& options, RunServices& services, Transport* transpo
     const auto mail = FromWire<Mail>(bytes);
     // The scheduler sends again whatever it needs an answer to, so this costs only time.
     if (!mail) return spdlog::warn("dropped a message from {}: {}", ToString(from), mail.error().message);
+    if (mail->history) histories_.SaveLater(*mail->history);
     Tell([&](Scheduler& scheduler) {
       for (const schedule::Message& message : mail->messages) scheduler.OnMessage(from, message);
     });
@@ -148,6 +151,15 @@ Result<std::unique_ptr<LedRun>> Driver::Lead(RunTicket ticket) {
     auto leadership = leaderships_[{ticket.run, ticket.epoch}] = std::make_shared<Leadership>();
     return MakeLedRun(*this, *std::move(site), ticket.epoch, std::move(leadership));
   });
+}
+
+void Driver::SaveHistory(RunId run, const HistoryFile& file) {
+  if (alone()) return histories_.Save(file);  // Its process is about to end.
+  histories_.SaveLater(file);
+  const Bytes mail = ToWire(Mail{.run = run, .history = file});
+  for (const NodeId node : Tell([](Scheduler& scheduler) { return scheduler.peers().Trusted(); })) {
+    transport_->Send(node, Channel::kSchedule, mail);
+  }
 }
 
 Workload Driver::workload() {

@@ -51,6 +51,9 @@ class Driver final : public Engine {
   bool alone() const { return transport_ == nullptr; }
   std::size_t node_count() const { return node_count_; }  // Those that are live.
   RunServices& services() const { return services_; }
+  const Histories& histories() const { return histories_; }
+  // On every node that is live.
+  void SaveHistory(RunId run, const HistoryFile& file);
   Runners& runners() { return runners_; }
   Transfers& transfers() { return transfers_; }
   CheckpointService& checkpoints() { return checkpoints_; }
@@ -110,6 +113,7 @@ class Driver final : public Engine {
   Transport* transport_;
   std::atomic<std::size_t> node_count_ = 1;
   Cache cache_;
+  Histories histories_;
   Runners runners_;
   Transfers transfers_;
   CheckpointService checkpoints_;

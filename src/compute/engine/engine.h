@@ -113,7 +113,8 @@ class Engine {
     std::uint64_t memory_bytes = 1ULL << 30;  // For all of this process and its sandboxes.
     std::filesystem::path spill_folder;
     std::filesystem::path checkpoint_folder;  // Without one, tasks take no checkpoints.
-    std::filesystem::path program_folder;  // May be empty. See KeptProgram.
+    std::filesystem::path program_folder;     // May be empty. See KeptProgram.
+    std::filesystem::path history_folder;     // Without one, nothing is remembered of earlier runs.
   };
 
   // `transport` is null for a node that is alone. Both it and `services` must outlive the engine.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "compute/engine/engine.h"
+#include "compute/engine/histories.h"
 #include "compute/engine/joined_children.h"
 #include "compute/engine/mailbox.h"
 #include "compute/schedule/messages.h"
@@ -36,11 +37,13 @@ class Leadership {
   std::size_t SkipPublishedText(std::size_t count, Position& position);
   // It does not change while there is no publisher.
   const JoinedChildren& joined() const { return joined_; }
+  RunHistory& history() { return history_; }
 
  private:
   Mailbox<schedule::Ending> ending_;
   Mailbox<Error> failure_;
   std::stop_source lost_;
+  RunHistory history_;
 
   std::mutex publish_mutex_;  // Nobody waits for a blob while holding it.
   const LedRun::Publish* publish_ = nullptr;

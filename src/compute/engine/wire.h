@@ -3,6 +3,7 @@
 
 #include "compute/engine/checkpoint_file.h"
 #include "compute/engine/fold_tree.h"
+#include "compute/engine/histories.h"
 #include "compute/schedule/messages.h"
 #include "data/workspace/range.h"
 
@@ -15,7 +16,9 @@ inline constexpr std::uint8_t kWireVersion = 7;
 struct Mail {
   RunId run{};
   std::vector<schedule::Message> messages;
+  std::optional<HistoryFile> history;  // From its lead, as it ends.
   TINE_FIELDS(run, messages)
+  TINE_ADDED_FIELDS(history)
 };
 
 // The receiver finds out which blobs they are by hashing them. They are views: of the cache, or of the message.

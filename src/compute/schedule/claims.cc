@@ -149,6 +149,9 @@ void Claims::Count(const Claim& claim, int change) {
   if (claim.phase == Claim::Phase::kLinedUp) lined_up_ += change;
   if (claim.phase == Claim::Phase::kFetching) fetching_ += change, link_.node().fetching += change;
   if (claim.phase == Claim::Phase::kDeferred) deferred_ += change;
+  if (claim.phase == Claim::Phase::kRunning || claim.phase == Claim::Phase::kFetching) {
+    link_.node().reserved_bytes += change * claim.assignment.memory_bytes;
+  }
   if (claim.phase != Claim::Phase::kRunning) return;
   link_.Stir();
   link_.NoteMovement();

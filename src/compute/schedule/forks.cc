@@ -11,12 +11,16 @@ using namespace std::chrono_literals;
 namespace icl = boost::icl;
 
 constexpr std::uint32_t kWakeBatch = 128;
+constexpr std::size_t kMostEfforts = 1 << 16;
 constexpr std::size_t kMostTaken = 4096;
 constexpr std::size_t kMostPreviewed = 512;  // The parent is busy with these if the awaited child ends just then.
 constexpr std::uint32_t kLongestGap = 1024;  // Its children are joined one by one.
 constexpr Duration kSweepPeriod = 100ms;
 constexpr Duration kSlownessRemembered = 10s;
 constexpr std::uint64_t kLastRounds = 4;  // Of a fork on all its slots, which a slow node sits out.
+
+// By then a larger node has taken the child if it is idle, and is known to the accountant if it is not.
+constexpr Duration kWaitForLargerNode = 2s;
 
 constexpr int kMostPassedOver = 64;  // Forks whose children are meant for other nodes. The next is taken anyway.
 
@@ -62,7 +66,7 @@ std::optional<std::uint32_t> Forks::Fork::FirstToPreview(const Join& join) const
   return std::nullopt;
 }
 
-void Forks::Open(const Lineage::Family& family, bool held, std::uint64_t fresh_bytes) {
+void Forks::Open(const Lineage::Family& family, bool held, std::uint64_t fresh_bytes, Forecast forecast) {
   const std::uint32_t count = family.spec ? family.spec->count : 1;
   const Indexes all(Interval(0, count));
   Fork& fork = open_[family.id] = {&family, count, held, all, all};
@@ -75,6 +79,10 @@ void Forks::Open(const Lineage::Family& family, bool held, std::uint64_t fresh_b
   const TaskId end = family.ChildId(count);
   for (auto loan = loans_.lower_bound(family.ChildId(0)); loan != loans_.end() && loan->first < end; ++loan) {
     if (loan->first.Parent() == family.id.parent) fork.pending.subtract(fork.IndexOf(loan->first));
+  }
+  fork.opened = link_.now();
+  if (forecast.children.size() == count) {
+    fork.order = LongestFirst(std::move(forecast), fork.pending, link_.options().task_bytes / link_.options().slots);
   }
   UpdateBacklog(fork);
   if (family.spec && !fork.unfinished.empty() && !link_.peers().live().empty()) BeginPlacing(fork, fresh_bytes);
@@ -249,10 +257,55 @@ const Forks::Fork* Forks::DeepestForHere() const {
     const auto begin = backlog_.lower_bound({std::prev(end)->first, {}});
     for (const auto& [depth, id] : std::ranges::subrange(begin, std::exchange(end, begin))) {
       const Fork& fork = open_.at(id);
-      if (fork.HasWorkFor(link_.self()) || ++passed_over > kMostPassedOver) return &fork;
+      if (HasWorkFor(fork, link_.self(), link_.options().task_bytes) || ++passed_over > kMostPassedOver) return &fork;
     }
   }
   return nullptr;
+}
+
+// Results can be joined only in order, and those that wait for it are bounded.
+bool Forks::IsLentByLength(const Fork& fork) const {
+  return fork.order.size() > 0 && ready_bytes_ <= link_.options().result_bytes / 2 &&
+         !(fork.placement && fork.placement->FollowsData());
+}
+
+std::optional<std::uint32_t> Forks::LongestFor(const Fork& fork, std::uint64_t all_bytes) const {
+  const bool is_largest =
+      link_.peers().live().empty() || (link_.now() - fork.opened > kWaitForLargerNode &&
+                                       (link_.ticket()->nodes || all_bytes >= link_.node().cluster.most_bytes));
+  return fork.order.Next(is_largest ? UINT64_MAX : all_bytes);
+}
+
+bool Forks::HasWorkFor(const Fork& fork, NodeId node, std::uint64_t all_bytes) const {
+  if (IsLentByLength(fork)) return LongestFor(fork, all_bytes).has_value();
+  return !fork.placement || fork.placement->HasWorkFor(node);
+}
+
+Outlook Forks::OutlookFor(std::uint64_t all_bytes) const {
+  if (forecast_.empty()) return {};
+  const Fork& fork = open_.at(forecast_.begin()->second);
+  const std::optional<std::uint32_t> next = IsLentByLength(fork) ? LongestFor(fork, all_bytes) : std::nullopt;
+  return {next ? fork.order.Expected(*next) : Effort(), fork.order.work()};
+}
+
+Effort Forks::Expected(const TaskId& task) const {
+  const Fork* fork = Find(task);
+  if (fork == nullptr) return {};
+  Effort effort = fork->order.Expected(fork->IndexOf(task));
+  if (effort.time == 0s) effort.time = fork->pace.Typical();
+  return effort;
+}
+
+bool Forks::IsBehindLonger(const TaskId& task, const Join& join) const {
+  const Fork& fork = *Find(task);
+  if (!IsLentByLength(fork)) return false;
+  // Children beyond the join may never be wanted, so a tiny one does not wait for them.
+  const std::optional<std::uint32_t> next = LongestFor(fork, link_.options().task_bytes);
+  return !next || *next < join.end || fork.order.Expected(fork.IndexOf(task)).time >= Effort::kLeastTime;
+}
+
+void Forks::OnCheckpoint(const TaskId& task, Duration done) {
+  if (Fork* fork = Find(task)) fork->order.OnCheckpoint(fork->IndexOf(task), done);
 }
 
 bool Forks::IsMeantForAnother(const TaskId& task) const {
@@ -292,6 +345,7 @@ std::uint64_t Forks::Backlog() const {
   for (const auto& [depth, id] : backlog_) {
     if (leases > link_.peers().live().size()) break;
     const Fork& fork = open_.at(id);
+    if (IsLentByLength(fork)) leases += fork.order.size();
     if (depth == 0 || (fork.placement && fork.placement->IsKeptHere())) continue;
     leases += (icl::length(fork.pending) - 1) / fork.pace.TasksPerLease() + 1;
   }
@@ -307,16 +361,22 @@ Duration Forks::BacklogTime() const {
   if (first != nullptr && first->node == link_.self() && link_.now() - first->confirmed > Pace::kLong) {
     each = std::max(each, link_.now() - first->confirmed);
   }
+  if (IsLentByLength(fork)) return fork.order.work();
   return std::min<Duration>(each, 1h) * std::min<std::int64_t>(icl::length(fork.pending) + backlog_.size(), 1 << 20);
 }
 
 Forks::Lent Forks::LendDeepest() {
-  return LendNext(const_cast<Fork&>(*DeepestForHere()), 1, link_.self(), link_.options().slots);
+  Fork& fork = const_cast<Fork&>(*DeepestForHere());
+  if (const auto longest = IsLentByLength(fork) ? LongestFor(fork, link_.options().task_bytes) : std::nullopt) {
+    return {fork.family, {Lend(fork, *longest, link_.self())}};
+  }
+  return LendNext(fork, 1, link_.self(), link_.options().slots);
 }
 
 Forks::Lent Forks::LendSiblings(const Lineage::Family& family, std::uint64_t most) {
   const auto fork = open_.find(family.id);
-  if (fork == open_.end() || fork->second.held || !fork->second.HasWorkFor(link_.self())) return {&family};
+  if (fork == open_.end() || fork->second.held || IsLentByLength(fork->second)) return {&family};
+  if (!HasWorkFor(fork->second, link_.self(), link_.options().task_bytes)) return {&family};
   const std::uint64_t share = icl::length(fork->second.pending) / (2 * link_.options().slots);
   return LendNext(fork->second, std::min(most, share), link_.self(), link_.options().slots);
 }
@@ -326,15 +386,19 @@ Forks::Lent Forks::LendHere(const TaskId& task) {
   return {fork.family, {Lend(fork, fork.IndexOf(task), link_.self())}};
 }
 
-std::optional<Forks::Lent> Forks::LendShallowest(NodeId to, std::uint32_t slots, std::size_t rivals) {
+std::optional<Forks::Lent> Forks::LendShallowest(NodeId to, std::uint32_t slots, std::size_t rivals, const Room& room) {
   auto shallowest = backlog_.lower_bound({1, {}});  // The root runs only on the lead.
   for (int passed_over = 0; shallowest != backlog_.end() && passed_over < kMostPassedOver; ++passed_over) {
-    if (open_.at(shallowest->second).HasWorkFor(to)) break;
+    if (HasWorkFor(open_.at(shallowest->second), to, room.all_bytes)) break;
     ++shallowest;
   }
   if (shallowest == backlog_.end()) return std::nullopt;
   Fork& fork = open_.at(shallowest->second);
   if (IsKnownSlow(to) && icl::length(fork.pending) <= kLastRounds * rivals * slots) return std::nullopt;
+  if (const auto longest = IsLentByLength(fork) ? LongestFor(fork, room.all_bytes) : std::nullopt) {
+    if (!room.Fits(fork.order.Expected(*longest).memory_bytes)) return Lent{fork.family};
+    return Lent{fork.family, {Lend(fork, *longest, to)}};
+  }
   // Leases shrink as the fork nears its end, so that all nodes finish together.
   const std::uint64_t share = std::max<std::uint64_t>(slots, icl::length(fork.pending) / (2 * (rivals + 1)));
   return LendNext(fork, std::min(slots * fork.pace.TasksPerLease(), share), to, slots);
@@ -436,7 +500,8 @@ bool Forks::OnFinished(const Finished& finished, NodeId from) {
     return false;
   }
   if (const Loan* rival = FindLoan(task); rival != nullptr && !rival->remake) loans_.erase(task);
-  fork->pace.Observe(from, finished.took, finished.data.waited);
+  fork->pace.Observe(from, finished.took, finished.data.waited, fork->order.LengthRatio(fork->IndexOf(task)));
+  fork->order.OnFinished(fork->IndexOf(task), finished.took);
   if (from != link_.self() && fork->pace.IsSteadilySlow(from)) slow_until_[from] = link_.now() + kSlownessRemembered;
   if (fork->placement) {
     fork->placement->Observe(fork->IndexOf(task), from, finished);
@@ -542,13 +607,16 @@ void Forks::UpdateBacklog(const Fork& fork) {
   const BacklogKey key{id.parent.empty() ? 0 : id.parent.depth() + 1, id};
   if (fork.held || fork.pending.empty()) {
     backlog_.erase(key);
+    forecast_.erase(key);
   } else {
+    if (fork.order.size() > 0) forecast_.insert(key);
     backlog_.insert(key);
   }
 }
 
 void Forks::Unpend(Fork& fork, std::uint32_t index) {
   fork.pending.subtract(index);
+  fork.order.OnGone(index);
   if (fork.placement) fork.placement->OnGone(index);
   if (fork.pending.empty()) UpdateBacklog(fork);
 }
@@ -572,7 +640,7 @@ Assignment Forks::Lend(Fork& fork, std::uint32_t index, NodeId to) {
   const TaskId task = fork.family->ChildId(index);
   Unpend(fork, index);
   loans_[task] = {to, link_.now()};
-  return {index, fork.GrantsOf(index), again_.contains(task)};
+  return {index, fork.GrantsOf(index), again_.contains(task), {}, fork.order.Expected(index).memory_bytes};
 }
 
 void Forks::NoteEnd(const TaskId& task, const Loan& loan, Span::Kind kind) {
@@ -583,12 +651,19 @@ void Forks::Requeue(const TaskId& task) {
   Fork* fork = Find(task);
   if (fork == nullptr || loans_.contains(task) || !icl::contains(fork->unfinished, fork->IndexOf(task))) return;
   fork->pending.add(fork->IndexOf(task));
+  fork->order.OnPending(fork->IndexOf(task));
   UpdateBacklog(*fork);
 }
 
 void Forks::MakeReady(Fork& fork, std::uint32_t index, Ending ending) {
   ++link_.progress().done;
   ready_bytes_ += SizeOf(ending);
+  if (fork.family->id.parent.is_root() && !Interrupts(ending)) {
+    const std::uint32_t number = TaskId::FirstTryOf(fork.family->id.first_child + index);
+    const Effort& effort = std::get<Answer>(ending).effort;
+    efforts_.ended.add(number);
+    if (effort != Effort() && efforts_.notable.size() < kMostEfforts) efforts_.notable[number] = effort;
+  }
   fork.ready.emplace(index, std::move(ending));
   fork.unfinished.subtract(index);
   if (icl::contains(fork.pending, index)) Unpend(fork, index);

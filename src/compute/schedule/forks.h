@@ -4,6 +4,7 @@
 #include <set>
 
 #include "compute/schedule/lineage.h"
+#include "compute/schedule/longest_first.h"
 #include "compute/schedule/pace.h"
 #include "compute/schedule/rounds.h"
 #include "execute/task/join.h"
@@ -20,6 +21,12 @@ struct Preview {
 struct RootsChildren {
   Indexes forked;  // By number.
   std::map<TaskId, Answer> ended;
+};
+
+// What the root's children have taken, by number.
+struct Efforts {
+  Indexes ended;
+  std::map<std::uint32_t, Effort> notable;  // The others took next to nothing.
 };
 
 // The owner's side of the forks that this node's attempts have open. Each child goes from pending to lent, perhaps
@@ -41,13 +48,14 @@ class Forks {
 
   // Children whose results are remembered are ready at once. If `held`, the rest are not lent until Release.
   // The parent has made `fresh_bytes` of blobs since its last fork.
-  void Open(const Lineage::Family& family, bool held, std::uint64_t fresh_bytes = 0);
+  void Open(const Lineage::Family& family, bool held, std::uint64_t fresh_bytes = 0, Forecast forecast = {});
   void Release(const TaskId& parent);
   // Closes the forks of `parent` whose first child is in [first, last]. Returns the children lent to this node.
   std::vector<TaskId> Close(const TaskId& parent, std::uint32_t first, std::uint32_t last);
 
   // Once the root has been stopped. It may lack the answer of a child that was joined.
   RootsChildren ListRootsChildren() const;
+  const Efforts& efforts() const { return efforts_; }
 
   // Whether Take would return anything; if `in_bulk`, enough to be worth waking the parent for.
   bool CanTake(const TaskId& parent, const Join& join, bool in_bulk) const;
@@ -83,6 +91,13 @@ class Forks {
   std::uint64_t Backlog() const;
   // And for how much slot time, going by their siblings.
   Duration BacklogTime() const;
+  // For a node with that much memory for tasks. It goes by the first fork that has a forecast.
+  Outlook OutlookFor(std::uint64_t all_bytes = UINT64_MAX) const;
+  // By its forecast, or else by its siblings.
+  Effort Expected(const TaskId& task) const;
+  // Whether a pending child had better wait, although it is the next of that join.
+  bool IsBehindLonger(const TaskId& task, const Join& join) const;
+  void OnCheckpoint(const TaskId& task, Duration done);
 
   // To this node, which goes deep first so that few parents are blocked at a time. There must be such a child.
   Lent LendDeepest();
@@ -90,8 +105,8 @@ class Forks {
   // Up to `most` of its first pending children, leaving enough for the node's other slots.
   Lent LendSiblings(const Lineage::Family& family, std::uint64_t most);
   // To another, which gets big subtrees, and enough to outlast a round trip. `rivals` others want some too.
-  // A slow node gets none of a fork's last children.
-  std::optional<Lent> LendShallowest(NodeId to, std::uint32_t slots, std::size_t rivals);
+  // A slow node gets none of a fork's last children. It has no children if the node must first free some memory.
+  std::optional<Lent> LendShallowest(NodeId to, std::uint32_t slots, std::size_t rivals, const Room& room);
   // Whether this node has had the child for long, and its fork has nothing else to lend.
   bool IsKeptTooLong(const TaskId& task) const;
   // Moves such a child's loan to another node, unless that is slow too. The attempt here goes on.
@@ -138,11 +153,12 @@ class Forks {
     std::uint32_t asked_end = 0;  // Of all that joins have asked for.
     std::uint64_t shed_bytes = 0;
     Pace pace;
-    std::uint32_t rank = 0;                // See Rounds::Shape.
+    std::uint32_t rank = 0;  // See Rounds::Shape.
+    LongestFirst order;
+    Time opened{};
     std::unique_ptr<Placement> placement;  // Null once all have finished, and on a node that is alone.
 
     std::uint32_t IndexOf(const TaskId& task) const { return task.number() - family->id.first_child; }
-    bool HasWorkFor(NodeId node) const { return !placement || placement->HasWorkFor(node); }
     std::vector<Range> GrantsOf(std::uint32_t index) const;
     std::optional<std::uint32_t> FirstToPreview(const Join& join) const;
   };
@@ -153,6 +169,9 @@ class Forks {
   void OnRootsForkClosed(const Fork& fork, bool is_abandoned);
   void BeginPlacing(Fork& fork, std::uint64_t fresh_bytes);
   const Fork* DeepestForHere() const;
+  bool IsLentByLength(const Fork& fork) const;
+  std::optional<std::uint32_t> LongestFor(const Fork& fork, std::uint64_t all_bytes) const;
+  bool HasWorkFor(const Fork& fork, NodeId node, std::uint64_t all_bytes) const;
   bool IsKnownSlow(NodeId node) const;
   void NoteCrawlingNode();
   void DropSuspectHomes();
@@ -171,10 +190,12 @@ class Forks {
   const Lineage& lineage_;
   std::map<ForkId, Fork> open_;
   Rounds rounds_;
-  std::set<BacklogKey> backlog_;  // Forks that have children to lend.
+  std::set<BacklogKey> backlog_;   // Forks that have children to lend.
+  std::set<BacklogKey> forecast_;  // Those of them that had a forecast for some.
   std::map<TaskId, Loan> loans_;
   std::map<NodeId, Time> slow_until_;  // What one fork has shown of a node holds for the next.
   std::set<TaskId> again_;
+  Efforts efforts_;
   Indexes abandoned_by_root_;
   std::map<TaskId, Answer> left_by_root_;  // Ready when its last attempt ended. The lineage may have had no room.
   std::map<TaskId, int> failures_;

@@ -13,6 +13,7 @@ constexpr Duration kLapse = 2 * kRenewal + 1s;
 // The invited may all be busy with other jobs, so their number doubles this often, a few times.
 constexpr Duration kWidening = 300ms;
 constexpr std::int64_t kMostWidenings = 3;
+constexpr Duration kBetweenOutlooks = 250ms;
 constexpr Duration kSlotReservation = 30ms;
 
 // What it costs a node, in processor time at both ends, to join in a run; and how much work makes that worth while.
@@ -46,10 +47,23 @@ void Recruiter::Tick(std::uint64_t backlog, Duration work) {
   if (wanted > invited_.size()) InviteMore(wanted - invited_.size());
 }
 
+void Recruiter::SetOutlook(const Outlook& outlook) {
+  const auto differ = [](auto a, auto b) { return std::max(a, b) - std::min(a, b) > std::min(a, b) / 4; };
+  if (link_.now() < outlook_changed_ + kBetweenOutlooks) return;
+  if (!differ(outlook.next.time, outlook_.next.time) &&
+      !differ(outlook.next.memory_bytes, outlook_.next.memory_bytes)) {
+    outlook_.work = outlook.work;
+    return;
+  }
+  outlook_ = outlook;
+  outlook_changed_ = link_.now();
+  for (const auto& [node, invitation] : invited_) link_.Tell(node, Invite{*link_.ticket(), urgent_, outlook_});
+}
+
 void Recruiter::Summon(const std::vector<NodeId>& nodes) {
   for (const NodeId node : nodes) {
     if (link_.peers().IsSuspect(node) || !invited_.try_emplace(node, link_.now()).second) continue;
-    link_.Tell(node, Invite{*link_.ticket(), /*urgent=*/true});
+    link_.Tell(node, Invite{*link_.ticket(), /*urgent=*/true, outlook_});
   }
 }
 
@@ -67,11 +81,12 @@ void Recruiter::InviteMore(std::size_t count) {
   candidates.resize(std::min(count, candidates.size()));
   for (const NodeId node : candidates) {
     invited_[node] = {link_.now()};
-    link_.Tell(node, Invite{*link_.ticket(), urgent_});
+    link_.Tell(node, Invite{*link_.ticket(), urgent_, outlook_});
   }
 }
 
-void Offers::OnInvite(NodeId owner, bool urgent) {
+void Offers::OnInvite(NodeId owner, bool urgent, const Outlook& outlook) {
+  outlook_ = outlook;
   pulled_.try_emplace(owner);
   invited_ = link_.now();
   urgent_ = urgent;
@@ -93,7 +108,7 @@ void Offers::PullOrWait(std::uint32_t slots) {
   }
   last_ = offer->first;
   offer->second = link_.now();
-  link_.Tell(last_, Pull{slots});
+  link_.Tell(last_, Pull{slots, link_.node().room()});
 }
 
 void Offers::Tick() {

@@ -15,6 +15,8 @@ class Recruiter {
 
   // `backlog`: how many more nodes could be kept busy. `work`: for how much slot time in all.
   void Tick(std::uint64_t backlog, Duration work);
+  // For the invitations. Those that are out are repeated when it has changed by much.
+  void SetOutlook(const Outlook& outlook);
   // Invites these at once, and urgently: their data is there.
   void Summon(const std::vector<NodeId>& nodes);
   // A child that ran here read this much. So would one on a node that has yet to fetch it.
@@ -41,6 +43,8 @@ class Recruiter {
   std::uint64_t footprint_bytes_ = 0;
   bool urgent_ = false;
   bool tied_ = false;
+  Outlook outlook_;
+  Time outlook_changed_ = Time::min();
 };
 
 // The worker's side: the owners that have invited this node to a run.
@@ -48,8 +52,11 @@ class Offers {
  public:
   explicit Offers(Link& link) : link_(link) {}
 
-  void OnInvite(NodeId owner, bool urgent);
-  void OnLease(NodeId owner) { pulled_[owner].reset(); }
+  void OnInvite(NodeId owner, bool urgent, const Outlook& outlook);
+  void OnLease(NodeId owner, const Outlook& outlook) {
+    pulled_[owner].reset();
+    outlook_ = outlook;
+  }
   // This node cannot run the run's tasks just now. Owners go on inviting it.
   void DeclineForNow();
   void OnNoWork(NodeId owner) { pulled_.erase(owner); }
@@ -64,6 +71,7 @@ class Offers {
   // For a node that has taken none of the run's work, and so will not be told when the run ends.
   void LapseUnlessRenewed();
   bool empty() const { return pulled_.empty(); }
+  Outlook outlook() const { return Promising() ? outlook_ : Outlook(); }
   bool urgent() const { return urgent_; }  // As the last invitation said.
 
  private:
@@ -75,6 +83,7 @@ class Offers {
   NodeId last_{};
   Time invited_{};
   Time declined_until_{};
+  Outlook outlook_;
   bool urgent_ = false;
 };
 

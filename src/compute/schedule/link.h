@@ -26,6 +26,8 @@ struct Options {
   std::size_t most_waiting_remakes = SIZE_MAX;
   // For all runs together: each task that waits for data holds a sandbox and a window, but no slot.
   std::size_t most_fetching = SIZE_MAX;
+  // For what its tasks together are expected to need.
+  std::uint64_t task_bytes = UINT64_MAX;
   // Whether a blob is in a run's cache.
   std::function<bool(RunId, const Hash&)> has_blob;
   // RunCache::spill_faults.
@@ -47,11 +49,14 @@ struct Node {
     const auto [low, high] = std::minmax({std::to_underlying(node), std::to_underlying(options.self)});
     return high < racks.size() && racks[low] == racks[high];
   }
+  Room room() const { return {options.task_bytes, options.task_bytes - std::min(reserved_bytes, options.task_bytes)}; }
 
   Options options;
   std::vector<std::uint32_t> racks;  // By node.
   Time now{};
   Peers peers{options.self, now};
+  Load cluster;  // As the accountant last said.
+  std::uint64_t reserved_bytes = 0;
   std::uint32_t busy_slots = 0;
   std::uint32_t fetching = 0;  // Attempts, of all runs.
   bool draining = false;       // It takes no tasks from other nodes, and gives back those that it has.

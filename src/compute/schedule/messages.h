@@ -17,6 +17,34 @@ using Time = std::chrono::nanoseconds;  // Since some moment. Never compared bet
 enum class Fingerprint : std::uint64_t {};
 inline Fingerprint FingerprintOf(ByteView bytes) { return Fingerprint{std::hash<Hash>()(HashBytes(bytes))}; }
 
+// What a task took, or is expected to. Zero if it is little, or unknown.
+struct Effort {
+  static constexpr Duration kLeastTime = std::chrono::milliseconds(50);  // That is worth remembering.
+
+  Duration time{};  // Of a processor.
+  std::uint64_t memory_bytes = 0;
+  TINE_FIELDS(time, memory_bytes)
+  bool operator==(const Effort&) const = default;
+};
+
+// What an owner expects of the children that it has yet to lend.
+struct Outlook {
+  Effort next;
+  Duration work{};  // Of all together.
+  TINE_FIELDS(next, work)
+  bool operator==(const Outlook&) const = default;
+};
+
+// A node's memory for tasks.
+struct Room {
+  std::uint64_t all_bytes = UINT64_MAX;
+  std::uint64_t free_bytes = UINT64_MAX;
+  TINE_FIELDS(all_bytes, free_bytes)
+  bool operator==(const Room&) const = default;
+  // A task that needs more than all of it runs alone.
+  bool Fits(std::uint64_t bytes) const { return std::min(bytes, all_bytes) <= free_bytes; }
+};
+
 // A task's result, which the scheduler never looks into.
 struct Answer {
   std::shared_ptr<const Bytes> bytes;
@@ -27,8 +55,9 @@ struct Answer {
   // The result's added fields, if any is set. Two attempts may differ in these, and two releases.
   std::shared_ptr<const Bytes> added;
   Fingerprint added_fingerprint{};
+  Effort effort;
   TINE_FIELDS(bytes, fingerprint, needs_heap, path)
-  TINE_ADDED_FIELDS(added, added_fingerprint)
+  TINE_ADDED_FIELDS(added, added_fingerprint, effort)
   bool Valid() const { return bytes != nullptr; }
   std::size_t size_bytes() const { return bytes->size() + (added ? added->size() : 0); }
   // Leaves enough to compare another attempt with.
@@ -52,12 +81,16 @@ struct Location {
 struct Invite {
   RunTicket ticket;
   bool urgent = false;  // There is so much work that warming up for it pays, even on a node that has other work.
+  Outlook outlook;
   TINE_FIELDS(ticket, urgent)
+  TINE_ADDED_FIELDS(outlook)
 };
 
 struct Pull {
   std::uint32_t slots = 0;
+  Room room;
   TINE_FIELDS(slots)
+  TINE_ADDED_FIELDS(room)
 };
 
 // Also withdraws the invitation.
@@ -70,8 +103,9 @@ struct Assignment {
   std::vector<Range> grants;
   bool again = false;                 // An earlier attempt may have left children's results about.
   std::vector<NodeId> checkpoint_on;  // Where an earlier attempt's checkpoint may be, the best first.
+  std::uint64_t memory_bytes = 0;     // That it is expected to need.
   TINE_FIELDS(index, grants, again)
-  TINE_ADDED_FIELDS(checkpoint_on)
+  TINE_ADDED_FIELDS(checkpoint_on, memory_bytes)
 };
 
 struct Lease {
@@ -80,7 +114,9 @@ struct Lease {
   bool remake = false;           // Not pulled: the worker asked for a blob that is lost.
   std::vector<NodeId> suspects;  // The owner's, so that the worker need not wait for them in its turn.
   bool awaited = false;          // All of them are, already. See Tasks::IsAwaited.
+  Outlook outlook;
   TINE_FIELDS(fork, children, remake, suspects, awaited)
+  TINE_ADDED_FIELDS(outlook)
   bool Valid() const {
     return fork && std::ranges::all_of(children, [&](const Assignment& child) { return child.index < fork->count; });
   }
@@ -308,15 +344,28 @@ struct SlotTime {
 };
 using SlotTimes = std::map<std::string, SlotTime>;  // By user.
 
+// Of one node, or of all that are busy.
+struct Load {
+  Duration work{};  // See Outlook.
+  std::uint32_t slots = 0;
+  std::uint64_t most_bytes = 0;  // The largest Room.
+  TINE_FIELDS(work, slots, most_bytes)
+  bool operator==(const Load&) const = default;
+};
+
 // See Shares.
 struct Spent {
   SlotTimes times;
+  Load load;
   TINE_FIELDS(times)
+  TINE_ADDED_FIELDS(load)
 };
 
 struct Totals {
   SlotTimes times;
+  Load load;
   TINE_FIELDS(times)
+  TINE_ADDED_FIELDS(load)
 };
 
 struct Message {

@@ -15,14 +15,15 @@ constexpr Duration kColdStart =
 constexpr double kSlowFactor = 3;
 constexpr double kStandardErrors = 3;
 constexpr double kFewestSamples = 16;
+constexpr double kFewestLongTasks = 3;  // A test may take ten times as long as the rest, on any node.
 
 }  // namespace
 
-void Pace::Observe(NodeId node, Duration took, Duration waited) {
+void Pace::Observe(NodeId node, Duration took, Duration waited, double length_ratio) {
   if (took <= 0s) return;
   recent_ = recent_ == 0s ? took : recent_ + (took - recent_) / 4;
   longest_ = std::max(longest_, took);
-  const double value = std::log(static_cast<double>(std::max(took - waited, took / 100 + 1ns).count()));
+  const double value = std::log(static_cast<double>(std::max(took - waited, took / 100 + 1ns).count()) / length_ratio);
   for (Sums* sums : {&all_, &by_node_[node]}) {
     *sums = {sums->count + 1, sums->sum + value, sums->squares + value * value};
   }
@@ -50,6 +51,7 @@ bool Pace::IsSlow(NodeId node) const {
   const Sums rest{all_.count - own.count, all_.sum - own.sum, all_.squares - own.squares};
   if (rest.count < kFewestSamples) return false;
   const double mean = rest.sum / rest.count;
+  if (own.count < kFewestLongTasks && std::exp(mean) > kLong.count()) return false;
   const double variance = std::max(0.0, rest.squares / rest.count - mean * mean);
   if (std::exp(own.sum / own.count) * own.count < kColdStart.count()) return false;
   const double excess = own.sum / own.count - mean;

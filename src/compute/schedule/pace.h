@@ -13,8 +13,9 @@ class Pace {
 
   // As the previous round's children did.
   void Expect(Duration took) { recent_ = took; }
-  // That a child `waited` for its data says nothing of its node's speed.
-  void Observe(NodeId node, Duration took, Duration waited = {});
+  // That a child `waited` for its data says nothing of its node's speed, nor that it was expected to take
+  // `length_ratio` times as long as most.
+  void Observe(NodeId node, Duration took, Duration waited = {}, double length_ratio = 1);
 
   // Zero until that is clear: the first few short ones are slowed by cold sandboxes.
   Duration Typical() const;

@@ -24,6 +24,8 @@ class Placement {
   void FollowPayoff(const Placement& earlier);
   // Whether its children read or made enough for it to matter where they ran.
   bool HasData() const;
+  // Whether they are being sent to where their data already is.
+  bool FollowsData() const { return UsesHomes() && !placed_.empty(); }
 
   bool HasWorkFor(NodeId node) const;
   bool IsMeantForAnother(std::uint32_t index) const;

@@ -156,6 +156,11 @@ RootsChildren Scheduler::ListRootsChildren(RunId run, Epoch epoch) const {
   return led != nullptr ? led->tasks().forks().ListRootsChildren() : RootsChildren();
 }
 
+Efforts Scheduler::efforts(RunId run, Epoch epoch) const {
+  const Run* led = FindLed(run, epoch);
+  return led != nullptr ? led->tasks().forks().efforts() : Efforts();
+}
+
 std::optional<Progress> Scheduler::progress(RunId run, Epoch epoch) const {
   const Run* led = FindLed(run, epoch);
   return led != nullptr ? std::optional(led->crew().Total()) : std::nullopt;
@@ -183,8 +188,9 @@ void Scheduler::Abort(RunId run, std::string reason, ErrorCode code) {
   if (Run* known = Find(run)) known->link().Abort(std::move(reason), code);
 }
 
-void Scheduler::Fork(const AttemptId& id, const std::shared_ptr<const ForkSpec>& spec, const FreshBlobs& fresh) {
-  if (Run* run = Find(id.run)) run->tasks().Fork(id, spec, fresh);
+void Scheduler::Fork(const AttemptId& id, const std::shared_ptr<const ForkSpec>& spec, const FreshBlobs& fresh,
+                     Forecast forecast) {
+  if (Run* run = Find(id.run)) run->tasks().Fork(id, spec, fresh, std::move(forecast));
 }
 
 std::vector<Ending> Scheduler::Await(const AttemptId& id, const Join& join) {

@@ -57,6 +57,7 @@ class Scheduler {
   bool IsRecallingRootsChildren(RunId run, Epoch epoch) const;
   void EndRun(RunId run, Epoch epoch);
   RootsChildren ListRootsChildren(RunId run, Epoch epoch) const;
+  Efforts efforts(RunId run, Epoch epoch) const;
   std::optional<Progress> progress(RunId run, Epoch epoch) const;
   std::optional<Activity> Observe(RunId run, Epoch epoch) const;
 
@@ -64,7 +65,8 @@ class Scheduler {
   void Abort(RunId run, std::string reason, ErrorCode code = {});
 
   // From attempts, as in TaskHost. Those from an attempt that has been stopped are ignored.
-  void Fork(const AttemptId& id, const std::shared_ptr<const ForkSpec>& spec, const FreshBlobs& fresh = {});
+  void Fork(const AttemptId& id, const std::shared_ptr<const ForkSpec>& spec, const FreshBlobs& fresh = {},
+            Forecast forecast = {});
   // If it returns nothing, the attempt has given up its slot until WakeAttempt.
   std::vector<Ending> Await(const AttemptId& id, const Join& join);
   Preview LookAhead(const AttemptId& id, const Join& join);

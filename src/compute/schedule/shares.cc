@@ -21,6 +21,8 @@ constexpr int kTieDiscount = 4;
 constexpr Duration kTellingPeriod = 250ms;
 constexpr Duration kTellingPeriodPerNode = 2ms;
 
+constexpr Duration kLoadRemembered = 5s;
+
 // Whatever another node sends, no sum overflows.
 void Add(SlotTime& sum, const SlotTime& more) {
   constexpr Duration kMost = std::chrono::years(100);
@@ -63,21 +65,40 @@ Duration Shares::Usage(const std::string& user) const {
 void Shares::On(NodeId from, const Spent& spent) {
   Fade();
   Add(totals_, spent.times);
-  node_.Tell(from, Totals{totals_});
+  loads_[from] = {node_.now, spent.load};
+  AddUpLoads();
+  node_.Tell(from, Totals{totals_, node_.cluster});
 }
 
 void Shares::On(NodeId /*from*/, const Totals& totals) {
   totals_ = untold_;
   Add(totals_, totals.times);
+  node_.cluster = totals.load;
 }
 
 void Shares::Tick() {
   Fade();
   const std::vector<NodeId>& live = node_.peers.live();
   const Duration period = std::max<Duration>(kTellingPeriod, kTellingPeriodPerNode * std::ssize(live));
-  if (untold_.empty() || node_.now - untold_since_ < period) return;
-  if (!live.empty() && live.back() > node_.options.self) node_.Tell(live.back(), Spent{untold_});
+  const bool is_accountant = live.empty() || live.back() < node_.options.self;
+  if (is_accountant) AddUpLoads();
+  if ((untold_.empty() && work_ == 0s) || node_.now - untold_since_ < period) return;
+  if (!is_accountant) node_.Tell(live.back(), Spent{untold_, OwnLoad()});
   untold_.clear();
+  untold_since_ = node_.now;
+}
+
+void Shares::AddUpLoads() {
+  constexpr Duration kMost = std::chrono::years(100);
+  if (node_.now - added_up_ < kFadeStep) return;
+  added_up_ = node_.now;
+  std::erase_if(loads_, [&](const auto& entry) { return node_.now - entry.second.first > kLoadRemembered; });
+  Load& sum = node_.cluster = OwnLoad();
+  for (const auto& [node, told] : loads_) {
+    const Load& load = told.second;
+    sum = {std::min(sum.work + std::clamp<Duration>(load.work, 0s, kMost), kMost), sum.slots + load.slots,
+           std::max(sum.most_bytes, load.most_bytes)};
+  }
 }
 
 void Shares::Fade() {

@@ -22,6 +22,10 @@ class Shares {
   void SetAtHome(std::map<std::string, bool> users) { at_home_ = std::move(users); }
   // Whoever has least is next. Use fades, so nobody saves up by staying away, or pays for long for an idle cluster.
   Duration Usage(const std::string& user) const;
+  // The accountant also adds up the work that is foreseen and not yet lent. This is the node's own.
+  void SetWork(Duration work) { work_ = work; }
+  // For how long that will keep the cluster busy.
+  Duration Horizon() const { return node_.cluster.work / std::max(node_.cluster.slots, 1U); }
 
   void On(NodeId from, const Spent& spent);
   void On(NodeId from, const Totals& totals);
@@ -30,10 +34,15 @@ class Shares {
  private:
   bool IsFavoured(const std::string& user) const { return node_.now < favoured_until_ && user == favoured_; }
   void Fade();
+  Load OwnLoad() const { return {work_, node_.options.slots, node_.options.task_bytes}; }
+  void AddUpLoads();
 
   Node& node_;
   SlotTimes totals_;
   SlotTimes untold_;  // Counted in `totals_` already.
+  Duration work_{};
+  std::map<NodeId, std::pair<Time, Load>> loads_;  // On the accountant.
+  Time added_up_{};
   Time faded_{};
   Time untold_since_{};
   std::map<std::string, bool> at_home_;

@@ -18,6 +18,12 @@ constexpr Duration kStall = 400ms;
 constexpr Duration kStallOfHeadStart = 50ms;
 constexpr std::ptrdiff_t kMostStallDoublings = 14;
 constexpr Duration kShortestBoost = 1s;
+constexpr Duration kStallOfLongTask = 60s;
+constexpr Duration kNextToNoUse = 2s;
+
+// A test may take twice as long as it did last time, and lose some more to faults.
+constexpr int kSlack = 3;
+constexpr Duration kBetweenSumsOfWork = 100ms;
 
 }  // namespace
 
@@ -35,20 +41,25 @@ void Slots::Remove(const Run& run) {
 bool Slots::Contender::HasHeadStart() const { return usage < kHeadStart && run.leading() && run.ticket().head_start; }
 
 // Lowest first. Work that costs more to bring here than it is worth is only for a slot that would otherwise idle.
-// Before that comes the user who has had least. Of that user's runs come the highest priority, then work that is here
-// already, and of that the node's own before another's, then runs whose data is, then the smallest, then one that came
-// by itself, then the oldest. So runs are finished one by one, and a node that dies loses little.
+// Before that comes the user who has had least. Of that user's runs come the highest priority, then the longest
+// pressing task, then work that is here already, and of that the node's own before another's, then runs whose data is,
+// then the smallest, then one that came by itself, then the oldest. So runs are finished one by one, and a node that
+// dies loses little.
 auto Slots::StandingOf(const Contender& contender) const {
   const RunTicket& ticket = contender.run.ticket();
   const Tasks& tasks = contender.run.tasks();
   const bool here = tasks.HasWorkHere();
   // Past usage counts too, or a run of endless small rounds would always look small.
-  const Duration size = tasks.forks().BacklogTime() + contender.usage / 4;
-  return std::tuple(!contender.HasHeadStart(), !here && !tasks.invited_urgently(),
+  const Outlook outlook = tasks.outlook();
+  const Duration size = std::max(tasks.forks().BacklogTime(), outlook.work) + contender.usage / 4;
+  Duration pressing = IsPressing(outlook.next) ? outlook.next.time : 0s;
+  // Until its root has run, nobody knows how long its children are.
+  if (shares_.Horizon() > 0s && tasks.forks().IsPending(TaskId::Root())) pressing = Duration::max();
+  return std::tuple(!contender.HasHeadStart(), !here && !tasks.invited_urgently() && pressing == 0s,
                     shares_.Usage(ticket.user) / ticket.weight, std::string_view(ticket.user),
-                    -std::int64_t{ticket.priority}, !here, tasks.HasOnlyLeasedWork(), !contender.run.crew().enlisted(),
-                    std::bit_width(static_cast<std::uint64_t>(size / kSmallRun)), !ticket.head_start,
-                    contender.arrival);
+                    -std::int64_t{ticket.priority}, -pressing, !here, tasks.HasOnlyLeasedWork(),
+                    !contender.run.crew().enlisted(), std::bit_width(static_cast<std::uint64_t>(size / kSmallRun)),
+                    !ticket.head_start, contender.arrival);
 }
 
 template <class Predicate>
@@ -82,16 +93,59 @@ Slots::Contender* Slots::Choose() {
 
 void Slots::Fill() {
   while (node_.busy_slots < node_.options.slots) {
-    last_free_slot_ = node_.now;
     const Contender* best = Choose();
+    // Nothing else starts meanwhile, or small tasks would keep a large one waiting for ever.
+    const std::uint64_t needed = best != nullptr ? best->run.tasks().outlook().next.memory_bytes : 0;
+    const bool is_for_larger_node =
+        needed > node_.options.task_bytes && node_.cluster.most_bytes > node_.options.task_bytes;
+    if (!node_.room().Fits(needed) && !is_for_larger_node) break;
+    last_free_slot_ = node_.now;
     if (best == nullptr || !best->run.tasks().UseSlot(node_.options.slots - node_.busy_slots)) break;
   }
   for (const Contender* contender : boosted_) {
-    if (Tasks& tasks = contender->run.tasks(); tasks.CanStartExtra()) tasks.StartExtra();
+    if (MayStartExtra(*contender)) contender->run.tasks().StartExtra();
   }
 }
 
+// Whether it may end after all other work, unless it starts now.
+bool Slots::IsPressing(const Effort& next) const {
+  return next.time >= Pace::kLong && next.time >= shares_.Horizon() / kSlack;
+}
+
+// A long task beside the slots only slows those in them, and a large one overfills the node. So it waits for a slot,
+// unless its user has had next to nothing, or has less important work running.
+bool Slots::MayStartExtra(const Contender& contender) const {
+  if (!contender.run.tasks().CanStartExtra()) return false;
+  if (node_.now - std::max(last_free_slot_, contender.boosted_since ? Time() : last_boost_) >
+      std::max(kStallOfLongTask, shares_.Horizon()))
+    return true;
+  const Effort expected = contender.run.tasks().ExpectedOfExtra();
+  if (!node_.room().Fits(expected.memory_bytes)) return false;
+  const RunTicket& ticket = contender.run.ticket();
+  if (expected.time < Pace::kLong || contender.HasHeadStart()) return true;
+  if (contender.run.link().progress().running > 0) return false;
+  return shares_.Usage(ticket.user) < kNextToNoUse || std::ranges::any_of(
+                                                          node_.awake,
+                                                          [&](RunId id) {
+                                                            Run& other = contenders_.at(id).run;
+                                                            return other.ticket().user == ticket.user &&
+                                                                   other.ticket().priority < ticket.priority &&
+                                                                   other.link().progress().running > 0;
+                                                          });
+}
+
+void Slots::TellWork() {
+  if (node_.now - work_told_ < kBetweenSumsOfWork) return;
+  work_told_ = node_.now;
+  Duration work{};
+  for (const auto& [run, contender] : contenders_) {
+    work = std::min<Duration>(work + contender.run.tasks().forks().OutlookFor().work, std::chrono::years(100));
+  }
+  shares_.SetWork(work);
+}
+
 void Slots::Tick() {
+  TellWork();
   Charge();
   BoostIfStalled();
 }
@@ -124,7 +178,7 @@ void Slots::BoostIfStalled() {
       std::ranges::count_if(all, [](const Contender& contender) { return contender.run.tasks().extra_running(); });
   const bool anybody = stalled >= kStall * (1 << std::min(extras, kMostStallDoublings));
   const auto is_starved = [&](const Contender& contender) {
-    return (anybody || contender.HasHeadStart()) && !contender.boosted_since && contender.run.tasks().CanStartExtra();
+    return (anybody || contender.HasHeadStart()) && !contender.boosted_since && MayStartExtra(contender);
   };
   if (std::ranges::none_of(all, is_starved)) return;
   Contender* starved = boosted_.emplace_back(MostDeserving(is_starved));

@@ -33,6 +33,9 @@ class Slots {
   template <class Predicate>
   Contender* MostDeserving(Predicate eligible);
   Contender* Choose();
+  bool IsPressing(const Effort& next) const;
+  bool MayStartExtra(const Contender& contender) const;
+  void TellWork();
   void Charge();
   void BoostIfStalled();
 
@@ -43,6 +46,7 @@ class Slots {
   Contender* chosen_ = nullptr;
   Time chosen_at_{};
   Time charged_{};
+  Time work_told_{};
   Time last_free_slot_{};
   Time last_boost_{};
   Time looked_for_starved_{};

@@ -74,7 +74,8 @@ void Tasks::StopAll() {
   while (!claims_.all().empty()) Stop(TaskId(claims_.all().begin()->first));
 }
 
-void Tasks::Fork(const AttemptId& id, const std::shared_ptr<const ForkSpec>& spec, const FreshBlobs& fresh) {
+void Tasks::Fork(const AttemptId& id, const std::shared_ptr<const ForkSpec>& spec, const FreshBlobs& fresh,
+                 Forecast forecast) {
   Claim* claim = claims_.Find(id);
   if (claim == nullptr) return;
   const Lineage::Family* family = lineage_.Learn(spec);
@@ -84,7 +85,7 @@ void Tasks::Fork(const AttemptId& id, const std::shared_ptr<const ForkSpec>& spe
     if (claim->assignment.again) BeginRecall(id.task, crew_.members());
   }
   if (spec->first_child < TaskId::kSecondTry) claim->forked = spec->first_child + spec->count;
-  forks_.Open(*family, /*held=*/recalls_.Waiting(id.task), fresh.size_bytes);
+  forks_.Open(*family, /*held=*/recalls_.Waiting(id.task), fresh.size_bytes, std::move(forecast));
   if (spec->count == 1) return;
   const std::vector<NodeId> hosts = forks_.Hosts();
   recruiter_.Summon(hosts);
@@ -163,7 +164,7 @@ void Tasks::On(NodeId from, const Lease& lease) {
   Lineage::Family* family = lineage_.Learn(lease.fork);
   if (family == nullptr) return;
   family->leased = true;
-  if (!lease.remake) offers_.OnLease(from);
+  if (!lease.remake) offers_.OnLease(from, lease.outlook);
   for (const NodeId node : lease.suspects) link_.peers().OnRumour(node);
   crew_.Enlist();
   reports_.Serve(from);
@@ -211,13 +212,15 @@ void Tasks::On(NodeId from, const Keep& keep) {
 
 void Tasks::On(NodeId from, const Pull& pull) {
   if (forks_.IsUnfit(from)) {
-    recruiter_.OnTurnedAway(from);
+    // A node that is too small is not invited again at once.
+    if (forks_.OutlookFor().next.memory_bytes <= pull.room.all_bytes) recruiter_.OnTurnedAway(from);
     return link_.Tell(from, NoWork{});
   }
   std::optional<Forks::Lent> lent;
   if (forks_.MayLendToOthers()) {
-    if (const std::optional<TaskId> lost = checkpoints_.NextLost(from)) lent = forks_.LendOutOfTurn(*lost, from);
-    if (!lent) lent = forks_.LendShallowest(from, pull.slots, recruiter_.accepted() + 1);
+    const std::optional<TaskId> lost = checkpoints_.NextLost(from);
+    if (lost && forks_.Expected(*lost).memory_bytes <= pull.room.free_bytes) lent = forks_.LendOutOfTurn(*lost, from);
+    if (!lent) lent = forks_.LendShallowest(from, pull.slots, recruiter_.accepted() + 1, pull.room);
   }
   if (const std::vector<TaskId> kept = lent ? std::vector<TaskId>() : InNeedOfBackups(); !kept.empty()) {
     lent = forks_.LendBackup(kept.front(), from);
@@ -231,8 +234,8 @@ void Tasks::On(NodeId from, const Pull& pull) {
   for (Assignment& child : lent->children) child = WithCheckpoint(*lent->family, std::move(child), from);
   const bool awaited = std::ranges::all_of(
       lent->children, [&](const Assignment& child) { return IsAwaited(lent->family->ChildId(child.index)); });
-  link_.Tell(from,
-             Lease{lent->family->spec, std::move(lent->children), /*remake=*/false, link_.peers().Suspects(), awaited});
+  link_.Tell(from, Lease{lent->family->spec, std::move(lent->children), /*remake=*/false, link_.peers().Suspects(),
+                         awaited, forks_.OutlookFor(pull.room.all_bytes)});
 }
 
 void Tasks::On(NodeId from, const Report& report) {
@@ -274,13 +277,14 @@ bool Tasks::UseSlot(std::uint32_t idle_slots) {
   const std::optional<std::size_t> pending = forks_.DeepestPending();
   const Lineage::Family* started = nullptr;
   const std::optional<TaskId> critical = CriticalUnstarted();
-  if (critical && (Throttled() || !forks_.IsMeantForAnother(*critical))) {
+  if (critical && (Throttled() || !HadBetterWait(*critical))) {
     started = StartHere(*critical, Seat::kSlot);
   } else if (queued != nullptr && (!pending || queued->depth() >= *pending)) {
     started = StartHere(TaskId(*queued), Seat::kSlot);
   } else if (pending) {
     const std::optional<TaskId> lost = checkpoints_.NextLost(link_.self());
-    started = StartLent(lost ? forks_.LendHere(*lost) : forks_.LendDeepest(), Seat::kSlot);
+    const bool fits = lost && forks_.Expected(*lost).memory_bytes <= link_.node().room().free_bytes;
+    started = StartLent(fits ? forks_.LendHere(*lost) : forks_.LendDeepest(), Seat::kSlot);
   } else {
     offers_.PullOrWait(idle_slots);
     return false;
@@ -410,6 +414,12 @@ std::optional<TaskId> Tasks::CriticalUnstarted() const {
     if ((claim != nullptr && claim->phase == Phase::kQueued) || forks_.IsPending(task)) return std::move(task);
   }
   return std::nullopt;
+}
+
+bool Tasks::HadBetterWait(const TaskId& critical) const {
+  if (forks_.IsMeantForAnother(critical)) return true;
+  const Claim* parent = forks_.IsPending(critical) ? FindClaim(critical.Parent()) : nullptr;
+  return parent != nullptr && forks_.IsBehindLonger(critical, parent->join);
 }
 
 bool Tasks::Throttled() const {

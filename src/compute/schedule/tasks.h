@@ -34,7 +34,8 @@ class Tasks {
   bool IsRecalling(const TaskId& task) const { return recalls_.Waiting(task); }
 
   // From attempts. They are ignored, or give false or nothing, if the attempt has been stopped.
-  void Fork(const AttemptId& id, const std::shared_ptr<const ForkSpec>& spec, const FreshBlobs& fresh);
+  void Fork(const AttemptId& id, const std::shared_ptr<const ForkSpec>& spec, const FreshBlobs& fresh,
+            Forecast forecast);
   std::vector<Ending> Await(const AttemptId& id, const Join& join);
   Preview LookAhead(const AttemptId& id, const Join& join);
   void Skip(const AttemptId& id, const Join& join);
@@ -51,7 +52,7 @@ class Tasks {
   void OnCheckpointTaken(const AttemptId& id, Duration work);
 
   // From owners.
-  void On(NodeId from, const Invite& invite) { offers_.OnInvite(from, invite.urgent); }
+  void On(NodeId from, const Invite& invite) { offers_.OnInvite(from, invite.urgent, invite.outlook); }
   void On(NodeId from, const NoWork&) { offers_.OnNoWork(from); }
   void On(NodeId from, const Lease& lease);
   void On(NodeId from, const Receipt& receipt);
@@ -68,10 +69,13 @@ class Tasks {
   bool HasWorkHere() const { return claims_.NextQueued() != nullptr || forks_.DeepestPending(); }
   // Its owner can as well lend it to another node.
   bool HasOnlyLeasedWork() const { return claims_.queued() > 0 && !forks_.DeepestPending() && !CriticalUnstarted(); }
+  // Of what it would run next on this node.
+  Outlook outlook() const { return HasWorkHere() ? forks_.OutlookFor(link_.options().task_bytes) : offers_.outlook(); }
   // Returns false if the slot is being kept for the reply to a pull.
   bool UseSlot(std::uint32_t idle_slots);
   // For when endless tasks hold every slot. A run has at most one extra attempt running.
   bool CanStartExtra() const { return !claims_.extra_running() && CriticalUnstarted(); }
+  Effort ExpectedOfExtra() const { return forks_.Expected(*CriticalUnstarted()); }
   bool extra_running() const { return claims_.extra_running(); }
   void StartExtra() { StartHere(*CriticalUnstarted(), Seat::kExtra); }
 
@@ -118,6 +122,7 @@ class Tasks {
   // Where each chain of critical joins leaves this node's started attempts.
   std::vector<TaskId> CriticalEnds() const;
   std::optional<TaskId> CriticalUnstarted() const;
+  bool HadBetterWait(const TaskId& critical) const;
   bool Throttled() const;
   // Whether this node may yet open the task's fork.
   bool IsExpected(const TaskId& task) const;

@@ -43,6 +43,7 @@ void Tasks::TellOwner(const Checkpointed& place) {
 
 void Tasks::NoteCheckpoint(const Checkpointed& place, bool is_running_there) {
   checkpoints_.Note(place, is_running_there);
+  forks_.OnCheckpoint(place.task, place.work);
   const Claim* own = FindClaim(place.task);
   if (own != nullptr && own->owner == link_.self() && !own->remake && MustYield(place.task, link_.self())) {
     Stop(place.task);

@@ -40,8 +40,9 @@ struct RunTicket {
   Bytes context;                    // Opaque here: whatever RunServices needs on other nodes. Keep it small.
   std::optional<Level> level;       // See RunEntry::level. Nothing outside a cluster, where there is only one release.
   std::optional<NodeSubset> nodes;  // No other is given its tasks, or asked for results, or heard.
+  std::string name;                 // With `user`, it finds what the job took before.
   TINE_FIELDS(run, epoch, lead, resumed, user, weight, priority, head_start, job, context)
-  TINE_ADDED_FIELDS(level, nodes)
+  TINE_ADDED_FIELDS(level, nodes, name)
   bool Valid() const { return weight > 0; }
   bool has_checkpoints() const { return level >= kLevelOfLists; }
   bool Admits(NodeId node) const { return !nodes || nodes->Contains(run, node); }

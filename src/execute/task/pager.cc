@@ -101,7 +101,7 @@ Result<> Pager::Shrink() {
 Result<> Pager::Begin(const Workspace& workspace, const Ref& snapshot, std::size_t depth, bool is_only_child) {
   if (!finished_) TRY(Finish(nullptr));
   finished_ = false;
-  faulted_blocks_ = recipes_read_alone_ = 0;
+  peak_bytes_ = faulted_blocks_ = recipes_read_alone_ = 0;
   is_only_child_ = is_only_child;
   workspace_ = &workspace;
   prefetcher_.Begin(workspace, depth);
@@ -217,7 +217,13 @@ Result<bool> Pager::IsAmongMarksInUse(Address address) {
   return IsWritable(block) || TRY(workspace_->LeafOf(block)) != Leaf();
 }
 
+std::uint64_t Pager::MeasurePeakBytes() {
+  const std::uint64_t bytes = (evicted_.size() + writable_.entries().size()) * kBlockBytes + private_.bytes() / 2;
+  return peak_bytes_ = std::max(peak_bytes_, bytes);
+}
+
 Result<> Pager::KeepWithinBudget() {
+  MeasurePeakBytes();
   if (readable_.is_recalled()) readable_.Clear();
   if (MustShrink()) TRY(Shrink());
   if (!TRY(private_.Measure())) TRY(EvictPrivate({0, abi::kMemoryLimit}));
@@ -363,6 +369,7 @@ Result<std::vector<OwnWrite>> Pager::Seal() {
 }
 
 std::vector<OwnWrite> Pager::TakeEvicted() {
+  MeasurePeakBytes();
   std::vector<OwnWrite> writes;
   streamed_blocks_ = streamed_.size();
   streamed_.clear();

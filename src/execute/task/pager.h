@@ -28,6 +28,8 @@ class Pager final : private Prefetcher::Window {
 
   // The blocks, other than zeros, that have been mapped since.
   std::uint64_t faulted_bytes() const { return faulted_blocks_ * kBlockBytes; }
+  // About the most that the task has had written at once. It may include blocks that its last sibling left writable.
+  std::uint64_t MeasurePeakBytes();
 
   // Maps the block; false if the task may not make this access.
   Result<bool> Fault(Address address, bool write);
@@ -172,6 +174,7 @@ class Pager final : private Prefetcher::Window {
   Outline outline_;  // Of the snapshot that the task began with. Read-only blocks show that, unless they are in these:
   std::set<BlockIndex> groups_read_since_seal_;
   std::uint64_t faulted_blocks_ = 0;
+  std::uint64_t peak_bytes_ = 0;
   // Evicting a filled block early earns one, and wanting it again costs several. In debt, it stops.
   static constexpr std::int64_t kMostStreamingCredit = 256;
   std::map<BlockIndex, std::uint32_t> streamed_;  // How often each has left early, since the last Seal.
@@ -190,9 +193,9 @@ class Pager final : private Prefetcher::Window {
   TINE_CHECKPOINTED((evicted_, evicted_marks_),
                     (sandbox_, budget_, blobs_, map_, readable_, writable_, private_, prefetcher_, recipes_read_,
                      dropped_by_last_task_, workspace_, depth_, is_only_child_, recipes_read_alone_, shown_, outline_,
-                     groups_read_since_seal_, faulted_blocks_, streamed_, streaming_credit_, sparse_faults_,
-                     last_write_fault_, streamed_blocks_, usual_run_, granted_bytes_, strays_, audited_cpu_time_,
-                     finished_, masks_matter_, changes_, last_images_))
+                     groups_read_since_seal_, faulted_blocks_, peak_bytes_, streamed_, streaming_credit_,
+                     sparse_faults_, last_write_fault_, streamed_blocks_, usual_run_, granted_bytes_, strays_,
+                     audited_cpu_time_, finished_, masks_matter_, changes_, last_images_))
 };
 
 }  // namespace tine

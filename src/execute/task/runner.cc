@@ -47,6 +47,8 @@ ProcessorTime Runner::TakeProcessorTime() {
   return used;
 }
 
+std::uint64_t Runner::MeasurePeakBytes() { return state_->pager.MeasurePeakBytes(); }
+
 std::uint64_t Runner::faulted_bytes() const { return state_->pager.faulted_bytes(); }
 
 }  // namespace tine

@@ -51,6 +51,8 @@ class Runner {
   ProcessorTime TakeProcessorTime();
   // How much of its snapshot and inputs the last task read that the one before had not.
   std::uint64_t faulted_bytes() const;
+  // About the most memory that the last task had written at once.
+  std::uint64_t MeasurePeakBytes();
 
  private:
   struct State;

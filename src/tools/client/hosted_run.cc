@@ -20,8 +20,10 @@ constexpr auto kPollInterval = 100ms;
 
 Result<Engine::Options> EngineOptions(const Home& home, const NodeResources& limits) {
   const NodeResources resources = TRY(limits.OnThisHost());
-  return Engine::Options{
-      .slots = *resources.slots, .memory_bytes = *resources.memory_bytes, .spill_folder = home.scratch_folder()};
+  return Engine::Options{.slots = *resources.slots,
+                         .memory_bytes = *resources.memory_bytes,
+                         .spill_folder = home.scratch_folder(),
+                         .history_folder = home.folder() / "history"};
 }
 
 // Watches over a run that an engine is leading, and keeps its manifest.
@@ -140,8 +142,8 @@ Result<> ComputeAndSave(Home& home, Manifest& manifest, const NodeResources& lim
   if (spec.given_log) given_log = TRY(GivenLog::Load(home.vault(), *spec.given_log));
   LoneNode node(home.vault(), world, std::move(given_log), TRY(ListedTools::FromEnvironment()));
   const std::unique_ptr<Engine> engine = Engine::Start(TRY(EngineOptions(home, limits)), node, /*transport=*/nullptr);
-  const std::unique_ptr<LedRun> run =
-      TRY(engine->Lead({.run = manifest.id, .epoch = manifest.epoch, .user = spec.user, .job = spec.job}));
+  const std::unique_ptr<LedRun> run = TRY(engine->Lead(
+      {.run = manifest.id, .epoch = manifest.epoch, .user = spec.user, .job = spec.job, .name = spec.name}));
 
   Supervisor supervisor(home, manifest, node, *run, start);
   Result<RunRecord> record = supervisor.Compute(host_file, world, stop);

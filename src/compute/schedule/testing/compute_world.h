@@ -10,6 +10,7 @@ namespace tine::schedule::testing {
 struct Job {
   ModelProgram program;
   RunTicket ticket;
+  Forecast forecast;  // For each fork of that many children.
   // Set once a lead has the root's ending, and has read every blob that it names.
   std::optional<Ending> ending;
   Time ended_at{};
@@ -37,6 +38,8 @@ class ComputeWorld : public simulation::World {
 
   bool AllForgotten() const;
   void SetTimePerBlobSent(NodeId node, Duration time) { machine(node).time_per_blob = time; }
+  // Tasks that take checkpoints then slow each other down, when more of them compute on a node than it has slots.
+  void ShareCores() { shares_cores_ = true; }
   void Slow(NodeId node, int factor) { machine(node).slowness = factor; }
 
   void SetCheckpointInterval(Duration interval) { checkpoint_interval_ = interval; }
@@ -45,6 +48,11 @@ class ComputeWorld : public simulation::World {
 
   // As if every node had so little memory. It starts them afresh, so it is for before the first job.
   void LimitWaitingRemakes(std::size_t most);
+
+  void SetTaskBytes(NodeId node, std::uint64_t bytes) {  // Likewise.
+    machine(node).task_bytes = bytes;
+    OnRestart(node);
+  }
 
   std::uint64_t Below(std::uint64_t bound) { return dice().Below(bound); }
   std::uint32_t node_count() const { return static_cast<std::uint32_t>(machines_.size()); }
@@ -64,6 +72,7 @@ class ComputeWorld : public simulation::World {
 
   struct Machine {
     std::unique_ptr<SimulatedNode> node;  // Null while down.
+    std::uint64_t task_bytes = UINT64_MAX;
     int slowness = 1;
     Duration time_per_blob{};
     Time link_busy_until{};
@@ -97,6 +106,7 @@ class ComputeWorld : public simulation::World {
 
   std::uint32_t slots_;
   std::vector<Machine> machines_;
+  bool shares_cores_ = false;
   std::size_t most_attempts_ = 0;
   Duration checkpoint_interval_ = std::chrono::milliseconds(200);
   std::size_t most_waiting_remakes_ = SIZE_MAX;

@@ -22,7 +22,11 @@ std::map<TaskId, Duration> SimulatedNode::ListCheckpoints(RunId run) const {
 
 void SimulatedNode::ComputeSlice(Attempt& attempt) {
   const Duration slice = std::min(attempt.progress.left_to_compute, kSlice);
-  Later(slice * world_.slowness(id_) + 10us, [this, slice, id = attempt.id] {
+  const std::int64_t slots = world_.slots();
+  const auto computes = [](const auto& entry) { return entry.second.progress.left_to_compute > 0s; };
+  const std::int64_t sharing =
+      world_.shares_cores_ ? std::max(std::ranges::count_if(attempts_, computes), slots) : slots;
+  Later(slice * world_.slowness(id_) * sharing / slots + 10us, [this, slice, id = attempt.id] {
     const auto found = attempts_.find(id.serial);
     if (found == attempts_.end()) return;
     Attempt& running = found->second;

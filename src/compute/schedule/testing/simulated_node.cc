@@ -12,6 +12,7 @@ SimulatedNode::SimulatedNode(ComputeWorld& world, NodeId id, std::uint32_t slots
       scheduler_({.self = id,
                   .slots = slots,
                   .most_waiting_remakes = world.most_waiting_remakes_,
+                  .task_bytes = world.machine(id).task_bytes,
                   .has_blob = std::bind_front(&SimulatedNode::Has, this),
                   .traffic = [this](RunId) { return world_.traffic(id_).bulk; },
                   .may_be_packed = [this](RunId run, const Ref& ref) { return world_.MayBePacked(id_, run, ref); },
@@ -212,7 +213,7 @@ void SimulatedNode::Serve(Attempt& attempt, const std::shared_ptr<const ForkSpec
   whole_from_[{attempt.id.run, fork->snapshot.hash}] = world_.now();
   ContinueAfter({}, attempt.id.serial);
   const FreshBlobs fresh{std::exchange(attempt.fresh_bytes, 0)};
-  Tell([&](Scheduler& scheduler) { scheduler.Fork(attempt.id, fork, fresh); });
+  Tell([&](Scheduler& scheduler) { scheduler.Fork(attempt.id, fork, fresh, world_.job(attempt.id.run).forecast); });
 }
 
 void SimulatedNode::Serve(Attempt& attempt, const ClockReading& reading) {

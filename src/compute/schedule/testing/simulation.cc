@@ -18,10 +18,10 @@ const Job& Simulation::Submit(ModelProgram program, NodeId lead, std::string use
   return Submit(std::move(program), {.lead = lead, .user = std::move(user)});
 }
 
-const Job& Simulation::Submit(ModelProgram program, RunTicket ticket) {
+const Job& Simulation::Submit(ModelProgram program, RunTicket ticket, Forecast forecast) {
   const RunId run = ticket.run = RunId{jobs_.size() + 1};
   ticket.epoch = Epoch{1};
-  Job& job = jobs_[run] = {std::move(program), std::move(ticket)};
+  Job& job = jobs_[run] = {std::move(program), std::move(ticket), std::move(forecast)};
   Lead(job);
   return job;
 }

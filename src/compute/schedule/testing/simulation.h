@@ -15,7 +15,7 @@ class Simulation : public ComputeWorld {
     return Submit(std::move(program), {.lead = lead, .level = kLevelOfLists});
   }
   // All but the ticket's run and epoch are up to the caller.
-  const Job& Submit(ModelProgram program, RunTicket ticket);
+  const Job& Submit(ModelProgram program, RunTicket ticket, Forecast forecast = {});
   bool AllEnded() const;
   void Pause(NodeId node, Duration time) override;
   // In place of the verdict on a node that half works. It keeps running, but is no longer a member.

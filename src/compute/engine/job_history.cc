@@ -1,0 +1,88 @@
+#include "compute/engine/job_history.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace tine::engine {
+namespace {
+
+using namespace std::chrono_literals;
+using schedule::Duration;
+using schedule::Effort;
+
+constexpr std::size_t kMostChildren = 1 << 17;
+constexpr std::uint32_t kWidestFork = 1 << 20;
+constexpr double kMostSeconds = 1e6;
+constexpr double kMostCost = 1e100;
+constexpr std::uint64_t kMostBytes = 1ULL << 48;
+
+double CostOf(const ChildHint& hint) {
+  const double cost = hint.cost.value_or(0);
+  return cost > 0 ? std::min(cost, kMostCost) : 0;  // It may not be a number.
+}
+
+Effort MedianOf(const schedule::Efforts& run) {
+  std::vector<Effort> efforts;
+  std::ranges::copy(std::views::values(run.notable), std::back_inserter(efforts));
+  std::ranges::sort(efforts, std::greater(), &Effort::time);
+  const std::size_t middle = boost::icl::length(run.ended) / 2;
+  return middle < efforts.size() ? efforts[middle] : Effort();
+}
+
+}  // namespace
+
+ChildKey KeyOfChild(std::string_view name, std::uint32_t number) {
+  return name.empty() ? ChildKey{number} : schedule::FingerprintOf(AsBytes(name));
+}
+
+void JobHistory::Add(const schedule::Efforts& run, const std::map<std::uint32_t, ChildKey>& named) {
+  if (run.ended.empty() || (children.empty() && run.notable.empty())) return;
+  if (children.size() + run.notable.size() > kMostChildren) children.clear();
+  if (2 * boost::icl::length(run.ended) >= children.size()) usual = MedianOf(run);
+  for (const schedule::Interval& numbers : run.ended) {
+    for (std::uint32_t number = numbers.lower(); number < numbers.upper(); ++number) {
+      const ChildKey key = named.contains(number) ? named.at(number) : KeyOfChild("", number);
+      if (const auto notable = run.notable.find(number); notable != run.notable.end()) {
+        children[key] = notable->second;
+      } else if (usual == Effort()) {
+        children.erase(key);
+      } else if (children.size() < kMostChildren) {
+        children[key] = {};
+      }
+    }
+  }
+}
+
+schedule::Forecast JobHistory::Foresee(const ForkSpec& fork, std::span<const ChildHint> hints) const {
+  if ((children.empty() && hints.empty()) || fork.count > kWidestFork) return {};
+  const ChildHint no_hint;
+  schedule::Forecast forecast;
+  std::vector<std::uint32_t> guessed;
+  double most_cost = 0;
+  double measured_cost = 0;
+  double measured_seconds = 0;
+  for (std::uint32_t index = 0; index < fork.count; ++index) {
+    const ChildHint& hint = index < hints.size() ? hints[index] : no_hint;
+    const auto past = children.find(KeyOfChild(hint.name, TaskId::FirstTryOf(fork.first_child + index)));
+    Effort& effort = forecast.children.emplace_back(past != children.end() ? past->second : usual);
+    effort.memory_bytes = std::min(hint.memory_bytes.value_or(effort.memory_bytes), kMostBytes);
+    if (!hint.cost) continue;
+    most_cost = std::max(most_cost, CostOf(hint));
+    if (past == children.end()) {
+      guessed.push_back(index);
+    } else {
+      measured_cost += CostOf(hint);
+      measured_seconds += effort.time / 1.0s;
+    }
+  }
+  const bool is_unit_known = measured_cost > 0 && measured_seconds > 0;
+  const double unit =
+      std::min(is_unit_known ? measured_seconds / measured_cost : 1, kMostSeconds / std::max(most_cost, 1 / kMostCost));
+  for (const std::uint32_t index : guessed) {
+    forecast.children[index].time = std::chrono::duration_cast<Duration>(CostOf(hints[index]) * unit * 1.0s);
+  }
+  forecast.is_guess = !guessed.empty() && !is_unit_known;
+  return forecast;
+}
+
+}  // namespace tine::engine
