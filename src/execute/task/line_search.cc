@@ -9,15 +9,25 @@ namespace {
 
 constexpr std::size_t kMostBytesShown = 1000;
 constexpr std::size_t kMostBytesShownBefore = 500;
-
-std::unique_ptr<const RE2> Compile(const std::optional<std::string>& pattern) {
-  return pattern ? std::make_unique<const RE2>(*pattern, RE2::Quiet) : nullptr;
-}
+constexpr std::size_t kFewestBytesAtOnce = 16 << 10;
 
 }  // namespace
 
+LineSearch::Pattern::Pattern(const std::optional<std::string>& text) {
+  if (text) in_line = std::make_unique<const RE2>(*text, RE2::Quiet);
+}
+
+void LineSearch::Pattern::LookAhead(std::string_view lines) {
+  static const LazyRE2 kSpeaksOfWholeText = {.pattern_ = R"(\\[Az]|\(\?\w*-)"};
+  if (!in_line || lines.size() < kFewestBytesAtOnce || lines.contains('\r')) return;
+  if (!in_lines && !RE2::PartialMatch(in_line->pattern(), *kSpeaksOfWholeText)) {
+    in_lines = std::make_unique<const RE2>("(?m)" + in_line->pattern(), RE2::Quiet);
+  }
+  is_ruled_out = in_lines && in_lines->ok() && !RE2::PartialMatch(lines, *in_lines);
+}
+
 LineSearch::LineSearch(const std::optional<std::string>& pass, const std::optional<std::string>& fail)
-    : pass_(Compile(pass)), fail_(Compile(fail)) {}
+    : pass_(pass), fail_(fail) {}
 
 LineSearch::~LineSearch() = default;
 
@@ -27,9 +37,11 @@ void LineSearch::BeginFile(std::string name) {
 }
 
 void LineSearch::Add(std::string_view text) {
-  for (std::size_t end = text.find('\n'); end != std::string_view::npos && !is_decided(); end = text.find('\n')) {
-    EndLine(unended_.empty() ? text.substr(0, end) : std::string_view(unended_.append(text, 0, end)));
-    text.remove_prefix(end + 1);
+  if (const std::size_t end = text.find('\n'); end != std::string_view::npos && !is_decided()) {
+    const std::size_t last_end = text.rfind('\n');
+    EndLine(unended_.append(text, 0, end));
+    EndLines(text.substr(end + 1, last_end - end));
+    text.remove_prefix(last_end + 1);
   }
   if (is_decided()) return;
   unended_ += text;
@@ -41,6 +53,17 @@ void LineSearch::Add(std::string_view text) {
 
 void LineSearch::EndFile() {
   if (!unended_.empty() && !is_decided()) EndLine(unended_);
+}
+
+void LineSearch::EndLines(std::string_view lines) {
+  pass_.LookAhead(lines);
+  fail_.LookAhead(lines);
+  while (!lines.empty() && !is_decided()) {
+    const std::size_t end = lines.find('\n');
+    EndLine(lines.substr(0, end));
+    lines.remove_prefix(end + 1);
+  }
+  pass_.is_ruled_out = fail_.is_ruled_out = false;
 }
 
 void LineSearch::EndLine(std::string_view line) {
@@ -60,12 +83,17 @@ void LineSearch::Search(std::string_view part, bool ends_line) {
   }
 
   // A byte is left out at each edge that is not the line's, so that ^ and $ do not match there.
-  const auto matches = [&](const RE2& pattern, re2::StringPiece* match = nullptr) {
-    return pattern.Match(part, has_lost_start_ ? 1 : 0, part.size() - (ends_line ? 0 : 1), RE2::UNANCHORED, match,
-                         match != nullptr ? 1 : 0);
+  re2::StringPiece match;
+  const auto matches_first = [&](Pattern& pattern) {
+    if (!pattern.in_line || pattern.is_ruled_out) return false;
+    if (!pattern.in_line->Match(part, has_lost_start_ ? 1 : 0, part.size() - (ends_line ? 0 : 1), RE2::UNANCHORED,
+                                &match, 1))
+      return false;
+    pattern.in_line.reset();
+    return true;
   };
-  if (pass_ && !findings_.has_pass) findings_.has_pass = matches(*pass_);
-  if (re2::StringPiece match; fail_ && !findings_.fail && matches(*fail_) && matches(*fail_, &match)) {
+  if (matches_first(pass_)) findings_.has_pass = true;
+  if (matches_first(fail_)) {
     const auto before = static_cast<std::size_t>(match.data() - part.data());
     findings_.fail = found(part.substr(before - std::min(before, kMostBytesShownBefore)));
   }

@@ -44,11 +44,22 @@ class LineSearch {
   const Findings& findings() const { return findings_; }
 
  private:
+  // Few lines match, and searching many at once is quicker than one by one.
+  struct Pattern {
+    explicit Pattern(const std::optional<std::string>& text);
+    void LookAhead(std::string_view lines);
+
+    std::unique_ptr<const re2::RE2> in_line;   // Null if there is none, or once a line has matched.
+    std::unique_ptr<const re2::RE2> in_lines;  // It matches wherever that does. Made when needed, if it can be.
+    bool is_ruled_out = false;                 // For the lines that were last looked at.
+  };
+
+  void EndLines(std::string_view lines);
   void EndLine(std::string_view line);
   void Search(std::string_view part, bool ends_line);
 
-  std::unique_ptr<const re2::RE2> pass_;
-  std::unique_ptr<const re2::RE2> fail_;
+  Pattern pass_;
+  Pattern fail_;
   Findings findings_;
   std::string file_;
   std::uint64_t line_number_ = 1;

@@ -28,6 +28,18 @@ TEST(LineSearch, FindsTheSameHoweverTheTextIsCut) {
   }
 }
 
+TEST(LineSearch, AnchorsAreALinesEvenAmongManyLines) {
+  std::string many;
+  while (many.size() < 100'000) many += "not DONE yet\n";
+  for (const char* pattern : {"^DONE$", R"(\ADONE\z)", "(?-m)^DONE$", "(?i-m:^done)", R"(^\bDONE\b)"}) {
+    EXPECT_FALSE(Search(many, many.size(), pattern, "bad").has_pass) << pattern;
+    for (const char* line : {"DONE\n", "DONE\r\n"}) {
+      const std::string text = std::string(many).append(line).append(many);
+      EXPECT_TRUE(Search(text, text.size(), pattern, "bad").has_pass) << pattern;
+    }
+  }
+}
+
 TEST(LineSearch, NoMatchSpansTwoLinesOrTwoFiles) {
   LineSearch search(R"(a\s*b)", std::nullopt);
   for (const char* text : {"a\nb\na", "b"}) {

@@ -8,10 +8,11 @@ namespace tine {
 
 std::string_view SimulatorErrorIn(std::string_view line) {
   line = line.substr(0, SimulatorErrorFinder::kMostLineBytes);
-  if (!line.contains("Error") && !line.contains("%Fatal") && !line.contains("UVM_ERROR") &&
-      !line.contains("UVM_FATAL")) {
+  // Most lines are ruled out by their first few bytes.
+  const std::string_view words = line.substr(std::min(line.find_first_not_of("[]@ 0123456789.:munpfs"), line.size()));
+  if (!words.starts_with('%') && !words.starts_with("Error:") && !words.starts_with("UVM_ERROR") &&
+      !words.starts_with("UVM_FATAL"))
     return {};
-  }
   static const std::regex kStart(
       R"((?:\[ *[\d.]+ *[munpf]?s? *\] *|@ *[\d.]+ *[munpf]?s?:? +| *[\d.]+ *[munpf]?s:? +)?)"  // [302], @302: or 302
                                                                                                 // ns:

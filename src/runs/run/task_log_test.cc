@@ -101,6 +101,22 @@ TEST_F(TaskLogTest, NoAttemptIsInterruptedWhereACommittedOneWasNot) {
   EXPECT_EQ(astray->Now().error().kind, ErrorKind::kAbort);
 }
 
+TEST_F(TaskLogTest, TwoAttemptsCannotDisagreeAboutATimeout) {
+  const auto stop = [] { return std::optional(TimeoutMark{.slices = 7, .stops_at_next = true}); };
+  const auto end = [] { return std::optional(TimeoutMark{.slices = UINT64_MAX}); };
+  const auto stopped = Attempt(), ended = Attempt();
+  ASSERT_TRUE(stopped->Now());
+  ASSERT_TRUE(stopped->NextTimeout(stop));
+  ASSERT_TRUE(ended->NextTimeout(end));
+  EXPECT_TRUE(stopped->Commit());
+  EXPECT_FALSE(ended->Commit());
+
+  const auto again = Attempt();
+  EXPECT_FALSE(again->NextTimeout(end).value());  // The clock comes first.
+  ASSERT_TRUE(again->Now());
+  EXPECT_EQ(again->NextTimeout(end).value().value().slices, 7);
+}
+
 TEST_F(TaskLogTest, ABackupFollowsWhatIsCommittedWhileItCatchesUpAndThenWins) {
   const auto slow = Attempt();
   const auto backup = Attempt();
