@@ -5,6 +5,8 @@ import signal
 
 import pytest
 
+from harness.command import Tine
+from harness.hopping import HOPPING_TINE, Hops
 from harness.listed import SUBJECT, by_name, write_list
 from harness.processes import cpu_seconds_below, descendants, send_signal, wait_until
 
@@ -80,6 +82,19 @@ def test_a_timeout_comes_at_the_same_tick_in_every_replay(tine, tmp_path, subjec
     assert (again.result["steps_hash"], again.files) == (first.result["steps_hash"], first.files)
 
 
+def test_a_test_that_goes_on_from_checkpoints_keeps_its_files_its_time_and_its_answer(tine, tmp_path, subject):
+    tests = {"ends": {"args": ["spin=300000000", "show=own"], "timeout": 900}, **{f"hangs{n}": {"args": ["hang"]} for n in range(4)}}
+    for name, keys in tests.items():
+        (tmp_path / name).write_text(name)
+        keys["files"] = {"own": name}
+    hops = Hops(tmp_path / "hops")
+    with Tine(tine.folder, HOPPING_TINE) as hopping:
+        outcome = hopping.run("--slots", 2, "--tests", write_list(tmp_path, tests, args=["say=begun"], timeout=0.4), subject, env=hops.env)
+    assert [test["verdict"] for test in by_name(tine, outcome.result["run"]).values()] == ["passed"] + ["timeout"] * 4
+    assert outcome.files["ends/stdout.log"] == b"begun\nends" and hops.count("resumed") > 0
+    tine.check("replay", outcome.result["run"], "--slots", 2)
+
+
 def test_a_rerun_from_the_log_runs_no_live_timeout(tine, tmp_path, subject):
     tests = {"long": ["spin=1000000000"]}
     first = tine.run("--tests", write_list(tmp_path, tests, timeout=900), subject)
@@ -96,7 +111,7 @@ def test_a_hung_child_of_a_test_times_out(tine, tmp_path, subject):
 
 def test_a_pause_does_not_count_towards_a_timeout(tine, tmp_path, subject):
     timeout_s = 12
-    running = tine.start_run("--tests", write_list(tmp_path, {"t": ["spin=1500000000"]}, timeout=timeout_s), subject)
+    running = tine.start_run("--tests", write_list(tmp_path, {"t": ["spin=700000000"]}, timeout=timeout_s), subject)
     wait_until(lambda: cpu_seconds_below(running.pid) > 0.2 or running.process.poll() is not None, "the test is running")
     paused, since = [running.pid, *descendants(running.pid)], os.times().elapsed
     for pid in paused:
