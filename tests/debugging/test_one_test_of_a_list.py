@@ -5,6 +5,7 @@ import pytest
 from harness.command import Tine
 from harness.debugger import assert_in_order, gdb
 from harness.listed import SUBJECT, by_name, write_list
+from harness.processes import wait_until
 
 
 @pytest.fixture
@@ -46,3 +47,11 @@ def test_gdb_starts_a_test_at_main_and_stops_where_it_ended(tine, run):
     assert_in_order(text, "SIGXCPU", "CountForEver")
     assert last_line in text
     assert "ObeyInChildren" in gdb(tine, run, "0.1.0", "backtrace")
+
+
+@pytest.mark.xfail(reason="NQA1: the record of an open run names no files", strict=True)
+def test_an_ended_tests_text_can_be_read_while_others_run(tine, tmp_path, compile_program):
+    tests = write_list(tmp_path, {"first": ["say=one"], "holds": ["hang"]})
+    run = wait_until(tine.start_run("--slots", 2, "--tests", tests, compile_program(SUBJECT)).run_id, "the run is accepted")
+    wait_until(lambda: by_name(tine, run).get("first", {}).get("verdict") == "passed", "the first test has passed")
+    assert tine.check("logs", run, "--task", "first") == "one\n"
