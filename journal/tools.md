@@ -37,6 +37,8 @@ Measured on antmicro/verilator-uvm-example with UVM 2020.3.1, Verilator 5.052 an
 
 The host had a load of 45 on 32 cores. The logs are equal but for Verilator's two lines of timings. The difference is a fixed 1 to 1.5 s, in which a program of 175 MB is hashed, stored and loaded; a list pays that once.
 
+Four such tests from a list, on a cluster that lost a node, found a bug that the small tests had missed. To its runtime a test is the root, so its fresh tool was fed from the real root's chain, and the job was aborted.
+
 A fresh tool must redo all its work. So a checkpoint saves only the simulator's share of a test, which here is an eighth. Starting from the last `(reset)` would mend that, but only by
 trusting that a tool forgets everything there, and z3's later models were not shown to be the same. Not built.
 

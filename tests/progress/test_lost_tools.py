@@ -7,6 +7,7 @@ import pytest
 
 from harness.command import Tine
 from harness.hopping import HOPPING_TINE, Hops
+from harness.listed import write_list
 from harness.processes import wait_until
 from harness.tools import CLIENT, processes_below, write_script
 
@@ -71,6 +72,18 @@ def test_a_task_that_resumes_from_a_checkpoint_goes_on_with_a_fresh_tool(tine, c
             again = hopping.run("--slots", 2, "--input-log", first.result["run"], *job, env=rerunning.env | {"TINE_TOOLS": "none"})
             assert again.answer == first.answer
     tine.check("replay", first.result["run"])
+
+
+@pytest.mark.parametrize("top", [{}, {"branch_at": "call"}], ids=["whole", "branched"])
+def test_a_listed_test_that_resumes_goes_on_with_a_fresh_tool(compile_program, tmp_path, top):
+    rounds = [step for i in range(1, 9) for step in (f">(define-const x{i} Int (+ x{i - 1} 1))(simplify x{i})", "<", "spin")]
+    listed = write_list(tmp_path, {"a": []}, args=["z3", "-in", ">(define-const x0 Int 0)(check-sat)", "<", "branch", *rounds], **top)
+    hops = Hops(tmp_path / "hops")
+    with Tine(tmp_path / "tine", HOPPING_TINE) as hopping:
+        while hops.count("resumed") < 15:  # It moves at random.
+            outcome = hopping.run("--tests", listed, compile_program(CLIENT), env=hops.env)
+            assert outcome.code == 0 and hops.count("taken") > 0, outcome
+            assert outcome.files["a/stdout.log"].endswith(b"1\n2\n3\n4\n5\n6\n7\n8\n")
 
 
 def test_a_missing_tool_aborts_the_job(tine, compile_program, tmp_path):

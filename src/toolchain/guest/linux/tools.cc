@@ -43,7 +43,7 @@ constinit pid_t last_id = kProcessId;
 constinit Lazy<std::array<char, 4096>> room;
 
 Reply CallTool(Tool& tool, ToolAction action, std::span<const char> input = {}, nanoseconds patience = {}) {
-  tool.calls.resize(task.depth + 1);
+  tool.calls.resize(DepthInRun() + 1);
   const abi::UseTool use{static_cast<std::uint64_t>(tool.id),
                          ArrayOf(input),
                          patience.count(),
