@@ -114,7 +114,8 @@ def test_it_looks_on_the_path_once_the_tine_that_built_it_is_gone(tine, tmp_path
     prefix = tmp_path / "moved"
     shutil.copytree(build.BUILD / "lib" / "tine", prefix / "lib" / "tine")
     (prefix / "bin").mkdir()
-    subprocess.run([shutil.copy(build.COMPILER, prefix / "bin"), "-s", "-xc++", "-"], input=b"int main() { return 5; }", cwd=tmp_path, check=True)
+    compiler = shutil.copy(build.COMPILER, prefix / "bin")
+    subprocess.run([compiler, "-s", "-xc++", "-"], input=b"int main() { return 5; }", cwd=tmp_path, check=True)
     _, stderr, code = finish(start(tine, tmp_path / "a.out", env=tine.env | {"PATH": str(prefix)}))
     assert code == 127 and b"put `tine` on the PATH" in stderr
     assert finish(start(tine, tmp_path / "a.out", env=tine.env | {"PATH": f"{prefix}::{os.path.dirname(build.TINE)}"})) == (b"", b"", 5)
