@@ -1,9 +1,8 @@
 // ordered MODE NAME=MILLIONS...: forks a child for each pair, which does that much work and prints when it started.
-// In mode "guess" the parent gives each its cost. A child named "bad" fails, and one named "endless" never ends.
+// In mode "guess" the parent gives each its cost.
 #include <tine/tine.h>
 
 #include <cstdio>
-#include <cstdlib>
 
 int main(int argc, char** argv) {
   const std::vector<std::string> pairs(argv + 2, argv + argc);
@@ -13,9 +12,8 @@ int main(int argc, char** argv) {
   if (std::string_view(argv[1]) == "guess") options.cost = millions;
   const auto run = [&](std::size_t i) {
     std::printf("%s %ld\n", name(i).c_str(), tine::io::now().time_since_epoch().count());
-    if (name(i) == "bad") std::abort();
     volatile std::uint64_t state = 1;
-    auto left = name(i) == "endless" ? UINT64_MAX : static_cast<std::uint64_t>(millions(i) * 1e6);
+    auto left = static_cast<std::uint64_t>(millions(i) * 1e6);
     for (; left > 0; --left) state = (state * state) + 1;
   };
   return tine::fork_each(pairs.size(), run, options).join_all().empty() ? 0 : 1;

@@ -6,5 +6,5 @@ tine_library(engine
           program_cache.cc runners.cc salvage_reader.cc save_task.cc site_folds.cc site_reader.cc task_threads.cc transfers.cc
   LINKS tine_schedule tine_task tine_run spdlog::spdlog)
 tine_test(engine SOURCES answer_test.cc checkpoint_pace_test.cc checkpoint_store_test.cc companions_test.cc
-          cores_test.cc driver_test.cc fold_tree_test.cc leadership_test.cc program_cache_test.cc quick_joins_test.cc
+          cores_test.cc driver_test.cc fold_tree_test.cc histories_test.cc leadership_test.cc program_cache_test.cc quick_joins_test.cc
           LINKS tine_specimen)

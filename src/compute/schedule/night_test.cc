@@ -83,6 +83,17 @@ TEST(LongestFirst, TinyChildrenWithHugeCostsAreStillLentInBatches) {
   EXPECT_LT(cluster.traffic(NodeId{0}).messages_received, 3000);
 }
 
+TEST(LongestFirst, EndlessChildrenThatAreNeverJoinedDoNotHoldUpACheaperOne) {
+  Simulation cluster(1, 1, 2);
+  const auto program = [](const TaskId& task) -> Script {
+    if (task.is_root())
+      return {{.kind = Op::kFork, .amount = 4}, {.kind = Op::kFork, .amount = 4}, {.kind = Op::kJoin}};
+    return {{.kind = task.number() < 4 ? Op::kSpin : Op::kCompute, .amount = 2000}};
+  };
+  cluster.Submit(program, RunTicket(), List().Add(4, 0, 1e6).forecast);
+  EXPECT_LT(RunToEnd(cluster), 12);
+}
+
 TEST(PlacingByMemory, LargeTestsWaitForTheNodeThatFitsThemAndTakeTurns) {
   Simulation cluster(1, 3, 4);
   for (std::uint32_t node = 0; node < 3; ++node) cluster.SetTaskBytes(NodeId{node}, (node == 1 ? 10 : 2) * kGiB);
@@ -172,7 +183,7 @@ TEST(LongestFirst, ANightWithHistoryAndFaultsKeepsItsSlotsBusyToTheEnd) {
 // For journal/longest-first.md.
 TEST(LongestFirst, DISABLED_PrintNights) {
   for (const bool has_history : {true, false}) {
-    for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    for (std::uint64_t seed = 1; seed <= 8; ++seed) {
       const Morning morning = RunNight(seed, has_history);
       fmt::print(stderr, "history {} efficiency {:.3f} median {:.0f}\n", has_history, morning.efficiency,
                  morning.median_wait_s);

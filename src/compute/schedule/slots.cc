@@ -113,16 +113,16 @@ bool Slots::IsPressing(const Effort& next) const {
 }
 
 // A long task beside the slots only slows those in them, and a large one overfills the node. So it waits for a slot,
-// unless its user has had next to nothing, or has less important work running.
+// unless its user has had next to nothing, or has less important work running; or the slots may never come free.
 bool Slots::MayStartExtra(const Contender& contender) const {
   if (!contender.run.tasks().CanStartExtra()) return false;
   if (node_.now - std::max(last_free_slot_, contender.boosted_since ? Time() : last_boost_) >
-      std::max(kStallOfLongTask, shares_.Horizon()))
+      std::clamp(shares_.Horizon(), kStallOfLongTask, 10 * kStallOfLongTask))
     return true;
   const Effort expected = contender.run.tasks().ExpectedOfExtra();
   if (!node_.room().Fits(expected.memory_bytes)) return false;
   const RunTicket& ticket = contender.run.ticket();
-  if (expected.time < Pace::kLong || contender.HasHeadStart()) return true;
+  if (expected.time < Pace::kLong || contender.HasHeadStart() || contender.run.tasks().RunsUnawaited()) return true;
   if (contender.run.link().progress().running > 0) return false;
   return shares_.Usage(ticket.user) < kNextToNoUse || std::ranges::any_of(
                                                           node_.awake,

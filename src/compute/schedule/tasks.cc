@@ -271,6 +271,20 @@ bool Tasks::CanUseSlot() const {
   return HasWorkHere() || offers_.Promising();
 }
 
+Outlook Tasks::outlook() const {
+  if (const TaskId* queued = claims_.NextQueued(); queued != nullptr && !forks_.DeepestPending()) {
+    // It keeps the rank for which it was pulled.
+    return {.next = {.time = pulled_for_, .memory_bytes = FindClaim(*queued)->assignment.memory_bytes}};
+  }
+  return HasWorkHere() ? forks_.OutlookFor(link_.options().task_bytes) : offers_.outlook();
+}
+
+bool Tasks::RunsUnawaited() const {
+  return std::ranges::any_of(claims_.all(), [&](const auto& entry) {
+    return entry.second.phase == Phase::kRunning && !IsAwaited(entry.first);
+  });
+}
+
 bool Tasks::UseSlot(std::uint32_t idle_slots) {
   const TaskId* queued = claims_.NextQueued();
   const NodeId owner = queued != nullptr ? claims_.Find(*queued)->owner : link_.self();
@@ -286,6 +300,7 @@ bool Tasks::UseSlot(std::uint32_t idle_slots) {
     const bool fits = lost && forks_.Expected(*lost).memory_bytes <= link_.node().room().free_bytes;
     started = StartLent(fits ? forks_.LendHere(*lost) : forks_.LendDeepest(), Seat::kSlot);
   } else {
+    pulled_for_ = offers_.outlook().next.time;
     offers_.PullOrWait(idle_slots);
     return false;
   }

@@ -70,7 +70,9 @@ class Tasks {
   // Its owner can as well lend it to another node.
   bool HasOnlyLeasedWork() const { return claims_.queued() > 0 && !forks_.DeepestPending() && !CriticalUnstarted(); }
   // Of what it would run next on this node.
-  Outlook outlook() const { return HasWorkHere() ? forks_.OutlookFor(link_.options().task_bytes) : offers_.outlook(); }
+  Outlook outlook() const;
+  // Whether a task that may never be joined holds one of this node's slots.
+  bool RunsUnawaited() const;
   // Returns false if the slot is being kept for the reply to a pull.
   bool UseSlot(std::uint32_t idle_slots);
   // For when endless tasks hold every slot. A run has at most one extra attempt running.
@@ -175,6 +177,7 @@ class Tasks {
   CheckpointIndex checkpoints_{link_, forks_};
   Recruiter recruiter_{link_};
   Offers offers_{link_};
+  Duration pulled_for_{};       // The length of the child that was on offer.
   std::set<TaskId> backed_up_;  // See Claim::backed_up.
   std::set<TaskId> adopted_;    // Children of the root that were running here when this node came to lead.
   bool is_root_over_ = false;   // In this epoch.

@@ -79,7 +79,7 @@ class Spool : public BlobSource {
 
 // The oldest that will do, so that a run can be taken back to the release that made it.
 std::uint64_t FormatFor(const Manifest& manifest, const Bytes& encoded) {
-  if (manifest.spec.job.tests) return kExportFormat;
+  if (manifest.spec.job.tests || manifest.record.names.size > 0) return kExportFormat;
   return encoded == EncodeFixed(manifest) ? kOldestExportFormat : kExportFormatWithoutLists;
 }
 

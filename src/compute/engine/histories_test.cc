@@ -1,0 +1,58 @@
+#include "compute/engine/histories.h"
+
+#include <gtest/gtest.h>
+
+#include "base/scratch_folder.h"
+
+namespace tine::engine {
+namespace {
+
+using namespace std::chrono_literals;
+using schedule::Indexes;
+using schedule::Interval;
+
+JobHistory TwoTests() {
+  JobHistory history;
+  history.Add({.ended = Indexes(Interval(0, 2)), .notable = {{0, {.time = 10s, .memory_bytes = 7}}, {1, {.time = 2s}}}},
+              {{0, KeyOfChild("long", 0)}, {1, KeyOfChild("short", 1)}});
+  return history;
+}
+
+TEST(JobHistory, AMeasuredTimeOutranksACostAndGivesCostsTheirUnit) {
+  const std::vector<ChildHint> hints = {{.name = "new", .cost = 300}, {.name = "long", .cost = 100}, {.name = "other"}};
+  const schedule::Forecast forecast = TwoTests().Foresee({.count = 3}, hints);
+  EXPECT_EQ(forecast.children,
+            (std::vector<schedule::Effort>{{.time = 30s}, {.time = 10s, .memory_bytes = 7}, {.time = 2s}}));
+  EXPECT_FALSE(forecast.is_guess);
+}
+
+TEST(JobHistory, ARunOfSomeTestsKeepsTheOthers) {
+  JobHistory history = TwoTests();
+  history.Add({.ended = Indexes(Interval(0, 1)), .notable = {{0, {.time = 3s}}}}, {{0, KeyOfChild("short", 0)}});
+  EXPECT_EQ(history.children.at(KeyOfChild("short", 0)).time, 3s);
+  EXPECT_EQ(history.children.at(KeyOfChild("long", 0)).time, 10s);
+}
+
+TEST(JobHistory, AnyNumberWillDoAsACost) {
+  const std::vector<ChildHint> hints = {{.cost = NAN}, {.cost = -1}, {.cost = INFINITY}};
+  const schedule::Forecast forecast = JobHistory().Foresee({.count = 3}, hints);
+  EXPECT_EQ(forecast.children[0].time, 0s);
+  EXPECT_EQ(forecast.children[1].time, 0s);
+  EXPECT_GT(forecast.children[2].time, 1h);
+}
+
+TEST(Histories, AreEachUsersOwnAndForgottenIfDamaged) {
+  const ScratchFolder folder = ScratchFolder::In(::testing::TempDir()).value();
+  Histories histories(folder.path() / "history");
+  const RunTicket ticket{.user = "ann", .name = "soc"};
+  HistoryFile file = Histories::FileOf(ticket, TwoTests());
+  histories.Save(file);
+  EXPECT_EQ(histories.Load(ticket).children, TwoTests().children);
+  EXPECT_TRUE(histories.Load({.user = "bob", .name = "soc"}).children.empty());
+  file.contents[3] ^= 1;
+  histories.Save(file);
+  EXPECT_TRUE(histories.Load(ticket).children.empty());
+}
+
+}  // namespace
+}  // namespace tine::engine
