@@ -40,7 +40,7 @@ def run_natively(program, arguments, folder):
         subprocess.run([program, *arguments], cwd=folder, stdout=out, stderr=err, env={"TZ": "UTC0"}, check=True, timeout=300)
 
 
-@pytest.mark.parametrize("example", ["make_hello_binary", "make_hello_c", "make_tracing_c"])
+@pytest.mark.parametrize("example", ["make_hello_binary", "make_hello_c", "make_tracing_c", "make_protect_lib"])
 def test_an_example_gives_what_its_native_build_does(example, tine, tmp_path):
     tests = {"plain": ["+verilator+seed+1"], "traced": ["+verilator+seed+2", "+trace"], "reseeded": ["+verilator+seed+3", "+trace"]}
     native = build(example, tmp_path / "native", "g++")
