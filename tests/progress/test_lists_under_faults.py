@@ -42,7 +42,8 @@ def test_a_cancelled_list_keeps_the_tests_that_had_ended(nodes, tine, start_clus
         "fails": ["say=%Error: d"],
         "late": {"args": ["hang"], "timeout": 0.1},
     }
-    run = service.submit("--tests", write_list(tmp_path, tests), compile_program(SUBJECT))
+    running = service.start_run("--tests", write_list(tmp_path, tests), compile_program(SUBJECT))
+    run = wait_until(running.run_id, "the run is accepted")
     page = service.start("dashboard", env={"BROWSER": "true"})
     address = wait_until(lambda: page.text_so_far().strip().rstrip("/"), "the address is printed")
 
