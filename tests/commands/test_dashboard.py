@@ -14,7 +14,7 @@ from selenium.webdriver import ActionChains, Keys
 
 from harness.browser import Browser
 from harness.command import TIMEOUT_S
-from harness.listing import BENCH, write_list
+from harness.listed import SUBJECT, write_list
 from harness.processes import wait_until
 from harness.wire import identity_in
 
@@ -129,7 +129,7 @@ def test_the_page_follows_a_run_through_the_loss_of_a_node_and_then_of_its_own_s
 
 
 def test_the_page_goes_by_tests_names_and_says_which_failures_are_new(tine, compile_program, browser, tmp_path):
-    bench, name = compile_program(BENCH), HOSTILE.replace("/", "")
+    bench, name = compile_program(SUBJECT), HOSTILE.replace("/", "")
     tests = {"good": [], "old": ["say=[5] %Error: alu.sv:3: sum is 7"]}
     tine.run("--tests", write_list(tmp_path, tests), bench)
     tests |= {"also": ["say=[90] %Error: alu.sv:3: sum is 8"], name: ["say=booted", f"say=%Error: {HOSTILE}"]}

@@ -7,7 +7,7 @@ import pytest
 
 from harness.build import REPO
 from harness.examples import EXAMPLES
-from harness.listing import BENCH, listed_tests, verdicts, write_list
+from harness.listed import SUBJECT, by_name, verdicts, write_list
 
 LIST = """\
 args = ["say=top {seed}", "show=rom.hex"]
@@ -19,7 +19,7 @@ name = "plain"
 
 [[test]]
 name = "own"
-args = ["show=data/deep/a.bin", "log=signed"]
+args = ["show=data/deep/a.bin", "write=sim.log,signed"]
 files = { "rom.hex" = "other.hex", data = "folder" }
 expect = { "sim.log" = "golden.txt" }
 logs = ["sim.log"]
@@ -42,7 +42,7 @@ FILES = {"common/rom.hex": "common\n", "other.hex": "other\n", "folder/deep/a.bi
 
 @pytest.fixture(scope="module")
 def bench(compile_program):
-    return compile_program(BENCH)
+    return compile_program(SUBJECT)
 
 
 @pytest.fixture
@@ -55,7 +55,7 @@ def listed(tmp_path):
 
 def test_defaults_seeds_and_files_reach_each_test(tine, bench, listed):
     ran = tine.run("--tests", listed, bench, cwd="/")
-    tests = listed_tests(tine, ran.result["run"])
+    tests = by_name(tine, ran.result["run"])
     assert list(tests) == ["plain", "own", "drawn-1", "drawn-2", "fixed-7", "fixed-99"]
     assert [name for name, test in tests.items() if test["verdict"] != "passed"] == ["fixed-99"] and ran.code == 1
     seeds = {name: test["seed"] for name, test in tests.items()}
@@ -67,7 +67,7 @@ def test_defaults_seeds_and_files_reach_each_test(tine, bench, listed):
 
 def test_a_seed_goes_by_the_runs_seed_and_the_name_alone(tine, bench, listed):
     def seeds(*flags):
-        return {name: test["seed"] for name, test in listed_tests(tine, tine.run("--tests", listed, *flags, bench).result["run"]).items()}
+        return {name: test["seed"] for name, test in by_name(tine, tine.run("--tests", listed, *flags, bench).result["run"]).items()}
 
     whole = seeds("--seed", 1)
     assert seeds("--seed", 1, "--only", "*-2", "--only", "own") == {name: whole[name] for name in ("own", "drawn-2")}
@@ -153,7 +153,7 @@ def test_a_list_may_have_more_files_than_can_be_open(tine, bench, tmp_path):
     (tmp_path / "many").mkdir()
     for number in range(600):
         (tmp_path / f"many/{number}").write_text("x" * 65536 + str(number))
-    listed = write_list(tmp_path, {"last": ["show=many/99"]}, 'files = { many = "many" }\npass = "x99$"')
+    listed = write_list(tmp_path, {"last": ["show=many/99"]}, files={"many": "many"})
     ran = tine.run("--slots", 1, "--tests", listed, bench, preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (512, 512)))
     assert ran.files["last/stdout.log"] == b"x" * 65536 + b"99", ran
 

@@ -6,7 +6,7 @@ from xml.etree import ElementTree
 
 import pytest
 
-from harness.listing import BENCH, listed_tests, verdicts, write_list
+from harness.listed import SUBJECT, by_name, verdicts, write_list
 from harness.processes import wait_until
 
 HOSTILE = "<b>$(x) \033[2J'"
@@ -22,7 +22,7 @@ MIXED = {"good": ["say=fine"], "sum-a": mismatch(5, 0xAB), "sum-b": mismatch(123
 
 @pytest.fixture(scope="module")
 def bench(compile_program):
-    return compile_program(BENCH)
+    return compile_program(SUBJECT)
 
 
 @pytest.fixture(params=["standalone", "cluster"])
@@ -40,7 +40,7 @@ def test_a_run_is_reported_and_looked_into_by_names(anywhere, bench, tmp_path):
     assert [command[-1] for command in commands] == ["sum-a", "sum-b", "0.3"]
     anywhere.check(*commands[1][1:])
 
-    tests = listed_tests(anywhere, run)
+    tests = by_name(anywhere, run)
     assert list(tests) == list(MIXED) and list(tests["good"]) == ["name", "task", "seed", "verdict", "reason", "cpu_seconds"]
     assert tests["sum-b"]["task"] == "0.2" and "wrong sum at 0x8000" in tests["sum-b"]["reason"]
     assert "\033" not in anywhere.check("tests", run) + anywhere.check("ls")
@@ -113,7 +113,8 @@ def test_a_night_is_listed_cancelled_waited_for_and_exported_as_one(anywhere, be
     waited = anywhere("wait", "--night", "friday", "--junit", tmp_path / "junit.xml", collect=True)
     assert waited.code == 4 and "1 unfinished: stuck" in waited.stderr and [result["run"] for result in waited.result] == runs
     assert waited.files[f"{runs[2]}/first/stdout.log"] == b"first\n"
-    suites = [[suite.get(key) for key in ("name", "tests", "failures", "errors")] for suite in ElementTree.parse(tmp_path / "junit.xml").getroot()]
+    report = ElementTree.parse(tmp_path / "junit.xml").getroot()
+    suites = [[suite.get(key) for key in ("name", "tests", "failures", "errors")] for suite in report]
     assert suites == [["fine", "1", "0", "0"], ["mixed", "4", "3", "0"], ["hung", "2", "0", "1"]]
 
     rest = anywhere.run("--tests", write_list(tmp_path, {"first": [], "stuck": []}), "--failed-in", runs[2], bench)
@@ -123,6 +124,41 @@ def test_a_night_is_listed_cancelled_waited_for_and_exported_as_one(anywhere, be
     elsewhere = {"TINE_HOME": str(tmp_path / "elsewhere"), "TINE_CLUSTER": ""}
     assert sorted(anywhere.check("import", tmp_path / "kept", env=elsewhere).split()) == sorted(runs)
     assert anywhere("wait", "--night", "friday", collect=True, env=elsewhere).files == waited.files
+
+
+def test_a_running_job_shows_what_runs_and_the_verdicts_behind_a_hung_test(anywhere, bench, tmp_path):
+    run = anywhere.submit("--tests", write_list(tmp_path, {"stuck": ["hang"], "good": [], "bad": UNDERFLOW}), "--slots", 2, bench)
+    try:
+        wanted = {"stuck": "running", "good": "passed", "bad": "failed"}
+        wait_until(lambda: verdicts(anywhere, run) == wanted, "only the hung test is left")
+        report = anywhere.check("ls")
+        assert "3 tests: 1 passed, 1 failed, 1 running" in report and "running: stuck for " in report and "underflow" in report
+    finally:
+        anywhere("cancel", run)
+    assert verdicts(anywhere, run) == wanted | {"stuck": "unfinished"}
+    assert "1 unfinished: stuck" in anywhere.check("ls")
+
+
+NAMED_FORK = """
+#include <tine/tine.h>
+#include <cstdio>
+#include <cstdlib>
+int main() {
+  const auto test = [](std::size_t i) { std::printf("child %zu\\n", i); if (i % 2 == 1) std::exit(1); };
+  const auto name = [](std::size_t i) { return i < 2 ? "case-" + std::to_string(i) : "twin"; };
+  return tine::fork_each(4, test, {.name = name}).join_all().size();
+}
+"""
+
+
+def test_the_names_that_a_fork_gives_are_reported_and_accepted_too(tine, compile_program, tmp_path):
+    run = tine.run("--junit", tmp_path / "junit.xml", "--no-backtrace", compile_program(NAMED_FORK)).result["run"]
+    cases = ElementTree.parse(tmp_path / "junit.xml").iter("testcase")
+    assert [case.get("name") for case in cases] == ["case-0", "case-1", "twin", "twin"]
+    assert verdicts(tine, run)["case-1"] == "failed" and tine.check("logs", run, "--task", "case-1") == "child 1\n"
+    assert [line.split()[4] for line in tine.check("ls").splitlines() if line.startswith("  tine ")] == ["case-1", "0.3"]
+    refused = tine("replay", run, "--task", "twin")
+    assert refused.code == 2 and "0.2 or 0.3" in refused.stderr
 
 
 def test_a_night_that_nobody_named_is_bad_usage(tine, tmp_path):

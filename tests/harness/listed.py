@@ -28,3 +28,7 @@ def write_list(folder: Path, tests: dict[str, Keys | list[str]], **top: Any) -> 
 def by_name(tine: Any, run: str) -> dict[str, Keys]:
     """What `tine tests` says of each."""
     return {test["name"]: test for test in map(json.loads, tine("tests", run, "--json").stdout.splitlines())}
+
+
+def verdicts(tine: Any, run: str) -> dict[str, str]:
+    return {name: test["verdict"] for name, test in by_name(tine, run).items()}

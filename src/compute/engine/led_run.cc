@@ -3,6 +3,7 @@
 #include "base/mutex.h"
 #include "base/wakeup.h"
 #include "compute/engine/answer.h"
+#include "compute/engine/child_states.h"
 #include "compute/engine/driver.h"
 #include "compute/engine/salvage_reader.h"
 #include "compute/engine/site_reader.h"
@@ -195,11 +196,14 @@ class Led final : public LedRun {
   }
 
   Activity Observe() const override {
-    return driver_.Tell([&](Scheduler& scheduler) {
-      Activity activity = scheduler.Observe(run_, epoch_).value_or(last_);
+    Activity activity;
+    const std::vector<schedule::StartedChild> started = driver_.Tell([&](Scheduler& scheduler) {
+      activity = scheduler.Observe(run_, epoch_).value_or(last_);
       if (path_) activity.path = *path_;
-      return activity;
+      return scheduler.ListStartedChildren(run_, epoch_);
     });
+    activity.children = StatesOf(started);
+    return activity;
   }
 
   void End() override {

@@ -29,6 +29,12 @@ struct Efforts {
   std::map<std::uint32_t, Effort> notable;  // The others took next to nothing.
 };
 
+struct StartedChild {
+  std::uint32_t number = 0;
+  std::optional<Duration> lent_for;
+  Answer answer;  // Its bytes are null until it has ended, or if they were not kept.
+};
+
 // The owner's side of the forks that this node's attempts have open. Each child goes from pending to lent, perhaps
 // several times, and then to ready and taken exactly once, however many results arrive for it.
 class Forks {
@@ -133,6 +139,8 @@ class Forks {
   // `claimed` says whether this node is still working on a task.
   void Tick(const std::function<bool(const TaskId&)>& claimed);
 
+  // Of the root's open forks, or the first very many. Only for people to look at.
+  std::vector<StartedChild> ListStartedChildren() const;
   // Adds the attempts that have been under way for a while.
   void ShowLoans(TimelineBuilder& timeline) const;
 

@@ -161,6 +161,11 @@ Efforts Scheduler::efforts(RunId run, Epoch epoch) const {
   return led != nullptr ? led->tasks().forks().efforts() : Efforts();
 }
 
+std::vector<StartedChild> Scheduler::ListStartedChildren(RunId run, Epoch epoch) const {
+  const Run* led = FindLed(run, epoch);
+  return led != nullptr ? led->tasks().forks().ListStartedChildren() : std::vector<StartedChild>();
+}
+
 std::optional<Progress> Scheduler::progress(RunId run, Epoch epoch) const {
   const Run* led = FindLed(run, epoch);
   return led != nullptr ? std::optional(led->crew().Total()) : std::nullopt;

@@ -58,6 +58,7 @@ class Scheduler {
   void EndRun(RunId run, Epoch epoch);
   RootsChildren ListRootsChildren(RunId run, Epoch epoch) const;
   Efforts efforts(RunId run, Epoch epoch) const;
+  std::vector<StartedChild> ListStartedChildren(RunId run, Epoch epoch) const;
   std::optional<Progress> progress(RunId run, Epoch epoch) const;
   std::optional<Activity> Observe(RunId run, Epoch epoch) const;
 

@@ -61,13 +61,25 @@ struct Progress {
   bool operator==(const Progress&) const = default;
 };
 
+// A child of the root that has started, and whose fork is open.
+struct ChildState {
+  std::uint32_t number = 0;  // k, for 0.k.
+  bool has_ended = false;
+  std::optional<std::chrono::nanoseconds> time;  // Since it was lent; or, once it has ended, a test's processor time.
+  std::optional<std::string> failure;            // The start of the reason.
+  bool timed_out = false;
+  TINE_FIELDS(number, has_ended, time, failure, timed_out)
+};
+
 // What a run is doing, as its lead sees it.
 struct Activity {
   Progress progress;
   Timeline timeline;
   std::string waiting_for;           // Such as "task 0.17, which n3 has had for 12 s".
   std::optional<CriticalPath> path;  // Once the root has ended.
+  std::vector<ChildState> children;
   TINE_FIELDS(progress, timeline, waiting_for, path)
+  TINE_ADDED_FIELDS(children)
 
   Profile profile() const { return {progress.usage, path}; }
 };

@@ -29,6 +29,7 @@ struct RunSummary {
 
   static RunSummary Of(RunId id, const RunSpec& spec, RunStatus status, bool acknowledged, Gist gist);
   JobKey job_key() const;
+  bool has_named_tests() const { return test_count > 0 || gist.has_names; }
 };
 
 // In a cluster, a run's files are spread over several nodes. This is what one of them keeps.

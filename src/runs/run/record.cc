@@ -42,7 +42,7 @@ bool RunRecord::Valid() const {
 Gist RunRecord::gist() const {
   std::optional<Cause> first = CauseOf(*this);
   if (first) first->reason = first->reason.substr(0, std::min(first->reason.find('\n'), Gist::kMostReasonBytes));
-  return {std::move(first), stats.tasks, failed_step_count + failed_leftover_count, stats.wall_time};
+  return {std::move(first), stats.tasks, failed_step_count + failed_leftover_count, stats.wall_time, names.size > 0};
 }
 
 bool HaveSameOutput(const RunRecord& one, const RunRecord& other) {

@@ -62,8 +62,9 @@ struct Gist {
   std::uint64_t tasks = 0;
   std::uint64_t failed_tasks = 0;
   std::chrono::nanoseconds wall_time{};
+  bool has_names = false;  // From ForkOptions::name.
   TINE_FIELDS(cause, tasks, failed_tasks, wall_time)
-  TINE_ADDED_FIELDS()
+  TINE_ADDED_FIELDS(has_names)
   bool Valid() const { return !cause || cause->reason.size() <= kMostReasonBytes; }
 };
 

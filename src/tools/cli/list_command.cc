@@ -1,11 +1,14 @@
 // `tine ls`.
 #include <fmt/chrono.h>
 
+#include <atomic>
+
 #include "runs/run/run_id.h"
 #include "tools/cli/command_line.h"
 #include "tools/cli/console.h"
 #include "tools/cli/open_service.h"
 #include "tools/report/json.h"
+#include "tools/report/live_tests.h"
 #include "tools/report/morning.h"
 #include "tools/report/outcome_text.h"
 #include "tools/report/test_text.h"
@@ -88,18 +91,35 @@ std::string Describe(const TestGroup& group, const Flags& flags, const Console& 
   return text;
 }
 
+// All the tests of a run that is going on, and those that did not pass of one that has ended.
+Result<RunTests> ReadTests(RunService& service, const RunSummary& run) {
+  if (run.status != RunStatus::kRunning) return ReadUnpassedTests(service, run);
+  const Manifest manifest = TRY(service.Describe(run.id));
+  if (!manifest.Summary().has_named_tests()) return RunTests{run};
+  RunTests current = TRY(ReadCurrentTests(service, manifest));
+  CompareWithLastRun(service, current);
+  return current;
+}
+
 // One for each run. What cannot be read costs only detail, since each run's first error is in its summary.
-std::vector<RunTests> ReadFailures(RunService& service, std::span<const RunSummary> runs, Console& console) {
-  std::vector<RunTests> found;
-  bool can_read = true;
-  for (const RunSummary& run : runs) {
-    Result<RunTests> read = can_read ? ReadUnpassedTests(service, run) : RunTests{run};
-    if (!read) {
-      console.Say(fmt::format("tine: cannot read the tests of run {}: {}", ToString(run.id), read.error().message));
-      can_read = read.error().kind != ErrorKind::kUnavailable;
-    }
-    found.push_back(std::move(read).value_or(RunTests{run}));
-  }
+std::vector<RunTests> ReadFailures(RunService& service, std::span<const RunSummary> runs, const Flags& flags,
+                                   Console& console) {
+  constexpr unsigned kMostUnavailable = 3;  // Each may have taken many seconds.
+  std::vector<RunTests> found(runs.size());
+  std::vector<std::string> troubles(runs.size());
+  std::atomic<unsigned> unavailable = 0;
+  ForEachWithService(service, flags.cluster, runs.size(), 32, [&](RunService& own, std::size_t i) {
+    Result<RunTests> read = unavailable < kMostUnavailable ? ReadTests(own, runs[i]) : RunTests{runs[i]};
+    if (!read)
+      troubles[i] =
+          fmt::format("tine: cannot read the tests of run {}: {}", ToString(runs[i].id), read.error().message);
+    if (!read && read.error().kind == ErrorKind::kUnavailable) ++unavailable;
+    found[i] = std::move(read).value_or(RunTests{runs[i]});
+  });
+  std::erase(troubles, "");
+  for (const std::string& trouble : troubles) console.Say(trouble);
+  const bool can_read = unavailable < kMostUnavailable;
+  if (!can_read) console.Say("tine: so some other runs may be shown without their tests too");
   if (const Result<> marked = can_read ? MarkNewFailures(service, found) : Result<>(); !marked) {
     console.Say("tine: cannot tell which failures are new: " + marked.error().message);
   }
@@ -108,25 +128,41 @@ std::vector<RunTests> ReadFailures(RunService& service, std::span<const RunSumma
 
 bool HasFailed(const TestCase& test) { return test.failure.has_value(); }
 
+std::string DescribeRunning(std::span<const RunTests> runs) {
+  std::string text;
+  std::vector<std::optional<std::chrono::nanoseconds>> times;
+  for (const auto& [run, tests, time_left] : runs) {
+    if (IsFinished(run.status)) continue;
+    times.push_back(time_left);
+    if (tests.empty()) continue;
+    text += fmt::format("\n{}, {}, has {}{}\n", ToString(run.id), Whose(run), CountTests(tests),
+                        time_left ? "; " + DescribeTimeLeft(*time_left) : "");
+    if (const std::string names = NameRunning(tests); !names.empty()) text += fmt::format("  running: {}\n", names);
+  }
+  if (times.size() < 2) return text;
+  const auto [least, most] = std::ranges::minmax(times);
+  return least && most ? fmt::format("{}\nIn all, {}\n", text, DescribeTimeLeft(*most)) : text;
+}
+
 std::string Report(RunService& service, std::span<const RunSummary> runs, const Flags& flags, Console& console) {
-  const std::vector<RunTests> failures = ReadFailures(service, runs, console);
+  const std::vector<RunTests> failures = ReadFailures(service, runs, flags, console);
   std::vector<RunSummary> untold;  // By their tests.
-  for (const auto& [run, tests] : failures) {
+  for (const auto& [run, tests, time_left] : failures) {
     if (run.status != RunStatus::kFailed || std::ranges::none_of(tests, HasFailed)) untold.push_back(run);
   }
-  std::string text;
+  std::string text = DescribeRunning(failures);
   for (const TestGroup& group : GroupFailedTests(failures)) text += Describe(group, flags, console);
   for (const FailureGroup& group : GroupFailures(untold)) text += Describe(group, flags, console);
-  for (const auto& [run, tests] : failures) {
+  for (const auto& [run, tests, time_left] : failures) {
     const std::string names = NameUnfinished(tests);
     if (!names.empty()) text += fmt::format("\n{}, {}, left {}\n", ToString(run.id), Whose(run), names);
   }
   return text.empty() ? text : Totals(runs, console) + text;
 }
 
-Json ReportJson(RunService& service, std::span<const RunSummary> runs, Console& console) {
+Json ReportJson(RunService& service, std::span<const RunSummary> runs, const Flags& flags, Console& console) {
   Json list = Json::array();
-  for (const auto& [run, tests] : ReadFailures(service, runs, console)) {
+  for (const auto& [run, tests, time_left] : ReadFailures(service, runs, flags, console)) {
     Json& unpassed = list.emplace_back(RunJson(run))["unpassed_tests"] = Json::array();
     for (const TestCase& test : tests) unpassed.push_back(MorningTestJson(test));
   }
@@ -147,7 +183,7 @@ Result<ExitCode> List(const Flags& flags) {
 
   Console console;
   if (flags.json) {
-    console.Print(kStdout, Dump(flags.failed ? ReportJson(*service, runs, console) : RunsJson(runs), 2));
+    console.Print(kStdout, Dump(flags.failed ? ReportJson(*service, runs, flags, console) : RunsJson(runs), 2));
   } else {
     if (!flags.failed) console.Print(kStdout, Table(runs, console));
     console.Print(kStdout, Report(*service, runs, flags, console));

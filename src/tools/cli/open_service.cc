@@ -1,7 +1,10 @@
 #include "tools/cli/open_service.h"
 
+#include <atomic>
+
 #include "base/mutex.h"
 #include "base/quoted.h"
+#include "base/worker_pool.h"
 #include "runs/run/run_id.h"
 #include "tools/cli/console.h"
 #include "tools/client/cluster_service.h"
@@ -53,6 +56,17 @@ Result<std::unique_ptr<RunService>> OpenService(const std::string& cluster_folde
   TRY(limits.OnThisHost());
   TRY(ListedTools::FromEnvironment());
   return OpenStandalone(TRY(Home::DefaultFolder()), limits);
+}
+
+void ForEachWithService(RunService& service, const std::string& cluster_folder, std::size_t count,
+                        std::size_t per_thread, const std::function<void(RunService&, std::size_t)>& work) {
+  const std::size_t threads = std::clamp<std::size_t>(count / per_thread, 1, 16);
+  std::atomic<std::size_t> next = 0;
+  ForEachInParallel(threads, threads, [&](std::size_t thread) {
+    const Result<std::unique_ptr<RunService>> own = thread == 0 ? nullptr : OpenService(cluster_folder);
+    if (!own) return;
+    for (std::size_t i = next++; i < count; i = next++) work(thread == 0 ? service : **own, i);
+  });
 }
 
 std::string ClusterFlag(const std::string& cluster_folder) {

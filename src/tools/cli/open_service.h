@@ -11,6 +11,11 @@ namespace tine {
 // The cluster in `cluster_folder`; or if that is empty, TINE_HOME and this host.
 Result<std::unique_ptr<RunService>> OpenService(const std::string& cluster_folder, const NodeResources& limits = {});
 
+// Calls `work` with each index below `count`, on a thread for about each `per_thread`. A service is for one thread, so
+// all but the first open their own, like `service`.
+void ForEachWithService(RunService& service, const std::string& cluster_folder, std::size_t count,
+                        std::size_t per_thread, const std::function<void(RunService&, std::size_t)>& work);
+
 // What a command that we suggest needs at its end to reach the same place: " --cluster DIR", or nothing.
 std::string ClusterFlag(const std::string& cluster_folder);
 

@@ -111,15 +111,10 @@ Result<> Cancel(RunService& service, const Flags& flags, Console& console) {
   std::vector<RunSummary> runs = TRY(ResolveNight(service, flags.night));
   std::erase_if(runs, [](const RunSummary& run) { return IsFinished(run.status); });
   std::ranges::sort(runs, {}, &RunSummary::status);  // Or those that are queued would start.
-  // Each waits while its run saves what had finished, and a service is for one thread.
-  const std::size_t threads = std::min<std::size_t>(runs.size(), 16);
   std::vector<Result<>> outcomes(runs.size());
-  ForEachInParallel(threads, threads, [&](std::size_t first) {
-    const Result<std::unique_ptr<RunService>> own = OpenService(flags.cluster);
-    for (std::size_t i = first; i < runs.size(); i += threads) {
-      outcomes[i] = own ? (*own)->Cancel(runs[i].id) : std::unexpected(own.error());
-    }
-  });
+  // Each waits while its run saves what had finished.
+  ForEachWithService(service, flags.cluster, runs.size(), 1,
+                     [&](RunService& own, std::size_t i) { outcomes[i] = own.Cancel(runs[i].id); });
   Result<> all;
   for (std::size_t i = 0; i < runs.size(); ++i) {
     if (outcomes[i]) continue;

@@ -3,6 +3,7 @@
 #include "tools/cli/console.h"
 #include "tools/cli/open_service.h"
 #include "tools/report/json.h"
+#include "tools/report/live_tests.h"
 #include "tools/report/outcome_text.h"
 #include "tools/report/test_text.h"
 
@@ -43,16 +44,16 @@ std::string Table(const TestCases& tests, const Console& console) {
 Result<ExitCode> ListTests(const Flags& flags) {
   const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster));
   const Manifest manifest = TRY(service->Describe(TRY(ResolveRun(*service, flags.run))));
-  RunTests run{manifest.Summary(), TRY(ListTestCases(manifest, *TRY(service->OpenBlobs(manifest))))};
-  std::erase_if(run.tests, [](const TestCase& test) { return test.task.is_root(); });
+  RunTests run = TRY(ReadCurrentTests(*service, manifest));
   Console console;
   if (flags.json) {
     std::string lines;
     for (const TestCase& test : run.tests) lines += Dump(TestJson(test));
     console.Print(kStdout, lines);
   } else {
-    std::ignore = MarkNewFailures(*service, {&run, 1});
-    console.Print(kStdout, fmt::format("{}\n{}\n", Table(run.tests, console), CountTests(run.tests)));
+    CompareWithLastRun(*service, run);
+    console.Print(kStdout, fmt::format("{}\n{}{}\n", Table(run.tests, console), CountTests(run.tests),
+                                       run.time_left ? "; " + DescribeTimeLeft(*run.time_left) : ""));
   }
   TRY(console.status());
   return ExitCode::kOk;

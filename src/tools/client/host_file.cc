@@ -4,6 +4,8 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <thread>
+
 #include "runs/run/run_id.h"
 
 namespace tine {
@@ -13,6 +15,12 @@ namespace {
 constexpr std::uint64_t kCancelOffset = 0;
 constexpr std::uint64_t kProgressOffset = 1;
 constexpr std::size_t kProgressBytes = 63;
+// Then comes the size of the encoded ChildStates, their hash, and they themselves.
+constexpr std::uint64_t kChildrenOffset = kProgressOffset + kProgressBytes;
+struct ChildrenHeader {
+  std::uint32_t size = 0;
+  Hash hash;
+};
 
 std::filesystem::path PathOf(const Home& home, RunId run) { return home.scratch_folder() / (ToString(run) + ".host"); }
 
@@ -48,6 +56,14 @@ void HostFile::SetProgress(const RunProgress& progress) const {
   std::ignore = file_.WriteAt(kProgressOffset, bytes);
 }
 
+void HostFile::SetChildren(const std::vector<ChildState>& children) const {
+  const Bytes encoded = Encode(children);
+  const ChildrenHeader header{static_cast<std::uint32_t>(encoded.size()), HashBytes(encoded)};
+  Bytes bytes = ToBytes(BytesOf(header));
+  Append(bytes, encoded);
+  std::ignore = file_.WriteAt(kChildrenOffset, bytes);
+}
+
 void HostFile::Remove() && {
   unlink(path_.c_str());
   flock(file_.get(), LOCK_UN);
@@ -61,6 +77,19 @@ RunProgress HostFile::progress() const {
   std::array<std::uint8_t, kProgressBytes> bytes{};
   RunProgress progress;
   return file_.ReadAt(kProgressOffset, bytes) && Decoder(bytes).Get(progress) ? progress : RunProgress();
+}
+
+std::vector<ChildState> HostFile::children() const {
+  constexpr unsigned kMostTries = 20;  // The host may be writing them.
+  for (unsigned tries = 0; tries < kMostTries; ++tries, std::this_thread::sleep_for(std::chrono::milliseconds(5))) {
+    std::array<std::uint8_t, sizeof(ChildrenHeader)> start{};
+    if (!file_.ReadAt(kChildrenOffset, start)) break;
+    const auto header = std::bit_cast<ChildrenHeader>(start);
+    Bytes bytes(header.size);
+    if (!file_.ReadAt(kChildrenOffset + sizeof header, bytes) || HashBytes(bytes) != header.hash) continue;
+    return Decode<std::vector<ChildState>>(bytes, "children").value_or(std::vector<ChildState>());
+  }
+  return {};
 }
 
 }  // namespace tine

@@ -21,12 +21,14 @@ class HostFile {
   // The host's side.
   bool cancel_requested() const;
   void SetProgress(const RunProgress& progress) const;
+  void SetChildren(const std::vector<ChildState>& children) const;
   void Remove() &&;
 
   // The others' side.
   bool host_is_alive() const;
   Result<> RequestCancel() const;
   RunProgress progress() const;
+  std::vector<ChildState> children() const;
 
  private:
   HostFile(std::filesystem::path path, Fd file) : path_(std::move(path)), file_(std::move(file)) {}

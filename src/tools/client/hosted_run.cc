@@ -103,6 +103,10 @@ class Supervisor {
     }
     const Progress progress = run_.progress();
     host_file.SetProgress({progress.forked, progress.done, progress.running, progress.retried});
+    if (const Clock::time_point now = Clock::now(); now >= next_look_) {
+      host_file.SetChildren(run_.Observe().children);
+      next_look_ = now + std::max<Clock::duration>(250ms, (Clock::now() - now) * 100);
+    }
     return SaveIfDue();
   }
 
@@ -126,6 +130,7 @@ class Supervisor {
   LedRun& run_;
   const Clock::time_point start_;
   Clock::time_point next_save_ = start_ + 200ms;
+  Clock::time_point next_look_ = next_save_;
 
   std::mutex mutex_;
   RecordBuilder builder_;

@@ -142,7 +142,8 @@ class StandaloneService : public RunService {
   Result<Activity> Observe(RunId run) override {
     const std::optional<HostFile> host_file = TRY(HostFile::Find(*home_, run));
     const RunProgress now = host_file ? host_file->progress() : RunProgress();
-    return Activity{.progress = {now.tasks_forked, now.tasks_done, now.tasks_running, now.tasks_retried}};
+    return Activity{.progress = {now.tasks_forked, now.tasks_done, now.tasks_running, now.tasks_retried},
+                    .children = host_file ? host_file->children() : std::vector<ChildState>()};
   }
 
   Result<> Cancel(RunId run) override {

@@ -80,7 +80,7 @@ Result<Json> RunView(RunService& service, RunId run) {
   view["result"] = ResultJson(manifest);
   view["arguments"] = service.JobOf(manifest).value_or(JobSpec()).arguments;
   view["choice"] = manifest.spec.choice;
-  view["tests"] = TRY(TestsView(service, manifest, *blobs));
+  view["tests"] = TRY(TestsView(service, manifest));
   view["epoch"] = manifest.epoch;
   if (record.conflict) view["conflict"] = DescribeConflict(*record.conflict);
   if (record.status == RunStatus::kFailed) view["cause"] = record.cause.reason;

@@ -119,7 +119,10 @@ Result<Json> Site::Night(std::string_view age, RunService& service) {
     Json& ids = groups.emplace_back(Json::array());
     for (const RunSummary& run : group.runs) ids.push_back(ToString(run.id));
   }
-  return Json{{"runs", RunsJson(runs)}, {"groups", std::move(groups)}, {"tests", tests_.View(service, runs)}};
+  return Json{{"runs", RunsJson(runs)},
+              {"groups", std::move(groups)},
+              {"tests", tests_.View(service, runs)},
+              {"running", tests_.ViewRunning(service, runs)}};
 }
 
 Result<Json> Site::Nodes(RunService& service) {

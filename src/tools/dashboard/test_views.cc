@@ -3,7 +3,9 @@
 #include <ranges>
 
 #include "net/deadline.h"
+#include "tools/report/live_tests.h"
 #include "tools/report/outcome_text.h"
+#include "tools/report/test_text.h"
 
 namespace tine {
 namespace {
@@ -56,15 +58,56 @@ std::string RowsOf(const TestCases& tests) {
   return rows;
 }
 
+Json SecondsLeft(const RunTests& run) {
+  return run.time_left ? Json(std::chrono::duration<double>(*run.time_left).count()) : Json();
+}
+
+// With no tests, if they have no names or are too many.
+Result<RunTests> ReadIfFew(RunService& service, const Manifest& manifest) {
+  const RunSummary summary = manifest.Summary();
+  if (!summary.has_named_tests() ||
+      std::max<std::uint64_t>(summary.test_count, manifest.record.step_count) > kMostTests ||
+      manifest.record.names.size + manifest.record.text_spans.size > kMostBytesOfNight) {
+    return RunTests{summary};
+  }
+  RunTests run = TRY(ReadCurrentTests(service, manifest));
+  CompareWithLastRun(service, run);
+  return run;
+}
+
+Result<Json> RunningJson(RunService& service, RunId id) {
+  const RunTests run = TRY(ReadIfFew(service, TRY(service.Describe(id))));
+  if (run.tests.empty()) return Json();
+  return Json{
+      {"counts", CountTests(run.tests)}, {"longest", NameRunning(run.tests)}, {"seconds_left", SecondsLeft(run)}};
+}
+
 }  // namespace
 
-Result<Json> TestsView(RunService& service, const Manifest& manifest, BlobSource& blobs) {
-  RunTests run{manifest.Summary()};
-  if (run.run.test_count == 0 || run.run.test_count > kMostTests) return Json();
-  run.tests = TRY(ListTestCases(manifest, blobs));
-  std::erase_if(run.tests, [](const TestCase& test) { return test.task.is_root(); });
-  std::ignore = MarkNewFailures(service, {&run, 1});
-  return Json{{"rows", RowsOf(run.tests)}, {"groups", GroupsJson(run)}};
+Result<Json> TestsView(RunService& service, const Manifest& manifest) {
+  const Result<RunTests> run = ReadIfFew(service, manifest);
+  // While it is between leads, the rest of its page says so.
+  if (!run && IsFinished(manifest.record.status)) return std::unexpected(run.error());
+  if (!run || run->tests.empty()) return Json();
+  return Json{{"rows", RowsOf(run->tests)}, {"groups", GroupsJson(*run)}, {"seconds_left", SecondsLeft(*run)}};
+}
+
+Json NightOfTests::ViewRunning(RunService& service, std::span<const RunSummary> runs) {
+  const MutexLock lock(mutex_);
+  auto earlier = std::exchange(running_, {});
+  std::multimap<Deadline, RunId> by_age;
+  for (const RunSummary& run : runs) {
+    if (run.status != RunStatus::kRunning || run.test_count == 0) continue;
+    by_age.emplace((running_[run.id] = std::move(earlier[run.id])).first, run.id);
+  }
+  Json view = Json::object();
+  const Deadline enough = After(500ms);
+  for (const auto& [asked, id] : by_age) {
+    if (!Passed(enough) && Passed(asked + 1s))
+      running_[id] = std::pair(After(0s), RunningJson(service, id).value_or(Json()));
+    view[ToString(id)] = running_[id].second;
+  }
+  return view;
 }
 
 Json NightOfTests::View(RunService& service, std::span<const RunSummary> runs) {
@@ -73,7 +116,7 @@ Json NightOfTests::View(RunService& service, std::span<const RunSummary> runs) {
   Json view = Json::object();
   std::vector<RunSummary> unread;
   for (std::size_t bytes = 0; const RunSummary& run : runs | std::views::reverse) {
-    if (!IsFinished(run.status) || run.gist.failed_tasks == 0 || run.test_count == 0 || bytes > kMostBytesOfNight)
+    if (!IsFinished(run.status) || run.gist.failed_tasks == 0 || !run.has_named_tests() || bytes > kMostBytesOfNight)
       continue;
     if (const auto known = groups_.find(run.id); known != groups_.end()) {
       view[ToString(run.id)] = Json::parse(known->second);

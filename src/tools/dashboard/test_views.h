@@ -2,25 +2,29 @@
 #pragma once
 
 #include "base/mutex.h"
+#include "net/deadline.h"
 #include "tools/report/json.h"
 #include "tools/report/test_groups.h"
 
 namespace tine {
 
 // Every test of a run, and its failures in groups. Null if they have no names, or are too many.
-Result<Json> TestsView(RunService& service, const Manifest& manifest, BlobSource& blobs);
+Result<Json> TestsView(RunService& service, const Manifest& manifest);
 
 // The groups of failed tests of many runs. A run that has ended is read once. Thread-safe.
 class NightOfTests {
  public:
   // An object, by runs' ids. It reads for about a second, and leaves the other runs to later calls.
   Json View(RunService& service, std::span<const RunSummary> runs);
+  // Likewise, how far the runs that are going on have come. Those that were asked longest ago are asked again.
+  Json ViewRunning(RunService& service, std::span<const RunSummary> runs);
 
  private:
   void ReadSome(RunService& service, std::span<const RunSummary> runs) REQUIRES(mutex_);
 
   Mutex mutex_;
-  std::map<RunId, std::string> groups_ GUARDED_BY(mutex_);  // As JSON.
+  std::map<RunId, std::string> groups_ GUARDED_BY(mutex_);                 // As JSON.
+  std::map<RunId, std::pair<Deadline, Json>> running_ GUARDED_BY(mutex_);  // With when each was asked.
   std::size_t bytes_ GUARDED_BY(mutex_) = 0;
 };
 

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "runs/run/run_id.h"
+#include "runs/run/task_names.h"
 #include "tools/report/test_cases.h"
 
 namespace tine {
@@ -63,8 +64,13 @@ Result<std::string> DescribeUnfinished(const RunRecord& record, BlobSource& blob
   std::vector<std::string> lines;
   std::vector<std::string> names;
   std::uint64_t unfinished = 0;
+  if (record.leftovers.size == 0) return "";
+  std::map<TaskId, std::string> given = TRY(ReadTaskNames(record, blobs));
   for (const Leftover& leftover : TRY(ReadLeftovers(record, blobs))) {
-    const std::string name = NameChildren(TaskId::Root().Child(leftover.first), leftover.count);
+    const TaskId first = TaskId::Root().Child(leftover.first);
+    std::string name = NameChildren(first, leftover.count);
+    if (!given[first].empty())
+      name += fmt::format(" ({}{})", OneLine(given[first]), leftover.count > 1 ? " and on" : "");
     if (leftover.verdict == Leftover::Verdict::kUnfinished) {
       unfinished += leftover.count;
       if (names.size() <= kMostNamed) names.push_back(names.size() < kMostNamed ? name : "more, which --junit lists");

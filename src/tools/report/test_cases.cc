@@ -1,11 +1,13 @@
 #include "tools/report/test_cases.h"
 
 #include <algorithm>
+#include <unordered_map>
 
 #include "base/quoted.h"
 #include "data/store/file_cursor.h"
 #include "execute/task/simulator_error.h"
 #include "runs/run/run_id.h"
+#include "runs/run/task_names.h"
 #include "runs/run/test_outcomes.h"
 #include "tools/report/outcome_text.h"
 
@@ -48,6 +50,20 @@ class Cases {
       text.push_back(stretch);
     }
     text.back().end = stretch.end;
+  }
+
+  // Those that are in no step yet are added if the run `is_going`. Once it has ended, they were never wanted.
+  void AddNames(const std::map<TaskId, std::string>& names, bool is_going) {
+    std::unordered_map<std::string_view, std::size_t> counts;
+    for (const auto& [task, name] : names) ++counts[name];
+    for (const auto& [task, name] : names) {
+      const bool is_known = by_task_.contains(task);
+      if (task.depth() != 1 || (!is_known && !is_going)) continue;
+      TestCase& test = Of(task);
+      test.name = name;
+      test.shares_name = counts[name] > 1;
+      test.is_pending = !is_known;
+    }
   }
 
   std::deque<TestCase> Take() && { return std::move(cases_); }
@@ -118,6 +134,7 @@ Result<TestCases> CasesOfForks(const RunRecord& record, BlobSource& blobs) {
     if (IsBelowRoot(span->task)) found.Add(span->task, stretch);
   }
 
+  found.AddNames(TRY(ReadTaskNames(record, blobs)), !IsFinished(record.status));
   std::deque<TestCase> cases = std::move(found).Take();
   TRY(AddSimulatorErrors(cases, record, blobs));
   return cases;
@@ -138,7 +155,9 @@ TestVerdict TestCase::verdict() const {
 
 std::string TestCase::label() const { return name.empty() ? NameChildren(task, count) : name; }
 
-std::string TestCase::task_word() const { return IsPlainWord(name) && !TaskId::Parse(name) ? name : task.ToString(); }
+std::string TestCase::task_word() const {
+  return IsPlainWord(name) && !shares_name && !TaskId::Parse(name) ? name : task.ToString();
+}
 
 bool IsPlainWord(std::string_view text) {
   const auto is_plain = [](char c) {
@@ -149,8 +168,19 @@ bool IsPlainWord(std::string_view text) {
 
 Result<TaskId> FindTask(const Manifest& manifest, BlobSource& blobs, const std::string& word) {
   if (const std::optional<TaskId> task = TaskId::Parse(word)) return *task;
-  for (const TestCase& test : TRY(ListTestCases(manifest, blobs))) {
-    if (!word.empty() && test.name == word) return test.task;
+  if (manifest.spec.job.tests) {
+    const std::vector<ListedTest> tests = TRY(ReadTestList(manifest.spec.job, blobs)).tests;
+    const auto test = std::ranges::find(tests, word, &ListedTest::name);
+    if (test != tests.end()) return TaskId::Root().Child(test - tests.begin());
+  }
+  std::vector<TaskId> found;
+  for (const auto& [task, name] : TRY(ReadTaskNames(manifest.record, blobs))) {
+    if (name == word) found.push_back(task);
+  }
+  if (found.size() == 1) return found.front();
+  if (found.size() > 1) {
+    return Fail(ErrorKind::kBadInput, "{} tasks are named {}; give an id, such as {} or {}", found.size(), Quoted(word),
+                found[0].ToString(), found[1].ToString());
   }
   return Fail(ErrorKind::kBadInput, "{} is not a task's name, such as 0.17, nor one that `tine tests {}` lists",
               Quoted(word), ToString(manifest.id));

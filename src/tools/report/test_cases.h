@@ -33,6 +33,7 @@ struct TestCase {
   std::vector<Stretch> text;         // Its descendants' too, in program order.
 
   std::string name;  // Empty if it was given none.
+  bool shares_name = false;
   std::optional<std::uint32_t> seed;
   std::optional<std::chrono::nanoseconds> cpu_time;
   bool timed_out = false;

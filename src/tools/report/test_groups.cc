@@ -36,11 +36,24 @@ void Compare(const TestCases& unpassed_before, TestCases& tests) {
 }  // namespace
 
 Result<RunTests> ReadUnpassedTests(RunService& service, const RunSummary& run) {
-  if (run.status == RunStatus::kOk || !IsFinished(run.status) || run.test_count == 0) return RunTests{run};
+  if (run.status == RunStatus::kOk || !IsFinished(run.status) || !run.has_named_tests()) return RunTests{run};
   const Manifest manifest = TRY(service.Describe(run.id));
   TestCases tests = TRY(ListTestCases(manifest, *TRY(service.OpenBlobs(manifest))));
   std::erase_if(tests, [](const TestCase& test) { return test.is_green() || test.task.is_root(); });
   return RunTests{run, std::move(tests)};
+}
+
+Result<LastRuns> LastRuns::List(RunService& service, std::vector<std::pair<JobKey, Time>> before) {
+  LastRuns found;
+  for (const RunSummary& run : TRY(service.ListSome({.last_before = std::move(before)})).runs) {
+    if (IsFinished(run.status)) found.runs_[{run.job_key(), run.submit_time}] = run;
+  }
+  return found;
+}
+
+const RunSummary* LastRuns::Find(JobKey job, Time before) const {
+  const auto last = runs_.upper_bound(std::pair(job, before));
+  return last != runs_.end() && last->first.first == job ? &last->second : nullptr;
 }
 
 Result<> MarkNewFailures(RunService& service, std::span<RunTests> runs) {
@@ -50,20 +63,17 @@ Result<> MarkNewFailures(RunService& service, std::span<RunTests> runs) {
   for (unsigned back = 0; back < kMostRunsBack; ++back) {
     std::erase_if(open, [](const auto& one) { return std::ranges::none_of(one.first->tests, IsUnmarked); });
     if (open.empty()) break;
-    RunService::Wanted wanted;
-    for (const auto& [one, time] : open) wanted.last_before.emplace_back(one->run.job_key(), time);
-    std::map<JobKey, std::map<Time, RunSummary, std::greater<>>> by_job;
-    for (const RunSummary& run : TRY(service.ListSome(wanted)).runs) {
-      if (IsFinished(run.status)) by_job[run.job_key()][run.submit_time] = run;
-    }
+    std::vector<std::pair<JobKey, Time>> wanted;
+    wanted.reserve(open.size());
+    for (const auto& [one, time] : open) wanted.emplace_back(one->run.job_key(), time);
+    const LastRuns last_runs = TRY(LastRuns::List(service, std::move(wanted)));
     for (const auto& [one, time] : std::exchange(open, {})) {
-      const auto& others = by_job[one->run.job_key()];
-      const auto last = others.upper_bound(time);
-      if (last == others.end()) continue;
-      const Result<RunTests> before = ReadUnpassedTests(service, last->second);
+      const RunSummary* last = last_runs.Find(one->run.job_key(), time);
+      if (last == nullptr) continue;
+      const Result<RunTests> before = ReadUnpassedTests(service, *last);
       if (!before && before.error().kind == ErrorKind::kUnavailable) return std::unexpected(before.error());
-      if (before) Compare(before->tests, one->tests);
-      open[one] = last->first;
+      if (before && last->has_named_tests()) Compare(before->tests, one->tests);
+      open[one] = last->submit_time;
     }
   }
   return {};
@@ -71,7 +81,7 @@ Result<> MarkNewFailures(RunService& service, std::span<RunTests> runs) {
 
 std::vector<TestGroup> GroupFailedTests(std::span<const RunTests> runs) {
   std::map<std::pair<TestVerdict, std::string>, std::vector<TestGroup::Member>> alike;
-  for (const auto& [run, tests] : runs) {
+  for (const auto& [run, tests, time_left] : runs) {
     for (const TestCase& test : tests) {
       if (test.failure && !test.task.is_root()) alike[{test.verdict(), SignatureOf(test)}].push_back({&run, &test});
     }

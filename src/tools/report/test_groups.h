@@ -10,10 +10,24 @@ namespace tine {
 struct RunTests {
   RunSummary run;
   TestCases tests;
+  std::optional<std::chrono::nanoseconds> time_left;  // An estimate.
 };
 
 // Only those that did not pass, of a run that has ended. None, unless its tests have names.
 Result<RunTests> ReadUnpassedTests(RunService& service, const RunSummary& run);
+
+// Some jobs' last finished runs before some times.
+class LastRuns {
+ public:
+  using Time = std::chrono::milliseconds;
+
+  static Result<LastRuns> List(RunService& service, std::vector<std::pair<JobKey, Time>> before);
+  // For one of those pairs. Null if there is none.
+  const RunSummary* Find(JobKey job, Time before) const;
+
+ private:
+  std::map<std::pair<JobKey, Time>, RunSummary, std::greater<>> runs_;
+};
 
 // Sets each failure's `novelty`, by the last earlier run of its job in which that test was not left unfinished. If
 // there is none, or on an error, it stays unknown.

@@ -1,7 +1,10 @@
 #include "tools/report/test_text.h"
 
+#include <fmt/chrono.h>
 #include <fmt/ranges.h>
 
+#include "net/deadline.h"
+#include "tools/report/live_tests.h"
 #include "tools/report/outcome_text.h"
 
 namespace tine {
@@ -42,6 +45,20 @@ std::string DescribeMember(const TestGroup::Member& member, std::string_view clu
   const std::string command =
       fmt::format("  tine replay {} --task {}{}", ToString(member.run->id), test.task_word(), cluster_flag);
   return notes.empty() ? command : fmt::format("{:54}  # {}", command, fmt::join(notes, ", "));
+}
+
+std::string NameRunning(const TestCases& tests) {
+  std::vector<std::string> parts;
+  for (const TestCase* test : LongestRunning(tests, 3)) {
+    parts.push_back(fmt::format("{} for {}", OneLine(test->label()),
+                                DescribeDuration(test->running_for.value_or(std::chrono::seconds()))));
+  }
+  return fmt::to_string(fmt::join(parts, ", "));
+}
+
+std::string DescribeTimeLeft(std::chrono::nanoseconds time) {
+  return fmt::format("about {} left, until {:%R}", DescribeDuration(time),
+                     fmt::localtime((WallClock() + time) / std::chrono::seconds(1)));
 }
 
 std::string NameUnfinished(const TestCases& tests) {

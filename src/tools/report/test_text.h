@@ -18,6 +18,12 @@ std::string CountGroup(const TestGroup& group);
 std::string DescribeMember(const TestGroup::Member& member, std::string_view cluster_flag,
                            const std::string& whose = "");
 
+// "linux for 2 h 5 min, boot-7 for 40 s": the longest few.
+std::string NameRunning(const TestCases& tests);
+
+// "about 20 min 5 s left, until 06:10".
+std::string DescribeTimeLeft(std::chrono::nanoseconds time);
+
 // "2 unfinished: add-3, add-7". Empty if there are none.
 std::string NameUnfinished(const TestCases& tests);
 

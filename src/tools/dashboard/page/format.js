@@ -19,6 +19,8 @@ export function bytes(size) {
   return `${Number((size / 1024 ** power).toFixed(1))} ${['B', 'KiB', 'MiB', 'GiB', 'TiB', 'PiB'][power]}`;
 }
 
+export const momentIn = (seconds) => moment(Date.now() + 1000 * seconds);
+
 export function moment(iso) {
   const style = {month: 'short', day: 'numeric', hour: '2-digit', minute: '2-digit', hourCycle: 'h23'};
   return new Date(iso).toLocaleString([], style);

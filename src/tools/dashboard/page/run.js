@@ -1,7 +1,7 @@
 // One run: its progress or its outcome, its tests, timeline and profile, the task that was picked, and its steps.
 
 import {get, poll} from './api.js';
-import {count, duration, moment} from './format.js';
+import {count, duration, moment, momentIn} from './format.js';
 import {badge, command, fill, h, meter, pager, table, tile} from './parts.js';
 import {Plot} from './plot.js';
 import {profileCard} from './profile.js';
@@ -36,12 +36,13 @@ function heading(run) {
 
 const countVerdicts = (tests) => VERDICTS.map((name) => [name, tests.filter((test) => test.verdict === name).length]);
 
-function totalsOfTests({progress, result}, timeline, tests) {
+function totalsOfTests({progress, result, tests: {seconds_left}}, timeline, tests) {
   const isShown = ([verdict, n]) => n > 0 || verdict === 'passed' || verdict === 'failed';
   return [
     tile('tests', count(tests.length)),
     ...countVerdicts(tests).filter(isShown).map(([verdict, n]) => tile(verdict, count(n), n && verdict)),
     progress ? timeline.length > 0 && tile('so far', duration(timeline.length)) : tile('took', duration(result.stats.wall_seconds)),
+    seconds_left !== null && tile('should end', momentIn(seconds_left)),
     !progress && tile('processor time', duration(result.stats.task_cpu_seconds)),
   ];
 }
@@ -66,11 +67,12 @@ function totals({progress, result, failed_tasks}, timeline) {
   ];
 }
 
-function outcome(run, pick) {
+function outcome(run, pick, nameOf) {
   const card = (...children) => h(`section.card.toned.${run.status}`, {id: 'outcome'}, ...children);
   if (run.progress) {
     const {forked, done, running} = run.progress;
-    const waiting = run.waiting_for && h('p', h('b', 'Waiting for '), run.waiting_for);
+    const awaited = run.waiting_for.replace(/task (0[\d.]*)/, (_, task) => nameOf(task));
+    const waiting = awaited && h('p', h('b', 'Waiting for '), awaited);
     return card(waiting, meter(forked, [['ok', done], ['running', running]]));
   }
   if (!run.first_error || (run.status === 'failed' && run.tests?.groups.length > 0)) return null;
@@ -155,7 +157,8 @@ export function showRun(main, signal, id, firstPick) {
     taskCard.element.scrollIntoView({block: 'nearest'});
   };
   const [top, tiles, news, profile] = [h('div'), h('div.tiles'), h('div'), h('div')];
-  const plot = new Plot(pick, (task) => findTest(task)?.name ?? `task ${task}`, signal);
+  const nameOf = (task) => findTest(task)?.name ?? `task ${task}`;
+  const plot = new Plot(pick, nameOf, signal);
   const testLink = (test) => h('a.mono', {onclick: () => pick(test.task), title: test.name}, test.name);
   const [failedTests, testsCard] = [new FailedTests(testLink), new TestsCard(testLink)];
   const taskCard = new TaskCard(id);
@@ -172,7 +175,7 @@ export function showRun(main, signal, id, firstPick) {
     fill(tiles, run.tests ? totalsOfTests(run, timeline, tests) : totals(run, timeline));
     failedTests.show([[run, run.tests?.groups ?? []]]);
     testsCard.show(tests);
-    fill(news, outcome(run, pick));
+    fill(news, outcome(run, pick, nameOf));
     plot.show(timeline, run.epoch > 1 ? 'The run changed its lead, and this is what the last one saw.' : '');
     fill(profile, profileCard(run, (task) => taskLink(task, pick)));
     steps.show();

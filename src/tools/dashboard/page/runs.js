@@ -1,7 +1,7 @@
 // The morning report: the night's runs, their failed tests and other failures by error, and the queue.
 
 import {poll} from './api.js';
-import {count, counted, duration, moment} from './format.js';
+import {count, counted, duration, moment, momentIn} from './format.js';
 import {PagedTable, badge, command, fill, h, meter, runLink, tile, titled} from './parts.js';
 import {FailedTests} from './tests.js';
 
@@ -29,7 +29,16 @@ const GROUP_COLUMNS = [
   ['Replay', (run) => command(run.first_error.replay)],
   ['Debug', (run) => command(run.first_error.debug)],
 ];
-const QUEUE_COLUMNS = [RUN, STATUS, USER, name('wide'), ['Priority', (run) => run.priority, 'number'], SUBMITTED];
+const QUEUE_COLUMNS = [
+  RUN,
+  STATUS,
+  USER,
+  name('name'),
+  ['Tests', ({now}) => now && [titled(now.counts), h('br'), h('span.faint', titled(now.longest))], 'wide'],
+  ['Priority', (run) => run.priority, 'number'],
+  SUBMITTED,
+  ['Should end', ({now}) => now?.seconds_left && momentIn(now.seconds_left)],
+];
 const FINISHED_COLUMNS = [
   RUN,
   STATUS,
@@ -69,7 +78,7 @@ class Group {
 }
 
 class RunsView {
-  #night = {runs: [], groups: [], tests: {}};
+  #night = {runs: [], groups: [], tests: {}, running: {}};
   #groups = new Map();
   #users = h('select', {ariaLabel: 'User', onchange: () => this.#choose({user: this.#users.value})});
   #nights = h('select', {ariaLabel: 'Night', onchange: () => this.#choose({night: this.#nights.value})});
@@ -129,7 +138,7 @@ class RunsView {
 
     const active = runs.filter(isActive).sort((a, b) => (a.status === 'queued') - (b.status === 'queued'));
     this.#queueCard.hidden = active.length === 0;
-    this.#queue.show(active);
+    this.#queue.show(active.map((run) => ({...run, now: this.#night.running[run.run]})));
     this.#finished.show(runs.filter((run) => !isActive(run)).reverse());
   }
 
