@@ -124,15 +124,14 @@ Result<> Job::AddTests(const JobFlags& flags, RunService& saved_runs) {
   for (const std::string& glob : flags.only) words.push_back("--only " + glob);
   spec_.choice = fmt::to_string(fmt::join(words, " ")).substr(0, RunSpec::kMaxNameBytes);
 
-  const CompiledList compiled =
-      TRY(CompileList(file, choice, spec_.job.seed, std::bind_front(&LocalFiles::Add, &user_files_)));
-  spec_.test_count = compiled.list.tests.size();
+  const TestList list = TRY(CompileList(file, choice, spec_.job.seed, std::bind_front(&LocalFiles::Add, &user_files_)));
+  spec_.test_count = list.tests.size();
   const auto blobs = std::make_shared<MemoryBlobs>();
-  TRY(AddTestList(compiled.list, *blobs, spec_.job));
+  TRY(AddTestList(list, *blobs, spec_.job));
   other_files_.emplace_back(*spec_.job.tests, blobs);
   if (!given_logs_list_) return {};
   auto& [log, source] = other_files_.front();
-  spec_.given_log = log = TRY(MatchLogByName(log, *given_logs_list_, compiled.list, *source, *blobs));
+  spec_.given_log = log = TRY(MatchLogByName(log, *given_logs_list_, list, *source, *blobs));
   source = blobs;
   return {};
 }

@@ -95,24 +95,21 @@ class Compiler {
  public:
   Compiler(const ListFile& file, const AddListedFile& add_file) : file_(file), add_file_(add_file) {}
 
-  Result<CompiledList> Compile(std::vector<Test> tests, std::uint64_t run_seed) && {
+  Result<TestList> Compile(std::vector<Test> tests, std::uint64_t run_seed) && {
     if (!file_.top.files.empty()) top_sets_.push_back(AddSet(TRY(ReadFiles(file_.top.files))));
     if (file_.boot) list_.boot = {file_.boot->until_time, SeedOf(run_seed, ""), TRY(AddSetup(file_.top))};
-    std::vector<const Section*> sections;
+    const Section* last = nullptr;
     std::uint32_t setup = 0;
     for (auto& [name, seed, section] : tests) {
-      if (sections.empty() || sections.back() != section) setup = TRY(AddSetup(*section));
-      sections.push_back(section);
+      if (std::exchange(last, section) != section) setup = TRY(AddSetup(*section));
       list_.tests.push_back({std::move(name), seed, setup});
     }
-    return CompiledList{std::move(list_), std::move(sections)};
+    return std::move(list_);
   }
 
  private:
   Result<std::uint32_t> AddSetup(const Section& section) {
     TestSetup setup = section.setup;
-    setup.cost_seconds = section.cost_seconds;
-    setup.memory_bytes = section.memory_bytes;
     setup.file_sets = top_sets_;
     const auto* count = std::get_if<std::uint32_t>(&section.seeds);
     const auto* seeds = std::get_if<std::vector<std::uint32_t>>(&section.seeds);
@@ -189,8 +186,8 @@ class Compiler {
 
 }  // namespace
 
-Result<CompiledList> CompileList(const ListFile& file, const TestChoice& choice, std::uint64_t run_seed,
-                                 const AddListedFile& add_file) {
+Result<TestList> CompileList(const ListFile& file, const TestChoice& choice, std::uint64_t run_seed,
+                             const AddListedFile& add_file) {
   std::vector<Test> tests = TRY(ExpandSeeds(file, run_seed));
   TRY(CheckNames(file, tests));
   TRY(Choose(file, choice, tests));

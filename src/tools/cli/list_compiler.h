@@ -14,14 +14,9 @@ struct TestChoice {
   std::optional<std::set<std::string>> failed;  // By --failed-in. Each must be in the list, unless no glob matches it.
 };
 
-struct CompiledList {
-  TestList list;
-  std::vector<const ListFile::Section*> sections;  // Of each test, for its hints.
-};
-
 // `add_file` is called once for each path that a chosen test needs. Every error is kBadInput.
 using AddListedFile = std::function<Result<FileRef>(const std::filesystem::path&)>;
-Result<CompiledList> CompileList(const ListFile& file, const TestChoice& choice, std::uint64_t run_seed,
-                                 const AddListedFile& add_file);
+Result<TestList> CompileList(const ListFile& file, const TestChoice& choice, std::uint64_t run_seed,
+                             const AddListedFile& add_file);
 
 }  // namespace tine

@@ -146,14 +146,14 @@ Result<> Set(std::string_view key, const Value& value, ListFile::Section& sectio
   if (key == "args") setup.arguments = TRY(value.Texts([](std::string_view /*any*/) { return Result<>(); }));
   if (key == "branch_at") boot = TRY(value.Boot());
   if (key == "clock") setup.clock = TRY(value.Text());
-  if (key == "cost") section.cost_seconds = TRY(value.Seconds(0));
+  if (key == "cost") setup.cost_seconds = TRY(value.Seconds(0));
   if (key == "expect") section.expect = TRY(value.Paths());
   if (key == "fail") setup.fail = TRY(value.Checked(CheckPattern));
   if (key == "files") section.files = TRY(value.Paths());
   if (key == "logs") setup.logs = TRY(value.Texts(Value::CheckFileName));
   if (key == "max_ticks") setup.max_ticks = TRY(value.Whole(1));
   if (key == "max_time") setup.max_time = TRY(value.Whole(1));
-  if (key == "memory") section.memory_bytes = TRY(value.Size());
+  if (key == "memory") setup.memory_bytes = TRY(value.Size());
   if (key == "name") section.name = TRY(value.Checked(CheckName));
   if (key == "pass") setup.pass = TRY(value.Checked(CheckPattern));
   if (key == "seeds") section.seeds = TRY(value.Seeds());

@@ -27,8 +27,6 @@ struct ListFile {
     std::vector<NamedPath> files;
     std::vector<NamedPath> expect;
     std::variant<std::monostate, std::uint32_t, std::vector<std::uint32_t>> seeds;  // None, how many, or which.
-    std::optional<double> cost_seconds;
-    std::optional<std::uint64_t> memory_bytes;
   };
 
   // It opens no other file. Every error is kBadInput, and names the line.
