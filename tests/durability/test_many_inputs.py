@@ -210,15 +210,28 @@ def test_a_job_may_have_thousands_of_live_files(start_cluster, tine, compile_pro
 
 def test_rotten_lists_of_inputs_are_mended(start_cluster, job):
     cluster = start_cluster(4, *SMALL)
-    run, lists = cluster.run(*job).result["run"], set()
+    first = cluster.run(*job)
+    run, lists, others, nodes = first.result["run"], set(), set(), [node["id"] for node in cluster.nodes()]
     for node in "n0", "n1":
         data = cluster.kill(node)
         with VaultReader(data) as vault:
             rotten = {file for file in vault.pinned(run) if file.size < CHUNK_BYTES} - set(input_files())
+            lists |= {file for file in rotten if any(named.root in vault.blob(file.root) for named in input_files())}
         with contextlib.closing(sqlite3.connect(data / "vault/index.db")) as index, index:
             index.executemany("UPDATE blobs SET bytes = zeroblob(length(bytes)) WHERE hash = ?", [[file.root] for file in rotten])
         cluster.restart(node)
-        lists |= rotten
+        others |= rotten - lists
     assert len(lists) > 32
     await_copies(cluster, run, [*lists, *input_files()])
+
+    # Among the others may be the progress that was saved while it ran, which every node lets go.
+    def is_mended_or_let_go():
+        pinned = set()
+        for node in nodes:
+            with VaultReader(data_of(cluster, node)) as vault:
+                pinned |= vault.pinned(run)
+        return copies(cluster, run, lists | others & pinned, nodes) >= 3
+
+    wait_until(is_mended_or_let_go, "the run's other files have three copies")
+    assert cluster.wait(run).answer == first.answer
     cluster.check("replay", run)
