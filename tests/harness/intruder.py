@@ -86,6 +86,7 @@ class Entry:
     """The start of the RunEntry of a run that has no options."""
 
     def __init__(self, fields):
+        fields.skip_added_fields()
         fields.numbers(3)
         self.program = fields.file()
         self.arguments = [fields.text() for _ in range(fields.number())]

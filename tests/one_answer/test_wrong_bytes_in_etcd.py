@@ -8,6 +8,7 @@ import pytest
 
 from harness.build import REPO
 from harness.etcd import Member, key_of
+from harness.intruder import Fields
 from harness.processes import wait_until
 
 SETTLED = b"\2"  # With its lowest bit flipped, this stage says that the run was removed.
@@ -23,10 +24,15 @@ def listed(cluster):
     return {entry["run"]: entry["acknowledged"] for entry in json.loads(cluster.check("ls", "--json"))}
 
 
+def version_and_stage(entry):
+    """The version, which is after the format and the id; and the place of the stage, which is next."""
+    fields = Fields(entry)
+    fields.read(1), fields.skip_added_fields()
+    return fields.numbers(2)[1], fields.tell()
+
+
 def version_of(entry):
-    """It is a varint, after the format and the id."""
-    digits = re.match(rb"(?s).[\x80-\xff]*[\0-\x7f]([\x80-\xff]*[\0-\x7f])", entry)[1]
-    return sum((digit & 0x7F) << 7 * place for place, digit in enumerate(digits))
+    return version_and_stage(entry)[0]
 
 
 @pytest.mark.parametrize("where", ["stage", "key"])
@@ -36,7 +42,7 @@ def test_a_flipped_bit_in_a_running_member_is_outvoted_and_the_member_rebuilt(st
     run, member = before.result["run"], Member(cluster, "n0")
     cluster.run(*job)  # A member serves its latest writes from memory.
     key, value = sound = member.get(key_of(run))
-    stage = re.match(rb"(?s).([\x80-\xff]*[\0-\x7f]){2}", value).end()  # After the format, the id and the version.
+    _, stage = version_and_stage(value)
     assert value[stage:].startswith(SETTLED)
     wait_until(lambda: member.flip(value, stage) if where == "stage" else member.flip(key, 2), "it is on the disk")
     assert member.get(key) != sound

@@ -26,7 +26,7 @@ EDITS = {
     ],
     "cluster/catalog/run_entry.h": [gains("RunEntry", "std::string", "note"), gains("RunEntry", "std::vector<Part>", "first_parts")],
     # `tine ls` shows the note after the run's name.
-    "cluster/catalog/run_entry.cc": [(r"(?s)(RunEntry::Summary\(\) const.*?spec\.name)", r"\1 + note")],
+    "cluster/catalog/run_entry.cc": [(r"RunEntry::Summary\(\) const \{", r"\g<0> RunSpec spec = this->spec; spec.name += note;")],
     "cluster/node/user_service.cc": [
         (r"entry\.level = .*;", r'\g<0> entry.note = fmt::format(" (noted at level {})", std::to_underlying(entry.level));'),
         (r"entry\.parts = .*;", r"\g<0> entry.first_parts = entry.parts;"),
