@@ -100,26 +100,6 @@ def test_the_maker_of_a_file_that_was_appended_to_replays(tine, compile_program)
         tine.check("replay", outcome.result["run"], *flags)
 
 
-def test_the_runtime_can_give_a_task_a_working_folder_and_inputs_of_its_own(tine, compile_program, tmp_path):
-    make_files(tmp_path, {"all/one.hex": "1", "all/two.hex": "2", "all/rom/boot.hex": "b"})
-    program = compile_program(r"""#include <tine/tine.h>
-    #include <filesystem>
-    #include <fstream>
-    #include <iostream>
-    #include "toolchain/guest/linux/working_folder.h"
-    int main() {
-      tine::parallel_for(2, [](std::size_t i) {
-        const tine::guest::PrivateString name = i == 0 ? "one" : "two", folder = "/out/" + name;
-        tine::guest::StartInFolder(folder, {{folder + "/program.hex", "all/" + name + ".hex"}, {folder + "/a/b", "all/rom"}});
-        for (const auto& entry : std::filesystem::recursive_directory_iterator(".")) std::cout << entry.path().string() << ' ';
-        std::ofstream("log") << std::ifstream("program.hex").rdbuf() << std::ifstream("a/b/boot.hex").rdbuf();
-      });
-    }""", f"-I{Path(__file__).parents[2] / 'src'}")
-    outcome = tine.run("--input", tmp_path / "all", program)
-    assert outcome.stdout == "./a ./a/b ./a/b/boot.hex ./program.hex " * 2, outcome
-    assert outcome.files == {"one/log": b"1b", "two/log": b"2b"}
-
-
 def test_only_an_input_itself_can_be_copied_onto_its_name(tine, compile_program, tmp_path):
     make_files(tmp_path, {"config": "given", "roms/boot": "1"})
     outcome = tine.run("--input", tmp_path / "config", "--input", tmp_path / "roms", compile_program(r"""#include <filesystem>

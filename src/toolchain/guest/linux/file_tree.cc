@@ -81,9 +81,6 @@ File FindInputAt(const PrivateString& path) {
     const File above = FindFile(AbsolutePath(path, ".."));
     if (above.is_regular() || above.path.empty()) return Missing(ENOTDIR);
   }
-  bool leads_to_input = false;
-  ForEachBelow(InputsUnderOut(), path + "/", [&](std::string_view, const auto&) { leads_to_input = true; });
-  if (leads_to_input) return {FileKind::kFolder, path};
   return name ? FindUsersFile(path) : File{.path = path};
 }
 
@@ -167,11 +164,6 @@ FolderEntries ListFolder(const PrivateString& path) {
   }
   ForEachBelow(*made_names, prefix, [&](std::string_view name, const PrivateString& target) {
     add(name, target.empty() ? FileKind::kFolder : FileKind::kLink);
-  });
-  ForEachBelow(InputsUnderOut(), prefix, [&](std::string_view rest, const auto&) {
-    const std::string_view name = TakePart(rest, '/');
-    const File shown = FindFile(PrivateString(prefix).append(name));
-    if (shown.exists()) add(name, shown.is_regular() ? FileKind::kStored : shown.kind);
   });
   if (const std::optional<PrivateString> inputs = InputNameAt(path)) {
     FolderEntries shown;

@@ -12,12 +12,6 @@ namespace tine::guest {
 const PrivateString& WorkingFolder();
 void ChangeWorkingFolder(const PrivateString& path);
 
-// By a path under /out: the input, or folder of inputs, that shows there. An empty name stands for all of /in.
-using ShownInputs = PrivateMap<PrivateString, PrivateString>;
-// Gives this task and its descendants another working folder. No inputs but `shown` are then under /out.
-void StartInFolder(const PrivateString& path, ShownInputs shown);
-const ShownInputs& InputsUnderOut();
-
 // The name of the input that would be at `path`, under /in or /out, if there were one.
 std::optional<PrivateString> InputNameAt(std::string_view path);
 // For one under /out that the task has removed, or has replaced with a file of its own.
