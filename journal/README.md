@@ -29,6 +29,18 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [The same program files on Intel and AMD](two-processors.md)
 - [Telling code from data](code-and-data.md)
 
+**Unchanged benches**
+
+- [A list of tests inside a run](lists.md)
+- [A test's timeout](timeouts.md)
+- [Seeing simulated time](simulated-time.md)
+- [One boot for all tests](branching.md)
+- [Summing coverage](coverage.md)
+- [Tools: a solver beside the task](tools.md)
+- [Starting a program directly](direct-start.md)
+- [Reports by tests, and nights](reports-by-tests.md)
+- [Public designs, from lists](public-designs.md)
+
 **Memory and joins**
 
 - [Paging: the node decides, and blocks stay writable](paging.md)
@@ -55,6 +67,10 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Fetching over real links](fetching.md)
 - [Waiting less for other machines](read-ahead.md)
 - [Recovery: soft state, and results named by their task](recovery.md)
+- [Taking a checkpoint](checkpoints.md)
+- [Keeping checkpoints, and going on from them](resuming.md)
+- [Longest first, and placing by memory](longest-first.md)
+- [Loading large programs](loading-programs.md)
 - [Not waiting for a node that is paused or cut off](silent-nodes.md)
 - [One judge of nodes' health](health.md)
 - [Standalone mode: no daemon](standalone.md)
@@ -83,6 +99,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [An index of the runs, and restarts that rewrite nothing](run-index.md)
 - [Where copies go: copysets and racks](copysets.md)
 - [Saving results where they are made](packs.md)
+- [Letting passing tests' files go](expiring-files.md)
 - [What an aborted run keeps, and what a failure says](aborted-runs.md)
 - [`--verify`: computing a run twice](verifying.md)
 - [Formats that evolve: added fields, and a level](formats-that-evolve.md)
@@ -126,5 +143,6 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [What a task, a fork and a job cost](fixed-costs.md)
 - [The night: what it measures, and where its time goes](night.md)
 - [The night: where work runs, and what a dead lead takes with it](night-placement.md)
+- [The real night](real-night.md)
 - [Growing to a thousand nodes](growth.md)
 - [A fair race with Dask and MPI](peers.md)
