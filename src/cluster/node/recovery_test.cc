@@ -527,13 +527,25 @@ TEST(Recovery, TheLastCopyIsNotLetGoThoughOnlyAnUnfinishedRepairMadeIt) {
     const NodeId newcomer = spares.back();
     const Catalog& catalog = cluster.roles(newcomer)->catalog();
     RunEntry proposal = before;
-    ++proposal.version;
+    const std::vector<NodeId> emptied = NodesOf(before.results()->holders);
     for (Part& part : proposal.parts) {
-      if (part.is_output()) part.holders[0] = {newcomer, catalog.peers.view()->live.at(newcomer)};
+      // An input may happen to lie on the same three nodes.
+      if (part.is_output() || std::ranges::is_permutation(NodesOf(part.holders), emptied))
+        part.holders[0] = {newcomer, catalog.peers.view()->live.at(newcomer)};
     }
-    cluster.threads().Start(newcomer, [&] { Mend(catalog, {{{proposal, before.Holders()}}}, {}); });
-    cluster.RunFor(1s);
-    for (const NodeId node : NodesOf(before.results()->holders)) scenario.Empty(node);
+    const auto propose = [&] {
+      ++proposal.version;
+      cluster.threads().Start(newcomer, [&] { Mend(catalog, {{{proposal, before.Holders()}}}, {}); });
+      cluster.RunFor(1s);
+    };
+    // While the holders seem well, a full review rightly frees such a copy. So the one that matters is made just after.
+    propose();
+    scenario.Finish("a copy that is not needed is freed", [&] {
+      while (catalog.holdings.Find(client.run())) cluster.threads().Sleep(100ms);
+    });
+    if (scenario.EntryOf(client).version != proposal.version) cluster.Breach("its proposal was not ended by one write");
+    propose();
+    for (const NodeId node : emptied) scenario.Empty(node);
     cluster.RunFor(1min);
     scenario.Finish("it is whole", [&] {
       while (!client.Audit(cluster.config().AllNodes(), {}, false)) cluster.threads().Sleep(4s);
@@ -988,13 +1000,29 @@ TEST(Recovery, OneHolderAnswersWithoutEtcdAfterTheClusterHasGrown) {
   });
 }
 
+// Whether it was among the six best ranked when it was added: for the run's placement group, or for its whole id.
+bool WasOnceBestRanked(NodeId node, RunId run) {
+  std::vector<NodeId> then;
+  for (std::uint32_t id = 0; NodeId{id} <= node; ++id) then.push_back(NodeId{id});
+  return std::ranges::any_of(std::array{KeyOf(run), PlacementKey{std::to_underlying(run)}}, [&](PlacementKey key) {
+    return std::ranges::count(Rank(key, then) | std::views::take(2 * kCopies), node) > 0;
+  });
+}
+
 TEST(Recovery, AHolderOfAnyRankIsFoundWithoutEtcd) {
   constexpr std::uint32_t kNodes = 48;
   CheckScenario(1, kNodes, [](SimulatedCluster& cluster, Scenario& scenario) {
-    ModelClient client(cluster, schedule::testing::FlatProgram(1, 1));
-    const std::vector<NodeId> ranked = Rank(KeyOf(client.run()), cluster.config().AllNodes());
-    // The node with the highest id was never among the best ranked of the few that were there before it.
-    const NodeId holder = std::ranges::max(std::span(ranked).last(kCopies));
+    std::optional<ModelClient> drawn;
+    std::vector<NodeId> ranked;
+    NodeId holder{};
+    // Those that were once among the best ranked are asked at the first try, so this takes a run whose holder never
+    // was.
+    while (!drawn || WasOnceBestRanked(holder, drawn->run())) {
+      drawn.emplace(cluster, schedule::testing::FlatProgram(1, 1));
+      ranked = Rank(KeyOf(drawn->run()), cluster.config().AllNodes());
+      holder = std::ranges::max(std::span(ranked).last(kCopies));
+    }
+    ModelClient& client = *drawn;
     for (const NodeId node : std::span(ranked).first(kNodes - kCopies)) {
       cluster.config().inactive[node] = NodeState::kDraining;
     }
