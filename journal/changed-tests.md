@@ -618,3 +618,42 @@ Judged by another reader, who ran nothing.
 | The outside check of P8 and P53 lets a run's text go on with unjoined children's | **Weaker than rule 17, and not mended.** `History.false_start` allows that for any run with no answer, not only after an abort. Nor does it refuse an unfinished child's text there, or appends out of order |
 
 After that reading, `tests/harness/grown.py` was made to replace `cluster.toml` in one step: a client under load had read it while it was empty. No assertion changed, and nobody else has read that.
+
+## Since 0.2.0: lists, tools and checkpoints
+
+### Two scenarios that failed beyond the seeds that CI runs
+
+The product did not change. Each keeps its faults, assertions and seeds.
+
+| Failure | Cause | Now |
+|---|---|---|
+| `Recovery.TheLastCopyIsNotLetGo...`, seed 7: a file is lost | An input lay on the same three nodes as the results. The scenario made a fourth copy of the results only, and emptied all three | It makes a fourth copy of each part that lies on those three |
+| The same, seed 135, the only one of 200 that failed after that | The newcomer's full review, every 16 s or so, came 29 ms before the disks were emptied, and ended the proposal. It freed its copy 250 ms later, when all three holders were still registered. Asking them first would shorten that window, but not close it, at a round trip for each copy that is freed. Only the loss of two is promised | A first copy must be freed, which is a new demand. The one that matters is made just after that review. Seeds 0 to 299 pass |
+| `Recovery.AHolderOfAnyRankIsFoundWithoutEtcd`, seeds 3, 13 and 21 of 24: it is found too soon | The first try also asks where the run would lie by its whole id, as old runs do. The holder was among those in just these three | It draws a run for which that is not so. Seeds 0 to 99 pass |
+
+The second fails if the search asks no more nodes, and if the first try asks all. The first fails once both NOA2's fix and `WouldGiveUpLastCopy` are undone.
+With only NOA2's undone it passes, as it did before this change.
+
+### The others, by a reader who wrote none of them
+
+| Change | Verdict |
+|---|---|
+| `pack_ledger_test.cc` places packs of 1 MiB, and a small run is 16 MiB | By the new rule. Its thousand packs still reach the bound on sets |
+| `RunsThatStartTogetherShareOneLoading` compares with one run alone, not with 1 | A loading now reads the end several times. But 0 would have passed: **mended** |
+| `retain --json` has `files_days`; the hello, `intruder.py`, `test_wrong_bytes_in_etcd.py` and `next_release.py` follow level 7 | Still exact, and the same bit is flipped |
+| The outside check replays a job of one step to step 1; the mark is off NOQ2 | The refusal of step 2 was right. The draws are the same |
+| `test_rotten_lists_of_inputs_are_mended` excuses a file that is no list and that no node pins | As strict: saved progress is let go by design. Lists must have three copies, over 32 of them are true lists, and the answer is compared too |
+| The simulator takes checkpoints; the spare copy's scenario is shared; two more faults for the promise checker; new arguments in fakes; `metric()` moved | No check changed. Whole nodes' seeds take other courses. The new faults are not default ones, so no old plan moves |
+| `test_the_runtime_can_give_a_task_a_working_folder...` was deleted | With its code. `test_tests_are_processes.py` has a test's own files, folders and listing |
+
+These were new since 0.2.0 themselves.
+
+| Change | Verdict |
+|---|---|
+| The simulated night asked 0.85 of seed 1, got 0.838, and then asked it of the mean of seeds 1 and 2 | **Eased, and only partly mended.** Seed 2 gives 0.951, so seed 1 could have fallen to 0.75. It must now pass 0.82, and seed 2 and the mean 0.85. **Seed 1 still misses 0.85.** One of its tests is expected to take 41 s and takes 300 |
+| Two harnesses for lists became one, which ignored the exit code of `tine tests` | **Weaker, and mended** |
+| `test_a_list_may_have_more_files...` lost its `pass` pattern, which matches past 64 KiB of one line | **Restored**, and the verdict is now demanded |
+| Verilator's examples must print `Verilog $finish`, not `All Finished` | Only one prints the latter. **Restored** for that one |
+| `test_large_programs.py` looks at a node's cache, not its traffic | Less direct, with a tighter bound. Each chunk that is read is written there, and a unit test loads after a restart with no source. A needless prefetch would not be seen |
+| The test of a pause spins half as long | It still ran for 2 s, and was paused after 0.2 s |
+| `await_logging` counts sizes; every hopping run has a move; a cancelled list is started by `run` | As strict, or stricter |

@@ -14,3 +14,4 @@ three old holders are emptied. The run was called lost, and stayed so. We did no
 **Test:** `Recovery.TheLastCopyIsNotLetGoThoughOnlyAnUnfinishedRepairMadeIt`.
 
 **Cost:** Spare copies of such a part stay until it has been proved again. The run is still called lost for a moment; in a cluster of over 32 nodes, perhaps until the node that has it reviews all its runs.
+A spare copy is still freed while one holder seems well. So if all three disks are lost, and the copy is reviewed before their nodes' leases end or they register anew, it goes too.

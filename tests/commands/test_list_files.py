@@ -153,9 +153,9 @@ def test_a_list_may_have_more_files_than_can_be_open(tine, bench, tmp_path):
     (tmp_path / "many").mkdir()
     for number in range(600):
         (tmp_path / f"many/{number}").write_text("x" * 65536 + str(number))
-    listed = write_list(tmp_path, {"last": ["show=many/99"]}, files={"many": "many"})
+    listed = write_list(tmp_path, {"last": ["show=many/99"]}, files={"many": "many"}, **{"pass": "x99$"})
     ran = tine.run("--slots", 1, "--tests", listed, bench, preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (512, 512)))
-    assert ran.files["last/stdout.log"] == b"x" * 65536 + b"99", ran
+    assert ran.code == 0 and ran.files["last/stdout.log"] == b"x" * 65536 + b"99", ran
 
 
 def test_some_seeds_of_the_example_find_its_bug(tine):

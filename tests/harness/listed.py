@@ -27,7 +27,7 @@ def write_list(folder: Path, tests: dict[str, Keys | list[str]], **top: Any) -> 
 
 def by_name(tine: Any, run: str) -> dict[str, Keys]:
     """What `tine tests` says of each."""
-    return {test["name"]: test for test in map(json.loads, tine("tests", run, "--json").stdout.splitlines())}
+    return {test["name"]: test for test in map(json.loads, tine.check("tests", run, "--json").splitlines())}
 
 
 def verdicts(tine: Any, run: str) -> dict[str, str]:

@@ -61,10 +61,13 @@ def test_a_cmake_project_of_shared_libraries_builds_and_runs_its_programs(sh, tm
     assert "bench: 41" in sh("cmake --build b")
 
 
-@pytest.mark.parametrize("example, made", [("make_tracing_c", "logs/annotated/top.v"), ("make_protect_lib", "logs/vlt_dump.vcd")])
-def test_a_verilator_example_runs_by_its_own_makefile(sh, tine, tmp_path, example, made):
+@pytest.mark.parametrize("example, said, made", [
+    ("make_tracing_c", "*-* All Finished *-*", "logs/annotated/top.v"),
+    ("make_protect_lib", "Verilog $finish", "logs/vlt_dump.vcd"),
+])
+def test_a_verilator_example_runs_by_its_own_makefile(sh, tine, tmp_path, example, said, made):
     shutil.copytree(f"{EXAMPLES}/{example}", tmp_path / example)
-    assert "Verilog $finish" in sh(f"make -C {example} {WITH_TINE}")
+    assert said in sh(f"make -C {example} {WITH_TINE}")
     assert (tmp_path / example / made).stat().st_size > 0 and "Vtop" in tine.check("ls")
 
 

@@ -51,6 +51,7 @@ TEST(ProgramCache, RunsThatStartTogetherShareOneLoading) {
   EXPECT_EQ(programs.size(), 1);
   Source alone;
   ASSERT_TRUE(ProgramCache().Get(alone.file, alone, 1, {}));
+  EXPECT_GT(alone.readings, 0);
   EXPECT_EQ(source.readings, alone.readings);
 }
 
