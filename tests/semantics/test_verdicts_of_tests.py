@@ -31,6 +31,16 @@ CASES = {
     "pass-in-log": ({"args": ["write=d/sim.log,DONE\r\n"], "pass": "^DONE$", "logs": ["d/sim.log"]}, None),
     "pass-by-child": ({"args": ["fork=1,say=DONE"], "pass": "DONE"}, None),
     "no-pass": ({"pass": "DONE", "logs": ["sim.log"]}, "no line matches pass = 'DONE', and it did not write sim.log"),
+    "uvm-count": ({"args": ["say=UVM_ERROR :    2", "say=DONE"], "pass": "DONE"}, "UVM's summary has UVM_ERROR :    2\n"),
+    "red-error": ({"args": ["say=\x1b[1;31mUVM_ERROR\x1b[0m @ 5: bad"]}, "UVM_ERROR @ 5: bad\n"),
+    "red-fail": ({"args": ["say=TEST \x1b[31mFAILED"], "fail": "TEST FAILED"}, "a line matches fail: TEST FAILED\n"),
+    "fail-by-colour": ({"args": ["say=\x1b[31mno"], "fail": r"\x1b\[31m"}, "a line matches fail"),
+    "green-pass": ({"args": ["say=\x1b[32mDONE\x1b[0m"], "pass": "^DONE$"}, None),
+    "empty-fail": ({"fail": ""}, None),
+    "own-stdout": ({"args": ["write=stdout.log,%Error: x"]}, "%Error: x\nat stdout.log.own:1"),
+    "log-by-glob": ({"args": ["write=a.txt,%Error: a", "write=b.log,%Error: b"], "logs": ["*.log"]}, "%Error: b\nat b.log:1"),
+    "log-by-folder": ({"args": ["write=d/sim.log,%Error: x"], "logs": ["d"]}, "%Error: x\nat d/sim.log:1"),
+    "log-by-seed": ({"args": ["write={seed}.log,%Error: x"], "logs": ["{seed}.log"]}, "%Error: x\n"),
     "expected": ({"args": ["write=sig,aa\nbb\n"], **GOLDEN}, None),
     "other": ({"args": ["write=sig,aa\nbc\n"], **GOLDEN}, 'sig differs at line 2: it has "bc", and expect has "bb"'),
     "short": ({"args": ["write=sig,aa\n"], **GOLDEN}, 'sig differs at line 2: it has the end of the file, and expect has "bb"'),
@@ -54,6 +64,11 @@ def test_each_cause_of_failure_has_its_reason_and_loses_nothing(tine, tmp_path, 
         assert not reason or listed[name]["reason"].startswith(reason), listed[name]
         assert outcome.files[f"{name}/stdout.log"].startswith(b"unflushed\n") and outcome.files[f"{name}/open"] == b"file"
     tine.check("replay", outcome.result["run"], "--slots", 2)
+
+
+def test_a_misspelt_log_is_pointed_out(tine, tmp_path, subject):
+    outcome = tine.run("--tests", write_list(tmp_path, {"t": ["write=sim.log,bad"]}, logs=["sm.log"], fail="bad"), subject)
+    assert "passed without writing sm.log" in outcome.stderr
 
 
 def test_endless_text_fails_its_test_and_both_ends_are_kept(tine, tmp_path, subject):

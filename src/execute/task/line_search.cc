@@ -11,6 +11,35 @@ constexpr std::size_t kMostBytesShown = 1000;
 constexpr std::size_t kMostBytesShownBefore = 500;
 constexpr std::size_t kFewestBytesAtOnce = 16 << 10;
 
+// It has no early exit, so that it is vectorised.
+bool IsPlainAscii(std::string_view text) {
+  unsigned char odd = 0;
+  for (const unsigned char byte : text) odd |= static_cast<unsigned char>(byte == '\x1b' || byte >= 0x80);
+  return odd == 0;
+}
+
+// Without colours, and with U+FFFD for each byte that is not UTF-8, which RE2's `.` would not match.
+std::string AsShown(std::string text) {
+  static const LazyRE2 kEscape = {.pattern_ = R"(\x1b\[[0-?]*[@-~])"};
+  static const LazyRE2 kUtf8 = {
+      .pattern_ = R"((?:[\x00-\x7f]|[\xc2-\xdf][\x80-\xbf]|[\xe0-\xef][\x80-\xbf]{2}|[\xf0-\xf4][\x80-\xbf]{3})*)",
+      .options_ = RE2::Latin1};
+  RE2::GlobalReplace(&text, *kEscape, "");
+  std::string shown;
+  for (re2::StringPiece rest = text;; rest.remove_prefix(1)) {
+    const char* start = rest.data();
+    RE2::Consume(&rest, *kUtf8);
+    shown.append(start, rest.data());
+    if (rest.empty()) return shown;
+    shown += "\uFFFD";
+  }
+}
+
+bool CountsErrors(std::string_view line) {
+  static const LazyRE2 kCount = {.pattern_ = R"(UVM_(?:ERROR|FATAL) *: *[1-9]\d* *)"};
+  return (line.starts_with("UVM_E") || line.starts_with("UVM_F")) && RE2::FullMatch(line, *kCount);
+}
+
 }  // namespace
 
 LineSearch::Pattern::Pattern(const std::optional<std::string>& text) {
@@ -19,7 +48,7 @@ LineSearch::Pattern::Pattern(const std::optional<std::string>& text) {
 
 void LineSearch::Pattern::LookAhead(std::string_view lines) {
   static const LazyRE2 kSpeaksOfWholeText = {.pattern_ = R"(\\[Az]|\(\?\w*-)"};
-  if (!in_line || lines.size() < kFewestBytesAtOnce || lines.contains('\r')) return;
+  if (!in_line || lines.size() < kFewestBytesAtOnce || lines.contains('\r') || !IsPlainAscii(lines)) return;
   if (!in_lines && !RE2::PartialMatch(in_line->pattern(), *kSpeaksOfWholeText)) {
     in_lines = std::make_unique<const RE2>("(?m)" + in_line->pattern(), RE2::Quiet);
   }
@@ -75,12 +104,18 @@ void LineSearch::EndLine(std::string_view line) {
 }
 
 void LineSearch::Search(std::string_view part, bool ends_line) {
+  if (!IsPlainAscii(part)) SearchBytes(AsShown(std::string(part)), ends_line);
+  if (!is_decided()) SearchBytes(part, ends_line);
+}
+
+void LineSearch::SearchBytes(std::string_view part, bool ends_line) {
   const auto found = [&](std::string_view text) {
     return Line{.file = file_, .number = line_number_, .text = std::string(text.substr(0, kMostBytesShown))};
   };
   if (const std::string_view error = has_lost_start_ ? "" : SimulatorErrorIn(part); !error.empty()) {
     findings_.simulator_error = found(error);
   }
+  if (!findings_.error_count && CountsErrors(part)) findings_.error_count = found(part);
 
   // A byte is left out at each edge that is not the line's, so that ^ and $ do not match there.
   re2::StringPiece match;

@@ -29,6 +29,8 @@ class LineSearch {
   struct Findings {
     std::optional<Line> simulator_error;
     std::optional<Line> fail;
+    std::optional<Line>
+        error_count;  // UVM's summary, unless it says 0. The messages may be elsewhere, or in any format.
     bool has_pass = false;
   };
 
@@ -56,7 +58,9 @@ class LineSearch {
 
   void EndLines(std::string_view lines);
   void EndLine(std::string_view line);
+  // As a terminal shows it, and as it is.
   void Search(std::string_view part, bool ends_line);
+  void SearchBytes(std::string_view part, bool ends_line);
 
   Pattern pass_;
   Pattern fail_;

@@ -40,6 +40,14 @@ TEST(LineSearch, AnchorsAreALinesEvenAmongManyLines) {
   }
 }
 
+TEST(LineSearch, ColoursAndStrayBytesHideNoMatchEvenAmongManyLines) {
+  const std::string many(100'000, '\n');
+  const std::string text = many + "\x1b[32mDONE é\x1b[0m\nuart \xff\xc3 wrong\n" + many;
+  const LineSearch::Findings found = Search(text, text.size(), "^DONE .$", "uart.*wrong");
+  EXPECT_TRUE(found.has_pass);
+  EXPECT_EQ(Show(found.fail), "sim.log:100002: uart \uFFFD\uFFFD wrong");
+}
+
 TEST(LineSearch, NoMatchSpansTwoLinesOrTwoFiles) {
   LineSearch search(R"(a\s*b)", std::nullopt);
   for (const char* text : {"a\nb\na", "b"}) {

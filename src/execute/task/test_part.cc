@@ -113,10 +113,18 @@ Result<> TestPart::Conclude(TaskResult& result, BlobSource& inputs) {
   if (const auto& conflict = result.conflict ? result.conflict : files_.remade()) failure = DescribeConflict(*conflict);
   if (result.outcome == Outcome::kFailed) failure = result.reason;
 
-  for (std::string& note : TRY(text_.MakeOutputs())) {
+  std::vector<std::string> notes = TRY(text_.MakeOutputs());
+  std::vector<std::string> logs = setup().logs;
+  for (std::string& log : logs) log = WithSeed(std::move(log), seed_);
+  failure = TRY(JudgeTest(setup(), logs, failure, files_, inputs));
+  // That is no failure, since some benches make a log only for their errors.
+  for (const std::string& log : setup().logs) {
+    if (failure || !TRY(FindLogs(WithSeed(log, seed_), files_)).empty()) continue;
+    notes.push_back(fmt::format("a test passed without writing {}, which logs names; check that name", log));
+  }
+  for (std::string& note : notes) {
     transcriber_.AddWarning({.task = task_, .kind = abi::Warn::Kind::kFile, .text = std::move(note)});
   }
-  failure = TRY(JudgeTest(setup(), failure, files_, inputs));
   if (has_run_away) TRY(text_.CutMiddles());
 
   TaskResult made;

@@ -34,7 +34,7 @@ Result<std::vector<std::string>> TestText::MakeOutputs() {
   for (const abi::Stream stream : {kStdout, kStderr}) {
     const std::string log = LogOf(stream);
     std::string free_name = log;
-    while (TRY(files_.LookUp(free_name)) != abi::LookUp::kNothing) free_name += ".own";
+    while (TRY(files_.LookUp(free_name)) != abi::LookUp::kNothing) free_name += kOwnSuffix;
     if (free_name != log) {
       files_.MoveAtEnd(log, free_name);
       notes.push_back(fmt::format("a test's text is its {0}, so the {0} that it made is kept as {1}", log, free_name));

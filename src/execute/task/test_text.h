@@ -9,6 +9,7 @@ namespace tine {
 class TestText {
  public:
   static constexpr std::uint64_t kMostBytes = 1ULL << 30;
+  static constexpr const char* kOwnSuffix = ".own";
 
   explicit TestText(OutFiles& files) : files_(files) {}
 

@@ -1,10 +1,13 @@
 #include "execute/task/verdict.h"
 
+#include <fnmatch.h>
+
 #include <algorithm>
 
 #include "base/quoted.h"
 #include "execute/task/line_search.h"
 #include "execute/task/simulator_error.h"
+#include "execute/task/test_text.h"
 
 namespace tine {
 namespace {
@@ -28,9 +31,12 @@ auto ChunksOf(OutFiles& files, const std::string& name) {
   return [&files, &name](std::uint64_t index) { return files.ReadSome(name, index * kChunkBytes); };
 }
 
-Result<LineSearch::Findings> SearchLogs(const TestSetup& setup, OutFiles& files) {
-  std::vector<std::string> logs = {kStdoutLog, kStderrLog};
-  logs.insert(logs.end(), setup.logs.begin(), setup.logs.end());
+Result<LineSearch::Findings> SearchLogs(const TestSetup& setup, const std::vector<std::string>& named,
+                                        OutFiles& files) {
+  std::vector<std::string> logs;
+  // A test may have sent its text to a file of just that name.
+  for (const std::string log : {kStdoutLog, kStderrLog}) logs.insert(logs.end(), {log, log + TestText::kOwnSuffix});
+  for (const std::string& log : named) std::ranges::move(TRY(FindLogs(log, files)), std::back_inserter(logs));
   LineSearch search(setup.pass, setup.fail);
   for (const std::string& log : logs) {
     search.BeginFile(log);
@@ -70,7 +76,7 @@ Result<std::string> ExplainFailure(const std::string& failure, const LineSearch:
 Result<std::string> ExplainNoPass(const std::string& pass, const std::vector<std::string>& logs, OutFiles& files) {
   std::string reason = fmt::format("no line matches pass = '{}'", pass);
   for (const std::string& log : logs) {
-    if (!TRY(files.Size(log))) reason += fmt::format(", and it did not write {}", log);
+    if (TRY(FindLogs(log, files)).empty()) reason += fmt::format(", and it did not write {}", log);
   }
   const std::string words = TRY(LastLineOf(kStdoutLog, files));
   return words.empty() ? reason : fmt::format("{}\n{} ends: {}", reason, kStdoutLog, words);
@@ -126,13 +132,24 @@ Result<std::optional<std::string>> Compare(const std::string& name, const FileRe
 
 }  // namespace
 
-Result<std::optional<std::string>> JudgeTest(const TestSetup& setup, const std::optional<std::string>& failure,
-                                             OutFiles& files, BlobSource& inputs) {
-  const LineSearch::Findings found = TRY(SearchLogs(setup, files));
+Result<std::vector<std::string>> FindLogs(const std::string& log, OutFiles& files) {
+  if (TRY(files.Size(log))) return std::vector{log};
+  std::vector<std::string> names = TRY(files.Names());
+  std::erase_if(names, [&](const std::string& name) {
+    return name.starts_with('/') || fnmatch(log.c_str(), name.c_str(), FNM_PATHNAME | FNM_LEADING_DIR) != 0;
+  });
+  return names;
+}
+
+Result<std::optional<std::string>> JudgeTest(const TestSetup& setup, const std::vector<std::string>& logs,
+                                             const std::optional<std::string>& failure, OutFiles& files,
+                                             BlobSource& inputs) {
+  const LineSearch::Findings found = TRY(SearchLogs(setup, logs, files));
   if (failure) return TRY(ExplainFailure(*failure, found, files));
   if (found.simulator_error) return WithPlace(found.simulator_error->text, *found.simulator_error);
   if (found.fail) return WithPlace("a line matches fail: " + found.fail->text, *found.fail);
-  if (setup.pass && !found.has_pass) return TRY(ExplainNoPass(*setup.pass, setup.logs, files));
+  if (found.error_count) return WithPlace("UVM's summary has " + found.error_count->text, *found.error_count);
+  if (setup.pass && !found.has_pass) return TRY(ExplainNoPass(*setup.pass, logs, files));
   for (const auto& [name, expected] : setup.expect) {
     if (std::optional<std::string> reason = TRY(Compare(name, expected, files, inputs))) return reason;
   }

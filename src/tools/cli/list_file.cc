@@ -39,6 +39,13 @@ class Value {
     return text;
   }
 
+  // An empty one is none, so that a test can do without the top's.
+  Result<std::optional<std::string>> Pattern() const {
+    std::string pattern = TRY(Checked(CheckPattern));
+    if (pattern.empty()) return std::nullopt;
+    return pattern;
+  }
+
   Result<std::uint64_t> Whole(std::int64_t least, std::int64_t most = INT64_MAX) const {
     const std::optional<std::int64_t> number = node_.value_exact<std::int64_t>();
     if (number && *number >= least && *number <= most) return *number;
@@ -148,14 +155,14 @@ Result<> Set(std::string_view key, const Value& value, ListFile::Section& sectio
   if (key == "clock") setup.clock = TRY(value.Text());
   if (key == "cost") setup.cost_seconds = TRY(value.Seconds(0));
   if (key == "expect") section.expect = TRY(value.Paths());
-  if (key == "fail") setup.fail = TRY(value.Checked(CheckPattern));
+  if (key == "fail") setup.fail = TRY(value.Pattern());
   if (key == "files") section.files = TRY(value.Paths());
   if (key == "logs") setup.logs = TRY(value.Texts(Value::CheckFileName));
   if (key == "max_ticks") setup.max_ticks = TRY(value.Whole(1));
   if (key == "max_time") setup.max_time = TRY(value.Whole(1));
   if (key == "memory") setup.memory_bytes = TRY(value.Size());
   if (key == "name") section.name = TRY(value.Checked(CheckName));
-  if (key == "pass") setup.pass = TRY(value.Checked(CheckPattern));
+  if (key == "pass") setup.pass = TRY(value.Pattern());
   if (key == "seeds") section.seeds = TRY(value.Seeds());
   if (key == "timeout") {
     const std::chrono::duration<double> time(TRY(value.Seconds(0.001)));
