@@ -90,6 +90,24 @@ def test_a_file_outside_the_folder_is_not_read_and_that_is_said(tine, compile_pr
     assert tine.run(compile_program(SOURCE), "--", "print", "outside", cwd=tmp_path).stdout == ""
 
 
+def test_dots_lead_where_they_do_on_the_host(tine, compile_program, tmp_path):
+    program = compile_program(r"""
+        #include <unistd.h>
+        #include <cstdio>
+        int main(int count, char** words) { for (int i = 1; i < count; ++i) std::putchar(access(words[i], R_OK) ? 'n' : 'y'); }
+    """)
+    for name in ("sim", "rtl"):
+        (tmp_path / name).mkdir()
+    (tmp_path / "sim/rom").touch()
+    stdout, stderr, _ = finish(start(tine, program, "../sim/rom", "..", "../out/rom", "../rtl", cwd=tmp_path / "sim"))
+    assert stdout == b"yynn" and b"../rtl" in stderr and stderr.count(b"only the current folder") == 1
+
+
+def test_a_file_for_a_neighbour_named_out_is_not_put_in_the_folder(tine, compile_program):
+    _, stderr, code = finish(start(tine, compile_program('#include <cstdio>\nint main() { std::fopen("../out/stray", "w"); }')))
+    assert code != 0 and b"only the current folder can be written" in stderr and not (tine.folder / "stray").exists()
+
+
 @pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM, signal.SIGPIPE])
 def test_it_dies_of_an_interrupt_or_a_closed_pipe(tine, compile_program, number):
     with start(tine, compile_program(SOURCE), "chatter") as process:

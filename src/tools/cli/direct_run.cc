@@ -23,14 +23,15 @@ Result<> DeliverFiles(const RunRecord& record, BlobSource& blobs, UserFolder& fo
   return IsAnswer(record.status) ? folder.FinishDelivery(written) : Result<>();
 }
 
-// A file that a plain build would have opened.
+// A file or folder that a plain build would have opened.
 bool IsOutOfReach(const Warning& warning) {
   constexpr std::string_view kStart = "cannot open ", kEnd = ": No such file or directory";
   const std::string& text = warning.text;
   if (!text.starts_with(kStart) || !text.ends_with(kEnd)) return false;
   const std::filesystem::path path = text.substr(kStart.size(), text.size() - kStart.size() - kEnd.size());
   std::error_code ignored;
-  return is_regular_file(path, ignored) && relative(path, ignored).native().starts_with("../");
+  return (is_regular_file(path, ignored) || is_directory(path, ignored)) &&
+         relative(path, ignored).native().starts_with("../");
 }
 
 void SayWhatTheProgramCouldNot(const Manifest& manifest, Console& console) {
@@ -38,7 +39,7 @@ void SayWhatTheProgramCouldNot(const Manifest& manifest, Console& console) {
   for (const Warning& warning : record.warnings) {
     if (IsOutOfReach(warning)) {
       console.Say(
-          fmt::format("tine: {}: only the current folder can be read; link the file into it", OneLine(warning.text)));
+          fmt::format("tine: {}: only the current folder can be read; link that into it", OneLine(warning.text)));
     } else if (warning.kind == abi::Warn::Kind::kCall && record.status == RunStatus::kFailed) {
       console.Say("tine: " + OneLine(warning.text));
     }

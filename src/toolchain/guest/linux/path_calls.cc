@@ -16,6 +16,7 @@
 #include "toolchain/guest/linux/identity.h"
 #include "toolchain/guest/linux/paths.h"
 #include "toolchain/guest/linux/system_call.h"
+#include "toolchain/guest/linux/user_folder.h"
 
 namespace tine::guest {
 namespace {
@@ -35,7 +36,10 @@ long Create(const File& file, const char* path, int flags, mode_t mode) {
   const long refusal = CheckNameCanChange(file);
   // A relative path would have worked on the host, and a simulator does not look at the error.
   if (refusal == -EROFS && *path != '/') {
-    FailTask(PrivateString("cannot make the file ") + path + ", which is " + file.path + ": write under /out or /tmp");
+    FailTask(PrivateString("cannot make the file ") + path +
+             (PathOfUsersFolder().empty() ? ", which is " + file.path + ": write under /out or /tmp"
+                                          : ": only the current folder can be written; link that place into it, or "
+                                            "build this program with a plain compiler"));
   }
   if (refusal != 0) return refusal;
   return std::string_view(path).ends_with('/') ? -EISDIR : OpenNew(file, flags, mode);
@@ -69,8 +73,7 @@ long OpenAt(int folder, const char* path, int flags, mode_t mode) {
   if (result >= 0 || result == -EEXIST || path == nullptr) return result;
   const std::string_view name(path, strnlen(path, PATH_MAX));
   if (std::ranges::none_of(kHostsFolders, [&](std::string_view top) { return name.starts_with(top); })) {
-    Warn(PrivateString("cannot open ").append(name) + ": " + strerrordesc_np(static_cast<int>(-result)),
-         abi::Warn::Kind::kFile);
+    WarnOfUnopened(name, static_cast<int>(-result));
   }
   return result;
 }

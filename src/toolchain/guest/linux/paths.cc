@@ -6,7 +6,9 @@
 #include <cerrno>
 #include <charconv>
 #include <climits>
+#include <cstring>
 
+#include "toolchain/guest/gate.h"
 #include "toolchain/guest/linux/attributes.h"
 #include "toolchain/guest/linux/descriptors.h"
 #include "toolchain/guest/linux/user_folder.h"
@@ -17,6 +19,9 @@ namespace tine::guest {
 namespace {
 
 constexpr int kMostLinks = 40;
+// In a program that was started directly, `..` leads from /out to the host's folders, which are not there. Their paths
+// have this in front, so that ../out and ../tmp are not the task's own.
+constexpr std::string_view kHost = "/host/";
 
 constinit mode_t creation_mask = S_IWGRP | S_IWOTH;
 
@@ -33,6 +38,18 @@ const OpenFile* DescriptorNamed(std::string_view path) {
              : nullptr;
 }
 
+PrivateString Step(const PrivateString& at, const PrivateString& part) {
+  const bool is_leaving = at == "/out" && part == ".." && !PathOfUsersFolder().empty();
+  PrivateString next = AbsolutePath(is_leaving ? PrivateString(kHost).append(PathOfUsersFolder().substr(1)) : at, part);
+  const std::string_view on_host = std::string_view(next).substr(next.starts_with(kHost) ? kHost.size() - 1 : 0);
+  return !next.starts_with("/out/") && IsUsersFolder(on_host) ? "/out" : next;
+}
+
+bool IsAboveUsersFolder(const PrivateString& path) {
+  const PrivateString folder = path + "/";
+  return folder.starts_with(kHost) && PathOfUsersFolder().starts_with(folder.substr(kHost.size() - 1));
+}
+
 // A folder on the way need not exist, since a file can be made in one that does not. A part may pass NAME_MAX, since
 // such an output is delivered under a shorter name.
 File Walk(PrivateString at, PrivateString rest, bool follows_last) {
@@ -46,15 +63,16 @@ File Walk(PrivateString at, PrivateString rest, bool follows_last) {
     rest.erase(0, std::min(rest.find_first_not_of('/', end), rest.size()));
     if (!IsPermitted(at, X_OK)) return Missing(EACCES);
     if (part == ".." && FindFile(at).is_regular()) return Missing(ENOTDIR);
-    const PrivateString next = AbsolutePath(at, part);
+    const PrivateString next = Step(at, part);
     const std::string_view target = follows_last || must_be_folder ? LinkAt(next) : "";
     if (target.empty()) {
-      at = !next.starts_with("/out/") && IsUsersFolder(next) ? "/out" : next;
+      at = next;
     } else {
       if (++links > kMostLinks) return Missing(ELOOP);
       rest.insert(0, must_be_folder ? "/" : "").insert(0, target);
     }
   }
+  if (IsAboveUsersFolder(at)) at = "/";
   const OpenFile* open = follows_last ? DescriptorNamed(at) : nullptr;
   File file = open != nullptr ? open->file() : FindFile(at);
   if (must_be_folder && file.exists() && file.kind != FileKind::kFolder) return Missing(ENOTDIR);
@@ -69,11 +87,20 @@ File Find(int folder, const char* path, int flags) {
   const PrivateString text = is_empty ? "" : path;
   if (text.size() >= PATH_MAX) return Missing(ENAMETOOLONG);
   const bool follows_last = (flags & AT_SYMLINK_NOFOLLOW) == 0;
-  if (folder == AT_FDCWD || text.starts_with('/')) return Walk(WorkingFolder(), text, follows_last);
+  if (folder == AT_FDCWD || text.starts_with('/')) {
+    File file = Walk(WorkingFolder(), text, follows_last);
+    // Many programs look before they open.
+    if (file.path.starts_with(kHost)) WarnOfUnopened(text, ENOENT);
+    return file;
+  }
   const OpenFile* open = FileOf(folder);
   if (open == nullptr) return Missing(EBADF);
   if (is_empty) return open->file();
   return open->file().kind == FileKind::kFolder ? Walk(open->file().path, text, follows_last) : Missing(ENOTDIR);
+}
+
+void WarnOfUnopened(std::string_view path, int error) {
+  Warn(PrivateString("cannot open ").append(path) + ": " + strerrordesc_np(error), abi::Warn::Kind::kFile);
 }
 
 long CheckNameCanChange(const File& file) {

@@ -19,4 +19,6 @@ void CopyIfInput(File& file, std::uint64_t size_bytes = UINT64_MAX);
 void SetModeOfNew(const File& file, mode_t mode);
 mode_t ExchangeUmask(mode_t mask);
 
+void WarnOfUnopened(std::string_view path, int error);
+
 }  // namespace tine::guest

@@ -38,6 +38,8 @@ bool IsUsersFolder(std::string_view path) {
                              [&](const auto one) { return std::ranges::equal(one, path); });
 }
 
+std::string_view PathOfUsersFolder() { return {host_paths->list.begin(), std::ranges::find(host_paths->list, '\0')}; }
+
 bool IsStdoutUsersTerminal() { return Ask(folder::kTerminal, kOut, 0, 1) != 0; }
 
 File FindUsersFile(const PrivateString& path) {

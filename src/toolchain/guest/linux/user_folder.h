@@ -8,6 +8,8 @@ namespace tine::guest {
 
 // Whether that is what the user's host calls the folder.
 bool IsUsersFolder(std::string_view path);
+// The one of those names that has no links in it.
+std::string_view PathOfUsersFolder();
 
 bool IsStdoutUsersTerminal();
 
