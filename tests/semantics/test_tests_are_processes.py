@@ -99,3 +99,12 @@ def test_a_file_with_the_name_of_its_text_is_kept_too(run):
     expected = {"stdout.log": b"text\n", "stdout.log.own": b"file", "stderr.log": WHOLE_LIFE, "stderr.log.own/inner": b"deep"}
     assert outcome.files == {f"t/{name}": text for name, text in expected.items()}
     assert any("stdout.log.own" in warning["text"] for warning in outcome.result["warnings"])
+
+
+def test_its_stdin_is_ready_and_at_its_end(tine, tmp_path, compile_program):
+    program = compile_program("""
+        #include <poll.h>
+        #include <unistd.h>
+        int main() { pollfd in = {0, POLLIN, 0}; char byte; return poll(&in, 1, -1) != 1 || read(0, &byte, 1) != 0; }
+    """)
+    assert tine.run("--tests", write_list(tmp_path, {"t": []}), program).result["status"] == "ok"

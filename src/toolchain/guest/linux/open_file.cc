@@ -19,6 +19,7 @@
 #include "toolchain/guest/numbers.h"
 #include "toolchain/guest/reseeding.h"
 #include "toolchain/guest/task.h"
+#include "toolchain/guest/tests.h"
 #include "toolchain/guest/text.h"
 #include "toolchain/guest/ticks.h"
 
@@ -63,6 +64,7 @@ std::uint64_t Fetch(const File& file, std::uint64_t offset, std::span<char> byte
     case FileKind::kPipe:
       return TakeFromPipe(file, bytes);
     case FileKind::kStdin: {
+      if (!task.is_root() || IsWithinTest()) return 0;
       SendText();  // A prompt must be seen before its answer is waited for.
       const std::uint64_t size_bytes = CallNode(Call::kReadStdin, bytes.size());
       TakeAnswer(bytes.data(), size_bytes);

@@ -20,6 +20,8 @@
 #include "toolchain/guest/linux/system_call.h"
 #include "toolchain/guest/linux/timers.h"
 #include "toolchain/guest/linux/tools.h"
+#include "toolchain/guest/task.h"
+#include "toolchain/guest/tests.h"
 #include "toolchain/guest/text.h"
 #include "toolchain/guest/ticks.h"
 #include "toolchain/guest/timeout.h"
@@ -36,7 +38,8 @@ constexpr nanoseconds kLongestWaitBesideStdin = 10ms;
 
 // See Call::kPollStdin.
 std::uint64_t PollStdin(Timeout patience) {
-  SendText();  // A prompt must be seen before its answer is waited for.
+  if (!task.is_root() || IsWithinTest()) return 1;  // It is at its end. A model of a UART asks in every cycle.
+  SendText();                                       // A prompt must be seen before its answer is waited for.
   return CallNode(Call::kPollStdin, patience.value_or(nanoseconds::max()).count());
 }
 
