@@ -3,6 +3,8 @@
 import re
 import subprocess
 
+import pytest
+
 from harness.build import COMPILER
 from harness.listed import by_name, write_list
 
@@ -68,3 +70,10 @@ def test_each_seed_gives_its_native_text_log_and_waveform(tine, tmp_path):
         assert without_speed(outcome.files[f"random-{seed}/stdout.log"]) == without_speed(text)
         for name in ["sim.log", "dump.fst"]:
             assert outcome.files[f"random-{seed}/{name}"] == (tmp_path / name).read_bytes()
+
+
+@pytest.mark.xfail(reason="NQK1: clang evaluates arguments from the left, and g++ from the right", strict=True, raises=AssertionError)
+def test_two_draws_in_one_call_come_in_the_order_of_a_gcc_build(tine, tmp_path, compile_program):
+    source = '#include <cstdio>\n#include <cstdlib>\nint main() { std::printf("%d %d", std::rand(), std::rand()); }'
+    subprocess.run(["g++", "-xc++", "-", "-o", tmp_path / "native"], input=source, text=True, check=True)
+    assert tine.run(compile_program(source)).stdout == subprocess.check_output([tmp_path / "native"], text=True)
