@@ -13,7 +13,7 @@ of a hand-written runner such a test ran no destructor, so one that failed nativ
 | Who reads the list? | The root, into its heap; or only the node | The node. A list in the snapshot would move every address with its length. A test is not even told its index, which would lie in its dead stack |
 | Its working folder | `/out/NAME`; or `/out`, renamed by the node as the test ends | `/out`. We had built `StartInFolder` for the first, and it was the wrong guess: `../x` and `/out/x` would let two tests conflict and end the night, and a boot's open files would have to move |
 | Its files | Inputs of the job; or a layer of the address map for each test | A layer. Inputs lie in order of name, so leaving out one test would move the others' files. A sandbox unmaps only the layers that differ from its last test's |
-| Its text | The transcript; or two scratch files that become outputs | Files. They go into packs on the worker, and checkpoints and a shared boot have them with no more code. The cost: stdout and stderr are not interleaved, and no test's text can be read until the run ends |
+| Its text | The transcript; or two scratch files that become outputs | Files. They go into packs on the worker, and checkpoints and a shared boot have them with no more code. The cost: stdout and stderr are not interleaved, and a test's text cannot be read until it ends |
 | When is the verdict made? | As text is written; or by reading it all at the end | At the end, on the worker. A log may be rewritten or renamed, and there is no state to checkpoint. A test whose first error comes early still runs on, as it does natively |
 | A conflict within a test | End the job, by rule 4; or fail the test | Fail the test. Nothing of it is merged, and the tests after it would lose their files |
 

@@ -1,10 +1,12 @@
 """One test of a list can be read, replayed and debugged, on a host that has only the run's export."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
 from harness.command import Tine
 from harness.debugger import assert_in_order, gdb
-from harness.listed import SUBJECT, by_name, write_list
+from harness.listed import SUBJECT, by_name, verdicts, write_list
 from harness.processes import wait_until
 
 
@@ -49,9 +51,60 @@ def test_gdb_starts_a_test_at_main_and_stops_where_it_ended(tine, run):
     assert "ObeyInChildren" in gdb(tine, run, "0.1.0", "backtrace")
 
 
-@pytest.mark.xfail(reason="NQA1: the record of an open run names no files", strict=True)
-def test_an_ended_tests_text_can_be_read_while_others_run(tine, tmp_path, compile_program):
-    tests = write_list(tmp_path, {"first": ["say=one"], "holds": ["hang"]})
-    run = wait_until(tine.start_run("--slots", 2, "--tests", tests, compile_program(SUBJECT)).run_id, "the run is accepted")
-    wait_until(lambda: by_name(tine, run).get("first", {}).get("verdict") == "passed", "the first test has passed")
-    assert tine.check("logs", run, "--task", "first") == "one\n"
+def await_verdicts(service, run, **wanted):
+    wait_until(lambda: wanted.items() <= verdicts(service, run).items(), f"the verdicts are {wanted}")
+
+
+def text_of(service, run, name):
+    outcome = service("logs", run, "--task", name)
+    assert outcome.code == 0, outcome
+    return outcome.stdout, outcome.stderr
+
+
+def assert_is_final(service, run, shown):
+    service.check("cancel", run)
+    files = service.wait(run).files
+    assert shown == {name: (files[f"{name}/stdout.log"].decode(), files[f"{name}/stderr.log"].decode()) for name in shown}
+
+
+@pytest.mark.parametrize("nodes", [None, 3])
+@pytest.mark.parametrize("joined", [True, False])
+def test_an_ended_tests_text_can_be_read_while_others_run(nodes, joined, tine, start_cluster, tmp_path, compile_program):
+    service = start_cluster(nodes, "--slots", 1) if nodes else tine
+    ended = {
+        "passes": ["say=one"],
+        "crashes": ["clock", "fork=2,say=child", "warn=two", "crash"],
+        "long": ["clock", "flood=3"],
+        "late": {"args": ["say=started", "hang"], "timeout": 0.1},
+    }
+    tests = write_list(tmp_path, {**ended, "holds": ["hang"]} if joined else {"holds": ["hang"], **ended})
+    running = service.start_run(*([] if nodes else ["--slots", 2]), "--tests", tests, compile_program(SUBJECT))
+    run = wait_until(running.run_id, "the run is accepted")
+    await_verdicts(service, run, passes="passed", crashes="failed", long="passed", late="timeout", holds="running")
+
+    with ThreadPoolExecutor() as pool:
+        shown = dict(zip(ended, pool.map(lambda name: text_of(service, run, name), ended)))
+    assert shown["passes"] == text_of(service, run, "passes") == ("one\n", "constructed\ndestroyed\n")
+    assert shown["crashes"][0].endswith("child\nchild\n")
+    for task, message in [("holds", "has not ended"), ("0.5", "has no test 0.5")]:
+        refused = service("logs", run, "--task", task)
+        assert (refused.code, refused.stdout) == (2, "") and message in refused.stderr, refused
+    assert_is_final(service, run, shown)
+
+
+@pytest.mark.parametrize("victim", ["lead", "other"])
+def test_the_text_that_was_shown_outlives_a_node(victim, start_cluster, tmp_path, compile_program):
+    cluster = start_cluster(4, "--slots", 1)
+    names = [f"t{number}" for number in range(8)]
+    tests = {"holds": ["hang"], **{name: ["clock", "spin=100000000"] for name in names}}
+    run = cluster.submit("--tests", write_list(tmp_path, tests), compile_program(SUBJECT))
+    await_verdicts(cluster, run, **dict.fromkeys(names, "passed"))
+    before = {name: text_of(cluster, run, name) for name in names[:4]}
+    lead = cluster.lead_of(run)
+    cluster.destroy(lead if victim == "lead" else next(node["id"] for node in cluster.nodes() if node["id"] != lead))
+
+    for name in names:
+        wait_until(lambda: cluster("logs", run, "--task", name).code == 0, f"{name} can be read")
+    after = {name: text_of(cluster, run, name) for name in names}
+    assert before.items() <= after.items()
+    assert_is_final(cluster, run, after)

@@ -15,6 +15,7 @@
 #include "cluster/config/config.h"
 #include "cluster/etcd/survivor.h"
 #include "compute/schedule/ticket.h"
+#include "runs/run/test_logs.h"
 
 namespace tine {
 
@@ -333,6 +334,15 @@ struct ShowRun {
   TINE_FIELDS(run)
 };
 
+// The text of test 0.`number` of a running run's list, if it has ended. It too is in the lead's vault.
+struct ShowTest {
+  using Reply = std::optional<TestLogs>;
+  RunId run{};
+  std::uint32_t number = 0;
+  TINE_FIELDS(run, number)
+  bool Valid() const { return number < TaskId::kSecondTry; }
+};
+
 struct ObserveRun {
   using Reply = Activity;
   RunId run{};
@@ -365,11 +375,12 @@ struct WatchRun {
   TINE_FIELDS(run, stdout_offset, stderr_offset, attendant, answers, pondering)
 };
 
-using PeerRequest = std::variant<Ping, OfferFiles, OfferBlobs, PutBlobs, GetBlobs, KeepRun, RecallRun, ReviewRun,
-                                 ExtendLog, SealLog, TellLead, ReadChain, AppendChain, SampleWorld, ShowRun, WatchRun,
-                                 MendRuns, CountLeads, DoubtLead, ShowLoad, ObserveRun, RepairSoon, ReadClock,
-                                 ShowConfig, Vouch, NoteRemoval, MeasureDisk, DropLog, MeasureRoom, SaveTombstone,
-                                 SaveSettings, CheckCopies, SearchShard, KeepPacks, PlacePack, NotePack, FlushPacks>;
+using PeerRequest =
+    std::variant<Ping, OfferFiles, OfferBlobs, PutBlobs, GetBlobs, KeepRun, RecallRun, ReviewRun, ExtendLog, SealLog,
+                 TellLead, ReadChain, AppendChain, SampleWorld, ShowRun, WatchRun, MendRuns, CountLeads, DoubtLead,
+                 ShowLoad, ObserveRun, RepairSoon, ReadClock, ShowConfig, Vouch, NoteRemoval, MeasureDisk, DropLog,
+                 MeasureRoom, SaveTombstone, SaveSettings, CheckCopies, SearchShard, KeepPacks, PlacePack, NotePack,
+                 FlushPacks, ShowTest>;
 
 // ---- From a client, to any node.
 

@@ -15,6 +15,7 @@ using namespace std::chrono_literals;
 // Less is fetched from the workers' engines sooner than they could save it.
 constexpr std::uint64_t kLeastBytesWorthFlushing = 256 << 10;
 constexpr std::size_t kFewestFilesWorthFlushing = 64;
+constexpr auto kPatienceToShow = 2s;
 constexpr auto kPatienceWithLogAtAbort = 8s;
 constexpr auto kPatienceWithWorkersAtAbort = 20s;
 
@@ -214,16 +215,32 @@ void Computation::StopSaving() {
   log_->Close();
 }
 
-Result<RunRecord> Computation::Show() {
-  constexpr std::chrono::seconds kPatience{2};
+Result<> Computation::AwaitSavedProgress(Deadline give_up) {
   constexpr std::chrono::milliseconds kPollInterval{10};
-  const Deadline give_up = After(kPatience);
-  Result<RunRecord> record = SoFar(RunStatus::kRunning);
-  for (const ProgressKeeper::Count count = published_count_; record && !progress_.MayShow(count);) {
+  for (const ProgressKeeper::Count count = published_count_; !progress_.MayShow(count);) {
     if (Passed(give_up)) return Fail(ErrorKind::kUnavailable, "its latest text and steps are still being saved");
     Sleep(kPollInterval, {});
   }
+  return {};
+}
+
+Result<RunRecord> Computation::Show() {
+  const Deadline give_up = After(kPatienceToShow);
+  RunRecord record = TRY(SoFar(RunStatus::kRunning));
+  TRY(AwaitSavedProgress(give_up));
   return record;
+}
+
+Result<std::optional<TestLogs>> Computation::ShowTestLogs(std::uint32_t number, const std::stop_token& stop) {
+  const Deadline give_up = After(kPatienceToShow);
+  const std::optional<TestLogs> logs = TRY(test_logs_.Copy(number, catalog_.vault.FreeBytes(), stop));
+  // A task ends only once its logged values are safe. The entry must also say that they have been shown, so that no
+  // successor goes on without them.
+  if (logs && log_->safe() > entry().shown_appends) {
+    ++published_count_;
+    TRY(AwaitSavedProgress(give_up));
+  }
+  return logs;
 }
 
 Result<FileRef> Computation::SaveResults(RunRecord& record, std::chrono::nanoseconds wall_time) {

@@ -5,6 +5,7 @@
 #include "cluster/node/lead_log.h"
 #include "cluster/node/progress_keeper.h"
 #include "compute/engine/engine.h"
+#include "compute/engine/test_log_copier.h"
 #include "compute/trail/keeper.h"
 
 namespace tine {
@@ -49,6 +50,8 @@ class Computation {
   Result<RunRecord> SoFar(RunStatus status, std::string reason = {});
   // The same for a client, once it may be shown. kUnavailable if that takes long.
   Result<RunRecord> Show();
+  // Likewise for the text of a listed test; see TestLogCopier.
+  Result<std::optional<TestLogs>> ShowTestLogs(std::uint32_t number, const std::stop_token& stop);
   // Calls StopSaving, fills in the record's stats, and writes the file that stands for the run's results.
   Result<FileRef> SaveResults(RunRecord& record, std::chrono::nanoseconds wall_time);
   // Closes the log, saves no more progress, and calls no more hooks that write.
@@ -73,6 +76,8 @@ class Computation {
 
   void TakeOver(const ProgressPlace& place, bool with_packs, const std::stop_token& stop);
   Result<ProgressKeeper::Snapshot> TakeSnapshot(BlobSink& sink);
+  // Until a successor would be bound by all that has been published.
+  Result<> AwaitSavedProgress(Deadline give_up);
   // The packs that can be relied on. With `flush`, the workers first save all that they have.
   PackedFiles CollectPacks(bool flush, const std::stop_token& stop);
 
@@ -86,6 +91,7 @@ class Computation {
   const std::unique_ptr<LedRun> run_;
   const std::shared_ptr<RunPacks> packs_;
   Trail trail_;
+  TestLogCopier test_logs_{*run_, hold_};
 
   std::timed_mutex mutex_;  // Publishing holds it while it writes to the vault.
   Publication published_;

@@ -414,6 +414,11 @@ Result<RunRecord> Lead::Show() const {
   return TRY(computation())->Show();
 }
 
+Result<std::optional<TestLogs>> Lead::ShowTestLogs(std::uint32_t number) const {
+  if (!computation() && known().entry.epoch <= Epoch{1}) return std::nullopt;
+  return TRY(computation())->ShowTestLogs(number, work_.get_token());
+}
+
 Result<Activity> Lead::Observe() const {
   const std::optional<std::string> what = waiting_for();
   if (what && !computation()) return Activity{.waiting_for = *what};

@@ -13,7 +13,7 @@ namespace tine {
 // This node's turn at leading one run: claim an epoch, compute, record the results on their holders, and settle. Each
 // of those ends with a write to etcd that fails if the run has passed to another lead.
 //
-// Run blocks, and Show may. The rest is for the transport's threads.
+// Run blocks, and Show and ShowTestLogs may. The rest is for the transport's threads.
 class Lead {
  public:
   Lead(const Catalog& catalog, Engine& engine, StoredEntry assigned);
@@ -34,6 +34,7 @@ class Lead {
   // kUnavailable until the run is being computed.
   Result<std::shared_ptr<Computation>> computation() const;
   Result<RunRecord> Show() const;
+  Result<std::optional<TestLogs>> ShowTestLogs(std::uint32_t number) const;
   Result<Activity> Observe() const;
 
  private:

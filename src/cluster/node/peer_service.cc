@@ -279,6 +279,12 @@ void PeerService::Serve(ShowRun request, Respond<ShowRun> respond) {
               [this, run = request.run]() -> Result<RunRecord> { return TRY(leads_.Find(run))->Show(); });
 }
 
+void PeerService::Serve(ShowTest request, Respond<ShowTest> respond) {
+  RespondFrom(showings_, std::move(respond), [this, request]() -> Result<ShowTest::Reply> {
+    return TRY(leads_.Find(request.run))->ShowTestLogs(request.number);
+  });
+}
+
 void PeerService::Serve(ObserveRun request, Respond<ObserveRun> respond) {
   RespondFrom(reads_, std::move(respond),
               [this, run = request.run]() -> Result<Activity> { return TRY(leads_.Find(run))->Observe(); });

@@ -61,6 +61,7 @@ class PeerService {
   void Serve(const AppendChain& request, Respond<AppendChain> respond);
   void Serve(SampleWorld request, Respond<SampleWorld> respond);
   void Serve(ShowRun request, Respond<ShowRun> respond);
+  void Serve(ShowTest request, Respond<ShowTest> respond);
   void Serve(ObserveRun request, Respond<ObserveRun> respond);
   void Serve(WatchRun request, Respond<WatchRun> respond);
 

@@ -15,7 +15,7 @@ bool IsOneOf(const PeerRequest& request) {
 
 // How long a lead may take to answer on purpose, beyond which its silence is looked into.
 std::chrono::milliseconds Hold(const PeerRequest& request) {
-  if (IsOneOf<ReadChain, AppendChain, SampleWorld, ShowRun>(request)) return 2s;
+  if (IsOneOf<ReadChain, AppendChain, SampleWorld, ShowRun, ShowTest>(request)) return 2s;
   return IsOneOf<WatchRun>(request) ? WatchRun::kHold + 100ms : 0ms;
 }
 
@@ -37,8 +37,8 @@ std::chrono::seconds Patience(const PeerRequest& request) {
               MeasureDisk, MeasureRoom, FlushPacks>(request))
     return 3s;
   if (IsOneOf<Ping>(request)) return 4s;
-  if (IsOneOf<GetBlobs, SealLog, ShowRun, ObserveRun, ReadChain, AppendChain, SampleWorld, NoteRemoval, SaveTombstone,
-              SaveSettings, SearchShard, PlacePack, NotePack>(request))
+  if (IsOneOf<GetBlobs, SealLog, ShowRun, ShowTest, ObserveRun, ReadChain, AppendChain, SampleWorld, NoteRemoval,
+              SaveTombstone, SaveSettings, SearchShard, PlacePack, NotePack>(request))
     return 15s;
   // Each file is read by itself, however small.
   constexpr std::uint64_t kSlowestProofsPerSecond = 4;

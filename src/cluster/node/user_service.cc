@@ -61,7 +61,8 @@ bool MayRelay(const Relay& relay) {
   }
   return relay.nodes.size() == 1 &&
          (std::holds_alternative<GetBlobs>(request) || std::holds_alternative<ShowRun>(request) ||
-          std::holds_alternative<WatchRun>(request) || std::holds_alternative<ObserveRun>(request));
+          std::holds_alternative<ShowTest>(request) || std::holds_alternative<WatchRun>(request) ||
+          std::holds_alternative<ObserveRun>(request));
 }
 
 // Where the client says it has put a file is only where to look first. That includes nodes that are not live in `view`,

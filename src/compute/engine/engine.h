@@ -85,6 +85,15 @@ class LedRun : public BlobSource {
   // For a run that is being aborted, after Compute has returned and before End. Its `blobs` must not outlive this.
   virtual Salvage Gather(std::stop_token stop) = 0;
 
+  struct ChildFiles {
+    std::map<std::string, OutputFile> files;
+    std::unique_ptr<BlobSource> blobs;  // It does not wait long for what has been lost, and must not outlive this.
+  };
+  // Those of task 0.`number`, joined or not, at any time. Nothing, if it is not known to have ended.
+  virtual Result<std::optional<ChildFiles>> FilesOfChild(std::uint32_t /*number*/, const std::stop_token& /*stop*/) {
+    return std::nullopt;
+  }
+
   // Reads as this does, but gives up when `stop` is requested, and a blob that this node made and has retired is
   // kNotFound. It must not outlive this.
   virtual std::unique_ptr<BlobSource> OpenReader(std::stop_token stop) = 0;

@@ -46,6 +46,12 @@ std::size_t Leadership::SkipPublishedText(std::size_t count, Position& position)
   return repeated;
 }
 
+std::optional<Salvage::Child> Leadership::FindJoined(const TaskId& task) {
+  const std::lock_guard lock(publish_mutex_);
+  const auto found = std::ranges::find(joined_.children(), task, &Salvage::Child::task);
+  return found == joined_.children().end() ? std::nullopt : std::optional(*found);
+}
+
 void Leadership::Witness(std::vector<TaskEvent> events, Position& position) {
   const std::lock_guard lock(publish_mutex_);
   if (witness_ == nullptr) return;

@@ -37,6 +37,8 @@ class Leadership {
   std::size_t SkipPublishedText(std::size_t count, Position& position);
   // It does not change while there is no publisher.
   const JoinedChildren& joined() const { return joined_; }
+  // At any time. Nothing, unless the root has joined that child, and it had something to add.
+  std::optional<Salvage::Child> FindJoined(const TaskId& task);
   RunHistory& history() { return history_; }
 
  private:

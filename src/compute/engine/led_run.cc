@@ -184,6 +184,20 @@ class Led final : public LedRun {
     return salvage;
   }
 
+  Result<std::optional<ChildFiles>> FilesOfChild(std::uint32_t number, const std::stop_token& stop) override {
+    const TaskId task = TaskId::Root().Child(number);
+    auto blobs = std::make_unique<SalvageReader>(driver_, site_, stop);
+    // In this order, since it may be joined meanwhile.
+    const std::optional<schedule::Answer> answer =
+        driver_.Tell([&](Scheduler& scheduler) { return FindAnswer(scheduler, task); });
+    if (std::optional<Salvage::Child> joined = leadership_->FindJoined(task)) {
+      return ChildFiles{std::move(joined->files), std::move(blobs)};
+    }
+    if (!answer) return std::nullopt;
+    TaskResult result = TRY(UnpackResult(*answer, task, *blobs));
+    return ChildFiles{std::move(result.files), std::move(blobs)};
+  }
+
   std::unique_ptr<BlobSource> OpenReader(std::stop_token stop) override {
     return std::make_unique<ThriftyReader>(driver_, site_, *leadership_, std::move(stop));
   }
@@ -222,6 +236,16 @@ class Led final : public LedRun {
   void Prefetch(std::span<const Ref> refs) override { reader_.Prefetch(refs); }
 
  private:
+  std::optional<schedule::Answer> FindAnswer(const Scheduler& scheduler, const TaskId& child) const {
+    const schedule::RootsChildren all = scheduler.ListRootsChildren(run_, epoch_);
+    if (const auto ended = all.ended.find(child); ended != all.ended.end()) return ended->second;
+    // A lead that is short of memory keeps an answer only where it waits for its join.
+    for (const schedule::StartedChild& one : scheduler.ListStartedChildren(run_, epoch_)) {
+      if (one.number == child.number() && one.answer.bytes && !one.answer.needs_heap) return one.answer;
+    }
+    return std::nullopt;
+  }
+
   Driver& driver_;
   RunId run_;
   Epoch epoch_;

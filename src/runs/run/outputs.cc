@@ -15,13 +15,6 @@ constexpr std::size_t kMostUnpackedFiles = 16;
 constexpr std::size_t kFilesAhead = 2048;
 constexpr std::size_t kMostOpenPacks = 2;
 
-Result<> Copy(const OutputFile& file, BlobSource& source, BlobSink& sink) {
-  FileWriter writer(sink);
-  TRY(FileReader(source, file.contents, file.maker).ForEachChunk([&](ByteView chunk) { return writer.Append(chunk); }));
-  if (TRY(std::move(writer).Finish()) == file.contents) return {};
-  return Fail(ErrorKind::kUnavailable, "an output file has changed in memory; check that host's memory");
-}
-
 // Call it before reading each of `files` in turn.
 void PrefetchRoots(std::span<const OutputFile* const> files, std::size_t next, BlobSource& source) {
   if (next % kFilesAhead != 0) return;
@@ -71,6 +64,13 @@ void PackedFiles::Add(const Pack& pack, std::span<const FileRef> files) {
   packs.push_back(pack);
 }
 
+Result<> CopyOutput(const OutputFile& file, BlobSource& source, BlobSink& sink) {
+  FileWriter writer(sink);
+  TRY(FileReader(source, file.contents, file.maker).ForEachChunk([&](ByteView chunk) { return writer.Append(chunk); }));
+  if (TRY(std::move(writer).Finish()) == file.contents) return {};
+  return Fail(ErrorKind::kUnavailable, "an output file has changed in memory; check that host's memory");
+}
+
 Result<> SaveOutputs(const std::map<std::string, OutputFile>& files, PackedFiles packed, BlobSource& source,
                      BlobSink& sink, RunRecord& record, PackGroup group) {
   std::vector<const OutputFile*> rest;
@@ -83,7 +83,7 @@ Result<> SaveOutputs(const std::map<std::string, OutputFile>& files, PackedFiles
     TRY(WritePacks(std::exchange(rest, {}), source, sink, group, packed));
   for (std::size_t next = 0; next < rest.size(); ++next) {
     PrefetchRoots(rest, next, source);
-    TRY(Copy(*rest[next], source, sink));
+    TRY(CopyOutput(*rest[next], source, sink));
   }
 
   record.files.clear();

@@ -14,6 +14,9 @@ struct PackedFiles {
   bool Has(const FileRef& file) const { return file.size == 0 || pack_of.contains(file); }
 };
 
+// Writes it to `sink` as a file of its own, and checks its hash.
+Result<> CopyOutput(const OutputFile& file, BlobSource& source, BlobSink& sink);
+
 // Makes these the record's files. Those that `packed` lacks are read from `source` and written to `sink`: in new packs
 // of `group`, unless they are only a few. The record names no pack that it does not need.
 Result<> SaveOutputs(const std::map<std::string, OutputFile>& files, PackedFiles packed, BlobSource& source,

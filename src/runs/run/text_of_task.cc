@@ -1,7 +1,6 @@
 #include "runs/run/text_of_task.h"
 
 #include "execute/task/test_list.h"
-#include "runs/run/run_id.h"
 
 namespace tine {
 namespace {
@@ -26,11 +25,6 @@ Result<> ReadTextOfTask(const Manifest& manifest, BlobSource& source, const Task
   if (task.depth() > 1) {
     return Fail(ErrorKind::kBadInput, "the text of task {} is part of its test's; give --task {}", task.ToString(),
                 task.AncestorAt(1).ToString());
-  }
-  if (!task.is_root() && !IsFinished(record.status)) {
-    return Fail(ErrorKind::kBadInput,
-                "a test's text is among its files, which come at the run's end; `tine wait {}` first",
-                ToString(manifest.id));
   }
   const TestList list = TRY(ReadTestList(manifest.spec.job, source));
   for (std::uint32_t number = 0; number < list.tests.size(); ++number) {

@@ -1,6 +1,8 @@
 // `tine logs`, `steps`, `profile`, `cancel` and `rm`.
+#include "base/quoted.h"
 #include "base/worker_pool.h"
 #include "cluster/catalog/census.h"
+#include "execute/task/test_list.h"
 #include "runs/run/run_id.h"
 #include "runs/run/text_of_task.h"
 #include "tools/cli/command_line.h"
@@ -55,6 +57,32 @@ Result<> ReadRecord(RunService& service, const Flags& flags,
   }
 }
 
+// For a list's run that is going on.
+Result<> ReadTextOfEndedTest(RunService& service, const Manifest& manifest, BlobSource& blobs, const TaskId& task,
+                             const TextVisitor& visit) {
+  const std::string run = ToString(manifest.id);
+  const TestList list = TRY(ReadTestList(manifest.spec.job, blobs));
+  if (task.number() >= list.tests.size()) {
+    return Fail(ErrorKind::kNotFound, "run {0} has no test {1}; `tine tests {0}` lists those it has", run,
+                task.ToString());
+  }
+  const std::string name = Quoted(list.tests[task.number()].name);
+  const std::optional<TestLogs> logs = TRY(service.FetchTestLogs(manifest, task.number()));
+  if (!logs && TRY(HasTextOf(task, manifest.record, blobs))) {
+    return Fail(ErrorKind::kUnavailable,
+                "test {} has ended, but the run's new lead has yet to find its text, or to make it again; try again",
+                name);
+  }
+  if (!logs) {
+    return Fail(ErrorKind::kBadInput,
+                "test {} has not ended; its text can be read once `tine tests {}` gives its verdict", name, run);
+  }
+  for (const auto& [stream, file] : {std::pair(kStdout, logs->stdout_text), std::pair(kStderr, logs->stderr_text)}) {
+    TRY(FileReader(blobs, file).ForEachChunk([&](ByteView text) { return visit(task, stream, text); }));
+  }
+  return {};
+}
+
 Result<> Logs(RunService& service, const Flags& flags, Console& console) {
   TextPosition printed;  // Of the wanted text.
   return ReadRecord(service, flags, [&](const Manifest& manifest, BlobSource& blobs) -> Result<> {
@@ -71,6 +99,9 @@ Result<> Logs(RunService& service, const Flags& flags, Console& console) {
       if (skipped < text.size()) console.Print(stream, AsText(text.subspan(skipped)));
       return console.status();
     };
+    if (manifest.spec.job.tests && wanted.depth() == 1 && !IsFinished(manifest.record.status)) {
+      return ReadTextOfEndedTest(service, manifest, blobs, wanted, print);
+    }
     TRY(ReadTextOfTask(manifest, blobs, wanted, print));
     return wanted.is_root() ? SayWhatIsUnfinished(manifest.record, blobs, console) : Result<>();
   });

@@ -26,6 +26,7 @@ constexpr auto kLongestPause = 500ms;
 constexpr auto kCancelPatience = 15s;
 constexpr auto kSettlingPatience = 3s;
 constexpr auto kLeadPatience = 3s;
+constexpr auto kTestLogsPatience = 20s;
 // Without etcd a lookup takes seconds, and tells nothing new.
 constexpr auto kBetweenLookups = 10s;
 // By how much the time that reads have lost to failed tries may outgrow all other time.
@@ -241,6 +242,22 @@ class ClusterService : public RunService {
       Manifest manifest = TRY(ManifestOfLatest(&is_unshown));
       if (!is_unshown || (unshown && Passed(give_up))) return manifest;
       unshown = std::move(manifest);
+    }
+  }
+
+  // The lead goes on copying a long text after a request has timed out.
+  Result<std::optional<TestLogs>> FetchTestLogs(const Manifest& manifest, std::uint32_t number) override {
+    if (manifest.record.status == RunStatus::kQueued) return std::nullopt;
+    TRY(Recollect(manifest.id));
+    for (const Deadline give_up = After(kTestLogsPatience);;) {
+      Result<ShowTest::Reply> logs = link_.Ask(latest_.lead.node, ShowTest{manifest.id, number});
+      if (logs || logs.error().kind == ErrorKind::kBadInput) return logs;
+      std::this_thread::sleep_for(kLongestPause);
+      latest_ = TRY(Find(manifest.id));
+      if (latest_.stage != RunStage::kOpen || latest_.epoch != manifest.epoch || Passed(give_up)) {
+        return Fail(ErrorKind::kUnavailable, "run {} cannot show that test's text yet ({}); try again",
+                    ToString(manifest.id), logs.error().message);
+      }
     }
   }
 

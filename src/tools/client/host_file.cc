@@ -15,12 +15,38 @@ namespace {
 constexpr std::uint64_t kCancelOffset = 0;
 constexpr std::uint64_t kProgressOffset = 1;
 constexpr std::size_t kProgressBytes = 63;
-// Then comes the size of the encoded ChildStates, their hash, and they themselves.
-constexpr std::uint64_t kChildrenOffset = kProgressOffset + kProgressBytes;
-struct ChildrenHeader {
+// Then come three slots. Each has the size of an encoded value, its hash, and the value itself.
+constexpr std::uint64_t kLogsRequestOffset = kProgressOffset + kProgressBytes;
+constexpr std::uint64_t kLogsReplyOffset = 128;
+constexpr std::uint64_t kChildrenOffset = 1024;
+constexpr std::size_t kMostErrorBytes = 512;
+struct SlotHeader {
   std::uint32_t size = 0;
   Hash hash;
 };
+
+Result<> WriteSlot(const Fd& file, std::uint64_t offset, const Bytes& encoded) {
+  const SlotHeader header{static_cast<std::uint32_t>(encoded.size()), HashBytes(encoded)};
+  Bytes bytes = ToBytes(BytesOf(header));
+  Append(bytes, encoded);
+  return file.WriteAt(offset, bytes);
+}
+
+// One that has not been written has the default value.
+template <class T>
+T ReadSlot(const Fd& file, std::uint64_t offset) {
+  constexpr unsigned kMostTries = 20;  // Somebody may be writing it.
+  for (unsigned tries = 0; tries < kMostTries; ++tries, std::this_thread::sleep_for(std::chrono::milliseconds(5))) {
+    std::array<std::uint8_t, sizeof(SlotHeader)> start{};
+    if (!file.ReadAt(offset, start)) break;
+    const auto header = std::bit_cast<SlotHeader>(start);
+    if (header.size == 0) break;
+    Bytes bytes(header.size);
+    if (!file.ReadAt(offset + sizeof header, bytes) || HashBytes(bytes) != header.hash) continue;
+    return Decode<T>(bytes, "a host file").value_or(T());
+  }
+  return {};
+}
 
 std::filesystem::path PathOf(const Home& home, RunId run) { return home.scratch_folder() / (ToString(run) + ".host"); }
 
@@ -57,11 +83,14 @@ void HostFile::SetProgress(const RunProgress& progress) const {
 }
 
 void HostFile::SetChildren(const std::vector<ChildState>& children) const {
-  const Bytes encoded = Encode(children);
-  const ChildrenHeader header{static_cast<std::uint32_t>(encoded.size()), HashBytes(encoded)};
-  Bytes bytes = ToBytes(BytesOf(header));
-  Append(bytes, encoded);
-  std::ignore = file_.WriteAt(kChildrenOffset, bytes);
+  std::ignore = WriteSlot(file_, kChildrenOffset, Encode(children));
+}
+
+HostFile::LogsRequest HostFile::logs_request() const { return ReadSlot<LogsRequest>(file_, kLogsRequestOffset); }
+
+void HostFile::SetLogsReply(LogsReply reply) const {
+  reply.error.resize(std::min(reply.error.size(), kMostErrorBytes));
+  std::ignore = WriteSlot(file_, kLogsReplyOffset, Encode(reply));
 }
 
 void HostFile::Remove() && {
@@ -79,17 +108,12 @@ RunProgress HostFile::progress() const {
   return file_.ReadAt(kProgressOffset, bytes) && Decoder(bytes).Get(progress) ? progress : RunProgress();
 }
 
-std::vector<ChildState> HostFile::children() const {
-  constexpr unsigned kMostTries = 20;  // The host may be writing them.
-  for (unsigned tries = 0; tries < kMostTries; ++tries, std::this_thread::sleep_for(std::chrono::milliseconds(5))) {
-    std::array<std::uint8_t, sizeof(ChildrenHeader)> start{};
-    if (!file_.ReadAt(kChildrenOffset, start)) break;
-    const auto header = std::bit_cast<ChildrenHeader>(start);
-    Bytes bytes(header.size);
-    if (!file_.ReadAt(kChildrenOffset + sizeof header, bytes) || HashBytes(bytes) != header.hash) continue;
-    return Decode<std::vector<ChildState>>(bytes, "children").value_or(std::vector<ChildState>());
-  }
-  return {};
+std::vector<ChildState> HostFile::children() const { return ReadSlot<std::vector<ChildState>>(file_, kChildrenOffset); }
+
+Result<> HostFile::RequestLogs(const LogsRequest& request) const {
+  return WriteSlot(file_, kLogsRequestOffset, Encode(request));
 }
+
+HostFile::LogsReply HostFile::logs_reply() const { return ReadSlot<LogsReply>(file_, kLogsReplyOffset); }
 
 }  // namespace tine

@@ -11,6 +11,20 @@ namespace tine {
 // locked. The kernel drops the lock however the host ends, so nobody relies on a process id.
 class HostFile {
  public:
+  // There is room for one request and one reply. So each asker repeats its request until the reply is its own.
+  struct LogsRequest {
+    std::uint64_t nonce = 0;
+    std::uint32_t test = 0;
+    TINE_FIELDS(nonce, test)
+    bool operator==(const LogsRequest&) const = default;
+  };
+  struct LogsReply {
+    LogsRequest request;
+    std::optional<TestLogs> logs;
+    std::string error;
+    TINE_FIELDS(request, logs, error)
+  };
+
   // For the host. A process that it forks shares the lock.
   static Result<HostFile> Create(const Home& home, RunId run);
   // For the others. Nothing, if the run has no host.
@@ -22,6 +36,8 @@ class HostFile {
   bool cancel_requested() const;
   void SetProgress(const RunProgress& progress) const;
   void SetChildren(const std::vector<ChildState>& children) const;
+  LogsRequest logs_request() const;
+  void SetLogsReply(LogsReply reply) const;
   void Remove() &&;
 
   // The others' side.
@@ -29,6 +45,8 @@ class HostFile {
   Result<> RequestCancel() const;
   RunProgress progress() const;
   std::vector<ChildState> children() const;
+  Result<> RequestLogs(const LogsRequest& request) const;
+  LogsReply logs_reply() const;
 
  private:
   HostFile(std::filesystem::path path, Fd file) : path_(std::move(path)), file_(std::move(file)) {}

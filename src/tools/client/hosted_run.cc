@@ -4,6 +4,7 @@
 
 #include "base/threads.h"
 #include "cluster/config/config.h"
+#include "compute/engine/test_log_copier.h"
 #include "compute/trail/keeper.h"
 #include "runs/run/record_builder.h"
 #include "runs/run/run_id.h"
@@ -107,7 +108,23 @@ class Supervisor {
       host_file.SetChildren(run_.Observe().children);
       next_look_ = now + std::max<Clock::duration>(250ms, (Clock::now() - now) * 100);
     }
+    ServeLogsRequest(host_file, stop);
     return SaveIfDue();
+  }
+
+  void ServeLogsRequest(const HostFile& host_file, const std::stop_token& stop) {
+    const HostFile::LogsRequest request = host_file.logs_request();
+    if (std::exchange(served_, request) == request) return;
+    const Result<std::optional<TestLogs>> logs = ShowTestLogs(request.test, stop);
+    host_file.SetLogsReply({request, logs.value_or(std::nullopt), logs ? "" : logs.error().message});
+  }
+
+  Result<std::optional<TestLogs>> ShowTestLogs(std::uint32_t number, const std::stop_token& stop) {
+    home_.NoteGarbage();
+    const std::optional<TestLogs> logs = TRY(test_logs_.Copy(number, home_.vault().FreeBytes(), stop));
+    // That lets other processes read the new blobs, and saves the logged values that the text rests on.
+    if (logs) TRY(Save(TRY(SoFar(RunStatus::kRunning))));
+    return logs;
   }
 
   // Often while the run is young and someone is likely to be watching, and never for more than a twentieth of the time.
@@ -131,6 +148,8 @@ class Supervisor {
   const Clock::time_point start_;
   Clock::time_point next_save_ = start_ + 200ms;
   Clock::time_point next_look_ = next_save_;
+  TestLogCopier test_logs_{run_, home_.vault()};
+  HostFile::LogsRequest served_;
 
   std::mutex mutex_;
   RecordBuilder builder_;

@@ -9,6 +9,7 @@
 #include "runs/run/manifest.h"
 #include "runs/run/run_id.h"
 #include "runs/run/task_log.h"
+#include "runs/run/test_logs.h"
 
 namespace tine {
 
@@ -63,6 +64,9 @@ class RunService {
   // The run as it is now. The record of one that is going on has the text and steps that it has reached, or else a
   // `reason` why they cannot be shown yet.
   virtual Result<Manifest> Describe(RunId run) = 0;
+  // For a list's run that was going on when it was described: has the text of test 0.`number` put where OpenBlobs
+  // reads. Nothing, if that test has not ended. kUnavailable if the run has since ended, or changed its lead.
+  virtual Result<std::optional<TestLogs>> FetchTestLogs(const Manifest& manifest, std::uint32_t number) = 0;
   // A large job is left out of a cluster's manifests, so that an answer needs no file but its own.
   virtual Result<JobSpec> JobOf(const Manifest& manifest) { return manifest.spec.job; }
   // Reads the files of a manifest that Wait or Describe gave, but for its trail. It must not outlive the service.

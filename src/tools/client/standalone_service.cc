@@ -22,6 +22,7 @@ using Clock = std::chrono::steady_clock;
 constexpr auto kPollInterval = 20ms;
 constexpr auto kShowInterval = 100ms;
 constexpr auto kCancelPatience = 30s;
+constexpr auto kTestLogsPatience = 30s;
 
 // Leaves the terminal, and every descriptor but `kept`: whoever started us may be waiting for a pipe to close.
 void LeaveCaller(int kept) {
@@ -116,6 +117,22 @@ class StandaloneService : public RunService {
       manifest.record.reason = "the process that was running it died";
     }
     return manifest;
+  }
+
+  Result<std::optional<TestLogs>> FetchTestLogs(const Manifest& manifest, std::uint32_t number) override {
+    const std::optional<HostFile> host_file = TRY(HostFile::Find(*home_, manifest.id));
+    const HostFile::LogsRequest request{std::to_underlying(NewRunId()), number};
+    for (const auto deadline = Clock::now() + kTestLogsPatience;
+         host_file && host_file->host_is_alive() && Clock::now() < deadline;) {
+      TRY(host_file->RequestLogs(request));
+      std::this_thread::sleep_for(kPollInterval);
+      const HostFile::LogsReply reply = host_file->logs_reply();
+      if (reply.request != request) continue;
+      if (!reply.error.empty()) return Fail(ErrorKind::kUnavailable, "cannot show that test's text: {}", reply.error);
+      return reply.logs;
+    }
+    return Fail(ErrorKind::kUnavailable, "the process that hosts run {} does not answer; resume it, or try again",
+                ToString(manifest.id));
   }
 
   Result<std::shared_ptr<BlobSource>> OpenBlobs(const Manifest& manifest) override {
