@@ -1,0 +1,155 @@
+"""What each test of a list of bench.cc must give, worked out without Tine. Only its readings of the clock are taken from its text."""
+
+import dataclasses
+import functools
+import json
+import random
+import re
+from pathlib import Path
+from typing import Any
+
+from model import HANGS, MASK, Expected, mix, sha
+
+FAILURES = {  # By the way in which a test goes wrong, what its reason must say.
+    "abort": "abort",
+    "error": "%Error: tb.sv:1",
+    "mismatch": "MISMATCH",
+    "silent": "no line matches",
+    "exit": "status 3",
+    "expect": "signature",
+    "ticks": "max_ticks",
+    "timeout": "timeout",
+}
+CLOCKED = ("clock", "both", "timeout")
+LOGGING = (*CLOCKED, "solver")
+ENDLESS = ("timeout", "ticks", "hang")
+PASSES, HOT_WORDS, COLD_WORDS = 3000, 1 << 15, 1 << 18
+BLOCK_S = 0.04  # About what a block takes.
+TIMEOUT_S = 4
+
+
+@dataclasses.dataclass(frozen=True)
+class Test:
+    name: str
+    task: str
+    way: str
+    key: int
+    blocks: int
+
+    @property
+    def verdict(self) -> str:
+        return "timeout" if self.way == "timeout" else "failed" if self.way in FAILURES else "passed"
+
+    @property
+    def listed_seed(self) -> int | None:
+        """Of those whose signature the list expects."""
+        return self.key % 1000 + 1 if self.way in ("plain", "expect") else None
+
+    def stimulus(self) -> list[int]:
+        return [mix(self.key + block) for block in range(self.blocks)]
+
+
+def tests_of(job: dict[str, Any]) -> list[Test]:
+    """One list in four logs nothing, so that it has the same answer whenever and wherever it runs."""
+    salt, count, blocks, is_stuck = (job[key] for key in ("salt", "a", "b", "c"))
+    rng, tests = random.Random(salt), []
+    for index in range(count):
+        sound = ["plain"] if salt % 4 == 0 else ["plain", "both", *LOGGING]
+        way = "hang" if is_stuck and index == 1 else rng.choice(sound if rng.random() < 0.7 else list(FAILURES)[:-1])
+        test = Test(f"{way}{index}", f"0.{index}", way, rng.getrandbits(40), rng.choice([2, blocks // 2, blocks, blocks]))
+        tests.append(dataclasses.replace(test, name=f"{test.name}-{test.listed_seed}") if test.listed_seed else test)
+    return tests
+
+
+def expected(tests: list[Test]) -> Expected:
+    """Of the job as a whole. Its tests' text is among its files, and `wrong_outputs` judges those."""
+    failed = {test.task: HANGS if test.way == "ticks" else 1 for test in tests if test.way in FAILURES}
+    logs = any(test.way in LOGGING for test in tests)
+    return Expected("failed" if failed else "ok", reads_clock=logs, steps=[test.task for test in tests], failed=failed)
+
+
+def write_list(tests: list[Test], branches: bool, folder: Path, rng: random.Random) -> Path:
+    """`rng` draws only the hints, which must change no hash."""
+    lines = ['pass = "TEST PASSED"', 'fail = "MISMATCH"', 'logs = ["sim.log"]'] + ['branch_at = "call"'] * branches
+    folder.mkdir()
+    for test in tests:
+        (folder / test.name).write_text("".join(f"{word:400}\n" for word in test.stimulus()))
+        lines += ["[[test]]", f'name = "{test.name.partition("-")[0]}"', f'files = {{ stimulus = "{test.name}" }}']
+        lines.append(f"args = {json.dumps([test.way, str(test.key), str(test.blocks), str(PASSES), '{seed}'])}")
+        lines += rng.choice([[], [f"cost = {rng.randint(1, 20)}"], ['memory = "20M"']])
+        if test.listed_seed:
+            (folder / f"{test.name}.golden").write_text(str(chains(test, test.listed_seed, [0] * test.blocks)[-1]))
+            lines += [f"seeds = [{test.listed_seed}]", f'expect = {{ signature = "{test.name}.golden" }}']
+        if test.way == "ticks":
+            lines.append("max_ticks = 9_000_000")
+        elif test.way in CLOCKED:  # For those that end, it is ample unless pauses or lost attempts count.
+            lines.append(f"timeout = {TIMEOUT_S if test.way == 'timeout' else round(2 + 3 * BLOCK_S * test.blocks)}")
+    (folder / "tests.toml").write_text("\n".join(lines) + "\n")
+    return folder / "tests.toml"
+
+
+@functools.cache
+def _leap(passes: int) -> tuple[int, int]:
+    factor, term = 1, 0
+    for _ in range(passes):
+        factor, term = factor * 6364136223846793005 & MASK, term * 6364136223846793005 + 1442695040888963407 & MASK
+    return factor, term
+
+
+def _churned(weighted_sum: int, passes: int) -> int:
+    factor, term = _leap(passes)
+    return factor * weighted_sum + term * HOT_WORDS**2 & MASK
+
+
+BOOT = _churned(sum((2 * at + 1) * at for at in range(HOT_WORDS)), 1000)
+
+
+def chains(test: Test, seed: int, times: list[int]) -> list[int]:
+    """The chain after each block."""
+    links, hot, cold, solved, stimulus = [test.key + seed], BOOT, 0, 0, iter(test.stimulus())
+    for now in times:
+        chain, hot = links[-1], _churned(hot, PASSES)
+        cold += (2 * (chain % COLD_WORDS) + 1) * chain
+        solved += chain % 1000 * (test.way in ("solver", "both"))
+        queued = sum((1 + link % 9000) * link for link in links[-5:])
+        links.append(mix(chain + next(stimulus, 0) + queued + hot + cold + solved + now & MASK))
+    return links[1:]
+
+
+def readings(text: str) -> list[int]:
+    return [int(now) for now in re.findall(r"^block (\d+) ", text, re.M)]
+
+
+def seed_in(text: str) -> int:
+    return int(found[1]) if (found := re.match(r"seed (\d+)", text)) else 0
+
+
+@functools.cache
+def files_of(test: Test, text: str) -> dict[str, set[str]]:
+    """The hashes that each file may have. A test that is stopped may have printed one block more than it logged."""
+    times, seed = readings(text), test.listed_seed or seed_in(text)
+    count = len(times) if test.way in ENDLESS else test.blocks
+    times = (times * (test.way in CLOCKED) + [0] * count)[:count]
+    links = chains(test, seed, times)
+    files = {
+        "stdout.log": f"seed {seed}\n" + "".join(f"block {now} {link}\n" for now, link in zip(times, links)),
+        "stderr.log": "%Error: tb.sv:1: wrong value\n" * (test.way == "error"),
+        "sim.log": f"boot {BOOT}\n" + "".join(f"{link}\n" for link in links) + "MISMATCH\n" * (test.way == "mismatch"),
+    }
+    if test.way not in ENDLESS:
+        files["stdout.log"] += "TEST PASSED\n" * (test.way not in ("silent", "abort"))
+        files["trace"] = "".join(f"{mix(link + at & MASK)}\n" for link in links for at in range(256))
+        files["signature"] = str(links[-1] + (test.way == "expect"))
+    hashes = {f"{test.name}/{name}": {sha(content)} for name, content in files.items()}
+    if test.way in ENDLESS and links:
+        hashes[f"{test.name}/sim.log"].add(sha(files["sim.log"].removesuffix(f"{links[-1]}\n")))
+    return hashes
+
+
+def wrong_outputs(tests: list[Test], texts: dict[str, str], files: dict[str, str], cases: dict[str, str]) -> list[str]:
+    """Each test that is no error among JUnit's `cases` must be whole, and any other must have left no file."""
+    kept = [test for test in tests if cases.get(test.name) != "error"]
+    right = {name: hashes for test in kept for name, hashes in files_of(test, texts.get(test.name, "")).items()}
+    wrong = [f"the file {name}" for name in sorted({*right, *files}) if files.get(name) not in right.get(name, ())]
+    wrong += [f"the case {t.name}" for t in kept if cases.get(t.name) != ("passed" if t.verdict == "passed" else "failure")]
+    return wrong + ["the cases' names"] * (list(cases) != [test.name for test in tests])
