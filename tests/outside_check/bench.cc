@@ -1,5 +1,6 @@
 // The program that lists run, once for each test: bench WAY KEY BLOCKS PASSES SEED. Each block of its work folds all of
-// its state into one chain, which it prints and logs. So it shows if a resumed test has anything stale, twice or missing.
+// its state into one chain, which it prints and logs. So it shows if a resumed test has anything stale, twice or
+// missing.
 #include <fcntl.h>
 #include <spawn.h>
 #include <tine/tine.h>
@@ -115,7 +116,8 @@ int main(int argc, char** argv) {
   std::deque<std::vector<u64>> queue;
   for (u64 block = 0; is_endless || block < blocks; ++block) {
     const bool reads_clock = way == "clock" || way == "both" || way == "timeout";
-    const u64 now = reads_clock ? std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1) : 0;
+    const u64 now =
+        reads_clock ? std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1) : 0;
     u64 sum = 0;
     stimulus >> sum;
     cold[chain % cold.size()] += chain;

@@ -8,7 +8,7 @@ import re
 from pathlib import Path
 from typing import Any
 
-from model import HANGS, MASK, Expected, mix, sha
+from model import HANGS, MASK, Expected, mix, sha  # type: ignore[attr-defined]  # mypy finds tests/model first.
 
 FAILURES = {  # By the way in which a test goes wrong, what its reason must say.
     "abort": "abort",

@@ -1,9 +1,9 @@
 """A client that runs lists of long tests, and faults that are aimed at those tests while they run."""
 
-import json
 import re
 import signal
 import time
+from collections.abc import Callable
 from typing import Any
 
 import clients
@@ -67,7 +67,7 @@ class Lists(nights.Nights):
             client.ask("tests", run, "--json")
         return client, run
 
-    def _amid_a_list(self, strike: Any) -> None:
+    def _amid_a_list(self, strike: Callable[[Node], Any]) -> None:
         """`strike` is given the run's lead. The next fault may meet the list's end, or its replay."""
         client, run = self._begin_list()
         if run:
@@ -80,12 +80,12 @@ class Lists(nights.Nights):
 
     def kill_amid_a_list(self) -> None:
         """One worker after another, so that a test may resume twice."""
-        self._amid_a_list(
-            lambda lead: [
+
+        def kill(lead: Node) -> None:
+            for turn, node in enumerate(self.pick(2, self.others(lead))):
                 self._kill_at_once("kill", [node], [node] * (turn == 0 and self.rng.random() < 0.5), lambda: time.sleep(2))
-                for turn, node in enumerate(self.pick(2, self.others(lead)))
-            ]
-        )
+
+        self._amid_a_list(kill)
 
     def lose_lead_amid_a_list(self) -> None:
         self._amid_a_list(lambda lead: self._kill_at_once("lose_lead", [lead], self.rng.choice([[], [lead]]), lambda: None))
@@ -102,7 +102,7 @@ class Lists(nights.Nights):
         self._amid_a_list(lambda lead: pause(self._lead_or_not(lead)))
 
     def cut_amid_a_list(self) -> None:
-        self._amid_a_list(lambda lead: self.rng.choice([self.cut, self.cut_one_way, self.cut_partly])(self._lead_or_not(lead)))
+        self._amid_a_list(lambda lead: getattr(self, self.rng.choice(["cut", "cut_one_way", "cut_partly"]))(self._lead_or_not(lead)))
 
     def drain_amid_a_list(self) -> None:
         def drain(node: Node) -> None:
