@@ -50,12 +50,12 @@ class Test:
 
 
 def tests_of(job: dict[str, Any]) -> list[Test]:
-    """One list in four logs nothing, so that it has the same answer whenever and wherever it runs."""
+    """One list in four logs nothing, so that it has the same answer whenever and wherever it runs. Another must pass."""
     salt, count, blocks, is_stuck = (job[key] for key in ("salt", "a", "b", "c"))
     rng, tests = random.Random(salt), []
     for index in range(count):
-        sound = ["plain"] if salt % 4 == 0 else ["plain", "both", *LOGGING]
-        way = "hang" if is_stuck and index == 1 else rng.choice(sound if rng.random() < 0.7 else list(FAILURES)[:-1])
+        sound = {0: ["plain"], 1: ["clock", "solver", "both"]}.get(salt % 4, ["plain", "both", *LOGGING])
+        way = "hang" if is_stuck and index == 1 else rng.choice(sound if salt % 4 == 1 or rng.random() < 0.6 else list(FAILURES)[:-1])
         test = Test(f"{way}{index}", f"0.{index}", way, rng.getrandbits(40), rng.choice([2, blocks // 2, blocks, blocks]))
         tests.append(dataclasses.replace(test, name=f"{test.name}-{test.listed_seed}") if test.listed_seed else test)
     return tests

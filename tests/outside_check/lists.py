@@ -1,5 +1,7 @@
 """A client that runs lists of long tests, and faults that are aimed at those tests while they run."""
 
+import contextlib
+import os
 import re
 import signal
 import time
@@ -12,14 +14,14 @@ import list_model
 import nights
 from farm import Node, until
 
-faults.FAMILIES["lists"] = [f"{way}_amid_a_list" for way in "kill lose_lead pause cut drain restart restart_all cancel".split()]
+faults.FAMILIES["lists"] = [f"{way}_amid_a_list" for way in "kill lose_lead pause cut drain restart restart_all kill_tools cancel".split()]
 HABITS = {"run_list": 6, "read_list": 8, "rerun_list": 1, "replay_list": 2}
 
 
 class Lister(clients.Client):
-    def draw_list(self, tests: int, blocks: int, is_stuck: bool = False) -> dict[str, Any]:
+    def draw_list(self, tests: int, blocks: int) -> dict[str, Any]:
         """From few salts, so that lists come again, with other costs and with a history."""
-        return {"kind": "listed", "salt": self.world.jobs[0]["salt"] + self.rng.randrange(8), "a": tests, "b": blocks, "c": int(is_stuck)}
+        return {"kind": "listed", "salt": self.world.jobs[0]["salt"] + self.rng.randrange(8), "a": tests, "b": blocks, "c": 0}
 
     def do_run_list(self) -> None:
         if run := self.start("run", self.draw_list(6, 100), *["--verify"] * (self.rng.random() < 0.1)).get("run"):
@@ -58,18 +60,18 @@ class Lists(nights.Nights):
             if found := re.search(r"run (\w+): task (\S+) goes on from its checkpoint on (\w+), after ([\d.]+) s", line):
                 self.recorder.write("resumed", run=found[1], task=found[2], node=node.name, source=found[3], work_s=float(found[4]))
 
-    def _begin_list(self, is_stuck: bool = False) -> tuple[Lister, str | None]:
+    def _begin_list(self, **job: int) -> tuple[Lister, str | None]:
         """Returns when its first tests have run for some seconds."""
         client = Lister(self.world, "bob", self.rng.random())
-        if run := client.start("submit", client.draw_list(len(self.farm.nodes) + 2, 180, is_stuck)).get("run"):
+        if run := client.start("submit", client.draw_list(len(self.farm.nodes) + 2, 180) | job).get("run"):
             until(lambda: '"running"' in client.ask("tests", run, "--json")["stdout"], 20)
             time.sleep(self.rng.uniform(1.5, 4))
             client.ask("tests", run, "--json")
         return client, run
 
-    def _amid_a_list(self, strike: Callable[[Node], Any]) -> None:
+    def _amid_a_list(self, strike: Callable[[Node], Any], **job: int) -> None:
         """`strike` is given the run's lead. The next fault may meet the list's end, or its replay."""
-        client, run = self._begin_list()
+        client, run = self._begin_list(**job)
         if run:
             faults.beside(lambda: client.follow(run))
             strike(self._lead_of(run))
@@ -128,9 +130,19 @@ class Lists(nights.Nights):
 
         self._amid_a_list(restart)
 
+    def kill_tools_amid_a_list(self) -> None:
+        def kill(_: Node) -> None:
+            node = max(self.farm.nodes, key=lambda node: len(node.solvers()))
+            with self.fault("kill_tools", [node], count=len(solvers := node.solvers())):
+                for solver in solvers:
+                    with contextlib.suppress(ProcessLookupError):
+                        os.kill(solver, signal.SIGKILL)
+
+        self._amid_a_list(kill, salt=1)
+
     def cancel_amid_a_list(self) -> None:
         """One test never ends. Nodes go, the others resume, and then it is cancelled."""
-        client, run = self._begin_list(is_stuck=True)
+        client, run = self._begin_list(c=1)
         if run:
             self._strike("cancel_amid_a_list", run)
             self.hold(0, 8)
