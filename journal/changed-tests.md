@@ -615,7 +615,7 @@ Judged by another reader, who ran nothing.
 | `test_a_tombstone_that_is_put_back_spares_a_run_that_was_imported_since` waits until the holders' copies are gone. It failed 1 of 16 times at 4659980 and 3 of 16 here, when a node that still had its copy put the damaged key right; now 0 of 32 | As strict. It was not run again at 5c6837c |
 | The outside check of P62 demands JUnit's case `0` | Changed only by rule 17 |
 | The two files of "holes" are split by promise | No test or mark was lost |
-| The outside check of P8 and P53 lets a run's text go on with unjoined children's | **Weaker than rule 17, and not mended.** `History.false_start` allows that for any run with no answer, not only after an abort. Nor does it refuse an unfinished child's text there, or appends out of order |
+| The outside check of P8 and P53 lets a run's text go on with unjoined children's | Was weaker than rule 17: it allowed that for any run with no answer, an unfinished child's text too, and appends in any order. **Mended** for 0.3.0, by [a later checker](outside-checks.md#runs-on-release-030): only after an abort, and then exactly what is left of each child that is no error, in their order |
 
 After that reading, `tests/harness/grown.py` was made to replace `cluster.toml` in one step: a client under load had read it while it was empty. No assertion changed, and nobody else has read that.
 

@@ -25,6 +25,45 @@ No record of the testers' own faults is judged more mildly than before. These al
 | P71, P69 | A `recover` in the random walk may fail, and after such a walk the recorder may run `recover` once more | It may find every node down, or go on with a disk that is then lost |
 | P72 | One try more, if it began while another fault lasted | The three that count come after that fault |
 
+## Runs on release 0.3.0
+
+A run may now be a list of tests, which talk to tools, take checkpoints, move between nodes and outlive their lead. The old jobs' tasks were too short to take a checkpoint.
+A checker who wrote none of the code added [a bench](../tests/outside_check/bench.cc) whose tests take up to 7 s. Every 40 ms a test folds all its state into one chain: a table that it keeps rewriting,
+one that it seldom touches, blocks that it allocates and frees, its place in an input, the clock, and a sum that z3 keeps for it. The chain goes to its text, to a log that it appends to, and to a buffered file.
+[The model](../tests/outside_check/list_model.py) takes only the seed and the clock's readings from the text, and works out every byte of the rest. Tests go wrong in eight ways, and a third of the lists share a boot.
+The faults are in [lists.py](../tests/outside_check/lists.py), and the new checks are P96 to P102. `doctor.py` made each fail on a doctored record.
+
+| Old check | Change |
+|---|---|
+| P8, P53 | Stricter. Text may leave the true text only after an abort, and must then be exactly what is left of each child that is no error in JUnit, in their order. It now covers nights with stamps too. The 12 such texts of seed 13000 pass. None does with its last lines swapped, cut or doubled, with a child made an error, or with no abort |
+| P53 | For a list, `logs` must give its tests' text, in order |
+| P4 | A list that logs values is not run again on one node, where it could have nothing to be compared with |
+| The replay of a job of one step goes to step 1, which NOQ2's author changed | **Right.** There is no step 2 to go to, the draws are the same, and every other job has two steps. But NOQ2's test has passed only once, and the record of its earlier failure was not kept |
+
+Every run is here, each made once, two at a time, at a load of 60 to 120. *Resumed* counts the times that a node's log says a listed test went on from a checkpoint, and those of them from another node's disk.
+
+| Commit | Arguments | Faults | Runs acknowledged | Lists | Resumed | Verdict |
+|---|---|---|---|---|---|---|
+| e1a96c7a | `--seed 13000 --nodes 5 --seconds 130 --faults brief,leads,nights,changes,kill_all --nights --writers 2` | 19 | 84 of 137 | 0 | | Held (61 checks), by the old judge and the new |
+| e1a96c7a | `--seed 13001 --nodes 5 --slots 2 --seconds 110 --faults lists --lists --writers 1` | 6 | 61 of 75 | 28 | 2, 2 | **Broke P39**, by A and B: all 37 fetches of a list from a lone holder failed. Stopped by hand amid that audit. **Checker at fault** in P1, P10 and P96: its model had a test print after it had aborted |
+| 26ae4434 | `--seed 13002 --nodes 5 --slots 2 --seconds 140 --faults lists --lists --writers 1` | 10 | 32 of 42 | 19 | 19, 14 | **Broke P39** likewise, in 40 fetches, and was stopped there too. 56 checks had held |
+| 26ae4434 | `--seed 13003 --nodes 3 --slots 2 --seconds 130 --faults lists,leads,engine --lists --files-go --writers 1` | 18 | 19 of 27 | 7 | 6, 0 | **Broke P31, P39, P41 and P83**, all by B |
+
+No answer was wrong. Two bugs kept acknowledged lists from being fetched while etcd had no quorum; `wait` exited with 4, and wrote no file.
+
+- **A.** A report needs the list itself, which only the job's holders had. So a holder of the results could not serve them alone.
+- **B.** To say which failures are new, `wait` lists earlier runs. It ignored that this failed, but its link to the cluster had then given up for good. Those listings also queued on the node, 3.5 s each.
+
+**Not checked by these records.**
+
+| Promise | Unchecked |
+|---|---|
+| P93 to P95 | No simulator runs here, so neither `max_time` nor coverage. A shared boot is tried only by `tine_branch()`, and no test is refused |
+| P96 | Lists of more than a dozen tests, tests that fork, `--failed-in`, `--night`, and `--only` with `run` |
+| P99 | What a tool can reach, one that is missing, and one that replies otherwise |
+| P100 | How much work is lost, and so that a test really runs on through a failover. A test that started over would pass. States of more than 3 MB, and damaged checkpoints |
+| P101 | The order itself |
+
 ## Runs on release 0.2.0
 
 Results are now saved in packs by workers, repair goes by an index, and an aborted run keeps its finished children. The old jobs wrote few files, so they would have met little of that.
