@@ -37,6 +37,9 @@ processor time less their idling, it was roughly 5 ns. The host was busy. So the
 
 **1% of the processor and a delay of 15 s cannot both be had above about 25 MB of changing state.** We chose the first: a test that keeps changing 100 MB can lose 55 s.
 
+A UVM bench that grew by 3.6 MB/s took none at all: above 1.8 MB/s, the cost rises faster than a hundredth of the time. So after 15 minutes one may cost a twentieth,
+which covers growth of up to 10 MB/s.
+
 ## Results
 
 The same job as above, with no history, on a busy host, once: 398 s, or **1.13 times its bound**, with 20 kills, of which every second was aimed at the lead. The bound was scaled by the boot's time.

@@ -13,6 +13,8 @@ class CheckpointPace {
   using Duration = std::chrono::nanoseconds;
 
   static constexpr Duration kShortestInterval = std::chrono::seconds(3);
+  // No interval is cheap enough for a task that keeps growing by 2 MB/s, and it must not lose hours.
+  static constexpr Duration kLongInterval = std::chrono::minutes(15);
   // Every new lead would repeat this much of the root, while no other task can start.
   static constexpr Duration kShortestBeforeFork = std::chrono::milliseconds(250);
 
@@ -22,10 +24,11 @@ class CheckpointPace {
   bool IsDue(Duration unsaved, const CheckpointKeeper::Occasion& occasion) {
     if (occasion.is_last && is_root_) {
       if (unsaved < kShortestBeforeFork || (!last_ && unsaved < kShortestInterval)) return false;
-      return unsaved >= kTimePerCostBeforeFork * CostOf(occasion);
+      return unsaved >= kLeastTimePerCost * CostOf(occasion);
     }
     if (unsaved < next_look_) return false;
-    const Duration interval = kTimePerCost * CostOf(occasion);
+    const Duration cost = CostOf(occasion);
+    const Duration interval = std::clamp(kLongInterval, kLeastTimePerCost * cost, kTimePerCost * cost);
     // A task may shrink.
     next_look_ = std::clamp<Duration>(interval, unsaved + kBetweenLooks, 2 * unsaved);
     return unsaved >= interval;
@@ -40,7 +43,7 @@ class CheckpointPace {
 
  private:
   static constexpr int kTimePerCost = 110;
-  static constexpr int kTimePerCostBeforeFork = 20;  // Once for a run.
+  static constexpr int kLeastTimePerCost = 20;  // Before a root's fork, or after kLongInterval.
   static constexpr Duration kBetweenLooks = std::chrono::milliseconds(250);
   static constexpr Duration kTakingPerByte{2};
   static constexpr Duration kCopyingPerByte{3};  // On both nodes.

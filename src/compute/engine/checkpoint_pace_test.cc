@@ -36,5 +36,13 @@ TEST(CheckpointPace, FollowsWhatTheLastOneCost) {
   EXPECT_LT(interval, 13s);
 }
 
+TEST(CheckpointPace, ATaskThatNeverStopsGrowingStillTakesThem) {
+  CheckpointPace pace(/*is_root=*/false);
+  Duration time{};
+  while (time < 1h && !pace.IsDue(time, Of(4000 * (time / 1ms)))) time += 100ms;
+  EXPECT_GE(time, CheckpointPace::kLongInterval);
+  EXPECT_LT(time, CheckpointPace::kLongInterval + 1s);
+}
+
 }  // namespace
 }  // namespace tine::engine
