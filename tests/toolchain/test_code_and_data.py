@@ -207,10 +207,11 @@ def test_a_compiled_function_may_take_the_address_of_its_own_label(flags, tine, 
 HIDDEN = {
     "after_a_tag": r'int main() { asm volatile("jmp 1f; .ascii \"tick\"; 1: BAD" ::: "rax", "rdx"); }',
     "in_a_case": r"""
-        int main(int count, char**) {
+        [[gnu::noinline]] void Choose(int count) {
           asm volatile("jmp *3f(,%q0,8); .byte 0x06, 0xb8; 4: BAD; 2:;"
                        ".pushsection .rodata; .balign 8; 3: .quad 2b, 4b; .popsection" :: "r"(long{count}) : "rax", "rdx");
-        }""",
+        }
+        int main(int count, char**) { Choose(count); }""",
     "after_a_table": r"""
         asm(".text; .byte 0x48, 0xb8; untyped: BAD; ret");
         extern "C" void untyped();
