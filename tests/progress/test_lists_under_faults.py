@@ -62,3 +62,18 @@ def test_a_cancelled_list_keeps_the_tests_that_had_ended(nodes, tine, start_clus
     assert by_name(service, run)["fails"]["reason"].startswith("%Error: d")
     assert (outcome.files["joined/stdout.log"], outcome.files["passes/sig"]) == (b"a\n", b"c")
     assert service.check("logs", run, "--task", "passes") == "b\n"
+
+
+def test_one_surviving_holder_reports_a_list(start_cluster, tmp_path, compile_program):
+    """Each list has holders of its own, so of these runs some have results on a node that was not given the list."""
+    cluster = start_cluster(5, "--slots", 1, "--memory", "256M")
+    program = compile_program('#include <cstdio>\nint main(int count, char**) { std::puts("text"); return count - 1; }')
+    outcomes = [cluster.run("--tests", write_list(tmp_path, {"passes": [], f"fails{number}": ["x"]}), program) for number in range(8)]
+    nodes = [node["id"] for node in cluster.nodes()]
+    survivor = max(nodes, key=lambda node: sum(node in outcome.result["replicas"] for outcome in outcomes))
+    for node in set(nodes) - {survivor}:
+        cluster.kill(node)
+    for before in (outcome for outcome in outcomes if survivor in outcome.result["replicas"]):
+        after = cluster.wait(before.result["run"])
+        assert (after.code, after.answer) == (1, before.answer) and "1 passed, 1 failed" in after.stderr, after
+        assert after.files["passes/stdout.log"] == b"text\n"

@@ -4,6 +4,8 @@
 
 #include "base/memory/account.h"
 #include "base/threads.h"
+#include "cluster/catalog/job_parts.h"
+#include "cluster/catalog/transfer.h"
 #include "cluster/node/task_services.h"
 #include "runs/run/run_id.h"
 
@@ -243,8 +245,18 @@ Result<std::optional<TestLogs>> Computation::ShowTestLogs(std::uint32_t number, 
   return logs;
 }
 
-Result<FileRef> Computation::SaveResults(RunRecord& record, std::chrono::nanoseconds wall_time) {
+Result<FileRef> Computation::SaveResults(RunRecord& record, std::chrono::nanoseconds wall_time,
+                                         const std::stop_token& stop) {
   StopSaving();
+  if (spec_.job.tests) {
+    // Without it an abort can still be recorded, and an answer could not be acknowledged anyway.
+    Errand errand(catalog_.peers, stop);
+    const RunEntry entry = hooks_.entry.read();
+    RemoteBlobs source(errand, catalog_.peers.view()->LiveFirst(JobHolders(entry), entry.Holders()), &catalog_.vault);
+    if (const Result<Bytes> list = FileReader(source, *spec_.job.tests).ReadAll()) {
+      record.tests = TRY(WriteFile(results_hold_, *list));
+    }
+  }
   const Activity activity = run_->Observe();
   record.SetStats(wall_time, activity.progress.task_cpu, activity.progress.attempts,
                   TRY(WriteFile(results_hold_, Encode(activity.timeline))), activity.profile());

@@ -53,7 +53,7 @@ class Computation {
   // Likewise for the text of a listed test; see TestLogCopier.
   Result<std::optional<TestLogs>> ShowTestLogs(std::uint32_t number, const std::stop_token& stop);
   // Calls StopSaving, fills in the record's stats, and writes the file that stands for the run's results.
-  Result<FileRef> SaveResults(RunRecord& record, std::chrono::nanoseconds wall_time);
+  Result<FileRef> SaveResults(RunRecord& record, std::chrono::nanoseconds wall_time, const std::stop_token& stop);
   // Closes the log, saves no more progress, and calls no more hooks that write.
   void StopSaving();
   // For a run whose answer must wait, so that its text need not.

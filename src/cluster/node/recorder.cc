@@ -118,7 +118,7 @@ Result<> Recorder::RecordAbort(const Error& why) {
 Result<> Recorder::Record(RunRecord record) {
   const RunId run = hooks_.entry().id;
   const RunStatus status = record.status;
-  const FileRef saved = TRY(computation_.SaveResults(record, After(0s) - start_));
+  const FileRef saved = TRY(computation_.SaveResults(record, After(0s) - start_, stop_));
   Part results = TRY(Part::OfResults(saved, catalog_.vault));
   results.holders = computation_.packs().record_holders();
   const std::vector<FileRef> files = TRY(ListFiles(results, catalog_.vault));

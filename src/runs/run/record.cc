@@ -24,6 +24,7 @@ std::string_view ToString(RunStatus status) {
 
 std::vector<FileRef> RunRecord::Files(bool files_expired) const {
   std::vector<FileRef> all = {stdout_text, stderr_text, text_spans, steps, stats.timeline, leftovers, names};
+  if (tests.size > 0) all.push_back(tests);
   for (std::size_t place = 0; const auto& [name, file] : files) {
     if (PackNumberAt(place++) == 0) all.push_back(file);
   }

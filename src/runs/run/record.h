@@ -113,6 +113,7 @@ struct RunRecord {
   RunStats stats;
   std::vector<Warning> warnings;
   FileRef names;  // Encoded ForkNames, one after another.
+  FileRef tests;  // On a cluster, the job's list: a holder of only the results needs it to report them.
 
   FileRef leftovers;  // Encoded Leftovers, one after another, in order.
   std::uint64_t failed_leftover_count = 0;
@@ -125,7 +126,7 @@ struct RunRecord {
 
   TINE_FIELDS(status, exit_code, reason, conflict, cause, stdout_text, stderr_text, text_spans, steps, step_count,
               failed_step_count, files, output_hash, steps_hash, stats)
-  TINE_ADDED_FIELDS(warnings, leftovers, failed_leftover_count, packs, pack_numbers, makers, names)
+  TINE_ADDED_FIELDS(warnings, leftovers, failed_leftover_count, packs, pack_numbers, makers, names, tests)
 
   // The tasks are the root and those that were joined. A node that was lost takes its own counts with it.
   void SetStats(std::chrono::nanoseconds wall_time, std::chrono::nanoseconds task_cpu_time, std::uint64_t attempts,

@@ -42,6 +42,15 @@ class ClusterLink : public Courier {
     }
   }
 
+  // One try, for what can be done without. If it fails, later calls are still made.
+  template <class Request>
+  Result<typename Request::Reply> Try(Request request) {
+    const Bytes bytes = EncodeRequest(UserRequest(std::move(request)));
+    const Result<Bytes> encoded = CallOnce(bytes, /*first_try=*/false, /*any_node_will_do=*/false);
+    if (!encoded) Switch();
+    return DecodeReply<typename Request::Reply>(TRY(encoded));
+  }
+
   std::unique_ptr<Courier> Clone() const override;
 
   // Leaves this node for another, which may be able to reach what this one cannot.

@@ -295,7 +295,9 @@ class ClusterService : public RunService {
     const RunQuery::Recent only{wanted.since, wanted.user, wanted.id_prefix, wanted.night, wanted.last_before};
     Listing listing;
     for (std::optional<RunId> next = RunId{}; next;) {
-      ListRunsFrom::Reply some = TRY(link_.Call(ListRunsFrom{*next, only}));
+      // A job's earlier runs only say which failures are new, and its result must be fetched even without etcd.
+      const ListRunsFrom request{*next, only};
+      ListRunsFrom::Reply some = TRY(wanted.last_before.empty() ? link_.Call(request) : link_.Try(request));
       std::ranges::move(some.runs, std::back_inserter(listing.runs));
       listing.left_out = some.left_out;
       next = some.next;
