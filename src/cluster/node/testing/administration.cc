@@ -102,9 +102,7 @@ void Administration::RemoveTheLost() {
     if (lost.empty() && std::ranges::any_of(stopped_, is_awaited)) std::ignore = administrator.Refresh();
     if (lost.empty() || !(has_started_over() || std::ranges::any_of(lost, is_awaited))) continue;
     if (has_recovered_) administrator.PassOverRefusers();  // New jobs may be waiting for this.
-    const std::vector<NodeId> heard = administrator.RemoveUnheard(lost);
-    administrator.Drain(heard);
-    administrator.Remove(heard);
+    administrator.RemoveByForce(lost);
     // A removed node is shunned by all, and ends when it hears so.
     cluster_.At({}, [=, this] {
       for (const NodeId node : lost) cluster_.Destroy(node);

@@ -39,8 +39,11 @@ NodeId ModelAdministrator::ChooseNode() {
 }
 
 void ModelAdministrator::Persist(const std::function<Result<>()>& attempt) {
-  for (Result<> done; !is_interrupted() && !(done = attempt()); cluster_.threads().Sleep(300ms))
+  for (Result<> done; !is_interrupted() && !(done = attempt()); cluster_.threads().Sleep(300ms)) {
     obstacle_ = done.error().message;
+    // A census has begun since. The shipped command then ends with this advice, and is given again.
+    if (!forced_.empty() && obstacle_.contains("remove --force")) forced_ = RemoveUnheard(std::exchange(forced_, {}));
+  }
 }
 
 Result<> ModelAdministrator::Change(const std::function<Result<>(ClusterConfig&)>& change, bool may_force) {
@@ -171,6 +174,14 @@ std::vector<NodeId> ModelAdministrator::RemoveUnheard(std::vector<NodeId> nodes)
     return Change(remove, /*may_force=*/true);
   });
   return NotRemoved(cluster_.config(), std::move(nodes));
+}
+
+void ModelAdministrator::RemoveByForce(const std::vector<NodeId>& nodes) {
+  const std::vector<NodeId> heard = RemoveUnheard(nodes);
+  forced_ = heard;
+  Drain(heard);
+  Remove(heard);
+  forced_.clear();
 }
 
 Result<> ModelAdministrator::Refresh() {

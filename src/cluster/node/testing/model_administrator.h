@@ -28,6 +28,7 @@ class ModelAdministrator {
   void Remove(const std::vector<NodeId>& nodes);
   // Returns the rest.
   std::vector<NodeId> RemoveUnheard(std::vector<NodeId> nodes);
+  void RemoveByForce(const std::vector<NodeId>& nodes);
   // What every command does first, even one that is repeated and has nothing left to change.
   Result<> Refresh();
   // Tries once to start etcd over.
@@ -59,6 +60,7 @@ class ModelAdministrator {
   SimulatedCluster& cluster_;
   const std::set<NodeId>& broken_;
   std::string obstacle_;
+  std::vector<NodeId> forced_;  // During RemoveByForce, those that had been heard.
   bool passes_over_ = false;
   bool ignores_census_ = false;
   std::set<NodeId> refusers_;
