@@ -40,6 +40,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Starting a program directly](direct-start.md)
 - [Reports by tests, and nights](reports-by-tests.md)
 - [Public designs, from lists](public-designs.md)
+- [A trial of lists](trial-of-lists.md)
 
 **Memory and joins**
 

@@ -336,19 +336,24 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [NOP4](NOP4-local-type-lost-its-members.md) | Gdb showed no members of a local type that had been used as an index | fixed |
 | [NOP5](NOP5-index-template-in-another-file.md) | `peek` still passed over an `operator[]` that was optimised away in another file | fixed |
 | [NOQ1](NOQ1-signal-during-delivery.md) | SIGTERM just after a run has ended kills `tine run` before it reports | fixed |
-| [NOQ2](NOQ2-roots-reserve-is-no-room.md) | A node that runs as root is called full though it can write in ext4's reserve | open |
+| [NOQ2](NOQ2-roots-reserve-is-no-room.md) | A node that runs as root is called full though it can write in ext4's reserve | fixed |
 | [NPC1](NPC1-calls-that-pretend.md) | System calls that report success and do nothing | fixed |
 | [NPD1](NPD1-forked-tests-draw-alike.md) | Tests forked from one boot drew the same random numbers | fixed |
 | [NPG1](NPG1-a-burst-of-one-program-was-aborted.md) | Jobs of one large program that started together were aborted for memory | fixed |
 | [NPH1](NPH1-refusal-taken-for-an-answer.md) | A refusal from etcd 3.6 was taken for an answer | fixed |
 | [NPH2](NPH2-leader-of-etcd-commits-nothing.md) | A leader of etcd that dropped large packets stopped the whole cluster | fixed |
-| [NPI1](NPI1-spare-copy-behind-a-cut.md) | A node that is cut off from a run's holders keeps its spare copy | open |
+| [NPI1](NPI1-spare-copy-behind-a-cut.md) | A node that is cut off from a run's holders keeps its spare copy | fixed |
 | [NPJ1](NPJ1-fixed-mapping-over-freed-pages.md) | `MAP_FIXED` on unmapped pages shared them with `malloc` | fixed |
 | [NPJ2](NPJ2-placed-write-taken-for-an-append.md) | A write at a chosen place was taken for an append | fixed |
 | [NPJ3](NPJ3-false-end-after-appends.md) | A parent found a false end of the file after its children appended | fixed |
 | [NPJ4](NPJ4-copy-onto-an-input.md) | `copy_file` replaced an input that it was told to skip | fixed |
 | [NPJ5](NPJ5-stale-mapping-of-an-input.md) | A mapping or a descriptor of an input did not show a write to it | fixed |
 | [NPJ6](NPJ6-false-difference-in-an-aborted-run.md) | `replay --task` found a difference in an aborted run that had none | fixed |
+| [NQA1](NQA1-no-text-of-a-test-until-the-run-ends.md) | A listed test's text cannot be read until its run ends | fixed |
+| [NQA2](NQA2-timeout-waits-for-a-counted-loop.md) | A timeout waits for a loop that paid for all its turns at its start | open |
+| [NQI1](NQI1-reply-needs-a-connection-that-cannot-be-dialled.md) | A run waited 40 s for a reply from a node that could not dial | fixed |
+| [NQI2](NQI2-one-holder-cannot-report-a-list.md) | One surviving holder could not deliver a list's results | fixed |
+| [NQK1](NQK1-two-draws-in-one-statement.md) | Two random draws in one statement come in another order than with g++ | open |
 | [K0](K0-other-admitted-holes.md) | The other holes that had been admitted | fixed |
 | [K8](K8-replaced-leads-proposal.md) | A replaced lead's proposal may be adopted | dismissed |
 | [K11](K11-results-given-up.md) | Results were given up, and a client was told of one that was lost | fixed |
