@@ -70,3 +70,9 @@ def test_a_burst_of_different_large_programs_waits_and_none_is_aborted(start_clu
     with ThreadPoolExecutor(len(programs)) as pool:
         outcomes = list(pool.map(cluster.run, programs))
     assert [(outcome.result["status"], outcome.stdout) for outcome in outcomes] == [("ok", large_program.text)] * len(programs)
+
+
+def test_a_program_takes_no_more_of_a_node_than_twice_its_constants(start_cluster, large_program):
+    """That is 46 of the 77 MiB at which a run is stopped. Room kept for a third copy would pass them."""
+    outcome = start_cluster(1, "--slots", 1, "--memory", "88M").run(large_program(23 * MIB))
+    assert (outcome.result["status"], outcome.stdout) == ("ok", large_program.text)

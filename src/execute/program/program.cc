@@ -120,6 +120,30 @@ std::uint64_t MemoryBytesToRun(const ElfFile& elf) {
   return bytes;
 }
 
+// Holds the ranges of a file that have been read. Large ones stay off the heap, because the memory budget keeps room
+// for the heap's largest allocation to double, and these never grow.
+class FileRanges {
+ public:
+  Result<ByteView> Read(const Program::Source& source, std::uint64_t offset, std::uint64_t size) {
+    if (size <= kMostBytesPerRead) return small_.emplace_back(TRY(source.read(offset, size)));
+    const Fd file = TRY(Fd::InMemory("tine-elf", size));
+    for (std::uint64_t done = 0; done < size; done += kMostBytesPerRead) {
+      const Bytes part = TRY(source.read(offset + done, std::min(kMostBytesPerRead, size - done)));
+      charge_.Resize(large_bytes_ += part.size());
+      TRY(file.WriteAt(done, part));
+    }
+    return large_.emplace_back(TRY(Mapping::Of(file, size))).bytes();
+  }
+
+ private:
+  static constexpr std::uint64_t kMostBytesPerRead = 2 << 20;
+
+  std::vector<Bytes> small_;
+  std::uint64_t large_bytes_ = 0;
+  ledger::Charge charge_{ledger::CurrentTag()};
+  std::vector<Mapping> large_;
+};
+
 }  // namespace
 
 Result<abi::Descriptor> Program::Check(ByteView file) { return TRY(CheckFile(TRY(ElfFile::Parse(file)))).descriptor; }
@@ -133,16 +157,17 @@ Result<std::shared_ptr<const Program>> Program::Load(Bytes file, const std::stop
 }
 
 Result<std::shared_ptr<const Program>> Program::LoadToRun(Source& source, const std::stop_token& stop) {
-  std::vector<Bytes> pieces;
-  const ElfFile::Read read = [&](std::uint64_t offset, std::uint64_t size) -> Result<ByteView> {
-    return pieces.emplace_back(TRY(source.read(offset, size)));
+  const auto loaded = std::make_shared<std::pair<FileRanges, std::shared_ptr<const Program>>>();
+  const ElfFile::Read read = [&](std::uint64_t offset, std::uint64_t size) {
+    return loaded->first.Read(source, offset, size);
   };
   ElfFile elf = TRY(ElfFile::ParseHeaders(source.file_bytes, read));
   TRY(source.admit(MemoryBytesToRun(elf)));
   TRY(elf.ReadContents(read, IsNeededToRun));
   const auto strings = std::ranges::find(elf.sections, ".debug_str", &ElfFile::Section::name);
   if (strings != elf.sections.end() && SourceLines::NeedsDebugStr(elf)) TRY(elf.ReadSection(read, *strings));
-  return Build(std::move(pieces), std::move(elf), source.scan, stop);
+  loaded->second = TRY(Build({}, std::move(elf), source.scan, stop));
+  return std::shared_ptr<const Program>(loaded, loaded->second.get());
 }
 
 Result<std::shared_ptr<const Program>> Program::Build(std::vector<Bytes> pieces, ElfFile elf, std::optional<Scan>& scan,
