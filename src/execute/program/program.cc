@@ -126,7 +126,7 @@ class FileRanges {
  public:
   Result<ByteView> Read(const Program::Source& source, std::uint64_t offset, std::uint64_t size) {
     if (size <= kMostBytesPerRead) return small_.emplace_back(TRY(source.read(offset, size)));
-    const Fd file = TRY(Fd::InMemory("tine-elf", size));
+    const Fd& file = files_.emplace_back(TRY(Fd::InMemory("tine-elf", size)));
     for (std::uint64_t done = 0; done < size; done += kMostBytesPerRead) {
       const Bytes part = TRY(source.read(offset + done, std::min(kMostBytesPerRead, size - done)));
       charge_.Resize(large_bytes_ += part.size());
@@ -141,6 +141,7 @@ class FileRanges {
   std::vector<Bytes> small_;
   std::uint64_t large_bytes_ = 0;
   ledger::Charge charge_{ledger::CurrentTag()};
+  std::vector<Fd> files_;  // Kept open, so that their memory can be measured from outside.
   std::vector<Mapping> large_;
 };
 
