@@ -657,3 +657,12 @@ These were new since 0.2.0 themselves.
 | `test_large_programs.py` looks at a node's cache, not its traffic | Less direct, with a tighter bound. Each chunk that is read is written there, and a unit test loads after a restart with no source. A needless prefetch would not be seen |
 | The test of a pause spins half as long | It still ran for 2 s, and was paused after 0.2 s |
 | `await_logging` counts sizes; every hopping run has a move; a cancelled list is started by `run` | As strict, or stricter |
+
+These came last, up to aebc5617, and are judged by reading only.
+
+| Change | Verdict |
+|---|---|
+| The outside check's `false_start` allows unjoined children's text only after an abort, whole and in order | Stricter: it mends what was left weak before 0.2.0. Its other exceptions are for lists, which have checks of their own. The family `all` is unchanged |
+| NQA1's expected failure became two tests | Stricter |
+| `in_a_case` of `test_code_and_data.py` moves its assembly out of `main`, which now has a hook | The same bytes, and the same refusal |
+| The model administrator repeats `remove --force` when a refusal advises it | The shipped command ends with that advice, where the model tried for ever. It applies only to nodes that were being removed by force. No check or limit changed |
