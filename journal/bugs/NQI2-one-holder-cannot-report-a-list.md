@@ -12,4 +12,4 @@
 
 **Test:** `tests/progress/test_lists_under_faults.py::test_one_surviving_holder_reports_a_list`.
 
-**Cost:** Up to three more copies of each list. Without etcd, a list that has a failure is delivered 3.5 s later.
+**Cost:** Up to three more copies of each list. Without etcd, a list that has a failure is delivered 3.5 s later, and such searches take turns on a node.

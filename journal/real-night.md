@@ -1,0 +1,32 @@
+# The real night
+
+`make night` has tasks of milliseconds, so it could not show what a real night loses: a long test that starts last, or is thrown away with its node.
+`make real-night` runs an unchanged SystemVerilog bench from 48 lists, beside one job of 60,000 tasks and the 20 data-heavy ones.
+
+## Choices
+
+| Question | Choice | Why |
+|---|---|---|
+| Which bench? | Sixteen of the example's CPUs and a shared memory, by Verilator's own makefile at `-O2`, with no flag of Tine's | `-fno-tine-marks` would hide what users pay |
+| How much state changes? | One store in eight goes anywhere in 10 to 100 MB | Every block changes between two checkpoints, which is their worst case |
+| How long is the boot? | 2 to 6 s, a third of all the work | A guess. It bounds what `branch_at` can gain |
+| What does the peer know? | Last night's lengths, as Tine does | Tonight's would be an oracle |
+| How does the peer fail? | The same nodes, at the same times. A killed test is queued again at once, and one that is cut off runs on | Both favour the peer. So do its logs, which stay unsynced on one disk; and its job of 60,000 tasks is split into 30 processes |
+| How is `branch_at` checked? | The bench reads its seed only after the boot | Then a branched test must write the very bytes of its native run |
+
+All lists share one small program, so loading costs nothing here. The first night has other lengths and seeds, and no native run: its tests check only themselves, and it is credited with the
+second night's work, of which it has the cycles. Every later step starts from a copy of the cluster as the first night left it, so none has the history of its own lengths.
+
+## A yardstick cannot be kept
+
+The first version measured the native work once. In three runs in a row on one machine, the same native tests took 15,200, 13,000 and 11,000 core-seconds, so the last had an
+"efficiency" of 1.16. The host has other tenants. Now a native test of 0.2 s runs every 3 s throughout each step, and the work is scaled by its mean speed. That favours Tine a little if Tine's own
+traffic slows the sample, and counts against it when idle cores speed the sample up.
+
+Those three runs are still good for the peer, each against its own processor time. That includes the attempts that were killed, so these are upper bounds:
+
+| GNU parallel | Faults | Seconds | Efficiency |
+|---|---|---|---|
+| Longest first | One | 501 | 0.95, exactly |
+| Listed order | One | 465 | At most 0.88 |
+| Listed order | Every 20 s | 411 | At most 0.85 |
