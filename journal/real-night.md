@@ -30,3 +30,24 @@ Those three runs are still good for the peer, each against its own processor tim
 | Longest first | One | 501 | 0.95, exactly |
 | Listed order | One | 465 | At most 0.88 |
 | Listed order | Every 20 s | 411 | At most 0.85 |
+
+## Before and after
+
+One run each, on 16 nodes of 2 slots, with a fault every 20 s. Each commit had its own machine and its own run of the peer. In every row but the first night's, all 1,223 tests wrote their native bytes.
+
+| | Commit | Seconds | Efficiency | Median job ends, s | Idle at the end |
+|---|---|---|---|---|---|
+| GNU parallel, longest first | Beside each | 448; 420 | 0.960; 0.941 | | None |
+| Lists alone: no checkpoints on other nodes, and no order | a5e0f065 | 658 | 0.629 | 244 | The last fifth |
+| The first night, with no history | 0f93fdb0 | 641 | 0.553 | 218 | The last third |
+| The second night | 0f93fdb0 | 527 | **0.771** | 270 | None |
+| The same with `branch_at` | 0f93fdb0 | 455 | 0.916 | 219 | The last eighth |
+
+The second row has the second night's tests, and tasks already outlived their lead there. The first night has other lengths, with several tests at the longest, so those two rows do not compare.
+Checkpoints and the order were not timed apart here; [the simulator](longest-first.md) has the order alone.
+
+**The tail is gone on the second night, and what is left is processor time.** Of 16,870 core-seconds, 13,010 were useful. Tasks took 1,690 more than native, most likely for their marks. Another 1,820 were outside
+any task that was counted: attempts lost with their nodes, checkpoints, packs, etcd and the clients. We have not split that sum. Only 350 were idle.
+
+**`branch_at` gained 14% of the time, where the boots are 32% of the work.** Tasks still took 11,570 core-seconds for about 9,300 of native work, and twice as many bytes moved. Each test
+fetches and copies up to 100 MB of the boot's memory. That has not been profiled.

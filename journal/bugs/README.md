@@ -354,6 +354,7 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [NQI1](NQI1-reply-needs-a-connection-that-cannot-be-dialled.md) | A run waited 40 s for a reply from a node that could not dial | fixed |
 | [NQI2](NQI2-one-holder-cannot-report-a-list.md) | One surviving holder could not deliver a list's results | fixed |
 | [NQK1](NQK1-two-draws-in-one-statement.md) | Two random draws in one statement come in another order than with g++ | open |
+| [NQL1](NQL1-room-was-kept-for-a-program-to-double.md) | A job in a burst of large programs was aborted, because room was kept for its program to double | fixed |
 | [K0](K0-other-admitted-holes.md) | The other holes that had been admitted | fixed |
 | [K8](K8-replaced-leads-proposal.md) | A replaced lead's proposal may be adopted | dismissed |
 | [K11](K11-results-given-up.md) | Results were given up, and a client was told of one that was lost | fixed |
