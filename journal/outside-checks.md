@@ -40,7 +40,7 @@ The faults are in [lists.py](../tests/outside_check/lists.py), and the new check
 | P4 | A list that logs values is not run again on one node, where it could have nothing to be compared with |
 | The replay of a job of one step goes to step 1, which NOQ2's author changed | **Right.** There is no step 2 to go to, the draws are the same, and every other job has two steps. But NOQ2's test has passed only once, and the record of its earlier failure was not kept |
 
-Every run is here, each made once, two at a time, at a load of 60 to 120. *Resumed* counts the times that a node's log says a listed test went on from a checkpoint, and those of them from another node's disk.
+Every run is here, each made once, two at a time and for some minutes three, at a load of 30 to 120. *Resumed* counts the times that a node's log says a listed test went on from a checkpoint, and those of them from another node's disk.
 
 | Commit | Arguments | Faults | Runs acknowledged | Lists | Resumed | Verdict |
 |---|---|---|---|---|---|---|
@@ -48,11 +48,22 @@ Every run is here, each made once, two at a time, at a load of 60 to 120. *Resum
 | e1a96c7a | `--seed 13001 --nodes 5 --slots 2 --seconds 110 --faults lists --lists --writers 1` | 6 | 61 of 75 | 28 | 2, 2 | **Broke P39**, by A and B: all 37 fetches of a list from a lone holder failed. Stopped by hand amid that audit. **Checker at fault** in P1, P10 and P96: its model had a test print after it had aborted |
 | 26ae4434 | `--seed 13002 --nodes 5 --slots 2 --seconds 140 --faults lists --lists --writers 1` | 10 | 32 of 42 | 19 | 19, 14 | **Broke P39** likewise, in 40 fetches, and was stopped there too. 56 checks had held |
 | 26ae4434 | `--seed 13003 --nodes 3 --slots 2 --seconds 130 --faults lists,leads,engine --lists --files-go --writers 1` | 18 | 19 of 27 | 7 | 6, 0 | **Broke P31, P39, P41 and P83**, all by B |
+| 26ae4434 | `--seed 13004 --nodes 4 --slots 2 --seconds 150 --faults lists,kill_tools_amid_a_list,brief --lists --files-go --nights --writers 1` | 19 | 40 of 56 | 11 | 12, 5 | **Broke P31 and P41**, for lists only: A, B, and by its signs C. **Checker at fault** in P39: repair had since moved five runs off the survivor that it asked |
+| 05ef28bd | `--seed 13005 --nodes 3 --slots 2 --seconds 130 --faults lists,power --real-disks --memory 128M --lists --writers 1` | 8 | 68 of 88 | 22 | 10, 3 | **Broke P39** by B, in 52 fetches, and was stopped there. **Checker at fault** in P19: a timeout's advice names `max_ticks` |
+| a92b5a93 | `--seed 13006 --nodes 5 --slots 2 --seconds 130 --faults lists,leads --lists --files-go --writers 1` | 20 | 57 of 73 | 12 | 13, 10 | **Broke P41** by C, for eight lists. The first run after the fix of A and B |
+| a92b5a93 | `--seed 13007 --nodes 3 --slots 2 --seconds 70 --faults lists --lists --writers 1` | 9 | 29 of 37 | 11 | 8, 3 | Held (58 checks) |
+| b572deef | `--seed 13008 --nodes 5 --slots 2 --seconds 110 --faults lists --lists --writers 1` | 10 | 69 of 86 | 22 | 13, 8 | Held (63 checks) |
+| b572deef | `--seed 13009 --nodes 4 --slots 2 --seconds 100 --faults drain_amid_a_list,restart_amid_a_list,pause_amid_a_list,kill_leads,nights,old_disk --lists --nights --writers 1` | 13 | 42 of 68 | 12 | 6, 4 | **Broke P83**: [NQJ1](bugs/NQJ1-a-cancel-hides-a-conflict.md), which is new, open, and in no list |
 
-No answer was wrong. Two bugs kept acknowledged lists from being fetched while etcd had no quorum; `wait` exited with 4, and wrote no file.
+No answer was wrong, in 144 lists whose tests resumed 102 times. [Two bugs](bugs/NQI2-one-holder-cannot-report-a-list.md), now fixed, kept acknowledged lists from being fetched while etcd had no quorum; `wait` exited with 4, and wrote no file.
 
 - **A.** A report needs the list itself, which only the job's holders had. So a holder of the results could not serve them alone.
-- **B.** To say which failures are new, `wait` lists earlier runs. It ignored that this failed, but its link to the cluster had then given up for good. Those listings also queued on the node, 3.5 s each.
+- **B.** To say which failures are new, `wait` lists earlier runs. It ignored that this failed, but its link to the cluster had then given up for good. Those listings still queue on a node that has no etcd: three failed lists, fetched at once, took 7, 11 and 14 s.
+
+**C** remains. Once `--files-days` has let files go, a lone holder of the results cannot make them again unless it also has the program, the inputs and the log. It says so, and still gives the verdicts and the failed tests' files.
+operations.md and P39 now admit that. The judge does not, so a record with `--files-go` and more than three nodes will break P41.
+
+Three faults of the checker were mended after they showed, and nobody else has read those changes: the model's test that aborts; P19 reads only a reason's first line; and the last survivor is asked for what it was last said to hold.
 
 **Not checked by these records.**
 
