@@ -55,7 +55,7 @@ Every run is here, each made once, two at a time and for some minutes three, at 
 | b572deef | `--seed 13008 --nodes 5 --slots 2 --seconds 110 --faults lists --lists --writers 1` | 10 | 69 of 86 | 22 | 13, 8 | Held (63 checks) |
 | b572deef | `--seed 13009 --nodes 4 --slots 2 --seconds 100 --faults drain_amid_a_list,restart_amid_a_list,pause_amid_a_list,kill_leads,nights,old_disk --lists --nights --writers 1` | 13 | 42 of 68 | 12 | 6, 4 | **Broke P83**: [NQJ1](bugs/NQJ1-a-cancel-hides-a-conflict.md), which is new, open, and in no list |
 
-No answer was wrong, in 144 lists whose tests resumed 102 times. [Two bugs](bugs/NQI2-one-holder-cannot-report-a-list.md), now fixed, kept acknowledged lists from being fetched while etcd had no quorum; `wait` exited with 4, and wrote no file.
+No answer was wrong, in 144 lists whose tests resumed 89 times. [Two bugs](bugs/NQI2-one-holder-cannot-report-a-list.md), now fixed, kept acknowledged lists from being fetched while etcd had no quorum; `wait` exited with 4, and wrote no file.
 
 - **A.** A report needs the list itself, which only the job's holders had. So a holder of the results could not serve them alone.
 - **B.** To say which failures are new, `wait` lists earlier runs. It ignored that this failed, but its link to the cluster had then given up for good. Those listings still queue on a node that has no etcd: three failed lists, fetched at once, took 7, 11 and 14 s.
