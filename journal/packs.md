@@ -58,7 +58,7 @@ One reader spent two fifths of its time waiting for nodes, and the rest copying,
 ## On a quiet machine
 
 The program and the steps of `make bench-many-logs`, on a virtual machine of 32 AMD EPYC cores, with 8 nodes of one slot. The commits took turns: medians and ranges of three.
-f264ca63 still fetched with one reader. Its figures at full size, with the targets, are in [performance.md](../docs/performance.md#the-latest-figures).
+f264ca63 still fetched with one reader. At full size, over three runs, 60,000 tests were acknowledged 2.59 s (2.27 to 2.69) after the last join. With 2,000 files of 1 MB that took 4.74 s, fetching took 11.5 times a plain write, and the lead moved 38% of the bytes.
 
 | 10,000 tests, two files of 8 KiB (164 MB) | 4659980 | f264ca63 |
 |---|---|---|
