@@ -20,6 +20,7 @@ struct LevelRow {
 constexpr std::array kLevels = {
     LevelRow{kFirstLevel, 11},
     LevelRow{kLevelOfLists, 12},
+    LevelRow{kLevelOfPrivateRuns, 13},
 };
 static_assert(kLevels.back().newest_rules == abi::kRulesVersion, "new rules need a new level");
 

@@ -18,6 +18,8 @@ enum class Level : std::uint32_t {};
 inline constexpr Level kFirstLevel{6};
 // Brings lists of tests, tools and checkpoints.
 inline constexpr Level kLevelOfLists{7};
+// Brings private runs, preemption, and checkpoints that are saved with a run.
+inline constexpr Level kLevelOfPrivateRuns{8};
 
 struct LevelRange {
   Level oldest{};
