@@ -1,6 +1,6 @@
 # NQJ1: a cancel just after a conflict shows the conflicting child as passed
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** the outside check, seed 13009 (P83). It was seen once.
 
@@ -9,7 +9,6 @@ names the conflict. A whole run has it as a failure.
 
 **Cause:** by reading: only the root's result carries a conflict, and an aborted run has none. The step is kept, and a step with no failure counts as passed.
 
-**Test:** none. The abort must fall between that join and the root's end.
+**Fix:** A step says whether its join conflicted, so no record can have the one without the other.
 
-**Known issue:** If a run is aborted in the moment between a conflict and the run's end, the conflict is not reported, and `--junit` shows the child that brought it as passed. The job is still not green, and
-running it again reports the conflict.
+**Test:** `Children.TheStepOfAJoinThatConflictsSaysSoWhenItIsPublished` and `TestCases.AConflictJustBeforeAnAbortIsAFailure`. No command can be timed to fall between that join and the root's end.

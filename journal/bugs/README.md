@@ -353,7 +353,7 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [NQA2](NQA2-timeout-waits-for-a-counted-loop.md) | A timeout waits for a loop that paid for all its turns at its start | open |
 | [NQI1](NQI1-reply-needs-a-connection-that-cannot-be-dialled.md) | A run waited 40 s for a reply from a node that could not dial | fixed |
 | [NQI2](NQI2-one-holder-cannot-report-a-list.md) | One surviving holder could not deliver a list's results | fixed |
-| [NQJ1](NQJ1-a-cancel-hides-a-conflict.md) | A cancel just after a conflict shows the conflicting child as passed | open |
+| [NQJ1](NQJ1-a-cancel-hides-a-conflict.md) | A cancel just after a conflict shows the conflicting child as passed | fixed |
 | [NQK1](NQK1-two-draws-in-one-statement.md) | Two random draws in one statement come in another order than with g++ | open |
 | [NQL1](NQL1-room-was-kept-for-a-program-to-double.md) | A job in a burst of large programs was aborted, because room was kept for its program to double | fixed |
 | [K0](K0-other-admitted-holes.md) | The other holes that had been admitted | fixed |

@@ -194,7 +194,7 @@ Result<> Children::Record(Joining& joining, const TaskId& child, const std::shar
   transcriber_.AddChildSteps(
       result.transcript,
       {child, memory_.digest(), failed ? std::optional(result.reason.substr(0, Step::kMostFailureBytes)) : std::nullopt,
-       result.test});
+       result.test, conflict ? Summarise(*conflict) : ""});
   nested_forks_.Add(result);
   ++joining.fork.next;
   if (superseded_) superseded_->OnJoin(result);

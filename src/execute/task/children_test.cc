@@ -313,6 +313,19 @@ TEST(Children, AJoinFailsIfItsForkHasChangedInMemory) {
   EXPECT_FALSE(ancestor.children->Join({.count = 1}));
 }
 
+TEST(Children, TheStepOfAJoinThatConflictsSaysSoWhenItIsPublished) {
+  Ancestor ancestor(std::nullopt, 0);
+  for (const std::uint32_t child : {0, 1}) {
+    const TaskResult result{.files = {{"same", {TaskId::Root().Child(child)}}}};
+    ancestor.host.results[child] = {std::make_shared<const TaskResult>(result)};
+  }
+  ASSERT_TRUE(ancestor.children->Join({.count = 2}));
+  const std::vector<Step>& steps = ancestor.host.published.steps;
+  ASSERT_EQ(steps.size(), 2);
+  EXPECT_EQ(steps[0].WhyNotPassed(), std::nullopt);
+  EXPECT_EQ(steps[1].WhyNotPassed(), "conflict: two tasks made /out/same");
+}
+
 TEST(Children, NothingDependsOnTheOrderInWhichTheyEnd) {
   Cache cache(1 << 30, testing::TempDir());
   const std::unique_ptr<RunCache> run = cache.OpenRun().value();

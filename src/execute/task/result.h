@@ -30,6 +30,11 @@ struct Conflict {
   TINE_ADDED_FIELDS(freed, freed_by, explanation)
 };
 
+// "two tasks wrote hits+24".
+inline std::string Summarise(const Conflict& conflict) {
+  return conflict.file.empty() ? "two tasks wrote " + conflict.symbol : "two tasks made /out/" + conflict.file;
+}
+
 // What a test of a list has to tell, besides why it failed. It is in no hash.
 struct TestEnd {
   bool timed_out = false;
@@ -45,8 +50,12 @@ struct Step {
   Hash digest;
   std::optional<std::string> failure;  // The start of the reason, if that child failed.
   std::optional<TestEnd> test;
+  // The summary, if this join conflicted. The report is in the root's result, which an aborted run never gets.
+  std::string conflict;
   TINE_FIELDS(task, digest, failure)
-  TINE_ADDED_FIELDS(test)
+  TINE_ADDED_FIELDS(test, conflict)
+
+  std::optional<std::string> WhyNotPassed() const { return conflict.empty() ? failure : "conflict: " + conflict; }
 };
 
 // Consecutive bytes that one task wrote to one stream.

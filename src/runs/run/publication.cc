@@ -61,7 +61,7 @@ Result<> Publication::AddUnlessBroken(const Transcript& addition, const TextVisi
     if (!piece.task.is_root()) dropped_text_.insert(ChildNumberOf(piece.task));
   }
   for (const Step& step : addition.steps) {
-    if (step.task.depth() == 1) dropped_steps_[ChildNumberOf(step.task)] = step.failure;
+    if (step.task.depth() == 1) dropped_steps_[ChildNumberOf(step.task)] = step.WhyNotPassed();
   }
   return added;
 }

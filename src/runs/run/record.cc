@@ -13,10 +13,6 @@ std::optional<Cause> CauseOf(const RunRecord& record) {
 
 }  // namespace
 
-std::string Summarise(const Conflict& conflict) {
-  return conflict.file.empty() ? "two tasks wrote " + conflict.symbol : "two tasks made /out/" + conflict.file;
-}
-
 std::string_view ToString(RunStatus status) {
   constexpr std::array kNames = {"queued", "running", "ok", "failed", "conflict", "aborted", "refused"};
   return kNames.at(std::to_underlying(status));

@@ -155,9 +155,6 @@ Result<> VisitSteps(const RunRecord& record, BlobSource& source, const std::func
 
 Result<std::vector<Leftover>> ReadLeftovers(const RunRecord& record, BlobSource& source);
 
-// "two tasks wrote hits+24".
-std::string Summarise(const Conflict& conflict);
-
 // How far a reader has come in each stream.
 struct TextPosition {
   std::uint64_t stdout_bytes = 0;

@@ -21,9 +21,9 @@ TestOutcome OutcomeOf(const Leftover& leftover) {
 
 Result<std::vector<TestOutcome>> ReadTestOutcomes(const RunRecord& record, const TestList& list, BlobSource& source) {
   std::vector<TestOutcome> outcomes(list.tests.size());
-  TRY(VisitSteps(record, source, [&](Step step) {
+  TRY(VisitSteps(record, source, [&](const Step& step) {
     if (step.task.depth() != 1 || step.task.number() >= outcomes.size()) return;
-    outcomes[step.task.number()] = OutcomeOf(std::move(step.failure), step.test.value_or(TestEnd()));
+    outcomes[step.task.number()] = OutcomeOf(step.WhyNotPassed(), step.test.value_or(TestEnd()));
   }));
   const std::vector<Leftover> leftovers = TRY(ReadLeftovers(record, source));
   // A test whose files could not be kept is listed twice, and first as unfinished, which is what counts.

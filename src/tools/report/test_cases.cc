@@ -119,8 +119,8 @@ Result<TestCases> CasesOfList(const Manifest& manifest, BlobSource& blobs) {
 
 Result<TestCases> CasesOfForks(const RunRecord& record, BlobSource& blobs) {
   Cases found;
-  TRY(VisitSteps(record, blobs, [&](Step step) {
-    if (IsBelowRoot(step.task) && step.task.depth() == 1) found.Of(step.task).failure = std::move(step.failure);
+  TRY(VisitSteps(record, blobs, [&](const Step& step) {
+    if (IsBelowRoot(step.task) && step.task.depth() == 1) found.Of(step.task).failure = step.WhyNotPassed();
   }));
   if (record.conflict && IsBelowRoot(record.conflict->task)) {
     found.Of(record.conflict->task).failure = DescribeCause(record);
