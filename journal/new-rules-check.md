@@ -51,6 +51,9 @@ The contract or [environment.md](../docs/environment.md) says each of these. The
 - **An output with an input's name** is that input. Appending starts from its bytes, and a file cannot take the name of a folder of inputs. The changelog now says so.
 - **An aborted run** has a file as its maker left it. What other tests appended is in their text.
 
+We weighed the first two again, with a reader's buffer that `only(...)` drops, and left all three. Rules 4 and 8 define each result, and it is the same on every run. To call one a conflict takes a guess at
+what the program means by a number or a copy, and those guesses were the cause of ten earlier bugs.
+
 ## Not tried, and not explained
 
 SystemC, since Debian has it only as a shared library; Boost's fibers stood in for its threads. Nor flex, UVM, another processor, or a disk that fills.

@@ -65,5 +65,7 @@ Once [child i of every round ran on one node](placement.md), losing that node me
 | Remember what the root has superseded | Exact, but every node would keep a hash for every blob of every round. |
 | Retire what a remake has overwritten | A block that is partly overwritten is still needed, and reads by the merger are not reported. |
 
+A third cause showed in about one run of 30: [a remake that was stopped and started again](bugs/NRI1-remade-twice-stays-for-good.md) made its blobs twice, and so kept them for good.
+
 **Weak.** A long recovery keeps the spill file at its limit, three quarters of the room it has. A remade blob that is live but has not been read yet can be dropped, and is then
 remade again. Remakes that have forked were at first not limited, and [a chain of those ran out of memory](bugs/H9-job-that-fits-is-aborted.md).

@@ -13,6 +13,7 @@ pytest.register_assert_rewrite("harness", "model")
 from harness import build
 from harness.cluster import Cluster
 from harness.command import Tine
+from harness.last_words import last_words
 
 pytest_plugins = ["harness.scheduling"]
 
@@ -57,5 +58,7 @@ def pytest_runtest_makereport(item, call):
     """Only a test that failed keeps its folder: clusters and saved runs take gigabytes."""
     report = (yield).get_result()
     item.stash[FAILED] = item.stash.get(FAILED, False) or report.failed
+    if report.failed and "tmp_path" in (getattr(item, "funcargs", None) or {}):
+        report.sections += last_words(item.funcargs["tmp_path"])
     if call.when == "teardown" and not item.stash[FAILED] and "tmp_path" in (item.funcargs or {}):
         shutil.rmtree(item.funcargs["tmp_path"], ignore_errors=True)

@@ -356,6 +356,8 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [NQJ1](NQJ1-a-cancel-hides-a-conflict.md) | A cancel just after a conflict shows the conflicting child as passed | fixed |
 | [NQK1](NQK1-two-draws-in-one-statement.md) | Two random draws in one statement come in another order than with g++ | open |
 | [NQL1](NQL1-room-was-kept-for-a-program-to-double.md) | A job in a burst of large programs was aborted, because room was kept for its program to double | fixed |
+| [NRI1](NRI1-remade-twice-stays-for-good.md) | A long recovery was aborted, because what it remade twice filled the disk | fixed |
+| [NRI2](NRI2-submission-gives-up-among-dead-nodes.md) | A submission gave up in 0.2 s if many nodes had just died | fixed |
 | [K0](K0-other-admitted-holes.md) | The other holes that had been admitted | fixed |
 | [K8](K8-replaced-leads-proposal.md) | A replaced lead's proposal may be adopted | dismissed |
 | [K11](K11-results-given-up.md) | Results were given up, and a client was told of one that was lost | fixed |

@@ -28,6 +28,16 @@ def test_the_last_holder_serves_a_run_that_was_placed_while_most_nodes_were_down
     assert [outcome.stderr for outcome in (wait.wait(90) for wait in waits) if outcome.code != 0] == []
 
 
+def test_a_job_is_taken_before_anyone_has_noticed_that_most_nodes_are_dead(start_cluster, new_job):
+    job = new_job("job0")
+    cluster = start_cluster(48, *SMALL)
+    wait_until(lambda: cluster("ls").code == 0, "every node has been heard", timeout_s=90)
+    for node in cluster.nodes()[5:]:
+        os.killpg(node["pid"], signal.SIGKILL)
+    outcome = cluster.run(*job)
+    assert outcome.code == 0 and outcome.result["acknowledged"], outcome
+
+
 @pytest.mark.skipif(not can_cut(), reason="needs root, and nftables")
 def test_a_client_finds_the_last_holder_among_hosts_that_say_nothing(tmp_path):
     with HalfWorkingCluster(tmp_path / "c", own_network=True) as cluster:

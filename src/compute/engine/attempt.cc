@@ -52,7 +52,7 @@ Attempt::Outcome Attempt::Run(PooledRunner& pooled) {
   FinishPublishing();
   outcome.cost.made = std::move(made_);
   // Most were superseded long ago, and the root will not say so again.
-  if (answer && start_.remake) site_->cache->RetireIfFull(remade_);
+  if (start_.remake) site_->cache->RetireIfFull(remade_);
   // A node that is alone shares its output with the job.
   if (!answer && !stop_.stop_requested() && !driver_.alone()) {
     spdlog::info("run {}: an attempt at task {} ended: {}", ToString(id().run), id().task.ToString(),

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <deque>
-#include <unordered_set>
+#include <unordered_map>
 
 #include "data/store/eviction_order.h"
 
@@ -47,30 +47,36 @@ class HashQueue {
   std::atomic<std::size_t> size_ = 0;
 };
 
-// The same, where a hash can leave before its turn. That is cheap while this is empty, as it nearly always is.
+// The same, where a hash has only its latest place, and can leave before its turn. That is cheap while this is empty,
+// as it nearly always is.
 class RevocableHashQueue {
  public:
   void Push(std::span<const Hash> hashes) {
     const std::lock_guard lock(mutex_);
-    members_.insert(hashes.begin(), hashes.end());
+    for (const Hash& hash : hashes) places_[hash] = pushed_++;
     order_.Push(hashes);
   }
   void Erase(const Hash& hash) {
     if (order_.size() == 0) return;
     const std::lock_guard lock(mutex_);
-    members_.erase(hash);
+    places_.erase(hash);
   }
   std::optional<Hash> Pop() {
     const std::lock_guard lock(mutex_);
-    std::optional<Hash> oldest = order_.PopBeyond(0);
-    while (oldest && members_.erase(*oldest) == 0) oldest = order_.PopBeyond(0);
-    return oldest;
+    while (const std::optional<Hash> oldest = order_.PopBeyond(0)) {
+      const auto place = places_.find(*oldest);
+      if (place == places_.end() || place->second != pushed_ - order_.size() - 1) continue;
+      places_.erase(place);
+      return oldest;
+    }
+    return std::nullopt;
   }
 
  private:
   std::mutex mutex_;
   HashQueue order_;
-  std::unordered_set<Hash> members_;
+  std::unordered_map<Hash, std::uint64_t> places_;
+  std::uint64_t pushed_ = 0;
 };
 
 }  // namespace
@@ -194,7 +200,7 @@ struct RunCache::State {
       std::shared_ptr<Body> dropped;  // It outlives the lock.
       const auto lock = order.Lock(*hash);
       Entry* entry = shelf->Find(*hash);
-      if (entry == nullptr || entry->worth != Worth::kNone || entry->is_spilled() || entry->body.use_count() != 1) {
+      if (entry == nullptr || entry->worth() != Worth::kNone || entry->is_spilled() || entry->body.use_count() != 1) {
         continue;
       }
       size_bytes -= entry->size;
@@ -205,11 +211,11 @@ struct RunCache::State {
   }
 
   void Retire(const Hash& hash, Worth most) {
-    if (most == Worth::kMadeOnce) expendable.Erase(hash);  // The next to make these bytes may need them.
     auto lock = order.Lock(hash);
     Entry* entry = shelf->Find(hash);
-    if (entry == nullptr || entry->worth > most) return;
-    entry->worth = Worth::kNone;
+    if (entry == nullptr || entry->worth() > most) return;
+    entry->makings = 0;
+    entry->is_remade = false;
     order.PutFirst(*entry);
     if (entry->body) retired.Push({&hash, 1});
     if (!entry->is_spilled()) return;
@@ -234,7 +240,7 @@ struct RunCache::State {
       Result<> room = shelf->spill->CheckRoom();
       const std::optional<Hash> oldest = room ? std::nullopt : expendable.Pop();
       if (!oldest) return room;
-      Retire(*oldest, Worth::kMadeOnce);
+      Retire(*oldest, Worth::kRemade);
     }
   }
 
@@ -384,7 +390,16 @@ void RunCache::RetireInTime(std::span<const Hash> hashes) {
   state_->TrimPast();
 }
 
-void RunCache::RetireIfFull(std::span<const Hash> hashes) { state_->expendable.Push(hashes); }
+void RunCache::RetireIfFull(std::span<const Hash> hashes) {
+  for (const Hash& hash : hashes) {
+    const auto lock = state_->order.Lock(hash);
+    Entry* entry = state_->shelf->Find(hash);
+    if (entry == nullptr || entry->makings == 0 || entry->makings == UINT8_MAX) continue;
+    --entry->makings;
+    entry->is_remade = true;
+  }
+  state_->expendable.Push(hashes);
+}
 
 void RunCache::KeepEvenIfFull(const Hash& hash) { state_->expendable.Erase(hash); }
 

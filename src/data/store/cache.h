@@ -84,7 +84,7 @@ class RunCache : public BlobSink {
   // The same, but only once the disk is filling up or many more have followed. For what a lost task might still need.
   void RetireInTime(std::span<const Hash> hashes);
   // The same, oldest first, but only as many as it takes to save a Put from failing. For what can be made again, and
-  // may or may not be in use.
+  // may or may not be in use. Each answers one Put, so a blob that is made and retired twice can still go.
   void RetireIfFull(std::span<const Hash> hashes);
   // Takes that back for one of them.
   void KeepEvenIfFull(const Hash& hash);

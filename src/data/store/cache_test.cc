@@ -199,6 +199,30 @@ TEST(CacheDeathTest, AFullDiskGivesUpOnlyTheOldestOfWhatItMay) {
   EXPECT_EXIT(OverfillSmallDisk(), testing::ExitedWithCode(0), "");
 }
 
+[[noreturn]] void RemakeEachTwiceOnSmallDisk() {
+  const std::string folder = testing::TempDir();
+  MountDiskOf64Frames(folder);
+  Cache cache(8 * kFrameBytes, folder);
+  const std::unique_ptr<RunCache> run = cache.OpenRun().value();
+  const auto remake = [&](std::uint32_t i) {
+    const Hash hash = run->Put(Numbered(i)).value();
+    run->RetireIfFull({&hash, 1});
+    return hash;
+  };
+  const Hash in_use = run->Put(Numbered(0)).value();
+  const Hash wanted_again = remake(1000);
+  for (std::uint32_t i = 0; i < 400; ++i) {
+    remake(i / 2);
+    CHECK(run->Contains(in_use) && run->Contains(wanted_again));
+    remake(1000);
+  }
+  _exit(0);
+}
+
+TEST(CacheDeathTest, WhatIsRemadeTwiceDoesNotFillTheDisk) {
+  EXPECT_EXIT(RemakeEachTwiceOnSmallDisk(), testing::ExitedWithCode(0), "");
+}
+
 TEST(Cache, GathersFramesOnceAndThenFindsThemSideBySide) {
   Cache cache(1 << 30, testing::TempDir());
   const std::unique_ptr<RunCache> run = cache.OpenRun().value();

@@ -56,7 +56,7 @@ void EvictionOrder::PutFirst(Entry& entry) {
 }
 
 void EvictionOrder::CountMaking(Entry& entry) {
-  entry.worth = entry.worth == Worth::kNone ? Worth::kMadeOnce : Worth::kMadeAgain;
+  if (entry.makings < UINT8_MAX) ++entry.makings;
   const bool was_linked = entry.is_linked();
   if (entry.is_passing) Unlink(entry);
   entry.is_passing = false;
@@ -114,7 +114,7 @@ Result<bool> EvictionOrder::EvictOne() {
   body = entry->body;
   const Hash hash = *entry->hash;
   Unlink(*entry);
-  if (entry->worth != Worth::kNone && !entry->is_spilled()) {
+  if (entry->worth() != Worth::kNone && !entry->is_spilled()) {
     lock.unlock();
     const Result<std::uint64_t> offset = shelf->spill->Add(body->bytes());
     lock.lock();

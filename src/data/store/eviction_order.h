@@ -17,7 +17,8 @@ inline constexpr std::size_t kShards = 32;
 inline std::size_t ShardOf(const Hash& hash) { return hash.bytes.back() % kShards; }
 
 enum class Worth : std::uint8_t {
-  kNone,  // It can be had again, or will not be wanted.
+  kNone,    // It can be had again, or will not be wanted.
+  kRemade,  // RetireIfFull has taken back each of its makings.
   kMadeOnce,
   kMadeAgain,
 };
@@ -34,10 +35,15 @@ struct Entry : boost::intrusive::list_base_hook<> {
   std::uint64_t spill_offset = kNotSpilled;
   std::int64_t last_used = 0;
   std::uint32_t size = 0;
-  Worth worth = Worth::kNone;
+  std::uint8_t makings = 0;  // It sticks at its most.
+  bool is_remade = false;
   bool is_passing = false;  // Which queue it is in.
 
   bool is_spilled() const { return spill_offset != kNotSpilled; }
+  Worth worth() const {
+    if (makings == 0) return is_remade ? Worth::kRemade : Worth::kNone;
+    return makings == 1 && !is_remade ? Worth::kMadeOnce : Worth::kMadeAgain;
+  }
 };
 
 // One run's blobs.

@@ -398,12 +398,15 @@ class ClusterService : public RunService {
   Result<std::vector<Member>> StoreTogether(const Upload& upload) {
     Failures failures;
     Error last{ErrorKind::kUnavailable, "no node is alive"};
-    for (unsigned placing = 0; placing < kMaxPlacings; ++placing) {
+    // However many nodes have died unnoticed, each try that finds one more is progress.
+    for (unsigned fruitless = 0; fruitless < kMaxPlacings;) {
       std::vector<Member> holders = TRY(link_.Call(PlaceFile{upload.landmark, failures}));
       Failures fresh = TRY(PushFiles(link_, NodesOf(holders), upload.files, *upload.source));
       if (fresh.empty() && !holders.empty()) return holders;
       if (!fresh.empty()) last = fresh.begin()->second;
+      const std::size_t known = failures.size();
       failures.merge(fresh);
+      if (failures.size() == known) ++fruitless;
       if (!holders.empty()) continue;
       failures.clear();
       link_.Switch();
