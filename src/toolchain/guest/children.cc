@@ -68,6 +68,7 @@ void StartChildren(std::uint64_t count, const detail::Body& body, const ForkOpti
                   .above = task.origin,
                   .body = body,
                   .keep = Ranges(PrivateMemory()),
+                  .named_places = NamedPlaces(options),
                   .true_bools = BoolsThatStartTrue(options.reduce),
                   .keeps_heap = options.keep.all,
                   .heap_budget_bytes = CapOr(options.heap_bytes, task.heap.budget_bytes(), task.heap.budget_bytes()),
@@ -78,6 +79,7 @@ void StartChildren(std::uint64_t count, const detail::Body& body, const ForkOpti
   for (const abi::Reducer& reducer : reducers) planned.reduced_places.push_back(reducer.place.begin);
   WatchReducedPlaces(planned);
   const Fork& fork = task.forks->emplace(first_child, std::move(planned)).first->second;
+  UpdateMarkedPlaces();
   const std::uint64_t own_cap = task.tick_cap == kNoTickCap ? 0 : task.tick_cap;
   SendFrees();
   const abi::Fork call = {first_child, count, AddressOf(&fork), ArrayOf(watched), ArrayOf(reducers), own_cap};
@@ -93,6 +95,7 @@ void Retire(Fork& fork) {
   const ForkNumber number = fork.loan.fork;
   UnwatchReducedPlaces(fork);
   task.forks->erase(std::uint64_t{fork.first_child});
+  UpdateMarkedPlaces();
   task.heap.space().EndFork(number);
   DestroyClosure(body);
 }

@@ -72,6 +72,7 @@ void BecomeChild(const Fork& origin, std::uint64_t index) {
           .tick_cap = origin.tick_cap,
           .heap = Heap(heap_host, origin.loan.SliceOf(index), borrowed, origin.heap_budget_bytes)};
   task.common_cursor.random = task.identity;
+  UpdateMarkedPlaces();
 }
 
 std::uint32_t DepthInRun() { return task.depth + (IsWithinTest() ? 1 : 0); }

@@ -12,6 +12,7 @@
 #include "toolchain/guest/floating_point.h"
 #include "toolchain/guest/frees.h"
 #include "toolchain/guest/heap/heap.h"
+#include "toolchain/guest/marked_places.h"
 #include "toolchain/guest/private_memory.h"
 #include "toolchain/guest/streams.h"
 #include "toolchain/guest/ticks.h"
@@ -28,6 +29,7 @@ struct Fork {
   const Fork* above = nullptr;  // The one that made the parent.
   detail::Body body;
   Ranges keep;
+  PrivateVector<abi::MarkedPlace> named_places;
   Ranges true_bools;
   bool keeps_heap;
   std::int64_t heap_budget_bytes;

@@ -114,6 +114,11 @@ llvm::SmallVector<MemoryOutput, 1> MemoryOutputsOf(const llvm::Instruction& inst
   return outputs;
 }
 
+bool HasAssemblyText(const llvm::CallBase& call) {
+  const auto* assembly = dyn_cast<InlineAsm>(call.getCalledOperand());
+  return assembly != nullptr && !llvm::StringRef(assembly->getAsmString()).trim().empty();
+}
+
 void VouchForCode(llvm::Module& module) {
   constexpr char kDefinesMacros[] = "[.](macro|include)";
   bool has_macros = Matches(module.getModuleInlineAsm(), kDefinesMacros);

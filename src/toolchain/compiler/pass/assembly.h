@@ -20,4 +20,7 @@ void VouchForCode(llvm::Module& module);
 // Counts a tick before each jump backwards, in assembly whose bytes and distances nothing can see.
 void AddTicksToAssembly(llvm::Module& module);
 
+// Whether it is inline assembly, and no mere barrier.
+bool HasAssemblyText(const llvm::CallBase& call);
+
 }  // namespace tine

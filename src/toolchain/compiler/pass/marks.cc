@@ -21,6 +21,7 @@ namespace {
 using llvm::dyn_cast;
 using llvm::Value;
 
+constexpr llvm::StringLiteral kMarkTag = "tine.mark";
 constexpr unsigned kGsAddressSpace = 256;
 constexpr std::uint64_t kWidestStoreBytes = 32;
 constexpr std::uint64_t kMostInlineMarkBytes = 8 * kWidestStoreBytes;
@@ -28,9 +29,19 @@ constexpr std::uint64_t kCacheLineBytes = 64;
 constexpr std::uint64_t kPrefetchAheadBytes = 1024;
 constexpr std::size_t kMostOwedBases = 4;  // Each keeps a register busy.
 
+void TagIfMark(llvm::Instruction* made) {
+  const auto is_in_gs = [](const Value* operand) {
+    return operand->getType()->isPtrOrPtrVectorTy() && operand->getType()->getPointerAddressSpace() == kGsAddressSpace;
+  };
+  if (made->getType()->isVoidTy() && llvm::any_of(made->operand_values(), is_in_gs)) {
+    made->setMetadata(kMarkTag, llvm::MDNode::get(made->getContext(), {}));
+  }
+}
+
 class Marker {
  public:
-  explicit Marker(llvm::Function& function) : layout_(function.getDataLayout()), builder_(function.getContext()) {}
+  explicit Marker(llvm::Function& function)
+      : layout_(function.getDataLayout()), builder_(function.getContext(), llvm::ConstantFolder(), llvm::IRBuilderCallbackInserter(TagIfMark)) {}
 
   // A plain store's mark is put off until Flush. Others are made at once.
   void Mark(llvm::Instruction& instruction, Value* target) {
@@ -200,12 +211,14 @@ class Marker {
   }
 
   const llvm::DataLayout& layout_;
-  llvm::IRBuilder<> builder_;
+  llvm::IRBuilder<llvm::ConstantFolder, llvm::IRBuilderCallbackInserter> builder_;
   // The marks that were put off: for each base address, spans of offsets from it.
   llvm::MapVector<Value*, llvm::SmallVector<std::pair<std::int64_t, std::int64_t>>> owed_;
 };
 
 }  // namespace
+
+bool IsMark(const llvm::Instruction& instruction) { return instruction.hasMetadata(kMarkTag); }
 
 void AddMarks(llvm::Function& function) {
   Marker marker(function);

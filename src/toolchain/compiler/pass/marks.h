@@ -9,4 +9,7 @@ namespace tine {
 // Marks each of its VisibleStores.
 void AddMarks(llvm::Function& function);
 
+// Whether AddMarks made it, to store or prefetch marks.
+bool IsMark(const llvm::Instruction& instruction);
+
 }  // namespace tine

@@ -13,6 +13,7 @@
 #include "toolchain/compiler/pass/library_calls.h"
 #include "toolchain/compiler/pass/library_reports.h"
 #include "toolchain/compiler/pass/marks.h"
+#include "toolchain/compiler/pass/needless_marks.h"
 #include "toolchain/compiler/pass/reseeding.h"
 #include "toolchain/compiler/pass/shared_definitions.h"
 #include "toolchain/compiler/pass/simulated_time.h"
@@ -91,6 +92,7 @@ struct InstrumentPass : llvm::PassInfoMixin<InstrumentPass> {
       RedirectLibraryCalls(module);
     }
     AddTicks(module, ticks);
+    if (with_marks) SkipNeedlessMarks(module);
     VouchForCode(module);
     AddTicksToAssembly(module);
     SeparateSharedDefinitions(module, with_marks);

@@ -13,6 +13,7 @@
 #include <utility>
 
 #include "abi/layout.h"
+#include "abi/marked_places.h"
 #include "abi/ticks.h"
 
 namespace {
@@ -34,6 +35,7 @@ struct {
 
 extern "C" {
 
+const tine::abi::MarkedPlace* __tine_marked_places = &tine::abi::kEverywhere;
 std::uint64_t __tine_work_left = INT64_MAX;
 [[noreturn]] void __tine_out_of_ticks() { std::longjmp(out_of_ticks, 1); }
 std::uint64_t __tine_work_in_reserve = 0;

@@ -24,6 +24,8 @@ namespace {
 
 using llvm::dyn_cast;
 
+constexpr llvm::StringLiteral kEndOfSlice = "__tine_end_of_slice";
+
 void Charge(Charges& charges, llvm::Instruction* place, std::uint64_t work = abi::kWorkPerTick) {
   charges.insert({place, llvm::ConstantInt::get(llvm::Type::getInt64Ty(place->getContext()), work)});
 }
@@ -111,16 +113,6 @@ bool IsOpaque(const llvm::CallBase& call, const llvm::TargetLibraryInfo& library
   if (callee == nullptr || callee->isInterposable()) return true;
   llvm::LibFunc known{};
   return callee->isDeclarationForLinker() && !library.getLibFunc(*callee, known);
-}
-
-// Under -fno-builtin or -ffreestanding clang does not say that setjmp returns twice. Switching contexts needs no
-// such care: it makes a system call, which counts.
-bool MayReturnAgain(const llvm::CallInst& call) {
-  constexpr llvm::StringLiteral kNames[] = {"setjmp", "_setjmp", "__sigsetjmp"};
-  if (call.canReturnTwice() || call.getIntrinsicID() == llvm::Intrinsic::eh_sjlj_setjmp) return true;
-  const llvm::Function* callee = call.getCalledFunction();
-  // Nothing may follow a call that must be a tail call.
-  return callee != nullptr && !call.isMustTailCall() && llvm::is_contained(kNames, callee->getName());
 }
 
 // `cycle` is the function, and those in its file that it calls and is called by, directly or not.
@@ -281,6 +273,19 @@ class Ticker {
 
 }  // namespace
 
+// Under -fno-builtin or -ffreestanding clang does not say that setjmp returns twice. Switching contexts needs no
+// such care: it makes a system call, which counts.
+bool MayReturnAgain(const llvm::CallBase& call) {
+  constexpr llvm::StringLiteral kNames[] = {"setjmp", "_setjmp", "__sigsetjmp"};
+  if (call.hasFnAttr(llvm::Attribute::ReturnsTwice) || call.getIntrinsicID() == llvm::Intrinsic::eh_sjlj_setjmp)
+    return true;
+  const llvm::Function* callee = call.getCalledFunction();
+  // Nothing may follow a call that must be a tail call.
+  return callee != nullptr && !call.isMustTailCall() && llvm::is_contained(kNames, callee->getName());
+}
+
+bool IsEndOfSlice(const llvm::CallBase& call) { return call.getCalledOperand()->getName() == kEndOfSlice; }
+
 TickPlan PlanTicks(llvm::Module& module, llvm::FunctionAnalysisManager& analyses) {
   TickPlan plan;
   UncountedByFunction uncounted;
@@ -314,7 +319,7 @@ void AddTicks(llvm::Module& module, const TickPlan& plan) {
   const auto attributes = llvm::AttributeList::get(context, llvm::AttributeList::FunctionIndex,
                                                    {llvm::Attribute::NoUnwind, llvm::Attribute::Cold});
   llvm::FunctionCallee end_of_slice =
-      module.getOrInsertFunction("__tine_end_of_slice", attributes, llvm::Type::getVoidTy(context));
+      module.getOrInsertFunction(kEndOfSlice, attributes, llvm::Type::getVoidTy(context));
   // So that no loop spills a register for the sake of it.
   llvm::cast<llvm::Function>(end_of_slice.getCallee())->setCallingConv(llvm::CallingConv::PreserveAll);
   for (const auto& [function, charges] : plan) Ticker(*function, counter, end_of_slice).Add(charges);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <llvm/ADT/MapVector.h>
+#include <llvm/IR/InstrTypes.h>
 #include <llvm/IR/Module.h>
 #include <llvm/IR/PassManager.h>
 
@@ -17,5 +18,11 @@ using TickPlan = llvm::MapVector<llvm::Function*, Charges>;
 TickPlan PlanTicks(llvm::Module& module, llvm::FunctionAnalysisManager& analyses);
 
 void AddTicks(llvm::Module& module, const TickPlan& plan);
+
+// Whether it is the call that a tick makes when its slice has run out.
+bool IsEndOfSlice(const llvm::CallBase& call);
+
+// Whether it is a setjmp.
+bool MayReturnAgain(const llvm::CallBase& call);
 
 }  // namespace tine

@@ -8,6 +8,7 @@
 
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/linux/timers.h"
+#include "toolchain/guest/marked_places.h"
 #include "toolchain/guest/numbers.h"
 #include "toolchain/guest/ticks.h"
 #include "toolchain/guest/timeout.h"
@@ -63,7 +64,9 @@ extern "C" long __tine_answer_syscall(const SystemCall& call) {
   const long result = is_call ? AnswerCall(call) : 0;
   CheckTimers();
   CutTimeoutSlice();
+  const abi::MarkedPlace* marked = __tine_marked_places;
   DeliverSignals();
+  if (!is_call) CheckNeedsNoMoreMarksThan(marked);
   return result;
 }
 

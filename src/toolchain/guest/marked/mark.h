@@ -6,6 +6,7 @@
 #include <cwchar>
 
 #include "abi/layout.h"
+#include "abi/marked_places.h"
 #include "toolchain/guest/namesakes.h"
 
 // The name of a function's wrapper. Marked code reaches it once its file has listed it in WRAPPERS.
@@ -27,8 +28,15 @@ void MarkWith(abi::Address begin, std::size_t size_bytes) {
   if (last != begin) mark(last);
 }
 
+inline bool IsInMarkedPlace(abi::Address begin, std::size_t size_bytes) {
+  const abi::MarkedPlace* place = __tine_marked_places;
+  while (place->last < static_cast<std::int64_t>(begin)) ++place;
+  return place->first < static_cast<std::int64_t>(begin + size_bytes);
+}
+
 // Not memset: the node tells a mark from a wild store by its use of %gs.
 inline void MarkBytes(abi::Address begin, std::size_t size_bytes) {
+  if (__tine_marked_places == nullptr || !IsInMarkedPlace(begin, size_bytes)) return;
   asm("" : "+r"(begin));  // The compiler must not take a mark and its store for one place.
   if (size_bytes >= 32) return MarkWith<32>(begin, size_bytes);
   if (size_bytes >= 16) return MarkWith<16>(begin, size_bytes);
