@@ -41,7 +41,8 @@ void TagIfMark(llvm::Instruction* made) {
 class Marker {
  public:
   explicit Marker(llvm::Function& function)
-      : layout_(function.getDataLayout()), builder_(function.getContext(), llvm::ConstantFolder(), llvm::IRBuilderCallbackInserter(TagIfMark)) {}
+      : layout_(function.getDataLayout()),
+        builder_(function.getContext(), llvm::ConstantFolder(), llvm::IRBuilderCallbackInserter(TagIfMark)) {}
 
   // A plain store's mark is put off until Flush. Others are made at once.
   void Mark(llvm::Instruction& instruction, Value* target) {

@@ -155,7 +155,8 @@ class TwoBodies {
     llvm::MapVector<Instruction*, Reaches> later;
     for (const auto& [base, reach] : LocateAll(marks)) {
       auto* computed = dyn_cast<Instruction>(base);
-      const bool is_early = computed == nullptr || (computed->getParent()->isEntryBlock() && computed->comesBefore(&start_));
+      const bool is_early =
+          computed == nullptr || (computed->getParent()->isEntryBlock() && computed->comesBefore(&start_));
       (is_early ? at_start : later[&*computed->getInsertionPointAfterDef().value()]).insert({base, reach});
     }
     // Only kEverywhere has this.

@@ -92,12 +92,32 @@ void DropOtherPredecessors(BasicBlock& block) {
   }
 }
 
-// Past an entrance, a value may have been computed by either body.
-void JoinValues(Instruction& original, Instruction& copy, const llvm::DominatorTree& dominators) {
+// Those that may be reached through an entrance, with the value that the first body computed.
+llvm::SmallVector<llvm::Use*> UsesPastEntrances(Instruction& copy, const llvm::DominatorTree& dominators) {
   llvm::SmallVector<llvm::Use*> uses;
   for (llvm::Use& use : copy.uses()) {
     if (!dominators.dominates(&copy, use)) uses.push_back(&use);
   }
+  return uses;
+}
+
+// The code generator folds an address into its uses. One that was handed over would take a register in both bodies.
+void ComputeAgainIfAddress(llvm::Value& value, const llvm::DominatorTree& dominators) {
+  auto* address = llvm::dyn_cast<llvm::GetElementPtrInst>(&value);
+  if (address == nullptr) return;
+  const auto uses = UsesPastEntrances(*address, dominators);
+  for (llvm::Use* use : uses) {
+    if (llvm::isa<llvm::PHINode>(use->getUser())) continue;
+    Instruction* again = address->clone();
+    again->insertBefore(llvm::cast<Instruction>(use->getUser()));
+    again->dropLocation();
+    use->set(again);
+  }
+  if (!uses.empty()) ComputeAgainIfAddress(*address->getPointerOperand(), dominators);
+}
+
+void JoinValues(Instruction& original, Instruction& copy, const llvm::DominatorTree& dominators) {
+  const auto uses = UsesPastEntrances(copy, dominators);
   llvm::SSAUpdater updater;
   if (!uses.empty()) {
     updater.Initialize(copy.getType(), copy.getName());
@@ -129,7 +149,8 @@ bool CanHaveSecondBody(const llvm::Function& function) {
   });
 }
 
-void AddSecondBody(llvm::ArrayRef<BasicBlock*> entrances, llvm::function_ref<void(llvm::ArrayRef<BasicBlock*>)> connect) {
+void AddSecondBody(llvm::ArrayRef<BasicBlock*> entrances,
+                   llvm::function_ref<void(llvm::ArrayRef<BasicBlock*>)> connect) {
   llvm::Function& function = *entrances.front()->getParent();
   llvm::ValueToValueMapTy copy_of;
   llvm::SmallVector<BasicBlock*> copies;
@@ -142,6 +163,7 @@ void AddSecondBody(llvm::ArrayRef<BasicBlock*> entrances, llvm::function_ref<voi
   connect(llvm::map_to_vector(entrances, [&](BasicBlock* block) { return llvm::cast<BasicBlock>(copy_of[block]); }));
   for (BasicBlock* copy : copies) DropOtherPredecessors(*copy);
   const llvm::DominatorTree dominators(function);
+  for (const auto& [original, copy] : values) ComputeAgainIfAddress(*copy, dominators);
   for (const auto& [original, copy] : values) JoinValues(*original, *copy, dominators);
   if (llvm::DISubprogram* described = function.getSubprogram()) OwnScopes(*described).GiveTo(copies);
 }
