@@ -108,6 +108,15 @@ void Fill(std::uint8_t* bytes, int value, std::size_t size) {
   }
 }
 
+// Like a simulator's function, it has enough stores to ask first whether any of them is kept.
+constexpr std::size_t kMostUnrolled = 12;
+[[gnu::noinline]] void StoreSameUnrolled(volatile std::uint8_t* bytes, std::size_t size) {
+#pragma unroll
+  for (std::size_t i = 0; i < kMostUnrolled; ++i) {
+    if (i < size) bytes[i] = +bytes[i];
+  }
+}
+
 template <class T>
 tine::Reducer MakeReducer(std::uint8_t* bytes, std::size_t count, std::uint32_t reduction) {
   const std::span place(reinterpret_cast<T*>(bytes), count);
@@ -155,7 +164,10 @@ class Body {
                                         &Body::Fail,  &Body::Join,      &Body::Fork,  &Body::Free};
     Print("starts", Checksum());
     Scatter();
-    while (!words_.empty()) (this->*kOperations[words_.Take()])();
+    while (!words_.empty()) {
+      const auto operation = kOperations[words_.Take()];
+      operation == &Body::StoreSame ? StoreSame() : (this->*operation)();
+    }
     return Checksum();
   }
 
@@ -165,8 +177,10 @@ class Body {
     for (std::uint32_t run = 0; run < count; ++run) Fill(At(offset) + run * stride, value, size);
   }
 
-  void StoreSame() {
+  // Inlined, it stores from a frame that is older than the task's forks.
+  [[gnu::always_inline]] void StoreSame() {
     const auto [offset, size] = words_.Take<2>();
+    if (size <= kMostUnrolled && offset % 2 == 0) return StoreSameUnrolled(At(offset), size);
     for (volatile std::uint8_t& byte : std::span(At(offset), size)) byte = +byte;
   }
 

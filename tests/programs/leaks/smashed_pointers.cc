@@ -1,7 +1,8 @@
 // A pointer that a bug has made, of text, small numbers or a flipped bit, does the same whatever is mapped or evicted.
 // All of these are above the task's memory, so every access fails. But among the heap's marks a load gives 0, and a store
-// that has no mark succeeds.
+// that has no mark succeeds. None has one where nothing is kept.
 //
+// each: keeping_something keeping_nothing
 // stdout_like: (0\nby the library\n){5}
 
 #include <tine/tine.h>
@@ -30,7 +31,9 @@ void (*const kAccesses[])(uintptr_t) = {
     [](uintptr_t at) { reinterpret_cast<void (*)()>(at)(); },
 };
 
-int main() {
+int main(int, char** argv) {
+  const bool keeps = std::string_view(argv[1]) == "keeping_something";
+  int kept = 0;
   int local = 1;
   std::vector<int> heap(100'000, 1);
   std::vector<uintptr_t> addresses;
@@ -47,13 +50,13 @@ int main() {
                                  for (int& number : heap) number = 2;
                                  kAccesses[i % kinds](addresses[i / kinds]);
                                },
-                               {.keep = tine::only()});
+                               {.keep = keeps ? tine::only(kept) : tine::only()});
   const auto failures = group.join_all();
   std::vector<size_t> expected, failed_ones;
   for (size_t i = 0; i < group.size(); ++i) {
     const uintptr_t marked = addresses[i / kinds] - 0x4085'cfff'0000;
     const bool is_mark = marked >= 4ULL << 40 && marked < 60ULL << 40;
-    if (!is_mark || i % kinds == 1 || i % kinds == 4) expected.push_back(i);
+    if (!is_mark || (keeps && i % kinds == 1) || i % kinds == 4) expected.push_back(i);
   }
   for (const auto& failed : failures) failed_ones.push_back(failed.index);
   assert(failed_ones == expected);

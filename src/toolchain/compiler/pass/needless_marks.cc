@@ -1,5 +1,6 @@
 #include "toolchain/compiler/pass/needless_marks.h"
 
+#include <llvm/ADT/DepthFirstIterator.h>
 #include <llvm/ADT/MapVector.h>
 #include <llvm/ADT/PostOrderIterator.h>
 #include <llvm/ADT/SmallVectorExtras.h>
@@ -122,6 +123,23 @@ Instruction& GatherLocals(llvm::Function& function) {
   return start;
 }
 
+// In the function's own source.
+const llvm::DILocation* FirstLineOf(const BasicBlock& block) {
+  for (const Instruction& instruction : block) {
+    const llvm::DILocation* place = instruction.getDebugLoc();
+    while (place != nullptr && place->getInlinedAt() != nullptr) place = place->getInlinedAt();
+    if (place != nullptr && place->getLine() != 0) return place;
+  }
+  return nullptr;
+}
+
+const llvm::DILocation* FirstLineFrom(const BasicBlock& first) {
+  for (const BasicBlock* block : llvm::depth_first(&first)) {
+    if (const llvm::DILocation* place = FirstLineOf(*block)) return place;
+  }
+  return nullptr;
+}
+
 class TwoBodies {
  public:
   TwoBodies(llvm::Function& function, const Forks& forks)
@@ -199,12 +217,9 @@ class TwoBodies {
     BasicBlock* head = rest->getSinglePredecessor();
     head->getTerminator()->eraseFromParent();
     builder_.SetInsertPoint(head);
-    if (llvm::DISubprogram* scope = function_.getSubprogram()) {
-      // A breakpoint on the function is set at the first instruction that has a line, which both bodies must pass.
-      const bool is_start = head->isEntryBlock() && check.before == &start_;
-      builder_.SetCurrentDebugLocation(
-          is_start ? llvm::DILocation::get(function_.getContext(), scope->getScopeLine(), 0, scope) : nullptr);
-    }
+    // A breakpoint on the function is set at the first instruction that has a line, which both bodies must pass.
+    builder_.SetCurrentDebugLocation(head->isEntryBlock() && FirstLineOf(*head) == nullptr ? FirstLineFrom(*rest)
+                                                                                           : nullptr);
     Value* places = LoadPlaces();
     if (check.compared.empty()) return BranchSeldom(builder_.CreateICmpNE(places, places_at_start_), marked, rest);
     if (check.before == &start_) places_at_start_ = places;

@@ -2,75 +2,21 @@
 
 #include <llvm/ADT/DepthFirstIterator.h>
 #include <llvm/ADT/SmallVectorExtras.h>
-#include <llvm/BinaryFormat/Dwarf.h>
 #include <llvm/IR/DebugInfo.h>
-#include <llvm/IR/DebugInfoMetadata.h>
 #include <llvm/IR/Dominators.h>
 #include <llvm/IR/InstIterator.h>
 #include <llvm/Transforms/Utils/Cloning.h>
 #include <llvm/Transforms/Utils/SSAUpdater.h>
 
 #include "toolchain/compiler/pass/assembly.h"
+#include "toolchain/compiler/pass/second_body_scopes.h"
 #include "toolchain/compiler/pass/ticks.h"
 
 namespace tine {
 namespace {
 
 using llvm::BasicBlock;
-using llvm::DILocation;
 using llvm::Instruction;
-
-// gdb sets a line's breakpoint at only one address in each scope. So the second body has scopes of its own.
-class OwnScopes {
- public:
-  explicit OwnScopes(llvm::DISubprogram& function)
-      : function_(function),
-        context_(function.getContext()),
-        retained_(function.getRetainedNodes().begin(), function.getRetainedNodes().end()) {}
-
-  void GiveTo(llvm::ArrayRef<BasicBlock*> blocks) {
-    for (BasicBlock* block : blocks) {
-      for (Instruction& instruction : *block) {
-        if (const DILocation* place = instruction.getDebugLoc()) instruction.setDebugLoc(Move(*place, DILocation::get));
-        for (llvm::DbgRecord& record : instruction.getDbgRecordRange()) {
-          const DILocation* place = record.getDebugLoc();
-          if (place->getInlinedAt() != nullptr) record.setDebugLoc(Move(*place, DILocation::get));
-        }
-      }
-    }
-    function_.replaceRetainedNodes(llvm::MDTuple::get(context_, retained_));
-  }
-
- private:
-  using Make = DILocation* (*)(llvm::LLVMContext&, unsigned, unsigned, llvm::DILocalScope*, DILocation*, bool);
-
-  DILocation* Move(const DILocation& place, Make make) {
-    const DILocation* call = place.getInlinedAt();
-    if (call != nullptr && !calls_.contains(call)) {
-      DILocation* moved = Move(*call, DILocation::getDistinct);
-      calls_[call] = moved;
-    }
-    return make(context_, place.getLine(), place.getColumn(), call != nullptr ? place.getScope() : ScopeWithin(place),
-                calls_.lookup(call), place.isImplicitCode());
-  }
-
-  // A scope that declares nothing would be dropped, so each uses an empty namespace.
-  llvm::DILocalScope* ScopeWithin(const DILocation& place) {
-    llvm::DILocalScope*& scope = scopes_[place.getScope()];
-    if (scope != nullptr) return scope;
-    scope = llvm::DILexicalBlock::getDistinct(context_, place.getScope(), place.getFile(), place.getLine(), 0);
-    auto* empty = llvm::DINamespace::get(context_, nullptr, "__tine_marked", /*ExportSymbols=*/false);
-    retained_.push_back(
-        llvm::DIImportedEntity::get(context_, llvm::dwarf::DW_TAG_imported_module, scope, empty, nullptr, 0));
-    return scope;
-  }
-
-  llvm::DISubprogram& function_;
-  llvm::LLVMContext& context_;
-  llvm::SmallVector<llvm::Metadata*> retained_;
-  llvm::DenseMap<const DILocation*, DILocation*> calls_;
-  llvm::DenseMap<const llvm::DILocalScope*, llvm::DILocalScope*> scopes_;
-};
 
 // In the function's order.
 llvm::SmallVector<BasicBlock*> BlocksAfter(llvm::ArrayRef<BasicBlock*> entrances) {
@@ -152,6 +98,7 @@ bool CanHaveSecondBody(const llvm::Function& function) {
 void AddSecondBody(llvm::ArrayRef<BasicBlock*> entrances,
                    llvm::function_ref<void(llvm::ArrayRef<BasicBlock*>)> connect) {
   llvm::Function& function = *entrances.front()->getParent();
+  const auto restated = RestateInlinedVariables(entrances);
   llvm::ValueToValueMapTy copy_of;
   llvm::SmallVector<BasicBlock*> copies;
   llvm::SmallVector<std::pair<Instruction*, Instruction*>> values;
@@ -165,7 +112,8 @@ void AddSecondBody(llvm::ArrayRef<BasicBlock*> entrances,
   const llvm::DominatorTree dominators(function);
   for (const auto& [original, copy] : values) ComputeAgainIfAddress(*copy, dominators);
   for (const auto& [original, copy] : values) JoinValues(*original, *copy, dominators);
-  if (llvm::DISubprogram* described = function.getSubprogram()) OwnScopes(*described).GiveTo(copies);
+  for (llvm::DbgRecord* record : restated) record->eraseFromParent();
+  GiveOwnScopes(copies);
 }
 
 }  // namespace tine

@@ -78,6 +78,12 @@ std::string MarksOf(const void* object, std::size_t size_bytes, const std::funct
   return picture;
 }
 
+std::uint64_t WorkOf(const std::function<void()>& action) {
+  const std::uint64_t before = __tine_work_left;
+  action();
+  return before - __tine_work_left;
+}
+
 std::int64_t TicksOf(void (*action)()) {
   __tine_work_left = kMostWork;
   if (setjmp(out_of_ticks) != 0) {

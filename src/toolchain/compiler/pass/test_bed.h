@@ -18,6 +18,9 @@ std::string MarksOf(const auto& object, const std::function<void()>& action) {
 inline constexpr std::int64_t kOutOfTicks = -1;
 std::int64_t TicksOf(void (*action)());
 
+// The same in units of work, for an action that ends.
+std::uint64_t WorkOf(const std::function<void()>& action);
+
 // Its argument, which the optimiser no longer knows.
 template <class T>
 T Opaque(T value) {
