@@ -144,8 +144,8 @@ Result<ClangCommand> MakeClangCommand(const Toolchain& toolchain, const Argument
     }
     // -fno-tine-marks gains speed: with marks, store-heavy loops took 1.96 to 2.18 times a plain build's time, and
     // without them 1.09 to 1.11. It is off because unmarked code is merged by net change, so a store of the value that
-    // is already there is not seen. Turn it on for a hot file whose writes only(...) drops, such as a Verilated model.
-    // See journal/marks.md, and journal/overhead.md for the figures.
+    // is already there is not seen. Turn it on for hot loops whose writes only(places) drops; a task that keeps nothing
+    // skips its marks anyway. See journal/marks.md and journal/two-bodies.md, and journal/overhead.md for the figures.
     if (*it == "-ftine-marks" || *it == "-fno-tine-marks") {
       marks = *it == "-ftine-marks";
     } else if (IsOneOf(*it, kTakesValue)) {

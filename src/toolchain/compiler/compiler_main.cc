@@ -17,8 +17,8 @@ constexpr char kHelp[] = R"(Builds a Tine program.
 Usage: tine c++ [CLANG++ ARGUMENTS]      (or CXX=tine-c++; for C, CC=tine-cc)
   e.g. tine c++ -O2 prog.cc -o prog
 
-  -fno-tine-marks   Judge this code's writes by net change only. Faster; meant for generated simulator models.
-  -ftine-marks      Record every store, even of the value already there. The default.
+  -fno-tine-marks   Judge this code's writes by net change only. Smaller, and faster where writes are kept.
+  -ftine-marks      Record every store that may conflict, even of the value already there. The default.
   -Wl,--tine-trust=FILE   Let Tine patch this prebuilt archive or object, as it does the system's. For a refused link.
 
 Defaults: -std=gnu++20 -march=x86-64-v3 -ffp-contract=off -g -fstandalone-debug

@@ -70,7 +70,7 @@ template <bool kIsModel, std::uint64_t kSeed, int kDepth>
 [[gnu::always_inline]] inline void Statement(Object& object, std::uint64_t& random) {
   constexpr std::uint64_t kKind = kSeed % 32;
   constexpr std::uint64_t kIndex = kSeed >> 8;
-  const auto part = [&](auto number, Object& target) __attribute__((always_inline)) {
+  const auto part = [&]([[maybe_unused]] auto number, [[maybe_unused]] Object& target) __attribute__((always_inline)) {
     if constexpr (kDepth > 0) Statement<kIsModel, Mix(kSeed + number()), kDepth - 1>(target, random);
   };
   constexpr std::integral_constant<int, 1> kFirst;
