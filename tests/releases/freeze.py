@@ -12,7 +12,9 @@ from pathlib import Path
 from harness.build import compile_program
 from harness.command import Tine
 from harness.contract_program import all_cases
+from harness.listed import SUBJECT, write_list
 from harness.processes import wait_until
+from harness.tools import CLIENT
 from model.batch import INTERPRETER, Batch
 from releases.frozen import FOLDER, Json, cluster_in_own_network, listing, observe
 
@@ -72,6 +74,27 @@ class Recorder:
         self.sample("large_job", *(f"--input=input{i}={self._data}" for i in range(70)), padding="x" * 5000)
         return self.sample("live", "--live", f"live={self._data}", "--trail", "4M")
 
+    def add_lists(self) -> None:
+        """Every verdict, files in packs, a shared boot, and a tool."""
+        subject = compile_program(SUBJECT)
+        verdicts = {
+            "logs": ["append=sim.log,a line", "flood=2", "leave=open.log,unflushed", "places=data", "stack", "clock", "alarm"],
+            "forks": ["fork=3,id", "child"],
+            "errs": ["say=%Error: tb.sv:3: wrong"],
+            "crashes": ["write=sim.log,last words", "crash"],
+            "hangs": {"args": ["hang"], "max_ticks": 10_000_000},
+            "late": {"args": ["hang=clock"], "timeout": 0.2},
+        }
+        solving = ["z3", "-in", ">(define-const x Int 6)(check-sat)", "<", "branch", ">(simplify (* x 7))", "<"]
+        self._add_list("verdicts", subject, verdicts, files={"data": "data"})
+        self._add_list("branched", compile_program(CLIENT), {"a": [], "b": []}, args=solving, branch_at="call")
+
+    def _add_list(self, name: str, program: Path, tests: Json, **top: object) -> None:
+        listed = write_list(self._tine.folder, tests, **top)
+        outcome = self._tine.run("--no-backtrace", "--name", name, "--night", "frozen", "--tests", listed, program)
+        assert outcome.result["steps"] >= len(tests), outcome
+        self._places[outcome.result["run"]] = globals_of(program)
+
     def add_models(self, seeds: range) -> None:
         interpreter = compile_program(INTERPRETER)
         for seed in seeds:
@@ -101,6 +124,7 @@ def freeze_home(scratch: Path, data: Path) -> Json:
     with Tine(scratch / "standalone") as tine:
         recorder = Recorder(tine)
         exported = recorder.add_samples()
+        recorder.add_lists()
         recorder.add_models(range(6))
         recorder.add_contract_programs()
         tine.check("export", exported, data / "export")
@@ -114,6 +138,7 @@ def freeze_cluster(scratch: Path, data: Path) -> Json:
         cluster.check("cluster", "retain", "--bin-days", 0)
         recorder = Recorder(cluster)
         recorder.add_samples()
+        recorder.add_lists()
         recorder.add_models(range(6, 8))
         binned, purged = recorder.sample("binned"), recorder.sample("purged")
         runs = recorder.expect()
