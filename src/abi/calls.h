@@ -83,11 +83,15 @@ enum class Call : std::uint64_t {
   kStartTimeout,  // Nothing. The task has ended its first slice. Logged from then on.
   kTimedOut,      // A uint64_t, its ticks. Does not return.
 
-  kUserFolder,  // Nothing. The answer: JobSpec::user_folder, each ending in NUL.
+  kUserFolder,     // Nothing. The answer: JobSpec::user_folder, each ending in NUL.
   kForkWithHints,  // ForkWithHints.
+
+  kOpenOutbox,  // Nothing. See abi/outbox.h.
+  kLeaseClock,  // Nothing. Like kNow, but see abi/clock_lease.h. Logged.
 };
 
 inline constexpr std::uint64_t kMostStoredZeros = 256 * kMiB;
+inline constexpr std::uint64_t kMostFileBytes = 256ULL << 30;
 inline constexpr std::uint64_t kNoFile = ~0ULL;
 
 // `size` elements in the task's memory.

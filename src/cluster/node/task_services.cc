@@ -38,6 +38,7 @@ class AttemptLog : public TaskLog, private LogStore, private World {
   void Replay(const TaskId& task) { log_ = ReplayingLog(task, *this); }
 
   Result<std::chrono::nanoseconds> Now() override { return log_->Now(); }
+  Result<ClockReading> LeaseClock(const EndLease& end_lease) override { return log_->LeaseClock(end_lease); }
   Result<std::optional<Bytes>> ReadLive(const std::string& name, std::uint64_t offset, std::uint64_t size) override {
     return log_->ReadLive(name, offset, size);
   }

@@ -368,6 +368,13 @@ void Attempt::Publish(Transcript addition) {
   publishing_ = StartAsync(std::move(publish));
 }
 
+void Attempt::Preview(std::vector<TextPiece> text) {
+  const auto leadership = driver_.FindLeadership(id().run, start_.ticket->epoch);
+  if (!leadership || !text_read_) return;
+  FinishPublishing();
+  leadership->Preview(std::move(text), published_);
+}
+
 Result<> Attempt::PublishText(Leadership& leadership, std::vector<TextPiece> text) {
   const std::span<TextPiece> fresh = std::span(text).subspan(leadership.SkipPublishedText(text.size(), published_));
   std::vector<Ref> refs;
@@ -430,6 +437,12 @@ void Attempt::ReleaseEvents() {
 Result<std::chrono::nanoseconds> Attempt::Now() {
   CountLogged(0);
   return TRY(OpenLog())->Now();
+}
+
+Result<ClockReading> Attempt::LeaseClock(const EndLease& end_lease) {
+  constexpr std::uint64_t kUsualBytes = 7;
+  site_->logged_bytes += kUsualBytes;
+  return TRY(OpenLog())->LeaseClock(end_lease);
 }
 
 Result<std::optional<Bytes>> Attempt::ReadLive(const std::string& name, std::uint64_t offset, std::uint64_t size) {

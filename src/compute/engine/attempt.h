@@ -99,6 +99,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   void Abandon(std::uint32_t first_child) override;
   Result<> AwaitTurn() override;
   void Publish(Transcript addition) override;
+  void Preview(std::vector<TextPiece> text) override;
   void Retire(std::vector<Ref> refs, bool are_lineage) override;
   void RetireOwn(std::span<const Hash> hashes) override;
   Result<> Witness(TaskEvent event) override;
@@ -112,6 +113,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   Result<TaskLog*> OpenLog();
   std::optional<NodeId> FindLead(schedule::Duration failing_for);
   Result<std::chrono::nanoseconds> Now() override;
+  Result<ClockReading> LeaseClock(const EndLease& end_lease) override;
   Result<> UseTool(ToolUse& use) override;
   ListedTools listed_tools() const override;
   // These wait for a client, so the slot is given up meanwhile.

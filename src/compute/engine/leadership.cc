@@ -12,6 +12,18 @@ std::vector<T> Unpublished(std::vector<T> addition, std::size_t& position, std::
   return addition;
 }
 
+// Drops up to `size_bytes` from the start of inline text. Returns how many bytes there were before.
+std::size_t DropStart(std::vector<TextPiece>& text, std::size_t size_bytes) {
+  std::size_t seen = 0;
+  for (TextPiece& piece : text) {
+    Bytes& bytes = std::get<Bytes>(piece.text.value);
+    const std::size_t dropped = std::min(bytes.size(), size_bytes - std::min(size_bytes, seen));
+    seen += bytes.size();
+    bytes.erase(bytes.begin(), bytes.begin() + static_cast<std::ptrdiff_t>(dropped));
+  }
+  return seen;
+}
+
 }  // namespace
 
 void Leadership::OnRootEnded(const schedule::Ending& ending) {
@@ -30,13 +42,23 @@ void Leadership::SetPublisher(const LedRun::Publish* publish, const LedRun::Witn
 
 void Leadership::Publish(const Transcript& addition, Position& position) {
   const std::lock_guard lock(publish_mutex_);
-  const Transcript fresh{Unpublished(addition.text, position.text, published_.text),
-                         Unpublished(addition.steps, position.steps, published_.steps),
-                         Unpublished(addition.warnings, position.warnings, published_.warnings),
-                         Unpublished(addition.names, position.names, published_.names)};
+  Transcript fresh{Unpublished(addition.text, position.text, published_.text),
+                   Unpublished(addition.steps, position.steps, published_.steps),
+                   Unpublished(addition.warnings, position.warnings, published_.warnings),
+                   Unpublished(addition.names, position.names, published_.names)};
+  if (previewed_bytes_ > 0) previewed_bytes_ -= std::min(DropStart(fresh.text, previewed_bytes_), previewed_bytes_);
   if (publish_ != nullptr) joined_.OnPublished(fresh.text);
   const bool is_empty = fresh.text.empty() && fresh.steps.empty() && fresh.warnings.empty() && fresh.names.empty();
   if (publish_ != nullptr && *publish_ && !is_empty) (*publish_)(fresh);
+}
+
+void Leadership::Preview(std::vector<TextPiece> text, const Position& position) {
+  const std::lock_guard lock(publish_mutex_);
+  if (position.text < published_.text) return;
+  const std::size_t size_bytes = DropStart(text, previewed_bytes_);
+  if (size_bytes <= previewed_bytes_) return;
+  previewed_bytes_ = size_bytes;
+  if (publish_ != nullptr && *publish_) (*publish_)({.text = std::move(text)});
 }
 
 std::size_t Leadership::SkipPublishedText(std::size_t count, Position& position) {

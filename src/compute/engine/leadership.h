@@ -32,6 +32,9 @@ class Leadership {
   void SetPublisher(const LedRun::Publish* publish, const LedRun::Witness* witness);
   // Passes on whatever an earlier attempt at the root has not, and advances this attempt's `position`.
   void Publish(const Transcript& addition, Position& position);
+  // Passes on the start of the text that follows `position`, less any that it already has. Publish then leaves that
+  // out.
+  void Preview(std::vector<TextPiece> text, const Position& position);
   void Witness(std::vector<TaskEvent> events, Position& position);
   // Advances `position` over those of the next `count` pieces that have been published, and returns how many they are.
   std::size_t SkipPublishedText(std::size_t count, Position& position);
@@ -51,6 +54,7 @@ class Leadership {
   const LedRun::Publish* publish_ = nullptr;
   const LedRun::Witness* witness_ = nullptr;
   Position published_;
+  std::size_t previewed_bytes_ = 0;  // Of the text after that.
   JoinedChildren joined_;
 };
 

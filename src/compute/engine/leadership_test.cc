@@ -28,6 +28,35 @@ TEST(Leadership, PublishesEachStepOnceThoughTheRootRunsTwiceAndBatchesDifferentl
   EXPECT_THAT(published, ::testing::ElementsAre(0, 1, 2, 3, 4));
 }
 
+TEST(Leadership, ShowsEachByteOnceWhateverTwoAttemptsPreview) {
+  std::string shown;
+  const LedRun::Publish publish = [&](const Transcript& addition) {
+    for (const TextPiece& piece : addition.text) shown += AsText(std::get<Bytes>(piece.text.value));
+  };
+  const auto pieces = [](std::initializer_list<std::string_view> texts) {
+    std::vector<TextPiece> all;
+    for (const std::string_view text : texts) all.push_back({.task = TaskId::Root(), .text = {ToBytes(AsBytes(text))}});
+    return all;
+  };
+  Leadership leadership;
+  leadership.SetPublisher(&publish, nullptr);
+  Leadership::Position first;
+  leadership.Preview(pieces({"a"}), first);
+  leadership.Preview(pieces({"ab", "c"}), first);
+  leadership.Publish({.text = pieces({"ab", "cd"})}, first);
+  leadership.Preview(pieces({"efg"}), first);
+  EXPECT_EQ(shown, "abcdefg");
+
+  Leadership::Position second;
+  leadership.Preview(pieces({"ab", "cd"}), second);
+  leadership.Publish({.text = pieces({"ab", "cd"})}, second);
+  leadership.Preview(pieces({"e"}), second);
+  leadership.Publish({.text = pieces({"ef"})}, second);
+  leadership.Preview(pieces({"gh"}), second);
+  leadership.Publish({.text = pieces({"ghi"})}, second);
+  EXPECT_EQ(shown, "abcdefghi");
+}
+
 TEST(Leadership, KeepsTheRootsResultIfTheLeadIsLostAfterwards) {
   Leadership leadership;
   leadership.OnRootEnded(schedule::Answer{});

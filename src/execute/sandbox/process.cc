@@ -203,16 +203,16 @@ void MonitorProcess::Ring() {
   if (control_.order_bell.Ring()) std::ignore = write(orders_.writer.get(), &byte, 1);
 }
 
-Result<> MonitorProcess::Wait(const std::function<void()>& meanwhile) {
+Result<> MonitorProcess::Wait(const std::function<void()>& meanwhile, std::chrono::milliseconds period) {
   const TurnWatch::Turn turn(*this);
   monitor::Doorbell& bell = control_.report_bell;
   char byte = 0;
   const auto sleep = [&] {
     pollfd reports = {reports_.get(), POLLIN, 0};
-    while (poll(&reports, 1, static_cast<int>(kLongestSleep.count())) <= 0) meanwhile();
+    while (poll(&reports, 1, static_cast<int>(period.count())) <= 0) meanwhile();
     return TEMP_FAILURE_RETRY(read(reports_.get(), &byte, 1)) == 1;
   };
-  if (hand_over_ ? hand_over_->Await(bell, reports_, kLongestSleep, meanwhile) : listener_.Wait(bell, sleep)) return {};
+  if (hand_over_ ? hand_over_->Await(bell, reports_, period, meanwhile) : listener_.Wait(bell, sleep)) return {};
   return FailAsEnded();
 }
 

@@ -30,9 +30,9 @@ class MonitorProcess {
   // Gives the monitor its turn.
   void Ring();
   // Waits for the node's turn. An error says how the process ended.
-  // Calls `meanwhile` at least every kLongestSleep.
-  Result<> Wait(const std::function<void()>& meanwhile = [] {});
+  // Calls `meanwhile` at least every `period`.
   static constexpr std::chrono::milliseconds kLongestSleep{10};
+  Result<> Wait(const std::function<void()>& meanwhile = [] {}, std::chrono::milliseconds period = kLongestSleep);
 
   // These are thread-safe.
   pid_t pid() const { return pid_; }

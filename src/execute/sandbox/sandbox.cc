@@ -203,17 +203,28 @@ Result<Report> Sandbox::Exchange(const Order& order, bool runs_program) {
     Post(rest.empty() ? order : Order{.action = Order::Action::kWait}, batch);
     process_->Ring();
     Result<> audited;
-    const Result<> answered = process_->Wait([&] {
+    const auto look = [&] {
       if (audited) audited = AuditIfDue(/*is_settled=*/false);
       if (!audited) Kill();
-      if (runs_program && wants_stop_ && wants_stop_()) Interrupt();
-    });
+      if (runs_program && WantsStop()) Interrupt();
+    };
+    const Result<> answered = process_->Wait(look, TimeToNextLook());
     TRY(audited);
     TRY(answered);
   } while (!rest.empty());
   changes_.clear();
   TRY(AuditIfDue(/*is_settled=*/true));
   return control().report;
+}
+
+bool Sandbox::WantsStop() const {
+  return (stop_at_ && std::chrono::steady_clock::now() >= *stop_at_) || (wants_stop_ && wants_stop_());
+}
+
+std::chrono::milliseconds Sandbox::TimeToNextLook() const {
+  if (!stop_at_) return MonitorProcess::kLongestSleep;
+  return std::clamp(std::chrono::ceil<std::chrono::milliseconds>(*stop_at_ - std::chrono::steady_clock::now()),
+                    std::chrono::milliseconds(1), MonitorProcess::kLongestSleep);
 }
 
 Result<> Sandbox::AuditIfDue(bool is_settled) {
@@ -243,7 +254,7 @@ Result<Stop> Sandbox::Run(Order order) {
     const std::optional<Order> resumption = Emulate(*program_, thread_pointer_, fault);
     if (!resumption) return Diagnose(*program_, fault);
     // It will trap there again.
-    if (has_emulated && wants_stop_ && wants_stop_()) return TimerExpired();
+    if (has_emulated && WantsStop()) return TimerExpired();
     control().registers = fault.registers;
     order = *resumption;
   }

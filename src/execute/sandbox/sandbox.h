@@ -101,6 +101,8 @@ class Sandbox {
   Result<Stop> ContinueFrom(const ProcessorState& state);
   // It is asked now and then while the program runs without a stop. If it says so, there will soon be a TimerExpired.
   void set_wants_stop(std::function<bool()> wants_stop) { wants_stop_ = std::move(wants_stop); }
+  // Likewise, there will be one about a millisecond after that time at the latest.
+  void StopAt(std::optional<std::chrono::steady_clock::time_point> time) { stop_at_ = time; }
 
   ProcessorTime TakeProcessorTime() { return process_->TakeProcessorTime(); }
 
@@ -117,6 +119,8 @@ class Sandbox {
   void Queue(const monitor::Change& change);
   void Post(monitor::Order order, std::span<const monitor::Change> changes);
   Result<monitor::Report> Exchange(const monitor::Order& order, bool runs_program = false);
+  bool WantsStop() const;
+  std::chrono::milliseconds TimeToNextLook() const;
   Result<> AuditIfDue(bool is_settled);
   Result<Stop> Run(monitor::Order order);
 
@@ -130,6 +134,7 @@ class Sandbox {
   bool keeps_timer_ = false;
   abi::Address thread_pointer_ = 0;
   std::function<bool()> wants_stop_;
+  std::optional<std::chrono::steady_clock::time_point> stop_at_;
   std::function<Result<>(bool)> audit_;
   std::chrono::steady_clock::time_point next_audit_;
   std::unique_ptr<Tracer> tracer_;

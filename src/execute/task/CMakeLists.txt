@@ -5,7 +5,7 @@ tine_library(task
           read_around.cc readable_blocks.cc runaway_text.cc runner.cc simulator_error.cc staged_joins.cc superseded.cc task_memory.cc
           totals.cc transcriber.cc window_share.cc writable_blocks.cc
   LINKS tine_sandbox tine_tool tine_workspace)
-target_sources(tine_task PRIVATE rollback.cc tool_calls.cc)
+target_sources(tine_task PRIVATE attempt_outbox.cc clock_lease.cc outbox.cc rollback.cc tool_calls.cc)
 target_sources(tine_task PRIVATE attempt_checkpoint.cc block_image.cc checkpoint.cc checkpoint_codec.cc pager_checkpoint.cc)
 target_link_options(tine_task INTERFACE LINKER:--build-id=sha1)  # For OwnBuild.
 tine_test(task
@@ -25,4 +25,4 @@ add_dependencies(tine_scripted_task puppet)
 target_include_directories(tine_scripted_task PUBLIC ${PROJECT_SOURCE_DIR}/fuzz)
 target_compile_definitions(tine_scripted_task PRIVATE PUPPET_PATH="$<TARGET_FILE:puppet>")
 tine_test(scripted_task SOURCES checkpoint_test.cc)
-target_sources(task_test PRIVATE line_search_test.cc)
+target_sources(task_test PRIVATE clock_pace_test.cc line_search_test.cc)

@@ -84,6 +84,7 @@ Result<Stop> Attempt::Enter() {
 
 Result<std::optional<Stop>> Attempt::Dispatch(const Stop& stop) {
   TRY(host_.AwaitTurn());
+  TRY(clock_.EndIfDue());
   if (inspector_ != nullptr) {
     if (std::optional<Stop> next = TRY(inspector_->Intercept(stop))) return next;
   }
@@ -118,6 +119,7 @@ Result<std::optional<Stop>> Attempt::Handle(const PageFault& fault) {
 Result<std::optional<Stop>> Attempt::Handle(TimerExpired) {
   TRY(stage_.pager.KeepWithinBudget());
   TRY(ReleaseTextIfDue());
+  TRY(PreviewOutbox());
   TRY(WatchTimeout());
   early_commits_.OnTimer();
   KeepTimerRunning();
@@ -126,7 +128,11 @@ Result<std::optional<Stop>> Attempt::Handle(TimerExpired) {
 
 Result<std::optional<Stop>> Attempt::Handle(const Crash& crash) {
   if (result_.outcome == Outcome::kConflict) return std::nullopt;  // It crashed while explaining that.
-  if (result_.outcome == Outcome::kFailed) return std::nullopt;    // It crashed again while flushing.
+  try {
+    TRY(EmptyOutbox());
+  } catch (const TaskFault&) {  // NOLINT(bugprone-empty-catch): the first reason stands.
+  }
+  if (result_.outcome == Outcome::kFailed) return std::nullopt;  // It crashed again while flushing.
   result_.outcome = Outcome::kFailed;
   result_.reason = crash.reason;
   result_.exit_code = 128 + crash.signal;
@@ -154,6 +160,8 @@ Result<std::optional<Stop>> Attempt::Handle(const GateCall& call) {
 Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
   using enum abi::Call;
   if (result_.outcome == Outcome::kConflict) return ServeAfterConflict(call, arguments);
+  TRY(clock_.BeforeServing(call));
+  TRY(EmptyOutbox());
   rollback_.CheckAllows(call);
   switch (call) {
     case kTakeAnswer: {
@@ -210,6 +218,9 @@ Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
     case kWriteText:
       TRY(WriteText(TRY(guest_.Read<abi::WriteText>(arguments))));
       return 0;
+    case kOpenOutbox:
+      is_outbox_open_ = true;
+      return 0;
     case kRouteText:
       TRY(RouteText(TRY(guest_.Read<abi::RouteText>(arguments))));
       return 0;
@@ -233,6 +244,9 @@ Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
       return std::bit_cast<std::array<std::uint64_t, 4>>(test_.RandomSource(random_calls_++))[0];
     case kNow:
       return TRY(host_.log().Now()).count();
+    case kLeaseClock:
+      has_polled_ = true;
+      return TRY(clock_.Begin()).count();
     case kReadLive:
       TRY(BeforeWaiting());
       return ReadLive(TRY(guest_.Read<abi::ReadLive>(arguments)));
@@ -303,7 +317,7 @@ Result<> Attempt::ReleaseTextIfDue() {
 
 void Attempt::KeepTimerRunning() {
   stage_.sandbox->KeepTimerRunning(host_.log().has_uncommitted() || transcriber_.is_holding() ||
-                                   timeout_.has_started());
+                                   timeout_.has_started() || (is_outbox_open_ && id_.is_root()));
 }
 
 std::uint64_t Attempt::Answer(Bytes answer) {
@@ -475,6 +489,10 @@ std::uint64_t Attempt::GrowStack(std::uint64_t size_bytes) {
 Result<> Attempt::WriteText(const abi::WriteText& write) {
   if (write.stream > abi::Stream::kLast) throw TaskFault{"the task wrote to a stream that does not exist"};
   TRY(guest_.ForEachPiece(write.text, [&](ByteView piece) { return test_.AddOwnText(write.stream, piece); }));
+  return PublishOrHoldText();
+}
+
+Result<> Attempt::PublishOrHoldText() {
   if (!has_polled_ || !host_.log().has_uncommitted()) return transcriber_.Publish();
   transcriber_.Hold();
   return ReleaseTextIfDue();

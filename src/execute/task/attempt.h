@@ -5,9 +5,11 @@
 #include "execute/sandbox/sandbox.h"
 #include "execute/task/checkpoint.h"
 #include "execute/task/children.h"
+#include "execute/task/clock_lease.h"
 #include "execute/task/early_commits.h"
 #include "execute/task/guest_memory.h"
 #include "execute/task/inspector.h"
+#include "execute/task/outbox.h"
 #include "execute/task/rollback.h"
 #include "execute/task/runner.h"
 #include "execute/task/slice_pacer.h"
@@ -71,6 +73,7 @@ class Attempt {
   Result<std::uint64_t> ServeAfterConflict(abi::Call call, Address arguments);
   // Before the task may wait for long.
   Result<> BeforeWaiting();
+  Result<> PublishOrHoldText();
   Result<> ReleaseTextIfDue();
   void KeepTimerRunning();
   std::uint64_t Answer(Bytes answer);
@@ -103,6 +106,10 @@ class Attempt {
   Result<std::uint64_t> ReadStdin(std::uint64_t size);
   Result<std::uint64_t> PollStdin(std::chrono::nanoseconds patience);
   Result<std::uint64_t> PollTimer(const abi::PollTimer& poll);
+
+  // In attempt_outbox.cc.
+  Result<> EmptyOutbox();
+  Result<> PreviewOutbox();
 
   // In attempt_tests.cc.
   Result<> FindTestPart();
@@ -144,6 +151,12 @@ class Attempt {
   std::chrono::nanoseconds cpu_time_then_{};
   std::chrono::nanoseconds cpu_clock_then_{};
 
+  bool is_outbox_open_ = false;
+  OutboxContents outbox_;
+  std::size_t previewed_bytes_ = 0;  // Of the text that is there.
+  std::chrono::steady_clock::time_point next_preview_;
+  ClockLease clock_{guest_, *stage_.sandbox, host_};
+
   SlicePacer pacer_;
   bool has_polled_ = false;
   std::chrono::steady_clock::time_point text_held_until_;
@@ -155,9 +168,10 @@ class Attempt {
   CheckpointKeeper* keeper_ = nullptr;
   WorkClock work_{*stage_.sandbox};
   TINE_CHECKPOINTED((has_polled_, answer_, grants_, random_calls_, result_, memory_, files_, transcriber_, timeout_,
-                     cpu_time_then_),
+                     cpu_time_then_, is_outbox_open_),
                     (stage_, task_, id_, snapshot_, host_, early_commits_, inspector_, guest_, children_, rollback_,
-                     tools_, pacer_, text_held_until_, ended_, keeper_, work_, test_, cpu_clock_then_))
+                     tools_, pacer_, text_held_until_, ended_, keeper_, work_, test_, cpu_clock_then_, outbox_,
+                     previewed_bytes_, next_preview_, clock_))
 };
 
 }  // namespace tine

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "abi/calls.h"
 #include "base/checkpointed.h"
 #include "data/store/file.h"
 #include "data/workspace/edit.h"
@@ -11,7 +12,7 @@ namespace tine {
 // A file that its maker is still writing, in any order. It holds a few chunks in memory; the rest are blobs.
 class DraftFile {
  public:
-  static constexpr std::uint64_t kMostBytes = 256ULL << 30;
+  static constexpr std::uint64_t kMostBytes = abi::kMostFileBytes;
 
   explicit DraftFile(TaskBlobs& blobs) : blobs_(blobs) {}
 

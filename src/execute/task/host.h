@@ -23,9 +23,10 @@ class CheckpointKeeper;
 // How far a task has got in its chain.
 struct LogCursor {
   std::uint64_t entries = 0;
-  Hash head;                       // Of those entries.
-  std::uint64_t left_of_last = 0;  // If that is a run of answers.
-  TINE_FIELDS(entries, head, left_of_last)
+  Hash head;                        // Of those entries.
+  std::uint64_t left_of_last = 0;   // If that is a run of answers.
+  std::uint64_t readings_left = 0;  // Of the last that has leased readings of the clock.
+  TINE_FIELDS(entries, head, left_of_last, readings_left)
 };
 
 // A task is not timed out within its first `slices`. See abi::TimeoutCounter.
@@ -35,12 +36,21 @@ struct TimeoutMark {
   TINE_FIELDS(slices, stops_at_next)
 };
 
+// See abi::ClockLease.
+struct ClockReading {
+  std::chrono::nanoseconds time{};
+  std::optional<std::uint64_t> repeats;  // How many more of the task's readings it serves, if that has been logged.
+};
+
 // One attempt's view of its task's chain in the run's input log. Each call gives the chain's next entry, or takes a new
 // value from the world and appends it.
 class TaskLog {
  public:
   virtual ~TaskLog() = default;
   virtual Result<std::chrono::nanoseconds> Now() = 0;
+  // Where a reading is new, some later call of this log, such as a commit, calls `end_lease` for its repeats.
+  using EndLease = std::function<Result<std::uint64_t>()>;
+  virtual Result<ClockReading> LeaseClock(const EndLease& /*end_lease*/) { return ClockReading{TRY(Now()), 0}; }
   // Nothing, if the job has no such --live file.
   virtual Result<std::optional<Bytes>> ReadLive(const std::string& name, std::uint64_t offset, std::uint64_t size) = 0;
   virtual Result<Bytes> ReadStdin(std::uint64_t size) = 0;
@@ -142,6 +152,8 @@ class TaskHost : public BlobSource {
   // Root only: what has been added to its transcript since the last call, all of it final. It is what a running or
   // aborted run has to show. The root's result holds the whole transcript again.
   virtual void Publish(Transcript addition) = 0;
+  // Root only: the start of the text that it will publish next, all inline, to be shown already.
+  virtual void Preview(std::vector<TextPiece> /*text*/) {}
 };
 
 }  // namespace tine

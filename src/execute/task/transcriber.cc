@@ -1,5 +1,6 @@
 #include "execute/task/transcriber.h"
 
+#include "abi/outbox.h"
 #include "execute/task/runaway_text.h"
 #include "execute/task/task_fault.h"
 
@@ -94,6 +95,15 @@ Result<> Transcriber::PublishSealed() {
   text_checksum_ = Chain(text_checksum_, addition.text);
   steps_checksum_ = Chain(steps_checksum_, addition.steps);
   host_.Publish(std::move(addition));
+  return {};
+}
+
+Result<> Transcriber::Preview(std::vector<TextPiece> text, std::size_t size_bytes) {
+  // What passes a limit is dropped, and so must never have been shown.
+  const std::size_t most_pieces = text.size() + size_bytes / kBlockBytes;
+  if (own_text_bytes_ + sizeof(abi::Outbox) > kMostTextBytes || own_pieces_ + most_pieces > kMostPieces) return {};
+  TRY(PublishSealed());
+  host_.Preview(std::move(text));
   return {};
 }
 

@@ -33,6 +33,8 @@ class Transcriber {
   // Publishes what is held, if anything is.
   Result<> Release() { return is_holding() ? PublishSealed() : Result<>(); }
   bool is_holding() const { return sealed_pieces_ > published_pieces_; }
+  // Root only: shows text, of `size_bytes` in all, that it is sure to be given next. See TaskHost::Preview.
+  Result<> Preview(std::vector<TextPiece> text, std::size_t size_bytes);
   // Once it has been restored from a checkpoint.
   Result<> PublishAgain() { return blobs_.task().is_root() ? PublishSealed() : Result<>(); }
   // That is kept until the run ends. kUnavailable if a byte of it has gone wrong since.

@@ -22,13 +22,14 @@ struct LogRequest {
     kPollTimer,
     kUseTool,
     kTimeout,
-    kLast = kTimeout
+    kClock,
+    kLast = kClock
   };
   Kind kind = Kind::kNow;
   std::string name;          // kReadLive.
   std::uint64_t offset = 0;  // In the live file, or in stdin. kTimeout: TimeoutMark::slices.
-  // The most bytes wanted. A poll's is how often in a row it had this answer, and kUseTool's how many exchanges it
-  // holds.
+  // The most bytes wanted. A poll's is how often in a row it had this answer, and kUseTool's or kClock's how many
+  // exchanges or readings it holds.
   std::uint64_t size = 0;
   TINE_FIELDS(kind, name, offset, size)
   bool operator==(const LogRequest&) const = default;

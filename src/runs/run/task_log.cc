@@ -1,5 +1,6 @@
 #include "runs/run/task_log.h"
 
+#include "runs/run/clock_entries.h"
 #include "runs/run/tool_entries.h"
 
 namespace tine {
@@ -10,6 +11,7 @@ using Decide = std::function<Result<std::uint64_t>()>;
 
 std::string Describe(const LogRequest& request) {
   if (request.kind == LogRequest::Kind::kNow) return "the time";
+  if (request.kind == LogRequest::Kind::kClock) return "one of many readings of the clock";
   if (request.kind == LogRequest::Kind::kUseTool) return "a tool's reply";
   if (request.kind == LogRequest::Kind::kPollStdin) return "a poll of stdin";
   if (request.kind == LogRequest::Kind::kPollTimer) return "a poll of its timers";
@@ -24,6 +26,20 @@ class ChainLog : public TaskLog {
   Result<std::chrono::nanoseconds> Now() final {
     latest_time_ = TRY(Next({.kind = LogRequest::Kind::kNow})).time;
     return latest_time_;
+  }
+  Result<ClockReading> LeaseClock(const EndLease& end_lease) final {
+    if (readings_.empty()) {
+      const std::optional<LogEntry> next = polls_.request.size > 0 ? polls_ : TRY(PassNext());
+      if (!next) return LeaseClockBeyond(end_lease);
+      // A given log may be from a program that was built before there were leases.
+      if (next->request.kind == LogRequest::Kind::kNow) return ClockReading{latest_time_ = next->value.time, 0};
+      if (next->request.kind != LogRequest::Kind::kClock) return Mismatch({}, next->request);
+      readings_ = TRY(ReadingsIn(*next));
+    }
+    const ClockReading reading = readings_.back();
+    readings_.pop_back();
+    latest_time_ = reading.time;
+    return reading;
   }
   Result<std::optional<Bytes>> ReadLive(const std::string& name, std::uint64_t offset, std::uint64_t size) final {
     return TRY(Next({LogRequest::Kind::kReadLive, name, offset, size})).bytes;
@@ -58,7 +74,7 @@ class ChainLog : public TaskLog {
   }
 
   Result<std::optional<TimeoutMark>> NextTimeout(const DecideTimeout& decide) final {
-    if (polls_.request.size > 0) return std::nullopt;
+    if (polls_.request.size > 0 || !readings_.empty()) return std::nullopt;
     if (!peeked_) peeked_ = TRY(NextInChain());
     if (!peeked_) return TimeoutBeyond(decide);
     if (peeked_->request.kind != LogRequest::Kind::kTimeout) return std::nullopt;
@@ -68,22 +84,29 @@ class ChainLog : public TaskLog {
 
   Result<LogCursor> Tell() final {
     TRY(Commit());
-    return LogCursor{entries_passed_, head_, polls_.request.size};
+    return LogCursor{entries_passed_, head_, polls_.request.size, readings_.size()};
   }
 
   Result<> Seek(const LogCursor& cursor) final {
     LogEntry last;
+    std::optional<LogEntry> last_of_clock;
     while (entries_passed_ < cursor.entries) {
       std::optional<LogEntry> next = TRY(PassNext());
       if (!next) break;
       last = *std::move(next);
       if (last.request.kind == LogRequest::Kind::kNow) latest_time_ = last.value.time;
+      if (last.request.kind == LogRequest::Kind::kClock) last_of_clock = last;
       if (last.request.kind == LogRequest::Kind::kReadStdin && last.value.bytes) {
         stdin_offset_ += last.value.bytes->size();
       }
     }
-    if (entries_passed_ != cursor.entries || head_ != cursor.head || cursor.left_of_last > last.request.size) {
+    if (last_of_clock) readings_ = TRY(ReadingsIn(*last_of_clock));
+    if (entries_passed_ != cursor.entries || head_ != cursor.head || cursor.left_of_last > last.request.size ||
+        cursor.readings_left > readings_.size()) {
       return Fail(ErrorKind::kBadInput, "the input log lacks values that task {} had read", task_.ToString());
+    }
+    for (; readings_.size() > cursor.readings_left; readings_.pop_back()) {
+      latest_time_ = std::max(latest_time_, readings_.back().time);
     }
     polls_ = std::move(last);
     polls_.request.size = cursor.left_of_last;
@@ -96,6 +119,9 @@ class ChainLog : public TaskLog {
   virtual Result<std::optional<LogEntry>> NextInChain() = 0;
   // The answer to a call that comes after the end of the chain.
   virtual Result<LogValue> Beyond(const LogRequest& request) = 0;
+  virtual Result<ClockReading> LeaseClockBeyond(const EndLease& /*end_lease*/) {
+    return ClockReading{TRY(Beyond({.kind = LogRequest::Kind::kNow})).time, 0};
+  }
   virtual Result<> UseToolBeyond(ToolUse& /*use*/) {
     return std::unexpected(Beyond({.kind = LogRequest::Kind::kUseTool}).error());
   }
@@ -153,6 +179,9 @@ class ChainLog : public TaskLog {
   std::optional<LogEntry> peeked_;
   LogEntry polls_;                       // What is left of a run of them, or of exchanges with tools.
   std::vector<ToolExchange> exchanges_;  // All of those, once one has been needed.
+  // What is left of the last entry of kind kClock, with the next at the back. Other entries may come before it is used
+  // up.
+  std::vector<ClockReading> readings_;
   std::uint64_t stdin_offset_ = 0;
 };
 
@@ -161,6 +190,7 @@ class Recording : public ChainLog {
   Recording(TaskId task, LogStore& store, World& world) : ChainLog(std::move(task)), store_(store), world_(world) {}
 
   Result<> Commit() override {
+    TRY(CloseClockEntry());
     TRY(CloseToolEntry());
     if (fresh_.empty()) return {};
     TRY(store_.Append(task_, head_, fresh_));
@@ -194,6 +224,37 @@ class Recording : public ChainLog {
     if (request.kind == LogRequest::Kind::kNow) value.time = std::max(value.time, latest_time_);
     TRY(Add(request, value));
     return value;
+  }
+
+  Result<ClockReading> LeaseClockBeyond(const EndLease& end_lease) override {
+    TRY(LogLeasedReading());
+    if (fresh_bytes_ >= kMaxFreshBytes) TRY(Commit());
+    latest_time_ = std::max(TRY(world_.Sample({.kind = LogRequest::Kind::kNow})).time, latest_time_);
+    if (!clock_entry_) {
+      TRY(CloseToolEntry());
+      const LogEntry entry = EmptyClockEntry(latest_time_);
+      TRY(Push(entry.request, entry.value));
+      clock_entry_ = {.index = fresh_.size() - 1, .logged_time = latest_time_};
+    }
+    clock_entry_->leased_time = latest_time_;
+    clock_entry_->end_lease = end_lease;
+    return ClockReading{latest_time_};
+  }
+
+  Result<> LogLeasedReading() {
+    if (!clock_entry_ || !clock_entry_->end_lease) return {};
+    auto& [index, logged_time, leased_time, end_lease] = *clock_entry_;
+    const std::uint64_t repeats = TRY(end_lease());
+    end_lease = nullptr;
+    const std::size_t bytes_before = SizeOf(fresh_[index]);
+    AddReading(leased_time - std::exchange(logged_time, leased_time), repeats, fresh_[index]);
+    return Count(SizeOf(fresh_[index]) - bytes_before);
+  }
+
+  Result<> CloseClockEntry() {
+    TRY(LogLeasedReading());
+    clock_entry_.reset();
+    return {};
   }
 
   Result<> UseToolBeyond(ToolUse& use) override {
@@ -230,6 +291,7 @@ class Recording : public ChainLog {
   Result<std::optional<TimeoutMark>> TimeoutBeyond(const DecideTimeout& decide) override {
     const std::optional<TimeoutMark> mark = TRY(decide());
     if (!mark) return mark;
+    TRY(CloseClockEntry());  // A replay looks for the mark only once it has used up the readings before it.
     TRY(Add({.kind = LogRequest::Kind::kTimeout, .offset = mark->slices}, {.time = mark->stops_at_next ? 1ns : 0ns}));
     return mark;
   }
@@ -261,15 +323,31 @@ class Recording : public ChainLog {
 
   Result<> Push(const LogRequest& request, const LogValue& value) {
     fresh_.push_back({request, value});
-    const std::size_t entry_bytes = sizeof(LogEntry) + request.name.size() + (value.bytes ? value.bytes->size() : 0);
-    fresh_bytes_ += entry_bytes;
-    total_bytes_ += entry_bytes;
+    return Count(SizeOf(fresh_.back()));
+  }
+
+  static std::size_t SizeOf(const LogEntry& entry) {
+    return sizeof entry + entry.request.name.size() + (entry.value.bytes ? entry.value.bytes->size() : 0);
+  }
+
+  Result<> Count(std::size_t size_bytes) {
+    fresh_bytes_ += size_bytes;
+    total_bytes_ += size_bytes;
     if (total_bytes_ > kMaxTotalBytes) {
       return Fail(ErrorKind::kAbort, "task {} logged over {} GiB; read the clock less often, or use an --input",
                   task_.ToString(), kMaxTotalBytes >> 30);
     }
     return {};
   }
+
+  // The one of `fresh_` that takes leased readings.
+  struct ClockEntry {
+    std::size_t index = 0;
+    std::chrono::nanoseconds logged_time{};  // Of the last that it has.
+    // The next, if there is one whose repeats have yet to be counted.
+    std::chrono::nanoseconds leased_time{};
+    EndLease end_lease;
+  };
 
   LogStore& store_;
   World& world_;
@@ -278,6 +356,7 @@ class Recording : public ChainLog {
   std::vector<LogEntry> fresh_;
   std::size_t fresh_bytes_ = 0;
   std::size_t total_bytes_ = 0;
+  std::optional<ClockEntry> clock_entry_;
   ToolEntryBuilder tool_entry_;  // It follows `fresh_`.
   std::size_t tool_bytes_ = 0;   // See ToolUse::logged_bytes.
   std::uint64_t stdin_ready_end_ = 0;

@@ -71,6 +71,30 @@ TEST_F(TaskLogTest, AnAttemptGoesOnFromACursorEvenInsideARunOfPolls) {
   EXPECT_TRUE(resumed->Commit());
 }
 
+TEST_F(TaskLogTest, LeasedReadingsShareAnEntryWhateverComesBetweenThem) {
+  const auto first = Attempt();
+  for (std::uint64_t reading = 0; reading < 3; ++reading, clock_ += 1s) {
+    EXPECT_FALSE(first->LeaseClock([=] { return 100 + reading; })->repeats);
+    ASSERT_EQ(first->PollTimer([] { return 5; }), 5);
+  }
+  ASSERT_TRUE(first->Commit());
+  EXPECT_EQ(log_.Chain(task_).size(), 2);
+
+  const auto second = Attempt();
+  EXPECT_EQ(second->LeaseClock({})->repeats, 100);
+  ASSERT_EQ(second->PollTimer([] { return 0; }), 5);
+  const auto resumed = Attempt();
+  ASSERT_TRUE(resumed->Seek(*second->Tell()));
+  for (const int reading : {1, 2}) {
+    const Result<ClockReading> logged = resumed->LeaseClock({});
+    EXPECT_EQ(logged->time, 10s + reading * 1s);
+    EXPECT_EQ(logged->repeats, 100 + reading);
+    EXPECT_EQ(resumed->PollTimer([] { return 0; }), 5);
+  }
+  clock_ = 1s;
+  EXPECT_EQ(resumed->LeaseClock([] { return 0; })->time, 12s);
+}
+
 TEST_F(TaskLogTest, ACursorIntoAnotherChainIsRefused) {
   const auto first = Attempt();
   ASSERT_TRUE(first->Now());

@@ -17,11 +17,12 @@ target_compile_options(tine_pass PRIVATE -Wall -Wextra -Werror)
 set_target_properties(tine_pass PROPERTIES PREFIX "" OUTPUT_NAME pass LIBRARY_OUTPUT_DIRECTORY ${SUPPORT_DIR}
                       CXX_STANDARD 20)
 
-add_executable(tine-ld linker_main.cc)
+add_executable(tine-ld direct_calls.cc linker_main.cc)
 target_link_libraries(tine-ld PRIVATE tine_compiler tine_program)
 set_target_properties(tine-ld PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${SUPPORT_DIR})
 include(library_state.cmake)
 target_compile_definitions(tine_compiler PRIVATE TINE_LIBC="${libc}")
+target_compile_definitions(tine-ld PRIVATE TINE_LIBC="${libc}")
 configure_file(program.ld ${SUPPORT_DIR}/program.ld @ONLY)
 foreach(file static_only.cmake toolchain.cmake)
   configure_file(${file} ${SUPPORT_DIR}/${file} COPYONLY)

@@ -16,6 +16,7 @@
 #include "execute/program/link_scan.h"
 #include "execute/program/stamp.h"
 #include "execute/program/traps.h"
+#include "toolchain/compiler/direct_calls.h"
 #include "toolchain/compiler/link_command.h"
 #include "toolchain/compiler/namesakes.h"
 #include "toolchain/compiler/old_constructors.h"
@@ -132,6 +133,8 @@ Result<int> Link(std::span<const char* const> arguments) {
         "two links of the program put its code in different places; give --shuffle-sections a seed other than 0");
   }
   TRY(ReverseOldConstructors(*command.program, sections));
+  TRY(Inspect(*command.program,
+              [&](const ElfFile& elf) { return LinkSystemCallsDirectly(*command.program, elf, sections); }));
   TRY(RecordCommand(*command.program, toolchain.command()));
   TRY(StampProgram(*command.program));
   return 0;

@@ -34,7 +34,7 @@ void output(std::string_view name, std::span<const std::byte> bytes) {
   guest::WriteFile(name, 0, {reinterpret_cast<const char*>(bytes.data()), bytes.size()});
 }
 
-std::chrono::system_clock::time_point io::now() { return std::chrono::system_clock::time_point(guest::Now()); }
+std::chrono::system_clock::time_point io::now() { return std::chrono::system_clock::time_point(guest::RecentTime()); }
 
 std::uint64_t io::random() { return guest::DrawEntropy(); }
 

@@ -13,6 +13,7 @@
 #include "toolchain/guest/freed_places.h"
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/linux/descriptors.h"
+#include "toolchain/guest/linux/stored_files.h"
 #include "toolchain/guest/locales.h"
 #include "toolchain/guest/malloc.h"
 #include "toolchain/guest/numbers.h"
@@ -132,6 +133,7 @@ PrivateVector<char> CallJoin(abi::Join join) {
   std::array<char, 256> room;
   join.room = ArrayOf(room);
   SendFrees();
+  ForgetStoredFiles();
   const std::uint64_t size_bytes = CallNode(Call::kJoin, join);
   if (size_bytes > room.size()) return TakeAnswer(size_bytes);
   return PrivateVector<char>(room.begin(), room.begin() + size_bytes);

@@ -136,4 +136,17 @@ __tine_call_handler:
         .cfi_endproc
         .size __tine_call_handler, . - __tine_call_handler
 
+// See abi/direct_calls.h. Each detour puts the address after its `syscall` in %rcx, and jumps here.
+        .section .text.tine_detours, "axR", @progbits
+        .type __tine_detours, @function
+__tine_detours:
+        .cfi_startproc
+        .cfi_def_cfa rsp, 0
+        .cfi_register rip, rcx
+        xor %r11d, %r11d
+        jmp __tine_on_syscall
+        .fill 4096, 1, 0xcc
+        .cfi_endproc
+        .size __tine_detours, . - __tine_detours
+
         .section .note.GNU-stack, "", @progbits

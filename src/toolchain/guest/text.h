@@ -9,7 +9,7 @@ namespace tine::guest {
 
 void WriteText(abi::Stream stream, std::string_view text);
 
-// Hands the node what has been gathered.
+// Hands the node what has been gathered here. It takes what is in the outbox by itself.
 void SendText();
 
 }  // namespace tine::guest

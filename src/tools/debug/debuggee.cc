@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "execute/task/outbox.h"
 #include "tools/debug/altered_host.h"
 
 namespace tine {
@@ -114,9 +115,13 @@ Debuggee::Next Debuggee::Intercept(const Stop& stop) {
     if (breakpoints_.contains(*lifted_)) tracer().SetBreakpoint(*lifted_);
     lifted_.reset();
   }
-  if (const auto* call = std::get_if<GateCall>(&stop)) return OnCall(*call);
-  if (const auto* crash = std::get_if<Crash>(&stop)) return OnCrash(*crash);
-  return std::nullopt;
+  const auto* call = std::get_if<GateCall>(&stop);
+  const auto* crash = std::get_if<Crash>(&stop);
+  if (call == nullptr && crash == nullptr) return std::nullopt;
+  if (call != nullptr || failing_) ShowTextInOutbox();
+  std::optional<Stop> next = TRY(call != nullptr ? OnCall(*call) : OnCrash(*crash));
+  if (!next) outbox_bytes_shown_ = 0;  // The attempt now empties it.
+  return next;
 }
 
 Result<Children::Joined> Debuggee::Join(const abi::Join& join) {
@@ -214,7 +219,21 @@ Debuggee::Next Debuggee::OnTrap() {
   return GoOn();
 }
 
+void Debuggee::ShowTextInOutbox() try {
+  OutboxContents outbox;
+  if (program_.descriptor().rules_version < 13 || !outbox.Read(subject_->memory)) return;
+  std::size_t end = 0;
+  for (const auto& [stream, bytes] : outbox.texts()) {
+    end += bytes.size();
+    if (end <= outbox_bytes_shown_) continue;
+    driver_.OnText(JobStreamOf(stream), ByteView(bytes).last(end - std::exchange(outbox_bytes_shown_, end)));
+  }
+} catch (const TaskFault&) {
+  return;  // The attempt will find the same fault.
+}
+
 void Debuggee::ShowUnsentText() {
+  ShowTextInOutbox();
   abi::UnsentText unsent;
   if (!unsent_text_ || !reader()(*unsent_text_, {reinterpret_cast<std::uint8_t*>(&unsent), sizeof unsent})) return;
   if (unsent.size <= unsent_bytes_shown_ || unsent.size > sizeof unsent.bytes) return;

@@ -110,6 +110,7 @@ class Debuggee final : private Inspector {
   Next PutOffLastCall(Pause pause);
   Next OnCrash(const Crash& crash);
   Next OnTrap();
+  void ShowTextInOutbox();
   void ShowUnsentText();
   Result<Resume> AskDriver(const Pause& pause);
   Next PauseFor(const Pause& pause);
@@ -123,6 +124,7 @@ class Debuggee final : private Inspector {
   std::optional<Subject> subject_;
   std::optional<Watchpoints> watchpoints_;
   std::set<abi::Address> breakpoints_;
+  std::size_t outbox_bytes_shown_ = 0;
   std::optional<abi::Address> unsent_text_;
   std::uint64_t unsent_bytes_shown_ = 0;
 

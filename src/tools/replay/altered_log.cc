@@ -5,6 +5,10 @@
 namespace tine {
 namespace {
 
+std::unexpected<Error> ReadsClockElsewhere() {
+  return Fail(ErrorKind::kAbort, "since gdb changed it, the task reads the clock where it did not in the run");
+}
+
 class Altered final : public TaskLog {
  public:
   Altered(std::unique_ptr<TaskLog> recorded, std::optional<std::chrono::nanoseconds> spare_time,
@@ -15,7 +19,13 @@ class Altered final : public TaskLog {
     if (!is_altered_()) return recorded_->Now();
     if (spare_time_) return *spare_time_;
     if (const auto now = recorded_->Now()) return now;
-    return Fail(ErrorKind::kAbort, "since gdb changed it, the task reads the clock where it did not in the run");
+    return ReadsClockElsewhere();
+  }
+  Result<ClockReading> LeaseClock(const EndLease& end_lease) override {
+    if (!is_altered_()) return recorded_->LeaseClock(end_lease);
+    if (spare_time_) return ClockReading{*spare_time_, 0};
+    if (const auto reading = recorded_->LeaseClock(end_lease)) return reading;
+    return ReadsClockElsewhere();
   }
   Result<std::optional<Bytes>> ReadLive(const std::string& name, std::uint64_t offset, std::uint64_t size) override {
     return recorded_->ReadLive(name, offset, size);

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "abi/clock_lease.h"
 #include "toolchain/guest/linux/system_call.h"
 
 namespace tine::guest {
@@ -19,25 +20,49 @@ using namespace std::chrono_literals;
 // This keeps the clock within 64 bits of nanoseconds.
 constexpr std::chrono::seconds kLongest = std::chrono::years(100);
 
+// A lease is in a block of its own, which costs about as much as this many calls.
+constexpr int kReadingsBeforeLeasing = 6;
+
+constinit int unleased_readings = 0;
 constinit nanoseconds first_logged{};
 constinit nanoseconds last_logged{};
 constinit nanoseconds slept{};
 
-nanoseconds LoggedTime() {
-  last_logged = std::max(last_logged, nanoseconds(CallNode(Call::kNow)));
+nanoseconds LoggedTime(Call call = Call::kNow) {
+  last_logged = std::max(last_logged, nanoseconds(CallNode(call)));
   if (first_logged == 0ns) first_logged = last_logged;
   return last_logged;
 }
 
+// In assembly, so that the count is stored before it is compared, and no register or flag keeps a trace of the limit.
+bool MayRepeatReading() {
+  auto& lease = *reinterpret_cast<abi::ClockLease*>(abi::kClockLease);
+  std::uint64_t count = lease.readings + 1;
+  asm volatile("mov %0, %1; cmp %2, %0; setbe %b0; and $1, %0"
+               : "+r"(count), "=m"(lease.readings)
+               : "m"(lease.last_allowed)
+               : "cc");
+  return count != 0;
+}
+
+// Each reading takes over a nanosecond, so this is never ahead. And no program finds that no time has passed.
+nanoseconds RecentLoggedTime() {
+  if (unleased_readings == kReadingsBeforeLeasing) {
+    return MayRepeatReading() ? ++last_logged : LoggedTime(Call::kLeaseClock);
+  }
+  ++unleased_readings;
+  return LoggedTime();
+}
+
 // Real processor time is not logged, so this is the time since the first look at any clock.
 nanoseconds ProcessorTime() {
-  const nanoseconds now = LoggedTime();
+  const nanoseconds now = RecentLoggedTime();
   return now - first_logged;
 }
 
 long ClockGetTime(clockid_t clock, timespec* result) {
   if (clock > CLOCK_TAI) return -EINVAL;
-  return Fill(result, TimespecOf(IsProcessorClock(clock) ? ProcessorTime() : Now()));
+  return Fill(result, TimespecOf(IsProcessorClock(clock) ? ProcessorTime() : RecentTime()));
 }
 
 long ClockGetResolution(clockid_t clock, timespec* result) {
@@ -46,11 +71,11 @@ long ClockGetResolution(clockid_t clock, timespec* result) {
 
 long GetTimeOfDay(timeval* result, struct timezone* zone) {
   Fill(zone, {});
-  return Fill(result, TimevalOf(Now()));
+  return Fill(result, TimevalOf(RecentTime()));
 }
 
 long Time(time_t* result) {
-  const time_t seconds = Now() / 1s;
+  const time_t seconds = RecentTime() / 1s;
   Fill(result, seconds);
   return seconds;
 }
@@ -68,6 +93,8 @@ long GetUsage(int whose, rusage* result) {
 }  // namespace
 
 nanoseconds Now() { return LoggedTime() + slept; }
+nanoseconds RecentTime() { return RecentLoggedTime() + slept; }
+void ForgetClockLease() { unleased_readings = 0; }
 
 nanoseconds LastLoggedTime() { return last_logged; }
 nanoseconds LastReading(bool is_processors) { return is_processors ? last_logged - first_logged : last_logged + slept; }

@@ -10,6 +10,10 @@ namespace tine::guest {
 
 // The logged time since 1970, plus all the sleeps that were skipped. It never goes back.
 std::chrono::nanoseconds Now();
+// The same, but it may be a few milliseconds behind if it is called very often. It is what the program reads.
+std::chrono::nanoseconds RecentTime();
+// As a child starts.
+void ForgetClockLease();
 
 // These do not look at the clock again. The processor's is the time since the first look, without the sleeps.
 std::chrono::nanoseconds LastLoggedTime();

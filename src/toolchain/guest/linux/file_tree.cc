@@ -8,6 +8,7 @@
 #include "toolchain/guest/linux/attributes.h"
 #include "toolchain/guest/linux/identity.h"
 #include "toolchain/guest/linux/mappings.h"
+#include "toolchain/guest/linux/stored_files.h"
 #include "toolchain/guest/linux/user_folder.h"
 #include "toolchain/guest/linux/working_folder.h"
 #include "toolchain/guest/numbers.h"
@@ -45,10 +46,9 @@ std::string_view TakePart(std::string_view& text, char separator) {
   return part;
 }
 
-std::uint64_t StoredSize(std::string_view name) { return CallNode(Call::kFileSize, abi::FileAccess{ArrayOf(name)}); }
-
 abi::LookUp::Found LookUp(abi::Folder folder, std::string_view name) {
   if (folder == abi::Folder::kIn) NoteInputUse(name, InputUse::kLookUp);
+  if (folder == abi::Folder::kStored && IsKnownToBeStored(name)) return abi::LookUp::kFile;
   return static_cast<abi::LookUp::Found>(CallNode(Call::kLookUp, abi::LookUp{folder, ArrayOf(name)}));
 }
 
@@ -220,17 +220,17 @@ std::optional<abi::Range> FindInput(std::string_view name) {
 
 void ResizeFile(std::string_view name, std::uint64_t size_bytes) {
   if (HasMappings()) CheckNotShared(name, {size_bytes, StoredSize(name)});
-  CallNode(Call::kResizeFile, abi::FileAccess{ArrayOf(name), size_bytes});
+  ChangeStoredFile(RecordKind::kResize, name, size_bytes);
 }
 
 void WriteFile(std::string_view name, std::uint64_t offset, std::span<const char> bytes) {
   CheckNotShared(name, {offset, offset + bytes.size()});
-  if (!bytes.empty()) CallNode(Call::kWriteFile, abi::FileAccess{ArrayOf(name), offset, ArrayOf(bytes)});
+  if (!bytes.empty()) ChangeStoredFile(RecordKind::kWrite, name, offset, bytes);
 }
 
 void WriteOrAppend(std::string_view name, std::uint64_t offset, std::span<const char> bytes) {
   CheckNotShared(name, {offset, offset + bytes.size()});
-  CallNode(Call::kWriteOrAppend, abi::FileAccess{ArrayOf(name), offset, ArrayOf(bytes)});
+  ChangeStoredFile(RecordKind::kWriteOrAppend, name, offset, bytes);
 }
 
 std::uint64_t ReadFile(std::string_view name, std::uint64_t offset, std::span<char> bytes) {
@@ -241,10 +241,13 @@ std::uint64_t ReadFile(std::string_view name, std::uint64_t offset, std::span<ch
 
 bool RemoveFile(std::string_view name) {
   ForgetAttributes(PrivateString("/").append(name));  // If it was unlinked.
+  ForgetStoredFile(name);
   return CallNode(Call::kRemoveFile, abi::FileAccess{ArrayOf(name)}) == 1;
 }
 
 bool RenameFile(std::string_view from, std::string_view to) {
+  ForgetStoredFile(from);
+  ForgetStoredFile(to);
   return CallNode(Call::kRenameFile, abi::FileAccess{ArrayOf(from), 0, ArrayOf(to)}) == 1;
 }
 

@@ -15,6 +15,7 @@
 #include "toolchain/guest/heap/range_set.h"
 #include "toolchain/guest/linux/attributes.h"
 #include "toolchain/guest/linux/pipes.h"
+#include "toolchain/guest/linux/stored_files.h"
 #include "toolchain/guest/linux/user_folder.h"
 #include "toolchain/guest/numbers.h"
 #include "toolchain/guest/reseeding.h"
@@ -99,7 +100,7 @@ void OpenFile::FollowEnd(std::uint64_t former_size) {
 
 void OpenFile::NotePlaced() {
   if (!can_write() || !file_.is_output() || std::exchange(placed_at_depth_, task.depth) == task.depth) return;
-  is_placed_ = IsAnotherTasks(file_);
+  is_placed_ = MayBeAnotherTasks(StoredNameOf(file_.path));  // In its own file it makes no difference.
 }
 
 long OpenFile::Read(std::span<char> bytes) {

@@ -12,10 +12,12 @@
 #include <cstring>
 
 #include "toolchain/guest/exit.h"
+#include "toolchain/guest/linux/clock.h"
 #include "toolchain/guest/linux/identity.h"
 #include "toolchain/guest/linux/open_file.h"
 #include "toolchain/guest/linux/pipes.h"
 #include "toolchain/guest/linux/protections.h"
+#include "toolchain/guest/linux/stored_files.h"
 #include "toolchain/guest/linux/system_call.h"
 #include "toolchain/guest/linux/timers.h"
 #include "toolchain/guest/numbers.h"
@@ -110,6 +112,9 @@ long GetRandom(char* bytes, std::size_t size_bytes) {
 void InheritProcess() {
   ForgetTimers();
   InheritProtections();
+  ForgetClockLease();
+  CloseOutbox();
+  ForgetStoredFiles();
   if (limits.made() && limits->contains(RLIMIT_STACK)) CallNode(Call::kGrowStack, limits->at(RLIMIT_STACK).rlim_cur);
 }
 

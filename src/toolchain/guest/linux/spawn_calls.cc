@@ -16,6 +16,7 @@
 #include "toolchain/guest/linux/identity.h"
 #include "toolchain/guest/linux/paths.h"
 #include "toolchain/guest/linux/shell_command.h"
+#include "toolchain/guest/linux/stored_files.h"
 #include "toolchain/guest/linux/system_call.h"
 #include "toolchain/guest/linux/tools.h"
 #include "toolchain/guest/text.h"
@@ -88,6 +89,7 @@ long StartNotedTool(const char* call) {
 
 [[gnu::noinline]] long Fork(const char* call) {
   SendText();
+  ForgetStoredFiles();
   if (__builtin_setjmp(fork_point.data()) != 0) return StartNotedTool(call);
   CallNode(Call::kBeginRollback, kFaultStack);
   forked_by = call;
