@@ -8,13 +8,45 @@ namespace tine::abi {
 
 // A uint64_t: the time that Verilator's context or SystemC's kernel was last given.
 inline constexpr const char* kTimeSymbol = "__tine_time";
-// A uint64_t. Once the time has reached it, kOnEvaluationSymbol is called before each evaluation.
-inline constexpr const char* kWatchedFromSymbol = "__tine_watched_from";
-// A function of (const ModelClass*, the model). Both are null if it is not Verilator that evaluates.
-inline constexpr const char* kOnEvaluationSymbol = "__tine_on_evaluation";
+// Functions of (const ModelClass*, the model). Both are null if it is not Verilator that evaluates.
+inline constexpr const char* kEvaluationBeginsSymbol = "__tine_evaluation_begins";
+inline constexpr const char* kEvaluationEndsSymbol = "__tine_evaluation_ends";
+inline constexpr const char* kModelEndsSymbol = "__tine_model_ends";
+
+// What follows is also for a debugger, which meets it in saved runs: see docs/formats/design.md.
+
+// A Simulation.
+inline constexpr const char* kSimulationSymbol = "__tine_simulation";
+// Functions that do nothing for kHookBytes, and return. They are called once the Simulation shows that an evaluation
+// has begun, or ended.
+inline constexpr const char* kBeginHookSymbol = "__tine_hook_begin";
+inline constexpr const char* kEndHookSymbol = "__tine_hook_end";
+inline constexpr std::uint64_t kHookBytes = 14;
+// A function that returns the time of a bench that keeps it for itself. It counts while kTimeSymbol is 0.
+inline constexpr const char* kAskTimeSymbol = "__tine_ask_time";
+
+struct Simulation {
+  struct Instances {
+    std::uint64_t latest = 0;  // The address of the one last evaluated, until it is destroyed.
+    std::uint64_t previous = 0;
+    std::uint64_t take_turns = 0;
+  };
+  static constexpr std::uint64_t kMostClasses = 16;
+
+  std::uint64_t evaluations = 0;  // That have begun, in this task and its ancestors. One within another is not counted.
+  std::uint64_t is_evaluating = 0;
+  std::uint64_t is_exiting = 0;        // It has called exit, or main has returned.
+  std::uint64_t has_counted_time = 0;  // By a list's `clock`, or by set_time. Then that is the time.
+  std::uint64_t counted_time = 0;
+  Instances instances[kMostClasses];  // Of the first classes in kModelsSection.
+};
 
 // An array of ModelClass.
 inline constexpr const char* kModelsSection = ".tine.models";
+// Each has a symbol of this name, followed by its class's.
+inline constexpr const char* kModelSymbolPrefix = "__tine_class_";
+// An abi::Range: where that is.
+inline constexpr const char* kModelsSymbol = "__tine_models";
 
 // A class that Verilator has generated for a design. Without debug information it has no signals.
 struct ModelClass {

@@ -131,6 +131,14 @@ void AddFramesAt(abi::Address address, const Program& program, const DwarfFile& 
 
 }  // namespace
 
+StackTop StackTopOf(const gregset_t& registers, bool after_instruction) {
+  constexpr int kOrder[] = {REG_RAX, REG_RDX, REG_RCX, REG_RBX, REG_RSI, REG_RDI, REG_RBP, REG_RSP, REG_R8,
+                            REG_R9,  REG_R10, REG_R11, REG_R12, REG_R13, REG_R14, REG_R15, REG_RIP};
+  StackTop top = {.after_instruction = after_instruction};
+  std::ranges::transform(kOrder, top.registers.begin(), [&](int name) { return registers[name]; });
+  return top;
+}
+
 std::vector<StackFrame> Backtrace(const Program& program, StackTop top, const ReadMemory& memory, std::size_t most) {
   const DwarfFile file(program.elf());
   if (file.elf() == nullptr) return {};

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/ucontext.h>
+
 #include <array>
 #include <string>
 #include <vector>
@@ -23,6 +25,8 @@ struct StackTop {
   std::array<std::uint64_t, 17> registers;
   bool after_instruction = false;  // The instruction of interest is not the one at rip, but the one before.
 };
+
+StackTop StackTopOf(const gregset_t& registers, bool after_instruction);
 
 // Innermost first, as far as the stack can be followed, and no more than about `most`.
 std::vector<StackFrame> Backtrace(const Program& program, StackTop top, const ReadMemory& memory, std::size_t most);

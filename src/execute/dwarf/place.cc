@@ -178,6 +178,15 @@ Result<Place> Select(Place place, std::string_view text, const ReadMemory& memor
 
 }  // namespace
 
+ReadMemory ReaderOfCopy(abi::Address address, ByteView copy) {
+  return [=](abi::Address wanted, MutableByteView bytes) -> Result<> {
+    const ByteView rest = copy.subspan(std::min(wanted - address, copy.size()));
+    if (rest.size() < bytes.size()) return Fail(kNotFound, "no memory at {:#x}", wanted);
+    std::ranges::copy(rest.first(bytes.size()), bytes.begin());
+    return {};
+  };
+}
+
 Result<Place> Places::FindVariable(std::string_view name) const {
   const bool is_whole = Take(name, "::");
   // The program's own variables hide the libraries', and a whole name hides one that only ends the same way.

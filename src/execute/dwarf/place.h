@@ -16,6 +16,9 @@ namespace tine {
 // Fills `bytes` from a task's memory. kBadInput or kNotFound if the task has none there.
 using ReadMemory = std::function<Result<>(abi::Address address, MutableByteView bytes)>;
 
+// As if there were nothing but `copy`, at `address`. It must outlive this.
+ReadMemory ReaderOfCopy(abi::Address address, ByteView copy);
+
 struct Place {
   abi::Range range;          // Never empty.
   std::optional<Type> type;  // If there is debug information. Valid while its Places lives.

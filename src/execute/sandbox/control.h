@@ -49,6 +49,8 @@ struct Change {
     kPopulatedScratch,
     kConstants,
     kCode,
+    kProbeCode,
+    kProbeData,
     kPrivateArena,
     kPark,             // Moves a mapping of the scratch file to kParking.
     kUnpark,           // And from there.
@@ -142,6 +144,12 @@ struct Control {
 // Parts of the scratch file that are not in use wait here, each at its offset. Moving a mapping keeps its page tables,
 // and costs a seventh as much as making it anew. Like abi::kMonitor, it is no address that a bug is likely to make.
 inline constexpr abi::Address kParking = 0x7dcb'a7c9'0000;
+
+// A traced sandbox has room for a debugger's own code, and then its data, where no task has memory. That, and its
+// marks, follow the Control in its file.
+inline constexpr abi::Range kProbe = {0x3c7d'5a30'0000, 0x3c7d'5a30'0000 + 512 * abi::kMiB};
+inline constexpr std::uint64_t kProbeCodeBytes = 64 << 10;
+static_assert(kProbe.begin > abi::kHeap.end && kProbe.end + abi::kMarksOffset < abi::kMonitor.begin);
 
 // The end of the address space on a host with four levels of page tables, less the page that Linux keeps back.
 inline constexpr abi::Address kAddressLimit = 128 * abi::kTiB - 4096;

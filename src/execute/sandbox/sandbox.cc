@@ -23,12 +23,20 @@ using monitor::Report;
 
 constexpr std::chrono::milliseconds kAuditPeriod{4};
 
-std::vector<Change> ImageChanges(const Program& program) {
+std::vector<Change> ImageChanges(const Program& program, bool traced) {
   std::vector<Change> changes;
   for (const Segment& segment : program.segments()) {
     if (segment.access == Segment::Access::kWrite) continue;
     const bool code = segment.access == Segment::Access::kExecute;
     changes.push_back({code ? Change::Kind::kCode : Change::Kind::kConstants, segment.range, segment.image_offset});
+  }
+  if (traced) {
+    const auto [begin, end] = monitor::kProbe;
+    changes.push_back({Change::Kind::kProbeData, monitor::kProbe, sizeof(monitor::Control)});
+    changes.push_back({Change::Kind::kProbeCode, {begin, begin + monitor::kProbeCodeBytes}, sizeof(monitor::Control)});
+    changes.push_back({Change::Kind::kProbeData,
+                       {begin + abi::kMarksOffset, end + abi::kMarksOffset},
+                       sizeof(monitor::Control) + monitor::kProbe.size()});
   }
   return changes;
 }
@@ -61,11 +69,12 @@ Result<std::unique_ptr<Sandbox>> Sandbox::Start(std::shared_ptr<const Program> p
   sandbox->program_ = program;
   sandbox->scratch_file_ = TRY(Fd::InMemory("tine-scratch", scratch_bytes));
   sandbox->scratch_ = TRY(Mapping::Of(sandbox->scratch_file_, scratch_bytes));
-  const Fd control = TRY(Fd::InMemory("tine-control", sizeof(monitor::Control)));
-  sandbox->control_ = TRY(Mapping::Of(control, sizeof(monitor::Control)));
+  const std::uint64_t control_bytes = sizeof(monitor::Control) + (traced ? 2 * monitor::kProbe.size() : 0);
+  const Fd control = TRY(Fd::InMemory("tine-control", control_bytes));
+  sandbox->control_ = TRY(Mapping::Of(control, control_bytes));
 
   sandbox->control().on_syscall = program->descriptor().on_syscall;
-  sandbox->Post({.action = Order::Action::kWait}, ImageChanges(*program));
+  sandbox->Post({.action = Order::Action::kWait}, ImageChanges(*program, traced));
   if (traced) sandbox->tracer_ = TRY(Tracer::Create(*program, sandbox->control()));
   const Fd& image = traced ? sandbox->tracer_->image() : program->image();
   sandbox->process_ = TRY(MonitorProcess::Spawn({arena, sandbox->scratch_file_, image, control}, sandbox->control()));

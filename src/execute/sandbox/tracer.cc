@@ -89,6 +89,8 @@ void Tracer::ClearBreakpoint(abi::Address address) {
   if (const auto replaced = replaced_.extract(address)) *CodeAt(address) = replaced.mapped();
 }
 
+void Tracer::ReplaceCode(abi::Address address, ByteView code) { std::ranges::copy(code, CodeAt(address)); }
+
 void Tracer::SetStepping(bool stepping) const {
   registers().Set(REG_EFL, (registers()[REG_EFL] & ~monitor::kTrapFlag) | (stepping ? monitor::kTrapFlag : 0));
 }

@@ -36,6 +36,13 @@ class Tracer {
   // The address must be in the program's code. The trap comes with the instruction pointer just after it.
   void SetBreakpoint(abi::Address address);
   void ClearBreakpoint(abi::Address address);
+  // All of it must lie in the program's code, and under no breakpoint.
+  void ReplaceCode(abi::Address address, ByteView code);
+
+  // What the sandbox has at monitor::kProbe. A hostile program can change it at any moment.
+  MutableByteView probe_memory() const {
+    return {reinterpret_cast<std::uint8_t*>(&control_ + 1), monitor::kProbe.size()};
+  }
 
   // Whether Continue() traps after one instruction. It must not step into the gate.
   void SetStepping(bool stepping) const;

@@ -18,7 +18,7 @@ set_target_properties(tine_pass PROPERTIES PREFIX "" OUTPUT_NAME pass LIBRARY_OU
                       CXX_STANDARD 20)
 
 add_executable(tine-ld direct_calls.cc linker_main.cc)
-target_link_libraries(tine-ld PRIVATE tine_compiler tine_program)
+target_link_libraries(tine-ld PRIVATE tine_compiler tine_program tine_rtl)
 set_target_properties(tine-ld PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${SUPPORT_DIR})
 include(library_state.cmake)
 target_compile_definitions(tine_compiler PRIVATE TINE_LIBC="${libc}")

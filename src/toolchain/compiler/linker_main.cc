@@ -16,6 +16,7 @@
 #include "execute/program/link_scan.h"
 #include "execute/program/stamp.h"
 #include "execute/program/traps.h"
+#include "execute/rtl/describe_design.h"
 #include "toolchain/compiler/direct_calls.h"
 #include "toolchain/compiler/link_command.h"
 #include "toolchain/compiler/namesakes.h"
@@ -136,6 +137,9 @@ Result<int> Link(std::span<const char* const> arguments) {
   TRY(Inspect(*command.program,
               [&](const ElfFile& elf) { return LinkSystemCallsDirectly(*command.program, elf, sections); }));
   TRY(RecordCommand(*command.program, toolchain.command()));
+  const RtlDesign design =
+      TRY(Inspect(*command.program, [](const ElfFile& elf) -> Result<RtlDesign> { return DescribeDesign(elf); }));
+  if (!design.models.empty()) TRY(AddDesign(*command.program, design));
   TRY(StampProgram(*command.program));
   return 0;
 }

@@ -12,6 +12,7 @@
 #include "toolchain/guest/linux/timers.h"
 #include "toolchain/guest/numbers.h"
 #include "toolchain/guest/regexes.h"
+#include "toolchain/guest/simulated_time.h"
 #include "toolchain/guest/streams.h"
 #include "toolchain/guest/task.h"
 #include "toolchain/guest/text.h"
@@ -125,6 +126,7 @@ constinit std::uint64_t __tine_saved_register = 0;
 // Exit handlers and static destructors belong to the root. A child runs none.
 [[noreturn]] void __real_exit(int status);
 [[noreturn]] void __wrap_exit(int status) {
+  NoteExitInSimulation();
   if (task.is_root()) __real_exit(status);
   ExitWithStatus(status);
 }

@@ -12,9 +12,13 @@
 // NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming,modernize-avoid-c-arrays)
 extern "C" {
 constinit std::uint64_t __tine_time = 0;
-constinit std::uint64_t __tine_watched_from = tine::guest::kNever;
+constinit std::uint64_t __tine_watched_from = tine::guest::kNever;  // Until then, the watch is not looked at.
+constinit tine::abi::Simulation __tine_simulation;
 [[gnu::weak]] extern const char __tine_has_simulator;
 extern const tine::abi::ModelClass __tine_models_begin[], __tine_models_end[];
+[[gnu::used, gnu::retain]] extern constexpr const void* __tine_models[] = {__tine_models_begin, __tine_models_end};
+void __tine_hook_begin();
+void __tine_hook_end();
 }
 
 // Where Verilator looks while its context's time is 0.
@@ -23,6 +27,12 @@ extern const tine::abi::ModelClass __tine_models_begin[], __tine_models_end[];
 [[gnu::weak]] const std::uint64_t& SystemCsTime() asm("_ZN7sc_core13sc_time_stampEv");
 // As at a $fatal. It closes each waveform, without which an FST cannot be read.
 [[gnu::weak]] void RunVerilatorsExitCallbacks() asm("_ZN9Verilated16runExitCallbacksEv");
+
+extern "C" [[gnu::used, gnu::retain]] std::uint64_t __tine_ask_time() {
+  if (vl_time_stamp64 != nullptr) return vl_time_stamp64();
+  if (sc_time_stamp != nullptr) return static_cast<std::uint64_t>(sc_time_stamp());
+  return SystemCsTime != nullptr ? SystemCsTime() : 0;
+}
 
 namespace tine::guest {
 namespace {
@@ -39,6 +49,7 @@ struct Clock {
 };
 
 constinit TimeWatch watch;
+constinit const abi::ModelClass* evaluating = nullptr;
 constinit Clock counted;
 constinit bool is_set_by_program = false;
 constinit std::uint64_t last_seen = 0;
@@ -81,10 +92,7 @@ std::uint64_t TimeOf(const abi::ModelClass* model_class, const char* model) {
     return !std::exchange(counted.was_high, is_high) && is_high ? ++counted.edges : counted.edges;
   }
   if (is_set_by_program) return last_seen;
-  if (__tine_time != 0) return __tine_time;
-  if (vl_time_stamp64 != nullptr) return vl_time_stamp64();
-  if (sc_time_stamp != nullptr) return static_cast<std::uint64_t>(sc_time_stamp());
-  return SystemCsTime != nullptr ? SystemCsTime() : 0;
+  return __tine_time != 0 ? __tine_time : __tine_ask_time();
 }
 
 [[noreturn]] void FailWithoutTime() {
@@ -102,15 +110,60 @@ std::uint64_t TimeOf(const abi::ModelClass* model_class, const char* model) {
   FailTask("passed max_time (" + NumberText(watch.max_time) + "): the simulation may never end", SIGXCPU);
 }
 
+abi::Simulation::Instances* InstancesOf(const abi::ModelClass* model_class) {
+  const auto index = static_cast<std::uint64_t>(model_class - &__tine_models_begin[0]);
+  return index < abi::Simulation::kMostClasses ? &__tine_simulation.instances[index] : nullptr;
+}
+
+void NoteInstance(const abi::ModelClass* model_class, const char* model) {
+  abi::Simulation::Instances* instances = InstancesOf(model_class);
+  const auto address = reinterpret_cast<std::uint64_t>(model);
+  if (instances == nullptr || instances->latest == address) return;
+  instances->take_turns |= instances->previous == address;
+  instances->previous = std::exchange(instances->latest, address);
+}
+
 }  // namespace
 
 extern "C" [[gnu::noinline]] void __tine_on_evaluation(const abi::ModelClass* model_class, const char* model) {
   last_seen = TimeOf(model_class, model);
+  __tine_simulation.has_counted_time = counted.signal != nullptr || is_set_by_program;
+  __tine_simulation.counted_time = last_seen;
   if (++evaluations_seen >= kMostEvaluationsAtZero && last_seen == 0 && IsWatching()) FailWithoutTime();
   if (last_seen > std::min(watch.max_time, watch.branch_time)) OnPassed();
-  // Where the time is __tine_time, compiled code can compare it for itself.
+  // Where the time is __tine_time, comparing that is enough.
   if (counted.signal == nullptr && (__tine_time != 0 || !IsWatching())) {
     __tine_watched_from = std::min(watch.max_time, watch.branch_time);
+  }
+}
+
+// In a program with no Verilated model, all that happens at one time is one evaluation.
+extern "C" void __tine_evaluation_begins(const abi::ModelClass* model_class, const char* model) {
+  if (__tine_time >= __tine_watched_from) [[unlikely]]
+    __tine_on_evaluation(model_class, model);
+  if (model_class != nullptr) {
+    NoteInstance(model_class, model);
+  } else if (&__tine_models_end[0] - &__tine_models_begin[0] != 0) {
+    return;
+  }
+  if (__tine_simulation.is_evaluating != 0 && evaluating != model_class) return;
+  evaluating = model_class;
+  __tine_simulation.is_evaluating = 1;
+  ++__tine_simulation.evaluations;
+  __tine_hook_begin();
+}
+
+extern "C" void __tine_evaluation_ends(const abi::ModelClass* model_class, const char* /*model*/) {
+  if (__tine_simulation.is_evaluating == 0 || evaluating != model_class) return;
+  __tine_simulation.is_evaluating = 0;
+  __tine_hook_end();
+}
+
+extern "C" void __tine_model_ends(const abi::ModelClass* model_class, const char* model) {
+  abi::Simulation::Instances* instances = InstancesOf(model_class);
+  if (instances == nullptr) return;
+  for (std::uint64_t* address : {&instances->latest, &instances->previous}) {
+    if (*address == reinterpret_cast<std::uint64_t>(model)) *address = 0;
   }
 }
 
@@ -130,6 +183,8 @@ void CheckTimeAdvanced() {
   if (IsWatching() && last_seen == 0 && evaluations_seen > kMostIfItEndsAtZero) FailWithoutTime();
 }
 
+void NoteExitInSimulation() { __tine_simulation.is_exiting = 1; }
+
 std::uint64_t LastTimeSeen() {
   return counted.signal != nullptr || is_set_by_program || __tine_time == 0 ? last_seen : __tine_time;
 }
@@ -139,7 +194,9 @@ bool HasEvaluated() { return evaluations_seen != 0; }
 }  // namespace tine::guest
 
 void tine::set_time(std::uint64_t time) {
+  guest::__tine_evaluation_ends(nullptr, nullptr);
   guest::is_set_by_program = true;
   guest::last_seen = time;
-  guest::__tine_on_evaluation(nullptr, nullptr);
+  __tine_watched_from = 0;
+  guest::__tine_evaluation_begins(nullptr, nullptr);
 }

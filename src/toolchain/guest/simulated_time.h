@@ -1,5 +1,5 @@
-// The one place where a simulator's evaluations and its time are seen. Compiled code calls it before an evaluation, but
-// only once the time has reached one that is being watched for. See journal/simulated-time.md.
+// The one place where a simulator's evaluations and its time are seen. Compiled code calls it before and after each
+// evaluation. See journal/simulated-time.md.
 #pragma once
 
 #include <cstdint>
@@ -22,6 +22,9 @@ void WatchTime(const TimeWatch& wanted, std::string_view clock);
 
 // As a task ends. Fails it if a time was watched for, and the model was kept at time 0.
 void CheckTimeAdvanced();
+
+// For a debugger, to which the task ends before its exit handlers run.
+void NoteExitInSimulation();
 
 std::uint64_t LastTimeSeen();
 // Whether an evaluation has begun since the first watch.

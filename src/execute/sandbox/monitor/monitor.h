@@ -90,6 +90,10 @@ constexpr MapArguments ArgumentsFor(Change::Kind kind) {
       return {PROT_READ, kShared, kImageFile};
     case Change::Kind::kCode:
       return {PROT_READ | PROT_EXEC, kShared, kImageFile};
+    case Change::Kind::kProbeCode:
+      return {PROT_READ | PROT_EXEC, kShared, kControlFile};
+    case Change::Kind::kProbeData:
+      return {PROT_READ | PROT_WRITE, kShared, kControlFile};
     default:
       return {PROT_READ, MAP_FIXED | MAP_PRIVATE | MAP_ANONYMOUS, -1};
   }

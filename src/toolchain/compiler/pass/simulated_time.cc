@@ -4,8 +4,6 @@
 #include <llvm/BinaryFormat/Dwarf.h>
 #include <llvm/IR/DebugInfoMetadata.h>
 #include <llvm/IR/InstIterator.h>
-#include <llvm/IR/MDBuilder.h>
-#include <llvm/Transforms/Utils/BasicBlockUtils.h>
 #include <llvm/Transforms/Utils/ModuleUtils.h>
 
 #include "abi/simulator.h"
@@ -45,6 +43,12 @@ llvm::GlobalVariable* DefineConstant(llvm::Module& module, llvm::Constant* value
                                   value);
 }
 
+// "3Vtb", of Vtb::eval_step(). Empty for a function of any other name.
+llvm::StringRef MangledOwnerOf(const llvm::Function& eval_step) {
+  llvm::StringRef owner = eval_step.getName();
+  return owner.consume_back("9eval_stepEv") && owner.consume_front("_ZN") ? owner : "";
+}
+
 // Makes the abi::ModelClass of that function's class.
 llvm::Constant* DescribeModel(llvm::Function& eval_step) {
   llvm::Module& module = *eval_step.getParent();
@@ -82,6 +86,8 @@ llvm::Constant* DescribeModel(llvm::Function& eval_step) {
       module, llvm::ConstantStruct::getAnon({builder.CreateGlobalString(tops.size() == 1 ? tops.begin()->first() : ""),
                                              builder.getInt64(root_offset), DefineConstant(module, table),
                                              builder.getInt64(signals.size())}));
+  model->setName(abi::kModelSymbolPrefix + MangledOwnerOf(eval_step).ltrim("0123456789"));
+  model->setLinkage(llvm::GlobalValue::InternalLinkage);
   model->setSection(abi::kModelsSection);
   model->setAlignment(llvm::Align(alignof(abi::ModelClass)));
   llvm::appendToCompilerUsed(module, {model});
@@ -95,15 +101,23 @@ llvm::Value* Variable(llvm::Module& module, llvm::StringRef name) {
   return variable;
 }
 
-void ReportEvaluation(llvm::Instruction& before, llvm::Value* model_class, llvm::Value* model) {
-  llvm::Module& module = *before.getModule();
-  llvm::IRBuilder<> builder(&before);
-  llvm::Value* time = builder.CreateLoad(builder.getInt64Ty(), Variable(module, abi::kTimeSymbol));
-  llvm::Value* from = builder.CreateLoad(builder.getInt64Ty(), Variable(module, abi::kWatchedFromSymbol));
-  llvm::Instruction* watched =
-      llvm::SplitBlockAndInsertIfThen(builder.CreateICmpUGE(time, from), &before, /*Unreachable=*/false,
-                                      llvm::MDBuilder(module.getContext()).createUnlikelyBranchWeights());
-  CallRuntime(*watched, abi::kOnEvaluationSymbol, {model_class, model});
+llvm::SmallVector<llvm::Instruction*> ReturnsOf(llvm::Function& function) {
+  llvm::SmallVector<llvm::Instruction*> returns;
+  for (llvm::BasicBlock& block : function) {
+    if (llvm::isa<llvm::ReturnInst>(block.getTerminator())) returns.push_back(block.getTerminator());
+  }
+  return returns;
+}
+
+void ReportEvaluations(llvm::Function& eval_step) {
+  llvm::Constant* model_class = DescribeModel(eval_step);
+  CallRuntime(StartOf(eval_step), abi::kEvaluationBeginsSymbol, {model_class, eval_step.getArg(0)});
+  for (llvm::Instruction* last : ReturnsOf(eval_step)) {
+    CallRuntime(*last, abi::kEvaluationEndsSymbol, {model_class, eval_step.getArg(0)});
+  }
+  llvm::Function* destructor = eval_step.getParent()->getFunction(("_ZN" + MangledOwnerOf(eval_step) + "D2Ev").str());
+  if (destructor == nullptr || destructor->isDeclaration()) return;
+  CallRuntime(StartOf(*destructor), abi::kModelEndsSymbol, {model_class, destructor->getArg(0)});
 }
 
 // Its one store that is not to a local variable is of the new time.
@@ -120,18 +134,17 @@ void ReportTimestep(llvm::Function& do_timestep) {
   llvm::IRBuilder<> builder(&StartOf(do_timestep));
   llvm::Value* time = builder.CreateLoad(builder.getInt64Ty(), do_timestep.getArg(1));  // An sc_time is only that.
   llvm::Value* none = llvm::ConstantPointerNull::get(builder.getPtrTy());
-  for (llvm::Instruction* last : llvm::map_to_vector(do_timestep, [](auto& block) { return block.getTerminator(); })) {
-    if (!llvm::isa<llvm::ReturnInst>(last)) continue;
+  for (llvm::Instruction* last : ReturnsOf(do_timestep)) {
+    CallRuntime(*last, abi::kEvaluationEndsSymbol, {none, none});
     llvm::IRBuilder<>(last).CreateStore(time, Variable(*do_timestep.getParent(), abi::kTimeSymbol));
-    ReportEvaluation(*last, none, none);
+    CallRuntime(*last, abi::kEvaluationBeginsSymbol, {none, none});
   }
 }
 
 // A bench's own class may have a function of that name too.
 bool IsModelsEvalStep(const llvm::Function& function) {
-  llvm::StringRef owner = function.getName();
-  return owner.consume_back("9eval_stepEv") && owner.consume_front("_ZN") &&
-         function.getParent()->getFunction(("_ZNK" + owner + "9modelNameEv").str()) != nullptr;
+  const llvm::StringRef owner = MangledOwnerOf(function);
+  return !owner.empty() && function.getParent()->getFunction(("_ZNK" + owner + "9modelNameEv").str()) != nullptr;
 }
 
 }  // namespace
@@ -148,8 +161,10 @@ void ReportSimulatedTime(llvm::Module& module) {
       ReportTimestep(function);
       DefineFlag(module, kFlag);
     } else if (IsModelsEvalStep(function)) {
-      ReportEvaluation(StartOf(function), DescribeModel(function), function.getArg(0));
+      ReportEvaluations(function);
       DefineFlag(module, kFlag);
+    } else if (name.contains("024root__trace_full_top_")) {
+      llvm::appendToUsed(module, {&function});  // For `tine wave`, even if the bench itself never traces.
     }
   }
 }

@@ -1,0 +1,277 @@
+#include "execute/rtl/describe_design.h"
+
+#include <fmt/format.h>
+
+#include "abi/simulator.h"
+#include "execute/dwarf/entries.h"
+#include "execute/dwarf/type.h"
+#include "execute/rtl/verilated_folder.h"
+
+namespace tine {
+namespace {
+
+namespace fs = std::filesystem;
+using Kind = RtlVariable::Kind;
+
+constexpr std::size_t kMostAssignments = 12;
+
+std::string_view NameOf(Dwarf_Die entry) {
+  const char* name = dwarf_diename(&entry);
+  return name == nullptr ? "" : name;
+}
+
+fs::path FolderOf(Dwarf_Die unit, std::string_view file) {
+  Dwarf_Attribute attribute;
+  const char* folder = dwarf_formstring(dwarf_attr(&unit, DW_AT_comp_dir, &attribute));
+  return (fs::path(folder == nullptr ? "" : folder) / file).lexically_normal().parent_path();
+}
+
+struct Field {
+  std::string name;
+  std::uint64_t offset;
+  Dwarf_Die entry;
+};
+
+// Verilator puts a large module's variables in any number of anonymous structs.
+void AddFields(Dwarf_Die record, std::uint64_t offset, std::vector<Field>& fields) {
+  for (Dwarf_Die child : ChildrenOf(record)) {
+    const std::optional<std::uint64_t> place = NumberOf(child, DW_AT_data_member_location);
+    if (dwarf_tag(&child) != DW_TAG_member || !place || !Type::Of(child)) continue;
+    if (NameOf(child).empty()) {
+      AddFields(*ReferenceOf(child, DW_AT_type), offset + *place, fields);
+    } else {
+      fields.push_back({std::string(NameOf(child)), offset + *place, child});
+    }
+  }
+}
+
+std::vector<Field> FieldsOf(Dwarf_Die record, std::uint64_t offset = 0) {
+  std::vector<Field> fields;
+  AddFields(record, offset, fields);
+  return fields;
+}
+
+class ModelDescriber {
+ public:
+  ModelDescriber(const ElfFile& program, const DwarfFile& dwarf, RtlModel& model)
+      : program_(program), units_(UnitsOf(dwarf)), model_(model) {
+    std::ranges::partition(units_, [&](Dwarf_Die unit) { return NameOf(unit).contains(model.name); });
+  }
+
+  Result<> Run() {
+    if (model_.name.empty())
+      return Fail(ErrorKind::kNotFound, "the model was compiled before Tine 0.4.0; build it afresh");
+    const std::string all_instances = model_.name + "__Syms";
+    std::optional<Dwarf_Die> symbols = FindDefinition(all_instances);
+    Dwarf_Die unit;
+    if (!symbols || dwarf_decl_file(&*symbols) == nullptr ||
+        dwarf_diecu(&*symbols, &unit, nullptr, nullptr) == nullptr) {
+      return Fail(ErrorKind::kNotFound,
+                  "the program has no debug information for the class {}; compile the model without -g0 or -g1",
+                  all_instances);
+    }
+    std::set<fs::path> other_folders;
+    for (const Dwarf_Die& other : units_) other_folders.insert(FolderOf(other, NameOf(other)));
+    if (const char* shells = std::getenv("PWD")) other_folders.insert(shells);  // `make -C` leaves it as it was.
+    Result<VerilatedFolder> read =
+        ReadVerilatedFolder(FolderOf(unit, dwarf_decl_file(&*symbols)), model_.name, other_folders);
+    if (!read) {
+      return Fail(ErrorKind::kNotFound,
+                  "Verilator's output was gone when the program was linked ({}); keep it until then",
+                  read.error().message);
+    }
+    folder_ = *std::move(read);
+
+    const std::vector<Field> instances = FieldsOf(*symbols);
+    const auto root = std::ranges::find(instances, "TOP", &Field::name);
+    if (root == instances.end())
+      return Fail(ErrorKind::kNotFound, "{} has no TOP; verilate without --protect-ids", all_instances);
+    model_.top = TopOf(*root);
+    model_.time_exponent = folder_.code.time_exponent().value_or(model_.time_exponent);
+    model_.declared = folder_.rtl.DeclaredNames();
+    for (const Field& instance : instances) {
+      if (instance.name == "__Vm_baseCode") model_.trace.base_code_offset = instance.offset - root->offset;
+      if (instance.name == "TOP" || folder_.code.PathOf(instance.name)) AddInstance(instance, root->offset);
+    }
+    if (!AddTrace()) model_.trace = {};
+    return {};
+  }
+
+ private:
+  std::optional<Dwarf_Die> FindDefinition(std::string_view name) const {
+    for (const Dwarf_Die& unit : units_) {
+      for (Dwarf_Die entry : ChildrenOf(unit)) {
+        if (NameOf(entry) == name && dwarf_hasattr(&entry, DW_AT_declaration) == 0) return entry;
+      }
+    }
+    return std::nullopt;
+  }
+
+  std::string TopOf(const Field& root) const {
+    if (!folder_.top.empty()) return folder_.top;
+    for (const Field& field : FieldsOf(*ReferenceOf(root.entry, DW_AT_type))) {
+      const std::string name = RtlNameOf(field.name).value_or("");
+      if (name.contains('.')) return name.substr(0, name.find('.'));
+    }
+    return model_.name.substr(model_.name.starts_with('V') ? 1 : 0);
+  }
+
+  // A port is the root's, and has no scope.
+  std::string InTop(const std::string& name) const { return name.contains('.') ? name : model_.top + "." + name; }
+
+  void AddInstance(const Field& instance, std::uint64_t root_offset) {
+    const std::optional<std::string> path = folder_.code.PathOf(instance.name);
+    const Dwarf_Die module = *ReferenceOf(instance.entry, DW_AT_type);
+    std::vector<Field> fields = FieldsOf(module, instance.offset - root_offset);
+    // Ports come first, and so stand for the top module's own copies of them.
+    std::ranges::partition(fields, [](const Field& field) { return !field.name.contains("__DOT__"); });
+    for (const Field& field : fields) {
+      const std::optional<std::string> name = RtlNameOf(field.name);
+      const Type type = *Type::Of(field.entry);
+      if (!name || type.kind() == Type::Kind::kPointer || type.name().starts_with("sc_")) continue;
+      const bool is_port = !path && !name->contains('.');
+      if (!is_port && !folder_.code.Uses(instance.name, field.name)) continue;
+      const RtlVariable variable = {.name = path ? *path + "." + *name : InTop(*name), .offset = field.offset};
+      if (names_.insert(variable.name).second)
+        AddVariable(variable, type, folder_.code.BitsOf(NameOf(module), field.name));
+    }
+  }
+
+  void AddVariable(RtlVariable variable, Type type, std::optional<RtlVariable::Bounds> bits) {
+    std::vector<std::uint64_t> counts;
+    while (type.name().starts_with("VlUnpacked<") || type.kind() == Type::Kind::kArray) {
+      const Type array = type.kind() == Type::Kind::kArray || type.Members().empty() ? type : type.Members()[0].type;
+      if (!array.Inner() || array.Inner()->size_bytes() == 0) return;
+      type = *array.Inner();
+      counts.push_back(array.size_bytes() / type.size_bytes());
+      variable.words.push_back({.position = static_cast<std::uint32_t>(variable.name.size()),
+                                .count = counts.back(),
+                                .stride_bytes = type.size_bytes()});
+    }
+    auto dimension = variable.words.end() - counts.size();
+    if (!counts.empty()) {
+      for (const auto& low : folder_.rtl.LowBoundsOf(folder_.rtl.Find(variable.name), counts)) dimension++->low = low;
+    }
+
+    if (type.name().starts_with(model_.name) && type.name().contains("__struct")) {
+      for (const Type::Member& member : type.Members()) {
+        RtlVariable part = variable;
+        part.name += "." + RtlNameOf(member.name).value_or(std::string(member.name));
+        part.offset += member.offset_bytes;
+        AddVariable(std::move(part), member.type, folder_.code.BitsOf(type.name(), member.name));
+      }
+      return;
+    }
+    if (type.name() == "VlEvent") {
+      for (const Type::Member& member : type.Members()) {
+        if (member.name == "m_triggered")
+          model_.trace.event_flag_offsets.push_back(variable.offset + member.offset_bytes);
+      }
+    }
+    variable.bits = 64;
+    if (bits && (type.kind() == Type::Kind::kUnsigned || type.name().starts_with("VlWide<"))) {
+      variable.bits = bits->count();
+      variable.lowest_bit = std::min(bits->left, bits->right);
+    } else if (type.kind() == Type::Kind::kFloat) {
+      variable.kind = Kind::kReal;
+    } else {
+      variable.kind = type.name().starts_with("basic_string<") ? Kind::kString : Kind::kOther;
+    }
+    if (variable.kind != Kind::kString && BytesForBits(variable.bits) != type.size_bytes())
+      variable.kind = Kind::kOther;
+    if (variable.Valid()) model_.held.push_back(WithRtl(std::move(variable)));
+  }
+
+  RtlVariable WithRtl(RtlVariable variable) {
+    const VerilogOutline::Variable in_rtl =
+        folder_.rtl.Find(variable.name.substr(0, variable.name.find('[', variable.name.rfind('.'))));
+    if (variable.kind == Kind::kBits) variable.packed = folder_.rtl.PackedBoundsOf(in_rtl, variable.bits);
+    const auto [listed, is_new] = assignments_.emplace(in_rtl, model_.assignments.size());
+    variable.assignments = listed->second;
+    if (is_new) {
+      std::vector<std::string> lines = folder_.rtl.AssignmentsTo(in_rtl);
+      if (lines.size() > kMostAssignments) {
+        lines[kMostAssignments] = fmt::format("and {} more", lines.size() - kMostAssignments);
+        lines.resize(kMostAssignments + 1);
+      }
+      model_.assignments.push_back(fmt::format("{}", fmt::join(lines, ", ")));
+    }
+    return variable;
+  }
+
+  bool AddFunctions(const std::vector<std::string>& names, std::vector<abi::Address>& addresses) const {
+    for (const std::string& name : names) {
+      const std::string mangled = fmt::format("_Z{}{}P", name.size(), name);
+      const auto found =
+          std::ranges::find_if(program_.symbols, [&](const auto& each) { return each.name.starts_with(mangled); });
+      if (found == program_.symbols.end()) return false;
+      addresses.push_back(found->address);
+    }
+    return true;
+  }
+
+  bool AddTrace() {
+    const TraceDeclarations& declared = folder_.code.trace();
+    RtlTrace& trace = model_.trace;
+    if (declared.full_functions().empty() || !AddFunctions(declared.full_functions(), trace.functions) ||
+        !AddFunctions(declared.constant_functions(), trace.constant_functions)) {
+      return false;
+    }
+    std::ranges::partition(units_, [](Dwarf_Die unit) { return NameOf(unit).contains("__Trace__"); });
+    const std::optional<Dwarf_Die> function = FindDefinition(declared.full_functions()[0]);
+    int found = 0;
+    for (const Dwarf_Die& parameter : function ? ChildrenOf(*function) : std::vector<Dwarf_Die>()) {
+      if (NameOf(parameter) != "bufp" || !Type::Of(parameter) || !Type::Of(parameter)->Inner()) continue;
+      for (const Type::Member& member : Type::Of(parameter)->Inner()->Members()) {
+        if (member.name == "m_sigs_oldvalp") trace.values_pointer_offset = member.offset_bytes;
+        if (member.name == "m_sigs_enabledp" || member.name == "m_symbolp")
+          trace.table_pointer_offsets.push_back(member.offset_bytes);
+        found += member.name == "m_sigs_oldvalp" || member.name == "m_sigs_enabledp";
+      }
+    }
+    if (found != 2) return false;
+    names_.clear();
+    for (RtlVariable& signal : declared.Signals()) {
+      signal.name = InTop(signal.name);
+      trace.values_bytes = std::max(trace.values_bytes, signal.offset + BytesForBits(std::max(signal.bits, 32U)));
+      if (signal.kind != Kind::kOther && signal.Valid() && names_.insert(signal.name).second)
+        trace.signals.push_back(WithRtl(std::move(signal)));
+    }
+    return !trace.signals.empty();
+  }
+
+  const ElfFile& program_;
+  std::vector<Dwarf_Die> units_;
+  RtlModel& model_;
+  VerilatedFolder folder_;
+  std::unordered_set<std::string> names_;
+  std::map<VerilogOutline::Variable, std::uint32_t> assignments_;
+};
+
+std::string NameOfClassAt(abi::Address address, const ElfFile& program) {
+  constexpr std::string_view kPrefix = abi::kModelSymbolPrefix;
+  for (const ElfFile::Symbol& symbol : program.symbols) {
+    if (symbol.address == address && symbol.name.starts_with(kPrefix))
+      return std::string(symbol.name.substr(kPrefix.size()));
+  }
+  return "";
+}
+
+}  // namespace
+
+RtlDesign DescribeDesign(const ElfFile& program) {
+  RtlDesign design;
+  const abi::Range classes = ModelClassesOf(program).value_or(abi::Range());
+  if (classes.empty() || program.LoadedAt(classes.begin).size() < classes.size()) return design;
+  const DwarfFile dwarf(program);
+  for (const abi::ModelClass& model_class :
+       ElementsOf<abi::ModelClass>(program.LoadedAt(classes.begin).first(classes.size()))) {
+    RtlModel& model =
+        design.models.emplace_back(NameOfClassAt(classes.begin + design.models.size() * sizeof model_class, program));
+    model.root_pointer_offset = model_class.root_offset;
+    if (const Result<> done = ModelDescriber(program, dwarf, model).Run(); !done) model.lacking = done.error().message;
+  }
+  return design;
+}
+
+}  // namespace tine

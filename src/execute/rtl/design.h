@@ -1,0 +1,99 @@
+// A program's Verilated models, in the RTL's terms. The link works this out (describe_design.h), and keeps it in the
+// program file with the debug information. See docs/formats/design.md.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "abi/layout.h"
+#include "execute/program/elf_file.h"
+
+namespace tine {
+
+// A variable, or a memory of them.
+struct RtlVariable {
+  enum class Kind : std::uint8_t { kBits, kReal, kString, kOther, kLast = kOther };
+  static constexpr std::uint32_t kMostBits = 1 << 24;
+
+  // An unpacked one.
+  struct Dimension {
+    std::uint32_t position = 0;       // In the name, where its index goes.
+    std::optional<std::int64_t> low;  // The RTL's index of the first word, if that is known.
+    std::uint64_t count = 0;
+    std::uint64_t stride_bytes = 0;
+    TINE_FIELDS(position, low, count, stride_bytes)
+  };
+  // A packed one.
+  struct Bounds {
+    std::int32_t left = 0;
+    std::int32_t right = 0;
+    TINE_FIELDS(left, right)
+    bool operator==(const Bounds&) const = default;
+    std::uint64_t count() const { return std::abs(std::int64_t{left} - right) + 1; }
+  };
+
+  std::string name;  // "tb.cpu.lane[2].regs".
+  Kind kind = Kind::kBits;
+  std::uint64_t offset = 0;  // From the model's root; or, if it is traced, in the trace's values.
+  std::uint32_t bits = 0;
+  std::int32_t lowest_bit = 0;
+  std::vector<Dimension> words;
+  std::vector<Bounds> packed;     // Outermost first, as far as they are known.
+  std::uint32_t assignments = 0;  // An index into its model's.
+  TINE_FIELDS(name, kind, offset, bits, lowest_bit, words, packed, assignments)
+  TINE_ADDED_FIELDS()
+  bool Valid() const;
+};
+
+// How to have a model that was built for tracing work out all of its signals. The functions take its root and a
+// VerilatedTraceBuffer, and store each value at its code among the buffer's previous values.
+struct RtlTrace {
+  std::vector<RtlVariable> signals;  // Several names may share an offset.
+  std::vector<abi::Address> constant_functions;
+  std::vector<abi::Address> functions;
+  std::uint64_t values_bytes = 0;
+  std::int64_t base_code_offset = 0;  // From the root.
+  std::uint64_t values_pointer_offset = 0;
+  std::vector<std::uint64_t> table_pointer_offsets;  // If these lead to zeros, the buffer writes no file.
+  std::vector<std::uint64_t> event_flag_offsets;     // From the root. Nor does it then, while these are clear.
+  TINE_FIELDS(signals, constant_functions, functions, values_bytes, base_code_offset, values_pointer_offset,
+              table_pointer_offsets, event_flag_offsets)
+  TINE_ADDED_FIELDS()
+};
+
+struct RtlModel {
+  std::string name;     // Of its class.
+  std::string top;      // Its top module.
+  std::string lacking;  // If it has no variables: why, and what to do.
+  std::uint64_t root_pointer_offset = 0;
+  std::int32_t time_exponent = -12;  // Its precision, as a power of ten of seconds.
+  std::vector<RtlVariable> held;     // Those that are kept up to date.
+  RtlTrace trace;
+  std::vector<std::string> assignments = {""};  // Each lists the lines that assign to a variable: "cpu.v:12, cpu.v:40".
+  std::vector<std::string> declared;            // The last part of each name that the RTL declares, in order.
+  TINE_FIELDS(name, top, lacking, root_pointer_offset, time_exponent, held, trace, assignments, declared)
+  TINE_ADDED_FIELDS()
+  bool Valid() const;
+};
+
+struct RtlDesign {
+  std::vector<RtlModel> models;  // In the order of abi::kModelsSection.
+  TINE_FIELDS(models)
+  TINE_ADDED_FIELDS()
+};
+
+// kBadInput if the program has none.
+Result<RtlDesign> ReadDesign(const ElfFile& program);
+// To a program file that has not yet been stamped.
+Result<> AddDesign(const std::filesystem::path& program, const RtlDesign& design);
+
+std::optional<abi::Address> AddressOfSymbol(const ElfFile& program, std::string_view name);
+// Where it has its abi::ModelClasses. Nothing, if it is stripped or was built before 0.4.0.
+std::optional<abi::Range> ModelClassesOf(const ElfFile& program);
+
+// How many bytes Verilator keeps that many bits in.
+std::uint32_t BytesForBits(std::uint32_t bits);
+
+}  // namespace tine

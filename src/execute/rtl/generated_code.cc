@@ -1,0 +1,161 @@
+#include "execute/rtl/generated_code.h"
+
+#include <re2/re2.h>
+
+#include <charconv>
+
+#include "execute/rtl/verilog_tokens.h"
+
+namespace tine {
+namespace {
+
+bool Take(std::string_view& text, std::string_view prefix) {
+  if (!text.starts_with(prefix)) return false;
+  text.remove_prefix(prefix.size());
+  return true;
+}
+
+std::string_view NameAtStartOf(std::string_view text) {
+  return {text.begin(), std::ranges::find_if_not(text, IsNameCharacter)};
+}
+
+// A register in an inlined module is often kept only as INSTANCE__PORT.
+std::optional<std::string> NameOfPort(std::string_view text) {
+  static const RE2 kPlain(
+      R"(((?:\w+__DOT__)?(?:[[:alnum:]]+_)*[[:alnum:]]+(?:__BRA__\d+__KET__)*)__([[:alpha:]](?:_?[[:alnum:]])*_?))");
+  std::string instance, port;
+  return RE2::FullMatch(text, kPlain, &instance, &port) ? RtlNameOf(instance + "__DOT__" + port) : std::nullopt;
+}
+
+}  // namespace
+
+void ForEachLine(std::string_view text, const std::function<void(std::string_view)>& visit) {
+  while (!text.empty()) {
+    const std::string_view line = text.substr(0, text.find('\n'));
+    visit(line);
+    text.remove_prefix(std::min(text.size(), line.size() + 1));
+  }
+}
+
+void GeneratedCode::AddHeader(std::string_view text) {
+  static const RE2 kRecord(R"(^(?:class|struct|union) (?:alignas\(\w+\) )?(\w+).*\{)");
+  static const RE2 kVariable(R"(/\*(-?\d+):(-?\d+)\*/.* (\w+)(?:\[\d+\])*;)");
+  static const RE2 kPort(R"(VL_(?:IN|OUT|INOUT)\w*\(\(?(\w+)[^,]*,(-?\d+),(-?\d+))");
+  std::string owner, member;
+  ForEachLine(text, [&](std::string_view line) {
+    RtlVariable::Bounds bits;
+    if (RE2::PartialMatch(line, kRecord, &owner)) return;
+    if (RE2::PartialMatch(line, kVariable, &bits.left, &bits.right, &member) ||
+        RE2::PartialMatch(line, kPort, &member, &bits.left, &bits.right)) {
+      bits_[{owner, member}] = bits;
+    }
+  });
+}
+
+void GeneratedCode::AddSource(std::string_view text) {
+  static const RE2 kDefinition(R"(^[^(]*?([\w:~]+)\()");
+  std::string name;
+  Function* function = nullptr;
+  ForEachLine(text, [&](std::string_view line) {
+    if (!NameAtStartOf(line).empty()) {
+      if (line.ends_with(';') || !RE2::PartialMatch(line, kDefinition, &name)) return;
+      function = name.contains("ctor_var_reset") ? nullptr : &functions_[name];
+      if (name.contains("___024root_")) calls_.emplace(name, "TOP");
+    } else if (function != nullptr) {
+      NoteUses(line, *function);
+      if (name.contains("__Syms")) NoteSetting(line);
+      if (name.contains("__trace_init") || name.contains("__trace_register")) trace_.AddLine(name, line);
+    }
+  });
+}
+
+void GeneratedCode::NoteUses(std::string_view line, Function& function) {
+  while (!line.empty()) {
+    const bool follows_pointer = Take(line, "->");
+    const std::string_view name = NameAtStartOf(line);
+    if (name.empty()) {
+      if (!follows_pointer) line.remove_prefix(1);
+      continue;
+    }
+    line.remove_prefix(name.size());
+    if ((name == "vlSelf" && Take(line, "->")) || (name == "vlSelfRef" && Take(line, "."))) {
+      function.members.emplace(NameAtStartOf(line));
+    } else if (name == "TOP" || name.starts_with("TOP__")) {
+      if (Take(line, ".")) used_[std::string(name)].emplace(NameAtStartOf(line));
+    } else if (follows_pointer) {
+      used_through_pointers_.emplace(name);
+    } else if (line.starts_with("(vlSelf)") || line.starts_with("(vlSelf,")) {
+      function.callees.emplace(name);
+    } else if (Take(line, "((&vlSymsp->")) {
+      calls_.emplace(name, NameAtStartOf(line));
+    }
+  }
+}
+
+void GeneratedCode::NoteSetting(std::string_view line) {
+  static const RE2 kInstance(R"re(^[ ,]*(TOP__\w+)(?:\.ctor\(|[{(])this, [^"]*"(.*)")re");
+  static const RE2 kPrecision(R"(->timeprecision\((-?\d+)\))");
+  // A public variable may be written only from outside.
+  static const RE2 kPublic(R"(offsetof\(\w+, (\w+)\))");
+  std::string name, path;
+  std::int32_t exponent = 0;
+  if (RE2::PartialMatch(line, kInstance, &name, &path)) paths_[name] = path;
+  if (RE2::PartialMatch(line, kPrecision, &exponent)) time_exponent_ = exponent;
+  if (RE2::PartialMatch(line, kPublic, &name)) used_through_pointers_.insert(name);
+}
+
+void GeneratedCode::Finish() {
+  std::vector<std::pair<std::string, std::string>> left(calls_.begin(), calls_.end());
+  while (!left.empty()) {
+    const auto [name, instance] = std::move(left.back());
+    left.pop_back();
+    const Function& function = functions_[name];
+    used_[instance].insert(function.members.begin(), function.members.end());
+    for (const std::string& callee : function.callees) {
+      if (calls_.emplace(callee, instance).second) left.emplace_back(callee, instance);
+    }
+  }
+  functions_.clear();
+}
+
+std::optional<RtlVariable::Bounds> GeneratedCode::BitsOf(std::string_view owner, std::string_view member) const {
+  const auto found = bits_.find({std::string(owner), std::string(member)});
+  return found == bits_.end() ? std::nullopt : std::optional(found->second);
+}
+
+bool GeneratedCode::Uses(const std::string& instance, const std::string& member) const {
+  return (used_.contains(instance) && used_.at(instance).contains(member)) || used_through_pointers_.contains(member);
+}
+
+std::optional<std::string> GeneratedCode::PathOf(const std::string& instance) const {
+  return paths_.contains(instance) ? std::optional(paths_.at(instance)) : std::nullopt;
+}
+
+std::optional<std::string> RtlNameOf(std::string_view member) {
+  std::string name;
+  while (!member.empty()) {
+    std::uint8_t code = 0;
+    if (Take(member, "__PVT__")) continue;
+    if (Take(member, "__Vcellout__") || Take(member, "__Vcellinp__")) {
+      return NameOfPort(member).transform([&](const std::string& port) { return name + port; });
+    }
+    if (member.starts_with("__V")) return std::nullopt;
+    if (Take(member, "__DOT__")) {
+      name += '.';
+    } else if (Take(member, "__BRA__")) {
+      name += '[';
+    } else if (Take(member, "__KET__")) {
+      name += ']';
+    } else if (member.starts_with("__0") && member.size() >= 5 &&
+               std::from_chars(member.begin() + 3, member.begin() + 5, code, 16).ptr == member.begin() + 5) {
+      name += static_cast<char>(code);
+      member.remove_prefix(5);
+    } else {
+      name += member[0];
+      member.remove_prefix(1);
+    }
+  }
+  return name;
+}
+
+}  // namespace tine

@@ -1,0 +1,58 @@
+// What the C++ that Verilator writes says, and debug information does not.
+#pragma once
+
+#include <map>
+#include <set>
+#include <unordered_map>
+#include <unordered_set>
+
+#include "execute/rtl/trace_declarations.h"
+
+namespace tine {
+
+class GeneratedCode {
+ public:
+  void AddHeader(std::string_view text);
+  void AddSource(std::string_view text);
+  // After the last of those.
+  void Finish();
+
+  // Its highest bit and its lowest.
+  std::optional<RtlVariable::Bounds> BitsOf(std::string_view owner, std::string_view member) const;
+  // Whether any code but its constructor uses that member of an instance, such as "TOP__tb__DOT__cpu". A class has the
+  // members that any of its instances needs, and in the others they keep their first values for ever.
+  bool Uses(const std::string& instance, const std::string& member) const;
+  // "tb.cpu".
+  std::optional<std::string> PathOf(const std::string& instance) const;
+
+  std::optional<std::int32_t> time_exponent() const { return time_exponent_; }
+  const TraceDeclarations& trace() const { return trace_; }
+
+ private:
+  using Names = std::unordered_set<std::string>;
+  // What a function does with the instance that it is given.
+  struct Function {
+    Names members;
+    Names callees;
+  };
+
+  void NoteUses(std::string_view line, Function& function);
+  void NoteSetting(std::string_view line);
+
+  std::map<std::pair<std::string, std::string>, RtlVariable::Bounds> bits_;
+  std::unordered_map<std::string, Function> functions_;
+  std::set<std::pair<std::string, std::string>> calls_;  // Of a function, with an instance.
+  std::unordered_map<std::string, Names> used_;          // By instance.
+  Names used_through_pointers_;
+  std::unordered_map<std::string, std::string> paths_;
+  std::optional<std::int32_t> time_exponent_;
+  TraceDeclarations trace_;
+};
+
+// "lane[2].a$b", of "__PVT__lane__BRA__2__KET____DOT__a__024b". Nothing, for one of Verilator's own.
+std::optional<std::string> RtlNameOf(std::string_view member);
+
+// Calls `visit` with each line, without its end.
+void ForEachLine(std::string_view text, const std::function<void(std::string_view)>& visit);
+
+}  // namespace tine

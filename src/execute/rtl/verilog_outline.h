@@ -1,0 +1,70 @@
+// The two things that Verilator's output leaves out, and only the RTL says: the bounds of arrays, and the lines that
+// assign to a variable. The RTL is not elaborated, so whatever depends on a parameter or a macro stays unknown.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "execute/rtl/design.h"
+
+namespace tine {
+
+class VerilogOutline {
+ public:
+  struct Range {
+    std::optional<std::int64_t> left;  // If it is a number. [N] is [0:?].
+    std::optional<std::int64_t> right;
+  };
+  struct Declaration {
+    std::string type;  // Its last word.
+    std::vector<Range> packed;
+    std::vector<Range> unpacked;
+  };
+  struct Connection {
+    std::string module;
+    std::string port;
+    std::string line;
+  };
+  template <class T>
+  using ByName = std::map<std::string, std::vector<T>, std::less<>>;
+  struct Module {
+    ByName<Declaration> declarations;
+    ByName<std::string> assignments;  // Their lines.
+    ByName<std::string> instances;    // Their modules.
+    ByName<Connection> connections;   // By the signal, or by ".*".
+    std::set<std::string, std::less<>> blocks;
+  };
+  // A variable, with each module that it may be in. Valid until the next Add.
+  struct Variable {
+    std::vector<const Module*> modules;
+    std::string name;
+    auto operator<=>(const Variable&) const = default;
+  };
+
+  void Add(std::string_view file_name, std::string_view source);
+
+  // `path` starts with a top module or a package.
+  Variable Find(std::string_view path) const;
+  // The lowest index of each unpacked dimension, given how many words they have.
+  std::vector<std::optional<std::int64_t>> LowBoundsOf(const Variable& variable,
+                                                       const std::vector<std::uint64_t>& counts) const;
+  std::vector<RtlVariable::Bounds> PackedBoundsOf(const Variable& variable, std::uint32_t bits) const;
+  // As "cpu.v:12". If an instance's output drives it: that connection, and the assignments inside.
+  std::vector<std::string> AssignmentsTo(const Variable& variable) const;
+
+  bool HasModule(std::string_view name) const { return modules_.contains(name); }
+  std::vector<std::string> DeclaredNames() const;
+
+ private:
+  // Those in which the scope `name` of one of `modules` lies. None, if that is not known.
+  std::vector<const Module*> Enter(const std::vector<const Module*>& modules, std::string_view name) const;
+  // With the dimensions of their types.
+  std::vector<Declaration> DeclarationsOf(const Variable& variable) const;
+  std::vector<std::string> AssignmentsIn(const Module& module, std::string_view name,
+                                         std::set<std::pair<const Module*, std::string_view>>& visited) const;
+
+  std::map<std::string, Module, std::less<>> modules_;  // "" has what is outside any, as in an included file.
+  ByName<Declaration> types_;
+};
+
+}  // namespace tine

@@ -1,0 +1,92 @@
+#include "execute/rtl/verilog_outline.h"
+
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "execute/rtl/generated_code.h"
+
+namespace tine {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr std::string_view kRtl = R"(`define FILL(x) \
+  reg x [9:12];
+typedef logic [3:0] pair_t [5:6];
+module flop #(W = 1) (input [W-1:0] d, output reg [W-1:0] q);
+  reg [7:0] same [2:5];
+  always @(posedge clk) q <= d;
+endmodule
+module top;
+  reg [7:0] same [0:3], sized [N], down [N-1:0] = '{default: 0}, up [1:N], far [N:8], free [A:B];
+  pair_t pairs [-1:0];  // reg pairs [7:8];
+  logic [4:1][W-1:0] lanes;
+`ifdef BIG
+  reg either [0:3];
+`else
+  reg either [4:7];
+`endif
+  for (genvar i = 0; i < 2; i++) begin : each
+    flop #(.W(2)) unit (.d(near), .q({out[i], spare}));
+  end
+  always @* if (near <= 3) {near, up[same]} = far[8] <= 1 ? spare : near <= 2;
+  else near += 1;
+endmodule)";
+
+VerilogOutline OutlineOf(std::string_view source) {
+  VerilogOutline outline;
+  outline.Add("top.v", source);
+  return outline;
+}
+
+TEST(VerilogOutline, KnowsALowBoundOnlyIfThereIsOneAnswer) {
+  std::string from_windows = "\xef\xbb\xbf";
+  for (const char each : kRtl) from_windows += each == '\n' ? "\r\n" : std::string(1, each);
+  for (const std::string_view source : {kRtl, std::string_view(from_windows)}) {
+    const VerilogOutline outline = OutlineOf(source);
+    const auto low = [&](std::string_view path) { return outline.LowBoundsOf(outline.Find(path), {4})[0]; };
+    EXPECT_EQ(low("top.same"), 0);
+    EXPECT_EQ(low("top.each[1].unit.same"), 2);
+    EXPECT_EQ(low("top.sized"), 0);
+    EXPECT_EQ(low("top.down"), 0);
+    EXPECT_EQ(low("top.up"), 1);
+    for (const char* unknown : {"top.far", "top.free", "top.either", "top.from_macro.same", "top.x"}) {
+      EXPECT_EQ(low(unknown), std::nullopt) << unknown;
+    }
+    EXPECT_THAT(outline.LowBoundsOf(outline.Find("top.pairs"), {2, 2}), ElementsAre(-1, 5));
+    EXPECT_THAT(outline.PackedBoundsOf(outline.Find("top.lanes"), 32),
+                ElementsAre(RtlVariable::Bounds(4, 1), RtlVariable::Bounds(7, 0)));
+  }
+}
+
+TEST(VerilogOutline, FindsAssignmentsThroughPortsAndNotComparisons) {
+  const VerilogOutline outline = OutlineOf(kRtl);
+  EXPECT_THAT(outline.AssignmentsTo(outline.Find("top.near")), ElementsAre("top.v:20", "top.v:21"));
+  EXPECT_THAT(outline.AssignmentsTo(outline.Find("top.spare")), ElementsAre("top.v:18", "top.v:6"));
+  EXPECT_THAT(outline.AssignmentsTo(outline.Find("top.far")), IsEmpty());
+  EXPECT_THAT(outline.AssignmentsTo(outline.Find("top.same")), IsEmpty());
+}
+
+// Both sides of an `ifdef are read, so brackets need not match.
+TEST(VerilogOutline, TakesPiecesOfRtlInAnyOrder) {
+  std::mt19937 random(1);
+  for (int round = 0; round < 3000; ++round) {
+    std::string source;
+    for (int piece = 0; piece <= round % 20; ++piece) source += kRtl.substr(random() % kRtl.size(), random() % 30);
+    const VerilogOutline outline = OutlineOf(source);
+    for (const std::string& name : outline.DeclaredNames()) EXPECT_THAT(source, testing::HasSubstr(name));
+  }
+}
+
+TEST(GeneratedCode, DecodesNamesAndHidesVerilatorsOwn) {
+  EXPECT_EQ(RtlNameOf("__PVT__lane__BRA__2__KET____DOT__a___05Fb"), "lane[2].a__b");
+  EXPECT_EQ(RtlNameOf("tb__DOT____Vcellout__gpr__BRA__5__KET____DOT__gpr_ff__d_out"), "tb.gpr[5].gpr_ff.d_out");
+  for (const char* own : {"__Vdly__tb__DOT__pc", "tb__DOT____Vcellinp__unit____pinNumber2", "__Vcellout__a___b"}) {
+    EXPECT_EQ(RtlNameOf(own), std::nullopt) << own;
+  }
+}
+
+}  // namespace
+}  // namespace tine
