@@ -88,6 +88,7 @@ enum class Call : std::uint64_t {
 
   kOpenOutbox,  // Nothing. See abi/outbox.h.
   kLeaseClock,  // Nothing. Like kNow, but see abi/clock_lease.h. Logged.
+  kDropPages,   // A Range. As kDiscard, for any blocks of the heap. The task must have no children.
 };
 
 inline constexpr std::uint64_t kMostStoredZeros = 256 * kMiB;

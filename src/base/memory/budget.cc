@@ -98,7 +98,7 @@ bool MemoryBudget::RecallLoans() {
 MemoryBudget::Pressure MemoryBudget::pressure() const {
   if (FirmBytes() > Sixteenths(55) / 4) return Pressure::kTight;
   // Frames beyond the windows' shares give way by themselves, so they need hold nothing else back.
-  const std::int64_t firm = FirmBytes() - std::max<std::int64_t>(pinned_bytes_ - Sixteenths(2), 0);
+  const std::int64_t firm = FirmBytes() - lent_bytes_ - std::max<std::int64_t>(pinned_bytes_ - Sixteenths(2), 0);
   if (firm <= Sixteenths(8)) return Pressure::kNone;
   if (firm <= Sixteenths(10)) return Pressure::kCrowded;
   return firm <= Sixteenths(12) ? Pressure::kFull : Pressure::kTight;

@@ -86,6 +86,9 @@ class MemoryBudget {
   bool MayMapMore() const { return FirmBytes() < Sixteenths(27) / 2; }
   // Whether pinned frames are so many that a task should not keep more than its share while it waits.
   bool IsMuchPinned() const { return FirmBytes() > Sixteenths(8); }
+  // Whether a task may have more for its own large state, and whether it must give some back until it may again.
+  bool MayLendMore() const { return FirmBytes() < Sixteenths(12) && pressure() <= Pressure::kCrowded; }
+  bool WantsLentBack() const { return FirmBytes() > Sixteenths(25) / 2; }
   // How much must be evicted before `wanted_bytes` more can be used. Negative if there is room to spare.
   std::int64_t Excess(std::uint64_t wanted_bytes);
   // What the cache may keep whatever else is going on, so that a blob can always be fetched and then read.
@@ -95,6 +98,8 @@ class MemoryBudget {
   void AddFrames(std::int64_t size_bytes);
   void AddSmallBlobs(std::int64_t size_bytes);
   void AddPinned(std::int64_t size_bytes) { pinned_bytes_ += size_bytes; }
+  // For such state, which is charged too. It gives way by itself, so it adds nothing to the pressure.
+  void AddLent(std::int64_t size_bytes) { lent_bytes_ += size_bytes; }
   // Whether a frame that has been evicted may stay in memory, to be used again. Giving it back and getting another
   // costs several times as much as filling it.
   bool KeepWarm(std::uint64_t size_bytes);
@@ -149,6 +154,7 @@ class MemoryBudget {
   std::atomic<std::int64_t> small_blob_bytes_ = 0;
   std::atomic<std::int64_t> dropped_bytes_ = 0;  // Of small blobs, since the last measurement.
   std::atomic<std::int64_t> pinned_bytes_ = 0;
+  std::atomic<std::int64_t> lent_bytes_ = 0;
   std::atomic<std::uint64_t> warm_bytes_ = 0;
   std::atomic<int> leaving_ = 0;
   std::atomic<Clock::time_point> last_leaving_;

@@ -16,8 +16,6 @@ constexpr std::uint32_t kAllFrames = ~0U;
 constexpr std::int64_t kEnoughSpareFrames = 8 * kFramesPerSlab;
 constexpr std::int64_t kMostSpareFrames = 4 * kEnoughSpareFrames;
 constexpr std::int64_t kFramesOfLargeRun = (256 << 20) / kFrameBytes;
-constexpr int kCollapse = 25;  // MADV_COLLAPSE, which Linux has had for files in memory since 6.1.
-constexpr int kSmallSlabsAfterRefusal = 64;
 constexpr std::uint64_t kMostHarmlessStrayBytes = 4 * kSlabBytes;  // The rest of a few huge pages.
 
 std::size_t ThreadNumber() {
@@ -93,7 +91,8 @@ Result<std::uint64_t> Arena::Take(Position position) {
                         budget_.KeepWarm(kSlabBytes - kFrameBytes);
   const Frames ahead = is_whole ? ~frame : 0;
   slab.cold &= ~(frame | ahead);
-  if (const Result<> populated = Populate(lock, index, frame | ahead); !populated) {
+  if (const Result<> populated = Populate(lock, index, frame | ahead, is_whole ? TakeSparesAfter(index) : 0);
+      !populated) {
     budget_.EndWarm(BytesOf(ahead));
     return std::unexpected(populated.error());
   }
@@ -177,6 +176,17 @@ std::optional<Arena::SlabIndex> Arena::FindWhollyWarmSlab() const {
   return warm_slabs_.begin()->second;
 }
 
+std::uint32_t Arena::TakeSparesAfter(SlabIndex index) {
+  const std::int64_t most = std::min(resident_frames_ / 16, kEnoughSpareFrames - 1) / kFramesPerSlab;
+  SlabIndex next = index + 1;
+  for (; next <= index + most && next < mapping_.bytes().size() / kSlabBytes; ++next) {
+    if ((next < slabs_.size() && !cold_slabs_.contains(next)) || !budget_.KeepWarm(kSlabBytes)) break;
+    if (next == slabs_.size()) slabs_.emplace_back();
+    Set(next, {.cold = 0});
+  }
+  return next - index - 1;
+}
+
 void Arena::ChangeSlab(Lane& lane, SlabIndex next) {
   if (lane.slab) Set(*lane.slab, {slabs_[*lane.slab].warm, slabs_[*lane.slab].cold});
   Set(next, {slabs_[next].warm, slabs_[next].cold, /*is_current=*/true});
@@ -191,15 +201,23 @@ void Arena::ChangeToWholeSlab(Lane& lane) {
   if (const Result<SlabIndex> cold = FindColdSlab(/*wholly=*/true)) ChangeSlab(lane, *cold);
 }
 
-Result<> Arena::Populate(std::unique_lock<std::mutex>& lock, SlabIndex index, Frames frames) {
-  resident_frames_ += std::popcount(frames);
+Result<> Arena::Populate(std::unique_lock<std::mutex>& lock, SlabIndex index, Frames frames, std::uint32_t spares) {
+  resident_frames_ += std::popcount(frames) + spares * kFramesPerSlab;
   lock.unlock();
-  budget_.AddFrames(BytesOf(frames));
-  if (frames == kAllFrames) Collapse(index);
+  budget_.AddFrames(BytesOf(frames) + spares * BytesOf(kAllFrames));
+  if (frames == kAllFrames)
+    huge_pages_.TryFill(mapping_.bytes().subspan(index * kSlabBytes, (1 + spares) * kSlabBytes));
   // One call instead of a fault for each page, and an error instead of SIGBUS. pwrite would take the whole file's lock.
   Result<> result;
   if (!Advise(index, frames, MADV_POPULATE_WRITE)) result = FailWithErrno("the host has no memory for a block");
+  SlabIndex end_of_warm = index + 1;
+  while (end_of_warm <= index + spares && Advise(end_of_warm, kAllFrames, MADV_POPULATE_WRITE)) ++end_of_warm;
   lock.lock();
+  for (SlabIndex spare = index + 1; spare < end_of_warm; ++spare) Set(spare, {.warm = kAllFrames, .cold = 0});
+  for (SlabIndex spare = end_of_warm; spare <= index + spares; ++spare) {
+    budget_.EndWarm(kSlabBytes);
+    Empty(lock, spare, kAllFrames);
+  }
   if (!result) Empty(lock, index, frames);
   return result;
 }
@@ -211,17 +229,6 @@ void Arena::Empty(std::unique_lock<std::mutex>& lock, SlabIndex index, Frames fr
   lock.lock();
   resident_frames_ -= std::popcount(frames);
   Set(index, {slabs_[index].warm, slabs_[index].cold | frames, slabs_[index].is_current});
-}
-
-// Unlike a fault, this gives a huge page whatever the host's shmem_enabled says. It needs one small page to start from.
-void Arena::Collapse(SlabIndex index) {
-  if (slabs_to_keep_small_ > 0) {
-    --slabs_to_keep_small_;
-    return;
-  }
-  const bool is_huge =
-      madvise(At(index * kSlabBytes).data(), 1, MADV_POPULATE_WRITE) == 0 && Advise(index, kAllFrames, kCollapse);
-  if (!is_huge && errno != EAGAIN) slabs_to_keep_small_ = kSmallSlabsAfterRefusal;
 }
 
 bool Arena::Advise(SlabIndex index, Frames frames, int advice) const {

@@ -10,6 +10,7 @@
 
 #include "base/fd.h"
 #include "base/memory/budget.h"
+#include "data/store/huge_pages.h"
 
 namespace tine {
 
@@ -76,21 +77,23 @@ class Arena {
   void Set(SlabIndex index, const Slab& slab);
   Result<SlabIndex> FindColdSlab(bool wholly);
   std::optional<SlabIndex> FindWhollyWarmSlab() const;
+  // Sets aside a few cold slabs that follow this one, if the run is large, and returns how many. See HugePages.
+  std::uint32_t TakeSparesAfter(SlabIndex index);
   void ChangeSlab(Lane& lane, SlabIndex next);
   void ChangeToWholeSlab(Lane& lane);
 
   // These need it too, and let go of it for their system calls. The frames must be neither warm nor cold.
-  Result<> Populate(std::unique_lock<std::mutex>& lock, SlabIndex index, Frames frames);
+  // `spares` whole slabs follow, and are left warm.
+  Result<> Populate(std::unique_lock<std::mutex>& lock, SlabIndex index, Frames frames, std::uint32_t spares = 0);
   void Empty(std::unique_lock<std::mutex>& lock, SlabIndex index, Frames frames);
 
-  void Collapse(SlabIndex index);
   bool Advise(SlabIndex index, Frames frames, int advice) const;
 
   MemoryBudget& budget_;
   Fd read_only_file_;
   Mapping mapping_;
   std::atomic<bool> closed_ = false;
-  std::atomic<int> slabs_to_keep_small_ = 0;  // After the host had no huge page.
+  HugePages huge_pages_;
 
   std::mutex mutex_;
   std::vector<Slab> slabs_;

@@ -27,10 +27,11 @@ class Workspace {
   Result<> PrefetchLeaves(BlockIndex begin, BlockIndex end) const {
     return trees_.PrefetchNodes(snapshot_, begin, end);
   }
-  // For guessing what will be read. The first block from this one on that may not be zero, not counting pending
-  // patches.
+  // The first block from this one on that may not be zero, not counting pending patches.
   Result<std::optional<BlockIndex>> NextInUse(BlockIndex block) const;
-  // Likewise: the blobs of a block's edits that are in no snapshot yet, and of what they are made to.
+  bool has_pending_patches() const { return !pending_.empty(); }
+  // For guessing what will be read: the blobs of a block's edits that are in no snapshot yet, and of what they are made
+  // to.
   std::vector<Ref> IngredientsIfEdited(BlockIndex block) const;
   // Without its pending patches.
   Result<Recipe> RecipeOf(BlockIndex block) const;

@@ -62,8 +62,10 @@ class WriteSet {
   // Whether nothing has been written or merged there, as far as this has been told.
   bool IsFresh(BlockIndex block) const { return !written_.contains(block) && !held_.Touches(block); }
   // Whether the parent will look at any of it.
-  bool Wanted(BlockIndex block) const {
-    return keep_.Touches(block) || floating_.Touches(block) || integer_.Touches(block);
+  bool Wanted(BlockIndex block) const { return Wanted(RangeOf(block)); }
+  bool Wanted(Range range) const {
+    return !keep_.Overlapping(range).empty() || !floating_.Overlapping(range).empty() ||
+           !integer_.Overlapping(range).empty();
   }
   Result<Delta> Finish() &&;
 

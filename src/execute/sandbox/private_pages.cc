@@ -1,6 +1,7 @@
 #include "execute/sandbox/private_pages.h"
 
 #include <fcntl.h>
+#include <sys/ioctl.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -22,6 +23,35 @@ constexpr std::uint64_t kOfAFile = 1ULL << 61;
 
 constexpr std::size_t kEntriesAtOnce = 2048;
 constexpr std::uint64_t kMonitorsOwnBytes = 1 << 20;
+
+// The PAGEMAP_SCAN request, which the headers of Linux 6.1 lack.
+struct ScannedRun {
+  abi::Range pages;
+  std::uint64_t categories;
+};
+struct ScanRequest {
+  static constexpr std::uint64_t kIsOfAFile = 1 << 2;
+  static constexpr std::uint64_t kIsPresent = 1 << 3;
+  static constexpr std::uint64_t kIsSwapped = 1 << 4;
+  static constexpr std::uint64_t kIsTheZeroPage = 1 << 5;
+
+  std::uint64_t size_bytes = sizeof(ScanRequest);
+  std::uint64_t flags = 0;
+  abi::Range range;
+  abi::Address walked_to = 0;
+  ScannedRun* runs = nullptr;
+  std::uint64_t most_runs = 0;
+  std::uint64_t most_pages = 0;
+  std::uint64_t inverted = kIsOfAFile | kIsTheZeroPage;
+  std::uint64_t all_of = kIsOfAFile | kIsTheZeroPage;
+  std::uint64_t any_of = kIsPresent | kIsSwapped;
+  std::uint64_t reported = 0;
+};
+constexpr auto kScan = _IOWR('f', 16, ScanRequest);
+
+std::unexpected<Error> FailToList() {
+  return Fail(ErrorKind::kUnavailable, "a task's sandbox process ended while its pages were being listed");
+}
 
 bool IsCopy(std::uint64_t entry) { return (entry & (kPresent | kSwapped)) != 0 && (entry & kOfAFile) == 0; }
 
@@ -47,17 +77,63 @@ bool HostOvercommits() {
 
 std::optional<PrivatePages> PrivatePages::Of(pid_t pid, std::uint64_t most_bytes) {
   // For a program that has taken over the monitor.
-  const rlimit limit = {most_bytes + kMonitorsOwnBytes, most_bytes + kMonitorsOwnBytes};
+  rlimit limit{};
+  getrlimit(RLIMIT_DATA, &limit);
+  limit.rlim_cur = most_bytes + kMonitorsOwnBytes;
   if (prlimit(pid, RLIMIT_DATA, &limit, nullptr) != 0) return std::nullopt;
 
   static const bool host_is_fit = IsProcOurs() && HostOvercommits();
   if (!host_is_fit) return std::nullopt;
   Fd page_map(open(fmt::format("/proc/{}/pagemap", pid).c_str(), O_RDONLY | O_CLOEXEC));
-  if (!page_map) return std::nullopt;
-  return PrivatePages(pid, std::move(page_map));
+  Fd status(open(fmt::format("/proc/{}/status", pid).c_str(), O_RDONLY | O_CLOEXEC));
+  if (!page_map || !status) return std::nullopt;
+  PrivatePages pages(pid, std::move(page_map), std::move(status));
+  std::vector<abi::Address> none;
+  static const bool host_can_scan = pages.FindByScanning({0, kPageBytes}, 0, none).has_value();
+  pages.can_scan_ = host_can_scan;
+  return pages;
+}
+
+bool PrivatePages::AllowAnyBytes() {
+  if (!allows_any_bytes_) {
+    constexpr rlimit kNone = {RLIM_INFINITY, RLIM_INFINITY};
+    const auto is_unlimited = [](auto resource) {
+      rlimit limit{};
+      return getrlimit(resource, &limit) == 0 && limit.rlim_cur == RLIM_INFINITY;
+    };
+    allows_any_bytes_ = can_scan_ && is_unlimited(RLIMIT_AS) && is_unlimited(RLIMIT_DATA) &&
+                        prlimit(pid_, RLIMIT_DATA, &kNone, nullptr) == 0;
+  }
+  return *allows_any_bytes_;
 }
 
 Result<> PrivatePages::Find(abi::Range range, std::vector<abi::Address>& pages) const {
+  if (!can_scan_ || range.size() <= kEntriesAtOnce * kPageBytes) return FindByReading(range, pages);
+  std::vector<abi::Address> contents;
+  std::vector<abi::Address> marks;
+  TRY(FindByScanning(range, 0, contents));
+  TRY(FindByScanning(range, abi::kMarksOffset, marks));
+  std::ranges::set_union(contents, marks, std::back_inserter(pages));
+  return {};
+}
+
+Result<> PrivatePages::FindByScanning(abi::Range range, std::uint64_t offset, std::vector<abi::Address>& pages) const {
+  std::array<ScannedRun, 256> runs{};
+  ScanRequest request{
+      .range = {range.begin + offset, range.end + offset}, .runs = runs.data(), .most_runs = runs.size()};
+  for (int count = runs.size(); count == runs.size() && !request.range.empty();) {
+    count = TEMP_FAILURE_RETRY(ioctl(page_map_.get(), kScan, &request));
+    if (count < 0) return FailToList();
+    for (const ScannedRun& run : std::span(runs).first(count)) {
+      for (abi::Address page = run.pages.begin; page < run.pages.end; page += kPageBytes)
+        pages.push_back(page - offset);
+      request.range.begin = run.pages.end;
+    }
+  }
+  return {};
+}
+
+Result<> PrivatePages::FindByReading(abi::Range range, std::vector<abi::Address>& pages) const {
   using Entries = std::array<std::uint64_t, kEntriesAtOnce>;
   Entries contents;
   Entries marks;
@@ -69,9 +145,7 @@ Result<> PrivatePages::Find(abi::Range range, std::vector<abi::Address>& pages) 
       return pread(page_map_.get(), entries.data(), size_bytes, offset) == size_bytes;
     };
     // Marks alone can have a copy, if the page was mapped anew between a store and its mark.
-    if (!read(begin, contents) || !read(begin + abi::kMarksOffset, marks)) {
-      return Fail(ErrorKind::kUnavailable, "a task's sandbox process ended while its pages were being listed");
-    }
+    if (!read(begin, contents) || !read(begin + abi::kMarksOffset, marks)) return FailToList();
     for (std::size_t i = 0; i < count; ++i) {
       if (((contents[i] | marks[i]) & (kPresent | kSwapped)) == 0) continue;
       if (IsCopy(contents[i]) || IsCopy(marks[i])) pages.push_back(begin + i * kPageBytes);
@@ -80,14 +154,20 @@ Result<> PrivatePages::Find(abi::Range range, std::vector<abi::Address>& pages) 
   return {};
 }
 
-Result<std::uint64_t> PrivatePages::ResidentBytes() const {
-  std::uint64_t mapped = 0;
-  std::uint64_t resident = 0;
-  std::uint64_t shared = 0;
-  if (!(std::ifstream(fmt::format("/proc/{}/statm", pid_)) >> mapped >> resident >> shared)) {
-    return Fail(ErrorKind::kUnavailable, "cannot tell how much memory a task's sandbox process holds");
+Result<PrivatePages::Usage> PrivatePages::Measure() const {
+  // A long list of groups may come first.
+  for (std::string text(4096, '\0');; text.resize(2 * text.size())) {
+    const ssize_t size_bytes = pread(status_.get(), text.data(), text.size(), 0);
+    if (size_bytes == std::ssize(text)) continue;
+    const auto read = [&](std::string_view name) -> Result<std::uint64_t> {
+      const std::size_t at = text.find(name);
+      if (size_bytes <= 0 || at == std::string::npos) {
+        return Fail(ErrorKind::kUnavailable, "cannot tell how much memory a task's sandbox process holds");
+      }
+      return std::strtoull(&text[at + name.size()], nullptr, 10) << 10;
+    };
+    return Usage{.copy_bytes = TRY(read("\nRssAnon:")), .page_table_bytes = TRY(read("\nVmPTE:"))};
   }
-  return (resident - std::min(resident, shared)) * kPageBytes;
 }
 
 }  // namespace tine

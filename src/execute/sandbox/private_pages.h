@@ -18,17 +18,30 @@ class PrivatePages {
   // private and writable. Nothing, if this host would not say, or might refuse that much.
   static std::optional<PrivatePages> Of(pid_t pid, std::uint64_t most_bytes);
 
+  // Lifts that limit, if Find can skip what was never touched (Linux 6.7) and the host sets no limit of its own.
+  bool AllowAnyBytes();
+
   // Appends, in order, those of `range` that have a copy, or whose marks have; and perhaps some that were only read.
   // It may miss any if the process has been killed: see Sandbox::FindCopies.
   Result<> Find(abi::Range range, std::vector<abi::Address>& pages) const;
-  // Of all the process's copies.
-  Result<std::uint64_t> ResidentBytes() const;
+  struct Usage {
+    std::uint64_t copy_bytes = 0;  // Those that are resident.
+    std::uint64_t page_table_bytes = 0;
+  };
+  Result<Usage> Measure() const;
 
  private:
-  PrivatePages(pid_t pid, Fd page_map) : pid_(pid), page_map_(std::move(page_map)) {}
+  PrivatePages(pid_t pid, Fd page_map, Fd status)
+      : pid_(pid), page_map_(std::move(page_map)), status_(std::move(status)) {}
+
+  Result<> FindByReading(abi::Range range, std::vector<abi::Address>& pages) const;
+  Result<> FindByScanning(abi::Range range, std::uint64_t offset, std::vector<abi::Address>& pages) const;
 
   pid_t pid_;
   Fd page_map_;
+  Fd status_;
+  bool can_scan_ = false;
+  std::optional<bool> allows_any_bytes_;
 };
 
 }  // namespace tine

@@ -22,6 +22,7 @@ using monitor::Order;
 using monitor::Report;
 
 constexpr std::chrono::milliseconds kAuditPeriod{4};
+constexpr std::uint64_t kHugePageBytes = 2 << 20;
 
 std::vector<Change> ImageChanges(const Program& program, bool traced) {
   std::vector<Change> changes;
@@ -64,10 +65,13 @@ bool Interfere(const Change& a, const Change& b) {
 }  // namespace
 
 Result<std::unique_ptr<Sandbox>> Sandbox::Start(std::shared_ptr<const Program> program, const Fd& arena,
-                                                std::uint64_t scratch_bytes, std::uint64_t private_bytes, bool traced) {
+                                                std::uint64_t scratch_bytes, std::uint64_t private_bytes, bool traced,
+                                                std::uint64_t slab_bytes) {
   std::unique_ptr<Sandbox> sandbox(new Sandbox);
   sandbox->program_ = program;
-  sandbox->scratch_file_ = TRY(Fd::InMemory("tine-scratch", scratch_bytes));
+  const std::uint64_t slabs_at = scratch_bytes + (slab_bytes > 0 ? -scratch_bytes % kHugePageBytes : 0);
+  sandbox->scratch_for_slabs_ = {slabs_at, slabs_at + slab_bytes};
+  sandbox->scratch_file_ = TRY(Fd::InMemory("tine-scratch", slabs_at + slab_bytes));
   sandbox->scratch_ = TRY(Mapping::Of(sandbox->scratch_file_, scratch_bytes));
   const std::uint64_t control_bytes = sizeof(monitor::Control) + (traced ? 2 * monitor::kProbe.size() : 0);
   const Fd control = TRY(Fd::InMemory("tine-control", control_bytes));
@@ -135,6 +139,11 @@ Result<std::vector<abi::Address>> Sandbox::FindCopies(std::span<const abi::Range
   // error. But it never runs again. So the list is true if the monitor answers afterwards.
   TRY(Exchange({.action = Order::Action::kWait}));
   return pages;
+}
+
+bool Sandbox::AllowAnyPrivateBytes() {
+  // Under rules 10 a wild access must fault, unless it is to the marks of memory that is in use.
+  return program_->descriptor().rules_version >= 11 && private_pages_ && private_pages_->AllowAnyBytes();
 }
 
 void Sandbox::MapPrivateArena(abi::Range range, std::uint64_t offset) {
@@ -243,12 +252,14 @@ Result<> Sandbox::AuditIfDue(bool is_settled) {
   return audit_(is_settled);
 }
 
-std::uint64_t Sandbox::MeasureBytes() const {
+std::uint64_t Sandbox::MeasureBytes(std::uint64_t usual_page_table_bytes) const {
   struct stat scratch{};
   fstat(scratch_file_.get(), &scratch);
   // A host may give it huge pages. The rest of the last in each half is none of the program's doing.
   const std::int64_t scratch_bytes = std::max<std::int64_t>(scratch.st_blocks * S_BLKSIZE - 2 * scratch.st_blksize, 0);
-  return scratch_bytes + (private_pages_ ? private_pages_->ResidentBytes().value_or(0) : 0);
+  if (!private_pages_) return scratch_bytes;  // Then /proc may not be ours.
+  const auto [copy_bytes, page_table_bytes] = private_pages_->Measure().value_or(PrivatePages::Usage());
+  return scratch_bytes + copy_bytes + page_table_bytes - std::min(page_table_bytes, usual_page_table_bytes);
 }
 
 Result<Stop> Sandbox::Run(Order order) {

@@ -24,16 +24,18 @@ class Sandbox {
  public:
   // The program's read-only and executable segments are mapped for good; nothing else of the task's is.
   // The sandbox can map `arena` (read-only), and a scratch file of its own; and, unless it is traced, up to
-  // `private_bytes` as private.
+  // `private_bytes` as private. The scratch file has `slab_bytes` more, aligned for huge pages.
   static Result<std::unique_ptr<Sandbox>> Start(std::shared_ptr<const Program> program, const Fd& arena,
                                                 std::uint64_t scratch_bytes, std::uint64_t private_bytes,
-                                                bool traced = false);
+                                                bool traced = false, std::uint64_t slab_bytes = 0);
 
   // Only if it was started as traced.
   Tracer& tracer() const { return *tracer_; }
 
   // The scratch file, which a hostile program can change at any moment.
   MutableByteView scratch() const { return scratch_.bytes(); }
+  const Fd& scratch_file() const { return scratch_file_; }
+  abi::Range scratch_for_slabs() const { return scratch_for_slabs_; }  // Offsets, beyond scratch().
   // Zeroes part of it and gives its memory back.
   void ReleaseScratch(std::uint64_t offset, std::uint64_t size_bytes);
 
@@ -61,6 +63,8 @@ class Sandbox {
 
   // Null if it may not have any. The rest of this group take effect like the changes above.
   const PrivatePages* private_pages() const { return private_pages_ ? &*private_pages_ : nullptr; }
+  // Lets it map any amount as private. False if copies could not be found in so much.
+  bool AllowAnyPrivateBytes();
   // Writable: the kernel copies each page that is written.
   void MapPrivateArena(abi::Range range, std::uint64_t offset);
   void MapPrivateZeros(abi::Range range);
@@ -81,8 +85,8 @@ class Sandbox {
   // milliseconds while the sandbox is in use, and is told whether all changes have been made. An error ends the
   // sandbox.
   void set_audit(std::function<Result<>(bool is_settled)> audit) { audit_ = std::move(audit); }
-  // What its scratch file and its private pages really take.
-  std::uint64_t MeasureBytes() const;
+  // What its scratch file and its private pages really take, and its page tables beyond that much.
+  std::uint64_t MeasureBytes(std::uint64_t usual_page_table_bytes = UINT64_MAX) const;
 
   // It starts as 0, and outlasts Enter(). An address that no host could map counts as 0.
   void SetThreadPointer(abi::Address address);
@@ -127,6 +131,7 @@ class Sandbox {
   std::shared_ptr<const Program> program_;
   Fd scratch_file_;
   Mapping scratch_;
+  abi::Range scratch_for_slabs_;
   Mapping control_;
   std::vector<monitor::Change> changes_;
   Protections protections_;

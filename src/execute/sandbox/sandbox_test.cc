@@ -104,7 +104,7 @@ TEST_F(PrivatePagesTest, CanBeMeasuredWhileTheProgramRuns) {
   sandbox_->SetTimer(std::chrono::milliseconds(1));
   Expect<TimerExpired>(Run("Spin"));
   Expect<TimerExpired>(sandbox_->Continue());
-  EXPECT_GT(sandbox_->private_pages()->ResidentBytes().value(), 0);
+  EXPECT_GT(sandbox_->private_pages()->Measure().value().copy_bytes, 0);
 }
 
 TEST_F(SandboxTest, NoTurnIsLostOrRepeatedWhileTheProcessIsStoppedAndContinued) {

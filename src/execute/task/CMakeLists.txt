@@ -6,6 +6,7 @@ tine_library(task
           totals.cc transcriber.cc window_share.cc writable_blocks.cc
   LINKS tine_sandbox tine_tool tine_workspace)
 target_sources(tine_task PRIVATE attempt_outbox.cc clock_lease.cc outbox.cc rollback.cc tool_calls.cc)
+target_sources(tine_task PRIVATE pager_slabs.cc scratch_slabs.cc)
 target_sources(tine_task PRIVATE attempt_checkpoint.cc block_image.cc checkpoint.cc checkpoint_codec.cc pager_checkpoint.cc)
 target_link_options(tine_task INTERFACE LINKER:--build-id=sha1)  # For OwnBuild.
 tine_test(task

@@ -201,6 +201,12 @@ Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
         TRY(Discard(range));
       }
       return 0;
+    case kDropPages: {
+      const Range range = TRY(guest_.Read<abi::Range>(arguments));
+      if (!IsBlocksOfHeap(range)) throw TaskFault{"the task dropped memory that is not whole blocks of the heap"};
+      TRY(memory_.DropPages(range));
+      return 0;
+    }
     case kStoreZeros:
       TRY(StoreZeros(TRY(guest_.Read<abi::Range>(arguments))));
       return 0;

@@ -121,7 +121,8 @@ ByteView BlockImageWriter::Write(std::span<const WrittenLine> lines) {
   return image.Finish();
 }
 
-bool ApplyBlockImage(ByteView image, Block& contents, Block& marks) {
+bool ApplyBlockImage(ByteView image, Block& contents, const std::function<Block&()>& get_marks) {
+  std::uint8_t* marks = nullptr;
   std::uint64_t stored = 0;
   while (!image.empty()) {
     PageHeader header;
@@ -130,7 +131,8 @@ bool ApplyBlockImage(ByteView image, Block& contents, Block& marks) {
       const int line = std::countr_zero(rest);
       const std::size_t at = header.page * kPageBytes + line * kLineBytes;
       if ((header.with_marks >> line & 1) != 0 && !Take(image, &stored, sizeof stored)) return false;
-      SetMarks(stored, &marks[at]);
+      if (stored != 0 && marks == nullptr) marks = get_marks().data();
+      if (stored != 0) SetMarks(stored, &marks[at]);
       if ((header.with_bytes >> line & 1) == 0) {
         std::memset(&contents[at], 0, kLineBytes);
       } else if (!Take(image, &contents[at], kLineBytes)) {

@@ -3,6 +3,8 @@
 // marks.
 #pragma once
 
+#include <functional>
+
 #include "data/workspace/own_write.h"
 
 namespace tine {
@@ -32,7 +34,8 @@ class BlockImageWriter {
   bool saw_wild_store_ = false;
 };
 
-// `contents` is the block's baseline, and `marks` are clear. False if the image is malformed.
-bool ApplyBlockImage(ByteView image, Block& contents, Block& marks);
+// `contents` is the block's baseline, and its marks are clear. They are asked for only if it has any. False if the
+// image is malformed.
+bool ApplyBlockImage(ByteView image, Block& contents, const std::function<Block&()>& get_marks);
 
 }  // namespace tine

@@ -10,8 +10,6 @@ namespace {
 
 constexpr std::size_t kMostMaskBytesInMemory = 256;
 
-auto IntervalOf(Range range) { return boost::icl::interval<Address>::right_open(range.begin, range.end); }
-
 // Whether each byte is 0 or 0xff.
 bool ArePlain(ByteView marks) {
   std::uint64_t changes = 0;
@@ -49,8 +47,11 @@ Result<> EvictedMarks::Keep(BlockIndex block, const Bitmap& stored) {
 
 void EvictedMarks::KeepFull(Range blocks) { full_.add(IntervalOf(blocks)); }
 
-bool EvictedMarks::Contains(BlockIndex block) const {
-  return masks_.contains(block) || boost::icl::contains(full_, StartOf(block));
+bool EvictedMarks::IsFull(BlockIndex block) const { return boost::icl::contains(full_, StartOf(block)); }
+
+void EvictedMarks::Narrow(Gap& gap) const {
+  gap.AvoidBlocks(masks_);
+  gap.Avoid(full_);
 }
 
 void EvictedMarks::KeepWildStores(Address address, ByteView marks) {
@@ -92,7 +93,7 @@ void EvictedMarks::Forget(Range blocks) {
 
 void EvictedMarks::SaveRest(CheckpointWriter& writer) const {
   std::vector<Range> full;
-  for (const auto& blocks : full_) full.emplace_back(boost::icl::first(blocks), boost::icl::last_next(blocks));
+  for (const auto& blocks : full_) full.push_back(RangeOf(blocks));
   writer.Put(full);
 }
 

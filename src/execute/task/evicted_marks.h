@@ -1,13 +1,13 @@
 #pragma once
 
 #include <array>
-#include <boost/icl/interval_set.hpp>
 #include <map>
 #include <variant>
 
 #include "base/checkpointed.h"
 #include "data/workspace/mask.h"
 #include "execute/task/attempt_blobs.h"
+#include "execute/task/gap.h"
 
 namespace tine {
 
@@ -23,7 +23,9 @@ class EvictedMarks {
   // For blocks whose OwnWrite has no masks.
   Result<> Keep(BlockIndex block, const Bitmap& stored);
   void KeepFull(Range blocks);
-  bool Contains(BlockIndex block) const;
+  bool Contains(BlockIndex block) const { return masks_.contains(block) || IsFull(block); }
+  bool IsFull(BlockIndex block) const;
+  void Narrow(Gap& gap) const;
 
   // The marks of whole lines of memory, from `address` on. It keeps those with a byte that only a wild store can leave.
   void KeepWildStores(Address address, ByteView marks);
@@ -41,7 +43,7 @@ class EvictedMarks {
   bool RestoreRest(CheckpointReader& reader);
 
   AttemptBlobs& blobs_;
-  boost::icl::interval_set<Address> full_;
+  Intervals full_;
   std::map<BlockIndex, std::variant<Mask, Ref>> masks_;  // An intricate one is a blob, which can be spilled.
   std::map<Address, Line> wild_lines_;
   TINE_CHECKPOINTED((masks_, wild_lines_), (blobs_, full_))

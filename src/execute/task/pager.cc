@@ -1,7 +1,6 @@
 #include "execute/task/pager.h"
 
 #include <algorithm>
-#include <fstream>
 
 #include "base/check.h"
 #include "base/profile/stopwatch.h"
@@ -30,16 +29,6 @@ std::vector<BlockIndex> KeysIn(const auto& blocks, Range range = {0, abi::kMemor
 
 std::uint64_t Excess(std::uint64_t bytes, std::uint64_t allowed_bytes) {
   return bytes - std::min(bytes, allowed_bytes);
-}
-
-std::uint64_t PageTableBytes(const Sandbox& sandbox) {
-  if (sandbox.private_pages() == nullptr) return 0;  // Then /proc may not be ours.
-  constexpr std::string_view kName = "VmPTE:";
-  std::ifstream status(fmt::format("/proc/{}/status", sandbox.pid()));
-  for (std::string line; std::getline(status, line);) {
-    if (line.starts_with(kName)) return std::strtoull(line.c_str() + kName.size(), nullptr, 10) << 10;
-  }
-  return 0;
 }
 
 // Of blocks that are added in order.
@@ -71,15 +60,15 @@ Pager::Pager(Sandbox& sandbox, MemoryBudget& budget, AttemptBlobs& blobs, const 
 }
 
 Result<> Pager::Audit(bool is_settled) {
-  const std::uint64_t charged_bytes = 2 * kBlockBytes * writable_.share().size() + private_.bytes();
+  const std::uint64_t charged_bytes =
+      2 * kBlockBytes * writable_.share().size() + writable_.slabs().bytes() + private_.bytes();
   granted_bytes_ = is_settled ? charged_bytes : std::max(granted_bytes_, charged_bytes);
-  const std::uint64_t stray_bytes =
-      Excess(sandbox_.MeasureBytes(), granted_bytes_ + kMonitorBytes) +
-      Excess(PageTableBytes(sandbox_), std::max(kUsualPageTableBytes, budget_.limit_bytes() / 256));
+  const std::uint64_t bytes = sandbox_.MeasureBytes(std::max(kUsualPageTableBytes, budget_.limit_bytes() / 256));
+  const std::uint64_t stray_bytes = Excess(bytes, granted_bytes_ + kMonitorBytes);
   strays_.Resize(stray_bytes);
   audited_cpu_time_ = stray_bytes > 0 ? -kWorthAnAudit : sandbox_.cpu_time();
   // A task that takes no fault would keep its window.
-  if (!is_settled && MustShrink()) sandbox_.Interrupt();
+  if (!is_settled && (MustShrink() || MustGiveSlabsBack())) sandbox_.Interrupt();
   return blobs_.cache().ChargeForStrays() || stray_bytes > 0 ? MakeRoom() : Result<>();
 }
 
@@ -98,11 +87,17 @@ Result<> Pager::Shrink() {
   return {};
 }
 
-Result<> Pager::Begin(const Workspace& workspace, const Ref& snapshot, std::size_t depth, bool is_only_child) {
+Result<> Pager::ShrinkIfNeeded() {
+  if (MustGiveSlabsBack()) TRY(GiveSlabsBack());
+  return MustShrink() || MappingsToWrite() > MostMappings() / 4 * 3 ? Shrink() : Result<>();
+}
+
+Result<> Pager::Begin(const Workspace& workspace, const Ref& snapshot, std::size_t depth, const WriteSet* writes) {
   if (!finished_) TRY(Finish(nullptr));
   finished_ = false;
   peak_bytes_ = faulted_blocks_ = recipes_read_alone_ = 0;
-  is_only_child_ = is_only_child;
+  writes_ = writes;
+  is_only_child_ = writes != nullptr && writes->siblings() == 1;
   workspace_ = &workspace;
   prefetcher_.Begin(workspace, depth);
   const bool same = shown_ == snapshot && depth_ == depth;
@@ -123,6 +118,7 @@ Result<> Pager::Evict(Range range) {
 }
 
 Result<> Pager::Protect(const abi::Protection& protection) {
+  TRY(ShrinkIfNeeded());
   // A program may open far more than it had closed.
   for (const abi::Protection& part :
        protection.access == abi::Access::kAll ? protections().In(protection.pages) : std::vector{protection}) {
@@ -181,24 +177,30 @@ Result<bool> Pager::Fault(Address address, bool write) {
 Result<bool> Pager::Fault(Address address, Access access) {
   const PhaseScope phase(Phase::kPaging);
   if (address >= abi::kHeap.end + abi::kMarksOffset) return false;
-  // A block's marks come and go with the block. They fault by themselves only if it was evicted just after the store,
-  // or for a wild pointer.
+  // Outside slabs, a block's marks come and go with the block. They fault by themselves only if it was evicted just
+  // after the store, or for a wild pointer.
   const bool is_mark = address >= abi::kMemoryLimit;
   if (is_mark && address < abi::kMarksOffset) return false;
-  const bool write = is_mark || access != Access::kRead;
+  const bool write = is_mark || access == Access::kWrite || access == Access::kWriteByNode;
   const BlockIndex block = BlockOf(is_mark ? address - abi::kMarksOffset : address);
   const Kind kind = map_.KindOf(block, depth_);
   if (kind != Kind::kWorkspace && (write || kind != Kind::kInput)) return false;
   const std::uint32_t offset = address % kBlockBytes;
   if (write && writable_.Find(block) != nullptr && writable_.Open(block, PagesOf(offset, offset + 1))) return true;
-  if (IsWritable(block) || (!write && IsMapped(block))) {
+  const bool lacks_marks = is_mark && writable_.Find(block) != nullptr && !writable_.Find(block)->mapped_marks();
+  if (!lacks_marks && (IsWritable(block) || (!write && IsMapped(block)))) {
     return Fail(ErrorKind::kUnavailable, "the sandbox faulted on a block that it should have had");
   }
-  if (MustShrink() || protections().mappings() > MostMappings() / 4) TRY(Shrink());
+  TRY(protections().mappings() > MostMappings() / 4 ? Shrink() : ShrinkIfNeeded());
   TRY(MakeRoom());
+  if (lacks_marks && writable_.Find(block) != nullptr) {
+    MarksToWrite(block);
+    return true;
+  }
   // Reading has what writing leaves. The last eighth is for blocks that are split, and for what this fault adds.
   readable_.SetMostMappings(MostMappings() / 8 * 7 - std::min(MappingsToWrite(), MostMappings() / 4 * 3));
   TRY(prefetcher_.OnFault(block, RunBelow(block)));
+  if (access <= Access::kWrite && TRY(TryMapSpan(block))) return true;
   if (access == Access::kWrite && TRY(TryMapPrivate(block))) return true;
   // A scan that has changed the last block will change this one too, once it has read it.
   const bool will_write = write || (kind == Kind::kWorkspace && (IsDense(block - 1) || IsDense(block + 1)));
@@ -225,14 +227,14 @@ std::uint64_t Pager::MeasurePeakBytes() {
 Result<> Pager::KeepWithinBudget() {
   MeasurePeakBytes();
   if (readable_.is_recalled()) readable_.Clear();
-  if (MustShrink()) TRY(Shrink());
-  if (!TRY(private_.Measure())) TRY(EvictPrivate({0, abi::kMemoryLimit}));
+  TRY(ShrinkIfNeeded());
+  TRY(TRY(private_.Measure()) ? MoveDenseCopiesToSlabs() : EvictPrivate({0, abi::kMemoryLimit}));
   return MakeRoom();
 }
 
 Result<const Block*> Pager::View(BlockIndex block) {
   if (private_.Contains(block)) TRY(EvictPrivate(RangeOf(block)));
-  if (!IsMapped(block) && !TRY(Fault(StartOf(block), /*write=*/false))) return nullptr;
+  if (!IsMapped(block) && !TRY(Fault(StartOf(block), Access::kReadByNode))) return nullptr;
   if (const WritableBlock* writable = writable_.Find(block)) return &writable->contents();
   return readable_.Find(block);
 }
@@ -349,18 +351,23 @@ Result<> Pager::MapToRead(BlockIndex block, const Leaf& source) {
   return {};
 }
 
+void Pager::ForgiveFaults() {
+  sparse_faults_ -= std::min(sparse_faults_, kUsualSparseFaults);
+  lone_faults_on_zeros_ -= std::min(lone_faults_on_zeros_, kUsualSparseFaults);
+}
+
 Result<std::vector<OwnWrite>> Pager::Seal() {
   ForgetImages();
   if (streaming_credit_ < 0) streaming_credit_ /= kCreditPerComeback;  // What follows a fork may be different.
   shown_.reset();
-  sparse_faults_ -= std::min(sparse_faults_, kUsualSparseFaults);
+  ForgiveFaults();
   TRY(EvictPrivate({0, abi::kMemoryLimit}));
   for (const BlockIndex block : KeysIn(writable_.entries())) {
     WritableBlock& writable = *writable_.Find(block);
     if (writable.TakeChanges(changes_)) {
       TRY(SetAside(block, writable));
-      writable.IsStreamed(changes_) ? writable_.Remove(block) : writable.Accept(changes_);
-    } else if (writable.is_idle()) {
+      writable.is_in_slab() || writable.IsStreamed(changes_) ? writable_.Remove(block) : writable.Accept(changes_);
+    } else if (writable.is_in_slab() || writable.is_idle()) {
       writable_.Remove(block);
     }
   }
@@ -434,11 +441,9 @@ void Pager::ClearWindow() {
 void Pager::Discard(Range range) {
   shown_.reset();
   readable_.Remove(range);
-  private_.Remove(range);
-  for (const BlockIndex block : KeysIn(writable_.entries(), range)) {
-    writable_.Find(block)->TakeChanges(changes_);  // Clears its marks.
-    writable_.Remove(block);
-  }
+  ForgetImages(range);
+  private_.Zero(range);
+  for (const BlockIndex block : KeysIn(writable_.entries(), range)) writable_.Drop(block);
   evicted_marks_.Forget(range);
   evicted_.erase(evicted_.lower_bound(range.first_block()), evicted_.lower_bound(range.end_block()));
 }
@@ -451,13 +456,22 @@ Result<> Pager::Finish(WriteSet* writes) {
   evicted_marks_.Clear();
   std::vector<BlockIndex> dropped;
   LongestRun run;
+  const auto is_dropped = [&](Range range) { return writes == nullptr || !writes->Wanted(range); };
+  const bool are_many = writable_.entries().size() > kLongestUsualRun;
   for (const BlockIndex block : KeysIn(writable_.entries())) {
     WritableBlock& writable = *writable_.Find(block);
+    // To load such a block again costs less than to find out what must be undone.
+    if ((writable.is_in_slab() || are_many) && is_dropped(RangeOf(block)) &&
+        (writable.is_in_slab() || writable.LooksDense())) {
+      run.Add(block);
+      writable_.Drop(block);
+      continue;
+    }
     if (std::ranges::binary_search(dropped_by_last_task_, block)) writable.MakeHot();
     const bool changed = writable.TakeChanges(changes_);
     if (changed) run.Add(block);
     if (changed && writes != nullptr) TRY(writes->FinishBlock(block, changes_, writable.contents()));
-    if (changed ? writable.IsStreamed(changes_) : writable.is_idle()) {
+    if (writable.is_in_slab() || (changed ? writable.IsStreamed(changes_) : writable.is_idle())) {
       writable_.Remove(block);
       dropped.push_back(block);
     } else if (changed) {
@@ -467,7 +481,7 @@ Result<> Pager::Finish(WriteSet* writes) {
   dropped_by_last_task_ = std::move(dropped);
   usual_run_ = std::min(std::exchange(streamed_blocks_, 0) + run.longest, kLongestUsualRun);
   writable_.CloseUnusedPages();
-  sparse_faults_ -= std::min(sparse_faults_, kUsualSparseFaults);
+  ForgiveFaults();
   TRY(private_.LookAndUndo(
       [&](BlockIndex block, const Block& baseline, std::span<const WrittenLine> lines) -> Result<> {
         if (writes == nullptr || !writes->Wanted(block)) return {};
@@ -475,7 +489,8 @@ Result<> Pager::Finish(WriteSet* writes) {
         Block contents = baseline;
         Expand(lines, changes_, contents);
         return writes->FinishBlock(block, changes_, contents);
-      }));
+      },
+      is_dropped));
   const bool is_crowded = budget_.pressure() != MemoryBudget::Pressure::kNone;
   if (writable_.share().is_beyond_own() && (is_crowded || depth_ > kMostUsualDepth)) Park();
   if (readable_.is_beyond_own() && is_crowded) readable_.Clear();

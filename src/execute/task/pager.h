@@ -23,8 +23,9 @@ class Pager final : private Prefetcher::Window {
   Pager(Sandbox& sandbox, MemoryBudget& budget, AttemptBlobs& blobs, const AddressMap& map, std::uint64_t window_bytes);
   ~Pager() { sandbox_.set_audit(nullptr); }
 
-  // Forgets the last task, however it ended. `workspace` is at `snapshot`, and must stay valid until the next call.
-  Result<> Begin(const Workspace& workspace, const Ref& snapshot, std::size_t depth, bool is_only_child = false);
+  // Forgets the last task, however it ended. `workspace` is at `snapshot`. The root has no `writes`. Both must stay
+  // valid while the task runs.
+  Result<> Begin(const Workspace& workspace, const Ref& snapshot, std::size_t depth, const WriteSet* writes);
 
   // The blocks, other than zeros, that have been mapped since.
   std::uint64_t faulted_bytes() const { return faulted_blocks_ * kBlockBytes; }
@@ -37,6 +38,8 @@ class Pager final : private Prefetcher::Window {
   bool UnguardAt(Address address);
   // For rules 10: whether the address is among the marks of memory that the task uses.
   Result<bool> IsAmongMarksInUse(Address address);
+  // For want of memory or mappings. Each hole that is made in the window may take more of those.
+  Result<> ShrinkIfNeeded();
   // After a TimerExpired.
   Result<> KeepWithinBudget();
   // A block as the task sees it, until the next call. Null if the task may not make this access.
@@ -79,7 +82,7 @@ class Pager final : private Prefetcher::Window {
   static constexpr std::int64_t kCreditPerComeback = 16;
   static constexpr std::uint32_t kSparseFaultsToGoPrivate = 48;
 
-  enum class Access : std::uint8_t { kRead, kWrite, kWriteByNode };
+  enum class Access : std::uint8_t { kRead, kWrite, kReadByNode, kWriteByNode };
 
   struct LastImage {
     Hash hash;                // Empty, if nothing was written.
@@ -101,9 +104,15 @@ class Pager final : private Prefetcher::Window {
   // Whether the last read fault on the block found another recipe.
   bool IsChanging(BlockIndex block, const Hash& recipe);
   Result<> FaultToWrite(BlockIndex block);
+  bool MayGoBeyondOwn(BlockIndex block) const;
   Result<WritableBlock*> MapSlot(BlockIndex block, Use use);
   // Maps the block and its group as private, if tasks have lately been writing a little in many places.
   Result<bool> TryMapPrivate(BlockIndex block);
+  // Maps all the untouched zeros around the block as private, if tasks have lately touched zeros in many places.
+  Result<bool> TryMapSpan(BlockIndex block);
+  void ForgiveFaults();
+  // Whether the parent gets nothing of what the task writes there.
+  bool IsDropped(Range range) const { return writes_ != nullptr && !writes_->Wanted(range); }
   bool IsDense(BlockIndex block);
   // Those to map for a fill that has got this far: up to where the last task's ended, and then more and more.
   Result<std::vector<BlockIndex>> BlocksAhead(BlockIndex block, Step step);
@@ -140,15 +149,31 @@ class Pager final : private Prefetcher::Window {
     return SetAside(block, writable.contents(), writable.baseline(), writable.open_pages().all());
   }
 
+  // In pager_slabs.cc.
+  bool IsMostlyWritten(BlockIndex group);
+  Result<bool> BelongsInSlab(BlockIndex block, Step step);
+  // Moves a block that is in no slab to one, with all of its group that is written or at hand.
+  Result<bool> TryMapSlab(BlockIndex needed);
+  // These two are for a block of `writable_`. False if the image is malformed.
+  Result<bool> ApplyImage(BlockIndex block, ByteView image, EvictedMarks& wild_stores);
+  Block& MarksToWrite(BlockIndex block);
+  // Before more of its slabs is mapped, which may map all of them anew.
+  void UnguardAround(BlockIndex group);
+  Result<> MoveDenseCopiesToSlabs();
+  bool MustGiveSlabsBack() const;
+  Result<> GiveSlabsBack();
+
+  // In pager_checkpoint.cc.
   void SaveRest(CheckpointWriter& writer);
   void SaveSlots(Saving& saving);
   Result<> SavePrivate(Saving& saving);
   bool RetainIfGuarded(BlockIndex block, Saving& saving);
   void AddImage(BlockIndex block, ByteView image, bool may_guard, Saving& saving);
   void Guard(std::span<const BlockIndex> blocks);
+  bool IsGuarded(BlockIndex block) const;
   bool Unguard(BlockIndex block);
   // Before any baseline moves.
-  void ForgetImages();
+  void ForgetImages(Range range = {0, abi::kMemoryLimit});
   bool RestoreRest(CheckpointReader& reader);
   Result<> RestoreImages(std::span<const std::pair<BlockIndex, Hash>> images, EvictedMarks& wild_stores,
                          CheckpointReader& reader);
@@ -167,6 +192,7 @@ class Pager final : private Prefetcher::Window {
   std::vector<BlockIndex> dropped_by_last_task_;  // In order. If its sibling wants one back, so will the next.
 
   const Workspace* workspace_ = nullptr;
+  const WriteSet* writes_ = nullptr;
   std::size_t depth_ = 0;
   bool is_only_child_ = false;
   std::uint64_t recipes_read_alone_ = 0;
@@ -179,7 +205,8 @@ class Pager final : private Prefetcher::Window {
   static constexpr std::int64_t kMostStreamingCredit = 256;
   std::map<BlockIndex, std::uint32_t> streamed_;  // How often each has left early, since the last Seal.
   std::int64_t streaming_credit_ = kMostStreamingCredit;
-  std::uint32_t sparse_faults_ = 0;  // Lately: each fork, join and end of a task forgives a few.
+  std::uint32_t sparse_faults_ = 0;         // Lately: each fork, join and end of a task forgives a few.
+  std::uint32_t lone_faults_on_zeros_ = 0;  // Likewise.
   BlockIndex last_write_fault_{};
   std::uint32_t streamed_blocks_ = 0;
   std::uint32_t usual_run_ = 0;      // How many blocks in a row the last task wrote, roughly.
@@ -190,12 +217,14 @@ class Pager final : private Prefetcher::Window {
   bool masks_matter_ = true;
   BlockChanges changes_;                         // Scratch space.
   std::map<BlockIndex, LastImage> last_images_;  // By checkpoints, since each block last became writable.
+  std::uint32_t guard_mappings_ = 0;             // The most that guards have added.
   TINE_CHECKPOINTED((evicted_, evicted_marks_),
                     (sandbox_, budget_, blobs_, map_, readable_, writable_, private_, prefetcher_, recipes_read_,
                      dropped_by_last_task_, workspace_, depth_, is_only_child_, recipes_read_alone_, shown_, outline_,
                      groups_read_since_seal_, faulted_blocks_, peak_bytes_, streamed_, streaming_credit_,
                      sparse_faults_, last_write_fault_, streamed_blocks_, usual_run_, granted_bytes_, strays_,
-                     audited_cpu_time_, finished_, masks_matter_, changes_, last_images_))
+                     audited_cpu_time_, finished_, masks_matter_, changes_, last_images_, writes_,
+                     lone_faults_on_zeros_, guard_mappings_))
 };
 
 }  // namespace tine

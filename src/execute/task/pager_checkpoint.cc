@@ -14,10 +14,14 @@ namespace {
 // Leaving a private block out costs one more request to the sandbox, and so does looking at this many of its pages.
 constexpr int kFewestPagesWorthGuarding = 4;
 constexpr std::size_t kBlocksPrefetchedAtOnce = 64;
+constexpr std::uint32_t kMappingsPerGuardedRun = 4;  // It splits one of contents and one of marks, at both its ends.
 
 abi::Range MarksOf(BlockIndex block) {
   return {StartOf(block) + abi::kMarksOffset, StartOf(block + 1) + abi::kMarksOffset};
 }
+
+// Null stands for a private block.
+bool HasMappedMarks(const WritableBlock* block) { return block == nullptr || block->mapped_marks() != nullptr; }
 
 int CountPages(std::span<const WrittenLine> lines) {
   std::uint32_t pages = 0;
@@ -96,25 +100,38 @@ Result<> Pager::SavePrivate(Saving& saving) {
 }
 
 void Pager::Guard(std::span<const BlockIndex> blocks) {
+  guard_mappings_ = 0;
+  for (const auto& [block, last] : last_images_) {
+    if (last.is_guarded && !IsGuarded(block - 1)) guard_mappings_ += kMappingsPerGuardedRun;
+  }
   for (const BlockIndex block : blocks) {
-    if (private_.Contains(block)) {
+    if (!IsGuarded(block - 1)) {
       if (!HasSpareMappings()) continue;
-      private_.NoteOwnMappings(block);
+      guard_mappings_ += kMappingsPerGuardedRun;
     }
     sandbox_.Protect(RangeOf(block));
-    sandbox_.Protect(MarksOf(block));
+    if (HasMappedMarks(writable_.Find(block))) sandbox_.Protect(MarksOf(block));
     last_images_.at(block).is_guarded = true;
   }
 }
 
-bool Pager::Unguard(BlockIndex block) {
+bool Pager::IsGuarded(BlockIndex block) const {
   const auto last = last_images_.find(block);
-  if (last == last_images_.end() || !last->second.is_guarded) return false;
-  last_images_.erase(last);
-  if (!IsWritable(block)) return false;  // It has left the window.
-  sandbox_.Unprotect(RangeOf(block));
-  sandbox_.Unprotect(MarksOf(block));
-  return true;
+  return last != last_images_.end() && last->second.is_guarded;
+}
+
+bool Pager::Unguard(BlockIndex block) {
+  if (!IsGuarded(block)) return false;
+  const bool splits_run = IsGuarded(block - 1) && IsGuarded(block + 1);
+  const bool ends_run = splits_run && !HasSpareMappings();
+  if (splits_run && !ends_run) guard_mappings_ += kMappingsPerGuardedRun;
+  for (BlockIndex next = block; next == block || (ends_run && IsGuarded(next)); ++next) {
+    last_images_.erase(next);
+    if (!IsWritable(next)) continue;  // It has left the window.
+    sandbox_.Unprotect(RangeOf(next));
+    if (HasMappedMarks(writable_.Find(next))) sandbox_.Unprotect(MarksOf(next));
+  }
+  return IsWritable(block);
 }
 
 bool Pager::UnguardAt(Address address) {
@@ -122,12 +139,15 @@ bool Pager::UnguardAt(Address address) {
   return address < abi::kMemoryLimit && Unguard(BlockOf(address));
 }
 
-void Pager::ForgetImages() {
-  while (!last_images_.empty()) {
-    const BlockIndex block = last_images_.begin()->first;
+void Pager::ForgetImages(Range range) {
+  while (true) {
+    const auto first = last_images_.lower_bound(range.first_block());
+    if (first == last_images_.end() || first->first >= range.end_block()) break;
+    const BlockIndex block = first->first;
     Unguard(block);
     last_images_.erase(block);
   }
+  if (last_images_.empty()) guard_mappings_ = 0;
 }
 
 bool Pager::RestoreRest(CheckpointReader& reader) {
@@ -171,10 +191,8 @@ Result<> Pager::RestoreImages(std::span<const std::pair<BlockIndex, Hash>> image
     blobs_.Prefetch(baselines);
     for (const auto& [block, hash] : some) {
       const std::optional<Blob> image = reader.ReadBlob(hash);
-      Block& contents = *TRY(ViewToWrite(block, kAllPages));
-      Block& marks = writable_.Find(block)->marks();
-      if (!image || !ApplyBlockImage(image->bytes(), contents, marks)) return std::unexpected(reader.error());
-      TRY(wild_stores.Restore(block, marks));
+      TRY(ViewToWrite(block, kAllPages));
+      if (!image || !TRY(ApplyImage(block, image->bytes(), wild_stores))) return std::unexpected(reader.error());
       last_images_[block].hash = hash;
     }
     TRY(sandbox_.Flush());

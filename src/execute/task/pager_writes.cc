@@ -13,6 +13,8 @@ constexpr std::uint32_t kGroupBlocks = PrivateBlocks::kGroupBlocks;
 static_assert(kGroupBlocks == ReadableBlocks::kGroupBlocks);
 constexpr std::uint32_t kBlocksStreamedAtOnce = 16;  // With their marks, they fit in a processor's cache.
 constexpr std::uint32_t kMostStreamedPasses = 3;     // A new slot costs as much as streaming its block this often.
+constexpr std::uint32_t kLoneFaultsForSpan = 32;
+constexpr std::uint32_t kLoneFaultsForKeptSpan = 1024;  // Until then, groups keep their copies for the next sibling.
 // A blob can be spilled and a mask cannot, so a whole block is better than an intricate mask that nobody needs.
 constexpr std::size_t kMostNeedlessMaskBytes = 256;
 constexpr std::size_t kMostExactMaskBytes = 64;  // Beyond that, whole lines are quicker to copy than their bytes.
@@ -29,6 +31,7 @@ Mask SimpleCoverOf(Bitmap bytes) {
 
 Result<> Pager::StoreZeros(Range range) {
   const PhaseScope phase(Phase::kPaging);
+  TRY(ShrinkIfNeeded());
   readable_.Remove(range);
   private_.Remove(range);
   evicted_marks_.Forget(range);
@@ -36,7 +39,7 @@ Result<> Pager::StoreZeros(Range range) {
     // Without masks, the edit depends on which bytes change.
     if (writable_.Find(block) != nullptr || (!masks_matter_ && TRY(workspace_->LeafOf(block)) != Leaf())) {
       TRY(ViewToWrite(block, kAllPages))->fill(0);
-      writable_.Find(block)->Mark(Mask::Full());
+      writable_.Find(block)->MarkAll();
       continue;
     }
     ForgetEvicted(block);
@@ -59,13 +62,14 @@ Result<> Pager::FaultToWrite(BlockIndex block) {
   const bool starts_as_usual = block == std::exchange(last_write_fault_, block) + 1 && usual_run_ > 2 &&
                                writable_.Find(block - 1) != nullptr && writable_.Find(block - 2) == nullptr;
   const Step step = IsDense(block - 1) || starts_as_usual ? 1 : IsDense(block + 1) ? -1 : 0;
+  if (TRY(BelongsInSlab(block, step)) && TRY(TryMapSlab(block))) return {};
   if (step == 0) {
     TRY(MapSlot(block, Use::kWrite));
     return {};
   }
 
   TRY(EvictFilledBehind(block, step));
-  const bool beyond_own = evicted_.contains(block) && HasSpareMappings();
+  const bool beyond_own = MayGoBeyondOwn(block);
   const std::vector<BlockIndex> ahead = TRY(BlocksAhead(block, step));
   // Always upwards, so that neighbours share a mapping.
   if (step > 0) TRY(MapSlot(block, Use::kFill));
@@ -78,8 +82,12 @@ Result<> Pager::FaultToWrite(BlockIndex block) {
   return {};
 }
 
+bool Pager::MayGoBeyondOwn(BlockIndex block) const {
+  return evicted_.contains(block) && HasSpareMappings() && budget_.MayLendMore();
+}
+
 Result<WritableBlock*> Pager::MapSlot(BlockIndex block, Use use) {
-  const bool beyond_own = evicted_.contains(block) && HasSpareMappings();
+  const bool beyond_own = MayGoBeyondOwn(block);
   WritableBlock* writable = writable_.Add(block, use, beyond_own);
   if (writable == nullptr) {
     TRY(EvictWritable(writable_.PickVictims()));
@@ -133,13 +141,46 @@ Result<bool> Pager::TryMapPrivate(BlockIndex block) {
   return true;
 }
 
+Result<bool> Pager::TryMapSpan(BlockIndex block) {
+  if (!abi::kHeap.Contains(StartOf(block)) || IsMapped(block - 1) || IsMapped(block + 1)) return false;
+  if (HasEvictedMarks(block) || workspace_->has_pending_patches() || TRY(workspace_->LeafOf(block)) != Leaf()) {
+    return false;
+  }
+  if (!readable_.Contains(block)) lone_faults_on_zeros_ = std::min(lone_faults_on_zeros_ + 1, kLoneFaultsForKeptSpan);
+  const bool is_kept = writes_ != nullptr && !IsDropped(RangeOf(block));
+  if (lone_faults_on_zeros_ < (is_kept ? kLoneFaultsForKeptSpan : kLoneFaultsForSpan)) return false;
+  if (!HasSpareMappings() || !private_.MayAddSpan()) return false;
+
+  Gap gap(block, abi::kHeap);
+  gap.AvoidBlocks(writable_.entries());
+  gap.AvoidBlocks(evicted_);
+  evicted_marks_.Narrow(gap);
+  private_.Narrow(gap);
+  // A workspace can only be searched upwards. Halving may leave some of the gap for another fault.
+  while (!gap.range().empty()) {
+    const std::optional<BlockIndex> used = TRY(workspace_->NextInUse(gap.range().first_block()));
+    if (!used) break;
+    const bool is_below = *used < block;
+    gap.Avoid(RangeOf(is_below ? *used + std::to_underlying(block - std::to_underlying(*used)) / 2 : *used));
+    if (!is_below) break;
+  }
+  for (const abi::Protection& closed : protections().In(gap.range())) gap.Avoid(Range(closed.pages));
+  const Range span = gap.range();
+  if (span.size() < kSlabBytes) return false;
+  ForgetImages(span);
+  readable_.Remove(span);
+  private_.AddSpan(span);
+  return true;
+}
+
 bool Pager::IsDense(BlockIndex block) {
   const WritableBlock* writable = writable_.Find(block);
   return writable != nullptr && writable->LooksDense();
 }
 
 std::uint32_t Pager::MappingsToWrite() const {
-  return 2 * writable_.share().size() + private_.mappings() + protections().mappings();
+  return 2 * writable_.share().size() + writable_.slabs().mappings() + private_.mappings() + guard_mappings_ +
+         protections().mappings();
 }
 
 bool Pager::HasSpareMappings() const { return MappingsToWrite() < MostMappings() / 2; }
@@ -157,10 +198,16 @@ Result<> Pager::Load(BlockIndex block, WritableBlock& writable) {
   if (readable_.Contains(block)) readable_.Forget(block);
   if (const auto evicted = evicted_.find(block); evicted != evicted_.end()) {
     TRY(evicted->second.edit.ApplyTo(writable.contents(), blobs_));
-    writable.Mark(evicted->second.stored);
+    const Mask& stored = evicted->second.stored;
+    if (!stored.empty()) stored.full() ? writable.MarkAll() : stored.Copy(MarkedBlock(), MarksToWrite(block));
     ForgetEvicted(block);
   }
-  return evicted_marks_.Restore(block, writable.marks());
+  if (evicted_marks_.has_wild_stores() || (evicted_marks_.Contains(block) && !evicted_marks_.IsFull(block))) {
+    return evicted_marks_.Restore(block, MarksToWrite(block));
+  }
+  if (evicted_marks_.IsFull(block)) writable.MarkAll();
+  evicted_marks_.Forget(RangeOf(block));
+  return {};
 }
 
 void Pager::ForgetEvicted(BlockIndex block) {
@@ -179,12 +226,15 @@ Result<> Pager::Reload(BlockIndex block, WritableBlock& writable) {
 
 Result<> Pager::EvictFilledBehind(BlockIndex block, Step step) {
   if (streaming_credit_ < 0) return {};
+  // What nobody keeps need never be hashed.
+  if (IsDropped(RangeOf(block)) && writable_.slots_in_use() + kBlocksStreamedAtOnce <= writable_.share().own())
+    return {};
   // Once slots have piled up, a pass that changes only some of each block is streamed too.
   const bool are_many = writable_.entries().size() > kLongestUsualRun;
   std::vector<BlockIndex> filled;
   for (std::uint32_t distance = 2; distance <= 2 * kBlocksStreamedAtOnce; ++distance) {  // A store may straddle.
     const WritableBlock* writable = writable_.Find(block - step * distance);
-    if (writable == nullptr) break;
+    if (writable == nullptr || writable->is_in_slab()) break;
     if (writable->LooksFilledOnce() || (are_many && writable->is_new() && writable->LooksDense())) {
       filled.push_back(block - step * distance);
     }

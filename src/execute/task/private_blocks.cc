@@ -19,9 +19,11 @@ constexpr std::uint64_t kMostGrowthBytes = 80 << 20;
 
 // Mapping a group again costs about as much as this many looks at it.
 constexpr std::uint32_t kMostIdleLooks = 32;
+constexpr std::uint64_t kLeastCountedGrowthBytes = 32 << 20;
 
 BlockIndex GroupOf(BlockIndex block) { return block - std::to_underlying(block) % kGroupBlocks; }
 std::uint32_t PlaceOf(BlockIndex block) { return std::to_underlying(block) % kGroupBlocks; }
+Range RangeOfGroup(BlockIndex first) { return {StartOf(first), StartOf(first + kGroupBlocks)}; }
 abi::Range MarksOf(abi::Range range) { return {range.begin + abi::kMarksOffset, range.end + abi::kMarksOffset}; }
 bool IsZeros(const Frame& frame) { return frame.blob.bytes().empty(); }
 
@@ -42,12 +44,14 @@ PrivateBlocks::PrivateBlocks(Sandbox& sandbox, MemoryBudget& budget, std::uint64
 
 bool PrivateBlocks::Contains(BlockIndex block) const {
   const auto found = groups_.find(GroupOf(block));
-  return found != groups_.end() && (found->second.mapped >> PlaceOf(block) & 1) != 0;
+  return (found != groups_.end() && (found->second.mapped >> PlaceOf(block) & 1) != 0) ||
+         boost::icl::contains(spans_, StartOf(block));
 }
 
 std::uint64_t PrivateBlocks::bytes() const {
   if (empty()) return 0;
-  const std::uint64_t copies = std::min(2 * kBlockBytes * blocks_, resident_bytes_ + kMostGrowthBytes);
+  const std::uint64_t copies = spans_.empty() ? std::min(2 * kBlockBytes * blocks_, resident_bytes_ + kMostGrowthBytes)
+                                              : resident_bytes_ + page_table_bytes_ + kMostGrowthBytes;
   return copies + kFixedBytesPerBlock * blocks_ + sizeof(monitor::Tray);
 }
 
@@ -72,46 +76,122 @@ void PrivateBlocks::Add(BlockIndex block, Frame baseline) {
   Recharge();
 }
 
-void PrivateBlocks::NoteOwnMappings(BlockIndex block) { AddMappings(groups_.at(GroupOf(block)), 4); }
+bool PrivateBlocks::MayAddSpan() {
+  return budget_.limit_bytes() >= 8 * kMostGrowthBytes && !budget_.IsMuchPinned() && sandbox_.AllowAnyPrivateBytes();
+}
+
+void PrivateBlocks::AddSpan(Range blocks) {
+  sandbox_.MapPrivateZeros(blocks);
+  sandbox_.MapPrivateZeros(MarksOf(blocks));
+  const std::size_t apart = spans_.iterative_size() + 1;
+  spans_.add(IntervalOf(blocks));
+  joined_spans_ += apart - spans_.iterative_size();
+  Recharge();
+}
+
+void PrivateBlocks::Narrow(Gap& gap) const {
+  gap.AvoidBlocks(groups_, kGroupBlocks);
+  gap.Avoid(spans_);
+}
 
 Result<bool> PrivateBlocks::Measure() {
   using enum MemoryBudget::Pressure;
   if (empty()) return true;
-  resident_bytes_ = TRY(sandbox_.private_pages()->ResidentBytes());
+  const PrivatePages::Usage usage = TRY(sandbox_.private_pages()->Measure());
+  resident_bytes_ = usage.copy_bytes;
+  page_table_bytes_ = spans_.empty() ? 0 : usage.page_table_bytes;
   Recharge();
   return budget_.pressure() <= (is_beyond_own() ? kCrowded : kFull);
 }
 
-Result<> PrivateBlocks::LookAndUndo(const Visitor& visit) {
+bool PrivateBlocks::IsWorthCounting() const {
+  return resident_bytes_ >= counted_bytes_ + counted_bytes_ / 4 + kLeastCountedGrowthBytes &&
+         resident_bytes_ >= 32 * page_table_bytes_;
+}
+
+Result<std::map<BlockIndex, std::uint32_t>> PrivateBlocks::CountCopies() {
+  std::map<BlockIndex, std::uint32_t> counts;
+  for (const Copy& copy : TRY(FindCopies(MappedIn({0, abi::kMemoryLimit})))) ++counts[GroupOf(BlockOf(copy.page))];
+  return counts;
+}
+
+Result<> PrivateBlocks::CountAgainLater() {
+  TRY(Measure());
+  counted_bytes_ = resident_bytes_;
+  return {};
+}
+
+Result<> PrivateBlocks::Look(Range range, const Visitor& visit, EvictedMarks* kept) {
+  return Scan(MappedIn(range), /*undo=*/false, visit, kept);
+}
+
+Result<> PrivateBlocks::LookAndUndo(const Visitor& visit, const std::function<bool(Range)>& is_dropped) {
   if (empty()) return {};
-  for (auto& [first, group] : groups_) ++group.idle_looks;
-  TRY(Scan({0, abi::kMemoryLimit}, /*undo=*/true, visit));
+  Intervals wanted;
+  for (const auto& span : spans_) {
+    if (!is_dropped(RangeOf(span))) wanted.add(span);
+  }
+  Intervals dropped;
+  for (auto& [first, group] : groups_) {
+    ++group.idle_looks;
+    if (!is_dropped(RangeOfGroup(first))) {
+      wanted.add(wanted.end(), IntervalOf(RangeOfGroup(first)));
+      continue;
+    }
+    for (std::uint32_t rest = group.mapped; rest != 0; rest &= rest + (rest & -rest)) {
+      const BlockIndex begin = first + std::countr_zero(rest);
+      const BlockIndex end = begin + std::countr_one(rest >> std::countr_zero(rest));
+      dropped.add(dropped.end(), IntervalOf({StartOf(begin), StartOf(end)}));
+    }
+  }
+  TRY(Scan(wanted, /*undo=*/true, visit));
+  for (const auto& blocks : dropped) {
+    sandbox_.DropCopies(RangeOf(blocks));
+    sandbox_.DropCopies(MarksOf(RangeOf(blocks)));
+  }
+  RemoveSpans({0, abi::kMemoryLimit});
   std::vector<BlockIndex> idle;
   for (const auto& [first, group] : groups_) {
     if (group.idle_looks >= kMostIdleLooks) idle.push_back(first);
   }
-  for (const BlockIndex first : idle) Remove({StartOf(first), StartOf(first + kGroupBlocks)});
+  for (const BlockIndex first : idle) Remove(RangeOfGroup(first));
+  TRY(sandbox_.Flush());
+  if (wanted.empty() || empty()) resident_bytes_ = 0;
+  counted_bytes_ = resident_bytes_;
+  page_table_bytes_ = 0;
+  Recharge();
   return {};
 }
 
-const Frame& PrivateBlocks::Copy::baseline() const { return group->baselines[PlaceOf(BlockOf(page))]; }
+const Frame& PrivateBlocks::Copy::baseline() const {
+  static const Frame kZeros;
+  return group != nullptr ? group->baselines[PlaceOf(BlockOf(page))] : kZeros;
+}
 
-Result<std::vector<PrivateBlocks::Copy>> PrivateBlocks::FindCopies(Range range) {
-  const auto first = groups_.lower_bound(GroupOf(range.first_block()));
-  std::vector<abi::Range> mapped;
-  for (auto at = first; at != groups_.end() && at->first < range.end_block();) {
-    const BlockIndex begin = at->first;
-    BlockIndex end = begin;
-    for (; at != groups_.end() && at->first == end && end < range.end_block(); ++at) end = end + kGroupBlocks;
-    mapped.push_back(range.Intersect({StartOf(begin), StartOf(end)}));
+Intervals PrivateBlocks::MappedIn(Range range) const {
+  Intervals mapped = spans_ & IntervalOf(range);
+  auto at = groups_.lower_bound(GroupOf(range.first_block()));
+  for (; at != groups_.end() && at->first < range.end_block(); ++at) {
+    mapped.add(IntervalOf(range.Intersect(RangeOfGroup(at->first))));
   }
-  const std::vector<Address> pages = TRY(sandbox_.FindCopies(mapped));
+  return mapped;
+}
+
+Result<std::vector<PrivateBlocks::Copy>> PrivateBlocks::FindCopies(const Intervals& ranges) {
+  std::vector<abi::Range> listed;
+  for (const auto& range : ranges) listed.push_back(RangeOf(range));
+  const std::vector<Address> pages = TRY(sandbox_.FindCopies(listed));
   std::vector<Copy> copies;
   copies.reserve(pages.size());
-  auto group = first;
+  auto group = groups_.end();
   for (const Address page : pages) {
-    while (group->first != GroupOf(BlockOf(page))) ++group;
-    if ((group->second.mapped >> PlaceOf(BlockOf(page)) & 1) != 0) copies.push_back({page, &group->second});
+    const BlockIndex block = BlockOf(page);
+    if (group == groups_.end() || group->first != GroupOf(block)) group = groups_.find(GroupOf(block));
+    if (group != groups_.end() && (group->second.mapped >> PlaceOf(block) & 1) != 0) {
+      copies.push_back({page, &group->second});
+    } else if (boost::icl::contains(spans_, page)) {
+      copies.push_back({page});
+    }
   }
   return copies;
 }
@@ -134,7 +214,7 @@ bool PrivateBlocks::Compare(const Copy& copy, std::size_t place, bool undo, std:
                     IsZeros(copy.baseline()) ? copied : ~0ULL, copied},
                    lines);
   if (lines.size() == lines_before) return false;
-  if (undo) {
+  if (undo && copy.group != nullptr) {
     const std::uint32_t begin = lines[lines_before].offset - offset;
     const std::uint32_t end = lines.back().offset + WrittenLine::kBytes - offset;
     std::memcpy(&tray.contents[in_tray + begin], &baseline[offset + begin], end - begin);
@@ -151,8 +231,8 @@ void PrivateBlocks::KeepWildStores(Address page, std::size_t place, EvictedMarks
   }
 }
 
-Result<> PrivateBlocks::Scan(Range range, bool undo, const Visitor& visit, EvictedMarks* kept) {
-  const std::vector<Copy> copies = TRY(FindCopies(range));
+Result<> PrivateBlocks::Scan(const Intervals& ranges, bool undo, const Visitor& visit, EvictedMarks* kept) {
+  const std::vector<Copy> copies = TRY(FindCopies(ranges));
   std::vector<WrittenLine> lines;
   std::vector<Address> unwritten;
   for (std::size_t i = 0; i < copies.size(); ++i) {
@@ -162,10 +242,10 @@ Result<> PrivateBlocks::Scan(Range range, bool undo, const Visitor& visit, Evict
       PrefetchPage(&ContentsOf(copies[i + 1].baseline())[copies[i + 1].page % kBlockBytes]);
     }
     if (kept != nullptr) KeepWildStores(copies[i].page, place, *kept);
-    if (!Compare(copies[i], place, undo, lines)) unwritten.push_back(copies[i].page);
+    if (!Compare(copies[i], place, undo, lines) && copies[i].group != nullptr) unwritten.push_back(copies[i].page);
     const BlockIndex block = BlockOf(copies[i].page);
     if (lines.empty() || (i + 1 < copies.size() && BlockOf(copies[i + 1].page) == block)) continue;
-    copies[i].group->idle_looks = 0;
+    if (copies[i].group != nullptr) copies[i].group->idle_looks = 0;
     TRY(visit(block, ContentsOf(copies[i].baseline()), lines));
     lines.clear();
   }
@@ -174,15 +254,36 @@ Result<> PrivateBlocks::Scan(Range range, bool undo, const Visitor& visit, Evict
     sandbox_.DropCopies({page, page + kPageBytes});
     sandbox_.DropCopies(MarksOf({page, page + kPageBytes}));
   }
-  return sandbox_.Flush();
+  return {};
+}
+
+void PrivateBlocks::RemoveSpans(Range range) {
+  for (const auto& span : spans_& IntervalOf(range)) {
+    sandbox_.Unmap(RangeOf(span));
+    sandbox_.Unmap(MarksOf(RangeOf(span)));
+  }
+  spans_.subtract(IntervalOf(range));
+  if (spans_.empty()) joined_spans_ = 0;
+}
+
+void PrivateBlocks::Zero(Range range) {
+  Intervals rest(IntervalOf(range));
+  for (const auto& span : spans_& IntervalOf(range)) {
+    // Unlike DropCopies, this frees page tables of every level.
+    sandbox_.MapPrivateZeros(RangeOf(span));
+    sandbox_.MapPrivateZeros(MarksOf(RangeOf(span)));
+    rest.subtract(span);
+  }
+  for (const auto& part : rest) Remove(RangeOf(part));
 }
 
 void PrivateBlocks::Remove(Range range) {
   if (empty()) return;
+  RemoveSpans(range);
   auto at = groups_.lower_bound(GroupOf(range.first_block()));
   while (at != groups_.end() && at->first < range.end_block()) {
     auto& [first, group] = *at;
-    const Range part = range.Intersect({StartOf(first), StartOf(first + kGroupBlocks)});
+    const Range part = range.Intersect(RangeOfGroup(first));
     const std::uint32_t mapped_before = group.mapped;
     for (BlockIndex block = part.first_block(); block < part.end_block(); ++block) {
       if ((group.mapped >> PlaceOf(block) & 1) == 0) continue;
@@ -200,7 +301,7 @@ void PrivateBlocks::Remove(Range range) {
     if (group.mapped != mapped_before) AddMappings(group, 2);  // The hole may have split two.
     ++at;
   }
-  if (empty()) resident_bytes_ = 0;
+  if (empty()) resident_bytes_ = page_table_bytes_ = counted_bytes_ = 0;
   Recharge();
 }
 
@@ -212,7 +313,7 @@ void PrivateBlocks::AddMappings(Group& group, std::int32_t count) {
 
 void PrivateBlocks::Recharge() {
   charge_.Resize(bytes());
-  const bool needs_timer = 2 * kBlockBytes * blocks_ > kMostGrowthBytes;
+  const bool needs_timer = !spans_.empty() || 2 * kBlockBytes * blocks_ > kMostGrowthBytes;
   if (std::exchange(timer_runs_, needs_timer) == needs_timer) return;
   sandbox_.SetTimer(needs_timer ? kMeasuringPeriod : std::chrono::milliseconds(0));
 }

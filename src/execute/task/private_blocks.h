@@ -14,6 +14,9 @@ namespace tine {
 // Blocks that a sandbox can write by the kernel's copy-on-write, for tasks that write a little in many places. Such a
 // block costs next to nothing until it is written, and then costs by the page. But the node cannot see those pages: it
 // asks the kernel which there are, and has the monitor copy them out. See journal/sparse-writes.md.
+//
+// A *span* is any number of such blocks that start as zeros, terabytes perhaps. It costs nothing for each of them, and
+// goes with its task. See journal/sparse-memories.md.
 class PrivateBlocks {
  public:
   // They are best added a group at a time.
@@ -28,30 +31,37 @@ class PrivateBlocks {
   // `own_bytes` is its slot's share. For more than that, the node must have plenty.
   PrivateBlocks(Sandbox& sandbox, MemoryBudget& budget, std::uint64_t own_bytes);
 
-  bool empty() const { return groups_.empty(); }
+  bool empty() const { return groups_.empty() && spans_.empty(); }
   bool Contains(BlockIndex block) const;
   std::uint64_t bytes() const;
   bool is_beyond_own() const { return bytes() > own_bytes_; }
   // At least as many as they take in the sandbox.
-  std::size_t mappings() const { return mappings_; }
+  std::size_t mappings() const { return mappings_ + 2 * (spans_.iterative_size() + joined_spans_); }
 
   // Whether there is the memory for one more.
   bool may_grow() const;
   // Maps a block with no marks, which starts as that frame. An empty Frame stands for zeros.
   void Add(BlockIndex block, Frame baseline);
-  // The block is about to be protected unlike its neighbours.
-  void NoteOwnMappings(BlockIndex block);
+  // Likewise.
+  bool MayAddSpan();
+  void AddSpan(Range blocks);
+  void Narrow(Gap& gap) const;
   // After a TimerExpired. Returns whether they may stay.
   Result<bool> Measure();
+  // How many pages have been copied in each group. That is worth asking once there are many more, not far apart.
+  bool IsWorthCounting() const;
+  Result<std::map<BlockIndex, std::uint32_t>> CountCopies();
+  Result<> CountAgainLater();
 
   // Each visits the blocks that have changes, in order. The first leaves them as they are. The second puts every block
   // back to its baseline, and keeps the pages that were written, since the next sibling tends to write the same ones.
-  Result<> Look(Range range, const Visitor& visit, EvictedMarks* kept = nullptr) {
-    return Scan(range, /*undo=*/false, visit, kept);
-  }
-  Result<> LookAndUndo(const Visitor& visit);
+  Result<> Look(Range range, const Visitor& visit, EvictedMarks* kept = nullptr);
+  // It does not look at a group or span that `is_dropped`, but has the kernel drop its copies.
+  Result<> LookAndUndo(const Visitor& visit, const std::function<bool(Range)>& is_dropped);
   // Their changes and marks are lost.
   void Remove(Range range);
+  // The same for blocks whose baseline becomes zeros, so that spans can stay.
+  void Zero(Range range);
   void Clear() { Remove({0, abi::kMemoryLimit}); }
 
  private:
@@ -65,16 +75,19 @@ class PrivateBlocks {
   // A page that may have been written.
   struct Copy {
     Address page = 0;
-    Group* group = nullptr;
+    Group* group = nullptr;  // Null in a span.
 
     const Frame& baseline() const;
   };
 
-  Result<std::vector<Copy>> FindCopies(Range range);
+  // Its spans and whole groups, cut to `range`.
+  Intervals MappedIn(Range range) const;
+  Result<std::vector<Copy>> FindCopies(const Intervals& ranges);
   Result<> CopyToTray(std::span<const Copy> copies);
   // Appends the written lines of the page at that place in the tray. Returns whether it has any.
   bool Compare(const Copy& copy, std::size_t place, bool undo, std::vector<WrittenLine>& lines);
-  Result<> Scan(Range range, bool undo, const Visitor& visit, EvictedMarks* kept = nullptr);
+  Result<> Scan(const Intervals& ranges, bool undo, const Visitor& visit, EvictedMarks* kept = nullptr);
+  void RemoveSpans(Range range);
   void KeepWildStores(Address page, std::size_t place, EvictedMarks& kept) const;
   void AddMappings(Group& group, std::int32_t count);
   void Recharge();
@@ -83,9 +96,13 @@ class PrivateBlocks {
   MemoryBudget& budget_;
   const std::uint64_t own_bytes_;
   std::map<BlockIndex, Group> groups_;  // By first block. None is empty.
-  std::uint64_t blocks_ = 0;
+  Intervals spans_;
+  std::size_t joined_spans_ = 0;  // The kernel may keep these apart.
+  std::uint64_t blocks_ = 0;      // Of the groups, as are these.
   std::size_t mappings_ = 0;
-  std::uint64_t resident_bytes_ = 0;  // When last measured.
+  std::uint64_t resident_bytes_ = 0;    // When last measured.
+  std::uint64_t page_table_bytes_ = 0;  // Likewise, if there are spans.
+  std::uint64_t counted_bytes_ = 0;     // What was resident after the last count.
   bool timer_runs_ = false;
   ledger::Charge charge_{ledger::Tag::kNobody};
 };

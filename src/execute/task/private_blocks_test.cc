@@ -38,7 +38,8 @@ TEST_F(PrivateBlocksTest, ASandboxThatWasKilledForMemoryNeverSeemsToHaveWrittenN
     Expect<GateCall>(Run("Store", HeapBlock(1).begin, 1));
     KillAndReap();
     const auto ignore = [](auto&&...) { return Result<>(); };
-    ASSERT_FALSE(round % 2 == 0 ? blocks.LookAndUndo(ignore) : blocks.Look({0, abi::kMemoryLimit}, ignore));
+    ASSERT_FALSE(round % 2 == 0 ? blocks.LookAndUndo(ignore, [](Range) { return false; })
+                                : blocks.Look({0, abi::kMemoryLimit}, ignore));
   }
 }
 

@@ -15,7 +15,7 @@ void Rollback::CheckAllows(abi::Call call) const {
   if (!is_active_) return;
   if (call == kFork || call == kJoin || call == kAbandon || call == kBeginRollback)
     Refuse("forked, joined or returned");
-  if (call == kDiscard || call == kStoreZeros || call == kFree || call == kProtect) {
+  if (call == kDiscard || call == kDropPages || call == kStoreZeros || call == kFree || call == kProtect) {
     Refuse("freed, cleared or protected much memory");
   }
 }

@@ -12,10 +12,10 @@ Result<std::unique_ptr<Runner>> Runner::Create(const RunContext& context) {
   const Account::Scope scope(&context.cache.account());
   TRY(MakeRoom(Stage::kUncountedBytes));
   AddressMap map = TRY(AddressMap::Create(*context.program, context.job));
-  auto sandbox = TRY(Sandbox::Start(context.program, context.cache.arena(),
-                                    WritableBlocks::ScratchBytes(context.cache.account().budget()),
-                                    PrivateBlocks::MostMappedBytes(context.cache.account().budget()),
-                                    /*traced=*/context.inspector != nullptr));
+  auto sandbox = TRY(Sandbox::Start(
+      context.program, context.cache.arena(), WritableBlocks::ScratchBytes(context.cache.account().budget()),
+      PrivateBlocks::MostMappedBytes(context.cache.account().budget()),
+      /*traced=*/context.inspector != nullptr, ScratchSlabs::FileBytes(context.cache.account().budget())));
   return std::unique_ptr<Runner>(new Runner(std::make_unique<State>(context, std::move(map), std::move(sandbox))));
 }
 

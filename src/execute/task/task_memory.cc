@@ -21,7 +21,7 @@ TaskMemory::TaskMemory(const TaskSpec& task, const Ref& snapshot, SnapshotTrees&
 
 Result<> TaskMemory::Begin(const Ref& snapshot) {
   Resume();
-  return pager_.Begin(workspace_, snapshot, workspace_.blobs().task().depth(), writes_ && writes_->siblings() == 1);
+  return pager_.Begin(workspace_, snapshot, workspace_.blobs().task().depth(), writes_ ? &*writes_ : nullptr);
 }
 
 Result<> TaskMemory::Pause() {
@@ -131,7 +131,14 @@ Result<> TaskMemory::Discard(Range range) {
     if (writes_) TRY(writes_->Zeroed(block));
   }
   if (first_discards_) first_discards_->push_back(range);
+  TRY(pager_.ShrinkIfNeeded());
   return host_.Witness(event::Discarded{range});
+}
+
+Result<> TaskMemory::DropPages(Range range) {
+  if (!first_discards_) return Discard(range);
+  pager_.Discard(range);
+  return pager_.ShrinkIfNeeded();
 }
 
 Result<bool> TaskMemory::HasStored(std::span<const abi::Range> ranges) {

@@ -39,6 +39,9 @@ class TaskMemory {
   // Counts as a write of all of it, and changes nothing.
   void Free(Range allocation) { NoteFreed(workspace_.blobs().task(), Freed::Of(allocation)); }
   Result<> Discard(Range range);
+  // The same. But a root that has not forked has no heap in its workspace, and may do this for hours: it keeps no
+  // record.
+  Result<> DropPages(Range range);
   // Whether the parent would get a marked store in one of these ranges.
   Result<bool> HasStored(std::span<const abi::Range> ranges);
   // The same for any write, at any size.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "base/memory/budget.h"
@@ -30,13 +31,13 @@ class WindowShare {
   bool Grow(bool beyond_own);
   void Clear() { size_ = 0; }
 
-  // An eighth of the keys of a map of blocks. It goes round the address space, so that long runs are unmapped at once.
-  std::vector<BlockIndex> PickVictims(const auto& blocks) {
+  // An eighth of the blocks. It goes round the address space, so that long runs are unmapped at once.
+  std::vector<BlockIndex> PickVictims(const std::set<BlockIndex>& blocks) {
     std::vector<BlockIndex> victims;
     for (auto at = blocks.lower_bound(hand_); 8 * victims.size() < std::min<std::size_t>(blocks.size(), own_); ++at) {
       if (at == blocks.end()) at = blocks.begin();
-      victims.push_back(at->first);
-      hand_ = at->first + 1;
+      victims.push_back(*at);
+      hand_ = *at + 1;
     }
     return victims;
   }

@@ -61,13 +61,14 @@ void WritableBlock::Loaded(std::optional<Leaf> leaf) {
   } else {
     baseline_ = NewBaseline(contents_);
   }
+  is_blank_ = false;
   frame_ = {};
   leaf_ = std::move(leaf);
   base_and_edited_.reset();
 }
 
 void WritableBlock::Load(Frame frame, std::optional<Leaf> leaf) {
-  contents_ = ContentsOf(frame);
+  if (!std::exchange(is_blank_, false) || !frame.blob.bytes().empty()) contents_ = ContentsOf(frame);
   baseline_.reset();
   frame_ = std::move(frame);
   leaf_ = std::move(leaf);
@@ -88,16 +89,25 @@ Result<bool> WritableBlock::Follow(const Leaf& leaf, const Recipe& recipe, BlobS
   return true;
 }
 
-void WritableBlock::Mark(const Mask& mask) { mask.Copy(MarkedBlock(), marks_); }
+void WritableBlock::OnMarksMapped(Block& marks) {
+  marks_ = &marks;
+  if (std::exchange(is_all_marked_, false)) MarkAll();
+}
+
+void WritableBlock::MarkAll() {
+  is_all_marked_ = marks_ == nullptr;
+  if (marks_ != nullptr) marks_->fill(0xff);
+}
 
 void WritableBlock::KeepWildStores(BlockIndex block, EvictedMarks& kept) const {
+  if (marks_ == nullptr) return;
   ForEachRun(open_pages_.all(), [&](std::uint64_t offset, std::uint64_t size_bytes) {
-    kept.KeepWildStores(StartOf(block) + offset, std::span(marks_).subspan(offset, size_bytes));
+    kept.KeepWildStores(StartOf(block) + offset, std::span(*marks_).subspan(offset, size_bytes));
   });
 }
 
 bool WritableBlock::TakeChanges(BlockChanges& changes) {
-  changes.stored = Bitmap::OfNonZero(marks_.data(), open_pages_.all());
+  changes.stored = Bitmap::OfNonZero(marks().data(), open_pages_.all());
   changes.changed = changes.stored.full() ? Bitmap() : Differences();
   const Pages stored = changes.stored.pages();
   const Pages written = stored | changes.changed.pages();
@@ -107,7 +117,8 @@ bool WritableBlock::TakeChanges(BlockChanges& changes) {
     return false;
   }
   if (stored != 0) {
-    changes.stored.CopyLines(ZeroBlock().data(), marks_.data());
+    is_all_marked_ = false;
+    if (marks_ != nullptr) changes.stored.CopyLines(ZeroBlock().data(), marks_->data());
     changes.changed -= changes.stored;
   }
   Used();
@@ -119,7 +130,7 @@ bool WritableBlock::LooksDense() const {
   int written = 0;
   for (Pages pages = open_pages_.all(); pages != 0; pages &= pages - 1) {
     const std::size_t at = std::countr_zero(pages) * (kPageBytes + 3 * kLineBytes);  // Not in step with a stride.
-    written += std::memcmp(&marks_[at], ZeroBlock().data(), kLineBytes) != 0 ||
+    written += std::memcmp(&marks()[at], ZeroBlock().data(), kLineBytes) != 0 ||
                std::memcmp(&contents_[at], &baseline()[at], kLineBytes) != 0;
   }
   return 4 * written >= std::popcount(kAllPages);
@@ -161,7 +172,9 @@ Block& WritableBlock::MutableBaseline() {
 std::uint64_t WritableBlocks::ScratchBytes(const MemoryBudget& budget) { return 2 * kBlockBytes * MostSlots(budget); }
 
 WritableBlocks::WritableBlocks(Sandbox& sandbox, MemoryBudget& budget, std::uint64_t own_bytes)
-    : sandbox_(sandbox), share_(budget, kSlotBytes, {kFewestSlots, MostSlots(budget)}, own_bytes) {}
+    : sandbox_(sandbox),
+      share_(budget, kSlotBytes, {kFewestSlots, MostSlots(budget)}, own_bytes),
+      slabs_(sandbox, budget) {}
 
 WritableBlock* WritableBlocks::Find(BlockIndex block) {
   const auto found = entries_.find(block);
@@ -192,7 +205,27 @@ WritableBlock* WritableBlocks::Add(BlockIndex block, Use use, bool beyond_own) {
   WritableBlock& writable =
       entries_.try_emplace(block, slot, at(ContentsOffset(slot)), at(MarksOffset(slot))).first->second;
   if (use == Use::kRead) writable.open_pages().CloseAll();
+  in_slots_.insert(block);
   return &writable;
+}
+
+void WritableBlocks::AddToSlab(std::span<const BlockIndex> blocks) {
+  ScratchSlabs::Members members = 0;
+  for (const BlockIndex block : blocks) members |= 1U << std::to_underlying(block) % kFramesPerSlab;
+  slabs_.MapContents(blocks.front() - std::to_underlying(blocks.front()) % kFramesPerSlab, members);
+  for (const BlockIndex block : blocks) entries_.try_emplace(block, slabs_.ContentsOf(block));
+}
+
+void WritableBlocks::MapMarks(BlockIndex group) {
+  ScratchSlabs::Members members = 0;
+  for (ScratchSlabs::Members rest = slabs_.MembersOf(group); rest != 0; rest &= rest - 1) {
+    if (entries_.at(group + std::countr_zero(rest)).mapped_marks() == nullptr) members |= rest & -rest;
+  }
+  slabs_.MapMarks(group, members);
+  for (; members != 0; members &= members - 1) {
+    const BlockIndex block = group + std::countr_zero(members);
+    entries_.at(block).OnMarksMapped(slabs_.MarksOf(block));
+  }
 }
 
 bool WritableBlocks::Open(BlockIndex block, Pages pages) {
@@ -200,8 +233,8 @@ bool WritableBlocks::Open(BlockIndex block, Pages pages) {
   const bool splits = writable.open_pages().all() == 0;
   const Pages opened = writable.open_pages().Open(splits && !may_split_blocks() ? kAllPages : pages);
   ForEachRun(opened, [&](std::uint64_t offset, std::uint64_t size_bytes) {
-    sandbox_.MapScratch(PartOf(RangeOf(block), offset, size_bytes), ContentsOffset(writable.slot()) + offset, true);
-    sandbox_.MapScratch(PartOf(MarksOf(block), offset, size_bytes), MarksOffset(writable.slot()) + offset, false);
+    sandbox_.MapScratch(PartOf(RangeOf(block), offset, size_bytes), ContentsOffset(*writable.slot()) + offset, true);
+    sandbox_.MapScratch(PartOf(MarksOf(block), offset, size_bytes), MarksOffset(*writable.slot()) + offset, false);
   });
   return opened != 0;
 }
@@ -222,7 +255,9 @@ void WritableBlocks::Protect(BlockIndex block, Pages pages) {
 
 void WritableBlocks::Remove(BlockIndex block) {
   auto entry = entries_.extract(block);
-  const std::uint32_t slot = entry.mapped().slot();
+  if (entry.mapped().is_in_slab()) return slabs_.Unmap(block);
+  const std::uint32_t slot = *entry.mapped().slot();
+  in_slots_.erase(block);
   if (entry.mapped().open_pages().all() == kAllPages) {
     is_parked_[slot] = true;
     sandbox_.ParkScratch(RangeOf(block), ContentsOffset(slot));
@@ -233,14 +268,20 @@ void WritableBlocks::Remove(BlockIndex block) {
   free_slots_.insert(slot);
 }
 
+void WritableBlocks::Drop(BlockIndex block) {
+  if (const WritableBlock& writable = entries_.at(block); !writable.is_in_slab()) writable.mapped_marks()->fill(0);
+  Remove(block);
+}
+
 void WritableBlocks::Unmap(BlockIndex block) {
   sandbox_.Unmap(RangeOf(block));
   sandbox_.Unmap(MarksOf(block));
 }
 
 void WritableBlocks::Clear() {
-  for (const auto& [block, writable] : entries_) Unmap(block);
+  for (const auto& [block, writable] : entries_) writable.is_in_slab() ? slabs_.Unmap(block) : Unmap(block);
   entries_.clear();
+  in_slots_.clear();
   sandbox_.ReleaseScratch(ContentsOffset(0), share_.size() * kBlockBytes);
   sandbox_.ReleaseScratch(MarksOffset(0), share_.size() * kBlockBytes);
   free_slots_.clear();

@@ -12,6 +12,7 @@
 #include "execute/sandbox/sandbox.h"
 #include "execute/task/evicted_marks.h"
 #include "execute/task/open_pages.h"
+#include "execute/task/scratch_slabs.h"
 #include "execute/task/window_share.h"
 
 namespace tine {
@@ -25,12 +26,16 @@ inline const Block& ContentsOf(const Frame& frame) {
 // Being writable means nothing by itself: what was written is found by looking at the marks and the baseline.
 class WritableBlock {
  public:
-  WritableBlock(std::uint32_t slot, Block& contents, Block& marks) : slot_(slot), contents_(contents), marks_(marks) {}
+  WritableBlock(std::uint32_t slot, Block& contents, Block& marks) : slot_(slot), contents_(contents), marks_(&marks) {}
+  // In a slab. It is all zeros, and its marks are not mapped.
+  explicit WritableBlock(Block& contents) : contents_(contents), is_blank_(true) {}
 
   Block& contents() const { return contents_; }
-  Block& marks() const { return marks_; }
+  const Block& marks() const { return marks_ != nullptr ? *marks_ : is_all_marked_ ? MarkedBlock() : ZeroBlock(); }
+  Block* mapped_marks() const { return marks_; }
   const Block& baseline() const { return baseline_ ? *baseline_ : ContentsOf(frame_); }
-  std::uint32_t slot() const { return slot_; }
+  std::optional<std::uint32_t> slot() const { return slot_; }
+  bool is_in_slab() const { return !slot_; }
   OpenPages& open_pages() { return open_pages_; }
 
   // Makes the present contents the baseline. `leaf` is what they are, if a snapshot holds them.
@@ -42,7 +47,9 @@ class WritableBlock {
   void Remember(const Recipe& recipe);
   // With no changes: becomes that leaf by making only its edits. False unless they hide all those that it had before.
   Result<bool> Follow(const Leaf& leaf, const Recipe& recipe, BlobSource& source);
-  void Mark(const Mask& mask);
+  // They are clear.
+  void OnMarksMapped(Block& marks);
+  void MarkAll();
   void KeepWildStores(BlockIndex block, EvictedMarks& kept) const;
 
   Bitmap Differences() const { return Bitmap::OfDifferences(contents_.data(), baseline().data(), open_pages_.all()); }
@@ -51,7 +58,7 @@ class WritableBlock {
   // A guess, from a few lines: at least a quarter of it has been written.
   bool LooksDense() const;
   // A guess at IsStreamed, from a few marks.
-  bool LooksFilledOnce() const { return uses_ == 0 && (marks_.front() & marks_[kBlockBytes / 2 + 1]) != 0; }
+  bool LooksFilledOnce() const { return uses_ == 0 && (marks().front() & marks()[kBlockBytes / 2 + 1]) != 0; }
   // After TakeChanges: it has been filled once, and so will hardly be written again.
   bool IsStreamed(const BlockChanges& changes) const;
   // After TakeChanges, unless it is removed, one of these: moves the baseline up to the contents, or the contents back
@@ -74,9 +81,11 @@ class WritableBlock {
 
   Block& MutableBaseline();
 
-  std::uint32_t slot_;
+  std::optional<std::uint32_t> slot_;
   Block& contents_;
-  Block& marks_;
+  Block* marks_ = nullptr;
+  bool is_all_marked_ = false;       // While there are no `marks_`.
+  bool is_blank_ = false;            // Zeros, and not yet loaded.
   std::unique_ptr<Block> baseline_;  // Null: it is `frame_`.
   Frame frame_;
   std::optional<Leaf> leaf_;
@@ -100,17 +109,25 @@ class WritableBlocks {
   // Maps a block, with no marks and whatever contents. Null if there is no room.
   enum class Use : std::uint8_t { kRead, kWrite, kFill };
   WritableBlock* Add(BlockIndex block, Use use, bool beyond_own);
+  // Likewise, as zeros, for blocks of one group that the slabs have room for. Their marks are left for MapMarks.
+  void AddToSlab(std::span<const BlockIndex> blocks);
+  void MapMarks(BlockIndex group);
   // Lets these pages of a mapped block be written, by the sandbox or the node. False if they could be already.
   bool Open(BlockIndex block, Pages pages);
   // Only while no block has marks, or differs from its baseline.
   void CloseUnusedPages();
   // Those to remove when there is no room.
-  std::vector<BlockIndex> PickVictims() { return share_.PickVictims(entries_); }
-  // Its marks must be clear.
+  std::vector<BlockIndex> PickVictims() { return share_.PickVictims(in_slots_); }
+  // Its marks must be clear, unless it is in a slab.
   void Remove(BlockIndex block);
-  // Removes all, likewise, and frees their memory.
+  // The same, whatever its marks.
+  void Drop(BlockIndex block);
+  // Removes all, whose marks must be clear, and frees their memory.
   void Clear();
   const WindowShare& share() const { return share_; }
+  std::size_t slots_in_use() const { return in_slots_.size(); }
+  ScratchSlabs& slabs() { return slabs_; }
+  const ScratchSlabs& slabs() const { return slabs_; }
 
  private:
   bool may_split_blocks() const;
@@ -123,7 +140,9 @@ class WritableBlocks {
   ledger::Charge scratch_charge_{ledger::Tag::kNobody};
   std::set<std::uint32_t> free_slots_;
   std::vector<bool> is_parked_;  // By slot.
+  ScratchSlabs slabs_;
   std::map<BlockIndex, WritableBlock> entries_;
+  std::set<BlockIndex> in_slots_;  // The rest are in slabs.
 };
 
 }  // namespace tine

@@ -7,8 +7,10 @@
 #include <cerrno>
 #include <cstdlib>
 #include <cstring>
+#include <numeric>
 
 #include "toolchain/guest/exit.h"
+#include "toolchain/guest/gate.h"
 #include "toolchain/guest/image.h"
 #include "toolchain/guest/linux/descriptors.h"
 #include "toolchain/guest/linux/identity.h"
@@ -27,6 +29,30 @@ namespace {
 
 void Zero(Range bytes) {
   if (!bytes.empty()) std::memset(reinterpret_cast<void*>(bytes.begin), 0, bytes.size());
+}
+
+void ZeroPagesInUse(Range pages) {
+  for (Address page = pages.begin; page < pages.end; page += kPageBytes) {
+    const std::span words(reinterpret_cast<const std::uint64_t*>(page), kPageBytes / sizeof(std::uint64_t));
+    if (std::reduce(words.begin(), words.end(), std::uint64_t{0}, std::bit_or()) != 0) Zero({page, page + kPageBytes});
+  }
+}
+
+// They become zeros, and count as freed. It costs by the pages that have been written, however many the rest are.
+void GiveUp(Range pages) {
+  if (pages.empty()) return;
+  const Range blocks = {RoundUp(pages.begin, abi::kBlockBytes), RoundDown(pages.end, abi::kBlockBytes)};
+  if (task.heap.has_children() || pages.begin < abi::kHeap.begin || pages.end > abi::kHeap.end) {
+    Zero(pages);
+  } else if (blocks.empty()) {
+    ZeroPagesInUse(pages);
+  } else {
+    ZeroPagesInUse({pages.begin, blocks.begin});
+    ZeroPagesInUse({blocks.end, pages.end});
+    SendFrees();
+    CallNode(Call::kDropPages, blocks);
+  }
+  NoteFreed(pages);
 }
 
 // Empty if a system call would refuse them.
@@ -72,8 +98,7 @@ long Replace(Range pages) {
   }
   ForgetMappings(pages);
   Open(pages);
-  Zero(pages);
-  NoteFreed(pages);
+  GiveUp(pages);
   return static_cast<long>(pages.begin);
 }
 
@@ -206,14 +231,13 @@ void DropPages(Range pages) {
     FailTask("madvise(MADV_DONTNEED) is not supported on the program's code or variables: use memory from mmap");
   }
   const Unprotected unprotected(pages);
-  const auto drop = [](Range bytes) { Zero(bytes), NoteFreed(bytes); };
   Address done = pages.begin;
   for (const Mapping& mapping : MappingsIn(pages)) {
     const Range part = {std::max(pages.begin, mapping.pages.begin), std::min(pages.end, mapping.pages.end)};
-    drop({std::exchange(done, part.end), mapping.shared ? part.begin : part.end});
+    GiveUp({std::exchange(done, part.end), mapping.shared ? part.begin : part.end});
     if (!mapping.shared) ReadPages(mapping, part);
   }
-  drop({done, pages.end});
+  GiveUp({done, pages.end});
 }
 
 long Advise(Address first, std::size_t size_bytes, int advice) {
