@@ -11,11 +11,11 @@ def line(comment, source=SUBJECT):
     return f"{source.name}:{number}"
 
 
-def start_gdb(tine, run, where, *commands, **options):
+def start_gdb(tine, run, where, *commands, flags=(), **options):
     """`where` is a task's name or a step's number."""
     place = ("--step", where) if isinstance(where, int) else ("--task", where)
     script = [word for command in commands for word in ("-ex", command)]
-    return tine.start("debug", run, *place, "--", "-nx", "-batch", *script, **options)
+    return tine.start("debug", run, *place, *flags, "--", "-nx", "-batch", *script, **options)
 
 
 def gdb(tine, run, where, *commands, **options):

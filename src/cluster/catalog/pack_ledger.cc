@@ -138,7 +138,9 @@ bool PackLedger::IsAtHand(const FileRef& pack, const ClusterView& view) const {
 PackedFiles PackLedger::AtHand(const ClusterView& view) const {
   PackedFiles packed;
   for (const auto& [contents, holders] : entries_) {
-    if (IsAtHand(contents.pack.file, view)) packed.Add(contents.pack, contents.files);
+    if (!IsAtHand(contents.pack.file, view)) continue;
+    packed.Add(contents.pack, contents.files);
+    if (contents.checkpoints) packed.checkpoints.push_back(*contents.checkpoints);
   }
   return packed;
 }

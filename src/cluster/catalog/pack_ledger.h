@@ -17,8 +17,9 @@ struct PackContents {
   std::vector<FileRef> files;  // Each is whole in the pack.
   std::vector<TaskId> tasks;   // It has their files and text, and their results if those are files.
   FileRef answers;             // In the pack: an encoded schedule::Finished for each that is a child of the root.
+  std::optional<KeptCheckpoints> checkpoints;  // Then it has nothing else.
   TINE_FIELDS(maker, pack, files, tasks, answers)
-  TINE_ADDED_FIELDS()
+  TINE_ADDED_FIELDS(checkpoints)
 };
 
 class PackLedger {

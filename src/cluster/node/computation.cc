@@ -7,6 +7,7 @@
 #include "cluster/catalog/job_parts.h"
 #include "cluster/catalog/transfer.h"
 #include "cluster/node/task_services.h"
+#include "runs/run/kept_checkpoints.h"
 #include "runs/run/run_id.h"
 
 namespace tine {
@@ -46,6 +47,12 @@ std::pair<std::size_t, std::uint64_t> CountUnpacked(const TaskResult& root, cons
     unpacked.second += file.contents.size;
   }
   return unpacked;
+}
+
+bool MayHaveKeptCheckpoints(const TaskResult& root, std::chrono::nanoseconds wall_time) {
+  const auto failed = [](const Step& step) { return step.failure.has_value(); };
+  const bool passed = root.outcome == Outcome::kOk && std::ranges::none_of(root.transcript.steps, failed);
+  return CheckpointBudgetBytes(wall_time, passed) > 0;
 }
 
 }  // namespace
@@ -143,7 +150,11 @@ Result<TaskResult> Computation::Compute(const std::stop_token& stop) {
     published_.Witness(events);
     keep(std::move(events));
   };
+  const Deadline start = After(0s);
   Result<TaskResult> root = run_->Compute(root_stop.get_token(), publish, witness);
+  if (root && entry().level >= kLevelOfPrivateRuns && MayHaveKeptCheckpoints(*root, After(0s) - start)) {
+    FlushWorkers(TimeLimit(kPatienceWithCheckpoints, stop).token());
+  }
   const Result<Trail> trail = keeper.Finish();
   if (!trail) spdlog::warn("a run's trail is lost: {}", trail.error().message);
   trail_ = trail.value_or(Trail());
@@ -162,12 +173,14 @@ Result<ProgressKeeper::Snapshot> Computation::TakeSnapshot(BlobSink& sink) {
   return ProgressKeeper::Snapshot{TRY(published_.SoFar(sink)), published_count_, log_->safe()};
 }
 
+void Computation::FlushWorkers(const std::stop_token& stop) {
+  std::vector<NodeId> nodes = run_->Workers();
+  nodes.push_back(catalog_.peers.self());
+  packs_->Flush(std::move(nodes), stop);
+}
+
 PackedFiles Computation::CollectPacks(bool flush, const std::stop_token& stop) {
-  if (flush) {
-    std::vector<NodeId> nodes = run_->Workers();
-    nodes.push_back(catalog_.peers.self());
-    packs_->Flush(std::move(nodes), stop);
-  }
+  if (flush) FlushWorkers(stop);
   packs_->MendAll(entry(), stop);
   return packs_->AtHand();
 }

@@ -71,6 +71,7 @@ class Computation {
   RunEntry entry() const { return hooks_.entry.read(); }
 
  private:
+  void FlushWorkers(const std::stop_token& stop);
   Computation(const Catalog& catalog, const RunEntry& entry, std::unique_ptr<LeadLog> log, std::unique_ptr<LedRun> run,
               Hooks hooks);
 

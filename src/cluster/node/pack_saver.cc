@@ -9,6 +9,7 @@
 #include "cluster/catalog/transfer.h"
 #include "cluster/node/room.h"
 #include "data/store/scratch_blobs.h"
+#include "runs/run/kept_checkpoints.h"
 #include "runs/run/run_id.h"
 
 namespace tine {
@@ -76,7 +77,8 @@ PackSaver::PackSaver(const Catalog& catalog, unsigned slots, std::filesystem::pa
     : catalog_(catalog),
       most_threads_(std::min(slots + 2, 12U)),  // They mostly wait for other nodes' disks.
       scratch_folder_(std::move(scratch_folder)),
-      pool_(most_threads_) {}
+      pool_(most_threads_),
+      checkpoint_pool_(/*max_threads=*/2, /*max_queued=*/slots) {}
 
 void PackSaver::Add(EndedTask task) {
   const Account::Scope unowned(nullptr);  // A batch may outlive its run.
@@ -103,9 +105,31 @@ void PackSaver::Add(EndedTask task) {
   if (batch.due != was_due) StartThreadIfNeeded();
 }
 
+void PackSaver::Add(EndedCheckpoints ended) {
+  const Account::Scope unowned(nullptr);
+  const std::pair awaited(ended.run, After(kPatienceWithCheckpoints));
+  const auto forget = [this, awaited] {
+    const MutexLock lock(mutex_);
+    awaited_checkpoints_.extract(awaited);
+  };
+  const auto save = [this, forget, ended = std::move(ended)] {
+    if (const Result<> saved = Save(ended); !saved) {
+      spdlog::debug("run {}: task {} keeps no checkpoints: {}", ToString(ended.run), ended.offered->task.ToString(),
+                    saved.error().message);
+    }
+    forget();
+  };
+  {
+    const MutexLock lock(mutex_);
+    awaited_checkpoints_.insert(awaited);
+  }
+  if (!checkpoint_pool_.Post(save)) forget();
+}
+
 bool PackSaver::Flush(RunId run) {
   const MutexLock lock(mutex_);
-  bool is_done = true;
+  bool is_done = std::ranges::none_of(
+      awaited_checkpoints_, [&](const auto& awaited) { return awaited.first == run && !Passed(awaited.second); });
   for (Batch& batch : batches_) {
     if (batch.run != run) continue;
     is_done = false;
@@ -122,6 +146,7 @@ void PackSaver::Stop() {
     changed_.notify_all();
   }
   pool_.Stop();
+  checkpoint_pool_.Stop();
   std::list<Batch> dropped;
   const MutexLock lock(mutex_);
   dropped.swap(batches_);
@@ -176,16 +201,29 @@ bool PackSaver::SaveOrSayWhy(const Batch& batch, NodeId lead) {
 }
 
 Result<> PackSaver::Save(const Batch& batch, NodeId lead) {
-  Errand errand(catalog_.peers, stop_.get_token());
   ScratchBlobs blobs(scratch_folder_, 2 * FullBytes());
+  return Send({batch.run, batch.bytes, batch.passed}, lead, blobs, [&] { return WritePack(batch.tasks, blobs); });
+}
+
+Result<> PackSaver::Save(const EndedCheckpoints& ended) {
+  ScratchBlobs blobs(scratch_folder_, FullBytes());
+  const CheckpointPack written = TRY(WriteCheckpointPack(*ended.offered, blobs, stop_.get_token()));
+  const std::optional<NodeId> lead = ended.local->lead();
+  if (!lead) return Fail(ErrorKind::kCancelled, "the run has ended");
+  return Send({ended.run, written.pack.file.size, ended.passed}, *lead, blobs,
+              [&] { return PackContents{.pack = written.pack, .checkpoints = written.Of(ended.offered->task)}; });
+}
+
+Result<> PackSaver::Send(PlacePack request, NodeId lead, BlobSource& blobs,
+                         const std::function<Result<PackContents>()>& write) {
+  Errand errand(catalog_.peers, stop_.get_token());
   std::optional<PackContents> contents;
-  PlacePack request{batch.run, batch.bytes, batch.passed};
   for (unsigned placings = 0; placings < kMostPlacings; ++placings) {
     const PlacePack::Reply place = TRY(errand.Ask(lead, request));
     request.group = place.group;
     const std::vector<NodeId> nodes = NodesOf(place.holders);
     Failures failures = FindCrampedNodes(errand, nodes, 0);
-    if (failures.empty() && !contents) contents = TRY(WritePack(batch.tasks, blobs));
+    if (failures.empty() && !contents) contents = TRY(write());
     if (failures.empty() && contents->pack.file.size > 2 * Pack::kFullBytes) {
       failures = FindCrampedNodes(errand, nodes, contents->pack.file.size);
     }
@@ -193,7 +231,7 @@ Result<> PackSaver::Save(const Batch& batch, NodeId lead) {
     if (failures.empty()) {
       contents->maker = catalog_.peers.self();
       contents->pack.group = place.group;
-      TRY(errand.Ask(lead, NotePack{batch.run, *std::move(contents), place.holders}));
+      TRY(errand.Ask(lead, NotePack{request.run, *std::move(contents), place.holders}));
       return {};
     }
     request.failures.merge(failures);

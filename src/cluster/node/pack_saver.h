@@ -3,6 +3,7 @@
 #include <condition_variable>
 #include <filesystem>
 #include <list>
+#include <set>
 
 #include "base/worker_pool.h"
 #include "cluster/node/catalog.h"
@@ -17,9 +18,13 @@ class PackSaver {
   PackSaver(const Catalog& catalog, unsigned slots, std::filesystem::path scratch_folder);
   ~PackSaver() { Stop(); }
 
-  // Never blocks.
+  const std::filesystem::path& scratch_folder() const { return scratch_folder_; }
+
+  // Neither blocks. Checkpoints get a pack of their own, and one try.
   void Add(EndedTask task);
-  // The run's tasks wait no longer, and get only one more try. Returns whether none is left.
+  void Add(EndedCheckpoints ended);
+  // The run's tasks wait no longer, and get only one more try. Returns whether none is left, nor any checkpoints that
+  // are still worth waiting for.
   bool Flush(RunId run);
   // For before the engine goes.
   void Stop();
@@ -42,6 +47,9 @@ class PackSaver {
   void Work();
   bool SaveOrSayWhy(const Batch& batch, NodeId lead);
   Result<> Save(const Batch& batch, NodeId lead);
+  Result<> Save(const EndedCheckpoints& ended);
+  // `write` is called once there are holders with room, and leaves the pack in `blobs`.
+  Result<> Send(PlacePack request, NodeId lead, BlobSource& blobs, const std::function<Result<PackContents>()>& write);
 
   const Catalog& catalog_;
   const std::size_t most_threads_;
@@ -53,8 +61,10 @@ class PackSaver {
   std::list<Batch> batches_ GUARDED_BY(mutex_);               // The oldest first.
   std::map<RunId, Deadline> quiet_until_ GUARDED_BY(mutex_);  // These have just had a pack that was not full.
   std::size_t threads_ GUARDED_BY(mutex_) = 0;
+  std::multiset<std::pair<RunId, Deadline>> awaited_checkpoints_ GUARDED_BY(mutex_);
 
   WorkerPool pool_;
+  WorkerPool checkpoint_pool_;
 };
 
 }  // namespace tine

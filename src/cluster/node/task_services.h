@@ -27,6 +27,10 @@ class TaskServices : public RunServices {
                                            std::stop_token stop) override;
   void DoubtLead(const RunTicket& ticket) override;
   void SaveTask(EndedTask task) override { pack_saver_.Add(std::move(task)); }
+  const std::filesystem::path* FolderForKeptCheckpoints(const RunTicket& ticket) const override {
+    return ticket.level >= kLevelOfPrivateRuns ? &pack_saver_.scratch_folder() : nullptr;
+  }
+  void SaveCheckpoints(EndedCheckpoints ended) override { pack_saver_.Add(std::move(ended)); }
 
  private:
   const Catalog& catalog_;

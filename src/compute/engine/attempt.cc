@@ -115,7 +115,7 @@ Result<TaskResult> Attempt::RunFrom(const Resumption* from, PooledRunner& pooled
 
 Result<TaskResult> Attempt::RunTask(PooledRunner& pooled, schedule::Cost& cost) {
   for (const NodeId node : start_.checkpoint_on) {
-    if (checkpoint_keeper() == nullptr) break;
+    if (!has_checkpoints()) break;
     const Result<Resumption> from = checkpoints_.Fetch(node, stop_.get_token());
     Result<TaskResult> result = from ? RunFrom(&*from, pooled, cost) : std::unexpected(from.error());
     if (result || stop_.stop_requested() || (from && result.error().code != ErrorCode::kBadCheckpoint)) return result;
@@ -126,8 +126,12 @@ Result<TaskResult> Attempt::RunTask(PooledRunner& pooled, schedule::Cost& cost) 
   return RunFrom(nullptr, pooled, cost);
 }
 
+bool Attempt::has_checkpoints() const { return start_.ticket->has_checkpoints() && driver_.checkpoints().is_enabled(); }
+
 CheckpointKeeper* Attempt::checkpoint_keeper() {
-  return start_.ticket->has_checkpoints() && driver_.checkpoints().is_enabled() ? &checkpoints_ : nullptr;
+  CheckpointKeeper* for_loss = has_checkpoints() ? &checkpoints_ : nullptr;
+  const std::filesystem::path* folder = driver_.services().FolderForKeptCheckpoints(*start_.ticket);
+  return folder == nullptr || start_.remake ? for_loss : &kept_.emplace(*folder, for_loss).keeper();
 }
 
 Result<schedule::Answer> Attempt::RunAndPack(PooledRunner& pooled, schedule::Cost& cost) {
@@ -142,6 +146,8 @@ Result<schedule::Answer> Attempt::RunAndPack(PooledRunner& pooled, schedule::Cos
   if (!driver_.alone() && !start_.remake) {
     SaveIfWorthIt(driver_, site_, start_.spec, *result, answer, stopwatch_->Read().own());
   }
+  if (kept_) kept_->SaveIfWorthIt(driver_, site_, id().task, *result);
+  kept_.reset();
   return answer;
 }
 

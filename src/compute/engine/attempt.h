@@ -9,6 +9,7 @@
 #include "compute/engine/leadership.h"
 #include "compute/engine/quick_joins.h"
 #include "compute/engine/runners.h"
+#include "compute/engine/save_task.h"
 #include "compute/engine/site_reader.h"
 #include "compute/schedule/effects.h"
 #include "execute/sandbox/turn_watch.h"
@@ -106,6 +107,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   // Hands the root's events to its lead. The log must have been committed, or another attempt might differ.
   void ReleaseEvents();
 
+  bool has_checkpoints() const;  // For the loss of its node.
   CheckpointKeeper* checkpoint_keeper() override;
 
   // The real log is opened at the first logged call.
@@ -136,6 +138,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   std::atomic<bool> is_under_way_ = false;
   Reader reader_{*this};
   AttemptCheckpoints checkpoints_{driver_, start_};
+  std::optional<KeptSeries> kept_;
   Sleeper sleeper_;
   TurnWatch turn_watch_;
   // From the scheduler, for the join that is under way, and for a second try inside it: by fork. The next is last.

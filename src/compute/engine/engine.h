@@ -49,6 +49,11 @@ class RunServices {
   // It has made files, or would take long to run again. This is called before anybody hears of its end, and must not
   // block. A node that is alone does not call it.
   virtual void SaveTask(EndedTask /*task*/) {}
+
+  // Where a task's checkpoints wait for its end, if any are saved with the run. It must outlive the engine.
+  virtual const std::filesystem::path* FolderForKeptCheckpoints(const RunTicket& /*ticket*/) const { return nullptr; }
+  // As SaveTask, but a node that is alone calls it too. They can be done without.
+  virtual void SaveCheckpoints(EndedCheckpoints /*ended*/) {}
 };
 
 // A run that this node leads. As a BlobSource it reads the blobs that the root's result and transcript name, from

@@ -2,12 +2,15 @@
 
 #include "compute/engine/answer.h"
 #include "compute/engine/driver.h"
+#include "runs/run/kept_checkpoints.h"
 
 namespace tine::engine {
 namespace {
 
 // A quicker task that makes no file is run again for less than it costs to save it.
 constexpr schedule::Duration kShortestWorthSaving = std::chrono::milliseconds(250);
+// Half of the hundredth that checkpoints may cost is left for saving them.
+constexpr SeriesKeeper::Pace kOwnPace = {.shortest_interval = kShortestKeptIfFailed, .time_per_cost = 200};
 
 class SiteRun final : public LocalRun {
  public:
@@ -53,6 +56,29 @@ void SaveIfWorthIt(Driver& driver, const std::shared_ptr<Site>& site, const Task
   task.finished = schedule::FinishedOf(spec, answer, took);
   task.result = FileOf(answer);
   driver.services().SaveTask(std::move(task));
+}
+
+KeptSeries::KeptSeries(const std::filesystem::path& folder, CheckpointKeeper* leader)
+    : series_(folder), keeper_(series_, kOwnPace) {
+  if (leader != nullptr) keeper_.Follow(*leader);
+}
+
+void KeptSeries::SaveIfWorthIt(Driver& driver, const std::shared_ptr<Site>& site, const TaskId& task,
+                               const TaskResult& result) const {
+  CheckpointSeries::Ranking ranking = series_.Rank();
+  if (ranking.checkpoints.empty() || result.outcome == Outcome::kNeedsHeap) return;
+  const bool passed = result.outcome == Outcome::kOk && !result.conflict;
+  const auto local = std::make_shared<SiteRun>(driver, site);
+  CheckpointsToKeep offered{.task = task, .own_blobs = local, .ranking = std::move(ranking)};
+  offered.budget_bytes = CheckpointBudgetBytes(offered.ranking.checkpoints.front()->head().work, passed);
+  if (offered.budget_bytes == 0) return;
+  for (const auto& [name, file] : result.files) {
+    if (file.maker == task && file.contents.size >= kChunkBytes) offered.outputs.push_back(file.contents);
+  }
+  driver.services().SaveCheckpoints({.run = site->run,
+                                     .local = local,
+                                     .passed = passed,
+                                     .offered = std::make_shared<CheckpointsToKeep>(std::move(offered))});
 }
 
 }  // namespace tine::engine

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "compute/engine/site.h"
+#include "execute/task/series_keeper.h"
 
 namespace tine::engine {
 
@@ -9,5 +10,21 @@ class Driver;
 // For a task that has just ended on this node, after computing for so long: see RunServices::SaveTask.
 void SaveIfWorthIt(Driver& driver, const std::shared_ptr<Site>& site, const TaskSpec& spec, const TaskResult& result,
                    const schedule::Answer& answer, schedule::Duration took);
+
+// The checkpoints of one attempt that may be saved with its run.
+class KeptSeries {
+ public:
+  // With a `leader` they are those that the attempt takes anyway, for the loss of its node.
+  KeptSeries(const std::filesystem::path& folder, CheckpointKeeper* leader);
+
+  CheckpointKeeper& keeper() { return keeper_; }
+  // When the task has ended: see RunServices::SaveCheckpoints.
+  void SaveIfWorthIt(Driver& driver, const std::shared_ptr<Site>& site, const TaskId& task,
+                     const TaskResult& result) const;
+
+ private:
+  CheckpointSeries series_;
+  SeriesKeeper keeper_;
+};
 
 }  // namespace tine::engine

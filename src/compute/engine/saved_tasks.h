@@ -28,6 +28,15 @@ struct EndedTask {
   FileRef result;          // If that is too large to travel.
 };
 
+struct CheckpointsToKeep;
+// Of such a task, or of a root.
+struct EndedCheckpoints {
+  RunId run{};
+  std::shared_ptr<LocalRun> local;
+  bool passed = false;
+  std::shared_ptr<const CheckpointsToKeep> offered;
+};
+
 // On a run's lead: the blobs of tasks that have been saved. Thread-safe.
 class SavedTasks : public BlobSource {
  public:

@@ -41,7 +41,7 @@ Result<Stop> Sandbox::ContinueFrom(const ProcessorState& state) {
   TRY(Expect(Report::Event::kFault, Exchange({.action = Order::Action::kEnter})));
   TRY(Expect(Report::Event::kFault, Exchange({.action = Order::Action::kShowVectorState})));
   state.CopyTo(control().registers, control().vector_state);
-  return Continue();
+  return tracer_ ? TimerExpired() : Continue();
 }
 
 }  // namespace tine

@@ -48,13 +48,10 @@ Result<TaskResult> Attempt::Run(CheckpointKeeper* keeper, const Resumption* from
   TRY(FindTestPart());
   if (test_.sums_coverage()) return SumShareOfCoverage();
   SetThreadPointer(task_.fork ? task_.fork->thread_pointer : 0);
-  if (inspector_ != nullptr) inspector_->Begin({*stage_.sandbox, guest_, children_});
+  if (from == nullptr) BeginInspection(/*is_resumed=*/false);
   stage_.sandbox->set_wants_stop([this] { return IsCheckpointDue(/*is_last=*/false); });
   std::optional<Stop> stop = TRY(from != nullptr ? Resume(*from) : Enter());
-  while (stop) {
-    TRY(CheckpointIfDue(*stop));
-    stop = TRY(Dispatch(*stop));
-  }
+  while (stop) stop = TRY(Dispatch(TRY(CheckpointIfDue(*std::move(stop)))));
   ExplainFailedBoot();
 
   if (result_.outcome != Outcome::kNeedsHeap) {
@@ -113,6 +110,7 @@ Result<std::optional<Stop>> Attempt::Handle(const PageFault& fault) {
                 program.DescribeCode(fault.instruction));
   }
   const std::size_t stack = test_.is_test() ? 0 : id_.depth();  // A test goes on where the root left off.
+  TRY(CheckpointIfDue(fault, /*is_failing=*/true));
   return Dispatch(Crash{stage_.map.DescribeBadAccess(fault.address, fault.instruction, stack), SIGSEGV});
 }
 

@@ -56,8 +56,16 @@ class Attempt {
   Result<Stop> Enter();
   Result<Stop> Resume(const Resumption& from);
 
-  bool IsCheckpointDue(bool is_last);
-  Result<> CheckpointIfDue(const Stop& stop);
+  void BeginInspection(bool is_resumed);
+
+  bool CanCheckpoint() const;
+  bool IsCheckpointDue(bool is_last, bool is_failing = false);
+  Result<bool> FailsWith(const GateCall& call) const;
+  // Returns the stop to go on from.
+  Result<Stop> CheckpointIfDue(Stop stop);
+  Result<bool> CheckpointIfDue(const Stop& stop, bool is_failing);
+  Result<> TakeCheckpoint(const Stop& stop, bool is_failing);
+  std::optional<TaskPosition> FindPosition(bool is_failing);
   // Ties a checkpoint's contents to its head, and to this task of this run.
   Hash LabelOf(const Checkpoint& head) const;
   bool RestoreRest(CheckpointReader& reader) const;
@@ -166,12 +174,14 @@ class Attempt {
   TaskResult result_;  // Its outcome is kFailed from the first crash, while the task flushes its text.
   bool ended_ = false;
   CheckpointKeeper* keeper_ = nullptr;
+  std::optional<PositionReader> position_reader_;
+  std::uint64_t progress_ = 0;  // At the last checkpoint.
   WorkClock work_{*stage_.sandbox};
   TINE_CHECKPOINTED((has_polled_, answer_, grants_, random_calls_, result_, memory_, files_, transcriber_, timeout_,
                      cpu_time_then_, is_outbox_open_),
                     (stage_, task_, id_, snapshot_, host_, early_commits_, inspector_, guest_, children_, rollback_,
                      tools_, pacer_, text_held_until_, ended_, keeper_, work_, test_, cpu_clock_then_, outbox_,
-                     previewed_bytes_, next_preview_, clock_))
+                     previewed_bytes_, next_preview_, clock_, position_reader_, progress_))
 };
 
 }  // namespace tine

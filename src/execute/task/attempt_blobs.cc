@@ -31,6 +31,7 @@ class KeptBlocks final : public CachedBlocks {
 void AttemptBlobs::Begin(TaskId task, TaskHost& host) {
   task_ = std::move(task);
   host_ = &host;
+  earlier_chunks_ = nullptr;
   hinted_.clear();
 }
 
@@ -44,6 +45,9 @@ Result<Hash> AttemptBlobs::PutAt(ByteView bytes, Position position) {
 
 Result<Blob> AttemptBlobs::Get(const Ref& ref) {
   std::optional<Blob> blob = cache_.Find(ref.hash);
+  if (!blob && has_earlier_chunks() && ref.origin == task_) {
+    if (Result<Blob> chunk = earlier_chunks_->Get(ref)) return chunk;
+  }
   if (!blob) blob = TRY(host_->Get(ref));
   host_->OnRead(ref, blob->bytes().size());
   return *std::move(blob);

@@ -16,6 +16,9 @@ class AttemptBlobs : public TaskBlobs {
 
   // `host` must stay valid until the next call.
   void Begin(TaskId task, TaskHost& host);
+  // Until then too. See Resumption::chunks.
+  void set_earlier_chunks(BlobSource* chunks) { earlier_chunks_ = chunks; }
+  bool has_earlier_chunks() const { return earlier_chunks_ != nullptr; }
 
   const TaskId& task() const override { return task_; }
   Result<Hash> Put(ByteView bytes) override { return PutAt(bytes, /*position=*/{}); }
@@ -61,6 +64,7 @@ class AttemptBlobs : public TaskBlobs {
 
   RunCache& cache_;
   TaskHost* host_ = nullptr;
+  BlobSource* earlier_chunks_ = nullptr;
   TaskId task_;
   std::unordered_set<Hash> hinted_;  // Overlays that this task has already begun on.
   WorkerPool mergers_{kMergingThreads};

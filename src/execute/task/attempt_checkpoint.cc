@@ -6,29 +6,70 @@
 
 namespace tine {
 
-bool Attempt::IsCheckpointDue(bool is_last) {
-  // After a fork, what its children made and where that is would have to go with it. A rollback is soon over.
-  if (keeper_ == nullptr || children_.has_forked() || rollback_.is_active()) return false;
+// After a fork, what its children made and where that is would have to go with it. A rollback is soon over.
+bool Attempt::CanCheckpoint() const { return keeper_ != nullptr && !children_.has_forked() && !rollback_.is_active(); }
+
+bool Attempt::IsCheckpointDue(bool is_last, bool is_failing) {
+  if (!CanCheckpoint()) return false;
   work_.Tick();
-  return keeper_->IsDue({is_last, [this] {
-                           CheckpointWriter counter(stage_.blobs, nullptr);
-                           counter.Put(*this);
-                           return counter.added_bytes();
-                         }});
+  const auto estimate = [this](bool with_chunks) {
+    CheckpointWriter counter(stage_.blobs, nullptr);
+    counter.Put(*this);
+    return counter.added_bytes() - (with_chunks ? 0 : counter.estimated_chunk_bytes());
+  };
+  return keeper_->IsDue({.is_last = is_last,
+                         .estimate_bytes = [estimate] { return estimate(true); },
+                         .estimate_bytes_without_chunks = [estimate] { return estimate(false); },
+                         .is_failing = is_failing});
 }
 
-Result<> Attempt::CheckpointIfDue(const Stop& stop) {
+Result<bool> Attempt::FailsWith(const GateCall& call) const try {
+  if (call.call == std::to_underlying(abi::Call::kTimedOut)) return true;
+  return call.call == std::to_underlying(abi::Call::kExit) && TRY(guest_.Read<abi::Exit>(call.arguments)).failed != 0;
+} catch (const TaskFault&) {
+  return false;
+}
+
+Result<Stop> Attempt::CheckpointIfDue(Stop stop) {
+  if (!CanCheckpoint()) return stop;
+  const auto* call = std::get_if<GateCall>(&stop);
+  const bool is_taken = TRY(CheckpointIfDue(stop, call != nullptr && TRY(FailsWith(*call))));
+  // It has read the task's memory, and so may have mapped the very block that was missed.
+  return is_taken && std::holds_alternative<PageFault>(stop) ? stage_.sandbox->Continue() : std::move(stop);
+}
+
+Result<bool> Attempt::CheckpointIfDue(const Stop& stop, bool is_failing) {
   const auto* call = std::get_if<GateCall>(&stop);
   const auto calls = [&](abi::Call which) { return call != nullptr && call->call == std::to_underlying(which); };
   const bool forks = calls(abi::Call::kFork) || calls(abi::Call::kRunTests);
-  if (!IsCheckpointDue(/*is_last=*/forks) || !stage_.sandbox->CanSaveProcessor(stop)) return {};
+  is_failing = is_failing && result_.outcome == Outcome::kOk;
+  if (!IsCheckpointDue(/*is_last=*/forks, is_failing) || !stage_.sandbox->CanSaveProcessor(stop)) return false;
+  if (inspector_ != nullptr && !inspector_->MayCheckpoint()) return false;
+  TRY(TakeCheckpoint(stop, is_failing));
+  return true;
+}
 
+std::optional<TaskPosition> Attempt::FindPosition(bool is_failing) {
+  // A child's first few instructions still have its parent's ticks.
+  constexpr std::chrono::milliseconds kLongerThanAnyPrologue{20};
+  const bool has_begun = progress_ > 0 || id_.is_root() || work_.ReadSandbox() >= kLongerThanAnyPrologue;
+  if (!has_begun || result_.outcome != Outcome::kOk) return std::nullopt;
+  if (!position_reader_) position_reader_.emplace(*stage_.context.program);
+  Result<TaskPosition> position = position_reader_->Read(guest_);
+  if (position && is_failing) position->progress = TaskPosition::kFailing;
+  if (!position || position->progress < progress_) return std::nullopt;
+  progress_ = position->progress;
+  return *position;
+}
+
+Result<> Attempt::TakeCheckpoint(const Stop& stop, bool is_failing) {
   const auto began = std::chrono::steady_clock::now();
   Checkpoint head{.build = OwnBuild(), .heap_grants = static_cast<std::uint32_t>(grants_.size()), .work = work_.Read()};
   const ProcessorState processor = TRY(stage_.sandbox->SaveProcessor(stop));
   CheckpointWriter writer(stage_.blobs, keeper_);
   const auto write = [&]() -> Result<Checkpoint> {
     TRY(PrepareTestForCheckpoint());
+    head.position = FindPosition(is_failing);
     const LogCursor cursor = TRY(host_.log().Tell());
     writer.Put(LabelOf(head), processor, cursor, stage_.thread_pointer, stage_.map.stack_bytes(), *this);
     head.contents = TRY(writer.Finish());
@@ -42,13 +83,16 @@ Result<> Attempt::CheckpointIfDue(const Stop& stop) {
 
 Hash Attempt::LabelOf(const Checkpoint& head) const {
   const RunContext& run = stage_.context;
-  return HashWithAddedFields("checkpoint", head.build, head.heap_grants, head.work, run.cache.account().run(), run.job,
+  JobSpec job = run.job;
+  job.test_files = {};  // The list names them, and a cluster's nodes are not told.
+  return HashWithAddedFields("checkpoint", head.build, head.heap_grants, head.work, run.cache.account().run(), job,
                              HashValues("task", task_.fork, task_.index));
 }
 
 Result<Stop> Attempt::Resume(const Resumption& from) {
   const Checkpoint& head = from.checkpoint;
   if (head.build != OwnBuild()) return std::unexpected(BadCheckpoint("was taken by another build of Tine"));
+  stage_.blobs.set_earlier_chunks(from.chunks);
   CheckpointReader reader(stage_.blobs, from.blobs);
   Hash label;
   if (!reader.Open(head.contents) || !reader.Get(label)) return std::unexpected(reader.error());
@@ -74,11 +118,24 @@ Result<Stop> Attempt::Resume(const Resumption& from) {
   }
 
   work_.Set(head.work);
+  if (head.position) progress_ = head.position->progress;
   TRY(memory_.WitnessAgain());
   TRY(transcriber_.PublishAgain());
   TRY(WatchTimeout());
   KeepTimerRunning();
+  BeginInspection(/*is_resumed=*/true);
   return stage_.sandbox->ContinueFrom(processor);
+}
+
+void Attempt::BeginInspection(bool is_resumed) {
+  if (inspector_ == nullptr) return;
+  const auto take_checkpoint = [this]() -> Result<bool> {
+    if (!CanCheckpoint() || !stage_.sandbox->CanSaveProcessor(TimerExpired())) return false;
+    progress_ = std::max<std::uint64_t>(progress_, 1);  // It asks only once the task has begun.
+    TRY(TakeCheckpoint(TimerExpired(), /*is_failing=*/false));
+    return true;
+  };
+  inspector_->Begin({*stage_.sandbox, guest_, children_, is_resumed, take_checkpoint});
 }
 
 bool Attempt::RestoreRest(CheckpointReader& /*reader*/) const {

@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "data/store/blob.h"
+#include "execute/task/task_position.h"
 
 namespace tine {
 
@@ -17,8 +18,10 @@ struct Checkpoint {
   std::uint32_t heap_grants = 0;
   // The processor time that it saves: that of all the attempts that led to it.
   std::chrono::nanoseconds work{};
+  // Nothing, if the task had hardly begun, or was past its failure. Its progress is kFailing just at that.
+  std::optional<TaskPosition> position;
   TINE_FIELDS(heap_grants, work, build, contents)
-  TINE_ADDED_FIELDS()
+  TINE_ADDED_FIELDS(position)
 };
 
 // What this executable puts in Checkpoint::build.
@@ -38,6 +41,9 @@ class CheckpointKeeper {
     bool is_last = false;
     // Roughly the size of a whole checkpoint now. It walks the task's tables, so it is not for every call.
     std::function<std::uint64_t()> estimate_bytes;
+    std::function<std::uint64_t()> estimate_bytes_without_chunks;
+    // The task is at the call or the fault that fails it. It is asked only once.
+    bool is_failing = false;
   };
 
   virtual ~CheckpointKeeper() = default;
@@ -50,6 +56,9 @@ class CheckpointKeeper {
   // false, because the keeper does not have that blob, Add follows. Add may block; its error gives the checkpoint up.
   virtual bool Retain(const Hash& hash) = 0;
   virtual Result<> Add(const Hash& hash, Blob blob) = 0;
+  // The same, for a chunk of a file that the task is writing. See Resumption::chunks.
+  virtual bool RetainChunk(const Hash& hash) { return Retain(hash); }
+  virtual Result<> AddChunk(const Hash& hash, Blob blob) { return Add(hash, std::move(blob)); }
 
   // The head of the blobs that were retained or added since the last call. Every logged value that it rests on is safe.
   // Or why there is none this time, which does the task no harm. An error from here ends the attempt.
@@ -61,6 +70,9 @@ struct Resumption {
   Checkpoint checkpoint;
   // Is asked for each of its blobs, with no origin, before the task goes on. It need not check their hashes.
   BlobSource& blobs;
+  // With this, `blobs` need not have whole chunks of the task's files. They are asked of this if the task reads them
+  // again, and failing that of its host.
+  BlobSource* chunks = nullptr;
 };
 
 }  // namespace tine

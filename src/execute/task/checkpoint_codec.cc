@@ -33,21 +33,23 @@ Hash CheckpointWriter::AddBlob(ByteView bytes) {
   return hash;
 }
 
-void CheckpointWriter::AddOwnBlob(const Hash& hash) {
+void CheckpointWriter::AddOwnBlob(const Hash& hash, bool is_chunk) {
   RunCache& cache = blobs_.cache();
   if (is_estimating()) {
     const std::optional<Blob> blob = cache.IsInMemory(hash) ? cache.Find(hash) : std::nullopt;
-    added_bytes_ += blob ? blob->bytes().size() : kBlockBytes;
+    const std::uint64_t size_bytes = blob ? blob->bytes().size() : kBlockBytes;
+    added_bytes_ += size_bytes;
+    if (is_chunk) estimated_chunk_bytes_ += size_bytes;
     return;
   }
-  if (!status_ || Retain(hash)) return;
+  if (!status_ || (is_chunk ? keeper_->RetainChunk(hash) : Retain(hash))) return;
   std::optional<Blob> blob = cache.Find(hash);
   if (!blob) {
     status_ = Fail(ErrorKind::kUnavailable, "one of the task's blobs cannot be read back");
     return;
   }
   added_bytes_ += blob->bytes().size();
-  status_ = keeper_->Add(hash, *std::move(blob));
+  status_ = is_chunk ? keeper_->AddChunk(hash, *std::move(blob)) : keeper_->Add(hash, *std::move(blob));
 }
 
 void CheckpointWriter::Note(Result<> step) {
@@ -55,7 +57,7 @@ void CheckpointWriter::Note(Result<> step) {
 }
 
 void CheckpointWriter::PutBlobOf(const Ref& ref) {
-  if (ref.origin == blobs_.task()) AddOwnBlob(ref.hash);
+  if (ref.origin == blobs_.task()) AddOwnBlob(ref.hash, /*is_chunk=*/false);
 }
 
 void CheckpointWriter::PutBytes(ByteView bytes) {
@@ -119,6 +121,10 @@ std::optional<std::size_t> CheckpointReader::RestoreOwnBlob(const Hash& hash) {
     return std::nullopt;
   }
   return last_own_blob_bytes_ = blob->bytes().size();
+}
+
+bool CheckpointReader::RestoreChunk(const Hash& hash, std::size_t size_bytes) {
+  return (blobs_.has_earlier_chunks() && size_bytes == kChunkBytes) || RestoreOwnBlob(hash) == size_bytes;
 }
 
 bool CheckpointReader::Note(Result<> step) {

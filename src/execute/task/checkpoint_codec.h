@@ -44,7 +44,7 @@ class CheckpointWriter {
 
   // Each makes a blob part of the checkpoint. Its hash is for the caller to Put.
   Hash AddBlob(ByteView bytes);
-  void AddOwnBlob(const Hash& hash);
+  void AddChunk(const Hash& hash) { AddOwnBlob(hash, /*is_chunk=*/true); }
   // False, if the keeper does not have it.
   bool Retain(const Hash& hash) { return keeper_->Retain(hash); }
 
@@ -53,6 +53,7 @@ class CheckpointWriter {
   bool is_estimating() const { return keeper_ == nullptr; }
   void CountBytes(std::uint64_t size_bytes) { added_bytes_ += size_bytes; }
   std::uint64_t added_bytes() const { return added_bytes_; }
+  std::uint64_t estimated_chunk_bytes() const { return estimated_chunk_bytes_; }  // Among those.
 
   // Returns Checkpoint::contents.
   Result<Hash> Finish();
@@ -106,6 +107,7 @@ class CheckpointWriter {
     }
   }
 
+  void AddOwnBlob(const Hash& hash, bool is_chunk);
   void PutBlobOf(const Ref& ref);
   void PutBytes(ByteView bytes);
   void EndPart();
@@ -115,6 +117,7 @@ class CheckpointWriter {
   Encoder part_;
   std::vector<Hash> parts_;
   std::uint64_t added_bytes_ = 0;
+  std::uint64_t estimated_chunk_bytes_ = 0;
   Result<> status_;
 };
 
@@ -129,8 +132,7 @@ class CheckpointReader {
   // Each must be as it was constructed.
   bool Get(auto&... values) { return (GetOne(values) && ...); }
   std::optional<Blob> ReadBlob(const Hash& hash);
-  // Returns its size.
-  std::optional<std::size_t> RestoreOwnBlob(const Hash& hash);
+  bool RestoreChunk(const Hash& hash, std::size_t size_bytes);
   // For a step that can fail through no fault of the checkpoint's.
   bool Note(Result<> step);
   bool done() const { return decoder_.done(); }
@@ -221,6 +223,8 @@ class CheckpointReader {
     }
   }
 
+  // Returns its size.
+  std::optional<std::size_t> RestoreOwnBlob(const Hash& hash);
   bool GetBlobOf(const Ref& ref);
   bool GetFrees(FreeLog& log);
   bool FitsItsMask(const Edit& edit) const;

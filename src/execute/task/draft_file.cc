@@ -80,19 +80,18 @@ Result<FileRef> DraftFile::Seal() {
 
 void DraftFile::SaveRest(CheckpointWriter& writer) const {
   for (const auto& [index, hash] : stored_) {
-    if (!open_.contains(index)) writer.AddOwnBlob(hash);
+    if (!open_.contains(index)) writer.AddChunk(hash);
   }
 }
 
 bool DraftFile::RestoreRest(CheckpointReader& reader) const {
-  const auto fits = [&](std::uint64_t index, std::optional<std::size_t> size) {
-    return index < FileRef{size_}.chunk_count() && size == ChunkSize(index);
+  const std::uint64_t count = FileRef{size_}.chunk_count();
+  const auto fits = [&](const auto& open) { return open.first < count && open.second.size() == ChunkSize(open.first); };
+  const auto restore = [&](const auto& stored) {
+    const auto& [index, hash] = stored;
+    return open_.contains(index) || (index < count && reader.RestoreChunk(hash, ChunkSize(index)));
   };
-  return size_ <= kMostBytes &&
-         std::ranges::all_of(open_, [&](const auto& open) { return fits(open.first, open.second.size()); }) &&
-         std::ranges::all_of(stored_, [&](const auto& stored) {
-           return open_.contains(stored.first) || fits(stored.first, reader.RestoreOwnBlob(stored.second));
-         });
+  return size_ <= kMostBytes && std::ranges::all_of(open_, fits) && std::ranges::all_of(stored_, restore);
 }
 
 }  // namespace tine

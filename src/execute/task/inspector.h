@@ -14,12 +14,17 @@ class Inspector {
     Sandbox& sandbox;
     const GuestMemory& memory;
     Children& children;
+    bool is_resumed = false;  // From a checkpoint, at any instruction. Its first stop is a TimerExpired there.
+    // At a trap or a TimerExpired, from the registers as they are. False once the task has forked.
+    std::function<Result<bool>()> take_checkpoint;
   };
 
   virtual ~Inspector() = default;
 
-  // Before the task's first instruction.
+  // Before the attempt's first instruction.
   virtual void Begin(const Subject& subject) = 0;
+  // At a stop that it has not yet seen: whether the task is just as it would be without it.
+  virtual bool MayCheckpoint() const { return true; }
   // Sees each stop first, and each Crash that comes of one. It may let the sandbox go on, and return its next stop.
   virtual Result<std::optional<Stop>> Intercept(const Stop& stop) = 0;
   // In place of Children::Join.

@@ -30,7 +30,8 @@ Result<TaskResult> Runner::Run(const TaskSpec& task, TaskHost& host, const std::
     state_->blobs.Begin(task.id(), host);
     const Ref snapshot =
         task.fork ? task.fork->snapshot : TRY(InitialSnapshot(*state_->context.program, state_->trees, state_->blobs));
-    return Attempt(*state_, task, snapshot, host).Run(host.checkpoint_keeper(), from);
+    CheckpointKeeper* keeper = state_->context.checkpoint_keeper;
+    return Attempt(*state_, task, snapshot, host).Run(keeper != nullptr ? keeper : host.checkpoint_keeper(), from);
   };
   Result<TaskResult> result = run();
   state_->sandbox->set_wants_stop(nullptr);

@@ -26,6 +26,7 @@ struct RunContext {
   Inspector* inspector = nullptr;  // If a debugger is looking.
   std::shared_ptr<FileTables> file_tables = std::make_shared<FileTables>();
   std::shared_ptr<SharedTestList> test_list = std::make_shared<SharedTestList>();
+  CheckpointKeeper* checkpoint_keeper = nullptr;  // In place of the host's.
 };
 
 // Runs one run's tasks, one at a time, in one sandbox process. Reuse it: a sibling of the last task starts in

@@ -21,11 +21,15 @@ class WorkClock {
     if (now - *first_tick_ > std::chrono::milliseconds(1)) Set({});
   }
   std::chrono::nanoseconds Read() {
-    const std::chrono::nanoseconds total = Total();
-    if (!zero_) zero_ = total;
-    return total - *zero_;
+    if (!zero_) Set({});
+    return Total() - *zero_;
   }
-  void Set(std::chrono::nanoseconds work) { zero_ = Total() - work; }
+  // After a Read: the sandbox's part of that, and all that was Set.
+  std::chrono::nanoseconds ReadSandbox() const { return sandbox_.cpu_time() - sandbox_zero_; }
+  void Set(std::chrono::nanoseconds work) {
+    zero_ = Total() - work;
+    sandbox_zero_ = sandbox_.cpu_time() - work;
+  }
 
  private:
   std::chrono::nanoseconds Total() const {
@@ -37,6 +41,7 @@ class WorkClock {
   const Sandbox& sandbox_;
   std::optional<std::chrono::steady_clock::time_point> first_tick_;
   std::optional<std::chrono::nanoseconds> zero_;
+  std::chrono::nanoseconds sandbox_zero_{};
 };
 
 }  // namespace tine

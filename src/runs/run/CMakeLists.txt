@@ -1,6 +1,6 @@
 find_package(zstd REQUIRED)
 
-tine_library(run SOURCES cause.cc given_log.cc input_log.cc manifest.cc outputs.cc pack.cc publication.cc record.cc record_builder.cc run_id.cc run_spec.cc
+tine_library(run SOURCES cause.cc given_log.cc input_log.cc kept_checkpoints.cc manifest.cc outputs.cc pack.cc publication.cc record.cc record_builder.cc run_id.cc run_spec.cc
              salvage.cc task_log.cc task_names.cc test_outcomes.cc tool_entries.cc text_of_task.cc log_by_name.cc
              LINKS tine_task zstd::libzstd_shared)
 target_sources(tine_run PRIVATE clock_entries.cc)

@@ -106,6 +106,11 @@ Result<> SaveOutputs(const std::map<std::string, OutputFile>& files, PackedFiles
     record.makers.resize(files.size());
     record.makers[record.files.size() - 1] = file.maker;
   }
+  record.checkpoints = std::move(packed.checkpoints);
+  std::set<FileRef> with_checkpoints;
+  for (const KeptCheckpoints& kept : record.checkpoints) with_checkpoints.insert(kept.pack);
+  std::ranges::copy_if(packed.packs, std::back_inserter(record.packs),
+                       [&](const Pack& pack) { return with_checkpoints.contains(pack.file); });
   if (record.packs.empty()) record.pack_numbers.clear();
   return {};
 }

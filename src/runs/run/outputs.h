@@ -9,6 +9,7 @@ namespace tine {
 struct PackedFiles {
   std::vector<Pack> packs;
   std::map<FileRef, std::size_t> pack_of;  // A position in `packs`.
+  std::vector<KeptCheckpoints> checkpoints;
 
   void Add(const Pack& pack, std::span<const FileRef> files);
   bool Has(const FileRef& file) const { return file.size == 0 || pack_of.contains(file); }
@@ -18,7 +19,7 @@ struct PackedFiles {
 Result<> CopyOutput(const OutputFile& file, BlobSource& source, BlobSink& sink);
 
 // Makes these the record's files. Those that `packed` lacks are read from `source` and written to `sink`: in new packs
-// of `group`, unless they are only a few. The record names no pack that it does not need.
+// of `group`, unless they are only a few. The record names no pack that has neither a file of its nor checkpoints.
 Result<> SaveOutputs(const std::map<std::string, OutputFile>& files, PackedFiles packed, BlobSource& source,
                      BlobSink& sink, RunRecord& record, PackGroup group = PackGroup::kWithRecord);
 

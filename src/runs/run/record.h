@@ -90,6 +90,15 @@ struct Leftover {
   bool Valid() const { return count > 0 && std::uint64_t{first} + count <= TaskId::kSecondTry; }
 };
 
+// See kept_checkpoints.h.
+struct KeptCheckpoints {
+  TaskId task;
+  FileRef pack;
+  FileRef list;  // In the pack: an encoded CheckpointList.
+  TINE_FIELDS(task, pack, list)
+  TINE_ADDED_FIELDS()
+};
+
 // Made by RecordBuilder. A run that has no answer shows the text and steps that it has reached. If it was aborted, it
 // also has the text and files of every child of the root that had ended.
 struct RunRecord {
@@ -123,10 +132,12 @@ struct RunRecord {
   std::vector<std::uint32_t> pack_numbers;
   // Likewise: the task that makes the file again. Empty if that is not known, or if its pack never expires.
   std::vector<TaskId> makers;
+  // Each is in one of `packs`. They differ from run to run, and are in no hash.
+  std::vector<KeptCheckpoints> checkpoints;
 
   TINE_FIELDS(status, exit_code, reason, conflict, cause, stdout_text, stderr_text, text_spans, steps, step_count,
               failed_step_count, files, output_hash, steps_hash, stats)
-  TINE_ADDED_FIELDS(warnings, leftovers, failed_leftover_count, packs, pack_numbers, makers, names, tests)
+  TINE_ADDED_FIELDS(warnings, leftovers, failed_leftover_count, packs, pack_numbers, makers, names, tests, checkpoints)
 
   // The tasks are the root and those that were joined. A node that was lost takes its own counts with it.
   void SetStats(std::chrono::nanoseconds wall_time, std::chrono::nanoseconds task_cpu_time, std::uint64_t attempts,

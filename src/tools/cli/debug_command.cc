@@ -16,6 +16,7 @@ struct Flags {
   std::string run;
   std::optional<std::string> task;
   std::optional<StepNumber> step;
+  bool at_end = false;
   std::filesystem::path out_folder;
 };
 
@@ -54,7 +55,7 @@ Result<ExitCode> DebugRun(const Flags& flags, const std::vector<std::string>& gd
   const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster));
   const std::unique_ptr<SavedRun> saved = TRY(SavedRun::Open(*service, TRY(ResolveRun(*service, flags.run))));
   Console console;
-  const GdbSession session = {
+  GdbSession session = {
       .target = TRY(FindTarget(*saved, flags)),
       .gdb_arguments = gdb_arguments,
       .run_to_end = !flags.out_folder.empty(),
@@ -64,7 +65,10 @@ Result<ExitCode> DebugRun(const Flags& flags, const std::vector<std::string>& gd
   WarnIfPerhapsNeverForked(*saved, session.target.task, console);
   const std::unique_ptr<PastRun> past =
       TRY(OpenPast(*saved, flags.cluster, {session.target.task, session.target.after_join}, console));
-  const GdbSessionEnd end = TRY(Debug(*past, session));
+  const std::unique_ptr<PastTask> task = TRY(PastTask::Open(*past, session.target.task));
+  if (flags.at_end) session.start = task->starts().back();
+  session.target.at_end = flags.at_end;
+  const GdbSessionEnd end = TRY(Debug(*task, session));
 
   if (session.run_to_end) {
     if (!end.result) return Fail(ErrorKind::kCancelled, "the task was stopped before its end, so it has no files");
@@ -83,6 +87,7 @@ void AddDebugCommand(CommandLine& command_line) {
   AddRunArgument(command, flags->run);
   command.add_option("--task", flags->task, "Stop at the first line of this task")->type_name("NAME|ID");
   command.add_option("--step", flags->step, "Stop in the joining task, just after this join")->type_name("K");
+  command.add_flag("--end", flags->at_end, "Stop where the task fails or ends")->excludes("--step");
   command.add_option("--out", flags->out_folder, "After gdb, run the task to its end and save its files here")
       ->type_name("DIR");
   AddClusterOption(command, flags->cluster);

@@ -9,6 +9,7 @@
 #include "tools/cli/console.h"
 #include "tools/cli/delivery.h"
 #include "tools/cli/open_service.h"
+#include "tools/replay/checkpoint_cache.h"
 #include "tools/replay/saved_run.h"
 #include "tools/report/json.h"
 #include "tools/report/outcome_text.h"
@@ -158,6 +159,7 @@ Result<> Cancel(RunService& service, const Flags& flags, Console& console) {
 Result<> Remove(RunService& service, const Flags& flags, Console& console) {
   const RunId run = TRY(ResolveRun(service, flags.run));
   const std::vector<NodeId> unaware = TRY(service.Remove(run));
+  CheckpointCache().Remove(run);
   if (unaware.empty()) return {};
   console.Say(
       fmt::format("tine: run {} is removed, but {} may not have heard of that yet, and may give it out while etcd is "

@@ -42,9 +42,10 @@ class Supervisor {
     const Result<TaskResult> root = Supervise<TaskResult>(host_file, stop, compute, [&] { world.Close(); });
     world.Close();
     manifest_.trail = keeper.Finish().value_or(Trail());
+    const PackedFiles checkpoints = node_.checkpoints().Finish();
     if (!root) return std::unexpected(root.error());
     const auto save = [&](const std::stop_token& work) {
-      return RecordBuilder::ForAnswer(*root, run_, home_.vault(), work);
+      return RecordBuilder::ForAnswer(*root, run_, home_.vault(), work, checkpoints);
     };
     return Supervise<RunRecord>(host_file, stop, save, [&] { run_.Halt(); });
   }
@@ -58,7 +59,9 @@ class Supervisor {
   // Once Compute has failed.
   Result<RunRecord> Salvage(const Error& why) {
     TRY(published_);
-    return RecordWithSalvage(builder_, why, run_.Gather({}), home_.vault().FreeBytes(), home_.vault());
+    tine::Salvage salvage = run_.Gather({});
+    salvage.packed = node_.checkpoints().Finish();
+    return RecordWithSalvage(builder_, why, salvage, home_.vault().FreeBytes(), home_.vault());
   }
 
   Result<> Save(RunRecord record) {
@@ -164,7 +167,7 @@ Result<> ComputeAndSave(Home& home, Manifest& manifest, const NodeResources& lim
   const RunSpec& spec = manifest.spec;
   std::optional<GivenLog> given_log;
   if (spec.given_log) given_log = TRY(GivenLog::Load(home.vault(), *spec.given_log));
-  LoneNode node(home.vault(), world, std::move(given_log), TRY(ListedTools::FromEnvironment()));
+  LoneNode node(home, world, std::move(given_log), TRY(ListedTools::FromEnvironment()));
   const std::unique_ptr<Engine> engine = Engine::Start(TRY(EngineOptions(home, limits)), node, /*transport=*/nullptr);
   const std::unique_ptr<LedRun> run = TRY(engine->Lead(
       {.run = manifest.id, .epoch = manifest.epoch, .user = spec.user, .job = spec.job, .name = spec.name}));

@@ -4,7 +4,7 @@
 
 #include "compute/engine/engine.h"
 #include "runs/run/task_log.h"
-#include "runs/vault/vault.h"
+#include "tools/client/lone_checkpoints.h"
 
 namespace tine {
 
@@ -12,8 +12,12 @@ namespace tine {
 // other node to which anything could leave before that.
 class LoneNode : public RunServices, private LogStore {
  public:
-  LoneNode(Vault& vault, World& world, std::optional<GivenLog> given_log, ListedTools tools)
-      : vault_(vault), world_(world), given_log_(std::move(given_log)), tools_(std::move(tools)) {}
+  LoneNode(Home& home, World& world, std::optional<GivenLog> given_log, ListedTools tools)
+      : vault_(home.vault()),
+        checkpoints_(home),
+        world_(world),
+        given_log_(std::move(given_log)),
+        tools_(std::move(tools)) {}
 
   Result<Blob> FindSaved(const RunTicket& ticket, const Hash& hash) override;
   Result<Blob> FetchSaved(const RunTicket& ticket, const Hash& hash, const std::stop_token& stop) override;
@@ -21,6 +25,12 @@ class LoneNode : public RunServices, private LogStore {
                                            std::stop_token stop) override;
   ListedTools listed_tools() const override { return tools_; }
   void DoubtLead(const RunTicket& /*ticket*/) override {}  // There is no other.
+  const std::filesystem::path* FolderForKeptCheckpoints(const RunTicket& /*ticket*/) const override {
+    return &checkpoints_.folder();
+  }
+  void SaveCheckpoints(EndedCheckpoints ended) override { checkpoints_.Add(std::move(ended)); }
+
+  LoneCheckpoints& checkpoints() { return checkpoints_; }
 
   // Puts what has been recorded so far in the vault.
   Result<FileRef> SaveLog();
@@ -30,6 +40,7 @@ class LoneNode : public RunServices, private LogStore {
   Result<> Append(const TaskId& task, const Hash& head, std::span<const LogEntry> entries) override;
 
   Vault& vault_;
+  LoneCheckpoints checkpoints_;
   World& world_;
   const std::optional<GivenLog> given_log_;
   const ListedTools tools_;

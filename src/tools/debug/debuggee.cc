@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "base/error_code.h"
 #include "execute/task/outbox.h"
 #include "tools/debug/altered_host.h"
 
@@ -18,17 +19,9 @@ bool RunsMain(const JobSpec& job, const TaskId& task) { return task.depth() <= (
 
 }  // namespace
 
-std::optional<int> SignalFor(std::int64_t exit_code, std::string_view reason) {
-  if (exit_code <= 128 || exit_code > 128 + SIGSYS || reason.starts_with("exit with status ")) return std::nullopt;
-  return exit_code - 128;
-}
-
-Result<TaskResult> Debuggee::Run(PastRun& past, const DebugTarget& target, Driver& driver,
-                                 const std::stop_token& stop) {
-  const TaskSpec spec = TRY(past.Reach(target.task));
-  Debuggee debuggee(past, target, driver);
-  RunContext context = past.context();
-  context.inspector = &debuggee;
+Result<TaskResult> Debuggee::Run(PastTask::Replayer& replayer, const PastTask::Start& start, const DebugTarget& target,
+                                 Driver& driver, const std::stop_token& stop) {
+  Debuggee debuggee(replayer, target, driver);
   const auto is_altered = [&] {
     return debuggee.altered_ || (debuggee.split_join_ && debuggee.split_join_->has_reduced_in_parts());
   };
@@ -36,16 +29,25 @@ Result<TaskResult> Debuggee::Run(PastRun& past, const DebugTarget& target, Drive
     if (debuggee.split_join_) debuggee.split_join_->Witness(event);
     return driver.OnEvent(debuggee, event);
   };
-  AlteredHost host(past, target.task, stop,
+  AlteredHost host(replayer.task().past(), target.task, stop,
                    {is_altered, [&] { return debuggee.last_call_.arguments; }, on_event,
                     std::bind_front(&Driver::OnNotice, &driver)});
-  return TRY(Runner::Create(context))->Run(spec, host, stop);
+  return replayer.Run(start, debuggee, host, stop);
 }
 
-Debuggee::Debuggee(PastRun& past, const DebugTarget& target, Driver& driver)
-    : program_(*past.context().program),
+Result<TaskResult> Debuggee::RunFromBefore(PastTask::Replayer& replayer, const PastTask::Start& start,
+                                           const DebugTarget& target, Driver& driver, const std::stop_token& stop) {
+  Result<TaskResult> result = Run(replayer, start, target, driver, stop);
+  if (result || result.error().code != ErrorCode::kBadCheckpoint) return result;
+  return RunFromBefore(replayer, replayer.task().LastBefore(start.position.progress), target, driver, stop);
+}
+
+Debuggee::Debuggee(PastTask::Replayer& replayer, const DebugTarget& target, Driver& driver)
+    : replayer_(replayer),
+      program_(*replayer.task().past().context().program),
       task_(target.task),
-      runs_main_(RunsMain(past.context().job, task_)),
+      runs_main_(RunsMain(replayer.task().past().context().job, task_)),
+      pauses_at_end_(target.at_end),
       driver_(driver) {
   if (target.after_join) split_join_.emplace(*target.after_join);
   const auto& symbols = program_.elf().symbols;
@@ -75,6 +77,23 @@ ReadMemory Debuggee::reader() const {
   };
 }
 
+Result<std::vector<Bytes>> Debuggee::ReadWatched(const Stops& stops) const {
+  std::vector<Bytes> contents;
+  for (const auto& [range, reads_too] : stops.watches) contents.push_back(TRY(ReadSome(range.begin, range.size())));
+  return contents;
+}
+
+Result<std::optional<PastTask::Start>> Debuggee::CheckpointAfter(std::chrono::nanoseconds unsaved) {
+  if (unsaved_ < unsaved || altered_ || put_off_ || failing_ || !progress_->is_counting()) return std::nullopt;
+  if (!TRY(subject_->take_checkpoint())) return std::nullopt;
+  unsaved_ = {};
+  return replayer_.last_taken();
+}
+
+std::chrono::nanoseconds Debuggee::checkpoint_cost() const {
+  return std::max<std::chrono::nanoseconds>(replayer_.last_cost(), std::chrono::microseconds(200));
+}
+
 Result<bool> Debuggee::Write(abi::Address address, ByteView bytes) try {
   TRY(subject_->memory.Write(address, bytes));
   return true;
@@ -84,12 +103,26 @@ Result<bool> Debuggee::Write(abi::Address address, ByteView bytes) try {
 
 void Debuggee::SetBreakpoint(abi::Address address) {
   breakpoints_.insert(address);
-  if (program_.IsCode(address)) tracer().SetBreakpoint(address);
+  SyncBreakpoint(address);
 }
 
 void Debuggee::ClearBreakpoint(abi::Address address) {
   breakpoints_.erase(address);
-  tracer().ClearBreakpoint(address);
+  SyncBreakpoint(address);
+}
+
+void Debuggee::SyncBreakpoint(abi::Address address) {
+  const bool is_wanted = breakpoints_.contains(address) || progress_->tripwires().contains(address);
+  is_wanted&& program_.IsCode(address) ? tracer().SetBreakpoint(address) : tracer().ClearBreakpoint(address);
+}
+
+Result<> Debuggee::PassTripwire(abi::Address address) {
+  if (!progress_->tripwires().contains(address)) return {};
+  std::set<abi::Address> changed = progress_->tripwires();
+  TRY(progress_->OnTripwire());
+  changed.insert(progress_->tripwires().begin(), progress_->tripwires().end());
+  for (const abi::Address each : changed) SyncBreakpoint(each);
+  return {};
 }
 
 void Debuggee::WatchFromReturn(const Tracer::Watch& watch) {
@@ -98,23 +131,40 @@ void Debuggee::WatchFromReturn(const Tracer::Watch& watch) {
   tracer().SetSteppingOnReturn(true);
 }
 
-void Debuggee::ClearAll() {
-  while (!breakpoints_.empty()) ClearBreakpoint(*breakpoints_.begin());
+void Debuggee::SetStops(const Stops& stops) {
+  std::vector<abi::Address> changed;
+  std::ranges::set_symmetric_difference(breakpoints_, stops.breakpoints, std::back_inserter(changed));
+  breakpoints_ = stops.breakpoints;
+  for (const abi::Address address : changed) SyncBreakpoint(address);
   watchpoints_->Clear();
+  for (const Tracer::Watch& watch : stops.watches) watchpoints_->Add(watch);
+}
+
+std::unexpected<Error> Debuggee::Leave(Error error) {
+  alarm_.Cancel();
+  SetStops({});
+  watchpoints_->Arm();
+  for (const abi::Address address : progress_->tripwires()) tracer().ClearBreakpoint(address);
+  tracer().SetSteppingOnReturn(false);
+  replayer_.KeepSandbox();
+  return std::unexpected(std::move(error));
 }
 
 void Debuggee::Begin(const Subject& subject) {
   subject_.emplace(subject);
   watchpoints_.emplace(tracer(), reader());
-  started_ = split_join_.has_value();
+  progress_.emplace(program_, subject.memory, /*has_own_ticks=*/subject.is_resumed || task_.is_root());
+  for (const abi::Address address : progress_->tripwires()) SyncBreakpoint(address);
+  resumed_ = std::chrono::steady_clock::now();
+  started_ = is_at_checkpoint_ = subject.is_resumed;
   if (!started_) SetBreakpoint(task_.is_root() ? program_.descriptor().start_root : program_.descriptor().start_child);
 }
 
 Debuggee::Next Debuggee::Intercept(const Stop& stop) {
   if (lifted_ && (std::holds_alternative<GateCall>(stop) || std::holds_alternative<Crash>(stop))) {
-    if (breakpoints_.contains(*lifted_)) tracer().SetBreakpoint(*lifted_);
-    lifted_.reset();
+    SyncBreakpoint(*std::exchange(lifted_, std::nullopt));
   }
+  if (std::holds_alternative<TimerExpired>(stop)) return OnTimer();
   const auto* call = std::get_if<GateCall>(&stop);
   const auto* crash = std::get_if<Crash>(&stop);
   if (call == nullptr && crash == nullptr) return std::nullopt;
@@ -124,14 +174,28 @@ Debuggee::Next Debuggee::Intercept(const Stop& stop) {
   return next;
 }
 
+Debuggee::Next Debuggee::OnTimer() {
+  if (std::exchange(is_at_checkpoint_, false)) return PauseFor({Why::kGlance});
+  const abi::Address at = tracer().registers()[REG_RIP];
+  if (!alarm_.is_ringing() || stepping_ || returning_ || lifted_ || put_off_ || !program_.IsCode(at))
+    return std::nullopt;
+  // The runtime may be half way through changing the count of ticks.
+  const std::string function = program_.SymbolAt(at).value_or(Symbol()).name;
+  if (function.starts_with("tine::guest::") || function.starts_with("__tine_")) return std::nullopt;
+  return PauseFor({Why::kGlance});
+}
+
 Result<Children::Joined> Debuggee::Join(const abi::Join& join) {
   return split_join_ ? split_join_->JoinRest(subject_->children, join) : subject_->children.Join(join);
 }
 
 Debuggee::Next Debuggee::OnCall(const GateCall& call) {
   last_call_ = call;
+  tracer().registers().Set(REG_RIP, abi::kGate);  // Until a stop shows the real ones.
+  TRY(progress_->OnCall(static_cast<abi::Call>(call.call)));
+  if (const Result<> goes_on = driver_.OnCall(*this); !goes_on) return Leave(goes_on.error());
   if (std::optional<Pause> pause = TRY(PauseBefore(call))) return PutOffLastCall(*std::move(pause));
-  tracer().SetSteppingOnReturn(stepping_ || !watchpoints_->empty());
+  tracer().SetSteppingOnReturn(stepping_ || !watchpoints_->empty() || alarm_.is_ringing());
   return std::nullopt;
 }
 
@@ -156,12 +220,13 @@ Result<std::optional<Pause>> Debuggee::PauseBefore(const GateCall& call) try {
 }
 
 Result<std::optional<Pause>> Debuggee::PauseBefore(const abi::Exit& exit) const {
-  if (exit.failed == 0) return std::nullopt;
+  const std::optional<Pause> end = pauses_at_end_ ? std::optional(Pause{Why::kEnd}) : std::nullopt;
+  if (exit.failed == 0) return end;
   std::string reason =
       TRY(subject_->memory.ReadText({exit.reason.address, std::min(exit.reason.size, kMostReasonBytes)}));
   const std::optional<int> signal = SignalFor(exit.exit_code, reason);
   // When main has returned, there is no cause left to see.
-  if (runs_main_ && !signal) return std::nullopt;
+  if (runs_main_ && !signal) return end;
   return Pause{.why = Why::kFailure, .signal = signal.value_or(SIGABRT), .reason = std::move(reason)};
 }
 
@@ -173,17 +238,24 @@ Debuggee::Next Debuggee::PutOffLastCall(Pause pause) {
 
 Debuggee::Next Debuggee::OnCrash(const Crash& crash) {
   const Pause failure{.why = Why::kFailure, .signal = crash.signal, .reason = crash.reason};
-  if (crash.signal == SIGSYS) return failing_ ? std::nullopt : PutOffLastCall(failure);  // The node refused the call.
+  if (crash.signal == SIGSYS || (crash.signal != SIGTRAP && tracer().registers()[REG_RIP] == abi::kGate)) {
+    return failing_ ? std::nullopt : PutOffLastCall(failure);  // The node refused the call.
+  }
   if (crash.signal == SIGINT) return PauseFor({Why::kInterrupt});
 
   monitor::Registers& registers = tracer().registers();
   const abi::Address at = registers[REG_RIP];
+  if (crash.signal == SIGTRAP) ++trap_count_;
   if (crash.signal == SIGTRAP && registers[REG_TRAPNO] != kBreakpointException) return OnTrap();
   if (crash.signal == SIGTRAP && breakpoints_.contains(at - 1)) {
     registers.Set(REG_RIP, at - 1);
     if (std::exchange(started_, true)) return PauseFor({Why::kBreakpoint});
     ClearBreakpoint(at - 1);
     return PauseFor({.why = Why::kStart, .is_in_test = runs_main_ && !task_.is_root()});
+  }
+  if (crash.signal == SIGTRAP && progress_->tripwires().contains(at - 1)) {
+    registers.Set(REG_RIP, at - 1);
+    return PauseFor({stepping_ ? Why::kStep : Why::kGlance});
   }
   if (!program_.IsCode(at) && breakpoints_.contains(at)) return PauseFor({Why::kBreakpoint});
   if (failing_) return std::nullopt;
@@ -214,38 +286,55 @@ Debuggee::Next Debuggee::OnTrap() {
     stored = TRY(subject_->memory.Read<abi::Range>(last_call_.arguments));
   }
   const std::set<abi::Address> hits = watchpoints_->Hits(stored);
-  if (hits.empty()) return stepping_ ? PauseFor({Why::kStep}) : GoOn();
+  if (hits.empty() && stepping_) return PauseFor({Why::kStep});
+  if (hits.empty())
+    return alarm_.is_ringing() && (returned || watchpoints_->need_steps()) ? PauseFor({Why::kGlance}) : GoOn();
   unreported_ = {hits, joined ? Why::kMerge : Why::kWatch, registers[REG_RIP], registers[REG_RSP]};
   return GoOn();
 }
 
-void Debuggee::ShowTextInOutbox() try {
+void Debuggee::ShowTextInOutbox(bool is_skipped) try {
   OutboxContents outbox;
   if (program_.descriptor().rules_version < 13 || !outbox.Read(subject_->memory)) return;
   std::size_t end = 0;
   for (const auto& [stream, bytes] : outbox.texts()) {
     end += bytes.size();
     if (end <= outbox_bytes_shown_) continue;
-    driver_.OnText(JobStreamOf(stream), ByteView(bytes).last(end - std::exchange(outbox_bytes_shown_, end)));
+    if (!is_skipped) driver_.OnText(JobStreamOf(stream), ByteView(bytes).last(end - outbox_bytes_shown_));
+    outbox_bytes_shown_ = end;
   }
 } catch (const TaskFault&) {
   return;  // The attempt will find the same fault.
 }
 
-void Debuggee::ShowUnsentText() {
-  ShowTextInOutbox();
+void Debuggee::ShowUnsentText(bool is_skipped) {
+  ShowTextInOutbox(is_skipped);
   abi::UnsentText unsent;
   if (!unsent_text_ || !reader()(*unsent_text_, {reinterpret_cast<std::uint8_t*>(&unsent), sizeof unsent})) return;
   if (unsent.size <= unsent_bytes_shown_ || unsent.size > sizeof unsent.bytes) return;
-  driver_.OnText(JobStreamOf(unsent.stream),
-                 AsBytes({unsent.bytes, unsent.size}).subspan(std::exchange(unsent_bytes_shown_, unsent.size)));
+  if (!is_skipped) {
+    driver_.OnText(JobStreamOf(unsent.stream), AsBytes({unsent.bytes, unsent.size}).subspan(unsent_bytes_shown_));
+  }
+  unsent_bytes_shown_ = unsent.size;
 }
 
 Result<Resume> Debuggee::AskDriver(const Pause& pause) {
   tracer().SetStepping(false);
-  ShowUnsentText();
-  const Resume resume = TRY(driver_.OnPause(*this, pause));
+  alarm_.Cancel();
+  unsaved_ += std::chrono::steady_clock::now() - resumed_;
+  TRY(PassTripwire(tracer().registers()[REG_RIP]));
+  const bool wanted_text = driver_.wants_text();
+  if (wanted_text) ShowUnsentText(/*is_skipped=*/false);
+  Result<Resume> resume = driver_.OnPause(*this, pause);
+  if (!resume) return Leave(resume.error());
+  if (!wanted_text && driver_.wants_text()) ShowUnsentText(/*is_skipped=*/true);
   watchpoints_->Arm();
+  if (const abi::Address at = tracer().registers()[REG_RIP]; resume->passes_breakpoint && breakpoints_.contains(at)) {
+    lifted_ = at;
+    tracer().ClearBreakpoint(at);
+  }
+  resumed_ = std::chrono::steady_clock::now();
+  if (resume->glance_after) alarm_.Set(*resume->glance_after);
   return resume;
 }
 
@@ -260,7 +349,7 @@ Debuggee::Next Debuggee::GoOn() {
   while (!unreported_.watched.empty() && registers[REG_RIP] == unreported_.at &&
          registers[REG_RSP] == unreported_.stack) {
     const abi::Address watched = unreported_.watched.extract(unreported_.watched.begin()).value();
-    if (!watchpoints_->Has(watched)) continue;
+    if (!watchpoints_->Find(watched)) continue;
     stepping_ = TRY(AskDriver({.why = unreported_.why, .watched = watched, .again = unreported_.pauses++ > 0})).step;
   }
   // gdb has counted a breakpoint here, but after a further pause it may forget to step over it.
@@ -274,7 +363,7 @@ Debuggee::Next Debuggee::GoOn() {
     registers.Set(REG_RSP, put_off_->stack - sizeof(abi::Address));  // The return address is still there.
     registers.Set(REG_RDI, put_off_->call.call);
     registers.Set(REG_RSI, put_off_->call.arguments);
-    failing_ |= put_off_->pause.why == Why::kFailure;
+    failing_ |= put_off_->pause.why == Why::kFailure || put_off_->pause.why == Why::kEnd;
     put_off_.reset();
   }
   tracer().SetStepping(registers[REG_RIP] != abi::kGate && (stepping_ || watchpoints_->need_steps() || lifted_));

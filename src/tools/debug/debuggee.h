@@ -4,46 +4,14 @@
 #include <set>
 
 #include "execute/task/inspector.h"
+#include "tools/debug/insistent_timer.h"
+#include "tools/debug/pause.h"
+#include "tools/debug/progress_meter.h"
 #include "tools/debug/split_join.h"
 #include "tools/debug/watchpoints.h"
-#include "tools/replay/past_run.h"
+#include "tools/replay/past_task.h"
 
 namespace tine {
-
-// Where a task first pauses: before its first instruction, or else just after it has joined its child `after_join`.
-struct DebugTarget {
-  TaskId task;
-  std::optional<std::uint32_t> after_join;
-};
-
-// Paging, system calls and calls to the node are never a reason to pause.
-struct Pause {
-  enum class Why : std::uint8_t {
-    kStart,
-    kJoined,      // At `after_join`, and the task's call to join will now just return.
-    kJoinedPart,  // The same, but the call has more children to join, or a failure to throw.
-    kStep,
-    kBreakpoint,
-    kWatch,  // The last instruction or system call touched `watched`.
-    kMerge,  // A join changed `watched`.
-    kInterrupt,
-    kFailure,  // It is about to fail. Its stack is still as the cause left it.
-  };
-  Why why;
-  abi::Address watched = 0;
-  bool again = false;       // The task has not moved since it paused for another watched place.
-  int signal = 0;           // kFailure.
-  std::string reason;       // kFailure.
-  bool is_in_test = false;  // kStart: of a list.
-};
-
-// The signal that a task's exit code stands for, if any.
-std::optional<int> SignalFor(std::int64_t exit_code, std::string_view reason);
-
-struct Resume {
-  bool step = false;
-  bool retry = false;  // After a crash: run on from the registers as they are, rather than fail.
-};
 
 class Debuggee final : private Inspector {
  public:
@@ -52,33 +20,51 @@ class Debuggee final : private Inspector {
    public:
     virtual ~Driver() = default;
     virtual Result<Resume> OnPause(Debuggee& debuggee, const Pause& pause) = 0;
+    virtual Result<> OnCall(Debuggee& /*debuggee*/) { return {}; }  // To the node, before it is served.
     virtual Result<> OnEvent(Debuggee& /*debuggee*/, const TaskEvent& /*event*/) { return {}; }
+    // If it begins to during a pause, it is given only the text that follows.
+    virtual bool wants_text() const { return false; }
     virtual void OnText(abi::Stream /*stream*/, ByteView /*text*/) {}  // The task's own, once it is flushed.
     virtual void OnNotice(std::string_view /*line*/) {}
   };
 
-  // The result's blobs are in `past`.
-  static Result<TaskResult> Run(PastRun& past, const DebugTarget& target, Driver& driver, const std::stop_token& stop);
+  // As Replayer::Run. The result's blobs are in the task's PastRun.
+  static Result<TaskResult> Run(PastTask::Replayer& replayer, const PastTask::Start& start, const DebugTarget& target,
+                                Driver& driver, const std::stop_token& stop);
+  // The same, but from an earlier start if that one is of no use.
+  static Result<TaskResult> RunFromBefore(PastTask::Replayer& replayer, const PastTask::Start& start,
+                                          const DebugTarget& target, Driver& driver, const std::stop_token& stop);
 
   const Program& program() const { return program_; }
+  const PastTask& task() const { return replayer_.task(); }
   Tracer& tracer() const { return subject_->sandbox.tracer(); }
   Watchpoints& watchpoints() { return *watchpoints_; }
   abi::Address thread_pointer() const { return subject_->sandbox.thread_pointer(); }
+  const ProgressMeter& progress() const { return *progress_; }
+  std::uint64_t trap_count() const { return trap_count_; }
+  std::chrono::nanoseconds processor_time() const { return subject_->sandbox.cpu_time(); }
+
+  // At a pause: takes a checkpoint, if the task has run for so long without one, and can have one here.
+  Result<std::optional<PastTask::Start>> CheckpointAfter(std::chrono::nanoseconds unsaved);
+  std::chrono::nanoseconds checkpoint_cost() const;
 
   // Any of the task's memory, mapped or not, up to the first byte that it could not read itself.
   Result<Bytes> ReadSome(abi::Address address, std::uint64_t size_bytes) const;
   ReadMemory reader() const;
+  Result<std::vector<Bytes>> ReadWatched(const Stops& stops) const;
   // False if the task could not write there.
   Result<bool> Write(abi::Address address, ByteView bytes);
   // Call this on changing its memory or registers. See AlteredHost for what follows.
   void NoteAltered() { altered_ = true; }
+  bool is_altered() const { return altered_; }
 
   // One that is not in the code is hit by a jump to it. That is how gdb regains control from a function that it calls.
   void SetBreakpoint(abi::Address address);
   void ClearBreakpoint(abi::Address address);
   // For OnEvent, which comes during a gate call. At a pause, use watchpoints().
   void WatchFromReturn(const Tracer::Watch& watch);
-  void ClearAll();
+  Stops stops() const { return {.breakpoints = breakpoints_, .watches = watchpoints_->all()}; }
+  void SetStops(const Stops& stops);
 
  private:
   using Next = Result<std::optional<Stop>>;
@@ -98,7 +84,7 @@ class Debuggee final : private Inspector {
     int pauses = 0;
   };
 
-  Debuggee(PastRun& past, const DebugTarget& target, Driver& driver);
+  Debuggee(PastTask::Replayer& replayer, const DebugTarget& target, Driver& driver);
 
   void Begin(const Subject& subject) override;
   Next Intercept(const Stop& stop) override;
@@ -110,25 +96,34 @@ class Debuggee final : private Inspector {
   Next PutOffLastCall(Pause pause);
   Next OnCrash(const Crash& crash);
   Next OnTrap();
-  void ShowTextInOutbox();
-  void ShowUnsentText();
+  void ShowTextInOutbox(bool is_skipped = false);
+  Next OnTimer();
+  Result<> PassTripwire(abi::Address address);
+  void SyncBreakpoint(abi::Address address);
+  // For an error of the driver's. It leaves the sandbox fit for another replay.
+  std::unexpected<Error> Leave(Error error);
+  void ShowUnsentText(bool is_skipped);
   Result<Resume> AskDriver(const Pause& pause);
   Next PauseFor(const Pause& pause);
   Next GoOn();
 
+  PastTask::Replayer& replayer_;
   const Program& program_;
   const TaskId task_;
   const bool runs_main_;  // It is the root, or a test of a list.
+  const bool pauses_at_end_;
   Driver& driver_;
   std::optional<SplitJoin> split_join_;
   std::optional<Subject> subject_;
   std::optional<Watchpoints> watchpoints_;
+  std::optional<ProgressMeter> progress_;
   std::set<abi::Address> breakpoints_;
   std::size_t outbox_bytes_shown_ = 0;
   std::optional<abi::Address> unsent_text_;
   std::uint64_t unsent_bytes_shown_ = 0;
 
   bool started_ = false;
+  bool is_at_checkpoint_ = false;  // That it starts from.
   bool altered_ = false;
   bool stepping_ = false;
   bool returning_ = false;  // From the gate, step by step.
@@ -137,6 +132,10 @@ class Debuggee final : private Inspector {
   std::optional<PutOffCall> put_off_;
   Hits unreported_;
   std::optional<abi::Address> lifted_;  // A breakpoint, for one instruction.
+  std::uint64_t trap_count_ = 0;
+  std::chrono::nanoseconds unsaved_{};
+  std::chrono::steady_clock::time_point resumed_;
+  InsistentTimer alarm_{[this] { subject_->sandbox.Interrupt(); }};
 };
 
 }  // namespace tine

@@ -18,8 +18,16 @@ constexpr char kError[] = "E01";
 constexpr char kInterrupted[] = "T02";
 constexpr char kUnsupported[] = "";
 
-// gdb has numbers of its own. Of the signals that fail a task, only these differ from Linux's.
-int GdbSignal(int signal) { return signal == SIGBUS ? 10 : signal == SIGSYS ? 12 : signal; }
+// gdb has numbers of its own.
+int GdbSignal(int signal) {
+  constexpr int kUnknown = 143;
+  constexpr std::array kByGdbNumber = {
+      0,       SIGHUP, SIGINT,  SIGQUIT, SIGILL,    SIGTRAP, SIGABRT,  0,       SIGFPE,  SIGKILL, SIGBUS,
+      SIGSEGV, SIGSYS, SIGPIPE, SIGALRM, SIGTERM,   SIGURG,  SIGSTOP,  SIGTSTP, SIGCONT, SIGCHLD, SIGTTIN,
+      SIGTTOU, SIGIO,  SIGXCPU, SIGXFSZ, SIGVTALRM, SIGPROF, SIGWINCH, 0,       SIGUSR1, SIGUSR2, SIGPWR};
+  const auto found = std::ranges::find(kByGdbNumber, signal);
+  return found == kByGdbNumber.end() ? kUnknown : static_cast<int>(found - kByGdbNumber.begin());
+}
 
 std::string StopReply(const Pause& pause) {
   switch (pause.why) {
@@ -33,6 +41,8 @@ std::string StopReply(const Pause& pause) {
       return kInterrupted;
     case Why::kFailure:
       return fmt::format("T{:02x}", GdbSignal(pause.signal));
+    case Why::kNoHistory:
+      return "T05replaylog:begin;";
     default:
       return "T05";
   }
@@ -50,16 +60,33 @@ std::uint64_t ThreadLocalBytes(const ElfFile& elf) {
   return (range.size() + alignment - 1) / alignment * alignment;
 }
 
+std::string ListCheckpoints(const PastTask& task) {
+  std::string text;
+  for (const auto& [position, checkpoint, blobs] : task.starts()) {
+    if (!checkpoint) continue;
+    text += fmt::format("checkpoint after {:.2f} s{}{}\n", checkpoint->work / 1.0s,
+                        position.time ? fmt::format(", at time {}", *position.time) : "",
+                        position.progress == TaskPosition::kFailing ? ", at the failure" : "");
+  }
+  return text.empty() ? "no checkpoints\n" : text;
+}
+
 }  // namespace
 
-GdbServer::GdbServer(Fd socket, Debuggee& debuggee, Process sandbox, std::function<void()> on_gone)
+GdbServer::GdbServer(Fd socket, std::function<void()> on_gone)
     : link_(std::move(socket)),
-      debuggee_(debuggee),
       on_gone_(std::move(on_gone)),
-      sandbox_(std::move(sandbox)),
       listener_(std::bind_front(&GdbServer::ListenWhileRunning, this)) {}
 
-Result<std::optional<Resume>> GdbServer::Serve(const Pause& pause) {
+Result<> GdbServer::Show(Debuggee& debuggee) {
+  const std::lock_guard lock(mutex_);
+  debuggee_ = &debuggee;
+  sandbox_ = Process::Find(debuggee.tracer().pid());
+  return sandbox_ ? Result<>() : FailWithErrno("cannot find the task's sandbox");
+}
+
+Result<GdbServer::Request> GdbServer::Serve(const Pause& pause) {
+  using enum Request::Kind;
   const std::lock_guard lock(mutex_);
   stop_reply_ = StopReply(pause);
   if (std::exchange(running_, false)) {
@@ -69,20 +96,23 @@ Result<std::optional<Resume>> GdbServer::Serve(const Pause& pause) {
   while (const std::optional<std::string> packet = link_.Receive()) {
     const char command = packet->empty() ? '\0' : packet->front();
     if (command == 'k') break;
-    if (std::string_view("cCsS").contains(command)) {  // The capitals deliver a signal.
+    const bool goes_back = packet == "bc" || packet == "bs";
+    if (goes_back || std::string_view("cCsS").contains(command)) {  // The capitals deliver a signal.
       // A long `next` is a series of steps, each too short to be interrupted.
       if (link_.TakeLateInterrupt() && stop_reply_ != kInterrupted) {
         link_.Send(stop_reply_ = kInterrupted);
         continue;
       }
       running_ = true;
-      return Resume{.step = command == 's' || command == 'S', .retry = command == 'c' || command == 's'};
+      interruption_ = goes_back ? std::stop_source() : std::stop_source(std::nostopstate);
+      if (goes_back) return Request{kGoBack, {.step = packet == "bs"}};
+      return Request{kResume, {.step = command == 's' || command == 'S', .retry = command == 'c' || command == 's'}};
     }
     link_.Send(TRY(Answer(*packet)));
     if (*packet == "QStartNoAckMode") link_.StopAcknowledging();
-    if ((detached_ = command == 'D')) break;
+    if (command == 'D') return Request{kDetach};
   }
-  return std::nullopt;
+  return Request{kLeave};
 }
 
 void GdbServer::ReportEnd(const Result<TaskResult>& result) {
@@ -102,27 +132,27 @@ void GdbServer::ReportEnd(const Result<TaskResult>& result) {
 
 Result<std::string> GdbServer::Answer(std::string_view packet) {
   std::string_view rest = packet.substr(packet.empty() ? 0 : 1);
-  if (packet.starts_with('P') || packet.starts_with('M')) debuggee_.NoteAltered();
+  if (packet.starts_with('P') || packet.starts_with('M')) debuggee_->NoteAltered();
   switch (packet.empty() ? '\0' : packet.front()) {
     case '?':
       return stop_reply_;
     case 'g':
-      return ToHex(ReadRegisters(debuggee_));
+      return ToHex(ReadRegisters(*debuggee_));
     case 'P': {
       const std::uint64_t number = TakeHexField(rest);
-      WriteRegister(debuggee_, number, FromHex(rest));
+      WriteRegister(*debuggee_, number, FromHex(rest));
       return kOk;
     }
     case 'm': {
       const abi::Address address = TakeHexField(rest);
       const std::uint64_t size_bytes = std::min(TakeHexField(rest), GdbLink::kMostPacketBytes / 2);
-      const Bytes bytes = TRY(debuggee_.ReadSome(address, size_bytes));
+      const Bytes bytes = TRY(debuggee_->ReadSome(address, size_bytes));
       return bytes.empty() ? kError : ToHex(bytes);
     }
     case 'M': {
       const abi::Address address = TakeHexField(rest);
       TakeHexField(rest);  // The length.
-      return TRY(debuggee_.Write(address, FromHex(rest))) ? kOk : kError;
+      return TRY(debuggee_->Write(address, FromHex(rest))) ? kOk : kError;
     }
     case 'Z':
     case 'z':
@@ -141,10 +171,19 @@ std::string GdbServer::AnswerQuery(std::string_view packet) const {
     return packet.starts_with(prefix) && (packet.remove_prefix(prefix.size()), true);
   };
   if (take("qSupported")) {
-    return fmt::format("PacketSize={:x};QStartNoAckMode+;qXfer:features:read+;swbreak+", GdbLink::kMostPacketBytes);
+    return fmt::format(
+        "PacketSize={:x};QStartNoAckMode+;qXfer:features:read+;qXfer:libraries-svr4:read+;swbreak+;ReverseContinue+;"
+        "ReverseStep+",
+        GdbLink::kMostPacketBytes);
+  }
+  if (take("qRcmd,")) {
+    const bool is_known = AsText(FromHex(packet)) == "checkpoints";
+    return ToHex(AsBytes(is_known ? ListCheckpoints(debuggee_->task()) : "there is only `monitor checkpoints`\n"));
   }
   if (take("QStartNoAckMode")) return kOk;
   if (take("qAttached")) return "0";  // So gdb kills the task when it quits.
+  // Left to look for itself, gdb takes all of a static program for the dynamic linker, and steps back over it.
+  if (take("qXfer:libraries-svr4:read:")) return R"(l<library-list-svr4 version="1.0"/>)";
   if (take("qXfer:features:read:target.xml:")) {
     const std::string xml = DescribeRegisters();
     const std::uint64_t offset = std::min(TakeHexField(packet), xml.size());
@@ -153,7 +192,7 @@ std::string GdbServer::AnswerQuery(std::string_view packet) const {
   }
   if (take("qGetTLSAddr:")) {
     packet.remove_prefix(packet.find(',') + 1);  // The thread.
-    const abi::Address begin = debuggee_.thread_pointer() - ThreadLocalBytes(debuggee_.program().elf());
+    const abi::Address begin = debuggee_->thread_pointer() - ThreadLocalBytes(debuggee_->program().elf());
     return fmt::format("{:x}", begin + TakeHexField(packet));
   }
   return kUnsupported;
@@ -166,14 +205,14 @@ std::string GdbServer::SetOrClear(std::string_view packet) {
   const std::uint64_t kind = TakeHexField(packet);
   const abi::Address address = TakeHexField(packet);
   if (kind == kBreakpoint || kind == kHardwareBreakpoint) {
-    set ? debuggee_.SetBreakpoint(address) : debuggee_.ClearBreakpoint(address);
+    set ? debuggee_->SetBreakpoint(address) : debuggee_->ClearBreakpoint(address);
     return kOk;
   }
   // The processor cannot watch reads alone. gdb then asks for all accesses, and ignores those that change the value.
   if (kind != kWriteWatch && kind != kAccessWatch) return kUnsupported;
   const Tracer::Watch watch = {{address, address + TakeHexField(packet)}, kind == kAccessWatch};
-  if (set) return debuggee_.watchpoints().Add(watch) ? kOk : kError;
-  debuggee_.watchpoints().Remove(watch);
+  if (set) return debuggee_->watchpoints().Add(watch) ? kOk : kError;
+  debuggee_->watchpoints().Remove(watch);
   return kOk;
 }
 
@@ -183,7 +222,8 @@ void GdbServer::ListenWhileRunning(const std::stop_token& stop) {
   while (Sleep(kListenInterval, stop)) {
     const std::lock_guard lock(mutex_);
     const GdbLink::News news = running_ ? link_.Poll() : GdbLink::News::kNone;
-    if (news == GdbLink::News::kInterrupt) sandbox_.Signal(SIGINT);
+    if (news != GdbLink::News::kNone) interruption_.request_stop();
+    if (news == GdbLink::News::kInterrupt && !interruption_.stop_possible()) sandbox_->Signal(SIGINT);
     if (news == GdbLink::News::kGone) return on_gone_();
   }
 }

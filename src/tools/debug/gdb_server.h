@@ -12,13 +12,23 @@ namespace tine {
 // Shows a Debuggee to gdb as an ordinary process with one thread.
 class GdbServer {
  public:
-  // The Debuggee is at its first pause. `on_gone` is called, on another thread, if gdb goes while the task is running.
-  GdbServer(Fd socket, Debuggee& debuggee, Process sandbox, std::function<void()> on_gone);
+  struct Request {
+    enum class Kind : std::uint8_t { kResume, kGoBack, kDetach, kLeave };  // With kDetach the task is to run on.
+    Kind kind;
+    Resume resume;
+  };
 
-  // Tells gdb of a pause, and answers its questions until it resumes the task. Nothing, if it leaves instead.
-  Result<std::optional<Resume>> Serve(const Pause& pause);
-  // Whether it left with `detach`, which asks for the task to run on.
-  bool detached() const { return detached_; }
+  // `on_gone` is called, on another thread, if gdb goes while the task is running.
+  GdbServer(Fd socket, std::function<void()> on_gone);
+
+  // From now on this is the process. It is at a pause.
+  Result<> Show(Debuggee& debuggee);
+  // Tells gdb of a pause, and answers its questions until it wants the task to move, or leaves.
+  Result<Request> Serve(const Pause& pause);
+  // After kGoBack. It is stopped if gdb interrupts that, or goes.
+  std::stop_token interruption() const { return interruption_.get_token(); }
+  // While gdb is waiting for a pause.
+  void Say(std::string_view line);
 
   // The last call. The Debuggee may be gone already.
   void ReportEnd(const Result<TaskResult>& result);
@@ -27,17 +37,16 @@ class GdbServer {
   Result<std::string> Answer(std::string_view packet);
   std::string AnswerQuery(std::string_view packet) const;
   std::string SetOrClear(std::string_view packet);
-  void Say(std::string_view line);
   void ListenWhileRunning(const std::stop_token& stop);
 
   std::mutex mutex_;  // Held for as long as the task is paused.
   GdbLink link_;
-  Debuggee& debuggee_;
+  Debuggee* debuggee_ = nullptr;
   const std::function<void()> on_gone_;
-  const Process sandbox_;
+  std::optional<Process> sandbox_;
+  std::stop_source interruption_{std::nostopstate};  // While the task goes back.
   std::string stop_reply_;
   bool running_ = false;  // And gdb is waiting to hear that it has stopped.
-  bool detached_ = false;
   std::jthread listener_;
 };
 

@@ -2,16 +2,31 @@
 
 #include "tools/debug/gdb_process.h"
 #include "tools/debug/gdb_server.h"
+#include "tools/debug/instant_search.h"
+#include "tools/debug/rewinder.h"
 
 namespace tine {
 namespace {
 
+using Why = Pause::Why;
+using Request = GdbServer::Request;
+
+constexpr std::chrono::milliseconds kShortestBetweenCheckpoints{100};
+constexpr int kTimePerCheckpointCost = 30;
+
+// To go back, it has the Rewinder find the instant, ends the execution that gdb sees, and brings a new one there.
 class GdbDriver final : public Debuggee::Driver {
  public:
-  explicit GdbDriver(const GdbSession& session) : session_(session) {}
+  GdbDriver(PastTask& task, const GdbSession& session)
+      : session_(session), replayer_(task, /*is_paced=*/false), rewinder_(task, session.target) {}
 
-  Result<GdbSessionEnd> Run(PastRun& past) {
-    Result<TaskResult> result = Debuggee::Run(past, session_.target, *this, stop_.get_token());
+  Result<GdbSessionEnd> Run() {
+    Result<TaskResult> result =
+        Debuggee::RunFromBefore(replayer_, session_.start, session_.target, *this, stop_.get_token());
+    while (destination_ && !stop_.stop_requested()) {
+      search_.emplace(replayer_, session_.target, *std::exchange(destination_, std::nullopt), stop_.get_token());
+      result = search_->Reach(*this);
+    }
     if (server_) server_->ReportEnd(result);
     server_.reset();
     const bool gdb_succeeded = gdb_ && gdb_->AwaitSuccess();
@@ -21,23 +36,20 @@ class GdbDriver final : public Debuggee::Driver {
   }
 
   Result<Resume> OnPause(Debuggee& debuggee, const Pause& pause) override {
-    if (!gdb_) {
-      // Before the place that was asked for, there is nothing to do but go on.
-      if (pause.why == Pause::Why::kInterrupt || pause.why == Pause::Why::kFailure) return Resume();
+    if (landing_) return Land(debuggee, pause, *std::exchange(landing_, std::nullopt));
+    if (!gdb_ || server_) TRY(Follow(debuggee, pause));
+    if (!gdb_ && session_.target.IsAt(pause)) {
       TRY(StartGdb(debuggee, pause));
+      if (server_) return Serve(debuggee, pause);
     }
-    if (server_) {
-      if (const std::optional<Resume> resume = TRY(server_->Serve(pause))) return *resume;
-      detached_ = server_->detached();
-      server_.reset();
-      debuggee.ClearAll();
-    } else if (pause.why == Pause::Why::kInterrupt) {
-      return Fail(ErrorKind::kCancelled, "interrupted");
-    }
-    if (!detached_ && !session_.run_to_end) return Fail(ErrorKind::kCancelled, "gdb has left");
-    return Resume();
+    if (!gdb_) return WithGlances(debuggee, {});
+    if (!server_) return RunOnAlone(pause);
+    // The place that was asked for is nothing special when the task comes by again.
+    if (pause.why == Why::kGlance || (pause.is_in_call() && !resume_.step)) return WithGlances(debuggee, resume_);
+    return Serve(debuggee, pause);
   }
 
+  bool wants_text() const override { return gdb_ != nullptr; }
   void OnText(abi::Stream stream, ByteView text) override {
     if (gdb_) session_.on_text(stream, text);
   }
@@ -48,24 +60,125 @@ class GdbDriver final : public Debuggee::Driver {
 
  private:
   Result<> StartGdb(Debuggee& debuggee, const Pause& first) {
-    std::optional<Process> sandbox = Process::Find(debuggee.tracer().pid());
-    if (!sandbox) return FailWithErrno("cannot find the task's sandbox");
     gdb_ = TRY(GdbProcess::Start(debuggee.program(), session_.target, first, session_.gdb_arguments));
-    if (Fd socket = gdb_->TakeSocket()) {
-      server_.emplace(std::move(socket), debuggee, *std::move(sandbox), [this] { stop_.request_stop(); });
+    Fd socket = gdb_->TakeSocket();
+    return socket ? server_.emplace(std::move(socket), [this] { stop_.request_stop(); }).Show(debuggee) : Result<>();
+  }
+
+  // Keeps `now_` up to date, for as long as the task is as it was in the run.
+  Result<> Follow(Debuggee& debuggee, const Pause& pause) {
+    if (debuggee.is_altered() || pause.again) return {};
+    if (pause.why != Why::kWatch && pause.why != Why::kMerge) {
+      // An interruption may fall in a long loop with no tick, where nothing else leads.
+      const auto unsaved = pause.why == Why::kInterrupt ? std::chrono::nanoseconds() : TimeBetweenCheckpoints(debuggee);
+      if (const auto taken = TRY(debuggee.CheckpointAfter(unsaved))) now_.AddShortcut(*taken, now_.sightings.size());
     }
+    if (pause.why == Why::kGlance) return {};
+    const Sighting seen = TRY(Sighting::Of(debuggee, pause));
+    const bool may_not_have_moved = pause.why == Why::kFailure || pause.why == Why::kInterrupt || was_on_breakpoint_;
+    if (!may_not_have_moved || now_.sightings.empty() || seen != now_.sightings.back()) now_.Advance(seen);
+    registers_now_ = GeneralRegisters(debuggee);
     return {};
+  }
+
+  Result<Resume> Serve(Debuggee& debuggee, Pause pause) {
+    for (GdbServer& server = *server_;;) {
+      const Request request = TRY(server.Serve(pause));
+      if (request.kind == Request::Kind::kResume) {
+        was_on_breakpoint_ = debuggee.stops().breakpoints.contains(debuggee.tracer().registers()[REG_RIP]);
+        return WithGlances(debuggee, resume_ = request.resume);
+      }
+      if (request.kind != Request::Kind::kGoBack) {
+        detached_ = request.kind == Request::Kind::kDetach;
+        server_.reset();
+        debuggee.SetStops({});
+        return RunOnAlone({.why = Why::kStep});
+      }
+      const Result<Rewinder::Landing> landing = FindWayBack(debuggee, request.resume.step, server);
+      if (landing) return LeaveFor(debuggee, *landing);
+      const bool is_interrupted = landing.error().kind == ErrorKind::kCancelled;
+      if (!is_interrupted) server.Say("cannot go back: " + landing.error().message);
+      pause = {.why = is_interrupted ? Why::kInterrupt : Why::kNoHistory};
+    }
+  }
+
+  Result<Rewinder::Landing> FindWayBack(Debuggee& debuggee, bool by_one_step, GdbServer& server) {
+    if (debuggee.is_altered()) {
+      const bool has_moved = GeneralRegisters(debuggee) != registers_now_;
+      server.Say(has_moved ? "the task goes back to where gdb first changed it, and all those changes are undone"
+                           : "going back undoes all that gdb has changed in the task");
+      if (has_moved) return Rewinder::Landing{.instant = now_, .pause = {.why = Why::kNoHistory}};
+    }
+    const std::stop_token interruption = server.interruption();
+    return by_one_step ? rewinder_.StepBack(now_, interruption)
+                       : rewinder_.ContinueBack(now_, debuggee.stops(), interruption);
+  }
+
+  Result<Resume> LeaveFor(Debuggee& debuggee, const Rewinder::Landing& landing) {
+    stops_ = debuggee.stops();
+    watched_contents_ = TRY(debuggee.ReadWatched(stops_));
+    destination_ = landing.instant;
+    landing_ = landing.pause;
+    return Fail(ErrorKind::kCancelled, "gdb goes back");
+  }
+
+  Result<Resume> Land(Debuggee& debuggee, const Pause& pause, Pause shown) {
+    now_ = search_->goal();
+    if (now_.sightings.empty()) now_.Advance(TRY(Sighting::Of(debuggee, pause)));
+    registers_now_ = GeneralRegisters(debuggee);
+    debuggee.SetStops(stops_);
+    const std::vector<Bytes> contents = TRY(debuggee.ReadWatched(stops_));
+    for (std::size_t i = 0; i < contents.size() && shown.why == Why::kStep; ++i) {
+      if (contents[i] != watched_contents_[i]) shown = {.why = Why::kWatch, .watched = stops_.watches[i].range.begin};
+    }
+    TRY(server_->Show(debuggee));
+    return Serve(debuggee, shown);
+  }
+
+  // Once gdb has left.
+  Result<Resume> RunOnAlone(const Pause& pause) const {
+    if (pause.why == Why::kInterrupt) return Fail(ErrorKind::kCancelled, "interrupted");
+    if (!detached_ && !session_.run_to_end) return Fail(ErrorKind::kCancelled, "gdb has left");
+    return Resume();
+  }
+
+  static std::chrono::nanoseconds TimeBetweenCheckpoints(const Debuggee& debuggee) {
+    return std::max<std::chrono::nanoseconds>(kShortestBetweenCheckpoints,
+                                              kTimePerCheckpointCost * debuggee.checkpoint_cost());
+  }
+
+  static Resume WithGlances(const Debuggee& debuggee, Resume resume) {
+    if (!debuggee.is_altered()) resume.glance_after = TimeBetweenCheckpoints(debuggee);
+    return resume;
+  }
+
+  static Bytes GeneralRegisters(const Debuggee& debuggee) {
+    return ToBytes(BytesOf(debuggee.tracer().registers()).first(REG_EFL * sizeof(greg_t)));
   }
 
   const GdbSession& session_;
   std::stop_source stop_;
+  PastTask::Replayer replayer_;
+  Rewinder rewinder_;
   std::unique_ptr<GdbProcess> gdb_;
   std::optional<GdbServer> server_;  // While gdb is connected.
   bool detached_ = false;
+
+  Instant now_;
+  Bytes registers_now_;
+  Resume resume_;  // As gdb last asked.
+  bool was_on_breakpoint_ = false;
+
+  // Between one execution and the next.
+  std::optional<Instant> destination_;
+  std::optional<Pause> landing_;  // What gdb is to be told there.
+  Stops stops_;
+  std::vector<Bytes> watched_contents_;
+  std::optional<InstantSearch> search_;
 };
 
 }  // namespace
 
-Result<GdbSessionEnd> Debug(PastRun& past, const GdbSession& session) { return GdbDriver(session).Run(past); }
+Result<GdbSessionEnd> Debug(PastTask& task, const GdbSession& session) { return GdbDriver(task, session).Run(); }
 
 }  // namespace tine

@@ -7,6 +7,7 @@ namespace tine {
 
 struct GdbSession {
   DebugTarget target;
+  PastTask::Start start;  // It is not after the target.
   std::vector<std::string> gdb_arguments;
   bool run_to_end = false;  // Once gdb has left it.
   std::function<void(abi::Stream stream, ByteView text)> on_text;
@@ -18,6 +19,6 @@ struct GdbSessionEnd {
 };
 
 // Starts gdb once the task has been reached, and returns when the user has left it. Nothing of the run is changed.
-Result<GdbSessionEnd> Debug(PastRun& past, const GdbSession& session);
+Result<GdbSessionEnd> Debug(PastTask& task, const GdbSession& session);
 
 }  // namespace tine

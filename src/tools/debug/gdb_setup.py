@@ -92,6 +92,10 @@ def return_from_join():
         run("finish")
 
 
+def stay():
+    """The task is where it was asked to be."""
+
+
 def stay_in_join():
     """To return would join more children, or throw. So that waits until the user steps."""
     global join_to_leave
@@ -118,6 +122,16 @@ def on_stop(event):
             gdb.execute("frame")
 
 
+class Record(gdb.Command):
+    """Does nothing: the whole task is recorded already."""
+
+    def __init__(self):
+        super().__init__("record", gdb.COMMAND_OBSCURE)
+
+    def invoke(self, arguments, from_tty):
+        gdb.write("tine: the whole task is recorded already, so reverse-continue and the like work anywhere\n", gdb.STDERR)
+
+
 def load_printers():
     """gdb finds them by the name of the shared library, which a static program lacks."""
     sys.path.append("/usr/share/gcc/python")
@@ -130,8 +144,9 @@ def load_printers():
 
 
 def begin(program, socket, go_to_users_code):
-    for setting in ("sysroot /", "remotetimeout unlimited", "breakpoint always-inserted on"):
+    for setting in ("sysroot /", "remotetimeout unlimited", "breakpoint always-inserted on", "non-stop off"):
         run(f"set {setting}")
+    Record()
     run(f"file {program}")
     load_printers()
     gdb.events.stop.connect(on_stop)

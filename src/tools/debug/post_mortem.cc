@@ -101,7 +101,9 @@ struct StoreFinder final : Debuggee::Driver {
 
 Result<UsersStack> FindFailure(PastRun& past, const TaskId& task, const std::stop_token& stop) {
   FailureFinder finder;
-  const Result<TaskResult> end = Debuggee::Run(past, {task}, finder, stop);
+  const std::unique_ptr<PastTask> failed = TRY(PastTask::Open(past, task));
+  PastTask::Replayer replayer(*failed, /*is_paced=*/false);
+  const Result<TaskResult> end = Debuggee::RunFromBefore(replayer, failed->starts().back(), {task}, finder, stop);
   if (finder.stack) return *std::move(finder.stack);
   TRY(end);
   return Fail(ErrorKind::kNotFound, "task {} came to its end", task.ToString());
@@ -114,7 +116,9 @@ Result<Store> FindStore(PastRun& past, const Conflict& conflict, const TaskId& w
   });
   StoreFinder finder(past.blobs(), conflict.address, is_free,
                      is_parent ? std::optional(TaskId::FirstTryOf(conflict.task.number())) : std::nullopt);
-  const Result<TaskResult> end = Debuggee::Run(past, {writer}, finder, stop);
+  const std::unique_ptr<PastTask> task = TRY(PastTask::Open(past, writer));
+  PastTask::Replayer replayer(*task, /*is_paced=*/false);
+  const Result<TaskResult> end = Debuggee::Run(replayer, {}, {writer}, finder, stop);
   if (finder.stack) return Store{writer, *std::move(finder.stack), is_free};
   if (finder.merged_from) return FindStore(past, conflict, writer.Child(*finder.merged_from), stop);
   TRY(end);

@@ -40,8 +40,9 @@ std::set<abi::Address> Watchpoints::Hits(abi::Range stored) const {
   return hits;
 }
 
-bool Watchpoints::Has(abi::Address start) const {
-  return std::ranges::any_of(watches_, [&](const Tracer::Watch& watch) { return watch.range.begin == start; });
+std::optional<Tracer::Watch> Watchpoints::Find(abi::Address start) const {
+  const auto found = std::ranges::find(watches_, start, [](const Tracer::Watch& watch) { return watch.range.begin; });
+  return found == watches_.end() ? std::nullopt : std::optional(*found);
 }
 
 // A watch may be on what a pointer will come to point to. Until then it has no contents.

@@ -17,6 +17,7 @@ class Watchpoints {
   bool Add(const Tracer::Watch& watch);
   void Remove(const Tracer::Watch& watch);
   void Clear() { watches_.clear(); }
+  const std::vector<Tracer::Watch>& all() const { return watches_; }
   bool empty() const { return watches_.empty(); }
 
   // Before the task goes on from a pause.
@@ -26,7 +27,7 @@ class Watchpoints {
   // After a debug trap: the start of each watch that has been touched since Arm(), or that meets a range which the node
   // has `stored` to for the task.
   std::set<abi::Address> Hits(abi::Range stored) const;
-  bool Has(abi::Address start) const;
+  std::optional<Tracer::Watch> Find(abi::Address start) const;
 
  private:
   Bytes Contents(abi::Range range) const;

@@ -40,6 +40,8 @@ class Altered final : public TaskLog {
     return recorded_->NextTimeout(decide);
   }
   Result<> Commit() override { return {}; }
+  Result<LogCursor> Tell() override { return recorded_->Tell(); }
+  Result<> Seek(const LogCursor& cursor) override { return recorded_->Seek(cursor); }
 
  private:
   const std::unique_ptr<TaskLog> recorded_;

@@ -73,7 +73,7 @@ Result<Range> Executions::GrantTo(const TaskId& task, std::size_t grants, std::u
                                   const Caller& caller) {
   Lock lock(mutex_);
   Task& asking = tasks_[task];
-  if (asking.results.size() == grants) asking.results.push_back(NeedsHeap(wanted_bytes));
+  if (asking.results.size() == grants && wanted_bytes > 0) asking.results.push_back(NeedsHeap(wanted_bytes));
   asking.changed.notify_all();
   const Result<> granted = Pursue(
       lock, task.Parent(), [&] { return asking.grants.size() > grants; }, caller,

@@ -37,6 +37,7 @@ class Executions {
   // These execute what they must. kNotFound if the task ends without doing what is asked for.
   Result<TaskSpec> SpecOf(const TaskId& task, const Caller& caller);
   Result<std::shared_ptr<const TaskResult>> ResultOf(const TaskId& task, std::size_t grants, const Caller& caller);
+  // If `wanted_bytes` is 0, the trail or an execution of the task says what it asked for.
   Result<Range> GrantTo(const TaskId& task, std::size_t grants, std::uint64_t wanted_bytes, const Caller& caller);
   Result<> AwaitJoinOf(const TaskId& child, const Caller& caller);
   Result<std::vector<TaskEvent>> JournalThroughJoinOf(const TaskId& child, const Caller& caller);

@@ -79,8 +79,24 @@ class Spool : public BlobSource {
 
 // The oldest that will do, so that a run can be taken back to the release that made it.
 std::uint64_t FormatFor(const Manifest& manifest, const Bytes& encoded) {
-  if (manifest.spec.job.tests || manifest.record.names.size > 0) return kExportFormat;
+  if (!manifest.record.checkpoints.empty()) return kExportFormat;
+  if (manifest.spec.job.tests || manifest.record.names.size > 0) return kExportFormatWithoutCheckpoints;
   return encoded == EncodeFixed(manifest) ? kOldestExportFormat : kExportFormatWithoutLists;
+}
+
+// They are only a cache, so those that have expired or are damaged are left out.
+void DropLostCheckpoints(Manifest& manifest, BlobSource& source) {
+  RunRecord& record = manifest.record;
+  std::set<FileRef> lost;
+  for (const KeptCheckpoints& kept : record.checkpoints) lost.insert(kept.pack);
+  for (const Pack& pack : record.packs) {
+    const bool has_expired = manifest.files_expired && IsOfPassedTasks(pack.group);
+    if (lost.contains(pack.file) && !has_expired && CanRead(source, pack.file)) lost.erase(pack.file);
+  }
+  // They come after the packs that files name by number.
+  std::erase_if(record.packs, [&](const Pack& pack) { return lost.contains(pack.file); });
+  std::erase_if(record.checkpoints, [&](const KeptCheckpoints& kept) { return lost.contains(kept.pack); });
+  if (record.packs.empty()) record.pack_numbers.clear();
 }
 
 // An export is whole, so expired files are made again. Their packs cannot be: those depended on timing.
@@ -89,7 +105,7 @@ Result<std::set<FileRef>> PackExpiredFiles(Manifest& manifest, BlobSource& sourc
   RunRecord& record = manifest.record;
   const std::vector<FileRef> stored = manifest.Files();
   std::map<std::string, OutputFile> files;
-  PackedFiles kept{record.packs};
+  PackedFiles kept{.packs = record.packs, .checkpoints = record.checkpoints};
   for (std::size_t place = 0; const auto& [name, contents] : record.files) {
     files[name] = {record.makers.empty() ? TaskId() : record.makers[place], contents};
     const std::uint32_t number = record.PackNumberAt(place++);
@@ -127,6 +143,7 @@ Result<> WriteExport(SavedRun& saved, ExportedTrail trail, std::ostream& out) {
   Manifest manifest = saved.manifest();
   manifest.acknowledged = false;
   manifest.replicas.clear();
+  DropLostCheckpoints(manifest, saved);
   std::error_code no_folder;
   ScratchBlobs scratch(std::filesystem::temp_directory_path(no_folder), Pack::kFullBytes);
   const std::set<FileRef> remade =

@@ -19,6 +19,9 @@ class PastHost final : public TaskHost {
     Executions& recorded;  // They make blobs again. The same, unless the attempt has left the record.
   };
 
+  // For AwaitGrant, from an attempt that starts after it had asked.
+  static constexpr std::uint64_t kAsRecorded = 0;
+
   PastHost(const Past& past, TaskId task, Executions::Caller caller, OnEvent on_event = {});
 
   Result<Blob> Get(const Ref& ref) override { return blobs_.Get(ref); }

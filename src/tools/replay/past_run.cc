@@ -146,7 +146,7 @@ Result<std::unique_ptr<PastRun>> PastRun::Open(std::unique_ptr<State> state) {
   SavedRun& saved = state->saved;
   const Manifest& manifest = saved.manifest();
   state->log = TRY(saved.Explained(manifest.input_log, GivenLog::Load(saved, manifest.input_log)));
-  state->run_cache = TRY(state->cache.OpenRun());
+  state->run_cache = TRY(state->cache.OpenRun(manifest.id));
   auto program = TRY(Program::Load(TRY(saved.Read(manifest.spec.job.program))));
   const RunContext& context =
       state->context.emplace(manifest.spec.job, std::move(program), *state->run_cache, kWindowBytes);

@@ -1,0 +1,73 @@
+"""A run keeps checkpoints of its failed tests, from which replays start. Without them they are slower, and still right."""
+
+import re
+import shutil
+
+import pytest
+
+from harness.build import REPO, compile_program
+from harness.debugger import assert_in_order, gdb, line
+from harness.listed import write_list
+
+SOURCE = REPO / "tests/debug/long_test.cc"
+SMALL = "--slots", 1, "--memory", "256M"
+LIST = "monitor checkpoints"  # One that was tried and refused is no longer listed.
+
+
+def at_end(tine, run, task, *commands, flags=()):
+    return gdb(tine, run, task, *commands, flags=["--end", *flags])
+
+
+def states_in(text):
+    return re.search(r"rounds, from (\d+) to (\d+)", text).groups()
+
+
+@pytest.mark.parametrize(("ending", "task"), [("abort", "0"), ("crash", "0.0")])
+def test_a_failed_task_keeps_checkpoints_up_to_its_very_failure(tine, ending, task, tmp_path):
+    failed = tine.run("--no-backtrace", compile_program(SOURCE), "--", 2500, ending, *["child"] * (task != "0"))
+    first, last = states_in(failed.stdout)
+    commands = [LIST, "print state", "tbreak EndRound", "reverse-continue", "print read_back", "continue", "print read_back"]
+    text = at_end(tine, failed.result["run"], task, *commands, "print first_state", flags=["--out", tmp_path / "out"])
+    assert_in_order(text, line(ending, SOURCE), f"= {last}\n", "EndRound", "= 0\n", "received signal", "= 2\n", f"= {first}\n")
+    assert re.search(r"checkpoint after \S+ s\ncheckpoint after \S+ s, at the failure", text), text
+    assert (tmp_path / "out/sim.log").read_bytes() == failed.files["sim.log"]
+
+
+def test_checkpoints_change_no_hash(tine):
+    program = compile_program(SOURCE)
+    first = tine.run("--no-backtrace", program, "--", 1500, "abort")
+    run = first.result["run"]
+    assert tine.run("--no-backtrace", "--input-log", run, program, "--", 1500, "abort").answer == first.answer
+
+
+def test_a_short_pass_keeps_none_but_a_replay_leaves_some_until_the_run_is_removed(tine):
+    run = tine.run(compile_program(SOURCE), "--", 1500, "pass").result["run"]
+    assert "no checkpoints" in gdb(tine, run, "0", LIST, "continue")
+    assert "checkpoint after" in gdb(tine, run, "0", LIST)
+    tine.check("rm", run)
+    assert list((tine.home / "checkpoints").iterdir()) == []
+
+
+def test_damaged_checkpoints_are_passed_over(tine):
+    passed = tine.run(compile_program(SOURCE), "--", 1500, "pass")
+    run = passed.result["run"]
+    at_end(tine, run, "0")
+    (cached,) = (tine.home / "checkpoints").iterdir()
+    whole = cached.read_bytes()
+    for place in (100, len(whole) - 2):  # In the last checkpoint, and in the file's trailer.
+        shutil.rmtree(cached.parent)
+        cached.parent.mkdir()
+        cached.write_bytes(whole[:place] + bytes([whole[place] ^ 1]) + whole[place + 1 :])
+        assert f"= {states_in(passed.stdout)[1]}\n" in at_end(tine, run, "0", "print state")
+
+
+def test_a_cluster_keeps_those_of_a_test_that_timed_out_and_an_export_has_them(start_cluster, tine, tmp_path):
+    cluster = start_cluster(3, *SMALL)
+    tests = {name: {"args": ["1000000", "pass"], "timeout": seconds} for name, seconds in (("hung", 4), ("longer", 6))}
+    run = cluster.run("--no-backtrace", "--tests", write_list(tmp_path, tests), compile_program(SOURCE)).result["run"]
+    cluster.check("export", run, tmp_path / "run.tine")
+    tine.check("import", tmp_path / "run.tine")
+    commands = LIST, "print state", "watch rounds", "reverse-continue"
+    texts = [at_end(place, run, "hung", *commands) for place in (cluster, tine)]
+    assert all("at the failure" in text and "New value" in text for text in texts), texts
+    assert re.findall(r"= \d+\n", texts[0]) == re.findall(r"= \d+\n", texts[1])
