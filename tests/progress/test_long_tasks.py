@@ -6,41 +6,15 @@ import signal
 
 import pytest
 
-from harness.build import REPO
+from harness.gated import GATED_TESTS, GatedJob
 from harness.processes import wait_until
 
 FLAGS = ("--slots", 1, "--memory", "256M")
 
 
-class GatedJob:
-    """A run of gated_tests.cc."""
-
-    def __init__(self, cluster, program, tests, gate=1, mebibytes=0):
-        self.cluster = cluster
-        self._gate = cluster.folder / "gate"
-        self._gate.write_text(str(gate))
-        self._client = cluster.start_run("--live", f"gate={self._gate}", program, "--", tests, mebibytes)
-        self.run = wait_until(self._client.run_id, "the job is accepted")
-
-    def open_gate(self, gate):
-        with open(self._gate, "r+") as file:
-            file.write(str(gate))
-
-    def await_lead_other_than(self, nodes):
-        wait_until(lambda: self.cluster.lead_of(self.run) not in nodes, "another node leads")
-        return self.cluster.lead_of(self.run)
-
-    def finish(self):
-        """A replay uses no checkpoint, and compares every step and all output."""
-        self.open_gate(2)
-        outcome = self._client.wait()
-        assert outcome.code == 0, outcome
-        self.cluster.check("replay", self.run)
-
-
 @pytest.fixture
 def start_job(compile_program):
-    return lambda cluster, **options: GatedJob(cluster, compile_program(REPO / "tests/faults/gated_tests.cc"), **options)
+    return lambda cluster, **options: GatedJob(cluster, compile_program(GATED_TESTS), **options)
 
 
 def busy_nodes(cluster):

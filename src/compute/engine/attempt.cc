@@ -26,6 +26,7 @@ constexpr std::uint64_t kShareOfMemoryNeverAborted = 8;  // See MemoryBudget::St
 constexpr std::uint64_t kShareOfMemoryForLog = 16;       // Of the lead's. Saving the log takes a few times its size.
 constexpr std::uint32_t kTurnsBetweenLooksAtDisk = 16;
 constexpr std::chrono::milliseconds kPauseWhileShort{10};
+constexpr std::chrono::milliseconds kPauseWhileParked{50};
 constexpr std::chrono::seconds kLongestFailover{60};
 constexpr std::chrono::milliseconds kPauseWithoutRoom{200};
 const Error kShortOfMemory{ErrorKind::kUnavailable, "the node is short of memory"};
@@ -74,7 +75,7 @@ void Attempt::StopTiming(Outcome& outcome) {
   const PhaseTimes read = stopwatch_->Read();
   used_.node = stopwatch_->TakeProcessorTime(used_.total());
   stopwatch_.reset();
-  outcome.cost.wall = read.own() + read[Phase::kJoin];
+  outcome.cost.wall = read.own() + read[Phase::kJoin] - parked_for_;  // Or its node would look slow.
   const std::uint64_t bytes = reads_.bytes() + outcome.cost.made.size_bytes;
   outcome.cost.data = {static_cast<std::uint32_t>(std::min<std::uint64_t>(bytes, UINT32_MAX)), read[Phase::kData],
                        reads_.source()};
@@ -354,6 +355,26 @@ Result<> Attempt::AwaitTurn() {
   SetFetching(false);
   if (stop_.stop_requested()) return Stopped();
   offer_.reset();
+  return {};
+}
+
+void Attempt::SetParked(bool is_parked) {
+  is_parked ? unparked_.Clear() : unparked_.Post(true);
+  is_parked_ = is_parked;
+}
+
+Result<> Attempt::AwaitSlot(const std::function<Result<>()>& meanwhile) {
+  driver_.Start(std::move(held_));
+  CoreSeat::Leave();
+  const auto since = std::chrono::steady_clock::now();
+  checkpoints_.set_parked_since(since);
+  while (!unparked_.WaitFor(stop_.get_token(), kPauseWhileParked)) {
+    if (stop_.stop_requested()) return Stopped();
+    TRY(meanwhile());
+  }
+  checkpoints_.set_parked_since(std::nullopt);
+  parked_for_ += std::chrono::steady_clock::now() - since;
+  CoreSeat::Take();
   return {};
 }
 

@@ -7,6 +7,7 @@
 #include "compute/engine/attempt_checkpoints.h"
 #include "compute/engine/cores.h"
 #include "compute/engine/leadership.h"
+#include "compute/engine/mailbox.h"
 #include "compute/engine/quick_joins.h"
 #include "compute/engine/runners.h"
 #include "compute/engine/save_task.h"
@@ -39,6 +40,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   void GiveWay(bool uses_up_attempt);
   bool is_under_way() const { return is_under_way_; }
   void Wake() { sleeper_.Wake(); }
+  void SetParked(bool is_parked);
   void TakeCheckpointSoon() { checkpoints_.TakeSoon(); }
   TurnWatch& turn_watch() { return turn_watch_; }
 
@@ -99,6 +101,8 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   Result<> Grant(std::uint32_t first_child, std::uint32_t index, Range grant) override;
   void Abandon(std::uint32_t first_child) override;
   Result<> AwaitTurn() override;
+  bool IsParked() const override { return is_parked_; }
+  Result<> AwaitSlot(const std::function<Result<>()>& meanwhile) override;
   void Publish(Transcript addition) override;
   void Preview(std::vector<TextPiece> text) override;
   void Retire(std::vector<Ref> refs, bool are_lineage) override;
@@ -136,6 +140,9 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   std::stop_source stop_;
   std::atomic<const Error*> why_it_gave_way_ = nullptr;
   std::atomic<bool> is_under_way_ = false;
+  std::atomic<bool> is_parked_ = false;
+  Mailbox<bool> unparked_;
+  schedule::Duration parked_for_{};
   Reader reader_{*this};
   AttemptCheckpoints checkpoints_{driver_, start_};
   std::optional<KeptSeries> kept_;

@@ -7,7 +7,15 @@
 
 namespace tine::engine {
 
+namespace {
+
 using schedule::Scheduler;
+
+// Beyond this, time for which a task is parked counts many times towards its next checkpoint.
+constexpr std::chrono::seconds kBriefParking{1};
+constexpr int kHasteWhileParked = 10;
+
+}  // namespace
 
 Result<Resumption> AttemptCheckpoints::Fetch(NodeId node, const std::stop_token& stop) {
   TRY(driver_.checkpoints().Fetch(name(), node, stop));
@@ -48,8 +56,13 @@ bool AttemptCheckpoints::IsDue(const Occasion& occasion) {
   if (writer_) return true;
   const Clock::time_point now = Clock::now();
   if (!saved_) saved_ = now;
+  Clock::duration unsaved = now - *saved_;
+  if (parked_since_) {
+    if (*saved_ > *parked_since_ && !is_wanted_) return false;
+    unsaved += kHasteWhileParked * std::max(now - *parked_since_ - kBriefParking, Clock::duration());
+  }
   const auto may_checkpoint = [&](Scheduler& scheduler) { return scheduler.MayCheckpoint(start_.id); };
-  if (is_wanted_ || (pace_.IsDue(now - *saved_, occasion) && (occasion.is_last || driver_.Tell(may_checkpoint)))) {
+  if (is_wanted_ || (pace_.IsDue(unsaved, occasion) && (occasion.is_last || driver_.Tell(may_checkpoint)))) {
     writer_ = driver_.checkpoints().store().BeginWriting(name());
   }
   return writer_ != nullptr;
@@ -59,11 +72,16 @@ Result<> AttemptCheckpoints::Finish(const Result<Checkpoint>& checkpoint, const 
   const Result<> written =
       checkpoint ? writer_->Finish(HashOfSpec(), *checkpoint) : std::unexpected(checkpoint.error());
   writer_.reset();
-  is_wanted_ = false;
+  const bool was_wanted = is_wanted_.exchange(false);
   saved_ = Clock::now();
   pace_.OnTaken(cost);
   driver_.checkpoints().Charge(cost.processor);
   if (written) {
+    if (parked_since_ || was_wanted) {
+      spdlog::info("run {}: task {} is saved after {:.1f} s of work, since {}", ToString(start_.id.run),
+                   start_.id.task.ToString(), std::chrono::duration<double>(checkpoint->work).count(),
+                   was_wanted ? "it is to leave this node" : "another has its slot");
+    }
     driver_.Tell([&](Scheduler& scheduler) { scheduler.OnCheckpointTaken(start_.id, checkpoint->work); });
   } else if (written.error().kind != ErrorKind::kCancelled && !std::exchange(has_warned_, true)) {
     spdlog::info("run {}: task {} could not take a checkpoint: {}", ToString(start_.id.run), start_.id.task.ToString(),

@@ -22,6 +22,8 @@ class AttemptCheckpoints final : public CheckpointKeeper, private BlobSource {
   void Reject(NodeId node, const Error& why);
   // The attempt has forked or ended, perhaps while a checkpoint was due.
   void Close();
+  // While it is parked it takes just one, and sooner, since it can then leave the node.
+  void set_parked_since(std::optional<std::chrono::steady_clock::time_point> since) { parked_since_ = since; }
 
   // From any thread.
   void TakeSoon() { is_wanted_ = true; }
@@ -51,6 +53,7 @@ class AttemptCheckpoints final : public CheckpointKeeper, private BlobSource {
   std::unique_ptr<CheckpointStore::Writer> writer_;  // While one is due.
   CheckpointPace pace_{start_.id.task.is_root()};
   std::optional<Clock::time_point> saved_;
+  std::optional<Clock::time_point> parked_since_;
   std::atomic<bool> is_wanted_ = false;
   bool has_warned_ = false;
 };

@@ -271,6 +271,12 @@ void Driver::Apply(const schedule::StopAttempt& stop) {
 
 void Driver::Apply(const schedule::WakeAttempt& wake) { to_wake_.push_back(attempts_.at(wake.serial)); }
 
+void Driver::Apply(const schedule::ParkAttempt& park) {
+  if (const auto attempt = attempts_.find(park.serial); attempt != attempts_.end()) {
+    attempt->second->SetParked(park.is_parked);
+  }
+}
+
 void Driver::Apply(const schedule::SendBlob& send) { blob_outbox_[{send.to, send.run}].push_back(send.hash); }
 
 void Driver::Apply(schedule::SendSpares& send) {

@@ -82,6 +82,7 @@ class Driver final : public Engine {
   void SendOutbox();
   void Apply(const schedule::StopAttempt& stop);
   void Apply(const schedule::WakeAttempt& wake);
+  void Apply(const schedule::ParkAttempt& park);
   void Apply(const schedule::SendBlob& send);
   void Apply(schedule::SendSpares& send);
   void Apply(schedule::StoreSpares& store);

@@ -2,6 +2,7 @@ tine_library(schedule
   SOURCES claims.cc crew.cc directory.cc fetches.cc forks.cc homes.cc invitations.cc layout.cc lineage.cc longest_first.cc pace.cc payoff.cc
           peers.cc placement.cc recalls.cc reports.cc rounds.cc run.cc scheduler.cc shares.cc slots.cc source_line.cc
           spares.cc spread.cc started_children.cc tasks.cc tasks_checkpoints.cc checkpoint_copies.cc checkpoint_index.cc timeline.cc
+          holdings.cc slots_preemption.cc tasks_parking.cc
   LINKS tine_workspace)
 tine_library(schedule_testing
   SOURCES testing/compute_world.cc testing/model_task.cc testing/simulated_checkpoints.cc
@@ -11,5 +12,5 @@ tine_test(schedule
   SOURCES cluster_test.cc failover_test.cc
           fetches_test.cc night_test.cc peers_test.cc placement_test.cc random_faults_test.cc scheduler_test.cc
           shares_test.cc spread_test.cc
-          timeline_test.cc
+          preemption_test.cc timeline_test.cc
   LINKS tine_schedule_testing)

@@ -22,6 +22,11 @@ class CheckpointCopies {
   enum class State : std::uint8_t { kNotTaken, kCopying, kCopied, kNoHolder };
   // Of the attempt's latest checkpoint, if that was taken at or after `since`.
   State StateOf(const TaskId& task, Time since = Time::min()) const;
+  // Whether that is as safe as it can be.
+  bool IsSavedSince(const TaskId& task, Time since) const {
+    const State state = StateOf(task, since);
+    return state == State::kCopied || state == State::kNoHolder;
+  }
 
   // As a holder.
   void OnKeep(NodeId from, const KeepCheckpoint& keep);

@@ -11,6 +11,7 @@ constexpr Duration kLineTime = 2ms;
 constexpr std::int64_t kLongestLine = 64;
 // Longer tasks are not worth hoarding, while other nodes may run out of them.
 constexpr Duration kLongestOverlapped = 500ms;
+constexpr Duration kLongestBriefWait = 1s;
 constexpr std::uint32_t kMostFetchingPerSlot = 3;
 constexpr std::size_t kWaitingRemakesPerSlot = 4;
 constexpr std::size_t kSpareWaitingRemakes = 8;
@@ -55,7 +56,45 @@ Claim& Claims::Start(const TaskId& task, Seat seat) {
 void Claims::SetPhase(Claim& claim, Claim::Phase phase) {
   Count(claim, -1);
   claim.phase = phase;
+  if (phase == Claim::Phase::kFetching) claim.fetching_since = link_.now();
   Count(claim, 1);
+}
+
+void Claims::Park(const TaskId& task) {
+  Claim& claim = claims_.at(task);
+  Count(claim, -1);
+  claim.parked = true;
+  Count(claim, 1);
+  parked_[task] = link_.now();
+  link_.Emit(ParkAttempt{claim.serial, /*is_parked=*/true});
+}
+
+void Claims::Unpark(const TaskId& task, Seat seat) {
+  Claim& claim = claims_.at(task);
+  Count(claim, -1);
+  claim.parked = false;
+  claim.extra = seat == Seat::kExtra;
+  Count(claim, 1);
+  link_.Emit(ParkAttempt{claim.serial, /*is_parked=*/false});
+  parked_.erase(task);
+}
+
+void Claims::SeatExtra() {
+  for (auto& [task, claim] : claims_) {
+    if (!claim.extra || !claim.is_running()) continue;
+    Count(claim, -1);
+    claim.extra = false;
+    return Count(claim, 1);
+  }
+}
+
+std::uint32_t Claims::CountBriefWaits() const {
+  if (fetching_ == 0 || (recent_time_ > 0s && recent_time_ < kLongestOverlapped)) return 0;
+  return std::ranges::count_if(claims_, [&](const auto& entry) {
+    const Claim& claim = entry.second;
+    return claim.phase == Claim::Phase::kFetching && !claim.parked && !claim.extra &&
+           link_.now() - claim.fetching_since < kLongestBriefWait;
+  });
 }
 
 void Claims::Remove(const TaskId& task) {
@@ -63,6 +102,7 @@ void Claims::Remove(const TaskId& task) {
   Count(claim->second, -1);
   queued_.erase(KeyOf(task));
   critical_.erase(task);
+  parked_.erase(task);
   if (claim->second.remake) remakes_.erase({task.Name(), task});
   if (Claim* parent = Find(task.Parent()); parent != nullptr && parent->awaited_child == &*claim) {
     parent->awaited_child = nullptr;
@@ -85,6 +125,7 @@ std::vector<TaskId> Claims::LimitWaitingRemakes() {
       queued_.insert(KeyOf(task));
       link_.Stir();
     } else if (!is_early && (claim.phase == Claim::Phase::kFetching || claim.phase == Claim::Phase::kAwaiting)) {
+      if (claim.parked) Unpark(task, Seat::kSlot);
       link_.Emit(StopAttempt{std::exchange(claim.serial, 0)});
       SetPhase(claim, Claim::Phase::kDeferred);
       claim.join = {};
@@ -149,6 +190,7 @@ void Claims::Count(const Claim& claim, int change) {
   if (claim.phase == Claim::Phase::kLinedUp) lined_up_ += change;
   if (claim.phase == Claim::Phase::kFetching) fetching_ += change, link_.node().fetching += change;
   if (claim.phase == Claim::Phase::kDeferred) deferred_ += change;
+  if (claim.parked) return;
   if (claim.phase == Claim::Phase::kRunning || claim.phase == Claim::Phase::kFetching) {
     link_.node().reserved_bytes += change * claim.assignment.memory_bytes;
   }

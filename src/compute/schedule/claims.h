@@ -12,7 +12,7 @@ struct Claim {
   enum class Phase : std::uint8_t {
     kQueued,
     kLinedUp,  // See StartAttempt.
-    kRunning,  // The only phase that holds a slot.
+    kRunning,  // The only phase that holds a slot, unless it is parked.
     kAwaiting,
     kFetching,
     kDeferred,  // A remake that has no attempt, and is queued again once fewer come before it.
@@ -27,14 +27,19 @@ struct Claim {
   Time since{};                         // When it was queued.
   std::uint64_t serial = 0;             // Of its attempt.
   bool extra = false;                   // It runs beside the node's slots rather than in one.
+  bool parked = false;                  // See ParkAttempt. Only while it is kRunning or kFetching.
+  Duration expected{};                  // For how long it would run, when it was queued. Zero if unknown.
   bool awaited = false;                 // Its owner, on another node, has said that it is.
   bool backed_up = false;               // Its loan has been moved to another node, though it may have come back.
   bool awaits_client = false;           // While it is kFetching.
+  Time fetching_since{};                // Likewise.
   Join join;                            // Its latest.
   std::uint32_t forked = 0;             // How many children it has had, second tries apart.
   Time checkpoint_asked = Time::min();  // When its attempt was last told to take one.
   // Claims::LastAwaiting's note of the child that it last found this one waiting for. Null once that has ended.
   mutable const std::pair<const TaskId, Claim>* awaited_child = nullptr;
+
+  bool is_running() const { return phase == Phase::kRunning && !parked; }
 };
 
 enum class Seat : std::uint8_t {
@@ -57,6 +62,15 @@ class Claims {
   Claim& Start(const TaskId& task, Seat seat);
   // A blocked attempt takes its slot back at once, even if the node is full: it then starts nothing until it is not.
   void SetPhase(Claim& claim, Claim::Phase phase);
+  void Park(const TaskId& task);
+  void Unpark(const TaskId& task, Seat seat);
+  // With when each was parked.
+  const std::map<TaskId, Time>& parked() const { return parked_; }
+  // Moves an attempt that is running beside the slots into one.
+  void SeatExtra();
+  // Attempts that have only just left their slots to wait, and may need them for long afterwards.
+  std::uint32_t CountBriefWaits() const;
+  std::uint32_t CountHeldSlots() const { return link_.progress().running - extra_running_ + CountBriefWaits(); }
   // Stopping its attempt is up to the caller, and so is LimitWaitingRemakes.
   void Remove(const TaskId& task);
 
@@ -103,6 +117,7 @@ class Claims {
   std::map<TaskId, Claim> claims_;
   std::set<QueueKey> queued_;
   std::set<TaskId> critical_;
+  std::map<TaskId, Time> parked_;
   std::set<std::pair<TaskId, TaskId>> remakes_;  // The name first: a second try's id sorts after later rounds.
   const Lineage::Family* timed_ = nullptr;
   Duration recent_time_{};

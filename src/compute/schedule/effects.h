@@ -56,6 +56,13 @@ struct WakeAttempt {
   std::uint64_t serial = 0;
 };
 
+// While it is parked, its slot is another's. It is to stand still as soon as it can, and to take a checkpoint if that
+// lasts. It may yet wait, fork or end meanwhile.
+struct ParkAttempt {
+  std::uint64_t serial = 0;
+  bool is_parked = false;
+};
+
 struct SendBlob {
   NodeId to{};
   RunId run{};
@@ -139,6 +146,6 @@ struct ForgetRun {
 
 using Effect = std::variant<Send, StartAttempt, StopAttempt, WakeAttempt, SendBlob, SendSpares, StoreSpares, LoadSaved,
                             LoadPacked, FetchEnded, RootEnded, DoubtLead, Stalled, TakeCheckpoint, CopyCheckpoint,
-                            RemoveCheckpoint, ForgetRun>;
+                            RemoveCheckpoint, ForgetRun, ParkAttempt>;
 
 }  // namespace tine::schedule

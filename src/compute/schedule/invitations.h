@@ -64,6 +64,9 @@ class Offers {
   // Whether there is an owner to pull from, or one whose reply is worth keeping a slot idle for.
   bool Promising() const;
   bool CanPull() const { return Promising() && !AnyReplyDue(); }
+  bool AwaitsReply() const {
+    return std::ranges::any_of(pulled_, [](const auto& entry) { return entry.second.has_value(); });
+  }
   // Pulls, unless such a reply is due.
   void PullOrWait(std::uint32_t slots);
 

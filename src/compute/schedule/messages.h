@@ -353,19 +353,43 @@ struct Load {
   bool operator==(const Load&) const = default;
 };
 
+// The slots that one user's tasks are in.
+struct Holding {
+  std::uint32_t slots = 0;
+  std::uint32_t weight = 1;
+  std::int32_t lowest_priority = INT32_MAX;
+  TINE_FIELDS(slots, weight, lowest_priority)
+  bool operator==(const Holding&) const = default;
+};
+using Holdings = std::map<std::string, Holding>;  // By user.
+
+// Of slots on one node, from one user to another, by preemption.
+struct Transfer {
+  std::string giver;
+  std::string taker;
+  std::uint32_t takers_weight = 1;
+  std::uint32_t slots = 0;
+  TINE_FIELDS(giver, taker, takers_weight, slots)
+  bool operator==(const Transfer&) const = default;
+};
+
 // See Shares.
 struct Spent {
   SlotTimes times;
   Load load;
+  Holdings held;
+  std::optional<Transfer> wish;
   TINE_FIELDS(times)
-  TINE_ADDED_FIELDS(load)
+  TINE_ADDED_FIELDS(load, held, wish)
 };
 
 struct Totals {
   SlotTimes times;
   Load load;
+  Holdings held;
+  std::optional<Transfer> grant;
   TINE_FIELDS(times)
-  TINE_ADDED_FIELDS(load)
+  TINE_ADDED_FIELDS(load, held, grant)
 };
 
 struct Message {

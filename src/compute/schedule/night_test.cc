@@ -26,7 +26,7 @@ struct List {
   }
 
   const Job& Submit(Simulation& cluster, RunTicket ticket = {}) const {
-    ticket.level = kLevelOfLists;
+    ticket.level = kLevelOfPrivateRuns;
     const auto program = [seconds = seconds](const TaskId& task) -> Script {
       if (!task.is_root())
         return {{.kind = Op::kCompute, .amount = static_cast<std::uint32_t>(1000 * seconds[task.number()])}};

@@ -94,7 +94,7 @@ void Run::Tick() {
 
 void Run::OnCrawling(const TaskId& task) {
   // What was seen of one that now waits may be hours old.
-  if (tasks_.FindClaim(task)->phase != Claim::Phase::kRunning) return;
+  if (!tasks_.FindClaim(task)->is_running()) return;
   link_.NoteCrawling();
   if (!task.is_root() || !leading_) return;
   const Duration gap = link_.now() - std::exchange(root_seen_crawling_, link_.now());

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "compute/schedule/holdings.h"
+
 namespace tine::schedule {
 namespace {
 
@@ -62,18 +64,42 @@ Duration Shares::Usage(const std::string& user) const {
   return found->second.at_home / discount / (at_home->second ? kTieDiscount : 1);
 }
 
+Duration Shares::TotalUsage(const std::string& user) const {
+  const auto found = totals_.find(user);
+  return found != totals_.end() ? found->second.all : 0s;
+}
+
+void Shares::SetHeld(Holdings own, std::optional<Transfer> wish) {
+  own_held_ = std::move(own);
+  wish_ = std::move(wish);
+  // The accountant may be slow, or of a release that does not know.
+  for (const auto& [user, holding] : own_held_) Add(held_, user, {.lowest_priority = holding.lowest_priority});
+}
+
+std::optional<Transfer> Shares::Grant(const std::optional<Transfer>& wish, Holdings& askers) {
+  if (!wish) return std::nullopt;
+  Transfer grant = FairPartOf(*wish, held_);
+  if (grant.slots == 0) return std::nullopt;
+  Apply(grant, held_);
+  Apply(grant, askers);
+  return grant;
+}
+
 void Shares::On(NodeId from, const Spent& spent) {
   Fade();
   Add(totals_, spent.times);
-  loads_[from] = {node_.now, spent.load};
+  loads_[from] = {node_.now, spent.load, spent.held};
   AddUpLoads();
-  node_.Tell(from, Totals{totals_, node_.cluster});
+  const std::optional<Transfer> grant = Grant(spent.wish, loads_[from].held);
+  node_.Tell(from, Totals{totals_, node_.cluster, held_, grant});
 }
 
 void Shares::On(NodeId /*from*/, const Totals& totals) {
   totals_ = untold_;
   Add(totals_, totals.times);
   node_.cluster = totals.load;
+  held_ = totals.held;
+  if (totals.grant) grant_ = totals.grant;
 }
 
 void Shares::Tick() {
@@ -83,7 +109,11 @@ void Shares::Tick() {
   const bool is_accountant = live.empty() || live.back() < node_.options.self;
   if (is_accountant) AddUpLoads();
   if ((untold_.empty() && work_ == 0s) || node_.now - untold_since_ < period) return;
-  if (!is_accountant) node_.Tell(live.back(), Spent{untold_, OwnLoad()});
+  if (is_accountant) {
+    grant_ = Grant(wish_, own_held_);
+  } else {
+    node_.Tell(live.back(), Spent{untold_, OwnLoad(), own_held_, wish_});
+  }
   untold_.clear();
   untold_since_ = node_.now;
 }
@@ -92,10 +122,12 @@ void Shares::AddUpLoads() {
   constexpr Duration kMost = std::chrono::years(100);
   if (node_.now - added_up_ < kFadeStep) return;
   added_up_ = node_.now;
-  std::erase_if(loads_, [&](const auto& entry) { return node_.now - entry.second.first > kLoadRemembered; });
+  std::erase_if(loads_, [&](const auto& entry) { return node_.now - entry.second.when > kLoadRemembered; });
   Load& sum = node_.cluster = OwnLoad();
+  held_ = own_held_;
   for (const auto& [node, told] : loads_) {
-    const Load& load = told.second;
+    for (const auto& [user, holding] : told.held) Add(held_, user, holding);
+    const Load& load = told.load;
     sum = {std::min(sum.work + std::clamp<Duration>(load.work, 0s, kMost), kMost), sum.slots + load.slots,
            std::max(sum.most_bytes, load.most_bytes)};
   }

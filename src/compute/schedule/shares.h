@@ -22,26 +22,45 @@ class Shares {
   void SetAtHome(std::map<std::string, bool> users) { at_home_ = std::move(users); }
   // Whoever has least is next. Use fades, so nobody saves up by staying away, or pays for long for an idle cluster.
   Duration Usage(const std::string& user) const;
+  // The same, whatever this node favours.
+  Duration TotalUsage(const std::string& user) const;
   // The accountant also adds up the work that is foreseen and not yet lent. This is the node's own.
   void SetWork(Duration work) { work_ = work; }
   // For how long that will keep the cluster busy.
   Duration Horizon() const { return node_.cluster.work / std::max(node_.cluster.slots, 1U); }
+
+  // And who holds the slots. A node that wishes to move some between users asks it, or all would do so at once.
+  void SetHeld(Holdings own, std::optional<Transfer> wish);
+  const Holdings& held() const { return held_; }
+  std::optional<Transfer> TakeGrant() { return std::exchange(grant_, std::nullopt); }
 
   void On(NodeId from, const Spent& spent);
   void On(NodeId from, const Totals& totals);
   void Tick();
 
  private:
+  struct Told {
+    Time when{};
+    Load load;
+    Holdings held;
+  };
+
   bool IsFavoured(const std::string& user) const { return node_.now < favoured_until_ && user == favoured_; }
   void Fade();
   Load OwnLoad() const { return {work_, node_.options.slots, node_.options.task_bytes}; }
   void AddUpLoads();
+  // Books it at once, for the cluster and for the node that asked.
+  std::optional<Transfer> Grant(const std::optional<Transfer>& wish, Holdings& askers);
 
   Node& node_;
   SlotTimes totals_;
   SlotTimes untold_;  // Counted in `totals_` already.
   Duration work_{};
-  std::map<NodeId, std::pair<Time, Load>> loads_;  // On the accountant.
+  Holdings own_held_;
+  Holdings held_;
+  std::optional<Transfer> wish_;
+  std::optional<Transfer> grant_;
+  std::map<NodeId, Told> loads_;  // On the accountant.
   Time added_up_{};
   Time faded_{};
   Time untold_since_{};

@@ -34,6 +34,7 @@ void Slots::Add(Run& run) {
 
 void Slots::Remove(const Run& run) {
   chosen_ = nullptr;
+  if (preemption_ && &preemption_->taker->run == &run) preemption_.reset();
   std::erase_if(boosted_, [&](const Contender* contender) { return &contender->run == &run; });
   contenders_.erase(run.ticket().run);
 }
@@ -41,10 +42,10 @@ void Slots::Remove(const Run& run) {
 bool Slots::Contender::HasHeadStart() const { return usage < kHeadStart && run.leading() && run.ticket().head_start; }
 
 // Lowest first. Work that costs more to bring here than it is worth is only for a slot that would otherwise idle.
-// Before that comes the user who has had least. Of that user's runs come the highest priority, then the longest
-// pressing task, then work that is here already, and of that the node's own before another's, then runs whose data is,
-// then the smallest, then one that came by itself, then the oldest. So runs are finished one by one, and a node that
-// dies loses little.
+// Before that comes the user who has had least. Of that user's runs come the highest priority, then what is parked,
+// then the longest pressing task, then work that is here already, and of that the node's own before another's, then
+// runs whose data is, then the smallest, then one that came by itself, then the oldest. So runs are finished one by
+// one, and a node that dies loses little.
 auto Slots::StandingOf(const Contender& contender) const {
   const RunTicket& ticket = contender.run.ticket();
   const Tasks& tasks = contender.run.tasks();
@@ -57,13 +58,12 @@ auto Slots::StandingOf(const Contender& contender) const {
   if (shares_.Horizon() > 0s && tasks.forks().IsPending(TaskId::Root())) pressing = Duration::max();
   return std::tuple(!contender.HasHeadStart(), !here && !tasks.invited_urgently() && pressing == 0s,
                     shares_.Usage(ticket.user) / ticket.weight, std::string_view(ticket.user),
-                    -std::int64_t{ticket.priority}, -pressing, !here, tasks.HasOnlyLeasedWork(),
+                    -std::int64_t{ticket.priority}, !tasks.HasParked(), -pressing, !here, tasks.HasOnlyLeasedWork(),
                     !contender.run.crew().enlisted(), std::bit_width(static_cast<std::uint64_t>(size / kSmallRun)),
                     !ticket.head_start, contender.arrival);
 }
 
-template <class Predicate>
-Slots::Contender* Slots::MostDeserving(Predicate eligible) {
+Slots::Contender* Slots::MostDeserving(const std::function<bool(const Contender&)>& eligible) {
   Contender* best = nullptr;
   decltype(StandingOf(*best)) best_standing;
   for (auto& [run, contender] : contenders_) {
@@ -86,21 +86,25 @@ Slots::Contender* Slots::Choose() {
     if (tasks.unhelped()) at_home[contender.run.ticket().user] |= tasks.tied();
   }
   shares_.SetAtHome(std::move(at_home));
-  chosen_ = MostDeserving(can_use_slot);
+  chosen_ = UpholdGrant(MostDeserving(can_use_slot));
   if (chosen_ != nullptr && !chosen_->HasHeadStart()) shares_.OnServed(chosen_->run.ticket().user);
   return chosen_;
 }
 
+// For its next task. None if that is for a larger node, since this one will be lent another.
+std::uint64_t Slots::BytesNeededBy(const Contender& contender) const {
+  const std::uint64_t needed = contender.run.tasks().outlook().next.memory_bytes;
+  return needed > node_.options.task_bytes && node_.cluster.most_bytes > node_.options.task_bytes ? 0 : needed;
+}
+
 void Slots::Fill() {
-  while (node_.busy_slots < node_.options.slots) {
+  const bool is_kept = IsKeptForPreemption();
+  while (!is_kept && CountFreeSlots() > 0) {
     const Contender* best = Choose();
     // Nothing else starts meanwhile, or small tasks would keep a large one waiting for ever.
-    const std::uint64_t needed = best != nullptr ? best->run.tasks().outlook().next.memory_bytes : 0;
-    const bool is_for_larger_node =
-        needed > node_.options.task_bytes && node_.cluster.most_bytes > node_.options.task_bytes;
-    if (!node_.room().Fits(needed) && !is_for_larger_node) break;
+    if (best != nullptr && !node_.room().Fits(BytesNeededBy(*best))) break;
     last_free_slot_ = node_.now;
-    if (best == nullptr || !best->run.tasks().UseSlot(node_.options.slots - node_.busy_slots)) break;
+    if (best == nullptr || !best->run.tasks().UseSlot(CountFreeSlots())) break;
   }
   for (const Contender* contender : boosted_) {
     if (MayStartExtra(*contender)) contender->run.tasks().StartExtra();
@@ -124,14 +128,9 @@ bool Slots::MayStartExtra(const Contender& contender) const {
   const RunTicket& ticket = contender.run.ticket();
   if (expected.time < Pace::kLong || contender.HasHeadStart() || contender.run.tasks().RunsUnawaited()) return true;
   if (contender.run.link().progress().running > 0) return false;
-  return shares_.Usage(ticket.user) < kNextToNoUse || std::ranges::any_of(
-                                                          node_.awake,
-                                                          [&](RunId id) {
-                                                            Run& other = contenders_.at(id).run;
-                                                            return other.ticket().user == ticket.user &&
-                                                                   other.ticket().priority < ticket.priority &&
-                                                                   other.link().progress().running > 0;
-                                                          });
+  const auto held = shares_.held().find(ticket.user);
+  return shares_.TotalUsage(ticket.user) < kNextToNoUse ||
+         (held != shares_.held().end() && held->second.lowest_priority < ticket.priority);
 }
 
 void Slots::TellWork() {
@@ -147,6 +146,7 @@ void Slots::TellWork() {
 void Slots::Tick() {
   TellWork();
   Charge();
+  PreemptIfDue();
   BoostIfStalled();
 }
 

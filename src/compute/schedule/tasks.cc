@@ -99,6 +99,7 @@ std::vector<Ending> Tasks::Await(const AttemptId& id, const Join& join) {
   std::vector<Ending> endings = forks_.Take(id.task, join);
   claim->join = join;
   if (!endings.empty()) return endings;
+  if (claim->parked) claims_.Unpark(id.task, Seat::kSlot);
   claims_.SetPhase(*claim, Phase::kAwaiting);
   if (claim->remake) LimitWaitingRemakes();
   return {};
@@ -267,11 +268,14 @@ void Tasks::On(NodeId from, const Report& report) {
 }
 
 bool Tasks::CanUseSlot() const {
+  if (HasParked()) return true;
   if (Throttled()) return CriticalUnstarted().has_value();
   return HasWorkHere() || offers_.Promising();
 }
 
 Outlook Tasks::outlook() const {
+  if (HasParked())
+    return {.next = {.memory_bytes = FindClaim(claims_.parked().begin()->first)->assignment.memory_bytes}};
   if (const TaskId* queued = claims_.NextQueued(); queued != nullptr && !forks_.DeepestPending()) {
     // It keeps the rank for which it was pulled.
     return {.next = {.time = pulled_for_, .memory_bytes = FindClaim(*queued)->assignment.memory_bytes}};
@@ -280,12 +284,15 @@ Outlook Tasks::outlook() const {
 }
 
 bool Tasks::RunsUnawaited() const {
-  return std::ranges::any_of(claims_.all(), [&](const auto& entry) {
-    return entry.second.phase == Phase::kRunning && !IsAwaited(entry.first);
-  });
+  return std::ranges::any_of(claims_.all(),
+                             [&](const auto& entry) { return entry.second.is_running() && !IsAwaited(entry.first); });
 }
 
 bool Tasks::UseSlot(std::uint32_t idle_slots) {
+  if (HasParked()) {
+    claims_.Unpark(TaskId(claims_.parked().begin()->first), Seat::kSlot);
+    return true;
+  }
   const TaskId* queued = claims_.NextQueued();
   const NodeId owner = queued != nullptr ? claims_.Find(*queued)->owner : link_.self();
   const std::optional<std::size_t> pending = forks_.DeepestPending();
@@ -352,6 +359,7 @@ void Tasks::Tick() {
   checkpoints_.Tick([&](const TaskId& task) { return IsExpected(task); });
   copies_.Tick();
   if (link_.draining()) MoveTasksAway();
+  ReturnLongParked();
   for (const auto& [task, claim] : claims_.all()) {
     if (claim.phase == Phase::kAwaiting) WakeIfReady(task, /*in_bulk=*/false);
   }
@@ -375,7 +383,7 @@ std::vector<TaskId> Tasks::InNeedOfBackups() const {
   std::vector<TaskId> tasks;
   if (!link_.crawling()) return tasks;
   for (const auto& [task, claim] : claims_.all()) {
-    if (claim.phase != Phase::kRunning || claim.remake || claim.backed_up) continue;
+    if (!claim.is_running() || claim.remake || claim.backed_up) continue;
     if (forks_.IsKeptTooLong(task)) tasks.push_back(task);
   }
   return tasks;
@@ -385,7 +393,8 @@ bool Tasks::CanMove() const {
   const auto awaits_client = [](const auto& entry) {
     return entry.second.phase == Phase::kFetching && entry.second.awaits_client;
   };
-  return link_.progress().running > 0 || std::ranges::any_of(claims_.all(), awaits_client) || CriticalUnstarted();
+  return link_.progress().running > 0 || HasParked() || std::ranges::any_of(claims_.all(), awaits_client) ||
+         CriticalUnstarted();
 }
 
 const Claim* Tasks::FindClaim(const TaskId& task) const {
@@ -418,7 +427,7 @@ std::vector<TaskId> Tasks::CriticalEnds() const {
       task = parent.Child(last.join.first_child + last.join.index);
       claim = forks_.IsPending(task) || IsLentToAnother(task) ? nullptr : FindClaim(task);
     }
-    if (claim == nullptr || claim->phase == Phase::kQueued) ends.push_back(std::move(task));
+    if (claim == nullptr || claim->phase == Phase::kQueued || claim->parked) ends.push_back(std::move(task));
   }
   return ends;
 }
@@ -426,7 +435,8 @@ std::vector<TaskId> Tasks::CriticalEnds() const {
 std::optional<TaskId> Tasks::CriticalUnstarted() const {
   for (TaskId& task : CriticalEnds()) {
     const Claim* claim = FindClaim(task);
-    if ((claim != nullptr && claim->phase == Phase::kQueued) || forks_.IsPending(task)) return std::move(task);
+    if ((claim != nullptr && (claim->phase == Phase::kQueued || claim->parked)) || forks_.IsPending(task))
+      return std::move(task);
   }
   return std::nullopt;
 }
@@ -459,6 +469,10 @@ void Tasks::ConfirmAdopted() {
 }
 
 const Lineage::Family* Tasks::StartHere(const TaskId& task, Seat seat) {
+  if (claims_.parked().contains(task)) {
+    claims_.Unpark(task, seat);
+    return nullptr;
+  }
   if (claims_.started() >= kMostCriticalAttempts + kAttemptsPerSlot * link_.options().slots) {
     link_.Abort(fmt::format("task {} would be one too many waiting on node {}: fork less deeply", task.ToString(),
                             ToString(link_.self())));
@@ -521,7 +535,8 @@ bool Tasks::Undertake(const Lineage::Family& family, const Assignment& child, No
     reports_.Add(owner, family.Remember(child.index, child.grants.size()));
     return false;
   }
-  claims_.Add(task, {&family, child, owner, remake});
+  claims_.Add(task, {&family, child, owner, remake}).expected =
+      owner == link_.self() ? forks_.Expected(task).time : pulled_for_;
   return true;
 }
 

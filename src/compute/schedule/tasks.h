@@ -66,7 +66,7 @@ class Tasks {
   void On(NodeId from, const Report& report);
 
   bool CanUseSlot() const;
-  bool HasWorkHere() const { return claims_.NextQueued() != nullptr || forks_.DeepestPending(); }
+  bool HasWorkHere() const { return claims_.NextQueued() != nullptr || forks_.DeepestPending() || HasParked(); }
   // Its owner can as well lend it to another node.
   bool HasOnlyLeasedWork() const { return claims_.queued() > 0 && !forks_.DeepestPending() && !CriticalUnstarted(); }
   // Of what it would run next on this node.
@@ -77,9 +77,31 @@ class Tasks {
   bool UseSlot(std::uint32_t idle_slots);
   // For when endless tasks hold every slot. A run has at most one extra attempt running.
   bool CanStartExtra() const { return !claims_.extra_running() && CriticalUnstarted(); }
-  Effort ExpectedOfExtra() const { return forks_.Expected(*CriticalUnstarted()); }
+  Effort ExpectedOfExtra() const;
   bool extra_running() const { return claims_.extra_running(); }
   void StartExtra() { StartHere(*CriticalUnstarted(), Seat::kExtra); }
+  void SeatExtra() { claims_.SeatExtra(); }
+
+  // A parked attempt has the run's next slot on this node. If none comes soon, it takes a checkpoint, and the task is
+  // returned to its owner; so it holds no memory for long, and can go on wherever there is a slot.
+  struct Harm {
+    bool is_awaited = false;
+    bool is_stuck_here = false;  // It could not be returned.
+    Duration left{};
+    auto operator<=>(const Harm&) const = default;
+  };
+  struct Parkable {
+    std::uint32_t count = 0;
+    TaskId first;  // The one whose parking would do the least harm.
+    Harm harm;
+  };
+  Parkable FindParkable() const;
+  void Park(const TaskId& task) { claims_.Park(task); }
+  bool HasParked() const { return !claims_.parked().empty(); }
+  bool HasTaskToResume() const { return checkpoints_.NextLost(link_.self()).has_value(); }
+  bool AwaitsLease() const { return offers_.AwaitsReply(); }
+  std::uint32_t CountHeldSlots() const { return claims_.CountHeldSlots(); }
+  std::uint32_t CountBriefWaits() const { return claims_.CountBriefWaits(); }
 
   // Has a finished task run again on `node`, for the sake of its blobs.
   void Remake(const Lineage::Done& done, NodeId node);
@@ -163,6 +185,8 @@ class Tasks {
   bool IsSavedSinceDraining(const TaskId& task, const Claim& claim) const;
   // Has each attempt take a checkpoint, and returns its task to another node's fork once that has been copied.
   void MoveTasksAway();
+  bool CanLeave(const TaskId& task, const Claim& claim) const;
+  void ReturnLongParked();
 
   Link& link_;
   Crew& crew_;

@@ -91,9 +91,7 @@ void Tasks::MoveTasksAway() {
 }
 
 bool Tasks::IsSavedSinceDraining(const TaskId& task, const Claim& claim) const {
-  const State state = copies_.StateOf(task, claim.checkpoint_asked);
-  return claim.checkpoint_asked >= link_.node().draining_since &&
-         (state == State::kCopied || state == State::kNoHolder);
+  return claim.checkpoint_asked >= link_.node().draining_since && copies_.IsSavedSince(task, claim.checkpoint_asked);
 }
 
 bool Tasks::IsSaving() const {

@@ -45,6 +45,7 @@ struct RunTicket {
   TINE_ADDED_FIELDS(level, nodes, name)
   bool Valid() const { return weight > 0; }
   bool has_checkpoints() const { return level >= kLevelOfLists; }
+  bool has_preemption() const { return level >= kLevelOfPrivateRuns; }
   bool Admits(NodeId node) const { return !nodes || nodes->Contains(run, node); }
 };
 

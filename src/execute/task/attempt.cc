@@ -49,9 +49,12 @@ Result<TaskResult> Attempt::Run(CheckpointKeeper* keeper, const Resumption* from
   if (test_.sums_coverage()) return SumShareOfCoverage();
   SetThreadPointer(task_.fork ? task_.fork->thread_pointer : 0);
   if (from == nullptr) BeginInspection(/*is_resumed=*/false);
-  stage_.sandbox->set_wants_stop([this] { return IsCheckpointDue(/*is_last=*/false); });
+  stage_.sandbox->set_wants_stop([this] { return IsCheckpointDue(/*is_last=*/false) || host_.IsParked(); });
   std::optional<Stop> stop = TRY(from != nullptr ? Resume(*from) : Enter());
-  while (stop) stop = TRY(Dispatch(TRY(CheckpointIfDue(*std::move(stop)))));
+  while (stop) {
+    if (host_.IsParked()) stop = TRY(StandStill(*std::move(stop)));
+    stop = TRY(Dispatch(TRY(CheckpointIfDue(*std::move(stop)))));
+  }
   ExplainFailedBoot();
 
   if (result_.outcome != Outcome::kNeedsHeap) {

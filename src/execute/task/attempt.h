@@ -61,7 +61,8 @@ class Attempt {
   bool CanCheckpoint() const;
   bool IsCheckpointDue(bool is_last, bool is_failing = false);
   Result<bool> FailsWith(const GateCall& call) const;
-  // Returns the stop to go on from.
+  // These two return the stop to go on from.
+  Result<Stop> StandStill(Stop stop);
   Result<Stop> CheckpointIfDue(Stop stop);
   Result<bool> CheckpointIfDue(const Stop& stop, bool is_failing);
   Result<> TakeCheckpoint(const Stop& stop, bool is_failing);

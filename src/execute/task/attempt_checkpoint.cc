@@ -81,6 +81,19 @@ Result<> Attempt::TakeCheckpoint(const Stop& stop, bool is_failing) {
                                    .added_bytes = writer.added_bytes()});
 }
 
+// Only where it can take a checkpoint, and holds nothing that another task might wait for.
+Result<Stop> Attempt::StandStill(Stop stop) {
+  if (rollback_.is_active() || !stage_.sandbox->CanSaveProcessor(stop)) return stop;
+  const auto meanwhile = [&]() -> Result<> {
+    TRY(stage_.pager.KeepWithinBudget());
+    TRY(ReleaseTextIfDue());
+    TRY(CheckpointIfDue(stop, /*is_failing=*/false));
+    return {};
+  };
+  TRY(host_.AwaitSlot(meanwhile));
+  return std::holds_alternative<PageFault>(stop) ? stage_.sandbox->Continue() : std::move(stop);
+}
+
 Hash Attempt::LabelOf(const Checkpoint& head) const {
   const RunContext& run = stage_.context;
   JobSpec job = run.job;

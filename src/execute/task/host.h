@@ -121,6 +121,11 @@ class TaskHost : public BlobSource {
   // than use up what the rest of its run needs.
   virtual Result<> AwaitTurn() { return {}; }
 
+  // Whether its slot has been given to another task. It is asked as often as CheckpointKeeper::IsDue.
+  virtual bool IsParked() const { return false; }
+  // Waits until it has one again, and calls `meanwhile` now and then.
+  virtual Result<> AwaitSlot(const std::function<Result<>()>& /*meanwhile*/) { return {}; }
+
   // About how many children of the task's fork will run on this node, itself included. None if there is no other node,
   // and so nothing to fetch.
   virtual std::uint32_t SiblingsHere() const { return 0; }

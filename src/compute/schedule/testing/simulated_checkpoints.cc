@@ -8,6 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kSlice = 100ms;
+constexpr Duration kBetweenLooksWhileParked = 10ms;
 constexpr Duration kPatienceWithCopy = 2s;
 
 }  // namespace
@@ -20,12 +21,27 @@ std::map<TaskId, Duration> SimulatedNode::ListCheckpoints(RunId run) const {
   return work;
 }
 
+std::size_t SimulatedNode::CountComputing(std::optional<RunId> run) const {
+  return std::ranges::count_if(attempts_, [&](const auto& entry) {
+    const Attempt& attempt = entry.second;
+    return attempt.progress.left_to_compute > 0s && !attempt.parked_since &&
+           attempt.id.run == run.value_or(attempt.id.run);
+  });
+}
+
+void SimulatedNode::StandStill(Attempt& attempt, Duration parked_for) {
+  attempt.started += kBetweenLooksWhileParked;
+  ContinueAfter(kBetweenLooksWhileParked, attempt.id.serial);
+  if (attempt.progress.left_to_compute == 0s) return;
+  const bool is_due = attempt.unsaved > 0s && parked_for > 1s && scheduler_.MayCheckpoint(attempt.id);
+  if (std::exchange(attempt.is_checkpoint_wanted, false) || is_due) Checkpoint(attempt);
+}
+
 void SimulatedNode::ComputeSlice(Attempt& attempt) {
   const Duration slice = std::min(attempt.progress.left_to_compute, kSlice);
   const std::int64_t slots = world_.slots();
-  const auto computes = [](const auto& entry) { return entry.second.progress.left_to_compute > 0s; };
   const std::int64_t sharing =
-      world_.shares_cores_ ? std::max(std::ranges::count_if(attempts_, computes), slots) : slots;
+      world_.shares_cores_ ? std::max(static_cast<std::int64_t>(CountComputing()), slots) : slots;
   Later(slice * world_.slowness(id_) * sharing / slots + 10us, [this, slice, id = attempt.id] {
     const auto found = attempts_.find(id.serial);
     if (found == attempts_.end()) return;

@@ -53,6 +53,16 @@ void SimulatedNode::SayThatItCrawls() {
   });
 }
 
+void SimulatedNode::MakeAttemptsWait(Duration time) {
+  Tell([&](Scheduler& scheduler) {
+    for (const auto& [serial, attempt] : attempts_) {
+      if (attempt.progress.left_to_compute == 0s) continue;
+      scheduler.SetFetching(attempt.id, true);
+      Later(time, [this, id = attempt.id] { Tell([&](Scheduler& later) { later.SetFetching(id, false); }); });
+    }
+  });
+}
+
 void SimulatedNode::Later(Duration delay, std::function<void()> action) {
   world_.AtNode(id_, delay, std::move(action));
 }
@@ -72,6 +82,7 @@ void SimulatedNode::Continue(std::uint64_t serial) {
   const auto found = attempts_.find(serial);
   if (found == attempts_.end()) return;
   Attempt& attempt = found->second;
+  if (attempt.parked_since) return StandStill(attempt, world_.now() - *attempt.parked_since);
   if (attempt.progress.left_to_compute > 0s) return ComputeSlice(attempt);
   if (world_.SandboxFails()) return Serve(attempt, Ending(Error{ErrorKind::kUnavailable, "sandbox killed"}));
   std::visit([&](const auto& request) { Serve(attempt, request); }, attempt.task.Next(blobs_[attempt.id.run]));
@@ -97,6 +108,11 @@ void SimulatedNode::Apply(const StartAttempt& start) {
   ++job.starts[start.id.task];
   attempts_.emplace(start.id.serial, Attempt{start.id, ModelTask(job.program, start.spec), world_.now(), start.ticket});
   Resume(start.id, start.checkpoint_on);
+}
+
+void SimulatedNode::Apply(const ParkAttempt& park) {
+  world_.job(attempts_.at(park.serial).id.run).parkings += park.is_parked ? 1 : 0;
+  attempts_.at(park.serial).parked_since = park.is_parked ? std::optional(world_.now()) : std::nullopt;
 }
 
 void SimulatedNode::Apply(const SendBlob& send) {

@@ -40,8 +40,11 @@ class SimulatedNode {
 
   // For each of its attempts, once.
   void SayThatItCrawls();
+  // Those that compute give up their slots for so long, as in a slow fetch.
+  void MakeAttemptsWait(Duration time);
 
   std::size_t attempt_count() const { return attempts_.size(); }
+  std::size_t CountComputing(std::optional<RunId> run = std::nullopt) const;
   // It has no run, attempt or blob.
   bool empty() const { return !scheduler_.TickPeriod() && attempts_.empty() && blobs_.empty(); }
   const Bytes& blob(RunId run, const Hash& hash) const { return blobs_.at(run).at(hash); }
@@ -59,6 +62,7 @@ class SimulatedNode {
     ModelProgress progress;
     Duration unsaved{};
     bool is_checkpoint_wanted = false;
+    std::optional<Time> parked_since;
   };
 
   void Later(Duration delay, std::function<void()> action);
@@ -69,6 +73,7 @@ class SimulatedNode {
   // In simulated_checkpoints.cc.
   std::map<TaskId, Duration> ListCheckpoints(RunId run) const;
   void ComputeSlice(Attempt& attempt);
+  void StandStill(Attempt& attempt, Duration parked_for);
   void Checkpoint(Attempt& attempt);
   void Resume(const AttemptId& id, std::vector<NodeId> nodes);
   void ResumeIfLogged(const AttemptId& id, const ModelCheckpoint& checkpoint, std::function<void()> otherwise);
@@ -83,6 +88,7 @@ class SimulatedNode {
   void Apply(const StartAttempt& start);
   void Apply(const StopAttempt& stop) { attempts_.erase(stop.serial); }
   void Apply(const WakeAttempt& wake) { ContinueAfter({}, wake.serial); }
+  void Apply(const ParkAttempt& park);
   void Apply(const SendBlob& send);
   void Apply(const SendSpares& send);
   void Apply(const StoreSpares& store);
