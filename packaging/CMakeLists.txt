@@ -31,7 +31,7 @@ set(CPACK_PACKAGE_DESCRIPTION
 set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS "clang-19, lld-19, libstdc++-12-dev, etcd-server, etcd-client, gdb")
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "clang-19, lld-19, llvm-19, libclang-rt-19-dev, libstdc++-12-dev, etcd-server, etcd-client, gdb")
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "make, verilator, z3")
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "cmake, python3, slurm-client")
 file(GLOB CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA debian/*)

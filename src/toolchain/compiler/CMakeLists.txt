@@ -28,7 +28,7 @@ foreach(file static_only.cmake toolchain.cmake)
   configure_file(${file} ${SUPPORT_DIR}/${file} COPYONLY)
 endforeach()
 
-add_executable(tine-cxx compiler_main.cc)
+add_executable(tine-cxx compiler_main.cc profiles.cc)
 target_link_libraries(tine-cxx PRIVATE tine_compiler)
 set_target_properties(tine-cxx PROPERTIES OUTPUT_NAME tine-c++ RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 add_dependencies(tine-cxx tine_pass tine-ld)

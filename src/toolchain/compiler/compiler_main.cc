@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "toolchain/compiler/clang_command.h"
+#include "toolchain/compiler/profiles.h"
 #include "toolchain/compiler/response_files.h"
 #include "toolchain/compiler/shared_libraries.h"
 
@@ -19,6 +20,7 @@ Usage: tine c++ [CLANG++ ARGUMENTS]      (or CXX=tine-c++; for C, CC=tine-cc)
 
   -fno-tine-marks   Judge this code's writes by net change only. Smaller, and faster where writes are kept.
   -ftine-marks      Record every store that may conflict, even of the value already there. The default.
+  -fprofile-use=DIR Optimise by a training run: DIR is the --out of a build with -fprofile-generate.
   -Wl,--tine-trust=FILE   Let Tine patch this prebuilt archive or object, as it does the system's. For a refused link.
 
 Defaults: -std=gnu++20 -march=x86-64-v3 -ffp-contract=off -g -fstandalone-debug
@@ -50,6 +52,7 @@ Result<> BecomeClang(std::string_view name, std::span<const char* const> argumen
   if (name.ends_with("tine-cc")) given.emplace(given.begin(), kAsCCompiler);
   ClangCommand command = TRY(MakeClangCommand(Toolchain::AroundThisExecutable(1), given));
   for (const std::string& warning : command.warnings) fmt::print(stderr, "tine-c++: warning: {}\n", warning);
+  TRY(MergeProfiles(given));
   int error = Exec(command.arguments);
   if (error == E2BIG) error = Exec(TRY(WithResponseFile(command.arguments)));
   errno = error;

@@ -88,7 +88,14 @@ SECTIONS {
     @libc@:*(.data.rel.ro .data.rel.ro.*)
     */lib/tine/libtine_guest.a:*(.data .data.*)
     */lib/tine/libtine_support.a:*(.data .data.*)
+    /* See guest/profiles.h. */
+    */libclang_rt.profile*.a:*(.data .data.* .bss .bss.*)
 @private_data@  } :private
+  __llvm_prf_cnts : { *(__llvm_prf_cnts) }
+  __llvm_prf_bits : { *(__llvm_prf_bits) }
+  __llvm_prf_data : { *(__llvm_prf_data) }
+  __llvm_prf_vals : { *(__llvm_prf_vals) }
+  __llvm_prf_vnds : { *(__llvm_prf_vnds) }
   .got : { *(.got) }
   .got.plt : { *(.got.plt) }
   .tine.private.bss : {

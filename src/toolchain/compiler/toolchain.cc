@@ -10,5 +10,6 @@ Toolchain Toolchain::AroundThisExecutable(int depth) {
 
 std::string Toolchain::Clang() { return TINE_LLVM_DIR "/bin/clang++"; }
 std::string Toolchain::Lld() { return TINE_LLVM_DIR "/bin/ld.lld"; }
+std::string Toolchain::Profdata() { return TINE_LLVM_DIR "/bin/llvm-profdata"; }
 
 }  // namespace tine

@@ -18,6 +18,7 @@ class Toolchain {
 
   static std::string Clang();
   static std::string Lld();
+  static std::string Profdata();
   std::string command() const { return prefix_ / "bin/tine"; }
   std::string include_dir() const { return prefix_ / "include"; }
   std::string SupportFile(std::string_view name) const { return prefix_ / "lib/tine" / name; }

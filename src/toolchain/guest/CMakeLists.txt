@@ -26,7 +26,7 @@ set_source_files_properties(locales.cc own_buffers.cc file_buffers.cc stream_con
                             COMPILE_OPTIONS "-fno-access-control;-Wno-invalid-offsetof")
 set_source_files_properties(malloc.cc PROPERTIES COMPILE_OPTIONS -fno-builtin)
 set_target_properties(tine_guest PROPERTIES ARCHIVE_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib/tine)
-target_sources(tine_guest PRIVATE marked_places.cc tests.cc timeout.cc)
+target_sources(tine_guest PRIVATE marked_places.cc profiles.cc tests.cc timeout.cc)
 target_sources(tine_guest PRIVATE arguments.cc boot_inputs.cc branching.cc reseeding.cc simulated_time.cc simulated_time_hooks.S)
 add_dependencies(tine-cxx tine_guest)
 

@@ -11,6 +11,7 @@
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/linux/timers.h"
 #include "toolchain/guest/numbers.h"
+#include "toolchain/guest/profiles.h"
 #include "toolchain/guest/regexes.h"
 #include "toolchain/guest/simulated_time.h"
 #include "toolchain/guest/streams.h"
@@ -90,6 +91,7 @@ void ExitWithStatus(int status) {
 }
 
 void FinishChild(std::span<const char> value) {
+  WriteChildsProfile();
   FlushStreams();
   if (task.origin->keeps_heap) UnbufferOwnFiles();
   FreeRegexCopies();

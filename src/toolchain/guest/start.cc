@@ -18,6 +18,7 @@
 #include "toolchain/guest/linux/identity.h"
 #include "toolchain/guest/linux/system_call.h"
 #include "toolchain/guest/linux/user_folder.h"
+#include "toolchain/guest/profiles.h"
 #include "toolchain/guest/streams.h"
 #include "toolchain/guest/task.h"
 #include "toolchain/guest/tests.h"
@@ -98,6 +99,7 @@ extern "C" {
   InheritProcess();
   RestartTimeout();
   DetachStandardFiles();
+  StartChildsProfile();
   for (const Range place : origin.true_bools) std::fill_n(reinterpret_cast<bool*>(place.begin), place.size(), true);
   origin.floating_point.Restore();
   // The parent's exceptions belong to the parent's stack. Testing first leaves this block clean in most children.

@@ -36,6 +36,7 @@ long SetArchitectureState(int code, abi::Address address) {
 
 long ControlProcess(int option, char* name) {
   constinit static char own_name[16] = "program";
+  if (option == PR_GET_PDEATHSIG) return Fill(reinterpret_cast<int*>(name), 0);
   if (option != PR_SET_NAME && option != PR_GET_NAME) return Decline("prctl(" + NumberText(option) + ")", EINVAL);
   option == PR_SET_NAME ? std::strncpy(own_name, name, sizeof own_name - 1)
                         : std::memcpy(name, own_name, sizeof own_name);
