@@ -263,3 +263,15 @@ def test_the_linkers_usual_symbols_exist(tine, compile_program):
       for (int i = 0; i < 5; ++i) if (std::uintptr_t(in_order[i]) > std::uintptr_t(in_order[i + 1])) return 1;
     }"""
     assert tine.run(compile_program(source)).code == 0
+
+
+RISING_EDGE = """
+struct Model { int state; unsigned char clock, unused[3], last_clock, again; };
+bool Rose(const Model& model) { return unsigned{model.clock} & ~unsigned{model.last_clock}; }
+"""
+
+
+def test_a_load_of_one_signal_does_not_take_in_its_neighbours(tmp_path):
+    (tmp_path / "edge.cc").write_text(RISING_EDGE)
+    assembly = sh(tmp_path, COMPILER, "-O2", "-g0", "-S", "edge.cc", "-o", "-").stdout
+    assert [line.split()[0] for line in assembly.splitlines() if "(%rdi)" in line] == ["movzbl", "movzbl"], assembly

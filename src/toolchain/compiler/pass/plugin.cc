@@ -13,6 +13,7 @@
 #include "toolchain/compiler/pass/library_calls.h"
 #include "toolchain/compiler/pass/library_reports.h"
 #include "toolchain/compiler/pass/marks.h"
+#include "toolchain/compiler/pass/narrow_loads.h"
 #include "toolchain/compiler/pass/needless_marks.h"
 #include "toolchain/compiler/pass/reseeding.h"
 #include "toolchain/compiler/pass/shared_definitions.h"
@@ -93,6 +94,7 @@ struct InstrumentPass : llvm::PassInfoMixin<InstrumentPass> {
     }
     AddTicks(module, ticks);
     if (with_marks) SkipNeedlessMarks(module);
+    for (llvm::Function& function : module) KeepLoadsNarrow(function);
     VouchForCode(module);
     AddTicksToAssembly(module);
     SeparateSharedDefinitions(module, with_marks);
