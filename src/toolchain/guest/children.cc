@@ -1,6 +1,8 @@
 // The parent's side of fork and join.
 #include "tine/detail/children.h"
 
+#include <sys/single_threaded.h>
+
 #include <algorithm>
 #include <array>
 #include <cstring>
@@ -62,6 +64,7 @@ void StartChildren(std::uint64_t count, const detail::Body& body, const ForkOpti
   NoteInHistory(AddressOf(__builtin_frame_address(0)));
   NoteInHistory(reinterpret_cast<Address>(body.run));
   NoteInHistory(count);
+  __libc_single_threaded = 0;  // As at a first thread. Or shared_ptr would count with plain stores, which conflict.
   FlushStreams();
   const std::uint64_t first_child = std::exchange(task.children_forked, task.children_forked + count);
   Fork planned = {.first_child = first_child,

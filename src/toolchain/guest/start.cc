@@ -1,7 +1,6 @@
 // How the root and each child begin.
 #include <alloca.h>
 #include <elf.h>
-#include <sys/single_threaded.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -49,7 +48,6 @@ constexpr char kNotRandom[16] = "tine is steady.";
 
 // Runs before any static constructor.
 void PrepareLibraries() {
-  __libc_single_threaded = 0;  // Or shared_ptr would count with plain stores, which conflict.
   // setenv and unsetenv change this list in place, so it must not be the one on the stack, which is merged.
   std::ranges::copy(environment, environment_list.begin());
   environ = environment_list.data();

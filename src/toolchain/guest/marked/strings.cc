@@ -26,8 +26,11 @@ Char* MarkThrough(Char* begin, Char* end) {
 }
 
 // A sandbox maps only so much at a time. Marking a long fill after all of it would bring each block in twice.
-void* FillInPieces(void* to, size_t size, auto fill) {
-  constexpr size_t kPieceBytes = 4 * abi::kBlockBytes;
+constexpr size_t kPieceBytes = 4 * abi::kBlockBytes;
+
+bool NeedsNoWrapping(size_t size) { return __tine_marked_places == nullptr && size <= kPieceBytes; }
+
+[[gnu::noinline]] void* FillInPieces(void* to, size_t size, auto fill) {
   // Each piece pays for itself. A fill that cannot end should not take all that memory first.
   if (size > kPieceBytes) guest::RequireWork(guest::WorkOfBytes(size));
   for (size_t offset = 0; offset < size; offset += kPieceBytes) {
@@ -77,20 +80,21 @@ char* MarkToken(char* token, char* rest) {
 extern "C" {
 
 void* MARKED(memcpy)(void* to, const void* from, size_t size) {
-  FillInPieces(to, size, [=](char* piece, size_t offset, size_t count) {
+  if (NeedsNoWrapping(size)) return memcpy(to, from, size);
+  return FillInPieces(to, size, [=](char* piece, size_t offset, size_t count) {
     memcpy(piece, static_cast<const char*>(from) + offset, count);
   });
-  return to;
 }
 void* MARKED(memmove)(void* to, const void* from, size_t size) {
+  if (NeedsNoWrapping(size)) return memmove(to, from, size);
   const auto distance = reinterpret_cast<abi::Address>(to) - reinterpret_cast<abi::Address>(from);
   if (distance < size) return Mark(memmove(to, from, size), size);  // It must go backwards.
-  FillInPieces(to, size, [=](char* piece, size_t offset, size_t count) {
+  return FillInPieces(to, size, [=](char* piece, size_t offset, size_t count) {
     memmove(piece, static_cast<const char*>(from) + offset, count);
   });
-  return to;
 }
 void* MARKED(memset)(void* to, int byte, size_t size) {
+  if (NeedsNoWrapping(size)) return memset(to, byte, size);
   const abi::Address begin = guest::AddressOf(to);
   const bool is_long = size >= kLeastBytesZeroedByNode && abi::kHeap.Contains(begin) && size <= abi::kHeap.end - begin;
   return is_long && byte == 0 ? ZeroOnHeap(to, size) : Fill(to, byte, size);
