@@ -9,7 +9,7 @@ target_compile_definitions(tine_compiler PRIVATE TINE_LLVM_DIR="${LLVM_DIR}")
 # Loaded into clang, so it is never sanitized.
 add_library(tine_pass MODULE assembly_text.cc pass/assembly.cc pass/facet_ids.cc pass/library_calls.cc pass/library_reports.cc pass/loop_length.cc pass/marks.cc pass/plugin.cc
             pass/shared_definitions.cc pass/stream_buffers.cc pass/ticks.cc pass/visible_stores.cc pass/whole_variables.cc)
-target_sources(tine_pass PRIVATE pass/narrow_loads.cc pass/needless_marks.cc pass/second_body.cc pass/second_body_scopes.cc)
+target_sources(tine_pass PRIVATE pass/mark_checks.cc pass/narrow_loads.cc pass/needless_marks.cc pass/second_body.cc pass/second_body_scopes.cc)
 target_include_directories(tine_pass PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_sources(tine_pass PRIVATE pass/arguments.cc pass/reseeding.cc pass/simulated_time.cc)
 target_include_directories(tine_pass SYSTEM PRIVATE ${LLVM_DIR}/include)

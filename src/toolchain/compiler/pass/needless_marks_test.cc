@@ -82,7 +82,9 @@ template <bool kIsModel, std::uint64_t kSeed, int kDepth>
     if (kKind < 28) return Store<kIsModel>(object.words[drawn % 8], drawn);
     if (kKind < 29) return Store<kIsModel>(objects[3].words[kIndex % 8], drawn);
     ChangePlaces(drawn, /*may_throw=*/false);
-  } else if constexpr (kKind < 6) {
+  } else if constexpr (kKind < 3) {
+    if ((drawn & 1) != 0) part(kFirst, object);
+  } else if constexpr (kKind < 7) {
     (drawn & 1) != 0 ? part(kFirst, object) : part(kSecond, object);
   } else if constexpr (kKind < 10) {
     do {
