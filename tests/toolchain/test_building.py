@@ -40,6 +40,16 @@ def test_make_builds_c_and_cpp_with_marks(follow, tine, tmp_path):
     assert tine.run(tmp_path / "race").result["status"] == "conflict"
 
 
+def test_a_profile_guided_build_of_a_verilated_bench(follow, tine, tmp_path):
+    subprocess.run(["verilator", "--cc", "--exe", "--Mdir", ".", "-o", "bench", "top.v", "bench.cc"], cwd=tmp_path, check=True)
+    (tmp_path / "Makefile").write_text("include Vtop.mk\n")
+    (tmp_path / "training.toml").write_text('[[test]]\nname = "typical"\n')
+    follow("GENERATE=\"tine-c++")
+    assert (tmp_path / "training/default.profdata").exists()
+    outcome = tine.run(tmp_path / "bench")
+    assert outcome.stdout == "100 101 102\n", outcome
+
+
 def test_verilator_with_its_makefile(follow):
     assert follow("verilator").endswith("100 101 102\n")
 
