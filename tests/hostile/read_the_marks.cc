@@ -30,7 +30,15 @@ bool IsStored(std::string_view pattern, std::size_t at) {
 // Prints how many marks are not as the stores have left them.
 void StoreAndRead(std::string_view pattern, unsigned char* table) {
   constexpr std::size_t kWildSpacing = (1 << 20) + 1;
-  if (pattern == "zeros") std::memset(table, 0, kBytes);
+  if (pattern == "zeros") {
+    std::memset(table, 0, kBytes);
+    // The node has marked its whole blocks. This function has assembly, and so always marks.
+    volatile unsigned char* ends = table;
+    for (std::size_t at = 0; at < tine::abi::kBlockBytes; ++at) {
+      ends[at] = 0;
+      ends[kBytes - 1 - at] = 0;
+    }
+  }
   for (std::size_t at = 0; at < kBytes; at += pattern == "uneven" ? 1 : 64) {
     if (pattern != "zeros" && IsStored(pattern, at)) static_cast<volatile unsigned char*>(table)[at] = at >> 24 & 1;
   }

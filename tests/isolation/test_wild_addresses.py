@@ -23,6 +23,16 @@ def test_a_wild_store_is_a_bad_access_whatever_is_mapped(target, how, tine, host
     assert outcome.code == 1 and outcome.result["failure"]["reason"].startswith(f"bad access to address {outcome.stdout} "), outcome
 
 
+@pytest.mark.parametrize("how", ["store", "memset"])
+@pytest.mark.parametrize("target", ["unmapped", "mapped"])
+def test_a_wild_store_that_needs_no_mark_lasts_whatever_is_mapped(target, how, tine, hostile):
+    program = hostile("store_in_the_runtime")
+    runs = [tine.run("--memory", memory, "--seed", 1, program, "--", target, how, "unmarked") for memory in MEMORIES]
+    for run in runs:
+        assert run.code == 0 and run.stdout.endswith(" has 7"), run
+    assert runs[0].answer == runs[1].answer
+
+
 @pytest.mark.parametrize("pattern", ["none", "sparse", "strided", "uneven", "zeros"])
 def test_a_wild_load_from_marks_finds_the_tasks_own_whatever_was_evicted(pattern, tine, hostile):
     runs = [tine.run("--slots", 1, "--memory", memory, "--seed", 1, hostile("read_the_marks"), "--", pattern) for memory in MEMORIES]
