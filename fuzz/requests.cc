@@ -67,7 +67,7 @@ void Try(ByteView input) {
     if (choices.OneIn(2)) {
       const Bytes request = choices.Damage(EncodeRequest(choices.Any<UserRequest>()));
       const char* user = choices.OneIn(4) ? "bob" : "alice";
-      AwaitReply([&](const Rpc::Reply& reply) { scene.server->Serve({user, request, reply, [] { return true; }}); });
+      AwaitReply([&](const Rpc::Reply& reply) { scene.server->Serve({{user}, request, reply, [] { return true; }}); });
     } else {
       ask_as_peer(choices.Any<PeerRequest>());
     }

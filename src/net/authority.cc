@@ -22,7 +22,8 @@ namespace fs = std::filesystem;
 constexpr const char* kNodeSignerFile = "node-signer.pem";
 constexpr const char* kUserSignerFile = "user-signer.pem";
 constexpr int kPrivate = 0600;
-constexpr std::size_t kMaxUserNameBytes = 48;
+constexpr std::size_t kMaxNameBytes = 48;
+constexpr std::size_t kMaxGroups = 16;  // Each run's entry lists its owner's.
 
 // A certificate is valid at any time, so that no jump of a clock can cut a node off.
 constexpr const char* kValidFrom = "19700101000000Z";
@@ -32,6 +33,17 @@ struct Extension {
   int id;
   std::string value;
 };
+
+using Attribute = Extension;  // Of a subject.
+
+Result<> CheckName(const std::string& name, std::string_view whose) {
+  const auto allowed = [](unsigned char c) { return std::isalnum(c) || std::string_view("._-@").contains(c); };
+  if (name.empty() || name.size() > kMaxNameBytes || name.starts_with('.') || !std::ranges::all_of(name, allowed)) {
+    return Fail(ErrorKind::kBadInput, "'{}' cannot be a {}'s name; use up to {} letters, digits and ._-@", name, whose,
+                kMaxNameBytes);
+  }
+  return {};
+}
 
 std::uint64_t RandomSerial() {
   std::uint64_t serial = 0;
@@ -54,7 +66,7 @@ class Authority::Signer {
  public:
   // A new key, certified by `issuer` or else by itself.
   Signer(const std::string& name, std::initializer_list<Extension> extensions, const Signer* issuer,
-         std::uint64_t serial = RandomSerial())
+         std::uint64_t serial = RandomSerial(), std::vector<Attribute> attributes = {})
       : key_(EVP_EC_gen("P-256")), certificate_(X509_new()) {
     X509* certificate = certificate_.get();
     const Signer& signer = issuer ? *issuer : *this;
@@ -62,8 +74,11 @@ class Authority::Signer {
     CHECK(ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), serial));
     CHECK(ASN1_TIME_set_string_X509(X509_getm_notBefore(certificate), kValidFrom));
     CHECK(ASN1_TIME_set_string_X509(X509_getm_notAfter(certificate), kValidUntil));
-    CHECK(X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), NID_commonName, MBSTRING_UTF8,
-                                     AsBytes(name).data(), static_cast<int>(name.size()), -1, 0));
+    attributes.push_back({NID_commonName, name});
+    for (const auto& [id, value] : attributes) {
+      CHECK(X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), id, MBSTRING_UTF8, AsBytes(value).data(),
+                                       static_cast<int>(value.size()), -1, 0));
+    }
     CHECK(X509_set_issuer_name(certificate, X509_get_subject_name(signer.certificate_.get())));
     for (const auto& [id, value] : extensions) {
       const OpenSslPtr<X509_EXTENSION, X509_EXTENSION_free> extension(
@@ -127,17 +142,22 @@ Result<> Authority::IssueToNode(NodeId node, const std::string& host, const fs::
   return WriteCredentials(identity.Pem(), folder);
 }
 
-Result<> Authority::IssueToUser(const std::string& user, const fs::path& folder) const {
-  TRY(CheckUserName(user));
-  return WriteCredentials(Signer(CommonName(user), {{NID_ext_key_usage, "clientAuth"}}, users_.get()).Pem(), folder);
+Result<> Authority::IssueToUser(const User& user, const fs::path& folder) const {
+  TRY(CheckUserName(user.name));
+  TRY(CheckGroups(user.groups));
+  std::vector<Attribute> attributes;
+  for (const std::string& group : user.groups) attributes.push_back({kGroupAttribute, group});
+  if (user.revocations > 0) attributes.push_back({kRevocationsAttribute, std::to_string(user.revocations)});
+  const Signer identity(CommonName(user.name), {{NID_ext_key_usage, "clientAuth"}}, users_.get(), RandomSerial(),
+                        std::move(attributes));
+  return WriteCredentials(identity.Pem(), folder);
 }
 
-Result<> Authority::CheckUserName(const std::string& user) {
-  const auto allowed = [](unsigned char c) { return std::isalnum(c) || std::string_view("._-@").contains(c); };
-  if (user.empty() || user.size() > kMaxUserNameBytes || user.starts_with('.') || !std::ranges::all_of(user, allowed)) {
-    return Fail(ErrorKind::kBadInput, "'{}' cannot be a user's name; use up to {} letters, digits and ._-@", user,
-                kMaxUserNameBytes);
-  }
+Result<> Authority::CheckUserName(const std::string& user) { return CheckName(user, "user"); }
+
+Result<> Authority::CheckGroups(const Groups& groups) {
+  if (groups.size() > kMaxGroups) return Fail(ErrorKind::kBadInput, "a user can be in at most {} groups", kMaxGroups);
+  for (const std::string& group : groups) TRY(CheckName(group, "group"));
   return {};
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "base/ids.h"
+#include "net/user.h"
 
 namespace tine {
 
@@ -18,10 +19,11 @@ class Authority {
 
   // `host` is how others reach the node. etcd's members check it.
   Result<> IssueToNode(NodeId node, const std::string& host, const std::filesystem::path& folder) const;
-  Result<> IssueToUser(const std::string& user, const std::filesystem::path& folder) const;
+  Result<> IssueToUser(const User& user, const std::filesystem::path& folder) const;
 
   // Whether `user` can be a user's name, and so a folder's.
   static Result<> CheckUserName(const std::string& user);
+  static Result<> CheckGroups(const Groups& groups);
 
  private:
   class Signer;

@@ -17,6 +17,7 @@ class BlockingStream {
   explicit BlockingStream(std::unique_ptr<TlsStream> tls) : tls_(std::move(tls)) {}
 
   const Identity& peer() const { return tls_->peer(); }
+  const User& user() const { return tls_->user(); }
 
   // Later calls fail at `deadline`, or when the other side has done nothing for `patience`.
   void Limit(Deadline deadline, std::chrono::milliseconds patience);

@@ -26,7 +26,9 @@ Result<std::unique_ptr<BlockingStream>> Connect(NodeId node, Result<Fd> socket, 
   stream->Limit(deadline, ClientConnection::kPatience);
   TRY(stream->Handshake());
   // In TLS 1.3 a client learns that its certificate was rejected only when it first reads.
-  TRY(CheckHello(TRY(Exchange(*stream, FrameKind::kHello, Hello(Channel{}).body))));
+  const WireFrame hello = TRY(Exchange(*stream, FrameKind::kHello, Hello(Channel{}).body));
+  if (CheckHello(hello, kRevokedGreeting)) return CredentialRevoked();
+  TRY(CheckHello(hello));
   return stream;
 }
 

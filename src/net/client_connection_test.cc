@@ -24,7 +24,7 @@ class ClientConnectionTest : public testing::Test {
     node_->ServeProbes([] { return NodeStatus{.ready = true}; });
     node_->ServeClients([this](ClientRequest request) {
       if (AsText(request.bytes) == "hold") return held_.set_value(std::move(request));
-      Bytes reply = ToBytes(AsBytes(request.user));
+      Bytes reply = ToBytes(AsBytes(request.user.name));
       Append(reply, request.bytes);
       request.reply(std::move(reply));
     });

@@ -41,6 +41,9 @@ Result<Credentials> Credentials::Load(const std::filesystem::path& folder) {
   }
   std::optional<Identity> identity = IdentityOf(SSL_CTX_get0_certificate(context));
   if (!identity) return Fail(ErrorKind::kBadInput, "the credential {} names no node or user of Tine", file.string());
+  if (const auto* name = std::get_if<std::string>(&*identity)) {
+    credentials.user_ = UserOf(SSL_CTX_get0_certificate(context), *name);
+  }
   credentials.identity_ = *std::move(identity);
 
   for (const char* authority : {kNodeAuthorityFile, kUserAuthorityFile}) {

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/ids.h"
+#include "net/user.h"
 
 struct ssl_ctx_st;
 
@@ -27,12 +28,14 @@ class Credentials {
   static Result<Credentials> Load(const std::filesystem::path& folder);
 
   const Identity& identity() const { return identity_; }
+  const User& user() const { return user_; }  // Empty for a node.
   const std::filesystem::path& folder() const { return folder_; }
   // For TLS 1.3 in either role, with a certificate demanded of the other side.
   ssl_ctx_st* context() const { return context_.get(); }
 
  private:
   Identity identity_;
+  User user_;
   std::filesystem::path folder_;
   std::shared_ptr<ssl_ctx_st> context_;
 };

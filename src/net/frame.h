@@ -41,6 +41,8 @@ struct WireFrame {
 
 // Only nodes have a `greeting` for each other. `levels` are those at which the sender is willing to work.
 WireFrame Hello(Channel channel, std::string_view greeting = {}, LevelRange levels = OwnLevels());
+// What a node greets a revoked user with, before it hangs up.
+inline constexpr const char* kRevokedGreeting = "revoked";
 // kBadInput unless `frame` is a hello with that greeting, and with one of those levels.
 Result<> CheckHello(const WireFrame& frame, std::string_view greeting = {}, LevelRange levels = OwnLevels());
 

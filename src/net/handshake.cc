@@ -8,7 +8,7 @@ constexpr std::size_t kMostHelloBytes = 4096;
 class Handshaker : public std::enable_shared_from_this<Handshaker> {
  public:
   Handshaker(EventLoop& loop, const TransportOptions& options, std::unique_ptr<TlsStream> stream,
-             std::optional<Channel> channel, std::function<bool(NodeId)> bans,
+             std::optional<Channel> channel, std::function<bool(const TlsStream&)> bans,
              std::function<void(Result<Connection>)> done)
       : options_(options),
         stream_(std::move(stream)),
@@ -32,7 +32,9 @@ class Handshaker : public std::enable_shared_from_this<Handshaker> {
     return std::holds_alternative<NodeId>(stream_->peer()) ? options_.greeting : std::string_view();
   }
 
-  std::string Dismissal() const { return options_.greeting + " has removed you"; }
+  std::string Dismissal() const {
+    return std::holds_alternative<NodeId>(stream_->peer()) ? options_.greeting + " has removed you" : kRevokedGreeting;
+  }
 
   void Beat(unsigned beats) {
     if (!stream_) return;
@@ -79,8 +81,7 @@ class Handshaker : public std::enable_shared_from_this<Handshaker> {
     }
     stage_ = is_http_ ? Stage::kGreeted : Stage::kHello;
     if (is_http_) return {};
-    const NodeId* node = std::get_if<NodeId>(&stream_->peer());
-    const WireFrame hello = Hello(channel_, node != nullptr && bans_(*node) ? Dismissal() : greeting(), levels_);
+    const WireFrame hello = Hello(channel_, bans_(*stream_) ? Dismissal() : greeting(), levels_);
     TRY(stream_->Write(hello.header()));
     return stream_->Write(hello.body);
   }
@@ -100,7 +101,7 @@ class Handshaker : public std::enable_shared_from_this<Handshaker> {
   Alarm alarm_;
   const bool dialled_;
   Channel channel_;
-  const std::function<bool(NodeId)> bans_;
+  const std::function<bool(const TlsStream&)> bans_;
   std::function<void(Result<Connection>)> done_;
   Stage stage_ = Stage::kTls;
   bool is_http_ = false;
@@ -110,7 +111,7 @@ class Handshaker : public std::enable_shared_from_this<Handshaker> {
 }  // namespace
 
 void Handshake(EventLoop& loop, const TransportOptions& options, std::unique_ptr<TlsStream> stream,
-               std::optional<Channel> channel, std::function<bool(NodeId)> bans,
+               std::optional<Channel> channel, std::function<bool(const TlsStream&)> bans,
                std::function<void(Result<Connection>)> done) {
   loop.Post([handshaker = std::make_shared<Handshaker>(loop, options, std::move(stream), channel, std::move(bans),
                                                        std::move(done))] { handshaker->Start(); });

@@ -37,10 +37,11 @@ class Link : public std::enable_shared_from_this<Link> {
  public:
   enum class Queued { kYes, kFull, kEnding };
 
-  Link(LinkContext& context, EventLoop& loop, Identity peer, bool bulk)
-      : context_(context), loop_(loop), peer_(std::move(peer)), bulk_(bulk), alarm_(loop) {}
+  Link(LinkContext& context, EventLoop& loop, Identity peer, User user, bool bulk)
+      : context_(context), loop_(loop), peer_(std::move(peer)), user_(std::move(user)), bulk_(bulk), alarm_(loop) {}
 
   const Identity& peer() const { return peer_; }
+  const User& user() const { return user_; }  // Empty if the peer is a node.
   bool bulk() const { return bulk_; }
   bool ending() const;
 
@@ -82,6 +83,7 @@ class Link : public std::enable_shared_from_this<Link> {
   LinkContext& context_;
   EventLoop& loop_;
   const Identity peer_;
+  const User user_;
   const bool bulk_;
 
   mutable std::mutex mutex_;

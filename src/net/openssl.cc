@@ -33,4 +33,18 @@ std::optional<Identity> IdentityOf(const X509* certificate) {
   return std::nullopt;
 }
 
+User UserOf(const X509* certificate, std::string name) {
+  User user{std::move(name)};
+  const X509_NAME* subject = X509_get_subject_name(certificate);
+  for (int i = 0; i < X509_NAME_entry_count(subject); ++i) {
+    const X509_NAME_ENTRY* entry = X509_NAME_get_entry(subject, i);
+    const ASN1_STRING* data = X509_NAME_ENTRY_get_data(entry);
+    const std::string text(reinterpret_cast<const char*>(ASN1_STRING_get0_data(data)), ASN1_STRING_length(data));
+    const int attribute = OBJ_obj2nid(X509_NAME_ENTRY_get_object(entry));
+    if (attribute == kGroupAttribute) user.groups.push_back(text);
+    if (attribute == kRevocationsAttribute) user.revocations = std::strtoull(text.c_str(), nullptr, 10);
+  }
+  return user;
+}
+
 }  // namespace tine

@@ -9,6 +9,7 @@
 #include <string>
 
 #include "net/credentials.h"
+#include "net/user.h"
 
 namespace tine {
 
@@ -28,5 +29,11 @@ std::string TakeOpenSslError();
 // "node n3" or "user alice".
 std::string CommonName(const Identity& identity);
 std::optional<Identity> IdentityOf(const X509* certificate);
+
+// The attributes of a subject that spell the rest of a User.
+inline constexpr int kGroupAttribute = NID_organizationalUnitName;
+inline constexpr int kRevocationsAttribute = NID_generationQualifier;
+// For a certificate whose identity is that name.
+User UserOf(const X509* certificate, std::string name);
 
 }  // namespace tine

@@ -78,6 +78,7 @@ Result<bool> TlsStream::Handshake() {
     return Fail(ErrorKind::kUnavailable, "{} answered in its place; check cluster.toml", CommonName(*peer));
   }
   peer_ = *std::move(peer);
+  if (const auto* name = std::get_if<std::string>(&peer_)) user_ = UserOf(SSL_get0_peer_certificate(ssl_), *name);
   // Not for users, who may keep thousands of connections with half a record in each.
   if (std::holds_alternative<NodeId>(peer_)) SSL_set_default_read_buffer_len(ssl_, kReadAheadBytes);
   return true;

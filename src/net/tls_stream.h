@@ -30,6 +30,7 @@ class TlsStream {
   // True once done. Until then: Flush, wait until the socket is readable, and call again.
   Result<bool> Handshake();
   const Identity& peer() const { return peer_; }
+  const User& user() const { return user_; }  // Empty if the peer is a node.
 
   // How many bytes it filled; 0 if it must wait until the socket is readable.
   Result<std::size_t> Read(MutableByteView into);
@@ -58,6 +59,7 @@ class TlsStream {
   std::optional<NodeId> server_;
   Traffic* traffic_;
   Identity peer_;
+  User user_;
   int read_errno_ = 0;
 
   Bytes plain_;  // Less than one record.

@@ -100,6 +100,14 @@ class LinkedTransport final : public TlsTransport {
     }
   }
 
+  void SetRevocations(Revocations revocations) override {
+    const std::lock_guard lock(mutex_);
+    revocations_ = std::move(revocations);
+    for (const std::shared_ptr<Link>& link : links_) {
+      if (IsRevoked(link->user(), revocations_)) link->Abort(CredentialRevoked().error());
+    }
+  }
+
   bool is_banned() const override { return is_banned_; }
 
   void Start() override {
@@ -175,6 +183,11 @@ class LinkedTransport final : public TlsTransport {
     const std::lock_guard lock(mutex_);
     return banned_.contains(node);
   }
+  bool BansPeerOf(const TlsStream& stream) {
+    if (const NodeId* node = std::get_if<NodeId>(&stream.peer())) return Bans(*node);
+    const std::lock_guard lock(mutex_);
+    return IsRevoked(stream.user(), revocations_);
+  }
   EventLoop& LoopFor(bool bulk, std::size_t turn) {
     return bulk ? bulk_loops_[turn % bulk_loops_.size()] : control_loop_;
   }
@@ -200,10 +213,10 @@ class LinkedTransport final : public TlsTransport {
     return queued;
   }
 
-  std::shared_ptr<Link> NewLinkLocked(Identity peer, bool bulk) {
+  std::shared_ptr<Link> NewLinkLocked(Identity peer, bool bulk, User user = {}) {
     bulk_links_made_ += bulk;
-    return *links_.insert(std::make_shared<Link>(context_, LoopFor(bulk, bulk_links_made_), std::move(peer), bulk))
-                .first;
+    EventLoop& loop = LoopFor(bulk, bulk_links_made_);
+    return *links_.insert(std::make_shared<Link>(context_, loop, std::move(peer), std::move(user), bulk)).first;
   }
 
   void RouteLocked(const RouteKey& key, std::shared_ptr<Link> link) {
@@ -221,7 +234,8 @@ class LinkedTransport final : public TlsTransport {
     Result<Fd> socket = ConnectTo(address);
     if (!socket) return link->Abort(std::move(socket).error());
     Handshake(dial_loop_, options_, std::make_unique<TlsStream>(*std::move(socket), credentials_, node, &traffic_),
-              channel, std::bind_front(&LinkedTransport::Bans, this), [this, link, node](Result<Connection> made) {
+              channel, std::bind_front(&LinkedTransport::BansPeerOf, this),
+              [this, link, node](Result<Connection> made) {
                 if (!made && made.error().kind == ErrorKind::kAbort && !Bans(node)) is_banned_ = true;
                 made ? link->Attach(std::move(made->stream)) : link->Abort(made.error());
               });
@@ -230,7 +244,8 @@ class LinkedTransport final : public TlsTransport {
   void Greet(Fd socket, std::function<void()> leave) {
     Handshake(dial_loop_, options_,
               std::make_unique<TlsStream>(std::move(socket), credentials_, std::nullopt, &traffic_), std::nullopt,
-              std::bind_front(&LinkedTransport::Bans, this), [this, leave = std::move(leave)](Result<Connection> made) {
+              std::bind_front(&LinkedTransport::BansPeerOf, this),
+              [this, leave = std::move(leave)](Result<Connection> made) {
                 leave();
                 if (made) return made->is_http ? AdmitHttp(std::move(made->stream)) : Admit(*std::move(made));
                 spdlog::debug("turned a connection away: {}", made.error().message);
@@ -252,7 +267,9 @@ class LinkedTransport final : public TlsTransport {
     const NodeId* node = std::get_if<NodeId>(&peer);
     const std::lock_guard lock(mutex_);
     if (node ? !IsKnownLocked(*node) : !HasRoomLocked(std::get<std::string>(peer))) return;
-    const std::shared_ptr<Link> link = NewLinkLocked(peer, !node || IsBulk(connection.channel));
+    const User& user = connection.stream->user();
+    if (IsRevoked(user, revocations_)) return;
+    const std::shared_ptr<Link> link = NewLinkLocked(peer, !node || IsBulk(connection.channel), user);
     link->Attach(std::move(connection.stream));
     if (!node) return void(clients_.insert(std::get<std::string>(peer)));
 
@@ -295,8 +312,7 @@ class LinkedTransport final : public TlsTransport {
     const auto await_room = [client](std::size_t reply_bytes, std::function<void()> begin) {
       if (const auto link = client.lock()) link->AwaitRoom(reply_bytes, std::move(begin));
     };
-    client_handler_(
-        {std::get<std::string>(link.peer()), std::move(frame.body), reply, connected, await_room, frame.was_too_large});
+    client_handler_({link.user(), std::move(frame.body), reply, connected, await_room, frame.was_too_large});
   }
 
   std::size_t MostHoardBytes() const { return std::max(options_.max_queued_bytes, kLeastHoardBytes); }
@@ -394,6 +410,7 @@ class LinkedTransport final : public TlsTransport {
   std::mutex mutex_;
   std::vector<HostPort> nodes_ = options_.nodes;
   std::set<NodeId> banned_;
+  Revocations revocations_;
   std::set<std::shared_ptr<Link>> links_;
   std::map<RouteKey, Route> routes_;
   std::map<NodeId, Deadline> redial_after_;

@@ -21,7 +21,7 @@ inline constexpr std::size_t kMaxRequestBytes = 4 << 20;
 
 // A request from a ClientConnection, which sends no other until this one is answered.
 struct ClientRequest {
-  std::string user;  // From its certificate.
+  User user;  // From its certificate.
   Bytes bytes;
   std::function<void(Bytes)> reply;  // Call it once, at any time, from any thread.
   std::function<bool()> connected;   // False once nobody is waiting for the reply.
@@ -73,6 +73,9 @@ class TlsTransport : public Transport {
 
   // Replaces TransportOptions::nodes, of which none is dropped. The `banned` are hung up on, and never spoken to again.
   virtual void SetNodes(std::vector<HostPort> nodes, std::set<NodeId> banned) = 0;
+
+  // Hangs up on the users whom these cover, and turns them away from now on.
+  virtual void SetRevocations(Revocations revocations) = 0;
 
   // Whether a node that it dialled has said that this one is among its `banned`.
   virtual bool is_banned() const = 0;

@@ -67,7 +67,8 @@ def zeros(cluster, program, tmp_path):
     """The entry of a run whose input is 128 MiB of zeros, which take two blobs."""
     with open(tmp_path / "zeros", "wb") as file:
         file.truncate(128 * MIB)
-    return Intruder(cluster, "mallory").find(cluster.run("--input", f"zeros={tmp_path / 'zeros'}", program).result["run"])
+    outcome = cluster.run("--cluster", cluster.dir / "users/mallory", "--input", f"zeros={tmp_path / 'zeros'}", program)
+    return Intruder(cluster, "mallory").fetch(outcome.result["run"])
 
 
 @pytest.fixture
@@ -184,7 +185,8 @@ def test_offers_of_files_that_never_come_do_not_pile_up(cluster, program):
 
 
 def test_a_crowd_that_watches_one_run_shares_its_text(cluster, compile_program, connections):
-    run, mallory = cluster.submit(compile_program(PRINTS_AND_STAYS)), Intruder(cluster, "mallory")
+    run = cluster.submit("--cluster", cluster.dir / "users/mallory", compile_program(PRINTS_AND_STAYS))
+    mallory = Intruder(cluster, "mallory")
     from_the_start = TO_N0 + number(WATCH_RUN) + number(int(run, 16)) + bytes(5)
     wait_until(lambda: len(mallory.ask(wire.RELAY, from_the_start).read()) > 3 * MIB, "it has printed")
     crowd = []

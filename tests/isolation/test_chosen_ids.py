@@ -41,7 +41,7 @@ def cluster(tmp_path):
 def start(cluster, nodes):
     cluster.up(nodes, "--slots", 1, "--memory", "256M")
     for user in "alice", "mallory":
-        cluster.check("cluster", "add-user", "--cluster", cluster.dir, "--user", user)
+        cluster.check("cluster", "add-user", "--cluster", cluster.dir, "--user", user, "--group", "team")
     return Intruder(cluster, "mallory")
 
 
@@ -82,7 +82,7 @@ def test_a_job_that_draws_the_id_of_a_purged_run_gets_another(cluster, compile_p
 def test_an_excerpt_of_another_job_or_log_is_not_believed(cluster, compile_program):
     mallory = start(cluster, 1)
     run = cluster.run("--seed", 1, compile_program(SETTING, "-g"), "--", 1, **as_user(cluster, "alice")).result["run"]
-    entry = mallory.find(run)
+    entry = mallory.fetch(run)
     no_log = (0, bytes(32))
     for forged in {"arguments": ["666"], "given_log": no_log}, {"arguments": ["1"]}:
         with pytest.raises(Refused, match="must have the job and the input log"):
@@ -98,7 +98,7 @@ def test_an_excerpt_of_another_job_or_log_is_not_believed(cluster, compile_progr
 
 def test_no_result_can_be_planted_under_the_id_of_a_running_job(cluster, compile_program):
     mallory = start(cluster, 3)
-    own = mallory.find(cluster.run(compile_program(SAYS), "--", "forged", **as_user(cluster, "mallory")).result["run"])
+    own = mallory.fetch(cluster.run(compile_program(SAYS), "--", "forged", **as_user(cluster, "mallory")).result["run"])
     run = cluster.submit(compile_program(ENDLESS), **as_user(cluster, "alice"))
     cluster.lead_of(run)
     with pytest.raises(Refused, match="id is another's"):
@@ -111,7 +111,7 @@ def test_no_result_can_be_planted_under_the_id_of_a_running_job(cluster, compile
 
 def test_while_a_node_is_unheard_only_ids_that_are_surely_new_are_taken(cluster, compile_program):
     mallory, program = start(cluster, 6), compile_program(SAYS)
-    own = mallory.find(cluster.run(program, "--", "forged", **as_user(cluster, "mallory")).result["run"])
+    own = mallory.fetch(cluster.run(program, "--", "forged", **as_user(cluster, "mallory")).result["run"])
     early = [node["id"] for node in cluster.nodes() if node["etcd"]]
     lose_etcd(cluster)
     restart_together(cluster, *early)
@@ -160,7 +160,7 @@ def test_a_job_that_names_anothers_input_with_other_sizes_does_not_stall_its_rep
     (tmp_path / "netlist").write_bytes(b"".join(bytes([place]) * chunk_bytes for place in range(chunks)))
     job = "--input", f"netlist={tmp_path / 'netlist'}", compile_program(SAYS), "--", "alice"
     run = cluster.run(*job, **as_user(cluster, "alice")).result["run"]
-    entry = mallory.find(run)
+    entry = mallory.fetch(run)
     netlist = entry.inputs["netlist"]
     prefixes = {f"{count:03}": (count * chunk_bytes, netlist[1]) for count in range(1, chunks)}
     holders = entry.holders | dict.fromkeys(prefixes.values(), entry.holders[netlist])
@@ -184,7 +184,7 @@ def test_a_name_and_a_time_are_bounded(cluster, compile_program):
     mallory, program = start(cluster, 1), compile_program(SAYS)
     refusal = cluster("submit", "--name", "x" * 257, program)
     assert refusal.code == 2 and "256 bytes" in refusal.stderr, refusal
-    entry = mallory.find(cluster.run("--name", "x" * 256, program, "--", "x").result["run"])
+    entry = mallory.find(cluster.run("--name", "x" * 256, program, "--", "x", **as_user(cluster, "mallory")).result["run"])
     for options, bound in ({"name": "x" * 257}, "256 bytes"), ({"submit_ms": -1}, "1970"):
         with pytest.raises(Refused, match=bound):
             mallory.submit(intruder.spec(entry.program, **options), entry.holders)
@@ -196,7 +196,7 @@ def test_a_name_and_a_time_are_bounded(cluster, compile_program):
 
 def test_an_import_cannot_lengthen_the_list_of_runs_by_the_task_that_it_blames(cluster, compile_program):
     mallory = start(cluster, 1)
-    own = mallory.find(cluster.run(compile_program(SAYS), "--", "x").result["run"])
+    own = mallory.fetch(cluster.run(compile_program(SAYS), "--", "x", **as_user(cluster, "mallory")).result["run"])
     mallory.submit(intruder.spec(own.program), own.holders, results=own.results, blamed_depth=256)
     with pytest.raises(Refused, match="nested more than 256 deep"):
         mallory.submit(intruder.spec(own.program), own.holders, results=own.results, blamed_depth=100_000)

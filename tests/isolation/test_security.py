@@ -23,7 +23,7 @@ def cluster(tmp_path_factory):
     with Cluster(tmp_path_factory.mktemp("security")) as cluster:
         cluster.up(1, "--slots", 2)
         for user in "alice", "bob":
-            cluster.check("cluster", "add-user", "--cluster", cluster.dir, "--user", user)
+            cluster.check("cluster", "add-user", "--cluster", cluster.dir, "--user", user, "--group", "team")
         yield cluster
 
 

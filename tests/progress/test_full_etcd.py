@@ -92,7 +92,7 @@ def test_large_runs_with_adjacent_ids_do_not_swell_a_node_that_lists_them(tmp_pa
         cluster.up(1, "--slots", 2, "--memory", "64M")
         cluster.check("cluster", "add-user", "--cluster", cluster.dir, "--user", "mallory")
         mallory = Intruder(cluster, "mallory")
-        own = mallory.find(cluster.run(compile_program("int main() {}")).result["run"])
+        own = mallory.fetch(cluster.run("--cluster", cluster.dir / "users/mallory", compile_program("int main() {}")).result["run"])
         for place, arguments in enumerate([[]] * 17 + [LARGE] * 48):
             mallory.submit(spec(own.program, arguments), own.holders, run=f"{8 + 8 * place:012x}", results=own.results)
         cluster.check("ls")
@@ -104,8 +104,8 @@ def test_more_runs_than_a_node_can_hold_at_once_are_all_listed(tmp_path, compile
         cluster.up(1, "--slots", 1, "--memory", "64M")
         cluster.check("cluster", "add-user", "--cluster", cluster.dir, "--user", "mallory")
         mallory = Intruder(cluster, "mallory")
-        first = cluster.run(compile_program("int main() {}")).result["run"]
-        own = mallory.find(first)
+        first = cluster.run("--cluster", cluster.dir / "users/mallory", compile_program("int main() {}")).result["run"]
+        own = mallory.fetch(first)
 
         def add(_):  # With as long a line as there can be.
             run, job = "f" + secrets.token_hex(7), spec(own.program, name="x" * 256)

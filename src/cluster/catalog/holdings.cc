@@ -85,13 +85,17 @@ Result<> Holdings::Put(const std::vector<Bytes>& blobs) {
   return {};
 }
 
+Result<std::vector<FileRef>> Holdings::FilesOf(const Part& part) {
+  std::unique_lock lock(large_record_mutex_, std::defer_lock);
+  if (part.is_results() && part.file.size > kMostSmallRecordBytes) lock.lock();
+  return ListFiles(part, vault_);
+}
+
 Result<std::vector<FileRef>> Holdings::ShareOf(const RunEntry& entry) {
   std::vector<FileRef> files;
   for (const Part& part : entry.parts) {
     if (std::ranges::count(part.holders, self_, &Member::node) == 0) continue;
-    std::unique_lock lock(large_record_mutex_, std::defer_lock);
-    if (part.is_results() && part.file.size > kMostSmallRecordBytes) lock.lock();
-    Result<std::vector<FileRef>> listed = ListFiles(part, vault_);
+    Result<std::vector<FileRef>> listed = FilesOf(part);
     if (const Result<> sound = vault_.state(); !sound) return Refusal(sound.error());
     if (!listed && listed.error().kind == ErrorKind::kNotFound) listed = std::vector{part.file};
     std::ranges::copy(TRY(std::move(listed)), std::back_inserter(files));
@@ -149,11 +153,18 @@ std::set<FileRef> Holdings::StillProved(const RunEntry& entry) {
   return proved;
 }
 
-Result<> Holdings::Pin(std::span<const Stock> stocks, const std::function<Result<>()>& may_pin) {
+std::vector<std::unique_lock<std::mutex>> Holdings::LockRuns(std::span<const RunId> runs) {
   std::set<std::mutex*> mutexes;  // Everyone takes them in this order.
-  for (const Stock& stock : stocks) mutexes.insert(&RunMutex(stock.entry.id));
+  for (const RunId run : runs) mutexes.insert(&RunMutex(run));
   std::vector<std::unique_lock<std::mutex>> locks;
   for (std::mutex* mutex : mutexes) locks.emplace_back(*mutex);
+  return locks;
+}
+
+Result<> Holdings::Pin(std::span<const Stock> stocks, const std::function<Result<>()>& may_pin) {
+  std::vector<RunId> runs;
+  for (const Stock& stock : stocks) runs.push_back(stock.entry.id);
+  const auto locks = LockRuns(runs);
   if (may_pin) TRY(may_pin());
   std::vector<Manifest> manifests;
   std::vector<FileRef> pins;
@@ -281,6 +292,24 @@ Result<> Holdings::NoteRemoval(const StoredEntry& current) {
   // A review may have been first, but does not sync.
   return Save(std::array{ManifestOf(is_news ? entry : held->entry, held->pins)}, Durability::kSynced,
               /*may_be_damaged=*/held->pins);
+}
+
+Result<> Holdings::NoteOwners(const std::map<RunId, Ownership>& owners) {
+  std::vector<RunId> runs;
+  for (const auto& [run, owner] : owners) runs.push_back(run);
+  const auto locks = LockRuns(runs);
+  std::vector<Manifest> manifests;
+  std::vector<FileRef> pins;
+  for (const auto& [run, owner] : owners) {
+    Result<Held> found = Find(run);
+    if (!found && found.error().kind == ErrorKind::kNotFound) continue;
+    Held held = TRY(std::move(found));
+    owner.ApplyTo(held.entry.spec);
+    pins.insert(pins.end(), held.pins.begin(), held.pins.end());
+    manifests.push_back(ManifestOf(held.entry, std::move(held.pins)));
+  }
+  SortAndDeduplicate(pins);
+  return Save(manifests, Durability::kSynced, /*may_be_damaged=*/pins);
 }
 
 Result<> Holdings::Abandon(RunId run) {

@@ -7,6 +7,7 @@
 #include <mutex>
 #include <set>
 
+#include "cluster/catalog/ownership.h"
 #include "cluster/catalog/proofs.h"
 #include "cluster/catalog/upkeep.h"
 #include "runs/vault/vault.h"
@@ -38,6 +39,8 @@ class Holdings {
     std::vector<FileRef> files;
     std::vector<FileRef> lacking;  // Those of them that cannot be proved to be here, pinned or not.
   };
+  // ListFiles, from the vault.
+  Result<std::vector<FileRef>> FilesOf(const Part& part);
   Result<std::vector<FileRef>> ShareOf(const RunEntry& entry);
   // One for each entry.
   std::vector<Result<Stock>> TakeStock(std::span<const RunEntry> entries, const Proofs::Freshness& freshness = {},
@@ -67,6 +70,8 @@ class Holdings {
   // For a settled run that is in the bin. It succeeds once this node would not serve the run, even after a power cut.
   // It reads no file, and lets go of nothing.
   Result<> NoteRemoval(const StoredEntry& current);
+  // Saves, with one sync, that those of these runs which it keeps have been assigned so.
+  Result<> NoteOwners(const std::map<RunId, Ownership>& owners);
   // Lets go of a run whose submission never reached etcd.
   Result<> Abandon(RunId run);
 
@@ -101,6 +106,7 @@ class Holdings {
   Result<> Save(std::span<const Manifest> manifests, Durability durability,
                 std::span<const FileRef> may_be_damaged = {});
   std::unexpected<Error> Refusal(const Error& error);
+  std::vector<std::unique_lock<std::mutex>> LockRuns(std::span<const RunId> runs);
   std::mutex& RunMutex(RunId run) { return run_mutexes_[std::to_underlying(run) % run_mutexes_.size()]; }
 
   const NodeId self_;

@@ -4,6 +4,8 @@
 #include <variant>
 
 #include "cluster/catalog/run_entry.h"
+#include "cluster/catalog/usage.h"
+#include "net/user.h"
 
 namespace tine {
 
@@ -21,7 +23,7 @@ struct CheckCopies {
   bool Valid() const { return runs.size() <= kMaxRuns; }
 };
 
-// But for Short, each finds those runs and all that are not settled.
+// But for Short and Used, each finds those runs and all that are not settled.
 struct RunQuery {
   // Counts the runs that are short of copies, if those on `absent` nodes do not count.
   struct Short {
@@ -36,8 +38,9 @@ struct RunQuery {
     std::string night;  // If it is not empty, only that night's.
     // If it is not empty, only each of these jobs' last runs before those times.
     std::vector<std::pair<JobKey, std::chrono::milliseconds>> last_before;
+    std::optional<User> reader;  // It neither finds nor counts the runs that they may not read.
     TINE_FIELDS(since, user, id_prefix)
-    TINE_ADDED_FIELDS(night, last_before)
+    TINE_ADDED_FIELDS(night, last_before, reader)
     bool finds_all() const { return since.count() == 0 && id_prefix.empty() && night.empty() && last_before.empty(); }
     bool operator==(const Recent&) const = default;
   };
@@ -53,7 +56,12 @@ struct RunQuery {
     etcd::Era era{};
     TINE_FIELDS(era)
   };
-  std::variant<Short, Recent, Binned, HeldBy, ProvedBefore> what;
+  // Gives that user's usage or, if it is empty, everybody's.
+  struct Used {
+    std::string user;
+    TINE_FIELDS(user)
+  };
+  std::variant<Short, Recent, Binned, HeldBy, ProvedBefore, Used> what;
   TINE_FIELDS(what)
 };
 
@@ -63,7 +71,9 @@ struct SearchShard {
     std::vector<RunId> runs;
     std::vector<RunId> unreadable;  // They may or may not be wanted, or exist.
     std::uint64_t count = 0;
+    UsageByUser usage;
     TINE_FIELDS(runs, unreadable, count)
+    TINE_ADDED_FIELDS(usage)
   };
   std::uint32_t shard = 0;
   RunQuery query;

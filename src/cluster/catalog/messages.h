@@ -9,6 +9,7 @@
 #include "cluster/catalog/log_replica.h"
 #include "cluster/catalog/log_stream.h"
 #include "cluster/catalog/node_load.h"
+#include "cluster/catalog/ownership.h"
 #include "cluster/catalog/pack_ledger.h"
 #include "cluster/catalog/run_entry.h"
 #include "cluster/catalog/weight_table.h"
@@ -22,6 +23,12 @@ namespace tine {
 struct Done {
   TINE_FIELDS()
 };
+
+// The user for whom a request is passed on. Only a request that has one may be in a Relay. The relaying node sets it,
+// and leaves it empty for the administrator. See node/relay_guard.h.
+using Asker = std::optional<User>;
+template <class Request>
+concept Relayable = std::same_as<decltype(Request::asker), Asker>;
 
 // Answered without waiting for anything.
 struct Ping {
@@ -90,21 +97,28 @@ struct MeasureRoom {
 struct OfferFiles {
   using Reply = std::vector<FileRef>;
   std::vector<FileRef> files;
+  Asker asker;
+  RunId run{};  // The asker may have taken some of them from this run.
   TINE_FIELDS(files)
+  TINE_ADDED_FIELDS(asker, run)
 };
 
 // Which of these blobs does it lack?
 struct OfferBlobs {
   using Reply = std::vector<Hash>;
   std::vector<Hash> hashes;
+  Asker asker;
   TINE_FIELDS(hashes)
+  TINE_ADDED_FIELDS(asker)
 };
 
 // Answered with false if it is too busy to take them now.
 struct PutBlobs {
   using Reply = bool;
   std::vector<Bytes> blobs;
+  Asker asker;
   TINE_FIELDS(blobs)
+  TINE_ADDED_FIELDS(asker)
 };
 
 // Answered with those that it has.
@@ -114,8 +128,27 @@ struct GetBlobs {
   std::vector<Hash> hashes;
   bool only_if_healthy = false;  // For the node that relays it: the client has other holders to try.
   std::optional<NodeId> holder;  // To which the request is to be passed on, if it is not the node that is asked.
+  Asker asker;
+  RunId run{};  // Whose blobs they are, if there is an asker.
   TINE_FIELDS(hashes, only_if_healthy, holder)
+  TINE_ADDED_FIELDS(asker, run)
   bool Valid() const { return hashes.size() <= kMaxBlobs; }
+};
+
+// Of which of these parts does the user have every byte, as far as it knows? Answered with their places. See
+// KnownBlobs.
+struct ListPossessed {
+  using Reply = std::vector<std::uint32_t>;
+  User user;
+  std::vector<Part> parts;
+  TINE_FIELDS(user, parts)
+};
+
+// See Holdings::NoteOwners.
+struct NoteOwners {
+  using Reply = Done;
+  std::map<RunId, Ownership> owners;
+  TINE_FIELDS(owners)
 };
 
 // Prove, sync and pin its share of the run. Answered with the files that it lacks; if there are any, it has not.
@@ -331,7 +364,9 @@ struct FlushPacks {
 struct ShowRun {
   using Reply = RunRecord;
   RunId run{};
+  Asker asker;
   TINE_FIELDS(run)
+  TINE_ADDED_FIELDS(asker)
 };
 
 // The text of test 0.`number` of a running run's list, if it has ended. It too is in the lead's vault.
@@ -339,14 +374,18 @@ struct ShowTest {
   using Reply = std::optional<TestLogs>;
   RunId run{};
   std::uint32_t number = 0;
+  Asker asker;
   TINE_FIELDS(run, number)
+  TINE_ADDED_FIELDS(asker)
   bool Valid() const { return number < TaskId::kSecondTry; }
 };
 
 struct ObserveRun {
   using Reply = Activity;
   RunId run{};
+  Asker asker;
   TINE_FIELDS(run)
+  TINE_ADDED_FIELDS(asker)
 };
 
 struct RunNews {
@@ -372,7 +411,9 @@ struct WatchRun {
   std::optional<std::string> attendant;  // If the client attends: its user, which the relaying node vouches for.
   std::vector<Answer> answers;
   std::vector<LogRequest> pondering;  // Questions that it has been asked, and cannot answer yet.
+  Asker asker;
   TINE_FIELDS(run, stdout_offset, stderr_offset, attendant, answers, pondering)
+  TINE_ADDED_FIELDS(asker)
 };
 
 using PeerRequest =
@@ -380,9 +421,9 @@ using PeerRequest =
                  TellLead, ReadChain, AppendChain, SampleWorld, ShowRun, WatchRun, MendRuns, CountLeads, DoubtLead,
                  ShowLoad, ObserveRun, RepairSoon, ReadClock, ShowConfig, Vouch, NoteRemoval, MeasureDisk, DropLog,
                  MeasureRoom, SaveTombstone, SaveSettings, CheckCopies, SearchShard, KeepPacks, PlacePack, NotePack,
-                 FlushPacks, ShowTest>;
+                 FlushPacks, ShowTest, ListPossessed, NoteOwners>;
 
-// ---- From a client, to any node.
+// ---- From a client, to any node. Each is the administrator's alone, unless node/access.h lists it.
 
 // Passes a request on. Answered with each node's encoded reply.
 struct Relay {
@@ -408,21 +449,25 @@ struct ReadEra {
   TINE_FIELDS()
 };
 
+// How an imported run ended.
+struct RunEnding {
+  RunStatus status;
+  Part results;
+  Gist gist;
+  std::chrono::nanoseconds task_cpu_time{};
+  TINE_FIELDS(status, results, gist)
+  TINE_ADDED_FIELDS(task_cpu_time)
+  bool Valid() const { return IsFinished(status) && results.is_results(); }
+};
+
 // kNotFound if no node has one of its files any more: nothing pins an upload. Put them again.
 struct SubmitRun {
   using Reply = RunEntry;
-  struct Ending {
-    RunStatus status;
-    Part results;
-    Gist gist;
-    TINE_FIELDS(status, results, gist)
-    bool Valid() const { return IsFinished(status) && results.is_results(); }
-  };
 
   RunId run{};
   RunSpec spec;
-  std::vector<Part> stored;        // Where the client has put its files.
-  std::optional<Ending> imported;  // The run has been made elsewhere, and is only to be kept.
+  std::vector<Part> stored;           // Where the client has put its files.
+  std::optional<RunEnding> imported;  // The run has been made elsewhere, and is only to be kept.
   // From ReadEra, before the first try. If etcd has gone back since, it may have forgotten that one was accepted.
   etcd::Era era{};
   TINE_FIELDS(run, spec, stored, imported, era)
@@ -624,9 +669,37 @@ struct CountShortRuns {
   TINE_FIELDS(absent)
 };
 
-using UserRequest = std::variant<Relay, PlaceFile, SubmitRun, FindRun, ListRuns, StopRun, WeighUsers, SurveyNodes,
-                                 ReadConfig, WriteConfig, RecoverEtcd, CountShortRuns, CountDuties, ListBin, RestoreRun,
-                                 PurgeRuns, ShowCandidate, ReadEra, ReadWeightsRevision, ListRunsFrom, ListBinFrom,
-                                 SearchForRun, SpreadRemoval, NoteRetention, ChangeConfig, ListUnheard>;
+// Gives settled runs to new owners, in etcd and on their holders' disks.
+struct AssignRuns {
+  static constexpr std::size_t kMaxRuns = 128;
+  struct Reply {
+    std::vector<RunId> assigned;
+    std::vector<NodeId> unaware;  // Holders that go by the old owners, until they next reach etcd.
+    TINE_FIELDS(assigned, unaware)
+  };
+  std::map<RunId, Ownership> owners;
+  TINE_FIELDS(owners)
+  bool Valid() const { return owners.size() <= kMaxRuns; }
+};
+
+// Of every user, for the administrator and the members of this group; and otherwise the user's own.
+struct ShowUsage {
+  static constexpr const char* kGroup = "metrics";
+  struct Row {
+    std::uint64_t runs = 0;
+    std::chrono::milliseconds cpu_time{};
+    std::uint64_t bytes = 0;
+    std::optional<std::uint64_t> quota_bytes;
+    TINE_FIELDS(runs, cpu_time, bytes, quota_bytes)
+  };
+  using Reply = std::map<std::string, Row>;
+  TINE_FIELDS()
+};
+
+using UserRequest =
+    std::variant<Relay, PlaceFile, SubmitRun, FindRun, ListRuns, StopRun, WeighUsers, SurveyNodes, ReadConfig,
+                 WriteConfig, RecoverEtcd, CountShortRuns, CountDuties, ListBin, RestoreRun, PurgeRuns, ShowCandidate,
+                 ReadEra, ReadWeightsRevision, ListRunsFrom, ListBinFrom, SearchForRun, SpreadRemoval, NoteRetention,
+                 ChangeConfig, ListUnheard, AssignRuns, ShowUsage>;
 
 }  // namespace tine

@@ -45,7 +45,7 @@ struct Part {
   FileRef file;
   PartRole role = PartRole::kFile;
   std::vector<Member> holders;
-  std::uint64_t named_bytes = 0;  // Of its other files. It only sizes batches and time limits.
+  std::uint64_t named_bytes = 0;  // Of its other files. It sizes batches, time limits and usage.
   TINE_FIELDS(file, role, holders, named_bytes)
   TINE_ADDED_FIELDS()
   bool operator==(const Part&) const = default;
@@ -151,10 +151,11 @@ struct RunEntry {
   Level level = kFirstLevel;
   std::optional<Verification> verification;  // With --verify, from its first claim until it is settled.
   std::optional<ProgressPlace> progress;
-  bool files_expired = false;  // See ExpireFiles.
+  bool files_expired = false;                // See ExpireFiles.
+  std::chrono::nanoseconds task_cpu_time{};  // As in its record.
   TINE_FIELDS(id, version, stage, spec, parts, lead, epoch, handovers, cancelled, start_time, end_time, log, status,
               reason, gist, trail, excerpt, binned, restore_time, shown_appends, has_lost_part)
-  TINE_ADDED_FIELDS(reason_code, level, verification, progress, files_expired)
+  TINE_ADDED_FIELDS(reason_code, level, verification, progress, files_expired, task_cpu_time)
 
   // In which it was submitted, or last put back. A version of an earlier era may repeat one that etcd has forgotten, so
   // a holder puts the run back before it lets go of anything.

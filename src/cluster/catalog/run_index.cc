@@ -38,12 +38,12 @@ void RunIndex::Set(const StoredEntry& stored) {
     return;
   Erase(entry.id);
   if (entry.stage == RunStage::kRemoved) return;
-  const bool is_listed = entry.stage == RunStage::kSettled && !entry.binned && !entry.spec.excerpt;
   Row row{.revision = stored.revision,
           .digest = ShareDigestOf(entry),
           .lifetime = entry,
           .submit_time = entry.spec.submit_time,
-          .user = is_listed ? std::optional(ShortHashOf(entry.spec.user)) : std::nullopt,
+          .owner = &*owners_.insert(Ownership::Of(entry.spec)).first,
+          .charge = UsageLedger::Charge::Of(entry),
           .night = std::hash<std::string>()(entry.spec.night),
           .job = entry.Summary().job_key(),
           .entry_bytes = static_cast<std::uint32_t>(EncodeEntry(entry).size()),
@@ -58,6 +58,7 @@ void RunIndex::Set(const StoredEntry& stored) {
     holders.push_back(part.holders);
   }
   if (entry.binned) ++bin_size_.runs, bin_size_.bytes += row.bytes;
+  usage_.Add(row.owner->user, row.charge);
   Link(entry.id, rows_.emplace(entry.id, std::move(row)).first->second, std::move(holders));
 }
 
@@ -65,6 +66,7 @@ void RunIndex::Erase(RunId run) {
   const auto row = rows_.extract(run);
   if (!row) return;
   if (row.mapped().lifetime.binned) --bin_size_.runs, bin_size_.bytes -= row.mapped().bytes;
+  usage_.Remove(row.mapped().owner->user, row.mapped().charge);
   Unlink(run, row.mapped());
   lacking_.erase(run);
 }
@@ -228,7 +230,7 @@ std::vector<RunId> RunIndex::FindLastRuns(const RunQuery::Recent& query) const {
   for (const auto& [job, time] : query.last_before) runs_of.try_emplace(job);
   for (const auto& [run, row] : rows_) {
     const auto wanted = runs_of.find(row.job);
-    if (wanted != runs_of.end() && row.user) wanted->second[row.submit_time] = run;
+    if (wanted != runs_of.end() && row.is_listed_as_finished()) wanted->second[row.submit_time] = run;
   }
   std::set<RunId> last;
   for (const auto& [job, time] : query.last_before) {
@@ -244,14 +246,16 @@ SearchShard::Reply RunIndex::Search(const RunQuery& query, const ClusterView& vi
     for (const NodeId node : is_short->absent) without.live.erase(node);
     return {.count = CountShort(without)};
   }
+  if (const auto* used = std::get_if<RunQuery::Used>(&query.what)) return {.usage = usage_.Read(used->user)};
   SearchShard::Reply reply;
   const auto* recent = std::get_if<RunQuery::Recent>(&query.what);
   if (recent != nullptr && !recent->last_before.empty()) return {.runs = FindLastRuns(*recent)};
-  const std::uint64_t user = recent == nullptr ? 0 : ShortHashOf(recent->user);
   for (const auto& [run, row] : rows_) {
+    if (recent != nullptr && recent->reader && !row.owner->Admits(*recent->reader)) continue;
     if (IsWanted(query, run, row)) {
       reply.runs.push_back(run);
-    } else if (recent != nullptr && row.user && (recent->user.empty() || row.user == user)) {
+    } else if (recent != nullptr && row.is_listed_as_finished() &&
+               (recent->user.empty() || row.owner->user == recent->user)) {
       ++reply.count;
     }
   }

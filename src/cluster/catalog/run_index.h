@@ -8,6 +8,7 @@
 #include <set>
 
 #include "cluster/catalog/index_messages.h"
+#include "cluster/catalog/ownership.h"
 #include "cluster/catalog/upkeep.h"
 
 namespace tine {
@@ -88,12 +89,15 @@ class RunIndex {
     std::vector<IndexedPart> parts;  // None, if all have been given up.
     Lifetime lifetime;
     std::chrono::milliseconds submit_time;
-    std::optional<std::uint64_t> user;  // A hash of the name, if `ls` lists it as finished.
-    std::uint64_t night;                // A hash of the name.
+    const Ownership* owner;  // In `owners_`.
+    UsageLedger::Charge charge;
+    std::uint64_t night;  // A hash of the name.
     JobKey job;
     std::uint64_t bytes;
     std::uint32_t entry_bytes;
     etcd::Era era;
+
+    bool is_listed_as_finished() const { return charge.is_listed && lifetime.stage == RunStage::kSettled; }
   };
 
   void Link(RunId run, Row& row, std::vector<Holders> holders);
@@ -111,6 +115,8 @@ class RunIndex {
   ByHolders by_holders_;
   std::map<RunId, std::vector<Member>> lacking_;  // Each said in that life that it does not have its share.
   BinSize bin_size_;
+  std::set<Ownership> owners_;
+  UsageLedger usage_;
 };
 
 }  // namespace tine

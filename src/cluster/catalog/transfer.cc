@@ -161,7 +161,7 @@ void RemoteBlobs::Prefetch(std::span<const Ref> refs) {
 }
 
 Result<> RemoteBlobs::Fetch(const Hash& hash) {
-  GetBlobs request{{hash}};
+  GetBlobs request{.hashes = {hash}, .run = run_};
   for (const Hash& other : std::exchange(wanted_, {})) {
     if (other != hash && !recent_.contains(other) && request.hashes.size() < GetBlobs::kMaxBlobs) {
       request.hashes.push_back(other);

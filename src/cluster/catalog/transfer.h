@@ -22,6 +22,9 @@ class RemoteBlobs : public BlobSource {
   // `local`, if there is one, is tried first.
   RemoteBlobs(Courier& courier, std::vector<NodeId> nodes, BlobSource* local = nullptr)
       : courier_(courier), local_(local), nodes_(std::move(nodes)) {}
+  // For a client, which is given only the blobs of a run that it may read.
+  RemoteBlobs(Courier& courier, std::vector<NodeId> nodes, RunId run)
+      : courier_(courier), local_(nullptr), run_(run), nodes_(std::move(nodes)) {}
 
   Result<Blob> Get(const Ref& ref) override;
   void Prefetch(std::span<const Ref> refs) override;
@@ -32,6 +35,7 @@ class RemoteBlobs : public BlobSource {
 
   Courier& courier_;
   BlobSource* const local_;
+  const RunId run_{};
 
   std::mutex mutex_;
   std::vector<NodeId> nodes_;  // The one that last had a blob comes first.

@@ -79,7 +79,7 @@ Result<> ClusterFolder::Create(const ClusterConfig& cluster, const NodeResources
     TRY(WriteNode(*this, authority, {node, cluster.address(node), resources, data_root}, cluster_toml));
     written.push_back(node_folder(node));
   }
-  TRY(authority.IssueToUser(kAdministrator, path_ / kCredentialsFolder));
+  TRY(authority.IssueToUser({kAdministrator}, path_ / kCredentialsFolder));
   TRY(ForEachPath(written, SyncTree));
   return WriteSyncedFile(path_ / kClusterFile, cluster_toml);  // Last, for it marks the folder as whole.
 }
@@ -114,11 +114,17 @@ Result<> ClusterFolder::Update(const ClusterConfig& cluster) const {
   return WriteSyncedFile(path_ / kClusterFile, cluster_toml);
 }
 
-Result<> ClusterFolder::AddUser(const std::string& user) const {
+Result<> ClusterFolder::AddUser(const std::string& user, const Groups& groups) const {
   const ClusterConfig cluster = TRY(ClientConfig::Load(path_)).cluster;
-  TRY(TRY(Authority::Load(authority_folder())).IssueToUser(user, user_folder(user) / kCredentialsFolder));
+  const User certified{user, groups, cluster.revocations.contains(user) ? cluster.revocations.at(user) : 0};
+  TRY(TRY(Authority::Load(authority_folder())).IssueToUser(certified, user_folder(user) / kCredentialsFolder));
   TRY(WriteSmallFile(user_folder(user) / kClusterFile, cluster.ToToml()));
   return SyncTree(user_folder(user));
+}
+
+std::optional<User> ClusterFolder::FindUser(const std::string& user) const {
+  const Result<Credentials> credentials = Credentials::Load(user_folder(user) / kCredentialsFolder);
+  return credentials ? std::optional(credentials->user()) : std::nullopt;
 }
 
 }  // namespace tine

@@ -39,8 +39,10 @@ class ClusterFolder {
   Result<Fd> TryLockConfig() const;
   // Rewrites every cluster.toml that is here.
   Result<> Update(const ClusterConfig& cluster) const;
-  // Running nodes accept the new credential at once.
-  Result<> AddUser(const std::string& user) const;
+  // Running nodes accept the new credential at once, even if the user's earlier ones have been revoked.
+  Result<> AddUser(const std::string& user, const Groups& groups = {}) const;
+  // What the credential that was last issued to that user says, if it is still here.
+  std::optional<User> FindUser(const std::string& user) const;
 
  private:
   std::filesystem::path authority_folder() const { return path_ / "authority"; }

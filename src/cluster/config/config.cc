@@ -14,6 +14,7 @@
 #include "base/small_file.h"
 #include "cluster/config/plan.h"
 #include "cluster/config/toml_file.h"
+#include "net/authority.h"
 
 namespace tine {
 namespace {
@@ -90,6 +91,25 @@ Result<ListedTools> ReadTools(const TomlFile& file) {
   Result<ListedTools> tools = ListedTools::Parse(TRY(file.Text(file.root(), "tools")));
   if (!tools) return file.Complain(file.root().get("tools")->source(), tools.error().message);
   return tools;
+}
+
+using CountsByUser = std::map<std::string, std::uint64_t>;
+constexpr std::pair<const char*, CountsByUser ClusterConfig::*> kUserTables[] = {
+    {"revocations", &ClusterConfig::revocations}, {"quota_bytes", &ClusterConfig::quota_bytes}};
+
+bool IsCountOfUser(const CountsByUser::value_type& one) {
+  return Authority::CheckUserName(one.first) && one.second > 0 && one.second <= INT64_MAX;
+}
+
+Result<CountsByUser> ReadCountsByUser(const TomlFile& file, std::string_view key) {
+  CountsByUser counts;
+  const toml::node* value = file.root().get(key);
+  if (!value) return counts;
+  if (const toml::table* table = value->as_table()) {
+    for (const auto& [user, count] : *table) counts.emplace(user.str(), count.value_or(std::int64_t{0}));
+    if (std::ranges::all_of(counts, IsCountOfUser)) return counts;
+  }
+  return file.Complain(value->source(), fmt::format("'{}' is damaged; {}", key, kCopyAgain));
 }
 
 Result<std::chrono::seconds> Seconds(const TomlFile& file, std::string_view key, std::chrono::seconds longest,
@@ -214,10 +234,26 @@ Retention Longer(const Retention& a, const Retention& b) {
 
 Result<ClusterConfig> ClusterConfig::Load(const fs::path& path) {
   const TomlFile file = TRY(TomlFile::Parse(path));
-  TRY(file.CheckKeys(
-      file.root(), {"cluster_id", "nodes", "node_count", "etcd", "site_etcd", "lease_seconds", "generation", "checksum",
-                    "draining", "removed", "racks", "keep_ok_seconds", "keep_not_ok_seconds", "keep_bin_seconds",
-                    "keep_files_seconds", "level", "tools", "added_fields"}));
+  TRY(file.CheckKeys(file.root(), {"cluster_id",
+                                   "nodes",
+                                   "node_count",
+                                   "etcd",
+                                   "site_etcd",
+                                   "lease_seconds",
+                                   "generation",
+                                   "checksum",
+                                   "draining",
+                                   "removed",
+                                   "racks",
+                                   "keep_ok_seconds",
+                                   "keep_not_ok_seconds",
+                                   "keep_bin_seconds",
+                                   "keep_files_seconds",
+                                   "level",
+                                   "tools",
+                                   "revocations",
+                                   "quota_bytes",
+                                   "added_fields"}));
   ClusterConfig config{.id = TRY(ReadId(file))};
   config.generation = TRY(file.Count("generation", INT64_MAX)).value_or(0);
   config.level = static_cast<Level>(TRY(file.Count("level", UINT32_MAX)).value_or(std::to_underlying(kFirstLevel)));
@@ -234,6 +270,7 @@ Result<ClusterConfig> ClusterConfig::Load(const fs::path& path) {
   config.inactive = TRY(InactiveNodes(file, nodes.size()));
   config.racks = TRY(ReadRacks(file, nodes.size()));
   config.tools = TRY(ReadTools(file));
+  for (const auto& [key, field] : kUserTables) config.*field = TRY(ReadCountsByUser(file, key));
   DistinctAddresses addresses(file);
   for (const toml::node& value : nodes) {
     const bool removed = config.state(NodeId(config.nodes.size())) == NodeState::kRemoved;
@@ -273,6 +310,9 @@ std::string ClusterConfig::ToToml() const {
     text += "]\n";
   }
   if (tools != ListedTools()) text += fmt::format("tools = \"{}\"\n", tools.ToString());
+  for (const auto& [key, field] : kUserTables) {
+    for (const auto& [user, count] : this->*field) text += fmt::format("{}.\"{}\" = {}\n", key, user, count);
+  }
   const auto add_count = [&](std::string_view key, std::uint64_t count) {
     if (count != 0) text += fmt::format("{} = {}\n", key, count);
   };
@@ -362,6 +402,9 @@ bool ClusterConfig::Valid() const {
     return std::to_underlying(one.first) < nodes.size() && IsRackName(one.second);
   };
   if (!std::ranges::all_of(racks, is_racked)) return false;
+  for (const auto& [key, field] : kUserTables) {
+    if (!std::ranges::all_of(this->*field, IsCountOfUser)) return false;
+  }
   const auto is_seated = [&](const etcd::MemberAddress& member) {
     return std::to_underlying(member.node) < nodes.size();
   };

@@ -97,8 +97,10 @@ struct ClusterConfig {
   Level level = kFirstLevel;
   std::map<NodeId, std::string> racks;  // The nodes of one rack may fail together. A node that has none shares none.
   ListedTools tools;
+  Revocations revocations;
+  std::map<std::string, std::uint64_t> quota_bytes;  // By user. One who has none may store any amount.
   TINE_FIELDS(id, nodes, etcd, lease, inactive, retention, generation)
-  TINE_ADDED_FIELDS(level, racks, tools)
+  TINE_ADDED_FIELDS(level, racks, tools, revocations, quota_bytes)
   bool Valid() const;
   bool operator==(const ClusterConfig&) const = default;
 

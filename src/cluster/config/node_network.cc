@@ -29,7 +29,7 @@ Result<> UpdateClusterFile(const NodeConfig& config, const ClusterConfig& later)
   if (given.id != later.id) return Fail(ErrorKind::kBadInput, "it is now another cluster's");
   const bool is_as_good = given.nodes == later.nodes && given.racks == later.racks && given.etcd == later.etcd &&
                           given.retention == later.retention && given.level == later.level &&
-                          given.tools == later.tools;
+                          given.tools == later.tools && given.revocations == later.revocations;
   if (given.generation >= later.generation || is_as_good) return {};
   given.Adopt(later);
   // Under a name of its own, since the administrator or another node may be writing the same file.
@@ -97,6 +97,7 @@ Result<std::unique_ptr<NodeNetwork>> NodeNetwork::Open(const NodeConfig& config)
       *network->store_, etcd::MembershipOptions{config.id, cluster.lease, cluster.PublishesRoster(config.id)});
   network->membership_->OnConfig(std::bind_front(&NodeNetwork::OnConfig, network.get()));
   network->transport_->SetNodes(cluster.nodes, Removed(cluster));
+  network->transport_->SetRevocations(cluster.revocations);
   TRY(network->TakeSeat(cluster));
   return network;
 }
@@ -126,6 +127,7 @@ void NodeNetwork::OnConfig(std::string_view value) {
   latest_generation_ = heard_.generation;
   level_ = heard_.level;
   transport_->SetNodes(heard_.nodes, Removed(heard_));
+  transport_->SetRevocations(heard_.revocations);
   if (const Result<> listed = revoked_->Extend(Removed(heard_)); !listed) spdlog::error("{}", listed.error().message);
   if (!heard_.site_etcd) client_->SetMembers(heard_.etcd);
   membership_->SetPublishing(heard_.PublishesRoster(config_.id));

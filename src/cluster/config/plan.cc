@@ -152,6 +152,9 @@ std::optional<ClusterConfig> MergeHistories(const ClusterConfig& own, const Clus
   }
   for (const NodeId node : other.NodesIn(NodeState::kRemoved)) merged.inactive[node] = NodeState::kRemoved;
   merged.level = std::max(merged.level, other.level);
+  for (const auto& [user, count] : other.revocations) {
+    merged.revocations[user] = std::max(merged.revocations[user], count);
+  }
   // etcd's members have followed the newest. A node of the other history may have been given a port of theirs.
   const auto is_in_the_way = [&, taken = AddressesOf(newest)](NodeId node) {
     return std::to_underlying(node) >= newest.nodes.size() && taken.contains(merged.address(node));

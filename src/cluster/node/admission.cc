@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::size_t kMaxSpecBytes = 512 << 10;  // Every node that helps with the run is sent it.
 constexpr std::size_t kMaxStoredFiles = kMaxSpecBytes / sizeof(Hash);
+constexpr std::size_t kHoldersAskedAtOnce = 4;
 
 // --memory, up to 64 GiB.
 std::uint64_t MemoryBytes() { return 256 * BufferBytes(32 * kMostBytesReadAtOnce / 256); }
@@ -59,7 +60,7 @@ void AbridgeLiveNames(RunSpec& spec) {
 
 bool IsSameRun(const RunEntry& entry, const SubmitRun& request) {
   if (entry.stage == RunStage::kRemoved || !HasJob(entry, request.spec.job)) return false;
-  // Anybody may import it again: that can only bring back files that it names.
+  // Whoever may read it may import it again: that can only bring back files that it names.
   if (const auto& imported = request.imported) {
     return entry.status == imported->status &&
            (entry.results() == nullptr || entry.results()->file == imported->results.file);
@@ -67,15 +68,17 @@ bool IsSameRun(const RunEntry& entry, const SubmitRun& request) {
   RunSpec asked = request.spec;
   asked.job = entry.spec.job;
   asked.weight = entry.spec.weight;
+  asked.groups = entry.spec.groups;
   asked.submit_time = std::min(asked.submit_time, entry.spec.submit_time);
   return Encode(asked) == Encode(entry.spec);
 }
 
-Result<StoredEntry> ReadOwnEntry(const Catalog& catalog, const SubmitRun& request, etcd::Era era) {
+Result<StoredEntry> ReadOwnEntry(const Catalog& catalog, const User& user, const SubmitRun& request, etcd::Era era) {
   // In this order, or a run could be put back between the two.
   const bool knows_every_run = TRY(catalog.census.KnowsEveryRun());
   StoredEntry stored = TRY(catalog.table.Read(request.run));
   if (catalog.census.era() != era) return Fail(ErrorKind::kUnavailable, "etcd has just gone back; try again");
+  if (!MayRead(user, stored.entry.spec)) return IdNotFree();
   if (stored.revision != 0) return IsSameRun(stored.entry, request) ? Result<StoredEntry>(stored) : IdNotFree();
   if (knows_every_run || WasMadeInEra(request.run, std::to_underlying(era))) return stored;
   if (request.imported || request.era != era) {
@@ -86,7 +89,39 @@ Result<StoredEntry> ReadOwnEntry(const Catalog& catalog, const SubmitRun& reques
     if (!request.imported) return stored;  // It will be given up.
   }
   // Only the administrator's word will do for what a lost run was.
-  return request.spec.user == kAdministrator ? Result<StoredEntry>(stored) : IdNotFree();
+  return IsAdministrator(user) ? Result<StoredEntry>(stored) : IdNotFree();
+}
+
+Result<> CheckPossession(const Catalog& catalog, const User& user, const SubmitRun& request) {
+  if (IsAdministrator(user)) return {};
+  ListPossessed question{user};
+  for (const FileRef& file : Manifest{.spec = request.spec}.Files()) question.parts.push_back({file});
+  std::vector<Part> uploads = request.stored;
+  if (request.imported) uploads.push_back(request.imported->results);
+  const std::shared_ptr<const ClusterView> view = catalog.peers.view();
+  std::array<std::set<NodeId>, kCopies> rounds;  // One holder of each upload is mostly enough.
+  for (const Part& part : uploads) {
+    if (request.imported && part.is_output()) question.parts.push_back(part);
+    std::vector<NodeId> holders = NodesOf(part.holders);
+    std::erase_if(holders, [&](NodeId node) { return std::to_underlying(node) >= view->hosts.size(); });
+    holders.resize(std::min(holders.size(), kCopies));
+    for (std::size_t i = 0; const NodeId node : view->LiveFirst(std::move(holders))) rounds.at(i++).insert(node);
+  }
+  for (const std::set<NodeId>& round : rounds) {
+    const std::vector nodes(round.begin(), round.end());
+    for (std::span<const NodeId> rest = nodes; !rest.empty();) {
+      const std::span<const NodeId> some = rest.first(std::min(rest.size(), kHoldersAskedAtOnce));
+      rest = rest.subspan(some.size());
+      for (const Result<ListPossessed::Reply>& places : Errand(catalog.peers).AskAll(some, question)) {
+        for (const std::uint32_t place : places.value_or(ListPossessed::Reply())) {
+          if (place < question.parts.size()) question.parts[place] = {};
+        }
+      }
+      std::erase(question.parts, Part());
+      if (question.parts.empty()) return {};
+    }
+  }
+  return Fail(ErrorKind::kNotFound, "one of the run's files was not uploaded, or has been lost since; submit it again");
 }
 
 }  // namespace tine

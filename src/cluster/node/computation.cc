@@ -7,6 +7,7 @@
 #include "cluster/catalog/job_parts.h"
 #include "cluster/catalog/transfer.h"
 #include "cluster/node/task_services.h"
+#include "execute/task/test_list.h"
 #include "runs/run/kept_checkpoints.h"
 #include "runs/run/run_id.h"
 
@@ -86,9 +87,15 @@ Result<std::shared_ptr<Computation>> Computation::Start(const Catalog& catalog, 
   }
   TRY(await_turn(stop));
   RunTicket ticket = TicketFor(entry, head_start);
-  ticket.job = TRY(FetchJob(catalog, entry, stop));
+  const JobSpec job = TRY(FetchJob(catalog, entry, stop));
+  ticket.job = job;
   ticket.job.test_files = {};  // They may take megabytes, and a task finds its own in the list.
   std::unique_ptr<LedRun> run = TRY(engine.Lead(std::move(ticket)));
+  // Only the job's own files are known to be its user's. See CheckPossession.
+  if (job.tests && entry.spec.user != kAdministrator) {
+    const Account::Scope scope(run->account());
+    TRY(CheckFilesOfList(job, *run->OpenReader(stop)));
+  }
   if (entry.spec.given_log) {
     const Account::Scope scope(run->account());
     TRY(log->LoadGiven(catalog, entry, stop));

@@ -14,6 +14,22 @@ ClusterConfig ConfigRelay::config() const {
   return config_;
 }
 
+Level ConfigRelay::level() const {
+  const MutexLock lock(mutex_);
+  return config_.level;
+}
+
+bool ConfigRelay::HasRevoked(const User& user) const {
+  const MutexLock lock(mutex_);
+  return IsRevoked(user, config_.revocations);
+}
+
+bool ConfigRelay::is_current() const {
+  const std::optional<etcd::Registration> own = membership_.is_renewed() ? membership_.registration() : std::nullopt;
+  const MutexLock lock(mutex_);
+  return (own && caught_up_as_ == own->incarnation) || !Passed(current_until_);
+}
+
 std::optional<ClusterConfig> ConfigRelay::LaterThan(std::uint64_t generation) const {
   const MutexLock lock(mutex_);
   return config_.generation > generation ? std::optional(config_) : std::nullopt;
@@ -21,6 +37,7 @@ std::optional<ClusterConfig> ConfigRelay::LaterThan(std::uint64_t generation) co
 
 void ConfigRelay::CatchUp(const std::stop_token& stop) {
   const ClusterConfig own = config();
+  const std::optional<etcd::Registration> registration = membership_.registration();
   constexpr std::size_t kOthersAsked = 3;
   // The members may all have lost power before they saved it, or be out of reach.
   std::vector<NodeId> nodes = Rank(KeyFor(PlacementKey{++rounds_}, peers_.self()), own.AllNodes());
@@ -31,6 +48,9 @@ void ConfigRelay::CatchUp(const std::stop_token& stop) {
     if (reply && *reply && (*reply)->generation > config().generation)
       membership_.OfferConfig(ConfigTable::ValueOf(**reply));
   }
+  const MutexLock lock(mutex_);
+  if (registration) caught_up_as_ = registration->incarnation;
+  current_until_ = After(own.lease);
 }
 
 }  // namespace tine

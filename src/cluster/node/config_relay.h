@@ -19,11 +19,15 @@ class ConfigRelay {
   // As this node has applied it.
   void SetConfig(ClusterConfig config);
   ClusterConfig config() const;
+  Level level() const;
+  bool HasRevoked(const User& user) const;
   // See ShowConfig.
   std::optional<ClusterConfig> LaterThan(std::uint64_t generation) const;
 
   // Asks the nodes that it takes for etcd's members, and a few others, and applies anything later. It blocks.
   void CatchUp(const std::stop_token& stop);
+  // False if the node has started, or lost touch with etcd, and has not caught up since.
+  bool is_current() const;
 
  private:
   Peers& peers_;
@@ -31,6 +35,8 @@ class ConfigRelay {
   std::atomic<std::uint64_t> rounds_ = 0;
   mutable Mutex mutex_;
   ClusterConfig config_ GUARDED_BY(mutex_);
+  std::optional<etcd::Incarnation> caught_up_as_ GUARDED_BY(mutex_);
+  Deadline current_until_ GUARDED_BY(mutex_);
 };
 
 }  // namespace tine

@@ -20,11 +20,15 @@ void Dispatch(auto any, std::function<void(Bytes)> reply, auto serve) {
       any);
 }
 
+inline std::unexpected<Error> NodeOverloaded() {
+  return Fail(ErrorKind::kUnavailable, "the node is overloaded; try again later");
+}
+
 // Responds with what `work` returns, on one of the pool's threads.
 template <class Reply>
 void RespondFrom(WorkerPool& pool, std::function<void(Result<Reply>)> respond, auto work) {
   if (!pool.Post([respond, work = std::move(work)]() mutable { respond(work()); })) {
-    respond(Fail(ErrorKind::kUnavailable, "the node is overloaded; try again later"));
+    respond(NodeOverloaded());
   }
 }
 

@@ -163,6 +163,7 @@ Result<SearchShard::Reply> Indexer::Search(const RunQuery& query) {
     sum.runs.insert(sum.runs.end(), reply.runs.begin(), reply.runs.end());
     sum.unreadable.insert(sum.unreadable.end(), reply.unreadable.begin(), reply.unreadable.end());
     sum.count += reply.count;
+    for (const auto& [user, usage] : reply.usage) sum.usage[user].Merge(usage);
   }
   return sum;
 }

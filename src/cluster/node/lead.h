@@ -28,6 +28,7 @@ class Lead {
   // Whether there is nothing left for this lead to do.
   bool over() const { return life_.stop_requested(); }
   void Tick(Deadline now);
+  Ownership owner() const { return Ownership::Of(known().entry.spec); }
 
   void Watch(WatchRun request, Respond<WatchRun> respond);
   void Sample(SampleWorld request, Respond<SampleWorld> respond);

@@ -69,13 +69,19 @@ Node::~Node() {
   network_->Stop();
 }
 
-Bytes Node::Ask(const std::string& user, ByteView request) {
+Bytes Node::Ask(const User& user, ByteView request, std::optional<Deadline> give_up) {
   const auto reply = std::make_shared<std::promise<Bytes>>();
   std::future<Bytes> future = reply->get_future();
   roles_->Serve(
       {user, ToBytes(request), [reply](Bytes bytes) { reply->set_value(std::move(bytes)); }, [] { return true; }});
+  if (give_up && future.wait_until(*give_up) != std::future_status::ready) {
+    return EncodeError({ErrorKind::kUnavailable, "no answer in time"});
+  }
   return future.get();
 }
+
+Result<> Node::CheckNotRevoked(const User& user) { return roles_->CheckNotRevoked(user); }
+bool Node::speaks_for_cluster() const { return roles_->config().PublishesRoster(network_->transport().self()); }
 
 Result<> Node::CheckLevel() const { return network_->CheckLevel(); }
 NodeStatus Node::status() const { return network_->transport().Status(); }

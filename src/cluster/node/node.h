@@ -27,7 +27,10 @@ class Node {
   ~Node();
 
   // For the Web. `Ask` gives what that user's own client would get for an encoded UserRequest, and blocks.
-  Bytes Ask(const std::string& user, ByteView request);
+  Bytes Ask(const User& user, ByteView request, std::optional<Deadline> give_up = {});
+  Result<> CheckNotRevoked(const User& user);
+  // Whether it is one of the few whose metrics tell of the whole cluster.
+  bool speaks_for_cluster() const;
   NodeStatus status() const;
   NodeLoad load() const;
 

@@ -58,11 +58,26 @@ PeerService::PeerService(const Catalog& catalog, SharedLogReplica& logs, Leads& 
       checks_(1, kMaxQueued),
       searches_(RunTable::kShards, kMaxQueued),
       packs_(16, kMaxQueued),
-      showings_(32, kMaxQueued) {}
+      showings_(32, kMaxQueued),
+      guarding_(4, kMaxQueued) {}
+
+template <Relayable Request>
+void PeerService::ServeAsker(Request request, Respond<Request> respond) {
+  auto serve = [this, request = std::move(request), respond]() mutable {
+    const Result<> admitted = guard_.Admit(request, respond);
+    admitted ? this->Serve(std::move(request), std::move(respond)) : respond(std::unexpected(admitted.error()));
+  };
+  if (!RelayGuard::kBlocks<Request>) return serve();
+  if (!guarding_.Post(std::move(serve))) respond(NodeOverloaded());
+}
 
 void PeerService::Handle(PeerRequest request, Rpc::Reply reply) {
-  Dispatch(std::move(request), std::move(reply),
-           [this](auto typed, auto respond) { this->Serve(std::move(typed), std::move(respond)); });
+  Dispatch(std::move(request), std::move(reply), [this]<class Request>(Request typed, Respond<Request> respond) {
+    if constexpr (Relayable<Request>) {
+      if (typed.asker) return ServeAsker(std::move(typed), std::move(respond));
+    }
+    this->Serve(std::move(typed), std::move(respond));
+  });
 }
 
 void PeerService::Serve(ReadClock /*request*/, const Respond<ReadClock>& respond) {
@@ -85,8 +100,9 @@ void PeerService::Serve(MeasureRoom request, Respond<MeasureRoom> respond) {
 void PeerService::Serve(OfferFiles request, Respond<OfferFiles> respond) {
   std::uint64_t bytes = 0;
   for (const FileRef& file : request.files) bytes += file.size;
-  RespondFrom(PoolToProve(bytes), std::move(respond), [this, files = std::move(request.files)] {
-    catalog_.holdings.Expect(files, After(0s));
+  const bool is_expected = request.asker.has_value();  // By the guard, with those that it has taken out.
+  RespondFrom(PoolToProve(bytes), std::move(respond), [this, is_expected, files = std::move(request.files)] {
+    if (!is_expected) catalog_.holdings.Expect(files, After(0s));
     return catalog_.holdings.Lacking(files);
   });
 }
@@ -118,6 +134,15 @@ void PeerService::Serve(GetBlobs request, Respond<GetBlobs> respond) {
     }
     return blobs;
   });
+}
+
+void PeerService::Serve(ListPossessed request, Respond<ListPossessed> respond) {
+  RespondFrom(guarding_, std::move(respond), [this, request = std::move(request)] { return guard_.Serve(request); });
+}
+
+void PeerService::Serve(NoteOwners request, Respond<NoteOwners> respond) {
+  RespondFrom(writes_, std::move(respond),
+              [this, request = std::move(request)] { return AsDone(guard_.Serve(request)); });
 }
 
 void PeerService::Serve(KeepRun request, Respond<KeepRun> respond) {

@@ -7,6 +7,7 @@
 #include "cluster/node/leads.h"
 #include "cluster/node/log_folder.h"
 #include "cluster/node/pack_saver.h"
+#include "cluster/node/relay_guard.h"
 #include "cluster/node/succession.h"
 #include "cluster/node/witness.h"
 
@@ -24,6 +25,9 @@ class PeerService {
   void Handle(PeerRequest request, Rpc::Reply reply);
 
  private:
+  template <Relayable Request>
+  void ServeAsker(Request request, Respond<Request> respond);
+
   static void Serve(Ping /*request*/, const Respond<Ping>& respond) { respond(Done()); }
   void Serve(ReadClock request, const Respond<ReadClock>& respond);
   void Serve(ShowConfig request, const Respond<ShowConfig>& respond) {
@@ -35,6 +39,8 @@ class PeerService {
   void Serve(OfferBlobs request, Respond<OfferBlobs> respond);
   void Serve(PutBlobs request, const Respond<PutBlobs>& respond);
   void Serve(GetBlobs request, Respond<GetBlobs> respond);
+  void Serve(ListPossessed request, Respond<ListPossessed> respond);
+  void Serve(NoteOwners request, Respond<NoteOwners> respond);
   void Serve(KeepRun request, Respond<KeepRun> respond);
   void Serve(KeepPacks request, Respond<KeepPacks> respond);
   void Serve(const PlacePack& request, const Respond<PlacePack>& respond);
@@ -87,6 +93,7 @@ class PeerService {
   PackSaver& pack_saver_;
   Presence presence_{catalog_.holdings, catalog_.vault};
   Succession succession_{catalog_, leads_};
+  RelayGuard guard_{catalog_, leads_, configs_};
 
   Mutex mutex_;
   std::pair<etcd::Incarnation, etcd::Era> entered_ GUARDED_BY(mutex_);
@@ -102,6 +109,7 @@ class PeerService {
   WorkerPool searches_;
   WorkerPool packs_;
   WorkerPool showings_;  // Each may wait for `packs_` on other nodes.
+  WorkerPool guarding_;  // It posts to the others.
 };
 
 }  // namespace tine

@@ -21,8 +21,8 @@ std::chrono::milliseconds Hold(const PeerRequest& request) {
 
 health::Judge::Need NeedOf(const PeerRequest& request) {
   using enum health::Judge::Need;
-  return IsOneOf<OfferFiles, OfferBlobs, PutBlobs, KeepRun, KeepPacks, MendRuns, ExtendLog, CheckCopies, SearchShard>(
-             request)
+  return IsOneOf<OfferFiles, OfferBlobs, PutBlobs, KeepRun, KeepPacks, MendRuns, ExtendLog, CheckCopies, SearchShard,
+                 ListPossessed>(request)
              ? kAnyNode
              : kThisNode;
 }
@@ -38,7 +38,7 @@ std::chrono::seconds Patience(const PeerRequest& request) {
     return 3s;
   if (IsOneOf<Ping>(request)) return 4s;
   if (IsOneOf<GetBlobs, SealLog, ShowRun, ShowTest, ObserveRun, ReadChain, AppendChain, SampleWorld, NoteRemoval,
-              SaveTombstone, SaveSettings, SearchShard, PlacePack, NotePack>(request))
+              SaveTombstone, SaveSettings, SearchShard, PlacePack, NotePack, NoteOwners>(request))
     return 15s;
   // Each file is read by itself, however small.
   constexpr std::uint64_t kSlowestProofsPerSecond = 4;

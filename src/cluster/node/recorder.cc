@@ -140,6 +140,7 @@ Result<> Recorder::Record(RunRecord record) {
     entry.stage = RunStage::kRecorded;
     entry.status = status;
     entry.gist = record.gist();
+    entry.task_cpu_time = record.stats.task_cpu_time;
     entry.parts.push_back(results);
     entry.progress.reset();
     if (const Trail& trail = computation_.trail(); trail.size_bytes() > 0) entry.trail = {trail, catalog_.peers.self()};

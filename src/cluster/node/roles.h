@@ -38,6 +38,8 @@ class Roles {
 
   void LimitSubmissions(UserService::CheckRoom check) { user_service_.LimitSubmissions(std::move(check)); }
   void Serve(const ClientRequest& client) { user_service_.Handle(client); }
+  Result<> CheckNotRevoked(const User& user) { return user_service_.CheckNotRevoked(user); }
+  ClusterConfig config() const { return config_relay_.config(); }
 
   const Catalog& catalog() const { return catalog_; }
   const Gauge& gauge() const { return gauge_; }

@@ -265,14 +265,15 @@ Result<std::uint64_t> CountShort(const Catalog& catalog, std::vector<NodeId> abs
          std::ranges::count_if(others, [&](const StoredEntry& one) { return IsShortOfCopies(one.entry, view); });
 }
 
-Result<ListRunsFrom::Reply> ListSummaries(const Catalog& catalog, const ListRunsFrom& request) {
+Result<ListRunsFrom::Reply> ListSummaries(const Catalog& catalog, const User& user, const ListRunsFrom& request) {
   const Census census = TRY(catalog.census.ReadComplete());
   LowestIds<RunSummary> runs(request.first);
   const auto add = [&](const RunEntry& entry) {
-    if (!entry.removed() && !entry.spec.excerpt && runs.Wants(entry.id)) runs.Add(entry.id, entry.Summary());
+    if (entry.removed() || entry.spec.excerpt || !MayRead(user, entry.spec)) return;
+    if (runs.Wants(entry.id)) runs.Add(entry.id, entry.Summary());
   };
   const auto needs_closer_look = [&](const RunEntry& entry) {
-    if (entry.stage == RunStage::kRecorded || catalog.census.IsInDoubt(entry)) return true;
+    if (entry.stage == RunStage::kRecorded || catalog.census.IsInDoubt(entry)) return MayRead(user, entry.spec);
     add(entry);
     return false;
   };

@@ -18,8 +18,8 @@ Result<RunEntry> FindEntry(const Catalog& catalog, RunId run, bool was_accepted 
 // How many runs are short of copies, if those on `absent` nodes do not count.
 Result<std::uint64_t> CountShort(const Catalog& catalog, std::vector<NodeId> absent);
 
-// The runs that a user may see, as far as LowestIds keeps them.
-Result<ListRunsFrom::Reply> ListSummaries(const Catalog& catalog, const ListRunsFrom& request);
+// The runs that the user may see, as far as LowestIds keeps them.
+Result<ListRunsFrom::Reply> ListSummaries(const Catalog& catalog, const User& user, const ListRunsFrom& request);
 
 // etcd's entry, for a caller that is to change it. kUnavailable while it has yet to be put back.
 Result<StoredEntry> FindEntryToChange(const Catalog& catalog, RunId run);

@@ -2,10 +2,12 @@
 
 #include "base/wakeup.h"
 #include "cluster/catalog/job_parts.h"
+#include "cluster/node/access.h"
 #include "cluster/node/admission.h"
 #include "cluster/node/dispatch.h"
 #include "cluster/node/lead_choice.h"
 #include "cluster/node/lowest_ids.h"
+#include "cluster/node/owners.h"
 #include "cluster/node/run_finder.h"
 #include "net/authority.h"
 #include "runs/run/run_id.h"
@@ -26,13 +28,7 @@ std::unexpected<Error> NotJoined() {
   return Fail(ErrorKind::kUnavailable, "the node has not joined the cluster; see `tine cluster status`");
 }
 
-std::unexpected<Error> MayNotRecover() {
-  return Fail(ErrorKind::kBadInput, "only the administrator can recover the cluster; use the cluster's own folder");
-}
-
-std::unexpected<Error> MayNotChange() {
-  return Fail(ErrorKind::kBadInput, "only the administrator can change the cluster; use the cluster's own folder");
-}
+std::unexpected<Error> CannotRecover() { return Fail(ErrorKind::kBadInput, "this node cannot recover the cluster"); }
 
 // To every node that answers, so that no copy needs repair.
 void SpreadSettings(const Catalog& catalog) {
@@ -43,26 +39,6 @@ void SpreadSettings(const Catalog& catalog) {
     Errand(catalog.peers).AskAll(some, SaveSettings());
     rest = rest.subspan(some.size());
   }
-}
-
-Result<> CheckMayUseBin(const std::string& user) {
-  if (user == kAdministrator) return {};
-  return Fail(ErrorKind::kBadInput,
-              "only the administrator can use the bin; ask them, or use the cluster's own folder");
-}
-
-// A user may read, and add blobs that nothing pins. All that pins, seals or leads is between nodes.
-// Only what it writes goes to several nodes, since every reply is kept until the last has come.
-bool MayRelay(const Relay& relay) {
-  const PeerRequest& request = relay.request;
-  if (std::holds_alternative<OfferFiles>(request) || std::holds_alternative<OfferBlobs>(request) ||
-      std::holds_alternative<PutBlobs>(request)) {
-    return std::set(relay.nodes.begin(), relay.nodes.end()).size() == relay.nodes.size();
-  }
-  return relay.nodes.size() == 1 &&
-         (std::holds_alternative<GetBlobs>(request) || std::holds_alternative<ShowRun>(request) ||
-          std::holds_alternative<ShowTest>(request) || std::holds_alternative<WatchRun>(request) ||
-          std::holds_alternative<ObserveRun>(request));
 }
 
 // Where the client says it has put a file is only where to look first. That includes nodes that are not live in `view`,
@@ -149,8 +125,8 @@ Result<> SecureRestored(const Catalog& catalog, const SeenRun& seen) {
 }
 
 // The reply to a ListRunsFrom; or, with no `request`, to a ListRuns.
-Bytes EncodeListing(const Catalog& catalog, const std::optional<ListRunsFrom>& request) {
-  Result<ListRunsFrom::Reply> some = ListSummaries(catalog, request.value_or(ListRunsFrom()));
+Bytes EncodeListing(const Catalog& catalog, const User& user, const std::optional<ListRunsFrom>& request) {
+  Result<ListRunsFrom::Reply> some = ListSummaries(catalog, user, request.value_or(ListRunsFrom()));
   // This node is stopping. The client should ask another.
   if (!some && some.error().kind == ErrorKind::kCancelled) some.error().kind = ErrorKind::kUnavailable;
   if (!some || request) return EncodeReply(some);
@@ -161,7 +137,7 @@ Bytes EncodeListing(const Catalog& catalog, const std::optional<ListRunsFrom>& r
 
 }  // namespace
 
-UserService::UserService(const Catalog& catalog, WeightTable& weights, ConfigTable& configs, const ConfigRelay& applied,
+UserService::UserService(const Catalog& catalog, WeightTable& weights, ConfigTable& configs, ConfigRelay& applied,
                          Recover recover, Describe describe, Admit admit)
     : catalog_(catalog),
       weights_(weights),
@@ -170,21 +146,39 @@ UserService::UserService(const Catalog& catalog, WeightTable& weights, ConfigTab
       recover_(std::move(recover)),
       describe_(std::move(describe)),
       admit_(std::move(admit)),
-      workers_(kThreads, kMaxQueued) {}
+      workers_(kThreads, kMaxQueued),
+      catching_up_(1, kMaxQueued) {}
 
 void UserService::Handle(const ClientRequest& client) {
+  if (IsAdministrator(client.user) || applied_.is_current()) return Answer(client);
+  const bool posted = catching_up_.Post([this, client] {
+    if (!applied_.is_current()) applied_.CatchUp({});
+    Answer(client);
+  });
+  if (!posted) client.reply(EncodeError(NodeOverloaded().error()));
+}
+
+Result<> UserService::CheckNotRevoked(const User& user) {
+  if (!IsAdministrator(user) && !applied_.is_current()) applied_.CatchUp({});
+  return applied_.HasRevoked(user) ? CredentialRevoked() : Result<>();
+}
+
+void UserService::Answer(const ClientRequest& client) {
+  if (applied_.HasRevoked(client.user)) return client.reply(EncodeError(CredentialRevoked().error()));
   if (client.was_too_large) {
     return client.reply(
         EncodeError({ErrorKind::kBadInput, fmt::format("the request passes {} MiB", kMaxRequestBytes >> 20)}));
   }
   Result<UserRequest> any = DecodeRequest<UserRequest>(client.bytes, kMostElementBytes);
   if (!any) return client.reply(EncodeError(any.error()));
+  const Result<> allowed = CheckMayAsk(client.user, *any);
+  if (!allowed) return client.reply(EncodeError(allowed.error()));
+  SignAs(client.user, *any);
   Dispatch(*std::move(any), client.reply, [&]<class Request>(Request request, Respond<Request> respond) {
     if constexpr (std::is_same_v<Request, Relay>) {
       const auto* get = std::get_if<GetBlobs>(&request.request);
-      if (get == nullptr) return PassOn(client.user, std::move(request), respond);
-      client.await_room(get->hashes.size() * kChunkBytes,
-                        [this, user = client.user, request, respond] { PassOn(user, request, respond); });
+      if (get == nullptr) return PassOn(request, respond);
+      client.await_room(get->hashes.size() * kChunkBytes, [this, request, respond] { PassOn(request, respond); });
     } else if constexpr (std::is_same_v<Request, ListRuns>) {
       AwaitListing({client});
     } else if constexpr (std::is_same_v<Request, ListRunsFrom>) {
@@ -195,6 +189,9 @@ void UserService::Handle(const ClientRequest& client) {
                    request = std::move(request)]() mutable -> Result<typename Request::Reply> {
                     if (!connected()) return Fail(ErrorKind::kCancelled, "the client has gone");
                     Result<typename Request::Reply> reply = this->Serve(user, std::move(request));
+                    if constexpr (std::is_same_v<typename Request::Reply, RunEntry>) {
+                      if (reply) TRY(CheckMayRead(user, *reply));
+                    }
                     // This node is stopping, perhaps because this very request removed it. The client should ask
                     // another.
                     if (!reply && reply.error().kind == ErrorKind::kCancelled)
@@ -205,14 +202,12 @@ void UserService::Handle(const ClientRequest& client) {
   });
 }
 
-void UserService::PassOn(const std::string& user, Relay relay, const Respond<Relay>& respond) {
+void UserService::PassOn(const Relay& relay, const Respond<Relay>& respond) {
   const std::size_t node_count = catalog_.peers.view()->hosts.size();
   const auto exists = [&](NodeId node) { return std::to_underlying(node) < node_count; };
-  if (relay.nodes.empty() || !std::ranges::all_of(relay.nodes, exists) || !MayRelay(relay)) {
+  if (!std::ranges::all_of(relay.nodes, exists)) {
     return respond(Fail(ErrorKind::kBadInput, "a user may not make that request"));
   }
-  if (auto* watch = std::get_if<WatchRun>(&relay.request); watch != nullptr && watch->attendant)
-    watch->attendant = user;
   const auto* get = std::get_if<GetBlobs>(&relay.request);
   if (get != nullptr && get->only_if_healthy && relay.nodes.size() == 1 &&
       catalog_.peers.health().StandingOf(relay.nodes[0]) != health::Standing::kOk) {
@@ -225,9 +220,9 @@ void UserService::PassOn(const std::string& user, Relay relay, const Respond<Rel
                          has_alternative ? Peers::Temper::kHasty : Peers::Temper::kPatient);
 }
 
-Result<std::vector<Member>> UserService::Serve(const std::string& user, const PlaceFile& request) {
+Result<std::vector<Member>> UserService::Serve(const User& user, const PlaceFile& request) {
   // It might choose a node that has failed, and never hear the verdict that ends the wait for it.
-  if (catalog_.peers.health().is_out_of_touch()) TRY(weights_.Of(user));
+  if (catalog_.peers.health().is_out_of_touch()) TRY(weights_.Of(user.name));
   const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
   if (view->live.empty()) return NotJoined();
   std::vector<Member> holders = Place(*view, KeyOf(request.file), {}, request.failures);
@@ -240,9 +235,9 @@ Result<std::vector<Member>> UserService::Serve(const std::string& user, const Pl
 
 // An era that looks like the first may end when a node that remembers another reaches etcd, which aborts the jobs in
 // flight. So those that have not been heard get a moment; but only once, since they may be dead.
-Result<etcd::Era> UserService::Serve(const std::string& user, ReadEra /*request*/) {
+Result<etcd::Era> UserService::Serve(const User& user, ReadEra /*request*/) {
   for (Wakeup pause;; pause.Sleep(kCensusPollInterval, {})) {
-    TRY(weights_.Of(user));  // Any read brings the era up to date.
+    TRY(weights_.Of(user.name));  // Any read brings the era up to date.
     if (!catalog_.census.is_first_era() || catalog_.census.ReadComplete()) break;
     const etcd::Era era = catalog_.census.era();
     const MutexLock lock(mutex_);
@@ -251,13 +246,14 @@ Result<etcd::Era> UserService::Serve(const std::string& user, ReadEra /*request*
   return catalog_.census.era();
 }
 
-Result<RunEntry> UserService::Serve(const std::string& user, SubmitRun request) {
-  request.spec.user = user;
+Result<RunEntry> UserService::Serve(const User& user, SubmitRun request) {
+  const ClusterConfig cluster = applied_.config();
   AbridgeLiveNames(request.spec);
   TRY(CheckBounds(request));
-  request.spec.weight = TRY(weights_.Of(user));
+  TRY(OwnerOfNewRun(catalog_, cluster.level, user, request)).ApplyTo(request.spec);
+  request.spec.weight = TRY(weights_.Of(user.name));
   const etcd::Era era = catalog_.census.era();  // As of reading the weight.
-  StoredEntry own = TRY(ReadOwnEntry(catalog_, request, era));
+  StoredEntry own = TRY(ReadOwnEntry(catalog_, user, request, era));
   if (request.imported) own = TRY(RestartRetention(catalog_, request, own));
   if (own.revision == 0 && request.spec.excerpt) TRY(NameExcerpt(request));
   Result<StoredEntry> accepted = catalog_.table.Update(own, [&](RunEntry& entry) -> Result<bool> {
@@ -268,7 +264,7 @@ Result<RunEntry> UserService::Serve(const std::string& user, SubmitRun request) 
     TRY(admit_(era));
     entry.version = RunEntry::FirstVersionOf(era);
     entry.spec = request.spec;
-    entry.level = applied_.config().level;
+    entry.level = cluster.level;
     // It would keep the run from expiring.
     if (auto& time = entry.spec.submit_time; time > WallClock() + kMostClockLead) {
       time = std::min(time, catalog_.bin.LatestClock());
@@ -280,6 +276,7 @@ Result<RunEntry> UserService::Serve(const std::string& user, SubmitRun request) 
       entry.stage = RunStage::kRecorded;
       entry.status = imported->status;
       entry.gist = imported->gist;
+      entry.task_cpu_time = imported->task_cpu_time;
       // It was submitted long ago, so its retention would otherwise run from its lead's clock alone.
       entry.start_time = catalog_.bin.LatestClock();
       entry.restore_time = entry.start_time;  // It outranks a tombstone of the same id that etcd has lost.
@@ -289,6 +286,8 @@ Result<RunEntry> UserService::Serve(const std::string& user, SubmitRun request) 
       if (census.may_have_lost_runs()) ResolveDoubt(entry, census);
     }
     if (check_room_) TRY(check_room_());
+    if (!entry.spec.excerpt) TRY(CheckQuota(catalog_, cluster, user.name));
+    if (cluster.level >= kLevelOfPrivateRuns) TRY(CheckPossession(catalog_, user, request));
     TRY(SecureSubmission(catalog_, *view, uploads, entry));
     return true;
   });
@@ -326,7 +325,7 @@ Result<> UserService::RemoveExcerptOf(const RunEntry& entry) {
   const StoredEntry stored = TRY(catalog_.table.Read(*entry.excerpt));
   const RunSpec& spec = stored.entry.spec;
   if (!spec.excerpt || spec.excerpt->of != entry.id) return {};
-  const Result<Done> removed = Serve(spec.user, StopRun{SeenRun::Of(stored.entry), /*remove=*/true});
+  const Result<Done> removed = Serve(User{spec.user}, StopRun{SeenRun::Of(stored.entry), /*remove=*/true});
   if (!removed && removed.error().kind != ErrorKind::kNotFound) return std::unexpected(removed.error());
   return {};
 }
@@ -343,17 +342,18 @@ StoredEntry UserService::Assign(const StoredEntry& stored) {
   return moved.value_or(stored);
 }
 
-Result<RunEntry> UserService::Serve(const std::string& /*user*/, FindRun request, Search search) {
+Result<RunEntry> UserService::Serve(const User& /*user*/, FindRun request, Search search) {
   RunEntry entry = TRY(FindEntry(catalog_, request.run, request.was_accepted, search));
   if (entry.removed()) return NoSuchRun(ToString(request.run));
   return entry;
 }
 
-Result<RunEntry> UserService::Serve(const std::string& user, SearchForRun request) {
+Result<RunEntry> UserService::Serve(const User& user, SearchForRun request) {
   return Serve(user, request.find, Search::kEveryNode);
 }
 
-// A listing takes much memory, so there is one at a time. It serves all who had asked for the same when it began.
+// A listing takes much memory, so there is one at a time. It serves all of a user's requests for the same that had
+// come when it began.
 void UserService::AwaitListing(Reader reader) {
   {
     const MutexLock lock(mutex_);
@@ -371,9 +371,11 @@ std::vector<UserService::Reader> UserService::TakeReaders(const std::string& las
   std::erase_if(readers_, [](const Reader& one) { return !one.client.connected(); });
   is_listing_ = !readers_.empty();
   if (!is_listing_) return {};
-  const std::optional<ListRunsFrom> request =
-      std::ranges::min_element(readers_, {}, [&](const Reader& one) { return one.client.user == last_user; })->request;
-  const auto asks_the_same = [&](const Reader& one) { return one.request == request; };
+  const Reader next =
+      *std::ranges::min_element(readers_, {}, [&](const Reader& one) { return one.client.user.name == last_user; });
+  const auto asks_the_same = [&](const Reader& one) {
+    return one.request == next.request && one.client.user == next.client.user;
+  };
   std::vector<Reader> taken;
   std::ranges::copy_if(readers_, std::back_inserter(taken), asks_the_same);
   std::erase_if(readers_, asks_the_same);
@@ -381,22 +383,21 @@ std::vector<UserService::Reader> UserService::TakeReaders(const std::string& las
 }
 
 void UserService::List() {
-  for (std::vector<Reader> readers = TakeReaders(""); !readers.empty(); readers = TakeReaders(readers[0].client.user)) {
-    const auto reply = std::make_shared<const Bytes>(EncodeListing(catalog_, readers[0].request));
+  for (std::vector<Reader> readers = TakeReaders(""); !readers.empty();
+       readers = TakeReaders(readers[0].client.user.name)) {
+    const auto reply =
+        std::make_shared<const Bytes>(EncodeListing(catalog_, readers[0].client.user, readers[0].request));
     for (const auto& [client, request] : readers) {
       client.await_room(reply->size(), [reply, send = client.reply] { send(*reply); });
     }
   }
 }
 
-Result<etcd::Revision> UserService::Serve(const std::string& /*user*/, ReadWeightsRevision /*request*/) {
+Result<etcd::Revision> UserService::Serve(const User& /*user*/, ReadWeightsRevision /*request*/) {
   return weights_.ReadRevision();
 }
 
-Result<Weights> UserService::Serve(const std::string& user, const WeighUsers& request) {
-  if (!request.changes.empty() && user != kAdministrator) {
-    return Fail(ErrorKind::kBadInput, "only the administrator can change weights; use the cluster's own folder");
-  }
+Result<Weights> UserService::Serve(const User& /*user*/, const WeighUsers& request) {
   for (const auto& [name, weight] : request.changes) TRY(Authority::CheckUserName(name));
   TRY(weights_.ReadRevision());  // Any read brings the era up to date.
   // A node that has yet to be heard may have one that etcd has forgotten.
@@ -406,16 +407,15 @@ Result<Weights> UserService::Serve(const std::string& user, const WeighUsers& re
   return weights;
 }
 
-Result<NoteRetention::Reply> UserService::Serve(const std::string& user, const NoteRetention& request) {
+Result<NoteRetention::Reply> UserService::Serve(const User& /*user*/, const NoteRetention& request) {
   if (!request.asked.empty()) {
-    if (user != kAdministrator) return MayNotChange();
     TRY(catalog_.settings.SetRetention(request.asked));
     SpreadSettings(catalog_);
   }
   return catalog_.settings.ReadRetention();
 }
 
-Result<SurveyNodes::Reply> UserService::Serve(const std::string& /*user*/, SurveyNodes /*request*/) {
+Result<SurveyNodes::Reply> UserService::Serve(const User& /*user*/, SurveyNodes /*request*/) {
   const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
   SurveyNodes::Reply nodes;
   for (std::uint32_t id = 0; id < view->hosts.size(); ++id) {
@@ -435,12 +435,13 @@ Result<SurveyNodes::Reply> UserService::Serve(const std::string& /*user*/, Surve
   return nodes;
 }
 
-Result<Done> UserService::Serve(const std::string& user, StopRun request) {
+Result<Done> UserService::Serve(const User& user, StopRun request) {
   const StoredEntry before = TRY(FindEntryToChange(catalog_, request.run.id));
   std::vector<NodeId> holders;
   const StoredEntry after = TRY(catalog_.table.Update(before, [&](RunEntry& entry) -> Result<bool> {
     if (entry.removed()) return NoSuchRun(ToString(entry.id));
-    if (entry.spec.user != user && user != kAdministrator) {
+    TRY(CheckMayRead(user, entry));
+    if (entry.spec.user != user.name && !IsAdministrator(user)) {
       return Fail(ErrorKind::kBadInput, "run {} is {}'s; only they and the administrator can cancel or remove it",
                   ToString(entry.id), entry.spec.user);
     }
@@ -467,18 +468,18 @@ Result<Done> UserService::Serve(const std::string& user, StopRun request) {
   return Done();
 }
 
-Result<SpreadRemoval::Reply> UserService::Serve(const std::string& /*user*/, SpreadRemoval request) {
+Result<SpreadRemoval::Reply> UserService::Serve(const User& user, SpreadRemoval request) {
+  if (!IsAdministrator(user) && !MayRead(user, TRY(catalog_.table.Read(request.run)).entry.spec)) return {};
   return catalog_.bin.TellHoldersOfRemoval(request.run);
 }
 
-Result<ListBin::Reply> UserService::Serve(const std::string& user, ListBin /*request*/) {
+Result<ListBin::Reply> UserService::Serve(const User& user, ListBin /*request*/) {
   ListBinFrom::Reply some = TRY(Serve(user, ListBinFrom()));
   if (some.next) return Fail(ErrorKind::kBadInput, "there are too many runs for one reply; use a later `tine`");
   return std::move(some.items);
 }
 
-Result<ListBinFrom::Reply> UserService::Serve(const std::string& user, ListBinFrom request) {
-  TRY(CheckMayUseBin(user));
+Result<ListBinFrom::Reply> UserService::Serve(const User& /*user*/, ListBinFrom request) {
   TRY(catalog_.census.ReadComplete());
   LowestIds<ListBin::Item> items(request.first);
   // A damaged entry of which a holder has a binned copy makes this fail.
@@ -489,8 +490,7 @@ Result<ListBinFrom::Reply> UserService::Serve(const std::string& user, ListBinFr
   return ListBinFrom::Reply{items.Take(), items.next()};
 }
 
-Result<Done> UserService::Serve(const std::string& user, RestoreRun request) {
-  TRY(CheckMayUseBin(user));
+Result<Done> UserService::Serve(const User& /*user*/, RestoreRun request) {
   const Result<> restored = catalog_.bin.Restore(request.run);
   if (!restored && restored.error().kind == ErrorKind::kUnavailable && SecureRestored(catalog_, request.run))
     return Done();
@@ -500,27 +500,24 @@ Result<Done> UserService::Serve(const std::string& user, RestoreRun request) {
   return AsDone(catalog_.bin.Restore(request.run));
 }
 
-Result<PurgeRuns::Reply> UserService::Serve(const std::string& user, const PurgeRuns& request) {
-  TRY(CheckMayUseBin(user));
+Result<PurgeRuns::Reply> UserService::Serve(const User& /*user*/, const PurgeRuns& request) {
   return catalog_.bin.Purge(request.runs);
 }
 
-Result<Done> UserService::Serve(const std::string& user, const WriteConfig& request) {
-  if (user != kAdministrator) return MayNotChange();
+Result<Done> UserService::Serve(const User& user, const WriteConfig& request) {
   // This fails while etcd is not proved. To remove the nodes that are waited for would then pass for a proof.
-  TRY(weights_.Of(user));
+  TRY(weights_.Of(user.name));
   return AsDone(configs_.Write(request.config));
 }
 
-Result<Done> UserService::Serve(const std::string& user, const ChangeConfig& request) {
-  if (user != kAdministrator) return MayNotChange();
-  TRY(weights_.Of(user));
+Result<Done> UserService::Serve(const User& user, const ChangeConfig& request) {
+  TRY(weights_.Of(user.name));
   TRY(catalog_.census.ReadComplete());
   return AsDone(configs_.Write(request.config));
 }
 
-Result<ListUnheard::Reply> UserService::Serve(const std::string& user, ListUnheard /*request*/) {
-  TRY(weights_.Of(user));
+Result<ListUnheard::Reply> UserService::Serve(const User& user, ListUnheard /*request*/) {
+  TRY(weights_.Of(user.name));
   const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
   if (view->live.empty()) return NotJoined();
   const Census census = TRY(catalog_.census.Update(TRY(configs_.Read()), [](Census& /*census*/) {}));
@@ -529,13 +526,13 @@ Result<ListUnheard::Reply> UserService::Serve(const std::string& user, ListUnhea
   return unheard;
 }
 
-Result<NodeId> UserService::Serve(const std::string& user, RecoverEtcd request) {
-  if (user != kAdministrator || !recover_) return MayNotRecover();
+Result<NodeId> UserService::Serve(const User& /*user*/, RecoverEtcd request) {
+  if (!recover_) return CannotRecover();
   return recover_(request.needs_log);
 }
 
-Result<etcd::Candidate> UserService::Serve(const std::string& user, ShowCandidate /*request*/) {
-  if (user != kAdministrator || !describe_) return MayNotRecover();
+Result<etcd::Candidate> UserService::Serve(const User& /*user*/, ShowCandidate /*request*/) {
+  if (!describe_) return CannotRecover();
   const health::Verdict disk = catalog_.peers.health().own_disk_verdict();
   if (disk.standing == health::Standing::kFailed) {
     return Fail(ErrorKind::kUnavailable, "{}: {}", ToString(catalog_.peers.self()), disk.reason);
@@ -547,12 +544,12 @@ Result<etcd::Candidate> UserService::Serve(const std::string& user, ShowCandidat
   return candidate;
 }
 
-Result<std::uint64_t> UserService::Serve(const std::string& /*user*/, const CountShortRuns& request) {
+Result<std::uint64_t> UserService::Serve(const User& /*user*/, const CountShortRuns& request) {
   if (catalog_.peers.view()->live.empty()) return NotJoined();
   return CountShort(catalog_, request.absent);
 }
 
-Result<CountDuties::Reply> UserService::Serve(const std::string& /*user*/, CountDuties request) {
+Result<CountDuties::Reply> UserService::Serve(const User& /*user*/, CountDuties request) {
   std::ranges::sort(request.nodes);
   const auto is_named = [&](NodeId node) { return std::ranges::binary_search(request.nodes, node); };
   CountDuties::Reply duties;
@@ -567,6 +564,14 @@ Result<CountDuties::Reply> UserService::Serve(const std::string& /*user*/, Count
   for (const StoredEntry& damaged : TRY(SearchDespiteDamage(catalog_, {RunQuery::HeldBy{request.nodes}}, count)))
     count(damaged.entry);
   return duties;
+}
+
+Result<AssignRuns::Reply> UserService::Serve(const User& /*user*/, AssignRuns request) {
+  return AssignOwners(catalog_, applied_.level(), std::move(request));
+}
+
+Result<ShowUsage::Reply> UserService::Serve(const User& user, ShowUsage /*request*/) {
+  return ReportUsage(catalog_, applied_.config(), user);
 }
 
 }  // namespace tine

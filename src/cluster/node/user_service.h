@@ -19,8 +19,8 @@ class UserService {
   using Describe = std::function<Result<etcd::Candidate>()>;      // See ShowCandidate.
   using Admit = std::function<Result<>(etcd::Era)>;               // Fails while no run may be accepted in that era.
 
-  UserService(const Catalog& catalog, WeightTable& weights, ConfigTable& configs, const ConfigRelay& applied,
-              Recover recover, Describe describe, Admit admit);
+  UserService(const Catalog& catalog, WeightTable& weights, ConfigTable& configs, ConfigRelay& applied, Recover recover,
+              Describe describe, Admit admit);
 
   // Call it before any request comes. `check` is asked before each new run is stored.
   using CheckRoom = std::function<Result<>()>;
@@ -28,6 +28,8 @@ class UserService {
 
   // For TlsTransport::ServeClients.
   void Handle(const ClientRequest& client);
+  // A node that has been away first asks the others, so this may block.
+  Result<> CheckNotRevoked(const User& user);
 
  private:
   struct Reader {
@@ -35,34 +37,37 @@ class UserService {
     std::optional<ListRunsFrom> request;  // Nothing for a ListRuns.
   };
 
-  void PassOn(const std::string& user, Relay relay, const Respond<Relay>& respond);
+  void Answer(const ClientRequest& client);
+  void PassOn(const Relay& relay, const Respond<Relay>& respond);
   void AwaitListing(Reader reader);
   std::vector<Reader> TakeReaders(const std::string& last_user);
   void List();
 
-  Result<std::vector<Member>> Serve(const std::string& user, const PlaceFile& request);
-  Result<etcd::Era> Serve(const std::string& user, ReadEra request);
-  Result<RunEntry> Serve(const std::string& user, SubmitRun request);
-  Result<RunEntry> Serve(const std::string& user, FindRun request, Search search = Search::kLikelyHolders);
-  Result<RunEntry> Serve(const std::string& user, SearchForRun request);
-  Result<SurveyNodes::Reply> Serve(const std::string& user, SurveyNodes request);
-  Result<Done> Serve(const std::string& user, StopRun request);
-  Result<SpreadRemoval::Reply> Serve(const std::string& user, SpreadRemoval request);
-  Result<ListBin::Reply> Serve(const std::string& user, ListBin request);
-  Result<ListBinFrom::Reply> Serve(const std::string& user, ListBinFrom request);
-  Result<Done> Serve(const std::string& user, RestoreRun request);
-  Result<PurgeRuns::Reply> Serve(const std::string& user, const PurgeRuns& request);
-  Result<etcd::Revision> Serve(const std::string& user, ReadWeightsRevision request);
-  Result<Weights> Serve(const std::string& user, const WeighUsers& request);
-  Result<NoteRetention::Reply> Serve(const std::string& user, const NoteRetention& request);
-  Result<ClusterConfig> Serve(const std::string& /*user*/, ReadConfig /*request*/) { return configs_.Read(); }
-  Result<Done> Serve(const std::string& user, const WriteConfig& request);
-  Result<Done> Serve(const std::string& user, const ChangeConfig& request);
-  Result<ListUnheard::Reply> Serve(const std::string& user, ListUnheard request);
-  Result<NodeId> Serve(const std::string& user, RecoverEtcd request);
-  Result<etcd::Candidate> Serve(const std::string& user, ShowCandidate request);
-  Result<std::uint64_t> Serve(const std::string& user, const CountShortRuns& request);
-  Result<CountDuties::Reply> Serve(const std::string& user, CountDuties request);
+  Result<std::vector<Member>> Serve(const User& user, const PlaceFile& request);
+  Result<etcd::Era> Serve(const User& user, ReadEra request);
+  Result<RunEntry> Serve(const User& user, SubmitRun request);
+  Result<RunEntry> Serve(const User& user, FindRun request, Search search = Search::kLikelyHolders);
+  Result<RunEntry> Serve(const User& user, SearchForRun request);
+  Result<SurveyNodes::Reply> Serve(const User& user, SurveyNodes request);
+  Result<Done> Serve(const User& user, StopRun request);
+  Result<SpreadRemoval::Reply> Serve(const User& user, SpreadRemoval request);
+  Result<ListBin::Reply> Serve(const User& user, ListBin request);
+  Result<ListBinFrom::Reply> Serve(const User& user, ListBinFrom request);
+  Result<Done> Serve(const User& user, RestoreRun request);
+  Result<PurgeRuns::Reply> Serve(const User& user, const PurgeRuns& request);
+  Result<etcd::Revision> Serve(const User& user, ReadWeightsRevision request);
+  Result<Weights> Serve(const User& user, const WeighUsers& request);
+  Result<NoteRetention::Reply> Serve(const User& user, const NoteRetention& request);
+  Result<ClusterConfig> Serve(const User& /*user*/, ReadConfig /*request*/) { return configs_.Read(); }
+  Result<Done> Serve(const User& user, const WriteConfig& request);
+  Result<Done> Serve(const User& user, const ChangeConfig& request);
+  Result<ListUnheard::Reply> Serve(const User& user, ListUnheard request);
+  Result<NodeId> Serve(const User& user, RecoverEtcd request);
+  Result<etcd::Candidate> Serve(const User& user, ShowCandidate request);
+  Result<std::uint64_t> Serve(const User& user, const CountShortRuns& request);
+  Result<CountDuties::Reply> Serve(const User& user, CountDuties request);
+  Result<AssignRuns::Reply> Serve(const User& user, AssignRuns request);
+  Result<ShowUsage::Reply> Serve(const User& user, ShowUsage request);
 
   Result<> NameExcerpt(const SubmitRun& request);
   Result<> RemoveExcerptOf(const RunEntry& entry);
@@ -71,7 +76,7 @@ class UserService {
   const Catalog& catalog_;
   WeightTable& weights_;
   ConfigTable& configs_;
-  const ConfigRelay& applied_;
+  ConfigRelay& applied_;
   const Recover recover_;
   const Describe describe_;
   const Admit admit_;
@@ -82,6 +87,7 @@ class UserService {
   bool is_listing_ GUARDED_BY(mutex_) = false;
   WorkerPool workers_;
   WorkerPool lister_{1};
+  WorkerPool catching_up_;  // Requests that wait for the configuration. It posts to the others.
 };
 
 }  // namespace tine

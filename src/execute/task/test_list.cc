@@ -29,6 +29,16 @@ Result<> CheckPlace(std::uint32_t place, const auto& table) {
   return Fail(ErrorKind::kBadInput, "malformed list of tests");
 }
 
+std::vector<FileRef> FilesNamedBy(const TestList& list) {
+  std::set<FileRef> named;
+  const auto note = [&](const FileSet& files) {
+    for (const auto& [name, file] : files) named.insert(file);
+  };
+  std::ranges::for_each(list.file_sets, note);
+  std::ranges::for_each(list.setups, note, &TestSetup::expect);
+  return {named.begin(), named.end()};
+}
+
 }  // namespace
 
 Result<> TestList::Check() const {
@@ -73,14 +83,8 @@ Result<> CheckRulesHaveLists(std::uint64_t rules_version) {
 
 Result<> AddTestList(const TestList& list, BlobSink& sink, JobSpec& job) {
   TRY(list.Check());
-  std::set<FileRef> named;
-  const auto note = [&](const FileSet& files) {
-    for (const auto& [name, file] : files) named.insert(file);
-  };
-  std::ranges::for_each(list.file_sets, note);
-  std::ranges::for_each(list.setups, note, &TestSetup::expect);
   job.tests = TRY(WriteFile(sink, Encode(list)));
-  job.test_files.assign(named.begin(), named.end());
+  job.test_files = FilesNamedBy(list);
   return {};
 }
 
@@ -89,6 +93,11 @@ Result<TestList> ReadTestList(const JobSpec& job, BlobSource& source) {
   TestList list = TRY(Decode<TestList>(TRY(reader.ReadAll()), "list of tests"));
   TRY(list.Check());
   return list;
+}
+
+Result<> CheckFilesOfList(const JobSpec& job, BlobSource& source) {
+  if (FilesNamedBy(TRY(ReadTestList(job, source))) == job.test_files) return {};
+  return Fail(ErrorKind::kBadInput, "the list of tests names other files than its job does");
 }
 
 }  // namespace tine

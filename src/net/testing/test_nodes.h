@@ -48,7 +48,7 @@ class TestNodes {
 
   Credentials Node(NodeId node) const { return Must(Credentials::Load(folder_ / ToString(node))); }
   Credentials User(const std::string& name) const {
-    Must(authority_.IssueToUser(name, folder_ / "users" / name));
+    Must(authority_.IssueToUser({name}, folder_ / "users" / name));
     return Must(Credentials::Load(folder_ / "users" / name));
   }
 

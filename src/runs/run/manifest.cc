@@ -15,7 +15,8 @@ RunSummary RunSummary::Of(RunId id, const RunSpec& spec, RunStatus status, bool 
           .gist = std::move(gist),
           .night = spec.night,
           .test_count = spec.test_count,
-          .choice = spec.choice};
+          .choice = spec.choice,
+          .groups = spec.groups};
 }
 
 JobKey RunSummary::job_key() const { return JobKey{std::hash<Hash>()(HashValues("job", user, name, choice))}; }

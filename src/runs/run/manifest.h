@@ -24,8 +24,9 @@ struct RunSummary {
   std::string night;
   std::uint32_t test_count = 0;
   std::string choice;
+  std::optional<std::vector<std::string>> groups;
   TINE_FIELDS(id, name, user, priority, submit_time, status, acknowledged, gist)
-  TINE_ADDED_FIELDS(night, test_count, choice)
+  TINE_ADDED_FIELDS(night, test_count, choice, groups)
 
   static RunSummary Of(RunId id, const RunSpec& spec, RunStatus status, bool acknowledged, Gist gist);
   JobKey job_key() const;

@@ -57,9 +57,13 @@ struct RunSpec {
   std::uint32_t test_count = 0;  // 0 unless the job is a list of tests.
   std::string choice;            // The flags that chose among the list's tests, cut to kMaxNameBytes.
 
+  // Whose members may read it, besides its `user` and the administrator. The cluster sets it. Nothing, as in a run of
+  // an earlier level: every user may.
+  std::optional<std::vector<std::string>> groups;
+
   TINE_FIELDS(job, given_log, name, user, priority, weight, submit_time, timeout, attended, live_names, trail_bytes,
               excerpt)
-  TINE_ADDED_FIELDS(verify, night, test_count, choice)
+  TINE_ADDED_FIELDS(verify, night, test_count, choice, groups)
 
   // What must be stored before the run can start: the program, the inputs and the given log.
   std::vector<FileRef> Files() const;

@@ -33,6 +33,7 @@ add_executable(tine
   saved_run_commands.cc
   stepper.cc
   tests_command.cc
+  user_commands.cc
   user_file.cc
 )
 target_link_libraries(tine PRIVATE

@@ -31,6 +31,7 @@ struct Flags {
   std::string data_dir;
   std::string cluster_id;
   std::vector<std::string> users;
+  Groups groups;
   std::uint32_t weight = 0;
   std::vector<std::string> etcd_urls;
   etcd::SiteEtcd site{.prefix = "/tine/"};
@@ -243,7 +244,14 @@ Result<> Status(const Flags& flags) {
 Result<> AddUsers(const Flags& flags) {
   const ClusterFolder folder(flags.folder);
   for (const std::string& user : flags.users) {
-    TRY(folder.AddUser(user));
+    const std::optional<User> earlier = folder.FindUser(user);
+    TRY(folder.AddUser(user, flags.groups));
+    const auto is_kept = [&](const std::string& group) { return std::ranges::count(flags.groups, group) > 0; };
+    if (earlier && !std::ranges::all_of(earlier->groups, is_kept) &&
+        !IsRevoked(*earlier, TRY(ClientConfig::Load(flags.folder)).cluster.revocations)) {
+      std::cerr << fmt::format(
+          "the earlier credential of {} keeps its groups; to end it, `revoke` and add them again\n", user);
+    }
     std::cerr << fmt::format("give {} to {}, for use with --cluster\n", folder.user_folder(user).string(), user);
   }
   return {};
@@ -338,7 +346,11 @@ void AddClusterCommands(CommandLine& command_line) {
   AddSiteEtcdOptions(init, *flags);
   add_users(init);
 
-  add_users(add("add-user", "Issue a credential for another user", AddUsers))->required();
+  CLI::App& add_user = add("add-user", "Issue a credential for another user", AddUsers);
+  add_users(add_user)->required();
+  add_user.add_option("--group", flags->groups, "A group's members can read each other's runs")
+      ->delimiter(',')
+      ->type_name("GROUP,...");
 
   CLI::App& weights =
       add("weights", "Show the users' shares of a busy cluster, or set some for their later runs", Weigh);

@@ -73,5 +73,6 @@ void AddNodeCommand(CommandLine& command_line);
 void AddReplayCommand(CommandLine& command_line);
 void AddSavedRunCommands(CommandLine& command_line);
 void AddTestsCommand(CommandLine& command_line);
+void AddUserCommands(CommandLine& command_line);  // After AddClusterCommands.
 
 }  // namespace tine

@@ -102,6 +102,7 @@ ExitCode Main(int argc, char** argv) {
   AddDebugCommand(command_line);
   AddClusterCommands(command_line);
   AddClusterChangeCommands(command_line);
+  AddUserCommands(command_line);
   AddNodeCommand(command_line);
   AddDoctorCommand(command_line);
   AddCompletionCommands(command_line);

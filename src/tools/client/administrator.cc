@@ -7,6 +7,7 @@
 #include "cluster/config/node_process.h"
 #include "cluster/config/plan.h"
 #include "cluster/config/survey.h"
+#include "net/authority.h"
 #include "tools/client/cluster_link.h"
 
 namespace tine {
@@ -97,6 +98,11 @@ Result<> CheckAreDraining(const ClusterConfig& cluster, std::span<const NodeId> 
                 ToString(node));
   }
   return {};
+}
+
+Result<> CheckMayLimit(const ClusterConfig& cluster, std::span<const std::string> users) {
+  for (const std::string& user : users) TRY(Authority::CheckUserName(user));
+  return CheckHasOwners(cluster.level);
 }
 
 }  // namespace
@@ -356,6 +362,28 @@ Result<> Administrator::ListTools(const ListedTools& tools) {
       return Fail(ErrorKind::kBadInput, "the cluster's level has no tools; first use `tine cluster finish-upgrade`");
     }
     next.tools = tools;
+    return {};
+  });
+}
+
+Result<> Administrator::Revoke(std::span<const std::string> users) {
+  if (std::ranges::count(users, kAdministrator) > 0) {
+    return Fail(ErrorKind::kBadInput,
+                "the administrator cannot be revoked; if that key is stolen, move the runs to a new cluster with "
+                "`tine export --all` and `tine import`");
+  }
+  return ChangeNow([&](ClusterConfig& next) -> Result<> {
+    TRY(CheckMayLimit(next, users));
+    for (const std::string& user : users) ++next.revocations[user];
+    return {};
+  });
+}
+
+Result<> Administrator::SetQuota(std::span<const std::string> users, std::uint64_t bytes) {
+  return Change([&](ClusterConfig& next) -> Result<> {
+    TRY(CheckMayLimit(next, users));
+    for (const std::string& user : users) next.quota_bytes[user] = std::min<std::uint64_t>(bytes, INT64_MAX);
+    std::erase_if(next.quota_bytes, [](const auto& one) { return one.second == 0; });
     return {};
   });
 }

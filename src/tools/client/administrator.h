@@ -53,6 +53,10 @@ class Administrator {
   // Returns what holds afterwards. With an empty `change`, it only reads that.
   Result<Retention> Retain(const RetentionChange& change);
   Result<> ListTools(const ListedTools& tools);
+  // Every credential that they have been issued so far. It waits for no node that is down.
+  Result<> Revoke(std::span<const std::string> users);
+  // 0 is none.
+  Result<> SetQuota(std::span<const std::string> users, std::uint64_t bytes);
 
   // Raises the cluster's level to the newest of this release, after which no node can go back to one that lacks it.
   enum class IfNodeIsSilent : bool { kRefuse, kGoOn };

@@ -81,6 +81,7 @@ void ClusterLink::SwitchIfCutOff() {
 
 std::vector<Bytes> ClusterLink::Exchange(std::span<const NodeId> nodes, PeerRequest request) {
   if (auto* get = std::get_if<GetBlobs>(&request)) get->only_if_healthy = !insists_;
+  if (auto* offer = std::get_if<OfferFiles>(&request)) offer->run = source_run_;
   const Relay relay{{nodes.begin(), nodes.end()}, std::move(request)};
   for (unsigned detours = 0;; ++detours, Switch()) {
     Result<std::vector<Bytes>> replies = Call(relay);

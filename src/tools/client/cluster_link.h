@@ -62,6 +62,8 @@ class ClusterLink : public Courier {
   Result<> MoveOn(const Error& error, std::optional<Deadline>& give_up);
   // Whether blobs are asked even of a node that is slow or has failed. At first they are.
   void SetInsisting(bool insists) { insists_ = insists; }
+  // A holder is sent none of that run's files again, though the user has never uploaded them.
+  void SetSourceRun(RunId run) { source_run_ = run; }
   // Between these two, calls are tried for longer, but give kCancelled rather than try again once `stop` is requested.
   void BeginWait(std::stop_token stop);
   void EndWait();
@@ -100,6 +102,7 @@ class ClusterLink : public Courier {
   std::set<NodeId> passed_over_;
   Deadline next_check_;  // For SwitchIfCutOff.
   bool insists_ = true;
+  RunId source_run_{};
   bool ever_connected_ = false;
   std::optional<Error> lost_;  // Once it has given up, it does so at once.
   std::chrono::seconds patience_;

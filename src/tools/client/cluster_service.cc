@@ -89,7 +89,7 @@ class RunBlobs : public BlobSource {
       std::rotate(nodes.begin(), here, here + 1);
     }
     std::ranges::stable_partition(nodes, [&](NodeId node) { return std::ranges::count(likeliest, node) > 0; });
-    remote_.emplace(link_, std::move(nodes));
+    remote_.emplace(link_, std::move(nodes), run_);
   }
 
   ClusterLink& link_;
@@ -216,7 +216,9 @@ class ClusterService : public RunService {
     }
     TRY(SubmitUploads({.run = manifest.id,
                        .spec = manifest.spec,
-                       .imported = {{.status = manifest.record.status, .gist = manifest.record.gist()}}}));
+                       .imported = {{.status = manifest.record.status,
+                                     .gist = manifest.record.gist(),
+                                     .task_cpu_time = manifest.record.stats.task_cpu_time}}}));
     TRY(Wait(manifest.id, {}));
     return {};
   }
@@ -280,8 +282,8 @@ class ClusterService : public RunService {
 
   Result<std::shared_ptr<BlobSource>> OpenTrail(const Manifest& manifest) override {
     TRY(Recollect(manifest.id));
-    return std::make_shared<RemoteBlobs>(link_,
-                                         latest_.trail ? std::vector{latest_.trail->node} : std::vector<NodeId>());
+    return std::make_shared<RemoteBlobs>(
+        link_, latest_.trail ? std::vector{latest_.trail->node} : std::vector<NodeId>(), manifest.id);
   }
 
   Result<std::optional<RunId>> ExcerptOf(const Manifest& manifest) override {
@@ -351,6 +353,7 @@ class ClusterService : public RunService {
 
   Result<std::shared_ptr<BlobSource>> OpenBlobsOver(ClusterLink& link, const Manifest& manifest) {
     TRY(Recollect(manifest.id));
+    link_.SetSourceRun(manifest.spec.excerpt ? manifest.spec.excerpt->of : manifest.id);
     // Each group's reader asks its holders first.
     const auto blobs_of = [&link, entry = latest_](PackGroup group) {
       const Part* part = entry.FindPart(RoleOf(group));

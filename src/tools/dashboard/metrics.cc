@@ -1,8 +1,32 @@
 #include "tools/dashboard/metrics.h"
 
 namespace tine {
+namespace {
 
-HttpResponse Metrics(const NodeStatus& status, const NodeLoad& load) {
+// A user's name has no character that a label would have to escape.
+std::string UsageMetrics(const ShowUsage::Reply& usage) {
+  std::string text;
+  const auto add = [&](std::string_view name, auto value_of, std::string_view help) {
+    text += fmt::format("# HELP tine_user_{0} {1}\n# TYPE tine_user_{0} gauge\n", name, help);
+    for (const auto& [user, row] : usage) {
+      text += fmt::format("tine_user_{}{{user=\"{}\"}} {}\n", name, user, std::invoke(value_of, row));
+    }
+  };
+  if (usage.empty()) return text;
+  const auto seconds = [](const ShowUsage::Row& row) { return std::chrono::duration<double>(row.cpu_time).count(); };
+  const auto quota = [](const ShowUsage::Row& row) {
+    return row.quota_bytes ? std::to_string(*row.quota_bytes) : "+Inf";
+  };
+  add("runs", &ShowUsage::Row::runs, "The user's runs in the whole cluster.");
+  add("cpu_seconds", seconds, "The processor time of those that have ended, and of those in the bin.");
+  add("stored_bytes", &ShowUsage::Row::bytes, "The size of one copy of the user's runs.");
+  add("quota_bytes", quota, "Past this, the user's new jobs are refused.");
+  return text;
+}
+
+}  // namespace
+
+HttpResponse Metrics(const NodeStatus& status, const NodeLoad& load, const ShowUsage::Reply& usage) {
   std::string text;
   const auto add = [&](std::string_view name, auto value, std::string_view help) {
     text += fmt::format("# HELP tine_{0} {1}\n# TYPE tine_{0} {2}\ntine_{0} {3}\n", name, help,
@@ -52,7 +76,7 @@ HttpResponse Metrics(const NodeStatus& status, const NodeLoad& load) {
   add("received_bytes_total", status.bytes_received, "Received from nodes and clients, as encrypted.");
   add("sent_messages_total", status.messages_sent, "Messages sent to other nodes.");
   add("received_messages_total", status.messages_received, "Messages received from other nodes.");
-  return {.content_type = "text/plain; version=0.0.4; charset=utf-8", .body = std::move(text)};
+  return {.content_type = "text/plain; version=0.0.4; charset=utf-8", .body = text + UsageMetrics(usage)};
 }
 
 }  // namespace tine

@@ -1,4 +1,4 @@
-// The page, and the JSON that it asks for. It only reads, and only what any user may.
+// The page, and the JSON that it asks for. It only reads, and only what its viewer may.
 //
 //   /                              the page; beside it, its other files
 //   /api/viewer                    who is looking, and who serves them
@@ -19,7 +19,7 @@
 
 namespace tine {
 
-// Thread-safe. The caller has checked the viewer's credential.
+// For one viewer. Thread-safe. The caller has checked the viewer's credential.
 class Site {
  public:
   struct Viewer {
@@ -53,7 +53,7 @@ class Site {
   Shared<std::vector<RunSummary>> last_weeks_runs_;
   Shared<std::vector<SurveyedNode>> nodes_;
   NightOfTests tests_;
-  std::mutex one_run_at_a_time_;  // A large one takes megabytes, out of the node's budget.
+  static inline std::mutex one_run_at_a_time_;  // A large one takes megabytes, out of the node's budget.
 };
 
 }  // namespace tine

@@ -39,7 +39,8 @@ Result<RunId> Submit(SavedRun& saved, RunService& service, std::uint64_t trail_b
                      .timeout = excerpt ? manifest.spec.timeout : std::nullopt,
                      .attended = true,
                      .trail_bytes = trail_bytes,
-                     .excerpt = excerpt};
+                     .excerpt = excerpt,
+                     .groups = manifest.spec.groups};
   if (!service.StoreAll(spec, Manifest{.spec = spec}.Files(), saved)) {  // One by one, an error can name its file.
     for (const FileRef& file : spec.Files()) TRY(saved.Explained(file, service.Store(spec, file, saved)));
   }

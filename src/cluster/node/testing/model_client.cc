@@ -256,7 +256,7 @@ Result<> ModelClient::Verify() {
   for (std::uint32_t tries = 0; !found && tries < cluster_.node_count(); ++tries) found = Find();
   const RunEntry entry = TRY(std::move(found));
   if (entry.results() == nullptr) return Fail(ErrorKind::kUnavailable, "it has no result any more");
-  RemoteBlobs source(*this, entry.Holders());
+  RemoteBlobs source(*this, entry.Holders(), entry.id);
   if (Encode(TRY(LoadJob(entry, source))) != Encode(spec_.job)) Breach("it has another job");
   for (const FileRef& file : spec_.Files()) TRY(FileReader(source, file).ReadAll());
   return Replay(TRY(SavedResults::Load(source, entry.results()->file)), source);

@@ -128,7 +128,7 @@ Result<Bytes> SimulatedCluster::Ask(NodeId node, const Bytes& request, const std
       *served_by = nullptr;
       reply(std::move(bytes));
     };
-    threads_.Start(node, [=, this] { roles(node)->Serve({user, request, finish, [] { return true; }}); });
+    threads_.Start(node, [=, this] { roles(node)->Serve({{user}, request, finish, [] { return true; }}); });
   };
   const auto is_being_served = [&] {
     return *served_by != nullptr && *served_by == process(node) && !paused(node) && Reaches(node, client_host());

@@ -1,0 +1,107 @@
+#include "cluster/node/owners.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/node/access.h"
+#include "cluster/node/run_finder.h"
+#include "net/authority.h"
+
+namespace tine {
+namespace {
+
+constexpr std::size_t kNodesToldAtOnce = 32;
+
+// Returns those that have not saved it.
+std::vector<NodeId> TellHolders(const Catalog& catalog, const std::map<NodeId, NoteOwners>& notes) {
+  const std::vector<std::pair<NodeId, NoteOwners>> all(notes.begin(), notes.end());
+  std::vector<Result<Done>> replies(all.size());
+  ForEachInParallel(all.size(), kNodesToldAtOnce,
+                    [&](std::size_t i) { replies[i] = Errand(catalog.peers).Ask(all[i].first, all[i].second); });
+  std::vector<NodeId> unaware;
+  for (std::size_t i = 0; i < all.size(); ++i) {
+    if (!replies[i] && !catalog.peers.view()->removed.contains(all[i].first)) unaware.push_back(all[i].first);
+  }
+  return unaware;
+}
+
+}  // namespace
+
+Result<Ownership> OwnerOfNewRun(const Catalog& catalog, Level level, const User& user, const SubmitRun& request) {
+  const RunSpec& spec = request.spec;
+  Ownership owner{user.name, user.groups};
+  if (request.imported && IsAdministrator(user) && Authority::CheckUserName(spec.user)) {
+    owner = {spec.user, spec.groups.value_or(Groups())};
+    TRY(Authority::CheckGroups(*owner.groups));
+  } else if (spec.excerpt) {
+    // It has the run's program and inputs, so it must not be open to more groups.
+    const RunEntry whole = TRY(FindEntryToChange(catalog, spec.excerpt->of)).entry;
+    TRY(CheckMayRead(user, whole));
+    owner.groups = whole.spec.groups;
+  } else if (spec.groups && !request.imported) {
+    // Likewise a replay.
+    std::erase_if(*owner.groups,
+                  [&](const std::string& group) { return std::ranges::count(*spec.groups, group) == 0; });
+  }
+  if (level < kLevelOfPrivateRuns) owner.groups.reset();
+  return owner;
+}
+
+Result<AssignRuns::Reply> AssignOwners(const Catalog& catalog, Level level, AssignRuns request) {
+  TRY(CheckHasOwners(level));
+  std::vector<RunId> runs;
+  for (auto& [run, owner] : request.owners) {
+    owner.groups = owner.groups.value_or(Groups());
+    TRY(Authority::CheckUserName(owner.user));
+    TRY(Authority::CheckGroups(*owner.groups));
+    runs.push_back(run);
+  }
+  TRY(catalog.census.ReadComplete());
+
+  std::set<RunId> assigned;
+  std::map<NodeId, NoteOwners> notes;
+  const auto assign = [&](const StoredEntry& stored) -> Result<std::optional<RunEntry>> {
+    RunEntry entry = stored.entry;
+    const bool is_named = request.owners.contains(entry.id);
+    const auto owner = request.owners.find(is_named || !entry.spec.excerpt ? entry.id : entry.spec.excerpt->of);
+    if (entry.stage != RunStage::kSettled || owner == request.owners.end()) return std::nullopt;
+    if (is_named) assigned.insert(entry.id);
+    if (is_named && entry.excerpt) runs.push_back(*entry.excerpt);
+    for (const NodeId node : entry.Keepers()) notes[node].owners[entry.id] = owner->second;
+    if (Ownership::Of(entry.spec) == owner->second) return std::nullopt;
+    owner->second.ApplyTo(entry.spec);
+    ++entry.version;
+    return entry;
+  };
+  TRY(catalog.table.UpdateAll(std::exchange(runs, {}), assign));
+  TRY(catalog.table.UpdateAll(std::exchange(runs, {}), assign));  // Their excerpts.
+  return AssignRuns::Reply{{assigned.begin(), assigned.end()}, TellHolders(catalog, notes)};
+}
+
+Result<ShowUsage::Reply> ReportUsage(const Catalog& catalog, const ClusterConfig& cluster, const User& user) {
+  TRY(CheckHasOwners(cluster.level));
+  const bool sees_all = IsAdministrator(user) || std::ranges::count(user.groups, ShowUsage::kGroup) > 0;
+  const SearchShard::Reply found = TRY(catalog.indexer.Search({RunQuery::Used{sees_all ? "" : user.name}}));
+  ShowUsage::Reply rows;
+  if (!sees_all) rows.try_emplace(user.name);
+  for (const auto& [name, usage] : found.usage) rows[name] = {usage.runs, usage.cpu_time, usage.bytes()};
+  for (const auto& [name, bytes] : cluster.quota_bytes) {
+    if (sees_all || name == user.name) rows[name].quota_bytes = bytes;
+  }
+  return rows;
+}
+
+Result<> CheckQuota(const Catalog& catalog, const ClusterConfig& cluster, const std::string& user) {
+  const auto quota = cluster.quota_bytes.find(user);
+  if (quota == cluster.quota_bytes.end()) return {};
+  Result<SearchShard::Reply> found = catalog.indexer.Search({RunQuery::Used{user}});
+  // A night's jobs must not be lost because the runs are being indexed.
+  if (!found) spdlog::warn("cannot check the quota of {}, so the job is taken: {}", user, found.error().message);
+  const std::uint64_t bytes = found ? found->usage[user].bytes() : 0;
+  if (bytes <= quota->second) return {};
+  return Fail(ErrorKind::kAbort,
+              "the job is refused: the runs of {} take {} bytes, past the quota of {}; `tine rm` some, or ask the "
+              "administrator for more",
+              user, bytes, quota->second);
+}
+
+}  // namespace tine
