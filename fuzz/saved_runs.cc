@@ -74,7 +74,8 @@ void Try(ByteView input) {
   ReadRun(manifest, blobs, choices);
   const std::filesystem::path path = FreshFolder() / "export";
   WriteWhole(path, ForgeExport(choices, manifest, blobs));
-  if (Result<ExportFile> file = ExportFile::Open(path)) ReadRun(file->manifest(), *file, choices);
+  CheckedFiles apart;
+  if (Result<ExportFile> file = ExportFile::Open(path, apart)) ReadRun(file->manifest(), *file, choices);
 }
 
 }  // namespace tine::fuzz

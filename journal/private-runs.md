@@ -44,3 +44,8 @@ A node that was down would have answered between opening its port and reaching e
 A counter in etcd would make each user's submissions collide, and be wrong after etcd went back. The shards' indexes already see every change, so each keeps running totals.
 A check is eight requests, whose replies are under 8 KiB each with 330,000 runs (`usage_test.cc`), and is made only for a user who has a quota.
 Plain sums would count a shared 50 GB input once in each shard. Sending every file would grow with the runs. So each shard names a user's 512 largest, and sums the rest.
+
+## Backups
+
+One whole export for each run would write a shared 200 MB program 900 times a night. A vault would share it, but is one SQLite index that changes each night, which suits neither a file server nor `rsync`.
+So a backup is exports that never change, with the jobs' large files beside them under their hashes.

@@ -1,4 +1,5 @@
 add_executable(tine
+  backup.cc
   bin_commands.cc
   cause_text.cc
   cluster_change_commands.cc

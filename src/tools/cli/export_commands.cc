@@ -1,7 +1,10 @@
 // `tine export` and `import`.
 #include <set>
 
+#include "base/mutex.h"
+#include "base/worker_pool.h"
 #include "runs/run/run_id.h"
+#include "tools/cli/backup.h"
 #include "tools/cli/command_line.h"
 #include "tools/cli/console.h"
 #include "tools/cli/open_service.h"
@@ -11,20 +14,22 @@
 namespace tine {
 namespace {
 
-constexpr std::string_view kExtension = ".tine";
+constexpr std::size_t kImportsAtOnce = 8;
+constexpr std::size_t kLeastImportsOfAThread = 16;
 
 struct Flags {
   std::string cluster;
   std::string run;
   std::string night;
   std::filesystem::path file;
+  bool all = false;
   bool no_trail = false;
 };
 
 Result<> ExportRun(RunService& service, RunId run, const std::filesystem::path& file, const Flags& flags) {
   const std::unique_ptr<SavedRun> saved = TRY(SavedRun::Open(service, run));
   const auto write = [&](ExportedTrail trail) {
-    return WriteUserFile(file, std::bind_front(WriteExport, std::ref(*saved), trail));
+    return WriteUserFile(file, std::bind_front(WriteExport, std::ref(*saved), ExportKind::kWhole, trail));
   };
   // What has gone into a pipe cannot be taken back.
   std::error_code ignored;
@@ -43,14 +48,19 @@ Result<> ExportNight(RunService& service, const Flags& flags) {
   }
   TRY(MakeUserFolder(flags.file));
   for (const RunSummary& run : runs) {
-    TRY(ExportRun(service, run.id, flags.file / ToString(run.id).append(kExtension), flags));
+    TRY(ExportRun(service, run.id, ExportPath(flags.file, run.id), flags));
   }
   return SyncUserFiles({}, flags.file);
 }
 
 Result<ExitCode> Export(Flags flags) {
-  if (!flags.night.empty() && flags.file.empty()) flags.file = std::exchange(flags.run, {});
+  if ((flags.all || !flags.night.empty()) && flags.file.empty()) flags.file = std::exchange(flags.run, {});
   if (flags.file.empty()) return Fail(ErrorKind::kBadInput, "FILE is required; see `tine export --help`");
+  if (flags.all) {
+    if (!flags.run.empty()) return Fail(ErrorKind::kBadInput, "--all takes a folder, and no RUN");
+    TRY(BackUp(flags.cluster, flags.file));
+    return ExitCode::kOk;
+  }
   TRY(CheckRunOrNight(flags.run, flags.night));
   const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster));
   if (flags.night.empty()) {
@@ -85,23 +95,49 @@ Result<RunId> AddRun(RunService& service, ExportFile& file) {
   return manifest.id;
 }
 
-// A folder stands for a night's exports in it. If it has none, opening the path will say what is wrong.
+// A folder stands for the exports in it. If it has none, opening the path will say what is wrong.
 std::set<std::filesystem::path> ExportsAt(const std::filesystem::path& path) {
   std::set<std::filesystem::path> files;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end; entry.increment(error)) {
     const std::filesystem::path& file = entry->path();
-    if (file.extension() == kExtension && ParseRunId(file.stem().native())) files.insert(file);
+    if (file.extension() == kExportExtension && ParseRunId(file.stem().native())) files.insert(file);
   }
   return error || files.empty() ? std::set{path} : files;
 }
 
+Result<RunId> ImportFile(const std::filesystem::path& path, CheckedFiles& apart, const Flags& flags) {
+  ExportFile file = TRY(ExportFile::Open(path, apart));
+  return AddRun(*TRY(OpenService(flags.cluster)), file);
+}
+
+// One damaged file must not keep back the rest of a backup. Any other error would only come again.
 Result<ExitCode> Import(const Flags& flags) {
+  std::set<std::filesystem::path> paths = ExportsAt(flags.file);
+  const std::size_t threads =
+      flags.cluster.empty() ? 1 : std::clamp<std::size_t>(paths.size() / kLeastImportsOfAThread, 1, kImportsAtOnce);
+  Mutex mutex;
   Console console;
-  for (const std::filesystem::path& path : ExportsAt(flags.file)) {
-    ExportFile file = TRY(ExportFile::Open(path));
-    console.Print(abi::Stream::kStdout, ToString(TRY(AddRun(*TRY(OpenService(flags.cluster)), file))) + "\n");
-  }
+  Result<> last_error;
+  const auto take_path = [&] {
+    const MutexLock lock(mutex);
+    return paths.empty() ? std::nullopt : std::optional(paths.extract(paths.begin()).value());
+  };
+  ForEachInParallel(threads, threads, [&](std::size_t /*thread*/) {
+    CheckedFiles apart;
+    while (const std::optional<std::filesystem::path> path = take_path()) {
+      const Result<RunId> run = ImportFile(*path, apart, flags);
+      const MutexLock lock(mutex);
+      if (run) {
+        console.Print(abi::Stream::kStdout, ToString(*run) + "\n");
+        continue;
+      }
+      if (!last_error) console.Say("tine: " + last_error.error().message);
+      last_error = std::unexpected(run.error());
+      if (run.error().kind != ErrorKind::kBadInput) paths.clear();
+    }
+  });
+  TRY(last_error);
   TRY(console.status());
   return ExitCode::kOk;
 }
@@ -113,6 +149,7 @@ void AddExportCommands(CommandLine& command_line) {
   CLI::App& write = command_line.Add(command_line.root(), "export", "Write one file that holds all of a run",
                                      [flags] { return Export(*flags); });
   AddRunOrNight(write, flags->run, flags->night);
+  write.add_flag("--all", flags->all, "Add every finished run to a backup, which is a folder")->excludes("--night");
   // It gains a smaller file: a run of 21 core-minutes had a trail of 2,839 MB. It is off because with the trail, peek
   // and blame answered in about a second, and without it they run tasks again. Turn it on when size matters more, or
   // for an import into a cluster, which drops the trail. See journal/trail.md.
@@ -120,7 +157,7 @@ void AddExportCommands(CommandLine& command_line) {
   CLI::App& read = command_line.Add(command_line.root(), "import", "Add an exported run, and print its id",
                                     [flags] { return Import(*flags); });
   for (CLI::App* command : {&write, &read}) {
-    command->add_option("FILE", flags->file, "The exported run; for a night, a folder of them")
+    command->add_option("FILE", flags->file, "The exported run; for a night or a backup, a folder")
         ->required(command == &read)
         ->type_name("");
     AddClusterOption(*command, flags->cluster);

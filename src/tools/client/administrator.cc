@@ -171,7 +171,7 @@ Result<> Administrator::CheckMayGrow() const {
   if (IsSmall(cluster())) {
     return Fail(ErrorKind::kBadInput,
                 "a cluster of fewer than three nodes does not grow; make a new one of three or more, and move the runs "
-                "that you want to keep with `tine export` and `tine import`");
+                "with `tine export --all` and `tine import`");
   }
   // A node with an old disk goes by that file. Up to this many, such nodes could be a quorum of the cluster as it was.
   constexpr std::size_t kMostThatMustRemember = 3;

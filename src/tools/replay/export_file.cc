@@ -19,6 +19,9 @@ namespace tine {
 namespace {
 
 constexpr std::string_view kMagic = "tine run";
+constexpr std::string_view kMagicInBackup = "tine bak";
+// The index of so many takes 300 MB. Beyond that, files are checked afresh.
+constexpr std::uint64_t kMostCheckedBytes = 128ULL << 30;
 
 constexpr std::uint64_t kMostManifestBytes = 256 << 20;
 
@@ -119,6 +122,14 @@ Result<std::set<FileRef>> PackExpiredFiles(Manifest& manifest, BlobSource& sourc
   return written;
 }
 
+std::vector<FileRef> FilesWithin(const Manifest& manifest, ExportKind kind) {
+  std::vector<FileRef> files = manifest.Files();
+  if (kind == ExportKind::kInBackup) {
+    std::erase_if(files, [apart = FilesKeptApart(manifest.spec)](const FileRef& file) { return apart.contains(file); });
+  }
+  return files;
+}
+
 // What no run that Tine made could have.
 Result<> CheckSense(const Manifest& manifest) {
   const RunSpec& spec = manifest.spec;
@@ -139,7 +150,26 @@ Result<> CheckSense(const Manifest& manifest) {
 
 }  // namespace
 
-Result<> WriteExport(SavedRun& saved, ExportedTrail trail, std::ostream& out) {
+std::set<FileRef> FilesKeptApart(const RunSpec& spec) {
+  std::set<FileRef> files;
+  for (const FileRef& file : spec.Files()) {
+    if (file.size > kChunkBytes) files.insert(file);
+  }
+  return files;
+}
+
+std::filesystem::path PathInBackup(const std::filesystem::path& backup, const FileRef& file) {
+  return backup / "files" / fmt::format("{}-{}", file.root.Hex(), file.size);
+}
+
+Result<> WriteContents(BlobSource& source, const FileRef& file, std::ostream& out) {
+  return FileReader(source, file).ForEachChunk([&](ByteView chunk) -> Result<> {
+    if (!(out << AsText(chunk))) return FailWithErrno("cannot write the file");
+    return {};
+  });
+}
+
+Result<> WriteExport(SavedRun& saved, ExportKind kind, ExportedTrail trail, std::ostream& out) {
   Manifest manifest = saved.manifest();
   manifest.acknowledged = false;
   manifest.replicas.clear();
@@ -157,44 +187,50 @@ Result<> WriteExport(SavedRun& saved, ExportedTrail trail, std::ostream& out) {
   const Bytes encoded = Encode(manifest);
   Header header{
       .version = FormatFor(manifest, encoded), .manifest_bytes = encoded.size(), .manifest_hash = HashBytes(encoded)};
-  std::ranges::copy(kMagic, header.magic.begin());
+  std::ranges::copy(kind == ExportKind::kWhole ? kMagic : kMagicInBackup, header.magic.begin());
   out << AsText(BytesOf(header)) << AsText(encoded);
-  const std::vector<FileRef> files = manifest.Files();
+  const std::vector<FileRef> files = FilesWithin(manifest, kind);
   for (std::size_t next = 0; const FileRef& file : files) {
     PrefetchFiles(saved, files, next++);
     BlobSource& stored = std::ranges::count(manifest.trail.Files(), file) > 0 ? trail_source : saved;
     BlobSource& source = remade.contains(file) ? scratch : stored;
-    TRY(saved.Explained(file, FileReader(source, file).ForEachChunk([&](ByteView chunk) -> Result<> {
-      if (!(out << AsText(chunk))) return FailWithErrno("cannot write the file");
-      return {};
-    })));
+    TRY(saved.Explained(file, WriteContents(source, file, out)));
   }
   return {};
 }
 
-Result<ExportFile> ExportFile::Open(const std::filesystem::path& path) {
+Result<ExportFile> ExportFile::Open(const std::filesystem::path& path, CheckedFiles& apart) {
   Result<Fd> fd = Fd::Open(path, O_RDONLY | O_NONBLOCK);
   if (!fd) return Fail(ErrorKind::kBadInput, "{}; check the path", fd.error().message);
   ExportFile file;
   file.fd_ = *std::move(fd);
-  if (const Result<> checked = file.Check(); !checked) {
+  if (apart.bytes > kMostCheckedBytes) apart = {};
+  file.apart_ = &apart;
+  if (const Result<> checked = file.Check(path.parent_path()); !checked) {
     return Fail(ErrorKind::kBadInput, "cannot import {}: {}{}", path.native(), checked.error().message,
                 checked.error().code == ErrorCode::kOtherFormat ? "" : "; make it again with `tine export`");
   }
   return file;
 }
 
-Result<> ExportFile::Check() {
-  struct stat status{};
-  if (fstat(fd_.get(), &status) != 0 || !S_ISREG(status.st_mode)) {
-    return Fail(ErrorKind::kBadInput, "it is not a regular file");
-  }
-  size_ = status.st_size;
+Result<Manifest> ExportFile::ManifestIn(const std::filesystem::path& path) {
+  ExportFile file;
+  file.fd_ = TRY(Fd::Open(path, O_RDONLY | O_NONBLOCK));
+  TRY(file.ReadManifest());
+  for (const FileRef& within : FilesWithin(file.manifest_, file.kind_)) file.position_ += within.size;
+  if (file.position_ != file.size_) return Fail(ErrorKind::kBadInput, "{} has the wrong size", path.native());
+  return std::move(file.manifest_);
+}
+
+Result<> ExportFile::Check(const std::filesystem::path& folder) {
   TRY(ReadManifest());
   TRY(CheckSense(manifest_));
   manifest_.acknowledged = false;
   manifest_.replicas.clear();
-  for (const FileRef& file : manifest_.Files()) TRY(ScanFile(file));
+  for (const FileRef& file : FilesWithin(manifest_, kind_)) TRY(ScanFile(file));
+  if (kind_ == ExportKind::kInBackup) {
+    for (const FileRef& file : FilesKeptApart(manifest_.spec)) TRY(ScanApart(file, folder));
+  }
   if (position_ != size_) return Fail(ErrorKind::kBadInput, "it has {} bytes too many", size_ - position_);
   TRY(CheckPackedFiles(manifest_.record, *this));
   if (TRY(ReadSteps(manifest_.record, *this)).size() != manifest_.record.step_count) {
@@ -205,9 +241,18 @@ Result<> ExportFile::Check() {
 }
 
 Result<> ExportFile::ReadManifest() {
+  struct stat status{};
+  if (fstat(fd_.get(), &status) != 0 || !S_ISREG(status.st_mode)) {
+    return Fail(ErrorKind::kBadInput, "it is not a regular file");
+  }
+  size_ = status.st_size;
   Bytes start(std::min<std::uint64_t>(size_, kMagic.size()));
   TRY(fd_.ReadAt(0, start));
-  if (!kMagic.starts_with(AsText(start))) return Fail(ErrorKind::kBadInput, "it is not an exported run");
+  if (AsText(start) == kMagicInBackup) {
+    kind_ = ExportKind::kInBackup;
+  } else if (!kMagic.starts_with(AsText(start))) {
+    return Fail(ErrorKind::kBadInput, "it is not an exported run");
+  }
   Header header;
   std::memcpy(&header, TRY(Take(sizeof header)).data(), sizeof header);
   if (header.version < kOldestExportFormat || header.version > kExportFormat) {
@@ -236,6 +281,17 @@ Result<> ExportFile::ScanFile(const FileRef& file) {
   return Fail(ErrorKind::kBadInput, "{} does not match its hash", NameOfFile(manifest_, file));
 }
 
+Result<> ExportFile::ScanApart(const FileRef& file, const std::filesystem::path& folder) {
+  if (apart_->refs.contains(file)) return {};
+  const std::filesystem::path path = PathInBackup(folder, file);
+  if (TRY(apart_->blobs.Add(path)) != file) {
+    return Fail(ErrorKind::kBadInput, "{}, in {}, does not match its hash", NameOfFile(manifest_, file), path.native());
+  }
+  apart_->refs.insert(file);
+  apart_->bytes += file.size;
+  return {};
+}
+
 Result<Bytes> ExportFile::Take(std::uint64_t size) {
   if (size > size_ - position_) return Fail(ErrorKind::kBadInput, "it is cut short, after {} bytes", size_);
   Bytes bytes(size);
@@ -245,7 +301,10 @@ Result<Bytes> ExportFile::Take(std::uint64_t size) {
 
 Result<Blob> ExportFile::Get(const Ref& ref) {
   const auto chunk = chunks_.find(ref.hash);
-  if (chunk == chunks_.end()) return indexes_.Get(ref);
+  if (chunk == chunks_.end()) {
+    const Result<Blob> index = indexes_.Get(ref);
+    return index || kind_ == ExportKind::kWhole ? index : apart_->blobs.Get(ref);
+  }
   Bytes bytes(chunk->second.size);
   if (!fd_.ReadAt(chunk->second.offset, bytes) || HashBytes(bytes) != ref.hash) {
     return Fail(ErrorKind::kBadInput, "the file changed while it was being imported; try again when it is complete");

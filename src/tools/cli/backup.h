@@ -1,0 +1,20 @@
+// A folder of exports that can be added to. docs/formats/export.md describes it.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "base/error.h"
+#include "base/ids.h"
+
+namespace tine {
+
+inline constexpr std::string_view kExportExtension = ".tine";
+
+std::filesystem::path ExportPath(const std::filesystem::path& folder, RunId run);
+
+// Adds each finished run that the user may read, unless `folder` has it with its present owner. It goes on past a run
+// that it cannot export, says so, and fails in the end.
+Result<> BackUp(const std::string& cluster_folder, const std::filesystem::path& folder);
+
+}  // namespace tine

@@ -1,0 +1,89 @@
+"""`tine export --all` makes a backup that can be added to, and that outlives its cluster with its ids and owners."""
+
+import json
+import random
+import shutil
+
+import pytest
+
+from harness.command import Tine
+from harness.listed import write_list
+from harness.users import add_user
+
+INPUT_BYTES = 2 << 20
+STAMPED = r"""
+#include <tine/tine.h>
+#include <cstdio>
+#include <string>
+int main(int, char** argv) {
+  for (volatile int i; argv[1] == std::string("stay");) i = 0;
+  tine::parallel_for(2, [&](std::size_t) { std::printf("%s %ld\n", argv[1], tine::io::now().time_since_epoch().count()); });
+}
+"""
+
+
+@pytest.fixture
+def job(compile_program, tmp_path):
+    (tmp_path / "netlist").write_bytes(random.randbytes(INPUT_BYTES))
+    return "--input", f"netlist={tmp_path / 'netlist'}", compile_program(STAMPED)
+
+
+def stamps(backup):
+    return {file: file.stat().st_ino for file in [*backup.glob("*.tine"), *backup.glob("files/*")]}
+
+
+def owners(tine):
+    return {run["run"]: (run["user"], run["name"], run["submitted"], run["status"]) for run in json.loads(tine.check("ls", "--json"))}
+
+
+def test_a_backup_that_was_added_to_replays_in_a_new_cluster_with_its_ids_and_owners(start_cluster, job, tmp_path):
+    old, backup = start_cluster(1, "--slots", 2), tmp_path / "backup"
+    alice, bob = add_user(old, "alice", "cpu"), add_user(old, "bob")
+    outcomes = [alice.run(*job, "--", "first"), bob.run("--tests", write_list(tmp_path, {"a": ["a"], "b": ["b"]}), *job)]
+    outcomes.append(bob.run(*job, "--", "given away"))
+    first, bobs, given = [outcome.result["run"] for outcome in outcomes]
+    going = alice.submit(*job, "--", "stay")
+    old.check("export", "--all", backup)
+    before = stamps(backup)
+    assert len(before) == 3 + 2 and backup.stat().st_mode & 0o077 == 0
+
+    old.check("cancel", going)
+    old.check("cluster", "assign", "--user", "alice", given)
+    outcomes.append(alice.run(*job, "--", "second night"))
+    old.check("export", "--all", backup)
+    assert {file.stem for file, _ in stamps(backup).items() - before.items()} == {going, given, outcomes[-1].result["run"]}
+    assert sum(file.stat().st_size for file in backup.glob("*.tine")) < INPUT_BYTES
+    bob.check("export", "--all", tmp_path / "own")
+    assert [file.stem for file in tmp_path.glob("own/*.tine")] == [bobs]
+
+    listed = owners(old)
+    old.down()
+    shutil.rmtree(old.dir)
+    new = start_cluster(3, "--slots", 1, "--memory", "256M")
+    for _ in range(2):
+        assert sorted(new.check("import", backup).split()) == sorted(listed) and owners(new) == listed
+    carol = add_user(new, "carol", "cpu")
+    assert owners(carol).keys() == listed.keys() - {bobs}
+    for outcome in outcomes:
+        restored = new.wait(outcome.result["run"])
+        assert restored.answer == outcome.answer and restored.result["acknowledged"], restored
+    carol.check("replay", first)
+    add_user(new, "bob").check("replay", bobs)
+
+
+def test_damage_to_a_backup_costs_only_its_runs_and_is_mended_by_the_next_export(tine, job, tmp_path):
+    backup = tmp_path / "backup"
+    runs = sorted(tine.run(job[-1], "--", word).result["run"] for word in "ab")
+    with_input = tine.run(*job, "--", "c").result["run"]
+    tine.check("export", "--all", backup)
+    (netlist,) = backup.glob(f"files/*-{INPUT_BYTES}")
+    for file in netlist, backup / f"{runs[0]}.tine", backup / "index":
+        file.write_bytes(file.read_bytes()[:-1])
+
+    with Tine(tmp_path / "elsewhere") as elsewhere:
+        partly = elsewhere("import", backup)
+        assert partly.code == 2 and partly.stdout.split() == runs[1:], partly
+        assert "cut short" in partly.stderr and f"in {netlist}, does not match" in partly.stderr, partly
+        tine.check("export", "--all", backup)
+        assert set(elsewhere.check("import", backup).split()) == {*runs, with_input}
+        elsewhere.check("replay", with_input)
