@@ -2,10 +2,12 @@
 
 import hashlib
 import json
+import re
 
 import pytest
 
 from harness import slurm as harness
+from harness.build import REPO
 from harness.examples import EXAMPLES
 from harness.processes import wait_until
 
@@ -80,3 +82,33 @@ def test_a_later_allocation_keeps_runs_for_as_long_as_an_earlier_one_was_told_to
 
     told = retain("--days", 365, "--bin-days", 0)
     assert "365" in told and retain() == told and retain() == told
+
+
+def test_with_the_manuals_options_a_cluster_outlives_a_host(slurm, tmp_path):
+    options = re.search(r"^sbatch --nodes 8 (.*)--wrap 'tine-slurm", (REPO / "docs/operations.md").read_text(), re.MULTILINE)[1].split()
+    log = tmp_path / "log"
+    slurm("sbatch", "--nodes", 4, *options, "--output", log, "--wrap", "tine-slurm held")
+    wait_until(lambda: log.exists() and "nodes are up" in log.read_text(), "it has started")
+    assert slurm("scontrol", "update", "nodename=h4", "state=down", "reason=test").returncode == 0
+    run = slurm("tine", "run", "--cluster", "held/cluster", EXAMPLES / "hello")
+    assert run.returncode == 0 and slurm("squeue", "-ho", "%T").stdout == "RUNNING\n", (run, log.read_text())
+
+
+def test_a_warning_signal_ends_no_node_and_no_task_in_a_folder_of_any_name(slurm, compile_program, tmp_path):
+    endless = compile_program("int main() { for (volatile int i;;) i = 0; }")
+    folder, log = tmp_path / r"feature%2F%j\fifo", tmp_path / "log"
+    job = slurm("sbatch", "--parsable", "--nodes", 1, "--output", log, "--wrap", f"tine-slurm '{folder}'").stdout.strip()
+    wait_until(lambda: log.exists() and "tine-slurm:" in log.read_text(), "it has started")
+    assert "nodes are up" in log.read_text() and "listening" in (folder / "logs/n0").read_text(), log.read_text()
+    assert slurm("tine", "submit", "--cluster", folder / "cluster", endless).returncode == 0
+
+    def busy_sandboxes():
+        stats = [line.split() for line in slurm("sh", "-c", "cat /proc/[0-9]*/stat").stdout.splitlines()]
+        return {stat[0]: int(stat[13]) for stat in stats if stat[1] == "(tine-sandbox)" and int(stat[13]) > 10}
+
+    ((sandbox, _),) = wait_until(busy_sandboxes, "the task runs").items()
+    for warning in "USR1", "USR2":
+        assert slurm("scancel", "--signal", warning, job).returncode == 0
+    ticks = busy_sandboxes()[sandbox]
+    wait_until(lambda: busy_sandboxes()[sandbox] > ticks + 50, "the task has gone on")
+    assert slurm("tine", "cluster", "status", "--cluster", folder / "cluster").returncode == 0

@@ -6,6 +6,7 @@
 
 #include "base/small_file.h"
 #include "base/worker_pool.h"
+#include "cluster/config/toml_file.h"
 #include "net/authority.h"
 
 namespace tine {
@@ -31,6 +32,16 @@ Result<> WriteNode(const ClusterFolder& folder, const Authority& authority, cons
   TRY(authority.IssueToNode(node.id, node.address.host, folder.node_folder(node.id) / kCredentialsFolder));
   TRY(WriteNodeFile(folder.node_file(node.id), node.id, ListenAddress(node.address), data_dir, node.resources));
   return WriteSmallFile(folder.node_folder(node.id) / kClusterFile, cluster_toml);
+}
+
+// As it was given for the newest node that has a folder here.
+fs::path LatestDataRoot(const ClusterFolder& folder) {
+  const std::vector<NodeId> nodes = folder.ListNodes();
+  if (nodes.empty()) return {};
+  const NodeId newest = std::ranges::max(nodes);
+  const Result<TomlFile> file = TomlFile::Parse(folder.node_file(newest));
+  const fs::path data_dir = file ? file->Text(file->root(), "data_dir").value_or("") : "";
+  return data_dir.filename() == ToString(newest) ? data_dir.parent_path() : fs::path();
 }
 
 // Many at once, so that their syncs share the disk's flushes.
@@ -86,7 +97,8 @@ Result<> ClusterFolder::Create(const ClusterConfig& cluster, const NodeResources
 
 Result<> ClusterFolder::AddNode(const ClusterConfig& cluster, NodeId node, const NodeResources& resources,
                                 const fs::path& data_root) const {
-  TRY(WriteNode(*this, TRY(Authority::Load(authority_folder())), {node, cluster.address(node), resources, data_root},
+  const fs::path root = data_root.empty() ? LatestDataRoot(*this) : data_root;
+  TRY(WriteNode(*this, TRY(Authority::Load(authority_folder())), {node, cluster.address(node), resources, root},
                 cluster.ToToml()));
   return SyncTree(node_folder(node));
 }

@@ -82,14 +82,19 @@ std::string MarkOf(const NodeConfig& config) {
 
 bool NeedsFounding(const ClusterConfig& cluster, NodeId node) { return IsSmall(cluster) && node == NodeId{0}; }
 
-Result<Fd> OpenDataFolder(const NodeConfig& config) {
-  Fd lock = TRY(Lock(config.data_dir));
+Result<> CheckDataFolder(const NodeConfig& config) {
   if (!TRY(IsOwn(config)) && NeedsFounding(config.cluster, config.id)) {
     return Fail(ErrorKind::kBadInput,
                 "{0} is empty, so {1} cannot tell whether its cluster has grown since {2} was written; if so, copy the "
                 "present file there; if not, say so once with `tine node --config FILE --found`",
                 config.data_dir.native(), ToString(config.id), config.cluster_file.native());
   }
+  return {};
+}
+
+Result<Fd> OpenDataFolder(const NodeConfig& config) {
+  Fd lock = TRY(Lock(config.data_dir));
+  TRY(CheckDataFolder(config));
   TRY(MakeSyncedFolder(config.data_dir / MarkOf(config)));
   return lock;
 }

@@ -18,6 +18,8 @@ std::string MarkOf(const NodeConfig& config);
 // kBadInput, with nothing changed, if the folder is another node's, another cluster's, or of an earlier format; or if
 // it is empty and the node would then take itself for a new cluster.
 Result<Fd> OpenDataFolder(const NodeConfig& config);
+// Gives those errors, and changes nothing.
+Result<> CheckDataFolder(const NodeConfig& config);
 
 // Whether the node's disk alone would tell it from the first of a new cluster. With three nodes or more it takes more
 // lost disks than are allowed for. A small cluster does not grow, but release 0.1.0 let it.

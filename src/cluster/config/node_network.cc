@@ -71,9 +71,6 @@ Result<std::unique_ptr<NodeNetwork>> NodeNetwork::Open(const NodeConfig& config)
   }
   const ClusterConfig& cluster = config.cluster;
   std::unique_ptr<NodeNetwork> network(new NodeNetwork(config, credentials));
-  if (network->removed()) {
-    return Fail(ErrorKind::kBadInput, "{} has been removed; `tine cluster add` makes a new node", ToString(config.id));
-  }
   TRY(cluster.CheckLevel());
   TransportOptions options{config.listen, cluster.nodes, BulkThreads(config.slots)};
   options.greeting = cluster.Greeting();

@@ -17,6 +17,7 @@
 #include "base/small_file.h"
 #include "base/threads.h"
 #include "cluster/etcd/gateway_json.h"
+#include "cluster/etcd/installed_etcd.h"
 #include "cluster/etcd/pause.h"
 #include "cluster/etcd/prefix_watch.h"
 #include "cluster/etcd/space.h"
@@ -122,6 +123,9 @@ void ReleaseUnusedSpace(const fs::path& member_folder) {
 
 Result<ServerProcess> ServerProcess::Prepare(const MemberOptions& options) {
   ServerProcess server(options, TRY(FindProgram("etcd", "etcd-server")));
+  if (const Result<> fit = CheckVersion(server.program_); !fit) {
+    return Fail(fit.error().kind, "{}; {}", fit.error().message, kIfOtherVersion);
+  }
   for (const Deadline deadline = After(kWaitForPorts); !server.CheckPorts() && !Passed(deadline);) {
     std::this_thread::sleep_for(kWaitForPorts / 20);
   }

@@ -217,7 +217,8 @@ CLI::Option* AddNewNodeOptions(CLI::App& command, Flags& flags) {
   command.add_option("--racks", flags.racks, "The rack of each new node, in order")
       ->delimiter(',')
       ->type_name("RACK,...");
-  command.add_option("--data-dir", flags.data_dir, "As for `init`")->type_name("DIR");
+  command.add_option("--data-dir", flags.data_dir, "As for `init`; by default, what the newest node was given")
+      ->type_name("DIR");
   return command.add_option("--hosts", flags.hosts, "One for each new node, unless the cluster is local")
       ->delimiter(',')
       ->type_name("HOST[:PORT],...");

@@ -238,7 +238,8 @@ Result<> Status(const Flags& flags) {
   }
   PrintTable(client.cluster, reports);
   std::cout << fmt::format("runs short of copies: {}\n", short_runs ? std::to_string(*short_runs) : "unknown");
-  return {};
+  if (std::ranges::count(reports, NodeReport::State::kUp, &NodeReport::state) > 0) return {};
+  return Fail(ErrorKind::kUnavailable, "no node is up");
 }
 
 Result<> AddUsers(const Flags& flags) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <cerrno>
+#include <iostream>
 #include <system_error>
 
 #include "base/out_of_threads.h"
@@ -17,6 +18,9 @@
 
 namespace tine {
 namespace {
+
+// packaging/tine-node@.service restarts a node after any other failure.
+constexpr ExitCode kWasRemoved{3};
 
 struct Flags {
   std::string config_file;
@@ -51,6 +55,10 @@ Result<ExitCode> RunNode(const Flags& flags) {
   const Interruption interruption;
   spdlog::set_default_logger(spdlog::create<LogSink>(ToString(config.id)));
   if (flags.log_format == "json") spdlog::set_formatter(std::make_unique<JsonLogFormatter>());
+  if (config.cluster.state(config.id) == NodeState::kRemoved) {
+    std::cerr << fmt::format("tine: {} has been removed; `tine cluster add` makes a new node\n", ToString(config.id));
+    return kWasRemoved;
+  }
   const std::unique_ptr<Node> node = TRY(StartOnceTheDiskWorks(config, interruption.token()));
   spdlog::info("listening on {}, with {} slots", config.listen.ToString(), config.slots);
   // Each thread's heap would otherwise keep all that it ever had.

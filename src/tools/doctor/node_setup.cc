@@ -1,5 +1,6 @@
 #include <fmt/ranges.h>
 
+#include "cluster/config/data_folder.h"
 #include "net/socket.h"
 #include "tools/doctor/checks.h"
 
@@ -44,6 +45,17 @@ Finding CheckPorts(const NodeConfig& config) {
   return {"ports", kOk, fmt::format("{} free on {}", fmt::join(ports, ", "), config.listen.host)};
 }
 
+Finding CheckWouldStart(const NodeConfig& config) {
+  const std::string id = ToString(config.id);
+  if (config.cluster.state(config.id) == NodeState::kRemoved) {
+    return {"node", kFailed, id + " has been removed", "`tine cluster add` makes a new node"};
+  }
+  Result<> fit = config.cluster.CheckLevel();
+  if (fit) fit = CheckDataFolder(config);
+  if (!fit) return {"node", kFailed, fit.error().message, "do that, since the node will not start until then"};
+  return {"node", kOk, fmt::format("{} can use {}", id, config.data_dir.native())};
+}
+
 Finding CheckSiteEtcd(const etcd::SiteEtcd& site) {
   const std::vector<std::string> urls = site.Urls();
   std::vector<std::string> problems;
@@ -65,7 +77,7 @@ Finding CheckSiteEtcd(const etcd::SiteEtcd& site) {
 }  // namespace
 
 Findings CheckNodeSetup(const NodeConfig& config) {
-  Findings findings = {CheckCredentials(config), CheckPorts(config)};
+  Findings findings = {CheckCredentials(config), CheckPorts(config), CheckWouldStart(config)};
   if (config.cluster.site_etcd) findings.push_back(CheckSiteEtcd(*config.cluster.site_etcd));
   return findings;
 }

@@ -1,4 +1,5 @@
 #include "base/process.h"
+#include "cluster/etcd/installed_etcd.h"
 #include "tools/doctor/checks.h"
 #include "tools/doctor/probe_run.h"
 
@@ -20,13 +21,19 @@ Finding CheckTool(const std::string& name, const std::string& package, Finding::
   return {name, if_missing, fmt::format("not found, and {} needs it", needed_by), "apt install " + package};
 }
 
+Finding CheckEtcd(Finding::Verdict if_unfit) {
+  const Finding found = CheckTool("etcd", "etcd-server", if_unfit, "a cluster");
+  const Result<> fit = found.verdict == kOk ? etcd::CheckVersion(found.found) : Result<>();
+  return fit ? found : Finding{"etcd", if_unfit, fit.error().message, etcd::kIfOtherVersion};
+}
+
 }  // namespace
 
 Findings CheckTools(const Needs& needs) {
   const Finding gdb = CheckTool("gdb", "gdb", kWarning, "`tine debug`");
   if (needs.uses_site_etcd) return {CheckCompiler(), gdb};
   const Finding::Verdict without_etcd = needs.in_cluster ? kFailed : kWarning;
-  return {CheckCompiler(), CheckTool("etcd", "etcd-server", without_etcd, "a cluster"),
+  return {CheckCompiler(), CheckEtcd(without_etcd),
           CheckTool("etcdctl", "etcd-client", without_etcd, "rebuilding a cluster's etcd"), gdb};
 }
 

@@ -63,8 +63,8 @@ void TakeSignals() {
   for (int signal : {SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGTRAP, SIGSYS}) {
     SetAction(signal, reinterpret_cast<long>(&OnSignal));
   }
-  // A terminal sends these to the whole process group. What they mean is for the node to decide.
-  for (int signal : {SIGINT, SIGQUIT, SIGHUP}) SetAction(signal, reinterpret_cast<long>(SIG_IGN));
+  // A terminal, or Slurm, sends these to the whole process group. What they mean is for the node to decide.
+  for (int signal : {SIGINT, SIGQUIT, SIGHUP, SIGUSR1, SIGUSR2}) SetAction(signal, reinterpret_cast<long>(SIG_IGN));
   if (control.traced) SetAction(SIGINT, reinterpret_cast<long>(&OnSignal), SA_RESTART);
   SetAction(SIGPROF, reinterpret_cast<long>(&OnSignal), SA_RESTART);
   const std::uint64_t none = 0;
