@@ -166,7 +166,7 @@ def test_a_list_of_tests_cannot_name_a_file_behind_its_jobs_back(farm, design):
     put(eve, *alice.read(0, [tests[1]], farm.of_list))
     with_list = added_field(2, 1, optional(file_ref(tests)))
     outcome = tine.wait(persist(lambda: eve.submit(intruder.spec(program), dict.fromkeys([program, tests], NODES), added=with_list)))
-    assert outcome.code == 2 and "names other files than its job" in outcome.stderr and not outcome.files, outcome
+    assert outcome.code == 4 and "names other files than its job" in outcome.stderr and not outcome.files, outcome
 
 
 def test_an_import_of_anothers_export_is_a_run_of_its_own(farm, tmp_path):
