@@ -139,8 +139,9 @@ TEST(WholeNodes, ASlowSubmissionIsAcceptedOnlyWithAllItsCopies) {
         });
       }
       cluster.RunFor(200ms);
-      cluster.threads().Start(cluster.client_host(),
-                              [&] { std::ignore = cluster.Ask(nodes[0], EncodeRequest(UserRequest(submission))); });
+      cluster.threads().Start(cluster.client_host(), [&] {
+        std::ignore = cluster.Ask(nodes[0], EncodeRequest(UserRequest(submission)), kAdministrator);
+      });
       // It stops once all the holders have the run, or else as soon as one has.
       const bool is_late = seed % 30 < 20;
       const auto is_kept = [&] { return is_late ? keepers.size() == kCopies : !keepers.empty(); };
