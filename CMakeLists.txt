@@ -14,7 +14,7 @@ foreach(folder
         compute/schedule compute/engine compute/trail
         cluster/etcd cluster/health cluster/config cluster/catalog cluster/node
         toolchain/compiler toolchain/guest
-        tools/client tools/replay tools/debug tools/report tools/dashboard tools/doctor tools/cli)
+        tools/client tools/replay tools/signals tools/debug tools/report tools/dashboard tools/doctor tools/cli)
   add_subdirectory(src/${folder})
 endforeach()
 add_subdirectory(packaging)

@@ -34,10 +34,4 @@ switch stacks on the heap, and guard them with `mprotect`. The one stumble was t
 
 ## For a debugger
 
-Not built yet. [abi/simulator.h](../src/abi/simulator.h) names the symbols.
-
-- **After the last evaluation at or before T:** once the task has started, hold `__tine_watched_from` at T or below, and break at `__tine_on_evaluation`. Stop at the first call at which `__tine_time` is past T.
-  The task runs at full speed until then. The runtime sets that variable again at a call, and it is in the snapshot, so put it back before a fork.
-- **With `clock`, a callback or `set_time`** the time is worked out inside that function. Better than a breakpoint at each evaluation: one more field in `TimeWatch`, and a break in `OnPassed`.
-- **At that stop the ports already have the next evaluation's inputs.** To show the last ones, stop there once, and run again to the return of the evaluation before.
-- **RTL names:** the function's arguments are the model and its `ModelClass`, which leads to the root. The root's members are in the debug information, with `__DOT__` for each dot.
+A debugger needs the end of each evaluation too, and their count. So the pass now calls the runtime before and after each, and the comparison has moved there. See [signals.md](signals.md).

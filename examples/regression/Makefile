@@ -10,12 +10,9 @@ $(OUT)/regression: regression.cc $(wildcard *.h) ../flags.h $(MODEL)/libmodel.a
 	$(CXX) $(CXXFLAGS) -O2 -g -Wall -isystem $(MODEL) -isystem $(VERILATOR_ROOT)/include \
 	  $< $(MODEL)/libmodel.a -pthread -latomic -o $@
 
-# Verilator's own makefile builds the model and its runtime, unmodified. The second model is for waveform.h.
+# Verilator's own makefile builds the model and its runtime, unmodified.
 $(MODEL)/libmodel.a: cpu.v multiplier.v divider.v
 	verilator --cc -O3 -Wall --Mdir $(MODEL) $^
 	$(MAKE) -C $(MODEL) -f Vcpu.mk CXX="$(CXX)" OPT="-O2 -g" OPT_FAST="$(MODEL_FLAGS)" OPT_GLOBAL= \
 	  Vcpu__ALL.o verilated.o verilated_threads.o
-	verilator --cc --trace --prefix Vtraceable -Wall --Mdir $(MODEL) $^
-	$(MAKE) -C $(MODEL) -f Vtraceable.mk CXX="$(CXX)" OPT="-O1 -g1" OPT_FAST="$(MODEL_FLAGS)" OPT_GLOBAL= \
-	  Vtraceable__ALL.o verilated_vcd_c.o
 	$(AR) rcs $@ $(MODEL)/*.o

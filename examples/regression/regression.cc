@@ -8,22 +8,12 @@
 #include "../flags.h"
 #include "Vcpu.h"
 #include "random_test.h"
-#include "waveform.h"
 
 // A bound on the ticks for one random program. On a CPU that works, a build with -O2 takes about 4,500.
 constexpr std::uint64_t kTicksPerProgram = 6'000;
 
 Coverage coverage;
 std::vector<Verdict> verdicts;  // Of this round. `tine peek` and `tine blame` see globals, and not locals.
-
-// The same test, on a CPU that is booted in the same way and can be traced.
-[[gnu::cold]] Verdict RunTestWithWaveform(const Vcpu& like, std::uint64_t seed, std::uint64_t shortest,
-                                          std::span<const Bin> holes) {
-  Testbench<TracedCpu> bench(like.plant_bug, like.plant_hang);
-  bench.Run(kBootRom, coverage);
-  bench.cpu().StartWaveform();
-  return RunTest(bench, seed, shortest, holes, coverage);
-}
 
 void Save(std::string_view name, const std::string& text) { tine::output(name, std::as_bytes(std::span(text))); }
 
@@ -46,10 +36,7 @@ int main(int argc, char** argv) {
     verdicts.assign(tests, {});
 
     // Each test wrecks its own copy of the booted testbench. Only its verdict and its coverage come back.
-    const auto test = [&](std::size_t i) {
-      verdicts[i] = record_waveform ? RunTestWithWaveform(bench.cpu(), first_seed + i, shortest, holes)
-                                    : RunTest(bench, first_seed + i, shortest, holes, coverage);
-    };
+    const auto test = [&](std::size_t i) { verdicts[i] = RunTest(bench, first_seed + i, shortest, holes, coverage); };
     tine::Group group = tine::fork_each(tests, test,
                                         {.keep = tine::only(verdicts),
                                          .reduce = {tine::sum(coverage)},

@@ -14,8 +14,6 @@ class Testbench {
     cpu_.plant_hang = plant_hang;
   }
 
-  Cpu& cpu() { return cpu_; }
-
   // Runs a program until it halts, and returns the cycles that took. Throws at the first wrong result.
   // There is no watchdog here: if the CPU hangs, so does this, until the task runs out of ticks.
   std::uint64_t Run(const Program& program, Coverage& coverage) {

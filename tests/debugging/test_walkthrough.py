@@ -1,4 +1,4 @@
-"""Runs docs/debugging.md as it is written. Needs `make examples`."""
+"""Runs docs/debugging.md as it is written."""
 
 import re
 import subprocess
@@ -15,9 +15,8 @@ def commands_and_outputs():
         yield from re.findall(r"^\$ ((?:.*\\\n)*.*)\n((?:(?!\$ ).*\n)*)", block, re.M)
 
 
-def test_the_walkthrough_gets_from_the_failure_to_the_wrong_register(tine):
+def test_the_walkthrough_gets_from_the_failure_to_the_faulty_line(tine):
     folder = tine.new_folder()
-    (folder / "build").symlink_to(BUILD)
     (folder / "examples").symlink_to(REPO / "examples")
     steps = list(commands_and_outputs())
     script = "exec 2>&1\n" + "".join(f"{command}\necho '{END}'\n" for command, _ in steps)

@@ -10,13 +10,13 @@ VERILATOR = os.environ.get("VERILATOR", "verilator")
 BENCHES = REPO / "tests/benches"
 
 
-def verilate(names: list[str], *flags: str) -> Path:
+def verilate(names: list[str], *flags: str, compiler: Path | str = COMPILER) -> Path:
     sources = [BENCHES / name for name in names]
-    with shared_folder(VERILATOR, [source.read_text() for source in sources], flags) as folder:
+    with shared_folder(VERILATOR, [source.read_text() for source in sources], flags, compiler) as folder:
         program = Path(folder) / "obj_dir/Vtb"
         if not program.exists():
             command = [VERILATOR, "--exe", "--build", "-j", "2", "-Wno-fatal", "--top-module", "tb", *flags, *map(str, sources)]
-            command += ["-CFLAGS", "-w", "-MAKEFLAGS", f"CXX={COMPILER} LINK={COMPILER} AR=ar OPT_FAST=-O1 OPT_GLOBAL=-O0"]
+            command += ["-CFLAGS", "-w", "-MAKEFLAGS", f"CXX={compiler} LINK={compiler} AR=ar OPT_FAST=-O1 OPT_GLOBAL=-O0"]
             subprocess.run(command, cwd=folder, check=True, stdout=subprocess.DEVNULL, timeout=900)
         return program
 

@@ -1,6 +1,7 @@
 #include "toolchain/guest/simulated_time.h"
 
 #include <algorithm>
+#include <atomic>
 #include <csignal>
 #include <span>
 
@@ -148,8 +149,10 @@ extern "C" void __tine_evaluation_begins(const abi::ModelClass* model_class, con
   }
   if (__tine_simulation.is_evaluating != 0 && evaluating != model_class) return;
   evaluating = model_class;
-  __tine_simulation.is_evaluating = 1;
+  // A checkpoint between these two must not seem to be within the evaluation before.
   ++__tine_simulation.evaluations;
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  __tine_simulation.is_evaluating = 1;
   __tine_hook_begin();
 }
 

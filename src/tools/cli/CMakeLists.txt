@@ -32,10 +32,12 @@ add_executable(tine
   output_files.cc
   replay_command.cc
   saved_run_commands.cc
+  signal_commands.cc
   stepper.cc
   tests_command.cc
   user_commands.cc
   user_file.cc
+  when_flags.cc
 )
 target_link_libraries(tine PRIVATE
   tine_client
@@ -49,6 +51,7 @@ target_link_libraries(tine PRIVATE
   tine_node
   tine_replay
   tine_report
+  tine_signals
 )
 set_source_files_properties(old_processor.cc PROPERTIES COMPILE_OPTIONS "-march=x86-64;-fno-sanitize=all")
 set_target_properties(tine PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)

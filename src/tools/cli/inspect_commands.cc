@@ -1,4 +1,4 @@
-// `tine peek`, `blame` and `diff`.
+// `tine peek`, `blame`, `diff` and `wave`: their flags, and what they say of steps.
 #include "execute/dwarf/sequence.h"
 #include "runs/run/run_id.h"
 #include "tools/cli/command_line.h"
@@ -6,6 +6,7 @@
 #include "tools/cli/memory_text.h"
 #include "tools/cli/open_past.h"
 #include "tools/cli/open_service.h"
+#include "tools/cli/signal_commands.h"
 #include "tools/replay/blame.h"
 #include "tools/report/json.h"
 
@@ -17,15 +18,10 @@ using enum abi::Stream;
 constexpr std::size_t kMostChanges = 24;
 constexpr std::uint64_t kRawBytesAtOnce = 16 << 20;
 
-struct Flags {
-  std::string cluster;
+struct Flags : SignalFlags {
   std::string run;
   std::string other_run;
-  StepNumber step = 0;
-  std::string place;
-  std::string task = "0";
-  bool raw = false;
-  bool json = false;
+  std::optional<StepNumber> step;
 };
 
 Result<Destination> AfterStep(const SavedRun& saved, StepNumber number) {
@@ -36,7 +32,7 @@ Result<Destination> AfterStep(const SavedRun& saved, StepNumber number) {
 // With --raw, it goes on after the `printed_bytes` of an earlier try.
 Result<> PrintPlace(PastRun& past, const Flags& flags, std::uint64_t& printed_bytes, Console& console) {
   const Places places(past.context().program->elf());
-  const std::unique_ptr<PastMemory> memory = TRY(PastMemory::At(past, flags.step));
+  const std::unique_ptr<PastMemory> memory = TRY(PastMemory::At(past, *flags.step));
   if (!flags.raw) {
     console.Print(kStdout, TRY(DescribePlace(places, *memory, flags.place)));
     return {};
@@ -50,8 +46,12 @@ Result<> PrintPlace(PastRun& past, const Flags& flags, std::uint64_t& printed_by
 }
 
 Result<ExitCode> Peek(RunService& /*service*/, SavedRun& saved, const Flags& flags, Console& console) {
+  if (flags.step.has_value() == flags.when().has_value() || (flags.step && flags.task)) {
+    return Fail(ErrorKind::kBadInput, "give either --step K, or --task ID with --time T or --end");
+  }
+  if (flags.when()) return PeekInTask(saved, flags, console);
   std::uint64_t printed_bytes = 0;
-  TRY(OpenPast(saved, flags.cluster, TRY(AfterStep(saved, flags.step)), console,
+  TRY(OpenPast(saved, flags.cluster, TRY(AfterStep(saved, *flags.step)), console,
                [&](PastRun& past) { return PrintPlace(past, flags, printed_bytes, console); }));
   return ExitCode::kOk;
 }
@@ -89,9 +89,11 @@ Result<BlamedBytes> FindBytesAfterLastJoin(PastRun& past, const TaskId& task, st
 }
 
 Result<ExitCode> PrintBlame(RunService& /*service*/, SavedRun& saved, const Flags& flags, Console& console) {
-  const TaskId task = saved.TaskNamed(TRY(FindTask(saved.manifest(), saved, flags.task)));
+  if (flags.when()) return BlameInTask(saved, flags, console);
+  const std::string name = flags.task.value_or("0");
+  const TaskId task = saved.TaskNamed(TRY(FindTask(saved.manifest(), saved, name)));
   if (!task.is_root() && !saved.StepOf(task)) {
-    return Fail(ErrorKind::kNotFound, "run {} joined no task {}", ToString(saved.manifest().id), flags.task);
+    return Fail(ErrorKind::kNotFound, "run {} joined no task {}", ToString(saved.manifest().id), name);
   }
   BlamedBytes blamed;
   // Looking into children that have joins of their own is left out of this, since no trail would spare it.
@@ -129,7 +131,7 @@ Result<ExitCode> PrintBlame(RunService& /*service*/, SavedRun& saved, const Flag
                     flags.place));
   } else if (found.empty() && unsure.empty()) {
     console.Say(fmt::format("tine: no step wrote {} ({:#x}:{}); task {} itself may have", flags.place, place.begin,
-                            place.size(), flags.task));
+                            place.size(), name));
   }
   return ExitCode::kOk;
 }
@@ -145,6 +147,7 @@ std::string DescribeSide(const SavedRun& saved, StepNumber number) {
 Result<ExitCode> Diff(RunService& service, SavedRun& first, const Flags& flags, Console& console) {
   const std::unique_ptr<SavedRun> second =
       TRY(SavedRun::Open(service, TRY(ResolveRun(service, flags.other_run)), &first));
+  if (flags.task) return DiffTasks(first, *second, flags, console);
   const std::optional<StepNumber> number = FirstDifference(first.steps(), second->steps());
   if (!number) {
     const bool same = HaveSameOutput(first.manifest().record, second->manifest().record);
@@ -173,7 +176,7 @@ Result<ExitCode> Diff(RunService& service, SavedRun& first, const Flags& flags, 
 }
 
 void AddPlaceArgument(CLI::App& command, std::string& place) {
-  command.add_option("PLACE", place, "A variable, such as table or cpu.regs[3]; or 0xADDRESS:LENGTH")
+  command.add_option("PLACE", place, "A variable, such as table[3]; 0xADDRESS:LENGTH; or, at a time, an RTL name")
       ->required()
       ->type_name("");
 }
@@ -196,20 +199,45 @@ void AddInspectCommands(CommandLine& command_line) {
     return command;
   };
 
-  CLI::App& peek = add("peek", "Show the joining task's memory after a step", Peek);
+  const auto add_task = [&](CLI::App& command, const std::string& description) {
+    return command.add_option("--task", flags->task, description)->type_name("NAME|ID");
+  };
+  const auto add_scope = [&](CLI::App& command) {
+    return command.add_option("--scope", flags->scope, "Only the signals in or below this, such as tb.cpu")
+        ->type_name("PATH");
+  };
+
+  CLI::App& peek = add("peek", "Show a signal or variable at a time, or after a step", Peek);
   AddPlaceArgument(peek, flags->place);
-  peek.add_option("--step", flags->step, "As `tine steps` numbers them")->required()->type_name("K");
+  add_task(peek, "The task to look into");
+  AddWhenOptions(peek, *flags);
+  peek.add_option("--step", flags->step, "In the joining task, after this join")->type_name("K");
   peek.add_flag("--raw", flags->raw, "Write just the bytes");
 
-  CLI::App& blame = add("blame", "List the steps that wrote a place, down to the innermost task", PrintBlame);
+  CLI::App& blame = add("blame", "Find a place's last change until a time, or the steps that wrote it", PrintBlame);
   AddPlaceArgument(blame, flags->place);
-  blame.add_option("--task", flags->task, "Only the steps inside that task")->type_name("NAME|ID");
+  add_task(blame, "The task to look into");
+  AddWhenOptions(blame, *flags);
   blame.add_flag("--json", flags->json, "One JSON object a line");
 
-  add("diff", "Find the first step at which two runs differ, and the bytes", Diff)
-      .add_option("OTHER", flags->other_run, "Another run")
-      ->required()
-      ->type_name("RUN");
+  CLI::App& diff = add("diff", "Find the first step at which two runs differ, or one test's first signals", Diff);
+  diff.add_option("OTHER", flags->other_run, "Another run")->required()->type_name("RUN");
+  CLI::Option* task = add_task(diff, "Compare this test's signals");
+  AddTimeOption(diff, "--from", flags->from, "Only from this time on")->needs(task);
+  add_scope(diff)->needs(task);
+  AddEvaluationsFlag(diff, flags->evaluations)->needs(task);
+  diff.add_flag("--json", flags->json, "One JSON object")->needs(task);
+
+  CLI::App& wave = add("wave", "Write a waveform of one task",
+                       [](RunService&, SavedRun& saved, const Flags& given, Console& console) {
+                         return WriteWave(saved, given, console);
+                       });
+  add_task(wave, "The task to look into");
+  AddTimeOption(wave, "--from", flags->from, "By default, 20,000 evaluations before its end");
+  AddTimeOption(wave, "--to", flags->to, "By default, the task's end");
+  add_scope(wave);
+  AddEvaluationsFlag(wave, flags->evaluations);
+  wave.add_option("-o,--output", flags->output, "A .vcd or .fst")->required()->type_name("FILE");
 }
 
 }  // namespace tine

@@ -1,0 +1,47 @@
+# Stopping at a time, and watching signals
+
+**The problem.** Engineers think in signals and cycles. A conditional watchpoint in gdb took 20 s to reach cycle 10,000 of VeeR, and a waveform needed a second model, which can start from other values.
+Whatever looks at each evaluation must run inside the task, and must not change it: a timeout is a logged tick, and a fork's snapshot is hashed with the garbage on its stack.
+
+| Option | Verdict |
+|---|---|
+| A breakpoint at each evaluation | Not built. A trap is tens of microseconds, and a small model's evaluation a tenth of one |
+| The guest runtime compares and samples, when a debugger sets its variables | Not built, though [simulated-time.md](simulated-time.md) planned it. Those variables and the stack that it used are in the snapshot, and its checkpoints would not be the run's. Each saved program would also freeze that day's features |
+| The processor's watchpoints | Four words, and a trap for each store, even of the same value. Used only for the last step of `blame` |
+| **Our own code, mapped beside the task** | Chosen. The runtime calls two empty functions, and a replay turns them into jumps |
+
+The *probe* has its own stack, and shares its memory with the command. It puts back every register, the flags and the vector state. It calls two kinds of the program's functions, for the time and for
+tracing, and puts the tick counter back afterwards. So a checkpoint that such a replay takes is as good as the run's, and gdb starts from it.
+
+## The last evaluation at or before T
+
+Nothing says, as an evaluation ends, that the next is past T. By the time that one begins, the bench has set its inputs.
+
+| Option | |
+|---|---|
+| Stop as the next begins | Wrong for ports, and for the bench's variables |
+| Copy the place at each evaluation | Too slow for a memory, and no use for a place with pointers |
+| Count, and replay again | Twice the time. It is what happens when the next row misses |
+| **Look at each evaluation that may be the last** | Chosen: those within the longest recent step of time. At most 32 |
+
+A moment is named by its evaluation's number, which the runtime always counts. That is the same from any checkpoint, and goes on across a fork, so a task's past is a row of stretches that starts in its ancestors.
+A checkpoint's time is learnt by running from it to the next evaluation, since only the program can say what `sc_time_stamp()` is.
+
+## Every signal of a traced build
+
+A traced model does not hold its wires either: the generated `trace_full` functions work them out. We could have had the replay open Verilator's own file, but that allocates, and changes the task. Or we could
+have interpreted those functions. Instead the probe calls them with a made-up buffer whose table of enabled signals is all zeros. Verilator then stores each value and writes nothing, in 5.006 as in 5.052.
+Events alone skip that test, so their flags are cleared for the call.
+
+## Checks
+
+`tests/debugging/test_signals.py` compares with a plain build's own dump, under both Verilators. By hand, `tine wave` of a whole test was compared with the dump that a traced build wrote for itself:
+
+| Design | Build | Signals in both | Differ |
+|---|---|---|---|
+| VeeR EL2, 5.052 | Plain | 3,201 | 0 |
+| | `--trace` | 56,327, which is all | 0 |
+| PicoRV32, 5.006 and 5.052 | Plain | 157 and 122 | 0 |
+| | `--trace-fst --trace-structs` | 310 and 278 | 0 |
+
+With `-fno-inline --public-flat-rw`, three of PicoRV32's signals differed at time 0 from the other build's dump. That build really does see a clock edge there: its own dump agrees with ours.

@@ -1,0 +1,144 @@
+#include "tools/cli/signal_commands.h"
+
+#include <fstream>
+
+#include "base/scratch_folder.h"
+#include "runs/run/run_id.h"
+#include "tools/cli/open_past.h"
+#include "tools/cli/user_file.h"
+#include "tools/report/json.h"
+#include "tools/signals/parting.h"
+#include "tools/signals/signal_names.h"
+#include "tools/signals/task_signals.h"
+#include "tools/signals/wave.h"
+
+namespace tine {
+namespace {
+
+using enum abi::Stream;
+
+constexpr std::uint64_t kMostWordsInWave = 65'536;
+constexpr std::size_t kMostShownDifferences = 24;
+
+struct OpenTask {
+  std::unique_ptr<PastRun> past;
+  std::unique_ptr<TaskTimeline> timeline;
+  std::unique_ptr<TaskSignals> signals;
+};
+
+Result<OpenTask> Open(SavedRun& saved, const SignalFlags& flags, Console& console) {
+  const TaskId id = saved.TaskNamed(TRY(FindTask(saved.manifest(), saved, flags.task.value_or("0"))));
+  if (id.is_root() && saved.manifest().spec.job.tests && !flags.task) {
+    return Fail(ErrorKind::kBadInput, "give --task; `tine tests {}` lists them", ToString(saved.manifest().id));
+  }
+  OpenTask task = {TRY(OpenPast(saved, flags.cluster, {id}, console))};
+  task.timeline = TRY(TaskTimeline::Open(*task.past, id, flags.evaluations));
+  task.signals = std::make_unique<TaskSignals>(*task.timeline);
+  return task;
+}
+
+void SayLeftOut(std::vector<std::string> memories, std::uint64_t most_words, Console& console) {
+  constexpr std::size_t kMostNamed = 4;
+  if (memories.empty()) return;
+  std::ranges::transform(memories, memories.begin(), Printable);
+  if (memories.size() > kMostNamed) {
+    memories[kMostNamed] = fmt::format("and {} more", memories.size() - kMostNamed);
+    memories.resize(kMostNamed + 1);
+  }
+  console.Say(fmt::format("tine: memories of over {} words are left out, unless one is the --scope: {}", most_words,
+                          fmt::join(memories, ", ")));
+}
+
+std::string Describe(const Parting& parting, const std::array<std::string, 2>& runs) {
+  if (!parting.time) return fmt::format("all {} signals are the same to the end\n", parting.compared);
+  if (parting.differences.empty()) {
+    return fmt::format("all {} signals are the same until time {}, where it ends in {} and goes on in {}\n",
+                       parting.compared, *parting.time, runs[parting.ends_first], runs[1 - parting.ends_first]);
+  }
+  std::string text = fmt::format("the runs part at time {}, in {} of {} signals ({} | {})\n", *parting.time,
+                                 parting.differences.size(), parting.compared, runs[0], runs[1]);
+  for (const auto& [signal, values] :
+       std::span(parting.differences).first(std::min(parting.differences.size(), kMostShownDifferences))) {
+    text += fmt::format("  {}  {} | {}\n", Printable(signal), values[0], values[1]);
+  }
+  return parting.differences.size() > kMostShownDifferences ? text + "  and more, which --json lists\n" : text;
+}
+
+}  // namespace
+
+Result<ExitCode> PeekInTask(SavedRun& saved, const SignalFlags& flags, Console& console) {
+  const OpenTask task = TRY(Open(saved, flags, console));
+  const auto [moment, text] = TRY(task.signals->Peek(flags.place, *flags.when(), flags.raw));
+  if (!flags.raw && moment.evaluation > 0 && flags.time != moment.time) {
+    console.Say(fmt::format("tine: at time {}", moment.time));
+  }
+  console.Print(kStdout, flags.raw ? text : text + "\n");
+  return ExitCode::kOk;
+}
+
+Result<ExitCode> BlameInTask(SavedRun& saved, const SignalFlags& flags, Console& console) {
+  const OpenTask task = TRY(Open(saved, flags, console));
+  const auto [time, old_value, new_value, assignments, code] = TRY(task.signals->Blame(flags.place, *flags.when()));
+  std::vector<std::string> source;
+  if (!assignments.empty()) source.push_back("assigned at " + assignments);
+  if (!code.empty()) source.push_back("stored by " + code);
+  if (source.empty()) source.emplace_back(old_value ? "no assignment or store was found" : "its first value");
+  if (flags.json) {
+    const Json json = {{"time", time},
+                       {"old", old_value ? Json(*old_value) : Json()},
+                       {"new", new_value},
+                       {"source", fmt::format("{}", fmt::join(source, "; "))}};
+    console.Print(kStdout, Dump(json));
+    return ExitCode::kOk;
+  }
+  const std::string change = old_value ? fmt::format("changed at time {} from {} to {}", time, *old_value, new_value)
+                                       : fmt::format("has been {} from the start, at time {}", new_value, time);
+  console.Print(kStdout, fmt::format("{} {}\n  {}\n", flags.place, change, fmt::join(source, "\n  ")));
+  return ExitCode::kOk;
+}
+
+Result<ExitCode> WriteWave(SavedRun& saved, const SignalFlags& flags, Console& console) {
+  const std::string ending = flags.output.extension();
+  if (ending != ".vcd" && ending != ".fst")
+    return Fail(ErrorKind::kBadInput, "{}: the name must end in .vcd or .fst", flags.output.native());
+  if (flags.to && flags.from > flags.to) return Fail(ErrorKind::kBadInput, "--from is after --to");
+  const OpenTask task = TRY(Open(saved, flags, console));
+  const ChosenModel model = TRY(task.signals->ModelWith(flags.scope, {flags.to}));
+  const SignalList list = ListSignals(*model.model, flags.scope, kMostWordsInWave);
+  if (list.signals.empty())
+    return Fail(ErrorKind::kBadInput, "there are no signals there, but for memories of over {} words",
+                kMostWordsOfScope);
+
+  // The FST library seeks, and makes files of its own beside the one that it is given.
+  TRY(MakeUserFolder(flags.output.parent_path()));
+  const ScratchFolder scratch = TRY(ScratchFolder::In(std::filesystem::absolute(flags.output).parent_path()));
+  const std::filesystem::path draft = scratch.path() / flags.output.filename();
+  const auto file = TRY(WaveFile::Create(draft, ending == ".vcd" ? WaveFile::Format::kVcd : WaveFile::Format::kFst,
+                                         list.signals, model.model->time_exponent));
+  const TimeSpan covered = TRY(RecordWave(*task.timeline, model, list.signals, flags.from, flags.to, *file));
+  TRY(file->Close());
+  if (std::rename(draft.c_str(), flags.output.c_str()) != 0) return FailWithErrno(flags.output.native());
+
+  std::vector<std::string> left_out;
+  for (const Signal& memory : list.large_memories) left_out.push_back(memory.name);
+  SayLeftOut(left_out, kMostWordsInWave, console);
+  console.Say(fmt::format("tine: {} has {} signals, from time {} to {}", flags.output.native(), list.signals.size(),
+                          covered.from, covered.to));
+  return ExitCode::kOk;
+}
+
+Result<ExitCode> DiffTasks(SavedRun& first, SavedRun& second, const SignalFlags& flags, Console& console) {
+  const OpenTask one = TRY(Open(first, flags, console)), other = TRY(Open(second, flags, console));
+  const std::array tests = {ComparedTest{*one.timeline, TRY(one.signals->ModelWith(flags.scope, {}))},
+                            ComparedTest{*other.timeline, TRY(other.signals->ModelWith(flags.scope, {}))}};
+  const Parting parting = TRY(FindParting(tests, flags.scope, flags.from.value_or(0)));
+  SayLeftOut(parting.left_out, kMostComparedWords, console);
+  Json json = {{"time", parting.time ? Json(*parting.time) : Json()}, {"signals", Json::array()}};
+  for (const Parting::Difference& difference : parting.differences) json["signals"].push_back(difference.signal);
+  console.Print(kStdout, flags.json
+                             ? Dump(json)
+                             : Describe(parting, {ToString(first.manifest().id), ToString(second.manifest().id)}));
+  return parting.time ? ExitCode::kFailed : ExitCode::kOk;
+}
+
+}  // namespace tine

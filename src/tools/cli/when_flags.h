@@ -1,0 +1,22 @@
+#pragma once
+
+#include "tools/cli/command_line.h"
+#include "tools/signals/timeline.h"
+
+namespace tine {
+
+struct WhenFlags {
+  std::optional<std::uint64_t> time;
+  bool end = false;
+  bool evaluations = false;  // For TaskTimeline::Open.
+
+  std::optional<When> when() const { return time || end ? std::optional(When{time}) : std::nullopt; }
+};
+
+// Adds --time T, --end and --evaluations.
+void AddWhenOptions(CLI::App& command, WhenFlags& flags);
+CLI::Option* AddTimeOption(CLI::App& command, const std::string& name, std::optional<std::uint64_t>& time,
+                           const std::string& description);
+CLI::Option* AddEvaluationsFlag(CLI::App& command, bool& evaluations);
+
+}  // namespace tine

@@ -1,0 +1,177 @@
+// The probe. It reads the task's memory, and puts back at once the little that it writes there.
+#include "tools/signals/inside/shared.h"
+
+#pragma GCC visibility push(hidden)
+
+namespace tine::probe {
+
+extern "C" {
+extern Shared shared;
+// The rest of this file is compiled to use no vector register.
+std::uint64_t CallKeepingVectors(std::uint64_t first, std::uint64_t second, abi::Address function);
+}
+
+namespace {
+
+using Word = std::uint64_t;
+
+constexpr Word kStepsRemembered = 64;
+constexpr Word kFewestWordsForVectors = 64;
+
+bool has_begun = false;
+bool has_sampled = false;
+bool last_was_skipped = false;
+Word sampled_evaluation = 0;
+Word steps = 0;
+Word longest_step = 0;  // Of this batch of steps.
+Word longest_step_before = 0;
+
+template <class T = Word>
+T& At(abi::Address address) {
+  return *reinterpret_cast<T*>(address);
+}
+
+const abi::Simulation& Simulation() { return At<abi::Simulation>(shared.simulation); }
+
+// Its ticks do not count.
+Word CallProgram(abi::Address function, Word first = 0, Word second = 0) {
+  const Word work_left = At(shared.work_left);
+  shared.calling = function;
+  At(shared.work_left) = INT64_MAX;
+  const Word result = CallKeepingVectors(first, second, function);
+  At(shared.work_left) = work_left;
+  shared.calling = 0;
+  return result;
+}
+
+Word Now() {
+  if (shared.orders.counts_evaluations) return Simulation().evaluations;
+  if (Simulation().has_counted_time != 0) return Simulation().counted_time;
+  return At(shared.context_time) != 0 ? At(shared.context_time) : CallProgram(shared.ask_time);
+}
+
+void Trace(abi::Address root) {
+  bool* saved = &At<bool>(shared.saved_event_flags);
+  for (const Word offset : shared.event_flag_offsets) {
+    *saved = At<bool>(root + offset);
+    if (*saved++) At<bool>(root + offset) = false;
+  }
+  At(shared.trace_values_pointer) =
+      shared.trace_values - sizeof(std::uint32_t) * At<std::uint32_t>(root + shared.base_code_offset);
+  for (const abi::Address function : shared.constant_functions) {
+    if (!has_sampled) CallProgram(function, root, shared.trace_buffer);
+  }
+  for (const abi::Address function : shared.trace_functions) CallProgram(function, root, shared.trace_buffer);
+  saved = &At<bool>(shared.saved_event_flags);
+  for (const Word offset : shared.event_flag_offsets) {
+    if (*saved++) At<bool>(root + offset) = true;
+  }
+}
+
+[[gnu::always_inline]] inline void LogChanges(abi::Address root) {
+  constexpr Word kLineWords = 16;
+  Word* const first = &At(shared.log) + shared.log_words + sizeof(Record) / sizeof(Word);
+  Word* next = first;
+  Word number = 0;
+  const bool logs_all = !has_sampled;
+  for (const Span span : shared.spans) {
+    const Word* now = &At(span.offset + (span.base == Span::Base::kRoot    ? root
+                                         : span.base == Span::Base::kTrace ? shared.trace_values
+                                                                           : 0));
+    Word* const copy = shared.copies.begin() + number;
+    for (Word i = 0; i < span.words;) {
+      for (; !logs_all && i + kLineWords <= span.words; i += kLineWords) {
+        Word differences = 0;
+        for (Word j = 0; j < kLineWords; ++j) differences |= now[i + j] ^ copy[i + j];
+        if (differences != 0) break;
+      }
+      for (const Word end = i + kLineWords < span.words ? i + kLineWords : span.words; i < end; ++i) {
+        // Without a branch, which would be hard to predict.
+        const Word value = now[i];
+        next[0] = number + i;
+        next[1] = value;
+        next += value != copy[i] || logs_all ? 2 : 0;
+        copy[i] = value;
+      }
+    }
+    number += span.words;
+  }
+  if (next == first) return;
+  reinterpret_cast<Record*>(first)[-1] = {sampled_evaluation, shared.time, static_cast<Word>(next - first) / 2};
+  shared.log_words = next - &At(shared.log);
+}
+
+[[gnu::target("avx2")]] void LogManyChanges(abi::Address root) { LogChanges(root); }
+
+void Sample(Word evaluation) {
+  sampled_evaluation = evaluation;
+  abi::Address root = 0;
+  if (shared.model_pointer != 0) {
+    if (At(shared.model_pointer) == 0) return;
+    root = At(At(shared.model_pointer) + shared.root_pointer_offset);
+  }
+  if (shared.trace_functions.count != 0) Trace(root);
+  if (shared.copies.count < kFewestWordsForVectors) {
+    LogChanges(root);
+  } else {
+    CallKeepingVectors(root, 0, reinterpret_cast<abi::Address>(LogManyChanges));
+  }
+  has_sampled = true;
+}
+
+bool StopFor(Why why) {
+  shared.why = why;
+  return true;
+}
+
+}  // namespace
+
+// Each returns whether to stop.
+extern "C" {
+
+bool OnBegin() {
+  const Word now = Now();
+  if (!has_begun && Now() != now) return StopFor(Why::kUnsteady);
+  if (has_begun && now > shared.time) {
+    if (++steps % kStepsRemembered == 0) {
+      longest_step_before = longest_step;
+      longest_step = 0;
+    }
+    if (now - shared.time > longest_step) longest_step = now - shared.time;
+  }
+  shared.time = now;
+  has_begun = true;
+  if (now > shared.orders.near_time && last_was_skipped) return StopFor(Why::kMissed);
+  return (now > shared.orders.until_time || shared.orders.stops_at_first_begin) && StopFor(Why::kBegin);
+}
+
+bool OnEnd() {
+  Orders& orders = shared.orders;
+  if (!has_begun) shared.time = Now();
+  const Word evaluation = shared.ended_evaluation = Simulation().evaluations;
+  const Word time = shared.ended_time = shared.time;
+  const bool is_near =
+      time >= orders.near_time ||
+      orders.near_time - time < (longest_step > longest_step_before ? longest_step : longest_step_before);
+  const bool is_last = evaluation >= orders.until_evaluation;
+  last_was_skipped = !is_near && !is_last && evaluation < orders.sample_from_evaluation;
+  if (last_was_skipped) return false;
+  Sample(evaluation);
+  if (is_last) return StopFor(Why::kEnd);
+  if (is_near && orders.near_stops > 0) {
+    --orders.near_stops;
+    return StopFor(Why::kNear);
+  }
+  return shared.log_words > shared.full_log_words && StopFor(Why::kLogIsFull);
+}
+
+bool OnDemand() {
+  if (!has_begun || Simulation().is_evaluating == 0) shared.time = Now();
+  Sample(Simulation().evaluations + (Simulation().is_evaluating == 0 ? 1 : 0));  // The next that would have ended.
+  return StopFor(Why::kDemand);
+}
+}
+
+}  // namespace tine::probe
+
+#pragma GCC visibility pop

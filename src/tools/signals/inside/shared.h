@@ -1,0 +1,107 @@
+// What the probe, inside a sandbox, shares with the command that put it there. See ../probe.h.
+#pragma once
+
+#include "abi/simulator.h"
+#include "execute/sandbox/control.h"
+
+namespace tine::probe {
+
+inline constexpr std::uint64_t kNever = UINT64_MAX;
+
+// The first bytes of its code.
+struct Entries {
+  abi::Address on_begin;
+  abi::Address on_end;
+  abi::Address on_demand;     // Takes a sample, and stops.
+  abi::Address after_stop;    // Where its trap leaves the instruction pointer.
+  abi::Address abandon_call;  // As if the program's function had returned %rax.
+  abi::Address shared;
+};
+
+// Consecutive words that are watched. All spans' words are numbered in a row.
+struct Span {
+  enum class Base : std::uint64_t { kZero, kRoot, kTrace };
+  Base base;
+  std::uint64_t offset;
+  std::uint64_t words;
+};
+
+// In the log, each is followed by its changes: a word's number, and then its value.
+struct Record {
+  std::uint64_t evaluation;
+  std::uint64_t time;
+  std::uint64_t changes;
+};
+
+template <class T>
+struct List {
+  abi::Address address = 0;
+  std::uint64_t count = 0;
+  // Only inside.
+  T* begin() const { return reinterpret_cast<T*>(address); }
+  T* end() const { return begin() + count; }
+};
+
+// When to stop, and when to sample. The time of the next evaluation is not known as one ends. So one counts as *near*
+// a time if that may be its last before then, going by the longest of the latest steps of time.
+struct Orders {
+  std::uint64_t until_evaluation = kNever;  // It stops as that one ends.
+  std::uint64_t until_time = kNever;        // It stops as one begins after that.
+  std::uint64_t near_time = kNever;         // It samples each that is near this, or later.
+  std::uint64_t near_stops = 0;             // And stops at so many of those.
+  std::uint64_t sample_from_evaluation = kNever;
+  bool stops_at_first_begin = false;
+  bool counts_evaluations = false;  // Their number is the time.
+};
+
+enum class Why : std::uint64_t {
+  kNone,
+  kBegin,   // By until_time or stops_at_first_begin.
+  kMissed,  // One begins after near_time, and the last was not taken to be near.
+  kEnd,     // By until_evaluation.
+  kNear,
+  kLogIsFull,
+  kDemand,
+  kUnsteady,  // Asking for the time has changed it.
+};
+
+struct Shared {
+  Orders orders;
+
+  // In the program.
+  abi::Address simulation = 0;
+  abi::Address context_time = 0;
+  abi::Address ask_time = 0;
+  abi::Address work_left = 0;
+
+  // What is sampled.
+  abi::Address model_pointer = 0;  // If it is in a model.
+  std::uint64_t root_pointer_offset = 0;
+  List<Span> spans;
+  List<std::uint64_t> copies;
+  abi::Address log = 0;
+  std::uint64_t full_log_words = 0;  // There is room for one more record.
+
+  // See RtlTrace.
+  List<abi::Address> constant_functions;
+  List<abi::Address> trace_functions;
+  List<std::uint64_t> event_flag_offsets;
+  abi::Address saved_event_flags = 0;
+  std::uint64_t base_code_offset = 0;
+  abi::Address trace_buffer = 0;
+  abi::Address trace_values_pointer = 0;
+  abi::Address trace_values = 0;
+
+  // What the probe reports.
+  Why why = Why::kNone;
+  std::uint64_t time = 0;  // Of the evaluation that last began.
+  std::uint64_t ended_evaluation = 0;
+  std::uint64_t ended_time = 0;
+  std::uint64_t log_words = 0;
+  abi::Address calling = 0;  // A function of the program's.
+};
+
+// What the command lays out comes after the probe's own variables and stack.
+inline constexpr abi::Address kRoom = monitor::kProbe.begin + 16 * abi::kMiB;
+
+}  // namespace tine::probe

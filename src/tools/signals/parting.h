@@ -1,0 +1,33 @@
+#pragma once
+
+#include "tools/signals/sampler.h"
+#include "tools/signals/timeline.h"
+
+namespace tine {
+
+// One test, in one of two runs.
+struct ComparedTest {
+  TaskTimeline& timeline;
+  ChosenModel model;
+};
+
+struct Parting {
+  struct Difference {
+    std::string signal;
+    std::array<std::string, 2> values;
+  };
+  // Nothing, if they are alike to the end. If no signal differs, it is the last time of the one that ends first.
+  std::optional<std::uint64_t> time;
+  std::vector<Difference> differences;
+  std::size_t ends_first = 0;
+  std::size_t compared = 0;           // Signals that both models have, with one width.
+  std::vector<std::string> left_out;  // Memories that are too large.
+};
+
+inline constexpr std::uint64_t kMostComparedWords = 4096;
+
+// The first time, from `from` on, after whose last evaluation some signals in `scope` differ. Stretches of time are
+// compared on all of this host's cores.
+Result<Parting> FindParting(const std::array<ComparedTest, 2>& tests, std::string_view scope, std::uint64_t from);
+
+}  // namespace tine

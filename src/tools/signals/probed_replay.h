@@ -1,0 +1,58 @@
+// One replay of a task with a probe in it, until that stops it for good or the task comes to its end.
+#pragma once
+
+#include "execute/dwarf/place.h"
+#include "tools/replay/past_task.h"
+#include "tools/signals/probe.h"
+
+namespace tine {
+
+// Where a replay is.
+struct Halt {
+  enum class Why : std::uint8_t {
+    kStart,
+    kBegin,  // These four are as in probe::Why.
+    kMissed,
+    kEnd,
+    kNear,
+    kStore,    // To a place that `on_halt` has had the Tracer watch.
+    kExit,     // It has called exit(0), or returned. No exit handler has run.
+    kFailure,  // Or any other status.
+  };
+  Why why = Why::kStart;
+  abi::Simulation simulation;
+  std::uint64_t time = 0;                   // Of the evaluation that last began; or, at the task's end, the present.
+  std::optional<std::uint64_t> ended_time;  // Of the last that ended in this replay.
+
+  bool is_end_of_task() const { return why >= Why::kExit; }
+  // Of the last evaluation, whether or not that has ended.
+  std::uint64_t last_time() const { return simulation.is_evaluating != 0 ? time : ended_time.value_or(time); }
+  // kBadInput if the task has ended, and never advanced its time.
+  Result<> CheckHasTime() const;
+  std::uint64_t evaluations_ended() const { return simulation.evaluations - (simulation.is_evaluating != 0 ? 1 : 0); }
+};
+
+// A replay that stands still.
+struct HaltedTask : Halt {
+  ReadMemory memory;
+  ByteView trace_values;  // If they are watched; at kEnd, kNear and the task's end.
+  Tracer& tracer;
+
+  // kBadInput if it has no such model now.
+  Result<abi::Address> RootOf(const RtlModel& model, std::size_t model_index) const;
+};
+
+struct ReplayPlan {
+  probe::Orders orders;
+  Watched watched;
+  bool ends_at_start = false;
+  bool samples_any_failure = false;  // An end within an evaluation is always sampled.
+  std::function<Result<>(std::span<const std::uint64_t> log)> on_log;
+  std::function<Result<>(const HaltedTask& task)> on_halt;  // At each, and the last.
+};
+
+// Returns the last halt.
+Result<Halt> ReplayWithProbe(PastTask& task, const PastTask::Start& start, const SignalProbe::Symbols& symbols,
+                             const ReplayPlan& plan, const std::stop_token& stop);
+
+}  // namespace tine

@@ -1,0 +1,173 @@
+#include "tools/signals/task_signals.h"
+
+#include "execute/dwarf/sequence.h"
+#include "execute/dwarf/value_text.h"
+#include "tools/signals/signal_names.h"
+
+namespace tine {
+namespace {
+
+using enum ErrorKind;
+
+constexpr std::uint64_t kMostPeekedBytes = 1024 * abi::kMiB;
+
+Result<Bytes> ReadRange(abi::Address address, std::uint64_t size_bytes, const ReadMemory& memory) {
+  if (size_bytes > kMostPeekedBytes) return Fail(kBadInput, "that is more than 1 GiB; name a part of it");
+  Bytes bytes(size_bytes);
+  TRY(memory(address, bytes));
+  return bytes;
+}
+
+Result<std::string> ReadSignal(const HaltedTask& task, const ChosenModel& model, const Signal& signal, bool is_raw) {
+  const abi::Address address = TRY(task.RootOf(*model.model, model.index)) + signal.offset;
+  if (signal.variable->kind == RtlVariable::Kind::kString) {  // libstdc++'s starts with a pointer and a length.
+    const Bytes text = TRY(ReadRange(TRY(ReadWord(address, task.memory)),
+                                     TRY(ReadWord(address + sizeof address, task.memory)), task.memory));
+    return is_raw ? std::string(AsText(text)) : '"' + Printable(AsText(text)) + '"';
+  }
+  const Bytes value = ValueOf(signal, signal.base == Signal::Base::kTrace
+                                          ? ToBytes(task.trace_values.subspan(signal.offset, signal.size_bytes))
+                                          : TRY(ReadRange(address, signal.size_bytes, task.memory)));
+  return is_raw ? std::string(AsText(value)) : FormatSignal(signal, value);
+}
+
+// The innermost frame that is not a library's.
+std::string DescribeStore(std::span<const StackFrame> frames) {
+  const auto is_own = [](const StackFrame& frame) {
+    return !frame.path.empty() && !frame.path.contains("/include/c++/") && !frame.path.contains("include/verilated") &&
+           !frame.path.contains("/usr/include/");
+  };
+  if (frames.empty()) return "";
+  const auto own = std::ranges::find_if(frames, is_own);
+  const StackFrame& frame = own == frames.end() ? frames.front() : *own;
+  if (frame.path.empty() || frame.line == 0) return frame.function;
+  return fmt::format("{} at {}:{}", frame.function, std::filesystem::path(frame.path).filename().native(), frame.line);
+}
+
+}  // namespace
+
+TaskSignals::TaskSignals(TaskTimeline& timeline)
+    : timeline_(timeline), design_(ReadDesign(timeline.program().elf())), places_(timeline.program().elf()) {}
+
+std::vector<ChosenModel> TaskSignals::Models() const {
+  std::vector<ChosenModel> models;
+  for (std::size_t i = 0; design_ && i < std::min(design_->models.size(), abi::Simulation::kMostClasses); ++i)
+    models.push_back({&design_->models[i], i});
+  return models;
+}
+
+Result<ChosenModel> TaskSignals::Choose(const std::vector<ChosenModel>& models, std::string_view name,
+                                        const When& when) {
+  if (models.size() == 1) return models[0];
+  if (models.empty()) {
+    if (!design_) return std::unexpected(design_.error());
+    if (design_->models.empty())
+      return Fail(kBadInput, "the program has no Verilated model that tine-c++ compiled, and so no signals");
+    const auto likeliest = std::ranges::max(Models(), {}, [&](const ChosenModel& each) {
+      return std::pair(!each.model->top.empty() && name.contains(each.model->top + "."), !each.model->lacking.empty());
+    });
+    return Fail(kBadInput, "{}{}{}", name, name.empty() ? "" : ": ", ExplainMissing(*likeliest.model, name));
+  }
+  abi::Simulation then;
+  TRY(timeline_.Find(when, [&](const HaltedTask& task) -> Result<> {
+    then = task.simulation;
+    return {};
+  }));
+  std::vector<ChosenModel> evaluated = models;
+  std::erase_if(evaluated, [&](const ChosenModel& each) { return then.instances[each.index].latest == 0; });
+  if (evaluated.size() <= 1) return evaluated.empty() ? models[0] : evaluated[0];
+  return Fail(
+      kBadInput,
+      "that could be in {} ({}) or in {} ({}); start the name or --scope with a top module, or give a C++ place",
+      Printable(evaluated[0].model->name), Printable(evaluated[0].model->top), Printable(evaluated[1].model->name),
+      Printable(evaluated[1].model->top));
+}
+
+Result<ChosenModel> TaskSignals::ModelWith(std::string_view scope, const When& when) {
+  std::vector<ChosenModel> models = Models();
+  std::erase_if(models, [&](const ChosenModel& each) {
+    if (scope.empty()) return !each.model->lacking.empty();
+    const SignalList list = ListSignals(*each.model, scope, 1);
+    return list.signals.empty() && list.large_memories.empty();
+  });
+  return Choose(models, scope, when);
+}
+
+Result<std::optional<TaskSignals::InRtl>> TaskSignals::FindInRtl(std::string_view place, const When& when) {
+  const auto is_in_cxx = [&] {
+    const auto zeros = [](abi::Address /*address*/, MutableByteView bytes) -> Result<> {
+      std::ranges::fill(bytes, 0);
+      return {};
+    };
+    return place.starts_with("0x") || place.contains("->") || places_.Find(place, zeros) ||
+           places_.Find(place.substr(0, place.find_first_of(".[+")), zeros);
+  };
+  if ((design_ && design_->models.empty()) || (!place.contains('.') && is_in_cxx())) return std::nullopt;
+  std::vector<ChosenModel> models = Models();
+  std::erase_if(models, [&](const ChosenModel& each) {
+    const Result<Signal> signal = FindSignal(*each.model, place);
+    return !signal && signal.error().kind == kNotFound;
+  });
+  if (models.empty() && is_in_cxx()) return std::nullopt;
+  const ChosenModel model = TRY(Choose(models, place, when));
+  Result<Signal> signal = FindSignal(*model.model, place);
+  if (!signal) return Fail(kBadInput, "{}: {}", place, signal.error().message);
+  return InRtl{model, *std::move(signal)};
+}
+
+Result<TaskSignals::Value> TaskSignals::Peek(std::string_view place, const When& when, bool is_raw) {
+  const std::optional<InRtl> rtl = TRY(FindInRtl(place, when));
+  Value value;
+  const auto look = [&](const HaltedTask& task) -> Result<> {
+    if (rtl) {
+      value.text = TRY(ReadSignal(task, rtl->model, rtl->signal, is_raw));
+      return {};
+    }
+    const Place found = TRY(places_.Find(place, task.memory));
+    value.text = is_raw ? std::string(AsText(TRY(ReadRange(found.range.begin, found.range.size(), task.memory))))
+                        : TRY(FormatValue(found, task.memory));
+    return {};
+  };
+  const Watched watched =
+      rtl ? Watched{rtl->model.model, rtl->model.index, rtl->signal.base == Signal::Base::kTrace} : Watched();
+  value.moment = TRY(timeline_.Visit(when, watched, look));
+  return value;
+}
+
+Result<TaskSignals::Blamed> TaskSignals::Blame(std::string_view place, const When& when) {
+  const std::optional<InRtl> rtl = TRY(FindInRtl(place, when));
+  if (rtl && rtl->signal.variable->kind == RtlVariable::Kind::kString)
+    return Fail(kBadInput, "{}: a string cannot be watched", place);
+  Result<Place> found = Place();
+  if (!rtl) {
+    // Its pointers are followed once, as they are at that time.
+    bool has_pointers = false;
+    found = places_.Find(place, [&](abi::Address /*address*/, MutableByteView /*bytes*/) -> Result<> {
+      has_pointers = true;
+      return Fail(kNotFound, "not yet");
+    });
+    const auto look = [&](const HaltedTask& task) -> Result<> {
+      found = places_.Find(place, task.memory);
+      return {};
+    };
+    if (has_pointers) TRY(timeline_.Visit(when, {}, look));
+    if (TRY(found).type && (HasBuffer(*found->type) || HasBuffersWithin(*found->type))) {
+      return Fail(kBadInput, "{} keeps elements elsewhere; name one of those", place);
+    }
+  }
+  const Signal signal =
+      rtl ? rtl->signal
+          : Signal{.name = std::string(place), .offset = found->range.begin, .size_bytes = found->range.size()};
+  const LastChange change = TRY(FindLastChange(timeline_, rtl ? rtl->model : ChosenModel(), signal, when));
+  const auto format = [&](ByteView value) -> Result<std::string> {
+    if (rtl) return FormatSignal(signal, value);
+    return FormatValue(*found, ReaderOfCopy(signal.offset, value));
+  };
+  Blamed blamed = {
+      .time = change.time, .new_value = TRY(format(change.new_value)), .code = DescribeStore(change.store)};
+  if (change.old_value) blamed.old_value = TRY(format(*change.old_value));
+  if (rtl && change.is_in_evaluation) blamed.assignments = AssignmentsTo(*rtl->model.model, signal);
+  return blamed;
+}
+
+}  // namespace tine

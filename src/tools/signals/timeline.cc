@@ -1,0 +1,183 @@
+#include "tools/signals/timeline.h"
+
+namespace tine {
+namespace {
+
+using probe::kNever;
+using Why = Halt::Why;
+
+// Each costs a look. If the right one is not among them, the task is replayed again.
+constexpr std::uint64_t kMostNearStops = 32;
+
+}  // namespace
+
+Result<std::unique_ptr<TaskTimeline>> TaskTimeline::Open(PastRun& past, const TaskId& task, bool counts_evaluations) {
+  const Program& program = *past.context().program;
+  std::unique_ptr<TaskTimeline> timeline(
+      new TaskTimeline(program, TRY(SignalProbe::Symbols::Of(program)), counts_evaluations));
+  std::vector<Generation>& generations = timeline->generations_;
+  generations.push_back({task, TRY(PastTask::Open(past, task))});
+  while (!generations.back().id.is_root()) {
+    const std::uint64_t first =
+        TRY(timeline->FirstEvaluationOf({generations.size() - 1, generations.back().task->starts()[0]}));
+    if (first <= 1) break;
+    const TaskId parent = generations.back().id.Parent();
+    generations.push_back({parent, TRY(PastTask::Open(past, parent)), first - 1});
+  }
+  return timeline;
+}
+
+PastTask& TaskTimeline::task_of(const TaskMoment& moment) const {
+  return *std::ranges::find(generations_, moment.task, &Generation::id)->task;
+}
+
+Result<Halt> TaskTimeline::Sound(const TaskStretch& stretch, bool at_start) {
+  const std::tuple key(stretch.generation, HashValues("start", stretch.start.checkpoint), at_start);
+  std::shared_future<Result<Halt>> sounding = std::async(std::launch::deferred, [=, this] {
+    return Replay(stretch, {.orders = {.stops_at_first_begin = true}, .ends_at_start = at_start});
+  });
+  {
+    const MutexLock lock(mutex_);
+    sounding = soundings_.emplace(key, sounding).first->second;
+  }
+  return sounding.get();
+}
+
+Result<std::uint64_t> TaskTimeline::FirstEvaluationOf(const TaskStretch& stretch) {
+  return TRY(Sound(stretch, /*at_start=*/true)).evaluations_ended() + 1;
+}
+
+Result<std::uint64_t> TaskTimeline::FirstTimeOf(const TaskStretch& stretch) {
+  const Halt halt = TRY(Sound(stretch, /*at_start=*/false));
+  return halt.is_end_of_task() || halt.simulation.is_exiting != 0 ? kNever : halt.time;
+}
+
+std::vector<TaskStretch> TaskTimeline::Stretches() const {
+  std::vector<TaskStretch> all;
+  for (std::size_t generation = generations_.size(); generation-- > 0;) {
+    for (PastTask::Start& start : generations_[generation].task->starts())
+      all.push_back({generation, std::move(start)});
+  }
+  return all;
+}
+
+Result<std::vector<TaskStretch>> TaskTimeline::CutAfterLast(
+    const std::function<Result<bool>(const TaskStretch&)>& is_early,
+    const std::function<bool(const TaskStretch&)>& guess) {
+  std::vector<TaskStretch> all = Stretches();
+  std::size_t early = 0, late = all.size();
+  while (late > 1 && !guess(all[late - 1])) --late;
+  for (std::size_t leap = 1; late - early > 1; leap *= 2) {
+    const std::size_t tried = late - std::min(leap, (late - early) / 2);
+    (TRY(is_early(all[tried])) ? early : late) = tried;
+  }
+  all.resize(early + 1);
+  return all;
+}
+
+Result<std::vector<TaskStretch>> TaskTimeline::StretchesUntil(std::uint64_t time) {
+  const auto is_early = [&](const TaskStretch& stretch) -> Result<bool> {
+    if (time == kNever) return TRY(Sound(stretch, /*at_start=*/true)).simulation.is_exiting == 0;
+    return TRY(FirstTimeOf(stretch)) <= time;
+  };
+  return CutAfterLast(is_early, [&](const TaskStretch& stretch) {
+    return counts_evaluations_ || stretch.start.position.time.value_or(0) <= time;
+  });
+}
+
+Result<Halt> TaskTimeline::Replay(const TaskStretch& from, ReplayPlan plan, const std::stop_token& stop) {
+  const std::uint64_t until = plan.orders.until_evaluation;
+  plan.orders.counts_evaluations |= counts_evaluations_;
+  for (TaskStretch stretch = from;; stretch.start = generations_[--stretch.generation].task->starts()[0]) {
+    const std::uint64_t last = generations_[stretch.generation].last_evaluation;
+    if (stretch.generation + 1 < generations_.size() && generations_[stretch.generation + 1].last_evaluation == last)
+      continue;
+    plan.orders.until_evaluation = std::min(until, last);
+    const Halt halt = TRY(ReplayWithProbe(*generations_[stretch.generation].task, stretch.start, symbols_, plan, stop));
+    if (halt.why != Why::kEnd || until <= last) return halt;
+  }
+}
+
+Result<Halt> TaskTimeline::ReplayThrough(std::uint64_t evaluation, const ReplayPlan& plan,
+                                         const std::stop_token& stop) {
+  const auto is_early = [&](const TaskStretch& stretch) -> Result<bool> {
+    const Halt halt = TRY(Sound(stretch, /*at_start=*/true));
+    return halt.evaluations_ended() < evaluation && halt.simulation.is_exiting == 0;
+  };
+  return Replay(TRY(CutAfterLast(is_early, [](const TaskStretch&) { return true; })).back(), plan, stop);
+}
+
+TaskMoment TaskTimeline::MomentAt(const Halt& halt) const {
+  std::size_t generation = halt.is_end_of_task() ? 0 : generations_.size() - 1;
+  while (generations_[generation].last_evaluation < halt.simulation.evaluations) --generation;
+  return {generations_[generation].id, halt.simulation.evaluations, halt.time, halt.is_end_of_task()};
+}
+
+Result<TaskMoment> TaskTimeline::Find(const When& when, const Look& look) {
+  const bool has_none = ModelClassesOf(program_.elf()).value_or(abi::Range()).empty();
+  const auto has_model = [&](const abi::Simulation& simulation) {
+    return has_none || std::ranges::any_of(simulation.instances, [](const auto& each) { return each.latest != 0; });
+  };
+  return Visit(when, {}, has_model, look);
+}
+
+Result<TaskMoment> TaskTimeline::Visit(const When& when, const Watched& watched, const Look& look) {
+  const auto has_model = [&](const abi::Simulation& simulation) {
+    return watched.model == nullptr || simulation.instances[watched.model_index].latest != 0;
+  };
+  return Visit(when, watched, has_model, look);
+}
+
+Result<TaskMoment> TaskTimeline::Visit(const When& when, const Watched& watched, const HasModel& has_model,
+                                       const Look& look) {
+  const std::uint64_t time = when.time.value_or(kNever);
+  const std::uint64_t inherited = generations_.size() > 1 ? generations_[1].last_evaluation : 0;
+  const auto is_the_moment = [&](const Halt& end) {
+    if (end.simulation.is_evaluating != 0) return true;
+    return !when.time && (end.why == Why::kFailure || end.simulation.evaluations == inherited) &&
+           has_model(end.simulation);
+  };
+  std::optional<TaskMoment> moment;
+  Result<> seen;
+  ReplayPlan plan = {.orders = {.until_time = time, .near_time = time, .near_stops = kMostNearStops},
+                     .watched = watched};
+  plan.on_halt = [&](const HaltedTask& task) -> Result<> {
+    if (task.why == Why::kNear || task.why == Why::kEnd || (task.is_end_of_task() && is_the_moment(task))) {
+      moment = MomentAt(task);
+      if (look) seen = look(task);
+    }
+    return {};
+  };
+  const Halt halt = TRY(Replay(TRY(StretchesUntil(time)).back(), plan));
+  if (time != 0 && when.time) TRY(halt.CheckHasTime());
+  const std::uint64_t evaluation = halt.evaluations_ended();
+  if (!moment || (!moment->is_at_end && moment->evaluation != evaluation)) {
+    if (evaluation == 0 && halt.is_end_of_task()) {
+      return Fail(ErrorKind::kBadInput,
+                  "the task has no simulated time: it evaluated no Verilated or SystemC model, and never called "
+                  "tine::set_time");
+    }
+    if (evaluation == 0)
+      return Fail(ErrorKind::kBadInput, "the task's first evaluation is later, at time {}", halt.time);
+    if (!look && halt.ended_time) return MomentAt({Why::kEnd, {.evaluations = evaluation}, *halt.ended_time});
+    plan.orders = {.until_evaluation = evaluation};
+    if (TRY(ReplayThrough(evaluation, plan)).why != Why::kEnd) {
+      return Fail(ErrorKind::kAbort, "two replays of the task differ; try `tine replay`");
+    }
+  }
+  TRY(seen);
+  return *moment;
+}
+
+Result<Halt> TaskTimeline::Follow(std::uint64_t from, std::uint64_t to, const Watched& watched, const OnLog& on_log,
+                                  const std::stop_token& stop) {
+  ReplayPlan plan = {.orders = {.until_time = to, .near_time = from}, .watched = watched, .on_log = on_log};
+  const Halt halt = TRY(Replay(TRY(StretchesUntil(from)).back(), plan, stop));
+  const bool ended_before =
+      halt.is_end_of_task() && halt.simulation.is_evaluating == 0 && halt.ended_time.value_or(0) < from;
+  if (halt.why != Why::kMissed && !ended_before) return halt;
+  plan.orders = {.until_time = to, .sample_from_evaluation = halt.evaluations_ended()};
+  return ReplayThrough(halt.evaluations_ended(), plan, stop);
+}
+
+}  // namespace tine
