@@ -33,6 +33,7 @@ int main(int argc, char** argv) {
   counts_calls = Plusarg("time=") == "calls";
   const bool sets_context = Plusarg("time=") == "context";
   const auto top = std::make_unique<Vtb>(&context);
+  const auto twin = Plusarg("twin=").empty() ? nullptr : std::make_unique<Vtb>(&context, "twin");
 #ifndef __TINE__
   context.traceEverOn(true);
   VerilatedVcdC waveform;
@@ -44,6 +45,7 @@ int main(int argc, char** argv) {
       if (sets_context) context.time(now);
       top->clk = half % 2;
       top->eval();
+      if (twin) twin->eval();
       top->poked = cycles_driven / 16;
       if (cycles_driven % 3 == 0 || cycles_driven % 16 == 0) top->eval();
 #ifndef __TINE__

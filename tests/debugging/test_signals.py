@@ -179,7 +179,7 @@ def test_names_take_indices_as_the_rtl_declares_them(tine):
 
 
 def test_what_cannot_be_known_is_refused_with_what_to_do(tine, tmp_path):
-    run = run_list(tine, {"t": ARGUMENTS, "timeless": [CYCLES], "unsteady": [CYCLES, "+time=calls"]})
+    run = run_list(tine, {"t": ARGUMENTS, "timeless": [CYCLES], "unsteady": [CYCLES, "+time=calls"], "twins": [*ARGUMENTS, "+twin=1"]})
     reasons = {
         "tb.cpu.reggs[5]": "the nearest are tb.cpu.regs,",
         "tb.regs[5]": "the nearest are tb.cpu.regs,",
@@ -195,6 +195,8 @@ def test_what_cannot_be_known_is_refused_with_what_to_do(tine, tmp_path):
     assert ".vcd or .fst" in refusal(tine, "wave", run, "--task", "t", "-o", tmp_path / "wave.txt")
     assert "ended earlier, at time 4995" in refusal(tine, "wave", run, "--task", "t", "--from", 9000, "-o", tmp_path / "wave.vcd")
     assert not (tmp_path / "wave.vcd").exists()
+    assert "by turns" in refusal(tine, "peek", run, "--task", "twins", "--time", 50, "tb.cycle")
+    assert "by turns" in refusal(tine, "wave", run, "--task", "twins", "-o", tmp_path / "wave.vcd")
     assert "would change the task" in refusal(tine, "peek", run, "--task", "unsteady", "--end", "tb.cycle")
     assert "give --evaluations" in refusal(tine, "peek", run, "--task", "timeless", "--time", 4, "tb.cycle")
     assert [peek(tine, run, "timeless", count, "tb.cycle", "--evaluations") for count in (2, 3)] == [0, 1]
@@ -236,6 +238,11 @@ def test_a_long_test_gives_the_same_answers_from_its_checkpoints(tine, time):
     other = run_list(tine, {"t": [*arguments, f"+bug={bug}"]}, "traced")
     outcome = tine("diff", run, other, "--task", "t", "--scope", "tb.sum", "--json")
     assert outcome.code == 1 and json.loads(outcome.stdout) == {"time": rise(bug), "signals": ["tb.sum"]}, outcome
+
+
+def test_a_test_that_timed_out_ends_at_the_same_tick_however_much_is_watched(tine):
+    run = run_list(tine, {"t": ["+time=callback", "+cycles=99000000000"]}, "traced", timeout=1)
+    assert wave(tine, run, "t")["tb.cycle"][-1][1] == peek(tine, run, "t", None, "tb.cycle", "--evaluations") > 0
 
 
 def test_a_program_of_an_earlier_release_is_refused(tine, tmp_path):

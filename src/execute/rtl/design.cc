@@ -22,7 +22,8 @@ MutableByteView RoomOf(std::span<T> values) {
 }  // namespace
 
 bool RtlVariable::Valid() const {
-  return bits > 0 && bits <= kMostBits && (kind != Kind::kReal || bits == 64) && offset < abi::kMemoryLimit &&
+  constexpr std::size_t kMostDimensions = 64;
+  return words.size() <= kMostDimensions && bits > 0 && bits <= kMostBits && (kind != Kind::kReal || bits == 64) && offset < abi::kMemoryLimit &&
          std::ranges::is_sorted(words, {}, &Dimension::position) &&
          std::ranges::all_of(
              words,

@@ -101,7 +101,7 @@ void GeneratedCode::NoteSetting(std::string_view line) {
   std::int32_t exponent = 0;
   if (RE2::PartialMatch(line, kInstance, &name, &path)) paths_[name] = path;
   if (RE2::PartialMatch(line, kPrecision, &exponent)) time_exponent_ = exponent;
-  if (RE2::PartialMatch(line, kPublic, &name)) used_through_pointers_.insert(name);
+  if (RE2::PartialMatch(line, kPublic, &name)) public_.insert(name);
 }
 
 void GeneratedCode::Finish() {
@@ -124,7 +124,7 @@ std::optional<RtlVariable::Bounds> GeneratedCode::BitsOf(std::string_view owner,
 }
 
 bool GeneratedCode::Uses(const std::string& instance, const std::string& member) const {
-  return (used_.contains(instance) && used_.at(instance).contains(member)) || used_through_pointers_.contains(member);
+  return (used_.contains(instance) && used_.at(instance).contains(member)) || public_.contains(member);
 }
 
 std::optional<std::string> GeneratedCode::PathOf(const std::string& instance) const {

@@ -22,6 +22,8 @@ class GeneratedCode {
   // Whether any code but its constructor uses that member of an instance, such as "TOP__tb__DOT__cpu". A class has the
   // members that any of its instances needs, and in the others they keep their first values for ever.
   bool Uses(const std::string& instance, const std::string& member) const;
+  // Whether any code uses a member of that name through a pointer, as a virtual interface is.
+  bool UsesThroughPointer(const std::string& member) const { return used_through_pointers_.contains(member); }
   // "tb.cpu".
   std::optional<std::string> PathOf(const std::string& instance) const;
 
@@ -44,6 +46,7 @@ class GeneratedCode {
   std::set<std::pair<std::string, std::string>> calls_;  // Of a function, with an instance.
   std::unordered_map<std::string, Names> used_;          // By instance.
   Names used_through_pointers_;
+  Names public_;
   std::unordered_map<std::string, std::string> paths_;
   std::optional<std::int32_t> time_exponent_;
   TraceDeclarations trace_;

@@ -33,6 +33,7 @@ class VerilogOutline {
     ByName<std::string> instances;    // Their modules.
     ByName<Connection> connections;   // By the signal, or by ".*".
     std::set<std::string, std::less<>> blocks;
+    bool is_interface = false;
   };
   // A variable, with each module that it may be in. Valid until the next Add.
   struct Variable {

@@ -162,6 +162,7 @@ void VerilogOutline::Add(std::string_view file_name, std::string_view source) {
     if (tokens[i - 1].text == "virtual" || tokens[i + 1].text == "class") continue;
     scan_up_to(i);
     name = tokens[i + (IsAmong(tokens[i + 1].text, {"automatic", "static"}) ? 2 : 1)].text;
+    modules_[name].is_interface = tokens[i].text == "interface";
     begin = i + 2;
   }
   scan_up_to(tokens.size() - kTokensOfPadding);
