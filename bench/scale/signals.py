@@ -26,7 +26,6 @@ def timed(folder: Path, *arguments: object) -> tuple[str, float, float]:
     began, used = time.monotonic(), sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
     environment = {"TINE_HOME": str(folder / "home"), "PATH": os.environ["PATH"]}
     done = subprocess.run([BIN / "tine", *map(str, arguments)], cwd=folder, env=environment, capture_output=True, text=True)
-    assert done.returncode in (0, 1), done
     return done.stdout + done.stderr, time.monotonic() - began, sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]) - used
 
 

@@ -256,7 +256,7 @@ OWN_SIMULATOR = """
 #include <cassert>
 #include <vector>
 std::vector<long> state(2);
-long sum;
+long sum, untouched[1 << 24];
 void Simulate(long first, long end) {
   for (long time = first; time < end; time += 10) {
     tine::set_time(time);
@@ -279,4 +279,5 @@ def test_a_simulator_of_ones_own_is_stopped_by_set_time(tine, compile_program):
         assert peek(tine, run, task, time, "sum") == sum(range(10, last + 1, 10)), (task, time)
     blamed = blame(tine, run, "0.0", 180, "state[1]")
     assert (blamed["time"], blamed["old"], blamed["new"]) == (140, "70", "140") and blamed["source"].endswith("program.cc:11"), blamed
+    assert blame(tine, run, "0.0", 180, "untouched[9000000]:900000")["source"] == "its first value"
     assert "first evaluation is later, at time 10" in refusal(tine, "peek", run, "--task", "0", "--time", 9, "sum")

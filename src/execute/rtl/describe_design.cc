@@ -122,7 +122,8 @@ class ModelDescriber {
   void AddInstance(const Field& instance, std::uint64_t root_offset) {
     const std::optional<std::string> path = folder_.code.PathOf(instance.name);
     const Dwarf_Die module = *ReferenceOf(instance.entry, DW_AT_type);
-    const bool is_interface = path && std::ranges::any_of(folder_.rtl.Find(*path + ".").modules, &VerilogOutline::Module::is_interface);
+    const bool is_interface =
+        path && std::ranges::any_of(folder_.rtl.Find(*path + ".").modules, &VerilogOutline::Module::is_interface);
     std::vector<Field> fields = FieldsOf(module, instance.offset - root_offset);
     // Ports come first, and so stand for the top module's own copies of them.
     std::ranges::partition(fields, [](const Field& field) { return !field.name.contains("__DOT__"); });
@@ -131,7 +132,8 @@ class ModelDescriber {
       const Type type = *Type::Of(field.entry);
       if (!name || type.kind() == Type::Kind::kPointer || type.name().starts_with("sc_")) continue;
       const bool is_port = !path && !name->contains('.');
-      const bool is_used = folder_.code.Uses(instance.name, field.name) || (is_interface && folder_.code.UsesThroughPointer(field.name));
+      const bool is_used =
+          folder_.code.Uses(instance.name, field.name) || (is_interface && folder_.code.UsesThroughPointer(field.name));
       if (!is_port && !is_used) continue;
       const RtlVariable variable = {.name = path ? *path + "." + *name : InTop(*name), .offset = field.offset};
       if (names_.insert(variable.name).second)

@@ -23,8 +23,8 @@ MutableByteView RoomOf(std::span<T> values) {
 
 bool RtlVariable::Valid() const {
   constexpr std::size_t kMostDimensions = 64;
-  return words.size() <= kMostDimensions && bits > 0 && bits <= kMostBits && (kind != Kind::kReal || bits == 64) && offset < abi::kMemoryLimit &&
-         std::ranges::is_sorted(words, {}, &Dimension::position) &&
+  return words.size() <= kMostDimensions && bits > 0 && bits <= kMostBits && (kind != Kind::kReal || bits == 64) &&
+         offset < abi::kMemoryLimit && std::ranges::is_sorted(words, {}, &Dimension::position) &&
          std::ranges::all_of(
              words,
              [&](const Dimension& each) {

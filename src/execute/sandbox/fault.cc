@@ -101,7 +101,7 @@ std::optional<Instruction> TrappedInstruction(const Program& program, const Faul
 
 Result<Stop> Diagnose(const Program& program, const Fault& fault) {
   const abi::Address at = fault.registers[REG_RIP];
-  if (!program.IsCode(at) && !abi::kMonitor.Contains(at)) return BadJump(at);
+  if (!program.IsCode(at) && !abi::kMonitor.Contains(at) && !monitor::kProbe.Contains(at)) return BadJump(at);
   if (const auto instruction = TrappedInstruction(program, fault)) {
     return Refuse(*instruction, program.DescribeCode(at));
   }
