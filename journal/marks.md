@@ -39,6 +39,6 @@ first two rows were near 5, presumably as neighbours took the shared cache. Mark
 not prefetch them. Joining marks made no measurable difference to the regression.
 
 Not done: marking a loop's whole range after the loop. It could beat the floor, but like a long `memset` it would bring
-blocks in twice, unless the loop were cut into strips. Nor two bodies per function to do away with `-fno-tine-marks`.
+blocks in twice, unless the loop were cut into strips. Most tasks now [skip their marks](two-bodies.md).
 
 See [overhead.md](overhead.md) for the cost under `tine run`.
