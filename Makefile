@@ -6,7 +6,7 @@ JOBS ?= $(shell nproc)
 PREFIX ?= /usr/local
 SOURCES = $(shell git ls-files '*.cc' '*.h')
 
-.PHONY: all product install deb packages bench-packages test-packages bench-growth bench-peers bench-shapes peer-programs plots examples demo promises sweep planted-bugs plain-examples bench-overhead night plain-traces real-night plain-soc test cluster-test chosen-tests quick-test unit-test system-test fuzz format lint clean
+.PHONY: all product install deb packages bench-packages test-packages bench-growth bench-peers bench-shapes peer-programs plots examples demo promises sweep planted-bugs plain-examples bench-overhead bench-rtl night plain-traces real-night plain-soc test cluster-test chosen-tests quick-test unit-test system-test fuzz format lint clean
 
 all: $(BUILD)/build.ninja
 	cmake --build $(BUILD) -j $(JOBS)
@@ -68,6 +68,10 @@ planted-bugs: | packages
 
 bench-overhead: examples plain-examples
 	/usr/bin/python3 bench/overhead.py --build $(BUILD) --plain-cxx "$(PLAIN_CXX)"
+
+# make bench-rtl ARGS="--in-turn --against ../earlier/build"
+bench-rtl: product
+	/usr/bin/python3 bench/rtl.py --build $(BUILD) --jobs $(JOBS) $(ARGS)
 
 # make bench-merge-storm ARGS="--scale 0.1", and likewise for each script in bench/scale.
 bench-%: all

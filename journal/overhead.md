@@ -56,3 +56,35 @@ nothing, and we gave the guess up. But that EPYC was of another generation. On t
 So the marks moved 64 KiB, in becfff6. On that machine the regression's ratio, for 60 long tests with start-up included,
 fell from 1.27 (1.24 to 1.28) to **1.10 (1.06 to 1.14)**, in three runs of each, taking turns. The target is still missed there.
 That the way predictor is the cause remains our reading; the effect is measured. The lesson: "AMD EPYC" is not one processor.
+
+## Real RTL: what is left without marks
+
+[Skipping marks](two-bodies.md) left 1.06 to 1.16. This is by `perf`'s timer, with native and Tine at once on one core of an Intel Xeon (model 207) whose 32 cores had a load of 60 to 110. It had no hardware counters.
+
+| Where | How much |
+|---|---|
+| Starting: mostly storing and hashing the program, with its debug information | 0.1 to 0.2 s a job |
+| The node's timers, two thirds of it the audit of a sandbox every 10 ms | 0.8 to 1.2% of the wall time. In one run that was 34 s for 6 s of work, and so 4.6% |
+| The program itself: ticks, checks for marks, and the allocator, which takes 1.6 times as long as glibc's | 3 to 4% on VeeR EL2, E906 and our SoC; 7% on E902; 15% on a bench of classes |
+| The two calls around each evaluation | 1.6% on picorv32, and 2.9% on the example's CPU |
+
+**Loads that wait.** picorv32 was 15% faster natively without `-march=x86-64-v3`. The code generator had loaded four bytes to get one aligned signal, just after a store to its neighbour, and such a load waits for the store.
+The pass now hides that alignment. That took picorv32 from 1.13 to 0.96, in a build that also stopped handing addresses between bodies. The example's CPU had the same load, with a sixth of all its samples, and we
+expected as much there. But its time only moved to the next functions, and nothing was gained. The designs built with Verilator 5.052 did not change.
+
+A task that has not forked also leaves `__libc_single_threaded` set, and its `memcpy` skips the marking wrapper. Together they took the bench of classes from 1.16 to 1.15 in the sandbox, in one run each.
+
+| Tried, and not kept | picorv32 | VeeR EL2 | XuanTie E906 | E902 |
+|---|---|---|---|---|
+| Huge pages for code, natively | | 0% | 0% | |
+| Generating code for speed under Verilator's `-Os` | +4% | -4% | 0% | 0% |
+| That, and keeping conditional moves | +4% | -5% | 0% | |
+| That, with no scheduling of instructions | +4% | -1% | +3% | |
+| No vectorising of straight code, natively | 0% | +8% | 0% | |
+
+Auditing less often would gain up to 0.8%, and let a hostile program take more memory before it is seen. We left it.
+
+**Profiles** gained 7% on picorv32 and 10% on VeeR EL2 and E906, trained on other firmware. A plain build would gain from them too; we did not measure that here. Clang's counters were ordinary memory, so children conflicted on them,
+or dropped them under `only(...)`. They are now never merged, and each child writes its own file.
+
+A loop that added to a local vector once took 4.4 times as long as on threads, for a call after each load. That went with [the rule for frees](frees.md). In one run it took 1.6 s, against 5.6 at 4659980 and 2.0 on threads.

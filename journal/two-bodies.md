@@ -1,7 +1,7 @@
 # No marks where nothing is kept
 
-**The problem.** A test from a list keeps no memory, and neither does a bench that never forks. Yet each store was followed by its [mark](marks.md). Building with `-fno-tine-marks` showed what that cost: from 4% of
-the time of our own SoC to 22% of picorv32's. The compiler cannot know how a file will be used, and one program often needs both: a root boots, forks, and then its stores can conflict.
+**The problem.** A test from a list keeps no memory, and neither does a bench that never forks. Yet each store was followed by its [mark](marks.md). Building with `-fno-tine-marks` showed what that cost: from 6% of
+the time of our own SoC to 23% of picorv32's. The compiler cannot know how a file will be used, and one program often needs both: a root boots, forks, and then its stores can conflict.
 
 ## Options
 
@@ -42,7 +42,7 @@ The example's regression, under `only(verdicts)` with a reducer, took 1.08 with 
 
 | 0.3.0; two bodies | picorv32 | VeeR EL2 | XuanTie E906 | Our SoC |
 |---|---|---|---|---|
-| The whole build, processor seconds | 21; 23 | 50; 55 | 61; 74 | 35; 38 |
+| The whole build, processor seconds | 21; 23 | 50; 57 | 61; 78 | 35; 40 |
 | The program file, MB | 5.1; 5.6 | 9.9; 11.2 | 12.4; 13.9 | 5.7; 6.4 |
 
 Only the code generator sees both bodies. Unoptimised and cold functions, which include Verilator's reset code, have just the marked one. So have those with assembly, `setjmp` or a computed `goto`.
