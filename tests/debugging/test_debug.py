@@ -249,18 +249,17 @@ def test_an_aborted_run_can_be_debugged_and_a_hung_task_interrupted(tine, resume
     assert_in_order(outcome.stdout, *([] if gave_up else ["received signal SIGINT"]), line("wait"), "= true")
 
 
-@pytest.mark.xfail(reason="K67: a join is one call to the node, and a task pauses only between those", strict=False)
 def test_a_task_that_waits_in_a_join_can_be_interrupted(tine):
     running = tine.start_run(compile_program(SUBJECT, "-O0"), "--", "wait")
     wait_until(lambda: "value 26" in running.text_so_far(), "the root has reached its last fork")
     running.process.send_signal(signal.SIGTERM)
-    debugging = start_gdb(tine, running.wait().result["run"], "0", "continue")
+    debugging = start_gdb(tine, running.wait().result["run"], "0", "continue", "watch counter", "reverse-continue")
     wait_until(lambda: "value 26" in debugging.text_so_far(), "the root has reached that fork again")
     used = cpu_seconds_below(debugging.pid)
     wait_until(lambda: cpu_seconds_below(debugging.pid) > used + 0.3, "the child is in its loop")
     (debugger,) = (pid for pid in descendants(debugging.pid) if open(f"/proc/{pid}/comm").read() == "gdb\n")
     os.kill(debugger, signal.SIGINT)
-    wait_until(lambda: "received signal SIGINT" in debugging.text_so_far(), "gdb has stopped the task", timeout_s=3)
+    assert_in_order(debugging.wait().stdout, "received signal SIGINT", "// wait", "Old value = 8\nNew value = 7", "// after group")
 
 
 @pytest.mark.xfail(reason="K67: a watchpoint that steps sees only changes", strict=True)

@@ -1,10 +1,13 @@
 // `tine debug`.
+#include <ranges>
+
 #include "execute/task/coverage_sum.h"
 #include "tools/cli/command_line.h"
 #include "tools/cli/delivery.h"
 #include "tools/cli/open_past.h"
 #include "tools/cli/open_service.h"
 #include "tools/cli/output_files.h"
+#include "tools/cli/when_flags.h"
 #include "tools/debug/gdb_session.h"
 #include "tools/report/test_cases.h"
 
@@ -16,7 +19,7 @@ struct Flags {
   std::string run;
   std::optional<std::string> task;
   std::optional<StepNumber> step;
-  bool at_end = false;
+  WhenFlags when;
   std::filesystem::path out_folder;
 };
 
@@ -51,11 +54,49 @@ void WarnIfPerhapsNeverForked(const SavedRun& saved, const TaskId& task, Console
       task.ToString(), task.Parent().ToString(), task.Parent().ToString()));
 }
 
+Result<GdbSessionEnd> DebugAfterEvaluation(const TaskMoment& moment, TaskTimeline& timeline, GdbSession session,
+                                           Console& console) {
+  const std::size_t generation = session.target.task.depth() - moment.task.depth();
+  if (generation > 0 && session.run_to_end) {
+    return Fail(ErrorKind::kBadInput, "that time is before the task was forked; give a later one, or leave out --out");
+  }
+  const std::vector<TaskStretch> stretches = TRY(timeline.StretchesUntil(moment.time));
+  for (const TaskStretch& stretch : std::views::reverse(stretches)) {
+    if (stretch.generation != generation || TRY(timeline.FirstEvaluationOf(stretch)) > moment.evaluation) continue;
+    session.start = stretch.start;
+    break;
+  }
+  session.target = {.task = moment.task, .after_evaluation = moment.evaluation};
+  console.Say(fmt::format("tine: task {}, after its evaluation at time {}", moment.task.ToString(), moment.time));
+  return Debug(timeline.task_of(moment), session);
+}
+
+Result<GdbSessionEnd> DebugAt(const WhenFlags& flags, PastRun& past, GdbSession session, Console& console) {
+  const std::optional<When> when = flags.when();
+  const auto debug = [&](PastTask& task) {
+    session.target.at_end = when.has_value();
+    if (when) session.start = task.starts().back();
+    return Debug(task, session);
+  };
+  // Only a Verilated model is gone by the time that its task ends.
+  const Program& program = *past.context().program;
+  const bool has_models =
+      SignalProbe::Symbols::Of(program) && !ModelClassesOf(program.elf()).value_or(abi::Range()).empty();
+  if (!when || (!when->time && !has_models)) return debug(*TRY(PastTask::Open(past, session.target.task)));
+
+  const auto timeline = TRY(TaskTimeline::Open(past, session.target.task, flags.evaluations));
+  const Result<TaskMoment> moment = timeline->Find(*when);
+  if (moment && !moment->is_at_end) return DebugAfterEvaluation(*moment, *timeline, session, console);
+  const bool has_not_evaluated = !moment && moment.error().kind == ErrorKind::kBadInput;
+  if (when->time || !has_not_evaluated) TRY(moment);
+  return debug(timeline->task_of({session.target.task}));
+}
+
 Result<ExitCode> DebugRun(const Flags& flags, const std::vector<std::string>& gdb_arguments) {
   const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster));
   const std::unique_ptr<SavedRun> saved = TRY(SavedRun::Open(*service, TRY(ResolveRun(*service, flags.run))));
   Console console;
-  GdbSession session = {
+  const GdbSession session = {
       .target = TRY(FindTarget(*saved, flags)),
       .gdb_arguments = gdb_arguments,
       .run_to_end = !flags.out_folder.empty(),
@@ -65,10 +106,7 @@ Result<ExitCode> DebugRun(const Flags& flags, const std::vector<std::string>& gd
   WarnIfPerhapsNeverForked(*saved, session.target.task, console);
   const std::unique_ptr<PastRun> past =
       TRY(OpenPast(*saved, flags.cluster, {session.target.task, session.target.after_join}, console));
-  const std::unique_ptr<PastTask> task = TRY(PastTask::Open(*past, session.target.task));
-  if (flags.at_end) session.start = task->starts().back();
-  session.target.at_end = flags.at_end;
-  const GdbSessionEnd end = TRY(Debug(*task, session));
+  const GdbSessionEnd end = TRY(DebugAt(flags.when, *past, session, console));
 
   if (session.run_to_end) {
     if (!end.result) return Fail(ErrorKind::kCancelled, "the task was stopped before its end, so it has no files");
@@ -87,7 +125,8 @@ void AddDebugCommand(CommandLine& command_line) {
   AddRunArgument(command, flags->run);
   command.add_option("--task", flags->task, "Stop at the first line of this task")->type_name("NAME|ID");
   command.add_option("--step", flags->step, "Stop in the joining task, just after this join")->type_name("K");
-  command.add_flag("--end", flags->at_end, "Stop where the task fails or ends")->excludes("--step");
+  AddWhenOptions(command, flags->when);
+  command.get_option("--step")->excludes("--time")->excludes("--end");
   command.add_option("--out", flags->out_folder, "After gdb, run the task to its end and save its files here")
       ->type_name("DIR");
   AddClusterOption(command, flags->cluster);

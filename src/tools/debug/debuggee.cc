@@ -47,7 +47,7 @@ Debuggee::Debuggee(PastTask::Replayer& replayer, const DebugTarget& target, Driv
       program_(*replayer.task().past().context().program),
       task_(target.task),
       runs_main_(RunsMain(replayer.task().past().context().job, task_)),
-      pauses_at_end_(target.at_end),
+      target_(target),
       driver_(driver) {
   if (target.after_join) split_join_.emplace(*target.after_join);
   const auto& symbols = program_.elf().symbols;
@@ -156,6 +156,11 @@ void Debuggee::Begin(const Subject& subject) {
   progress_.emplace(program_, subject.memory, /*has_own_ticks=*/subject.is_resumed || task_.is_root());
   for (const abi::Address address : progress_->tripwires()) SyncBreakpoint(address);
   resumed_ = std::chrono::steady_clock::now();
+  if (target_.after_evaluation) {
+    if (Result<SignalProbe> probe = SignalProbe::Attach(program_, tracer())) {
+      probe_.emplace(*probe).StopAfter(*target_.after_evaluation);
+    }
+  }
   started_ = is_at_checkpoint_ = subject.is_resumed;
   if (!started_) SetBreakpoint(task_.is_root() ? program_.descriptor().start_root : program_.descriptor().start_child);
 }
@@ -186,7 +191,10 @@ Debuggee::Next Debuggee::OnTimer() {
 }
 
 Result<Children::Joined> Debuggee::Join(const abi::Join& join) {
-  return split_join_ ? split_join_->JoinRest(subject_->children, join) : subject_->children.Join(join);
+  if (last_call_.call == std::to_underlying(abi::Call::kJoin)) driver_.OnJoin(*this, ++joins_);
+  auto joined = split_join_ ? split_join_->JoinRest(subject_->children, join) : subject_->children.Join(join);
+  driver_.OnJoin(*this, std::nullopt);
+  return joined;
 }
 
 Debuggee::Next Debuggee::OnCall(const GateCall& call) {
@@ -207,6 +215,9 @@ Result<std::optional<Pause>> Debuggee::PauseBefore(const GateCall& call) try {
     const std::string text = TRY(memory.ReadText(write.text));
     driver_.OnText(JobStreamOf(write.stream),
                    AsBytes(text).subspan(std::min(text.size(), std::exchange(unsent_bytes_shown_, 0))));
+  } else if (which == abi::Call::kJoin && joins_ + 1 == target_.before_join &&
+             !std::exchange(has_paused_before_join_, true)) {
+    return Pause{Why::kBeforeJoin};
   } else if (which == abi::Call::kJoin && split_join_) {
     if (TRY(split_join_->JoinFirstPart(subject_->children, TRY(memory.Read<abi::Join>(call.arguments))))) {
       return Pause{split_join_->will_just_return() ? Why::kJoined : Why::kJoinedPart};
@@ -220,7 +231,7 @@ Result<std::optional<Pause>> Debuggee::PauseBefore(const GateCall& call) try {
 }
 
 Result<std::optional<Pause>> Debuggee::PauseBefore(const abi::Exit& exit) const {
-  const std::optional<Pause> end = pauses_at_end_ ? std::optional(Pause{Why::kEnd}) : std::nullopt;
+  const std::optional<Pause> end = target_.at_end ? std::optional(Pause{Why::kEnd}) : std::nullopt;
   if (exit.failed == 0) return end;
   std::string reason =
       TRY(subject_->memory.ReadText({exit.reason.address, std::min(exit.reason.size, kMostReasonBytes)}));
@@ -246,6 +257,11 @@ Debuggee::Next Debuggee::OnCrash(const Crash& crash) {
   monitor::Registers& registers = tracer().registers();
   const abi::Address at = registers[REG_RIP];
   if (crash.signal == SIGTRAP) ++trap_count_;
+  if (crash.signal == SIGTRAP && probe_ && probe_->TakeStop()) {
+    probe_->Detach(program_);
+    probe_.reset();
+    return PauseFor({Why::kEvaluated});
+  }
   if (crash.signal == SIGTRAP && registers[REG_TRAPNO] != kBreakpointException) return OnTrap();
   if (crash.signal == SIGTRAP && breakpoints_.contains(at - 1)) {
     registers.Set(REG_RIP, at - 1);

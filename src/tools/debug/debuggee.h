@@ -10,6 +10,7 @@
 #include "tools/debug/split_join.h"
 #include "tools/debug/watchpoints.h"
 #include "tools/replay/past_task.h"
+#include "tools/signals/probe.h"
 
 namespace tine {
 
@@ -21,6 +22,8 @@ class Debuggee final : private Inspector {
     virtual ~Driver() = default;
     virtual Result<Resume> OnPause(Debuggee& debuggee, const Pause& pause) = 0;
     virtual Result<> OnCall(Debuggee& /*debuggee*/) { return {}; }  // To the node, before it is served.
+    // As it begins to wait in a join, with that call's number, and then with none.
+    virtual void OnJoin(const Debuggee& /*debuggee*/, std::optional<std::uint64_t> /*number*/) {}
     virtual Result<> OnEvent(Debuggee& /*debuggee*/, const TaskEvent& /*event*/) { return {}; }
     // If it begins to during a pause, it is given only the text that follows.
     virtual bool wants_text() const { return false; }
@@ -111,10 +114,12 @@ class Debuggee final : private Inspector {
   const Program& program_;
   const TaskId task_;
   const bool runs_main_;  // It is the root, or a test of a list.
-  const bool pauses_at_end_;
+  const DebugTarget target_;
   Driver& driver_;
   std::optional<SplitJoin> split_join_;
   std::optional<Subject> subject_;
+  std::optional<SignalProbe> probe_;  // Until `after_evaluation`.
+  std::uint64_t joins_ = 0;
   std::optional<Watchpoints> watchpoints_;
   std::optional<ProgressMeter> progress_;
   std::set<abi::Address> breakpoints_;
@@ -124,6 +129,7 @@ class Debuggee final : private Inspector {
 
   bool started_ = false;
   bool is_at_checkpoint_ = false;  // That it starts from.
+  bool has_paused_before_join_ = false;
   bool altered_ = false;
   bool stepping_ = false;
   bool returning_ = false;  // From the gate, step by step.

@@ -13,6 +13,7 @@ using namespace std::chrono_literals;
 using Why = Pause::Why;
 
 constexpr auto kListenInterval = 20ms;
+constexpr auto kLongestInterruption = 200ms;
 constexpr char kOk[] = "OK";
 constexpr char kError[] = "E01";
 constexpr char kInterrupted[] = "T02";
@@ -73,9 +74,10 @@ std::string ListCheckpoints(const PastTask& task) {
 
 }  // namespace
 
-GdbServer::GdbServer(Fd socket, std::function<void()> on_gone)
+GdbServer::GdbServer(Fd socket, std::function<void()> on_gone, std::function<void()> on_stuck)
     : link_(std::move(socket)),
       on_gone_(std::move(on_gone)),
+      on_stuck_(std::move(on_stuck)),
       listener_(std::bind_front(&GdbServer::ListenWhileRunning, this)) {}
 
 Result<> GdbServer::Show(Debuggee& debuggee) {
@@ -219,11 +221,13 @@ std::string GdbServer::SetOrClear(std::string_view packet) {
 void GdbServer::Say(std::string_view line) { link_.Send("O" + ToHex(AsBytes(fmt::format("tine: {}\n", line)))); }
 
 void GdbServer::ListenWhileRunning(const std::stop_token& stop) {
-  while (Sleep(kListenInterval, stop)) {
+  for (int interruptions = 0; Sleep(kListenInterval, stop);) {
     const std::lock_guard lock(mutex_);
     const GdbLink::News news = running_ ? link_.Poll() : GdbLink::News::kNone;
     if (news != GdbLink::News::kNone) interruption_.request_stop();
     if (news == GdbLink::News::kInterrupt && !interruption_.stop_possible()) sandbox_->Signal(SIGINT);
+    interruptions = news == GdbLink::News::kInterrupt ? interruptions + 1 : 0;
+    if (interruptions * kListenInterval > kLongestInterruption) on_stuck_();
     if (news == GdbLink::News::kGone) return on_gone_();
   }
 }

@@ -18,8 +18,9 @@ class GdbServer {
     Resume resume;
   };
 
-  // `on_gone` is called, on another thread, if gdb goes while the task is running.
-  GdbServer(Fd socket, std::function<void()> on_gone);
+  // Both are called on another thread, while the task is running: if gdb goes, and for as long as an interruption has
+  // had no effect.
+  GdbServer(Fd socket, std::function<void()> on_gone, std::function<void()> on_stuck);
 
   // From now on this is the process. It is at a pause.
   Result<> Show(Debuggee& debuggee);
@@ -43,6 +44,7 @@ class GdbServer {
   GdbLink link_;
   Debuggee* debuggee_ = nullptr;
   const std::function<void()> on_gone_;
+  const std::function<void()> on_stuck_;
   std::optional<Process> sandbox_;
   std::stop_source interruption_{std::nostopstate};  // While the task goes back.
   std::string stop_reply_;

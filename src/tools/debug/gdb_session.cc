@@ -14,18 +14,63 @@ using Request = GdbServer::Request;
 constexpr std::chrono::milliseconds kShortestBetweenCheckpoints{100};
 constexpr int kTimePerCheckpointCost = 30;
 
+// Lets another thread end the execution that gdb sees. A join cannot be left half done, so to interrupt one is to end
+// that execution, and bring another to just before it.
+class Ending {
+ public:
+  std::stop_token Begin() {
+    const MutexLock lock(mutex_);
+    if (!is_for_good_) stop_ = {};
+    join_ = interrupted_join_ = std::nullopt;
+    return stop_.get_token();
+  }
+  void SetJoin(std::optional<std::uint64_t> number) {
+    const MutexLock lock(mutex_);
+    join_ = number;
+  }
+  std::optional<std::uint64_t> interrupted_join() {
+    const MutexLock lock(mutex_);
+    return interrupted_join_;
+  }
+
+  void EndAll() {
+    const MutexLock lock(mutex_);
+    is_for_good_ = true;
+    stop_.request_stop();
+  }
+  void EndIfInJoin() {
+    const MutexLock lock(mutex_);
+    if (join_ && stop_.request_stop()) interrupted_join_ = join_;
+  }
+
+ private:
+  Mutex mutex_;
+  std::stop_source stop_ GUARDED_BY(mutex_);
+  bool is_for_good_ GUARDED_BY(mutex_) = false;
+  std::optional<std::uint64_t> join_ GUARDED_BY(mutex_);
+  std::optional<std::uint64_t> interrupted_join_ GUARDED_BY(mutex_);
+};
+
 // To go back, it has the Rewinder find the instant, ends the execution that gdb sees, and brings a new one there.
 class GdbDriver final : public Debuggee::Driver {
  public:
   GdbDriver(PastTask& task, const GdbSession& session)
-      : session_(session), replayer_(task, /*is_paced=*/false), rewinder_(task, session.target) {}
+      : session_(session), replayer_(task, /*is_paced=*/false), rewinder_(task, target_) {}
 
   Result<GdbSessionEnd> Run() {
-    Result<TaskResult> result =
-        Debuggee::RunFromBefore(replayer_, session_.start, session_.target, *this, stop_.get_token());
-    while (destination_ && !stop_.stop_requested()) {
-      search_.emplace(replayer_, session_.target, *std::exchange(destination_, std::nullopt), stop_.get_token());
-      result = search_->Reach(*this);
+    Result<TaskResult> result = Debuggee::RunFromBefore(replayer_, session_.start, target_, *this, ending_.Begin());
+    while (true) {
+      if (const std::optional<std::uint64_t> join = ending_.interrupted_join()) {
+        target_.before_join = join;
+        is_returning_to_join_ = true;
+        now_ = {};
+        const PastTask::Start start = replayer_.task().LastBefore(TaskPosition::kFailing);
+        result = Debuggee::RunFromBefore(replayer_, start, target_, *this, ending_.Begin());
+      } else if (const std::optional<Instant> destination = std::exchange(destination_, std::nullopt)) {
+        result = search_.emplace(replayer_, target_, *destination, ending_.Begin()).Reach(*this);
+      } else {
+        break;
+      }
     }
     if (server_) server_->ReportEnd(result);
     server_.reset();
@@ -38,7 +83,9 @@ class GdbDriver final : public Debuggee::Driver {
   Result<Resume> OnPause(Debuggee& debuggee, const Pause& pause) override {
     if (landing_) return Land(debuggee, pause, *std::exchange(landing_, std::nullopt));
     if (!gdb_ || server_) TRY(Follow(debuggee, pause));
+    if (is_returning_to_join_) return pause.why == Why::kBeforeJoin ? ShowInterruptedJoin(debuggee) : Resume();
     if (!gdb_ && session_.target.IsAt(pause)) {
+      target_.after_evaluation.reset();
       TRY(StartGdb(debuggee, pause));
       if (server_) return Serve(debuggee, pause);
     }
@@ -49,9 +96,13 @@ class GdbDriver final : public Debuggee::Driver {
     return Serve(debuggee, pause);
   }
 
-  bool wants_text() const override { return gdb_ != nullptr; }
+  void OnJoin(const Debuggee& debuggee, std::optional<std::uint64_t> number) override {
+    ending_.SetJoin(debuggee.is_altered() ? std::nullopt : number);
+  }
+
+  bool wants_text() const override { return gdb_ && !is_returning_to_join_; }
   void OnText(abi::Stream stream, ByteView text) override {
-    if (gdb_) session_.on_text(stream, text);
+    if (wants_text()) session_.on_text(stream, text);
   }
 
   void OnNotice(std::string_view line) override {
@@ -62,7 +113,17 @@ class GdbDriver final : public Debuggee::Driver {
   Result<> StartGdb(Debuggee& debuggee, const Pause& first) {
     gdb_ = TRY(GdbProcess::Start(debuggee.program(), session_.target, first, session_.gdb_arguments));
     Fd socket = gdb_->TakeSocket();
-    return socket ? server_.emplace(std::move(socket), [this] { stop_.request_stop(); }).Show(debuggee) : Result<>();
+    if (!socket) return {};
+    return server_.emplace(
+                      std::move(socket), [this] { ending_.EndAll(); }, [this] { ending_.EndIfInJoin(); })
+        .Show(debuggee);
+  }
+
+  Result<Resume> ShowInterruptedJoin(Debuggee& debuggee) {
+    is_returning_to_join_ = false;
+    debuggee.SetStops(stops_);
+    TRY(server_->Show(debuggee));
+    return Serve(debuggee, {.why = Why::kInterrupt});
   }
 
   // Keeps `now_` up to date, for as long as the task is as it was in the run.
@@ -84,8 +145,9 @@ class GdbDriver final : public Debuggee::Driver {
   Result<Resume> Serve(Debuggee& debuggee, Pause pause) {
     for (GdbServer& server = *server_;;) {
       const Request request = TRY(server.Serve(pause));
+      stops_ = debuggee.stops();
       if (request.kind == Request::Kind::kResume) {
-        was_on_breakpoint_ = debuggee.stops().breakpoints.contains(debuggee.tracer().registers()[REG_RIP]);
+        was_on_breakpoint_ = stops_.breakpoints.contains(debuggee.tracer().registers()[REG_RIP]);
         return WithGlances(debuggee, resume_ = request.resume);
       }
       if (request.kind != Request::Kind::kGoBack) {
@@ -115,7 +177,6 @@ class GdbDriver final : public Debuggee::Driver {
   }
 
   Result<Resume> LeaveFor(Debuggee& debuggee, const Rewinder::Landing& landing) {
-    stops_ = debuggee.stops();
     watched_contents_ = TRY(debuggee.ReadWatched(stops_));
     destination_ = landing.instant;
     landing_ = landing.pause;
@@ -157,7 +218,8 @@ class GdbDriver final : public Debuggee::Driver {
   }
 
   const GdbSession& session_;
-  std::stop_source stop_;
+  DebugTarget target_ = session_.target;
+  Ending ending_;
   PastTask::Replayer replayer_;
   Rewinder rewinder_;
   std::unique_ptr<GdbProcess> gdb_;

@@ -122,14 +122,15 @@ def on_stop(event):
             gdb.execute("frame")
 
 
-class Record(gdb.Command):
-    """Does nothing: the whole task is recorded already."""
+class Needless(gdb.Command):
+    """A saved run has no need of this command."""
 
-    def __init__(self):
-        super().__init__("record", gdb.COMMAND_OBSCURE)
+    def __init__(self, name, instead):
+        super().__init__(name, gdb.COMMAND_OBSCURE)
+        self.instead = instead
 
     def invoke(self, arguments, from_tty):
-        gdb.write("tine: the whole task is recorded already, so reverse-continue and the like work anywhere\n", gdb.STDERR)
+        raise gdb.GdbError(f"tine: {self.instead}")
 
 
 def load_printers():
@@ -146,7 +147,9 @@ def load_printers():
 def begin(program, socket, go_to_users_code):
     for setting in ("sysroot /", "remotetimeout unlimited", "breakpoint always-inserted on", "non-stop off"):
         run(f"set {setting}")
-    Record()
+    Needless("record", "the whole task is recorded already, so reverse-continue and the like work anywhere")
+    for name in ("generate-core-file", "gcore"):
+        Needless(name, "no core file can be made; `tine export` saves the run, in which `tine debug` shows any moment")
     run(f"file {program}")
     load_printers()
     gdb.events.stop.connect(on_stop)

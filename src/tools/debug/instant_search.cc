@@ -147,6 +147,10 @@ Result<> InstantSearch::OnCall(Debuggee& debuggee) {
   return MayBePastGoal(progress) ? EndPass(End::kUnsure) : EndIfPast(progress);
 }
 
+void InstantSearch::OnJoin(const Debuggee& debuggee, std::optional<std::uint64_t> number) {
+  if (is_handed_over()) heir_->OnJoin(debuggee, number);
+}
+
 void InstantSearch::OnText(abi::Stream stream, ByteView text) {
   if (is_handed_over()) heir_->OnText(stream, text);
 }

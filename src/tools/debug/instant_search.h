@@ -55,6 +55,7 @@ class InstantSearch final : private Debuggee::Driver {
 
   Result<Resume> OnPause(Debuggee& debuggee, const Pause& pause) override;
   Result<> OnCall(Debuggee& debuggee) override;
+  void OnJoin(const Debuggee& debuggee, std::optional<std::uint64_t> number) override;
   bool wants_text() const override { return is_handed_over() && heir_->wants_text(); }
   void OnText(abi::Stream stream, ByteView text) override;
   void OnNotice(std::string_view line) override;

@@ -16,6 +16,8 @@ struct Pause {
     kJoined,      // At `after_join`, and the task's call to join will now just return.
     kJoinedPart,  // The same, but the call has more children to join, or a failure to throw.
     kEnd,         // With `at_end`: it is about to end, and will not pause as kFailure.
+    kBeforeJoin,  // At `before_join`.
+    kEvaluated,   // At `after_evaluation`.
     kStep,
     kBreakpoint,
     kWatch,  // The last instruction or system call touched `watched`.
@@ -34,17 +36,22 @@ struct Pause {
   std::string reason;       // kFailure.
   bool is_in_test = false;  // kStart: of a list.
 
-  bool is_in_call() const { return why == Why::kJoined || why == Why::kJoinedPart || why == Why::kEnd; }
+  bool is_in_call() const {
+    return why == Why::kJoined || why == Why::kJoinedPart || why == Why::kEnd || why == Why::kBeforeJoin;
+  }
 };
 
 // Where a task is to be shown: before its first instruction, unless one of the others is given.
 struct DebugTarget {
   TaskId task;
-  std::optional<std::uint32_t> after_join;  // Of that child.
+  std::optional<std::uint32_t> after_join;   // Of that child.
+  std::optional<std::uint64_t> before_join;  // Its first call to join is 1.
+  std::optional<std::uint64_t> after_evaluation;
   bool at_end = false;
 
   bool IsAt(const Pause& pause) const {
     if (at_end && pause.why == Pause::Why::kFailure) return true;
+    if (after_evaluation) return pause.why == Pause::Why::kEvaluated;
     return after_join || at_end ? pause.is_in_call() : pause.why == Pause::Why::kStart;
   }
 };

@@ -45,8 +45,8 @@ class Stepper final : public Debuggee::Driver {
 
 }  // namespace
 
-Rewinder::Rewinder(PastTask& task, DebugTarget target)
-    : target_(std::move(target)), replayer_(task, /*is_paced=*/false), landmarks_(*task.past().context().program) {}
+Rewinder::Rewinder(PastTask& task, const DebugTarget& target)
+    : target_(target), replayer_(task, /*is_paced=*/false), landmarks_(*task.past().context().program) {}
 
 Result<Rewinder::Landing> Rewinder::StepBack(const Instant& from, const std::stop_token& stop) {
   const auto has_earlier_step = [this] { return trace_.sightings.size() > first_step_ + 1; };

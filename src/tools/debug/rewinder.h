@@ -13,7 +13,8 @@ class Rewinder {
     Pause pause;  // kNoHistory, if it has come to the task's beginning.
   };
 
-  Rewinder(PastTask& task, DebugTarget target);
+  // Both must outlive it.
+  Rewinder(PastTask& task, const DebugTarget& target);
 
   // By one instruction. A call to the node, a join included, is one.
   Result<Landing> StepBack(const Instant& from, const std::stop_token& stop);
@@ -25,7 +26,7 @@ class Rewinder {
   Result<> TraceUpTo(const Instant& end, const std::stop_token& stop);
   Instant EndOfTrace() const { return trace_.At(trace_.sightings.size() - 1, first_step_ + 1); }
 
-  const DebugTarget target_;
+  const DebugTarget& target_;
   PastTask::Replayer replayer_;
   Landmarks landmarks_;
   // Its sightings from `first_step_` on are consecutive instructions. The last is where the last step back has landed.
