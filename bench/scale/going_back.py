@@ -48,7 +48,7 @@ def measure(cluster: ClusterClient, run: str) -> None:
 def main() -> None:
     options = rig.parse_arguments(__doc__, nodes=3, cases=["2048", "102400"])
     program = compile_program(Path(__file__).resolve().with_suffix(".cc"))
-    with rig.chosen_cluster(options) as cluster:
+    with rig.local_cluster(options.nodes, options.slots) as cluster:
 
         def submit(state_kib: str, seconds: float) -> str:
             return str(cluster.submit("--tests", write_list(cluster.folder, {"test": [state_kib, str(round(seconds))]}), program))

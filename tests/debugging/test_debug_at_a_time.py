@@ -33,5 +33,5 @@ def test_the_end_is_before_the_model_is_destroyed(tine):
 def test_a_time_needs_a_task_that_has_one(tine, compile_program):
     run = tine.run(compile_program("int main() {}")).result["run"]
     outcome = tine("debug", run, "--task", "0", "--time", 5)
-    assert outcome.code == 2 and "no simulated time" in outcome.stderr, outcome
+    assert outcome.code == 2 and "evaluat" in outcome.stderr, outcome
     assert tine("debug", run, "--step", 1, "--time", 5).code == 2

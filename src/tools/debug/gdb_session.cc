@@ -1,5 +1,6 @@
 #include "tools/debug/gdb_session.h"
 
+#include "base/threads.h"
 #include "tools/debug/gdb_process.h"
 #include "tools/debug/gdb_server.h"
 #include "tools/debug/instant_search.h"
@@ -97,7 +98,7 @@ class GdbDriver final : public Debuggee::Driver {
   }
 
   void OnJoin(const Debuggee& debuggee, std::optional<std::uint64_t> number) override {
-    ending_.SetJoin(debuggee.is_altered() ? std::nullopt : number);
+    ending_.SetJoin(debuggee.is_altered() || is_returning_to_join_ ? std::nullopt : number);
   }
 
   bool wants_text() const override { return gdb_ && !is_returning_to_join_; }
@@ -232,6 +233,7 @@ class GdbDriver final : public Debuggee::Driver {
   bool was_on_breakpoint_ = false;
 
   // Between one execution and the next.
+  bool is_returning_to_join_ = false;
   std::optional<Instant> destination_;
   std::optional<Pause> landing_;  // What gdb is to be told there.
   Stops stops_;
@@ -241,6 +243,13 @@ class GdbDriver final : public Debuggee::Driver {
 
 }  // namespace
 
-Result<GdbSessionEnd> Debug(PastTask& task, const GdbSession& session) { return GdbDriver(task, session).Run(); }
+Result<GdbSessionEnd> Debug(PastTask& task, const GdbSession& session) {
+  // From a failure the only way is back. So that is made short while the user looks around.
+  std::jthread preparing;
+  if (session.start.position.progress == TaskPosition::kFailing) {
+    preparing = StartThread([&task](const std::stop_token& stop) { task.PrepareLastStretch(stop); });
+  }
+  return GdbDriver(task, session).Run();
+}
 
 }  // namespace tine

@@ -166,6 +166,20 @@ Result<TaskResult> PastTask::Replay(const Start& start, Inspector& inspector, co
   return Replay(LastBefore(start.position.progress), inspector, stop);
 }
 
+void PastTask::PrepareLastStretch(const std::stop_token& stop) {
+  struct UntilEnd final : Inspector {
+    static std::unexpected<Error> Enough() { return Fail(ErrorKind::kCancelled, "it takes no more checkpoints"); }
+    void Begin(const Subject& /*subject*/) override {}
+    Result<std::optional<Stop>> Intercept(const Stop& at) override {
+      const auto* call = std::get_if<GateCall>(&at);
+      if (call != nullptr && call->call == std::to_underlying(abi::Call::kExit)) return Enough();
+      return std::nullopt;
+    }
+    Result<Children::Joined> Join(const abi::Join& /*join*/) override { return Enough(); }
+  } until_end;
+  std::ignore = Replay(LastBefore(TaskPosition::kFailing), until_end, stop);
+}
+
 PastTask::Replayer::Replayer(PastTask& task, bool is_paced)
     : SeriesKeeper(task.taken_, kPace), task_(task), is_paced_(is_paced), context_(task.past_.context()) {
   context_.checkpoint_keeper = this;
