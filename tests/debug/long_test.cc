@@ -1,5 +1,5 @@
-// A test that computes and logs for as many milliseconds as its first argument says, and then ends as the second does.
-// With a third, it is a child.
+// A test that computes and logs for about as many milliseconds as its first argument says, and then ends as the second
+// does. With a third, it is a child.
 #include <tine/tine.h>
 
 #include <chrono>
@@ -24,7 +24,7 @@ namespace {
 void ReadBack(std::FILE* log, std::FILE* scratch) {
   for (std::FILE* file : {log, scratch}) {
     std::uint64_t first = 0;
-    std::rewind(file);
+    std::fseek(file, 0, SEEK_SET);
     if (std::fscanf(file, "%lu", &first) == 1) read_back += first == (file == log ? first_state : ~first_state) ? 1 : 0;
   }
 }
@@ -34,14 +34,10 @@ int Test(std::chrono::milliseconds time, const std::string& ending) {
   std::FILE* scratch = std::tmpfile();
   std::puts("it has begun");
   std::fflush(stdout);
-  // It counts the clock's small steps, so that it has computed for about that long however busy its host is.
-  for (auto last = tine::io::now(); time.count() > 0;) {
-    for (int i = 0; i < 200'000; ++i) state = (state ^ state >> 29) * 0x9e3779b97f4a7c15;
-    if (const auto now = tine::io::now(); now - last >= std::chrono::milliseconds(1)) {
-      last = now;
-      --time;
-      EndRound(log, scratch);
-    }
+  for (; time.count() > 0; --time) {
+    state += tine::io::now().time_since_epoch().count();
+    for (int i = 0; i < 600'000; ++i) state = (state ^ state >> 29) * 0x9e3779b97f4a7c15;
+    EndRound(log, scratch);
   }
   ReadBack(log, scratch);
   std::printf("%lu rounds, from %lu to %lu\n", rounds, first_state, state);

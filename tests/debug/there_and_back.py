@@ -3,7 +3,7 @@
 import hashlib
 import random
 
-import gdb  # type: ignore[import-not-found]
+import gdb
 
 REGISTERS = ["rip", "rsp", "rbp", "rax", "rbx", "rcx", "rdx", "rsi", "rdi", *(f"r{n}" for n in range(8, 16)), "xmm0.uint128"]
 
@@ -37,8 +37,11 @@ def stops_come_in_reverse(command: str, count: int, chance: random.Random) -> No
     """A reverse watchpoint stops one instruction before a forward one does."""
     run(command)
     stop = gdb.breakpoints()[-1]
-    states = []
-    while len(states) < count and (run("continue") or gdb.selected_frame().name() != "Finish"):  # type: ignore[func-returns-value]
+    states: list[dict[str, str]] = []
+    while len(states) < count:
+        run("continue")
+        if gdb.selected_frame().name() == "Finish":
+            break
         states.append(state())
     if command.startswith("break") and len(states) == count:
         states.pop()

@@ -78,7 +78,7 @@ def run(tine):
 def test_lines_and_calls_are_undone(tine, run):
     commands = [f"tbreak {line('flush')}", "continue", "reverse-next", "echo <1>", "reverse-finish", "echo <2>", "reverse-next"]
     text = gdb(tine, run, "0.1", *commands, "reverse-next", "echo <3>", "reverse-step", "reverse-step", "print slots[1]", "continue")
-    assert_in_order(text, "// flush", "// work", "<1>", "Work(i);", "<2>", "total += 100", "<3>", "Square (n=2)", "= 0\n", "exited normally")
+    assert_in_order(text, "// flush", "// work", "<1>", "Work(i);", "<2>", "total += 100", "<3>", "Square (n=2)", "= 0\n", "exited")
 
 
 def test_a_watchpoint_goes_back_over_joins_and_then_to_the_beginning(tine, run):

@@ -8,6 +8,7 @@ import pytest
 from harness.build import REPO, compile_program
 from harness.debugger import assert_in_order, gdb, line
 from harness.listed import write_list
+from harness.processes import wait_until
 
 SOURCE = REPO / "tests/debug/long_test.cc"
 SMALL = "--slots", 1, "--memory", "256M"
@@ -57,14 +58,17 @@ def test_damaged_checkpoints_are_passed_over(tine):
     for place in (100, len(whole) - 2):  # In the last checkpoint, and in the file's trailer.
         shutil.rmtree(cached.parent)
         cached.parent.mkdir()
-        cached.write_bytes(whole[:place] + bytes([whole[place] ^ 1]) + whole[place + 1 :])
+        cached.write_bytes(whole[:place] + bytes([whole[place] ^ 1]) + whole[place + 1:])
         assert f"= {states_in(passed.stdout)[1]}\n" in at_end(tine, run, "0", "print state")
 
 
 def test_a_cluster_keeps_those_of_a_test_that_timed_out_and_an_export_has_them(start_cluster, tine, tmp_path):
     cluster = start_cluster(3, *SMALL)
-    tests = {name: {"args": ["1000000", "pass"], "timeout": seconds} for name, seconds in (("hung", 4), ("longer", 6))}
-    run = cluster.run("--no-backtrace", "--tests", write_list(tmp_path, tests), compile_program(SOURCE)).result["run"]
+    tests = write_list(tmp_path, {"hung": {"timeout": 4}, "endless": []}, args=["1000000", "pass"])
+    run = cluster.submit("--tests", tests, compile_program(SOURCE))
+    wait_until(lambda: "task 0.0 keeps" in cluster.node_logs(), "its checkpoints are saved")
+    cluster.check("cancel", run)
+    cluster("wait", run)
     cluster.check("export", run, tmp_path / "run.tine")
     tine.check("import", tmp_path / "run.tine")
     commands = LIST, "print state", "watch rounds", "reverse-continue"

@@ -113,10 +113,10 @@ void PackSaver::Add(EndedCheckpoints ended) {
     awaited_checkpoints_.extract(awaited);
   };
   const auto save = [this, forget, ended = std::move(ended)] {
-    if (const Result<> saved = Save(ended); !saved) {
-      spdlog::debug("run {}: task {} keeps no checkpoints: {}", ToString(ended.run), ended.offered->task.ToString(),
-                    saved.error().message);
-    }
+    const Result<> saved = Save(ended);
+    spdlog::log(ended.passed ? spdlog::level::debug : spdlog::level::info, "run {}: task {} keeps {}",
+                ToString(ended.run), ended.offered->task.ToString(),
+                saved ? "its checkpoints" : "no checkpoints: " + saved.error().message);
     forget();
   };
   {

@@ -45,7 +45,7 @@ class CheckpointSeries::File : public std::enable_shared_from_this<File> {
   }
 
   Result<std::shared_ptr<const Stored>> Put(const Hash& hash, ByteView bytes) {
-    const std::shared_ptr<const Stored> blob(new Stored(Allocate(hash, bytes.size())), [](const Stored* dropped) {
+    std::shared_ptr<const Stored> blob(new Stored(Allocate(hash, bytes.size())), [](const Stored* dropped) {
       dropped->file->Free(*dropped);
       delete dropped;
     });

@@ -206,8 +206,9 @@ Result<> InstantSearch::Notice(Debuggee& debuggee, const Pause& pause) {
       pass_.complete_from = 0;
     }
     pass_.now.Advance(seen);
-    if (seen == goal_.sightings[pass_.sightings_passed] && ++pass_.sightings_passed < goal_.sightings.size()) {
-      SetStops(debuggee);
+    if (seen == goal_.sightings[pass_.sightings_passed]) {
+      ++pass_.sightings_passed;
+      if (pass_.sightings_passed < goal_.sightings.size()) SetStops(debuggee);
     }
   }
   if (is_skipping()) return {};

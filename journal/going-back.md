@@ -1,0 +1,59 @@
+# gdb backwards
+
+**The problem.** One sees a wrong value at a failure, and wants what wrote it. gdb went only forward, so that meant a new session with a conditional watchpoint: on VeeR, 20 s for 10,000 cycles, or three hours for the test.
+
+A task can be replayed from a [checkpoint](kept-checkpoints.md) in 2 to 4 ms, if its state is small and the sandbox is used again. So going back is going forward to the right place, and there are three questions:
+how to name that place, how to get there without trapping at every arrival on the way, and how to know the instruction before it. All times are single runs on a host with a load of 50 to 110 on 32 cores.
+
+## Naming an instant
+
+| Option | Verdict |
+|---|---|
+| Count branches with the processor's counters, as rr does | Not built. Virtual machines often lack them, and Debian forbids them to users |
+| A tick and an address | Not enough. A function can be called twice in one tick, and a loop of known length pays in advance |
+| A hash of all memory | Not built. It is exact, but costs the whole state at each candidate |
+| **A tick, and the pauses since it** | Chosen |
+
+How often the task has passed an address is not known when a watchpoint stops it there. So a pause is known by its registers and 512 bytes of its stack, and an instant is "the first pause like this after the first like that", back to the tick.
+That is exact for steps and breakpoints. A checkpoint or a skip that falls between two arrivals with the same tick, registers and stack could make a search take one for the other. We have not seen it.
+
+The count of ticks is not a clock: a child sets its own, a rollback takes it back, and a failing task gets new ticks, just where users start. Breakpoints that gdb never sees, on those functions of the runtime, make it one. So older programs go backwards too.
+
+## Getting there
+
+A trap costs about 6 µs, and passing a breakpoint two. A small function is called 10^8 times a second.
+
+| Option | Verdict |
+|---|---|
+| Lower the task's count of ticks, so that it runs out at the right one | Not built. Copies of the count stay in registers and on the stack, and that changes the next fork's snapshot |
+| Patch a comparison into the code | Not built. It needs instructions to be moved |
+| **Take the breakpoints out, and run for half the time that seems to be left; look at the ticks; repeat** | Chosen. A sprint that goes too far is repeated from a checkpoint |
+
+`reverse-continue` searches each stretch between checkpoints, from the last. If it keeps trapping it skips to the end of the stretch, and searches more of it the next time if that had no hit.
+
+## The instruction before
+
+Stepping from the last tick would take seconds: an evaluation can be 500,000 instructions without one. So a step back is a `reverse-continue` to *landmarks*, and then at most 256 steps, which later steps back use too.
+Landmarks are every 64th instruction before this one, the returns of a function just called, and wherever a timer or those steps have found the task.
+
+The test is 75 million calls, then 300 million turns of a loop with no tick; then a reverse watchpoint, 50 steps back into that loop, and `reverse-continue` to the last call.
+
+| Version | Time |
+|---|---|
+| The first | Never ended |
+| With the three changes below, which were not timed apart | 3.1 s |
+
+- After each sprint that went too far, it put up with twice as many traps. But a loop that pays in advance makes the end look far off however near it is, so that came to two million traps, and 9 s. It now takes a checkpoint after every sprint instead.
+- A landmark that was last passed long ago was searched for all the way back. Now the first stretch without one supplies its own.
+- Every search within the goal's tick ran up to the goal, whose own breakpoint was hit at each turn. Now the whole tick is searched without it first.
+
+## Wrong guesses
+
+- **That `reverse-next` would follow from `reverse-stepi`.** It ran to the task's beginning. gdb finds `_r_debug` in a static program that has started, takes all of its code for the dynamic linker's, and steps back over that. An empty list of libraries stops it looking.
+- **That a debugger's replay took checkpoints.** Its log had no cursor, so each was silently given up, and every test of going back passed, slowly. Hence `monitor checkpoints`, which the tests now read.
+
+## What is left
+
+- After a task's first fork there are no checkpoints, so each instruction back repeats the parent's work.
+- A search uses one core. The stretches are independent, and `blame` does search them at once.
+- Each instruction back restores the whole state. Answering gdb from the registers and stacks that the steps have recorded would spare most of those.
