@@ -49,6 +49,7 @@ The test is 75 million calls, then 300 million turns of a loop with no tick; the
 
 ## Wrong guesses
 
+- **That a long tick is rare.** A skip that began in one ended with it. The benchmark's test has 30,000 of them a second, and one `reverse-next` in it had not ended after seven minutes. Such a skip now goes on towards the goal.
 - **That `reverse-next` would follow from `reverse-stepi`.** It ran to the task's beginning. gdb finds `_r_debug` in a static program that has started, takes all of its code for the dynamic linker's, and steps back over that. An empty list of libraries stops it looking.
 - **That a debugger's replay took checkpoints.** Its log had no cursor, so each was silently given up, and every test of going back passed, slowly. Hence `monitor checkpoints`, which the tests now read.
 

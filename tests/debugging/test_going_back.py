@@ -127,6 +127,28 @@ def test_the_last_turns_of_long_loops_are_reached(tine):
     assert before == after and "= 74999998\n" in text, text
 
 
+MANY_LOOPS = """#include <cstdlib>
+volatile unsigned long turns = 2000;
+unsigned long state = 1, rounds;
+[[gnu::noinline]] void Round() {
+  unsigned long x = state;
+  for (unsigned long i = 0, n = turns; i < n; ++i)
+    x = (x ^ x >> 29) * 0x9e3779b97f4a7c15;
+  state = x;
+}
+int main() {
+  for (; rounds < 100 * turns; ++rounds) Round();
+  std::abort();
+}
+"""
+
+
+def test_the_last_of_many_loops_with_no_tick_is_reached(tine):
+    run = tine.run("--no-backtrace", compile_program(MANY_LOOPS, "-O2")).result["run"]
+    into_loop = ["watch state", "reverse-continue", "delete", "reverse-stepi 40", "break *$pc", "disable", "continue", "enable"]
+    assert "= 199999\n" in gdb(tine, run, "0", *into_loop, "reverse-continue", "print rounds", flags=["--end"])
+
+
 def test_a_long_search_backwards_can_be_interrupted(tine):
     run = tine.run("--no-backtrace", compile_program(LONG_LOOPS, "-O2")).result["run"]
     commands = ["watch *(char(*)[100])&main", "echo searching\\n", "reverse-continue", "print calls"]  # It has to step.

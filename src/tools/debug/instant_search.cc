@@ -12,6 +12,7 @@ using Why = Pause::Why;
 // Of the time between checkpoints, to the cost of one. While it skips they are few, since each sprint is shorter.
 constexpr int kTimePerCost = 10;
 constexpr int kTimePerCostWhileSkipping = 2;
+constexpr std::chrono::milliseconds kLongWithoutLandmark{1};
 constexpr unsigned kMostLosses = 2;
 constexpr std::chrono::seconds kLongestTick{5};  // A longer one may be a hang.
 
@@ -75,20 +76,19 @@ Result<bool> InstantSearch::PrepareNextPass() {
     starts_before_ = std::min(starts_before_, start_.start.position.progress);
     return true;
   }
-  const bool has_learnt =
-      learns_landmarks_ && pass_.last_glance && stops_.breakpoints.insert(*pass_.last_glance).second;
   if (pass_.end == End::kUnsure) {
     goals_tick_ = GoalsTick::kUpToGoal;
     return true;
   }
-  if (has_learnt && pass_.end == End::kArrived) return true;
+  const bool has_skipped = pass_.skipper && pass_.skipper->has_skipped();
+  const bool ran_long = pass_.last_glance && !has_skipped && pass_.skipper->time_to_run() > kLongWithoutLandmark;
+  if (learns_landmarks_ && ran_long && stops_.breakpoints.insert(*pass_.last_glance).second) return true;
   has_overshot_ |= pass_.end == End::kOvershot;
   if (pass_.end == End::kArrived) last_progress_ = std::min(last_progress_, pass_.searched_from);
   if (pass_.end == End::kArrived && goals_tick_ == GoalsTick::kUntried) goals_tick_ = GoalsTick::kWhole;
   starts_before_ = std::min(starts_before_, last_progress_);
 
   // The next starts from the last checkpoint before what has been searched.
-  const bool has_skipped = pass_.skipper && pass_.skipper->has_skipped();
   if (is_skipping()) pass_.shortcuts_before = pass_.shortcuts_made;
   const std::size_t used_up = pass_.shortcuts_made - pass_.shortcuts_before + (has_skipped ? 0 : 1);
   goal_.shortcuts.resize(goal_.shortcuts.size() - std::min(goal_.shortcuts.size(), used_up));

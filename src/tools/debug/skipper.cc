@@ -49,7 +49,7 @@ void Skipper::ConsiderSkipping(const Sample& before, const Sample& now) {
   if (gained > 0 && static_cast<double>(left) > 2 * window) {
     until_ = last_progress_ - static_cast<std::uint64_t>(window);
   } else if (traps_in_tick_ > patience_ && (left > 0 || may_skip_last_tick_)) {
-    until_ = std::max(now.progress, now.progress + 1);
+    until_ = std::max(last_progress_, now.progress + 1);
   } else {
     return;
   }
@@ -62,7 +62,10 @@ void Skipper::EndSprint(std::uint64_t gained, std::uint64_t progress) {
   const double half_of_rest = static_cast<double>(last_progress_ - progress) / static_cast<double>(gained) / 2;
   const double growth = gained == 0 ? 2 : std::min(half_of_rest, 4.0);
   time_to_run_ = std::min(std::chrono::duration_cast<Duration>(growth * time_to_run_), kLongestSprint);
-  if (progress < until_ && time_to_run_ >= InsistentTimer::kShortest) return;
+  if (progress < until_ && time_to_run_ >= InsistentTimer::kShortest) {
+    if (gained > 0) is_within_tick_ = false;
+    return;
+  }
   until_.reset();
   time_to_run_ = kFirstLook;
 }
