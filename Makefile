@@ -89,6 +89,10 @@ $(BUILD)/plain/long_tasks: bench/scale/long_tasks.cc | packages
 bench-shapes: product
 	TINE_BUILD=$(abspath $(BUILD)) PYTHONPATH=tests /usr/bin/python3 bench/shapes/shapes.py $(ARGS)
 
+# make bench-memories ARGS="filled:4000 scattered --ways list,branch"
+bench-memories: product
+	/usr/bin/python3 bench/memory/memories.py --tine $(BUILD)/bin/tine $(ARGS)
+
 # make bench-growth ARGS="--scale 0.1"
 bench-growth: examples
 	TINE_BUILD=$(abspath $(BUILD)) PYTHONPATH=tests /usr/bin/python3 bench/growth/growth.py $(ARGS)

@@ -4,7 +4,7 @@
 its sibling in microseconds, and stay under 65,530 mappings. None of that may show in an answer.
 
 Two later pages overturn parts of this one. [Sparse writes](sparse-writes.md) do use the kernel's copy-on-write. [Slots](dense-writes.md) are
-moved with `mremap`, and a new block is no longer closed down to one page.
+moved with `mremap`, and a new block is no longer closed down to one page. [Slabs](large-state.md) mend the weakness at the end.
 
 ## Options
 

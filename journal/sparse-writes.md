@@ -4,6 +4,8 @@
 words took 5.8 times as long as threads, and one that writes a column of a matrix 12.7 times. [paging.md](paging.md) had set the
 kernel's copy-on-write aside on an estimate.
 
+Later pages add [spans](sparse-memories.md), and [put back what nobody keeps without a look](undoing-tests.md).
+
 All figures here are measured on a virtual machine of 8 AMD cores, with Linux 7.3, that ran nothing else. Its host was busy, and
 one run can differ from the next by a fifth.
 

@@ -83,6 +83,21 @@ Test Fresh(std::size_t words) {
   };
 }
 
+// A table of pages, each made when it is first written.
+Test Paged(std::size_t words) {
+  return [=](Word seed) {
+    std::vector<std::vector<Word>> pages(words / kPageWords);
+    Word sum = 0;
+    for (Word k = 0; k < kManyPokes; ++k) {
+      const Word random = Mix((seed + 1) << 32 | k);
+      std::vector<Word>& page = pages[random / kPageWords % pages.size()];
+      page.resize(kPageWords);
+      sum += page[random % kPageWords] += random;
+    }
+    return sum;
+  };
+}
+
 Test Inherited(std::size_t words) {
   return [memory = Fill(Map(words), 0)](Word seed) { return Poke(memory, seed, kManyPokes); };
 }
@@ -92,6 +107,12 @@ constexpr Word kFewPokes = 10'000;
 
 Test Scattered(std::size_t words) {
   return [memory = Map(words)](Word seed) { return Poke(memory, seed, kFewPokes); };
+}
+
+Test Loaded(std::size_t words) {
+  const Memory memory = Map(words);
+  Poke(memory, 1 << 20, kFewPokes);
+  return [=](Word seed) { return Poke(memory, seed, kFewPokes); };
 }
 
 Test Resetting(std::size_t words, Memory (*reset)(Memory)) {
@@ -188,9 +209,10 @@ Word BranchAndChooseSeed(Word test) { return test; }
 
 int main(int argc, char** argv) {
   const std::map<std::string, Test (*)(std::size_t)> shapes = {
-      {"filled", Filled},   {"fresh", Fresh},       {"inherited", Inherited}, {"scattered", Scattered},
-      {"cleared", Cleared}, {"replaced", Replaced}, {"remapped", Remapped},   {"pages", Pages},
-      {"stretch", Stretch}, {"same", Same},         {"image", Image}};
+      {"filled", Filled},       {"fresh", Fresh},         {"paged", Paged},     {"loaded", Loaded},
+      {"inherited", Inherited}, {"scattered", Scattered}, {"cleared", Cleared}, {"replaced", Replaced},
+      {"remapped", Remapped},   {"pages", Pages},         {"stretch", Stretch}, {"same", Same},
+      {"image", Image}};
   const std::vector<std::string> words(argv + 1, argv + argc);
   if (words.size() < 4 || !shapes.contains(words[0]))
     return std::fputs("usage: memories SHAPE MIB HOW TESTS\n", stderr), 2;

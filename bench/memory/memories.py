@@ -34,8 +34,10 @@ WARM = Shape(100, 600, 8, FORKED)
 SHAPES = {
     "filled": Shape(1200, 2, 1, WAYS),
     "fresh": Shape(1200, 2, 1, WAYS),
+    "paged": Shape(1200, 2, 1, WAYS),
     "inherited": Shape(1200, 2, 1, FORKED),
     "scattered": SPARSE,
+    "loaded": dataclasses.replace(SPARSE, ways=FORKED),
     "cleared": SPARSE,
     "replaced": SPARSE,
     "remapped": SPARSE,

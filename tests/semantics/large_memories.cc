@@ -77,6 +77,17 @@ class Task {
     std::printf("%d %016lx\n", depth_, seen_);
   }
 
+  // Siblings write the same few cells, so each would see what was not put back after the last.
+  void RunBriefly() {
+    for (int poke = 0; poke < 1500; ++poke) {
+      Word& cell = poke % 2 == 0 ? dense[Mix(Below(1500)) % dense.size()] : SparseCell(kSparseCells - 100 + Below(900));
+      See(cell);
+      Change(cell, Below(2) == 0);
+    }
+    if (Below(4) == 0) Step();
+    std::printf("%016lx\n", seen_);
+  }
+
  private:
   Word Below(Word bound) { return Mix(++state_) % bound; }
 
@@ -110,7 +121,7 @@ class Task {
     const bool is_marked = Below(2) == 0;
     const Words some = AnyPages(dense);
     const Words any = Below(2) == 0 ? some : AnyPages(sparse);
-    switch (Below(14)) {
+    switch (Below(16)) {
       case 0:
         std::ranges::generate(some, [value = Below(100)]() mutable { return ++value; });
         break;
@@ -147,6 +158,11 @@ class Task {
       case 11:
         for (int look = 0; look < 100; ++look) See(some[Below(some.size())]);
         if (shows_marks) StoreUnmarked(MarksOf(any[0]), 0x1234);
+        break;
+      case 12:
+      case 13:
+        if (depth_ > 0) break;
+        Fork(7, /*keeps=*/false, [seed = Below(1'000'000)](std::size_t i) { Task(seed + i, 2).RunBriefly(); });
         break;
       default:
         if (depth_ == 2 || (depth_ == 1 && Below(8) != 0)) break;

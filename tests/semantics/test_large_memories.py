@@ -46,3 +46,33 @@ def test_they_are_the_same_from_any_checkpoint(seed, tine, compile_program, tmp_
         hopping.env |= hops.env
         assert hashes(tine, hopping.run(*job)) == hashes(tine, tine.run(*job))
     assert hops.count("taken") > 0
+
+
+DROPS = """
+#include <sys/mman.h>
+#include <tine/tine.h>
+#include <cstdio>
+#include <string_view>
+int main(int, char** argv) {
+  const std::string_view sibling = argv[1];
+  const size_t size = 1ul << 42;
+  char* ram = (char*)mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  ram[5000] = ram[size / 2] = ram[size - 1] = 1;
+  tine::parallel_for(2, [&](size_t i) {
+    if (i == 0) madvise(ram + 4096, size - 8192, MADV_DONTNEED), ram[size / 4] = 2;
+    if (i == 1 && sibling == "stores") ram[size / 3] = 3;
+    if (i == 1 && sibling == "drops") madvise(ram + size / 8, 1 << 20, MADV_DONTNEED);
+  });
+  printf("%d %d %d %d", ram[5000], ram[size / 4], ram[size / 2], ram[size - 1]);
+}"""
+
+
+def test_terabytes_that_a_child_drops_are_zeros_in_its_parent(tine, compile_program):
+    outcome = tine.run(compile_program(DROPS), "--", "rests")
+    assert (outcome.code, outcome.stdout) == (0, "0 2 0 1"), outcome
+
+
+@pytest.mark.parametrize("sibling", ["stores", "drops"])
+def test_dropping_pages_that_were_never_touched_still_writes_them(sibling, tine, compile_program):
+    outcome = tine.run("--no-backtrace", compile_program(DROPS), "--", sibling)
+    assert outcome.result["status"] == "conflict", outcome

@@ -26,6 +26,9 @@ enum File : int {
   kFileEnd,
 };
 
+// A userfaultfd for the node to take, if the host gives one. The filter lets the sandbox do nothing with it.
+inline constexpr int kFaultsFile = 0;
+
 // The monitor's exit status.
 enum class Exit : int { kNodeGone = 1, kCannotStart, kCannotFilter, kCannotMap, kSignalled };
 
@@ -41,6 +44,7 @@ struct Change {
     kZeros,
     kPrivateZeros,
     kDropCopies,
+    kClear,
     kSetTimer,  // `offset` is its period, in nanoseconds; 0 stops it.
     kHide,      // Keeps other processes from reading this one.
     kArena,     // From here on, each has an offset in a file or in the Tray.
@@ -56,6 +60,7 @@ struct Change {
     kUnpark,           // And from there.
     kCopyToTray,       // One page: all of its contents, and its lines that have marks.
     kCopyLinesToTray,  // Of one page, the lines that have marks or are not zero.
+    kCopyFromArena,
     kRestoreFromTray,  // And clears its marks.
   };
   Kind kind;

@@ -1,8 +1,10 @@
 #include "execute/sandbox/private_pages.h"
 
 #include <fcntl.h>
+#include <linux/userfaultfd.h>
 #include <sys/ioctl.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -24,16 +26,22 @@ constexpr std::uint64_t kOfAFile = 1ULL << 61;
 constexpr std::size_t kEntriesAtOnce = 2048;
 constexpr std::uint64_t kMonitorsOwnBytes = 1 << 20;
 
-// The PAGEMAP_SCAN request, which the headers of Linux 6.1 lack.
+// The PAGEMAP_SCAN request, which the headers of Linux 6.1 lack. By default it asks for copies.
 struct ScannedRun {
   abi::Range pages;
   std::uint64_t categories;
 };
 struct ScanRequest {
+  static constexpr std::uint64_t kProtectsWhatItFinds = 1;
+  static constexpr std::uint64_t kIsWritten = 1 << 1;
   static constexpr std::uint64_t kIsOfAFile = 1 << 2;
   static constexpr std::uint64_t kIsPresent = 1 << 3;
   static constexpr std::uint64_t kIsSwapped = 1 << 4;
   static constexpr std::uint64_t kIsTheZeroPage = 1 << 5;
+
+  static ScanRequest ForWritten(abi::Range range) {
+    return {.range = range, .inverted = 0, .all_of = kIsWritten, .any_of = 0, .reported = kIsWritten};
+  }
 
   std::uint64_t size_bytes = sizeof(ScanRequest);
   std::uint64_t flags = 0;
@@ -51,6 +59,30 @@ constexpr auto kScan = _IOWR('f', 16, ScanRequest);
 
 std::unexpected<Error> FailToList() {
   return Fail(ErrorKind::kUnavailable, "a task's sandbox process ended while its pages were being listed");
+}
+
+Result<> Scan(const Fd& page_map, ScanRequest request, std::vector<abi::Address>& pages) {
+  std::array<ScannedRun, 256> runs{};
+  request.runs = runs.data();
+  request.most_runs = runs.size();
+  for (int count = runs.size(); count == runs.size() && !request.range.empty();) {
+    count = TEMP_FAILURE_RETRY(ioctl(page_map.get(), kScan, &request));
+    if (count < 0) return FailToList();
+    for (const ScannedRun& run : std::span(runs).first(count)) {
+      for (abi::Address page = run.pages.begin; page < run.pages.end; page += kPageBytes) pages.push_back(page);
+      request.range.begin = run.pages.end;
+    }
+  }
+  return {};
+}
+
+// With this feature a write to a protected page only lifts the protection. Nobody is told, and nobody waits.
+Fd TakeFaultsFile(pid_t pid) {
+  constexpr std::uint64_t kAsynchronous = 1 << 15;  // UFFD_FEATURE_WP_ASYNC.
+  const Fd process(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
+  Fd file(static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), monitor::kFaultsFile, 0)));
+  uffdio_api api{.api = UFFD_API, .features = kAsynchronous};
+  return ioctl(file.get(), UFFDIO_API, &api) == 0 ? std::move(file) : Fd();
 }
 
 bool IsCopy(std::uint64_t entry) { return (entry & (kPresent | kSwapped)) != 0 && (entry & kOfAFile) == 0; }
@@ -89,8 +121,9 @@ std::optional<PrivatePages> PrivatePages::Of(pid_t pid, std::uint64_t most_bytes
   if (!page_map || !status) return std::nullopt;
   PrivatePages pages(pid, std::move(page_map), std::move(status));
   std::vector<abi::Address> none;
-  static const bool host_can_scan = pages.FindByScanning({0, kPageBytes}, 0, none).has_value();
+  static const bool host_can_scan = Scan(pages.page_map_, {.range = {0, kPageBytes}}, none).has_value();
   pages.can_scan_ = host_can_scan;
+  if (host_can_scan) pages.faults_ = TakeFaultsFile(pid);
   return pages;
 }
 
@@ -111,25 +144,26 @@ Result<> PrivatePages::Find(abi::Range range, std::vector<abi::Address>& pages) 
   if (!can_scan_ || range.size() <= kEntriesAtOnce * kPageBytes) return FindByReading(range, pages);
   std::vector<abi::Address> contents;
   std::vector<abi::Address> marks;
-  TRY(FindByScanning(range, 0, contents));
-  TRY(FindByScanning(range, abi::kMarksOffset, marks));
+  TRY(Scan(page_map_, {.range = range}, contents));
+  TRY(Scan(page_map_, {.range = {range.begin + abi::kMarksOffset, range.end + abi::kMarksOffset}}, marks));
+  for (abi::Address& page : marks) page -= abi::kMarksOffset;
   std::ranges::set_union(contents, marks, std::back_inserter(pages));
   return {};
 }
 
-Result<> PrivatePages::FindByScanning(abi::Range range, std::uint64_t offset, std::vector<abi::Address>& pages) const {
-  std::array<ScannedRun, 256> runs{};
-  ScanRequest request{
-      .range = {range.begin + offset, range.end + offset}, .runs = runs.data(), .most_runs = runs.size()};
-  for (int count = runs.size(); count == runs.size() && !request.range.empty();) {
-    count = TEMP_FAILURE_RETRY(ioctl(page_map_.get(), kScan, &request));
-    if (count < 0) return FailToList();
-    for (const ScannedRun& run : std::span(runs).first(count)) {
-      for (abi::Address page = run.pages.begin; page < run.pages.end; page += kPageBytes)
-        pages.push_back(page - offset);
-      request.range.begin = run.pages.end;
-    }
-  }
+bool PrivatePages::Watch(abi::Range range) const {
+  uffdio_register request{.range = {range.begin, range.size()}, .mode = UFFDIO_REGISTER_MODE_WP};
+  return ioctl(faults_.get(), UFFDIO_REGISTER, &request) == 0;
+}
+
+Result<> PrivatePages::FindWritten(abi::Range range, std::vector<abi::Address>& pages) const {
+  return Scan(page_map_, ScanRequest::ForWritten(range), pages);
+}
+
+Result<> PrivatePages::ForgetWrites(abi::Range range) const {
+  ScanRequest request = ScanRequest::ForWritten(range);
+  request.flags = ScanRequest::kProtectsWhatItFinds;
+  if (TEMP_FAILURE_RETRY(ioctl(page_map_.get(), kScan, &request)) < 0) return FailToList();
   return {};
 }
 

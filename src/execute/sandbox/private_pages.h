@@ -24,6 +24,15 @@ class PrivatePages {
   // Appends, in order, those of `range` that have a copy, or whose marks have; and perhaps some that were only read.
   // It may miss any if the process has been killed: see Sandbox::FindCopies.
   Result<> Find(abi::Range range, std::vector<abi::Address>& pages) const;
+
+  // From Linux 6.7 on, the kernel can note which pages are written, at a third of the cost of copying them. These take
+  // any addresses, those of marks too. A range is watched until it is mapped anew.
+  bool can_watch() const { return static_cast<bool>(faults_); }
+  bool Watch(abi::Range range) const;
+  // Appends all that have been written since ForgetWrites, and perhaps others, with the same caveat as Find.
+  Result<> FindWritten(abi::Range range, std::vector<abi::Address>& pages) const;
+  Result<> ForgetWrites(abi::Range range) const;
+
   struct Usage {
     std::uint64_t copy_bytes = 0;  // Those that are resident.
     std::uint64_t page_table_bytes = 0;
@@ -35,11 +44,11 @@ class PrivatePages {
       : pid_(pid), page_map_(std::move(page_map)), status_(std::move(status)) {}
 
   Result<> FindByReading(abi::Range range, std::vector<abi::Address>& pages) const;
-  Result<> FindByScanning(abi::Range range, std::uint64_t offset, std::vector<abi::Address>& pages) const;
 
   pid_t pid_;
   Fd page_map_;
   Fd status_;
+  Fd faults_;
   bool can_scan_ = false;
   std::optional<bool> allows_any_bytes_;
 };

@@ -164,6 +164,12 @@ void Sandbox::RestoreFromTray(abi::Range range, std::uint64_t offset) {
   changes_.push_back({Change::Kind::kRestoreFromTray, range, offset});
 }
 
+void Sandbox::CopyFromArena(abi::Range range, std::uint64_t offset) {
+  Queue({Change::Kind::kCopyFromArena, range, offset});
+}
+
+void Sandbox::Clear(abi::Range range) { Queue({Change::Kind::kClear, range}); }
+
 void Sandbox::KeepTimerRunning(bool on) {
   if (std::exchange(keeps_timer_, on) != on && timer_period_.count() == 0) SetTimer(timer_period_);
 }

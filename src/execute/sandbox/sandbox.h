@@ -74,6 +74,9 @@ class Sandbox {
   // from there, and clears the marks. A hostile program can change the tray at any moment.
   void CopyToTray(abi::Address page, std::uint64_t offset, bool skips_zeros);
   void RestoreFromTray(abi::Range range, std::uint64_t offset);
+  // These two leave marks alone.
+  void CopyFromArena(abi::Range range, std::uint64_t offset);
+  void Clear(abi::Range range);
   monitor::Tray& tray() const { return control().tray; }
   // Stops the program each time that it has used about this much more processor time, which is under a second. 0:
   // never.

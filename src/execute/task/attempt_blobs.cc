@@ -26,7 +26,46 @@ class KeptBlocks final : public CachedBlocks {
   TaskHost& host_;
 };
 
+// For a thread that may not call the task's host.
+class UntoldBlobs final : public TaskBlobs {
+ public:
+  UntoldBlobs(RunCache& cache, const TaskId& task) : cache_(cache), task_(task) {}
+
+  const TaskId& task() const override { return task_; }
+  Result<Blob> Get(const Ref& ref) override { return CachedBlocks(cache_).Get(ref); }
+  Result<Hash> Put(ByteView bytes) override { return PutAt(bytes, /*position=*/{}); }
+  Result<Hash> PutBlock(BlockIndex block, ByteView contents) override {
+    return PutAt(contents, std::to_underlying(block));
+  }
+
+  std::vector<std::pair<Hash, std::size_t>> made;
+
+ private:
+  Result<Hash> PutAt(ByteView bytes, Position position) {
+    TRY(MakeRoom());
+    return made.emplace_back(TRY(cache_.Put(bytes, position)), bytes.size()).first;
+  }
+
+  RunCache& cache_;
+  const TaskId& task_;
+};
+
 }  // namespace
+
+Result<> AttemptBlobs::MakeInParallel(std::size_t turns, const std::function<Result<>(std::size_t, TaskBlobs&)>& make) {
+  TRY(host_->AwaitTurn());
+  std::vector blobs(turns, UntoldBlobs(cache_, task_));
+  std::vector<Result<>> results(turns);
+  ForEachInParallel(turns, kMergingThreads, [&](std::size_t turn) {
+    const Account::Scope scope(&cache_.account());
+    results[turn] = make(turn, blobs[turn]);
+  });
+  for (const UntoldBlobs& some : blobs) {
+    for (const auto& [hash, size_bytes] : some.made) host_->OnMade(hash, size_bytes);
+  }
+  for (const Result<>& result : results) TRY(result);
+  return {};
+}
 
 void AttemptBlobs::Begin(TaskId task, TaskHost& host) {
   task_ = std::move(task);

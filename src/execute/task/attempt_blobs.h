@@ -32,6 +32,9 @@ class AttemptBlobs : public TaskBlobs {
   Result<std::vector<std::optional<Ref>>> FlattenMerged(std::span<const BlockIndex> blocks,
                                                         std::span<const Hash> keys) override;
 
+  // Calls `make` for each turn, on several threads. What it is given can only put blobs, as this would.
+  Result<> MakeInParallel(std::size_t turns, const std::function<Result<>(std::size_t, TaskBlobs&)>& make);
+
   std::uint32_t siblings_here() const { return host_->SiblingsHere(); }
   RunCache& cache() const { return cache_; }
   void RetireInTime(std::span<const Hash> hashes) { cache_.RetireInTime(hashes); }

@@ -102,6 +102,7 @@ Result<> Pager::Begin(const Workspace& workspace, const Ref& snapshot, std::size
   prefetcher_.Begin(workspace, depth);
   const bool same = shown_ == snapshot && depth_ == depth;
   shown_ = snapshot;
+  if (std::exchange(last_snapshot_, snapshot.hash) != snapshot.hash) usual_slabs_.clear();
   depth_ = depth;
   for (const abi::Protection& left : protections().In({0, abi::kMemoryLimit})) {
     TRY(Protect({left.pages, abi::Access::kAll}));
@@ -200,6 +201,8 @@ Result<bool> Pager::Fault(Address address, Access access) {
   // Reading has what writing leaves. The last eighth is for blocks that are split, and for what this fault adds.
   readable_.SetMostMappings(MostMappings() / 8 * 7 - std::min(MappingsToWrite(), MostMappings() / 4 * 3));
   TRY(prefetcher_.OnFault(block, RunBelow(block)));
+  const bool is_usual_slab = std::ranges::binary_search(usual_slabs_, ReadableBlocks::GroupOf(block));
+  if (write && is_usual_slab && !budget_.IsMuchPinned() && TRY(TryMapSlab(block))) return true;
   if (access <= Access::kWrite && TRY(TryMapSpan(block))) return true;
   if (access == Access::kWrite && TRY(TryMapPrivate(block))) return true;
   // A scan that has changed the last block will change this one too, once it has read it.
@@ -235,8 +238,10 @@ Result<> Pager::KeepWithinBudget() {
 Result<const Block*> Pager::View(BlockIndex block) {
   if (private_.Contains(block)) TRY(EvictPrivate(RangeOf(block)));
   if (!IsMapped(block) && !TRY(Fault(StartOf(block), Access::kReadByNode))) return nullptr;
-  if (const WritableBlock* writable = writable_.Find(block)) return &writable->contents();
-  return readable_.Find(block);
+  WritableBlock* writable = writable_.Find(block);
+  if (writable == nullptr) return readable_.Find(block);
+  writable->OnViewed();
+  return &writable->contents();
 }
 
 Result<Block*> Pager::ViewToWrite(BlockIndex block, Pages pages) {
@@ -244,6 +249,7 @@ Result<Block*> Pager::ViewToWrite(BlockIndex block, Pages pages) {
   if (writable_.Find(block) == nullptr && !TRY(Fault(StartOf(block), Access::kWriteByNode))) return nullptr;
   Unguard(block);
   writable_.Open(block, pages);
+  writable_.Find(block)->OnViewed();
   return &writable_.Find(block)->contents();
 }
 
@@ -362,6 +368,7 @@ Result<std::vector<OwnWrite>> Pager::Seal() {
   shown_.reset();
   ForgiveFaults();
   TRY(EvictPrivate({0, abi::kMemoryLimit}));
+  if (writes_ == nullptr) TRY(SealSlabsInParallel());
   for (const BlockIndex block : KeysIn(writable_.entries())) {
     WritableBlock& writable = *writable_.Find(block);
     if (writable.TakeChanges(changes_)) {
@@ -458,12 +465,18 @@ Result<> Pager::Finish(WriteSet* writes) {
   LongestRun run;
   const auto is_dropped = [&](Range range) { return writes == nullptr || !writes->Wanted(range); };
   const bool are_many = writable_.entries().size() > kLongestUsualRun;
+  RememberSlabs();
   for (const BlockIndex block : KeysIn(writable_.entries())) {
     WritableBlock& writable = *writable_.Find(block);
     // To load such a block again costs less than to find out what must be undone.
     if ((writable.is_in_slab() || are_many) && is_dropped(RangeOf(block)) &&
         (writable.is_in_slab() || writable.LooksDense())) {
       run.Add(block);
+      writable_.Drop(block);
+      continue;
+    }
+    if (!writable.was_viewed() && private_.has_groups() && !kStacks.Contains(StartOf(block)) &&
+        is_dropped(RangeOf(block))) {
       writable_.Drop(block);
       continue;
     }

@@ -143,6 +143,13 @@ class Pager final : private Prefetcher::Window {
   bool IsWindowLeast() const { return readable_.is_least() && writable_.share().is_least() && private_.empty(); }
   // No writable block may have changes.
   void ClearWindow();
+  struct Versions {
+    const Block& contents;
+    const Block& baseline;
+    Pages pages;  // Those that may differ.
+  };
+  Result<std::optional<OwnWrite>> WriteOf(BlockIndex block, const BlockChanges& changes, const Versions& versions,
+                                          TaskBlobs& blobs) const;
   // Moves `changes_` into `evicted_`.
   Result<> SetAside(BlockIndex block, const Block& contents, const Block& baseline, Pages pages = kAllPages);
   Result<> SetAside(BlockIndex block, WritableBlock& writable) {
@@ -159,7 +166,13 @@ class Pager final : private Prefetcher::Window {
   Block& MarksToWrite(BlockIndex block);
   // Before more of its slabs is mapped, which may map all of them anew.
   void UnguardAround(BlockIndex group);
+  // The task's processor time since this was first called.
+  std::chrono::nanoseconds TimeWithLargeState();
   Result<> MoveDenseCopiesToSlabs();
+  // At the end of a task.
+  void RememberSlabs();
+  // The root has no siblings to keep the other cores busy.
+  Result<> SealSlabsInParallel();
   bool MustGiveSlabsBack() const;
   Result<> GiveSlabsBack();
 
@@ -190,6 +203,11 @@ class Pager final : private Prefetcher::Window {
   EvictedMarks evicted_marks_{blobs_};
   std::map<BlockIndex, Hash> recipes_read_;       // By the last few read faults on merged blocks.
   std::vector<BlockIndex> dropped_by_last_task_;  // In order. If its sibling wants one back, so will the next.
+
+  std::vector<BlockIndex> usual_slabs_;  // Groups that are mapped so at their first write, in order.
+  Hash last_snapshot_;
+  std::optional<std::chrono::nanoseconds> large_since_;  // On the sandbox's clock.
+  std::chrono::nanoseconds counted_time_{};              // Since then, when the private pages were last counted.
 
   const Workspace* workspace_ = nullptr;
   const WriteSet* writes_ = nullptr;
@@ -224,7 +242,7 @@ class Pager final : private Prefetcher::Window {
                      groups_read_since_seal_, faulted_blocks_, peak_bytes_, streamed_, streaming_credit_,
                      sparse_faults_, last_write_fault_, streamed_blocks_, usual_run_, granted_bytes_, strays_,
                      audited_cpu_time_, finished_, masks_matter_, changes_, last_images_, writes_,
-                     lone_faults_on_zeros_, guard_mappings_))
+                     lone_faults_on_zeros_, guard_mappings_, usual_slabs_, last_snapshot_, large_since_, counted_time_))
 };
 
 }  // namespace tine

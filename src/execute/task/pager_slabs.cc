@@ -22,6 +22,11 @@ constexpr std::size_t kFewestKeptBlocks = 1024;
 // A slab costs about as much as faults on a third of its pages. A task that has copied this many is likely to go on.
 constexpr std::uint64_t kPagesOfLongTask = (64 << 20) / kPageBytes;
 
+// Ten times what one costs.
+constexpr std::chrono::milliseconds kTimeWorthASlab{5};
+constexpr std::chrono::milliseconds kShortestTimeToCount{200};
+constexpr std::size_t kBlocksSealedInARow = 8 * std::size_t{kGroupBlocks};
+
 Range RangeOfGroup(BlockIndex group) { return {StartOf(group), StartOf(group + kGroupBlocks)}; }
 
 }  // namespace
@@ -53,6 +58,7 @@ Result<bool> Pager::TryMapSlab(BlockIndex needed) {
   const BlockIndex group = ReadableBlocks::GroupOf(needed);
   if (!HasSpareMappings() || !writable_.slabs().HasRoomFor(group)) return false;
   UnguardAround(group);
+  if (!large_since_) TimeWithLargeState();
 
   std::vector<std::pair<BlockIndex, Bytes>> images;
   EvictedMarks wild_stores(blobs_);
@@ -77,6 +83,7 @@ Result<bool> Pager::TryMapSlab(BlockIndex needed) {
     blocks.push_back(block);
   }
   private_.Remove(RangeOfGroup(group));
+  readable_.Remove(RangeOfGroup(group));
   writable_.AddToSlab(blocks);
   for (const BlockIndex block : blocks) TRY(Load(block, *writable_.Find(block)));
   for (const auto& [block, image] : images) CHECK(TRY(ApplyImage(block, image, wild_stores)));
@@ -104,8 +111,17 @@ void Pager::UnguardAround(BlockIndex group) {
   ForgetImages({StartOf(group - kGroupBlocks), StartOf(group + 2 * kGroupBlocks)});
 }
 
+std::chrono::nanoseconds Pager::TimeWithLargeState() {
+  const std::chrono::nanoseconds now = sandbox_.cpu_time();
+  if (!large_since_) large_since_ = now;
+  return now - *large_since_;
+}
+
 Result<> Pager::MoveDenseCopiesToSlabs() {
-  if (!budget_.MayLendMore() || !private_.IsWorthCounting()) return {};
+  if (!budget_.MayLendMore() || !private_.MayBeDense()) return {};
+  const std::chrono::nanoseconds time = TimeWithLargeState();
+  if (!private_.HasGrownSinceCount() && time < 2 * counted_time_ + kShortestTimeToCount) return {};
+  counted_time_ = time;
   const PhaseScope phase(Phase::kPaging);
   const std::map<BlockIndex, std::uint32_t> counts = TRY(private_.CountCopies());
   std::uint64_t pages = writable_.slabs().bytes() / kPageBytes;
@@ -118,6 +134,9 @@ Result<> Pager::MoveDenseCopiesToSlabs() {
     // A thinly written group grows by moving.
     const bool may_be_thin = pages >= kPagesOfLongTask && !budget_.IsMuchPinned();
     if (!is_front_of_fill && count < kGroupPages / (may_be_thin ? 8 : 2)) continue;
+    // A full one has no faults left to save, and gains only by its huge page.
+    const bool has_earned_it = time >= 2 * kTimeWorthASlab * (writable_.slabs().bytes() / kSlabBytes + 1);
+    if (!is_front_of_fill && count > kGroupPages / 4 * 3 && !has_earned_it) continue;
     BlockIndex block = group;
     while (!private_.Contains(block)) ++block;
     if (!TRY(TryMapSlab(block))) break;
@@ -128,6 +147,45 @@ Result<> Pager::MoveDenseCopiesToSlabs() {
   }
   TRY(sandbox_.Flush());
   return private_.CountAgainLater();
+}
+
+void Pager::RememberSlabs() {
+  usual_slabs_.clear();
+  const std::optional<std::chrono::nanoseconds> since = std::exchange(large_since_, std::nullopt);
+  counted_time_ = {};
+  if (!since) return;
+  for (const auto& [block, writable] : writable_.entries()) {
+    if (writable.is_in_slab() && block == ReadableBlocks::GroupOf(block)) usual_slabs_.push_back(block);
+  }
+  // Nobody looks at how much of them was written. So a wrong guess must cost little beside the task that led to it.
+  if (sandbox_.cpu_time() - *since < usual_slabs_.size() * kTimeWorthASlab) usual_slabs_.clear();
+}
+
+Result<> Pager::SealSlabsInParallel() {
+  while (!writable_.slabs().empty()) {
+    std::vector<std::pair<BlockIndex, WritableBlock*>> blocks;
+    for (auto& [block, writable] : writable_.entries()) {
+      if (writable.is_in_slab()) blocks.emplace_back(block, &writable);
+      if (blocks.size() * kBlockBytes >= budget_.limit_bytes() / 16) break;  // They are in memory twice for a while.
+    }
+    std::vector<std::optional<OwnWrite>> writes(blocks.size());
+    const auto seal = [&](std::size_t turn, TaskBlobs& blobs) -> Result<> {
+      BlockChanges changes;
+      for (std::size_t i = turn * kBlocksSealedInARow; i < std::min((turn + 1) * kBlocksSealedInARow, blocks.size());
+           ++i) {
+        const auto [block, writable] = blocks[i];
+        if (!writable->TakeChanges(changes)) continue;
+        writes[i] = TRY(WriteOf(block, changes, {writable->contents(), writable->baseline(), kAllPages}, blobs));
+      }
+      return {};
+    };
+    TRY(blobs_.MakeInParallel((blocks.size() + kBlocksSealedInARow - 1) / kBlocksSealedInARow, seal));
+    for (std::size_t i = 0; i < blocks.size(); ++i) {
+      if (writes[i]) evicted_.emplace(blocks[i].first, *std::move(writes[i]));
+      writable_.Remove(blocks[i].first);
+    }
+  }
+  return {};
 }
 
 bool Pager::MustGiveSlabsBack() const { return !writable_.slabs().empty() && budget_.WantsLentBack(); }

@@ -123,7 +123,8 @@ Result<bool> Pager::TryMapPrivate(BlockIndex block) {
   if (!protections().In({StartOf(first), StartOf(first + kGroupBlocks)}).empty()) return false;
   if (is_stack || HasEvictedMarks(block) || IsDense(block - 1) || IsDense(block + 1)) return false;
   sparse_faults_ = std::min(sparse_faults_ + 1, kSparseFaultsToGoPrivate);
-  if (sparse_faults_ < kSparseFaultsToGoPrivate || !private_.may_grow() || !HasSpareMappings()) return false;
+  if (sparse_faults_ < kSparseFaultsToGoPrivate && !(private_.has_groups() && IsDropped(RangeOf(block)))) return false;
+  if (!private_.may_grow() || !HasSpareMappings()) return false;
   const std::optional<Leaf> source = TRY(SourceOf(block));
   if (!source) return false;
 
@@ -157,11 +158,12 @@ Result<bool> Pager::TryMapSpan(BlockIndex block) {
   evicted_marks_.Narrow(gap);
   private_.Narrow(gap);
   // A workspace can only be searched upwards. Halving may leave some of the gap for another fault.
-  while (!gap.range().empty()) {
+  for (int turn = 1; !gap.range().empty(); ++turn) {
     const std::optional<BlockIndex> used = TRY(workspace_->NextInUse(gap.range().first_block()));
     if (!used) break;
     const bool is_below = *used < block;
-    gap.Avoid(RangeOf(is_below ? *used + std::to_underlying(block - std::to_underlying(*used)) / 2 : *used));
+    gap.Avoid(
+        RangeOf(is_below && turn % 4 == 0 ? *used + std::to_underlying(block - std::to_underlying(*used)) / 2 : *used));
     if (!is_below) break;
   }
   for (const abi::Protection& closed : protections().In(gap.range())) gap.Avoid(Range(closed.pages));
@@ -175,7 +177,9 @@ Result<bool> Pager::TryMapSpan(BlockIndex block) {
 
 bool Pager::IsDense(BlockIndex block) {
   const WritableBlock* writable = writable_.Find(block);
-  return writable != nullptr && writable->LooksDense();
+  if (writable == nullptr) return false;
+  // More is at stake beside a slab, so a byte in a third of the pages counts too.
+  return writable->LooksDense() || (writable->is_in_slab() && std::popcount(writable->Differences().pages()) >= 6);
 }
 
 std::uint32_t Pager::MappingsToWrite() const {
@@ -276,24 +280,32 @@ Result<> Pager::EvictPrivate(Range range) {
 }
 
 Result<> Pager::SetAside(BlockIndex block, const Block& contents, const Block& baseline, Pages pages) {
+  std::optional<OwnWrite> write = TRY(WriteOf(block, changes_, {contents, baseline, pages}, blobs_));
+  if (write) evicted_.emplace(block, *std::move(write));
+  return {};
+}
+
+Result<std::optional<OwnWrite>> Pager::WriteOf(BlockIndex block, const BlockChanges& changes, const Versions& versions,
+                                               TaskBlobs& blobs) const {
+  const auto& [contents, baseline, pages] = versions;
   OwnWrite write;
   Mask mask;
   if (masks_matter_) {
-    write.stored = Mask(changes_.stored);
-    write.changed = Mask(changes_.changed);
-    mask = write.changed.empty() ? write.stored : Mask(changes_.All());
+    write.stored = Mask(changes.stored);
+    write.changed = Mask(changes.changed);
+    mask = write.changed.empty() ? write.stored : Mask(changes.All());
     // An only child may well be a level of a divide and conquer, whose own children would each have to merge this.
     if (is_only_child_ && mask.code_bytes() > kMostNeedlessMaskBytes && mask.count() > kBlockBytes / 8 &&
         !Edit::CarriesWholeBlock(mask.count())) {
       mask = Mask::Full();
     }
   } else {
-    mask = SimpleCoverOf(Bitmap::OfDifferences(contents.data(), baseline.data(), pages));
+    mask = SimpleCoverOf(changes.stored.empty() ? changes.changed
+                                                : Bitmap::OfDifferences(contents.data(), baseline.data(), pages));
   }
-  if (mask.empty()) return {};
-  write.edit = TRY(Edit::Of(block, std::move(mask), contents, blobs_));
-  evicted_.emplace(block, std::move(write));
-  return {};
+  if (mask.empty()) return std::nullopt;
+  write.edit = TRY(Edit::Of(block, std::move(mask), contents, blobs));
+  return write;
 }
 
 }  // namespace tine

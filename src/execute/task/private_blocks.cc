@@ -19,6 +19,10 @@ constexpr std::uint64_t kMostGrowthBytes = 80 << 20;
 
 // Mapping a group again costs about as much as this many looks at it.
 constexpr std::uint32_t kMostIdleLooks = 32;
+constexpr std::uint32_t kTasksBeforeKeeping = 2;
+constexpr std::uint64_t kMostKeptShares = 4;
+constexpr std::size_t kFewestKeptSpans = 256;
+constexpr std::uint32_t kMostTasksWithSpans = 64;
 constexpr std::uint64_t kLeastCountedGrowthBytes = 32 << 20;
 
 BlockIndex GroupOf(BlockIndex block) { return block - std::to_underlying(block) % kGroupBlocks; }
@@ -26,6 +30,15 @@ std::uint32_t PlaceOf(BlockIndex block) { return std::to_underlying(block) % kGr
 Range RangeOfGroup(BlockIndex first) { return {StartOf(first), StartOf(first + kGroupBlocks)}; }
 abi::Range MarksOf(abi::Range range) { return {range.begin + abi::kMarksOffset, range.end + abi::kMarksOffset}; }
 bool IsZeros(const Frame& frame) { return frame.blob.bytes().empty(); }
+
+// Those of a group that have a bit in `blocks`.
+void AddBlocks(BlockIndex first, std::uint32_t blocks, Intervals& ranges) {
+  for (; blocks != 0; blocks &= blocks + (blocks & -blocks)) {
+    const BlockIndex begin = first + std::countr_zero(blocks);
+    const BlockIndex end = begin + std::countr_one(blocks >> std::countr_zero(blocks));
+    ranges.add(ranges.end(), IntervalOf({StartOf(begin), StartOf(end)}));
+  }
+}
 
 void PrefetchPage(const std::uint8_t* page) {
   for (std::uint32_t at = 0; at < kPageBytes; at += WrittenLine::kBytes) __builtin_prefetch(page + at, 0, 2);
@@ -104,10 +117,11 @@ Result<bool> PrivateBlocks::Measure() {
   return budget_.pressure() <= (is_beyond_own() ? kCrowded : kFull);
 }
 
-bool PrivateBlocks::IsWorthCounting() const {
-  return resident_bytes_ >= counted_bytes_ + counted_bytes_ / 4 + kLeastCountedGrowthBytes &&
-         resident_bytes_ >= 32 * page_table_bytes_;
+bool PrivateBlocks::HasGrownSinceCount() const {
+  return resident_bytes_ >= counted_bytes_ + counted_bytes_ / 4 + kLeastCountedGrowthBytes;
 }
+
+bool PrivateBlocks::MayBeDense() const { return resident_bytes_ >= std::max(kSlabBytes, 32 * page_table_bytes_); }
 
 Result<std::map<BlockIndex, std::uint32_t>> PrivateBlocks::CountCopies() {
   std::map<BlockIndex, std::uint32_t> counts;
@@ -131,35 +145,90 @@ Result<> PrivateBlocks::LookAndUndo(const Visitor& visit, const std::function<bo
   for (const auto& span : spans_) {
     if (!is_dropped(RangeOf(span))) wanted.add(span);
   }
-  Intervals dropped;
+  const bool are_spans_dropped = wanted.empty();
+  const bool may_keep = MayKeepDroppedCopies();
+  std::vector<BlockIndex> dropped;
+  std::vector<BlockIndex> kept;
   for (auto& [first, group] : groups_) {
     ++group.idle_looks;
-    if (!is_dropped(RangeOfGroup(first))) {
+    if (is_dropped(RangeOfGroup(first))) {
+      (may_keep && (group.watched != 0 || group.idle_looks >= kTasksBeforeKeeping) ? kept : dropped).push_back(first);
+    } else {
       wanted.add(wanted.end(), IntervalOf(RangeOfGroup(first)));
-      continue;
-    }
-    for (std::uint32_t rest = group.mapped; rest != 0; rest &= rest + (rest & -rest)) {
-      const BlockIndex begin = first + std::countr_zero(rest);
-      const BlockIndex end = begin + std::countr_one(rest >> std::countr_zero(rest));
-      dropped.add(dropped.end(), IntervalOf({StartOf(begin), StartOf(end)}));
     }
   }
   TRY(Scan(wanted, /*undo=*/true, visit));
-  for (const auto& blocks : dropped) {
-    sandbox_.DropCopies(RangeOf(blocks));
-    sandbox_.DropCopies(MarksOf(RangeOf(blocks)));
-  }
-  RemoveSpans({0, abi::kMemoryLimit});
+  DropCopies(dropped);
+  TRY(PutBackWritten(kept));
+  UndoSpans(are_spans_dropped);
   std::vector<BlockIndex> idle;
   for (const auto& [first, group] : groups_) {
     if (group.idle_looks >= kMostIdleLooks) idle.push_back(first);
   }
   for (const BlockIndex first : idle) Remove(RangeOfGroup(first));
   TRY(sandbox_.Flush());
-  if (wanted.empty() || empty()) resident_bytes_ = 0;
-  counted_bytes_ = resident_bytes_;
-  page_table_bytes_ = 0;
+  if (timer_runs_) TRY(CountAgainLater());
   Recharge();
+  return {};
+}
+
+bool PrivateBlocks::MayKeepDroppedCopies() {
+  kept_too_many_ |= spans_.empty() && resident_bytes_ > kMostKeptShares * own_bytes_;
+  return sandbox_.private_pages()->can_watch() && !kept_too_many_ && !budget_.IsMuchPinned();
+}
+
+void PrivateBlocks::DropCopies(std::span<const BlockIndex> groups) {
+  Intervals ranges;
+  for (const BlockIndex first : groups) {
+    AddBlocks(first, groups_.at(first).mapped, ranges);
+    groups_.at(first).watched = 0;
+  }
+  for (const auto& range : ranges) {
+    sandbox_.DropCopies(RangeOf(range));
+    sandbox_.DropCopies(MarksOf(RangeOf(range)));
+  }
+}
+
+Result<> PrivateBlocks::PutBackWritten(std::span<const BlockIndex> groups) {
+  const PrivatePages& kernel = *sandbox_.private_pages();
+  std::vector<BlockIndex> new_groups;
+  Intervals watched;
+  Intervals unwatched;
+  for (const BlockIndex first : groups) {
+    const Group& group = groups_.at(first);
+    if (group.watched != group.mapped) new_groups.push_back(first);
+    AddBlocks(first, group.mapped, group.watched == group.mapped ? watched : unwatched);
+  }
+  DropCopies(new_groups);
+  TRY(sandbox_.Flush());
+
+  std::vector<Address> pages;
+  std::vector<Address> marks;
+  for (const auto& range : watched) {
+    TRY(kernel.FindWritten(RangeOf(range), pages));
+    TRY(kernel.FindWritten(MarksOf(RangeOf(range)), marks));
+  }
+  for (const Address page : pages) {
+    Group& group = groups_.at(GroupOf(BlockOf(page)));
+    const Frame& baseline = group.baselines[PlaceOf(BlockOf(page))];
+    group.idle_looks = 0;
+    IsZeros(baseline) ? sandbox_.Clear({page, page + kPageBytes})
+                      : sandbox_.CopyFromArena({page, page + kPageBytes}, baseline.arena_offset + page % kBlockBytes);
+  }
+  for (const Address page : marks) sandbox_.Clear({page, page + kPageBytes});
+  TRY(sandbox_.Flush());
+
+  const bool are_watched = std::ranges::all_of(unwatched, [&](const auto& range) {
+    return kernel.Watch(RangeOf(range)) && kernel.Watch(MarksOf(RangeOf(range)));
+  });
+  if (are_watched) {
+    for (const BlockIndex first : new_groups) groups_.at(first).watched = groups_.at(first).mapped;
+    watched += unwatched;
+  }
+  for (const auto& range : watched) {
+    TRY(kernel.ForgetWrites(RangeOf(range)));
+    TRY(kernel.ForgetWrites(MarksOf(RangeOf(range))));
+  }
   return {};
 }
 
@@ -257,6 +326,18 @@ Result<> PrivateBlocks::Scan(const Intervals& ranges, bool undo, const Visitor& 
   return {};
 }
 
+// A few are soon mapped again. Many lie between what the parent wrote, and each would cost the next task a fault.
+void PrivateBlocks::UndoSpans(bool are_dropped) {
+  if (!are_dropped || spans_.iterative_size() < kFewestKeptSpans || ++tasks_with_spans_ % kMostTasksWithSpans == 0 ||
+      page_table_bytes_ > kMostKeptShares * own_bytes_) {
+    return RemoveSpans({0, abi::kMemoryLimit});
+  }
+  for (const auto& span : spans_) {
+    sandbox_.DropCopies(RangeOf(span));
+    sandbox_.DropCopies(MarksOf(RangeOf(span)));
+  }
+}
+
 void PrivateBlocks::RemoveSpans(Range range) {
   for (const auto& span : spans_& IntervalOf(range)) {
     sandbox_.Unmap(RangeOf(span));
@@ -291,6 +372,7 @@ void PrivateBlocks::Remove(Range range) {
       sandbox_.Unmap(MarksOf(RangeOf(block)));
       group.baselines[PlaceOf(block)] = {};
       group.mapped &= ~(1U << PlaceOf(block));
+      group.watched &= group.mapped;
       --blocks_;
     }
     if (group.mapped == 0) {
@@ -301,7 +383,6 @@ void PrivateBlocks::Remove(Range range) {
     if (group.mapped != mapped_before) AddMappings(group, 2);  // The hole may have split two.
     ++at;
   }
-  if (empty()) resident_bytes_ = page_table_bytes_ = counted_bytes_ = 0;
   Recharge();
 }
 
@@ -312,6 +393,10 @@ void PrivateBlocks::AddMappings(Group& group, std::int32_t count) {
 }
 
 void PrivateBlocks::Recharge() {
+  if (empty()) {
+    resident_bytes_ = page_table_bytes_ = counted_bytes_ = 0;
+    kept_too_many_ = false;
+  }
   charge_.Resize(bytes());
   const bool needs_timer = !spans_.empty() || 2 * kBlockBytes * blocks_ > kMostGrowthBytes;
   if (std::exchange(timer_runs_, needs_timer) == needs_timer) return;

@@ -15,8 +15,8 @@ namespace tine {
 // block costs next to nothing until it is written, and then costs by the page. But the node cannot see those pages: it
 // asks the kernel which there are, and has the monitor copy them out. See journal/sparse-writes.md.
 //
-// A *span* is any number of such blocks that start as zeros, terabytes perhaps. It costs nothing for each of them, and
-// goes with its task. See journal/sparse-memories.md.
+// A *span* is any number of such blocks that start as zeros, terabytes perhaps. It costs nothing for each of them.
+// See journal/sparse-memories.md.
 class PrivateBlocks {
  public:
   // They are best added a group at a time.
@@ -33,6 +33,7 @@ class PrivateBlocks {
 
   bool empty() const { return groups_.empty() && spans_.empty(); }
   bool Contains(BlockIndex block) const;
+  bool has_groups() const { return !groups_.empty(); }
   std::uint64_t bytes() const;
   bool is_beyond_own() const { return bytes() > own_bytes_; }
   // At least as many as they take in the sandbox.
@@ -48,15 +49,16 @@ class PrivateBlocks {
   void Narrow(Gap& gap) const;
   // After a TimerExpired. Returns whether they may stay.
   Result<bool> Measure();
-  // How many pages have been copied in each group. That is worth asking once there are many more, not far apart.
-  bool IsWorthCounting() const;
+  // How many pages have been copied in each group.
+  bool HasGrownSinceCount() const;
+  bool MayBeDense() const;
   Result<std::map<BlockIndex, std::uint32_t>> CountCopies();
   Result<> CountAgainLater();
 
   // Each visits the blocks that have changes, in order. The first leaves them as they are. The second puts every block
   // back to its baseline, and keeps the pages that were written, since the next sibling tends to write the same ones.
   Result<> Look(Range range, const Visitor& visit, EvictedMarks* kept = nullptr);
-  // It does not look at a group or span that `is_dropped`, but has the kernel drop its copies.
+  // It puts back a group or span that `is_dropped` without a look. See journal/undoing-tests.md.
   Result<> LookAndUndo(const Visitor& visit, const std::function<bool(Range)>& is_dropped);
   // Their changes and marks are lost.
   void Remove(Range range);
@@ -69,6 +71,7 @@ class PrivateBlocks {
     std::uint32_t mapped = 0;  // A bit for each block.
     std::uint32_t mappings = 0;
     std::uint32_t idle_looks = 0;
+    std::uint32_t watched = 0;  // Those in which each page that the kernel calls unwritten is as in the baseline.
     std::array<Frame, kGroupBlocks> baselines;  // Empty: zeros.
   };
 
@@ -87,6 +90,11 @@ class PrivateBlocks {
   // Appends the written lines of the page at that place in the tray. Returns whether it has any.
   bool Compare(const Copy& copy, std::size_t place, bool undo, std::vector<WrittenLine>& lines);
   Result<> Scan(const Intervals& ranges, bool undo, const Visitor& visit, EvictedMarks* kept = nullptr);
+  // Each is for whole groups. The second keeps the copies, which saves the next task making them.
+  void DropCopies(std::span<const BlockIndex> groups);
+  Result<> PutBackWritten(std::span<const BlockIndex> groups);
+  bool MayKeepDroppedCopies();
+  void UndoSpans(bool are_dropped);
   void RemoveSpans(Range range);
   void KeepWildStores(Address page, std::size_t place, EvictedMarks& kept) const;
   void AddMappings(Group& group, std::int32_t count);
@@ -97,12 +105,14 @@ class PrivateBlocks {
   const std::uint64_t own_bytes_;
   std::map<BlockIndex, Group> groups_;  // By first block. None is empty.
   Intervals spans_;
+  std::uint32_t tasks_with_spans_ = 0;
   std::size_t joined_spans_ = 0;  // The kernel may keep these apart.
   std::uint64_t blocks_ = 0;      // Of the groups, as are these.
   std::size_t mappings_ = 0;
   std::uint64_t resident_bytes_ = 0;    // When last measured.
   std::uint64_t page_table_bytes_ = 0;  // Likewise, if there are spans.
   std::uint64_t counted_bytes_ = 0;     // What was resident after the last count.
+  bool kept_too_many_ = false;          // Tasks write ever other pages.
   bool timer_runs_ = false;
   ledger::Charge charge_{ledger::Tag::kNobody};
 };

@@ -149,6 +149,7 @@ void ScratchSlabs::Make(Extent& extent, std::uint32_t slab) {
 
 void ScratchSlabs::Free(Extent& extent, std::uint32_t slab) {
   extent.is_made.reset(slab);
+  std::ignore = sandbox_.Flush();  // A mapping that is still queued would fill it again. An error will come again.
   if (madvise(BytesAt(extent, slab * kFramesPerSlab, kSlabBytes).data(), kSlabBytes, MADV_REMOVE) == 0) {
     extent.used[slab] = 0;
   } else {

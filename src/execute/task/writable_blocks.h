@@ -73,6 +73,8 @@ class WritableBlock {
   bool is_idle() const;
   bool is_new() const { return uses_ == 0; }
   bool is_hot() const { return uses_ > 1; }
+  bool was_viewed() const { return was_viewed_; }  // By the node, for the task.
+  void OnViewed() { was_viewed_ = true; }
   void Used();
   void MakeHot() { uses_ = kMostIdleLooks; }
 
@@ -91,6 +93,7 @@ class WritableBlock {
   std::optional<Leaf> leaf_;
   std::optional<std::pair<Hash, Mask>> base_and_edited_;  // Of `leaf_`. Means nothing without one.
   OpenPages open_pages_;
+  bool was_viewed_ = false;
   std::uint32_t uses_ = 0;
   std::uint32_t idle_looks_ = 0;
 };

@@ -17,7 +17,7 @@ using enum Finding::Verdict;
 constexpr std::uint64_t kTasksPerSlot = 16;
 constexpr std::uint64_t kMostWaitingTasks = 2048;
 constexpr std::uint64_t kProcessesPerTask = 2;
-constexpr std::uint64_t kFilesPerTask = 7;
+constexpr std::uint64_t kFilesPerTask = 8;
 constexpr std::uint64_t kMostConnections = 4096;
 constexpr std::uint64_t kLeastWithNoTasks = 64;
 // A sandbox's window can come close to this, which is Linux's default.

@@ -60,7 +60,7 @@ struct Filter {
     Return(SECCOMP_RET_ALLOW);
   }
 
-  sock_filter program[160] = {};
+  sock_filter program[176] = {};
   std::uint16_t size = 0;
 };
 
@@ -74,6 +74,7 @@ constexpr Filter kFilter = [] {
   // A hostile program can make each of these with any other arguments. Numbers of the x32 ABI match none of them.
   filter.Allow({Number(SYS_read), Argument(0, kOrdersPipe)});
   filter.Allow({Number(SYS_write), Argument(0, kReportsPipe)});
+  filter.Allow({Number(SYS_pread64), Argument(0, kArenaFile)});
   filter.Allow({Number(SYS_rt_sigreturn)});
   filter.Allow({Number(SYS_munmap)});
   filter.Allow({Number(SYS_mprotect), Argument(2, PROT_READ)});

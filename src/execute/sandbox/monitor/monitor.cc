@@ -127,6 +127,15 @@ long CloseParked(const Change& park) {
   return stays.empty() ? 0 : SetOpen(kParking + stays.begin, stays.size(), false);
 }
 
+long CopyFromArena(abi::Range range, std::uint64_t offset) {
+  for (std::uint64_t done = 0; done < range.size();) {
+    const long count = Syscall(SYS_pread64, kArenaFile, range.begin + done, range.size() - done, offset + done);
+    if (count <= 0) return -1;
+    done += count;
+  }
+  return 0;
+}
+
 long Make(const Change& change) {
   const auto& [kind, range, offset] = change;
   const auto [protection, flags, file] = ArgumentsFor(kind);
@@ -156,6 +165,11 @@ long Make(const Change& change) {
       return SetOpen(range.begin, range.size(), true);
     case Change::Kind::kHide:
       return Syscall(SYS_prctl, PR_SET_DUMPABLE, 0);
+    case Change::Kind::kClear:
+      Clear(range.begin, range.size());
+      return 0;
+    case Change::Kind::kCopyFromArena:
+      return CopyFromArena(range, offset);
     case Change::Kind::kRestoreFromTray:
       SetTrayOpen(true);
       Copy(range.begin, reinterpret_cast<abi::Address>(&control.tray.contents[offset]), range.size());

@@ -2,6 +2,7 @@
 
 #include <asm/prctl.h>
 #include <fcntl.h>
+#include <linux/userfaultfd.h>
 #include <sys/prctl.h>
 #include <time.h>
 
@@ -95,6 +96,7 @@ void Start() {
   MakeChanges();  // The program's code and constants.
   Must(Syscall(SYS_close_range, 0, kOrdersPipe - 1));
   Must(Syscall(SYS_close_range, kImageFile, ~0U));
+  Syscall(SYS_userfaultfd, UFFD_USER_MODE_ONLY);  // kFaultsFile.
 
   if (!InstallFilter()) Quit(Exit::kCannotFilter);
   for (;;) ReportAndWait(Report::Event::kWaiting);

@@ -83,7 +83,9 @@ long SetBreak(Address wanted) {
 
 long MapZeros(std::size_t size_bytes) {
   if (size_bytes > kProgramHeap.size()) return -ENOMEM;
-  const Address pages = task.heap.AllocateZeroed(RoundUp(size_bytes, kPageBytes), kPageBytes);
+  // So that round parts of a large one are whole blocks, which GiveUp need not read.
+  const std::uint64_t alignment = size_bytes >= 16 * abi::kMiB ? abi::kBlockBytes : kPageBytes;
+  const Address pages = task.heap.AllocateZeroed(RoundUp(size_bytes, kPageBytes), alignment);
   if (pages == 0) return -ENOMEM;
   AddMappedPages({PagesAt(pages, size_bytes), pages});
   return static_cast<long>(pages);
