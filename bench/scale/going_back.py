@@ -1,6 +1,6 @@
 """How long gdb takes to reach the failure of a long test, or an earlier time, from cold; and then to go backwards.
 
-The test runs on a cluster, and fails after ten minutes. A case is its state, in KiB.
+The test runs on a cluster, and fails after ten minutes, and a tiny one a minute later. A case is its state, in KiB.
 """
 
 import re
@@ -46,12 +46,13 @@ def measure(cluster: ClusterClient, run: str) -> None:
 
 
 def main() -> None:
-    options = rig.parse_arguments(__doc__, nodes=3, cases=["2048", "102400"])
+    options = rig.parse_arguments(__doc__, nodes=4, cases=["2048", "102400"])
     program = compile_program(Path(__file__).resolve().with_suffix(".cc"))
     with rig.local_cluster(options.nodes, options.slots) as cluster:
 
         def submit(state_kib: str, seconds: float) -> str:
-            return str(cluster.submit("--tests", write_list(cluster.folder, {"test": [state_kib, str(round(seconds))]}), program))
+            tests = {"test": [state_kib, str(round(seconds))], "longer": ["64", str(round(1.1 * seconds))]}
+            return str(cluster.submit("--tests", write_list(cluster.folder, {**tests}), program))
 
         short = submit("64", 0)
         runs = {state_kib: submit(state_kib, 600 * options.scale) for state_kib in options.cases}
@@ -63,7 +64,7 @@ def main() -> None:
         print(f"Checkpoints took {checkpoints_s / cpu_s:.2%} of {cpu_s:.0f} s of processor time")
         for state_kib, run in runs.items():
             kept = exported_bytes(cluster, run) - exported_bytes(cluster, short)
-            print(f"{state_kib} KiB: its checkpoints and its log are {kept / 1e6:.1f} MB")
+            print(f"{state_kib} KiB: both tests' checkpoints and logs are {kept / 1e6:.1f} MB")
             measure(cluster, run)
 
 

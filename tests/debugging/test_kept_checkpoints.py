@@ -34,6 +34,27 @@ def test_a_failed_task_keeps_checkpoints_up_to_its_very_failure(tine, ending, ta
     assert (tmp_path / "out/sim.log").read_bytes() == failed.files["sim.log"]
 
 
+LOGS_AND_FAILS = """#include <cstdio>
+#include <cstdlib>
+unsigned long state = 1;
+int main() {
+  std::FILE* log = std::fopen("sim.log", "w");
+  for (int line = 0; line < 4000; ++line) std::fprintf(log, "%1000d\\n", line);
+  std::fclose(log);
+  for (long i = 0; i < 1'500'000'000; ++i) state = (state ^ state >> 29) * 0x9e3779b97f4a7c15;
+  std::printf("%lu\\n", state);
+  std::abort();
+}
+"""
+
+
+def test_a_replay_from_a_checkpoint_takes_more_though_it_lacks_the_earlier_log(tine):
+    run = tine.run("--no-backtrace", compile_program(LOGS_AND_FAILS, "-O2")).result["run"]
+    kept = gdb(tine, run, "0", LIST).count("checkpoint after")
+    text = at_end(tine, run, "0", "watch state", "reverse-continue", "reverse-stepi 30", LIST)
+    assert text.count("checkpoint after") > kept >= 2, text
+
+
 def test_checkpoints_change_no_hash(tine):
     program = compile_program(SOURCE)
     first = tine.run("--no-backtrace", program, "--", 1500, "abort")

@@ -112,8 +112,9 @@ void PackSaver::Add(EndedCheckpoints ended) {
     const MutexLock lock(mutex_);
     awaited_checkpoints_.extract(awaited);
   };
-  const auto save = [this, forget, ended = std::move(ended)] {
-    const Result<> saved = Save(ended);
+  const std::stop_source enough;
+  const auto save = [this, forget, enough, ended = std::move(ended)] {
+    const Result<> saved = Save(ended, enough);
     spdlog::log(ended.passed ? spdlog::level::debug : spdlog::level::info, "run {}: task {} keeps {}",
                 ToString(ended.run), ended.offered->task.ToString(),
                 saved ? "its checkpoints" : "no checkpoints: " + saved.error().message);
@@ -121,15 +122,20 @@ void PackSaver::Add(EndedCheckpoints ended) {
   };
   {
     const MutexLock lock(mutex_);
-    awaited_checkpoints_.insert(awaited);
+    awaited_checkpoints_.emplace(awaited, enough);
   }
   if (!checkpoint_pool_.Post(save)) forget();
 }
 
 bool PackSaver::Flush(RunId run) {
   const MutexLock lock(mutex_);
-  bool is_done = std::ranges::none_of(
-      awaited_checkpoints_, [&](const auto& awaited) { return awaited.first == run && !Passed(awaited.second); });
+  bool is_done = true;
+  for (auto& [awaited, enough] : awaited_checkpoints_) {
+    if (awaited.first != run) continue;
+    // Half of the time is left for sending those that have been packed.
+    if (Passed(awaited.second - kPatienceWithCheckpoints / 2)) enough.request_stop();
+    is_done &= Passed(awaited.second);
+  }
   for (Batch& batch : batches_) {
     if (batch.run != run) continue;
     is_done = false;
@@ -205,9 +211,10 @@ Result<> PackSaver::Save(const Batch& batch, NodeId lead) {
   return Send({batch.run, batch.bytes, batch.passed}, lead, blobs, [&] { return WritePack(batch.tasks, blobs); });
 }
 
-Result<> PackSaver::Save(const EndedCheckpoints& ended) {
+Result<> PackSaver::Save(const EndedCheckpoints& ended, std::stop_source enough) {
+  const std::stop_callback pass_on(stop_.get_token(), [&] { enough.request_stop(); });
   ScratchBlobs blobs(scratch_folder_, FullBytes());
-  const CheckpointPack written = TRY(WriteCheckpointPack(*ended.offered, blobs, stop_.get_token()));
+  const CheckpointPack written = TRY(WriteCheckpointPack(*ended.offered, blobs, enough.get_token()));
   const std::optional<NodeId> lead = ended.local->lead();
   if (!lead) return Fail(ErrorKind::kCancelled, "the run has ended");
   return Send({ended.run, written.pack.file.size, ended.passed}, *lead, blobs,

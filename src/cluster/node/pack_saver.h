@@ -3,7 +3,6 @@
 #include <condition_variable>
 #include <filesystem>
 #include <list>
-#include <set>
 
 #include "base/worker_pool.h"
 #include "cluster/node/catalog.h"
@@ -47,7 +46,7 @@ class PackSaver {
   void Work();
   bool SaveOrSayWhy(const Batch& batch, NodeId lead);
   Result<> Save(const Batch& batch, NodeId lead);
-  Result<> Save(const EndedCheckpoints& ended);
+  Result<> Save(const EndedCheckpoints& ended, std::stop_source enough);
   // `write` is called once there are holders with room, and leaves the pack in `blobs`.
   Result<> Send(PlacePack request, NodeId lead, BlobSource& blobs, const std::function<Result<PackContents>()>& write);
 
@@ -61,7 +60,7 @@ class PackSaver {
   std::list<Batch> batches_ GUARDED_BY(mutex_);               // The oldest first.
   std::map<RunId, Deadline> quiet_until_ GUARDED_BY(mutex_);  // These have just had a pack that was not full.
   std::size_t threads_ GUARDED_BY(mutex_) = 0;
-  std::multiset<std::pair<RunId, Deadline>> awaited_checkpoints_ GUARDED_BY(mutex_);
+  std::multimap<std::pair<RunId, Deadline>, std::stop_source> awaited_checkpoints_ GUARDED_BY(mutex_);
 
   WorkerPool pool_;
   WorkerPool checkpoint_pool_;

@@ -44,6 +44,7 @@ void CheckpointWriter::AddOwnBlob(const Hash& hash, bool is_chunk) {
   }
   if (!status_ || (is_chunk ? keeper_->RetainChunk(hash) : Retain(hash))) return;
   std::optional<Blob> blob = cache.Find(hash);
+  if (!blob && is_chunk && blobs_.has_earlier_chunks()) return;  // It was left out of the one that this went on from.
   if (!blob) {
     status_ = Fail(ErrorKind::kUnavailable, "one of the task's blobs cannot be read back");
     return;
