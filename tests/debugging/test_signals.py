@@ -281,3 +281,10 @@ def test_a_simulator_of_ones_own_is_stopped_by_set_time(tine, compile_program):
     assert (blamed["time"], blamed["old"], blamed["new"]) == (140, "70", "140") and blamed["source"].endswith("program.cc:11"), blamed
     assert blame(tine, run, "0.0", 180, "untouched[9000000]:900000")["source"] == "its first value"
     assert "first evaluation is later, at time 10" in refusal(tine, "peek", run, "--task", "0", "--time", 9, "sum")
+
+
+def test_a_program_with_no_simulator_has_an_end_but_no_time(tine, compile_program):
+    run = tine.run(compile_program("int errors; int main() { return errors = 3; }")).result["run"]
+    assert peek(tine, run, "0", None, "errors") == 3
+    assert "has no simulated time" in refusal(tine, "peek", run, "--task", "0", "--time", 9, "errors")
+    assert "evaluated nothing" in refusal(tine, "blame", run, "--task", "0", "--end", "errors")

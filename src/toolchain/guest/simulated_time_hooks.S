@@ -1,6 +1,6 @@
 // A debugger replaces the first abi::kHookBytes of each with a jump. See abi/simulator.h.
 
-        .text
+        .section .text.hooks, "axR", @progbits  // Retained, since --end works without a simulator too.
 
 .macro HOOK name
         .globl \name

@@ -65,7 +65,7 @@ Result<LatestValues> HistoryOf(TaskTimeline& timeline, std::span<const TaskStret
   if (last < first) return history;
   const Halt end = TRY(timeline.Replay(from[0], plan, stop));
   TRY(end.CheckHasTime());
-  TRY(sampler.Finish());
+  if (end.simulation.evaluations > 0) TRY(sampler.Finish());
   return history;
 }
 
