@@ -33,6 +33,20 @@ A traced model does not hold its wires either: the generated `trace_full` functi
 have interpreted those functions. Instead the probe calls them with a made-up buffer whose table of enabled signals is all zeros. Verilator then stores each value and writes nothing, in 5.006 as in 5.052.
 Events alone skip that test, so their flags are cleared for the call.
 
+## Figures
+
+A model of two registers, 30 million evaluations, least processor time of four runs on a busy host:
+
+| Release 0.3.0 | With the count and the empty hooks | Replayed with the probe | Watching a signal that is still | One that changes in each cycle |
+|---|---|---|---|---|
+| 22 ns an evaluation | 25 | 46 | 86 | 108 |
+
+So every run pays 2 or 3 ns an evaluation, though the first two columns differ in other ways too. On so small a model a replay is two to four times slower. On VeeR EL2, at 9 µs an evaluation, `blame` through a whole test
+took 400 core-seconds where the test had taken 392. Sixteen idle cores should make that 25 to 30 s; we had none, and waited 154 s. [The manual](../docs/signals.md#how-soon-they-answer) has the other times.
+
+**What the small tests missed.** The first test of ten minutes failed at once, with "a jump to where there is no code". The probe had been the first to read a block, and a fault outside the program's code was taken for a wild jump.
+In small models the task had always mapped the block already.
+
 ## Checks
 
 `tests/debugging/test_signals.py` compares with a plain build's own dump, under both Verilators. By hand, `tine wave` of a whole test was compared with the dump that a traced build wrote for itself:
