@@ -48,6 +48,9 @@ Times native, over 1.2 GB, with marks in every task, across all the ways that `m
 **A wrong guess.** We took `MADV_COLLAPSE` for a cheap call. The wall time was 1.6 to 2.0 times native, and the profile showed `queue_work_on`. By our reading of Linux, each call waits for a kernel thread on every busy core.
 Slabs, and the arena's too, are now asked for several at a time, up to a quarter and a sixteenth of what is there. That was not timed by itself.
 
+[Without marks](two-bodies.md) the first two rows fell to 0.63 to 0.71. A table of pages that are made at their first write took 1.8, at 600 MB, since its fill looked too thin to go on in slabs.
+Counting any change in a third of a block's pages as dense gave 1.2, at 1.2 GB.
+
 **The root seals its slabs on eight threads.** With 1 GB, that took the wall time from 1.55 times native to 1.05, at the same processor time.
 
 ## Weak

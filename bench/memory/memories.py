@@ -113,12 +113,13 @@ def compare(runs: list[list[str]], name: str, shape: Shape, way: str, repeats: i
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("shapes", nargs="*", default=list(SHAPES), help=f"NAME or NAME:MIB, of: {', '.join(SHAPES)}")
-    parser.add_argument("--tine", action="append", type=os.path.abspath, required=True, help="a `tine` command; each is a column")
+    parser.add_argument("--tine", action="append", required=True, help="a `tine` command; each is a column")
     parser.add_argument("--ways", default=",".join(WAYS))
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--memory", default="12G")
     parser.add_argument("--limit", default="30", help="seconds, after which a run counts as failed")
     options = parser.parse_args()
+    options.tine = [os.path.abspath(tine) for tine in options.tine]
     with tempfile.TemporaryDirectory(prefix="tine-bench-") as folder:
         os.chdir(folder)
         subprocess.run(["clang++-19", "-std=c++20", "-O2", "-march=x86-64-v3", SOURCE, "-o", "plain"], check=True)
