@@ -53,4 +53,4 @@ The measure is of blocks written, so it overstates a task whose blocks are alike
 
 ## Not built
 
-Preemption by parking a task, and history for forks below the root's. Those have only their costs.
+History for forks below the root's. Those have only their costs. [Preemption](preemption.md) came later.

@@ -57,5 +57,5 @@ In the simulator, killing any of five nodes at any of ten moments of a job of 12
 
 - A task that has forked takes no more checkpoints, and is not moved by a drain.
 - A finished task's bulky memory is on its node alone. After 30 s its checkpoint is gone too.
-- A lost task waits for a free slot. It stops no other.
+- A lost task waits for a free slot, unless it may [preempt](preemption.md) another.
 - A damaged blob stays in a holder's file until that is rewritten. A task that needs it meanwhile starts over.

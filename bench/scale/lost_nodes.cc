@@ -29,6 +29,7 @@ int main(int argc, char** argv) {
   Flags flags(argc, argv);
   const std::uint64_t tests = flags.Number("--tests", 500);
   const auto boot = static_cast<double>(flags.Number("--boot", 20));
+  const auto shortest = static_cast<double>(flags.Number("--shortest", 0));
   const auto longest = static_cast<double>(flags.Number("--longest", 80));
   const std::size_t state_words = flags.Number("--state-kib", 512) * 128;
   std::mt19937_64 draw(flags.Number("--seed", 1));
@@ -37,7 +38,7 @@ int main(int argc, char** argv) {
   std::lognormal_distribution<double> length(std::log(kMedianUnits), 1.5);
   std::vector<double> units(tests);
   double total = 0;
-  for (double& one : units) total += one = std::min(longest, length(draw));
+  for (double& one : units) total += one = std::min(longest, std::max(shortest, length(draw)));
 
   std::uint64_t sum = Simulate(draw(), boot, state_words);
   std::vector<std::uint64_t> results(tests);

@@ -54,7 +54,7 @@ def test_each_node_is_a_process_group_with_a_folder_and_down_ends_them_all(start
 
     processes = [pid for node in nodes for pid in processes_of(node)]
     os.killpg(nodes[0]["pid"], signal.SIGSTOP)
-    cluster.down()
+    cluster.check("cluster", "down")
     assert not any(map(is_running, processes))
     assert states(cluster) == ["down"] * count
 
@@ -79,7 +79,7 @@ def test_restart_brings_back_a_running_a_paused_a_killed_and_a_wiped_node(start_
 
 def test_a_node_answers_without_a_quorum_and_up_starts_only_what_is_missing(start_cluster):
     cluster = start_cluster(3, "--slots", 1)
-    cluster.down()
+    cluster.check("cluster", "down")
     cluster.restart("n1")
     alone = cluster.nodes()[1]
     assert (alone["state"], alone["ready"]) == ("up", False)
@@ -111,12 +111,12 @@ def test_a_node_that_wakes_from_a_long_pause_restarts_its_etcd(start_cluster):
 
 def test_down_spares_a_process_that_has_a_dead_nodes_id(start_cluster):
     cluster = start_cluster(1)
-    cluster.down()
+    cluster.check("cluster", "down")
     with subprocess.Popen(["cat"], stdin=subprocess.PIPE, start_new_session=True) as stranger:
         pid_file = cluster.dir / "nodes/n0/pid"
         pid_file.write_text(f"{stranger.pid}\n" + pid_file.read_text().partition("\n")[2])
         assert cluster.nodes()[0]["pid"] is None
-        cluster.down()
+        cluster.check("cluster", "down")
         assert stranger.poll() is None
 
 
@@ -132,7 +132,7 @@ def test_clusters_start_at_once_and_keep_no_pipe_of_the_caller(tmp_path):
 @pytest.mark.parametrize("offset", [1, 2], ids=["node", "etcd"])
 def test_a_port_in_use_is_named_and_nothing_is_left_running(start_cluster, offset):
     cluster = start_cluster(2)
-    cluster.down()
+    cluster.check("cluster", "down")
     host, first_port = cluster.nodes()[0]["address"].split(":")
     port = int(first_port) + offset
     with socket.create_server((host, port)):

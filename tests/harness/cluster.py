@@ -53,7 +53,7 @@ class Cluster(ClusterClient):
     def __exit__(self, *_):
         super().__exit__()
         try:
-            self("cluster", "down", "--cluster", self.dir, timeout_s=60)
+            self("cluster", "down", "--kill", "--cluster", self.dir, timeout_s=60)
         finally:
             self._kill_leftovers()
             # pytest keeps its folders, and each member of etcd sets aside over 100 MB. The logs stay.
@@ -65,7 +65,8 @@ class Cluster(ClusterClient):
         return self
 
     def down(self):
-        self.check("cluster", "down", "--cluster", self.dir)
+        """As if every node crashed."""
+        self.check("cluster", "down", "--kill", "--cluster", self.dir)
 
     def restart(self, node_id):
         self.check("cluster", "restart", "--cluster", self.dir, "--node", node_id)

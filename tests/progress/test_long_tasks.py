@@ -1,13 +1,16 @@
 """Losing a node, the lead too, costs a long task only the work since its last checkpoint."""
 
+import contextlib
 import os
 import re
 import signal
+import time
 
 import pytest
 
 from harness.gated import GATED_TESTS, GatedJob
-from harness.processes import wait_until
+from harness.processes import is_running, wait_until
+from test_waits import busy_sandbox
 
 FLAGS = ("--slots", 1, "--memory", "256M")
 
@@ -120,4 +123,59 @@ def test_a_node_that_is_leaving_saves_its_test_first(start_cluster, start_job, h
         os.kill(cluster.node(node)["pid"], signal.SIGTERM)
     await_resumed(job, "0.0")
     wait_until(lambda: busy_nodes(cluster) - {node}, "another node runs it")
+    job.finish()
+
+
+@pytest.mark.parametrize("how", ["down", "sigterm"])
+def test_a_cluster_that_is_stopped_all_at_once_saves_its_tests_first(start_cluster, start_job, how):
+    """They are as large as the last. They log values too, so saving them needs the nodes that have nothing to save."""
+    cluster = start_cluster(5, "--slots", 1, "--memory", "1G")
+    job = start_job(cluster, tests=2, mebibytes=64)
+    wait_until(lambda: len(busy_nodes(cluster)) >= 2, "the tests have spread")
+    time.sleep(2)  # A task of under a second is not worth saving.
+    await_logging(cluster, job.run, times=4)
+    if how == "sigterm":
+        pids = [node["pid"] for node in cluster.nodes()]
+        for pid in pids:
+            os.kill(pid, signal.SIGTERM)
+        wait_until(lambda: not any(map(is_running, pids)), "the nodes have stopped")
+    cluster.check("cluster", "down")
+    saved = set(re.findall(r"task (\S+) is saved after", cluster.node_logs()))
+    assert saved == {"0.0", "0.1"}, cluster.node_logs()
+    earlier = cluster.node_logs()
+    cluster.check("cluster", "up")
+    for task in saved:
+        await_resumed(job, task, times=earlier.count(f"task {task} goes on from") + 1)
+    job.finish()
+
+
+def test_a_node_can_be_destroyed_as_soon_as_it_is_drained_though_no_slot_is_free(start_cluster, start_job):
+    cluster = start_cluster(4, "--slots", 1, "--memory", "1G")
+    job = start_job(cluster, tests=4, mebibytes=32)
+    wait_until(lambda: len(busy_nodes(cluster)) == 4, "the tests have spread")
+    time.sleep(2)  # Likewise.
+    await_logging(cluster, job.run, times=4)
+    node = min(busy_nodes(cluster) - {cluster.lead_of(job.run)})
+    cluster.check("cluster", "drain", "--node", node)
+    cluster.destroy(node)
+    saved = re.findall(rf"\[{node}\].* task (\S+) is saved after", cluster.node_logs())
+    assert saved and all(holders(job, task) for task in saved), cluster.node_logs()
+    job.finish()
+    assert all(f"task {task} goes on from" in cluster.node_logs() for task in saved), cluster.node_logs()
+
+
+def test_a_test_that_gets_a_third_of_a_processor_goes_on_at_an_idle_node(start_cluster, start_job):
+    cluster = start_cluster(3, *FLAGS)
+    job = start_job(cluster, tests=1)
+    await_copy(job, "0.0")
+    sandbox = wait_until(lambda: next(filter(None, (busy_sandbox(node["pid"]) for node in cluster.nodes())), None), "it is seen running")
+
+    def has_moved():
+        with contextlib.suppress(ProcessLookupError):
+            for number, seconds in ((signal.SIGSTOP, 0.2), (signal.SIGCONT, 0.1)):
+                os.kill(sandbox, number)
+                time.sleep(seconds)
+        return "task 0.0 goes on from its checkpoint" in cluster.node_logs()
+
+    wait_until(has_moved, "another node has it")
     job.finish()

@@ -150,7 +150,7 @@ def freeze_cluster(scratch: Path, data: Path) -> Json:
         unfinished = cluster.submit(*recorder.sampler(), "slow")
         wait_until(lambda: "5000" in cluster("logs", unfinished).stdout, "the slow job has shown what rests on its log")
         text = cluster.check("logs", unfinished)
-        cluster.down()
+        cluster.check("cluster", "down")
         shutil.copytree(cluster.dir, data / "cluster", ignore=shutil.ignore_patterns("log", "pid", "output"))
         return {"cluster": runs, "binned": binned, "purged": purged, "unfinished": {"run": unfinished, "stdout": text}}
 

@@ -4,11 +4,13 @@
 #include <sys/file.h>
 
 #include <algorithm>
+#include <csignal>
 #include <map>
 #include <random>
 #include <thread>
 
 #include "base/fd.h"
+#include "base/process.h"
 #include "base/small_file.h"
 #include "cluster/config/data_folder.h"
 #include "cluster/config/node_process.h"
@@ -288,6 +290,25 @@ Result<std::vector<HostPort>> FreeLocalAddresses(const ClusterConfig& cluster, u
     if (ListenOn(next)) addresses.push_back(next);
   }
   return addresses;
+}
+
+void SaveLocalTasks(const fs::path& path) {
+  constexpr std::chrono::seconds kLongestSaving{11};  // A node gives up after ten.
+  const ClusterFolder folder(path);
+  const Result<ClientConfig> client = ClientConfig::Load(path);
+  if (!client) return;
+  std::vector<NodeId> nodes = folder.ListNodes();
+  std::erase_if(nodes, [&](NodeId node) { return !IsThere(folder, node); });
+  const std::vector<NodeReport> reports = Survey(folder, *client, nodes);
+  if (std::ranges::none_of(reports, [](const NodeReport& report) { return report.status.has_runs; })) return;
+  std::vector<Process> stopping;
+  for (const NodeReport& report : reports) {
+    auto process = report.state == NodeReport::State::kUp && report.pid ? Process::Find(*report.pid) : std::nullopt;
+    if (process) stopping.emplace_back(*std::move(process)).Signal(SIGTERM);
+  }
+  const Deadline give_up = After(kLongestSaving);
+  while (!Passed(give_up) && !std::ranges::all_of(stopping, &Process::ended))
+    std::this_thread::sleep_for(kPollInterval);
 }
 
 Result<> StopLocalCluster(const fs::path& path) {

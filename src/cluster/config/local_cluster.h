@@ -36,6 +36,9 @@ Result<bool> RestartLocalNode(const std::filesystem::path& folder, NodeId node);
 // For more nodes of a local cluster.
 Result<std::vector<HostPort>> FreeLocalAddresses(const ClusterConfig& cluster, unsigned count);
 
+// If jobs are under way, has the nodes save their tasks and stop, and waits some seconds for that.
+void SaveLocalTasks(const std::filesystem::path& folder);
+
 // Returns when every process of every node is gone. Keeps the data.
 Result<> StopLocalCluster(const std::filesystem::path& folder);
 

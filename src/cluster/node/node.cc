@@ -53,6 +53,8 @@ Result<std::unique_ptr<Node>> Node::Start(const NodeConfig& config, Web web) {
     }
     status.health = ToString(verdict.standing);
     status.health_reason = verdict.reason;
+    status.has_runs = roles.engine().workload().runs > 0;
+    status.is_saving_tasks = roles.engine().IsSavingTasks();
     return status;
   });
   std::unique_ptr<Node> node(new Node(std::move(network), std::move(roles), std::move(web)));

@@ -35,6 +35,7 @@ class Roles {
   ~Roles();
 
   void SaveTasks(Deadline give_up) { engine_->SaveTasks(give_up); }
+  Engine& engine() { return *engine_; }
 
   void LimitSubmissions(UserService::CheckRoom check) { user_service_.LimitSubmissions(std::move(check)); }
   void Serve(const ClientRequest& client) { user_service_.Handle(client); }

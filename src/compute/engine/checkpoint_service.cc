@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/wakeup.h"
 #include "compute/engine/driver.h"
 #include "runs/run/run_id.h"
 
@@ -14,6 +15,7 @@ using schedule::Scheduler;
 constexpr std::size_t kThreads = 4;
 constexpr std::size_t kMostQueued = 4096;
 constexpr auto kPatience = 2s;  // For each mebibyte.
+constexpr auto kPauseWhileBusy = 10ms;
 constexpr auto kBetweenSweeps = 1min;
 constexpr auto kLifeWithoutRun = 15min;
 
@@ -85,8 +87,10 @@ void CheckpointService::Sweep() {
 
 Result<> CheckpointService::Fetch(const CheckpointStore::Name& name, NodeId from, const std::stop_token& stop) {
   if (from == transport_->self()) return {};
-  const auto writer = store_.BeginWriting(name);
-  if (!writer) return Fail(ErrorKind::kUnavailable, "another copy of it is on its way");
+  // Another copy may be on its way here, and will leave little to fetch.
+  auto writer = store_.BeginWriting(name);
+  while (!writer && Sleep(kPauseWhileBusy, stop)) writer = store_.BeginWriting(name);
+  if (!writer) return Fail(ErrorKind::kCancelled, "the attempt has been stopped");
   TRY(writer->Copy(ReaderOf(name, from, stop)));
   return {};
 }

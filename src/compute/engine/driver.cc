@@ -26,6 +26,9 @@ constexpr std::uint64_t kShareOfMemoryWorthShedding = 128;
 // An attempt ends within milliseconds, unless it has just begun to wait for the very relief that is ending it.
 constexpr std::chrono::seconds kLongestGivingWay{1};
 constexpr std::chrono::milliseconds kBetweenLooksAtSandboxes{250};
+// All nodes may be stopping at once. A task can be saved only once its logged values are, which takes its lead, the
+// log's holders and etcd.
+constexpr std::chrono::seconds kStayForOthers{2};
 
 std::uint64_t WindowBytes(const Engine::Options& options) {
   return std::min<std::uint64_t>(options.memory_bytes / (4 * options.slots), 256 << 20);
@@ -134,10 +137,14 @@ void Driver::SetDraining(bool draining) {
 
 void Driver::SaveTasks(Deadline give_up) {
   Tell([&](Scheduler& scheduler) { scheduler.SetDraining(is_leaving_ = true); });
-  while (!Passed(give_up) && Tell([](Scheduler& scheduler) { return scheduler.IsSaving(); })) {
-    std::this_thread::sleep_for(Scheduler::kBusyTick);
-  }
+  if (node_count_ > 1) std::this_thread::sleep_for(kStayForOthers);
+  while (!Passed(give_up) && IsSavingTasks()) std::this_thread::sleep_for(Scheduler::kBusyTick);
   checkpoints_.KeepAll();
+}
+
+bool Driver::IsSavingTasks() {
+  const std::lock_guard lock(mutex_);
+  return scheduler_.IsSaving();
 }
 
 Result<std::unique_ptr<LedRun>> Driver::Lead(RunTicket ticket) {
@@ -425,6 +432,7 @@ void Driver::LookAtSandboxes() {
     const schedule::AttemptId& id = attempt->id();
     const TurnWatch::Verdict verdict = attempt->turn_watch().Look(gap);
     if (verdict == TurnWatch::Verdict::kCrawling) scheduler_.OnCrawling(id);
+    if (verdict == TurnWatch::Verdict::kSlow) scheduler_.OnSlow(id);
     if (verdict != TurnWatch::Verdict::kStopped) continue;
     // Its thread is not waited for: a process that is stuck in the kernel cannot even die.
     const Error error{ErrorKind::kUnavailable,

@@ -26,6 +26,7 @@ class Driver final : public Engine {
   void SetRacks(std::vector<std::uint32_t> racks) override;
   void SetDraining(bool draining) override;
   void SaveTasks(Deadline give_up) override;
+  bool IsSavingTasks() override;
   Result<std::unique_ptr<LedRun>> Lead(RunTicket ticket) override;
   Workload workload() override;
 

@@ -146,6 +146,8 @@ class Engine {
   virtual void SetDraining(bool draining) = 0;
   // For a node that is about to stop. It drains for good, and waits until what its tasks have done is saved.
   virtual void SaveTasks(Deadline /*give_up*/) {}
+  // While it is draining: whether some task has yet to take its checkpoint, or to have it copied.
+  virtual bool IsSavingTasks() { return false; }
 
   // `ticket.lead` must be this node. If an earlier epoch left results on any node, they are used. kCancelled if this
   // node has seen a later epoch.

@@ -1,6 +1,7 @@
 #include "compute/schedule/checkpoint_index.h"
 
 #include "base/error_code.h"
+#include "base/rendezvous.h"
 
 namespace tine::schedule {
 namespace {
@@ -12,6 +13,8 @@ constexpr Duration kSweepPeriod = 100ms;
 constexpr Duration kKeptAfterEnd = 30s;
 constexpr int kMostFailures = 7;  // It leaves the task a few attempts.
 constexpr std::size_t kMostPlacesTried = 3;
+constexpr Duration kWorthAskingSuspect = 30s;  // Of work. It may take seconds to learn that it is gone.
+constexpr Duration kBetweenCopies = 2s;
 
 }  // namespace
 
@@ -47,10 +50,11 @@ std::vector<NodeId> CheckpointIndex::Locate(const TaskId& task, NodeId borrower)
   const WorkByNode& places = known->second.places;
   std::vector<NodeId> nodes;
   for (const auto& [node, work] : places) {
-    if (!link_.peers().IsSuspect(node)) nodes.push_back(node);
+    if (!link_.peers().IsSuspect(node) || work >= kWorthAskingSuspect) nodes.push_back(node);
   }
-  std::ranges::sort(nodes, std::greater(),
-                    [&](NodeId node) { return std::tuple(places.at(node), node == borrower, node); });
+  std::ranges::sort(nodes, std::greater(), [&](NodeId node) {
+    return std::tuple(!link_.peers().IsSuspect(node), places.at(node), node == borrower, node);
+  });
   nodes.resize(std::min(nodes.size(), kMostPlacesTried));
   return nodes;
 }
@@ -73,6 +77,23 @@ bool CheckpointIndex::IsBehind(const TaskId& task, NodeId node, NodeId other) co
   return attempts.contains(node) && attempts.contains(other) && attempts.at(node) < attempts.at(other);
 }
 
+// No attempt looks after it, and it may wait for hours. So this node takes a copy, or hands its own on.
+void CheckpointIndex::CopyIfOnOneNode(const TaskId& task, Known& known) {
+  known.copy_due = link_.now() + kBetweenCopies;
+  std::vector<NodeId> nodes = Locate(task, link_.self());
+  std::erase_if(nodes, [&](NodeId node) {
+    const bool is_well = std::ranges::binary_search(link_.peers().live(), node) && !link_.peers().IsSuspect(node);
+    return node != link_.self() && !is_well;
+  });
+  if (nodes.empty()) return;
+  const Duration work = known.places.at(nodes.front());
+  if (nodes.size() > 1 && known.places.at(nodes[1]) == work) return;
+  if (nodes.front() != link_.self()) return link_.Emit(CopyCheckpoint{link_.run(), task, nodes.front(), work});
+  // Another each minute, since one may refuse.
+  const PlacementKey key{std::to_underlying(link_.run()) + static_cast<std::uint64_t>(link_.now() / 1min)};
+  if (const auto holder = First(key, link_.Helpers())) link_.Tell(*holder, KeepCheckpoint{*link_.ticket(), task, work});
+}
+
 void CheckpointIndex::Tick(const std::function<bool(const TaskId&)>& is_expected) {
   if (link_.now() < next_sweep_) return;
   next_sweep_ = link_.now() + kSweepPeriod;
@@ -81,6 +102,8 @@ void CheckpointIndex::Tick(const std::function<bool(const TaskId&)>& is_expected
     auto& [task, known] = *it;
     const bool is_pending = forks_.IsPending(task);
     if (is_pending && !task.is_root()) lost_.push_back(task);
+    if (!is_pending || task.is_root()) known.copy_due = link_.now() + kBetweenCopies;
+    if (link_.now() >= known.copy_due) CopyIfOnOneNode(task, known);
     if (is_pending || task.is_root() || forks_.FindLoan(task) != nullptr || is_expected(task))
       known.needed = link_.now();
     if (link_.now() - known.needed < kKeptAfterEnd) {

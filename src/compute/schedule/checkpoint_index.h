@@ -25,7 +25,8 @@ class CheckpointIndex {
   // Whether both nodes' attempts have checkpoints, and the first one's is the earlier.
   bool IsBehind(const TaskId& task, NodeId node, NodeId other) const;
 
-  // Has the checkpoints of tasks that are over dropped. `is_expected`: the task's fork may yet be opened.
+  // Keeps those of tasks that wait for a slot on two nodes. Has those of tasks that are over dropped. `is_expected`:
+  // the task's fork may yet be opened.
   void Tick(const std::function<bool(const TaskId&)>& is_expected);
 
  private:
@@ -36,7 +37,10 @@ class CheckpointIndex {
     Duration most_work{};
     int failures = 0;
     Time needed{};  // When it last was.
+    Time copy_due{};
   };
+
+  void CopyIfOnOneNode(const TaskId& task, Known& known);
 
   Link& link_;
   Forks& forks_;

@@ -17,6 +17,7 @@ constexpr std::size_t kMostPreviewed = 512;  // The parent is busy with these if
 constexpr std::uint32_t kLongestGap = 1024;  // Its children are joined one by one.
 constexpr Duration kSweepPeriod = 100ms;
 constexpr Duration kSlownessRemembered = 10s;
+constexpr Duration kShortestMovedEarly = 30s;
 constexpr std::uint64_t kLastRounds = 4;  // Of a fork on all its slots, which a slow node sits out.
 
 // By then a larger node has taken the child if it is idle, and is known to the accountant if it is not.
@@ -590,7 +591,13 @@ bool Forks::IsLate(const TaskId& task, const Loan& loan) {
   if (overdue) peers.SuspectIfSilent(loan.node);
   if (overdue || peers.IsSuspect(loan.node)) return true;
   const Fork* fork = Find(task);
-  if (fork == nullptr || loan.remake || !fork->pending.empty()) return false;
+  if (fork == nullptr || loan.remake) return false;
+  if (!fork->pending.empty()) {
+    // A slow slot is better than none, except for a task that would end there after all other work.
+    const Load& load = link_.node().cluster;
+    return load.work > 0s && IsKnownSlow(loan.node) && link_.ticket()->has_checkpoints() &&
+           Expected(task).time > std::max(load.work / std::max(load.slots, 1U) / 3, kShortestMovedEarly);
+  }
   if (fork->pace.IsSlow(loan.node)) slow_until_[loan.node] = link_.now() + kSlownessRemembered;
   return IsKnownSlow(loan.node);
 }

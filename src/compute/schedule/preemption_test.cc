@@ -163,6 +163,67 @@ TEST(Preemption, ANodeThatIsOverItsSlotsGivesUpALongTask) {
   EXPECT_LT(job.ended_at, other.ended_at + 101s);
 }
 
+TEST(Preemption, AWaitingTasksCheckpointOutlastsOneDiskAfterAnother) {
+  Farm cluster(8, 1);
+  const Job& low = Submit(cluster, Tests(8, 100s), {});
+  cluster.RunFor(20s);
+  const Job& high = Submit(cluster, Tests(8, 25s), {.priority = 1}, Each(8, 25s));
+  for (std::uint32_t node = 1; node < 7; ++node) {
+    cluster.RunFor(node == 1 ? 4s : 5s);
+    cluster.Crash(NodeId{node}, 10h);
+    cluster.checkpoints(NodeId{node}).clear();
+  }
+  ExpectRightAnswer(cluster, high);
+  ExpectRightAnswer(cluster, low);
+  EXPECT_EQ(low.computed, 8 * 100s);
+}
+
+TEST(Draining, AFullClusterLosesNoWorkThoughTheNodeIsThenDestroyed) {
+  Farm cluster(4, 2);
+  const Job& job = Submit(cluster, Tests(8, 100s), {});
+  cluster.RunFor(50s);
+  bool is_saving = true;
+  const auto is_saved = [&] {
+    cluster.node(NodeId{2}).Tell([&](Scheduler& scheduler) {
+      scheduler.SetDraining(true);
+      is_saving = scheduler.IsSaving();
+    });
+    return !is_saving;
+  };
+  ASSERT_TRUE(cluster.RunUntil(is_saved, 1s));
+  cluster.Crash(NodeId{2}, 10h);
+  ExpectRightAnswer(cluster, job);
+  EXPECT_LT(job.computed, (8 * 100s) + 1s);
+}
+
+// It has a third of the speed, and says so after 24 s of each task, as a real one does.
+Time EndBesideSlowNode(NodeId slow, const ModelProgram& program, const Forecast& forecast) {
+  Farm cluster(4, 1);
+  cluster.SetCheckpointInterval(10s);
+  cluster.Slow(slow, 3);
+  const Job& job = Submit(cluster, program, {}, forecast);
+  while (!job.ending && cluster.now() < 1h) {
+    cluster.RunFor(1s);
+    if (cluster.now() > 24s) cluster.node(slow).SayThatItIsSlow();
+  }
+  ExpectRightAnswer(cluster, job);
+  return job.ended_at;
+}
+
+TEST(SlowNodes, ALongTaskMovesOnFromItsCheckpointWhetherOrNotShortOnesAreWaiting) {
+  for (const std::uint32_t short_ones : {1, 40}) {
+    Forecast forecast = Each(3, 300s);
+    forecast.children.resize(3 + short_ones, {.time = 2s});
+    const auto program = [&](const TaskId& task) {
+      return Tests(3 + short_ones, task.is_root() ? 0s : forecast.children[task.number()].time)(task);
+    };
+    Time end{};
+    for (const std::uint32_t slow : {1, 2, 3}) end = std::max(end, EndBesideSlowNode(NodeId{slow}, program, forecast));
+    EXPECT_GT(end, 310s) << "no long task began on the slow node";
+    EXPECT_LT(end, 325s) << short_ones;
+  }
+}
+
 // Its leaves last long enough to be parked.
 ModelProgram Slowed(ModelProgram program) {
   return [program = std::move(program)](const TaskId& task) {

@@ -268,6 +268,10 @@ void Scheduler::OnCrawling(const AttemptId& id) {
   if (IsUnderWay(id)) Find(id.run)->OnCrawling(id.task);
 }
 
+void Scheduler::OnSlow(const AttemptId& id) {
+  if (IsUnderWay(id)) Find(id.run)->tasks().OnSlow(id.task);
+}
+
 void Scheduler::FailAttempt(const AttemptId& id, Error error) {
   if (IsUnderWay(id)) Find(id.run)->tasks().FailAttempt(id.task, std::move(error));
 }
@@ -291,7 +295,8 @@ void Scheduler::PutBack(const AttemptId& id) {
 }
 
 bool Scheduler::IsSaving() const {
-  return std::ranges::any_of(runs_, [](const auto& entry) { return entry.second->tasks().IsSaving(); });
+  return node_.draining &&
+         std::ranges::any_of(runs_, [](const auto& entry) { return entry.second->tasks().IsSaving(); });
 }
 
 bool Scheduler::MayCheckpoint(const AttemptId& id) const {
@@ -305,7 +310,12 @@ void Scheduler::OnCheckpointTaken(const AttemptId& id, Duration work) {
 }
 
 void Scheduler::OnCheckpointCopied(const CopyCheckpoint& copy, std::optional<Duration> work) {
-  if (Run* run = Find(copy.run)) return run->link().Tell(copy.from, CheckpointKept{copy.task, work});
+  if (Run* run = Find(copy.run)) {
+    // It is the owner that has a pending task's copied.
+    if (run->tasks().forks().IsPending(copy.task))
+      run->link().Tell(node_.options.self, CheckpointKept{copy.task, work});
+    return run->link().Tell(copy.from, CheckpointKept{copy.task, work});
+  }
   node_.effects.push_back(RemoveCheckpoint{copy.run, copy.task, Duration::max()});
 }
 

@@ -89,6 +89,8 @@ class Scheduler {
   void BeginAwaitingClient(const AttemptId& id);
   // Its sandbox gets only a small share of a processor. To be repeated every second while that lasts.
   void OnCrawling(const AttemptId& id);
+  // The same for one that has long had no more than half. That is worth a backup only if it need not start over.
+  void OnSlow(const AttemptId& id);
   // Stops it, as if it had ended with that error.
   void FailAttempt(const AttemptId& id, Error error);
   void Finish(const AttemptId& id, Ending ending, const Cost& cost);

@@ -50,6 +50,8 @@ class Tasks {
   void PutBack(const AttemptId& id);
   bool MayCheckpoint(const AttemptId& id);
   void OnCheckpointTaken(const AttemptId& id, Duration work);
+  // It takes a checkpoint, and the node then asks for backups as one that crawls does.
+  void OnSlow(const TaskId& task);
 
   // From owners.
   void On(NodeId from, const Invite& invite) { offers_.OnInvite(from, invite.urgent, invite.outlook); }

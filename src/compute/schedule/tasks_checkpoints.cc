@@ -32,7 +32,19 @@ void Tasks::On(NodeId from, const KeepCheckpoint& keep) {
 }
 
 void Tasks::On(NodeId from, const CheckpointKept& kept) {
-  if (const std::optional<Checkpointed> place = copies_.OnKept(from, kept)) TellOwner(*place);
+  if (const std::optional<Checkpointed> place = copies_.OnKept(from, kept)) return TellOwner(*place);
+  if (kept.work && forks_.IsPending(kept.task))
+    checkpoints_.Note({kept.task, from, *kept.work}, /*is_running_there=*/false);
+}
+
+void Tasks::OnSlow(const TaskId& task) {
+  Claim& claim = *claims_.Find(task);
+  if (!claim.is_running() || !CanLeave(task, claim) || link_.peers().live().empty()) return;
+  if (claim.checkpoint_asked == Time::min()) {
+    claim.checkpoint_asked = link_.now();
+    link_.Emit(TakeCheckpoint{claim.serial});
+  }
+  if (copies_.StateOf(task, claim.checkpoint_asked) != State::kNotTaken) link_.NoteCrawling();
 }
 
 void Tasks::TellOwner(const Checkpointed& place) {

@@ -12,7 +12,9 @@ using namespace std::chrono_literals;
 // A longer gap means that the whole node was paused. Once is not held against its sandboxes.
 constexpr TurnWatch::Duration kLongestGap = 1s;
 constexpr TurnWatch::Duration kStretch = 8s;
-constexpr int kCrawlingFactor = 8;
+constexpr double kCrawlingShare = 1.0 / 8;
+constexpr double kSlowShare = 0.55;  // One that shares its core with another process has just half.
+constexpr int kFewestSlowStretches = 3;
 
 thread_local TurnWatch* current = nullptr;
 
@@ -36,7 +38,7 @@ void TurnWatch::SetProcess(const MonitorProcess* process) {
 
 TurnWatch::Verdict TurnWatch::Look(Duration since_last_look) {
   const std::lock_guard lock(mutex_);
-  if (process_ == nullptr) return is_crawling_ ? Verdict::kCrawling : Verdict::kMoving;
+  if (process_ == nullptr) return verdict_;
   const Duration gap = std::min(since_last_look, kLongestGap);
   const Duration cpu = process_->cpu_time();
   const Duration before = std::exchange(cpu_seen_, cpu);
@@ -49,8 +51,15 @@ TurnWatch::Verdict TurnWatch::Look(Duration since_last_look) {
     offered_ += gap;
     used_ += cpu - before;
   }
-  if (offered_ >= kStretch) is_crawling_ = std::exchange(used_, 0s) * kCrawlingFactor < std::exchange(offered_, 0s);
-  return is_crawling_ ? Verdict::kCrawling : Verdict::kMoving;
+  if (offered_ >= kStretch) EndStretch();
+  return verdict_;
+}
+
+void TurnWatch::EndStretch() {
+  const double share = std::chrono::duration<double>(std::exchange(used_, 0s)) / std::exchange(offered_, 0s);
+  slow_stretches_ = share < kSlowShare ? slow_stretches_ + 1 : 0;
+  verdict_ = slow_stretches_ >= kFewestSlowStretches ? Verdict::kSlow : Verdict::kMoving;
+  if (share < kCrawlingShare) verdict_ = Verdict::kCrawling;
 }
 
 }  // namespace tine

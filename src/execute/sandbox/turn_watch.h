@@ -12,7 +12,12 @@ class MonitorProcess;
 class TurnWatch {
  public:
   using Duration = std::chrono::nanoseconds;
-  enum class Verdict : std::uint8_t { kMoving, kCrawling, kStopped };
+  enum class Verdict : std::uint8_t {
+    kMoving,
+    kSlow,      // It has had about half of a processor, or less, in several stretches in a row.
+    kCrawling,  // Under an eighth, in the last one.
+    kStopped,
+  };
 
   static constexpr Duration kLongestStop = std::chrono::seconds(10);
 
@@ -40,6 +45,7 @@ class TurnWatch {
 
  private:
   void SetProcess(const MonitorProcess* process);
+  void EndStretch();
 
   std::mutex mutex_;
   const MonitorProcess* process_ = nullptr;  // Null between turns.
@@ -47,7 +53,8 @@ class TurnWatch {
   Duration stopped_for_{};
   Duration offered_{};  // In this stretch, and how much of that it used.
   Duration used_{};
-  bool is_crawling_ = false;  // In the last stretch.
+  int slow_stretches_ = 0;
+  Verdict verdict_ = Verdict::kMoving;
 };
 
 }  // namespace tine

@@ -25,6 +25,7 @@ struct Flags {
   NodeResources resources;
   std::string node;
   bool json = false;
+  bool kill = false;
   std::vector<std::string> hosts;
   std::vector<std::string> racks;
   std::uint16_t port = kDefaultPort;
@@ -119,7 +120,10 @@ Result<> Recover(const Flags& flags) {
   return {};
 }
 
-Result<> Down(const Flags& flags) { return StopLocalCluster(flags.folder); }
+Result<> Down(const Flags& flags) {
+  if (!flags.kill) SaveLocalTasks(flags.folder);
+  return StopLocalCluster(flags.folder);
+}
 
 std::string_view Name(NodeReport::State state) {
   return state == NodeReport::State::kUp ? "up" : state == NodeReport::State::kDown ? "down" : "unresponsive";
@@ -328,7 +332,10 @@ void AddClusterCommands(CommandLine& command_line) {
       ->type_name("ID")
       ->required();
   add("recover", "Go on without proof that etcd has forgotten nothing, when members are lost for good", Recover);
-  add("down", "Stop a local cluster, and keep its data", Down);
+  // --kill saves 2 to 10 s. It is off because running tasks then lose work. Give it when their jobs are not wanted, or
+  // to try a crash. See journal/preemption.md.
+  add("down", "Stop a local cluster, and keep its data", Down)
+      .add_flag("--kill", flags->kill, "Do not let the nodes save their running tasks first");
 
   CLI::App& init = add("init", "Write the configuration and credentials for real hosts", Init);
   init.add_option("--hosts", flags->hosts, "One for each node")

@@ -266,13 +266,22 @@ Result<> Administrator::Drain(std::span<const NodeId> nodes) {
 Result<> Administrator::AwaitIdle(std::vector<NodeId> nodes) {
   // Some node may have been about to give them more, before it heard of the change.
   Deadline idle_enough = After(1s);
+  constexpr auto kLongestSaving = 60s;  // A task may be unable to take a checkpoint, as on a full disk.
+  Deadline saved_enough = After(kLongestSaving);
   return Persist([&]() -> Result<> {
     TRY(LockLatest());
     TRY(CheckAreDraining(cluster(), nodes));
     const auto [led, held] = TRY(ClusterLink(client_).Call(CountDuties{nodes}));
     if (led + held > 0) idle_enough = After(1s);
-    if (Passed(idle_enough)) return {};
-    return Fail(ErrorKind::kUnavailable, "{} runs have yet to end, and {} to be copied elsewhere", led, held);
+    if (!Passed(idle_enough)) {
+      saved_enough = After(kLongestSaving);
+      return Fail(ErrorKind::kUnavailable, "{} runs have yet to end, and {} to be copied elsewhere", led, held);
+    }
+    for (const NodeReport& report : Survey(folder_, client_, nodes)) {
+      if (!report.status.is_saving_tasks || Passed(saved_enough)) continue;
+      return Fail(ErrorKind::kUnavailable, "{} is saving its tasks", ToString(report.id));
+    }
+    return {};
   });
 }
 

@@ -53,6 +53,12 @@ void SimulatedNode::SayThatItCrawls() {
   });
 }
 
+void SimulatedNode::SayThatItIsSlow() {
+  Tell([&](Scheduler& scheduler) {
+    for (const auto& [serial, attempt] : attempts_) scheduler.OnSlow(attempt.id);
+  });
+}
+
 void SimulatedNode::MakeAttemptsWait(Duration time) {
   Tell([&](Scheduler& scheduler) {
     for (const auto& [serial, attempt] : attempts_) {

@@ -40,6 +40,7 @@ class SimulatedNode {
 
   // For each of its attempts, once.
   void SayThatItCrawls();
+  void SayThatItIsSlow();
   // Those that compute give up their slots for so long, as in a slow fetch.
   void MakeAttemptsWait(Duration time);
 
