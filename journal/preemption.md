@@ -46,6 +46,9 @@ The simulated night of [longest-first.md](longest-first.md), mean of eight seeds
 | With history | 0.907 | 0.908 |
 | Without | 0.708 | 0.687 |
 
+Copying waiting tasks' checkpoints then took one seed from 0.9 to 0.61. It had only shifted the dice: a job lost its lead with 75 of 86 tests done, and ran finished tests again, three times over. That simulator had no
+[packs](packs.md), so a result was lost once its worker had crashed too. It has them now. The figures above, and those in longest-first.md, are from before that, which is part of their noise.
+
 **A node that is over its slots.** A task that waits 3 ms for data gives up its slot, and takes it back whatever has started there. Two tests of an hour then shared a core. Now one is parked after 0.5 s. For a minute after any parking,
 a wait of under 1 s keeps its slot, unless its run's tasks are known to be short.
 

@@ -155,6 +155,7 @@ Morning RunNight(std::uint64_t seed, bool has_history) {
   std::discrete_distribution<> user(10, 0, 10, [](double rank) { return std::pow(rank + 0.5, -1.5); });
   Simulation cluster(seed, 16, 2);
   cluster.ShareCores();
+  cluster.SaveResults();
   std::vector<const Job*> jobs;
   double work_s = 0;
   for (List& list : DrawNight(random)) {

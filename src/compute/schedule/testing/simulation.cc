@@ -69,6 +69,10 @@ void Simulation::OnRootEnded(NodeId lead, const RootEnded& ended) {
   ReadOutputs(node(lead), ended, answer ? Decode<ModelState>(*answer->bytes, "result")->blobs : std::vector<Ref>());
 }
 
+void Simulation::OnTaskEnded(NodeId node, RunId run, const Finished& finished) {
+  if (saves_results_ && finished.task.depth() == 1) saved_[run][node].push_back(finished);
+}
+
 void Simulation::ReadOutputs(SimulatedNode& lead, const RootEnded& ended, std::vector<Ref> unread) {
   Job& job = jobs_.at(ended.run);
   const auto current = [&job, ended] { return !job.ending && job.ticket.epoch == ended.epoch; };
@@ -89,7 +93,10 @@ void Simulation::ReadOutputs(SimulatedNode& lead, const RootEnded& ended, std::v
 void Simulation::Lead(const Job& job) {
   AtNode(job.ticket.lead, {}, [this, ticket = job.ticket] {
     node(ticket.lead).Tell([&](Scheduler& scheduler) {
-      if (scheduler.Lead(ticket)) scheduler.StartRoot(ticket.run, ticket.epoch);
+      if (!scheduler.Lead(ticket)) return;
+      for (const auto& [maker, results] : saved_[ticket.run])
+        scheduler.Restore(ticket.run, ticket.epoch, maker, results);
+      scheduler.StartRoot(ticket.run, ticket.epoch);
     });
   });
 }

@@ -17,6 +17,8 @@ class Simulation : public ComputeWorld {
   // All but the ticket's run and epoch are up to the caller.
   const Job& Submit(ModelProgram program, RunTicket ticket, Forecast forecast = {});
   bool AllEnded() const;
+  // From now on a new lead gets the results of the root's finished children, as a real one does from their packs.
+  void SaveResults() { saves_results_ = true; }
   void Pause(NodeId node, Duration time) override;
   // In place of the verdict on a node that half works. It keeps running, but is no longer a member.
   void JudgeFailed(NodeId node);
@@ -25,6 +27,7 @@ class Simulation : public ComputeWorld {
   void OnCrash(NodeId node) override;
   void OnRestart(NodeId node) override;
   void OnRootEnded(NodeId lead, const RootEnded& ended) override;
+  void OnTaskEnded(NodeId node, RunId run, const Finished& finished) override;
   void Load(NodeId node, const LoadSaved& load, std::function<void(Result<Bytes>)> then) override;
   void ReadClock(NodeId node, const RunTicket& ticket, const ClockReading& reading,
                  std::function<void(Result<Duration>)> then) override;
@@ -36,6 +39,8 @@ class Simulation : public ComputeWorld {
   std::vector<NodeId> Members();
 
   std::set<NodeId> failed_;
+  bool saves_results_ = false;
+  std::map<RunId, std::map<NodeId, std::vector<Finished>>> saved_;
 };
 
 }  // namespace tine::schedule::testing
