@@ -42,3 +42,15 @@ A version that somebody forgot to raise would show a wrong signal, silently; the
 - **That a replay could take checkpoints wherever it started.** It lacked the log's earlier chunks, and gave each one up. A time near one just visited took 22 to 29 s. Every test had passed: their replays began at the start.
 - **That 2 s is enough to pack them all.** With 100 MB of state the run ended first, and kept none. Packing now stops after one of those seconds.
 
+## Results
+
+[gdb.md](../docs/gdb.md#how-long-it-takes) has the times. In one run of the full ten minutes, with 2 MiB of state, gdb was at the failure in 0.9 s and `peek` in 0.2 s, and 9.3 MB were kept, the log included: 16 KB a second.
+
+Ten hours of 400 nodes of 32 cores are 460 million core-seconds. If a hundredth of that fails, at that rate it keeps 76 GB, and by its budget 1.2 TB at most. Passing tests keep 0.94 TB at most, until their files expire. Each is stored three times.
+
+## What is left
+
+- A large state gets a checkpoint about every minute, so an earlier time, or the first step back, can cost that.
+- A replay leaves checkpoints only after the one that it started from. A time just before that one is as slow as a cold one, which is probably the 19 s in that table.
+- A checkpoint has the last 512 KiB of each open file. With a log that hardly compressed, a pass of two minutes kept none, probably since the first was over its budget.
+- A task that moves to another node leaves its earlier ones behind.
