@@ -123,7 +123,6 @@ def test_tasks_that_hung_after_reading_the_clock_can_be_debugged(tine):
     assert "Breakpoint 1, Wait" in gdb(tine, run, "0", "break Wait", "continue")
 
 
-@pytest.mark.xfail(reason="NOH7: a task that has just committed does not do so again before it waits", strict=False)
 def test_a_task_that_read_the_clock_between_two_joins_can_be_debugged(tine):
     source = HUNG.replace("  Wait(std::time", "  auto quick = tine::fork([] {});\n  std::time(nullptr), quick.join(), Wait(std::time")
     running = tine.start_run("--slots", 2, compile_program(source, "-O0"))

@@ -19,6 +19,14 @@ Duration Scale(Duration time, Duration numerator, Duration denominator) {
 
 Duration OnNode(const PhaseTimes& times) { return times[kPaging] + times[kMerging] + times[kOverhead]; }
 
+// Their part of what went on the kernel and on passing the turn. The kernel also serves faults that the node never
+// sees.
+Duration CostOfCalls(Duration switching, const ProcessorTime& used) {
+  constexpr Duration kDearestCall = std::chrono::microseconds(30);
+  const Duration most = kDearestCall * used.calls;
+  return std::min(most, Scale(switching, most, kDearestCall * (used.calls + used.faults)));
+}
+
 }  // namespace
 
 PhaseTimes& PhaseTimes::operator+=(const PhaseTimes& more) {
@@ -49,9 +57,10 @@ PhaseTimes Apportion(const PhaseTimes& part, const PhaseTimes& whole, const Proc
   const Duration in_kernel = Scale(in_sandbox, used.kernel, used.program + used.kernel);
   times[kProgram] = in_sandbox - in_kernel;
   for (const Phase phase : kNodePhases) times[phase] = Scale(part[phase], node - passing, OnNode(whole));
-  // A task that takes no page faults enters the kernel, and passes the turn, only to start, call and end.
   const Duration switching = in_kernel + Scale(part[kProgram], passing, whole[kProgram]);
-  times[whole[kPaging] > Duration() ? kPaging : kOverhead] += switching;
+  const Duration calling = Scale(switching, CostOfCalls(used.kernel + passing, used), used.kernel + passing);
+  times[kOverhead] += calling;
+  times[kPaging] += switching - calling;
   times[kStalled] = std::max(times[kStalled] + part.own() - times.own(), Duration());
   return times;
 }

@@ -53,8 +53,11 @@ class PhaseTimes {
 // The processor time that one attempt used.
 struct ProcessorTime {
   std::chrono::nanoseconds program{};  // In its sandbox, in user mode.
-  std::chrono::nanoseconds kernel{};   // In its sandbox, in the kernel: mappings and page faults.
+  std::chrono::nanoseconds kernel{};   // In its sandbox, in the kernel: mappings, page faults and calls.
   std::chrono::nanoseconds node{};     // On the node's thread.
+  // How often the sandbox passed the turn to the node: for a page, and for anything else.
+  std::uint64_t faults = 0;
+  std::uint64_t calls = 0;
 
   std::chrono::nanoseconds total() const { return program + kernel + node; }
 };

@@ -73,6 +73,15 @@ TEST(Apportion, TheSandboxsKernelTimeIsPagingAndTimeWithoutAProcessorIsAStall) {
   EXPECT_EQ(times[kData], 7s);
 }
 
+TEST(Apportion, SwitchingIsSharedByCallsAndFaultsButAFewCallsCostLittle) {
+  PhaseTimes read;
+  read[kProgram] = 10s;
+  const PhaseTimes busy = Apportion(read, read, {.kernel = 2s, .node = 2s, .faults = 100'000, .calls = 300'000});
+  EXPECT_EQ(busy[kOverhead], 3s);
+  EXPECT_EQ(busy[kPaging], 1s);
+  EXPECT_GT(Apportion(read, read, {.kernel = 2s, .calls = 10})[kPaging], 1999ms);
+}
+
 TEST(Apportion, SpinningNeverMakesMoreTimeThanPassed) {
   PhaseTimes read;
   read[kProgram] = 1s;

@@ -27,6 +27,7 @@ constexpr std::uint64_t kShareOfMemoryForLog = 16;       // Of the lead's. Savin
 constexpr std::uint32_t kTurnsBetweenLooksAtDisk = 16;
 constexpr std::chrono::milliseconds kPauseWhileShort{10};
 constexpr std::chrono::milliseconds kPauseWhileParked{50};
+constexpr std::chrono::seconds kLongestWaitWithUnsavedValues{1};
 constexpr std::chrono::seconds kLongestFailover{60};
 constexpr std::chrono::milliseconds kPauseWithoutRoom{200};
 const Error kShortOfMemory{ErrorKind::kUnavailable, "the node is short of memory"};
@@ -287,10 +288,13 @@ Result<Siblings> Attempt::Await(const Join& join) {
     taken = driver_.Tell([&](Scheduler& scheduler) { return scheduler.Await(id(), join); }, &started);
     std::ranges::reverse(taken);
     if (held_) driver_.Start(std::exchange(started, std::move(held_)));
-    RunIfAwaited(std::move(started), only_child);
+    RunIfAwaited(std::move(started), has_uncommitted() ? std::nullopt : only_child);
     if (!taken.empty()) break;
     const PhaseScope phase(Phase::kJoin);
-    if (!sleeper_.Sleep(stop_.get_token())) return Stopped();
+    if (!has_uncommitted() || !sleeper_.Sleep(stop_.get_token(), kLongestWaitWithUnsavedValues)) {
+      std::ignore = Commit();  // The child may hang, and this task then be debugged. See EarlyCommits.
+      if (!sleeper_.Sleep(stop_.get_token())) return Stopped();
+    }
     CoreSeat::Take();
   }
   Siblings next{join.index};

@@ -4,26 +4,13 @@
 #include <set>
 
 #include "base/memory/account.h"
+#include "data/store/chunk_finder.h"
 
 namespace tine {
 namespace {
 
-constexpr std::uint64_t kFanOut = kChunkBytes / sizeof(Hash);
+constexpr std::uint64_t kFanOut = kHashesPerIndexBlob;
 constexpr std::uint64_t kReadAheadChunks = 32;
-
-// How many chunks each entry of the root covers; 0 if the root is itself a chunk.
-std::uint64_t RootStride(const FileRef& file) {
-  std::uint64_t stride = 0;
-  for (std::uint64_t covered = 1; covered < file.chunk_count(); covered *= kFanOut) stride = covered;
-  return stride;
-}
-
-Result<Hash> EntryAt(const Blob& index, std::uint64_t position) {
-  if (position >= index.bytes().size() / sizeof(Hash)) return Fail(ErrorKind::kBadInput, "malformed file index");
-  Hash hash;
-  std::ranges::copy(index.bytes().subspan(position * sizeof(Hash), sizeof(Hash)), hash.bytes.begin());
-  return hash;
-}
 
 }  // namespace
 
@@ -69,32 +56,21 @@ Result<FileRef> IndexChunks(BlobSink& sink, std::vector<Hash> chunks, std::uint6
 }
 
 Result<Ref> FileReader::ChunkRef(std::uint64_t index) const {
-  if (index >= file_.chunk_count()) return Fail(ErrorKind::kBadInput, "read past the end of a file");
-  Ref ref{file_.root, origin_};
-  for (std::uint64_t stride = RootStride(file_); stride > 0; stride /= kFanOut) {
-    const Blob node = TRY(source_.Get(ref));
-    ref.hash = TRY(EntryAt(node, index / stride % kFanOut));
-  }
-  return ref;
+  return ChunkFinder(source_, file_, origin_).ChunkRef(index);
 }
 
-Result<Blob> FileReader::Chunk(std::uint64_t index) const {
-  Blob chunk = TRY(source_.Get(TRY(ChunkRef(index))));
-  if (chunk.bytes().size() != std::min(kChunkBytes, file_.size - index * kChunkBytes)) {
-    return Fail(ErrorKind::kBadInput, "a file's chunk has the wrong size");
-  }
-  return chunk;
-}
+Result<Blob> FileReader::Chunk(std::uint64_t index) const { return ChunkFinder(source_, file_, origin_).Chunk(index); }
 
 Result<> FileReader::ForEachChunk(const std::function<Result<>(ByteView)>& visit) const {
+  ChunkFinder finder(source_, file_, origin_);
   std::uint64_t announced = 1;
   for (std::uint64_t index = 0; index < file_.chunk_count(); ++index) {
     std::vector<Ref> ahead;
     for (; announced < std::min(index + kReadAheadChunks, file_.chunk_count()); ++announced) {
-      ahead.push_back(TRY(ChunkRef(announced)));
+      ahead.push_back(TRY(finder.ChunkRef(announced)));
     }
     source_.Prefetch(ahead);
-    const Blob chunk = TRY(Chunk(index));
+    const Blob chunk = TRY(finder.Chunk(index));
     TRY(visit(chunk.bytes()));
   }
   return {};
@@ -120,11 +96,13 @@ Result<Bytes> FileReader::ReadRange(std::uint64_t offset, std::uint64_t size, st
   const std::uint64_t end = std::min(FileRef{offset + size}.chunk_count() + chunks_ahead, file_.chunk_count());
   Bytes bytes;
   bytes.reserve(size);
+  ChunkFinder finder(source_, file_, origin_);
   for (std::uint64_t chunk = offset / kChunkBytes, announced = chunk; bytes.size() < size; ++chunk) {
     std::vector<Ref> ahead;
-    for (; announced < std::min(chunk + kReadAheadChunks, end); ++announced) ahead.push_back(TRY(ChunkRef(announced)));
+    for (; announced < std::min(chunk + kReadAheadChunks, end); ++announced)
+      ahead.push_back(TRY(finder.ChunkRef(announced)));
     source_.Prefetch(ahead);
-    const Blob blob = TRY(Chunk(chunk));
+    const Blob blob = TRY(finder.Chunk(chunk));
     const ByteView rest = blob.bytes().subspan((offset + bytes.size()) % kChunkBytes);
     Append(bytes, rest.first(std::min<std::uint64_t>(rest.size(), size - bytes.size())));
   }
@@ -146,7 +124,7 @@ Result<std::vector<Hash>> FileReader::ListBlobs() const {
         return Fail(ErrorKind::kBadInput, "malformed file index");
       }
       for (std::uint64_t first = 0; first < chunks; first += stride) {
-        hashes.push_back(TRY(EntryAt(node, first / stride)));
+        hashes.push_back(TRY(EntryOfIndex(node, first / stride)));
         if (stride > 1) level.emplace_back(hashes.back(), std::min(stride, chunks - first));
       }
     }

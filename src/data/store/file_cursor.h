@@ -5,7 +5,7 @@
 #include <string_view>
 
 #include "base/codec.h"
-#include "data/store/file.h"
+#include "data/store/chunk_finder.h"
 
 namespace tine {
 
@@ -20,7 +20,7 @@ class FileCursor {
  private:
   BlobSource& source_;
   FileRef file_;
-  FileReader reader_;
+  ChunkFinder reader_;
   std::uint64_t announced_ = 0;
   std::optional<std::uint64_t> chunk_index_;
   Blob chunk_;

@@ -34,6 +34,17 @@ TEST(File, FindsEveryChunkUnderTwoLevelsOfIndex) {
   EXPECT_EQ(std::set(listed.begin(), listed.end()).size(), blobs.size());
 }
 
+TEST(File, IsReadThroughWithLittleMoreThanOneReadOfEachChunk) {
+  struct CountingBlobs : MemoryBlobs {
+    Result<Blob> Get(const Ref& ref) override { return ++reads, MemoryBlobs::Get(ref); }
+    int reads = 0;
+  } blobs;
+  const Hash chunk = blobs.Put(Bytes(kChunkBytes)).value();
+  const FileReader reader(blobs, IndexChunks(blobs, std::vector(3000, chunk), 3000 * kChunkBytes).value());
+  ASSERT_TRUE(reader.ForEachChunk([](ByteView) { return Result<>(); }));
+  EXPECT_LT(blobs.reads, 3100);
+}
+
 TEST(File, ThatRepeatsItselfToAVastSizeCostsOnlyWhatIsStored) {
   MemoryBlobs blobs;
   FileRef file = WriteFile(blobs, Bytes(kChunkBytes)).value();

@@ -195,6 +195,13 @@ Result<Stop> Sandbox::Return(std::uint64_t value) { return Run({.action = Order:
 
 Result<Stop> Sandbox::Continue() { return Run({.action = Order::Action::kResume}); }
 
+ProcessorTime Sandbox::TakeProcessorTime() {
+  ProcessorTime used = process_->TakeProcessorTime();
+  used.faults = std::exchange(page_faults_, 0);
+  used.calls = std::exchange(stops_, 0) - used.faults;
+  return used;
+}
+
 void Sandbox::Interrupt() const { kill(pid(), SIGPROF); }
 
 void Sandbox::Queue(const Change& change) {
@@ -272,12 +279,14 @@ Result<Stop> Sandbox::Run(Order order) {
   const PhaseScope phase(Phase::kProgram);
   for (bool has_emulated = false;; has_emulated = true) {
     const Report report = TRY(Exchange(order, /*runs_program=*/true));
+    ++stops_;
     if (report.event == Report::Event::kGateCall) return GateCall{report.call, report.address};
     if (report.signal == SIGPROF) return TimerExpired();
     if (tracer_ && (report.signal == SIGTRAP || report.signal == SIGINT)) return Crash{"trap", report.signal};
     Fault fault = {report.signal, report.address, control().registers};
     std::atomic_signal_fence(std::memory_order_seq_cst);  // The compiler must not read the shared page again instead.
     const std::optional<Order> resumption = Emulate(*program_, thread_pointer_, fault);
+    page_faults_ += resumption ? 0 : 1;
     if (!resumption) return Diagnose(*program_, fault);
     // It will trap there again.
     if (has_emulated && WantsStop()) return TimerExpired();

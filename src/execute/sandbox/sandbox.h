@@ -111,7 +111,7 @@ class Sandbox {
   // Likewise, there will be one about a millisecond after that time at the latest.
   void StopAt(std::optional<std::chrono::steady_clock::time_point> time) { stop_at_ = time; }
 
-  ProcessorTime TakeProcessorTime() { return process_->TakeProcessorTime(); }
+  ProcessorTime TakeProcessorTime();
 
   // These are thread-safe.
   void Interrupt() const;  // As if its timer had expired. It is lost unless the program's own code is running.
@@ -140,6 +140,9 @@ class Sandbox {
   Protections protections_;
   std::chrono::nanoseconds timer_period_{};
   bool keeps_timer_ = false;
+  // Since TakeProcessorTime: how often the program has stopped, and how often for a page.
+  std::uint64_t stops_ = 0;
+  std::uint64_t page_faults_ = 0;
   abi::Address thread_pointer_ = 0;
   std::function<bool()> wants_stop_;
   std::optional<std::chrono::steady_clock::time_point> stop_at_;

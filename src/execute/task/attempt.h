@@ -159,6 +159,9 @@ class Attempt {
   // Only with a list of tests: what CpuTime and ReadCpuClock gave at the start, or at the last checkpoint.
   std::chrono::nanoseconds cpu_time_then_{};
   std::chrono::nanoseconds cpu_clock_then_{};
+  // Likewise for this thread's time, which is reported as the test's but does not count towards its timeout.
+  std::chrono::nanoseconds node_time_then_{};
+  std::chrono::nanoseconds thread_clock_then_{};
 
   bool is_outbox_open_ = false;
   OutboxContents outbox_;
@@ -179,10 +182,10 @@ class Attempt {
   std::uint64_t progress_ = 0;  // At the last checkpoint.
   WorkClock work_{*stage_.sandbox};
   TINE_CHECKPOINTED((has_polled_, answer_, grants_, random_calls_, result_, memory_, files_, transcriber_, timeout_,
-                     cpu_time_then_, is_outbox_open_),
+                     cpu_time_then_, node_time_then_, is_outbox_open_),
                     (stage_, task_, id_, snapshot_, host_, early_commits_, inspector_, guest_, children_, rollback_,
                      tools_, pacer_, text_held_until_, ended_, keeper_, work_, test_, cpu_clock_then_, outbox_,
-                     previewed_bytes_, next_preview_, clock_, position_reader_, progress_))
+                     previewed_bytes_, next_preview_, clock_, position_reader_, progress_, thread_clock_then_))
 };
 
 }  // namespace tine

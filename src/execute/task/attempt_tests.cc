@@ -10,6 +10,7 @@ Result<> Attempt::FindTestPart() {
   TRY(test_.Find(stage_.blobs));
   if (test_.list() == nullptr) return {};
   cpu_clock_then_ = ReadCpuClock();
+  thread_clock_then_ = ThreadCpuTime();
   const Range changed = TRY(stage_.map.ShowTestFiles(test_.FileSets()));
   return changed.empty() ? Result<>() : stage_.pager.Evict(changed);
 }
@@ -81,12 +82,15 @@ Result<> Attempt::PrepareTestForCheckpoint() {
   if (test_.list() == nullptr) return {};
   cpu_time_then_ = CpuTime();
   cpu_clock_then_ = ReadCpuClock();
+  const std::chrono::nanoseconds thread_clock = ThreadCpuTime();
+  node_time_then_ += thread_clock - std::exchange(thread_clock_then_, thread_clock);
   return timeout_.BeforeCheckpoint();
 }
 
 Result<> Attempt::ConcludeTest() {
   result_.test = {.timed_out = result_.test && result_.test->timed_out, .cpu_time = CpuTime()};
   TRY(test_.Conclude(result_, stage_.blobs));
+  if (result_.test) result_.test->cpu_time += node_time_then_ + ThreadCpuTime() - thread_clock_then_;
   return TellRootOfCoverage();
 }
 

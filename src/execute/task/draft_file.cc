@@ -51,11 +51,15 @@ Result<Bytes*> DraftFile::Open(std::uint64_t index) {
   if (const auto open = open_.find(index); open != open_.end()) return &open->second;
   if (open_.size() == kMostOpenChunks) TRY(Flush());
   const Blob chunk = TRY(Chunk(index));
-  return &(open_[index] = ToBytes(chunk.bytes()));
+  Bytes& bytes = open_[index];
+  if (index > 0) bytes.reserve(kChunkBytes);
+  Append(bytes, chunk.bytes());
+  return &bytes;
 }
 
+// By their positions the cache knows a long file, and gives it huge pages.
 Result<> DraftFile::Flush() {
-  for (const auto& [index, bytes] : open_) stored_[index] = TRY(blobs_.Put(bytes));
+  for (const auto& [index, bytes] : open_) stored_[index] = TRY(blobs_.PutBlock(static_cast<BlockIndex>(index), bytes));
   open_.clear();
   return {};
 }

@@ -8,6 +8,12 @@
 
 namespace tine {
 
+inline std::chrono::nanoseconds ThreadCpuTime() {
+  timespec own{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &own);
+  return std::chrono::seconds(own.tv_sec) + std::chrono::nanoseconds(own.tv_nsec);
+}
+
 // The processor time that has gone into a task, in its sandbox and on this thread. Reading it takes two system calls,
 // which a tiny task is spared: the clock starts at the first Tick after a millisecond, or at the first Read.
 class WorkClock {
@@ -32,11 +38,7 @@ class WorkClock {
   }
 
  private:
-  std::chrono::nanoseconds Total() const {
-    timespec own{};
-    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &own);
-    return sandbox_.cpu_time() + std::chrono::seconds(own.tv_sec) + std::chrono::nanoseconds(own.tv_nsec);
-  }
+  std::chrono::nanoseconds Total() const { return sandbox_.cpu_time() + ThreadCpuTime(); }
 
   const Sandbox& sandbox_;
   std::optional<std::chrono::steady_clock::time_point> first_tick_;

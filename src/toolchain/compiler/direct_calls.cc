@@ -17,7 +17,8 @@ constexpr std::string_view kSyscall = "\x0f\x05";
 // Each is followed by 32 bits.
 constexpr std::uint8_t kMoveToEax = 0xb8, kMoveToEcx = 0xb9, kJump = 0xe9;
 constexpr std::size_t kLongBytes = 5;
-constexpr std::size_t kDetourBytes = 3 * kLongBytes;
+// What comes before the `syscall` in read, and in syscall: `mov 8(%rsp), %edi; xor %eax, %eax`, and `mov 8(%rsp), %r9`.
+constexpr std::string_view kOtherPreludes[] = {"\x8b\x7c\x24\x08\x31\xc0", "\x4c\x8b\x4c\x24\x08"};
 
 // Code that is being written at `begin`.
 struct Code {
@@ -32,15 +33,24 @@ struct Code {
   void JumpTo(Address target) { Add(kJump, target - (end() + kLongBytes)); }
 };
 
-// The offset of each `mov $NUMBER, %eax` that a `syscall` follows.
-std::vector<std::size_t> FindCalls(ByteView code) {
-  std::vector<std::size_t> calls;
-  const std::size_t last = AsText(code).rfind(kSyscall);
-  if (last == std::string_view::npos) return calls;
-  for (std::size_t at = 0; at + kLongBytes <= last; at += Instruction::Decode(code.subspan(at)).length) {
-    if (code[at] == kMoveToEax && AsText(code).substr(at + kLongBytes).starts_with(kSyscall)) calls.push_back(at);
+// The offsets of the instructions just before each `syscall`, where those can be moved and leave room for a jump.
+std::vector<abi::Range> FindPreludes(ByteView code) {
+  std::vector<abi::Range> preludes;
+  std::vector<std::size_t> targets;
+  if (!AsText(code).contains(kSyscall)) return preludes;
+  for (std::size_t at = 0; at < code.size();) {
+    const std::string_view rest = AsText(code).substr(at);
+    std::size_t size = code[at] == kMoveToEax ? std::min(kLongBytes, rest.size()) : 0;
+    for (const std::string_view other : kOtherPreludes) size = rest.starts_with(other) ? other.size() : size;
+    if (size != 0 && rest.substr(size).starts_with(kSyscall)) preludes.push_back({at, at + size});
+    const Instruction instruction = Instruction::Decode(code.subspan(at));
+    at += instruction.length;
+    if (instruction.target_distance) targets.push_back(at + *instruction.target_distance);
   }
-  return calls;
+  std::erase_if(preludes, [&](abi::Range prelude) {
+    return std::ranges::any_of(targets, [&](std::size_t at) { return at != prelude.begin && prelude.Contains(at); });
+  });
+  return preludes;
 }
 
 }  // namespace
@@ -60,12 +70,12 @@ Result<> LinkSystemCallsDirectly(const std::filesystem::path& program, const Elf
     for (const LinkedSection& section : sections) {
       if (!segment.Contains(section.range.begin) || !section.file.starts_with(TINE_LIBC "(")) continue;
       const ByteView code = bytes.subspan(section.range.begin - segment.begin, section.range.size());
-      for (const std::size_t at : FindCalls(code)) {
-        if (detours.end() + kDetourBytes > room->range.end) break;
-        Code site = {section.range.begin + at};
+      for (const abi::Range prelude : FindPreludes(code)) {
+        if (detours.end() + prelude.size() + 2 * kLongBytes > room->range.end) break;
+        Code site = {section.range.begin + prelude.begin};
         site.JumpTo(detours.end());
-        Append(detours.bytes, code.subspan(at, kLongBytes));
-        detours.Add(kMoveToEcx, site.end() + kSyscall.size());
+        Append(detours.bytes, code.subspan(prelude.begin, prelude.size()));
+        detours.Add(kMoveToEcx, section.range.begin + prelude.end + kSyscall.size());
         detours.JumpTo(room->range.begin);
         TRY(write(site));
       }
