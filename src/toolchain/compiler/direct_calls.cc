@@ -3,19 +3,21 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "abi/direct_calls.h"
 #include "base/fd.h"
 #include "execute/program/instruction.h"
+#include "execute/program/processor.h"
 
 namespace tine {
 namespace {
 
 using abi::Address;
 
-constexpr std::string_view kSyscall = "\x0f\x05";
+constexpr std::string_view kSyscall = "\x0f\x05", kCpuid = "\x0f\xa2";
 // Each is followed by 32 bits.
-constexpr std::uint8_t kMoveToEax = 0xb8, kMoveToEcx = 0xb9, kJump = 0xe9;
+constexpr std::uint8_t kMoveToEax = 0xb8, kMoveToEcx = 0xb9, kMoveToEdx = 0xba, kMoveToEbx = 0xbb, kJump = 0xe9;
 constexpr std::size_t kLongBytes = 5;
 // What comes before the `syscall` in read, and in syscall: `mov 8(%rsp), %edi; xor %eax, %eax`, and `mov 8(%rsp), %r9`.
 constexpr std::string_view kOtherPreludes[] = {"\x8b\x7c\x24\x08\x31\xc0", "\x4c\x8b\x4c\x24\x08"};
@@ -33,16 +35,16 @@ struct Code {
   void JumpTo(Address target) { Add(kJump, target - (end() + kLongBytes)); }
 };
 
-// The offsets of the instructions just before each `syscall`, where those can be moved and leave room for a jump.
-std::vector<abi::Range> FindPreludes(ByteView code) {
+// The offsets of the instructions just before each `slow` one, where those can be moved and leave room for a jump.
+std::vector<abi::Range> FindPreludes(ByteView code, std::string_view slow) {
   std::vector<abi::Range> preludes;
   std::vector<std::size_t> targets;
-  if (!AsText(code).contains(kSyscall)) return preludes;
+  if (!AsText(code).contains(slow)) return preludes;
   for (std::size_t at = 0; at < code.size();) {
     const std::string_view rest = AsText(code).substr(at);
     std::size_t size = code[at] == kMoveToEax ? std::min(kLongBytes, rest.size()) : 0;
     for (const std::string_view other : kOtherPreludes) size = rest.starts_with(other) ? other.size() : size;
-    if (size != 0 && rest.substr(size).starts_with(kSyscall)) preludes.push_back({at, at + size});
+    if (size != 0 && rest.substr(size).starts_with(slow)) preludes.push_back({at, at + size});
     const Instruction instruction = Instruction::Decode(code.subspan(at));
     at += instruction.length;
     if (instruction.target_distance) targets.push_back(at + *instruction.target_distance);
@@ -51,6 +53,29 @@ std::vector<abi::Range> FindPreludes(ByteView code) {
     return std::ranges::any_of(targets, [&](std::size_t at) { return at != prelude.begin && prelude.Contains(at); });
   });
   return preludes;
+}
+
+Code ToRuntime(Address begin, ByteView prelude, Address after, Address entry) {
+  Code detour = {begin, ToBytes(prelude)};
+  detour.Add(kMoveToEcx, after);
+  detour.JumpTo(entry);
+  return detour;
+}
+
+// Empty unless the prelude settles the answer, whatever is in %ecx.
+Code PastCpuid(Address begin, ByteView prelude, Address after) {
+  constexpr std::uint32_t kFirstExtendedLeaf = 0x8000'0000;
+  Code detour = {begin};
+  std::uint32_t leaf = 0;
+  std::memcpy(&leaf, &prelude[1], sizeof leaf);
+  if (prelude[0] != kMoveToEax || (leaf > 1 && leaf < kFirstExtendedLeaf)) return detour;
+  const CpuidAnswer answer = AnswerCpuid(leaf, 0);
+  detour.Add(kMoveToEax, answer.eax);
+  detour.Add(kMoveToEbx, answer.ebx);
+  detour.Add(kMoveToEcx, answer.ecx);
+  detour.Add(kMoveToEdx, answer.edx);
+  detour.JumpTo(after);
+  return detour;
 }
 
 }  // namespace
@@ -70,14 +95,18 @@ Result<> LinkSystemCallsDirectly(const std::filesystem::path& program, const Elf
     for (const LinkedSection& section : sections) {
       if (!segment.Contains(section.range.begin) || !section.file.starts_with(TINE_LIBC "(")) continue;
       const ByteView code = bytes.subspan(section.range.begin - segment.begin, section.range.size());
-      for (const abi::Range prelude : FindPreludes(code)) {
-        if (detours.end() + prelude.size() + 2 * kLongBytes > room->range.end) break;
-        Code site = {section.range.begin + prelude.begin};
-        site.JumpTo(detours.end());
-        Append(detours.bytes, code.subspan(prelude.begin, prelude.size()));
-        detours.Add(kMoveToEcx, section.range.begin + prelude.end + kSyscall.size());
-        detours.JumpTo(room->range.begin);
-        TRY(write(site));
+      for (const std::string_view slow : {kSyscall, kCpuid}) {
+        for (const abi::Range offsets : FindPreludes(code, slow)) {
+          const ByteView prelude = code.subspan(offsets.begin, offsets.size());
+          const Address after = section.range.begin + offsets.end + slow.size();
+          const Code detour = slow == kSyscall ? ToRuntime(detours.end(), prelude, after, room->range.begin)
+                                               : PastCpuid(detours.end(), prelude, after);
+          if (detour.bytes.empty() || detour.end() > room->range.end) continue;
+          Code site = {section.range.begin + offsets.begin};
+          site.JumpTo(detour.begin);
+          TRY(write(site));
+          Append(detours.bytes, detour.bytes);
+        }
       }
     }
     TRY(write(detours));

@@ -1,5 +1,6 @@
 // A `syscall` instruction reaches the guest runtime by a signal, which takes microseconds. Nearly all of the C
 // library's follow `mov $NUMBER, %eax`. That becomes a jump to a detour, which does just what the signal would have.
+// Likewise for its `cpuid`, which would trap, and which each test of a list runs 38 times as it starts.
 #pragma once
 
 #include <filesystem>

@@ -145,7 +145,7 @@ __tine_detours:
         .cfi_register rip, rcx
         xor %r11d, %r11d
         jmp __tine_on_syscall
-        .fill 4096, 1, 0xcc
+        .fill 8192, 1, 0xcc
         .cfi_endproc
         .size __tine_detours, . - __tine_detours
 
