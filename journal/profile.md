@@ -20,7 +20,9 @@ does not know when a parent joined whom.
 
 A processor clock costs a system call, so phases use the wall clock. On a busy host that alone would blame whichever phase was
 preempted. So at the end of a task its phases are scaled to the processor time that it really used, and the rest is shown as *stalled*.
-The sandbox's time in the kernel is counted as paging.
+The sandbox's time in the kernel, and the passing of the turn, were at first all counted as paging. So a root of a few KiB that flushed each line was told to let tasks
+fill its large data. They are now shared between paging and calls by how often the sandbox stopped for each. A share by the node's own time in each would have needed no counts, but a fault keeps the node
+busy for many times as long as a call, for the same switch. Calls get at most 30 µs each, since the kernel also serves faults on private pages that nobody counts.
 
 | 60,000 empty tasks; medians, run alternately | Before | With the profile |
 |---|---|---|
