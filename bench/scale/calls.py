@@ -27,7 +27,7 @@ def build(shape: str, compiler: str, folder: Path) -> Path:
     command = [compiler, "-std=c++20", "-O2", "-march=x86-64-v3", str(HERE / "calls.cc"), "-o", str(program)]
     if shape in RTL_FLAGS:
         rtl = [str(REPO / f"examples/regression/{name}.v") for name in ("cpu", "multiplier", "divider")]
-        command = ["verilator", "--cc", "--exe", "--build", "-j", "4", "-O3", RTL_FLAGS[shape], *rtl, str(HERE / "calls_rtl.cc"),
+        command = ["verilator", "--cc", "--exe", "--build", "-j", "4", "-O3", RTL_FLAGS[shape], *rtl, str(HERE / "calls_rtl.cpp"),
                    "--Mdir", f"{program}-verilated", "-o", str(program), "-CFLAGS", "-w -march=x86-64-v3",
                    "-MAKEFLAGS", f"CXX={compiler} LINK={compiler} OPT_FAST=-O2 OPT_GLOBAL=-O2"]
     if not program.exists():
@@ -75,7 +75,7 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--programs", type=Path, help="a folder that keeps them for the next run")
     options = parser.parse_args()
-    tines: list[str | None] = [None, *map(os.path.abspath, options.tine)]
+    tines: list[str | None] = [None, *(str(Path(tine).absolute()) for tine in options.tine)]
     print(f"{'':20}{'plain, s':>9}  ", " | ".join(options.tine))
     with tempfile.TemporaryDirectory() as scratch:
         for shape in options.shapes:

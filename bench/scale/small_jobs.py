@@ -59,7 +59,7 @@ def main() -> None:
     parser.add_argument("tine", nargs="*", default=[os.environ.get("TINE_BUILD", "build") + "/bin/tine"])
     parser.add_argument("--jobs", type=int, default=100)
     options = parser.parse_args()
-    tines, jobs, tests = list(map(os.path.abspath, options.tine)), options.jobs, 50 * options.jobs
+    tines, jobs, tests = [str(Path(tine).absolute()) for tine in options.tine], options.jobs, 50 * options.jobs
     os.environ.pop("TINE_CLUSTER", None)
     with tempfile.TemporaryDirectory() as scratch:
         os.chdir(scratch)
