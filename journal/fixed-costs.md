@@ -64,6 +64,21 @@ Tine now offers P-256, which is as strong as its keys and its cipher, and then X
 first jobs of 16 nodes went from 122 to 92 ms on a quiet machine. A host that keeps OpenSSL's own default never had this cost. The price is that a site
 can no longer choose the curve in `openssl.cnf`, just as it could not choose the cipher.
 
+## A short test of a list: `cpuid`
+
+Each test starts the C library, which ran `cpuid` 38 times, and each trapped to the node. Where the leaf is a constant, `tine-ld` now puts the answer in a [detour](outbox.md#no-signal), which leaves 8.
+A table in the monitor would have served old programs too, but would still pay for each signal.
+
+Processor milliseconds for each, from `bench/scale/small_jobs.py --jobs 20`; one run, at a load of 100. The short test also flushes 20 lines, so its gain includes the outbox's. We did not time the two apart.
+
+| | Plain | Release 0.3.0 | Now |
+|---|---|---|---|
+| A short test | 1.45 | 0.89 | 0.43 |
+| A job that does nothing, with no cluster | 1.5 | 41 | 38 |
+| The same on three nodes, with what they and their etcd use meanwhile | | 159 | 148 |
+
+At 4659980 such a job took 126 to 150 with no cluster. Its profile is now flat: half is the kernel, and loading shared libraries and hashing the program have a tenth each. The cluster's was not profiled.
+
 ## Left, or tried in vain
 
 - **Many outstanding forks** cost about 650 µs each. The profile is flat: the parent's tables spread over ever more blocks,
