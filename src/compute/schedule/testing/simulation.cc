@@ -6,6 +6,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kMembershipLease = 2s;
+constexpr Duration kLongestGathering = 1s;      // As in PackSaver.
+constexpr Duration kLongestBetweenSaves = 10s;  // As in ProgressKeeper.
 
 }  // namespace
 
@@ -70,7 +72,14 @@ void Simulation::OnRootEnded(NodeId lead, const RootEnded& ended) {
 }
 
 void Simulation::OnTaskEnded(NodeId node, RunId run, const Finished& finished) {
-  if (saves_results_ && finished.task.depth() == 1) saved_[run][node].push_back(finished);
+  if (!saves_results_ || finished.task.depth() != 1 || jobs_.at(run).ending) return;
+  AtNode(node, kLongestGathering, [=, this] {
+    const NodeId lead = jobs_.at(run).ticket.lead;
+    if (!up(lead) || paused(lead) || !Reaches(node, lead)) return OnTaskEnded(node, run, finished);
+    AtNode(lead, kLongestBetweenSaves, [=, this, epoch = jobs_.at(run).ticket.epoch] {
+      if (jobs_.at(run).ticket.epoch == epoch) saved_[run][node].push_back(finished);
+    });
+  });
 }
 
 void Simulation::ReadOutputs(SimulatedNode& lead, const RootEnded& ended, std::vector<Ref> unread) {

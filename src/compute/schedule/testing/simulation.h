@@ -18,6 +18,7 @@ class Simulation : public ComputeWorld {
   const Job& Submit(ModelProgram program, RunTicket ticket, Forecast forecast = {});
   bool AllEnded() const;
   // From now on a new lead gets the results of the root's finished children, as a real one does from their packs.
+  // That takes a maker that lives to pack them, and then a lead that lives to save its progress.
   void SaveResults() { saves_results_ = true; }
   void Pause(NodeId node, Duration time) override;
   // In place of the verdict on a node that half works. It keeps running, but is no longer a member.
