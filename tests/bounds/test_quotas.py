@@ -29,6 +29,7 @@ def test_a_user_who_is_past_their_quota_gets_no_new_job_until_they_make_room(sta
     cluster.check("cluster", "quota", "--user", "alice", "--bytes", "1M")
     run = alice.run(*job).result["run"]
     assert alice("cluster", "quota", "--user", "alice", "--bytes", "1G").code == 2
+    wait_until(lambda: alice("cluster", "usage").code == 0, "the runs are indexed")  # Until then any job is taken.
     refused = alice("submit", *job)
     assert refused.code == 4 and "past the quota of 1048576" in refused.stderr and not refused.stdout, refused
     assert bob.run(*job).code == alice.wait(run).code == 0
@@ -46,6 +47,7 @@ def test_usage_is_reported_to_its_user_the_administrator_and_the_monitor(start_c
     seconds = sum(alice.run(*job).result["stats"]["task_cpu_seconds"] for _ in range(4))
     cluster.check("cluster", "quota", "--user", "alice", "--bytes", "1G")
     cluster.restart("n0")
+    wait_until(lambda: cluster("cluster", "usage").code == 0, "the runs are indexed")
     row = usage(cluster)["alice"]
     assert (row["runs"], row["quota_bytes"]) == (4, 1 << 30) and row["cpu_seconds"] == pytest.approx(seconds, abs=0.01)
     assert 0 < row["bytes"] - INPUT_BYTES - job[-1].stat().st_size < 1 << 16

@@ -44,8 +44,8 @@ int main(int argc, char** argv) {
   }
   Watch(length);
   if (mode == "fork") tine::parallel_for(2, [&](std::size_t) { Watch(length); });
-  // No call and no reading, for at least 50 ms: each turn takes four cycles.
-  for (unsigned long turn = 0, state = 1; mode == "pause" && turn < 100'000'000; ++turn) {
+  // No call and no reading, for at least 500 ms: each turn takes four cycles.
+  for (unsigned long turn = 0, state = 1; mode == "pause" && turn < 1'000'000'000; ++turn) {
     state = state * state + 1;
     asm volatile("" : "+r"(state));
   }

@@ -11,7 +11,7 @@ import pytest
 
 from harness.build import TINE, compile_program
 from harness.command import Tine
-from harness.debugger import SUBJECT, assert_in_order, gdb, line, start_gdb
+from harness.debugger import SUBJECT, assert_in_order, gdb, interrupt, line, start_gdb
 from harness.processes import cpu_seconds_below, descendants, is_running, wait_until
 
 NOBODY = 65534
@@ -241,8 +241,7 @@ def test_an_aborted_run_can_be_debugged_and_a_hung_task_interrupted(tine, resume
     # It may still be inside printf, but only its loop can take this long.
     used = cpu_seconds_below(debugging.pid)
     wait_until(lambda: cpu_seconds_below(debugging.pid) > used + 0.2, "the task is in its loop")
-    (debugger,) = (pid for pid in descendants(debugging.pid) if open(f"/proc/{pid}/comm").read() == "gdb\n")
-    os.kill(debugger, signal.SIGINT)
+    interrupt(debugging)
     outcome = debugging.wait()
     # Between two steps of a `next`, gdb is itself at work, and just gives the command up.
     gave_up = resume == "next" and "Quit" in outcome.stderr
@@ -257,8 +256,7 @@ def test_a_task_that_waits_in_a_join_can_be_interrupted(tine):
     wait_until(lambda: "value 26" in debugging.text_so_far(), "the root has reached that fork again")
     used = cpu_seconds_below(debugging.pid)
     wait_until(lambda: cpu_seconds_below(debugging.pid) > used + 0.3, "the child is in its loop")
-    (debugger,) = (pid for pid in descendants(debugging.pid) if open(f"/proc/{pid}/comm").read() == "gdb\n")
-    os.kill(debugger, signal.SIGINT)
+    interrupt(debugging)
     assert_in_order(debugging.wait().stdout, "received signal SIGINT", "// wait", "Old value = 8\nNew value = 7", "// after group")
 
 

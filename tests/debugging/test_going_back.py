@@ -3,14 +3,12 @@
 import os
 import random
 import re
-import signal
-from pathlib import Path
 
 import pytest
 
 from harness.build import REPO, compile_program
-from harness.debugger import SUBJECT, assert_in_order, gdb, line, start_gdb
-from harness.processes import cpu_seconds_below, descendants, wait_until
+from harness.debugger import SUBJECT, assert_in_order, gdb, interrupt, line, start_gdb
+from harness.processes import cpu_seconds_below, wait_until
 
 # For a longer search: TINE_GOING_BACK_SEEDS=200.
 SEEDS = range(int(os.environ.get("TINE_GOING_BACK_SEEDS", 4)))
@@ -78,7 +76,8 @@ def run(tine):
 def test_lines_and_calls_are_undone(tine, run):
     commands = [f"tbreak {line('flush')}", "continue", "reverse-next", "echo <1>", "reverse-finish", "echo <2>", "reverse-next"]
     text = gdb(tine, run, "0.1", *commands, "reverse-next", "echo <3>", "reverse-step", "reverse-step", "print slots[1]", "continue")
-    assert_in_order(text, "// flush", "// work", "<1>", "Work(i);", "<2>", "total += 100", "<3>", "Square (n=2)", "= 0\n", "exited")
+    assert_in_order(text, "// flush", "// work", "<1>", "Work(i);", "<2>", "total += 100", "<3>", "Square (n=2)", "= 0\n")
+    assert "exited normally" in text, text
 
 
 def test_a_watchpoint_goes_back_over_joins_and_then_to_the_beginning(tine, run):
@@ -156,8 +155,7 @@ def test_a_long_search_backwards_can_be_interrupted(tine):
     wait_until(lambda: "searching" in debugging.text_so_far(), "gdb is at the end")
     used = cpu_seconds_below(debugging.pid)
     wait_until(lambda: cpu_seconds_below(debugging.pid) > used + 0.3, "the search is under way")
-    (debugger,) = (pid for pid in descendants(debugging.pid) if Path(f"/proc/{pid}/comm").read_text() == "gdb\n")
-    os.kill(debugger, signal.SIGINT)
+    interrupt(debugging)
     assert_in_order(debugging.wait().stdout, "received signal SIGINT", "= 75000000\n")
 
 

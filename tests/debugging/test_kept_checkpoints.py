@@ -23,9 +23,15 @@ def states_in(text):
     return re.search(r"rounds, from (\d+) to (\d+)", text).groups()
 
 
+def rounds_in(tine, seconds):
+    """Checkpoints are taken and kept by time, so a faster host needs more work."""
+    sample = tine.run(compile_program(SOURCE), "--", 200, "pass")
+    return int(200 * seconds / sample.result["stats"]["task_cpu_seconds"])
+
+
 @pytest.mark.parametrize(("ending", "task"), [("abort", "0"), ("crash", "0.0")])
 def test_a_failed_task_keeps_checkpoints_up_to_its_very_failure(tine, ending, task, tmp_path):
-    failed = tine.run("--no-backtrace", compile_program(SOURCE), "--", 2500, ending, *["child"] * (task != "0"))
+    failed = tine.run("--no-backtrace", compile_program(SOURCE), "--", rounds_in(tine, 5), ending, *["child"] * (task != "0"))
     first, last = states_in(failed.stdout)
     commands = [LIST, "print state", "tbreak EndRound", "reverse-continue", "print read_back", "continue", "print read_back"]
     text = at_end(tine, failed.result["run"], task, *commands, "print first_state", flags=["--out", tmp_path / "out"])
@@ -37,11 +43,15 @@ def test_a_failed_task_keeps_checkpoints_up_to_its_very_failure(tine, ending, ta
 LOGS_AND_FAILS = """#include <cstdio>
 #include <cstdlib>
 unsigned long state = 1;
-int main() {
+volatile unsigned long milestone;
+int main(int, char** argv) {
   std::FILE* log = std::fopen("sim.log", "w");
   for (int line = 0; line < 4000; ++line) std::fprintf(log, "%1000d\\n", line);
   std::fclose(log);
-  for (long i = 0; i < 1'500'000'000; ++i) state = (state ^ state >> 29) * 0x9e3779b97f4a7c15;
+  for (int round = 0, rounds = std::atoi(argv[1]); round < rounds; ++round) {
+    for (int i = 0; i < 600'000; ++i) state = (state ^ state >> 29) * 0x9e3779b97f4a7c15;
+    if (round == rounds / 4 * 3) milestone = state;
+  }
   std::printf("%lu\\n", state);
   std::abort();
 }
@@ -49,21 +59,23 @@ int main() {
 
 
 def test_a_replay_from_a_checkpoint_takes_more_though_it_lacks_the_earlier_log(tine):
-    run = tine.run("--no-backtrace", compile_program(LOGS_AND_FAILS, "-O2")).result["run"]
+    """It goes back far, since the last that was kept may be just before the failure."""
+    run = tine.run("--no-backtrace", compile_program(LOGS_AND_FAILS, "-O2"), "--", rounds_in(tine, 4)).result["run"]
     kept = gdb(tine, run, "0", LIST).count("checkpoint after")
-    text = at_end(tine, run, "0", "watch state", "reverse-continue", "reverse-stepi 30", LIST)
+    text = at_end(tine, run, "0", "watch milestone", "reverse-continue", "reverse-stepi 30", LIST)
     assert text.count("checkpoint after") > kept >= 2, text
 
 
 def test_checkpoints_change_no_hash(tine):
-    program = compile_program(SOURCE)
-    first = tine.run("--no-backtrace", program, "--", 1500, "abort")
+    job = compile_program(SOURCE), "--", rounds_in(tine, 4), "abort"
+    first = tine.run("--no-backtrace", *job)
     run = first.result["run"]
-    assert tine.run("--no-backtrace", "--input-log", run, program, "--", 1500, "abort").answer == first.answer
+    assert "checkpoint after" in gdb(tine, run, "0", LIST), first
+    assert tine.run("--no-backtrace", "--input-log", run, *job).answer == first.answer
 
 
 def test_a_short_pass_keeps_none_but_a_replay_leaves_some_until_the_run_is_removed(tine):
-    run = tine.run(compile_program(SOURCE), "--", 1500, "pass").result["run"]
+    run = tine.run(compile_program(SOURCE), "--", rounds_in(tine, 2), "pass").result["run"]
     assert "no checkpoints" in gdb(tine, run, "0", LIST, "continue")
     assert "checkpoint after" in gdb(tine, run, "0", LIST)
     tine.check("rm", run)
@@ -71,7 +83,7 @@ def test_a_short_pass_keeps_none_but_a_replay_leaves_some_until_the_run_is_remov
 
 
 def test_damaged_checkpoints_are_passed_over(tine):
-    passed = tine.run(compile_program(SOURCE), "--", 1500, "pass")
+    passed = tine.run(compile_program(SOURCE), "--", rounds_in(tine, 2), "pass")
     run = passed.result["run"]
     at_end(tine, run, "0")
     (cached,) = (tine.home / "checkpoints").iterdir()
@@ -88,6 +100,7 @@ def test_a_cluster_keeps_those_of_a_test_that_timed_out_and_an_export_has_them(s
     tests = write_list(tmp_path, {"hung": {"timeout": 4}, "endless": []}, args=["1000000", "pass"])
     run = cluster.submit("--tests", tests, compile_program(SOURCE))
     wait_until(lambda: "task 0.0 keeps" in cluster.node_logs(), "its checkpoints are saved")
+    assert "task 0.0 keeps its checkpoints" in cluster.node_logs(), cluster.node_logs()
     cluster.check("cancel", run)
     cluster("wait", run)
     cluster.check("export", run, tmp_path / "run.tine")

@@ -1,6 +1,12 @@
 """Running `tine debug`, and naming the source lines that it should show."""
 
+import contextlib
+import os
+import signal
+from pathlib import Path
+
 from harness.build import REPO
+from harness.processes import descendants
 
 SUBJECT = REPO / "tests/debug/subject.cc"
 
@@ -23,6 +29,15 @@ def gdb(tine, run, where, *commands, **options):
     outcome = start_gdb(tine, run, where, *commands, **options).wait()
     assert outcome.code == 0 and "Python Exception" not in outcome.stderr, outcome
     return outcome.stdout + outcome.stderr
+
+
+def interrupt(debugging):
+    """As Ctrl-C does. gdb's neighbours, the sandboxes, come and go."""
+    for pid in descendants(debugging.pid):
+        with contextlib.suppress(OSError):
+            if Path(f"/proc/{pid}/comm").read_text() == "gdb\n":
+                return os.kill(pid, signal.SIGINT)
+    raise AssertionError(f"gdb has ended: {debugging.wait()}")
 
 
 def assert_in_order(text, *parts):

@@ -24,6 +24,10 @@ def await_checkpoints(cluster, run, tests):
     wait_until(lambda: len(saved()) >= tests, "the tests have run for a while")
 
 
+def ended_attempts(cluster):
+    return sum(cluster.metric(node["id"], "tine_attempts_total") for node in cluster.nodes())
+
+
 def await_resumed_where_they_stopped(cluster, run):
     wait_until(lambda: moments(cluster, run, SAVED) & moments(cluster, run, RESUMED), "a test goes on where it was stopped")
 
@@ -36,10 +40,11 @@ def test_a_test_gives_up_its_slot_and_goes_on_later_where_it_was(start_cluster, 
     program = compile_program(GATED_TESTS)
     first = GatedJob(cluster, program, tests=3)
     await_checkpoints(cluster, first.run, 3)
+    ended = ended_attempts(cluster)
     flags = ("--priority", 1) if newcomer == "priority" else ("--cluster", cluster.dir / "users/bob")
     second = GatedJob(cluster, program, tests=1, flags=flags)
     wait_until(lambda: moments(cluster, first.run, SAVED), "a test has given up its slot")
-    wait_until(lambda: any(cluster.metric(node["id"], "tine_attempts_total") for node in cluster.nodes()), "it has left")
+    wait_until(lambda: ended_attempts(cluster) > ended, "it has left")
     second.finish()
     await_resumed_where_they_stopped(cluster, first.run)
     first.finish()
@@ -54,10 +59,10 @@ def test_a_replay_takes_the_slot_of_a_test_whose_timeout_does_not_count_the_wait
 
     earlier = submit(timeout=4)
     assert cluster.wait(earlier).code == 1
-    run = submit(timeout=7)
+    run = submit(timeout=20)  # It must outlast the submitting of the replay, however slow the disk is.
     wait_until(lambda: listed.verdicts(cluster, run) == {"hung": "running"}, "the test has started")
     cluster.check("replay", earlier)
     assert moments(cluster, run, SAVED), cluster.node_logs()
     outcome = cluster.wait(run)
     test = listed.by_name(cluster, run)["hung"]
-    assert test["verdict"] == "timeout" and test["cpu_seconds"] >= 7, (test, outcome)
+    assert test["verdict"] == "timeout" and test["cpu_seconds"] >= 20, (test, outcome)

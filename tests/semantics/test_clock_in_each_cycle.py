@@ -25,7 +25,7 @@ def test_readings_are_never_ahead_and_show_the_time_of_work_that_makes_no_call(t
     program, before = compile_program(SOURCE), time.time_ns()
     outcome = tine.run(program, "--", 100, "pause")
     (start, end, _), (second_start, second_end, _) = watches(outcome)
-    assert before <= start and end + 40 * MS <= second_start and second_end <= time.time_ns(), outcome
+    assert before <= start and end + 400 * MS <= second_start and second_end <= time.time_ns(), outcome
 
 
 def test_many_readings_take_less_than_a_byte_each_in_the_log(tine, tmp_path):
