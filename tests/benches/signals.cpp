@@ -30,10 +30,10 @@ int main(int argc, char** argv) {
   VerilatedContext context;
   context.commandArgs(argc, argv);
   has_callback = Plusarg("time=") == "callback";
-  counts_calls = Plusarg("time=") == "calls";
   const bool sets_context = Plusarg("time=") == "context";
   const auto top = std::make_unique<Vtb>(&context);
   const auto twin = Plusarg("twin=").empty() ? nullptr : std::make_unique<Vtb>(&context, "twin");
+  counts_calls = Plusarg("time=") == "calls";  // A model must be made at time 0.
 #ifndef __TINE__
   context.traceEverOn(true);
   VerilatedVcdC waveform;
