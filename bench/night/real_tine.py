@@ -1,6 +1,7 @@
 """The real night on a cluster of this host."""
 
 import concurrent.futures
+import contextlib
 import dataclasses
 import json
 import random
@@ -8,11 +9,13 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 import faults
 import jobs
+import real_accounts
 import real_faults
 import real_jobs
 import real_peer
@@ -61,12 +64,29 @@ def _submissions(night: real_jobs.Night, branched: bool, folder: Path) -> list[t
     return submissions
 
 
+def _tests_s(cluster: Cluster, job: Finished) -> float:
+    return sum(float(json.loads(line)["cpu_seconds"]) for line in cluster.check("tests", job.result["run"], "--json").splitlines())
+
+
+def _code_s(cluster: Cluster, job: Finished) -> float:
+    """A run forgets the share of a node that is killed while it is open. So that counts as lost, though some is not."""
+    profile = json.loads(cluster.check("profile", job.result["run"], "--json"))
+    return float(profile["root"]["program"] + profile["other_tasks"]["program"])
+
+
 def run(night: real_jobs.Night, branched: bool, farm: real_faults.Farm, folder: Path) -> tuple[float, list[Finished]]:
     """Returns the host's speed; and the lists, then the other jobs. The cluster's data stays in `folder`, for a later night."""
     folder.mkdir(exist_ok=True)
     cluster = Cluster(folder)
     is_new = not cluster.dir.exists()
     submissions = _submissions(night, branched, folder)
+    accounts = real_accounts.Accounts(cluster, farm.slots)
+
+    @contextlib.contextmanager
+    def failed(number: int, kind: str) -> Iterator[None]:
+        with accounts.node_down(f"n{number}", kind), faults.KINDS[kind](cluster, cluster.node(f"n{number}")):
+            yield
+
     try:
         cluster.up(farm.nodes, "--slots", farm.slots)
         if is_new:
@@ -74,11 +94,13 @@ def run(night: real_jobs.Night, branched: bool, farm: real_faults.Farm, folder: 
         if farm.faults != "none":
             faults.prepare(cluster)
         with concurrent.futures.ThreadPoolExecutor(len(submissions)) as pool:
-            with real_faults.injected(farm, lambda node, kind: faults.KINDS[kind](cluster, cluster.node(f"n{node}"))) as speed:
+            with real_faults.injected(farm, failed) as speed, accounts.kept():
                 start = time.monotonic()
                 running = {job[0]: pool.submit(_run_job, cluster, *job, start) for job in random.sample(submissions, len(submissions))}
                 finished = [running[name].result() for name, _, _ in submissions]
         print(f"{sum(node['bytes_sent'] or 0 for node in cluster.nodes()) / 1e9:.1f} GB sent by nodes since they last started")
+        lists, forking = finished[: len(night.lists)], finished[len(night.lists):]
+        print(accounts.describe(sum(_tests_s(cluster, job) for job in lists), sum(_code_s(cluster, job) for job in forking)))
         for index, job in enumerate(finished):
             _fetch_answer(cluster, job, night.lists[index] if index < len(night.lists) else None)
     finally:
