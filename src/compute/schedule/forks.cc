@@ -521,7 +521,7 @@ void Forks::Tick(const std::function<bool(const TaskId&)>& claimed) {
     Requeue(retries_.begin()->second);
   }
   if (link_.now() < next_sweep_) return;
-  next_sweep_ = link_.now() + kSweepPeriod;
+  NoteCrowding(std::exchange(next_sweep_, link_.now() + kSweepPeriod) - kSweepPeriod);
   NoteCrawlingNode();
   DropSuspectHomes();
   std::vector<std::pair<TaskId, bool>> late;
@@ -582,6 +582,16 @@ void Forks::DropSuspectHomes() {
     for (const NodeId host : placement != nullptr ? placement->Hosts() : std::vector<NodeId>()) {
       if (link_.peers().IsSuspect(host) || IsUnfit(host)) placement->Avoid(host);
     }
+  }
+}
+
+void Forks::NoteCrowding(Time since) {
+  const std::int64_t others = std::int64_t{std::min(link_.node().busy_slots, link_.options().slots)} -
+                              static_cast<std::int64_t>(link_.progress().running);
+  if (others <= 0) return;
+  for (const auto& [depth, id] : backlog_ | std::views::take(kMostPassedOver)) {
+    const Fork& fork = open_.at(id);
+    if (fork.placement) fork.placement->OnCrowdedOut(others * (link_.now() - std::max(since, fork.opened)));
   }
 }
 

@@ -183,6 +183,7 @@ class Forks {
   bool IsKnownSlow(NodeId node) const;
   void NoteCrawlingNode();
   void DropSuspectHomes();
+  void NoteCrowding(Time since);
   bool IsLate(const TaskId& task, const Loan& loan);
   bool IsQuickerHere(const TaskId& task, const Loan& loan) const;
   void UpdateBacklog(const Fork& fork);

@@ -23,7 +23,7 @@ void Payoff::Follow(const Payoff& earlier, std::uint64_t data_bytes) {
   keep_for_ = std::max(earlier.keep_for_ - took, Duration());
   if (earlier.work_elsewhere_ > 0s) {
     const Duration reading_back = TimeToMove(at_opening_.received_bytes - earlier.at_finish_.received_bytes);
-    debt_ = std::max(earlier.debt_ + took + reading_back - alone, Duration());
+    debt_ = std::max(earlier.debt_ + took + reading_back - alone - earlier.crowded_out_ / slots, Duration());
     // It has outgrown the owner, and done well elsewhere.
     if (debt_ == 0s) keep_for_ = 0s;
   }

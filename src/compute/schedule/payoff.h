@@ -15,7 +15,8 @@ inline Duration TimeToMove(std::uint64_t bytes) {
 // advance, so it is tried, and stopped once it has lost a small part of the whole.
 //
 // Within a fork, the loss is what the owner spends on sending data beyond the work that it gets done in return. From
-// one round of a loop to the next, it is how much longer each round took than its work would have on the owner's slots.
+// one round of a loop to the next, it is how much longer each round took than its work would have on the owner's slots,
+// as far as other runs left them to it.
 class Payoff {
  public:
   Payoff(Link& link, std::uint32_t count);
@@ -24,6 +25,8 @@ class Payoff {
   void Follow(const Payoff& earlier, std::uint64_t data_bytes);
 
   void Observe(NodeId node, Duration worked, Duration waited);
+  // Children were pending, while other runs had the owner's slots for that long in all.
+  void OnCrowdedOut(Duration slot_time) { crowded_out_ += slot_time; }
   void OnAllFinished();
   void KeepHere() { kept_until_ = Time::max(); }
 
@@ -53,6 +56,7 @@ class Payoff {
   std::uint64_t finished_ = 0;
   Duration work_{};
   Duration work_elsewhere_{};
+  Duration crowded_out_{};
   std::map<NodeId, Worker> workers_;
 
   Duration earlier_work_{};  // Of all earlier rounds.

@@ -44,6 +44,7 @@ class Placement {
   // It was lent, but found no slot in time. Its data is still there.
   void OnReturned(std::uint32_t index, NodeId node);
   void Observe(std::uint32_t index, NodeId node, const Finished& finished);
+  void OnCrowdedOut(Duration slot_time) { payoff_.OnCrowdedOut(slot_time); }
   void Avoid(NodeId node) { homes_.Drop(node); }
   void KeepHere() { payoff_.KeepHere(); }
   // From now on, whatever their data.

@@ -152,6 +152,16 @@ TEST(Placement, RoundsThatAreSlowerWhenSpreadComeHome) {
   EXPECT_LT(Slowdown(Loop(300, 40, {{Op::kMake, 2000}, {Op::kFork, 40}, {Op::kJoin}}, child)), 1.1);
 }
 
+TEST(Placement, ARoundThatWaitedForOtherJobsDoesNotKeepTheNextAtHome) {
+  Simulation cluster(1, kNodes, kSlots);
+  const auto child = [](std::uint32_t, std::uint32_t) -> Script { return {{.kind = Op::kCompute, .amount = 50}}; };
+  const Job& job = cluster.Submit(Loop(2, 800, child), {.lead = kLead});
+  cluster.RunFor(100ms);
+  cluster.Submit(FlatProgram(kNodes * kSlots * 100, 200), {.lead = NodeId{1}, .priority = 1});
+  ASSERT_TRUE(cluster.RunUntil([&] { return cluster.AllEnded(); }, 1000s));
+  EXPECT_LT(Seconds(job.ended_at), 25);  // Both jobs have work for 22.5 s, and a round on one node takes 10.
+}
+
 TEST(SourceLine, IgnoresAFewStraysAndRefusesNoise) {
   std::vector<SourceLine::Sample> line;
   std::vector<SourceLine::Sample> noise;
