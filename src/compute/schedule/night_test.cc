@@ -58,6 +58,15 @@ TEST(LongestFirst, TheNightsLongestTestDoesNotWaitForEarlierJobs) {
   EXPECT_LT(RunToEnd(cluster), 56);
 }
 
+TEST(LongestFirst, NodesWithWorkOfTheirOwnTakeAnothersLongTestsFirst) {
+  Simulation cluster(1, 4, 1);
+  for (std::uint32_t node = 1; node < 4; ++node) List().Add(20, 2, 2).Submit(cluster, {.lead = NodeId{node}});
+  cluster.RunFor(1s);
+  const Job& pressing = List().Add(3, 100, 100).Submit(cluster);
+  RunToEnd(cluster);
+  EXPECT_LT(pressing.ended_at, 110s);
+}
+
 TEST(LongestFirst, AHigherPriorityStillGoesFirst) {
   Simulation cluster(1, 4, 2);
   List().Add(24, 10, 10).Submit(cluster);
@@ -101,6 +110,14 @@ TEST(PlacingByMemory, LargeTestsWaitForTheNodeThatFitsThemAndTakeTurns) {
   EXPECT_NEAR(RunToEnd(cluster), 21, 1);
   for (std::uint32_t child = 0; child < 4; ++child)
     EXPECT_EQ(job.finished_on.at(TaskId::Root().Child(child)), NodeId{1});
+}
+
+TEST(PlacingByMemory, ANodeThatIsTooSmallIsNotInvitedAtEveryTick) {
+  Simulation cluster(1, 2, 1);
+  for (std::uint32_t node = 0; node < 2; ++node) cluster.SetTaskBytes(NodeId{node}, (node == 0 ? 10 : 2) * kGiB);
+  List().Add(4, 10, 10, 4 * kGiB).Submit(cluster);
+  RunToEnd(cluster);
+  EXPECT_LT(cluster.traffic(NodeId{1}).messages_received, 1000);
 }
 
 TEST(PlacingByMemory, SmallTestsDoNotStarveALargeOne) {

@@ -213,8 +213,7 @@ void Tasks::On(NodeId from, const Keep& keep) {
 
 void Tasks::On(NodeId from, const Pull& pull) {
   if (forks_.IsUnfit(from)) {
-    // A node that is too small is not invited again at once.
-    if (forks_.OutlookFor().next.memory_bytes <= pull.room.all_bytes) recruiter_.OnTurnedAway(from);
+    recruiter_.OnTurnedAway(from);
     return link_.Tell(from, NoWork{});
   }
   std::optional<Forks::Lent> lent;
@@ -228,7 +227,8 @@ void Tasks::On(NodeId from, const Pull& pull) {
     if (lent) claims_.Find(*backed_up_.insert(kept.front()).first)->backed_up = true;
   }
   if (!lent) {
-    recruiter_.OnTurnedAway(from);
+    // A node that is too small is not invited again at once.
+    if (forks_.OutlookFor().next.memory_bytes <= pull.room.all_bytes) recruiter_.OnTurnedAway(from);
     return link_.Tell(from, NoWork{});
   }
   recruiter_.OnLeased(from);
@@ -375,6 +375,7 @@ void Tasks::Tick() {
   offers_.Tick();
   if (!crew_.enlisted()) offers_.LapseUnlessRenewed();
   const bool can_lend = forks_.MayLendToOthers();
+  recruiter_.SetOutlook(forks_.OutlookFor());
   if (can_lend) recruiter_.Summon(forks_.Hosts());
   recruiter_.Tick((can_lend ? forks_.Backlog() : 0) + InNeedOfBackups().size(), forks_.BacklogTime());
 }
