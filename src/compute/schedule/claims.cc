@@ -186,7 +186,12 @@ std::uint32_t Claims::SlotsSoonIdle() const {
   return queued_.empty() && recent_time_ / slots < kLongestQueueing * 3 / 4 ? 1 : 0;
 }
 
-void Claims::Count(const Claim& claim, int change) {
+std::optional<Duration> Claims::WorkOf(const Claim& claim) const {
+  const Duration work = claim.worked + (claim.is_running() ? link_.now() : Time());
+  return work >= Pace::kLong && claim.forked == 0 && !claim.remake ? std::optional(work) : std::nullopt;
+}
+
+void Claims::Count(Claim& claim, int change) {
   if (claim.phase == Claim::Phase::kLinedUp) lined_up_ += change;
   if (claim.phase == Claim::Phase::kFetching) fetching_ += change, link_.node().fetching += change;
   if (claim.phase == Claim::Phase::kDeferred) deferred_ += change;
@@ -197,6 +202,7 @@ void Claims::Count(const Claim& claim, int change) {
   if (claim.phase != Claim::Phase::kRunning) return;
   link_.Stir();
   link_.NoteMovement();
+  claim.worked -= change * link_.now();
   link_.progress().running += change;
   (claim.extra ? extra_running_ : link_.node().busy_slots) += change;
 }

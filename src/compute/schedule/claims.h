@@ -36,6 +36,7 @@ struct Claim {
   Join join;                            // Its latest.
   std::uint32_t forked = 0;             // How many children it has had, second tries apart.
   Time checkpoint_asked = Time::min();  // When its attempt was last told to take one.
+  Duration worked{};                    // Less the time, while it is running. See Claims::WorkOf.
   // Claims::LastAwaiting's note of the child that it last found this one waiting for. Null once that has ended.
   mutable const std::pair<const TaskId, Claim>* awaited_child = nullptr;
 
@@ -71,6 +72,10 @@ class Claims {
   // Attempts that have only just left their slots to wait, and may need them for long afterwards.
   std::uint32_t CountBriefWaits() const;
   std::uint32_t CountHeldSlots() const { return link_.progress().running - extra_running_ + CountBriefWaits(); }
+  // How far its attempt has got: the work of its last checkpoint, and its time in a slot since. Nothing if that is
+  // little, or if it has forked.
+  std::optional<Duration> WorkOf(const Claim& claim) const;
+  void SetWork(Claim& claim, Duration work) const { claim.worked = work - (claim.is_running() ? link_.now() : Time()); }
   // Stopping its attempt is up to the caller, and so is LimitWaitingRemakes.
   void Remove(const TaskId& task);
 
@@ -111,7 +116,7 @@ class Claims {
   using QueueKey = std::pair<std::ptrdiff_t, TaskId>;
   static QueueKey KeyOf(const TaskId& task) { return {-static_cast<std::ptrdiff_t>(task.depth()), task}; }
   bool WaitsOften() const;
-  void Count(const Claim& claim, int change);
+  void Count(Claim& claim, int change);
 
   Link& link_;
   std::map<TaskId, Claim> claims_;

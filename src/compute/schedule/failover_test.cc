@@ -56,6 +56,23 @@ TEST(Failover, ALeadThatIsReplacedAliveKeepsItsOwnChildRunning) {
   EXPECT_LT(job.ended_at, 105s);
 }
 
+TEST(Failover, OfTwoAttemptsTheOneThatIsBehindStopsAsSoonAsTheSilentNodeIsBack) {
+  for (const bool is_paused : {true, false}) {
+    for (const NodeId victim : {NodeId{0}, NodeId{1}, NodeId{2}, NodeId{3}}) {
+      for (const Duration moment : {3s, 20s}) {
+        Simulation cluster(1, 4, 1);
+        cluster.SetCheckpointInterval(50s);
+        const Job& job = cluster.Submit(BootAndTests(100, 3, 100'000), {.lead = kLead, .level = kLevelOfLists});
+        cluster.RunFor(moment);
+        is_paused ? cluster.Pause(victim, 8s) : cluster.Isolate(victim == kLead ? NodeId{1} : victim, 8s);
+        ExpectRightAnswer(cluster, job);
+        EXPECT_LT(job.computed, 311s) << is_paused << ToString(victim) << " at " << moment / 1s;
+        EXPECT_LT(job.ended_at, 110s);
+      }
+    }
+  }
+}
+
 std::set<NodeId> NodesWithCheckpoints(Simulation& cluster) {
   std::set<NodeId> nodes;
   for (std::uint32_t i = 0; i < cluster.node_count(); ++i) {

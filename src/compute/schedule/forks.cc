@@ -18,6 +18,7 @@ constexpr std::uint32_t kLongestGap = 1024;  // Its children are joined one by o
 constexpr Duration kSweepPeriod = 100ms;
 constexpr Duration kSlownessRemembered = 10s;
 constexpr Duration kShortestMovedEarly = 30s;
+constexpr Duration kSilenceRemembered = 60s;
 constexpr std::uint64_t kLastRounds = 4;  // Of a fork on all its slots, which a slow node sits out.
 
 // By then a larger node has taken the child if it is idle, and is known to the accountant if it is not.
@@ -419,6 +420,7 @@ std::optional<Forks::Lent> Forks::LendBackup(const TaskId& task, NodeId to) {
   MarkAgain(task);
   Fork& fork = *Find(task);
   loans_[task] = {to, link_.now()};
+  racing_until_[task] = Time::max();
   return Lent{fork.family, {{fork.IndexOf(task), fork.GrantsOf(fork.IndexOf(task)), /*again=*/true}}};
 }
 
@@ -434,6 +436,7 @@ void Forks::MoveLoan(const TaskId& task, NodeId to) {
   NoteEnd(task, loan, Span::Kind::kStopped);
   loan.node = to;
   loan.confirmed = link_.now();
+  loan.worked.reset();
 }
 
 const Forks::Loan* Forks::FindLoan(const TaskId& task) const {
@@ -451,6 +454,22 @@ bool Forks::Confirm(const TaskId& task, NodeId node, bool expected) {
   loans_[task] = {node, link_.now()};
   if (fork != nullptr) Unpend(*fork, fork->IndexOf(task));
   return true;
+}
+
+bool Forks::OnWorked(const TaskId& task, NodeId node, std::optional<Duration> worked) {
+  const auto found = loans_.find(task);
+  if (found == loans_.end() || found->second.remake) return false;
+  Loan& loan = found->second;
+  if (loan.node != node && worked && loan.worked) {
+    const bool is_borrower_well = loan.node == link_.self() ? !link_.crawling() : !IsKnownSlow(loan.node);
+    if (*worked <= *loan.worked) return is_borrower_well;
+    if (Time& until = racing_until_[task]; link_.now() >= until) {
+      MoveLoan(task, node);
+      if (loan.node == node) until = link_.now() + kSilenceRemembered;
+    }
+  }
+  if (loan.node == node) loan.worked = worked;
+  return false;
 }
 
 void Forks::OnReturned(const TaskId& task, NodeId from) {
@@ -501,6 +520,7 @@ bool Forks::OnFinished(const Finished& finished, NodeId from) {
     return false;
   }
   if (const Loan* rival = FindLoan(task); rival != nullptr && !rival->remake) loans_.erase(task);
+  racing_until_.erase(task);
   fork->pace.Observe(from, finished.took, finished.data.waited, fork->order.LengthRatio(fork->IndexOf(task)));
   fork->order.OnFinished(fork->IndexOf(task), finished.took);
   if (from != link_.self() && fork->pace.IsSteadilySlow(from)) slow_until_[from] = link_.now() + kSlownessRemembered;
@@ -536,6 +556,7 @@ void Forks::Tick(const std::function<bool(const TaskId&)>& claimed) {
       is_quicker_here ? fork->placement->KeepHere() : fork->placement->Avoid(loan.node);
     }
     const bool slow = (is_quicker_here || IsKnownSlow(loan.node)) && !link_.peers().IsSuspect(loan.node);
+    if (slow) racing_until_[task] = Time::max();
     NoteEnd(task, loan, slow ? Span::Kind::kSlow : Span::Kind::kLost);
     loans_.erase(task);
     ++link_.progress().retried;

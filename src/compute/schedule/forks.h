@@ -44,6 +44,7 @@ class Forks {
     Time confirmed{};
     bool remake = false;
     Time lent = confirmed;
+    std::optional<Duration> worked;  // See Claims::WorkOf.
   };
   struct Lent {
     const Lineage::Family* family;
@@ -127,6 +128,9 @@ class Forks {
   const Loan* FindLoan(const TaskId& task) const;
   // `node` says that it is working on `task`. Returns whether that is wanted. `expected`: its fork is yet to be opened.
   bool Confirm(const TaskId& task, NodeId node, bool expected);
+  // How far its attempt has got. If it is ahead of the borrower's, as after a short silence, it gets the loan back.
+  // Returns whether it is behind, and had better stop.
+  bool OnWorked(const TaskId& task, NodeId node, std::optional<Duration> worked);
   void OnReturned(const TaskId& task, NodeId from);
   // Returns whether the child became ready.
   bool OnFinished(const Finished& finished, NodeId from);
@@ -204,6 +208,9 @@ class Forks {
   std::map<TaskId, Loan> loans_;
   std::map<NodeId, Time> slow_until_;  // What one fork has shown of a node holds for the next.
   std::set<TaskId> again_;
+  // Their loans are not given back until then. A slow node is ahead of its backup at first, and so is one that keeps
+  // falling silent.
+  std::map<TaskId, Time> racing_until_;
   Efforts efforts_;
   Indexes abandoned_by_root_;
   std::map<TaskId, Answer> left_by_root_;  // Ready when its last attempt ended. The lineage may have had no room.

@@ -175,12 +175,14 @@ using ReportItem = std::variant<Finished, Returned, Recalled, Checkpointed>;
 // From worker to owner. It is also the worker's heartbeat.
 struct Report {
   std::vector<ReportItem> items;
-  std::uint64_t through = 0;    // To be echoed. Zero if there are no items.
-  std::vector<TaskId> holding;  // All else that the worker owes this owner.
-  Progress progress;            // So that a lead's counts are whole when the last result arrives.
-  bool crawling = false;        // Its tasks get only a small share of a processor.
-  Duration still{};             // See Link::still.
+  std::uint64_t through = 0;          // To be echoed. Zero if there are no items.
+  std::vector<TaskId> holding;        // All else that the worker owes this owner.
+  Progress progress;                  // So that a lead's counts are whole when the last result arrives.
+  bool crawling = false;              // Its tasks get only a small share of a processor.
+  Duration still{};                   // See Link::still.
+  std::map<TaskId, Duration> worked;  // Of those that it holds, where Claims::WorkOf gives any.
   TINE_FIELDS(items, through, holding, progress, crawling, still)
+  TINE_ADDED_FIELDS(worked)
   bool Valid() const { return std::ranges::none_of(holding, &TaskId::empty); }
 };
 

@@ -86,6 +86,9 @@ Reports::Outbox& Reports::OutboxFor(NodeId owner) {
 void Reports::SendReport(NodeId owner, Outbox& outbox, bool with_items) {
   Report report{
       .holding = ClaimsOf(owner), .progress = link_.progress(), .crawling = link_.crawling(), .still = link_.still()};
+  for (const auto& [task, claim] : claims_.all()) {
+    if (const auto work = claims_.WorkOf(claim); work && claim.owner == owner) report.worked[task] = *work;
+  }
   if (with_items) {
     // A batch that is sent again keeps its name and its contents, so that a late receipt still counts.
     if (outbox.in_flight == 0) {

@@ -16,6 +16,7 @@ constexpr std::size_t kMostCriticalAttempts = 2048;
 constexpr std::uint64_t kMostBytesSentAhead = 4 << 20;
 // A task with more data waits for bandwidth. Others beside it would only be taken from the nodes that have theirs.
 constexpr std::uint32_t kMostBytesOfLightTask = 2 << 20;
+constexpr Duration kMostWork = std::chrono::days(30);  // Whatever another node says, no sum overflows.
 
 }  // namespace
 
@@ -244,7 +245,12 @@ void Tasks::On(NodeId from, const Report& report) {
   if (report.crawling) forks_.OnCrawling(from);
   Receipt receipt{report.through};
   for (const TaskId& task : report.holding) {
-    if (!forks_.Confirm(task, from, IsExpected(task)) || MustYield(task, from)) receipt.unwanted.push_back(task);
+    const auto worked = report.worked.contains(task)
+                            ? std::optional(std::clamp<Duration>(report.worked.at(task), {}, kMostWork))
+                            : std::nullopt;
+    if (!forks_.Confirm(task, from, IsExpected(task)) || forks_.OnWorked(task, from, worked) || MustYield(task, from)) {
+      receipt.unwanted.push_back(task);
+    }
     if (IsAwaited(task)) receipt.awaited.push_back(task);
   }
   for (const ReportItem& item : report.items) {
@@ -355,6 +361,7 @@ void Tasks::FailAttempt(const TaskId& task, Error error) {
 void Tasks::Tick() {
   forks_.Tick([&](const TaskId& task) { return claims_.Find(task) != nullptr; });
   ConfirmAdopted();
+  NoteOwnWork();
   for (const TaskId& task : recalls_.Tick()) EndRecall(task);
   checkpoints_.Tick([&](const TaskId& task) { return IsExpected(task); });
   copies_.Tick();
@@ -467,6 +474,15 @@ void Tasks::ConfirmAdopted() {
   for (const TaskId& task : std::vector(adopted_.begin(), adopted_.end())) {
     if (!forks_.Confirm(task, link_.self(), IsExpected(task))) Stop(task);
   }
+}
+
+void Tasks::NoteOwnWork() {
+  std::vector<TaskId> behind;
+  for (const auto& [task, claim] : claims_.all()) {
+    if (claim.owner != link_.self() || link_.now() - claim.since < Pace::kLong) continue;
+    if (forks_.OnWorked(task, link_.self(), claims_.WorkOf(claim))) behind.push_back(task);
+  }
+  for (const TaskId& task : behind) Stop(task);
 }
 
 const Lineage::Family* Tasks::StartHere(const TaskId& task, Seat seat) {

@@ -154,6 +154,7 @@ class Tasks {
   bool IsExpected(const TaskId& task) const;
   // Does for the adopted what a Report and its Receipt do for tasks on other nodes.
   void ConfirmAdopted();
+  void NoteOwnWork();
 
   // These two return the fork of what they started, or null if it was under way already.
   const Lineage::Family* StartHere(const TaskId& task, Seat seat);

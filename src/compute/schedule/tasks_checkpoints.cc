@@ -22,6 +22,7 @@ void Tasks::OnCheckpointTaken(const AttemptId& id, Duration work) {
     if (lineage_.FindDone(id.task)) copies_.OnDrop({id.task, work});
     return;
   }
+  claims_.SetWork(*claims_.Find(id), work);
   copies_.OnTaken(id.task, work);
   TellOwner({id.task, link_.self(), work});
 }
