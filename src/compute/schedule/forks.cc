@@ -544,6 +544,7 @@ void Forks::Tick(const std::function<bool(const TaskId&)>& claimed) {
   NoteCrowding(std::exchange(next_sweep_, link_.now() + kSweepPeriod) - kSweepPeriod);
   NoteCrawlingNode();
   DropSuspectHomes();
+  UpdateEstimates();
   std::vector<std::pair<TaskId, bool>> late;
   for (const auto& [task, loan] : loans_) {
     const bool is_late = loan.node == link_.self() ? !claimed(task) : IsLate(task, loan);

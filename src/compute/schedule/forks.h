@@ -100,6 +100,8 @@ class Forks {
   Duration BacklogTime() const;
   // For a node with that much memory for tasks. It goes by the first fork that has a forecast.
   Outlook OutlookFor(std::uint64_t all_bytes = UINT64_MAX) const;
+  const Remainder& remainder() const { return remainder_; }
+  TimeLeft EstimateTimeLeft() const;
   // By its forecast, or else by its siblings.
   Effort Expected(const TaskId& task) const;
   // Whether a pending child had better wait, although it is the next of that join.
@@ -187,6 +189,7 @@ class Forks {
   bool IsKnownSlow(NodeId node) const;
   void NoteCrawlingNode();
   void DropSuspectHomes();
+  void UpdateEstimates();
   void NoteCrowding(Time since);
   bool IsLate(const TaskId& task, const Loan& loan);
   bool IsQuickerHere(const TaskId& task, const Loan& loan) const;
@@ -219,6 +222,8 @@ class Forks {
   std::multimap<Time, TaskId> retries_;
   std::uint64_t ready_bytes_ = 0;
   Time next_sweep_{};
+  Remainder remainder_;
+  double seconds_at_present_rate_ = 0;  // For all of that, if some is pending.
 };
 
 }  // namespace tine::schedule

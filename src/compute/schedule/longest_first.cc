@@ -36,6 +36,11 @@ Effort LongestFirst::Expected(std::uint32_t index) const {
   return {.time = Scaled(Nanoseconds(Left(index))), .memory_bytes = forecast_.children[index].memory_bytes};
 }
 
+Duration LongestFirst::LengthOf(std::uint32_t index) const {
+  if (forecast_.children.empty() || (forecast_.is_guess && guessed_ns_ == 0)) return {};
+  return Scaled(Nanoseconds(forecast_.children[index].time));
+}
+
 double LongestFirst::LengthRatio(std::uint32_t index) const {
   if (forecast_.children.empty()) return 1;
   // A forecast may excuse a node, but a wrong one must not blame it.

@@ -25,6 +25,8 @@ class LongestFirst {
   std::optional<std::uint32_t> Next(std::uint64_t most_bytes = UINT64_MAX) const;
   // What the child has left to do. Zero if unknown.
   Effort Expected(std::uint32_t index) const;
+  // From its start to its end. Zero if unknown, or only guessed.
+  Duration LengthOf(std::uint32_t index) const;
   // By how much its whole length should exceed that of a typical sibling.
   double LengthRatio(std::uint32_t index) const;
   std::size_t size() const { return pending_.size(); }

@@ -346,12 +346,26 @@ struct SlotTime {
 };
 using SlotTimes = std::map<std::string, SlotTime>;  // By user.
 
+// What children are expected to have left to do, whether they are pending or lent. Only for people to look at.
+struct Remainder {
+  static constexpr Duration kMost = std::chrono::years(100);
+
+  Duration work{};
+  Duration longest{};
+  TINE_FIELDS(work, longest)
+  bool operator==(const Remainder&) const = default;
+  bool Valid() const { return std::min(work, longest) >= Duration() && std::max(work, longest) <= kMost; }
+  void Add(const Remainder& more) { *this = {std::min(work + more.work, kMost), std::max(longest, more.longest)}; }
+};
+
 // Of one node, or of all that are busy.
 struct Load {
   Duration work{};  // See Outlook.
   std::uint32_t slots = 0;
   std::uint64_t most_bytes = 0;  // The largest Room.
+  Remainder remainder;
   TINE_FIELDS(work, slots, most_bytes)
+  TINE_ADDED_FIELDS(remainder)
   bool operator==(const Load&) const = default;
 };
 

@@ -23,6 +23,7 @@ void Pace::Observe(NodeId node, Duration took, Duration waited, double length_ra
   if (took <= 0s) return;
   recent_ = recent_ == 0s ? took : recent_ + (took - recent_) / 4;
   longest_ = std::max(longest_, took);
+  work_ = std::min(work_ + std::min(took - std::clamp(waited, {}, took), Remainder::kMost), Remainder::kMost);
   const double value = std::log(static_cast<double>(std::max(took - waited, took / 100 + 1ns).count()) / length_ratio);
   for (Sums* sums : {&all_, &by_node_[node]}) {
     *sums = {sums->count + 1, sums->sum + value, sums->squares + value * value};

@@ -19,6 +19,9 @@ class Pace {
 
   // Zero until that is clear: the first few short ones are slowed by cold sandboxes.
   Duration Typical() const;
+  // Of those that have ended, without their waits for data.
+  Duration work() const { return work_; }
+  std::int64_t count() const { return static_cast<std::int64_t>(all_.count); }
   // How many make up one slot's share of a lease: one if they are long or unknown, more if a round trip would show.
   std::uint64_t TasksPerLease() const;
   // Whether the node takes several times as long as the rest, beyond what uneven tasks could explain. One long task
@@ -42,6 +45,7 @@ class Pace {
 
   Duration recent_{};
   Duration longest_{};
+  Duration work_{};
   Sums all_;
   std::map<NodeId, Sums> by_node_;
 };

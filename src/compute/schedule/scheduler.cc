@@ -168,7 +168,10 @@ std::vector<StartedChild> Scheduler::ListStartedChildren(RunId run, Epoch epoch)
 
 std::optional<Progress> Scheduler::progress(RunId run, Epoch epoch) const {
   const Run* led = FindLed(run, epoch);
-  return led != nullptr ? std::optional(led->crew().Total()) : std::nullopt;
+  if (led == nullptr) return std::nullopt;
+  Progress total = led->crew().Total();
+  total.left = led->tasks().forks().EstimateTimeLeft();
+  return total;
 }
 
 std::optional<Activity> Scheduler::Observe(RunId run, Epoch epoch) const {

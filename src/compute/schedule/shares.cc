@@ -108,7 +108,7 @@ void Shares::Tick() {
   const Duration period = std::max<Duration>(kTellingPeriod, kTellingPeriodPerNode * std::ssize(live));
   const bool is_accountant = live.empty() || live.back() < node_.options.self;
   if (is_accountant) AddUpLoads();
-  if ((untold_.empty() && work_ == 0s) || node_.now - untold_since_ < period) return;
+  if ((untold_.empty() && work_ == 0s && remainder_.work == 0s) || node_.now - untold_since_ < period) return;
   if (is_accountant) {
     grant_ = Grant(wish_, own_held_);
   } else {
@@ -129,7 +129,8 @@ void Shares::AddUpLoads() {
     for (const auto& [user, holding] : told.held) Add(held_, user, holding);
     const Load& load = told.load;
     sum = {std::min(sum.work + std::clamp<Duration>(load.work, 0s, kMost), kMost), sum.slots + load.slots,
-           std::max(sum.most_bytes, load.most_bytes)};
+           std::max(sum.most_bytes, load.most_bytes), sum.remainder};
+    sum.remainder.Add(load.remainder);
   }
 }
 

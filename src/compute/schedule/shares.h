@@ -25,7 +25,10 @@ class Shares {
   // The same, whatever this node favours.
   Duration TotalUsage(const std::string& user) const;
   // The accountant also adds up the work that is foreseen and not yet lent. This is the node's own.
-  void SetWork(Duration work) { work_ = work; }
+  void SetWork(Duration work, const Remainder& remainder) {
+    work_ = work;
+    remainder_ = remainder;
+  }
   // For how long that will keep the cluster busy.
   Duration Horizon() const { return node_.cluster.work / std::max(node_.cluster.slots, 1U); }
 
@@ -47,7 +50,7 @@ class Shares {
 
   bool IsFavoured(const std::string& user) const { return node_.now < favoured_until_ && user == favoured_; }
   void Fade();
-  Load OwnLoad() const { return {work_, node_.options.slots, node_.options.task_bytes}; }
+  Load OwnLoad() const { return {work_, node_.options.slots, node_.options.task_bytes, remainder_}; }
   void AddUpLoads();
   // Books it at once, for the cluster and for the node that asked.
   std::optional<Transfer> Grant(const std::optional<Transfer>& wish, Holdings& askers);
@@ -56,6 +59,7 @@ class Shares {
   SlotTimes totals_;
   SlotTimes untold_;  // Counted in `totals_` already.
   Duration work_{};
+  Remainder remainder_;
   Holdings own_held_;
   Holdings held_;
   std::optional<Transfer> wish_;

@@ -137,10 +137,12 @@ void Slots::TellWork() {
   if (node_.now - work_told_ < kBetweenSumsOfWork) return;
   work_told_ = node_.now;
   Duration work{};
+  Remainder remainder;
   for (const auto& [run, contender] : contenders_) {
     work = std::min<Duration>(work + contender.run.tasks().forks().OutlookFor().work, std::chrono::years(100));
+    remainder.Add(contender.run.tasks().forks().remainder());
   }
-  shares_.SetWork(work);
+  shares_.SetWork(work, remainder);
 }
 
 void Slots::Tick() {

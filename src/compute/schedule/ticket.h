@@ -49,6 +49,14 @@ struct RunTicket {
   bool Admits(NodeId node) const { return !nodes || nodes->Contains(run, node); }
 };
 
+// Estimates, in seconds, for the tasks that have been forked so far. Zero if unknown.
+struct TimeLeft {
+  std::uint32_t run_s = 0;
+  std::uint32_t cluster_s = 0;  // Until all runs that have begun are over.
+  TINE_FIELDS(run_s, cluster_s)
+  bool operator==(const TimeLeft&) const = default;
+};
+
 // Counted over all nodes. Only the timing of a run shows in these, never its answer.
 struct Progress {
   std::uint64_t forked = 0;  // The root included.
@@ -58,7 +66,9 @@ struct Progress {
   std::uint64_t attempts = 0;
   std::chrono::nanoseconds task_cpu{};
   Usage usage;
+  TimeLeft left;  // Only from the lead.
   TINE_FIELDS(forked, done, running, retried, attempts, task_cpu, usage)
+  TINE_ADDED_FIELDS(left)
   bool operator==(const Progress&) const = default;
 };
 

@@ -101,11 +101,10 @@ void Console::ShowProgress(const RunProgress& progress) {
   std::string line =
       fmt::format("{} of {} tasks done, {} running, {} retried, {} so far", progress.tasks_done, progress.tasks_forked,
                   progress.tasks_running, progress.tasks_retried, DescribeDuration(now - start_));
-  // Only tasks that have been forked can be foreseen, and the root is always among those left.
-  if (progress.tasks_done > 0 && progress.tasks_forked > progress.tasks_done + 1) {
-    const double left = static_cast<double>(progress.tasks_forked - progress.tasks_done - 1);
-    line += fmt::format(", about {} left", DescribeDuration((now - start_) * left / progress.tasks_done));
-  }
+  const std::chrono::seconds own(progress.left.run_s);
+  const std::chrono::seconds all(progress.left.cluster_s);
+  if (own > 0s) line += fmt::format(", about {} left", DescribeDuration(own));
+  if (all > own * 1.1 + 2s) line += fmt::format("; all jobs {}", DescribeDuration(all));
   WriteAll(STDERR_FILENO, fmt::format("{}{:.{}}", kEraseLine, line, TerminalWidth() - 1));
   progress_is_shown_ = true;
 }

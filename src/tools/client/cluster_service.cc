@@ -151,7 +151,7 @@ class Following {
     Show(abi::Stream::kStderr, request_.stderr_offset, news.stderr_text);
     const Progress& progress = news.progress;
     if (watcher_.on_progress) {
-      watcher_.on_progress({progress.forked, progress.done, progress.running, progress.retried});
+      watcher_.on_progress({progress.forked, progress.done, progress.running, progress.retried, progress.left});
     }
     if (attendant_) attendant_->Ask(news.questions);
   }

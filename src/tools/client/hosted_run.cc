@@ -106,7 +106,7 @@ class Supervisor {
       return Fail(ErrorKind::kCancelled, "its --timeout of {} s ran out", *timeout / 1.0s);
     }
     const Progress progress = run_.progress();
-    host_file.SetProgress({progress.forked, progress.done, progress.running, progress.retried});
+    host_file.SetProgress({progress.forked, progress.done, progress.running, progress.retried, progress.left});
     if (const Clock::time_point now = Clock::now(); now >= next_look_) {
       host_file.SetChildren(run_.Observe().children);
       next_look_ = now + std::max<Clock::duration>(250ms, (Clock::now() - now) * 100);

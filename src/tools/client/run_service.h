@@ -18,7 +18,9 @@ struct RunProgress {
   std::uint64_t tasks_done = 0;
   std::uint64_t tasks_running = 0;
   std::uint64_t tasks_retried = 0;
+  TimeLeft left;
   TINE_FIELDS(tasks_forked, tasks_done, tasks_running, tasks_retried)
+  TINE_ADDED_FIELDS(left)
 };
 
 // A client that is waiting for a run. Its functions are called on the thread that waits.
