@@ -192,6 +192,7 @@ std::optional<Duration> Claims::WorkOf(const Claim& claim) const {
 }
 
 void Claims::Count(Claim& claim, int change) {
+  link_.node().task_changed = link_.now();
   if (claim.phase == Claim::Phase::kLinedUp) lined_up_ += change;
   if (claim.phase == Claim::Phase::kFetching) fetching_ += change, link_.node().fetching += change;
   if (claim.phase == Claim::Phase::kDeferred) deferred_ += change;

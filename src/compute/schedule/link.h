@@ -61,6 +61,7 @@ struct Node {
   std::uint32_t fetching = 0;  // Attempts, of all runs.
   bool draining = false;       // It takes no tasks from other nodes, and gives back those that it has.
   Time draining_since{};
+  Time task_changed{};  // When one last started, waited or ended here, or a result came.
   std::uint64_t next_serial = 1;
   std::set<RunId> awake;  // Most runs on a busy node only wait for a slot. These others need every tick.
   std::vector<Effect> effects;

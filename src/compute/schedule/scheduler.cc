@@ -7,7 +7,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kLoneTick = 50ms;  // With no peers to answer to, wake-ups would only take time from the tasks.
+// With no peers to answer to, or a long task in every slot, wake-ups would only take time from the tasks.
+constexpr Duration kCalmTick = 50ms;
 constexpr Duration kIdleTick = 200ms;
 // A longer gap between events means that this node was paused, and must not be held against its peers.
 constexpr Duration kLongestStep = 2 * kIdleTick;
@@ -45,11 +46,13 @@ void Scheduler::Tick() {
 
 std::optional<Duration> Scheduler::TickPeriod() const {
   if (runs_.empty()) return std::nullopt;
+  const bool is_calm = node_.busy_slots >= node_.options.slots && node_.now - node_.task_changed > Run::kDozingTick;
   Duration period = kIdleTick;
   for (const auto& [id, run] : runs_) {
     if (!run->busy()) continue;
-    if (!node_.peers.live().empty() || run->tasks().lined_up()) return kBusyTick;
-    period = kLoneTick;
+    const bool has_timers = !node_.peers.live().empty() && (!is_calm || !run->fetches().empty());
+    if (has_timers || run->tasks().lined_up()) return kBusyTick;
+    period = kCalmTick;
   }
   return period;
 }

@@ -585,6 +585,7 @@ void Tasks::Conclude(const TaskId& task, Ending ending, const Cost& cost) {
 
 void Tasks::Accept(NodeId from, const Finished& finished) {
   const TaskId& task = finished.task;
+  link_.node().task_changed = link_.now();
   if (std::holds_alternative<Answer>(finished.ending)) {
     const Forks::Loan* loan = forks_.FindLoan(task);
     const bool asked = loan != nullptr && loan->node == from;
