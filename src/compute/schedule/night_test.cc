@@ -41,6 +41,47 @@ double RunToEnd(Simulation& cluster) {
   return static_cast<double>(cluster.now() / 1.0s);
 }
 
+double Seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
+
+TimeLeft EstimateFor(Simulation& cluster, const Job& job) {
+  TimeLeft left;
+  if (!cluster.up(job.ticket.lead)) return left;
+  cluster.node(job.ticket.lead).Tell([&](Scheduler& scheduler) {
+    left = scheduler.progress(job.ticket.run, job.ticket.epoch).value_or(Progress()).left;
+  });
+  return left;
+}
+
+TEST(Estimates, GoByLengthsAndNotByTheCountOfTasks) {
+  for (const std::uint32_t nodes : {1, 4}) {
+    Simulation cluster(1, nodes, 4 / nodes);
+    const Job& job = List().Add(1, 100, 100).Add(30, 2, 2).Submit(cluster);
+    cluster.RunFor(30s);
+    EXPECT_NEAR(EstimateFor(cluster, job).run_s, 70, 2);
+  }
+}
+
+TEST(Estimates, OfAJobGoByItsShareAndOfTheNightByAllJobs) {
+  for (const double expected : {2, 0}) {
+    Simulation cluster(1, 4, 2);
+    List small = List().Add(120, 2, expected);
+    List large = List().Add(680, 2, expected);
+    if (expected == 0) small.forecast = large.forecast = {};
+    const Job& job = small.Submit(cluster, {.user = "ann"});
+    large.Submit(cluster, {.lead = NodeId{1}, .user = "bob"});
+    cluster.RunFor(30s);
+    EXPECT_NEAR(EstimateFor(cluster, job).run_s, 30, 8);
+    EXPECT_NEAR(EstimateFor(cluster, job).cluster_s, 170, 10);
+  }
+}
+
+TEST(Estimates, AreNotMadeBeforeAnyLengthIsKnown) {
+  Simulation cluster(1, 2, 1);
+  const Job& job = cluster.Submit(FlatProgram(5, 100'000), {.level = kLevelOfLists});
+  cluster.RunFor(30s);
+  EXPECT_EQ(EstimateFor(cluster, job), TimeLeft());
+}
+
 TEST(LongestFirst, AJobsLongestChildStartsFirstThoughItIsJoinedLast) {
   for (const std::uint32_t nodes : {1, 4}) {
     Simulation cluster(1, nodes, 4 / nodes);
@@ -200,6 +241,80 @@ TEST(LongestFirst, ANightWithHistoryAndFaultsKeepsItsSlotsBusyToTheEnd) {
   EXPECT_GT(surprising, 0.82);
   EXPECT_GT(usual, 0.85);
   EXPECT_GT((surprising + usual) / 2, 0.85);
+}
+
+// Closer to `make real-night`: it has jobs of short tasks in two rounds, checkpoints that are as rare, and all three
+// kinds of fault.
+class FullNight {
+ public:
+  FullNight(std::uint64_t seed, bool has_history, Duration checkpoint_interval) : random_(seed), cluster_(seed, 16, 2) {
+    cluster_.ShareCores();
+    cluster_.SetCheckpointInterval(checkpoint_interval);
+    for (List& list : DrawNight(random_)) {
+      for (const double seconds : list.seconds) work_s_ += seconds;
+      if (!has_history) list.forecast = {};
+      jobs_.push_back(&list.Submit(cluster_, DrawTicket()));
+      if (jobs_.size() % 3 == 0) SubmitRounds(jobs_.size() == 30 ? 1000 : 100);
+      cluster_.RunFor(50ms);
+    }
+  }
+
+  void RunAndPrint() {
+    std::multimap<const Job*, std::pair<Time, TimeLeft>> estimates;
+    while (!cluster_.AllEnded() && cluster_.now() < 1h) {
+      cluster_.RunFor(10s);
+      for (const Job* job : jobs_) estimates.insert({job, {cluster_.now(), EstimateFor(cluster_, *job)}});
+      const NodeId victim{static_cast<std::uint32_t>(random_() % 16)};
+      const std::uint64_t kind = random_() % 3;
+      if (kind == 0) cluster_.Crash(victim, 10s);
+      if (kind == 1) cluster_.Pause(victim, 10s);
+      if (kind == 2) cluster_.Isolate(victim, 10s);
+      cluster_.RunFor(10s);
+    }
+    std::ranges::sort(jobs_, {}, &Job::ended_at);
+    const Time end = jobs_.back()->ended_at;
+    std::array<std::vector<double>, 2> errors;
+    for (const auto& [job, estimate] : estimates) {
+      const auto& [when, left] = estimate;
+      if (left.run_s == 0) continue;
+      errors[0].push_back(std::abs(std::log(left.run_s / Seconds(job->ended_at - when))));
+      errors[1].push_back(std::abs(std::log(left.cluster_s / Seconds(end - when))));
+    }
+    for (std::vector<double>& some : errors) std::ranges::sort(some);
+    double computed_s = 0;
+    for (const Job* job : jobs_) computed_s += Seconds(job->computed);
+    fmt::print(stderr, "efficiency {:.3f} median {:.0f} repeated {:.4f} job_off_by {:.2f} night_off_by {:.2f}\n",
+               work_s_ / 32 / Seconds(end), Seconds(jobs_[jobs_.size() / 2]->ended_at), (computed_s / work_s_) - 1,
+               std::exp(errors[0].at(errors[0].size() / 2)), std::exp(errors[1].at(errors[1].size() / 2)));
+  }
+
+ private:
+  RunTicket DrawTicket() {
+    std::discrete_distribution<> user(20, 0, 20, [](double rank) { return std::pow(rank + 0.5, -1.5); });
+    return {.lead = NodeId{static_cast<std::uint32_t>(random_() % 16)},
+            .user = std::to_string(user(random_)),
+            .level = kLevelOfPrivateRuns};
+  }
+
+  void SubmitRounds(std::uint32_t width) {
+    const Op fork{.kind = Op::kFork, .amount = width};
+    const Op join{.kind = Op::kJoin};
+    jobs_.push_back(
+        &cluster_.Submit(ByDepth({{fork, join, fork, join}, {{.kind = Op::kCompute, .amount = 225}}}), DrawTicket()));
+    work_s_ += 2 * width * 0.225;
+  }
+
+  std::mt19937_64 random_;
+  Simulation cluster_;
+  std::vector<const Job*> jobs_;
+  double work_s_ = 0;
+};
+
+// For journal/where-the-cores-go.md.
+TEST(LongestFirst, DISABLED_PrintFullNights) {
+  for (const bool has_history : {true, false}) {
+    for (std::uint64_t seed = 1; seed <= 12; ++seed) FullNight(seed, has_history, 25s).RunAndPrint();
+  }
 }
 
 // For journal/longest-first.md.
