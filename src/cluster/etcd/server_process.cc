@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
+#include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -35,6 +36,7 @@ using std::chrono::milliseconds;
 
 constexpr milliseconds kLongPause{2500};  // Less than is ever left of a lease that is being renewed.
 constexpr milliseconds kPauseCheckInterval{500};
+constexpr milliseconds kTimerSlack{2};
 constexpr const char* kLogFolder = "member/wal";
 constexpr off_t kLogFileBytes = 64'000'000;
 constexpr std::uintmax_t kReservedBytes = 2 * kLogFileBytes;
@@ -54,6 +56,14 @@ std::optional<std::string_view> AwaitReasonToEnd(const std::atomic<Deadline>& st
     if (!Passed(stands_down_until)) return "this node's member holds the others back";
   }
   return std::nullopt;
+}
+
+// After each request, Go's runtime naps for 20 microseconds some fifty times. Each nap interrupts a task.
+Result<Process> StartWithCoarseTimers(const Command& command) {
+  prctl(PR_SET_TIMERSLACK, std::chrono::nanoseconds(kTimerSlack).count());  // It is inherited.
+  Result<Process> process = Process::Start(command);
+  prctl(PR_SET_TIMERSLACK, 0L);
+  return process;
 }
 
 // For our child. It is left to be reaped.
@@ -142,7 +152,8 @@ Result<> ServerProcess::Start(const Bootstrap& bootstrap) {
   const std::uintmax_t output_bytes = fs::file_size(output_file(), absent);
   earlier_output_bytes_ = absent ? 0 : output_bytes;
   const off_t revoked_bytes = SizeOf(options_.revocation_list);
-  running_ = std::make_unique<Running>(TRY(Process::Start({.arguments = Arguments(bootstrap),
+  running_ =
+      std::make_unique<Running>(TRY(StartWithCoarseTimers({.arguments = Arguments(bootstrap),
                                                            .environment = std::vector<std::string>{"GOMAXPROCS=4"},
                                                            .log = output_file(),
                                                            .die_with_thread = true,
