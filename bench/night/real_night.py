@@ -4,11 +4,12 @@ Efficiency is the processor time of each test run once natively, over all cores 
 
   peer-listed    GNU parallel, in the order of the lists
   peer-longest   GNU parallel, given first the tests that were longest the night before
+  peer-first     GNU parallel, the night before, in the order of the lists. It is credited as `first` is
   first          Tine, the night before, with no history. It has as many cycles, so it is credited with the same work
   second         Tine, with the history of `first`
   branched       The same, with `branch_at`
 
-A peer's step must come before Tine's, since it measures the native work and finds the right answers. That work is
+One of the first two must come before the others, since it measures the native work and finds the right answers. That work is
 scaled by the host's speed, which is sampled throughout each step.
 """
 
@@ -32,7 +33,7 @@ import real_peer
 import real_tine
 import yardstick
 
-STEPS = "peer-longest", "peer-listed", "first", "second", "branched"
+STEPS = "peer-longest", "peer-listed", "peer-first", "first", "second", "branched"
 Kept = TypeVar("Kept")
 
 
@@ -70,14 +71,17 @@ def check(answers: dict[str, str], natives: dict[str, real_peer.Native]) -> None
 def run_step(step: str, nights: tuple[real_jobs.Night, real_jobs.Night], farm: real_faults.Farm, folder: Path) -> None:
     before, night = nights
     plains = kept(folder / "plains", lambda: yardstick.measure(night.forking))
-    if step.startswith("peer"):
+    if step not in STEPS[:2] and not (folder / "natives").exists():
+        sys.exit(f"the step `{STEPS[0]}` or `{STEPS[1]}` must come before `{step}`")
+    if step == "peer-first":
+        native_speed, natives = pickle.loads((folder / "natives").read_bytes())
+        last_s, speed, _ = real_peer.run(before, None, farm)
+    elif step.startswith("peer"):
         last_s, speed, results = real_peer.run(night, before if step == "peer-longest" else None, farm)
         native_speed, natives = kept(folder / "natives", lambda: (speed, results))
         check({name: result.answer for name, result in results.items()}, natives)
         print(f"its tests took {sum(test.cpu_s for test in results.values()):.0f} core-seconds")
     else:
-        if not (folder / "natives").exists():
-            sys.exit(f"a peer's step must come before `{step}`")
         native_speed, natives = pickle.loads((folder / "natives").read_bytes())
         speed, finished = run_tine(step, before if step == "first" else night, farm, folder)
         last_s, lists = max(job.after_s for job in finished), len(night.lists)
