@@ -270,6 +270,18 @@ def test_only_a_terminal_gets_a_progress_line(tine, program):
     assert "tasks done" not in tine.run("--timeout", 1, program, "--", "hang").stderr
 
 
+def test_the_progress_line_has_the_schedulers_estimate(tine, program):
+    ours, theirs = pty.openpty()
+    with subprocess.Popen([TINE, "run", "--timeout", "120", program, "--", "hang"], stdout=theirs, stderr=theirs, env=tine.env) as process:
+        os.close(theirs)
+        shown = b""
+        while not re.search(rb"so far, about \d+(\.0)? s left", shown):
+            shown += os.read(ours, 4096)
+        process.send_signal(signal.SIGINT)
+    os.close(ours)
+    assert b"all jobs" not in shown, shown
+
+
 def test_bad_input_gets_one_line_and_exit_code_2(tine, program, tmp_path):
     whole = program.read_bytes()
     middle = len(whole) // 2
