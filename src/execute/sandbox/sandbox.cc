@@ -252,10 +252,16 @@ bool Sandbox::WantsStop() const {
   return (stop_at_ && std::chrono::steady_clock::now() >= *stop_at_) || (wants_stop_ && wants_stop_());
 }
 
+void Sandbox::SetMostUnauditedBytes(std::uint64_t bytes) {
+  constexpr std::uint64_t kBytesFaultedPerMillisecond = 2 << 20;
+  between_looks_ = std::clamp(std::chrono::milliseconds(bytes / kBytesFaultedPerMillisecond),
+                              MonitorProcess::kLongestSleep, std::chrono::milliseconds(50));
+}
+
 std::chrono::milliseconds Sandbox::TimeToNextLook() const {
-  if (!stop_at_) return MonitorProcess::kLongestSleep;
+  if (!stop_at_) return between_looks_;
   return std::clamp(std::chrono::ceil<std::chrono::milliseconds>(*stop_at_ - std::chrono::steady_clock::now()),
-                    std::chrono::milliseconds(1), MonitorProcess::kLongestSleep);
+                    std::chrono::milliseconds(1), between_looks_);
 }
 
 Result<> Sandbox::AuditIfDue(bool is_settled) {

@@ -88,6 +88,9 @@ class Sandbox {
   // milliseconds while the sandbox is in use, and is told whether all changes have been made. An error ends the
   // sandbox.
   void set_audit(std::function<Result<>(bool is_settled)> audit) { audit_ = std::move(audit); }
+  // Each look at a running program costs it two context switches. So they are as rare as they can be without its taking
+  // more than this in between.
+  void SetMostUnauditedBytes(std::uint64_t bytes);
   // What its scratch file and its private pages really take, and its page tables beyond that much.
   std::uint64_t MeasureBytes(std::uint64_t usual_page_table_bytes = UINT64_MAX) const;
 
@@ -148,6 +151,7 @@ class Sandbox {
   std::optional<std::chrono::steady_clock::time_point> stop_at_;
   std::function<Result<>(bool)> audit_;
   std::chrono::steady_clock::time_point next_audit_;
+  std::chrono::milliseconds between_looks_ = MonitorProcess::kLongestSleep;
   std::unique_ptr<Tracer> tracer_;
   std::optional<PrivatePages> private_pages_;
   std::unique_ptr<MonitorProcess> process_;

@@ -14,6 +14,7 @@ constexpr std::uint32_t kGroupBlocks = ReadableBlocks::kGroupBlocks;
 constexpr std::size_t kMostRecipesRemembered = 64;
 constexpr std::uint32_t kUsualSparseFaults = 8;  // Of a task: its stack, its heap and a few globals.
 constexpr std::size_t kMostUsualDepth = 3;
+constexpr std::uint64_t kShareOfMemoryUnaudited = 32;
 constexpr std::uint64_t kMonitorBytes = 256 << 10;  // Its Stage is charged for these.
 constexpr std::uint64_t kUsualPageTableBytes = 256 << 10;
 // In less processor time, a sandbox cannot touch much more than its monitor takes.
@@ -57,6 +58,7 @@ Pager::Pager(Sandbox& sandbox, MemoryBudget& budget, AttemptBlobs& blobs, const 
       private_(sandbox, budget, window_bytes / 2),
       prefetcher_(*this, blobs, map, window_bytes, budget.limit_bytes()) {
   sandbox.set_audit([this](bool is_settled) { return Audit(is_settled); });
+  sandbox.SetMostUnauditedBytes(std::min(window_bytes / 2, budget.limit_bytes() / kShareOfMemoryUnaudited));
 }
 
 Result<> Pager::Audit(bool is_settled) {
