@@ -540,10 +540,11 @@ void Tasks::Return(const TaskId& task) {
 bool Tasks::Undertake(const Lineage::Family& family, const Assignment& child, NodeId owner, bool remake) {
   const TaskId task = family.ChildId(child.index);
   if (Claim* claim = claims_.Find(task)) {
+    // One with other grants is of no use, but it must end before the remake can begin.
+    if (remake) claims_.MarkCritical(task);
     // One attempt serves both owners: this node hears of every result anyway, and another would time out and ask again.
     if (claim->assignment.grants.size() != child.grants.size()) return false;
     if (owner != link_.self()) claim->owner = owner;
-    if (remake) claims_.MarkCritical(task);
     return false;
   }
   const Lineage::Record* record =
