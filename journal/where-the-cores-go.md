@@ -83,6 +83,10 @@ A node fetches a boot's memory once for all its tests: with 55 MB, nine tests on
 The tests' time fell by 32%, which is the boots' share. The night gained 15%, since the other jobs and the overheads stay, and one list ended 32 s after the rest.
 Half the listed order's time is out of reach: the boots are under a third of the work.
 
+## The night of tiny tasks
+
+`make night ARGS="--scale 0.15 --faults --no-probes"`, in turns with 4659980, took 69.0, 65.9 and 58.3 s, against 69.3, 66.2 and 63.6. That has this release's other changes too.
+
 ## What is left
 
 The second night sent 19 GB, against 7 before, and about 120 attempts a night went on from a checkpoint, against 3. That is most likely preemption. Data-heavy jobs that wait behind pressing tests lose their blobs to faults: 4,900 tasks ran again.

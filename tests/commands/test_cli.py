@@ -270,7 +270,8 @@ def test_only_a_terminal_gets_a_progress_line(tine, program):
     assert "tasks done" not in tine.run("--timeout", 1, program, "--", "hang").stderr
 
 
-def test_the_progress_line_has_the_schedulers_estimate(tine, program):
+def test_the_progress_line_has_the_schedulers_estimate(tine, compile_program):
+    program = compile_program(Path(__file__).parents[1] / "cli/overdue.cc")
     ours, theirs = pty.openpty()
     with subprocess.Popen([TINE, "run", "--timeout", "120", program, "--", "hang"], stdout=theirs, stderr=theirs, env=tine.env) as process:
         os.close(theirs)
