@@ -451,6 +451,8 @@ bool Forks::Confirm(const TaskId& task, NodeId node, bool expected) {
   }
   Fork* fork = Find(task);
   if (fork != nullptr ? !icl::contains(fork->unfinished, fork->IndexOf(task)) : !expected) return false;
+  // One that was taken back from a slow node stays pending, or a free slot might find it lent again each time.
+  if (fork != nullptr && IsKnownSlow(node) && racing_until_.contains(task)) return true;
   loans_[task] = {node, link_.now()};
   if (fork != nullptr) Unpend(*fork, fork->IndexOf(task));
   return true;
