@@ -238,7 +238,7 @@ Morning RunNight(std::uint64_t seed, bool has_history) {
 TEST(LongestFirst, ANightWithHistoryAndFaultsKeepsItsSlotsBusyToTheEnd) {
   const double surprising = RunNight(1, /*has_history=*/true).efficiency;  // A test of 41 s takes 300 s this time.
   const double usual = RunNight(2, /*has_history=*/true).efficiency;
-  EXPECT_GT(surprising, 0.82);
+  EXPECT_GT(surprising, 0.85);
   EXPECT_GT(usual, 0.85);
   EXPECT_GT((surprising + usual) / 2, 0.85);
 }
