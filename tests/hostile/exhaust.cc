@@ -9,6 +9,8 @@
 #include <cstring>
 #include <string>
 
+#include "toolchain/guest/gate.h"
+
 namespace {
 
 constexpr std::size_t kTerabyte = std::size_t{1} << 40;
@@ -63,6 +65,7 @@ int main(int, char** argv) {
   for (std::size_t at = 0; what == "dense_memory" && at < kTerabyte; at += 65536) {
     memcpy(memset(huge + at, 1, 65536), &at, sizeof at);
   }
-  while (what == "log") tine::io::now();
+  // Most readings of the clock by the API log nothing.
+  while (what == "log") tine::guest::CallNode(tine::abi::Call::kNow);
   if (what == "live_read") tine::io::read("endless", 0, kTerabyte);
 }

@@ -142,3 +142,22 @@ def test_a_timeout_stops_a_loop_whose_length_is_known(tine, tmp_path, compile_pr
     program = compile_program("volatile long last; int main() { for (long i = 0; i < 4'000'000'000; ++i) last = i; }")
     outcome = tine.run("--tests", write_list(tmp_path, {"t": []}, timeout=0.01), program)
     assert by_name(tine, outcome.result["run"])["t"]["verdict"] == "timeout"
+
+
+SLICE_ENDS = """
+#include <cstdio>
+#include <cstdlib>
+#include <cstring>
+extern "C" volatile unsigned long __tine_work_left;
+void* volatile table;
+int main() {
+  memset(table = malloc(64 << 20), 1, 64 << 20);  // More work than a slice has.
+  int ends = 0;
+  for (volatile int turn = 0; turn < 1000; turn = turn + 1) ends += __tine_work_left < 64;
+  printf("%d", ends);
+}"""
+
+
+def test_a_timeout_is_not_checked_at_every_tick_after_a_long_call(tine, compile_program, tmp_path):
+    outcome = tine.run("--tests", write_list(tmp_path, {"a": []}, timeout=600), compile_program(SLICE_ENDS))
+    assert outcome.code == 0 and int(outcome.files["a/stdout.log"]) <= 2, outcome.files

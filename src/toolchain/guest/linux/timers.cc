@@ -124,8 +124,7 @@ long Alarm(unsigned seconds) {
 }  // namespace
 
 void CheckTimers() {
-  if (!timers.made()) return;
-  const std::optional<nanoseconds> soonest = Expire();
+  const std::optional<nanoseconds> soonest = timers.made() ? Expire() : std::nullopt;
   if (!soonest) return CutSlice(WorkLeft());
   if (__tine_work_left >= abi::kWorkPerTick) return;
   const nanoseconds due = LastLoggedTime() + *soonest;
