@@ -666,3 +666,52 @@ These came last, up to aebc5617, and are judged by reading only.
 | NQA1's expected failure became two tests | Stricter |
 | `in_a_case` of `test_code_and_data.py` moves its assembly out of `main`, which now has a hook | The same bytes, and the same refusal |
 | The model administrator repeats `remove --force` when a refusal advises it | The shipped command ends with that advice, where the model tried for ever. It applies only to nodes that were being removed by force. No check or limit changed |
+
+## Since 0.3.0: preemption, private runs and going back
+
+Judged by a reader who wrote none of them.
+
+### The simulated night
+
+Seed 2 fell to 0.61 once waiting tasks' checkpoints were copied (`CopyIfOnOneNode`). A job that lost its lead ran its finished tests again, so `Simulation::SaveResults` was added, and saved each result at once.
+
+Real leads do get such results, as `Packs.NoSavedTestRunsAgain...` demands. But not at once: the maker gathers a pack for up to 1 s, needs a lead to note it, and that lead saves its progress up to 10 s later.
+**Eased, and mended:** the simulator now takes the longest of each, and a crash of either node meanwhile loses the result. Seed 1's limit is back at 0.85. The model still reads a pack for nothing, and never loses three holders.
+
+| Mean, and worst, efficiency | With `CopyIfOnOneNode` | Without |
+|---|---|---|
+| No results saved, seeds 1 to 8 | 0.867, 0.607 | 0.898, 0.808 |
+| Saved late, seeds 1 to 8 | 0.906, 0.843 | 0.933, 0.835 |
+| Saved late, seeds 9 to 24, at 5c90cf24 | 0.943, 0.747 | 0.962, 0.941 |
+
+**Not explained:** with results saved, four of 24 nights lose over 0.08 by that copying (seeds 3, 5, 10 and 15), and none gains as much. It may be chance, since any message changes a night's course. The test's two seeds do not show it.
+
+### Tests of 0.3.0
+
+| Change | Verdict |
+|---|---|
+| The night runs at level 8; the simulator parks attempts, which then share no core | By the new rule. No night is now run at level 7 |
+| `Cluster.down()` passes `--kill` | As strict: it is still a crash. The tests of the command itself call plain `down` |
+| The users of `test_security.py`, `test_chosen_ids.py` and the outside check share a group; mallory makes or reads the runs whose files she names, and sends their true sizes | By privacy. Each refusal is still demanded by its own words, so none passes for want of access. Strangers are in `test_private_runs.py` |
+| `ASlowSubmission...` submits as the administrator | Its program was never uploaded. Same seeds and checks, but that race is no longer run through a user's proof of possession |
+| `smashed_pointers` and `store_in_the_runtime` | The old demands stand where a store has a mark, and new cases are exact where it has none. The product catches fewer wild stores, as rule 13 allows |
+| `read_the_marks`, `zeros`, stores its two end blocks itself | Slightly weaker: it no longer sees `memset`'s own marks there, since none is needed. The model's fills still do |
+| The model's `StoreSame` is inlined or unrolled | Stricter: it reaches both bodies. Same scripts |
+| Marks off K67 and NOH7 | Stricter. K67's limit of 3 s only kept its expected failure short |
+| The walkthrough is of another page | The check is the same. **Lost:** gdb's conditional watchpoint on a Verilated model, and dumping a waveform by `set var`, whose code has gone. No test runs the commands of gdb.md as they are written |
+| New arguments in fakes, fuzzers and unit tests; `GatedJob` moved; the hello; a planted patch's context | No demand changed |
+
+### New tests, read for what they assume about timing
+
+| Test | It assumed | Now |
+|---|---|---|
+| `test_kept_checkpoints.py` | That 2,500 rounds last well over the second after which a checkpoint is kept. They take 3 s here, and would take about 1.4 s on the fastest hosts | It measures the host, and asks for seconds |
+| `...takes_more_though_it_lacks_the_earlier_log` | That the last kept checkpoint is not just before the failure. One of three runs of its neighbour's program had it 10 ms before | It goes back a quarter of the task |
+| `test_checkpoints_change_no_hash` | That any was taken | It demands one |
+| Interrupting gdb | That no sandbox ends while the processes are listed | Those are passed over |
+| `test_quotas.py` | That the index is ready. Until it is, any job is taken | It waits |
+| `test_preemption.py` | That no attempt had ended earlier; and that a replay is submitted in under about 5 s | It counts from before; and allows 18 s |
+| `test_readings_are_never_ahead...` | That the node's thread gets a processor within about 70 ms | The pause, and what is demanded of it, are ten times as long |
+| `test_lines_and_calls_are_undone` | Nothing, but "exited normally" had become "exited" | Restored |
+| `test_a_cluster_that_is_stopped_all_at_once...` | That a task commits its log within 2 s | **Unchanged, since the product assumes it too:** [NRK1](bugs/NRK1-idle-nodes-leave-before-others-have-saved.md) |
+| `test_text_that_was_shown_stands...` | That the lead is killed within 4 s | Unchanged. Otherwise it passes, and shows nothing |

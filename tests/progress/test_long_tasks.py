@@ -149,6 +149,23 @@ def test_a_cluster_that_is_stopped_all_at_once_saves_its_tests_first(start_clust
     job.finish()
 
 
+@pytest.mark.xfail(reason="NRK1: the nodes that hold the input log stay for only 2 s", strict=False)
+def test_a_test_that_is_slow_to_stop_is_saved_though_all_nodes_are_stopping(start_cluster, start_job):
+    cluster = start_cluster(3, "--slots", 1, "--memory", "1G")
+    job = start_job(cluster, tests=1, mebibytes=64)
+    await_logging(cluster, job.run, times=4)
+    pids = [node["pid"] for node in cluster.nodes()]
+    sandbox = wait_until(lambda: next(filter(None, map(busy_sandbox, pids)), None), "it is seen running")
+    time.sleep(1)  # It has then logged more than it has committed.
+    os.kill(sandbox, signal.SIGSTOP)
+    for pid in pids:
+        os.kill(pid, signal.SIGTERM)
+    time.sleep(2.6)
+    os.kill(sandbox, signal.SIGCONT)
+    wait_until(lambda: not any(map(is_running, pids)), "the nodes have stopped")
+    assert "task 0.0 is saved after" in cluster.node_logs(), cluster.node_logs()
+
+
 def test_a_node_can_be_destroyed_as_soon_as_it_is_drained_though_no_slot_is_free(start_cluster, start_job):
     cluster = start_cluster(4, "--slots", 1, "--memory", "1G")
     job = start_job(cluster, tests=4, mebibytes=32)
