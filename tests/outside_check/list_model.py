@@ -2,6 +2,7 @@
 
 import dataclasses
 import functools
+import hashlib
 import json
 import random
 import re
@@ -19,6 +20,7 @@ FAILURES = {  # By the way in which a test goes wrong, what its reason must say.
     "expect": "signature",
     "ticks": "max_ticks",
     "timeout": "timeout",
+    "crash": "trap",
 }
 CLOCKED = ("clock", "both", "timeout")
 LOGGING = (*CLOCKED, "solver")
@@ -35,6 +37,7 @@ class Test:
     way: str
     key: int
     blocks: int
+    traits: str = ""
 
     @property
     def verdict(self) -> str:
@@ -49,14 +52,26 @@ class Test:
         return [mix(self.key + block) for block in range(self.blocks)]
 
 
+def enriched(test: Test) -> Test:
+    rng, chances = random.Random(test.key), {"chatty": 0.7, "eager": 0.7, "sparse": 0.3, "large": 0.25 * (test.way != "ticks")}
+    traits = ",".join(trait for trait, chance in chances.items() if rng.random() < chance)
+    way = "crash" if test.way in ("abort", "silent") else test.way
+    return dataclasses.replace(test, name=test.name.replace(test.way, way), way=way, traits=traits)
+
+
 def tests_of(job: dict[str, Any]) -> list[Test]:
-    """One list in four logs nothing, so that it has the same answer whenever and wherever it runs. Another must pass."""
+    """One list in four logs nothing, so that it has the same answer whenever and wherever it runs. Another must pass.
+
+    If `c` is 1, one test never ends; if 2, none does. In a list that is `rich`, tests have traits, and some crash.
+    """
     salt, count, blocks, is_stuck = (job[key] for key in ("salt", "a", "b", "c"))
     rng, tests = random.Random(salt), []
     for index in range(count):
         sound = {0: ["plain"], 1: ["clock", "solver", "both"]}.get(salt % 4, ["plain", "both", *LOGGING])
-        way = "hang" if is_stuck and index == 1 else rng.choice(sound if salt % 4 == 1 or rng.random() < 0.6 else list(FAILURES)[:-1])
+        hangs = is_stuck == 2 or is_stuck and index == 1
+        way = "hang" if hangs else rng.choice(sound if salt % 4 == 1 or rng.random() < 0.6 else list(FAILURES)[:-2])
         test = Test(f"{way}{index}", f"0.{index}", way, rng.getrandbits(40), rng.choice([2, blocks // 2, blocks, blocks]))
+        test = enriched(test) if job.get("rich") else test
         tests.append(dataclasses.replace(test, name=f"{test.name}-{test.listed_seed}") if test.listed_seed else test)
     return tests
 
@@ -75,7 +90,7 @@ def write_list(tests: list[Test], branches: bool, folder: Path, rng: random.Rand
     for test in tests:
         (folder / test.name).write_text("".join(f"{word:400}\n" for word in test.stimulus()))
         lines += ["[[test]]", f'name = "{test.name.partition("-")[0]}"', f'files = {{ stimulus = "{test.name}" }}']
-        lines.append(f"args = {json.dumps([test.way, str(test.key), str(test.blocks), str(PASSES), '{seed}'])}")
+        lines.append(f"args = {json.dumps([test.way, str(test.key), str(test.blocks), str(PASSES), '{seed}', test.traits])}")
         lines += rng.choice([[], [f"cost = {rng.randint(1, 20)}"], ['memory = "20M"']])
         if test.listed_seed:
             (folder / f"{test.name}.golden").write_text(str(chains(test, test.listed_seed, [0] * test.blocks)[-1]))
@@ -104,14 +119,49 @@ def _churned(weighted_sum: int, passes: int) -> int:
 BOOT = _churned(sum((2 * at + 1) * at for at in range(HOT_WORDS)), 1000)
 
 
+def chatter(chain: int) -> list[str]:
+    return [f"{chain} {line}\n" for line in range(100)]
+
+
+class Traits:
+    """What a test's traits add to each block's sum."""
+
+    def __init__(self, traits: str) -> None:
+        self.parts = [getattr(self, trait) for trait in ("chatty", "sparse", "large") if trait in traits]
+        self.scattered: dict[int, int] = {}
+        self.added: dict[int, int] = {}
+
+    def chatty(self, chain: int) -> int:
+        return 0 if chain % 8 else int.from_bytes(f"{chain} 99\n".encode()[-8:], "little")
+
+    def sparse(self, chain: int) -> int:
+        total = self._add(self.scattered, [mix(mix(chain + turn) % 512) % 2**31 for turn in range(24)], chain)
+        if chain % 16 == 0:
+            self.scattered = {at: word for at, word in self.scattered.items() if at >> 28 != chain // 16 % 8}
+        return total
+
+    def large(self, chain: int) -> int:
+        total = 300 + self._add(self.added, [mix(chain + turn) % (10 << 20) for turn in range(100)], chain)
+        return total if chain % 16 else (30 << 20) + sum(self.added.values())
+
+    @staticmethod
+    def _add(words: dict[int, int], places: list[int], chain: int) -> int:
+        total = 0
+        for at in places:
+            words[at] = words.get(at, 0) + chain
+            total += words[at]
+        return total
+
+
 def chains(test: Test, seed: int, times: list[int]) -> list[int]:
     """The chain after each block."""
     links, hot, cold, solved, stimulus = [test.key + seed], BOOT, 0, 0, iter(test.stimulus())
+    traits = Traits(test.traits)
     for now in times:
         chain, hot = links[-1], _churned(hot, PASSES)
         cold += (2 * (chain % COLD_WORDS) + 1) * chain
         solved += chain % 1000 * (test.way in ("solver", "both"))
-        queued = sum((1 + link % 9000) * link for link in links[-5:])
+        queued = sum((1 + link % 9000) * link for link in links[-5:]) + sum(part(chain) for part in traits.parts)
         links.append(mix(chain + next(stimulus, 0) + queued + hot + cold + solved + now & MASK))
     return links[1:]
 
@@ -125,24 +175,45 @@ def seed_in(text: str) -> int:
 
 
 @functools.cache
-def files_of(test: Test, text: str) -> dict[str, set[str]]:
-    """The hashes that each file may have. A test that is stopped may have printed one block more than it logged."""
+def course(test: Test, text: str) -> tuple[int, list[int], list[int]]:
+    """Its seed, its readings of the clock, and the chain after each block."""
     times, seed = readings(text), test.listed_seed or seed_in(text)
     count = len(times) if test.way in ENDLESS else test.blocks
     times = (times * (test.way in CLOCKED) + [0] * count)[:count]
-    links = chains(test, seed, times)
+    return seed, times, chains(test, seed, times)
+
+
+@functools.cache
+def chatters(test: Test, text: str) -> dict[str, int]:
+    """By each hash that its chatter may have, the lines. A test that is stopped may have begun one block more."""
+    seed, _, links = course(test, text)
+    *whole, begun = map(chatter, [test.key + seed, *links])
+    digest = hashlib.sha256("".join(map("".join, whole)).encode())
+    lines = {digest.hexdigest(): 100 * len(whole)}
+    for count, line in enumerate(begun * (test.way in ENDLESS), 100 * len(whole) + 1):
+        digest.update(line.encode())
+        lines[digest.hexdigest()] = count
+    return lines
+
+
+@functools.cache
+def files_of(test: Test, text: str) -> dict[str, set[str]]:
+    """The hashes that each file may have. A test that is stopped may have printed one block more than it logged."""
+    seed, times, links = course(test, text)
     files = {
         "stdout.log": f"seed {seed}\n" + "".join(f"block {now} {link}\n" for now, link in zip(times, links)),
         "stderr.log": "%Error: tb.sv:1: wrong value\n" * (test.way == "error"),
         "sim.log": f"boot {BOOT}\n" + "".join(f"{link}\n" for link in links) + "MISMATCH\n" * (test.way == "mismatch"),
     }
-    if test.way not in ENDLESS:
+    if test.way not in (*ENDLESS, "crash"):
         files["stdout.log"] += "TEST PASSED\n" * (test.way not in ("silent", "abort"))
         files["trace"] = "".join(f"{mix(link + at & MASK)}\n" for link in links for at in range(256))
         files["signature"] = str(links[-1] + (test.way == "expect"))
     hashes = {f"{test.name}/{name}": {sha(content)} for name, content in files.items()}
     if test.way in ENDLESS and links:
         hashes[f"{test.name}/sim.log"].add(sha(files["sim.log"].removesuffix(f"{links[-1]}\n")))
+    if "chatty" in test.traits:
+        hashes[f"{test.name}/chatter"] = set(chatters(test, text))
     return hashes
 
 

@@ -4,6 +4,7 @@ import contextlib
 import os
 import re
 import signal
+import tempfile
 import time
 from collections.abc import Callable
 from typing import Any
@@ -21,7 +22,8 @@ HABITS = {"run_list": 6, "read_list": 8, "rerun_list": 1, "replay_list": 2}
 class Lister(clients.Client):
     def draw_list(self, tests: int, blocks: int) -> dict[str, Any]:
         """From few salts, so that lists come again, with other costs and with a history."""
-        return {"kind": "listed", "salt": self.world.jobs[0]["salt"] + self.rng.randrange(8), "a": tests, "b": blocks, "c": 0}
+        salt = self.world.jobs[0]["salt"] + self.rng.randrange(8)
+        return {"kind": "listed", "salt": salt, "a": tests, "b": blocks, "c": 0, "rich": self.world.rich}
 
     def do_run_list(self) -> None:
         if run := self.start("run", self.draw_list(6, 100), *["--verify"] * (self.rng.random() < 0.1)).get("run"):
@@ -47,6 +49,24 @@ class Lister(clients.Client):
         if run := self.some_run("listed"):
             self.ask("replay", run, "--batch", "--task", self._some_test(run))
 
+    def do_peek_in_time(self) -> None:
+        if run := self.some_run("listed"):
+            tests = list_model.tests_of(self.world.runs[run]["job"])
+            self.peek_in_time(run, self.rng.choice([test for test in tests if test.way in list_model.FAILURES] or tests))
+
+    def peek_in_time(self, run: str, test: list_model.Test) -> None:
+        """With an empty TINE_HOME, so the first has only the checkpoints that were saved with the run."""
+        time = self.rng.randint(2, 60 if test.way in list_model.ENDLESS else test.blocks)
+        with tempfile.TemporaryDirectory(dir=self.world.farm.folder) as home:
+            def ask(verb: str, *args: object, **notes: object) -> None:
+                self.tine(verb, run, "--task", test.name, *args, probe=f"{verb} in time", about=run, test=test.name, home=home, **notes)
+
+            ask("debug", "--", "-batch", "-ex", "monitor checkpoints")
+            ask("peek", "--time", time, "logged_link", "--raw", time=time)
+            ask("peek", "--end", "logged_link", "--raw")
+            ask("peek", "--end", "chatted_lines", "--raw")
+            ask("blame", "--time", time, "logged_link", "--json", time=time)
+
     def follow(self, run: str) -> None:
         self.wait(run)
         self.ask("tests", run, "--json")
@@ -59,6 +79,9 @@ class Lists(nights.Nights):
         for line, node in self._said(r"goes on from its checkpoint .*"):
             if found := re.search(r"run (\w+): task (\S+) goes on from its checkpoint on (\w+), after ([\d.]+) s", line):
                 self.recorder.write("resumed", run=found[1], task=found[2], node=node.name, source=found[3], work_s=float(found[4]))
+        for line, node in self._said("another has its slot"):
+            if found := re.search(r"run (\w+): task (\S+) is saved", line):
+                self.recorder.write("yielded", run=found[1], task=found[2], node=node.name)
 
     def _begin_list(self, **job: int) -> tuple[Lister, str | None]:
         """Returns when its first tests have run for some seconds."""
