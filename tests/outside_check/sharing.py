@@ -91,7 +91,7 @@ class Sharing(lists.Lists):
             self._change("resume", "--node", node.name)
 
     def chase_a_test(self) -> None:
-        """All nodes get SIGTERM. Then the node where an endless test goes on does, or is drained."""
+        """All nodes get SIGTERM. Then the node where an endless test goes on does; and the next is drained, if there are more than three."""
         client, run = self._begin_list(c=1, a=3)
         if not run:
             return
@@ -106,7 +106,7 @@ class Sharing(lists.Lists):
         }
         until(lambda: '"running"' in "".join(client.ask("tests", run, "--json")["stdout"].splitlines()[1:2]), 60)
         time.sleep(2)
-        for way in "SIGTERM to all", self.rng.choice(["SIGTERM", "drain"][: len(self.farm.nodes) - 2]):
+        for way in list(ways)[: len(self.farm.nodes) - 1]:
             saves, resumptions = said("is saved"), said("goes on")
             is_saved = bool(saves) and (not resumptions or saves[-1][0] > resumptions[-1][0])  # It has yielded its slot.
             ways[way]()
