@@ -44,9 +44,9 @@ class Prober(Client):
         return None, None
 
     @staticmethod
-    def _flip(file, at):
+    def _flip(file, at, bit=1):
         content = bytearray(file.read_bytes())
-        content[at % len(content)] ^= 1
+        content[at % len(content)] ^= bit
         file.write_bytes(content)
 
     def do_damage(self):
@@ -84,7 +84,7 @@ class Prober(Client):
     def do_other_version(self):
         run, file = self._export()
         if run:
-            self._flip(file, 8)
+            self._flip(file, 8, 64)
             self.tine("import", file, probe="other version")
 
     def do_grow_small(self):
