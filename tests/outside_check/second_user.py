@@ -51,10 +51,11 @@ ONCE_ENDED = [
     *(f"replay RUN --batch {flags}" for flags in ("", "--task 0.1", "--to-step 1", "--trail 8M", "--nodes 1 --slots 1")),
     *(f"{verb} RUN --task 0.1 {when} cycle" for verb in ("peek", "blame") for when in ("--time 7", "--end")),
     *("peek RUN --step 1 cycle", "blame RUN cycle", "diff RUN RUN", "export RUN file", "export RUN file --no-trail"),
-    *(f"debug RUN {place} -- -batch -ex 'p cycle'" for place in ("--task 0.1 --out out", "--task 0.1 --end", "--step 1")),
+    *(f"debug RUN {place} -- -batch -ex 'p cycle'" for place in ("--task 0.1 --out out", "--task 0.1 --end", "--task 0.1 --time 7")),
     *(f"run --tests LIST {flag} RUN PROGRAM" for flag in ("--input-log", "--failed-in")),
 ]
 FOR_STRANGERS = [
+    "debug RUN --step 1 -- -batch",  # On a list it fails for its owner too: NRJ1.
     *("wave RUN --task 0.1 -o w.vcd", "diff RUN RUN --task 0.1", "diff OWN RUN", "diff RUN OWN", "diff OWN RUN --task 0.1"),
     *("cancel RUN", "rm RUN", "bin restore RUN", "bin purge RUN", "cluster assign RUN --user eve"),
     *(f"submit --tests LIST {flag} RUN PROGRAM" for flag in ("--input-log", "--failed-in")),

@@ -1,0 +1,13 @@
+# NRJ1: `debug --step` fails on a run of a list
+
+**Status:** open
+
+**Found by:** the outside check's `second_user.py`, which has a run's owner try every command. Release 0.3.0 does the same.
+
+**Showed:** for a list of two tests of `int main() {}`, `tine debug RUN --step 1` exits with 4: "the task ended before that step". `steps` lists that step, and `peek --step 1` works.
+
+**Cause:** not looked for.
+
+**Test:** `tests/debugging/test_steps_of_a_list.py::test_debug_stops_at_a_step_of_a_list` is expected to fail.
+
+**Known issue:** `tine debug --step` fails on a run of a list of tests. Use `--task NAME`, with `--end` or `--time`.
