@@ -74,8 +74,9 @@ class Sharing(lists.Lists):
         """Only by taking their slots can a higher priority, or another user, get an answer."""
         client, run = self._fill_the_slots(c=2)
         if run:
+            limit = 90, signal.SIGINT
             for user, priority in ("dave", 9), ("bob", 0):
-                client.start("run", client.draw_list(2, 10), "--priority", priority, user=user, urgent=True, interrupt=(90, signal.SIGINT))
+                client.start("run", client.draw_list(2, 10), "--priority", priority, user=user, urgent=True, interrupt=limit)
             self._end(client, run)
 
     def _stop_gently(self, nodes: list[Node]) -> None:
@@ -91,7 +92,7 @@ class Sharing(lists.Lists):
             self._change("resume", "--node", node.name)
 
     def chase_a_test(self) -> None:
-        """All nodes get SIGTERM. Then the node where an endless test goes on does; and the next is drained, if there are more than three."""
+        """All nodes get SIGTERM. Then the node where an endless test goes on does; and, of four or more, the next is drained."""
         client, run = self._begin_list(c=1, a=3)
         if not run:
             return
