@@ -13,7 +13,7 @@ A language model that had read only the README and docs/ wrote three benches, wh
 All text and every file equalled the plain build's, byte for byte. Each program built and ran at the first try. The second ratio owes much to the cost of Unix's `fork`:
 `tine profile` gave 3.6 s to the program's own work, and 3.1 s to starting and merging tasks.
 
-## The first is slow because of `timeout`
+## The first was slow because of `timeout`
 
 Run again, three together, it took 4.51 s plainly, 10.31 s as it is, and **4.68 s without that line** of the list. `max_ticks` cost nothing.
 
@@ -22,3 +22,5 @@ million insertions in an `unordered_map`, and then ten million lookups in a smal
 costs little or nothing. Release 0.3.0 took 5.2 s with it.
 
 `tine profile` was no help here: it counted all of that as the program's own work.
+
+That was [NRI3](bugs/NRI3-timeout-checked-at-every-tick.md). With its fix, at 1e1a42d6, the three unchanged programs gave 1.03, 0.75 and 1.18, and the same answers. Those are no longer first runs.
