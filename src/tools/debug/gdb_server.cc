@@ -65,7 +65,7 @@ std::string ListCheckpoints(const PastTask& task) {
   std::string text;
   for (const auto& [position, checkpoint, blobs] : task.starts()) {
     if (!checkpoint) continue;
-    text += fmt::format("checkpoint after {:.2f} s{}{}\n", checkpoint->work / 1.0s,
+    text += fmt::format("checkpoint after {:.2f} s{}{}\n", std::chrono::duration<double>(checkpoint->work).count(),
                         position.time ? fmt::format(", at time {}", *position.time) : "",
                         position.progress == TaskPosition::kFailing ? ", at the failure" : "");
   }
