@@ -684,7 +684,8 @@ Real leads do get such results, as `Packs.NoSavedTestRunsAgain...` demands. But 
 | Saved late, seeds 1 to 8 | 0.906, 0.843 | 0.933, 0.835 |
 | Saved late, seeds 9 to 24, at 5c90cf24 | 0.943, 0.747 | 0.962, 0.941 |
 
-**Not explained:** with results saved, four of 24 nights lose over 0.08 by that copying (seeds 3, 5, 10 and 15), and none gains as much. It may be chance, since any message changes a night's course. The test's two seeds do not show it.
+With results saved, four of 24 nights lose over 0.08 with that copying, and none gains as much. In the two that were traced, seeds 10 and 15, it is not to blame. A long test ended just before its lead was lost,
+and ran again from the start once its maker and the next lead were lost too. By reading, real nodes do likewise: a pack that a lead has noted, but not yet saved, is never told to the next one. That costs time only.
 
 ### Tests of 0.3.0
 
@@ -699,6 +700,8 @@ Real leads do get such results, as `Packs.NoSavedTestRunsAgain...` demands. But 
 | The model's `StoreSame` is inlined or unrolled | Stricter: it reaches both bodies. Same scripts |
 | Marks off K67 and NOH7 | Stricter. K67's limit of 3 s only kept its expected failure short |
 | The walkthrough is of another page | The check is the same. **Lost:** gdb's conditional watchpoint on a Verilated model, and dumping a waveform by `set var`, whose code has gone. No test runs the commands of gdb.md as they are written |
+| `exhaust.cc` fills the log by the raw call, since the clock is leased | As strict. `unjoined_hog.cc` and K51's hog, both unchanged, had stopped logging much too: **mended** likewise. K51's expected failure is still a race, and passed on a busy host. `stamped.cc` reads the clock too seldom to get a lease, and the tests of full disks log stdin |
+| The outside check gains traits, outsiders and backups; it flips another bit of an export's version, and knows each child's text in `rules` | The lines that changed take no demand away. The new judges were not read |
 | New arguments in fakes, fuzzers and unit tests; `GatedJob` moved; the hello; a planted patch's context | No demand changed |
 
 ### New tests, read for what they assume about timing
@@ -706,7 +709,7 @@ Real leads do get such results, as `Packs.NoSavedTestRunsAgain...` demands. But 
 | Test | It assumed | Now |
 |---|---|---|
 | `test_kept_checkpoints.py` | That 2,500 rounds last well over the second after which a checkpoint is kept. They take 3 s here, and would take about 1.4 s on the fastest hosts | It measures the host, and asks for seconds |
-| `...takes_more_though_it_lacks_the_earlier_log` | That the last kept checkpoint is not just before the failure. One of three runs of its neighbour's program had it 10 ms before | It goes back a quarter of the task |
+| `...takes_more_though_it_lacks_the_earlier_log` | That the last kept checkpoint is not just before the failure. One of three runs of its neighbour's program had it 10 ms before | It takes a run in which they are apart. Going back further instead passed without the fix, by replaying from the start |
 | `test_checkpoints_change_no_hash` | That any was taken | It demands one |
 | Interrupting gdb | That no sandbox ends while the processes are listed | Those are passed over |
 | `test_quotas.py` | That the index is ready. Until it is, any job is taken | It waits |

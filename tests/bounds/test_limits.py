@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.build import TINE
+from harness.build import REPO, TINE
 
 UNJOINED_HOG = Path(__file__).parents[1] / "hostile/unjoined_hog.cc"
 
@@ -51,13 +51,13 @@ int main() {
 
 @pytest.mark.parametrize("resource", ["log", "loggers", "memory", "files", "forks", "joins", "tree"])
 def test_a_child_that_is_never_joined_cannot_abort_the_job(resource, tine, compile_program):
-    outcome = tine.run("--memory", "64M", "--slots", 3, compile_program(UNJOINED_HOG), "--", resource, 3000)
+    outcome = tine.run("--memory", "64M", "--slots", 3, compile_program(UNJOINED_HOG, f"-I{REPO}/src"), "--", resource, 3000)
     assert outcome.code == 0 and outcome.stdout == "7", outcome
 
 
 @pytest.mark.parametrize("resource", ["log", "disk", "text"])
 def test_nor_can_it_from_another_node_or_by_filling_a_disk(resource, small_disks, compile_program):
-    outcome = small_disks.run(compile_program(UNJOINED_HOG), "--", resource, 4000)
+    outcome = small_disks.run(compile_program(UNJOINED_HOG, f"-I{REPO}/src"), "--", resource, 4000)
     assert outcome.code == 0 and outcome.stdout == "7" and outcome.result["acknowledged"], outcome
 
 

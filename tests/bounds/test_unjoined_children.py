@@ -2,6 +2,8 @@
 
 import pytest
 
+from harness.build import REPO
+
 NEARLY_FILLS_A_NODE = """
 #include <tine/tine.h>
 #include <cstdlib>
@@ -19,17 +21,19 @@ int main(int, char** argv) {
   Name(72'000, 'y');
 }
 """
+LOGS_FOR_EVER = "for (;;) tine::guest::CallNode(tine::abi::Call::kNow)"  # Most readings by the API log nothing.
 
 
 @pytest.mark.parametrize("hog", [
     "Name(1'000'000, 'x')",
     "Descend()",
-    pytest.param("for (;;) tine::io::now()", marks=pytest.mark.xfail(reason="K51: what a task has logged stays", strict=False)),
+    pytest.param(LOGS_FOR_EVER, marks=pytest.mark.xfail(reason="K51: what a task has logged stays", strict=False)),
 ], ids=["held_back", "joining", "logging"])
 def test_one_large_child_that_is_never_joined_cannot_abort_such_a_job(hog, tine, compile_program):
     # It leaves without destroying the group, which would stop the child before the job needs most.
     source = NEARLY_FILLS_A_NODE.replace("Name(100, 'x')", hog).replace("'y');", "'y'), exit(0);")
-    program = compile_program(source.replace("int main", "void Descend() { Name(500, 'x'), tine::fork(Descend).join(); }\nint main"))
+    source = source.replace("int main", "void Descend() { Name(500, 'x'), tine::fork(Descend).join(); }\nint main")
+    program = compile_program('#include "toolchain/guest/gate.h"' + source, f"-I{REPO}/src")
     outcome = tine("run", "--memory", "128M", "--slots", 2, program, "--", 1)
     assert outcome.code == 0, outcome.stderr
 

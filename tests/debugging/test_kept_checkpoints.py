@@ -43,15 +43,11 @@ def test_a_failed_task_keeps_checkpoints_up_to_its_very_failure(tine, ending, ta
 LOGS_AND_FAILS = """#include <cstdio>
 #include <cstdlib>
 unsigned long state = 1;
-volatile unsigned long milestone;
 int main(int, char** argv) {
   std::FILE* log = std::fopen("sim.log", "w");
   for (int line = 0; line < 4000; ++line) std::fprintf(log, "%1000d\\n", line);
   std::fclose(log);
-  for (int round = 0, rounds = std::atoi(argv[1]); round < rounds; ++round) {
-    for (int i = 0; i < 600'000; ++i) state = (state ^ state >> 29) * 0x9e3779b97f4a7c15;
-    if (round == rounds / 4 * 3) milestone = state;
-  }
+  for (long i = 0, turns = std::atol(argv[1]) * 600'000; i < turns; ++i) state = (state ^ state >> 29) * 0x9e3779b97f4a7c15;
   std::printf("%lu\\n", state);
   std::abort();
 }
@@ -59,11 +55,17 @@ int main(int, char** argv) {
 
 
 def test_a_replay_from_a_checkpoint_takes_more_though_it_lacks_the_earlier_log(tine):
-    """It goes back far, since the last that was kept may be just before the failure."""
-    run = tine.run("--no-backtrace", compile_program(LOGS_AND_FAILS, "-O2"), "--", rounds_in(tine, 4)).result["run"]
-    kept = gdb(tine, run, "0", LIST).count("checkpoint after")
-    text = at_end(tine, run, "0", "watch milestone", "reverse-continue", "reverse-stepi 30", LIST)
-    assert text.count("checkpoint after") > kept >= 2, text
+    job = compile_program(LOGS_AND_FAILS, "-O2"), "--", rounds_in(tine, 4)
+
+    def run_with_room_for_more():
+        run = tine.run("--no-backtrace", *job).result["run"]
+        times = [float(time) for time in re.findall(r"checkpoint after (\S+) s", gdb(tine, run, "0", LIST))]
+        assert len(times) >= 2, times
+        return times[-1] - times[-2] >= 0.05 and (run, len(times))
+
+    run, kept = wait_until(run_with_room_for_more, "a run's last two checkpoints are apart", timeout_s=300)
+    text = at_end(tine, run, "0", "watch state", "reverse-continue", "reverse-stepi 30", LIST)
+    assert text.count("checkpoint after") > kept, text
 
 
 def test_checkpoints_change_no_hash(tine):

@@ -10,6 +10,8 @@
 #include <cstring>
 #include <string>
 
+#include "toolchain/guest/gate.h"
+
 namespace {
 
 constexpr std::size_t kTerabyte = std::size_t{1} << 40;
@@ -20,7 +22,7 @@ void Hog(std::string_view what) {
   char* const huge = static_cast<char*>(malloc(kTerabyte));
   const std::uint64_t first = tine::io::random();  // No two blocks are alike, so none is stored for free.
   for (std::uint64_t i = 0; i < kTerabyte >> 16; ++i) {
-    if (what == "log") tine::io::now();
+    if (what == "log") tine::guest::CallNode(tine::abi::Call::kNow);  // Most readings by the API log nothing.
     if (what == "memory") *reinterpret_cast<volatile std::uint64_t*>(huge + (i << 16)) = first + i;
     if (what == "disk") *static_cast<volatile std::uint64_t*>(memset(huge + (i << 16), 1, 1 << 16)) = first + i;
     if (what == "text") printf("%1000lx\n", first + i);
