@@ -270,9 +270,11 @@ class Decoder {
     std::size_t count = 0;
     if (!GetCount(count) || !Afford(count * sizeof(std::pair<K, V>))) return false;
     values.clear();
-    while (values.size() < count) {
+    for (std::size_t got = 1; got <= count; ++got) {
       std::pair<K, V> entry;
-      if (!Get(entry) || !values.insert(std::move(entry)).second) return false;
+      if (!Get(entry)) return false;
+      values.insert(values.end(), std::move(entry));  // They are encoded in order, so this needs no search.
+      if (values.size() != got) return false;
     }
     return true;
   }

@@ -141,6 +141,14 @@ TEST(AddedFields, CountTowardsTheLimitOnMemory) {
   EXPECT_FALSE(Decode<std::vector<ThirdPart>>(bytes, "list", 1500 * sizeof(SecondPart)));
 }
 
+TEST(Codec, AMapMayComeInAnyOrderButHasNoKeyTwice) {
+  using Map = std::map<unsigned, unsigned>;
+  EXPECT_EQ(Decode<Map>(Bytes{3, 7, 1, 5, 2, 6, 3}, "map"), (Map{{5, 2}, {6, 3}, {7, 1}}));
+  EXPECT_FALSE(Decode<Map>(Bytes{2, 5, 1, 5, 1}, "map"));
+  EXPECT_FALSE(Decode<Map>(Bytes{3, 5, 1, 7, 1, 5, 2}, "map"));
+  EXPECT_FALSE(Decode<Map>(Bytes{2, 5, 1, 5, 1, 6, 1}, "map"));
+}
+
 TEST(Error, KeepsACodeThatThisReleaseDoesNotKnow) {
   const Error error = Fail(ErrorKind::kAbort, ErrorCode{60000}, "no").error();
   EXPECT_EQ(Decode<Error>(Encode(error), "error")->code, error.code);
