@@ -86,9 +86,14 @@ Result<> Holdings::Put(const std::vector<Bytes>& blobs) {
 }
 
 Result<std::vector<FileRef>> Holdings::FilesOf(const Part& part) {
-  std::unique_lock lock(large_record_mutex_, std::defer_lock);
-  if (part.is_results() && part.file.size > kMostSmallRecordBytes) lock.lock();
-  return ListFiles(part, vault_);
+  if (!part.is_results() || part.file.size <= kMostSmallRecordBytes) return ListFiles(part, vault_);
+  const MutexLock lock(large_record_mutex_);
+  if (part.file != last_large_record_) {
+    files_of_last_large_record_ = TRY(ListFiles(part, vault_));
+    files_of_last_large_record_.shrink_to_fit();
+    last_large_record_ = part.file;
+  }
+  return files_of_last_large_record_;
 }
 
 Result<std::vector<FileRef>> Holdings::ShareOf(const RunEntry& entry) {

@@ -7,6 +7,7 @@
 #include <mutex>
 #include <set>
 
+#include "base/mutex.h"
 #include "cluster/catalog/ownership.h"
 #include "cluster/catalog/proofs.h"
 #include "cluster/catalog/upkeep.h"
@@ -39,7 +40,7 @@ class Holdings {
     std::vector<FileRef> files;
     std::vector<FileRef> lacking;  // Those of them that cannot be proved to be here, pinned or not.
   };
-  // ListFiles, from the vault.
+  // ListFiles, from the vault. The answer may be a remembered one, so it does not show that the part is here.
   Result<std::vector<FileRef>> FilesOf(const Part& part);
   Result<std::vector<FileRef>> ShareOf(const RunEntry& entry);
   // One for each entry.
@@ -113,7 +114,10 @@ class Holdings {
   Vault& vault_;
   Proofs proofs_{vault_};
   std::array<std::mutex, 16> run_mutexes_;  // Held from reading a manifest to replacing it.
-  std::mutex large_record_mutex_;           // One is read at a time, since it takes several times its size.
+  Mutex large_record_mutex_;                // One is read at a time, since it takes several times its size.
+  // Each step of acknowledging a run asks again what its record names.
+  FileRef last_large_record_ GUARDED_BY(large_record_mutex_);
+  std::vector<FileRef> files_of_last_large_record_ GUARDED_BY(large_record_mutex_);
 
   std::mutex mutex_;
   std::map<RunId, Time> first_heard_;

@@ -54,6 +54,27 @@ TEST_F(HoldingsTest, ADamagedFileStaysPinnedUntilEtcdGivesItToAnother) {
   EXPECT_EQ(vault_->ListDamagedRuns(), std::vector<RunId>());
 }
 
+TEST_F(HoldingsTest, ALargeRecordIsReadOnceButNotTakenToBeStillHere) {
+  const auto record_naming = [&](const FileRef& file) {
+    SavedResults results;
+    for (int i = 0; i < 10'000; ++i) results.record.files[std::to_string(i)] = file;
+    return Part{.file = results.Save(*vault_).value(), .role = PartRole::kResults, .holders = {{kSelf}}};
+  };
+  const FileRef first_file = PartOf(Bytes(100, 1)).file;
+  const FileRef second_file = PartOf(Bytes(100, 2)).file;
+  const Part first = record_naming(first_file);
+  const Part second = record_naming(second_file);
+  EXPECT_EQ(holdings_.FilesOf(first), (std::vector{first_file, first.file}));
+  EXPECT_EQ(holdings_.FilesOf(second), (std::vector{second_file, second.file}));
+
+  ASSERT_TRUE(vault_->SaveManifest({.share = Share{{second_file}}}));
+  ASSERT_TRUE(vault_->Collect(0s));
+  ASSERT_EQ(vault_->Contains(second.file.root), false);
+  EXPECT_EQ(holdings_.FilesOf(second), (std::vector{second_file, second.file}));
+  EXPECT_EQ(holdings_.Keep({.id = RunId{1}, .version = 1, .stage = RunStage::kSettled, .parts = {second}}),
+            std::vector{second.file});
+}
+
 TEST_F(HoldingsTest, AnOldUploadIsSparedUntilAJobLacksRoom) {
   const Holdings::Time now = std::chrono::steady_clock::now();
   const FileRef file = PartOf(Bytes(100, 1)).file;

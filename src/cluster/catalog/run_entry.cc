@@ -36,8 +36,12 @@ Result<SavedResults> SavedResults::Load(BlobSource& source, const FileRef& file)
 Result<FileRef> SavedResults::Save(BlobSink& sink) const { return WriteFile(sink, Encode(kCatalogFormat, *this)); }
 
 Result<Part> Part::OfResults(const FileRef& file, BlobSource& source) {
+  return OfResults(file, TRY(ListFiles({.file = file, .role = PartRole::kResults}, source)));
+}
+
+Part Part::OfResults(const FileRef& file, std::span<const FileRef> listed) {
   Part part{.file = file, .role = PartRole::kResults};
-  for (const FileRef& named : TRY(ListFiles(part, source))) part.named_bytes += named == file ? 0 : named.size;
+  for (const FileRef& named : listed) part.named_bytes += named == file ? 0 : named.size;
   return part;
 }
 

@@ -52,6 +52,7 @@ struct Part {
 
   // With no holders yet. `file` holds a SavedResults.
   static Result<Part> OfResults(const FileRef& file, BlobSource& source);
+  static Part OfResults(const FileRef& file, std::span<const FileRef> listed);  // By ListFiles.
   bool is_results() const { return role == PartRole::kResults; }
   bool is_group() const { return is_list() && !is_packs(); }  // Of inputs.
   bool is_packs() const { return role >= PartRole::kFirstPacks; }

@@ -119,9 +119,9 @@ Result<> Recorder::Record(RunRecord record) {
   const RunId run = hooks_.entry().id;
   const RunStatus status = record.status;
   const FileRef saved = TRY(computation_.SaveResults(record, After(0s) - start_, stop_));
-  Part results = TRY(Part::OfResults(saved, catalog_.vault));
+  const std::vector<FileRef> files = TRY(catalog_.holdings.FilesOf({.file = saved, .role = PartRole::kResults}));
+  Part results = Part::OfResults(saved, files);
   results.holders = computation_.packs().record_holders();
-  const std::vector<FileRef> files = TRY(ListFiles(results, catalog_.vault));
   Errand errand(catalog_.peers, stop_);
   const auto find_nodes_without_room = [&] {
     if (!IsAnswer(status)) return Failures();
