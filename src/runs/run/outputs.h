@@ -1,14 +1,20 @@
 // Between a run's /out files and what is stored for them: packs, or else the files themselves.
 #pragma once
 
+#include <unordered_map>
+
 #include "runs/run/record.h"
 
 namespace tine {
 
 // Packs that have been saved already, and the files that are whole in each.
 struct PackedFiles {
+  struct ByRoot {
+    std::size_t operator()(const FileRef& file) const noexcept { return std::hash<Hash>()(file.root); }
+  };
+
   std::vector<Pack> packs;
-  std::map<FileRef, std::size_t> pack_of;  // A position in `packs`.
+  std::unordered_map<FileRef, std::size_t, ByRoot> pack_of;  // A position in `packs`.
   std::vector<KeptCheckpoints> checkpoints;
 
   void Add(const Pack& pack, std::span<const FileRef> files);
