@@ -12,6 +12,7 @@
 #include <set>
 
 #include "base/fd.h"
+#include "base/worker_pool.h"
 
 namespace tine {
 namespace {
@@ -21,6 +22,7 @@ namespace fs = std::filesystem;
 constexpr int kMostLinks = 40;
 // More are synced with their whole file system, which also waits for other programs' writes.
 constexpr std::size_t kMostFilesSyncedSingly = 64;
+constexpr std::size_t kStatThreads = 8;
 constexpr std::size_t kLeastBytesWrittenEarly = 256 << 10;
 
 fs::path FolderOf(const fs::path& file) { return file.has_parent_path() ? file.parent_path() : "."; }
@@ -100,14 +102,20 @@ bool WriteNewFile(const fs::path& path, ByteView bytes) {
 
 // Those that have any of the files. A link may lead from one to another.
 Result<> SyncFileSystems(std::span<const fs::path> paths) {
+  std::vector<std::optional<dev_t>> devices(paths.size());
+  ForEachInParallel(paths.size(), kStatThreads, [&](std::size_t i) {
+    if (struct stat status{}; stat(paths[i].c_str(), &status) == 0 && S_ISREG(status.st_mode)) {
+      devices[i] = status.st_dev;
+    }
+  });
   std::set<dev_t> synced;
-  for (const fs::path& path : paths) {
-    struct stat status{};
-    if (stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode) || synced.contains(status.st_dev)) continue;
+  for (std::size_t next = 0; const fs::path& path : paths) {
+    const std::optional<dev_t> device = devices[next++];
+    if (!device || synced.contains(*device)) continue;
     const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
     if (!file && errno == EACCES) continue;
     if (!file || syncfs(file.get()) != 0) return FailWithErrno("cannot write " + path.native());
-    synced.insert(status.st_dev);
+    synced.insert(*device);
   }
   return {};
 }
