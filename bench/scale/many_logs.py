@@ -24,7 +24,7 @@ def seconds(cluster: Cluster, *words: object) -> float:
     return time.monotonic() - start
 
 
-def plain_write_s(folder: Path, tests: int, files: int, size: int) -> float:
+def plain_write_s(folder: Path, tests: int, files: int, size: int, empty: tuple[str, ...] = ()) -> float:
     data = os.urandom(size)
     start = time.monotonic()
     for test in range(tests):
@@ -33,6 +33,8 @@ def plain_write_s(folder: Path, tests: int, files: int, size: int) -> float:
             descriptor = os.open(f"{folder}/test{test}/{number}.log", os.O_WRONLY | os.O_CREAT)
             os.write(descriptor, data)
             os.close(descriptor)
+        for name in empty:
+            os.close(os.open(f"{folder}/test{test}/{name}", os.O_WRONLY | os.O_CREAT))
     subprocess.run(["sync", "-f", folder], check=True)
     return time.monotonic() - start
 
@@ -73,6 +75,9 @@ def show_fetching(cluster: Cluster, run: str, tests: int, files: int, size: int)
     all_s = seconds(cluster, "wait", run, "--out", out)
     assert sum(name[0].isdigit() for _, _, names in os.walk(out) for name in names) == tests * files
     print(f"  all files: {all_s:.2f} s; a plain write and one sync: {plain_s:.2f} s; ratio {all_s / plain_s:.2f}")
+    if (out / "test0/stdout.log").exists():
+        same_s = plain_write_s(cluster.folder / "same", tests, files, size, empty=("stdout.log", "stderr.log"))
+        print(f"  a plain write that also makes each test's empty stdout.log and stderr.log: {same_s:.2f} s; ratio {all_s / same_s:.2f}")
 
 
 def main() -> None:
