@@ -97,6 +97,29 @@ In two runs the busiest then received 171 and 166 MB, and the lead 6.8 and 6.9 (
 With 60,000 tests in a list, each with two files of 8 KiB, the lead still received 40 MB (4%). That run, at a load of 80, was acknowledged 7.4 s after the list's last test ended, and one test's files took 0.69 s.
 A client now also starts each large file on its way to the disk as it writes it. On so busy a host that showed no gain: 1.56 and 2.82 times a plain write, against 1.84 and 2.12.
 
+## Why a list took twice as long to acknowledge
+
+On a quiet machine a list of 60,000 tests was acknowledged 4.9 s after its end, and the same tests forked after 2.4 s. We had blamed the backlog of saving, but a profile of all nodes, in slices of 0.2 s, showed that to be over in a second.
+Each test of a list also has a `stdout.log` and a `stderr.log`, so the record names 240,000 files. Each holder decoded it several times in each round, only to learn what to pin, and searched a tree for the place of every name.
+
+Now a holder remembers what its last large record names, a map is decoded without searching, and the lead finds a file's pack in a hash table. The three were measured only together.
+These are processor times on a host with a load of 60 to 130, from one run of each on 8 nodes.
+
+| Core-seconds | 75c44e29 | After |
+|---|---|---|
+| From the workers' last pack to the acknowledgement: the lead | 2.54 | 0.83 |
+| The same for the record's two other holders | 1.40, 1.48 | 0.36, 0.38 |
+| The client, to fetch one test's files; median and range of three | 0.45 (0.40 to 0.49) | 0.30 (0.27 to 0.30) |
+
+By the clock, that stretch fell from 4.4 s to 2.2. The benchmark, on the same busy host, gave 4.3 s from the last test's end and 0.97 s for one test's files, so **neither target is shown**.
+To fetch one log, the client still decodes the whole record (a quarter of its time), and the list and its steps for the summary (three tenths). A record in pages would mend that, but is a new format, and was not built.
+
+The ratio for fetching all was of unlike things: the plain write made half as many files. The benchmark now also times one that makes them all; in that run the ratios were 1.16 and 0.67.
+Finding which file systems to sync was up to 9% of the client's processor time, on one thread. It now uses eight; that was not timed by itself.
+
+Private runs add no processor time that we could see. For all files the nodes spent 4.7 core-seconds on the owner, and 4.9 on the administrator, whose reads are not checked. For one test's files the medians of five were 0.23 and 0.19.
+By the clock those took 1.04 s (0.91 to 1.35) and 0.76 s (0.64 to 1.42), which so busy a host cannot tell apart.
+
 ## What went wrong on the way
 
 - **A result from a pack is not one that was computed here.** A node that had restarted was taken for the overseer of a restored task's children, of which it knew nothing, and the job stood still. Seed 50 of the node sweep found it.
