@@ -25,6 +25,61 @@ No record of the testers' own faults is judged more mildly than before. These al
 | P71, P69 | A `recover` in the random walk may fail, and after such a walk the recorder may run `recover` once more | It may find every node down, or go on with a disk that is then lost |
 | P72 | One try more, if it began while another fault lasted | The three that count come after that fault |
 
+## Runs on release 0.4.0
+
+Runs are now private, long tasks are preempted, and a task's writes and readings of the clock no longer reach its node one by one. A checker who wrote none of the code added two things.
+
+**A second user.** [second_user.py](../tests/outside_check/second_user.py) has a user of another group try each command, page and metric on a run whose every name, text, file and error holds one word:
+while it runs, ended, aborted, in the bin, restored, without a quorum, and in a cluster made from a backup. No reply or file may have that word or the id. With a quorum, a shortened id or a night must
+get the very reply that an unused one does. The owner, the group and the administrator must be served. Revocation and quotas follow.
+
+| Commit | Verdict |
+|---|---|
+| 2b670631 | No leak. **Broke P49**: [NRJ1](bugs/NRJ1-debug-at-a-step-of-a-list.md). One `diff` without a quorum passed the script's limit of 120 s. The script's own last step failed, on a flag that did not exist yet |
+| 1e0e77e6 | Held (2,557 trials). The limit was now P68's 240 s, and only the outsider tried `debug --step` |
+| 32d61a4f | Held (2,557 trials) |
+
+Without a quorum, listings [take turns on a node](bugs/NQI2-one-holder-cannot-report-a-list.md), which is the likely cause of that wait. One `ls` exits with 4 after 11 s, and twenty at once after 61 to 114 s; under 0.3.0, 68 to 129 s.
+By hand, at 2b670631, these held too: `assign` and `revoke` after an upgrade from 0.3.0; `revoke` amid a `wait`; an import under another user's id; a replay by a member of two groups;
+and 50,000 flushed lines before a test's wild store, stack overflow or timeout, and as a root's text before a `cancel` or `--timeout`.
+
+**More for the recorder.** With `--rich`, a test may flush 100 lines in each block and read them back, read the clock 20,000 times, scatter words over 16 GiB and give parts back, or write at random in 80 MiB.
+All that goes into its chain. `peek --end` gives the test's own count of flushed lines, which its file must match. The faults are in [sharing.py](../tests/outside_check/sharing.py), and the new checks are
+P110, P120 to P123 and P130 to P133. `doctor.py` made each check and part fail on a doctored record.
+
+| Old check | Change, which nobody else has read |
+|---|---|
+| P100 | Stricter. After SIGTERM or a drain, an endless test must go on with all the work that its node says it saved |
+| P1, P8, P10, P23, P83 | After seed 14003: the model of the job `rules` has the line that a `fork`'s child prints, as tools.md has allowed since 0.3.0, which gives the same hash. It also has each child's text |
+| P80 | After seed 14003: the export of "another version" had become version 5, which is a real one. It is now 68 |
+
+Every run is here, each made once, up to two at a time, at a load of 80 to 145. `RICH` stands for `--slots 2 --memory 768M --lists --rich`. *Yielded* counts tests that were saved because another had their slot.
+
+| Commit | Arguments | Faults | Runs acknowledged | Resumed | Yielded | Verdict |
+|---|---|---|---|---|---|---|
+| 2b670631 | `--seed 14000 --nodes 4 RICH --seconds 170 --faults sharing --outsiders --backups --writers 1` | 13 | 43 of 66 | 30, 15 | 25 | Held (73 checks) |
+| 2b670631 | `--seed 14001 --nodes 5 RICH --seconds 130 --faults lists --outsiders --writers 1` | 10 | 24 of 31 | 29, 16 | 32 | Held (62 checks) |
+| 008f6b06 | `--seed 14002 --nodes 5 RICH --seconds 150 --faults chase_a_test,preempt_a_list,drain_amid_a_list,cancel_amid_a_list,lose_lead_amid_a_list,revoke_amid_faults --real-disks --outsiders --backups --writers 1` | 12 | 37 of 53 | 28, 12 | 30 | Held (71 checks) |
+| 008f6b06 | `--seed 14003 --nodes 4 --seconds 130 --faults brief,leads,engine,nights --nights --medley --owning --probes --outsiders --writers 2` | 23 | 58 of 94 | | | **Checker at fault** in P1, P8, P10, P23, P80 and P83, as above: no record of 0.3.0 had `--probes`. Judged again, all but P80 hold. One job of forks 254 deep was aborted for memory amid faults, which the judge excuses |
+| 1e0e77e6 | `--seed 14004 --nodes 4 RICH --seconds 170 --faults sharing,restart_all_amid_a_list --outsiders --backups --probes --writers 1 --short-audit` | 12 | 90 of 100 | 45, 24 | 33 | Held (82 checks) |
+| 5c90cf24 | `--seed 14005 --nodes 5 RICH --seconds 150 --faults pause_amid_a_list,cut_amid_a_list,kill_amid_a_list,cancel_amid_a_list,engine,preempt_a_list --nights --nested --writers 2 --short-audit` | 9 | 110 of 130 | 26, 14 | 37 | Held (69 checks) |
+| 32d61a4f | `--seed 14006 --nodes 4 RICH --seconds 170 --faults sharing,restart_all_amid_a_list --outsiders --backups --probes --writers 1` | 12 | 50 of 66 | 22, 15 | 11 | Held (81 checks) |
+| 32d61a4f | `--seed 14007 --nodes 5 RICH --seconds 170 --faults lists --real-disks --outsiders --nights --writers 1` | 13 | 41 of 64 | 34, 25 | 38 | Held (69 checks) |
+
+No answer was wrong, and no acknowledged run was lost. The outsider's 3,158 requests and the revoked users' 868 got nothing. Tests with sparse memories resumed 52 times, and those with large ones 48.
+
+**Not checked by these records.**
+
+| Promise | Unchecked |
+|---|---|
+| P100 | Lost work is judged by the nodes' own logs, 16 times, for a test that reads no clock. So [NRK1](bugs/NRK1-idle-nodes-leave-before-others-have-saved.md) could not show. Not `cluster down` amid a job, but SIGTERM to all |
+| P110 | That a slot comes within a second; a replay's priority by itself; that shares end up even |
+| P120 | Anything but the commands and pages, such as asking for a file by its hash |
+| P130 | A test that has not ended when its run is cancelled keeps no file, as commands.md says, and the judge demands that |
+| P131 | That a repeated reading is at most 10 ms old |
+| P132 | Dense states over 80 MiB |
+| P133 | RTL names, `wave`, `diff --task`, and gdb backwards. Only 20 of 98 looks at a test found a saved checkpoint; these tests are short, and get little room |
+
 ## Runs on release 0.3.0
 
 A run may now be a list of tests, which talk to tools, take checkpoints, move between nodes and outlive their lead. The old jobs' tasks were too short to take a checkpoint.
