@@ -29,6 +29,12 @@ Result<DebugTarget> FindTarget(SavedRun& saved, const Flags& flags) {
   }
   if (flags.task) return DebugTarget{saved.TaskNamed(TRY(FindTask(saved.manifest(), saved, *flags.task)))};
   const TaskId child = TRY(saved.StepAt(*flags.step)).task;
+  if (saved.manifest().spec.job.tests && child.Parent().is_root()) {
+    return Fail(ErrorKind::kBadInput,
+                "step {0} is the end of task {1} of a list, and none of the program's code runs after that; "
+                "use `tine debug {2} --task {1}`, with --end to stop where it ends",
+                *flags.step, child.ToString(), flags.run);
+  }
   return DebugTarget{child.Parent(), child.number()};
 }
 
