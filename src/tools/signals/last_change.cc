@@ -128,11 +128,21 @@ Result<LastChange> FindLastChange(TaskTimeline& timeline, const ChosenModel& mod
     histories[i] = TRY(HistoryOf(timeline, std::span(stretches).last(i + 1), model, signal, when, stop));
     return {};
   };
-  TRY(SearchInOrder(stretches.size(), CoresOfThisThread().size(), work, [&](std::size_t i) -> Result<bool> {
-    if (found != nullptr) histories[i].Add(*found);
-    found = &histories[i];
-    return found->samples().size() > 1;
-  }));
+  const auto has_change = [&] { return found != nullptr && found->samples().size() > 1; };
+  const auto search = [&](std::size_t begin, std::size_t end) {
+    const auto is_enough = [&](std::size_t i) -> Result<bool> {
+      if (found != nullptr) histories[begin + i].Add(*found);
+      found = &histories[begin + i];
+      return has_change();
+    };
+    return SearchInOrder(
+        end - begin, CoresOfThisThread().size(),
+        [&](std::size_t i, const std::stop_token& stop) { return work(begin + i, stop); }, is_enough);
+  };
+  // Most changes are recent, and on a busy host the other stretches would take processor time from these.
+  const std::size_t recent = std::min<std::size_t>(2, stretches.size());
+  TRY(search(0, recent));
+  if (!has_change()) TRY(search(recent, stretches.size()));
   const std::vector<Sample>& samples = found->samples();
   if (samples.empty())
     return Fail(ErrorKind::kBadInput, "the task had evaluated nothing by then, so {} has no history", signal.name);
