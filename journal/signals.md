@@ -47,6 +47,29 @@ took 400 core-seconds where the test had taken 392. Sixteen idle cores should ma
 **What the small tests missed.** The first test of ten minutes failed at once, with "a jump to where there is no code". The probe had been the first to read a block, and a fault outside the program's code was taken for a wild jump.
 In small models the task had always mapped the block already.
 
+## `diff` of tests that passed
+
+Two PicoRV32 tests of 14 s each, built for tracing, part at cycle 30.4 of 30.8 million. `diff` took 398 s, in silence. A short test that passes keeps no checkpoints, so there was one stretch.
+And the command turned each change of each signal into a value of its own before comparing it.
+
+| | Wait | Core-seconds | In the command | In the probe | In the program |
+|---|---|---|---|---|---|
+| Before (shares from its first 8 s) | 398 s | 395 | 44% | 10% | 44% |
+| After, two runs (the second under `perf`) | 97, 114 s | 266, 286 | 5% | 15% | 77% |
+
+The later runs had a load of 120 to 145 on 32 cores, and each sandbox got about 15% of a core. The first was on the same busy host, at another time. An idle host has not been measured.
+
+| Option | Verdict |
+|---|---|
+| Bisect, or compare only at checkpoints | Wrong: it misses a difference that goes away |
+| **Compare the probes' records** | Chosen, and it is the gain in processor time. Equal signals that get the same stores stay equal, so values are compared only at other times. Models with different layouts are compared at each time |
+| **Run ahead unwatched, and compare windows behind** | Chosen, and it is the rest of the gain in waiting. It costs one more replay of each test, so it is used only when there are at least four cores for each stretch |
+| Replay both to the end first, for their checkpoints | Not built. A difference in cycle 10 would wait for the whole test |
+| Replace Verilator's `fullBit` and its kin with bare stores | Not built. They look to be about half of what is left, but a bench that traces calls them too |
+
+`blame` now tries its last two stretches alone. The reason is an earlier measurement on a busy host: a recent change in the real night's chip took 22 to 56 s on 16 cores, and 7 s on 2. That has not been repeated.
+On PicoRV32 there was nothing to gain: 0.3 to 0.4 s before and 0.5 s after, each from its own checkpoints. An old change now waits for one more stretch.
+
 ## Checks
 
 `tests/debugging/test_signals.py` compares with a plain build's own dump, under both Verilators. By hand, `tine wave` of a whole test was compared with the dump that a traced build wrote for itself:

@@ -40,13 +40,15 @@ int main(int argc, char** argv) {
   top->trace(&waveform, 99);
   waveform.open("native.vcd");
 #endif
+  // In that cycle an input is wrong, but not at any rising edge.
+  const std::uint64_t glitch = Plusarg("glitch=").empty() ? UINT64_MAX : std::stoull(Plusarg("glitch="));
   const auto drive = [&](std::uint64_t cycles) {
     for (std::uint64_t half = 0; half < 2 * cycles; cycles_driven += half++ % 2) {
       if (sets_context) context.time(now);
       top->clk = half % 2;
       top->eval();
       if (twin) twin->eval();
-      top->poked = cycles_driven / 16;
+      top->poked = cycles_driven / 16 + (cycles_driven == glitch ? half % 2 : 0);
       if (cycles_driven % 3 == 0 || cycles_driven % 16 == 0) top->eval();
 #ifndef __TINE__
       waveform.dump(now);

@@ -219,11 +219,25 @@ def test_diff_finds_the_first_time_and_signals_even_of_changed_rtl(tine):
         assert outcome.code == code and json.loads(outcome.stdout) == dict(zip(("time", "signals"), expected)), outcome
 
 
+def rise(cycle):
+    return 10 * cycle + 5 + 1000 * (cycle // 100)
+
+
+@pytest.mark.parametrize("kind", ["plain", "traced"])
+def test_diff_of_passing_tests_finds_a_difference_that_leaves_no_trace(tine, kind):
+    # The first two are on either side of the first cut between windows.
+    glitches = {"before": 99, "after": 102, "late": 1_500_000}
+    arguments = ["+time=context", "+cycles=1600000", "+seed=7"]
+    good = run_list(tine, {name: [] for name in [*glitches, "same"]}, args=arguments)
+    bad = run_list(tine, {name: [f"+glitch={cycle}"] for name, cycle in glitches.items()} | {"same": []}, kind, args=arguments)
+    for name, cycle in glitches.items():
+        outcome = tine("diff", good, bad, "--task", name, "--json")
+        assert outcome.code == 1 and json.loads(outcome.stdout) == {"time": rise(cycle), "signals": ["tb.poked"]}, outcome
+    assert json.loads(tine.check("diff", good, bad, "--task", "same", "--json")) == {"time": None, "signals": []}
+
+
 @pytest.mark.parametrize("time", ["context", "callback"])
 def test_a_long_test_gives_the_same_answers_from_its_checkpoints(tine, time):
-    def rise(cycle):
-        return 10 * cycle + 5 + 1000 * (cycle // 100)
-
     last, bug = 6_000_000, 4_000_000
     arguments = [f"+time={time}", "+cycles=99000000", "+seed=7", f"+fail={last}"]
     run = run_list(tine, {"t": arguments})

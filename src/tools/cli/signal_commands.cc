@@ -131,7 +131,14 @@ Result<ExitCode> DiffTasks(SavedRun& first, SavedRun& second, const SignalFlags&
   const OpenTask one = TRY(Open(first, flags, console)), other = TRY(Open(second, flags, console));
   const std::array tests = {ComparedTest{*one.timeline, TRY(one.signals->ModelWith(flags.scope, {}))},
                             ComparedTest{*other.timeline, TRY(other.signals->ModelWith(flags.scope, {}))}};
-  const Parting parting = TRY(FindParting(tests, flags.scope, flags.from.value_or(0)));
+  constexpr std::chrono::seconds kTimeBetweenNotices(10);
+  auto last_notice = std::chrono::steady_clock::now();
+  const auto on_alike = [&](std::uint64_t time) {
+    if (std::chrono::steady_clock::now() - last_notice < kTimeBetweenNotices) return;
+    last_notice = std::chrono::steady_clock::now();
+    console.Say(fmt::format("tine: no difference up to time {}; still comparing", time));
+  };
+  const Parting parting = TRY(FindParting(tests, flags.scope, flags.from.value_or(0), on_alike));
   SayLeftOut(parting.left_out, kMostComparedWords, console);
   Json json = {{"time", parting.time ? Json(*parting.time) : Json()}, {"signals", Json::array()}};
   for (const Parting::Difference& difference : parting.differences) json["signals"].push_back(difference.signal);

@@ -1,7 +1,7 @@
 #include "tools/signals/parting.h"
 
+#include <atomic>
 #include <condition_variable>
-#include <cstring>
 #include <deque>
 #include <unordered_map>
 
@@ -15,133 +15,203 @@ namespace {
 
 using probe::kNever;
 using Signals = std::array<std::vector<Signal>, 2>;
+using Words = std::span<const std::uint64_t>;
 
-// Replays one side on a thread of its own, a little ahead of whoever reads its changes.
-class ChangeStream {
+// Both times are part of it.
+struct Window {
+  std::uint64_t from = 0;
+  std::uint64_t to = kNever;
+  std::array<std::optional<TaskStretch>, 2> starts = {};
+};
+
+// Replays one side on a thread of its own, a little ahead of whoever reads its probe's records.
+class RecordStream {
  public:
-  struct Change {
-    std::uint64_t time;
-    std::uint32_t signal;
-    std::uint32_t offset;  // In its batch's bytes.
-  };
-
-  ChangeStream(const ComparedTest& test, std::span<const Signal> signals, std::uint64_t from, std::uint64_t to)
-      : signals_(signals), thread_(StartThread([=, this](const std::stop_token& stop) {
-          Result<Halt> end = Produce(test, from, to, stop);
+  RecordStream(TaskTimeline& timeline, const Watched& watched, const Window& window, std::size_t side)
+      : thread_(StartThread([&, side, this](const std::stop_token& stop) {
+          const auto send = [&](Words log) -> Result<> {
+            std::vector<std::uint64_t> copy(log.begin(), log.end());
+            const MutexLock lock(mutex_);
+            changed_.wait(mutex_, stop, [&]() REQUIRES(mutex_) { return ready_.size() < kMostLogsAhead; });
+            ready_.push_back(std::move(copy));
+            changed_.notify_all();
+            return {};
+          };
+          Result<Halt> end = timeline.Follow(window.from, window.to, watched, send, stop, window.starts[side]);
           const MutexLock lock(mutex_);
           end_ = std::move(end);
           changed_.notify_all();
         })) {}
 
-  // kNever after the last.
-  std::uint64_t NextTime(const std::stop_token& stop) {
-    while (next_ == reading_.changes.size()) {
+  // Valid until the next call. Empty after the last.
+  Result<Words> Next(const std::stop_token& stop) {
+    while (unread_.empty()) {
       const MutexLock lock(mutex_);
       changed_.wait(mutex_, stop, [&]() REQUIRES(mutex_) { return !ready_.empty() || end_; });
-      if (ready_.empty() || stop.stop_requested()) return kNever;
-      reading_ = std::move(ready_.front());
+      if (stop.stop_requested()) return Fail(ErrorKind::kCancelled, "stopped");
+      if (ready_.empty() && end_) {
+        const Halt end = TRY(Result<Halt>(*end_));
+        TRY(end.CheckHasTime());
+        if (end.is_end_of_task()) last_time_ = end.last_time();
+        return Words();
+      }
+      unread_ = reading_ = std::move(ready_.front());
       ready_.pop_front();
-      next_ = 0;
       changed_.notify_all();
     }
-    return reading_.changes[next_].time;
+    return Sampler::TakeRecord(unread_);
   }
 
-  std::pair<std::uint32_t, ByteView> Take() {
-    const Change& change = reading_.changes[next_++];
-    return {change.signal, ByteView(reading_.bytes).subspan(change.offset, signals_[change.signal].size_bytes)};
-  }
-
-  // Once NextTime has said kNever.
-  Result<Halt> end() {
-    const MutexLock lock(mutex_);
-    return end_.value_or(Fail(ErrorKind::kCancelled, "stopped"));
-  }
+  // The task's, once all has been read, if it ended in the window. Otherwise kNever.
+  std::uint64_t last_time() const { return last_time_; }
 
  private:
-  struct Batch {
-    std::vector<Change> changes;
-    Bytes bytes;
-  };
-  static constexpr std::size_t kMostBatchesAhead = 2;
+  static constexpr std::size_t kMostLogsAhead = 2;
 
-  Result<Halt> Produce(const ComparedTest& test, std::uint64_t from, std::uint64_t to, const std::stop_token& stop) {
-    Batch batch;
-    Sampler sampler(test.model, signals_, from,
-                    [&](const Sampler::Time& time, std::span<const std::uint32_t> changed) -> Result<> {
-                      for (const std::uint32_t signal : changed) {
-                        batch.changes.push_back({time.time, signal, static_cast<std::uint32_t>(batch.bytes.size())});
-                        Append(batch.bytes, sampler.BytesOfSignal(signal));
-                      }
-                      return {};
-                    });
-    const auto send = [&] {
-      const MutexLock lock(mutex_);
-      changed_.wait(mutex_, stop, [&]() REQUIRES(mutex_) { return ready_.size() < kMostBatchesAhead; });
-      ready_.push_back(std::exchange(batch, {}));
-      changed_.notify_all();
-    };
-    const auto on_log = [&](std::span<const std::uint64_t> log) -> Result<> {
-      TRY(sampler.Add(log));
-      send();
-      return {};
-    };
-    const Halt end = TRY(test.timeline.Follow(from, to, sampler.watched(), on_log, stop));
-    TRY(end.CheckHasTime());
-    TRY(sampler.Finish());
-    send();
-    return end;
-  }
-
-  const std::span<const Signal> signals_;
-  Batch reading_;
-  std::size_t next_ = 0;
+  std::vector<std::uint64_t> reading_;
+  Words unread_;
+  std::uint64_t last_time_ = kNever;
   Mutex mutex_;
   std::condition_variable_any changed_;
-  std::deque<Batch> ready_ GUARDED_BY(mutex_);
+  std::deque<std::vector<std::uint64_t>> ready_ GUARDED_BY(mutex_);
   std::optional<Result<Halt>> end_ GUARDED_BY(mutex_);
   std::jthread thread_;
 };
 
 // Only `time`, `differences` and `ends_first`.
-Result<Parting> Compare(const std::array<ComparedTest, 2>& tests, const Signals& signals, std::uint64_t from,
-                        std::uint64_t to, const std::stop_token& stop) {
-  std::array<ChangeStream, 2> streams = {ChangeStream(tests[0], signals[0], from, to),
-                                         ChangeStream(tests[1], signals[1], from, to)};
-  std::vector<std::array<Bytes, 2>> values(signals[0].size());
-  std::array<std::uint64_t, 2> last_times = {kNever, kNever};
+Result<Parting> Compare(const std::array<ComparedTest, 2>& tests, const Signals& signals, const Window& window,
+                        const std::stop_token& stop) {
   std::vector<std::uint32_t> touched;
-  for (std::uint64_t time = 0; time != kNever;) {
-    time = std::min(streams[0].NextTime(stop), streams[1].NextTime(stop));
-    touched.clear();
-    for (const std::size_t side : {0, 1}) {
-      while (time != kNever && streams[side].NextTime(stop) == time) {
-        const auto [signal, value] = streams[side].Take();
-        values[signal][side].assign(value.begin(), value.end());
-        touched.push_back(signal);
+  const auto touch = [&](const Sampler::Time& /*time*/, std::span<const std::uint32_t> changed) -> Result<> {
+    touched.insert(touched.end(), changed.begin(), changed.end());
+    return {};
+  };
+  std::array samplers = {Sampler(tests[0].model, signals[0], window.from, touch),
+                         Sampler(tests[1].model, signals[1], window.from, touch)};
+  std::array<RecordStream, 2> streams = {RecordStream(tests[0].timeline, samplers[0].watched(), window, 0),
+                                         RecordStream(tests[1].timeline, samplers[1].watched(), window, 1)};
+  const bool have_one_layout = samplers[0].HasLayoutOf(samplers[1]);
+  std::array<Words, 2> records;
+  for (const std::size_t side : {0, 1}) records[side] = TRY(streams[side].Next(stop));
+  const auto next_time = [&](std::size_t side) {
+    return records[side].empty() ? kNever : samplers[side].TimeOf(records[side]);
+  };
+  std::array<bool, 2> has_values = {};
+  for (std::uint64_t time = 0; (time = std::min(next_time(0), next_time(1))) != kNever;) {
+    // The signals were equal before this time. If both sides make the same stores, they still are.
+    bool are_stores_alike = have_one_layout;
+    while (next_time(0) == time || next_time(1) == time) {
+      // The first word is the evaluation's number.
+      are_stores_alike = are_stores_alike && next_time(0) == next_time(1) &&
+                         std::ranges::equal(records[0].subspan(1), records[1].subspan(1));
+      for (const std::size_t side : {0, 1}) {
+        if (next_time(side) != time) continue;
+        TRY(samplers[side].Apply(records[side]));
+        has_values[side] = true;
+        records[side] = TRY(streams[side].Next(stop));
       }
-      if (streams[side].NextTime(stop) != kNever) continue;
-      if (const Halt end = TRY(streams[side].end()); end.is_end_of_task()) last_times[side] = end.last_time();
     }
-    if (time > std::ranges::min(last_times)) break;
-    std::erase_if(touched, [&](std::uint32_t signal) { return values[signal][0] == values[signal][1]; });
+    if (time > std::min(streams[0].last_time(), streams[1].last_time())) break;
+    if (are_stores_alike) continue;
+    for (Sampler& sampler : samplers) TRY(sampler.Finish());
+    std::erase_if(touched, [&](std::uint32_t signal) {
+      return has_values[0] && has_values[1] &&
+             std::ranges::equal(samplers[0].BytesOfSignal(signal), samplers[1].BytesOfSignal(signal));
+    });
     if (touched.empty()) continue;
     Parting parting = {time};
     for (const std::uint32_t signal : std::set(touched.begin(), touched.end())) {
       const auto text = [&](std::size_t side) {
-        return values[signal][side].empty() ? "none yet" : FormatSignal(signals[side][signal], values[signal][side]);
+        return has_values[side] ? FormatSignal(signals[side][signal], samplers[side].BytesOfSignal(signal))
+                                : "none yet";
       };
       parting.differences.push_back({signals[0][signal].name, {text(0), text(1)}});
     }
     return parting;
   }
+  const std::array last_times = {streams[0].last_time(), streams[1].last_time()};
   if (last_times[0] == last_times[1]) return Parting();
   return Parting{.time = std::ranges::min(last_times), .ends_first = last_times[0] < last_times[1] ? 0U : 1U};
 }
 
+bool IsLater(const TaskStretch& one, const TaskStretch& other) {
+  return std::pair(other.generation, one.start.position.progress) >
+         std::pair(one.generation, other.start.position.progress);
+}
+
+// Replays up to `time` with nothing watched, and gives the last start before it. Nothing, if the task ends first.
+Result<std::optional<TaskStretch>> RunAhead(TaskTimeline& timeline, const TaskStretch& known, std::uint64_t time,
+                                            const std::stop_token& stop) {
+  const auto best_start = [&] {
+    const auto stretches = timeline.StretchesUntil(time);
+    return stretches && IsLater(stretches->back(), known) ? stretches->back() : known;
+  };
+  if (TRY(timeline.Replay(best_start(), {.orders = {.until_time = time}}, stop)).is_end_of_task()) return std::nullopt;
+  return best_start();
+}
+
+// As Compare, on several cores. Watching can cost ten times what the model does. So each side runs ahead unwatched, and
+// leaves checkpoints from which up to `most_at_once` windows are compared. Where they are cut changes no answer.
+Result<Parting> CompareInWindows(const std::array<ComparedTest, 2>& tests, const Signals& signals, const Window& whole,
+                                 std::size_t most_at_once, const OnAlike& on_alike, const std::stop_token& stop) {
+  constexpr std::uint64_t kShortestLength = 1024;
+  constexpr std::chrono::seconds kLongestRunAhead(1);
+  std::array<TaskStretch, 2> starts;
+  for (const std::size_t side : {0, 1}) starts[side] = TRY(tests[side].timeline.StretchesUntil(whole.from)).back();
+  std::stop_source comparing, running_ahead;
+  const std::stop_callback on_stop(stop, [&] {
+    comparing.request_stop();
+    running_ahead.request_stop();
+  });
+  const auto is_answer = [](const Result<Parting>& parting) { return !parting || parting->time; };
+  std::deque<std::pair<std::uint64_t, std::future<Result<Parting>>>> pending;  // Each with its last time.
+  const auto start_comparing = [&](std::uint64_t from, std::uint64_t to) {
+    pending.emplace_back(to, StartAsync([&, window = Window{from, to, {starts[0], starts[1]}}] {
+                           Result<Parting> parting = Compare(tests, signals, window, comparing.get_token());
+                           if (is_answer(parting)) running_ahead.request_stop();
+                           return parting;
+                         }));
+  };
+  Result<Parting> first = Parting();
+  const auto await_all_but = [&](std::size_t count) {
+    for (; !pending.empty() && !is_answer(first); pending.pop_front()) {
+      auto& [to, parting] = pending.front();
+      if (pending.size() <= count && parting.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return;
+      first = parting.get();
+      if (!is_answer(first) && pending.size() > 1) on_alike(to);
+    }
+  };
+
+  for (std::uint64_t from = whole.from, length = kShortestLength; !is_answer(first);) {
+    const std::uint64_t to = from + std::min(length, whole.to - from);
+    start_comparing(from, to);
+    if (to == whole.to) break;
+    const auto began = std::chrono::steady_clock::now();
+    const auto run_ahead = [&](std::size_t side) {
+      return RunAhead(tests[side].timeline, starts[side], to, running_ahead.get_token());
+    };
+    auto second = StartAsync([&] { return run_ahead(1); });
+    const Result<std::optional<TaskStretch>> one = run_ahead(0), other = second.get();
+    if (!one || !other) start_comparing(to, whole.to);  // If the error matters, it comes up again in its turn.
+    if (!one || !other || !*one || !*other) break;
+    if (!IsLater(**one, starts[0]) || !IsLater(**other, starts[1])) {
+      length = 4 * std::min(length, kNever / 4);
+    } else if (std::chrono::steady_clock::now() - began > kLongestRunAhead) {
+      length = std::max(length / 2, kShortestLength);
+    }
+    starts = {**one, **other};
+    from = to;
+    await_all_but(most_at_once - 1);
+  }
+  await_all_but(0);
+  comparing.request_stop();
+  return first;
+}
+
 }  // namespace
 
-Result<Parting> FindParting(const std::array<ComparedTest, 2>& tests, std::string_view scope, std::uint64_t from) {
+Result<Parting> FindParting(const std::array<ComparedTest, 2>& tests, std::string_view scope, std::uint64_t from,
+                            const OnAlike& on_alike) {
   const SignalList first = ListSignals(*tests[0].model.model, scope, kMostComparedWords);
   const SignalList second = ListSignals(*tests[1].model.model, scope, kMostComparedWords);
   std::unordered_map<std::string_view, const Signal*> by_name;
@@ -159,16 +229,31 @@ Result<Parting> FindParting(const std::array<ComparedTest, 2>& tests, std::strin
 
   const std::vector<TaskStretch> stretches = TRY(tests[0].timeline.StretchesUntil(kNever));
   std::vector<Parting> partings(stretches.size());
+  const std::size_t pairs_of_cores = CoresOfThisThread().size() / 2;
+  const std::size_t skipped = std::min(TRY(tests[0].timeline.StretchesUntil(from)).size(), stretches.size()) - 1;
+  const std::size_t windows_at_once = pairs_of_cores / (stretches.size() - skipped);
+  std::atomic<std::size_t> alike = 0;  // So many stretches, from the first.
   const auto work = [&](std::size_t i, const std::stop_token& stop) -> Result<> {
     const std::uint64_t begin = std::max(from, i == 0 ? 0 : TRY(tests[0].timeline.FirstTimeOf(stretches[i])));
     const std::uint64_t end = i + 1 == stretches.size() ? kNever : TRY(tests[0].timeline.FirstTimeOf(stretches[i + 1]));
-    if (begin < end) partings[i] = TRY(Compare(tests, signals, begin, end, stop));
+    if (begin >= end) return {};
+    const auto on_window = [&](std::uint64_t time) {
+      if (i == alike) on_alike(time);
+    };
+    partings[i] =
+        TRY(windows_at_once > 1 ? CompareInWindows(tests, signals, {begin, end}, windows_at_once, on_window, stop)
+                                : Compare(tests, signals, {begin, end}, stop));
     return {};
   };
   Parting parting;
-  TRY(SearchInOrder(stretches.size(), CoresOfThisThread().size() / 2, work, [&](std::size_t i) -> Result<bool> {
+  TRY(SearchInOrder(stretches.size(), pairs_of_cores, work, [&](std::size_t i) -> Result<bool> {
     parting = std::move(partings[i]);
-    return parting.time.has_value();
+    if (parting.time) return true;
+    if (i >= skipped && i + 1 < stretches.size()) {
+      if (const std::uint64_t end = TRY(tests[0].timeline.FirstTimeOf(stretches[i + 1])); end != kNever) on_alike(end);
+    }
+    ++alike;
+    return false;
   }));
   parting.compared = signals[0].size();
   for (const Signal& memory : first.large_memories) parting.left_out.push_back(memory.name);

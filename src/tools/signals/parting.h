@@ -26,8 +26,12 @@ struct Parting {
 
 inline constexpr std::uint64_t kMostComparedWords = 4096;
 
+// Told how far the tests are known to be alike. By any thread, but by one at a time.
+using OnAlike = std::function<void(std::uint64_t time)>;
+
 // The first time, from `from` on, after whose last evaluation some signals in `scope` differ. Stretches of time are
 // compared on all of this host's cores.
-Result<Parting> FindParting(const std::array<ComparedTest, 2>& tests, std::string_view scope, std::uint64_t from);
+Result<Parting> FindParting(const std::array<ComparedTest, 2>& tests, std::string_view scope, std::uint64_t from,
+                            const OnAlike& on_alike);
 
 }  // namespace tine

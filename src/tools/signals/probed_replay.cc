@@ -43,7 +43,8 @@ class ProbedReplay final : public Inspector {
   }
 
   bool MayCheckpoint() const override {
-    return !ending_ && !probe_->is_running() && tracer().registers()[REG_RIP] != symbols_.exit + 1;
+    return plan_.takes_checkpoints && !ending_ && !probe_->is_running() &&
+           tracer().registers()[REG_RIP] != symbols_.exit + 1;
   }
 
   Result<Children::Joined> Join(const abi::Join& join) override { return subject_->children.Join(join); }

@@ -49,6 +49,7 @@ struct ReplayPlan {
   bool samples_any_failure = false;  // An end within an evaluation is always sampled.
   std::function<Result<>(std::span<const std::uint64_t> log)> on_log;
   std::function<Result<>(const HaltedTask& task)> on_halt;  // At each, and the last.
+  bool takes_checkpoints = true;
 };
 
 // Returns the last halt.

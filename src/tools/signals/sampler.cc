@@ -6,6 +6,9 @@ namespace tine {
 namespace {
 
 constexpr std::uint64_t kWordBytes = sizeof(std::uint64_t);
+constexpr std::size_t kRecordWords = sizeof(probe::Record) / kWordBytes;
+
+std::unexpected<Error> FailAsDamaged() { return Fail(ErrorKind::kAbort, "the task wrote over the log of its signals"); }
 
 }  // namespace
 
@@ -44,27 +47,38 @@ ByteView Sampler::In(const std::vector<std::uint64_t>& words, std::uint32_t sign
   return {reinterpret_cast<const std::uint8_t*>(words.data()) + places_[signal].begin, places_[signal].size()};
 }
 
+Result<std::span<const std::uint64_t>> Sampler::TakeRecord(std::span<const std::uint64_t>& log) {
+  if (log.size() < kRecordWords || log[2] > (log.size() - kRecordWords) / 2) return FailAsDamaged();
+  const std::span record = log.first(kRecordWords + 2 * log[2]);
+  log = log.subspan(record.size());
+  return record;
+}
+
+Result<> Sampler::Apply(std::span<const std::uint64_t> record) {
+  const std::uint64_t evaluation = record[0], time = record[1];
+  if (time < latest_time_) {
+    return Fail(ErrorKind::kBadInput,
+                "the task's time goes back from {} to {}; give --evaluations to count those instead", latest_time_,
+                time);
+  }
+  open_ = {TimeOf(record), open_ ? open_->first_evaluation : evaluation, evaluation};
+  latest_time_ = time;
+  for (std::size_t i = kRecordWords; i < record.size(); i += 2) {
+    const std::uint64_t word = record[i];
+    if (word >= latest_.size()) return FailAsDamaged();
+    latest_[word] = record[i + 1];
+    if (is_dirty_[word] != 0) continue;
+    is_dirty_[word] = 1;
+    dirty_words_.push_back(word);
+  }
+  return {};
+}
+
 Result<> Sampler::Add(std::span<const std::uint64_t> log) {
-  constexpr std::size_t kRecordWords = sizeof(probe::Record) / kWordBytes;
-  const auto damaged = [] { return Fail(ErrorKind::kAbort, "the task wrote over the log of its signals"); };
-  while (log.size() >= kRecordWords) {
-    const probe::Record record = {log[0], std::max(log[1], from_), log[2]};
-    log = log.subspan(kRecordWords);
-    if (record.changes > log.size() / 2) return damaged();
-    if (open_ && record.time < open_->time) {
-      return Fail(ErrorKind::kBadInput,
-                  "the task's time goes back from {} to {}; give --evaluations to count those instead", open_->time,
-                  record.time);
-    }
-    if (open_ && open_->time != record.time) TRY(Finish());
-    if (!open_) open_ = {record.time, record.evaluation};
-    open_->last_evaluation = record.evaluation;
-    for (std::uint64_t i = 0; i < record.changes; ++i, log = log.subspan(2)) {
-      const std::uint64_t word = log[0];
-      if (word >= latest_.size()) return damaged();
-      latest_[word] = log[1];
-      if (std::exchange(is_dirty_[word], 1) == 0) dirty_words_.push_back(word);
-    }
+  while (!log.empty()) {
+    const std::span record = TRY(TakeRecord(log));
+    if (open_ && TimeOf(record) > open_->time) TRY(Finish());
+    TRY(Apply(record));
   }
   return {};
 }

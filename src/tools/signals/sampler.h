@@ -32,6 +32,14 @@ class Sampler {
   Result<> Add(std::span<const std::uint64_t> log);
   Result<> Finish();
 
+  // In place of Add, for a caller that calls Finish only after the times that it cares about. A signal has then
+  // changed if it differs from what it was at the last of those.
+  static Result<std::span<const std::uint64_t>> TakeRecord(std::span<const std::uint64_t>& log);
+  std::uint64_t TimeOf(std::span<const std::uint64_t> record) const { return std::max(record[1], from_); }
+  Result<> Apply(std::span<const std::uint64_t> record);
+  // Then a record means the same to both.
+  bool HasLayoutOf(const Sampler& other) const { return places_ == other.places_; }
+
   // Its `size_bytes`, as of the last call of `on_time`.
   ByteView BytesOfSignal(std::uint32_t signal) const { return In(settled_, signal); }
 
@@ -47,6 +55,7 @@ class Sampler {
   std::vector<std::uint64_t> latest_;
   std::vector<std::uint64_t> settled_;
   std::optional<Time> open_;
+  std::uint64_t latest_time_ = 0;
   std::uint64_t times_ = 0;                 // That have been settled.
   std::vector<std::uint64_t> compared_at_;  // For each signal, which of them it was last looked at for.
   std::vector<std::uint8_t> is_dirty_;

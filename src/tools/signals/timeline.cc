@@ -170,9 +170,12 @@ Result<TaskMoment> TaskTimeline::Visit(const When& when, const Watched& watched,
 }
 
 Result<Halt> TaskTimeline::Follow(std::uint64_t from, std::uint64_t to, const Watched& watched, const OnLog& on_log,
-                                  const std::stop_token& stop) {
-  ReplayPlan plan = {.orders = {.until_time = to, .near_time = from}, .watched = watched, .on_log = on_log};
-  const Halt halt = TRY(Replay(TRY(StretchesUntil(from)).back(), plan, stop));
+                                  const std::stop_token& stop, const std::optional<TaskStretch>& start) {
+  ReplayPlan plan = {.orders = {.until_time = to, .near_time = from},
+                     .watched = watched,
+                     .on_log = on_log,
+                     .takes_checkpoints = !start};
+  const Halt halt = TRY(Replay(start ? *start : TRY(StretchesUntil(from)).back(), plan, stop));
   const bool ended_before =
       halt.is_end_of_task() && halt.simulation.is_evaluating == 0 && halt.ended_time.value_or(0) < from;
   if (halt.why != Why::kMissed && !ended_before) return halt;

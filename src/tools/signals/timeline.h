@@ -43,9 +43,10 @@ class TaskTimeline {
   Result<TaskMoment> Find(const When& when, const Look& look = nullptr);
 
   // Samples each evaluation, from the last at or before `from` to the last at or before `to`, and some before those.
+  // Given a `start`, it takes no checkpoints, which would crowd out those of whoever found that one.
   using OnLog = decltype(ReplayPlan::on_log);
   Result<Halt> Follow(std::uint64_t from, std::uint64_t to, const Watched& watched, const OnLog& on_log,
-                      const std::stop_token& stop = {});
+                      const std::stop_token& stop = {}, const std::optional<TaskStretch>& start = std::nullopt);
   // Replays from as late as it can, such that `evaluation` ends on the way.
   Result<Halt> ReplayThrough(std::uint64_t evaluation, const ReplayPlan& plan, const std::stop_token& stop = {});
 
