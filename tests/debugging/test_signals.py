@@ -184,6 +184,7 @@ def test_what_cannot_be_known_is_refused_with_what_to_do(tine, tmp_path):
         "tb.cpu.reggs[5]": "the nearest are tb.cpu.regs,",
         "tb.regs[5]": "the nearest are tb.cpu.regs,",
         "tb.cpu.lane[0].unit.clk": "may have optimised it away: verilate with --trace",  # Its class has such a member.
+        "wide": "give its full name, such as tb.cpu.lane[0].unit.wide, tb.cpu.lane[1].unit.wide\n",
         "tb.cpu.regs[0]": "from 1 to 31",
         "tb.cpu.window[9]": "write [#N]",
         "tb.bus.data[3]": "within its [11:4]",
@@ -217,6 +218,9 @@ def test_diff_finds_the_first_time_and_signals_even_of_changed_rtl(tine):
     for name, code, expected in [("bug", 1, (time, ["tb.sum"])), ("same", 0, (None, [])), ("short", 1, (400, []))]:
         outcome = tine("diff", good, bad, "--task", name, "--json")
         assert outcome.code == code and json.loads(outcome.stdout) == dict(zip(("time", "signals"), expected)), outcome
+    for start, said in [(time - 1, f"part at time {time},"), (time + 20, f"already differ at time {time + 20},")]:
+        outcome = tine("diff", good, bad, "--task", "bug", "--from", start)
+        assert outcome.code == 1 and said in outcome.stdout, outcome
 
 
 def rise(cycle):

@@ -49,13 +49,14 @@ void SayLeftOut(std::vector<std::string> memories, std::uint64_t most_words, Con
                           fmt::join(memories, ", ")));
 }
 
-std::string Describe(const Parting& parting, const std::array<std::string, 2>& runs) {
+std::string Describe(const Parting& parting, std::uint64_t from, const std::array<std::string, 2>& runs) {
   if (!parting.time) return fmt::format("all {} signals are the same to the end\n", parting.compared);
   if (parting.differences.empty()) {
     return fmt::format("all {} signals are the same until time {}, where it ends in {} and goes on in {}\n",
                        parting.compared, *parting.time, runs[parting.ends_first], runs[1 - parting.ends_first]);
   }
-  std::string text = fmt::format("the runs part at time {}, in {} of {} signals ({} | {})\n", *parting.time,
+  std::string text = fmt::format("the runs {} at time {}, in {} of {} signals ({} | {})\n",
+                                 from > 0 && parting.time == from ? "already differ" : "part", *parting.time,
                                  parting.differences.size(), parting.compared, runs[0], runs[1]);
   for (const auto& [signal, values] :
        std::span(parting.differences).first(std::min(parting.differences.size(), kMostShownDifferences))) {
@@ -142,9 +143,9 @@ Result<ExitCode> DiffTasks(SavedRun& first, SavedRun& second, const SignalFlags&
   SayLeftOut(parting.left_out, kMostComparedWords, console);
   Json json = {{"time", parting.time ? Json(*parting.time) : Json()}, {"signals", Json::array()}};
   for (const Parting::Difference& difference : parting.differences) json["signals"].push_back(difference.signal);
-  console.Print(kStdout, flags.json
-                             ? Dump(json)
-                             : Describe(parting, {ToString(first.manifest().id), ToString(second.manifest().id)}));
+  console.Print(kStdout, flags.json ? Dump(json)
+                                    : Describe(parting, flags.from.value_or(0),
+                                               {ToString(first.manifest().id), ToString(second.manifest().id)}));
   return parting.time ? ExitCode::kFailed : ExitCode::kOk;
 }
 

@@ -177,6 +177,8 @@ std::string ExplainMissing(const RtlModel& model, std::string_view text) {
   const std::string whole = WholeName(model, text);
   const std::string_view last_part = LastPartOf(whole);
   std::set<std::pair<std::size_t, std::string>> nearest;
+  const std::string ending = fmt::format(".{}", WithoutIndices(text));
+  std::set<std::string> full_names;
   bool is_scope = false, has_scope = false;
   for (const auto* variables : {&model.held, &model.trace.signals}) {
     for (const RtlVariable& variable : *variables) {
@@ -184,6 +186,7 @@ std::string ExplainMissing(const RtlModel& model, std::string_view text) {
       is_scope |= is_inside;
       has_scope |= IsWithin(variable.name, std::string_view(whole).substr(0, whole.find('.')));
       const std::string_view name = is_inside ? variable.name : WithoutIndices(variable.name);
+      if (name.ends_with(ending)) full_names.insert(Printable(name));
       nearest.emplace(
           is_inside ? 0 : EditDistance(name, WithoutIndices(whole)) + 2 * EditDistance(LastPartOf(name), last_part),
           Printable(name));
@@ -192,6 +195,11 @@ std::string ExplainMissing(const RtlModel& model, std::string_view text) {
   }
   const std::string names = fmt::format("{}", fmt::join(nearest | std::views::values, ", "));
   if (is_scope) return "name one of its parts, such as " + names;
+  if (!full_names.empty())
+    return fmt::format("give its full name, such as {}",
+                       fmt::join(std::vector(full_names.begin(),
+                                             std::ranges::next(full_names.begin(), kSuggestions, full_names.end())),
+                                 ", "));
   const bool may_be_gone = has_scope && std::ranges::binary_search(model.declared, last_part);
   return fmt::format("the model has no such signal; the nearest are {}{}", names,
                      may_be_gone
