@@ -12,6 +12,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Handing the turn between a node and its sandbox](sandbox-doorbell.md)
 - [The compiler driver](compiler-driver.md)
 - [Marks](marks.md)
+- [No marks where nothing is kept](two-bodies.md)
 - [Ticks](ticks.md)
 - [Wild addresses above the task's memory](wild-addresses.md)
 - [A heap that children can allocate in](guest-heap.md)
@@ -24,6 +25,8 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Streams: one rule in place of guesses](streams.md)
 - [The working folder, and calls on files that do not pretend](working-folder.md)
 - [No call pretends](calls.md)
+- [A log that is flushed for each line](outbox.md)
+- [A clock that is read in each cycle](clock.md)
 - [Random numbers after one boot](reseeding.md)
 - [Files that lose their names, and text that is sent to a file](files.md)
 - [The same program files on Intel and AMD](two-processors.md)
@@ -47,6 +50,9 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Paging: the node decides, and blocks stay writable](paging.md)
 - [Sparse writes: the kernel copies the page](sparse-writes.md)
 - [Dense writes: fewer system calls for each block](dense-writes.md)
+- [Large state: slabs](large-state.md)
+- [Sparse memories: spans](sparse-memories.md)
+- [Undoing a test that keeps nothing](undoing-tests.md)
 - [Reading a table of gigabytes](reading.md)
 - [What a block costs to make, map and free](huge-slabs.md)
 - [Joins: describe the merge, and let the reader do it](joins.md)
@@ -71,6 +77,8 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Taking a checkpoint](checkpoints.md)
 - [Keeping checkpoints, and going on from them](resuming.md)
 - [Longest first, and placing by memory](longest-first.md)
+- [Preemption, stopping a node, and slow nodes](preemption.md)
+- [Time left](time-left.md)
 - [Loading large programs](loading-programs.md)
 - [Not waiting for a node that is paused or cut off](silent-nodes.md)
 - [One judge of nodes' health](health.md)
@@ -113,12 +121,17 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Late requests, and too few witnesses](late-requests.md)
 - [Adding, draining and replacing nodes](changing-a-cluster.md)
 - [Overload, intruders and fuzzing](security.md)
+- [Private runs, revocation and quotas](private-runs.md)
 
 **Looking back at a run**
 
 - [What a saved run keeps](trail.md)
 - [gdb on one task](debugger.md)
 - [A debugger that says when it does not know](honest-peek.md)
+- [Keeping checkpoints with a run](kept-checkpoints.md)
+- [From an RTL name to bytes](rtl-names.md)
+- [Stopping at a time, and watching signals](signals.md)
+- [gdb backwards](going-back.md)
 - [The page, the timeline and the morning report](dashboard.md)
 
 **Testing and installing**
@@ -145,5 +158,6 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [The night: what it measures, and where its time goes](night.md)
 - [The night: where work runs, and what a dead lead takes with it](night-placement.md)
 - [The real night](real-night.md)
+- [Where the night's cores go](where-the-cores-go.md)
 - [Growing to a thousand nodes](growth.md)
 - [A fair race with Dask and MPI](peers.md)

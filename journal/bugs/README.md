@@ -356,8 +356,13 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [NQJ1](NQJ1-a-cancel-hides-a-conflict.md) | A cancel just after a conflict shows the conflicting child as passed | fixed |
 | [NQK1](NQK1-two-draws-in-one-statement.md) | Two random draws in one statement come in another order than with g++ | open |
 | [NQL1](NQL1-room-was-kept-for-a-program-to-double.md) | A job in a burst of large programs was aborted, because room was kept for its program to double | fixed |
+| [NRB1](NRB1-a-round-is-kept-on-one-node.md) | On a busy cluster, a job's second round runs on one node | fixed |
+| [NRB2](NRB2-invitations-have-no-outlook.md) | Invitations do not say how long the next test is | fixed |
+| [NRB3](NRB3-a-remake-waits-for-a-stale-attempt.md) | A remake waits for ever behind an older attempt at its task | fixed |
+| [NRG1](NRG1-gdb-showed-stale-registers-at-a-timeout.md) | At a timeout, gdb and the backtrace showed where the task had last faulted | fixed |
 | [NRI1](NRI1-remade-twice-stays-for-good.md) | A long recovery was aborted, because what it remade twice filled the disk | fixed |
 | [NRI2](NRI2-submission-gives-up-among-dead-nodes.md) | A submission gave up in 0.2 s if many nodes had just died | fixed |
+| [NRI3](NRI3-timeout-checked-at-every-tick.md) | After one long call, a test with a `timeout` ran five to eight times slower | fixed |
 | [K0](K0-other-admitted-holes.md) | The other holes that had been admitted | fixed |
 | [K8](K8-replaced-leads-proposal.md) | A replaced lead's proposal may be adopted | dismissed |
 | [K11](K11-results-given-up.md) | Results were given up, and a client was told of one that was lost | fixed |
@@ -391,5 +396,5 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [K63](K63-undone-by-etcd.md) | A purge or a change of weight can be undone | fixed |
 | [K64](K64-wrong-key-in-a-lone-member.md) | One wrong key in a lone member aborts the runs under way | fixed |
 | [K65](K65-unreadable-runs-count-as-copied.md) | `cluster status` left out runs whose entries could not be read | fixed |
-| [K67](K67-ctrl-c-in-a-join-and-stepped-watchpoints.md) | Gdb cannot be interrupted in a join, and a stepped watchpoint misses a store of the same value | open |
+| [K67](K67-ctrl-c-in-a-join-and-stepped-watchpoints.md) | Gdb cannot be interrupted in a join, and a stepped watchpoint misses a store of the same value | partly fixed |
 | [K68](K68-xalloc-conflicts.md) | Children that each call `xalloc` conflict | partly fixed |
