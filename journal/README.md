@@ -44,6 +44,8 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Reports by tests, and nights](reports-by-tests.md)
 - [Public designs, from lists](public-designs.md)
 - [A trial of lists](trial-of-lists.md)
+- [A trial of debugging](trial-of-debugging.md)
+- [A trial of speed](trial-of-speed.md)
 
 **Memory and joins**
 

@@ -5,7 +5,7 @@
 
 #include "execute/rtl/design.h"
 #include "execute/sandbox/tracer.h"
-#include "tools/signals/inside/shared.h"
+#include "tools/signals/inside/hooks.h"
 
 namespace tine {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "execute/rtl/design.h"
-#include "tools/signals/inside/shared.h"
+#include "tools/signals/inside/hooks.h"
 
 namespace tine {
 

@@ -1,5 +1,5 @@
 // The probe. It reads the task's memory, and puts back at once the little that it writes there.
-#include "tools/signals/inside/shared.h"
+#include "tools/signals/inside/hooks.h"
 
 #pragma GCC visibility push(hidden)
 
