@@ -1,6 +1,7 @@
 #include "base/memory/budget.h"
 
 #include <gtest/gtest.h>
+#include <malloc.h>
 
 #include <list>
 
@@ -15,6 +16,8 @@ class BudgetTest : public testing::Test {
   BudgetTest() {
     budget_.set_evict([](std::uint64_t) {});
   }
+  // The next test's budget would take what this one has freed for part of the process.
+  ~BudgetTest() override { malloc_trim(0); }
 
   static std::list<Bytes> Hoard(Account& account, std::int64_t size_bytes) {
     const Account::Scope scope(&account);
