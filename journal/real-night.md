@@ -51,3 +51,19 @@ any task that was counted: attempts lost with their nodes, checkpoints, packs, e
 
 **`branch_at` gained 14% of the time, where the boots are 32% of the work.** Tasks still took 11,570 core-seconds for about 9,300 of native work, and twice as many bytes moved. Each test
 fetches and copies up to 100 MB of the boot's memory. That has not been profiled.
+
+## With two bodies, preemption and the fix for rounds
+
+One run each at 5c90cf24, on one machine, in this order. [The accounts](where-the-cores-go.md) are shares of all cores' time.
+
+| | Seconds | Work scaled by | Efficiency | Tests | Jobs that fork | Repeated | Nodes, etcd and checkpoints | Idle at the end | GB sent |
+|---|---|---|---|---|---|---|---|---|---|
+| GNU parallel, longest first | 402 | 1 | 0.946 | | | | | | |
+| First | 525 | 0.84 | 0.607 | 60.4% | 9.0% | 0.9% | 4.5% | 24.2% | 22 |
+| Second | 597 | 1.22 | **0.780** | 75.4% | 8.2% | 1.5% | 7.3% | 0 | 44 |
+| Branched | 302 | 0.90 | 1.136 | 72.2% | 14.6% | 3.5% | 8.0% | 0.1% | 32 |
+
+During the second night the machine's processors waited 1,316 s for their host, against 3 to 12 s in the others. With those taken off, it would be 0.84. So this run shows little gain over 0.771, and needs repeating.
+
+The tests took 1.09 times their scaled native time in it, which is about what [one core](two-bodies.md) gives for this bench. That is the largest loss that is left. The second is the nodes' own work; their traffic has
+tripled, and we have not traced why. The first night's tail is still there at this seed, and we have not looked at what runs in it.
