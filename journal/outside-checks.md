@@ -65,6 +65,7 @@ Every run is here, each made once, up to two at a time, at a load of 80 to 145. 
 | 5c90cf24 | `--seed 14005 --nodes 5 RICH --seconds 150 --faults pause_amid_a_list,cut_amid_a_list,kill_amid_a_list,cancel_amid_a_list,engine,preempt_a_list --nights --nested --writers 2 --short-audit` | 9 | 110 of 130 | 26, 14 | 37 | Held (69 checks) |
 | 32d61a4f | `--seed 14006 --nodes 4 RICH --seconds 170 --faults sharing,restart_all_amid_a_list --outsiders --backups --probes --writers 1` | 12 | 50 of 66 | 22, 15 | 11 | Held (81 checks) |
 | 32d61a4f | `--seed 14007 --nodes 5 RICH --seconds 170 --faults lists --real-disks --outsiders --nights --writers 1` | 13 | 41 of 64 | 34, 25 | 38 | Held (69 checks) |
+| 50a373e1 | `--seed 14100 --nodes 4 RICH --seconds 170 --faults sharing,restart_all_amid_a_list --outsiders --backups --probes --writers 1` | 15 | 118 of 152 | 25, 14 | 17 | Held (88 checks). Run after the last change of code by one of its authors, and in none of the totals below |
 
 No answer was wrong, and no acknowledged run was lost. The outsider's 3,158 requests and the revoked users' 868 got nothing. Tests with sparse memories resumed 52 times, and those with large ones 48.
 
