@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import dataclasses
+import itertools
 import json
 import random
 import subprocess
@@ -20,7 +21,9 @@ import real_faults
 import real_jobs
 import real_peer
 from harness import build
-from harness.cluster import Cluster
+from harness.cluster import Cluster, ClusterClient
+
+Submission = tuple[str, str, list[str]]  # A job's name, its user, and the arguments of `tine run`.
 
 
 @dataclasses.dataclass
@@ -31,7 +34,7 @@ class Finished:
     answer: Any = None  # A list's is real_peer.answer of each test, by name. Any other job's is jobs.answer.
 
 
-def _run_job(cluster: Cluster, name: str, user: str, job: list[str], start: float) -> Finished:
+def _run_job(cluster: ClusterClient, name: str, user: str, job: list[str], start: float) -> Finished:
     result_file = cluster.folder / f"{name}.json"
     result_file.unlink(missing_ok=True)
     command = [str(build.TINE), "run", "--cluster", f"{cluster.dir}/users/{user}", "--name", name, "--result", str(result_file), *job]
@@ -43,7 +46,7 @@ def _run_job(cluster: Cluster, name: str, user: str, job: list[str], start: floa
     return Finished(after_s, result, done.stdout)
 
 
-def _fetch_answer(cluster: Cluster, job: Finished, test_list: real_jobs.TestList | None) -> None:
+def _fetch_answer(cluster: ClusterClient, job: Finished, test_list: real_jobs.TestList | None) -> None:
     with tempfile.TemporaryDirectory(dir=cluster.folder) as out:
         cluster.check("wait", job.result["run"], "--out", out)
         if test_list:
@@ -52,7 +55,20 @@ def _fetch_answer(cluster: Cluster, job: Finished, test_list: real_jobs.TestList
             job.answer = jobs.answer(True, job.text, out)
 
 
-def _submissions(night: real_jobs.Night, branched: bool, folder: Path) -> list[tuple[str, str, list[str]]]:
+def fetch_answers(cluster: ClusterClient, night: real_jobs.Night, finished: list[Finished]) -> None:
+    with concurrent.futures.ThreadPoolExecutor(4) as pool:
+        list(pool.map(lambda pair: _fetch_answer(cluster, *pair), itertools.zip_longest(finished, night.lists)))
+
+
+def run_jobs(cluster: ClusterClient, submissions: list[Submission]) -> list[Finished]:
+    """Submits them all at once, in a random order."""
+    with concurrent.futures.ThreadPoolExecutor(len(submissions)) as pool:
+        start = time.monotonic()
+        running = {job[0]: pool.submit(_run_job, cluster, *job, start) for job in random.sample(submissions, len(submissions))}
+        return [running[name].result() for name, _, _ in submissions]
+
+
+def submissions_of(night: real_jobs.Night, branched: bool, folder: Path) -> list[Submission]:
     programs = {"regression": build.BUILD / "examples/regression", "traces": build.compile_program(Path(__file__).with_name("traces.cc"))}
     submissions = []
     for test_list in night.lists:
@@ -64,7 +80,7 @@ def _submissions(night: real_jobs.Night, branched: bool, folder: Path) -> list[t
     return submissions
 
 
-def _tests_s(cluster: Cluster, job: Finished) -> float:
+def tests_s(cluster: ClusterClient, job: Finished) -> float:
     return sum(float(json.loads(line)["cpu_seconds"]) for line in cluster.check("tests", job.result["run"], "--json").splitlines())
 
 
@@ -79,7 +95,7 @@ def run(night: real_jobs.Night, branched: bool, farm: real_faults.Farm, folder: 
     folder.mkdir(exist_ok=True)
     cluster = Cluster(folder)
     is_new = not cluster.dir.exists()
-    submissions = _submissions(night, branched, folder)
+    submissions = submissions_of(night, branched, folder)
     accounts = real_accounts.Accounts(cluster, farm.slots)
 
     @contextlib.contextmanager
@@ -93,16 +109,12 @@ def run(night: real_jobs.Night, branched: bool, farm: real_faults.Farm, folder: 
             cluster.check("cluster", "add-user", "--cluster", cluster.dir, "--user", ",".join(jobs.USERS))
         if farm.faults != "none":
             faults.prepare(cluster)
-        with concurrent.futures.ThreadPoolExecutor(len(submissions)) as pool:
-            with real_faults.injected(farm, failed) as speed, accounts.kept():
-                start = time.monotonic()
-                running = {job[0]: pool.submit(_run_job, cluster, *job, start) for job in random.sample(submissions, len(submissions))}
-                finished = [running[name].result() for name, _, _ in submissions]
+        with real_faults.injected(farm, failed) as speed, accounts.kept():
+            finished = run_jobs(cluster, submissions)
         print(f"{sum(node['bytes_sent'] or 0 for node in cluster.nodes()) / 1e9:.1f} GB sent by nodes since they last started")
         lists, forking = finished[: len(night.lists)], finished[len(night.lists):]
-        print(accounts.describe(sum(_tests_s(cluster, job) for job in lists), sum(_code_s(cluster, job) for job in forking)))
-        for index, job in enumerate(finished):
-            _fetch_answer(cluster, job, night.lists[index] if index < len(night.lists) else None)
+        print(accounts.describe(sum(tests_s(cluster, job) for job in lists), sum(_code_s(cluster, job) for job in forking)))
+        fetch_answers(cluster, night, finished)
     finally:
         cluster.down()
     return speed.result(), finished
