@@ -91,6 +91,7 @@ class ModelDescriber {
     model_.declared = folder_.rtl.DeclaredNames();
     for (const Field& instance : instances) {
       if (instance.name == "__Vm_baseCode") model_.trace.base_code_offset = instance.offset - root->offset;
+      if (instance.name == "__Vm_activity") AddActivityFlags(instance, instance.offset - root->offset);
       if (instance.name == "TOP" || folder_.code.PathOf(instance.name)) AddInstance(instance, root->offset);
     }
     if (!AddTrace()) model_.trace = {};
@@ -128,6 +129,7 @@ class ModelDescriber {
     // Ports come first, and so stand for the top module's own copies of them.
     std::ranges::partition(fields, [](const Field& field) { return !field.name.contains("__DOT__"); });
     for (const Field& field : fields) {
+      if (field.name == "__Vm_traceActivity") AddActivityFlags(field, field.offset);
       const std::optional<std::string> name = RtlNameOf(field.name);
       const Type type = *Type::Of(field.entry);
       if (!name || type.kind() == Type::Kind::kPointer || type.name().starts_with("sc_")) continue;
@@ -139,6 +141,12 @@ class ModelDescriber {
       if (names_.insert(variable.name).second)
         AddVariable(variable, type, folder_.code.BitsOf(NameOf(module), field.name));
     }
+  }
+
+  void AddActivityFlags(const Field& field, std::uint64_t offset) {
+    for (std::uint64_t i = 0; i < Type::Of(field.entry)->size_bytes(); ++i)
+      model_.trace.activity_flag_offsets.push_back(static_cast<std::int64_t>(offset + i));
+    ++activity_fields_;
   }
 
   void AddVariable(RtlVariable variable, Type type, std::optional<RtlVariable::Bounds> bits) {
@@ -221,6 +229,8 @@ class ModelDescriber {
         !AddFunctions(declared.constant_functions(), trace.constant_functions)) {
       return false;
     }
+    if (activity_fields_ != 2 || !AddFunctions(declared.change_functions(), trace.change_functions))
+      trace.change_functions.clear();
     std::ranges::partition(units_, [](Dwarf_Die unit) { return NameOf(unit).contains("__Trace__"); });
     const std::optional<Dwarf_Die> function = FindDefinition(declared.full_functions()[0]);
     int found = 0;
@@ -250,6 +260,7 @@ class ModelDescriber {
   VerilatedFolder folder_;
   std::unordered_set<std::string> names_;
   std::map<VerilogOutline::Variable, std::uint32_t> assignments_;
+  int activity_fields_ = 0;
 };
 
 std::string NameOfClassAt(abi::Address address, const ElfFile& program) {

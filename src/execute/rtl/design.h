@@ -58,9 +58,12 @@ struct RtlTrace {
   std::uint64_t values_pointer_offset = 0;
   std::vector<std::uint64_t> table_pointer_offsets;  // If these lead to zeros, the buffer writes no file.
   std::vector<std::uint64_t> event_flag_offsets;     // From the root. Nor does it then, while these are clear.
+  // These store only the values that have changed, which is quicker. They look at all while each of the flags is set.
+  std::vector<abi::Address> change_functions;
+  std::vector<std::int64_t> activity_flag_offsets;  // From the root.
   TINE_FIELDS(signals, constant_functions, functions, values_bytes, base_code_offset, values_pointer_offset,
               table_pointer_offsets, event_flag_offsets)
-  TINE_ADDED_FIELDS()
+  TINE_ADDED_FIELDS(change_functions, activity_flag_offsets)
 };
 
 struct RtlModel {

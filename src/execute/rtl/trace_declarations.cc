@@ -110,9 +110,9 @@ struct TraceDeclarations::Walk {
 };
 
 void TraceDeclarations::AddLine(const std::string& function, std::string_view line) {
-  static const RE2 kCallback(R"(->add(Const|Full)Cb\(&(\w+))");
+  static const RE2 kCallback(R"(->add(Const|Full|Chg)Cb\(&(\w+))");
   if (std::string kind, name; RE2::PartialMatch(line, kCallback, &kind, &name)) {
-    (kind == "Full" ? full_functions_ : constant_functions_).push_back(name);
+    (kind == "Full" ? full_functions_ : kind == "Chg" ? change_functions_ : constant_functions_).push_back(name);
   }
   bodies_[function].emplace_back(line);
 }

@@ -17,6 +17,7 @@ class TraceDeclarations {
   // The names of those that work out the values.
   const std::vector<std::string>& constant_functions() const { return constant_functions_; }
   const std::vector<std::string>& full_functions() const { return full_functions_; }
+  const std::vector<std::string>& change_functions() const { return change_functions_; }
 
  private:
   struct Walk;
@@ -24,6 +25,7 @@ class TraceDeclarations {
   std::map<std::string, std::vector<std::string>> bodies_;
   std::vector<std::string> constant_functions_;
   std::vector<std::string> full_functions_;
+  std::vector<std::string> change_functions_;
 };
 
 }  // namespace tine

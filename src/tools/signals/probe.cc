@@ -93,6 +93,8 @@ Result<> SignalProbe::Watch(const Watched& watched) {
 Result<> SignalProbe::PrepareTrace(const RtlTrace& trace) {
   TRY(Place(trace.constant_functions, shared_->constant_functions));
   TRY(Place(trace.functions, shared_->trace_functions));
+  TRY(Place(trace.change_functions, shared_->change_functions));
+  TRY(Place(trace.activity_flag_offsets, shared_->activity_flag_offsets));
   TRY(Place(trace.event_flag_offsets, shared_->event_flag_offsets));
   TRY(Allocate(trace.event_flag_offsets.size(), shared_->saved_event_flags));
   shared_->base_code_offset = trace.base_code_offset;

@@ -17,6 +17,7 @@ using Word = std::uint64_t;
 
 constexpr Word kStepsRemembered = 64;
 constexpr Word kFewestWordsForVectors = 64;
+constexpr Word kWordsAtOnce = 64;
 
 bool has_begun = false;
 bool has_sampled = false;
@@ -61,15 +62,42 @@ void Trace(abi::Address root) {
   for (const abi::Address function : shared.constant_functions) {
     if (!has_sampled) CallProgram(function, root, shared.trace_buffer);
   }
-  for (const abi::Address function : shared.trace_functions) CallProgram(function, root, shared.trace_buffer);
+  // Only a bench that writes a waveform of its own ever clears these flags.
+  bool changes_suffice = has_sampled && shared.change_functions.count != 0;
+  for (const std::int64_t offset : shared.activity_flag_offsets)
+    changes_suffice &= At<std::uint8_t>(root + offset) != 0;
+  for (const abi::Address function : changes_suffice ? shared.change_functions : shared.trace_functions)
+    CallProgram(function, root, shared.trace_buffer);
   saved = &At<bool>(shared.saved_event_flags);
   for (const Word offset : shared.event_flag_offsets) {
     if (*saved++) At<bool>(root + offset) = true;
   }
 }
 
+// Each gives a bit for each of up to 64 words, which is set if they differ there.
+Word Differences(const Word* one, const Word* other, Word count) {
+  Word bits = 0;
+  for (Word i = 0; i < count; ++i) bits |= Word{one[i] != other[i]} << i;
+  return bits;
+}
+
+[[gnu::target("avx2")]] Word ManyDifferences(const Word* one, const Word* other, Word count) {
+  using Words [[gnu::vector_size(32), gnu::aligned(8)]] = Word;
+  using Signs [[gnu::vector_size(32)]] = double;
+  const auto *ones = reinterpret_cast<const Words*>(one), *others = reinterpret_cast<const Words*>(other);
+  if (count == kWordsAtOnce) {
+    Words any = {};
+    for (Word i = 0; i < kWordsAtOnce / 4; ++i) any |= ones[i] ^ others[i];
+    if (__builtin_reduce_or(any) == 0) return 0;  // As for most of a memory.
+  }
+  Word bits = Differences(one + count / 4 * 4, other + count / 4 * 4, count % 4);
+  for (Word i = count / 4; i-- > 0;)
+    bits = bits << 4 | __builtin_ia32_movmskpd256(__builtin_bit_cast(Signs, ones[i] != others[i]));
+  return bits;
+}
+
+template <auto kDifferences = Differences>
 [[gnu::always_inline]] inline void LogChanges(abi::Address root) {
-  constexpr Word kLineWords = 16;
   Word* const first = &At(shared.log) + shared.log_words + sizeof(Record) / sizeof(Word);
   Word* next = first;
   Word number = 0;
@@ -79,19 +107,13 @@ void Trace(abi::Address root) {
                                          : span.base == Span::Base::kTrace ? shared.trace_values
                                                                            : 0));
     Word* const copy = shared.copies.begin() + number;
-    for (Word i = 0; i < span.words;) {
-      for (; !logs_all && i + kLineWords <= span.words; i += kLineWords) {
-        Word differences = 0;
-        for (Word j = 0; j < kLineWords; ++j) differences |= now[i + j] ^ copy[i + j];
-        if (differences != 0) break;
-      }
-      for (const Word end = i + kLineWords < span.words ? i + kLineWords : span.words; i < end; ++i) {
-        // Without a branch, which would be hard to predict.
-        const Word value = now[i];
-        next[0] = number + i;
-        next[1] = value;
-        next += value != copy[i] || logs_all ? 2 : 0;
-        copy[i] = value;
+    for (Word done = 0; done < span.words; done += kWordsAtOnce) {
+      const Word count = span.words - done < kWordsAtOnce ? span.words - done : kWordsAtOnce;
+      Word bits = logs_all ? ~Word{0} >> (kWordsAtOnce - count) : kDifferences(now + done, copy + done, count);
+      for (; bits != 0; bits &= bits - 1) {
+        const Word i = done + __builtin_ctzll(bits);
+        *next++ = number + i;
+        *next++ = copy[i] = now[i];
       }
     }
     number += span.words;
@@ -101,7 +123,7 @@ void Trace(abi::Address root) {
   shared.log_words = next - &At(shared.log);
 }
 
-[[gnu::target("avx2")]] void LogManyChanges(abi::Address root) { LogChanges(root); }
+[[gnu::target("avx2")]] void LogManyChanges(abi::Address root) { LogChanges<ManyDifferences>(root); }
 
 void Sample(Word evaluation) {
   sampled_evaluation = evaluation;

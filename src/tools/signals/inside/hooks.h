@@ -85,6 +85,8 @@ struct Shared {
   // See RtlTrace.
   List<abi::Address> constant_functions;
   List<abi::Address> trace_functions;
+  List<abi::Address> change_functions;
+  List<std::int64_t> activity_flag_offsets;
   List<std::uint64_t> event_flag_offsets;
   abi::Address saved_event_flags = 0;
   std::uint64_t base_code_offset = 0;
