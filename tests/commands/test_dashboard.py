@@ -12,7 +12,7 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 from selenium.webdriver import ActionChains, Keys
 
-from harness.browser import Browser
+from harness.browser import Browser, start_dashboard
 from harness.command import TIMEOUT_S
 from harness.listed import SUBJECT, write_list
 from harness.processes import wait_until
@@ -34,12 +34,6 @@ def bugs(compile_program):
 def browser(tmp_path):
     with Browser(tmp_path / "browser") as started:
         yield started
-
-
-def start_dashboard(tine, *flags, **options):
-    """Returns the running command, and the address that it printed."""
-    running = tine.start("dashboard", *flags, **({"env": {"BROWSER": "true"}} | options))
-    return running, wait_until(lambda: running.text_so_far().strip(), "the address is printed")
 
 
 def get(connection, path, method="GET"):
@@ -141,6 +135,7 @@ def test_the_page_goes_by_tests_names_and_says_which_failures_are_new(tine, comp
     assert [text.split("\n")[:2] for text in browser.texts("summary")] == [["1 failed", "new error"], ["2 failed", "1 new"]]
     assert HOSTILE in browser.texts("summary")[0] and browser.texts("details[open] .command") == [f"tine debug {run} --task 0.3"]
     browser.find("details[open] a").click()
+    browser.click("where it ran")
     browser.await_text("#task .text", f"booted\n%Error: {HOSTILE}")
     assert browser.texts("#task h2") == [name] and browser.texts("#tests td.name") == ["also", name, "old", "good"]
 

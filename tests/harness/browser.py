@@ -2,6 +2,7 @@
 
 from selenium import webdriver
 from selenium.common.exceptions import StaleElementReferenceException
+from selenium.webdriver import Keys
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 
@@ -14,6 +15,12 @@ FLAGS = (
     "--disable-dev-shm-usage",
     "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",  # So that it can reach only this host.
 )
+
+
+def start_dashboard(tine, *flags, **options):
+    """Returns the running command, and the address that it printed."""
+    running = tine.start("dashboard", *flags, **({"env": {"BROWSER": "true"}} | options))
+    return running, wait_until(lambda: running.text_so_far().strip(), "the address is printed")
 
 
 class Browser:
@@ -58,6 +65,19 @@ class Browser:
                 return False
 
         wait_until(clicked, f"{text} can be clicked")
+
+    def enter(self, selector, text):
+        """Replaces what is in that field."""
+        self.find(selector).send_keys(Keys.CONTROL, "a", Keys.NULL, str(text), Keys.ENTER)
+
+    def add_signal(self, words, name):
+        """Searches a test's waveform, and waits until that has selected the signal."""
+        self.enter("#wave input[type=search]", words)
+        self.await_text(".signal[aria-current=true]", name)
+
+    def signals(self):
+        """Those that the waveform shows, with their values at its cursor."""
+        return dict(zip(self.texts(".signal .name"), self.texts(".signal .value"), strict=True))
 
     def complaints(self):
         """What is new in the console: errors in scripts, failed loads, and breaches of the page's policy."""

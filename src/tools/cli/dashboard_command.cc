@@ -10,6 +10,7 @@
 #include "tools/cli/open_service.h"
 #include "tools/dashboard/gateway.h"
 #include "tools/dashboard/site.h"
+#include "tools/dashboard/waveforms.h"
 
 namespace tine {
 namespace {
@@ -73,8 +74,16 @@ Result<ExitCode> Show(const Flags& flags) {
   if (!flags.no_browser && HasBrowser()) redirect.emplace(TRY(OpenInBrowser(address)));
   // No node knows what this user calls the cluster's folder, which the commands on the page need.
   const HttpResponse flag{.content_type = "application/json", .body = Dump(ClusterFlag(flags.cluster))};
-  TRY(gateway.Serve([&](std::string_view path) { return path == "/api/cluster-flag" ? flag : pages(path); },
-                    interruption.token()));
+  Waveforms waveforms({ThisProgram(), "wave", "--here", "--cluster", flags.cluster}, {});
+  const auto serve = [&](std::string_view path) {
+    constexpr std::string_view kWave = "/api/wave/";
+    HttpResponse page = path == "/api/cluster-flag" ? flag : pages(path);
+    // That was asked each time, so a waveform that is kept here is lost with the right to read its run.
+    if (!path.starts_with(kWave) || page.status != HttpResponse().status) return page;
+    Result<HttpResponse> waveform = waveforms.Get(path.substr(kWave.size()));
+    return waveform ? *std::move(waveform) : HttpResponse::For(waveform.error());
+  };
+  TRY(gateway.Serve(serve, interruption.token()));
   return ExitCode::kOk;
 }
 

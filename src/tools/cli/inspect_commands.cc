@@ -237,6 +237,7 @@ void AddInspectCommands(CommandLine& command_line) {
   AddTimeOption(wave, "--to", flags->to, "By default, the task's end");
   add_scope(wave);
   AddEvaluationsFlag(wave, flags->evaluations);
+  wave.add_flag("--here", flags->here, "Never have the cluster run the job again to reach the task");
   wave.add_option("-o,--output", flags->output, "A .vcd or .fst")->required()->type_name("FILE");
 }
 

@@ -31,7 +31,7 @@ Result<OpenTask> Open(SavedRun& saved, const SignalFlags& flags, Console& consol
   if (id.is_root() && saved.manifest().spec.job.tests && !flags.task) {
     return Fail(ErrorKind::kBadInput, "give --task; `tine tests {}` lists them", ToString(saved.manifest().id));
   }
-  OpenTask task = {TRY(OpenPast(saved, flags.cluster, {id}, console))};
+  OpenTask task = {TRY(OpenPast(saved, flags.here ? "" : flags.cluster, {id}, console))};
   task.timeline = TRY(TaskTimeline::Open(*task.past, id, flags.evaluations));
   task.signals = std::make_unique<TaskSignals>(*task.timeline);
   return task;

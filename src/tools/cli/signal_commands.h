@@ -16,6 +16,7 @@ struct SignalFlags : WhenFlags {
   std::filesystem::path output;
   bool raw = false;
   bool json = false;
+  bool here = false;
 };
 
 Result<ExitCode> PeekInTask(SavedRun& saved, const SignalFlags& flags, Console& console);

@@ -1,7 +1,12 @@
 #include "tools/dashboard/run_views.h"
 
+#include <fnmatch.h>
+
+#include <boost/algorithm/string/replace.hpp>
+
 #include "data/store/file_cursor.h"
 #include "execute/task/test_list.h"
+#include "runs/run/run_id.h"
 #include "tools/dashboard/test_views.h"
 #include "tools/report/outcome_text.h"
 #include "tools/report/profile.h"
@@ -52,22 +57,98 @@ std::string FailedTasks(const RunRecord& record, BlobSource& blobs) {
   return words;
 }
 
+Result<std::string> EndOf(const FileRef& file, BlobSource& blobs) {
+  std::string text;
+  FileCursor cursor(blobs, file);
+  for (std::uint64_t left = std::min(file.size, kMostTextBytes); left > 0;) {
+    const ByteView piece = TRY(cursor.ReadUpTo(file.size - left, left));
+    text += AsText(piece);
+    left -= piece.size();
+  }
+  return text;
+}
+
 Result<Json> EndOfLogs(const RunRecord& record, const std::string& test, BlobSource& blobs) {
   std::string text;
   bool is_whole = true;
   for (const char* log : {kStdoutLog, kStderrLog}) {
     const auto saved = record.files.find(test + "/" + log);
     if (saved == record.files.end()) continue;
-    const std::uint64_t size = saved->second.size;
-    FileCursor cursor(blobs, saved->second);
-    is_whole &= size <= kMostTextBytes;
-    for (std::uint64_t left = std::min(size, kMostTextBytes); left > 0;) {
-      const ByteView piece = TRY(cursor.ReadUpTo(size - left, left));
-      text += AsText(piece);
-      left -= piece.size();
-    }
+    is_whole &= saved->second.size <= kMostTextBytes;
+    text += TRY(EndOf(saved->second, blobs));
   }
   return Json{{"text", text}, {"whole", is_whole}, {"is_end", true}, {"is_pending", !IsFinished(record.status)}};
+}
+
+Json LogJson(std::string_view name, std::string_view end, std::uint64_t size) {
+  if (end.size() < size) end.remove_prefix(end.substr(0, end.size() / 2).find('\n') + 1);  // Part of a line.
+  return {{"name", name}, {"text", end}, {"bytes", size}, {"whole", end.size() == size}};
+}
+
+// Its text, the files that its list calls `logs`, and others that end in .log.
+Json LogsOfTest(const RunRecord& record, const ListedTest& test, const TestSetup& setup, BlobSource& blobs) {
+  constexpr std::size_t kMostLogs = 8;
+  std::vector<std::string> globs = {kStdoutLog, kStderrLog};
+  for (const std::string& log : setup.logs)
+    globs.push_back(boost::replace_all_copy(log, "{seed}", std::to_string(test.seed)));
+  globs.emplace_back("*.log");
+  const std::string folder = test.name + "/";
+  std::set<std::string> seen;
+  Json logs = Json::array();
+  for (const std::string& glob : globs) {
+    for (auto file = record.files.lower_bound(folder);
+         file != record.files.end() && file->first.starts_with(folder) && logs.size() < kMostLogs; ++file) {
+      const std::string name = file->first.substr(folder.size());
+      const bool matches = name == glob || fnmatch(glob.c_str(), name.c_str(), FNM_PATHNAME | FNM_LEADING_DIR) == 0;
+      if (!matches || file->second.size == 0 || !seen.insert(name).second) continue;
+      const Result<std::string> end = EndOf(file->second, blobs);
+      logs.push_back(end ? LogJson(name, *end, file->second.size)
+                         : Json{{"name", name}, {"error", end.error().message}});
+    }
+  }
+  return logs;
+}
+
+Result<Json> LogsOf(const Manifest& manifest, const TaskId& task, BlobSource& blobs) {
+  if (manifest.spec.job.tests && task.depth() == 1) {
+    const TestList list = TRY(ReadTestList(manifest.spec.job, blobs));
+    if (task.number() >= list.tests.size()) return Json::array();
+    const ListedTest& test = list.tests[task.number()];
+    return LogsOfTest(manifest.record, test, list.setups[test.setup], blobs);
+  }
+  TRY(CheckSize(manifest.record.text_spans, "logs"));
+  std::string end;
+  FileRef read;
+  const auto add = [&](const TaskId& /*writer*/, abi::Stream /*stream*/, ByteView more) -> Result<> {
+    end += AsText(more);
+    if (end.size() > 2 * kMostTextBytes) end.erase(0, end.size() - kMostTextBytes);
+    read.size += more.size();
+    return CheckSize(read, "logs");
+  };
+  TRY(ReadText(manifest.record, blobs, add, {}, task));
+  return end.empty() ? Json::array() : Json::array({LogJson("text", end, read.size)});
+}
+
+// For a task that has no name.
+Result<TestCase> CaseOfTask(const Manifest& manifest, const TaskId& task, BlobSource& blobs) {
+  const RunRecord& record = manifest.record;
+  TestCase test = {.task = task};
+  bool has_ended = task.is_root() && (record.status == RunStatus::kOk || record.status == RunStatus::kFailed);
+  if (has_ended && record.status == RunStatus::kFailed) test.failure = record.reason;
+  TRY(CheckSize(record.steps, "steps"));
+  TRY(VisitSteps(record, blobs, [&](const Step& step) {
+    if (step.task != task) return;
+    has_ended = true;
+    test.failure = step.failure;
+  }));
+  if (test.failure && record.cause.task == task) test.failure = record.cause.reason;  // With its simulator's error.
+  if (has_ended) return test;
+  if (IsFinished(record.status) && !task.is_root())
+    return Fail(ErrorKind::kNotFound, "run {} joined no task {}", ToString(manifest.id), task.ToString());
+  test.error = record.reason;
+  test.is_pending = !IsFinished(record.status);
+  if (test.is_pending) test.running_for.emplace();
+  return test;
 }
 
 }  // namespace
@@ -130,6 +211,21 @@ Result<Json> TextView(RunService& service, RunId run, const TaskId& task) {
   const Result<> read = ReadText(manifest.record, *blobs, add, {}, task);
   if (text.size() < kMostTextBytes) TRY(read);
   return Json{{"text", text}, {"whole", read.has_value()}};
+}
+
+Result<Json> TestView(RunService& service, RunId run, const TaskId& task) {
+  const Manifest manifest = TRY(service.Describe(run));
+  const std::shared_ptr<BlobSource> blobs = TRY(service.OpenBlobs(manifest));
+  std::optional<TestCase> test = TRY(FindTest(service, manifest, task));
+  if (!test) test = TRY(CaseOfTask(manifest, task, *blobs));
+  Json view = TestJson(*test);
+  view["run"] = RunJson(manifest.Summary());
+  view["has_run_ended"] = IsFinished(manifest.record.status);
+  view["word"] = test->task_word();
+  view["new"] = test->is_new();
+  const Result<Json> logs = LogsOf(manifest, task, *blobs);
+  view["logs"] = logs ? *logs : Json::array({{{"name", "text"}, {"error", logs.error().message}}});
+  return view;
 }
 
 }  // namespace tine

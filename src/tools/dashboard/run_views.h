@@ -15,4 +15,7 @@ Result<Json> StepsView(RunService& service, RunId run, bool only_failed, std::si
 // The start of what a task and its descendants wrote; or the end of a listed test's text, where its verdict is.
 Result<Json> TextView(RunService& service, RunId run, const TaskId& task);
 
+// A test's verdict and error, or any other task's, and the ends of its logs.
+Result<Json> TestView(RunService& service, RunId run, const TaskId& task);
+
 }  // namespace tine

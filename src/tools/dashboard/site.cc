@@ -53,11 +53,16 @@ Result<Json> AboutRun(std::span<const std::string> words, RunService& service) {
   const std::optional<RunId> run = ParseRunId(words[1]);
   if (!run) return NoSuchRun(words[1]);
   if (words[0] == "run" && words.size() == 2) return RunView(service, *run);
+  if (words[0] == "wave") {
+    TRY(service.Describe(*run));
+    return Json{{"state", "failed"}, {"message", "only `tine dashboard`, from release 0.5.0 on, makes one"}};
+  }
   if (words.size() != 3) return NoSuchPage();
   if (words[0] == "steps" || words[0] == "failed-steps") {
     return StepsView(service, *run, words[0] != "steps", std::strtoull(words[2].c_str(), nullptr, 10));
   }
   const std::optional<TaskId> task = TaskId::Parse(words[2]);
+  if (words[0] == "test" && task) return TestView(service, *run, *task);
   return words[0] == "text" && task ? TextView(service, *run, *task) : NoSuchPage();
 }
 

@@ -7,6 +7,8 @@
 //   /api/run/RUN                   see run_views.h for these
 //   /api/steps/RUN/SKIP            and /api/failed-steps/RUN/SKIP
 //   /api/text/RUN/TASK
+//   /api/test/RUN/TASK
+//   /api/wave/RUN/...              only whether the viewer may have it; see waveforms.h
 #pragma once
 
 #include <mutex>

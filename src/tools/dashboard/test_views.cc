@@ -92,6 +92,12 @@ Result<Json> TestsView(RunService& service, const Manifest& manifest) {
   return Json{{"rows", RowsOf(run->tests)}, {"groups", GroupsJson(*run)}, {"seconds_left", SecondsLeft(*run)}};
 }
 
+Result<std::optional<TestCase>> FindTest(RunService& service, const Manifest& manifest, const TaskId& task) {
+  const TestCases tests = TRY(ReadIfFew(service, manifest)).tests;
+  const auto found = std::ranges::find(tests, task, &TestCase::task);
+  return found == tests.end() ? std::nullopt : std::optional(*found);
+}
+
 Json NightOfTests::ViewRunning(RunService& service, std::span<const RunSummary> runs) {
   const MutexLock lock(mutex_);
   auto earlier = std::exchange(running_, {});

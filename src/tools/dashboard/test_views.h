@@ -11,6 +11,9 @@ namespace tine {
 // Every test of a run, and its failures in groups. Null if they have no names, or are too many.
 Result<Json> TestsView(RunService& service, const Manifest& manifest);
 
+// Nothing, unless the task is one of those.
+Result<std::optional<TestCase>> FindTest(RunService& service, const Manifest& manifest, const TaskId& task);
+
 // The groups of failed tests of many runs. A run that has ended is read once. Thread-safe.
 class NightOfTests {
  public:

@@ -11,8 +11,8 @@ async function getText(path, signal) {
   return text;
 }
 
-export async function get(path) {
-  return JSON.parse(await getText(path));
+export async function get(path, signal) {
+  return JSON.parse(await getText(path, signal));
 }
 
 function showTrouble(message) {

@@ -1,5 +1,7 @@
 // Numbers, as people read them.
 
+export const clamp = (value, low, high) => Math.min(Math.max(value, low), high);
+
 export const count = (number) => number.toLocaleString('en-US');
 
 export const counted = (number, noun) => `${count(number)} ${noun}${number === 1 ? '' : 's'}`;

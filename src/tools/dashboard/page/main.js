@@ -1,9 +1,10 @@
-// Shows the view that the address names: #runs, #nodes, #run/ID or #run/ID/TASK.
+// Shows the view that the address names: #runs, #nodes, #run/ID, #run/ID/TASK or #test/ID/TASK.
 
 import {get} from './api.js';
 import {showNodes} from './nodes.js';
 import {showRun} from './run.js';
 import {showRuns} from './runs.js';
+import {showTest} from './test.js';
 
 let leaving = new AbortController();
 
@@ -11,11 +12,12 @@ function route() {
   leaving.abort();
   leaving = new AbortController();
   const main = document.querySelector('main');
-  const [, run, task] = location.hash.match(/^#run\/(\w+)(?:\/([\d.]+))?$/) ?? [];
+  const [, view, run, task] = location.hash.match(/^#(run|test)\/(\w+)(?:\/([\d.]+))?$/) ?? [];
   const tab = location.hash === '#nodes' ? '#nodes' : '#runs';
   for (const link of document.querySelectorAll('nav a')) link.ariaCurrent = link.hash === tab ? 'page' : null;
   document.title = run ? `${run} - Tine` : 'Tine';
-  (run ? showRun : tab === '#nodes' ? showNodes : showRuns)(main, leaving.signal, run, task);
+  const views = {run: showRun, test: showTest, '#nodes': showNodes, '#runs': showRuns};
+  views[view ?? tab](main, leaving.signal, run, task);
 }
 
 addEventListener('hashchange', route);

@@ -31,6 +31,8 @@ export const titled = (text) => h('span', {title: text}, text);
 
 export const runLink = (run) => h('a.mono', {href: `#run/${run.run}`}, run.run);
 
+export const testLink = (run, test) => h('a.mono', {href: `#test/${run}/${test.task}`, title: test.name}, test.name);
+
 // `shares` are pairs of a status and its part of `whole`.
 export function meter(whole, shares) {
   const part = ([status, share]) => styled(h(`span.${status}`), {width: `${(100 * share) / Math.max(whole, 1)}%`});

@@ -1,6 +1,6 @@
 // Draws a Timeline on a canvas. Dragging a box zooms into it, in time and in nodes; a click picks a task.
 
-import {count, duration} from './format.js';
+import {clamp, count, duration} from './format.js';
 import {fill, h, styled} from './parts.js';
 import {KINDS} from './timeline.js';
 
@@ -15,8 +15,6 @@ const SMALLEST_RARE_SPAN = 3;
 const REACH = 3; // Of the pointer.
 
 const CLOCK_STEPS = [15, 30, 60, 120, 300, 600, 1200, 1800, 3600, 7200, 14400, 43200, 86400]; // In seconds.
-
-const clamp = (value, low, high) => Math.min(Math.max(value, low), high);
 
 // A round time that is at least `least`.
 function tickStep(least) {

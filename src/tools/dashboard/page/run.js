@@ -2,13 +2,15 @@
 
 import {get, poll} from './api.js';
 import {count, duration, moment, momentIn} from './format.js';
-import {badge, command, fill, h, meter, pager, table, tile} from './parts.js';
+import {badge, command, fill, h, meter, pager, table, testLink, tile} from './parts.js';
 import {Plot} from './plot.js';
 import {profileCard} from './profile.js';
 import {FailedTests, TestsCard, VERDICTS, readTests} from './tests.js';
 import {Timeline} from './timeline.js';
 
 const taskLink = (task, pick) => h('a.mono', {onclick: () => pick(task)}, task);
+
+const pageLink = (run, task) => h('a', {href: `#test/${run}/${task}`}, 'Log and waveform');
 
 // Shows in `element` what `make` gives, unless it has since been asked to show something else.
 async function load(element, path, make) {
@@ -79,7 +81,7 @@ function outcome(run, pick, nameOf) {
   const {task, replay, debug} = run.first_error;
   const title = run.conflict ? 'Conflict' : task ? 'First error' : 'No answer';
   return card(
-    h('div.row', h('h2', title), task && h('span.faint', 'in task ', taskLink(task, pick))),
+    h('div.row', h('h2', title), task && h('span.faint', 'in task ', taskLink(task, pick)), task && !run.conflict && pageLink(run.run, task)),
     h('pre', run.conflict ?? run.cause ?? run.result.reason),
     h('div.row', command(replay), command(debug)),
   );
@@ -110,7 +112,7 @@ class TaskCard {
     ];
     const text = h('div');
     const commands = ['replay', 'debug'].map((verb) => command(`tine ${verb} ${this.run} --task ${word}`));
-    const title = h('div.row', h('h2.rest', test?.name ?? `Task ${task}`), commands);
+    const title = h('div.row', h('h2.rest', test?.name ?? `Task ${task}`), pageLink(this.run, task), commands);
     fill(this.element, title, test?.reason ? h('pre', test.reason) : null, attempts.length > 0 && table(columns, attempts), text);
     return load(text, `text/${this.run}/${task}`, (written) => [
       written.text ? h(written.is_end ? 'div.text.end' : 'div.text', h('pre', written.text)) : h('p.faint', whyNoText(written)),
@@ -159,8 +161,8 @@ export function showRun(main, signal, id, firstPick) {
   const [top, tiles, news, profile] = [h('div'), h('div.tiles'), h('div'), h('div')];
   const nameOf = (task) => findTest(task)?.name ?? `task ${task}`;
   const plot = new Plot(pick, nameOf, signal);
-  const testLink = (test) => h('a.mono', {onclick: () => pick(test.task), title: test.name}, test.name);
-  const [failedTests, testsCard] = [new FailedTests(testLink), new TestsCard(testLink)];
+  const link = (test) => testLink(id, test);
+  const [failedTests, testsCard] = [new FailedTests(link), new TestsCard(link)];
   const taskCard = new TaskCard(id);
   const steps = new StepsCard(id, pick);
   const body = [top, tiles, news, ...[failedTests, testsCard, plot, taskCard].map((card) => card.element), profile, steps.element];

@@ -2,7 +2,7 @@
 
 import {poll} from './api.js';
 import {count, counted, duration, moment, momentIn} from './format.js';
-import {PagedTable, badge, command, fill, h, meter, runLink, tile, titled} from './parts.js';
+import {PagedTable, badge, command, fill, h, meter, runLink, testLink, tile, titled} from './parts.js';
 import {FailedTests} from './tests.js';
 
 const AGES = {'12h': 'Last 12 hours', '24h': 'Last 24 hours', '3d': 'Last 3 days', '7d': 'Last week', all: 'All time'};
@@ -13,7 +13,6 @@ const MOST_GROUPS = 100;
 const chosen = {age: '24h', user: '', night: '', search: ''};
 
 const isActive = (run) => run.status === 'running' || run.status === 'queued';
-const testLink = (test) => h('a.mono', {href: `#run/${test.run.run}/${test.task}`, title: test.name}, test.name);
 
 const RUN = ['Run', runLink];
 const STATUS = ['Status', (run) => badge(run.status)];
@@ -82,7 +81,7 @@ class RunsView {
   #groups = new Map();
   #users = h('select', {ariaLabel: 'User', onchange: () => this.#choose({user: this.#users.value})});
   #nights = h('select', {ariaLabel: 'Night', onchange: () => this.#choose({night: this.#nights.value})});
-  #failedTests = new FailedTests(testLink, [USER, name('name')]);
+  #failedTests = new FailedTests((test) => testLink(test.run.run, test), [USER, name('name')]);
   #totals = h('div.tiles');
   #shares = h('div');
   #failures = h('section.card', {id: 'failures'});

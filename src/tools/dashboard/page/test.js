@@ -1,0 +1,54 @@
+// One test, or any other task: its error, the commands that debug it, its waveform, and the ends of its logs.
+
+import {poll} from './api.js';
+import {bytes, duration, moment} from './format.js';
+import {badge, command, fill, h, runLink} from './parts.js';
+import {WaveCard} from './wave_card.js';
+
+function heading(test) {
+  const {run} = test;
+  const facts = [
+    `${run.user}'s ${run.name}`,
+    moment(run.submitted),
+    test.seed !== null && `seed ${test.seed}`,
+    test.cpu_seconds && `${duration(test.cpu_seconds)} of processor time`,
+  ];
+  const name = test.name === test.task ? `Task ${test.task}` : test.name;
+  const attempts = h('a', {href: `#run/${run.run}/${test.task}`}, 'where it ran');
+  return [
+    h('div.row', h('h1', name), badge(test.verdict), test.new && badge('new')),
+    h('p.faint', 'run ', runLink(run), ` · ${facts.filter(Boolean).join(' · ')} · `, attempts),
+  ];
+}
+
+function outcome(test) {
+  const forms = [['debug', ' --end'], ['replay', ''], ['logs', '']];
+  return h(
+    `section.card.toned.${test.verdict}`,
+    {id: 'outcome'},
+    test.reason ? h('pre', test.reason) : null,
+    h('div.row', forms.map(([verb, rest]) => command(`tine ${verb} ${test.run.run} --task ${test.word}${rest}`))),
+  );
+}
+
+function logsCard({logs, reason, has_run_ended}) {
+  const [body, size] = [h('div'), h('span.faint.rest')];
+  const show = (log) => {
+    tabs.forEach((tab, i) => (tab.ariaPressed = logs[i] === log));
+    fill(size, log.whole === false && `The end of its ${bytes(log.bytes)}.`);
+    fill(body, log.error ? h('p.faint', log.error) : h('div.text.end', h('pre', log.text)));
+  };
+  const tabs = logs.map((log) => h('button.mono', {onclick: () => show(log)}, log.name));
+  fill(body, h('p.faint', has_run_ended ? 'The run has no text of it.' : 'It can be read once the run has ended.'));
+  if (logs.length > 0) show(logs.find((log) => reason?.includes(log.name)) ?? logs[0]);
+  return h('section.card', {id: 'log'}, h('div.row', h('h2', 'Log'), size, tabs), body);
+}
+
+export function showTest(main, signal, run, task = '0') {
+  fill(main, h('p.faint', `Looking for task ${task} of run ${run}.`));
+  poll(`test/${run}/${task}`, signal, (test) => {
+    document.title = `${test.name} - Tine`;
+    fill(main, h('div', heading(test)), outcome(test), logsCard(test), new WaveCard(test, signal).element);
+    return test.has_run_ended;
+  });
+}
