@@ -45,6 +45,8 @@ those bytes and leaves them out when the real pieces come.
 
 ## A large waveform: missed
 
+[long-files.md](long-files.md) has what was done about it later.
+
 Large writes never paid much for calls. They pay for being kept. For 300 MB that cost next to nothing to make, a plain build takes 0.12 to 0.16 s, and Tine 1.2.
 
 | Part | Share |

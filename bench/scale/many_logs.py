@@ -20,7 +20,8 @@ CASES = {"small": (60000, 2, 8192), "list": (60000, 2, 8192), "large": (4000, 1,
 def seconds(cluster: Cluster, *words: object) -> float:
     """Not cluster.check, which polls for the exit."""
     start = time.monotonic()
-    subprocess.run([str(word) for word in (build.TINE, *words)], env=cluster.env, stdin=subprocess.DEVNULL, capture_output=True, check=True)
+    done = subprocess.run([str(word) for word in (build.TINE, *words)], env=cluster.env, stdin=subprocess.DEVNULL, capture_output=True)
+    assert done.returncode == 0, done
     return time.monotonic() - start
 
 

@@ -58,6 +58,19 @@ def test_only_the_files_that_are_asked_for_are_fetched(tine, program):
     assert missed.code != 0 and "none of the run's 60 files matches" in missed.stderr
 
 
+def test_the_same_holds_of_a_record_that_has_an_index(start_cluster, program, tmp_path):
+    cluster = start_cluster(3, *SMALL)
+    run = cluster.submit(program, "--", "tests=1500", "bytes=100")
+    assert cluster.wait(run, "--only", "test1499").files == files_of([1499], 100)
+    assert cluster.wait(run, "--only", "test1*").files == files_of((n for n in range(1500) if str(n)[0] == "1"), 100)
+    assert set(cluster.wait(run, "--only", "*/seed").files) == {f"test{number}/seed" for number in range(1500)}
+    missed = cluster.wait(run, "--only", "test1500")
+    assert missed.code != 0 and "none of the run's 3000 files matches" in missed.stderr, missed
+    cluster.check("export", run, tmp_path / "run.tine")
+    assert cluster.check("import", tmp_path / "run.tine").strip() == run
+    assert cluster.wait(run).files == files_of(range(1500), 100)
+
+
 def test_files_that_take_several_readers_are_all_fetched_while_two_holders_are_down(start_cluster, program):
     cluster = start_cluster(5, *SMALL)
     run = cluster.submit(program, "--", "tests=2000", "bytes=80000")

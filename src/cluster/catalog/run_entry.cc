@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/format_versions.h"
+#include "cluster/catalog/results_index.h"
 
 namespace tine {
 namespace {
@@ -33,7 +34,7 @@ Result<SavedResults> SavedResults::Load(BlobSource& source, const FileRef& file)
   return DecodeVersioned<SavedResults>(TRY(FileReader(source, file).ReadAll()), "a run's record");
 }
 
-Result<FileRef> SavedResults::Save(BlobSink& sink) const { return WriteFile(sink, Encode(kCatalogFormat, *this)); }
+Result<FileRef> SavedResults::Save(BlobSink& sink) const { return WriteFile(sink, EncodeResults(*this)); }
 
 Result<Part> Part::OfResults(const FileRef& file, BlobSource& source) {
   return OfResults(file, TRY(ListFiles({.file = file, .role = PartRole::kResults}, source)));
@@ -140,7 +141,7 @@ Result<std::vector<FileRef>> ListFiles(const Part& part, BlobSource& source) {
     return files;
   }
   if (!part.is_results()) return std::vector{part.file};
-  SavedResults results = TRY(SavedResults::Load(source, part.file));
+  SavedResults results = TRY(LoadResultsOutline(source, part.file));
   std::erase_if(results.record.packs, [](const Pack& pack) { return pack.group != PackGroup::kWithRecord; });
   std::vector<FileRef> files = Manifest{.record = std::move(results.record), .input_log = results.input_log}.Files();
   files.push_back(part.file);

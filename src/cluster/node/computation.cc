@@ -19,6 +19,7 @@ using namespace std::chrono_literals;
 // Less is fetched from the workers' engines sooner than they could save it.
 constexpr std::uint64_t kLeastBytesWorthFlushing = 256 << 10;
 constexpr std::size_t kFewestFilesWorthFlushing = 64;
+constexpr std::size_t kMostFilesWorthCounting = 4096;  // To ask the workers is quicker.
 constexpr auto kPatienceToShow = 2s;
 constexpr auto kPatienceWithLogAtAbort = 8s;
 constexpr auto kPatienceWithWorkersAtAbort = 20s;
@@ -162,6 +163,8 @@ Result<TaskResult> Computation::Compute(const std::stop_token& stop) {
   if (root && entry().level >= kLevelOfPrivateRuns && MayHaveKeptCheckpoints(*root, After(0s) - start)) {
     FlushWorkers(TimeLimit(kPatienceWithCheckpoints, stop).token());
   }
+  // They save their last packs while the trail is finished.
+  if (root && root->files.size() > kMostFilesWorthCounting) catalog_.peers.Tell(run_->Workers(), FlushPacks{id_});
   const Result<Trail> trail = keeper.Finish();
   if (!trail) spdlog::warn("a run's trail is lost: {}", trail.error().message);
   trail_ = trail.value_or(Trail());
@@ -193,8 +196,11 @@ PackedFiles Computation::CollectPacks(bool flush, const std::stop_token& stop) {
 }
 
 Result<RunRecord> Computation::SaveAnswer(const TaskResult& root, const std::stop_token& stop) {
-  const auto [count, bytes] = CountUnpacked(root, packs_->AtHand(), /*with_own=*/false);
-  PackedFiles packed = CollectPacks(count >= kFewestFilesWorthFlushing || bytes >= kLeastBytesWorthFlushing, stop);
+  const auto is_worth_flushing = [&] {
+    const auto [count, bytes] = CountUnpacked(root, packs_->AtHand(), /*with_own=*/false);
+    return count >= kFewestFilesWorthFlushing || bytes >= kLeastBytesWorthFlushing;
+  };
+  PackedFiles packed = CollectPacks(root.files.size() > kMostFilesWorthCounting || is_worth_flushing(), stop);
   if (!packed.packs.empty()) {
     const auto [rest, rest_bytes] = CountUnpacked(root, packed, /*with_own=*/true);
     spdlog::info("run {}: its workers have saved {} packs; {} of its {} files, of {} bytes, are left to its lead",
@@ -280,8 +286,10 @@ Result<FileRef> Computation::SaveResults(RunRecord& record, std::chrono::nanosec
   const Activity activity = run_->Observe();
   record.SetStats(wall_time, activity.progress.task_cpu, activity.progress.attempts,
                   TRY(WriteFile(results_hold_, Encode(activity.timeline))), activity.profile());
-  const FileRef saved = TRY(SavedResults{record, TRY(log_->Save(results_hold_))}.Save(results_hold_));
-  TRY(RecordBuilder::CheckIntact(TRY(SavedResults::Load(catalog_.vault, saved)).record));
+  SavedResults results{.input_log = TRY(log_->Save(results_hold_))};
+  std::swap(results.record, record);  // It may name a million files.
+  Result<FileRef> saved = results.Save(results_hold_);
+  std::swap(results.record, record);
   return saved;
 }
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/threads.h"
+#include "cluster/catalog/results_index.h"
 #include "cluster/catalog/transfer.h"
 #include "cluster/node/room.h"
 #include "runs/run/run_id.h"
@@ -15,12 +17,27 @@ using namespace std::chrono_literals;
 constexpr unsigned kTriesWithoutAnswer = 3;
 // Each time, the files of the packs that were lost are fetched or made again.
 constexpr unsigned kMostLossesOfPacks = 4;
+constexpr std::uint64_t kMostBytesCheckedAtOnce = 1 << 20;
 
 bool IsFull(const Vault& vault) { return vault.FreeBytes() < kLeastUsefulBytes; }
 
 std::unexpected<Error> PackIsLost() {
   return Fail(ErrorKind::kNotFound, ErrorCode::kPackLost,
               "the nodes that had some of its tasks' files keep being lost");
+}
+
+// That the results have not changed in memory. Large ones are checked while they are being sent.
+std::future<Result<>> StartChecking(const FileRef& results, Vault& vault) {
+  const auto check = [results, &vault]() -> Result<> {
+    const Result<SavedResults> read = LoadAndCheckResults(vault, results);
+    if (read) return RecordBuilder::CheckIntact(read->record);
+    if (read.error().kind != ErrorKind::kBadInput) return std::unexpected(read.error());
+    return Fail(ErrorKind::kUnavailable, "its lead cannot read its record back: {}", read.error().message);
+  };
+  if (results.size > kMostBytesCheckedAtOnce) return StartAsync(check);
+  std::promise<Result<>> checked;
+  checked.set_value(check());
+  return checked.get_future();
 }
 
 }  // namespace
@@ -119,6 +136,7 @@ Result<> Recorder::Record(RunRecord record) {
   const RunId run = hooks_.entry().id;
   const RunStatus status = record.status;
   const FileRef saved = TRY(computation_.SaveResults(record, After(0s) - start_, stop_));
+  std::future<Result<>> intact = StartChecking(saved, catalog_.vault);
   const std::vector<FileRef> files = TRY(catalog_.holdings.FilesOf({.file = saved, .role = PartRole::kResults}));
   Part results = Part::OfResults(saved, files);
   results.holders = computation_.packs().record_holders();
@@ -133,6 +151,7 @@ Result<> Recorder::Record(RunRecord record) {
   if (known_failures->empty() || results.holders.size() >= catalog_.peers.view()->copies()) {
     known_failures->merge(TRY(PushFiles(errand, NodesOf(results.holders), files, catalog_.vault)));
   }
+  TRY(intact.get());
 
   // Only the holders can use up its tries. While etcd is away, no other end could be written either.
   unsigned tries = TriesFor(status);

@@ -1,6 +1,7 @@
 #include "cluster/node/relay_guard.h"
 
 #include "base/memory/budget.h"
+#include "cluster/catalog/results_index.h"
 #include "runs/run/run_id.h"
 
 namespace tine {
@@ -96,6 +97,7 @@ ListPossessed::Reply RelayGuard::Serve(const ListPossessed& request) {
     if (!has(part.file)) continue;
     const Result<std::vector<FileRef>> files = catalog_.holdings.FilesOf(part);
     if (!files || !std::ranges::all_of(*files, has)) continue;
+    if (part.is_results() && !LoadAndCheckResults(catalog_.vault, part.file)) continue;
     // A quota goes by what the part says of its size.
     std::uint64_t bytes = 0;
     for (const FileRef& file : *files) bytes += file.size;

@@ -364,6 +364,7 @@ void Driver::Apply(const schedule::ForgetRun& forget) {
 Result<std::shared_ptr<Site>> Driver::OpenSite(RunId run) {
   if (auto site = SiteOf(run)) return site;
   auto cache = TRY(cache_.OpenRun(run));
+  cache->set_spool(services().SpoolFor(run));
   return sites_[run] = std::make_shared<Site>(run, std::move(cache));
 }
 

@@ -23,6 +23,8 @@
 
 namespace tine {
 
+class Spool;
+
 // What an engine needs from the rest of its node, for any run that it works on, whoever leads it. Called from many
 // threads at once, with no lock held. Whatever blocks must give up when `stop` is requested.
 class RunServices {
@@ -49,6 +51,9 @@ class RunServices {
   // It has made files, or would take long to run again. This is called before anybody hears of its end, and must not
   // block. A node that is alone does not call it.
   virtual void SaveTask(EndedTask /*task*/) {}
+
+  // For the long files that the run's tasks write here, or null. It must outlive the engine.
+  virtual Spool* SpoolFor(RunId /*run*/) { return nullptr; }
 
   // Where a task's checkpoints wait for its end, if any are saved with the run. It must outlive the engine.
   virtual const std::filesystem::path* FolderForKeptCheckpoints(const RunTicket& /*ticket*/) const { return nullptr; }

@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "data/store/eviction_order.h"
+#include "data/store/spool.h"
 
 namespace tine {
 namespace {
@@ -307,6 +308,7 @@ Result<Hash> RunCache::Put(ByteView bytes, Position position) {
 Result<Hash> RunCache::PutCopy(ByteView bytes) { return state_->Put(bytes, /*made=*/false, /*position=*/{}); }
 
 bool RunCache::Contains(const Hash& hash) const {
+  if (spool_ != nullptr && spool_->Contains(hash)) return true;
   const auto lock = state_->order.Lock(hash);
   return state_->shelf->Find(hash) != nullptr;
 }
@@ -319,7 +321,7 @@ bool RunCache::IsInMemory(const Hash& hash) const {
 
 std::optional<Blob> RunCache::Find(const Hash& hash) {
   const std::shared_ptr<Body> body = state_->Find(hash);
-  if (!body) return std::nullopt;
+  if (!body) return spool_ != nullptr ? spool_->Find(hash) : std::nullopt;
   return Blob(body->bytes(), body);
 }
 

@@ -14,6 +14,7 @@
 namespace tine {
 
 class RunCache;
+class Spool;
 
 // One for each node. Must outlive its RunCaches.
 class Cache {
@@ -94,6 +95,10 @@ class RunCache : public BlobSink {
   // Whether its spill file takes more than a third of what that disk has left.
   bool IsCramped() const;
 
+  // Contains and Find also look there. It may be null. Set it before all else; it must outlive this.
+  void set_spool(Spool* spool) { spool_ = spool; }
+  Spool* spool() const { return spool_; }
+
   // Read-only.
   const Fd& arena() const;
   // See Arena::ChargeForStrays.
@@ -106,6 +111,7 @@ class RunCache : public BlobSink {
   struct State;
   explicit RunCache(std::unique_ptr<State> state);
   std::array<std::mutex, 256> derivations_;
+  Spool* spool_ = nullptr;
   std::unique_ptr<State> state_;
 };
 

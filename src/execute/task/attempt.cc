@@ -34,7 +34,7 @@ Attempt::Attempt(Stage& stage, const TaskSpec& task, const Ref& snapshot, TaskHo
       guest_(stage.pager, stage.map),
       memory_(task, snapshot, stage.trees, stage.blobs, stage.pager, host),
       files_(task.fork.get(), stage.blobs, stage.context.program->descriptor().rules_version,
-             stage.context.file_tables.get()),
+             stage.context.file_tables.get(), stage.blobs.cache().spool()),
       transcriber_(stage.blobs, host),
       children_(memory_, stage.blobs, files_, transcriber_, stage.map, host) {}
 

@@ -44,7 +44,7 @@ class CheckpointWriter {
 
   // Each makes a blob part of the checkpoint. Its hash is for the caller to Put.
   Hash AddBlob(ByteView bytes);
-  void AddChunk(const Hash& hash) { AddOwnBlob(hash, /*is_chunk=*/true); }
+  void AddChunk(const Hash& hash, bool is_whole) { AddOwnBlob(hash, /*is_chunk=*/is_whole); }
   // False, if the keeper does not have it.
   bool Retain(const Hash& hash) { return keeper_->Retain(hash); }
 

@@ -130,15 +130,16 @@ void CheckpointSeries::Writer::Add(const Hash& hash, ByteView bytes) {
   series_.Close();
 }
 
+// A whole chunk is only named, so nobody need read it back from a disk.
 bool CheckpointSeries::Writer::RetainChunk(const Hash& hash) {
-  if (const MutexLock lock(series_.mutex_); series_.named_chunks_.contains(hash)) return true;
-  return Retain(hash);
+  const MutexLock lock(series_.mutex_);
+  if (series_.named_chunks_.insert(hash).second) series_.chunks_.push_back(hash);
+  return true;
 }
 
 void CheckpointSeries::Writer::AddChunk(const Hash& hash, ByteView bytes) {
   if (bytes.size() != kChunkBytes) return Add(hash, bytes);
-  const MutexLock lock(series_.mutex_);
-  if (series_.named_chunks_.insert(hash).second) series_.chunks_.push_back(hash);
+  RetainChunk(hash);
 }
 
 void CheckpointSeries::Writer::Take(std::shared_ptr<const Stored> blob) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/memory/account.h"
+#include "data/store/spool.h"
 #include "execute/task/checkpoint_codec.h"
 
 namespace tine {
@@ -32,7 +33,7 @@ Result<> DraftFile::Write(std::uint64_t offset, ByteView bytes) {
   TRY(Resize(std::max(size_, offset + bytes.size())));
   while (!bytes.empty()) {
     const std::size_t size = std::min(bytes.size(), kChunkBytes - offset % kChunkBytes);
-    std::ranges::copy(bytes.first(size), TRY(Open(offset / kChunkBytes))->data() + offset % kChunkBytes);
+    std::memcpy(TRY(Open(offset / kChunkBytes))->data() + offset % kChunkBytes, bytes.data(), size);
     offset += size;
     bytes = bytes.subspan(size);
   }
@@ -57,9 +58,18 @@ Result<Bytes*> DraftFile::Open(std::uint64_t index) {
   return &bytes;
 }
 
-// By their positions the cache knows a long file, and gives it huge pages.
+Result<Hash> DraftFile::Store(std::uint64_t index, ByteView chunk) {
+  if (spool_ != nullptr && chunk.size() == kChunkBytes && index * kChunkBytes >= Spool::kMostBytesOfShortFile) {
+    TRY(MakeRoom());
+    if (!mirror_) mirror_ = spool_->mirrors() != nullptr ? spool_->mirrors()->Create() : nullptr;
+    if (const std::optional<Hash> hash = spool_->Put(chunk, *mirror_, index)) return *hash;
+  }
+  // By their positions the cache knows a long file, and gives it huge pages.
+  return blobs_.PutBlock(static_cast<BlockIndex>(index), chunk);
+}
+
 Result<> DraftFile::Flush() {
-  for (const auto& [index, bytes] : open_) stored_[index] = TRY(blobs_.PutBlock(static_cast<BlockIndex>(index), bytes));
+  for (const auto& [index, bytes] : open_) stored_[index] = TRY(Store(index, bytes));
   open_.clear();
   return {};
 }
@@ -79,12 +89,13 @@ Result<FileRef> DraftFile::Seal() {
     chunks[index] = zeros;
   }
   sealed_ = TRY(IndexChunks(blobs_, std::move(chunks), size_));
+  if (spool_ != nullptr && mirror_ && *mirror_) spool_->mirrors()->Offer(*sealed_, *mirror_);
   return *sealed_;
 }
 
 void DraftFile::SaveRest(CheckpointWriter& writer) const {
   for (const auto& [index, hash] : stored_) {
-    if (!open_.contains(index)) writer.AddChunk(hash);
+    if (!open_.contains(index)) writer.AddChunk(hash, /*is_whole=*/ChunkSize(index) == kChunkBytes);
   }
 }
 

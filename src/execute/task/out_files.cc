@@ -30,6 +30,15 @@ void CheckSize(const std::string& name, std::uint64_t size) {
   throw TaskFault{fmt::format("{} would be larger than {} GiB", PathOf(name), kMostFileBytes >> 30)};
 }
 
+// The deepest folder that has all of them. If that has no rival, then nor has any of them.
+std::optional<std::string> FolderOfAll(const OutFiles::Table& files) {
+  if (files.size() < 2) return std::nullopt;
+  const std::string& first = files.begin()->first;
+  const std::string_view shared(first.begin(), std::ranges::mismatch(first, files.rbegin()->first).in1);
+  const std::size_t end = shared.rfind('/');
+  return end == std::string_view::npos ? std::nullopt : std::optional(first.substr(0, end));
+}
+
 }  // namespace
 
 Result<const OutFiles::Table*> OutFiles::Inherited() {
@@ -143,7 +152,9 @@ Result<DraftFile*> OutFiles::Make(const std::string& name, std::uint64_t size, s
     TRY(Claim(name));
     drafts_.emplace(name, std::move(copy));
   }
-  return BeforeWriting(drafts_.at(name));
+  DraftFile& draft = drafts_.at(name);
+  draft.set_spool(IsScratch(name) ? nullptr : spool_);
+  return BeforeWriting(draft);
 }
 
 Result<bool> OutFiles::EndsInherited(const std::string& name, std::uint64_t offset) {
@@ -205,7 +216,9 @@ Result<FileRef> OutFiles::SaveTable(std::uint64_t children_forked) {
 
 Result<std::optional<Conflict>> OutFiles::Check(const TaskId& child, const TaskResult& result) {
   if (result.conflict) return result.conflict;
-  for (const auto& [name, file] : result.files) {
+  const std::optional<std::string> folder = FolderOfAll(result.files);
+  const bool are_apart = folder && TRY(FindRival(*folder)) == nullptr && RivalIn(drafts_, *folder) == nullptr;
+  for (const auto& [name, file] : result.files | std::views::take(are_apart ? 0 : result.files.size())) {
     if (const OutputFile* first = TRY(FindRival(name))) {
       return Conflict{.task = child, .other = first->maker, .file = name};
     }
@@ -221,6 +234,11 @@ Result<std::optional<Conflict>> OutFiles::Check(const TaskId& child, const TaskR
 }
 
 void OutFiles::Join(const Table& files) {
+  if (const std::optional<std::string> folder = FolderOfAll(files);
+      folder && RivalIn(drafts_, *folder) == nullptr && RivalIn(joined_, *folder) == nullptr) {
+    std::ranges::copy(files, std::inserter(joined_, joined_.lower_bound(files.begin()->first)));
+    return saved_table_.reset();
+  }
   for (const auto& [name, file] : files) {
     if (RivalIn(drafts_, name) != nullptr || RivalIn(joined_, name) != nullptr) continue;
     joined_.emplace(name, file);
@@ -289,7 +307,9 @@ Result<> OutFiles::Finish(TaskResult& result) && {
     if (!IsScratch(name) && TRY(FindRival(name)) == nullptr)
       result.files.try_emplace(name, blobs_.task(), TRY(draft.Seal()));
   }
-  result.files.merge(joined_);
+  // The few go into the many.
+  for (auto& [name, file] : result.files) joined_.insert_or_assign(name, std::move(file));
+  result.files = std::exchange(joined_, {});
   if (!result.conflict) result.conflict = std::move(remade_);
   return {};
 }

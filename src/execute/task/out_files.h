@@ -21,8 +21,8 @@ class OutFiles {
 
   // `fork` is null for the root. Without `tables`, it decodes the fork's for itself.
   OutFiles(const ForkSpec* fork, TaskBlobs& blobs, std::uint64_t rules_version = abi::kRulesVersion,
-           FileTables* tables = nullptr)
-      : fork_(fork), blobs_(blobs), rules_version_(rules_version), tables_(tables) {}
+           FileTables* tables = nullptr, Spool* spool = nullptr)
+      : fork_(fork), blobs_(blobs), rules_version_(rules_version), tables_(tables), spool_(spool) {}
 
   Result<std::optional<std::uint64_t>> Size(const std::string& name);
   // The bytes from `offset` to the end of its chunk; none at the end of the file.
@@ -95,6 +95,7 @@ class OutFiles {
   TaskBlobs& blobs_;
   const std::uint64_t rules_version_;
   FileTables* const tables_;
+  Spool* const spool_;
   std::shared_ptr<const Table> inherited_;  // Read when first needed.
   std::shared_ptr<Table> own_inherited_;    // The same, once it has been copied to be changed.
   Table joined_;
@@ -106,7 +107,7 @@ class OutFiles {
   std::optional<Conflict> remade_;
   std::optional<FileRef> saved_table_;
   TINE_CHECKPOINTED((own_inherited_, drafts_, tails_, remade_),
-                    (fork_, blobs_, rules_version_, tables_, inherited_, joined_, children_forked_, displaced_,
+                    (fork_, blobs_, rules_version_, tables_, spool_, inherited_, joined_, children_forked_, displaced_,
                      last_written_, saved_table_))
 };
 

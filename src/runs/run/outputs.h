@@ -1,6 +1,7 @@
 // Between a run's /out files and what is stored for them: packs, or else the files themselves.
 #pragma once
 
+#include <set>
 #include <unordered_map>
 
 #include "runs/run/record.h"
@@ -16,9 +17,10 @@ struct PackedFiles {
   std::vector<Pack> packs;
   std::unordered_map<FileRef, std::size_t, ByRoot> pack_of;  // A position in `packs`.
   std::vector<KeptCheckpoints> checkpoints;
+  std::set<FileRef> unpacked;  // Saved already, as they are.
 
   void Add(const Pack& pack, std::span<const FileRef> files);
-  bool Has(const FileRef& file) const { return file.size == 0 || pack_of.contains(file); }
+  bool Has(const FileRef& file) const { return file.size == 0 || pack_of.contains(file) || unpacked.contains(file); }
 };
 
 // Writes it to `sink` as a file of its own, and checks its hash.

@@ -55,6 +55,32 @@ Result<> BlobTable::Put(const Hash& hash, ByteView bytes, bool is_held) {
   return Flush();
 }
 
+Result<std::vector<std::uint64_t>> BlobTable::TakeOver(const Fd& file, const std::map<Hash, std::uint64_t>& chunks) {
+  TRY(file.SyncData());
+  // This is the last sight of these bytes, so copies that are here already are not believed until they have been read.
+  std::vector<Hash> indexed;
+  TRY(index_.Write(kUnsynced, [&](Database& database) -> Result<> {  // One transaction, and not one for each.
+    for (const auto& [hash, position] : chunks) {
+      if (TRY(IsIndexed(database, hash))) indexed.push_back(hash);
+    }
+    return {};
+  }));
+  TRY(ReadBack(indexed));
+  std::vector<std::uint64_t> taken;
+  TRY(index_.Write(kUnsynced, [&](Database& database) -> Result<> {
+    std::uint64_t pack = 0;
+    for (const auto& [hash, position] : chunks) {
+      TRY(NotePut(database, hash, MillisecondsSince1970()));
+      if (TRY(IsIndexed(database, hash))) continue;
+      if (pack == 0) pack = TRY(packs_.Link(file));
+      TRY(database.Run("INSERT INTO blobs(hash, pack, position) VALUES(?, ?, ?)", hash, pack, position));
+      taken.push_back(position);
+    }
+    return {};
+  }));
+  return taken;
+}
+
 Result<bool> BlobTable::Reuse(const Hash& hash, bool is_held) {
   const std::shared_lock not_collecting(collect_mutex_);
   if (!TRY(Contains(hash))) return false;

@@ -27,6 +27,8 @@ class BlobTable {
 
   // One that a Hold has counts as put long ago, so that it goes as soon as the Hold lets go.
   Result<> Put(const Hash& hash, ByteView bytes, bool is_held = false);
+  // See Vault::TakeOver.
+  Result<std::vector<std::uint64_t>> TakeOver(const Fd& file, const std::map<Hash, std::uint64_t>& chunks);
   Result<Blob> Get(const Hash& hash);
   Result<bool> Contains(const Hash& hash);
 

@@ -11,12 +11,18 @@
 #include "base/memory/budget.h"
 #include "base/small_file.h"
 #include "data/store/file.h"
+#include "data/store/nameless_file.h"
 #include "runs/vault/uncached_file.h"
 
 namespace tine {
 namespace {
 
 constexpr std::size_t kMostBytesPerRead = 1 << 20;
+
+std::uint64_t NewPackNumber() {
+  std::random_device entropy;
+  return std::uniform_int_distribution<std::uint64_t>(1, INT64_MAX)(entropy);
+}
 
 Result<> WritePack(const std::filesystem::path& path, std::span<const ByteView> chunks) {
   const Fd file = TRY(Fd::Open(path, O_WRONLY | O_CREAT | O_EXCL));
@@ -38,8 +44,7 @@ Result<std::unique_ptr<PackFolder>> PackFolder::Open(const std::filesystem::path
 }
 
 Result<std::uint64_t> PackFolder::Write(std::span<const ByteView> chunks) {
-  std::random_device entropy;
-  const std::uint64_t pack = std::uniform_int_distribution<std::uint64_t>(1, INT64_MAX)(entropy);
+  const std::uint64_t pack = NewPackNumber();
   const Result<> written = WritePack(PathOf(pack), chunks);
   if (written) return pack;
   const bool is_fault = IsDiskFault(errno);
@@ -49,6 +54,16 @@ Result<std::uint64_t> PackFolder::Write(std::span<const ByteView> chunks) {
       ErrorKind::kUnavailable,
       "{}: {}; if the disk is full, free some space, or remove runs with `tine rm` and, on a cluster, `tine bin purge`",
       folder_.native(), written.error().message);
+}
+
+Result<std::uint64_t> PackFolder::Link(const Fd& file) {
+  const std::uint64_t pack = NewPackNumber();
+  TRY(NameFile(file, PathOf(pack)));
+  if (const Result<> synced = SyncFolder(folder_); !synced) {
+    Remove(pack);
+    return std::unexpected(synced.error());
+  }
+  return pack;
 }
 
 Result<Bytes> PackFolder::Read(PackSlot slot) {

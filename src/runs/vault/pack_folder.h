@@ -36,6 +36,8 @@ class PackFolder {
 
   // Returns the new pack's number, which is never 0, once it is durable. On an error it leaves nothing behind.
   Result<std::uint64_t> Write(std::span<const ByteView> chunks);
+  // The same for a nameless file that has been synced.
+  Result<std::uint64_t> Link(const Fd& file);
   // For one that is found without a row: its writer may have died before Write returned.
   Result<> MakeDurable(std::uint64_t pack) const;
   // kNotFound or kBadInput if the pack is gone or cut short.

@@ -179,6 +179,12 @@ Result<> Vault::Put(const Hash& hash, ByteView bytes, bool is_held) {
   return open->Doubted(open->blobs->Put(hash, bytes, is_held));
 }
 
+Result<std::vector<std::uint64_t>> Vault::TakeOver(const Fd& file, const std::map<Hash, std::uint64_t>& chunks) {
+  const std::shared_ptr<VaultFiles> open = files();
+  TRY(open->alarm->Check());
+  return open->Doubted(open->blobs->TakeOver(file, chunks));
+}
+
 std::vector<Hold::Key> Vault::SortedHeldKeys() const {
   std::vector<Hold::Key> keys;
   {

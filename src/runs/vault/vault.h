@@ -18,6 +18,7 @@
 
 namespace tine {
 
+class Fd;
 struct VaultFiles;
 
 // Thread-safe. Any call may wait for the disk. An error, such as a full disk, loses nothing that was saved.
@@ -67,6 +68,9 @@ class Vault : public BlobSource, public BlobSink {
 
   // This Vault can read the blob at once. It is durable only when a saved manifest pins it.
   Result<Hash> Put(ByteView bytes) override;
+  // The same for the whole chunks at those positions of a nameless file on its disk, without a copy or a look at them.
+  // The file becomes a pack. Returns the positions that it now relies on: those of the chunks that it lacked.
+  Result<std::vector<std::uint64_t>> TakeOver(const Fd& file, const std::map<Hash, std::uint64_t>& chunks);
   // kNotFound if it is absent. One that no longer matches its hash is forgotten, so that it can be put again.
   Result<Blob> Get(const Ref& ref) override;
   Result<bool> Contains(const Hash& hash);

@@ -36,6 +36,12 @@ Result<> WriteJunitFile(const fs::path& path, const FillFile& write_suites) {
 Result<RunTests> ReadTests(RunService& service, const Manifest& manifest, const Destinations& destinations,
                            BlobSource& blobs) {
   if (!manifest.spec.job.tests && destinations.junit_file.empty()) return RunTests();
+  const RunRecord& record = manifest.record;
+  const bool is_only_counted = record.status == RunStatus::kOk && record.failed_step_count == 0 &&
+                               record.warnings.empty() && destinations.junit_file.empty();
+  if (const std::uint32_t count = manifest.spec.test_count; count > 0 && is_only_counted) {
+    return RunTests{manifest.Summary(), {TestCase{TaskId::Root().Child(0), count}}};
+  }
   RunTests run{manifest.Summary(), TRY(ListTestCases(manifest, blobs))};
   std::ignore = MarkNewFailures(service, {&run, 1});  // A result must not depend on other runs being at hand.
   return run;
@@ -98,7 +104,7 @@ Result<> WriteFiles(const Manifest& manifest, const TestCases& tests, const std:
       return Fail(ErrorKind::kNotFound, "none of the run's {} files matches --only {}", manifest.record.files.size(),
                   Quoted(destinations.only));
     }
-    TRY(WriteOutputs(destinations.out_folder, outputs, blobs, console, open_another));
+    TRY(WriteOutputs(destinations.out_folder, outputs, blobs, console, open_another, destinations.mirrors.get()));
   }
   // Last, so that a script which finds a result can rely on the rest, even if the cluster was lost on the way.
   if (!destinations.result_file.empty()) TRY(WriteUserText(destinations.result_file, Dump(ResultJson(manifest), 2)));

@@ -15,7 +15,8 @@ struct Destinations {
   std::string only;  // See ChooseOutputs.
   std::filesystem::path result_file;
   std::filesystem::path junit_file;
-  bool no_backtrace = false;  // Nor the source lines of a conflict.
+  bool no_backtrace = false;         // Nor the source lines of a conflict.
+  std::shared_ptr<Mirrors> mirrors;  // In `out_folder`. May be null.
 };
 
 // To be called before anything else can fail, so that no earlier run's report is taken for this one's.

@@ -14,9 +14,10 @@
 namespace tine {
 namespace {
 
-Result<> DeliverFiles(const RunRecord& record, BlobSource& blobs, UserFolder& folder, Console& console) {
+Result<> DeliverFiles(const RunRecord& record, BlobSource& blobs, Mirrors& mirrors, UserFolder& folder,
+                      Console& console) {
   const std::vector<Output> outputs = ChooseOutputs(record, {});
-  if (!outputs.empty()) TRY(WriteOutputs(".", outputs, blobs, console));
+  if (!outputs.empty()) TRY(WriteOutputs(".", outputs, blobs, console, /*open_another=*/{}, &mirrors));
   std::set<std::string_view> written;
   for (const Output& output : outputs) written.insert(output.name);
   // An aborted run has lost the root's files, so one that it renamed must keep its old name.
@@ -68,7 +69,9 @@ class DirectRun {
       if (stream == abi::Stream::kStdout && console.has_lost_reader()) Stop(SIGPIPE);
     };
     const RunId run = TRY(job.Submit(*service));
-    Result<Manifest> ended = service->Wait(run, {.on_text = print, .world = folder, .stop = stop_.get_token()});
+    const auto mirrors = std::make_shared<Mirrors>(".");
+    Result<Manifest> ended =
+        service->Wait(run, {.on_text = print, .world = folder, .stop = stop_.get_token(), .mirrors = mirrors});
     if (!ended && stop_.stop_requested()) {
       TRY(service->Cancel(run));
       ended = service->Wait(run, {});
@@ -77,7 +80,7 @@ class DirectRun {
     const RunRecord& record = manifest.record;
     const std::shared_ptr<BlobSource> blobs = TRY(service->OpenBlobs(manifest));
     TRY(console.PrintRestOfJobText(record, *blobs));
-    TRY(DeliverFiles(record, *blobs, *folder, console));
+    TRY(DeliverFiles(record, *blobs, *mirrors, *folder, console));
     if (signal_ == 0) SayWhatTheProgramCouldNot(manifest, console);
     TRY(console.status());
     if (record.status == RunStatus::kConflict) return std::to_underlying(ExitCode::kConflict);

@@ -1,10 +1,12 @@
 // `tine run`, `submit` and `wait`.
+#include "data/store/mirrors.h"
 #include "runs/run/run_id.h"
 #include "tools/cli/command_line.h"
 #include "tools/cli/delivery.h"
 #include "tools/cli/interruption.h"
 #include "tools/cli/job.h"
 #include "tools/cli/open_service.h"
+#include "tools/cli/output_files.h"
 #include "tools/client/private_cluster.h"
 
 namespace tine {
@@ -24,14 +26,25 @@ struct Flags {
   Destinations destinations;
 };
 
+// The record that it waits for may lack the files that none of the destinations needs.
+Watcher WatchFor(const Destinations& destinations, Console& console) {
+  constexpr std::string_view kPrefixOfNoFile = "/";
+  const std::string_view glob = destinations.out_folder.empty() ? kPrefixOfNoFile : destinations.only;
+  Watcher watcher = WatchOn(console);
+  watcher.mirrors = destinations.mirrors;
+  if (destinations.junit_file.empty()) watcher.file_prefix = glob.substr(0, glob.find_first_of("*?[\\"));
+  return watcher;
+}
+
 // Submits the job and stays with it. If we are interrupted, so is the run. The caller keeps `interruption`, so that
 // whatever the run has to show is delivered whole.
-Result<Manifest> Attend(Job& job, RunService& service, std::optional<Interruption>& interruption, Console& console) {
+Result<Manifest> Attend(Job& job, RunService& service, std::optional<Interruption>& interruption, Console& console,
+                        const Destinations* destinations = nullptr) {
   TRY(job.Store(service, /*attended=*/true));
   interruption.emplace();  // The run exists before we hear that it does.
   const RunId run = TRY(job.Submit(service));
   console.Say("tine: run " + ToString(run));
-  Watcher watcher = WatchOn(console);
+  Watcher watcher = destinations != nullptr ? WatchFor(*destinations, console) : WatchOn(console);
   watcher.world = job.world();
   watcher.stop = interruption->token();
   Result<Manifest> manifest = service.Wait(run, watcher);
@@ -62,8 +75,10 @@ Result<ExitCode> Run(const Flags& flags) {
   if (!flags.cluster.empty() && (flags.nodes || flags.resources.any())) {
     console.Say("tine: --nodes, --slots and --memory have no effect on a cluster that is already up");
   }
-  return Deliver(*service, flags.cluster, TRY(Attend(job, *service, interruption, console)), flags.destinations,
-                 console, flags.resources.memory_bytes);
+  Destinations destinations = flags.destinations;
+  if (!destinations.out_folder.empty()) destinations.mirrors = std::make_shared<Mirrors>(destinations.out_folder);
+  return Deliver(*service, flags.cluster, TRY(Attend(job, *service, interruption, console, &destinations)),
+                 destinations, console, flags.resources.memory_bytes);
 }
 
 Result<ExitCode> Submit(const Flags& flags) {
@@ -96,6 +111,13 @@ Result<ExitCode> WaitForNight(RunService& service, const Flags& flags) {
   return DeliverNight(service, flags.cluster, runs, flags.destinations, console);
 }
 
+Result<Manifest> AwaitWhatIsWanted(RunService& service, RunId run, const Destinations& destinations, Console& console) {
+  const std::string& glob = destinations.only;
+  Manifest manifest = TRY(service.Wait(run, WatchFor(destinations, console)));
+  if (glob.empty() || !ChooseOutputs(manifest.record, glob).empty()) return manifest;
+  return service.Wait(run, WatchOn(console));  // The refusal counts them all.
+}
+
 Result<ExitCode> Wait(const Flags& flags) {
   TRY(DiscardEarlierReports(flags.destinations));
   TRY(CheckRunOrNight(flags.run, flags.night));
@@ -104,7 +126,8 @@ Result<ExitCode> Wait(const Flags& flags) {
   const RunId run = TRY(ResolveRun(*service, flags.run));
   TRY(PrepareDestinations(flags.destinations));
   Console console;
-  return Deliver(*service, flags.cluster, TRY(service->Wait(run, WatchOn(console))), flags.destinations, console);
+  return Deliver(*service, flags.cluster, TRY(AwaitWhatIsWanted(*service, run, flags.destinations, console)),
+                 flags.destinations, console);
 }
 
 // The parser alone would take "-1", and numbers too large to hold.

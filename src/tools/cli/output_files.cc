@@ -59,6 +59,13 @@ class OutputWriter {
     return {};
   }
 
+  // Whether it could give that name to a complete file.
+  bool AddNameless(const fs::path& path, const Fd& file) {
+    if (!file || !MakeFolderOf(path) || !NameUnsyncedUserFile(path, file)) return false;
+    done_.Note(path, {});
+    return true;
+  }
+
   // Adds the files that it has written, none of which is synced yet.
   Result<> Finish(std::vector<fs::path>& written) {
     StartBatch();
@@ -146,13 +153,16 @@ std::vector<std::span<const Output>> Divide(std::span<const Output> outputs) {
   return stretches;
 }
 
-Result<> Read(std::span<const Output> outputs, BlobSource& blobs, const fs::path& folder, OutputWriter& writer) {
+Result<> Read(std::span<const Output> outputs, BlobSource& blobs, Mirrors* mirrors, const fs::path& folder,
+              OutputWriter& writer) {
   std::vector<FileRef> files;
   for (const Output& output : outputs) files.push_back(output.contents);
   for (std::size_t next = 0; const Output& output : outputs) {
     PrefetchFiles(blobs, files, next++);
+    fs::path path = folder / WithShortParts(output.name);
+    if (mirrors != nullptr && writer.AddNameless(path, TRY(mirrors->Take(output.contents, blobs)))) continue;
     const FileReader contents(blobs, output.contents, output.origin);
-    TRY(writer.Add(folder / WithShortParts(output.name), contents, output.contents.size));
+    TRY(writer.Add(std::move(path), contents, output.contents.size));
   }
   return {};
 }
@@ -170,7 +180,7 @@ std::vector<Output> ChooseOutputs(const RunRecord& record, const std::string& gl
 }
 
 Result<> WriteOutputs(const fs::path& folder, std::span<const Output> outputs, BlobSource& blobs, Console& console,
-                      const OpenSource& open_another) {
+                      const OpenSource& open_another, Mirrors* mirrors) {
   for (const Output& output : outputs) {
     if (!IsPlainRelativeName(output.name)) {
       return Fail(ErrorKind::kBadInput, "the run has a file with the unsafe name {}", Quoted(output.name));
@@ -186,7 +196,7 @@ Result<> WriteOutputs(const fs::path& folder, std::span<const Output> outputs, B
   std::vector<OutputWriter> writers(stretches.size());
   std::vector<Result<>> outcomes(stretches.size());  // Those of the sources come first.
   ForEachInParallel(stretches.size(), kMostReaders, [&](std::size_t i) {
-    outcomes[i] = Read(stretches[i], i == 0 ? blobs : *others[i - 1], folder, writers[i]);
+    outcomes[i] = Read(stretches[i], i == 0 ? blobs : *others[i - 1], mirrors, folder, writers[i]);
   });
   std::vector<fs::path> written;
   for (OutputWriter& writer : writers) outcomes.push_back(writer.Finish(written));

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "data/store/mirrors.h"
 #include "runs/run/record.h"
 #include "tools/cli/console.h"
 
@@ -24,6 +25,6 @@ using OpenSource = std::function<Result<std::shared_ptr<BlobSource>>()>;
 // They are on the disk when it returns. One that cannot be written here does not keep back the others. A name that is
 // too long for Linux is shortened, and `console` is told.
 Result<> WriteOutputs(const std::filesystem::path& folder, std::span<const Output> outputs, BlobSource& blobs,
-                      Console& console, const OpenSource& open_another = {});
+                      Console& console, const OpenSource& open_another = {}, Mirrors* mirrors = nullptr);
 
 }  // namespace tine

@@ -13,6 +13,7 @@
 
 #include "base/fd.h"
 #include "base/worker_pool.h"
+#include "data/store/nameless_file.h"
 
 namespace tine {
 namespace {
@@ -64,20 +65,28 @@ Result<> Fill(const fs::path& file, const fs::path& shown, const FillFile& fill)
   return {};
 }
 
+fs::path DraftFor(const fs::path& target) {
+  std::random_device entropy;
+  return FolderOf(target) / fmt::format(".tine-{:08x}{:08x}", entropy(), entropy());
+}
+
+void CopyOwnerAndMode(const fs::path& from, const Fd& to) {
+  if (struct stat old{}; stat(from.c_str(), &old) == 0) {
+    std::ignore = fchown(to.get(), old.st_uid, old.st_gid);
+    fchmod(to.get(), (old.st_mode & ACCESSPERMS) | S_IWUSR);
+  }
+}
+
 Result<> Write(const fs::path& path, const FillFile& fill, bool sync) {
   const std::optional<fs::path> target = FollowLinks(path);
   if (!target || !IsReplaceable(*target)) {
     TRY(Fill(path, path, fill));
     return sync ? Sync(path) : Result<>();
   }
-  std::random_device entropy;
-  const fs::path draft = FolderOf(*target) / fmt::format(".tine-{:08x}{:08x}", entropy(), entropy());
+  const fs::path draft = DraftFor(*target);
   const Fd file(open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
   if (!file) return FailWithErrno("cannot write " + path.native());
-  if (struct stat old{}; stat(target->c_str(), &old) == 0) {
-    std::ignore = fchown(file.get(), old.st_uid, old.st_gid);
-    fchmod(file.get(), (old.st_mode & ACCESSPERMS) | S_IWUSR);
-  }
+  CopyOwnerAndMode(*target, file);
   const Result<> written = [&]() -> Result<> {
     TRY(Fill(draft, path, fill));
     sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE);  // So that many files share the wait for the disk.
@@ -96,8 +105,7 @@ bool WriteNewFile(const fs::path& path, ByteView bytes) {
   if (!file || !file.WriteAt(0, bytes)) return false;
   // Or the disk would be idle until the sync at the end. Small files are quicker to write all together.
   if (bytes.size() >= kLeastBytesWrittenEarly) sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
-  return linkat(AT_FDCWD, fmt::format("/proc/self/fd/{}", file.get()).c_str(), AT_FDCWD, path.c_str(),
-                AT_SYMLINK_FOLLOW) == 0;
+  return NameFile(file, path).has_value();
 }
 
 // Those that have any of the files. A link may lead from one to another.
@@ -132,6 +140,18 @@ Result<> WriteUnsyncedUserFile(const fs::path& path, ByteView bytes) {
     file << AsText(bytes);
     return {};
   });
+}
+
+bool NameUnsyncedUserFile(const fs::path& path, const Fd& file) {
+  const std::optional<fs::path> target = FollowLinks(path);
+  if (!target || !IsReplaceable(*target)) return false;
+  if (NameFile(file, *target)) return true;
+  CopyOwnerAndMode(*target, file);
+  const fs::path draft = DraftFor(*target);
+  if (!NameFile(file, draft)) return false;
+  if (rename(draft.c_str(), target->c_str()) == 0) return true;
+  unlink(draft.c_str());
+  return false;
 }
 
 Result<> SyncUserFiles(std::span<const fs::path> paths, const fs::path& top) {

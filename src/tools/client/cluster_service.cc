@@ -2,9 +2,11 @@
 
 #include <thread>
 
+#include "base/format_versions.h"
 #include "base/small_file.h"
 #include "cluster/catalog/job_parts.h"
 #include "cluster/catalog/pack_parts.h"
+#include "cluster/catalog/results_index.h"
 #include "cluster/catalog/transfer.h"
 #include "data/store/memory_blobs.h"
 #include "runs/run/outputs.h"
@@ -208,7 +210,7 @@ class ClusterService : public RunService {
     TRY(StoreAll(manifest.spec, Manifest{.spec = manifest.spec}.Files(), source));
     Overlay blobs(source);
     const SavedResults saved{manifest.record, manifest.spec.given_log ? FileRef() : manifest.input_log};
-    const Part results = TRY(Part::OfResults(TRY(saved.Save(blobs)), blobs));
+    const Part results = TRY(Part::OfResults(TRY(SaveAsStored(manifest.id, saved, blobs)), blobs));
     TRY(Put(uploads_.emplace_back(results, TRY(ListFiles(results, blobs)), &blobs, results.file)));
     for (const auto& [group, part] : TRY(PackParts(manifest.record.packs, blobs))) {
       const FileRef& landmark = SetOf(group) == 0 ? results.file : part.file;
@@ -227,7 +229,7 @@ class ClusterService : public RunService {
     TRY(Recollect(run));
     link_.BeginWait(watcher.stop);
     const Result<> settled = AwaitSettled(watcher, Deadline::max());
-    Result<Manifest> manifest = settled ? ManifestOfLatest() : std::unexpected(settled.error());
+    Result<Manifest> manifest = settled ? ManifestOfLatest(watcher.file_prefix) : std::unexpected(settled.error());
     link_.EndWait();
     return manifest;
   }
@@ -241,7 +243,7 @@ class ClusterService : public RunService {
       // While etcd was away, its holders may have told a client the result. It must not seem to have gone.
       if (latest_.stage == RunStage::kRecorded) TRY(AwaitSettled({}, After(kSettlingPatience)));
       bool is_unshown = false;
-      Manifest manifest = TRY(ManifestOfLatest(&is_unshown));
+      Manifest manifest = TRY(ManifestOfLatest(/*file_prefix=*/{}, &is_unshown));
       if (!is_unshown || (unshown && Passed(give_up))) return manifest;
       unshown = std::move(manifest);
     }
@@ -365,6 +367,13 @@ class ClusterService : public RunService {
     return WithExpiredFiles(manifest, std::move(kept), open_remaker_);
   }
 
+  // An import mends a run only if it has the very same results, and those of a lead before 0.5.0 have no index.
+  Result<FileRef> SaveAsStored(RunId run, const SavedResults& saved, BlobSink& sink) {
+    const Part* stored = latest_.id == run ? latest_.results() : nullptr;  // An importer has just described it.
+    if (stored != nullptr && stored->file == TRY(WriteFile(sink, Encode(kCatalogFormat, saved)))) return stored->file;
+    return saved.Save(sink);
+  }
+
   Result<> Put(Upload& upload) {
     upload.part.holders = TRY(StoreTogether(upload));
     return {};
@@ -446,14 +455,16 @@ class ClusterService : public RunService {
   }
 
   // Sets `is_unshown` if the run is open, and its lead did not say what it has to show.
-  Result<Manifest> ManifestOfLatest(bool* is_unshown = nullptr) {
+  Result<Manifest> ManifestOfLatest(std::string_view file_prefix, bool* is_unshown = nullptr) {
     const RunEntry& entry = latest_;
     Manifest manifest{.id = entry.id, .epoch = entry.epoch, .spec = entry.spec, .acknowledged = entry.acknowledged()};
     manifest.record.status = entry.Summary().status;
     manifest.record.reason = entry.reason;
     if (const Part* results = entry.results(); results != nullptr && entry.stage == RunStage::kSettled) {
       RunBlobs blobs(link_, entry);
-      SavedResults saved = TRY(SavedResults::Load(blobs, results->file));
+      // A replay may need any file, or its maker: to make one again, or to find where a job without a list failed.
+      const bool may_replay = entry.files_expired || (entry.status != RunStatus::kOk && !entry.spec.job.tests);
+      SavedResults saved = TRY(LoadResultsUnder(blobs, results->file, may_replay ? "" : file_prefix));
       manifest.record = std::move(saved.record);
       manifest.input_log = saved.input_log;
       manifest.files_expired = entry.files_expired;

@@ -9,6 +9,7 @@
 #include "runs/run/record_builder.h"
 #include "runs/run/run_id.h"
 #include "tools/client/lone_node.h"
+#include "tools/client/long_files.h"
 
 namespace tine {
 namespace {
@@ -42,10 +43,12 @@ class Supervisor {
     const Result<TaskResult> root = Supervise<TaskResult>(host_file, stop, compute, [&] { world.Close(); });
     world.Close();
     manifest_.trail = keeper.Finish().value_or(Trail());
-    const PackedFiles checkpoints = node_.checkpoints().Finish();
+    PackedFiles saved = node_.checkpoints().Finish();
     if (!root) return std::unexpected(root.error());
     const auto save = [&](const std::stop_token& work) {
-      return RecordBuilder::ForAnswer(*root, run_, home_.vault(), work, checkpoints);
+      long_files_.Add(root->files);
+      saved.unpacked = long_files_.Save(run_, work);
+      return RecordBuilder::ForAnswer(*root, run_, home_.vault(), work, std::move(saved));
     };
     return Supervise<RunRecord>(host_file, stop, save, [&] { run_.Halt(); });
   }
@@ -61,6 +64,8 @@ class Supervisor {
     TRY(published_);
     tine::Salvage salvage = run_.Gather({});
     salvage.packed = node_.checkpoints().Finish();
+    for (const tine::Salvage::Child& child : salvage.ended) long_files_.Add(child.files);
+    salvage.packed.unpacked = long_files_.Save(*salvage.blobs, {});
     return RecordWithSalvage(builder_, why, salvage, home_.vault().FreeBytes(), home_.vault());
   }
 
@@ -152,6 +157,7 @@ class Supervisor {
   Clock::time_point next_save_ = start_ + 200ms;
   Clock::time_point next_look_ = next_save_;
   TestLogCopier test_logs_{run_, home_.vault()};
+  LongFiles long_files_{*node_.SpoolFor(manifest_.id), home_.vault()};
   HostFile::LogsRequest served_;
 
   std::mutex mutex_;
@@ -162,12 +168,12 @@ class Supervisor {
 
 // An error means that the run's end has not been saved.
 Result<> ComputeAndSave(Home& home, Manifest& manifest, const NodeResources& limits, const HostFile& host_file,
-                        World& world, const std::stop_token& stop) {
+                        World& world, const std::stop_token& stop, std::shared_ptr<Mirrors> mirrors) {
   const Clock::time_point start = Clock::now();
   const RunSpec& spec = manifest.spec;
   std::optional<GivenLog> given_log;
   if (spec.given_log) given_log = TRY(GivenLog::Load(home.vault(), *spec.given_log));
-  LoneNode node(home, world, std::move(given_log), TRY(ListedTools::FromEnvironment()));
+  LoneNode node(home, world, std::move(given_log), TRY(ListedTools::FromEnvironment()), std::move(mirrors));
   const std::unique_ptr<Engine> engine = Engine::Start(TRY(EngineOptions(home, limits)), node, /*transport=*/nullptr);
   const std::unique_ptr<LedRun> run = TRY(engine->Lead(
       {.run = manifest.id, .epoch = manifest.epoch, .user = spec.user, .job = spec.job, .name = spec.name}));
@@ -187,8 +193,8 @@ Result<> ComputeAndSave(Home& home, Manifest& manifest, const NodeResources& lim
 }  // namespace
 
 Result<> HostRun(Home& home, Manifest manifest, const NodeResources& limits, const HostFile& host_file, World& world,
-                 const std::stop_token& stop) {
-  const Result<> saved = ComputeAndSave(home, manifest, limits, host_file, world, stop);
+                 const std::stop_token& stop, std::shared_ptr<Mirrors> mirrors) {
+  const Result<> saved = ComputeAndSave(home, manifest, limits, host_file, world, stop, std::move(mirrors));
   if (saved) return {};
   // The run as it was last saved needs no new blobs, so this may succeed even on a full disk.
   home.NoteGarbage();

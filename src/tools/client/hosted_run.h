@@ -10,6 +10,6 @@ namespace tine {
 // The run is aborted on a request to `stop` or through `host_file`, and when its time is up. An error means that the
 // end could not be saved.
 Result<> HostRun(Home& home, Manifest manifest, const NodeResources& limits, const HostFile& host_file, World& world,
-                 const std::stop_token& stop);
+                 const std::stop_token& stop, std::shared_ptr<Mirrors> mirrors);
 
 }  // namespace tine

@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "compute/engine/engine.h"
+#include "data/store/spool.h"
 #include "runs/run/task_log.h"
 #include "tools/client/lone_checkpoints.h"
 
@@ -12,9 +13,11 @@ namespace tine {
 // other node to which anything could leave before that.
 class LoneNode : public RunServices, private LogStore {
  public:
-  LoneNode(Home& home, World& world, std::optional<GivenLog> given_log, ListedTools tools)
+  LoneNode(Home& home, World& world, std::optional<GivenLog> given_log, ListedTools tools,
+           std::shared_ptr<Mirrors> mirrors)
       : vault_(home.vault()),
         checkpoints_(home),
+        spool_(home.scratch_folder(), std::move(mirrors)),
         world_(world),
         given_log_(std::move(given_log)),
         tools_(std::move(tools)) {}
@@ -25,6 +28,7 @@ class LoneNode : public RunServices, private LogStore {
                                            std::stop_token stop) override;
   ListedTools listed_tools() const override { return tools_; }
   void DoubtLead(const RunTicket& /*ticket*/) override {}  // There is no other.
+  Spool* SpoolFor(RunId /*run*/) override { return &spool_; }
   const std::filesystem::path* FolderForKeptCheckpoints(const RunTicket& /*ticket*/) const override {
     return &checkpoints_.folder();
   }
@@ -41,6 +45,7 @@ class LoneNode : public RunServices, private LogStore {
 
   Vault& vault_;
   LoneCheckpoints checkpoints_;
+  Spool spool_;
   World& world_;
   const std::optional<GivenLog> given_log_;
   const ListedTools tools_;

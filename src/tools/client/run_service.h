@@ -13,6 +13,8 @@
 
 namespace tine {
 
+class Mirrors;
+
 struct RunProgress {
   std::uint64_t tasks_forked = 0;  // So far, with the root.
   std::uint64_t tasks_done = 0;
@@ -34,6 +36,10 @@ struct Watcher {
   // World is closed, so it needs a thread of its own.
   std::shared_ptr<World> world;
   std::stop_token stop;
+  // Filled only if the run's tasks are in this process. May be null.
+  std::shared_ptr<Mirrors> mirrors;
+  // The record that Wait returns may lack the files whose names start otherwise.
+  std::string file_prefix;
 };
 
 // Used by one thread. A run that does not exist is NoSuchRun(). No call hangs on a service that cannot be reached.

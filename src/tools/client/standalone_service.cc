@@ -87,7 +87,7 @@ class StandaloneService : public RunService {
     std::future<Result<>> hosting;
     if (auto ours = to_host_.extract(run)) {
       hosting = StartAsync([this, run, &watcher, host_file = std::move(ours.mapped())]() mutable {
-        return Host(run, std::move(host_file), *watcher.world, watcher.stop);
+        return Host(run, std::move(host_file), *watcher.world, watcher.stop, watcher.mirrors);
       });
     }
     const std::optional<HostFile> host_file = TRY(HostFile::Find(*home_, run));
@@ -199,8 +199,10 @@ class StandaloneService : public RunService {
     return saved.error().kind == ErrorKind::kNotFound ? Result<bool>(false) : std::unexpected(saved.error());
   }
 
-  Result<> Host(RunId run, HostFile host_file, World& world, const std::stop_token& stop) {
-    const Result<> saved = HostRun(*home_, TRY(vault().LoadManifest(run)), limits_, host_file, world, stop);
+  Result<> Host(RunId run, HostFile host_file, World& world, const std::stop_token& stop,
+                std::shared_ptr<Mirrors> mirrors) {
+    const Result<> saved =
+        HostRun(*home_, TRY(vault().LoadManifest(run)), limits_, host_file, world, stop, std::move(mirrors));
     std::move(host_file).Remove();
     return saved;
   }
@@ -223,7 +225,7 @@ class StandaloneService : public RunService {
   Result<> HostDetached(const std::filesystem::path& folder, RunId run, HostFile host_file) {
     home_ = TRY(Home::Open(folder));
     const std::shared_ptr<World> world = TRY(OpenLocalWorld({}));
-    return Host(run, std::move(host_file), *world, {});
+    return Host(run, std::move(host_file), *world, /*stop=*/{}, /*mirrors=*/nullptr);
   }
 
   Result<> ShowText(RunId run, const Watcher& watcher, TextPosition& shown) {

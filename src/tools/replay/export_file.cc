@@ -38,9 +38,9 @@ bool CanRead(BlobSource& source, const FileRef& file) {
 }
 
 // Reads each blob of `source` only once, and keeps it in a temporary file that has no name.
-class Spool : public BlobSource {
+class TrailCopy : public BlobSource {
  public:
-  explicit Spool(BlobSource& source) : source_(source) {}
+  explicit TrailCopy(BlobSource& source) : source_(source) {}
 
   Result<Blob> Get(const Ref& ref) override {
     const auto kept = extents_.find(ref.hash);
@@ -178,7 +178,7 @@ Result<> WriteExport(SavedRun& saved, ExportKind kind, ExportedTrail trail, std:
   ScratchBlobs scratch(std::filesystem::temp_directory_path(no_folder), Pack::kFullBytes);
   const std::set<FileRef> remade =
       manifest.files_expired ? TRY(PackExpiredFiles(manifest, saved, scratch)) : std::set<FileRef>();
-  Spool spool(saved.trail());
+  TrailCopy spool(saved.trail());
   BlobSource& trail_source = trail == ExportedTrail::kCopiedFirst ? spool : saved.trail();
   if (trail == ExportedTrail::kNone ||
       !std::ranges::all_of(manifest.trail.Files(), std::bind_front(CanRead, std::ref(trail_source)))) {
