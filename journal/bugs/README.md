@@ -363,7 +363,7 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [NRI1](NRI1-remade-twice-stays-for-good.md) | A long recovery was aborted, because what it remade twice filled the disk | fixed |
 | [NRI2](NRI2-submission-gives-up-among-dead-nodes.md) | A submission gave up in 0.2 s if many nodes had just died | fixed |
 | [NRI3](NRI3-timeout-checked-at-every-tick.md) | After one long call, a test with a `timeout` ran five to eight times slower | fixed |
-| [NRI4](NRI4-doubt-of-a-sites-etcd-waits-for-a-lost-node.md) | A cluster doubted a site's etcd that had not restarted again, and waited for a lost node | open |
+| [NRI4](NRI4-doubt-of-a-sites-etcd-waits-for-a-lost-node.md) | The simulated administrator never removed a node that was lost during another's removal | fixed |
 | [NRJ1](NRJ1-debug-at-a-step-of-a-list.md) | `debug --step` fails on a run of a list | open |
 | [NRK1](NRK1-idle-nodes-leave-before-others-have-saved.md) | Idle nodes leave before the others have saved their tasks | open |
 | [K0](K0-other-admitted-holes.md) | The other holes that had been admitted | fixed |

@@ -102,7 +102,11 @@ void Administration::RemoveTheLost() {
     if (lost.empty() && std::ranges::any_of(stopped_, is_awaited)) std::ignore = administrator.Refresh();
     if (lost.empty() || !(has_started_over() || std::ranges::any_of(lost, is_awaited))) continue;
     if (has_recovered_) administrator.PassOverRefusers();  // New jobs may be waiting for this.
+    const std::vector<NodeId> before = cluster_.config().AllNodes();
     administrator.RemoveByForce(lost);
+    std::ranges::copy_if(before, std::back_inserter(lost), [&](NodeId node) {
+      return IsLost(node) && !cluster_.config().CheckHas(node) && std::ranges::count(lost, node) == 0;
+    });
     // A removed node is shunned by all, and ends when it hears so.
     cluster_.At({}, [=, this] {
       for (const NodeId node : lost) cluster_.Destroy(node);

@@ -41,8 +41,14 @@ NodeId ModelAdministrator::ChooseNode() {
 void ModelAdministrator::Persist(const std::function<Result<>()>& attempt) {
   for (Result<> done; !is_interrupted() && !(done = attempt()); cluster_.threads().Sleep(300ms)) {
     obstacle_ = done.error().message;
-    // A census has begun since. The shipped command then ends with this advice, and is given again.
-    if (!forced_.empty() && obstacle_.contains("remove --force")) forced_ = RemoveUnheard(std::exchange(forced_, {}));
+    // A census has begun since. The shipped command then ends with this advice, and is given again, also for the nodes
+    // that it names and that have been lost meanwhile.
+    if (forced_.empty() || !obstacle_.contains("remove --force")) continue;
+    const std::vector<NodeId> forced = std::exchange(forced_, {});
+    std::set<NodeId> lost = broken_;
+    lost.insert(forced.begin(), forced.end());
+    RemoveUnheard({lost.begin(), lost.end()});
+    forced_ = NotRemoved(cluster_.config(), forced);
   }
 }
 
