@@ -54,7 +54,7 @@ plain-example-%:
 demo: examples
 	TINE_BUILD=$(BUILD) scripts/demo
 
-# make promises ARGS="--seed 2 --faults 50"; see docs/promises.md.
+# make promises ARGS="--seed 2 --faults 50"; see docs/testing.md.
 promises: examples
 	TINE_BUILD=$(abspath $(BUILD)) PYTHONPATH=tests /usr/bin/python3 -m promises $(ARGS)
 

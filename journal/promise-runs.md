@@ -1,4 +1,4 @@
-# The checker's runs and the simulator's sweeps, up to 04c87ab
+# The checker's runs and the simulator's sweeps
 
 [docs/promises.md](../docs/promises.md) describes both, and [docs/promise-list.md](../docs/promise-list.md) has the latest verdicts.
 
@@ -212,3 +212,55 @@ percentile and 2.9 s at most ([waits.py](../bench/stall/waits.py); 6f6c2d4, one 
 | Whole nodes, clean faults | 0 to 99,999 | 29350b8 | 378 s | **All passed** |
 | Schedulers alone | 0 to 29,999 | 29350b8 | 47 s | All passed |
 | The input log; acknowledgement | 0 to 99,999 each | ce71267 | Under a minute | All passed |
+
+## Jobs of many rounds
+
+With `--kinds rounds --memory 128M --nodes 5 --clients 4 --jobs 6 --faults 100 --only kill,kill_lead,pause_lead,cut_off_lead`, 04c87ab
+needlessly aborted 4 jobs of 21, and 5 reruns. Once [remakes were limited](bugs/H9-job-that-fits-is-aborted.md), every promise held for 14 jobs of 14.
+
+## Planted bugs, up to 0.4.0
+
+`make planted-bugs` applies each patch in [tests/planted](../tests/planted) to a scratch copy of HEAD, and runs up to 2,000
+seeds of whole nodes, and then the checker with the faults that the patch names. At cb9baf4, one or both caught each:
+
+| Bug | Simulator | Checker |
+|---|---|---|
+| Merge twice | Seed 0: not the serial answer | Caught: not the one-node answer |
+| Fold a sum twice | Missed: its tasks have no memory | Caught: wrong values |
+| Merge in arrival order | Seed 1: not the serial answer | Caught: not the one-node answer |
+| Acknowledge at two copies | Seed 0: two copies | Caught: an acknowledged run was lost |
+| Skip the sync of a manifest | Seed 6: an acknowledged run was lost | Missed |
+| Skip the sync of the input log | Seed 33: a used value changed | Missed |
+| Ignore the epoch | Seed 156: a replaced lead wrote to etcd | Caught: not the one-node answer |
+| Use a log entry before it is saved | Seed 0: a used value changed | Missed then; caught at 915d40d: a run does not replay |
+| Wait for a missing checkpoint (at f176d51) | Seed 1: a job never finished | Caught: a job hung |
+| Resume without a block (at f176d51) | Not run: its tasks have no memory | Caught: two attempts disagree |
+
+These bring back what outside tests found. The simulator was given the unclean faults that each patch names; the checker has not been run on them.
+
+| Bug | Simulator |
+|---|---|
+| Believe an entry of etcd whose checksum is wrong; leave a damaged one out of the list | Seed 43, both: a list lacks an acknowledged run |
+| Let a restarted member of etcd vote at once | Seed 1: a node keeps a copy that no entry names |
+| Acknowledge onto an index that a restart could not recover | Once caught at seed 102, but now missed in 2,400 seeds. A unit test of the vault catches it |
+| Count a copy for a new run without reading it | Seed 291: likewise |
+| Never look at a copy again | Seed 236: a damaged copy counts |
+| Ignore the verdicts on health; probe without dialling | Seed 4, both: a job never ends |
+| Call a node drained while it has an input log | Seed 1: a job is aborted needlessly |
+| Acknowledge a run whose entry does not name its packs (planted, not found) | 5 seeds of 12, with clean faults: a saved file is lost |
+| Add to a log that a failed sync has left a hole in (L13) | 8 seeds of 150: acknowledged with a copy that is not there |
+| Believe a site's etcd that was restored under the same id (L5) | 40 of 150: an acknowledged run is denied |
+| Count the newcomers of a growing run (NX5) | 2 of 150: a holder calls it acknowledged |
+| Let a node with an old configuration vouch (L2) | 17 of 100: an acknowledged run is denied, or has a second answer |
+| Never ask for a missed change, and count every vacant seat as given up | 2 of about 300: a job never ends. The first alone was missed in 150 |
+
+At 838bb2c all 22 patches applied, and the simulator caught 20 within 2,000 seeds. It cannot catch a sum that is folded twice, which the checker did at 63fe555. It missed the index that a restart could not recover,
+since one wrong byte there is now put right. With `smear` it catches that in 14 seeds of 300, and the copy that is counted unread in 2.
+
+Checkpoints have [planted bugs of their own](../tests/planted/checkpoints), which `try_each.py` there gives to their unit tests, their fuzzer, and
+[programs whose tasks keep moving](../tests/semantics/test_checkpoints.py). One or more of those [catches each](checkpoints.md#tests).
+So has [preemption](../tests/planted/preemption); `try_each.sh` there gives them to the schedulers' simulator, which [catches each](preemption.md#tests).
+
+On one host the checker cannot catch a skipped sync: a killed process loses nothing that it wrote, so that takes a power
+cut. The last bug needs a kill in the moment before an entry is saved, and 210 plain kills of a lead missed it, 60 of them with only logged jobs.
+So its run now first cuts the lead off from most nodes, which makes that moment half a second long. That caught it in both tries, of 30 and 80 faults; without the bug, 30 such faults broke nothing.

@@ -79,6 +79,6 @@
 | K63 | Removals and weights can be undone | Its own page: [K63](K63-undone-by-etcd.md) |
 | K64 | A wrong key in a lone member | Its own page: [K64](K64-wrong-key-in-a-lone-member.md) |
 | K65 | Unreadable runs count as copied | Its own page: [K65](K65-unreadable-runs-count-as-copied.md) |
-| K66 | "Cannot tell", for good | A documented limit: [the cluster waits](../../docs/operations.md#when-the-cluster-waits). Rule 19 allows it |
+| K66 | "Cannot tell", for good | A documented limit: [the cluster waits](../../docs/failures.md#when-the-cluster-waits). Rule 19 allows it |
 | K67 | Watchpoints, Ctrl-C and shared excerpts | Its own page: [K67](K67-ctrl-c-in-a-join-and-stepped-watchpoints.md). Excerpts cost only time |
 | K68 | `xalloc` conflicts | Its own page: [K68](K68-xalloc-conflicts.md) |

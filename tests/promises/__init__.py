@@ -1,1 +1,1 @@
-"""Breaks a real cluster while clients use it, and checks what they saw. See docs/promises.md."""
+"""Breaks a real cluster while clients use it, and checks what they saw. See docs/testing.md."""

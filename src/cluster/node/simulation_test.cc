@@ -1,4 +1,4 @@
-// Whole nodes under simulation. docs/promises.md says what is real in it, and how to sweep.
+// Whole nodes under simulation. docs/testing.md says what is real in it, and how to sweep.
 #include <gtest/gtest.h>
 
 #include "base/simulation/seeds.h"
