@@ -32,6 +32,8 @@ class Testbench {
     }
   }
 
+  Cpu& cpu() { return cpu_; }  // For bench/peers, which must save and restore the model by itself.
+
  private:
   void Clock() {
     cpu_.clk = 0;
