@@ -58,6 +58,7 @@ struct Change {
     kPrivateArena,
     kPark,             // Moves a mapping of the scratch file to kParking.
     kUnpark,           // And from there.
+    kMove,             // Both in one step, from Change::source.
     kCopyToTray,       // One page: all of its contents, and its lines that have marks.
     kCopyLinesToTray,  // Of one page, the lines that have marks or are not zero.
     kCopyFromArena,
@@ -66,6 +67,7 @@ struct Change {
   Kind kind;
   abi::Range range;
   std::uint64_t offset;  // In the file that `kind` implies.
+  abi::Address source = 0;
 };
 
 struct Order {
@@ -117,7 +119,7 @@ struct VectorState {
   std::uint8_t bytes[832];
 };
 
-inline constexpr std::uint32_t kMaxChanges = 1000;
+inline constexpr std::uint32_t kMaxChanges = 800;
 
 // How the contents of private pages pass between a sandbox and its node. It fits in a processor's own cache.
 struct alignas(kPageBytes) Tray {

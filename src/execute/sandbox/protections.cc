@@ -47,7 +47,7 @@ std::vector<Change> Protections::LayOver(const std::vector<Change>& changes) {
   using enum Change::Kind;
   std::vector<Change> all;
   for (const Change& change : changes) {
-    const auto& [kind, range, offset] = change;
+    const auto& [kind, range, offset, source] = change;
     const bool maps = kind != kDropCopies && kind != kClear && kind < kCopyToTray;
     const std::vector<abi::Protection> inside = maps ? In(range) : std::vector<abi::Protection>();
     if (!inside.empty()) laid_.erase(laid_.lower_bound(range.begin), laid_.lower_bound(range.end));

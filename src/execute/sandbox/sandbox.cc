@@ -11,6 +11,7 @@
 
 #include "base/check.h"
 #include "base/profile/stopwatch.h"
+#include "execute/sandbox/direct_moves.h"
 #include "execute/sandbox/emulation.h"
 #include "execute/sandbox/fault.h"
 
@@ -50,16 +51,6 @@ bool Extends(const Change& next, const Change& last) {
 
 abi::Range ParkingOf(std::uint64_t offset, std::uint64_t size_bytes) {
   return {monitor::kParking + offset, monitor::kParking + offset + size_bytes};
-}
-
-// Whether their order matters.
-bool Interfere(const Change& a, const Change& b) {
-  const auto parking = [](const Change& change) {
-    const bool moves = change.kind == Change::Kind::kPark || change.kind == Change::Kind::kUnpark;
-    return moves ? ParkingOf(change.offset, change.range.size()) : change.range;
-  };
-  const auto overlap = [](abi::Range x, abi::Range y) { return x.begin < y.end && y.begin < x.end; };
-  return overlap(a.range, b.range) || overlap(parking(a), parking(b));
 }
 
 }  // namespace
@@ -227,6 +218,7 @@ void Sandbox::Post(Order order, std::span<const Change> changes) {
 
 Result<Report> Sandbox::Exchange(const Order& order, bool runs_program) {
   if (!protections_.empty()) changes_ = protections_.LayOver(changes_);
+  MoveDirectly(changes_);
   std::span<const Change> rest = changes_;
   do {
     const auto batch = rest.first(std::min<std::size_t>(rest.size(), monitor::kMaxChanges));

@@ -6,7 +6,7 @@ tine_library(task
           totals.cc transcriber.cc window_share.cc writable_blocks.cc
   LINKS tine_sandbox tine_tool tine_workspace)
 target_sources(tine_task PRIVATE attempt_outbox.cc clock_lease.cc outbox.cc rollback.cc tool_calls.cc)
-target_sources(tine_task PRIVATE pager_slabs.cc scratch_slabs.cc)
+target_sources(tine_task PRIVATE block_scan.cc pager_slabs.cc scratch_slabs.cc)
 target_sources(tine_task PRIVATE attempt_checkpoint.cc block_image.cc checkpoint.cc checkpoint_codec.cc pager_checkpoint.cc)
 target_sources(tine_task PRIVATE checkpoint_series.cc checkpoint_thinning.cc series_keeper.cc task_position.cc)
 target_link_options(tine_task INTERFACE LINKER:--build-id=sha1)  # For OwnBuild.
@@ -27,4 +27,4 @@ add_dependencies(tine_scripted_task puppet)
 target_include_directories(tine_scripted_task PUBLIC ${PROJECT_SOURCE_DIR}/fuzz)
 target_compile_definitions(tine_scripted_task PRIVATE PUPPET_PATH="$<TARGET_FILE:puppet>")
 tine_test(scripted_task SOURCES checkpoint_test.cc)
-target_sources(task_test PRIVATE checkpoint_series_test.cc clock_pace_test.cc line_search_test.cc)
+target_sources(task_test PRIVATE block_scan_test.cc checkpoint_series_test.cc clock_pace_test.cc line_search_test.cc)

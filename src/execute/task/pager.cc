@@ -486,26 +486,22 @@ Result<> Pager::Finish(WriteSet* writes) {
     const bool changed = writable.TakeChanges(changes_);
     if (changed) run.Add(block);
     if (changed && writes != nullptr) TRY(writes->FinishBlock(block, changes_, writable.contents()));
-    if (writable.is_in_slab() || (changed ? writable.IsStreamed(changes_) : writable.is_idle())) {
+    // The end of a long fill would hold on to a slot in the middle of those that the next fill wants side by side.
+    const bool ends_stream = streamed_blocks_ > 0 && writable.is_ahead_of_fill() && !writable.is_hot();
+    if (ends_stream || writable.is_in_slab() || (changed ? writable.IsStreamed(changes_) : writable.is_idle())) {
       writable_.Remove(block);
-      dropped.push_back(block);
+      if (changed || !ends_stream) dropped.push_back(block);
     } else if (changed) {
       writable.Undo(changes_);
     }
   }
   dropped_by_last_task_ = std::move(dropped);
-  usual_run_ = std::min(std::exchange(streamed_blocks_, 0) + run.longest, kLongestUsualRun);
+  // A stream has left its first block behind, if that was not filled.
+  usual_run_ = streamed_blocks_ > 0 ? std::exchange(streamed_blocks_, 0) + run.longest + 1 : run.longest;
+  fill_ = {};
   writable_.CloseUnusedPages();
   ForgiveFaults();
-  TRY(private_.LookAndUndo(
-      [&](BlockIndex block, const Block& baseline, std::span<const WrittenLine> lines) -> Result<> {
-        if (writes == nullptr || !writes->Wanted(block)) return {};
-        if (lines.size() <= WriteSet::kMostLines && writes->IsFresh(block)) return writes->FinishLines(block, lines);
-        Block contents = baseline;
-        Expand(lines, changes_, contents);
-        return writes->FinishBlock(block, changes_, contents);
-      },
-      is_dropped));
+  TRY(FinishPrivate(writes));
   const bool is_crowded = budget_.pressure() != MemoryBudget::Pressure::kNone;
   if (writable_.share().is_beyond_own() && (is_crowded || depth_ > kMostUsualDepth)) Park();
   if (readable_.is_beyond_own() && is_crowded) readable_.Clear();

@@ -110,6 +110,7 @@ class Pager final : private Prefetcher::Window {
   Result<bool> TryMapPrivate(BlockIndex block);
   // Maps all the untouched zeros around the block as private, if tasks have lately touched zeros in many places.
   Result<bool> TryMapSpan(BlockIndex block);
+  Result<> FinishPrivate(WriteSet* writes);
   void ForgiveFaults();
   // Whether the parent gets nothing of what the task writes there.
   bool IsDropped(Range range) const { return writes_ != nullptr && !writes_->Wanted(range); }
@@ -223,9 +224,11 @@ class Pager final : private Prefetcher::Window {
   static constexpr std::int64_t kMostStreamingCredit = 256;
   std::map<BlockIndex, std::uint32_t> streamed_;  // How often each has left early, since the last Seal.
   std::int64_t streaming_credit_ = kMostStreamingCredit;
-  std::uint32_t sparse_faults_ = 0;         // Lately: each fork, join and end of a task forgives a few.
-  std::uint32_t lone_faults_on_zeros_ = 0;  // Likewise.
+  std::uint32_t sparse_faults_ = 0;          // Lately: each fork, join and end of a task forgives a few.
+  std::uint32_t lone_faults_on_zeros_ = 0;   // Likewise.
+  std::uint32_t faults_before_private_ = 0;  // Since a task filled its private blocks, which costs more than slots do.
   BlockIndex last_write_fault_{};
+  std::pair<BlockIndex, BlockIndex> fill_;  // Where the last began, and where it would fault next.
   std::uint32_t streamed_blocks_ = 0;
   std::uint32_t usual_run_ = 0;      // How many blocks in a row the last task wrote, roughly.
   std::uint64_t granted_bytes_ = 0;  // The most that the sandbox may still hold, by the changes that it has made.
@@ -242,7 +245,8 @@ class Pager final : private Prefetcher::Window {
                      groups_read_since_seal_, faulted_blocks_, peak_bytes_, streamed_, streaming_credit_,
                      sparse_faults_, last_write_fault_, streamed_blocks_, usual_run_, granted_bytes_, strays_,
                      audited_cpu_time_, finished_, masks_matter_, changes_, last_images_, writes_,
-                     lone_faults_on_zeros_, guard_mappings_, usual_slabs_, last_snapshot_, large_since_, counted_time_))
+                     lone_faults_on_zeros_, guard_mappings_, usual_slabs_, last_snapshot_, large_since_, counted_time_,
+                     fill_, faults_before_private_))
 };
 
 }  // namespace tine

@@ -15,6 +15,9 @@ constexpr std::uint32_t kBlocksStreamedAtOnce = 16;  // With their marks, they f
 constexpr std::uint32_t kMostStreamedPasses = 3;     // A new slot costs as much as streaming its block this often.
 constexpr std::uint32_t kLoneFaultsForSpan = 32;
 constexpr std::uint32_t kLoneFaultsForKeptSpan = 1024;  // Until then, groups keep their copies for the next sibling.
+// To copy so many lines of a private block, and get them out again, costs about as much as a fault for a slot.
+constexpr std::int64_t kPrivateLinesPerFault = 200;
+constexpr std::uint32_t kFaultsPerLostFault = 8;  // So trying private blocks again and again adds at most an eighth.
 // A blob can be spilled and a mask cannot, so a whole block is better than an intricate mask that nobody needs.
 constexpr std::size_t kMostNeedlessMaskBytes = 256;
 constexpr std::size_t kMostExactMaskBytes = 64;  // Beyond that, whole lines are quicker to copy than their bytes.
@@ -100,6 +103,9 @@ Result<WritableBlock*> Pager::MapSlot(BlockIndex block, Use use) {
 
 Result<std::vector<BlockIndex>> Pager::BlocksAhead(BlockIndex block, Step step) {
   std::uint32_t run = 0;
+  if (block == fill_.second && (block > fill_.first) == (step > 0)) {
+    run = step * (std::to_underlying(block) - std::to_underlying(fill_.first));
+  }
   const auto is_in_run = [&](BlockIndex other) { return writable_.Find(other) != nullptr || evicted_.contains(other); };
   while (run < kLongestUsualRun + kBlocksStreamedAtOnce && is_in_run(block - step * (run + 1))) ++run;
   const std::uint32_t count =
@@ -112,6 +118,7 @@ Result<std::vector<BlockIndex>> Pager::BlocksAhead(BlockIndex block, Step step) 
     if (!source || !TRY(IsAtHand(*source))) break;
     ahead.push_back(next);
   }
+  fill_ = {block - step * run, (ahead.empty() ? block : ahead.back()) + step};
   std::ranges::sort(ahead);
   return ahead;
 }
@@ -122,6 +129,7 @@ Result<bool> Pager::TryMapPrivate(BlockIndex block) {
   const BlockIndex first = ReadableBlocks::GroupOf(block);
   if (!protections().In({StartOf(first), StartOf(first + kGroupBlocks)}).empty()) return false;
   if (is_stack || HasEvictedMarks(block) || IsDense(block - 1) || IsDense(block + 1)) return false;
+  if (faults_before_private_ > 0) return --faults_before_private_, false;
   sparse_faults_ = std::min(sparse_faults_ + 1, kSparseFaultsToGoPrivate);
   if (sparse_faults_ < kSparseFaultsToGoPrivate && !(private_.has_groups() && IsDropped(RangeOf(block)))) return false;
   if (!private_.may_grow() || !HasSpareMappings()) return false;
@@ -140,6 +148,29 @@ Result<bool> Pager::TryMapPrivate(BlockIndex block) {
     private_.Add(other, *std::move(baseline));
   }
   return true;
+}
+
+Result<> Pager::FinishPrivate(WriteSet* writes) {
+  std::int64_t lost_faults = 0;  // What they have cost beyond slots.
+  bool saw_all = true;
+  const auto finish = [&](BlockIndex block, const Block& baseline, std::span<const WrittenLine> lines) -> Result<> {
+    lost_faults += std::ssize(lines) / kPrivateLinesPerFault - 1;
+    if (writes == nullptr || !writes->Wanted(block)) return {};
+    if (lines.size() <= WriteSet::kMostLines && writes->IsFresh(block)) return writes->FinishLines(block, lines);
+    Block contents = baseline;
+    Expand(lines, changes_, contents);
+    return writes->FinishBlock(block, changes_, contents);
+  };
+  TRY(private_.LookAndUndo(finish, [&](Range range) {
+    const bool is_dropped = writes == nullptr || !writes->Wanted(range);
+    saw_all &= !is_dropped;
+    return is_dropped;
+  }));
+  if (!saw_all || lost_faults < kSparseFaultsToGoPrivate) return {};
+  sparse_faults_ = 0;
+  faults_before_private_ = kFaultsPerLostFault * lost_faults;
+  private_.Clear();
+  return {};
 }
 
 Result<bool> Pager::TryMapSpan(BlockIndex block) {
@@ -254,8 +285,10 @@ Result<> Pager::EvictWritable(std::span<const BlockIndex> blocks) {
   const PhaseScope phase(Phase::kMerging);
   for (const BlockIndex block : blocks) {
     WritableBlock& writable = *writable_.Find(block);
-    writable.KeepWildStores(block, evicted_marks_);
-    if (writable.TakeChanges(changes_)) {
+    const auto keep_wild_stores = [this, block](std::uint32_t offset, ByteView marks) {
+      evicted_marks_.KeepWildStores(StartOf(block) + offset, marks);
+    };
+    if (writable.TakeChanges(changes_, keep_wild_stores)) {
       TRY(SetAside(block, writable));
       if (!masks_matter_) TRY(evicted_marks_.Keep(block, changes_.stored));
     }

@@ -68,7 +68,12 @@ void WritableBlock::Loaded(std::optional<Leaf> leaf) {
 }
 
 void WritableBlock::Load(Frame frame, std::optional<Leaf> leaf) {
-  if (!std::exchange(is_blank_, false) || !frame.blob.bytes().empty()) contents_ = ContentsOf(frame);
+  if (!frame.blob.bytes().empty()) {
+    contents_ = ContentsOf(frame);
+  } else if (!is_blank_) {
+    contents_.fill(0);
+  }
+  is_blank_ = false;
   baseline_.reset();
   frame_ = std::move(frame);
   leaf_ = std::move(leaf);
@@ -106,23 +111,19 @@ void WritableBlock::KeepWildStores(BlockIndex block, EvictedMarks& kept) const {
   });
 }
 
-bool WritableBlock::TakeChanges(BlockChanges& changes) {
-  changes.stored = Bitmap::OfNonZero(marks().data(), open_pages_.all());
-  changes.changed = changes.stored.full() ? Bitmap() : Differences();
-  const Pages stored = changes.stored.pages();
-  const Pages written = stored | changes.changed.pages();
+bool WritableBlock::TakeChanges(BlockChanges& changes, const WildStoreSink& on_wild_store) {
+  Pages written = kAllPages;
+  if (marks_ != nullptr) {
+    written = ScanBlock({contents_, baseline(), *marks_, open_pages_.all()}, changes, on_wild_store);
+  } else if (std::exchange(is_all_marked_, false)) {
+    changes = {.stored = Mask::Full().ToBitmap()};
+  } else {
+    changes = {.changed = Differences()};
+    written = changes.changed.pages();
+  }
   open_pages_.OnLook(written);
-  if (written == 0) {
-    ++idle_looks_;
-    return false;
-  }
-  if (stored != 0) {
-    is_all_marked_ = false;
-    if (marks_ != nullptr) changes.stored.CopyLines(ZeroBlock().data(), marks_->data());
-    changes.changed -= changes.stored;
-  }
-  Used();
-  return true;
+  written != 0 ? Used() : void(++idle_looks_);
+  return written != 0;
 }
 
 bool WritableBlock::LooksDense() const {
@@ -205,6 +206,7 @@ WritableBlock* WritableBlocks::Add(BlockIndex block, Use use, bool beyond_own) {
   WritableBlock& writable =
       entries_.try_emplace(block, slot, at(ContentsOffset(slot)), at(MarksOffset(slot))).first->second;
   if (use == Use::kRead) writable.open_pages().CloseAll();
+  if (use == Use::kFill) writable.OnMappedForFill();
   in_slots_.insert(block);
   return &writable;
 }

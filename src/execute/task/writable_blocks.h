@@ -10,6 +10,7 @@
 #include "data/workspace/recipe.h"
 #include "data/workspace/snapshot.h"
 #include "execute/sandbox/sandbox.h"
+#include "execute/task/block_scan.h"
 #include "execute/task/evicted_marks.h"
 #include "execute/task/open_pages.h"
 #include "execute/task/scratch_slabs.h"
@@ -54,7 +55,7 @@ class WritableBlock {
 
   Bitmap Differences() const { return Bitmap::OfDifferences(contents_.data(), baseline().data(), open_pages_.all()); }
   // What has happened since the baseline. Returns false if nothing has. Clears the marks.
-  bool TakeChanges(BlockChanges& changes);
+  bool TakeChanges(BlockChanges& changes, const WildStoreSink& on_wild_store = {});
   // A guess, from a few lines: at least a quarter of it has been written.
   bool LooksDense() const;
   // A guess at IsStreamed, from a few marks.
@@ -73,7 +74,9 @@ class WritableBlock {
   bool is_idle() const;
   bool is_new() const { return uses_ == 0; }
   bool is_hot() const { return uses_ > 1; }
-  bool was_viewed() const { return was_viewed_; }  // By the node, for the task.
+  bool was_viewed() const { return was_viewed_; }              // By the node, for the task.
+  bool is_ahead_of_fill() const { return is_ahead_of_fill_; }  // Or was, when it was mapped.
+  void OnMappedForFill() { is_ahead_of_fill_ = true; }
   void OnViewed() { was_viewed_ = true; }
   void Used();
   void MakeHot() { uses_ = kMostIdleLooks; }
@@ -94,6 +97,7 @@ class WritableBlock {
   std::optional<std::pair<Hash, Mask>> base_and_edited_;  // Of `leaf_`. Means nothing without one.
   OpenPages open_pages_;
   bool was_viewed_ = false;
+  bool is_ahead_of_fill_ = false;
   std::uint32_t uses_ = 0;
   std::uint32_t idle_looks_ = 0;
 };

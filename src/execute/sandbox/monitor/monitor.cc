@@ -115,18 +115,6 @@ long MoveScratch(abi::Address from, abi::Address to, std::uint64_t size_bytes, s
   return Syscall(SYS_mmap, to, size_bytes, protection, flags, file, offset);
 }
 
-// Keeps wild pointers out of what stays parked. A fill mostly takes it straight back.
-long CloseParked(const Change& park) {
-  constexpr int kMostLookedAt = 8;
-  abi::Range stays = {park.offset, park.offset + park.range.size()};
-  const Change* const end = control.changes + control.order.change_count;
-  for (const Change* later = &park + 1; later < end && later <= &park + kMostLookedAt; ++later) {
-    const abi::Range leaves = {later->offset, later->offset + later->range.size()};
-    if (later->kind == Change::Kind::kUnpark && leaves.Contains(stays.begin)) stays.begin = leaves.end;
-  }
-  return stays.empty() ? 0 : SetOpen(kParking + stays.begin, stays.size(), false);
-}
-
 long CopyFromArena(abi::Range range, std::uint64_t offset) {
   for (std::uint64_t done = 0; done < range.size();) {
     const long count = Syscall(SYS_pread64, kArenaFile, range.begin + done, range.size() - done, offset + done);
@@ -137,7 +125,7 @@ long CopyFromArena(abi::Range range, std::uint64_t offset) {
 }
 
 long Make(const Change& change) {
-  const auto& [kind, range, offset] = change;
+  const auto& [kind, range, offset, source] = change;
   const auto [protection, flags, file] = ArgumentsFor(kind);
   switch (kind) {
     case Change::Kind::kUnmap:
@@ -159,10 +147,13 @@ long Make(const Change& change) {
     }
     case Change::Kind::kPark:
       if (MoveScratch(range.begin, kParking + offset, range.size(), offset) < 0) return -1;
-      return CloseParked(change);
+      return SetOpen(kParking + offset, range.size(), false);  // Keeps wild pointers out.
     case Change::Kind::kUnpark:
-      if (MoveScratch(kParking + offset, range.begin, range.size(), offset) < 0) return -1;
+    case Change::Kind::kMove: {
+      const abi::Address from = kind == Change::Kind::kMove ? source : kParking + offset;
+      if (MoveScratch(from, range.begin, range.size(), offset) < 0) return -1;
       return SetOpen(range.begin, range.size(), true);
+    }
     case Change::Kind::kHide:
       return Syscall(SYS_prctl, PR_SET_DUMPABLE, 0);
     case Change::Kind::kClear:
