@@ -15,12 +15,43 @@ constexpr std::size_t kGrowthBytes = 128 << 10;
 constexpr std::size_t kDroppedBytesAtOnce = 4 << 10;
 constexpr std::size_t kChecksumOffset = 6;
 
-// CRC-32C, which the processor does at several GB/s. It finds every error that lies within 32 bits.
+// The processor starts a step of a CRC in each cycle, but needs three to end it. So three stretches go side by side.
+constexpr std::size_t kCrcLaneBytes = 4 << 10;
+
+std::uint64_t WordAt(const std::uint8_t* bytes) {
+  std::uint64_t word = 0;
+  std::memcpy(&word, bytes, sizeof word);
+  return word;
+}
+
+// What a lane of zeros would make of it. That is linear in its bits.
+std::uint64_t CarryOverLane(std::uint64_t crc) {
+  static const auto kOfEachBit = [] {
+    std::array<std::uint64_t, 32> carried{};
+    for (std::size_t bit = 0; bit < carried.size(); ++bit) {
+      carried[bit] = 1ULL << bit;
+      for (std::size_t at = 0; at < kCrcLaneBytes; at += 8) carried[bit] = _mm_crc32_u64(carried[bit], 0);
+    }
+    return carried;
+  }();
+  std::uint64_t carried = 0;
+  for (std::size_t bit = 0; bit < kOfEachBit.size(); ++bit) carried ^= kOfEachBit[bit] * (crc >> bit & 1);
+  return carried;
+}
+
+// CRC-32C. It finds every error that lies within 32 bits.
 std::uint32_t ExtendCrc(std::uint64_t crc, ByteView bytes) {
-  for (std::uint64_t word = 0; bytes.size() >= sizeof word; bytes = bytes.subspan(sizeof word)) {
-    std::memcpy(&word, bytes.data(), sizeof word);
-    crc = _mm_crc32_u64(crc, word);
+  for (; bytes.size() >= 3 * kCrcLaneBytes; bytes = bytes.subspan(3 * kCrcLaneBytes)) {
+    std::uint64_t second = 0;
+    std::uint64_t third = 0;
+    for (std::size_t at = 0; at < kCrcLaneBytes; at += 8) {
+      crc = _mm_crc32_u64(crc, WordAt(&bytes[at]));
+      second = _mm_crc32_u64(second, WordAt(&bytes[kCrcLaneBytes + at]));
+      third = _mm_crc32_u64(third, WordAt(&bytes[2 * kCrcLaneBytes + at]));
+    }
+    crc = CarryOverLane(CarryOverLane(crc) ^ second) ^ third;
   }
+  for (; bytes.size() >= 8; bytes = bytes.subspan(8)) crc = _mm_crc32_u64(crc, WordAt(bytes.data()));
   for (const std::uint8_t byte : bytes) crc = _mm_crc32_u8(static_cast<std::uint32_t>(crc), byte);
   return static_cast<std::uint32_t>(crc);
 }

@@ -22,6 +22,23 @@ Result<std::vector<WireFrame>> ReadAll(ByteView stream, std::size_t step) {
   return frames;
 }
 
+TEST(FrameChecksum, IsTheStandardCrc32cAtEverySize) {
+  for (const std::size_t size : {0, 7, 12287, 12288, 12289, 24576, 300001}) {
+    WireFrame frame{FrameKind::kMessage, Channel::kBlobs, Bytes(size)};
+    for (std::size_t i = 0; i < size; ++i) frame.body[i] = i * i * 2654435761U >> 17;
+    const auto header = frame.header();
+    Bytes covered(header.begin(), header.begin() + 6);
+    Append(covered, frame.body);
+    std::uint32_t crc = UINT32_MAX;
+    for (const std::uint8_t byte : covered) {
+      crc ^= byte;
+      for (int bit = 0; bit < 8; ++bit) crc = crc >> 1 ^ (crc & 1) * 0x82f63b78;
+    }
+    crc = ~crc;
+    EXPECT_EQ(ToBytes(ByteView(header).subspan(6, 4)), ToBytes(BytesOf(crc))) << size;
+  }
+}
+
 TEST(FrameReader, FindsTheSameFramesHoweverTheBytesArrive) {
   const std::vector<WireFrame> sent = {{FrameKind::kMessage, Channel::kBlobs, Bytes(300'000, 7)},
                                        {FrameKind::kAlive},
