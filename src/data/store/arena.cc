@@ -15,7 +15,7 @@ constexpr std::uint64_t kSlackBytes = 16ULL << 30;
 constexpr std::uint32_t kAllFrames = ~0U;
 constexpr std::int64_t kEnoughSpareFrames = 8 * kFramesPerSlab;
 constexpr std::int64_t kMostSpareFrames = 4 * kEnoughSpareFrames;
-constexpr std::int64_t kFramesOfLargeRun = (256 << 20) / kFrameBytes;
+constexpr std::int64_t kFramesOfLargeRun = (16 << 20) / kFrameBytes;
 constexpr std::uint64_t kMostHarmlessStrayBytes = 4 * kSlabBytes;  // The rest of a few huge pages.
 
 std::size_t ThreadNumber() {
@@ -177,7 +177,7 @@ std::optional<Arena::SlabIndex> Arena::FindWhollyWarmSlab() const {
 }
 
 std::uint32_t Arena::TakeSparesAfter(SlabIndex index) {
-  const std::int64_t most = std::min(resident_frames_ / 16, kEnoughSpareFrames - 1) / kFramesPerSlab;
+  const std::int64_t most = std::min(resident_frames_ / 4, kEnoughSpareFrames - 1) / kFramesPerSlab;
   SlabIndex next = index + 1;
   for (; next <= index + most && next < mapping_.bytes().size() / kSlabBytes; ++next) {
     if ((next < slabs_.size() && !cold_slabs_.contains(next)) || !budget_.KeepWarm(kSlabBytes)) break;

@@ -19,12 +19,21 @@ void CopyAcrossBlocks(std::uint32_t at, std::uint32_t length, const std::uint8_t
 
 // The inner loop of every merge. A constant length makes the copy one instruction.
 void CopyRuns(Stripe stripe, auto length, const std::uint8_t* values, const SectionView& view) {
-  for (std::uint32_t left = stripe.runs, at = stripe.begin; left > 0; --left, at += stripe.stride, values += length) {
+  for (std::uint32_t left = stripe.runs, at = stripe.begin, runs = 0; left > 0;
+       left -= runs, at += runs * stripe.stride, values += runs * length) {
+    runs = 1;
     if (at % kBlockBytes + length > kBlockBytes) [[unlikely]] {
       CopyAcrossBlocks(at, length, values, view);
-    } else if (Block* block = view[at / kBlockBytes]) {
-      std::memcpy(&(*block)[at % kBlockBytes], values, length);
+      continue;
     }
+    // All that lie in this block, which then need no checks.
+    const auto room = static_cast<std::uint32_t>(kBlockBytes - at % kBlockBytes - length);
+    if (left > 1) runs = std::min(left, room / stripe.stride + 1);
+    Block* const block = view[at / kBlockBytes];
+    if (block == nullptr) continue;
+    std::uint8_t* const to = &(*block)[at % kBlockBytes];
+#pragma clang loop unroll_count(4) vectorize(disable)
+    for (std::size_t run = 0; run < runs; ++run) std::memcpy(to + run * stripe.stride, values + run * length, length);
   }
 }
 
