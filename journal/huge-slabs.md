@@ -33,7 +33,7 @@ same mistake. Cold memory is now the largest cost of a block, and the only cure 
 - The arena is cut into *slabs* of 32 frames. Each thread fills its own. Once it has used one, it gets the next as a huge page.
   If the host has none, the next 64 slabs have small pages, as before. A slab's unused frames count against `--memory`, and all such are at most a thirty-second of it.
 - A run of under 256 MiB that makes its blocks one by one keeps to small pages. `tree` at a quarter of its size had gone from 1.35 s to 1.7
-  with the first version of this and of [reading](reading.md), and we blamed cold huge pages. The rule gained little that we could measure: 1.50 s against 1.46, in five turns each.
+  with the first version of this and of [reading](reading.md), and we blamed cold huge pages. The rule gained little that we could measure: 1.50 s against 1.46, in five turns each. The limit is [now 16 MiB](bulk-data.md).
 - Freed frames are reused from the slab that has the most, and retired blobs are dropped a slab's worth at a time. One frame
   freed for each taken would scatter every later round.
 - A thread that makes a long run of blocks starts a new slab at each multiple of 2 MiB, so that a reader's kernel maps it with one

@@ -40,6 +40,7 @@ OUTSIDE = ("cache_regress", "coherence_check", "fault_grade")  # Written from th
 READERS = ("alike", "pieces", "sparse", "scans", "rounds")
 WRITES = ("fill", "update", "product", "visit", "count", "prepare")
 SHUFFLES = ("cyclic", "tiles", "permute", "frontier", "halves")
+STORMS = ("slices", "records", "copies")
 TABLE_MB = (100, 300, 1000, 3000, 6000, 12000)
 DEPTHS = (13, 25, 50, 100, 200, 250)  # Forks nest at most 255 deep.
 NESTED = ("sort", "loops", "rounds")
@@ -53,6 +54,7 @@ def families(scale):
         "readers": [Case(name, "readers.cc", (name, scale)) for name in READERS],
         "writes": [Case(name, "writes.cc", (name,)) for name in WRITES],
         "shuffles": [Case(name, "shuffles.cc", (name,)) for name in SHUFFLES],
+        "storms": [Case(name, "storms.cc", (name,)) for name in STORMS],
         "tables": [Case(f"table-{mb}", "shapes.cc", ("lookup", mb / 6000), {"table_mb": mb}) for mb in TABLE_MB],
         "depths": [Case(f"depth-{depth}", "lopsided.cc", (depth,), {"depth": depth}) for depth in DEPTHS],
         "nested": [Case(name, "nested.cc", (name, scale)) for name in NESTED],
