@@ -159,6 +159,7 @@ Result<> Recorder::Record(RunRecord record) {
     entry.stage = RunStage::kRecorded;
     entry.status = status;
     entry.gist = record.gist();
+    entry.shown_appends = std::max(entry.shown_appends, computation_.safe_appends());
     entry.task_cpu_time = record.stats.task_cpu_time;
     entry.parts.push_back(results);
     entry.progress.reset();
