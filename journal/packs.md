@@ -120,6 +120,33 @@ Finding which file systems to sync was up to 9% of the client's processor time, 
 Private runs add no processor time that we could see. For all files the nodes spent 4.7 core-seconds on the owner, and 4.9 on the administrator, whose reads are not checked. For one test's files the medians of five were 0.23 and 0.19.
 By the clock those took 1.04 s (0.91 to 1.35) and 0.76 s (0.64 to 1.42), which so busy a host cannot tell apart.
 
+## An index for the record
+
+| Option | Verdict |
+|---|---|
+| The names in a file of pages, apart from the record | The cleanest, but it needs a new level, so a cluster gains nothing until its upgrade is finished. Not built |
+| To pass over unwanted names while decoding | Still 12 MB to fetch for one log. Not built |
+| **An index at the start of the results, with offsets into the record as it is** | An added field, which earlier releases ignore. [formats/catalog.md](../docs/formats/catalog.md#the-index-of-large-results) |
+
+Holders and clients now read only its head and the pages that they want. A list that passed is counted without reading its steps. The root looks for rivals of a test's folder once, and not of each file.
+The lead has the workers save their last packs as soon as the root ends, and checks its record while it sends it. These were not timed apart, but the index and the counting alone gave 2.55 s and 0.033 s below.
+
+| 60,000 tests in a list, 8 nodes on one busy host; every run | 0.4.0 | Now | Target |
+|---|---|---|---|
+| From the last test's end to the acknowledgement, s | 4.88 | 2.77, 3.18 (at a load of 150), 2.31 | 2: **missed**. Forked, 1.98 |
+| One test's files, s | 0.429 | 0.067, 0.055, 0.033 | 0.3 |
+| All files, over a plain write of the same files | 1.20 | 1.04, 1.30 | 1.5 |
+| The same, if the plain write leaves out the empty ones | 1.77 | 1.67, 1.58 | |
+
+What is left after the last test still grows with the run.
+
+- About 1 s is the lead's: the root's result is encoded and decoded, and the record built, encoded and checked. The output hash spans all names, so some of that must stay.
+- 0.7 to 0.9 s is the holders reading every pack back as the run is settled: 1.6 GB, from the one disk that these nodes share. To count an earlier reading as recent for longer would meet the target in so short a run,
+  and gain nothing in a real one, so [that rule](what-counts-as-a-copy.md) stays.
+- Up to 0.5 s is the workers' last packs.
+
+For a list with failures, `wait --only` still reads the list and its steps, for the summary. A failed job without a list, a run whose files have expired, and `logs` still read the whole record.
+
 ## What went wrong on the way
 
 - **A result from a pack is not one that was computed here.** A node that had restarted was taken for the overseer of a restored task's children, of which it knew nothing, and the job stood still. Seed 50 of the node sweep found it.
@@ -134,4 +161,4 @@ By the clock those took 1.04 s (0.91 to 1.35) and 0.76 s (0.64 to 1.42), which s
 
 - The job's stdout and stderr still pass through the lead, uncompressed, since `output_hash` hashes each stream whole.
 - A pin rewrites the run's manifest on that holder. With tests that end far apart, a run has many tiny packs, and that cost grows with their number.
-- The input log ([NNI2](bugs/NNI2-a-full-disk-aborts-jobs-under-way.md)) and the witness ([NX7](bugs/NX7-proposal-on-one-disk.md)) were expected to go with the old design. Neither is on this path, and both remain.
+- The input log ([NNI2](bugs/NNI2-a-full-disk-aborts-jobs-under-way.md)) and the witness ([NX7](bugs/NX7-proposal-on-one-disk.md)) were expected to go with the old design. Neither is on this path. The first remains, and the second was fixed by itself.
