@@ -3,6 +3,7 @@
 The test runs on a cluster, and fails after ten minutes, and a tiny one a minute later. A case is its state, in KiB.
 """
 
+import itertools
 import re
 import shutil
 import time
@@ -18,10 +19,11 @@ BACKWARDS += ["watch seldom_changed", "reverse-continue"]
 
 
 def debug(cluster: ClusterClient, run: str, when: list[object], *commands: str) -> tuple[float, str]:
+    """Gives the time until gdb's prompt."""
     began = time.monotonic()
-    script = [word for command in commands for word in ("-ex", command)]
+    script = [word for command in ("python import time; print('prompt', time.monotonic())", *commands) for word in ("-ex", command)]
     text = cluster.check("debug", run, "--task", "test", *when, "--", "-nx", "-batch", *script)
-    return time.monotonic() - began, text
+    return float(re.findall(r"prompt (\S+)", text)[0]) - began, text
 
 
 def timed(command: str) -> str:
@@ -34,7 +36,10 @@ def exported_bytes(cluster: ClusterClient, run: str) -> int:
 
 
 def measure(cluster: ClusterClient, run: str) -> None:
-    seconds, text = debug(cluster, run, ["--end"], "print cycle")
+    seconds, text = debug(cluster, run, ["--end"], "print cycle", "monitor checkpoints")
+    times = [0.0, *map(float, re.findall(r"checkpoint after (\S+) s", text))]
+    gaps = [later - earlier for earlier, later in itertools.pairwise(times)] or [0.0]
+    print(f"  {len(times) - 1} checkpoints; the longest gap is {max(gaps):.1f} s, and the last {gaps[-1]:.1f} s")
     print(f"  gdb at the failure: {seconds:.1f} s")
     cycles = int(re.findall(r"\$1 = (\d+)", text)[0])
     _, text = debug(cluster, run, ["--end"], *map(timed, BACKWARDS))
@@ -46,7 +51,7 @@ def measure(cluster: ClusterClient, run: str) -> None:
 
 
 def main() -> None:
-    options = rig.parse_arguments(__doc__, nodes=4, cases=["2048", "102400"])
+    options = rig.parse_arguments(__doc__, nodes=4, cases=["256", "2048", "102400"])
     program = compile_program(Path(__file__).resolve().with_suffix(".cc"))
     with rig.local_cluster(options.nodes, options.slots) as cluster:
 
@@ -57,7 +62,7 @@ def main() -> None:
         short = submit("64", 0)
         runs = {state_kib: submit(state_kib, 600 * options.scale) for state_kib in options.cases}
         for run in (short, *runs.values()):
-            assert cluster("wait", run, "--no-backtrace").code == 1
+            assert cluster("wait", run, "--no-backtrace", timeout_s=300 + 2000 * options.scale).code == 1
         cpu_s, checkpoints_s = (
             sum(cluster.metric(node["id"], f"tine_{name}_cpu_seconds_total") for node in cluster.nodes()) for name in ("task", "checkpoint")
         )

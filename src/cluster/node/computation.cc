@@ -27,7 +27,7 @@ constexpr auto kPatienceWithWorkersAtAbort = 20s;
 // Stops when `stop` does, or when the time is up.
 class TimeLimit {
  public:
-  TimeLimit(std::chrono::seconds time, const std::stop_token& stop)
+  TimeLimit(std::chrono::nanoseconds time, const std::stop_token& stop)
       : pass_on_(stop, [this] { source_.request_stop(); }),
         timer_(StartThread([this, time](const std::stop_token& end) {
           if (Sleep(time, end)) source_.request_stop();
@@ -51,10 +51,9 @@ std::pair<std::size_t, std::uint64_t> CountUnpacked(const TaskResult& root, cons
   return unpacked;
 }
 
-bool MayHaveKeptCheckpoints(const TaskResult& root, std::chrono::nanoseconds wall_time) {
+bool AllPassed(const TaskResult& root) {
   const auto failed = [](const Step& step) { return step.failure.has_value(); };
-  const bool passed = root.outcome == Outcome::kOk && std::ranges::none_of(root.transcript.steps, failed);
-  return CheckpointBudgetBytes(wall_time, passed) > 0;
+  return root.outcome == Outcome::kOk && std::ranges::none_of(root.transcript.steps, failed);
 }
 
 }  // namespace
@@ -160,8 +159,11 @@ Result<TaskResult> Computation::Compute(const std::stop_token& stop) {
   };
   const Deadline start = After(0s);
   Result<TaskResult> root = run_->Compute(root_stop.get_token(), publish, witness);
-  if (root && entry().level >= kLevelOfPrivateRuns && MayHaveKeptCheckpoints(*root, After(0s) - start)) {
-    FlushWorkers(TimeLimit(kPatienceWithCheckpoints, stop).token());
+  if (root && entry().level >= kLevelOfPrivateRuns) {
+    const std::chrono::nanoseconds took = After(0s) - start;
+    if (const bool passed = AllPassed(*root); CheckpointBudgetBytes(took, passed) > 0) {
+      FlushWorkers(TimeLimit(PatienceWithCheckpoints(took, passed), stop).token());
+    }
   }
   // They save their last packs while the trail is finished.
   if (root && root->files.size() > kMostFilesWorthCounting) catalog_.peers.Tell(run_->Workers(), FlushPacks{id_});

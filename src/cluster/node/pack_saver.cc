@@ -107,7 +107,9 @@ void PackSaver::Add(EndedTask task) {
 
 void PackSaver::Add(EndedCheckpoints ended) {
   const Account::Scope unowned(nullptr);
-  const std::pair awaited(ended.run, After(kPatienceWithCheckpoints));
+  const std::chrono::nanoseconds patience = PatienceWithCheckpoints(ended.offered->work(), ended.passed);
+  // Half of the time is left for sending those that have been packed.
+  const std::tuple awaited(ended.run, After(patience / 2), After(patience));
   const auto forget = [this, awaited] {
     const MutexLock lock(mutex_);
     awaited_checkpoints_.extract(awaited);
@@ -131,10 +133,10 @@ bool PackSaver::Flush(RunId run) {
   const MutexLock lock(mutex_);
   bool is_done = true;
   for (auto& [awaited, enough] : awaited_checkpoints_) {
-    if (awaited.first != run) continue;
-    // Half of the time is left for sending those that have been packed.
-    if (Passed(awaited.second - kPatienceWithCheckpoints / 2)) enough.request_stop();
-    is_done &= Passed(awaited.second);
+    const auto [its_run, stop_packing, give_up] = awaited;
+    if (its_run != run) continue;
+    if (Passed(stop_packing)) enough.request_stop();
+    is_done &= Passed(give_up);
   }
   for (Batch& batch : batches_) {
     if (batch.run != run) continue;

@@ -60,7 +60,8 @@ class PackSaver {
   std::list<Batch> batches_ GUARDED_BY(mutex_);               // The oldest first.
   std::map<RunId, Deadline> quiet_until_ GUARDED_BY(mutex_);  // These have just had a pack that was not full.
   std::size_t threads_ GUARDED_BY(mutex_) = 0;
-  std::multimap<std::pair<RunId, Deadline>, std::stop_source> awaited_checkpoints_ GUARDED_BY(mutex_);
+  // By run, when to stop packing, and when to stop waiting.
+  std::multimap<std::tuple<RunId, Deadline, Deadline>, std::stop_source> awaited_checkpoints_ GUARDED_BY(mutex_);
 
   WorkerPool pool_;
   WorkerPool checkpoint_pool_;

@@ -65,12 +65,13 @@ KeptSeries::KeptSeries(const std::filesystem::path& folder, CheckpointKeeper* le
 
 void KeptSeries::SaveIfWorthIt(Driver& driver, const std::shared_ptr<Site>& site, const TaskId& task,
                                const TaskResult& result) const {
+  driver.checkpoints().Charge(keeper_.added_cost());
   CheckpointSeries::Ranking ranking = series_.Rank();
   if (ranking.checkpoints.empty() || result.outcome == Outcome::kNeedsHeap) return;
   const bool passed = result.outcome == Outcome::kOk && !result.conflict;
   const auto local = std::make_shared<SiteRun>(driver, site);
   CheckpointsToKeep offered{.task = task, .own_blobs = local, .ranking = std::move(ranking)};
-  offered.budget_bytes = CheckpointBudgetBytes(offered.ranking.checkpoints.front()->head().work, passed);
+  offered.budget_bytes = CheckpointBudgetBytes(offered.work(), passed);
   if (offered.budget_bytes == 0) return;
   for (const auto& [name, file] : result.files) {
     if (file.maker == task && file.contents.size >= kChunkBytes) offered.outputs.push_back(file.contents);

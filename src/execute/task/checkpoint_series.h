@@ -19,7 +19,7 @@ class CheckpointSeries {
 
  public:
   static constexpr std::size_t kMostCheckpoints = 64;
-  static constexpr std::uint64_t kMostBytes = 1 << 30;  // Less, on a disk that is short of room.
+  static constexpr std::uint64_t kMostBytes = 4ULL << 30;  // Less, on a disk that is short of room.
 
   // One checkpoint. It can be read for as long as it is held, even after the series has gone.
   class Entry final : public BlobSource {

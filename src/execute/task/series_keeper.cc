@@ -2,15 +2,28 @@
 
 #include <algorithm>
 
+#include "execute/task/checkpoint_thinning.h"
+
 namespace tine {
 
 bool SeriesKeeper::IsDue(const Occasion& occasion) {
   leader_wants_it_ = leader_ != nullptr && leader_->IsDue(occasion);
   if (leader_wants_it_) return true;
-  if (leader_ != nullptr && saved_ && !occasion.is_failing) return false;
+  if (leader_ != nullptr && saved_ && !occasion.is_failing)
+    return last_ && Clock::now() - *saved_ >= LongestWaitForLeader();
   const Clock::time_point now = Clock::now();
   if (!saved_) saved_ = now;
   return occasion.is_failing && last_ ? true : IsWorthIt(now - *saved_, occasion);
+}
+
+// The first step back from a failure replays all since the last checkpoint, and any other time all of a gap. So it adds
+// those that cost next to nothing, and those that split a long gap. See journal/kept-checkpoints.md.
+SeriesKeeper::Duration SeriesKeeper::LongestWaitForLeader() const {
+  constexpr int kTimePerPause = 500;  // A pause includes the wait for the task's log.
+  constexpr int kLeastTimePerCost = 250;
+  constexpr Duration kShortest = std::chrono::milliseconds(750);
+  return std::clamp(kTimePerPause * last_pause_, kShortest,
+                    std::max<Duration>(kUsualCheckpointGap, kLeastTimePerCost * last_cost_));
 }
 
 bool SeriesKeeper::IsWorthIt(Duration unsaved, const Occasion& occasion) {
@@ -51,6 +64,8 @@ Result<> SeriesKeeper::Finish(const Result<Checkpoint>& checkpoint, const Checkp
   saved_ = Clock::now();
   next_look_ = pace_.shortest_interval;
   last_cost_ = cost.processor;
+  last_pause_ = cost.pause;
+  if (leader_ != nullptr && !leader_wants_it_) added_cost_ += cost.processor;
   last_estimated_bytes_ = estimated_bytes_;
   return std::exchange(leader_wants_it_, false) ? leader_->Finish(checkpoint, cost) : Result<>();
 }

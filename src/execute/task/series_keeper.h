@@ -17,10 +17,12 @@ class SeriesKeeper : public CheckpointKeeper {
 
   SeriesKeeper(CheckpointSeries& series, Pace pace) : series_(series), pace_(pace) {}
 
-  // From now on that keeper sets the pace, and is handed the same checkpoints, but for the one at a failure.
+  // From now on it gets that keeper's checkpoints too, and so takes far fewer of its own.
   void Follow(CheckpointKeeper& leader) { leader_ = &leader; }
 
   Duration last_cost() const { return last_cost_; }
+  // Of those that it has added to its leader's.
+  Duration added_cost() const { return added_cost_; }
   // Null if the last one was not kept.
   const std::shared_ptr<CheckpointSeries::Entry>& last() const { return last_; }
 
@@ -37,6 +39,7 @@ class SeriesKeeper : public CheckpointKeeper {
   // What thinning goes by.
   virtual Duration TimeOf(const Checkpoint& checkpoint) { return checkpoint.work; }
 
+  Duration LongestWaitForLeader() const;
   bool IsWorthIt(Duration unsaved, const Occasion& occasion);
   CheckpointSeries::Writer& writer() { return writer_ ? *writer_ : writer_.emplace(series_); }
 
@@ -50,6 +53,8 @@ class SeriesKeeper : public CheckpointKeeper {
   std::optional<Clock::time_point> saved_;
   Duration next_look_ = pace_.shortest_interval;
   Duration last_cost_{};
+  Duration last_pause_{};
+  Duration added_cost_{};
   std::uint64_t estimated_bytes_ = 0;
   std::uint64_t last_estimated_bytes_ = 0;  // When the last one was taken.
 };

@@ -3,7 +3,7 @@
 namespace tine {
 namespace {
 
-constexpr double kBytesPerSecondIfFailed = 256 << 10;
+constexpr double kBytesPerSecondIfFailed = 512 << 10;
 constexpr double kBytesPerSecondIfPassed = 2 << 10;
 
 class CountingSink final : public BlobSink {
@@ -35,6 +35,13 @@ std::vector<Hash> ChunksNotInOutputs(const CheckpointsToKeep& offered) {
 }
 
 }  // namespace
+
+std::chrono::nanoseconds PatienceWithCheckpoints(std::chrono::nanoseconds work, bool passed) {
+  constexpr std::chrono::nanoseconds kLeast = std::chrono::seconds(2);
+  constexpr std::chrono::nanoseconds kMost = std::chrono::seconds(30);
+  constexpr int kWorkPerWait = 20;
+  return passed ? kLeast : std::min(kLeast + work / kWorkPerWait, kMost);
+}
 
 std::uint64_t CheckpointBudgetBytes(std::chrono::nanoseconds work, bool passed) {
   if (work < (passed ? kShortestKeptIfPassed : kShortestKeptIfFailed)) return 0;

@@ -9,8 +9,8 @@
 
 namespace tine {
 
-// How long the end of a run waits for those of its last tasks.
-inline constexpr std::chrono::seconds kPatienceWithCheckpoints{2};
+// How long the end of a run waits for those of a task that has used so much processor time.
+std::chrono::nanoseconds PatienceWithCheckpoints(std::chrono::nanoseconds work, bool passed);
 // No shorter task keeps any.
 inline constexpr std::chrono::seconds kShortestKeptIfFailed{1};
 inline constexpr std::chrono::seconds kShortestKeptIfPassed{60};
@@ -33,6 +33,8 @@ struct CheckpointsToKeep {
   CheckpointSeries::Ranking ranking;
   std::vector<FileRef> outputs;
   std::uint64_t budget_bytes = 0;
+
+  std::chrono::nanoseconds work() const { return ranking.checkpoints.front()->head().work; }
 };
 
 struct CheckpointPack {

@@ -8,6 +8,7 @@ namespace tine {
 void LoneCheckpoints::Add(EndedCheckpoints ended) {
   constexpr std::uint64_t kBytesSparedForAnswers = 1 << 30;
   const Account::Scope unowned(nullptr);
+  const std::chrono::nanoseconds patience = PatienceWithCheckpoints(ended.offered->work(), ended.passed);
   const auto save = [this, ended = std::move(ended)] {
     const CheckpointsToKeep& offered = *ended.offered;
     Result<CheckpointPack> written = Fail(ErrorKind::kUnavailable, "there is no room");
@@ -25,11 +26,12 @@ void LoneCheckpoints::Add(EndedCheckpoints ended) {
   };
   const MutexLock lock(mutex_);
   if (pool_.Post(save)) ++unfinished_;
+  patience_ = std::max(patience_, patience);
 }
 
 PackedFiles LoneCheckpoints::Finish() {
   if (const MutexLock lock(mutex_); !enough_.stop_requested()) {
-    changed_.wait_for(mutex_, kPatienceWithCheckpoints, [this]() REQUIRES(mutex_) { return unfinished_ == 0; });
+    changed_.wait_for(mutex_, patience_, [this]() REQUIRES(mutex_) { return unfinished_ == 0; });
   }
   enough_.request_stop();
   pool_.Stop();

@@ -29,6 +29,7 @@ class LoneCheckpoints {
   Mutex mutex_;
   std::condition_variable_any changed_;
   std::size_t unfinished_ GUARDED_BY(mutex_) = 0;
+  std::chrono::nanoseconds patience_ GUARDED_BY(mutex_) = {};
   PackedFiles saved_ GUARDED_BY(mutex_);
 
   WorkerPool pool_{/*max_threads=*/2, /*max_queued=*/64};
