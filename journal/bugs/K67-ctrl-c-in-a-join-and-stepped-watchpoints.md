@@ -14,8 +14,8 @@ These were weighed by reading, and not built. To end a join's wait would leave i
 To await the children before the call would work, but needs a second copy of the join's rules for where it stops (conflicts, grants of heap, second tries), in the path of every session.
 To see a store while stepping, each instruction must be decoded for its address, masks and string lengths included, or the pager must map a block for reading alone, which it does not do for a debugger.
 
-**Test:** `tests/debugging/test_debug.py::test_a_task_that_waits_in_a_join_can_be_interrupted`. `::test_a_store_of_the_same_value_is_named_on_a_host_that_forbids_ptrace` is expected to fail.
+**Test:** `tests/debugging/test_debug.py::test_a_task_that_waits_in_a_join_can_be_interrupted`. `::test_a_store_of_the_same_value_is_named_on_a_host_that_forbids_ptrace` is expected to fail. `test_steps_of_a_list.py::test_a_root_that_waits_for_its_tests_can_be_interrupted` covers the root of a list.
 
 **Cost:** none.
 
-**Known issue:** In `tine debug`, once gdb has changed the task or in the root of a list, Ctrl-C takes effect only when a join has returned: debug the child itself, with `--task`. On a host that forbids `ptrace`, a conflict's report misses the line of a store of the value already there.
+**Known issue:** In `tine debug`, once gdb has changed the task, Ctrl-C takes effect only when a join has returned: debug the child itself, with `--task`. On a host that forbids `ptrace`, a conflict's report misses the line of a store of the value already there.

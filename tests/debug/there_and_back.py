@@ -2,6 +2,9 @@
 
 import hashlib
 import random
+import struct
+import tempfile
+from pathlib import Path
 
 import gdb
 
@@ -31,6 +34,34 @@ def steps_lead_back(count: int) -> None:
     for expected in reversed(states[:-1]):
         run("stepi")
         assert state() == expected, f"forward again at {state()}, not {expected}"
+
+
+def all_memory() -> str:
+    """As a core file has it, after its first segment, which is the notes."""
+    with tempfile.TemporaryDirectory() as folder:
+        run(f"gcore {folder}/core")
+        core = Path(folder, "core").read_bytes()
+    (table,) = struct.unpack_from("Q", core, 32)
+    _, offset, _, _, size = struct.unpack_from("5Q", core, table)
+    return hashlib.sha256(core[offset + size:]).hexdigest()
+
+
+def top_of_stack() -> list[object]:
+    """So much is known of a step back with no replay to there."""
+    stack = gdb.selected_inferior().read_memory(int(gdb.parse_and_eval("(long)$rsp")) - 128, 128 + 64)
+    return [bytes(stack), *(value(f"${name}") for name in REGISTERS)]
+
+
+def steps_restore_all_memory(count: int) -> None:
+    before = all_memory()
+    tops = []
+    for _ in range(count):
+        tops.append(top_of_stack())
+        run("reverse-stepi")
+    for expected in reversed(tops):
+        run("stepi")
+        assert top_of_stack() == expected, f"forward again at {top_of_stack()}, not {expected}"
+    assert all_memory() == before, f"memory differs after {count} steps back and forward"
 
 
 def stops_come_in_reverse(command: str, count: int, chance: random.Random) -> None:
@@ -67,6 +98,7 @@ def check(seed: int) -> None:
         run("tbreak Milestone")
         run("continue")
         steps_lead_back(chance.randrange(1, 150))
+        steps_restore_all_memory(1 + (seed + 1) * 137 % 300)
         stops_come_in_reverse(f"watch cells[{chance.randrange(64)}]", chance.randrange(1, 5), chance)
         stops_come_in_reverse(f"break F{chance.randrange(4)}", chance.randrange(2, 5), chance)
     print("all is well")

@@ -326,14 +326,46 @@ def test_out_has_the_childrens_files_though_the_run_saved_none(tine, hung_run, t
     assert (tmp_path / "out/f2").read_text() == "c" * 200_000
 
 
-def test_a_wait_for_a_fork_that_may_never_come_is_explained(tine, hung_run):
-    debugging = start_gdb(tine, hung_run, "0.9")
-    wait_until(lambda: "press Ctrl-C and debug task 0 itself" in debugging.text_so_far("stderr"), "it says so")
+def test_a_wait_for_a_fork_that_may_never_come_is_explained(tine):
+    """The root abandons a child that hangs. That one was forked all the same."""
+    hang = "while (!go_on) continue;"
+    code = 'int main() { (void)tine::fork([] { %s }); std::cout << 7 << std::endl; %s }' % (hang, hang)
+    running = tine.start_run(compile_program(HANGS_AFTER_JOINS.split("int main")[0] + code))
+    wait_until(lambda: "7" in running.text_so_far(), "the root has left its child")
+    running.process.send_signal(signal.SIGTERM)
+    run = running.wait().result["run"]
+    assert "= false" in gdb(tine, run, "0.0", "print go_on")
+    debugging = start_gdb(tine, run, "0.0.9")
+    wait_until(lambda: "press Ctrl-C and debug task 0.0 itself" in debugging.text_so_far("stderr"), "it says so")
 
 
-@pytest.mark.xfail(reason="NOH8: the record does not say which tasks were forked", strict=True)
 def test_a_task_that_a_hung_parent_never_forked_is_refused(tine, hung_run):
-    assert start_gdb(tine, hung_run, "0.9").wait(timeout_s=10).code == 2
+    outcome = start_gdb(tine, hung_run, "0.9").wait()
+    assert outcome.code == 2 and "there is no task 0.9" in outcome.stderr, outcome
+
+
+POLLS_FOR_EVER = r"""#include <tine/tine.h>
+#include <iostream>
+volatile unsigned long rounds;
+int main() {
+  for (;; rounds = rounds + 1) {
+    tine::set_time(rounds);
+    (void)tine::io::now();
+    if (rounds == 100) std::cout << "polling" << std::endl;
+  }
+}"""
+
+
+def test_a_hung_task_stops_where_its_log_ends_and_goes_back_from_there(tine):
+    running = tine.start_run(compile_program(POLLS_FOR_EVER))
+    wait_until(lambda: "polling" in running.text_so_far(), "the root has read the clock")
+    running.process.send_signal(signal.SIGTERM)
+    run = running.wait().result["run"]
+    rounds = int(tine.check("peek", run, "--task", "0", "--end", "rounds"))
+    back = "print rounds", "watch rounds", "reverse-continue"
+    assert rounds >= 100
+    assert_in_order(gdb(tine, run, "0", "continue", *back), "SIGKILL", f"= {rounds}\n", f"New value = {rounds - 1}\n", "its log ends here")
+    assert_in_order(gdb(tine, run, "0", *back, flags=["--end"]), f"= {rounds}\n", f"New value = {rounds - 1}\n")
 
 
 def test_the_caller_may_ignore_sigchld(tine):

@@ -35,10 +35,3 @@ def test_a_time_needs_a_task_that_has_one(tine, compile_program):
     outcome = tine("debug", run, "--task", "0", "--time", 5)
     assert outcome.code == 2 and "evaluat" in outcome.stderr, outcome
     assert tine("debug", run, "--step", 1, "--time", 5).code == 2
-
-
-def test_a_step_that_ends_a_listed_test_is_refused_with_a_command_that_works(tine, compile_program):
-    run = tine.run("--tests", write_list(tine.new_folder(), {"a": [], "b": []}), compile_program("int main() {}")).result["run"]
-    outcome = tine("debug", run, "--step", 2, "--", "-batch")
-    assert outcome.code == 2 and f"use `tine debug {run} --task 0.1`, with --end" in outcome.stderr, outcome
-    assert_in_order(gdb(tine, run, "0.1", "continue", flags=["--end"]), "exited normally")

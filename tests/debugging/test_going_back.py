@@ -161,9 +161,9 @@ def test_a_long_search_backwards_can_be_interrupted(tine):
 
 def test_a_users_habits_do_no_harm(tine, run, tmp_path):
     (tmp_path / ".gdbinit").write_text("set non-stop on\n")
-    commands = [word for command in ("record", "gcore", "next", "reverse-next", "print 6 * 7") for word in ("-ex", command)]
+    commands = [word for command in ("record", "next", "reverse-next", "print 6 * 7") for word in ("-ex", command)]
     outcome = tine("debug", run, "--task", "0.1", "--", "-batch", *commands, env={"HOME": str(tmp_path)})
-    assert_in_order(outcome.stdout + outcome.stderr, "// closure", "total += 100", "// closure", "= 42", "recorded already", "no core")
+    assert_in_order(outcome.stdout + outcome.stderr, "// closure", "total += 100", "// closure", "= 42", "recorded already")
 
 
 def test_a_signal_has_its_own_name(tine):

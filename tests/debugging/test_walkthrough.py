@@ -1,4 +1,4 @@
-"""Runs docs/debugging.md as it is written."""
+"""Runs docs/debugging.md and docs/gdb.md as they are written."""
 
 import os
 import re
@@ -15,9 +15,9 @@ PAGE = REPO / "docs/debugging.md"
 FIELDS = {"Find signals": "#wave input[placeholder='Find signals']"}
 
 
-def commands_and_outputs():
+def commands_and_outputs(page=PAGE):
     """In a console block a command starts with "$ ", and goes on after a backslash. The rest is what it prints."""
-    for block in re.findall(r"^```console\n(.*?)^```", PAGE.read_text(), re.M | re.S):
+    for block in re.findall(r"^```console\n(.*?)^```", page.read_text(), re.M | re.S):
         yield from re.findall(r"^\$ ((?:.*\\\n)*.*)\n((?:(?!\$ ).*\n)*)", block, re.M)
 
 
@@ -59,3 +59,17 @@ def test_the_walkthrough_gets_from_the_failure_to_the_faulty_line(tine):
     assert len(steps) > 4
     for (command, shown), printed in zip(steps, log.read_text().split(END + "\n")[:-1], strict=True):
         assert re.fullmatch(pattern_of(shown), printed.strip(), re.S), f"$ {command}\n{printed}"
+
+
+def test_the_sessions_in_gdbs_page_go_as_shown(tine):
+    folder = tine.new_folder()
+    (folder / "examples").symlink_to(REPO / "examples")
+    steps = list(commands_and_outputs(REPO / "docs/gdb.md"))
+    typed = re.compile(r"(?<=^\(gdb\) ).*\n", re.M)
+    script = "".join(f"{{ {command}; }} << 'EOF'\n{''.join(typed.findall(shown))}EOF\necho '{END}'\n" for command, shown in steps)
+    env = tine.env | {"PATH": f"{BUILD / 'bin'}:{tine.env['PATH']}", "HOME": str(folder)}
+    done = subprocess.run(["bash", "-c", "exec 2>&1\n" + script], cwd=folder, env=env, capture_output=True, text=True, timeout=TIMEOUT_S)
+
+    assert len(typed.findall("".join(shown for _, shown in steps))) > 8
+    for (command, shown), printed in zip(steps, done.stdout.split(END + "\n")[:-1], strict=True):
+        assert re.fullmatch(pattern_of(typed.sub("", shown)), printed.strip(), re.S), f"$ {command}\n{printed}"

@@ -12,6 +12,9 @@ void JoinedChildren::OnPublished(const std::vector<TextPiece>& text) {
 
 void JoinedChildren::OnWitnessed(const std::vector<TaskEvent>& events) {
   for (const TaskEvent& event : events) {
+    if (const auto* made = std::get_if<event::Forked>(&event); made && made->fork->first_child < TaskId::kSecondTry) {
+      forked_ = std::max(forked_, made->fork->first_child + made->fork->count);
+    }
     const auto* joined = std::get_if<event::Joined>(&event);
     if (joined == nullptr) continue;
     numbers_.add(TaskId::FirstTryOf(joined->child));

@@ -16,6 +16,7 @@ class JoinedChildren {
   void OnPublished(const std::vector<TextPiece>& text);
   void OnWitnessed(const std::vector<TaskEvent>& events);
 
+  std::uint32_t forked() const { return forked_; }  // Abandoned ones too.
   const schedule::Indexes& numbers() const { return numbers_; }
   // In the order of their joins. One with nothing to add is left out.
   const std::vector<Salvage::Child>& children() const { return children_; }
@@ -23,6 +24,7 @@ class JoinedChildren {
   Salvage::Child Unjoined(const TaskId& task, TaskResult result) const;
 
  private:
+  std::uint32_t forked_ = 0;
   schedule::Indexes numbers_;
   std::vector<Salvage::Child> children_;
   std::map<std::uint32_t, std::size_t> published_pieces_;  // Of children whose joins are yet to be witnessed.

@@ -170,6 +170,7 @@ class Led final : public LedRun {
     const JoinedChildren& joined = leadership_->joined();
     Salvage salvage{.ended = joined.children(), .blobs = std::make_unique<SalvageReader>(driver_, site_, stop)};
     if (!all.forked.empty()) salvage.forked = all.forked.rbegin()->upper();
+    salvage.ever_forked = std::max(salvage.forked, joined.forked());
     schedule::Indexes unfinished = all.forked - joined.numbers();
     for (const auto& [task, answer] : all.ended) {
       const std::uint32_t number = TaskId::FirstTryOf(task.number());

@@ -30,6 +30,9 @@ class Workspace {
   // The first block from this one on that may not be zero, not counting pending patches.
   Result<std::optional<BlockIndex>> NextInUse(BlockIndex block) const;
   bool has_pending_patches() const { return !pending_.empty(); }
+  void ForEachPatchedSection(auto visit) const {
+    for (const auto& [section, patches] : pending_) visit(RangeOf(section));
+  }
   // For guessing what will be read: the blobs of a block's edits that are in no snapshot yet, and of what they are made
   // to.
   std::vector<Ref> IngredientsIfEdited(BlockIndex block) const;

@@ -5,6 +5,26 @@
 #include "execute/task/checkpoint_codec.h"
 
 namespace tine {
+namespace {
+
+Result<std::vector<Inspector::Region>> ListRegions(Stage& stage, std::size_t depth) {
+  std::vector<Inspector::Region> regions;
+  for (const Segment& segment : stage.context.program->segments()) regions.push_back({segment.range});
+  for (const AddressMap::Input& input : stage.map.inputs()) {
+    if (!input.bytes.empty()) regions.push_back({{input.bytes.begin, StartOf(input.bytes.end_block())}});
+  }
+  for (auto& [range, blocks] : regions) {
+    for (BlockIndex block = range.first_block(); block < range.end_block(); ++block) blocks.push_back(block);
+  }
+  for (std::size_t each = 0; each <= depth; ++each) {
+    const Range stack = abi::StackAt(each, stage.map.stack_bytes());
+    regions.push_back({stack, TRY(stage.pager.ListBlocksInUse(stack))});
+  }
+  regions.push_back({abi::kHeap, TRY(stage.pager.ListBlocksInUse(abi::kHeap))});
+  return regions;
+}
+
+}  // namespace
 
 // After a fork, what its children made and where that is would have to go with it. A rollback is soon over.
 bool Attempt::CanCheckpoint() const { return keeper_ != nullptr && !children_.has_forked() && !rollback_.is_active(); }
@@ -148,7 +168,12 @@ void Attempt::BeginInspection(bool is_resumed) {
     TRY(TakeCheckpoint(TimerExpired(), /*is_failing=*/false));
     return true;
   };
-  inspector_->Begin({*stage_.sandbox, guest_, children_, is_resumed, take_checkpoint});
+  const auto serve_fault = [&pager = stage_.pager](const PageFault& fault) -> Result<bool> {
+    if (pager.protections().FindForbidden({fault.address, fault.address + 1}, fault.write)) return false;
+    return (fault.write && pager.UnguardAt(fault.address)) || TRY(pager.Fault(fault.address, fault.write));
+  };
+  inspector_->Begin({*stage_.sandbox, guest_, children_, is_resumed, take_checkpoint, serve_fault,
+                     [this] { return ListRegions(stage_, id_.depth()); }});
 }
 
 bool Attempt::RestoreRest(CheckpointReader& /*reader*/) const {

@@ -9,6 +9,11 @@ namespace tine {
 // A debugger's way into an attempt. Every call comes from the thread that runs the task. An error ends the attempt.
 class Inspector {
  public:
+  // Memory that the task can read.
+  struct Region {
+    Range range;
+    std::vector<BlockIndex> blocks;  // Those that may not be zero, in order.
+  };
   // Valid until the attempt ends. The sandbox has a Tracer.
   struct Subject {
     Sandbox& sandbox;
@@ -17,6 +22,9 @@ class Inspector {
     bool is_resumed = false;  // From a checkpoint, at any instruction. Its first stop is a TimerExpired there.
     // At a trap or a TimerExpired, from the registers as they are. False once the task has forked.
     std::function<Result<bool>()> take_checkpoint;
+    // For code that the inspector runs by itself. False if the task may not make that access.
+    std::function<Result<bool>(const PageFault&)> serve_fault;
+    std::function<Result<std::vector<Region>>()> list_regions;
   };
 
   virtual ~Inspector() = default;

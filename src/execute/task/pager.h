@@ -45,6 +45,8 @@ class Pager final : private Prefetcher::Window {
   // A block as the task sees it, until the next call. Null if the task may not make this access.
   Result<const Block*> View(BlockIndex block);
   Result<Block*> ViewToWrite(BlockIndex block, Pages pages);
+  // Those that may not be zero, in order. The range must be in the workspace.
+  Result<std::vector<BlockIndex>> ListBlocksInUse(Range range);
   // Takes the blocks of this range out of the window. What the task wrote there still counts.
   Result<> Evict(Range range);
   // Until the next Begin. The sandbox then faults on what this forbids, and it is for the caller not to map that.

@@ -150,6 +150,19 @@ void Pager::ForgetImages(Range range) {
   if (last_images_.empty()) guard_mappings_ = 0;
 }
 
+Result<std::vector<BlockIndex>> Pager::ListBlocksInUse(Range range) {
+  TRY(EvictPrivate(range));
+  std::set<BlockIndex> blocks;
+  workspace_->ForEachPatchedSection([&](Range section) {
+    for (BlockIndex block = section.first_block(); block < section.end_block(); ++block) blocks.insert(block);
+  });
+  for (const auto& [block, write] : evicted_) blocks.insert(block);
+  for (const auto& [block, slot] : writable_.entries()) blocks.insert(block);
+  std::optional<BlockIndex> next = TRY(workspace_->NextInUse(range.first_block()));
+  for (; next && *next < range.end_block(); next = TRY(workspace_->NextInUse(*next + 1))) blocks.insert(*next);
+  return std::vector(blocks.lower_bound(range.first_block()), blocks.lower_bound(range.end_block()));
+}
+
 bool Pager::RestoreRest(CheckpointReader& reader) {
   const PhaseScope phase(Phase::kPaging);
   // The workspace may have been edited since its snapshot.

@@ -5,8 +5,8 @@
 
 namespace tine {
 
-// Thrown, inside this folder only, when a program asks its node for something impossible. It fails the task, so it is
-// an answer and must be as repeatable as any other; that is why it does not travel with the Errors.
+// Thrown, inside this folder or by a debugger's log, when a program asks its node for something impossible. It fails
+// the task, so it is an answer and must be as repeatable as any other; that is why it does not travel with the Errors.
 struct TaskFault {
   std::string reason;
   int signal = SIGSYS;

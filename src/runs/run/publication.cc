@@ -150,6 +150,7 @@ void Publication::CorrectForEarlierEpochs(Salvage& salvage) const {
     }
   }
 
+  if (salvage.ever_forked) salvage.ever_forked = std::max(*salvage.ever_forked, forked_);
   // The engine knows of the children below `salvage.forked`, and of no others but those that have ended.
   std::vector<Leftover> doubtful = std::exchange(salvage.unfinished, {});
   if (forked_ > salvage.forked) doubtful.push_back({salvage.forked, forked_ - salvage.forked});

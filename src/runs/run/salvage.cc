@@ -126,6 +126,7 @@ Result<RunRecord> RecordWithSalvage(RecordBuilder published, const Error& why, c
   RunRecord record = TRY(published.SoFar(StatusAfter(why), why.message));
   TRY(SaveOutputs(files, salvage.packed, *salvage.blobs, sink, record));
   record.failed_leftover_count = failed_count;
+  record.children_forked = salvage.ever_forked;
   std::ranges::sort(leftovers, {},
                     [](const Leftover& leftover) { return std::pair(leftover.first, leftover.verdict); });
   FileWriter writer(sink);

@@ -27,6 +27,7 @@ struct Salvage {
   PackedFiles packed;
   std::optional<std::uint64_t> most_text_bytes;  // A child that has more keeps only its files.
   std::uint32_t forked = 0;                      // How many children the root is known to have forked.
+  std::optional<std::uint32_t> ever_forked;      // With those that it abandoned, and under earlier leads.
 };
 
 // Adds each child whole, or else names it as unfinished: if some of its data cannot be had, or if that would take the

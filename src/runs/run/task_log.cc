@@ -367,17 +367,20 @@ class Replaying : public ChainLog {
  public:
   using NextEntry = std::function<Result<std::optional<LogEntry>>()>;
 
-  Replaying(TaskId task, NextEntry next) : ChainLog(std::move(task)), next_(std::move(next)) {}
+  Replaying(TaskId task, NextEntry next, AtEndOfLog at_end = {})
+      : ChainLog(std::move(task)), next_(std::move(next)), at_end_(std::move(at_end)) {}
   Result<> Commit() override { return {}; }
 
  private:
   Result<std::optional<LogEntry>> NextInChain() override { return next_(); }
   Result<LogValue> Beyond(const LogRequest& request) override {
+    if (at_end_) at_end_(Describe(request));
     return Fail(ErrorKind::kAbort, "task {} asked for {}, which the input log lacks; run it without --input-log",
                 task_.ToString(), Describe(request));
   }
 
   const NextEntry next_;
+  const AtEndOfLog at_end_;
 };
 
 }  // namespace
@@ -392,9 +395,9 @@ std::unique_ptr<TaskLog> RecordingLog(TaskId task, LogStore& store, World& world
   return std::make_unique<Recording>(std::move(task), store, world);
 }
 
-std::unique_ptr<TaskLog> ReplayingLog(TaskId task, const GivenLog& given) {
+std::unique_ptr<TaskLog> ReplayingLog(TaskId task, const GivenLog& given, AtEndOfLog at_end) {
   auto next = [chain = given.ChainOf(task)]() mutable { return chain.Next(); };
-  return std::make_unique<Replaying>(std::move(task), std::move(next));
+  return std::make_unique<Replaying>(std::move(task), std::move(next), std::move(at_end));
 }
 
 std::unique_ptr<TaskLog> ReplayingLog(TaskId task, LogStore& store) {

@@ -39,8 +39,10 @@ class LogStore {
 // Gives what earlier attempts logged, then samples the world. The task's clock never goes backwards.
 std::unique_ptr<TaskLog> RecordingLog(TaskId task, LogStore& store, World& world);
 
-// Gives only what `given` holds for the task. Any other call is kAbort.
-std::unique_ptr<TaskLog> ReplayingLog(TaskId task, const GivenLog& given);
+// Gives only what `given` holds for the task. Any other call is kAbort; but if it comes after the last, `at_end` is
+// first told what was asked for.
+using AtEndOfLog = std::function<void(std::string_view asked_for)>;
+std::unique_ptr<TaskLog> ReplayingLog(TaskId task, const GivenLog& given, AtEndOfLog at_end = {});
 // The same, a page at a time.
 std::unique_ptr<TaskLog> ReplayingLog(TaskId task, LogStore& store);
 

@@ -23,17 +23,17 @@ struct Flags {
   std::filesystem::path out_folder;
 };
 
-Result<DebugTarget> FindTarget(SavedRun& saved, const Flags& flags) {
+Result<DebugTarget> FindTarget(SavedRun& saved, const Flags& flags, Console& console) {
   if (flags.task.has_value() == flags.step.has_value()) {
     return Fail(ErrorKind::kBadInput, "give either --task ID or --step K; `tine steps {}` lists both", flags.run);
   }
   if (flags.task) return DebugTarget{saved.TaskNamed(TRY(FindTask(saved.manifest(), saved, *flags.task)))};
   const TaskId child = TRY(saved.StepAt(*flags.step)).task;
   if (saved.manifest().spec.job.tests && child.Parent().is_root()) {
-    return Fail(ErrorKind::kBadInput,
-                "step {0} is the end of task {1} of a list, and none of the program's code runs after that; "
-                "use `tine debug {2} --task {1}`, with --end to stop where it ends",
-                *flags.step, child.ToString(), flags.run);
+    console.Say(
+        fmt::format("tine: the root of a list stands still while its tests run; for the test of step {}, use "
+                    "`tine debug {} --task {}`, with --end to stop where it ends",
+                    *flags.step, flags.run, child.ToString()));
   }
   return DebugTarget{child.Parent(), child.number()};
 }
@@ -50,52 +50,64 @@ Result<> WriteFilesOf(const TaskResult& result, PastRun& past, const std::filesy
   return WriteOutputs(folder, outputs, past.blobs(), console);
 }
 
-// The record has joins, not forks. So nothing tells a parent that hangs from one that is still on its way to the fork.
-void WarnIfPerhapsNeverForked(const SavedRun& saved, const TaskId& task, Console& console) {
-  if (saved.manifest().record.status != RunStatus::kAborted || task.is_root()) return;
-  if (saved.StepOf(task) || !saved.JoinsOf(task).empty()) return;
+// The record has only the root's forks. So nothing tells another parent that hangs from one that is on its way.
+Result<> CheckWasForked(const SavedRun& saved, const TaskId& task, Console& console) {
+  const RunRecord& record = saved.manifest().record;
+  if (record.status != RunStatus::kAborted || task.is_root()) return {};
+  if (saved.StepOf(task) || !saved.JoinsOf(task).empty()) return {};
+  if (record.children_forked && TaskId::FirstTryOf(task.AncestorAt(1).number()) >= *record.children_forked) {
+    return Fail(ErrorKind::kBadInput,
+                "there is no task {}: when the run was aborted, the root had forked {} of its children; debug task 0 "
+                "to see why",
+                task.ToString(), *record.children_forked);
+  }
+  if (record.children_forked && task.depth() == 1) return {};
   console.Say(fmt::format(
       "tine: the run was aborted with no step of task {}, so task {} is run until it forks that; if it hangs first, "
       "press Ctrl-C and debug task {} itself",
       task.ToString(), task.Parent().ToString(), task.Parent().ToString()));
+  return {};
 }
 
 Result<GdbSessionEnd> DebugAfterEvaluation(const TaskMoment& moment, TaskTimeline& timeline, GdbSession session,
                                            Console& console) {
-  const std::size_t generation = session.target.task.depth() - moment.task.depth();
-  if (generation > 0 && session.run_to_end) {
+  if (moment.task != session.target.task && session.run_to_end) {
     return Fail(ErrorKind::kBadInput, "that time is before the task was forked; give a later one, or leave out --out");
   }
-  const std::vector<TaskStretch> stretches = TRY(timeline.StretchesUntil(moment.time));
-  for (const TaskStretch& stretch : std::views::reverse(stretches)) {
-    if (stretch.generation != generation || TRY(timeline.FirstEvaluationOf(stretch)) > moment.evaluation) continue;
-    session.start = stretch.start;
-    break;
-  }
-  session.target = {.task = moment.task, .after_evaluation = moment.evaluation};
-  console.Say(fmt::format("tine: task {}, after its evaluation at time {}", moment.task.ToString(), moment.time));
-  return Debug(timeline.task_of(moment), session);
+  const DebugMoment destination = TRY(DebugMoment::Of(timeline, session.target.task, Match::At(moment)));
+  session.start = destination.start;
+  session.target = destination.target;
+  console.Say("tine: " + destination.description);
+  return Debug(*destination.task, session);
 }
 
 Result<GdbSessionEnd> DebugAt(const WhenFlags& flags, PastRun& past, GdbSession session, Console& console) {
   const std::optional<When> when = flags.when();
+  const TaskId id = session.target.task;
   const auto debug = [&](PastTask& task) {
     session.target.at_end = when.has_value();
     if (when) session.start = task.starts().back();
     return Debug(task, session);
   };
-  // Only a Verilated model is gone by the time that its task ends.
-  const Program& program = *past.context().program;
-  const bool has_models =
-      SignalProbe::Symbols::Of(program) && !ModelClassesOf(program.elf()).value_or(abi::Range()).empty();
-  if (!when || (!when->time && !has_models)) return debug(*TRY(PastTask::Open(past, session.target.task)));
+  const auto opened = TaskTimeline::Open(past, id, flags.evaluations);
+  if (!opened) {
+    if (flags.time) return std::unexpected(opened.error());
+    session.signals = std::unexpected(opened.error());
+    return debug(*TRY(PastTask::Open(past, id)));
+  }
+  TaskTimeline& timeline = **opened;
+  SignalCommands signals(timeline, id, flags.evaluations);
+  session.signals = &signals;
 
-  const auto timeline = TRY(TaskTimeline::Open(past, session.target.task, flags.evaluations));
-  const Result<TaskMoment> moment = timeline->Find(*when);
-  if (moment && !moment->is_at_end) return DebugAfterEvaluation(*moment, *timeline, session, console);
-  const bool has_not_evaluated = !moment && moment.error().kind == ErrorKind::kBadInput;
-  if (when->time || !has_not_evaluated) TRY(moment);
-  return debug(timeline->task_of({session.target.task}));
+  // Only a Verilated model is gone by the time that its task ends.
+  const bool has_models = !ModelClassesOf(timeline.program().elf()).value_or(abi::Range()).empty();
+  if (when && (when->time || has_models)) {
+    const Result<TaskMoment> moment = timeline.Find(*when);
+    if (moment && !moment->is_at_end) return DebugAfterEvaluation(*moment, timeline, session, console);
+    const bool has_not_evaluated = !moment && moment.error().kind == ErrorKind::kBadInput;
+    if (when->time || !has_not_evaluated) TRY(moment);
+  }
+  return debug(timeline.task_of({id}));
 }
 
 Result<ExitCode> DebugRun(const Flags& flags, const std::vector<std::string>& gdb_arguments) {
@@ -103,13 +115,13 @@ Result<ExitCode> DebugRun(const Flags& flags, const std::vector<std::string>& gd
   const std::unique_ptr<SavedRun> saved = TRY(SavedRun::Open(*service, TRY(ResolveRun(*service, flags.run))));
   Console console;
   const GdbSession session = {
-      .target = TRY(FindTarget(*saved, flags)),
+      .target = TRY(FindTarget(*saved, flags, console)),
       .gdb_arguments = gdb_arguments,
       .run_to_end = !flags.out_folder.empty(),
       .on_text = [&](abi::Stream stream, ByteView text) { console.Print(stream, AsText(text)); },
   };
   TRY(PrepareDestinations({.out_folder = flags.out_folder}));
-  WarnIfPerhapsNeverForked(*saved, session.target.task, console);
+  TRY(CheckWasForked(*saved, session.target.task, console));
   const std::unique_ptr<PastRun> past =
       TRY(OpenPast(*saved, flags.cluster, {session.target.task, session.target.after_join}, console));
   const GdbSessionEnd end = TRY(DebugAt(flags.when, *past, session, console));

@@ -15,6 +15,10 @@ using Why = Pause::Why;
 constexpr std::uint64_t kBreakpointException = 3;
 constexpr std::uint64_t kMostReasonBytes = 4096;
 
+bool Joins(const GateCall& call) {
+  return call.call == std::to_underlying(abi::Call::kJoin) || call.call == std::to_underlying(abi::Call::kRunTests);
+}
+
 bool RunsMain(const JobSpec& job, const TaskId& task) { return task.depth() <= (job.tests ? 1 : 0); }
 
 }  // namespace
@@ -83,6 +87,15 @@ Result<std::vector<Bytes>> Debuggee::ReadWatched(const Stops& stops) const {
   return contents;
 }
 
+Result<Bytes> Debuggee::ReadBlock(BlockIndex block) const {
+  Bytes bytes;
+  for (std::size_t offset = 0; offset < kBlockBytes; offset += kPageBytes) {
+    Append(bytes, TRY(ReadSome(StartOf(block) + offset, kPageBytes)));
+    bytes.resize(offset + kPageBytes);
+  }
+  return bytes;
+}
+
 Result<std::optional<PastTask::Start>> Debuggee::CheckpointAfter(std::chrono::nanoseconds unsaved) {
   if (unsaved_ < unsaved || altered_ || put_off_ || failing_ || !progress_->is_counting()) return std::nullopt;
   if (!TRY(subject_->take_checkpoint())) return std::nullopt;
@@ -91,7 +104,8 @@ Result<std::optional<PastTask::Start>> Debuggee::CheckpointAfter(std::chrono::na
 }
 
 std::chrono::nanoseconds Debuggee::checkpoint_cost() const {
-  return std::max<std::chrono::nanoseconds>(replayer_.last_cost(), std::chrono::microseconds(200));
+  const std::chrono::nanoseconds cost = replayer_.last_cost().count() > 0 ? replayer_.last_cost() : guessed_cost_;
+  return std::max<std::chrono::nanoseconds>(cost, std::chrono::microseconds(200));
 }
 
 Result<bool> Debuggee::Write(abi::Address address, ByteView bytes) try {
@@ -145,6 +159,7 @@ std::unexpected<Error> Debuggee::Leave(Error error) {
   SetStops({});
   watchpoints_->Arm();
   for (const abi::Address address : progress_->tripwires()) tracer().ClearBreakpoint(address);
+  if (probe_) probe_->Detach(program_);
   tracer().SetSteppingOnReturn(false);
   replayer_.KeepSandbox();
   return std::unexpected(std::move(error));
@@ -155,10 +170,13 @@ void Debuggee::Begin(const Subject& subject) {
   watchpoints_.emplace(tracer(), reader());
   progress_.emplace(program_, subject.memory, /*has_own_ticks=*/subject.is_resumed || task_.is_root());
   for (const abi::Address address : progress_->tripwires()) SyncBreakpoint(address);
-  resumed_ = std::chrono::steady_clock::now();
+  // To restore one costs more than to take one, and far more if it has to be fetched.
+  constexpr std::chrono::nanoseconds kMostGuessedCost = std::chrono::milliseconds(100);
+  const auto created = std::exchange(resumed_, std::chrono::steady_clock::now());
+  if (subject.is_resumed) guessed_cost_ = std::min((resumed_ - created) / 2, kMostGuessedCost);
   if (target_.after_evaluation) {
-    if (Result<SignalProbe> probe = SignalProbe::Attach(program_, tracer())) {
-      probe_.emplace(*probe).StopAfter(*target_.after_evaluation);
+    if (const auto symbols = SignalProbe::Symbols::Of(program_)) {
+      probe_.emplace(AttachProbe(*symbols)).StopAfter(*target_.after_evaluation);
     }
   }
   started_ = is_at_checkpoint_ = subject.is_resumed;
@@ -191,7 +209,7 @@ Debuggee::Next Debuggee::OnTimer() {
 }
 
 Result<Children::Joined> Debuggee::Join(const abi::Join& join) {
-  if (last_call_.call == std::to_underlying(abi::Call::kJoin)) driver_.OnJoin(*this, ++joins_);
+  if (Joins(last_call_)) driver_.OnJoin(*this, ++joins_);
   auto joined = split_join_ ? split_join_->JoinRest(subject_->children, join) : subject_->children.Join(join);
   driver_.OnJoin(*this, std::nullopt);
   return joined;
@@ -215,9 +233,11 @@ Result<std::optional<Pause>> Debuggee::PauseBefore(const GateCall& call) try {
     const std::string text = TRY(memory.ReadText(write.text));
     driver_.OnText(JobStreamOf(write.stream),
                    AsBytes(text).subspan(std::min(text.size(), std::exchange(unsent_bytes_shown_, 0))));
-  } else if (which == abi::Call::kJoin && joins_ + 1 == target_.before_join &&
-             !std::exchange(has_paused_before_join_, true)) {
+  } else if (Joins(call) && joins_ + 1 == target_.before_join && !std::exchange(has_paused_before_join_, true)) {
     return Pause{Why::kBeforeJoin};
+  } else if (which == abi::Call::kRunTests && split_join_) {
+    split_join_.reset();  // Tests change none of the root's memory, so it is now as at each of their steps.
+    return Pause{Why::kJoinedPart};
   } else if (which == abi::Call::kJoin && split_join_) {
     if (TRY(split_join_->JoinFirstPart(subject_->children, TRY(memory.Read<abi::Join>(call.arguments))))) {
       return Pause{split_join_->will_just_return() ? Why::kJoined : Why::kJoinedPart};

@@ -10,7 +10,7 @@
 #include "tools/debug/split_join.h"
 #include "tools/debug/watchpoints.h"
 #include "tools/replay/past_task.h"
-#include "tools/signals/probe.h"
+#include "tools/signals/probed_replay.h"
 
 namespace tine {
 
@@ -55,6 +55,10 @@ class Debuggee final : private Inspector {
   Result<Bytes> ReadSome(abi::Address address, std::uint64_t size_bytes) const;
   ReadMemory reader() const;
   Result<std::vector<Bytes>> ReadWatched(const Stops& stops) const;
+  Result<std::vector<Region>> ListRegions() const { return subject_->list_regions(); }
+  Result<Bytes> ReadBlock(BlockIndex block) const;  // With zeros for pages that it has protected.
+  // At a pause: has a probe work out the time and the traced signals, which changes nothing.
+  Result<> Sample(const Watched& watched, bool asks_time, const std::function<Result<>(const HaltedTask&)>& look);
   // False if the task could not write there.
   Result<bool> Write(abi::Address address, ByteView bytes);
   // Call this on changing its memory or registers. See AlteredHost for what follows.
@@ -92,6 +96,9 @@ class Debuggee final : private Inspector {
   void Begin(const Subject& subject) override;
   Next Intercept(const Stop& stop) override;
   Result<Children::Joined> Join(const abi::Join& join) override;
+
+  SignalProbe AttachProbe(const SignalProbe::Symbols& symbols) const;
+  Result<> RunProbe(const SignalProbe& probe);
 
   Next OnCall(const GateCall& call);
   Result<std::optional<Pause>> PauseBefore(const GateCall& call);
@@ -140,7 +147,8 @@ class Debuggee final : private Inspector {
   std::optional<abi::Address> lifted_;  // A breakpoint, for one instruction.
   std::uint64_t trap_count_ = 0;
   std::chrono::nanoseconds unsaved_{};
-  std::chrono::steady_clock::time_point resumed_;
+  std::chrono::steady_clock::time_point resumed_ = std::chrono::steady_clock::now();
+  std::chrono::nanoseconds guessed_cost_{};  // Of a checkpoint.
   InsistentTimer alarm_{[this] { subject_->sandbox.Interrupt(); }};
 };
 

@@ -18,6 +18,7 @@ constexpr char kOk[] = "OK";
 constexpr char kError[] = "E01";
 constexpr char kInterrupted[] = "T02";
 constexpr char kUnsupported[] = "";
+constexpr std::string_view kMonitorPrefix = "qRcmd,";
 
 // gdb has numbers of its own.
 int GdbSignal(int signal) {
@@ -61,15 +62,18 @@ std::uint64_t ThreadLocalBytes(const ElfFile& elf) {
   return (range.size() + alignment - 1) / alignment * alignment;
 }
 
-std::string ListCheckpoints(const PastTask& task) {
-  std::string text;
-  for (const auto& [position, checkpoint, blobs] : task.starts()) {
-    if (!checkpoint) continue;
-    text += fmt::format("checkpoint after {:.2f} s{}{}\n", std::chrono::duration<double>(checkpoint->work).count(),
-                        position.time ? fmt::format(", at time {}", *position.time) : "",
-                        position.progress == TaskPosition::kFailing ? ", at the failure" : "");
-  }
-  return text.empty() ? "no checkpoints\n" : text;
+// Of the packet "m".
+abi::Buffer PlaceToRead(std::string_view packet) {
+  packet.remove_prefix(1);
+  const abi::Address address = TakeHexField(packet);
+  return {address, std::min(TakeHexField(packet), GdbLink::kMostPacketBytes / 2)};
+}
+
+bool IsConstant(const Program& program, abi::Buffer place) {
+  return std::ranges::any_of(program.segments(), [&](const Segment& segment) {
+    return segment.access != Segment::Access::kWrite && segment.range.Contains(place.address) &&
+           place.size <= segment.range.end - place.address;
+  });
 }
 
 }  // namespace
@@ -83,6 +87,7 @@ GdbServer::GdbServer(Fd socket, std::function<void()> on_gone, std::function<voi
 Result<> GdbServer::Show(Debuggee& debuggee) {
   const std::lock_guard lock(mutex_);
   debuggee_ = &debuggee;
+  glimpse_.reset();
   sandbox_ = Process::Find(debuggee.tracer().pid());
   return sandbox_ ? Result<>() : FailWithErrno("cannot find the task's sandbox");
 }
@@ -95,7 +100,15 @@ Result<GdbServer::Request> GdbServer::Serve(const Pause& pause) {
     if (pause.why == Why::kFailure) Say("the task fails: " + pause.reason);
     link_.Send(stop_reply_);
   }
-  while (const std::optional<std::string> packet = link_.Receive()) {
+  while (const std::optional<std::string> packet =
+             unanswered_ ? std::exchange(unanswered_, std::nullopt) : link_.Receive()) {
+    if (glimpse_ && NeedsMoreThanGlimpse(*packet)) {
+      unanswered_ = packet;
+      return Request{kCatchUp};
+    }
+    if (packet->starts_with(kMonitorPrefix)) {
+      return Request{.kind = kMonitor, .command = std::string(AsText(FromHex(packet->substr(kMonitorPrefix.size()))))};
+    }
     const char command = packet->empty() ? '\0' : packet->front();
     if (command == 'k') break;
     const bool goes_back = packet == "bc" || packet == "bs";
@@ -115,6 +128,30 @@ Result<GdbServer::Request> GdbServer::Serve(const Pause& pause) {
     if (command == 'D') return Request{kDetach};
   }
   return Request{kLeave};
+}
+
+bool GdbServer::NeedsMoreThanGlimpse(std::string_view packet) const {
+  if (packet.starts_with('m')) {
+    const abi::Buffer place = PlaceToRead(packet);
+    return !glimpse_->Read(place.address, place.size) && !IsConstant(debuggee_->program(), place);
+  }
+  if (packet.starts_with('b')) return !glimpse_->ReadWatched(debuggee_->stops());
+  return packet.starts_with(kMonitorPrefix) || packet.find_first_of("cCsSPMD") == 0;
+}
+
+Result<std::vector<Bytes>> GdbServer::ReadWatched() const {
+  const Stops stops = debuggee_->stops();
+  return glimpse_ ? *glimpse_->ReadWatched(stops) : debuggee_->ReadWatched(stops);
+}
+
+bool GdbServer::EndInterruptions() {
+  const std::lock_guard lock(mutex_);
+  return !std::exchange(interruption_, {}).stop_requested();
+}
+
+void GdbServer::Reply(const Result<std::string>& text) {
+  const std::lock_guard lock(mutex_);
+  link_.Send(ToHex(AsBytes((text ? *text : "error: " + text.error().message) + "\n")));
 }
 
 void GdbServer::ReportEnd(const Result<TaskResult>& result) {
@@ -139,16 +176,16 @@ Result<std::string> GdbServer::Answer(std::string_view packet) {
     case '?':
       return stop_reply_;
     case 'g':
-      return ToHex(ReadRegisters(*debuggee_));
+      return glimpse_ ? ToHex(glimpse_->registers()) : ToHex(ReadRegisters(*debuggee_));
     case 'P': {
       const std::uint64_t number = TakeHexField(rest);
       WriteRegister(*debuggee_, number, FromHex(rest));
       return kOk;
     }
     case 'm': {
-      const abi::Address address = TakeHexField(rest);
-      const std::uint64_t size_bytes = std::min(TakeHexField(rest), GdbLink::kMostPacketBytes / 2);
-      const Bytes bytes = TRY(debuggee_->ReadSome(address, size_bytes));
+      const auto [address, size_bytes] = PlaceToRead(packet);
+      const std::optional<Bytes> glimpsed = glimpse_ ? glimpse_->Read(address, size_bytes) : std::nullopt;
+      const Bytes bytes = glimpsed ? *glimpsed : TRY(debuggee_->ReadSome(address, size_bytes));
       return bytes.empty() ? kError : ToHex(bytes);
     }
     case 'M': {
@@ -177,10 +214,6 @@ std::string GdbServer::AnswerQuery(std::string_view packet) const {
         "PacketSize={:x};QStartNoAckMode+;qXfer:features:read+;qXfer:libraries-svr4:read+;swbreak+;ReverseContinue+;"
         "ReverseStep+",
         GdbLink::kMostPacketBytes);
-  }
-  if (take("qRcmd,")) {
-    const bool is_known = AsText(FromHex(packet)) == "checkpoints";
-    return ToHex(AsBytes(is_known ? ListCheckpoints(debuggee_->task()) : "there is only `monitor checkpoints`\n"));
   }
   if (take("QStartNoAckMode")) return kOk;
   if (take("qAttached")) return "0";  // So gdb kills the task when it quits.

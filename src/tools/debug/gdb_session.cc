@@ -1,6 +1,7 @@
 #include "tools/debug/gdb_session.h"
 
-#include "base/threads.h"
+#include "tools/debug/core_file.h"
+#include "tools/debug/ending.h"
 #include "tools/debug/gdb_process.h"
 #include "tools/debug/gdb_server.h"
 #include "tools/debug/instant_search.h"
@@ -14,61 +15,47 @@ using Request = GdbServer::Request;
 
 constexpr std::chrono::milliseconds kShortestBetweenCheckpoints{100};
 constexpr int kTimePerCheckpointCost = 30;
+const Pause kEndOfJump = {.why = Why::kGlance};  // gdb takes it for the end of a step.
 
-// Lets another thread end the execution that gdb sees. A join cannot be left half done, so to interrupt one is to end
-// that execution, and bring another to just before it.
-class Ending {
- public:
-  std::stop_token Begin() {
-    const MutexLock lock(mutex_);
-    if (!is_for_good_) stop_ = {};
-    join_ = interrupted_join_ = std::nullopt;
-    return stop_.get_token();
-  }
-  void SetJoin(std::optional<std::uint64_t> number) {
-    const MutexLock lock(mutex_);
-    join_ = number;
-  }
-  std::optional<std::uint64_t> interrupted_join() {
-    const MutexLock lock(mutex_);
-    return interrupted_join_;
-  }
+// Its first word, and the rest.
+std::pair<std::string_view, std::string_view> SplitCommand(std::string_view command) {
+  const std::size_t space = std::min(command.find(' '), command.size());
+  return {command.substr(0, space), command.substr(std::min(space + 1, command.size()))};
+}
 
-  void EndAll() {
-    const MutexLock lock(mutex_);
-    is_for_good_ = true;
-    stop_.request_stop();
+std::string ListCheckpoints(const PastTask& task) {
+  std::string text;
+  for (const auto& [position, checkpoint, blobs] : task.starts()) {
+    if (!checkpoint) continue;
+    text += fmt::format("{}checkpoint after {:.2f} s{}{}", text.empty() ? "" : "\n",
+                        std::chrono::duration<double>(checkpoint->work).count(),
+                        position.time ? fmt::format(", at time {}", *position.time) : "",
+                        position.progress == TaskPosition::kFailing ? ", at the failure" : "");
   }
-  void EndIfInJoin() {
-    const MutexLock lock(mutex_);
-    if (join_ && stop_.request_stop()) interrupted_join_ = join_;
-  }
+  return text.empty() ? "no checkpoints" : text;
+}
 
- private:
-  Mutex mutex_;
-  std::stop_source stop_ GUARDED_BY(mutex_);
-  bool is_for_good_ GUARDED_BY(mutex_) = false;
-  std::optional<std::uint64_t> join_ GUARDED_BY(mutex_);
-  std::optional<std::uint64_t> interrupted_join_ GUARDED_BY(mutex_);
-};
-
-// To go back, it has the Rewinder find the instant, ends the execution that gdb sees, and brings a new one there.
+// To go back, it has the Rewinder find the instant, and shows gdb a glimpse of that. Once gdb needs more, it ends the
+// execution that it has, and brings a new one there.
 class GdbDriver final : public Debuggee::Driver {
  public:
-  GdbDriver(PastTask& task, const GdbSession& session)
-      : session_(session), replayer_(task, /*is_paced=*/false), rewinder_(task, target_) {}
+  GdbDriver(PastTask& task, const GdbSession& session) : session_(session) { SetTarget(task, session.target); }
 
   Result<GdbSessionEnd> Run() {
-    Result<TaskResult> result = Debuggee::RunFromBefore(replayer_, session_.start, target_, *this, ending_.Begin());
+    Result<TaskResult> result =
+        Debuggee::RunFromBefore(*replayer_, session_.start, session_.target, *this, ending_.Begin());
     while (true) {
       if (const std::optional<std::uint64_t> join = ending_.interrupted_join()) {
         target_.before_join = join;
+        SetTarget(replayer_->task(), target_);
         is_returning_to_join_ = true;
         now_ = {};
-        const PastTask::Start start = replayer_.task().LastBefore(TaskPosition::kFailing);
-        result = Debuggee::RunFromBefore(replayer_, start, target_, *this, ending_.Begin());
+        const PastTask::Start start = replayer_->task().LastBefore(TaskPosition::kFailing);
+        result = Debuggee::RunFromBefore(*replayer_, start, target_, *this, ending_.Begin());
       } else if (const std::optional<Instant> destination = std::exchange(destination_, std::nullopt)) {
-        result = search_.emplace(replayer_, target_, *destination, ending_.Begin()).Reach(*this);
+        result = search_.emplace(*replayer_, target_, *destination, ending_.Begin()).Reach(*this);
+      } else if (jump_) {
+        result = Jump();
       } else {
         break;
       }
@@ -84,9 +71,11 @@ class GdbDriver final : public Debuggee::Driver {
   Result<Resume> OnPause(Debuggee& debuggee, const Pause& pause) override {
     if (landing_) return Land(debuggee, pause, *std::exchange(landing_, std::nullopt));
     if (!gdb_ || server_) TRY(Follow(debuggee, pause));
+    if (jump_) return jump_->target.IsAt(pause) ? Arrive(debuggee) : WithGlances(debuggee, {});
     if (is_returning_to_join_) return pause.why == Why::kBeforeJoin ? ShowInterruptedJoin(debuggee) : Resume();
     if (!gdb_ && session_.target.IsAt(pause)) {
-      target_.after_evaluation.reset();
+      // From a failure the only way is back. So that is made short while the user looks around.
+      if (session_.start.position.progress == TaskPosition::kFailing) rewinder_->Prepare(now_);
       TRY(StartGdb(debuggee, pause));
       if (server_) return Serve(debuggee, pause);
     }
@@ -98,10 +87,10 @@ class GdbDriver final : public Debuggee::Driver {
   }
 
   void OnJoin(const Debuggee& debuggee, std::optional<std::uint64_t> number) override {
-    ending_.SetJoin(debuggee.is_altered() || is_returning_to_join_ ? std::nullopt : number);
+    ending_.SetJoin(debuggee.is_altered() || is_returning_to_join_ || jump_ ? std::nullopt : number);
   }
 
-  bool wants_text() const override { return gdb_ && !is_returning_to_join_; }
+  bool wants_text() const override { return gdb_ && !is_returning_to_join_ && !jump_; }
   void OnText(abi::Stream stream, ByteView text) override {
     if (wants_text()) session_.on_text(stream, text);
   }
@@ -111,6 +100,14 @@ class GdbDriver final : public Debuggee::Driver {
   }
 
  private:
+  void SetTarget(PastTask& task, DebugTarget target) {
+    target.after_evaluation.reset();  // Only the first way there needs a probe.
+    target_ = std::move(target);
+    search_.reset();
+    if (!replayer_ || &replayer_->task() != &task) replayer_.emplace(task, /*is_paced=*/false);
+    rewinder_.emplace(task, target_);
+  }
+
   Result<> StartGdb(Debuggee& debuggee, const Pause& first) {
     gdb_ = TRY(GdbProcess::Start(debuggee.program(), session_.target, first, session_.gdb_arguments));
     Fd socket = gdb_->TakeSocket();
@@ -151,18 +148,105 @@ class GdbDriver final : public Debuggee::Driver {
         was_on_breakpoint_ = stops_.breakpoints.contains(debuggee.tracer().registers()[REG_RIP]);
         return WithGlances(debuggee, resume_ = request.resume);
       }
+      if (request.kind == Request::Kind::kCatchUp) return LeaveFor({.instant = now_, .pause = {.why = Why::kGlance}});
+      if (request.kind == Request::Kind::kMonitor) {
+        server.Reply(Monitor(debuggee, request.command));
+        continue;
+      }
       if (request.kind != Request::Kind::kGoBack) {
         detached_ = request.kind == Request::Kind::kDetach;
         server_.reset();
         debuggee.SetStops({});
         return RunOnAlone({.why = Why::kStep});
       }
+      if (const std::optional<std::string> aim = std::exchange(aim_, std::nullopt)) {
+        if (const Result<DebugMoment> found = FindDestination(debuggee, *aim); !found) {
+          NoteNoArrival(found.error());
+        } else {
+          jump_ = *found;
+          return Fail(ErrorKind::kCancelled, "gdb goes to another time");
+        }
+        pause = kEndOfJump;
+        continue;
+      }
+      watched_contents_ = TRY(server.ReadWatched());
       const Result<Rewinder::Landing> landing = FindWayBack(debuggee, request.resume.step, server);
-      if (landing) return LeaveFor(debuggee, *landing);
+      if (landing) {
+        const auto contents = landing->glimpse ? landing->glimpse->ReadWatched(stops_) : std::nullopt;
+        if (!contents || debuggee.is_altered()) return LeaveFor(*landing);
+        now_ = landing->instant;
+        pause = WithChangedWatch(landing->pause, *contents);
+        server.ShowGlimpse(landing->glimpse);
+        continue;
+      }
       const bool is_interrupted = landing.error().kind == ErrorKind::kCancelled;
       if (!is_interrupted) server.Say("cannot go back: " + landing.error().message);
       pause = {.why = is_interrupted ? Why::kInterrupt : Why::kNoHistory};
     }
+  }
+
+  // gdb can be interrupted only while it takes the task to be running. So for a command that moves the task,
+  // gdb_setup.py says `aim`, has it step back, and then asks for its `arrival`.
+  Result<std::string> Monitor(Debuggee& debuggee, std::string_view command) {
+    const auto [verb, rest] = SplitCommand(command);
+    aim_.reset();
+    if (verb == "checkpoints") return ListCheckpoints(debuggee.task());
+    if (verb == "core") return TRY(WriteCoreFile(debuggee, rest)).native();
+    if (verb == "time") return TRY(session_.signals)->TellTime(debuggee);
+    if (verb == "peek") return TRY(session_.signals)->Peek(debuggee, rest);
+    if (verb == "place") return TRY(session_.signals)->TellPlace(debuggee, rest);
+    if (verb == "arrival") return arrival_;
+    if (verb != "aim") return Fail(ErrorKind::kBadInput, "there is only `monitor checkpoints`; see also `help tine`");
+    aim_ = rest;
+    NoteNoArrival({ErrorKind::kCancelled});
+    return "";
+  }
+
+  Result<DebugMoment> FindDestination(Debuggee& debuggee, std::string_view aim) {
+    const auto [verb, rest] = SplitCommand(aim);
+    SignalCommands& signals = *TRY(session_.signals);
+    const std::stop_token stop = server_->interruption();
+    DebugMoment found = TRY(verb == "time" ? signals.FindTime(rest, stop)
+                                           : signals.FindCondition(debuggee, rest, verb == "until", stop));
+    if (session_.run_to_end && found.target.task != target_.task) {
+      return Fail(ErrorKind::kBadInput, "that is before the task was forked, which --out does not allow");
+    }
+    if (debuggee.is_altered()) found.description += "; all that gdb had changed in it is undone";
+    return found;
+  }
+
+  void NoteNoArrival(const Error& why) {
+    arrival_ = Fail(why.kind, "{}; the task stays where it was",
+                    why.kind == ErrorKind::kCancelled ? "interrupted" : why.message);
+  }
+
+  // If it does not arrive, another execution is brought to where the last one was.
+  Result<TaskResult> Jump() {
+    const DebugMoment to = *jump_;
+    PastTask& left_task = replayer_->task();
+    const DebugTarget left_target = target_;
+    const Instant left = std::exchange(now_, {});
+    SetTarget(*to.task, to.target);
+    const std::stop_token stop = ending_.Begin();
+    jump_interruption_.emplace(server_->interruption(), [this] { ending_.EndThis(); });
+    Result<TaskResult> result = Debuggee::RunFromBefore(*replayer_, to.start, to.target, *this, stop);
+    if (!jump_interruption_) return result;
+    jump_interruption_.reset();
+    jump_.reset();
+    NoteNoArrival(result ? Error{ErrorKind::kAbort, "two replays of the task differ; try `tine replay`"}
+                         : result.error());
+    SetTarget(left_task, left_target);
+    replayer_.emplace(left_task, /*is_paced=*/false);  // Its sandbox may have been killed.
+    return LeaveFor({.instant = left, .pause = kEndOfJump});
+  }
+
+  Result<Resume> Arrive(Debuggee& debuggee) {
+    if (!server_->EndInterruptions()) return Fail(ErrorKind::kCancelled, "interrupted");
+    jump_interruption_.reset();
+    arrival_ = std::exchange(jump_, std::nullopt)->description;
+    debuggee.SetStops(stops_);
+    TRY(server_->Show(debuggee));
+    return Serve(debuggee, kEndOfJump);
   }
 
   Result<Rewinder::Landing> FindWayBack(Debuggee& debuggee, bool by_one_step, GdbServer& server) {
@@ -173,28 +257,30 @@ class GdbDriver final : public Debuggee::Driver {
       if (has_moved) return Rewinder::Landing{.instant = now_, .pause = {.why = Why::kNoHistory}};
     }
     const std::stop_token interruption = server.interruption();
-    return by_one_step ? rewinder_.StepBack(now_, interruption)
-                       : rewinder_.ContinueBack(now_, debuggee.stops(), interruption);
+    return by_one_step ? rewinder_->StepBack(now_, stops_, interruption)
+                       : rewinder_->ContinueBack(now_, stops_, interruption);
   }
 
-  Result<Resume> LeaveFor(Debuggee& debuggee, const Rewinder::Landing& landing) {
-    watched_contents_ = TRY(debuggee.ReadWatched(stops_));
+  Pause WithChangedWatch(const Pause& shown, const std::vector<Bytes>& contents) const {
+    for (std::size_t i = 0; i < contents.size() && shown.why == Why::kStep; ++i) {
+      if (contents[i] != watched_contents_[i]) return {.why = Why::kWatch, .watched = stops_.watches[i].range.begin};
+    }
+    return shown;
+  }
+
+  std::unexpected<Error> LeaveFor(const Rewinder::Landing& landing) {
     destination_ = landing.instant;
     landing_ = landing.pause;
     return Fail(ErrorKind::kCancelled, "gdb goes back");
   }
 
-  Result<Resume> Land(Debuggee& debuggee, const Pause& pause, Pause shown) {
+  Result<Resume> Land(Debuggee& debuggee, const Pause& pause, const Pause& shown) {
     now_ = search_->goal();
     if (now_.sightings.empty()) now_.Advance(TRY(Sighting::Of(debuggee, pause)));
     registers_now_ = GeneralRegisters(debuggee);
     debuggee.SetStops(stops_);
-    const std::vector<Bytes> contents = TRY(debuggee.ReadWatched(stops_));
-    for (std::size_t i = 0; i < contents.size() && shown.why == Why::kStep; ++i) {
-      if (contents[i] != watched_contents_[i]) shown = {.why = Why::kWatch, .watched = stops_.watches[i].range.begin};
-    }
     TRY(server_->Show(debuggee));
-    return Serve(debuggee, shown);
+    return Serve(debuggee, WithChangedWatch(shown, TRY(debuggee.ReadWatched(stops_))));
   }
 
   // Once gdb has left.
@@ -219,10 +305,10 @@ class GdbDriver final : public Debuggee::Driver {
   }
 
   const GdbSession& session_;
-  DebugTarget target_ = session_.target;
+  DebugTarget target_;
   Ending ending_;
-  PastTask::Replayer replayer_;
-  Rewinder rewinder_;
+  std::optional<PastTask::Replayer> replayer_;
+  std::optional<Rewinder> rewinder_;
   std::unique_ptr<GdbProcess> gdb_;
   std::optional<GdbServer> server_;  // While gdb is connected.
   bool detached_ = false;
@@ -231,6 +317,8 @@ class GdbDriver final : public Debuggee::Driver {
   Bytes registers_now_;
   Resume resume_;  // As gdb last asked.
   bool was_on_breakpoint_ = false;
+  std::optional<std::string> aim_;
+  Result<std::string> arrival_;
 
   // Between one execution and the next.
   bool is_returning_to_join_ = false;
@@ -239,17 +327,12 @@ class GdbDriver final : public Debuggee::Driver {
   Stops stops_;
   std::vector<Bytes> watched_contents_;
   std::optional<InstantSearch> search_;
+  std::optional<DebugMoment> jump_;
+  std::optional<std::stop_callback<std::function<void()>>> jump_interruption_;
 };
 
 }  // namespace
 
-Result<GdbSessionEnd> Debug(PastTask& task, const GdbSession& session) {
-  // From a failure the only way is back. So that is made short while the user looks around.
-  std::jthread preparing;
-  if (session.start.position.progress == TaskPosition::kFailing) {
-    preparing = StartThread([&task](const std::stop_token& stop) { task.PrepareLastStretch(stop); });
-  }
-  return GdbDriver(task, session).Run();
-}
+Result<GdbSessionEnd> Debug(PastTask& task, const GdbSession& session) { return GdbDriver(task, session).Run(); }
 
 }  // namespace tine

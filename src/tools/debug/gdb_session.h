@@ -1,7 +1,7 @@
 // What `tine debug` does.
 #pragma once
 
-#include "tools/debug/debuggee.h"
+#include "tools/debug/signal_commands.h"
 
 namespace tine {
 
@@ -9,7 +9,8 @@ struct GdbSession {
   DebugTarget target;
   PastTask::Start start;  // It is not after the target.
   std::vector<std::string> gdb_arguments;
-  bool run_to_end = false;  // Once gdb has left it.
+  Result<SignalCommands*> signals;  // Or why the task has none.
+  bool run_to_end = false;          // Once gdb has left it.
   std::function<void(abi::Stream stream, ByteView text)> on_text;
 };
 

@@ -1,6 +1,7 @@
 """What gdb runs before the user's own commands: it connects to the task, and takes it to the user's code."""
 
 import contextlib
+import os
 import sys
 
 import gdb
@@ -133,6 +134,125 @@ class Needless(gdb.Command):
         raise gdb.GdbError(f"tine: {self.instead}")
 
 
+def ask(question):
+    """Of `tine debug`, which is at the other end."""
+    if gdb.selected_thread() is None:
+        raise gdb.GdbError("tine: the task has exited; open it again, with --end or --time")
+    answer = run(f"monitor {question}").rstrip("\n")
+    if answer.startswith("error: "):
+        raise gdb.GdbError("tine: " + answer.removeprefix("error: "))
+    return answer
+
+
+@contextlib.contextmanager
+def without_breakpoints():
+    """A watchpoint that is enabled again reads its value anew."""
+    enabled = [each for each in gdb.breakpoints() if each.enabled]
+    for each in enabled:
+        each.enabled = False
+    try:
+        yield
+    finally:
+        for each in enabled:
+            if each.is_valid():
+                each.enabled = True
+
+
+def show_users_frame():
+    (users_frame() or gdb.newest_frame()).select()
+    gdb.execute("frame")
+
+
+def go(aim):
+    with without_breakpoints(), quietly():
+        ask(f"aim {aim}")
+        with gdb.with_parameter("exec-direction", "forward"):
+            run("reverse-stepi")  # However far, and whichever way, that is.
+            arrival = ask("arrival")
+            if "after its evaluation" in arrival:
+                return_from_join()
+    gdb.write(f"tine: {arrival}\n")
+    show_users_frame()
+    gdb.execute("display")
+
+
+def time_command(time):
+    """Show the simulated time, or go to one.
+Usage: tine time [T | end]
+T is after the last evaluation at or before that time, as for `tine debug --time`."""
+    if time:
+        go(f"time {time}")
+    else:
+        gdb.write(ask("time") + "\n")
+
+
+def peek_command(names):
+    """Print signals by their RTL names.
+Usage: tine peek NAME...
+For example: tine peek tb.cpu.regs[5] tb.cpu.pc[11:4]"""
+    for name in names.split() or [""]:
+        gdb.write(f"{name} = {ask(f'peek {name}')}\n")
+
+
+def watch_command(name):
+    """Set a watchpoint on the bytes that hold a signal.
+Usage: tine watch NAME"""
+    address, size = ask(f"place {name}").split()
+    kind = {"1": "char*", "2": "short*", "4": "int*", "8": "long*"}.get(size, f"char(*)[{size}]")
+    gdb.execute(f"watch -location *(unsigned {kind}){address}")
+
+
+def until_command(condition):
+    """Go to the next time at which a condition on signals is true.
+Usage: tine until CONDITION
+For example: tine until tb.valid && tb.cpu.pc[11:0] == 'h1f0"""
+    go(f"until {condition}")
+
+
+def reverse_until_command(condition):
+    """Go back to the last time at which a condition on signals was true.
+Usage: tine reverse-until CONDITION
+For example: tine reverse-until tb.cpu.regs[5] != 'hdead"""
+    go(f"reverse-until {condition}")
+
+
+def core_command(name):
+    """Save the task as a core file, and the run's program beside it.
+Usage: gcore [FILE]"""
+    path = os.path.abspath(os.path.expanduser(name or "core"))
+    gdb.write(f"tine: saved; open it with: gdb {ask(f'core {path}')} {path}\n")
+
+
+def add_command(name, function, completion=gdb.COMPLETE_NONE):
+    members = {"__doc__": function.__doc__, "invoke": lambda self, arguments, from_tty: function(arguments.strip())}
+    type(name, (gdb.Command,), members)(name, gdb.COMMAND_RUNNING, completion)
+
+
+class Tine(gdb.Command):
+    """Go to simulated times, and look at signals by their RTL names."""
+
+
+class SignalFunction(gdb.Function):
+    """A signal's value, by its RTL name: $signal("tb.cpu.pc"). Unless it is a word of at most 64 bits, it is text."""
+
+    def invoke(self, name):
+        text = ask(f"peek {name.string()}")
+        is_word = text.startswith("0x") and len(text) <= len("0x") + 16
+        return gdb.Value(int(text, 16)).cast(gdb.lookup_type("unsigned long")) if is_word else text
+
+
+def add_commands():
+    Tine("tine", gdb.COMMAND_RUNNING, prefix=True)
+    add_command("tine time", time_command)
+    add_command("tine peek", peek_command)
+    add_command("tine watch", watch_command)
+    add_command("tine until", until_command)
+    add_command("tine reverse-until", reverse_until_command)
+    for name in ("generate-core-file", "gcore"):
+        add_command(name, core_command, gdb.COMPLETE_FILENAME)
+    SignalFunction("signal")
+
+
 def load_printers():
     """gdb finds them by the name of the shared library, which a static program lacks."""
     sys.path.append("/usr/share/gcc/python")
@@ -148,8 +268,7 @@ def begin(program, socket, go_to_users_code):
     for setting in ("sysroot /", "remotetimeout unlimited", "breakpoint always-inserted on", "non-stop off"):
         run(f"set {setting}")
     Needless("record", "the whole task is recorded already, so reverse-continue and the like work anywhere")
-    for name in ("generate-core-file", "gcore"):
-        Needless(name, "no core file can be made; `tine export` saves the run, in which `tine debug` shows any moment")
+    add_commands()
     run(f"file {program}")
     load_printers()
     gdb.events.stop.connect(on_stop)
@@ -160,5 +279,4 @@ def begin(program, socket, go_to_users_code):
         except gdb.error as error:
             gdb.write(f"tine: cannot find the program's own code: {error}\n", gdb.STDERR)
     if gdb.selected_thread() is not None:
-        (users_frame() or gdb.newest_frame()).select()
-        gdb.execute("frame")
+        show_users_frame()

@@ -12,6 +12,7 @@ using Why = Pause::Why;
 // Of the time between checkpoints, to the cost of one. While it skips they are few, since each sprint is shorter.
 constexpr int kTimePerCost = 10;
 constexpr int kTimePerCostWhileSkipping = 2;
+constexpr std::chrono::milliseconds kNearEnd{40};  // Two of the Skipper's looks.
 constexpr std::chrono::milliseconds kLongWithoutLandmark{1};
 constexpr unsigned kMostLosses = 2;
 constexpr std::chrono::seconds kLongestTick{5};  // A longer one may be a hang.
@@ -106,10 +107,12 @@ Result<Resume> InstantSearch::OnPause(Debuggee& debuggee, const Pause& pause) {
   if (!pass_.skipper) {
     pass_.skipper = std::make_unique<Skipper>(last_progress_, patience_, /*may_skip_last_tick=*/!stops_.empty(),
                                               [&debuggee] { return debuggee.processor_time(); });
+    pass_.first_progress = progress;
+    pass_.began = debuggee.processor_time();
     TRY(BeginSearching(debuggee, progress));
   }
   if (is_skipping()) pass_.shortcuts_before = pass_.shortcuts_made;
-  if (!MayBePastGoal(progress)) TRY(CheckpointIfDue(debuggee, pause));
+  if (!MayBePastGoal(progress)) TRY(CheckpointIfDue(debuggee, pause, progress));
   const bool is_event = pause.why != Why::kGlance && pause.why != Why::kInterrupt;
   if (is_event) TRY(Notice(debuggee, pause));
   if (!is_event) pass_.last_glance = debuggee.tracer().registers()[REG_RIP];
@@ -120,7 +123,12 @@ Result<Resume> InstantSearch::OnPause(Debuggee& debuggee, const Pause& pause) {
   }
   if (pass_.sightings_passed == goal_.sightings.size()) return Arrive(debuggee, pause);
   TRY(SkipIfWorthIt(debuggee, pause, progress));
-  return Resume{.passes_breakpoint = is_event, .glance_after = pass_.skipper->time_to_run()};
+  std::chrono::nanoseconds time_to_run = pass_.skipper->time_to_run();
+  // Nothing says how near a failure is, and all since the last checkpoint must be run again.
+  if (last_progress_ == TaskPosition::kFailing) {
+    time_to_run = std::min(time_to_run, kNearEnd + kTimePerCost * debuggee.checkpoint_cost());
+  }
+  return Resume{.passes_breakpoint = is_event, .glance_after = time_to_run};
 }
 
 Result<> InstantSearch::SkipIfWorthIt(Debuggee& debuggee, const Pause& pause, std::uint64_t progress) {
@@ -182,15 +190,25 @@ Result<Resume> InstantSearch::Arrive(Debuggee& debuggee, const Pause& pause) {
   return heir_->OnPause(debuggee, pause);
 }
 
-Result<> InstantSearch::CheckpointIfDue(Debuggee& debuggee, const Pause& pause) {
+bool InstantSearch::IsNearItsEnd(const Debuggee& debuggee, std::uint64_t progress) const {
+  const auto done = static_cast<double>(progress - pass_.first_progress);
+  const auto left = static_cast<double>(last_progress_ - progress);
+  return pass_.first_progress != 0 && left > 0 && left * (debuggee.processor_time() - pass_.began) < done * kNearEnd;
+}
+
+Result<> InstantSearch::CheckpointIfDue(Debuggee& debuggee, const Pause& pause, std::uint64_t progress) {
   if (pause.why != Why::kGlance && pause.why != Why::kBreakpoint) return {};
   int per_cost = kTimePerCost;
   if (is_skipping() && pause.why == Why::kGlance) {
     // Where ticks are no guide, nothing but a checkpoint leads back to where a sprint has ended.
     per_cost = has_overshot_ || pass_.skipper->has_skipped_within_tick() ? 0 : kTimePerCostWhileSkipping;
   }
-  if (const std::optional<PastTask::Start> taken =
-          TRY(debuggee.CheckpointAfter(per_cost * debuggee.checkpoint_cost()))) {
+  std::chrono::nanoseconds unsaved = per_cost * debuggee.checkpoint_cost();
+  // Many more passes will come this way.
+  if (pause.why == Why::kGlance && IsNearItsEnd(debuggee, progress)) {
+    unsaved = std::min(unsaved, kNearEnd + debuggee.checkpoint_cost() / 4);
+  }
+  if (const std::optional<PastTask::Start> taken = TRY(debuggee.CheckpointAfter(unsaved))) {
     goal_.AddShortcut(*taken, pass_.sightings_passed);
     pass_.now.AddShortcut(*taken, pass_.now.sightings.size());
     ++pass_.shortcuts_made;
@@ -218,6 +236,7 @@ Result<> InstantSearch::Notice(Debuggee& debuggee, const Pause& pause) {
                                 pass_.sightings_passed < goal_.sightings.size();
   if (!watched && !is_at_breakpoint) return {};
   pass_.hit = {.watched = is_at_breakpoint ? std::nullopt : watched, .sightings_passed = pass_.sightings_passed};
+  if (is_at_breakpoint && !learns_landmarks_) pass_.hit->glimpse = TRY(Glimpse::Of(debuggee, stops_.watches));
   pass_.hit_index = pass_.now.sightings.size() - 1;
   return {};
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "tools/debug/glimpse.h"
 #include "tools/debug/instant.h"
 #include "tools/debug/skipper.h"
 
@@ -10,8 +11,9 @@ class InstantSearch final : private Debuggee::Driver {
  public:
   struct Hit {
     Instant instant;
-    std::optional<abi::Address> watched;  // Nothing, at a breakpoint.
-    std::size_t sightings_passed = 0;     // Of the goal's.
+    std::optional<abi::Address> watched;     // Nothing, at a breakpoint.
+    std::size_t sightings_passed = 0;        // Of the goal's.
+    std::shared_ptr<const Glimpse> glimpse;  // At a breakpoint of FindLastHit's.
   };
 
   InstantSearch(PastTask::Replayer& replayer, DebugTarget target, Instant goal, std::stop_token stop);
@@ -47,6 +49,8 @@ class InstantSearch final : private Debuggee::Driver {
     std::uint64_t traps_seen = 0;
     std::uint64_t avoidable_traps = 0;
     std::optional<abi::Address> last_glance;
+    std::uint64_t first_progress = 0;
+    std::chrono::nanoseconds began{};
     std::optional<std::chrono::nanoseconds> entered_goals_tick;  // By the task's processor time.
     std::vector<Bytes> watched_contents;
     std::optional<Hit> hit;
@@ -74,7 +78,8 @@ class InstantSearch final : private Debuggee::Driver {
   std::unexpected<Error> EndPass(End end);
   Result<> SkipIfWorthIt(Debuggee& debuggee, const Pause& pause, std::uint64_t progress);
   Result<Resume> Arrive(Debuggee& debuggee, const Pause& pause);
-  Result<> CheckpointIfDue(Debuggee& debuggee, const Pause& pause);
+  Result<> CheckpointIfDue(Debuggee& debuggee, const Pause& pause, std::uint64_t progress);
+  bool IsNearItsEnd(const Debuggee& debuggee, std::uint64_t progress) const;
   Result<> Notice(Debuggee& debuggee, const Pause& pause);
   Result<std::optional<abi::Address>> FindWatchHit(Debuggee& debuggee, const Pause& pause);
   void SettleHit();

@@ -1,5 +1,9 @@
 #pragma once
 
+#include <future>
+#include <thread>
+
+#include "tools/debug/glimpse.h"
 #include "tools/debug/instant.h"
 #include "tools/debug/landmarks.h"
 
@@ -10,28 +14,45 @@ class Rewinder {
  public:
   struct Landing {
     Instant instant;
-    Pause pause;  // kNoHistory, if it has come to the task's beginning.
+    Pause pause;                             // kNoHistory, if it has come to the task's beginning.
+    std::shared_ptr<const Glimpse> glimpse;  // If it has one.
   };
 
-  // Both must outlive it.
-  Rewinder(PastTask& task, const DebugTarget& target);
+  // The task must outlive it.
+  Rewinder(PastTask& task, DebugTarget target);
+
+  // Begins to work out a StepBack from there, on another thread.
+  void Prepare(const Instant& from);
 
   // By one instruction. A call to the node, a join included, is one.
-  Result<Landing> StepBack(const Instant& from, const std::stop_token& stop);
+  Result<Landing> StepBack(const Instant& from, const Stops& stops, const std::stop_token& stop);
   // To a breakpoint, or to just before the instruction that last changed a watched place.
   Result<Landing> ContinueBack(const Instant& from, const Stops& stops, const std::stop_token& stop);
 
  private:
-  // Fills `trace_`.
-  Result<> TraceUpTo(const Instant& end, const std::stop_token& stop);
-  Instant EndOfTrace() const { return trace_.At(trace_.sightings.size() - 1, first_step_ + 1); }
+  // Its sightings from `first_step` on are consecutive instructions, and each of those has a glimpse.
+  struct Trace {
+    bool has_step_before(const Instant& instant) const {
+      return glimpses.size() > 1 && end().sightings == instant.sightings;
+    }
+    Instant end() const { return steps.At(steps.sightings.size() - 1, first_step + 1); }
 
-  const DebugTarget& target_;
+    Instant steps;
+    std::size_t first_step = 0;
+    std::vector<std::shared_ptr<const Glimpse>> glimpses;
+  };
+
+  Result<Trace> TraceUpTo(const Instant& end, const Stops& stops, const std::stop_token& stop);
+  Result<> AwaitPreparation(const std::stop_token& stop);
+
+  const DebugTarget target_;
   PastTask::Replayer replayer_;
   Landmarks landmarks_;
-  // Its sightings from `first_step_` on are consecutive instructions. The last is where the last step back has landed.
-  Instant trace_;
-  std::size_t first_step_ = 0;
+  Trace trace_;  // It ends where the last step back has landed.
+
+  std::vector<Sighting> prepared_for_;
+  std::future<Result<Trace>> prepared_;
+  std::jthread preparing_;
 };
 
 }  // namespace tine

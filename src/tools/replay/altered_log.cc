@@ -1,5 +1,6 @@
 #include "tools/replay/altered_log.h"
 
+#include "execute/task/task_fault.h"
 #include "runs/run/task_log.h"
 
 namespace tine {
@@ -62,7 +63,14 @@ std::unique_ptr<TaskLog> AlteredLog(const TaskId& task, const SavedRun& saved, c
                                     std::function<bool()> is_altered) {
   std::optional<std::chrono::nanoseconds> spare_time;
   if (!ReadsClock(given.ChainOf(task))) spare_time = saved.manifest().spec.submit_time;
-  return std::make_unique<Altered>(ReplayingLog(task, given), spare_time, std::move(is_altered));
+  const auto at_end = [is_altered, was_aborted = saved.manifest().record.status ==
+                                                 RunStatus::kAborted](std::string_view asked_for) {
+    if (!was_aborted || is_altered()) return;
+    throw TaskFault{
+        .reason = fmt::format("the run was aborted, and its log ends here, where the task asks for {}", asked_for),
+        .signal = SIGKILL};
+  };
+  return std::make_unique<Altered>(ReplayingLog(task, given, at_end), spare_time, std::move(is_altered));
 }
 
 }  // namespace tine

@@ -12,6 +12,8 @@ namespace tine {
 //
 // A waveform's writer may ask for the date. Only a task with no readings of its own can be given one: in any other it
 // would take the program's, and move all the later ones up.
+//
+// A task that is unchanged fails where an aborted run's log ends, so that it can be looked at there.
 std::unique_ptr<TaskLog> AlteredLog(const TaskId& task, const SavedRun& saved, const GivenLog& given,
                                     std::function<bool()> is_altered);
 

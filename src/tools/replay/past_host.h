@@ -35,6 +35,7 @@ class PastHost final : public TaskHost {
   Result<> Witness(TaskEvent event) override;
 
   TaskLog& log() override { return *log_; }
+  void set_log(std::unique_ptr<TaskLog> log) { log_ = std::move(log); }
   void Publish(Transcript /*addition*/) override {}
 
  private:
@@ -46,7 +47,7 @@ class PastHost final : public TaskHost {
   const Executions::Caller caller_;
   const OnEvent on_event_;
   PastBlobs blobs_;
-  const std::unique_ptr<TaskLog> log_;
+  std::unique_ptr<TaskLog> log_;
 
   std::size_t grants_taken_ = 0;
   std::map<std::uint32_t, std::size_t> grants_given_;  // By child.

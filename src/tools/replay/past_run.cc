@@ -182,7 +182,7 @@ Result<TaskSpec> PastRun::Reach(const TaskId& task, std::stop_token stop) {
   return state_->executions->SpecOf(task, {std::move(stop)});
 }
 
-std::unique_ptr<TaskHost> PastRun::HostFor(const TaskId& task, std::stop_token stop, PastHost::OnEvent on_event) {
+std::unique_ptr<PastHost> PastRun::HostFor(const TaskId& task, std::stop_token stop, PastHost::OnEvent on_event) {
   return std::make_unique<PastHost>(state_->past(), task, Executions::Caller{std::move(stop)}, std::move(on_event));
 }
 

@@ -38,7 +38,7 @@ class PastRun {
   // For one attempt at a task, with a Runner of the caller's own: its blobs, its logged values and its children's
   // results. `on_event` is called on the Runner's thread, while the task is inside a gate call, and may block it. Step
   // K has just been joined when it is given an event::Joined for the child saved().StepAt(K)->task.
-  std::unique_ptr<TaskHost> HostFor(const TaskId& task, std::stop_token stop, PastHost::OnEvent on_event = {});
+  std::unique_ptr<PastHost> HostFor(const TaskId& task, std::stop_token stop, PastHost::OnEvent on_event = {});
   // The same for the forks of an attempt that has left the record: its children are executed from its own snapshots.
   // At most once.
   std::unique_ptr<TaskHost> HostApartFor(const TaskId& task, std::stop_token stop);

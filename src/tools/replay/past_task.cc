@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error_code.h"
+#include "tools/replay/altered_log.h"
 #include "tools/replay/checkpoint_cache.h"
 
 namespace tine {
@@ -12,7 +13,7 @@ using namespace std::chrono_literals;
 using Start = PastTask::Start;
 
 // Somebody is waiting, and will probably look nearby next.
-constexpr SeriesKeeper::Pace kPace = {.shortest_interval = 250ms, .time_per_cost = 30};
+constexpr SeriesKeeper::Pace kPace = {.shortest_interval = 250ms, .time_per_cost = 15};
 constexpr std::uint64_t kCachedBytesPerCheckpoint = 16 << 20;
 
 Start StartAt(const Checkpoint& checkpoint, std::shared_ptr<BlobSource> blobs) {
@@ -160,24 +161,11 @@ Start PastTask::LastBefore(std::uint64_t progress) const {
 }
 
 Result<TaskResult> PastTask::Replay(const Start& start, Inspector& inspector, const std::stop_token& stop) {
-  const std::unique_ptr<TaskHost> host = past_.HostFor(id_, stop);
+  const std::unique_ptr<PastHost> host = past_.HostFor(id_, stop);
+  host->set_log(AlteredLog(id_, past_.saved(), past_.log(), /*is_altered=*/[] { return false; }));
   Result<TaskResult> result = Replayer(*this, /*is_paced=*/true).Run(start, inspector, *host, stop);
   if (result || result.error().code != ErrorCode::kBadCheckpoint) return result;
   return Replay(LastBefore(start.position.progress), inspector, stop);
-}
-
-void PastTask::PrepareLastStretch(const std::stop_token& stop) {
-  struct UntilEnd final : Inspector {
-    static std::unexpected<Error> Enough() { return Fail(ErrorKind::kCancelled, "it takes no more checkpoints"); }
-    void Begin(const Subject& /*subject*/) override {}
-    Result<std::optional<Stop>> Intercept(const Stop& at) override {
-      const auto* call = std::get_if<GateCall>(&at);
-      if (call != nullptr && call->call == std::to_underlying(abi::Call::kExit)) return Enough();
-      return std::nullopt;
-    }
-    Result<Children::Joined> Join(const abi::Join& /*join*/) override { return Enough(); }
-  } until_end;
-  std::ignore = Replay(LastBefore(TaskPosition::kFailing), until_end, stop);
 }
 
 PastTask::Replayer::Replayer(PastTask& task, bool is_paced)

@@ -44,9 +44,6 @@ class PastTask {
   // earlier start. Either way Inspector::Begin is called once, when all memory is in place.
   Result<TaskResult> Replay(const Start& start, Inspector& inspector, const std::stop_token& stop);
 
-  // Replays the stretch before the task's failure, only for the checkpoints that this leaves.
-  void PrepareLastStretch(const std::stop_token& stop);
-
  private:
   class Packs;
   PastTask(PastRun& past, TaskSpec spec);

@@ -29,10 +29,6 @@ Result<SignalProbe::Symbols> SignalProbe::Symbols::Of(const Program& program) {
                  TRY(find("__wrap_exit", true))};
 }
 
-Result<SignalProbe> SignalProbe::Attach(const Program& program, Tracer& tracer) {
-  return SignalProbe(TRY(Symbols::Of(program)), tracer);
-}
-
 SignalProbe::SignalProbe(const Symbols& symbols, Tracer& tracer) : symbols_(symbols), tracer_(&tracer) {
   const ByteView code(tine_probe_begin, tine_probe_end);
   entries_ = ElementsOf<probe::Entries>(code.first(sizeof entries_))[0];
@@ -83,6 +79,7 @@ Result<> SignalProbe::Watch(const Watched& watched) {
   std::uint64_t words = 0;
   for (const probe::Span& span : watched.spans) words += span.words;
   TRY(Place(watched.spans, shared_->spans));
+  TRY(Place(watched.condition, shared_->condition));
   TRY(Allocate(words * kWordBytes, shared_->copies.address));
   shared_->copies.count = words;
   shared_->full_log_words = kFullLogWords;

@@ -15,6 +15,7 @@ struct Watched {
   std::size_t model_index = 0;
   bool needs_trace = false;
   std::vector<probe::Span> spans;
+  std::vector<probe::Operation> condition;  // In place of those.
 };
 
 // Used by the sandbox's thread, while the program is stopped.
@@ -27,7 +28,6 @@ class SignalProbe {
     static Result<Symbols> Of(const Program& program);
   };
 
-  static Result<SignalProbe> Attach(const Program& program, Tracer& tracer);
   SignalProbe(const Symbols& symbols, Tracer& tracer);
   void Detach(const Program& program);
 

@@ -142,7 +142,7 @@ class ProbedReplay final : public Inspector {
   Result<> Report(Why why, bool is_last) {
     const probe::Shared& shared = probe_->shared();
     const Halt halt = {why, TRY(Read<abi::Simulation>(symbols_.simulation)), shared.time,
-                       shared.ended_evaluation != 0 ? std::optional(shared.ended_time) : std::nullopt};
+                       shared.ended_evaluation != 0 ? std::optional(shared.ended_time) : std::nullopt, shared.matches};
     const auto read = [this](abi::Address address, MutableByteView bytes) { return Read(address, bytes); };
     if (plan_.on_halt) TRY(plan_.on_halt({halt, read, probe_->trace_values(), tracer()}));
     if (!is_last) return {};

@@ -23,6 +23,7 @@ struct Halt {
   abi::Simulation simulation;
   std::uint64_t time = 0;                   // Of the evaluation that last began; or, at the task's end, the present.
   std::optional<std::uint64_t> ended_time;  // Of the last that ended in this replay.
+  probe::Matches matches;
 
   bool is_end_of_task() const { return why >= Why::kExit; }
   // Of the last evaluation, whether or not that has ended.

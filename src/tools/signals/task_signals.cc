@@ -18,17 +18,9 @@ Result<Bytes> ReadRange(abi::Address address, std::uint64_t size_bytes, const Re
   return bytes;
 }
 
-Result<std::string> ReadSignal(const HaltedTask& task, const ChosenModel& model, const Signal& signal, bool is_raw) {
-  const abi::Address address = TRY(task.RootOf(*model.model, model.index)) + signal.offset;
-  if (signal.variable->kind == RtlVariable::Kind::kString) {  // libstdc++'s starts with a pointer and a length.
-    const Bytes text = TRY(ReadRange(TRY(ReadWord(address, task.memory)),
-                                     TRY(ReadWord(address + sizeof address, task.memory)), task.memory));
-    return is_raw ? std::string(AsText(text)) : '"' + Printable(AsText(text)) + '"';
-  }
-  const Bytes value = ValueOf(signal, signal.base == Signal::Base::kTrace
-                                          ? ToBytes(task.trace_values.subspan(signal.offset, signal.size_bytes))
-                                          : TRY(ReadRange(address, signal.size_bytes, task.memory)));
-  return is_raw ? std::string(AsText(value)) : FormatSignal(signal, value);
+bool Lacks(const ChosenModel& model, std::string_view name) {
+  const Result<Signal> signal = FindSignal(*model.model, name);
+  return !signal && signal.error().kind == kNotFound;
 }
 
 // The innermost frame that is not a library's.
@@ -45,6 +37,19 @@ std::string DescribeStore(std::span<const StackFrame> frames) {
 }
 
 }  // namespace
+
+Result<std::string> ReadSignal(const HaltedTask& task, const ChosenModel& model, const Signal& signal, bool is_raw) {
+  const abi::Address address = TRY(task.RootOf(*model.model, model.index)) + signal.offset;
+  if (signal.variable->kind == RtlVariable::Kind::kString) {  // libstdc++'s starts with a pointer and a length.
+    const Bytes text = TRY(ReadRange(TRY(ReadWord(address, task.memory)),
+                                     TRY(ReadWord(address + sizeof address, task.memory)), task.memory));
+    return is_raw ? std::string(AsText(text)) : '"' + Printable(AsText(text)) + '"';
+  }
+  const Bytes value = ValueOf(signal, signal.base == Signal::Base::kTrace
+                                          ? ToBytes(task.trace_values.subspan(signal.offset, signal.size_bytes))
+                                          : TRY(ReadRange(address, signal.size_bytes, task.memory)));
+  return is_raw ? std::string(AsText(value)) : FormatSignal(signal, value);
+}
 
 TaskSignals::TaskSignals(TaskTimeline& timeline)
     : timeline_(timeline), design_(ReadDesign(timeline.program().elf())), places_(timeline.program().elf()) {}
@@ -103,15 +108,17 @@ Result<std::optional<TaskSignals::InRtl>> TaskSignals::FindInRtl(std::string_vie
            places_.Find(place.substr(0, place.find_first_of(".[+")), zeros);
   };
   if ((design_ && design_->models.empty()) || (!place.contains('.') && is_in_cxx())) return std::nullopt;
+  const auto lacks_it = [&](const ChosenModel& each) { return Lacks(each, place); };
+  if (std::ranges::all_of(Models(), lacks_it) && is_in_cxx()) return std::nullopt;
+  return TRY(FindInModels(place, when));
+}
+
+Result<TaskSignals::InRtl> TaskSignals::FindInModels(std::string_view name, const When& when) {
   std::vector<ChosenModel> models = Models();
-  std::erase_if(models, [&](const ChosenModel& each) {
-    const Result<Signal> signal = FindSignal(*each.model, place);
-    return !signal && signal.error().kind == kNotFound;
-  });
-  if (models.empty() && is_in_cxx()) return std::nullopt;
-  const ChosenModel model = TRY(Choose(models, place, when));
-  Result<Signal> signal = FindSignal(*model.model, place);
-  if (!signal) return Fail(kBadInput, "{}: {}", place, signal.error().message);
+  std::erase_if(models, [&](const ChosenModel& each) { return Lacks(each, name); });
+  const ChosenModel model = TRY(Choose(models, name, when));
+  Result<Signal> signal = FindSignal(*model.model, name);
+  if (!signal) return Fail(kBadInput, "{}: {}", name, signal.error().message);
   return InRtl{model, *std::move(signal)};
 }
 

@@ -5,6 +5,9 @@
 
 namespace tine {
 
+// Its text, or else its bytes.
+Result<std::string> ReadSignal(const HaltedTask& task, const ChosenModel& model, const Signal& signal, bool is_raw);
+
 // Used by one thread. The timeline must outlive it.
 class TaskSignals {
  public:
@@ -29,12 +32,13 @@ class TaskSignals {
   };
   Result<Blamed> Blame(std::string_view place, const When& when);
 
- private:
   struct InRtl {
     ChosenModel model;
     Signal signal;
   };
+  Result<InRtl> FindInModels(std::string_view name, const When& when);
 
+ private:
   // Nothing, if it is to be taken as C++.
   Result<std::optional<InRtl>> FindInRtl(std::string_view place, const When& when);
   Result<ChosenModel> Choose(const std::vector<ChosenModel>& models, std::string_view name, const When& when);

@@ -113,12 +113,12 @@ TaskMoment TaskTimeline::MomentAt(const Halt& halt) const {
   return {generations_[generation].id, halt.simulation.evaluations, halt.time, halt.is_end_of_task()};
 }
 
-Result<TaskMoment> TaskTimeline::Find(const When& when, const Look& look) {
+Result<TaskMoment> TaskTimeline::Find(const When& when, const Look& look, const std::stop_token& stop) {
   const bool has_none = ModelClassesOf(program_.elf()).value_or(abi::Range()).empty();
   const auto has_model = [&](const abi::Simulation& simulation) {
     return has_none || std::ranges::any_of(simulation.instances, [](const auto& each) { return each.latest != 0; });
   };
-  return Visit(when, {}, has_model, look);
+  return Visit(when, {}, has_model, look, stop);
 }
 
 Result<TaskMoment> TaskTimeline::Visit(const When& when, const Watched& watched, const Look& look) {
@@ -129,7 +129,7 @@ Result<TaskMoment> TaskTimeline::Visit(const When& when, const Watched& watched,
 }
 
 Result<TaskMoment> TaskTimeline::Visit(const When& when, const Watched& watched, const HasModel& has_model,
-                                       const Look& look) {
+                                       const Look& look, const std::stop_token& stop) {
   const std::uint64_t time = when.time.value_or(kNever);
   const std::uint64_t inherited = generations_.size() > 1 ? generations_[1].last_evaluation : 0;
   const auto is_the_moment = [&](const Halt& end) {
@@ -148,7 +148,7 @@ Result<TaskMoment> TaskTimeline::Visit(const When& when, const Watched& watched,
     }
     return {};
   };
-  const Halt halt = TRY(Replay(TRY(StretchesUntil(time)).back(), plan));
+  const Halt halt = TRY(Replay(TRY(StretchesUntil(time)).back(), plan, stop));
   if (time != 0 && when.time) TRY(halt.CheckHasTime());
   const std::uint64_t evaluation = halt.evaluations_ended();
   if (!moment || (!moment->is_at_end && moment->evaluation != evaluation)) {
@@ -161,7 +161,7 @@ Result<TaskMoment> TaskTimeline::Visit(const When& when, const Watched& watched,
       return Fail(ErrorKind::kBadInput, "the task's first evaluation is later, at time {}", halt.time);
     if (!look && halt.ended_time) return MomentAt({Why::kEnd, {.evaluations = evaluation}, *halt.ended_time});
     plan.orders = {.until_evaluation = evaluation};
-    if (TRY(ReplayThrough(evaluation, plan)).why != Why::kEnd) {
+    if (TRY(ReplayThrough(evaluation, plan, stop)).why != Why::kEnd) {
       return Fail(ErrorKind::kAbort, "two replays of the task differ; try `tine replay`");
     }
   }

@@ -40,7 +40,7 @@ class TaskTimeline {
   using Look = std::function<Result<>(const HaltedTask& task)>;
   Result<TaskMoment> Visit(const When& when, const Watched& watched, const Look& look);
   // The same, for whichever models the task has.
-  Result<TaskMoment> Find(const When& when, const Look& look = nullptr);
+  Result<TaskMoment> Find(const When& when, const Look& look = nullptr, const std::stop_token& stop = {});
 
   // Samples each evaluation, from the last at or before `from` to the last at or before `to`, and some before those.
   // Given a `start`, it takes no checkpoints, which would crowd out those of whoever found that one.
@@ -70,7 +70,8 @@ class TaskTimeline {
   TaskTimeline(const Program& program, const SignalProbe::Symbols& symbols, bool counts_evaluations)
       : program_(program), symbols_(symbols), counts_evaluations_(counts_evaluations) {}
 
-  Result<TaskMoment> Visit(const When& when, const Watched& watched, const HasModel& has_model, const Look& look);
+  Result<TaskMoment> Visit(const When& when, const Watched& watched, const HasModel& has_model, const Look& look,
+                           const std::stop_token& stop = {});
   TaskMoment MomentAt(const Halt& halt) const;
   std::vector<TaskStretch> Stretches() const;
   // The stretches up to the last that `is_early`. The first is taken to be. The search goes back from `guess`.

@@ -1,6 +1,8 @@
 // The probe. It reads the task's memory, and puts back at once the little that it writes there.
 #include "tools/signals/inside/hooks.h"
 
+#include "tools/signals/inside/hooks_condition.h"
+
 #pragma GCC visibility push(hidden)
 
 namespace tine::probe {
@@ -133,7 +135,12 @@ void Sample(Word evaluation) {
     root = At(At(shared.model_pointer) + shared.root_pointer_offset);
   }
   if (shared.trace_functions.count != 0) Trace(root);
-  if (shared.copies.count < kFewestWordsForVectors) {
+  if (shared.condition.count != 0) {
+    const bool holds =
+        evaluation >= shared.orders.sample_from_evaluation && Holds(shared.condition, root, shared.trace_values);
+    // After its last evaluation, the bench may have changed the inputs.
+    if (holds && evaluation == Simulation().evaluations) shared.matches.latest = {evaluation, shared.time};
+  } else if (shared.copies.count < kFewestWordsForVectors) {
     LogChanges(root);
   } else {
     CallKeepingVectors(root, 0, reinterpret_cast<abi::Address>(LogManyChanges));
@@ -163,6 +170,11 @@ bool OnBegin() {
   }
   shared.time = now;
   has_begun = true;
+  if (Matches& matches = shared.matches; matches.latest.number != 0) {
+    if (matches.latest.time != now) matches.settled = matches.latest;
+    matches.latest.number = 0;
+    if (shared.orders.stops_at_match && matches.settled.number != 0) return StopFor(Why::kBegin);
+  }
   if (now > shared.orders.near_time && last_was_skipped) return StopFor(Why::kMissed);
   return (now > shared.orders.until_time || shared.orders.stops_at_first_begin) && StopFor(Why::kBegin);
 }

@@ -3,6 +3,7 @@
 
 #include "abi/simulator.h"
 #include "execute/sandbox/control.h"
+#include "tools/signals/inside/condition.h"
 
 namespace tine::probe {
 
@@ -51,12 +52,13 @@ struct Orders {
   std::uint64_t near_stops = 0;             // And stops at so many of those.
   std::uint64_t sample_from_evaluation = kNever;
   bool stops_at_first_begin = false;
+  bool stops_at_match = false;      // Once one is settled.
   bool counts_evaluations = false;  // Their number is the time.
 };
 
 enum class Why : std::uint64_t {
   kNone,
-  kBegin,   // By until_time or stops_at_first_begin.
+  kBegin,   // By until_time, stops_at_first_begin or stops_at_match.
   kMissed,  // One begins after near_time, and the last was not taken to be near.
   kEnd,     // By until_evaluation.
   kNear,
@@ -79,6 +81,7 @@ struct Shared {
   std::uint64_t root_pointer_offset = 0;
   List<Span> spans;
   List<std::uint64_t> copies;
+  List<Operation> condition;
   abi::Address log = 0;
   std::uint64_t full_log_words = 0;  // There is room for one more record.
 
@@ -100,6 +103,7 @@ struct Shared {
   std::uint64_t ended_evaluation = 0;
   std::uint64_t ended_time = 0;
   std::uint64_t log_words = 0;
+  Matches matches;
   abi::Address calling = 0;  // A function of the program's.
 };
 
