@@ -47,6 +47,21 @@ The test is 75 million calls, then 300 million turns of a loop with no tick; the
 - A landmark that was last passed long ago was searched for all the way back. Now the first stretch without one supplies its own.
 - Every search within the goal's tick ran up to the goal, whose own breakpoint was hit at each turn. Now the whole tick is searched without it first.
 
+## Not going there
+
+`reverse-next` is a step back for each instruction of a line, and each used to restore a checkpoint. But gdb asks only for the registers, the stack and what it watches. The steps now record those, and an execution is brought there only when gdb wants more.
+A search also takes a checkpoint within 40 ms of its goal, and the first step back from a failure is worked out as gdb opens. These were not timed apart. With 100 MiB, later steps went from 0.5 to 7.8 s, to under 0.01 s for five of eight and 1.1 to 3.4 s for the rest.
+
+## Times and conditions
+
+| Option for a condition | Verdict |
+|---|---|
+| gdb's, at a breakpoint | A millisecond for each evaluation |
+| In the command, from the probe's log of changes | Not built. The log comes only when it is full, so a search would run far past a match |
+| **A small stack machine in the probe** | Chosen. Under a load of 110, searches through nearly all of a PicoRV32 test of 6.4 s took 4.5 and 7.2 s, with the way to the match |
+
+gdb has no packet for "go there", and Ctrl-C does not reach a `monitor` command. So a move is disguised as one step back. As a `reverse-continue` it made gdb print that there was no more history, which no setting that we tried could silence.
+
 ## Wrong guesses
 
 - **That a long tick is rare.** A skip that began in one ended with it. The benchmark's test has 30,000 of them a second, and one `reverse-next` in it had not ended after seven minutes. Such a skip now goes on towards the goal.
@@ -56,5 +71,6 @@ The test is 75 million calls, then 300 million turns of a loop with no tick; the
 ## What is left
 
 - After a task's first fork there are no checkpoints, so each instruction back repeats the parent's work.
-- A search uses one core. The stretches are independent, and `blame` does search them at once.
-- Each instruction back restores the whole state. Answering gdb from the registers and stacks that the steps have recorded would spare most of those.
+- A search for a breakpoint or a watchpoint uses one core. The stretches are independent, and `blame` and `tine reverse-until` do search them at once.
+- A step back over a call takes about five replays, and each restores the whole state: 20% of all samples with 100 MiB. Of that, 43% is fresh huge pages, 24% applying the images, and 22% reading and hashing them.
+  Restoring in place, on several cores, would spare most of it. Not built.

@@ -29,7 +29,14 @@ A log can be far larger than the state, is saved anyway, and is seldom read agai
 | On the task's node, until it needs the room | A new way to find, guard and delete them; and gone with that node |
 | **A pack for each task** | Chosen. Pins, privacy, quotas, `rm`, expiry and export needed nothing. The price is three copies of a cache |
 
-They are packed in order of use, so a budget, or the end of the run, just stops that. A run that may have any waits for its last tasks' for 2 s at most. Without that wait, a run of one test would never keep any.
+They are packed in order of use, so a budget, or the end of the run, just stops that. A run that may have any waits for its last tasks'. Without that wait, a run of one test would never keep any.
+It was 2 s, until a lone test of nine minutes with 10 MB of state kept none, under a load of 150. A failure now gets a twentieth of its own time more: 100 MiB needed 14 s.
+
+## More than a node's loss needs
+
+A node takes one every 3 s at best, and every 55 s with 100 MiB. The series now adds its own after 500 times the last one's pause, but no sooner than 0.75 s; and in a gap of over 20 s, after 250 times its processor time.
+That adds at most 0.4%. A failure's budget went from 256 to 512 KiB a second, since 10 MB that do not compress need that for one in every 20 s; and the series' file from 1 to 4 GiB. None of these was timed apart.
+With 100 MiB one earlier time still took 54 s. The file may have only a 32nd of the free disk, which was 14 checkpoints there, and the host was busy.
 
 ## A version, in place of the build
 
@@ -46,11 +53,11 @@ A version that somebody forgot to raise would show a wrong signal, silently; the
 
 [gdb.md](../docs/gdb.md#how-long-it-takes) has the times. In one run of the full ten minutes, with 2 MiB of state, gdb was at the failure in 0.9 s and `peek` in 0.2 s, and 9.3 MB were kept, the log included: 16 KB a second.
 
-Ten hours of 400 nodes of 32 cores are 460 million core-seconds. If a hundredth of that fails, at that rate it keeps 76 GB, and by its budget 1.2 TB at most. Passing tests keep 0.94 TB at most, until their files expire. Each is stored three times.
+Ten hours of 400 nodes of 32 cores are 460 million core-seconds. If a hundredth of that fails, at that rate it keeps 76 GB, and by its budget 2.4 TB at most. Passing tests keep 0.94 TB at most, until their files expire. Each is stored three times.
 
 ## What is left
 
-- A large state gets a checkpoint about every minute, so an earlier time, or the first step back, can cost that.
+- A large state gets a checkpoint about every half minute, so an earlier time, or the first step back, can cost that.
 - A replay leaves checkpoints only after the one that it started from. A time just before that one is as slow as a cold one, which is probably the 19 s in that table.
 - A checkpoint has the last 512 KiB of each open file. With a log that hardly compressed, a pass of two minutes kept none, probably since the first was over its budget.
 - A task that moves to another node leaves its earlier ones behind.

@@ -36,7 +36,7 @@ def exported_bytes(cluster: ClusterClient, run: str) -> int:
 
 
 def measure(cluster: ClusterClient, run: str) -> None:
-    seconds, text = debug(cluster, run, ["--end"], "print cycle", "monitor checkpoints")
+    seconds, text = debug(cluster, run, ["--end"], "print cycle", "python print(gdb.execute('monitor checkpoints', to_string=True))")
     times = [0.0, *map(float, re.findall(r"checkpoint after (\S+) s", text))]
     gaps = [later - earlier for earlier, later in itertools.pairwise(times)] or [0.0]
     print(f"  {len(times) - 1} checkpoints; the longest gap is {max(gaps):.1f} s, and the last {gaps[-1]:.1f} s")
