@@ -71,9 +71,12 @@ class Task {
   Task(Word seed, int depth) : state_(Mix(seed)), depth_(depth) {}
 
   void Run() {
+    if (depth_ < 2) GrowMemory();
     for (int step = 0; step < (depth_ == 0 ? 12 : 8); ++step) Step();
     for (std::size_t i = 0; i < dense.size(); ++i) seen_ += dense[i] * (2 * i + 1);
     for (Word cell = 0; cell < kSparseCells; ++cell) See(SparseCell(cell));
+    for (std::size_t i = 0; i < grown_.size(); ++i) seen_ += grown_[i] * (2 * i + 1);
+    for (std::size_t i = 0; i < grown_.size(); i += kPageWords) See(grown_[i]);
     std::printf("%d %016lx\n", depth_, seen_);
   }
 
@@ -106,6 +109,16 @@ class Task {
   void Change(Word& word, bool is_marked) {
     const Word value = word + Below(3);
     is_marked ? void(word = value) : StoreUnmarked(&word, value);
+  }
+
+  // As a deque of zeros does: in order, thinly, and with next to no change.
+  void GrowMemory() {
+    const Word random = Mix(state_);
+    grown_ = Map((12 + random % 32) * 256 * kPageWords);
+    const std::size_t stride = (1 + (random >> 8) % 4) * kPageWords;
+    for (std::size_t i = 0; i < grown_.size(); i += stride) {
+      Mix(random + i) % 512 == 0 ? void(grown_[i] = i % 3) : StoreUnmarked(&grown_[i], Mix(i) % 16 == 0 ? i : 0);
+    }
   }
 
   void PassThroughFile() {
@@ -173,6 +186,7 @@ class Task {
 
   Word state_;
   int depth_;
+  Words grown_;
   Word seen_ = 0;
 };
 

@@ -204,7 +204,8 @@ Result<bool> Pager::Fault(Address address, Access access) {
   readable_.SetMostMappings(MostMappings() / 8 * 7 - std::min(MappingsToWrite(), MostMappings() / 4 * 3));
   TRY(prefetcher_.OnFault(block, RunBelow(block)));
   const bool is_usual_slab = std::ranges::binary_search(usual_slabs_, ReadableBlocks::GroupOf(block));
-  if (write && is_usual_slab && !budget_.IsMuchPinned() && TRY(TryMapSlab(block))) return true;
+  const bool wants_slab = write && (is_usual_slab || TRY(IsFrontOfFreshFill(block)));
+  if (wants_slab && !budget_.IsMuchPinned() && TRY(TryMapSlab(block))) return true;
   if (access <= Access::kWrite && TRY(TryMapSpan(block))) return true;
   if (access == Access::kWrite && TRY(TryMapPrivate(block))) return true;
   // A scan that has changed the last block will change this one too, once it has read it.

@@ -162,6 +162,8 @@ class Pager final : private Prefetcher::Window {
   // In pager_slabs.cc.
   bool IsMostlyWritten(BlockIndex group);
   Result<bool> BelongsInSlab(BlockIndex block, Step step);
+  // Whether a fill of new memory has come to this group. It goes by the pages touched, since zeros change nothing.
+  Result<bool> IsFrontOfFreshFill(BlockIndex block);
   // Moves a block that is in no slab to one, with all of its group that is written or at hand.
   Result<bool> TryMapSlab(BlockIndex needed);
   // These two are for a block of `writable_`. False if the image is malformed.

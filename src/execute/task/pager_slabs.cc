@@ -22,6 +22,9 @@ constexpr std::size_t kFewestKeptBlocks = 1024;
 // A slab costs about as much as faults on a third of its pages. A task that has copied this many is likely to go on.
 constexpr std::uint64_t kPagesOfLongTask = (64 << 20) / kPageBytes;
 
+// Only small pages show whether they were touched. So a fill that cannot be seen gets those again, now and then.
+constexpr std::uint32_t kGroupsPerCheckOfFill = 16;
+
 // Ten times what one costs.
 constexpr std::chrono::milliseconds kTimeWorthASlab{5};
 constexpr std::chrono::milliseconds kShortestTimeToCount{200};
@@ -52,6 +55,17 @@ Result<bool> Pager::BelongsInSlab(BlockIndex block, Step step) {
   if (comes_back || step == 0) return IsMostlyWritten(group);
   // One pass over what the task inherited is streamed.
   return IsMostlyWritten(group - step * kGroupBlocks) && (is_dropped || TRY(workspace_->LeafOf(block)) == Leaf());
+}
+
+Result<bool> Pager::IsFrontOfFreshFill(BlockIndex block) {
+  if (block != ReadableBlocks::GroupOf(block) || !IsWritable(block - 1) || HasEvictedMarks(block)) return false;
+  if (TRY(workspace_->LeafOf(block)) != Leaf()) return false;
+  if (const WritableBlock* behind = writable_.Find(block - 1)) {
+    return behind->is_in_slab() && std::to_underlying(block) / kGroupBlocks % kGroupsPerCheckOfFill != 0;
+  }
+  // Small objects may be filled only once all are allocated. Until then the heap's headers take a quarter of the pages.
+  const auto copies = TRY(private_.CountCopies(RangeOfGroup(block - kGroupBlocks)));
+  return !copies.empty() && copies.begin()->second >= kGroupPages / 4;
 }
 
 Result<bool> Pager::TryMapSlab(BlockIndex needed) {

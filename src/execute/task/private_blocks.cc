@@ -123,9 +123,9 @@ bool PrivateBlocks::HasGrownSinceCount() const {
 
 bool PrivateBlocks::MayBeDense() const { return resident_bytes_ >= std::max(kSlabBytes, 32 * page_table_bytes_); }
 
-Result<std::map<BlockIndex, std::uint32_t>> PrivateBlocks::CountCopies() {
+Result<std::map<BlockIndex, std::uint32_t>> PrivateBlocks::CountCopies(Range range) {
   std::map<BlockIndex, std::uint32_t> counts;
-  for (const Copy& copy : TRY(FindCopies(MappedIn({0, abi::kMemoryLimit})))) ++counts[GroupOf(BlockOf(copy.page))];
+  for (const Copy& copy : TRY(FindCopies(MappedIn(range)))) ++counts[GroupOf(BlockOf(copy.page))];
   return counts;
 }
 

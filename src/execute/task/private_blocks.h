@@ -52,7 +52,7 @@ class PrivateBlocks {
   // How many pages have been copied in each group.
   bool HasGrownSinceCount() const;
   bool MayBeDense() const;
-  Result<std::map<BlockIndex, std::uint32_t>> CountCopies();
+  Result<std::map<BlockIndex, std::uint32_t>> CountCopies(Range range = {0, abi::kMemoryLimit});
   Result<> CountAgainLater();
 
   // Each visits the blocks that have changes, in order. The first leaves them as they are. The second puts every block
