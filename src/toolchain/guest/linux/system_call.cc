@@ -33,7 +33,7 @@ constexpr long kOptional[] = {
     SYS_setxattr,      SYS_lsetxattr,     SYS_fsetxattr,  SYS_sched_setparam, SYS_adjtimex,        SYS_clock_adjtime};
 
 long AnswerCall(const SystemCall& call) {
-  for (const auto answerer : {AnswerSpawnCall, AnswerWaitingCall, AnswerDescriptorCall, AnswerClockCall, AnswerPathCall,
+  for (const auto answerer : {AnswerSpawnCall, AnswerClockCall, AnswerWaitingCall, AnswerDescriptorCall, AnswerPathCall,
                               AnswerMemoryCall, AnswerSignalCall, AnswerTimerCall, AnswerProcessCall}) {
     if (const Answer answer = answerer(call)) return *answer;
   }
