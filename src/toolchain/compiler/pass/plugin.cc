@@ -10,9 +10,11 @@
 #include "toolchain/compiler/pass/arguments.h"
 #include "toolchain/compiler/pass/assembly.h"
 #include "toolchain/compiler/pass/facet_ids.h"
+#include "toolchain/compiler/pass/fewer_spills.h"
 #include "toolchain/compiler/pass/library_calls.h"
 #include "toolchain/compiler/pass/library_reports.h"
 #include "toolchain/compiler/pass/marks.h"
+#include "toolchain/compiler/pass/model_functions.h"
 #include "toolchain/compiler/pass/narrow_loads.h"
 #include "toolchain/compiler/pass/needless_marks.h"
 #include "toolchain/compiler/pass/reseeding.h"
@@ -51,7 +53,9 @@ struct PreparePass : llvm::PassInfoMixin<PreparePass> {
     NumberFacetsAtStart(module);
     ReportArgumentUse(module);
     ReportSimulatedTime(module);
+    FavourSpeedInSimulator(module);
     for (llvm::Function& function : module) {
+      DeclareSignalsReadable(function);
       ReportRandomness(function);
       NoteIndexTemplate(function);
       ExemptReferenceCounts(function);
@@ -86,6 +90,11 @@ struct InstrumentPass : llvm::PassInfoMixin<InstrumentPass> {
 
   static llvm::PreservedAnalyses run(llvm::Module& module, llvm::ModuleAnalysisManager& analyses) {
     auto& function_analyses = analyses.getResult<llvm::FunctionAnalysisManagerModuleProxy>(module).getManager();
+    for (llvm::Function& function : module) {
+      if (EvaluatedModuleOf(function) == nullptr) continue;
+      KeepSignalsInModule(function, function_analyses.getResult<llvm::AAManager>(function));
+      function_analyses.invalidate(function, llvm::PreservedAnalyses::none());
+    }
     // Planned first, because a volatile mark makes a loop harder to reason about, and a tick must not be marked.
     const TickPlan ticks = PlanTicks(module, function_analyses);
     if (with_marks) {
