@@ -33,3 +33,6 @@ Processor seconds for 200,000 cycles of 1.7 µs, with about 0.03 s of start-up; 
 | 0.35 | 2.54 | 1.96 | 0.86 | 0.40 |
 
 **A wrong guess:** that saving sixteen vector registers at each call would need a path of its own, as a vDSO is. With cycles of 0.1 µs Tine took 0.86 to 1.01 times the plain build.
+
+Later an AMD host showed 1.4 to 1.5 for those cycles. On the Intel one, a third of a reading's samples were in the handlers of waits and files, which saw each call first. The clock's now comes before them.
+A wrapper for `clock_gettime` would save another fifth. It was not built, since programs that mock the clock wrap that name themselves.

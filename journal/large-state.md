@@ -53,10 +53,18 @@ Counting any change in a third of a block's pages as dense gave 1.2, at 1.2 GB.
 
 **The root seals its slabs on eight threads.** With 1 GB, that took the wall time from 1.55 times native to 1.05, at the same processor time.
 
+## A fill that cannot be seen
+
+The real night's bench keeps 10 to 100 MB in a Verilated `new[]`, which is a deque. All its pieces are allocated first, and the heap's headers touch one page in four. Then they are filled with zeros, which change nothing.
+So it never looked dense: it took small private pages, and was copied into slabs later. That cost a test of 55 MB 131 ms outside its own code, against 33 natively.
+
+Now a first write at the start of a fresh group asks the kernel how many pages of the group below were touched. With a quarter, the fill goes on in slabs, and is checked again every 32 MiB.
+**A wrong guess:** the first version asked for seven eighths, and never fired. A trace of the faults' addresses showed the two passes.
+
 ## Weak
 
 - A task with marks still takes twice its state, so it has room for three eighths of `--memory`. Past its room, each miss hashes a block, as before.
 - Every fork and join empties the slabs, and a parent's 1 GB is copied once more on its way to the cache. Letting the cache adopt a slab would need one file for both, which a sandbox could then write.
-- A fill with zeros and no marks cannot be seen, so it costs what it does natively.
+- A fill with zeros and no marks is seen only if it rises. A thin stride that follows one may get 30 MiB of slabs that it does not need.
 - A task that waits in a call keeps its slabs until it runs again.
 - The merge storm's children write 5 MB each, and are streamed as before.

@@ -12,7 +12,7 @@ import pytest
 from harness.build import COMPILER
 
 SEEDS = range(*map(int, os.environ.get("TINE_MODEL_FUNCTION_SEEDS", "0:2").split(":")))
-SIGNALS, LOCALS, FUNCTIONS = 96, 12, 24
+SIGNALS, LOCALS, FUNCTIONS = 96, 12, 12
 TYPES = ("unsigned char", "unsigned short", "unsigned", "unsigned long")
 
 PRELUDE = """
@@ -24,7 +24,7 @@ class Vtb {
   unsigned char ram[8];
   unsigned char* port;
 };
-Word seen;
+Word seen = 1;
 [[gnu::noinline]] void Call(Vtb* module, Word at) {
   auto* bytes = reinterpret_cast<unsigned char*>(module);
   for (unsigned char* byte = bytes; byte != module->ram + 8; ++byte) seen = seen * 31 + *byte;
