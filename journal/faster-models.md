@@ -42,6 +42,20 @@ Little was left to remove, so we looked for what the compiler leaves. These are 
 
 **Wrong guesses.** That mispredicted branches could be traded for conditional moves: no design gained. That vectors cost more than they save in such code: VeeR EL2 lost 7% without them.
 
+## Together
+
+All of Tine's processes over native, start-up included, for runs of 5 to 12 s. Medians of three; for picorv32, both runs. E906 was not used in choosing the changes.
+The node's timers and checkpoints go by the wall clock, so they weigh more under load.
+
+| Load | | SoC | VeeR EL2 | E906 | Classes | E902 | picorv32 |
+|---|---|---|---|---|---|---|---|
+| 20 to 70 | 0.4.0 | 1.06 | 1.08 | 1.08 | 1.17 | | |
+| | Now | 1.02 | 1.01 | 1.03 | 1.05 | | |
+| 190 | 0.4.0 | 1.15 | 1.11 | 1.12 | 1.16 | 1.11 | 1.02; 1.03 |
+| | Now | 1.11 | 1.02 | 1.07 | 1.05 | 1.03 | 0.97; 0.99 |
+
+The example's regression took 0.99 and 1.01 with default flags, and 0.94 and 0.96 with `-fno-tine-marks` on its model. So its makefile keeps that flag.
+
 ## Not built
 
 - Vectors across a module's instances. The SoC's sixteen multipliers might gain much, but we saw nothing like them in the public designs, so it would only flatter the night.
