@@ -196,6 +196,7 @@ void OverfillSmallDisk() {
 }
 
 TEST(CacheDeathTest, AFullDiskGivesUpOnlyTheOldestOfWhatItMay) {
+  if (__has_feature(thread_sanitizer)) GTEST_SKIP() << "the sanitizer's thread forbids a user namespace";
   EXPECT_EXIT(OverfillSmallDisk(), testing::ExitedWithCode(0), "");
 }
 
@@ -220,6 +221,7 @@ TEST(CacheDeathTest, AFullDiskGivesUpOnlyTheOldestOfWhatItMay) {
 }
 
 TEST(CacheDeathTest, WhatIsRemadeTwiceDoesNotFillTheDisk) {
+  if (__has_feature(thread_sanitizer)) GTEST_SKIP() << "the sanitizer's thread forbids a user namespace";
   EXPECT_EXIT(RemakeEachTwiceOnSmallDisk(), testing::ExitedWithCode(0), "");
 }
 
