@@ -1,12 +1,29 @@
 #include "tools/signals/last_change.h"
 
+#include <unistd.h>
+
+#include <fstream>
+
 #include "base/affinity.h"
+#include "base/wakeup.h"
 #include "tools/signals/parallel_search.h"
 
 namespace tine {
 namespace {
 
 using probe::kNever;
+
+constexpr std::size_t kRecentStretches = 2;
+
+// Of the whole host, at this instant.
+std::size_t IdleCores() {
+  std::ifstream load("/proc/loadavg");
+  double average = 0;
+  std::size_t running = 0;
+  load >> average >> average >> average >> running;
+  const std::size_t cores = sysconf(_SC_NPROCESSORS_ONLN);
+  return cores - std::min(cores, running);
+}
 
 struct Sample : Sampler::Time {
   Bytes value;
@@ -124,25 +141,23 @@ Result<LastChange> FindLastChange(TaskTimeline& timeline, const ChosenModel& mod
   const std::vector<TaskStretch> stretches = TRY(timeline.StretchesUntil(when.time.value_or(kNever)));
   std::vector<LatestValues> histories(stretches.size());  // The latest first. Each in turn takes in the one before it.
   LatestValues* found = nullptr;
+  // Most changes are recent. So until the last stretches have been searched, the others get only cores that are idle.
+  const std::size_t at_once = std::max(kRecentStretches, IdleCores());
+  std::stop_source is_not_recent;
   const auto work = [&](std::size_t i, const std::stop_token& stop) -> Result<> {
+    const std::stop_callback on_stop(stop, [&] { is_not_recent.request_stop(); });
+    while (i >= at_once && Sleep(std::chrono::hours(1), is_not_recent.get_token())) continue;
+    if (stop.stop_requested()) return {};
     histories[i] = TRY(HistoryOf(timeline, std::span(stretches).last(i + 1), model, signal, when, stop));
     return {};
   };
-  const auto has_change = [&] { return found != nullptr && found->samples().size() > 1; };
-  const auto search = [&](std::size_t begin, std::size_t end) {
-    const auto is_enough = [&](std::size_t i) -> Result<bool> {
-      if (found != nullptr) histories[begin + i].Add(*found);
-      found = &histories[begin + i];
-      return has_change();
-    };
-    return SearchInOrder(
-        end - begin, CoresOfThisThread().size(),
-        [&](std::size_t i, const std::stop_token& stop) { return work(begin + i, stop); }, is_enough);
-  };
-  // Most changes are recent, and on a busy host the other stretches would take processor time from these.
-  const std::size_t recent = std::min<std::size_t>(2, stretches.size());
-  TRY(search(0, recent));
-  if (!has_change()) TRY(search(recent, stretches.size()));
+  TRY(SearchInOrder(stretches.size(), CoresOfThisThread().size(), work, [&](std::size_t i) -> Result<bool> {
+    if (found != nullptr) histories[i].Add(*found);
+    found = &histories[i];
+    if (found->samples().size() > 1) return true;
+    if (i + 1 == kRecentStretches) is_not_recent.request_stop();
+    return false;
+  }));
   const std::vector<Sample>& samples = found->samples();
   if (samples.empty())
     return Fail(ErrorKind::kBadInput, "the task had evaluated nothing by then, so {} has no history", signal.name);

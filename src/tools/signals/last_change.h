@@ -15,7 +15,7 @@ struct LastChange {
   bool is_in_evaluation = true;   // That store.
 };
 
-// It searches the stretches up to `when`, the latest first: two alone, and then the rest on all of this host's cores.
+// It searches the stretches up to `when`, the latest first, on all of this host's cores.
 Result<LastChange> FindLastChange(TaskTimeline& timeline, const ChosenModel& model, const Signal& signal,
                                   const When& when);
 
