@@ -70,6 +70,32 @@ The later runs had a load of 120 to 145 on 32 cores, and each sandbox got about 
 `blame` now tries its last two stretches alone. The reason is an earlier measurement on a busy host: a recent change in the real night's chip took 22 to 56 s on 16 cores, and 7 s on 2. That has not been repeated.
 On PicoRV32 there was nothing to gain: 0.3 to 0.4 s before and 0.5 s after, each from its own checkpoints. An old change now waits for one more stretch.
 
+## Cheaper watching
+
+The same two PicoRV32 programs, built for tracing, on a busy host. Each is a single run.
+
+| | A million cycles on 2 cores | All 30 million, at a load of 38 |
+|---|---|---|
+| Two plain replays | 1.0 core-s | About 27 core-s: the tests took 11 and 16 s |
+| `diff` of 0.4.0 | 6.0 core-s | 223 core-s, 22.5 s |
+| Now | 2.9 core-s | 136 core-s, 21.9 s |
+
+The wait did not change: with cores to spare it is that of running ahead, which is one plain replay. The 100 s above were the load's. Two changes were made together; by `perf`'s shares, the first gained about 2.7 of the 3.1 core-s and the second 0.3.
+
+| Option | Verdict |
+|---|---|
+| **Verilator's `trace_chg` functions, after the first sample** | Chosen. They compare in line, where `trace_full` makes a call for each signal. They skip what the model's activity flags say is still, but only a bench's own dump clears those. So they are used while all are set, and the probe writes none |
+| **A mask of changed words, 64 at a time** | Chosen, in place of copying each 16 words of which one had changed |
+| Clear the flags ourselves | Not built. It would spare most falling edges, but the flags are the task's memory, and are in its snapshots |
+| Compare only what the model holds | Wrong: it misses a difference that stays in a wire |
+
+Watching all of a traced model is still three times a plain replay: 28% of it is Verilator's functions, 22% the probe, and 14% the command.
+
+**`blame`** is near the plain replay already: 456 core-s for a VeeR test of 441, and 43 s on 16 cores. Its wait is that of the longest stretch. The real night's chip kept 14 checkpoints of 583 s under the budget of 0.4.0,
+with a gap of 83 s, and took 108 s. It now gives idle cores to older stretches from the start; that can gain at most the last stretch, and was not timed by itself.
+
+**A test on a cluster** is what the benchmark lacked. The first one, at a load of 150, kept no checkpoints at all, since its run ended while they were being sent; `peek --end` took 595 s. See [kept-checkpoints.md](kept-checkpoints.md).
+
 ## Checks
 
 `tests/debugging/test_signals.py` compares with a plain build's own dump, under both Verilators. By hand, `tine wave` of a whole test was compared with the dump that a traced build wrote for itself:

@@ -2,8 +2,8 @@
 
     make bench-signals ARGS="--seconds 600"
 
-The test is the real night's chip, stopped by `max_time` on a cluster of three nodes. Each command has 16 cores, and starts with nothing but what it
-fetches from the cluster.
+The test is the real night's chip, stopped by `max_time` on a cluster of three nodes. Each command has 16 cores, and starts with
+nothing but what it fetches from the cluster.
 """
 
 import argparse
@@ -30,8 +30,8 @@ def report(cluster: ClusterClient, command: object, run: str, *flags: object) ->
     done = cluster(command, run, *flags, "--task", "long", timeout_s=PATIENCE_S)
     seconds, processor_s = time.monotonic() - began, sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]) - used
     assert done.code == 0, done
-    answer = (done.stdout + done.stderr).splitlines()[0][-70:]
-    print(f"{seconds:6.1f} s {processor_s:6.1f} core-s ", command, *flags, "|", answer, flush=True)
+    shown = " ".join(map(str, [command, *flags, "|", (done.stdout + done.stderr).splitlines()[0]])).replace(f"{cluster.folder}/", "")
+    print(f"{seconds:6.1f} s {processor_s:6.1f} core-s  {shown}", flush=True)
 
 
 def fail_at(cluster: ClusterClient, megabytes: int, max_time: int) -> tuple[str, float]:

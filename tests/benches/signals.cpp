@@ -1,12 +1,13 @@
 // It runs for +cycles=, with uneven steps of time, which it keeps as +time= says: in the `context`, by `callback`, by counting the `calls` of that, or not
-// at all. A plain build writes its own waveform.
+// at all. A traced build writes its own waveform at every +dump=Nth time; a plain one, at each.
 #include <memory>
 #include <string>
 
 #include "Vtb.h"
 #ifdef __TINE__
 #include <tine/tine.h>
-#else
+#endif
+#if VM_TRACE
 #include "verilated_vcd_c.h"
 #endif
 
@@ -34,11 +35,18 @@ int main(int argc, char** argv) {
   const auto top = std::make_unique<Vtb>(&context);
   const auto twin = Plusarg("twin=").empty() ? nullptr : std::make_unique<Vtb>(&context, "twin");
   counts_calls = Plusarg("time=") == "calls";  // A model must be made at time 0.
-#ifndef __TINE__
-  context.traceEverOn(true);
+#if VM_TRACE
+#ifdef __TINE__
+  const std::uint64_t dump_period = Plusarg("dump=").empty() ? 0 : std::stoull(Plusarg("dump="));
+#else
+  const std::uint64_t dump_period = 1;
+#endif
   VerilatedVcdC waveform;
-  top->trace(&waveform, 99);
-  waveform.open("native.vcd");
+  if (dump_period != 0) {
+    context.traceEverOn(true);
+    top->trace(&waveform, 99);
+    waveform.open("native.vcd");
+  }
 #endif
   // In that cycle an input is wrong, but not at any rising edge.
   const std::uint64_t glitch = Plusarg("glitch=").empty() ? UINT64_MAX : std::stoull(Plusarg("glitch="));
@@ -50,8 +58,8 @@ int main(int argc, char** argv) {
       if (twin) twin->eval();
       top->poked = cycles_driven / 16 + (cycles_driven == glitch ? half % 2 : 0);
       if (cycles_driven % 3 == 0 || cycles_driven % 16 == 0) top->eval();
-#ifndef __TINE__
-      waveform.dump(now);
+#if VM_TRACE
+      if (dump_period != 0 && half % dump_period == 0) waveform.dump(now);
 #endif
       now += cycles_driven % 100 == 99 && half % 2 == 1 ? 1005 : 5;
     }

@@ -102,6 +102,12 @@ def test_a_model_built_for_tracing_shows_every_signal_though_the_bench_never_tra
     assert line_of("wire [4:0] next_pc") in blame(tine, run, "t", 500, "tb.cpu.next_pc")["source"]
 
 
+def test_a_bench_that_writes_a_waveform_of_its_own_shows_the_same_signals(tine):
+    """Its dumps clear the flags by which the model's functions for changes decide what to look at."""
+    run = run_list(tine, {"t": [*ARGUMENTS, "+dump=3"]}, "traced")
+    check_against(tine, run, "t", native(CYCLES, "+seed=7"), ["tb.cpu.next_pc", "tb.cpu.window[9]", "tb.digest"], random.Random(3))
+
+
 def test_a_branched_test_has_its_boot_as_its_past(tine):
     run = run_list(tine, {"a": ["+seed=7"], "b": ["+seed=8"]}, args=["+time=context", CYCLES], branch_at=152)
     dump = native(CYCLES, "+seed=8")
