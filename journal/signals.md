@@ -94,6 +94,9 @@ Watching all of a traced model is still three times a plain replay: 28% of it is
 **`blame`** is near the plain replay already: 456 core-s for a VeeR test of 441, and 43 s on 16 cores. Its wait is that of the longest stretch. The real night's chip kept 14 checkpoints of 583 s under the budget of 0.4.0,
 with a gap of 83 s, and took 108 s. It now gives idle cores to older stretches from the start; that can gain at most the last stretch, and was not timed by itself.
 
+With twice that budget it kept 33, in 367 MB. That run had a load of 150: `blame` took 455 s and 917 core-s, for a test of 663. Over 170 of those were the command's own, probably in checkpoints, which a replay paces by the wall clock.
+Its `wave` took 5.5 core-s, of which 5.0 were the last gap; the first run's gap was 1.8 s, and its `wave` 3.2. Only a checkpoint nearer the failure can shorten that.
+
 **A test on a cluster** is what the benchmark lacked. The first one, at a load of 150, kept no checkpoints at all, since its run ended while they were being sent; `peek --end` took 595 s. See [kept-checkpoints.md](kept-checkpoints.md).
 
 ## Checks
