@@ -108,3 +108,18 @@ def test_another_nodes_address_and_credentials(doctor, node):
     findings = doctor("--config", other / "node.toml")
     assert findings["credentials"].startswith("failed: they are not n1's")
     assert findings["ports"].startswith("failed: 192.0.2.1 is not")
+
+
+def test_a_host_whose_libraries_are_found_by_ld_library_path_can_run_jobs(tine, tmp_path):
+    library = re.search(r"=> (\S+/(libseccomp\S+))", subprocess.check_output(["ldd", TINE], text=True))
+    renamed = library[2].upper()
+    (tmp_path / renamed).symlink_to(library[1])
+    (tmp_path / "lib").symlink_to(TINE.parents[1] / "lib")
+    copy = tmp_path / "bin/tine"
+    copy.parent.mkdir()
+    copy.write_bytes(TINE.read_bytes().replace(library[2].encode(), renamed.encode()))
+    copy.chmod(0o755)
+    env = tine.env | {"LD_LIBRARY_PATH": str(tmp_path)}
+    done = subprocess.run([copy, "doctor", "--json"], env=env, capture_output=True, text=True, timeout=300)
+    copy.unlink()
+    assert {finding["check"]: finding["verdict"] for finding in json.loads(done.stdout)}["sandbox"] == "ok", done

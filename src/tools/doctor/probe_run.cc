@@ -43,9 +43,12 @@ Result<> CompileProbe() {
 Result<> RunProbe() {
   const ScratchFolder folder = TRY(TemporaryFolder());
   const fs::path log = folder.path() / "log";
+  std::vector environment{"TINE_HOME=" + (folder.path() / "home").string()};
+  if (const char* folders = std::getenv("LD_LIBRARY_PATH"))
+    environment.push_back(fmt::format("LD_LIBRARY_PATH={}", folders));
   const Process run = TRY(Process::Start({.arguments = {ThisProgram(), "run", "--slots", "2", "--timeout",
                                                         std::to_string(kPatience.count()), SupportFile("probe")},
-                                          .environment = std::vector{"TINE_HOME=" + (folder.path() / "home").string()},
+                                          .environment = std::move(environment),
                                           .log = log}));
   if (run.AwaitSuccess()) return {};
   return Fail(ErrorKind::kUnavailable, "{}", Complaint(log));
