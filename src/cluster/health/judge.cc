@@ -24,6 +24,8 @@ constexpr Duration kInterest = 20s;  // In a node that is not live. By then a re
 constexpr Duration kMemory = 5min;
 constexpr std::size_t kNeighbours = 2;
 constexpr std::size_t kWitnesses = 6;
+// In a swamped cluster every peer seems silent, and to probe them all would keep it so.
+constexpr std::ptrdiff_t kMostProbesAtOnce = 8;
 
 // Slowness is relative, so that a cluster that is slow all over accuses nobody; but below these it does no harm.
 constexpr Duration kHarmlessDiskWait = 50ms;
@@ -182,23 +184,39 @@ void Judge::StartProbes(Time now, Due& due) {
   if (now >= next_routine_) next_routine_ = now + kRoutinePeriod;
   due.sleep = pending_.empty() ? next_routine_ - now : kTick;
 
+  std::set<std::pair<Time, NodeId>> in_turn;
+  std::ptrdiff_t under_way = 0;
   for (auto& [node, peer] : peers_) {
     const std::optional<Duration> period = ProbePeriod(node, peer, now);
     if (!period) peer.silent = false;
     const bool wanted = peer.probe_due || (period && peer.last_probed <= now - *period);
-    if (!peer.probing_since && (wanted || node == neighbour)) {
-      peer.probe_due = false;
-      peer.probing_since = peer.last_probed = now;
-      peer.probe_is_large = !peer.large_passed || *peer.large_passed <= now - kLargeProbePeriod;
-      peer.probe_is_huge = peer.lost_traffic || (peer.probe_is_large && witnessed_.contains(node));
-      due.probes.push_back({node, !wanted, peer.probe_is_large, peer.probe_is_huge});
+    const bool can_wait = node != neighbour && !witnessed_.contains(node) && peer.last_wanted <= peer.last_probed;
+    if (peer.probing_since) {
+      ++under_way;
+    } else if (wanted && can_wait) {
+      in_turn.emplace(peer.last_probed, node);
+    } else if (wanted || node == neighbour) {
+      due.probes.push_back(BeginProbe(node, /*routine=*/!wanted, now));
     }
     if (period || (peer.probing_since && *peer.probing_since < now)) due.sleep = kTick;
     if (peer.probing_since) due.sleep = std::min(due.sleep, kLeastPatience);
   }
+  for (const auto& [last_probed, node] : in_turn) {
+    if (under_way++ < kMostProbesAtOnce) due.probes.push_back(BeginProbe(node, /*routine=*/false, now));
+    due.sleep = std::min(due.sleep, under_way > kMostProbesAtOnce ? kTick : kLeastPatience);
+  }
   std::erase_if(peers_, [&](const auto& entry) {
-    return !entry.second.probing_since && entry.second.last_probed < now - kMemory;
+    return !entry.second.probing_since && !entry.second.probe_due && entry.second.last_probed < now - kMemory;
   });
+}
+
+Judge::Probe Judge::BeginProbe(NodeId node, bool routine, Time now) {
+  Peer& peer = peers_.at(node);
+  peer.probe_due = false;
+  peer.probing_since = peer.last_probed = now;
+  peer.probe_is_large = !peer.large_passed || *peer.large_passed <= now - kLargeProbePeriod;
+  peer.probe_is_huge = peer.lost_traffic || (peer.probe_is_large && witnessed_.contains(node));
+  return {node, routine, peer.probe_is_large, peer.probe_is_huge};
 }
 
 std::optional<Duration> Judge::ProbePeriod(NodeId node, const Peer& peer, Time now) const {

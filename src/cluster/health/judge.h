@@ -14,7 +14,8 @@ namespace tine::health {
 //
 // A probe dials a peer afresh, and asks how long its disk takes over a small synced write. A peer is probed when a
 // request to it is late; by its two neighbours, in turn; and by a few witnesses while a complaint names it. So a quiet
-// node sends one probe in two seconds, whatever the size of the cluster.
+// node sends one probe in two seconds, whatever the size of the cluster. Other peers in trouble, for which nothing here
+// waits, are probed in turn, a few at a time.
 //
 // What the probes show is used at once here, to give up requests. If it lasts it becomes a complaint: see verdict.h.
 class Judge {
@@ -110,6 +111,7 @@ class Judge {
   std::optional<Duration> ProbePeriod(NodeId node, const Peer& peer, Time now) const;
   void GiveUpRequests(Time now, Due& due);
   void StartProbes(Time now, Due& due);
+  Probe BeginProbe(NodeId node, bool routine, Time now);
 
   const NodeId self_;
   const Duration lease_;

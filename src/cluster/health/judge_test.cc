@@ -121,6 +121,28 @@ TEST(Judge, WaitsForANodeThatAnswersProbes) {
   EXPECT_EQ(cluster.reports_written, 0);
 }
 
+TEST(Judge, ProbesAFewAtATimeOfManyLostPeersButAtOnceOneThatIsWaitedFor) {
+  constexpr std::uint32_t kNodes = 400;
+  Time now = Time() + 1h;
+  etcd::LiveNodes live;
+  for (std::uint32_t id = 0; id < kNodes; ++id) live[NodeId{id}] = etcd::Incarnation{1};
+  Judge judge(NodeId{0}, kLease);
+  judge.SetCluster(live, {}, {}, now);
+  for (std::uint32_t id = 1; id < kNodes; ++id) judge.OnLoss(NodeId{id});
+  judge.Suspect(NodeId{kNodes - 1}, now);
+  std::set<NodeId> probed;
+  for (const Time end = now + 10s; now < end; now += Judge::kTick) {
+    const Judge::Due due = judge.Tick(now);
+    ASSERT_LE(due.probes.size(), 10);
+    for (const Judge::Probe& probe : due.probes) {
+      probed.insert(probe.node);
+      judge.OnProbeEnded(probe.node, Judge::Answer(), now + 1ms);
+    }
+    ASSERT_THAT(probed, Contains(NodeId{kNodes - 1}));
+  }
+  EXPECT_EQ(probed.size(), kNodes - 1);
+}
+
 TEST(Judge, GivesUpOnASlowLinkOnlyOnce) {
   Cluster cluster(3);
   cluster.round_trip = [](auto, auto) { return 2s; };

@@ -10,7 +10,8 @@ constexpr Duration kMostPatience = 8s;
 constexpr int kPatienceDecay = 10;  // It falls by a second in this many.
 constexpr Duration kShortSilence = 3s;
 constexpr Duration kProbePeriod = 500ms;
-constexpr Duration kAcquaintance = 30s;  // Its connection is open for longer.
+constexpr std::ptrdiff_t kMostProbesInPeriod = 8;  // On average. Each may cost a handshake.
+constexpr Duration kAcquaintance = 30s;            // Its connection is open for longer.
 constexpr Duration kRumourLife = 3s;
 constexpr Duration kReordering = 500ms;  // Blobs that are asked for within this time may come in any order.
 
@@ -84,11 +85,12 @@ void Peers::OnVouchedFor(NodeId node) {
 }
 
 std::vector<NodeId> Peers::TakeDueProbes() {
+  const Duration period = std::max(kProbePeriod, kProbePeriod * std::ssize(Suspects()) / kMostProbesInPeriod);
   std::vector<NodeId> due;
   for (auto& [node, suspicion] : suspects_) {
     if (now_ < suspicion.next_probe || !(IsLive(node) || suspicion.vouched_for)) continue;
     suspicion.vouched_for = false;
-    suspicion.next_probe = now_ + kProbePeriod;
+    suspicion.next_probe = now_ + period;
     due.push_back(node);
   }
   return due;

@@ -40,7 +40,7 @@ class Peers {
   // Another node says that it is running a task. If it is a suspect, it is probed once even if it is not live: it may
   // have lost touch only with etcd, and its owner will wait for it as long as it reports.
   void OnVouchedFor(NodeId node);
-  // The suspects that it is time to ask for a sign of life.
+  // The suspects that it is time to ask for a sign of life. The more there are, the less often each is asked.
   std::vector<NodeId> TakeDueProbes();
   bool HeardSince(NodeId node, Time time) const;
 

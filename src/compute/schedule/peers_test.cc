@@ -45,5 +45,19 @@ TEST(Peers, ARumourMakesItAvoidAStrangerForAWhileButNotDialIt) {
   EXPECT_EQ(peers.Trusted(), std::vector{kStranger});
 }
 
+TEST(Peers, ProbesNoMoreOftenHoweverManyAreSuspects) {
+  Time now = Time() + 1min;
+  Peers peers(NodeId{0}, now);
+  std::vector<NodeId> others;
+  for (std::uint32_t id = 1; id <= 400; ++id) others.push_back(NodeId{id});
+  peers.SetLive(others);
+  for (const NodeId node : others) peers.Suspect(node);
+  EXPECT_EQ(peers.TakeDueProbes(), others);
+  std::size_t probes = 0;
+  for (const Time end = now + 1min; now < end; now += 100ms) probes += peers.TakeDueProbes().size();
+  EXPECT_GE(probes, others.size());
+  EXPECT_LE(probes, 16 * 60);
+}
+
 }  // namespace
 }  // namespace tine::schedule
