@@ -9,3 +9,8 @@ no unsynced write. The only night on separate machines had tasks of milliseconds
 2. Does that hold with a rack cut off, and with a slow disk?
 3. Does a checkpoint that was taken on Intel resume on AMD, and the other way round?
 4. Do the 200 GB job and the 50 GB storm still work, after the redesigns of paging and joins?
+
+Two more came up when 400 nodes on 16 busy cores of one host collapsed, in 36 GB:
+
+5. Was that only starvation? What do 400 and 1,000 nodes send when they have the 64 quiet cores and the memory of those same machines?
+6. Is the night still efficient when 400 nodes have a core each? A list invites at most 64 of them, so the longest tests may not start first. That takes 50 machines of 8 cores, once.

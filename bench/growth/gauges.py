@@ -29,10 +29,10 @@ class Usage:
 
 
 def usage_of(nodes):
-    """Returns a Usage for each node, with its sandboxes, and one for all of etcd."""
+    """Returns a Usage for each node, with its sandboxes, and one for all of etcd. Those of other hosts are zeros."""
     each, etcd = [Usage() for _ in nodes], Usage()
     for node, usage in zip(nodes, each):
-        for pid in [node["pid"], *descendants(node["pid"])]:
+        for pid in [node["pid"], *descendants(node["pid"])] if node["pid"] else []:
             with contextlib.suppress(OSError):
                 name, _, fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")
                 (etcd if name.endswith("(etcd") else usage).add(fields.split())
@@ -40,14 +40,14 @@ def usage_of(nodes):
 
 
 def etcd_traffic(cluster):
-    """Requests received and bytes sent to clients so far, by all members together."""
+    """Requests received, bytes sent to clients and processor seconds so far, by all members together."""
     context = ssl.create_default_context(cafile=cluster.dir / "nodes/n0/credentials/node-authority.pem")
     context.load_cert_chain(cluster.dir / "nodes/n0/credentials/identity.pem")
     context.check_hostname = False
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context))
     members = tomllib.loads((cluster.dir / "cluster.toml").read_text())["etcd"]
     text = "".join(opener.open(f"https://{member['client']}/metrics", timeout=30).read().decode() for member in members)
-    names = ("grpc_server_msg_received_total", "etcd_network_client_grpc_sent_bytes_total")
+    names = ("grpc_server_msg_received_total", "etcd_network_client_grpc_sent_bytes_total", "process_cpu_seconds_total")
     return [sum(map(float, re.findall(rf"^{name}\b.* (\S+)$", text, re.MULTILINE))) for name in names]
 
 
@@ -57,13 +57,13 @@ def _gains(before, after, *counters):
 
 def measure(cluster, activity):
     """Calls `activity`, and returns the figures of that time. Asking the nodes costs CPU time, which is left out."""
-    nodes, (requests, etcd_bytes) = cluster.nodes(), etcd_traffic(cluster)
-    usage, etcd = usage_of(nodes)
+    nodes, (requests, etcd_bytes, etcd_s) = cluster.nodes(), etcd_traffic(cluster)
+    usage, _ = usage_of(nodes)
     start = time.monotonic()
     activity()
     seconds = time.monotonic() - start
     usage_after, etcd_after = usage_of(nodes)
-    (requests_after, etcd_bytes_after), nodes_after = etcd_traffic(cluster), cluster.nodes()
+    (requests_after, etcd_bytes_after, etcd_s_after), nodes_after = etcd_traffic(cluster), cluster.nodes()
 
     messages = sorted(_gains(nodes, nodes_after, "messages_sent", "messages_received"))
     sizes = sorted(_gains(nodes, nodes_after, "bytes_sent", "bytes_received"))
@@ -81,7 +81,7 @@ def measure(cluster, activity):
         "median_mb": sizes[len(nodes) // 2] / MB,
         "most_connections": connections[-1],
         "median_connections": connections[len(nodes) // 2],
-        "etcd_cores": (etcd_after.cpu_s - etcd.cpu_s) / seconds,
+        "etcd_cores": (etcd_s_after - etcd_s) / seconds,
         "etcd_requests_per_s": (requests_after - requests) / seconds,
         "etcd_sent_kb_per_s": (etcd_bytes_after - etcd_bytes) / 1000 / seconds,
         "etcd_resident_mb": etcd_after.resident_bytes / MB,

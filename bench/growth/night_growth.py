@@ -15,7 +15,7 @@ import gauges
 import jobs
 import real_jobs
 import real_tine
-from harness.cluster import Cluster
+from harness.cluster import Cluster, ClusterClient
 from harness.command import Tine
 
 HASHES = "output_hash", "steps_hash"
@@ -36,23 +36,19 @@ def compare_with_one_node(submission: real_tine.Submission, job: real_tine.Finis
         sys.exit(f"{name} gave {job.result}, but on one node {alone}")
 
 
-def measure(nodes: int, options: argparse.Namespace, folder: Path) -> dict[str, float]:
-    submissions = shrunk_night(options.scale, options.cores or nodes, folder)
+def measure(cluster: ClusterClient, options: argparse.Namespace) -> None:
+    nodes = len(cluster.nodes())
+    submissions = shrunk_night(options.scale, options.cores or nodes, cluster.folder)
     finished: list[real_tine.Finished] = []
-    with Cluster(folder) as cluster:
-        cluster.up(nodes, "--slots", 1, "--memory", "1G")
-        cluster.check("cluster", "add-user", "--cluster", cluster.dir, "--user", ",".join(jobs.USERS))
-        figures: dict[str, float] = gauges.measure(cluster, lambda: finished.extend(real_tine.run_jobs(cluster, submissions)))
-        peaks = sorted(node["peak_memory_bytes"] / gauges.MB for node in cluster.nodes())
-        figures |= {"most_peak_mb": peaks[-1], "median_peak_mb": peaks[nodes // 2]}
-        figures |= {"takeovers": cluster.node_logs().count("leads it after"), "jobs": len(finished)}
+    figures: dict[str, float] = gauges.measure(cluster, lambda: finished.extend(real_tine.run_jobs(cluster, submissions)))
+    peaks = sorted(node["peak_memory_bytes"] / gauges.MB for node in cluster.nodes())
+    figures |= {"most_peak_mb": peaks[-1], "median_peak_mb": peaks[nodes // 2], "jobs": len(finished)}
     figures |= {count: sum(job.result["stats"][count] for job in finished) for count in ("tasks", "attempts", "task_cpu_seconds")}
-    print(f"{nodes} nodes:", ", ".join(f"{name} {round(value, 2):g}" for name, value in figures.items()), flush=True)
+    print(f"{nodes} nodes:", ", ".join(f"{name} {round(value, 2):g}" for name, value in figures.items() if value), flush=True)
     compared = list(zip(submissions, finished))[::-1][: options.compare]
     for submission, job in compared:
-        compare_with_one_node(submission, job, folder / "one")
+        compare_with_one_node(submission, job, cluster.folder / "one")
     print(f"all {len(finished)} jobs passed, and the last {len(compared)} have the hashes that one node gives", flush=True)
-    return figures
 
 
 def main() -> None:
@@ -61,15 +57,17 @@ def main() -> None:
     parser.add_argument("--scale", type=float, default=0.004, help="of every test's length")
     parser.add_argument("--cores", type=int, help="give every cluster the night that suits this many")
     parser.add_argument("--compare", type=int, default=25, metavar="JOBS", help="how many to run on one node too")
-    parser.add_argument("--record", type=Path, help="a file to which a line of JSON is added for each cluster")
+    parser.add_argument("--cluster", type=Path, help="use this running one, of one slot a node and the users user0 to user19")
     options = parser.parse_args()
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    if options.cluster:
+        with tempfile.TemporaryDirectory(prefix="tine-growth-") as folder, ClusterClient(folder, options.cluster) as client:
+            return measure(client, options)
     for nodes in options.nodes:
-        with tempfile.TemporaryDirectory(prefix="tine-growth-") as folder:
-            figures = measure(nodes, options, Path(folder))
-        if options.record:
-            with options.record.open("a") as record:
-                print(json.dumps({"nodes": nodes} | figures), file=record)
+        with tempfile.TemporaryDirectory(prefix="tine-growth-") as folder, Cluster(folder) as cluster:
+            cluster.up(nodes, "--slots", 1, "--memory", "1G")
+            cluster.check("cluster", "add-user", "--cluster", cluster.dir, "--user", ",".join(jobs.USERS))
+            measure(cluster, options)
 
 
 if __name__ == "__main__":
