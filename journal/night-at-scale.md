@@ -14,3 +14,5 @@ Two more came up when 400 nodes on 16 busy cores of one host collapsed, in 36 GB
 
 5. Was that only starvation? What do 400 and 1,000 nodes send when they have the 64 quiet cores and the memory of those same machines?
 6. Is the night still efficient when 400 nodes have a core each? A list invites at most 64 of them, so the longest tests may not start first. That takes 50 machines of 8 cores, once.
+
+A last cluster answers 4, repeats 1 with this release's faster code, and makes again seven machines' native answers for 6, which were not fetched.
