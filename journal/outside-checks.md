@@ -25,6 +25,26 @@ No record of the testers' own faults is judged more mildly than before. These al
 | P71, P69 | A `recover` in the random walk may fail, and after such a walk the recorder may run `recover` once more | It may find every node down, or go on with a disk that is then lost |
 | P72 | One try more, if it began while another fault lasted | The three that count come after that fault |
 
+## Runs on release 0.5.0
+
+A checker who wrote none of the code added [upgrades](../tests/outside_check/upgrades.py). With `--earlier`, that release founds the cluster and builds the programs. Each node in turn is stopped, one time in four by SIGKILL,
+and comes back with the other release while jobs run. Then the clients follow, and fetch and replay saved runs. P80 now also demands that `status` shows each node's new release, that no job is aborted, and that every answer
+is the model's and stays the same. Each of those three parts failed on a doctored record. No check was loosened.
+
+Every run is here, each made once at 0686e670, side by side and beside the checker, at a load of up to about 80. `RICH` stands for `--slots 2 --memory 768M --lists --rich`, and `OLD` for an installed 0.4.0.
+
+| Arguments | Faults | Runs acknowledged | Verdict |
+|---|---|---|---|
+| `--seed 15001 --nodes 5 --seconds 170 --faults engine,spill,leads,kill,two_empty_disks --medley --nested --memory 128M --writers 2` | 28 | 103 of 148 | Held (58 checks) |
+| `--seed 15002 --nodes 6 --racks 3 --seconds 170 --faults nights,racks,power --real-disks --nights --writers 2` | 9 | 216 of 301 | **Broke P72; checker at fault.** `power` includes a change of nodes, which `--racks` does not allow: `cluster add` named no rack, and was rightly refused. 64 checks held |
+| `--seed 15003 --nodes 4 RICH --seconds 170 --faults sharing,lists --outsiders --backups --probes --writers 1` | 15 | 85 of 102 | Held (81 checks). Tests resumed 21 times, and yielded 25 |
+| `--seed 15004 --nodes 5 RICH --seconds 150 --faults upgrades --earlier OLD --nights --writers 2` | 18 | 121 of 177 | **Broke P41**, in 1 trial of 260: [NSJ1](bugs/NSJ1-one-holder-lacks-a-runs-other-packs.md). 71 checks held. All nodes went up, back and up again |
+| `--seed 15005 --nodes 4 --seconds 150 --faults upgrades --earlier OLD --noise --medley --nested --writers 2` | 21 | 143 of 182 | Held (54 checks). All nodes went up and back |
+
+No answer was wrong, and no acknowledged run was lost. NSJ1's run began after the last node had 0.5.0. Each of its files had three copies, so the list charges P39 with it, and not P41.
+
+**Not checked by these records:** `finish-upgrade`, since both releases have level 8; Verilator's models; a test's web page; gdb's commands for times and signals; output files of gigabytes.
+
 ## Runs on release 0.4.0
 
 Runs are now private, long tasks are preempted, and a task's writes and readings of the clock no longer reach its node one by one. A checker who wrote none of the code added two things.
