@@ -40,6 +40,7 @@ Every run is here, each made once at 0686e670, side by side and beside the check
 | `--seed 15003 --nodes 4 RICH --seconds 170 --faults sharing,lists --outsiders --backups --probes --writers 1` | 15 | 85 of 102 | Held (81 checks). Tests resumed 21 times, and yielded 25 |
 | `--seed 15004 --nodes 5 RICH --seconds 150 --faults upgrades --earlier OLD --nights --writers 2` | 18 | 121 of 177 | **Broke P41**, in 1 trial of 260: [NSJ1](bugs/NSJ1-one-holder-lacks-a-runs-other-packs.md). 71 checks held. All nodes went up, back and up again |
 | `--seed 15005 --nodes 4 --seconds 150 --faults upgrades --earlier OLD --noise --medley --nested --writers 2` | 21 | 143 of 182 | Held (54 checks). All nodes went up and back |
+| `--seed 15006 --nodes 6 --racks 3 --seconds 60 --faults racks,power_cut_all --real-disks --nights --writers 2 --short-audit` | 3 | 61 of 62 | Held (56 checks). Made afterwards, since 15002 never drew the loss of a rack |
 
 No answer was wrong, and no acknowledged run was lost. NSJ1's run began after the last node had 0.5.0. Each of its files had three copies, so the list charges P39 with it, and not P41.
 

@@ -2,6 +2,20 @@
 
 [docs/promises.md](../docs/promises.md) describes both, and [docs/promise-list.md](../docs/promise-list.md) has the latest verdicts.
 
+## Release 0.5.0
+
+Each was run once at 0686e670, by someone who wrote none of the system, with `--faults 60 --jobs 200 --clients 4`. They ran side by side, and beside the recorder, on 32 cores at a load of up to about 80.
+
+| Seed | Faults | Jobs | Outcome |
+|---|---|---|---|
+| 15101 | 65 | 865 | All held, and every job finished. The slowest repair was seen whole after 28 s |
+| 15102 | 65 | 540 | All held. The 530 accepted jobs finished; the other ten met more than two nodes down. The slowest repair took 11 s |
+
+At b4f9adcc and 0686e670 every planted patch applied. With `--no-checker`, the simulator caught 22 of 25, at these seeds: `acknowledge_at_two_copies` 0, `acknowledge_onto_a_broken_index` 10, `believe_a_damaged_entry` 112, `believe_a_rewound_etcd` 6, `count_a_copy_unread` 1087, `count_a_newcomer_without_a_copy` 2, `drain_without_the_logs` 114, `ignore_the_epoch` 10, `ignore_the_verdicts` 6, `leave_out_the_packs` 0, `list_without_a_damaged_entry` 8, `merge_in_arrival_order` 0, `merge_twice` 0, `never_scrub` 149, `probe_without_dialling` 4, `skip_a_sync` 2, `skip_the_logs_sync` 12, `use_an_unsaved_log_entry` 26, `vote_with_an_old_disk` 5, `vouch_by_an_old_configuration` 8, `wait_for_a_missing_checkpoint` 4, `write_beyond_a_failed_sync` 25.
+It missed, in 2,000 seeds: `fold_twice`, `resume_without_a_block`.
+Stopped for lack of time, uncaught after some minutes: `never_ask_for_a_missed_change`.
+It cannot catch `fold_twice` or `resume_without_a_block`, since its tasks have no memory.
+
 ## Seed 9301, and repair
 
 Each was run once, on 32 cores that were doing other work. [Four shorter runs](repair.md#restarts-drowned-the-losses) lie between the second and the third.
