@@ -1,6 +1,6 @@
 # NX7: a job is aborted with the one disk that had its proposal
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Found by:** the simulator.
 
@@ -14,11 +14,16 @@ If too few nodes can take a copy, it now waits for as long as the proof waits fo
 If every node is up and too few can take a copy, it writes all the same. No rule can have all three of these, since the holder sees the same whether etcd forgot the write or never had it. If it waits, the whole cluster stops while disks are full, and nothing can be removed to free them.
 If it does not write, or the run is opened again, a run that was acknowledged may get a second answer, by two old disks. If it writes, the job rests on its disk. The last loses no result.
 
-That argument took any second computing for a second answer. But a run that is held to all of its input log can only give the same one. So the holder still writes; and if the results are then lost, the lead that
-would have aborted the run opens it again. For that, recording a run notes its log's length, and the log is kept until it is settled. A lead that finds a shorter log aborts, as it always has for text that was shown.
-A run that was adopted after etcd went back is still aborted, since a forgotten lead may have had another log.
+**Tried, and taken back:** to open the run again, held to all of its input log ([the patch](../reopening-a-run.patch)). The simulator passed it, but has only one release. A reading found that beside 0.4.0, which has the same level, it could give a second answer:
+
+- It marked an adopted run, for which a forgotten lead may have answered from another log. A 0.4.0 node adopts a run with no mark.
+- It took any `shown_appends` above 0 for the log's whole length. A 0.4.0 lead leaves there only what its text rested on, so an old, shorter copy of the log would pass.
+
+Besides, results that are computed again have other statistics, and so are another file, which a holder of the first takes for a contradiction. Another try needs a new level.
 
 **Test:** in `src/cluster/node`, `Recovery.AJobOutlastsTheOnlyDiskThatHadItsProposalWhenEtcdRestarted` fails at cb8a028, `AJobOutlastsTheOnlyDiskThatHadAProposalWhichIsSlowToCopy` at e3333e2, and `AJobOutlastsTheOnlyDiskThatHadAProposalWhileTheOtherNodesWereDown` at 17e3f3b.
-`AProposalThatCannotBeCopiedHoldsUpNoProof` shows that the wait ends. `AJobOutlastsTheOnlyDiskThatHadAProposalWhichCouldNotBeCopied` fails at 8370e851. `AJobWhoseProposalIsLostIsComputedAgainWithTheValuesThatItHadLogged` has an input log. All of this was tested only in the simulator.
+`AProposalThatCannotBeCopiedHoldsUpNoProof` shows that the wait ends. `tests/progress/test_one_lost_disk.py::test_a_job_outlasts_the_only_disk_with_a_result_that_no_other_node_could_take` is expected to fail.
 
 **Cost:** availability. After a restart, a site's etcd, or one of few members, is not used until the results of the jobs that were just ending have been copied; or, if they cannot be, for 10 s.
+
+**Known issue:** With a site's etcd, or fewer than five members: if etcd restarts and a job's lead crashes just as the job ends, while every node is up but the one with its results cannot copy them to two others, for full disks or a cut, those can rest on one disk until the next lead has copied them. If that disk is lost meanwhile, the job is aborted. No answer had been given. Submit it again.

@@ -28,8 +28,6 @@ void NoteSeat(Census& census, NodeId node) {
   if (std::ranges::count(census.seated, node) == 0) census.seated.push_back(node);
 }
 
-constexpr std::uint64_t kUnknownAppends = UINT64_MAX;
-
 void DropResults(RunEntry& entry) {
   std::erase_if(entry.parts, [](const Part& part) { return part.is_output(); });
   entry.trail.reset();
@@ -309,7 +307,6 @@ void ResolveDoubt(RunEntry& entry, const Census& census) {
   if (entry.stage == RunStage::kRecorded) {
     if (IsOnlyProposed(entry)) std::tie(entry.reason, entry.reason_code) = std::tuple("", ErrorCode::kNone);
     entry = Restored(entry, entry, census.era);
-    entry.shown_appends = kUnknownAppends;  // A forgotten lead may have answered from another log.
     return;
   }
   // Past every proposal, forgotten or made by a submission that was repeated, so that those who kept one let go of it.
@@ -321,18 +318,6 @@ bool IsUnconfirmed(const RunEntry& entry) {
   const auto is_unproven = [](const Member& holder) { return holder.incarnation == kUnproven; };
   return entry.stage == RunStage::kRecorded && entry.results() != nullptr &&
          std::ranges::all_of(entry.results()->holders, is_unproven);
-}
-
-bool Reopen(RunEntry& entry) {
-  // A lead before 0.5.0 did not count the appends as it recorded a run. An import's log is among its results.
-  const bool is_log_known = entry.shown_appends != kUnknownAppends && (entry.shown_appends > 0 || !entry.log);
-  if (!is_log_known || entry.restore_time.count() != 0) return false;
-  entry.stage = RunStage::kOpen;
-  entry.status = RunStatus::kRunning;
-  entry.gist = {};
-  entry.task_cpu_time = {};
-  DropResults(entry);
-  return true;
 }
 
 void GiveUp(RunEntry& entry) {

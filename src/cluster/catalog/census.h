@@ -124,9 +124,6 @@ RunEntry Restored(const RunEntry& held, const RunEntry& current, etcd::Era now);
 void ResolveDoubt(RunEntry& entry, const Census& census);
 // Whether that adopted its result, and no copy has been found since. A mere proposal may never have been whole.
 bool IsUnconfirmed(const RunEntry& entry);
-// For such a run whose results are lost. It is open again, if it is then bound to give the same answer or none: it
-// will be held to all of its input log. False, and no change, if etcd has gone back since it was recorded.
-bool Reopen(RunEntry& entry);
 // Aborts it, as a run of which the cluster cannot tell.
 void GiveUp(RunEntry& entry);
 // Whether it was. A lead that was cut off may yet have settled it on a holder, which then puts it back.

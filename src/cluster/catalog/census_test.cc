@@ -155,22 +155,5 @@ TEST(Census, AHolderNeverLetsGoOfAnAnswerForAnother) {
   }
 }
 
-TEST(Reopen, OnlyARunThatIsBoundToGiveTheSameAnswer) {
-  const RunEntry recorded = Entry(kRecorded, kBefore, 3);
-  RunEntry logged = recorded;
-  logged.log.emplace();
-  EXPECT_FALSE(Reopen(logged));
-  logged.shown_appends = 2;
-  EXPECT_TRUE(Reopen(logged));
-  EXPECT_TRUE(logged.stage == kOpen && logged.results() == nullptr && logged.log && logged.shown_appends == 2);
-
-  RunEntry adopted = recorded;
-  ResolveDoubt(adopted, {.era = kNow});
-  EXPECT_FALSE(Reopen(adopted));
-  RunEntry imported = recorded;
-  imported.restore_time = imported.start_time = std::chrono::seconds(1);
-  EXPECT_FALSE(Reopen(imported));
-}
-
 }  // namespace
 }  // namespace tine

@@ -18,7 +18,7 @@ namespace tine {
 // A run only ever moves down this list.
 enum class RunStage : std::uint8_t {
   kOpen,      // Queued or running.
-  kRecorded,  // Its result is on its holders' disks and chosen (but see Reopen). Not all have been told so.
+  kRecorded,  // Its result is on its holders' disks and chosen for good, but they have not all been told so.
   kSettled,   // They have. Only now may a client hear of the result.
   kRemoved,   // Purged. A tombstone, so that the run is never mistaken for one that etcd has lost.
   kLast = kRemoved,

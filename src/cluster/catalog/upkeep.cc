@@ -234,7 +234,7 @@ bool OfferCopies(NodeId self, std::span<const FileRef> pins, RunEntry& entry) {
 }
 
 bool IsObsolete(const LogGeneration& generation, const StoredEntry& current) {
-  return current.entry.stage >= RunStage::kSettled || (current.entry.log && generation < current.entry.log->generation);
+  return current.entry.stage != RunStage::kOpen || (current.entry.log && generation < current.entry.log->generation);
 }
 
 std::chrono::seconds SubmitTime(const RunEntry& entry) {

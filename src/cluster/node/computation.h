@@ -54,8 +54,6 @@ class Computation {
   Result<std::optional<TestLogs>> ShowTestLogs(std::uint32_t number, const std::stop_token& stop);
   // Calls StopSaving, fills in the record's stats, and writes the file that stands for the run's results.
   Result<FileRef> SaveResults(RunRecord& record, std::chrono::nanoseconds wall_time, const std::stop_token& stop);
-  // How many appends to the input log its results may rest on.
-  std::uint64_t safe_appends() { return log_->safe(); }
   // Closes the log, saves no more progress, and calls no more hooks that write.
   void StopSaving();
   // For a run whose answer must wait, so that its text need not.

@@ -247,13 +247,7 @@ Result<> Lead::Settle() {
       }
       // Waiting any longer would only keep its other parts from being repaired or freed.
       spdlog::warn("run {}: {}", ToString(run_), secured.error().message);
-      if (IsUnconfirmed(entry) && IsAnswer(entry.status)) {
-        if (Reopen(entry)) {
-          entry.lead = PickOne(*catalog_.peers.view(), KeyOf(run_), entry.lead.node).value_or(entry.lead);
-          return {};
-        }
-        GiveUp(entry);
-      }
+      if (IsUnconfirmed(entry) && IsAnswer(entry.status)) GiveUp(entry);
       entry.MarkSettled(WallClock());
       entry.has_lost_part = IsAnswer(entry.status);  // Until repair finds the file after all.
       entry.ForgetProofs();
@@ -261,11 +255,6 @@ Result<> Lead::Settle() {
     });
   }));
   if (failures > 0) catalog_.AskForRepair();
-  if (known().entry.stage == RunStage::kOpen) {
-    catalog_.TellLeadOf(known());
-    return Fail(ErrorKind::kCancelled, "its only results are lost, so {} will compute them again",
-                ToString(known().entry.lead.node));
-  }
   if (recorded.log) catalog_.peers.Tell(NodesOf(recorded.log->replicas), ReviewRun{run_});
   spdlog::info("run {}: {}", ToString(run_), ToString(known().entry.status));
   return {};

@@ -159,7 +159,6 @@ Result<> Recorder::Record(RunRecord record) {
     entry.stage = RunStage::kRecorded;
     entry.status = status;
     entry.gist = record.gist();
-    entry.shown_appends = std::max(entry.shown_appends, computation_.safe_appends());
     entry.task_cpu_time = record.stats.task_cpu_time;
     entry.parts.push_back(results);
     entry.progress.reset();

@@ -250,7 +250,7 @@ Result<> Witness::CompareVaultWithEtcd(const std::stop_token& stop) {
   return {};
 }
 
-// The other holders may never have had the files, and to compute the run again is a last resort. So they get
+// The other holders may never have had the files, and a run that etcd has recorded is never computed again. So they get
 // them now. If too few nodes can take them, it costs nothing to wait while the proof waits for a node anyway; but to
 // wait for longer would stop the cluster while disks are full. None of their copies counts.
 Result<RunEntry> Witness::CopyProposal(RunEntry proposed, const std::stop_token& stop) {

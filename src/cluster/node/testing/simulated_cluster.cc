@@ -265,13 +265,9 @@ void SimulatedCluster::CheckWrite(NodeId writer, const etcd::Put& put) {
   if (puts_back_proposal || writes_proposal) only_proposed_.insert(entry.id);
   // etcd never chose that result, so it need not have had all its copies. Once it has had them, it must stay.
   const bool gives_up_proposal = only_proposed_.contains(entry.id) && IsUnconfirmed(before) && WasGivenUp(entry);
-  // Or it is computed again, from the same log.
-  const bool reopens =
-      only_proposed_.contains(entry.id) && IsUnconfirmed(before) && entry.stage == RunStage::kOpen &&
-      Encode(entry.log, entry.shown_appends, entry.epoch) == Encode(before.log, before.shown_appends, before.epoch);
   const auto may_seek_proof = [&] { return roles(writer) == nullptr || !roles(writer)->proved_store().Check(); };
   const std::string_view fault =
-      puts_back_proposal || gives_up_proposal || reopens ? "" : FaultOf(writer, before, entry, may_seek_proof);
+      puts_back_proposal || gives_up_proposal ? "" : FaultOf(writer, before, entry, may_seek_proof);
   // What etcd has lost is put back by whoever has it. Of such a run, only what clients are told can be judged.
   if (!fault.empty() && !forgotten_.contains(entry.id)) Breach(fmt::format("run {}: {}", ToString(entry.id), fault));
   const auto is_short = [&](const Part& part) { return part.holders.size() < CopiesDue(entry.id); };

@@ -23,7 +23,7 @@ class SimulatedCluster : public schedule::testing::ComputeWorld {
   // From now on each ModelClient's job is kept as a file, and its inputs in groups.
   void MakeJobsLarge() { has_large_jobs_ = true; }
   bool has_large_jobs() const { return has_large_jobs_; }
-  // For a scenario that stages NX7: it is then no breach to drop a result that a holder wrote in seeking proof.
+  // For a scenario that stages NX7: it is then no breach to give up a result that a holder wrote in seeking proof.
   void AllowLostProposals() { may_lose_proposals_ = true; }
 
   static HostPort AddressOf(NodeId node) { return {ToString(node), 7000}; }
