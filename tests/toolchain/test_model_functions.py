@@ -116,3 +116,18 @@ def test_a_models_signals_are_not_copied_to_the_stack():
     body += "".join(f"if (m->old[{100 + i}]) m->next[{100 + i}] += v{i}; m->next[{i}] = 3 * v{i};" for i in range(40))
     assert "(%rsp)" in assembly_of("Other", body)
     assert "(%rsp)" not in assembly_of("Vtb___nba_sequent__TOP__0", body)
+
+
+LIKE_NAME = """
+#include <cstdio>
+class Node { public: int value; };
+[[gnu::noinline]] int Node___eval(Node* node) { return node == nullptr ? -1 : node->value; }
+int main() {
+  Node* volatile none = nullptr;
+  std::printf("%d\\n", Node___eval(none));
+}"""
+
+
+def test_a_users_function_with_a_like_name_may_be_given_a_null(tine, compile_program):
+    outcome = tine.run(compile_program(LIKE_NAME))
+    assert (outcome.code, outcome.stdout) == (0, "-1\n"), outcome

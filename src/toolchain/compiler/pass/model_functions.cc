@@ -6,13 +6,15 @@ namespace tine {
 
 llvm::StructType* EvaluatedModuleOf(const llvm::Function& function) {
   // CLASS___REGION...(CLASS*)
-  static const llvm::Regex kMangled("^_Z[0-9]+(.+)___(nba|act|ico|eval).*P[0-9]+(.+)$");
-  llvm::SmallVector<llvm::StringRef, 4> parts;
+  static const llvm::Regex kMangled("^_Z[0-9]+(.+)___(nba|act|ico|eval)(.*)P[0-9]+(.+)$");
+  llvm::SmallVector<llvm::StringRef, 5> parts;
   if (function.isDeclaration() || function.hasOptNone() || function.arg_size() != 1 ||
       !function.getArg(0)->getType()->isPointerTy() || !function.getName().contains("___") ||
-      !kMangled.match(function.getName(), &parts) || parts[1] != parts[3]) {
+      !kMangled.match(function.getName(), &parts) || parts[1] != parts[4]) {
     return nullptr;
   }
+  // Verilator's belong to its root, or name a scope under TOP. Any other is the user's, and may be given a null.
+  if (!parts[1].ends_with("___024root") && !parts[3].contains("__TOP__")) return nullptr;
   auto* type = llvm::StructType::getTypeByName(function.getContext(), ("class." + parts[1]).str());
   return type != nullptr && type->isSized() ? type : nullptr;
 }
