@@ -263,6 +263,14 @@ def test_scrubbing_keeps_to_its_rate_and_goes_on_after_a_restart(start_cluster, 
     assert counts["scrubbed_bytes_total"] < 40 << 20 and counts["scrub_age_seconds"] < first["scrub_age_seconds"]
 
 
+def test_a_small_vault_is_not_scrubbed_over_and_over_while_every_slot_is_busy(start_cluster, compile_program):
+    cluster = start_cluster(1, "--slots", 1)
+    run = cluster.submit(compile_program("int main() { for (volatile bool on = true; on;) {} }"))
+    counts = wait_until(lambda: (now := metrics(cluster, "n0"))["scrub_age_seconds"] > 15 and now, "the scrubber rests")
+    cluster.check("cancel", run)
+    wait_until(lambda: metrics(cluster, "n0")["scrub_passes_total"] > counts["scrub_passes_total"], "it goes on once a slot is free")
+
+
 def restart_on_own_disk(cluster, node_id, mount, *arguments):
     """Only that node sees the disk. Returns a folder_of for `holders`."""
     folder = cluster.kill(node_id)

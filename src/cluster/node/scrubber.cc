@@ -13,13 +13,16 @@ using namespace std::chrono_literals;
 
 // From the start of one pass to the next, so that a small vault is not read without a break.
 constexpr auto kLeastPassInterval = 10s;
+// Scrubbing takes a twentieth of a core. A large vault's pass takes hours, and this adds little to that.
+constexpr auto kRestWhileBusy = 10min;
 
 }  // namespace
 
-Scrubber::Scrubber(Vault& vault, SharedLogReplica& logs, std::uint64_t bytes_per_second)
+Scrubber::Scrubber(Vault& vault, SharedLogReplica& logs, std::uint64_t bytes_per_second, std::function<bool()> is_busy)
     : vault_(vault),
       logs_(logs),
       bytes_per_second_(bytes_per_second),
+      is_busy_(std::move(is_busy)),
       scrub_(vault),
       last_pass_(scrub_.last_pass()),
       thread_(std::bind_front(&Scrubber::Run, this)) {}
@@ -27,10 +30,11 @@ Scrubber::Scrubber(Vault& vault, SharedLogReplica& logs, std::uint64_t bytes_per
 std::chrono::milliseconds Scrubber::pass_age() const { return std::max(WallClock() - last_pass_.load(), 0ms); }
 
 void Scrubber::Run(const std::stop_token& stop) {
+  rested_ = After(kRestWhileBusy - pass_age());
   for (Deadline next = After(kLeastPassInterval); Sleep(next - After(0s), stop);) {
     next = After(kLeastPassInterval);
     if (!vault_.state()) continue;
-    const Result<> finished = FinishPass(stop);
+    const Result<> finished = !Passed(rested_) && is_busy_() ? ScrubLogs(stop) : FinishPass(stop);
     if (finished || stop.stop_requested()) continue;
     ++errors_;
     spdlog::error("cannot scrub: {}", finished.error().message);
@@ -50,6 +54,7 @@ Result<> Scrubber::FinishPass(const std::stop_token& stop) {
     TRY(Pace(step.bytes, stop));
   }
   last_pass_ = scrub_.last_pass();
+  rested_ = After(kRestWhileBusy);
   ++passes_;
   return {};
 }

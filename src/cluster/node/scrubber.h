@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <thread>
 
 #include "cluster/node/log_folder.h"
@@ -11,7 +12,8 @@ namespace tine {
 // CopyMender if it is a chunk, and otherwise for the DiskWatcher.
 class Scrubber {
  public:
-  Scrubber(Vault& vault, SharedLogReplica& logs, std::uint64_t bytes_per_second);
+  // `is_busy`: whether tasks want all of the node's processors just now.
+  Scrubber(Vault& vault, SharedLogReplica& logs, std::uint64_t bytes_per_second, std::function<bool()> is_busy);
 
   // These three are since the process started.
   std::uint64_t bytes() const { return bytes_; }
@@ -30,10 +32,12 @@ class Scrubber {
   Vault& vault_;
   SharedLogReplica& logs_;
   const std::uint64_t bytes_per_second_;
+  const std::function<bool()> is_busy_;
 
   // These belong to `thread_`.
   VaultScrub scrub_;
   std::chrono::steady_clock::time_point paced_;
+  std::chrono::steady_clock::time_point rested_;
 
   std::atomic<std::uint64_t> bytes_ = 0;
   std::atomic<std::uint64_t> passes_ = 0;
