@@ -13,6 +13,7 @@ from pathlib import Path
 from harness.cluster import Cluster
 
 PERIOD_S = 0.5  # A process loses what it does after the last look at it. That shows as "unaccounted".
+COUNTERS = "checkpoint_cpu_seconds", "sent_bytes", "sent_checkpoint_bytes", "sent_blob_bytes", "scrubbed_bytes"
 TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 
 
@@ -37,7 +38,7 @@ class Accounts:
         self._processes: dict[tuple[int, str, str], _Process] = {}  # By id, start time and name.
         self._spans: list[tuple[float, float, bool]] = []  # Seconds, idle core-seconds, and whether a node was down.
         self._is_node_down = False
-        self._checkpoints_s = 0.0
+        self._counts = dict.fromkeys(COUNTERS, 0.0)
 
     @contextlib.contextmanager
     def kept(self) -> Iterator[None]:
@@ -68,12 +69,13 @@ class Accounts:
         last_full = max((at for at, (span_s, idle_s, _) in enumerate(self._spans) if idle_s / span_s < 2 * self._slots), default=-1)
         busy_part, tail = self._spans[: last_full + 1], self._spans[last_full + 1:]
         down_s = sum(min(idle_s, span_s * self._slots) for span_s, idle_s, is_node_down in busy_part if is_node_down)
+        checkpoints_s = self._counts["checkpoint_cpu_seconds"]
         rows = {
             "tests, each once": tests_s,
             "the code of jobs that fork": forking_s,
             "lost and repeated work, and shared boots": used["sandboxes"] - tests_s - forking_s,
-            "checkpoints, without the network": self._checkpoints_s,
-            "nodes' other work": used["node"] - self._checkpoints_s,
+            "checkpoints, without the network": checkpoints_s,
+            "nodes' other work": used["node"] - checkpoints_s,
             "etcd": used["etcd"],
             "clients": used["client"],
             "the benchmark": used["benchmark"],
@@ -83,10 +85,13 @@ class Accounts:
         }
         all_s = sum(span_s for span_s, _, _ in self._spans) * len(os.sched_getaffinity(0))
         rows["the kernel's threads, and unaccounted"] = all_s - sum(rows.values())
-        return "\n".join(f"{spent_s:8.0f} {spent_s / all_s:6.1%}  {name}" for name, spent_s in rows.items())
+        sent, checkpoints, blobs, scrubbed = (self._counts[name] / 1e9 for name in COUNTERS[1:])
+        traffic = f"{sent:.1f} GB sent: {checkpoints:.1f} of checkpoints and {blobs:.1f} of tasks' data; {scrubbed:.1f} GB scrubbed"
+        return "\n".join([traffic, *(f"{spent_s:8.0f} {spent_s / all_s:6.1%}  {name}" for name, spent_s in rows.items())])
 
     def _read_metrics(self, node_id: str) -> None:
-        self._checkpoints_s += self._cluster.metric(node_id, "tine_checkpoint_cpu_seconds_total")
+        for name in COUNTERS:
+            self._counts[name] += self._cluster.metric(node_id, f"tine_{name}_total")
 
     def _watch(self, done: threading.Event) -> None:
         then, idle_then_s = time.monotonic(), _idle_s()

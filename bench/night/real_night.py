@@ -59,6 +59,9 @@ def run_tine(step: str, night: real_jobs.Night, farm: real_faults.Farm, folder: 
     tasks, attempts, cpu_s = (sum(job.result["stats"][figure] for job in finished) for figure in ("tasks", "attempts", "task_cpu_seconds"))
     median_s = statistics.median(job.after_s for job in finished)
     print(f"{len(finished)} jobs, {tasks} tasks, {attempts} attempts, {cpu_s:.0f} core-seconds in tasks; median wait {median_s:.0f} s")
+    names = [test_list.name for test_list in night.lists] + [job.kind for job in night.forking]
+    last = sorted((job.after_s, name) for job, name in zip(finished, names))[-4:]
+    print("the last to end:", ", ".join(f"{name} at {after_s:.0f} s" for after_s, name in last))
     return speed, finished
 
 

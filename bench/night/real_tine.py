@@ -111,7 +111,6 @@ def run(night: real_jobs.Night, branched: bool, farm: real_faults.Farm, folder: 
             faults.prepare(cluster)
         with real_faults.injected(farm, failed) as speed, accounts.kept():
             finished = run_jobs(cluster, submissions)
-        print(f"{sum(node['bytes_sent'] or 0 for node in cluster.nodes()) / 1e9:.1f} GB sent by nodes since they last started")
         lists, forking = finished[: len(night.lists)], finished[len(night.lists):]
         print(accounts.describe(sum(tests_s(cluster, job) for job in lists), sum(_code_s(cluster, job) for job in forking)))
         fetch_answers(cluster, night, finished)

@@ -100,6 +100,7 @@ void CheckpointService::On(NodeId from, RunId run, const CheckpointRequest& requ
   PostCharged(disk_workers_, [this, from, run, request] {
     const Result<ReadExtents> read = store_.Open({run, request.task});
     const Result<Bytes> bytes = read ? (*read)(request.extents) : std::unexpected(read.error());
+    if (bytes) sent_bytes_ += bytes->size();
     const CheckpointReply reply{request.name, bytes ? std::optional(ByteView(*bytes)) : std::nullopt};
     transport_->Send(from, Channel::kBlobs, ToWire(Cargo{run, reply}, (bytes ? bytes->size() : 0) + sizeof(Cargo)));
   });

@@ -37,6 +37,7 @@ class CheckpointService {
   // The processor time that taking checkpoints has cost this node's tasks, and copying them its own threads.
   void Charge(std::chrono::nanoseconds time) { spent_ns_ += time.count(); }
   std::chrono::nanoseconds spent() const { return std::chrono::nanoseconds(spent_ns_); }
+  std::uint64_t sent_bytes() const { return sent_bytes_; }
 
  private:
   ReadExtents ReaderOf(const CheckpointStore::Name& name, NodeId node, const std::stop_token& stop);
@@ -49,6 +50,7 @@ class CheckpointService {
   Arrivals<std::shared_ptr<Bytes>> replies_;
   std::atomic<std::uint64_t> requests_ = 0;
   std::atomic<std::int64_t> spent_ns_ = 0;
+  std::atomic<std::uint64_t> sent_bytes_ = 0;
   std::atomic<bool> keeps_all_ = false;
   Mutex mutex_;
   std::set<CheckpointStore::Name> copying_ GUARDED_BY(mutex_);

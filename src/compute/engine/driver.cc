@@ -174,6 +174,8 @@ Workload Driver::workload() {
   Workload workload = scheduler_.workload();
   workload.checkpoint_bytes = checkpoints_.store().size_bytes();
   workload.checkpoint_cpu = checkpoints_.spent();
+  workload.sent_checkpoint_bytes = checkpoints_.sent_bytes();
+  workload.sent_blob_bytes = transfers_.sent_bytes();
   return workload;
 }
 

@@ -100,6 +100,7 @@ void Transfers::ShipBlobs(Site& site, NodeId to, std::span<const Hash> hashes, c
     if (!lacking.hashes.empty()) Ship(to, {site.run, std::move(lacking)});
     if (held.empty()) return;
     site.sent_bytes += size_bytes;
+    sent_bytes_ += size_bytes;
     transport_->Send(to, Channel::kBlobs, ToWire(Cargo{site.run, std::move(cargo)}, size_bytes + kFramingBytes));
   }
 }

@@ -27,6 +27,8 @@ class Transfers {
   }
   // Here, and on the nodes that it names.
   void Retire(const Site& site, const Retirement& retirement);
+  // Of blobs, for all runs.
+  std::uint64_t sent_bytes() const { return sent_bytes_; }
 
  private:
   void ShipBlobs(Site& site, NodeId to, std::span<const Hash> hashes, const std::optional<Hash>& head = std::nullopt);
@@ -40,6 +42,7 @@ class Transfers {
 
   Driver& driver_;
   Transport* transport_;
+  std::atomic<std::uint64_t> sent_bytes_ = 0;
   WorkerPool copiers_;       // Never wait for another node.
   WorkerPool unspillers_;    // Send what is on disk, so that what is in memory does not wait for that.
   WorkerPool disk_readers_;  // Every node of a run looks in its own vault first, so these are few.

@@ -104,8 +104,10 @@ struct Workload {
   std::chrono::nanoseconds task_cpu{};
   std::uint64_t checkpoint_bytes = 0;  // On its disk.
   std::chrono::nanoseconds checkpoint_cpu{};
+  std::uint64_t sent_checkpoint_bytes = 0;
+  std::uint64_t sent_blob_bytes = 0;
   TINE_FIELDS(slots, busy_slots, runs, attempts, task_cpu)
-  TINE_ADDED_FIELDS(checkpoint_bytes, checkpoint_cpu)
+  TINE_ADDED_FIELDS(checkpoint_bytes, checkpoint_cpu, sent_checkpoint_bytes, sent_blob_bytes)
 };
 
 }  // namespace tine

@@ -73,6 +73,8 @@ HttpResponse Metrics(const NodeStatus& status, const NodeLoad& load, const ShowU
   add("free_disk_bytes", load.free_disk_bytes, "What is left on the disk of the node's vault.");
   add("connections", status.connections, "Connections to other nodes.");
   add("sent_bytes_total", status.bytes_sent, "Sent to nodes and clients, as encrypted.");
+  add("sent_checkpoint_bytes_total", load.work.sent_checkpoint_bytes, "Of that, running tasks' checkpoints.");
+  add("sent_blob_bytes_total", load.work.sent_blob_bytes, "Of that, data that running tasks read.");
   add("received_bytes_total", status.bytes_received, "Received from nodes and clients, as encrypted.");
   add("sent_messages_total", status.messages_sent, "Messages sent to other nodes.");
   add("received_messages_total", status.messages_received, "Messages received from other nodes.");
