@@ -66,4 +66,4 @@ One run each at 5c90cf24, on one machine, in this order. [The accounts](where-th
 During the second night the machine's processors waited 1,316 s for their host, against 3 to 12 s in the others. With those taken off, it would be 0.84. So this run shows little gain over 0.771, and needs repeating.
 
 The tests took 1.09 times their scaled native time in it, which is about what [one core](two-bodies.md) gives for this bench. That is the largest loss that is left. The second is the nodes' own work; their traffic has
-tripled, and we have not traced why. The first night's tail is still there at this seed, and we have not looked at what runs in it.
+tripled, and we have not traced why. The first night's tail is still there at this seed, and we have not looked at what runs in it. [Both were traced later.](night-traffic.md)
