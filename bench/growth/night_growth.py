@@ -5,7 +5,6 @@ host can hold it. So the counts mean something, and the seconds little. Some job
 """
 
 import argparse
-import json
 import resource
 import sys
 import tempfile
