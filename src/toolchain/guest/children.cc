@@ -77,7 +77,9 @@ void StartChildren(std::uint64_t count, const detail::Body& body, const ForkOpti
                   .keeps_heap = options.keep.all,
                   .heap_budget_bytes = CapOr(options.heap_bytes, task.heap.budget_bytes(), task.heap.budget_bytes()),
                   .tick_cap = CapOr(options.max_ticks, task.tick_cap, kNoTickCap),
-                  .floating_point = FloatingPointState::Now()};
+                  .floating_point = FloatingPointState::Now(),
+                  // An assignment leaves a vector in its own memory, which by default is the program's heap.
+                  .loan = {.runs = std::pmr::vector<Loan::Run>(PrivateMemory()), .grants = Ranges(PrivateMemory())}};
   const Ranges watched = ChooseWhatIsKept(options, planned);  // It may allocate, so before any addresses are lent.
   planned.loan = task.heap.space().BeginFork(options.keep.all ? count : 0);
   for (const abi::Reducer& reducer : reducers) planned.reduced_places.push_back(reducer.place.begin);

@@ -13,10 +13,20 @@ struct FloatingPointState {
   std::uint16_t x87_control;
 
   static FloatingPointState Now() {
-    // The x87's exception flags are added: fetestexcept asks both units, and only this one's can be set without a trap.
-    FloatingPointState state = {.mxcsr = _mm_getcsr() | std::fetestexcept(FE_ALL_EXCEPT)};
+    FloatingPointState state{};
     asm volatile("fnstcw %0" : "=m"(state.x87_control));
+    // The x87's exception flags are added: fetestexcept asks both units, and only this one's can be set without a trap.
+    state.mxcsr = _mm_getcsr() | state.X87Flags();
     return state;
+  }
+
+  // `fnstsw` traps unless the condition bits have just been defined. But doing that would raise a pending exception.
+  int X87Flags() const {
+    constexpr std::uint16_t kAllMasked = 0x3f;
+    if ((x87_control & kAllMasked) != kAllMasked) return std::fetestexcept(FE_ALL_EXCEPT);
+    std::uint16_t status = 0;
+    asm volatile("fxam; fnstsw %0" : "=a"(status));
+    return status & FE_ALL_EXCEPT;
   }
 
   void Restore() const {
