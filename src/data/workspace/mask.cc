@@ -12,9 +12,11 @@ constexpr std::array<std::uint32_t, 3> kGrains = {8, 4, 1};
 }  // namespace
 
 Mask::Mask(const Bitmap& bitmap) {
+  std::array<Stripe, kBitmapBytes / sizeof(Stripe) + 2> stripes;
+  std::size_t count = 0;
   std::optional<Stripe> open;
   std::uint32_t last_begin = 0;
-  for (std::uint32_t at = bitmap.Find(true); at < Bitmap::kBits && code_.size() <= kBitmapBytes;) {
+  for (std::uint32_t at = bitmap.Find(true); at < Bitmap::kBits && count * sizeof(Stripe) <= kBitmapBytes;) {
     std::uint32_t stop = bitmap.Find(false, at);
     if (open && open->length() == stop - at && (open->runs() == 1 || open->stride == at - last_begin)) {
       open->stride = static_cast<std::uint16_t>(at - last_begin);
@@ -26,13 +28,15 @@ Mask::Mask(const Bitmap& bitmap) {
         stop += more * open->stride;
       }
     } else {
-      if (open) Add(*open);
+      if (open) stripes[count++] = *open;
       open = Stripe{static_cast<std::uint16_t>(at), static_cast<std::uint16_t>(stop - at - 1), 0, 0};
     }
     last_begin = at;
     at = bitmap.Find(true, stop);
   }
-  if (open) Add(*open);
+  if (!open) return;
+  stripes[count++] = *open;
+  code_ = ToBytes(BytesOf(stripes).first(count * sizeof(Stripe)));
   for (const std::uint32_t grain : kGrains) {
     if (TryBitmap(bitmap, grain)) return;
   }
@@ -42,11 +46,13 @@ bool Mask::TryBitmap(const Bitmap& bitmap, std::uint32_t grain) {
   if (code_.size() <= kBitmapBytes / grain) return false;
   const std::uint64_t firsts = FirstOfEach(grain);
   const auto is_whole = [&](std::uint64_t word) { return (word & firsts) * ((1U << grain) - 1) == word; };
-  if (!std::ranges::all_of(bitmap.words(), is_whole)) return false;
+  for (std::uint32_t i = 0; i < Bitmap::kWords; ++i) {
+    if (!is_whole(bitmap.word(i))) return false;
+  }
   // Each store runs on into the next word's place.
   Bytes code(kBitmapBytes / grain + sizeof(std::uint64_t));
   for (std::size_t i = 0, step = 8 / grain; i < Bitmap::kWords; ++i) {
-    const std::uint64_t bits = grain == 1 ? bitmap.words()[i] : _pext_u64(bitmap.words()[i], firsts);
+    const std::uint64_t bits = grain == 1 ? bitmap.word(i) : _pext_u64(bitmap.word(i), firsts);
     std::memcpy(&code[i * step], &bits, sizeof bits);
   }
   code.resize(kBitmapBytes / grain + 1);
@@ -123,7 +129,9 @@ bool Mask::IsPlainlyApartFrom(const Mask& other) const {
 }
 
 void Mask::AddTo(Bitmap& bitmap) const {
-  if (is_bitmap()) return ForEachWord([&](std::size_t index, std::uint64_t word) { bitmap.words()[index] |= word; });
+  if (is_bitmap()) {
+    return ForEachWord([&words = bitmap.words()](std::size_t index, std::uint64_t word) { words[index] |= word; });
+  }
   for (std::size_t i = 0; i < stripe_count(); ++i) {
     const Stripe stripe = StripeAt(i);
     if (stripe.is_fine()) {

@@ -35,11 +35,10 @@ void FindWrittenLines(const PageToCompare& page, std::vector<WrittenLine>& lines
 }
 
 void Expand(std::span<const WrittenLine> lines, BlockChanges& changes, Block& contents) {
-  changes.stored.words().fill(0);
-  changes.changed.words().fill(0);
+  changes = {};
   for (const WrittenLine& line : lines) {
-    changes.stored.words()[line.offset / WrittenLine::kBytes] = line.stored;
-    changes.changed.words()[line.offset / WrittenLine::kBytes] = line.changed;
+    changes.stored.set_word(line.offset / WrittenLine::kBytes, line.stored);
+    changes.changed.set_word(line.offset / WrittenLine::kBytes, line.changed);
     std::memcpy(&contents[line.offset], line.bytes.data(), WrittenLine::kBytes);
   }
 }

@@ -332,7 +332,7 @@ class NestedTask : public Patches {
   static std::vector<WrittenLine> LinesOf(const BlockChanges& changes, const Block& contents) {
     std::vector<WrittenLine> lines;
     for (std::uint32_t i = 0; i < Bitmap::kWords; ++i) {
-      WrittenLine line{64 * i, changes.stored.words()[i], changes.changed.words()[i]};
+      WrittenLine line{64 * i, changes.stored.word(i), changes.changed.word(i)};
       std::copy_n(&contents[line.offset], 64, line.bytes.begin());
       if ((line.stored | line.changed) != 0) lines.push_back(line);
     }

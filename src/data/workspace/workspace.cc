@@ -45,8 +45,9 @@ std::uint32_t WeightOf(const Recipe& recipe) {
 }
 
 bool FillsItsLinesWell(const Bitmap& bytes) {
-  constexpr std::ptrdiff_t kFewestBytesPerLine = 16;
-  return bytes.count() >= kFewestBytesPerLine * (Bitmap::kWords - std::ranges::count(bytes.words(), 0));
+  Bitmap lines = bytes;
+  lines.WidenToLines();
+  return 4 * bytes.count() >= lines.count();
 }
 
 }  // namespace
@@ -295,7 +296,7 @@ Result<> Workspace::Shorten(BlockIndex block, Recipe& recipe) {
     Block contents;
     // Over zeros, whole lines cost nothing to know. A stack's exact mask would have hundreds of runs.
     if (first == edits.begin() && recipe.base.is_zero() && FillsItsLinesWell(covered)) {
-      for (std::uint64_t& line : covered.words()) line = line != 0 ? ~0ULL : 0;
+      covered.WidenToLines();
       covered.CopyLines(ZeroBlock().data(), contents.data());
     }
     Mask mask(covered);

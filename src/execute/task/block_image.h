@@ -28,7 +28,7 @@ class BlockImageWriter {
 
  private:
   static constexpr std::size_t kMostBytes =
-      kBlockBytes + sizeof(Bitmap) + kBlockBytes / kPageBytes * sizeof(PageHeader);
+      kBlockBytes + sizeof(Bitmap::Words) + kBlockBytes / kPageBytes * sizeof(PageHeader);
 
   Bytes image_ = Bytes(kMostBytes);
   bool saw_wild_store_ = false;

@@ -36,7 +36,7 @@ Result<> EvictedMarks::Keep(BlockIndex block, const Bitmap& stored) {
   if (stored.full()) {
     KeepFull(RangeOf(block));
   } else if (Mask mask(stored); mask.code_bytes() > kMostMaskBytesInMemory) {
-    Bytes bytes = ToBytes(BytesOf(stored.words()));
+    Bytes bytes = ToBytes(BytesOf(stored.ToWords()));
     Append(bytes, BytesOf(block));  // So that no other block shares it, and it can be withdrawn.
     masks_.emplace(block, TRY(blobs_.Make(bytes)));
   } else if (!mask.empty()) {
@@ -104,7 +104,7 @@ bool EvictedMarks::RestoreRest(CheckpointReader& reader) {
   return std::ranges::all_of(masks_, [&](const auto& kept) {
     const Ref* ref = std::get_if<Ref>(&kept.second);
     return ref == nullptr ||
-           (ref->origin == blobs_.task() && blobs_.Get(*ref).value_or(Blob()).bytes().size() >= sizeof(Bitmap));
+           (ref->origin == blobs_.task() && blobs_.Get(*ref).value_or(Blob()).bytes().size() >= sizeof(Bitmap::Words));
   });
 }
 

@@ -25,7 +25,7 @@ constexpr std::size_t kMostExactMaskBytes = 64;  // Beyond that, whole lines are
 Mask SimpleCoverOf(Bitmap bytes) {
   if (Edit::CarriesWholeBlock(bytes.count())) return Mask::Full();
   if (Mask exact(bytes); exact.code_bytes() <= kMostExactMaskBytes) return exact;
-  for (std::uint64_t& line : bytes.words()) line = line != 0 ? ~0ULL : 0;
+  bytes.WidenToLines();
   Mask lines(bytes);
   return lines.code_bytes() <= kMostNeedlessMaskBytes && !Edit::CarriesWholeBlock(lines.count()) ? lines : Mask::Full();
 }
