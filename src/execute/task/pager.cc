@@ -65,6 +65,8 @@ Result<> Pager::Audit(bool is_settled) {
   const std::uint64_t charged_bytes =
       2 * kBlockBytes * writable_.share().size() + writable_.slabs().bytes() + private_.bytes();
   granted_bytes_ = is_settled ? charged_bytes : std::max(granted_bytes_, charged_bytes);
+  // Of the many sandboxes of a tree, each runs only now and then.
+  if (is_settled && sandbox_.cpu_time() - audited_cpu_time_ < kWorthAnAudit) return {};
   const std::uint64_t bytes = sandbox_.MeasureBytes(std::max(kUsualPageTableBytes, budget_.limit_bytes() / 256));
   const std::uint64_t stray_bytes = Excess(bytes, granted_bytes_ + kMonitorBytes);
   strays_.Resize(stray_bytes);
@@ -140,8 +142,9 @@ Result<> Pager::Revalidate() {
     const bool accessible = map_.KindOf(block, depth_) == Kind::kWorkspace;
     const std::optional<Leaf> leaf = accessible ? TRY(workspace_->LeafOf(block)) : std::nullopt;
     if (leaf && leaf == writable.leaf()) continue;
+    const bool is_wanted = writable.is_hot() && (kStacks.Contains(StartOf(block)) || !writable.is_idle());
     // Every sandbox would wait for the same overlays to be merged, in the same order.
-    if (leaf && !leaf->overlaid && writable.is_hot()) {
+    if (leaf && !leaf->overlaid && is_wanted) {
       TRY(Reload(block, writable));
     } else {
       writable_.Remove(block);
@@ -377,7 +380,7 @@ Result<std::vector<OwnWrite>> Pager::Seal() {
     if (writable.TakeChanges(changes_)) {
       TRY(SetAside(block, writable));
       writable.is_in_slab() || writable.IsStreamed(changes_) ? writable_.Remove(block) : writable.Accept(changes_);
-    } else if (writable.is_in_slab() || writable.is_idle()) {
+    } else if (writable.is_in_slab() || writable_.IsIdle(writable)) {
       writable_.Remove(block);
     }
   }
@@ -489,7 +492,8 @@ Result<> Pager::Finish(WriteSet* writes) {
     if (changed && writes != nullptr) TRY(writes->FinishBlock(block, changes_, writable.contents()));
     // The end of a long fill would hold on to a slot in the middle of those that the next fill wants side by side.
     const bool ends_stream = streamed_blocks_ > 0 && writable.is_ahead_of_fill() && !writable.is_hot();
-    if (ends_stream || writable.is_in_slab() || (changed ? writable.IsStreamed(changes_) : writable.is_idle())) {
+    if (ends_stream || writable.is_in_slab() ||
+        (changed ? writable.IsStreamed(changes_) : writable_.IsIdle(writable))) {
       writable_.Remove(block);
       if (changed || !ends_stream) dropped.push_back(block);
     } else if (changed) {

@@ -253,7 +253,10 @@ void Pager::ForgetEvicted(BlockIndex block) {
 Result<> Pager::Reload(BlockIndex block, WritableBlock& writable) {
   const Recipe recipe = TRY(workspace_->RecipeOf(block));
   const std::optional<Leaf> leaf = TRY(workspace_->LeafOf(block));
-  if (leaf && blobs_.AreHere(recipe.Ingredients()) && TRY(writable.Follow(*leaf, recipe, blobs_))) return {};
+  if (leaf && writable.IsNear(recipe.base)) {
+    const Frame base = recipe.base.is_zero() ? Frame() : TRY(blobs_.FrameOf(recipe.base));
+    return writable.Follow(*leaf, recipe, ContentsOf(base), blobs_);
+  }
   TRY(Load(block, writable));
   writable.Remember(recipe);
   return {};

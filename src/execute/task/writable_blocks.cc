@@ -41,14 +41,23 @@ void ForEachRun(Pages pages, auto visit) {
   }
 }
 
+void CopyPages(Pages pages, const Block& from, Block& to) {
+  ForEachRun(pages, [&](std::uint64_t offset, std::uint64_t size_bytes) {
+    std::memcpy(&to[offset], &from[offset], size_bytes);
+  });
+}
+
 abi::Range PartOf(abi::Range range, std::uint64_t offset, std::uint64_t size_bytes) {
   return {range.begin + offset, range.begin + offset + size_bytes};
 }
 
-Bitmap EditedBy(const Recipe& recipe) {
-  Bitmap edited;
-  for (const Edit& edit : recipe.edits) edit.mask.AddTo(edited);
-  return edited;
+Pages PagesEditedBy(const Edit& edit) {
+  if (edit.mask.is_bitmap()) return kAllPages;
+  Pages pages = 0;
+  edit.mask.ForEachRuns([&](std::uint32_t begin, std::uint32_t length, std::uint32_t stride, std::uint32_t runs) {
+    pages |= PagesOf(begin, begin + stride * (runs - 1) + length);
+  });
+  return pages;
 }
 
 }  // namespace
@@ -64,7 +73,7 @@ void WritableBlock::Loaded(std::optional<Leaf> leaf) {
   is_blank_ = false;
   frame_ = {};
   leaf_ = std::move(leaf);
-  base_and_edited_.reset();
+  base_.reset();
 }
 
 void WritableBlock::Load(Frame frame, std::optional<Leaf> leaf) {
@@ -77,21 +86,28 @@ void WritableBlock::Load(Frame frame, std::optional<Leaf> leaf) {
   baseline_.reset();
   frame_ = std::move(frame);
   leaf_ = std::move(leaf);
-  base_and_edited_.reset();
+  base_ = leaf_ && !leaf_->is_recipe ? std::optional(leaf_->key()) : std::nullopt;
+  edited_ = 0;
 }
 
-void WritableBlock::Remember(const Recipe& recipe) { base_and_edited_.emplace(recipe.base.key(), EditedBy(recipe)); }
+void WritableBlock::Remember(const Recipe& recipe) {
+  base_ = recipe.base.key();
+  edited_ = 0;
+  for (const Edit& edit : recipe.edits) edited_ |= PagesEditedBy(edit);
+}
 
-Result<bool> WritableBlock::Follow(const Leaf& leaf, const Recipe& recipe, BlobSource& source) {
-  if (!leaf_ || !base_and_edited_ || base_and_edited_->first != recipe.base.key()) return false;
-  const Bitmap edited = EditedBy(recipe);
-  if (!base_and_edited_->second.IsWithin(edited)) return false;
+bool WritableBlock::IsNear(const Leaf& base) const { return edited_ != kAllPages && base_ == base.key(); }
+
+Result<> WritableBlock::Follow(const Leaf& leaf, const Recipe& recipe, const Block& base, BlobSource& source) {
   leaf_.reset();
+  base_.reset();
+  const Pages stale = edited_;
+  CopyPages(stale, base, contents_);
   for (const Edit& edit : recipe.edits) TRY(edit.ApplyTo(contents_, source));
-  edited.CopyLines(contents_.data(), MutableBaseline().data());
+  Remember(recipe);
+  CopyPages(stale | edited_, contents_, MutableBaseline());
   leaf_ = leaf;
-  base_and_edited_->second = Mask(edited);
-  return true;
+  return {};
 }
 
 void WritableBlock::OnMarksMapped(Block& marks) {
@@ -143,6 +159,7 @@ bool WritableBlock::IsStreamed(const BlockChanges& changes) const {
 
 void WritableBlock::Accept(const BlockChanges& changes) {
   changes.CopyLines(contents_.data(), MutableBaseline().data());
+  edited_ |= changes.stored.pages() | changes.changed.pages();
   leaf_.reset();
 }
 
@@ -151,6 +168,7 @@ void WritableBlock::Undo(const BlockChanges& changes) { changes.CopyLines(baseli
 Result<> WritableBlock::Apply(const Edit& edit, BlobSource& source) {
   leaf_.reset();
   idle_looks_ = 0;
+  edited_ |= PagesEditedBy(edit);
   TRY(edit.ApplyTo(contents_, source));
   return edit.ApplyTo(MutableBaseline(), source);
 }
@@ -244,6 +262,10 @@ bool WritableBlocks::Open(BlockIndex block, Pages pages) {
 void WritableBlocks::CloseUnusedPages() {
   if (!may_split_blocks()) return;
   for (auto& [block, writable] : entries_) Protect(block, writable.open_pages().CloseUnused());
+}
+
+bool WritableBlocks::IsIdle(const WritableBlock& block) const {
+  return entries_.size() <= kFewestSlots ? block.is_idle_among_few() : block.is_idle();
 }
 
 bool WritableBlocks::may_split_blocks() const { return entries_.size() <= kMostSplitBlocks; }

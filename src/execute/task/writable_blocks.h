@@ -46,8 +46,10 @@ class WritableBlock {
   const std::optional<Leaf>& leaf() const { return leaf_; }
   // After Loaded, with the leaf's recipe. It lets Follow do its work.
   void Remember(const Recipe& recipe);
-  // With no changes: becomes that leaf by making only its edits. False unless they hide all those that it had before.
-  Result<bool> Follow(const Leaf& leaf, const Recipe& recipe, BlobSource& source);
+  // Whether it is known to differ from that base of a recipe in only a few pages.
+  bool IsNear(const Leaf& base) const;
+  // If so, and with no changes: becomes that leaf by making only those pages and the recipe's anew.
+  Result<> Follow(const Leaf& leaf, const Recipe& recipe, const Block& base, BlobSource& source);
   // They are clear.
   void OnMarksMapped(Block& marks);
   void MarkAll();
@@ -72,6 +74,8 @@ class WritableBlock {
   // A new fault costs as much as looking at sixty pages or so. So a block stays writable for a while after its last
   // use: the longer, the more often it has been used and the fewer pages it has open.
   bool is_idle() const;
+  // A look at one that cannot be written costs next to nothing, so a small window keeps that for much longer.
+  bool is_idle_among_few() const { return open_pages_.all() != 0 ? is_idle() : idle_looks_ >= kMostClosedLooks; }
   bool is_new() const { return uses_ == 0; }
   bool is_hot() const { return uses_ > 1; }
   bool was_viewed() const { return was_viewed_; }              // By the node, for the task.
@@ -83,6 +87,7 @@ class WritableBlock {
 
  private:
   static constexpr std::uint32_t kMostIdleLooks = 16;
+  static constexpr std::uint32_t kMostClosedLooks = 256;
 
   Block& MutableBaseline();
 
@@ -94,7 +99,8 @@ class WritableBlock {
   std::unique_ptr<Block> baseline_;  // Null: it is `frame_`.
   Frame frame_;
   std::optional<Leaf> leaf_;
-  std::optional<std::pair<Hash, Mask>> base_and_edited_;  // Of `leaf_`. Means nothing without one.
+  std::optional<Hash> base_;  // The key of a leaf that the baseline equals, but for these pages:
+  Pages edited_ = 0;
   OpenPages open_pages_;
   bool was_viewed_ = false;
   bool is_ahead_of_fill_ = false;
@@ -123,6 +129,7 @@ class WritableBlocks {
   bool Open(BlockIndex block, Pages pages);
   // Only while no block has marks, or differs from its baseline.
   void CloseUnusedPages();
+  bool IsIdle(const WritableBlock& block) const;
   // Those to remove when there is no room.
   std::vector<BlockIndex> PickVictims() { return share_.PickVictims(in_slots_); }
   // Its marks must be clear, unless it is in a slab.
