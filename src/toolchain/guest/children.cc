@@ -64,8 +64,10 @@ void StartChildren(std::uint64_t count, const detail::Body& body, const ForkOpti
   NoteInHistory(AddressOf(__builtin_frame_address(0)));
   NoteInHistory(reinterpret_cast<Address>(body.run));
   NoteInHistory(count);
-  __libc_single_threaded = 0;  // As at a first thread. Or shared_ptr would count with plain stores, which conflict.
+  // As at a first thread. Or shared_ptr would count with plain stores, which conflict. Testing first saves a fault.
+  if (__libc_single_threaded != 0) __libc_single_threaded = 0;
   FlushStreams();
+  if (task.children_forked == 0 && !task.is_root()) UseFreshPrivateMemory();
   const std::uint64_t first_child = std::exchange(task.children_forked, task.children_forked + count);
   Fork planned = {.first_child = first_child,
                   .count = count,

@@ -11,6 +11,15 @@ namespace {
 
 // Powers of two from a free list each. The standard pool resource cannot be used before static constructors have run.
 class PowerOfTwoPool final : public std::pmr::memory_resource {
+ public:
+  void UseFreshMemory() {
+    constexpr std::size_t kShareBytes = abi::kBlockBytes / 4;
+    free_ = {};
+    near_used_bytes_ = near_.size();
+    overflow_used_bytes_ = (overflow_used_bytes_ + kShareBytes - 1) / kShareBytes * kShareBytes;
+  }
+
+ private:
   static constexpr std::size_t kAlignment = alignof(std::max_align_t);
   static constexpr std::size_t kMostMarkedBytes = 1024;
 
@@ -51,5 +60,7 @@ constinit PowerOfTwoPool pool;
 }  // namespace
 
 std::pmr::memory_resource* PrivateMemory() { return &pool; }
+
+void UseFreshPrivateMemory() { pool.UseFreshMemory(); }
 
 }  // namespace tine::guest

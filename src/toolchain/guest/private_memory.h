@@ -25,6 +25,9 @@ inline constexpr abi::Range kThreadKeys = {kBreakArea.end, kBreakArea.end + abi:
 inline constexpr abi::Range kPrivateOverflow = {kThreadKeys.end, abi::kHeap.end};
 
 std::pmr::memory_resource* PrivateMemory();
+// Before a child's first fork. Its tables then lie apart from its ancestors', so that a block of a snapshot has the
+// edits of only a few of those, however deep it is.
+void UseFreshPrivateMemory();
 
 template <class T>
 struct PrivateAllocator {
