@@ -1,5 +1,5 @@
 tine_library(schedule
-  SOURCES claims.cc crew.cc directory.cc fetches.cc forks.cc forks_estimates.cc homes.cc invitations.cc layout.cc lineage.cc longest_first.cc pace.cc payoff.cc
+  SOURCES claims.cc crew.cc directory.cc fetches.cc forks.cc forks_estimates.cc forks_lending.cc homes.cc invitations.cc layout.cc lineage.cc longest_first.cc pace.cc payoff.cc
           peers.cc placement.cc recalls.cc reports.cc rounds.cc run.cc scheduler.cc shares.cc slots.cc source_line.cc
           spares.cc spread.cc started_children.cc tasks.cc tasks_checkpoints.cc checkpoint_copies.cc checkpoint_index.cc timeline.cc
           holdings.cc slots_preemption.cc tasks_parking.cc

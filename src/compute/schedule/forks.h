@@ -108,8 +108,10 @@ class Forks {
   bool IsBehindLonger(const TaskId& task, const Join& join) const;
   void OnCheckpoint(const TaskId& task, Duration done);
 
-  // To this node, which goes deep first so that few parents are blocked at a time. There must be such a child.
-  Lent LendDeepest();
+  // To this node. There must be such a child. If slots `may_spread`, each stays with the family that gave it up, since
+  // a parent's own thread can run the child that it awaits; or else it takes the largest subtree, so as to be left
+  // alone for long. If not, all go deep first, so that few parents are blocked at a time.
+  Lent LendToSlot(bool may_spread);
   Lent LendHere(const TaskId& task);
   // Up to `most` of its first pending children, leaving enough for the node's other slots.
   Lent LendSiblings(const Lineage::Family& family, std::uint64_t most);
@@ -183,6 +185,8 @@ class Forks {
   void OnRootsForkClosed(const Fork& fork, bool is_abandoned);
   void BeginPlacing(Fork& fork, std::uint64_t fresh_bytes);
   const Fork* DeepestForHere() const;
+  const Fork* ShallowestFor(NodeId node, std::uint64_t all_bytes) const;
+  const Fork* BesideVacated() const;
   bool IsLentByLength(const Fork& fork) const;
   std::optional<std::uint32_t> LongestFor(const Fork& fork, std::uint64_t all_bytes) const;
   bool HasWorkFor(const Fork& fork, NodeId node, std::uint64_t all_bytes) const;
@@ -206,6 +210,7 @@ class Forks {
   const Lineage& lineage_;
   std::map<ForkId, Fork> open_;
   Rounds rounds_;
+  ForkId vacated_;                 // Its parent has just begun to wait, or a child of it has just ended here.
   std::set<BacklogKey> backlog_;   // Forks that have children to lend.
   std::set<BacklogKey> forecast_;  // Those of them that had a forecast for some.
   std::map<TaskId, Loan> loans_;

@@ -18,6 +18,12 @@ constexpr std::uint64_t kMostBytesSentAhead = 4 << 20;
 constexpr std::uint32_t kMostBytesOfLightTask = 2 << 20;
 constexpr Duration kMostWork = std::chrono::days(30);  // Whatever another node says, no sum overflows.
 
+// Whether each slot can afford a chain of waiting ancestors of its own.
+bool MaySpread(const Options& options, std::size_t started) {
+  constexpr std::uint64_t kBytesPerAttempt = 16 << 20;
+  return started < std::min<std::uint64_t>(kAttemptsPerSlot * options.slots, options.task_bytes / kBytesPerAttempt);
+}
+
 }  // namespace
 
 void Tasks::StartRoot() {
@@ -311,7 +317,8 @@ bool Tasks::UseSlot(std::uint32_t idle_slots) {
   } else if (pending) {
     const std::optional<TaskId> lost = checkpoints_.NextLost(link_.self());
     const bool fits = lost && forks_.Expected(*lost).memory_bytes <= link_.node().room().free_bytes;
-    started = StartLent(fits ? forks_.LendHere(*lost) : forks_.LendDeepest(), Seat::kSlot);
+    started = StartLent(
+        fits ? forks_.LendHere(*lost) : forks_.LendToSlot(MaySpread(link_.options(), claims_.started())), Seat::kSlot);
   } else {
     pulled_for_ = offers_.outlook().next.time;
     offers_.PullOrWait(idle_slots);
