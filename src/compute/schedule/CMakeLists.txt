@@ -14,3 +14,4 @@ tine_test(schedule
           shares_test.cc spread_test.cc
           preemption_test.cc timeline_test.cc
   LINKS tine_schedule_testing)
+target_sources(schedule_test PRIVATE subtrees_test.cc)

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
 #include <thread>
 
 #include "base/wakeup.h"
@@ -65,6 +66,45 @@ TEST(Pager, ATaskThatTakesNoFaultGivesBackItsWindowWhenMemoryIsTight) {
   EXPECT_LT(stage.sandbox->MeasureBytes(), 2 * kBlockBytes);
   for (std::uint64_t at = 0; at < kWrittenBytes; at += kBlockBytes) {
     EXPECT_EQ(stage.pager.View(written(at)).value()->back(), 7);
+  }
+}
+
+// Few values, so that a write often restores what an earlier snapshot had.
+Mask WriteAtRandom(Block& block, std::mt19937& random) {
+  const std::uint32_t begin = random() % kBlockBytes;
+  const std::uint32_t end = std::min<std::uint32_t>(begin + 1 + random() % (1U << random() % 17), kBlockBytes);
+  std::fill(block.begin() + begin, block.begin() + end, random() % 3);
+  return Mask::Span(begin, end);
+}
+
+TEST(Pager, ShowsEachTaskItsOwnSnapshotWhateverTheSandboxRanBefore) {
+  using Model = std::array<Block, 3>;
+  const std::array blocks = {BlockOf(abi::StackAt(0).end - 1), BlockOf(abi::kHeap.begin), BlockOf(abi::kHeap.end - 1)};
+  Task task;
+  Stage& stage = task.stage;
+  std::mt19937 random(1);
+  std::vector<std::pair<Ref, Model>> snapshots(16);  // The first stays empty.
+  for (std::uint32_t round = 0; round < 2000; ++round) {
+    auto [snapshot, model] = snapshots[random() % snapshots.size()];
+    const TaskSpec spec{std::make_shared<const ForkSpec>(TaskId::Root(), round, 1)};
+    stage.blobs.Begin(spec.id(), task.host);
+    TaskMemory& memory = task.memory.emplace(spec, snapshot, stage.trees, stage.blobs, stage.pager, task.host);
+    ASSERT_TRUE(memory.Begin(snapshot));
+    for (std::uint32_t steps = random() % 12; steps > 0; --steps) {
+      const std::size_t i = random() % blocks.size();
+      ASSERT_TRUE(*stage.pager.View(blocks[i]).value() == model[i]) << round;
+      const Mask mask = WriteAtRandom(model[i], random);
+      if (random() % 4 != 0) {
+        mask.Copy(model[i], *stage.pager.ViewToWrite(blocks[i], PagesOf(mask.begin(), mask.end())).value());
+      } else {
+        ASSERT_TRUE(memory.Pause());
+        ASSERT_TRUE(memory.Merge(spec.id().Child(0),
+                                 {.edits = {Edit::Of(blocks[i], mask, model[i], stage.blobs).value()}}, {}));
+      }
+      if (random() % 3 != 0) continue;
+      ASSERT_TRUE(memory.Pause());
+      snapshots[1 + random() % (snapshots.size() - 1)] = {memory.workspace().TakeSnapshot().value(), model};
+    }
   }
 }
 
