@@ -183,7 +183,7 @@ std::vector<Ending> Forks::Take(const TaskId& parent, const Join& join) {
     it = ready.erase(it);
     if (Interrupts(taken.back())) break;
   }
-  if (taken.empty()) vacated_ = fork.family->id;
+  if (taken.empty()) OnVacated(fork);
   return taken;
 }
 
@@ -352,7 +352,6 @@ bool Forks::OnFinished(const Finished& finished, NodeId from) {
   }
   if (const Loan* rival = FindLoan(task); rival != nullptr && !rival->remake) loans_.erase(task);
   racing_until_.erase(task);
-  if (from == link_.self()) vacated_ = fork->family->id;
   fork->pace.Observe(from, finished.took, finished.data.waited, fork->order.LengthRatio(fork->IndexOf(task)));
   fork->order.OnFinished(fork->IndexOf(task), finished.took);
   if (from != link_.self() && fork->pace.IsSteadilySlow(from)) slow_until_[from] = link_.now() + kSlownessRemembered;
@@ -363,6 +362,7 @@ bool Forks::OnFinished(const Finished& finished, NodeId from) {
     if (ready_bytes_ > link_.options().result_bytes / 2) fork->placement->LendInOrder();
   }
   MakeReady(*fork, fork->IndexOf(task), finished.ending);
+  if (from == link_.self()) OnVacated(*fork);
   return true;
 }
 
@@ -454,11 +454,11 @@ bool Forks::IsQuickerHere(const TaskId& task, const Loan& loan) const {
 }
 
 void Forks::UpdateBacklog(const Fork& fork) {
-  const ForkId& id = fork.family->id;
-  const BacklogKey key{id.parent.empty() ? 0 : id.parent.depth() + 1, id};
+  const BacklogKey key = KeyOf(fork.family->id);
   if (fork.held || fork.pending.empty()) {
     backlog_.erase(key);
     forecast_.erase(key);
+    starved_.erase(key);
   } else {
     if (fork.order.size() > 0) forecast_.insert(key);
     backlog_.insert(key);
@@ -467,6 +467,7 @@ void Forks::UpdateBacklog(const Fork& fork) {
 
 void Forks::Unpend(Fork& fork, std::uint32_t index) {
   fork.pending.subtract(index);
+  if (!starved_.empty()) starved_.erase(KeyOf(fork.family->id));
   fork.order.OnGone(index);
   if (fork.placement) fork.placement->OnGone(index);
   if (fork.pending.empty()) UpdateBacklog(fork);

@@ -110,7 +110,7 @@ class Forks {
 
   // To this node. There must be such a child. If slots `may_spread`, each stays with the family that gave it up, since
   // a parent's own thread can run the child that it awaits; or else it takes the largest subtree, so as to be left
-  // alone for long. If not, all go deep first, so that few parents are blocked at a time.
+  // alone for long. But no subtree is begun while a join has nothing under way. If they may not, all go deep first.
   Lent LendToSlot(bool may_spread);
   Lent LendHere(const TaskId& task);
   // Up to `most` of its first pending children, leaving enough for the node's other slots.
@@ -180,13 +180,16 @@ class Forks {
   };
   using BacklogKey = std::pair<std::size_t, ForkId>;  // The children's depth comes first.
 
+  static BacklogKey KeyOf(const ForkId& id) { return {id.parent.empty() ? 0 : id.parent.depth() + 1, id}; }
   const Fork* Find(const TaskId& task) const;
   Fork* Find(const TaskId& task) { return const_cast<Fork*>(std::as_const(*this).Find(task)); }
   void OnRootsForkClosed(const Fork& fork, bool is_abandoned);
   void BeginPlacing(Fork& fork, std::uint64_t fresh_bytes);
   const Fork* DeepestForHere() const;
   const Fork* ShallowestFor(NodeId node, std::uint64_t all_bytes) const;
-  const Fork* BesideVacated() const;
+  void OnVacated(const Fork& fork);
+  const Fork* BesideVacated(const std::set<BacklogKey>& forks) const;
+  const Fork* ChooseToSpread() const;
   bool IsLentByLength(const Fork& fork) const;
   std::optional<std::uint32_t> LongestFor(const Fork& fork, std::uint64_t all_bytes) const;
   bool HasWorkFor(const Fork& fork, NodeId node, std::uint64_t all_bytes) const;
@@ -213,6 +216,7 @@ class Forks {
   ForkId vacated_;                 // Its parent has just begun to wait, or a child of it has just ended here.
   std::set<BacklogKey> backlog_;   // Forks that have children to lend.
   std::set<BacklogKey> forecast_;  // Those of them that had a forecast for some.
+  std::set<BacklogKey> starved_;   // Those that a slot has left while they were being joined, with none on loan.
   std::map<TaskId, Loan> loans_;
   std::map<NodeId, Time> slow_until_;  // What one fork has shown of a node holds for the next.
   std::set<TaskId> again_;

@@ -132,18 +132,27 @@ const Forks::Fork* Forks::ShallowestFor(NodeId node, std::uint64_t all_bytes) co
   return nullptr;
 }
 
+void Forks::OnVacated(const Fork& fork) {
+  vacated_ = fork.family->id;
+  const bool is_wanted = !fork.held && !fork.pending.empty() && icl::first(fork.pending) < fork.asked_end;
+  if (is_wanted && fork.pending == fork.unfinished) starved_.insert(KeyOf(vacated_));
+}
+
 // That fork, or a later one of the same parent.
-const Forks::Fork* Forks::BesideVacated() const {
-  if (vacated_.parent.empty()) return nullptr;
-  const auto next = backlog_.lower_bound({vacated_.parent.depth() + 1, vacated_});
-  if (next == backlog_.end() || next->second.parent != vacated_.parent) return nullptr;
-  const Fork& fork = open_.at(next->second);
-  return HasWorkFor(fork, link_.self(), link_.options().task_bytes) ? &fork : nullptr;
+const Forks::Fork* Forks::BesideVacated(const std::set<BacklogKey>& forks) const {
+  const auto next = forks.lower_bound(KeyOf(vacated_));
+  return next != forks.end() && next->second.parent == vacated_.parent ? &open_.at(next->second) : nullptr;
+}
+
+const Forks::Fork* Forks::ChooseToSpread() const {
+  const Fork* fork = BesideVacated(starved_);
+  if (fork == nullptr) fork = starved_.empty() ? BesideVacated(backlog_) : &open_.at(starved_.rbegin()->second);
+  const std::uint64_t all_bytes = link_.options().task_bytes;
+  return fork != nullptr && HasWorkFor(*fork, link_.self(), all_bytes) ? fork : ShallowestFor(link_.self(), all_bytes);
 }
 
 Forks::Lent Forks::LendToSlot(bool may_spread) {
-  const Fork* chosen = may_spread ? BesideVacated() : nullptr;
-  if (chosen == nullptr && may_spread) chosen = ShallowestFor(link_.self(), link_.options().task_bytes);
+  const Fork* chosen = may_spread ? ChooseToSpread() : nullptr;
   Fork& fork = const_cast<Fork&>(*(chosen != nullptr ? chosen : DeepestForHere()));
   if (const auto longest = IsLentByLength(fork) ? LongestFor(fork, link_.options().task_bytes) : std::nullopt) {
     return {fork.family, {Lend(fork, *longest, link_.self())}};
