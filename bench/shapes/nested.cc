@@ -67,10 +67,41 @@ std::uint64_t Rounds(double scale) {
   return best;
 }
 
+// The tasks do next to nothing, so this shows the fixed cost of one that forks.
+std::uint64_t Fibonacci(int n) {
+  if (n < 2) return n;
+  auto first = tine::fork([=] { return Fibonacci(n - 1); });
+  auto second = tine::fork([=] { return Fibonacci(n - 2); });
+  return first.join() + second.join();
+}
+
+std::uint64_t EmptyTree(double scale) { return Fibonacci(scale < 1 ? 16 : 19); }
+
+// A fork for each square of the first rows. Each level keeps its children on the heap, and the leaves are uneven.
+std::uint64_t PlaceQueens(int forked_rows, std::uint32_t free_columns, std::uint32_t left, std::uint32_t right) {
+  std::uint64_t count = free_columns == 0 ? 1 : 0;
+  std::vector<tine::Task<std::uint64_t>> branches;
+  for (std::uint32_t rest = free_columns & ~(left | right); rest != 0; rest &= rest - 1) {
+    const auto place = [=, queen = rest & -rest] {
+      return PlaceQueens(forked_rows - 1, free_columns ^ queen, (left | queen) << 1, (right | queen) >> 1);
+    };
+    if (forked_rows > 0) {
+      branches.push_back(tine::fork(place));
+    } else {
+      count += place();
+    }
+  }
+  for (auto& branch : branches) count += branch.join();
+  return count;
+}
+
+std::uint64_t Queens(double scale) { return PlaceQueens(3, scale < 1 ? 0x3fff : 0xffff, 0, 0); }
+
 }  // namespace
 
 int main(int argc, char** argv) {
-  const std::map<std::string, std::uint64_t (*)(double)> kinds = {{"sort", Sort}, {"loops", Loops}, {"rounds", Rounds}};
+  const std::map<std::string, std::uint64_t (*)(double)> kinds = {
+      {"sort", Sort}, {"loops", Loops}, {"rounds", Rounds}, {"fibonacci", EmptyTree}, {"queens", Queens}};
   if (argc < 2 || !kinds.contains(argv[1])) return std::fputs("usage: nested KIND [SCALE]\n", stderr), 2;
   std::printf("%016lx\n", kinds.at(argv[1])(argc > 2 ? std::atof(argv[2]) : 1));
 }

@@ -43,7 +43,7 @@ SHUFFLES = ("cyclic", "tiles", "permute", "frontier", "halves")
 STORMS = ("slices", "records", "copies")
 TABLE_MB = (100, 300, 1000, 3000, 6000, 12000)
 DEPTHS = (13, 25, 50, 100, 200, 250)  # Forks nest at most 255 deep.
-NESTED = ("sort", "loops", "rounds")
+NESTED = ("sort", "loops", "rounds", "fibonacci", "queens")
 
 
 def families(scale):
