@@ -163,3 +163,11 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Where the night's cores go](where-the-cores-go.md)
 - [Growing to a thousand nodes](growth.md)
 - [A fair race with Dask and MPI](peers.md)
+- [Bulk data: what each block of a storm costs](bulk-data.md)
+- [What a listed test's own code costs](faster-models.md)
+- [A long file in one pass](long-files.md)
+- [Measurements up to 0.4.0](measurements.md)
+- [The real night on separate machines, and on hundreds of nodes](night-at-scale.md)
+- [The night's traffic, its nodes' work, and first nights](night-traffic.md)
+- [A failed test's page](test-page.md)
+- [What a task that forks costs](trees.md)

@@ -39,5 +39,5 @@ With `--racks`, a node is passed over while another of its rack has a copy, if s
 
 A copy is never held back for want of a rack: with one of three racks down, the third copy goes beside another. When a third rack is there again, repair moves one copy of each such part. That ranks below every real loss.
 
-The tests and the outside check lose one rack of three, with forked jobs. `make bench-lost-rack` loses one of ten amid lists, and [nothing was lost](../docs/performance.md#a-lost-rack).
+The tests and the outside check lose one rack of three, with forked jobs. `make bench-lost-rack` loses one of ten amid lists, and [nothing was lost](measurements.md#a-lost-rack).
 An earlier draft chose the rack first, and waited in vain for a list led there to save its progress, so it destroyed nothing. That list had probably ended before its first save; the logs were not kept.

@@ -7,7 +7,7 @@ and a profile of two readers showed them 70% idle.
 [Later work](read-ahead.md) gave each holder its own queue, and reads ahead of more than upward scans.
 
 All figures are measured with `make bench-hot-snapshot ARGS="--cases broadcast"`, on the first of
-[two sets of machines](../docs/performance.md#on-separate-machines). Runs are few and noisy. Much depends on which machine is the
+[two sets of machines](measurements.md#on-separate-machines). Runs are few and noisy. Much depends on which machine is the
 parent's, and that is random.
 
 ## A wrong guess, from a measure that said too little

@@ -5,7 +5,7 @@ that forks and joins one child at a time managed under 2,000 a second, of the 5,
 
 Figures here are from `perf` and single runs on a 32-core Xeon VM at a load of 20 to 100, unless they say otherwise. Times
 there vary by a third, so we went by shares of samples and by counts. The quiet machine's are in
-[performance.md](../docs/performance.md#empty-tasks-and-fixed-costs).
+[performance.md](measurements.md#empty-tasks-and-fixed-costs).
 
 The two largest costs have their own entries: [waking another core](sandbox-doorbell.md#staying-on-one-core), and
 [looking for writes](paging.md#looking-only-at-pages-that-can-have-been-written). Yet at first they

@@ -11,7 +11,7 @@ The danger was to do the same again: tune on the six, and report them.
 | Determinator's seven kernels | Nobody, until the first designs had landed | 3.3 at first, then 2.3 |
 | Three verification programs, by someone who had only the guide | Nobody | 4.2 |
 
-All are measured; [the tables](../docs/performance.md#ordinary-programs) have the ranges. **The less we had seen of a program, the slower it is.** So the 1.43 is no
+All are measured; [the tables](measurements.md#ordinary-programs) have the ranges. **The less we had seen of a program, the slower it is.** So the 1.43 is no
 evidence that the target is met. Holding the kernels back paid at once: LU in rows took 24 times as long as threads, and LU in blocks had got worse, while every shape was under 2.5.
 
 The designs are in [reading.md](reading.md), [huge-slabs.md](huge-slabs.md), [sparse-writes.md](sparse-writes.md), [dense-writes.md](dense-writes.md),

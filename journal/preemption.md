@@ -76,7 +76,7 @@ A processor that is slow but not shared, as when it is throttled, is still found
 
 ## Measured
 
-[performance.md](../docs/performance.md#preempting-draining-and-restarting) has `make bench-preemption`: a start within 0.3 s, a drain within 1 s, and no work lost to a restart. Its newcomer has one task, which
+[performance.md](measurements.md#preempting-draining-and-restarting) has `make bench-preemption`: a start within 0.3 s, a drain within 1 s, and no work lost to a restart. Its newcomer has one task, which
 a head start would also have let run. That a newcomer gets *all* its slots within a second, or its share within three, is shown only in the simulator.
 
 ## Tests

@@ -2,7 +2,7 @@
 
 **Status:** open
 
-**Found by:** a sweep of 3,000 unclean seeds from 4100000, at 50a373e1 with NRI4's change. The others passed.
+**Found by:** a sweep of 3,000 unclean seeds from 4100000, at 50a373e1 with NRI4's change. The others passed. Of 3,000 more from 4200000, six failed the same check, each after a lasting split: 4200036, 4201781, 4201902, 4202542, 4202546 and 4202639. Only two of those log the message below, so there is probably a second cause.
 
 **Showed:** in seed 4102126 the cluster is split for good while a job runs. It is acknowledged, with three sound copies on one side. Two nodes on the other side never let go of what they had saved for it while it was open.
 

@@ -364,8 +364,12 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [NRI2](NRI2-submission-gives-up-among-dead-nodes.md) | A submission gave up in 0.2 s if many nodes had just died | fixed |
 | [NRI3](NRI3-timeout-checked-at-every-tick.md) | After one long call, a test with a `timeout` ran five to eight times slower | fixed |
 | [NRI4](NRI4-doubt-of-a-sites-etcd-waits-for-a-lost-node.md) | The simulated administrator never removed a node that was lost during another's removal | fixed |
-| [NRJ1](NRJ1-debug-at-a-step-of-a-list.md) | `debug --step` fails on a run of a list | open |
+| [NRJ1](NRJ1-debug-at-a-step-of-a-list.md) | `debug --step` fails on a run of a list | fixed |
 | [NRK1](NRK1-idle-nodes-leave-before-others-have-saved.md) | Idle nodes leave before the others have saved their tasks | open |
+| [NSH1](NSH1-a-node-that-was-down-lacks-history.md) | A node that was down when a job ended lacks its history | open |
+| [NSI1](NSI1-a-cut-off-node-keeps-a-spare-copy.md) | A node that is cut off for good keeps a spare copy, and blames its disk | open |
+| [NSJ1](NSJ1-one-holder-lacks-a-runs-other-packs.md) | A run's named holder cannot serve it alone, if its packs are spread | open |
+| [NSL1](NSL1-a-function-is-taken-for-verilators.md) | A user's function is taken for Verilator's, and loses its test for null | fixed |
 | [K0](K0-other-admitted-holes.md) | The other holes that had been admitted | fixed |
 | [K8](K8-replaced-leads-proposal.md) | A replaced lead's proposal may be adopted | dismissed |
 | [K11](K11-results-given-up.md) | Results were given up, and a client was told of one that was lost | fixed |
