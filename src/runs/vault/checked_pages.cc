@@ -9,6 +9,7 @@
 
 #include "base/check.h"
 #include "base/disk_call.h"
+#include "runs/vault/own_locks.h"
 #include "runs/vault/write_ahead_log.h"
 
 namespace tine {
@@ -285,6 +286,7 @@ const char* RegisterOnce(const char* name) {
 }  // namespace
 
 const char* CheckedPagesVfs(Sharing sharing) {
+  GiveSqliteItsOwnLocks();
   return sharing == Sharing::kOneProcess ? RegisterOnce<Sharing::kOneProcess>("tine-checked-pages-excl")
                                          : RegisterOnce<Sharing::kManyProcesses>("tine-checked-pages");
 }

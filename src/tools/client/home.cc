@@ -8,6 +8,7 @@
 
 #include "base/error_code.h"
 #include "base/small_file.h"
+#include "runs/vault/host_claim.h"
 
 namespace tine {
 namespace {
@@ -68,6 +69,7 @@ Result<std::unique_ptr<Home>> Home::Open(const std::filesystem::path& folder) {
   if (const Result<> made = MakePrivateFolder(folder / "scratch"); !made) {
     return Fail(ErrorKind::kBadInput, "{}; set TINE_HOME to a folder that you can write", made.error().message);
   }
+  TRY(ClaimForThisHost(folder));
   // The folder itself may be the user's for other things too, so it is left open, and any account could lock it.
   Fd in_use = TRY(Fd::Open(folder / "scratch", O_RDONLY | O_DIRECTORY));
   std::unique_ptr<Vault> vault = TRY(OpenVault(folder / "vault", in_use));

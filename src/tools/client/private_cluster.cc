@@ -27,6 +27,7 @@ PrivateCluster::~PrivateCluster() {
 }
 
 Result<Manifest> PrivateCluster::Keep(Manifest manifest) {
+  manifest.spec.job = TRY(service_->JobOf(manifest));  // A large one is left out of its entry.
   const std::shared_ptr<BlobSource> blobs = TRY(service_->OpenBlobs(manifest));
   const std::shared_ptr<BlobSource> trail = TRY(service_->OpenTrail(manifest));
   for (const FileRef& file : manifest.trail.Files()) {

@@ -7,6 +7,7 @@
 
 #include "base/fd.h"
 #include "base/scratch_folder.h"
+#include "runs/vault/host_claim.h"
 #include "tools/doctor/checks.h"
 
 namespace tine::doctor {
@@ -83,6 +84,9 @@ Findings CheckDisk(const Needs& needs) {
     return {
         {"disk", kFailed, trial.error().message,
          fmt::format("make {} a folder that this user owns, or {}", needs.data_dir.string(), ChooseAnother(needs))}};
+  }
+  if (const Result<> own = needs.in_cluster ? Result<>() : CheckHostClaim(needs.data_dir); !own) {
+    return {{"disk", kFailed, own.error().message, ChooseAnother(needs)}};
   }
   struct statfs disk{};
   statfs(trial->path().c_str(), &disk);
