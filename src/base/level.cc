@@ -21,6 +21,7 @@ constexpr std::array kLevels = {
     LevelRow{kFirstLevel, 11},
     LevelRow{kLevelOfLists, 12},
     LevelRow{kLevelOfPrivateRuns, 13},
+    LevelRow{kLevelOfEvidence, 14},
 };
 static_assert(kLevels.back().newest_rules == abi::kRulesVersion, "new rules need a new level");
 

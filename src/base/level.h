@@ -20,6 +20,8 @@ inline constexpr Level kFirstLevel{6};
 inline constexpr Level kLevelOfLists{7};
 // Brings private runs, preemption, and checkpoints that are saved with a run.
 inline constexpr Level kLevelOfPrivateRuns{8};
+// Brings rules 14, by which a pass needs evidence.
+inline constexpr Level kLevelOfEvidence{9};
 
 struct LevelRange {
   Level oldest{};
