@@ -14,6 +14,8 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Marks](marks.md)
 - [No marks where nothing is kept](two-bodies.md)
 - [Ticks](ticks.md)
+- [Signals and limits between whole operations](whole-operations.md)
+- [When a tool's reply may be believed](last-words-of-tools.md)
 - [Wild addresses above the task's memory](wild-addresses.md)
 - [A heap that children can allocate in](guest-heap.md)
 - [Addresses for deep trees: pick at random, and check at the join](common-heap.md)

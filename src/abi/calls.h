@@ -51,7 +51,8 @@ enum class Call : std::uint64_t {
   kWarn,  // Warn.
 
   kFree,  // An Array<Range> of what it has freed or moved from. They count as written, and stay as they are.
-  // After a JoinReport::kConflict these two are the only calls. Any other, or a crash, ends the task with no text.
+  // After a JoinReport::kConflict these two are the only calls, with, from rules 14, those that write a mapping back.
+  // Any other, or a crash, ends the task with no text.
   kConflictsIn,      // A Range. Returns 1 if any of its bytes conflicts at that join.
   kExplainConflict,  // A Buffer: what the memory is, and the remedy; or empty. Does not return.
 
@@ -89,6 +90,10 @@ enum class Call : std::uint64_t {
   kOpenOutbox,  // Nothing. See abi/outbox.h.
   kLeaseClock,  // Nothing. Like kNow, but see abi/clock_lease.h. Logged.
   kDropPages,   // A Range. As kDiscard, for any blocks of the heap. The task must have no children.
+
+  // Nothing. Returns the nanoseconds of processor time that this task has used since it last asked, or 0. Logged.
+  kTakeProcessorTime,
+  kPollTimers,  // PollTimers. As kPollTimer.
 };
 
 inline constexpr std::uint64_t kMostStoredZeros = 256 * kMiB;
@@ -145,7 +150,7 @@ struct ForkWithHints {
 
 // Joins the next `count` children of a fork, in order. It stops early at a child that needs more heap, which is then
 // the last report and is not yet joined. It never returns from passing MostNestedForks. It returns from a conflict only
-// with a kConflict: if that is in memory, is first found at this join, and the program's rules are 11 or later.
+// with a kConflict: from rules 14 always, and from rules 11 if that is in memory and is first found at this join.
 struct Join {
   std::uint64_t first_child;  // Names the fork.
   std::uint64_t count;
@@ -250,6 +255,11 @@ struct Protection {
 struct PollTimer {
   std::int64_t due;          // As kNow counts.
   std::uint64_t slice_work;  // Done since it last asked. See abi/ticks.h.
+};
+
+struct PollTimers {
+  PollTimer real;
+  std::int64_t processor_due;  // As kTakeProcessorTime would return it.
 };
 
 struct ReadLive {

@@ -13,8 +13,10 @@ enum class ToolAction : std::uint8_t {
   kTalk,      // The input is for its stdin.
   kEndInput,  // Likewise, and then that is closed.
   kStop,
-  kLast = kStop
+  kStartJoined,  // As kStart, but its stderr is its stdout. From rules 14.
+  kLast = kStartJoined
 };
+constexpr bool IsStart(ToolAction action) { return action == ToolAction::kStart || action == ToolAction::kStartJoined; }
 
 enum class ToolState : std::uint8_t {
   kRunning,
@@ -34,6 +36,7 @@ struct UseTool {
   Array<std::uint64_t> earlier_calls;
   Buffer room;  // The answer is copied here if it fits, which spares a kTakeAnswer.
   ToolAction action;
+  std::uint8_t waits_for_ever;  // 1 if only a tool can end the task's wait. Padding, before rules 14.
 };
 
 // Followed by what it wrote to stdout, and then by what it wrote to stderr.

@@ -11,6 +11,7 @@ namespace {
 constexpr std::uint64_t kMostChildren = TaskId::kSecondTry - 1;
 constexpr std::size_t kMostProtections = 1 << 16;  // Linux allows about as many mappings.
 constexpr std::chrono::milliseconds kLongestHoldOfText{100};
+constexpr std::uint32_t kMostCrashes = 32;
 constexpr std::uint64_t kMostReasonBytes = 64 << 10;
 constexpr std::uint64_t kMostExplanationBytes = 1024;
 constexpr std::uint64_t kMostBytesPerLoggedRead = 1 << 20;
@@ -21,6 +22,11 @@ Result<std::optional<Stop>> Next(Result<Stop> stop) { return TRY(std::move(stop)
 
 bool IsBlocksOfHeap(Range range) {
   return range.Valid() && range.Intersect(abi::kHeap) == range && (range.begin | range.end) % kBlockBytes == 0;
+}
+
+bool WritesMappingBack(abi::Call call) {
+  using enum abi::Call;
+  return call == kFileSize || call == kReadFile || call == kWriteFile || call == kProtect;
 }
 
 }  // namespace
@@ -123,6 +129,7 @@ Result<std::optional<Stop>> Attempt::Handle(TimerExpired) {
   TRY(PreviewOutbox());
   TRY(WatchTimeout());
   early_commits_.OnTimer();
+  TRY(Result<>(tools_.confirmation()));
   KeepTimerRunning();
   return Next(stage_.sandbox->Continue());
 }
@@ -133,10 +140,13 @@ Result<std::optional<Stop>> Attempt::Handle(const Crash& crash) {
     TRY(EmptyOutbox());
   } catch (const TaskFault&) {  // NOLINT(bugprone-empty-catch): the first reason stands.
   }
-  if (result_.outcome == Outcome::kFailed) return std::nullopt;  // It crashed again while flushing.
-  result_.outcome = Outcome::kFailed;
-  result_.reason = crash.reason;
-  result_.exit_code = 128 + crash.signal;
+  // It may crash again while flushing. From rules 14 it then goes on with its other streams.
+  if (++crashes_ > (rules_version() < 14 ? 1 : kMostCrashes)) return std::nullopt;
+  if (result_.outcome != Outcome::kFailed) {
+    result_.outcome = Outcome::kFailed;
+    result_.reason = crash.reason;
+    result_.exit_code = 128 + crash.signal;
+  }
   rollback_.Abandon();
   TRY(stage_.pager.Protect({{0, abi::kMemoryLimit}, abi::Access::kAll}));  // Its text may lie under one.
   const abi::Descriptor& program = stage_.context.program->descriptor();
@@ -145,7 +155,7 @@ Result<std::optional<Stop>> Attempt::Handle(const Crash& crash) {
 
 Result<std::optional<Stop>> Attempt::Handle(const GateCall& call) {
   TRY(MakeRoom());
-  if (!rollback_.is_active()) TRY(timeout_.BeforeServing());
+  if (MayTimeOut()) TRY(timeout_.BeforeServing());
   std::uint64_t value = 0;
   try {
     value = TRY(Serve(static_cast<abi::Call>(call.call), call.arguments));
@@ -160,7 +170,8 @@ Result<std::optional<Stop>> Attempt::Handle(const GateCall& call) {
 
 Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
   using enum abi::Call;
-  if (result_.outcome == Outcome::kConflict) return ServeAfterConflict(call, arguments);
+  if (result_.outcome == Outcome::kConflict && (rules_version() < 14 || !WritesMappingBack(call)))
+    return ServeAfterConflict(call, arguments);
   TRY(clock_.BeforeServing(call));
   TRY(EmptyOutbox());
   rollback_.CheckAllows(call);
@@ -275,7 +286,11 @@ Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
     case kPollStdin:
       return PollStdin(TRY(guest_.Read<std::chrono::nanoseconds>(arguments)));
     case kPollTimer:
-      return PollTimer(TRY(guest_.Read<abi::PollTimer>(arguments)));
+      return PollTimers({TRY(guest_.Read<abi::PollTimer>(arguments)), INT64_MAX});
+    case kPollTimers:
+      return PollTimers(TRY(guest_.Read<abi::PollTimers>(arguments)));
+    case kTakeProcessorTime:
+      return host_.log().PollTimer([used = processor_clock_.Take()] { return used.count(); });
     case kDescribeTest:
       return DescribeTest(arguments);
     case kRunTests:
@@ -299,9 +314,9 @@ Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
 Result<std::uint64_t> Attempt::ServeAfterConflict(abi::Call call, Address arguments) {
   if (call == abi::Call::kConflictsIn) {
     const Range range = TRY(guest_.Read<abi::Range>(arguments));
-    return range.Valid() && TRY(children_.ClashesIn(range)) ? 1 : 0;
+    return range.Valid() && children_.has_clashed() && TRY(children_.ClashesIn(range)) ? 1 : 0;
   }
-  if (call == abi::Call::kExplainConflict) {
+  if (call == abi::Call::kExplainConflict && children_.has_clashed()) {
     const auto text = TRY(guest_.Read<abi::Buffer>(arguments));
     result_.conflict->explanation = TRY(guest_.ReadText({text.address, std::min(text.size, kMostExplanationBytes)}));
   }
@@ -421,7 +436,7 @@ Result<std::uint64_t> Attempt::Join(const abi::Join& join) {
   Children::Joined joined = TRY(inspector_ != nullptr ? inspector_->Join(join) : children_.Join(join));
   if (joined.conflict) {
     result_ = {.outcome = Outcome::kConflict, .conflict = std::move(joined.conflict)};
-    ended_ = !children_.has_clashed() || stage_.context.program->descriptor().rules_version < 11;
+    ended_ = rules_version() < (children_.has_clashed() ? 11 : 14);
     if (ended_) return 0;
     joined.reports = ToBytes(BytesOf(abi::JoinReport{0, abi::JoinReport::kConflict, sizeof(Address)}));
     Append(joined.reports, BytesOf(result_.conflict->address));
@@ -606,7 +621,8 @@ Result<std::uint64_t> Attempt::ReadLive(const abi::ReadLive& read) {
   }
 }
 
-Result<std::uint64_t> Attempt::UseTool(const abi::UseTool& use) {
+Result<std::uint64_t> Attempt::UseTool(abi::UseTool use) {
+  if (rules_version() < 14) use.waits_for_ever = 0;
   has_polled_ = true;
   TRY(ReleaseTextIfDue());
   return Answer(TRY(ServeToolCall(use, guest_, host_.log(), tools_)));
@@ -630,13 +646,15 @@ Result<std::uint64_t> Attempt::PollStdin(std::chrono::nanoseconds patience) {
   return host_.log().PollStdin(patience);
 }
 
-Result<std::uint64_t> Attempt::PollTimer(const abi::PollTimer& poll) {
+Result<std::uint64_t> Attempt::PollTimers(const abi::PollTimers& poll) {
   const std::chrono::nanoseconds took = pacer_.EndSlice(std::chrono::steady_clock::now());
   has_polled_ = true;
   TRY(ReleaseTextIfDue());
   return host_.log().PollTimer([&]() -> std::uint64_t {
-    const std::chrono::nanoseconds now = std::chrono::system_clock::now().time_since_epoch(), due{poll.due};
-    return now >= due ? 0 : SlicePacer::NextSlice(poll.slice_work, took, due - now);
+    const std::chrono::nanoseconds now = std::chrono::system_clock::now().time_since_epoch(), due{poll.real.due};
+    const std::chrono::nanoseconds used = processor_clock_.Untaken(), allowed{poll.processor_due};
+    if (now >= due || used >= allowed) return 0;
+    return SlicePacer::NextSlice(poll.real.slice_work, took, std::min(due - now, allowed - used));
   });
 }
 

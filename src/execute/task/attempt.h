@@ -10,6 +10,7 @@
 #include "execute/task/guest_memory.h"
 #include "execute/task/inspector.h"
 #include "execute/task/outbox.h"
+#include "execute/task/processor_clock.h"
 #include "execute/task/rollback.h"
 #include "execute/task/runner.h"
 #include "execute/task/slice_pacer.h"
@@ -52,6 +53,8 @@ class Attempt {
   Result<TaskResult> Run(CheckpointKeeper* keeper, const Resumption* from) &&;
 
  private:
+  std::uint64_t rules_version() const { return stage_.context.program->descriptor().rules_version; }
+
   // Each runs the task to its first stop.
   Result<Stop> Enter();
   Result<Stop> Resume(const Resumption& from);
@@ -110,11 +113,11 @@ class Attempt {
   Result<std::uint64_t> AccessFile(abi::Call call, const abi::FileAccess& access);
   Result<std::uint64_t> ReadFile(const std::string& name, std::uint64_t offset, abi::Buffer into);
   Result<std::uint64_t> ReadLive(const abi::ReadLive& read);
-  Result<std::uint64_t> UseTool(const abi::UseTool& use);
+  Result<std::uint64_t> UseTool(abi::UseTool use);
   Result<> WhileToolWorks();
   Result<std::uint64_t> ReadStdin(std::uint64_t size);
   Result<std::uint64_t> PollStdin(std::chrono::nanoseconds patience);
-  Result<std::uint64_t> PollTimer(const abi::PollTimer& poll);
+  Result<std::uint64_t> PollTimers(const abi::PollTimers& poll);
 
   // In attempt_outbox.cc.
   Result<> EmptyOutbox();
@@ -126,6 +129,7 @@ class Attempt {
   Result<> RunTests(std::uint64_t argument);
   void ExplainFailedBoot();
   void StartTimeout();
+  bool MayTimeOut() const;
   Result<> WatchTimeout();
   [[noreturn]] void TimeOut(std::uint64_t tick);
   std::chrono::nanoseconds ReadCpuClock() const;
@@ -156,7 +160,8 @@ class Attempt {
                    [this] { return WhileToolWorks(); }};
   TestPart test_{stage_.context, id_, files_, transcriber_};
   Timeout timeout_{guest_, host_};
-  // Only with a list of tests: what CpuTime and ReadCpuClock gave at the start, or at the last checkpoint.
+  // Only with a list of tests: what CpuTime and ReadCpuClock gave at the start, or at the last checkpoint. Both
+  // leave out the tools that were running then.
   std::chrono::nanoseconds cpu_time_then_{};
   std::chrono::nanoseconds cpu_clock_then_{};
   // Likewise for this thread's time, which is reported as the test's but does not count towards its timeout.
@@ -169,6 +174,7 @@ class Attempt {
   std::chrono::steady_clock::time_point next_preview_;
   ClockLease clock_{guest_, *stage_.sandbox, host_};
 
+  ProcessorClock processor_clock_{*stage_.sandbox};
   SlicePacer pacer_;
   bool has_polled_ = false;
   std::chrono::steady_clock::time_point text_held_until_;
@@ -176,13 +182,14 @@ class Attempt {
   std::vector<Range> grants_;  // That it has used.
   std::uint64_t random_calls_ = 0;
   TaskResult result_;  // Its outcome is kFailed from the first crash, while the task flushes its text.
+  std::uint32_t crashes_ = 0;
   bool ended_ = false;
   CheckpointKeeper* keeper_ = nullptr;
   std::optional<PositionReader> position_reader_;
   std::uint64_t progress_ = 0;  // At the last checkpoint.
   WorkClock work_{*stage_.sandbox};
   TINE_CHECKPOINTED((has_polled_, answer_, grants_, random_calls_, result_, memory_, files_, transcriber_, timeout_,
-                     cpu_time_then_, node_time_then_, is_outbox_open_),
+                     cpu_time_then_, node_time_then_, is_outbox_open_, processor_clock_, crashes_),
                     (stage_, task_, id_, snapshot_, host_, early_commits_, inspector_, guest_, children_, rollback_,
                      tools_, pacer_, text_held_until_, ended_, keeper_, work_, test_, cpu_clock_then_, outbox_,
                      previewed_bytes_, next_preview_, clock_, position_reader_, progress_, thread_clock_then_))

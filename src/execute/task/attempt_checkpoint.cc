@@ -89,6 +89,7 @@ Result<> Attempt::TakeCheckpoint(const Stop& stop, bool is_failing) {
   CheckpointWriter writer(stage_.blobs, keeper_);
   const auto write = [&]() -> Result<Checkpoint> {
     TRY(PrepareTestForCheckpoint());
+    processor_clock_.BeforeCheckpoint();
     head.position = FindPosition(is_failing);
     const LogCursor cursor = TRY(host_.log().Tell());
     writer.Put(LabelOf(head), processor, cursor, stage_.thread_pointer, stage_.map.stack_bytes(), *this);

@@ -58,9 +58,10 @@ void Attempt::StartTimeout() {
   if (const auto limit = test_.setup().timeout) timeout_.Start(*limit);
 }
 
+bool Attempt::MayTimeOut() const { return !rollback_.is_active() || rules_version() >= 14; }
+
 Result<> Attempt::WatchTimeout() {
-  // A rollback takes the task's count of slices back too, so none of those can be its last.
-  return timeout_.has_started() && !rollback_.is_active() ? timeout_.BeforeRunning(CpuTime()) : Result<>();
+  return timeout_.has_started() && MayTimeOut() ? timeout_.BeforeRunning(CpuTime()) : Result<>();
 }
 
 void Attempt::TimeOut(std::uint64_t tick) {
@@ -72,16 +73,14 @@ void Attempt::TimeOut(std::uint64_t tick) {
                   .signal = SIGXCPU};
 }
 
-std::chrono::nanoseconds Attempt::ReadCpuClock() const {
-  return stage_.sandbox->cpu_time() + tools_.processor_time() - tools_.repeated_time();
-}
+std::chrono::nanoseconds Attempt::ReadCpuClock() const { return stage_.sandbox->cpu_time() + tools_.charged_time(); }
 
 std::chrono::nanoseconds Attempt::CpuTime() const { return cpu_time_then_ + ReadCpuClock() - cpu_clock_then_; }
 
 Result<> Attempt::PrepareTestForCheckpoint() {
   if (test_.list() == nullptr) return {};
-  cpu_time_then_ = CpuTime();
-  cpu_clock_then_ = ReadCpuClock();
+  const std::chrono::nanoseconds cpu_clock = stage_.sandbox->cpu_time() + tools_.final_charged_time();
+  cpu_time_then_ += cpu_clock - std::exchange(cpu_clock_then_, cpu_clock);
   const std::chrono::nanoseconds thread_clock = ThreadCpuTime();
   node_time_then_ += thread_clock - std::exchange(thread_clock_then_, thread_clock);
   return timeout_.BeforeCheckpoint();

@@ -9,9 +9,10 @@ namespace {
 
 using enum abi::Call;
 
-constexpr abi::Call kQuickCalls[] = {kOpenOutbox, kWriteText,  kWriteFile, kWriteOrAppend, kResizeFile, kReadFile,
-                                     kFileSize,   kRenameFile, kLookUp,    kFindInput,     kFree,       kDiscard,
-                                     kStoreZeros, kRandom,     kPollTimer, kTakeAnswer};
+constexpr abi::Call kQuickCalls[] = {kOpenOutbox, kWriteText,  kWriteFile,        kWriteOrAppend, kResizeFile,
+                                     kReadFile,   kFileSize,   kRenameFile,       kLookUp,        kFindInput,
+                                     kFree,       kDiscard,    kStoreZeros,       kRandom,        kPollTimer,
+                                     kTakeAnswer, kPollTimers, kTakeProcessorTime};
 
 // It may happen at any moment, and so cannot be the task's failure.
 std::unexpected<Error> CountIsProtected() {

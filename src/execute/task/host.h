@@ -55,6 +55,7 @@ class TaskLog {
   virtual Result<std::optional<Bytes>> ReadLive(const std::string& name, std::uint64_t offset, std::uint64_t size) = 0;
   virtual Result<Bytes> ReadStdin(std::uint64_t size) = 0;
   // Its `source` is used only when the chain has no more entries, and is first made to repeat the earlier calls.
+  // The next commit has it confirm its replies.
   virtual Result<> UseTool(ToolUse& /*use*/) { return Fail(ErrorKind::kAbort, "this log has no tools"); }
   // A task may poll for hours, so a run of equal answers to either of these is one entry. See abi::Call::kPollStdin.
   virtual Result<std::uint64_t> PollStdin(std::chrono::nanoseconds patience) = 0;

@@ -1,10 +1,12 @@
 #include "execute/task/tool_calls.h"
 
+#include <algorithm>
+
 #include "base/profile/stopwatch.h"
 
 namespace tine {
 
-Result<Bytes> ServeToolCall(const abi::UseTool& given, const GuestMemory& guest, TaskLog& log, ToolSource& source) {
+Result<Bytes> ServeToolCall(const abi::UseTool& given, const GuestMemory& guest, TaskLog& log, LiveTools& source) {
   if (given.action > abi::ToolAction::kLast || given.input.size > abi::kMostToolInputBytes) {
     throw TaskFault{"the task made a call to a tool that its node does not know"};
   }
@@ -15,6 +17,9 @@ Result<Bytes> ServeToolCall(const abi::UseTool& given, const GuestMemory& guest,
               .source = source};
   TRY(log.UseTool(use));
   const ToolReply& reply = use.reply;
+  if (given.waits_for_ever != 0 && reply.output.empty() && reply.errors.empty() && source.Has(use.call.tool)) {
+    source.NoteVainWait(std::clamp<std::chrono::nanoseconds>(use.call.patience, {}, std::chrono::hours(1)));
+  }
   Bytes answer = ToBytes(
       BytesOf(abi::ToolReport{static_cast<std::uint32_t>(reply.output.size()), reply.exit_status, reply.state}));
   Append(answer, reply.output);

@@ -4,10 +4,11 @@
 #include "execute/task/guest_memory.h"
 #include "execute/task/host.h"
 #include "execute/tool/exchange.h"
+#include "execute/tool/live_tools.h"
 
 namespace tine {
 
 // Serves abi::Call::kUseTool, and returns its answer.
-Result<Bytes> ServeToolCall(const abi::UseTool& given, const GuestMemory& guest, TaskLog& log, ToolSource& source);
+Result<Bytes> ServeToolCall(const abi::UseTool& given, const GuestMemory& guest, TaskLog& log, LiveTools& source);
 
 }  // namespace tine

@@ -44,8 +44,11 @@ class ToolSource {
   // Whether this attempt has started it.
   virtual bool Has(ToolId tool) const = 0;
   // Makes a logged call again. Fails unless the tool writes the same to its stdout, in whatever pieces.
-  virtual Result<> Repeat(const ToolExchange& logged) = 0;
+  virtual Result<> Repeat(const ToolExchange& logged, bool is_ancestors) = 0;
   virtual Result<ToolReply> Ask(const ToolCall& call) = 0;
+  // Before its replies are committed. Fails if one may have been the last words of a tool that was killed or is
+  // missing.
+  virtual Result<> Confirm() = 0;
 };
 
 // See TaskLog::UseTool.

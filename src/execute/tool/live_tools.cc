@@ -17,21 +17,29 @@ using std::chrono::nanoseconds;
 constexpr nanoseconds kLongestSleep = 100ms;
 // A fresh tool that has done nothing for this much longer than the logged one took is waiting for input.
 constexpr nanoseconds kLongestIdleness = 10s;
+constexpr nanoseconds kWaitBetweenLooksForDeadlock = 1s;
+// The logged tool had no more unread than a pipe holds.
+constexpr std::size_t kMostErrorBytesAhead = 512 << 10;
 
 }  // namespace
 
 Result<ToolReply> LiveTools::Ask(const ToolCall& call) {
-  if (call.action == ToolAction::kStart) return Start(call);
+  if (IsStart(call.action)) return Start(call);
   if (call.action == ToolAction::kStop) {
+    if (Has(call.tool)) TRY(tools_.at(call.tool).process->Confirm());
     Stop(call.tool);
     return ToolReply{.state = ToolState::kExited};
   }
   Tool& tool = *TRY(Find(call.tool));
   const bool until_fed = tool.process->is_behind();
   tool.process->AddInput(call.input, call.action == ToolAction::kEndInput);
-  if (!tool.ahead.empty()) return ToolReply{.output = std::exchange(tool.ahead, {})};
+  if (!tool.ahead.empty() || !tool.errors_ahead.empty()) {
+    return ToolReply{.output = std::exchange(tool.ahead, {}), .errors = std::exchange(tool.errors_ahead, {})};
+  }
   for (nanoseconds left = std::max(call.patience, 0ns);; left -= kLongestSleep) {
     ToolReply reply = TRY(tool.process->Wait(std::min(left, kLongestSleep), until_fed));
+    tool.AddErrors(reply.errors);
+    reply.errors = std::exchange(tool.errors_ahead, {});
     const bool has_exited = reply.state == ToolState::kExited;
     const bool is_fed = until_fed && reply.state == ToolState::kRunning;
     if (has_exited) Stop(call.tool);
@@ -40,23 +48,45 @@ Result<ToolReply> LiveTools::Ask(const ToolCall& call) {
   }
 }
 
-Result<> LiveTools::Repeat(const ToolExchange& logged) {
+Result<> LiveTools::Repeat(const ToolExchange& logged, bool is_ancestors) {
   const ToolCall& call = logged.call;
   TRY(meanwhile_());
-  if (call.action == ToolAction::kStart) {
+  if (IsStart(call.action)) {
     if (TRY(Start(call)).state != ToolState::kNotListed) return {};
     const std::string_view words = AsText(call.input);
     return Fail(ErrorKind::kUnavailable, ErrorCode::kToolUnfit,
                 "the tool {} is no longer listed; see `tine cluster tools`", Quoted(words.substr(0, words.find('\0'))));
   }
   Tool& tool = *TRY(Find(call.tool));
-  const nanoseconds time_before = tool.process->processor_time();
   tool.process->AddInput(call.input, call.action == ToolAction::kEndInput);
   tool.logged_wait += std::clamp<nanoseconds>(call.patience, 0s, 1h);
+  tool.logged_errors.Advance(logged.reply.errors);
+  tool.AddErrors({});
   TRY(AwaitOutput(tool, logged.reply.output));
   if (!logged.reply.output.empty()) tool.logged_wait = {};
-  repeated_time_ += tool.process->processor_time() - time_before;
+  if (is_ancestors) tool.ancestors_time = tool.process->processor_time();
   return {};
+}
+
+void LiveTools::Tool::AddErrors(ByteView errors) {
+  Append(errors_ahead, errors);
+  errors_ahead = ToBytes(repeated_errors.Advance(errors_ahead, logged_errors));
+}
+
+Result<> LiveTools::Confirm() {
+  for (auto& [id, tool] : tools_) {
+    if (confirmation_) confirmation_ = tool.process->Confirm();
+  }
+  return confirmation_;
+}
+
+void LiveTools::NoteVainWait(nanoseconds length) {
+  const nanoseconds time = processor_time();
+  vain_wait_ = std::exchange(processor_time_before_wait_, time) == time ? vain_wait_ + length : 0ns;
+  if (vain_wait_ < kWaitBetweenLooksForDeadlock) return;
+  const auto is_blocked = [](const Tool& tool) { return tool.process->IsBlocked(); };
+  if (std::ranges::all_of(tools_ | std::views::values, is_blocked)) final_charged_time_ += vain_wait_;
+  vain_wait_ = {};
 }
 
 Result<> LiveTools::AwaitOutput(Tool& tool, ByteView expected) {
@@ -66,10 +96,11 @@ Result<> LiveTools::AwaitOutput(Tool& tool, ByteView expected) {
     tool.ahead.erase(tool.ahead.begin(), unmatched);
     expected = {rest, expected.end()};
     if (expected.empty()) return {};
-    if (!tool.ahead.empty()) break;
+    if (!tool.ahead.empty() || tool.errors_ahead.size() > kMostErrorBytesAhead) break;
     ToolReply reply = TRY(tool.process->Wait(kLongestSleep));
     if (reply.state == ToolState::kExited) break;
     tool.ahead = std::move(reply.output);
+    tool.AddErrors(reply.errors);
     if (!tool.ahead.empty()) continue;
     const nanoseconds time = tool.process->processor_time();
     idle = std::exchange(time_seen, time) == time && reply.errors.empty() ? idle + kLongestSleep : 0ns;
@@ -88,7 +119,8 @@ Result<ToolReply> LiveTools::Start(const ToolCall& call) {
   if (std::ssize(tools_) >= abi::kMostRunningTools) {
     return Fail(ErrorKind::kAbort, "a task has more than {} tools running", abi::kMostRunningTools);
   }
-  tools_[call.tool] = {TRY(ToolProcess::Start(*program, {words.begin() + 1, words.end() - 1}, most_bytes_))};
+  tools_[call.tool] = {TRY(ToolProcess::Start(*program, {words.begin() + 1, words.end() - 1}, most_bytes_,
+                                              call.action == ToolAction::kStartJoined))};
   return ToolReply();
 }
 
@@ -101,7 +133,9 @@ void LiveTools::Stop(ToolId tool) {
   const auto stopped = tools_.extract(tool);
   if (!stopped) return;
   stopped.mapped().process->Stop();
-  time_of_stopped_ += stopped.mapped().process->processor_time();
+  const nanoseconds time = stopped.mapped().process->processor_time();
+  time_of_stopped_ += time;
+  final_charged_time_ += time - stopped.mapped().ancestors_time;
 }
 
 void LiveTools::StopAll() {
@@ -111,6 +145,12 @@ void LiveTools::StopAll() {
 nanoseconds LiveTools::processor_time() const {
   nanoseconds time = time_of_stopped_;
   for (const auto& [id, tool] : tools_) time += tool.process->processor_time();
+  return time;
+}
+
+nanoseconds LiveTools::charged_time() const {
+  nanoseconds time = final_charged_time_;
+  for (const auto& [id, tool] : tools_) time += tool.process->processor_time() - tool.ancestors_time;
   return time;
 }
 

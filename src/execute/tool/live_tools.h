@@ -4,6 +4,7 @@
 #include <map>
 
 #include "execute/tool/listed_tools.h"
+#include "execute/tool/stream_position.h"
 #include "execute/tool/tool_process.h"
 
 namespace tine {
@@ -16,20 +17,35 @@ class LiveTools final : public ToolSource {
       : listed_(std::move(listed)), most_bytes_(most_bytes), meanwhile_(std::move(meanwhile)) {}
 
   bool Has(ToolId tool) const override { return tools_.contains(tool); }
-  Result<> Repeat(const ToolExchange& logged) override;
+  Result<> Repeat(const ToolExchange& logged, bool is_ancestors) override;
   Result<ToolReply> Ask(const ToolCall& call) override;
+  Result<> Confirm() override;
+  // What Confirm last gave. A failure stands.
+  const Result<>& confirmation() const { return confirmation_; }
+
+  // The task has waited this long for a reply that did not come, and nothing else can end its wait.
+  void NoteVainWait(std::chrono::nanoseconds length);
 
   void StopAll();
   // Of all that it has started.
   std::chrono::nanoseconds processor_time() const;
-  // The part of that which went on Repeat.
-  std::chrono::nanoseconds repeated_time() const { return repeated_time_; }
+  // What counts towards the task's timeout: that, without the repeating of its ancestors' calls, and with the time in
+  // which it and its tools all waited for each other.
+  std::chrono::nanoseconds charged_time() const;
+  // The part of that which an attempt that went on from here would not spend again. A fresh tool redoes all its work.
+  std::chrono::nanoseconds final_charged_time() const { return final_charged_time_; }
 
  private:
   struct Tool {
     std::unique_ptr<ToolProcess> process;
     Bytes ahead;                             // What it wrote while it repeated, beyond all that has been compared.
     std::chrono::nanoseconds logged_wait{};  // At most how long the logged tool took over its next reply.
+    StreamPosition logged_errors, repeated_errors;
+    Bytes errors_ahead;  // Of its stderr, beyond `logged_errors`.
+    std::chrono::nanoseconds ancestors_time{};
+
+    // Keeps those of them, and of `errors_ahead`, that the log does not have.
+    void AddErrors(ByteView errors);
   };
 
   Result<ToolReply> Start(const ToolCall& call);
@@ -42,7 +58,9 @@ class LiveTools final : public ToolSource {
   const std::function<Result<>()> meanwhile_;
   std::map<ToolId, Tool> tools_;
   std::chrono::nanoseconds time_of_stopped_{};
-  std::chrono::nanoseconds repeated_time_{};
+  std::chrono::nanoseconds final_charged_time_{};
+  std::chrono::nanoseconds vain_wait_{}, processor_time_before_wait_{};
+  Result<> confirmation_;
 };
 
 }  // namespace tine

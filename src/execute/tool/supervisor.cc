@@ -6,12 +6,11 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include <charconv>
 #include <fstream>
-#include <sstream>
 
 #include "base/process.h"
 #include "execute/tool/confinement.h"
+#include "execute/tool/process_group.h"
 
 namespace tine::supervisor {
 namespace {
@@ -48,34 +47,6 @@ void Complain(Status& status, bool is_unfit, std::string_view trouble) {
     Complain(status, true, FailWithErrno("cannot be started").error().message);
   }
   _exit(kCannotRun);
-}
-
-std::vector<pid_t> OthersInGroup() {
-  std::vector<pid_t> found;
-  const pid_t self = getpid();
-  std::error_code ignored;
-  for (const auto& entry : std::filesystem::directory_iterator("/proc", ignored)) {
-    const std::string name = entry.path().filename();
-    pid_t pid = 0;
-    std::from_chars(name.data(), name.data() + name.size(), pid);
-    if (pid != 0 && pid != self && getpgid(pid) == self) found.push_back(pid);
-  }
-  return found;
-}
-
-// With that of the children that it has waited for.
-nanoseconds ProcessorTimeOf(pid_t pid) {
-  clockid_t clock{};
-  timespec own{};
-  if (clock_getcpuclockid(pid, &clock) != 0 || clock_gettime(clock, &own) != 0) return {};
-  std::string line;
-  std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid)), line, '\0');
-  std::istringstream fields(line.substr(line.rfind(')') + 1));
-  constexpr int kFieldsBeforeChildrensTimes = 13;
-  for (int i = 0; i < kFieldsBeforeChildrensTimes; ++i) fields >> line;
-  std::int64_t user_ticks = 0, kernel_ticks = 0;
-  fields >> user_ticks >> kernel_ticks;
-  return own.tv_sec * 1s + own.tv_nsec * 1ns + (user_ticks + kernel_ticks) * (nanoseconds(1s) / sysconf(_SC_CLK_TCK));
 }
 
 // Returns their resident bytes.
@@ -120,7 +91,7 @@ void Watch(const Process& tool, Status& status) {
   for (unsigned looks = 1;; ++looks) {
     std::array<pollfd, 2> events = {{{kLifeline, POLLIN}, {tool.handle().get(), POLLIN}}};
     poll(events.data(), events.size(), kLookPeriod.count());
-    if (looks % kLooksBetweenSearches == 0) processes = OthersInGroup();
+    if (looks % kLooksBetweenSearches == 0) processes = OthersInGroup(getpid());
     int how = 0;
     pid_t ended = 0;
     while ((ended = waitpid(-1, &how, WNOHANG | WUNTRACED)) > 0 && ended != tool.pid()) continue;

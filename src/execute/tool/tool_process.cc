@@ -10,6 +10,7 @@
 #include <algorithm>
 
 #include "base/error_code.h"
+#include "execute/tool/process_group.h"
 
 namespace tine {
 namespace {
@@ -19,6 +20,8 @@ using Clock = std::chrono::steady_clock;
 using Files = std::array<Fd, supervisor::kFileEnd>;
 
 constexpr int kMostBytesRead = 64 << 10;
+// Between its last words and its exit, a wrapper may clean up for this long. Waiting for a processor does not count.
+constexpr std::chrono::milliseconds kMostWorkAfterLastWords = 200ms, kLongestPauseAfterLastWords = 3s;
 
 // Returns our end, which never blocks.
 Result<Fd> MakePipe(Fd& theirs, bool they_read) {
@@ -77,7 +80,7 @@ Bytes ReadSome(Fd& pipe) {
 }  // namespace
 
 Result<std::unique_ptr<ToolProcess>> ToolProcess::Start(const std::string& program, std::vector<std::string> arguments,
-                                                        std::uint64_t most_bytes) {
+                                                        std::uint64_t most_bytes, bool joins_streams) {
   std::unique_ptr<ToolProcess> tool(new ToolProcess(program));
   const std::string path = program.starts_with('/') ? program : FindProgram(program, program).value_or("");
   if (access(path.c_str(), X_OK) != 0) {
@@ -86,7 +89,11 @@ Result<std::unique_ptr<ToolProcess>> ToolProcess::Start(const std::string& progr
   Files files;
   tool->input_ = TRY(MakePipe(files[STDIN_FILENO], /*they_read=*/true));
   tool->output_ = TRY(MakePipe(files[STDOUT_FILENO], /*they_read=*/false));
-  tool->errors_ = TRY(MakePipe(files[STDERR_FILENO], /*they_read=*/false));
+  if (joins_streams) {
+    files[STDERR_FILENO] = Fd(fcntl(files[STDOUT_FILENO].get(), F_DUPFD_CLOEXEC, 0));
+  } else {
+    tool->errors_ = TRY(MakePipe(files[STDERR_FILENO], /*they_read=*/false));
+  }
   tool->lifeline_ = TRY(MakePipe(files[supervisor::kLifeline], /*they_read=*/true));
   files[supervisor::kStatusFile] = TRY(Fd::InMemory("tine-tool", sizeof(supervisor::Status)));
   tool->status_ = TRY(Mapping::Of(files[supervisor::kStatusFile], sizeof(supervisor::Status)));
@@ -111,7 +118,10 @@ Result<ToolReply> ToolProcess::Wait(std::chrono::nanoseconds patience, bool unti
   const Clock::time_point deadline = Clock::now() + patience;
   ToolReply reply;
   for (bool is_last_look = false; !is_last_look && reply.output.empty() && reply.errors.empty();) {
-    if (!output_ && !errors_) return Ending();
+    if (!output_ && !errors_) {
+      Stop();
+      return Ending();
+    }
     Feed();
     const Clock::duration left = until_fed && !is_behind() ? 0ns : std::max(deadline - Clock::now(), 0ns);
     is_last_look = left == 0ns;
@@ -122,9 +132,30 @@ Result<ToolReply> ToolProcess::Wait(std::chrono::nanoseconds patience, bool unti
     if (events[0].revents != 0) reply.output = ReadSome(output_);
     if (events[1].revents != 0) reply.errors = ReadSome(errors_);
   }
+  is_confirmed_ &= reply.output.empty() && reply.errors.empty();
   charge_.Resize(status().private_bytes);
   reply.state = is_behind() ? abi::ToolState::kBehind : abi::ToolState::kRunning;
   return reply;
+}
+
+Result<> ToolProcess::Confirm() {
+  if (is_confirmed_) return {};
+  std::optional<std::chrono::nanoseconds> time_at_first;
+  for (std::chrono::milliseconds gap{}, paused{}; !AwaitEnd(gap); gap = std::min(2 * gap + 1ms, 20ms)) {
+    const auto [state, time] = ActivityOfGroup(supervisor_->pid());
+    time_at_first = time_at_first.value_or(time);
+    if (state == GroupActivity::State::kPaused) paused += gap;
+    is_confirmed_ = (state == GroupActivity::State::kBlocked || time - *time_at_first > kMostWorkAfterLastWords ||
+                     paused > kLongestPauseAfterLastWords) &&
+                    !AwaitEnd(0ms);
+    if (is_confirmed_) return {};
+  }
+  TRY(Ending());
+  return {};
+}
+
+bool ToolProcess::IsBlocked() const {
+  return supervisor_ && ActivityOfGroup(supervisor_->pid()).state == GroupActivity::State::kBlocked;
 }
 
 void ToolProcess::Feed() {
@@ -137,8 +168,13 @@ void ToolProcess::Feed() {
   if (has_all_input_ && !is_behind()) input_ = {};
 }
 
-Result<ToolReply> ToolProcess::Ending() {
-  Stop();
+bool ToolProcess::AwaitEnd(std::chrono::milliseconds patience) const {
+  if (!supervisor_) return true;
+  pollfd end{supervisor_->handle().get(), POLLIN};
+  return TEMP_FAILURE_RETRY(poll(&end, 1, static_cast<int>(patience.count()))) > 0;
+}
+
+Result<ToolReply> ToolProcess::Ending() const {
   if (status().has_exited) return ToolReply{.state = abi::ToolState::kExited, .exit_status = status().exit_status};
   const std::string_view trouble = status().trouble.data();
   if (status().is_unfit) return FailAsUnfit(trouble);
@@ -147,10 +183,8 @@ Result<ToolReply> ToolProcess::Ending() {
 
 void ToolProcess::Stop() {
   if (!supervisor_) return;
-  constexpr int kPatienceMs = 2000;  // For it to measure the tool once more.
   lifeline_ = {};
-  pollfd end{supervisor_->handle().get(), POLLIN};
-  TEMP_FAILURE_RETRY(poll(&end, 1, kPatienceMs));
+  AwaitEnd(2s);                        // For it to measure the tool once more.
   kill(-supervisor_->pid(), SIGKILL);  // It has not been reaped, so that is still its group.
   TEMP_FAILURE_RETRY(waitpid(supervisor_->pid(), nullptr, 0));
   supervisor_.reset();

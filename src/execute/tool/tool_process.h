@@ -16,7 +16,7 @@ class ToolProcess {
  public:
   // `program` is as in ListedTools. This process's `main` must hand over to supervisor::Run.
   static Result<std::unique_ptr<ToolProcess>> Start(const std::string& program, std::vector<std::string> arguments,
-                                                    std::uint64_t most_bytes);
+                                                    std::uint64_t most_bytes, bool joins_streams = false);
   ~ToolProcess() { Stop(); }
 
   // It is sent during later waits.
@@ -24,6 +24,11 @@ class ToolProcess {
   bool is_behind() const { return !unsent_.empty(); }
   // Returns when it has written or exited, or after `patience`; or once it is no longer behind, if `until_fed`.
   Result<ToolReply> Wait(std::chrono::nanoseconds patience, bool until_fed = false);
+  // Waits until it is clear that the tool is not on its way out: it is blocked, or works on, or has exited soundly.
+  // Returns at once if it has written nothing since the last call.
+  Result<> Confirm();
+  // Whether it will do nothing more until it is given input.
+  bool IsBlocked() const;
   void Stop();
 
   // Up to 50 ms behind, until it has exited or been stopped.
@@ -35,7 +40,9 @@ class ToolProcess {
 
   supervisor::Status& status() const { return *reinterpret_cast<supervisor::Status*>(status_.bytes().data()); }
   void Feed();
-  Result<ToolReply> Ending();
+  bool AwaitEnd(std::chrono::milliseconds patience) const;
+  // Once the supervisor has ended.
+  Result<ToolReply> Ending() const;
 
   const std::string program_;
   Mapping status_;
@@ -43,6 +50,7 @@ class ToolProcess {
   std::optional<Process> supervisor_;
   Bytes unsent_;
   bool has_all_input_ = false;
+  bool is_confirmed_ = true;
   ledger::Charge charge_{ledger::CurrentTag()};
 };
 

@@ -190,6 +190,8 @@ class Recording : public ChainLog {
   Recording(TaskId task, LogStore& store, World& world) : ChainLog(std::move(task)), store_(store), world_(world) {}
 
   Result<> Commit() override {
+    if (unconfirmed_ != nullptr) TRY(unconfirmed_->Confirm());
+    unconfirmed_ = nullptr;
     TRY(CloseClockEntry());
     TRY(CloseToolEntry());
     if (fresh_.empty()) return {};
@@ -258,9 +260,10 @@ class Recording : public ChainLog {
   }
 
   Result<> UseToolBeyond(ToolUse& use) override {
-    const bool needs_tool = use.call.action != abi::ToolAction::kStart && use.call.action != abi::ToolAction::kStop;
+    const bool needs_tool = !IsStart(use.call.action) && use.call.action != abi::ToolAction::kStop;
     if (needs_tool && !use.source.Has(use.call.tool)) TRY(RepeatEarlierCalls(task_, store_, use));
     use.reply = TRY(use.source.Ask(use.call));
+    unconfirmed_ = &use.source;
     tool_entry_.Add({use.call, use.reply});
     if (tool_entry_.is_full()) TRY(CloseToolEntry());
     use.logged_bytes = std::exchange(tool_bytes_, 0);
@@ -359,6 +362,7 @@ class Recording : public ChainLog {
   std::optional<ClockEntry> clock_entry_;
   ToolEntryBuilder tool_entry_;  // It follows `fresh_`.
   std::size_t tool_bytes_ = 0;   // See ToolUse::logged_bytes.
+  ToolSource* unconfirmed_ = nullptr;  // If it has replied since the last commit.
   std::uint64_t stdin_ready_end_ = 0;
   std::chrono::steady_clock::time_point next_look_at_stdin_;
 };
@@ -367,8 +371,8 @@ class Replaying : public ChainLog {
  public:
   using NextEntry = std::function<Result<std::optional<LogEntry>>()>;
 
-  Replaying(TaskId task, NextEntry next, AtEndOfLog at_end = {})
-      : ChainLog(std::move(task)), next_(std::move(next)), at_end_(std::move(at_end)) {}
+  Replaying(TaskId task, NextEntry next, bool is_rerun, AtEndOfLog at_end = {})
+      : ChainLog(std::move(task)), next_(std::move(next)), is_rerun_(is_rerun), at_end_(std::move(at_end)) {}
   Result<> Commit() override { return {}; }
 
  private:
@@ -378,8 +382,15 @@ class Replaying : public ChainLog {
     return Fail(ErrorKind::kAbort, "task {} asked for {}, which the input log lacks; run it without --input-log",
                 task_.ToString(), Describe(request));
   }
+  // Only a task that has used up its time needs that entry.
+  Result<std::optional<TimeoutMark>> TimeoutBeyond(const DecideTimeout& decide) override {
+    if (is_rerun_ && TRY(decide()).value_or(TimeoutMark()).stops_at_next)
+      TRY(Beyond({.kind = LogRequest::Kind::kTimeout}));
+    return std::nullopt;
+  }
 
   const NextEntry next_;
+  const bool is_rerun_;
   const AtEndOfLog at_end_;
 };
 
@@ -397,7 +408,12 @@ std::unique_ptr<TaskLog> RecordingLog(TaskId task, LogStore& store, World& world
 
 std::unique_ptr<TaskLog> ReplayingLog(TaskId task, const GivenLog& given, AtEndOfLog at_end) {
   auto next = [chain = given.ChainOf(task)]() mutable { return chain.Next(); };
-  return std::make_unique<Replaying>(std::move(task), std::move(next), std::move(at_end));
+  return std::make_unique<Replaying>(std::move(task), std::move(next), /*is_rerun=*/false, std::move(at_end));
+}
+
+std::unique_ptr<TaskLog> RerunLog(TaskId task, const GivenLog& given) {
+  auto next = [chain = given.ChainOf(task)]() mutable { return chain.Next(); };
+  return std::make_unique<Replaying>(std::move(task), std::move(next), /*is_rerun=*/true);
 }
 
 std::unique_ptr<TaskLog> ReplayingLog(TaskId task, LogStore& store) {
@@ -410,7 +426,7 @@ std::unique_ptr<TaskLog> ReplayingLog(TaskId task, LogStore& store) {
     }
     return std::move(page.entries[position++]);
   };
-  return std::make_unique<Replaying>(std::move(task), std::move(next));
+  return std::make_unique<Replaying>(std::move(task), std::move(next), /*is_rerun=*/true);
 }
 
 }  // namespace tine

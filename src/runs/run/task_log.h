@@ -43,7 +43,9 @@ std::unique_ptr<TaskLog> RecordingLog(TaskId task, LogStore& store, World& world
 // first told what was asked for.
 using AtEndOfLog = std::function<void(std::string_view asked_for)>;
 std::unique_ptr<TaskLog> ReplayingLog(TaskId task, const GivenLog& given, AtEndOfLog at_end = {});
-// The same, a page at a time.
+// The same, for a new run: it is kAbort too if the task passes its timeout, and the log does not say where it stops.
+std::unique_ptr<TaskLog> RerunLog(TaskId task, const GivenLog& given);
+// As RerunLog, a page at a time.
 std::unique_ptr<TaskLog> ReplayingLog(TaskId task, LogStore& store);
 
 }  // namespace tine

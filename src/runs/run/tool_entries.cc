@@ -9,7 +9,8 @@ constexpr std::size_t kFullBytes = 512 << 10;
 constexpr std::size_t kMostBytes = 4 * kFullBytes;  // The last exchange may be a large one.
 constexpr int kCompressionLevel = 3;
 
-Result<> RepeatFromChain(const TaskId& task, LogStore& store, std::uint64_t calls, const ToolUse& use) {
+Result<> RepeatFromChain(const TaskId& task, LogStore& store, std::uint64_t calls, const ToolUse& use,
+                         bool is_ancestors) {
   LogStore::Page page{.last = false};
   for (std::size_t first = 0; !page.last; first += page.entries.size()) {
     page = TRY(store.ReadPage(task, first));
@@ -17,7 +18,7 @@ Result<> RepeatFromChain(const TaskId& task, LogStore& store, std::uint64_t call
       if (entry.request.kind != LogRequest::Kind::kUseTool) continue;
       for (const ToolExchange& exchange : TRY(ExchangesIn(entry))) {
         if (exchange.call.tool != use.call.tool) continue;
-        TRY(use.source.Repeat(exchange));
+        TRY(use.source.Repeat(exchange, is_ancestors));
         if (--calls == 0) return {};
       }
     }
@@ -62,7 +63,7 @@ Result<std::vector<ToolExchange>> ExchangesIn(const LogEntry& entry) {
 Result<> RepeatEarlierCalls(const TaskId& task, LogStore& store, const ToolUse& use) {
   for (std::size_t depth = 0; depth <= task.depth() && depth < use.earlier_calls.size(); ++depth) {
     if (use.earlier_calls[depth] != 0)
-      TRY(RepeatFromChain(task.AncestorAt(depth), store, use.earlier_calls[depth], use));
+      TRY(RepeatFromChain(task.AncestorAt(depth), store, use.earlier_calls[depth], use, depth < task.depth()));
   }
   return {};
 }

@@ -15,7 +15,9 @@
 #include "toolchain/guest/freed_places.h"
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/linux/descriptors.h"
+#include "toolchain/guest/linux/signals.h"
 #include "toolchain/guest/linux/stored_files.h"
+#include "toolchain/guest/linux/system_call.h"
 #include "toolchain/guest/locales.h"
 #include "toolchain/guest/malloc.h"
 #include "toolchain/guest/numbers.h"
@@ -66,7 +68,6 @@ void StartChildren(std::uint64_t count, const detail::Body& body, const ForkOpti
   NoteInHistory(count);
   // As at a first thread. Or shared_ptr would count with plain stores, which conflict. Testing first saves a fault.
   if (__libc_single_threaded != 0) __libc_single_threaded = 0;
-  FlushStreams();
   if (task.children_forked == 0 && !task.is_root()) UseFreshPrivateMemory();
   const std::uint64_t first_child = std::exchange(task.children_forked, task.children_forked + count);
   Fork planned = {.first_child = first_child,
@@ -86,6 +87,7 @@ void StartChildren(std::uint64_t count, const detail::Body& body, const ForkOpti
   planned.loan = task.heap.space().BeginFork(options.keep.all ? count : 0);
   for (const abi::Reducer& reducer : reducers) planned.reduced_places.push_back(reducer.place.begin);
   WatchReducedPlaces(planned);
+  HoldStandardFiles(first_child);
   const Fork& fork = task.forks->emplace(first_child, std::move(planned)).first->second;
   UpdateMarkedPlaces();
   const std::uint64_t own_cap = task.tick_cap == kNoTickCap ? 0 : task.tick_cap;
@@ -102,6 +104,7 @@ void Retire(Fork& fork) {
   const detail::Body body = fork.body;
   const ForkNumber number = fork.loan.fork;
   UnwatchReducedPlaces(fork);
+  ReleaseStandardFiles(fork.first_child);
   task.forks->erase(std::uint64_t{fork.first_child});
   UpdateMarkedPlaces();
   task.heap.space().EndFork(number);
@@ -112,6 +115,12 @@ void Retire(Fork& fork) {
 Fork* FindFork(std::uint64_t first_child) {
   const auto fork = task.forks->find(first_child);
   return fork == task.forks->end() ? nullptr : &fork->second;
+}
+
+// The same, with the streams flushed. That calls the program, which may fork and join.
+Fork* FindForkToJoin(std::uint64_t first_child) {
+  if (FindFork(first_child) != nullptr) FlushStreams();
+  return FindFork(first_child);
 }
 
 struct Report {
@@ -152,14 +161,13 @@ Range GrantIndices(std::uint64_t wanted) {
   return {index, index + 1};
 }
 
-// Joins the children up to `end`. Returns those that failed.
-std::vector<TaskFailed> JoinUpTo(Fork& fork, std::uint64_t end, std::span<std::byte> value) {
+// Returns how many bytes of heap those children brought.
+std::int64_t MergeUpTo(Fork& fork, std::uint64_t end, std::span<std::byte> value, std::vector<TaskFailed>& failures) {
   CheckReducedPlacesExist(fork);
-  FlushStreams();
-  const FileEnds ends = BeforeJoiningText();
+  const HeldSignals held;
+  const FileEnds ends = BeforeJoiningText(fork.first_child);
   const BorrowedObjects borrowed;
   AddressSpace& space = task.heap.space();
-  std::vector<TaskFailed> failures;
   std::optional<Range> grant;
   std::int64_t gained_bytes = 0;
   while (fork.joined < end) {
@@ -190,8 +198,15 @@ std::vector<TaskFailed> JoinUpTo(Fork& fork, std::uint64_t end, std::span<std::b
     grant = wanted >= kWantsIndices ? GrantIndices(wanted - kWantsIndices) : space.Grant(fork.loan, wanted);
   }
   AfterJoiningText(ends);
-  if (__tine_work_in_reserve != 0) CutSlice(0);  // A timer may have come due during the wait.
+  return gained_bytes;
+}
+
+// Joins the children up to `end`. Returns those that failed.
+std::vector<TaskFailed> JoinUpTo(Fork& fork, std::uint64_t end, std::span<std::byte> value) {
+  std::vector<TaskFailed> failures;
+  const std::int64_t gained_bytes = MergeUpTo(fork, end, value, failures);
   if (end == fork.count) Retire(fork);
+  DeliverSignalsThatCameDue();
   // Each child may use all that its parent had left, since none sees what its siblings take.
   if (gained_bytes > 0 && task.heap.budget_bytes() < 0) throw HeapCapPassed(std::move(failures));
   return failures;
@@ -209,7 +224,9 @@ namespace tine::detail {
 using guest::task;
 
 Children::Children(std::size_t count, const Body& body, const ForkOptions& options) {
-  const auto checked = guest::CheckOptions(count, body, options);  // It calls the program, which may fork.
+  // These two call the program, which may fork.
+  const auto checked = guest::CheckOptions(count, body, options);
+  if (count != 0) guest::FlushStreams();
   name_ = {task.identity, task.children_forked, count};
   if (count == 0) {
     guest::DestroyClosure(body);
@@ -230,7 +247,7 @@ Children::~Children() {
 void Children::JoinNext(std::span<std::byte> value) const {
   if (name_.count == 0) throw std::logic_error("tine: there is no child to join");
   guest::CheckParentIs(name_.parent);
-  guest::Fork* fork = guest::FindFork(name_.first_child);
+  guest::Fork* fork = guest::FindForkToJoin(name_.first_child);
   if (fork == nullptr) throw std::logic_error("tine: each child has already been joined");
   std::vector<TaskFailed> failures = guest::JoinUpTo(*fork, fork->joined + 1, value);
   if (!failures.empty()) throw std::move(failures.front());
@@ -239,7 +256,7 @@ void Children::JoinNext(std::span<std::byte> value) const {
 std::vector<TaskFailed> Children::JoinRest() const {
   if (name_.count == 0) return {};
   guest::CheckParentIs(name_.parent);
-  guest::Fork* fork = guest::FindFork(name_.first_child);
+  guest::Fork* fork = guest::FindForkToJoin(name_.first_child);
   if (fork == nullptr) return {};
   return guest::JoinUpTo(*fork, fork->count, {});
 }

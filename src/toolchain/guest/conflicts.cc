@@ -3,6 +3,7 @@
 #include <string_view>
 
 #include "toolchain/guest/gate.h"
+#include "toolchain/guest/linux/mappings.h"
 #include "toolchain/guest/stream_conflicts.h"
 
 namespace tine::guest {
@@ -33,6 +34,7 @@ PrivateString Explain(const Fork& fork, [[maybe_unused]] Address lowest) {
 
 void EndInConflict(const Fork& fork, Address lowest) {
   __tine_work_left = WorkWithin(kNoTickCap);
+  FlushMappings();  // What the earlier joins brought.
   CallNode(Call::kExplainConflict, ArrayOf(Explain(fork, lowest)));
   __builtin_trap();
 }

@@ -3,6 +3,7 @@
 #include <cxxabi.h>
 
 #include <algorithm>
+#include <array>
 #include <exception>
 #include <typeinfo>
 
@@ -16,6 +17,7 @@
 #include "toolchain/guest/simulated_time.h"
 #include "toolchain/guest/streams.h"
 #include "toolchain/guest/task.h"
+#include "toolchain/guest/tests.h"
 #include "toolchain/guest/text.h"
 #include "toolchain/guest/thread_keys.h"
 #include "toolchain/guest/timeout.h"
@@ -29,21 +31,59 @@ namespace {
   __builtin_trap();
 }
 
+struct FailedEnding {
+  std::string_view reason;
+  int exit_code = 0;
+  bool is_flushing = false;
+  const void* stream = nullptr;  // The one being flushed.
+  std::size_t spoiled_count = 0;
+  std::array<const void*, 32> spoiled{};  // Those in which it has failed again.
+};
+constinit FailedEnding ending;
+
+// Why a task called its handler of SIGABRT. It fails for that, whatever the handler does.
+struct AbortCause {
+  std::uint64_t task_identity = 0;
+  PrivateString reason;
+};
+constinit Lazy<AbortCause> abort_cause;
+bool HasAborted() { return abort_cause.made() && abort_cause->task_identity == task.identity; }
+
 // Describing a failure and flushing the task's text are work too, and must not be cut short by a small cap.
 void AllowTicksToFail() {
-  constexpr std::int64_t kFewestTicks = 1 << 20;
+  constexpr std::int64_t kFewestTicks = 1 << 20, kMostTicksInPlaceOfTimeout = 1 << 26;
   ForgetTimers();
   ForgetTimeout();
-  __tine_work_left = WorkWithin(std::max(task.tick_cap, kFewestTicks));
+  is_work_counted = true;
+  const std::int64_t most_ticks = ThisTest().has_timeout != 0 ? kMostTicksInPlaceOfTimeout : kNoTickCap;
+  __tine_work_left = WorkWithin(std::clamp(task.tick_cap, kFewestTicks, most_ticks));
 }
 
+// Flushing can run the program's own stream buffers, and they can fail in turn. The first reason stands.
 [[noreturn]] void Fail(std::string_view reason, int exit_code) {
-  // Flushing can run the program's own stream buffers, and they can fail in turn.
-  constinit static bool flushing = false;
   AllowTicksToFail();
+  const HeldSignals held;
+  bool flushes = true;
+  if (!std::exchange(ending.is_flushing, true)) {
+    ending.reason = HasAborted() ? abort_cause->reason : reason;
+    ending.exit_code = HasAborted() ? 128 + SIGABRT : exit_code;
+  } else if (ending.stream != nullptr && ending.spoiled_count < ending.spoiled.size()) {
+    ending.spoiled[ending.spoiled_count++] = std::exchange(ending.stream, nullptr);
+  } else {
+    flushes = false;
+  }
   SendText();
-  if (!std::exchange(flushing, true)) FlushStreams();
-  Exit({.failed = 1, .exit_code = exit_code, .reason = ArrayOf(reason)});
+  if (flushes) FlushStreams();
+  Exit({.failed = 1, .exit_code = ending.exit_code, .reason = ArrayOf(ending.reason)});
+}
+
+// For what calls abort on Linux.
+[[noreturn]] void Abort(std::string_view reason) {
+  if (!HasAborted() && !IsFailing() && HasAbortHandler()) {
+    *abort_cause = {task.identity, PrivateString(reason)};
+    RunAbortHandler();
+  }
+  FailTask(reason);
 }
 
 Ranges Union(std::span<const Range> some, std::span<const Range> others) {
@@ -74,10 +114,21 @@ PrivateString DescribeCurrentException(const std::type_info& type) {
 
 void FailTask(std::string_view reason, int signal) { Fail(reason, 128 + signal); }
 
+bool IsFailing() { return ending.is_flushing; }
+
+bool HasFailedByItself() { return IsFailing() && !ending.reason.empty() && ending.exit_code != 128 + SIGXCPU; }
+
+bool MayFlush(const void* stream) {
+  if (!IsFailing()) return true;
+  if (std::ranges::count(ending.spoiled, stream) != 0) return false;
+  ending.stream = stream;
+  return true;
+}
+
 void OnFault() { FailTask(""); }
 
 void ExitWithStatus(int status) {
-  if (status != 0) {
+  if (status != 0 || IsFailing() || HasAborted()) {
     const int low_byte = status & 0xFF;
     Fail("exit with status " + NumberText(status), low_byte == 0 ? status : low_byte);
   }
@@ -91,6 +142,7 @@ void ExitWithStatus(int status) {
 }
 
 void FinishChild(std::span<const char> value) {
+  if (HasAborted()) FailTask("");
   WriteChildsProfile();
   FlushStreams();
   if (task.origin->keeps_heap) UnbufferOwnFiles();
@@ -120,10 +172,10 @@ constinit std::uint64_t __tine_saved_register = 0;
 [[noreturn, gnu::force_align_arg_pointer]] void __tine_out_of_ticks_unaligned() { __tine_out_of_ticks(); }
 
 [[noreturn]] void __wrap___assert_fail(const char* expression, const char* file, unsigned line, const char*) {
-  FailTask(PrivateString("assert(") + expression + ") failed at " + file + ":" + NumberText(line));
+  Abort(PrivateString("assert(") + expression + ") failed at " + file + ":" + NumberText(line));
 }
 
-[[noreturn]] void __wrap___stack_chk_fail() { FailTask("stack smashing detected"); }
+[[noreturn]] void __wrap___stack_chk_fail() { Abort("stack smashing detected"); }
 
 // Exit handlers and static destructors belong to the root. A child runs none.
 [[noreturn]] void __real_exit(int status);
@@ -169,6 +221,6 @@ void tine::detail::Return(const void* value, std::size_t size) {
 // Replaces the C++ library's default for std::terminate.
 void __gnu_cxx::__verbose_terminate_handler() {
   const std::type_info* type = __cxxabiv1::__cxa_current_exception_type();
-  if (type == nullptr) tine::guest::FailTask("std::terminate was called");
-  tine::guest::FailTask(tine::guest::DescribeCurrentException(*type));
+  if (type == nullptr) tine::guest::Abort("std::terminate was called");
+  tine::guest::Abort(tine::guest::DescribeCurrentException(*type));
 }

@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <fstream>
 
+#include "toolchain/guest/exit.h"
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/image.h"
 #include "toolchain/guest/malloc.h"
@@ -76,7 +77,7 @@ void NoteExistence(std::filebuf* buffer, bool exists) {
 void FlushFileBuffers() {
   if (!filebufs.made()) return;
   for (std::filebuf* buffer : *filebufs) {
-    if (buffer->pptr() > buffer->pbase() && StillExists(buffer)) buffer->pubsync();
+    if (MayFlush(buffer) && buffer->pptr() > buffer->pbase() && StillExists(buffer)) buffer->pubsync();
   }
 }
 

@@ -12,6 +12,8 @@ struct FloatingPointState {
   std::uint32_t mxcsr;
   std::uint16_t x87_control;
 
+  static FloatingPointState Default() { return {.mxcsr = 0x1f80, .x87_control = 0x37f}; }
+
   static FloatingPointState Now() {
     FloatingPointState state{};
     asm volatile("fnstcw %0" : "=m"(state.x87_control));
@@ -32,6 +34,12 @@ struct FloatingPointState {
   void Restore() const {
     if (_mm_getcsr() != mxcsr) _mm_setcsr(mxcsr);  // Setting it traps.
     asm volatile("fldcw %0" : : "m"(x87_control));
+  }
+
+  // The same, where the `present` state need not be the default.
+  void Replace(const FloatingPointState& present) const {
+    if (present.X87Flags() != 0) asm volatile("fnclex");
+    Restore();
   }
 };
 

@@ -4,6 +4,7 @@
 #include <array>
 #include <ios>
 
+#include "toolchain/guest/exit.h"
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/image.h"
 #include "toolchain/guest/streams.h"
@@ -15,6 +16,7 @@ namespace {
 // listed, which at worst costs its successor a needless sync.
 constinit Lazy<PrivateSet<const void*>> unsynced;
 constinit const void* last_listed = nullptr;  // An unbuffered one reports every character.
+constinit const void* syncing = nullptr;      // The outermost whose sync has not returned.
 
 // Returns whether it was listed.
 bool Unlist(const void* buffer) {
@@ -30,8 +32,9 @@ void FlushOwnBuffers() {
   for (const std::ios* stream : StandardStreams()) {
     const char*& position = *synced++;
     std::streambuf* buffer = stream != nullptr && stream->good() ? stream->rdbuf() : nullptr;
-    if (buffer == nullptr || LibraryData().Contains(AddressOf(buffer))) continue;
+    if (buffer == nullptr || LibraryData().Contains(AddressOf(buffer)) || !MayFlush(buffer)) continue;
     if (!Constants().Contains(*reinterpret_cast<const Address*>(buffer))) continue;  // Its memory was reused.
+    if (buffer == syncing && HasFailedByItself()) continue;
     const bool put_area_grew = buffer->pptr() > buffer->pbase() && buffer->pptr() != position;
     if (!Unlist(buffer) && !put_area_grew) continue;
     buffer->pubsync();
@@ -43,12 +46,20 @@ void FlushOwnBuffers() {
 extern "C" {
 
 void __tine_buffer_took_text(const void* buffer) {
+  if (buffer == syncing) syncing = nullptr;  // An exception may have left its sync.
   if (buffer == last_listed) return;
   unsynced->insert(buffer);
   last_listed = buffer;
 }
 
-void __tine_buffer_synced(const void* buffer) { Unlist(buffer); }
+void __tine_buffer_syncing(const void* buffer) {
+  if (syncing == nullptr) syncing = buffer;
+}
+
+void __tine_buffer_synced(const void* buffer) {
+  if (buffer == syncing) syncing = nullptr;
+  Unlist(buffer);
+}
 
 }  // extern "C"
 }  // namespace tine::guest

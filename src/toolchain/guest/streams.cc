@@ -76,6 +76,15 @@ Moment OpenFileOf(const std::FILE& file) {
   return file._fileno < kClosed ? CookieStreamOpened(&file) : OpenedAt(file._fileno);
 }
 
+// Whether a call on a stream from fopencookie has yet to return.
+bool IsInOwnFunction(const std::FILE& file) {
+  struct Lock {  // glibc's _IO_lock_t.
+    int word, count;
+    const void* owner;
+  };
+  return file._fileno < kClosed && static_cast<const Lock*>(file._lock)->owner != nullptr;
+}
+
 // Those that the standard streams have after sync_with_stdio(false).
 PrivateVector<std::filebuf*> StandardFileBuffers() {
   PrivateVector<std::filebuf*> buffers = FileBuffers();
@@ -116,7 +125,8 @@ void FlushStreams() {
   FlushOwnBuffers();
   FlushFileBuffers();
   for (std::FILE* file = _IO_list_all; file != nullptr; file = file->_chain) {
-    if (file->_fileno == kClosed) continue;
+    if (file->_fileno == kClosed || !MayFlush(file)) continue;
+    if (HasFailedByItself() && IsInOwnFunction(*file)) continue;
     // Flushing one that is being read would drop what was pushed back.
     if (file->_IO_write_ptr > file->_IO_write_base || (file->_mode > 0 && __fpending(file) > 0)) fflush_unlocked(file);
   }

@@ -52,6 +52,7 @@ constinit std::array<std::uint64_t, abi::kMaxDepth> path{};
 
 }  // namespace
 
+constinit bool is_work_counted = true;
 constinit ThisTask task = {.heap = Heap(heap_host, kRootsHeap, nullptr, Heap::kNoCap)};
 
 bool ThisTask::Keeps(Range bytes) const {

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <utility>
 
 #include "abi/layout.h"
 #include "abi/ticks.h"
@@ -14,6 +15,24 @@ extern std::uint64_t __tine_work_left, __tine_work_in_reserve;
 }
 
 namespace tine::guest {
+
+extern constinit bool is_work_counted;
+
+// Says, while it lives, whether the runtime's and the libraries' work counts. It must not where how much there is
+// depends on time, or where running out of ticks would leave an operation half done.
+template <bool kIsCounted>
+class WorkScope {
+ public:
+  WorkScope() : was_counted_(std::exchange(is_work_counted, kIsCounted)) {}
+  ~WorkScope() { is_work_counted = was_counted_; }
+  WorkScope(const WorkScope&) = delete;
+  WorkScope& operator=(const WorkScope&) = delete;
+
+ private:
+  const bool was_counted_;
+};
+using CountedWork = WorkScope<true>;
+using UncountedWork = WorkScope<false>;
 
 inline std::uint64_t WorkLeft() { return __tine_work_left + __tine_work_in_reserve; }
 
@@ -26,13 +45,15 @@ inline void CutSlice(std::uint64_t work) {
 
 // Fails the task unless it has that much left.
 inline void RequireWork(std::uint64_t work) {
-  if (work > __tine_work_left) [[unlikely]] {
+  if (work > __tine_work_left && is_work_counted) [[unlikely]] {
     if (work > WorkLeft()) __tine_out_of_ticks();
     CutSlice(work);
   }
 }
 
 inline void SpendWork(std::uint64_t work) {
+  if (!is_work_counted) [[unlikely]]
+    return;
   RequireWork(work);
   __tine_work_left -= work;
 }
@@ -50,6 +71,8 @@ inline void SpendOnBytes(std::uint64_t count, std::uint64_t bytes_each = 1) {
 // How many of `count` elements may be passed over before paying: enough to run out of ticks, if that is fewer.
 template <class Element>
 std::size_t Affordable(std::size_t count) {
+  if (!is_work_counted) [[unlikely]]
+    return count;
   const std::uint64_t work = std::min(WorkLeft(), abi::kMemoryLimit) + 1;
   return std::min(count, work * abi::kBytesPerWork / sizeof(Element));
 }

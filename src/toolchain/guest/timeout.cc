@@ -2,6 +2,7 @@
 
 #include "tine/tine.h"
 #include "toolchain/guest/gate.h"
+#include "toolchain/guest/linux/system_call.h"
 #include "toolchain/guest/tests.h"
 #include "toolchain/guest/ticks.h"
 
@@ -67,7 +68,7 @@ void CheckTimeoutNow() {
   if (!slices.are_counted) return;
   // So a task that is shorter than a slice has nothing to log.
   if (Counter().slices == 0) CallNode(Call::kStartTimeout);
-  if (CountIsLast()) CallNode(Call::kTimedOut, ticks());
+  if (CountIsLast()) EndInParentProcess([] { CallNode(Call::kTimedOut, ticks()); });
   BeginSlice();
 }
 

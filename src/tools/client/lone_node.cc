@@ -12,7 +12,7 @@ Result<Blob> LoneNode::FetchSaved(const RunTicket& ticket, const Hash& hash, con
 
 Result<std::unique_ptr<TaskLog>> LoneNode::OpenLog(const RunTicket& /*ticket*/, const TaskId& task,
                                                    FindLead /*find_lead*/, std::stop_token /*stop*/) {
-  return given_log_ ? ReplayingLog(task, *given_log_) : RecordingLog(task, *this, world_);
+  return given_log_ ? RerunLog(task, *given_log_) : RecordingLog(task, *this, world_);
 }
 
 Result<FileRef> LoneNode::SaveLog() {

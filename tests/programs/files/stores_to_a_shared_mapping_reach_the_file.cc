@@ -50,6 +50,7 @@ int main() {
 
   munmap(Map("/tmp/own"), 3);
   tine::fork([] { Map("/tmp/own")[0] = 'X'; }).join();  // That file is never merged.
+  assert(write(creat("/tmp/own", 0644), "abc", 3) == 3);
   assert(pread(open("/tmp/own", O_RDONLY), &first, 1, 0) == 1 && first == 'a');
 
   tine::fork([] { Map("/out/childs")[0] = 'X'; }).join();

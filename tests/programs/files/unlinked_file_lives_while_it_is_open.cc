@@ -26,8 +26,10 @@ int main() {
   assert(write(scratch, "hel", 3) == 3 && unlink(name) == 0 && access(name, F_OK) == -1);
   const int copy = dup(scratch);
   assert(close(scratch) == 0 && write(copy, "lo", 2) == 2 && Contents(copy) == "hello");
-  tine::parallel_for(2, [&](size_t) { assert(write(copy, "!", 1) == 1 && Contents(copy) == "hello!"); });
+  const auto append = [&](size_t) { assert(write(copy, "!", 1) == 1 && Contents(copy) == "hello!"); };
+  tine::parallel_for(2, append, {.keep = tine::only()});
   assert(Contents(copy) == "hello");
+  tine::parallel_for(2, append);
 
   std::ofstream("/out/name") << "old";
   std::ofstream("/out/next") << "new";

@@ -24,13 +24,19 @@ constexpr std::chrono::seconds kLongest = std::chrono::years(100);
 constexpr int kReadingsBeforeLeasing = 6;
 
 constinit int unleased_readings = 0;
-constinit nanoseconds first_logged{};
 constinit nanoseconds last_logged{};
 constinit nanoseconds slept{};
 
+struct ProcessorClock {
+  nanoseconds logged{};
+  nanoseconds shown{};     // A few nanoseconds more, if a reading has been repeated.
+  bool is_recent = false;  // It was read since the node last gave the real time.
+};
+constinit ProcessorClock processor;
+
 nanoseconds LoggedTime(Call call = Call::kNow) {
   last_logged = std::max(last_logged, nanoseconds(CallNode(call)));
-  if (first_logged == 0ns) first_logged = last_logged;
+  processor.is_recent = false;
   return last_logged;
 }
 
@@ -54,10 +60,12 @@ nanoseconds RecentLoggedTime() {
   return LoggedTime();
 }
 
-// Real processor time is not logged, so this is the time since the first look at any clock.
+// A reading is repeated for as long as one of the real time is.
 nanoseconds ProcessorTime() {
-  const nanoseconds now = RecentLoggedTime();
-  return now - first_logged;
+  RecentLoggedTime();
+  ++processor.shown;
+  if (!processor.is_recent) ReadProcessorClock();
+  return processor.shown;
 }
 
 long ClockGetTime(clockid_t clock, timespec* result) {
@@ -96,8 +104,14 @@ nanoseconds Now() { return LoggedTime() + slept; }
 nanoseconds RecentTime() { return RecentLoggedTime() + slept; }
 void ForgetClockLease() { unleased_readings = 0; }
 
+void ReadProcessorClock() {
+  processor.logged += nanoseconds(CallNode(Call::kTakeProcessorTime));
+  processor.shown = std::max(processor.shown, processor.logged);
+  processor.is_recent = true;
+}
+
 nanoseconds LastLoggedTime() { return last_logged; }
-nanoseconds LastReading(bool is_processors) { return is_processors ? last_logged - first_logged : last_logged + slept; }
+nanoseconds LastReading(bool is_processors) { return is_processors ? processor.logged : last_logged + slept; }
 void Sleep(nanoseconds length) { slept = std::min<nanoseconds>(slept + length, kLongest); }
 
 std::optional<nanoseconds> LengthOf(const timespec& time) {

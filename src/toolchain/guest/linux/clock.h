@@ -15,7 +15,10 @@ std::chrono::nanoseconds RecentTime();
 // As a child starts.
 void ForgetClockLease();
 
-// These do not look at the clock again. The processor's is the time since the first look, without the sleeps.
+// Looks at the logged processor time. It counts from the task's first look, on top of what its parent had last seen.
+void ReadProcessorClock();
+
+// These do not look at a clock again.
 std::chrono::nanoseconds LastLoggedTime();
 std::chrono::nanoseconds LastReading(bool is_processors);
 inline bool IsProcessorClock(clockid_t clock) {

@@ -40,6 +40,11 @@ constinit Lazy<Table> table;
 // Until one of them has been a file, here or in an ancestor, no child writes to the streams that need a route.
 constinit bool standard_files_redirected = false;
 
+// The files that the task's stdout and stderr were at a fork, if they were any.
+using TextFiles = PrivateMap<abi::Stream, SharedFile>;
+constinit Lazy<PrivateMap<std::uint64_t, TextFiles>> text_files;  // By Fork::first_child.
+bool HasTextFiles(std::uint64_t first_child) { return text_files.made() && text_files->contains(first_child); }
+
 struct StandardFile {
   int descriptor;
   abi::Stream stream;
@@ -75,23 +80,23 @@ long AddFrom(int descriptor, SharedFile file, bool close_on_exec) {
 
 Entry& EntryOf(int descriptor) { return table->entries.at(descriptor); }
 
-void RouteStandardFiles() {
-  for (const auto& [descriptor, stream] : kStandardFiles) {
-    const OpenFile* open = FileOf(descriptor);
-    abi::RouteText route = {.from = StreamOf(task.depth, stream), .kind = abi::RouteText::kNowhere};
-    if (IsWritableFile(open)) {
-      route.kind = abi::RouteText::kToEndOfFile;
-      route.file = ArrayOf(StoredNameOf(open->file().path));
-    } else if (open != nullptr && open->file().kind == FileKind::kText) {
-      route.kind = abi::RouteText::kToStream;
-      route.stream = open->file().stream;
-    }
-    CallNode(Call::kRouteText, route);
+void RouteStandardFiles(const TextFiles& files) {
+  for (const auto& [stream, open] : files) {
+    CallNode(Call::kRouteText, abi::RouteText{.from = StreamOf(task.depth, stream),
+                                              .kind = abi::RouteText::kToEndOfFile,
+                                              .file = ArrayOf(StoredNameOf(open->file().path))});
   }
 }
 
-bool IsStandardFile(const OpenFile* open) {
-  return standard_files_redirected && (open == FileOf(STDOUT_FILENO) || open == FileOf(STDERR_FILENO));
+// With those that only tools, or children that are yet to be joined, have open.
+PrivateVector<OpenFile*> ReachableFiles() {
+  PrivateVector<OpenFile*> all = OpenFiles();
+  for (OpenFile* open : FilesOfTools()) all.push_back(open);
+  if (!text_files.made()) return all;
+  for (const auto& [first_child, files] : *text_files) {
+    for (const auto& [stream, open] : files) all.push_back(open.get());
+  }
+  return all;
 }
 
 // The rest are called only with a descriptor that is open.
@@ -243,49 +248,60 @@ PrivateVector<OpenFile*> OpenFiles() {
 }
 
 void RedirectDescriptors(const PrivateString& path, const File& file) {
-  for (const auto& [descriptor, entry] : table->entries) {
-    if (entry.open->file().path == path) entry.open->Redirect(file);
+  for (OpenFile* open : ReachableFiles()) {
+    if (open->file().path == path) open->Redirect(file);
   }
   RedirectMappings(path, file);
 }
 
 void RemoveUnlessOpen(const PrivateString& path) {
-  const auto has_it_open = [&](const auto& entry) { return entry.second.open->file().path == path; };
-  if (!IsUnlinked(path) || std::ranges::any_of(table->entries, has_it_open) || IsMapped(path)) return;
-  if (std::ranges::any_of(FilesOfTools(), [&](const OpenFile* open) { return open->file().path == path; })) return;
+  const auto has_it_open = [&](const OpenFile* open) { return open->file().path == path; };
+  if (!IsUnlinked(path) || std::ranges::any_of(ReachableFiles(), has_it_open) || IsMapped(path)) return;
   RemoveFile(StoredNameOf(path));
 }
 
-void DetachStandardFiles() {
+void HoldStandardFiles(std::uint64_t first_child) {
   if (!standard_files_redirected) return;
-  // The parent may yet send one of the two elsewhere.
-  if (OpenFile* errors = FileOf(STDERR_FILENO); IsWritableFile(errors) && errors == FileOf(STDOUT_FILENO)) {
-    EntryOf(STDERR_FILENO).open = Share(*errors);
-  }
   for (const auto& [descriptor, stream] : kStandardFiles) {
-    // In place, so that the descriptor's duplicates follow.
-    OpenFile* open = FileOf(descriptor);
-    if (IsWritableFile(open)) open->Redirect({FileKind::kText, "/dev/stdout", {}, StreamOf(task.depth - 1, stream)});
+    if (IsWritableFile(FileOf(descriptor))) (*text_files)[first_child][stream] = EntryOf(descriptor).open;
   }
 }
 
-FileEnds BeforeJoiningText() {
+void ReleaseStandardFiles(std::uint64_t first_child) {
+  if (!HasTextFiles(first_child)) return;
+  const auto held = text_files->extract(first_child);
+  for (const auto& [stream, open] : held.mapped()) RemoveUnlessOpen(open->file().path);
+}
+
+void DetachStandardFiles() {
+  if (!HasTextFiles(task.origin->first_child)) return;
+  for (const auto& [stream, open] : text_files->at(task.origin->first_child)) {
+    // In place, so that the descriptor's duplicates follow.
+    if (IsWritableFile(open.get()))
+      open->Redirect({FileKind::kText, "/dev/stdout", {}, StreamOf(task.depth - 1, stream)});
+  }
+  text_files->clear();
+}
+
+FileEnds BeforeJoiningText(std::uint64_t first_child) {
   FileEnds ends;
   if (!table.made()) return ends;
-  if (standard_files_redirected) RouteStandardFiles();
+  const TextFiles files = HasTextFiles(first_child) ? text_files->at(first_child) : TextFiles();
+  RouteStandardFiles(files);
+  for (const auto& [stream, open] : files) ends[open.get()] = {open->file().Size(), /*takes_text=*/true};
   for (const auto& [descriptor, entry] : table->entries) {
     OpenFile* open = entry.open.get();
-    if (IsWritableFile(open) && (open->file().is_output() || IsStandardFile(open))) ends[open] = open->file().Size();
+    if (IsWritableFile(open) && open->file().is_output()) ends.try_emplace(open, open->file().Size());
   }
   return ends;
 }
 
 void AfterJoiningText(const FileEnds& ends) {
-  for (const auto& [open, former_size] : ends) {
+  for (const auto& [open, former] : ends) {
     const std::uint64_t size_bytes = open->file().Size();
-    if (size_bytes == former_size) continue;
-    CheckNotShared(StoredNameOf(open->file().path), {former_size, size_bytes});
-    open->FollowEnd(IsStandardFile(open) ? open->position() : former_size);
+    if (size_bytes == former.size_bytes) continue;
+    CheckNotShared(StoredNameOf(open->file().path), {former.size_bytes, size_bytes});
+    open->FollowEnd(former.takes_text ? open->position() : former.size_bytes);
     ForgetCachedPosition(open->opened());
   }
 }

@@ -27,12 +27,18 @@ void RedirectDescriptors(const PrivateString& path, const File& file);
 // Frees a file that is unlinked, once nobody can reach it.
 void RemoveUnlessOpen(const PrivateString& path);
 
-// A child's stdout and stderr appear in its parent's at the join, even where the parent has sent those to a file. The
-// child calls the first as it starts, and the parent the others around each join.
+// If a task's stdout or stderr is a file at a fork, its children's text is added to that file at their joins, whatever
+// has become of the descriptor. The parent calls these at the fork and after its last join, and a child as it starts.
+void HoldStandardFiles(std::uint64_t first_child);
+void ReleaseStandardFiles(std::uint64_t first_child);
 void DetachStandardFiles();
 // Each file that is open for writing, with its size. A join may add to it: a child's text, or what the child appended.
-using FileEnds = PrivateMap<OpenFile*, std::uint64_t>;
-FileEnds BeforeJoiningText();
+struct FileEnd {
+  std::uint64_t size_bytes = 0;
+  bool takes_text = false;
+};
+using FileEnds = PrivateMap<OpenFile*, FileEnd>;
+FileEnds BeforeJoiningText(std::uint64_t first_child);
 void AfterJoiningText(const FileEnds& ends);
 
 // Whether the number means something else to this task's parent, as after dup2.

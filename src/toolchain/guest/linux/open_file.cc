@@ -15,6 +15,7 @@
 #include "toolchain/guest/heap/range_set.h"
 #include "toolchain/guest/linux/attributes.h"
 #include "toolchain/guest/linux/pipes.h"
+#include "toolchain/guest/linux/scratch_files.h"
 #include "toolchain/guest/linux/stored_files.h"
 #include "toolchain/guest/linux/user_folder.h"
 #include "toolchain/guest/numbers.h"
@@ -52,6 +53,7 @@ std::uint64_t Fetch(const File& file, std::uint64_t offset, std::span<char> byte
       return size_bytes;
     }
     case FileKind::kStored: {
+      CheckIsNotStale(file);
       const std::span<char> some = bytes.first(Affordable<char>(bytes.size()));
       const std::uint64_t size_bytes = ReadFile(StoredNameOf(file.path), offset, some);
       SpendOnBytes(size_bytes);
@@ -129,6 +131,7 @@ long OpenFile::Write(std::span<const char> bytes) {
   if (!appends || !file_.is_output()) CheckHasPosition();  // What a child wrote to a scratch file is gone.
   if (bytes.empty()) return 0;
   SpendOnBytes(bytes.size());
+  const UncountedWork paid_for;
   if (std::exchange(writes_next_at_end_, false) || appends) position_ = file_.Size();
   (is_placed_ && !appends ? WriteFile : WriteOrAppend)(StoredNameOf(file_.path), position_, bytes);
   NoteWritten(file_.path);
@@ -141,6 +144,7 @@ long OpenFile::Write(std::span<const char> bytes) {
 long OpenFile::WriteAt(std::uint64_t offset, std::span<const char> bytes) const {
   if (!can_write()) return -EBADF;
   SpendOnBytes(bytes.size());
+  const UncountedWork paid_for;
   if ((flags_ & O_APPEND) != 0) offset = file_.Size();  // Even for pwrite, as on Linux.
   if (bytes.empty()) return 0;
   if (file_.kind == FileKind::kPipe) return AddToPipe(file_, bytes);
@@ -160,6 +164,7 @@ long OpenFile::Seek(std::int64_t offset, int whence) {
     return whence == SEEK_DATA ? Seek(offset, SEEK_SET) : Seek(0, SEEK_END);
   }
   if (whence == SEEK_CUR) CheckHasPosition();
+  if (whence == SEEK_END && can_read()) CheckIsNotStale(file_);
   const std::uint64_t origin = whence == SEEK_SET ? 0 : whence == SEEK_CUR ? position_ : file_.Size();
   const auto position = static_cast<long>(origin + offset);
   if (position < 0) return -EINVAL;

@@ -8,10 +8,12 @@
 #include <cstring>
 
 #include "toolchain/guest/exit.h"
+#include "toolchain/guest/floating_point.h"
 #include "toolchain/guest/linux/identity.h"
 #include "toolchain/guest/linux/system_call.h"
 #include "toolchain/guest/linux/timers.h"
 #include "toolchain/guest/numbers.h"
+#include "toolchain/guest/ticks.h"
 
 // In entry.S.
 extern "C" void __tine_call_handler(int signal, siginfo_t* info, ucontext_t* context, sighandler_t handler,
@@ -64,8 +66,12 @@ void RunHandler(siginfo_t info, const Action action) {
   SetBlockedSignals(blocked | action.mask | ((action.flags & SA_NODEFER) != 0 ? 0 : SetOf(info.si_signo)));
   if ((action.flags & SA_RESETHAND) != 0) SetHandler(info.si_signo, SIG_DFL);
   const bool moves = (action.flags & SA_ONSTACK) != 0 && other_stack.ss_size != 0 && !IsOnOtherStack();
+  const CountedWork counted;
+  const FloatingPointState interrupted = FloatingPointState::Now();
+  FloatingPointState::Default().Replace(interrupted);
   __tine_call_handler(info.si_signo, &info, &context, action.handler,
                       moves ? AddressOf(other_stack.ss_sp) + other_stack.ss_size : 0);
+  interrupted.Replace(FloatingPointState::Now());
   SetBlockedSignals(context.uc_sigmask.__val[0]);
 }
 
@@ -78,11 +84,16 @@ long Queue(pid_t process, int signal, const siginfo_t* given) {
   return 0;
 }
 
-template <int kCode>
-long Kill(pid_t process, int signal) {
-  siginfo_t info = {.si_code = kCode};
+siginfo_t FromItself(int signal, int code) {
+  siginfo_t info = {.si_signo = signal, .si_code = code};
   info.si_pid = kProcessId;
   info.si_uid = kUserId;
+  return info;
+}
+
+template <int kCode>
+long Kill(pid_t process, int signal) {
+  const siginfo_t info = FromItself(signal, kCode);
   return Queue(process, signal, &info);
 }
 
@@ -165,6 +176,12 @@ bool DeliverSignals() {
   }
   return restarts;
 }
+
+bool HasAbortHandler() {
+  return actions.made() && (*actions)[SIGABRT].handler != SIG_DFL && (*actions)[SIGABRT].handler != SIG_IGN;
+}
+
+void RunAbortHandler() { RunHandler(FromItself(SIGABRT, SI_TKILL), (*actions)[SIGABRT]); }
 
 void ForgetPendingSignals() {
   if (std::exchange(pending, 0) != 0) queue->clear();

@@ -1,4 +1,4 @@
-// Signals that a task sends itself, or has from its timers. A handler runs as a system call returns, or at a tick.
+// Signals that a task sends itself, or has from its timers. system_call.cc says when they are delivered.
 #pragma once
 
 #include <csignal>
@@ -20,6 +20,21 @@ SignalSet SetBlockedSignals(SignalSet blocked);
 siginfo_t TakeSignal(SignalSet among);
 // Acts on all that are pending and not blocked. Returns whether each handler that ran has SA_RESTART.
 bool DeliverSignals();
+// The handler of SIGABRT. It is run as by abort, even if that is blocked.
+bool HasAbortHandler();
+void RunAbortHandler();
+
+// No signal is delivered while this lives.
+class HeldSignals {
+ public:
+  HeldSignals() : former_(SetBlockedSignals(~SignalSet{0})) {}
+  ~HeldSignals() { SetBlockedSignals(former_); }
+  HeldSignals(const HeldSignals&) = delete;
+  HeldSignals& operator=(const HeldSignals&) = delete;
+
+ private:
+  const SignalSet former_;
+};
 
 // As after fork(2): handlers and the mask stay.
 void ForgetPendingSignals();

@@ -18,8 +18,10 @@
 #include "toolchain/guest/linux/shell_command.h"
 #include "toolchain/guest/linux/stored_files.h"
 #include "toolchain/guest/linux/system_call.h"
+#include "toolchain/guest/linux/timers.h"
 #include "toolchain/guest/linux/tools.h"
 #include "toolchain/guest/text.h"
+#include "toolchain/guest/ticks.h"
 
 namespace tine::guest {
 namespace {
@@ -44,6 +46,7 @@ struct Note {
     std::array<char, 2 * PATH_MAX> path;
   };
   std::array<StandardFile, 3> files;
+  void (*end)();  // If set, nothing is started. See EndInParentProcess.
   bool is_from_shell;
   std::size_t word_bytes;
   std::array<char, abi::kMostToolInputBytes> words;
@@ -77,6 +80,7 @@ StandardFiles FilesIn(const Note& note) {
 
 long StartNotedTool(const char* call) {
   const Note& note = TheNote();
+  if (note.end != nullptr) note.end();
   const pid_t id = NextToolId();
   PrivateString words(note.words.data(), note.word_bytes);
   if (StartTool(words, FilesIn(note))) return id;
@@ -93,12 +97,21 @@ long StartNotedTool(const char* call) {
   if (__builtin_setjmp(fork_point.data()) != 0) return StartNotedTool(call);
   CallNode(Call::kBeginRollback, kFaultStack);
   forked_by = call;
+  CutSlice(WorkLeft());
+  ForgetTimers();
   return 0;
 }
 
-[[noreturn]] void ReturnToParent() {
+[[noreturn]] void RollBack() {
   CallNode(Call::kRollBack);
   __builtin_longjmp(fork_point.data(), 1);
+}
+
+[[noreturn]] void ReturnToParent(void (*end)()) {
+  TheNote().end = end;
+  SendText();
+  asm volatile("mov %0, %%rsp; call *%1" : : "r"(kFaultStack.end), "r"(RollBack) : "memory");
+  __builtin_unreachable();
 }
 
 long Clone(const SystemCall& call, std::uint64_t flags, abi::Address stack_top) {
@@ -167,9 +180,7 @@ long Exec(const char* path, const char* const* arguments) {
     note.word_bytes += word.size() + 1;
   }
   for (int descriptor = 0; Note::StandardFile & file : note.files) NoteFile(FileOf(descriptor++), file);
-  SendText();
-  asm volatile("mov %0, %%rsp; call *%1" : : "r"(kFaultStack.end), "r"(ReturnToParent) : "memory");
-  __builtin_unreachable();
+  ReturnToParent(nullptr);
 }
 
 Answer AnswerChild(const SystemCall& call) {
@@ -184,6 +195,12 @@ Answer AnswerChild(const SystemCall& call) {
 }
 
 }  // namespace
+
+void EndInParentProcess(void (*end)()) {
+  if (forked_by != nullptr) ReturnToParent(end);
+  end();
+  __builtin_trap();
+}
 
 Answer AnswerSpawnCall(const SystemCall& call) {
   if (call.number == SYS_execve) return call(Exec);

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "toolchain/guest/gate.h"
+#include "toolchain/guest/linux/scratch_files.h"
 
 namespace tine::guest {
 namespace {
@@ -39,6 +40,7 @@ bool IsKnownToBeStored(std::string_view name) { return FindKnown(name) != nullpt
 void ChangeStoredFile(RecordKind kind, std::string_view name, std::uint64_t offset, std::span<const char> bytes) {
   KnownFile* known = FindKnown(name);
   const bool resizes = kind == RecordKind::kResize;
+  NoteScratchChanged(name, /*is_emptied=*/resizes && offset == 0);
   // What the node may refuse goes at once, so that the task fails where it should.
   const bool is_safe = known != nullptr && offset < abi::kMostFileBytes - sizeof(abi::Outbox);
   if (!is_safe || !PutInOutbox(kind, name, offset, bytes)) {

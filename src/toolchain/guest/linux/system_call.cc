@@ -32,6 +32,22 @@ constexpr long kOptional[] = {
     SYS_sched_getattr, SYS_sched_setattr, SYS_ioprio_get, SYS_ioprio_set,     SYS_pidfd_open,      SYS_getdents,
     SYS_setxattr,      SYS_lsetxattr,     SYS_fsetxattr,  SYS_sched_setparam, SYS_adjtimex,        SYS_clock_adjtime};
 
+// Streams and allocators make these half way through a change. A handler that used the same stream there, or the flush
+// of a task that ended there, would write its buffer twice.
+constexpr long kWithinOperations[] = {SYS_write, SYS_writev, SYS_read,   SYS_lseek,      SYS_openat,
+                                      SYS_close, SYS_fstat,  SYS_ioctl,  SYS_newfstatat, SYS_fcntl,
+                                      SYS_dup3,  SYS_mmap,   SYS_munmap, SYS_mremap,     SYS_brk};
+// Only a loop of a library's makes so many of those with no tick between. Flushing every stream takes fewer.
+constexpr int kMostCallsWithSignalPutOff = 1 << 14;
+constinit int calls_with_signal_put_off = 0;
+
+bool HasLiveSignal() { return (PendingSignals() & LiveSignals()) != 0; }
+
+void DeliverSignalsNow() {
+  if (calls_with_signal_put_off != 0) calls_with_signal_put_off = 0;
+  DeliverSignals();
+}
+
 long AnswerCall(const SystemCall& call) {
   for (const auto answerer : {AnswerSpawnCall, AnswerClockCall, AnswerWaitingCall, AnswerDescriptorCall, AnswerPathCall,
                               AnswerMemoryCall, AnswerSignalCall, AnswerTimerCall, AnswerProcessCall}) {
@@ -54,8 +70,22 @@ void Refuse(std::string_view what, std::string_view remedy) {
   FailTask(PrivateString(what).append(" is not supported: ").append(remedy), SIGSYS);
 }
 
+void DeliverSignalsThatCameDue() {
+  if (!HasUsedTimers() && !HasLiveSignal()) return;
+  CutSlice(0);
+  CheckTimers();
+  CutTimeoutSlice();
+  DeliverSignalsNow();
+}
+
+// A signal is delivered at a tick of compiled code, or at a call that is not one of kWithinOperations.
 extern "C" long __tine_answer_syscall(const SystemCall& call) {
   const bool is_call = call.number != kEndOfSlice;
+  const auto is_within_operation = [&] { return std::ranges::count(kWithinOperations, call.number) != 0; };
+  if (is_call && HasLiveSignal() &&
+      (!is_within_operation() || ++calls_with_signal_put_off > kMostCallsWithSignalPutOff)) {
+    DeliverSignalsThatCameDue();
+  }
   // A call is a tick, since the loop that makes it may be a library's.
   const std::uint64_t work = is_call ? abi::kWorkPerTick : -std::exchange(__tine_work_left, 0);
   UncutTimeoutSlice();
@@ -63,9 +93,12 @@ extern "C" long __tine_answer_syscall(const SystemCall& call) {
   CheckTimeout();  // Not after a write, or the flush of a failing task would repeat it.
   const long result = is_call ? AnswerCall(call) : 0;
   CheckTimers();
+  const bool puts_off = HasLiveSignal() && result != -EPIPE && is_within_operation();
+  if (puts_off) CutSlice(0);
   CutTimeoutSlice();
+  if (puts_off) return result;
   const abi::MarkedPlace* marked = __tine_marked_places;
-  DeliverSignals();
+  DeliverSignalsNow();
   if (!is_call) CheckNeedsNoMoreMarksThan(marked);
   return result;
 }

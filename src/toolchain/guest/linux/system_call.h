@@ -53,6 +53,13 @@ long Decline(std::string_view what, int error);
 // For the rest.
 [[noreturn]] void Refuse(std::string_view what, std::string_view remedy);
 
+// After a wait that was no system call: looks at the timers, and delivers what is pending.
+void DeliverSignalsThatCameDue();
+
+// Between a fork and its exec, undoes what that child has done and calls `end` in its parent. Otherwise it just calls
+// it.
+[[noreturn]] void EndInParentProcess(void (*end)());
+
 // As a child starts: it has its parent's protections and stack size, but no timer or pending signal.
 void InheritProcess();
 

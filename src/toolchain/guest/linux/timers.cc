@@ -19,12 +19,13 @@ using namespace std::chrono_literals;
 struct Timer {
   int signal = 0;  // None, for SIGEV_NONE.
   sigval value = {};
-  bool is_processors = false;      // It stands still during sleeps.
+  bool is_processors = false;      // It stands still while the task does.
   std::optional<nanoseconds> due;  // By that clock.
   nanoseconds interval{};
   int overruns = 0;
 
   nanoseconds left() const { return *due - LastReading(is_processors); }
+  void ReadClock() const { is_processors ? ReadProcessorClock() : void(Now()); }
 };
 
 // Those of setitimer have the negative ids.
@@ -61,7 +62,7 @@ std::optional<nanoseconds> Expire() {
 }
 
 itimerspec SettingOf(const Timer& timer) {
-  if (timer.due) Now();
+  if (timer.due) timer.ReadClock();
   Expire();
   return {TimespecOf(timer.interval), TimespecOf(timer.due ? timer.left() : 0ns)};
 }
@@ -73,7 +74,7 @@ long Set(Timer* timer, int flags, const itimerspec& wanted, itimerspec* old) {
   timer->due.reset();
   timer->interval = *first == 0ns ? 0ns : *interval;
   if (*first == 0ns) return 0;
-  Now();
+  timer->ReadClock();
   timer->due = *first + ((flags & TIMER_ABSTIME) != 0 ? 0ns : LastReading(timer->is_processors));
   CutSlice(timers->slice_work);
   return 0;
@@ -124,18 +125,27 @@ long Alarm(unsigned seconds) {
 }  // namespace
 
 void CheckTimers() {
-  const std::optional<nanoseconds> soonest = timers.made() ? Expire() : std::nullopt;
-  if (!soonest) return CutSlice(WorkLeft());
+  if (!timers.made()) return CutSlice(WorkLeft());
+  const UncountedWork uncounted;
+  if (!Expire()) return CutSlice(WorkLeft());
   if (__tine_work_left >= abi::kWorkPerTick) return;
-  const nanoseconds due = LastLoggedTime() + *soonest;
-  if (const std::uint64_t slice_work = CallNode(Call::kPollTimer, abi::PollTimer{due.count(), timers->slice_work})) {
+  // Then the slice was cut short to deliver it.
+  if ((PendingSignals() & LiveSignals()) != 0) return CutSlice(timers->slice_work);
+  const std::optional<nanoseconds> real = Expire([](const Timer& timer) { return !timer.is_processors; });
+  const std::optional<nanoseconds> processor = Expire([](const Timer& timer) { return timer.is_processors; });
+  const abi::PollTimers poll{{real ? (LastLoggedTime() + *real).count() : INT64_MAX, timers->slice_work},
+                             processor ? processor->count() : INT64_MAX};
+  if (const std::uint64_t slice_work = CallNode(Call::kPollTimers, poll)) {
     timers->slice_work = slice_work;
   } else {
-    Now();
+    if (real) Now();
+    if (processor) ReadProcessorClock();
     Expire();
   }
   CutSlice(timers->slice_work);
 }
+
+bool HasUsedTimers() { return timers.made(); }
 
 std::optional<nanoseconds> TimeToSignal(SignalSet signals) {
   if (!timers.made() || !Expire()) return std::nullopt;

@@ -13,6 +13,7 @@ namespace tine::guest {
 void CheckTimers();
 // The same, by a fresh look at the clock. Returns how long a sleep could last before a timer sends one of `signals`.
 std::optional<std::chrono::nanoseconds> TimeToSignal(SignalSet signals);
+bool HasUsedTimers();
 // For timer_getoverrun.
 void NoteOverruns(int timer, int overruns);
 // A child has none of its parent's, and a task that is failing is not interrupted.

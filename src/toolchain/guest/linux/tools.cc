@@ -31,6 +31,10 @@ struct Tool {
   std::optional<int> status;
   bool is_behind = false;
   bool has_all_input = false;
+  std::uint32_t user_depth = task.depth;  // Of the last task that started or used it.
+  std::uint64_t stored_bytes = 0;         // That it has written to anything but a pipe.
+
+  bool is_in_use() const { return user_depth == task.depth; }
 };
 
 struct Reply {
@@ -42,14 +46,16 @@ constinit Lazy<PrivateMap<pid_t, Tool>> tools;
 constinit pid_t last_id = kProcessId;
 constinit Lazy<std::array<char, 4096>> room;
 
-Reply CallTool(Tool& tool, ToolAction action, std::span<const char> input = {}, nanoseconds patience = {}) {
+Reply CallTool(Tool& tool, ToolAction action, std::span<const char> input = {}, nanoseconds patience = {},
+               bool waits_for_ever = false) {
   tool.calls.resize(DepthInRun() + 1);
   const abi::UseTool use{static_cast<std::uint64_t>(tool.id),
                          ArrayOf(input),
                          patience.count(),
                          ArrayOf(tool.calls),
                          ArrayOf(*room),
-                         action};
+                         action,
+                         waits_for_ever};
   const std::uint64_t size = CallNode(Call::kUseTool, use);
   ++tool.calls.back();
   Reply reply{.bytes =
@@ -82,24 +88,58 @@ PrivateVector<char> TakeInput(Tool& tool) {
 }
 
 // False if it has no reader.
-bool Deliver(const SharedFile& to, std::span<const char> bytes) {
+bool Deliver(Tool& tool, const SharedFile& to, std::span<const char> bytes) {
   if (to == nullptr || bytes.empty()) return true;
   if (to->file().kind == FileKind::kPipe && !HasReader(to->file())) return false;
+  if (to->file().kind != FileKind::kPipe) {
+    // By the total, so that it does not matter in what pieces they came.
+    const CountedWork counted;
+    const std::uint64_t paid = WorkOfBytes(tool.stored_bytes);
+    SpendWork(WorkOfBytes(tool.stored_bytes += bytes.size()) - paid);
+  }
   to->Write(bytes);
   return true;
 }
 
-void Serve(Tool& tool, nanoseconds patience) {
+void Serve(Tool& tool, nanoseconds patience = {}, bool waits_for_ever = false) {
   const PrivateVector<char> input = tool.is_behind || tool.has_all_input ? PrivateVector<char>() : TakeInput(tool);
   const auto [report, bytes] = CallTool(tool, tool.has_all_input ? ToolAction::kEndInput : ToolAction::kTalk, input,
-                                        input.size() == kPipeBytes ? 0ns : patience);
+                                        input.size() == kPipeBytes ? 0ns : patience, waits_for_ever);
   tool.is_behind = report.state == ToolState::kBehind;
-  if (!Deliver(tool.files[STDOUT_FILENO], std::span(bytes).first(report.output_bytes)) ||
-      !Deliver(tool.files[STDERR_FILENO], std::span(bytes).subspan(report.output_bytes))) {
+  if (!Deliver(tool, tool.files[STDOUT_FILENO], std::span(bytes).first(report.output_bytes)) ||
+      !Deliver(tool, tool.files[STDERR_FILENO], std::span(bytes).subspan(report.output_bytes))) {
     Kill(tool, SIGPIPE);
   } else if (report.state == ToolState::kExited) {
     End(tool, W_EXITCODE(report.exit_status, 0));
   }
+}
+
+bool HasOtherEnd(const Tool& tool, const OpenFile& end) {
+  return std::ranges::any_of(tool.files, [&](const SharedFile& open) {
+    return open != nullptr && open->can_read() != end.can_read() && open->file().path == end.file().path;
+  });
+}
+
+// Those that share a pipe with it.
+void UseToolsBeside(const Tool& tool) {
+  for (const SharedFile& open : tool.files) {
+    if (open != nullptr && open->file().kind == FileKind::kPipe) UseToolAcross(*open);
+  }
+}
+
+void Use(Tool& tool) {
+  if (std::exchange(tool.user_depth, task.depth) != task.depth) UseToolsBeside(tool);
+}
+
+// Whether it makes no difference through which of the two a byte is written.
+bool AreOneStream(const SharedFile& one, const SharedFile& other) {
+  if (one == nullptr || other == nullptr || !one->can_write() || !other->can_write()) return false;
+  const File &file = one->file(), &other_file = other->file();
+  if (file.kind != other_file.kind) return false;
+  if (file.kind == FileKind::kText) return file.stream == other_file.stream;
+  if (file.path != other_file.path) return false;
+  return file.kind == FileKind::kPipe ||
+         (file.kind == FileKind::kStored && (one == other || (one->flags() & other->flags() & O_APPEND) != 0));
 }
 
 }  // namespace
@@ -111,7 +151,10 @@ bool StartTool(std::string_view words, StandardFiles files) {
     Refuse("running more than " + NumberText(abi::kMostRunningTools) + " tools at once", "wait for each, or kill it");
   }
   Tool tool{++last_id, std::move(files)};
-  if (CallTool(tool, ToolAction::kStart, words).report.state == ToolState::kNotListed) return false;
+  const bool joins = AreOneStream(tool.files[STDOUT_FILENO], tool.files[STDERR_FILENO]);
+  const Reply reply = CallTool(tool, joins ? ToolAction::kStartJoined : ToolAction::kStart, words);
+  if (reply.report.state == ToolState::kNotListed) return false;
+  UseToolsBeside(tool);
   tools->emplace(last_id, std::move(tool));
   return true;
 }
@@ -126,29 +169,31 @@ PrivateVector<OpenFile*> FilesOfTools() {
   return files;
 }
 
-pid_t ToolAcross(const OpenFile& end) {
-  const auto is_other_end = [&](const SharedFile& open) {
-    return open != nullptr && open->can_read() != end.can_read() && open->file().path == end.file().path;
-  };
-  for (const auto& [id, tool] : *tools) {
-    if (std::ranges::any_of(tool.files, is_other_end)) return id;
+pid_t UseToolAcross(const OpenFile& end) {
+  pid_t first = 0;
+  for (auto& [id, tool] : *tools) {
+    if (!HasOtherEnd(tool, end)) continue;
+    Use(tool);
+    if (first == 0) first = id;
   }
-  return 0;
+  return first;
 }
 
-void ServeTools(pid_t awaited, nanoseconds patience) {
+void ServeTools(pid_t awaited, nanoseconds patience, bool waits_for_ever) {
+  if (tools->contains(awaited)) Use(tools->at(awaited));
   for (auto& [id, tool] : *tools) {
-    if (tool.status || id == awaited) continue;
-    Serve(tool, 0ns);
+    if (tool.status || id == awaited || !tool.is_in_use()) continue;
+    Serve(tool);
     patience = std::min(patience, kPatienceAmongOthers);
   }
-  if (tools->contains(awaited) && !tools->at(awaited).status) Serve(tools->at(awaited), patience);
+  if (tools->contains(awaited) && !tools->at(awaited).status) Serve(tools->at(awaited), patience, waits_for_ever);
 }
 
 pid_t FindTool(pid_t process) {
   if (process > 0) return tools->contains(process) ? process : 0;
-  const auto ended = std::ranges::find_if(*tools, [](const auto& entry) { return entry.second.status.has_value(); });
-  return ended != tools->end() ? ended->first : tools->empty() ? 0 : tools->begin()->first;
+  const auto best = std::ranges::min_element(
+      *tools, {}, [](const auto& entry) { return std::pair(!entry.second.is_in_use(), !entry.second.status); });
+  return best == tools->end() ? 0 : best->first;
 }
 
 std::optional<int> StatusOfTool(pid_t tool) { return tools->at(tool).status; }

@@ -19,13 +19,15 @@ bool StartTool(std::string_view words, StandardFiles files);
 
 // Those that running tools hold.
 PrivateVector<OpenFile*> FilesOfTools();
-// The running tool that has the other end of this pipe open, or 0.
-pid_t ToolAcross(const OpenFile& end);
+// The running tool that has the other end of this pipe open, or 0. If it is inherited, the task has a copy from now on.
+pid_t UseToolAcross(const OpenFile& end);
 
-// Feeds every tool, and delivers what they have written. Waits at most so long for news of `awaited`.
-void ServeTools(pid_t awaited = 0, std::chrono::nanoseconds patience = {});
+// Feeds every tool that this task has started or used, and delivers what they have written. Waits at most so long for
+// news of `awaited`. See abi::UseTool for `waits_for_ever`.
+void ServeTools(pid_t awaited = 0, std::chrono::nanoseconds patience = {}, bool waits_for_ever = false);
 
-// One that wait4 would take for `process`: an ended one, if there is any. 0 if there is none.
+// One that wait4 would take for `process`: one that is in use before any other, and then an ended one. 0 if there is
+// none.
 pid_t FindTool(pid_t process);
 // Once it has ended, as wait4 gives it.
 std::optional<int> StatusOfTool(pid_t tool);

@@ -10,6 +10,7 @@
 
 #include "toolchain/guest/linux/descriptors.h"
 #include "toolchain/guest/linux/system_call.h"
+#include "toolchain/guest/ticks.h"
 
 namespace tine::guest {
 namespace {
@@ -47,10 +48,18 @@ long One(int descriptor, char* bytes, long size_bytes, off_t* offset) {
   return kTransfer(descriptor, {bytes, static_cast<std::size_t>(size_bytes)}, offset);
 }
 
+// So that max_ticks lets all be written, or none. A stream would not learn of a part, and would write it again.
+void RequireWorkOf(std::span<const iovec> pieces) {
+  std::uint64_t work = 0;
+  for (const iovec& piece : pieces) work += piece.iov_len <= abi::kMemoryLimit ? WorkOfBytes(piece.iov_len) : 0;
+  RequireWork(work);
+}
+
 template <auto kTransfer>
 long Pieces(int descriptor, const iovec* pieces, int count, off_t* offset) {
   if (count < 0 || count > IOV_MAX) return -EINVAL;
   long total = kTransfer(descriptor, {}, offset);
+  if (kTransfer == Write && total == 0) RequireWorkOf({pieces, static_cast<std::size_t>(count)});
   for (const iovec& piece : std::span(pieces, total < 0 ? 0 : count)) {
     const long result =
         One<kTransfer>(descriptor, static_cast<char*>(piece.iov_base), static_cast<long>(piece.iov_len), offset);

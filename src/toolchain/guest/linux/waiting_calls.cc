@@ -63,11 +63,10 @@ struct Awaited {
   pid_t tool = 0;
 };
 
-// It spends no ticks, so that max_ticks does not depend on how long a tool takes.
 void AwaitTool(const Awaited& awaited, Timeout step, Timeout& timeout) {
   const nanoseconds longest = awaited.input ? kLongestWaitBesideStdin : kLongestWaitForTool;
   const nanoseconds start = timeout ? Now() : 0ns;
-  ServeTools(awaited.tool, std::min(step.value_or(longest), longest));
+  ServeTools(awaited.tool, std::min(step.value_or(longest), longest), !timeout && !awaited.input);
   CheckTimeoutNow();
   if (timeout) timeout = std::max(*timeout - (Now() - start), 0ns);
 }
@@ -80,6 +79,7 @@ long AwaitEvent(const Awaited& awaited, Timeout& timeout) {
     Timeout step = timeout == 0ns ? std::nullopt : TimeToSignal(signals);
     if ((PendingSignals() & signals) != 0) return -EINTR;
     if (timeout == 0ns) return 0;
+    if (IsFailing() && (awaited.tool != 0 || awaited.input)) FailTask("");  // No limit is left to end that wait.
     if (timeout) step = std::min(*timeout, step.value_or(*timeout));
     if (awaited.tool != 0) {
       AwaitTool(awaited, step, timeout);
@@ -97,7 +97,9 @@ long AwaitEvent(const Awaited& awaited, Timeout& timeout) {
       FailTask(PrivateString("deadlock: waiting ") + awaited.name + ", with no other thread or timer to end the wait");
     }
     if (timeout) *timeout -= *step;
+    const CountedWork counted;
     SpendWork(abi::kWorkPerTick);
+    CheckTimeout();
   }
 }
 
@@ -171,7 +173,7 @@ long LookAtFiles(std::span<pollfd> files, Awaited& awaited) {
       awaited.input |= (file.events & kIn) != 0;
     } else if (IsPipe(open)) {
       ready = EventsOfPipe(*open);
-      awaited.tool = std::max(awaited.tool, ToolAcross(*open));
+      awaited.tool = std::max(awaited.tool, UseToolAcross(*open));
     }
     ready &= file.events | POLLHUP | POLLERR;
     file.revents = static_cast<short>(open == nullptr && file.fd >= 0 ? POLLNVAL : ready);
@@ -247,13 +249,14 @@ Answer BeforeReading(int descriptor) {
 Answer BeforeUsingPipe(int descriptor, bool (OpenFile::*can)() const) {
   for (Timeout never;;) {
     const OpenFile* end = FileOf(descriptor);
-    if (!IsPipe(end) || !(end->*can)() || EventsOfPipe(*end) != 0) return std::nullopt;
+    if (!IsPipe(end) || !(end->*can)()) return std::nullopt;
+    const pid_t tool = UseToolAcross(*end);
+    if (EventsOfPipe(*end) != 0) return std::nullopt;
     if ((end->flags() & O_NONBLOCK) != 0) {
       ServeTools();
       return EventsOfPipe(*end) == 0 ? Answer(-EAGAIN) : std::nullopt;
     }
-    if (AwaitEvent({.name = "on a pipe", .tool = ToolAcross(*end)}, never) == -EINTR && !DeliverSignals())
-      return -EINTR;
+    if (AwaitEvent({.name = "on a pipe", .tool = tool}, never) == -EINTR && !DeliverSignals()) return -EINTR;
   }
 }
 
@@ -261,13 +264,14 @@ Answer ControlWaiting(int descriptor, unsigned request, int* value) {
   OpenFile* open = FileOf(descriptor);
   if (request == FIONREAD && IsStdin(open)) return Fill(value, std::max<int>(PollStdin(0ns), 1) - 1);
   if (request != FIONREAD || !IsPipe(open)) return std::nullopt;
+  UseToolAcross(*open);
   ServeTools();
   return Fill(value, static_cast<int>(BytesIn(open->file())));
 }
 
 // Returns a tool that has ended, 0 for none yet, or an error.
 long AwaitEndOfTool(pid_t process, int options) {
-  if ((options & WNOHANG) != 0) ServeTools();
+  if ((options & WNOHANG) != 0) ServeTools(FindTool(process));
   for (Timeout never;;) {
     const pid_t tool = FindTool(process);
     if (tool == 0) return -ECHILD;
@@ -297,6 +301,7 @@ long WaitById(idtype_t type, pid_t process, siginfo_t* result, int options) {
 }  // namespace
 
 Answer AnswerWaitingCall(const SystemCall& call) {
+  const UncountedWork uncounted;  // Or ticks would depend on how long a tool takes.
   const auto [a, b, c, d, e, f] = call.arguments;
   switch (call.number) {
     case SYS_read:

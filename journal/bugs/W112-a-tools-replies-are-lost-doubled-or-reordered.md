@@ -1,0 +1,15 @@
+# W112: A tool's replies were lost, doubled or reordered
+
+**Status:** fixed
+
+**Found by:** an independent tester of interrupted tests
+
+**Showed:** After a child's `pclose`, its parent's failed and the reply was missing. Children that never used their parent's solver added its reply to its file again. `2>&1` gave lines in a new order on each run.
+
+**Cause:** The C library's list of `popen` streams was merged. Any wait served every tool in the table, and so started a copy of each inherited one. A tool always had two pipes.
+
+**Fix:** That list, and the variables of `system`, are each task's own. A task serves only the tools that it has started or used. Two streams that lead to one place share one pipe.
+
+**Test:** `tests/semantics/test_beside_tools.py::test_replies_come_once_and_in_order`.
+
+**Cost:** After `2>&1`, a fresh tool must repeat its stderr exactly too.

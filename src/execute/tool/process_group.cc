@@ -1,0 +1,98 @@
+#include "execute/tool/process_group.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <charconv>
+#include <filesystem>
+#include <fstream>
+#include <sstream>
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+using std::chrono::nanoseconds;
+using State = GroupActivity::State;
+
+std::vector<pid_t> IdsIn(const std::filesystem::path& folder) {
+  std::vector<pid_t> found;
+  std::error_code has_ended;
+  for (std::filesystem::directory_iterator entry(folder, has_ended), end; entry != end; entry.increment(has_ended)) {
+    const std::string name = entry->path().filename();
+    pid_t id = 0;
+    std::from_chars(name.data(), name.data() + name.size(), id);
+    if (id != 0) found.push_back(id);
+  }
+  return found;
+}
+
+// Empty if that process or thread has ended.
+std::string ReadProcFile(pid_t id, std::string_view name) {
+  std::string text;
+  std::getline(std::ifstream(fmt::format("/proc/{}/{}", id, name)), text, '\0');
+  return text;
+}
+
+// Those after its name, of which the first is its state.
+std::istringstream StatFields(pid_t id) {
+  const std::string line = ReadProcFile(id, "stat");
+  return std::istringstream(line.substr(line.rfind(')') + 1));
+}
+
+State StateOfThread(pid_t thread) {
+  char letter = 0;
+  StatFields(thread) >> letter;
+  if (letter == 'S') return ReadProcFile(thread, "wchan").contains("nanosleep") ? State::kPaused : State::kBlocked;
+  if (letter == 'T' || letter == 't') return State::kPaused;
+  return letter == 'Z' ? State::kBlocked : State::kRunning;
+}
+
+State StateOfProcess(pid_t pid) {
+  State state = State::kBlocked;
+  for (const pid_t thread : IdsIn(fmt::format("/proc/{}/task", pid))) state = std::max(state, StateOfThread(thread));
+  return state;
+}
+
+GroupActivity LookAtGroup(pid_t leader) {
+  GroupActivity activity;
+  for (const pid_t pid : OthersInGroup(leader)) {
+    activity.state = std::max(activity.state, StateOfProcess(pid));
+    activity.processor_time += ProcessorTimeOf(pid);
+  }
+  activity.state = std::max(activity.state, StateOfProcess(leader));
+  return activity;
+}
+
+}  // namespace
+
+std::vector<pid_t> OthersInGroup(pid_t leader) {
+  std::vector<pid_t> found = IdsIn("/proc");
+  std::erase_if(found, [&](pid_t pid) { return pid == leader || getpgid(pid) != leader; });
+  return found;
+}
+
+nanoseconds ProcessorTimeOf(pid_t pid) {
+  clockid_t clock{};
+  timespec own{};
+  if (clock_getcpuclockid(pid, &clock) != 0 || clock_gettime(clock, &own) != 0) return {};
+  std::istringstream fields = StatFields(pid);
+  std::string skipped;
+  constexpr int kFieldsBeforeChildrensTimes = 13;
+  for (int i = 0; i < kFieldsBeforeChildrensTimes; ++i) fields >> skipped;
+  std::int64_t user_ticks = 0, kernel_ticks = 0;
+  fields >> user_ticks >> kernel_ticks;
+  return own.tv_sec * 1s + own.tv_nsec * 1ns + (user_ticks + kernel_ticks) * (nanoseconds(1s) / sysconf(_SC_CLK_TCK));
+}
+
+GroupActivity ActivityOfGroup(pid_t leader) {
+  const GroupActivity first = LookAtGroup(leader);
+  if (first.state != State::kBlocked) return first;
+  // A look takes time, in which one process may have woken another that had been passed.
+  GroupActivity second = LookAtGroup(leader);
+  if (second.processor_time != first.processor_time) second.state = State::kRunning;
+  return second;
+}
+
+}  // namespace tine
