@@ -46,6 +46,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Reports by tests, and nights](reports-by-tests.md)
 - [Public designs, from lists](public-designs.md)
 - [A trial of lists](trial-of-lists.md)
+- [How a direct start changes its user's folder](direct-delivery.md)
 - [A trial of debugging](trial-of-debugging.md)
 - [A trial of speed](trial-of-speed.md)
 

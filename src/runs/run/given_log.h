@@ -21,6 +21,7 @@ class GivenLog {
   static Result<GivenLog> Load(BlobSource& source, const FileRef& file);
 
   Chain ChainOf(const TaskId& task) const;
+  const std::map<TaskId, Chain>& chains() const { return chains_; }
 
  private:
   Blob bytes_;

@@ -11,7 +11,7 @@ add_library(tine_guest STATIC ${heap_sources} api.cc borrowed_objects.cc childre
 target_sources(tine_guest PRIVATE linux/mapped_pages.cc linux/protections.cc linux/signals.cc linux/timers.cc linux/waiting_calls.cc)
 target_sources(tine_guest PRIVATE linux/pipes.cc linux/scratch_files.cc linux/shell_command.cc linux/spawn_calls.cc linux/tools.cc)
 target_sources(tine_guest PRIVATE outbox.cc linux/stored_files.cc)
-target_sources(tine_guest PRIVATE bench_refusals.cc direct_start.cc linux/user_folder.cc)
+target_sources(tine_guest PRIVATE bench_refusals.cc direct_start.cc linux/host_paths.cc linux/user_folder.cc)
 # Each system call's name, for messages.
 find_file(SYSTEM_CALL_NUMBERS asm/unistd_64.h REQUIRED)
 file(STRINGS ${SYSTEM_CALL_NUMBERS} names REGEX "^#define __NR_")

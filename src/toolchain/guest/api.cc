@@ -3,6 +3,7 @@
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/linux/clock.h"
 #include "toolchain/guest/linux/file_tree.h"
+#include "toolchain/guest/linux/paths.h"
 #include "toolchain/guest/reseeding.h"
 #include "toolchain/guest/task.h"
 
@@ -30,8 +31,7 @@ void output(std::string_view name, std::span<const std::byte> bytes) {
     throw std::invalid_argument("tine: '" + std::string(name) + "' cannot name an output; use a plain relative path");
   }
   guest::SpendOnBytes(bytes.size());
-  guest::ResizeFile(name, 0);
-  guest::WriteFile(name, 0, {reinterpret_cast<const char*>(bytes.data()), bytes.size()});
+  guest::WriteFile(guest::BeginOutput(name), 0, {reinterpret_cast<const char*>(bytes.data()), bytes.size()});
 }
 
 std::chrono::system_clock::time_point io::now() { return std::chrono::system_clock::time_point(guest::RecentTime()); }

@@ -13,6 +13,9 @@ add_executable(tine
   direct_run.cc
   doctor_command.cc
   export_commands.cc
+  folder_changes.cc
+  folder_delivery.cc
+  folder_plan.cc
   inspect_commands.cc
   interruption.cc
   job.cc

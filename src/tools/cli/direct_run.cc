@@ -4,44 +4,21 @@
 
 #include "runs/run/run_id.h"
 #include "tools/cli/exit_code.h"
+#include "tools/cli/folder_delivery.h"
 #include "tools/cli/interruption.h"
 #include "tools/cli/job.h"
 #include "tools/cli/open_service.h"
-#include "tools/cli/output_files.h"
 #include "tools/client/user_folder.h"
 #include "tools/report/outcome_text.h"
 
 namespace tine {
 namespace {
 
-Result<> DeliverFiles(const RunRecord& record, BlobSource& blobs, Mirrors& mirrors, UserFolder& folder,
-                      Console& console) {
-  const std::vector<Output> outputs = ChooseOutputs(record, {});
-  if (!outputs.empty()) TRY(WriteOutputs(".", outputs, blobs, console, /*open_another=*/{}, &mirrors));
-  std::set<std::string_view> written;
-  for (const Output& output : outputs) written.insert(output.name);
-  // An aborted run has lost the root's files, so one that it renamed must keep its old name.
-  return IsAnswer(record.status) ? folder.FinishDelivery(written) : Result<>();
-}
-
-// A file or folder that a plain build would have opened.
-bool IsOutOfReach(const Warning& warning) {
-  constexpr std::string_view kStart = "cannot open ", kEnd = ": No such file or directory";
-  const std::string& text = warning.text;
-  if (!text.starts_with(kStart) || !text.ends_with(kEnd)) return false;
-  const std::filesystem::path path = text.substr(kStart.size(), text.size() - kStart.size() - kEnd.size());
-  std::error_code ignored;
-  return (is_regular_file(path, ignored) || is_directory(path, ignored)) &&
-         relative(path, ignored).native().starts_with("../");
-}
-
-void SayWhatTheProgramCouldNot(const Manifest& manifest, Console& console) {
+void SayWhatTheProgramCouldNot(const Manifest& manifest, const UserFolder& folder, Console& console) {
   const RunRecord& record = manifest.record;
+  for (const std::string& line : folder.out_of_reach()) console.Say("tine: " + OneLine(line));
   for (const Warning& warning : record.warnings) {
-    if (IsOutOfReach(warning)) {
-      console.Say(
-          fmt::format("tine: {}: only the current folder can be read; link that into it", OneLine(warning.text)));
-    } else if (warning.kind == abi::Warn::Kind::kCall && record.status == RunStatus::kFailed) {
+    if (warning.kind == abi::Warn::Kind::kCall && record.status == RunStatus::kFailed) {
       console.Say("tine: " + OneLine(warning.text));
     }
   }
@@ -55,12 +32,14 @@ void SayWhatTheProgramCouldNot(const Manifest& manifest, Console& console) {
 class DirectRun {
  public:
   Result<int> Run(std::span<char*> words, Console& console) {
+    const mode_t creation_mask = umask(0);  // It can only be read by setting it, so before there are threads.
+    umask(creation_mask);
     const char* cluster = std::getenv("TINE_CLUSTER");
     const std::unique_ptr<RunService> service = TRY(OpenService(cluster == nullptr ? "" : cluster));
     Job job = TRY(Job::Prepare(
         {.program = words[0], .arguments = {words.begin() + 1, words.end()}, .user_folder = TRY(UserFolder::Paths())},
         *service));
-    const auto folder = std::make_shared<UserFolder>(job.world());
+    const auto folder = std::make_shared<UserFolder>(job.world(), creation_mask);
     TRY(job.Store(*service, /*attended=*/true));
     const Interruption interruption;
     const std::stop_callback on_signal(interruption.token(), [&] { Stop(Interruption::signal()); });
@@ -80,8 +59,9 @@ class DirectRun {
     const RunRecord& record = manifest.record;
     const std::shared_ptr<BlobSource> blobs = TRY(service->OpenBlobs(manifest));
     TRY(console.PrintRestOfJobText(record, *blobs));
-    TRY(DeliverFiles(record, *blobs, *mirrors, *folder, console));
-    if (signal_ == 0) SayWhatTheProgramCouldNot(manifest, console);
+    const Result<> delivered = DeliverToUserFolder(manifest, *blobs, *mirrors, *folder, console);
+    if (signal_ == 0) SayWhatTheProgramCouldNot(manifest, *folder, console);
+    TRY(delivered);
     TRY(console.status());
     if (record.status == RunStatus::kConflict) return std::to_underlying(ExitCode::kConflict);
     return IsAnswer(record.status) ? record.exit_code : std::to_underlying(ExitCode::kAborted);

@@ -81,13 +81,16 @@ class LocalWorld : public World {
 Result<Bytes> ReadLiveFile(const std::filesystem::path& path, std::uint64_t offset, std::uint64_t size) {
   const Result<Fd> file = Fd::Open(path, O_RDONLY | O_NONBLOCK);
   if (!file) return Fail(ErrorKind::kAbort, "cannot read a --live file: {}", file.error().message);
+  return ReadPartOfFile(*file, "the --live file " + path.native(), offset, size);
+}
+
+Result<Bytes> ReadPartOfFile(const Fd& file, const std::string& name, std::uint64_t offset, std::uint64_t size) {
   Bytes bytes;
   while (bytes.size() < size && offset < INT64_MAX / 2) {
     const std::size_t filled = bytes.size();
     bytes.resize(filled + std::min(size - filled, kPieceBytes));
-    const ssize_t count =
-        pread(file->get(), &bytes[filled], bytes.size() - filled, static_cast<off_t>(offset + filled));
-    if (count < 0) return FailWithErrno("cannot read the --live file " + path.native(), ErrorKind::kAbort);
+    const ssize_t count = pread(file.get(), &bytes[filled], bytes.size() - filled, static_cast<off_t>(offset + filled));
+    if (count < 0) return FailWithErrno("cannot read " + name, ErrorKind::kAbort);
     bytes.resize(filled + count);
     if (count == 0) break;
   }

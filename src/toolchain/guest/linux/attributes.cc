@@ -5,6 +5,7 @@
 #include <chrono>
 
 #include "toolchain/guest/linux/clock.h"
+#include "toolchain/guest/linux/user_folder.h"
 #include "toolchain/guest/numbers.h"
 
 namespace tine::guest {
@@ -30,7 +31,10 @@ Attributes AttributesAt(std::string_view path) {
 
 ino_t InodeAt(std::string_view path) { return Find(path) == nullptr ? AttributesAt(path).inode : Find(path)->inode; }
 
-std::optional<mode_t> ModeAt(std::string_view path) { return Find(path) == nullptr ? std::nullopt : Find(path)->mode; }
+std::optional<mode_t> ModeAt(std::string_view path) {
+  if (const std::optional<mode_t> mode = NewModeOfUsersFile(path)) return mode;
+  return Find(path) == nullptr ? std::nullopt : Find(path)->mode;
+}
 
 Attributes& ChangeAttributesAt(const PrivateString& path) {
   return changed->insert_or_assign(path, AttributesAt(path)).first->second;
@@ -50,7 +54,10 @@ void NoteWritten(std::string_view path) {
   if (Attributes* attributes = Find(path)) attributes->was_written = attributes->has_times;
 }
 
-bool IsPermitted(std::string_view path, int wanted) { return (wanted & ~(ModeAt(path).value_or(S_IRWXU) >> 6)) == 0; }
+bool IsPermitted(std::string_view path, int wanted) {
+  const std::optional<mode_t> mode = ModeAt(path);
+  return (wanted & (mode ? ~(*mode >> 6) : UsersEntryAt(path).denied)) == 0;
+}
 
 timespec TimeNow() {
   const std::chrono::nanoseconds now = Now();

@@ -35,7 +35,7 @@ void NoteWritten(std::string_view path);
 // The logged clock.
 timespec TimeNow();
 
-// Whether its owner has not taken away any of `wanted`, which is a sum of R_OK, W_OK and X_OK.
+// Whether neither the task nor the user's host forbids any of `wanted`, which is a sum of R_OK, W_OK and X_OK.
 bool IsPermitted(std::string_view path, int wanted);
 
 }  // namespace tine::guest

@@ -40,13 +40,6 @@ constexpr auto kFixedFiles = std::to_array<std::pair<std::string_view, FileKind>
 constinit Lazy<PrivateMap<PrivateString, PrivateString>> made_names;
 constinit std::uint64_t unlinked_files = 0;
 
-// Removes and returns what comes before the first `separator`, or all of `text`.
-std::string_view TakePart(std::string_view& text, char separator) {
-  const std::string_view part = text.substr(0, text.find(separator));
-  text.remove_prefix(std::min(text.size(), part.size() + 1));
-  return part;
-}
-
 abi::LookUp::Found LookUp(abi::Folder folder, std::string_view name) {
   if (folder == abi::Folder::kIn) NoteInputUse(name, InputUse::kLookUp);
   if (folder == abi::Folder::kStored && IsKnownToBeStored(name)) return abi::LookUp::kFile;
@@ -82,10 +75,15 @@ File FindInputAt(const PrivateString& path) {
     const File above = FindFile(AbsolutePath(path, ".."));
     if (above.is_regular() || above.path.empty()) return Missing(ENOTDIR);
   }
-  return name ? FindUsersFile(path) : File{.path = path};
+  return {.path = path};
 }
 
 }  // namespace
+
+bool File::is_read_only() const {
+  if (kind != FileKind::kFolder) return path.starts_with("/in/");
+  return path != "/out" && path != "/tmp" && StoredNameOf(path).empty();
+}
 
 PrivateString File::Name() const { return IsUnlinked(path) ? "a file that has no name" : path; }
 
@@ -102,7 +100,8 @@ mode_t File::Mode() const {
                        : is_regular()            ? 0644
                        : is_pipe()               ? 0600
                                                  : 0666;
-  return ModeAt(path).value_or(usual);
+  const mode_t users = UsersEntryAt(path).mode;
+  return ModeAt(path).value_or(users == 0 || S_ISLNK(users) ? usual : users & ALLPERMS);
 }
 
 struct stat File::Status() const {
@@ -116,10 +115,20 @@ struct stat File::Status() const {
                              : is_regular()            ? S_IFREG
                              : is_pipe()               ? S_IFIFO
                                                        : S_IFCHR);
+  if (const abi::user_folder::Entry users = UsersEntryAt(path); users.mode != 0) {
+    status.st_ino = users.identity;
+    if (kind == FileKind::kInput) status.st_mode = Mode() | (users.mode & S_IFMT);
+  }
   status.st_size = static_cast<off_t>(Size());
   status.st_blksize = abi::kBlockBytes;
   status.st_blocks = (status.st_size + 511) / 512;
   return status;
+}
+
+std::string_view TakePart(std::string_view& text, char separator) {
+  const std::string_view part = text.substr(0, text.find(separator));
+  text.remove_prefix(std::min(text.size(), part.size() + 1));
+  return part;
 }
 
 PrivateString AbsolutePath(std::string_view folder, std::string_view path) {
@@ -144,11 +153,13 @@ File FindFile(const PrivateString& path) {
     // A join may have brought a file where this task had a folder or a link.
     const abi::LookUp::Found found = LookUp(abi::Folder::kStored, name);
     if (found == abi::LookUp::kBelowFile) return Missing(ENOTDIR);
+    if (found == abi::LookUp::kFolder) LookAtUsersFolder(path);
     if (found != abi::LookUp::kNothing)
       return {found == abi::LookUp::kFile ? FileKind::kStored : FileKind::kFolder, path};
     if (made_names->contains(path)) return {LinkAt(path).empty() ? FileKind::kFolder : FileKind::kLink, path};
   }
-  return FindInputAt(path);
+  File input = FindInputAt(path);
+  return input.exists() || input.path.empty() ? input : FindUsersFile(path);
 }
 
 FolderEntries ListFolder(const PrivateString& path) {
@@ -170,11 +181,11 @@ FolderEntries ListFolder(const PrivateString& path) {
     FolderEntries shown;
     NoteInputUse(*inputs, InputUse::kList);
     AddEntries(abi::Folder::kIn, *inputs, shown);
-    AddEntries(ListUsersFolder(path), shown);
     for (const auto& [name, kind] : shown) {
       if (InputNameAt(prefix + name)) add(name, kind);
     }
   }
+  ListUsersFolder(path, entries);
   return entries;
 }
 
@@ -188,9 +199,9 @@ void MakeLink(const PrivateString& path, const PrivateString& target) {
 }
 
 std::string_view LinkAt(const PrivateString& path) {
-  if (!made_names.made()) return {};
+  if (!made_names.made()) return UsersLinkAt(path);
   const auto found = made_names->find(path);
-  return found == made_names->end() ? std::string_view() : found->second;
+  return found == made_names->end() ? UsersLinkAt(path) : found->second;
 }
 
 void RemoveName(const PrivateString& path) {

@@ -29,7 +29,7 @@ struct File {
   int error = ENOENT;                         // A kMissing's.
 
   bool exists() const { return kind != FileKind::kMissing; }
-  bool is_read_only() const { return path == "/" || path == "/dev" || path == "/in" || path.starts_with("/in/"); }
+  bool is_read_only() const;
   bool is_regular() const { return kind == FileKind::kInput || kind == FileKind::kStored; }
   bool is_pipe() const { return kind >= FileKind::kStdin; }
   bool is_output() const { return kind == FileKind::kStored && path.starts_with("/out/"); }
@@ -41,6 +41,8 @@ struct File {
 
 inline File Missing(int error) { return {.error = error}; }
 
+// Removes and returns what comes before the first `separator`, or all of `text`.
+std::string_view TakePart(std::string_view& text, char separator);
 // `path` as seen from `folder`.
 PrivateString AbsolutePath(std::string_view folder, std::string_view path);
 

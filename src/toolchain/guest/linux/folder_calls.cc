@@ -7,9 +7,11 @@
 #include <cerrno>
 #include <cstdio>
 #include <cstring>
+#include <ranges>
 
 #include "toolchain/guest/linux/attributes.h"
 #include "toolchain/guest/linux/descriptors.h"
+#include "toolchain/guest/linux/host_paths.h"
 #include "toolchain/guest/linux/paths.h"
 #include "toolchain/guest/linux/system_call.h"
 #include "toolchain/guest/linux/user_folder.h"
@@ -18,9 +20,7 @@
 namespace tine::guest {
 namespace {
 
-File FindName(int folder, const char* path) { return Find(folder, path, AT_SYMLINK_NOFOLLOW); }
-
-bool IsWithin(const PrivateString& path, const PrivateString& folder) { return (path + "/").starts_with(folder + "/"); }
+using abi::user_folder::IsWithin;
 
 long DeclineAnotherTasks(const File& file) {
   return Decline("removing or renaming " + file.path + ", which another task made,", EPERM);
@@ -31,13 +31,9 @@ long MakeFolderAt(int folder, const char* path, mode_t mode) {
   if (file.exists()) return -EEXIST;
   if (const long error = CheckNameCanChange(file); error != 0) return error;
   MakeFolder(file.path);
-  MakeInUsersFolder(file.path);
   SetModeOfNew({FileKind::kFolder, file.path}, mode);
+  TellOfFolder({FileKind::kFolder, file.path});
   return 0;
-}
-
-void WarnIfAmongOutputs(const PrivateString& link) {
-  if (link.starts_with("/out/")) Warn(link + " is a symbolic link, so it is not among the outputs");
 }
 
 long MakeLinkAt(const char* target, int folder, const char* path) {
@@ -46,7 +42,7 @@ long MakeLinkAt(const char* target, int folder, const char* path) {
   if (file.exists()) return -EEXIST;
   if (const long error = CheckNameCanChange(file); error != 0) return error;
   MakeLink(file.path, target);
-  WarnIfAmongOutputs(file.path);
+  TellOfLink(file.path);
   return 0;
 }
 
@@ -61,32 +57,27 @@ long MakeHardLinkAt(int from_folder, const char* from_path, int to_folder, const
 // Gives a file, a link or just a folder's own name another path. Whatever had it open follows.
 void Move(const File& from, const PrivateString& to) {
   if (from.kind == FileKind::kStored) RenameFile(StoredNameOf(from.path), StoredNameOf(to));
-  if (from.kind == FileKind::kFolder && !IsUnlinked(to)) {
-    MakeFolder(to);
-    MakeInUsersFolder(to);
-  }
-  if (from.kind == FileKind::kLink && !IsUnlinked(to)) {
-    MakeLink(to, PrivateString(LinkAt(from.path)));
-    WarnIfAmongOutputs(to);
-  }
+  if (from.kind == FileKind::kFolder && !IsUnlinked(to)) MakeFolder(to);
+  if (from.kind == FileKind::kLink && !IsUnlinked(to)) MakeLink(to, PrivateString(LinkAt(from.path)));
+  if (from.kind == FileKind::kInput && !IsUnlinked(to)) MakeFolder(AbsolutePath(to, ".."));
   RemoveName(from.path);
-  if (!to.starts_with("/tmp/")) RemoveFromUsersFolder(from.path);  // Nothing of /tmp is delivered.
   MoveAttributes(from.path, to);
   RedirectDescriptors(from.path, {from.kind, to, from.input});
   if (WorkingFolder() == from.path && !IsUnlinked(to)) ChangeWorkingFolder(to);
 }
 
 // A file lives on without a name while it is open.
-void Remove(const File& file) {
+void Remove(const File& file, bool is_told = true) {
   const PrivateString unlinked = NewUnlinkedPath();
   Move(file, unlinked);
+  if (is_told) TellOfMove(file.path, unlinked);
   RemoveUnlessOpen(unlinked);
 }
 
 long RemoveAt(int folder, const char* path, int flags) {
   if ((flags & ~AT_REMOVEDIR) != 0) return -EINVAL;
   const File file = FindName(folder, path);
-  if (!file.exists()) return -file.error;
+  if (!file.exists()) return NoteMissing(file, path);
   if (const long error = CheckNameCanChange(file); error != 0) return error;
   if ((file.kind == FileKind::kFolder) != (flags != 0)) return flags != 0 ? -ENOTDIR : -EISDIR;
   if (flags != 0 && (PrivateString("/") + path).ends_with("/.")) return -EINVAL;
@@ -98,22 +89,62 @@ long RemoveAt(int folder, const char* path, int flags) {
 
 // The file, and if it is a folder, all that is in it. A folder comes after what it holds.
 void ListTree(const File& top, PrivateVector<File>& files) {
-  if (top.kind == FileKind::kFolder) {
+  if (top.kind == FileKind::kFolder && (UsersEntryAt(top.path).denied & X_OK) == 0) {
     for (const auto& [name, kind] : ListFolder(top.path)) ListTree(FindFile(top.path + "/" + name), files);
   }
-  files.push_back(top);
+  if (top.exists()) files.push_back(top);
+}
+
+bool AreHardLinks(const File& one, const File& other) {
+  const std::uint64_t identity = UsersEntryAt(one.path).identity;
+  return identity != 0 && identity == UsersEntryAt(other.path).identity;
+}
+
+// That of the nearest of the user's folders above it, or 0.
+std::uint64_t DeviceAbove(PrivateString path) {
+  do path = AbsolutePath(path, "..");
+  while (path != "/" && UsersEntryAt(path).mode == 0);
+  return UsersEntryAt(path).device;
+}
+
+// Nothing of /tmp is delivered, so the user's own files may not go there.
+bool CrossesDevices(const PrivateVector<File>& moving, const PrivateString& to) {
+  const std::uint64_t source = DeviceAbove(moving.back().path), target = DeviceAbove(to);
+  const auto is_users = [](const File& file) { return UsersEntryAt(file.path).mode != 0; };
+  return source != 0 && source != target && (target != 0 || std::ranges::any_of(moving, is_users));
+}
+
+// `moving` is from ListTree. What the user's host cannot rename is copied, and told of as new.
+void MoveTree(PrivateVector<File>& moving, const PrivateString& to) {
+  const PrivateString from = moving.back().path;
+  const bool is_copied = !CanHostRename(from, to);
+  for (File& file : moving) {
+    if (is_copied || !IsUsersFile(file)) CopyIfInput(file);
+    PrivateString path = to + file.path.substr(from.size());
+    Move(file, path);
+    file.path = std::move(path);
+  }
+  TellOfMove(from, to);
+  if (!is_copied) return;
+  for (const File& file : moving | std::views::reverse) {
+    if (file.kind == FileKind::kFolder) TellOfFolder(file);
+    if (file.kind == FileKind::kLink) TellOfLink(file.path);
+    if (file.kind == FileKind::kStored) TellOfOutput(file, HowWritten::kEmptyFirst);
+  }
 }
 
 long RenameAt(int from_folder, const char* from_path, int to_folder, const char* to_path, unsigned flags) {
   if ((flags & ~RENAME_NOREPLACE) != 0) return Decline("renameat2 with a flag other than RENAME_NOREPLACE", EINVAL);
   const File from = FindName(from_folder, from_path), to = FindName(to_folder, to_path);
-  if (!from.exists()) return -from.error;
+  if (!from.path.empty() && to.path.empty()) return -to.error;
+  if (!from.exists()) return NoteMissing(from, from_path);
   for (const File* file : {&from, &to}) {
     if (const long error = CheckNameCanChange(*file); error != 0) return error;
   }
   if (to.exists() && flags == RENAME_NOREPLACE) return -EEXIST;
-  if (from.path == to.path) return 0;
+  if (from.path == to.path || (to.is_regular() && AreHardLinks(from, to))) return 0;
   if (IsWithin(to.path, from.path)) return -EINVAL;
+  if (IsWithin(from.path, to.path)) return -ENOTEMPTY;
   if (to.exists() && (from.kind == FileKind::kFolder) != (to.kind == FileKind::kFolder)) {
     return from.kind == FileKind::kFolder ? -ENOTDIR : -EISDIR;
   }
@@ -122,12 +153,10 @@ long RenameAt(int from_folder, const char* from_path, int to_folder, const char*
   ListTree(from, moving);
   const auto refused = std::ranges::find_if(moving, IsAnotherTasks);
   if (refused != moving.end()) return DeclineAnotherTasks(*refused);
+  if (CrossesDevices(moving, to.path)) return -EXDEV;
   // A target that is another task's is made again, which is a conflict.
-  if (to.exists() && !IsAnotherTasks(to)) Remove(to);
-  for (File& file : moving) {
-    CopyIfInput(file);
-    Move(file, to.path + file.path.substr(from.path.size()));
-  }
+  if (to.exists() && !IsAnotherTasks(to)) Remove(to, /*is_told=*/!CanHostRename(from.path, to.path));
+  MoveTree(moving, to.path);
   return 0;
 }
 
@@ -141,9 +170,12 @@ long ChangeFolderAt(int folder, const char* path, int flags) {
 }
 
 long GetFolder(char* result, std::size_t room_bytes) {
-  const std::size_t size_bytes = WorkingFolder().size() + 1;
+  // realpath takes the last part off this for each "..", and so needs the host's name for the folder.
+  PrivateString path = HostPathOf(WorkingFolder());
+  if (path != WorkingFolder() && FindName(AT_FDCWD, path.c_str()).path != WorkingFolder()) path = WorkingFolder();
+  const std::size_t size_bytes = path.size() + 1;
   if (size_bytes > room_bytes) return -ERANGE;
-  std::memcpy(result, WorkingFolder().c_str(), size_bytes);
+  std::memcpy(result, path.c_str(), size_bytes);
   return static_cast<long>(size_bytes);
 }
 

@@ -126,6 +126,7 @@ long Map(Address wanted, std::size_t size_bytes, int protection, int flags, int 
     mapping.may_write = !mapping.shared || (open->flags() & O_ACCMODE) == O_RDWR;
     if ((open->flags() & O_ACCMODE) == O_WRONLY || (mapping.writable && !mapping.may_write)) return -EACCES;
     if (!mapping.file.is_regular() && mapping.file.kind != FileKind::kZero) return -ENODEV;
+    if (mapping.shared && mapping.may_write) TellOfWrite(mapping.file.path, HowWritten::kUpdate);
     if (mapping.file.kind == FileKind::kInput && !IsUsersFile(mapping.file) && access == abi::Access::kRead &&
         !is_fixed && offset < mapping.file.input.size()) {
       const Address first = mapping.file.input.begin + offset;

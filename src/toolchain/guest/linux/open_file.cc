@@ -133,6 +133,7 @@ long OpenFile::Write(std::span<const char> bytes) {
   SpendOnBytes(bytes.size());
   const UncountedWork paid_for;
   if (std::exchange(writes_next_at_end_, false) || appends) position_ = file_.Size();
+  if (!appends) TellOfWrite(file_.path, HowWritten::kUpdate);
   (is_placed_ && !appends ? WriteFile : WriteOrAppend)(StoredNameOf(file_.path), position_, bytes);
   NoteWritten(file_.path);
   position_ += bytes.size();
@@ -148,6 +149,7 @@ long OpenFile::WriteAt(std::uint64_t offset, std::span<const char> bytes) const 
   if ((flags_ & O_APPEND) != 0) offset = file_.Size();  // Even for pwrite, as on Linux.
   if (bytes.empty()) return 0;
   if (file_.kind == FileKind::kPipe) return AddToPipe(file_, bytes);
+  if ((flags_ & O_APPEND) == 0) TellOfWrite(file_.path, HowWritten::kUpdate);
   if (file_.kind == FileKind::kStored) WriteFile(StoredNameOf(file_.path), offset, bytes);
   NoteWritten(file_.path);
   if (file_.kind == FileKind::kText) WriteText(file_.stream, {bytes.data(), bytes.size()});
@@ -181,6 +183,7 @@ long OpenFile::Seek(std::int64_t offset, int whence) {
 
 long OpenFile::Resize(std::int64_t size_bytes) const {
   if (file_.kind != FileKind::kStored || !can_write() || size_bytes < 0) return -EINVAL;
+  TellOfWrite(file_.path, size_bytes == 0 ? HowWritten::kEmptyFirst : HowWritten::kUpdate);
   ResizeFile(StoredNameOf(file_.path), size_bytes);
   NoteWritten(file_.path);
   return 0;

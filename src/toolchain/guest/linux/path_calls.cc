@@ -13,6 +13,7 @@
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/linux/attributes.h"
 #include "toolchain/guest/linux/descriptors.h"
+#include "toolchain/guest/linux/host_paths.h"
 #include "toolchain/guest/linux/identity.h"
 #include "toolchain/guest/linux/paths.h"
 #include "toolchain/guest/linux/system_call.h"
@@ -29,6 +30,8 @@ long OpenNew(File file, int flags, mode_t mode) {
   file.kind = FileKind::kStored;
   ResizeFile(StoredNameOf(file.path), 0);
   SetModeOfNew(file, mode);
+  using enum HowWritten;
+  TellOfOutput(file, (flags & O_EXCL) != 0 ? kExclusive : (flags & O_TRUNC) != 0 ? kEmptyFirst : kAppend);
   return AddDescriptor({std::move(file), flags});
 }
 
@@ -37,9 +40,9 @@ long Create(const File& file, const char* path, int flags, mode_t mode) {
   // A relative path would have worked on the host, and a simulator does not look at the error.
   if (refusal == -EROFS && *path != '/') {
     FailTask(PrivateString("cannot make the file ") + path +
-             (PathOfUsersFolder().empty() ? ", which is " + file.path + ": write under /out or /tmp"
-                                          : ": only the current folder can be written; link that place into it, or "
-                                            "build this program with a plain compiler"));
+             (!IsStartedDirectly() ? ", which is " + file.path + ": write under /out or /tmp"
+                                   : ": only the current folder can be written; link that place into it, or "
+                                     "build this program with a plain compiler"));
   }
   if (refusal != 0) return refusal;
   return std::string_view(path).ends_with('/') ? -EISDIR : OpenNew(file, flags, mode);
@@ -50,7 +53,8 @@ long Open(int folder, const char* path, int flags, mode_t mode) {
   const bool creating = (flags & O_CREAT) != 0, must_create = creating && (flags & O_EXCL) != 0;
   const bool truncating = (flags & O_TRUNC) != 0, writing = truncating || (flags & O_ACCMODE) != O_RDONLY;
   if (!HasRoomForDescriptor()) return -EMFILE;
-  File file = Find(folder, path, must_create || (flags & O_NOFOLLOW) != 0 ? AT_SYMLINK_NOFOLLOW : 0);
+  File file =
+      must_create ? FindName(folder, path) : Find(folder, path, (flags & O_NOFOLLOW) != 0 ? AT_SYMLINK_NOFOLLOW : 0);
   if (!file.exists()) return creating ? Create(file, path, flags, mode) : -file.error;
   if (must_create) return -EEXIST;
   if (file.kind != FileKind::kFolder && (flags & O_DIRECTORY) != 0) return -ENOTDIR;
@@ -60,6 +64,11 @@ long Open(int folder, const char* path, int flags, mode_t mode) {
   if (file.kind == FileKind::kFolder && (writing || creating)) return -EISDIR;
   if (writing && file.is_read_only()) return -EROFS;
   if (!IsPermitted(file.path, (writing ? W_OK : 0) | ((flags & O_ACCMODE) != O_WRONLY ? R_OK : 0))) return -EACCES;
+  if (file.kind == FileKind::kFolder && file.is_read_only() && IsFolderOnTheWay(file.path)) {
+    TellIfOutOfReach(abi::user_folder::kNotFound, file, path);
+    return -EACCES;  // Or it would seem to be empty.
+  }
+  CheckIsOrdinary(file);
   if (writing) CopyIfInput(file, truncating ? 0 : UINT64_MAX);
   if (truncating && file.kind == FileKind::kStored) OpenFile(file, O_WRONLY).Resize(0);
   OpenFile open(std::move(file), flags);
@@ -130,6 +139,7 @@ long AccessAt(int folder, const char* path, int wanted, int flags) {
   const File file = Find(folder, path, flags);
   if (!file.exists()) return -file.error;
   if ((wanted & W_OK) != 0 && file.is_read_only()) return -EROFS;
+  if (UsersEntryAt(file.path).mode != 0) return IsPermitted(file.path, wanted) ? 0 : -EACCES;
   return (wanted & ~(file.Mode() >> 6)) == 0 ? 0 : -EACCES;
 }
 
@@ -150,7 +160,9 @@ long CheckIsOwn(const File& file) {
 long ChangeModeAt(int folder, const char* path, mode_t mode, int flags) {
   const File file = Find(folder, path, flags);
   if (const long error = CheckIsOwn(file); error != 0) return error;
+  if ((UsersEntryAt(file.path).denied & abi::user_folder::Entry::kChangeMode) != 0) return -EPERM;
   ChangeAttributesAt(file.path).mode = mode & ALLPERMS;
+  TellOfMode(file, mode & ALLPERMS);
   return 0;
 }
 

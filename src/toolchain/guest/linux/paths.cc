@@ -8,9 +8,11 @@
 #include <climits>
 #include <cstring>
 
+#include "toolchain/guest/exit.h"
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/linux/attributes.h"
 #include "toolchain/guest/linux/descriptors.h"
+#include "toolchain/guest/linux/host_paths.h"
 #include "toolchain/guest/linux/user_folder.h"
 #include "toolchain/guest/linux/working_folder.h"
 #include "toolchain/guest/ticks.h"
@@ -19,11 +21,29 @@ namespace tine::guest {
 namespace {
 
 constexpr int kMostLinks = 40;
-// In a program that was started directly, `..` leads from /out to the host's folders, which are not there. Their paths
-// have this in front, so that ../out and ../tmp are not the task's own.
-constexpr std::string_view kHost = "/host/";
+// The libraries look for the host's files there by themselves, and do without.
+constexpr std::string_view kLibrariesPaths[] = {"/etc/group",
+                                                "/etc/host",
+                                                "/etc/ld.so.",
+                                                "/etc/localtime",
+                                                "/etc/nsswitch.conf",
+                                                "/etc/passwd",
+                                                "/etc/resolv.conf",
+                                                "/etc/timezone",
+                                                "/lib/x86_64-linux-gnu/",
+                                                "/proc/",
+                                                "/sys/",
+                                                "/usr/lib/locale/",
+                                                "/usr/lib/x86_64-linux-gnu/",
+                                                "/usr/share/locale/",
+                                                "/usr/share/zoneinfo/"};
 
-constinit mode_t creation_mask = S_IWGRP | S_IWOTH;
+constinit std::optional<mode_t> creation_mask;
+
+mode_t& CreationMask() {
+  if (!creation_mask) creation_mask = UsersUmask().value_or(S_IWGRP | S_IWOTH);
+  return *creation_mask;
+}
 
 // /dev/stdout, /dev/fd/1 and their like are that descriptor, wherever it now leads.
 const OpenFile* DescriptorNamed(std::string_view path) {
@@ -38,22 +58,12 @@ const OpenFile* DescriptorNamed(std::string_view path) {
              : nullptr;
 }
 
-PrivateString Step(const PrivateString& at, const PrivateString& part) {
-  const bool is_leaving = at == "/out" && part == ".." && !PathOfUsersFolder().empty();
-  PrivateString next = AbsolutePath(is_leaving ? PrivateString(kHost).append(PathOfUsersFolder().substr(1)) : at, part);
-  const std::string_view on_host = std::string_view(next).substr(next.starts_with(kHost) ? kHost.size() - 1 : 0);
-  return !next.starts_with("/out/") && IsUsersFolder(on_host) ? "/out" : next;
-}
-
-bool IsAboveUsersFolder(const PrivateString& path) {
-  const PrivateString folder = path + "/";
-  return folder.starts_with(kHost) && PathOfUsersFolder().starts_with(folder.substr(kHost.size() - 1));
-}
-
 // A folder on the way need not exist, since a file can be made in one that does not. A part may pass NAME_MAX, since
 // such an output is delivered under a shorter name.
 File Walk(PrivateString at, PrivateString rest, bool follows_last) {
   bool must_be_folder = false;
+  std::optional<File> found;  // What is at `at`, if the user's host has just been asked.
+  LookAtUsersFolder("/out");
   for (int links = 0; !rest.empty();) {
     if (rest.starts_with('/')) at = "/";
     const std::size_t begin = std::min(rest.find_first_not_of('/'), rest.size());
@@ -61,42 +71,81 @@ File Walk(PrivateString at, PrivateString rest, bool follows_last) {
     const PrivateString part = rest.substr(begin, end - begin);
     must_be_folder = end < rest.size() || part == "." || part == "..";
     rest.erase(0, std::min(rest.find_first_not_of('/', end), rest.size()));
-    if (!IsPermitted(at, X_OK)) return Missing(EACCES);
+    if (!IsPermitted(at, X_OK)) return Missing(FindFile(at).is_regular() ? ENOTDIR : EACCES);
     if (part == ".." && FindFile(at).is_regular()) return Missing(ENOTDIR);
+    if (part.size() > NAME_MAX && IsUsersPath(at)) return Missing(ENAMETOOLONG);
     const PrivateString next = Step(at, part);
-    const std::string_view target = follows_last || must_be_folder ? LinkAt(next) : "";
+    const bool follows = follows_last || must_be_folder;
+    found.reset();
+    if (follows && next != "/out" && IsUsersPath(next) && !S_ISDIR(UsersEntryAt(next).mode)) found = FindFile(next);
+    if (found && found->path.empty()) return *found;
+    const std::string_view target = (found ? found->kind == FileKind::kLink : follows) ? LinkAt(next) : "";
     if (target.empty()) {
       at = next;
-    } else {
-      if (++links > kMostLinks) return Missing(ELOOP);
-      rest.insert(0, must_be_folder ? "/" : "").insert(0, target);
+      continue;
+    }
+    if (++links > kMostLinks) return Missing(ELOOP);
+    rest.insert(0, must_be_folder ? "/" : "").insert(0, target);
+    if (UsersLinkAt(next).starts_with('/')) {
+      at = TopOfHost();
+      rest.insert(0, ".");
     }
   }
-  if (IsAboveUsersFolder(at)) at = "/";
   const OpenFile* open = follows_last ? DescriptorNamed(at) : nullptr;
-  File file = open != nullptr ? open->file() : FindFile(at);
+  File file = open != nullptr ? open->file() : found ? *std::move(found) : FindFile(at);
   if (must_be_folder && file.exists() && file.kind != FileKind::kFolder) return Missing(ENOTDIR);
   return file;
 }
 
-}  // namespace
-
-File Find(int folder, const char* path, int flags) {
+File Resolve(int folder, const char* path, int flags) {
   const bool is_empty = path == nullptr || *path == '\0';
   if (is_empty && (flags & AT_EMPTY_PATH) == 0) return Missing(path == nullptr ? EFAULT : ENOENT);
   const PrivateString text = is_empty ? "" : path;
   if (text.size() >= PATH_MAX) return Missing(ENAMETOOLONG);
   const bool follows_last = (flags & AT_SYMLINK_NOFOLLOW) == 0;
-  if (folder == AT_FDCWD || text.starts_with('/')) {
-    File file = Walk(WorkingFolder(), text, follows_last);
-    // Many programs look before they open.
-    if (file.path.starts_with(kHost)) WarnOfUnopened(text, ENOENT);
-    return file;
-  }
+  if (folder == AT_FDCWD || text.starts_with('/')) return Walk(WorkingFolder(), text, follows_last);
   const OpenFile* open = FileOf(folder);
   if (open == nullptr) return Missing(EBADF);
   if (is_empty) return open->file();
   return open->file().kind == FileKind::kFolder ? Walk(open->file().path, text, follows_last) : Missing(ENOTDIR);
+}
+
+}  // namespace
+
+File Find(int folder, const char* path, int flags) {
+  File file = Resolve(folder, path, flags);
+  if (!file.exists()) NoteMissing(file, path);
+  return FollowHardLink(std::move(file));
+}
+
+File FindName(int folder, const char* path) { return Resolve(folder, path, AT_SYMLINK_NOFOLLOW); }
+
+long NoteMissing(const File& file, const char* path) {
+  const auto is_libraries = [&](std::string_view start) { return file.path.starts_with(start); };
+  if (path != nullptr &&
+      (file.path.starts_with("/proc/self/fd/") || std::ranges::none_of(kLibrariesPaths, is_libraries))) {
+    TellIfOutOfReach(abi::user_folder::kNotFound, file, path);
+  }
+  return -file.error;
+}
+
+PrivateString BeginOutput(std::string_view name) {
+  File file{.path = PrivateString("/out/").append(name)};
+  if (IsStartedDirectly()) {
+    file = Find(AT_FDCWD, file.path.c_str());
+    if (file.exists() ? !file.is_regular() || !IsPermitted(file.path, W_OK) : CheckNameCanChange(file) != 0) {
+      FailTask(PrivateString("cannot write the output ").append(name) + " in the current folder");
+    }
+    CopyIfInput(file, 0);
+  }
+  ResizeFile(StoredNameOf(file.path), 0);
+  if (!file.exists() && IsUsersPath(file.path)) {
+    file.kind = FileKind::kStored;
+    SetModeOfNew(file, DEFFILEMODE);
+    TellOfOutput(file, HowWritten::kEmptyFirst);
+  }
+  TellOfWrite(file.path, HowWritten::kEmptyFirst);
+  return PrivateString(StoredNameOf(file.path));
 }
 
 void WarnOfUnopened(std::string_view path, int error) {
@@ -105,13 +154,19 @@ void WarnOfUnopened(std::string_view path, int error) {
 
 long CheckNameCanChange(const File& file) {
   if (file.path.empty()) return -file.error;
-  if (StoredNameOf(file.path).empty()) return -EROFS;
+  const bool is_stored = !StoredNameOf(file.path).empty();
+  // If the user's folder is under /tmp, then what the program takes for its neighbours are scratch files.
+  if (!is_stored || IsFolderOnTheWay(file.path.substr(0, file.path.find('/', sizeof "/tmp")))) {
+    TellIfOutOfReach(abi::user_folder::kNotMade, file, {});
+  }
+  if (!is_stored) return -EROFS;
   return IsPermitted(AbsolutePath(file.path, ".."), W_OK) ? 0 : -EACCES;
 }
 
 void CopyIfInput(File& file, std::uint64_t size_bytes) {
   const std::string_view name = StoredNameOf(file.path);
   if (file.kind != FileKind::kInput || name.empty()) return;
+  CheckIsOrdinary(file);
   std::span bytes(reinterpret_cast<const char*>(file.input.begin), std::min(size_bytes, file.input.size()));
   PrivateVector<char> fetched(IsUsersFile(file) ? bytes.size() : 0);
   if (!fetched.empty()) bytes = std::span(fetched).first(ReadUsersFile(file, 0, fetched));
@@ -120,13 +175,14 @@ void CopyIfInput(File& file, std::uint64_t size_bytes) {
   WriteFile(name, 0, bytes);
   file = {FileKind::kStored, file.path};
   RedirectDescriptors(file.path, file);
+  TellOfOutput(file, size_bytes == 0 ? HowWritten::kEmptyFirst : HowWritten::kAppend);
 }
 
 void SetModeOfNew(const File& file, mode_t mode) {
-  mode &= ALLPERMS & ~creation_mask;
+  mode &= ALLPERMS & ~CreationMask();
   if (mode != file.Mode()) ChangeAttributesAt(file.path).mode = mode;
 }
 
-mode_t ExchangeUmask(mode_t mask) { return std::exchange(creation_mask, mask & ACCESSPERMS); }
+mode_t ExchangeUmask(mode_t mask) { return std::exchange(CreationMask(), mask & ACCESSPERMS); }
 
 }  // namespace tine::guest

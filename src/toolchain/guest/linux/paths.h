@@ -8,6 +8,13 @@ namespace tine::guest {
 // As the *at calls do: `folder` is a descriptor or AT_FDCWD, and `flags` may have AT_SYMLINK_NOFOLLOW and
 // AT_EMPTY_PATH. If there is no such file, the result has the error, and has a path only if one could be made there.
 File Find(int folder, const char* path, int flags = 0);
+// For a call that makes, removes or changes the name itself.
+File FindName(int folder, const char* path);
+// Returns the error. The user is told if a plain build would have found the file. Find does this by itself.
+long NoteMissing(const File& file, const char* path);
+
+// Makes the output of that name, or empties it. Returns what the node calls it.
+PrivateString BeginOutput(std::string_view name);
 
 // 0, or why no name can be made or removed at that file's path.
 long CheckNameCanChange(const File& file);

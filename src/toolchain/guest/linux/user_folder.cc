@@ -1,62 +1,211 @@
 #include "toolchain/guest/linux/user_folder.h"
 
-#include <algorithm>
-#include <ranges>
+#include <dirent.h>
 
-#include "abi/user_folder.h"
+#include <algorithm>
+#include <climits>
+#include <cstring>
+
+#include "toolchain/guest/exit.h"
 #include "toolchain/guest/gate.h"
+#include "toolchain/guest/linux/host_paths.h"
 #include "toolchain/guest/task.h"
 
 namespace tine::guest {
 namespace {
 
 namespace folder = abi::user_folder;
+using folder::Change;
 
-constexpr std::string_view kOut = "/out";
 constexpr std::uint64_t kSpacing = folder::kMostFileBytes + 1;
+constexpr std::size_t kMostRememberedMisses = 1024;
 
-struct HostPaths {
-  PrivateVector<char> list = TakeAnswer(CallNode(Call::kUserFolder));
+struct Known {
+  // The path that the user's host has for it, if the task has changed that. Empty if it has none.
+  std::optional<PrivateString> origin;
+  bool was_asked = false;
+  folder::Entry entry{};
+  PrivateString link;
+  std::optional<Change> write;  // The last that was told, by the task at `writer_depth`.
+  std::uint32_t writer_depth = 0;
 };
-constinit Lazy<HostPaths> host_paths;
-// An open file may lose its path, so its `input` says which it is.
-constinit Lazy<PrivateVector<PrivateString>> paths;
-constinit Lazy<PrivateMap<PrivateString, std::uint64_t>> numbers;
+constinit Lazy<PrivateMap<PrivateString, Known>> known;
+
+// An open file may lose its path, so its `input` says which of these it is.
+struct Source {
+  std::uint64_t identity;
+  PrivateString origin;
+  PrivateString copy;  // The path of the output that has taken its place.
+};
+constinit Lazy<PrivateVector<Source>> sources;
+constinit Lazy<PrivateMap<std::uint64_t, std::uint64_t>> source_by_identity;
+
+constinit Lazy<PrivateMap<std::uint64_t, mode_t>> new_mode_by_identity;
+constinit Lazy<PrivateSet<PrivateString>> misses;
+
+Known* KnownAt(std::string_view path) {
+  if (!known.made()) return nullptr;
+  const auto found = known->find(path);
+  return found == known->end() ? nullptr : &found->second;
+}
+
+Source& SourceOf(const File& file) { return sources->at((file.input.begin - abi::kMemoryLimit) / kSpacing); }
+
+void NoteCopy(const Known& file, const PrivateString& path) {
+  if (file.write && S_ISREG(file.entry.mode)) sources->at(source_by_identity->at(file.entry.identity)).copy = path;
+}
+
+PrivateString OriginOf(std::string_view path) {
+  for (std::string_view above = path; !above.empty(); above = above.substr(0, above.rfind('/'))) {
+    const Known* file = KnownAt(above);
+    if (file == nullptr || !file->origin) continue;
+    return file->origin->empty() ? "" : PrivateString(*file->origin).append(path.substr(above.size()));
+  }
+  return PrivateString(path);
+}
+
+PrivateString Joined(auto... parts) {
+  PrivateString text;
+  (text.append(parts), ...);
+  return text;
+}
+
+constexpr std::string_view kNul("\0", 1);
+std::string_view TextOf(const auto& value) { return {reinterpret_cast<const char*>(&value), sizeof value}; }
 
 // Returns the size of the answer.
-std::uint64_t Ask(std::string_view question, std::string_view path, std::uint64_t offset, std::uint64_t most_bytes) {
-  if ((path != kOut && !path.starts_with("/out/")) || host_paths->list.empty()) return 0;
-  const PrivateString name = PrivateString(question).append(path.substr(std::min(path.size(), kOut.size() + 1)));
-  const std::uint64_t size_bytes = CallNode(Call::kReadLive, abi::ReadLive{ArrayOf(name), offset, most_bytes});
+std::uint64_t Ask(std::string_view question, std::uint64_t most_bytes = UINT32_MAX, std::uint64_t offset = 0) {
+  if (!IsStartedDirectly()) return 0;
+  const std::uint64_t size_bytes = CallNode(Call::kReadLive, abi::ReadLive{ArrayOf(question), offset, most_bytes});
   return size_bytes == abi::kNoFile ? 0 : size_bytes;
+}
+
+void Tell(const Change& change, std::string_view path, std::string_view other = {}) {
+  if (IsUsersPath(path)) Ask(Joined(folder::kChange, TextOf(change), StoredNameOf(path), kNul, other), 0);
+}
+
+// Returns an errno, or 0.
+int LookUp(const PrivateString& path) {
+  const PrivateString origin = OriginOf(path);
+  const PrivateVector<char> answer =
+      TakeAnswer(origin.empty() ? 0 : Ask(Joined(folder::kLookUp, StoredNameOf(origin))));
+  folder::Entry entry{.error = ENOENT};
+  if (answer.size() >= sizeof entry) std::memcpy(&entry, answer.data(), sizeof entry);
+  if (entry.error != 0) {
+    if (Known* former = KnownAt(path)) *former = {.origin = former->origin};
+    return entry.error;
+  }
+  std::string_view rest = std::string_view(answer).substr(sizeof entry);
+  Known& file = (*known)[path];
+  file = {.origin = file.origin, .was_asked = true, .entry = entry, .link = PrivateString(TakePart(rest, '\0'))};
+  if (const std::string_view place = TakePart(rest, '\0'); !place.empty()) AddLinkedPlace(place);
+  while (!rest.empty()) {
+    const std::string_view link = TakePart(rest, '\0');
+    AddLinkOnTheWay(link, TakePart(rest, '\0'));
+  }
+  return 0;
+}
+
+// What is known of a file and of all that is in it, by the rest of their paths.
+PrivateMap<PrivateString, Known> TakeKnown(const PrivateString& top) {
+  PrivateMap<PrivateString, Known> taken;
+  const auto take = [&](auto file) {
+    if (file) taken.emplace(file.key().substr(top.size()), std::move(file.mapped()));
+  };
+  take(known->extract(top));
+  const PrivateString prefix = top + "/";
+  for (auto next = known->lower_bound(prefix); next != known->end() && next->first.starts_with(prefix);) {
+    take(known->extract(next++));
+  }
+  return taken;
+}
+
+FileKind KindOfEntry(char type) {
+  if (type == DT_DIR || type == DT_LNK) return type == DT_DIR ? FileKind::kFolder : FileKind::kLink;
+  return type == DT_REG ? FileKind::kStored : type == DT_FIFO ? FileKind::kPipe : FileKind::kNull;
+}
+
+void ListMovedFiles(const PrivateString& path, FolderEntries& entries) {
+  if (!known.made()) return;
+  const PrivateString prefix = path + "/";
+  for (auto next = known->lower_bound(prefix); next != known->end() && next->first.starts_with(prefix); ++next) {
+    const auto& [inner, file] = *next;
+    if (file.origin && file.entry.mode != 0 && inner.find('/', prefix.size()) == inner.npos) {
+      entries.emplace(inner.substr(prefix.size()), KindOfEntry(IFTODT(file.entry.mode)));
+    }
+  }
 }
 
 }  // namespace
 
-bool IsUsersFolder(std::string_view path) {
-  return std::ranges::any_of(std::views::split(host_paths->list, '\0'),
-                             [&](const auto one) { return std::ranges::equal(one, path); });
+bool IsStdoutUsersTerminal() { return Ask(folder::kTerminal, 1) != 0; }
+
+std::optional<mode_t> UsersUmask() {
+  std::uint32_t mask = 0;
+  if (Ask(folder::kUmask, sizeof mask) != sizeof mask) return std::nullopt;
+  TakeAnswer(&mask, sizeof mask);
+  return mask;
 }
 
-std::string_view PathOfUsersFolder() { return {host_paths->list.begin(), std::ranges::find(host_paths->list, '\0')}; }
-
-bool IsStdoutUsersTerminal() { return Ask(folder::kTerminal, kOut, 0, 1) != 0; }
-
 File FindUsersFile(const PrivateString& path) {
-  folder::Entry entry{.error = ENOENT};
-  TakeAnswer(&entry, Ask(folder::kLookUp, path, 0, sizeof entry));
-  if (entry.error != 0) return entry.error == ENOENT ? File{.path = path} : Missing(entry.error);
-  if (entry.is_folder != 0) return {FileKind::kFolder, path};
-  const auto [number, is_new] = numbers->emplace(path, paths->size());
-  if (is_new) paths->push_back(path);
+  if (!IsUsersPath(path)) {
+    if (!LinkOnTheWay(path).empty()) return {FileKind::kLink, path};
+    return {IsFolderOnTheWay(path) ? FileKind::kFolder : FileKind::kMissing, path};
+  }
+  if (const int error = LookUp(path); error != 0) return error == ENOENT ? File{.path = path} : Missing(error);
+  const folder::Entry entry = UsersEntryAt(path);
+  if (S_ISDIR(entry.mode) || S_ISLNK(entry.mode)) return {KindOfEntry(IFTODT(entry.mode)), path};
+  const auto [number, is_new] = source_by_identity->emplace(entry.identity, sources->size());
+  if (is_new) sources->push_back({entry.identity});
+  sources->at(number->second).origin = OriginOf(path);
   const abi::Address begin = abi::kMemoryLimit + number->second * kSpacing;
   return {FileKind::kInput, path, {begin, begin + std::min(entry.size_bytes, folder::kMostFileBytes)}};
 }
 
+void LookAtUsersFolder(const PrivateString& path) {
+  if (!IsUsersPath(path) || (*known)[path].was_asked) return;
+  LookUp(path);
+  Known& file = (*known)[path];
+  if (!S_ISDIR(file.entry.mode)) file = {.origin = file.origin, .was_asked = true};
+}
+
+folder::Entry UsersEntryAt(std::string_view path) {
+  const Known* file = KnownAt(path);
+  return file == nullptr ? folder::Entry{} : file->entry;
+}
+
+std::string_view UsersLinkAt(std::string_view path) {
+  if (!IsUsersPath(path)) return LinkOnTheWay(path);
+  const Known* file = KnownAt(path);
+  return file == nullptr ? std::string_view() : file->link;
+}
+
+std::optional<mode_t> NewModeOfUsersFile(std::string_view path) {
+  if (!new_mode_by_identity.made()) return std::nullopt;
+  const auto found = new_mode_by_identity->find(UsersEntryAt(path).identity);
+  return found == new_mode_by_identity->end() ? std::nullopt : std::optional(found->second);
+}
+
+void CheckIsOrdinary(const File& file) {
+  if (!IsUsersFile(file) || S_ISREG(UsersEntryAt(file.path).mode)) return;
+  FailTask(file.path + " is a pipe, a socket or a device: use an ordinary file, stdin or stdout");
+}
+
+File FollowHardLink(File file) {
+  if (!IsUsersFile(file) || SourceOf(file).copy.empty()) return file;
+  if (IsUnlinked(SourceOf(file).copy)) {
+    FailTask(file.Name() + " was written by another name, which has since been removed: use only one of its names");
+  }
+  return {FileKind::kStored, SourceOf(file).copy};
+}
+
 std::uint64_t ReadUsersFile(const File& file, std::uint64_t offset, std::span<char> bytes) {
-  const PrivateString& path = paths->at((file.input.begin - abi::kMemoryLimit) / kSpacing);
+  if (const File copy = FollowHardLink(file); !IsUsersFile(copy))
+    return ReadFile(StoredNameOf(copy.path), offset, bytes);
+  const Source& source = SourceOf(file);
+  const PrivateString question = Joined(folder::kRead, TextOf(source.identity), StoredNameOf(source.origin));
   for (std::uint64_t done = 0;;) {
-    const std::uint64_t size_bytes = Ask(folder::kRead, path, offset + done, std::min(bytes.size() - done, abi::kMiB));
+    const std::uint64_t size_bytes = Ask(question, std::min(bytes.size() - done, abi::kMiB), offset + done);
     TakeAnswer(bytes.data() + done, size_bytes);
     SpendOnBytes(size_bytes);
     done += size_bytes;
@@ -64,16 +213,86 @@ std::uint64_t ReadUsersFile(const File& file, std::uint64_t offset, std::span<ch
   }
 }
 
-PrivateVector<char> ListUsersFolder(std::string_view path) {
-  return TakeAnswer(Ask(folder::kList, path, 0, UINT32_MAX));
+void ListUsersFolder(const PrivateString& path, FolderEntries& entries) {
+  ListMovedFiles(path, entries);
+  LookAtUsersFolder(path);
+  if (!S_ISDIR(UsersEntryAt(path).mode)) return;
+  const PrivateVector<char> answer = TakeAnswer(Ask(Joined(folder::kList, StoredNameOf(OriginOf(path)))));
+  for (std::string_view rest(answer); !rest.empty();) {
+    const std::string_view entry = TakePart(rest, '\0');
+    const Known* file = KnownAt(Joined(path, "/", entry.substr(1)));
+    if (file == nullptr || !file->origin) entries.emplace(entry.substr(1), KindOfEntry(entry.front()));
+  }
+  if (path == "/out") entries.erase(PrivateString(folder::kLinked));
 }
 
-void RemoveFromUsersFolder(std::string_view path) {
-  if (task.is_root()) Ask(folder::kRemove, path, 0, 0);
+void TellOfOutput(const File& file, HowWritten how) {
+  if (!IsUsersPath(file.path)) return;
+  using enum Change::Name;
+  const PrivateString origin = OriginOf(file.path);
+  Known& output = (*known)[file.path];
+  output.write = Change{.kind = Change::Kind::kWrite,
+                        .how = how,
+                        .name = origin == file.path ? kUntouched
+                                : origin.empty()    ? kFreed
+                                                    : kTakenByRename,
+                        .mode = static_cast<std::uint16_t>(file.Mode()),
+                        .kept_bytes = file.Size(),
+                        .stamp = output.entry.stamp};
+  output.writer_depth = task.depth;
+  NoteCopy(output, file.path);
+  Tell(*output.write, file.path);
 }
 
-void MakeInUsersFolder(std::string_view folder) {
-  if (task.is_root()) Ask(folder::kMakeFolder, folder, 0, 0);
+void TellOfWrite(std::string_view path, HowWritten how) {
+  Known* output = KnownAt(path);
+  if (output == nullptr || !output->write || output->write->how >= how || output->writer_depth != task.depth) return;
+  output->write->how = how;
+  Tell(*output->write, path);
+}
+
+void TellOfFolder(const File& folder) {
+  Tell({.kind = Change::Kind::kMakeFolder, .mode = static_cast<std::uint16_t>(folder.Mode())}, folder.path);
+}
+
+void TellOfLink(const PrivateString& path) {
+  if (task.is_root() && IsUsersPath(path)) return Tell({.kind = Change::Kind::kMakeLink}, path, LinkAt(path));
+  if (path.starts_with("/out/")) Warn(path + " is a symbolic link, so it is not among the outputs");
+}
+
+void TellOfMode(const File& file, mode_t mode) {
+  const std::uint64_t identity = UsersEntryAt(file.path).identity;
+  if (identity != 0) (*new_mode_by_identity)[identity] = mode;
+  Tell({.kind = Change::Kind::kSetMode, .mode = static_cast<std::uint16_t>(mode)}, file.path);
+}
+
+bool CanHostRename(std::string_view from, std::string_view to) {
+  return task.is_root() && IsUsersPath(from) && IsUsersPath(to);
+}
+
+void TellOfMove(const PrivateString& from, const PrivateString& to) {
+  if (!IsUsersPath(from)) return;
+  const bool is_renamed = CanHostRename(from, to);
+  if (is_renamed) {
+    Tell({.kind = Change::Kind::kRename}, from, StoredNameOf(to));
+  } else if (task.is_root()) {
+    Tell({.kind = Change::Kind::kRemove, .stamp = UsersEntryAt(from).stamp}, from);
+  }
+  PrivateString origin = is_renamed ? OriginOf(from) : "";
+  TakeKnown(to);
+  for (auto& [rest, file] : TakeKnown(from)) {
+    NoteCopy(file, to + rest);
+    known->emplace(to + rest, std::move(file));
+  }
+  if (IsUsersPath(to)) (*known)[to].origin = std::move(origin);
+  (*known)[from].origin = "";
+}
+
+void TellIfOutOfReach(std::string_view question, const File& file, std::string_view given) {
+  if (file.path.empty() || !IsStartedDirectly() || IsUsersPath(file.path)) return;
+  if (misses->size() == kMostRememberedMisses) misses->clear();
+  const auto [miss, is_new] = misses->insert(Joined(question, HostPathOf(file.path), kNul, given));
+  if (is_new) Ask(std::string_view(*miss).substr(0, PATH_MAX), 0);
 }
 
 }  // namespace tine::guest

@@ -1,27 +1,48 @@
-// The user's current folder, which shows under /out as inputs do if the program was started directly. Nothing of it is
-// kept: each look and each read is a logged value. See abi/user_folder.h. In any other job these find and do nothing.
+// The user's current folder, which shows under /out as inputs do if the program was started directly. Each look and
+// each read is a logged value, and so is each change. The host's folder stays as it is until the run has ended, so this
+// remembers which of its files each path now names. See abi/user_folder.h. In any other job these find and do nothing.
 #pragma once
 
+#include "abi/user_folder.h"
 #include "toolchain/guest/linux/file_tree.h"
 
 namespace tine::guest {
 
-// Whether that is what the user's host calls the folder.
-bool IsUsersFolder(std::string_view path);
-// The one of those names that has no links in it.
-std::string_view PathOfUsersFolder();
-
 bool IsStdoutUsersTerminal();
+std::optional<mode_t> UsersUmask();
 
-// A file is of FileKind::kInput. Its `input` has its size, but is no memory.
+// All but folders and links are of FileKind::kInput. Its `input` has its size, but is no memory.
 File FindUsersFile(const PrivateString& path);
 inline bool IsUsersFile(const File& file) { return file.input.begin >= abi::kMemoryLimit; }
-std::uint64_t ReadUsersFile(const File& file, std::uint64_t offset, std::span<char> bytes);
-// As Call::kListFolder answers.
-PrivateVector<char> ListUsersFolder(std::string_view path);
+// For a folder that the task knows to be there. Asks only once.
+void LookAtUsersFolder(const PrivateString& path);
+// What was last seen there. These do not ask, and give zeros, or nothing, if the file is not the user's.
+abi::user_folder::Entry UsersEntryAt(std::string_view path);
+std::string_view UsersLinkAt(std::string_view path);
+// The one that the task has given it, by any of its names.
+std::optional<mode_t> NewModeOfUsersFile(std::string_view path);
 
-// Only the root's count.
-void RemoveFromUsersFolder(std::string_view path);
-void MakeInUsersFolder(std::string_view folder);
+// Fails the task if the user's file is a pipe, a socket or a device.
+void CheckIsOrdinary(const File& file);
+// The task's copy of the user's file, if it has opened that for writing by another name. Otherwise `file`.
+File FollowHardLink(File file);
+std::uint64_t ReadUsersFile(const File& file, std::uint64_t offset, std::span<char> bytes);
+void ListUsersFolder(const PrivateString& path, FolderEntries& entries);
+
+using HowWritten = abi::user_folder::Change::How;
+
+// The task has just made this output: a new one, or a copy of the user's.
+void TellOfOutput(const File& file, HowWritten how);
+// For each later change to it but an append.
+void TellOfWrite(std::string_view path, HowWritten how);
+void TellOfFolder(const File& folder);
+void TellOfLink(const PrivateString& path);
+void TellOfMode(const File& file, mode_t mode);
+// The task has moved a file, or a folder with all that is in it. Unless the user's host can do the same, that is told
+// as a removal.
+bool CanHostRename(std::string_view from, std::string_view to);
+void TellOfMove(const PrivateString& from, const PrivateString& to);
+// `question` is kNotFound or kNotMade, and `given` is what the program called the file.
+void TellIfOutOfReach(std::string_view question, const File& file, std::string_view given);
 
 }  // namespace tine::guest

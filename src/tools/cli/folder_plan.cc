@@ -1,0 +1,321 @@
+#include "tools/cli/folder_plan.h"
+
+#include <unistd.h>
+
+#include <set>
+
+namespace tine {
+namespace {
+
+namespace fs = std::filesystem;
+using abi::user_folder::Change;
+using abi::user_folder::Entry;
+using enum Change::Kind;
+using enum Change::How;
+
+// A name, as it will be once the steps so far have been taken.
+struct Node {
+  UserFileStatus status;  // Its mode is 0 if nothing has the name.
+  fs::path origin;        // Where the file is now. Empty if a step makes it.
+  std::optional<std::size_t> write_step;
+  std::optional<mode_t> last_mode;                   // Set after all else, since it may shut the user out.
+  std::map<fs::path, std::unique_ptr<Node>> inside;  // Those that have been looked at.
+
+  bool exists() const { return status.entry.mode != 0; }
+  bool is_folder() const { return S_ISDIR(status.entry.mode); }
+};
+
+std::unexpected<Error> Refuse(const fs::path& path, std::string_view why) {
+  return Fail(ErrorKind::kUnavailable, "{} {}", path.native(), why);
+}
+
+constexpr std::string_view kChanged = "was changed by something else while the program ran";
+
+class Planner {
+ public:
+  Planner(const FolderChanges& changes, mode_t umask) : changes_(changes), umask_(umask) {}
+
+  // Takes the root's first `count` changes.
+  Result<> AddRoots(std::size_t count) {
+    here_ = {TRY(UserFileStatus::Of(".")), "."};
+    top_ = {TRY(UserFileStatus::Of("/")), "/"};
+    for (std::size_t i = 0; i < count; ++i) {
+      const FolderChange& change = changes_.of_root[i];
+      if (change.kind != kRemove) NoteUse(change.kind == kRename ? change.other : change.path, change, i);
+    }
+    for (const auto& [path, name] : changes_.of_children) {
+      if (name.write) NoteUse(path, *name.write, count);
+    }
+    for (next_ = 0; next_ < count; ++next_) TRY(Add(changes_.of_root[next_]));
+    return {};
+  }
+
+  Result<> AddOutput(const fs::path& path, const Output& output, bool is_cut_short) {
+    if (Node* node = TRY(Find(path)); node->write_step) {
+      plan_.steps[*node->write_step].output = &output;
+      return {};
+    }
+    const auto told = changes_.of_children.find(path);
+    const FolderChanges::OfChild child = told == changes_.of_children.end() ? FolderChanges::OfChild() : told->second;
+    const std::optional<fs::path> obstacle = TRY(ObstacleTo(path));
+    const bool needs_root = child.write && child.write->name != Change::Name::kUntouched &&
+                            (obstacle || child.write->name == Change::Name::kTakenByRename);
+    if (is_cut_short && (!child.write || needs_root)) {
+      plan_.undone.push_back(path);
+      return {};
+    }
+    if (obstacle && (child.is_disputed || (!child.write && !S_ISREG(TRY(Find(path))->status.entry.mode)))) {
+      return Refuse(path, "is there already, and the run does not say how it was written");
+    }
+    const Change write = child.write.value_or(
+        Change{.kind = kWrite, .how = kEmptyFirst, .mode = static_cast<std::uint16_t>(DEFFILEMODE & ~umask_)});
+    const std::optional<mode_t> roots_mode = TRY(Find(path))->last_mode;
+    if (obstacle && write.name == Change::Name::kFreed) TRY(Remove({{.kind = kRemove}, *obstacle}));
+    TRY(Write({write, path}));
+    Node* node = TRY(Find(path));
+    plan_.steps.back().output = &output;
+    // If the child was given the mode that the root set, then its own change is the later one.
+    if (roots_mode && *roots_mode != write.mode && (!obstacle || write.name != Change::Name::kFreed)) {
+      node->last_mode = roots_mode;
+    } else if (child.changed_mode) {
+      node->last_mode = child.changed_mode;
+    }
+    return {};
+  }
+
+  // Whether the root wrote a file that the run lacks.
+  bool LacksAFile() const {
+    return std::ranges::any_of(live_writes_, [&](std::size_t step) { return plan_.steps[step].output == nullptr; });
+  }
+
+  Result<FolderPlan> Finish() && {
+    for (const auto& [step, stamp] : stamps_before_writes_) {
+      const FolderPlan::Step& write = plan_.steps[step];
+      const bool would_undo = write.how == kExclusive || (write.how == kUpdate && write.stamp != stamp);
+      if (write.output != nullptr && would_undo) return Refuse(write.path, kChanged);
+    }
+    for (const auto& [identity, path] : written_and_removed_) {
+      if (names_left_[identity] > 0) return Refuse(path, "was written and then removed, but has another name");
+    }
+    AddLastModes(here_, ".");
+    AddLastModes(top_, "/");
+    return std::move(plan_);
+  }
+
+ private:
+  struct Use {
+    std::size_t change = 0;
+    bool appends = false;
+  };
+
+  void NoteUse(const fs::path& path, const Change& change, std::size_t index) {
+    for (fs::path above; const fs::path& part : path) last_uses_[above /= part].change = index;
+    last_uses_[path].appends = change.kind == kWrite && change.how == kAppend;
+  }
+
+  static Result<Node*> Inside(Node& folder, const fs::path& name) {
+    std::unique_ptr<Node>& node = folder.inside[name];
+    if (node) return node.get();
+    node = std::make_unique<Node>();
+    if (folder.origin.empty() || !folder.is_folder()) return node.get();
+    node->status = TRY(UserFileStatus::Of(folder.origin / name));
+    if (const int error = node->status.entry.error; error != 0 && error != ENOENT) {
+      return Refuse(folder.origin / name, "cannot be reached: " + std::generic_category().message(error));
+    }
+    if (node->exists()) node->origin = folder.origin / name;
+    return node.get();
+  }
+
+  Result<Node*> Find(const fs::path& path) {
+    Node* node = path.is_absolute() ? &top_ : &here_;
+    for (const fs::path& part : path.relative_path()) {
+      if (part != ".") node = TRY(Inside(*node, part));
+    }
+    return node;
+  }
+
+  // What has that name, or is no folder and has the name of one above it.
+  Result<std::optional<fs::path>> ObstacleTo(const fs::path& path) {
+    for (fs::path above; const fs::path& part : path) {
+      const Node* node = TRY(Find(above /= part));
+      if (node->exists() && (above == path || !node->is_folder())) return above;
+    }
+    return std::nullopt;
+  }
+
+  // Before a name is made or removed. A program need not make a file's folder.
+  Result<> PrepareFolderOf(const fs::path& path) {
+    const fs::path above = path.parent_path();
+    const Node* folder = TRY(Find(above));
+    if (!folder->exists()) {
+      const auto told = changes_.of_children.find(above);
+      const mode_t usual = ACCESSPERMS & ~umask_;
+      const mode_t mode = told == changes_.of_children.end() ? usual : told->second.folder_mode.value_or(usual);
+      return MakeFolder({{.kind = kMakeFolder, .mode = static_cast<std::uint16_t>(mode)}, above});
+    }
+    if (!folder->is_folder()) return Refuse(above, "is not a folder");
+    if ((folder->status.entry.denied & (W_OK | X_OK)) != 0)
+      return Refuse(path, "is in a folder that you may not change");
+    return {};
+  }
+
+  Result<> Make(const FolderChange& change, mode_t type) {
+    TRY(PrepareFolderOf(change.path));
+    Node* node = TRY(Find(change.path));
+    if (node->exists()) return Refuse(change.path, kChanged);
+    node->status = {{.mode = static_cast<std::uint16_t>(type)}};
+    const bool would_shut_out = type == S_IFDIR && (change.mode & S_IRWXU) != S_IRWXU;
+    if (!node->last_mode && ((change.mode & umask_) != 0 || would_shut_out)) node->last_mode = change.mode;
+    plan_.steps.push_back({change, nullptr, /*is_new=*/true});
+    return {};
+  }
+
+  Result<> MakeFolder(const FolderChange& change) {
+    return TRY(Find(change.path))->is_folder() ? Result<>() : Make(change, S_IFDIR);
+  }
+
+  Result<> Write(const FolderChange& change) {
+    Node* node = TRY(Find(change.path));
+    if (node->write_step) {
+      plan_.steps[*node->write_step].how = change.how;
+      return {};
+    }
+    if (node->exists()) {
+      if (!S_ISREG(node->status.entry.mode)) return Refuse(change.path, kChanged);
+      if ((node->status.entry.denied & W_OK) != 0) return Refuse(change.path, "is a file that you may not write");
+      stamps_before_writes_[plan_.steps.size()] = node->status.entry.stamp;
+      plan_.steps.push_back({change});
+    } else {
+      TRY(Make(change, S_IFREG));
+    }
+    node->write_step = plan_.steps.size() - 1;
+    live_writes_.insert(*node->write_step);
+    return {};
+  }
+
+  // The file is about to lose that name.
+  Result<> Vacate(const fs::path& path, Node& node) {
+    std::error_code error;
+    if (node.is_folder() && !node.origin.empty()) {
+      for (fs::directory_iterator entry(node.origin, error); !error && entry != end(entry); entry.increment(error)) {
+        TRY(Inside(node, entry->path().filename()));
+      }
+    }
+    if (error) return Refuse(path, "cannot be listed: " + error.message());
+    if (std::ranges::any_of(node.inside, [](const auto& name) { return name.second->exists(); })) {
+      return Refuse(path, "cannot be removed, since it is not empty");
+    }
+    const std::uint64_t identity = node.status.entry.identity;
+    if (node.status.names > 1) --names_left_.try_emplace(identity, node.status.names).first->second;
+    if (node.write_step) {
+      live_writes_.erase(*node.write_step);
+      if (node.status.names > 1) written_and_removed_[identity] = path;
+    }
+    node = {};
+    return {};
+  }
+
+  Result<> Remove(const FolderChange& change) {
+    TRY(PrepareFolderOf(change.path));
+    TRY(Vacate(change.path, *TRY(Find(change.path))));
+    plan_.steps.push_back({change});
+    return {};
+  }
+
+  // What another process wrote after the program had removed the name would have been a new file. It stays, unless the
+  // program went on to put its own there.
+  Result<> RemoveIfAsSeen(const FolderChange& change) {
+    const Node* node = TRY(Find(change.path));
+    if (!node->exists()) return {};
+    if (node->origin.empty() || node->is_folder() || node->write_step || node->status.entry.stamp == change.stamp) {
+      return Remove(change);
+    }
+    const Use use = last_uses_[change.path];
+    if (node->origin.lexically_normal() != change.path || (use.change > next_ && use.appends)) {
+      return Refuse(node->origin.lexically_normal(), kChanged);
+    }
+    return use.change > next_ ? Remove(change) : Result<>();
+  }
+
+  Result<> Rename(const FolderChange& change) {
+    Node* from = TRY(Find(change.path));
+    if (!from->exists() || abi::user_folder::IsWithin(change.other.native(), change.path.native())) {
+      return Refuse(change.path, kChanged);
+    }
+    TRY(PrepareFolderOf(change.path));
+    TRY(PrepareFolderOf(change.other));
+    Node* to = TRY(Find(change.other));
+    if (from == &here_ || (to->exists() && to->is_folder() != from->is_folder())) return Refuse(change.other, kChanged);
+    TRY(Vacate(change.other, *to));
+    *to = std::exchange(*from, {});
+    plan_.steps.push_back({change});
+    return {};
+  }
+
+  // It may be for a child's file, which is not there yet.
+  Result<> SetMode(FolderChange change) {
+    Node* node = TRY(Find(change.path));
+    node->last_mode = change.mode;
+    if (!node->exists() || S_ISLNK(node->status.entry.mode)) return {};
+    if ((node->status.entry.denied & Entry::kChangeMode) != 0) return Refuse(change.path, "is another account's");
+    node->status.entry.denied = 0;
+    if (node->status.names > 1) last_modes_[node->status.entry.identity] = change.mode;
+    change.mode |= node->is_folder() ? S_IRWXU : S_IWUSR;
+    plan_.steps.push_back({std::move(change)});
+    return {};
+  }
+
+  Result<> Add(const FolderChange& change) {
+    switch (change.kind) {
+      case kWrite:
+        return Write(change);
+      case kMakeFolder:
+        return MakeFolder(change);
+      case kMakeLink:
+        return Make(change, S_IFLNK);
+      case kRemove:
+        return RemoveIfAsSeen(change);
+      case kRename:
+        return Rename(change);
+      case kSetMode:
+        return SetMode(change);
+    }
+    return Refuse(change.path, "was changed in a way that this release does not know");
+  }
+
+  void AddLastModes(const Node& node, const fs::path& path) {
+    for (const auto& [name, inner] : node.inside) AddLastModes(*inner, path / name);
+    if (!node.last_mode || !node.exists() || S_ISLNK(node.status.entry.mode)) return;
+    const auto shared = last_modes_.find(node.status.entry.identity);
+    const mode_t mode = shared == last_modes_.end() ? *node.last_mode : shared->second;
+    plan_.steps.push_back({{{.kind = kSetMode, .mode = static_cast<std::uint16_t>(mode)}, path}});
+  }
+
+  const FolderChanges& changes_;
+  const mode_t umask_;
+  Node here_, top_;       // The current folder, and "/".
+  std::size_t next_ = 0;  // Of the root's changes.
+  FolderPlan plan_;
+  std::map<fs::path, Use> last_uses_;                          // Of a name, or of one below it.
+  std::set<std::size_t> live_writes_;                          // The steps whose files still have names.
+  std::map<std::size_t, std::uint64_t> stamps_before_writes_;  // By step, for files that are there already.
+  std::map<std::uint64_t, std::uint32_t> names_left_;          // By identity, for files with hard links.
+  std::map<std::uint64_t, fs::path> written_and_removed_;      // Likewise.
+  std::map<std::uint64_t, mode_t> last_modes_;                 // Likewise.
+};
+
+}  // namespace
+
+Result<FolderPlan> FolderPlan::For(const FolderChanges& changes, std::span<const Output> outputs, bool is_aborted,
+                                   const UserFolder& folder) {
+  const std::vector<FolderChange>& roots = changes.of_root;
+  for (bool is_cut_short = is_aborted;; is_cut_short = true) {
+    Planner planner(changes, folder.umask());
+    TRY(planner.AddRoots(is_cut_short ? std::ranges::find(roots, kWrite, &Change::kind) - roots.begin()
+                                      : roots.size()));
+    for (const Output& output : outputs) TRY(planner.AddOutput(TRY(folder.PathOf(output.name)), output, is_cut_short));
+    if (!planner.LacksAFile()) return std::move(planner).Finish();
+  }
+}
+
+}  // namespace tine

@@ -1,0 +1,219 @@
+"""Rule 22: a program that is started directly leaves its user's folder as a plain build does (L105, S104, W115)."""
+
+import contextlib
+import os
+import random
+import shutil
+import signal
+import stat
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from harness import build
+
+SOURCE = Path(__file__).parent.parent / "cli" / "file_calls.cc"
+SEEDS = range(int(os.environ.get("TINE_FOLDER_SEEDS", "40")))
+
+
+class Desk:
+    """A user's folder `work`, with links of every sort, and its neighbours."""
+
+    def __init__(self, top, program, env):
+        self.top, self.work, self.program, self.env = top, top / "work", program, env
+        self.fill()
+
+    def fill(self):
+        shutil.rmtree(self.top, ignore_errors=True)
+        for name in ["work/a", "work/d/a", "work/d/d/b", "work/hard", "suite/tests/a", "suite/golden", "suite/a"]:
+            (self.top / name).parent.mkdir(parents=True, exist_ok=True)
+            (self.top / name).write_text(f"old {name};")
+        for name, target in {"work/latest": "d", "work/l": "a", "work/d/l": "d/b", "work/d/d/l": "b2", "work/golden": "../suite/golden",
+                             "mount": "suite", "work/tests": self.top / "mount/tests"}.items():
+            (self.top / name).symlink_to(target)
+        for name, mode in {"d": 0o700, "d/a": 0o600, "d/d/b": 0o755}.items():
+            (self.work / name).chmod(mode)
+        os.link(self.work / "hard", self.work / "twin")
+        os.link(self.work / "hard", self.top / "suite/hard")
+
+    def state(self):
+        def describe(path):
+            status = path.lstat()
+            if stat.S_ISREG(status.st_mode):
+                return oct(status.st_mode), status.st_nlink, path.read_bytes()
+            return oct(status.st_mode), path.is_symlink() and os.readlink(path)
+        return {str(path.relative_to(self.top)): describe(path) for path in self.top.rglob("*")}
+
+    def run(self, *calls, program=None, **options):
+        options = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "env": self.env} | options
+        return subprocess.run([program or self.program, *calls], cwd=self.work, text=True, timeout=120, check=False, **options)
+
+    def compare(self, *calls):
+        expected = self.run(*calls, program=build.compile_tool(SOURCE)).stdout.splitlines(), self.state()
+        self.fill()
+        done = self.run(*calls)
+        assert (done.stderr, done.returncode) == ("", 0)
+        assert done.stdout.splitlines() == expected[0]
+        assert self.state() == expected[1]
+
+    @contextlib.contextmanager
+    def paused(self, *calls):
+        """Afterwards, the process has its `errors`."""
+        pipes = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)
+        with subprocess.Popen([self.program, *calls], cwd=self.work, env=self.env, text=True, **pipes) as process:
+            try:
+                assert "paused\n" in iter(process.stdout.readline, "")
+                yield process
+                process.text, process.errors = process.communicate("\n", timeout=120)
+            finally:
+                process.kill()
+
+
+@pytest.fixture
+def desk(tine, compile_program, tmp_path):
+    return Desk(tmp_path / "desk", compile_program(SOURCE), tine.env)
+
+
+def random_calls(seed):
+    dice = random.Random(seed)
+
+    def path():
+        return dice.choice(["", "", "", "d/", "d/d/", "latest/", "tests/", "b/", "l/", "d/../", "../work/"]) + dice.choice("abdl")
+
+    def file():  # These are never removed or renamed: a link that leads out would then lead elsewhere.
+        return dice.choice(["golden", "hard", "twin"]) if dice.random() < 0.15 else path()
+
+    makers = [lambda: f"{dice.choice(['write', 'append', 'update', 'create'])} {file()} {dice.randrange(10 ** dice.randrange(1, 20))}",
+              lambda: f"{dice.choice(['read', 'stat', 'lstat', 'hold', 'watch'])} {file()}",
+              lambda: f"{dice.choice(['unlink', 'unlink', 'rmdir', 'list'])} {path()}",
+              lambda: f"rename {path()} {path()}",
+              lambda: dice.choice([f"mkdir {path()} {dice.choice([777, 750])}", f"symlink {path()} {dice.choice(['a', 'b', 'd', 'd/a'])}"]),
+              lambda: dice.choice(["read-held", "write-held more", "list .", f"umask {dice.choice([0, 22, 77])}",
+                                   f"chmod {file()} {dice.choice([700, 775])}", f"truncate {file()} {dice.choice([0, 3, 40])}"])]
+    return ["need-folders"] + [dice.choice(makers)() for _ in range(dice.choice([10, 40, 200]))]
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_any_series_of_file_calls_leaves_the_folder_as_a_plain_build_does(desk, seed):
+    desk.compare(*random_calls(seed))
+
+
+def test_it_does_so_on_a_cluster(start_cluster, desk):
+    desk.env = start_cluster(3, "--slots", 1).env
+    for seed in range(1000, 1004):
+        desk.fill()
+        desk.compare(*random_calls(seed))
+
+
+@pytest.mark.parametrize("calls", [
+    "unlink golden, write golden new",
+    "write draft new, rename draft golden",
+    "unlink d/a, write latest/a new",
+    "rename a a.old, mkdir a 777, write a/log new",
+    "rename d d.old, list d.old, read d.old/l",
+    "append hard new, read twin",
+    "chmod twin 700, stat hard, chmod hard 750",
+    "read-real tests/a, read-real golden, chdir tests, write b new",
+    "{, unlink golden, write golden new, }",
+    "{, write draft new, rename draft l, append hard new, write latest/a new, create tests/b new, }",
+    "{, rename d/a d/a.old, write d/a new, chmod d/a 711, }",
+    "{, rename a a.old, mkdir a 700, write a/log new, }",
+    "rename d e, {, append e/a new, write b new, }, chmod b 600",
+    "hold a, write-held root, {, write-held child, }, write-held root",
+])
+def test_these_calls_do(desk, calls):
+    desk.compare(*calls.split(", "))
+
+
+def test_files_can_be_moved_in_from_tmp_but_the_users_cannot_be_lost_there(desk):
+    done = desk.run("mkdir /tmp/draft 700", "create /tmp/draft/a new", "rename /tmp/draft b", "rename a /tmp/a")
+    assert done.stdout.endswith("rename a /tmp/a: EXDEV\n") and (desk.work / "a").exists()
+    assert [desk.state()[name] for name in ("work/b", "work/b/a")] == [("0o40700", False), ("0o100700", 1, b"new")]
+
+
+def test_the_users_umask_holds(desk):
+    assert desk.run("mkdir e 777", "write e/a new", umask=0o077).returncode == 0
+    assert [(desk.work / name).stat().st_mode & 0o777 for name in ("e", "e/a")] == [0o700, 0o600]
+
+
+def test_dots_after_a_link_do_not_lead_back_to_the_folder(desk):
+    before = desk.state()
+    done = desk.run("read tests/../a", "write tests/../a new")
+    assert done.returncode != 0 and "ENOENT" in done.stdout and "cannot open tests/../a" in done.stderr
+    assert desk.state() == before
+
+
+@pytest.mark.parametrize("name", ["a", "new"])
+@pytest.mark.parametrize("in_child", [False, True])
+def test_programs_that_append_side_by_side_lose_nothing(desk, name, in_child):
+    with desk.paused(*["{"] * in_child, f"append {name} first;", *["}"] * in_child, "pause") as first:
+        assert desk.run(f"append {name} second;").returncode == 0
+    assert first.returncode == 0 and (desk.work / name).read_text() == "old work/a;" * (name == "a") + "second;first;"
+
+
+def test_it_can_append_to_the_log_that_has_its_stdout(desk):
+    with open(desk.work / "a", "a") as log:
+        desk.run("append a note;", stdout=log)
+        log.write("end")
+    assert (desk.work / "a").read_text() == "old work/a;append a note;: ok\nnote;end"
+
+
+@pytest.mark.parametrize("call, name", [("update a new", "a"), ("create b new", "b"), ("rmdir e", "e/b"), ("mkdir b 777", "b")])
+def test_nothing_is_touched_if_a_change_would_undo_another_processs(desk, call, name):
+    (desk.work / "e").mkdir()
+    with desk.paused("unlink l", "write d/a new", call, "pause") as process:
+        (desk.work / name).write_text("another's")
+        before = desk.state()
+    assert process.returncode == 4 and f"tine: {name[0]} " in process.errors and desk.state() == before
+
+
+def test_a_file_that_is_written_after_the_program_removed_its_name_stays(desk):
+    with desk.paused("unlink a", "pause") as process:
+        (desk.work / "a").write_text("another's")
+    assert process.returncode == 0 and (desk.work / "a").read_text() == "another's"
+
+
+@pytest.mark.parametrize("first, files", [("read a", {"a": "new", "a.old": "old work/a;"}), ("write log lost", {"a": "old work/a;"})])
+def test_an_interrupt_keeps_a_file_that_was_moved_aside(desk, first, files):
+    with desk.paused(first, "rename a a.old", "{", "write a new", "write b new", "}", "pause") as process:
+        process.send_signal(signal.SIGINT)
+        process.wait(timeout=120)
+    assert {path.name: path.read_text() for path in desk.work.glob("[ab]*")} == files | {"b": "new"}
+    assert ("a is left as it was" in process.errors) == (len(files) == 1)
+
+
+@pytest.mark.parametrize("others", [0, 300])
+def test_an_open_file_that_is_replaced_is_never_read_in_its_place(desk, others):
+    for number in range(others):
+        (desk.work / str(number)).touch()
+    with desk.paused("watch a", *[f"stat {number}" for number in range(others)], "pause", "read-held") as process:
+        (desk.work / "d/a").rename(desk.work / "a")
+    assert "a was replaced" in process.errors if others else process.text == "read-held: 'old work/a;'\n"
+
+
+def test_each_file_that_only_a_plain_build_can_reach_is_named(desk):
+    with tempfile.TemporaryDirectory(dir="/var/tmp") as outside, open(f"{outside}/patch", "w") as patch:
+        misses = [f"read bank{number}" for number in range(20)]
+        done = desk.run(*misses, f"stat {patch.name}", f"read /dev/fd/{patch.fileno()}", f"write {outside}/trace x", pass_fds=[patch.fileno()])
+        assert [line.split()[3] for line in done.stderr.splitlines()] == [f"{outside}/trace:", f"/dev/fd/{patch.fileno()}:", f"{patch.name}:"]
+
+
+def test_a_pipe_is_listed_and_fails_by_name_and_a_link_may_lead_to_dev_null(desk):
+    os.mkfifo(desk.work / "d/d/pipe")
+    (desk.work / "trace").symlink_to("/dev/null")
+    done = desk.run("write trace x", "list d/d", "read d/d/pipe")
+    assert "trace x: ok" in done.stdout and "pipe:1" in done.stdout and "d/d/pipe is a pipe" in done.stderr
+
+
+def test_what_the_user_may_not_do_is_denied_as_on_linux(desk):
+    # Without these two, root too is held to the modes of its own files.
+    start = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] if os.geteuid() == 0 else ["env"]
+    for name, mode in {"d": 0o300, "d/d": 0o500, "a": 0o400}.items():
+        (desk.work / name).chmod(mode)
+    done = desk.run(*start[1:], desk.program, "list d", "write d/d/c x", "unlink d/d/b", "write a x", "unlink a", "write a x", program=start[0])
+    for name in ("d", "d/d"):
+        (desk.work / name).chmod(0o700)
+    assert [line.split()[-1] for line in done.stdout.splitlines()] == ["EACCES"] * 4 + ["ok"] * 2
+    assert done.returncode == 0 and (desk.work / "a").read_text() == "x"
