@@ -128,44 +128,70 @@ UnpackedBlobs::UnpackedBlobs(const RunRecord& record, std::shared_ptr<BlobSource
   for (std::size_t place = 0; const auto& [name, file] : record.files) {
     const std::uint32_t number = record.PackNumberAt(place++);
     if (number == 0 || (files_expired && IsOfPassedTasks(packs_[number - 1].group))) continue;
-    roots_.emplace_back(KeyOf(file.root), number - 1);
+    roots_.push_back({KeyOf(file.root), file.size, number - 1});
   }
   std::ranges::sort(roots_);
   roots_.erase(std::unique(roots_.begin(), roots_.end()), roots_.end());
 }
 
 Result<Blob> UnpackedBlobs::Get(const Ref& ref) {
-  // Every pack is opened that has a file with this root, since one file's contents may be another's index.
-  const std::span<const Root> candidates = PacksWithRoot(ref.hash);
-  for (const auto& [key, pack] : candidates) {
-    if (const auto found = std::ranges::find(open_, pack, &OpenPack::pack); found != open_.end()) {
-      open_.splice(open_.begin(), open_, found);
-      continue;
-    }
-    std::shared_ptr<BlobSource> source = source_of_ ? source_of_(packs_[pack].group) : stored_;
-    PackReader reader = TRY(PackReader::Open(*source, packs_[pack], 4 * BufferBytes(Pack::kFullBytes / 3)));
-    open_.emplace_front(pack, std::move(source), std::move(reader));
-    if (open_.size() > std::max(kMostOpenPacks, candidates.size())) open_.pop_back();
+  // Whichever pack gives an index, the blobs below it are sure to be only in that of its own file.
+  for (Root& root : RootsLike(ref.hash)) TRY(NoteBlobsBelow(ref.hash, root));
+  if (const auto open = FindOpen(ref.hash); open != open_.end()) return TRY(Open(open->pack))->Get(ref);
+  for (const std::size_t pack : PacksThatMayHave(ref.hash)) {
+    if (PackReader* reader = TRY(Open(pack)); reader->Contains(ref.hash)) return reader->Get(ref);
   }
-  PackReader* reader = FindOpen(ref.hash);
-  return reader != nullptr ? reader->Get(ref) : stored_->Get(ref);
+  return stored_->Get(ref);
 }
 
 void UnpackedBlobs::Prefetch(std::span<const Ref> refs) {
   std::vector<Ref> unpacked;
   std::ranges::copy_if(refs, std::back_inserter(unpacked), [&](const Ref& ref) {
-    return FindOpen(ref.hash) == nullptr && PacksWithRoot(ref.hash).empty();
+    return FindOpen(ref.hash) == open_.end() && PacksThatMayHave(ref.hash).empty();
   });
   if (!unpacked.empty()) stored_->Prefetch(unpacked);
 }
 
-PackReader* UnpackedBlobs::FindOpen(const Hash& hash) {
-  const auto found = std::ranges::find_if(open_, [&](const OpenPack& open) { return open.reader.Contains(hash); });
-  return found == open_.end() ? nullptr : &found->reader;
+Result<> UnpackedBlobs::NoteBlobsBelow(const Hash& hash, Root& root) {
+  if (root.file_bytes <= kChunkBytes || root.is_noted) return {};
+  PackReader* reader = TRY(Open(root.pack));
+  if (!reader->Contains(hash)) return {};  // Only their keys are the same.
+  std::vector<Key>& keys = inner_keys_[root.pack];
+  for (const Hash& below : TRY(FileReader(*reader, {root.file_bytes, hash}).ListBlobs())) keys.push_back(KeyOf(below));
+  std::ranges::sort(keys);
+  keys.erase(std::ranges::unique(keys).begin(), keys.end());
+  keys.shrink_to_fit();
+  root.is_noted = true;
+  return {};
 }
 
-std::span<const UnpackedBlobs::Root> UnpackedBlobs::PacksWithRoot(const Hash& hash) {
-  return std::ranges::equal_range(roots_, KeyOf(hash), {}, &Root::first);
+Result<PackReader*> UnpackedBlobs::Open(std::size_t pack) {
+  if (const auto found = std::ranges::find(open_, pack, &OpenPack::pack); found != open_.end()) {
+    open_.splice(open_.begin(), open_, found);
+    return &found->reader;
+  }
+  std::shared_ptr<BlobSource> source = source_of_ ? source_of_(packs_[pack].group) : stored_;
+  PackReader reader = TRY(PackReader::Open(*source, packs_[pack], 4 * BufferBytes(Pack::kFullBytes / 3)));
+  if (open_.size() == kMostOpenPacks) open_.pop_back();
+  return &open_.emplace_front(pack, std::move(source), std::move(reader)).reader;
+}
+
+std::list<UnpackedBlobs::OpenPack>::iterator UnpackedBlobs::FindOpen(const Hash& hash) {
+  return std::ranges::find_if(open_, [&](const OpenPack& open) { return open.reader.Contains(hash); });
+}
+
+std::span<UnpackedBlobs::Root> UnpackedBlobs::RootsLike(const Hash& hash) {
+  return std::ranges::equal_range(roots_, KeyOf(hash), {}, &Root::key);
+}
+
+std::vector<std::size_t> UnpackedBlobs::PacksThatMayHave(const Hash& hash) {
+  std::vector<std::size_t> packs;
+  for (const Root& root : RootsLike(hash)) packs.push_back(root.pack);
+  if (!packs.empty()) return packs;
+  for (const auto& [pack, keys] : inner_keys_) {
+    if (std::ranges::binary_search(keys, KeyOf(hash))) packs.push_back(pack);
+  }
+  return packs;
 }
 
 Result<> CheckPackedFiles(const RunRecord& record, BlobSource& stored) {

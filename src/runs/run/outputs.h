@@ -44,7 +44,7 @@ class UnpackedBlobs : public BlobSource {
   UnpackedBlobs(const RunRecord& record, std::shared_ptr<BlobSource> stored, SourceOf source_of = {},
                 bool files_expired = false);
 
-  // A file's other blobs can be read only after its root, as FileReader does.
+  // A file's other blobs can be read at any time after its root, which FileReader asks for first.
   Result<Blob> Get(const Ref& ref) override;
   void Prefetch(std::span<const Ref> refs) override;
 
@@ -54,16 +54,29 @@ class UnpackedBlobs : public BlobSource {
     std::shared_ptr<BlobSource> source;
     PackReader reader;
   };
-  using Root = std::pair<std::size_t, std::size_t>;  // The start of a file's root, and the file's pack.
+  using Key = std::size_t;  // The start of a hash.
+  struct Root {
+    Key key;
+    std::uint64_t file_bytes;
+    std::uint32_t pack;
+    bool is_noted = false;  // In `inner_keys_`.
+    auto operator<=>(const Root&) const = default;
+  };
 
-  PackReader* FindOpen(const Hash& hash);
-  std::span<const Root> PacksWithRoot(const Hash& hash);
+  Result<> NoteBlobsBelow(const Hash& hash, Root& root);
+  // Makes it the latest. The result is valid until the next call.
+  Result<PackReader*> Open(std::size_t pack);
+  std::list<OpenPack>::iterator FindOpen(const Hash& hash);
+  std::span<Root> RootsLike(const Hash& hash);
+  std::vector<std::size_t> PacksThatMayHave(const Hash& hash);
 
   const std::shared_ptr<BlobSource> stored_;
   const SourceOf source_of_;
   const std::vector<Pack> packs_;
   std::vector<Root> roots_;   // Sorted.
   std::list<OpenPack> open_;  // The latest first.
+  // By pack, open or not: the blobs of those of its files whose index has been asked for, sorted.
+  std::map<std::size_t, std::vector<Key>> inner_keys_;
 };
 
 // Reads every packed file of the record from `stored`. kBadInput, with its name, if one is not whole in its pack.

@@ -5,6 +5,7 @@
 
 #include <random>
 
+#include "data/store/chunk_finder.h"
 #include "data/store/memory_blobs.h"
 
 namespace tine {
@@ -134,6 +135,36 @@ TEST_F(OutputsTest, AFileWhoseContentsAreAnothersIndexDoesNotHideIt) {
   packed.Add(PackOf(index, PackGroup::kFirstPassed), {&index, 1});
   packed.Add(PackOf(large, PackGroup::kFirstPassed), {&large, 1});
   ExpectAllReadBack(Save(packed));
+}
+
+TEST_F(OutputsTest, FilesThatRepeatThoseOfOtherPacksAreReadInAnyOrder) {
+  constexpr unsigned kBanks = 6;
+  std::mt19937 random(1);
+  for (unsigned i = 0; i < kBanks; ++i) Make(fmt::format("bank{}", i), Noise(kChunkBytes, i));
+  for (unsigned i = 0; i < 6; ++i) {
+    std::string text;
+    for (int chunk = 0; chunk < 8; ++chunk) text += Noise(kChunkBytes, chunk % 4 < 3 ? random() % kBanks : random());
+    Make(fmt::format("memory{}", i), text);
+  }
+  PackedFiles packed;
+  for (const auto& [name, file] : files_) {
+    packed.Add(PackOf(file.contents, PackGroup::kFirstPassed), {&file.contents, 1});
+  }
+  const RunRecord record = Save(packed);
+  ExpectAllReadBack(record);
+
+  UnpackedBlobs blobs(record, saved_);
+  std::map<std::string, ChunkFinder> readers;  // Each asks for its file's root only once.
+  for (const auto& [name, file] : record.files) readers.try_emplace(name, blobs, file);
+  for (int turn = 0; turn < 300; ++turn) {
+    auto& [name, reader] = *std::next(readers.begin(), static_cast<int>(random() % readers.size()));
+    const std::uint64_t chunk = random() % record.files.at(name).chunk_count();
+    ASSERT_TRUE(AsText(reader.Chunk(chunk).value().bytes()) == texts_[name].substr(chunk * kChunkBytes, kChunkBytes));
+  }
+}
+
+TEST_F(OutputsTest, APackTakesNoBlobThatItsReaderWouldRefuse) {
+  EXPECT_FALSE(PackWriter(*saved_).Put(Bytes(2 * kMaxBlobBytes)));
 }
 
 TEST_F(OutputsTest, NoWrongByteInAPackGivesAWrongFile) {

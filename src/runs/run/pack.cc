@@ -57,6 +57,7 @@ Result<> PackWriter::AddFile(BlobSource& source, const FileRef& file, const Task
 }
 
 Result<> PackWriter::Add(const Hash& hash, ByteView bytes) {
+  if (bytes.size() > kMaxBlobBytes) return Fail(ErrorKind::kAbort, "a blob of {} bytes fits no pack", bytes.size());
   if (!added_.insert(hash).second) return {};
   raw_bytes_ += bytes.size();
   open_frame_.blobs.emplace_back(hash, bytes.size());
@@ -86,6 +87,7 @@ Result<> PackWriter::CloseFrame() {
 Result<Pack> PackWriter::Finish() && {
   TRY(CloseFrame());
   const Bytes index = Encode(kPackVersion, frames_);
+  if (index.size() > kMostBytesReadAtOnce) return Fail(ErrorKind::kAbort, "an output file is too large for a pack");
   TRY(file_.Append(index));
   return Pack{TRY(std::move(file_).Finish()), index.size()};
 }

@@ -15,14 +15,22 @@ class ExpiredFiles : public BlobSource {
     const RunRecord& record = manifest.record;
     const std::vector<FileRef> stored = manifest.Files();
     const std::set<FileRef> at_hand(stored.begin(), stored.end());
+    std::vector<FileRef> kept_with_index;
     for (std::size_t next = 0; const auto& [name, contents] : record.files) {
       const std::size_t place = next++;
       const std::uint32_t number = record.PackNumberAt(place);
-      if (number == 0 || !IsOfPassedTasks(record.packs[number - 1].group) || at_hand.contains(contents)) continue;
+      if (number == 0 || !IsOfPassedTasks(record.packs[number - 1].group) || at_hand.contains(contents)) {
+        if (contents.chunk_count() > 1) kept_with_index.push_back(contents);
+        continue;
+      }
       // One file's contents may be another's index. The larger has all the blobs of both.
       File& file = by_root_[contents.root];
       if (contents.size > file.contents.size)
         file = {name, contents, record.makers.empty() ? TaskId() : record.makers[place]};
+    }
+    for (const FileRef& file : kept_with_index) {
+      const auto twin = by_root_.find(file.root);
+      if (twin != by_root_.end() && twin->second.contents.size <= file.size) by_root_.erase(twin);
     }
   }
 
