@@ -20,7 +20,7 @@ namespace fs = std::filesystem;
 constexpr std::size_t kRunsAtOnce = 8;
 constexpr const char* kIndexFile = "index";
 
-// Enough of an export to tell, without opening it, that it need not be written again.
+// Enough of an export to tell whose it is, even once it is damaged.
 struct Exported {
   Ownership owner;
   std::chrono::milliseconds submit_time{};
@@ -43,23 +43,20 @@ class Backup {
         index_(Decode<Index>(AsBytes(ReadSmallFile(folder_ / kIndexFile).value_or("")), kIndexFile, SIZE_MAX)
                    .value_or(Index())) {}
 
-  // Those that it has not, or no longer has whole, or has with other owners.
-  std::vector<RunSummary> Lacking(std::vector<RunSummary> runs) {
-    std::map<FileRef, bool> is_there;
-    const auto has_file = [&](const FileRef& file) {
-      if (!is_there.contains(file)) is_there[file] = HasApart(file);
-      return is_there[file];
-    };
-    const MutexLock lock(mutex_);
-    std::erase_if(runs, [&](const RunSummary& run) REQUIRES(mutex_) {
-      if (!index_.contains(run.id)) Note(run.id);
-      const auto found = index_.find(run.id);
-      if (found == index_.end()) return false;
-      const Exported& exported = found->second;
-      return exported.owner == Ownership{run.user, run.groups} && exported.submit_time == run.submit_time &&
-             exported.bytes == SizeOf(ExportPath(folder_, run.id)) && std::ranges::all_of(exported.apart, has_file);
-    });
-    return runs;
+  // Reads all that it has of the run. From any thread.
+  Result<Exported> Check(RunId run) {
+    Exported exported = Note(run, TRY(ExportFile::CheckHashes(ExportPath(folder_, run))));
+    for (const FileRef& file : exported.apart) {
+      if (const MutexLock lock(TurnFor(file)); HasApart(file)) continue;
+      return Fail(ErrorKind::kBadInput, "{} is missing or damaged", PathInBackup(folder_, file).native());
+    }
+    return exported;
+  }
+
+  // Whole, and with its present owners. From any thread.
+  bool Has(const RunSummary& run) {
+    const Result<Exported> exported = Check(run.id);
+    return exported && exported->owner == Ownership{run.user, run.groups} && exported->submit_time == run.submit_time;
   }
 
   // From any thread. A run's own file comes last, so an interrupted backup has only whole runs.
@@ -73,8 +70,7 @@ class Backup {
     for (const FileRef& file : FilesKeptApart(saved->manifest().spec)) TRY(AddApart(*saved, file));
     TRY(WriteUserFile(ExportPath(folder_, run.id),
                       std::bind_front(WriteExport, std::ref(*saved), ExportKind::kInBackup, ExportedTrail::kNone)));
-    const MutexLock lock(mutex_);
-    Note(run.id);
+    Note(run.id, TRY(ExportFile::ReadBack(ExportPath(folder_, run.id), *saved)));
     return {};
   }
 
@@ -87,60 +83,102 @@ class Backup {
   }
 
  private:
-  bool HasApart(const FileRef& file) const { return SizeOf(PathInBackup(folder_, file)) == file.size; }
+  Mutex& TurnFor(const FileRef& file) { return turns_.at(file.root.bytes[0]); }
 
-  Result<> AddApart(SavedRun& saved, const FileRef& file) {
-    const MutexLock lock(writing_.at(file.root.bytes[0]));
-    if (HasApart(file)) return {};
-    const fs::path path = PathInBackup(folder_, file);
-    TRY(MakeSyncedFolder(path.parent_path()));
-    return WriteUserFile(path,
-                         [&](std::ostream& out) { return saved.Explained(file, WriteContents(saved, file, out)); });
+  // The caller has the file's turn. One that is whole is read only once.
+  bool HasApart(const FileRef& file) {
+    if (const MutexLock lock(mutex_); whole_.contains(file)) return true;
+    if (!IsWholeInBackup(folder_, file)) return false;
+    const MutexLock lock(mutex_);
+    whole_.insert(file);
+    return true;
   }
 
-  void Note(RunId run) REQUIRES(mutex_) {
-    const fs::path path = ExportPath(folder_, run);
-    const Result<Manifest> manifest = ExportFile::ManifestIn(path);
-    if (!manifest) return;
-    const RunSpec& spec = manifest->spec;
+  Result<> AddApart(SavedRun& saved, const FileRef& file) {
+    const MutexLock lock(TurnFor(file));
+    if (HasApart(file)) return {};
+    const fs::path path = PathInBackup(folder_, file);
+    if (SizeOf(path) > 0) Console().Say(fmt::format("tine: {} is damaged, and is written again", path.native()));
+    TRY(MakeSyncedFolder(path.parent_path()));
+    TRY(WriteUserFile(path, [&](std::ostream& out) { return saved.Explained(file, WriteContents(saved, file, out)); }));
+    if (HasApart(file)) return {};
+    return Fail(ErrorKind::kAbort, "{} was written, but does not read back; check its disk", path.native());
+  }
+
+  Exported Note(RunId run, const Manifest& manifest) {
+    const RunSpec& spec = manifest.spec;
     const std::set<FileRef> apart = FilesKeptApart(spec);
-    index_[run] = {Ownership::Of(spec), spec.submit_time, SizeOf(path), {apart.begin(), apart.end()}};
+    const std::uint64_t bytes = SizeOf(ExportPath(folder_, run));
+    const MutexLock lock(mutex_);
+    return index_[run] = {Ownership::Of(spec), spec.submit_time, bytes, {apart.begin(), apart.end()}};
   }
 
   const fs::path folder_;
-  std::array<Mutex, UINT8_MAX + 1> writing_;  // So that the runs which share a file do not all fetch it.
+  std::array<Mutex, UINT8_MAX + 1> turns_;  // So that the runs which share a file do not all read or fetch it.
   Mutex mutex_;
   Index index_ GUARDED_BY(mutex_);
+  std::set<FileRef> whole_ GUARDED_BY(mutex_);
 };
+
+// Reads the exports of other runs than `listed`, which cannot be written again. Names and counts the damaged ones.
+Result<std::size_t> CountBeyondMending(Backup& backup, const fs::path& folder, std::span<const RunSummary> listed) {
+  ExportsByRun exports = TRY(ListExports(folder));
+  for (const RunSummary& run : listed) exports.erase(run.id);
+  const std::vector<std::pair<RunId, fs::path>> others(exports.begin(), exports.end());
+  std::atomic<std::size_t> damaged = 0;
+  ForEachInParallel(others.size(), kRunsAtOnce, [&](std::size_t i) {
+    const Result<Exported> checked = backup.Check(others[i].first);
+    if (checked) return;
+    ++damaged;
+    Console().Say(fmt::format("tine: {} cannot be restored: {}", others[i].second.native(), checked.error().message));
+  });
+  return damaged.load();
+}
 
 }  // namespace
 
 fs::path ExportPath(const fs::path& folder, RunId run) { return folder / ToString(run).append(kExportExtension); }
 
+Result<ExportsByRun> ListExports(const fs::path& folder) {
+  ExportsByRun exports;
+  std::error_code error;
+  for (fs::directory_iterator entry(folder, error), end; !error && entry != end; entry.increment(error)) {
+    const fs::path& file = entry->path();
+    const auto run = ParseRunId(file.stem().native());
+    if (run && file.extension() == kExportExtension) exports.emplace(*run, file);
+  }
+  if (error) return Fail(ErrorKind::kUnavailable, "cannot list {}: {}", folder.native(), error.message());
+  return exports;
+}
+
 Result<> BackUp(const std::string& cluster_folder, const fs::path& folder) {
   std::vector<RunSummary> runs = TRY(TRY(OpenService(cluster_folder))->List());
   const std::size_t going = std::erase_if(runs, [](const RunSummary& run) { return !IsFinished(run.status); });
-  // It has every user's designs. Who may open one that is there has been decided.
-  if (std::error_code absent; !fs::is_directory(folder, absent)) {
-    TRY(MakeUserFolder(folder));
-    TRY(MakePrivateFolder(folder));
-  }
+  TRY(MakeUserFolder(folder));
+  TRY(MakePrivateFolder(folder));  // It has every user's designs.
   Backup backup(folder);
-  const std::vector<RunSummary> lacking = backup.Lacking(runs);
   std::atomic<std::size_t> added = 0;
   std::atomic<std::size_t> failed = 0;
-  ForEachInParallel(lacking.size(), kRunsAtOnce, [&](std::size_t i) {
-    const Result<> done = backup.Add(cluster_folder, lacking[i]);
+  ForEachInParallel(runs.size(), kRunsAtOnce, [&](std::size_t i) {
+    if (backup.Has(runs[i])) return;
+    const Result<> done = backup.Add(cluster_folder, runs[i]);
     if (done) return void(++added);
     ++failed;
-    Console().Say(fmt::format("tine: cannot back up run {}: {}", ToString(lacking[i].id), done.error().message));
+    Console().Say(fmt::format("tine: cannot back up run {}: {}", ToString(runs[i].id), done.error().message));
   });
+  const std::size_t damaged = TRY(CountBeyondMending(backup, folder, runs));
   TRY(backup.SaveIndex());
   TRY(SyncUserFiles({}, folder));
   Console().Say(fmt::format("tine: runs added: {}; already there: {}; still going, and left out: {}", added.load(),
-                            runs.size() - lacking.size(), going));
-  if (failed == 0) return {};
-  return Fail(ErrorKind::kAbort, "the backup lacks {} of the runs; run the command again", failed.load());
+                            runs.size() - added - failed, going));
+  if (failed > 0) {
+    return Fail(ErrorKind::kAbort, "the backup lacks {} of the runs; run the command again", failed.load());
+  }
+  if (damaged == 0) return {};
+  return Fail(ErrorKind::kAbort,
+              "{} of the backup's runs are damaged, and no longer here to be exported; restore each from the bin or "
+              "from another backup, or delete its file",
+              damaged);
 }
 
 }  // namespace tine

@@ -1,4 +1,6 @@
 // `tine export` and `import`.
+#include <unistd.h>
+
 #include <set>
 
 #include "base/mutex.h"
@@ -26,6 +28,11 @@ struct Flags {
   bool no_trail = false;
 };
 
+bool CanReadBack(const std::filesystem::path& file) {
+  std::error_code unknown;  // The reader will then say what is wrong.
+  return !std::filesystem::is_other(file, unknown) && (access(file.c_str(), R_OK) == 0 || errno != EACCES);
+}
+
 Result<> ExportRun(RunService& service, RunId run, const std::filesystem::path& file, const Flags& flags) {
   const std::unique_ptr<SavedRun> saved = TRY(SavedRun::Open(service, run));
   const auto write = [&](ExportedTrail trail) {
@@ -37,7 +44,9 @@ Result<> ExportRun(RunService& service, RunId run, const std::filesystem::path& 
   const ExportedTrail wanted = can_start_again ? ExportedTrail::kStreamed : ExportedTrail::kCopiedFirst;
   Result<> written = write(flags.no_trail ? ExportedTrail::kNone : wanted);
   if (!written && saved->has_lost_trail() && can_start_again) written = write(ExportedTrail::kNone);
-  return written;
+  TRY(written);
+  if (CanReadBack(file)) TRY(ExportFile::ReadBack(file, *saved));
+  return {};
 }
 
 Result<> ExportNight(RunService& service, const Flags& flags) {
@@ -98,12 +107,8 @@ Result<RunId> AddRun(RunService& service, ExportFile& file) {
 // A folder stands for the exports in it. If it has none, opening the path will say what is wrong.
 std::set<std::filesystem::path> ExportsAt(const std::filesystem::path& path) {
   std::set<std::filesystem::path> files;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end; entry.increment(error)) {
-    const std::filesystem::path& file = entry->path();
-    if (file.extension() == kExportExtension && ParseRunId(file.stem().native())) files.insert(file);
-  }
-  return error || files.empty() ? std::set{path} : files;
+  for (const auto& [run, file] : ListExports(path).value_or(ExportsByRun())) files.insert(file);
+  return files.empty() ? std::set{path} : files;
 }
 
 Result<RunId> ImportFile(const std::filesystem::path& path, CheckedFiles& apart, const Flags& flags) {

@@ -20,10 +20,10 @@ namespace {
 
 constexpr std::string_view kMagic = "tine run";
 constexpr std::string_view kMagicInBackup = "tine bak";
-// The index of so many takes 300 MB. Beyond that, files are checked afresh.
-constexpr std::uint64_t kMostCheckedBytes = 128ULL << 30;
-
-constexpr std::uint64_t kMostManifestBytes = 256 << 20;
+constexpr std::string_view kManifestName = "description of the run";
+// Enough for 64 GiB of large files. Beyond that, files are checked afresh.
+constexpr std::uint64_t kMostCheckedMemoryBytes = 32 << 20;
+constexpr std::uint64_t kMemoryBytesPerCheckedFile = 128;
 
 // Little-endian, like every processor that Tine runs on.
 struct Header {
@@ -145,7 +145,35 @@ Result<> CheckSense(const Manifest& manifest) {
       }
     }
   }
+  if (manifest.input_log.size > kMostBytesReadAtOnce) return Fail(ErrorKind::kBadInput, "its input log is too large");
   return {};
+}
+
+// The writer's check as well as the reader's.
+Result<Manifest> DecodeManifest(ByteView encoded) {
+  if (encoded.size() > kMostBytesReadAtOnce) return Fail(ErrorKind::kBadInput, "its list of outputs is too long");
+  Manifest manifest = TRY(Decode<Manifest>(encoded, kManifestName, /*element_bytes=*/4 * encoded.size() + (64 << 20)));
+  TRY(CheckSense(manifest));
+  return manifest;
+}
+
+Result<std::vector<Hash>> HashChunks(const Fd& fd, std::uint64_t offset, std::uint64_t size) {
+  std::vector<Hash> hashes;
+  Bytes chunk;
+  for (std::uint64_t done = 0; done < size; done += kChunkBytes) {
+    chunk.resize(std::min(kChunkBytes, size - done));
+    TRY(fd.ReadAt(offset + done, chunk));
+    hashes.push_back(HashBytes(chunk));
+  }
+  return hashes;
+}
+
+// None, if it has the wrong size.
+Result<std::vector<Hash>> HashChunksApart(const std::filesystem::path& path, const FileRef& file) {
+  const Fd fd = TRY(Fd::Open(path, O_RDONLY | O_NONBLOCK));
+  struct stat status{};
+  if (fstat(fd.get(), &status) != 0) return FailWithErrno("cannot read " + path.native());
+  return HashChunks(fd, 0, std::cmp_equal(status.st_size, file.size) ? file.size : 0);
 }
 
 }  // namespace
@@ -160,6 +188,12 @@ std::set<FileRef> FilesKeptApart(const RunSpec& spec) {
 
 std::filesystem::path PathInBackup(const std::filesystem::path& backup, const FileRef& file) {
   return backup / "files" / fmt::format("{}-{}", file.root.Hex(), file.size);
+}
+
+bool IsWholeInBackup(const std::filesystem::path& backup, const FileRef& file) {
+  Result<std::vector<Hash>> hashes = HashChunksApart(PathInBackup(backup, file), file);
+  MemoryBlobs indexes;
+  return hashes && IndexChunks(indexes, *std::move(hashes), file.size) == file;
 }
 
 Result<> WriteContents(BlobSource& source, const FileRef& file, std::ostream& out) {
@@ -185,6 +219,9 @@ Result<> WriteExport(SavedRun& saved, ExportKind kind, ExportedTrail trail, std:
     manifest.trail = {};
   }
   const Bytes encoded = Encode(manifest);
+  if (const Result<Manifest> read = DecodeManifest(encoded); !read) {
+    return Fail(ErrorKind::kAbort, "no import could read run {}: {}", ToString(manifest.id), read.error().message);
+  }
   Header header{
       .version = FormatFor(manifest, encoded), .manifest_bytes = encoded.size(), .manifest_hash = HashBytes(encoded)};
   std::ranges::copy(kind == ExportKind::kWhole ? kMagic : kMagicInBackup, header.magic.begin());
@@ -203,37 +240,55 @@ Result<ExportFile> ExportFile::Open(const std::filesystem::path& path, CheckedFi
   Result<Fd> fd = Fd::Open(path, O_RDONLY | O_NONBLOCK);
   if (!fd) return Fail(ErrorKind::kBadInput, "{}; check the path", fd.error().message);
   ExportFile file;
-  file.fd_ = *std::move(fd);
-  if (apart.bytes > kMostCheckedBytes) apart = {};
-  file.apart_ = &apart;
-  if (const Result<> checked = file.Check(path.parent_path()); !checked) {
-    return Fail(ErrorKind::kBadInput, "cannot import {}: {}{}", path.native(), checked.error().message,
-                checked.error().code == ErrorCode::kOtherFormat ? "" : "; make it again with `tine export`");
-  }
-  return file;
+  const Result<> checked = [&]() -> Result<> {
+    TRY(file.Scan(*std::move(fd)));
+    if (file.kind_ == ExportKind::kInBackup) TRY(file.ScanApart(path.parent_path(), apart));
+    return file.CheckContents();
+  }();
+  if (checked) return file;
+  return Fail(ErrorKind::kBadInput, "cannot import {}: {}{}", path.native(), checked.error().message,
+              checked.error().code == ErrorCode::kOtherFormat ? "" : "; make it again with `tine export`");
 }
 
-Result<Manifest> ExportFile::ManifestIn(const std::filesystem::path& path) {
+Result<Manifest> ExportFile::CheckHashes(const std::filesystem::path& path) {
   ExportFile file;
-  file.fd_ = TRY(Fd::Open(path, O_RDONLY | O_NONBLOCK));
-  TRY(file.ReadManifest());
-  for (const FileRef& within : FilesWithin(file.manifest_, file.kind_)) file.position_ += within.size;
-  if (file.position_ != file.size_) return Fail(ErrorKind::kBadInput, "{} has the wrong size", path.native());
+  TRY(file.Scan(TRY(Fd::Open(path, O_RDONLY | O_NONBLOCK))));
   return std::move(file.manifest_);
 }
 
-Result<> ExportFile::Check(const std::filesystem::path& folder) {
+Result<Manifest> ExportFile::ReadBack(const std::filesystem::path& path, BlobSource& original) {
+  ExportFile file;
+  const Result<> checked = [&]() -> Result<> {
+    TRY(file.Scan(TRY(Fd::Open(path, O_RDONLY | O_NONBLOCK))));
+    if (file.kind_ == ExportKind::kInBackup) file.original_ = &original;
+    return file.CheckContents();
+  }();
+  if (checked) return std::move(file.manifest_);
+  return Fail(ErrorKind::kAbort, "{} was written, but could not be imported: {}; check its disk, and keep the run",
+              path.native(), checked.error().message);
+}
+
+Result<> ExportFile::Scan(Fd fd) {
+  fd_ = std::move(fd);
   TRY(ReadManifest());
-  TRY(CheckSense(manifest_));
   manifest_.acknowledged = false;
   manifest_.replicas.clear();
-  for (const FileRef& file : FilesWithin(manifest_, kind_)) TRY(ScanFile(file));
-  if (kind_ == ExportKind::kInBackup) {
-    for (const FileRef& file : FilesKeptApart(manifest_.spec)) TRY(ScanApart(file, folder));
+  for (const FileRef& file : FilesWithin(manifest_, kind_)) {
+    const std::uint64_t offset = TRY(Skip(file.size));
+    const std::vector<Hash> hashes = TRY(HashChunks(fd_, offset, file.size));
+    if (!TRY(AddChunks(file, hashes, {.offset = offset}))) {
+      return Fail(ErrorKind::kBadInput, "{} does not match its hash", NameOfFile(manifest_, file));
+    }
   }
   if (position_ != size_) return Fail(ErrorKind::kBadInput, "it has {} bytes too many", size_ - position_);
+  return {};
+}
+
+Result<> ExportFile::CheckContents() {
   TRY(CheckPackedFiles(manifest_.record, *this));
-  if (TRY(ReadSteps(manifest_.record, *this)).size() != manifest_.record.step_count) {
+  std::uint64_t steps = 0;
+  TRY(VisitSteps(manifest_.record, *this, [&](const Step& /*step*/) { ++steps; }));
+  if (steps != manifest_.record.step_count) {
     return Fail(ErrorKind::kBadInput, "its list of steps is not as long as its record says");
   }
   TRY(InputLog::Load(*this, manifest_.input_log));
@@ -261,41 +316,49 @@ Result<> ExportFile::ReadManifest() {
                 header.version, OwnRelease(), kOldestExportFormat, kExportFormat,
                 header.version > kExportFormat ? "a later" : "an earlier");
   }
-  const Bytes encoded = header.manifest_bytes <= kMostManifestBytes ? TRY(Take(header.manifest_bytes)) : Bytes();
+  const Bytes encoded = header.manifest_bytes <= kMostBytesReadAtOnce ? TRY(Take(header.manifest_bytes)) : Bytes();
   if (HashBytes(encoded) != header.manifest_hash) {
-    return Fail(ErrorKind::kBadInput, "the description of the run does not match its hash");
+    return Fail(ErrorKind::kBadInput, "the {} does not match its hash", kManifestName);
   }
-  manifest_ =
-      TRY(Decode<Manifest>(encoded, "description of the run", /*element_bytes=*/4 * encoded.size() + (64 << 20)));
+  manifest_ = TRY(DecodeManifest(encoded));
   return {};
 }
 
-Result<> ExportFile::ScanFile(const FileRef& file) {
-  std::vector<Hash> hashes;
-  for (std::uint64_t done = 0; done < file.size; done += kChunkBytes) {
-    const Extent extent{position_, std::min(kChunkBytes, file.size - done)};
-    hashes.push_back(HashBytes(TRY(Take(extent.size))));
-    chunks_.emplace(hashes.back(), extent);
+Result<> ExportFile::ScanApart(const std::filesystem::path& folder, CheckedFiles& checked) {
+  if (checked.memory_bytes > kMostCheckedMemoryBytes) checked = {};
+  for (const FileRef& file : FilesKeptApart(manifest_.spec)) {
+    const std::filesystem::path& path = apart_paths_.emplace_back(PathInBackup(folder, file));
+    const bool is_new = !checked.chunks.contains(file);
+    std::vector<Hash> hashes = is_new ? TRY(HashChunksApart(path, file)) : checked.chunks.at(file);
+    if (!TRY(AddChunks(file, hashes, {.apart = static_cast<std::uint32_t>(apart_paths_.size())}))) {
+      return Fail(ErrorKind::kBadInput, "{}, in {}, does not match its hash", NameOfFile(manifest_, file),
+                  path.native());
+    }
+    if (!is_new) continue;
+    checked.memory_bytes += kMemoryBytesPerCheckedFile + hashes.size() * sizeof(Hash);
+    checked.chunks.emplace(file, std::move(hashes));
   }
-  if (TRY(IndexChunks(indexes_, std::move(hashes), file.size)) == file) return {};
-  return Fail(ErrorKind::kBadInput, "{} does not match its hash", NameOfFile(manifest_, file));
+  return {};
 }
 
-Result<> ExportFile::ScanApart(const FileRef& file, const std::filesystem::path& folder) {
-  if (apart_->refs.contains(file)) return {};
-  const std::filesystem::path path = PathInBackup(folder, file);
-  if (TRY(apart_->blobs.Add(path)) != file) {
-    return Fail(ErrorKind::kBadInput, "{}, in {}, does not match its hash", NameOfFile(manifest_, file), path.native());
+Result<bool> ExportFile::AddChunks(const FileRef& file, const std::vector<Hash>& hashes, Extent first) {
+  for (std::uint64_t done = 0; const Hash& hash : hashes) {
+    const auto size = static_cast<std::uint32_t>(std::min(kChunkBytes, file.size - done));
+    chunks_.emplace(hash, Extent{first.offset + done, size, first.apart});
+    done += size;
   }
-  apart_->refs.insert(file);
-  apart_->bytes += file.size;
-  return {};
+  return hashes.size() == file.chunk_count() && TRY(IndexChunks(indexes_, hashes, file.size)) == file;
+}
+
+Result<std::uint64_t> ExportFile::Skip(std::uint64_t size) {
+  if (size > size_ - position_) return Fail(ErrorKind::kBadInput, "it is cut short, after {} bytes", size_);
+  return std::exchange(position_, position_ + size);
 }
 
 Result<Bytes> ExportFile::Take(std::uint64_t size) {
-  if (size > size_ - position_) return Fail(ErrorKind::kBadInput, "it is cut short, after {} bytes", size_);
+  const std::uint64_t offset = TRY(Skip(size));
   Bytes bytes(size);
-  TRY(fd_.ReadAt(std::exchange(position_, position_ + size), bytes));
+  TRY(fd_.ReadAt(offset, bytes));
   return bytes;
 }
 
@@ -303,10 +366,13 @@ Result<Blob> ExportFile::Get(const Ref& ref) {
   const auto chunk = chunks_.find(ref.hash);
   if (chunk == chunks_.end()) {
     const Result<Blob> index = indexes_.Get(ref);
-    return index || kind_ == ExportKind::kWhole ? index : apart_->blobs.Get(ref);
+    return index || original_ == nullptr ? index : original_->Get(ref);
   }
-  Bytes bytes(chunk->second.size);
-  if (!fd_.ReadAt(chunk->second.offset, bytes) || HashBytes(bytes) != ref.hash) {
+  const auto [offset, size, apart] = chunk->second;
+  const Result<Fd> other = apart == 0 ? Fd() : Fd::Open(apart_paths_[apart - 1], O_RDONLY | O_NONBLOCK);
+  if (!other) return Fail(ErrorKind::kBadInput, "{}; try again", other.error().message);
+  Bytes bytes(size);
+  if (!(apart == 0 ? fd_ : *other).ReadAt(offset, bytes) || HashBytes(bytes) != ref.hash) {
     return Fail(ErrorKind::kBadInput, "the file changed while it was being imported; try again when it is complete");
   }
   return Blob(std::move(bytes));
