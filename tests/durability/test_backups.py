@@ -3,9 +3,13 @@
 import json
 import random
 import shutil
+import subprocess
+import sys
 
 import pytest
 
+from bounds.test_limits import MEASURE
+from harness.build import TINE
 from harness.command import Tine
 from harness.listed import write_list
 from harness.users import add_user
@@ -87,3 +91,80 @@ def test_damage_to_a_backup_costs_only_its_runs_and_is_mended_by_the_next_export
         tine.check("export", "--all", backup)
         assert set(elsewhere.check("import", backup).split()) == {*runs, with_input}
         elsewhere.check("replay", with_input)
+
+
+def flip_a_bit(file):
+    data = bytearray(file.read_bytes())
+    data[-1] ^= 1
+    file.write_bytes(data)
+
+
+@pytest.mark.parametrize("victim", [f"files/*-{INPUT_BYTES}", "*.tine"])
+def test_the_next_export_mends_a_wrong_bit_and_builds_no_run_on_it(tine, job, tmp_path, victim):
+    backup = tmp_path / "backup"
+    runs = {tine.run(*job, "--", "before").result["run"]}
+    tine.check("export", "--all", backup)
+    flip_a_bit(*backup.glob(victim))
+    runs.add(tine.run(*job, "--", "after").result["run"])
+    tine.check("export", "--all", backup)
+    with Tine(tmp_path / "elsewhere") as elsewhere:
+        assert set(elsewhere.check("import", backup).split()) == runs
+
+
+def test_an_export_fails_for_damage_to_a_run_that_only_the_backup_has(tine, job, tmp_path):
+    backup = tmp_path / "backup"
+    gone = tine.run(*job, "--", "gone").result["run"]
+    tine.check("export", "--all", backup)
+    tine.check("rm", gone)
+    flip_a_bit(*backup.glob(f"files/*-{INPUT_BYTES}"))
+    later = tine.run(job[-1], "--", "later").result["run"]
+    outcome = tine("export", "--all", backup)
+    assert outcome.code == 4 and f"{gone}.tine cannot be restored" in outcome.stderr and (backup / f"{later}.tine").exists(), outcome
+    (backup / f"{gone}.tine").unlink()
+    tine.check("export", "--all", backup)
+
+
+def test_a_folder_that_was_made_beforehand_is_closed_to_other_accounts(tine, job, tmp_path):
+    (backup := tmp_path / "backup").mkdir()
+    backup.chmod(0o755)
+    tine.run(job[-1], "--", "private")
+    tine.check("export", "--all", backup)
+    assert backup.stat().st_mode & 0o077 == 0
+
+
+def test_an_import_needs_neither_a_descriptor_nor_a_chunk_of_memory_for_each_input(tine, start_cluster, job, tmp_path):
+    count = 1200
+    (images := tmp_path / "images").mkdir()
+    for i in range(count):
+        (images / str(i)).write_bytes(bytes(126 << 10) + random.randbytes(1 << 10))
+    run = tine.run("--input", f"images={images}", job[-1], "--", "images").result["run"]
+    tine.check("export", "--all", tmp_path / "backup")
+    cluster = start_cluster(1, "--slots", 1)
+    limited = ["sh", "-c", 'ulimit -n 128 && exec "$0" import "$1"', TINE, tmp_path / "backup"]
+    done = subprocess.run([sys.executable, "-c", MEASURE, *limited], env=cluster.env, capture_output=True, text=True)
+    code, peak_kib = map(int, done.stdout.split())
+    assert (code, done.stderr.split()) == (0, [run]), done
+    assert peak_kib < 63 * count  # Less than the files' last chunks.
+
+
+MANY_FILES = r"""
+#include <tine/tine.h>
+#include <string>
+int main() {
+  std::string folder;
+  for (char name = 'a'; name < 'a' + 16; ++name) folder += std::string(250, name) + "/";
+  tine::parallel_for(68, [&](std::size_t task) {
+    for (int i = 0; i < 1000; ++i) tine::output(folder + std::to_string(1000 * task + i), {});
+  });
+}
+"""
+
+
+def test_a_run_whose_list_of_outputs_passes_256_mib_is_restored(tine, compile_program, tmp_path):
+    tine.check("run", "--slots", 1, "--memory", "6G", compile_program(MANY_FILES), timeout_s=600)
+    tine.check("export", "--all", tmp_path / "backup", timeout_s=600)
+    (export,) = tmp_path.glob("backup/*.tine")
+    assert export.stat().st_size > 256 << 20
+    with Tine(tmp_path / "elsewhere") as elsewhere:
+        assert elsewhere.check("import", export, timeout_s=600).split() == [export.stem]
+    export.unlink()
