@@ -6,5 +6,5 @@ tine_library(catalog
 tine_test(catalog
   SOURCES acknowledgement_test.cc audience_test.cc census_test.cc holdings_test.cc job_parts_test.cc lead_queue_test.cc log_test.cc
           pack_ledger_test.cc placement_test.cc presence_test.cc proofs_test.cc proposal_test.cc repair_queue_test.cc results_index_test.cc run_table_test.cc
-          known_blobs_test.cc shard_index_test.cc upkeep_test.cc usage_test.cc verification_test.cc
+          full_disks_test.cc known_blobs_test.cc shard_index_test.cc upkeep_test.cc usage_test.cc verification_test.cc
   LINKS tine_etcd tine_simulation)

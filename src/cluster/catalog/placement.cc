@@ -1,6 +1,80 @@
 #include "cluster/catalog/placement.h"
 
 namespace tine {
+namespace {
+
+bool HasRefused(NodeId node, const Failures& failures) {
+  const auto found = failures.find(node);
+  return found != failures.end() && found->second.kind == ErrorKind::kAbort;
+}
+
+// How many racks have an active node that `counts`, up to copies(). A node without a rack is one by itself.
+std::size_t CountRacks(const ClusterView& view, const auto& counts) {
+  std::vector<NodeId> firsts;
+  for (std::uint32_t id = 0; id < view.hosts.size() && firsts.size() < view.copies(); ++id) {
+    const NodeId node{id};
+    const bool is_new = std::ranges::none_of(firsts, [&](NodeId other) { return view.ShareRack(other, node); });
+    if (is_new && !view.inactive.contains(node) && counts(node)) firsts.push_back(node);
+  }
+  return firsts.size();
+}
+
+// A set of holders as it grows.
+class Choice {
+ public:
+  struct Rule {
+    bool willing = true;
+    std::size_t most_sharing = 0;  // How many of the set may be in the rack of an earlier one.
+    bool hosts_apart = false;
+  };
+
+  Choice(const ClusterView& view, const Failures& failures, std::vector<Member> chosen = {})
+      : view_(view), failures_(failures), chosen_(std::move(chosen)) {}
+
+  bool is_complete() const { return chosen_.size() >= view_.copies(); }
+  std::vector<Member> Take() && { return std::move(chosen_); }
+
+  // What `most_sharing` must be, for want of racks that are up.
+  std::size_t CountMissingRacks() const {
+    const auto is_up = [&](NodeId node) {
+      return view_.live.contains(node) &&
+             (HasRefused(node, failures_) || (!failures_.contains(node) && !view_.silent.contains(node)));
+    };
+    return view_.copies() - CountRacks(view_, is_up);
+  }
+
+  void AddIfUsable(NodeId node) {
+    if (is_complete() || failures_.contains(node) || !view_.live.contains(node)) return;
+    if (std::ranges::count(chosen_, node, &Member::node) == 0) chosen_.push_back({node, view_.live.at(node)});
+  }
+
+  void AddFrom(std::span<const NodeId> nodes, Rule rule) {
+    for (const NodeId node : nodes) {
+      if (is_complete()) return;
+      if (view_.inactive.contains(node) || view_.IsWilling(node) != rule.willing) continue;
+      if (SharesRack(node, chosen_) && CountSharing() >= rule.most_sharing) continue;
+      const auto shares_host = [&](const Member& other) { return view_.ShareHost(other.node, node); };
+      if (!rule.hosts_apart || std::ranges::none_of(chosen_, shares_host)) AddIfUsable(node);
+    }
+  }
+
+ private:
+  bool SharesRack(NodeId node, std::span<const Member> others) const {
+    return std::ranges::any_of(others, [&](const Member& other) { return view_.ShareRack(other.node, node); });
+  }
+
+  std::size_t CountSharing() const {
+    std::size_t count = 0;
+    for (std::size_t i = 1; i < chosen_.size(); ++i) count += SharesRack(chosen_[i].node, std::span(chosen_).first(i));
+    return count;
+  }
+
+  const ClusterView& view_;
+  const Failures& failures_;
+  std::vector<Member> chosen_;
+};
+
+}  // namespace
 
 std::vector<NodeId> NodesOf(std::span<const Member> members) {
   std::vector<NodeId> nodes;
@@ -37,33 +111,31 @@ std::vector<NodeId> ClusterView::LiveFirst(std::vector<NodeId> nodes, std::span<
 
 std::vector<Member> Place(const ClusterView& view, PlacementKey key, std::span<const Member> current,
                           const Failures& failures) {
-  struct Apart {
-    bool racks = false;
-    bool hosts = false;
-  };
-  std::vector<Member> chosen;
+  Choice choice(view, failures);
   for (const bool willing : {true, false}) {
-    const auto choose_from = [&](std::span<const NodeId> nodes, Apart apart) {
-      for (const NodeId node : nodes) {
-        if (chosen.size() == view.copies()) return;
-        if (failures.contains(node) || !view.live.contains(node) || view.IsWilling(node) != willing) continue;
-        const auto clashes = [&](NodeId other) {
-          return other == node || (apart.racks && view.ShareRack(other, node)) ||
-                 (apart.hosts && view.ShareHost(other, node));
-        };
-        if (std::ranges::none_of(chosen, clashes, &Member::node)) chosen.push_back({node, view.live.at(node)});
-      }
-    };
-    choose_from(NodesOf(current), {.racks = true});
-    if (chosen.size() == view.copies()) break;
+    choice.AddFrom(NodesOf(current), {willing});
+    if (choice.is_complete()) break;
     const std::vector<NodeId> ranked = Rank(PlacementGroupOf(key), view.LiveNodes());
-    choose_from(ranked, {.racks = true, .hosts = true});
-    choose_from(ranked, {.racks = true});
-    choose_from(NodesOf(current), {});
-    choose_from(ranked, {.hosts = true});
-    choose_from(ranked, {});
+    for (const std::size_t most_sharing : {std::size_t{0}, choice.CountMissingRacks()}) {
+      choice.AddFrom(NodesOf(current), {willing, most_sharing});
+      choice.AddFrom(ranked, {willing, most_sharing, /*hosts_apart=*/true});
+      choice.AddFrom(ranked, {willing, most_sharing});
+    }
   }
-  return chosen;
+  return std::move(choice).Take();
+}
+
+std::vector<Member> TopUp(const ClusterView& view, PlacementKey key, std::vector<Member> chosen,
+                          std::span<const Member> current, const Failures& failures) {
+  Choice choice(view, failures, std::move(chosen));
+  for (const Member& holder : current) choice.AddIfUsable(holder.node);
+  if (choice.is_complete()) return std::move(choice).Take();
+  const std::vector<NodeId> ranked = Rank(PlacementGroupOf(key), view.LiveNodes());
+  const std::size_t most_sharing = std::max<std::size_t>(choice.CountMissingRacks(), 1);
+  for (const bool willing : {true, false}) {
+    for (const bool hosts_apart : {true, false}) choice.AddFrom(ranked, {willing, most_sharing, hosts_apart});
+  }
+  return std::move(choice).Take();
 }
 
 bool CouldUseAnotherRack(std::span<const Member> holders, const ClusterView& view) {
@@ -87,6 +159,12 @@ Error ExplainShortage(const ClusterView& view, const Failures& failures) {
   std::size_t usable = view.hosts.size() - view.inactive.size();
   for (const auto& [node, error] : failures) {
     if (error.kind == ErrorKind::kAbort && --usable < view.copies()) return error;
+  }
+  const auto may_have_room = [&](NodeId node) { return !HasRefused(node, failures); };
+  if (CountRacks(view, may_have_room) < CountRacks(view, [](NodeId /*node*/) { return true; })) {
+    Error refusal = std::ranges::find_if_not(failures, may_have_room, &Failures::value_type::first)->second;
+    refusal.message.insert(0, "too few racks have room for a copy: ");
+    return refusal;
   }
   const std::string cause = failures.empty() ? "" : ": " + failures.begin()->second.message;
   return {ErrorKind::kUnavailable, fmt::format("fewer than {} nodes can take a copy{}", view.copies(), cause)};

@@ -39,7 +39,7 @@ struct ClusterView {
   etcd::LiveNodes live;              // Without those that are registered but have failed: see health/verdict.h.
   std::set<NodeId> silent;           // To this node. They are chosen only for want of others.
   std::set<NodeId> slow;             // By the cluster's verdict. Likewise.
-  std::set<NodeId> inactive;         // Those that are being drained, of which the same is true; or have been removed.
+  std::set<NodeId> inactive;         // Those that are being drained, or have been removed. They are given no copy.
   std::set<NodeId> removed;
   std::set<NodeId> failed;  // Registered, but not live.
 
@@ -69,10 +69,16 @@ inline PlacementKey KeyOf(const FileRef& file) { return PlacementGroupOf(Placeme
 // The nodes that did not take a copy, and why. kAbort means that the node answered, and its disk refused.
 using Failures = std::map<NodeId, Error>;
 
-// Up to copies() live nodes that have not failed: those of `current`, and then the best ranked, on different hosts
-// where there are enough. But one of `current` that shares a rack with another gives way to a node of a third rack.
+// Up to copies() live and active nodes that have not failed: those of `current`, and then the best ranked, on different
+// hosts where there are enough. They share racks only as far as too few racks are up. A rack whose disks refuse is up
+// all the same, so then this gives too few.
 std::vector<Member> Place(const ClusterView& view, PlacementKey key, std::span<const Member> current = {},
                           const Failures& failures = {});
+
+// For what cannot wait until Place gives enough, and is acknowledged by none of this. Adds to `chosen` any of `current`
+// that is live and has not failed, and then active nodes, as long as those do not put all three copies in one rack.
+std::vector<Member> TopUp(const ClusterView& view, PlacementKey key, std::vector<Member> chosen,
+                          std::span<const Member> current, const Failures& failures);
 
 // Whether two of them share a rack, while some willing node is in one that has none.
 bool CouldUseAnotherRack(std::span<const Member> holders, const ClusterView& view);

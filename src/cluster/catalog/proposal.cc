@@ -166,16 +166,24 @@ std::vector<Member> Proposal::HoldersInRepair(std::size_t part, const ClusterVie
     std::vector<Member> others = Place(view, key, preferred, declined_);
     if (IsAsGood(others, holders, view)) holders = std::move(others);
   }
+  const auto is_unplaced = [&](const Member& one) { return std::ranges::count(holders, one.node, &Member::node) == 0; };
+  // One that could not save the entry, its disk being full, still has its copy. Whoever is left out lets go of theirs.
+  const auto has_failed = [&](const Member& one) { return failures_.contains(one.node); };
+  std::ranges::copy_if(before, std::back_inserter(holders),
+                       [&](const Member& one) { return has_failed(one) && view.live.contains(one.node); });
+  holders = TopUp(view, key, std::move(holders), before, failures_);
+  std::erase_if(holders, has_failed);
   // Not view.copies(), which is too few if this node's configuration is from before the cluster grew. And of a run
   // that was put back, any of the many places to look may be the one that has it.
   const std::size_t wanted = holders.size() < view.copies() ? std::max(kCopies, before.size()) : kCopies;
-  // One that could not save the entry, its disk being full, still has its copy. Whoever is left out lets go of theirs.
   std::vector<Member> stayers;
   for (const NodeId node : view.LiveFirst(NodesOf(before)))
     stayers.push_back(*std::ranges::find(before, node, &Member::node));
-  std::ranges::stable_partition(stayers, [&](const Member& one) { return view.IsLive(one); });
+  std::ranges::stable_sort(stayers, std::greater(), [&](const Member& one) {
+    const auto is_neighbour = [&](const Member& other) { return view.ShareRack(one.node, other.node); };
+    return std::tuple(view.IsLive(one), view.live.contains(one.node), std::ranges::none_of(holders, is_neighbour));
+  });
   // With room for all, their order stays, so that a repair that can do nothing writes nothing.
-  const auto is_unplaced = [&](const Member& one) { return std::ranges::count(holders, one.node, &Member::node) == 0; };
   if (holders.size() + std::ranges::count_if(before, is_unplaced) <= wanted) stayers = before;
   for (const Member& stayer : stayers) {
     if (is_unplaced(stayer) && holders.size() < wanted) holders.push_back(stayer);
@@ -185,9 +193,10 @@ std::vector<Member> Proposal::HoldersInRepair(std::size_t part, const ClusterVie
 
 Result<std::vector<Member>> Proposal::HoldersOf(std::size_t part, const ClusterView& view) const {
   if (before_repair_) return HoldersInRepair(part, view);
-  std::vector<Member> holders =
-      Place(view, KeyOfPart(entry_, entry_.parts[part]), entry_.parts[part].holders, failures_);
+  const PlacementKey key = KeyOfPart(entry_, entry_.parts[part]);
+  std::vector<Member> holders = Place(view, key, entry_.parts[part].holders, failures_);
   const bool makes_do = IsFinished(entry_.status) && !IsAnswer(entry_.status);
+  if (makes_do) holders = TopUp(view, key, std::move(holders), entry_.parts[part].holders, failures_);
   if (holders.size() < (makes_do ? 1 : view.copies())) return std::unexpected(ExplainShortage(view, failures_));
   return holders;
 }

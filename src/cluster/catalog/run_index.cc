@@ -196,7 +196,7 @@ RunIndex::Backlog RunIndex::FindNeedy(const ClusterView& view, const std::set<No
 }
 
 std::uint64_t RunIndex::CountShort(const ClusterView& view) const {
-  return RunsWith([&](const Holders& holders) { return CopiesOf(holders, view).proven < view.copies(); }).size();
+  return RunsWith([&](const Holders& holders) { return IsShortOfCopies(holders, view); }).size();
 }
 
 std::vector<RunId> RunIndex::FindDue(const Retention& retention, std::chrono::milliseconds now) const {

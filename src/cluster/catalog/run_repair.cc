@@ -6,7 +6,7 @@
 namespace tine {
 namespace {
 
-// Each choice replaces a node that failed or declined. Without a limit, a run would try every full disk in the cluster.
+// Besides one for each node that fails or declines: the next attempt would only ask the same nodes again.
 constexpr unsigned kMostChoices = 12;
 // It may take two nodes to show that a part must be left. Any number of parts may be, and the rest are still repaired.
 constexpr unsigned kChoicesPerLeftPart = 2;
@@ -38,6 +38,12 @@ std::vector<Member> HoldersSoFar(const Part& before, const Part& proposed, NodeI
   return holders;
 }
 
+// Whether `after` gives the node a part that it does not hold.
+bool Gains(NodeId node, const RunEntry& before, const RunEntry& after) {
+  return !std::ranges::equal(before.parts, after.parts,
+                             [&](const Part& old, const Part& now) { return Lists(old, node) || !Lists(now, node); });
+}
+
 }  // namespace
 
 RunRepair::RunRepair(StoredEntry before)
@@ -54,9 +60,13 @@ void RunRepair::Step(const ClusterView& view) {
     if (CopiesOf(proposal_.entry().parts[i], view).proven == 0) missing_parts_.push_back(i);
   }
   wanted_.clear();
-  if (!secured_ && choices_ <= kMostChoices + kChoicesPerLeftPart * proposal_.left_parts().size()) {
+  if (!secured_ && choices_ <= kMostChoices + refusals_ + kChoicesPerLeftPart * proposal_.left_parts().size()) {
     const auto& ask = std::get<Proposal::AskToKeep>(*step);
-    wanted_.insert(ask.nodes.begin(), ask.nodes.end());
+    // In a long search for room, the other holders would each save an entry for every disk that is tried.
+    for (const NodeId node : ask.nodes) {
+      if (choices_ > kMostChoices && Gains(node, before_.entry, proposal_.entry())) wanted_.insert(node);
+    }
+    if (wanted_.empty()) wanted_.insert(ask.nodes.begin(), ask.nodes.end());
     credited_ = ask.credited;
   }
 }
@@ -82,9 +92,11 @@ void RunRepair::OnReply(NodeId node, const MendRuns::Outcome& outcome) {
     // What it kept for an earlier choice may be another share, and its copy of the entry names the wrong holders.
     if (asked.mapped() == choices_) proposal_.OnAnswer(node, {});
   } else if (std::holds_alternative<MendRuns::Declined>(outcome)) {
+    ++refusals_;
     proposal_.OnDeclined(node);
   } else if (const Error* error = std::get_if<Error>(&outcome)) {
     trouble_ = error->message;
+    ++refusals_;
     proposal_.OnFailure(node, *error);
   } else {
     const auto& [part, cause] = std::get<MendRuns::Unobtainable>(outcome);

@@ -41,6 +41,7 @@ class RunRepair {
   std::set<NodeId> wanted_;
   std::vector<Member> credited_;      // Their incarnations.
   unsigned choices_ = 0;              // How often the holders have been chosen anew.
+  unsigned refusals_ = 0;             // How often a node has failed or declined, which each does about once.
   std::map<NodeId, unsigned> asked_;  // Those that have yet to reply, each with the choice that it was sent.
   bool secured_ = false;
   bool file_lost_ = false;

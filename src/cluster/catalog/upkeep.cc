@@ -39,8 +39,11 @@ Copies CopiesOf(std::span<const Member> holders, const ClusterView& view) {
 
 bool IsShortOfCopies(const RunEntry& entry, const ClusterView& view) {
   if (entry.Holders().empty()) return false;  // All of it has been given up.
-  return std::ranges::any_of(entry.parts,
-                             [&](const Part& part) { return CopiesOf(part, view).proven < view.copies(); });
+  return std::ranges::any_of(entry.parts, [&](const Part& part) { return IsShortOfCopies(part.holders, view); });
+}
+
+bool IsShortOfCopies(std::span<const Member> holders, const ClusterView& view) {
+  return CopiesOf(holders, view).proven < view.copies() || CouldUseAnotherRack(holders, view);
 }
 
 std::vector<NodeId> LikelyHolders(const ClusterView& view, RunId run) {
@@ -113,7 +116,11 @@ bool NeedsRepair(std::span<const Member> holders, const ClusterView& view, const
   const auto could_take_it = [&](const auto& live) {
     return !view.inactive.contains(live.first) && std::ranges::count(holders, live.first, &Member::node) == 0;
   };
-  const auto stays_slow = [&](NodeId node) { return lost.contains(node) && view.slow.contains(node); };
+  const auto stays_slow = [&](NodeId node) {
+    // It may be the only one in its rack.
+    return lost.contains(node) && view.slow.contains(node) &&
+           std::ranges::count(Place(view, PlacementKey(), holders), node, &Member::node) == 0;
+  };
   const auto would_be_better = [&](const auto& live) { return could_take_it(live) && view.IsWilling(live.first); };
   if (std::ranges::any_of(holders, stays_slow, &Member::node) && std::ranges::any_of(view.live, would_be_better))
     return true;

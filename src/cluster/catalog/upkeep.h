@@ -46,8 +46,10 @@ struct Copies {
 };
 Copies CopiesOf(std::span<const Member> holders, const ClusterView& view);
 inline Copies CopiesOf(const Part& part, const ClusterView& view) { return CopiesOf(part.holders, view); }
-// Whether some part has fewer proven copies on live nodes than it should, whether or not repair can help.
+// Whether some part has fewer proven copies on live nodes than it should, or has them in fewer racks, whether or not
+// repair can help.
 bool IsShortOfCopies(const RunEntry& entry, const ClusterView& view);
+bool IsShortOfCopies(std::span<const Member> holders, const ClusterView& view);
 
 // Whom to tell of a run whose holders are not known. Its results are on the best ranked nodes that were alive at the
 // time. Others find out at their next full review.

@@ -3,7 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/catalog/job_parts.h"
+#include "cluster/catalog/transfer.h"
 #include "cluster/node/pull.h"
+#include "cluster/node/room.h"
 
 namespace tine {
 namespace {
@@ -75,6 +77,7 @@ class Mending {
   MendRuns::Reply Run() {
     for (int round = 0; TakeStock() && round < kFetchingRounds; ++round) {
       DeclineTheBulky();
+      for (auto& [run, refusal] : TakeOutWhatCannotFit(open_)) outcomes_[run] = std::move(refusal);
       FetchLacking();
     }
     CloseIf([&](std::size_t /*run*/, const Holdings::Stock& stock) -> std::optional<MendRuns::Outcome> {
@@ -143,6 +146,22 @@ class Mending {
 
   using Stocks = std::map<std::size_t, Holdings::Stock>;  // By their places in `runs_`.
 
+  // Part of a copy is of no use, and would take the room of jobs that fit. Returns why, for each.
+  std::map<std::size_t, Error> TakeOutWhatCannotFit(Stocks& stocks) {
+    const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
+    RoomBudget room(self_, catalog_.vault);
+    std::map<std::size_t, Error> refusals;
+    for (const auto& [run, stock] : stocks) {
+      if (stock.lacking.empty()) continue;
+      std::vector<NodeId> sources = view->LiveFirst(runs_[run].sources, runs_[run].entry.Holders());
+      std::erase_if(sources, [&](NodeId node) { return node == self_ || !view->live.contains(node); });
+      RemoteBlobs indexes(errand_, std::move(sources), &catalog_.vault);
+      if (const Result<> fits = room.Take(stock.lacking, indexes); !fits) refusals.emplace(run, fits.error());
+    }
+    for (const auto& [run, refusal] : refusals) stocks.erase(run);
+    return refusals;
+  }
+
   // Asks only those of their sources that `may_ask` allows. Returns how it went for each file that they lack.
   Result<std::map<FileRef, Result<>>> Fetch(const Stocks& stocks, const std::function<bool(NodeId)>& may_ask) {
     const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
@@ -195,7 +214,10 @@ class Mending {
         if (taken) left[run] = *std::move(taken);
       }
       const std::size_t fetched_before = fetched_files_;
-      if (left.empty() || round == kFetchingRounds || !Fetch(left, answers) || fetched_files_ == fetched_before) break;
+      if (left.empty() || round == kFetchingRounds) break;
+      Stocks fitting = left;
+      TakeOutWhatCannotFit(fitting);
+      if (!Fetch(fitting, answers) || fetched_files_ == fetched_before) break;
     }
     for (const auto& [run, stock] : left) {
       const std::set<FileRef> lacking(stock.lacking.begin(), stock.lacking.end());

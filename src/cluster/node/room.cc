@@ -11,6 +11,17 @@ using FindLacking = std::function<Result<std::vector<Hash>>(std::vector<Hash>)>;
 
 std::uint64_t WithIndex(std::uint64_t bytes) { return bytes + bytes / 256 + kSmallBytes; }
 
+bool MayFit(std::uint64_t bytes, std::uint64_t free_bytes) {
+  return bytes <= kSmallBytes || free_bytes >= WithIndex(bytes);
+}
+
+Error TooFullFor(std::uint64_t bytes, NodeId node, std::uint64_t free_bytes) {
+  return {ErrorKind::kAbort,
+          fmt::format("{} cannot save: the disk is full, with {} MiB left where {} are needed; free some "
+                      "space, or remove runs with `tine rm` and `tine bin purge`",
+                      ToString(node), free_bytes >> 20, (WithIndex(bytes) >> 20) + 1)};
+}
+
 // Each blob that is there already, or came earlier, spares at most a chunk. One file's hashes are in memory at a time.
 Result<std::uint64_t> LackingBytes(const std::vector<FileRef>& files, BlobSource& source,
                                    const FindLacking& find_lacking) {
@@ -78,12 +89,8 @@ Failures FindNodesWithoutRoom(Courier& courier, const ClusterView& view, Placeme
         return courier.Ask(nodes[i], OfferBlobs{std::move(hashes)});
       };
       const std::uint64_t bytes = LackingBytes(files, source, find_lacking).value_or(0);
-      if (bytes <= kSmallBytes || *rooms[i] >= WithIndex(bytes)) continue;
-      failures[nodes[i]] = {
-          ErrorKind::kAbort,
-          fmt::format("{} cannot save: the disk is full, with {} MiB left where {} are needed; free some "
-                      "space, or remove runs with `tine rm` and `tine bin purge`",
-                      ToString(nodes[i]), *rooms[i] >> 20, (WithIndex(bytes) >> 20) + 1)};
+      if (MayFit(bytes, *rooms[i])) continue;
+      failures[nodes[i]] = TooFullFor(bytes, nodes[i], *rooms[i]);
     }
   }
   // Only a job that must wait is worth what those nodes then give up.
@@ -95,6 +102,23 @@ Failures FindNodesWithoutRoom(Courier& courier, const ClusterView& view, Placeme
 
 Result<std::uint64_t> LeastBytesOf(const std::vector<FileRef>& files, BlobSource& source) {
   return LackingBytes(files, source, [](std::vector<Hash> hashes) { return hashes; });
+}
+
+Result<> RoomBudget::Take(std::span<const FileRef> files, BlobSource& source) {
+  std::vector<FileRef> fresh;
+  std::uint64_t bytes = 0;
+  for (const FileRef& file : files) {
+    if (!taken_.contains(file)) bytes += fresh.emplace_back(file).size;
+  }
+  const auto find_lacking = [&](std::vector<Hash> hashes) {
+    std::erase_if(hashes, [&](const Hash& hash) { return vault_.Contains(hash).value_or(true); });
+    return hashes;
+  };
+  if (!MayFit(bytes, left_bytes_)) bytes = LackingBytes(fresh, source, find_lacking).value_or(0);
+  if (!MayFit(bytes, left_bytes_)) return std::unexpected(TooFullFor(bytes, self_, left_bytes_));
+  left_bytes_ -= std::min(left_bytes_, bytes);
+  taken_.insert(fresh.begin(), fresh.end());
+  return {};
 }
 
 Result<Hash> TrialSink::Put(ByteView bytes) {

@@ -28,6 +28,22 @@ Failures FindNodesWithoutRoom(Courier& courier, const ClusterView& view, Placeme
 // The least that `files` would take on an empty disk, where a chunk that they repeat is stored once.
 Result<std::uint64_t> LeastBytesOf(const std::vector<FileRef>& files, BlobSource& source);
 
+// A vault's free room, as it is given out to files that are about to be fetched.
+class RoomBudget {
+ public:
+  RoomBudget(NodeId self, Vault& vault) : self_(self), vault_(vault), left_bytes_(vault.FreeBytes()) {}
+
+  // For all of them; or kAbort, and for none. `source` is asked for their indexes only if room is short.
+  // It is only a forecast, and in doubt there is room.
+  Result<> Take(std::span<const FileRef> files, BlobSource& source);
+
+ private:
+  const NodeId self_;
+  Vault& vault_;
+  std::uint64_t left_bytes_;
+  std::set<FileRef> taken_;
+};
+
 // Keeps nothing, and works out what room the same puts would need in `vault`.
 class TrialSink : public BlobSink {
  public:
