@@ -91,6 +91,7 @@ void Leads::Refuse(const StoredEntry& stored) {
       if (entry.status != RunStatus::kQueued) return false;
       entry.EndWithoutResults(RunStatus::kRefused,
                               fmt::format("{} has too many runs waiting; submit it again later", entry.spec.user));
+      entry.end_time = WallClock();
       return true;
     });
   });

@@ -460,7 +460,9 @@ Result<Done> UserService::Serve(const User& user, StopRun request) {
     }
     if (entry.stage != RunStage::kOpen) return request.remove;
     entry.cancelled = true;
-    if (entry.status == RunStatus::kQueued) entry.EndWithoutResults(RunStatus::kAborted, "cancelled");
+    if (entry.status != RunStatus::kQueued) return true;
+    entry.EndWithoutResults(RunStatus::kAborted, "cancelled");
+    entry.end_time = WallClock();
     return true;
   }));
   catalog_.TellLeadOf(after);

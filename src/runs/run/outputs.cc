@@ -64,6 +64,20 @@ void PackedFiles::Add(const Pack& pack, std::span<const FileRef> files) {
   packs.push_back(pack);
 }
 
+void PackedFiles::ForgetWhatMustNotExpire(const TaskResult& root) {
+  std::set<TaskId> failed;
+  if (root.outcome != Outcome::kOk || root.exit_code != 0) failed.insert(TaskId::Root());
+  for (const Step& step : root.transcript.steps) {
+    if (step.failure) failed.insert(step.task.Name());
+  }
+  if (failed.empty()) return;
+  for (const auto& [name, file] : root.files) {
+    const auto found = pack_of.find(file.contents);
+    if (found == pack_of.end() || !IsOfPassedTasks(packs[found->second].group)) continue;
+    if (!file.maker.empty() && failed.contains(file.maker.Name())) pack_of.erase(found);
+  }
+}
+
 Result<> CopyOutput(const OutputFile& file, BlobSource& source, BlobSink& sink) {
   FileWriter writer(sink);
   TRY(FileReader(source, file.contents, file.maker).ForEachChunk([&](ByteView chunk) { return writer.Append(chunk); }));

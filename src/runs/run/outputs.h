@@ -20,6 +20,8 @@ struct PackedFiles {
   std::set<FileRef> unpacked;  // Saved already, as they are.
 
   void Add(const Pack& pack, std::span<const FileRef> files);
+  // Forgets each file of a task that failed, if its bytes are only in the pack of one that passed, which may be let go.
+  void ForgetWhatMustNotExpire(const TaskResult& root);
   bool Has(const FileRef& file) const { return file.size == 0 || pack_of.contains(file) || unpacked.contains(file); }
 };
 

@@ -49,6 +49,7 @@ Result<RunRecord> RecordBuilder::ForAnswer(const TaskResult& root, BlobSource& b
     record.cause = TRY(FindCause(record.reason, root.transcript, source));
   }
 
+  packed.ForgetWhatMustNotExpire(root);
   TRY(SaveOutputs(root.files, std::move(packed), source, sink, record));
 
   record.output_hash = OutputHashOf(record);

@@ -80,8 +80,7 @@ class Change {
 
   Result<> Retain() {
     const auto seconds = [](double days) { return std::chrono::ceil<std::chrono::seconds>(Days(days)); };
-    const RetentionChange change{flags_.days.transform(seconds),
-                                 (flags_.not_ok_days ? flags_.not_ok_days : flags_.days).transform(seconds),
+    const RetentionChange change{flags_.days.transform(seconds), flags_.not_ok_days.transform(seconds),
                                  flags_.bin_days.transform(seconds), flags_.files_days.transform(seconds)};
     const Retention retention = TRY(administrator_.Retain(change));
     const double ok = Days(retention.ok).count();
@@ -200,10 +199,8 @@ Result<ExitCode> Make(Result<> (Change::*act)(), const Flags& flags) {
 
 void AddRetentionOptions(CLI::App& command, Flags& flags) {
   const CLI::Range range(0.0, Days(Retention::kLongest).count());
-  CLI::Option* days = command.add_option("--days", flags.days, "After a run's end; 0 is for ever")->check(range);
-  command.add_option("--not-ok-days", flags.not_ok_days, "For a run that was not ok, if that is to differ")
-      ->check(range)
-      ->needs(days);
+  command.add_option("--days", flags.days, "After the end of a run that was ok; 0 is for ever")->check(range);
+  command.add_option("--not-ok-days", flags.not_ok_days, "After the end of any other run; 0 is for ever")->check(range);
   command.add_option("--bin-days", flags.bin_days, "In the bin, once removed or expired; 0 is for ever")->check(range);
   command
       .add_option("--files-days", flags.files_days,

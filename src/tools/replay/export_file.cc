@@ -112,6 +112,7 @@ Result<std::set<FileRef>> PackExpiredFiles(Manifest& manifest, BlobSource& sourc
   for (std::size_t place = 0; const auto& [name, contents] : record.files) {
     files[name] = {record.makers.empty() ? TaskId() : record.makers[place], contents};
     const std::uint32_t number = record.PackNumberAt(place++);
+    if (number == 0) kept.unpacked.insert(contents);
     if (number != 0 && !IsOfPassedTasks(record.packs[number - 1].group)) kept.pack_of[contents] = number - 1;
   }
   TRY(SaveOutputs(files, std::move(kept), source, sink, record, PackGroup::kFirstPassed));
