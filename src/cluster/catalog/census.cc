@@ -258,6 +258,8 @@ std::optional<RunEntry> Reconcile(const RunEntry& held, const StoredEntry& curre
   if (!entry.HasResultsOf(held)) return std::nullopt;
   // Even if it is just as it is kept here: a holder that it names may have let go for a write that was forgotten.
   if (entry.stage != RunStage::kSettled || entry.era() < now) return Restored(held, entry, now);
+  // It was put back by a holder that never heard of that.
+  if (held.files_expired && !entry.files_expired) return Restored(held, entry, now);
   if (std::ranges::all_of(entry.parts, &Part::is_proved) || !AddHolders(entry, held)) return std::nullopt;
   return Restored(held, current.entry, now);
 }

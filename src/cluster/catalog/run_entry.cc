@@ -99,7 +99,8 @@ void RunEntry::ForgetProofs() {
 }
 
 void RunEntry::ExpireFiles() {
-  std::erase_if(parts, std::mem_fn(&Part::is_of_passed_tasks));
+  const bool had_any = std::erase_if(parts, std::mem_fn(&Part::is_of_passed_tasks)) > 0;
+  if (had_any && std::ranges::all_of(parts, &Part::is_proved)) has_lost_part = false;
   files_expired = true;
 }
 

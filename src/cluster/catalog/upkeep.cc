@@ -21,7 +21,9 @@ std::vector<NodeId> FitForDuty(const ClusterView& view) {
 }
 
 bool MayLackWhatAReplayNeeds(const RunEntry& entry) {
-  return entry.has_lost_part || std::ranges::any_of(entry.parts, [](const Part& part) {
+  // A part that is lost is not proved. If that is only packs of passing tasks, their expiry makes the run whole again.
+  if (entry.has_lost_part && std::ranges::all_of(entry.parts, &Part::is_proved)) return true;
+  return std::ranges::any_of(entry.parts, [](const Part& part) {
            return !part.is_of_passed_tasks() && (part.holders.empty() || !part.is_proved());
          });
 }

@@ -80,9 +80,10 @@ Result<ExitCode> Export(Flags flags) {
   return ExitCode::kOk;
 }
 
-// The run keeps its id, unless that is or was another's here.
-Result<RunId> AddRun(RunService& service, ExportFile& file) {
-  Manifest manifest = file.manifest();
+enum class Added : std::uint8_t { kWhole, kWithoutExpiredFiles, kIdIsTaken };
+
+// Under the manifest's id.
+Result<Added> TryToAdd(RunService& service, const Manifest& manifest, BlobSource& source) {
   Result<Manifest> present = service.Describe(manifest.id);
   if (!present && present.error().kind == ErrorKind::kUnavailable) return std::unexpected(present.error());
   if (present) {
@@ -92,16 +93,36 @@ Result<RunId> AddRun(RunService& service, ExportFile& file) {
     present->spec.job = job.value_or(manifest.spec.job);
   }
   const auto essence = [](const Manifest& run) { return Encode(run.spec.job, run.record, run.input_log); };
-  if (present && essence(*present) != essence(manifest)) manifest.id = service.NewId();
-  Result<> added = service.Import(manifest, file);
-  // The old id may be in the bin, and the next one be refused until the service has learnt to draw for this era.
-  constexpr unsigned kMostDraws = 4;
-  for (unsigned draws = 0; draws < kMostDraws && !added && added.error().kind == ErrorKind::kNotFound; ++draws) {
-    manifest.id = service.NewId();
-    added = service.Import(manifest, file);
-  }
+  if (present && essence(*present) != essence(manifest)) return Added::kIdIsTaken;
+  const Result<> added = service.Import(manifest, source);
+  if (!added && added.error().kind == ErrorKind::kNotFound) return Added::kIdIsTaken;  // By a run in the bin, say.
   TRY(added);
-  return manifest.id;
+  return present && present->files_expired ? Added::kWithoutExpiredFiles : Added::kWhole;
+}
+
+// Always the same, so that an import which is repeated finds the copy that it made.
+RunId IdOfCopy(RunId run) {
+  constexpr std::uint64_t kDrawnBits = (1ULL << 56) - 1;  // Its first digit stays, so that it is never taken for a number.
+  return RunId{std::to_underlying(run) ^ ((std::hash<Hash>()(HashValues("id of a copy", run)) | 1) & kDrawnBits)};
+}
+
+// The run keeps its id, unless that is or was another's here, or its files have expired under it.
+Result<RunId> AddRun(RunService& service, ExportFile& file) {
+  Manifest manifest = file.manifest();
+  Added added = TRY(TryToAdd(service, manifest, file));
+  while (added == Added::kWithoutExpiredFiles) {
+    manifest.id = IdOfCopy(manifest.id);
+    added = TRY(TryToAdd(service, manifest, file));
+  }
+  if (added == Added::kWhole) return manifest.id;
+  // A new id may be refused until the service has learnt to draw for this era.
+  constexpr unsigned kMostDraws = 5;
+  for (unsigned draws = 1;; ++draws) {
+    manifest.id = service.NewId();
+    const Result<> imported = service.Import(manifest, file);
+    if (imported) return manifest.id;
+    if (imported.error().kind != ErrorKind::kNotFound || draws == kMostDraws) return std::unexpected(imported.error());
+  }
 }
 
 // A folder stands for the exports in it. If it has none, opening the path will say what is wrong.

@@ -40,7 +40,7 @@ constexpr auto kMostLostByOneTry = 10s;  // This process may have been stopped m
 class RunBlobs : public BlobSource {
  public:
   RunBlobs(ClusterLink& link, const RunEntry& entry, std::span<const NodeId> likeliest = {})
-      : link_(link), run_(entry.id), was_settled_(entry.stage == RunStage::kSettled), entry_(entry) {
+      : link_(link), run_(entry.id), was_settled_(entry.stage == RunStage::kSettled), had_expired_files_(entry.files_expired), entry_(entry) {
     Locate(likeliest);
   }
 
@@ -57,6 +57,9 @@ class RunBlobs : public BlobSource {
         if (!was_settled_) {
           return Fail(ErrorKind::kUnavailable, "run {} lost its lead while it was being read; try again",
                       ToString(run_));
+        }
+        if (entry_.files_expired && !had_expired_files_) {
+          return Fail(ErrorKind::kAbort, "files of run {} expired while it was being read; try again", ToString(run_));
         }
         return Fail(ErrorKind::kAbort,
                     "part of run {} is lost on all its holders ({}); put their disks back, or run the job again",
@@ -97,12 +100,36 @@ class RunBlobs : public BlobSource {
   ClusterLink& link_;
   const RunId run_;
   const bool was_settled_;
+  const bool had_expired_files_;
   RunEntry entry_;
   Deadline next_lookup_;
   Deadline made_up_;  // By when the time that has been lost will have been matched by as much that has not.
   std::optional<RemoteBlobs> remote_;
   bool insists_ = false;
 };
+
+std::shared_ptr<BlobSource> OpenBlobsOf(ClusterLink& link, const RunEntry& entry, const Manifest& manifest,
+                                        const OpenRemaker& open_remaker) {
+  // Each group's reader asks its holders first.
+  const auto blobs_of = [&link, entry](PackGroup group) {
+    const Part* part = entry.FindPart(RoleOf(group));
+    return std::make_shared<RunBlobs>(link, entry, part != nullptr ? NodesOf(part->holders) : std::vector<NodeId>());
+  };
+  auto kept = std::make_shared<UnpackedBlobs>(manifest.record, std::make_shared<RunBlobs>(link, entry), blobs_of,
+                                              manifest.files_expired);
+  if (!manifest.files_expired || !open_remaker) return kept;
+  return WithExpiredFiles(manifest, std::move(kept), open_remaker);
+}
+
+// It reads the record again, since the caller's may have only some files, and not their makers.
+Result<std::shared_ptr<BlobSource>> OpenBlobsIfExpired(ClusterLink& link, RunId run, const OpenRemaker& open_remaker) {
+  const RunEntry entry = TRY(link.Call(FindRun{run, /*was_accepted=*/true}));
+  if (!entry.files_expired || entry.results() == nullptr) return nullptr;
+  RunBlobs blobs(link, entry);
+  Manifest manifest{.id = run, .spec = entry.spec, .files_expired = true};
+  manifest.record = TRY(SavedResults::Load(blobs, entry.results()->file)).record;
+  return OpenBlobsOf(link, entry, manifest, open_remaker);
+}
 
 // Its text and steps, which a running run shows too, but not its answer.
 RunRecord AsIfRunning(const RunRecord& record) {
@@ -356,15 +383,10 @@ class ClusterService : public RunService {
   Result<std::shared_ptr<BlobSource>> OpenBlobsOver(ClusterLink& link, const Manifest& manifest) {
     TRY(Recollect(manifest.id));
     link_.SetSourceRun(manifest.spec.excerpt ? manifest.spec.excerpt->of : manifest.id);
-    // Each group's reader asks its holders first.
-    const auto blobs_of = [&link, entry = latest_](PackGroup group) {
-      const Part* part = entry.FindPart(RoleOf(group));
-      return std::make_shared<RunBlobs>(link, entry, part != nullptr ? NodesOf(part->holders) : std::vector<NodeId>());
-    };
-    auto kept = std::make_shared<UnpackedBlobs>(manifest.record, std::make_shared<RunBlobs>(link, latest_), blobs_of,
-                                                manifest.files_expired);
-    if (!manifest.files_expired || !open_remaker_) return kept;
-    return WithExpiredFiles(manifest, std::move(kept), open_remaker_);
+    std::shared_ptr<BlobSource> blobs = OpenBlobsOf(link, latest_, manifest, open_remaker_);
+    if (manifest.files_expired || !open_remaker_) return blobs;
+    return AcrossExpiry(manifest.record, std::move(blobs),
+                        std::bind_front(OpenBlobsIfExpired, std::ref(link), manifest.id, open_remaker_));
   }
 
   // An import mends a run only if it has the very same results, and those of a lead before 0.5.0 have no index.

@@ -86,6 +86,37 @@ class ExpiredFiles : public BlobSource {
   std::vector<Ref> wanted_;                  // A hint alone opens no remaker.
 };
 
+class ExpiringFiles : public BlobSource {
+ public:
+  ExpiringFiles(const RunRecord& record, std::shared_ptr<BlobSource> first, ReopenIfExpired reopen)
+      : source_(std::move(first)), reopen_(std::move(reopen)) {
+    for (const auto& [name, file] : record.files) {
+      if (file.chunk_count() > 1) indexes_.insert(file.root);
+    }
+  }
+
+  Result<Blob> Get(const Ref& ref) override {
+    if (indexes_.contains(ref.hash)) last_index_ = ref;
+    Result<Blob> blob = source_->Get(ref);
+    if (blob || blob.error().kind != ErrorKind::kAbort || !reopen_) return blob;
+    std::shared_ptr<BlobSource> reopened = reopen_().value_or(nullptr);
+    if (!reopened) return blob;
+    source_ = std::move(reopened);
+    reopen_ = {};
+    if (last_index_) TRY(source_->Get(*last_index_));  // That file may be half read.
+    // Only files are made again, and not their packs. For one of those, the first error says why it has gone.
+    Result<Blob> again = source_->Get(ref);
+    return again || again.error().kind != ErrorKind::kAbort ? again : blob;
+  }
+  void Prefetch(std::span<const Ref> refs) override { source_->Prefetch(refs); }
+
+ private:
+  std::shared_ptr<BlobSource> source_;
+  ReopenIfExpired reopen_;
+  std::unordered_set<Hash> indexes_;  // The roots of the files that have other blobs.
+  std::optional<Ref> last_index_;
+};
+
 }  // namespace
 
 Result<std::shared_ptr<BlobSource>> RefuseToRemake(RunId run) {
@@ -96,6 +127,12 @@ Result<std::shared_ptr<BlobSource>> RefuseToRemake(RunId run) {
 std::shared_ptr<BlobSource> WithExpiredFiles(const Manifest& manifest, std::shared_ptr<BlobSource> kept,
                                              OpenRemaker open_remaker) {
   return std::make_shared<ExpiredFiles>(manifest, std::move(kept), std::move(open_remaker));
+}
+
+std::shared_ptr<BlobSource> AcrossExpiry(const RunRecord& record, std::shared_ptr<BlobSource> first,
+                                         ReopenIfExpired reopen) {
+  if (std::ranges::none_of(record.packs, IsOfPassedTasks, &Pack::group)) return first;
+  return std::make_shared<ExpiringFiles>(record, std::move(first), std::move(reopen));
 }
 
 }  // namespace tine

@@ -17,4 +17,11 @@ Result<std::shared_ptr<BlobSource>> RefuseToRemake(RunId run);
 std::shared_ptr<BlobSource> WithExpiredFiles(const Manifest& manifest, std::shared_ptr<BlobSource> kept,
                                              OpenRemaker open_remaker);
 
+// Opens a run's blobs afresh if its files have now expired. Otherwise it gives null.
+using ReopenIfExpired = std::function<Result<std::shared_ptr<BlobSource>>()>;
+
+// `first`, for a record whose files may expire while they are being read. Not thread-safe.
+std::shared_ptr<BlobSource> AcrossExpiry(const RunRecord& record, std::shared_ptr<BlobSource> first,
+                                         ReopenIfExpired reopen);
+
 }  // namespace tine
