@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/small_file.h"
 #include "runs/run/run_id.h"
+#include "runs/vault/reserve.h"
 
 namespace tine {
 namespace {
@@ -36,6 +37,13 @@ std::optional<RunEntry> Tombstones::PutBack(const RunEntry& tombstone, const Run
 Result<> Tombstones::Save(const RunEntry& tombstone) {
   const MutexLock lock(saving_);
   return Write(tombstone);
+}
+
+Result<> Tombstones::SaveNeeded(const RunEntry& tombstone) {
+  const MutexLock lock(saving_);
+  Result<> written = Write(tombstone);
+  while (!written && !vault_folder_.empty() && LendFromReserve(vault_folder_)) written = Write(tombstone);
+  return written;
 }
 
 Result<> Tombstones::SaveIfLater(const RunEntry& tombstone) {

@@ -17,7 +17,8 @@ namespace tine {
 // One small file for each. Thread-safe; calls wait for the disk.
 class Tombstones {
  public:
-  explicit Tombstones(std::filesystem::path folder) : folder_(std::move(folder)) {}
+  explicit Tombstones(std::filesystem::path folder, std::filesystem::path vault_folder = {})
+      : folder_(std::move(folder)), vault_folder_(std::move(vault_folder)) {}
 
   // Whether another result than that of `held` may have been proposed.
   static bool IsNeededFor(const RunEntry& held) { return held.results() != nullptr && held.epoch > Epoch{1}; }
@@ -27,6 +28,8 @@ class Tombstones {
 
   // Synced, so that no power cut takes both it and the copy.
   Result<> Save(const RunEntry& tombstone);
+  // The same for one that is needed. On a full disk, it takes its room from the vault's reserve.
+  Result<> SaveNeeded(const RunEntry& tombstone);
   // For one that comes from another node, and may have been long on its way.
   Result<> SaveIfLater(const RunEntry& tombstone);
   Result<std::vector<RunId>> List() const;
@@ -38,6 +41,7 @@ class Tombstones {
   Result<> Write(const RunEntry& tombstone);
 
   const std::filesystem::path folder_;
+  const std::filesystem::path vault_folder_;
   Mutex saving_;
 };
 

@@ -110,7 +110,7 @@ bool WouldGiveUpLastCopy(const Catalog& catalog, const Holdings::Held& held, con
          may_have_last(WithPresentCopies(catalog, entry));
 }
 
-// Before the copy goes. If the disk is full and the tombstone is needed, the copy has to stay, since it too outranks a
+// Before the copy goes. If a tombstone that is needed cannot be saved, the copy has to stay, since it too outranks a
 // replaced lead's proposal.
 Result<> KeepTombstone(const Catalog& catalog, const RunEntry& held, const StoredEntry& current) {
   const NodeId self = catalog.peers.self();
@@ -122,7 +122,7 @@ Result<> KeepTombstone(const Catalog& catalog, const RunEntry& held, const Store
     if (is_ours && !held.spec.excerpt) std::ignore = catalog.tombstones.Save(current.entry);
     return {};
   }
-  const Result<> saved = catalog.tombstones.Save(current.entry);
+  const Result<> saved = catalog.tombstones.SaveNeeded(current.entry);
   if (saved) return {};
   return Fail(ErrorKind::kUnavailable, "its copy stays until there is room for its tombstone: {}",
               saved.error().message);

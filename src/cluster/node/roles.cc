@@ -116,7 +116,7 @@ Roles::Roles(const NodeConfig& config, const Surroundings& surroundings, std::un
       cluster_(config.cluster),
       vault_(std::move(vault)),
       holdings_(config.id, *vault_),
-      tombstones_(config.data_dir / kTombstoneFolder),
+      tombstones_(config.data_dir / kTombstoneFolder, config.data_dir / kVaultFolder),
       logs_(config.data_dir / kLogFolder),
       breaks_(surroundings.count_etcd_breaks, surroundings.count_lost_quorums, etcd_is_sites_, config.id,
               config.cluster),

@@ -37,8 +37,6 @@ struct Trailer {
 };
 
 constexpr std::size_t kBodyBytes = kIndexPageBytes - sizeof(Trailer);
-constexpr std::size_t kFrameBytes = 24 + kIndexPageBytes;  // In the log: a header, and a page.
-constexpr std::size_t kLogHeaderBytes = 32;
 
 // The system's own file follows it in memory.
 struct File : sqlite3_file {
@@ -167,7 +165,7 @@ int Read(sqlite3_file* base, void* data, int size, sqlite3_int64 offset) {
   }
   if (status != SQLITE_OK) return status;
   // Whole frames are read in recovery, where a torn one is the usual end of the log, and SQLite can tell.
-  if (bytes.size() == kFrameBytes) UnsealPage(bytes.last(kIndexPageBytes));
+  if (bytes.size() == kLogFrameBytes) UnsealPage(bytes.last(kIndexPageBytes));
   if (const auto header = file.headers.find(offset); header != file.headers.end()) {
     std::copy_n(header->second.begin(), std::min(header->second.size(), bytes.size()), bytes.begin());
   }
@@ -191,7 +189,7 @@ int Write(sqlite3_file* base, const void* data, int size, sqlite3_int64 offset) 
   if (size != kIndexPageBytes) return file.Noted(file.inner()->pMethods->xWrite(file.inner(), data, size, offset));
   Page page;
   std::memcpy(page.data(), data, kBodyBytes);
-  std::ranges::copy(BytesOf(Trailer(Checksum::Of(std::span(page).first(kBodyBytes)))), page.begin() + kBodyBytes);
+  SealPage(page);
   const int status = file.inner()->pMethods->xWrite(file.inner(), page.data(), size, offset);
   if (PageLedger* ledger = file.ledger()) {
     ledger->Note(offset / size, status == SQLITE_OK ? StoredChecksum(page) : PageLedger::kUnknown);
@@ -308,6 +306,10 @@ std::uint64_t StoredChecksum(ByteView page) {
   std::uint64_t checksum = 0;
   std::memcpy(&checksum, &page[kBodyBytes], sizeof checksum);
   return checksum;
+}
+
+void SealPage(MutableByteView page) {
+  std::ranges::copy(BytesOf(Trailer(Checksum::Of(page.first(kBodyBytes)))), page.begin() + kBodyBytes);
 }
 
 Checksum::Finding UnsealPage(MutableByteView page) {

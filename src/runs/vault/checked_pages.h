@@ -13,6 +13,8 @@ struct sqlite3;
 namespace tine {
 
 inline constexpr std::size_t kIndexPageBytes = 4096;
+inline constexpr std::size_t kLogHeaderBytes = 32;
+inline constexpr std::size_t kLogFrameBytes = 24 + kIndexPageBytes;  // A header, and a page.
 
 // Who may have a database open. Processes that share one map its `-shm` file, and die if that is cut short or cannot be
 // read. A process that has it alone locks it, and keeps the log's index in its own memory.
@@ -49,5 +51,7 @@ std::uint64_t StoredChecksum(ByteView page);
 
 // Makes a page as it is stored into what SQLite wrote, unless it is kDamaged.
 Checksum::Finding UnsealPage(MutableByteView page);
+// The reverse.
+void SealPage(MutableByteView page);
 
 }  // namespace tine

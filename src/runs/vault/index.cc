@@ -11,14 +11,13 @@
 #include "base/format_versions.h"
 #include "base/small_file.h"
 #include "runs/vault/checked_pages.h"
+#include "runs/vault/reserve.h"
 #include "runs/vault/schema.h"
 #include "runs/vault/write_ahead_log.h"
 
 namespace tine {
 namespace {
 
-constexpr char kReserveFile[] = "reserve";
-constexpr off_t kReserveBytes = 1 << 20;
 constexpr std::uint64_t kMostGrowthReserved = 64 << 20;
 constexpr std::uint64_t kStepDivisor = 16;
 constexpr std::uint64_t kMostRowsPerStep = kStepDivisor * kStepDivisor * kStepDivisor * kStepDivisor;

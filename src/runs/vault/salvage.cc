@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "base/small_file.h"
+#include "runs/vault/correction.h"
 #include "runs/vault/doubted_packs.h"
 #include "runs/vault/integrity.h"
 #include "runs/vault/manifest_table.h"
@@ -276,6 +277,21 @@ Result<std::string> WriteDraft(const fs::path& folder, VaultFiles* failed, Unrea
   return report;
 }
 
+// The draft's log may grow as large as the draft, and the node's other files need some room too.
+bool MayLackRoomForDraft(const fs::path& folder) {
+  constexpr std::uint64_t kSpareBytes = 64 << 20;
+  std::error_code error;
+  const std::uint64_t index_bytes = fs::file_size(folder / VaultIndex::kFileName, error);
+  return !error && fs::space(folder, error).available < 2 * index_bytes + kSpareBytes;
+}
+
+// Whether single wrong bytes were all that was the matter, as far as a restart could tell. They are then put right.
+bool MendInPlace(const fs::path& folder, VaultFiles* failed) {
+  if (CorrectInPlace(folder / VaultIndex::kFileName).value_or(0) == 0) return false;
+  if (failed != nullptr) failed->index->Abandon();
+  return !NeedsSalvage(folder);
+}
+
 Result<> MoveOldIndex(const fs::path& folder) {
   const fs::path old = folder / kOldName;
   const std::string index = VaultIndex::kFileName;
@@ -316,6 +332,7 @@ Result<std::string> Salvage(const fs::path& folder, VaultFiles* failed, const st
   TRY(FinishSalvage(folder));
   const fs::path draft = folder / kDraftName;
   RemoveDatabase(draft);
+  if (MayLackRoomForDraft(folder) && MendInPlace(folder, failed)) return "put the wrong bytes of its index right";
   Unread now_read = TRY(ListUnread(folder));
   Result<std::string> report = WriteDraft(folder, failed, now_read, stop);
   if (report && rename(draft.c_str(), (folder / kFinishedName).c_str()) != 0) report = FailWithErrno(draft.native());

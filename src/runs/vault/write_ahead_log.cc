@@ -12,7 +12,6 @@ namespace {
 constexpr std::size_t kFrameCountField = 16;
 constexpr std::size_t kIndexSaltField = 32;
 
-constexpr std::size_t kLogHeaderBytes = 32;
 constexpr std::size_t kFrameHeaderBytes = 24;
 constexpr std::size_t kFrameBytes = kFrameHeaderBytes + kIndexPageBytes;
 constexpr std::size_t kFramesPerRead = 32;
