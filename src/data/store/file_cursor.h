@@ -26,36 +26,46 @@ class FileCursor {
   Blob chunk_;
 };
 
-// Reads a file of encoded values, one after another. None may be longer than a chunk.
+// Reads a file of encoded values, one after another.
 template <class T>
 class SequenceReader {
  public:
   // `what` names the file in errors.
-  SequenceReader(BlobSource& source, const FileRef& file, std::string_view what)
-      : cursor_(source, file), size_(file.size), what_(what) {}
+  SequenceReader(BlobSource& source, const FileRef& file, std::string_view what,
+                 std::size_t most_value_bytes = kChunkBytes)
+      : cursor_(source, file), size_(file.size), what_(what), most_value_bytes_(most_value_bytes) {}
 
   // Nothing at the end.
   Result<std::optional<T>> Next() {
     // A few blobs that repeat can make a file of any size.
     if (size_ > kMostBytesReadAtOnce) return Fail(ErrorKind::kAbort, "the {} is too large: {} bytes", what_, size_);
-    while (buffer_.size() - used_ < kChunkBytes && offset_ < size_) {
+    for (std::size_t window = kChunkBytes;; window *= 2) {
+      TRY(Fill(window));
+      if (used_ == buffer_.size()) return std::nullopt;
+      Decoder decoder(ByteView(buffer_).subspan(used_));
+      if (T value; decoder.Get(value)) {
+        used_ = buffer_.size() - decoder.rest().size();
+        return value;
+      }
+      if (offset_ == size_ || window >= most_value_bytes_) return Fail(ErrorKind::kBadInput, "malformed {}", what_);
+    }
+  }
+
+ private:
+  Result<> Fill(std::size_t window) {
+    while (buffer_.size() - used_ < window && offset_ < size_) {
       const ByteView more = TRY(cursor_.ReadUpTo(offset_, kChunkBytes));
       buffer_.erase(buffer_.begin(), buffer_.begin() + static_cast<std::ptrdiff_t>(std::exchange(used_, 0)));
       Append(buffer_, more);
       offset_ += more.size();
     }
-    if (used_ == buffer_.size()) return std::nullopt;
-    Decoder decoder(ByteView(buffer_).subspan(used_));
-    T value;
-    if (!decoder.Get(value)) return Fail(ErrorKind::kBadInput, "malformed {}", what_);
-    used_ = buffer_.size() - decoder.rest().size();
-    return value;
+    return {};
   }
 
- private:
   FileCursor cursor_;
   const std::uint64_t size_;
   const std::string_view what_;
+  const std::size_t most_value_bytes_;
   std::uint64_t offset_ = 0;  // Of the end of `buffer_`.
   Bytes buffer_;
   std::size_t used_ = 0;

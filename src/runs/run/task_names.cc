@@ -6,7 +6,8 @@ namespace tine {
 
 Result<std::vector<ForkNames>> ReadForkNames(const RunRecord& record, BlobSource& source) {
   std::vector<ForkNames> forks;
-  SequenceReader<ForkNames> reader(source, record.names, "list of tasks' names");
+  constexpr std::size_t kMostBytesOfOneFork = 128 << 20;  // A task can pass 64 MiB of names at once.
+  SequenceReader<ForkNames> reader(source, record.names, "list of tasks' names", kMostBytesOfOneFork);
   while (std::optional<ForkNames> fork = TRY(reader.Next())) forks.push_back(*std::move(fork));
   return forks;
 }
