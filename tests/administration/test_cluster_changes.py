@@ -173,5 +173,5 @@ def test_runs_expire_by_their_status_and_their_space_is_freed(start_cluster, com
         shutil.rmtree(f"{folder}/etcd")
     cluster.up(3)
     assert json.loads(cluster.check("cluster", "retain", "--json"))["not_ok_days"] == 30
-    cluster.check("cluster", "retain", "--days", 2 / 86400, "--bin-days", 2 / 86400)
+    cluster.check("cluster", "retain", "--days", 2 / 86400, "--not-ok-days", 2 / 86400, "--bin-days", 2 / 86400)
     wait_until(lambda: not list(cluster.dir.rglob("vault/packs/*")), "the space is freed")

@@ -1,6 +1,7 @@
 """With `retain --files-days`, passing tests' files leave the disks, and whoever asks for one still gets the same bytes."""
 
 import json
+import os
 import shutil
 import subprocess
 import time
@@ -82,6 +83,48 @@ def test_files_go_only_when_that_is_asked_for_and_are_made_again_by_whoever_read
     for place in (tine, cluster):
         imported = place.wait(place.check("import", tmp_path / "run.tine").split()[0])
         assert imported.answer == first.answer and imported.files == first.files
+
+
+def test_importing_a_backup_brings_expired_files_back_once(start_cluster, program, tmp_path):
+    cluster = start_cluster(3, *SMALL)
+    first = cluster.run(program, "--", TESTS)
+    cluster.check("export", "--all", tmp_path / "backup")
+    expire_files(cluster, first.result["run"], first.files)
+    cluster.check("cluster", "retain", "--files-days", 0)
+    (copy,) = {cluster.check("import", tmp_path / "backup").strip() for _ in range(2)}
+    fetched = cluster.wait(copy)
+    assert fetched.files == first.files and NOTICE not in fetched.stderr
+
+
+WAVES = r"""
+#include <tine/tine.h>
+#include <random>
+#include <string>
+int main() {
+  tine::parallel_for(2, [](std::size_t test) {
+    std::vector<std::uint64_t> words(3 << 20);
+    std::generate(words.begin(), words.end(), std::mt19937_64(test));
+    tine::output("test" + std::to_string(test) + "/wave", std::as_bytes(std::span(words)));
+  }, {.keep = tine::only()});
+}
+"""
+
+
+def test_a_file_that_expires_while_it_is_half_fetched_is_made_again(start_cluster, compile_program, tmp_path):
+    cluster = start_cluster(3, *SMALL)
+    first = cluster.run(compile_program(WAVES))
+    run, wave = first.result["run"], tmp_path / "out/test0/wave"
+    wave.parent.mkdir(parents=True)
+    os.mkfifo(wave)  # The fetch stands still until this is read.
+    fetch = cluster.start("wait", run, "--only", "test0", "--out", tmp_path / "out")
+    with open(wave, "rb") as pipe:
+        begun = pipe.read(1)
+        expire_files(cluster, run, first.files)
+        packs = [f"{node['data_dir']}/vault/packs" for node in cluster.nodes()]
+        used_mib = lambda: int(subprocess.run(["du", "-csm", *packs], capture_output=True, text=True).stdout.split()[-2])
+        wait_until(lambda: used_mib() < 30, "the holders have freed them")
+        assert begun + pipe.read() == first.files["test0/wave"], fetch.wait()
+    assert fetch.wait().code == 0, fetch.wait()
 
 
 def test_a_run_whose_files_have_expired_is_still_repaired(start_cluster, program):

@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from harness.listed import write_list
+from harness.listed import by_name, write_list
 
 CHUNK = 64 << 10
 POOL_CHUNKS = 160
@@ -74,3 +74,18 @@ def test_a_run_is_the_same_wherever_it_is_taken(start_cluster, tine, compile_pro
         fetched = place.wait(run)
         assert (fetched.code, digests(fetched.files)) == (made.code, wanted), fetched.stderr
         place.check("replay", run)
+
+
+MANY_NAMES = r"""
+#include <tine/tine.h>
+#include <string>
+int main() {
+  tine::parallel_for(1000, [](std::size_t) {}, {.name = [](std::size_t i) { return std::to_string(i) + std::string(200, 'x'); }});
+}
+"""
+
+
+def test_the_names_of_a_fork_are_read_however_many_bytes_they_take(tine, compile_program):
+    run = tine.submit(compile_program(MANY_NAMES))
+    tine.check("wait", run)
+    assert by_name(tine, run).keys() == {f"{i}{'x' * 200}" for i in range(1000)}

@@ -403,11 +403,11 @@ def test_a_retention_and_a_weight_that_are_damaged_beyond_their_checksums_are_pu
 def test_a_change_of_the_bins_time_does_not_undo_a_retention_that_etcd_forgot(start_cluster, tmp_path):
     with SiteEtcd(tmp_path / "etcd") as site:
         cluster = start_cluster(2, *SMALL, *site.flags)
-        cluster.check("cluster", "retain", "--days", 1)
+        cluster.check("cluster", "retain", "--days", 1, "--not-ok-days", 1)
         first = (cluster.dir / "cluster.toml").read_text()
         site.back_up()
         cluster.kill("n0")
-        cluster.check("cluster", "retain", "--days", 30)
+        cluster.check("cluster", "retain", "--days", 30, "--not-ok-days", 30)
         cluster.kill("n1")
         site.restore()
         for copy in cluster.dir.glob("**/cluster.toml"):

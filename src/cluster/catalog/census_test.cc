@@ -155,5 +155,30 @@ TEST(Census, AHolderNeverLetsGoOfAnAnswerForAnother) {
   }
 }
 
+RunEntry WithPassedTasksPacks(RunEntry entry) {
+  entry.parts.push_back({FileNamed("packs"), RoleOf(PackGroup::kFirstPassed)});
+  entry.parts.back().holders = entry.parts.front().holders;
+  return entry;
+}
+
+TEST(Census, AnExpiryOfFilesIsPutBackAfterAHolderThatMissedItHasPutBackTheRun) {
+  const RunEntry unaware = WithPassedTasksPacks(Entry(kSettled, kBefore, 3));
+  RunEntry aware = WithPassedTasksPacks(Entry(kSettled, kBefore, 4));
+  aware.ExpireFiles();
+  const RunEntry first = Reconcile(unaware, {}, kNow).value();
+  const RunEntry second = Reconcile(aware, InEtcd(first), kNow).value_or(first);
+  EXPECT_TRUE(second.files_expired);
+  EXPECT_FALSE(Reconcile(aware, InEtcd(second), kNow));
+}
+
+TEST(Census, ARunWhoseExpiryOfFilesWasForgottenIsMadeWholeByTheNext) {
+  RunEntry entry = WithPassedTasksPacks(Entry(kSettled, kNow, 3));
+  for (Member& holder : entry.parts.back().holders) holder.incarnation = kUnproven;
+  entry.has_lost_part = true;
+  const std::chrono::hours now{2};
+  CarryOut(WhatIsDue(entry, {.files = std::chrono::hours(1)}, now), entry, now);
+  EXPECT_TRUE(entry.files_expired && entry.acknowledged());
+}
+
 }  // namespace
 }  // namespace tine

@@ -24,8 +24,8 @@ bool MayLackWhatAReplayNeeds(const RunEntry& entry) {
   // A part that is lost is not proved. If that is only packs of passing tasks, their expiry makes the run whole again.
   if (entry.has_lost_part && std::ranges::all_of(entry.parts, &Part::is_proved)) return true;
   return std::ranges::any_of(entry.parts, [](const Part& part) {
-           return !part.is_of_passed_tasks() && (part.holders.empty() || !part.is_proved());
-         });
+    return !part.is_of_passed_tasks() && (part.holders.empty() || !part.is_proved());
+  });
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 
 #include "data/store/chunk_finder.h"
 #include "data/store/memory_blobs.h"
+#include "runs/run/record_builder.h"
 
 namespace tine {
 namespace {
@@ -125,6 +126,17 @@ TEST_F(OutputsTest, AFileThatAFailedTaskAlsoMadeIsNotAmongThoseThatMayGo) {
     packed.Add(PackOf(log, group), {&log, 1});
   }
   EXPECT_THAT(Save(packed).packs, testing::ElementsAre(packed.packs[1]));
+}
+
+TEST_F(OutputsTest, NorIsOneWhoseFailedTasksOwnPackHasYetToBeSaved) {
+  const FileRef log = Make("passed/log", "the same");
+  PackedFiles packed;
+  packed.Add(PackOf(log, PackGroup::kFirstPassed), {&log, 1});
+  TaskResult root;
+  root.files = {{"passed/log", {TaskId::Root().Child(0), log}}, {"failed/log", {TaskId::Root().Child(1), log}}};
+  root.transcript.steps = {{.task = TaskId::Root().Child(0)}, {.task = TaskId::Root().Child(1), .failure = "exit 1"}};
+  const RunRecord record = RecordBuilder::ForAnswer(root, cache_, *saved_, {}, packed).value();
+  EXPECT_THAT(record.Files(/*files_expired=*/true), testing::Contains(log));
 }
 
 TEST_F(OutputsTest, AFileWhoseContentsAreAnothersIndexDoesNotHideIt) {

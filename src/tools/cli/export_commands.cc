@@ -102,7 +102,8 @@ Result<Added> TryToAdd(RunService& service, const Manifest& manifest, BlobSource
 
 // Always the same, so that an import which is repeated finds the copy that it made.
 RunId IdOfCopy(RunId run) {
-  constexpr std::uint64_t kDrawnBits = (1ULL << 56) - 1;  // Its first digit stays, so that it is never taken for a number.
+  constexpr std::uint64_t kDrawnBits =
+      (1ULL << 56) - 1;  // Its first digit stays, so that it is never taken for a number.
   return RunId{std::to_underlying(run) ^ ((std::hash<Hash>()(HashValues("id of a copy", run)) | 1) & kDrawnBits)};
 }
 

@@ -40,7 +40,11 @@ constexpr auto kMostLostByOneTry = 10s;  // This process may have been stopped m
 class RunBlobs : public BlobSource {
  public:
   RunBlobs(ClusterLink& link, const RunEntry& entry, std::span<const NodeId> likeliest = {})
-      : link_(link), run_(entry.id), was_settled_(entry.stage == RunStage::kSettled), had_expired_files_(entry.files_expired), entry_(entry) {
+      : link_(link),
+        run_(entry.id),
+        was_settled_(entry.stage == RunStage::kSettled),
+        had_expired_files_(entry.files_expired),
+        entry_(entry) {
     Locate(likeliest);
   }
 

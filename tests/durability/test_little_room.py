@@ -1,0 +1,102 @@
+"""With little room, copies still go only where they are safe, and a node can still free space and mend itself."""
+
+import os
+import random
+import shutil
+import subprocess
+
+import pytest
+
+from harness.build import TINE
+from harness.disks import can_mount, fill
+from harness.processes import wait_until
+from test_full_disks_and_etcd import disk_of
+
+pytestmark = pytest.mark.skipif(not can_mount(), reason="needs user namespaces")
+MIB = 1 << 20
+
+
+@pytest.fixture
+def job(compile_program, tmp_path):
+    """One with an input of 48 MiB, which goes on until its stdin is closed."""
+    (tmp_path / "image").write_bytes(random.randbytes(48 * MIB))
+    reader = '#include <cstdio>\nint main() { puts("begun"), fflush(stdout); while (getchar() != EOF) continue; }'
+    return "--input", f"image={tmp_path / 'image'}", compile_program(reader)
+
+
+def leave_room(disk, mib):
+    filler = fill(disk)
+    os.truncate(filler, filler.stat().st_size - mib * MIB)
+    return filler
+
+
+def stored_mib(disk):
+    return int(subprocess.run(["du", "-sm", disk / "vault"], capture_output=True, text=True).stdout.split()[0])
+
+
+@pytest.mark.parametrize("small_disks", [4], indirect=True)
+def test_a_drained_node_gets_no_copy_for_want_of_room_elsewhere(small_disks, job):
+    cluster = small_disks
+    cluster.check("cluster", "drain", "--node", "n3")
+    filler = leave_room(disk_of(cluster.node("n0")), 30)
+    refused = cluster("submit", *job)
+    assert refused.code == 4 and "disk is full" in refused.stderr, refused
+    filler.unlink()
+    assert cluster.run(*job).result["replicas"] == ["n0", "n1", "n2"]
+    assert stored_mib(disk_of(cluster.node("n3"))) < 48
+
+
+@pytest.mark.parametrize("small_disks", [4], indirect=True)
+def test_a_repair_that_cannot_fit_takes_no_room_and_is_made_once_it_can(small_disks, job):
+    cluster = small_disks
+    assert cluster.run(*job).result["acknowledged"]
+    spare, holder, *_ = sorted(cluster.nodes(), key=lambda node: stored_mib(disk_of(node)))
+    disk = disk_of(spare)
+    before, filler = stored_mib(disk), leave_room(disk, 40)
+    cluster.kill(holder["id"])
+    wait_until(lambda: "put off 1" in cluster.node_logs(), "a repair has been tried")
+    assert stored_mib(disk) < before + 16
+    filler.unlink()
+    wait_until(lambda: stored_mib(disk) >= 48, "the copy is made")
+
+
+def restart_on_its_disk(cluster, node, neighbour):
+    """The disks are seen only from the namespace of a `neighbour` that is still running."""
+    own_user = ["--user", "--preserve-credentials"] if os.geteuid() else []
+    enter = ["nsenter", "--target", str(neighbour["pid"]), "--mount", *own_user]
+    subprocess.run([*enter, TINE, "cluster", "restart", "--node", node], env=cluster.env, check=True)
+
+
+def test_a_run_that_changed_its_lead_can_be_purged_from_a_full_disk(small_disks, job):
+    cluster = small_disks
+    client = cluster.start_run(*job, stdin=subprocess.PIPE)
+    wait_until(client.text_so_far, "the job is under way")
+    lead = cluster.lead_of(client.run_id())
+    other = next(node for node in cluster.nodes() if node["id"] != lead)
+    cluster.kill(lead)
+    restart_on_its_disk(cluster, lead, other)
+    client.process.stdin.close()
+    assert client.wait().result["acknowledged"]
+    disk = disk_of(other)
+    cluster.check("rm", client.run_id())
+    fill(disk)
+    wait_until(lambda: cluster("bin", "purge", "--all").code == 0, "it is purged")
+    wait_until(lambda: stored_mib(disk) < 48, "its room is freed", timeout_s=60)
+
+
+def test_a_wrong_bit_in_an_index_that_is_larger_than_the_free_room_is_undone(small_disks, job, tmp_path):
+    cluster = small_disks
+    (vectors := tmp_path / "vectors").mkdir()
+    for i in range(800):  # So small that they lie in the index.
+        (vectors / str(i)).write_bytes(random.randbytes(50_000))
+    run = cluster.run("--input", f"vectors={vectors}", job[-1]).result["run"]
+    disk = disk_of(cluster.node("n0"))
+    leave_room(disk, 20)
+    with open(disk / "vault/index.db", "r+b", buffering=0) as index:
+        os.pwrite(index.fileno(), bytes([os.pread(index.fileno(), 1, 1000)[0] ^ 1]), 1000)
+        os.pwrite(index.fileno(), bytes([os.pread(index.fileno(), 1, 8 * MIB)[0] ^ 1]), 8 * MIB)
+    wait_until(lambda: "a fresh vault" in cluster.node_logs(), "the damage is found")
+    wait_until(lambda: cluster.node("n0")["ready"], "it is back", timeout_s=60)
+    cluster.kill("n1")
+    cluster.kill("n2")
+    cluster.check("export", run, tmp_path / "run.tine")
