@@ -112,6 +112,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Repair](repair.md)
 - [An index of the runs, and restarts that rewrite nothing](run-index.md)
 - [Where copies go: copysets and racks](copysets.md)
+- [Where copies go when disks are full](full-disks.md)
 - [Saving results where they are made](packs.md)
 - [Letting passing tests' files go](expiring-files.md)
 - [What an aborted run keeps, and what a failure says](aborted-runs.md)

@@ -1,15 +1,15 @@
 # NOJ3: `cluster retain --days` alone sets `--not-ok-days` too
 
-**Status:** dismissed
+**Status:** fixed
 
 **Found by:** a tester of the clients
 
-**Showed:** After `--days 7 --not-ok-days 90`, `--days 14` keeps every run for 14 days.
+**Showed:** After `--days 7 --not-ok-days 90`, `--days 14` kept every run for 14 days.
 
-**Cause:** It is meant: the help gives `--not-ok-days` for when "that is to differ", and no document promises otherwise. The command prints both times, and a run that expires waits in the bin.
+**Cause:** It was meant, and was first dismissed with a sentence in the manual.
 
-**Fix:** None. operations.md now says it outright.
+**Fix:** Each flag changes only the time that it names, and `--not-ok-days` can be given alone.
 
-**Test:** `tests/administration/test_cluster_changes.py` relies on it.
+**Test:** `test_each_flag_of_retain_changes_only_its_own_time`, in `tests/durability/test_retention.py`.
 
-**Cost:** None.
+**Cost:** On a new cluster, `--days` alone keeps failed runs for ever.

@@ -152,8 +152,8 @@ MANY_FILES = r"""
 #include <string>
 int main() {
   std::string folder;
-  for (char name = 'a'; name < 'a' + 16; ++name) folder += std::string(250, name) + "/";
-  tine::parallel_for(68, [&](std::size_t task) {
+  for (char name = 'a'; name < 'a' + 4; ++name) folder += std::string(250, name) + "/";
+  tine::parallel_for(260, [&](std::size_t task) {
     for (int i = 0; i < 1000; ++i) tine::output(folder + std::to_string(1000 * task + i), {});
   });
 }

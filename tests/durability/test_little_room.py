@@ -2,15 +2,14 @@
 
 import os
 import random
-import shutil
 import subprocess
 
 import pytest
 
-from harness.build import TINE
 from harness.disks import can_mount, fill
 from harness.processes import wait_until
 from test_full_disks_and_etcd import disk_of
+from test_full_input_logs import begin, small_disk  # noqa: F401
 
 pytestmark = pytest.mark.skipif(not can_mount(), reason="needs user namespaces")
 MIB = 1 << 20
@@ -60,28 +59,21 @@ def test_a_repair_that_cannot_fit_takes_no_room_and_is_made_once_it_can(small_di
     wait_until(lambda: stored_mib(disk) >= 48, "the copy is made")
 
 
-def restart_on_its_disk(cluster, node, neighbour):
-    """The disks are seen only from the namespace of a `neighbour` that is still running."""
-    own_user = ["--user", "--preserve-credentials"] if os.geteuid() else []
-    enter = ["nsenter", "--target", str(neighbour["pid"]), "--mount", *own_user]
-    subprocess.run([*enter, TINE, "cluster", "restart", "--node", node], env=cluster.env, check=True)
-
-
-def test_a_run_that_changed_its_lead_can_be_purged_from_a_full_disk(small_disks, job):
-    cluster = small_disks
-    client = cluster.start_run(*job, stdin=subprocess.PIPE)
-    wait_until(client.text_so_far, "the job is under way")
+def test_a_run_that_changed_its_lead_can_be_purged_from_a_full_disk(small_disk, job):  # noqa: F811
+    cluster, disk = small_disk
+    client = begin(cluster, ["n1", "n2"], *job)
     lead = cluster.lead_of(client.run_id())
-    other = next(node for node in cluster.nodes() if node["id"] != lead)
     cluster.kill(lead)
-    restart_on_its_disk(cluster, lead, other)
+    cluster.restart(lead)
     client.process.stdin.close()
     assert client.wait().result["acknowledged"]
-    disk = disk_of(other)
     cluster.check("rm", client.run_id())
+    wait_until(lambda: not list(disk.glob(f"input-logs/*{client.run_id()}*")), "nothing else is left to free")
     fill(disk)
-    wait_until(lambda: cluster("bin", "purge", "--all").code == 0, "it is purged")
-    wait_until(lambda: stored_mib(disk) < 48, "its room is freed", timeout_s=60)
+    cluster.check("bin", "purge", "--all")
+    # Whatever the vault frees by chance is taken again.
+    wait_until(lambda: fill(disk) and (disk / "tombstones" / client.run_id()).exists(), "its copy may go", timeout_s=60)
+    wait_until(lambda: stored_mib(disk) < 48, "its room is freed")
 
 
 def test_a_wrong_bit_in_an_index_that_is_larger_than_the_free_room_is_undone(small_disks, job, tmp_path):
