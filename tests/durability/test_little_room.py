@@ -71,9 +71,9 @@ def test_a_run_that_changed_its_lead_can_be_purged_from_a_full_disk(small_disk, 
     wait_until(lambda: not list(disk.glob(f"input-logs/*{client.run_id()}*")), "nothing else is left to free")
     fill(disk)
     cluster.check("bin", "purge", "--all")
-    # Whatever the vault frees by chance is taken again.
-    wait_until(lambda: fill(disk) and (disk / "tombstones" / client.run_id()).exists(), "its copy may go", timeout_s=60)
     wait_until(lambda: stored_mib(disk) < 48, "its room is freed")
+    # And not only once something else had happened to free a little.
+    assert (disk / "tombstones" / client.run_id()).exists() and "its copy stays" not in cluster.node_logs()
 
 
 def test_a_wrong_bit_in_an_index_that_is_larger_than_the_free_room_is_undone(small_disks, job, tmp_path):

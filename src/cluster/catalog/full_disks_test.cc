@@ -69,7 +69,8 @@ TEST(FullDisks, NothingIsAcknowledgedOnADrainingNode) {
   ClusterView view = ViewOf(6);
   view.inactive = Range(0, 3);
   for (const RunEntry& entry : {RunOn({}), RunOn(view.inactive)}) {
-    EXPECT_EQ(Secure(entry, view, Range(5, 6)).error_or(Error()).message, DiskFull().message);
+    const Result<RunEntry> refused = Secure(entry, view, Range(5, 6));
+    EXPECT_TRUE(!refused && refused.error().kind == ErrorKind::kAbort);
     EXPECT_THAT(Secure(entry, view, {})->Holders(), UnorderedElementsAreArray(Range(3, 6)));
   }
   view.live.erase(NodeId{5});
