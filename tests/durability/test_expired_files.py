@@ -110,6 +110,11 @@ int main() {
 """
 
 
+def packs_mib(cluster):
+    folders = [f"{node['data_dir']}/vault/packs" for node in cluster.nodes()]
+    return int(subprocess.run(["du", "-csm", *folders], capture_output=True, text=True).stdout.split()[-2])
+
+
 def test_a_file_that_expires_while_it_is_half_fetched_is_made_again(start_cluster, compile_program, tmp_path):
     cluster = start_cluster(3, *SMALL)
     first = cluster.run(compile_program(WAVES))
@@ -120,9 +125,7 @@ def test_a_file_that_expires_while_it_is_half_fetched_is_made_again(start_cluste
     with open(wave, "rb") as pipe:
         begun = pipe.read(1)
         expire_files(cluster, run, first.files)
-        packs = [f"{node['data_dir']}/vault/packs" for node in cluster.nodes()]
-        used_mib = lambda: int(subprocess.run(["du", "-csm", *packs], capture_output=True, text=True).stdout.split()[-2])
-        wait_until(lambda: used_mib() < 30, "the holders have freed them")
+        wait_until(lambda: packs_mib(cluster) < 30, "the holders have freed them")
         assert begun + pipe.read() == first.files["test0/wave"], fetch.wait()
     assert fetch.wait().code == 0, fetch.wait()
 

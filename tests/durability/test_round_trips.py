@@ -9,6 +9,7 @@ from harness.listed import by_name, write_list
 
 CHUNK = 64 << 10
 POOL_CHUNKS = 160
+ODD_SIZES = [1, CHUNK - 1, CHUNK, CHUNK + 1, 3 * CHUNK]
 # An argument is a file's name, or OFFSET,BYTES: a slice of the pool to add to the last file, or "!" to fail.
 SLICER = r"""
 #include <tine/tine.h>
@@ -30,14 +31,17 @@ int main(int argc, char** argv) {
 
 def draw_files(draw, number):
     """One test's, by name, as slices. Its wave fills a pack, so each test's bank is in another."""
-    bank = lambda: (draw.randrange(4) * CHUNK, CHUNK)
-    other = lambda: (draw.randrange(POOL_CHUNKS // 2 * CHUNK), draw.choice([1, CHUNK - 1, CHUNK, CHUNK + 1, 3 * CHUNK]))
     files = {"bank": [(number * CHUNK, CHUNK)], "empty": [], "wave": [(draw.randrange(CHUNK), 130 * CHUNK)]}
     for i in range(3):
-        files[f"memory{i}"] = [*(bank() for _ in range(6)), other(), other()]
+        banks = [(draw.randrange(4) * CHUNK, CHUNK) for _ in range(6)]
+        files[f"memory{i}"] = banks + [(draw.randrange(POOL_CHUNKS // 2 * CHUNK), draw.choice(ODD_SIZES)) for _ in range(2)]
     for i in range(draw.choice([0, 20, 600])):
         files[f"log{i}"] = [(draw.randrange(400), draw.randrange(3))]
     return files
+
+
+def orders_for(files):
+    return [word for name, slices in files.items() for word in (name, *(f"{at},{size}" for at, size in slices))]
 
 
 def digests(files):
@@ -50,14 +54,11 @@ def test_a_run_is_the_same_wherever_it_is_taken(start_cluster, tine, compile_pro
     (tmp_path / "pool").write_bytes(pool := draw.randbytes(POOL_CHUNKS * CHUNK))
     (inputs := tmp_path / "inputs").mkdir()
     for i in range(draw.choice([3, 100])):
-        (inputs / str(i)).write_bytes(pool[draw.randrange(4) * CHUNK :][: draw.choice([0, i, CHUNK, 2 * CHUNK + i])])
+        (inputs / str(i)).write_bytes(pool[draw.randrange(4) * CHUNK:][: draw.choice([0, i, CHUNK, 2 * CHUNK + i])])
     tests = {f"t{number}": draw_files(draw, number) for number in range(4)}
-    orders = {
-        test: [word for name, slices in files.items() for word in (name, *(f"{at},{size}" for at, size in slices))] + draw.choice([[], ["!"]])
-        for test, files in tests.items()
-    }
+    orders = {test: orders_for(files) + draw.choice([[], ["!"]]) for test, files in tests.items()}
     wanted = digests(
-        {f"{test}/{name}": b"".join(pool[at : at + size] for at, size in slices) for test in tests for name, slices in tests[test].items()}
+        {f"{test}/{name}": b"".join(pool[at:at + size] for at, size in slices) for test in tests for name, slices in tests[test].items()}
     )
 
     first = start_cluster(3, "--slots", 1)
