@@ -246,13 +246,22 @@ def test_an_import_never_replaces_another_run(tine, laptop, run):
     story.assert_replays(laptop, run)
 
 
+def with_hash_of_manifest(export):
+    manifest = export[56:][:int.from_bytes(export[16:24], "little")]
+    digest = subprocess.run([BUILD / "src/tools/replay/forge", "--hash"], input=manifest, capture_output=True, check=True).stdout
+    return export[:24] + bytes.fromhex(digest.decode()) + export[56:]
+
+
 def test_a_cut_or_hostile_export_is_refused_and_writes_nothing(tine, laptop, run):
     file = tine.folder / "run.tine"
     tine.check("export", run, file)
     sound, chance = file.read_bytes(), random.Random(4)
-    forge(tine, run, "output", "../../escaped")
+    forge(tine, run, "output", "up/up/escaped")
     tine.check("export", run, file)
-    cases = [(file.read_bytes(), "unsafe name"), (sound + b"x", "too many"), (b"\x7fELF" * 99, "not an exported run")]
+    hostile = with_hash_of_manifest(file.read_bytes().replace(b"up/up/escaped", b"../../escaped"))
+    forge(tine, run, "output", "../../escaped")
+    assert_fails(tine("export", run, file), 4, "unsafe name")
+    cases = [(hostile, "unsafe name"), (sound + b"x", "too many"), (b"\x7fELF" * 99, "not an exported run")]
     cases += [(sound[:size], "cut short") for size in [0, 5, 55, 56, 200, len(sound) // 2, len(sound) - 1]]
     cases.append((sound[:16] + b"\xff" * 8 + sound[24:], "does not match its hash"))
     for at in [*range(0, 400, 9), *(chance.randrange(len(sound)) for _ in range(10))]:

@@ -7,6 +7,7 @@
 //   forge VAULT RUN text OFFSET     another byte there in its stdout
 //   forge VAULT RUN file NAME       another first byte in that output
 //   forge VAULT RUN reason TEXT     that reason for the root's failure
+//   forge --hash                    prints the hash of stdin
 #include <iostream>
 
 #include "runs/run/input_log.h"
@@ -59,6 +60,11 @@ Result<> Forge(const std::string& folder, RunId run, std::string_view what, cons
 
 int main(int argc, char** argv) {
   const std::vector<std::string> words(argv, argv + argc);
+  if (words.at(1) == "--hash") {  // Of stdin, for a test that forges what `tine export` would not write.
+    const std::string bytes(std::istreambuf_iterator<char>(std::cin), {});
+    std::cout << tine::HashBytes(tine::AsBytes(bytes)).Hex();
+    return 0;
+  }
   const tine::Result<> forged =
       tine::Forge(words.at(1), tine::ParseRunId(words.at(2)).value(), words.at(3), words.at(4));
   if (!forged) std::cerr << forged.error().message << "\n";
