@@ -3,7 +3,9 @@
 One page for each: how it showed, its cause, the fix, its test and what the fix cost. Independent testers found those of the first five
 kinds at 04c87ab. **L** is a lost, denied or twice answered run; **W** a wrong answer; **S** one user harming another; **H** a hang, crash or
 needless abort; **B** any other broken promise. **N** was found while mending those, and **K** had been admitted in this journal before.
-`scripts/index-bugs` writes this table, and [the known issues](../../docs/known-issues.md), from the pages.
+Numbers from 101 were found by independent testers at 1f509984 (release 0.5.0) or later. **A** is a hole that this journal or the manual
+admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 leaks.
+`scripts/index-bugs` writes this table, and [the known issues](../../README.md#known-issues), from the pages.
 
 | Id | What happened | Status |
 |---|---|---|
@@ -32,6 +34,16 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [L23](L23-acknowledged-without-copies.md) | A run was called acknowledged though its copies were gone | fixed |
 | [L24](L24-cut-input-logs.md) | A result contradicted text that had been shown | fixed |
 | [L25](L25-holder-made-a-leads-write.md) | "a lead that had been replaced wrote to it", in the simulator | fixed |
+| [L101](L101-file-that-repeats-others.md) | A file that repeats other files cannot be fetched | fixed |
+| [L102](L102-full-disks-bend-placement.md) | Beside full disks, copies go to drained nodes or into one rack, and repair never ends | fixed |
+| [L103](L103-backups-that-cannot-be-restored.md) | A backup that succeeded cannot be restored | fixed |
+| [L105](L105-a-direct-start-destroys-files.md) | A program that is started directly destroys its user's files | fixed |
+| [L106](L106-private-nodes-save-a-run-without-its-program.md) | `run --nodes` with many inputs saves the run without its program | fixed |
+| [L107](L107-tine-home-loses-runs.md) | TINE_HOME loses `ok` runs, if an input folder contains it or two hosts share it | fixed |
+| [L110](L110-runs-and-files-expire-too-soon.md) | Runs and files expire too soon | fixed |
+| [L111](L111-expired-files-taken-for-lost.md) | Expired files are lost for good, not brought back, or called lost | fixed |
+| [L112](L112-a-failing-test-loses-its-logs.md) | A failing test lost its logs | fixed |
+| [L113](L113-what-children-write-is-lost-or-misplaced.md) | What children wrote was lost or misplaced | fixed |
 | [W1](W1-reaped-sandbox-loses-writes.md) | A sandbox that was killed for memory lost its task's writes | fixed |
 | [W2](W2-scan-overwrites-constants.md) | The scan overwrote constants among the code | fixed |
 | [W3](W3-rdtsc-after-data.md) | `rdtsc` after a few bytes of data ran natively | fixed |
@@ -53,6 +65,12 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [W19](W19-writes-lost-in-silence.md) | A grown vector lost stores, a capture got two owners, and `rand` changed | fixed |
 | [W20](W20-small-silent-differences.md) | Six rare uses of the C library differed from a plain build | fixed |
 | [W21](W21-stale-result.md) | A failed `run` left an earlier `--result` | fixed |
+| [W101](W101-a-fault-changes-the-answer-of-a-test-with-a-tool.md) | A fault changed the answer of a test that has a tool | fixed |
+| [W106](W106-waiting-counts-as-processor-time.md) | A preemption fired a watchdog on processor time | fixed |
+| [W109](W109-a-signal-or-limit-cuts-into-the-runtime.md) | A signal, a limit or a handler's fork cut into the runtime | fixed |
+| [W110](W110-timers-and-handlers-differ-from-linux.md) | Timers and handlers differed from Linux | fixed |
+| [W112](W112-a-tools-replies-are-lost-doubled-or-reordered.md) | A tool's replies were lost, doubled or reordered | fixed |
+| [W115](W115-a-direct-start-misreads-its-folder.md) | A direct start reads a mix of two files, or takes what it cannot read for absent | fixed |
 | [S1](S1-forged-excerpt.md) | Any user chose what gdb showed for another's run | fixed |
 | [S2](S2-chosen-ids-replace-results.md) | After a loss of etcd, any user could replace another's result | fixed |
 | [S3](S3-line-table-swells-the-node.md) | A small program file made libdw, inside the node, ask for 64 GiB | fixed |
@@ -67,6 +85,8 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [S12](S12-long-names-end-ls.md) | Long names ended `ls` for everybody | fixed |
 | [S13](S13-strangers-fill-the-ports.md) | Silent connections shut everybody out, or swelled etcd | fixed |
 | [S14](S14-memory-beyond-the-budget.md) | A program took memory far beyond its node's budget | fixed |
+| [S102](S102-backup-open-to-all.md) | A backup into a folder that exists is open to every account | fixed |
+| [S104](S104-a-direct-start-opens-private-files.md) | A direct start makes a private file readable by all | fixed |
 | [H1](H1-replaced-lead-retires.md) | A replaced lead retired its successor's memory | fixed |
 | [H2](H2-second-root-waits-for-the-first.md) | The root's second attempt waited for a lock that its first held | fixed |
 | [H3](H3-remakes-wait-for-a-second-try.md) | Remakes deadlocked behind a second try | fixed |
@@ -95,6 +115,8 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [H26](H26-crawling-worker.md) | A worker that hardly ran blocked its job | fixed |
 | [H27](H27-flaky-tests.md) | Three tests failed now and then | fixed |
 | [H28](H28-thousand-small-nodes.md) | A plain job was aborted for memory on 1,000 small nodes | partly fixed |
+| [H103](H103-a-hung-test-is-never-stopped.md) | A hung test was never stopped, beside a tool or in a rerun | fixed |
+| [H109](H109-little-room.md) | With little room, a repair fills every disk, a purge frees nothing, and one wrong bit ends a node | fixed |
 | [B1](B1-long-output-name.md) | One long name withheld the other outputs | fixed |
 | [B2](B2-logs-calls-a-run-lost.md) | `logs` said that a sound run was lost | fixed |
 | [B3](B3-aborted-replay-is-a-mismatch.md) | An aborted replay was called a mismatch | fixed |
@@ -308,7 +330,7 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [NOI7](NOI7-old-disks-give-up-last-copies.md) | Disks that were all put back deleted the last copies of runs that had moved since | fixed |
 | [NOJ1](NOJ1-sigchld-ignored-by-the-caller.md) | If its caller ignored SIGCHLD, backtraces had no lines and `debug` exited with 1 | fixed |
 | [NOJ2](NOJ2-safe-stack.md) | `-fsanitize=safe-stack` made children conflict | fixed |
-| [NOJ3](NOJ3-retain-days-sets-both.md) | `cluster retain --days` alone sets `--not-ok-days` too | dismissed |
+| [NOJ3](NOJ3-retain-days-sets-both.md) | `cluster retain --days` alone sets `--not-ok-days` too | fixed |
 | [NOK1](NOK1-damaged-retention-cannot-be-set.md) | A damaged retention could not be set again | fixed |
 | [NOK2](NOK2-weight-undone-in-an-upgrade.md) | A weight that was set during an upgrade was undone | fixed |
 | [NOK3](NOK3-removal-undone-by-a-holder-that-missed-it.md) | A removal that two holders had saved was undone when etcd went back | fixed |
@@ -405,3 +427,4 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [K65](K65-unreadable-runs-count-as-copied.md) | `cluster status` left out runs whose entries could not be read | fixed |
 | [K67](K67-ctrl-c-in-a-join-and-stepped-watchpoints.md) | Gdb cannot be interrupted in a join, and a stepped watchpoint misses a store of the same value | partly fixed |
 | [K68](K68-xalloc-conflicts.md) | Children that each call `xalloc` conflict | partly fixed |
+| [A7](A7-damaged-backup-stays-damaged.md) | A damaged backup stays damaged, and each night's export succeeds | fixed |
