@@ -24,6 +24,11 @@ inline constexpr const char* kEndHookSymbol = "__tine_hook_end";
 inline constexpr std::uint64_t kHookBytes = 14;
 // A function that returns the time of a bench that keeps it for itself. It counts while kTimeSymbol is 0.
 inline constexpr const char* kAskTimeSymbol = "__tine_ask_time";
+// A uint64_t, from rules 14: the highest time at which an evaluation has begun, unless the bench keeps the time.
+inline constexpr const char* kHighestTimeSymbol = "__tine_highest_time";
+// A byte, from rules 14, in a model that is built for tracing. While a debugger has it set, reading an associative
+// array adds no key.
+inline constexpr const char* kIsLookingSymbol = "__tine_is_looking";
 
 struct Simulation {
   struct Instances {

@@ -29,3 +29,14 @@ def driven_bench() -> Path:
 def timed_bench() -> Path:
     """One that is all SystemVerilog, with a VCD waveform."""
     return verilate(["timed.sv"], "--binary", "--timing", "--trace")
+
+
+def verilate_text(files: dict[str, str], *flags: str) -> Path:
+    """Of sources that a test gives, by name. Without C++ among them, Verilator writes the main."""
+    with shared_folder("sources", sorted(files.items())) as folder:
+        paths = [Path(folder) / name for name in files]
+        for path in paths:
+            if not path.exists():
+                path.write_text(files[path.name])
+    kind = ["--cc"] if any(name.endswith(".cpp") for name in files) else ["--binary", "--timing"]
+    return verilate([str(path) for path in paths], *kind, *flags)

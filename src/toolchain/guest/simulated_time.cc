@@ -1,6 +1,7 @@
 #include "toolchain/guest/simulated_time.h"
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <csignal>
 #include <span>
@@ -15,6 +16,7 @@ extern "C" {
 constinit std::uint64_t __tine_time = 0;
 constinit std::uint64_t __tine_watched_from = tine::guest::kNever;  // Until then, the watch is not looked at.
 constinit tine::abi::Simulation __tine_simulation;
+[[gnu::used, gnu::retain]] constinit std::uint64_t __tine_highest_time = 0;
 [[gnu::weak]] extern const char __tine_has_simulator;
 extern const tine::abi::ModelClass __tine_models_begin[], __tine_models_end[];
 [[gnu::used, gnu::retain]] extern constexpr const void* __tine_models[] = {__tine_models_begin, __tine_models_end};
@@ -55,6 +57,7 @@ constinit Clock counted;
 constinit bool is_set_by_program = false;
 constinit std::uint64_t last_seen = 0;
 constinit std::uint64_t evaluations_seen = 0;
+constinit std::array<const char*, 64> evaluated_models = {};  // Until they are destroyed.
 
 bool IsWatching() { return std::min(watch.max_time, watch.branch_time) != kNever; }
 PrivateString WatchedKey() { return watch.branch_time == kNever ? "max_time" : "branch_at"; }
@@ -120,8 +123,12 @@ void NoteInstance(const abi::ModelClass* model_class, const char* model) {
   abi::Simulation::Instances* instances = InstancesOf(model_class);
   const auto address = reinterpret_cast<std::uint64_t>(model);
   if (instances == nullptr || instances->latest == address) return;
-  instances->take_turns |= instances->previous == address;
   instances->previous = std::exchange(instances->latest, address);
+  if (instances->take_turns != 0) return;
+  // One that cannot be remembered may come again unnoticed.
+  const char** room = std::ranges::find(evaluated_models, nullptr);
+  instances->take_turns = room == evaluated_models.end() || std::ranges::count(evaluated_models, model) != 0;
+  if (instances->take_turns == 0) *room = model;
 }
 
 }  // namespace
@@ -149,6 +156,8 @@ extern "C" void __tine_evaluation_begins(const abi::ModelClass* model_class, con
   }
   if (__tine_simulation.is_evaluating != 0 && evaluating != model_class) return;
   evaluating = model_class;
+  __tine_highest_time = std::max(
+      __tine_highest_time, __tine_simulation.has_counted_time != 0 ? __tine_simulation.counted_time : __tine_time);
   // A checkpoint between these two must not seem to be within the evaluation before.
   ++__tine_simulation.evaluations;
   std::atomic_signal_fence(std::memory_order_seq_cst);
@@ -165,6 +174,7 @@ extern "C" void __tine_evaluation_ends(const abi::ModelClass* model_class, const
 extern "C" void __tine_model_ends(const abi::ModelClass* model_class, const char* model) {
   abi::Simulation::Instances* instances = InstancesOf(model_class);
   if (instances == nullptr) return;
+  std::ranges::replace(evaluated_models, model, nullptr);
   for (std::uint64_t* address : {&instances->latest, &instances->previous}) {
     if (*address == reinterpret_cast<std::uint64_t>(model)) *address = 0;
   }

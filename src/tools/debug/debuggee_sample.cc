@@ -36,7 +36,7 @@ Result<> Debuggee::Sample(const Watched& watched, bool asks_time,
           ErrorKind::kBadInput,
           "calling the bench's sc_time_stamp() has changed the task; give --evaluations to count those instead");
     }
-    TRY(reader()(symbols.simulation, {reinterpret_cast<std::uint8_t*>(&halt.simulation), sizeof halt.simulation}));
+    halt.simulation = TRY(symbols.ReadSimulation(reader()));
     return look({halt, reader(), probe.trace_values(), tracer()});
   };
   Result<> sampled = sample();
@@ -54,7 +54,11 @@ Result<> Debuggee::RunProbe(const SignalProbe& probe) {
   for (;; stop = TRY(subject_->sandbox.Continue())) {
     const auto* fault = std::get_if<PageFault>(&stop);
     const auto* crash = std::get_if<Crash>(&stop);
-    if (crash != nullptr && crash->signal == SIGTRAP && probe.TakeStop()) return {};
+    if (const auto why = crash != nullptr && crash->signal == SIGTRAP ? probe.TakeStop() : std::nullopt) {
+      if (why != probe::Why::kAltered) return {};
+      NoteAltered();
+      return FailToTrace();
+    }
     if (std::holds_alternative<GateCall>(stop)) break;
     const bool is_harmless =
         fault != nullptr ? TRY(subject_->serve_fault(*fault)) : crash == nullptr || crash->signal == SIGINT;

@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::uint64_t kFullLogWords = 1 << 17;  // It stays in the processor's cache.
 constexpr std::uint64_t kTraceBufferBytes = 4096;
+constexpr std::string_view kTaskSymbol = "_ZN4tine5guest4taskE";  // It holds the heap's count of bytes.
 
 }  // namespace
 
@@ -23,10 +24,30 @@ Result<SignalProbe::Symbols> SignalProbe::Symbols::Of(const Program& program) {
                 "the run's program was built before Tine 0.4.0, and does not report the ends of its evaluations; "
                 "use `tine debug --task`, or build it again and rerun the test with the same --seed");
   };
-  return Symbols{TRY(find(abi::kSimulationSymbol)),      TRY(find(abi::kTimeSymbol)),
-                 TRY(find(abi::kAskTimeSymbol)),         TRY(find("__tine_work_left")),
-                 TRY(find(abi::kBeginHookSymbol, true)), TRY(find(abi::kEndHookSymbol, true)),
-                 TRY(find("__wrap_exit", true))};
+  Symbols symbols = {TRY(find(abi::kSimulationSymbol)),      TRY(find(abi::kTimeSymbol)),
+                     TRY(find(abi::kAskTimeSymbol)),         TRY(find("__tine_work_left")),
+                     TRY(find(abi::kBeginHookSymbol, true)), TRY(find(abi::kEndHookSymbol, true)),
+                     TRY(find("__wrap_exit", true))};
+  symbols.highest_time = AddressOfSymbol(program.elf(), abi::kHighestTimeSymbol);
+  symbols.is_looking = AddressOfSymbol(program.elf(), abi::kIsLookingSymbol);
+  const auto task = std::ranges::find(program.elf().symbols, kTaskSymbol, &ElfFile::Symbol::name);
+  if (!symbols.is_looking && task != program.elf().symbols.end())
+    symbols.allocator = {task->address, task->size / sizeof(std::uint64_t)};
+  return symbols;
+}
+
+Result<abi::Simulation> SignalProbe::Symbols::ReadSimulation(const ReadMemory& memory) const {
+  abi::Simulation read;
+  TRY(memory(simulation, {reinterpret_cast<std::uint8_t*>(&read), sizeof read}));
+  // A runtime of rules 13 noticed the turns of only two objects.
+  for (abi::Simulation::Instances& each : read.instances) each.take_turns |= !highest_time && each.previous != 0;
+  return read;
+}
+
+std::unexpected<Error> FailToTrace() {
+  return Fail(ErrorKind::kBadInput,
+              "working out this model's traced signals changes the task, as when a wire reads an associative array; "
+              "peek or blame a register, or build the model afresh and rerun the test with --failed-in");
 }
 
 SignalProbe::SignalProbe(const Symbols& symbols, Tracer& tracer) : symbols_(symbols), tracer_(&tracer) {
@@ -37,7 +58,9 @@ SignalProbe::SignalProbe(const Symbols& symbols, Tracer& tracer) : symbols_(symb
       probe::Shared{.simulation = symbols.simulation,
                     .context_time = symbols.context_time,
                     .ask_time = symbols.ask_time,
-                    .work_left = symbols.work_left};
+                    .work_left = symbols.work_left,
+                    .is_looking = symbols.is_looking.value_or(0),
+                    .allocator = symbols.allocator};
   for (const auto& [hook, entry] :
        {std::pair(symbols.begin_hook, entries_.on_begin), std::pair(symbols.end_hook, entries_.on_end)}) {
     Bytes jump = {0xff, 0x25, 0, 0, 0, 0};  // jmp *0(%rip)

@@ -3,6 +3,7 @@
 // register of the task's. See journal/signals.md.
 #pragma once
 
+#include "execute/dwarf/place.h"
 #include "execute/rtl/design.h"
 #include "execute/sandbox/tracer.h"
 #include "tools/signals/inside/hooks.h"
@@ -18,14 +19,21 @@ struct Watched {
   std::vector<probe::Operation> condition;  // In place of those.
 };
 
+// For probe::Why::kAltered.
+std::unexpected<Error> FailToTrace();
+
 // Used by the sandbox's thread, while the program is stopped.
 class SignalProbe {
  public:
   // What it needs of a program.
   struct Symbols {
     abi::Address simulation, context_time, ask_time, work_left, begin_hook, end_hook, exit;
+    std::optional<abi::Address> highest_time = {}, is_looking = {};
+    probe::List<std::uint64_t> allocator = {};  // As in probe::Shared.
     // kBadInput if the program is stripped, or was built by an earlier release.
     static Result<Symbols> Of(const Program& program);
+
+    Result<abi::Simulation> ReadSimulation(const ReadMemory& memory) const;
   };
 
   SignalProbe(const Symbols& symbols, Tracer& tracer);

@@ -4,6 +4,7 @@
 
 #include "execute/dwarf/sequence.h"
 #include "execute/task/inspector.h"
+#include "tools/signals/sampler.h"
 
 namespace tine {
 namespace {
@@ -43,6 +44,9 @@ class ProbedReplay final : public Inspector {
   }
 
   bool MayCheckpoint() const override {
+    // Trace functions are the program's code, and may have left anything behind. And a time that only the bench keeps
+    // leaves no sign in a checkpoint that it has gone back.
+    if (probe_->shared().has_traced != 0 || (probe_->shared().time_fell_from > HighestTime())) return false;
     return plan_.takes_checkpoints && !ending_ && !probe_->is_running() &&
            tracer().registers()[REG_RIP] != symbols_.exit + 1;
   }
@@ -72,6 +76,15 @@ class ProbedReplay final : public Inspector {
     T value;
     TRY(Read(address, {reinterpret_cast<std::uint8_t*>(&value), sizeof value}));
     return value;
+  }
+
+  ReadMemory reader() const {
+    return [this](abi::Address address, MutableByteView bytes) { return Read(address, bytes); };
+  }
+
+  std::uint64_t HighestTime() const {
+    if (plan_.orders.counts_evaluations || !symbols_.highest_time) return 0;
+    return Read<std::uint64_t>(*symbols_.highest_time).value_or(probe::kNever);
   }
 
   Result<> Start() {
@@ -118,6 +131,7 @@ class ProbedReplay final : public Inspector {
 
   Next OnProbesStop(probe::Why why) {
     if (why == probe::Why::kUnsteady) return FailToAskForTime();
+    if (why == probe::Why::kAltered) return FailToTrace();
     const bool is_evaluating = TRY(Read<abi::Simulation>(symbols_.simulation)).is_evaluating != 0;
     if (!ending_ || is_evaluating || (ending_ == Why::kFailure && plan_.samples_any_failure)) TRY(DeliverLog());
     if (ending_) TRY(Report(*ending_, /*is_last=*/true));
@@ -132,8 +146,7 @@ class ProbedReplay final : public Inspector {
     const std::span<const std::uint64_t> log = probe_->TakeLog();
     if (log.empty() || !plan_.on_log) return {};
     if (plan_.watched.model != nullptr) {
-      TRY(CheckIsAlone(TRY(Read<abi::Simulation>(symbols_.simulation)), *plan_.watched.model,
-                       plan_.watched.model_index));
+      TRY(CheckIsAlone(TRY(symbols_.ReadSimulation(reader())), *plan_.watched.model, plan_.watched.model_index));
     }
     return plan_.on_log(log);
   }
@@ -141,10 +154,15 @@ class ProbedReplay final : public Inspector {
   // After the last, its error ends the replay.
   Result<> Report(Why why, bool is_last) {
     const probe::Shared& shared = probe_->shared();
-    const Halt halt = {why, TRY(Read<abi::Simulation>(symbols_.simulation)), shared.time,
-                       shared.ended_evaluation != 0 ? std::optional(shared.ended_time) : std::nullopt, shared.matches};
-    const auto read = [this](abi::Address address, MutableByteView bytes) { return Read(address, bytes); };
-    if (plan_.on_halt) TRY(plan_.on_halt({halt, read, probe_->trace_values(), tracer()}));
+    if (plan_.needs_rising_time && shared.time_fell_from != 0)
+      return FailAsTimeGoesBack(shared.time_fell_from, shared.time_fell_to);
+    const Halt halt = {why,
+                       TRY(symbols_.ReadSimulation(reader())),
+                       shared.time,
+                       shared.ended_evaluation != 0 ? std::optional(shared.ended_time) : std::nullopt,
+                       shared.matches,
+                       HighestTime()};
+    if (plan_.on_halt) TRY(plan_.on_halt({halt, reader(), probe_->trace_values(), tracer()}));
     if (!is_last) return {};
     last_ = halt;
     return Fail(ErrorKind::kCancelled, "arrived");

@@ -24,6 +24,7 @@ struct Halt {
   std::uint64_t time = 0;                   // Of the evaluation that last began; or, at the task's end, the present.
   std::optional<std::uint64_t> ended_time;  // Of the last that ended in this replay.
   probe::Matches matches;
+  std::uint64_t highest_time = 0;  // Of any evaluation since the root began, as far as the runtime knows.
 
   bool is_end_of_task() const { return why >= Why::kExit; }
   // Of the last evaluation, whether or not that has ended.
@@ -51,6 +52,7 @@ struct ReplayPlan {
   std::function<Result<>(std::span<const std::uint64_t> log)> on_log;
   std::function<Result<>(const HaltedTask& task)> on_halt;  // At each, and the last.
   bool takes_checkpoints = true;
+  bool needs_rising_time = false;
 };
 
 // Returns the last halt.

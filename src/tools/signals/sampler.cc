@@ -12,6 +12,11 @@ std::unexpected<Error> FailAsDamaged() { return Fail(ErrorKind::kAbort, "the tas
 
 }  // namespace
 
+std::unexpected<Error> FailAsTimeGoesBack(std::uint64_t from, std::uint64_t to) {
+  return Fail(ErrorKind::kBadInput,
+              "the task's time goes back from {} to {}; give --evaluations to count those instead", from, to);
+}
+
 Sampler::Sampler(const ChosenModel& model, std::span<const Signal> signals, std::uint64_t from, OnTime on_time)
     : watched_{model.model, model.index},
       from_(from),
@@ -56,11 +61,7 @@ Result<std::span<const std::uint64_t>> Sampler::TakeRecord(std::span<const std::
 
 Result<> Sampler::Apply(std::span<const std::uint64_t> record) {
   const std::uint64_t evaluation = record[0], time = record[1];
-  if (time < latest_time_) {
-    return Fail(ErrorKind::kBadInput,
-                "the task's time goes back from {} to {}; give --evaluations to count those instead", latest_time_,
-                time);
-  }
+  if (time < latest_time_) return FailAsTimeGoesBack(latest_time_, time);
   open_ = {TimeOf(record), open_ ? open_->first_evaluation : evaluation, evaluation};
   latest_time_ = time;
   for (std::size_t i = kRecordWords; i < record.size(); i += 2) {

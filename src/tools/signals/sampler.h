@@ -13,6 +13,8 @@ struct ChosenModel {
   std::size_t index = 0;
 };
 
+std::unexpected<Error> FailAsTimeGoesBack(std::uint64_t from, std::uint64_t to);
+
 // Turns a probe's log into the values that signals have after the last evaluation of each time.
 class Sampler {
  public:

@@ -1,5 +1,7 @@
 #include "tools/signals/timeline.h"
 
+#include "tools/signals/sampler.h"
+
 namespace tine {
 namespace {
 
@@ -49,7 +51,9 @@ Result<std::uint64_t> TaskTimeline::FirstEvaluationOf(const TaskStretch& stretch
 
 Result<std::uint64_t> TaskTimeline::FirstTimeOf(const TaskStretch& stretch) {
   const Halt halt = TRY(Sound(stretch, /*at_start=*/false));
-  return halt.is_end_of_task() || halt.simulation.is_exiting != 0 ? kNever : halt.time;
+  if (halt.is_end_of_task() || halt.simulation.is_exiting != 0) return kNever;
+  if (halt.time < halt.highest_time) return FailAsTimeGoesBack(halt.highest_time, halt.time);
+  return halt.time;
 }
 
 std::vector<TaskStretch> TaskTimeline::Stretches() const {
@@ -78,7 +82,9 @@ Result<std::vector<TaskStretch>> TaskTimeline::CutAfterLast(
 Result<std::vector<TaskStretch>> TaskTimeline::StretchesUntil(std::uint64_t time) {
   const auto is_early = [&](const TaskStretch& stretch) -> Result<bool> {
     if (time == kNever) return TRY(Sound(stretch, /*at_start=*/true)).simulation.is_exiting == 0;
-    return TRY(FirstTimeOf(stretch)) <= time;
+    // If the time has gone back, a replay from the beginning would have stopped when it first passed `time`.
+    const Halt halt = TRY(Sound(stretch, /*at_start=*/false));
+    return !halt.is_end_of_task() && halt.simulation.is_exiting == 0 && std::max(halt.time, halt.highest_time) <= time;
   };
   return CutAfterLast(is_early, [&](const TaskStretch& stretch) {
     return counts_evaluations_ || stretch.start.position.time.value_or(0) <= time;
@@ -174,7 +180,8 @@ Result<Halt> TaskTimeline::Follow(std::uint64_t from, std::uint64_t to, const Wa
   ReplayPlan plan = {.orders = {.until_time = to, .near_time = from},
                      .watched = watched,
                      .on_log = on_log,
-                     .takes_checkpoints = !start};
+                     .takes_checkpoints = !start,
+                     .needs_rising_time = true};
   const Halt halt = TRY(Replay(start ? *start : TRY(StretchesUntil(from)).back(), plan, stop));
   const bool ended_before =
       halt.is_end_of_task() && halt.simulation.is_evaluating == 0 && halt.ended_time.value_or(0) < from;

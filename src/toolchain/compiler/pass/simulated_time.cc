@@ -4,6 +4,7 @@
 #include <llvm/BinaryFormat/Dwarf.h>
 #include <llvm/IR/DebugInfoMetadata.h>
 #include <llvm/IR/InstIterator.h>
+#include <llvm/Transforms/Utils/BasicBlockUtils.h>
 #include <llvm/Transforms/Utils/ModuleUtils.h>
 
 #include "abi/simulator.h"
@@ -141,6 +142,30 @@ void ReportTimestep(llvm::Function& do_timestep) {
   }
 }
 
+llvm::GlobalVariable* IsLooking(llvm::Module& module) {
+  DefineFlag(module, abi::kIsLookingSymbol);
+  llvm::GlobalVariable* flag = module.getGlobalVariable(abi::kIsLookingSymbol);
+  flag->setConstant(false);
+  flag->setDSOLocal(true);
+  return flag;
+}
+
+// VlAssocArray::at calls emplace(key, the default value) if the key is missing, even for a trace function.
+void AddNoKeyWhileLooking(llvm::Function& at) {
+  for (llvm::Instruction& instruction : llvm::instructions(at)) {
+    auto* call = llvm::dyn_cast<llvm::CallBase>(&instruction);
+    if (call == nullptr || !call->getCalledOperand()->getName().contains("7emplaceI")) continue;
+    llvm::Value* default_value = call->getArgOperand(call->arg_size() - 1);
+    if (default_value->getType() != at.getReturnType()) return;
+    llvm::IRBuilder<> builder(call);
+    llvm::Value* is_looking =
+        builder.CreateIsNotNull(builder.CreateLoad(builder.getInt8Ty(), IsLooking(*at.getParent())));
+    llvm::ReplaceInstWithInst(llvm::SplitBlockAndInsertIfThen(is_looking, call, /*Unreachable=*/true),
+                              llvm::ReturnInst::Create(at.getContext(), default_value));
+    return;
+  }
+}
+
 // A bench's own class may have a function of that name too.
 bool IsModelsEvalStep(const llvm::Function& function) {
   const llvm::StringRef owner = MangledOwnerOf(function);
@@ -164,7 +189,10 @@ void ReportSimulatedTime(llvm::Module& module) {
       ReportEvaluations(function);
       DefineFlag(module, kFlag);
     } else if (name.contains("024root__trace_full_top_")) {
-      llvm::appendToUsed(module, {&function});  // For `tine wave`, even if the bench itself never traces.
+      // For `tine wave`, even if the bench itself never traces.
+      llvm::appendToUsed(module, {&function, IsLooking(module)});
+    } else if (name.starts_with("_ZN12VlAssocArrayI") && name.contains("E2atER")) {
+      AddNoKeyWhileLooking(function);
     }
   }
 }

@@ -23,6 +23,7 @@ constexpr Word kWordsAtOnce = 64;
 
 bool has_begun = false;
 bool has_sampled = false;
+bool has_altered = false;
 bool last_was_skipped = false;
 Word sampled_evaluation = 0;
 Word steps = 0;
@@ -53,7 +54,16 @@ Word Now() {
   return At(shared.context_time) != 0 ? At(shared.context_time) : CallProgram(shared.ask_time);
 }
 
+Word SumOfAllocator() {
+  Word sum = 0;
+  for (const Word word : shared.allocator) sum += word;
+  return sum;
+}
+
 void Trace(abi::Address root) {
+  shared.has_traced = 1;
+  const Word allocator = SumOfAllocator();
+  if (shared.is_looking != 0) At<bool>(shared.is_looking) = true;
   bool* saved = &At<bool>(shared.saved_event_flags);
   for (const Word offset : shared.event_flag_offsets) {
     *saved = At<bool>(root + offset);
@@ -74,6 +84,8 @@ void Trace(abi::Address root) {
   for (const Word offset : shared.event_flag_offsets) {
     if (*saved++) At<bool>(root + offset) = true;
   }
+  if (shared.is_looking != 0) At<bool>(shared.is_looking) = false;
+  has_altered |= SumOfAllocator() != allocator;
 }
 
 // Each gives a bit for each of up to 64 words, which is set if they differ there.
@@ -168,6 +180,10 @@ bool OnBegin() {
     }
     if (now - shared.time > longest_step) longest_step = now - shared.time;
   }
+  if (now < shared.time && shared.time_fell_from == 0) {
+    shared.time_fell_from = shared.time;
+    shared.time_fell_to = now;
+  }
   shared.time = now;
   has_begun = true;
   if (Matches& matches = shared.matches; matches.latest.number != 0) {
@@ -191,6 +207,7 @@ bool OnEnd() {
   last_was_skipped = !is_near && !is_last && evaluation < orders.sample_from_evaluation;
   if (last_was_skipped) return false;
   Sample(evaluation);
+  if (has_altered) return StopFor(Why::kAltered);
   if (is_last) return StopFor(Why::kEnd);
   if (is_near && orders.near_stops > 0) {
     --orders.near_stops;
@@ -202,7 +219,7 @@ bool OnEnd() {
 bool OnDemand() {
   if (!has_begun || Simulation().is_evaluating == 0) shared.time = Now();
   Sample(Simulation().evaluations + (Simulation().is_evaluating == 0 ? 1 : 0));  // The next that would have ended.
-  return StopFor(Why::kDemand);
+  return StopFor(has_altered ? Why::kAltered : Why::kDemand);
 }
 }
 

@@ -65,6 +65,7 @@ enum class Why : std::uint64_t {
   kLogIsFull,
   kDemand,
   kUnsteady,  // Asking for the time has changed it.
+  kAltered,   // Working out the traced signals has changed the task.
 };
 
 struct Shared {
@@ -75,6 +76,8 @@ struct Shared {
   abi::Address context_time = 0;
   abi::Address ask_time = 0;
   abi::Address work_left = 0;
+  abi::Address is_looking = 0;    // If it has that.
+  List<std::uint64_t> allocator;  // Otherwise: words that change if it keeps more memory.
 
   // What is sampled.
   abi::Address model_pointer = 0;  // If it is in a model.
@@ -102,6 +105,9 @@ struct Shared {
   std::uint64_t time = 0;  // Of the evaluation that last began.
   std::uint64_t ended_evaluation = 0;
   std::uint64_t ended_time = 0;
+  std::uint64_t time_fell_from = 0;  // Unless it has only risen.
+  std::uint64_t time_fell_to = 0;
+  std::uint64_t has_traced = 0;
   std::uint64_t log_words = 0;
   Matches matches;
   abi::Address calling = 0;  // A function of the program's.
