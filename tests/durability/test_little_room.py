@@ -1,5 +1,6 @@
 """With little room, copies still go only where they are safe, and a node can still free space and mend itself."""
 
+import json
 import os
 import random
 import subprocess
@@ -67,7 +68,8 @@ def test_a_run_that_changed_its_lead_can_be_purged_from_a_full_disk(small_disk, 
     cluster.restart(lead)
     client.process.stdin.close()
     assert client.wait().result["acknowledged"]
-    cluster.check("rm", client.run_id())
+    for run in json.loads(cluster.check("ls", "--json")):  # Any that began under another lead has the same input.
+        cluster.check("rm", run["run"])
     wait_until(lambda: not list(disk.glob(f"input-logs/*{client.run_id()}*")), "nothing else is left to free")
     fill(disk)
     cluster.check("bin", "purge", "--all")
