@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string_view>
 
 namespace tine::abi {
 
@@ -66,11 +67,14 @@ struct ModelClass {
   std::uint64_t signal_count;
 };
 
+inline constexpr std::string_view kSeedPlusarg = "+verilator+seed+";
+
 // What a program is about to do with its argc or argv.
 enum class ArgumentUse : std::uint8_t {
   kHandOver,  // To Verilator or SystemC, whose own uses are seen.
   kRead,
   kReadCopy,  // One that a library keeps, and which is not brought up to date.
+  kScan,      // It may learn all but the digits of +verilator+seed+N. Each argument that it reads whole is reported.
 };
 
 }  // namespace tine::abi

@@ -14,6 +14,9 @@ inline constexpr std::uint64_t kNoLimit = ~0ULL;
 // What Descriptor::start_child is given for a test, in place of an index.
 inline constexpr std::uint64_t kTestIndex = ~0ULL;
 
+// Why a test fails that would have succeeded, but for an error that Verilator counted.
+inline constexpr const char* kCountedErrorReason = "Verilator counted an error: an assertion, $error or $stop";
+
 struct Test {
   enum class Role : std::uint64_t {  // NOLINT(performance-enum-size): padding would bring the node's bytes.
     kNone,                           // The job has no list.

@@ -40,3 +40,8 @@ def verilate_text(files: dict[str, str], *flags: str) -> Path:
                 path.write_text(files[path.name])
     kind = ["--cc"] if any(name.endswith(".cpp") for name in files) else ["--binary", "--timing"]
     return verilate([str(path) for path in paths], *kind, *flags)
+
+
+def counting_bench() -> Path:
+    """One that has errors on request, and keeps its own time."""
+    return verilate(["counting.sv", "counting.cpp"], "--cc")

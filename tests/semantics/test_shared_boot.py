@@ -99,8 +99,58 @@ def test_each_seed_draws_its_own_numbers_or_is_refused(tine, tmp_path):
     outcome, listed = run(tine, tmp_path, timed_bench(), tests, args=["+draw_early"], files=FILES, branch_at="call")
     early, late = zip(*(re.findall(rb"drew (\w+)", outcome.files[f"{name}/stdout.log"]) for name in ["a-1", "a-2", "a-3", "b-3"]))
     assert len(set(early)) == 1 and len(set(late)) == 3 and late[2] == late[3]
-    assert [name for name, test in listed.items() if test["verdict"] != "passed"] == ["alike-1", "alike-2"]
+    assert [name for name, test in listed.items() if test["verdict"] != "passed"] == ["alike-1", "alike-2", "reads-1", "reads-2"]
     assert listed["alike-1"]["reason"].startswith("refused: its seeds all ran alike")
+
+
+def test_a_boot_may_draw_only_from_a_seed_that_its_tests_share(tine, tmp_path):
+    tests = {"a": {"args": ["+draw_late"], "seeds": 2}, "single": {}}
+    _, listed = run(tine, tmp_path, timed_bench(), tests, args=["+draw_early", "+verilator+seed+{seed}"], files=FILES, branch_at=99)
+    for test in listed.values():
+        assert (test["reason"] or "").startswith(f"refused: its argument +verilator+seed+{test['seed']} comes too late"), listed
+    outcome, _ = run(tine, tmp_path, timed_bench(), tests, args=["+draw_early", "+verilator+seed+1"], files=FILES, branch_at=99)
+    assert outcome.code == 0 and outcome.files["a-1/stdout.log"] != outcome.files["a-2/stdout.log"], outcome
+
+
+SEEDED = """
+#include <tine/tine.h>
+#include <unistd.h>
+#include <cstdio>
+#include <cstring>
+#include <random>
+unsigned lfsr;
+char** saved;
+%s
+int main(int argc, char** argv) {
+  %s
+  tine_branch();
+  %s
+  std::printf("%%s %%u", argv[argc - 1], lfsr);
+}
+"""
+TOO_LATE = "its argument +verilator+seed+"
+
+
+@pytest.mark.parametrize("outside, boot, test, reason", [
+    ("", "lfsr = atoi(argv[2] + 16);", "rand();", TOO_LATE),
+    ("", "for (const char* at = argv[2]; *at != 0; ++at) lfsr += *at;", "rand();", TOO_LATE),
+    ("", "lfsr = argv[2][16];", "rand();", TOO_LATE),
+    ("", "saved = argv;", "srand(atoi(saved[2] + 16));", TOO_LATE),
+    ("static void Parse(char** words) { lfsr = atoi(words[1] + 16); }", "Parse(argv + 1);", "rand();", TOO_LATE),
+    ("[[gnu::constructor]] void Early(int, char** argv) { lfsr = atoi(argv[2] + 16); }", "", "rand();", TOO_LATE),
+    ("", "lfsr = std::random_device()();", "rand();", "its seeds would share a number"),
+    ("", "lfsr = rand();", "", "its seeds all ran alike"),
+    ("", "std::mt19937 engine;", "engine.seed(atoi(argv[2] + 16)), lfsr = engine();", None),
+    ("", 'for (int i = 1; i < argc; ++i) if (!strncmp(argv[i], "-v", 2)) lfsr = strlen(argv[i]);', "", None),
+    ("", 'while (getopt(argc, argv, "v") != -1) ++lfsr; argc -= optind, argv += optind;', "", None),
+], ids=["position", "loop", "digit", "saved", "helper", "constructor", "entropy", "printed", "engine", "compared", "getopt"])
+def test_a_seed_reaches_its_test_whole_or_the_test_is_refused(outside, boot, test, reason, tine, tmp_path, compile_program):
+    program = compile_program(SEEDED % (outside, boot, test))
+    outcome, listed = run(tine, tmp_path, program, {"t": {"seeds": [7, 8]}}, args=["-v", "+verilator+seed+{seed}"], branch_at="call")
+    if reason:
+        assert all((test["reason"] or "").startswith("refused: " + reason) for test in listed.values()), listed
+    else:
+        assert outcome.code == 0 and outcome.files["t-8/stdout.log"].startswith(b"+verilator+seed+8 "), outcome
 
 
 def test_main_finds_each_tests_arguments_and_rand_after_the_branch(tine, tmp_path, compile_program):

@@ -2,13 +2,16 @@
 
 import os
 import signal
+import subprocess
 
 import pytest
 
+from harness.build import TINE
 from harness.command import Tine
 from harness.hopping import HOPPING_TINE, Hops
 from harness.listed import SUBJECT, by_name, write_list
 from harness.processes import cpu_seconds_below, descendants, send_signal, wait_until
+from harness.verilated import counting_bench
 
 GOLDEN = {"expect": {"sig": "golden"}}
 # The keys of each test, and how its reason begins. None: it passes.
@@ -41,6 +44,20 @@ CASES = {
     "log-by-glob": ({"args": ["write=a.txt,%Error: a", "write=b.log,%Error: b"], "logs": ["*.log"]}, "%Error: b\nat b.log:1"),
     "log-by-folder": ({"args": ["write=d/sim.log,%Error: x"], "logs": ["d"]}, "%Error: x\nat d/sim.log:1"),
     "log-by-seed": ({"args": ["write={seed}.log,%Error: x"], "logs": ["{seed}.log"]}, "%Error: x\n"),
+    "mid-line": ({"args": ["say=boot [45 nsec] %Error: t.v:1: no"]}, "%Error: t.v:1: no\nat stdout.log:2"),
+    "after-return": ({"args": ["say=50%\r%Fatal: no"]}, "%Fatal: no\n"),
+    "indented": ({"args": ["say=  UVM_ERROR bad"]}, "UVM_ERROR bad\n"),
+    "uvm-mid-line": ({"args": ["say=booting UVM_FATAL a.sv(3) @ 5: bad"]}, "UVM_FATAL a.sv(3) @ 5: bad\n"),
+    "uvm-verbosity": ({"args": ["say=UVM_ERROR(UVM_NONE) @ 5: bad"]}, "UVM_ERROR(UVM_NONE) @ 5: bad\n"),
+    "uvm-after-tput": ({"args": ["say=\x1b[31mUVM_ERROR\x1b(B\x1b[m @ 5: bad"]}, "UVM_ERROR @ 5: bad\n"),
+    "uvm-count-indented": ({"args": ["say=# UVM_FATAL :    1"]}, "UVM's summary has # UVM_FATAL :    1\n"),
+    "uvm-demoted": ({"args": ["say=Number of demoted UVM_ERROR reports  :    2", "say=  UVM_ERROR :    0", "say=100% done"]}, None),
+    "misspelt-log": ({"args": ["write=sim.log,bad"], "logs": ["sim.log", "sm.log"]}, "it did not write sm.log, which logs names"),
+    "glob-without-log": ({"args": ["write=sim.out,bad"], "logs": ["*.log"]}, "it did not write *.log, which logs names"),
+    "log-only-given": ({"files": {"sim.log": "golden"}, "logs": ["sim.log"]}, "it did not write sim.log, which logs names"),
+    "empty-log": ({"args": ["write=sim.log"], "logs": ["*.log", "stdout.log"]}, None),
+    "own-stdout-by-glob": ({"args": ["write=stdout.log,fine"], "logs": ["*.log"]}, None),
+    "own-stdout-twice": ({"args": ["write=stdout.log,%Error: x", "write=stdout.log.own"], "logs": ["*.log"]}, "%Error: x\nat stdout.log.own.own:1"),
     "expected": ({"args": ["write=sig,aa\nbb\n"], **GOLDEN}, None),
     "other": ({"args": ["write=sig,aa\nbc\n"], **GOLDEN}, 'sig differs at line 2: it has "bc", and expect has "bb"'),
     "short": ({"args": ["write=sig,aa\n"], **GOLDEN}, 'sig differs at line 2: it has the end of the file, and expect has "bb"'),
@@ -66,9 +83,41 @@ def test_each_cause_of_failure_has_its_reason_and_loses_nothing(tine, tmp_path, 
     tine.check("replay", outcome.result["run"], "--slots", 2)
 
 
+@pytest.mark.parametrize("top", [{}, {"branch_at": "call"}], ids=str)
+def test_an_error_that_verilator_counted_fails_its_test_whatever_was_printed(top, tine, tmp_path):
+    def reasons(tests, *args):
+        listed = write_list(tmp_path, tests, args=["+verilator+error+limit+9", *args], **top)
+        return {name: test["reason"] for name, test in by_name(tine, tine.run("--tests", listed, counting_bench()).result["run"]).items()}
+
+    stops = {"stop": ["+stop_later"], "child": ["+stop_later", "+fork"], "expected": ["+stop_later", "+expected"]}
+    found = reasons({"sound": [], "error": ["+error"], **stops}) | reasons({"boot": []}, "+stop_in_boot")
+    assert not found["sound"] and not found["expected"], found
+    assert all("Verilator counted an error" in (found[name] or "") for name in ["stop", "child", "boot"]), found
+    assert found["error"].startswith("%Error: counting.sv:"), found
+
+
 def test_a_misspelt_log_is_pointed_out(tine, tmp_path, subject):
     outcome = tine.run("--tests", write_list(tmp_path, {"t": ["write=sim.log,bad"]}, logs=["sm.log"], fail="bad"), subject)
-    assert "passed without writing sm.log" in outcome.stderr
+    assert outcome.code == 1 and "it did not write sm.log" in outcome.stderr, outcome
+
+
+def test_a_golden_file_whose_link_is_broken_refuses_the_list(tine, tmp_path, subject):
+    (tmp_path / "golden").mkdir()
+    (tmp_path / "golden/version").write_text("1")
+    (tmp_path / "golden/sum").symlink_to("../gone")
+    outcome = tine.run("--tests", write_list(tmp_path, {"t": ["write=d/version,1"]}, expect={"d": "golden"}), subject)
+    assert outcome.code == 2 and "golden/sum is a link that leads nowhere" in outcome.stderr, outcome
+    assert tine.run("--tests", write_list(tmp_path, {"t": []}, files={"d": "golden"}), subject).code == 0
+
+
+def test_the_hosts_environment_chooses_no_log_and_no_test(tine, tmp_path, subject):
+    tests = write_list(tmp_path, {"t": ["write=sim.log,bad", "write=_a.log"], "_other": ["write=_a.log"]}, logs=["[^_]*.log"], fail="bad")
+    plain, strict = (tine.run("--seed", 1, "--tests", tests, "--only", "[^_]*", subject, env=env) for env in [{}, {"POSIXLY_CORRECT": "1"}])
+    assert "a line matches fail" in plain.stderr and strict.answer == plain.answer, strict
+
+
+def test_no_shared_library_of_the_hosts_searches_the_logs():
+    assert "libre2" not in subprocess.check_output(["ldd", TINE], text=True)
 
 
 def test_endless_text_fails_its_test_and_both_ends_are_kept(tine, tmp_path, subject):

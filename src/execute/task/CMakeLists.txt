@@ -17,10 +17,9 @@ tine_test(task
   LINKS tine_specimen)
 
 # Lists of tests.
-find_library(RE2_LIBRARY re2 REQUIRED)
 target_sources(tine_task PRIVATE attempt_tests.cc line_search.cc test_list.cc test_part.cc test_text.cc timeout.cc verdict.cc)
 target_sources(tine_task PRIVATE attempt_coverage.cc coverage_sum.cc)
-target_link_libraries(tine_task PRIVATE ${RE2_LIBRARY})
+target_link_libraries(tine_task PRIVATE ${RE2_ARCHIVE})
 
 tine_library(scripted_task SOURCES testing/scripted_task.cc LINKS tine_task)
 add_dependencies(tine_scripted_task puppet)

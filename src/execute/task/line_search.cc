@@ -10,6 +10,7 @@ namespace {
 constexpr std::size_t kMostBytesShown = 1000;
 constexpr std::size_t kMostBytesShownBefore = 500;
 constexpr std::size_t kFewestBytesAtOnce = 16 << 10;
+constexpr std::size_t kMostLineBytesOfOldRules = 1 << 20;
 
 // It has no early exit, so that it is vectorised.
 bool IsPlainAscii(std::string_view text) {
@@ -19,12 +20,14 @@ bool IsPlainAscii(std::string_view text) {
 }
 
 // Without colours, and with U+FFFD for each byte that is not UTF-8, which RE2's `.` would not match.
-std::string AsShown(std::string text) {
+std::string AsShown(std::string text, bool has_old_rules) {
+  static const LazyRE2 kCharacterSet = {.pattern_ = R"(\x1b[()][0-B]|\x0f)"};  // As `tput sgr0` prints.
   static const LazyRE2 kEscape = {.pattern_ = R"(\x1b\[[0-?]*[@-~])"};
   static const LazyRE2 kUtf8 = {
       .pattern_ = R"((?:[\x00-\x7f]|[\xc2-\xdf][\x80-\xbf]|[\xe0-\xef][\x80-\xbf]{2}|[\xf0-\xf4][\x80-\xbf]{3})*)",
       .options_ = RE2::Latin1};
   RE2::GlobalReplace(&text, *kEscape, "");
+  if (!has_old_rules) RE2::GlobalReplace(&text, *kCharacterSet, "");
   std::string shown;
   for (re2::StringPiece rest = text;; rest.remove_prefix(1)) {
     const char* start = rest.data();
@@ -35,8 +38,9 @@ std::string AsShown(std::string text) {
   }
 }
 
-bool CountsErrors(std::string_view line) {
+bool CountsErrors(std::string_view line, bool has_old_rules) {
   static const LazyRE2 kCount = {.pattern_ = R"(UVM_(?:ERROR|FATAL) *: *[1-9]\d* *)"};
+  if (!has_old_rules && line.contains("UVM_")) line.remove_prefix(line.rfind("UVM_"));
   return (line.starts_with("UVM_E") || line.starts_with("UVM_F")) && RE2::FullMatch(line, *kCount);
 }
 
@@ -55,8 +59,9 @@ void LineSearch::Pattern::LookAhead(std::string_view lines) {
   is_ruled_out = in_lines && in_lines->ok() && !RE2::PartialMatch(lines, *in_lines);
 }
 
-LineSearch::LineSearch(const std::optional<std::string>& pass, const std::optional<std::string>& fail)
-    : pass_(pass), fail_(fail) {}
+LineSearch::LineSearch(const std::optional<std::string>& pass, const std::optional<std::string>& fail,
+                       std::uint64_t rules_version)
+    : has_old_rules_(rules_version < kRulesOfEvidence), pass_(pass), fail_(fail) {}
 
 LineSearch::~LineSearch() = default;
 
@@ -74,9 +79,12 @@ void LineSearch::Add(std::string_view text) {
   }
   if (is_decided()) return;
   unended_ += text;
-  if (unended_.size() <= kMostLineBytes) return;
+  const std::size_t most_bytes = has_old_rules_ ? kMostLineBytesOfOldRules : kMostLineBytes;
+  if (unended_.size() <= most_bytes) return;
   Search(unended_, /*ends_line=*/false);
-  unended_.erase(0, unended_.size() - kMostLineBytes / 8);
+  const bool may_span_parts = fail_.in_line && fail_.in_line->pattern().find_first_of("*+{") != std::string::npos;
+  if (may_span_parts && !has_old_rules_ && !findings_.too_long) findings_.too_long = Line{file_, line_number_};
+  unended_.erase(0, unended_.size() - most_bytes / 8);
   has_lost_start_ = true;
 }
 
@@ -104,7 +112,7 @@ void LineSearch::EndLine(std::string_view line) {
 }
 
 void LineSearch::Search(std::string_view part, bool ends_line) {
-  if (!IsPlainAscii(part)) SearchBytes(AsShown(std::string(part)), ends_line);
+  if (!IsPlainAscii(part)) SearchBytes(AsShown(std::string(part), has_old_rules_), ends_line);
   if (!is_decided()) SearchBytes(part, ends_line);
 }
 
@@ -112,10 +120,10 @@ void LineSearch::SearchBytes(std::string_view part, bool ends_line) {
   const auto found = [&](std::string_view text) {
     return Line{.file = file_, .number = line_number_, .text = std::string(text.substr(0, kMostBytesShown))};
   };
-  if (const std::string_view error = has_lost_start_ ? "" : SimulatorErrorIn(part); !error.empty()) {
-    findings_.simulator_error = found(error);
-  }
-  if (!findings_.error_count && CountsErrors(part)) findings_.error_count = found(part);
+  std::string_view error = has_lost_start_ ? "" : SimulatorErrorIn(part);
+  if (error.empty() && !has_old_rules_) error = SimulatorErrorWithin(part);
+  if (!error.empty()) findings_.simulator_error = found(error);
+  if (!findings_.error_count && CountsErrors(part, has_old_rules_)) findings_.error_count = found(part);
 
   // A byte is left out at each edge that is not the line's, so that ^ and $ do not match there.
   re2::StringPiece match;

@@ -6,18 +6,23 @@
 #include <string>
 #include <string_view>
 
+#include "abi/descriptor.h"
+
 namespace re2 {
 class RE2;
 }  // namespace re2
 
 namespace tine {
 
+// From these rules on, a simulator's error counts anywhere in a line, and a log that cannot be searched fails its test.
+inline constexpr std::uint64_t kRulesOfEvidence = 14;
+
 // Looks through a test's text and logs for the lines that decide its verdict. They may be of any size, and come in
 // pieces of any size.
 class LineSearch {
  public:
   // A longer line is searched in parts, which overlap by an eighth of this.
-  static constexpr std::size_t kMostLineBytes = 1 << 20;
+  static constexpr std::size_t kMostLineBytes = 16 << 20;
 
   struct Line {
     std::string file;
@@ -30,11 +35,13 @@ class LineSearch {
     std::optional<Line> simulator_error;
     std::optional<Line> fail;
     std::optional<Line>
-        error_count;  // UVM's summary, unless it says 0. The messages may be elsewhere, or in any format.
+        error_count;               // UVM's summary, unless it says 0. The messages may be elsewhere, or in any format.
+    std::optional<Line> too_long;  // It may have a match of `fail` that none of its parts has whole.
     bool has_pass = false;
   };
 
-  LineSearch(const std::optional<std::string>& pass, const std::optional<std::string>& fail);
+  LineSearch(const std::optional<std::string>& pass, const std::optional<std::string>& fail,
+             std::uint64_t rules_version = abi::kRulesVersion);
   ~LineSearch();
 
   void BeginFile(std::string name);
@@ -62,6 +69,7 @@ class LineSearch {
   void Search(std::string_view part, bool ends_line);
   void SearchBytes(std::string_view part, bool ends_line);
 
+  const bool has_old_rules_;
   Pattern pass_;
   Pattern fail_;
   Findings findings_;

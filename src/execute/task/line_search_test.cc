@@ -68,5 +68,23 @@ TEST(LineSearch, ALongLineHasOneStartAndOneEndAndLosesNoMatch) {
   EXPECT_TRUE(Show(found.fail).contains("wrong"));
 }
 
+TEST(LineSearch, ALongMatchIsFoundOrItsLineIsNamed) {
+  const auto search = [](std::size_t gap_bytes, const char* fail) {
+    return Search("got" + std::string(gap_bytes, 'x') + "wrong", 64 << 10, "", fail);
+  };
+  EXPECT_TRUE(search(3 << 20, "got.*wrong").fail);
+  EXPECT_EQ(Show(search(2 * LineSearch::kMostLineBytes, "got.*wrong").too_long), "sim.log:1: ");
+  EXPECT_FALSE(search(2 * LineSearch::kMostLineBytes, "bad").too_long);
+}
+
+TEST(LineSearch, AProgramOfEarlierRulesKeepsItsVerdict) {
+  for (const std::uint64_t rules : {kRulesOfEvidence - 1, kRulesOfEvidence}) {
+    LineSearch search(std::nullopt, std::nullopt, rules);
+    search.Add(" UVM_ERROR : 1\nboot[45] %Error: no\n");
+    EXPECT_EQ(search.findings().error_count.has_value(), rules == kRulesOfEvidence);
+    EXPECT_EQ(search.findings().simulator_error.has_value(), rules == kRulesOfEvidence);
+  }
+}
+
 }  // namespace
 }  // namespace tine

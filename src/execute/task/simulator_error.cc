@@ -1,6 +1,7 @@
 #include "execute/task/simulator_error.h"
 
 #include <fmt/format.h>
+#include <re2/re2.h>
 
 #include <regex>
 
@@ -20,6 +21,19 @@ std::string_view SimulatorErrorIn(std::string_view line) {
   std::cmatch match;
   if (!std::regex_search(line.begin(), line.end(), match, kStart, std::regex_constants::match_continuous)) return {};
   return {match[1].first, line.end() - (line.ends_with('\r') ? 1 : 0)};
+}
+
+std::string_view SimulatorErrorWithin(std::string_view line) {
+  if (!line.contains('%') && !line.contains("UVM_E") && !line.contains("UVM_F")) return {};
+  // After other words, it must have the form of a message. UVM's summary speaks of "demoted UVM_ERROR reports".
+  static const LazyRE2 kIndented = {.pattern_ = R"(^(?:\s|\[[^\]]*\])*(%Error|%Fatal|UVM_(?:ERROR|FATAL) +[^ :=]))",
+                                    .options_ = RE2::Latin1};
+  static const LazyRE2 kAfterWords = {
+      .pattern_ = R"((%(?:Error|Fatal)(?:-\w+)?:|UVM_(?:ERROR|FATAL)(?:\(\w+\))? +(?:[@[]|\S+\(\d+\)|\S+ +@)))",
+      .options_ = RE2::Latin1};
+  re2::StringPiece start;
+  if (!RE2::PartialMatch(line, *kIndented, &start) && !RE2::PartialMatch(line, *kAfterWords, &start)) return {};
+  return line.substr(start.data() - line.data());
 }
 
 void SimulatorErrorFinder::Add(abi::Stream stream, std::string_view text) {

@@ -12,6 +12,9 @@ namespace tine {
 // The line without its time stamp, if it is one. Otherwise empty.
 std::string_view SimulatorErrorIn(std::string_view line);
 
+// The rest of the line from a message of Verilator's or UVM's, neither of which begins a line of its own. Or empty.
+std::string_view SimulatorErrorWithin(std::string_view line);
+
 // Finds the first error in a task's text, which may come in pieces of any size. It holds one line of each stream.
 class SimulatorErrorFinder {
  public:

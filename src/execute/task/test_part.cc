@@ -1,5 +1,6 @@
 #include "execute/task/test_part.h"
 
+#include "execute/task/line_search.h"
 #include "execute/task/task_fault.h"
 #include "execute/task/verdict.h"
 
@@ -113,13 +114,21 @@ Result<> TestPart::Conclude(TaskResult& result, BlobSource& inputs) {
   if (const auto& conflict = result.conflict ? result.conflict : files_.remade()) failure = DescribeConflict(*conflict);
   if (result.outcome == Outcome::kFailed) failure = result.reason;
 
-  std::vector<std::string> notes = TRY(text_.MakeOutputs());
-  std::vector<std::string> logs = setup().logs;
-  for (std::string& log : logs) log = WithSeed(std::move(log), seed_);
-  failure = TRY(JudgeTest(setup(), logs, failure, files_, inputs));
-  // That is no failure, since some benches make a log only for their errors.
+  const std::uint64_t rules_version = context_.program->descriptor().rules_version;
+  TestLogs logs = {.named = setup().logs};
+  for (std::string& log : logs.named) log = WithSeed(std::move(log), seed_);
+  const bool needs_evidence = rules_version >= kRulesOfEvidence;
+  // Before the text is among the files, where *.log would match it.
+  if (needs_evidence) TRY(logs.Find(files_));
+  std::vector<std::string> notes;
+  for (const auto& [log, kept_as] : TRY(text_.MakeOutputs())) {
+    notes.push_back(fmt::format("a test's text is its {0}, so the {0} that it made is kept as {1}", log, kept_as));
+    logs.FollowMove(log, kept_as);
+  }
+  if (!needs_evidence) TRY(logs.Find(files_));
+  failure = TRY(JudgeTest(setup(), logs, failure, rules_version, files_, inputs));
   for (const std::string& log : setup().logs) {
-    if (failure || !TRY(FindLogs(WithSeed(log, seed_), files_)).empty()) continue;
+    if (failure || std::ranges::count(logs.unwritten, WithSeed(log, seed_)) == 0) continue;
     notes.push_back(fmt::format("a test passed without writing {}, which logs names; check that name", log));
   }
   for (std::string& note : notes) {

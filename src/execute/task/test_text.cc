@@ -29,19 +29,19 @@ std::string TestText::DescribeLimit() {
                      kMostBytes >> 30);
 }
 
-Result<std::vector<std::string>> TestText::MakeOutputs() {
-  std::vector<std::string> notes;
+Result<std::vector<std::pair<std::string, std::string>>> TestText::MakeOutputs() {
+  std::vector<std::pair<std::string, std::string>> moved;
   for (const abi::Stream stream : {kStdout, kStderr}) {
     const std::string log = LogOf(stream);
     std::string free_name = log;
     while (TRY(files_.LookUp(free_name)) != abi::LookUp::kNothing) free_name += kOwnSuffix;
     if (free_name != log) {
       files_.MoveAtEnd(log, free_name);
-      notes.push_back(fmt::format("a test's text is its {0}, so the {0} that it made is kept as {1}", log, free_name));
+      moved.emplace_back(log, free_name);
     }
     files_.MoveAtEnd(ScratchFileOf(stream), log);
   }
-  return notes;
+  return moved;
 }
 
 Result<> TestText::CutMiddles() {

@@ -21,8 +21,8 @@ class TestText {
   static std::string DescribeLimit();
 
   // Makes them the outputs kStdoutLog and kStderrLog. If the test has made a file of either name, that gets another,
-  // and the result has a line that says so.
-  Result<std::vector<std::string>> MakeOutputs();
+  // and the result has both names.
+  Result<std::vector<std::pair<std::string, std::string>>> MakeOutputs();
   // After that, for text that was too long. Whole, a few such would fill the disks that the rest of the night needs.
   Result<> CutMiddles();
 

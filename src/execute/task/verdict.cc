@@ -1,9 +1,9 @@
 #include "execute/task/verdict.h"
 
-#include <fnmatch.h>
-
 #include <algorithm>
 
+#include "abi/tests.h"
+#include "base/glob.h"
 #include "base/quoted.h"
 #include "execute/task/line_search.h"
 #include "execute/task/simulator_error.h"
@@ -32,12 +32,12 @@ auto ChunksOf(OutFiles& files, const std::string& name) {
 }
 
 Result<LineSearch::Findings> SearchLogs(const TestSetup& setup, const std::vector<std::string>& named,
-                                        OutFiles& files) {
+                                        std::uint64_t rules_version, OutFiles& files) {
   std::vector<std::string> logs;
   // A test may have sent its text to a file of just that name.
   for (const std::string log : {kStdoutLog, kStderrLog}) logs.insert(logs.end(), {log, log + TestText::kOwnSuffix});
-  for (const std::string& log : named) std::ranges::move(TRY(FindLogs(log, files)), std::back_inserter(logs));
-  LineSearch search(setup.pass, setup.fail);
+  logs.insert(logs.end(), named.begin(), named.end());
+  LineSearch search(setup.pass, setup.fail, rules_version);
   for (const std::string& log : logs) {
     search.BeginFile(log);
     const std::uint64_t size = TRY(files.Size(log)).value_or(0);
@@ -73,11 +73,9 @@ Result<std::string> ExplainFailure(const std::string& failure, const LineSearch:
   return failure;
 }
 
-Result<std::string> ExplainNoPass(const std::string& pass, const std::vector<std::string>& logs, OutFiles& files) {
+Result<std::string> ExplainNoPass(const std::string& pass, const TestLogs& logs, OutFiles& files) {
   std::string reason = fmt::format("no line matches pass = '{}'", pass);
-  for (const std::string& log : logs) {
-    if (TRY(FindLogs(log, files)).empty()) reason += fmt::format(", and it did not write {}", log);
-  }
+  for (const std::string& log : logs.unwritten) reason += fmt::format(", and it did not write {}", log);
   const std::string words = TRY(LastLineOf(kStdoutLog, files));
   return words.empty() ? reason : fmt::format("{}\n{} ends: {}", reason, kStdoutLog, words);
 }
@@ -132,24 +130,46 @@ Result<std::optional<std::string>> Compare(const std::string& name, const FileRe
 
 }  // namespace
 
-Result<std::vector<std::string>> FindLogs(const std::string& log, OutFiles& files) {
-  if (TRY(files.Size(log))) return std::vector{log};
-  std::vector<std::string> names = TRY(files.Names());
-  std::erase_if(names, [&](const std::string& name) {
-    return name.starts_with('/') || fnmatch(log.c_str(), name.c_str(), FNM_PATHNAME | FNM_LEADING_DIR) != 0;
-  });
-  return names;
+Result<> TestLogs::Find(OutFiles& files) {
+  for (const std::string& log : named) {
+    if (log == kStdoutLog || log == kStderrLog || TRY(files.Size(log))) {
+      found.push_back(log);
+      continue;
+    }
+    const std::size_t before = found.size();
+    for (std::string& name : TRY(files.Names())) {
+      if (!name.starts_with('/') && MatchesGlob(log, name)) found.push_back(std::move(name));
+    }
+    if (found.size() == before) unwritten.push_back(log);
+  }
+  return {};
 }
 
-Result<std::optional<std::string>> JudgeTest(const TestSetup& setup, const std::vector<std::string>& logs,
-                                             const std::optional<std::string>& failure, OutFiles& files,
-                                             BlobSource& inputs) {
-  const LineSearch::Findings found = TRY(SearchLogs(setup, logs, files));
-  if (failure) return TRY(ExplainFailure(*failure, found, files));
+void TestLogs::FollowMove(const std::string& from, const std::string& to) {
+  for (std::string& name : found) {
+    if (name == from || name.starts_with(from + "/")) name.replace(0, from.size(), to);
+  }
+}
+
+Result<std::optional<std::string>> JudgeTest(const TestSetup& setup, const TestLogs& logs,
+                                             const std::optional<std::string>& failure, std::uint64_t rules_version,
+                                             OutFiles& files, BlobSource& inputs) {
+  const LineSearch::Findings found = TRY(SearchLogs(setup, logs.found, rules_version, files));
+  const bool is_told_by_line = found.simulator_error && failure == abi::kCountedErrorReason;
+  if (failure && !is_told_by_line) return TRY(ExplainFailure(*failure, found, files));
   if (found.simulator_error) return WithPlace(found.simulator_error->text, *found.simulator_error);
   if (found.fail) return WithPlace("a line matches fail: " + found.fail->text, *found.fail);
   if (found.error_count) return WithPlace("UVM's summary has " + found.error_count->text, *found.error_count);
   if (setup.pass && !found.has_pass) return TRY(ExplainNoPass(*setup.pass, logs, files));
+  if (rules_version >= kRulesOfEvidence && !logs.unwritten.empty()) {
+    return fmt::format("it did not write {}, which logs names", logs.unwritten.front());
+  }
+  if (found.too_long) {
+    return WithPlace(
+        fmt::format("a line of over {} MiB cannot be searched for a fail that has *, + or {{; print shorter lines",
+                    LineSearch::kMostLineBytes >> 20),
+        *found.too_long);
+  }
   for (const auto& [name, expected] : setup.expect) {
     if (std::optional<std::string> reason = TRY(Compare(name, expected, files, inputs))) return reason;
   }

@@ -6,14 +6,21 @@
 
 namespace tine {
 
-// The files that one of a test's `logs` stands for: that file, those in that folder, or those that match that glob.
-Result<std::vector<std::string>> FindLogs(const std::string& log, OutFiles& files);
+// A test's `logs`. Each stands for that file, those in that folder, or those that match that glob.
+struct TestLogs {
+  std::vector<std::string> named;  // With its seed filled in.
+  std::vector<std::string> found;
+  std::vector<std::string> unwritten;  // Those of `named` that stand for no file.
 
-// `files` are those of a test that has ended, with its text. `logs` are the setup's, with its seed filled in. `failure`
-// is what rule 7 has against it. The result is nothing if it has passed, or else a reason whose first line stands
-// alone.
-Result<std::optional<std::string>> JudgeTest(const TestSetup& setup, const std::vector<std::string>& logs,
-                                             const std::optional<std::string>& failure, OutFiles& files,
-                                             BlobSource& inputs);
+  Result<> Find(OutFiles& files);
+  // For a file or a folder that has since been given another name.
+  void FollowMove(const std::string& from, const std::string& to);
+};
+
+// `files` are those of a test that has ended, with its text. `failure` is what rule 7 has against it. The result is
+// nothing if it has passed, or else a reason whose first line stands alone.
+Result<std::optional<std::string>> JudgeTest(const TestSetup& setup, const TestLogs& logs,
+                                             const std::optional<std::string>& failure, std::uint64_t rules_version,
+                                             OutFiles& files, BlobSource& inputs);
 
 }  // namespace tine

@@ -1,6 +1,8 @@
 #include "toolchain/guest/arguments.h"
 
 #include <algorithm>
+#include <functional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -11,7 +13,7 @@
 // NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)
 extern "C" {
 // See compiler/pass/arguments.cc.
-[[gnu::weak]] extern const char __tine_sees_main, __tine_sees_sc_main, __tine_sees_plusargs, __tine_names_seed;
+[[gnu::weak]] extern const char __tine_sees_main, __tine_sees_sc_main, __tine_sees_plusargs;
 [[gnu::weak]] void sc_elab_and_sim();
 [[gnu::weak]] void _ZN16VerilatedContext11commandArgsEiPPKc();
 }
@@ -23,7 +25,7 @@ using abi::ArgumentUse;
 using Arguments = PrivateVector<PrivateString>;
 
 constexpr std::string_view kVerilators = "+verilator+";
-constexpr std::string_view kSeed = "+verilator+seed+";
+constexpr const char* kProgram = "the program read argc or argv";
 
 enum class Phase : std::uint8_t { kUnshared, kBoot, kTest };
 constinit Phase phase = Phase::kUnshared;
@@ -40,13 +42,15 @@ struct State {
   PrivateString own_seed;
 
   const char* reader_of_all = nullptr;
+  bool has_scanned = false;
+  char** first_argv = nullptr;         // The program may since have stepped past its start.
   PrivateSet<PrivateString> prefixes;  // Of the plusargs that were asked for, without the "+".
   PrivateSet<char**> handed_over;
   PrivateMap<void*, VerilatorsCopy> contexts;
 
   bool argc_is_stale = false;
   bool argv_is_stale = false;
-  bool has_read_own_seed = false;
+  SeedReads seed_reads;
 };
 constinit Lazy<State> state;
 
@@ -77,6 +81,14 @@ bool AreUsesSeen() {
          (_ZN16VerilatedContext11commandArgsEiPPKc == nullptr || &__tine_sees_plusargs != nullptr);
 }
 
+bool IsSeed(std::string_view argument) { return argument.starts_with(abi::kSeedPlusarg); }
+
+bool DiffersOnlyInSeedsDigits() {
+  return std::ranges::equal(state->boots, state->own, [](std::string_view boots, std::string_view own) {
+    return boots == own || (IsSeed(boots) && IsSeed(own));
+  });
+}
+
 std::optional<PrivateString> DescribeDifference() {
   const auto any = [](std::string_view) { return true; };
   if (const auto argument = FindDifference(any); argument && !AreUsesSeen()) {
@@ -84,16 +96,12 @@ std::optional<PrivateString> DescribeDifference() {
            " may have been read before the branch, by a main or a simulator's library that this tine-c++ did not "
            "compile";
   }
-  // The seed is Verilator's argument, and the branch does its work, unless the bench's own code names it.
-  const auto is_programs = [](std::string_view text) {
-    return !text.starts_with(kSeed) || &__tine_names_seed != nullptr || &__tine_sees_plusargs == nullptr;
-  };
-  if (const auto argument = FindDifference(is_programs); argument && state->reader_of_all != nullptr) {
-    return "its argument " + *argument + " comes too late, since " + state->reader_of_all + " before the branch";
+  const char* reader = state->has_scanned && !DiffersOnlyInSeedsDigits() ? kProgram : state->reader_of_all;
+  if (const auto argument = FindDifference(any); argument && reader != nullptr) {
+    return "its argument " + FindDifference(std::not_fn(IsSeed)).value_or(*argument) + " comes too late, since " +
+           reader + " before the branch";
   }
-  const auto is_option = [](std::string_view text) {
-    return text.starts_with(kVerilators) && !text.starts_with(kSeed);
-  };
+  const auto is_option = [](std::string_view text) { return text.starts_with(kVerilators) && !IsSeed(text); };
   if (const auto argument = FindDifference(is_option); argument && !state->contexts.empty()) {
     return "its argument " + *argument + " comes too late, since Verilator read its options before the branch";
   }
@@ -105,21 +113,53 @@ std::optional<PrivateString> DescribeDifference() {
   return std::nullopt;
 }
 
-// Those that the bench has added stay.
+// The test's argument in the place of that one of the boot's, if it is another. Otherwise null.
+char* OwnInPlaceOf(std::string_view argument) {
+  const auto place = static_cast<std::size_t>(std::ranges::find(state->boots, argument) - state->boots.begin());
+  const bool differs = place < std::min(state->boots.size(), state->own.size()) && state->own[place] != argument;
+  return differs ? state->own[place].data() : nullptr;
+}
+
+// Those that the bench has added stay, and those that it has left out stay out.
 void ReplaceIn(void* context, const VerilatorsCopy& copy) {
   std::vector<std::string>& all = *copy.arguments;
-  const auto boots = std::ranges::search(all, state->boots, std::equal_to<std::string_view>());
-  if (boots.empty()) return;
-  const std::vector<std::string> own(state->own.begin(), state->own.end());
-  all.insert(all.erase(boots.begin(), boots.end()), own.begin(), own.end());
-  for (const std::string& argument : own) {
-    if (argument.starts_with(kSeed)) copy.obey(context, argument);
+  const std::vector<std::string> before = all;
+  if (const auto boots = std::ranges::search(all, state->boots, std::equal_to<std::string_view>())) {
+    const std::vector<std::string> own(state->own.begin(), state->own.end());
+    all.insert(all.erase(boots.begin(), boots.end()), own.begin(), own.end());
+  } else {
+    for (std::string& argument : all) {
+      if (const char* own = OwnInPlaceOf(argument)) argument = own;
+    }
+  }
+  if (all == before || !FindDifference(IsSeed)) return;
+  for (const std::string& argument : all) {
+    if (IsSeed(argument)) copy.obey(context, argument);
+  }
+}
+
+// In place, since getopt may have changed their order.
+void ReplaceInArgv() {
+  if (state->first_argv == nullptr) return;
+  for (char*& argument : std::span(state->first_argv, state->boots.size())) {
+    if (char* own = argument == nullptr ? nullptr : OwnInPlaceOf(argument)) argument = own;
+  }
+}
+
+// Not just as some of the digits of another number.
+bool HasOwnSeed(std::string_view text) {
+  constexpr std::string_view kDigits = "0123456789";
+  for (std::size_t end = 0;;) {
+    const std::size_t begin = text.find_first_of(kDigits, end);
+    if (begin == std::string_view::npos) return false;
+    end = text.find_first_not_of(kDigits, begin);
+    if (text.substr(begin, end - begin) == state->own_seed) return true;
   }
 }
 
 void NoteReadOfOwn(auto was_read) {
-  state->has_read_own_seed |= std::ranges::any_of(
-      state->own, [&](std::string_view text) { return was_read(text) && text.contains(state->own_seed); });
+  state->seed_reads.read_own |=
+      std::ranges::any_of(state->own, [&](std::string_view text) { return was_read(text) && HasOwnSeed(text); });
 }
 
 void NoteReadOfAll(const char* reader) {
@@ -129,7 +169,11 @@ void NoteReadOfAll(const char* reader) {
 
 // Whether the program's value must be replaced.
 bool NoteUse(ArgumentUse use, bool& is_stale) {
-  if (use != ArgumentUse::kHandOver) NoteReadOfAll("the program read argc or argv");
+  if (phase == Phase::kBoot && use == ArgumentUse::kScan) {
+    state->has_scanned = true;
+  } else if (use != ArgumentUse::kHandOver) {
+    NoteReadOfAll(kProgram);
+  }
   return phase == Phase::kTest && (use == ArgumentUse::kReadCopy || std::exchange(is_stale, false));
 }
 
@@ -148,14 +192,20 @@ std::optional<PrivateString> TakeOwnArguments(std::uint64_t seed) {
   for (PrivateString& argument : state->own) state->own_argv.push_back(argument.data());
   state->own_argv.push_back(nullptr);
   // A main that has read them may have changed them too, and the test's are no different to it.
-  state->argc_is_stale = state->argv_is_stale = state->reader_of_all == nullptr;
+  state->argc_is_stale = state->reader_of_all == nullptr && !state->has_scanned;
+  state->argv_is_stale = state->argc_is_stale || state->first_argv == nullptr;
+  if (state->has_scanned) ReplaceInArgv();
   for (const auto& [context, copy] : state->contexts) {
     if (copy.arguments != nullptr) ReplaceIn(context, copy);
   }
   return std::nullopt;
 }
 
-bool HasReadOwnSeed() { return state->has_read_own_seed; }
+std::optional<PrivateString> FindOwnVerilatorSeed() {
+  return state->contexts.empty() ? std::nullopt : FindDifference(IsSeed);
+}
+
+SeedReads SeedReadsOfTest() { return state->seed_reads; }
 
 extern "C" {
 
@@ -165,7 +215,12 @@ int __tine_on_argc(int argc, ArgumentUse use) {
 
 char** __tine_on_argv(char** argv, ArgumentUse use) {
   if (phase == Phase::kBoot && use == ArgumentUse::kHandOver) state->handed_over.insert(argv);
+  if (phase == Phase::kBoot && state->first_argv == nullptr) state->first_argv = argv;
   return phase != Phase::kUnshared && NoteUse(use, state->argv_is_stale) ? state->own_argv.data() : argv;
+}
+
+void __tine_on_argument(const char* argument) {
+  if (phase == Phase::kBoot && argument != nullptr && IsSeed(argument)) NoteReadOfAll(kProgram);
 }
 
 // The branch may have come while they were on their way from main.
@@ -186,7 +241,9 @@ void __tine_on_context_end(void* context) {
 
 void __tine_on_plusarg(const char* prefix) {
   if (phase == Phase::kBoot && !state->prefixes.contains(prefix)) state->prefixes.emplace(prefix);
-  if (phase == Phase::kTest) NoteReadOfOwn([&](std::string_view text) { return IsPlusarg(text, prefix); });
+  if (phase != Phase::kTest) return;
+  NoteReadOfOwn([&](std::string_view text) { return IsPlusarg(text, prefix); });
+  state->seed_reads.asked_verilator |= std::string_view(prefix).starts_with("verilator+seed");
 }
 
 void __tine_on_seed_read() { __tine_on_plusarg("verilator+seed+"); }

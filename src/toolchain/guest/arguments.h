@@ -15,7 +15,14 @@ void NoteArgumentsFromNow();
 // In a test, as it leaves the boot. If it differs in one that had been read, this changes nothing, and says how.
 std::optional<PrivateString> TakeOwnArguments(std::uint64_t seed);
 
-// Whether the test may since have read an argument that has its seed in it.
-bool HasReadOwnSeed();
+// After that: its +verilator+seed+, if Verilator had another in the boot.
+std::optional<PrivateString> FindOwnVerilatorSeed();
+
+// Since the branch.
+struct SeedReads {
+  bool read_own = false;         // It may have read an argument that has its seed in it.
+  bool asked_verilator = false;  // For the seed, whichever that is.
+};
+SeedReads SeedReadsOfTest();
 
 }  // namespace tine::guest

@@ -5,6 +5,7 @@
 #include "tine/tine.h"
 #include "toolchain/guest/arguments.h"
 #include "toolchain/guest/boot_inputs.h"
+#include "toolchain/guest/counted_errors.h"
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/numbers.h"
@@ -19,7 +20,7 @@ namespace {
 using enum abi::Test::Role;
 static_assert(abi::kNoLimit == kNever);
 
-constinit bool boot_was_random = false;
+constinit RandomnessUsed in_boot;
 
 void Branch();
 
@@ -35,23 +36,47 @@ void WatchThisTest() {
 
 [[noreturn]] void Refuse(const PrivateString& why, const char* remedy) { FailTask("refused: " + why + "\n" + remedy); }
 
+// Nothing can follow a number from the boot to where it is kept, as in an LFSR or a configuration. So the boot must
+// have drawn only those that this test would have drawn alone.
+void CheckBootsNumbersAreShared() {
+  if (in_boot.seeded_engine) {
+    Refuse("its random numbers cannot be made to differ, since an engine of <random> was seeded before the branch",
+           "seed it after the branch, or leave out branch_at");
+  }
+  if (const auto seed = FindOwnVerilatorSeed(); seed && in_boot.used_verilators_seed) {
+    Refuse("its argument " + *seed +
+               " comes too late, since Verilator drew a number or an initial value before the branch",
+           "branch earlier; or, if all tests may share those, write a fixed +verilator+seed+1: later numbers still "
+           "differ");
+  }
+  if (in_boot.drew_entropy && ThisTest().has_other_seeds != 0) {
+    Refuse("its seeds would share a number that the boot drew from std::random_device or its like",
+           "draw it after the branch, or leave out branch_at");
+  }
+}
+
+// A seed counts only if it reached a generator.
+bool HaveSeedsRunAlike() {
+  const RandomnessUsed in_test = TakeRandomnessUsed();
+  const SeedReads reads = SeedReadsOfTest();
+  if (in_test.drew || (in_test.seeded_engine && reads.read_own)) return false;
+  if (in_boot.drew || in_boot.fixed_engine) return true;
+  // A bench that uses no generator but one of its own does just what it would alone.
+  return !reads.read_own && (in_boot.used_verilators_seed || in_test.seeded_engine || reads.asked_verilator);
+}
+
 void Branch() {
   if (!task.is_root()) FailTask("a child of the boot reached branch_at; fork only after the tests have begun");
-  const RandomnessUsed used = TakeRandomnessUsed();
-  boot_was_random = used.drew || used.fixed_engine;
+  in_boot = TakeRandomnessUsed();
   const PrivateString clock = ClockName();
   ForkTests();
 
+  ReseedTest();
   std::optional<PrivateString> difference = DescribeDifferentInput();
   if (!difference) difference = TakeOwnArguments(ThisTest().seed);
   if (difference) Refuse(*difference, "branch earlier, or put this test in a list without branch_at");
   if (ClockName() != clock) Refuse("its clock is not the boot's", "with branch_at, name the clock only at the top");
-  if (used.seeded_engine) {
-    Refuse("its random numbers cannot be made to differ, since an engine of <random> was seeded before the branch",
-           "seed it after the branch, or leave out branch_at");
-  }
-  Reseed(ThisTest().seed);
-  ReseedCLibrary(ThisTest().seed);
+  CheckBootsNumbersAreShared();
   NoteRandomnessFromNow();
   WatchThisTest();
 }
@@ -68,6 +93,7 @@ void BeforeSimulating() {
 }
 
 void BeforePassing() {
+  CheckNoErrorWasCounted();
   CheckTimeAdvanced();
   if (ThisTest().role == kBoot) {
     FailTask(ThisTest().branch_time == kNever
@@ -75,8 +101,8 @@ void BeforePassing() {
                  : "the program ended at time " + NumberText(LastTimeSeen()) +
                        ", with no evaluation after branch_at (" + NumberText(ThisTest().branch_time) + ")");
   }
-  if (boot_was_random && ThisTest().has_other_seeds != 0 && !TakeRandomnessUsed().drew && !HasReadOwnSeed()) {
-    Refuse("its seeds all ran alike, since every random number was drawn before the branch",
+  if (ThisTest().has_other_seeds != 0 && HaveSeedsRunAlike()) {
+    Refuse("its seeds all ran alike, since none reached a generator that drew a number after the branch",
            "branch before the numbers that should differ, or give the test one seed");
   }
 }

@@ -9,6 +9,7 @@
 
 #include "tine/tine.h"
 #include "toolchain/guest/branching.h"
+#include "toolchain/guest/counted_errors.h"
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/linux/timers.h"
 #include "toolchain/guest/numbers.h"
@@ -143,6 +144,7 @@ void ExitWithStatus(int status) {
 
 void FinishChild(std::span<const char> value) {
   if (HasAborted()) FailTask("");
+  CheckNoErrorWasCounted();
   WriteChildsProfile();
   FlushStreams();
   if (task.origin->keeps_heap) UnbufferOwnFiles();

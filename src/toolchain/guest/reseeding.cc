@@ -3,11 +3,13 @@
 #include <cstdlib>
 #include <cstring>
 #include <optional>
+#include <utility>
 
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/simulated_time.h"
 #include "toolchain/guest/task.h"
+#include "toolchain/guest/tests.h"
 
 // NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)
 extern "C" [[gnu::weak]] void __tine_sees_draws();
@@ -27,6 +29,7 @@ namespace {
 struct Reseeding {
   std::optional<std::uint64_t> key;
   bool mixes_all = false;
+  bool is_needless_once_seeded = false;
   Lazy<PrivateSet<void*>> restarted_cycles;
 };
 constinit Reseeding reseeding;
@@ -59,14 +62,20 @@ void NoteDraw() {
   if (used && HasEvaluated()) used->drew = true;
 }
 
-}  // namespace
-
 void ReseedCLibrary(std::uint64_t seed) {
   c_library.seed = static_cast<unsigned>(seed) | 0x8000'0000;  // 1 would give the boot's numbers again.
   if (__srandom != nullptr) __srandom(c_library.seed);
   if (&__libc_drand48_data == nullptr) return;
   c_library.rand48 = Mix(seed);
   std::memcpy(__libc_drand48_data.__x, &*c_library.rand48, sizeof __libc_drand48_data.__x);
+}
+
+}  // namespace
+
+void ReseedTest() {
+  Reseed(ThisTest().seed);
+  reseeding.is_needless_once_seeded = !has_other_generators;
+  ReseedCLibrary(ThisTest().seed);
 }
 
 void NoteRandomnessFromNow() {
@@ -86,7 +95,7 @@ RandomnessUsed TakeRandomnessUsed() {
 }
 
 std::uint64_t DrawEntropy() {
-  if (used) used->drew = true;
+  if (used) used->drew = used->drew_entropy = true;
   return CallNode(Call::kRandom);
 }
 
@@ -97,7 +106,11 @@ void Reseed(std::uint64_t seed) {
 
 // A simulator that starts in this task, or has only the one generator, draws what a plain build does.
 extern "C" void __tine_on_rand_seed(int seed) {
-  if (task.is_root()) return;
+  if (task.is_root()) {
+    const bool is_own = std::cmp_equal(seed, ThisTest().seed) || (seed != 0 && ThisTest().has_other_seeds == 0);
+    if (reseeding.is_needless_once_seeded && is_own) reseeding = {};
+    return;
+  }
   CheckDrawsAreSeen();
   if (first_user == 0 || first_user == task.identity) return;
   Reseed(seed);
@@ -106,6 +119,7 @@ extern "C" void __tine_on_rand_seed(int seed) {
 
 extern "C" std::uint64_t __tine_on_draw(std::uint64_t number) {
   NoteDraw();
+  if (used) used->used_verilators_seed = true;
   return reseeding.key && (reseeding.mixes_all || has_other_generators) ? Mix(number + *reseeding.key) : number;
 }
 

@@ -12,13 +12,16 @@ namespace tine::guest {
 // the program has a Verilator whose draws cannot be seen.
 void Reseed(std::uint64_t seed);
 
-// The same for rand, random and the drand48 family.
-void ReseedCLibrary(std::uint64_t seed);
+// The same for this test, as it leaves a shared boot, and also for rand, random and the drand48 family. If Verilator
+// has only its one generator, and is then given the test's seed, it draws what a plain build does.
+void ReseedTest();
 
 struct RandomnessUsed {
-  bool drew = false;          // From Verilator, the C library or the job's seed. A model's initial values do not count.
-  bool fixed_engine = false;  // An engine of <random> was given a constant as its seed.
-  bool seeded_engine = false;  // One was given any other seed.
+  bool drew = false;  // From Verilator, the C library or the job's seed. A model's initial values do not count.
+  bool used_verilators_seed = false;  // For any number, those included.
+  bool drew_entropy = false;          // From the job's seed.
+  bool fixed_engine = false;          // An engine of <random> was given a constant as its seed.
+  bool seeded_engine = false;         // One was given any other seed.
 };
 // Call the first before any draw, or straight after reseeding. The second disturbs rand.
 void NoteRandomnessFromNow();

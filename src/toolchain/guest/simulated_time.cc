@@ -96,7 +96,7 @@ std::uint64_t TimeOf(const abi::ModelClass* model_class, const char* model) {
     return !std::exchange(counted.was_high, is_high) && is_high ? ++counted.edges : counted.edges;
   }
   if (is_set_by_program) return last_seen;
-  return __tine_time != 0 ? __tine_time : __tine_ask_time();
+  return __tine_time != 0 || !IsWatching() ? __tine_time : __tine_ask_time();
 }
 
 [[noreturn]] void FailWithoutTime() {

@@ -84,14 +84,12 @@ Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
     if (!flags.user_folder.empty()) spec.live_names = {kAnyLiveName};
     job.world_ = TRY(OpenLocalWorld(live_files));
   }
-  if (flags.stack_bytes) {
-    if (*flags.stack_bytes < abi::kMiB || *flags.stack_bytes > abi::kMostStackBytes) {
-      return Fail(ErrorKind::kBadInput, "--stack must be from 1M to {}M", abi::kMostStackBytes / abi::kMiB);
-    }
-    spec.job.stack_bytes = (*flags.stack_bytes + abi::kMiB - 1) / abi::kMiB * abi::kMiB;
+  if (flags.stack_bytes && (*flags.stack_bytes < abi::kMiB || *flags.stack_bytes > abi::kMostStackBytes)) {
+    return Fail(ErrorKind::kBadInput, "--stack must be from 1M to {}M", abi::kMostStackBytes / abi::kMiB);
   }
   for (const auto& [name, path] : inputs) spec.job.inputs[name] = TRY(job.user_files_.Add(path));
   if (flags.tests) TRY(job.AddTests(flags, saved_runs));
+  if (flags.stack_bytes) spec.job.stack_bytes = (*flags.stack_bytes + abi::kMiB - 1) / abi::kMiB * abi::kMiB;
   return job;
 }
 
@@ -121,6 +119,7 @@ Result<> Job::AddTests(const JobFlags& flags, RunService& saved_runs) {
     choice.failed = TRY(TakeFailuresFrom(saved_runs, flags));
     words.push_back("--failed-in " + *flags.failed_in);
   }
+  choice.seeds = std::move(repeated_seeds_);
   for (const std::string& glob : flags.only) words.push_back("--only " + glob);
   spec_.choice = fmt::to_string(fmt::join(words, " ")).substr(0, RunSpec::kMaxNameBytes);
 
@@ -136,6 +135,19 @@ Result<> Job::AddTests(const JobFlags& flags, RunService& saved_runs) {
   return {};
 }
 
+Result<> Job::Repeat(RunService& saved_runs, const Manifest& other) {
+  JobSpec given = std::exchange(spec_.job, TRY(saved_runs.JobOf(other)));
+  spec_.job.program = given.program;
+  spec_.job.arguments = std::move(given.arguments);
+  spec_.job.inputs = std::move(given.inputs);
+  spec_.job.tests.reset();
+  spec_.job.test_files.clear();
+  if (!other.spec.job.tests) return {};
+  const TestList list = TRY(ReadTestList(other.spec.job, *TRY(saved_runs.OpenBlobs(other))));
+  for (const ListedTest& test : list.tests) repeated_seeds_[test.name] = test.seed;
+  return {};
+}
+
 Result<std::set<std::string>> Job::TakeFailuresFrom(RunService& saved_runs, const JobFlags& flags) {
   const Manifest other = TRY(saved_runs.Describe(TRY(ResolveRun(saved_runs, *flags.failed_in))));
   const std::string id = ToString(other.id);
@@ -145,10 +157,11 @@ Result<std::set<std::string>> Job::TakeFailuresFrom(RunService& saved_runs, cons
     return Fail(ErrorKind::kBadInput, "run {0} is still going; `tine wait {0}` or `tine cancel {0}` first", id);
   }
   const std::uint64_t seed = other.spec.job.seed;
-  if (std::exchange(spec_.job.seed, seed) != seed && (flags.seed || flags.input_log)) {
+  if (spec_.job.seed != seed && (flags.seed || flags.input_log)) {
     return Fail(ErrorKind::kBadInput, "--failed-in takes the seed of run {}, which is {}; leave out {}", id, seed,
                 flags.input_log ? "--input-log" : "--seed");
   }
+  TRY(Repeat(saved_runs, other));
   std::set<std::string> names;
   for (TestCase& test : TRY(ListTestCases(other, *TRY(saved_runs.OpenBlobs(other))))) {
     if (!test.is_green() && !test.task.is_root()) names.insert(std::move(test.name));
@@ -162,9 +175,7 @@ Result<> Job::TakeLogFrom(RunService& saved_runs, const std::string& run) {
     return Fail(ErrorKind::kBadInput, "run {0} has not finished its input log; `tine wait {0}` first",
                 ToString(other.id));
   }
-  spec_.job.seed = other.spec.job.seed;
-  spec_.job.stack_bytes = other.spec.job.stack_bytes;
-  spec_.job.user_folder = other.spec.job.user_folder;
+  TRY(Repeat(saved_runs, other));
   spec_.given_log = other.input_log;
   other_files_.emplace_back(other.input_log, TRY(saved_runs.OpenBlobs(other)));
   if (other.spec.job.tests) given_logs_list_ = TRY(ReadTestList(other.spec.job, *other_files_.back().second));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -48,7 +49,9 @@ class Job {
 
  private:
   Result<> AddTests(const JobFlags& flags, RunService& saved_runs);
-  // Takes that run's seed, and returns the names of its tests that did not pass.
+  // Takes that run's whole job, with its tests' seeds, but for the program, the arguments, the inputs and the list.
+  Result<> Repeat(RunService& saved_runs, const Manifest& other);
+  // Repeats that run, and returns the names of its tests that did not pass.
   Result<std::set<std::string>> TakeFailuresFrom(RunService& saved_runs, const JobFlags& flags);
   Result<> TakeLogFrom(RunService& saved_runs, const std::string& run);
 
@@ -56,6 +59,7 @@ class Job {
   LocalFiles user_files_;
   std::vector<std::pair<FileRef, std::shared_ptr<BlobSource>>> other_files_;  // A given log is the first.
   std::optional<TestList> given_logs_list_;
+  std::map<std::string, std::uint32_t> repeated_seeds_;  // By the test's name.
   std::shared_ptr<World> world_;
 };
 

@@ -1,9 +1,8 @@
 #include "tools/cli/list_compiler.h"
 
-#include <fnmatch.h>
-
 #include <unordered_map>
 
+#include "base/glob.h"
 #include "base/quoted.h"
 #include "base/relative_name.h"
 #include "tools/cli/named_paths.h"
@@ -63,9 +62,7 @@ Result<> CheckNames(const ListFile& file, const std::vector<Test>& tests) {
   return {};
 }
 
-bool Matches(const std::string& glob, const std::string& name) {
-  return glob == name || fnmatch(glob.c_str(), name.c_str(), 0) == 0;
-}
+bool Matches(const std::string& glob, const std::string& name) { return glob == name || MatchesGlob(glob, name); }
 
 Result<> Choose(const ListFile& file, const TestChoice& choice, std::vector<Test>& tests) {
   const auto is_matched = [&](const std::string& name) {
@@ -96,7 +93,7 @@ class Compiler {
   Compiler(const ListFile& file, const AddListedFile& add_file) : file_(file), add_file_(add_file) {}
 
   Result<TestList> Compile(std::vector<Test> tests, std::uint64_t run_seed) && {
-    if (!file_.top.files.empty()) top_sets_.push_back(AddSet(TRY(ReadFiles(file_.top.files))));
+    if (!file_.top.files.empty()) top_sets_.push_back(AddSet(TRY(ReadFiles(file_.top.files, BrokenLinks::kLeaveOut))));
     if (file_.boot) list_.boot = {file_.boot->until_time, SeedOf(run_seed, ""), TRY(AddSetup(file_.top))};
     const Section* last = nullptr;
     std::uint32_t setup = 0;
@@ -114,7 +111,7 @@ class Compiler {
     const auto* count = std::get_if<std::uint32_t>(&section.seeds);
     const auto* seeds = std::get_if<std::vector<std::uint32_t>>(&section.seeds);
     setup.has_several_seeds = (count != nullptr && *count > 1) || (seeds != nullptr && seeds->size() > 1);
-    setup.expect = TRY(ReadFiles(section.expect));
+    setup.expect = TRY(ReadFiles(section.expect, BrokenLinks::kRefuse));
     if (&section != &file_.top) {
       const std::vector<std::string>& first = file_.top.setup.arguments;
       setup.arguments.insert(setup.arguments.begin(), first.begin(), first.end());
@@ -133,7 +130,7 @@ class Compiler {
   // Each key has a set of its own, so that a folder is listed once whatever else its tests have.
   Result<> AddOwnFiles(const ListFile::NamedPath& named, TestSetup& setup) {
     const auto [known, is_new] = sets_.try_emplace({named.name, named.path.native()});
-    if (is_new) known->second = AddSet(TRY(ReadFiles({&named, 1})));
+    if (is_new) known->second = AddSet(TRY(ReadFiles({&named, 1}, BrokenLinks::kLeaveOut)));
     for (const std::uint32_t earlier : setup.file_sets) {
       const FileSet& others = list_.file_sets[earlier];
       if (RivalIn(others, named.name) == nullptr || !compared_.emplace(earlier, known->second).second) continue;
@@ -154,10 +151,10 @@ class Compiler {
     return list_.file_sets.size() - 1;
   }
 
-  Result<FileSet> ReadFiles(std::span<const ListFile::NamedPath> paths) {
+  Result<FileSet> ReadFiles(std::span<const ListFile::NamedPath> paths, BrokenLinks broken) {
     FileSet files;
     for (const auto& [key, top, line] : paths) {
-      for (const auto& [name, path] : TRY(file_.At(line, ListFilesBelow("the list", key, top)))) {
+      for (const auto& [name, path] : TRY(file_.At(line, ListFilesBelow("the list", key, top, broken)))) {
         TRY(CheckFits(name, line, files));
         files[name] = TRY(file_.At(line, ReadFile(path)));
       }
@@ -191,6 +188,9 @@ Result<TestList> CompileList(const ListFile& file, const TestChoice& choice, std
   std::vector<Test> tests = TRY(ExpandSeeds(file, run_seed));
   TRY(CheckNames(file, tests));
   TRY(Choose(file, choice, tests));
+  for (Test& test : tests) {
+    if (const auto earlier = choice.seeds.find(test.name); earlier != choice.seeds.end()) test.seed = earlier->second;
+  }
   return Compiler(file, add_file).Compile(std::move(tests), run_seed);
 }
 

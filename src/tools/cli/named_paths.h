@@ -18,7 +18,12 @@ Result<NamedPaths> ParseLiveFiles(std::span<const std::string> values);
 // A value may also be just PATH, which is named by its last part. A folder stands for all the files below it.
 Result<NamedPaths> ListInputs(std::span<const std::string> values);
 
+// For a link in a folder that leads nowhere. No program could open such an input here either, but a golden file that is
+// left out is never compared.
+enum class BrokenLinks : std::uint8_t { kLeaveOut, kRefuse };
+
 // One file, or all that are below a folder. `flag` is what named it.
-Result<NamedPaths> ListFilesBelow(std::string_view flag, const std::string& name, const std::filesystem::path& path);
+Result<NamedPaths> ListFilesBelow(std::string_view flag, const std::string& name, const std::filesystem::path& path,
+                                  BrokenLinks broken);
 
 }  // namespace tine

@@ -1,5 +1,7 @@
 #include "toolchain/compiler/pass/arguments.h"
 
+#include <llvm/ADT/SetVector.h>
+#include <llvm/Analysis/ValueTracking.h>
 #include <llvm/IR/InstIterator.h>
 
 #include "abi/simulator.h"
@@ -12,16 +14,26 @@ using abi::ArgumentUse;
 
 constexpr int kMostCallsDeep = 8;
 
-// Null unless the module has its body.
-llvm::Function* Defined(llvm::Module& module, llvm::StringRef name) {
-  llvm::Function* function = module.getFunction(name);
-  return function == nullptr || function->isDeclaration() ? nullptr : function;
-}
-
 // The store with which clang puts a parameter in its variable.
 llvm::StoreInst* FirstStoreOf(llvm::Argument& parameter) {
   auto* store = parameter.hasOneUse() ? llvm::dyn_cast<llvm::StoreInst>(parameter.user_back()) : nullptr;
   return store != nullptr && llvm::isa<llvm::AllocaInst>(store->getPointerOperand()) ? store : nullptr;
+}
+
+// The function that has a parameter for this use, or null.
+llvm::Function* CalleeOf(const llvm::Use& use) {
+  const auto* call = llvm::dyn_cast<llvm::CallBase>(use.getUser());
+  llvm::Function* callee = call == nullptr ? nullptr : call->getCalledFunction();
+  return callee != nullptr && use.getOperandNo() < callee->arg_size() ? callee : nullptr;
+}
+
+// A call that hinders no optimisation.
+llvm::Value* ReportQuietly(llvm::Instruction& before, llvm::StringRef name, llvm::ArrayRef<llvm::Value*> arguments,
+                           llvm::Type* result) {
+  llvm::CallInst* call = CallRuntime(before, name, arguments, result);
+  call->setOnlyAccessesInaccessibleMemory();
+  call->addFnAttr(llvm::Attribute::WillReturn);
+  return call;
 }
 
 bool HandsOver(const llvm::User& user, int depth = 0);
@@ -31,9 +43,8 @@ bool IsHandedOver(const llvm::Use& use, int depth) {
   if (const auto* element = llvm::dyn_cast<llvm::GetElementPtrInst>(use.getUser())) {
     return element->hasAllZeroIndices() && llvm::all_of(element->users(), llvm::IsaPred<llvm::LoadInst>);  // argv[0]
   }
-  const auto* call = llvm::dyn_cast<llvm::CallBase>(use.getUser());
-  llvm::Function* callee = call == nullptr ? nullptr : call->getCalledFunction();
-  if (callee == nullptr || use.getOperandNo() >= callee->arg_size() || depth == kMostCallsDeep) return false;
+  llvm::Function* callee = CalleeOf(use);
+  if (callee == nullptr || depth == kMostCallsDeep) return false;
   const llvm::StringRef name = callee->getName();
   if (name == "_ZN16VerilatedContext11commandArgsEiPPKc" || name == "_ZN16VerilatedContext14commandArgsAddEiPPKc" ||
       name == "sc_elab_and_sim") {
@@ -51,32 +62,133 @@ bool HandsOver(const llvm::User& user, int depth) {
          llvm::all_of(user.uses(), [&](const llvm::Use& use) { return IsHandedOver(use, depth); });
 }
 
+// Follows argv, and the arguments that are loaded from it, through variables and the functions of this file.
+class Scan {
+ public:
+  // Whether this user of argv's variable can reach a seed's digits only through loads that ReportLoads reports.
+  bool Follow(llvm::User& user) {
+    seen_.clear();
+    if (const auto* store = llvm::dyn_cast<llvm::StoreInst>(&user)) {
+      return !llvm::isa<llvm::AllocaInst>(store->getValueOperand());
+    }
+    return llvm::isa<llvm::LoadInst>(user) && FollowUses(user, &Scan::FollowArray);
+  }
+
+  void ReportLoads() const {
+    for (llvm::LoadInst* load : read_whole_) {
+      ReportQuietly(*load->getNextNode(), "__tine_on_argument", load, nullptr);
+    }
+  }
+
+ private:
+  using Rule = bool (Scan::*)(llvm::Use&);
+
+  bool FollowUses(llvm::Value& value, Rule rule) {
+    return llvm::all_of(value.uses(), [&](llvm::Use& use) {
+      return llvm::isa<llvm::ICmpInst>(use.getUser()) || (this->*rule)(use) || FollowCopy(use, rule);
+    });
+  }
+
+  // Into a variable or a parameter.
+  bool FollowCopy(llvm::Use& use, Rule rule) {
+    auto* store = use.getOperandNo() == 0 ? llvm::dyn_cast<llvm::StoreInst>(use.getUser()) : nullptr;
+    if (llvm::Function* callee = CalleeOf(use); callee != nullptr && !callee->isInterposable()) {
+      store = FirstStoreOf(*callee->getArg(use.getOperandNo()));
+    }
+    auto* variable = store == nullptr ? nullptr : llvm::dyn_cast<llvm::AllocaInst>(store->getPointerOperand());
+    if (variable == nullptr) return false;
+    return !seen_.insert(variable).second || llvm::all_of(variable->uses(), [&](llvm::Use& other) {
+      if (llvm::isa<llvm::StoreInst>(other.getUser())) return other.getOperandNo() == 1;
+      if (llvm::isa<llvm::LoadInst>(other.getUser())) return FollowUses(*other.getUser(), rule);
+      return llvm::cast<llvm::Instruction>(other.getUser())->isLifetimeStartOrEnd();
+    });
+  }
+
+  bool FollowArray(llvm::Use& use) {
+    if (llvm::isa<llvm::GetElementPtrInst>(use.getUser())) return FollowUses(*use.getUser(), &Scan::FollowArray);
+    if (auto* load = llvm::dyn_cast<llvm::LoadInst>(use.getUser())) {
+      if (!load->getType()->isPointerTy()) return false;
+      if (!Scan().FollowUses(*load, &Scan::FollowText)) read_whole_.insert(load);
+      return true;
+    }
+    if (IsHandedOver(use, 0)) return true;
+    // It passes over what is no option, unless its list begins with a dash.
+    const std::optional<llvm::StringRef> options =
+        ConstantGivenWith(use, {"getopt", "getopt_long", "getopt_long_only"}, 2);
+    return options && !options->starts_with("-");
+  }
+
+  bool FollowText(llvm::Use& use) {  // NOLINT(readability-convert-member-functions-to-static): it is a Rule.
+    const auto loads_byte = [](const llvm::User* user) {
+      return llvm::isa<llvm::LoadInst>(user) && user->getType()->isIntegerTy(8);
+    };
+    if (const auto* element = llvm::dyn_cast<llvm::GetElementPtrInst>(use.getUser())) {
+      const auto* index = llvm::dyn_cast<llvm::ConstantInt>(element->getOperand(1));
+      return element->getSourceElementType()->isIntegerTy(8) && index != nullptr &&
+             index->getZExtValue() < abi::kSeedPlusarg.size() && llvm::all_of(element->users(), loads_byte);
+    }
+    const std::optional<llvm::StringRef> other = ConstantGivenWith(use, {"strcmp", "strncmp"}, 1 - use.getOperandNo());
+    return other ? !other->drop_back(other->empty() ? 0 : 1).starts_with(abi::kSeedPlusarg) : loads_byte(use.getUser());
+  }
+
+  // The string at that place among the arguments, if this use is in a call of one of those.
+  static std::optional<llvm::StringRef> ConstantGivenWith(const llvm::Use& use,
+                                                          std::initializer_list<llvm::StringRef> names,
+                                                          unsigned place) {
+    const llvm::Function* callee = CalleeOf(use);
+    llvm::StringRef text;
+    if (callee == nullptr || !llvm::is_contained(names, callee->getName()) || place >= callee->arg_size() ||
+        !llvm::getConstantStringInfo(use.getUser()->getOperand(place), text)) {
+      return std::nullopt;
+    }
+    return text;
+  }
+
+  llvm::SmallPtrSet<const llvm::Value*, 8> seen_;
+  llvm::SetVector<llvm::LoadInst*> read_whole_;
+};
+
 // Returns what to use in place of `value`.
 llvm::Value* ReportUse(llvm::Instruction& before, llvm::Value* value, ArgumentUse use) {
   llvm::Value* kind = llvm::IRBuilder<>(&before).getInt32(static_cast<std::uint32_t>(use));
   const char* name = value->getType()->isPointerTy() ? "__tine_on_argv" : "__tine_on_argc";
-  llvm::CallInst* call = CallRuntime(before, name, {value, kind}, value->getType());
-  call->setOnlyAccessesInaccessibleMemory();
-  call->addFnAttr(llvm::Attribute::WillReturn);
-  return call;
+  return ReportQuietly(before, name, {value, kind}, value->getType());
 }
 
-void ReportUsesIn(llvm::Function& main) {
+// False if the code was optimised before.
+bool ReportUsesIn(llvm::Function& main) {
   for (llvm::Argument& parameter : main.args()) {
     if (parameter.getArgNo() > 1 || parameter.use_empty()) continue;
     llvm::StoreInst* first = FirstStoreOf(parameter);
-    if (first == nullptr) return;  // This code was optimised before, so the runtime must assume the worst.
+    if (first == nullptr) return false;
     llvm::Value* variable = first->getPointerOperand();
-    for (llvm::User* user : llvm::to_vector(variable->users())) {
+    Scan scan;
+    llvm::SmallVector<std::pair<llvm::User*, ArgumentUse>> uses;
+    for (llvm::User* user : variable->users()) {
       if (user == first) continue;
+      const ArgumentUse read =
+          parameter.getArgNo() == 0 || scan.Follow(*user) ? ArgumentUse::kScan : ArgumentUse::kRead;
+      uses.emplace_back(user, HandsOver(*user) ? ArgumentUse::kHandOver : read);
+    }
+    scan.ReportLoads();
+    for (const auto [user, use] : uses) {
       // Nothing can come before a phi.
       auto* before = llvm::isa<llvm::PHINode>(user) ? first->getNextNode() : llvm::cast<llvm::Instruction>(user);
       llvm::IRBuilder<> builder(before);
-      const ArgumentUse use = HandsOver(*user) ? ArgumentUse::kHandOver : ArgumentUse::kRead;
       builder.CreateStore(ReportUse(*before, builder.CreateLoad(parameter.getType(), variable), use), variable);
     }
   }
-  DefineFlag(*main.getParent(), ("__tine_sees_" + main.getName()).str());
+  return true;
+}
+
+// The C library calls these with argc and argv too.
+bool IsConstructor(const llvm::Value& value) {
+  if (const auto* variable = llvm::dyn_cast<llvm::GlobalVariable>(&value)) {
+    return variable->getName() == "llvm.global_ctors" || variable->getSection().contains("init_array");
+  }
+  return llvm::any_of(value.users(), [](const llvm::User* user) {
+    return llvm::isa<llvm::ConstantAggregate, llvm::GlobalVariable>(user) && IsConstructor(*user);
+  });
 }
 
 void ReportCopyIn(llvm::Function& getter) {
@@ -111,14 +223,6 @@ void ReportVerilatorsUses(llvm::Module& module, llvm::Function& parse) {
 
 // Outside Verilator's library.
 void ReportUsesOfSeed(llvm::Module& module) {
-  for (const llvm::GlobalVariable& variable : module.globals()) {
-    if (!variable.hasInitializer()) continue;
-    const auto* text = llvm::dyn_cast<llvm::ConstantDataSequential>(variable.getInitializer());
-    if (text == nullptr || !text->isString()) continue;
-    if (text->getAsString().contains("seed+") || text->getAsString().contains("verilator+seed")) {
-      DefineFlag(module, "__tine_names_seed");
-    }
-  }
   for (llvm::CallBase* call : CallsOf(module.getFunction("_ZNK16VerilatedContext8randSeedEv"))) {
     CallRuntime(*call, "__tine_on_seed_read", {});
   }
@@ -128,7 +232,12 @@ void ReportUsesOfSeed(llvm::Module& module) {
 
 void ReportArgumentUse(llvm::Module& module) {
   for (const char* name : {"main", "sc_main"}) {
-    if (llvm::Function* main = Defined(module, name)) ReportUsesIn(*main);
+    // Without the flag, the runtime assumes the worst.
+    llvm::Function* main = Defined(module, name);
+    if (main != nullptr && ReportUsesIn(*main)) DefineFlag(module, std::string("__tine_sees_") + name);
+  }
+  for (llvm::Function& function : module) {
+    if (!function.arg_empty() && IsConstructor(function)) ReportUsesIn(function);
   }
   for (const char* name : {"sc_argc", "sc_argv"}) {
     if (llvm::Function* getter = Defined(module, name)) ReportCopyIn(*getter);

@@ -9,6 +9,7 @@
 
 #include "toolchain/compiler/pass/arguments.h"
 #include "toolchain/compiler/pass/assembly.h"
+#include "toolchain/compiler/pass/counted_errors.h"
 #include "toolchain/compiler/pass/facet_ids.h"
 #include "toolchain/compiler/pass/fewer_spills.h"
 #include "toolchain/compiler/pass/library_calls.h"
@@ -53,6 +54,7 @@ struct PreparePass : llvm::PassInfoMixin<PreparePass> {
     NumberFacetsAtStart(module);
     ReportArgumentUse(module);
     ReportSimulatedTime(module);
+    ReportCountedErrors(module);
     FavourSpeedInSimulator(module);
     for (llvm::Function& function : module) {
       DeclareSignalsReadable(function);

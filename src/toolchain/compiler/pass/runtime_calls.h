@@ -18,6 +18,12 @@ inline llvm::CallInst* CallRuntime(llvm::Instruction& before, llvm::StringRef na
   return call;
 }
 
+// Null unless the module has its body.
+inline llvm::Function* Defined(llvm::Module& module, llvm::StringRef name) {
+  llvm::Function* function = module.getFunction(name);
+  return function == nullptr || function->isDeclaration() ? nullptr : function;
+}
+
 inline llvm::Instruction& StartOf(llvm::Function& function) {
   return *function.getEntryBlock().getFirstNonPHIOrDbgOrAlloca();
 }
