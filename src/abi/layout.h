@@ -29,8 +29,11 @@ inline constexpr std::uint64_t kBlockBytes = 64 << 10;
 inline constexpr Range kImage = {4 * kMiB, 1 * kTiB};
 // The inputs, read-only, in order of name. Each starts on a block boundary, after an inaccessible block.
 inline constexpr Range kInputs = {1 * kTiB, 3 * kTiB};
-// All of the heap is always accessible, and reads as zero until written.
+// The heap reads as zero until written.
 inline constexpr Range kHeap = {4 * kTiB, 60 * kTiB};
+// Since rules 14, a task protects the heap from beyond its last allocation up to here, until it lends addresses to a
+// child. An access to that part is a bad one, and so is a wild one to its marks.
+inline constexpr Address kUnusedHeapEnd = kHeap.end - kTiB;
 
 // A task's stack depends on its depth alone. Its ancestors' stacks stay accessible; the gaps between them never are.
 inline constexpr std::uint32_t kMaxDepth = 256;

@@ -22,7 +22,8 @@ bool Has(const char* plusarg) { return *Verilated::commandArgsPlusMatch(plusarg)
 
 }  // namespace
 
-double sc_time_stamp() { return harness->now; }
+// A later Verilator itself asks that early.
+double sc_time_stamp() { return VERILATOR_VERSION_INTEGER > 5'006'000 && harness == nullptr ? 0 : harness->now; }
 
 int main(int argc, char** argv) {
   Verilated::commandArgs(argc, argv);

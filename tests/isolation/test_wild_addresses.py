@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from harness.build import REPO
+from harness.listed import by_name, write_list
 
 MEMORIES = ["64M", "2G"]
 
@@ -25,12 +26,43 @@ def test_a_wild_store_is_a_bad_access_whatever_is_mapped(target, how, tine, host
 
 @pytest.mark.parametrize("how", ["store", "memset"])
 @pytest.mark.parametrize("target", ["unmapped", "mapped"])
-def test_a_wild_store_that_needs_no_mark_lasts_whatever_is_mapped(target, how, tine, hostile):
+def test_a_wild_store_that_needs_no_mark_has_one_outcome_whatever_is_mapped(target, how, tine, hostile):
     program = hostile("store_in_the_runtime")
     runs = [tine.run("--memory", memory, "--seed", 1, program, "--", target, how, "unmarked") for memory in MEMORIES]
     for run in runs:
-        assert run.code == 0 and run.stdout.endswith(" has 7"), run
+        if target == "mapped":
+            assert run.code == 0 and run.stdout.endswith(" has 7"), run
+        else:
+            assert run.code == 1 and run.result["failure"]["reason"].startswith(f"bad access to address {run.stdout} "), run
     assert runs[0].answer == runs[1].answer
+
+
+RUINED = """
+#include <tine/tine.h>
+#include <cstdlib>
+#include <cstring>
+char* volatile kept;
+int main(int, char** argv) {
+  tine_branch();
+  const std::string how = argv[1];
+  volatile char* pointer = nullptr;
+  std::memcpy(&pointer, argv[2], std::strlen(argv[2]));
+  if (how == "large") (kept = static_cast<char*>(std::malloc(8L << 30)))[(8L << 30) - 1] = 1;
+  if (how == "joined") tine::fork([] {}).join();
+  if (how == "load") return *pointer;
+  if (how == "child") return tine::fork([&] { *pointer = 1; }, {.keep = tine::only()}).join(), 0;
+  *pointer = 1;
+}
+"""
+
+
+@pytest.mark.parametrize("top", [{}, {"branch_at": "call"}], ids=str)
+@pytest.mark.parametrize("how", ["store", "load", "large", "child",
+                                 pytest.param("joined", marks=pytest.mark.xfail(reason="W114: such a fork opens the heap", strict=True))])
+def test_a_pointer_that_six_letters_have_replaced_fails_its_test(how, top, tine, tmp_path, compile_program):
+    tests = write_list(tmp_path, {word: [how, word] for word in ["buffer", "FIFO_D", "lane_7", "zzzzzz", "a port"]}, **top)
+    for test in by_name(tine, tine.run("--no-backtrace", "--tests", tests, compile_program(RUINED)).result["run"]).values():
+        assert f"bad access to address 0x{test['name'][::-1].encode().hex()} " in (test["reason"] or ""), test
 
 
 @pytest.mark.parametrize("pattern", ["none", "sparse", "strided", "uneven", "zeros"])

@@ -109,8 +109,11 @@ def test_no_test_that_fails_plainly_passes_and_no_sound_one_is_refused(main, tin
 
     seen = set()
     for number, (bench, (_, _, is_sound)) in enumerate(zip(benches, seedings)):
-        args = ["+verilator+seed+{seed}", "-v", "+seed={seed}", f"+bench={number}", f"+verilator+error+limit+{dice.choice([1, 9])}"]
+        args = ["+verilator+seed+{seed}", "-v", f"+bench={number}", f"+verilator+error+limit+{dice.choice([1, 9])}"]
         args += ["+verilator+rand+reset+2"] * ("never_reset" in bench)
+        if '"seed=' in bench:
+            args.append("+seed={seed}")
+            is_sound = is_sound and main != "getopt"  # That has looked at every argument.
         truths = {}
         for seed in dice.sample(range(1, 1 << 31), 8):
             subprocess.run([plain, *(word.format(seed=seed) for word in args)], cwd=tmp_path, check=True, stdout=subprocess.DEVNULL)

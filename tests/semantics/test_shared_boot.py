@@ -1,6 +1,7 @@
 """With `branch_at`, each test goes on from one boot with what is its own, or is refused by name."""
 
 import re
+import signal
 
 import pytest
 
@@ -151,6 +152,42 @@ def test_a_seed_reaches_its_test_whole_or_the_test_is_refused(outside, boot, tes
         assert all((test["reason"] or "").startswith("refused: " + reason) for test in listed.values()), listed
     else:
         assert outcome.code == 0 and outcome.files["t-8/stdout.log"].startswith(b"+verilator+seed+8 "), outcome
+
+
+WATCHED = """
+#include <tine/tine.h>
+#include <sys/time.h>
+#include <unistd.h>
+#include <csignal>
+#include <ctime>
+int main(int, char** argv) {
+  for (int number : {SIGALRM, SIGPROF, SIGUSR1, SIGUSR2}) signal(number, _exit);
+  sigset_t held;
+  sigemptyset(&held), sigaddset(&held, SIGUSR1), sigaddset(&held, SIGPROF), sigprocmask(SIG_BLOCK, &held, nullptr), raise(SIGUSR1);
+  const itimerval soon = {{}, {0, 200'000}};
+  setitimer(ITIMER_PROF, &soon, nullptr);
+  alarm(1000);
+  timer_t timer;
+  sigevent event = {.sigev_signo = SIGUSR2};
+  const itimerspec later = {{}, {2000}};
+  timer_create(CLOCK_MONOTONIC, &event, &timer), timer_settime(timer, 0, &later, nullptr);
+  tine_branch();
+  const std::string how = argv[1];
+  if (how == "SIGUSR2") alarm(0);
+  sigdelset(&held, how == "SIGUSR1" ? SIGUSR1 : how == "SIGPROF" ? SIGPROF : SIGHUP), sigprocmask(SIG_SETMASK, &held, nullptr);
+  for (volatile bool spins = how == "SIGPROF"; spins;) {}
+  sleep(how == "quick" ? 100 : 3000);
+}
+"""
+
+
+def test_a_test_has_its_boots_timers_and_signals(tine, tmp_path, compile_program):
+    names = ["SIGALRM", "SIGPROF", "SIGUSR1", "SIGUSR2"]
+    tests = {name: [name] for name in [*names, "quick"]}
+    outcome, listed = run(tine, tmp_path, compile_program(WATCHED), tests, branch_at="call", timeout=20)
+    assert [listed[name]["reason"] for name in names] == [f"exit with status {signal.Signals[name].value}" for name in names], listed
+    assert listed["quick"]["verdict"] == "passed"
+    tine.check("replay", outcome.result["run"])
 
 
 def test_main_finds_each_tests_arguments_and_rand_after_the_branch(tine, tmp_path, compile_program):

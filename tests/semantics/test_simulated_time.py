@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from harness.listed import by_name, write_list
-from harness.verilated import BENCHES, driven_bench, timed_bench
+from harness.verilated import BENCHES, counting_bench, driven_bench, timed_bench
 
 OWN_SIMULATOR = """
 #include <tine/tine.h>
@@ -71,3 +71,10 @@ def test_systemcs_time_is_seen(top, tine, tmp_path, compile_program):
     assert reasons["ends"] == "" and reasons["hangs"].startswith("passed max_time (30)"), reasons
     assert files["ends/stdout.log"].endswith(b"booted\nat 10 ps\nat 20 ps\n")
     assert files["hangs/stdout.log"].endswith(b"booted\nat 10 ps\nat 20 ps\nat 30 ps\n")
+
+
+def test_a_time_stamp_that_cannot_answer_yet_crashes_no_test(tine, tmp_path):
+    tests = write_list(tmp_path, {"unwatched": [], "ample": {"max_time": 99}, "short": {"max_time": 9}})
+    listed = by_name(tine, tine.run("--tests", tests, counting_bench()).result["run"])
+    assert listed["unwatched"]["verdict"] == listed["ample"]["verdict"] == "passed", listed
+    assert listed["short"]["reason"].startswith("passed max_time (9)"), listed

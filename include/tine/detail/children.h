@@ -10,7 +10,8 @@
 #include "tine/detail/place.h"
 
 namespace tine {
-struct ForkOptions;
+// The tag changes with its layout, so that an object file that has another does not link.
+struct [[gnu::abi_tag("2")]] ForkOptions;
 struct TaskFailed;
 }  // namespace tine
 

@@ -17,6 +17,9 @@ namespace tine::detail {
 struct Bytes {
   std::uintptr_t address = 0;
   std::size_t size = 0;
+  // If they are the elements of a container that can grow: that, and where it has them now.
+  void* container = nullptr;
+  Bytes (*find_again)(void* container) = nullptr;
 };
 
 // As std::is_trivially_copyable, but it lets in std::pair and std::tuple, which fail that only for their assignment.
@@ -59,7 +62,13 @@ concept Place =
 template <class P>
 Bytes BytesOf(P& place) {
   const auto elements = ElementsOf(place);
-  return {reinterpret_cast<std::uintptr_t>(elements.data()), elements.size_bytes()};
+  Bytes bytes = {reinterpret_cast<std::uintptr_t>(elements.data()), elements.size_bytes()};
+  if constexpr (std::ranges::contiguous_range<P&> && !std::is_const_v<P> && !PlainData<P> &&
+                requires { place.capacity(); }) {
+    bytes.container = std::addressof(place);
+    bytes.find_again = [](void* container) { return BytesOf(*static_cast<P*>(container)); };
+  }
+  return bytes;
 }
 
 // A range that holds its elements within itself, such as a queue of fixed capacity, is also an object with other

@@ -121,7 +121,7 @@ std::string AddressMap::DescribeBadAccess(Address address, Address instruction, 
   if (StackDepthAt(address) == depth) {
     return fmt::format("stack overflow ({} MiB) {}", stack_bytes_ / abi::kMiB, where);
   }
-  const bool read_only = address < abi::kMemoryLimit && KindOf(BlockOf(address), depth) != Kind::kNothing;
+  const bool read_only = address < abi::kHeap.begin && KindOf(BlockOf(address), depth) != Kind::kNothing;
   return fmt::format("bad access to {}address {:#x} {}", read_only ? "read-only " : "", address, where);
 }
 

@@ -41,7 +41,7 @@ Attempt::Attempt(Stage& stage, const TaskSpec& task, const Ref& snapshot, TaskHo
       memory_(task, snapshot, stage.trees, stage.blobs, stage.pager, host),
       files_(task.fork.get(), stage.blobs, stage.context.program->descriptor().rules_version,
              stage.context.file_tables.get(), stage.blobs.cache().spool()),
-      transcriber_(stage.blobs, host),
+      transcriber_(stage.blobs, host, [this] { return timeout_.BeforeCheckpoint(); }),
       children_(memory_, stage.blobs, files_, transcriber_, stage.map, host) {}
 
 Result<TaskResult> Attempt::Run(CheckpointKeeper* keeper, const Resumption* from) && {
@@ -101,18 +101,20 @@ Result<std::optional<Stop>> Attempt::Handle(const PageFault& fault) {
   const Program& program = *stage_.context.program;
   const Address page = fault.address / kPageBytes * kPageBytes;
   if (fault.write && TRY(rollback_.OnWrite(page))) return Next(stage_.sandbox->Continue());
-  if (stage_.pager.protections().FindForbidden({page, page + 1}, fault.write)) {
+  const bool is_unused = program.descriptor().rules_version >= 14 && stage_.pager.IsOfUnusedHeap(fault.address);
+  if (!is_unused && stage_.pager.protections().FindForbidden({page, page + 1}, fault.write)) {
     return Dispatch(Crash{fmt::format("bad access to the protected page at {:#x} {}: if it guards a coroutine's stack, "
                                       "make that larger",
                                       page, program.DescribeCode(fault.instruction)),
                           SIGSEGV});
   }
-  if (fault.write && stage_.pager.UnguardAt(fault.address)) return Next(stage_.sandbox->Continue());
+  if (!is_unused && fault.write && stage_.pager.UnguardAt(fault.address)) return Next(stage_.sandbox->Continue());
   // A wild access to marks cannot be made to fault where they are mapped, so it is served where they are not. Under
   // rules 10 only a mark's own store was, which faults if its block was evicted just before.
   const bool is_wild = program.descriptor().rules_version < 11 && fault.address >= abi::kMemoryLimit &&
                        !(program.IsCode(fault.instruction) && IsMark(program.OriginalAt(fault.instruction)));
-  if (!is_wild && TRY(stage_.pager.Fault(fault.address, fault.write))) return Next(stage_.sandbox->Continue());
+  if (!is_wild && !is_unused && TRY(stage_.pager.Fault(fault.address, fault.write)))
+    return Next(stage_.sandbox->Continue());
   // With more memory it would not have faulted. So, as for a store that lands there, a failure must not be its answer.
   if (is_wild && TRY(stage_.pager.IsAmongMarksInUse(fault.address))) {
     return Fail(ErrorKind::kAbort, "task {} used a wild pointer into Tine's own memory {}", id_.ToString(),

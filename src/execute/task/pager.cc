@@ -217,6 +217,18 @@ Result<bool> Pager::Fault(Address address, Access access) {
   return true;
 }
 
+bool Pager::IsOfUnusedHeap(Address address) const {
+  // Far more than is ever mapped ahead of a fault, with its marks.
+  constexpr std::uint64_t kMarginBytes = 1024 * abi::kMiB;
+  const bool is_mark = address >= abi::kHeap.begin + abi::kMarksOffset;
+  const Address at = is_mark ? address - abi::kMarksOffset : address;
+  const std::uint64_t margin = is_mark ? kMarginBytes : 0;
+  if (at < abi::kHeap.begin || at + margin >= abi::kUnusedHeapEnd) return false;
+  const abi::Range rest = {at - margin, abi::kUnusedHeapEnd};
+  if (!protections().FindForbidden({rest.begin, rest.begin + 1}, /*write=*/false)) return false;
+  return protections().In(rest).front().pages == rest;
+}
+
 Result<bool> Pager::IsAmongMarksInUse(Address address) {
   if (address < abi::kImage.begin + abi::kMarksOffset || address >= abi::kHeap.end + abi::kMarksOffset) return false;
   const BlockIndex block = BlockOf(address - abi::kMarksOffset);

@@ -36,6 +36,8 @@ class Pager final : private Prefetcher::Window {
   Result<bool> Fault(Address address, bool write);
   // First, for a fault on a write. True if only a checkpoint had made that read-only: it is now writable again.
   bool UnguardAt(Address address);
+  // Whether it is in the heap that the task has closed as unused, or among marks of that which no sandbox has mapped.
+  bool IsOfUnusedHeap(Address address) const;
   // For rules 10: whether the address is among the marks of memory that the task uses.
   Result<bool> IsAmongMarksInUse(Address address);
   // For want of memory or mappings. Each hole that is made in the window may take more of those.

@@ -88,6 +88,7 @@ Result<> Transcriber::PublishSealed() {
     published += some.size();
     return std::vector(some.begin(), some.end());
   };
+  if (before_showing_) TRY(before_showing_());
   TRY(host_.log().Commit());
   Transcript addition{
       take_new(transcript_.text, published_pieces_, sealed_pieces_), take_new(transcript_.steps, published_steps_),

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "execute/task/host.h"
 #include "execute/task/out_files.h"
 #include "execute/task/result.h"
@@ -12,7 +14,9 @@ class Transcriber {
   // A stream, the end of a file, or nowhere.
   using Route = std::variant<abi::Stream, std::string, std::monostate>;
 
-  Transcriber(TaskBlobs& blobs, TaskHost& host) : blobs_(blobs), host_(host) {}
+  // `before_showing` logs whatever else would let another attempt stop short of the text that is about to be shown.
+  Transcriber(TaskBlobs& blobs, TaskHost& host, std::function<Result<>()> before_showing = nullptr)
+      : blobs_(blobs), host_(host), before_showing_(std::move(before_showing)) {}
 
   // Throws TaskFault when the task passes its limit, and drops all later text.
   Result<> AddOwnText(abi::Stream stream, ByteView text);
@@ -49,6 +53,7 @@ class Transcriber {
 
   TaskBlobs& blobs_;
   TaskHost& host_;
+  const std::function<Result<>()> before_showing_;
   Transcript transcript_;
   std::map<abi::Stream, Route> routes_;
   std::uint64_t own_text_bytes_ = 0;
@@ -62,8 +67,8 @@ class Transcriber {
   Hash text_checksum_;
   Hash steps_checksum_;
   TINE_CHECKPOINTED((transcript_, routes_, own_text_bytes_, own_pieces_, has_passed_limit_, sealed_pieces_),
-                    (blobs_, host_, published_pieces_, published_steps_, published_warnings_, published_names_,
-                     text_checksum_, steps_checksum_))
+                    (blobs_, host_, before_showing_, published_pieces_, published_steps_, published_warnings_,
+                     published_names_, text_checksum_, steps_checksum_))
 };
 
 }  // namespace tine

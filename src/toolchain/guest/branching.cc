@@ -8,6 +8,7 @@
 #include "toolchain/guest/counted_errors.h"
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/gate.h"
+#include "toolchain/guest/linux/timers.h"
 #include "toolchain/guest/numbers.h"
 #include "toolchain/guest/reseeding.h"
 #include "toolchain/guest/simulated_time.h"
@@ -69,6 +70,7 @@ void Branch() {
   if (!task.is_root()) FailTask("a child of the boot reached branch_at; fork only after the tests have begun");
   in_boot = TakeRandomnessUsed();
   const PrivateString clock = ClockName();
+  PauseTimers();
   ForkTests();
 
   ReseedTest();
@@ -79,6 +81,7 @@ void Branch() {
   CheckBootsNumbersAreShared();
   NoteRandomnessFromNow();
   WatchThisTest();
+  ResumeTimers();
 }
 
 }  // namespace

@@ -10,6 +10,7 @@
 #include "tine/tine.h"
 #include "toolchain/guest/branching.h"
 #include "toolchain/guest/counted_errors.h"
+#include "toolchain/guest/freed_places.h"
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/linux/timers.h"
 #include "toolchain/guest/numbers.h"
@@ -145,6 +146,7 @@ void ExitWithStatus(int status) {
 void FinishChild(std::span<const char> value) {
   if (HasAborted()) FailTask("");
   CheckNoErrorWasCounted();
+  CheckNamedContainers();
   WriteChildsProfile();
   FlushStreams();
   if (task.origin->keeps_heap) UnbufferOwnFiles();

@@ -23,7 +23,28 @@ void CheckNotNamedByParent(Range freed) {
   if (kept != origin.keep.end() && kept->begin < freed.end) FailFreedPlace("only(...)'s", kept->begin);
 }
 
+bool HasOutgrown(const detail::Bytes& place) {
+  const detail::Bytes now = place.find_again(place.container);
+  return (now.size != 0 && now.address != place.address && (place.size != 0 || !task.origin->keeps_heap)) ||
+         (now.size > place.size && !task.origin->keeps_heap);
+}
+
+// Options may be made long before their fork, and their container since have handed its elements to another.
+constinit std::ptrdiff_t outgrown_at_start = 0;
+
 }  // namespace
+
+void NoteNamedContainers() {
+  const std::ptrdiff_t count = std::ranges::count_if(task.origin->containers, HasOutgrown);
+  if (count != outgrown_at_start) outgrown_at_start = count;  // Testing first leaves its page clean.
+}
+
+void CheckNamedContainers() {
+  const auto& places = task.origin->containers;
+  if (std::ranges::count_if(places, HasOutgrown) <= outgrown_at_start) return;
+  FailTask("the container of the place at 0x" + NumberText(std::ranges::find_if(places, HasOutgrown)->address, 16) +
+           " grew or moved before the join: give it its full size before the fork, and do not assign to it");
+}
 
 void WatchReducedPlaces(const Fork& fork) {
   for (const Address place : fork.reduced_places) task.reduced_places->emplace(place, fork.first_child);
@@ -39,9 +60,13 @@ void NoteFreeOfPlaces(Address object) {
   if (!has_parents && !has_own) return;  // Without reading the object's header, which may be on another node.
   const Range freed = {object, object + AllocatedBytesAt(object)};
   if (has_parents) CheckNotNamedByParent(freed);
-  if (!has_own) return;
+  NoteLossOfOwnPlaces(freed);
+}
+
+void NoteLossOfOwnPlaces(Range bytes) {
+  if (!task.reduced_places.made()) return;
   auto& watched = *task.reduced_places;
-  for (auto at = watched.lower_bound({object, 0}); at != watched.end() && freed.Contains(at->first); ++at) {
+  for (auto at = watched.lower_bound({bytes.begin, 0}); at != watched.end() && bytes.Contains(at->first); ++at) {
     task.forks->at(at->second).freed_place = at->first;
   }
 }

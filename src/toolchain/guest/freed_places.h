@@ -13,6 +13,13 @@ void UnwatchReducedPlaces(const Fork& fork);
 // Before `object` is freed by a task that inherited it or has children. A child that frees its own fork's place fails
 // at once. A parent fails only if it goes on to join, in CheckReducedPlacesExist.
 void NoteFreeOfPlaces(Address object);
+// The parent's half of that, for elements that a container is moving. No free may come of it.
+void NoteLossOfOwnPlaces(Range bytes);
 void CheckReducedPlacesExist(const Fork& fork);
+
+// As a child begins, and as it ends. It fails if a named container has grown or moved meanwhile. No free shows that of
+// a short string, of a vector in an arena, or of one that had room to spare.
+void NoteNamedContainers();
+void CheckNamedContainers();
 
 }  // namespace tine::guest

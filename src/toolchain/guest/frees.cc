@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "toolchain/guest/freed_places.h"
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/image.h"
 #include "toolchain/guest/task.h"
@@ -60,7 +61,10 @@ void SendFrees() {
 // own room.
 extern "C" void __tine_moving_buffer(const void* buffer, std::size_t moved_bytes) {
   // An allocator may have pointers of another kind, which the pass misreads.
-  if (moved_bytes < kProgramHeap.size()) NoteFreed({AddressOf(buffer), AddressOf(buffer) + moved_bytes});
+  if (moved_bytes >= kProgramHeap.size()) return;
+  const Range moved = {AddressOf(buffer), AddressOf(buffer) + moved_bytes};
+  NoteLossOfOwnPlaces(moved);
+  NoteFreed(moved);
 }
 
 }  // namespace tine::guest

@@ -2,11 +2,8 @@
 #pragma once
 
 #include "abi/marked_places.h"
+#include "tine/detail/children.h"
 #include "toolchain/guest/private_memory.h"
-
-namespace tine {
-struct ForkOptions;
-}
 
 namespace tine::guest {
 

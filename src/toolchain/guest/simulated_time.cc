@@ -27,11 +27,16 @@ void __tine_hook_end();
 // Where Verilator looks while its context's time is 0.
 [[gnu::weak]] std::uint64_t vl_time_stamp64();
 [[gnu::weak]] double sc_time_stamp();
+// See compiler/pass/time_stamp.h.
+extern "C" [[gnu::weak]] std::uint64_t __tine_guarded_vl_time_stamp64();
+extern "C" [[gnu::weak]] double __tine_guarded_sc_time_stamp();
 [[gnu::weak]] const std::uint64_t& SystemCsTime() asm("_ZN7sc_core13sc_time_stampEv");
 // As at a $fatal. It closes each waveform, without which an FST cannot be read.
 [[gnu::weak]] void RunVerilatorsExitCallbacks() asm("_ZN9Verilated16runExitCallbacksEv");
 
 extern "C" [[gnu::used, gnu::retain]] std::uint64_t __tine_ask_time() {
+  if (__tine_guarded_vl_time_stamp64 != nullptr) return __tine_guarded_vl_time_stamp64();
+  if (__tine_guarded_sc_time_stamp != nullptr) return static_cast<std::uint64_t>(__tine_guarded_sc_time_stamp());
   if (vl_time_stamp64 != nullptr) return vl_time_stamp64();
   if (sc_time_stamp != nullptr) return static_cast<std::uint64_t>(sc_time_stamp());
   return SystemCsTime != nullptr ? SystemCsTime() : 0;
@@ -96,7 +101,9 @@ std::uint64_t TimeOf(const abi::ModelClass* model_class, const char* model) {
     return !std::exchange(counted.was_high, is_high) && is_high ? ++counted.edges : counted.edges;
   }
   if (is_set_by_program) return last_seen;
-  return __tine_time != 0 || !IsWatching() ? __tine_time : __tine_ask_time();
+  if (__tine_time != 0 || !IsWatching()) return __tine_time;
+  const std::uint64_t asked = __tine_ask_time();
+  return asked != 0 ? asked : last_seen;  // The object that kept it may be gone.
 }
 
 [[noreturn]] void FailWithoutTime() {

@@ -11,10 +11,12 @@
 #include "abi/descriptor.h"
 #include "toolchain/guest/branching.h"
 #include "toolchain/guest/exit.h"
+#include "toolchain/guest/freed_places.h"
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/image.h"
 #include "toolchain/guest/linux/descriptors.h"
 #include "toolchain/guest/linux/identity.h"
+#include "toolchain/guest/linux/protections.h"
 #include "toolchain/guest/linux/system_call.h"
 #include "toolchain/guest/linux/user_folder.h"
 #include "toolchain/guest/profiles.h"
@@ -54,6 +56,7 @@ void PrepareLibraries() {
   SetStandardBuffers();
   if (IsStdoutUsersTerminal()) setlinebuf(stdout);
   NoteLibrarysBreak();
+  CloseUnusedHeap();
   BeforeSimulating();
 }
 [[gnu::used, gnu::section(".preinit_array")]] constexpr auto kPrepareLibraries = PrepareLibraries;
@@ -98,6 +101,7 @@ extern "C" {
   RestartTimeout();
   DetachStandardFiles();
   StartChildsProfile();
+  NoteNamedContainers();
   for (const Range place : origin.true_bools) std::fill_n(reinterpret_cast<bool*>(place.begin), place.size(), true);
   origin.floating_point.Restore();
   // The parent's exceptions belong to the parent's stack. Testing first leaves this block clean in most children.

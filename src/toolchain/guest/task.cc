@@ -5,6 +5,7 @@
 
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/gate.h"
+#include "toolchain/guest/linux/protections.h"
 #include "toolchain/guest/numbers.h"
 #include "toolchain/guest/tests.h"
 
@@ -36,6 +37,7 @@ class NodeHeapHost final : public HeapHost {
              ": look for a store past the end of the block before it");
   }
 
+  void Reach(Address end) override { OpenHeapUpTo(end); }
   CommonHeap& common() override { return *common_; }
   std::pmr::memory_resource* memory() override { return PrivateMemory(); }
 

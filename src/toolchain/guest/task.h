@@ -37,8 +37,9 @@ struct Fork {
   FloatingPointState floating_point;
   Loan loan;
 
-  PrivateVector<Address> reduced_places;  // Where each begins, in order.
-  Address freed_place = 0;                // One of those that the parent has freed since.
+  PrivateVector<Address> reduced_places;    // Where each begins, in order.
+  PrivateVector<detail::Bytes> containers;  // Those of its places that can grow.
+  Address freed_place = 0;                  // A reducer's that the parent has freed since.
 
   // What `keep` leaves out although the parent can see it. A child compares these as it ends, and its will says what
   // differs.

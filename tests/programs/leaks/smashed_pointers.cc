@@ -1,9 +1,9 @@
 // A pointer that a bug has made, of text, small numbers or a flipped bit, does the same whatever is mapped or evicted.
-// All of these are above the task's memory, so every access fails. But among the heap's marks a load gives 0, and a store
-// that has no mark succeeds. None has one where nothing is kept.
+// All of these are above the task's memory, so every access fails. But among the marks of the runtime's own TiB a load
+// gives 0, and a store that has no mark succeeds. None has one where nothing is kept.
 //
 // each: keeping_something keeping_nothing
-// stdout_like: (0\nby the library\n){5}
+// stdout_like: (0\nby the library\n){2}
 
 #include <tine/tine.h>
 
@@ -55,7 +55,7 @@ int main(int, char** argv) {
   std::vector<size_t> expected, failed_ones;
   for (size_t i = 0; i < group.size(); ++i) {
     const uintptr_t marked = addresses[i / kinds] - 0x4085'cfff'0000;
-    const bool is_mark = marked >= 4ULL << 40 && marked < 60ULL << 40;
+    const bool is_mark = marked >= 59ULL << 40 && marked < 60ULL << 40;
     if (!is_mark || (keeps && i % kinds == 1) || i % kinds == 4) expected.push_back(i);
   }
   for (const auto& failed : failures) failed_ones.push_back(failed.index);

@@ -49,7 +49,7 @@ Result<Bytes> ScriptedAttempt::Run(WholeCheckpoint* from) {
   static const std::shared_ptr<const Program> kPuppet = LoadPuppet();
   static Cache& cache = *new Cache(1 << 30, std::filesystem::temp_directory_path());
   const std::unique_ptr<RunCache> blobs = TRY(cache.OpenRun(run));
-  const RunContext context{.program = kPuppet, .cache = *blobs, .window_bytes = window_bytes};
+  const RunContext context{.job = job, .program = kPuppet, .cache = *blobs, .window_bytes = window_bytes};
   if (from != nullptr) last = *from;
   const Resumption resumption{last.head, last};
   std::stop_source stop;
@@ -68,7 +68,24 @@ Result<> ScriptedAttempt::Witness(TaskEvent event) {
   return {};
 }
 
+Result<Blob> ScriptedAttempt::Get(const Ref& ref) {
+  if (Result<Blob> blob = job_files.Get(ref)) return blob;
+  return Fail(ErrorKind::kAbort, "no node has that blob");
+}
+
+Result<std::optional<TimeoutMark>> ScriptedAttempt::NextTimeout(const DecideTimeout& decide) {
+  const std::optional<TimeoutMark> mark = TRY(decide());
+  if (mark) logged_slices_ = mark->slices;
+  return mark;
+}
+
+Result<> ScriptedAttempt::Commit() {
+  committed_slices_ = logged_slices_;
+  return {};
+}
+
 void ScriptedAttempt::Publish(Transcript addition) {
+  if (!addition.text.empty()) slices_at_text.push_back(committed_slices_);
   std::ranges::move(addition.text, std::back_inserter(published_.text));
   std::ranges::move(addition.warnings, std::back_inserter(published_.warnings));
 }

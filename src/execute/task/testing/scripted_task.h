@@ -1,6 +1,7 @@
 // A task that makes a fixed list of the puppet's moves (fuzz/puppet.h), in a real sandbox, and then ends.
 #pragma once
 
+#include "data/store/memory_blobs.h"
 #include "execute/task/runner.h"
 #include "execute/task/testing/memory_keeper.h"
 #include "puppet.h"
@@ -48,15 +49,18 @@ class ScriptedAttempt : private TaskHost, private TaskLog, private MemoryKeeper 
   Result<Bytes> Run(WholeCheckpoint* from = nullptr);
 
   RunId run{};
+  JobSpec job;
+  MemoryBlobs job_files;
   std::uint64_t window_bytes = 256 << 20;
   bool takes_checkpoints = false;
   std::chrono::seconds patience{300};
 
   std::vector<Taken> taken;
-  std::size_t stops = 0;  // At least: it is how often the keeper was asked.
+  std::vector<std::uint64_t> slices_at_text;  // How far the log had ruled out a timeout, each time that text was shown.
+  std::size_t stops = 0;                      // At least: it is how often the keeper was asked.
 
  private:
-  Result<Blob> Get(const Ref& /*ref*/) override { return Fail(ErrorKind::kAbort, "no node has that blob"); }
+  Result<Blob> Get(const Ref& ref) override;
   Result<> Fork(std::shared_ptr<const ForkSpec> /*fork*/) override { return {}; }
   Result<Siblings> Await(const Join& /*join*/) override { return Fail(ErrorKind::kAbort, "no child runs"); }
   Result<> Grant(std::uint32_t /*first_child*/, std::uint32_t /*index*/, Range /*grant*/) override { return {}; }
@@ -71,8 +75,8 @@ class ScriptedAttempt : private TaskHost, private TaskLog, private MemoryKeeper 
   Result<Bytes> ReadStdin(std::uint64_t /*size*/) override { return {}; }
   Result<std::uint64_t> PollStdin(std::chrono::nanoseconds /*patience*/) override { return 0; }
   Result<std::uint64_t> PollTimer(const std::function<std::uint64_t()>& /*decide*/) override { return 0; }
-  Result<std::optional<TimeoutMark>> NextTimeout(const DecideTimeout& /*decide*/) override { return std::nullopt; }
-  Result<> Commit() override { return {}; }
+  Result<std::optional<TimeoutMark>> NextTimeout(const DecideTimeout& decide) override;
+  Result<> Commit() override;
   Result<LogCursor> Tell() override { return LogCursor{.entries = next_move_}; }
   Result<> Seek(const LogCursor& cursor) override;
 
@@ -85,6 +89,8 @@ class ScriptedAttempt : private TaskHost, private TaskLog, private MemoryKeeper 
   std::size_t next_checkpoint_ = 0;
   std::vector<TaskEvent> events_;
   Transcript published_;
+  std::uint64_t logged_slices_ = 0;
+  std::uint64_t committed_slices_ = 0;
 };
 
 }  // namespace tine

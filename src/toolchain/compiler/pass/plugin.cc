@@ -23,6 +23,7 @@
 #include "toolchain/compiler/pass/simulated_time.h"
 #include "toolchain/compiler/pass/stream_buffers.h"
 #include "toolchain/compiler/pass/ticks.h"
+#include "toolchain/compiler/pass/time_stamp.h"
 #include "toolchain/compiler/pass/visible_stores.h"
 #include "toolchain/compiler/pass/whole_variables.h"
 
@@ -54,6 +55,7 @@ struct PreparePass : llvm::PassInfoMixin<PreparePass> {
     NumberFacetsAtStart(module);
     ReportArgumentUse(module);
     ReportSimulatedTime(module);
+    GuardTimeStamps(module);
     ReportCountedErrors(module);
     FavourSpeedInSimulator(module);
     for (llvm::Function& function : module) {

@@ -17,6 +17,10 @@ struct Pages {
 };
 constinit Lazy<Pages> all;
 
+constexpr std::uint64_t kHeapBytesOpenedAhead = 1024 * abi::kMiB;
+constinit Range unused_heap = {abi::kHeap.begin + kHeapBytesOpenedAhead, abi::kUnusedHeapEnd};
+static_assert(abi::kUnusedHeapEnd == kProgramHeap.end);
+
 bool TellNode(std::span<const Protection> protections) {
   return protections.empty() || CallNode(Call::kProtect, ArrayOf(protections)) != 0;
 }
@@ -44,6 +48,17 @@ PrivateVector<Protection> ProtectionsIn(Range pages) {
   return found;
 }
 
+void CloseUnusedHeap() {
+  if (!unused_heap.empty()) TellNode({{{unused_heap, kNone}}});
+}
+
+void OpenHeapUpTo(Address end) {
+  if (end < unused_heap.begin || unused_heap.empty()) return;
+  const Range opened = {unused_heap.begin, std::min(end + kHeapBytesOpenedAhead, unused_heap.end)};
+  TellNode({{{opened, kAll}}});
+  unused_heap.begin = opened.end;
+}
+
 void OpenPagesOf(Address object) {
   const Range pages = {RoundUp(object, kPageBytes), RoundDown(object + AllocatedBytesAt(object), kPageBytes)};
   if (!ProtectionsIn(pages).empty()) SetProtection({pages, kAll});
@@ -56,6 +71,7 @@ Unprotected::Unprotected(Range pages) : lifted_(ProtectionsIn(pages)) {
 Unprotected::~Unprotected() { TellNode(lifted_); }
 
 void InheritProtections() {
+  CloseUnusedHeap();
   if (!all.made()) return;
   all->set_by_this_task = RangeSet(PrivateMemory());
   TellNode(ProtectionsIn({0, abi::kMemoryLimit}));

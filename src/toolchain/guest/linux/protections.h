@@ -13,6 +13,10 @@ bool SetProtection(const Protection& protection);
 // Those that are in force in these pages.
 PrivateVector<Protection> ProtectionsIn(abi::Range pages);
 
+// See abi::kUnusedHeapEnd. The first is for the root, as it starts.
+void CloseUnusedHeap();
+void OpenHeapUpTo(abi::Address end);
+
 // Before a block of the heap is freed or resized, so that its next owner finds it open.
 extern constinit bool has_protections;
 void OpenPagesOf(abi::Address object);

@@ -9,6 +9,7 @@
 #include "toolchain/guest/linux/clock.h"
 #include "toolchain/guest/linux/system_call.h"
 #include "toolchain/guest/ticks.h"
+#include "toolchain/guest/timeout.h"
 
 namespace tine::guest {
 namespace {
@@ -37,6 +38,13 @@ struct Timers {
   std::uint64_t slice_work = abi::kShortestSlice;
 };
 constinit Lazy<Timers> timers;
+
+struct Paused {
+  Timers timers;
+  PrivateMap<int, itimerspec> settings;
+  PrivateVector<siginfo_t> signals;
+};
+constinit Lazy<Paused> paused;
 
 Timer* Find(int id) { return timers->by_id.contains(id) ? &timers->by_id[id] : nullptr; }
 
@@ -161,6 +169,27 @@ void ForgetTimers() {
   timers = {};
   ForgetPendingSignals();
   __tine_work_in_reserve = 0;
+}
+
+void PauseTimers() {
+  if (timers.made()) {
+    for (auto& [id, timer] : timers->by_id) {
+      paused->settings[id] = SettingOf(timer);
+      timer.due.reset();
+    }
+    paused->timers = *timers;
+  }
+  while (PendingSignals() != 0) paused->signals.push_back(TakeSignal(PendingSignals()));
+}
+
+void ResumeTimers() {
+  if (!paused.made()) return;
+  UncutTimeoutSlice();
+  *timers = paused->timers;
+  for (const auto& [id, setting] : paused->settings) Set(Find(id), 0, setting, nullptr);
+  for (const siginfo_t& signal : paused->signals) SendSignal(signal);
+  if (!paused->signals.empty()) CutSlice(0);
+  CutTimeoutSlice();
 }
 
 Answer AnswerTimerCall(const SystemCall& call) {

@@ -18,5 +18,9 @@ bool HasUsedTimers();
 void NoteOverruns(int timer, int overruns);
 // A child has none of its parent's, and a task that is failing is not interrupted.
 void ForgetTimers();
+// Around a shared boot's branch. A test has the boot's timers and pending signals, and its wait for a slot does not
+// count.
+void PauseTimers();
+void ResumeTimers();
 
 }  // namespace tine::guest
