@@ -44,6 +44,8 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [L111](L111-expired-files-taken-for-lost.md) | Expired files are lost for good, not brought back, or called lost | fixed |
 | [L112](L112-a-failing-test-loses-its-logs.md) | A failing test lost its logs | fixed |
 | [L113](L113-what-children-write-is-lost-or-misplaced.md) | What children wrote was lost or misplaced | fixed |
+| [L115](L115-recover-deletes-saved-tests.md) | `cluster recover` throws away the saved tests of the jobs that it aborts | open |
+| [L116](L116-large-tests-are-never-saved-without-tmpfile.md) | Without O_TMPFILE a large test is not saved as it ends, and no checkpoints are kept | open |
 | [W1](W1-reaped-sandbox-loses-writes.md) | A sandbox that was killed for memory lost its task's writes | fixed |
 | [W2](W2-scan-overwrites-constants.md) | The scan overwrote constants among the code | fixed |
 | [W3](W3-rdtsc-after-data.md) | `rdtsc` after a few bytes of data ran natively | fixed |
@@ -66,11 +68,23 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [W20](W20-small-silent-differences.md) | Six rare uses of the C library differed from a plain build | fixed |
 | [W21](W21-stale-result.md) | A failed `run` left an earlier `--result` | fixed |
 | [W101](W101-a-fault-changes-the-answer-of-a-test-with-a-tool.md) | A fault changed the answer of a test that has a tool | fixed |
+| [W102](W102-failed-assertion-passed.md) | A test with a failed assertion passed | fixed |
+| [W103](W103-seeds-were-one-simulation.md) | With a shared boot, all seeds were one simulation | fixed |
+| [W104](W104-log-never-looked-at.md) | A test passed though its log or its golden file was never looked at | fixed |
 | [W106](W106-waiting-counts-as-processor-time.md) | A preemption fired a watchdog on processor time | fixed |
+| [W107](W107-host-changed-a-verdict.md) | The host's environment changed a verdict, and a timer changed `ticks()` | fixed |
+| [W108](W108-rerun-was-another-job.md) | A rerun was another job | fixed |
 | [W109](W109-a-signal-or-limit-cuts-into-the-runtime.md) | A signal, a limit or a handler's fork cut into the runtime | fixed |
 | [W110](W110-timers-and-handlers-differ-from-linux.md) | Timers and handlers differed from Linux | fixed |
+| [W111](W111-grown-place-became-garbage.md) | A place of `only` or of a reducer that grew became garbage | fixed |
 | [W112](W112-a-tools-replies-are-lost-doubled-or-reordered.md) | A tool's replies were lost, doubled or reordered | fixed |
+| [W114](W114-store-through-a-ruined-pointer.md) | A store through a ruined pointer passed | open |
 | [W115](W115-a-direct-start-misreads-its-folder.md) | A direct start reads a mix of two files, or takes what it cannot read for absent | fixed |
+| [W116](W116-boot-timed-out-before-shown-text.md) | A second attempt at a boot timed out before text that had been shown | fixed |
+| [W118](W118-systemc-fatal-is-no-error.md) | SystemC's `Fatal:` is not taken for an error | open |
+| [W121](W121-looking-changed-later-answers.md) | Looking at a run changed the answers about it | open |
+| [W126](W126-morning-report-misjudges-errors.md) | The morning report hides a new error, calls an old one new, and miscounts | open |
+| [W127](W127-a-running-jobs-failures-are-hidden.md) | A running job's failures are hidden, by `ls --failed` and by the page | open |
 | [S1](S1-forged-excerpt.md) | Any user chose what gdb showed for another's run | fixed |
 | [S2](S2-chosen-ids-replace-results.md) | After a loss of etcd, any user could replace another's result | fixed |
 | [S3](S3-line-table-swells-the-node.md) | A small program file made libdw, inside the node, ask for 64 GiB | fixed |
@@ -86,7 +100,9 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [S13](S13-strangers-fill-the-ports.md) | Silent connections shut everybody out, or swelled etcd | fixed |
 | [S14](S14-memory-beyond-the-budget.md) | A program took memory far beyond its node's budget | fixed |
 | [S102](S102-backup-open-to-all.md) | A backup into a folder that exists is open to every account | fixed |
+| [S103](S103-a-run-stays-with-the-wrong-owner.md) | A run stays with the wrong owner, after a restore or when etcd goes back | open |
 | [S104](S104-a-direct-start-opens-private-files.md) | A direct start makes a private file readable by all | fixed |
+| [S105](S105-submit-and-rm-pass-a-quota.md) | By `submit` and `rm`, a user passes their quota and stops everyone's jobs | open |
 | [H1](H1-replaced-lead-retires.md) | A replaced lead retired its successor's memory | fixed |
 | [H2](H2-second-root-waits-for-the-first.md) | The root's second attempt waited for a lock that its first held | fixed |
 | [H3](H3-remakes-wait-for-a-second-try.md) | Remakes deadlocked behind a second try | fixed |
@@ -115,8 +131,21 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H26](H26-crawling-worker.md) | A worker that hardly ran blocked its job | fixed |
 | [H27](H27-flaky-tests.md) | Three tests failed now and then | fixed |
 | [H28](H28-thousand-small-nodes.md) | A plain job was aborted for memory on 1,000 small nodes | partly fixed |
+| [H101](H101-job-stalls-after-its-lead-dies.md) | A job can stall for minutes after its lead is killed once | open |
+| [H102](H102-the-cluster-stays-down.md) | The cluster stays down after a passing I/O error, or after `recover` on a file server | open |
 | [H103](H103-a-hung-test-is-never-stopped.md) | A hung test was never stopped, beside a tool or in a rerun | fixed |
+| [H104](H104-one-large-test-aborts-the-night.md) | One large test aborts its whole list | open |
+| [H105](H105-time-stamp-called-too-early.md) | A sound bench crashed in its `sc_time_stamp()` | fixed |
+| [H106](H106-unjoined-children-starve-a-join.md) | Children that are never joined starve the one that is | open |
+| [H108](H108-one-dead-host-after-a-power-cut.md) | After a power cut, one host that stays down stops the cluster, or its jobs | open |
 | [H109](H109-little-room.md) | With little room, a repair fills every disk, a purge frees nothing, and one wrong bit ends a node | fixed |
+| [H111](H111-listings-queue-without-a-quorum.md) | Without a quorum, commands queue for minutes | open |
+| [H112](H112-jobs-are-aborted-in-a-burst.md) | Jobs that fit alone are aborted in a burst | open |
+| [H113](H113-space-is-never-freed-without-holes.md) | Where holes cannot be punched, space is not freed | open |
+| [H114](H114-split-aborts-attended-jobs.md) | A split of over about 35 s aborts every job that still reads stdin | open |
+| [H116](H116-one-dead-host-locks-a-slurm-folder.md) | With `tine-slurm --data-dir`, one dead host puts every run out of reach | open |
+| [H117](H117-hung-host-locks-a-slurm-folder.md) | A hung host that Slurm has given up keeps later allocations from the folder | open |
+| [H118](H118-host-lost-before-the-start-ends-the-night.md) | Despite `--no-kill`, a host that is lost before `tine-slurm` starts costs the night | open |
 | [B1](B1-long-output-name.md) | One long name withheld the other outputs | fixed |
 | [B2](B2-logs-calls-a-run-lost.md) | `logs` said that a sound run was lost | fixed |
 | [B3](B3-aborted-replay-is-a-mismatch.md) | An aborted replay was called a mismatch | fixed |
@@ -129,6 +158,17 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [B10](B10-getpwuid-fails-the-task.md) | `getpwuid` failed the task | fixed |
 | [B11](B11-readme-blame.md) | The README's `blame` example was refused | fixed |
 | [B12](B12-leaking-cuts.md) | The harness's cuts leaked | fixed |
+| [B101](B101-false-conflicts.md) | False conflicts on `system()`, a joined child's file, a mapped output, a memory stream and the signal stack | open |
+| [B102](B102-sound-jobs-are-refused.md) | Sound jobs are refused during `assign`, or by a quota that counts too much | open |
+| [B103](B103-imports-and-credentials.md) | A repeated import duplicates runs, a new credential is already revoked, and a revoked `run` exits with 2 | open |
+| [B104](B104-stale-or-plain-objects-in-a-build.md) | Stale or plain objects get into a build, and a bench's empty `tine_branch` stops a list | open |
+| [B105](B105-heap-bytes-and-order-of-text.md) | `heap_bytes` miscounts, and a cluster reorders stdout and stderr | open |
+| [B106](B106-the-page-offers-commands-that-fail.md) | The page offers commands that fail, and misses things | open |
+| [B107](B107-stated-limits-do-not-hold.md) | What is within the stated limits fails, and what is past them crashes the command | open |
+| [B108](B108-export-needs-tmpfile.md) | With TMPDIR on a file server, some runs cannot be exported whole | open |
+| [B109](B109-late-nodes-checkpoints-are-ignored.md) | After a planned stop, long tests start over unless the hosts come back together | open |
+| [B110](B110-full-node-drops-a-checkpoint.md) | A drained test loses its work if the node that takes it has a full disk | open |
+| [B111](B111-guarded-stacks-take-quadratic-time.md) | SystemC's threads cost quadratic time, which `timeout` does not count | open |
 | [NA1](NA1-damaged-entry-hides-the-last-holder.md) | A damaged entry hid a run from `replace` and `remove`, which removed its last holder | fixed |
 | [NB1](NB1-blocked-stdout.md) | A job was aborted if its client's stdout was not being read | fixed |
 | [NC1](NC1-restart-after-recover.md) | A restart soon after `recover` stops the cluster until a second one | fixed |
@@ -428,3 +468,5 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [K67](K67-ctrl-c-in-a-join-and-stepped-watchpoints.md) | Gdb cannot be interrupted in a join, and a stepped watchpoint misses a store of the same value | partly fixed |
 | [K68](K68-xalloc-conflicts.md) | Children that each call `xalloc` conflict | partly fixed |
 | [A7](A7-damaged-backup-stays-damaged.md) | A damaged backup stays damaged, and each night's export succeeds | fixed |
+| [A16](A16-seed-drawn-before-the-branch.md) | Seeds shared what the boot had drawn, if they also drew later | fixed |
+| [A17](A17-error-in-mid-line.md) | An error in the middle of a line, or in a very long one, passed | fixed |

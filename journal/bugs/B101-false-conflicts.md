@@ -1,0 +1,25 @@
+# B101: false conflicts on `system()`, a joined child's file, a mapped output, a memory stream and the signal stack
+
+**Status:** open
+
+**Found by:** an independent tester of the core and of tools
+
+**Showed:**
+
+1. Children that each called `system` conflicted in `intr` or `quit`, which the program does not have.
+2. A parent that appended to its joined child's file ended with "both made the file", and its bytes were in no file.
+3. Children under `only(...)` conflicted over an output that an ancestor had mapped with `MAP_SHARED`, even if they never touched it.
+4. Two children that printed to one `FILE` from `open_memstream` conflicted inside it.
+5. Two children that each handled a signal conflicted on their parent's `sigaltstack`.
+
+**Cause:** (from reading the code)
+
+1. glibc's `system` saves two signal actions in statics, which library_state.txt lists as `merged`.
+2. `OutFiles::EndsInherited` looks only among inherited files, and not among joined ones.
+3. `FlushMappings` writes back every inherited mapping that a child does not keep, and takes each difference from the file for the child's own store.
+4. `RemoveStreams` finds streams by `_IO_list_all`, where the C library does not put this kind.
+5. `ChooseWhatIsKept` does not leave the inherited signal stack out of the merge.
+
+**Test:** `tests/semantics/test_false_conflicts.py`, which is expected to fail. It shows the second.
+
+**Known issue:** A job can end in a false conflict if children call `system`, print to one `open_memstream`, handle signals on an inherited `sigaltstack`, or run under `only` beside a shared mapping of an output; or if a parent appends to a joined child's file.

@@ -1,0 +1,19 @@
+# B102: sound jobs are refused during `assign`, or by a quota that counts too much
+
+**Status:** open
+
+**Found by:** an independent tester of the operator's tools
+
+**Showed:**
+
+1. While the administrator assigned other runs in a loop, a user's job with an input of 100 MiB was uploaded four times, and refused with exit code 2: "one of the run's files was not uploaded".
+2. Jobs shared an image of 8 MiB, and each had 300 tiny inputs of its own. `usage` grew by 8 MiB with nearly every run, and a quota of 40 MiB refused jobs whose distinct files came to 10.
+
+**Cause:** (from reading the code)
+
+1. `RelayGuard`, told of a new owner, forgets what every user has uploaded.
+2. `JobParts::Of` groups the inputs of a job that has over 64, and `UsageLedger` takes a whole group for one shared file.
+
+**Test:** `tests/isolation/test_owners_and_quotas.py::test_a_shared_input_counts_once_among_many_small_ones`, which is expected to fail. It shows the second.
+
+**Known issue:** An input that runs share counts against the quota for each, if they have over 64 inputs of which some differ. A large upload during `cluster assign` can be refused with exit code 2: submit it again.

@@ -1,0 +1,19 @@
+# B105: `heap_bytes` miscounts, and a cluster reorders stdout and stderr
+
+**Status:** open
+
+**Found by:** an independent tester of the core and of reports
+
+**Showed:**
+
+1. Under a `heap_bytes` of 8 MiB, a child that trimmed its mappings was refused at its eighth arena of 64 KiB, and one that took 64 MiB by `sbrk` never was.
+2. On a cluster, `./prog > log 2>&1` and `tine run` gave all of stdout before stderr. Without a cluster, and from `tine logs`, the lines were in the order of writing.
+
+**Cause:** (from reading the code)
+
+1. `Unmap` gives nothing back to the budget until a mapping's last page has gone, and `SetBreak` never charges it.
+2. `Following::PassOn` shows each reply's stdout and then its stderr, without the run's text spans.
+
+**Test:** `tests/bounds/test_stated_limits.py::test_heap_bytes_stops_a_child_that_leaks_by_sbrk`, which is expected to fail. It shows the first.
+
+**Known issue:** `heap_bytes` counts pages that a partial `munmap` has freed, and not those from `sbrk`. On a cluster, `tine run` may show stdout ahead of earlier stderr; `tine logs` has the true order.

@@ -1,0 +1,13 @@
+# H104: one large test aborts its whole list
+
+**Status:** open
+
+**Found by:** an independent tester of the core
+
+**Showed:** On a node of 128 MiB, one test of 21 made 250,000 stores across 64 GiB of addresses. The job was aborted, and the sound tests that had not yet run were `unfinished`. The reason advised "fewer or larger tasks", and named no test.
+
+**Cause:** (from reading the code) `Pager::SetAside` keeps an entry for each block that a task has written. Those are charged to the run and cannot spill, and `MakeRoom` then ends the run, not the task.
+
+**Test:** `tests/bounds/test_small_nodes.py::test_one_test_that_outgrows_its_node_does_not_cost_the_others`, which is expected to fail.
+
+**Known issue:** One test that writes to very many scattered pages, such as 250,000 on a node of 128 MiB, has its whole job aborted, and is not named. Raise `--memory`.

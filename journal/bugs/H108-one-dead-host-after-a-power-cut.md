@@ -1,0 +1,19 @@
+# H108: after a power cut, one host that stays down stops the cluster, or its jobs
+
+**Status:** open
+
+**Found by:** an independent tester of clusters under stress
+
+**Showed:**
+
+1. All five nodes were killed, and four came back with whole disks. Every submission exited with 4. `recover`, the only way on, threw away the job in flight.
+2. All seven nodes were killed, and six came back, with every member of etcd. Each job with a copy of its input log on the seventh stood still, and was aborted when that node was removed.
+
+**Cause:**
+
+1. A member of etcd that has restarted votes only once the others have a quorum without it, or all are up, since its disk may be old: see [stale state](../stale-state.md).
+2. Two replicas of a log that have both restarted are not believed, for the same reason: see [K55](K55-log-on-restarted-replicas.md).
+
+**Test:** `tests/progress/test_outages.py::test_four_nodes_of_five_take_jobs_after_a_power_cut`, which is expected to fail. It shows the first.
+
+**Known issue:** After a power cut, one host that stays down stops the cluster if it is a member of etcd, and stops each job with an input log on it. `recover`, or removing the node, goes on, but aborts those jobs.

@@ -1,0 +1,19 @@
+# S103: a run stays with the wrong owner, after a restore or when etcd goes back
+
+**Status:** open
+
+**Found by:** an independent tester of the operator's tools
+
+**Showed:**
+
+1. In a new cluster Bob imported his own backup, which had a run of Alice's. The administrator's import of the full backup then exited with 0, but the run stayed Bob's, and to Alice there was no such run.
+2. A holder was down during an `assign`, and later led a `recover`. The run went back to its old owner for good, though the two holders that had saved the new one rejoined.
+
+**Cause:** (from reading the code)
+
+1. `AddRun` and `IsSameRun` do not compare owners, and `ImportAgain` only mends files.
+2. `Reconcile` and `Restored` carry over a missed restore, removal or expiry, but not the owner. `Holdings::Review` then overwrites the other copies.
+
+**Test:** `tests/isolation/test_owners_and_quotas.py::test_the_administrators_import_gives_a_run_back_to_its_owner`, which is expected to fail. It shows the first.
+
+**Known issue:** A run stays with a user who imported it before the administrator did, and `recover` can undo an `assign` that one holder missed. The wrong user can then read and remove it. Check owners after either, and `assign` again.

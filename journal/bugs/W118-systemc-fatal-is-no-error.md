@@ -1,0 +1,16 @@
+# W118: SystemC's `Fatal:` is not taken for an error
+
+**Status:** open
+
+**Found by:** an independent tester of real benches
+
+**Showed:**
+
+1. With `set_actions(SC_FATAL, SC_DISPLAY | SC_STOP)`, a test on SystemC 3.0.2 printed `Fatal: scoreboard: mismatch`, exited with 0, and passed. With `SC_REPORT_ERROR` it failed.
+2. With SystemC's defaults, every `sc_assert` and `SC_REPORT_FATAL` had the end of SystemC's banner for its reason. So four different failures were one group, and a new one was not called new.
+
+**Cause:** (from reading the code) `SimulatorErrorIn` knows SystemC's `Error:` but not its `Fatal:`, and so does rule 16 of the contract. `ExplainFailure` then takes the last line of stderr.
+
+**Test:** `tests/semantics/test_systemc_reports.py`, which is expected to fail. It shows the first.
+
+**Known issue:** A SystemC test that prints `Fatal:` and exits with 0 passes, and all failures by `sc_assert` are reported as one error. Keep `SC_ABORT` among the actions of `SC_FATAL`.

@@ -1,0 +1,70 @@
+"""Whose a run is, what it counts against them, and the credentials that the administrator gives them."""
+
+import json
+import random
+import shutil
+
+import pytest
+
+from harness.cluster import ClusterClient
+from harness.examples import EXAMPLES
+from harness.noise import NOISE
+from harness.users import add_user
+
+
+@pytest.mark.xfail(reason="S103: an import of a run that is already there does not compare owners", strict=True, raises=AssertionError)
+def test_the_administrators_import_gives_a_run_back_to_its_owner(start_cluster, tmp_path):
+    old = start_cluster(3, "--slots", 1)
+    add_user(old, "alice", "cpu").check("run", EXAMPLES / "hello")
+    add_user(old, "bob", "cpu").check("export", "--all", tmp_path / "bobs")
+    old.check("export", "--all", tmp_path / "full")
+    old.down()
+
+    new = start_cluster(3, "--slots", 1)
+    alice = add_user(new, "alice", "cpu")
+    add_user(new, "bob", "io").check("import", tmp_path / "bobs")
+    new.check("import", tmp_path / "full")
+    assert [run["user"] for run in json.loads(alice.check("ls", "--json"))] == ["alice"]
+
+
+@pytest.mark.cluster
+@pytest.mark.xfail(reason="S105: a quota leaves out the bin, which never gives way to a full disk", strict=False, raises=AssertionError)
+def test_a_user_with_a_quota_cannot_fill_the_disks_through_the_bin(small_disks, compile_program):
+    program = compile_program(NOISE)
+    alice, bob = add_user(small_disks, "alice"), add_user(small_disks, "bob")
+    small_disks.check("cluster", "quota", "--user", "alice", "--bytes", "40M")
+    for seed in range(512 // 32):
+        run = alice("submit", program, "--", 32, seed).stdout.strip()
+        try:
+            alice.check("wait", run, timeout_s=20)
+        except AssertionError:  # She is refused, or the disks are full.
+            break
+        alice.check("rm", run)
+    bob.check("run", program, "--", 80, 99, timeout_s=25)
+
+
+@pytest.mark.xfail(reason="B102: a job's inputs beyond 64 are charged by the group", strict=True, raises=AssertionError)
+def test_a_shared_input_counts_once_among_many_small_ones(start_cluster, compile_program, tmp_path):
+    cluster = start_cluster(3, "--slots", 1)
+    alice = add_user(cluster, "alice")
+    cluster.check("cluster", "quota", "--user", "alice", "--bytes", "40M")
+    inputs = tmp_path / "inputs"
+    inputs.mkdir()
+    (inputs / "image.bin").write_bytes(random.Random(1).randbytes(8 << 20))
+    for job in range(16):
+        for number in range(300):
+            (inputs / f"stimulus{number}.txt").write_text(f"{job} {number}\n")
+        alice.check("run", "--input", inputs, compile_program("int main() {}"))
+
+
+@pytest.mark.xfail(reason="B103: `add-user` goes by the revocations that its own folder knows of", strict=True, raises=AssertionError)
+def test_a_new_credential_works_from_any_copy_of_the_administrators_folder(start_cluster, tmp_path):
+    cluster = start_cluster(3, "--slots", 1)
+    alice = add_user(cluster, "alice")
+    shutil.copytree(cluster.dir, tmp_path / "copy", ignore=shutil.ignore_patterns("data", "pid", "log"))
+    cluster.check("cluster", "revoke", "--user", "alice")
+    assert alice("ls").code == 2
+    with ClusterClient(tmp_path / "second", tmp_path / "copy") as second:
+        renewed = add_user(second, "alice")
+        for _ in range(10):  # Each asks any one node.
+            renewed.check("ls")

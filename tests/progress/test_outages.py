@@ -1,0 +1,56 @@
+"""What goes on after a power cut, and while etcd has no quorum."""
+
+import contextlib
+import os
+import signal
+import subprocess
+
+import pytest
+
+from harness.examples import EXAMPLES
+from harness.half_working import HalfWorkingCluster, can_cut
+from harness.processes import wait_until
+
+ECHO = "#include <cstdio>\nint main() { for (char line[99]; fgets(line, 99, stdin); fflush(stdout)) fputs(line, stdout); }"
+
+
+@pytest.mark.xfail(reason="H108: restarted members of etcd vote only once all are up", strict=True, raises=AssertionError)
+def test_four_nodes_of_five_take_jobs_after_a_power_cut(start_cluster):
+    cluster = start_cluster(5, "--slots", 1)
+    cluster.check("run", EXAMPLES / "hello")
+    cluster.down()
+    for starting in [cluster.start("cluster", "restart", "--node", f"n{number}") for number in range(4)]:
+        starting.wait()
+    wait_until(lambda: cluster("run", EXAMPLES / "hello").code == 0, "a job is taken", timeout_s=30)
+
+
+@pytest.mark.xfail(reason="H111: each listing in turn waits out its own requests to etcd", strict=True, raises=AssertionError)
+def test_many_listings_fail_together_without_a_quorum(start_cluster):
+    cluster = start_cluster(5, "--slots", 1)
+    cluster.check("run", EXAMPLES / "hello")
+    for node in cluster.nodes()[2:]:
+        os.killpg(node["pid"], signal.SIGKILL)
+    wait_until(lambda: cluster("ls").code == 4, "one listing fails")
+    listings = [cluster.start("ls").process for _ in range(80)]
+    wait_until(lambda: all(listing.poll() == 4 for listing in listings), "all listings have failed", timeout_s=35)
+
+
+@pytest.mark.cluster
+@pytest.mark.skipif(not can_cut(), reason="it needs root and nftables")
+@pytest.mark.xfail(reason="H114: `tine run` gives up without a quorum, though nodes answer", strict=True, raises=AssertionError)
+def test_a_job_that_reads_stdin_outlasts_a_split(compile_program, tmp_path):
+    with HalfWorkingCluster(tmp_path / "c", own_network=True) as cluster:
+        cluster.up(5, "--slots", 1)
+        running = cluster.start_run(compile_program(ECHO), stdin=subprocess.PIPE)
+        os.write(running.process.stdin.fileno(), b"before\n")
+        wait_until(running.text_so_far, "the job has read a line")
+        for number in range(4):
+            cluster.isolate(f"n{number}")
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            running.process.wait(90)
+        assert running.process.poll() is None, running.wait()
+        cluster.mend_network()
+        os.write(running.process.stdin.fileno(), b"after\n")
+        running.process.stdin.close()
+        outcome = running.wait()
+        assert (outcome.code, outcome.stdout) == (0, "before\nafter\n"), outcome
