@@ -76,10 +76,13 @@ Result<> FileReader::ForEachChunk(const std::function<Result<>(ByteView)>& visit
   return {};
 }
 
+Result<> CheckFitsInMemory(const FileRef& file) {
+  if (file.size <= kMostBytesReadAtOnce) return {};
+  return Fail(ErrorKind::kAbort, "a file of {} bytes is too large to be held in memory", file.size);
+}
+
 Result<Bytes> FileReader::ReadAll() const {
-  if (file_.size > kMostBytesReadAtOnce) {
-    return Fail(ErrorKind::kAbort, "a file of {} bytes is too large to be held in memory", file_.size);
-  }
+  TRY(CheckFitsInMemory(file_));
   TRY(MakeRoom(file_.size));
   Bytes bytes;
   TRY(ForEachChunk([&](ByteView chunk) -> Result<> {

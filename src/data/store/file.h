@@ -40,6 +40,9 @@ Result<FileRef> WriteFile(BlobSink& sink, ByteView bytes);
 // Builds the index over chunks that are already stored.
 Result<FileRef> IndexChunks(BlobSink& sink, std::vector<Hash> chunks, std::uint64_t size);
 
+// kAbort beyond kMostBytesReadAtOnce: a few blobs that repeat can make a file of any size.
+Result<> CheckFitsInMemory(const FileRef& file);
+
 class FileReader {
  public:
   // All of a file's blobs have the same origin.
@@ -50,7 +53,7 @@ class FileReader {
   Result<Blob> Chunk(std::uint64_t index) const;
   // In order, reading ahead.
   Result<> ForEachChunk(const std::function<Result<>(ByteView)>& visit) const;
-  // kAbort beyond kMostBytesReadAtOnce: a few blobs that repeat can make a file of any size.
+  // Only if CheckFitsInMemory allows.
   Result<Bytes> ReadAll() const;
   // It also announces `chunks_ahead` more.
   Result<Bytes> ReadRange(std::uint64_t offset, std::uint64_t size, std::uint64_t chunks_ahead = 0) const;

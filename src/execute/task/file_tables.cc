@@ -9,22 +9,22 @@ constexpr std::size_t kMostRecent = 2;
 
 Result<std::shared_ptr<const FileTables::Table>> FileTables::Read(const FileRef& file, const TaskId& origin,
                                                                   BlobSource& source) {
-  const auto is_it = [&](const auto& recent) { return recent.first == file; };
-  {
-    const MutexLock lock(mutex_);
-    if (const auto found = std::ranges::find_if(recent_, is_it); found != recent_.end()) {
-      recent_.splice(recent_.begin(), recent_, found);
-      return found->second;
-    }
-  }
-  // Without the lock, since the read may wait for a task that needs another table.
-  auto table = std::make_shared<const Table>(
-      TRY(Decode<Table>(TRY(FileReader(source, file, origin).ReadAll()), "table of files")));
+  const Entry entry = EntryFor(file);
+  const auto decode = [](ByteView bytes) { return Decode<Table>(bytes, "table of files"); };
+  return std::shared_ptr<const Table>(entry, TRY(entry->Read(file, origin, source, decode)).get());
+}
+
+FileTables::Entry FileTables::EntryFor(const FileRef& file) {
   const MutexLock lock(mutex_);
-  recent_.remove_if(is_it);
-  recent_.emplace_front(file, table);
+  Entry entry = in_use_[file].lock();
+  if (!entry) {
+    in_use_[file] = entry = std::make_shared<DecodedOnce<Table>>();
+    std::erase_if(in_use_, [](const auto& other) { return other.second.expired(); });
+  }
+  recent_.remove(entry);
+  recent_.push_front(entry);
   if (recent_.size() > kMostRecent) recent_.pop_back();
-  return table;
+  return entry;
 }
 
 }  // namespace tine

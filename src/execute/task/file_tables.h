@@ -3,6 +3,7 @@
 #include <list>
 
 #include "base/mutex.h"
+#include "execute/task/decoded_once.h"
 #include "execute/task/result.h"
 
 namespace tine {
@@ -17,8 +18,13 @@ class FileTables {
   Result<std::shared_ptr<const Table>> Read(const FileRef& file, const TaskId& origin, BlobSource& source);
 
  private:
+  using Entry = std::shared_ptr<DecodedOnce<Table>>;
+
+  Entry EntryFor(const FileRef& file);
+
   Mutex mutex_;
-  std::list<std::pair<FileRef, std::shared_ptr<const Table>>> recent_ GUARDED_BY(mutex_);  // The latest first.
+  std::map<FileRef, Entry::weak_type> in_use_ GUARDED_BY(mutex_);
+  std::list<Entry> recent_ GUARDED_BY(mutex_);  // Kept even if no task has them. The latest first.
 };
 
 }  // namespace tine

@@ -88,11 +88,14 @@ Result<> AddTestList(const TestList& list, BlobSink& sink, JobSpec& job) {
   return {};
 }
 
-Result<TestList> ReadTestList(const JobSpec& job, BlobSource& source) {
-  const FileReader reader(source, job.tests.value_or(FileRef()));
-  TestList list = TRY(Decode<TestList>(TRY(reader.ReadAll()), "list of tests"));
+Result<TestList> DecodeTestList(ByteView bytes) {
+  TestList list = TRY(Decode<TestList>(bytes, "list of tests"));
   TRY(list.Check());
   return list;
+}
+
+Result<TestList> ReadTestList(const JobSpec& job, BlobSource& source) {
+  return DecodeTestList(TRY(FileReader(source, job.tests.value_or(FileRef())).ReadAll()));
 }
 
 Result<> CheckFilesOfList(const JobSpec& job, BlobSource& source) {

@@ -85,6 +85,7 @@ Result<> CheckRulesHaveLists(std::uint64_t rules_version);
 // that the list names, as it does inputs.
 Result<> AddTestList(const TestList& list, BlobSink& sink, JobSpec& job);
 
+Result<TestList> DecodeTestList(ByteView bytes);
 // The job must have one.
 Result<TestList> ReadTestList(const JobSpec& job, BlobSource& source);
 // kBadInput unless `job.test_files` are those that its list names.
