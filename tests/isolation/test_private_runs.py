@@ -212,18 +212,19 @@ def test_a_run_that_is_assigned_leaves_its_old_readers_on_every_holder(start_clu
     assert [user("logs", run).code for user in (alice, bob, carol)] == [2, 0, 2]
 
 
-def test_the_runs_of_an_earlier_release_are_open_until_they_are_assigned(design, tmp_path):
+def test_the_runs_of_an_earlier_release_are_private_until_they_are_shared(design, tmp_path):
     expected = EXPECTED["4659980"]
     thaw("4659980", "cluster", tmp_path / "c")
     with cluster_in_own_network(tmp_path / "c") as cluster:
         cluster.up(3)
         old = expected["unfinished"]["run"]
         cluster.check("wait", old)
+        stranger = add_user(cluster, "stranger")
+        assert listed(stranger) == {} and stranger("wait", old).code == 2
         cluster.check("cluster", "finish-upgrade")
-        stranger, runs = add_user(cluster, "stranger"), listed(cluster)
         cluster.check("run", design, "--", "pass")
-        assert listed(stranger) == runs and stranger.check("wait", old) == expected["unfinished"]["stdout"]
-        stranger.check("export", old, tmp_path / "export")
+        assert listed(stranger) == {} and stranger("wait", old).code == 2
+        assert stranger("export", old, tmp_path / "export").code == 2
 
         before = json.loads(cluster.check("ls", "--json"))
         cluster.check("cluster", "assign", "--unassigned")
@@ -231,3 +232,6 @@ def test_the_runs_of_an_earlier_release_are_open_until_they_are_assigned(design,
         cluster.check("bin", "restore", expected["binned"])
         assert listed(stranger) == {} and stranger("wait", old).code == 2
         cluster.check("replay", old)
+        cluster.check("cluster", "assign", "--user", "stranger", old)
+        assert stranger.check("wait", old) == expected["unfinished"]["stdout"]
+        stranger.check("export", old, tmp_path / "export")

@@ -33,8 +33,8 @@ struct Ownership {
   }
 
   bool Admits(const User& reader) const {
-    return !groups || reader.name == user || IsAdministrator(reader) ||
-           std::ranges::find_first_of(*groups, reader.groups) != groups->end();
+    return reader.name == user || IsAdministrator(reader) ||
+           (groups && std::ranges::find_first_of(*groups, reader.groups) != groups->end());
   }
 };
 

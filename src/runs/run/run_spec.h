@@ -58,7 +58,7 @@ struct RunSpec {
   std::string choice;            // The flags that chose among the list's tests, cut to kMaxNameBytes.
 
   // Whose members may read it, besides its `user` and the administrator. The cluster sets it. Nothing, as in a run of
-  // an earlier level: every user may.
+  // an earlier level, which is in no group.
   std::optional<std::vector<std::string>> groups;
 
   TINE_FIELDS(job, given_log, name, user, priority, weight, submit_time, timeout, attended, live_names, trail_bytes,

@@ -158,7 +158,7 @@ void AddUserCommands(CommandLine& command_line) {
 
   CLI::App& assign = add("assign", "Say who owns finished runs, and which groups may read them", Assign);
   assign.add_option("RUN", flags->runs, "Their ids")->type_name("");
-  assign.add_flag("--unassigned", flags->unassigned, "Those of earlier releases, which every user can still read");
+  assign.add_flag("--unassigned", flags->unassigned, "Those of earlier releases, which are in no group yet");
   assign.add_option("--from", flags->old_owner, "Those of this user")->type_name("NAME");
   assign.add_option("--user", flags->new_owner, "The new owner; by default, each keeps its own")->type_name("NAME");
   assign.add_option("--group", flags->groups, "By default, those of the owner's latest credential")
