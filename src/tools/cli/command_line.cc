@@ -5,6 +5,7 @@
 #include "base/format_versions.h"
 #include "base/level.h"
 #include "cluster/config/local_cluster.h"
+#include "tools/cli/earlier_results.h"
 
 namespace tine {
 namespace {
@@ -65,6 +66,9 @@ ExitCode CommandLine::Run(int argc, char** argv) {
     return ExitCode::kOk;
   } catch (const CLI::ParseError& error) {
     std::cerr << fmt::format("tine: {}; see `{} --help`\n", error.what(), DeepestCommand(root_));
+    if (const Result<> discarded = DiscardReportsOfRefusedCommand({argv + 1, dashes}); !discarded) {
+      std::cerr << fmt::format("tine: {}\n", discarded.error().message);
+    }
     return ExitCode::kBadUsage;
   }
   const Result<ExitCode> outcome = chosen_();

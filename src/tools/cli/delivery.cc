@@ -4,6 +4,7 @@
 
 #include "base/quoted.h"
 #include "tools/cli/cause_text.h"
+#include "tools/cli/earlier_results.h"
 #include "tools/cli/open_service.h"
 #include "tools/cli/output_files.h"
 #include "tools/cli/user_file.h"
@@ -104,6 +105,7 @@ Result<> WriteFiles(const Manifest& manifest, const TestCases& tests, const std:
       return Fail(ErrorKind::kNotFound, "none of the run's {} files matches --only {}", manifest.record.files.size(),
                   Quoted(destinations.only));
     }
+    TRY(DiscardEarlierTestFiles(manifest, destinations, blobs, console));
     TRY(WriteOutputs(destinations.out_folder, outputs, blobs, console, open_another, destinations.mirrors.get()));
   }
   // Last, so that a script which finds a result can rely on the rest, even if the cluster was lost on the way.

@@ -169,10 +169,14 @@ Result<> Read(std::span<const Output> outputs, BlobSource& blobs, Mirrors* mirro
 
 }  // namespace
 
+bool IsChosen(const std::string& name, const std::string& glob) {
+  return glob.empty() || fnmatch(glob.c_str(), name.c_str(), FNM_PATHNAME | FNM_LEADING_DIR) == 0;
+}
+
 std::vector<Output> ChooseOutputs(const RunRecord& record, const std::string& glob) {
   std::vector<Output> outputs;
   for (const RunRecord::NamedFile* file : InReadingOrder(record)) {
-    if (glob.empty() || fnmatch(glob.c_str(), file->first.c_str(), FNM_PATHNAME | FNM_LEADING_DIR) == 0) {
+    if (IsChosen(file->first, glob)) {
       outputs.push_back({file->first, file->second});
     }
   }

@@ -18,6 +18,7 @@ struct Output {
 // Those of the record's files whose name, or one of whose folders, matches `glob`; all, if that is empty.
 // They point into the record.
 std::vector<Output> ChooseOutputs(const RunRecord& record, const std::string& glob);
+bool IsChosen(const std::string& name, const std::string& glob);
 
 // Gives one more source of the same blobs, for another thread.
 using OpenSource = std::function<Result<std::shared_ptr<BlobSource>>()>;
