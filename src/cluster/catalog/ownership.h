@@ -33,6 +33,7 @@ struct Ownership {
   }
 
   bool Admits(const User& reader) const {
+    if (user.empty() && !groups) return true;  // An entry that has no job, such as one that only reserves an id.
     return reader.name == user || IsAdministrator(reader) ||
            (groups && std::ranges::find_first_of(*groups, reader.groups) != groups->end());
   }
