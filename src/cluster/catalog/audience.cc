@@ -20,14 +20,18 @@ std::size_t ShareOfText(std::size_t watchers) { return 2 * kTailBytes / std::max
 }  // namespace
 
 Audience::Audience(const RunSpec& spec, Time now)
-    : user_(spec.user), attended_(spec.attended), live_names_(spec.live_names), last_attended_(now) {}
+    : user_(spec.user),
+      attended_(spec.attended),
+      live_names_(spec.live_names),
+      last_attended_(now),
+      asked_{.lead = static_cast<std::uint64_t>(now.time_since_epoch().count())} {}
 
 void Audience::Watch(WatchRun request, Respond<WatchRun> respond, Time now) {
   if (Attends(request)) {
     last_attended_ = now;
     for (const auto& [asked, answer] : std::exchange(request.answers, {})) {
       std::erase_if(questions_, [&](const Question& question) {
-        if (question.request != asked) return false;
+        if (question.request != asked || IsTooOldFor(request, question)) return false;
         if (const LogValue* value = std::get_if<LogValue>(&answer)) question.respond(*value);
         if (const Error* error = std::get_if<Error>(&answer)) {
           question.respond(Fail(ErrorKind::kAbort, "{}", error->message));
@@ -49,7 +53,7 @@ void Audience::Sample(LogRequest request, Respond<SampleWorld> respond, Time now
   }
   const auto may_be_it = [&](const std::string& name) { return name == request.name || name == kAnyLiveName; };
   if (!is_stdin && std::ranges::none_of(live_names_, may_be_it)) return respond(LogValue());
-  questions_.push_back({std::move(request), std::move(respond), now});
+  questions_.push_back({std::move(request), std::move(respond), now, ++asked_.count});
   std::erase_if(watchers_, [&](const Watcher& watcher) {
     if (NewQuestions(watcher.request).empty()) return false;
     Answer(watcher, kLittleTextBytes);
@@ -117,6 +121,11 @@ bool Audience::HasTextFor(const WatchRun& request) const {
   return stdout_.Has(request.stdout_offset) || stderr_.Has(request.stderr_offset);
 }
 
+bool Audience::IsTooOldFor(const WatchRun& request, const Question& question) const {
+  if (question.request.is_of_stdin() || !request.asked) return false;  // Stdin's bytes never change.
+  return request.asked->lead != asked_.lead || request.asked->count < question.number;
+}
+
 std::vector<LogRequest> Audience::NewQuestions(const WatchRun& request) const {
   std::vector<LogRequest> fresh;
   for (const Question& question : questions_) {
@@ -134,6 +143,7 @@ void Audience::Answer(const Watcher& watcher, std::size_t text_bytes) const {
                .stdout_text = stdout_.From(watcher.request.stdout_offset, text_bytes),
                .stderr_text = stderr_.From(watcher.request.stderr_offset, text_bytes),
                .questions = NewQuestions(watcher.request)};
+  if (!news.questions.empty()) news.asked = asked_;
   if (outcome_) news.settled = **outcome_;
   watcher.respond(std::move(news));
 }

@@ -54,9 +54,12 @@ class Audience {
     LogRequest request;
     Respond<SampleWorld> respond;
     Time since;
+    std::uint64_t number = 0;  // From 1.
   };
 
   bool Attends(const WatchRun& request) const { return request.attendant == user_; }
+  // Whether the client may have read a live file before the task asked, as when a paused node passes on an old answer.
+  bool IsTooOldFor(const WatchRun& request, const Question& question) const;
   std::vector<LogRequest> NewQuestions(const WatchRun& request) const;
   bool HasTextFor(const WatchRun& request) const;
   // With at most so much of each stream.
@@ -72,6 +75,7 @@ class Audience {
   std::vector<Watcher> watchers_;
   std::vector<Question> questions_;
   Time last_attended_;
+  QuestionCount asked_;
   std::optional<Result<RunEntry>> outcome_;
 };
 

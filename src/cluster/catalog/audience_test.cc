@@ -38,6 +38,27 @@ TEST_F(AudienceTest, AQuestionWhoseAnswerWasLostIsAskedAgain) {
   EXPECT_EQ(value_->bytes, Bytes{1});
 }
 
+// A27.
+TEST_F(AudienceTest, AnAnswerThatComesAgainDoesNotServeALaterRead) {
+  const auto answer = [&](std::uint8_t byte) {
+    return WatchRun{.attendant = "ada", .answers = {{kRead, LogValue{.bytes = Bytes{byte}}}}, .asked = news_->asked};
+  };
+  Watch({.attendant = "ada"});
+  Sample();
+  const WatchRun first = answer(1);
+  Watch(first);
+  EXPECT_EQ(std::exchange(value_, {})->bytes, Bytes{1});
+  Sample();
+  Watch(first);
+  EXPECT_FALSE(value_);
+  WatchRun for_another_lead = answer(1);
+  ++for_another_lead.asked->lead;
+  Watch(for_another_lead);
+  EXPECT_FALSE(value_);
+  Watch(answer(2));
+  EXPECT_EQ(value_->bytes, Bytes{2});
+}
+
 TEST_F(AudienceTest, AnotherUserNeitherHearsNorAnswersQuestions) {
   Sample();
   Watch({.attendant = "bo", .answers = {{kRead, LogValue()}}});

@@ -388,13 +388,23 @@ struct ObserveRun {
   TINE_ADDED_FIELDS(asker)
 };
 
+// How many questions a lead had been asked when it sent some news. The client reads a file only after that.
+struct QuestionCount {
+  std::uint64_t lead = 0;  // Differs between a run's leads.
+  std::uint64_t count = 0;
+  TINE_FIELDS(lead, count)
+  bool operator==(const QuestionCount&) const = default;
+};
+
 struct RunNews {
   std::optional<RunEntry> settled;
   Progress progress;
   Bytes stdout_text;  // From the offsets that were asked for.
   Bytes stderr_text;
   std::vector<LogRequest> questions;  // For the client that attends.
+  std::optional<QuestionCount> asked;
   TINE_FIELDS(settled, progress, stdout_text, stderr_text, questions)
+  TINE_ADDED_FIELDS(asked)
 };
 
 // Answered at once when the run is settled or has a new question, and within a fraction of a second if it has other
@@ -412,8 +422,9 @@ struct WatchRun {
   std::vector<Answer> answers;
   std::vector<LogRequest> pondering;  // Questions that it has been asked, and cannot answer yet.
   Asker asker;
+  std::optional<QuestionCount> asked;  // From the news that `answers` reply to. A client before 0.6.0 sends none.
   TINE_FIELDS(run, stdout_offset, stderr_offset, attendant, answers, pondering)
-  TINE_ADDED_FIELDS(asker)
+  TINE_ADDED_FIELDS(asker, asked)
 };
 
 using PeerRequest =

@@ -186,6 +186,7 @@ class Following {
     if (watcher_.on_progress) {
       watcher_.on_progress({progress.forked, progress.done, progress.running, progress.retried, progress.left});
     }
+    request_.asked = news.asked;
     if (attendant_) attendant_->Ask(news.questions);
   }
 
