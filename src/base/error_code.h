@@ -37,7 +37,8 @@ enum class ErrorCode : std::uint16_t {
 
   kLoggedFirst = 50,  // Another attempt at the task has appended to its chain, so this one must start again.
 
-  kToolUnfit = 70,  // That node lacks a tool, cannot confine or hold it, or has one that replies otherwise.
+  kToolUnfit = 70,    // That node lacks a tool, cannot confine or hold it, or has one that replies otherwise.
+  kCannotSpill = 71,  // That node's disk does not take what its memory cannot hold.
 };
 
 }  // namespace tine

@@ -333,7 +333,8 @@ bool Forks::OnFinished(const Finished& finished, NodeId from) {
 
   if (const Error* error = std::get_if<Error>(&finished.ending)) {
     if (!borrower) return false;
-    if (error->code == ErrorCode::kToolUnfit && from != link_.self()) {
+    // Such a node fails at once, so it would have the first free slot for every retry.
+    if ((error->code == ErrorCode::kToolUnfit || error->code == ErrorCode::kCannotSpill) && from != link_.self()) {
       unfit_.insert(from);
       if (fork != nullptr && fork->placement) fork->placement->Avoid(from);
       ++link_.progress().retried;

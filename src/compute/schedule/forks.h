@@ -227,7 +227,7 @@ class Forks {
   Indexes abandoned_by_root_;
   std::map<TaskId, Answer> left_by_root_;  // Ready when its last attempt ended. The lineage may have had no room.
   std::map<TaskId, int> failures_;
-  std::set<NodeId> unfit_;  // See ErrorCode::kToolUnfit. They are lent no more of this run.
+  std::set<NodeId> unfit_;  // See kToolUnfit and kCannotSpill. They are lent no more of this run.
   std::multimap<Time, TaskId> retries_;
   std::uint64_t ready_bytes_ = 0;
   Time next_sweep_{};

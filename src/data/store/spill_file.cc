@@ -4,6 +4,7 @@
 #include <sys/statvfs.h>
 
 #include "base/disk_call.h"
+#include "base/error_code.h"
 
 namespace tine {
 namespace {
@@ -34,8 +35,9 @@ Result<std::uint64_t> SpillFile::Add(ByteView bytes) {
   while (!end_.compare_exchange_weak(end, aligned(aligned(end) + bytes.size()))) {
   }
   if (const Result<> written = file_.WriteAt(aligned(end), bytes); !written) {
-    return Fail(ErrorKind::kUnavailable, "cannot spill to {} ({}); free some disk space there, or raise --memory",
-                folder_.native(), written.error().message);
+    return Fail(ErrorKind::kUnavailable, ErrorCode::kCannotSpill,
+                "cannot spill to {} ({}); free some disk space there, or raise --memory", folder_.native(),
+                written.error().message);
   }
   size_bytes_ += bytes.size();
   return aligned(end);
