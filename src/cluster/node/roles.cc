@@ -192,7 +192,7 @@ void Roles::OnConfig(std::string_view value) {
   cluster_ = *std::move(cluster);
   breaks_.SetConfig(cluster_);
   bin_.SetRetention(cluster_.retention);
-  task_services_.SetListedTools(cluster_.tools);
+  task_services_.SetListedTools(cluster_);
   config_relay_.SetConfig(cluster_);
   OnMembership(registered_);
 }

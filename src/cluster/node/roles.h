@@ -101,7 +101,7 @@ class Roles {
   Bin bin_{table_, peers_, configs_, settings_, cluster_.retention};
   const Catalog catalog_{table_, peers_, *vault_, holdings_, tombstones_, census_, bin_, settings_, indexer_};
   PackSaver pack_saver_;
-  TaskServices task_services_{catalog_, pack_saver_, cluster_.tools};
+  TaskServices task_services_{catalog_, pack_saver_, configs_, cluster_};
   std::unique_ptr<Engine> engine_;
   Leads leads_;
   Steward steward_{catalog_};

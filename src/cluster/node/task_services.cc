@@ -159,9 +159,26 @@ Result<JobSpec> FetchJob(const Catalog& catalog, const RunEntry& entry, const st
   return Fail(ErrorKind::kCancelled, "stopped");
 }
 
-void TaskServices::SetListedTools(const ListedTools& tools) {
+void TaskServices::SetListedTools(const ClusterConfig& cluster) {
   const MutexLock lock(tools_mutex_);
-  tools_ = tools;
+  if (cluster.generation < tools_generation_) return;
+  tools_ = cluster.tools;
+  tools_generation_ = cluster.generation;
+}
+
+Result<> TaskServices::ConfirmListedTools(RunId run, const std::stop_token& stop) {
+  constexpr std::size_t kMostRuns = 4096;
+  do {
+    if (const MutexLock lock(tools_mutex_); confirmed_for_.contains(run)) return {};
+    if (const Result<ClusterConfig> cluster = configs_.Read()) {
+      SetListedTools(*cluster);
+      const MutexLock lock(tools_mutex_);
+      if (confirmed_for_.size() == kMostRuns) confirmed_for_.clear();
+      confirmed_for_.insert(run);
+      return {};
+    }
+  } while (Sleep(kRetryPause, stop));
+  return Fail(ErrorKind::kCancelled, "stopped");
 }
 
 ListedTools TaskServices::listed_tools() const {

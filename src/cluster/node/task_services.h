@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/mutex.h"
+#include "cluster/config/config_table.h"
 #include "cluster/node/pack_saver.h"
 #include "compute/engine/engine.h"
 
@@ -15,11 +16,16 @@ Result<JobSpec> FetchJob(const Catalog& catalog, const RunEntry& entry, const st
 // Gives this node's engine the programs, inputs and input logs of the runs that it works on.
 class TaskServices : public RunServices {
  public:
-  TaskServices(const Catalog& catalog, PackSaver& pack_saver, ListedTools tools)
-      : catalog_(catalog), pack_saver_(pack_saver), tools_(std::move(tools)) {}
+  TaskServices(const Catalog& catalog, PackSaver& pack_saver, ConfigTable& configs, const ClusterConfig& cluster)
+      : catalog_(catalog),
+        pack_saver_(pack_saver),
+        configs_(configs),
+        tools_(cluster.tools),
+        tools_generation_(cluster.generation) {}
 
-  void SetListedTools(const ListedTools& tools);
+  void SetListedTools(const ClusterConfig& cluster);
   ListedTools listed_tools() const override;
+  Result<> ConfirmListedTools(RunId run, const std::stop_token& stop) override;
 
   Result<Blob> FindSaved(const RunTicket& ticket, const Hash& hash) override;
   Result<Blob> FetchSaved(const RunTicket& ticket, const Hash& hash, const std::stop_token& stop) override;
@@ -35,8 +41,11 @@ class TaskServices : public RunServices {
  private:
   const Catalog& catalog_;
   PackSaver& pack_saver_;
+  ConfigTable& configs_;
   mutable Mutex tools_mutex_;
   ListedTools tools_ GUARDED_BY(tools_mutex_);
+  decltype(ClusterConfig::generation) tools_generation_ GUARDED_BY(tools_mutex_);
+  std::set<RunId> confirmed_for_ GUARDED_BY(tools_mutex_);
 };
 
 }  // namespace tine

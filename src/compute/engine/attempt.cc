@@ -492,7 +492,12 @@ Result<> Attempt::UseTool(ToolUse& use) {
   return {};
 }
 
-ListedTools Attempt::listed_tools() const { return driver_.services().listed_tools(); }
+Result<std::optional<std::string>> Attempt::FindTool(const std::string& name) {
+  RunServices& services = driver_.services();
+  // A refusal is logged, and may fail the task, so it must not rest on a list that is out of date.
+  if (!services.listed_tools().Find(name)) TRY(services.ConfirmListedTools(id().run, stop_.get_token()));
+  return services.listed_tools().Find(name);
+}
 
 Result<Bytes> Attempt::ReadStdin(std::uint64_t size) {
   const PhaseScope phase(Phase::kData);

@@ -121,7 +121,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   Result<std::chrono::nanoseconds> Now() override;
   Result<ClockReading> LeaseClock(const EndLease& end_lease) override;
   Result<> UseTool(ToolUse& use) override;
-  ListedTools listed_tools() const override;
+  Result<std::optional<std::string>> FindTool(const std::string& name) override;
   // These wait for a client, so the slot is given up meanwhile.
   Result<std::optional<Bytes>> ReadLive(const std::string& name, std::uint64_t offset, std::uint64_t size) override;
   Result<Bytes> ReadStdin(std::uint64_t size) override;

@@ -39,6 +39,8 @@ class RunServices {
   // Whom to ask next, when a request to the lead has failed for so long. Nothing, if the attempt had better fail.
   using FindLead = std::function<std::optional<NodeId>(std::chrono::nanoseconds failing_for)>;
   virtual ListedTools listed_tools() const { return {}; }
+  // Waits until that list is no older than the run.
+  virtual Result<> ConfirmListedTools(RunId /*run*/, const std::stop_token& /*stop*/) { return {}; }
 
   // The log of one attempt. Asked for at the attempt's first logged call, so most tasks never open one. The ticket
   // outlives the log.

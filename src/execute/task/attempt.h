@@ -156,8 +156,8 @@ class Attempt {
   Transcriber transcriber_;
   Children children_;
   Rollback rollback_{*stage_.context.program, stage_.map, stage_.pager, id_.depth()};
-  LiveTools tools_{[this] { return host_.listed_tools(); }, stage_.context.cache.account().budget().limit_bytes() / 2,
-                   [this] { return WhileToolWorks(); }};
+  LiveTools tools_{[this](const std::string& name) { return host_.FindTool(name); },
+                   stage_.context.cache.account().budget().limit_bytes() / 2, [this] { return WhileToolWorks(); }};
   TestPart test_{stage_.context, id_, files_, transcriber_};
   Timeout timeout_{guest_, host_};
   // Only with a list of tests: what CpuTime and ReadCpuClock gave at the start, or at the last checkpoint. Both

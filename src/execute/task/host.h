@@ -148,7 +148,7 @@ class TaskHost : public BlobSource {
   // its would, to make its blobs again.
   virtual void RetireOwn(std::span<const Hash> /*hashes*/) {}
 
-  virtual ListedTools listed_tools() const { return {}; }
+  virtual Result<std::optional<std::string>> FindTool(const std::string& name) { return ListedTools().Find(name); }
 
   virtual TaskLog& log() = 0;
 

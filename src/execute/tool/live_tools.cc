@@ -114,7 +114,7 @@ Result<> LiveTools::AwaitOutput(Tool& tool, ByteView expected) {
 Result<ToolReply> LiveTools::Start(const ToolCall& call) {
   std::vector<std::string> words;
   for (const auto word : std::views::split(AsText(call.input), '\0')) words.emplace_back(word.begin(), word.end());
-  const std::optional<std::string> program = words.size() < 2 ? std::nullopt : listed_().Find(words.front());
+  const std::optional<std::string> program = words.size() < 2 ? std::nullopt : TRY(find_(words.front()));
   if (!program) return ToolReply{.state = ToolState::kNotListed};
   if (std::ssize(tools_) >= abi::kMostRunningTools) {
     return Fail(ErrorKind::kAbort, "a task has more than {} tools running", abi::kMostRunningTools);

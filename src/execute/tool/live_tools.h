@@ -12,9 +12,11 @@ namespace tine {
 // The tools that one attempt has running. They die with it.
 class LiveTools final : public ToolSource {
  public:
+  using Finder = std::function<Result<std::optional<std::string>>(const std::string& name)>;  // See ListedTools::Find.
+
   // Each may hold `most_bytes`. `meanwhile` is called a few times a second during a wait, and its error ends that.
-  LiveTools(std::function<ListedTools()> listed, std::uint64_t most_bytes, std::function<Result<>()> meanwhile)
-      : listed_(std::move(listed)), most_bytes_(most_bytes), meanwhile_(std::move(meanwhile)) {}
+  LiveTools(Finder find, std::uint64_t most_bytes, std::function<Result<>()> meanwhile)
+      : find_(std::move(find)), most_bytes_(most_bytes), meanwhile_(std::move(meanwhile)) {}
 
   bool Has(ToolId tool) const override { return tools_.contains(tool); }
   Result<> Repeat(const ToolExchange& logged, bool is_ancestors) override;
@@ -53,7 +55,7 @@ class LiveTools final : public ToolSource {
   void Stop(ToolId tool);
   Result<> AwaitOutput(Tool& tool, ByteView expected);
 
-  const std::function<ListedTools()> listed_;
+  const Finder find_;
   const std::uint64_t most_bytes_;
   const std::function<Result<>()> meanwhile_;
   std::map<ToolId, Tool> tools_;
