@@ -58,6 +58,7 @@ double sc_time_stamp() { return now; }
 int main(int, char** argv) {
   const bool keeps_time = std::strcmp(argv[1], "bench") == 0;
   for (int scenario = 1; scenario <= 2; ++scenario) {
+    now = 0;
     VerilatedContext context;
     Verilated::threadContextp(&context);
     Vtb top(&context);

@@ -174,6 +174,7 @@ def test_names_take_indices_as_the_rtl_declares_them(tine):
         "tb.cpu.lanes[4][7:4]": value["tb.cpu.lanes"] >> 28,
         "tb.bus.data[11:8]": value["tb.bus.data"] >> 4,
         "tb.cpu.lane[0].unit.wide[99:30]": value["tb.cpu.lane[0].unit.wide"] >> 30,
+        "tb.cpu.window[9]": value["tb.cpu.window[9]"],
         "tb.cpu.window[#1]": value["tb.cpu.window[9]"],
         "tb.cpu.row": sum(value[f"tb.cpu.row[{2 + i}]"] << 8 * i for i in range(3)),
         "shapes::total": 80,
@@ -192,7 +193,7 @@ def test_what_cannot_be_known_is_refused_with_what_to_do(tine, tmp_path):
         "tb.cpu.lane[0].unit.clk": "may have optimised it away: verilate with --trace",  # Its class has such a member.
         "wide": "give its full name, such as tb.cpu.lane[0].unit.wide, tb.cpu.lane[1].unit.wide\n",
         "tb.cpu.regs[0]": "from 1 to 31",
-        "tb.cpu.window[9]": "write [#N]",
+        "tb.cpu.window[7]": "from 8 to 11",
         "tb.bus.data[3]": "within its [11:4]",
         "tb.cpu": "name one of its parts",
     }
@@ -216,14 +217,22 @@ def test_a_program_without_its_names_says_what_is_missing(tine, tmp_path):
         assert reason in refusal(tine, "peek", run, "--task", "0", "--end", "tb.cycle")
 
 
+def check_same_but_for_what_was_added(tine, good, bad):
+    outcome = tine("diff", good, bad, "--task", "same", "--json")
+    found = json.loads(outcome.stdout)
+    assert (outcome.code, found["time"], found["signals"]) == (2, None, []), outcome
+    assert "tb.added" in found["uncompared"] and not {*HELD, "tb.cpu.big", "tb.phase"} & set(found["uncompared"]), outcome
+
+
 def test_diff_finds_the_first_time_and_signals_even_of_changed_rtl(tine):
     good = run_list(tine, {"bug": [], "same": [], "short": []}, args=ARGUMENTS)
     bad = run_list(tine, {"bug": ["+bug=250"], "same": [], "short": {"max_time": 402}}, "traced", args=ARGUMENTS)
     before, after = native(CYCLES, "+seed=7"), native(CYCLES, "+seed=7", "+bug=250")
     time = min(set(before["tb.sum"]) ^ set(after["tb.sum"]))[0]
-    for name, code, expected in [("bug", 1, (time, ["tb.sum"])), ("same", 0, (None, [])), ("short", 1, (400, []))]:
+    for name, code, expected in [("bug", 1, (time, ["tb.sum"])), ("short", 1, (400, []))]:
         outcome = tine("diff", good, bad, "--task", name, "--json")
         assert outcome.code == code and json.loads(outcome.stdout) == dict(zip(("time", "signals"), expected)), outcome
+    check_same_but_for_what_was_added(tine, good, bad)
     for start, said in [(time - 1, f"part at time {time},"), (time + 20, f"already differ at time {time + 20},")]:
         outcome = tine("diff", good, bad, "--task", "bug", "--from", start)
         assert outcome.code == 1 and said in outcome.stdout, outcome
@@ -243,7 +252,10 @@ def test_diff_of_passing_tests_finds_a_difference_that_leaves_no_trace(tine, kin
     for name, cycle in glitches.items():
         outcome = tine("diff", good, bad, "--task", name, "--json")
         assert outcome.code == 1 and json.loads(outcome.stdout) == {"time": rise(cycle), "signals": ["tb.poked"]}, outcome
-    assert json.loads(tine.check("diff", good, bad, "--task", "same", "--json")) == {"time": None, "signals": []}
+    if kind == "traced":
+        check_same_but_for_what_was_added(tine, good, bad)
+    else:
+        assert json.loads(tine.check("diff", good, bad, "--task", "same", "--json")) == {"time": None, "signals": []}
 
 
 @pytest.mark.parametrize("time", ["context", "callback"])

@@ -5,7 +5,9 @@
 #include "abi/simulator.h"
 #include "execute/dwarf/entries.h"
 #include "execute/dwarf/type.h"
+#include "execute/rtl/scattered.h"
 #include "execute/rtl/verilated_folder.h"
+#include "execute/rtl/verilog_tokens.h"
 
 namespace tine {
 namespace {
@@ -51,6 +53,24 @@ std::vector<Field> FieldsOf(Dwarf_Die record, std::uint64_t offset = 0) {
   return fields;
 }
 
+// Only those that fit the sizes which the program has.
+void SetBounds(RtlVariable& variable, Elaboration::Shape shape) {
+  using Bounds = RtlVariable::Bounds;
+  if (!std::ranges::equal(variable.words, shape.unpacked, {}, &RtlVariable::Dimension::count, &Bounds::count)) return;
+  for (std::size_t i = 0; i < variable.words.size(); ++i)
+    variable.words[i].low = std::min(shape.unpacked[i].left, shape.unpacked[i].right);
+  if (variable.kind != Kind::kBits) return;
+  std::uint64_t bits_of_each = variable.bits;
+  for (const Bounds& bounds : shape.packed) {
+    if (bits_of_each % bounds.count() != 0) return;
+    bits_of_each /= bounds.count();
+  }
+  if (bits_of_each != 1 && !shape.ends_in_struct) return;
+  if (shape.ends_in_struct || shape.packed.empty()) shape.packed.emplace_back(bits_of_each - 1, 0);
+  if (!variable.range) variable.range = shape.packed.size() == 1 ? shape.packed[0] : Bounds(variable.bits - 1, 0);
+  variable.packed = std::move(shape.packed);
+}
+
 class ModelDescriber {
  public:
   ModelDescriber(const ElfFile& program, const DwarfFile& dwarf, RtlModel& model)
@@ -81,6 +101,7 @@ class ModelDescriber {
                   read.error().message);
     }
     folder_ = *std::move(read);
+    model_.unconfirmed = folder_.elaboration ? "" : folder_.elaboration.error().message;
 
     const std::vector<Field> instances = FieldsOf(*symbols);
     const auto root = std::ranges::find(instances, "TOP", &Field::name);
@@ -95,6 +116,8 @@ class ModelDescriber {
       if (instance.name == "TOP" || folder_.code.PathOf(instance.name)) AddInstance(instance, root->offset);
     }
     if (!AddTrace()) model_.trace = {};
+    model_.has_unread_trace = model_.trace.signals.empty() && !folder_.code.trace().full_functions().empty();
+    for (const auto& [name, members] : scattered_) AddScattered(name, members);
     return {};
   }
 
@@ -120,6 +143,19 @@ class ModelDescriber {
   // A port is the root's, and has no scope.
   std::string InTop(const std::string& name) const { return name.contains('.') ? name : model_.top + "." + name; }
 
+  std::string WholeName(const std::optional<std::string>& path, const std::string& name) const {
+    return path ? *path + "." + name : InTop(name);
+  }
+
+  bool IsUsed(const Field& instance, const Field& field, bool is_interface) const {
+    return folder_.code.Uses(instance.name, field.name) ||
+           (is_interface && folder_.code.UsesThroughPointer(field.name));
+  }
+
+  std::optional<Elaboration::Shape> ShapeOf(std::string_view name) const {
+    return folder_.elaboration ? folder_.elaboration->ShapeOf(name) : std::nullopt;
+  }
+
   void AddInstance(const Field& instance, std::uint64_t root_offset) {
     const std::optional<std::string> path = folder_.code.PathOf(instance.name);
     const Dwarf_Die module = *ReferenceOf(instance.entry, DW_AT_type);
@@ -128,19 +164,58 @@ class ModelDescriber {
     std::vector<Field> fields = FieldsOf(module, instance.offset - root_offset);
     // Ports come first, and so stand for the top module's own copies of them.
     std::ranges::partition(fields, [](const Field& field) { return !field.name.contains("__DOT__"); });
+    std::map<std::string, Scattered> scattered;
+    for (const Field& field : fields) {
+      if (!IsUsed(instance, field, is_interface)) continue;
+      const std::optional<RtlBounds> bits = Type::Of(field.entry)->name().starts_with("VlUnpacked<")
+                                                ? std::nullopt
+                                                : folder_.code.BitsOf(NameOf(module), field.name);
+      const RtlPiece piece = {.offset = field.offset, .bits = bits ? bits->count() : 0};
+      if (const std::optional<std::string> name = ForcedMemberOf(field.name).and_then(RtlNameOf)) {
+        scattered[WholeName(path, *name)].forcing[field.name.substr(ForcedMemberOf(field.name)->size())] = piece;
+      } else if (const std::optional<std::string> part =
+                     field.name.ends_with("__KET__") && bits ? RtlNameOf(field.name) : std::nullopt) {
+        const std::size_t lowest = part->find_last_of("[:") + 1;
+        scattered[WholeName(path, part->substr(0, part->rfind('[')))]
+            .split[DecimalOf(std::string_view(*part).substr(lowest, part->size() - 1 - lowest)).value_or(INT32_MIN)] =
+            piece;
+      }
+    }
     for (const Field& field : fields) {
       if (field.name == "__Vm_traceActivity") AddActivityFlags(field, field.offset);
       const std::optional<std::string> name = RtlNameOf(field.name);
       const Type type = *Type::Of(field.entry);
       if (!name || type.kind() == Type::Kind::kPointer || type.name().starts_with("sc_")) continue;
       const bool is_port = !path && !name->contains('.');
-      const bool is_used =
-          folder_.code.Uses(instance.name, field.name) || (is_interface && folder_.code.UsesThroughPointer(field.name));
-      if (!is_port && !is_used) continue;
-      const RtlVariable variable = {.name = path ? *path + "." + *name : InTop(*name), .offset = field.offset};
-      if (names_.insert(variable.name).second)
-        AddVariable(variable, type, folder_.code.BitsOf(NameOf(module), field.name));
+      if (!is_port && !IsUsed(instance, field, is_interface)) continue;
+      RtlVariable variable = {.name = WholeName(path, *name), .offset = field.offset};
+      if (field.name.ends_with("__KET__")) variable.name = NameOfPiece(variable.name);
+      if (!names_.insert(variable.name).second) continue;
+      if (const auto found = scattered.find(variable.name); found != scattered.end()) {
+        found->second.own_offset = field.offset;
+        if (!found->second.forcing.empty()) continue;
+      }
+      AddVariable(variable, type, folder_.code.BitsOf(NameOf(module), field.name));
     }
+    scattered_.merge(scattered);
+  }
+
+  void AddScattered(const std::string& name, const Scattered& members) {
+    const std::vector<RtlPiece> pieces = PiecesOf(members, ShapeOf(name));
+    if (pieces.empty()) {
+      if (!members.forcing.empty())
+        model_.held.push_back({.name = name, .kind = Kind::kOther, .bits = 1, .is_forced = true});
+      return;
+    }
+    RtlTrace& trace = model_.trace;
+    const RtlVariable variable = {.name = name,
+                                  .offset = (trace.values_bytes + 7) / 8 * 8,
+                                  .bits = static_cast<std::uint32_t>(pieces.back().to_bit + pieces.back().bits)};
+    trace.values_bytes = variable.offset + BytesForBits(variable.bits);
+    for (const RtlPiece& piece : pieces) trace.pieces.emplace_back(piece).to_bit += 8 * variable.offset;
+    model_.assembled.push_back(WithRtl(variable));
+    const std::string start_of_pieces = name + "#";
+    std::erase_if(model_.held, [&](const RtlVariable& each) { return each.name.starts_with(start_of_pieces); });
   }
 
   void AddActivityFlags(const Field& field, std::uint64_t offset) {
@@ -150,19 +225,13 @@ class ModelDescriber {
   }
 
   void AddVariable(RtlVariable variable, Type type, std::optional<RtlVariable::Bounds> bits) {
-    std::vector<std::uint64_t> counts;
     while (type.name().starts_with("VlUnpacked<") || type.kind() == Type::Kind::kArray) {
       const Type array = type.kind() == Type::Kind::kArray || type.Members().empty() ? type : type.Members()[0].type;
       if (!array.Inner() || array.Inner()->size_bytes() == 0) return;
       type = *array.Inner();
-      counts.push_back(array.size_bytes() / type.size_bytes());
       variable.words.push_back({.position = static_cast<std::uint32_t>(variable.name.size()),
-                                .count = counts.back(),
+                                .count = array.size_bytes() / type.size_bytes(),
                                 .stride_bytes = type.size_bytes()});
-    }
-    auto dimension = variable.words.end() - counts.size();
-    if (!counts.empty()) {
-      for (const auto& low : folder_.rtl.LowBoundsOf(folder_.rtl.Find(variable.name), counts)) dimension++->low = low;
     }
 
     if (type.name().starts_with(model_.name) && type.name().contains("__struct")) {
@@ -174,6 +243,7 @@ class ModelDescriber {
       }
       return;
     }
+    variable.is_event = type.name() == "VlEvent" || type.name() == "VlAssignableEvent";
     if (type.name() == "VlEvent") {
       for (const Type::Member& member : type.Members()) {
         if (member.name == "m_triggered")
@@ -197,7 +267,7 @@ class ModelDescriber {
   RtlVariable WithRtl(RtlVariable variable) {
     const VerilogOutline::Variable in_rtl =
         folder_.rtl.Find(variable.name.substr(0, variable.name.find('[', variable.name.rfind('.'))));
-    if (variable.kind == Kind::kBits) variable.packed = folder_.rtl.PackedBoundsOf(in_rtl, variable.bits);
+    if (const std::optional<Elaboration::Shape> shape = ShapeOf(variable.name)) SetBounds(variable, *shape);
     const auto [listed, is_new] = assignments_.emplace(in_rtl, model_.assignments.size());
     variable.assignments = listed->second;
     if (is_new) {
@@ -220,6 +290,19 @@ class ModelDescriber {
       addresses.push_back(found->address);
     }
     return true;
+  }
+
+  // --trace-structs gives a packed array's lowest index to its lowest bits, even if it is declared as [0:3].
+  std::string WithRtlIndices(std::string name) const {
+    for (std::size_t open = 0; (open = name.find('[', open + 1)) != std::string::npos;) {
+      const std::optional<Elaboration::Shape> array = ShapeOf(std::string_view(name).substr(0, open));
+      if (!array || !array->unpacked.empty() || array->packed.empty()) continue;
+      const auto [left, right] = array->packed[0];
+      const std::size_t length = name.find(']', open) - open - 1;
+      const std::optional<std::int64_t> index = DecimalOf(std::string_view(name).substr(open + 1, length));
+      if (index && left < right) name.replace(open + 1, length, std::to_string(left - *index + right));
+    }
+    return name;
   }
 
   bool AddTrace() {
@@ -246,8 +329,9 @@ class ModelDescriber {
     if (found != 2) return false;
     names_.clear();
     for (RtlVariable& signal : declared.Signals()) {
-      signal.name = InTop(signal.name);
+      signal.name = WithRtlIndices(InTop(signal.name));
       trace.values_bytes = std::max(trace.values_bytes, signal.offset + BytesForBits(std::max(signal.bits, 32U)));
+      if (signal.name.ends_with("__V")) continue;  // Verilator's own, such as the pointer to a hierarchical block.
       if (signal.kind != Kind::kOther && signal.Valid() && names_.insert(signal.name).second)
         trace.signals.push_back(WithRtl(std::move(signal)));
     }
@@ -260,6 +344,7 @@ class ModelDescriber {
   VerilatedFolder folder_;
   std::unordered_set<std::string> names_;
   std::map<VerilogOutline::Variable, std::uint32_t> assignments_;
+  std::map<std::string, Scattered> scattered_;
   int activity_fields_ = 0;
 };
 

@@ -7,6 +7,7 @@
 #include "abi/simulator.h"
 #include "base/codec.h"
 #include "base/fd.h"
+#include "execute/rtl/older_design.h"
 
 namespace tine {
 namespace {
@@ -39,7 +40,8 @@ bool RtlModel::Valid() const {
     return signal.words.empty() && signal.kind <= RtlVariable::Kind::kReal &&
            signal.offset + BytesForBits(signal.bits) <= trace.values_bytes;
   };
-  return std::ranges::all_of(trace.signals, has_value) && std::ranges::all_of(held, is_listed) &&
+  return std::ranges::all_of(assembled, has_value) && std::ranges::all_of(assembled, is_listed) &&
+         std::ranges::all_of(trace.signals, has_value) && std::ranges::all_of(held, is_listed) &&
          std::ranges::all_of(trace.signals, is_listed) && time_exponent >= -15 && time_exponent <= 2;
 }
 
@@ -55,7 +57,15 @@ Result<RtlDesign> ReadDesign(const ElfFile& program) {
   const std::uint64_t size_bytes = ZSTD_getFrameContentSize(packed.data(), packed.size());
   Bytes encoded(size_bytes <= kMostDesignBytes ? size_bytes : 0);
   if (ZSTD_decompress(encoded.data(), encoded.size(), packed.data(), packed.size()) != encoded.size()) encoded.clear();
-  return Decode<RtlDesign>(encoded, "description of the program's models");
+  RtlDesign design = TRY(Decode<RtlDesign>(encoded, "description of the program's models"));
+  for (RtlModel& model : design.models) {
+    if (!model.unconfirmed) ForgetGuesses(model, program);
+    const std::string function = model.name + "___024root__trace_full_top_";
+    model.has_unread_trace |=
+        model.trace.signals.empty() &&
+        std::ranges::any_of(program.symbols, [&](const auto& each) { return each.name.contains(function); });
+  }
+  return design;
 }
 
 // The section, and new tables of the sections and their names, go at the end of the file.

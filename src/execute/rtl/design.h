@@ -12,6 +12,14 @@
 
 namespace tine {
 
+struct RtlBounds {
+  std::int32_t left = 0;
+  std::int32_t right = 0;
+  TINE_FIELDS(left, right)
+  bool operator==(const RtlBounds&) const = default;
+  std::uint64_t count() const { return std::abs(std::int64_t{left} - right) + 1; }
+};
+
 // A variable, or a memory of them.
 struct RtlVariable {
   enum class Kind : std::uint8_t { kBits, kReal, kString, kOther, kLast = kOther };
@@ -25,14 +33,7 @@ struct RtlVariable {
     std::uint64_t stride_bytes = 0;
     TINE_FIELDS(position, low, count, stride_bytes)
   };
-  // A packed one.
-  struct Bounds {
-    std::int32_t left = 0;
-    std::int32_t right = 0;
-    TINE_FIELDS(left, right)
-    bool operator==(const Bounds&) const = default;
-    std::uint64_t count() const { return std::abs(std::int64_t{left} - right) + 1; }
-  };
+  using Bounds = RtlBounds;
 
   std::string name;  // "tb.cpu.lane[2].regs".
   Kind kind = Kind::kBits;
@@ -42,9 +43,21 @@ struct RtlVariable {
   std::vector<Dimension> words;
   std::vector<Bounds> packed;     // Outermost first, as far as they are known.
   std::uint32_t assignments = 0;  // An index into its model's.
+  std::optional<Bounds> range;    // Of all its bits, as a waveform declares it, if that is known.
+  bool is_forced = false;         // Then it is kOther: no member has its value while a `force` lasts.
+  bool is_event = false;          // Likewise: it has no value.
   TINE_FIELDS(name, kind, offset, bits, lowest_bit, words, packed, assignments)
-  TINE_ADDED_FIELDS()
+  TINE_ADDED_FIELDS(range, is_forced, is_event)
   bool Valid() const;
+};
+
+// The lowest bits of a member, which go into the trace's values. A later piece overwrites an earlier one.
+struct RtlPiece {
+  std::uint64_t offset = 0;                  // From the root.
+  std::optional<std::uint64_t> mask_offset;  // Of a member that says which of them count.
+  std::uint64_t bits = 0;
+  std::uint64_t to_bit = 0;
+  TINE_FIELDS(offset, mask_offset, bits, to_bit)
 };
 
 // How to have a model that was built for tracing work out all of its signals. The functions take its root and a
@@ -61,9 +74,11 @@ struct RtlTrace {
   // These store only the values that have changed, which is quicker. They look at all while each of the flags is set.
   std::vector<abi::Address> change_functions;
   std::vector<std::int64_t> activity_flag_offsets;  // From the root.
+  // The same, with no function, for what Verilator keeps in several members. A plain build has these too.
+  std::vector<RtlPiece> pieces;
   TINE_FIELDS(signals, constant_functions, functions, values_bytes, base_code_offset, values_pointer_offset,
               table_pointer_offsets, event_flag_offsets)
-  TINE_ADDED_FIELDS(change_functions, activity_flag_offsets)
+  TINE_ADDED_FIELDS(change_functions, activity_flag_offsets, pieces)
 };
 
 struct RtlModel {
@@ -76,8 +91,11 @@ struct RtlModel {
   RtlTrace trace;
   std::vector<std::string> assignments = {""};  // Each lists the lines that assign to a variable: "cpu.v:12, cpu.v:40".
   std::vector<std::string> declared;            // The last part of each name that the RTL declares, in order.
+  std::vector<RtlVariable> assembled;  // Forced or split. They lie in the trace's values, and are made of its `pieces`.
+  std::optional<std::string> unconfirmed;  // Why Verilator gave no bounds; empty if it did. Before rules 14, nothing.
+  bool has_unread_trace = false;           // It was built for tracing, but `trace` is empty.
   TINE_FIELDS(name, top, lacking, root_pointer_offset, time_exponent, held, trace, assignments, declared)
-  TINE_ADDED_FIELDS()
+  TINE_ADDED_FIELDS(assembled, unconfirmed, has_unread_trace)
   bool Valid() const;
 };
 
@@ -87,7 +105,7 @@ struct RtlDesign {
   TINE_ADDED_FIELDS()
 };
 
-// kBadInput if the program has none.
+// kBadInput if the program has none. What an older link only guessed is left out.
 Result<RtlDesign> ReadDesign(const ElfFile& program);
 // To a program file that has not yet been stamped.
 Result<> AddDesign(const std::filesystem::path& program, const RtlDesign& design);

@@ -131,6 +131,18 @@ std::optional<std::string> GeneratedCode::PathOf(const std::string& instance) co
   return paths_.contains(instance) ? std::optional(paths_.at(instance)) : std::nullopt;
 }
 
+std::optional<std::string_view> ForcedMemberOf(std::string_view member) {
+  const std::size_t end = member.find("__Vforce");
+  if (end == 0 || end == std::string_view::npos) return std::nullopt;
+  return member.substr(0, end);
+}
+
+std::string NameOfPiece(std::string name) {
+  static const RE2 kBits(R"(\[([-\d:]+)\]$)");
+  RE2::Replace(&name, kBits, R"(#\1)");
+  return name;
+}
+
 std::optional<std::string> RtlNameOf(std::string_view member) {
   std::string name;
   while (!member.empty()) {

@@ -55,6 +55,11 @@ class GeneratedCode {
 // "lane[2].a$b", of "__PVT__lane__BRA__2__KET____DOT__a__024b". Nothing, for one of Verilator's own.
 std::optional<std::string> RtlNameOf(std::string_view member);
 
+// "count", of "count__VforceEn" or any other member that Verilator adds for a `force` of it.
+std::optional<std::string_view> ForcedMemberOf(std::string_view member);
+// "lanes#7:4", of a split variable's "lanes[7:4]", whose numbers count bits and need not be the RTL's indices.
+std::string NameOfPiece(std::string name);
+
 // Calls `visit` with each line, without its end.
 void ForEachLine(std::string_view text, const std::function<void(std::string_view)>& visit);
 

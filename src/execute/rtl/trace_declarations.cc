@@ -54,6 +54,7 @@ struct TraceDeclarations::Walk {
     static const RE2 kCall(R"re(^ *(\w+)\([^"]*tracep(?:, "(.*)", \w+, ([^,]+),.*)?\);)re");
     static const RE2 kPassOn(R"(^ *(\w+)\(vlSelf, tracep, name, fidx, ([^,]+),)");
     static const RE2 kPushGiven(R"(PUSH_PREFIX\(tracep, name, VerilatedTracePrefixType::(\w+))");
+    if (line.contains("tracep->declDTypeEnum(")) return true;  // It only names values.
     std::string kind, code, name, rest;
     if (RE2::PartialMatch(line, kDeclare, &kind, &code, &name, &rest))
       return Declare(kind, ValueOf(code, c, i), name, rest, i);
@@ -99,7 +100,8 @@ struct TraceDeclarations::Walk {
                                                : RtlVariable::Kind::kBits,
                        .offset = *code * kBytesPerCode,
                        .bits = static_cast<std::uint32_t>(bits.count()),
-                       .lowest_bit = std::min(bits.left, bits.right)});
+                       .lowest_bit = std::min(bits.left, bits.right),
+                       .range = bits});
     return true;
   }
 

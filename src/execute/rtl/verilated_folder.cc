@@ -4,6 +4,7 @@
 #include <re2/re2.h>
 
 #include "base/fd.h"
+#include "execute/rtl/verilator_call.h"
 
 namespace tine {
 namespace {
@@ -37,26 +38,27 @@ std::optional<std::string> ReadRtl(const std::string& name, std::uint64_t size_b
 
 Result<VerilatedFolder> ReadVerilatedFolder(const fs::path& folder, const std::string& model,
                                             const std::set<fs::path>& other_folders) {
-  static const RE2 kFile(R"re(^([ST]) +(\d+) .*"([^"]*)"$)re");
-  static const RE2 kTop(R"(^C .*-top(?:-module)? +(\w+))");
+  static const RE2 kTop(R"(.*-top(?:-module)? +(\w+))");
   std::vector<fs::path> folders;
   AddWithAncestors(folder, folders);
   for (const fs::path& other : other_folders) AddWithAncestors(other, folders);
 
+  const std::string list = model + "__verFiles.dat";
+  VerilatorCall call = VerilatorCall::Parse(TRY(ReadWhole(folder / list)));
+  // With --hierarchical, that call only planned the others.
+  if (std::ranges::none_of(call.written, [](const fs::path& file) { return file.extension() == ".cpp"; }))
+    call = VerilatorCall::Parse(TRY(ReadWhole(folder / (model + "__hier.dir") / list)));
+
   VerilatedFolder read;
-  std::vector<fs::path> written;
-  ForEachLine(TRY(ReadWhole(folder / (model + "__verFiles.dat"))), [&](std::string_view line) {
-    std::string kind, name;
-    std::uint64_t size_bytes = 0;
-    if (RE2::PartialMatch(line, kTop, &read.top) || !RE2::PartialMatch(line, kFile, &kind, &size_bytes, &name)) return;
-    const std::string last_part = fs::path(name).filename();
-    if (kind == "T") {
-      written.push_back(folder / last_part);
-    } else if (!last_part.starts_with("verilator_bin") && !last_part.ends_with(".vlt")) {
-      if (const std::optional<std::string> text = ReadRtl(name, size_bytes, folders)) read.rtl.Add(last_part, *text);
-    }
-  });
-  for (const fs::path& file : written) {
+  RE2::PartialMatch(call.arguments, kTop, &read.top);
+  read.elaboration = ElaborateAgain(call, ReadWhole(folder / (model + ".mk")).value_or(""), folders);
+  for (const VerilatorCall::Source& source : call.sources) {
+    if (source.path.extension() == ".vlt") continue;
+    if (const std::optional<std::string> text = ReadRtl(source.path, source.size_bytes, folders))
+      read.rtl.Add(source.path.filename().native(), *text);
+  }
+  for (const fs::path& written : call.written) {
+    const fs::path file = folder / written.filename();
     if (file.extension() == ".h") read.code.AddHeader(TRY(ReadWhole(file)));
     if (file.extension() == ".cpp") read.code.AddSource(TRY(ReadWhole(file)));
   }

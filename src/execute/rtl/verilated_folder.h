@@ -1,5 +1,6 @@
 #pragma once
 
+#include "execute/rtl/elaboration.h"
 #include "execute/rtl/generated_code.h"
 #include "execute/rtl/verilog_outline.h"
 
@@ -9,7 +10,8 @@ namespace tine {
 struct VerilatedFolder {
   GeneratedCode code;
   VerilogOutline rtl;  // Of the files that were found.
-  std::string top;     // If Verilator was told it.
+  Result<Elaboration> elaboration;
+  std::string top;  // If Verilator was told it.
 };
 
 // `model` is the class's name. Verilator does not record where it was run, so RTL that it was given by a relative path

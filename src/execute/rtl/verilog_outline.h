@@ -1,5 +1,4 @@
-// The two things that Verilator's output leaves out, and only the RTL says: the bounds of arrays, and the lines that
-// assign to a variable. The RTL is not elaborated, so whatever depends on a parameter or a macro stays unknown.
+// The lines of RTL that assign to a variable. No macro is expanded.
 #pragma once
 
 #include <map>
@@ -11,15 +10,6 @@ namespace tine {
 
 class VerilogOutline {
  public:
-  struct Range {
-    std::optional<std::int64_t> left;  // If it is a number. [N] is [0:?].
-    std::optional<std::int64_t> right;
-  };
-  struct Declaration {
-    std::string type;  // Its last word.
-    std::vector<Range> packed;
-    std::vector<Range> unpacked;
-  };
   struct Connection {
     std::string module;
     std::string port;
@@ -28,7 +18,7 @@ class VerilogOutline {
   template <class T>
   using ByName = std::map<std::string, std::vector<T>, std::less<>>;
   struct Module {
-    ByName<Declaration> declarations;
+    std::set<std::string, std::less<>> declarations;
     ByName<std::string> assignments;  // Their lines.
     ByName<std::string> instances;    // Their modules.
     ByName<Connection> connections;   // By the signal, or by ".*".
@@ -46,10 +36,6 @@ class VerilogOutline {
 
   // `path` starts with a top module or a package.
   Variable Find(std::string_view path) const;
-  // The lowest index of each unpacked dimension, given how many words they have.
-  std::vector<std::optional<std::int64_t>> LowBoundsOf(const Variable& variable,
-                                                       const std::vector<std::uint64_t>& counts) const;
-  std::vector<RtlVariable::Bounds> PackedBoundsOf(const Variable& variable, std::uint32_t bits) const;
   // As "cpu.v:12". If an instance's output drives it: that connection, and the assignments inside.
   std::vector<std::string> AssignmentsTo(const Variable& variable) const;
 
@@ -59,13 +45,10 @@ class VerilogOutline {
  private:
   // Those in which the scope `name` of one of `modules` lies. None, if that is not known.
   std::vector<const Module*> Enter(const std::vector<const Module*>& modules, std::string_view name) const;
-  // With the dimensions of their types.
-  std::vector<Declaration> DeclarationsOf(const Variable& variable) const;
   std::vector<std::string> AssignmentsIn(const Module& module, std::string_view name,
                                          std::set<std::pair<const Module*, std::string_view>>& visited) const;
 
   std::map<std::string, Module, std::less<>> modules_;  // "" has what is outside any, as in an included file.
-  ByName<Declaration> types_;
 };
 
 }  // namespace tine

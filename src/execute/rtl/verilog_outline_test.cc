@@ -41,24 +41,12 @@ VerilogOutline OutlineOf(std::string_view source) {
   return outline;
 }
 
-TEST(VerilogOutline, KnowsALowBoundOnlyIfThereIsOneAnswer) {
+TEST(VerilogOutline, ReadsAFileFromWindowsAlike) {
   std::string from_windows = "\xef\xbb\xbf";
   for (const char each : kRtl) from_windows += each == '\n' ? "\r\n" : std::string(1, each);
-  for (const std::string_view source : {kRtl, std::string_view(from_windows)}) {
-    const VerilogOutline outline = OutlineOf(source);
-    const auto low = [&](std::string_view path) { return outline.LowBoundsOf(outline.Find(path), {4})[0]; };
-    EXPECT_EQ(low("top.same"), 0);
-    EXPECT_EQ(low("top.each[1].unit.same"), 2);
-    EXPECT_EQ(low("top.sized"), 0);
-    EXPECT_EQ(low("top.down"), 0);
-    EXPECT_EQ(low("top.up"), 1);
-    for (const char* unknown : {"top.far", "top.free", "top.either", "top.from_macro.same", "top.x"}) {
-      EXPECT_EQ(low(unknown), std::nullopt) << unknown;
-    }
-    EXPECT_THAT(outline.LowBoundsOf(outline.Find("top.pairs"), {2, 2}), ElementsAre(-1, 5));
-    EXPECT_THAT(outline.PackedBoundsOf(outline.Find("top.lanes"), 32),
-                ElementsAre(RtlVariable::Bounds(4, 1), RtlVariable::Bounds(7, 0)));
-  }
+  const VerilogOutline outline = OutlineOf(from_windows);
+  EXPECT_EQ(outline.DeclaredNames(), OutlineOf(kRtl).DeclaredNames());
+  EXPECT_THAT(outline.AssignmentsTo(outline.Find("top.near")), ElementsAre("top.v:20", "top.v:21"));
 }
 
 TEST(VerilogOutline, FindsAssignmentsThroughPortsAndNotComparisons) {

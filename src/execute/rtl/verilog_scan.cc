@@ -30,9 +30,8 @@ bool PrecedesUse(std::string_view word) {
 // The tokens from `begin` to `end`, which are all of one module.
 class ModuleScan {
  public:
-  ModuleScan(std::string_view file, const std::vector<VerilogToken>& tokens, Outline::Module& module,
-             Outline::ByName<Outline::Declaration>& types)
-      : file_(file), tokens_(tokens), module_(module), types_(types) {}
+  ModuleScan(std::string_view file, const std::vector<VerilogToken>& tokens, Outline::Module& module)
+      : file_(file), tokens_(tokens), module_(module) {}
 
   void Run(std::size_t begin, std::size_t end) {
     for (std::size_t i = begin; i < end; ++i) {
@@ -66,26 +65,6 @@ class ModuleScan {
     return i;
   }
 
-  std::optional<std::int64_t> NumberIn(std::size_t begin, std::size_t end) const {
-    const auto small = [&](std::size_t i) { return Text(i).size() < 10 ? DecimalOf(Text(i)) : std::nullopt; };
-    if (end == begin + 1) return small(begin);
-    if (end < begin + 2 || Text(end - 2) != "-" || !small(end - 1)) return std::nullopt;
-    const std::optional<std::int64_t> first = end == begin + 2 ? 0 : NumberIn(begin, end - 2);
-    return first ? std::optional(*first - *small(end - 1)) : std::nullopt;
-  }
-
-  std::vector<Outline::Range> RangesAt(std::size_t i) const {
-    std::vector<Outline::Range> ranges;
-    for (; Text(i) == "["; i = After(i)) {
-      const std::size_t end = tokens_[i].partner;
-      std::size_t colon = i + 1;
-      while (colon < end && Text(colon) != ":") colon = After(colon);
-      ranges.push_back(colon < end ? Outline::Range{NumberIn(i + 1, colon), NumberIn(colon + 1, end)}
-                                   : Outline::Range{0});
-    }
-    return ranges;
-  }
-
   // Those that are not in an index, or a member of another.
   std::vector<std::size_t> NamesWithin(std::size_t bracket) const {
     std::vector<std::size_t> names;
@@ -105,8 +84,7 @@ class ModuleScan {
     if (!is_type) return;
     while (IsName(name) && IsAmong(Text(AfterIndices(name + 1)), {",", ";", "=", ")"})) {
       const std::size_t end = EndOfItem(name);
-      (end == end_of_typedef_ ? types_ : module_.declarations)[std::string(Text(name))].push_back(
-          {std::string(Text(type)), RangesAt(type + 1), RangesAt(name + 1)});
+      if (end != end_of_typedef_) module_.declarations.emplace(Text(name));
       if (Text(end) != ",") break;
       name = end + 1;
     }
@@ -143,7 +121,6 @@ class ModuleScan {
   const std::string_view file_;
   const std::vector<VerilogToken>& tokens_;
   Outline::Module& module_;
-  Outline::ByName<Outline::Declaration>& types_;
   std::size_t end_of_typedef_ = 0;
 };
 
@@ -154,7 +131,7 @@ void VerilogOutline::Add(std::string_view file_name, std::string_view source) {
   std::string name;
   std::size_t begin = kTokensOfPadding;
   const auto scan_up_to = [&](std::size_t end) {
-    ModuleScan(file_name, tokens, modules_[std::exchange(name, "")], types_).Run(std::exchange(begin, end), end);
+    ModuleScan(file_name, tokens, modules_[std::exchange(name, "")]).Run(std::exchange(begin, end), end);
   };
   for (std::size_t i = begin; i < tokens.size() - kTokensOfPadding; ++i) {
     if (IsAmong(tokens[i].text, {"endmodule", "endinterface", "endpackage", "endprogram"})) scan_up_to(i + 1);

@@ -139,6 +139,11 @@ Result<int> Link(std::span<const char* const> arguments) {
   TRY(RecordCommand(*command.program, toolchain.command()));
   const RtlDesign design =
       TRY(Inspect(*command.program, [](const ElfFile& elf) -> Result<RtlDesign> { return DescribeDesign(elf); }));
+  for (const RtlModel& model : design.models) {
+    if (model.unconfirmed.value_or("").empty()) continue;
+    fmt::print(stderr, "tine-ld: warning: `tine peek` will not know the indices of {}'s signals: {}\n", model.name,
+               *model.unconfirmed);
+  }
   if (!design.models.empty()) TRY(AddDesign(*command.program, design));
   TRY(StampProgram(*command.program));
   return 0;

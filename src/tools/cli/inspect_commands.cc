@@ -144,13 +144,31 @@ std::string DescribeSide(const SavedRun& saved, StepNumber number) {
                      step->failure ? ", failed: " + Printable(*step->failure) : "");
 }
 
+// Of runs that have no output hash to cover these.
+Result<bool> KeptTheSame(SavedRun& first, SavedRun& second) {
+  const RunRecord &one = first.manifest().record, &other = second.manifest().record;
+  const auto verdicts = [](const Leftover& each) {
+    return std::tie(each.first, each.count, each.verdict, each.reason);
+  };
+  const std::vector<Leftover> ones = TRY(ReadLeftovers(one, first)), others = TRY(ReadLeftovers(other, second));
+  return one.files == other.files && std::ranges::equal(ones, others, {}, verdicts, verdicts);
+}
+
 Result<ExitCode> Diff(RunService& service, SavedRun& first, const Flags& flags, Console& console) {
   const std::unique_ptr<SavedRun> second =
       TRY(SavedRun::Open(service, TRY(ResolveRun(service, flags.other_run)), &first));
   if (flags.task) return DiffTasks(first, *second, flags, console);
   const std::optional<StepNumber> number = FirstDifference(first.steps(), second->steps());
   if (!number) {
-    const bool same = HaveSameOutput(first.manifest().record, second->manifest().record);
+    bool same = HaveSameOutput(first.manifest().record, second->manifest().record);
+    if (same && !IsAnswer(first.manifest().record.status)) {
+      same = TRY(KeptTheSame(first, *second));
+      if (same) {
+        return Fail(ErrorKind::kBadInput,
+                    "neither run has an answer; what they kept does not differ, but what had not ended cannot be "
+                    "compared; give --task");
+      }
+    }
     console.Print(kStdout,
                   fmt::format("every step is the same{}\n", same ? "" : ", but the status, text or files differ"));
     return same ? ExitCode::kOk : ExitCode::kFailed;

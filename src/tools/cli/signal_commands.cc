@@ -37,19 +37,53 @@ Result<OpenTask> Open(SavedRun& saved, const SignalFlags& flags, Console& consol
   return task;
 }
 
-void SayLeftOut(std::vector<std::string> memories, std::uint64_t most_words, Console& console) {
+std::string SomeOf(std::vector<std::string> names) {
   constexpr std::size_t kMostNamed = 4;
-  if (memories.empty()) return;
-  std::ranges::transform(memories, memories.begin(), Printable);
-  if (memories.size() > kMostNamed) {
-    memories[kMostNamed] = fmt::format("and {} more", memories.size() - kMostNamed);
-    memories.resize(kMostNamed + 1);
+  std::ranges::transform(names, names.begin(), Printable);
+  if (names.size() > kMostNamed) {
+    names[kMostNamed] = fmt::format("and {} more", names.size() - kMostNamed);
+    names.resize(kMostNamed + 1);
   }
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
+void SayLeftOut(const std::vector<std::string>& memories, std::uint64_t most_words, Console& console) {
+  if (memories.empty()) return;
   console.Say(fmt::format("tine: memories of over {} words are left out, unless one is the --scope: {}", most_words,
-                          fmt::join(memories, ", ")));
+                          SomeOf(memories)));
+}
+
+// Then every task does just the same in both.
+bool AreOneExecution(const Manifest& one, const Manifest& other) {
+  return Encode(one.spec.job) == Encode(other.spec.job) && one.input_log == other.input_log;
+}
+
+// What lies in `scope` that no probe can watch. A string counts as compared if it ends alike.
+std::vector<std::string> Unwatched(const std::array<const OpenTask*, 2>& tasks,
+                                   const std::array<ComparedTest, 2>& tests, std::string_view scope) {
+  std::set<std::string> names;
+  std::set<std::string> strings;
+  for (const std::size_t side : {0, 1}) {
+    const RtlModel& model = *tests[side].model.model;
+    if (model.has_unread_trace) names.insert("the traced signals of " + model.name);
+    for (const Signal& each : ListSignals(model, scope, 1).unwatchable)
+      (each.variable->kind == RtlVariable::Kind::kString && each.variable->words.empty() ? strings : names)
+          .insert(each.name);
+    for (const ChosenModel& other : tasks[side]->signals->Models()) {
+      if (scope.empty() && other.model != &model) names.insert("the model " + other.model->name);
+    }
+  }
+  for (const std::string& name : strings) {
+    const auto one = tasks[0]->signals->Peek(name, {}, /*is_raw=*/true);
+    const auto other = tasks[1]->signals->Peek(name, {}, /*is_raw=*/true);
+    if (!one || !other || one->text != other->text) names.insert(name);
+  }
+  return {names.begin(), names.end()};
 }
 
 std::string Describe(const Parting& parting, std::uint64_t from, const std::array<std::string, 2>& runs) {
+  if (!parting.time && !parting.uncompared.empty())
+    return fmt::format("the {} signals that could be compared do not differ, but others may\n", parting.compared);
   if (!parting.time) return fmt::format("all {} signals are the same to the end\n", parting.compared);
   if (parting.differences.empty()) {
     return fmt::format("all {} signals are the same until time {}, where it ends in {} and goes on in {}\n",
@@ -123,6 +157,12 @@ Result<ExitCode> WriteWave(SavedRun& saved, const SignalFlags& flags, Console& c
   std::vector<std::string> left_out;
   for (const Signal& memory : list.large_memories) left_out.push_back(memory.name);
   SayLeftOut(left_out, kMostWordsInWave, console);
+  std::vector<std::string> forced;
+  for (const Signal& signal : list.unwatchable) {
+    if (signal.variable->is_forced) forced.push_back(signal.name);
+  }
+  if (!forced.empty()) console.Say("tine: signals that can be forced are left out, without --trace: " + SomeOf(forced));
+  if (model.model->has_unread_trace) console.Say(fmt::format("tine: wires are left out: {}", kUnreadTrace));
   console.Say(fmt::format("tine: {} has {} signals, from time {} to {}", flags.output.native(), list.signals.size(),
                           covered.from, covered.to));
   return ExitCode::kOk;
@@ -139,14 +179,25 @@ Result<ExitCode> DiffTasks(SavedRun& first, SavedRun& second, const SignalFlags&
     last_notice = std::chrono::steady_clock::now();
     console.Say(fmt::format("tine: no difference up to time {}; still comparing", time));
   };
-  const Parting parting = TRY(FindParting(tests, flags.scope, flags.from.value_or(0), on_alike));
+  const bool are_one_execution = AreOneExecution(first.manifest(), second.manifest());
+  Parting parting = TRY(FindParting(tests, flags.scope, flags.from.value_or(0), are_one_execution, on_alike));
+  if (!parting.time && !are_one_execution)
+    std::ranges::move(Unwatched({&one, &other}, tests, flags.scope), std::back_inserter(parting.uncompared));
+  if (!parting.uncompared.empty()) {
+    console.Say(
+        fmt::format("tine: not compared, since the models do not have them alike or they cannot be watched: {}; a "
+                    "--scope can leave them out",
+                    SomeOf(parting.uncompared)));
+  }
   SayLeftOut(parting.left_out, kMostComparedWords, console);
   Json json = {{"time", parting.time ? Json(*parting.time) : Json()}, {"signals", Json::array()}};
   for (const Parting::Difference& difference : parting.differences) json["signals"].push_back(difference.signal);
+  if (!parting.time && !parting.uncompared.empty()) json["uncompared"] = parting.uncompared;
   console.Print(kStdout, flags.json ? Dump(json)
                                     : Describe(parting, flags.from.value_or(0),
                                                {ToString(first.manifest().id), ToString(second.manifest().id)}));
-  return parting.time ? ExitCode::kFailed : ExitCode::kOk;
+  if (parting.time) return ExitCode::kFailed;
+  return parting.uncompared.empty() ? ExitCode::kOk : ExitCode::kBadUsage;
 }
 
 }  // namespace tine

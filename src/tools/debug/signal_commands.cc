@@ -53,8 +53,8 @@ Result<TaskSignals::InRtl> SignalCommands::Find(std::string_view name) {
 
 Result<std::string> SignalCommands::Peek(Debuggee& debuggee, std::string_view name) {
   const auto [model, signal] = TRY(Find(name));
-  const Watched watched = {
-      .model = model.model, .model_index = model.index, .needs_trace = signal.base == Signal::Base::kTrace};
+  Watched watched = {.model = model.model, .model_index = model.index};
+  watched.Prepare(signal);
   std::string text;
   TRY(debuggee.Sample(watched, /*asks_time=*/false, [&](const HaltedTask& task) -> Result<> {
     text = TRY(ReadSignal(task, model, signal, /*is_raw=*/false));
@@ -65,6 +65,8 @@ Result<std::string> SignalCommands::Peek(Debuggee& debuggee, std::string_view na
 
 Result<std::string> SignalCommands::TellPlace(Debuggee& debuggee, std::string_view name) {
   const auto [model, signal] = TRY(Find(name));
+  if (signal.is_assembled)
+    return Fail(ErrorKind::kBadInput, "{} is forced or split, so no one place has it; use `tine until`", name);
   if (signal.base == Signal::Base::kTrace) {
     return Fail(ErrorKind::kBadInput, "only tracing works {} out, so nothing stores it; use `tine until`", name);
   }
@@ -100,7 +102,7 @@ Result<Watched> SignalCommands::Compile(std::string_view condition) {
     }
     watched.model = model.model;
     watched.model_index = model.index;
-    watched.needs_trace |= signal.base == Signal::Base::kTrace;
+    watched.Prepare(signal);
     return signal;
   }));
   if (watched.model == nullptr) return Fail(ErrorKind::kBadInput, "the condition names no signal");

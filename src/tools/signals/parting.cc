@@ -130,6 +130,10 @@ Result<Parting> Compare(const std::array<ComparedTest, 2>& tests, const Signals&
     return parting;
   }
   const std::array last_times = {streams[0].last_time(), streams[1].last_time()};
+  if (std::ranges::min(last_times) < window.from)
+    return Fail(ErrorKind::kBadInput, "the task ended earlier, at time {}", std::ranges::min(last_times));
+  if (std::ranges::min(last_times) != kNever && !has_values[0] && !has_values[1])
+    return Fail(ErrorKind::kBadInput, "from time {} on, the task evaluated that model in neither run", window.from);
   if (last_times[0] == last_times[1]) return Parting();
   return Parting{.time = std::ranges::min(last_times), .ends_first = last_times[0] < last_times[1] ? 0U : 1U};
 }
@@ -208,25 +212,8 @@ Result<Parting> CompareInWindows(const std::array<ComparedTest, 2>& tests, const
   return first;
 }
 
-}  // namespace
-
-Result<Parting> FindParting(const std::array<ComparedTest, 2>& tests, std::string_view scope, std::uint64_t from,
-                            const OnAlike& on_alike) {
-  const SignalList first = ListSignals(*tests[0].model.model, scope, kMostComparedWords);
-  const SignalList second = ListSignals(*tests[1].model.model, scope, kMostComparedWords);
-  std::unordered_map<std::string_view, const Signal*> by_name;
-  for (const Signal& signal : second.signals) by_name[signal.name] = &signal;
-  Signals signals;
-  for (const Signal& signal : first.signals) {
-    const Signal* other = by_name[signal.name];
-    if (other == nullptr || other->size_bytes != signal.size_bytes) continue;
-    signals[0].push_back(signal);
-    signals[1].push_back(*other);
-  }
-  if (signals[0].empty())
-    return Fail(ErrorKind::kBadInput, "the two runs' models have no signal in common{}",
-                scope.empty() ? "" : " in that scope");
-
+Result<Parting> CompareToTheEnd(const std::array<ComparedTest, 2>& tests, const Signals& signals, std::uint64_t from,
+                                const OnAlike& on_alike) {
   const std::vector<TaskStretch> stretches = TRY(tests[0].timeline.StretchesUntil(kNever));
   std::vector<Parting> partings(stretches.size());
   const std::size_t pairs_of_cores = CoresOfThisThread().size() / 2;
@@ -256,8 +243,85 @@ Result<Parting> FindParting(const std::array<ComparedTest, 2>& tests, std::strin
     return false;
   }));
   parting.compared = signals[0].size();
-  for (const Signal& memory : first.large_memories) parting.left_out.push_back(memory.name);
   return parting;
+}
+
+// A word of a memory, as in "regs[#4]", whether or not its model knows the RTL's indices.
+std::string NameByPosition(const Signal& word) {
+  std::string name = word.variable->name;
+  std::uint64_t offset = word.offset - word.variable->offset;
+  for (const RtlVariable::Dimension& each : std::span(word.variable->words).first(word.indices)) {
+    name += fmt::format("[#{}]", offset / std::max<std::uint64_t>(each.stride_bytes, 1));
+    offset %= std::max<std::uint64_t>(each.stride_bytes, 1);
+  }
+  return name;
+}
+
+// Not so a member of each of many structs.
+bool IsWhole(const Signal& signal) {
+  const auto words = std::span(signal.variable->words).subspan(signal.indices);
+  return words.empty() || signal.size_bytes == words[0].count * words[0].stride_bytes;
+}
+
+struct Pairing {
+  // Pairs those of one name and width.
+  void Add(std::span<const Signal> first, std::span<const Signal> second) {
+    std::unordered_map<std::string, const Signal*> by_name;
+    for (const Signal& signal : second) by_name[signal.name] = by_name[NameByPosition(signal)] = &signal;
+    std::vector<bool> is_paired(second.size());
+    for (const Signal& signal : first) {
+      const Signal* other = by_name[signal.name];
+      if (const Signal* placed = other == nullptr ? by_name[NameByPosition(signal)] : nullptr) {
+        if (signal.name.contains("[#") || placed->name.contains("[#")) other = placed;
+      }
+      if (other == nullptr || other->size_bytes != signal.size_bytes || !IsWhole(signal) || !IsWhole(*other)) {
+        unpaired.insert(signal.variable->name);
+        continue;
+      }
+      is_paired[other - second.data()] = true;
+      signals[0].push_back(signal);
+      signals[1].push_back(*other);
+    }
+    for (std::size_t i = 0; i < second.size(); ++i) {
+      if (!is_paired[i]) unpaired.insert(second[i].variable->name);
+    }
+  }
+
+  Signals signals;
+  std::set<std::string> unpaired;
+};
+
+}  // namespace
+
+Result<Parting> FindParting(const std::array<ComparedTest, 2>& tests, std::string_view scope, std::uint64_t from,
+                            bool are_one_execution, const OnAlike& on_alike) {
+  if (from == kNever) return Fail(ErrorKind::kBadInput, "no task comes to time {}", from);
+  const auto compare = [&](bool with_large_memories) -> Result<Parting> {
+    const std::uint64_t most_words = with_large_memories ? kMostWordsOfScope : kMostComparedWords;
+    const SignalList first = ListSignals(*tests[0].model.model, scope, most_words);
+    const SignalList second = ListSignals(*tests[1].model.model, scope, most_words);
+    Pairing pairing;
+    pairing.Add(first.signals, second.signals);
+    std::set<std::string> left_out;
+    if (with_large_memories) {
+      pairing.Add(first.large_memories, second.large_memories);
+    } else {
+      for (const SignalList* list : {&first, &second}) {
+        for (const Signal& memory : list->large_memories) left_out.insert(memory.name);
+      }
+    }
+    Parting parting =
+        pairing.signals[0].empty() ? Parting() : TRY(CompareToTheEnd(tests, pairing.signals, from, on_alike));
+    parting.left_out.assign(left_out.begin(), left_out.end());
+    parting.uncompared.assign(pairing.unpaired.begin(), pairing.unpaired.end());
+    return parting;
+  };
+  Parting parting = TRY(compare(/*with_large_memories=*/false));
+  if (are_one_execution && parting.compared != 0) parting.left_out.clear();
+  if (!parting.time && !parting.left_out.empty()) parting = TRY(compare(/*with_large_memories=*/true));
+  if (parting.compared != 0) return parting;
+  return Fail(ErrorKind::kBadInput, "the two runs' models have no signal in common{}",
+              scope.empty() ? "" : " in that scope");
 }
 
 }  // namespace tine

@@ -20,8 +20,9 @@ struct Parting {
   std::optional<std::uint64_t> time;
   std::vector<Difference> differences;
   std::size_t ends_first = 0;
-  std::size_t compared = 0;           // Signals that both models have, with one width.
-  std::vector<std::string> left_out;  // Memories that are too large.
+  std::size_t compared = 0;             // Signals that both models have, with one width.
+  std::vector<std::string> left_out;    // Large memories, which are compared only if nothing else differs.
+  std::vector<std::string> uncompared;  // What only one model has, or has with another width.
 };
 
 inline constexpr std::uint64_t kMostComparedWords = 4096;
@@ -30,8 +31,8 @@ inline constexpr std::uint64_t kMostComparedWords = 4096;
 using OnAlike = std::function<void(std::uint64_t time)>;
 
 // The first time, from `from` on, after whose last evaluation some signals in `scope` differ. Stretches of time are
-// compared on all of this host's cores.
+// compared on all of this host's cores. If they `are_one_execution`, no time is spent on large memories.
 Result<Parting> FindParting(const std::array<ComparedTest, 2>& tests, std::string_view scope, std::uint64_t from,
-                            const OnAlike& on_alike);
+                            bool are_one_execution, const OnAlike& on_alike);
 
 }  // namespace tine

@@ -11,6 +11,15 @@ constexpr std::string_view kTaskSymbol = "_ZN4tine5guest4taskE";  // It holds th
 
 }  // namespace
 
+void Watched::Prepare(const Signal& signal) {
+  if (signal.base != Signal::Base::kTrace) return;
+  if (signal.is_assembled) {
+    assembled.push_back({signal.offset, signal.offset + signal.size_bytes});
+  } else {
+    needs_trace = true;
+  }
+}
+
 Result<SignalProbe::Symbols> SignalProbe::Symbols::Of(const Program& program) {
   const auto find = [&](std::string_view name, bool is_code = false) -> Result<abi::Address> {
     const std::optional<abi::Address> address = AddressOfSymbol(program.elf(), name);
@@ -97,6 +106,9 @@ Result<> SignalProbe::Watch(const Watched& watched) {
     shared_->model_pointer = symbols_.simulation + offsetof(abi::Simulation, instances) +
                              watched.model_index * sizeof(abi::Simulation::Instances);
     shared_->root_pointer_offset = watched.model->root_pointer_offset;
+    if (watched.needs_trace || !watched.assembled.empty())
+      trace_values_ = TRY(Allocate(watched.model->trace.values_bytes, shared_->trace_values));
+    TRY(PreparePieces(watched));
     if (watched.needs_trace) TRY(PrepareTrace(watched.model->trace));
   }
   std::uint64_t words = 0;
@@ -110,6 +122,21 @@ Result<> SignalProbe::Watch(const Watched& watched) {
   return {};
 }
 
+Result<> SignalProbe::PreparePieces(const Watched& watched) {
+  constexpr std::uint64_t kMostBits = 56;
+  std::vector<probe::Piece> pieces;
+  for (const RtlPiece& piece : watched.model->trace.pieces) {
+    if (std::ranges::none_of(watched.assembled, [&](abi::Range each) { return each.Contains(piece.to_bit / 8); }))
+      continue;
+    for (std::uint64_t done = 0; done < std::min<std::uint64_t>(piece.bits, RtlVariable::kMostBits);
+         done += kMostBits) {
+      pieces.push_back({piece.offset + done / 8, piece.mask_offset ? *piece.mask_offset + done / 8 : probe::kNever,
+                        std::min(piece.bits - done, kMostBits), piece.to_bit + done});
+    }
+  }
+  return Place(pieces, shared_->pieces);
+}
+
 Result<> SignalProbe::PrepareTrace(const RtlTrace& trace) {
   TRY(Place(trace.constant_functions, shared_->constant_functions));
   TRY(Place(trace.functions, shared_->trace_functions));
@@ -118,7 +145,6 @@ Result<> SignalProbe::PrepareTrace(const RtlTrace& trace) {
   TRY(Place(trace.event_flag_offsets, shared_->event_flag_offsets));
   TRY(Allocate(trace.event_flag_offsets.size(), shared_->saved_event_flags));
   shared_->base_code_offset = trace.base_code_offset;
-  trace_values_ = TRY(Allocate(trace.values_bytes, shared_->trace_values));
   abi::Address zeros = 0;
   TRY(Allocate(trace.values_bytes, zeros));
   const MutableByteView buffer = TRY(Allocate(kTraceBufferBytes, shared_->trace_buffer));

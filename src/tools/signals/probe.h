@@ -6,7 +6,7 @@
 #include "execute/dwarf/place.h"
 #include "execute/rtl/design.h"
 #include "execute/sandbox/tracer.h"
-#include "tools/signals/inside/hooks.h"
+#include "tools/signals/signal_value.h"
 
 namespace tine {
 
@@ -15,8 +15,12 @@ struct Watched {
   const RtlModel* model = nullptr;  // Unless all spans are at fixed addresses.
   std::size_t model_index = 0;
   bool needs_trace = false;
+  std::vector<abi::Range> assembled;  // In the trace's values.
   std::vector<probe::Span> spans;
   std::vector<probe::Operation> condition;  // In place of those.
+
+  // Has the probe work it out, if need be.
+  void Prepare(const Signal& signal);
 };
 
 // For probe::Why::kAltered.
@@ -66,6 +70,7 @@ class SignalProbe {
   Result<MutableByteView> Allocate(std::uint64_t size_bytes, abi::Address& address);
   template <class T>
   Result<> Place(const std::vector<T>& items, probe::List<T>& list);
+  Result<> PreparePieces(const Watched& watched);
   Result<> PrepareTrace(const RtlTrace& trace);
 
   Symbols symbols_;

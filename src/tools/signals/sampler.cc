@@ -41,7 +41,7 @@ Sampler::Sampler(const ChosenModel& model, std::span<const Signal> signals, std:
     signals_in_word_.resize(std::max(signals_in_word_.size(), end_word));
     spans.back().words = signals_in_word_.size() - words_before;
     for (std::uint64_t word = begin / kWordBytes; word < end_word; ++word) signals_in_word_[word].push_back(i);
-    watched_.needs_trace |= signal.base == Signal::Base::kTrace;
+    watched_.Prepare(signal);
   }
   latest_.resize(signals_in_word_.size());
   settled_.resize(latest_.size());

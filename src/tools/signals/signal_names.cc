@@ -60,8 +60,7 @@ Result<> ChooseWord(Signal& signal, std::string_view index) {
   if (!number) return Fail(kBadInput, "'{}' is no decimal number", index);
   if (!is_position && !dimension.low) {
     return Fail(kBadInput,
-                "the memory's lowest index is not known, since it is no plain number in the RTL, or that was not found "
-                "when the program was linked; write [#N] for the Nth word from the lowest, which is [#0]");
+                "the memory's lowest index is not known; write [#N] for the Nth word from the lowest, which is [#0]");
   }
   const std::int64_t low = is_position ? 0 : *dimension.low;
   const std::uint64_t position = static_cast<std::uint64_t>(*number) - low;
@@ -102,6 +101,8 @@ Result<Signal> WithAllWords(Signal signal) {
 }
 
 Result<Signal> Choose(Signal signal, std::span<const std::string_view> indices) {
+  if (signal.variable->is_forced)
+    return Fail(kBadInput, "it can be forced, and only tracing then works out its value; verilate with --trace");
   if (signal.variable->kind == Kind::kOther)
     return Fail(kBadInput, "it is a queue, an object, an event or the like; use `tine debug`");
   for (std::size_t i = 0; i < indices.size(); ++i) {
@@ -144,7 +145,7 @@ std::string_view WithoutIndices(std::string_view name) { return {name.begin(), L
 
 bool IsWithin(std::string_view name, std::string_view scope) {
   return scope.empty() ||
-         (name.starts_with(scope) && (name == scope || name[scope.size()] == '.' || name[scope.size()] == '['));
+         (name.starts_with(scope) && (name == scope || std::string_view(".[#").contains(name[scope.size()])));
 }
 
 void AddWords(const Signal& signal, std::size_t added_characters, std::vector<Signal>& words) {
@@ -165,6 +166,10 @@ void AddWords(const Signal& signal, std::size_t added_characters, std::vector<Si
 
 Result<Signal> FindSignal(const RtlModel& model, std::string_view text) {
   const std::string name = WholeName(model, text);
+  if (Result<Signal> whole = FindAmong(model.assembled, Base::kTrace, name); whole || whole.error().kind != kNotFound) {
+    if (whole) whole->is_assembled = true;
+    return whole;
+  }
   Result<Signal> held = FindAmong(model.held, Base::kRoot, name);
   if (held) return held;
   Result<Signal> traced = FindAmong(model.trace.signals, Base::kTrace, name);
@@ -180,7 +185,7 @@ std::string ExplainMissing(const RtlModel& model, std::string_view text) {
   const std::string ending = fmt::format(".{}", WithoutIndices(text));
   std::set<std::string> full_names;
   bool is_scope = false, has_scope = false;
-  for (const auto* variables : {&model.held, &model.trace.signals}) {
+  for (const auto* variables : {&model.held, &model.assembled, &model.trace.signals}) {
     for (const RtlVariable& variable : *variables) {
       const bool is_inside = IsWithin(variable.name, whole);
       is_scope |= is_inside;
@@ -200,6 +205,7 @@ std::string ExplainMissing(const RtlModel& model, std::string_view text) {
                        fmt::join(std::vector(full_names.begin(),
                                              std::ranges::next(full_names.begin(), kSuggestions, full_names.end())),
                                  ", "));
+  if (model.has_unread_trace) return fmt::format("it is not among the model's registers, and {}", kUnreadTrace);
   const bool may_be_gone = has_scope && std::ranges::binary_search(model.declared, last_part);
   return fmt::format("the model has no such signal; the nearest are {}{}", names,
                      may_be_gone
@@ -233,11 +239,19 @@ SignalList ListSignals(const RtlModel& model, std::string_view scope, std::uint6
     }
     if (IsWithin(variable.name, whole)) list.signals.push_back(WordOf(variable, Base::kTrace, variable.name));
   }
+  for (const RtlVariable& variable : model.assembled) {
+    if (traced.insert(variable.name).second && IsWithin(variable.name, whole))
+      list.signals.emplace_back(WordOf(variable, Base::kTrace, variable.name)).is_assembled = true;
+  }
   for (const RtlVariable& variable : model.held) {
     const std::string_view outermost =
         std::string_view(variable.name).substr(0, variable.words.empty() ? SIZE_MAX : variable.words[0].position);
-    if (variable.kind > Kind::kReal || traced.contains(outermost) || !IsWithin(variable.name, whole)) continue;
+    if (traced.contains(outermost.substr(0, outermost.find('#'))) || !IsWithin(variable.name, whole)) continue;
     const Signal signal = WordOf(variable, Base::kRoot, variable.name);
+    if (variable.kind > Kind::kReal) {
+      if (!variable.is_event) list.unwatchable.push_back(signal);
+      continue;
+    }
     double words = 1;
     for (const RtlVariable::Dimension& dimension : variable.words) words *= static_cast<double>(dimension.count);
     if (words <= static_cast<double>(variable.name == whole ? kMostWordsOfScope : most_words)) {

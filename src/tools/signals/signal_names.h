@@ -14,11 +14,14 @@ std::string ExplainMissing(const RtlModel& model, std::string_view text);
 // The RTL's lines that assign to it; or, if there are none, to another name for it.
 std::string AssignmentsTo(const RtlModel& model, const Signal& signal);
 
+inline constexpr std::string_view kUnreadTrace =
+    "the link could not read which signals the model traces; link it again with this release";
 inline constexpr std::uint64_t kMostWordsOfScope = 1 << 20;
 
 struct SignalList {
   std::vector<Signal> signals;  // Single words, in order of scope and name.
   std::vector<Signal> large_memories;
+  std::vector<Signal> unwatchable;  // Strings, queues, objects and the like.
 };
 // All in or below `scope`, which may be empty, or one variable. The words of a memory that has more than `most_words`
 // are among them only if it is `scope` itself, and within kMostWordsOfScope.

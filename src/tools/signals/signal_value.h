@@ -16,7 +16,8 @@ struct Signal {
   std::uint64_t size_bytes = 0;
   std::size_t indices = 0;  // How many of the variable's unpacked dimensions are chosen.
   std::uint32_t first_bit = 0;
-  std::uint32_t bits = 0;  // Of each word.
+  std::uint32_t bits = 0;     // Of each word.
+  bool is_assembled = false;  // It is among the trace's values, but needs no trace function.
 
   bool is_part_of_word() const { return variable != nullptr && bits != variable->bits; }
 };

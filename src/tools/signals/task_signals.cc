@@ -118,6 +118,10 @@ Result<TaskSignals::InRtl> TaskSignals::FindInModels(std::string_view name, cons
   std::erase_if(models, [&](const ChosenModel& each) { return Lacks(each, name); });
   const ChosenModel model = TRY(Choose(models, name, when));
   Result<Signal> signal = FindSignal(*model.model, name);
+  if (const std::string why = model.model->unconfirmed.value_or(""); !signal && !why.empty() && name.contains('[')) {
+    return Fail(kBadInput, "{}: {}; the program has no bounds, since at its link {}", name, signal.error().message,
+                Printable(why));
+  }
   if (!signal) return Fail(kBadInput, "{}: {}", name, signal.error().message);
   return InRtl{model, *std::move(signal)};
 }
@@ -135,8 +139,8 @@ Result<TaskSignals::Value> TaskSignals::Peek(std::string_view place, const When&
                         : TRY(FormatValue(found, task.memory));
     return {};
   };
-  const Watched watched =
-      rtl ? Watched{rtl->model.model, rtl->model.index, rtl->signal.base == Signal::Base::kTrace} : Watched();
+  Watched watched = rtl ? Watched{rtl->model.model, rtl->model.index} : Watched();
+  if (rtl) watched.Prepare(rtl->signal);
   value.moment = TRY(timeline_.Visit(when, watched, look));
   return value;
 }

@@ -13,6 +13,7 @@ class TaskSignals {
  public:
   explicit TaskSignals(TaskTimeline& timeline);
 
+  std::vector<ChosenModel> Models() const;
   // Of the program's models that have something in `scope`, the one that the task has evaluated by then.
   Result<ChosenModel> ModelWith(std::string_view scope, const When& when);
 
@@ -42,7 +43,6 @@ class TaskSignals {
   // Nothing, if it is to be taken as C++.
   Result<std::optional<InRtl>> FindInRtl(std::string_view place, const When& when);
   Result<ChosenModel> Choose(const std::vector<ChosenModel>& models, std::string_view name, const When& when);
-  std::vector<ChosenModel> Models() const;
 
   TaskTimeline& timeline_;
   const Result<RtlDesign> design_;

@@ -151,8 +151,8 @@ void WaveFile::DeclareAll(std::span<const Signal> signals) {
 
     const RtlVariable& variable = *signal.variable;
     const bool is_real = variable.kind == RtlVariable::Kind::kReal;
-    if (!is_real && variable.bits > 1)
-      name += fmt::format(" [{}:{}]", std::int64_t{variable.lowest_bit} + variable.bits - 1, variable.lowest_bit);
+    if (!is_real && variable.range && variable.range != RtlVariable::Bounds())
+      name += fmt::format(" [{}:{}]", variable.range->left, variable.range->right);
     const auto [coded, is_new] =
         codes.emplace(std::tuple(signal.base, signal.offset, variable.bits, variable.kind), codes.size() + 1);
     Declare(name, variable, coded->second, is_new);

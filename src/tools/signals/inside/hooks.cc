@@ -88,6 +88,15 @@ void Trace(abi::Address root) {
   has_altered |= SumOfAllocator() != allocator;
 }
 
+void Assemble(abi::Address root) {
+  for (const Piece& piece : shared.pieces) {
+    const Word mask = (MaskOf(piece.bits) & (piece.mask_offset == kNever ? kNever : At(root + piece.mask_offset)))
+                      << piece.to_bit % 8;
+    Word& to = At(shared.trace_values + piece.to_bit / 8);
+    to = (to & ~mask) | (At(root + piece.offset) << piece.to_bit % 8 & mask);
+  }
+}
+
 // Each gives a bit for each of up to 64 words, which is set if they differ there.
 Word Differences(const Word* one, const Word* other, Word count) {
   Word bits = 0;
@@ -147,6 +156,7 @@ void Sample(Word evaluation) {
     root = At(At(shared.model_pointer) + shared.root_pointer_offset);
   }
   if (shared.trace_functions.count != 0) Trace(root);
+  Assemble(root);
   if (shared.condition.count != 0) {
     const bool holds =
         evaluation >= shared.orders.sample_from_evaluation && Holds(shared.condition, root, shared.trace_values);

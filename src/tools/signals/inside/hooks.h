@@ -27,6 +27,14 @@ struct Span {
   std::uint64_t words;
 };
 
+// As an RtlPiece, of at most 56 bits.
+struct Piece {
+  std::uint64_t offset;
+  std::uint64_t mask_offset;  // Or kNever.
+  std::uint64_t bits;
+  std::uint64_t to_bit;
+};
+
 // In the log, each is followed by its changes: a word's number, and then its value.
 struct Record {
   std::uint64_t evaluation;
@@ -94,6 +102,7 @@ struct Shared {
   List<abi::Address> change_functions;
   List<std::int64_t> activity_flag_offsets;
   List<std::uint64_t> event_flag_offsets;
+  List<Piece> pieces;
   abi::Address saved_event_flags = 0;
   std::uint64_t base_code_offset = 0;
   abi::Address trace_buffer = 0;

@@ -1,0 +1,17 @@
+# Bounds come from Verilator
+
+**The problem.** [rtl-names.md](rtl-names.md) read bounds from the RTL's text, and took one end of a range to settle the other. A tester got false values with a macro, a negative bound and a type parameter ([W122](bugs/W122-signals-showed-false-values.md)).
+
+| Option | Verdict |
+|---|---|
+| More patterns | No: only elaboration knows a parameter's value, or which of two types of one name is meant |
+| Trust only ranges that are two plain numbers | No: it refuses `[WIDTH-1:0]`, and can still find the wrong declaration |
+| The trace's declarations | A plain build has none, and they flatten packed arrays. They give a traced signal's range in a waveform |
+| **Run Verilator again at the link, for its XML or JSON** | Chosen. It took under 0.1 s for a design of 30 signals. Large ones were not measured |
+
+Verilator records its arguments without their quoting, and not its folder. The folder is the first from which every source has its recorded size and date. The model's makefile says which words belonged to `-CFLAGS`, and a word of `-MAKEFLAGS` that Verilator rejects is dropped.
+A bound is used only if its count is the one in the program. If anything fails the link warns, and indices are refused.
+
+**Forced and split variables** have no one member. We first meant to read `__VforceRd`, but Verilator 5.006 inlines that as it does any wire. So the probe copies pieces, under a mask, into the values that tracing uses. Verilator 5.052 keeps a list of forces on the heap, which only its trace functions read.
+
+**A wrong guess:** that Verilator's own waveform is the truth. The generated designs showed that `--trace-structs`, in 5.006 and 5.052, names the lowest bits of a packed `[0:2][3:0]` as `[0]`. The link reverses those indices. If a later Verilator mends that, the same test will fail under it.

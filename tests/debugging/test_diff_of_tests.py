@@ -1,0 +1,130 @@
+"""`diff` exits with 0 only over what it has compared."""
+
+import json
+
+import pytest
+
+from harness.looking import SavedTest
+from harness.processes import wait_until
+from harness.verilated import verilate_text
+
+HIDDEN = """
+module tb;
+  typedef enum logic [1:0] {IDLE, BUSY} state_t;
+  state_t state = IDLE;
+  logic clk = 0;
+  logic [7:0] count = 0, large_one [5000], huge [1100000];
+  wire [7:0] next = count + `STEP;
+  string phase = "run";
+`ifdef MORE
+  int sparse [int];
+  initial #22 begin sparse[1] = $test$plusargs("sparse"); $display(sparse[1]); end
+  logic [15:0] added = 0;
+  always @(posedge clk) added <= added + 1;
+`endif
+  always #5 clk = ~clk;
+  always @(posedge clk) begin state <= state == IDLE ? BUSY : IDLE; count <= count + 8'(state); end
+  initial begin
+    #22 large_one[4500] = $test$plusargs("large");
+    huge[7] = $test$plusargs("huge");
+    if ($test$plusargs("string")) phase = "other";
+    #10 large_one[4500] = 0;
+    #10 $display(count, large_one[count], huge[count], phase);
+    $finish;
+  end
+endmodule
+"""
+
+
+def hidden(tine, argument, *flags):
+    return SavedTest(tine, verilate_text({"tb.sv": HIDDEN}, "--trace-fst", *(flags or ["-DSTEP=1"])), argument)
+
+
+def diff(one, other, *flags):
+    outcome = one("diff", other.run, "--json", *flags)
+    return outcome.code, json.loads(outcome.stdout)
+
+
+def test_large_memories_strings_and_the_wires_beside_an_enum_are_compared(tine):
+    good = hidden(tine, "+good")
+    assert diff(good, hidden(tine, "+same")) == (0, {"time": None, "signals": []})
+    assert diff(good, hidden(tine, "+large")) == (1, {"time": 22, "signals": ["tb.large_one[4500]"]})
+    assert diff(good, hidden(tine, "+huge")) == (1, {"time": 22, "signals": ["tb.huge"]})
+    assert diff(good, hidden(tine, "+string")) == (2, {"time": None, "signals": [], "uncompared": ["tb.phase"]})
+    assert diff(good, hidden(tine, "+good", "-DSTEP=2")) == (1, {"time": 0, "signals": ["tb.next"]})
+    assert "ended earlier, at time 42" in good.refusal("diff", good.run, "--from", 43)
+
+
+def test_what_cannot_be_compared_is_named(tine):
+    more = hidden(tine, "+good", "-DSTEP=1", "-DMORE")
+    assert diff(hidden(tine, "+good"), more) == (2, {"time": None, "signals": [], "uncompared": ["tb.added", "tb.sparse"]})
+    other = hidden(tine, "+sparse", "-DSTEP=1", "-DMORE")
+    assert diff(more, other) == (2, {"time": None, "signals": [], "uncompared": ["tb.sparse"]})
+    assert diff(more, other, "--scope", "tb.count")[0] == 0
+    assert diff(more, more)[0] == 0
+
+
+CORE = """
+module block(input logic clk, output logic [7:0] q); /*verilator hier_block*/
+  always @(posedge clk) q <= q + 1;
+endmodule
+module tb(input logic clk, output logic [7:0] q);
+  logic [11:4] sum = 0;
+  block unit(.clk, .q);
+  always @(posedge clk) sum <= sum + ($test$plusargs("fault") ? 2 : 1);
+  final $display(sum);
+endmodule
+"""
+CORES = """
+#include <vector>
+#include "Vtb.h"
+int main(int argc, char** argv) {
+  VerilatedContext context;
+  context.commandArgs(argc, argv);
+  std::vector<Vtb*> cores;
+  for (int i = 0; i < std::atoi(argv[1]); ++i) cores.push_back(new Vtb(&context, std::to_string(i).c_str()));
+  const bool by_turns = argv[2][0] == 't';
+  for (int i = 0; i < 300; ++i, context.timeInc(1)) {
+    Vtb* core = cores[by_turns ? i % cores.size() : i * cores.size() / 300];
+    core->clk = i & 1;
+    core->eval();
+  }
+}
+"""
+
+
+@pytest.mark.parametrize("count", [3, 100])
+def test_any_number_of_objects_that_take_turns_are_refused(tine, count):
+    program = verilate_text({"tb.sv": CORE, "main.cpp": CORES})
+    test = SavedTest(tine, program, str(count), "turns")
+    assert "by turns" in test.refusal("diff", test.run) and "by turns" in test.refusal("peek", "--end", "tb.sum")
+    assert SavedTest(tine, program, "3", "in a row").peek(None, "tb.sum") == 50
+
+
+def test_a_hierarchical_build_has_its_top_models_signals(tine):
+    program = verilate_text({"tb.sv": CORE, "main.cpp": CORES}, "--hierarchical", "--trace")
+    good, bad = SavedTest(tine, program, "1", "alone"), SavedTest(tine, program, "1", "+fault")
+    assert good.peek(None, "tb.sum[11:5]") == 75
+    assert diff(good, bad, "--scope", "tb") == (1, {"time": 1, "signals": ["tb.sum"]})
+
+
+HANGS = """
+#include <tine/tine.h>
+#include <fstream>
+int main(int, char** argv) {
+  tine::fork([&] { std::ofstream("/out/log") << argv[1]; }).join();
+  for (volatile long i = 0;; i = i + 1);
+}
+"""
+
+
+def test_aborted_runs_are_never_called_the_same(tine, compile_program):
+    def aborted(word):
+        run = tine.check("submit", "--seed", 1, compile_program(HANGS), "--", word).strip()
+        wait_until(lambda: tine("steps", run).stdout.count("0.0"), "the child has been joined")
+        tine.check("cancel", run)
+        tine("wait", run)
+        return run
+
+    one, same, other = map(aborted, "aab")
+    assert [tine("diff", one, run).code for run in (same, other)] == [2, 1]
