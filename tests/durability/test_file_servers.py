@@ -6,6 +6,10 @@ import time
 
 import pytest
 
+from debugging.test_kept_checkpoints import rounds_in
+from harness.build import REPO
+from harness.command import Tine
+from harness.debugger import gdb
 from harness.examples import EXAMPLES
 from harness.file_server import serve, served_cluster
 from harness.listed import verdicts, write_list
@@ -19,7 +23,6 @@ def cluster(tmp_path):
         yield served
 
 
-@pytest.mark.xfail(reason="L116: a large test is saved through a file that needs O_TMPFILE", strict=True, raises=AssertionError)
 def test_a_large_test_that_has_ended_outlasts_a_restart(cluster, compile_program, tmp_path):
     program = compile_program(NOISE)
     cluster.up(3, "--slots", 1, "--memory", "1G")
@@ -29,7 +32,7 @@ def test_a_large_test_that_has_ended_outlasts_a_restart(cluster, compile_program
     wait_until(lambda: verdicts(cluster, run).get("large") == "passed", "the large test has ended", timeout_s=30)
     time.sleep(8)  # It should be saved within about two seconds.
     if verdicts(cluster, run)["hung"] != "running":
-        pytest.xfail("L116: the run's time was up before the crash")
+        pytest.skip("the run's time was up before the crash")
     cluster.down()
     time.sleep(max(0, time_is_up - time.monotonic()))  # So it is not run again, as if it took an hour.
     cluster.check("cluster", "up")
@@ -70,7 +73,6 @@ def test_a_purge_frees_what_the_last_night_does_not_share(cluster, compile_progr
     wait_until(lambda: mebibytes_in_packs() < 2 * 3 * 32, "the nodes keep under twice what is left", timeout_s=30)
 
 
-@pytest.mark.xfail(reason="B108: the trail is copied through a file that needs O_TMPFILE", strict=True, raises=AssertionError)
 def test_an_export_into_a_pipe_has_the_trail(tine, compile_program, tmp_path):
     tests = write_list(tmp_path, {f"t{seed}": ["1", str(seed)] for seed in range(4)})
     run = tine.run("--trail", "64M", "--tests", tests, compile_program(NOISE)).result["run"]
@@ -79,3 +81,10 @@ def test_an_export_into_a_pipe_has_the_trail(tine, compile_program, tmp_path):
         env = tine.env | {"TMPDIR": str(tmp_path / "scratch")}
         piped_bytes = len(subprocess.run([executable, "export", run, "/dev/stdout"], env=env, capture_output=True, check=True).stdout)
     assert piped_bytes == (tmp_path / "export").stat().st_size
+
+
+def test_a_failed_task_keeps_its_checkpoints(tine, compile_program, tmp_path):
+    job = compile_program(REPO / "tests/debug/long_test.cc"), "--", rounds_in(tine, 4), "abort"
+    with serve(tmp_path / "served") as executable, Tine(tmp_path / "served", executable) as served:
+        run = served.run("--no-backtrace", *job).result["run"]
+        assert "checkpoint after" in gdb(served, run, "0", "monitor checkpoints")

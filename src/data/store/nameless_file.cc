@@ -12,6 +12,16 @@ Result<Fd> CreateUncachedFile(const std::filesystem::path& folder, int mode) {
   return file;
 }
 
+Result<Fd> CreateScratchFile(const std::filesystem::path& folder) {
+  Result<Fd> nameless = Fd::Open(folder, O_TMPFILE | O_RDWR, 0600);
+  if (nameless || folder.empty()) return nameless;
+  std::string name = folder / ".tine-XXXXXX";  // NFS lacks O_TMPFILE.
+  Fd file(mkostemp(name.data(), O_CLOEXEC));
+  if (!file) return FailWithErrno("cannot make a temporary file in " + folder.native());
+  unlink(name.c_str());
+  return file;
+}
+
 bool HasAmpleRoom(const Fd& file, std::uint64_t size_bytes) {
   constexpr std::uint64_t kMarginBytes = 256 << 20;
   struct statvfs disk{};

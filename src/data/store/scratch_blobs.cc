@@ -1,6 +1,6 @@
 #include "data/store/scratch_blobs.h"
 
-#include <fcntl.h>
+#include "data/store/nameless_file.h"
 
 namespace tine {
 
@@ -9,7 +9,7 @@ Result<Hash> ScratchBlobs::Put(ByteView bytes) {
     memory_bytes_left_ -= bytes.size();
     return in_memory_.Put(bytes);
   }
-  if (!file_) file_ = TRY(Fd::Open(folder_, O_TMPFILE | O_RDWR, 0600));
+  if (!file_) file_ = TRY(CreateScratchFile(folder_));
   TRY(file_.WriteAt(end_, bytes));
   const Hash hash = HashBytes(bytes);
   extents_[hash] = {std::exchange(end_, end_ + bytes.size()), bytes.size()};

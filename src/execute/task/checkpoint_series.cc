@@ -8,6 +8,7 @@
 
 #include "base/fd.h"
 #include "data/store/file.h"
+#include "data/store/nameless_file.h"
 #include "execute/task/checkpoint_thinning.h"
 
 namespace tine {
@@ -188,7 +189,7 @@ bool CheckpointSeries::is_closed() const {
 std::shared_ptr<CheckpointSeries::File> CheckpointSeries::OpenFile() {
   const MutexLock lock(mutex_);
   if (!file_ && !is_closed_) {
-    Result<Fd> fd = Fd::Open(folder_, O_TMPFILE | O_RDWR, 0600);
+    Result<Fd> fd = CreateScratchFile(folder_);
     if (fd) file_ = std::make_shared<File>(*std::move(fd));
     is_closed_ = !file_;
   }

@@ -11,6 +11,7 @@
 #include "base/level.h"
 #include "base/quoted.h"
 #include "base/relative_name.h"
+#include "data/store/nameless_file.h"
 #include "data/store/scratch_blobs.h"
 #include "runs/run/outputs.h"
 #include "runs/run/run_id.h"
@@ -66,7 +67,7 @@ class TrailCopy : public BlobSource {
 
   Result<Blob> Fetch(const Ref& ref) {
     std::error_code no_folder;
-    if (!file_) file_ = TRY(Fd::Open(std::filesystem::temp_directory_path(no_folder), O_TMPFILE | O_RDWR, 0600));
+    if (!file_) file_ = TRY(CreateScratchFile(std::filesystem::temp_directory_path(no_folder)));
     Blob blob = TRY(source_.Get(ref));
     TRY(file_.WriteAt(end_, blob.bytes()));
     extents_[ref.hash] = {end_, blob.bytes().size()};
