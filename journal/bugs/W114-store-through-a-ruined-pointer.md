@@ -14,4 +14,4 @@
 
 **Test:** `tests/isolation/test_wild_addresses.py::test_a_pointer_that_six_letters_have_replaced_fails_its_test`. Its case `joined` is expected to fail.
 
-**Cost:** One more call as each test, and each child under `only(...)`, begins; not measured.
+**Cost:** One more call as each test, and each child under `only(...)`, begins. 200,000 empty such children on one slot took 13.2 to 13.7 s of processor time, in place of 7.9 to 9.1 s with 0.5.0: 25 µs more for each. That is three runs of each, on a busy host.

@@ -1,6 +1,6 @@
 # W118: SystemC's `Fatal:` is not taken for an error
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of real benches
 
@@ -11,6 +11,8 @@
 
 **Cause:** (from reading the code) `SimulatorErrorIn` knows SystemC's `Error:` but not its `Fatal:`, and so does rule 16 of the contract. `ExplainFailure` then takes the last line of stderr.
 
-**Test:** `tests/semantics/test_systemc_reports.py`, which is expected to fail. It shows the first.
+**Fix:** For programs of rules 14, a line of a test's text or logs that begins with `Fatal:` is a simulator's error. So it fails the test, and is in its reason.
 
-**Known issue:** A SystemC test that prints `Fatal:` and exits with 0 passes, and all failures by `sc_assert` are reported as one error. Keep `SC_ABORT` among the actions of `SC_FATAL`.
+**Test:** `tests/semantics/test_systemc_reports.py`, and the case `systemc-assert` of `test_verdicts_of_tests.py`. Both print SystemC's lines without its library.
+
+**Cost:** A bench that begins a line with `Fatal:` on purpose now fails.

@@ -46,6 +46,8 @@ CASES = {
     "log-by-seed": ({"args": ["write={seed}.log,%Error: x"], "logs": ["{seed}.log"]}, "%Error: x\n"),
     "mid-line": ({"args": ["say=boot [45 nsec] %Error: t.v:1: no"]}, "%Error: t.v:1: no\nat stdout.log:2"),
     "after-return": ({"args": ["say=50%\r%Fatal: no"]}, "%Fatal: no\n"),
+    "systemc-fatal": ({"args": ["say=Fatal: board: mismatch"]}, "Fatal: board: mismatch\n"),
+    "systemc-assert": ({"args": ["say=Fatal: (F4) assertion failed", "exit=1"]}, "exit with status 1, for Fatal: (F4) assertion failed\n"),
     "indented": ({"args": ["say=  UVM_ERROR bad"]}, "UVM_ERROR bad\n"),
     "uvm-mid-line": ({"args": ["say=booting UVM_FATAL a.sv(3) @ 5: bad"]}, "UVM_FATAL a.sv(3) @ 5: bad\n"),
     "uvm-verbosity": ({"args": ["say=UVM_ERROR(UVM_NONE) @ 5: bad"]}, "UVM_ERROR(UVM_NONE) @ 5: bad\n"),

@@ -24,6 +24,7 @@ std::string_view SimulatorErrorIn(std::string_view line) {
 }
 
 std::string_view SimulatorErrorWithin(std::string_view line) {
+  if (line.starts_with("Fatal:")) return line;  // SystemC's, which does begin a line.
   if (!line.contains('%') && !line.contains("UVM_E") && !line.contains("UVM_F")) return {};
   // After other words, it must have the form of a message. UVM's summary speaks of "demoted UVM_ERROR reports".
   static const LazyRE2 kIndented = {.pattern_ = R"(^(?:\s|\[[^\]]*\])*(%Error|%Fatal|UVM_(?:ERROR|FATAL) +[^ :=]))",
