@@ -45,7 +45,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [L112](L112-a-failing-test-loses-its-logs.md) | A failing test lost its logs | fixed |
 | [L113](L113-what-children-write-is-lost-or-misplaced.md) | What children wrote was lost or misplaced | fixed |
 | [L115](L115-recover-deletes-saved-tests.md) | `cluster recover` throws away the saved tests of the jobs that it aborts | open |
-| [L116](L116-large-tests-are-never-saved-without-tmpfile.md) | Without O_TMPFILE a large test is not saved as it ends, and no checkpoints are kept | open |
+| [L116](L116-large-tests-are-never-saved-without-tmpfile.md) | Without O_TMPFILE a large test is not saved as it ends, and no checkpoints are kept | fixed |
 | [W1](W1-reaped-sandbox-loses-writes.md) | A sandbox that was killed for memory lost its task's writes | fixed |
 | [W2](W2-scan-overwrites-constants.md) | The scan overwrote constants among the code | fixed |
 | [W3](W3-rdtsc-after-data.md) | `rdtsc` after a few bytes of data ran natively | fixed |
@@ -81,8 +81,12 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [W114](W114-store-through-a-ruined-pointer.md) | A store through a ruined pointer passed | open |
 | [W115](W115-a-direct-start-misreads-its-folder.md) | A direct start reads a mix of two files, or takes what it cannot read for absent | fixed |
 | [W116](W116-boot-timed-out-before-shown-text.md) | A second attempt at a boot timed out before text that had been shown | fixed |
-| [W118](W118-systemc-fatal-is-no-error.md) | SystemC's `Fatal:` is not taken for an error | open |
+| [W117](W117-a-stale-list-of-tools.md) | A short cut made sound tests fail, for a tool that was listed | fixed |
+| [W118](W118-systemc-fatal-is-no-error.md) | SystemC's `Fatal:` is not taken for an error | fixed |
+| [W120](W120-earlier-results-pass-for-new-ones.md) | Last night's JUnit file, coverage and logs pass for tonight's | open |
 | [W121](W121-looking-changed-later-answers.md) | Looking at a run changed the answers about it | open |
+| [W122](W122-signals-showed-false-values.md) | A signal showed a false value | fixed |
+| [W123](W123-diff-called-different-runs-the-same.md) | `diff` exited with 0 for runs that differ | fixed |
 | [W126](W126-morning-report-misjudges-errors.md) | The morning report hides a new error, calls an old one new, and miscounts | open |
 | [W127](W127-a-running-jobs-failures-are-hidden.md) | A running job's failures are hidden, by `ls --failed` and by the page | open |
 | [S1](S1-forged-excerpt.md) | Any user chose what gdb showed for another's run | fixed |
@@ -99,6 +103,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [S12](S12-long-names-end-ls.md) | Long names ended `ls` for everybody | fixed |
 | [S13](S13-strangers-fill-the-ports.md) | Silent connections shut everybody out, or swelled etcd | fixed |
 | [S14](S14-memory-beyond-the-budget.md) | A program took memory far beyond its node's budget | fixed |
+| [S101](S101-older-runs-are-open-to-all.md) | After an upgrade, every user could read every older run | fixed |
 | [S102](S102-backup-open-to-all.md) | A backup into a folder that exists is open to every account | fixed |
 | [S103](S103-a-run-stays-with-the-wrong-owner.md) | A run stays with the wrong owner, after a restore or when etcd goes back | open |
 | [S104](S104-a-direct-start-opens-private-files.md) | A direct start makes a private file readable by all | fixed |
@@ -139,10 +144,12 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H106](H106-unjoined-children-starve-a-join.md) | Children that are never joined starve the one that is | open |
 | [H108](H108-one-dead-host-after-a-power-cut.md) | After a power cut, one host that stays down stops the cluster, or its jobs | open |
 | [H109](H109-little-room.md) | With little room, a repair fills every disk, a purge frees nothing, and one wrong bit ends a node | fixed |
+| [H110](H110-each-slot-copies-the-list.md) | Long lists and many files abort a job, or take a node past its memory | open |
 | [H111](H111-listings-queue-without-a-quorum.md) | Without a quorum, commands queue for minutes | open |
 | [H112](H112-jobs-are-aborted-in-a-burst.md) | Jobs that fit alone are aborted in a burst | open |
 | [H113](H113-space-is-never-freed-without-holes.md) | Where holes cannot be punched, space is not freed | open |
 | [H114](H114-split-aborts-attended-jobs.md) | A split of over about 35 s aborts every job that still reads stdin | open |
+| [H115](H115-a-full-worker-aborts-the-night.md) | One worker's full disk aborted a night of long tests | fixed |
 | [H116](H116-one-dead-host-locks-a-slurm-folder.md) | With `tine-slurm --data-dir`, one dead host puts every run out of reach | open |
 | [H117](H117-hung-host-locks-a-slurm-folder.md) | A hung host that Slurm has given up keeps later allocations from the folder | open |
 | [H118](H118-host-lost-before-the-start-ends-the-night.md) | Despite `--no-kill`, a host that is lost before `tine-slurm` starts costs the night | open |
@@ -165,7 +172,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [B105](B105-heap-bytes-and-order-of-text.md) | `heap_bytes` miscounts, and a cluster reorders stdout and stderr | open |
 | [B106](B106-the-page-offers-commands-that-fail.md) | The page offers commands that fail, and misses things | open |
 | [B107](B107-stated-limits-do-not-hold.md) | What is within the stated limits fails, and what is past them crashes the command | open |
-| [B108](B108-export-needs-tmpfile.md) | With TMPDIR on a file server, some runs cannot be exported whole | open |
+| [B108](B108-export-needs-tmpfile.md) | With TMPDIR on a file server, some runs cannot be exported whole | fixed |
 | [B109](B109-late-nodes-checkpoints-are-ignored.md) | After a planned stop, long tests start over unless the hosts come back together | open |
 | [B110](B110-full-node-drops-a-checkpoint.md) | A drained test loses its work if the node that takes it has a full disk | open |
 | [B111](B111-guarded-stacks-take-quadratic-time.md) | SystemC's threads cost quadratic time, which `timeout` does not count | open |
@@ -470,3 +477,4 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [A7](A7-damaged-backup-stays-damaged.md) | A damaged backup stays damaged, and each night's export succeeds | fixed |
 | [A16](A16-seed-drawn-before-the-branch.md) | Seeds shared what the boot had drawn, if they also drew later | fixed |
 | [A17](A17-error-in-mid-line.md) | An error in the middle of a line, or in a very long one, passed | fixed |
+| [A27](A27-a-live-file-goes-back.md) | A live file was read with bytes that it no longer had | fixed |
