@@ -718,3 +718,8 @@ and ran again from the start once its maker and the next lead were lost too. By 
 | `test_lines_and_calls_are_undone` | Nothing, but "exited normally" had become "exited" | Restored |
 | `test_a_cluster_that_is_stopped_all_at_once...` | That a task commits its log within 2 s | **Unchanged, since the product assumes it too:** [NRK1](bugs/NRK1-idle-nodes-leave-before-others-have-saved.md) |
 | `test_text_that_was_shown_stands...` | That the lead is killed within 4 s | Unchanged. Otherwise it passes, and shows nothing |
+
+## Release 0.6.0
+
+- `test_gdb_starts_a_test_at_main_and_stops_where_it_ended` failed in 3 of 8 runs of 1f509984. Its task is stopped after about 4,096 bytes of text. If the buffer filled within the last line, gdb's backtrace
+  came between that line's halves, as it would natively. The test now looks for the whole line in a second session, in which gdb says nothing.

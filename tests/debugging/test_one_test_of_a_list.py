@@ -47,7 +47,9 @@ def test_gdb_starts_a_test_at_main_and_stops_where_it_ended(tine, run):
     last_line = tine.check("logs", run, "--task", "hangs").splitlines()[-1]
     text = gdb(tine, run, "hangs", "continue", "backtrace", "continue")
     assert_in_order(text, "SIGXCPU", "CountForEver")
-    assert last_line in text
+    # Without gdb's own words, which would part that line if the task's buffer filled within it.
+    quietly = ["set logging file /dev/null", "set logging redirect on", "set logging enabled on", "set suppress-cli-notifications on"]
+    assert last_line in gdb(tine, run, "hangs", *quietly, "continue", "backtrace", "continue")
     assert "ObeyInChildren" in gdb(tine, run, "0.1.0", "backtrace")
 
 
