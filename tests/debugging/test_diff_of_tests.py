@@ -103,28 +103,31 @@ def test_any_number_of_objects_that_take_turns_are_refused(tine, count):
 
 def test_a_hierarchical_build_has_its_top_models_signals(tine):
     program = verilate_text({"tb.sv": CORE, "main.cpp": CORES}, "--hierarchical", "--trace")
-    good, bad = SavedTest(tine, program, "1", "alone"), SavedTest(tine, program, "1", "+fault")
+    good, bad = SavedTest(tine, program, "1", "alone"), SavedTest(tine, program, "1", "+fault", "+moves_the_heap=" + "x" * 600)
     assert good.peek(None, "tb.sum[11:5]") == 75
     assert diff(good, bad, "--scope", "tb") == (1, {"time": 1, "signals": ["tb.sum"]})
 
 
 HANGS = """
 #include <tine/tine.h>
-#include <fstream>
-int main(int, char** argv) {
-  tine::fork([&] { std::ofstream("/out/log") << argv[1]; }).join();
+#include <fcntl.h>
+#include <unistd.h>
+int main() {
+  tine::fork([] { char byte; write(creat("/out/log", 0644), &byte, read(open("/in/word", O_RDONLY), &byte, 1)); }).join();
   for (volatile long i = 0;; i = i + 1);
 }
 """
 
 
-def test_aborted_runs_are_never_called_the_same(tine, compile_program):
-    def aborted(word):
-        run = tine.check("submit", "--seed", 1, compile_program(HANGS), "--", word).strip()
+def test_aborted_runs_of_two_jobs_are_never_called_the_same(tine, compile_program):
+    def aborted(word, seed):
+        (file := tine.new_folder() / "word").write_text(word)
+        run = tine.check("submit", "--seed", seed, "--input", f"word={file}", compile_program(HANGS)).strip()
         wait_until(lambda: tine("steps", run).stdout.count("0.0"), "the child has been joined")
         tine.check("cancel", run)
         tine("wait", run)
         return run
 
-    one, same, other = map(aborted, "aab")
-    assert [tine("diff", one, run).code for run in (same, other)] == [2, 1]
+    one = aborted("a", 1)
+    outcomes = [tine("diff", one, aborted(*job)) for job in [("a", 1), ("a", 2), ("b", 1)]]
+    assert [outcome.code for outcome in outcomes] == [0, 2, 1] and "files differ" in outcomes[2].stdout, outcomes

@@ -83,7 +83,8 @@ def test_diff_compares_the_text_of_aborted_runs(tine, compile_program):
         return run
 
     run = cancelled_after_printing("one")
-    assert tine("diff", run, cancelled_after_printing("one")).code == 0
+    outcome = tine("diff", run, cancelled_after_printing("one"))  # Its seed is another, and its child never ended.
+    assert outcome.code == 2 and "what they kept does not differ" in outcome.stderr, outcome
     outcome = tine("diff", run, cancelled_after_printing("two"))
     assert outcome.code == 1 and "text or files differ" in outcome.stdout, outcome
 
@@ -137,6 +138,7 @@ int main() {
         (("reason", "another"), (), "the outcome of task 0 differs"),
         (("text", 1), ("--task", "0.0"), "in the text that was printed"),
         (("file", "log"), ("--task", "0.0"), "in the file"),
+        pytest.param(("lose", "text"), ("--task", "0.0"), "in the text", marks=pytest.mark.xfail(strict=True, reason="A24")),
     ],
 )
 def test_a_replay_compares_what_no_digest_covers(tine, compile_program, what, flags, message):

@@ -53,6 +53,9 @@ std::vector<Field> FieldsOf(Dwarf_Die record, std::uint64_t offset = 0) {
   return fields;
 }
 
+// Verilator wraps a hierarchical block in RTL of its own, which keeps a pointer to it.
+bool IsOfWrapper(std::string_view name) { return name.ends_with("__V"); }
+
 // Only those that fit the sizes which the program has.
 void SetBounds(RtlVariable& variable, Elaboration::Shape shape) {
   using Bounds = RtlVariable::Bounds;
@@ -93,8 +96,13 @@ class ModelDescriber {
     std::set<fs::path> other_folders;
     for (const Dwarf_Die& other : units_) other_folders.insert(FolderOf(other, NameOf(other)));
     if (const char* shells = std::getenv("PWD")) other_folders.insert(shells);  // `make -C` leaves it as it was.
+    // A compiler's cache may have brought the objects from another folder than the one whose makefile is linking them.
+    std::error_code error;
+    const bool is_made_here =
+        fs::exists(model_.name + "__ALL.a", error) && fs::exists(model_.name + "__verFiles.dat", error);
     Result<VerilatedFolder> read =
-        ReadVerilatedFolder(FolderOf(unit, dwarf_decl_file(&*symbols)), model_.name, other_folders);
+        ReadVerilatedFolder(is_made_here ? fs::current_path(error) : FolderOf(unit, dwarf_decl_file(&*symbols)),
+                            model_.name, other_folders);
     if (!read) {
       return Fail(ErrorKind::kNotFound,
                   "Verilator's output was gone when the program was linked ({}); keep it until then",
@@ -185,7 +193,8 @@ class ModelDescriber {
       if (field.name == "__Vm_traceActivity") AddActivityFlags(field, field.offset);
       const std::optional<std::string> name = RtlNameOf(field.name);
       const Type type = *Type::Of(field.entry);
-      if (!name || type.kind() == Type::Kind::kPointer || type.name().starts_with("sc_")) continue;
+      if (!name || IsOfWrapper(*name) || type.kind() == Type::Kind::kPointer || type.name().starts_with("sc_"))
+        continue;
       const bool is_port = !path && !name->contains('.');
       if (!is_port && !IsUsed(instance, field, is_interface)) continue;
       RtlVariable variable = {.name = WholeName(path, *name), .offset = field.offset};
@@ -331,7 +340,7 @@ class ModelDescriber {
     for (RtlVariable& signal : declared.Signals()) {
       signal.name = WithRtlIndices(InTop(signal.name));
       trace.values_bytes = std::max(trace.values_bytes, signal.offset + BytesForBits(std::max(signal.bits, 32U)));
-      if (signal.name.ends_with("__V")) continue;  // Verilator's own, such as the pointer to a hierarchical block.
+      if (IsOfWrapper(signal.name)) continue;
       if (signal.kind != Kind::kOther && signal.Valid() && names_.insert(signal.name).second)
         trace.signals.push_back(WithRtl(std::move(signal)));
     }

@@ -11,6 +11,12 @@ std::span<const T> Named(const VerilogOutline::ByName<T>& all, std::string_view 
   return found == all.end() ? std::span<const T>() : found->second;
 }
 
+const VerilogOutline::Port* PortOf(const VerilogOutline::Ports& ports, const VerilogOutline::Connection& connection) {
+  if (connection.port.empty()) return connection.position < ports.size() ? &ports[connection.position] : nullptr;
+  const auto found = std::ranges::find(ports, connection.port, &VerilogOutline::Port::name);
+  return found == ports.end() ? nullptr : &*found;
+}
+
 }  // namespace
 
 std::vector<const VerilogOutline::Module*> VerilogOutline::Enter(const std::vector<const Module*>& modules,
@@ -19,7 +25,14 @@ std::vector<const VerilogOutline::Module*> VerilogOutline::Enter(const std::vect
   const auto add = [&](const Module* module) {
     if (std::ranges::count(inner, module) == 0) inner.push_back(module);
   };
-  for (const Module* module : modules) {
+  std::vector<const Module*> with_files = modules;
+  for (std::size_t i = 0; i < with_files.size(); ++i) {
+    for (const std::string& file : with_files[i]->included) {
+      if (HasModule(file) && std::ranges::count(with_files, &modules_.at(file)) == 0)
+        with_files.push_back(&modules_.at(file));
+    }
+  }
+  for (const Module* module : with_files) {
     for (const std::string& type : Named(module->instances, name)) {
       if (HasModule(type)) add(&modules_.at(type));
     }
@@ -32,20 +45,32 @@ VerilogOutline::Variable VerilogOutline::Find(std::string_view path) const {
   Variable found;
   for (bool is_first = true; path.contains('.'); is_first = false) {
     const std::string_view scope = path.substr(0, path.find_first_of(".["));
-    found.modules =
+    std::vector<const Module*> inner =
         is_first && HasModule(scope) ? std::vector{&modules_.find(scope)->second} : Enter(found.modules, scope);
+    if (inner.empty()) {  // Then the rest can only be a member of a variable.
+      found.name = scope;
+      return found;
+    }
+    found.modules = std::move(inner);
     path.remove_prefix(path.find('.') + 1);
   }
   found.name = path;
-  const auto declares = [&](const Module* module) { return module->declarations.contains(path); };
-  if (found.modules.empty()) {
-    for (const auto& [name, module] : modules_) {
-      if (declares(&module)) found.modules.push_back(&module);
-    }
-  } else if (std::ranges::none_of(found.modules, declares) && HasModule("")) {
-    found.modules.push_back(&modules_.at(""));
-  }
   return found;
+}
+
+bool VerilogOutline::Writes(const Connection& argument) const {
+  // The first and the last that each writes.
+  static const std::map<std::string_view, std::pair<std::size_t, std::size_t>> kSystemTasks = {
+      {"$readmemh", {1, 1}},       {"$readmemb", {1, 1}}, {"$value$plusargs", {1, 1}}, {"$sscanf", {2, SIZE_MAX}},
+      {"$fscanf", {2, SIZE_MAX}},  {"$fgets", {0, 0}},    {"$fread", {0, 0}},          {"$sformat", {0, 0}},
+      {"$swrite", {0, 0}},         {"$cast", {0, 0}},     {"$random", {0, 0}},         {"$urandom", {0, 0}},
+      {"randomize", {0, SIZE_MAX}}};
+  if (const auto found = kSystemTasks.find(argument.module); found != kSystemTasks.end())
+    return argument.position >= found->second.first && argument.position <= found->second.second;
+  return std::ranges::any_of(Named(subroutines_, argument.module), [&](const Ports& ports) {
+    const Port* port = PortOf(ports, argument);
+    return port != nullptr && port->is_written;
+  });
 }
 
 std::vector<std::string> VerilogOutline::AssignmentsIn(
@@ -53,12 +78,20 @@ std::vector<std::string> VerilogOutline::AssignmentsIn(
   std::vector<std::string> lines;
   if (!visited.emplace(&module, name).second) return lines;
   std::ranges::copy(Named(module.assignments, name), std::back_inserter(lines));
+  for (const Connection& argument : Named(module.arguments, name)) {
+    if (Writes(argument)) lines.push_back(argument.line);
+  }
+  for (const std::string& file : module.included) {
+    if (HasModule(file)) std::ranges::copy(AssignmentsIn(modules_.at(file), name, visited), std::back_inserter(lines));
+  }
   for (const std::string_view key : {name, std::string_view(".*")}) {
     if (key != name && !lines.empty()) break;  // An instance's signal of the same name need not be a port.
     for (const Connection& connection : Named(module.connections, key)) {
       if (!HasModule(connection.module)) continue;
-      const std::vector<std::string> inner =
-          AssignmentsIn(modules_.at(connection.module), key == name ? connection.port : name, visited);
+      const Module& of = modules_.at(connection.module);
+      const Port* port = PortOf(of.ports, connection);
+      const std::string_view inside = port != nullptr ? port->name : connection.port;
+      const std::vector<std::string> inner = AssignmentsIn(of, key == name ? inside : name, visited);
       if (!inner.empty()) lines.push_back(connection.line);
       std::ranges::copy(inner, std::back_inserter(lines));
     }

@@ -11,10 +11,16 @@ namespace tine {
 class VerilogOutline {
  public:
   struct Connection {
-    std::string module;
-    std::string port;
+    std::string module;  // Or a task or function.
+    std::string port;    // Empty, if it is by position.
+    std::size_t position = 0;
     std::string line;
   };
+  struct Port {
+    std::string name;
+    bool is_written = false;  // As an output is.
+  };
+  using Ports = std::vector<Port>;
   template <class T>
   using ByName = std::map<std::string, std::vector<T>, std::less<>>;
   struct Module {
@@ -23,6 +29,9 @@ class VerilogOutline {
     ByName<std::string> instances;    // Their modules.
     ByName<Connection> connections;   // By the signal, or by ".*".
     std::set<std::string, std::less<>> blocks;
+    ByName<Connection> arguments;       // Of calls, by the variable.
+    std::vector<std::string> included;  // Files, as modules.
+    Ports ports;
     bool is_interface = false;
   };
   // A variable, with each module that it may be in. Valid until the next Add.
@@ -45,10 +54,12 @@ class VerilogOutline {
  private:
   // Those in which the scope `name` of one of `modules` lies. None, if that is not known.
   std::vector<const Module*> Enter(const std::vector<const Module*>& modules, std::string_view name) const;
+  bool Writes(const Connection& argument) const;
   std::vector<std::string> AssignmentsIn(const Module& module, std::string_view name,
                                          std::set<std::pair<const Module*, std::string_view>>& visited) const;
 
-  std::map<std::string, Module, std::less<>> modules_;  // "" has what is outside any, as in an included file.
+  std::map<std::string, Module, std::less<>> modules_;  // "`FILE" has what is outside any in that file.
+  ByName<Ports> subroutines_;
 };
 
 }  // namespace tine

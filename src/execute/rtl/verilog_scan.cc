@@ -15,9 +15,10 @@ bool IsAmong(std::string_view word, std::initializer_list<std::string_view> word
 }
 
 bool IsAssignment(std::string_view sign) {
-  return IsAmong(sign,
-                 {"=", "<=", "+=", "-=", "*=", "/=", "%=", "&=", "|=", "^=", "<<=", ">>=", "<<<=", ">>>=", "++", "--"});
+  return IsAmong(sign, {"=", "<=", "+=", "-=", "*=", "/=", "%=", "&=", "|=", "^=", "<<=", ">>=", "<<<=", ">>>="});
 }
+
+bool IsDirection(std::string_view word) { return IsAmong(word, {"input", "output", "inout", "ref"}); }
 
 // A name after one of these is used, and not declared.
 bool PrecedesUse(std::string_view word) {
@@ -30,12 +31,19 @@ bool PrecedesUse(std::string_view word) {
 // The tokens from `begin` to `end`, which are all of one module.
 class ModuleScan {
  public:
-  ModuleScan(std::string_view file, const std::vector<VerilogToken>& tokens, Outline::Module& module)
-      : file_(file), tokens_(tokens), module_(module) {}
+  ModuleScan(std::string_view file, const std::vector<VerilogToken>& tokens, Outline::Module& module,
+             Outline::ByName<Outline::Ports>& subroutines)
+      : file_(file), tokens_(tokens), module_(module), subroutines_(subroutines) {}
 
   void Run(std::size_t begin, std::size_t end) {
     for (std::size_t i = begin; i < end; ++i) {
+      if (Text(i) == "`include" && Text(i + 1).size() > 2) {
+        const std::string_view path = Text(i + 1).substr(1, Text(i + 1).size() - 2);
+        module_.included.push_back(fmt::format("`{}", path.substr(path.rfind('/') + 1)));
+      }
       if (!IsName(i)) continue;
+      if (IsAmong(Text(i), {"task", "function"})) NotePorts(i, /*is_module=*/false);
+      NoteWithinExpression(i);
       if (Text(i) == "modport") {
         i = EndOfItem(i);
       } else if (Text(i) == "typedef") {
@@ -50,6 +58,21 @@ class ModuleScan {
     for (std::size_t i = begin; i < end;) i = NoteAssignment(i);
   }
 
+  // module NAME import ...; #(..) (PORTS); or task NAME(PORTS); or task NAME; PORTS; ... endtask
+  void NotePorts(std::size_t keyword, bool is_module) {
+    std::size_t i = keyword;
+    for (; (Text(i) != "(" || Text(i - 1) == "#") && (Text(i) != ";" || (is_module && Text(i - 2) == "::"));
+         i = After(i))
+      continue;
+    Outline::Ports& ports = is_module ? module_.ports : subroutines_[std::string(Text(i - 1))].emplace_back();
+    if (Text(i) == "(") return AddPorts(i + 1, ports);
+    for (; !is_module && i + kTokensOfPadding < tokens_.size() &&
+           !IsAmong(Text(i), {"endtask", "endfunction", "task", "function"});
+         ++i) {
+      if (IsDirection(Text(i))) AddPorts(i, ports);
+    }
+  }
+
  private:
   std::string_view Text(std::size_t i) const { return tokens_[i].text; }
   bool IsName(std::size_t i) const { return tokens_[i].kind == Kind::kName; }
@@ -60,6 +83,11 @@ class ModuleScan {
     while (Text(i) == "[") i = After(i);
     return i;
   }
+  // After a name, with its indices and members.
+  std::size_t AfterParts(std::size_t i) const {
+    for (i = AfterIndices(After(i)); Text(i) == ".";) i = AfterIndices(i + 2);
+    return i;
+  }
   std::size_t EndOfItem(std::size_t i) const {
     while (!IsAmong(Text(i), {",", ";", ")"})) i = After(i);
     return i;
@@ -67,8 +95,11 @@ class ModuleScan {
 
   // Those that are not in an index, or a member of another.
   std::vector<std::size_t> NamesWithin(std::size_t bracket) const {
+    return NamesBetween(bracket + 1, tokens_[bracket].partner);
+  }
+  std::vector<std::size_t> NamesBetween(std::size_t begin, std::size_t end) const {
     std::vector<std::size_t> names;
-    for (std::size_t i = bracket + 1; i < tokens_[bracket].partner; i = AfterIndices(i + 1)) {
+    for (std::size_t i = begin; i < end; i = AfterIndices(i + 1)) {
       if (IsName(i) && Text(i - 1) != ".") names.push_back(i);
     }
     return names;
@@ -90,27 +121,66 @@ class ModuleScan {
     }
   }
 
+  // Where each of those starts that are parted by commas.
+  std::vector<std::size_t> ItemsFrom(std::size_t first) const {
+    std::vector<std::size_t> items = {first};
+    while (Text(EndOfItem(items.back())) == ",") items.push_back(EndOfItem(items.back()) + 1);
+    return items;
+  }
+
+  void AddPorts(std::size_t first, Outline::Ports& ports) const {
+    Outline::Port port;
+    for (const std::size_t item : ItemsFrom(first)) {
+      for (std::size_t i = item; !IsAmong(Text(i), {",", ";", ")", "="}); i = After(i)) {
+        if (IsDirection(Text(i))) port.is_written = Text(i) != "input";
+        if (IsName(i)) port.name = Text(i);
+      }
+      ports.push_back(port);
+    }
+  }
+
+  // (SIGNALS, .PORT(SIGNALS), .PORT, .*)
+  void NoteConnections(std::string_view to, std::size_t list, Outline::ByName<Outline::Connection>& connections) const {
+    for (std::size_t position = 0; const std::size_t i : ItemsFrom(list + 1)) {
+      const bool is_named = Text(i) == ".";
+      const Outline::Connection connection = {std::string(to), std::string(is_named ? Text(i + 1) : ""), position++,
+                                              LineOf(i)};
+      if (Text(i) == ".*") connections[".*"].push_back(connection);
+      for (const std::size_t signal : !is_named            ? NamesBetween(i, EndOfItem(i))
+                                      : Text(i + 2) == "(" ? NamesWithin(i + 2)
+                                                           : std::vector{i + 1})
+        connections[std::string(Text(signal))].push_back(connection);
+    }
+  }
+
+  // What writes a variable and need be no statement: ++, --, the head of a `for`, and a call.
+  void NoteWithinExpression(std::size_t name) {
+    if (IsAmong(Text(name - 1), {"++", "--"}) ||
+        (Text(name - 1) != "." && IsAmong(Text(AfterParts(name)), {"++", "--"})))
+      module_.assignments[std::string(Text(name))].push_back(LineOf(name));
+    if (Text(name + 1) != "(") return;
+    if (Text(name) != "for") {
+      if (!IsDirection(Text(name + 2))) NoteConnections(Text(name), name + 1, module_.arguments);
+      return;
+    }
+    for (std::size_t i = name + 2; i < tokens_[name + 1].partner; i = After(i)) {
+      if (Text(i - 1) != "." && Text(AfterParts(i)) != "<=") NoteAssignment(i);
+    }
+  }
+
   // MODULE #(..) NAME [..] (.PORT(SIGNALS), .PORT, .*)
   void NoteInstance(std::size_t type) {
     const std::size_t name = Text(type + 1) == "#" ? After(type + 2) : type + 1;
     if (!IsName(name) || Text(AfterIndices(name + 1)) != "(") return;
     const std::string of(Text(type));
     module_.instances[std::string(Text(name))].push_back(of);
-    const std::size_t list = AfterIndices(name + 1);
-    for (std::size_t i = list + 1; i < tokens_[list].partner; i = After(i)) {
-      if (Text(i) == ".*") module_.connections[".*"].push_back({of, "", LineOf(i)});
-      if (Text(i) != "." || !IsAmong(Text(i - 1), {"(", ","})) continue;
-      for (const std::size_t signal : Text(i + 2) == "(" ? NamesWithin(i + 2) : std::vector{i + 1}) {
-        module_.connections[std::string(Text(signal))].push_back({of, std::string(Text(i + 1)), LineOf(i)});
-      }
-    }
+    NoteConnections(of, AfterIndices(name + 1), module_.connections);
   }
 
   // Returns where the next one may start.
   std::size_t NoteAssignment(std::size_t target) {
     if (!IsName(target) && Text(target) != "{") return After(target);
-    std::size_t sign = AfterIndices(After(target));
-    while (Text(sign) == ".") sign = AfterIndices(sign + 2);
+    const std::size_t sign = AfterParts(target);
     if (!IsAssignment(Text(sign))) return sign;
     for (const std::size_t name : IsName(target) ? std::vector{target} : NamesWithin(target)) {
       module_.assignments[std::string(Text(name))].push_back(LineOf(name));
@@ -121,6 +191,7 @@ class ModuleScan {
   const std::string_view file_;
   const std::vector<VerilogToken>& tokens_;
   Outline::Module& module_;
+  Outline::ByName<Outline::Ports>& subroutines_;
   std::size_t end_of_typedef_ = 0;
 };
 
@@ -131,7 +202,8 @@ void VerilogOutline::Add(std::string_view file_name, std::string_view source) {
   std::string name;
   std::size_t begin = kTokensOfPadding;
   const auto scan_up_to = [&](std::size_t end) {
-    ModuleScan(file_name, tokens, modules_[std::exchange(name, "")]).Run(std::exchange(begin, end), end);
+    Module& module = modules_[name.empty() ? fmt::format("`{}", file_name) : std::exchange(name, "")];
+    ModuleScan(file_name, tokens, module, subroutines_).Run(std::exchange(begin, end), end);
   };
   for (std::size_t i = begin; i < tokens.size() - kTokensOfPadding; ++i) {
     if (IsAmong(tokens[i].text, {"endmodule", "endinterface", "endpackage", "endprogram"})) scan_up_to(i + 1);
@@ -140,6 +212,7 @@ void VerilogOutline::Add(std::string_view file_name, std::string_view source) {
     scan_up_to(i);
     name = tokens[i + (IsAmong(tokens[i + 1].text, {"automatic", "static"}) ? 2 : 1)].text;
     modules_[name].is_interface = tokens[i].text == "interface";
+    ModuleScan(file_name, tokens, modules_[name], subroutines_).NotePorts(i, /*is_module=*/true);
     begin = i + 2;
   }
   scan_up_to(tokens.size() - kTokensOfPadding);

@@ -36,7 +36,7 @@ std::size_t SkippedLength(std::string_view text) {
   if (text.starts_with("/*")) return LengthThrough(text, "*/", 2);
   if (text[0] != '`') return 0;
   const std::string_view directive = text.substr(0, NameLength(text, 1));
-  if (directive == "`define" || directive == "`include" || directive == "`timescale" || directive == "`line") {
+  if (directive == "`define" || directive == "`timescale" || directive == "`line") {
     return LengthThroughUnescaped(text, '\n');
   }
   if (directive == "`ifdef" || directive == "`ifndef" || directive == "`elsif" || directive == "`undef") {

@@ -15,8 +15,8 @@ struct VerilogToken {
   std::size_t partner = 0;  // Of a bracket, the index of the one that matches it. Otherwise its own.
 };
 
-// Without comments, definitions of macros, and directives. Nothing is expanded, and both sides of an `ifdef are there.
-// The first and the last few are ";", so that one can look a little either way from any other.
+// Without comments, definitions of macros, and directives but `include. Nothing is expanded, and both sides of an
+// `ifdef are there. The first and the last few are ";", so that one can look a little either way from any other.
 std::vector<VerilogToken> TokensOfVerilog(std::string_view source);
 inline constexpr std::size_t kTokensOfPadding = 4;
 

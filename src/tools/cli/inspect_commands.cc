@@ -163,7 +163,7 @@ Result<ExitCode> Diff(RunService& service, SavedRun& first, const Flags& flags, 
     bool same = HaveSameOutput(first.manifest().record, second->manifest().record);
     if (same && !IsAnswer(first.manifest().record.status)) {
       same = TRY(KeptTheSame(first, *second));
-      if (same) {
+      if (same && !AreOneExecution(first.manifest(), second->manifest())) {
         return Fail(ErrorKind::kBadInput,
                     "neither run has an answer; what they kept does not differ, but what had not ended cannot be "
                     "compared; give --task");

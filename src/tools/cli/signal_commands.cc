@@ -53,11 +53,6 @@ void SayLeftOut(const std::vector<std::string>& memories, std::uint64_t most_wor
                           SomeOf(memories)));
 }
 
-// Then every task does just the same in both.
-bool AreOneExecution(const Manifest& one, const Manifest& other) {
-  return Encode(one.spec.job) == Encode(other.spec.job) && one.input_log == other.input_log;
-}
-
 // What lies in `scope` that no probe can watch. A string counts as compared if it ends alike.
 std::vector<std::string> Unwatched(const std::array<const OpenTask*, 2>& tasks,
                                    const std::array<ComparedTest, 2>& tests, std::string_view scope) {
@@ -100,6 +95,10 @@ std::string Describe(const Parting& parting, std::uint64_t from, const std::arra
 }
 
 }  // namespace
+
+bool AreOneExecution(const Manifest& one, const Manifest& other) {
+  return Encode(one.spec.job) == Encode(other.spec.job) && one.input_log == other.input_log;
+}
 
 Result<ExitCode> PeekInTask(SavedRun& saved, const SignalFlags& flags, Console& console) {
   const OpenTask task = TRY(Open(saved, flags, console));
@@ -144,7 +143,7 @@ Result<ExitCode> WriteWave(SavedRun& saved, const SignalFlags& flags, Console& c
     return Fail(ErrorKind::kBadInput, "there are no signals there, but for memories of over {} words",
                 kMostWordsOfScope);
 
-  // The FST library seeks, and makes files of its own beside the one that it is given.
+  // It gets its name only once it is whole.
   TRY(MakeUserFolder(flags.output.parent_path()));
   const ScratchFolder scratch = TRY(ScratchFolder::In(std::filesystem::absolute(flags.output).parent_path()));
   const std::filesystem::path draft = scratch.path() / flags.output.filename();

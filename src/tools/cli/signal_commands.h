@@ -24,4 +24,7 @@ Result<ExitCode> BlameInTask(SavedRun& saved, const SignalFlags& flags, Console&
 Result<ExitCode> WriteWave(SavedRun& saved, const SignalFlags& flags, Console& console);
 Result<ExitCode> DiffTasks(SavedRun& first, SavedRun& second, const SignalFlags& flags, Console& console);
 
+// Whether they have one job and one input log, so that every task does just the same in both.
+bool AreOneExecution(const Manifest& one, const Manifest& other);
+
 }  // namespace tine

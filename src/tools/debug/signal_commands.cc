@@ -121,6 +121,11 @@ Result<DebugMoment> SignalCommands::FindCondition(Debuggee& debuggee, std::strin
   }
   const probe::Evaluation from = {.number = is_forward ? now.evaluations_ended() : now.simulation.evaluations,
                                   .time = now.time};
+  if (!is_forward && now.simulation.is_evaluating == 0) {  // The latest evaluation counts if the time has moved on.
+    const std::optional<Match> latest = TRY(FindLastMatch(timeline_, watched, {from.number + 1, from.time}, stop));
+    if (!latest) return Fail(ErrorKind::kNotFound, "that is true at no earlier time");
+    if (latest->evaluation.time != now.time) return DebugMoment::Of(timeline_, task_, *latest);
+  }
   const std::optional<Match> match = TRY((is_forward ? FindNextMatch : FindLastMatch)(timeline_, watched, from, stop));
   if (!match) return Fail(ErrorKind::kNotFound, "that is true at no {} time", is_forward ? "later" : "earlier");
   return DebugMoment::Of(timeline_, task_, *match);

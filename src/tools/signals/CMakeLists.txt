@@ -12,9 +12,10 @@ set_target_properties(tine_probe PROPERTIES LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_
 # Debian ships the sources of GTKWave's FST library inside its package of Verilator.
 find_path(FST_DIR fstapi.c PATHS /usr/share/verilator/include/gtkwave REQUIRED)
 find_package(ZLIB REQUIRED)
-add_library(fst STATIC ${FST_DIR}/fastlz.c ${FST_DIR}/fstapi.c ${FST_DIR}/lz4.c)
+add_library(fst STATIC ${FST_DIR}/fastlz.c ${FST_DIR}/fstapi.c ${FST_DIR}/lz4.c fst_files.cc)
 target_compile_definitions(fst PRIVATE FST_CONFIG_INCLUDE="fst_config.h")
-target_compile_options(fst PRIVATE -w)
+target_compile_options(fst PRIVATE -w -include ${CMAKE_CURRENT_SOURCE_DIR}/fst_files.h)
+target_include_directories(fst PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_include_directories(fst SYSTEM PUBLIC ${FST_DIR})
 target_link_libraries(fst PUBLIC ZLIB::ZLIB)
 

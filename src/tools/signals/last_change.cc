@@ -138,6 +138,7 @@ Result<LastChange> FindLastChange(TaskTimeline& timeline, const ChosenModel& mod
   constexpr std::uint64_t kMostBytes = abi::kMiB;
   if (signal.size_bytes > kMostBytes)
     return Fail(ErrorKind::kBadInput, "{} has more than 1 MiB; name a part of it", signal.name);
+  if (!when.time) TRY(timeline.CheckHasEnd());
   const std::vector<TaskStretch> stretches = TRY(timeline.StretchesUntil(when.time.value_or(kNever)));
   std::vector<LatestValues> histories(stretches.size());  // The latest first. Each in turn takes in the one before it.
   LatestValues* found = nullptr;

@@ -214,6 +214,14 @@ Result<Parting> CompareInWindows(const std::array<ComparedTest, 2>& tests, const
 
 Result<Parting> CompareToTheEnd(const std::array<ComparedTest, 2>& tests, const Signals& signals, std::uint64_t from,
                                 const OnAlike& on_alike) {
+  for (const std::size_t side : {0, 1}) {
+    if (tests[side].timeline.CheckHasEnd()) continue;
+    // One that may never end is followed only as far as the other goes.
+    const std::uint64_t last_time = TRY(tests[1 - side].timeline.Find({})).time;
+    Parting parting = TRY(Compare(tests, signals, {from, std::max(from, last_time)}, {}));
+    if (!parting.time) TRY(tests[side].timeline.CheckHasEnd());
+    return parting;
+  }
   const std::vector<TaskStretch> stretches = TRY(tests[0].timeline.StretchesUntil(kNever));
   std::vector<Parting> partings(stretches.size());
   const std::size_t pairs_of_cores = CoresOfThisThread().size() / 2;
@@ -242,7 +250,6 @@ Result<Parting> CompareToTheEnd(const std::array<ComparedTest, 2>& tests, const 
     ++alike;
     return false;
   }));
-  parting.compared = signals[0].size();
   return parting;
 }
 
@@ -312,6 +319,7 @@ Result<Parting> FindParting(const std::array<ComparedTest, 2>& tests, std::strin
     }
     Parting parting =
         pairing.signals[0].empty() ? Parting() : TRY(CompareToTheEnd(tests, pairing.signals, from, on_alike));
+    parting.compared = pairing.signals[0].size();
     parting.left_out.assign(left_out.begin(), left_out.end());
     parting.uncompared.assign(pairing.unpaired.begin(), pairing.unpaired.end());
     return parting;

@@ -1,5 +1,6 @@
 #include "tools/signals/timeline.h"
 
+#include "base/threads.h"
 #include "tools/signals/sampler.h"
 
 namespace tine {
@@ -27,6 +28,34 @@ Result<std::unique_ptr<TaskTimeline>> TaskTimeline::Open(PastRun& past, const Ta
     generations.push_back({parent, TRY(PastTask::Open(past, parent)), first - 1});
   }
   return timeline;
+}
+
+bool TaskTimeline::SoonPassesItsLog() {
+  constexpr std::chrono::seconds kPatience(30);
+  const PastTask& task = *generations_[0].task;
+  if (!task.past().log().ChainOf(task.id()).Next()) return false;
+  const std::stop_source stop;
+  auto end = StartAsync([&] { return Replay({0, task.starts().back()}, {}, stop.get_token()); });
+  const bool has_ended = end.wait_for(kPatience) == std::future_status::ready;
+  stop.request_stop();
+  end.wait();
+  return has_ended;
+}
+
+Result<> TaskTimeline::CheckHasEnd() {
+  const TaskId& id = generations_[0].id;
+  SavedRun& saved = generations_[0].task->past().saved();
+  if (IsAnswer(saved.manifest().record.status) || saved.StepOf(id)) return {};
+  if (id.depth() > 0) {
+    const std::uint32_t child = id.AncestorAt(1).Name().number();
+    for (const Leftover& each : TRY(ReadLeftovers(saved.manifest().record, saved))) {
+      if (child - each.first < each.count && (each.verdict != Leftover::Verdict::kUnfinished || !each.reason.empty()))
+        return {};
+    }
+  }
+  if (SoonPassesItsLog()) return {};
+  return Fail(ErrorKind::kBadInput, "task {} did not end in the run, and may never; give a time, with --time or --to",
+              id.ToString());
 }
 
 PastTask& TaskTimeline::task_of(const TaskMoment& moment) const {
@@ -136,6 +165,7 @@ Result<TaskMoment> TaskTimeline::Visit(const When& when, const Watched& watched,
 
 Result<TaskMoment> TaskTimeline::Visit(const When& when, const Watched& watched, const HasModel& has_model,
                                        const Look& look, const std::stop_token& stop) {
+  if (!when.time) TRY(CheckHasEnd());
   const std::uint64_t time = when.time.value_or(kNever);
   const std::uint64_t inherited = generations_.size() > 1 ? generations_[1].last_evaluation : 0;
   const auto is_the_moment = [&](const Halt& end) {

@@ -33,6 +33,9 @@ class TaskTimeline {
   static Result<std::unique_ptr<TaskTimeline>> Open(PastRun& past, const TaskId& task, bool counts_evaluations = false);
 
   const Program& program() const { return program_; }
+  // kBadInput if the run was aborted before the task ended, so that a replay to its end may never return.
+  // But a task ends where it asks for more than its log has.
+  Result<> CheckHasEnd();
   PastTask& task_of(const TaskMoment& moment) const;
 
   // Calls `look` there, last of all. It may also be called at a few moments before, and errors there do not count.
@@ -72,6 +75,7 @@ class TaskTimeline {
 
   Result<TaskMoment> Visit(const When& when, const Watched& watched, const HasModel& has_model, const Look& look,
                            const std::stop_token& stop = {});
+  bool SoonPassesItsLog();
   TaskMoment MomentAt(const Halt& halt) const;
   std::vector<TaskStretch> Stretches() const;
   // The stretches up to the last that `is_early`. The first is taken to be. The search goes back from `guess`.

@@ -4,6 +4,7 @@ namespace tine {
 
 Result<TimeSpan> RecordWave(TaskTimeline& timeline, const ChosenModel& model, std::span<const Signal> signals,
                             std::optional<std::uint64_t> from, std::optional<std::uint64_t> to, WaveFile& file) {
+  if (!to) TRY(timeline.CheckHasEnd());
   std::optional<TimeSpan> covered;
   Sampler sampler(model, signals, from.value_or(0),
                   [&](const Sampler::Time& time, std::span<const std::uint32_t> changed) -> Result<> {

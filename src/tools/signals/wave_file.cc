@@ -6,6 +6,8 @@
 #include <fstream>
 #include <map>
 
+#include "tools/signals/fst_files.h"
+
 namespace tine {
 namespace {
 
@@ -83,11 +85,10 @@ class FstFile final : public WaveFile {
 
   void SetTime(std::uint64_t time) override { fstWriterEmitTimeChange(file_.get(), time); }
 
-  // The library reports no failed write. But the names come last, so a file that has them is whole.
   Result<> Close() override {
+    TakeFstFailure();
     file_.reset();
-    const std::unique_ptr<void, decltype(&fstReaderClose)> reader(fstReaderOpen(path_.c_str()), fstReaderClose);
-    if (reader && fstReaderIterateHier(reader.get()) != nullptr) return {};
+    if (!TakeFstFailure()) return {};
     return Fail(ErrorKind::kUnavailable, "{} could not be written whole; is its disk full?", path_.native());
   }
 

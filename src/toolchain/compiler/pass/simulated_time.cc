@@ -5,6 +5,7 @@
 #include <llvm/IR/DebugInfoMetadata.h>
 #include <llvm/IR/InstIterator.h>
 #include <llvm/Transforms/Utils/BasicBlockUtils.h>
+#include <llvm/Transforms/Utils/EscapeEnumerator.h>
 #include <llvm/Transforms/Utils/ModuleUtils.h>
 
 #include "abi/simulator.h"
@@ -113,8 +114,15 @@ llvm::SmallVector<llvm::Instruction*> ReturnsOf(llvm::Function& function) {
 void ReportEvaluations(llvm::Function& eval_step) {
   llvm::Constant* model_class = DescribeModel(eval_step);
   CallRuntime(StartOf(eval_step), abi::kEvaluationBeginsSymbol, {model_class, eval_step.getArg(0)});
-  for (llvm::Instruction* last : ReturnsOf(eval_step)) {
-    CallRuntime(*last, abi::kEvaluationEndsSymbol, {model_class, eval_step.getArg(0)});
+  // An exception ends it too.
+  if (!eval_step.doesNotThrow() && !eval_step.hasPersonalityFn()) {
+    auto* type = llvm::FunctionType::get(llvm::Type::getInt32Ty(eval_step.getContext()), /*isVarArg=*/true);
+    eval_step.setPersonalityFn(llvm::cast<llvm::Constant>(
+        eval_step.getParent()->getOrInsertFunction("__gxx_personality_v0", type).getCallee()));
+  }
+  llvm::EscapeEnumerator ways_out(eval_step);
+  while (const llvm::IRBuilder<>* last = ways_out.Next()) {
+    CallRuntime(*last->GetInsertPoint(), abi::kEvaluationEndsSymbol, {model_class, eval_step.getArg(0)});
   }
   llvm::Function* destructor = eval_step.getParent()->getFunction(("_ZN" + MangledOwnerOf(eval_step) + "D2Ev").str());
   if (destructor == nullptr || destructor->isDeclaration()) return;

@@ -6,6 +6,7 @@
 //   forge VAULT RUN output NAME     that name for its first output
 //   forge VAULT RUN text OFFSET     another byte there in its stdout
 //   forge VAULT RUN file NAME       another first byte in that output
+//   forge VAULT RUN lose text       no text at all
 //   forge VAULT RUN reason TEXT     that reason for the root's failure
 //   forge --hash                    prints the hash of stdin
 #include <iostream>
@@ -51,6 +52,7 @@ Result<> Forge(const std::string& folder, RunId run, std::string_view what, cons
   if (what == "output") manifest.record.files = {{which, manifest.record.files.begin()->second}};
   if (what == "text") TRY(ForgeByte(*vault, manifest.record.stdout_text, std::stoul(which)));
   if (what == "file") TRY(ForgeByte(*vault, manifest.record.files.at(which), 0));
+  if (what == "lose") manifest.record.stdout_text = manifest.record.stderr_text = manifest.record.text_spans = {};
   if (what == "reason") manifest.record.reason = which;
   return vault->SaveManifest(manifest);
 }

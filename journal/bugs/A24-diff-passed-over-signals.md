@@ -1,0 +1,18 @@
+# A24: `diff --task` and `replay --task` passed over differences
+
+**Status:** open
+
+**Known issue:** `replay --task` passes over a stream of which the record has nothing; a whole `replay` compares it. If `diff --task` finds a difference, a memory of over 4,096 words may have differed earlier; it names those.
+
+**Found by:** a reading of the manual against the promises.
+
+**Showed:** `diff --task` exited with 0 if the difference was only in a large memory, or in a signal whose name or size had changed.
+
+**Cause:** It left those out.
+
+**Fix:** As for [W123](W123-diff-called-different-runs-the-same.md): large memories are compared before the runs are called the same, and other signals are named, with exit code 2. `diff --from T` says "already differ" of a difference at T.
+`replay --task` is unchanged: the record does not say whether an ancestor sent a stream elsewhere.
+
+**Test:** `tests/debugging/test_diff_of_tests.py`. One case of `test_a_replay_compares_what_no_digest_covers` is expected to fail.
+
+**Cost:** As for W123.

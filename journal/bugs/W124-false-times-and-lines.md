@@ -1,0 +1,18 @@
+# W124: `blame` and going back gave a false time or line
+
+**Status:** open
+
+**Known issue:** If a bench has two `VerilatedContext`s with different times, `peek`, `blame` and `wave` date every model by the one that was advanced last. Use `--evaluations`. In a run that was saved under rules 13, `blame` may name the wrong lines, and misses an evaluation that threw.
+
+**Found by:** an independent tester of the debugger.
+
+**Showed:** `blame` missed an evaluation that threw. It left out `++x`, a `for`'s head, a task's output, an included file and a port by position, and for a struct's member it named another module's line. With ccache, lines and bounds came from another checkout. `reverse-until` skipped the latest time. A second context gave false times.
+
+**Cause:** An evaluation ended only by returning. The RTL's scanner knew only plain statements, and fell back on all modules. The link trusted the folder that an object names. `reverse-until` always left out the latest evaluation. All contexts store their time in one variable.
+
+**Fix:** Unwinding ends an evaluation. The scanner knows those writers, and has no fallback. A link in Verilator's own folder reads that folder. The latest evaluation counts once the time has moved on.
+What is left needs a time for each context, which `max_time` and `branch_at` would have to choose between; that was not tried.
+
+**Test:** `tests/debugging/test_blame_and_ends.py`, which fails without the fix. The test of two contexts is expected to fail.
+
+**Cost:** None measured.
