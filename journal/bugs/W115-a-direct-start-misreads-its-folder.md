@@ -12,6 +12,6 @@ that was looked for by `stat`, after 16 other misses or as `/dev/fd/N`, or was m
 **Fix:** A read names the file by its device, inode and time of birth. The command holds the last 256 files open, and aborts the run, by name, if an older one has been replaced. The program gets `EACCES`
 where Linux gives it; a disk's error aborts the run. Each miss outside the folder is a logged call, but for the files that the C library seeks by itself.
 
-**Test:** The last four of `tests/commands/test_direct_start_files.py`.
+**Test:** `test_an_open_file_that_is_replaced_is_never_read_in_its_place` and the three after it, in `tests/commands/test_direct_start_files.py`.
 
 **Cost:** A logged call for each outside path that is missed, and up to 256 descriptors. Not measured.

@@ -94,6 +94,10 @@ enum class Call : std::uint64_t {
   // Nothing. Returns the nanoseconds of processor time that this task has used since it last asked, or 0. Logged.
   kTakeProcessorTime,
   kPollTimers,  // PollTimers. As kPollTimer.
+  // FileAccess (name, offset): the program has been told that position. If that is at or past the end of an output as
+  // the task inherited it, then its parent fails unless the join puts its appends there. Returns 1 if no more such
+  // calls are needed for the file.
+  kNoteTold,
 };
 
 inline constexpr std::uint64_t kMostStoredZeros = 256 * kMiB;

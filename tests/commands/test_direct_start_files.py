@@ -217,3 +217,15 @@ def test_what_the_user_may_not_do_is_denied_as_on_linux(desk):
         (desk.work / name).chmod(0o700)
     assert [line.split()[-1] for line in done.stdout.splitlines()] == ["EACCES"] * 4 + ["ok"] * 2
     assert done.returncode == 0 and (desk.work / "a").read_text() == "x"
+
+
+@pytest.mark.xfail(strict=True, reason="A28: only a child's files are merged")
+@pytest.mark.parametrize("call", ["symlink b a", "unlink a"])
+def test_a_childs_links_and_removals_reach_the_folder(desk, call):
+    desk.compare("{", call, "}")
+
+
+@pytest.mark.xfail(strict=True, reason="A28: the whole status is judged")
+def test_an_exit_status_is_cut_to_a_byte(desk, compile_program):
+    assert desk.run(program=compile_program("int main() { return 256; }")).returncode == 0
+    assert '"ok"' in desk.run("ls", "--json", program=build.TINE).stdout

@@ -252,6 +252,7 @@ Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
       return LookUp(TRY(guest_.Read<abi::LookUp>(arguments)));
     case kListFolder:
       return ListFolder(TRY(guest_.Read<abi::LookUp>(arguments)));
+    case kNoteTold:
     case kFileSize:
     case kResizeFile:
     case kWriteFile:
@@ -573,6 +574,7 @@ Result<std::uint64_t> Attempt::ListFolder(const abi::LookUp& wanted) {
 Result<std::uint64_t> Attempt::AccessFile(abi::Call call, const abi::FileAccess& access) {
   const std::string name = TRY(guest_.ReadName(access.name));
   if (call == abi::Call::kFileSize) return TRY(files_.Size(name)).value_or(abi::kNoFile);
+  if (call == abi::Call::kNoteTold) return TRY(files_.NoteTold(name, access.offset)) ? 1 : 0;
   if (call == abi::Call::kRemoveFile) return TRY(files_.Remove(name)) ? 1 : 0;
   if (call == abi::Call::kRenameFile) return TRY(files_.Rename(name, TRY(guest_.ReadName(access.data)))) ? 1 : 0;
   if (call == abi::Call::kReadFile) return ReadFile(name, access.offset, access.data);

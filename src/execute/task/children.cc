@@ -179,12 +179,13 @@ Result<> Children::Record(Joining& joining, const TaskId& child, const std::shar
   const TaskResult& result = *shared;
   const std::optional<Conflict>& conflict = joining.joined.conflict;
   if (!conflict) TRY(Accept(joining, child, result));
+  const std::optional<std::string> false_end = TRY(files_.FindFalseEnd(result));
 
   // What came before the join that conflicted is kept. If that is this join, it is only a file's first version.
   if (!conflict || result.outcome == Outcome::kConflict) {
     TRY(transcriber_.AddChildText(result.transcript, files_));
     files_.Join(result.files);
-    TRY(files_.JoinAppended(result.appended));
+    TRY(files_.JoinAppended(result));
   } else if (child.Contains(conflict->other) && result.files.contains(conflict->file)) {
     files_.Join({*result.files.find(conflict->file)});
   }
@@ -196,6 +197,12 @@ Result<> Children::Record(Joining& joining, const TaskId& child, const std::shar
       {child, memory_.digest(), failed ? std::optional(result.reason.substr(0, Step::kMostFailureBytes)) : std::nullopt,
        result.test, conflict ? Summarise(*conflict) : ""});
   nested_forks_.Add(result);
+  if (false_end && !conflict) {
+    throw TaskFault{
+        fmt::format("task {} asked where /out/{} ended, and appended to it, but other bytes came first: ask after the "
+                    "join, or give each task a file of its own",
+                    child.ToString(), *false_end)};
+  }
   ++joining.fork.next;
   if (superseded_) superseded_->OnJoin(result);
   return host_.Witness(event::Joined{child.number(), shared, conflict.has_value(), memory_.digest()});

@@ -123,7 +123,7 @@ Result<> OutFiles::Claim(const std::string& name) {
   if (RivalIn(drafts_, name) != nullptr || (first != nullptr && IsScratch(name))) {
     throw TaskFault{fmt::format("{} mixes up a file and a folder", PathOf(name))};
   }
-  if (first != nullptr && !remade_) remade_ = Conflict{.task = blobs_.task(), .other = first->maker, .file = name};
+  if (first != nullptr && !remade_) remade_ = Conflict{.task = blobs_.task(), .other = first->owner(), .file = name};
   return {};
 }
 
@@ -159,6 +159,14 @@ Result<DraftFile*> OutFiles::Make(const std::string& name, std::uint64_t size, s
 
 Result<bool> OutFiles::EndsInherited(const std::string& name, std::uint64_t offset) {
   return !IsScratch(name) && !drafts_.contains(name) && TRY(Inherited())->contains(name) && TRY(Size(name)) == offset;
+}
+
+Result<bool> OutFiles::NoteTold(const std::string& name, std::uint64_t offset) {
+  const Table& inherited = *TRY(Inherited());
+  const auto file = inherited.find(name);
+  if (file == inherited.end()) return true;
+  if (offset >= file->second.contents.size) told_.insert(name);
+  return told_.contains(name);
 }
 
 Result<> OutFiles::Append(const std::string& name, ByteView bytes) {
@@ -200,7 +208,8 @@ Result<bool> OutFiles::Rename(const std::string& from, const std::string& to) {
 
 Result<OutputFile> OutFiles::SealWhole(const std::string& name, Tail& tail) {
   TRY(CopyRest(name, UINT64_MAX, tail.whole));
-  return OutputFile{blobs_.task(), TRY(tail.whole.Seal())};
+  const TaskId first_maker = rules_version_ > 13 ? TRY(FindOthers(name))->owner() : TaskId();
+  return OutputFile{blobs_.task(), TRY(tail.whole.Seal()), first_maker};
 }
 
 Result<FileRef> OutFiles::SaveTable(std::uint64_t children_forked) {
@@ -220,7 +229,7 @@ Result<std::optional<Conflict>> OutFiles::Check(const TaskId& child, const TaskR
   const bool are_apart = folder && TRY(FindRival(*folder)) == nullptr && RivalIn(drafts_, *folder) == nullptr;
   for (const auto& [name, file] : result.files | std::views::take(are_apart ? 0 : result.files.size())) {
     if (const OutputFile* first = TRY(FindRival(name))) {
-      return Conflict{.task = child, .other = first->maker, .file = name};
+      return Conflict{.task = child, .other = first->owner(), .file = name};
     }
     if (RivalIn(drafts_, name) != nullptr) return Conflict{.task = child, .other = blobs_.task(), .file = name};
   }
@@ -229,6 +238,13 @@ Result<std::optional<Conflict>> OutFiles::Check(const TaskId& child, const TaskR
     if (displaced != displaced_.end() && child.number() < displaced->second) {
       return Conflict{.task = child, .other = blobs_.task(), .file = name};
     }
+  }
+  return std::nullopt;
+}
+
+Result<std::optional<std::string>> OutFiles::FindFalseEnd(const TaskResult& result) {
+  for (const auto& [name, end] : result.told_ends) {
+    if (TRY(Size(name)) != end) return name;
   }
   return std::nullopt;
 }
@@ -246,8 +262,9 @@ void OutFiles::Join(const Table& files) {
   }
 }
 
-Result<> OutFiles::JoinAppended(const Table& appended) {
-  for (const auto& [name, file] : appended) {
+Result<> OutFiles::JoinAppended(const TaskResult& result) {
+  for (const auto& [name, end] : result.told_ends) TRY(NoteTold(name, end));
+  for (const auto& [name, file] : result.appended) {
     if (!TRY(Size(name))) continue;  // Only beside a conflict.
     const FileReader reader(blobs_, file.contents, file.maker);
     TRY(reader.ForEachChunk([&](ByteView chunk) { return Append(name, chunk); }));
@@ -299,6 +316,7 @@ Result<> OutFiles::Finish(TaskResult& result) && {
   for (auto& [name, tail] : tails_) {
     if (const auto joined = joined_.find(name); joined == joined_.end()) {
       result.appended.try_emplace(name, blobs_.task(), TRY(tail.bytes.Seal()));
+      if (told_.contains(name)) result.told_ends[name] = TRY(FindOthers(name))->contents.size;
     } else if (!drafts_.contains(name)) {
       joined->second = TRY(SealWhole(name, tail));
     }

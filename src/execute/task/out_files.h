@@ -37,6 +37,8 @@ class OutFiles {
   Result<DraftFile*> Make(const std::string& name, std::uint64_t size, std::uint64_t kept_bytes = UINT64_MAX);
   // Whether it is an output that the task inherited, and `offset` is its end.
   Result<bool> EndsInherited(const std::string& name, std::uint64_t offset);
+  // See abi::Call::kNoteTold.
+  Result<bool> NoteTold(const std::string& name, std::uint64_t offset);
   // Adds to the end of a file that exists. Another task's stays that task's.
   Result<> Append(const std::string& name, ByteView bytes);
   // For a child's text, which this task has sent to that file.
@@ -49,8 +51,10 @@ class OutFiles {
   Result<FileRef> SaveTable(std::uint64_t children_forked);
   // A child's file that someone else made first, or one that it appended to and this task has since removed or renamed.
   Result<std::optional<Conflict>> Check(const TaskId& child, const TaskResult& result);
+  // A file that no longer ends where the child was told that it did.
+  Result<std::optional<std::string>> FindFalseEnd(const TaskResult& result);
   void Join(const Table& files);
-  Result<> JoinAppended(const Table& appended);
+  Result<> JoinAppended(const TaskResult& result);
 
   // For a test of a list. It starts with a copy of each file that the root made, and the root keeps none.
   Result<> CopyInherited();
@@ -101,6 +105,7 @@ class OutFiles {
   Table joined_;
   std::map<std::string, DraftFile> drafts_;
   std::map<std::string, Tail> tails_;
+  std::set<std::string> told_;  // Inherited outputs of whose ends the task, or a child, has been told.
   std::uint64_t children_forked_ = 0;
   std::map<std::string, std::uint64_t> displaced_;  // Outputs that lost their names, with `children_forked_` then.
   DraftFile* last_written_ = nullptr;
@@ -108,7 +113,7 @@ class OutFiles {
   std::optional<FileRef> saved_table_;
   TINE_CHECKPOINTED((own_inherited_, drafts_, tails_, remade_),
                     (fork_, blobs_, rules_version_, tables_, spool_, inherited_, joined_, children_forked_, displaced_,
-                     last_written_, saved_table_))
+                     told_, last_written_, saved_table_))
 };
 
 }  // namespace tine

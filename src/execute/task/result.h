@@ -69,7 +69,12 @@ struct TextPiece {
 struct OutputFile {
   TaskId maker;  // Also the origin of its blobs.
   FileRef contents;
+  // From rules 14: the task that it belongs to, if `maker` only put it together with what others had appended.
+  TaskId first_maker;
   TINE_FIELDS(maker, contents)
+  TINE_ADDED_FIELDS(first_maker)
+
+  const TaskId& owner() const { return first_maker.empty() ? maker : first_maker; }
 };
 
 // See abi::Warn.
@@ -132,10 +137,11 @@ struct TaskResult {
   std::map<std::string, OutputFile> files;     // Made by it or its descendants.
   std::map<std::string, OutputFile> appended;  // For the ends of files that it inherited.
   std::optional<TestEnd> test;
+  std::map<std::string, std::uint64_t> told_ends;  // Where some of `appended` must go. See abi::Call::kNoteTold.
 
   TINE_FIELDS(outcome, exit_code, reason, conflict, wanted_heap_bytes, message, patches, edits, net_changes,
               contributions, picks, transcript, files)
-  TINE_ADDED_FIELDS(frees, appended, test)
+  TINE_ADDED_FIELDS(frees, appended, test, told_ends)
 
   // Whether it has a write to any byte of `range`. Contributions do not count.
   Result<bool> Writes(Range range, BlobSource& source) const {

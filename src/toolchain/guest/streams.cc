@@ -142,6 +142,13 @@ void UnbufferOwnFiles() {
   }
 }
 
+bool IsOfStream(int descriptor) {
+  for (const std::FILE* file = _IO_list_all; file != nullptr; file = file->_chain) {
+    if (file->_fileno == descriptor) return true;
+  }
+  return false;
+}
+
 void ForgetCachedPosition(Moment opened) {
   for (std::FILE* file = _IO_list_all; file != nullptr; file = file->_chain) {
     if (OpenFileOf(*file) == opened) file->_offset = -1;

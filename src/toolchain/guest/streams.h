@@ -40,6 +40,8 @@ void NoteMovesInBuffers();
 
 // For the streams on an open file whose position a join has changed, or has taken away.
 void ForgetCachedPosition(Moment opened);
+// Whether a FILE, or a filebuf, has it.
+bool IsOfStream(int descriptor);
 void DropWhatWasReadAhead(Moment opened);
 
 }  // namespace tine::guest

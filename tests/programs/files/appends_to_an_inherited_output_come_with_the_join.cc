@@ -30,7 +30,7 @@ int main(int, char** argv) {
         assert(Log() == "boot 2");
         std::ofstream("log", std::ios::app) << "[3]";
       }).join();
-      assert(Log() == "boot 2[3]" && ftell(log) == 9);
+      assert(Log() == "boot 2[3]");
     }
   });
   fputs(" (parent)", log);

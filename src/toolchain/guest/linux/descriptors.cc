@@ -14,6 +14,7 @@
 
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/file_moves.h"
+#include "toolchain/guest/linux/detached_files.h"
 #include "toolchain/guest/linux/identity.h"
 #include "toolchain/guest/linux/mappings.h"
 #include "toolchain/guest/linux/system_call.h"
@@ -252,6 +253,7 @@ void RedirectDescriptors(const PrivateString& path, const File& file) {
     if (open->file().path == path) open->Redirect(file);
   }
   RedirectMappings(path, file);
+  ForgetDetached(path);
 }
 
 void RemoveUnlessOpen(const PrivateString& path) {
@@ -276,9 +278,7 @@ void ReleaseStandardFiles(std::uint64_t first_child) {
 void DetachStandardFiles() {
   if (!HasTextFiles(task.origin->first_child)) return;
   for (const auto& [stream, open] : text_files->at(task.origin->first_child)) {
-    // In place, so that the descriptor's duplicates follow.
-    if (IsWritableFile(open.get()))
-      open->Redirect({FileKind::kText, "/dev/stdout", {}, StreamOf(task.depth - 1, stream)});
+    if (IsWritableFile(open.get())) Detach(open, StreamOf(task.depth - 1, stream));
   }
   text_files->clear();
 }
@@ -297,6 +297,7 @@ FileEnds BeforeJoiningText(std::uint64_t first_child) {
 }
 
 void AfterJoiningText(const FileEnds& ends) {
+  NoteJoinForDetached();
   for (const auto& [open, former] : ends) {
     const std::uint64_t size_bytes = open->file().Size();
     if (size_bytes == former.size_bytes) continue;

@@ -14,6 +14,7 @@
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/heap/range_set.h"
 #include "toolchain/guest/linux/attributes.h"
+#include "toolchain/guest/linux/detached_files.h"
 #include "toolchain/guest/linux/pipes.h"
 #include "toolchain/guest/linux/scratch_files.h"
 #include "toolchain/guest/linux/stored_files.h"
@@ -56,6 +57,7 @@ std::uint64_t Fetch(const File& file, std::uint64_t offset, std::span<char> byte
       CheckIsNotStale(file);
       const std::span<char> some = bytes.first(Affordable<char>(bytes.size()));
       const std::uint64_t size_bytes = ReadFile(StoredNameOf(file.path), offset, some);
+      CheckLacksNoText(file.path, /*is_at_end=*/size_bytes == 0);
       SpendOnBytes(size_bytes);
       return size_bytes;
     }
@@ -122,6 +124,7 @@ long OpenFile::Read(std::span<char> bytes) {
 long OpenFile::ReadAt(std::uint64_t offset, std::span<char> bytes) const {
   if (!can_read()) return -EBADF;
   if (file_.kind == FileKind::kFolder) return -EISDIR;
+  if (!bytes.empty()) CheckIsNotDetached(*this);
   return bytes.empty() ? 0 : static_cast<long>(Fetch(file_, offset, bytes));
 }
 
@@ -133,6 +136,7 @@ long OpenFile::Write(std::span<const char> bytes) {
   SpendOnBytes(bytes.size());
   const UncountedWork paid_for;
   if (std::exchange(writes_next_at_end_, false) || appends) position_ = file_.Size();
+  Reattach(file_.path);
   if (!appends) TellOfWrite(file_.path, HowWritten::kUpdate);
   (is_placed_ && !appends ? WriteFile : WriteOrAppend)(StoredNameOf(file_.path), position_, bytes);
   NoteWritten(file_.path);
@@ -152,7 +156,10 @@ long OpenFile::WriteAt(std::uint64_t offset, std::span<const char> bytes) const 
   if ((flags_ & O_APPEND) == 0) TellOfWrite(file_.path, HowWritten::kUpdate);
   if (file_.kind == FileKind::kStored) WriteFile(StoredNameOf(file_.path), offset, bytes);
   NoteWritten(file_.path);
-  if (file_.kind == FileKind::kText) WriteText(file_.stream, {bytes.data(), bytes.size()});
+  if (file_.kind == FileKind::kText) {
+    NoteText(file_.stream);
+    WriteText(file_.stream, {bytes.data(), bytes.size()});
+  }
   return std::ssize(bytes);
 }
 

@@ -1,0 +1,80 @@
+// A child's appends land after those of earlier joins, so the node must know if it has been told where they are. The C
+// library seeks and measures files for its own ends, and so only these functions count. Each has a line in
+// link_flags.txt.
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cstdio>
+
+#include "toolchain/guest/gate.h"
+#include "toolchain/guest/linux/detached_files.h"
+#include "toolchain/guest/streams.h"
+#include "toolchain/guest/task.h"
+
+namespace tine::guest {
+namespace {
+
+// By path: the depth of the task whose node knows.
+constinit Lazy<PrivateMap<PrivateString, std::uint32_t>> noted;
+constinit Moment last_sought_to_end{};
+
+void NoteTold(int descriptor, off_t position) {
+  const OpenFile* open = task.is_root() || descriptor < 0 || position < 0 ? nullptr : FileOf(descriptor);
+  if (open == nullptr || !open->file().is_output()) return;
+  const PrivateString& path = open->file().path;
+  std::uint32_t& depth = (*noted)[path];
+  const auto offset = static_cast<std::uint64_t>(position);
+  if (HasDetachedFiles() && offset >= open->file().Size()) CheckLacksNoText(path, /*is_at_end=*/true);
+  if (depth != task.depth && CallNode(Call::kNoteTold, abi::FileAccess{ArrayOf(StoredNameOf(path)), offset}) == 1) {
+    depth = task.depth;
+  }
+}
+
+// A filebuf seeks to the end to go there, and asks again if the program wants to know where that is. One that only
+// reads is otherwise at the end because it has read ahead.
+void NoteSeek(int descriptor, int whence, off_t position) {
+  const OpenFile& open = *FileOf(descriptor);
+  const bool went_to_end =
+      std::exchange(last_sought_to_end, whence == SEEK_END ? open.opened() : Moment{}) == open.opened();
+  const bool tells =
+      IsOfStream(descriptor) ? whence == SEEK_CUR && (open.can_write() || went_to_end) : whence != SEEK_SET;
+  if (tells) NoteTold(descriptor, position);
+}
+
+}  // namespace
+
+extern "C" {
+
+#define TELLS(lseek, ftell, fgetpos, fstat)                                       \
+  off_t __real_##lseek(int, off_t, int);                                          \
+  off_t __wrap_##lseek(int descriptor, off_t offset, int whence) {                \
+    const off_t position = __real_##lseek(descriptor, offset, whence);            \
+    if (position >= 0 && !task.is_root()) NoteSeek(descriptor, whence, position); \
+    return position;                                                              \
+  }                                                                               \
+  FTELL(ftell)                                                                    \
+  int __real_##fgetpos(std::FILE*, std::fpos_t*);                                 \
+  int __wrap_##fgetpos(std::FILE* file, std::fpos_t* position) {                  \
+    const int result = __real_##fgetpos(file, position);                          \
+    if (result == 0) NoteTold(file->_fileno, position->__pos);                    \
+    return result;                                                                \
+  }                                                                               \
+  int __real_##fstat(int, struct stat*);                                          \
+  int __wrap_##fstat(int descriptor, struct stat* status) {                       \
+    const int result = __real_##fstat(descriptor, status);                        \
+    if (result == 0) NoteTold(descriptor, status->st_size);                       \
+    return result;                                                                \
+  }
+#define FTELL(name)                             \
+  off_t __real_##name(std::FILE*);              \
+  off_t __wrap_##name(std::FILE* file) {        \
+    const off_t position = __real_##name(file); \
+    NoteTold(file->_fileno, position);          \
+    return position;                            \
+  }
+FTELL(ftell)
+TELLS(lseek, ftello, fgetpos, fstat)
+TELLS(lseek64, ftello64, fgetpos64, fstat64)
+
+}  // extern "C"
+}  // namespace tine::guest
