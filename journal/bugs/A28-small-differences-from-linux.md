@@ -16,4 +16,4 @@ its count of 256 errors; the other two were not attempted.
 
 **Cost:** As for L105.
 
-**Known issue:** In a program that is started directly, a child's symbolic links and removals do not reach the folder. `exit(256)` fails, where Linux gives 0. `tellp` on a stream that appends can differ after a fork, and a clock that is read very often stands still for up to 10 ms.
+**Known issue:** In a program that is started directly, a child's symbolic links and removals do not reach the folder, and its parent sees the usual mode on a file that it made. `exit(256)` fails, where Linux gives 0. `tellp` on a stream that appends can differ after a fork, and a clock that is read very often stands still for up to 10 ms.

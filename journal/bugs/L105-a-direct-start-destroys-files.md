@@ -12,6 +12,9 @@ each other out, and hard links were broken. Ctrl-C destroyed a file that had bee
 **Fix:** The runtime resolves the user's links itself, and logs each change. The command reads them from the run's input log, tries them on a model of the folder, and then makes them in order.
 See [the design](../direct-delivery.md).
 
+A second tester found three faults in that fix, now mended. Ctrl-C made a removal without the write that followed it. Another process's file was deleted if the program had written, and then removed, that name.
+Benches side by side were refused for making the same link or rename.
+
 **Test:** `tests/commands/test_direct_start_files.py`, whose first test compares seeded series of calls with a plain build.
 
 **Cost:** A program of an earlier release must be linked again to use the folder; its saved runs still replay. One more logged call for each file that is written, and the log is read back at the end.

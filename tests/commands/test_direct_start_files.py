@@ -114,6 +114,8 @@ def test_it_does_so_on_a_cluster(start_cluster, desk):
     "rename a a.old, mkdir a 777, write a/log new",
     "rename d d.old, list d.old, read d.old/l",
     "append hard new, read twin",
+    "hold hard, read-held, write draft new, rename draft hard",
+    "{, append d/a new, }, stat d/a",
     "chmod twin 700, stat hard, chmod hard 750",
     "read-real tests/a, read-real golden, chdir tests, write b new",
     "{, unlink golden, write golden new, }",
@@ -169,10 +171,13 @@ def test_nothing_is_touched_if_a_change_would_undo_another_processs(desk, call, 
     assert process.returncode == 4 and f"tine: {name[0]} " in process.errors and desk.state() == before
 
 
-def test_a_file_that_is_written_after_the_program_removed_its_name_stays(desk):
-    with desk.paused("unlink a", "pause") as process:
-        (desk.work / "a").write_text("another's")
-    assert process.returncode == 0 and (desk.work / "a").read_text() == "another's"
+@pytest.mark.parametrize("calls, code", [("unlink a", 0), ("hold a, unlink a", 0), ("create b x, unlink b, create b y, unlink b", 0),
+                                         ("write b draft, rename b done", 4)])
+def test_a_file_that_is_written_after_the_program_freed_its_name_stays(desk, calls, code):
+    file = desk.work / calls.split()[1][0]
+    with desk.paused(*calls.split(", "), "pause") as process:
+        file.write_text("another's")
+    assert process.returncode == code and file.read_text() == "another's"
 
 
 @pytest.mark.parametrize("first, files", [("read a", {"a": "new", "a.old": "old work/a;"}), ("write log lost", {"a": "old work/a;"})])
@@ -182,6 +187,28 @@ def test_an_interrupt_keeps_a_file_that_was_moved_aside(desk, first, files):
         process.wait(timeout=120)
     assert {path.name: path.read_text() for path in desk.work.glob("[ab]*")} == files | {"b": "new"}
     assert ("a is left as it was" in process.errors) == (len(files) == 1)
+
+
+@pytest.mark.parametrize("calls", ["unlink a, write a new", "write /tmp/draft new, rename /tmp/draft a",
+                                   "write log x, mkdir e 700, {, write e/key new, }"])
+def test_an_interrupt_makes_no_half_of_a_change(desk, calls):
+    before = desk.state()
+    with desk.paused(*calls.split(", "), "pause") as process:
+        process.send_signal(signal.SIGINT)
+        process.wait(timeout=120)
+    assert desk.state() == before
+
+
+@pytest.mark.parametrize("habit", ["unlink last, symlink last {}", "rename a a.old"])
+def test_benches_side_by_side_both_leave_their_logs(desk, habit):
+    with desk.paused(*habit.format("one").split(", "), "write one passed", "pause") as first:
+        assert desk.run(*habit.format("two").split(", "), "write two passed").returncode == 0
+    assert first.returncode == 0 and (desk.work / "one").exists(), first.errors
+
+
+def test_an_append_that_only_a_hard_link_would_keep_is_refused(desk):
+    done = desk.run("append hard new", "unlink hard")
+    assert done.returncode == 4 and "hard was written and then removed" in done.stderr
 
 
 @pytest.mark.parametrize("others", [0, 300])
@@ -196,8 +223,10 @@ def test_an_open_file_that_is_replaced_is_never_read_in_its_place(desk, others):
 def test_each_file_that_only_a_plain_build_can_reach_is_named(desk):
     with tempfile.TemporaryDirectory(dir="/var/tmp") as outside, open(f"{outside}/patch", "w") as patch:
         misses = [f"read bank{number}" for number in range(20)]
-        done = desk.run(*misses, f"stat {patch.name}", f"read /dev/fd/{patch.fileno()}", f"write {outside}/trace x", pass_fds=[patch.fileno()])
-        assert [line.split()[3] for line in done.stderr.splitlines()] == [f"{outside}/trace:", f"/dev/fd/{patch.fileno()}:", f"{patch.name}:"]
+        done = desk.run(*misses, f"stat {patch.name}", f"read /dev/fd/{patch.fileno()}", f"write {outside}/trace x",
+                        pass_fds=[patch.fileno()])
+        named = [line.split()[3] for line in done.stderr.splitlines()]
+        assert named == [f"{outside}/trace:", f"/dev/fd/{patch.fileno()}:", f"{patch.name}:"]
 
 
 def test_a_pipe_is_listed_and_fails_by_name_and_a_link_may_lead_to_dev_null(desk):
@@ -212,7 +241,8 @@ def test_what_the_user_may_not_do_is_denied_as_on_linux(desk):
     start = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] if os.geteuid() == 0 else ["env"]
     for name, mode in {"d": 0o300, "d/d": 0o500, "a": 0o400}.items():
         (desk.work / name).chmod(mode)
-    done = desk.run(*start[1:], desk.program, "list d", "write d/d/c x", "unlink d/d/b", "write a x", "unlink a", "write a x", program=start[0])
+    done = desk.run(*start[1:], desk.program, "list d", "write d/d/c x", "unlink d/d/b", "write a x", "unlink a", "write a x",
+                    program=start[0])
     for name in ("d", "d/d"):
         (desk.work / name).chmod(0o700)
     assert [line.split()[-1] for line in done.stdout.splitlines()] == ["EACCES"] * 4 + ["ok"] * 2

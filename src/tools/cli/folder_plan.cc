@@ -41,10 +41,16 @@ class Planner {
     top_ = {TRY(UserFileStatus::Of("/")), "/"};
     for (std::size_t i = 0; i < count; ++i) {
       const FolderChange& change = changes_.of_root[i];
+      if (change.kind == kRemove) last_uses_[change.path].removal = i;
       if (change.kind != kRemove) NoteUse(change.kind == kRename ? change.other : change.path, change, i);
     }
     for (const auto& [path, name] : changes_.of_children) {
       if (name.write) NoteUse(path, *name.write, count);
+    }
+    for (const FolderChange& change : std::span(changes_.of_root).subspan(count)) {
+      if (change.kind == kSetMode || (change.kind == kMakeFolder && change.mode != (ACCESSPERMS & ~umask_))) {
+        unset_modes_.insert(change.path);
+      }
     }
     for (next_ = 0; next_ < count; ++next_) TRY(Add(changes_.of_root[next_]));
     return {};
@@ -60,7 +66,7 @@ class Planner {
     const std::optional<fs::path> obstacle = TRY(ObstacleTo(path));
     const bool needs_root = child.write && child.write->name != Change::Name::kUntouched &&
                             (obstacle || child.write->name == Change::Name::kTakenByRename);
-    if (is_cut_short && (!child.write || needs_root)) {
+    if (is_cut_short && (!child.write || needs_root || LacksRootsMode(path))) {
       plan_.undone.push_back(path);
       return {};
     }
@@ -106,11 +112,17 @@ class Planner {
   struct Use {
     std::size_t change = 0;
     bool appends = false;
+    std::size_t removal = 0;
   };
 
   void NoteUse(const fs::path& path, const Change& change, std::size_t index) {
     for (fs::path above; const fs::path& part : path) last_uses_[above /= part].change = index;
     last_uses_[path].appends = change.kind == kWrite && change.how == kAppend;
+  }
+
+  bool LacksRootsMode(const fs::path& path) const {
+    fs::path above;
+    return std::ranges::any_of(path, [&](const fs::path& part) { return unset_modes_.contains(above /= part); });
   }
 
   static Result<Node*> Inside(Node& folder, const fs::path& name) {
@@ -209,7 +221,7 @@ class Planner {
     if (node.status.names > 1) --names_left_.try_emplace(identity, node.status.names).first->second;
     if (node.write_step) {
       live_writes_.erase(*node.write_step);
-      if (node.status.names > 1) written_and_removed_[identity] = path;
+      if (node.status.names > 1 && plan_.steps[*node.write_step].how != kAppend) written_and_removed_[identity] = path;
     }
     node = {};
     return {};
@@ -225,20 +237,34 @@ class Planner {
   // What another process wrote after the program had removed the name would have been a new file. It stays, unless the
   // program went on to put its own there.
   Result<> RemoveIfAsSeen(const FolderChange& change) {
-    const Node* node = TRY(Find(change.path));
+    Node* node = TRY(Find(change.path));
     if (!node->exists()) return {};
-    if (node->origin.empty() || node->is_folder() || node->write_step || node->status.entry.stamp == change.stamp) {
-      return Remove(change);
-    }
+    if (node->origin.empty() || node->is_folder() || node->status.entry.stamp == change.stamp) return Remove(change);
     const Use use = last_uses_[change.path];
-    if (node->origin.lexically_normal() != change.path || (use.change > next_ && use.appends)) {
+    const bool is_reused = use.change > next_ && use.change > use.removal;
+    if (node->origin.lexically_normal() != change.path || (is_reused && use.appends)) {
       return Refuse(node->origin.lexically_normal(), kChanged);
     }
-    return use.change > next_ ? Remove(change) : Result<>();
+    if (is_reused) return Remove(change);
+    if (node->write_step) live_writes_.erase(*std::exchange(node->write_step, std::nullopt));
+    return {};
+  }
+
+  // Benches that run side by side may each make the same link to their own log.
+  Result<> MakeLink(const FolderChange& change) {
+    if (S_ISLNK(TRY(Find(change.path))->status.entry.mode)) TRY(Remove({{.kind = kRemove}, change.path}));
+    return Make(change, S_IFLNK);
   }
 
   Result<> Rename(const FolderChange& change) {
     Node* from = TRY(Find(change.path));
+    if (!from->exists() && TRY(Find(change.other))->status.entry.stamp == change.stamp && change.stamp != 0) {
+      return {};  // Another process has done just that.
+    }
+    if (from->write_step) {
+      const Change& write = plan_.steps[*from->write_step];
+      if (write.how != kAppend && write.stamp != from->status.entry.stamp) return Refuse(change.path, kChanged);
+    }
     if (!from->exists() || abi::user_folder::IsWithin(change.other.native(), change.path.native())) {
       return Refuse(change.path, kChanged);
     }
@@ -272,7 +298,7 @@ class Planner {
       case kMakeFolder:
         return MakeFolder(change);
       case kMakeLink:
-        return Make(change, S_IFLNK);
+        return MakeLink(change);
       case kRemove:
         return RemoveIfAsSeen(change);
       case kRename:
@@ -296,6 +322,7 @@ class Planner {
   Node here_, top_;       // The current folder, and "/".
   std::size_t next_ = 0;  // Of the root's changes.
   FolderPlan plan_;
+  std::set<fs::path> unset_modes_;                             // By the changes that are not taken.
   std::map<fs::path, Use> last_uses_;                          // Of a name, or of one below it.
   std::set<std::size_t> live_writes_;                          // The steps whose files still have names.
   std::map<std::size_t, std::uint64_t> stamps_before_writes_;  // By step, for files that are there already.
@@ -304,6 +331,21 @@ class Planner {
   std::map<std::uint64_t, mode_t> last_modes_;                 // Likewise.
 };
 
+// How many of the root's changes can be made without its files. One of those may have taken the name that a removal
+// freed, so that is made only if something else is known to take it.
+std::size_t CountSafeChanges(const FolderChanges& changes, std::span<const Output> outputs, const UserFolder& folder) {
+  std::set<fs::path> kept;
+  for (const Output& output : outputs) kept.insert(folder.PathOf(output.name).value_or(""));
+  const std::vector<FolderChange>& all = changes.of_root;
+  for (std::size_t i = 0; i < all.size(); ++i) {
+    const fs::path& path = all[i].path;
+    const bool is_taken = (kept.contains(path) && changes.of_children.contains(path)) ||
+                          (i + 1 < all.size() && all[i + 1].kind == kRename && all[i + 1].other == path);
+    if (all[i].kind == kWrite || (all[i].kind == kRemove && !is_taken)) return i;
+  }
+  return all.size();
+}
+
 }  // namespace
 
 Result<FolderPlan> FolderPlan::For(const FolderChanges& changes, std::span<const Output> outputs, bool is_aborted,
@@ -311,8 +353,7 @@ Result<FolderPlan> FolderPlan::For(const FolderChanges& changes, std::span<const
   const std::vector<FolderChange>& roots = changes.of_root;
   for (bool is_cut_short = is_aborted;; is_cut_short = true) {
     Planner planner(changes, folder.umask());
-    TRY(planner.AddRoots(is_cut_short ? std::ranges::find(roots, kWrite, &Change::kind) - roots.begin()
-                                      : roots.size()));
+    TRY(planner.AddRoots(is_cut_short ? CountSafeChanges(changes, outputs, folder) : roots.size()));
     for (const Output& output : outputs) TRY(planner.AddOutput(TRY(folder.PathOf(output.name)), output, is_cut_short));
     if (!planner.LacksAFile()) return std::move(planner).Finish();
   }

@@ -153,7 +153,7 @@ Result<fs::path> UserFolder::PathOf(std::string_view name) const {
   if (name.empty()) return ".";
   if (IsPlainRelativeName(name)) {
     if (!IsWithin(name, folder::kLinked)) return name;
-    const fs::path path = fs::path("/") / name.substr(folder::kLinked.size());
+    fs::path path = fs::path("/") / name.substr(folder::kLinked.size());
     const MutexLock lock(mutex_);
     for (fs::path above; const fs::path& part : path) {
       if (linked_places_.contains(above /= part)) return path;

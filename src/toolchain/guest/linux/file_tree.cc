@@ -153,7 +153,7 @@ File FindFile(const PrivateString& path) {
     // A join may have brought a file where this task had a folder or a link.
     const abi::LookUp::Found found = LookUp(abi::Folder::kStored, name);
     if (found == abi::LookUp::kBelowFile) return Missing(ENOTDIR);
-    if (found == abi::LookUp::kFolder) LookAtUsersFolder(path);
+    if (found != abi::LookUp::kNothing) LookAtUsersFile(path, found == abi::LookUp::kFile ? S_IFREG : S_IFDIR);
     if (found != abi::LookUp::kNothing)
       return {found == abi::LookUp::kFile ? FileKind::kStored : FileKind::kFolder, path};
     if (made_names->contains(path)) return {LinkAt(path).empty() ? FileKind::kFolder : FileKind::kLink, path};

@@ -69,6 +69,7 @@ void Move(const File& from, const PrivateString& to) {
 // A file lives on without a name while it is open.
 void Remove(const File& file, bool is_told = true) {
   const PrivateString unlinked = NewUnlinkedPath();
+  TellOfLostAppends(file);
   Move(file, unlinked);
   if (is_told) TellOfMove(file.path, unlinked);
   RemoveUnlessOpen(unlinked);

@@ -63,7 +63,7 @@ const OpenFile* DescriptorNamed(std::string_view path) {
 File Walk(PrivateString at, PrivateString rest, bool follows_last) {
   bool must_be_folder = false;
   std::optional<File> found;  // What is at `at`, if the user's host has just been asked.
-  LookAtUsersFolder("/out");
+  LookAtUsersFile("/out", S_IFDIR);
   for (int links = 0; !rest.empty();) {
     if (rest.starts_with('/')) at = "/";
     const std::size_t begin = std::min(rest.find_first_not_of('/'), rest.size());

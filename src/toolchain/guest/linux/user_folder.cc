@@ -162,11 +162,12 @@ File FindUsersFile(const PrivateString& path) {
   return {FileKind::kInput, path, {begin, begin + std::min(entry.size_bytes, folder::kMostFileBytes)}};
 }
 
-void LookAtUsersFolder(const PrivateString& path) {
-  if (!IsUsersPath(path) || (*known)[path].was_asked) return;
-  LookUp(path);
+void LookAtUsersFile(const PrivateString& path, mode_t type) {
+  if (!IsUsersPath(path)) return;
   Known& file = (*known)[path];
-  if (!S_ISDIR(file.entry.mode)) file = {.origin = file.origin, .was_asked = true};
+  if (file.was_asked || file.write) return;
+  LookUp(path);
+  if ((file.entry.mode & S_IFMT) != type) file = {.origin = file.origin, .was_asked = true};
 }
 
 folder::Entry UsersEntryAt(std::string_view path) {
@@ -215,7 +216,7 @@ std::uint64_t ReadUsersFile(const File& file, std::uint64_t offset, std::span<ch
 
 void ListUsersFolder(const PrivateString& path, FolderEntries& entries) {
   ListMovedFiles(path, entries);
-  LookAtUsersFolder(path);
+  LookAtUsersFile(path, S_IFDIR);
   if (!S_ISDIR(UsersEntryAt(path).mode)) return;
   const PrivateVector<char> answer = TakeAnswer(Ask(Joined(folder::kList, StoredNameOf(OriginOf(path)))));
   for (std::string_view rest(answer); !rest.empty();) {
@@ -251,6 +252,13 @@ void TellOfWrite(std::string_view path, HowWritten how) {
   Tell(*output->write, path);
 }
 
+void TellOfLostAppends(const File& file) {
+  const Known* output = KnownAt(file.path);
+  if (output != nullptr && output->write && file.Size() != output->write->kept_bytes) {
+    TellOfWrite(file.path, HowWritten::kUpdate);
+  }
+}
+
 void TellOfFolder(const File& folder) {
   Tell({.kind = Change::Kind::kMakeFolder, .mode = static_cast<std::uint16_t>(folder.Mode())}, folder.path);
 }
@@ -274,7 +282,7 @@ void TellOfMove(const PrivateString& from, const PrivateString& to) {
   if (!IsUsersPath(from)) return;
   const bool is_renamed = CanHostRename(from, to);
   if (is_renamed) {
-    Tell({.kind = Change::Kind::kRename}, from, StoredNameOf(to));
+    Tell({.kind = Change::Kind::kRename, .stamp = UsersEntryAt(from).stamp}, from, StoredNameOf(to));
   } else if (task.is_root()) {
     Tell({.kind = Change::Kind::kRemove, .stamp = UsersEntryAt(from).stamp}, from);
   }

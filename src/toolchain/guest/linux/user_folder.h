@@ -14,8 +14,8 @@ std::optional<mode_t> UsersUmask();
 // All but folders and links are of FileKind::kInput. Its `input` has its size, but is no memory.
 File FindUsersFile(const PrivateString& path);
 inline bool IsUsersFile(const File& file) { return file.input.begin >= abi::kMemoryLimit; }
-// For a folder that the task knows to be there. Asks only once.
-void LookAtUsersFolder(const PrivateString& path);
+// For a folder, or another task's output, that is known to be there. `type` is as in st_mode. Asks only once.
+void LookAtUsersFile(const PrivateString& path, mode_t type);
 // What was last seen there. These do not ask, and give zeros, or nothing, if the file is not the user's.
 abi::user_folder::Entry UsersEntryAt(std::string_view path);
 std::string_view UsersLinkAt(std::string_view path);
@@ -35,6 +35,8 @@ using HowWritten = abi::user_folder::Change::How;
 void TellOfOutput(const File& file, HowWritten how);
 // For each later change to it but an append.
 void TellOfWrite(std::string_view path, HowWritten how);
+// Before an output is removed. The user's file may have other names, which would lack them.
+void TellOfLostAppends(const File& file);
 void TellOfFolder(const File& folder);
 void TellOfLink(const PrivateString& path);
 void TellOfMode(const File& file, mode_t mode);
