@@ -4,6 +4,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <unordered_set>
 
 #include "abi/descriptor.h"
 #include "execute/task/draft_file.h"
@@ -105,15 +106,15 @@ class OutFiles {
   Table joined_;
   std::map<std::string, DraftFile> drafts_;
   std::map<std::string, Tail> tails_;
-  std::set<std::string> told_;  // Inherited outputs of whose ends the task, or a child, has been told.
+  std::unordered_set<std::string> told_;  // Inherited outputs of whose ends the task, or a child, has been told.
   std::uint64_t children_forked_ = 0;
   std::map<std::string, std::uint64_t> displaced_;  // Outputs that lost their names, with `children_forked_` then.
   DraftFile* last_written_ = nullptr;
   std::optional<Conflict> remade_;
   std::optional<FileRef> saved_table_;
-  TINE_CHECKPOINTED((own_inherited_, drafts_, tails_, remade_),
+  TINE_CHECKPOINTED((own_inherited_, drafts_, tails_, remade_, told_),
                     (fork_, blobs_, rules_version_, tables_, spool_, inherited_, joined_, children_forked_, displaced_,
-                     told_, last_written_, saved_table_))
+                     last_written_, saved_table_))
 };
 
 }  // namespace tine
