@@ -33,6 +33,10 @@ struct {
 
 }  // namespace
 
+namespace tine::guest {
+constinit bool is_work_counted = true;
+}  // namespace tine::guest
+
 extern "C" {
 
 const tine::abi::MarkedPlace* __tine_marked_places = &tine::abi::kEverywhere;
