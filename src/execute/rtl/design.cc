@@ -59,7 +59,7 @@ Result<RtlDesign> ReadDesign(const ElfFile& program) {
   if (ZSTD_decompress(encoded.data(), encoded.size(), packed.data(), packed.size()) != encoded.size()) encoded.clear();
   RtlDesign design = TRY(Decode<RtlDesign>(encoded, "description of the program's models"));
   for (RtlModel& model : design.models) {
-    if (!model.unconfirmed) ForgetGuesses(model, program);
+    if (!model.unconfirmed) ForgetGuesses(model, ForcedNamesIn(program));
     const std::string function = model.name + "___024root__trace_full_top_";
     model.has_unread_trace |=
         model.trace.signals.empty() &&
