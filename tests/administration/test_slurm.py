@@ -1,14 +1,15 @@
 """tine-slurm, under Debian's slurmctld, slurmd and munge."""
 
-import hashlib
 import json
 import re
+import shutil
 
 import pytest
 
 from harness import slurm as harness
 from harness.build import REPO
 from harness.examples import EXAMPLES
+from harness.listed import SUBJECT, write_list
 from harness.processes import wait_until
 
 pytestmark = pytest.mark.skipif(not harness.can_run(), reason="it needs scripts/test-packages.txt, and namespaces")
@@ -52,11 +53,12 @@ def test_a_held_cluster_serves_others_survives_a_node_and_ends_with_its_job(slur
 
 
 def test_a_data_folder_that_was_planted_is_not_used(slurm, tmp_path):
-    planted = tmp_path / "scratch" / ("tine-" + hashlib.md5(f"{tmp_path}/night\n".encode()).hexdigest()[:12])
+    assert slurm("salloc", "--nodes", 1, "tine-slurm", "--data-dir", "scratch", "night", "true").returncode == 0
+    (planted,) = (tmp_path / "scratch").iterdir()
     (tmp_path / "theirs/n0").mkdir(parents=True)
     (tmp_path / "precious").write_text("mine")
     (tmp_path / "theirs/n0/era.new").symlink_to(tmp_path / "precious")
-    planted.parent.mkdir()
+    shutil.rmtree(planted)
     planted.symlink_to(tmp_path / "theirs")
     refused = slurm("salloc", "--nodes", 1, "tine-slurm", "--data-dir", "scratch", "night", "true")
     assert refused.returncode == 4 and "is not a folder of this user's" in refused.stderr, refused.stderr
@@ -74,6 +76,44 @@ def test_runs_on_the_hosts_own_disks_are_not_denied_by_other_hosts(slurm):
     assert "hello" in allocate("h[1-2]", *local, "tine", "ls").stdout
 
 
+@pytest.mark.parametrize("is_of_0_5", [False, True])
+def test_a_renamed_folder_keeps_its_runs_and_its_old_name_is_free(is_of_0_5, slurm, tmp_path):
+    def allocate(folder, *command):
+        outcome = slurm("salloc", "--nodelist", "h1", "tine-slurm", "--data-dir", "scratch", folder, "tine", *command)
+        assert outcome.returncode == 0, outcome.stderr
+        return outcome.stdout
+
+    allocate("night", "run", EXAMPLES / "hello")
+    if is_of_0_5:
+        (tmp_path / "night/data-name").unlink(missing_ok=True)
+    (tmp_path / "night").rename(tmp_path / "january")
+    assert "hello" in allocate("january", "ls")
+    assert "hello" not in allocate("night", "ls")
+    assert "hello" in allocate("january", "ls")
+
+
+def test_the_command_has_our_input_and_our_sigterm_and_the_nodes_outlast_it(slurm):
+    command = "read code; trap 'tine ls && exit $code' TERM; kill $PPID; for i in $(seq 300); do sleep 0.1; done"
+    outcome = slurm("salloc", "--nodes", 1, "sh", "-c", 'echo 7 | tine-slurm night sh -c "$0"', command)
+    assert outcome.returncode == 7, outcome.stderr
+
+
+def test_the_end_of_the_allocation_keeps_the_finished_tests(slurm, compile_program, tmp_path):
+    listed, log = write_list(tmp_path, {"soak": ["spin=999999999999999"], "good": ["say=fine"]}), tmp_path / "log"
+    # As with a large run, the command is slower to act than the nodes.
+    (tmp_path / "job").write_text(f"""
+        etcd=$(pgrep -d, -x etcd)
+        trap 'while ps -p $etcd >/dev/null; do sleep 0.1; done; tine cancel $run; tine wait $run --out out; exit' TERM
+        run=$(tine submit --tests {listed} {compile_program(SUBJECT)})
+        while :; do sleep 0.1; done""")
+    job = slurm("sbatch", "--parsable", "--nodes", 3, "--exclusive", "--output", log, "--wrap", "exec tine-slurm night sh job").stdout
+    wait_until(lambda: "1 passed" in slurm("tine", "ls", "--cluster", "night/cluster").stdout, "a test has passed")
+    slurm("scancel", job.strip())
+    wait_until(lambda: not slurm("squeue", "--noheader").stdout, "the job has ended")
+    assert [file.read_text() for file in tmp_path.glob("out/good/stdout.log")] == ["fine\n"], log.read_text()
+    assert "left 1 unfinished: soak" in slurm("salloc", "--nodes", 3, "tine-slurm", "night", "tine", "ls").stdout
+
+
 def test_a_later_allocation_keeps_runs_for_as_long_as_an_earlier_one_was_told_to(slurm):
     def retain(*flags):
         outcome = slurm("salloc", "--nodes", 3, "tine-slurm", "night", "tine", "cluster", "retain", *flags)
@@ -85,7 +125,7 @@ def test_a_later_allocation_keeps_runs_for_as_long_as_an_earlier_one_was_told_to
 
 
 def test_with_the_manuals_options_a_cluster_outlives_a_host(slurm, tmp_path):
-    options = re.search(r"^sbatch --nodes 8 (.*)--wrap 'tine-slurm", (REPO / "docs/operations.md").read_text(), re.MULTILINE)[1].split()
+    options = re.search(r"^sbatch --nodes 8 (.*)--wrap 'exec tine-slurm", (REPO / "docs/operations.md").read_text(), re.MULTILINE)[1].split()
     log = tmp_path / "log"
     slurm("sbatch", "--nodes", 4, *options, "--output", log, "--wrap", "tine-slurm held")
     wait_until(lambda: log.exists() and "nodes are up" in log.read_text(), "it has started")

@@ -74,7 +74,9 @@ bool IsThere(const ClusterFolder& folder, NodeId node) {
 }
 
 Result<> StartNodeProcess(const ClusterFolder& folder, NodeId node, bool die_with_thread) {
-  const Process process = TRY(Process::Start({.arguments = {ThisProgram(), "node", "--config", folder.node_file(node)},
+  std::vector<std::string> arguments = {ThisProgram(), "node", "--config", folder.node_file(node)};
+  if (die_with_thread) arguments.emplace_back("--until-sigint");
+  const Process process = TRY(Process::Start({.arguments = std::move(arguments),
                                               .log = LogFile(folder, node),
                                               .own_session = true,
                                               .die_with_thread = die_with_thread}));

@@ -17,7 +17,6 @@ add_executable(tine
   folder_delivery.cc
   folder_plan.cc
   inspect_commands.cc
-  interruption.cc
   job.cc
   job_commands.cc
   json_log.cc

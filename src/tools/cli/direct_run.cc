@@ -5,9 +5,9 @@
 #include "runs/run/run_id.h"
 #include "tools/cli/exit_code.h"
 #include "tools/cli/folder_delivery.h"
-#include "tools/cli/interruption.h"
 #include "tools/cli/job.h"
 #include "tools/cli/open_service.h"
+#include "tools/client/interruption.h"
 #include "tools/client/user_folder.h"
 #include "tools/report/outcome_text.h"
 

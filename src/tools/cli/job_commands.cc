@@ -3,10 +3,10 @@
 #include "runs/run/run_id.h"
 #include "tools/cli/command_line.h"
 #include "tools/cli/delivery.h"
-#include "tools/cli/interruption.h"
 #include "tools/cli/job.h"
 #include "tools/cli/open_service.h"
 #include "tools/cli/output_files.h"
+#include "tools/client/interruption.h"
 #include "tools/client/private_cluster.h"
 
 namespace tine {

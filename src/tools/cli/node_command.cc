@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <cerrno>
+#include <csignal>
 #include <iostream>
 #include <system_error>
 
@@ -11,9 +12,9 @@
 #include "cluster/config/data_folder.h"
 #include "cluster/node/node.h"
 #include "tools/cli/command_line.h"
-#include "tools/cli/interruption.h"
 #include "tools/cli/json_log.h"
 #include "tools/cli/log_sink.h"
+#include "tools/client/interruption.h"
 #include "tools/dashboard/node_site.h"
 
 namespace tine {
@@ -26,6 +27,7 @@ struct Flags {
   std::string config_file;
   std::string log_format = "text";
   bool found = false;
+  bool until_sigint = false;
 };
 
 // As the kernel or SQLite words it. SQLite takes some failed reads for damage, and the next try salvages any real
@@ -53,6 +55,9 @@ Result<ExitCode> RunNode(const Flags& flags) {
     return ExitCode::kOk;
   }
   const Interruption interruption;
+  if (flags.until_sigint) {
+    for (const int number : {SIGTERM, SIGHUP}) std::signal(number, SIG_IGN);
+  }
   spdlog::set_default_logger(spdlog::create<LogSink>(ToString(config.id)));
   if (flags.log_format == "json") spdlog::set_formatter(std::make_unique<JsonLogFormatter>());
   if (config.cluster.state(config.id) == NodeState::kRemoved) {
@@ -85,6 +90,9 @@ void AddNodeCommand(CommandLine& command_line) {
   // after n0 lost its disk if the cluster never grew. See journal/bugs/L10-emptied-first-node-founds-a-cluster.md.
   command.add_flag("--found", flags->found,
                    "Let n0 of a cluster that never had three nodes start with an empty data folder, and exit");
+  // For nodes that serve one command, which needs them to save its run when a batch system signals all of the job.
+  // Any other node must obey its service manager. See journal/bugs/L108-a-signal-loses-finished-tests.md.
+  command.add_flag("--until-sigint", flags->until_sigint, "Ignore SIGTERM and hang-ups");
   command.add_option("--log-format", flags->log_format, "Of what it writes to stderr")
       ->check(CLI::IsMember({"text", "json"}))
       ->envname("TINE_LOG_FORMAT")

@@ -1,8 +1,8 @@
 #include "tools/cli/open_past.h"
 
 #include "runs/run/run_id.h"
-#include "tools/cli/interruption.h"
 #include "tools/cli/open_service.h"
+#include "tools/client/interruption.h"
 #include "tools/replay/rerun.h"
 
 namespace tine {

@@ -3,9 +3,9 @@
 
 #include "runs/run/run_id.h"
 #include "tools/cli/command_line.h"
-#include "tools/cli/interruption.h"
 #include "tools/cli/open_service.h"
 #include "tools/cli/stepper.h"
+#include "tools/client/interruption.h"
 #include "tools/client/private_cluster.h"
 #include "tools/replay/rerun.h"
 #include "tools/report/test_cases.h"

@@ -11,6 +11,7 @@
 #include "runs/run/outputs.h"
 #include "runs/run/run_id.h"
 #include "tools/client/hosted_run.h"
+#include "tools/client/interruption.h"
 #include "tools/client/local_world.h"
 
 namespace tine {
@@ -223,9 +224,10 @@ class StandaloneService : public RunService {
   }
 
   Result<> HostDetached(const std::filesystem::path& folder, RunId run, HostFile host_file) {
+    const Interruption interruption;
     home_ = TRY(Home::Open(folder));
     const std::shared_ptr<World> world = TRY(OpenLocalWorld({}));
-    return Host(run, std::move(host_file), *world, /*stop=*/{}, /*mirrors=*/nullptr);
+    return Host(run, std::move(host_file), *world, interruption.token(), /*mirrors=*/nullptr);
   }
 
   Result<> ShowText(RunId run, const Watcher& watcher, TextPosition& shown) {

@@ -1,4 +1,4 @@
-#include "tools/cli/interruption.h"
+#include "tools/client/interruption.h"
 
 #include "base/threads.h"
 
