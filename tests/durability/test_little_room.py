@@ -7,7 +7,9 @@ import subprocess
 
 import pytest
 
+from harness.build import TINE
 from harness.disks import can_mount, fill
+from harness.etcd import SiteEtcd
 from harness.processes import wait_until
 from test_full_disks_and_etcd import disk_of
 from test_full_input_logs import begin, small_disk  # noqa: F401
@@ -94,3 +96,24 @@ def test_a_wrong_bit_in_an_index_that_is_larger_than_the_free_room_is_undone(sma
     cluster.kill("n1")
     cluster.kill("n2")
     cluster.check("export", run, tmp_path / "run.tine")
+
+
+WRITES_80_MIB = r"""
+#include <tine/tine.h>
+#include <random>
+int main() {
+  std::vector<std::uint64_t> words(10 << 20);
+  std::generate(words.begin(), words.end(), std::mt19937_64());
+  tine::output("words", std::as_bytes(std::span(words)));
+}
+"""
+
+
+@pytest.mark.parametrize("nodes, racks", [(3, []), (5, ["--racks", "c,a,b,a,b"])], ids=["no racks", "racks"])
+def test_results_that_can_never_be_placed_end_the_job(start_cluster, compile_program, tmp_path, nodes, racks):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(nodes, "--slots", 1, *racks, *site.flags)
+        script = 'mount -t tmpfs -o size=64m disk "$1" && exec "$0" cluster restart --node n0'
+        subprocess.run(["unshare", "-rm", "sh", "-c", script, TINE, cluster.kill("n0")], env=cluster.env, check=True)
+        outcome = cluster.run(compile_program(WRITES_80_MIB), timeout_s=150)
+        assert outcome.code == 4 and "too few nodes have one of that size" in outcome.stderr, outcome

@@ -118,6 +118,26 @@ TEST(FullDisks, ADrainingHolderThatNoneCanRelieveProvesItsCopyAgain) {
   EXPECT_FALSE(IsShortOfCopies(Repaired(RunOn(Range(0, 3)), view, Range(3, 4)), view));
 }
 
+TEST(FullDisks, RoomIsAwaitedOnlyWhereACopyCouldBePlaced) {
+  using Racks = std::vector<std::uint32_t>;
+  for (const Racks& racks : {Racks{}, Racks{0, 0, 0, 0, 1, 1}, Racks{2, 0, 1, 0, 1, 0}, Racks{0, 1, 2, 3, 3, 3}}) {
+    for (std::uint32_t drained = 0; drained <= 4; ++drained) {
+      ClusterView view = ViewOf(6);
+      view.racks = racks;
+      view.inactive = Range(0, drained);
+      for (std::uint32_t mask = 0; mask < 64; ++mask) {
+        Failures small;
+        for (const NodeId node : Range(0, 6)) {
+          if ((mask >> std::to_underlying(node) & 1) != 0) small[node] = DiskFull();
+        }
+        ASSERT_EQ(CouldPlace(view, [&](NodeId node) { return !small.contains(node); }),
+                  Place(view, PlacementKey{1}, {}, small).size() == kCopies)
+            << drained << " " << mask;
+      }
+    }
+  }
+}
+
 TEST(FullDisks, ARepairFindsTheOneDiskThatHasRoom) {
   ClusterView view = ViewOf(100);
   view.live.erase(NodeId{0});

@@ -138,6 +138,18 @@ std::vector<Member> TopUp(const ClusterView& view, PlacementKey key, std::vector
   return std::move(choice).Take();
 }
 
+bool CouldPlace(const ClusterView& view, const std::function<bool(NodeId)>& takes) {
+  const std::size_t racks = CountRacks(view, [](NodeId /*node*/) { return true; });
+  std::set<NodeId> takers;
+  const auto is_taker = [&](NodeId node) { return takers.contains(node); };
+  for (std::uint32_t id = 0; id < view.hosts.size(); ++id) {
+    if (view.inactive.contains(NodeId{id}) || !takes(NodeId{id})) continue;
+    takers.insert(NodeId{id});
+    if (takers.size() >= view.copies() && CountRacks(view, is_taker) >= racks) return true;
+  }
+  return false;
+}
+
 bool CouldUseAnotherRack(std::span<const Member> holders, const ClusterView& view) {
   const auto holders_in_rack_of = [&](NodeId node) {
     return std::ranges::count_if(holders, [&](const Member& holder) { return view.ShareRack(holder.node, node); });

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -79,6 +80,10 @@ std::vector<Member> Place(const ClusterView& view, PlacementKey key, std::span<c
 // that is live and has not failed, and then active nodes, as long as those do not put all three copies in one rack.
 std::vector<Member> TopUp(const ClusterView& view, PlacementKey key, std::vector<Member> chosen,
                           std::span<const Member> current, const Failures& failures);
+
+// Whether Place would give enough if every node were up, and only those that `takes` took a copy.
+// It asks that of each active node at most once, and stops as soon as the answer is yes.
+bool CouldPlace(const ClusterView& view, const std::function<bool(NodeId)>& takes);
 
 // Whether two of them share a rack, while some willing node is in one that has none.
 bool CouldUseAnotherRack(std::span<const Member> holders, const ClusterView& view);

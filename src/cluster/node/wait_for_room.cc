@@ -16,12 +16,8 @@ constexpr auto kLeastWait = 1min;
 // A node that does not say may have any number.
 bool DoEnoughNodesHave(std::uint64_t bytes, const auto& measure, Peers& peers, const std::stop_token& stop) {
   const std::shared_ptr<const ClusterView> view = peers.view();
-  std::size_t large = 0;
-  for (std::uint32_t id = 0; id < view->hosts.size() && large < view->copies(); ++id) {
-    if (view->inactive.contains(NodeId{id})) continue;
-    large += Errand(peers, stop).Ask(NodeId{id}, measure).value_or(UINT64_MAX) >= bytes;
-  }
-  return large >= view->copies();
+  return CouldPlace(*view,
+                    [&](NodeId node) { return Errand(peers, stop).Ask(node, measure).value_or(UINT64_MAX) >= bytes; });
 }
 
 }  // namespace
