@@ -13,3 +13,13 @@
 **Test:** `tests/durability/test_backups.py`: a wrong bit, a list of over 256 MiB, and an import with 128 descriptors.
 
 **Cost:** An export reads and decompresses all that it wrote, and loads the input log. Not measured.
+
+## Found by an independent tester of that fix
+
+**Showed:** A regression. If the folder had a whole export of a run that the cluster no longer had, each `export --all` exited with 4, called that file damaged, and advised deleting it.
+
+**Cause:** The check demanded the shared files of every export, though a whole one has them inside.
+
+**Fix:** It goes by the export's kind, as an import does.
+
+**Test:** `test_a_whole_export_in_the_backups_folder_is_not_called_damaged`, in `tests/durability/test_backups.py`.

@@ -45,7 +45,8 @@ class Backup {
 
   // Reads all that it has of the run. From any thread.
   Result<Exported> Check(RunId run) {
-    Exported exported = Note(run, TRY(ExportFile::CheckHashes(ExportPath(folder_, run))));
+    const ExportFile checked = TRY(ExportFile::CheckHashes(ExportPath(folder_, run)));
+    Exported exported = Note(run, checked.manifest(), checked.kind());
     for (const FileRef& file : exported.apart) {
       if (const MutexLock lock(TurnFor(file)); HasApart(file)) continue;
       return Fail(ErrorKind::kBadInput, "{} is missing or damaged", PathInBackup(folder_, file).native());
@@ -70,7 +71,7 @@ class Backup {
     for (const FileRef& file : FilesKeptApart(saved->manifest().spec)) TRY(AddApart(*saved, file));
     TRY(WriteUserFile(ExportPath(folder_, run.id),
                       std::bind_front(WriteExport, std::ref(*saved), ExportKind::kInBackup, ExportedTrail::kNone)));
-    Note(run.id, TRY(ExportFile::ReadBack(ExportPath(folder_, run.id), *saved)));
+    Note(run.id, TRY(ExportFile::ReadBack(ExportPath(folder_, run.id), *saved)), ExportKind::kInBackup);
     return {};
   }
 
@@ -105,9 +106,9 @@ class Backup {
     return Fail(ErrorKind::kAbort, "{} was written, but does not read back; check its disk", path.native());
   }
 
-  Exported Note(RunId run, const Manifest& manifest) {
+  Exported Note(RunId run, const Manifest& manifest, ExportKind kind) {
     const RunSpec& spec = manifest.spec;
-    const std::set<FileRef> apart = FilesKeptApart(spec);
+    const std::set<FileRef> apart = kind == ExportKind::kInBackup ? FilesKeptApart(spec) : std::set<FileRef>();
     const std::uint64_t bytes = SizeOf(ExportPath(folder_, run));
     const MutexLock lock(mutex_);
     return index_[run] = {Ownership::Of(spec), spec.submit_time, bytes, {apart.begin(), apart.end()}};

@@ -252,10 +252,10 @@ Result<ExportFile> ExportFile::Open(const std::filesystem::path& path, CheckedFi
               checked.error().code == ErrorCode::kOtherFormat ? "" : "; make it again with `tine export`");
 }
 
-Result<Manifest> ExportFile::CheckHashes(const std::filesystem::path& path) {
+Result<ExportFile> ExportFile::CheckHashes(const std::filesystem::path& path) {
   ExportFile file;
   TRY(file.Scan(TRY(Fd::Open(path, O_RDONLY | O_NONBLOCK))));
-  return std::move(file.manifest_);
+  return file;
 }
 
 Result<Manifest> ExportFile::ReadBack(const std::filesystem::path& path, BlobSource& original) {

@@ -41,11 +41,12 @@ class ExportFile : public BlobSource {
   // It writes nothing, and keeps one descriptor. Every error is kBadInput.
   static Result<ExportFile> Open(const std::filesystem::path& path, CheckedFiles& apart);
   // Checks each byte of that one file against its hash, but not what the bytes mean, nor the files kept apart.
-  static Result<Manifest> CheckHashes(const std::filesystem::path& path);
+  static Result<ExportFile> CheckHashes(const std::filesystem::path& path);
   // Checks what has just been written as Open would, but takes the files kept apart from `original`.
   static Result<Manifest> ReadBack(const std::filesystem::path& path, BlobSource& original);
 
   const Manifest& manifest() const { return manifest_; }
+  ExportKind kind() const { return kind_; }
   Result<Blob> Get(const Ref& ref) override;
 
  private:
