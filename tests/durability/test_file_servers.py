@@ -15,6 +15,7 @@ from harness.file_server import serve, served_cluster
 from harness.listed import verdicts, write_list
 from harness.noise import NOISE
 from harness.processes import wait_until
+from test_packed_results import await_saved
 
 
 @pytest.fixture
@@ -30,9 +31,7 @@ def test_a_large_test_that_has_ended_outlasts_a_restart(cluster, compile_program
     run = cluster.submit("--timeout", 30, "--tests", tests, program)
     time_is_up = time.monotonic() + 32
     wait_until(lambda: verdicts(cluster, run).get("large") == "passed", "the large test has ended", timeout_s=30)
-    time.sleep(8)  # It should be saved within about two seconds.
-    if verdicts(cluster, run)["hung"] != "running":
-        pytest.skip("the run's time was up before the crash")
+    await_saved(cluster, run, 1)
     cluster.down()
     time.sleep(max(0, time_is_up - time.monotonic()))  # So it is not run again, as if it took an hour.
     cluster.check("cluster", "up")
