@@ -13,3 +13,13 @@
 **Test:** `Census.AnExpiryOfFilesIsPutBackAfterAHolderThatMissedItHasPutBackTheRun` and the next test; the tests of a backup and of a half-fetched file in `tests/durability/test_expired_files.py`.
 
 **Cost:** Importing a backup into its own cluster lists each run whose files have expired twice.
+
+## Found by an independent tester of that fix
+
+**Showed:** Each import of a backup that was made after the expiry added its runs again. So did each import of a run that had been removed.
+
+**Cause:** Such an export has other packs than the stored record, so its id counted as another run's. For an id that was taken, the import drew one at random.
+
+**Fix:** Whatever keeps an import from an id, the next that it tries follows from that one. It draws at random only after 64 refusals, so that nobody can block an import by taking its ids.
+
+**Test:** `test_repeating_the_import_of_a_late_backup_adds_nothing`, in `tests/durability/test_expired_files.py`, and `test_repeating_the_import_of_a_removed_run_adds_it_once`, in `tests/durability/test_backups.py`.

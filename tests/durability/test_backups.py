@@ -168,3 +168,24 @@ def test_a_run_whose_list_of_outputs_passes_256_mib_is_restored(tine, compile_pr
     with Tine(tmp_path / "elsewhere") as elsewhere:
         assert elsewhere.check("import", export, timeout_s=600).split() == [export.stem]
     export.unlink()
+
+
+def test_a_whole_export_in_the_backups_folder_is_not_called_damaged(tine, compile_program, tmp_path):
+    run = tine.run(compile_program("int main() {}")).result["run"]
+    backup = tmp_path / "backup"
+    backup.mkdir()
+    tine.check("export", run, backup / f"{run}.tine")  # As `export --night` names it.
+    tine.check("rm", run)
+    nightly = tine("export", "--all", backup)
+    tine.check("import", backup)  # So it is sound.
+    assert nightly.code == 0 and "cannot be restored" not in nightly.stderr, nightly
+
+
+def test_repeating_the_import_of_a_removed_run_adds_it_once(start_cluster, compile_program, tmp_path):
+    cluster = start_cluster(3, "--slots", 1)
+    run = cluster.run(compile_program("int main() {}")).result["run"]
+    cluster.check("export", "--all", tmp_path / "backup")
+    for _ in range(2):
+        cluster.check("rm", run)
+        (run,) = {cluster.check("import", tmp_path / "backup").strip() for _ in range(2)}
+        cluster.check("wait", run)

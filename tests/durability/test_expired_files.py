@@ -96,6 +96,15 @@ def test_importing_a_backup_brings_expired_files_back_once(start_cluster, progra
     assert fetched.files == first.files and NOTICE not in fetched.stderr
 
 
+def test_repeating_the_import_of_a_late_backup_adds_nothing(start_cluster, program, tmp_path):
+    cluster = start_cluster(3, *SMALL)
+    first = cluster.run(program, "--", TESTS)
+    expire_files(cluster, first.result["run"], first.files)
+    cluster.check("cluster", "retain", "--files-days", 0)
+    cluster.check("export", "--all", tmp_path / "backup")
+    assert len({cluster.check("import", tmp_path / "backup") for _ in range(3)}) == 1
+
+
 WAVES = r"""
 #include <tine/tine.h>
 #include <random>

@@ -33,6 +33,11 @@ RunId NewRunId(const Hash& cluster) {
   return WithCheckDigits(std::uniform_int_distribution(kLeastStem, kGreatestStem)(entropy), cluster);
 }
 
+RunId IdOfCopy(RunId run, const Hash& cluster) {
+  const std::uint64_t drawn = std::hash<Hash>()(HashValues("id of a copy", run));
+  return WithCheckDigits(kLeastStem + drawn % (kGreatestStem - kLeastStem + 1), cluster);
+}
+
 bool WasMadeFor(RunId id, const Hash& cluster) {
   const std::uint64_t stem = std::to_underlying(id) >> kCheckBits;
   return stem >= kLeastStem && WithCheckDigits(stem, cluster) == id;

@@ -18,6 +18,8 @@ inline constexpr std::size_t kRunIdDigits = 15;
 std::string ToString(RunId id);
 // Twelve random digits, and three check digits that depend on `cluster`, which stands for the one it is submitted to.
 RunId NewRunId(const Hash& cluster = {});
+// Like that, but always the same for `run`, so that an import which is repeated finds the copy that it made.
+RunId IdOfCopy(RunId run, const Hash& cluster = {});
 // Whether it came from NewRunId(cluster). One in 4,096 of the ids of other clusters passes too.
 bool WasMadeFor(RunId id, const Hash& cluster);
 // `drawn`, but with half of its twelve digits a hash of the others and of `era`. So the id is no earlier era's, unless

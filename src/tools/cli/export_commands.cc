@@ -80,7 +80,7 @@ Result<ExitCode> Export(Flags flags) {
   return ExitCode::kOk;
 }
 
-enum class Added : std::uint8_t { kWhole, kWithoutExpiredFiles, kIdIsTaken };
+enum class Added : std::uint8_t { kWhole, kWithoutExpiredFiles, kIdIsTaken, kRefused };
 
 // Under the manifest's id.
 Result<Added> TryToAdd(RunService& service, const Manifest& manifest, BlobSource& source) {
@@ -95,24 +95,20 @@ Result<Added> TryToAdd(RunService& service, const Manifest& manifest, BlobSource
   const auto essence = [](const Manifest& run) { return Encode(run.spec.job, run.record, run.input_log); };
   if (present && essence(*present) != essence(manifest)) return Added::kIdIsTaken;
   const Result<> added = service.Import(manifest, source);
-  if (!added && added.error().kind == ErrorKind::kNotFound) return Added::kIdIsTaken;  // By a run in the bin, say.
+  if (!added && added.error().kind == ErrorKind::kNotFound) return Added::kRefused;  // For a run in the bin, say.
   TRY(added);
   return present && present->files_expired ? Added::kWithoutExpiredFiles : Added::kWhole;
 }
 
-// Always the same, so that an import which is repeated finds the copy that it made.
-RunId IdOfCopy(RunId run) {
-  constexpr std::uint64_t kDrawnBits =
-      (1ULL << 56) - 1;  // Its first digit stays, so that it is never taken for a number.
-  return RunId{std::to_underlying(run) ^ ((std::hash<Hash>()(HashValues("id of a copy", run)) | 1) & kDrawnBits)};
-}
-
 // The run keeps its id, unless that is or was another's here, or its files have expired under it.
+// Then each import tries the same ids in turn, so one that is repeated finds the copy that it made.
 Result<RunId> AddRun(RunService& service, ExportFile& file) {
+  constexpr unsigned kMostRefusals = 64;  // Then it draws at random, since anyone could have taken those ids.
   Manifest manifest = file.manifest();
   Added added = TRY(TryToAdd(service, manifest, file));
-  while (added == Added::kWithoutExpiredFiles) {
-    manifest.id = IdOfCopy(manifest.id);
+  for (unsigned refusals = 0; added != Added::kWhole && refusals < kMostRefusals;
+       refusals += added == Added::kRefused) {
+    manifest.id = service.IdAfter(manifest.id);
     added = TRY(TryToAdd(service, manifest, file));
   }
   if (added == Added::kWhole) return manifest.id;

@@ -207,10 +207,8 @@ class ClusterService : public RunService {
       : identity_(identity), open_remaker_(std::move(open_remaker)), link_(std::move(config)) {}
   ClusterService(NodeId self, ClusterLink::Door door) : open_remaker_(RefuseToRemake), link_(self, std::move(door)) {}
 
-  RunId NewId() const override {
-    const Hash cluster = identity_.value_or(Hash());
-    return refused_in_ ? MarkWithEra(NewRunId(), std::to_underlying(*refused_in_), cluster) : NewRunId(cluster);
-  }
+  RunId NewId() const override { return MarkIfRefused(NewRunId(identity_.value_or(Hash()))); }
+  RunId IdAfter(RunId taken) const override { return MarkIfRefused(IdOfCopy(taken, identity_.value_or(Hash()))); }
 
   Result<> Store(const RunSpec& spec, const FileRef& file, BlobSource& source) override {
     return StoreAll(spec, {&file, 1}, source);
@@ -376,6 +374,10 @@ class ClusterService : public RunService {
   }
 
  private:
+  RunId MarkIfRefused(RunId drawn) const {
+    return refused_in_ ? MarkWithEra(drawn, std::to_underlying(*refused_in_), identity_.value_or(Hash())) : drawn;
+  }
+
   struct Upload {
     Part part;
     std::vector<FileRef> files;

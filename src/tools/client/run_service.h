@@ -50,6 +50,8 @@ class RunService {
   // For a run that is about to be submitted or imported. It must be shown to nobody until that has succeeded, since a
   // cluster that has no trace of such an id takes it for one that it has lost.
   virtual RunId NewId() const { return NewRunId(); }
+  // The same, but not random: the next id for an import to try, if it cannot have `taken`.
+  virtual RunId IdAfter(RunId taken) const { return IdOfCopy(taken); }
 
   // Makes sure that the service has one of `spec.Files()`, getting from `source` only what it lacks.
   // `source` may be read again until the next Submit returns.
