@@ -13,10 +13,11 @@ log of a test that had passed then and hung now.
 It removes only what begins as a report does, since `--junit $UNSET bench` names the user's program.
 
 A run with a list removes each log and coverage file that it would have overwritten, had it made one. Emptying each test's folder was rejected: with `--out .` that may hold the user's sources.
-So were marks in extended attributes, which NFS 3 lacks. What is left needs a record, in the folder, of which files Tine wrote.
+The first fix also went by the patterns in `logs`, and an independent tester showed that `*.log` then deleted golden files.
+Also rejected were marks in extended attributes, which NFS 3 lacks. What is left needs a record, in the folder, of which files Tine wrote.
 
 **Test:** `tests/commands/test_earlier_results.py`.
 
 **Cost:** if the folder is not empty, the list is read, and each test's folder is listed. Not measured.
 
-**Known issue:** In an `--out` folder that is used again, an earlier run's files stay unless they are coverage or logs of this run's tests: a waveform, say, or a test that has left the list. Give each run a new folder.
+**Known issue:** In an `--out` folder that is used again, an earlier run's files stay unless they are coverage or named logs of this run's tests: a waveform, a log that only a pattern or `{seed}` names, or a test that has left the list. Give each run a new folder.

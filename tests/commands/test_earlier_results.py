@@ -48,6 +48,13 @@ def test_out_keeps_no_earlier_log_or_coverage_and_spares_the_users_files(tine, s
     assert "dma/notes.txt" in again.stderr
 
 
+def test_a_pattern_of_logs_removes_no_file_of_the_users(tine, subject, tmp_path):
+    (tmp_path / "alu").mkdir()
+    (tmp_path / "alu/golden.log").write_text("mine")
+    tine.check("run", "--out", tmp_path, "--tests", write_list(tmp_path, {"alu": ["write=sim.log,fine"]}, logs=["*.log"]), subject)
+    assert (tmp_path / "alu/golden.log").read_text() == "mine"
+
+
 def test_fetching_some_files_spares_those_that_were_fetched_before(tine, subject, tmp_path):
     whole = tine.run("--tests", write_list(tmp_path, {"alu": [COVERAGE], "dma": [COVERAGE]}), subject)
     for only in ("coverage.dat", "alu", "dma"):

@@ -25,9 +25,10 @@ bool IsReport(const fs::path& path) {
   return is_result || start.starts_with(kJunitStart);
 }
 
+// A pattern in `logs` does not count: it may also match files of the user's that no run would overwrite.
 bool IsLogOrCoverage(const std::string& name, const TestSetup& setup) {
   return name == kStdoutLog || name == kStderrLog || name == kCoverageSumName ||
-         std::ranges::any_of(setup.logs, [&](const std::string& log) { return IsChosen(name, log); });
+         std::ranges::count(setup.logs, name) > 0;
 }
 
 // By their names within it. It follows no link below `folder`.
