@@ -1,6 +1,6 @@
 # W113: a child is told a false position or end of a file, and a conflict names the wrong task
 
-**Status:** fixed
+**Status:** open
 
 **Found by:** an independent tester of the core.
 
@@ -13,9 +13,14 @@ changed their order. After an append, a conflict's `other` was the task that had
 **Fix:** A child's result names the ends that it was told of, and its parent fails, by name, if one is false at the join. System calls could not say who was asking: `fopen` seeks to the end by itself,
 and `ftell` often makes no call. So `ftell`, `fgetpos`, `lseek` and `fstat` are wrapped. `stat` by name is not, since that is how programs ask whether a file exists; like a read, it describes the child's snapshot.
 
-Once a child appends by name, its redirected streams append too. A read that would miss its own text fails it. A file has `first_maker` beside `maker`.
+Once a child appends by name, its redirected streams append too. A read that would miss its own text fails it.
 
-**Test:** In `tests/programs/files`: `a_false_position_fails_the_join`, `true_positions_and_the_librarys_own_seeks_are_fine`, `a_redirected_file_keeps_the_order_of_a_childs_writes`,
-`a_child_cannot_miss_its_own_text_in_a_redirected_file` and `a_file_that_was_appended_to_is_still_its_makers`.
+A `first_maker` beside each file's `maker` mended the conflict, and was undone. Its 40 bytes, in each copy of the list of files, aborted a job of 72,000 files that fits in 128 MiB
+(`tests/bounds/test_unjoined_children.py`). It needs a table of only those files that were appended to.
 
-**Cost:** Two added fields and a call, under rules 14. Children that ask only to see whether a shared log is empty now fail their parent too. Speed was not measured.
+**Test:** In `tests/programs/files`: `a_false_position_fails_the_join`, `true_positions_and_the_librarys_own_seeks_are_fine`, `a_redirected_file_keeps_the_order_of_a_childs_writes` and
+`a_child_cannot_miss_its_own_text_in_a_redirected_file`. `tests/semantics/test_maker_of_a_file.py` is expected to fail.
+
+**Cost:** An added field and a call, under rules 14. Children that ask only to see whether a shared log is empty now fail their parent too. Speed was not measured.
+
+**Known issue:** A conflict over a file that was appended to may name the task that joined the append, and not the one that made the file.

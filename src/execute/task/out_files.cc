@@ -123,7 +123,7 @@ Result<> OutFiles::Claim(const std::string& name) {
   if (RivalIn(drafts_, name) != nullptr || (first != nullptr && IsScratch(name))) {
     throw TaskFault{fmt::format("{} mixes up a file and a folder", PathOf(name))};
   }
-  if (first != nullptr && !remade_) remade_ = Conflict{.task = blobs_.task(), .other = first->owner(), .file = name};
+  if (first != nullptr && !remade_) remade_ = Conflict{.task = blobs_.task(), .other = first->maker, .file = name};
   return {};
 }
 
@@ -208,8 +208,7 @@ Result<bool> OutFiles::Rename(const std::string& from, const std::string& to) {
 
 Result<OutputFile> OutFiles::SealWhole(const std::string& name, Tail& tail) {
   TRY(CopyRest(name, UINT64_MAX, tail.whole));
-  const TaskId first_maker = rules_version_ > 13 ? TRY(FindOthers(name))->owner() : TaskId();
-  return OutputFile{blobs_.task(), TRY(tail.whole.Seal()), first_maker};
+  return OutputFile{blobs_.task(), TRY(tail.whole.Seal())};
 }
 
 Result<FileRef> OutFiles::SaveTable(std::uint64_t children_forked) {
@@ -229,7 +228,7 @@ Result<std::optional<Conflict>> OutFiles::Check(const TaskId& child, const TaskR
   const bool are_apart = folder && TRY(FindRival(*folder)) == nullptr && RivalIn(drafts_, *folder) == nullptr;
   for (const auto& [name, file] : result.files | std::views::take(are_apart ? 0 : result.files.size())) {
     if (const OutputFile* first = TRY(FindRival(name))) {
-      return Conflict{.task = child, .other = first->owner(), .file = name};
+      return Conflict{.task = child, .other = first->maker, .file = name};
     }
     if (RivalIn(drafts_, name) != nullptr) return Conflict{.task = child, .other = blobs_.task(), .file = name};
   }

@@ -69,12 +69,7 @@ struct TextPiece {
 struct OutputFile {
   TaskId maker;  // Also the origin of its blobs.
   FileRef contents;
-  // From rules 14: the task that it belongs to, if `maker` only put it together with what others had appended.
-  TaskId first_maker;
   TINE_FIELDS(maker, contents)
-  TINE_ADDED_FIELDS(first_maker)
-
-  const TaskId& owner() const { return first_maker.empty() ? maker : first_maker; }
 };
 
 // See abi::Warn.
