@@ -723,3 +723,8 @@ and ran again from the start once its maker and the next lead were lost too. By 
 
 - `test_gdb_starts_a_test_at_main_and_stops_where_it_ended` failed in 3 of 8 runs of 1f509984. Its task is stopped after about 4,096 bytes of text. If the buffer filled within the last line, gdb's backtrace
   came between that line's halves, as it would natively. The test now looks for the whole line in a second session, in which gdb says nothing.
+- These asserted a bug, and now assert its fix: the runs of an earlier release in `test_private_runs.py` (S101); `test_a_misspelt_log_is_pointed_out` (W104); `test_each_seed_draws_its_own_numbers_or_is_refused` (W103);
+  the wild store without a mark, and `leaks/smashed_pointers.cc` (W114); `ftell` in `appends_to_an_inherited_output_come_with_the_join.cc` (A15); exit codes of `diff` in `test_signals.py` and `test_replay.py` (W123).
+- Two tests of retention give `--not-ok-days` (L110). The hostile export is forged by hand, since `export` refuses it (L103). The outline's tests of bounds went with the code that guessed them (W122).
+- Two programs read a scratch file that a child had changed (L113). A second reader found their first replacements weaker.
+- An independent tester read those changes. Nobody else has yet read the later ones: the second replacements of those two programs, two tests in `test_slurm.py` (L108, L109), and the wait in `test_file_servers.py`.

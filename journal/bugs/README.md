@@ -40,10 +40,13 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [L105](L105-a-direct-start-destroys-files.md) | A program that is started directly destroys its user's files | fixed |
 | [L106](L106-private-nodes-save-a-run-without-its-program.md) | `run --nodes` with many inputs saves the run without its program | fixed |
 | [L107](L107-tine-home-loses-runs.md) | TINE_HOME loses `ok` runs, if an input folder contains it or two hosts share it | fixed |
+| [L108](L108-a-signal-loses-finished-tests.md) | Slurm's time limit, SIGTERM or a kill of a local run loses its finished tests | open |
+| [L109](L109-slurm-denies-a-renamed-folders-runs.md) | `tine-slurm` denied acknowledged runs once their folder was renamed | fixed |
 | [L110](L110-runs-and-files-expire-too-soon.md) | Runs and files expire too soon | fixed |
 | [L111](L111-expired-files-taken-for-lost.md) | Expired files are lost for good, not brought back, or called lost | fixed |
 | [L112](L112-a-failing-test-loses-its-logs.md) | A failing test lost its logs | fixed |
 | [L113](L113-what-children-write-is-lost-or-misplaced.md) | What children wrote was lost or misplaced | fixed |
+| [L114](L114-aborted-run-is-deleted-when-its-disks-return.md) | An aborted run's sound copies are deleted when their disks are put back | open |
 | [L115](L115-recover-deletes-saved-tests.md) | `cluster recover` throws away the saved tests of the jobs that it aborts | open |
 | [L116](L116-large-tests-are-never-saved-without-tmpfile.md) | Without O_TMPFILE a large test is not saved as it ends, and no checkpoints are kept | fixed |
 | [W1](W1-reaped-sandbox-loses-writes.md) | A sandbox that was killed for memory lost its task's writes | fixed |
@@ -78,6 +81,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [W110](W110-timers-and-handlers-differ-from-linux.md) | Timers and handlers differed from Linux | fixed |
 | [W111](W111-grown-place-became-garbage.md) | A place of `only` or of a reducer that grew became garbage | fixed |
 | [W112](W112-a-tools-replies-are-lost-doubled-or-reordered.md) | A tool's replies were lost, doubled or reordered | fixed |
+| [W113](W113-a-child-is-told-a-false-position.md) | A child is told a false position or end of a file, and a conflict names the wrong task | open |
 | [W114](W114-store-through-a-ruined-pointer.md) | A store through a ruined pointer passed | open |
 | [W115](W115-a-direct-start-misreads-its-folder.md) | A direct start reads a mix of two files, or takes what it cannot read for absent | fixed |
 | [W116](W116-boot-timed-out-before-shown-text.md) | A second attempt at a boot timed out before text that had been shown | fixed |
@@ -87,6 +91,8 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [W121](W121-looking-changed-later-answers.md) | Looking at a run changed the answers about it | open |
 | [W122](W122-signals-showed-false-values.md) | A signal showed a false value | fixed |
 | [W123](W123-diff-called-different-runs-the-same.md) | `diff` exited with 0 for runs that differ | fixed |
+| [W124](W124-false-times-and-lines.md) | `blame` and going back gave a false time or line | open |
+| [W125](W125-wave-on-a-full-disk.md) | On a full disk, `wave` wrote false times or hung | fixed |
 | [W126](W126-morning-report-misjudges-errors.md) | The morning report hides a new error, calls an old one new, and miscounts | open |
 | [W127](W127-a-running-jobs-failures-are-hidden.md) | A running job's failures are hidden, by `ls --failed` and by the page | open |
 | [S1](S1-forged-excerpt.md) | Any user chose what gdb showed for another's run | fixed |
@@ -142,6 +148,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H104](H104-one-large-test-aborts-the-night.md) | One large test aborts its whole list | open |
 | [H105](H105-time-stamp-called-too-early.md) | A sound bench crashed in its `sc_time_stamp()` | fixed |
 | [H106](H106-unjoined-children-starve-a-join.md) | Children that are never joined starve the one that is | open |
+| [H107](H107-end-of-a-hung-test.md) | `wave` and `peek --end` of a hung test never returned | fixed |
 | [H108](H108-one-dead-host-after-a-power-cut.md) | After a power cut, one host that stays down stops the cluster, or its jobs | open |
 | [H109](H109-little-room.md) | With little room, a repair fills every disk, a purge frees nothing, and one wrong bit ends a node | fixed |
 | [H110](H110-each-slot-copies-the-list.md) | Long lists and many files abort a job, or take a node past its memory | open |
@@ -475,6 +482,9 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [K67](K67-ctrl-c-in-a-join-and-stepped-watchpoints.md) | Gdb cannot be interrupted in a join, and a stepped watchpoint misses a store of the same value | partly fixed |
 | [K68](K68-xalloc-conflicts.md) | Children that each call `xalloc` conflict | partly fixed |
 | [A7](A7-damaged-backup-stays-damaged.md) | A damaged backup stays damaged, and each night's export succeeds | fixed |
+| [A15](A15-ftell-in-a-child-that-appends.md) | `ftell` in a child that appends is wrong, and the run is `ok` | fixed |
 | [A16](A16-seed-drawn-before-the-branch.md) | Seeds shared what the boot had drawn, if they also drew later | fixed |
 | [A17](A17-error-in-mid-line.md) | An error in the middle of a line, or in a very long one, passed | fixed |
+| [A24](A24-diff-passed-over-signals.md) | `diff --task` and `replay --task` passed over differences | open |
 | [A27](A27-a-live-file-goes-back.md) | A live file was read with bytes that it no longer had | fixed |
+| [A28](A28-small-differences-from-linux.md) | Small differences from Linux, in a direct start, `exit`, `tellp` and the clock | open |
