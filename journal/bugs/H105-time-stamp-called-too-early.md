@@ -1,6 +1,8 @@
 # H105: a sound bench crashed in its `sc_time_stamp()`
 
-**Status:** fixed
+**Status:** open
+
+**Known issue:** Under `max_time` or `branch_at`, a sound test still fails if its `sc_time_stamp()` follows a null pointer within a function of another file, or needs a lock that is held around `eval()`. Have it return a plain global.
 
 **Found by:** An independent tester of Verilator benches.
 
@@ -11,5 +13,7 @@
 **Fix:** It is not called unless a time is watched. Then Tine calls a copy, which the compiler's pass makes, and which gives no time where the original would follow a null pointer or fail an `assert`.
 
 **Test:** `tests/semantics/test_simulated_time.py::test_a_time_stamp_that_cannot_answer_yet_crashes_no_test`.
+
+**Found by a tester of the fix:** The copy entered a static that was being made, and its early return left a static's guard or a mutex held. It now gives no time at such a static, and lets go of both. See `tests/semantics/test_idioms_of_benches.py`.
 
 **Cost:** A comparison for each load in that copy; not measured.

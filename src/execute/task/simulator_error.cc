@@ -32,9 +32,20 @@ std::string_view SimulatorErrorWithin(std::string_view line) {
   static const LazyRE2 kAfterWords = {
       .pattern_ = R"((%(?:Error|Fatal)(?:-\w+)?:|UVM_(?:ERROR|FATAL)(?:\(\w+\))? +(?:[@[]|\S+\(\d+\)|\S+ +@)))",
       .options_ = RE2::Latin1};
+  // A milder message may speak of an error by its id. Only one that has its own time counts there.
+  static const LazyRE2 kMilder = {.pattern_ = R"(^(?:[\s#]|\[[^\]]*\])*UVM_(?:INFO|WARNING)\b)",
+                                  .options_ = RE2::Latin1};
+  static const LazyRE2 kInMilder = {
+      .pattern_ = R"((%(?:Error|Fatal)(?:-\w+)?:|UVM_(?:ERROR|FATAL)(?:\(\w+\))? +(?:\S+ +)?@))",
+      .options_ = RE2::Latin1};
+  static const LazyRE2 kCountsOfNone = {
+      .pattern_ = R"((?:UVM_(?:ERROR|FATAL)\s+(?i:counts?|total|reports|messages)?\s*[:=]?\s*0[\s,;.|]*)+)",
+      .options_ = RE2::Latin1};
+  const RE2& later = RE2::PartialMatch(line, *kMilder) ? *kInMilder : *kAfterWords;
   re2::StringPiece start;
-  if (!RE2::PartialMatch(line, *kIndented, &start) && !RE2::PartialMatch(line, *kAfterWords, &start)) return {};
-  return line.substr(start.data() - line.data());
+  if (!RE2::PartialMatch(line, *kIndented, &start) && !RE2::PartialMatch(line, later, &start)) return {};
+  const std::string_view message = line.substr(start.data() - line.data());
+  return RE2::FullMatch(message, *kCountsOfNone) ? std::string_view() : message;
 }
 
 void SimulatorErrorFinder::Add(abi::Stream stream, std::string_view text) {

@@ -42,7 +42,8 @@ struct State {
   PrivateString own_seed;
 
   const char* reader_of_all = nullptr;
-  bool has_scanned = false;
+  bool has_scanned = false;  // argc or argv.
+  bool has_scanned_argv = false;
   char** first_argv = nullptr;         // The program may since have stepped past its start.
   PrivateSet<PrivateString> prefixes;  // Of the plusargs that were asked for, without the "+".
   PrivateSet<char**> handed_over;
@@ -193,7 +194,7 @@ std::optional<PrivateString> TakeOwnArguments(std::uint64_t seed) {
   state->own_argv.push_back(nullptr);
   // A main that has read them may have changed them too, and the test's are no different to it.
   state->argc_is_stale = state->reader_of_all == nullptr && !state->has_scanned;
-  state->argv_is_stale = state->argc_is_stale || state->first_argv == nullptr;
+  state->argv_is_stale = state->reader_of_all == nullptr && !state->has_scanned_argv;
   if (state->has_scanned) ReplaceInArgv();
   for (const auto& [context, copy] : state->contexts) {
     if (copy.arguments != nullptr) ReplaceIn(context, copy);
@@ -216,6 +217,11 @@ int __tine_on_argc(int argc, ArgumentUse use) {
 char** __tine_on_argv(char** argv, ArgumentUse use) {
   if (phase == Phase::kBoot && use == ArgumentUse::kHandOver) state->handed_over.insert(argv);
   if (phase == Phase::kBoot && state->first_argv == nullptr) state->first_argv = argv;
+  if (phase == Phase::kBoot && use == ArgumentUse::kScan) {
+    state->has_scanned_argv = true;
+    // sc_main has a copy, which ReplaceInArgv does not reach.
+    if (&__tine_sees_sc_main != nullptr) NoteReadOfAll(kProgram);
+  }
   return phase != Phase::kUnshared && NoteUse(use, state->argv_is_stale) ? state->own_argv.data() : argv;
 }
 
@@ -225,9 +231,12 @@ void __tine_on_argument(const char* argument) {
 
 // The branch may have come while they were on their way from main.
 void __tine_on_command_args(int& argc, char**& argv) {
-  if (phase != Phase::kTest || !state->handed_over.contains(argv) || argc != std::ssize(state->boots)) return;
-  argc = static_cast<int>(state->own.size());
-  argv = state->own_argv.data();
+  if (phase != Phase::kTest || !state->handed_over.contains(argv)) return;
+  const bool has_all = argc == std::ssize(state->boots);
+  if (has_all) argc = static_cast<int>(state->own.size());
+  if (has_all || (state->has_scanned && !state->has_scanned_argv && state->reader_of_all == nullptr)) {
+    argv = state->own_argv.data();
+  }
 }
 
 void __tine_on_context_arguments(void* context, std::vector<std::string>* arguments,

@@ -3,6 +3,7 @@
 #include <llvm/ADT/SetVector.h>
 #include <llvm/Analysis/ValueTracking.h>
 #include <llvm/IR/InstIterator.h>
+#include <llvm/Support/Regex.h>
 
 #include "abi/simulator.h"
 #include "toolchain/compiler/pass/runtime_calls.h"
@@ -60,6 +61,31 @@ bool IsHandedOver(const llvm::Use& use, int depth) {
 bool HandsOver(const llvm::User& user, int depth) {
   return llvm::isa<llvm::LoadInst>(user) &&
          llvm::all_of(user.uses(), [&](const llvm::Use& use) { return IsHandedOver(use, depth); });
+}
+
+bool StopsShortOfDigits(llvm::StringRef compared) {
+  return compared.size() <= abi::kSeedPlusarg.size() || !compared.starts_with(abi::kSeedPlusarg);
+}
+
+// Whether this use makes a std::string that is only compared with constants, none of which can tell seeds apart.
+bool MakesComparedString(const llvm::Use& text) {
+  static const std::string kString = "^_ZNSt7__cxx1112basic_stringIcSt11char_traitsIcESaIcEE";
+  static const llvm::Regex kConstructor(kString + "C[12](IS3_E)?EPKcRKS3_$");
+  static const llvm::Regex kDestructor(kString + "D[12]Ev$");
+  static const llvm::Regex kComparison("^_ZSt(eq|ne)IcSt11char_traitsIcESaIcEEb");
+  const auto calls = [](const llvm::Use& use, const llvm::Regex& name) {
+    return CalleeOf(use) != nullptr && name.match(CalleeOf(use)->getName());
+  };
+  if (text.getOperandNo() != 1 || !calls(text, kConstructor)) return false;
+  const llvm::Value* string = text.getUser()->getOperand(0);
+  return llvm::isa<llvm::AllocaInst>(string) && llvm::all_of(string->uses(), [&](const llvm::Use& use) {
+           const auto* user = llvm::cast<llvm::Instruction>(use.getUser());
+           if (user == text.getUser() || user->isLifetimeStartOrEnd() || calls(use, kDestructor)) return true;
+           llvm::StringRef other;
+           return calls(use, kComparison) &&
+                  llvm::getConstantStringInfo(user->getOperand(1 - use.getOperandNo()), other) &&
+                  StopsShortOfDigits(other);
+         });
 }
 
 // Follows argv, and the arguments that are loaded from it, through variables and the functions of this file.
@@ -128,7 +154,7 @@ class Scan {
              index->getZExtValue() < abi::kSeedPlusarg.size() && llvm::all_of(element->users(), loads_byte);
     }
     const std::optional<llvm::StringRef> other = ConstantGivenWith(use, {"strcmp", "strncmp"}, 1 - use.getOperandNo());
-    return other ? !other->drop_back(other->empty() ? 0 : 1).starts_with(abi::kSeedPlusarg) : loads_byte(use.getUser());
+    return other ? StopsShortOfDigits(*other) : loads_byte(use.getUser()) || MakesComparedString(use);
   }
 
   // The string at that place among the arguments, if this use is in a call of one of those.

@@ -38,20 +38,78 @@ llvm::Value* PointerNeededBy(llvm::Instruction& instruction) {
   return llvm::isa_and_nonnull<llvm::AllocaInst, llvm::GlobalValue>(object) ? nullptr : object;
 }
 
-void ReturnZeroAtNull(llvm::Function& function) {
+llvm::SmallVector<llvm::CallInst*> CallsIn(llvm::Function& function, llvm::StringRef callee) {
+  llvm::SmallVector<llvm::CallInst*> calls;
+  for (llvm::Instruction& instruction : llvm::instructions(function)) {
+    auto* call = llvm::dyn_cast<llvm::CallInst>(&instruction);
+    if (call != nullptr && call->getCalledOperand()->getName() == callee) calls.push_back(call);
+  }
+  return calls;
+}
+
+// The functions of something that must not stay held.
+struct Lock {
+  const char* take;
+  const char* release;
+  const char* abandon;
+  int result_if_taken;
+};
+constexpr Lock kStaticsGuard = {"__cxa_guard_acquire", "__cxa_guard_release", "__cxa_guard_abort", 1};
+constexpr Lock kMutex = {"pthread_mutex_lock", "pthread_mutex_unlock", "pthread_mutex_unlock", 0};
+
+void AbandonBefore(llvm::Instruction& exit, const Lock& lock) {
+  llvm::Function& function = *exit.getFunction();
+  for (llvm::CallInst* take : CallsIn(function, lock.take)) {
+    llvm::IRBuilder<> builder(&function.getEntryBlock().front());
+    llvm::PointerType* pointer = builder.getPtrTy();
+    llvm::Value* none = llvm::ConstantPointerNull::get(pointer);
+    llvm::Value* held = builder.CreateAlloca(pointer);
+    builder.CreateStore(none, held);
+
+    builder.SetInsertPoint(take->getNextNode());
+    llvm::Value* is_taken = builder.CreateICmpEQ(take, builder.getInt32(lock.result_if_taken));
+    builder.CreateStore(builder.CreateSelect(is_taken, take->getArgOperand(0), none), held);
+    for (llvm::CallInst* release : CallsIn(function, lock.release)) {
+      builder.SetInsertPoint(release);
+      llvm::Value* was = builder.CreateLoad(pointer, held);
+      builder.CreateStore(builder.CreateSelect(builder.CreateICmpEQ(was, release->getArgOperand(0)), none, was), held);
+    }
+
+    builder.SetInsertPoint(&exit);
+    llvm::Value* left = builder.CreateLoad(pointer, held);
+    builder.SetInsertPoint(llvm::SplitBlockAndInsertIfThen(builder.CreateIsNotNull(left), &exit, false));
+    builder.CreateCall(function.getParent()->getOrInsertFunction(lock.abandon, builder.getVoidTy(), pointer), left);
+  }
+}
+
+// The second byte of a static's guard is set while its constructor runs.
+void LeaveAtUnfinishedStatics(llvm::Function& function, llvm::BasicBlock* too_early) {
+  for (llvm::CallInst* take : CallsIn(function, kStaticsGuard.take)) {
+    llvm::IRBuilder<> builder(take);
+    llvm::Type* byte = builder.getInt8Ty();
+    llvm::Value* pending = builder.CreateLoad(byte, builder.CreateConstGEP1_32(byte, take->getArgOperand(0), 1));
+    llvm::SplitBlockAndInsertIfThenElse(builder.CreateIsNotNull(pending), take, &too_early, nullptr);
+  }
+}
+
+void ReturnZeroIfTooEarly(llvm::Function& function) {
   llvm::SmallVector<std::pair<llvm::Instruction*, llvm::Value*>> needs;
   for (llvm::Instruction& instruction : llvm::instructions(function)) {
     if (llvm::Value* pointer = PointerNeededBy(instruction)) needs.emplace_back(&instruction, pointer);
     instruction.dropPoisonGeneratingFlags();  // A member of a null object must still have an address.
   }
   llvm::BasicBlock* too_early = llvm::BasicBlock::Create(function.getContext(), "", &function);
-  llvm::IRBuilder<>(too_early).CreateRet(llvm::Constant::getNullValue(function.getReturnType()));
+  llvm::ReturnInst* exit =
+      llvm::IRBuilder<>(too_early).CreateRet(llvm::Constant::getNullValue(function.getReturnType()));
   for (const auto [instruction, pointer] : needs) {
     llvm::IRBuilder<> builder(instruction);
     llvm::Value* is_null = builder.CreateICmpULT(builder.CreatePtrToInt(pointer, builder.getInt64Ty()),
                                                  builder.getInt64(abi::kImage.begin));
     llvm::SplitBlockAndInsertIfThenElse(is_null, instruction, &too_early, nullptr);
   }
+  LeaveAtUnfinishedStatics(function, too_early);
+  AbandonBefore(*exit, kMutex);
+  AbandonBefore(*exit, kStaticsGuard);
 }
 
 void Guard(llvm::Function* original, llvm::StringRef name) {
@@ -61,7 +119,7 @@ void Guard(llvm::Function* original, llvm::StringRef name) {
   copy->setName(name);
   for (int calls = 0; calls < kMostCallsInlined && InlineNextCall(*copy);) ++calls;
   llvm::stripDebugInfo(*copy);
-  ReturnZeroAtNull(*copy);
+  ReturnZeroIfTooEarly(*copy);
 }
 
 }  // namespace
