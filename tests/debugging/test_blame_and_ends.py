@@ -100,7 +100,8 @@ def test_objects_from_another_checkout_do_not_bring_its_rtl(tine, tmp_path):
     make = ["make", "-j2", "-f", "Vtb.mk", f"CXX={COMPILER}", f"LINK={COMPILER}", "AR=ar", "OPT_GLOBAL=-O0"]
     for low in (0, 1):
         (folder := tmp_path / str(low)).mkdir()
-        (folder / "tb.sv").write_text(f"module tb; int a [{low}:{low}+1]; initial begin a[{low}] = 5; #1 $display(a[$random & 1]); $finish; end endmodule\n")
+        (folder / "tb.sv").write_text(
+            f"module tb; int a [{low}:{low}+1]; initial begin a[{low}] = 5; #1 $display(a[$random & 1]); $finish; end endmodule\n")
         subprocess.run([VERILATOR, "--cc", "--exe", "--main", "--timing", "-Wno-fatal", "tb.sv"], cwd=folder, check=True)
         for made in sorted(tmp_path.glob("0/obj_dir/*.[ao]"), key=os.path.getmtime):
             shutil.copy(made, folder / "obj_dir")
@@ -110,7 +111,8 @@ def test_objects_from_another_checkout_do_not_bring_its_rtl(tine, tmp_path):
 
 def test_a_test_that_never_ended_needs_a_time(tine, tmp_path):
     hung, good = checked(tine, "hangs", "--timeout", 2), checked(tine, "passes")
-    for words in [("peek", "--end", "tb.count"), ("blame", "--end", "tb.count"), ("wave", "--from", 5, "-o", tmp_path / "a.fst"), ("diff", hung.run)]:
+    for words in [("peek", "--end", "tb.count"), ("blame", "--end", "tb.count"), ("wave", "--from", 5, "-o", tmp_path / "a.fst"),
+                  ("diff", hung.run)]:
         assert "did not end in the run" in hung.refusal(*words)
     assert hung.peek(10000, "tb.count") == 1000 == hung.wave("--to", 10000)["tb.count"][-1][1]
     assert "same until time 495" in hung("diff", good.run, "--scope", "tb.result").stdout
@@ -122,8 +124,10 @@ def test_a_waveform_is_whole_or_refused_when_a_disk_is_full(tine, tmp_path):
     (tmp_path / "small").mkdir()
 
     def wave(mounts, file):
-        script = f"mount -t tmpfs -o size=8k none small && {mounts} && cd {tmp_path} && exec {TINE} wave {test.run} --task t --from 0 -o {file}"
-        return subprocess.run(["unshare", "-rm", "sh", "-c", script], cwd=tmp_path, env=tine.env | {"TMPDIR": str(tmp_path)}, timeout=120).returncode
+        script = f"mount -t tmpfs -o size=8k none small && {mounts} && cd {tmp_path} && "
+        script += f"exec {TINE} wave {test.run} --task t --from 0 -o {file}"
+        return subprocess.run(["unshare", "-rm", "sh", "-c", script], cwd=tmp_path, env=tine.env | {"TMPDIR": str(tmp_path)},
+                              timeout=120).returncode
 
     kept = [folder for folder in (tmp_path, tine.folder, TINE.parents[1]) if folder.is_relative_to("/tmp")]
     binds = [f"mkdir -p small/{each.relative_to('/tmp')} && mount --bind {each} small/{each.relative_to('/tmp')}" for each in kept]

@@ -78,7 +78,8 @@ def scenarios(tine, keeper):
     return SavedTest(tine, verilate_text({"tb.sv": SCENARIO, "main.cpp": SCENARIOS}), keeper)
 
 
-UNSEEN = pytest.param("bench", ["--evaluations"], marks=pytest.mark.xfail(strict=True, reason="W121: no checkpoint shows that it went back"))
+UNSEEN = pytest.param("bench", ["--evaluations"],
+                      marks=pytest.mark.xfail(strict=True, reason="W121: no checkpoint shows that it went back"))
 
 
 @pytest.mark.parametrize("keeper, flags", [("context", []), ("context", ["--evaluations"]), ("bench", []), UNSEEN])

@@ -53,7 +53,8 @@ module tb;
   always #5 clk = ~clk;
   always @(posedge clk) begin noise <= noise * 1664525 + 1013904223; state <= BUSY; pair <= noise >> 7; end
 """ + "\n".join(body) + "\ninitial begin #92;\n" + "".join(
-        f'$display("{name}=%h", {name});\n' for name in [*shown, "state[1]", "state[2]"]) + "$display(pair); #10 $finish; end\nendmodule\n", ranges
+        f'$display("{name}=%h", {name});\n' for name in [*shown, "state[1]", "state[2]"]
+    ) + "$display(pair); #10 $finish; end\nendmodule\n", ranges
 
 
 def declared_ranges(path):
@@ -139,7 +140,8 @@ def test_bounds_follow_verilators_options_and_are_not_taken_from_rtl_that_has_ch
     (rtl / "low.svh").write_text("`define LOW 1\n")
     (tmp_path / "options.f").write_text("--binary --timing +define+MORE=2\n")
     make = f"CXX={COMPILER} -s LINK={COMPILER} --no-print-directory AR=ar OPT_GLOBAL=-O0"
-    subprocess.run([VERILATOR, "-f", "options.f", "-j", "2", "-Wno-fatal", "-CFLAGS", "-w -DFOR_CXX", "-MAKEFLAGS", make, "-GSTEP=4", '-GNAME="a b"',
+    subprocess.run([VERILATOR, "-f", "options.f", "-j", "2", "-Wno-fatal", "-CFLAGS", "-w -DFOR_CXX", "-MAKEFLAGS", make,
+                    "-GSTEP=4", '-GNAME="a b"',
                     "-Imy rtl", "my rtl/tb.sv"], cwd=tmp_path, check=True)
     test = SavedTest(tine, tmp_path / "obj_dir/Vtb")
     assert test.peek(None, "tb.regs[15]") == test.printed()["word"]

@@ -14,7 +14,7 @@ int main(int, char** argv) {
   dup2(fileno(log), STDOUT_FILENO);
   tine::fork([=] {
     fputs("MISMATCH", stdout), fflush(stdout);
-    rewind(log);
+    fseek(log, 0, SEEK_SET);
     fgetc(argv[1][0] == 's' ? log : fopen("log", "r"));
   }).join();
 }
