@@ -77,7 +77,8 @@ void PackLedger::Reconsider(PackGroup group, const ClusterView& view, Time now, 
   if (set.holders.size() >= view.copies() && std::ranges::all_of(set.holders, is_fit))
     return set.troubled_since.reset();
   if (!set.troubled_since) set.troubled_since = now;
-  if (is_patient && now - *set.troubled_since < kPatience) return;
+  const auto is_leaving = [&](const Member& one) { return view.inactive.contains(one.node); };
+  if (is_patient && std::ranges::none_of(set.holders, is_leaving) && now - *set.troubled_since < kPatience) return;
   set.holders = tine::Place(view, KeyOf(run_, RoleOf(group)), set.holders, failures_);
 }
 
@@ -143,6 +144,17 @@ PackedFiles PackLedger::AtHand(const ClusterView& view) const {
     if (contents.checkpoints) packed.checkpoints.push_back(*contents.checkpoints);
   }
   return packed;
+}
+
+std::vector<NodeId> PackLedger::NeededNodes() const {
+  std::set<NodeId> needed;
+  for (const auto& [contents, holders] : entries_) {
+    const std::vector<Member>& wanted = HoldersOf(contents.pack.group);
+    const bool is_in_place =
+        !wanted.empty() && std::ranges::all_of(wanted, [&](const Member& one) { return Has(holders, one); });
+    for (const Member& one : is_in_place ? wanted : holders) needed.insert(one.node);
+  }
+  return {needed.begin(), needed.end()};
 }
 
 const PackLedger::Entry* PackLedger::FindPackOf(const TaskId& task) const {

@@ -70,6 +70,8 @@ class PackLedger {
   const Entry* FindPackOf(const TaskId& task) const;
   // Every node that may have pinned something for the run.
   const std::set<NodeId>& nodes() const { return nodes_; }
+  // Those that some pack relies on: the holders of its group, and all its others until those have it.
+  std::vector<NodeId> NeededNodes() const;
   // Rises whenever entries() changes.
   std::uint64_t version() const { return version_; }
 

@@ -97,11 +97,12 @@ struct ProgressPlace {
   FileRef file;
   std::vector<NodeId> holders;
   std::uint64_t log_appends = 0;   // It rests on this many appends to the input log.
-  bool is_of_second_pass = false;  // With --verify. That pass may use none of the first one's results.
+  bool is_of_second_pass = false;  // Only earlier releases set it. Unless it is, their second pass uses no pack.
   std::uint64_t tasks = 0;         // The most that its packs have had.
   Epoch advanced_in{};             // When that last rose.
+  std::vector<NodeId> pack_holders;  // A drain waits until neither these nor `holders` include its nodes.
   TINE_FIELDS(file, holders, log_appends, is_of_second_pass)
-  TINE_ADDED_FIELDS(tasks, advanced_in)
+  TINE_ADDED_FIELDS(tasks, advanced_in, pack_holders)
   bool operator==(const ProgressPlace&) const = default;
 };
 

@@ -102,8 +102,7 @@ Result<std::shared_ptr<Computation>> Computation::Start(const Catalog& catalog, 
   }
   const std::shared_ptr<Computation> computation(
       new Computation(catalog, entry, std::move(log), std::move(run), std::move(hooks)));
-  if (progress)
-    computation->TakeOver(*progress, /*with_packs=*/progress->is_of_second_pass == IsInSecondPass(entry), stop);
+  if (progress) computation->TakeOver(*progress, stop);
   // It may have taken over only some.
   if (progress && stop.stop_requested()) return Fail(ErrorKind::kCancelled, "stopped");
   return computation;
@@ -112,34 +111,36 @@ Result<std::shared_ptr<Computation>> Computation::Start(const Catalog& catalog, 
 Result<std::shared_ptr<Computation>> Computation::StartToAbort(const Catalog& catalog, Engine& engine,
                                                                const RunEntry& entry, Hooks hooks,
                                                                const std::stop_token& stop) {
-  Result<std::unique_ptr<LeadLog>> log =
-      LeadLog::Open(catalog, entry, hooks.log, TimeLimit(kPatienceWithLogAtAbort, stop).token());
-  if (!log) {
-    spdlog::warn("run {}: it is saved without its input log: {}", ToString(entry.id), log.error().message);
-    log = LeadLog::Open(catalog, {.id = entry.id, .spec = entry.spec, .epoch = entry.epoch}, hooks.log, stop);
-  }
-  std::unique_ptr<LeadLog> opened = TRY(std::move(log));
-  opened->Close();
+  std::unique_ptr<LeadLog> opened =
+      LeadLog::OpenClosed(catalog, entry, hooks.log, TimeLimit(kPatienceWithLogAtAbort, stop).token());
   std::unique_ptr<LedRun> run = TRY(engine.Lead(TicketFor(entry, /*head_start=*/false)));
   const std::shared_ptr<Computation> computation(
       new Computation(catalog, entry, std::move(opened), std::move(run), std::move(hooks)));
   computation->StopSaving();
-  if (entry.progress) computation->TakeOver(*entry.progress, /*with_packs=*/true, stop);
+  computation->is_only_for_abort_ = true;
+  computation->lacks_log_ = entry.progress && computation->log_->adopted_appends() < entry.progress->log_appends;
+  if (entry.progress) computation->TakeOver(*entry.progress, stop);
+  computation->packs_->AwaitHolders(TimeLimit(kPatienceWithWorkersAtAbort, stop).token());
   computation->run_->Recall(stop);
   return computation;
 }
 
 // All of it can be made again, so the run goes on without whatever cannot be had.
-void Computation::TakeOver(const ProgressPlace& place, bool with_packs, const std::stop_token& stop) {
+void Computation::TakeOver(const ProgressPlace& place, const std::stop_token& stop) {
   const Account::Scope scope(run_->account());
   const auto resume = [&](const Published& saved, BlobSource& source) {
     ++published_count_;
     return published_.Resume(saved, source, hooks_.show);
   };
-  if (const Result<> loaded = progress_.Load(place, with_packs, resume, stop); !loaded && !stop.stop_requested()) {
+  if (const Result<> loaded = progress_.Load(place, resume, stop); !loaded && !stop.stop_requested()) {
     spdlog::warn("run {}: cannot read what its last lead saved: {}", ToString(id_), loaded.error().message);
   }
-  packs_->ReadAnswers(std::bind_front(&LedRun::Restore, run_.get()), stop);
+  // With --verify, the second pass may use none of the first one's answers. It keeps their packs, for an abort.
+  const std::optional<Verification> verification = entry().verification;
+  const auto is_of_this_pass = [&](NodeId maker, const TaskId& /*child*/) {
+    return !verification || verification->nodes().Contains(id_, maker);
+  };
+  packs_->ReadAnswers(is_of_this_pass, std::bind_front(&LedRun::Restore, run_.get()), stop);
 }
 
 Result<TaskResult> Computation::Compute(const std::stop_token& stop) {
@@ -180,9 +181,13 @@ void Computation::Tick(Deadline now) {
 }
 
 Result<ProgressKeeper::Snapshot> Computation::TakeSnapshot(BlobSink& sink) {
-  const std::unique_lock lock(mutex_, 2s);
+  std::unique_lock lock(mutex_, 2s);
   if (!lock) return Fail(ErrorKind::kUnavailable, "the run's text is being written");
-  return ProgressKeeper::Snapshot{TRY(published_.SoFar(sink)), published_count_, log_->safe()};
+  ProgressKeeper::Snapshot snapshot{TRY(published_.SoFar(sink)), published_count_, log_->safe()};
+  lock.unlock();
+  // Last, so that it has every drop that came before those steps and forks.
+  snapshot.published.dropped = published_.AllDropped(run_->DroppedChildren());
+  return snapshot;
 }
 
 void Computation::FlushWorkers(const std::stop_token& stop) {
@@ -217,7 +222,16 @@ Result<> Computation::Rehearse(const TaskResult& root, BlobSink& sink, const std
   return {};
 }
 
-Result<RunRecord> Computation::SaveSalvage(const Error& why, const std::stop_token& stop) {
+void Computation::SaveProgress(const std::stop_token& stop) {
+  if (is_only_for_abort_) return;
+  FlushWorkers(TimeLimit(kPatienceWithWorkersAtAbort, stop).token());
+  if (published_count_ == 0 && packs_->version() == 0) return;
+  progress_.Reopen();
+  ++published_count_;
+  std::ignore = AwaitSavedProgress(After(kPatienceWithLogAtAbort));
+}
+
+Result<RunRecord> Computation::SaveSalvage(Error why, std::uint64_t free_bytes, const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   if (spec_.excerpt) return published_.builder().SoFar(StatusAfter(why), why.message);
   lock.unlock();
@@ -228,10 +242,11 @@ Result<RunRecord> Computation::SaveSalvage(const Error& why, const std::stop_tok
   }
   StopSaving();  // So that nothing else writes through the builder's sink.
   lock.lock();
-  published_.Correct(salvage);
+  published_.Correct(salvage, /*may_drop=*/!spec_.job.tests);
   RecordBuilder published = published_.builder();
   lock.unlock();
-  return RecordWithSalvage(std::move(published), why, salvage, catalog_.vault.FreeBytes(), hold_);
+  if (lacks_log_) why.message += "; some of its input log could not be read, so its tasks may not replay";
+  return RecordWithSalvage(std::move(published), why, salvage, free_bytes, hold_);
 }
 
 Result<RunRecord> Computation::SoFar(RunStatus status, std::string reason) {

@@ -44,8 +44,11 @@ class Computation {
   // Lets the vault free what those two have written.
   void ReleaseResults() { results_hold_.Release(); }
   BlobSink& results_sink() { return results_hold_; }
-  // Writes all that a run which is being aborted has to show.
-  Result<RunRecord> SaveSalvage(const Error& why, const std::stop_token& stop);
+  // Before the run passes to another lead, which may have to abort it: saves all that has ended, unless that takes
+  // long.
+  void SaveProgress(const std::stop_token& stop);
+  // Writes all that a run which is being aborted has to show. See RecordWithSalvage.
+  Result<RunRecord> SaveSalvage(Error why, std::uint64_t free_bytes, const std::stop_token& stop);
   // What the root has published.
   Result<RunRecord> SoFar(RunStatus status, std::string reason = {});
   // The same for a client, once it may be shown. kUnavailable if that takes long.
@@ -75,7 +78,7 @@ class Computation {
   Computation(const Catalog& catalog, const RunEntry& entry, std::unique_ptr<LeadLog> log, std::unique_ptr<LedRun> run,
               Hooks hooks);
 
-  void TakeOver(const ProgressPlace& place, bool with_packs, const std::stop_token& stop);
+  void TakeOver(const ProgressPlace& place, const std::stop_token& stop);
   Result<ProgressKeeper::Snapshot> TakeSnapshot(BlobSink& sink);
   // Until a successor would be bound by all that has been published.
   Result<> AwaitSavedProgress(Deadline give_up);
@@ -92,6 +95,8 @@ class Computation {
   const std::unique_ptr<LedRun> run_;
   const std::shared_ptr<RunPacks> packs_;
   Trail trail_;
+  bool is_only_for_abort_ = false;
+  bool lacks_log_ = false;  // Some that the saved progress rests on.
   TestLogCopier test_logs_{*run_, hold_};
 
   std::timed_mutex mutex_;  // Publishing holds it while it writes to the vault.

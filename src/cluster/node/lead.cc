@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error_code.h"
+#include "cluster/catalog/upkeep.h"
+#include "cluster/node/room.h"
 #include "runs/run/run_id.h"
 
 namespace tine {
@@ -124,6 +126,7 @@ Result<> Lead::Conduct() {
       const bool is_this_nodes = IsTroubleOnThisNode(why) || why.code == ErrorCode::kToolUnfit;
       const bool hands_over = (is_this_nodes && may_hand_over) || deserves_second_lead || is_blameless;
       spdlog::warn("run {}: {}{}", ToString(run_), why.message, hands_over ? "; another node will lead it" : "");
+      if (const auto running = computation(); running && is_blameless) (*running)->SaveProgress(life_.get_token());
       if (const auto running = computation(); running && hands_over && work_.stop_requested()) (*running)->run().End();
       TRY(hands_over ? HandOver(/*counts=*/!is_blameless) : RecordAbort(why));
     }
@@ -163,7 +166,9 @@ Result<> Lead::ComputeAnswer(RunEntry claimed) {
   Recorder::Hooks recording = RecorderHooks();
   if (claimed.verification) {
     recording.approve = [&](const RunRecord& record) {
+      if (!claimed.verification->first_answer) computation->SaveProgress(stop);
       computation->StopSaving();
+      if (stop.stop_requested()) return Result<>(Fail(ErrorKind::kCancelled, "stopped"));
       return verifier().Check(known().entry, record, catalog_.vault, [&] { computation->run().End(); });
     };
   }
@@ -207,19 +212,55 @@ Result<> Lead::RecordAbort(const Error& why) {
     SetComputation(
         Computation::StartToAbort(catalog_, engine_, entry, ComputationHooks(), life_.get_token()).value_or(nullptr));
   }
+  std::string reason = why.message;
   if (const auto running = computation()) {
-    const Result<> recorded =
-        Recorder(catalog_, **running, start_, RecorderHooks(), life_.get_token()).RecordAbort(why);
+    Recorder recorder(catalog_, **running, start_, RecorderHooks(), life_.get_token());
+    // A full disk might take a record that leaves out whatever is in no pack.
+    const bool may_move = status == RunStatus::kAborted && known().entry.progress;
+    const bool is_full = catalog_.vault.FreeBytes() < kLeastUsefulBytes;
+    if (const auto next = may_move && is_full ? FindRoomierLead() : std::nullopt) return HandOverAbort(why, *next);
+    const Result<> recorded = recorder.RecordAbort(why);
     if (recorded || over()) return recorded;
+    if (const auto next = may_move ? FindRoomierLead() : std::nullopt) return HandOverAbort(why, *next);
+    if (const Result<> less = recorder.RecordLessOfAbort(why, recorded.error()); less || over()) return less;
     (*running)->StopSaving();
+    if (may_move)
+      reason += "; what had finished could not be kept: " + NameFullDisk(recorded.error(), catalog_.vault).message;
   }
   return Persist(run_, life_.get_token(), UINT_MAX, [&] {
     return Write(RunStage::kOpen, [&](RunEntry& entry) -> Result<> {
-      entry.EndWithoutResults(status, why.message);
+      entry.EndWithoutResults(status, reason);
       entry.end_time = WallClock();
       return {};
     });
   });
+}
+
+std::optional<Member> Lead::FindRoomierLead() {
+  const std::uint64_t free_bytes = catalog_.vault.state() ? catalog_.vault.FreeBytes() : 0;
+  if (free_bytes >= kBytesSparedByPacks || known().entry.handovers >= 2 * kMaxHandovers) return std::nullopt;
+  const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
+  std::vector<NodeId> nodes = LikelyHolders(*view, run_);
+  std::erase_if(nodes, [&](NodeId node) { return node == catalog_.peers.self() || !view->IsWilling(node); });
+  const auto rooms = Errand(catalog_.peers, life_.get_token()).AskAll(nodes, MeasureRoom());
+  const auto most = std::ranges::max_element(rooms, {}, [](const auto& room) { return room.value_or(0); });
+  if (most == rooms.end() || most->value_or(0) < 2 * std::max(free_bytes, kLeastUsefulBytes)) return std::nullopt;
+  const NodeId node = nodes[most - rooms.begin()];
+  return Member{node, view->live.at(node)};
+}
+
+Result<> Lead::HandOverAbort(const Error& why, const Member& next) {
+  if (const auto running = computation()) (*running)->SaveProgress(life_.get_token());
+  TRY(Persist(run_, life_.get_token(), UINT_MAX, [&] {
+    return WriteOpen([&](RunEntry& entry) {
+      entry.cancelled = true;
+      entry.reason = why.message;
+      entry.lead = next;
+      ++entry.handovers;
+    });
+  }));
+  catalog_.TellLeadOf(known());
+  return Fail(ErrorKind::kCancelled, "handed over to {}, which has room to record its abort", ToString(next.node));
 }
 
 Result<> Lead::HandOver(bool counts) {

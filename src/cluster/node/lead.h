@@ -54,6 +54,9 @@ class Lead {
   Recorder::Hooks RecorderHooks();
   void SetComputation(std::shared_ptr<Computation> computation);
   Result<> RecordAbort(const Error& why);
+  // A live node whose disk has far more room than this one's, if this one is short of it.
+  std::optional<Member> FindRoomierLead();
+  Result<> HandOverAbort(const Error& why, const Member& next);
   Result<> HandOver(bool counts);  // Towards the most that a run may have.
   Result<> Settle();
 

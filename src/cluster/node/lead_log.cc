@@ -66,8 +66,10 @@ std::string DescribeWait(std::span<const NodeId> unread) {
       fmt::join(names, ", "));
 }
 
+// If it fails, `unproven` has the longest copy that it read, unless that is null.
 Result<std::vector<LogAppend>> Recover(Peers& peers, RunId run, const LogPlace& place, bool may_hand_over,
-                                       const LeadLog::Hooks& hooks, const std::stop_token& stop) {
+                                       const LeadLog::Hooks& hooks, const std::stop_token& stop,
+                                       std::vector<LogAppend>* unproven = nullptr) {
   const LogName name{run, place.generation};
   const Deadline start = After(0s);
   Errand errand(peers, stop);
@@ -93,6 +95,10 @@ Result<std::vector<LogAppend>> Recover(Peers& peers, RunId run, const LogPlace& 
     if (AwaitsOnlyAReturn(*peers.view(), unread)) last_seen_down = After(0s);
     auto adopted = AdoptLog(name, place.replicas.size(), copies, After(0s) - last_seen_down);
     if (adopted) return adopted;
+    if (unproven != nullptr) {
+      auto longest = AdoptLog(name, copies.size(), copies, 0s);
+      if (longest && longest->size() > unproven->size()) *unproven = *std::move(longest);
+    }
     if (!unread.empty()) hooks.say_wait(DescribeWait(unread));
     if (adopted.error().kind == ErrorKind::kAbort) {
       // This node may be the one that is cut off, so the run is worth handing over.
@@ -145,6 +151,19 @@ Result<std::unique_ptr<LeadLog>> LeadLog::Open(const Catalog& catalog, const Run
     const std::lock_guard lock(log->mutex_);
     log->KickLocked();
   }
+  return log;
+}
+
+std::unique_ptr<LeadLog> LeadLog::OpenClosed(const Catalog& catalog, const RunEntry& entry, Hooks hooks,
+                                             const std::stop_token& stop) {
+  std::vector<LogAppend> adopted;
+  if (entry.log) {
+    auto whole = Recover(catalog.peers, entry.id, *entry.log, /*may_hand_over=*/true, hooks, stop, &adopted);
+    if (whole) adopted = *std::move(whole);
+  }
+  hooks.say_wait(std::nullopt);
+  std::unique_ptr<LeadLog> log(new LeadLog(catalog, entry, std::move(adopted), std::move(hooks)));
+  log->Close();
   return log;
 }
 

@@ -28,6 +28,10 @@ class LeadLog {
   // Seals and adopts what earlier leads left.
   static Result<std::unique_ptr<LeadLog>> Open(const Catalog& catalog, const RunEntry& entry, Hooks hooks,
                                                const std::stop_token& stop);
+  // For a run that is being aborted, and so logs nothing more. If the copies that can be read before `stop` do not
+  // prove that one is whole, it takes the longest, since each is the start of the true log.
+  static std::unique_ptr<LeadLog> OpenClosed(const Catalog& catalog, const RunEntry& entry, Hooks hooks,
+                                             const std::stop_token& stop);
   // For a run that was given its log, before any other call. The memory is that of the run that the thread works for.
   Result<> LoadGiven(const Catalog& catalog, const RunEntry& entry, const std::stop_token& stop);
 

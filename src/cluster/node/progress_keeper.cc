@@ -25,17 +25,16 @@ Duration PauseAfterSave(Duration age, Duration took, bool is_wanted) {
   return std::clamp<Duration>(took * (is_wanted ? 1 : 10), least, is_wanted ? 1s : 10s);
 }
 
-Result<SavedProgress> ReadProgress(BlobSource& source, const FileRef& file, RunPacks* packs) {
+Result<SavedProgress> ReadProgress(BlobSource& source, const FileRef& file, RunPacks& packs) {
   const Bytes bytes = TRY(FileReader(source, file).ReadAll());
   if (bytes.empty() || bytes[0] != kProgressVersion) return Fail(ErrorKind::kBadInput, "its format is unknown");
   SavedProgress saved = TRY(Decode<SavedProgress>(ByteView(bytes).subspan(1), "a run's progress"));
-  if (packs == nullptr) return saved;
   const Bytes list = TRY(FileReader(source, saved.packs).ReadAll());
   Decoder decoder(list);
   for (const std::vector<Member>& holders : saved.holders) {
     PackContents contents;
     if (!decoder.Get(contents)) return Fail(ErrorKind::kBadInput, "malformed list of packs");
-    packs->Add(contents, holders);
+    packs.Add(contents, holders);
   }
   return saved;
 }
@@ -47,15 +46,13 @@ ProgressKeeper::ProgressKeeper(const Catalog& catalog, RunPacks& packs, EntryHoo
       packs_(packs),
       entry_(std::move(entry)),
       take_snapshot_(std::move(take_snapshot)),
-      start_(After(0s)),
-      is_second_pass_(IsInSecondPass(entry_.read())) {}
+      start_(After(0s)) {}
 
-Result<> ProgressKeeper::Load(const ProgressPlace& place, bool with_packs, const Resume& resume,
-                              const std::stop_token& stop) {
+Result<> ProgressKeeper::Load(const ProgressPlace& place, const Resume& resume, const std::stop_token& stop) {
   Errand errand(catalog_.peers, stop);
   for (unsigned tries = 1;; ++tries) {
     RemoteBlobs source(errand, catalog_.peers.view()->LiveFirst(place.holders), &catalog_.vault);
-    const Result<SavedProgress> saved = ReadProgress(source, place.file, with_packs ? &packs_ : nullptr);
+    const Result<SavedProgress> saved = ReadProgress(source, place.file, packs_);
     if (saved) {
       saved_files_ = Manifest{.record = saved->published.record}.Files();
       saved_files_.insert(saved_files_.end(), {saved->packs, place.file});
@@ -113,7 +110,7 @@ void ProgressKeeper::Run(const std::stop_token& stop) {
     const bool is_wanted = wanted_ > shown_;
     mutex_.unlock();
     const Deadline now = After(0s);
-    const Deadline due = ended + PauseAfterSave(now - start_, took, is_wanted);
+    const Deadline due = ended + PauseAfterSave(now - start_, took, is_wanted || HoldsUpDrain());
     pause = now < due ? std::min(due - now, kRound) : kRound;
     if (now < due || !(is_wanted || IsOutOfDate())) continue;
     std::ignore = Save(is_wanted, stop);  // It is tried again.
@@ -123,7 +120,18 @@ void ProgressKeeper::Run(const std::stop_token& stop) {
   }
 }
 
+// Or would, if the entry were up to date.
+bool ProgressKeeper::HoldsUpDrain() const {
+  const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
+  if (view->inactive.empty()) return false;
+  const auto is_leaving = [&](NodeId node) { return view->inactive.contains(node); };
+  const ProgressPlace place = entry_.read().progress.value_or(ProgressPlace());
+  return std::ranges::any_of(place.holders, is_leaving) || std::ranges::any_of(place.pack_holders, is_leaving) ||
+         std::ranges::any_of(packs_.NeededNodes(), is_leaving);
+}
+
 bool ProgressKeeper::IsOutOfDate() {
+  if (const auto place = entry_.read().progress; place && place->pack_holders != packs_.NeededNodes()) return true;
   if (published_ != saved_count_ || packs_.version() != saved_packs_version_) return true;
   const std::vector<Member> wanted = packs_.PlaceRecord({});
   return !std::ranges::is_permutation(wanted, placed_on_);
@@ -132,6 +140,7 @@ bool ProgressKeeper::IsOutOfDate() {
 Result<> ProgressKeeper::Save(bool is_for_showing, const std::stop_token& stop) {
   // In this order, so that the snapshot says what the packs rest on too.
   const std::uint64_t packs_version = packs_.version();
+  const std::vector<NodeId> pack_holders = packs_.NeededNodes();
   auto [fresh, holders] = packs_.List(listed_);
   Hold tails(catalog_.vault);
   Snapshot snapshot = TRY(take_snapshot_(tails));
@@ -141,7 +150,8 @@ Result<> ProgressKeeper::Save(bool is_for_showing, const std::stop_token& stop) 
   const Result<std::vector<FileRef>> files = Write({snapshot.published, {}, std::move(holders)}, fresh, tails);
   // Full disks must not hide a run's text. It makes do with the copies that it gets, as an aborted run does.
   if (const std::vector<NodeId> nodes = files ? Copy(*files, stop) : std::vector<NodeId>(); !nodes.empty()) {
-    place = {files->back(), nodes, snapshot.log_appends, is_second_pass_};
+    place = {files->back(), nodes, snapshot.log_appends};
+    place->pack_holders = pack_holders;
   }
   if (stop.stop_requested()) return Fail(ErrorKind::kCancelled, "stopped");
   const RunEntry known = entry_.read();

@@ -17,8 +17,6 @@ struct SavedProgress {
   TINE_ADDED_FIELDS()
 };
 
-inline bool IsInSecondPass(const RunEntry& entry) { return entry.verification && entry.verification->first_answer; }
-
 // On a run's lead: keeps what the root has published, and the list of packs, on three nodes, where the next lead finds
 // them; and keeps the packs on three. A run that ends within a second, and that nobody is watching, costs nothing.
 // Thread-safe.
@@ -39,9 +37,9 @@ class ProgressKeeper {
 
   ProgressKeeper(const Catalog& catalog, RunPacks& packs, EntryHooks entry, TakeSnapshot take_snapshot);
 
-  // Gives what the last lead had published to `resume`, with a source of its files; and, `with_packs`, adds its packs.
+  // Gives what the last lead had published to `resume`, with a source of its files, and adds its packs.
   using Resume = std::function<Result<>(const Published&, BlobSource&)>;
-  Result<> Load(const ProgressPlace& place, bool with_packs, const Resume& resume, const std::stop_token& stop);
+  Result<> Load(const ProgressPlace& place, const Resume& resume, const std::stop_token& stop);
 
   // Never blocks. Call it a few times a second.
   void Tick(Count published);
@@ -55,6 +53,7 @@ class ProgressKeeper {
   void Start() REQUIRES(mutex_);
   void Run(const std::stop_token& stop);
   bool IsOutOfDate();
+  bool HoldsUpDrain() const;
   Result<> Save(bool is_for_showing, const std::stop_token& stop);
   // Returns its files, of which the last stands for it.
   Result<std::vector<FileRef>> Write(SavedProgress progress, std::span<const PackContents> fresh, BlobSink& tails);
@@ -65,7 +64,6 @@ class ProgressKeeper {
   const EntryHooks entry_;
   const TakeSnapshot take_snapshot_;
   const Deadline start_;
-  const bool is_second_pass_;
   std::atomic<Count> published_ = 0;
 
   // These belong to `thread_`.

@@ -116,19 +116,22 @@ Result<> Recorder::AwaitRoomHere(const TaskResult& root, const Error& refusal, W
 }
 
 Result<> Recorder::RecordAbort(const Error& why) {
-  Result<RunRecord> salvage;
   // The run is not ended yet, since its workers may still have what was in a pack that is lost.
-  for (unsigned losses = 1; losses <= kMostLossesOfPacks; ++losses) {
-    salvage = computation_.SaveSalvage(why, stop_);
+  for (unsigned losses = 1;; ++losses) {
+    salvage_ = TRY(computation_.SaveSalvage(why, catalog_.vault.FreeBytes(), stop_));
     if (stop_.stop_requested()) return Fail(ErrorKind::kCancelled, "stopped");
-    if (!salvage || salvage->packs.empty()) break;
-    const Result<> done = Record(*salvage);
-    if (done || stop_.stop_requested()) return done;
-    if (done.error().code != ErrorCode::kPackLost) break;
+    if (salvage_->packs.empty() && !IsFull(catalog_.vault)) computation_.run().End();
+    const Result<> done = Record(*salvage_);
+    if (done || done.error().code != ErrorCode::kPackLost || losses == kMostLossesOfPacks) return done;
   }
+}
+
+Result<> Recorder::RecordLessOfAbort(Error why, const Error& failure) {
   computation_.run().End();  // This frees what its tasks have spilled.
-  if (salvage && Record(*salvage)) return {};
-  // The disks may have room for less.
+  if (salvage_ && Record(*salvage_)) return {};
+  // What is in packs takes no more room.
+  if (const Result<RunRecord> saved = computation_.SaveSalvage(why, 0, stop_); saved && Record(*saved)) return {};
+  why.message += "; its tasks' files could not be kept: " + NameFullDisk(failure, catalog_.vault).message;
   return Record(TRY(computation_.SoFar(StatusAfter(why), why.message)));
 }
 

@@ -25,6 +25,8 @@ class Recorder {
   Result<> RecordAnswer(const TaskResult& root);
   // This one does not wait, and makes do with the copies that it gets.
   Result<> RecordAbort(const Error& why);
+  // If that has failed, and no other lead would do better: the disks may have room for less.
+  Result<> RecordLessOfAbort(Error why, const Error& failure);
 
  private:
   Result<> TryAnswer(const TaskResult& root);
@@ -39,6 +41,7 @@ class Recorder {
   const Deadline start_;
   const Hooks hooks_;
   const std::stop_token stop_;
+  std::optional<RunRecord> salvage_;  // Written here, but not recorded.
   bool has_ended_tasks_ = false;  // So the answer cannot be written again.
 };
 

@@ -61,6 +61,11 @@ std::vector<NodeId> RunPacks::nodes() const {
   return {ledger_.nodes().begin(), ledger_.nodes().end()};
 }
 
+std::vector<NodeId> RunPacks::NeededNodes() const {
+  const MutexLock lock(mutex_);
+  return ledger_.NeededNodes();
+}
+
 std::uint64_t RunPacks::version() const {
   const MutexLock lock(mutex_);
   return ledger_.version();
@@ -127,6 +132,15 @@ void RunPacks::MendAll(const RunEntry& entry, const std::stop_token& stop) {
   }
 }
 
+void RunPacks::AwaitHolders(const std::stop_token& stop) const {
+  for (const std::vector<Member>& holders : List(SIZE_MAX).second) {
+    const auto is_up = [&](const Member& one) { return catalog_.peers.view()->live.contains(one.node); };
+    while (!holders.empty() && std::ranges::none_of(holders, is_up)) {
+      if (!Sleep(kLongestFlushPause, stop)) return;
+    }
+  }
+}
+
 void RunPacks::ForgetProofs() {
   const MutexLock lock(mutex_);
   ledger_.ForgetProofs();
@@ -173,10 +187,11 @@ Result<std::unique_ptr<RunPacks::OpenPack>> RunPacks::Open(const Pack& pack, std
   return open;
 }
 
-void RunPacks::ReadAnswers(const AnswerVisitor& visit, const std::stop_token& stop) const {
+void RunPacks::ReadAnswers(const IsWanted& wanted, const AnswerVisitor& visit, const std::stop_token& stop) const {
   const auto [all, holders] = List(0);
   const auto read = [&](std::size_t i) -> Result<> {
-    if (all[i].answers.size == 0) return {};
+    const auto is_wanted = [&](const TaskId& task) { return task.depth() == 1 && wanted(all[i].maker, task); };
+    if (std::ranges::none_of(all[i].tasks, is_wanted)) return {};
     const std::unique_ptr<OpenPack> open = TRY(Open(all[i].pack, holders[i], stop));
     const Bytes bytes = TRY(FileReader(*open->reader, all[i].answers).ReadAll());
     visit(all[i].maker, TRY(Decode<std::vector<schedule::Finished>>(bytes, "saved answers")));

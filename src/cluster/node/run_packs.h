@@ -19,6 +19,7 @@ class RunPacks : public SavedTasks {
   std::vector<Member> PlaceRecord(const Failures& failures);
   std::vector<Member> record_holders() const;
   std::vector<NodeId> nodes() const;
+  std::vector<NodeId> NeededNodes() const;
   std::uint64_t version() const;
   // The contents of the packs from `first` on, and the holders of all.
   std::pair<std::vector<PackContents>, std::vector<std::vector<Member>>> List(std::size_t first) const;
@@ -30,6 +31,8 @@ class RunPacks : public SavedTasks {
   bool Mend(const RunEntry& entry, bool is_patient, const std::stop_token& stop);
   // As many rounds as help, with no patience.
   void MendAll(const RunEntry& entry, const std::stop_token& stop);
+  // Until each pack has a holder that is up, as after a power cut.
+  void AwaitHolders(const std::stop_token& stop) const;
   // No copy counts until its holder has read it again.
   void ForgetProofs();
   // Those that a record may name.
@@ -39,10 +42,7 @@ class RunPacks : public SavedTasks {
   // One for each group among `packs` but the record's own. Their lists are written to `sink`.
   Result<std::vector<Part>> PartsOf(std::span<const Pack> packs, BlobSink& sink) const;
 
-  // The answers of the root's children, with the node that ran them. A pack that cannot be read is left out.
-  using AnswerVisitor = std::function<void(NodeId maker, std::vector<schedule::Finished> answers)>;
-  void ReadAnswers(const AnswerVisitor& visit, const std::stop_token& stop) const;
-
+  void ReadAnswers(const IsWanted& wanted, const AnswerVisitor& visit, const std::stop_token& stop) const override;
   bool MayHave(const Ref& ref) override;
   Result<Blob> Get(const Ref& ref) override;
   // Reads fail, now and from now on.

@@ -560,7 +560,10 @@ Result<CountDuties::Reply> UserService::Serve(const User& /*user*/, CountDuties 
   const auto count = [&](const RunEntry& entry) {
     duties.runs_led += entry.stage < RunStage::kSettled && is_named(entry.lead.node);
     const bool logs_there = entry.log && std::ranges::any_of(entry.log->replicas, is_named, &Member::node);
-    duties.runs_held += logs_there || std::ranges::any_of(entry.Holders(), is_named);
+    const bool saves_there = entry.stage == RunStage::kOpen && entry.progress &&
+                             (std::ranges::any_of(entry.progress->holders, is_named) ||
+                              std::ranges::any_of(entry.progress->pack_holders, is_named));
+    duties.runs_held += logs_there || saves_there || std::ranges::any_of(entry.Holders(), is_named);
     return false;
   };
   for (const StoredEntry& damaged : TRY(SearchDespiteDamage(catalog_, {RunQuery::HeldBy{request.nodes}}, count)))

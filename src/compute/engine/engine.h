@@ -97,6 +97,9 @@ class LedRun : public BlobSource {
   // For a run that is being aborted, after Compute has returned and before End. Its `blobs` must not outlive this.
   virtual Salvage Gather(std::stop_token stop) = 0;
 
+  // As Salvage::dropped, at any time.
+  virtual std::vector<ChildRange> DroppedChildren() const { return {}; }
+
   struct ChildFiles {
     std::map<std::string, OutputFile> files;
     std::unique_ptr<BlobSource> blobs;  // It does not wait long for what has been lost, and must not outlive this.

@@ -169,6 +169,8 @@ class Led final : public LedRun {
         driver_.Tell([&](Scheduler& scheduler) { return scheduler.ListRootsChildren(run_, epoch_); });
     const JoinedChildren& joined = leadership_->joined();
     Salvage salvage{.ended = joined.children(), .blobs = std::make_unique<SalvageReader>(driver_, site_, stop)};
+    AddSavedAnswers(all, joined.numbers(), stop);
+    salvage.dropped = DroppedChildren();
     if (!all.forked.empty()) salvage.forked = all.forked.rbegin()->upper();
     salvage.ever_forked = std::max(salvage.forked, joined.forked());
     schedule::Indexes unfinished = all.forked - joined.numbers();
@@ -183,6 +185,15 @@ class Led final : public LedRun {
       salvage.unfinished.push_back({numbers.lower(), numbers.upper() - numbers.lower()});
     }
     return salvage;
+  }
+
+  std::vector<ChildRange> DroppedChildren() const override {
+    std::vector<ChildRange> dropped;
+    for (const schedule::Interval& numbers :
+         driver_.Tell([&](Scheduler& scheduler) { return dropped_ + scheduler.AbandonedByRoot(run_, epoch_); })) {
+      dropped.push_back({numbers.lower(), numbers.upper()});
+    }
+    return dropped;
   }
 
   Result<std::optional<ChildFiles>> FilesOfChild(std::uint32_t number, const std::stop_token& stop) override {
@@ -229,6 +240,7 @@ class Led final : public LedRun {
     }
     driver_.Tell([&](Scheduler& scheduler) {
       if (std::optional<Activity> last = scheduler.Observe(run_, epoch_)) last_ = *std::move(last);
+      dropped_ += scheduler.AbandonedByRoot(run_, epoch_);
       scheduler.EndRun(run_, epoch_);
     });
   }
@@ -237,6 +249,31 @@ class Led final : public LedRun {
   void Prefetch(std::span<const Ref> refs) override { reader_.Prefetch(refs); }
 
  private:
+  // The scheduler's answers are only a cache, which it sheds when it is short of memory.
+  void AddSavedAnswers(schedule::RootsChildren& all, const schedule::Indexes& joined, const std::stop_token& stop) {
+    const std::shared_ptr<SavedTasks> saved =
+        driver_.Tell([&](Scheduler& /*scheduler*/) { return site_->saved.lock(); });
+    if (!saved) return;
+    const schedule::Indexes settled = joined + all.dropped;
+    const auto is_wanted = [&](NodeId /*maker*/, const TaskId& child) {
+      return !boost::icl::contains(settled, TaskId::FirstTryOf(child.number())) &&
+             !boost::icl::contains(all.retried, child.number()) && !all.ended.contains(child);
+    };
+    Mutex mutex;
+    std::map<TaskId, schedule::Answer> found;
+    const auto add = [&](NodeId maker, const std::vector<schedule::Finished>& answers) {
+      const MutexLock lock(mutex);
+      for (const schedule::Finished& one : answers) {
+        const auto* answer = std::get_if<schedule::Answer>(&one.ending);
+        if (answer != nullptr && is_wanted(maker, one.task)) found.emplace(one.task, *answer);
+      }
+    };
+    saved->ReadAnswers(is_wanted, add, stop);
+    all.ended.merge(found);
+    const auto second_tries = all.ended.lower_bound(TaskId::Root().Child(TaskId::kSecondTry));
+    for (auto second = second_tries; second != all.ended.end(); ++second) all.ended.erase(second->first.Name());
+  }
+
   std::optional<schedule::Answer> FindAnswer(const Scheduler& scheduler, const TaskId& child) const {
     const schedule::RootsChildren all = scheduler.ListRootsChildren(run_, epoch_);
     if (const auto ended = all.ended.find(child); ended != all.ended.end()) return ended->second;
@@ -254,6 +291,7 @@ class Led final : public LedRun {
   std::shared_ptr<Leadership> leadership_;
   AnswerReader reader_;
   Activity last_;                             // As of End. Under the driver's lock.
+  schedule::Indexes dropped_;                 // Likewise.
   std::shared_ptr<const CriticalPath> path_;  // The root's. Likewise.
 };
 

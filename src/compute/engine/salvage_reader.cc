@@ -11,6 +11,18 @@ std::unexpected<Error> Lost() { return Fail(ErrorKind::kUnavailable, "they were 
 
 }  // namespace
 
+SalvageReader::SalvageReader(Driver& driver, const std::shared_ptr<Site>& site, std::stop_token stop)
+    : SiteReader(driver, site, std::move(stop)),
+      driver_(driver),
+      run_(site->run),
+      saved_(driver.Tell([&](schedule::Scheduler& /*scheduler*/) { return site->saved.lock(); })) {}
+
+Result<Blob> SalvageReader::Get(const Ref& ref) {
+  Result<Blob> blob = SiteReader::Get(ref);
+  if (blob || !saved_ || !saved_->MayHave(ref)) return blob;
+  return saved_->Get(ref);
+}
+
 Result<> SalvageReader::Ask(const Ref& ref) {
   const bool is_well = driver_.Tell([&](schedule::Scheduler& scheduler) {
     holder_ = scheduler.HolderOf(run_, ref.origin.AncestorAt(1));

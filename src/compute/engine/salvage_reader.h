@@ -10,8 +10,9 @@ namespace tine::engine {
 // is run again, which may take hours. So each node is waited for in vain only once, and all the dead ones together.
 class SalvageReader final : public SiteReader {
  public:
-  SalvageReader(Driver& driver, const std::shared_ptr<Site>& site, std::stop_token stop)
-      : SiteReader(driver, site, std::move(stop)), driver_(driver), run_(site->run) {}
+  SalvageReader(Driver& driver, const std::shared_ptr<Site>& site, std::stop_token stop);
+
+  Result<Blob> Get(const Ref& ref) override;
 
  private:
   Result<> Ask(const Ref& ref) override;
@@ -19,6 +20,7 @@ class SalvageReader final : public SiteReader {
 
   Driver& driver_;
   RunId run_;
+  const std::shared_ptr<SavedTasks> saved_;  // May be null.
   std::optional<NodeId> holder_;  // Of the blob that is being fetched.
   std::set<std::optional<NodeId>> given_up_;
 };

@@ -7,7 +7,7 @@
 namespace tine::engine {
 namespace {
 
-// A quicker task that makes no file is run again for less than it costs to save it.
+// A quicker task that is no test and writes to no file is run again for less than it costs to save it.
 constexpr schedule::Duration kShortestWorthSaving = std::chrono::milliseconds(250);
 // Half of the hundredth that checkpoints may cost is left for saving them.
 constexpr SeriesKeeper::Pace kOwnPace = {.shortest_interval = kShortestKeptIfFailed, .time_per_cost = 200};
@@ -37,7 +37,8 @@ class SiteRun final : public LocalRun {
 
 void SaveIfWorthIt(Driver& driver, const std::shared_ptr<Site>& site, const TaskSpec& spec, const TaskResult& result,
                    const schedule::Answer& answer, schedule::Duration took) {
-  if (!spec.fork || answer.needs_heap || (result.files.empty() && took < kShortestWorthSaving)) return;
+  if (!spec.fork || answer.needs_heap || (!WritesToFiles(result) && !result.test && took < kShortestWorthSaving))
+    return;
   const TaskId id = spec.id();
   // A list's other tasks sum the coverage. That must not expire, since making it again would run every test.
   const bool is_test = result.test || !site->context->job.tests;

@@ -1,8 +1,10 @@
 // How an engine has its node save what tasks have made, and gets that back when the node that ran them is lost.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
+#include <stop_token>
 
 #include "compute/schedule/messages.h"
 #include "data/store/file.h"
@@ -42,6 +44,11 @@ class SavedTasks : public BlobSource {
  public:
   // Never blocks. It is false once a Get of that blob has failed.
   virtual bool MayHave(const Ref& ref) = 0;
+  // The answers of the root's children, with the node that ran them: all that are `wanted`, and perhaps others. Those
+  // that cannot be read are left out. `visit` may be called on several threads at once.
+  using AnswerVisitor = std::function<void(NodeId maker, std::vector<schedule::Finished> answers)>;
+  using IsWanted = std::function<bool(NodeId maker, const TaskId& child)>;
+  virtual void ReadAnswers(const IsWanted& wanted, const AnswerVisitor& visit, const std::stop_token& stop) const = 0;
 };
 
 }  // namespace tine

@@ -137,15 +137,26 @@ void Forks::OnRootsForkClosed(const Fork& fork, bool is_abandoned) {
     abandoned_by_root_.add(Interval(first, first + fork.count));
     return;
   }
+  AddReady(fork, left_by_root_);
+}
+
+void Forks::AddReady(const Fork& fork, std::map<TaskId, Answer>& answers) {
   for (const auto& [index, ending] : fork.ready) {
-    if (!Interrupts(ending)) left_by_root_[fork.family->ChildId(index)] = std::get<Answer>(ending);
+    if (Interrupts(ending) || !std::get<Answer>(ending).bytes) continue;
+    answers[fork.family->ChildId(index)] = std::get<Answer>(ending);
   }
 }
 
 RootsChildren Forks::ListRootsChildren() const {
   const Indexes tries = lineage_.ForkedBy(TaskId::Root());
   RootsChildren children{(tries & Interval(0, TaskId::kSecondTry)) - abandoned_by_root_,
-                         lineage_.EndedChildrenOf(TaskId::Root())};
+                         lineage_.EndedChildrenOf(TaskId::Root()), abandoned_by_root_};
+  for (const Interval& second : tries - Interval(0, TaskId::kSecondTry)) {
+    children.retried.add(Interval(second.lower() - TaskId::kSecondTry, second.upper() - TaskId::kSecondTry));
+  }
+  for (auto it = open_.lower_bound({TaskId::Root()}); it != open_.end() && it->first.parent.is_root(); ++it) {
+    AddReady(it->second, children.ended);
+  }
   children.ended.insert(left_by_root_.begin(), left_by_root_.end());
   std::erase_if(children.ended, [&](const auto& child) {
     const std::uint32_t number = child.first.number();

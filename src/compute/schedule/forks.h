@@ -20,7 +20,9 @@ struct Preview {
 // The root's children, joined or not, but for those of forks that it has abandoned.
 struct RootsChildren {
   Indexes forked;  // By number.
-  std::map<TaskId, Answer> ended;
+  std::map<TaskId, Answer> ended;  // Those whose answers are at hand.
+  Indexes dropped;
+  Indexes retried;  // Only their second tries count.
 };
 
 // What the root's children have taken, by number.
@@ -62,6 +64,7 @@ class Forks {
 
   // Once the root has been stopped. It may lack the answer of a child that was joined.
   RootsChildren ListRootsChildren() const;
+  const Indexes& abandoned_by_root() const { return abandoned_by_root_; }
   const Efforts& efforts() const { return efforts_; }
 
   // Whether Take would return anything; if `in_bulk`, enough to be worth waking the parent for.
@@ -184,6 +187,7 @@ class Forks {
   const Fork* Find(const TaskId& task) const;
   Fork* Find(const TaskId& task) { return const_cast<Fork*>(std::as_const(*this).Find(task)); }
   void OnRootsForkClosed(const Fork& fork, bool is_abandoned);
+  static void AddReady(const Fork& fork, std::map<TaskId, Answer>& answers);
   void BeginPlacing(Fork& fork, std::uint64_t fresh_bytes);
   const Fork* DeepestForHere() const;
   const Fork* ShallowestFor(NodeId node, std::uint64_t all_bytes) const;

@@ -159,6 +159,11 @@ RootsChildren Scheduler::ListRootsChildren(RunId run, Epoch epoch) const {
   return led != nullptr ? led->tasks().forks().ListRootsChildren() : RootsChildren();
 }
 
+Indexes Scheduler::AbandonedByRoot(RunId run, Epoch epoch) const {
+  const Run* led = FindLed(run, epoch);
+  return led != nullptr ? led->tasks().forks().abandoned_by_root() : Indexes();
+}
+
 Efforts Scheduler::efforts(RunId run, Epoch epoch) const {
   const Run* led = FindLed(run, epoch);
   return led != nullptr ? led->tasks().forks().efforts() : Efforts();

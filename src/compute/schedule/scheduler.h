@@ -57,6 +57,7 @@ class Scheduler {
   bool IsRecallingRootsChildren(RunId run, Epoch epoch) const;
   void EndRun(RunId run, Epoch epoch);
   RootsChildren ListRootsChildren(RunId run, Epoch epoch) const;
+  Indexes AbandonedByRoot(RunId run, Epoch epoch) const;
   Efforts efforts(RunId run, Epoch epoch) const;
   std::vector<StartedChild> ListStartedChildren(RunId run, Epoch epoch) const;
   std::optional<Progress> progress(RunId run, Epoch epoch) const;

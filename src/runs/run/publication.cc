@@ -13,10 +13,16 @@ constexpr std::uint64_t kMostLateTextBytes = 1 << 20;
 // Of the root's child that the task is, or is below.
 std::uint32_t ChildNumberOf(const TaskId& task) { return TaskId::FirstTryOf(task.AncestorAt(1).number()); }
 
+bool Contains(std::span<const ChildRange> ranges, std::uint32_t child) {
+  const auto range = std::ranges::upper_bound(ranges, child, {}, &ChildRange::end);
+  return range != ranges.end() && range->first <= child;
+}
+
 }  // namespace
 
 Result<> Publication::Resume(const Published& saved, BlobSource& source, const TextVisitor& visit) {
   has_resumed_ = true;
+  dropped_earlier_ = saved.dropped;
   {
     const MutexLock lock(mutex_);
     forked_ = saved.forked;
@@ -33,12 +39,14 @@ Result<> Publication::Resume(const Published& saved, BlobSource& source, const T
   TRY(add({.names = std::move(names)}));
   TRY(ReadText(saved.record, source, [&](const TaskId& task, abi::Stream stream, ByteView text) {
     text_bytes_ahead_ += text.size();
-    if (!task.is_root()) text_bytes_ahead_by_child_[ChildNumberOf(task)] += text.size();
+    if (!task.is_root()) text_ahead_by_child_[ChildNumberOf(task)][stream] += text.size();
     return add({.text = {{task, stream, Payload{ToBytes(text)}}}});
   }));
   return VisitSteps(saved.record, source, [&](Step step) {
     ++steps_ahead_;
-    if (step.task.depth() == 1) joined_earlier_.insert(ChildNumberOf(step.task));
+    if (step.task.depth() == 1) {
+      joined_earlier_[ChildNumberOf(step.task)] = {steps_ahead_, step.task.number(), !step.conflict.empty()};
+    }
     std::ignore = add({.steps = {std::move(step)}});
   });
 }
@@ -76,7 +84,7 @@ Transcript Publication::WithoutRepeats(const Transcript& addition) {
       continue;
     }
     text_bytes_ahead_ -= repeated;
-    if (!piece.task.is_root()) text_bytes_ahead_by_child_[ChildNumberOf(piece.task)] -= repeated;
+    if (!piece.task.is_root()) text_ahead_by_child_[ChildNumberOf(piece.task)][piece.stream] -= repeated;
     fresh.text.push_back({piece.task, piece.stream, Payload{ToBytes(ByteView(*text).subspan(repeated))}});
   }
   const auto unrepeated = [](const auto& items, std::uint64_t& ahead) {
@@ -98,7 +106,9 @@ void Publication::Witness(const std::vector<TaskEvent>& events) {
       if (fork.first_child < TaskId::kSecondTry) forked_ = std::max(forked_, fork.first_child + fork.count);
     }
     const auto* joined = std::get_if<event::Joined>(&event);
-    if (joined != nullptr && !joined->result->files.empty()) with_files_.insert(TaskId::FirstTryOf(joined->child));
+    if (joined != nullptr && !joined->conflicted && WritesToFiles(*joined->result)) {
+      with_files_.insert(TaskId::FirstTryOf(joined->child));
+    }
   }
 }
 
@@ -116,8 +126,19 @@ Result<Published> Publication::SoFar(BlobSink& sink) {
   return published;
 }
 
-void Publication::Correct(Salvage& salvage) const {
-  if (has_resumed_) CorrectForEarlierEpochs(salvage);
+std::vector<ChildRange> Publication::AllDropped(std::vector<ChildRange> now) const {
+  now.insert(now.end(), dropped_earlier_.begin(), dropped_earlier_.end());
+  std::ranges::sort(now, {}, &ChildRange::first);
+  std::vector<ChildRange> all;
+  for (const ChildRange& range : now) {
+    if (all.empty() || all.back().end < range.first) all.push_back(range);
+    all.back().end = std::max(all.back().end, range.end);
+  }
+  return all;
+}
+
+void Publication::Correct(Salvage& salvage, bool may_drop) const {
+  if (has_resumed_) CorrectForEarlierEpochs(salvage, may_drop);
   if (is_whole_) return;
   // A write that failed may have left half a piece, after which no text would be its task's.
   salvage.most_text_bytes = was_refused_ ? kMostLateTextBytes : 0;
@@ -137,17 +158,35 @@ void Publication::Correct(Salvage& salvage) const {
   }
 }
 
-void Publication::CorrectForEarlierEpochs(Salvage& salvage) const {
+// Leaves what the engine would have given, had its own root come as far as the furthest one.
+void Publication::CorrectForEarlierEpochs(Salvage& salvage, bool may_drop) const {
   const MutexLock lock(mutex_);
+  salvage.dropped = AllDropped(std::move(salvage.dropped));
+  const auto find_join = [&](std::uint32_t number) {
+    const auto join = joined_earlier_.find(number);
+    return join == joined_earlier_.end() ? nullptr : &join->second;
+  };
+  const std::uint32_t known = std::max(forked_, salvage.ever_forked.value_or(salvage.forked));
+  std::erase_if(salvage.ended, [&](const Salvage::Child& child) {
+    if (child.was_joined) return false;
+    const std::uint32_t number = ChildNumberOf(child.task);
+    if (const EarlierJoin* join = find_join(number)) return join->conflicted || join->child != child.task.number();
+    // Nobody can tell what a lost root did with the forks that it made after its last save.
+    return Contains(salvage.dropped, number) || (may_drop && number >= known);
+  });
+
   std::set<std::uint32_t> ended;
+  const auto unjoined = std::ranges::find(salvage.ended, false, &Salvage::Child::was_joined);
+  std::ranges::sort(unjoined, salvage.ended.end(), {}, [&](const Salvage::Child& child) {
+    const EarlierJoin* join = find_join(ChildNumberOf(child.task));
+    return std::pair(join != nullptr ? join->step : UINT64_MAX, child.task.number());
+  });
   for (Salvage::Child& child : salvage.ended) {
     const std::uint32_t number = ChildNumberOf(child.task);
     ended.insert(number);
     if (child.was_joined) continue;
     child.was_joined = joined_earlier_.contains(number);
-    if (const auto ahead = text_bytes_ahead_by_child_.find(number); ahead != text_bytes_ahead_by_child_.end()) {
-      child.published_bytes = ahead->second;
-    }
+    if (text_ahead_by_child_.contains(number)) child.published = text_ahead_by_child_.at(number);
   }
 
   if (salvage.ever_forked) salvage.ever_forked = std::max(*salvage.ever_forked, forked_);
@@ -157,7 +196,9 @@ void Publication::CorrectForEarlierEpochs(Salvage& salvage) const {
   for (const Leftover& range : doubtful) {
     for (std::uint32_t child = range.first; child < range.first + range.count; ++child) {
       const bool was_joined = joined_earlier_.contains(child);
-      if (ended.contains(child) || (was_joined && !with_files_.contains(child))) continue;
+      if (ended.contains(child) || (was_joined ? !with_files_.contains(child) : Contains(salvage.dropped, child))) {
+        continue;
+      }
       const std::string reason = was_joined ? "it had ended, but its files were lost with the node that ran it" : "";
       Leftover* last = salvage.unfinished.empty() ? nullptr : &salvage.unfinished.back();
       if (last != nullptr && last->first + last->count == child && last->reason == reason) {

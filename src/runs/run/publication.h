@@ -12,9 +12,10 @@ namespace tine {
 struct Published {
   RunRecord record;                       // Only its text, steps, warnings and names.
   std::uint32_t forked = 0;               // How many children the root has forked.
-  std::vector<std::uint32_t> with_files;  // Of those that it has joined, the ranges [first, end) that made files.
+  std::vector<std::uint32_t> with_files;  // Of those that it has joined, the ranges [first, end) that WritesToFiles.
+  std::vector<ChildRange> dropped;        // As in Salvage.
   TINE_FIELDS(record, forked, with_files)
-  TINE_ADDED_FIELDS()
+  TINE_ADDED_FIELDS(dropped)
   bool Valid() const { return with_files.size() % 2 == 0; }
 };
 
@@ -34,10 +35,12 @@ class Publication {
 
   // The few blobs that only this record has are written to `sink`.
   Result<Published> SoFar(BlobSink& sink);
+  // Those that this epoch's root has dropped, and those that earlier ones had.
+  std::vector<ChildRange> AllDropped(std::vector<ChildRange> now) const;
   const RecordBuilder& builder() const { return builder_; }
   // The engine knows only what its own root has published and joined. This allows for earlier epochs, and for what was
-  // dropped after an error.
-  void Correct(Salvage& salvage) const;
+  // dropped after an error. The root of a list never `may_drop` a child.
+  void Correct(Salvage& salvage, bool may_drop = true) const;
 
  private:
   struct Redirected : BlobSink {
@@ -48,7 +51,7 @@ class Publication {
 
   Result<> AddUnlessBroken(const Transcript& addition, const TextVisitor& visit);
   Transcript WithoutRepeats(const Transcript& addition);
-  void CorrectForEarlierEpochs(Salvage& salvage) const;
+  void CorrectForEarlierEpochs(Salvage& salvage, bool may_drop) const;
 
   Redirected sink_;
   RecordBuilder builder_;
@@ -67,8 +70,14 @@ class Publication {
   std::uint64_t steps_ahead_ = 0;
   std::uint64_t warnings_ahead_ = 0;
   std::uint64_t names_ahead_ = 0;
-  std::map<std::uint32_t, std::uint64_t> text_bytes_ahead_by_child_;
-  std::set<std::uint32_t> joined_earlier_;
+  std::map<std::uint32_t, TextPosition> text_ahead_by_child_;
+  struct EarlierJoin {
+    std::uint64_t step = 0;
+    std::uint32_t child = 0;  // Its number says which try it was.
+    bool conflicted = false;
+  };
+  std::map<std::uint32_t, EarlierJoin> joined_earlier_;
+  std::vector<ChildRange> dropped_earlier_;
 };
 
 }  // namespace tine

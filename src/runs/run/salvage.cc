@@ -12,6 +12,8 @@ namespace {
 constexpr std::uint64_t kMostBytesOfChild = 16ULL << 30;
 constexpr std::size_t kChildrenPrefetchedAtOnce = 256;
 
+bool IsStraight(const TextPiece& piece) { return piece.stream == abi::JobStreamOf(piece.stream); }
+
 void Prefetch(std::span<const Salvage::Child> children, const Salvage& salvage) {
   std::vector<Ref> refs;
   for (const Salvage::Child& child : children) {
@@ -59,7 +61,17 @@ Result<std::uint64_t> Fetch(const Salvage::Child& child, std::uint64_t room_byte
 }
 
 Result<> AddText(const Salvage::Child& child, BlobSource& source, RecordBuilder& builder) {
-  for (std::uint64_t published = child.published_bytes; const TextPiece& piece : child.text) {
+  // What was sent straight to a stream of the job's is always published. What was sent to a file of the root's is so
+  // only if the root had turned that descriptor back by the join.
+  TextPosition straight = child.published;
+  TextPosition redirected = child.published;
+  for (const TextPiece& piece : child.text) {
+    if (!IsStraight(piece) || redirected[piece.stream] == 0) continue;
+    std::uint64_t& rest = redirected[piece.stream];
+    rest -= std::min<std::uint64_t>(rest, TRY(piece.text.Read(source)).bytes().size());
+  }
+  for (const TextPiece& piece : child.text) {
+    std::uint64_t& published = (IsStraight(piece) ? straight : redirected)[abi::JobStreamOf(piece.stream)];
     const Blob text = TRY(piece.text.Read(source));
     const ByteView fresh = text.bytes().subspan(std::min<std::uint64_t>(published, text.bytes().size()));
     published -= text.bytes().size() - fresh.size();
@@ -80,6 +92,10 @@ Leftover LeftoverOf(const Salvage::Child& child) {
 }
 
 }  // namespace
+
+bool WritesToFiles(const TaskResult& result) {
+  return !result.files.empty() || !result.appended.empty() || !std::ranges::all_of(result.transcript.text, IsStraight);
+}
 
 Result<RunRecord> RecordWithSalvage(RecordBuilder published, const Error& why, const Salvage& salvage,
                                     std::uint64_t free_bytes, BlobSink& sink) {

@@ -7,6 +7,13 @@
 
 namespace tine {
 
+// Children of the root, by number: [first, end).
+struct ChildRange {
+  std::uint32_t first = 0;
+  std::uint32_t end = 0;
+  TINE_FIELDS(first, end)
+};
+
 // What a run whose root will never end has to show, beyond what the root has published.
 struct Salvage {
   struct Child {
@@ -16,7 +23,7 @@ struct Salvage {
     std::vector<TextPiece> text;  // That which has not been published.
     std::map<std::string, OutputFile> files;
     std::map<std::string, OutputFile> appended;  // To files that may not be kept, so it counts as text.
-    std::uint64_t published_bytes = 0;           // Of `text`, after all: by an earlier lead.
+    TextPosition published;                      // Of `text`, after all: by an earlier lead.
     bool lacks_text = false;                     // Some that was published has been dropped.
     std::optional<TestEnd> test;
   };
@@ -26,9 +33,14 @@ struct Salvage {
   std::unique_ptr<BlobSource> blobs;
   PackedFiles packed;
   std::optional<std::uint64_t> most_text_bytes;  // A child that has more keeps only its files.
+  std::vector<ChildRange> dropped;               // The root gave up their forks. In order.
   std::uint32_t forked = 0;                      // How many children the root is known to have forked.
   std::optional<std::uint32_t> ever_forked;      // With those that it abandoned, and under earlier leads.
 };
+
+// Whether the task leaves more than its parent's join publishes: it made or appended to a file, or its text goes to
+// one.
+bool WritesToFiles(const TaskResult& result);
 
 // Adds each child whole, or else names it as unfinished: if some of its data cannot be had, or if that would take the
 // sum past half of `free_bytes`. An error is one of `sink`, to which `published` must also write.

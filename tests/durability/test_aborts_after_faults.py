@@ -1,0 +1,140 @@
+"""Rule 17 under faults: an abort keeps the same, whichever node or process comes to record it."""
+
+import os
+import re
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness.build import TINE
+from harness.disks import can_mount, fill
+from harness.etcd import SiteEtcd
+from harness.listed import verdicts, write_list
+from harness.processes import wait_until
+
+pytestmark = pytest.mark.cluster
+SMALL = "--slots", 2, "--memory", "256M"
+BENCH = r"""#include <chrono>
+#include <cstdio>
+#include <fstream>
+#include <string>
+int main(int, char** argv) {
+  const std::string word = argv[1];
+  for (volatile long i = 0; word == "hang" || (word == "slow" && i < 1'500'000'000);) i = i + 1;
+  if (word == "clock") printf("%ld\n", long(std::chrono::system_clock::now().time_since_epoch().count()));
+  for (int i = 0; word == "many" && i < 60; ++i) std::ofstream(std::string(200, 'n') + std::to_string(i));
+  std::ofstream("word") << word;
+  return word == "fail";
+}"""
+
+
+def await_saved(cluster, run, tasks):
+    def saved():
+        return max(map(int, re.findall(f"run {run}: its progress is saved, with (\\d+) tasks", cluster.node_logs())), default=0)
+
+    wait_until(lambda: saved() >= tasks, f"{tasks} tasks are saved")
+
+
+def cancel(cluster, run, *flags):
+    wait_until(lambda: cluster("cancel", run).code == 0, "the run is cancelled")
+    return cluster.wait(run, *flags)
+
+
+def words(outcome):
+    return {name.split("/")[0]: data.decode() for name, data in outcome.files.items() if name.endswith("/word")}
+
+
+@pytest.fixture
+def submit(compile_program, tmp_path):
+    """submit(cluster, the word of each test, *flags)"""
+    def submit_list(cluster, tests, *flags):
+        listed = write_list(tmp_path, {name: [word] for name, word in tests.items()})
+        return cluster.submit(*flags, "--tests", listed, compile_program(BENCH))
+
+    return submit_list
+
+
+@pytest.fixture
+def cut_short(compile_program):
+    return compile_program(Path(__file__).with_name("cut_short.cc"))
+
+
+def test_a_dropped_child_stays_dropped_when_the_lead_is_lost(start_cluster, cut_short):
+    cluster = start_cluster(5, *SMALL)
+    run = cluster.submit(cut_short, "--", "drop")
+    wait_until(lambda: "FAIL" in cluster("logs", run).stdout, "the second is joined")
+    await_saved(cluster, run, 3)
+    cluster.kill(cluster.lead_of(run))
+    outcome = cancel(cluster, run)
+    assert (outcome.stdout, outcome.files) == ("FAIL\n", {"slow": b"slow", "verdict": b"FAIL"})
+    assert "0.0" not in verdicts(cluster, run)
+
+
+@pytest.mark.parametrize("mode", ["append", "redirect"])
+def test_what_went_to_the_roots_log_is_whole_when_the_lead_is_lost(mode, start_cluster, cut_short):
+    cluster = start_cluster(5, *SMALL)
+    run = cluster.submit(cut_short, "--", mode)
+    wait_until(lambda: "end 11" in cluster("logs", run).stderr, "all are joined")
+    await_saved(cluster, run, 12)
+    cluster.kill(cluster.lead_of(run))
+    outcome = cancel(cluster, run)
+    assert outcome.stdout == "".join(f"line {i} of the log\n" for i in range(12))
+    assert re.findall(r"^end (\d+)", outcome.stderr, re.MULTILINE) == list(map(str, range(12)))
+
+
+def test_more_saved_answers_than_the_next_lead_caches_are_all_kept(start_cluster, submit):
+    cluster = start_cluster(5, "--slots", 2, "--memory", "128M")
+    tests = {f"t{i}": "many" for i in range(700)}
+    run = submit(cluster, tests | {"hung": "hang"})
+    await_saved(cluster, run, len(tests))
+    cluster.kill(cluster.lead_of(run))
+    assert words(cancel(cluster, run, "--only", "*/word")) == tests
+    assert verdicts(cluster, run) == dict.fromkeys(tests, "passed") | {"hung": "unfinished"}
+
+
+def test_an_abort_in_the_second_pass_keeps_the_first(start_cluster, submit):
+    cluster = start_cluster(4, "--slots", 1, "--memory", "256M")
+    tests = {f"t{i}": "slow" for i in range(6)} | {"bad": "fail"}
+    run = submit(cluster, tests, "--verify")
+    wait_until(lambda: "second pass" in cluster.node_logs(), "the second pass has begun")
+    assert words(cancel(cluster, run)) == tests
+    assert verdicts(cluster, run) == dict.fromkeys(tests, "passed") | {"bad": "failed"}
+
+
+def test_saved_tests_outlast_the_replacing_of_every_node(start_cluster, submit, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(3, *SMALL, *site.flags)
+        tests = {"good": "slow", "bad": "fail"}
+        # The hung ones take every slot, so the others could not be run again.
+        run = submit(cluster, tests | {f"hung{i}": "hang" for i in range(6)})
+        await_saved(cluster, run, 2)
+        cluster.check("cluster", "replace", "--node", "n0,n1,n2")
+        assert words(cancel(cluster, run)) == tests
+
+
+def test_the_input_log_is_kept_though_one_of_its_nodes_stays_down(start_cluster, submit, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(3, *SMALL, *site.flags)
+        run = submit(cluster, {"timed": "clock", "hung": "hang"})
+        await_saved(cluster, run, 1)
+        cluster.down()
+        for node in "n0", "n1":
+            cluster("cluster", "restart", "--cluster", cluster.dir, "--node", node)
+        assert words(cancel(cluster, run)) == {"timed": "clock"}
+        cluster.check("replay", run, "--task", "timed")
+
+
+@pytest.mark.skipif(not can_mount(), reason="needs user namespaces")
+def test_another_node_records_the_abort_of_a_lead_whose_disk_is_full(start_cluster, submit):
+    cluster = start_cluster(5, *SMALL)
+    folders = [node["data_dir"] for node in cluster.nodes()]
+    cluster.down()
+    script = 'for folder; do mount -t tmpfs -o size=1500m disk "$folder"; done && exec "$0" cluster up'
+    subprocess.run(["unshare", "-rm" if os.geteuid() else "-m", "sh", "-c", script, TINE, *folders], env=cluster.env, check=True)
+    tests = {"good": "pass", "bad": "fail"}
+    run = submit(cluster, tests | {"hung": "hang"})
+    await_saved(cluster, run, 2)
+    lead = cluster.node(cluster.lead_of(run))
+    fill(Path(f"/proc/{lead['pid']}/root{lead['data_dir']}"))
+    assert words(cancel(cluster, run)) == tests
