@@ -113,16 +113,23 @@ def test_saved_tests_outlast_the_replacing_of_every_node(start_cluster, submit, 
         assert words(cancel(cluster, run)) == tests
 
 
-def test_the_input_log_is_kept_though_one_of_its_nodes_stays_down(start_cluster, submit, tmp_path):
-    with SiteEtcd(tmp_path / "etcd") as site:
-        cluster = start_cluster(3, *SMALL, *site.flags)
+def test_the_input_log_is_kept_though_one_of_its_nodes_stays_down(start_cluster, submit):
+    cluster = start_cluster(8, *SMALL)
+    nodes = cluster.nodes()
+    for _ in range(30):  # The node that stays down must not be a member of etcd, or the whole cluster would wait.
         run = submit(cluster, {"timed": "clock", "hung": "hang"})
         await_saved(cluster, run, 1)
-        cluster.down()
-        for node in "n0", "n1":
-            cluster("cluster", "restart", "--cluster", cluster.dir, "--node", node)
-        assert words(cancel(cluster, run)) == {"timed": "clock"}
-        cluster.check("replay", run, "--task", "timed")
+        down = next((n for n in nodes if not n["etcd"] and any(Path(n["data_dir"]).glob(f"input-logs/{run}-*"))), None)
+        if down:
+            break
+        cancel(cluster, run)
+    assert down, "only members of etcd had the input log"
+    cluster.down()
+    for node in nodes:
+        if node is not down:
+            cluster.start("node", "--config", cluster.dir / "nodes" / node["id"] / "node.toml")
+    assert words(cancel(cluster, run)) == {"timed": "clock"}
+    cluster.check("replay", run, "--task", "timed", "--batch")
 
 
 @pytest.mark.skipif(not can_mount(), reason="needs user namespaces")
