@@ -21,7 +21,7 @@ class SalvageReader final : public SiteReader {
   Driver& driver_;
   RunId run_;
   const std::shared_ptr<SavedTasks> saved_;  // May be null.
-  std::optional<NodeId> holder_;  // Of the blob that is being fetched.
+  std::optional<NodeId> holder_;             // Of the blob that is being fetched.
   std::set<std::optional<NodeId>> given_up_;
 };
 
