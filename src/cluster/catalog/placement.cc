@@ -167,6 +167,15 @@ std::optional<Member> PickOne(const ClusterView& view, PlacementKey key, std::op
   return Member{node, view.live.at(node)};
 }
 
+std::optional<Member> PickAfter(const ClusterView& view, PlacementKey key, NodeId previous) {
+  std::vector<NodeId> ring = Rank(key, view.LiveNodes());
+  std::ranges::rotate(ring, std::ranges::find(ring, previous));
+  if (ring.size() > 1) std::erase(ring, previous);
+  if (ring.empty()) return std::nullopt;
+  const NodeId node = view.LiveFirst(std::move(ring)).front();
+  return Member{node, view.live.at(node)};
+}
+
 Error ExplainShortage(const ClusterView& view, const Failures& failures) {
   std::size_t usable = view.hosts.size() - view.inactive.size();
   for (const auto& [node, error] : failures) {

@@ -90,6 +90,8 @@ bool CouldUseAnotherRack(std::span<const Member> holders, const ClusterView& vie
 
 // The best ranked live node; `except` or an unwilling one only if there is no other.
 std::optional<Member> PickOne(const ClusterView& view, PlacementKey key, std::optional<NodeId> except = {});
+// Likewise the next after `previous`, round the ranking. So each willing node has a turn before any has two.
+std::optional<Member> PickAfter(const ClusterView& view, PlacementKey key, NodeId previous);
 
 // Why Place gave too few: kAbort if so many disks refused that no node's return would help, or else kUnavailable.
 Error ExplainShortage(const ClusterView& view, const Failures& failures);

@@ -99,5 +99,16 @@ TEST(Placement, ASilentNodeIsChosenOnlyForWantOfOthers) {
   }
 }
 
+// H119.
+TEST(Placement, ARunThatIsHandedOnMeetsEveryNodeBeforeAnyTwice) {
+  const ClusterView view = ViewOf(16);
+  for (std::uint64_t run = 0; run < 100; ++run) {
+    std::set<NodeId> met;
+    NodeId lead = view.LiveNodes().front();
+    while (met.insert(lead).second) lead = PickAfter(view, KeyOf(RunId{run}), lead).value_or(Member()).node;
+    EXPECT_EQ(met.size(), view.LiveNodes().size());
+  }
+}
+
 }  // namespace
 }  // namespace tine

@@ -265,8 +265,8 @@ Result<> Lead::HandOverAbort(const Error& why, const Member& next) {
 
 Result<> Lead::HandOver(bool counts) {
   TRY(Write(RunStage::kOpen, [&](RunEntry& entry) -> Result<> {
-    const PlacementKey key{std::to_underlying(run_) + (counts ? ++entry.handovers : ~std::to_underlying(entry.epoch))};
-    entry.lead = PickOne(*catalog_.peers.view(), key, entry.lead.node).value_or(entry.lead);
+    entry.handovers += counts ? 1 : 0;
+    entry.lead = PickAfter(*catalog_.peers.view(), KeyOf(run_), entry.lead.node).value_or(entry.lead);
     return {};
   }));
   catalog_.TellLeadOf(known());
