@@ -37,6 +37,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [L101](L101-file-that-repeats-others.md) | A file that repeats other files cannot be fetched | fixed |
 | [L102](L102-full-disks-bend-placement.md) | Beside full disks, copies go to drained nodes or into one rack, and repair never ends | fixed |
 | [L103](L103-backups-that-cannot-be-restored.md) | A backup that succeeded cannot be restored | fixed |
+| [L104](L104-a-cancel-loses-saved-tests.md) | A cancel loses saved tests, appends or the input log | fixed |
 | [L105](L105-a-direct-start-destroys-files.md) | A program that is started directly destroys its user's files | fixed |
 | [L106](L106-private-nodes-save-a-run-without-its-program.md) | `run --nodes` with many inputs saves the run without its program | fixed |
 | [L107](L107-tine-home-loses-runs.md) | TINE_HOME loses `ok` runs, if an input folder contains it or two hosts share it | fixed |
@@ -74,6 +75,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [W102](W102-failed-assertion-passed.md) | A test with a failed assertion passed | fixed |
 | [W103](W103-seeds-were-one-simulation.md) | With a shared boot, all seeds were one simulation | fixed |
 | [W104](W104-log-never-looked-at.md) | A test passed though its log or its golden file was never looked at | fixed |
+| [W105](W105-a-cancel-after-a-lost-lead-keeps-a-dropped-child.md) | After a lost lead and a cancel, a dropped child's file replaces a joined one's, and text is garbled | fixed |
 | [W106](W106-waiting-counts-as-processor-time.md) | A preemption fired a watchdog on processor time | fixed |
 | [W107](W107-host-changed-a-verdict.md) | The host's environment changed a verdict, and a timer changed `ticks()` | fixed |
 | [W108](W108-rerun-was-another-job.md) | A rerun was another job | fixed |
@@ -146,7 +148,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H102](H102-the-cluster-stays-down.md) | The cluster stays down after a passing I/O error, or after `recover` on a file server | open |
 | [H103](H103-a-hung-test-is-never-stopped.md) | A hung test was never stopped, beside a tool or in a rerun | fixed |
 | [H104](H104-one-large-test-aborts-the-night.md) | One large test aborts its whole list | open |
-| [H105](H105-time-stamp-called-too-early.md) | A sound bench crashed in its `sc_time_stamp()` | fixed |
+| [H105](H105-time-stamp-called-too-early.md) | A sound bench crashed in its `sc_time_stamp()` | open |
 | [H106](H106-unjoined-children-starve-a-join.md) | Children that are never joined starve the one that is | open |
 | [H107](H107-end-of-a-hung-test.md) | `wave` and `peek --end` of a hung test never returned | fixed |
 | [H108](H108-one-dead-host-after-a-power-cut.md) | After a power cut, one host that stays down stops the cluster, or its jobs | open |
@@ -160,6 +162,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H116](H116-one-dead-host-locks-a-slurm-folder.md) | With `tine-slurm --data-dir`, one dead host puts every run out of reach | open |
 | [H117](H117-hung-host-locks-a-slurm-folder.md) | A hung host that Slurm has given up keeps later allocations from the folder | open |
 | [H118](H118-host-lost-before-the-start-ends-the-night.md) | Despite `--no-kill`, a host that is lost before `tine-slurm` starts costs the night | open |
+| [H119](H119-a-run-is-handed-back.md) | A run was handed back to a node that had just failed it | fixed |
 | [B1](B1-long-output-name.md) | One long name withheld the other outputs | fixed |
 | [B2](B2-logs-calls-a-run-lost.md) | `logs` said that a sound run was lost | fixed |
 | [B3](B3-aborted-replay-is-a-mismatch.md) | An aborted replay was called a mismatch | fixed |
