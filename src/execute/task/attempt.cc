@@ -362,12 +362,15 @@ void Attempt::SetThreadPointer(Address address) {
 }
 
 Result<> Attempt::Exit(const abi::Exit& exit) {
-  if (result_.outcome == Outcome::kFailed) {
+  // After a crash or a timeout, the runtime gives a reason only if the task had failed before.
+  const bool had_failed = rules_version() >= 14 && exit.failed != 0 && exit.reason.size != 0;
+  if (result_.outcome == Outcome::kFailed && !had_failed) {
     // The reason for the crash stands.
   } else if (exit.failed != 0) {
     result_.reason = TRY(guest_.ReadText({exit.reason.address, std::min(exit.reason.size, kMostReasonBytes)}));
     result_.exit_code = static_cast<std::int32_t>(exit.exit_code);
     result_.outcome = Outcome::kFailed;
+    if (result_.test) result_.test->timed_out = false;
   } else if (task_.fork) {
     rollback_.CheckAllows(abi::Call::kJoin);
     const RangeSet dropped = TRY(guest_.ReadRanges(exit.drop));
@@ -655,7 +658,8 @@ Result<std::uint64_t> Attempt::PollTimers(const abi::PollTimers& poll) {
   has_polled_ = true;
   TRY(ReleaseTextIfDue());
   return host_.log().PollTimer([&]() -> std::uint64_t {
-    const std::chrono::nanoseconds now = std::chrono::system_clock::now().time_since_epoch(), due{poll.real.due};
+    const std::chrono::nanoseconds now = std::chrono::system_clock::now().time_since_epoch() - tools_.held_time();
+    const std::chrono::nanoseconds due{poll.real.due};
     const std::chrono::nanoseconds used = processor_clock_.Untaken(), allowed{poll.processor_due};
     if (now >= due || used >= allowed) return 0;
     return SlicePacer::NextSlice(poll.real.slice_work, took, std::min(due - now, allowed - used));

@@ -107,8 +107,9 @@ Result<> LiveTools::AwaitOutput(Tool& tool, ByteView expected) {
     TRY(meanwhile_());
   }
   return tool.process->FailAsUnfit(
-      "was started again and fed its logged input, but replied otherwise; every node needs the same version of it, "
-      "and its replies must depend on its input alone");
+      std::string("was started again and fed its logged input, but replied otherwise; every node needs the same "
+                  "version of it, and its replies must depend on its input alone") +
+      (tool.joins_streams ? ". So must its stderr, unless that is sent elsewhere than its stdout" : ""));
 }
 
 Result<ToolReply> LiveTools::Start(const ToolCall& call) {
@@ -119,8 +120,9 @@ Result<ToolReply> LiveTools::Start(const ToolCall& call) {
   if (std::ssize(tools_) >= abi::kMostRunningTools) {
     return Fail(ErrorKind::kAbort, "a task has more than {} tools running", abi::kMostRunningTools);
   }
-  tools_[call.tool] = {TRY(ToolProcess::Start(*program, {words.begin() + 1, words.end() - 1}, most_bytes_,
-                                              call.action == ToolAction::kStartJoined))};
+  const bool joins = call.action == ToolAction::kStartJoined;
+  auto process = TRY(ToolProcess::Start(*program, {words.begin() + 1, words.end() - 1}, most_bytes_, joins));
+  tools_[call.tool] = {.process = std::move(process), .joins_streams = joins};
   return ToolReply();
 }
 
@@ -133,9 +135,9 @@ void LiveTools::Stop(ToolId tool) {
   const auto stopped = tools_.extract(tool);
   if (!stopped) return;
   stopped.mapped().process->Stop();
-  const nanoseconds time = stopped.mapped().process->processor_time();
-  time_of_stopped_ += time;
-  final_charged_time_ += time - stopped.mapped().ancestors_time;
+  time_of_stopped_ += stopped.mapped().process->processor_time();
+  final_charged_time_ += stopped.mapped().charged_time();
+  held_by_stopped_ += stopped.mapped().process->held().time;
 }
 
 void LiveTools::StopAll() {
@@ -150,7 +152,17 @@ nanoseconds LiveTools::processor_time() const {
 
 nanoseconds LiveTools::charged_time() const {
   nanoseconds time = final_charged_time_;
-  for (const auto& [id, tool] : tools_) time += tool.process->processor_time() - tool.ancestors_time;
+  for (const auto& [id, tool] : tools_) time += tool.charged_time();
+  return time;
+}
+
+nanoseconds LiveTools::Tool::charged_time() const {
+  return std::max(process->processor_time() - ancestors_time - process->held().work, 0ns);
+}
+
+nanoseconds LiveTools::held_time() const {
+  nanoseconds time = held_by_stopped_;
+  for (const auto& [id, tool] : tools_) time += tool.process->held().time;
   return time;
 }
 

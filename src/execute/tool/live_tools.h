@@ -22,6 +22,7 @@ class LiveTools final : public ToolSource {
   Result<> Repeat(const ToolExchange& logged, bool is_ancestors) override;
   Result<ToolReply> Ask(const ToolCall& call) override;
   Result<> Confirm() override;
+  std::chrono::nanoseconds held_time() const override;
   // What Confirm last gave. A failure stands.
   const Result<>& confirmation() const { return confirmation_; }
 
@@ -31,8 +32,8 @@ class LiveTools final : public ToolSource {
   void StopAll();
   // Of all that it has started.
   std::chrono::nanoseconds processor_time() const;
-  // What counts towards the task's timeout: that, without the repeating of its ancestors' calls, and with the time in
-  // which it and its tools all waited for each other.
+  // What counts towards the task's timeout: that, without the repeating of its ancestors' calls or the work in Holds,
+  // and with the time in which it and its tools all waited for each other.
   std::chrono::nanoseconds charged_time() const;
   // The part of that which an attempt that went on from here would not spend again. A fresh tool redoes all its work.
   std::chrono::nanoseconds final_charged_time() const { return final_charged_time_; }
@@ -45,7 +46,9 @@ class LiveTools final : public ToolSource {
     StreamPosition logged_errors, repeated_errors;
     Bytes errors_ahead;  // Of its stderr, beyond `logged_errors`.
     std::chrono::nanoseconds ancestors_time{};
+    bool joins_streams = false;
 
+    std::chrono::nanoseconds charged_time() const;
     // Keeps those of them, and of `errors_ahead`, that the log does not have.
     void AddErrors(ByteView errors);
   };
@@ -59,7 +62,7 @@ class LiveTools final : public ToolSource {
   const std::uint64_t most_bytes_;
   const std::function<Result<>()> meanwhile_;
   std::map<ToolId, Tool> tools_;
-  std::chrono::nanoseconds time_of_stopped_{};
+  std::chrono::nanoseconds time_of_stopped_{}, held_by_stopped_{};
   std::chrono::nanoseconds final_charged_time_{};
   std::chrono::nanoseconds vain_wait_{}, processor_time_before_wait_{};
   Result<> confirmation_;

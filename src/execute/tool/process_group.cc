@@ -1,10 +1,13 @@
 #include "execute/tool/process_group.h"
 
 #include <fmt/format.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
+#include <csignal>
 #include <filesystem>
 #include <fstream>
 #include <sstream>
@@ -41,10 +44,63 @@ std::istringstream StatFields(pid_t id) {
   return std::istringstream(line.substr(line.rfind(')') + 1));
 }
 
+bool HandlesAlarms(pid_t thread) {
+  constexpr std::string_view kLabel = "\nSigCgt:";
+  const std::string status = ReadProcFile(thread, "status");
+  std::uint64_t handled = 0;
+  if (const std::size_t place = status.find(kLabel); place != std::string::npos) {
+    std::istringstream(status.substr(place + kLabel.size())) >> std::hex >> handled;
+  }
+  return (handled & (1U << (SIGALRM - 1))) != 0;
+}
+
+// Of a thread that sleeps. False if that cannot be told.
+bool IsInCallWithoutTimeLimit(pid_t thread) {
+  std::istringstream fields(ReadProcFile(thread, "syscall"));
+  int number = 0;
+  if (!(fields >> number)) {  // Some hosts hide it.
+    const std::string place = ReadProcFile(thread, "wchan");
+    return place.contains("pipe") || place == "do_wait";
+  }
+  std::array<std::uint64_t, 5> arguments{};
+  for (std::uint64_t& argument : arguments) fields >> std::hex >> argument;
+  switch (number) {
+    case SYS_read:
+    case SYS_readv:
+    case SYS_write:
+    case SYS_writev:
+    case SYS_splice:
+    case SYS_wait4:
+    case SYS_waitid:
+    case SYS_pause:
+    case SYS_rt_sigsuspend:
+      return true;
+    case SYS_poll:
+      return static_cast<int>(arguments[2]) < 0;
+    case SYS_ppoll:
+      return arguments[2] == 0;
+    case SYS_epoll_wait:
+    case SYS_epoll_pwait:
+      return static_cast<int>(arguments[3]) < 0;
+    case SYS_futex:
+      return arguments[3] == 0;
+    case SYS_select:
+    case SYS_pselect6:
+      return arguments[4] == 0;
+    default:
+      return false;
+  }
+}
+
+State StateOfSleeper(pid_t thread) {
+  if (ReadProcFile(thread, "wchan").contains("nanosleep")) return State::kPaused;
+  return IsInCallWithoutTimeLimit(thread) && !HandlesAlarms(thread) ? State::kBlocked : State::kWaiting;
+}
+
 State StateOfThread(pid_t thread) {
   char letter = 0;
   StatFields(thread) >> letter;
-  if (letter == 'S') return ReadProcFile(thread, "wchan").contains("nanosleep") ? State::kPaused : State::kBlocked;
+  if (letter == 'S') return StateOfSleeper(thread);
   if (letter == 'T' || letter == 't') return State::kPaused;
   return letter == 'Z' ? State::kBlocked : State::kRunning;
 }
@@ -61,7 +117,10 @@ GroupActivity LookAtGroup(pid_t leader) {
     activity.state = std::max(activity.state, StateOfProcess(pid));
     activity.processor_time += ProcessorTimeOf(pid);
   }
-  activity.state = std::max(activity.state, StateOfProcess(leader));
+  // The leader always waits with a time limit, only to measure the others.
+  if (const State state = StateOfProcess(leader); state > State::kWaiting) {
+    activity.state = std::max(activity.state, state);
+  }
   return activity;
 }
 

@@ -19,6 +19,7 @@ struct GroupActivity {
   // That of its most active thread.
   enum class State : std::uint8_t {
     kBlocked,  // It will do nothing until it is given input, or its output is taken.
+    kWaiting,  // Likewise, or until a time limit that it may have set.
     kPaused,   // In a sleep, or stopped.
     kRunning,
   };

@@ -66,11 +66,15 @@ Result<pid_t> SpawnSupervisor(std::vector<std::string> arguments, Files files) {
   return pid;
 }
 
-// From a pipe that is ready. Closes it at its end.
-Bytes ReadSome(Fd& pipe) {
+int ReadyBytes(const Fd& pipe) {
   int ready_bytes = 0;
   ioctl(pipe.get(), FIONREAD, &ready_bytes);
-  Bytes bytes(std::clamp(ready_bytes, 1, kMostBytesRead));
+  return ready_bytes;
+}
+
+// From a pipe that is ready. Closes it at its end.
+Bytes ReadSome(Fd& pipe) {
+  Bytes bytes(std::clamp(ReadyBytes(pipe), 1, kMostBytesRead));
   const ssize_t count = read(pipe.get(), bytes.data(), bytes.size());
   if (count == 0) pipe = {};
   bytes.resize(std::max<ssize_t>(count, 0));
@@ -120,6 +124,7 @@ Result<ToolReply> ToolProcess::Wait(std::chrono::nanoseconds patience, bool unti
   for (bool is_last_look = false; !is_last_look && reply.output.empty() && reply.errors.empty();) {
     if (!output_ && !errors_) {
       Stop();
+      holds_ = {};
       return Ending();
     }
     Feed();
@@ -133,6 +138,7 @@ Result<ToolReply> ToolProcess::Wait(std::chrono::nanoseconds patience, bool unti
     if (events[1].revents != 0) reply.errors = ReadSome(errors_);
   }
   is_confirmed_ &= reply.output.empty() && reply.errors.empty();
+  holds_.NoteRead(reply.output.size() + reply.errors.size());
   charge_.Resize(status().private_bytes);
   reply.state = is_behind() ? abi::ToolState::kBehind : abi::ToolState::kRunning;
   return reply;
@@ -141,11 +147,17 @@ Result<ToolReply> ToolProcess::Wait(std::chrono::nanoseconds patience, bool unti
 Result<> ToolProcess::Confirm() {
   if (is_confirmed_) return {};
   std::optional<std::chrono::nanoseconds> time_at_first;
+  std::chrono::nanoseconds work{};
+  Clock::time_point last_look = Clock::now();
   for (std::chrono::milliseconds gap{}, paused{}; !AwaitEnd(gap); gap = std::min(2 * gap + 1ms, 20ms)) {
     const auto [state, time] = ActivityOfGroup(supervisor_->pid());
     time_at_first = time_at_first.value_or(time);
+    const Clock::time_point now = Clock::now();
+    const std::chrono::nanoseconds more_work = std::max(time - *time_at_first - work, 0ns);
+    work += more_work;
+    holds_.Add({now - std::exchange(last_look, now), more_work}, ReadyBytes(output_) + ReadyBytes(errors_));
     if (state == GroupActivity::State::kPaused) paused += gap;
-    is_confirmed_ = (state == GroupActivity::State::kBlocked || time - *time_at_first > kMostWorkAfterLastWords ||
+    is_confirmed_ = (state <= GroupActivity::State::kWaiting || work > kMostWorkAfterLastWords ||
                      paused > kLongestPauseAfterLastWords) &&
                     !AwaitEnd(0ms);
     if (is_confirmed_) return {};

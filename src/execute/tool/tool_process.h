@@ -5,6 +5,7 @@
 #include "base/memory/ledger.h"
 #include "base/process.h"
 #include "execute/tool/exchange.h"
+#include "execute/tool/holds.h"
 #include "execute/tool/supervisor.h"
 
 namespace tine {
@@ -27,6 +28,7 @@ class ToolProcess {
   // Waits until it is clear that the tool is not on its way out: it is blocked, or works on, or has exited soundly.
   // Returns at once if it has written nothing since the last call.
   Result<> Confirm();
+  Hold held() const { return holds_.Total(); }
   // Whether it will do nothing more until it is given input.
   bool IsBlocked() const;
   void Stop();
@@ -51,6 +53,7 @@ class ToolProcess {
   Bytes unsent_;
   bool has_all_input_ = false;
   bool is_confirmed_ = true;
+  Holds holds_;
   ledger::Charge charge_{ledger::CurrentTag()};
 };
 

@@ -190,8 +190,8 @@ class Recording : public ChainLog {
   Recording(TaskId task, LogStore& store, World& world) : ChainLog(std::move(task)), store_(store), world_(world) {}
 
   Result<> Commit() override {
-    if (unconfirmed_ != nullptr) TRY(unconfirmed_->Confirm());
-    unconfirmed_ = nullptr;
+    if (has_unconfirmed_) TRY(tools_->Confirm());
+    has_unconfirmed_ = false;
     TRY(CloseClockEntry());
     TRY(CloseToolEntry());
     if (fresh_.empty()) return {};
@@ -220,10 +220,14 @@ class Recording : public ChainLog {
     return std::move(page_.entries[position_++]);
   }
 
+  // An earlier attempt may have run on a host whose clock is ahead of this one's.
+  std::chrono::nanoseconds TasksTimeAt(std::chrono::nanoseconds hosts_time) const {
+    return std::max(hosts_time - (tools_ != nullptr ? tools_->held_time() : 0ns), latest_time_);
+  }
+
   Result<LogValue> Beyond(const LogRequest& request) override {
     LogValue value = TRY(world_.Sample(request));
-    // An earlier attempt may have run on a host whose clock is ahead of this one's.
-    if (request.kind == LogRequest::Kind::kNow) value.time = std::max(value.time, latest_time_);
+    if (request.kind == LogRequest::Kind::kNow) value.time = TasksTimeAt(value.time);
     TRY(Add(request, value));
     return value;
   }
@@ -231,7 +235,7 @@ class Recording : public ChainLog {
   Result<ClockReading> LeaseClockBeyond(const EndLease& end_lease) override {
     TRY(LogLeasedReading());
     if (fresh_bytes_ >= kMaxFreshBytes) TRY(Commit());
-    latest_time_ = std::max(TRY(world_.Sample({.kind = LogRequest::Kind::kNow})).time, latest_time_);
+    latest_time_ = TasksTimeAt(TRY(world_.Sample({.kind = LogRequest::Kind::kNow})).time);
     if (!clock_entry_) {
       TRY(CloseToolEntry());
       const LogEntry entry = EmptyClockEntry(latest_time_);
@@ -263,7 +267,8 @@ class Recording : public ChainLog {
     const bool needs_tool = !IsStart(use.call.action) && use.call.action != abi::ToolAction::kStop;
     if (needs_tool && !use.source.Has(use.call.tool)) TRY(RepeatEarlierCalls(task_, store_, use));
     use.reply = TRY(use.source.Ask(use.call));
-    unconfirmed_ = &use.source;
+    tools_ = &use.source;
+    has_unconfirmed_ = true;
     tool_entry_.Add({use.call, use.reply});
     if (tool_entry_.is_full()) TRY(CloseToolEntry());
     use.logged_bytes = std::exchange(tool_bytes_, 0);
@@ -362,7 +367,8 @@ class Recording : public ChainLog {
   std::optional<ClockEntry> clock_entry_;
   ToolEntryBuilder tool_entry_;  // It follows `fresh_`.
   std::size_t tool_bytes_ = 0;   // See ToolUse::logged_bytes.
-  ToolSource* unconfirmed_ = nullptr;  // If it has replied since the last commit.
+  ToolSource* tools_ = nullptr;
+  bool has_unconfirmed_ = false;  // A tool has replied since the last commit.
   std::uint64_t stdin_ready_end_ = 0;
   std::chrono::steady_clock::time_point next_look_at_stdin_;
 };

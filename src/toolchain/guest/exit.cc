@@ -12,6 +12,7 @@
 #include "toolchain/guest/counted_errors.h"
 #include "toolchain/guest/freed_places.h"
 #include "toolchain/guest/gate.h"
+#include "toolchain/guest/linux/system_call.h"
 #include "toolchain/guest/linux/timers.h"
 #include "toolchain/guest/numbers.h"
 #include "toolchain/guest/profiles.h"
@@ -77,6 +78,13 @@ void AllowTicksToFail() {
   SendText();
   if (flushes) FlushStreams();
   Exit({.failed = 1, .exit_code = ending.exit_code, .reason = ArrayOf(ending.reason)});
+}
+
+[[noreturn]] void FailForTicks() {
+  AllowTicksToFail();
+  if (task.tick_cap == kNoTickCap)
+    FailTask("a loop or a string function would never end: is its length negative?", SIGXCPU);
+  FailTask("passed max_ticks (" + NumberText(task.tick_cap) + "): a loop may never end", SIGXCPU);
 }
 
 // For what calls abort on Linux.
@@ -166,9 +174,7 @@ extern "C" {
 
 [[noreturn]] void __tine_out_of_ticks() {
   AllowTicksToFail();
-  if (task.tick_cap == kNoTickCap)
-    FailTask("a loop or a string function would never end: is its length negative?", SIGXCPU);
-  FailTask("passed max_ticks (" + NumberText(task.tick_cap) + "): a loop may never end", SIGXCPU);
+  EndInParentProcess(FailForTicks);
 }
 
 // For the code that compiler/pass/assembly.h adds.

@@ -46,7 +46,7 @@ void FlushOwnBuffers() {
 extern "C" {
 
 void __tine_buffer_took_text(const void* buffer) {
-  if (buffer == syncing) syncing = nullptr;  // An exception may have left its sync.
+  if (buffer == syncing) syncing = nullptr;  // A longjmp may have left its sync.
   if (buffer == last_listed) return;
   unsynced->insert(buffer);
   last_listed = buffer;
@@ -56,8 +56,12 @@ void __tine_buffer_syncing(const void* buffer) {
   if (syncing == nullptr) syncing = buffer;
 }
 
-void __tine_buffer_synced(const void* buffer) {
+void __tine_buffer_left_sync(const void* buffer) {
   if (buffer == syncing) syncing = nullptr;
+}
+
+void __tine_buffer_synced(const void* buffer) {
+  __tine_buffer_left_sync(buffer);
   Unlist(buffer);
 }
 

@@ -2,6 +2,7 @@
 
 #include <llvm/IR/IRBuilder.h>
 #include <llvm/IR/Module.h>
+#include <llvm/Transforms/Utils/EscapeEnumerator.h>
 
 namespace tine {
 namespace {
@@ -23,6 +24,19 @@ void CallBefore(llvm::Instruction& instruction, llvm::StringRef name) {
   builder.CreateCall(callee, function.getArg(0))->setDoesNotThrow();
 }
 
+void CallWhenUnwound(llvm::Function& function, llvm::StringRef name) {
+  if (function.doesNotThrow()) return;
+  if (!function.hasPersonalityFn()) {
+    auto* type = llvm::FunctionType::get(llvm::Type::getInt32Ty(function.getContext()), /*isVarArg=*/true);
+    auto personality = function.getParent()->getOrInsertFunction("__gxx_personality_v0", type);
+    function.setPersonalityFn(llvm::cast<llvm::Constant>(personality.getCallee()));
+  }
+  llvm::EscapeEnumerator exits(function);
+  while (llvm::IRBuilder<>* exit = exits.Next()) {
+    if (llvm::isa<llvm::ResumeInst>(*exit->GetInsertPoint())) CallBefore(*exit->GetInsertPoint(), name);
+  }
+}
+
 }  // namespace
 
 void ReportStreamBufferUse(llvm::Function& function) {
@@ -30,6 +44,7 @@ void ReportStreamBufferUse(llvm::Function& function) {
   const bool puts = llvm::any_of(kPuts, [&](llvm::StringRef put) { return name.ends_with(put); });
   if ((!puts && !name.ends_with(kSync)) || !MayOverride(function)) return;
   if (!puts) CallBefore(*function.getEntryBlock().getFirstNonPHIOrDbgOrAlloca(), "__tine_buffer_syncing");
+  if (!puts) CallWhenUnwound(function, "__tine_buffer_left_sync");
   // As it returns, because each of these may call the others.
   for (llvm::BasicBlock& block : function) {
     if (!llvm::isa<llvm::ReturnInst>(block.getTerminator())) continue;

@@ -89,9 +89,8 @@ long Time(time_t* result) {
 }
 
 long Times(tms* result) {
-  const clock_t hundredths = ProcessorTime() / 10ms;
-  Fill(result, {.tms_utime = hundredths});
-  return hundredths;
+  Fill(result, {.tms_utime = ProcessorTime() / 10ms});
+  return LastReading(/*is_processors=*/false) / 10ms;
 }
 
 long GetUsage(int whose, rusage* result) {

@@ -17,6 +17,7 @@
 #include "toolchain/guest/linux/detached_files.h"
 #include "toolchain/guest/linux/identity.h"
 #include "toolchain/guest/linux/mappings.h"
+#include "toolchain/guest/linux/scratch_files.h"
 #include "toolchain/guest/linux/system_call.h"
 #include "toolchain/guest/linux/tools.h"
 #include "toolchain/guest/numbers.h"
@@ -276,8 +277,8 @@ void ReleaseStandardFiles(std::uint64_t first_child) {
 }
 
 void DetachStandardFiles() {
-  if (!HasTextFiles(task.origin->first_child)) return;
-  for (const auto& [stream, open] : text_files->at(task.origin->first_child)) {
+  if (!text_files.made() || text_files->empty()) return;
+  for (const auto& [stream, open] : (*text_files)[task.origin->first_child]) {
     if (IsWritableFile(open.get())) Detach(open, StreamOf(task.depth - 1, stream));
   }
   text_files->clear();
@@ -302,6 +303,7 @@ void AfterJoiningText(const FileEnds& ends) {
     const std::uint64_t size_bytes = open->file().Size();
     if (size_bytes == former.size_bytes) continue;
     CheckNotShared(StoredNameOf(open->file().path), {former.size_bytes, size_bytes});
+    NoteScratchChanged(StoredNameOf(open->file().path), /*is_emptied=*/false);
     open->FollowEnd(former.takes_text ? open->position() : former.size_bytes);
     ForgetCachedPosition(open->opened());
   }

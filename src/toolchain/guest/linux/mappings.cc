@@ -7,6 +7,7 @@
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/linux/descriptors.h"
 #include "toolchain/guest/linux/protections.h"
+#include "toolchain/guest/linux/scratch_files.h"
 #include "toolchain/guest/task.h"
 
 namespace tine::guest {
@@ -37,6 +38,8 @@ void ForEachChange(const Mapping& mapping, auto visit) {
 void WriteBack(const Mapping& mapping) {
   if (!mapping.writes_file()) return;
   ForEachChange(mapping, [&](std::uint64_t offset, std::span<char> piece) {
+    // Stores to an inherited mapping are merged as memory.
+    if (mapping.depth == task.depth) NoteScratchChanged(StoredNameOf(mapping.file.path), /*is_emptied=*/false);
     CallNode(Call::kWriteFile, abi::FileAccess{ArrayOf(StoredNameOf(mapping.file.path)), offset, ArrayOf(piece)});
   });
 }

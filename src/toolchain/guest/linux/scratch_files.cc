@@ -19,6 +19,11 @@ bool IsStale(std::string_view name) { return IsKnown(name) && is_stale->at(made_
            "to drop their changes");
 }
 
+// That is a change too. But an unlinked file goes when it is closed, which concerns no other task.
+void NoteLossOfName(std::string_view name) {
+  if (!IsUnlinked(PrivateString("/").append(name))) NoteScratchChanged(name, /*is_emptied=*/false);
+}
+
 }  // namespace
 
 void NoteScratchChanged(std::string_view name, bool is_emptied) {
@@ -33,14 +38,18 @@ void NoteScratchRenamed(std::string_view from, std::string_view to) {
   if (from == to) return;
   if (!IsScratch(to) && IsStale(from)) FailAsStale(from);
   NoteScratchRemoved(to);
-  if (!IsScratch(to) || !IsKnown(from)) return NoteScratchRemoved(from);
+  if (!IsKnown(from)) return NoteScratchChanged(to, /*is_emptied=*/true);
+  if (!IsScratch(to)) return NoteScratchRemoved(from);
+  NoteLossOfName(from);
   auto file = made_at->extract(made_at->find(from));
   file.key() = to;
   made_at->insert(std::move(file));
 }
 
 void NoteScratchRemoved(std::string_view name) {
-  if (IsKnown(name)) is_stale->erase(made_at->extract(made_at->find(name)).mapped());
+  if (!IsKnown(name)) return;
+  NoteLossOfName(name);
+  is_stale->erase(made_at->extract(made_at->find(name)).mapped());
 }
 
 void MakeScratchStale(Moment made) {

@@ -96,6 +96,9 @@ bool Deliver(Tool& tool, const SharedFile& to, std::span<const char> bytes) {
     const CountedWork counted;
     const std::uint64_t paid = WorkOfBytes(tool.stored_bytes);
     SpendWork(WorkOfBytes(tool.stored_bytes += bytes.size()) - paid);
+  } else if (const std::size_t unread_bytes = BytesIn(to->file()); unread_bytes > kPipeBytes) {
+    // How much has come depends on time, so it is paid for only when it is read. But a flood must end.
+    if (WorkOfBytes(unread_bytes - kPipeBytes) > WorkLeft()) __tine_out_of_ticks();
   }
   to->Write(bytes);
   return true;

@@ -9,6 +9,7 @@
 #include <climits>
 
 #include "toolchain/guest/linux/descriptors.h"
+#include "toolchain/guest/linux/scratch_files.h"
 #include "toolchain/guest/linux/system_call.h"
 #include "toolchain/guest/ticks.h"
 
@@ -99,6 +100,7 @@ long CopyRange(int from, off_t* from_offset, int to, off_t* to_offset, std::size
   if (flags != 0 || !source->file().is_regular() || !target->file().is_regular()) return -EINVAL;
   const std::uint64_t begin = from_offset != nullptr ? *from_offset : source->position();
   const std::uint64_t to_begin = to_offset != nullptr ? *to_offset : target->position();
+  if (source->file().kind == FileKind::kStored) CheckIsNotStale(source->file());
   size_bytes = std::min(size_bytes, std::max(source->file().Size(), begin) - begin);
   const bool overlaps = begin < to_begin + size_bytes && to_begin < begin + size_bytes;
   if (overlaps && source->file().path == target->file().path) return -EINVAL;

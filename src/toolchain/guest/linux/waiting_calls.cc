@@ -66,7 +66,7 @@ struct Awaited {
 void AwaitTool(const Awaited& awaited, Timeout step, Timeout& timeout) {
   const nanoseconds longest = awaited.input ? kLongestWaitBesideStdin : kLongestWaitForTool;
   const nanoseconds start = timeout ? Now() : 0ns;
-  ServeTools(awaited.tool, std::min(step.value_or(longest), longest), !timeout && !awaited.input);
+  ServeTools(awaited.tool, std::min(step.value_or(longest), longest), !step && !awaited.input);
   CheckTimeoutNow();
   if (timeout) timeout = std::max(*timeout - (Now() - start), 0ns);
 }
