@@ -13,3 +13,5 @@
 **Test:** `tests/semantics/test_beside_tools.py::test_a_test_ends_with_its_logs_and_its_true_reason` and `test_a_rerun_is_aborted_if_it_needs_a_timeout_that_its_log_lacks`.
 
 **Cost:** While a task waits for a tool that does no work, its node reads `/proc` twice a second.
+
+**The first fix was wrong:** an independent tester of it found that a wait with a time limit was taken for a deadlock, and gave a false `timeout`. Only calls without one count now. `test_timed_waits_are_no_deadlock.py`.

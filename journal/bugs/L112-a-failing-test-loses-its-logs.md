@@ -13,3 +13,5 @@
 **Test:** `tests/semantics/test_interruptions.py::test_a_failure_within_one_flush_loses_no_other_stream` and the two after it; `tests/semantics/test_beside_tools.py::test_a_test_ends_with_its_logs_and_its_true_reason`.
 
 **Cost:** One call at the start of each `sync` of the program's.
+
+**The first fix was wrong:** an independent tester of it found that a limit within `system()` still emptied the logs, and a handler or a flush that crashed hid the first failure. That one now stands. `test_first_failure_stands.py`.

@@ -1,6 +1,6 @@
 # L113: What children wrote was lost or misplaced
 
-**Status:** fixed
+**Status:** open
 
 **Found by:** an independent tester of the core
 
@@ -13,3 +13,7 @@
 **Test:** In `tests/programs`: `text/goes_to_the_file_that_it_inherited.cc`, `files/scratch_file_that_a_child_changed_cannot_be_read.cc` and `conflict/earlier_stores_to_a_mapped_file_are_kept.cc`.
 
 **Cost:** A program that meant to drop its children's changes to a scratch file, and reads it again, must fork with `only(...)`.
+
+**Left:** an independent tester of the fix found more. `tests/semantics/test_stale_scratch_files.py` has the cases, and one is expected to fail.
+
+**Known issue:** A parent can still miss, in silence, what a joined child did to a scratch file, where that file was or becomes empty. Have children write under `/out`.

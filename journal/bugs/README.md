@@ -46,7 +46,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [L110](L110-runs-and-files-expire-too-soon.md) | Runs and files expire too soon | fixed |
 | [L111](L111-expired-files-taken-for-lost.md) | Expired files are lost for good, not brought back, or called lost | fixed |
 | [L112](L112-a-failing-test-loses-its-logs.md) | A failing test lost its logs | fixed |
-| [L113](L113-what-children-write-is-lost-or-misplaced.md) | What children wrote was lost or misplaced | fixed |
+| [L113](L113-what-children-write-is-lost-or-misplaced.md) | What children wrote was lost or misplaced | open |
 | [L114](L114-aborted-run-is-deleted-when-its-disks-return.md) | An aborted run's sound copies are deleted when their disks are put back | open |
 | [L115](L115-recover-deletes-saved-tests.md) | `cluster recover` throws away the saved tests of the jobs that it aborts | open |
 | [L116](L116-large-tests-are-never-saved-without-tmpfile.md) | Without O_TMPFILE a large test is not saved as it ends, and no checkpoints are kept | fixed |
@@ -79,10 +79,10 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [W106](W106-waiting-counts-as-processor-time.md) | A preemption fired a watchdog on processor time | fixed |
 | [W107](W107-host-changed-a-verdict.md) | The host's environment changed a verdict, and a timer changed `ticks()` | fixed |
 | [W108](W108-rerun-was-another-job.md) | A rerun was another job | fixed |
-| [W109](W109-a-signal-or-limit-cuts-into-the-runtime.md) | A signal, a limit or a handler's fork cut into the runtime | fixed |
+| [W109](W109-a-signal-or-limit-cuts-into-the-runtime.md) | A signal, a limit or a handler's fork cut into the runtime | open |
 | [W110](W110-timers-and-handlers-differ-from-linux.md) | Timers and handlers differed from Linux | fixed |
 | [W111](W111-grown-place-became-garbage.md) | A place of `only` or of a reducer that grew became garbage | fixed |
-| [W112](W112-a-tools-replies-are-lost-doubled-or-reordered.md) | A tool's replies were lost, doubled or reordered | fixed |
+| [W112](W112-a-tools-replies-are-lost-doubled-or-reordered.md) | A tool's replies were lost, doubled or reordered | open |
 | [W113](W113-a-child-is-told-a-false-position.md) | A child is told a false position or end of a file, and a conflict names the wrong task | open |
 | [W114](W114-store-through-a-ruined-pointer.md) | A store through a ruined pointer passed | open |
 | [W115](W115-a-direct-start-misreads-its-folder.md) | A direct start reads a mix of two files, or takes what it cannot read for absent | fixed |

@@ -13,3 +13,5 @@
 **Test:** `tests/progress/test_tool_faults_change_nothing.py`.
 
 **Cost:** A commit after a reply reads `/proc` twice. It waits for up to 0.2 s of the tool's work if that is still busy, or 3 s if it sleeps. Not measured.
+
+**The first fix was wrong:** an independent tester of it found that the wait that confirms a tool's reply counted towards `timeout`, and fired the task's alarms. That time is now taken off both. `test_confirming_a_tool_costs_a_test_nothing.py`.

@@ -13,3 +13,5 @@
 **Test:** `tests/semantics/test_interruptions.py::test_waiting_is_not_processor_time`.
 
 **Cost:** Each fresh reading of processor time is one more call of the node, and one more entry in the log. A loop that reads it makes 100 to 1,000 a second. A log of an earlier release cannot serve a rebuilt program that reads it.
+
+**The first fix was wrong:** an independent tester of it found that `times()` returned processor time, and not the time that had passed. That is mended. `test_elapsed_time.py`.

@@ -13,3 +13,5 @@
 **Test:** `tests/semantics/test_verdicts_of_tests.py::test_the_hosts_environment_chooses_no_log_and_no_test` and `test_no_shared_library_of_the_hosts_searches_the_logs`. `Glob.MatchesWhatFnmatchDoesInAPlainEnvironment` shows that saved runs keep their verdicts. `tests/semantics/test_interruptions.py::test_a_timer_that_never_fires_costs_no_ticks`.
 
 **Cost:** A run with such a glob that was saved under `POSIXLY_CORRECT` no longer replays there either.
+
+**The first fix was wrong:** an independent tester of it found that `max_ticks` no longer stopped a task that waited for a tool which wrote for ever. That is mended. `test_flooding_tools.py`.

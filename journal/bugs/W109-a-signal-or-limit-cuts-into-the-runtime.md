@@ -1,6 +1,6 @@
 # W109: A signal, a limit or a handler's fork cut into the runtime
 
-**Status:** fixed
+**Status:** open
 
 **Found by:** an independent tester of the core
 
@@ -13,3 +13,7 @@
 **Test:** `tests/semantics/test_interruptions.py`: `test_a_watchdog_repeats_no_output`, `test_max_ticks_repeats_no_output`, and the case `ForkInHandler`.
 
 **Cost:** One more test of a flag wherever a library's work is counted; not measured. A write costs fewer ticks than it did.
+
+**Left:** an independent tester of the fix found more. `tests/semantics/test_limit_within_a_logger.py` has the cases, and one is expected to fail.
+
+**Known issue:** If `max_ticks` stops a task within the `sync` of a stream buffer of its own, that log's last text may be repeated.

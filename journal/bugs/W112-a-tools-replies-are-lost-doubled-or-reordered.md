@@ -1,6 +1,6 @@
 # W112: A tool's replies were lost, doubled or reordered
 
-**Status:** fixed
+**Status:** open
 
 **Found by:** an independent tester of interrupted tests
 
@@ -13,3 +13,7 @@
 **Test:** `tests/semantics/test_beside_tools.py::test_replies_come_once_and_in_order`.
 
 **Cost:** After `2>&1`, a fresh tool must repeat its stderr exactly too.
+
+**Left:** an independent tester of the fix found more. `tests/semantics/test_joined_streams_of_a_fresh_tool.py` has the cases, and one is expected to fail.
+
+**Known issue:** If a tool's stderr shares its stdout, as by `2>&1`, and differs from one start to the next, the job is aborted when a child uses that tool or the task moves. Send its stderr elsewhere.

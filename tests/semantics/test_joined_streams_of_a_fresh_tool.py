@@ -22,7 +22,10 @@ int main(int, char** argv) {
 }"""
 
 
-@pytest.mark.parametrize("warning", ["control", "$$"])
+STILL_OPEN = pytest.param("$$", marks=pytest.mark.xfail(strict=True, reason="W112: a joined stderr must repeat too"))
+
+
+@pytest.mark.parametrize("warning", ["control", STILL_OPEN])
 def test_a_varying_warning_aborts_nothing(tine, compile_program, warning):
     outcome = tine.run(compile_program(SOURCE), "--", f'echo "; {warning}" >&2; exec cat', env={"TINE_TOOLS": "dash"})
     assert (outcome.code, outcome.stdout) == (0, "sat\nsat\n"), outcome

@@ -22,7 +22,10 @@ int main(int, char** argv) {
 }"""
 
 
-@pytest.mark.parametrize("buffer", ["control", "own"])
+STILL_OPEN = pytest.param("own", marks=pytest.mark.xfail(strict=True, reason="W109: its sync is cut short, and called again"))
+
+
+@pytest.mark.parametrize("buffer", ["control", STILL_OPEN])
 def test_max_ticks_repeats_nothing(tine, compile_program, tmp_path, buffer):
     tests = {f"t{cap}": {"max_ticks": cap} for cap in range(2000, 2050, 10)}
     outcome = tine.run("--no-backtrace", "--tests", write_list(tmp_path, tests, args=[buffer]), compile_program(SOURCE))
