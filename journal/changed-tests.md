@@ -726,5 +726,7 @@ and ran again from the start once its maker and the next lead were lost too. By 
 - These asserted a bug, and now assert its fix: the runs of an earlier release in `test_private_runs.py` (S101); `test_a_misspelt_log_is_pointed_out` (W104); `test_each_seed_draws_its_own_numbers_or_is_refused` (W103);
   the wild store without a mark, and `leaks/smashed_pointers.cc` (W114); `ftell` in `appends_to_an_inherited_output_come_with_the_join.cc` (A15); exit codes of `diff` in `test_signals.py` and `test_replay.py` (W123).
 - Two tests of retention give `--not-ok-days` (L110). The hostile export is forged by hand, since `export` refuses it (L103). The outline's tests of bounds went with the code that guessed them (W122).
-- Two programs read a scratch file that a child had changed (L113). A second reader found their first replacements weaker.
+- Two programs read a scratch file that a child had changed (L113). A second reader found their first replacements weaker. `test_stale_scratch_files.py` now demands that the reads which they had fail by name.
 - An independent tester read those changes. Nobody else has yet read the later ones: the second replacements of those two programs, two tests in `test_slurm.py` (L108, L109), and the wait in `test_file_servers.py`.
+- Untraced: in one run on a shared host, a node of `test_a_copy_that_rots_while_the_other_two_are_down_is_kept_and_mended` was stopped by a signal that its test does not send. The test waited
+  for a run on that node without a bound, and passed once the node was continued. Process ids were wrapping round, so another test may have paused an id that had been used again.

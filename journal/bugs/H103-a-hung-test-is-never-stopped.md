@@ -15,3 +15,4 @@
 **Cost:** While a task waits for a tool that does no work, its node reads `/proc` twice a second.
 
 **The first fix was wrong:** an independent tester of it found that a wait with a time limit was taken for a deadlock, and gave a false `timeout`. Only calls without one count now. `test_timed_waits_are_no_deadlock.py`.
+By reading, and untried: a true deadlock is now not timed out while the task has a real-time timer armed.

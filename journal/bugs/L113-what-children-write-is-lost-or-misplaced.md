@@ -16,4 +16,4 @@
 
 **Left:** an independent tester of the fix found more. `tests/semantics/test_stale_scratch_files.py` has the cases, and one is expected to fail.
 
-**Known issue:** A parent can still miss, in silence, what a joined child did to a scratch file, where that file was or becomes empty. Have children write under `/out`.
+**Known issue:** A parent can still miss, in silence, what a joined child did to a scratch file, if that file was empty at the fork, or by `stat`. Have children write under `/out`.

@@ -186,6 +186,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [B109](B109-late-nodes-checkpoints-are-ignored.md) | After a planned stop, long tests start over unless the hosts come back together | open |
 | [B110](B110-full-node-drops-a-checkpoint.md) | A drained test loses its work if the node that takes it has a full disk | open |
 | [B111](B111-guarded-stacks-take-quadratic-time.md) | SystemC's threads cost quadratic time, which `timeout` does not count | open |
+| [B112](B112-a-clock-lags-beside-a-tool.md) | A task's clock falls behind while its tool is confirmed | open |
 | [NA1](NA1-damaged-entry-hides-the-last-holder.md) | A damaged entry hid a run from `replace` and `remove`, which removed its last holder | fixed |
 | [NB1](NB1-blocked-stdout.md) | A job was aborted if its client's stdout was not being read | fixed |
 | [NC1](NC1-restart-after-recover.md) | A restart soon after `recover` stops the cluster until a second one | fixed |

@@ -39,3 +39,20 @@ STILL_OPEN = pytest.param("empty", marks=pytest.mark.xfail(strict=True, reason="
 def test_old_bytes_do_not_pass_for_new(tine, compile_program, how):
     outcome = tine.run("--no-backtrace", compile_program(SOURCE), "--", how)
     assert b"FAIL" in outcome.files["report"] if outcome.code == 0 else "never merged" in outcome.stderr, outcome
+
+
+def test_an_unlinked_file_that_children_wrote_cannot_be_read_after_their_join(tine, compile_program):
+    source = """
+    #include <tine/tine.h>
+    #include <unistd.h>
+    #include <cstdlib>
+    int main() {
+      char name[] = "/out/scratchXXXXXX", text[8];
+      const int file = mkstemp(name);
+      write(file, "hello", 5), unlink(name);
+      tine::parallel_for(2, [&](size_t) { write(file, "!", 1); });
+      pread(file, text, sizeof text, 0);
+    }
+    """
+    outcome = tine.run(compile_program(source))
+    assert outcome.code == 1 and "never merged" in outcome.stderr, outcome

@@ -49,8 +49,8 @@ int main() {
   bytes[0] = 'X';
 
   munmap(Map("/tmp/own"), 3);
-  tine::fork([] { Map("/tmp/own")[0] = 'X'; }).join();  // That file is never merged.
-  assert(write(creat("/tmp/own", 0644), "abc", 3) == 3);
+  // That file is never merged. After a fork that keeps everything the read fails: see test_stale_scratch_files.py.
+  tine::fork([] { Map("/tmp/own")[0] = 'X'; }, {.keep = tine::only()}).join();
   assert(pread(open("/tmp/own", O_RDONLY), &first, 1, 0) == 1 && first == 'a');
 
   tine::fork([] { Map("/out/childs")[0] = 'X'; }).join();
