@@ -730,3 +730,5 @@ and ran again from the start once its maker and the next lead were lost too. By 
 - An independent tester read those changes. Nobody else has yet read the later ones: the second replacements of those two programs, two tests in `test_slurm.py` (L108, L109), and the wait in `test_file_servers.py`.
 - Untraced: in one run on a shared host, a node of `test_a_copy_that_rots_while_the_other_two_are_down_is_kept_and_mended` was stopped by a signal that its test does not send. The test waited
   for a run on that node without a bound, and passed once the node was continued. Process ids were wrapping round, so another test may have paused an id that had been used again.
+- `test_an_old_run_that_is_imported_is_kept_for_its_whole_time` failed in CI. It imported one removed run until n0 settled a copy, and so leaned on B103: each import made a new run. With that mended, it passed only if
+  n0 got the first. It now imports three runs, removes a copy that another node settled, and demands three different ones. Its limits and its final demand are the same.

@@ -44,16 +44,22 @@ def job(compile_program, tmp_path):
 
 def test_an_old_run_that_is_imported_is_kept_for_its_whole_time(start_cluster, job, tmp_path):
     cluster, clock = start_cluster(3, "--slots", 1), Clock(tmp_path / "clock", -10 * DAY_S)
-    old = cluster.run(*job, env=clock.env).result["run"]
-    cluster.check("export", old, tmp_path / "exported")
-    cluster.check("rm", old)  # So that each import makes a new run.
+    exports = [tmp_path / f"export{index}" for index in range(3)]
+    for export in exports:
+        old = cluster.run(*job, env=clock.env).result["run"]
+        cluster.check("export", old, export)
+        cluster.check("rm", old)  # So that its import makes a new run.
     cluster.check("cluster", "restart", "--node", "n0", env=clock.env)
 
-    def import_through_n0():
-        run = cluster.check("import", tmp_path / "exported").strip()
-        return f"[n0] [info] run {run}: ok" in cluster.node_logs() and run
+    def import_through_n0(export):
+        run = cluster.check("import", export).strip()
+        if f"[n0] [info] run {run}: ok" in cluster.node_logs():
+            return run
+        cluster.check("rm", run)  # Or the next import would only find it.
+        return None
 
-    imported = [wait_until(import_through_n0, "n0 settles one") for _ in range(3)]
+    imported = [wait_until(lambda: import_through_n0(export), "n0 settles one") for export in exports]
+    assert len(set(imported)) == 3
     clock.set(0)
     cluster.check("cluster", "retain", "--days", 1, "--bin-days", 1 / DAY_S)
     for _ in range(3):
