@@ -732,3 +732,4 @@ and ran again from the start once its maker and the next lead were lost too. By 
   for a run on that node without a bound, and passed once the node was continued. Process ids were wrapping round, so another test may have paused an id that had been used again.
 - `test_an_old_run_that_is_imported_is_kept_for_its_whole_time` failed in CI. It imported one removed run until n0 settled a copy, and so leaned on B103: each import made a new run. With that mended, it passed only if
   n0 got the first. It now imports three runs, removes a copy that another node settled, and demands three different ones. Its limits and its final demand are the same.
+- `SimulatorError.IsFoundHoweverTheTextIsCut` demanded that `%Error:` after a word is no error. It now demands that it is one, and that `%Error` without a colon is none (W150).

@@ -1,6 +1,6 @@
 # B104: stale or plain objects get into a build, and a bench's empty `tine_branch` stops a list
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of real benches
 
@@ -10,12 +10,15 @@
 2. With `compiler_check = content`, a clean build after an upgrade from 0.4.0 got that release's objects.
 3. A bench with an empty `tine_branch` for its plain build ran no test under `branch_at = "call"`, and was told that it had never made the call.
 
-**Cause:** (from reading the code)
+**Cause:**
 
 1. `tine-c++ --version` prints just what clang does, and the link does not notice that even `main` missed the pass.
 2. bin/tine-c++ has the same bytes in both releases, and adds pass.so where ccache cannot see it. The link does not check which pass made an object.
 3. Tine's `tine_branch` is weak, so the empty one wins the link.
 
-**Test:** `tests/toolchain/test_ccache.py`, which is expected to fail. It shows the first.
+**Fix:** `tine-c++` holds the digest of its pass, and prints it for `--version` and `-v`. It goes to stderr, since build systems parse clang's own words. The pass puts the branch at the start of a bench's own `tine_branch`.
+The link still takes objects that Tine did not compile, since the manual allows prebuilt code; that no limit stops those is [H10](H10-hangs-past-max-ticks.md).
 
-**Known issue:** ccache can give a Tine build plain or older objects, in which no limit may stop a test: use a cache of its own for each release. A bench's own empty `tine_branch` hides Tine's: put it under `#ifndef __TINE__`.
+**Test:** `tests/toolchain/test_ccache.py`; `tests/semantics/test_shared_boot.py::test_a_bench_may_keep_the_empty_tine_branch_of_its_plain_build`.
+
+**Cost:** None at run time.

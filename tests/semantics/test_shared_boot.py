@@ -144,7 +144,10 @@ TOO_LATE = "its argument +verilator+seed+"
     ("", "std::mt19937 engine;", "engine.seed(atoi(argv[2] + 16)), lfsr = engine();", None),
     ("", 'for (int i = 1; i < argc; ++i) if (!strncmp(argv[i], "-v", 2)) lfsr = strlen(argv[i]);', "", None),
     ("", 'while (getopt(argc, argv, "v") != -1) ++lfsr; argc -= optind, argv += optind;', "", None),
-], ids=["position", "loop", "digit", "saved", "helper", "constructor", "entropy", "printed", "engine", "compared", "getopt"])
+    ("", 'while (getopt(argc, argv, "v:") != -1) lfsr = atoi(optarg + 16);', "rand();", TOO_LATE),
+    ("", 'while (getopt(argc, argv, "-v") != -1) lfsr = optarg ? atoi(optarg + 16) : 0;', "rand();", TOO_LATE),
+], ids=["position", "loop", "digit", "saved", "helper", "constructor", "entropy", "printed", "engine", "compared", "getopt",
+        "optarg", "in order"])
 def test_a_seed_reaches_its_test_whole_or_the_test_is_refused(outside, boot, test, reason, tine, tmp_path, compile_program):
     program = compile_program(SEEDED % (outside, boot, test))
     outcome, listed = run(tine, tmp_path, program, {"t": {"seeds": [7, 8]}}, args=["-v", "+verilator+seed+{seed}"], branch_at="call")
@@ -152,6 +155,12 @@ def test_a_seed_reaches_its_test_whole_or_the_test_is_refused(outside, boot, tes
         assert all((test["reason"] or "").startswith("refused: " + reason) for test in listed.values()), listed
     else:
         assert outcome.code == 0 and outcome.files["t-8/stdout.log"].startswith(b"+verilator+seed+8 "), outcome
+
+
+def test_a_bench_may_keep_the_empty_tine_branch_of_its_plain_build(tine, tmp_path, compile_program):
+    source = '#include <cstdio>\nextern "C" void tine_branch() {}\nint main(int, char** argv) { tine_branch(), std::puts(argv[1]); }'
+    outcome, _ = run(tine, tmp_path, compile_program(source), {"a": ["one"], "b": ["two"]}, branch_at="call")
+    assert outcome.code == 0 and [outcome.files[f"{name}/stdout.log"] for name in "ab"] == [b"one\n", b"two\n"], outcome
 
 
 WATCHED = """

@@ -1,6 +1,7 @@
 #include "cluster/config/toml_file.h"
 
 #include <fmt/format.h>
+#include <re2/re2.h>
 
 #include <algorithm>
 
@@ -13,6 +14,13 @@ Result<TomlFile> TomlFile::Parse(const std::filesystem::path& path, std::string_
   if (!text) return Fail(ErrorKind::kBadInput, "cannot read {}; {}", text.error().message, remedy);
   TomlFile file;
   file.path_ = path;
+  // The library bounds the nesting of values, but not that of keys, and walks both by recursion.
+  static const LazyRE2 kDeepKey = {
+      .pattern_ = R"(((?:\.[ \t]*(?:[\w-]+|"(?:[^"\\\n]|\\.)*"|'[^'\n]*')[ \t]*){64}[=\]]))", .options_ = RE2::Latin1};
+  if (re2::StringPiece key; RE2::PartialMatch(*text, *kDeepKey, &key)) {
+    const auto line = static_cast<toml::source_index>(1 + std::count(text->data(), key.data(), '\n'));
+    return file.Complain({.begin = {line, 1}}, "a key may have 64 dotted parts, and this one has more");
+  }
   try {
     file.root_ = toml::parse(*text);
   } catch (const toml::parse_error& error) {

@@ -40,7 +40,11 @@ std::string AsShown(std::string text, bool has_old_rules) {
 
 bool CountsErrors(std::string_view line, bool has_old_rules) {
   static const LazyRE2 kCount = {.pattern_ = R"(UVM_(?:ERROR|FATAL) *: *[1-9]\d* *)"};
-  if (!has_old_rules && line.contains("UVM_")) line.remove_prefix(line.rfind("UVM_"));
+  // Other counts may follow on its line.
+  static const LazyRE2 kAmongCounts = {
+      .pattern_ = R"(UVM_(?:ERROR|FATAL)\s*:\s*[1-9]\d*[\s,;.|]*(?:UVM_\w+\s*:\s*\d+[\s,;.|]*)*$)"};
+  if (!has_old_rules)
+    return (line.contains("UVM_E") || line.contains("UVM_F")) && RE2::PartialMatch(line, *kAmongCounts);
   return (line.starts_with("UVM_E") || line.starts_with("UVM_F")) && RE2::FullMatch(line, *kCount);
 }
 
@@ -120,8 +124,8 @@ void LineSearch::SearchBytes(std::string_view part, bool ends_line) {
   const auto found = [&](std::string_view text) {
     return Line{.file = file_, .number = line_number_, .text = std::string(text.substr(0, kMostBytesShown))};
   };
-  std::string_view error = has_lost_start_ ? "" : SimulatorErrorIn(part);
-  if (error.empty() && !has_old_rules_) error = SimulatorErrorWithin(part);
+  const std::string_view error =
+      has_old_rules_ ? SimulatorErrorIn(has_lost_start_ ? "" : part) : SimulatorErrorWithin(part);
   if (!error.empty()) findings_.simulator_error = found(error);
   if (!findings_.error_count && CountsErrors(part, has_old_rules_)) findings_.error_count = found(part);
 

@@ -13,7 +13,8 @@ namespace tine {
 namespace {
 
 constexpr std::uint64_t kMostFileBytes = DraftFile::kMostBytes;
-constexpr std::size_t kMostNameBytes = 1024;
+constexpr std::size_t kMostNameBytes = 4096;
+constexpr std::size_t kMostNameBytesOfRules13 = 1024;
 constexpr std::size_t kMostFilesOfOneTask = 1 << 18;
 // Up to this many files of a task can each keep their last chunks in memory.
 constexpr std::size_t kMostBufferedFiles = 64;
@@ -114,7 +115,7 @@ Result<> OutFiles::List(const std::string& folder, std::set<std::string>& names)
 }
 
 Result<> OutFiles::Claim(const std::string& name) {
-  if (!CanNameFile(name)) {
+  if (!CanNameFile(name) || (rules_version_ <= 13 && name.size() > kMostNameBytesOfRules13)) {
     throw TaskFault{Quoted(name.substr(0, 100)) + " cannot be the name of an output"};
   }
   if (drafts_.size() == kMostFilesOfOneTask) throw TaskFault{"the task made too many files"};

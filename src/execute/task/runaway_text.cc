@@ -32,7 +32,7 @@ Result<> CutRunawayText(std::vector<TextPiece>& text, TaskBlobs& blobs) {
   const auto first = std::find_if(begin, end, is_own);
   if (first == end) return {};
 
-  SimulatorErrorFinder finder;
+  SimulatorErrorFinder finder(SimulatorErrorIn);  // The note is hashed, so all rules must write the same.
   std::uint64_t cut_bytes = 0;
   for (auto piece = text.begin(); piece != end; ++piece) {
     if (!is_own(*piece)) continue;

@@ -24,7 +24,15 @@ std::string_view SimulatorErrorIn(std::string_view line) {
 }
 
 std::string_view SimulatorErrorWithin(std::string_view line) {
-  if (line.starts_with("Fatal:")) return line;  // SystemC's, which does begin a line.
+  if (const std::string_view error = SimulatorErrorIn(line); !error.empty()) return error;
+  if (line.ends_with('\r')) line.remove_suffix(1);
+  // SystemC's does begin a line, but for the time that its log file has.
+  static const LazyRE2 kFatal = {
+      .pattern_ = R"(^(?:\[ *[\d.]+ *\w* *\] *|@ *[\d.]+ *[munpf]?s?:? +| *[\d.]+ *[munpf]?s:? +)?(Fatal:.*))",
+      .options_ = RE2::Latin1};
+  if (re2::StringPiece fatal; line.contains("Fatal:") && RE2::PartialMatch(line, *kFatal, &fatal)) {
+    return {fatal.data(), fatal.size()};
+  }
   if (!line.contains('%') && !line.contains("UVM_E") && !line.contains("UVM_F")) return {};
   // After other words, it must have the form of a message. UVM's summary speaks of "demoted UVM_ERROR reports".
   static const LazyRE2 kIndented = {.pattern_ = R"(^(?:\s|\[[^\]]*\])*(%Error|%Fatal|UVM_(?:ERROR|FATAL) +[^ :=]))",
@@ -54,7 +62,7 @@ void SimulatorErrorFinder::Add(abi::Stream stream, std::string_view text) {
     const std::size_t end = text.find('\n');
     line += text.substr(0, std::min(end, kMostLineBytes - line.size()));
     if (end == std::string_view::npos) return;
-    error_ = SimulatorErrorIn(line);
+    error_ = find_(line);
     line.clear();
     text.remove_prefix(end + 1);
   }
@@ -62,7 +70,7 @@ void SimulatorErrorFinder::Add(abi::Stream stream, std::string_view text) {
 
 std::string SimulatorErrorFinder::Finish() && {
   for (const auto& [stream, line] : lines_) {
-    if (!is_decided()) error_ = SimulatorErrorIn(line);
+    if (!is_decided()) error_ = find_(line);
   }
   return std::move(error_);
 }

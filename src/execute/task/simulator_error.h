@@ -12,13 +12,16 @@ namespace tine {
 // The line without its time stamp, if it is one. Otherwise empty.
 std::string_view SimulatorErrorIn(std::string_view line);
 
-// The rest of the line from a message of Verilator's or UVM's, neither of which begins a line of its own. Or empty.
+// That, or the rest of the line from a message of Verilator's or UVM's, neither of which begins a line of its own.
 std::string_view SimulatorErrorWithin(std::string_view line);
 
 // Finds the first error in a task's text, which may come in pieces of any size. It holds one line of each stream.
 class SimulatorErrorFinder {
  public:
   static constexpr std::size_t kMostLineBytes = 2048;  // The rest of a line is dropped.
+
+  using Find = std::string_view (*)(std::string_view line);
+  explicit SimulatorErrorFinder(Find find = SimulatorErrorWithin) : find_(find) {}
 
   void Add(abi::Stream stream, std::string_view text);
   // No more text can change the answer.
@@ -27,6 +30,7 @@ class SimulatorErrorFinder {
   std::string Finish() &&;
 
  private:
+  Find find_;
   std::map<abi::Stream, std::string> lines_;
   std::string error_;
 };

@@ -24,7 +24,9 @@ TEST(SimulatorError, IsFoundHoweverTheTextIsCut) {
       {"\nError: (E109) complete binding failed\nIn file: x\n", "Error: (E109) complete binding failed"},
       {"20 ns: Error: /tb/check: wrong\n", "Error: /tb/check: wrong"},
       {"UVM_ERROR :    0\nUVM_FATAL :    0\nNumber of demoted UVM_ERROR reports : 0\n", ""},
-      {"expecting %Error: none\nNo Error: fine\n3 Error: count\nErrors: 0\n", ""},
+      {"step 3 %Error: a.sv:4: wrong\r\n", "%Error: a.sv:4: wrong"},
+      {"20 ns: Fatal: /tb/check: wrong\n", "Fatal: /tb/check: wrong"},
+      {"expecting no %Error here\nNo Error: fine\n3 Error: count\nErrors: 0\n", ""},
       {std::string(100'000, 'x') + "%Error: far in\n", ""},
   };
   for (const auto& [text, error] : errors) {

@@ -29,7 +29,10 @@ foreach(file static_only.cmake toolchain.cmake)
   configure_file(${file} ${SUPPORT_DIR}/${file} COPYONLY)
 endforeach()
 
-add_executable(tine-cxx compiler_main.cc profiles.cc)
+# A cache of objects knows a compiler by its bytes or by its --version, so both must change with the pass.
+add_custom_command(OUTPUT pass_digest.cc DEPENDS tine_pass pass_digest.cmake
+                   COMMAND ${CMAKE_COMMAND} -DPASS=$<TARGET_FILE:tine_pass> -P ${CMAKE_CURRENT_SOURCE_DIR}/pass_digest.cmake)
+add_executable(tine-cxx compiler_main.cc profiles.cc pass_digest.cc)
 target_link_libraries(tine-cxx PRIVATE tine_compiler)
 set_target_properties(tine-cxx PROPERTIES OUTPUT_NAME tine-c++ RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 add_dependencies(tine-cxx tine_pass tine-ld)

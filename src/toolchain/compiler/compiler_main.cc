@@ -11,6 +11,9 @@
 #include "toolchain/compiler/shared_libraries.h"
 
 namespace tine {
+
+extern const char kPassDigest[];  // See CMakeLists.txt.
+
 namespace {
 
 constexpr char kHelp[] = R"(Builds a Tine program.
@@ -43,6 +46,10 @@ Result<> BecomeClang(std::string_view name, std::span<const char* const> argumen
   if (given == Arguments{"--help"} || given == Arguments{"-h"}) {
     fmt::print("{}", kHelp);
     return {};
+  }
+  if (given == Arguments{"--version"} || given == Arguments{"-v"}) {
+    // Build systems parse clang's own words, on stdout. A cache of objects reads both streams.
+    fmt::print(stderr, "With Tine's pass {}\n", &kPassDigest[0]);
   }
   if (const std::optional<std::filesystem::path> twin = VerilatorsSharedTwin(given)) {
     const std::string note = fmt::format("{} is only a placeholder; link {}.a", twin->native(), twin->stem().native());

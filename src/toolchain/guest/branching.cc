@@ -112,8 +112,10 @@ void BeforePassing() {
 
 }  // namespace tine::guest
 
-// Weak, since a bench may have an empty one for its plain build.
-extern "C" [[gnu::weak]] void tine_branch() {
+extern "C" void __tine_on_branch() {  // NOLINT(bugprone-reserved-identifier,readability-identifier-naming)
   using tine::guest::ThisTest;
   if (ThisTest().role == tine::guest::kBoot && ThisTest().branch_time == tine::guest::kNever) tine::guest::Branch();
 }
+
+// A bench may have its own, for its plain build. The compiler's pass then puts this call in that one.
+extern "C" [[gnu::weak]] void tine_branch() { __tine_on_branch(); }

@@ -12,8 +12,6 @@ namespace {
 
 using Section = ListFile::Section;
 
-// Every node that runs a test holds the whole list.
-constexpr std::uint64_t kMostListBytes = 128 << 20;
 constexpr std::size_t kMostFiles = 100'000;  // With more, a job is too large a request for a node.
 
 struct Test {
@@ -111,18 +109,14 @@ class Compiler {
     const auto* count = std::get_if<std::uint32_t>(&section.seeds);
     const auto* seeds = std::get_if<std::vector<std::uint32_t>>(&section.seeds);
     setup.has_several_seeds = (count != nullptr && *count > 1) || (seeds != nullptr && seeds->size() > 1);
-    setup.expect = TRY(ReadFiles(section.expect, BrokenLinks::kRefuse));
+    if (section.expect) setup.expect = TRY(ReadFiles(*section.expect, BrokenLinks::kRefuse));
     if (&section != &file_.top) {
       const std::vector<std::string>& first = file_.top.setup.arguments;
       setup.arguments.insert(setup.arguments.begin(), first.begin(), first.end());
       for (const ListFile::NamedPath& named : section.files) TRY(AddOwnFiles(named, setup));
     }
     bytes_ += Encode(setup).size();
-    if (bytes_ > kMostListBytes) {
-      return file_.Complain(
-          section.line, fmt::format("here the tests' arguments and files' names pass {} MiB; split the list into jobs",
-                                    kMostListBytes >> 20));
-    }
+    TRY(file_.CheckSize(section.line, bytes_));
     list_.setups.push_back(std::move(setup));
     return list_.setups.size() - 1;
   }

@@ -13,6 +13,7 @@ namespace tine {
 namespace {
 
 constexpr double kMostSeconds = 1e9;
+constexpr std::uint64_t kMostListBytes = 128 << 20;  // Every node that runs a test holds the whole list.
 
 // As the command line reads a SIZE. 0 if it is none.
 std::uint64_t BytesIn(std::string text) try {
@@ -154,7 +155,7 @@ Result<> Set(std::string_view key, const Value& value, ListFile::Section& sectio
   if (key == "branch_at") boot = TRY(value.Boot());
   if (key == "clock") setup.clock = TRY(value.Text());
   if (key == "cost") setup.cost_seconds = TRY(value.Seconds(0));
-  if (key == "expect") section.expect = TRY(value.Paths());
+  if (key == "expect") section.expect = std::make_shared<std::vector<ListFile::NamedPath>>(TRY(value.Paths()));
   if (key == "fail") setup.fail = TRY(value.Pattern());
   if (key == "files") section.files = TRY(value.Paths());
   if (key == "logs") setup.logs = TRY(value.Texts(Value::CheckFileName));
@@ -207,10 +208,19 @@ Result<ListFile> ListFile::Read(const std::filesystem::path& path) {
   defaults.setup.arguments.clear();
   defaults.files.clear();
   file.tests.reserve(tests->as_array()->size());
+  std::uint64_t bytes = 0;
   for (const toml::node& test : *tests->as_array()) {
-    TRY(ReadSection(*test.as_table(), file.tests.emplace_back(defaults), file));
+    Section& section = file.tests.emplace_back(defaults);
+    TRY(ReadSection(*test.as_table(), section, file));
+    TRY(file.CheckSize(section.line, bytes += Encode(section.setup).size()));
   }
   return file;
+}
+
+Result<> ListFile::CheckSize(std::uint32_t line, std::uint64_t bytes) const {
+  if (bytes <= kMostListBytes) return {};
+  return Complain(line, fmt::format("here the tests' arguments and files' names pass {} MiB; split the list into jobs",
+                                    kMostListBytes >> 20));
 }
 
 std::unexpected<Error> ListFile::Complain(std::uint32_t line, std::string_view problem) const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 #include <variant>
 
 #include "execute/task/test_list.h"
@@ -25,7 +26,7 @@ struct ListFile {
     std::uint32_t line = 0;
     TestSetup setup;  // Without files.
     std::vector<NamedPath> files;
-    std::vector<NamedPath> expect;
+    std::shared_ptr<const std::vector<NamedPath>> expect;                           // Null if it has none.
     std::variant<std::monostate, std::uint32_t, std::vector<std::uint32_t>> seeds;  // None, how many, or which.
   };
 
@@ -33,6 +34,8 @@ struct ListFile {
   static Result<ListFile> Read(const std::filesystem::path& path);
 
   std::unexpected<Error> Complain(std::uint32_t line, std::string_view problem) const;
+  // For the size of what the tests up to that line have together.
+  Result<> CheckSize(std::uint32_t line, std::uint64_t bytes) const;
   template <class T>
   Result<T> At(std::uint32_t line, Result<T> result) const {
     return result ? std::move(result) : Complain(line, result.error().message);

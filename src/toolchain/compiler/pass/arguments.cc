@@ -104,6 +104,12 @@ class Scan {
     for (llvm::LoadInst* load : read_whole_) {
       ReportQuietly(*load->getNextNode(), "__tine_on_argument", load, nullptr);
     }
+    for (llvm::CallInst* call : option_readers_) {
+      llvm::Instruction& after = *call->getNextNode();
+      llvm::IRBuilder<> builder(&after);
+      llvm::Value* value = call->getModule()->getOrInsertGlobal("optarg", builder.getPtrTy());
+      ReportQuietly(after, "__tine_on_argument", builder.CreateLoad(builder.getPtrTy(), value), nullptr);
+    }
   }
 
  private:
@@ -138,10 +144,11 @@ class Scan {
       return true;
     }
     if (IsHandedOver(use, 0)) return true;
-    // It passes over what is no option, unless its list begins with a dash.
-    const std::optional<llvm::StringRef> options =
-        ConstantGivenWith(use, {"getopt", "getopt_long", "getopt_long_only"}, 2);
-    return options && !options->starts_with("-");
+    // These give an argument to the program only in optarg.
+    auto* call = llvm::dyn_cast<llvm::CallInst>(use.getUser());
+    if (call == nullptr || !ConstantGivenWith(use, {"getopt", "getopt_long", "getopt_long_only"}, 2)) return false;
+    option_readers_.insert(call);
+    return true;
   }
 
   bool FollowText(llvm::Use& use) {  // NOLINT(readability-convert-member-functions-to-static): it is a Rule.
@@ -172,6 +179,7 @@ class Scan {
 
   llvm::SmallPtrSet<const llvm::Value*, 8> seen_;
   llvm::SetVector<llvm::LoadInst*> read_whole_;
+  llvm::SetVector<llvm::CallInst*> option_readers_;
 };
 
 // Returns what to use in place of `value`.

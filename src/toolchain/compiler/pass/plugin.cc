@@ -19,6 +19,7 @@
 #include "toolchain/compiler/pass/narrow_loads.h"
 #include "toolchain/compiler/pass/needless_marks.h"
 #include "toolchain/compiler/pass/reseeding.h"
+#include "toolchain/compiler/pass/runtime_calls.h"
 #include "toolchain/compiler/pass/shared_definitions.h"
 #include "toolchain/compiler/pass/simulated_time.h"
 #include "toolchain/compiler/pass/stream_buffers.h"
@@ -54,6 +55,7 @@ struct PreparePass : llvm::PassInfoMixin<PreparePass> {
     if (with_marks) KeepLibraryCalls(module);
     NumberFacetsAtStart(module);
     ReportArgumentUse(module);
+    if (llvm::Function* own = Defined(module, "tine_branch")) CallRuntime(StartOf(*own), "__tine_on_branch", {});
     ReportSimulatedTime(module);
     GuardTimeStamps(module);
     ReportCountedErrors(module);
