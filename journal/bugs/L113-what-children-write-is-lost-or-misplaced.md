@@ -1,6 +1,6 @@
 # L113: What children wrote was lost or misplaced
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of the core
 
@@ -14,6 +14,5 @@
 
 **Cost:** A program that meant to drop its children's changes to a scratch file, and reads it again, must fork with `only(...)`.
 
-**Left:** an independent tester of the fix found more. `tests/semantics/test_stale_scratch_files.py` has the cases, and one is expected to fail.
-
-**Known issue:** A parent can still miss, in silence, what a joined child did to a scratch file, if that file was empty at the fork, or by `stat`. Have children write under `/out`.
+**The first fix was too narrow:** a parent still missed a child's change by `stat`, and so by `copy_file` of a file that was empty at the fork. Its stale copy now takes the size that the child left.
+If two tasks have resized it, asking for its size fails by name; `std::filesystem::exists` and `access` still answer. `tests/semantics/test_stale_scratch_files.py`. [A19](A19-a-join-drops-names-and-pipes.md) has the siblings.

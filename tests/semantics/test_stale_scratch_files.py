@@ -32,10 +32,7 @@ int main(int, char** argv) {
 }"""
 
 
-STILL_OPEN = pytest.param("empty", marks=pytest.mark.xfail(strict=True, reason="L113: the parent can still miss a child's change"))
-
-
-@pytest.mark.parametrize("how", ["control", "rename", "unlink", "map", "text", "from_out", STILL_OPEN])
+@pytest.mark.parametrize("how", ["control", "rename", "unlink", "map", "text", "from_out", "empty"])
 def test_old_bytes_do_not_pass_for_new(tine, compile_program, how):
     outcome = tine.run("--no-backtrace", compile_program(SOURCE), "--", how)
     assert b"FAIL" in outcome.files["report"] if outcome.code == 0 else "never merged" in outcome.stderr, outcome

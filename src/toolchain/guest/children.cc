@@ -40,13 +40,14 @@ void DestroyClosure(const detail::Body& body) {
 struct CheckedOptions {
   PrivateVector<abi::Reducer> reducers;
   Hints hints;
+  PrivateVector<detail::Bytes> containers;
 };
 
 CheckedOptions CheckOptions(std::size_t count, const detail::Body& body, const ForkOptions& options) try {
   if (!options.keep.all && body.returns == detail::Returns::kHeapObject) {
     throw std::invalid_argument("tine: a child forked with only(...) must return a trivially copyable value");
   }
-  return {CheckedReducers(options.reduce), AskForHints(count, options)};
+  return {CheckedReducers(options.reduce), AskForHints(count, options), NamedContainers(options)};
 } catch (...) {
   DestroyClosure(body);
   throw;
@@ -59,7 +60,7 @@ std::int64_t CapOr(std::uint64_t cap, std::int64_t otherwise, std::int64_t most)
 
 void StartChildren(std::uint64_t count, const detail::Body& body, const ForkOptions& options,
                    const CheckedOptions& checked) {
-  const auto& [reducers, hints] = checked;
+  const auto& [reducers, hints, containers] = checked;
   if (DepthInRun() + 1 >= abi::kMaxDepth) {
     FailTask("forks are nested more than " + NumberText(abi::kMaxDepth - 1) + " deep");
   }
@@ -83,6 +84,7 @@ void StartChildren(std::uint64_t count, const detail::Body& body, const ForkOpti
                   .floating_point = FloatingPointState::Now(),
                   // An assignment leaves a vector in its own memory, which by default is the program's heap.
                   .loan = {.runs = std::pmr::vector<Loan::Run>(PrivateMemory()), .grants = Ranges(PrivateMemory())}};
+  planned.containers = containers;
   const Ranges watched = ChooseWhatIsKept(options, planned);  // It may allocate, so before any addresses are lent.
   planned.loan = task.heap.space().BeginFork(options.keep.all ? count : 0);
   for (const abi::Reducer& reducer : reducers) planned.reduced_places.push_back(reducer.place.begin);

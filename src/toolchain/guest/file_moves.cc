@@ -5,7 +5,6 @@
 #include "toolchain/guest/cookie_streams.h"
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/linux/descriptors.h"
-#include "toolchain/guest/linux/scratch_files.h"
 #include "toolchain/guest/streams.h"
 #include "toolchain/guest/task.h"
 
@@ -42,7 +41,6 @@ void AdoptMove(const FileMove& move) {
   DropWhatWasReadAhead(move.opened);
   LoseFilePosition(move.opened);
   LoseCookiePosition(move.opened);
-  MakeScratchStale(move.opened);
 }
 
 void FailWithoutPosition(const PrivateString& file) {

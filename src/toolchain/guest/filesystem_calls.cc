@@ -5,6 +5,7 @@
 
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/linux/paths.h"
+#include "toolchain/guest/linux/scratch_files.h"
 #include "toolchain/guest/linux/working_folder.h"
 
 namespace tine::guest {
@@ -43,6 +44,18 @@ extern "C" {
     return __real_##name(from, to, choice, a, b, c);                                                    \
   }
 COPIES(_ZNSt10filesystem12do_copy_fileEPKcS1_NS_26copy_options_existing_fileEP4statS4_RSt10error_code)
+
+// `exists` and its like call these, which give only a file's type and permissions.
+#define GIVES_NO_SIZE(name)                     \
+  [[gnu::weak]] Word __real_##name(Word, Word); \
+  Word __wrap_##name(Word path, Word error) {   \
+    const WithoutSizes scope;                   \
+    return __real_##name(path, error);          \
+  }
+GIVES_NO_SIZE(_ZNSt10filesystem6statusERKNS_7__cxx114pathE)
+GIVES_NO_SIZE(_ZNSt10filesystem6statusERKNS_7__cxx114pathERSt10error_code)
+GIVES_NO_SIZE(_ZNSt10filesystem14symlink_statusERKNS_7__cxx114pathE)
+GIVES_NO_SIZE(_ZNSt10filesystem14symlink_statusERKNS_7__cxx114pathERSt10error_code)
 
 }  // extern "C"
 }  // namespace tine::guest

@@ -23,27 +23,34 @@ void CheckNotNamedByParent(Range freed) {
   if (kept != origin.keep.end() && kept->begin < freed.end) FailFreedPlace("only(...)'s", kept->begin);
 }
 
-bool HasOutgrown(const detail::Bytes& place) {
+bool IsLost(const detail::Bytes& place) {
   const detail::Bytes now = place.find_again(place.container);
-  return (now.size != 0 && now.address != place.address && (place.size != 0 || !task.origin->keeps_heap)) ||
-         (now.size > place.size && !task.origin->keeps_heap);
+  if (now.size != place.size && !task.origin->keeps_heap) return true;
+  return now.size != 0 && place.size != 0 && now.address != place.address;
 }
-
-// Options may be made long before their fork, and their container since have handed its elements to another.
-constinit std::ptrdiff_t outgrown_at_start = 0;
 
 }  // namespace
 
-void NoteNamedContainers() {
-  const std::ptrdiff_t count = std::ranges::count_if(task.origin->containers, HasOutgrown);
-  if (count != outgrown_at_start) outgrown_at_start = count;  // Testing first leaves its page clean.
+PrivateVector<detail::Bytes> NamedContainers(const ForkOptions& options) {
+  PrivateVector<detail::Bytes> containers;
+  const auto note = [&](const detail::Bytes& place) {
+    if (place.container == nullptr) return;
+    // Options may be made long before their fork, and their container since have handed its elements to another.
+    const detail::Bytes now = place.find_again(place.container);
+    if (now.address == place.address) containers.push_back(now);
+  };
+  for (const detail::Bytes& place : options.keep.places) note(place);
+  for (const Reducer& reducer : options.reduce) note(reducer.place.bytes);
+  return containers;
 }
 
 void CheckNamedContainers() {
-  const auto& places = task.origin->containers;
-  if (std::ranges::count_if(places, HasOutgrown) <= outgrown_at_start) return;
-  FailTask("the container of the place at 0x" + NumberText(std::ranges::find_if(places, HasOutgrown)->address, 16) +
-           " grew or moved before the join: give it its full size before the fork, and do not assign to it");
+  const auto lost = std::ranges::find_if(task.origin->containers, IsLost);
+  if (lost == task.origin->containers.end()) return;
+  FailTask("the container of the place at 0x" + NumberText(lost->address, 16) +
+           (lost->find_again(lost->container).size < lost->size
+                ? " shrank before the join, which keeps its elements and not its size: name an array and a length"
+                : " grew or moved before the join: give it its full size before the fork, and do not assign to it"));
 }
 
 void WatchReducedPlaces(const Fork& fork) {

@@ -2,6 +2,7 @@
 // children's results go to a buffer that nobody reads, or the compiler drops their stores. That fails the task instead.
 #pragma once
 
+#include "tine/tine.h"
 #include "toolchain/guest/task.h"
 
 namespace tine::guest {
@@ -17,9 +18,9 @@ void NoteFreeOfPlaces(Address object);
 void NoteLossOfOwnPlaces(Range bytes);
 void CheckReducedPlacesExist(const Fork& fork);
 
-// As a child begins, and as it ends. It fails if a named container has grown or moved meanwhile. No free shows that of
-// a short string, of a vector in an arena, or of one that had room to spare.
-void NoteNamedContainers();
+// At a fork, and as each child ends. That fails if a named container has moved meanwhile, or has another size and that
+// is not kept. No free shows it of a short string, of a vector in an arena, or of one that had room to spare.
+PrivateVector<detail::Bytes> NamedContainers(const ForkOptions& options);
 void CheckNamedContainers();
 
 }  // namespace tine::guest

@@ -33,12 +33,8 @@ abi::ReduceOp OpOf(const Reducer& reducer) {
 
 Ranges ChooseWhatIsKept(const ForkOptions& options, Fork& fork) {
   const Keep& keep = options.keep;
-  const auto note = [&](const detail::Bytes& place) {
-    fork.claims.Exempt(RangeOf(place));
-    if (place.container != nullptr) fork.containers.push_back(place);
-  };
-  for (const detail::Bytes& place : keep.places) note(place);
-  for (const Reducer& reducer : options.reduce) note(reducer.place.bytes);
+  for (const detail::Bytes& place : keep.places) fork.claims.Exempt(RangeOf(place));
+  for (const Reducer& reducer : options.reduce) fork.claims.Exempt(RangeOf(reducer.place.bytes));
   RangeSet kept(PrivateMemory());
   if (keep.all) {
     kept.Add(abi::kImage);

@@ -11,7 +11,6 @@
 #include "abi/descriptor.h"
 #include "toolchain/guest/branching.h"
 #include "toolchain/guest/exit.h"
-#include "toolchain/guest/freed_places.h"
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/image.h"
 #include "toolchain/guest/linux/descriptors.h"
@@ -101,7 +100,6 @@ extern "C" {
   RestartTimeout();
   DetachStandardFiles();
   StartChildsProfile();
-  NoteNamedContainers();
   for (const Range place : origin.true_bools) std::fill_n(reinterpret_cast<bool*>(place.begin), place.size(), true);
   origin.floating_point.Restore();
   // The parent's exceptions belong to the parent's stack. Testing first leaves this block clean in most children.

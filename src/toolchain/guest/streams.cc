@@ -217,6 +217,8 @@ void NoteMovesInBuffers() {
 }
 
 void DropWhatWasReadAhead(Moment opened) {
+  // No seek could bring a pipe's bytes back.
+  if (const SharedFile open = FileOpenedAt(opened); open != nullptr && open->file().kind == FileKind::kPipe) return;
   for (std::FILE* file = _IO_list_all; file != nullptr; file = file->_chain) {
     if (OpenFileOf(*file) != opened) continue;
     __fpurge(file);

@@ -8,6 +8,7 @@
 
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/linux/detached_files.h"
+#include "toolchain/guest/linux/scratch_files.h"
 #include "toolchain/guest/streams.h"
 #include "toolchain/guest/task.h"
 
@@ -18,9 +19,13 @@ namespace {
 constinit Lazy<PrivateMap<PrivateString, std::uint32_t>> noted;
 constinit Moment last_sought_to_end{};
 
+bool MayBeFalse() { return !task.is_root() || MayLackSizes(); }
+
 void NoteTold(int descriptor, off_t position) {
-  const OpenFile* open = task.is_root() || descriptor < 0 || position < 0 ? nullptr : FileOf(descriptor);
-  if (open == nullptr || !open->file().is_output()) return;
+  const OpenFile* open = !MayBeFalse() || descriptor < 0 || position < 0 ? nullptr : FileOf(descriptor);
+  if (open == nullptr) return;
+  if (MayLackSizes() && std::cmp_greater_equal(position, open->file().Size())) CheckSizeIsKnown(open->file());
+  if (task.is_root() || !open->file().is_output()) return;
   const PrivateString& path = open->file().path;
   std::uint32_t& depth = (*noted)[path];
   const auto offset = static_cast<std::uint64_t>(position);
@@ -45,25 +50,25 @@ void NoteSeek(int descriptor, int whence, off_t position) {
 
 extern "C" {
 
-#define TELLS(lseek, ftell, fgetpos, fstat)                                       \
-  off_t __real_##lseek(int, off_t, int);                                          \
-  off_t __wrap_##lseek(int descriptor, off_t offset, int whence) {                \
-    const off_t position = __real_##lseek(descriptor, offset, whence);            \
-    if (position >= 0 && !task.is_root()) NoteSeek(descriptor, whence, position); \
-    return position;                                                              \
-  }                                                                               \
-  FTELL(ftell)                                                                    \
-  int __real_##fgetpos(std::FILE*, std::fpos_t*);                                 \
-  int __wrap_##fgetpos(std::FILE* file, std::fpos_t* position) {                  \
-    const int result = __real_##fgetpos(file, position);                          \
-    if (result == 0) NoteTold(file->_fileno, position->__pos);                    \
-    return result;                                                                \
-  }                                                                               \
-  int __real_##fstat(int, struct stat*);                                          \
-  int __wrap_##fstat(int descriptor, struct stat* status) {                       \
-    const int result = __real_##fstat(descriptor, status);                        \
-    if (result == 0) NoteTold(descriptor, status->st_size);                       \
-    return result;                                                                \
+#define TELLS(lseek, ftell, fgetpos, fstat)                                    \
+  off_t __real_##lseek(int, off_t, int);                                       \
+  off_t __wrap_##lseek(int descriptor, off_t offset, int whence) {             \
+    const off_t position = __real_##lseek(descriptor, offset, whence);         \
+    if (position >= 0 && MayBeFalse()) NoteSeek(descriptor, whence, position); \
+    return position;                                                           \
+  }                                                                            \
+  FTELL(ftell)                                                                 \
+  int __real_##fgetpos(std::FILE*, std::fpos_t*);                              \
+  int __wrap_##fgetpos(std::FILE* file, std::fpos_t* position) {               \
+    const int result = __real_##fgetpos(file, position);                       \
+    if (result == 0) NoteTold(file->_fileno, position->__pos);                 \
+    return result;                                                             \
+  }                                                                            \
+  int __real_##fstat(int, struct stat*);                                       \
+  int __wrap_##fstat(int descriptor, struct stat* status) {                    \
+    const int result = __real_##fstat(descriptor, status);                     \
+    if (result == 0) NoteTold(descriptor, status->st_size);                    \
+    return result;                                                             \
   }
 #define FTELL(name)                             \
   off_t __real_##name(std::FILE*);              \

@@ -7,11 +7,15 @@
 #include "toolchain/guest/linux/descriptors.h"
 #include "toolchain/guest/linux/mapped_pages.h"
 #include "toolchain/guest/linux/mappings.h"
+#include "toolchain/guest/linux/name_changes.h"
+#include "toolchain/guest/linux/pipes.h"
 #include "toolchain/guest/linux/protections.h"
+#include "toolchain/guest/linux/scratch_files.h"
 #include "toolchain/guest/locales.h"
 #include "toolchain/guest/malloc.h"
 #include "toolchain/guest/task.h"
 #include "toolchain/guest/thread_keys.h"
+#include "toolchain/guest/will_items.h"
 
 namespace tine::guest {
 namespace {
@@ -33,20 +37,10 @@ struct Header {
   std::uint64_t unmapped_pages = 0;
   std::uint64_t mapped_pages = 0;
   std::uint64_t protections = 0;
+  std::uint64_t scratch_changes = 0;
+  std::uint64_t name_change_bytes = 0;
+  std::uint64_t pipe_change_bytes = 0;
 };
-
-template <class T>
-void Append(PrivateVector<char>& message, std::span<const T> items) {
-  const auto* bytes = reinterpret_cast<const char*>(items.data());
-  message.insert(message.end(), bytes, bytes + items.size_bytes());
-}
-
-template <class T>
-std::span<const T> Consume(std::span<const char>& message, std::uint64_t count) {
-  const std::span items(reinterpret_cast<const T*>(message.data()), count);
-  message = message.subspan(items.size_bytes());
-  return items;
-}
 
 Legacy FinishHeap() {
   if (!task.origin->keeps_heap || !task.heap.used()) {
@@ -83,7 +77,8 @@ LibraryChanges FindLibraryChanges() {
   return {FileBufferChanges(), OwnLocales(), KeptThreadKeys()};
 }
 
-// What the parent must know of the child's files, because memory that refers to them comes with the join.
+// What the parent must know of the child's files: memory that refers to them comes with the join, and the node merges
+// only outputs.
 struct FileChanges {
   PrivateVector<Range> descriptors;
   PrivateVector<FileMove> moves;
@@ -92,10 +87,13 @@ struct FileChanges {
   PrivateVector<Range> unmapped_pages;
   PrivateVector<MappedPages> mapped_pages;
   PrivateVector<Protection> protections = ProtectionsLeft();
+  PrivateVector<ScratchChange> scratch = ScratchChanges();
+  PrivateVector<char> names = NameChanges();
+  PrivateVector<char> pipes = PipeChanges();
 
   bool empty() const {
     return descriptors.empty() && moves.empty() && unmapped.empty() && mappings.empty() && unmapped_pages.empty() &&
-           mapped_pages.empty() && protections.empty();
+           mapped_pages.empty() && protections.empty() && scratch.empty() && names.empty() && pipes.empty();
   }
 };
 
@@ -140,7 +138,10 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
       .mappings = files.mappings.size(),
       .unmapped_pages = files.unmapped_pages.size(),
       .mapped_pages = files.mapped_pages.size(),
-      .protections = files.protections.size()};
+      .protections = files.protections.size(),
+      .scratch_changes = files.scratch.size(),
+      .name_change_bytes = files.names.size(),
+      .pipe_change_bytes = files.pipes.size()};
   Append(will.message, std::span(&header, 1));
   Append<Range>(will.message, legacy.kept_blocks);
   Append<Range>(will.message, legacy.scraps);
@@ -156,6 +157,9 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
   Append<Range>(will.message, files.unmapped_pages);
   Append<MappedPages>(will.message, files.mapped_pages);
   Append<Protection>(will.message, files.protections);
+  Append<ScratchChange>(will.message, files.scratch);
+  Append<char>(will.message, files.names);
+  Append<char>(will.message, files.pipes);
   Append(will.message, value);
   return will;
 }
@@ -178,6 +182,9 @@ std::span<const char> ExecuteWill(Fork& fork, std::span<const char> message, con
   for (const Range pages : Consume<Range>(message, header.unmapped_pages)) RemoveMappedPages(pages);
   for (const MappedPages& mapped : Consume<MappedPages>(message, header.mapped_pages)) AddMappedPages(mapped);
   for (const Protection& protection : Consume<Protection>(message, header.protections)) SetProtection(protection);
+  for (const auto& change : Consume<ScratchChange>(message, header.scratch_changes)) AdoptScratchChange(change);
+  AdoptNameChanges(Consume<char>(message, header.name_change_bytes));
+  AdoptPipeChanges(Consume<char>(message, header.pipe_change_bytes));
   for (const Address object : freed) borrowed.CheckNotIn(object);
   for (const Address object : freed) FreeForChild(object);
   return message;

@@ -1,4 +1,5 @@
-// Each child has its own copy of /tmp. What it renames from there into /out is an output.
+// Each child has its own copy of /tmp. What it renames from there into /out is an output. Its join brings the
+// names that it made or removed there, and no bytes.
 //
 // file: 0=parent 0
 // file: 1=parent 1
@@ -22,6 +23,6 @@ int main() {
     tine::fork([] { assert(fs::file_size("/tmp/notes") == 8 && !fs::exists("/tmp/folder")); }).join();
     fs::rename("/tmp/notes", "/out/" + std::to_string(i));
   });
-  assert(fs::file_size("/tmp/notes") == 7 && fs::file_size("/tmp/folder/doomed") == 6);
-  assert(std::distance(fs::directory_iterator(fs::temp_directory_path()), {}) == 2);
+  assert(!fs::exists("/tmp/notes") && !fs::exists("/tmp/folder") && fs::exists("/tmp/same"));
+  assert(std::distance(fs::directory_iterator(fs::temp_directory_path()), {}) == 1);
 }

@@ -36,6 +36,8 @@ std::optional<mode_t> ModeAt(std::string_view path) {
   return Find(path) == nullptr ? std::nullopt : Find(path)->mode;
 }
 
+bool HasTimesAt(std::string_view path) { return Find(path) != nullptr && Find(path)->has_times; }
+
 Attributes& ChangeAttributesAt(const PrivateString& path) {
   return changed->insert_or_assign(path, AttributesAt(path)).first->second;
 }

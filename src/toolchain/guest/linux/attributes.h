@@ -1,5 +1,5 @@
-// What Linux keeps about a file beside its bytes. The node knows nothing of it, so a child inherits it and no join or
-// output brings it.
+// What Linux keeps about a file beside its bytes. The node knows nothing of it, so no output has it.
+// name_changes.h brings a child's to its parent.
 #pragma once
 
 #include <sys/types.h>
@@ -25,6 +25,7 @@ Attributes AttributesAt(std::string_view path);
 // These never read the clock.
 ino_t InodeAt(std::string_view path);
 std::optional<mode_t> ModeAt(std::string_view path);
+bool HasTimesAt(std::string_view path);
 Attributes& ChangeAttributesAt(const PrivateString& path);
 // Leaves the usual ones, with a new inode, at `from`.
 void MoveAttributes(const PrivateString& from, const PrivateString& to);

@@ -200,6 +200,7 @@ long ControlDevice(int descriptor, unsigned request, int* result) {
     return Control(descriptor, F_SETFL, (open.flags() & ~O_NONBLOCK) | (*result != 0 ? O_NONBLOCK : 0));
   if (request != FIONREAD || !open.file().is_regular()) return -ENOTTY;
   open.CheckHasPosition();
+  CheckSizeIsKnown(open.file());
   const std::uint64_t size_bytes = open.file().Size();
   return Fill(result, std::min<std::uint64_t>(size_bytes - std::min(size_bytes, open.position()), INT_MAX));
 }
@@ -303,7 +304,7 @@ void AfterJoiningText(const FileEnds& ends) {
     const std::uint64_t size_bytes = open->file().Size();
     if (size_bytes == former.size_bytes) continue;
     CheckNotShared(StoredNameOf(open->file().path), {former.size_bytes, size_bytes});
-    NoteScratchChanged(StoredNameOf(open->file().path), /*is_emptied=*/false);
+    NoteScratchGrew(StoredNameOf(open->file().path), former.size_bytes);
     open->FollowEnd(former.takes_text ? open->position() : former.size_bytes);
     ForgetCachedPosition(open->opened());
   }

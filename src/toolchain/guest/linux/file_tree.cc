@@ -150,6 +150,7 @@ File FindFile(const PrivateString& path) {
       return {kind, path, {}, path == "/dev/stderr" ? abi::Stream::kStderr : abi::Stream::kStdout};
   }
   if (const std::string_view name = StoredNameOf(path); !name.empty()) {
+    StoreAdoptedFile(name);
     // A join may have brought a file where this task had a folder or a link.
     const abi::LookUp::Found found = LookUp(abi::Folder::kStored, name);
     if (found == abi::LookUp::kBelowFile) return Missing(ENOTDIR);
@@ -172,6 +173,7 @@ FolderEntries ListFolder(const PrivateString& path) {
     if (fixed_path.starts_with(prefix)) add(fixed_path.substr(prefix.size()), kind);
   }
   if (path == "/out" || path == "/tmp" || !StoredNameOf(path).empty()) {
+    StoreAdoptedFilesIn(prefix);
     AddEntries(abi::Folder::kStored, path == "/tmp" ? "/tmp" : StoredNameOf(path), entries);
   }
   ForEachBelow(*made_names, prefix, [&](std::string_view name, const PrivateString& target) {
@@ -222,6 +224,8 @@ bool IsUnlinked(std::string_view path) { return path.starts_with(kUnlinkedPrefix
 bool IsFileName(std::string_view name) {
   return !name.empty() && !name.contains('\0') && std::string_view(AbsolutePath("/", name)).substr(1) == name;
 }
+
+bool IsStored(std::string_view name) { return LookUp(abi::Folder::kStored, name) != abi::LookUp::kNothing; }
 
 std::optional<abi::Range> FindInput(std::string_view name) {
   NoteInputUse(name, InputUse::kLookUp);

@@ -54,7 +54,7 @@ bool IsAnotherTasks(const File& file);
 using FolderEntries = PrivateMap<PrivateString, FileKind>;
 FolderEntries ListFolder(const PrivateString& path);
 
-// Empty folders and symbolic links are known only to the task that made them, and to its descendants.
+// The node knows nothing of empty folders and symbolic links: see name_changes.h. A link with no target is a folder.
 void MakeFolder(const PrivateString& path);
 void MakeLink(const PrivateString& path, const PrivateString& target);
 std::string_view LinkAt(const PrivateString& path);  // Empty if it is no link.
@@ -69,6 +69,7 @@ bool IsUnlinked(std::string_view path);
 
 // These take such names.
 bool IsFileName(std::string_view name);
+bool IsStored(std::string_view name);  // As a file, or as the folder of one.
 std::optional<abi::Range> FindInput(std::string_view name);
 void ResizeFile(std::string_view name, std::uint64_t size_bytes);
 void WriteFile(std::string_view name, std::uint64_t offset, std::span<const char> bytes);

@@ -12,6 +12,7 @@
 #include "toolchain/guest/linux/attributes.h"
 #include "toolchain/guest/linux/descriptors.h"
 #include "toolchain/guest/linux/host_paths.h"
+#include "toolchain/guest/linux/name_changes.h"
 #include "toolchain/guest/linux/paths.h"
 #include "toolchain/guest/linux/system_call.h"
 #include "toolchain/guest/linux/user_folder.h"
@@ -42,6 +43,7 @@ long MakeLinkAt(const char* target, int folder, const char* path) {
   if (file.exists()) return -EEXIST;
   if (const long error = CheckNameCanChange(file); error != 0) return error;
   MakeLink(file.path, target);
+  NoteNameChange(file.path, NameChange::kMade);
   TellOfLink(file.path);
   return 0;
 }
@@ -54,27 +56,6 @@ long MakeHardLinkAt(int from_folder, const char* from_path, int to_folder, const
   return FindName(to_folder, to_path).exists() ? -EEXIST : Decline("link", EPERM);
 }
 
-// Gives a file, a link or just a folder's own name another path. Whatever had it open follows.
-void Move(const File& from, const PrivateString& to) {
-  if (from.kind == FileKind::kStored) RenameFile(StoredNameOf(from.path), StoredNameOf(to));
-  if (from.kind == FileKind::kFolder && !IsUnlinked(to)) MakeFolder(to);
-  if (from.kind == FileKind::kLink && !IsUnlinked(to)) MakeLink(to, PrivateString(LinkAt(from.path)));
-  if (from.kind == FileKind::kInput && !IsUnlinked(to)) MakeFolder(AbsolutePath(to, ".."));
-  RemoveName(from.path);
-  MoveAttributes(from.path, to);
-  RedirectDescriptors(from.path, {from.kind, to, from.input});
-  if (WorkingFolder() == from.path && !IsUnlinked(to)) ChangeWorkingFolder(to);
-}
-
-// A file lives on without a name while it is open.
-void Remove(const File& file, bool is_told = true) {
-  const PrivateString unlinked = NewUnlinkedPath();
-  TellOfLostAppends(file);
-  Move(file, unlinked);
-  if (is_told) TellOfMove(file.path, unlinked);
-  RemoveUnlessOpen(unlinked);
-}
-
 long RemoveAt(int folder, const char* path, int flags) {
   if ((flags & ~AT_REMOVEDIR) != 0) return -EINVAL;
   const File file = FindName(folder, path);
@@ -84,7 +65,7 @@ long RemoveAt(int folder, const char* path, int flags) {
   if (flags != 0 && (PrivateString("/") + path).ends_with("/.")) return -EINVAL;
   if (flags != 0 && !ListFolder(file.path).empty()) return -ENOTEMPTY;
   if (IsAnotherTasks(file)) return DeclineAnotherTasks(file);
-  Remove(file);
+  Unlink(file);
   return 0;
 }
 
@@ -122,7 +103,7 @@ void MoveTree(PrivateVector<File>& moving, const PrivateString& to) {
   for (File& file : moving) {
     if (is_copied || !IsUsersFile(file)) CopyIfInput(file);
     PrivateString path = to + file.path.substr(from.size());
-    Move(file, path);
+    MoveName(file, path);
     file.path = std::move(path);
   }
   TellOfMove(from, to);
@@ -156,7 +137,7 @@ long RenameAt(int from_folder, const char* from_path, int to_folder, const char*
   if (refused != moving.end()) return DeclineAnotherTasks(*refused);
   if (CrossesDevices(moving, to.path)) return -EXDEV;
   // A target that is another task's is made again, which is a conflict.
-  if (to.exists() && !IsAnotherTasks(to)) Remove(to, /*is_told=*/!CanHostRename(from.path, to.path));
+  if (to.exists() && !IsAnotherTasks(to)) Unlink(to, /*is_told=*/!CanHostRename(from.path, to.path));
   MoveTree(moving, to.path);
   return 0;
 }

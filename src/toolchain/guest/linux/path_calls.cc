@@ -15,7 +15,9 @@
 #include "toolchain/guest/linux/descriptors.h"
 #include "toolchain/guest/linux/host_paths.h"
 #include "toolchain/guest/linux/identity.h"
+#include "toolchain/guest/linux/name_changes.h"
 #include "toolchain/guest/linux/paths.h"
+#include "toolchain/guest/linux/scratch_files.h"
 #include "toolchain/guest/linux/system_call.h"
 #include "toolchain/guest/linux/user_folder.h"
 
@@ -101,6 +103,7 @@ long Truncate(const char* path, off_t size_bytes) {
 long StatusAt(int folder, const char* path, struct stat* result, int flags) {
   const File file = Find(folder, path, flags);
   if (!file.exists()) return -file.error;
+  if (path != nullptr && *path != '\0') CheckSizeIsKnown(file);  // For a descriptor, see told_positions.cc.
   return result == nullptr ? -EFAULT : Fill(result, file.Status());
 }
 
@@ -162,6 +165,7 @@ long ChangeModeAt(int folder, const char* path, mode_t mode, int flags) {
   if (const long error = CheckIsOwn(file); error != 0) return error;
   if ((UsersEntryAt(file.path).denied & abi::user_folder::Entry::kChangeMode) != 0) return -EPERM;
   ChangeAttributesAt(file.path).mode = mode & ALLPERMS;
+  NoteNameChange(file.path, NameChange::kMode);
   TellOfMode(file, mode & ALLPERMS);
   return 0;
 }
@@ -187,6 +191,7 @@ long ChangeTimesAt(int folder, const char* path, const timespec* times, int flag
   set(attributes.accessed, wanted[0]);
   set(attributes.modified, wanted[1]);
   attributes.has_times = true;
+  NoteNameChange(file.path, NameChange::kTimes);
   return 0;
 }
 

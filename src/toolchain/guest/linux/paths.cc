@@ -13,6 +13,7 @@
 #include "toolchain/guest/linux/attributes.h"
 #include "toolchain/guest/linux/descriptors.h"
 #include "toolchain/guest/linux/host_paths.h"
+#include "toolchain/guest/linux/name_changes.h"
 #include "toolchain/guest/linux/user_folder.h"
 #include "toolchain/guest/linux/working_folder.h"
 #include "toolchain/guest/ticks.h"
@@ -178,7 +179,30 @@ void CopyIfInput(File& file, std::uint64_t size_bytes) {
   TellOfOutput(file, size_bytes == 0 ? HowWritten::kEmptyFirst : HowWritten::kAppend);
 }
 
+void MoveName(const File& from, const PrivateString& to) {
+  if (from.kind == FileKind::kStored) RenameFile(StoredNameOf(from.path), StoredNameOf(to));
+  if (from.kind == FileKind::kFolder && !IsUnlinked(to)) MakeFolder(to);
+  if (from.kind == FileKind::kLink && !IsUnlinked(to)) MakeLink(to, PrivateString(LinkAt(from.path)));
+  if (from.kind == FileKind::kInput && !IsUnlinked(to)) MakeFolder(AbsolutePath(to, ".."));
+  RemoveName(from.path);
+  MoveAttributes(from.path, to);
+  NoteNameChange(from.path, NameChange::kRemoved);
+  NoteNameChange(to, NameChange::kMade);
+  if (HasTimesAt(to)) NoteNameChange(to, NameChange::kTimes);
+  RedirectDescriptors(from.path, {from.kind, to, from.input});
+  if (WorkingFolder() == from.path && !IsUnlinked(to)) ChangeWorkingFolder(to);
+}
+
+void Unlink(const File& file, bool is_told) {
+  const PrivateString unlinked = NewUnlinkedPath();
+  TellOfLostAppends(file);
+  MoveName(file, unlinked);
+  if (is_told) TellOfMove(file.path, unlinked);
+  RemoveUnlessOpen(unlinked);
+}
+
 void SetModeOfNew(const File& file, mode_t mode) {
+  NoteNameChange(file.path, NameChange::kMade);
   mode &= ALLPERMS & ~CreationMask();
   if (mode != file.Mode()) ChangeAttributesAt(file.path).mode = mode;
 }

@@ -22,6 +22,11 @@ long CheckNameCanChange(const File& file);
 // Replaces an input that shows under /out with an output that has its first `size_bytes`. Leaves other files alone.
 void CopyIfInput(File& file, std::uint64_t size_bytes = UINT64_MAX);
 
+// Gives a file, a link or just a folder's own name another path. Whatever had it open follows.
+void MoveName(const File& from, const PrivateString& to);
+// A file lives on without a name while it is open. `is_told`: see TellOfMove.
+void Unlink(const File& file, bool is_told = true);
+
 // Gives a new file or folder `mode`, less the task's umask.
 void SetModeOfNew(const File& file, mode_t mode);
 mode_t ExchangeUmask(mode_t mask);

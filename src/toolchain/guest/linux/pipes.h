@@ -19,4 +19,13 @@ std::size_t TakeFromPipe(const File& pipe, std::span<char> bytes);
 // Returns what write(2) would.
 long AddToPipe(const File& pipe, std::span<const char> bytes);
 
+// A child that uses this pipe has a tool of its own, so its join does nothing to it.
+void NoteIsTools(const File& pipe);
+
+// As a child starts, as it ends, and in its parent. What a child that keeps everything has left in an inherited pipe is
+// added at its join. If it took any of the parent's bytes, then the parent has no position there.
+void InheritPipes();
+PrivateVector<char> PipeChanges();
+void AdoptPipeChanges(std::span<const char> changes);
+
 }  // namespace tine::guest

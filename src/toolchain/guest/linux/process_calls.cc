@@ -14,9 +14,11 @@
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/linux/clock.h"
 #include "toolchain/guest/linux/identity.h"
+#include "toolchain/guest/linux/name_changes.h"
 #include "toolchain/guest/linux/open_file.h"
 #include "toolchain/guest/linux/pipes.h"
 #include "toolchain/guest/linux/protections.h"
+#include "toolchain/guest/linux/scratch_files.h"
 #include "toolchain/guest/linux/stored_files.h"
 #include "toolchain/guest/linux/system_call.h"
 #include "toolchain/guest/linux/timers.h"
@@ -116,6 +118,9 @@ void InheritProcess() {
   ForgetClockLease();
   CloseOutbox();
   ForgetStoredFiles();
+  InheritScratchFiles();
+  InheritNames();
+  InheritPipes();
   if (limits.made() && limits->contains(RLIMIT_STACK)) CallNode(Call::kGrowStack, limits->at(RLIMIT_STACK).rlim_cur);
 }
 

@@ -1,17 +1,41 @@
 #include "toolchain/guest/linux/scratch_files.h"
 
 #include "toolchain/guest/exit.h"
-#include "toolchain/guest/file_moves.h"
+#include "toolchain/guest/gate.h"
+#include "toolchain/guest/linux/stored_files.h"
+#include "toolchain/guest/task.h"
 
 namespace tine::guest {
 namespace {
 
-constinit Lazy<PrivateMap<PrivateString, Moment>> made_at;
-constinit Lazy<PrivateMap<Moment, bool>> is_stale;  // For each of those.
+struct Scratch {
+  Moment made = NextMoment();
+  bool is_stale = false;
+  bool has_size = true;
+  std::optional<std::uint64_t> unstored_size;  // If the node has yet to hear of it.
+};
+constinit Lazy<PrivateMap<PrivateString, Scratch>> files;
+constinit Lazy<PrivateMap<Moment, PrivateString>> names;
+constinit Lazy<PrivateMap<Moment, ScratchChange>> changes;
+constinit bool may_lack_sizes = false;
+constinit int scopes_without_sizes = 0;
 
-bool IsScratch(std::string_view name) { return name.starts_with('/'); }
-bool IsKnown(std::string_view name) { return IsScratch(name) && made_at->contains(name); }
-bool IsStale(std::string_view name) { return IsKnown(name) && is_stale->at(made_at->find(name)->second); }
+Scratch* Find(std::string_view name) {
+  if (!IsScratch(name) || !files.made()) return nullptr;
+  const auto file = files->find(name);
+  return file == files->end() ? nullptr : &file->second;
+}
+
+Scratch& Add(std::string_view name, const Scratch& file = {}) {
+  (*names)[file.made] = name;
+  return files->emplace(name, file).first->second;
+}
+
+Scratch Take(std::string_view name) {
+  const Scratch file = files->extract(files->find(name)).mapped();
+  names->erase(file.made);
+  return file;
+}
 
 [[noreturn]] void FailAsStale(std::string_view file) {
   FailTask(PrivateString("a child changed ").append(file) +
@@ -19,45 +43,129 @@ bool IsStale(std::string_view name) { return IsKnown(name) && is_stale->at(made_
            "to drop their changes");
 }
 
-// That is a change too. But an unlinked file goes when it is closed, which concerns no other task.
-void NoteLossOfName(std::string_view name) {
-  if (!IsUnlinked(PrivateString("/").append(name))) NoteScratchChanged(name, /*is_emptied=*/false);
+void NoteForParent(std::string_view name, bool is_emptied, std::optional<std::uint64_t> former_size = {}) {
+  const Moment made = Find(name)->made;
+  if (task.is_root() || !task.origin->keeps_heap || made > task.origin->moment) return;
+  const auto [change, is_first] = changes->try_emplace(made, ScratchChange{made});
+  if (is_first) change->second.former_size = former_size ? *former_size : TrueScratchSize(name);
+  if (is_emptied) change->second.was_emptied = 1;
+}
+
+void ResizeCopy(std::string_view name, std::uint64_t size_bytes) {
+  ForgetStoredFile(name);
+  CallNode(Call::kResizeFile, abi::FileAccess{ArrayOf(name), size_bytes});
+}
+
+void TakeSize(std::string_view name, Scratch& file, std::uint64_t size_bytes) {
+  file.has_size = size_bytes != kUnknownSize;
+  if (!file.has_size) {
+    may_lack_sizes = true;
+  } else if (file.unstored_size) {
+    file.unstored_size = size_bytes;
+  } else {
+    ResizeCopy(name, size_bytes);
+  }
 }
 
 }  // namespace
 
 void NoteScratchChanged(std::string_view name, bool is_emptied) {
   if (!IsScratch(name)) return;
-  auto file = made_at->find(name);
-  if (file == made_at->end()) file = made_at->emplace(name, NextMoment()).first;
-  (*is_stale)[file->second] &= !is_emptied;
-  NoteMove(file->second);
+  Scratch* file = Find(name);
+  if (file == nullptr) return void(Add(name));
+  NoteForParent(name, is_emptied);
+  if (is_emptied) *file = {file->made};
+}
+
+void NoteScratchGrew(std::string_view name, std::uint64_t former_size) {
+  if (Find(name) != nullptr) NoteForParent(name, /*is_emptied=*/false, former_size);
 }
 
 void NoteScratchRenamed(std::string_view from, std::string_view to) {
   if (from == to) return;
-  if (!IsScratch(to) && IsStale(from)) FailAsStale(from);
   NoteScratchRemoved(to);
-  if (!IsKnown(from)) return NoteScratchChanged(to, /*is_emptied=*/true);
-  if (!IsScratch(to)) return NoteScratchRemoved(from);
-  NoteLossOfName(from);
-  auto file = made_at->extract(made_at->find(from));
-  file.key() = to;
-  made_at->insert(std::move(file));
+  if (Find(from) == nullptr) return NoteScratchChanged(to, /*is_emptied=*/true);
+  if (IsScratch(to)) return void(Add(to, Take(from)));
+  if (Find(from)->is_stale) FailAsStale(from);
+  NoteForParent(from, /*is_emptied=*/false);  // It may be written as an output, while the parent has it open.
+  NoteScratchRemoved(from);
 }
 
 void NoteScratchRemoved(std::string_view name) {
-  if (!IsKnown(name)) return;
-  NoteLossOfName(name);
-  is_stale->erase(made_at->extract(made_at->find(name)).mapped());
+  const Scratch* file = Find(name);
+  if (file == nullptr) return;
+  if (changes.made() && changes->contains(file->made)) changes->at(file->made).size_bytes = TrueScratchSize(name);
+  Take(name);
 }
 
-void MakeScratchStale(Moment made) {
-  if (is_stale.made() && is_stale->contains(made)) is_stale->at(made) = true;
+void InheritScratchFiles() {
+  if (changes.made()) changes = {};
+}
+
+PrivateVector<ScratchChange> ScratchChanges() {
+  PrivateVector<ScratchChange> all;
+  if (!changes.made()) return all;
+  for (auto [made, change] : *changes) {
+    if (names->contains(made)) change.size_bytes = TrueScratchSize(names->at(made));
+    all.push_back(change);
+  }
+  return all;
+}
+
+void AdoptScratchChange(const ScratchChange& change) {
+  if (!names->contains(change.made)) return;
+  const PrivateString& name = names->at(change.made);
+  NoteForParent(name, change.was_emptied != 0);
+  Scratch& file = *Find(name);
+  file.is_stale = true;
+  if (change.was_emptied != 0 || TrueScratchSize(name) == change.former_size) {
+    TakeSize(name, file, change.size_bytes);
+  } else if (change.size_bytes != change.former_size || change.size_bytes > TrueScratchSize(name)) {
+    TakeSize(name, file, kUnknownSize);
+  }
+}
+
+std::uint64_t TrueScratchSize(std::string_view name) {
+  const Scratch* file = Find(name);
+  if (file != nullptr && !file->has_size) return kUnknownSize;
+  return file != nullptr && file->unstored_size ? *file->unstored_size : StoredSize(name);
+}
+
+void AdoptScratchFile(std::string_view name, std::uint64_t size_bytes) {
+  // Whether the child would have emptied that one, or added to it, is not known.
+  if (const Scratch* rival = Find(name)) {
+    return AdoptScratchChange({.made = rival->made, .size_bytes = kUnknownSize});
+  }
+  TakeSize(name, Add(name, {.is_stale = true, .unstored_size = 0}), size_bytes);
+}
+
+void StoreAdoptedFile(std::string_view name) {
+  Scratch* file = Find(name);
+  if (file != nullptr && file->unstored_size) ResizeCopy(name, *std::exchange(file->unstored_size, {}));
+}
+
+void StoreAdoptedFilesIn(std::string_view folder_and_slash) {
+  if (!files.made()) return;
+  for (auto file = files->lower_bound(folder_and_slash); file != files->end(); ++file) {
+    const std::string_view name = file->first;
+    if (!name.starts_with(folder_and_slash)) break;
+    if (!name.substr(folder_and_slash.size()).contains('/')) StoreAdoptedFile(name);
+  }
 }
 
 void CheckIsNotStale(const File& file) {
-  if (IsStale(StoredNameOf(file.path))) FailAsStale(file.Name());
+  const Scratch* scratch = Find(StoredNameOf(file.path));
+  if (scratch != nullptr && scratch->is_stale) FailAsStale(file.Name());
 }
+
+bool MayLackSizes() { return may_lack_sizes; }
+
+void CheckSizeIsKnown(const File& file) {
+  const Scratch* scratch = Find(StoredNameOf(file.path));
+  if (scratch != nullptr && !scratch->has_size && scopes_without_sizes == 0) FailAsStale(file.Name());
+}
+
+WithoutSizes::WithoutSizes() { ++scopes_without_sizes; }
+WithoutSizes::~WithoutSizes() { --scopes_without_sizes; }
 
 }  // namespace tine::guest

@@ -157,6 +157,9 @@ bool StartTool(std::string_view words, StandardFiles files) {
   const bool joins = AreOneStream(tool.files[STDOUT_FILENO], tool.files[STDERR_FILENO]);
   const Reply reply = CallTool(tool, joins ? ToolAction::kStartJoined : ToolAction::kStart, words);
   if (reply.report.state == ToolState::kNotListed) return false;
+  for (const SharedFile& open : tool.files) {
+    if (open != nullptr && open->file().kind == FileKind::kPipe) NoteIsTools(open->file());
+  }
   UseToolsBeside(tool);
   tools->emplace(last_id, std::move(tool));
   return true;

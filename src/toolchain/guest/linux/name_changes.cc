@@ -1,0 +1,127 @@
+#include "toolchain/guest/linux/name_changes.h"
+
+#include <ranges>
+
+#include "toolchain/guest/linux/attributes.h"
+#include "toolchain/guest/linux/paths.h"
+#include "toolchain/guest/linux/scratch_files.h"
+#include "toolchain/guest/task.h"
+#include "toolchain/guest/will_items.h"
+
+namespace tine::guest {
+namespace {
+
+using enum NameChange;
+
+// kRemoved is among them only if what the task inherited there has gone.
+struct Changes {
+  std::uint32_t bits = 0;
+  bool Has(NameChange change) const { return (bits & std::to_underlying(change)) != 0; }
+};
+constinit Lazy<PrivateMap<PrivateString, Changes>> changed;
+
+constexpr std::uint32_t kUsualMode = ~0U;
+
+// Followed by the path, and a link's target.
+struct Record {
+  Changes changes;
+  FileKind kind;
+  std::uint32_t mode;
+  std::uint32_t padding;
+  timespec accessed, modified;
+  std::uint64_t size_bytes;  // A scratch file's.
+};
+
+// Most of what children make is outputs and their folders, which the node brings.
+bool ComesByItself(const File& file, Changes changes) {
+  if (!file.exists()) return !changes.Has(kRemoved);
+  const std::string_view name = StoredNameOf(file.path);
+  return changes.bits == std::to_underlying(kMade) && !ModeAt(file.path) && !IsScratch(name) && IsStored(name);
+}
+
+void AdoptRemoval(const PrivateString& path) {
+  const File file = FindFile(path);
+  if (!file.exists() || file.is_output() || file.kind == FileKind::kInput) return;
+  if (file.kind != FileKind::kFolder || ListFolder(path).empty()) Unlink(file, /*is_told=*/false);
+}
+
+void AdoptName(const Record& record, const PrivateString& path, std::string_view target) {
+  if (record.kind == FileKind::kStored && IsScratch(StoredNameOf(path))) {
+    MakeFolder(AbsolutePath(path, ".."));
+    return AdoptScratchFile(path, record.size_bytes);
+  }
+  if (record.kind != FileKind::kFolder && record.kind != FileKind::kLink) return;
+  const File there = FindFile(path);
+  if (there.path.empty() || (there.exists() && there.kind != FileKind::kLink)) return;
+  MakeLink(path, PrivateString(target));
+}
+
+void AdoptAttributes(const Record& record, const PrivateString& path) {
+  const std::optional<mode_t> mode = record.mode == kUsualMode ? std::nullopt : std::optional(record.mode);
+  if ((record.changes.Has(kMade) || record.changes.Has(kMode)) && mode != ModeAt(path)) {
+    ChangeAttributesAt(path).mode = mode;
+  }
+  if (!record.changes.Has(kTimes)) return;
+  Attributes& attributes = ChangeAttributesAt(path);
+  attributes.accessed = record.accessed;
+  attributes.modified = record.modified;
+  attributes.has_times = true;
+}
+
+}  // namespace
+
+void NoteNameChange(const PrivateString& path, NameChange change) {
+  if (task.is_root() || !(path.starts_with("/out/") || (path.starts_with("/tmp/") && task.origin->keeps_heap))) return;
+  Changes& changes = (*changed)[path];
+  if (change != kRemoved) {
+    changes.bits |= std::to_underlying(change);
+  } else if (changes.Has(kMade) && !changes.Has(kRemoved)) {
+    changed->erase(path);
+  } else {
+    changes = {std::to_underlying(kRemoved)};
+  }
+}
+
+void InheritNames() {
+  if (changed.made()) changed = {};
+}
+
+PrivateVector<char> NameChanges() {
+  PrivateVector<char> records;
+  if (!changed.made()) return records;
+  // A folder comes after what it holds.
+  for (const auto& [path, changes] : *changed | std::views::reverse) {
+    const File file = FindFile(path);
+    if (ComesByItself(file, changes)) continue;
+    const Attributes attributes = changes.Has(kTimes) ? AttributesAt(path) : Attributes{};
+    const bool is_scratch = file.kind == FileKind::kStored && !file.is_output();
+    const Record record = {changes,
+                           file.kind,
+                           ModeAt(path).value_or(kUsualMode),
+                           0,
+                           attributes.accessed,
+                           attributes.modified,
+                           is_scratch ? TrueScratchSize(path) : 0};
+    Append(records, std::span(&record, 1));
+    AppendText(records, path);
+    AppendText(records, file.kind == FileKind::kLink ? LinkAt(path) : "");
+  }
+  return records;
+}
+
+void AdoptNameChanges(std::span<const char> changes) {
+  while (!changes.empty()) {
+    const Record& record = Consume<Record>(changes, 1).front();
+    const PrivateString path(ConsumeText(changes));
+    const std::string_view target = ConsumeText(changes);
+    if (record.changes.Has(kRemoved)) AdoptRemoval(path);
+    if (record.kind == FileKind::kMissing) continue;
+    if (record.changes.Has(kMade)) AdoptName(record, path, target);
+    AdoptAttributes(record, path);
+    for (const NameChange change : {kMade, kMode, kTimes}) {
+      if (record.changes.Has(change)) NoteNameChange(path, change);
+    }
+  }
+}
+
+}  // namespace tine::guest
