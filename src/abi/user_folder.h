@@ -44,7 +44,8 @@ struct Entry {
 // write them, and their modes and their folders'.
 struct Change {
   enum class Kind : std::uint16_t { kWrite, kMakeFolder, kMakeLink, kRemove, kRename, kSetMode };
-  // A file's first kWrite is followed by another if it needs a later one of these.
+  // A file's first kWrite is followed by another if it needs a later one of these. kExclusive, which a kRename
+  // may have too, says that the program was told that the name was free.
   enum class How : std::uint16_t { kAppend, kUpdate, kEmptyFirst, kExclusive };
   // What had become of the user's file of that name, or of a folder above it.
   enum class Name : std::uint16_t { kUntouched, kTakenByRename, kFreed };
@@ -55,6 +56,7 @@ struct Change {
   std::uint16_t mode;
   std::uint64_t kept_bytes;  // How many of the output's first bytes were the user's.
   std::uint64_t stamp;       // Of the user's file, as the program last saw it. 0 if there was none.
+  std::uint64_t asked_mode;  // For a new file: before the umask, which a folder's default ACL overrides.
 };
 
 // Whether `path` is `folder`, or is in it. Neither ends in a slash, unless it is the top.

@@ -6,6 +6,7 @@ import random
 import shutil
 import signal
 import stat
+import struct
 import subprocess
 import tempfile
 from pathlib import Path
@@ -204,6 +205,38 @@ def test_benches_side_by_side_both_leave_their_logs(desk, habit):
     with desk.paused(*habit.format("one").split(", "), "write one passed", "pause") as first:
         assert desk.run(*habit.format("two").split(", "), "write two passed").returncode == 0
     assert first.returncode == 0 and (desk.work / "one").exists(), first.errors
+
+
+@pytest.mark.parametrize("calls", ["stat b, rename a b, write a {}", "mkdir e 777, write e/log {}", "stat b, write b {}",
+                                   "read b, {{, write b {}, }}"])
+def test_a_name_that_was_seen_to_be_free_replaces_nobodys_file(desk, calls):
+    with desk.paused(*calls.format("one").split(", "), "pause") as first:
+        assert desk.run(*calls.format("two").split(", ")).returncode == 0
+        before = desk.state()
+    assert first.returncode == 4 and "was changed by something else" in first.errors and desk.state() == before
+
+
+@pytest.mark.parametrize("name", ["a", "l"])
+def test_a_backup_that_is_put_back_over_a_childs_file_is_not_lost(desk, name):
+    done = desk.run(f"rename {name} kept", "{", f"write {name} half", "}", f"rename kept {name}")
+    assert f"rename kept {name}: ok" not in done.stdout and (desk.work / "kept").read_text() == "old work/a;", done
+
+
+@pytest.mark.parametrize("umask", [0o077, 0o027, 0o022])
+def test_a_default_acl_takes_the_umasks_place_and_no_more(desk, umask):
+    def state_after(program):
+        desk.fill()
+        os.setxattr(desk.work, "system.posix_acl_default", struct.pack("<I" + "HHi" * 3, 2, 1, 7, -1, 4, 7, -1, 32, 5, -1))  # 775
+        calls = "mkdir e 700, mkdir f 777, update b x, write c x, {, mkdir g 700, mkdir h 777, update g/b x, write h/b x, }"
+        assert desk.run(*calls.split(", "), program=program, umask=umask).returncode == 0
+        return desk.state()
+    assert state_after(desk.program) == state_after(build.compile_tool(SOURCE))
+
+
+def test_a_new_folder_inherits_the_setgid_bit(desk):
+    desk.work.chmod(0o2775)
+    assert desk.run("umask 0", "mkdir e 777", "mkdir e/f 777", umask=0o022).returncode == 0
+    assert stat.S_IMODE((desk.work / "e/f").stat().st_mode) == 0o2777
 
 
 def test_an_append_that_only_a_hard_link_would_keep_is_refused(desk):

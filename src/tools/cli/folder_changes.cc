@@ -1,5 +1,6 @@
 #include "tools/cli/folder_changes.h"
 
+#include <algorithm>
 #include <cstring>
 
 namespace tine {
@@ -25,7 +26,8 @@ Result<std::vector<FolderChange>> ChangesIn(GivenLog::Chain chain, const UserFol
 }
 
 bool HaveOneEffect(const Change& a, const Change& b) {
-  return a.how == b.how && a.name == b.name && (a.how != Change::How::kAppend || a.kept_bytes == b.kept_bytes);
+  return std::min(a.how, Change::How::kEmptyFirst) == std::min(b.how, Change::How::kEmptyFirst) && a.name == b.name &&
+         (a.how != Change::How::kAppend || a.kept_bytes == b.kept_bytes);
 }
 
 void AddChild(const std::vector<FolderChange>& changes, FolderChanges& all) {
@@ -37,11 +39,15 @@ void AddChild(const std::vector<FolderChange>& changes, FolderChanges& all) {
       if (name.changed_mode) name.changed_mode = change.mode;  // It may be another file by now.
     }
     if (change.kind == kSetMode) name.changed_mode = change.mode;
-    if (change.kind == kMakeFolder || change.kind == kSetMode) name.folder_mode = change.mode;
+    if (change.kind == kMakeFolder || change.kind == kSetMode) {
+      name.folder_mode = change.mode;
+      name.asked_folder_mode = change.asked_mode;
+    }
   }
   for (const auto& [path, name] : own) {
     FolderChanges::OfChild& merged = all.of_children[path];
     if (name.folder_mode) merged.folder_mode = *name.folder_mode & merged.folder_mode.value_or(ALLPERMS);
+    merged.asked_folder_mode &= name.asked_folder_mode;
     if (!name.write) continue;
     merged.is_disputed |= merged.write && !HaveOneEffect(*merged.write, *name.write);
     merged.write = name.write;

@@ -27,6 +27,7 @@ struct FolderChanges {
     std::optional<abi::user_folder::Change> write;
     std::optional<mode_t> changed_mode;
     std::optional<mode_t> folder_mode;
+    mode_t asked_folder_mode = ALLPERMS;
     bool is_disputed = false;  // Two wrote it in different ways, and the run does not say whose file it has.
   };
 

@@ -21,7 +21,9 @@ using enum Change::Kind;
 constexpr std::uint64_t kBytesPerWrite = 16 << 20;
 
 // A folder's default ACL takes the place of the umask, and so that is left to the kernel where it can be.
-mode_t ModeToAskFor(mode_t wanted, mode_t usual, mode_t umask) { return wanted == (usual & ~umask) ? usual : wanted; }
+mode_t ModeToAskFor(const Change& made, mode_t umask) {
+  return made.mode == (made.asked_mode & ~umask) ? made.asked_mode : made.mode;
+}
 
 Result<> WriteAll(const Fd& file, const fs::path& path, ByteView bytes) {
   while (!bytes.empty()) {
@@ -37,7 +39,7 @@ Result<> Write(const FolderPlan::Step& step, BlobSource& blobs, mode_t umask) {
   const bool appends = step.how == Change::How::kAppend;
   const auto failure = [&] { return FailWithErrno("cannot write " + step.path.native()); };
   const Fd file(open(step.path.c_str(), O_WRONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC | (appends ? O_APPEND : 0),
-                     ModeToAskFor(step.mode, DEFFILEMODE, umask)));
+                     ModeToAskFor(step, umask)));
   if (!file) return failure();
   if (step.output == nullptr) return {};
   const std::uint64_t size_bytes = step.output->contents.size;
@@ -64,8 +66,7 @@ Result<> Take(const FolderPlan::Step& step, BlobSource& blobs, mode_t umask) {
     case kWrite:
       return Write(step, blobs, umask);
     case kMakeFolder:
-      return outcome(mkdir(path, ModeToAskFor(step.mode, ACCESSPERMS, umask) | S_IRWXU) == 0 || errno == EEXIST,
-                     "make");
+      return outcome(mkdir(path, ModeToAskFor(step, umask) | S_IRWXU) == 0 || errno == EEXIST, "make");
     case kMakeLink:
       return outcome(symlink(step.other.c_str(), path) == 0, "make");
     case kRemove:
@@ -89,7 +90,7 @@ Result<> Carry(const FolderPlan& plan, BlobSource& blobs, Mirrors& mirrors, mode
   std::vector<fs::path> changed;
   for (const FolderPlan::Step& step : plan.steps) {
     if (names_to_free == 0 && step.output != nullptr && step.is_new && step.how != Change::How::kAppend &&
-        step.path.is_relative() && step.mode == (DEFFILEMODE & ~umask)) {
+        step.path.is_relative() && step.asked_mode == DEFFILEMODE && step.mode == (DEFFILEMODE & ~umask)) {
       together.push_back(*step.output);
       continue;
     }

@@ -73,8 +73,10 @@ class Planner {
     if (obstacle && (child.is_disputed || (!child.write && !S_ISREG(TRY(Find(path))->status.entry.mode)))) {
       return Refuse(path, "is there already, and the run does not say how it was written");
     }
-    const Change write = child.write.value_or(
-        Change{.kind = kWrite, .how = kEmptyFirst, .mode = static_cast<std::uint16_t>(DEFFILEMODE & ~umask_)});
+    const Change write = child.write.value_or(Change{.kind = kWrite,
+                                                     .how = kEmptyFirst,
+                                                     .mode = static_cast<std::uint16_t>(DEFFILEMODE & ~umask_),
+                                                     .asked_mode = DEFFILEMODE});
     const std::optional<mode_t> roots_mode = TRY(Find(path))->last_mode;
     if (obstacle && write.name == Change::Name::kFreed) TRY(Remove({{.kind = kRemove}, *obstacle}));
     TRY(Write({write, path}));
@@ -161,9 +163,13 @@ class Planner {
     const Node* folder = TRY(Find(above));
     if (!folder->exists()) {
       const auto told = changes_.of_children.find(above);
-      const mode_t usual = ACCESSPERMS & ~umask_;
-      const mode_t mode = told == changes_.of_children.end() ? usual : told->second.folder_mode.value_or(usual);
-      return MakeFolder({{.kind = kMakeFolder, .mode = static_cast<std::uint16_t>(mode)}, above});
+      Change made{
+          .kind = kMakeFolder, .mode = static_cast<std::uint16_t>(ACCESSPERMS & ~umask_), .asked_mode = ACCESSPERMS};
+      if (told != changes_.of_children.end() && told->second.folder_mode) {
+        made.mode = *told->second.folder_mode;
+        made.asked_mode = told->second.asked_folder_mode;
+      }
+      return MakeFolder({made, above});
     }
     if (!folder->is_folder()) return Refuse(above, "is not a folder");
     if ((folder->status.entry.denied & (W_OK | X_OK)) != 0)
@@ -175,9 +181,10 @@ class Planner {
     TRY(PrepareFolderOf(change.path));
     Node* node = TRY(Find(change.path));
     if (node->exists()) return Refuse(change.path, kChanged);
-    node->status = {{.mode = static_cast<std::uint16_t>(type)}};
+    const mode_t inherited = type == S_IFDIR ? TRY(Find(change.path.parent_path()))->status.entry.mode & S_ISGID : 0;
+    node->status = {{.mode = static_cast<std::uint16_t>(type | inherited)}};
     const bool would_shut_out = type == S_IFDIR && (change.mode & S_IRWXU) != S_IRWXU;
-    if (!node->last_mode && ((change.mode & umask_) != 0 || would_shut_out)) node->last_mode = change.mode;
+    if (!node->last_mode && ((change.mode & umask_) != 0 || would_shut_out)) node->last_mode = change.mode | inherited;
     plan_.steps.push_back({change, nullptr, /*is_new=*/true});
     return {};
   }
@@ -272,6 +279,7 @@ class Planner {
     TRY(PrepareFolderOf(change.other));
     Node* to = TRY(Find(change.other));
     if (from == &here_ || (to->exists() && to->is_folder() != from->is_folder())) return Refuse(change.other, kChanged);
+    if (change.how == kExclusive && !to->origin.empty()) return Refuse(change.other, kChanged);
     TRY(Vacate(change.other, *to));
     *to = std::exchange(*from, {});
     plan_.steps.push_back({change});

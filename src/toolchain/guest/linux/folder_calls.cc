@@ -33,7 +33,7 @@ long MakeFolderAt(int folder, const char* path, mode_t mode) {
   if (const long error = CheckNameCanChange(file); error != 0) return error;
   MakeFolder(file.path);
   SetModeOfNew({FileKind::kFolder, file.path}, mode);
-  TellOfFolder({FileKind::kFolder, file.path});
+  TellOfFolder({FileKind::kFolder, file.path}, mode);
   return 0;
 }
 
@@ -136,7 +136,9 @@ long RenameAt(int from_folder, const char* from_path, int to_folder, const char*
   const auto refused = std::ranges::find_if(moving, IsAnotherTasks);
   if (refused != moving.end()) return DeclineAnotherTasks(*refused);
   if (CrossesDevices(moving, to.path)) return -EXDEV;
-  // A target that is another task's is made again, which is a conflict.
+  if (flags == RENAME_NOREPLACE) NoteSeenFree(to);
+  // A target that is another task's is made again, which is a conflict. These two are no outputs, so would make none.
+  if (IsAnotherTasks(to) && (from.kind == FileKind::kLink || IsUsersFile(from))) return DeclineAnotherTasks(to);
   if (to.exists() && !IsAnotherTasks(to)) Unlink(to, /*is_told=*/!CanHostRename(from.path, to.path));
   MoveTree(moving, to.path);
   return 0;

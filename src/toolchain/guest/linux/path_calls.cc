@@ -33,7 +33,7 @@ long OpenNew(File file, int flags, mode_t mode) {
   ResizeFile(StoredNameOf(file.path), 0);
   SetModeOfNew(file, mode);
   using enum HowWritten;
-  TellOfOutput(file, (flags & O_EXCL) != 0 ? kExclusive : (flags & O_TRUNC) != 0 ? kEmptyFirst : kAppend);
+  TellOfOutput(file, (flags & O_EXCL) != 0 ? kExclusive : (flags & O_TRUNC) != 0 ? kEmptyFirst : kAppend, mode);
   return AddDescriptor({std::move(file), flags});
 }
 
@@ -57,7 +57,7 @@ long Open(int folder, const char* path, int flags, mode_t mode) {
   if (!HasRoomForDescriptor()) return -EMFILE;
   File file =
       must_create ? FindName(folder, path) : Find(folder, path, (flags & O_NOFOLLOW) != 0 ? AT_SYMLINK_NOFOLLOW : 0);
-  if (!file.exists()) return creating ? Create(file, path, flags, mode) : -file.error;
+  if (!file.exists()) return creating ? Create(file, path, flags, mode) : NoteSeenFree(file);
   if (must_create) return -EEXIST;
   if (file.kind != FileKind::kFolder && (flags & O_DIRECTORY) != 0) return -ENOTDIR;
   if ((flags & O_PATH) != 0) return AddDescriptor({std::move(file), flags});
@@ -102,7 +102,7 @@ long Truncate(const char* path, off_t size_bytes) {
 
 long StatusAt(int folder, const char* path, struct stat* result, int flags) {
   const File file = Find(folder, path, flags);
-  if (!file.exists()) return -file.error;
+  if (!file.exists()) return NoteSeenFree(file);
   if (path != nullptr && *path != '\0') CheckSizeIsKnown(file);  // For a descriptor, see told_positions.cc.
   return result == nullptr ? -EFAULT : Fill(result, file.Status());
 }
@@ -129,7 +129,7 @@ long ExtendedStatusAt(int folder, const char* path, int flags, unsigned /*mask*/
 long FileSystemAt(int folder, const char* path, struct statfs* result, int flags) {
   constexpr long kBlockBytes = 4096, kBlocks = (256L << 30) / kBlockBytes, kFiles = 1 << 18;
   const File file = Find(folder, path, flags);
-  if (!file.exists()) return -file.error;
+  if (!file.exists()) return NoteSeenFree(file);
   if (result == nullptr) return -EFAULT;
   *result = {.f_type = TMPFS_MAGIC, .f_bsize = kBlockBytes, .f_namelen = NAME_MAX, .f_frsize = kBlockBytes};
   result->f_blocks = result->f_bfree = result->f_bavail = kBlocks;
@@ -140,7 +140,7 @@ long FileSystemAt(int folder, const char* path, struct statfs* result, int flags
 long AccessAt(int folder, const char* path, int wanted, int flags) {
   if ((wanted & ~(R_OK | W_OK | X_OK)) != 0) return -EINVAL;
   const File file = Find(folder, path, flags);
-  if (!file.exists()) return -file.error;
+  if (!file.exists()) return NoteSeenFree(file);
   if ((wanted & W_OK) != 0 && file.is_read_only()) return -EROFS;
   if (UsersEntryAt(file.path).mode != 0) return IsPermitted(file.path, wanted) ? 0 : -EACCES;
   return (wanted & ~(file.Mode() >> 6)) == 0 ? 0 : -EACCES;

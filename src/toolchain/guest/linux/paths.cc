@@ -143,7 +143,7 @@ PrivateString BeginOutput(std::string_view name) {
   if (!file.exists() && IsUsersPath(file.path)) {
     file.kind = FileKind::kStored;
     SetModeOfNew(file, DEFFILEMODE);
-    TellOfOutput(file, HowWritten::kEmptyFirst);
+    TellOfOutput(file, HowWritten::kEmptyFirst, DEFFILEMODE);
   }
   TellOfWrite(file.path, HowWritten::kEmptyFirst);
   return PrivateString(StoredNameOf(file.path));

@@ -42,6 +42,13 @@ constinit Lazy<PrivateMap<std::uint64_t, std::uint64_t>> source_by_identity;
 
 constinit Lazy<PrivateMap<std::uint64_t, mode_t>> new_mode_by_identity;
 constinit Lazy<PrivateSet<PrivateString>> misses;
+constinit Lazy<PrivateSet<PrivateString>> seen_free;
+
+bool WasSeenFree(std::string_view path) {
+  if (!seen_free.made() || UsersEntryAt(path).mode != 0) return false;
+  while (!path.empty() && !seen_free->contains(path)) path = path.substr(0, path.rfind('/'));
+  return !path.empty();
+}
 
 Known* KnownAt(std::string_view path) {
   if (!known.made()) return nullptr;
@@ -227,8 +234,14 @@ void ListUsersFolder(const PrivateString& path, FolderEntries& entries) {
   if (path == "/out") entries.erase(PrivateString(folder::kLinked));
 }
 
-void TellOfOutput(const File& file, HowWritten how) {
+long NoteSeenFree(const File& missing) {
+  if (IsUsersPath(missing.path)) seen_free->insert(missing.path);
+  return -missing.error;
+}
+
+void TellOfOutput(const File& file, HowWritten how, std::optional<mode_t> asked_mode) {
   if (!IsUsersPath(file.path)) return;
+  if (how == HowWritten::kEmptyFirst && WasSeenFree(file.path)) how = HowWritten::kExclusive;
   using enum Change::Name;
   const PrivateString origin = OriginOf(file.path);
   Known& output = (*known)[file.path];
@@ -239,7 +252,8 @@ void TellOfOutput(const File& file, HowWritten how) {
                                                     : kTakenByRename,
                         .mode = static_cast<std::uint16_t>(file.Mode()),
                         .kept_bytes = file.Size(),
-                        .stamp = output.entry.stamp};
+                        .stamp = output.entry.stamp,
+                        .asked_mode = asked_mode.value_or(file.Mode()) & ALLPERMS};
   output.writer_depth = task.depth;
   NoteCopy(output, file.path);
   Tell(*output.write, file.path);
@@ -259,8 +273,12 @@ void TellOfLostAppends(const File& file) {
   }
 }
 
-void TellOfFolder(const File& folder) {
-  Tell({.kind = Change::Kind::kMakeFolder, .mode = static_cast<std::uint16_t>(folder.Mode())}, folder.path);
+void TellOfFolder(const File& folder, std::optional<mode_t> asked_mode) {
+  NoteSeenFree(folder);
+  Tell({.kind = Change::Kind::kMakeFolder,
+        .mode = static_cast<std::uint16_t>(folder.Mode()),
+        .asked_mode = asked_mode.value_or(folder.Mode()) & ALLPERMS},
+       folder.path);
 }
 
 void TellOfLink(const PrivateString& path) {
@@ -271,7 +289,7 @@ void TellOfLink(const PrivateString& path) {
 void TellOfMode(const File& file, mode_t mode) {
   const std::uint64_t identity = UsersEntryAt(file.path).identity;
   if (identity != 0) (*new_mode_by_identity)[identity] = mode;
-  Tell({.kind = Change::Kind::kSetMode, .mode = static_cast<std::uint16_t>(mode)}, file.path);
+  Tell({.kind = Change::Kind::kSetMode, .mode = static_cast<std::uint16_t>(mode), .asked_mode = mode}, file.path);
 }
 
 bool CanHostRename(std::string_view from, std::string_view to) {
@@ -282,7 +300,8 @@ void TellOfMove(const PrivateString& from, const PrivateString& to) {
   if (!IsUsersPath(from)) return;
   const bool is_renamed = CanHostRename(from, to);
   if (is_renamed) {
-    Tell({.kind = Change::Kind::kRename, .stamp = UsersEntryAt(from).stamp}, from, StoredNameOf(to));
+    const HowWritten how = WasSeenFree(to) ? HowWritten::kExclusive : HowWritten::kEmptyFirst;
+    Tell({.kind = Change::Kind::kRename, .how = how, .stamp = UsersEntryAt(from).stamp}, from, StoredNameOf(to));
   } else if (task.is_root()) {
     Tell({.kind = Change::Kind::kRemove, .stamp = UsersEntryAt(from).stamp}, from);
   }

@@ -31,13 +31,16 @@ void ListUsersFolder(const PrivateString& path, FolderEntries& entries);
 
 using HowWritten = abi::user_folder::Change::How;
 
+// The program has learnt that nothing has this name, nor any below it. So it does not mean to replace a file there.
+// Returns the negative errno.
+long NoteSeenFree(const File& missing);
 // The task has just made this output: a new one, or a copy of the user's.
-void TellOfOutput(const File& file, HowWritten how);
+void TellOfOutput(const File& file, HowWritten how, std::optional<mode_t> asked_mode = {});
 // For each later change to it but an append.
 void TellOfWrite(std::string_view path, HowWritten how);
 // Before an output is removed. The user's file may have other names, which would lack them.
 void TellOfLostAppends(const File& file);
-void TellOfFolder(const File& folder);
+void TellOfFolder(const File& folder, std::optional<mode_t> asked_mode = {});
 void TellOfLink(const PrivateString& path);
 void TellOfMode(const File& file, mode_t mode);
 // The task has moved a file, or a folder with all that is in it. Unless the user's host can do the same, that is told
