@@ -39,7 +39,6 @@ def test_a_large_test_that_has_ended_outlasts_a_restart(cluster, compile_program
     assert "large/wave.fst" in list(outcome.files), outcome
 
 
-@pytest.mark.xfail(reason="H102: the restored log is put in place by RENAME_EXCHANGE", strict=True, raises=AssertionError)
 def test_recover_brings_back_an_acknowledged_run(cluster):
     cluster.up(5, "--slots", 1)
     run = cluster.submit(EXAMPLES / "hello")

@@ -238,7 +238,9 @@ void ServerProcess::ForgetLogFile() {
   log_file_ = Fd();
 }
 
-bool ServerProcess::HasLog() const { return access((data_folder() / kLogFolder).c_str(), F_OK) == 0; }
+bool ServerProcess::HasLog() const {
+  return access((data_folder() / kLogFolder).c_str(), F_OK) == 0 || (errno != ENOENT && errno != ENOTDIR);
+}
 
 LogPosition ServerProcess::ReadPosition() const { return ReadLogPosition(data_folder() / kLogFolder); }
 
@@ -273,7 +275,12 @@ Result<> ServerProcess::PrepareRestoredLog(const std::string& founding_token) co
 
 Result<> ServerProcess::UseRestoredLog() const {
   if (renameat2(AT_FDCWD, restored_folder().c_str(), AT_FDCWD, data_folder().c_str(), RENAME_EXCHANGE) != 0) {
-    return FailWithErrno("cannot replace " + data_folder().string());
+    const std::string failure = "cannot replace " + data_folder().string();
+    if (errno != EINVAL) return FailWithErrno(failure);
+    // As on NFS. A crash between these two leaves a member with no log, as an emptied disk does.
+    TRY(SetLogAside());
+    if (rename(restored_folder().c_str(), data_folder().c_str()) != 0) return FailWithErrno(failure);
+    return SyncFolder(options_.folder);
   }
   std::error_code ignored;
   fs::remove_all(discarded_folder(), ignored);

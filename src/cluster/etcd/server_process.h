@@ -72,6 +72,7 @@ class ServerProcess {
   void StandDown(Deadline until) { *stands_down_until_ = until; }
   Deadline stands_down_until() const { return *stands_down_until_; }
 
+  // A log that cannot be looked at is not lost.
   bool HasLog() const;
   // Whether the log that etcd has just left is known to have all that it wrote there: it is the same file, and is sound
   // up to the very byte at which etcd would have gone on.
@@ -82,7 +83,7 @@ class ServerProcess {
 
   // Makes the log of a new cluster, with us as its one member and our database as its contents.
   Result<> PrepareRestoredLog(const std::string& founding_token) const;
-  // Swaps that for the present log, in one step.
+  // Swaps that for the present log, in one step if the file system can.
   Result<> UseRestoredLog() const;
 
   // Whether its disk has room for what etcd reserves as it starts.
