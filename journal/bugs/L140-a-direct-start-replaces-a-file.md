@@ -9,6 +9,8 @@
 1. The root renamed `golden` aside, a child wrote a new one, and the root renamed the old one back. It then held the child's bytes, and the user's only copy was gone.
 2. Two benches side by side each renamed `sim.log` to the first free `sim.log.N`, or took the first `run-N` that `mkdir` gave them. Both got the same, and one log was lost.
 
+Also, Ctrl-C dropped the root's copy of `golden`, yet delivered a child's new `golden` over the old. Now no child's file overwrites one while any change of the root's is left out.
+
 **Cause:** A rename onto another task's file counted on a conflict, but a user's file or a link is no output, and made none. And a change did not say that its program had been told that the name was free.
 
 **Fix:** That rename fails with `EPERM`, and a warning, as a removal of that file does. The runtime remembers each name that `stat`, `access` or `open` found free, and each folder that it made. A file that is made

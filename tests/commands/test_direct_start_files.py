@@ -191,7 +191,7 @@ def test_an_interrupt_keeps_a_file_that_was_moved_aside(desk, first, files):
 
 
 @pytest.mark.parametrize("calls", ["unlink a, write a new", "write /tmp/draft new, rename /tmp/draft a",
-                                   "write log x, mkdir e 700, {, write e/key new, }"])
+                                   "write log x, mkdir e 700, {, write e/key new, }", "write a.copy old, {, write a new, }"])
 def test_an_interrupt_makes_no_half_of_a_change(desk, calls):
     before = desk.state()
     with desk.paused(*calls.split(", "), "pause") as process:
@@ -237,6 +237,40 @@ def test_a_new_folder_inherits_the_setgid_bit(desk):
     desk.work.chmod(0o2775)
     assert desk.run("umask 0", "mkdir e 777", "mkdir e/f 777", umask=0o022).returncode == 0
     assert stat.S_IMODE((desk.work / "e/f").stat().st_mode) == 0o2777
+
+
+@pytest.mark.parametrize("call", ["rename a done", "unlink a", "append a x"])
+def test_a_descriptor_keeps_its_file_whatever_becomes_of_the_name(desk, call):
+    with desk.paused("watch a", "pause", call, "read-held") as process:
+        (desk.work / "draft").write_text("new")
+        (desk.work / "draft").rename(desk.work / "a")
+    if call.startswith("append"):
+        assert "read-held" not in process.text and "has since been made an output" in process.errors
+    else:
+        assert "read-held: 'old work/a;'" in process.text, process.errors
+
+
+@pytest.mark.parametrize("calls", ["rename latest/ b", "mkdir e 777, symlink b e, rmdir b/", "rename d/. b", "rename a b/"])
+def test_a_slash_after_a_link_spares_its_target(desk, calls):
+    desk.compare(*calls.split(", "))
+
+
+def test_tasks_that_write_one_file_by_two_names_lose_nothing_in_silence(desk):
+    before = desk.state()
+    done = desk.run("{", "write hard child;", "}", "append twin root;")
+    assert done.returncode == 4 and "under different names" in done.stderr and desk.state() == before
+
+
+@pytest.mark.xfail(reason="W152: a join does not tell the parent whose other name a child wrote", strict=True, raises=AssertionError)
+def test_a_childs_write_is_seen_by_the_files_other_name(desk):
+    desk.compare("{", "write hard child;", "}", "read twin")
+
+
+@pytest.mark.xfail(reason="W152: a file is copied whole when it is opened to append", strict=True, raises=AssertionError)
+def test_an_append_does_not_store_the_whole_file(desk, tine):
+    (desk.work / "a").write_bytes(random.randbytes(64 << 20))
+    desk.run("append a line")
+    assert sum(file.stat().st_size for file in tine.home.rglob("packs/*")) < 64 << 20
 
 
 def test_an_append_that_only_a_hard_link_would_keep_is_refused(desk):

@@ -66,7 +66,9 @@ class Planner {
     const std::optional<fs::path> obstacle = TRY(ObstacleTo(path));
     const bool needs_root = child.write && child.write->name != Change::Name::kUntouched &&
                             (obstacle || child.write->name == Change::Name::kTakenByRename);
-    if (is_cut_short && (!child.write || needs_root || LacksRootsMode(path))) {
+    // The root may have copied the old file first.
+    const bool overwrites = child.write && child.write->how != kAppend && obstacle && next_ < changes_.of_root.size();
+    if (is_cut_short && (!child.write || needs_root || overwrites || LacksRootsMode(path))) {
       plan_.undone.push_back(path);
       return {};
     }
@@ -202,6 +204,9 @@ class Planner {
     if (node->exists()) {
       if (!S_ISREG(node->status.entry.mode)) return Refuse(change.path, kChanged);
       if ((node->status.entry.denied & W_OK) != 0) return Refuse(change.path, "is a file that you may not write");
+      if (node->status.names > 1 && !written_.insert(node->status.entry.identity).second) {
+        return Refuse(change.path, "was written by several tasks, under different names");
+      }
       stamps_before_writes_[plan_.steps.size()] = node->status.entry.stamp;
       plan_.steps.push_back({change});
     } else {
@@ -336,6 +341,7 @@ class Planner {
   std::map<std::size_t, std::uint64_t> stamps_before_writes_;  // By step, for files that are there already.
   std::map<std::uint64_t, std::uint32_t> names_left_;          // By identity, for files with hard links.
   std::map<std::uint64_t, fs::path> written_and_removed_;      // Likewise.
+  std::set<std::uint64_t> written_;                            // Likewise.
   std::map<std::uint64_t, mode_t> last_modes_;                 // Likewise.
 };
 

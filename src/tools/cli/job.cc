@@ -6,6 +6,7 @@
 
 #include <random>
 
+#include "base/quoted.h"
 #include "cluster/catalog/job_parts.h"
 #include "data/store/memory_blobs.h"
 #include "execute/program/program.h"
@@ -123,7 +124,8 @@ Result<> Job::AddTests(const JobFlags& flags, RunService& saved_runs) {
   for (const std::string& glob : flags.only) words.push_back("--only " + glob);
   spec_.choice = fmt::to_string(fmt::join(words, " ")).substr(0, RunSpec::kMaxNameBytes);
 
-  const TestList list = TRY(CompileList(file, choice, spec_.job.seed, std::bind_front(&LocalFiles::Add, &user_files_)));
+  const TestList list =
+      TRY(CompileList(file, choice, spec_.job.seed, spec_.job.inputs, std::bind_front(&LocalFiles::Add, &user_files_)));
   spec_.test_count = list.tests.size();
   const auto blobs = std::make_shared<MemoryBlobs>();
   TRY(AddTestList(list, *blobs, spec_.job));
@@ -160,6 +162,12 @@ Result<std::set<std::string>> Job::TakeFailuresFrom(RunService& saved_runs, cons
   if (spec_.job.seed != seed && (flags.seed || flags.input_log)) {
     return Fail(ErrorKind::kBadInput, "--failed-in takes the seed of run {}, which is {}; leave out {}", id, seed,
                 flags.input_log ? "--input-log" : "--seed");
+  }
+  const JobSpec earlier = TRY(saved_runs.JobOf(other));
+  if (spec_.job.arguments.empty()) spec_.job.arguments = earlier.arguments;
+  if (spec_.job.inputs.empty() && !earlier.inputs.empty()) {
+    return Fail(ErrorKind::kBadInput, "run {} had inputs, such as {}; give them again, with --input", id,
+                Quoted(earlier.inputs.begin()->first));
   }
   TRY(Repeat(saved_runs, other));
   std::set<std::string> names;

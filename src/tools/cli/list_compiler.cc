@@ -88,10 +88,11 @@ Result<> Choose(const ListFile& file, const TestChoice& choice, std::vector<Test
 
 class Compiler {
  public:
-  Compiler(const ListFile& file, const AddListedFile& add_file) : file_(file), add_file_(add_file) {}
+  Compiler(const ListFile& file, const FileSet& inputs, const AddListedFile& add_file)
+      : file_(file), inputs_(inputs), add_file_(add_file) {}
 
   Result<TestList> Compile(std::vector<Test> tests, std::uint64_t run_seed) && {
-    if (!file_.top.files.empty()) top_sets_.push_back(AddSet(TRY(ReadFiles(file_.top.files, BrokenLinks::kLeaveOut))));
+    if (!file_.top.files.empty()) top_sets_.push_back(AddSet(TRY(ReadFiles(file_.top.files, CoversNothing()))));
     if (file_.boot) list_.boot = {file_.boot->until_time, SeedOf(run_seed, ""), TRY(AddSetup(file_.top))};
     const Section* last = nullptr;
     std::uint32_t setup = 0;
@@ -109,7 +110,8 @@ class Compiler {
     const auto* count = std::get_if<std::uint32_t>(&section.seeds);
     const auto* seeds = std::get_if<std::vector<std::uint32_t>>(&section.seeds);
     setup.has_several_seeds = (count != nullptr && *count > 1) || (seeds != nullptr && seeds->size() > 1);
-    if (section.expect) setup.expect = TRY(ReadFiles(*section.expect, BrokenLinks::kRefuse));
+    if (section.expect)
+      setup.expect = TRY(ReadFiles(*section.expect, [](const std::string& /*name*/) { return false; }));
     if (&section != &file_.top) {
       const std::vector<std::string>& first = file_.top.setup.arguments;
       setup.arguments.insert(setup.arguments.begin(), first.begin(), first.end());
@@ -124,7 +126,7 @@ class Compiler {
   // Each key has a set of its own, so that a folder is listed once whatever else its tests have.
   Result<> AddOwnFiles(const ListFile::NamedPath& named, TestSetup& setup) {
     const auto [known, is_new] = sets_.try_emplace({named.name, named.path.native()});
-    if (is_new) known->second = AddSet(TRY(ReadFiles({&named, 1}, BrokenLinks::kLeaveOut)));
+    if (is_new) known->second = AddSet(TRY(ReadFiles({&named, 1}, CoversNothing())));
     for (const std::uint32_t earlier : setup.file_sets) {
       const FileSet& others = list_.file_sets[earlier];
       if (RivalIn(others, named.name) == nullptr || !compared_.emplace(earlier, known->second).second) continue;
@@ -145,10 +147,16 @@ class Compiler {
     return list_.file_sets.size() - 1;
   }
 
-  Result<FileSet> ReadFiles(std::span<const ListFile::NamedPath> paths, BrokenLinks broken) {
+  MayLeaveOut CoversNothing() const {
+    return [this](const std::string& name) {
+      return !inputs_.contains(name) && (top_sets_.empty() || !list_.file_sets[top_sets_.front()].contains(name));
+    };
+  }
+
+  Result<FileSet> ReadFiles(std::span<const ListFile::NamedPath> paths, const MayLeaveOut& may_leave_out) {
     FileSet files;
     for (const auto& [key, top, line] : paths) {
-      for (const auto& [name, path] : TRY(file_.At(line, ListFilesBelow("the list", key, top, broken)))) {
+      for (const auto& [name, path] : TRY(file_.At(line, ListFilesBelow("the list", key, top, may_leave_out)))) {
         TRY(CheckFits(name, line, files));
         files[name] = TRY(file_.At(line, ReadFile(path)));
       }
@@ -166,6 +174,7 @@ class Compiler {
   }
 
   const ListFile& file_;
+  const FileSet& inputs_;
   const AddListedFile& add_file_;
   TestList list_;
   std::uint64_t bytes_ = 0;
@@ -178,14 +187,14 @@ class Compiler {
 }  // namespace
 
 Result<TestList> CompileList(const ListFile& file, const TestChoice& choice, std::uint64_t run_seed,
-                             const AddListedFile& add_file) {
+                             const FileSet& inputs, const AddListedFile& add_file) {
   std::vector<Test> tests = TRY(ExpandSeeds(file, run_seed));
   TRY(CheckNames(file, tests));
   TRY(Choose(file, choice, tests));
   for (Test& test : tests) {
     if (const auto earlier = choice.seeds.find(test.name); earlier != choice.seeds.end()) test.seed = earlier->second;
   }
-  return Compiler(file, add_file).Compile(std::move(tests), run_seed);
+  return Compiler(file, inputs, add_file).Compile(std::move(tests), run_seed);
 }
 
 }  // namespace tine

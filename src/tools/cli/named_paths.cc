@@ -37,15 +37,15 @@ Result<> Add(std::string_view flag, const std::string& name, const fs::path& pat
 }
 
 // Links are followed.
-Result<> AddFolder(std::string_view flag, const std::string& name, const fs::path& folder, BrokenLinks broken,
-                   NamedPaths& inputs) {
+Result<> AddFolder(std::string_view flag, const std::string& name, const fs::path& folder,
+                   const MayLeaveOut& may_leave_out, NamedPaths& inputs) {
   std::error_code error;
   for (fs::directory_iterator entry(folder, error); !error && entry != fs::directory_iterator();
        entry.increment(error)) {
     const std::string inner = name + "/" + entry->path().filename().string();
     const fs::file_type type = entry->status(error).type();
     if (type == fs::file_type::not_found) {
-      if (broken == BrokenLinks::kLeaveOut) continue;
+      if (may_leave_out(inner)) continue;
       return Fail(ErrorKind::kBadInput, "{} is a link that leads nowhere; restore its target, or remove it",
                   entry->path().native());
     }
@@ -54,7 +54,7 @@ Result<> AddFolder(std::string_view flag, const std::string& name, const fs::pat
       return Fail(ErrorKind::kBadInput, "{} is neither a file nor a folder; move it out of the folder that {} names",
                   entry->path().native(), flag);
     }
-    TRY(type == fs::file_type::directory ? AddFolder(flag, inner, entry->path(), broken, inputs)
+    TRY(type == fs::file_type::directory ? AddFolder(flag, inner, entry->path(), may_leave_out, inputs)
                                          : Add(flag, inner, entry->path(), inputs));
     if (inputs.size() > kMostInputs) {
       return Fail(ErrorKind::kBadInput, "with {}, {} names more than {} files; name only those that the job needs",
@@ -65,11 +65,12 @@ Result<> AddFolder(std::string_view flag, const std::string& name, const fs::pat
   return {};
 }
 
-Result<> AddPath(std::string_view flag, const std::string& name, const fs::path& path, BrokenLinks broken,
+Result<> AddPath(std::string_view flag, const std::string& name, const fs::path& path, const MayLeaveOut& may_leave_out,
                  NamedPaths& inputs) {
   const std::size_t before = inputs.size();
   std::error_code error;  // Opening it will say what is wrong.
-  TRY(fs::is_directory(path, error) ? AddFolder(flag, name, path, broken, inputs) : Add(flag, name, path, inputs));
+  TRY(fs::is_directory(path, error) ? AddFolder(flag, name, path, may_leave_out, inputs)
+                                    : Add(flag, name, path, inputs));
   if (inputs.size() > before) return {};
   return Fail(ErrorKind::kBadInput, "{} is a folder with no files; check {}", path.native(), flag);
 }
@@ -99,16 +100,16 @@ Result<NamedPaths> ListInputs(std::span<const std::string> values) {
   NamedPaths inputs;
   for (const std::string& value : values) {
     const auto [name, path] = TRY(value.contains('=') ? Split("--input", value) : NameByLastPart(value));
-    TRY(AddPath("--input", name, path, BrokenLinks::kLeaveOut, inputs));
+    TRY(AddPath("--input", name, path, [](const std::string& /*name*/) { return true; }, inputs));
   }
   TRY(CheckNoFileIsAFolder(inputs));
   return inputs;
 }
 
 Result<NamedPaths> ListFilesBelow(std::string_view flag, const std::string& name, const fs::path& path,
-                                  BrokenLinks broken) {
+                                  const MayLeaveOut& may_leave_out) {
   NamedPaths files;
-  TRY(AddPath(flag, name, path, broken, files));
+  TRY(AddPath(flag, name, path, may_leave_out, files));
   return files;
 }
 

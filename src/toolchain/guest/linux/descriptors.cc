@@ -20,6 +20,7 @@
 #include "toolchain/guest/linux/scratch_files.h"
 #include "toolchain/guest/linux/system_call.h"
 #include "toolchain/guest/linux/tools.h"
+#include "toolchain/guest/linux/user_folder.h"
 #include "toolchain/guest/numbers.h"
 #include "toolchain/guest/streams.h"
 #include "toolchain/guest/task.h"
@@ -250,9 +251,12 @@ PrivateVector<OpenFile*> OpenFiles() {
   return files;
 }
 
-void RedirectDescriptors(const PrivateString& path, const File& file) {
+void RedirectDescriptors(const File& from, const File& file) {
+  const PrivateString& path = from.path;
   for (OpenFile* open : ReachableFiles()) {
-    if (open->file().path == path) open->Redirect(file);
+    // Another process may have given the name to another file.
+    const bool is_replaced = IsUsersFile(open->file()) && open->file().input.begin != from.input.begin;
+    if (open->file().path == path && !is_replaced) open->Redirect(file);
   }
   RedirectMappings(path, file);
   ForgetDetached(path);

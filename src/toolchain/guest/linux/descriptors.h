@@ -23,7 +23,7 @@ bool HasRoomForDescriptor();
 PrivateVector<OpenFile*> OpenFiles();
 
 // Makes all that have `path` open or mapped refer to `file` instead.
-void RedirectDescriptors(const PrivateString& path, const File& file);
+void RedirectDescriptors(const File& from, const File& file);
 // Frees a file that is unlinked, once nobody can reach it.
 void RemoveUnlessOpen(const PrivateString& path);
 

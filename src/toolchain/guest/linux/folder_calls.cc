@@ -56,10 +56,17 @@ long MakeHardLinkAt(int from_folder, const char* from_path, int to_folder, const
   return FindName(to_folder, to_path).exists() ? -EEXIST : Decline("link", EPERM);
 }
 
+// A slash after a link leads to its target, but not for a call that would remove or rename that.
+bool HasSlashAfterLink(int folder, std::string_view path) {
+  const PrivateString name(path.substr(0, path.find_last_not_of('/') + 1));
+  return name.size() < path.size() && FindName(folder, name.c_str()).kind == FileKind::kLink;
+}
+
 long RemoveAt(int folder, const char* path, int flags) {
   if ((flags & ~AT_REMOVEDIR) != 0) return -EINVAL;
   const File file = FindName(folder, path);
   if (!file.exists()) return NoteMissing(file, path);
+  if (HasSlashAfterLink(folder, path)) return -ENOTDIR;
   if (const long error = CheckNameCanChange(file); error != 0) return error;
   if ((file.kind == FileKind::kFolder) != (flags != 0)) return flags != 0 ? -ENOTDIR : -EISDIR;
   if (flags != 0 && (PrivateString("/") + path).ends_with("/.")) return -EINVAL;
@@ -120,6 +127,9 @@ long RenameAt(int from_folder, const char* from_path, int to_folder, const char*
   const File from = FindName(from_folder, from_path), to = FindName(to_folder, to_path);
   if (!from.path.empty() && to.path.empty()) return -to.error;
   if (!from.exists()) return NoteMissing(from, from_path);
+  if (HasSlashAfterLink(from_folder, from_path) || HasSlashAfterLink(to_folder, to_path)) return -ENOTDIR;
+  if (from.kind != FileKind::kFolder && std::string_view(to_path).ends_with('/')) return -ENOTDIR;
+  if ((PrivateString("/") + from_path).ends_with("/.")) return -EBUSY;
   for (const File* file : {&from, &to}) {
     if (const long error = CheckNameCanChange(*file); error != 0) return error;
   }

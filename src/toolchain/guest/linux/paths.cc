@@ -174,8 +174,8 @@ void CopyIfInput(File& file, std::uint64_t size_bytes) {
   SpendOnBytes(bytes.size());
   ResizeFile(name, 0);
   WriteFile(name, 0, bytes);
-  file = {FileKind::kStored, file.path};
-  RedirectDescriptors(file.path, file);
+  const File input = std::exchange(file, {FileKind::kStored, file.path});
+  RedirectDescriptors(input, file);
   TellOfOutput(file, size_bytes == 0 ? HowWritten::kEmptyFirst : HowWritten::kAppend);
 }
 
@@ -189,7 +189,7 @@ void MoveName(const File& from, const PrivateString& to) {
   NoteNameChange(from.path, NameChange::kRemoved);
   NoteNameChange(to, NameChange::kMade);
   if (HasTimesAt(to)) NoteNameChange(to, NameChange::kTimes);
-  RedirectDescriptors(from.path, {from.kind, to, from.input});
+  RedirectDescriptors(from, {from.kind, to, from.input});
   if (WorkingFolder() == from.path && !IsUnlinked(to)) ChangeWorkingFolder(to);
 }
 

@@ -1,0 +1,17 @@
+# W152: a direct start's descriptor, link or hard link led to the wrong file
+
+**Status:** open
+
+**Found by:** An independent tester of the clients.
+
+**Showed:** An open file that another process had replaced turned into the new one, once the program renamed, removed or appended to that name. `rename("latest/", ...)` moved the link's target. A root's append by a second hard link was lost after a child wrote the first. An append to a file of over 1 GiB aborted the run.
+
+**Cause:** Descriptors followed a path, not a file. A last slash followed a link for every call. A join does not merge which file a name stands for. A file that is opened to write is copied whole.
+
+**Fix:** A descriptor follows only its own file; if the name has become an output, a read fails by name. Those calls give `ENOTDIR`. Delivery refuses two outputs of one file. What a parent reads by the other name, and the copy, remain.
+
+**Test:** `tests/commands/test_direct_start_files.py`. `test_a_childs_write_is_seen_by_the_files_other_name` and `test_an_append_does_not_store_the_whole_file` are expected to fail.
+
+**Cost:** None.
+
+**Known issue:** In a program that is started directly, a parent reads the old bytes of a file that its child wrote by another hard link. An append stores the whole file, so one to a file of over 1 GiB aborts the run.

@@ -1,0 +1,30 @@
+"""A test never passes since a file, an argument or an input of its was left out."""
+
+import pytest
+
+from harness.listed import SUBJECT, write_list
+
+
+@pytest.mark.parametrize("covered", ["top", "input", None])
+def test_a_broken_link_uncovers_no_other_file(tine, compile_program, tmp_path, covered):
+    for name in "common/program.hex", "alu/config":
+        (tmp_path / name).parent.mkdir()
+        (tmp_path / name).touch()
+    (tmp_path / "alu/program.hex").symlink_to("../unbuilt.hex")
+    listed = write_list(tmp_path, {"alu": {"files": {"data": "alu"}}}, **({"files": {"data": "common"}} if covered == "top" else {}))
+    inputs = ["--input", f"data={tmp_path / 'common'}"] if covered == "input" else []
+    done = tine("run", "--tests", listed, *inputs, compile_program(SUBJECT))
+    assert (done.code, "leads nowhere" in done.stderr) == ((2, True) if covered else (0, False)), done
+
+
+def test_a_rerun_of_the_failures_has_the_runs_arguments(tine, compile_program, tmp_path):
+    job = ["--tests", write_list(tmp_path, {"alu": []}), compile_program(SUBJECT)]
+    night = tine.run(*job, "--", "exit=1").result["run"]
+    assert tine("run", "--failed-in", night, *job).code == 1
+    assert tine("run", "--failed-in", night, *job, "--", "exit=0").code == 0
+
+
+def test_a_rerun_of_the_failures_is_refused_without_the_runs_inputs(tine, compile_program, tmp_path):
+    job = ["--tests", listed := write_list(tmp_path, {"alu": ["exit=1"]}), compile_program(SUBJECT)]
+    rerun = tine("run", "--failed-in", tine.run("--input", f"vectors={listed}", *job).result["run"], *job)
+    assert rerun.code == 2 and "had inputs" in rerun.stderr, rerun
