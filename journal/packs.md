@@ -161,4 +161,4 @@ For a list with failures, `wait --only` still reads the list and its steps, for 
 
 - The job's stdout and stderr still pass through the lead, uncompressed, since `output_hash` hashes each stream whole.
 - A pin rewrites the run's manifest on that holder. With tests that end far apart, a run has many tiny packs, and that cost grows with their number.
-- The input log ([NNI2](bugs/NNI2-a-full-disk-aborts-jobs-under-way.md)) and the witness ([NX7](bugs/NX7-proposal-on-one-disk.md)) were expected to go with the old design. Neither is on this path. The first remains, and the second was fixed by itself.
+- The input log ([NNI2](bugs/NNI2-a-full-disk-aborts-jobs-under-way.md)) and the witness ([NX7](bugs/NX7-proposal-on-one-disk.md)) were expected to go with the old design. Neither is on this path. Both remain.
