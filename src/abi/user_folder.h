@@ -43,7 +43,8 @@ struct Entry {
 // The root tells of each of its changes, in order. Only a child's outputs are merged, so it tells only how it came to
 // write them, and their modes and their folders'.
 struct Change {
-  enum class Kind : std::uint16_t { kWrite, kMakeFolder, kMakeLink, kRemove, kRename, kSetMode };
+  // kAmend is a later kWrite, with only its `how`, of a file whose first the task may have told between fork and exec.
+  enum class Kind : std::uint16_t { kWrite, kMakeFolder, kMakeLink, kRemove, kRename, kSetMode, kAmend };
   // A file's first kWrite is followed by another if it needs a later one of these. kExclusive, which a kRename
   // may have too, says that the program was told that the name was free.
   enum class How : std::uint16_t { kAppend, kUpdate, kEmptyFirst, kExclusive };

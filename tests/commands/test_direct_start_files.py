@@ -273,6 +273,25 @@ def test_an_append_does_not_store_the_whole_file(desk, tine):
     assert sum(file.stat().st_size for file in tine.home.rglob("packs/*")) < 64 << 20
 
 
+@pytest.mark.parametrize("task", ["write()", "tine::fork(write).join()"])
+def test_a_file_that_a_tool_appended_to_can_be_written_anew(desk, compile_program, task):
+    program = compile_program("""
+        #include <tine/tine.h>
+        #include <fstream>
+        int main() {
+          const auto write = [] { if (std::system("cat < hard >> a") == 0) std::ofstream("a") << "all new, and longer"; };
+          %s;
+        }""" % task)
+    assert desk.run(program=program, env=desk.env | {"TINE_TOOLS": "cat"}).returncode == 0
+    assert (desk.work / "a").read_text() == "all new, and longer"
+
+
+def test_a_kill_as_it_delivers_leaves_nothing_of_the_old_file(desk):
+    kill = ["-qf", "-o", "/dev/null", "-e", "trace=write", "-e", "inject=write:signal=KILL", "-P", desk.work / "a"]
+    assert desk.run(*kill, desk.program, "write a new", program="strace").returncode == -signal.SIGKILL
+    assert "new".startswith((desk.work / "a").read_text())
+
+
 def test_an_append_that_only_a_hard_link_would_keep_is_refused(desk):
     done = desk.run("append hard new", "unlink hard")
     assert done.returncode == 4 and "hard was written and then removed" in done.stderr

@@ -38,6 +38,7 @@ void AddChild(const std::vector<FolderChange>& changes, FolderChanges& all) {
       name.write = change;
       if (name.changed_mode) name.changed_mode = change.mode;  // It may be another file by now.
     }
+    if (change.kind == kAmend && name.write) name.write->how = std::max(name.write->how, change.how);
     if (change.kind == kSetMode) name.changed_mode = change.mode;
     if (change.kind == kMakeFolder || change.kind == kSetMode) {
       name.folder_mode = change.mode;

@@ -43,11 +43,14 @@ Result<> Write(const FolderPlan::Step& step, BlobSource& blobs, mode_t umask) {
   if (!file) return failure();
   if (step.output == nullptr) return {};
   const std::uint64_t size_bytes = step.output->contents.size;
-  // A full disk must not leave it half old and half new.
-  if (!appends && !step.is_new && size_bytes > 0 &&
-      fallocate(file.get(), FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(size_bytes)) != 0 &&
-      (errno == ENOSPC || errno == EDQUOT)) {
-    return failure();
+  // Neither a full disk nor a kill may leave it half old and half new.
+  const auto has_room = [&] {
+    return size_bytes == 0 || fallocate(file.get(), FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(size_bytes)) == 0 ||
+           (errno != ENOSPC && errno != EDQUOT);
+  };
+  if (!appends && !step.is_new) {
+    if (!has_room()) return failure();
+    if (step.how != Change::How::kUpdate && (ftruncate(file.get(), 0) != 0 || !has_room())) return failure();
   }
   const FileReader contents(blobs, step.output->contents, step.output->origin);
   for (std::uint64_t offset = appends ? step.kept_bytes : 0; offset < size_bytes; offset += kBytesPerWrite) {
@@ -75,6 +78,8 @@ Result<> Take(const FolderPlan::Step& step, BlobSource& blobs, mode_t umask) {
       return outcome(std::rename(path, step.other.c_str()) == 0, "rename");
     case kSetMode:
       return outcome(chmod(path, step.mode) == 0, "change the mode of");
+    case kAmend:
+      break;
   }
   std::unreachable();
 }

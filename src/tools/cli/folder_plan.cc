@@ -198,9 +198,11 @@ class Planner {
   Result<> Write(const FolderChange& change) {
     Node* node = TRY(Find(change.path));
     if (node->write_step) {
-      plan_.steps[*node->write_step].how = change.how;
+      Change::How& how = plan_.steps[*node->write_step].how;
+      how = std::max(how, change.how);
       return {};
     }
+    if (change.kind == kAmend) return {};
     if (node->exists()) {
       if (!S_ISREG(node->status.entry.mode)) return Refuse(change.path, kChanged);
       if ((node->status.entry.denied & W_OK) != 0) return Refuse(change.path, "is a file that you may not write");
@@ -307,6 +309,7 @@ class Planner {
   Result<> Add(const FolderChange& change) {
     switch (change.kind) {
       case kWrite:
+      case kAmend:
         return Write(change);
       case kMakeFolder:
         return MakeFolder(change);

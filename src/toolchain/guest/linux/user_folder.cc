@@ -28,6 +28,7 @@ struct Known {
   PrivateString link;
   std::optional<Change> write;  // The last that was told, by the task at `writer_depth`.
   std::uint32_t writer_depth = 0;
+  HowWritten amended = HowWritten::kAppend;
 };
 constinit Lazy<PrivateMap<PrivateString, Known>> known;
 
@@ -260,8 +261,14 @@ void TellOfOutput(const File& file, HowWritten how, std::optional<mode_t> asked_
 }
 
 void TellOfWrite(std::string_view path, HowWritten how) {
+  if (!IsUsersPath(path)) return;
   Known* output = KnownAt(path);
-  if (output == nullptr || !output->write || output->write->how >= how || output->writer_depth != task.depth) return;
+  if (output == nullptr) output = &(*known)[PrivateString(path)];
+  if (!output->write && output->amended < how) {
+    output->amended = how;
+    Tell({.kind = Change::Kind::kAmend, .how = how}, path);
+  }
+  if (!output->write || output->write->how >= how || output->writer_depth != task.depth) return;
   output->write->how = how;
   Tell(*output->write, path);
 }
