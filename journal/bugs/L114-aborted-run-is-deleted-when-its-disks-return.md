@@ -1,6 +1,6 @@
 # L114: an aborted run's sound copies are deleted when their disks are put back
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of storage.
 
@@ -8,8 +8,8 @@
 
 **Cause:** If repair finds a file of a run with no answer nowhere, `GiveUpParts` drops the program and inputs from its entry, and then the holders of every output. `Judge` then tells each node to let go.
 
-**Fix:** None yet. Such a run should keep its holders and be marked with `has_lost_part`, as one with an answer is.
+**Fix:** Repair and the collector treat any settled results as they do an answer: the holders stay named, and the run is marked with `has_lost_part`. Only a run with nothing to show gives up a lost program.
 
-**Test:** `tests/durability/test_holders_of_files.py::test_an_aborted_run_is_whole_again_when_its_disks_return`, which is expected to fail.
+**Test:** `tests/durability/test_holders_of_files.py::test_an_aborted_run_is_whole_again_when_its_disks_return`.
 
-**Known issue:** If all three holders of an aborted run start without their disks, its tests' verdicts and files are deleted when the disks return. Mount a node's disk before it starts.
+**Cost:** An aborted run that is lost for good counts as short of copies until it is removed or expires.

@@ -43,7 +43,6 @@ def test_each_named_holder_serves_all_the_files_alone(start_cluster, compile_pro
         assert set(cluster.wait(whole.result["run"]).files) == set(whole.files)
 
 
-@pytest.mark.xfail(reason="L114: repair gives up the parts of an aborted run that it cannot find", strict=True, raises=AssertionError)
 def test_an_aborted_run_is_whole_again_when_its_disks_return(start_cluster, compile_program, tmp_path):
     with SiteEtcd(tmp_path / "etcd") as site:
         cluster = start_cluster(6, *SMALL, *site.flags)

@@ -1,32 +1,49 @@
-"""A job that `cluster recover` aborts keeps what any aborted run does."""
+"""A job that is aborted because etcd has gone back keeps what any aborted run does."""
 
-import time
+import shutil
 
 import pytest
 
+from harness.forgetting import back_up, data_of
 from harness.listed import SUBJECT, verdicts, write_list
 from harness.processes import wait_until
 
+pytestmark = pytest.mark.cluster
+NODES = [f"n{number}" for number in range(5)]
+ENDED = {"good": "passed", "bad": "failed", "late": "passed"}
 
-@pytest.mark.xfail(reason="L115: the census ends such a run without salvaging its results", strict=True, raises=AssertionError)
-def test_recover_keeps_the_tests_that_had_been_saved(start_cluster, compile_program, tmp_path):
+
+@pytest.mark.parametrize("how", ["recover", "backup", "emptied"])
+def test_the_tests_that_had_been_saved_are_kept(how, start_cluster, compile_program, tmp_path):
     cluster = start_cluster(5, "--slots", 1, "--memory", "256M")
-    tests = {"good": ["clock", "write=sim.log,good"], "bad": ["clock", "write=sim.log,bad", "exit=1"], "hung": [f"spin={10**18}"]}
-    ended = {"good": "passed", "bad": "failed"}
+    tests = {
+        "good": ["clock", "write=sim.log,good"],
+        "bad": ["clock", "write=sim.log,bad", "exit=1"],
+        "hung": [f"spin={10**18}"],
+        "late": ["spin=2000000000", "clock", "write=sim.log,late"],
+    }
     run = cluster.submit("--tests", write_list(tmp_path, tests), compile_program(SUBJECT))
-    wait_until(lambda: verdicts(cluster, run).items() >= ended.items(), "two tests have ended")
-    time.sleep(10)  # They are saved within about two seconds.
-    steps = cluster.steps(run)
+    restore = back_up(cluster, NODES, "etcd")
+    wait_until(lambda: "is saved, with 3 tasks" in cluster.node_logs(), "three tests are saved")
+    steps = wait_until(lambda: len(shown := cluster.steps(run)) == 2 and shown, "two tests are joined")
 
     cluster.down()
-    for starting in [cluster.start("cluster", "restart", "--node", f"n{number}") for number in range(4)]:
-        starting.wait()
-    cluster.check("cluster", "recover")
-    cluster.restart("n4")
-    wait_until(lambda: cluster("ls").code == 0, "every node has been heard")
-    wait_until(lambda: cluster("cancel", run).code != 4, "the run has ended")
+    if how == "recover":
+        for starting in [cluster.start("cluster", "restart", "--node", node) for node in NODES[:4]]:
+            starting.wait()
+        cluster.check("cluster", "recover")
+        cluster.restart("n4")
+    else:
+        restore()
+        for node in NODES if how == "emptied" else []:
+            shutil.rmtree(data_of(cluster, node) / "etcd")
+        cluster.up(5)
+    wait_until(lambda: "aborted" in cluster("ls").stdout, "the run is aborted")
 
     outcome = cluster.wait(run)
-    assert {name: outcome.files.get(f"{name}/sim.log") for name in ended} == {"good": b"good", "bad": b"bad"}, outcome
-    assert verdicts(cluster, run).items() >= ended.items()
+    assert "cannot tell" in outcome.result["reason"], outcome
+    assert {name: outcome.files.get(f"{name}/sim.log") for name in ENDED} == {name: name.encode() for name in ENDED}, outcome
+    assert verdicts(cluster, run) == ENDED | {"hung": "unfinished"}
     assert cluster.steps(run) == steps
+    for name in "good", "bad":
+        cluster.check("replay", run, "--task", name)

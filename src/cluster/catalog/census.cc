@@ -14,6 +14,8 @@ constexpr std::uint8_t kVersion = 4;
 constexpr const char* kSeveralHomes = "several";
 constexpr std::uint32_t kMostAwayOfThreeVoters = 1;
 constexpr std::size_t kMostNodesNamed = 10;
+// Leads that saved nothing have left no trace but in their workers' memory. A run is aborted long before this many.
+constexpr std::uint32_t kMostForgottenEpochs = 1000;
 // Release 0.1.0 stored these words with no code. Others may be shown, but these must still be recognised.
 constexpr const char* kCannotTell =
     "etcd went back to an earlier state, and the cluster cannot tell how this run ended, if it did: no node that is "
@@ -31,6 +33,15 @@ void NoteSeat(Census& census, NodeId node) {
 void DropResults(RunEntry& entry) {
   std::erase_if(entry.parts, [](const Part& part) { return part.is_output(); });
   entry.trail.reset();
+}
+
+// Its next lead runs no task, and ends it as it would any run that was cancelled.
+void LeaveToBeAborted(RunEntry& entry) {
+  entry.epoch = Epoch{std::to_underlying(entry.epoch) + kMostForgottenEpochs};
+  entry.status = RunStatus::kRunning;
+  entry.cancelled = true;
+  entry.reason = kCannotTell;
+  entry.reason_code = ErrorCode::kCannotTell;
 }
 
 }  // namespace
@@ -244,7 +255,12 @@ std::optional<RunEntry> Reconcile(const RunEntry& held, const StoredEntry& curre
     return outdated ? std::optional(Restored(held, entry, now)) : std::nullopt;
   }
   if (held.stage != RunStage::kSettled) {
-    if (current.revision != 0) return std::nullopt;
+    if (current.revision != 0) {
+      const bool is_in_doubt = entry.stage == RunStage::kOpen && entry.era() < now;
+      if (!is_in_doubt || (!entry.LearnOfProgress(held) && held.epoch <= entry.epoch)) return std::nullopt;
+      entry.epoch = std::max(entry.epoch, held.epoch);
+      return entry;
+    }
     // Its user may have been told that it was accepted. Any results were only proposed.
     entry = held;
     entry.stage = RunStage::kOpen;
@@ -313,7 +329,7 @@ void ResolveDoubt(RunEntry& entry, const Census& census) {
   }
   // Past every proposal, forgotten or made by a submission that was repeated, so that those who kept one let go of it.
   entry.version = RunEntry::FirstVersionOf(census.era) + 1;
-  GiveUp(entry);
+  entry.progress ? LeaveToBeAborted(entry) : GiveUp(entry);
 }
 
 bool IsUnconfirmed(const RunEntry& entry) {

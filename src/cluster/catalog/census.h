@@ -121,12 +121,13 @@ bool AddHolders(RunEntry& entry, const RunEntry& other);
 RunEntry Restored(const RunEntry& held, const RunEntry& current, etcd::Era now);
 
 // Decides a run that is still in doubt when the census is complete. No result is given up, however many disks are lost.
+// One with no result is aborted: by a lead, if it has saved any progress.
 void ResolveDoubt(RunEntry& entry, const Census& census);
 // Whether that adopted its result, and no copy has been found since. A mere proposal may never have been whole.
 bool IsUnconfirmed(const RunEntry& entry);
 // Aborts it, as a run of which the cluster cannot tell.
 void GiveUp(RunEntry& entry);
-// Whether it was. A lead that was cut off may yet have settled it on a holder, which then puts it back.
+// Whether it was, or is about to be. A lead that was cut off may yet have settled it on a holder, which puts it back.
 bool WasGivenUp(const RunEntry& entry);
 
 }  // namespace tine

@@ -235,12 +235,16 @@ Result<> Holdings::KeepWhileOpen(const RunEntry& entry, const std::vector<FileRe
   if (!manifest && manifest.error().kind == ErrorKind::kUnavailable) return std::unexpected(manifest.error());
   if (!manifest || !manifest->share) manifest = ManifestOf(entry, {});
   Share& share = *manifest->share;
-  const RunEntry held = TRY(DecodeEntry(share.entry));
+  RunEntry held = TRY(DecodeEntry(share.entry));
   if (held.stage >= RunStage::kSettled || held.epoch > entry.epoch) {
     return Fail(ErrorKind::kCancelled, "the run has ended, or has another lead");
   }
   // What is held may be a proposal, which only a later lead outdates.
-  if (entry.epoch > held.epoch && Supersedes(entry, held)) share.entry = EncodeEntry(entry);
+  if (entry.epoch > held.epoch && Supersedes(entry, held)) {
+    share.entry = EncodeEntry(entry);
+  } else if (last_progress != nullptr && held.LearnOfProgress(entry)) {
+    share.entry = EncodeEntry(held);
+  }
 
   // Any other kind of pinning empties `share.progress`, so no Proposal is counting on what is let go here.
   std::set<FileRef> pins(share.files.begin(), share.files.end());

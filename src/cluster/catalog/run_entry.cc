@@ -92,6 +92,18 @@ void RunEntry::LearnOfRestore(const RunEntry& other) {
   binned = other.binned;
 }
 
+bool RunEntry::LearnOfProgress(const RunEntry& other) {
+  // A lead that has none may have deleted an earlier one's, which rested on logged values that were lost.
+  const auto age = [](const RunEntry& one) {
+    return one.progress ? one.progress->serial : std::pair<Epoch, std::uint64_t>(one.epoch, 0);
+  };
+  const bool has_later_progress = (other.progress || other.epoch > epoch) && age(other) > age(*this);
+  const bool has_later_log = other.log && (!log || log->generation < other.log->generation);
+  if (has_later_progress) std::tie(progress, start_time) = std::tie(other.progress, other.start_time);
+  if (has_later_log) log = other.log;
+  return has_later_progress || has_later_log;
+}
+
 void RunEntry::ForgetProofs() {
   for (Part& part : parts) {
     for (Member& holder : part.holders) holder.incarnation = kUnproven;

@@ -101,8 +101,10 @@ struct ProgressPlace {
   std::uint64_t tasks = 0;         // The most that its packs have had.
   Epoch advanced_in{};             // When that last rose.
   std::vector<NodeId> pack_holders;  // A drain waits until neither these nor `holders` include its nodes.
+  // The epoch of the lead that sent it to its holders, and how many that had sent, whether or not etcd heard of them.
+  std::pair<Epoch, std::uint64_t> serial;
   TINE_FIELDS(file, holders, log_appends, is_of_second_pass)
-  TINE_ADDED_FIELDS(tasks, advanced_in, pack_holders)
+  TINE_ADDED_FIELDS(tasks, advanced_in, pack_holders, serial)
   bool operator==(const ProgressPlace&) const = default;
 };
 
@@ -169,6 +171,8 @@ struct RunEntry {
   bool has_been_restored() const { return restore_time.count() != 0 && restore_time != start_time; }
   const Part* FindPart(PartRole role) const;
   const Part* results() const { return FindPart(PartRole::kResults); }
+  // An answer, or what an aborted run had finished. Neither can be made again.
+  bool has_settled_results() const { return stage == RunStage::kSettled && results() != nullptr; }
   // Also if neither has any.
   bool HasResultsOf(const RunEntry& other) const;
   bool acknowledged() const;
@@ -184,6 +188,8 @@ struct RunEntry {
   // If `other` has come out of the bin since this copy last did, takes its word on the bin. The versions cannot tell:
   // whichever copy is put back into etcd first outranks all the others, however old it is.
   void LearnOfRestore(const RunEntry& other);
+  // Takes what `other` knows better of where the open run's progress and input log are. True if that is anything.
+  bool LearnOfProgress(const RunEntry& other);
   // No copy counts until repair has proved it again.
   void ForgetProofs();
   // For a settled answer: lets go of the packs of the tasks that passed. Its record still has their files' hashes.

@@ -110,7 +110,7 @@ std::vector<NodeId> RunRepair::relieved() const { return Relieved(before_.entry,
 
 std::optional<RunEntry> RunRepair::Outcome() const {
   RunEntry entry = proposal_.entry();
-  if (entry.stage == RunStage::kSettled && IsAnswer(entry.status)) {
+  if (entry.has_settled_results()) {
     entry.has_lost_part = !missing_parts_.empty() && (file_lost_ || entry.has_lost_part);
   }
   // Their order follows that in which they failed to fetch a part, which differs from one try to the next.

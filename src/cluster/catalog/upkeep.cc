@@ -134,10 +134,8 @@ bool NeedsRepair(std::span<const Member> holders, const ClusterView& view, const
 }
 
 bool GiveUpParts(RunEntry& entry) {
-  if (entry.stage != RunStage::kSettled || IsAnswer(entry.status)) return false;
-  if (std::erase_if(entry.parts, [](const Part& part) { return !part.is_output(); }) == 0) {
-    for (Part& results : entry.parts) results.holders.clear();
-  }
+  if (entry.stage != RunStage::kSettled || entry.results() != nullptr) return false;
+  entry.parts.clear();
   return true;
 }
 
@@ -224,7 +222,7 @@ Verdict Judge(NodeId self, const RunEntry& held, const StoredEntry& current) {
   // The last copies of an answer are never given up for another.
   if (Contradicts(entry, held)) return entry.stage == RunStage::kSettled ? Verdict::kLeave : Verdict::kRestore;
   // No proposal is that far ahead. The entry was mended from an old copy, and may name none of the holders.
-  const bool is_same_answer = held.stage == RunStage::kSettled && IsAnswer(held.status) && entry.HasResultsOf(held);
+  const bool is_same_answer = held.has_settled_results() && entry.HasResultsOf(held);
   if (is_same_answer && entry.stage == RunStage::kSettled && held.version > entry.version + 1) return Verdict::kRestore;
   // `held` was proposed as that version. Until etcd has reached it, the proposal may yet succeed.
   if (entry.stage != RunStage::kSettled || entry.version < held.version) return Verdict::kLeave;

@@ -55,9 +55,8 @@ bool IsShortOfCopies(std::span<const Member> holders, const ClusterView& view);
 // time. Others find out at their next full review.
 std::vector<NodeId> LikelyHolders(const ClusterView& view, RunId run);
 
-// For a run that cannot be repaired, because one of its files is lost. If it ended with no answer, this drops its
-// program and inputs, or else the holders of its results, so that the rest can be repaired or freed. False if the entry
-// is left as it was.
+// For a run that cannot be repaired, because one of its files is lost. If it ended with nothing to show, this drops its
+// program and inputs. False if the entry is left as it was.
 bool GiveUpParts(RunEntry& entry);
 
 // All of an entry that decides how long its run is kept.

@@ -158,12 +158,13 @@ TEST(Upkeep, ALogIsKeptUntilEtcdNamesALaterOne) {
   EXPECT_FALSE(IsObsolete({Epoch{2}, 1}, current));
 }
 
-TEST(Upkeep, OnlyARunWithNoAnswerGivesUpWhatIsLost) {
+TEST(Upkeep, OnlyARunWithNothingToShowGivesUpWhatIsLost) {
   RunEntry entry = AnsweredRun(RunStage::kSettled);
   EXPECT_FALSE(GiveUpParts(entry));
   entry.status = RunStatus::kAborted;
-  EXPECT_TRUE(GiveUpParts(entry));
-  EXPECT_THAT(entry.parts, testing::ElementsAre(testing::Property(&Part::is_results, true)));
+  EXPECT_FALSE(GiveUpParts(entry));
+  EXPECT_EQ(entry.parts, AnsweredRun(RunStage::kSettled).parts);
+  std::erase_if(entry.parts, std::mem_fn(&Part::is_output));
   EXPECT_TRUE(GiveUpParts(entry));
   EXPECT_FALSE(NeedsRepair(entry, ViewOf(3), {}));
 }

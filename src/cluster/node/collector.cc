@@ -53,7 +53,7 @@ Result<> CheckHoldersHaveMisplacedCopy(const Catalog& catalog, const RunEntry& e
   const auto names_self = [&](const RunEntry& one) {
     return std::ranges::count(one.Keepers(), catalog.peers.self()) > 0;
   };
-  if (entry.stage != RunStage::kSettled || !IsAnswer(entry.status) || names_self(entry)) return {};
+  if (!entry.has_settled_results() || names_self(entry)) return {};
   const auto [held, pins] = TRY(catalog.holdings.Find(entry.id));
   // Or it is no copy of any part, but what the run's workers or lead put here while it was open.
   const auto is_pinned = [&](const Part& part) { return std::ranges::count(pins, part.file) > 0; };
@@ -101,7 +101,7 @@ bool IsWorthOffering(const Catalog& catalog, std::span<const FileRef> pins, cons
 
 bool WouldGiveUpLastCopy(const Catalog& catalog, const Holdings::Held& held, const StoredEntry& current) {
   const RunEntry& entry = current.entry;
-  if (entry.stage != RunStage::kSettled || !IsAnswer(entry.status)) return false;
+  if (!entry.has_settled_results()) return false;
   const Verdict verdict = Judge(catalog.peers.self(), held.entry, current);
   const auto may_have_last = [&](const RunEntry& one) {
     return std::ranges::any_of(one.parts, [&](const Part& part) { return MayBeLastCopy(catalog, held.pins, part); });

@@ -229,7 +229,7 @@ Result<> Lead::RecordAbort(const Error& why) {
   }
   return Persist(run_, life_.get_token(), UINT_MAX, [&] {
     return Write(RunStage::kOpen, [&](RunEntry& entry) -> Result<> {
-      entry.EndWithoutResults(status, reason);
+      entry.EndWithoutResults(status, reason, entry.reason_code);
       entry.end_time = WallClock();
       return {};
     });

@@ -25,6 +25,8 @@ Duration PauseAfterSave(Duration age, Duration took, bool is_wanted) {
   return std::clamp<Duration>(took * (is_wanted ? 1 : 10), least, is_wanted ? 1s : 10s);
 }
 
+LogGeneration GenerationOfLog(const RunEntry& entry) { return entry.log ? entry.log->generation : LogGeneration(); }
+
 Result<SavedProgress> ReadProgress(BlobSource& source, const FileRef& file, RunPacks& packs) {
   const Bytes bytes = TRY(FileReader(source, file).ReadAll());
   if (bytes.empty() || bytes[0] != kProgressVersion) return Fail(ErrorKind::kBadInput, "its format is unknown");
@@ -133,6 +135,7 @@ bool ProgressKeeper::HoldsUpDrain() const {
 bool ProgressKeeper::IsOutOfDate() {
   if (const auto place = entry_.read().progress; place && place->pack_holders != packs_.NeededNodes()) return true;
   if (published_ != saved_count_ || packs_.version() != saved_packs_version_) return true;
+  if (GenerationOfLog(entry_.read()) != saved_log_) return true;
   const std::vector<Member> wanted = packs_.PlaceRecord({});
   return !std::ranges::is_permutation(wanted, placed_on_);
 }
@@ -149,9 +152,14 @@ Result<> ProgressKeeper::Save(bool is_for_showing, const std::stop_token& stop) 
   std::optional<ProgressPlace> place;
   const Result<std::vector<FileRef>> files = Write({snapshot.published, {}, std::move(holders)}, fresh, tails);
   // Full disks must not hide a run's text. It makes do with the copies that it gets, as an aborted run does.
-  if (const std::vector<NodeId> nodes = files ? Copy(*files, stop) : std::vector<NodeId>(); !nodes.empty()) {
-    place = {files->back(), nodes, snapshot.log_appends};
-    place->pack_holders = pack_holders;
+  RunEntry proposed = entry_.read();
+  if (files) {
+    proposed.progress = {.file = files->back(),
+                         .log_appends = snapshot.log_appends,
+                         .pack_holders = pack_holders,
+                         .serial = {proposed.epoch, ++sent_count_}};
+    proposed.progress->holders = Copy(proposed, *files, stop);
+    if (!proposed.progress->holders.empty()) place = proposed.progress;
   }
   if (stop.stop_requested()) return Fail(ErrorKind::kCancelled, "stopped");
   const RunEntry known = entry_.read();
@@ -177,6 +185,7 @@ Result<> ProgressKeeper::Save(bool is_for_showing, const std::stop_token& stop) 
   }
   saved_count_ = snapshot.count;
   saved_packs_version_ = packs_version;
+  saved_log_ = GenerationOfLog(proposed);
   placed_on_ = place && place->holders.size() == placed_on.size() ? placed_on : std::vector<Member>();
   if (!is_for_showing) return {};
   const MutexLock lock(mutex_);
@@ -197,7 +206,9 @@ Result<std::vector<FileRef>> ProgressKeeper::Write(SavedProgress progress, std::
   return files;
 }
 
-std::vector<NodeId> ProgressKeeper::Copy(const std::vector<FileRef>& files, const std::stop_token& stop) {
+// The holders keep `entry` too, so that they can say where all this is if etcd forgets.
+std::vector<NodeId> ProgressKeeper::Copy(RunEntry entry, const std::vector<FileRef>& files,
+                                         const std::stop_token& stop) {
   Errand errand(catalog_.peers, stop);
   std::vector<NodeId> kept;
   Failures failures;
@@ -206,7 +217,9 @@ std::vector<NodeId> ProgressKeeper::Copy(const std::vector<FileRef>& files, cons
     std::vector<NodeId> nodes = NodesOf(holders);
     std::erase_if(nodes, [&](NodeId node) { return std::ranges::count(kept, node) > 0; });
     if (nodes.empty() || kept.size() >= kCopies) break;
-    const KeepPacks request{entry_.read(), files, holders, {catalog_.peers.self()}, /*is_progress=*/true, saved_files_};
+    entry.progress->holders = nodes;
+    entry.progress->holders.insert(entry.progress->holders.end(), kept.begin(), kept.end());
+    const KeepPacks request{entry, files, holders, {catalog_.peers.self()}, /*is_progress=*/true, saved_files_};
     const auto replies = errand.AskAll(nodes, request);
     for (std::size_t i = 0; i < nodes.size(); ++i) {
       if (replies[i] && replies[i]->empty()) {

@@ -57,7 +57,7 @@ class ProgressKeeper {
   Result<> Save(bool is_for_showing, const std::stop_token& stop);
   // Returns its files, of which the last stands for it.
   Result<std::vector<FileRef>> Write(SavedProgress progress, std::span<const PackContents> fresh, BlobSink& tails);
-  std::vector<NodeId> Copy(const std::vector<FileRef>& files, const std::stop_token& stop);
+  std::vector<NodeId> Copy(RunEntry entry, const std::vector<FileRef>& files, const std::stop_token& stop);
 
   const Catalog& catalog_;
   RunPacks& packs_;
@@ -73,6 +73,8 @@ class ProgressKeeper {
   std::size_t saved_tasks_ = 0;
   Count saved_count_ = 0;
   std::uint64_t saved_packs_version_ = 0;
+  std::uint64_t sent_count_ = 0;
+  LogGeneration saved_log_;
   std::vector<FileRef> saved_files_;
   std::vector<Member> placed_on_;  // Where the last save should have gone, unless it got too few copies.
 

@@ -164,7 +164,6 @@ Result<> Recorder::Record(RunRecord record) {
     entry.gist = record.gist();
     entry.task_cpu_time = record.stats.task_cpu_time;
     entry.parts.push_back(results);
-    entry.progress.reset();
     if (const Trail& trail = computation_.trail(); trail.size_bytes() > 0) entry.trail = {trail, catalog_.peers.self()};
     const bool is_retry = !known_failures;
     const Result<> secured =

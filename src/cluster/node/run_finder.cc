@@ -213,7 +213,7 @@ Result<RunEntry> FindEntry(const Catalog& catalog, RunId run, bool was_accepted,
     if (recalled->removed()) return stored ? ConfirmRemoved(catalog, run) : std::unexpected(stored.error());
     return *std::move(recalled);
   }
-  if (settled) return known;
+  if (settled || (WasGivenUp(known) && !catalog.census.IsInDoubt(known))) return known;
   TRY(stored);
   const Census census = TRY(catalog.census.ReadComplete());
   // The last node may have put it back just now.
