@@ -19,9 +19,7 @@ def job(compile_program, tmp_path):
     return "--slots", 2, "--memory", "256M", "--tests", write_list(tmp_path, TESTS), compile_program(SUBJECT)
 
 
-def term_and_kill(why_kill_fails):
-    fails = pytest.mark.xfail(reason=why_kill_fails, strict=True, raises=AssertionError)
-    return pytest.mark.parametrize("number", [signal.SIGTERM, pytest.param(signal.SIGKILL, marks=fails)], ids=["TERM", "KILL"])
+term_and_kill = pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL], ids=["TERM", "KILL"])
 
 
 def host_of(tine, run):
@@ -44,7 +42,7 @@ def check_kept(tine, run):
     assert verdicts(tine, run) == ENDED | {"soak": "unfinished"}
 
 
-@term_and_kill("L108: a local run saves its tests' files, and those not yet joined, only at its end")
+@term_and_kill
 def test_a_submitted_run_keeps_its_ended_tests(number, tine, job):
     run = tine.submit(*job)
     wait_until(lambda: verdicts(tine, run) == ENDED | {"soak": "running"}, "two tests have ended")
@@ -53,7 +51,7 @@ def test_a_submitted_run_keeps_its_ended_tests(number, tine, job):
 
 
 @pytest.mark.cluster
-@term_and_kill("L108: TINE_HOME hears of a run on private nodes only at its end")
+@term_and_kill
 def test_a_run_on_private_nodes_keeps_its_ended_tests(number, tine, job):
     running = tine.start_run("--nodes", 3, *job)
     run = wait_until(running.run_id, "the run is accepted")
@@ -68,3 +66,29 @@ def test_a_run_on_private_nodes_keeps_its_ended_tests(number, tine, job):
     send_signal(running.pid, number)
     running.wait()
     check_kept(tine, run)
+
+
+@pytest.mark.cluster
+def test_other_commands_follow_and_cancel_a_run_on_private_nodes(tine, job):
+    running = tine.start_run("--nodes", 3, *job)
+    run = wait_until(running.run_id, "the run is accepted")
+    wait_until(lambda: verdicts(tine, run) == ENDED | {"soak": "running"}, "two tests have ended")
+    assert tine.check("logs", run, "--task", "after") == "after\n"
+    assert run in tine.check("ls", "--json")
+    tine.check("cancel", run)
+    assert running.wait().code == 4
+    check_kept(tine, run)
+    assert not list(tine.home.glob("scratch/*.cluster"))
+
+
+@pytest.mark.cluster
+def test_the_disks_of_private_nodes_stay_until_their_run_is_ended(tine, job):
+    other = tine.submit(*job)
+    running = tine.start_run("--nodes", 2, *job)
+    run = wait_until(running.run_id, "the run is accepted")
+    wait_until(lambda: verdicts(tine, run) == ENDED | {"soak": "running"}, "two tests have ended")
+    send_signal(running.pid, signal.SIGKILL)
+    running.wait()
+    tine.check("rm", other)  # It collects the garbage.
+    check_kept(tine, run)
+    assert not list(tine.home.glob("scratch/*.cluster"))

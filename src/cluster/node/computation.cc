@@ -128,9 +128,11 @@ Result<std::shared_ptr<Computation>> Computation::StartToAbort(const Catalog& ca
 // All of it can be made again, so the run goes on without whatever cannot be had.
 void Computation::TakeOver(const ProgressPlace& place, const std::stop_token& stop) {
   const Account::Scope scope(run_->account());
-  const auto resume = [&](const Published& saved, BlobSource& source) {
+  const auto resume = [&](const SavedProgress& saved, BlobSource& source) -> Result<> {
     ++published_count_;
-    return published_.Resume(saved, source, hooks_.show);
+    TRY(published_.Resume(saved.published, source, hooks_.show));
+    run_->RestoreQuickAnswers(TRY(saved.ReadQuickAnswers(source)));
+    return {};
   };
   if (const Result<> loaded = progress_.Load(place, resume, stop); !loaded && !stop.stop_requested()) {
     spdlog::warn("run {}: cannot read what its last lead saved: {}", ToString(id_), loaded.error().message);
@@ -181,9 +183,12 @@ void Computation::Tick(Deadline now) {
 }
 
 Result<ProgressKeeper::Snapshot> Computation::TakeSnapshot(BlobSink& sink) {
+  // First, so that a child which is joined meanwhile is not missed.
+  std::vector<schedule::Finished> quick_answers = run_->ListQuickAnswers();
   std::unique_lock lock(mutex_, 2s);
   if (!lock) return Fail(ErrorKind::kUnavailable, "the run's text is being written");
-  ProgressKeeper::Snapshot snapshot{TRY(published_.SoFar(sink)), published_count_, log_->safe()};
+  ProgressKeeper::Snapshot snapshot{TRY(published_.SoFar(sink)), published_count_, log_->safe(),
+                                    std::move(quick_answers)};
   lock.unlock();
   // Last, so that it has every drop that came before those steps and forks.
   snapshot.published.dropped = published_.AllDropped(run_->DroppedChildren());

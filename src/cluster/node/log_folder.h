@@ -7,6 +7,8 @@
 
 namespace tine {
 
+inline constexpr const char* kLogFolder = "input-logs";  // In a data folder.
+
 // A LogDisk with one file for each log.
 class LogFolder : public LogDisk {
  public:

@@ -6,6 +6,7 @@
 
 #include "base/memory/account.h"
 #include "base/memory/budget.h"
+#include "cluster/catalog/saved_progress.h"
 #include "cluster/catalog/transfer.h"
 #include "cluster/node/room.h"
 #include "data/store/scratch_blobs.h"
@@ -25,36 +26,6 @@ constexpr std::size_t kMostTasksInPack = 4096;
 constexpr unsigned kMostPlacings = 4;
 
 std::uint64_t FullBytes() { return 4 * BufferBytes(Pack::kFullBytes / 4); }
-
-std::uint64_t BytesOf(const EndedTask& task) {
-  std::uint64_t bytes = std::get<schedule::Answer>(task.finished.ending).bytes->size() + task.result.size;
-  for (const FileRef& file : task.files) bytes += file.size;
-  return bytes + task.text.size() * kChunkBytes / 8;  // Their sizes are not known yet.
-}
-
-Result<> AddBlobs(const EndedTask& task, PackWriter& writer) {
-  const TaskId& origin = task.finished.task;
-  for (const FileRef& file : task.files) TRY(writer.AddFile(*task.local, file, origin));
-  for (const Hash& hash : task.text) TRY(writer.AddBlob(*task.local, {hash, origin}));
-  return writer.AddFile(*task.local, task.result, origin);
-}
-
-Result<PackContents> WritePack(std::span<const EndedTask> tasks, BlobSink& sink) {
-  PackWriter writer(sink);
-  PackContents contents;
-  std::vector<schedule::Finished> answers;
-  for (const EndedTask& task : tasks) {
-    const Result<> added = AddBlobs(task, writer);
-    if (!added && added.error().kind == ErrorKind::kNotFound) continue;  // The cache has lost one.
-    TRY(added);
-    contents.tasks.push_back(task.finished.task);
-    contents.files.insert(contents.files.end(), task.files.begin(), task.files.end());
-    if (task.finished.task.depth() == 1) answers.push_back(task.finished);
-  }
-  if (!answers.empty()) contents.answers = TRY(WriteFile(writer, Encode(answers)));
-  contents.pack = TRY(std::move(writer).Finish());
-  return contents;
-}
 
 // Returns the holders that have not pinned it.
 Result<Failures> Keep(Errand& errand, const PlacePack::Reply& place, const FileRef& pack, BlobSource& source) {
@@ -96,7 +67,7 @@ void PackSaver::Add(EndedTask task) {
     std::erase_if(quiet_until_, [&](const auto& run) { return run.second <= now; });
     batch.due = std::min(batch.due, quiet_until_.contains(task.run) ? quiet_until_.at(task.run) : now);
   }
-  batch.bytes += BytesOf(task);
+  batch.bytes += BytesToPack(task);
   batch.tasks.push_back(std::move(task));
   if (batch.bytes >= FullBytes() || batch.tasks.size() == kMostTasksInPack) {
     batch.is_open = false;

@@ -12,7 +12,6 @@ namespace {
 using namespace std::chrono_literals;
 using Duration = Deadline::duration;
 
-constexpr std::uint8_t kProgressVersion = 1;
 constexpr Duration kRound = 1s;
 constexpr unsigned kMostPlacings = 4;
 constexpr unsigned kMostTriesAtLoading = 20;
@@ -28,16 +27,11 @@ Duration PauseAfterSave(Duration age, Duration took, bool is_wanted) {
 LogGeneration GenerationOfLog(const RunEntry& entry) { return entry.log ? entry.log->generation : LogGeneration(); }
 
 Result<SavedProgress> ReadProgress(BlobSource& source, const FileRef& file, RunPacks& packs) {
-  const Bytes bytes = TRY(FileReader(source, file).ReadAll());
-  if (bytes.empty() || bytes[0] != kProgressVersion) return Fail(ErrorKind::kBadInput, "its format is unknown");
-  SavedProgress saved = TRY(Decode<SavedProgress>(ByteView(bytes).subspan(1), "a run's progress"));
-  const Bytes list = TRY(FileReader(source, saved.packs).ReadAll());
-  Decoder decoder(list);
-  for (const std::vector<Member>& holders : saved.holders) {
-    PackContents contents;
-    if (!decoder.Get(contents)) return Fail(ErrorKind::kBadInput, "malformed list of packs");
+  SavedProgress saved = TRY(SavedProgress::Load(source, file));
+  TRY(saved.VisitPacks(source, [&](const PackContents& contents, std::span<const Member> holders) {
     packs.Add(contents, holders);
-  }
+    return Result<>();
+  }));
   return saved;
 }
 
@@ -57,8 +51,8 @@ Result<> ProgressKeeper::Load(const ProgressPlace& place, const Resume& resume, 
     const Result<SavedProgress> saved = ReadProgress(source, place.file, packs_);
     if (saved) {
       saved_files_ = Manifest{.record = saved->published.record}.Files();
-      saved_files_.insert(saved_files_.end(), {saved->packs, place.file});
-      return resume(saved->published, source);
+      saved_files_.insert(saved_files_.end(), {saved->packs, saved->quick_answers, place.file});
+      return resume(*saved, source);
     }
     if (saved.error().kind != ErrorKind::kUnavailable || tries == kMostTriesAtLoading || !Sleep(kBetweenTries, stop)) {
       return std::unexpected(saved.error());
@@ -144,13 +138,14 @@ Result<> ProgressKeeper::Save(bool is_for_showing, const std::stop_token& stop) 
   // In this order, so that the snapshot says what the packs rest on too.
   const std::uint64_t packs_version = packs_.version();
   const std::vector<NodeId> pack_holders = packs_.NeededNodes();
-  auto [fresh, holders] = packs_.List(listed_);
+  auto [fresh, holders] = packs_.List(writer_.pack_count());
   Hold tails(catalog_.vault);
   Snapshot snapshot = TRY(take_snapshot_(tails));
 
   const std::vector<Member> placed_on = packs_.PlaceRecord({});
   std::optional<ProgressPlace> place;
-  const Result<std::vector<FileRef>> files = Write({snapshot.published, {}, std::move(holders)}, fresh, tails);
+  for (const PackContents& contents : fresh) writer_.Add(contents);
+  const auto files = writer_.Write(snapshot.published, snapshot.quick_answers, std::move(holders), tails);
   // Full disks must not hide a run's text. It makes do with the copies that it gets, as an aborted run does.
   RunEntry proposed = entry_.read();
   if (files) {
@@ -165,7 +160,7 @@ Result<> ProgressKeeper::Save(bool is_for_showing, const std::stop_token& stop) 
   const RunEntry known = entry_.read();
   if (place) {
     const ProgressPlace before = known.progress.value_or(ProgressPlace());
-    place->tasks = std::max<std::uint64_t>(before.tasks, listed_tasks_);
+    place->tasks = std::max<std::uint64_t>(before.tasks, writer_.task_count());
     place->advanced_in = place->tasks > before.tasks ? known.epoch : before.advanced_in;
   }
   if ((place && place != known.progress) || (is_for_showing && snapshot.log_appends > known.shown_appends)) {
@@ -180,7 +175,7 @@ Result<> ProgressKeeper::Save(bool is_for_showing, const std::stop_token& stop) 
     }));
   }
   if (place) saved_files_ = *files;
-  if (place && std::exchange(saved_tasks_, listed_tasks_) != listed_tasks_) {
+  if (place && std::exchange(saved_tasks_, writer_.task_count()) != writer_.task_count()) {
     spdlog::info("run {}: its progress is saved, with {} tasks in packs", ToString(known.id), saved_tasks_);
   }
   saved_count_ = snapshot.count;
@@ -191,19 +186,6 @@ Result<> ProgressKeeper::Save(bool is_for_showing, const std::stop_token& stop) 
   const MutexLock lock(mutex_);
   shown_ = snapshot.count;
   return {};
-}
-
-Result<std::vector<FileRef>> ProgressKeeper::Write(SavedProgress progress, std::span<const PackContents> fresh,
-                                                   BlobSink& tails) {
-  for (const PackContents& contents : fresh) {
-    Append(list_, Encode(contents));
-    listed_tasks_ += contents.tasks.size();
-  }
-  listed_ += fresh.size();
-  progress.packs = TRY(WriteFile(tails, list_));
-  std::vector<FileRef> files = Manifest{.record = progress.published.record, .input_log = progress.packs}.Files();
-  files.push_back(TRY(WriteFile(tails, Encode(kProgressVersion, progress))));
-  return files;
 }
 
 // The holders keep `entry` too, so that they can say where all this is if etcd forgets.

@@ -3,19 +3,10 @@
 #include <thread>
 
 #include "base/wakeup.h"
+#include "cluster/catalog/saved_progress.h"
 #include "cluster/node/run_packs.h"
-#include "runs/run/publication.h"
 
 namespace tine {
-
-// The file that RunEntry::progress names.
-struct SavedProgress {
-  Published published;
-  FileRef packs;                             // Encoded PackContents, one after another.
-  std::vector<std::vector<Member>> holders;  // Of each of those.
-  TINE_FIELDS(published, packs, holders)
-  TINE_ADDED_FIELDS()
-};
 
 // On a run's lead: keeps what the root has published, and the list of packs, on three nodes, where the next lead finds
 // them; and keeps the packs on three. A run that ends within a second, and that nobody is watching, costs nothing.
@@ -28,6 +19,7 @@ class ProgressKeeper {
     Published published;
     Count count = 0;
     std::uint64_t log_appends = 0;  // It, and every pack that had been added, rest on no more of the input log.
+    std::vector<schedule::Finished> quick_answers;
   };
   using TakeSnapshot = std::function<Result<Snapshot>(BlobSink&)>;
   struct EntryHooks {
@@ -37,8 +29,8 @@ class ProgressKeeper {
 
   ProgressKeeper(const Catalog& catalog, RunPacks& packs, EntryHooks entry, TakeSnapshot take_snapshot);
 
-  // Gives what the last lead had published to `resume`, with a source of its files, and adds its packs.
-  using Resume = std::function<Result<>(const Published&, BlobSource&)>;
+  // Gives what the last lead had saved to `resume`, with a source of its files, and adds its packs.
+  using Resume = std::function<Result<>(const SavedProgress&, BlobSource&)>;
   Result<> Load(const ProgressPlace& place, const Resume& resume, const std::stop_token& stop);
 
   // Never blocks. Call it a few times a second.
@@ -55,8 +47,6 @@ class ProgressKeeper {
   bool IsOutOfDate();
   bool HoldsUpDrain() const;
   Result<> Save(bool is_for_showing, const std::stop_token& stop);
-  // Returns its files, of which the last stands for it.
-  Result<std::vector<FileRef>> Write(SavedProgress progress, std::span<const PackContents> fresh, BlobSink& tails);
   std::vector<NodeId> Copy(RunEntry entry, const std::vector<FileRef>& files, const std::stop_token& stop);
 
   const Catalog& catalog_;
@@ -67,9 +57,7 @@ class ProgressKeeper {
   std::atomic<Count> published_ = 0;
 
   // These belong to `thread_`.
-  Bytes list_;  // Of the first `listed_` packs.
-  std::size_t listed_ = 0;
-  std::size_t listed_tasks_ = 0;
+  ProgressWriter writer_;
   std::size_t saved_tasks_ = 0;
   Count saved_count_ = 0;
   std::uint64_t saved_packs_version_ = 0;

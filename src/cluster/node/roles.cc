@@ -9,7 +9,6 @@
 namespace tine {
 namespace {
 
-constexpr const char* kLogFolder = "input-logs";
 constexpr const char* kTombstoneFolder = "tombstones";
 constexpr const char* kEraFile = "era";
 constexpr const char* kHomeFile = "etcd-home";

@@ -4,6 +4,7 @@
 
 #include "base/wakeup.h"
 #include "cluster/catalog/pack_parts.h"
+#include "cluster/catalog/saved_progress.h"
 #include "cluster/catalog/transfer.h"
 #include "cluster/node/pull.h"
 #include "cluster/node/room.h"
@@ -193,8 +194,7 @@ void RunPacks::ReadAnswers(const IsWanted& wanted, const AnswerVisitor& visit, c
     const auto is_wanted = [&](const TaskId& task) { return task.depth() == 1 && wanted(all[i].maker, task); };
     if (std::ranges::none_of(all[i].tasks, is_wanted)) return {};
     const std::unique_ptr<OpenPack> open = TRY(Open(all[i].pack, holders[i], stop));
-    const Bytes bytes = TRY(FileReader(*open->reader, all[i].answers).ReadAll());
-    visit(all[i].maker, TRY(Decode<std::vector<schedule::Finished>>(bytes, "saved answers")));
+    visit(all[i].maker, TRY(ReadAnswersIn(*open->reader, all[i])));
     return {};
   };
   ForEachInParallel(all.size(), kPacksReadAtOnce, [&](std::size_t i) { std::ignore = read(i); });

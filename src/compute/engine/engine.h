@@ -51,7 +51,7 @@ class RunServices {
   virtual void DoubtLead(const RunTicket& ticket) = 0;
 
   // It has made files, or would take long to run again. This is called before anybody hears of its end, and must not
-  // block. A node that is alone does not call it.
+  // block.
   virtual void SaveTask(EndedTask /*task*/) {}
 
   // For the long files that the run's tasks write here, or null. It must outlive the engine.
@@ -59,7 +59,7 @@ class RunServices {
 
   // Where a task's checkpoints wait for its end, if any are saved with the run. It must outlive the engine.
   virtual const std::filesystem::path* FolderForKeptCheckpoints(const RunTicket& /*ticket*/) const { return nullptr; }
-  // As SaveTask, but a node that is alone calls it too. They can be done without.
+  // As SaveTask. They can be done without.
   virtual void SaveCheckpoints(EndedCheckpoints /*ended*/) {}
 };
 
@@ -84,6 +84,11 @@ class LedRun : public BlobSource {
   virtual void UseSaved(std::shared_ptr<SavedTasks> saved) = 0;
   // Likewise. These children of the root ended on `maker` in an earlier epoch, and are not run again.
   virtual void Restore(NodeId maker, std::vector<schedule::Finished> answers) = 0;
+  // The root's children that have ended, are not joined, and may be too quick for RunServices::SaveTask: each with only
+  // its verdict and text. At any time.
+  virtual std::vector<schedule::Finished> ListQuickAnswers() { return {}; }
+  // Before Compute: those that an earlier lead listed. They serve only Gather, and the next such list.
+  virtual void RestoreQuickAnswers(std::vector<schedule::Finished> /*answers*/) {}
   // In place of Compute, for Gather: asks the other nodes for the results that they remember, and waits for them.
   virtual void Recall(const std::stop_token& stop) = 0;
   // The other nodes that have worked on the run, and seem to be well.

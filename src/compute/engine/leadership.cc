@@ -74,11 +74,19 @@ std::optional<Salvage::Child> Leadership::FindJoined(const TaskId& task) {
   return found == joined_.children().end() ? std::nullopt : std::optional(*found);
 }
 
+schedule::Indexes Leadership::JoinedNumbers() {
+  const std::lock_guard lock(joined_mutex_);
+  return joined_.numbers();
+}
+
 void Leadership::Witness(std::vector<TaskEvent> events, Position& position) {
   const std::lock_guard lock(publish_mutex_);
   if (witness_ == nullptr) return;
   events = Unpublished(std::move(events), position.events, published_.events);
-  joined_.OnWitnessed(events);
+  {
+    const std::lock_guard joined_lock(joined_mutex_);
+    joined_.OnWitnessed(events);
+  }
   (*witness_)(std::move(events));
 }
 

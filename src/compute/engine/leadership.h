@@ -42,6 +42,8 @@ class Leadership {
   const JoinedChildren& joined() const { return joined_; }
   // At any time. Nothing, unless the root has joined that child, and it had something to add.
   std::optional<Salvage::Child> FindJoined(const TaskId& task);
+  // Likewise, those of all that it has joined. It never waits for a publisher.
+  schedule::Indexes JoinedNumbers();
   RunHistory& history() { return history_; }
 
  private:
@@ -55,6 +57,7 @@ class Leadership {
   const LedRun::Witness* witness_ = nullptr;
   Position published_;
   std::size_t previewed_bytes_ = 0;  // Of the text after that.
+  std::mutex joined_mutex_;          // Held as well while `joined_` witnesses.
   JoinedChildren joined_;
 };
 

@@ -6,6 +6,7 @@
 #include "compute/engine/child_states.h"
 #include "compute/engine/driver.h"
 #include "compute/engine/salvage_reader.h"
+#include "compute/engine/saved_answers.h"
 #include "compute/engine/site_reader.h"
 
 namespace tine::engine {
@@ -142,6 +143,22 @@ class Led final : public LedRun {
     driver_.Tell([&](Scheduler& scheduler) { scheduler.Restore(run_, epoch_, maker, answers); });
   }
 
+  std::vector<schedule::Finished> ListQuickAnswers() override {
+    const std::vector<schedule::StartedChild> started =
+        driver_.Tell([&](Scheduler& scheduler) { return scheduler.ListStartedChildren(run_, epoch_); });
+    schedule::Indexes covered = leadership_->JoinedNumbers();
+    std::vector<schedule::Finished> answers = QuickAnswersOf(started, covered);
+    for (const schedule::Finished& one : answers) covered.add(TaskId::FirstTryOf(one.task.number()));
+    std::ranges::copy_if(earlier_quick_answers_, std::back_inserter(answers), [&](const schedule::Finished& one) {
+      return !boost::icl::contains(covered, TaskId::FirstTryOf(one.task.number()));
+    });
+    return answers;
+  }
+
+  void RestoreQuickAnswers(std::vector<schedule::Finished> answers) override {
+    earlier_quick_answers_ = std::move(answers);
+  }
+
   void Recall(const std::stop_token& stop) override {
     driver_.Tell([&](Scheduler& scheduler) { scheduler.RecallRootsChildren(run_, epoch_); });
     const auto is_waiting = [&](Scheduler& scheduler) { return scheduler.IsRecallingRootsChildren(run_, epoch_); };
@@ -269,9 +286,9 @@ class Led final : public LedRun {
       }
     };
     saved->ReadAnswers(is_wanted, add, stop);
+    add(NodeId(), earlier_quick_answers_);
     all.ended.merge(found);
-    const auto second_tries = all.ended.lower_bound(TaskId::Root().Child(TaskId::kSecondTry));
-    for (auto second = second_tries; second != all.ended.end(); ++second) all.ended.erase(second->first.Name());
+    DropFirstTries(all.ended);
   }
 
   std::optional<schedule::Answer> FindAnswer(const Scheduler& scheduler, const TaskId& child) const {
@@ -290,6 +307,7 @@ class Led final : public LedRun {
   std::shared_ptr<Site> site_;
   std::shared_ptr<Leadership> leadership_;
   AnswerReader reader_;
+  std::vector<schedule::Finished> earlier_quick_answers_;
   Activity last_;                             // As of End. Under the driver's lock.
   schedule::Indexes dropped_;                 // Likewise.
   std::shared_ptr<const CriticalPath> path_;  // The root's. Likewise.

@@ -33,6 +33,7 @@ std::vector<FileRef> Manifest::Files() const {
   std::ranges::copy(spec.Files(), std::back_inserter(files));
   std::ranges::copy(trail.Files(), std::back_inserter(files));
   files.push_back(input_log);
+  if (unfinished) std::ranges::copy(unfinished->files, std::back_inserter(files));
   std::erase_if(files, [](const FileRef& file) { return file.size == 0; });
   std::ranges::sort(files, {}, [](const FileRef& file) { return file.Fields(); });
   files.erase(std::unique(files.begin(), files.end()), files.end());

@@ -56,6 +56,16 @@ struct Trail {
   std::uint64_t size_bytes() const { return journal.size + index.size + blobs.size; }
 };
 
+// In TINE_HOME: where a run that has not ended keeps its tasks that have, in case its process dies.
+struct Unfinished {
+  FileRef progress;            // A SavedProgress.
+  std::vector<FileRef> files;  // All that this needs.
+  std::string nodes_folder;    // Or else, with --nodes, their folder's name in the scratch folder.
+  TINE_FIELDS(progress, files, nodes_folder)
+  TINE_ADDED_FIELDS()
+  bool Valid() const { return !nodes_folder.contains('/') && !nodes_folder.starts_with('.'); }
+};
+
 // A run that describes itself: with the files that it names, this is all that `wait` or a replay needs.
 struct Manifest {
   RunId id{};
@@ -69,8 +79,9 @@ struct Manifest {
   std::optional<Share> share;  // In a node's vault, this stands in place of all the above but `id`.
   // Never stored. The cluster has let go of the packs of its tasks that passed, so Files leaves those out.
   bool files_expired = false;
+  std::optional<Unfinished> unfinished;
   TINE_FIELDS(id, epoch, spec, record, input_log, trail, acknowledged, replicas, share)
-  TINE_ADDED_FIELDS()
+  TINE_ADDED_FIELDS(unfinished)
 
   // Every file that it names, other than empty ones, once each.
   std::vector<FileRef> Files() const;

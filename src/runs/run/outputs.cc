@@ -10,8 +10,6 @@
 namespace tine {
 namespace {
 
-// So few cost little one by one, and runs that make the same file then share it.
-constexpr std::size_t kMostUnpackedFiles = 16;
 constexpr std::size_t kFilesAhead = 2048;
 constexpr std::size_t kMostOpenPacks = 2;
 

@@ -8,6 +8,9 @@
 
 namespace tine {
 
+// So few cost little one by one, and runs that make the same file then share it.
+inline constexpr std::size_t kMostUnpackedFiles = 16;
+
 // Packs that have been saved already, and the files that are whole in each.
 struct PackedFiles {
   struct ByRoot {

@@ -62,9 +62,9 @@ Result<> Publication::AddUnlessBroken(const Transcript& addition, const TextVisi
     was_refused_ = !taken;
     return taken;
   };
-  const Result<> added = is_whole_ ? builder_.Add(addition, visit_and_note) : Result<>();
-  is_whole_ = is_whole_ && added;
-  if (is_whole_) return {};
+  const Result<> added = state_ ? builder_.Add(addition, visit_and_note) : Result<>();
+  if (!added) state_ = added;
+  if (state_) return {};
   for (const TextPiece& piece : addition.text) {
     if (!piece.task.is_root()) dropped_text_.insert(ChildNumberOf(piece.task));
   }
@@ -139,7 +139,7 @@ std::vector<ChildRange> Publication::AllDropped(std::vector<ChildRange> now) con
 
 void Publication::Correct(Salvage& salvage, bool may_drop) const {
   if (has_resumed_) CorrectForEarlierEpochs(salvage, may_drop);
-  if (is_whole_) return;
+  if (state_) return;
   // A write that failed may have left half a piece, after which no text would be its task's.
   salvage.most_text_bytes = was_refused_ ? kMostLateTextBytes : 0;
   // The engine leaves the verdict of a joined child to its step, and omits the child unless it has files.

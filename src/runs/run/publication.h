@@ -38,6 +38,8 @@ class Publication {
   // Those that this epoch's root has dropped, and those that earlier ones had.
   std::vector<ChildRange> AllDropped(std::vector<ChildRange> now) const;
   const RecordBuilder& builder() const { return builder_; }
+  // The first error in adding to it.
+  const Result<>& state() const { return state_; }
   // The engine knows only what its own root has published and joined. This allows for earlier epochs, and for what was
   // dropped after an error. The root of a list never `may_drop` a child.
   void Correct(Salvage& salvage, bool may_drop = true) const;
@@ -55,8 +57,8 @@ class Publication {
 
   Redirected sink_;
   RecordBuilder builder_;
-  bool is_whole_ = true;
-  // Once it is not: whether it was the visitor that failed, and the children whose steps or text were dropped.
+  Result<> state_;
+  // After an error: whether it was the visitor that failed, and the children whose steps or text were dropped.
   bool was_refused_ = false;
   std::map<std::uint32_t, std::optional<std::string>> dropped_steps_;  // Each with its failure.
   std::set<std::uint32_t> dropped_text_;

@@ -41,6 +41,7 @@ class Job {
   static Result<Job> Prepare(const JobFlags& flags, RunService& saved_runs);
 
   const std::shared_ptr<World>& world() const { return world_; }
+  const RunSpec& spec() const { return spec_; }
 
   // Stores what `service` lacks. There is no run yet, so the process may end at any point of this.
   Result<> Store(RunService& service, bool attended);

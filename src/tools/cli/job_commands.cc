@@ -39,10 +39,11 @@ Watcher WatchFor(const Destinations& destinations, Console& console) {
 // Submits the job and stays with it. If we are interrupted, so is the run. The caller keeps `interruption`, so that
 // whatever the run has to show is delivered whole.
 Result<Manifest> Attend(Job& job, RunService& service, std::optional<Interruption>& interruption, Console& console,
-                        const Destinations* destinations = nullptr) {
+                        const Destinations* destinations, PrivateCluster* own_nodes = nullptr) {
   TRY(job.Store(service, /*attended=*/true));
   interruption.emplace();  // The run exists before we hear that it does.
   const RunId run = TRY(job.Submit(service));
+  if (own_nodes != nullptr) TRY(own_nodes->Announce(run, job.spec()));
   console.Say("tine: run " + ToString(run));
   Watcher watcher = destinations != nullptr ? WatchFor(*destinations, console) : WatchOn(console);
   watcher.world = job.world();
@@ -54,11 +55,13 @@ Result<Manifest> Attend(Job& job, RunService& service, std::optional<Interruptio
 }
 
 // Leaves the run in TINE_HOME, and no node behind.
-Result<Manifest> AttendOnPrivateCluster(Job& job, const Flags& flags, std::optional<Interruption>& interruption,
-                                        Console& console) {
+Result<Manifest> AttendOnPrivateCluster(Job& job, RunService& home, const Flags& flags,
+                                        std::optional<Interruption>& interruption, Console& console) {
   const std::unique_ptr<PrivateCluster> cluster =
       TRY(PrivateCluster::Start(TRY(Home::DefaultFolder()), {flags.nodes, flags.resources}));
-  return cluster->Keep(TRY(Attend(job, cluster->service(), interruption, console)));
+  TRY(job.Store(home, /*attended=*/true));
+  return cluster->Keep(
+      TRY(Attend(job, cluster->service(), interruption, console, /*destinations=*/nullptr, cluster.get())));
 }
 
 Result<ExitCode> Run(const Flags& flags) {
@@ -69,7 +72,7 @@ Result<ExitCode> Run(const Flags& flags) {
   Console console;
   std::optional<Interruption> interruption;
   if (flags.cluster.empty() && flags.nodes) {
-    return Deliver(*service, flags.cluster, TRY(AttendOnPrivateCluster(job, flags, interruption, console)),
+    return Deliver(*service, flags.cluster, TRY(AttendOnPrivateCluster(job, *service, flags, interruption, console)),
                    flags.destinations, console, flags.resources.memory_bytes);
   }
   if (!flags.cluster.empty() && (flags.nodes || flags.resources.any())) {

@@ -56,6 +56,16 @@ Result<std::unique_ptr<Vault>> OpenVault(const std::filesystem::path& folder, co
   }
 }
 
+// Whether those nodes' disks have the only copy of one.
+Result<bool> HasUnfinishedRun(const std::filesystem::path& nodes_folder, Vault& vault) {
+  for (const RunSummary& run : TRY(vault.ListManifests())) {
+    if (IsFinished(run.status)) continue;
+    const std::optional<Unfinished> unfinished = TRY(vault.LoadManifest(run.id)).unfinished;
+    if (unfinished && unfinished->nodes_folder == nodes_folder.filename()) return true;
+  }
+  return vault.has_unread();
+}
+
 }  // namespace
 
 Result<std::filesystem::path> Home::DefaultFolder() {
@@ -103,6 +113,8 @@ Home::~Home() {
   std::error_code error;
   for (std::filesystem::directory_iterator entry(scratch_folder(), error); entry != end(entry);
        entry.increment(error)) {
+    if (entry->path().extension() == kNodesExtension && HasUnfinishedRun(entry->path(), *vault_).value_or(true))
+      continue;
     const Result<Fd> held = Fd::Open(entry->path(), O_RDONLY);
     if (held && flock(held->get(), LOCK_EX | LOCK_NB) == 0) std::filesystem::remove_all(*entry, error);
   }

@@ -13,6 +13,9 @@ namespace tine {
 // of storing or reading anything.
 class Home {
  public:
+  // Of the folder of a PrivateCluster.
+  static constexpr const char* kNodesExtension = ".cluster";
+
   // $TINE_HOME, or "tine" in the XDG data folder.
   static Result<std::filesystem::path> DefaultFolder();
   static Result<std::unique_ptr<Home>> Open(const std::filesystem::path& folder);
@@ -20,7 +23,7 @@ class Home {
 
   const std::filesystem::path& folder() const { return folder_; }
   Vault& vault() { return *vault_; }
-  // For what only a live process needs. Whatever is left here unlocked is garbage.
+  // For what only a live process needs. Whatever is left here unlocked is garbage, unless a manifest names it.
   std::filesystem::path scratch_folder() const { return folder_ / "scratch"; }
 
   // Says that there is, or may come to be, something to collect.

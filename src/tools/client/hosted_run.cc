@@ -32,19 +32,27 @@ Result<Engine::Options> EngineOptions(const Home& home, const NodeResources& lim
 class Supervisor {
  public:
   Supervisor(Home& home, Manifest& manifest, LoneNode& node, LedRun& run, Clock::time_point start)
-      : home_(home), manifest_(manifest), node_(node), run_(run), start_(start), builder_(run, home.vault()) {}
+      : home_(home), manifest_(manifest), node_(node), run_(run), start_(start), published_(run, home.vault()) {}
+  ~Supervisor() { node_.progress().Close(); }
 
   // Blocks until the root has ended or been stopped. An error is the reason why the run was aborted.
   Result<RunRecord> Compute(const HostFile& host_file, World& world, const std::stop_token& stop) {
     TrailKeeper keeper(run_, home_.vault(), manifest_.spec.trail_bytes);
+    const auto witness = [&, keep = keeper.witness()](std::vector<TaskEvent> events) {
+      published_.Witness(events);
+      keep(std::move(events));
+    };
     const auto compute = [&](const std::stop_token& work) {
-      return run_.Compute(work, [&](const Transcript& addition) { Publish(addition); }, keeper.witness());
+      Result<TaskResult> result = run_.Compute(work, [&](const Transcript& addition) { Publish(addition); }, witness);
+      has_root_ended_ = true;
+      return result;
     };
     const Result<TaskResult> root = Supervise<TaskResult>(host_file, stop, compute, [&] { world.Close(); });
     world.Close();
     manifest_.trail = keeper.Finish().value_or(Trail());
     PackedFiles saved = node_.checkpoints().Finish();
     if (!root) return std::unexpected(root.error());
+    node_.progress().AddPacksTo(saved);
     const auto save = [&](const std::stop_token& work) {
       long_files_.Add(root->files);
       saved.unpacked = long_files_.Save(run_, work);
@@ -55,21 +63,22 @@ class Supervisor {
 
   Result<RunRecord> SoFar(RunStatus status, std::string reason = {}) {
     const std::lock_guard lock(mutex_);
-    unsaved_ = false;
-    return builder_.SoFar(status, std::move(reason));
+    return published_.builder().SoFar(status, std::move(reason));
   }
 
   // Once Compute has failed.
   Result<RunRecord> Salvage(const Error& why) {
-    TRY(published_);
+    TRY(published_.state());
     tine::Salvage salvage = run_.Gather({});
     salvage.packed = node_.checkpoints().Finish();
+    node_.progress().AddPacksTo(salvage.packed);
     for (const tine::Salvage::Child& child : salvage.ended) long_files_.Add(child.files);
     salvage.packed.unpacked = long_files_.Save(*salvage.blobs, {});
-    return RecordWithSalvage(builder_, why, salvage, home_.vault().FreeBytes(), home_.vault());
+    return RecordWithSalvage(published_.builder(), why, salvage, home_.vault().FreeBytes(), home_.vault());
   }
 
-  Result<> Save(RunRecord record) {
+  Result<> Save(RunRecord record, std::optional<Unfinished> unfinished = {}) {
+    manifest_.unfinished = std::move(unfinished);
     const Activity activity = run_.Observe();
     record.SetStats(Clock::now() - start_, activity.progress.task_cpu, activity.progress.attempts,
                     TRY(WriteFile(home_.vault(), Encode(activity.timeline))), activity.profile());
@@ -99,54 +108,87 @@ class Supervisor {
 
   void Publish(const Transcript& addition) {
     const std::lock_guard lock(mutex_);
-    if (published_) published_ = builder_.Add(addition);
+    published_.Add(addition, /*visit=*/{});
     unsaved_ = true;
   }
 
-  // An error is a reason to abort the run.
-  Result<> Poll(const HostFile& host_file, const std::stop_token& stop) {
+  Result<> CheckIsWanted(const HostFile& host_file, const std::stop_token& stop) const {
     if (stop.stop_requested()) return Fail(ErrorKind::kCancelled, "interrupted");
     if (host_file.cancel_requested()) return Fail(ErrorKind::kCancelled, "cancelled");
     if (const auto& timeout = manifest_.spec.timeout; timeout && Clock::now() - start_ >= *timeout) {
       return Fail(ErrorKind::kCancelled, "its --timeout of {} s ran out", *timeout / 1.0s);
     }
+    return {};
+  }
+
+  // An error is a reason to abort the run.
+  Result<> Poll(const HostFile& host_file, const std::stop_token& stop) {
+    TRY(CheckIsWanted(host_file, stop));
     const Progress progress = run_.progress();
     host_file.SetProgress({progress.forked, progress.done, progress.running, progress.retried, progress.left});
-    if (const Clock::time_point now = Clock::now(); now >= next_look_) {
-      host_file.SetChildren(run_.Observe().children);
-      next_look_ = now + std::max<Clock::duration>(250ms, (Clock::now() - now) * 100);
-    }
     ServeLogsRequest(host_file, stop);
-    return SaveIfDue();
+    const Result<> saved = SaveIfDue(host_file, stop);
+    return saved || saved.error().kind != ErrorKind::kCancelled ? saved : CheckIsWanted(host_file, stop);
   }
 
   void ServeLogsRequest(const HostFile& host_file, const std::stop_token& stop) {
     const HostFile::LogsRequest request = host_file.logs_request();
     if (std::exchange(served_, request) == request) return;
-    const Result<std::optional<TestLogs>> logs = ShowTestLogs(request.test, stop);
+    const Result<std::optional<TestLogs>> logs = ShowTestLogs(request.test, host_file, stop);
     host_file.SetLogsReply({request, logs.value_or(std::nullopt), logs ? "" : logs.error().message});
   }
 
-  Result<std::optional<TestLogs>> ShowTestLogs(std::uint32_t number, const std::stop_token& stop) {
+  Result<std::optional<TestLogs>> ShowTestLogs(std::uint32_t number, const HostFile& host_file,
+                                               const std::stop_token& stop) {
     home_.NoteGarbage();
     const std::optional<TestLogs> logs = TRY(test_logs_.Copy(number, home_.vault().FreeBytes(), stop));
     // That lets other processes read the new blobs, and saves the logged values that the text rests on.
-    if (logs) TRY(Save(TRY(SoFar(RunStatus::kRunning))));
+    if (logs) TRY(has_root_ended_ ? Save(manifest_.record, manifest_.unfinished) : SaveProgress(host_file, stop));
     return logs;
   }
 
-  // Often while the run is young and someone is likely to be watching, and never for more than a twentieth of the time.
-  Result<> SaveIfDue() {
+  // Often while the run is young and someone is likely to be watching. Apart from the copying of tasks' files, never
+  // for more than a twentieth of the time. No verdict is shown until its task is saved.
+  Result<> SaveIfDue(const HostFile& host_file, const std::stop_token& stop) {
     const Clock::time_point now = Clock::now();
-    if (now < next_save_) return {};
-    {
-      const std::lock_guard lock(mutex_);
-      if (!published_ || !unsaved_) return published_;
+    if (now < next_look_ && !(unsaved_ && now >= next_save_)) return {};
+    const std::vector<ChildState> children = run_.Observe().children;
+    next_look_ = now + std::max<Clock::duration>(250ms, (Clock::now() - now) * 100);
+    const Clock::time_point after_pause = now + (Clock::now() - now) * 40;
+    std::vector<std::uint32_t> ended;
+    for (const ChildState& child : children) {
+      if (child.has_ended) ended.push_back(child.number);
     }
+    if (unsaved_ || ended != saved_as_ended_ || node_.progress().has_unsaved()) {
+      if (now < next_save_) return {};
+      TRY(SaveProgress(host_file, stop));
+      next_save_ = std::max(next_save_, after_pause);
+      saved_as_ended_ = std::move(ended);
+    }
+    host_file.SetChildren(children);
+    return {};
+  }
+
+  // kCancelled if it was cut short, since the run is ending.
+  Result<> SaveProgress(const HostFile& host_file, const std::stop_token& stop) {
     home_.NoteGarbage();
-    TRY(Save(TRY(SoFar(RunStatus::kRunning))));
+    // In this order, so that each has all that the one before rests on.
+    const std::vector<schedule::Finished> quick_answers = run_.ListQuickAnswers();
+    Published published = TRY(TakePublished());
+    published.dropped = run_.DroppedChildren();
+    const auto may_go_on = [&] { return !has_root_ended_ && CheckIsWanted(host_file, stop); };
+    std::optional<Unfinished> unfinished = TRY(node_.progress().Save(published, quick_answers, may_go_on));
+    const Clock::time_point now = Clock::now();
+    TRY(Save(std::move(published.record), std::move(unfinished)));
     next_save_ = now + std::max(std::clamp<Clock::duration>((now - start_) / 20, 200ms, 2s), (Clock::now() - now) * 20);
     return {};
+  }
+
+  Result<Published> TakePublished() {
+    const std::lock_guard lock(mutex_);
+    TRY(published_.state());
+    unsaved_ = false;
+    return published_.SoFar(home_.vault());
   }
 
   Home& home_;
@@ -159,11 +201,12 @@ class Supervisor {
   TestLogCopier test_logs_{run_, home_.vault()};
   LongFiles long_files_{*node_.SpoolFor(manifest_.id), home_.vault()};
   HostFile::LogsRequest served_;
+  std::vector<std::uint32_t> saved_as_ended_;
+  std::atomic<bool> has_root_ended_ = false;
 
   std::mutex mutex_;
-  RecordBuilder builder_;
-  Result<> published_;  // The first error in adding to `builder_`.
-  bool unsaved_ = false;
+  Publication published_;
+  std::atomic<bool> unsaved_ = false;
 };
 
 // An error means that the run's end has not been saved.
@@ -183,10 +226,11 @@ Result<> ComputeAndSave(Home& home, Manifest& manifest, const NodeResources& lim
   const Result<RunRecord> salvage = record ? Result<RunRecord>() : supervisor.Salvage(record.error());
   run->End();
   if (record) return supervisor.Save(*std::move(record));
+  const std::optional<Unfinished> saved_tasks = manifest.unfinished;
   if (salvage && supervisor.Save(*salvage)) return {};
   // What ended the run, such as a full disk, may also keep it from being saved. It is still the thing to report.
   const Result<RunRecord> reached = supervisor.SoFar(StatusAfter(record.error()), record.error().message);
-  if (reached && supervisor.Save(*reached)) return {};
+  if (reached && supervisor.Save(*reached, saved_tasks)) return {};
   return std::unexpected(record.error());
 }
 

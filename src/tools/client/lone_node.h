@@ -6,6 +6,7 @@
 #include "data/store/spool.h"
 #include "runs/run/task_log.h"
 #include "tools/client/lone_checkpoints.h"
+#include "tools/client/lone_progress.h"
 
 namespace tine {
 
@@ -17,6 +18,7 @@ class LoneNode : public RunServices, private LogStore {
            std::shared_ptr<Mirrors> mirrors)
       : vault_(home.vault()),
         checkpoints_(home),
+        progress_(home.vault()),
         spool_(home.scratch_folder(), std::move(mirrors)),
         world_(world),
         given_log_(std::move(given_log)),
@@ -28,6 +30,7 @@ class LoneNode : public RunServices, private LogStore {
                                            std::stop_token stop) override;
   ListedTools listed_tools() const override { return tools_; }
   void DoubtLead(const RunTicket& /*ticket*/) override {}  // There is no other.
+  void SaveTask(EndedTask task) override { progress_.Add(std::move(task)); }
   Spool* SpoolFor(RunId /*run*/) override { return &spool_; }
   const std::filesystem::path* FolderForKeptCheckpoints(const RunTicket& /*ticket*/) const override {
     return &checkpoints_.folder();
@@ -35,6 +38,7 @@ class LoneNode : public RunServices, private LogStore {
   void SaveCheckpoints(EndedCheckpoints ended) override { checkpoints_.Add(std::move(ended)); }
 
   LoneCheckpoints& checkpoints() { return checkpoints_; }
+  LoneProgress& progress() { return progress_; }
 
   // Puts what has been recorded so far in the vault.
   Result<FileRef> SaveLog();
@@ -45,6 +49,7 @@ class LoneNode : public RunServices, private LogStore {
 
   Vault& vault_;
   LoneCheckpoints checkpoints_;
+  LoneProgress progress_;
   Spool spool_;
   World& world_;
   const std::optional<GivenLog> given_log_;

@@ -1,12 +1,14 @@
 #include "tools/client/private_cluster.h"
 
+#include "base/threads.h"
+#include "base/wakeup.h"
 #include "runs/run/run_id.h"
 #include "tools/client/cluster_service.h"
 
 namespace tine {
 
 PrivateCluster::PrivateCluster(std::unique_ptr<Home> home)
-    : home_(std::move(home)), folder_(home_->scratch_folder() / (ToString(NewRunId()) + ".cluster")) {}
+    : home_(std::move(home)), folder_(home_->scratch_folder() / (ToString(NewRunId()) + Home::kNodesExtension)) {}
 
 Result<std::unique_ptr<PrivateCluster>> PrivateCluster::Start(const std::filesystem::path& home_folder,
                                                               LocalClusterOptions options) {
@@ -20,10 +22,34 @@ Result<std::unique_ptr<PrivateCluster>> PrivateCluster::Start(const std::filesys
 }
 
 PrivateCluster::~PrivateCluster() {
+  canceller_ = {};
   service_.reset();
   std::ignore = StopLocalCluster(folder_);
   std::error_code ignored;
-  std::filesystem::remove_all(folder_, ignored);
+  if (!has_only_copy_) std::filesystem::remove_all(folder_, ignored);
+  if (host_file_) std::move(*host_file_).Remove();
+}
+
+Result<> PrivateCluster::Announce(RunId run, const RunSpec& spec) {
+  host_file_ = TRY(HostFile::Create(*home_, run));
+  TRY(home_->vault().SaveManifest({.id = run,
+                                   .epoch = Epoch{1},
+                                   .spec = spec,
+                                   .record = {.status = RunStatus::kRunning},
+                                   .input_log = spec.given_log.value_or(FileRef()),
+                                   .unfinished = Unfinished{.nodes_folder = folder_.filename()}}));
+  has_only_copy_ = true;
+  canceller_ = StartThread(std::bind_front(&PrivateCluster::PassOnCancel, this, run));
+  return {};
+}
+
+void PrivateCluster::PassOnCancel(RunId run, const std::stop_token& stop) const {
+  constexpr std::chrono::milliseconds kPollInterval{100};
+  while (Sleep(kPollInterval, stop)) {
+    if (!host_file_->cancel_requested()) continue;
+    const Result<std::unique_ptr<RunService>> own = ConnectToCluster(folder_);
+    if (own && (*own)->Cancel(run)) return;
+  }
 }
 
 Result<Manifest> PrivateCluster::Keep(Manifest manifest) {
@@ -41,6 +67,7 @@ Result<Manifest> PrivateCluster::Keep(Manifest manifest) {
   manifest.acknowledged = false;
   manifest.replicas.clear();
   TRY(home_->vault().SaveManifest(manifest));
+  has_only_copy_ = false;
   return manifest;
 }
 

@@ -10,9 +10,11 @@
 
 #include "runs/run/outputs.h"
 #include "runs/run/run_id.h"
+#include "tools/client/cluster_service.h"
 #include "tools/client/hosted_run.h"
 #include "tools/client/interruption.h"
 #include "tools/client/local_world.h"
+#include "tools/client/orphaned_run.h"
 
 namespace tine {
 namespace {
@@ -32,6 +34,17 @@ void LeaveCaller(int kept) {
   for (const int standard : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) dup2(null, standard);
   close_range(STDERR_FILENO + 1, kept - 1, 0);
   close_range(kept + 1, ~0U, 0);
+}
+
+Result<> AwaitEndOfHost(const HostFile& host_file, RunId run) {
+  for (const auto deadline = Clock::now() + kCancelPatience; host_file.host_is_alive();) {
+    if (Clock::now() > deadline) {
+      return Fail(ErrorKind::kUnavailable, "the process that hosts run {} does not answer; resume it or kill it",
+                  ToString(run));
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return {};
 }
 
 class StandaloneService : public RunService {
@@ -81,7 +94,9 @@ class StandaloneService : public RunService {
 
   Result<> Import(const Manifest& manifest, BlobSource& source) override {
     TRY(StoreAll(manifest.spec, manifest.Files(), source));
-    return vault().SaveManifest(manifest);
+    Manifest finished = manifest;
+    finished.unfinished.reset();
+    return vault().SaveManifest(finished);
   }
 
   Result<Manifest> Wait(RunId run, const Watcher& watcher) override {
@@ -111,16 +126,17 @@ class StandaloneService : public RunService {
 
   Result<Manifest> Describe(RunId run) override {
     // In this order: a host saves the run's end before it lets go.
-    const bool has_host = TRY(HostFile::Find(*home_, run)).has_value();
+    const std::optional<HostFile> host_file = TRY(HostFile::Find(*home_, run));
+    if (!host_file) return EndOrphanedRun(*home_, run);
     Manifest manifest = TRY(vault().LoadManifest(run));
-    if (!has_host && !IsFinished(manifest.record.status)) {
-      manifest.record.status = RunStatus::kAborted;
-      manifest.record.reason = "the process that was running it died";
-    }
+    if (manifest.unfinished && IsFinished(manifest.record.status)) return EndOrphanedRun(*home_, run);
+    if (manifest.unfinished && !manifest.unfinished->nodes_folder.empty()) return DescribeOnNodes(manifest, *host_file);
+    manifest.unfinished.reset();
     return manifest;
   }
 
   Result<std::optional<TestLogs>> FetchTestLogs(const Manifest& manifest, std::uint32_t number) override {
+    if (RunService* nodes = NodesOf(manifest)) return nodes->FetchTestLogs(manifest, number);
     const std::optional<HostFile> host_file = TRY(HostFile::Find(*home_, manifest.id));
     const HostFile::LogsRequest request{std::to_underlying(NewRunId()), number};
     for (const auto deadline = Clock::now() + kTestLogsPatience;
@@ -137,10 +153,12 @@ class StandaloneService : public RunService {
   }
 
   Result<std::shared_ptr<BlobSource>> OpenBlobs(const Manifest& manifest) override {
+    if (RunService* nodes = NodesOf(manifest)) return nodes->OpenBlobs(manifest);
     return std::make_shared<UnpackedBlobs>(manifest.record, TRY(OpenTrail(manifest)));
   }
 
   Result<std::shared_ptr<BlobSource>> OpenBlobsForAnotherThread(const Manifest& manifest) override {
+    if (RunService* nodes = NodesOf(manifest)) return nodes->OpenBlobsForAnotherThread(manifest);
     return OpenBlobs(manifest);
   }
 
@@ -151,7 +169,7 @@ class StandaloneService : public RunService {
   Result<std::vector<RunSummary>> List() override {
     std::vector<RunSummary> runs = TRY(vault().ListManifests());
     for (RunSummary& run : runs) {
-      if (IsFinished(run.status)) continue;
+      if (IsFinished(run.status) || HostFile::Find(*home_, run.id).value_or(std::nullopt)) continue;
       if (const Result<Manifest> now = Describe(run.id)) run = now->Summary();
     }
     return runs;
@@ -159,6 +177,7 @@ class StandaloneService : public RunService {
 
   Result<Activity> Observe(RunId run) override {
     const std::optional<HostFile> host_file = TRY(HostFile::Find(*home_, run));
+    if (host_file && nodes_.contains(run)) return nodes_.at(run)->Observe(run);
     const RunProgress now = host_file ? host_file->progress() : RunProgress();
     return Activity{.progress = {now.tasks_forked, now.tasks_done, now.tasks_running, now.tasks_retried},
                     .children = host_file ? host_file->children() : std::vector<ChildState>()};
@@ -173,25 +192,39 @@ class StandaloneService : public RunService {
       return saved || saved.error().kind == ErrorKind::kBadInput ? Result<>() : std::unexpected(saved.error());
     }
     TRY(host_file->RequestCancel());
-    for (const auto deadline = Clock::now() + kCancelPatience; host_file->host_is_alive();) {
-      if (Clock::now() > deadline) {
-        return Fail(ErrorKind::kUnavailable, "the process that hosts run {} does not answer; resume it or kill it",
-                    ToString(run));
-      }
-      std::this_thread::sleep_for(kPollInterval);
-    }
-    return {};
+    return AwaitEndOfHost(*host_file, run);
   }
 
   Result<std::vector<NodeId>> Remove(RunId run) override {
     TRY(Cancel(run));
-    home_->NoteGarbage();
-    TRY(vault().RemoveManifest(run));
+    TRY(RemoveUnhostedRun(*home_, run));
     return {};
   }
 
  private:
   Vault& vault() { return home_->vault(); }
+
+  // For one of `tine run --nodes`. Once it has ended, they are about to go, and its host is copying it here.
+  Result<Manifest> DescribeOnNodes(const Manifest& saved, const HostFile& host_file) {
+    if (!nodes_.contains(saved.id)) {
+      auto connected = ConnectToCluster(home_->scratch_folder() / saved.unfinished->nodes_folder);
+      if (connected) nodes_[saved.id] = *std::move(connected);
+    }
+    if (RunService* nodes = NodesOf(saved)) {
+      if (Result<Manifest> shown = nodes->Describe(saved.id); shown && !IsFinished(shown->record.status)) {
+        shown->spec = saved.spec;
+        return shown;
+      }
+    }
+    TRY(AwaitEndOfHost(host_file, saved.id));
+    return EndOrphanedRun(*home_, saved.id);
+  }
+
+  // Null, unless the manifest came from there.
+  RunService* NodesOf(const Manifest& manifest) {
+    const auto found = nodes_.find(manifest.id);
+    return found == nodes_.end() || IsFinished(manifest.record.status) ? nullptr : found->second.get();
+  }
 
   // Also by a run whose manifest is damaged.
   Result<bool> IsTaken(RunId run) {
@@ -242,6 +275,7 @@ class StandaloneService : public RunService {
   std::unique_ptr<Home> home_;
   const NodeResources limits_;
   std::map<RunId, HostFile> to_host_;  // Attended runs that have not yet been waited for.
+  std::map<RunId, std::unique_ptr<RunService>> nodes_;
 };
 
 }  // namespace

@@ -1,0 +1,47 @@
+// What a run that has not ended keeps on disk, in a cluster or in TINE_HOME. Whoever ends it works from this.
+#pragma once
+
+#include "cluster/catalog/pack_ledger.h"
+#include "compute/engine/saved_tasks.h"
+#include "runs/run/publication.h"
+
+namespace tine {
+
+// The file that RunEntry::progress or Unfinished::progress names.
+struct SavedProgress {
+  Published published;
+  FileRef packs;                             // Encoded PackContents, one after another.
+  std::vector<std::vector<Member>> holders;  // Of each of those.
+  FileRef quick_answers;                     // Those of LedRun::ListQuickAnswers, one after another.
+  TINE_FIELDS(published, packs, holders)
+  TINE_ADDED_FIELDS(quick_answers)
+
+  static Result<SavedProgress> Load(BlobSource& source, const FileRef& file);
+  using PackVisitor = std::function<Result<>(PackContents contents, std::span<const Member> holders)>;
+  Result<> VisitPacks(BlobSource& source, const PackVisitor& visit) const;
+  Result<std::vector<schedule::Finished>> ReadQuickAnswers(BlobSource& source) const;
+};
+
+// Writes one run's progress again and again, with a list of packs that only grows.
+class ProgressWriter {
+ public:
+  void Add(const PackContents& contents);
+  std::size_t pack_count() const { return pack_count_; }
+  std::size_t task_count() const { return task_count_; }
+  // Returns its files but for the packs. The last stands for it.
+  Result<std::vector<FileRef>> Write(const Published& published, std::span<const schedule::Finished> quick_answers,
+                                     std::vector<std::vector<Member>> holders, BlobSink& sink) const;
+
+ private:
+  Bytes list_;
+  std::size_t pack_count_ = 0;
+  std::size_t task_count_ = 0;
+};
+
+// About how much it adds to a pack, before compression.
+std::uint64_t BytesToPack(const EndedTask& task);
+// It leaves out a task of which the cache has lost a blob.
+Result<PackContents> WritePack(std::span<const EndedTask> tasks, BlobSink& sink);
+Result<std::vector<schedule::Finished>> ReadAnswersIn(PackReader& pack, const PackContents& contents);
+
+}  // namespace tine

@@ -1,0 +1,116 @@
+#include "tools/client/lone_progress.h"
+
+#include "base/memory/account.h"
+#include "data/store/spool.h"
+
+namespace tine {
+namespace {
+
+bool IsLong(const FileRef& file) { return file.size > Spool::kMostBytesOfShortFile; }
+
+class InterruptibleRun final : public LocalRun {
+ public:
+  InterruptibleRun(std::shared_ptr<LocalRun> run, const std::function<bool()>& may_go_on)
+      : run_(std::move(run)), may_go_on_(may_go_on) {}
+
+  Result<Blob> Get(const Ref& ref) override {
+    if (!may_go_on_()) return Fail(ErrorKind::kCancelled, "the run is ending");
+    return run_->Get(ref);
+  }
+  std::optional<NodeId> lead() const override { return run_->lead(); }
+
+ private:
+  const std::shared_ptr<LocalRun> run_;
+  const std::function<bool()>& may_go_on_;
+};
+
+}  // namespace
+
+void LoneProgress::Add(EndedTask task) {
+  const Account::Scope unowned(nullptr);  // The queue outlives the run.
+  const MutexLock lock(mutex_);
+  if (!is_closed_) unsaved_.push_back(std::move(task));
+}
+
+bool LoneProgress::has_unsaved() const {
+  const MutexLock lock(mutex_);
+  return !unsaved_.empty();
+}
+
+void LoneProgress::Close() {
+  std::deque<EndedTask> dropped;
+  const MutexLock lock(mutex_);
+  is_closed_ = true;
+  dropped.swap(unsaved_);
+}
+
+Result<std::optional<Unfinished>> LoneProgress::Save(const Published& published,
+                                                     std::span<const schedule::Finished> quick_answers,
+                                                     const std::function<bool()>& may_go_on) {
+  mutex_.lock();
+  std::size_t left = unsaved_.size();
+  mutex_.unlock();
+  while (left > 0) {
+    std::vector<EndedTask> batch = TakeBatch(left);
+    left -= batch.size();
+    if (const Result<> saved = SaveBatch(batch, may_go_on); !saved) {
+      for (EndedTask& task : batch) Add(std::move(task));
+      return std::unexpected(saved.error());
+    }
+  }
+  if (published.forked == 0 && packs_.empty()) return std::nullopt;
+  std::vector<FileRef> files = TRY(writer_.Write(published, quick_answers, /*holders=*/{}, vault_));
+  const FileRef progress = files.back();
+  for (const auto& [pack, contents] : packs_) files.push_back(pack.file);
+  files.insert(files.end(), long_files_.begin(), long_files_.end());
+  return Unfinished{progress, std::move(files)};
+}
+
+std::vector<EndedTask> LoneProgress::TakeBatch(std::size_t most) {
+  std::vector<EndedTask> batch;
+  const MutexLock lock(mutex_);
+  for (std::uint64_t bytes = 0; batch.size() < most && bytes < Pack::kFullBytes; unsaved_.pop_front()) {
+    bytes += BytesToPack(batch.emplace_back(std::move(unsaved_.front())));
+  }
+  return batch;
+}
+
+// A long file is stored as it is, as it will be at the end. Until then the spool has it too, and that second copy must
+// not take the room that the answer needs.
+Result<> LoneProgress::SaveBatch(std::vector<EndedTask> tasks, const std::function<bool()>& may_go_on) {
+  std::vector<EndedTask> kept;
+  const std::uint64_t free_bytes = vault_.FreeBytes();
+  for (EndedTask& task : tasks) {
+    const std::uint64_t doubled_bytes = std::ranges::any_of(task.files, IsLong) ? long_bytes_ : 0;
+    if (doubled_bytes / 4 + BytesToPack(task) > free_bytes / 4) continue;
+    task.local = std::make_shared<InterruptibleRun>(std::move(task.local), may_go_on);
+    for (const FileRef& file : task.files) {
+      if (!IsLong(file) || long_files_.contains(file)) continue;
+      const Result<> copied = vault_.CopyFile(file, *task.local);
+      if (!copied && copied.error().kind == ErrorKind::kNotFound) continue;  // The cache has lost some.
+      TRY(copied);
+      long_files_.insert(file);
+      long_bytes_ += file.size;
+    }
+    std::erase_if(task.files, IsLong);
+    kept.push_back(std::move(task));
+  }
+  if (kept.empty()) return {};
+  PackContents contents = TRY(WritePack(kept, vault_));
+  writer_.Add(contents);
+  packs_.emplace_back(contents.pack, std::move(contents.files));
+  return {};
+}
+
+void LoneProgress::AddPacksTo(PackedFiles& packed) const {
+  std::set<FileRef> distinct;
+  for (const auto& [pack, files] : packs_) {
+    if (distinct.size() <= kMostUnpackedFiles) distinct.insert(files.begin(), files.end());
+  }
+  if (distinct.size() <= kMostUnpackedFiles) return;
+  for (const auto& [pack, files] : packs_) {
+    if (vault_.HasFile(pack.file).value_or(false)) packed.Add(pack, files);
+  }
+}
+
+}  // namespace tine
