@@ -26,6 +26,20 @@ once, and after that none that the scheduler distrusts is waited for at all.
 
 A sparse file costs its task nothing and its copy minutes, and an existing test demands that a timeout stops just that. Hence the bound of 16 GiB on one child.
 
+## One record for every ending
+
+Testers found four more endings that dropped saved tests: etcd going back (L115), repair (L114), SIGKILL of a local run (L108), and a loss just after a verdict (A6).
+Each had code of its own that made a run's last state. Now `SavedProgress` is the one thing that a run keeps as it goes, and every ending that has lost the engine folds it with `Publication` and `RecordWithSalvage`.
+
+| For a killed local run | Why not, by reading |
+|---|---|
+| Save the record that an abort would make, at each save | It rewrites every file's name and all unjoined text each time, and TINE_HOME collects garbage only when idle |
+| Restart the private nodes, and cancel | `tine ls` would start etcd, on ports that may be taken |
+| **Save progress, and let the next reader fold it** | Built. The nodes' vaults have the same record, so `--nodes` needs only a reader of their disks |
+
+Holding back text and steps until their packs are saved was weighed too. It would delay every job's text by a second, and make `logs` fail under load, so only verdicts wait.
+A wrong guess: that the gap between a verdict and its pack was too short to matter. The first test that killed `tine run --nodes` right after `tine tests` lost both of its tests.
+
 ## Runaway text
 
 Passing 1 GiB now fails the task where it aborted the job. The first version threw at every later write too. The runtime flushes stdout before its files, so that

@@ -2,6 +2,8 @@
 
 import os
 import re
+import shutil
+import signal
 import subprocess
 from pathlib import Path
 
@@ -11,7 +13,7 @@ from harness.build import TINE
 from harness.disks import can_mount, fill
 from harness.etcd import SiteEtcd
 from harness.listed import verdicts, write_list
-from harness.processes import wait_until
+from harness.processes import is_running, wait_until
 
 pytestmark = pytest.mark.cluster
 SMALL = "--slots", 2, "--memory", "256M"
@@ -22,6 +24,7 @@ BENCH = r"""#include <chrono>
 int main(int, char** argv) {
   const std::string word = argv[1];
   for (volatile long i = 0; word == "hang" || (word == "slow" && i < 1'500'000'000);) i = i + 1;
+  for (volatile long i = 0; word == "brief" && i < 60'000'000;) i = i + 1;
   if (word == "clock") printf("%ld\n", long(std::chrono::system_clock::now().time_since_epoch().count()));
   for (int i = 0; word == "many" && i < 60; ++i) std::ofstream(std::string(200, 'n') + std::to_string(i));
   std::ofstream("word") << word;
@@ -145,3 +148,53 @@ def test_another_node_records_the_abort_of_a_lead_whose_disk_is_full(start_clust
     lead = cluster.node(cluster.lead_of(run))
     fill(Path(f"/proc/{lead['pid']}/root{lead['data_dir']}"))
     assert words(cancel(cluster, run)) == tests
+
+
+CANNOT_SAVE = pytest.mark.xfail(reason="A6: what cannot be saved on three nodes is shown anyway", strict=True, raises=AssertionError)
+
+
+@pytest.mark.parametrize("third_node", ["up", pytest.param("down", marks=CANNOT_SAVE)])
+def test_a_test_that_is_shown_outlasts_a_power_cut_at_that_moment(third_node, start_cluster, submit):
+    cluster = start_cluster(3, *SMALL)
+    pids = [node["pid"] for node in cluster.nodes()]
+    first = "pass" if third_node == "up" else "slow"
+    run = submit(cluster, {"joined": first, "hung": "hang", "unjoined": "fail"})
+    if third_node == "down":
+        os.killpg(pids.pop(), signal.SIGKILL)
+    wait_until(lambda: len(re.findall('"verdict": ?"(passed|failed)', cluster("tests", run, "--json").stdout)) == 2, "two have ended")
+    for pid in pids:
+        os.killpg(pid, signal.SIGKILL)
+    cluster.down()
+    for folder in cluster.dir.glob("nodes/*/data/etcd"):  # So that no task runs again.
+        shutil.rmtree(folder)
+    assert words(cancel(cluster.up(3), run)) == {"joined": first, "unjoined": "fail"}
+
+
+def test_tests_that_are_lost_before_they_are_saved_run_again(start_cluster, submit):
+    cluster = start_cluster(5, *SMALL)
+    tests = {f"t{i}": "brief" for i in range(200)}
+    pids = {node["id"]: node["pid"] for node in cluster.nodes()}
+    run = submit(cluster, tests | {"hung": "hang"})
+    await_saved(cluster, run, 1)
+    for node in sorted(set(pids) - {cluster.lead_of(run)})[:2]:
+        os.killpg(pids[node], signal.SIGKILL)
+    wait_until(lambda: cluster("tests", run, "--json").stdout.count('"passed"') == len(tests), "all have passed")
+    await_saved(cluster, run, len(tests))
+    assert words(cancel(cluster, run)) == tests
+
+
+def test_an_interrupt_outlasts_a_pause_of_the_cluster(start_cluster, compile_program):
+    cluster = start_cluster(3, *SMALL)
+    pids = [node["pid"] for node in cluster.nodes()]
+    running = cluster.start_run(compile_program(BENCH), "--", "hang")
+    run = wait_until(running.run_id, "the run is accepted")
+    try:
+        for pid in pids:
+            os.killpg(pid, signal.SIGSTOP)
+        os.kill(running.pid, signal.SIGINT)
+        wait_until(lambda: f"tine cancel {run}" in running.text_so_far("stderr") or not is_running(running.pid), "a try has failed")
+    finally:
+        for pid in pids:
+            os.killpg(pid, signal.SIGCONT)
+    outcome = running.wait()
+    assert outcome.result and outcome.result["status"] == "aborted", outcome

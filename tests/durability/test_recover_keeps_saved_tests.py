@@ -24,6 +24,7 @@ def test_the_tests_that_had_been_saved_are_kept(how, start_cluster, compile_prog
     }
     run = cluster.submit("--tests", write_list(tmp_path, tests), compile_program(SUBJECT))
     restore = back_up(cluster, NODES, "etcd")
+    assert cluster.run(compile_program(SUBJECT)).code == 0  # By this the nodes notice a restore, however recent the backup.
     wait_until(lambda: "is saved, with 3 tasks" in cluster.node_logs(), "three tests are saved")
     steps = wait_until(lambda: len(shown := cluster.steps(run)) == 2 and shown, "two tests are joined")
 

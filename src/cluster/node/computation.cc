@@ -180,6 +180,7 @@ Result<TaskResult> Computation::Compute(const std::stop_token& stop) {
 void Computation::Tick(Deadline now) {
   log_->Tick(now);
   progress_.Tick(published_count_);
+  if (!is_only_for_abort_) gate_.Tick();
 }
 
 Result<ProgressKeeper::Snapshot> Computation::TakeSnapshot(BlobSink& sink) {
@@ -284,6 +285,10 @@ Result<RunRecord> Computation::Show() {
 Result<std::optional<TestLogs>> Computation::ShowTestLogs(std::uint32_t number, const std::stop_token& stop) {
   const Deadline give_up = After(kPatienceToShow);
   const std::optional<TestLogs> logs = TRY(test_logs_.Copy(number, catalog_.vault.FreeBytes(), stop));
+  if (logs && !gate_.MayShow(number)) {
+    progress_.SaveSoon(give_up);
+    if (!gate_.MayShow(number)) return Fail(ErrorKind::kUnavailable, "it is still being saved");
+  }
   // A task ends only once its logged values are safe. The entry must also say that they have been shown, so that no
   // successor goes on without them.
   if (logs && log_->safe() > entry().shown_appends) {
@@ -291,6 +296,18 @@ Result<std::optional<TestLogs>> Computation::ShowTestLogs(std::uint32_t number, 
     TRY(AwaitSavedProgress(give_up));
   }
   return logs;
+}
+
+Activity Computation::ShowActivity() {
+  Activity activity = run_->Observe();
+  const auto is_unsaved = [saved = progress_.saved_children()](const schedule::Finished& answer) {
+    return !boost::icl::contains(saved, TaskId::FirstTryOf(answer.task.number()));
+  };
+  if (progress_.lags_behind_packs() || std::ranges::any_of(run_->ListQuickAnswers(), is_unsaved)) {
+    progress_.SaveSoon(After(kPatienceToShow / 4));
+  }
+  gate_.HoldBack(activity);
+  return activity;
 }
 
 Result<FileRef> Computation::SaveResults(RunRecord& record, std::chrono::nanoseconds wall_time,

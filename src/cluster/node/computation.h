@@ -3,7 +3,7 @@
 #include <mutex>
 
 #include "cluster/node/lead_log.h"
-#include "cluster/node/progress_keeper.h"
+#include "cluster/node/verdict_gate.h"
 #include "compute/engine/engine.h"
 #include "compute/engine/test_log_copier.h"
 #include "compute/trail/keeper.h"
@@ -55,6 +55,8 @@ class Computation {
   Result<RunRecord> Show();
   // Likewise for the text of a listed test; see TestLogCopier.
   Result<std::optional<TestLogs>> ShowTestLogs(std::uint32_t number, const std::stop_token& stop);
+  // What it is doing, with only the verdicts that may be shown. It may wait a moment for more to be saved.
+  Activity ShowActivity();
   // Calls StopSaving, fills in the record's stats, and writes the file that stands for the run's results.
   Result<FileRef> SaveResults(RunRecord& record, std::chrono::nanoseconds wall_time, const std::stop_token& stop);
   // Closes the log, saves no more progress, and calls no more hooks that write.
@@ -104,6 +106,7 @@ class Computation {
   std::atomic<ProgressKeeper::Count> published_count_ = 0;
 
   ProgressKeeper progress_;
+  VerdictGate gate_{catalog_.peers, *run_, published_, *packs_, progress_};
 };
 
 }  // namespace tine

@@ -463,7 +463,7 @@ Result<std::optional<TestLogs>> Lead::ShowTestLogs(std::uint32_t number) const {
 Result<Activity> Lead::Observe() const {
   const std::optional<std::string> what = waiting_for();
   if (what && !computation()) return Activity{.waiting_for = *what};
-  Activity activity = TRY(computation())->run().Observe();
+  Activity activity = TRY(computation())->ShowActivity();
   if (what) activity.waiting_for = *what;
   return activity;
 }

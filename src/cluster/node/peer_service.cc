@@ -311,7 +311,7 @@ void PeerService::Serve(ShowTest request, Respond<ShowTest> respond) {
 }
 
 void PeerService::Serve(ObserveRun request, Respond<ObserveRun> respond) {
-  RespondFrom(reads_, std::move(respond),
+  RespondFrom(showings_, std::move(respond),
               [this, run = request.run]() -> Result<Activity> { return TRY(leads_.Find(run))->Observe(); });
 }
 

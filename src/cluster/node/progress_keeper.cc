@@ -26,6 +26,18 @@ Duration PauseAfterSave(Duration age, Duration took, bool is_wanted) {
 
 LogGeneration GenerationOfLog(const RunEntry& entry) { return entry.log ? entry.log->generation : LogGeneration(); }
 
+void AddIfChild(const TaskId& task, schedule::Indexes& children) {
+  if (task.depth() == 1) children.add(TaskId::FirstTryOf(task.number()));
+}
+
+void AddChildren(std::span<const PackContents> packs, std::span<const schedule::Finished> quick_answers,
+                 schedule::Indexes& children) {
+  for (const PackContents& contents : packs) {
+    for (const TaskId& task : contents.tasks) AddIfChild(task, children);
+  }
+  for (const schedule::Finished& answer : quick_answers) AddIfChild(answer.task, children);
+}
+
 Result<SavedProgress> ReadProgress(BlobSource& source, const FileRef& file, RunPacks& packs) {
   SavedProgress saved = TRY(SavedProgress::Load(source, file));
   TRY(saved.VisitPacks(source, [&](const PackContents& contents, std::span<const Member> holders) {
@@ -52,6 +64,11 @@ Result<> ProgressKeeper::Load(const ProgressPlace& place, const Resume& resume, 
     if (saved) {
       saved_files_ = Manifest{.record = saved->published.record}.Files();
       saved_files_.insert(saved_files_.end(), {saved->packs, saved->quick_answers, place.file});
+      AddChildren(packs_.List(0).first, saved->ReadQuickAnswers(source).value_or(std::vector<schedule::Finished>()),
+                  written_children_);
+      mutex_.lock();
+      saved_children_ = written_children_;
+      mutex_.unlock();
       return resume(*saved, source);
     }
     if (saved.error().kind != ErrorKind::kUnavailable || tries == kMostTriesAtLoading || !Sleep(kBetweenTries, stop)) {
@@ -74,6 +91,22 @@ bool ProgressKeeper::MayShow(Count count) {
   Start();
   wakeup_.Ring();
   return false;
+}
+
+schedule::Indexes ProgressKeeper::saved_children() const {
+  const MutexLock lock(mutex_);
+  return saved_children_;
+}
+
+void ProgressKeeper::SaveSoon(Deadline give_up) {
+  constexpr Duration kPollInterval = 10ms;
+  for (const std::uint64_t asked = ++saves_asked_; saves_granted_ < asked && !Passed(give_up);
+       Sleep(kPollInterval, {})) {
+    const MutexLock lock(mutex_);
+    if (is_closed_) return;
+    Start();
+    wakeup_.Ring();
+  }
 }
 
 void ProgressKeeper::Close() {
@@ -102,14 +135,15 @@ void ProgressKeeper::Run(const std::stop_token& stop) {
     if (!is_mending && packs_.NeedsMending()) {
       mending = StartAsync([&] { return packs_.Mend(entry_.read(), /*is_patient=*/true, stop); });
     }
+    const std::uint64_t asked = saves_asked_;
     mutex_.lock();
-    const bool is_wanted = wanted_ > shown_;
+    const bool is_wanted = wanted_ > shown_ || asked > saves_granted_;
     mutex_.unlock();
     const Deadline now = After(0s);
     const Deadline due = ended + PauseAfterSave(now - start_, took, is_wanted || HoldsUpDrain());
     pause = now < due ? std::min(due - now, kRound) : kRound;
     if (now < due || !(is_wanted || IsOutOfDate())) continue;
-    std::ignore = Save(is_wanted, stop);  // It is tried again.
+    if (Save(is_wanted, stop)) saves_granted_ = asked;  // Or else it is tried again.
     ended = After(0s);
     took = ended - now;
     pause = {};
@@ -145,6 +179,7 @@ Result<> ProgressKeeper::Save(bool is_for_showing, const std::stop_token& stop) 
   const std::vector<Member> placed_on = packs_.PlaceRecord({});
   std::optional<ProgressPlace> place;
   for (const PackContents& contents : fresh) writer_.Add(contents);
+  AddChildren(fresh, snapshot.quick_answers, written_children_);
   const auto files = writer_.Write(snapshot.published, snapshot.quick_answers, std::move(holders), tails);
   // Full disks must not hide a run's text. It makes do with the copies that it gets, as an aborted run does.
   RunEntry proposed = entry_.read();
@@ -182,9 +217,9 @@ Result<> ProgressKeeper::Save(bool is_for_showing, const std::stop_token& stop) 
   saved_packs_version_ = packs_version;
   saved_log_ = GenerationOfLog(proposed);
   placed_on_ = place && place->holders.size() == placed_on.size() ? placed_on : std::vector<Member>();
-  if (!is_for_showing) return {};
   const MutexLock lock(mutex_);
-  shown_ = snapshot.count;
+  saved_children_ = written_children_;
+  if (is_for_showing) shown_ = snapshot.count;
   return {};
 }
 

@@ -5,6 +5,7 @@
 #include "base/wakeup.h"
 #include "cluster/catalog/saved_progress.h"
 #include "cluster/node/run_packs.h"
+#include "compute/schedule/forks.h"
 
 namespace tine {
 
@@ -37,6 +38,11 @@ class ProgressKeeper {
   void Tick(Count published);
   // Whether a successor would show that much too. If not, it is saved soon.
   bool MayShow(Count count);
+  // The root's children whose answers a successor would find, and whether another save would add any from packs.
+  schedule::Indexes saved_children() const;
+  bool lags_behind_packs() const { return packs_.version() != saved_packs_version_; }
+  // Has it save as promptly as for text that somebody wants, and waits for that, unless it is closed.
+  void SaveSoon(Deadline give_up);
   // It saves nothing more, and calls no more hooks, unless it is opened again.
   void Close();
   void Reopen();
@@ -55,12 +61,15 @@ class ProgressKeeper {
   const TakeSnapshot take_snapshot_;
   const Deadline start_;
   std::atomic<Count> published_ = 0;
+  std::atomic<std::uint64_t> saves_asked_ = 0;  // By SaveSoon.
+  std::atomic<std::uint64_t> saves_granted_ = 0;
+  std::atomic<std::uint64_t> saved_packs_version_ = 0;
 
   // These belong to `thread_`.
   ProgressWriter writer_;
+  schedule::Indexes written_children_;
   std::size_t saved_tasks_ = 0;
   Count saved_count_ = 0;
-  std::uint64_t saved_packs_version_ = 0;
   std::uint64_t sent_count_ = 0;
   LogGeneration saved_log_;
   std::vector<FileRef> saved_files_;
@@ -69,6 +78,7 @@ class ProgressKeeper {
   mutable Mutex mutex_;
   Count wanted_ GUARDED_BY(mutex_) = 0;
   Count shown_ GUARDED_BY(mutex_) = 0;
+  schedule::Indexes saved_children_ GUARDED_BY(mutex_);
   bool is_closed_ GUARDED_BY(mutex_) = false;
   Wakeup wakeup_;
   std::jthread thread_ GUARDED_BY(mutex_);

@@ -37,7 +37,8 @@ Result<PlacePack::Reply> RunPacks::Place(const PlacePack& request) {
   const MutexLock lock(mutex_);
   const PackGroup group = request.group ? *request.group : ledger_.ChooseGroup(request.bytes, request.passed, *view);
   std::vector<Member> holders = ledger_.Place(group, *view, request.failures);
-  if (holders.size() < view->copies()) return std::unexpected(ExplainShortage(*view, request.failures));
+  lacks_holders_ = holders.size() < view->copies();
+  if (lacks_holders_) return std::unexpected(ExplainShortage(*view, request.failures));
   return PlacePack::Reply{.group = group, .holders = std::move(holders)};
 }
 

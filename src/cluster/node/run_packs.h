@@ -48,6 +48,9 @@ class RunPacks : public SavedTasks {
   // Reads fail, now and from now on.
   void Close() { closed_.request_stop(); }
 
+  // Whether the last pack found too few nodes that are up and have room.
+  bool lacks_holders() const { return lacks_holders_; }
+
  private:
   class OpenPack;
 
@@ -58,6 +61,7 @@ class RunPacks : public SavedTasks {
   const Catalog& catalog_;
   const RunId run_;
   std::stop_source closed_;
+  std::atomic<bool> lacks_holders_ = false;
 
   mutable Mutex mutex_;  // Never held for I/O.
   PackLedger ledger_ GUARDED_BY(mutex_);

@@ -145,7 +145,7 @@ Result<schedule::Answer> Attempt::RunAndPack(PooledRunner& pooled, schedule::Cos
   schedule::Answer answer = TRY(PackResult(*result, id().task, *this));
   const schedule::Duration took = std::max(used_.total(), result->test ? result->test->cpu_time : schedule::Duration());
   if (took >= schedule::Effort::kLeastTime) answer.effort = {took, pooled.runner->MeasurePeakBytes()};
-  if (!start_.remake) {
+  if (!start_.remake || WritesToFiles(*result)) {
     SaveIfWorthIt(driver_, site_, start_.spec, *result, answer, stopwatch_->Read().own());
   }
   if (kept_) kept_->SaveIfWorthIt(driver_, site_, id().task, *result);

@@ -89,6 +89,12 @@ class LedRun : public BlobSource {
   virtual std::vector<schedule::Finished> ListQuickAnswers() { return {}; }
   // Before Compute: those that an earlier lead listed. They serve only Gather, and the next such list.
   virtual void RestoreQuickAnswers(std::vector<schedule::Finished> /*answers*/) {}
+  // Of those children of the root, runs again each that ended on a node that `is_lost`, so that it is saved. Returns
+  // those for which that is due, but impossible.
+  virtual std::vector<std::uint32_t> RemakeLost(std::span<const std::uint32_t> /*children*/,
+                                                const std::function<bool(NodeId)>& /*is_lost*/) {
+    return {};
+  }
   // In place of Compute, for Gather: asks the other nodes for the results that they remember, and waits for them.
   virtual void Recall(const std::stop_token& stop) = 0;
   // The other nodes that have worked on the run, and seem to be well.

@@ -159,6 +159,22 @@ class Led final : public LedRun {
     earlier_quick_answers_ = std::move(answers);
   }
 
+  std::vector<std::uint32_t> RemakeLost(std::span<const std::uint32_t> children,
+                                        const std::function<bool(NodeId)>& is_lost) override {
+    // A root that has gone on may have retired the child's snapshot, and would have to start again.
+    const schedule::Indexes past = site_->context->job.tests ? schedule::Indexes() : leadership_->JoinedNumbers();
+    std::vector<std::uint32_t> impossible;
+    driver_.Tell([&](Scheduler& scheduler) {
+      for (const std::uint32_t number : children) {
+        const TaskId child = TaskId::Root().Child(number);
+        const std::optional<NodeId> holder = scheduler.HolderOf(run_, child);
+        if (!holder || !is_lost(*holder)) continue;
+        if (boost::icl::contains(past, number) || !scheduler.Remake(run_, epoch_, child)) impossible.push_back(number);
+      }
+    });
+    return impossible;
+  }
+
   void Recall(const std::stop_token& stop) override {
     driver_.Tell([&](Scheduler& scheduler) { scheduler.RecallRootsChildren(run_, epoch_); });
     const auto is_waiting = [&](Scheduler& scheduler) { return scheduler.IsRecallingRootsChildren(run_, epoch_); };

@@ -379,6 +379,14 @@ std::optional<NodeId> Scheduler::HolderOf(RunId run, const TaskId& task) const {
   return done ? std::optional(done->record->holder) : std::nullopt;
 }
 
+bool Scheduler::Remake(RunId run, Epoch epoch, const TaskId& task) {
+  Run* led = FindLed(run, epoch);
+  const auto done = led != nullptr ? led->tasks().lineage().FindDone(task) : std::nullopt;
+  if (!done || !done->family->spec) return false;
+  if (led->tasks().forks().FindLoan(task) == nullptr) led->tasks().RemakeAnywhere(*done);
+  return true;
+}
+
 Run* Scheduler::Find(RunId run) const {
   const auto entry = runs_.find(run);
   return entry == runs_.end() ? nullptr : entry->second.get();

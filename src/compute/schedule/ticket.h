@@ -89,8 +89,9 @@ struct Activity {
   std::string waiting_for;           // Such as "task 0.17, which n3 has had for 12 s".
   std::optional<CriticalPath> path;  // Once the root has ended.
   std::vector<ChildState> children;
+  std::vector<std::uint32_t> unsaved;  // Children that are joined, but whose files an abort might not keep yet.
   TINE_FIELDS(progress, timeline, waiting_for, path)
-  TINE_ADDED_FIELDS(children)
+  TINE_ADDED_FIELDS(children, unsaved)
 
   Profile profile() const { return {progress.usage, path}; }
 };

@@ -116,14 +116,22 @@ Result<Published> Publication::SoFar(BlobSink& sink) {
   BlobSink* const usual = std::exchange(sink_.to, &sink);
   Result<RunRecord> record = builder_.SoFar(RunStatus::kRunning);
   sink_.to = usual;
+  Published published{TRY(std::move(record))};
+  for (const auto [first, end] : JoinedWithFiles())
+    published.with_files.insert(published.with_files.end(), {first, end});
   const MutexLock lock(mutex_);
-  Published published{TRY(std::move(record)), forked_};
-  for (const std::uint32_t child : with_files_) {
-    std::vector<std::uint32_t>& ranges = published.with_files;
-    if (ranges.empty() || ranges.back() != child) ranges.insert(ranges.end(), {child, child});
-    ++ranges.back();
-  }
+  published.forked = forked_;
   return published;
+}
+
+std::vector<ChildRange> Publication::JoinedWithFiles() const {
+  std::vector<ChildRange> ranges;
+  const MutexLock lock(mutex_);
+  for (const std::uint32_t child : with_files_) {
+    if (ranges.empty() || ranges.back().end != child) ranges.push_back({child, child});
+    ++ranges.back().end;
+  }
+  return ranges;
 }
 
 std::vector<ChildRange> Publication::AllDropped(std::vector<ChildRange> now) const {

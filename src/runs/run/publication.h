@@ -33,6 +33,9 @@ class Publication {
   // It may be called during any other call, and never blocks.
   void Witness(const std::vector<TaskEvent>& events);
 
+  // As Published::with_files. It too may be called at any time.
+  std::vector<ChildRange> JoinedWithFiles() const;
+
   // The few blobs that only this record has are written to `sink`.
   Result<Published> SoFar(BlobSink& sink);
   // Those that this epoch's root has dropped, and those that earlier ones had.

@@ -1,5 +1,8 @@
 // `tine run`, `submit` and `wait`.
+#include <thread>
+
 #include "data/store/mirrors.h"
+#include "net/deadline.h"
 #include "runs/run/run_id.h"
 #include "tools/cli/command_line.h"
 #include "tools/cli/delivery.h"
@@ -36,6 +39,20 @@ Watcher WatchFor(const Destinations& destinations, Console& console) {
   return watcher;
 }
 
+// A cluster that is away for a while would otherwise go on with the run.
+Result<> CancelPatiently(RunService& service, RunId run, Console& console) {
+  constexpr std::chrono::seconds kPatience{90};
+  const Deadline give_up = After(kPatience);
+  const std::string warning = fmt::format("run {0} may go on until `tine cancel {0}` succeeds", ToString(run));
+  for (bool is_first = true;; is_first = false) {
+    const Result<> cancelled = service.Cancel(run);
+    if (cancelled || cancelled.error().kind != ErrorKind::kUnavailable) return cancelled;
+    if (Passed(give_up)) return Fail(ErrorKind::kUnavailable, "{}: {}", warning, cancelled.error().message);
+    if (is_first) console.Say("tine: still trying; if you leave, " + warning);
+    std::this_thread::sleep_for(std::chrono::seconds(1));
+  }
+}
+
 // Submits the job and stays with it. If we are interrupted, so is the run. The caller keeps `interruption`, so that
 // whatever the run has to show is delivered whole.
 Result<Manifest> Attend(Job& job, RunService& service, std::optional<Interruption>& interruption, Console& console,
@@ -50,7 +67,7 @@ Result<Manifest> Attend(Job& job, RunService& service, std::optional<Interruptio
   watcher.stop = interruption->token();
   Result<Manifest> manifest = service.Wait(run, watcher);
   if (manifest || !watcher.stop.stop_requested()) return manifest;
-  TRY(service.Cancel(run));
+  TRY(CancelPatiently(service, run, console));
   return service.Wait(run, WatchOn(console));
 }
 

@@ -67,6 +67,8 @@ class ClusterLink : public Courier {
   // Between these two, calls are tried for longer, but give kCancelled rather than try again once `stop` is requested.
   void BeginWait(std::stop_token stop);
   void EndWait();
+  // Even if it has given up, the next call tries afresh.
+  void Revive() { lost_.reset(); }
   const ClientConfig& config() const { return config_; }
   // The node that the last call went to.
   NodeId node() const { return nodes_.front(); }

@@ -354,6 +354,7 @@ class ClusterService : public RunService {
   Result<std::vector<SurveyedNode>> ListNodes() override { return link_.Call(SurveyNodes()); }
 
   Result<> Cancel(RunId run) override {
+    if (std::exchange(last_cancelled_, run) == run) link_.Revive();
     const RunEntry found = TRY(Find(run));  // Only that can tell a run that is lost from one that never was.
     TRY(link_.Call(StopRun{SeenRun::Of(found)}));
     TRY(Recollect(run));
@@ -521,6 +522,7 @@ class ClusterService : public RunService {
   std::vector<std::unique_ptr<Courier>> more_links_;  // Its clones.
   std::vector<Upload> uploads_;                       // Since the last Submit.
   std::optional<etcd::Era> refused_in_;               // In which an id was not free.
+  std::optional<RunId> last_cancelled_;
   RunEntry latest_;                                   // The last that we heard of, which saves asking again.
 };
 

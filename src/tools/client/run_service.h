@@ -109,7 +109,7 @@ class RunService {
   // Empty if there is no cluster.
   virtual Result<std::vector<SurveyedNode>> ListNodes() { return {}; }
 
-  // Aborts the run, unless it has finished.
+  // Aborts the run, unless it has finished. If it is repeated, it seeks a cluster that it had given up on.
   virtual Result<> Cancel(RunId run) = 0;
   // Cancels the run and forgets it. Returns the holders that are not known to have heard of that.
   virtual Result<std::vector<NodeId>> Remove(RunId run) = 0;

@@ -24,6 +24,16 @@ void AddStates(std::vector<ChildState> states, TestCases& tests) {
   }
 }
 
+// `unsaved` is sorted.
+void HoldBack(std::span<const std::uint32_t> unsaved, TestCases& tests) {
+  for (TestCase& test : tests) {
+    if (test.is_pending || !std::ranges::binary_search(unsaved, test.task.number())) continue;
+    test.is_pending = true;
+    test.running_for = std::exchange(test.cpu_time, std::nullopt).value_or(0s);
+    test.failure.reset();
+  }
+}
+
 Result<TestCases> ReadLastTests(RunService& service, const RunSummary& run) {
   const LastRuns last_runs = TRY(LastRuns::List(service, {{run.job_key(), run.submit_time}}));
   const RunSummary* last = last_runs.Find(run.job_key(), run.submit_time);
@@ -42,11 +52,13 @@ Result<RunTests> ReadCurrentTests(RunService& service, const Manifest& manifest)
   RunTests run{manifest.Summary(), TRY(ListTestCases(manifest, *TRY(service.OpenBlobs(manifest))))};
   std::erase_if(run.tests, [](const TestCase& test) { return test.task.is_root(); });
   if (!is_running) return run;
-  std::vector<ChildState> states = TRY(service.Observe(manifest.id)).children;
+  const Activity activity = TRY(service.Observe(manifest.id));
+  std::vector<ChildState> states = activity.children;
   // A list's root has other children too, which sum the coverage.
   std::erase_if(states,
                 [&](const ChildState& one) { return manifest.spec.job.tests && one.number >= run.tests.size(); });
   AddStates(std::move(states), run.tests);
+  HoldBack(activity.unsaved, run.tests);
   return run;
 }
 
