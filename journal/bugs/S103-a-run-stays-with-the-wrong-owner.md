@@ -1,6 +1,6 @@
 # S103: a run stays with the wrong owner, after a restore or when etcd goes back
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of the operator's tools
 
@@ -9,11 +9,13 @@
 1. In a new cluster Bob imported his own backup, which had a run of Alice's. The administrator's import of the full backup then exited with 0, but the run stayed Bob's, and to Alice there was no such run.
 2. A holder was down during an `assign`, and later led a `recover`. The run went back to its old owner for good, though the two holders that had saved the new one rejoined.
 
-**Cause:** (from reading the code)
+**Cause:**
 
 1. `AddRun` and `IsSameRun` do not compare owners, and `ImportAgain` only mends files.
 2. `Reconcile` and `Restored` carry over a missed restore, removal or expiry, but not the owner. `Holdings::Review` then overwrites the other copies.
 
-**Test:** `tests/isolation/test_owners_and_quotas.py::test_the_administrators_import_gives_a_run_back_to_its_owner`, which is expected to fail. It shows the first.
+**Fix:** An entry has the version in which it was last assigned, and its holders save that. Wherever two copies meet, the later assignment wins. The administrator's import gives a run the export's owner, unless it has been assigned here.
 
-**Known issue:** A run stays with a user who imported it before the administrator did, and `recover` can undo an `assign` that one holder missed. The wrong user can then read and remove it. Check owners after either, and `assign` again.
+**Test:** `tests/isolation/test_owners_and_quotas.py::test_the_administrators_import_gives_a_run_back_to_its_owner`; `Census.AnAssignmentIsPutBackWhicheverHolderComesFirst`.
+
+**Cost:** One added field in the entry of a run that was assigned, from level 9 on. An `assign` at an earlier level has no such mark, so the administrator's import of an older backup undoes it.

@@ -3,16 +3,17 @@
 import json
 import random
 import shutil
+import subprocess
 
 import pytest
 
 from harness.cluster import ClusterClient
 from harness.examples import EXAMPLES
 from harness.noise import NOISE
+from harness.processes import wait_until
 from harness.users import add_user
 
 
-@pytest.mark.xfail(reason="S103: an import of a run that is already there does not compare owners", strict=True, raises=AssertionError)
 def test_the_administrators_import_gives_a_run_back_to_its_owner(start_cluster, tmp_path):
     old = start_cluster(3, "--slots", 1)
     add_user(old, "alice", "cpu").check("run", EXAMPLES / "hello")
@@ -25,10 +26,12 @@ def test_the_administrators_import_gives_a_run_back_to_its_owner(start_cluster, 
     add_user(new, "bob", "io").check("import", tmp_path / "bobs")
     new.check("import", tmp_path / "full")
     assert [run["user"] for run in json.loads(alice.check("ls", "--json"))] == ["alice"]
+    new.check("cluster", "assign", "--from", "alice", "--user", "bob")
+    new.check("import", tmp_path / "full")
+    assert json.loads(alice.check("ls", "--json")) == []
 
 
 @pytest.mark.cluster
-@pytest.mark.xfail(reason="S105: a quota leaves out the bin, which never gives way to a full disk", strict=False, raises=AssertionError)
 def test_a_user_with_a_quota_cannot_fill_the_disks_through_the_bin(small_disks, compile_program):
     program = compile_program(NOISE)
     alice, bob = add_user(small_disks, "alice"), add_user(small_disks, "bob")
@@ -57,7 +60,6 @@ def test_a_shared_input_counts_once_among_many_small_ones(start_cluster, compile
         alice.check("run", "--input", inputs, compile_program("int main() {}"))
 
 
-@pytest.mark.xfail(reason="B103: `add-user` goes by the revocations that its own folder knows of", strict=True, raises=AssertionError)
 def test_a_new_credential_works_from_any_copy_of_the_administrators_folder(start_cluster, tmp_path):
     cluster = start_cluster(3, "--slots", 1)
     alice = add_user(cluster, "alice")
@@ -68,3 +70,20 @@ def test_a_new_credential_works_from_any_copy_of_the_administrators_folder(start
         renewed = add_user(second, "alice")
         for _ in range(10):  # Each asks any one node.
             renewed.check("ls")
+
+
+def test_a_run_whose_user_is_revoked_does_not_say_that_there_was_none(start_cluster, compile_program):
+    cluster = start_cluster(3, "--slots", 1)
+    program = compile_program('#include <cstdio>\nint main() { puts("up"), fflush(stdout), getchar(); }')
+    running = add_user(cluster, "alice").start_run(program, stdin=subprocess.PIPE)
+    wait_until(running.text_so_far, "the job runs")
+    cluster.check("cluster", "revoke", "--user", "alice")
+    assert running.process.wait(120) == 4
+
+
+@pytest.mark.xfail(reason="A30: a quota is checked only as a job is submitted", strict=True, raises=AssertionError)
+def test_one_job_cannot_store_many_times_its_users_quota(start_cluster, compile_program):
+    cluster = start_cluster(3, "--slots", 1)
+    alice = add_user(cluster, "alice")
+    cluster.check("cluster", "quota", "--user", "alice", "--bytes", "1M")
+    assert alice("run", compile_program(NOISE), "--", 32, 1).code != 0

@@ -275,7 +275,8 @@ std::optional<RunEntry> Reconcile(const RunEntry& held, const StoredEntry& curre
   // Even if it is just as it is kept here: a holder that it names may have let go for a write that was forgotten.
   if (entry.stage != RunStage::kSettled || entry.era() < now) return Restored(held, entry, now);
   // It was put back by a holder that never heard of that.
-  if (held.files_expired && !entry.files_expired) return Restored(held, entry, now);
+  if ((held.files_expired && !entry.files_expired) || held.assigned_in > entry.assigned_in)
+    return Restored(held, entry, now);
   if (std::ranges::all_of(entry.parts, &Part::is_proved) || !AddHolders(entry, held)) return std::nullopt;
   return Restored(held, current.entry, now);
 }
@@ -309,7 +310,8 @@ RunEntry Restored(const RunEntry& held, const RunEntry& current, etcd::Era now) 
   RunEntry entry = is_later ? current : held;
   if (current.HasResultsOf(held)) AddHolders(entry, is_later ? held : current);
   if (current.stage != RunStage::kRemoved) entry.LearnOfRestore(is_later ? held : current);
-  entry.version = std::max({held.version, current.version, RunEntry::FirstVersionOf(now)}) + 1;
+  entry.LearnOfOwner(is_later ? held : current);
+  entry.version = std::max({entry.assigned_in, held.version, current.version, RunEntry::FirstVersionOf(now)}) + 1;
   entry.reason = held.reason;
   entry.reason_code = held.reason_code;
   if (held.stage == RunStage::kSettled) entry.MarkSettled(std::max(held.end_time, entry.end_time));

@@ -171,6 +171,17 @@ TEST(Census, AnExpiryOfFilesIsPutBackAfterAHolderThatMissedItHasPutBackTheRun) {
   EXPECT_FALSE(Reconcile(aware, InEtcd(second), kNow));
 }
 
+TEST(Census, AnAssignmentIsPutBackWhicheverHolderComesFirst) {
+  const RunEntry unaware = Entry(kSettled, kBefore, 3);
+  RunEntry aware = unaware;
+  aware.spec.user = "bob";
+  aware.assigned_in = aware.version + 1;
+  for (const auto& [one, other] : {std::pair(aware, unaware), std::pair(unaware, aware)}) {
+    const RunEntry first = Reconcile(one, {}, kNow).value();
+    EXPECT_EQ(Reconcile(other, InEtcd(first), kNow).value_or(first).spec.user, "bob");
+  }
+}
+
 TEST(Census, ARunWhoseExpiryOfFilesWasForgottenIsMadeWholeByTheNext) {
   RunEntry entry = WithPassedTasksPacks(Entry(kSettled, kNow, 3));
   for (Member& holder : entry.parts.back().holders) holder.incarnation = kUnproven;

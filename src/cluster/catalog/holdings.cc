@@ -205,6 +205,7 @@ Result<Manifest> Holdings::WithHeld(const Stock& stock) {
   SortAndDeduplicate(files);
   RunEntry entry = Supersedes(stock.entry, held->entry) ? stock.entry : held->entry;
   entry.LearnOfRestore(held->entry);
+  entry.LearnOfOwner(held->entry);
   // A repair may come before this node has put its runs back.
   if (held->entry.era() < entry.era() && HasMissedRemoval(entry, held->entry)) entry.binned = held->entry.binned;
   return ManifestOf(entry, std::move(files));
@@ -303,7 +304,8 @@ Result<> Holdings::NoteRemoval(const StoredEntry& current) {
               /*may_be_damaged=*/held->pins);
 }
 
-Result<> Holdings::NoteOwners(const std::map<RunId, Ownership>& owners) {
+Result<> Holdings::NoteOwners(const std::map<RunId, Ownership>& owners,
+                              const std::map<RunId, std::uint64_t>& assigned_in) {
   std::vector<RunId> runs;
   for (const auto& [run, owner] : owners) runs.push_back(run);
   const auto locks = LockRuns(runs);
@@ -314,6 +316,7 @@ Result<> Holdings::NoteOwners(const std::map<RunId, Ownership>& owners) {
     if (!found && found.error().kind == ErrorKind::kNotFound) continue;
     Held held = TRY(std::move(found));
     owner.ApplyTo(held.entry.spec);
+    if (assigned_in.contains(run)) held.entry.assigned_in = assigned_in.at(run);
     pins.insert(pins.end(), held.pins.begin(), held.pins.end());
     manifests.push_back(ManifestOf(held.entry, std::move(held.pins)));
   }

@@ -72,7 +72,7 @@ class Holdings {
   // It reads no file, and lets go of nothing.
   Result<> NoteRemoval(const StoredEntry& current);
   // Saves, with one sync, that those of these runs which it keeps have been assigned so.
-  Result<> NoteOwners(const std::map<RunId, Ownership>& owners);
+  Result<> NoteOwners(const std::map<RunId, Ownership>& owners, const std::map<RunId, std::uint64_t>& assigned_in);
   // Lets go of a run whose submission never reached etcd.
   Result<> Abandon(RunId run);
 

@@ -148,7 +148,9 @@ struct ListPossessed {
 struct NoteOwners {
   using Reply = Done;
   std::map<RunId, Ownership> owners;
+  std::map<RunId, std::uint64_t> assigned_in;  // See RunEntry.
   TINE_FIELDS(owners)
+  TINE_ADDED_FIELDS(assigned_in)
 };
 
 // Prove, sync and pin its share of the run. Answered with the files that it lacks; if there are any, it has not.

@@ -86,6 +86,11 @@ RunSummary RunEntry::Summary() const {
                         stage == RunStage::kSettled ? gist : Gist());
 }
 
+void RunEntry::LearnOfOwner(const RunEntry& other) {
+  if (other.assigned_in <= assigned_in || stage == RunStage::kRemoved) return;
+  std::tie(assigned_in, spec.user, spec.groups) = std::tie(other.assigned_in, other.spec.user, other.spec.groups);
+}
+
 void RunEntry::LearnOfRestore(const RunEntry& other) {
   if (other.restore_time <= restore_time) return;
   restore_time = other.restore_time;

@@ -157,9 +157,10 @@ struct RunEntry {
   std::optional<ProgressPlace> progress;
   bool files_expired = false;                // See ExpireFiles.
   std::chrono::nanoseconds task_cpu_time{};  // As in its record.
+  std::uint64_t assigned_in = 0;             // The version in which the administrator last assigned it.
   TINE_FIELDS(id, version, stage, spec, parts, lead, epoch, handovers, cancelled, start_time, end_time, log, status,
               reason, gist, trail, excerpt, binned, restore_time, shown_appends, has_lost_part)
-  TINE_ADDED_FIELDS(reason_code, level, verification, progress, files_expired, task_cpu_time)
+  TINE_ADDED_FIELDS(reason_code, level, verification, progress, files_expired, task_cpu_time, assigned_in)
 
   // In which it was submitted, or last put back. A version of an earlier era may repeat one that etcd has forgotten, so
   // a holder puts the run back before it lets go of anything.
@@ -192,6 +193,8 @@ struct RunEntry {
   bool LearnOfProgress(const RunEntry& other);
   // No copy counts until repair has proved it again.
   void ForgetProofs();
+  // Takes the owner of `other`, if that was assigned later.
+  void LearnOfOwner(const RunEntry& other);
   // For a settled answer: lets go of the packs of the tasks that passed. Its record still has their files' hashes.
   void ExpireFiles();
   // For a recorded run. `now` is since 1970.

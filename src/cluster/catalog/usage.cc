@@ -21,8 +21,9 @@ void UserUsage::Merge(const UserUsage& of_another_shard) {
 
 UsageLedger::Charge UsageLedger::Charge::Of(const RunEntry& entry) {
   Charge charge{.is_listed = !entry.removed() && !entry.spec.excerpt,
+                .was_removed = entry.binned && !entry.binned->expired && !entry.spec.excerpt,
                 .cpu_time = std::chrono::ceil<std::chrono::milliseconds>(std::max(entry.task_cpu_time, {}))};
-  if (!charge.is_listed) return charge;
+  if (!charge.is_listed && !charge.was_removed) return charge;
   for (const Part& part : entry.parts) {
     if (part.is_output()) {
       charge.output_bytes += part.bytes();
@@ -34,10 +35,12 @@ UsageLedger::Charge UsageLedger::Charge::Of(const RunEntry& entry) {
 }
 
 void UsageLedger::Add(const std::string& user, const Charge& charge) {
-  Totals& totals = totals_[user];
+  Totals& own = totals_[user];
+  ++own.charges;
+  own.runs += charge.is_listed;
+  own.cpu_ms += charge.cpu_time.count();
+  Totals& totals = totals_[PayerOfBytes(user, charge)];
   ++totals.charges;
-  totals.runs += charge.is_listed;
-  totals.cpu_ms += charge.cpu_time.count();
   totals.bytes += charge.output_bytes;
   for (const SharedFile& file : charge.inputs) {
     if (totals.uses[file]++ == 0) totals.bytes += file.bytes;
@@ -45,22 +48,24 @@ void UsageLedger::Add(const std::string& user, const Charge& charge) {
 }
 
 void UsageLedger::Remove(const std::string& user, const Charge& charge) {
-  Totals& totals = totals_.at(user);
-  totals.runs -= charge.is_listed;
-  totals.cpu_ms -= charge.cpu_time.count();
+  Totals& own = totals_.at(user);
+  own.runs -= charge.is_listed;
+  own.cpu_ms -= charge.cpu_time.count();
+  if (--own.charges == 0) totals_.erase(user);
+  Totals& totals = totals_.at(PayerOfBytes(user, charge));
   totals.bytes -= charge.output_bytes;
   for (const SharedFile& file : charge.inputs) {
     if (--totals.uses.at(file) > 0) continue;
     totals.bytes -= file.bytes;
     totals.uses.erase(file);
   }
-  if (--totals.charges == 0) totals_.erase(user);
+  if (--totals.charges == 0) totals_.erase(PayerOfBytes(user, charge));
 }
 
 UsageByUser UsageLedger::Read(const std::string& user) const {
   UsageByUser all;
   for (const auto& [name, totals] : totals_) {
-    if (!user.empty() && name != user) continue;
+    if (!user.empty() && name != user && name != kBinOf + user) continue;
     UserUsage& usage = all[name];
     usage = {.runs = totals.runs, .cpu_time = std::chrono::milliseconds(totals.cpu_ms), .other_bytes = totals.bytes};
     for (const auto& [file, uses] : totals.uses) {

@@ -30,6 +30,9 @@ struct UserUsage {
   void Merge(const UserUsage& of_another_shard);
 };
 
+// Before a user's name, for the bytes of the runs that they have removed. No user's own name has a space.
+inline constexpr const char* kBinOf = "bin of ";
+
 using UsageByUser = std::map<std::string, UserUsage>;
 
 // Running totals for one shard, so that reading a user's costs the same however many runs there are. Not thread-safe.
@@ -37,9 +40,10 @@ class UsageLedger {
  public:
   static constexpr std::size_t kMostLargestFiles = 512;
 
-  // What one run adds. The bin and excerpts take no bytes, since their users cannot empty those.
+  // What one run adds. Runs that expired, and excerpts, take no bytes.
   struct Charge {
     bool is_listed = false;
+    bool was_removed = false;
     std::chrono::milliseconds cpu_time{};
     std::uint64_t output_bytes = 0;
     std::vector<SharedFile> inputs;
@@ -61,6 +65,10 @@ class UsageLedger {
     std::uint64_t bytes = 0;
     std::map<SharedFile, std::uint64_t, std::greater<>> uses;
   };
+
+  static std::string PayerOfBytes(const std::string& user, const Charge& charge) {
+    return charge.was_removed ? kBinOf + user : user;
+  }
 
   std::map<std::string, Totals> totals_;
 };

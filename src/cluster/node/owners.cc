@@ -66,11 +66,15 @@ Result<AssignRuns::Reply> AssignOwners(const Catalog& catalog, Level level, Assi
     if (entry.stage != RunStage::kSettled || owner == request.owners.end()) return std::nullopt;
     if (is_named) assigned.insert(entry.id);
     if (is_named && entry.excerpt) runs.push_back(*entry.excerpt);
-    for (const NodeId node : entry.Keepers()) notes[node].owners[entry.id] = owner->second;
-    if (Ownership::Of(entry.spec) == owner->second) return std::nullopt;
+    const bool is_new = Ownership::Of(entry.spec) != owner->second;
     owner->second.ApplyTo(entry.spec);
-    ++entry.version;
-    return entry;
+    if (is_new) ++entry.version;
+    if (is_new && level >= kLevelOfEvidence) entry.assigned_in = entry.version;
+    for (const NodeId node : entry.Keepers()) {
+      notes[node].owners[entry.id] = owner->second;
+      if (entry.assigned_in != 0) notes[node].assigned_in[entry.id] = entry.assigned_in;
+    }
+    return is_new ? std::optional(entry) : std::nullopt;
   };
   TRY(catalog.table.UpdateAll(std::exchange(runs, {}), assign));
   TRY(catalog.table.UpdateAll(std::exchange(runs, {}), assign));  // Their excerpts.
@@ -83,7 +87,9 @@ Result<ShowUsage::Reply> ReportUsage(const Catalog& catalog, const ClusterConfig
   const SearchShard::Reply found = TRY(catalog.indexer.Search({RunQuery::Used{sees_all ? "" : user.name}}));
   ShowUsage::Reply rows;
   if (!sees_all) rows.try_emplace(user.name);
-  for (const auto& [name, usage] : found.usage) rows[name] = {usage.runs, usage.cpu_time, usage.bytes()};
+  for (const auto& [name, usage] : found.usage) {
+    if (!name.starts_with(kBinOf)) rows[name] = {usage.runs, usage.cpu_time, usage.bytes()};
+  }
   for (const auto& [name, bytes] : cluster.quota_bytes) {
     if (sees_all || name == user.name) rows[name].quota_bytes = bytes;
   }
@@ -97,7 +103,17 @@ Result<> CheckQuota(const Catalog& catalog, const ClusterConfig& cluster, const 
   // A night's jobs must not be lost because the runs are being indexed.
   if (!found) spdlog::warn("cannot check the quota of {}, so the job is taken: {}", user, found.error().message);
   const std::uint64_t bytes = found ? found->usage[user].bytes() : 0;
-  if (bytes <= quota->second) return {};
+  if (bytes <= quota->second) {
+    // So `rm` makes room at once, for as long as the disks can spare it. This node's stands for them all.
+    const std::uint64_t removed_bytes = found ? found->usage[kBinOf + user].bytes() : 0;
+    const std::uint64_t free_bytes =
+        catalog.vault.FreeBytes() / kCopies * std::max(catalog.peers.view()->live.size(), kCopies);
+    if (bytes + removed_bytes <= quota->second || removed_bytes <= free_bytes / 2) return {};
+    return Fail(ErrorKind::kAbort,
+                "the job is refused: the runs that {} has removed still take {} bytes, past the quota of {}, and the "
+                "disks are filling; ask the administrator for a `tine bin purge`",
+                user, removed_bytes, quota->second);
+  }
   return Fail(ErrorKind::kAbort,
               "the job is refused: the runs of {} take {} bytes, past the quota of {}; `tine rm` some, or ask the "
               "administrator for more",

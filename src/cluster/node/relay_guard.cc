@@ -107,7 +107,7 @@ ListPossessed::Reply RelayGuard::Serve(const ListPossessed& request) {
 }
 
 Result<> RelayGuard::Serve(const NoteOwners& request) {
-  TRY(catalog_.holdings.NoteOwners(request.owners));
+  TRY(catalog_.holdings.NoteOwners(request.owners, request.assigned_in));
   known_.Clear();
   return {};
 }

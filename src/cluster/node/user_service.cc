@@ -85,11 +85,14 @@ Result<> SecureSubmission(const Catalog& catalog, const ClusterView& view, Uploa
 
 // For a run that is imported again. etcd has this before any holder: one that had a later restore time than etcd's
 // would take the next removal for one that a restore had undone.
-Result<StoredEntry> RestartRetention(const Catalog& catalog, const SubmitRun& request, const StoredEntry& own) {
+Result<StoredEntry> RestartRetention(const Catalog& catalog, const User& user, const SubmitRun& request,
+                                     const StoredEntry& own) {
   if (own.revision == 0) return own;
   return catalog.table.Update(own, [&](RunEntry& entry) -> Result<bool> {
     if (entry.stage != RunStage::kSettled || entry.removed() || !IsSameRun(entry, request)) return false;
     entry.restore_time = std::max(entry.restore_time, TRY(catalog.bin.ConfirmedClock()));
+    // A user may have imported it first.
+    if (IsAdministrator(user) && entry.assigned_in == 0) Ownership::Of(request.spec).ApplyTo(entry.spec);
     return true;
   });
 }
@@ -254,7 +257,7 @@ Result<RunEntry> UserService::Serve(const User& user, SubmitRun request) {
   request.spec.weight = TRY(weights_.Of(user.name));
   const etcd::Era era = catalog_.census.era();  // As of reading the weight.
   StoredEntry own = TRY(ReadOwnEntry(catalog_, user, request, era));
-  if (request.imported) own = TRY(RestartRetention(catalog_, request, own));
+  if (request.imported) own = TRY(RestartRetention(catalog_, user, request, own));
   if (own.revision == 0 && request.spec.excerpt) TRY(NameExcerpt(request));
   Result<StoredEntry> accepted = catalog_.table.Update(own, [&](RunEntry& entry) -> Result<bool> {
     if (entry.version > 1 && !IsSameRun(entry, request)) return IdNotFree();

@@ -248,6 +248,8 @@ Result<> Status(const Flags& flags) {
 
 Result<> AddUsers(const Flags& flags) {
   const ClusterFolder folder(flags.folder);
+  // That brings the folder's revocations up to date. Users may also be added before any node runs.
+  std::ignore = Administrator::Open(folder, [](const std::string& /*line*/) {});
   for (const std::string& user : flags.users) {
     const std::optional<User> earlier = folder.FindUser(user);
     TRY(folder.AddUser(user, flags.groups));

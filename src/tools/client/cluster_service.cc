@@ -258,7 +258,9 @@ class ClusterService : public RunService {
   Result<Manifest> Wait(RunId run, const Watcher& watcher) override {
     TRY(Recollect(run));
     link_.BeginWait(watcher.stop);
-    const Result<> settled = AwaitSettled(watcher, Deadline::max());
+    Result<> settled = AwaitSettled(watcher, Deadline::max());
+    // As when its user is revoked. The run goes on, which kBadInput would deny.
+    if (!settled && settled.error().kind == ErrorKind::kBadInput) settled.error().kind = ErrorKind::kUnavailable;
     Result<Manifest> manifest = settled ? ManifestOfLatest(watcher.file_prefix) : std::unexpected(settled.error());
     link_.EndWait();
     return manifest;
