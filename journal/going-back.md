@@ -14,8 +14,8 @@ how to name that place, how to get there without trapping at every arrival on th
 | A hash of all memory | Not built. It is exact, but costs the whole state at each candidate |
 | **A tick, and the pauses since it** | Chosen |
 
-How often the task has passed an address is not known when a watchpoint stops it there. So a pause is known by its registers and 512 bytes of its stack, and an instant is "the first pause like this after the first like that", back to the tick.
-That is exact for steps and breakpoints. A checkpoint or a skip that falls between two arrivals with the same tick, registers and stack could make a search take one for the other. We have not seen it.
+How often the task has passed an address is not known when a watchpoint stops it there. So a pause is known by its registers and the top of its stack, and an instant is "the first pause like this after the first like that", back to the tick.
+That is exact for steps and breakpoints. A checkpoint or a skip that falls between two arrivals with the same tick, registers and stack could make a search take one for the other. With 512 bytes of the stack, that happened: see [A26](bugs/A26-going-back-confused-two-turns.md).
 
 The count of ticks is not a clock: a child sets its own, a rollback takes it back, and a failing task gets new ticks, just where users start. Breakpoints that gdb never sees, on those functions of the runtime, make it one. So older programs go backwards too.
 

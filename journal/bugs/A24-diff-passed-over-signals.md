@@ -2,7 +2,7 @@
 
 **Status:** open
 
-**Known issue:** `replay --task` passes over a stream of which the record has nothing; a whole `replay` compares it. If `diff --task` finds a difference, a memory of over 4,096 words may have differed earlier; it names those.
+**Known issue:** `replay --task` passes over a stream of which the record has nothing; a whole `replay` compares it. If `diff --task` finds a late difference in a design with very large memories, one of those may have differed earlier; it names them.
 
 **Found by:** a reading of the manual against the promises.
 
@@ -11,7 +11,8 @@
 **Cause:** It left those out.
 
 **Fix:** As for [W123](W123-diff-called-different-runs-the-same.md): large memories are compared before the runs are called the same, and other signals are named, with exit code 2. `diff --from T` says "already differ" of a difference at T.
-`replay --task` is unchanged: the record does not say whether an ancestor sent a stream elsewhere.
+They are also compared when another signal differs, unless that means reading over 256 GiB.
+`replay --task` is unchanged: the record does not say whether an ancestor sent a stream elsewhere. To fall back on a whole replay was weighed and not built: one test would then cost its whole night.
 
 **Test:** `tests/debugging/test_diff_of_tests.py`. One case of `test_a_replay_compares_what_no_digest_covers` is expected to fail.
 

@@ -2,7 +2,7 @@
 
 **Status:** open
 
-**Known issue:** If a bench has two `VerilatedContext`s with different times, `peek`, `blame` and `wave` date every model by the one that was advanced last. Use `--evaluations`. In a run that was saved under rules 13, `blame` may name the wrong lines, and misses an evaluation that threw.
+**Known issue:** In a run that was saved under rules 13, `blame` may name the wrong lines, and misses an evaluation that threw; and with two `VerilatedContext`s, times are those of the one that was advanced last. Build the program again, and rerun the test with `--failed-in`.
 
 **Found by:** an independent tester of the debugger.
 
@@ -11,8 +11,9 @@
 **Cause:** An evaluation ended only by returning. The RTL's scanner knew only plain statements, and fell back on all modules. The link trusted the folder that an object names. `reverse-until` always left out the latest evaluation. All contexts store their time in one variable.
 
 **Fix:** Unwinding ends an evaluation. The scanner knows those writers, and has no fallback. A link in Verilator's own folder reads that folder. The latest evaluation counts once the time has moved on.
-What is left needs a time for each context, which `max_time` and `branch_at` would have to choose between; that was not tried.
+Each evaluation reads the time from its model's own context, for `max_time` and `branch_at` too. While that stays 0, another that the bench advances counts, as before. Models that take turns at different times need `--evaluations`.
+What is left is in programs that are already saved: they hold no RTL, and their runtime is the old one.
 
-**Test:** `tests/debugging/test_blame_and_ends.py`, which fails without the fix. The test of two contexts is expected to fail.
+**Test:** `tests/debugging/test_blame_and_ends.py`, which fails without the fix. `tests/debugging/test_whose_time.py`.
 
 **Cost:** None measured.

@@ -7,12 +7,18 @@
 
 namespace tine::abi {
 
-// A uint64_t: the time that Verilator's context or SystemC's kernel was last given.
+// A uint64_t: the time of SystemC's kernel, or of the context of the model that was last evaluated.
 inline constexpr const char* kTimeSymbol = "__tine_time";
 // Functions of (const ModelClass*, the model). Both are null if it is not Verilator that evaluates.
 inline constexpr const char* kEvaluationBeginsSymbol = "__tine_evaluation_begins";
 inline constexpr const char* kEvaluationEndsSymbol = "__tine_evaluation_ends";
 inline constexpr const char* kModelEndsSymbol = "__tine_model_ends";
+// As kEvaluationBeginsSymbol, for a model whose second word points to its VerilatedContext.
+inline constexpr const char* kEvaluationBeginsInContextSymbol = "__tine_evaluation_begins_in_context";
+// A function of (a VerilatedContext, its new time).
+inline constexpr const char* kContextTimeChangesSymbol = "__tine_context_time_changes";
+// A uint64_t that the pass defines: where a VerilatedContext has its time.
+inline constexpr const char* kOffsetOfTimeSymbol = "__tine_offset_of_time";
 
 // What follows is also for a debugger, which meets it in saved runs: see docs/formats/design.md.
 
@@ -25,8 +31,11 @@ inline constexpr const char* kEndHookSymbol = "__tine_hook_end";
 inline constexpr std::uint64_t kHookBytes = 14;
 // A function that returns the time of a bench that keeps it for itself. It counts while kTimeSymbol is 0.
 inline constexpr const char* kAskTimeSymbol = "__tine_ask_time";
-// A uint64_t, from rules 14: the highest time at which an evaluation has begun, unless the bench keeps the time.
+// A uint64_t, from rules 14: the highest time at which an evaluation has begun. While the bench keeps a time that
+// is not asked for, it is 0; or UINT64_MAX, if it had been more.
 inline constexpr const char* kHighestTimeSymbol = "__tine_highest_time";
+// A uint64_t, from rules 14: whether a model has been evaluated at an earlier time than a live one of another context.
+inline constexpr const char* kHasSeveralTimesSymbol = "__tine_has_several_times";
 // A byte, from rules 14, in a model that is built for tracing. While a debugger has it set, reading an associative
 // array adds no key.
 inline constexpr const char* kIsLookingSymbol = "__tine_is_looking";

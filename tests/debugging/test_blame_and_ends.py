@@ -42,6 +42,87 @@ def test_blame_lists_each_kind_of_writer_and_no_other_line(tine, tmp_path):
     assert {name: test.blame(None, f"tb.{name}")["source"].split(";")[0].removeprefix("assigned at ") for name in lines} == lines
 
 
+DISTANT_WRITERS = """`define FLOP(q, d = 0) always @(posedge clk) \\
+    q <= d;
+`define COUNTER(name) `FLOP(name``_count, name``_count + {1'b0, 1'b1})
+package totals; int all; endpackage
+interface bus; int data; modport out(output data); endinterface
+module driver(input logic clk, bus.out port);
+  int data;
+  always @(posedge clk) port.data <= port.data + 1;
+  always @(posedge clk) tb.above++;
+endmodule
+module tb;
+  logic clk = 0;
+  int flopped, beat_count, above, all;
+  bus wires();
+  driver unit(clk, wires);
+  `FLOP(flopped,
+        beat_count)
+  `COUNTER(beat)
+  always @(posedge clk) unit.data <= flopped;
+  always @(posedge clk) totals::all += 2;
+  always @(posedge clk) all += 3;
+  always #5 clk = ~clk;
+  initial #92 begin $display(flopped, above, unit.data, wires.data, totals::all, all); $finish; end
+endmodule
+"""
+
+
+def test_blame_lists_assignments_in_macros_and_by_hierarchical_names(tine):
+    test = SavedTest(tine, verilate_text({"tb.sv": DISTANT_WRITERS}))
+    lines = {"tb.flopped": 16, "tb.beat_count": 18, "tb.above": 9, "tb.wires.data": 8, "tb.unit.data": 19, "totals::all": 20, "tb.all": 21}
+    assert {name: test.blame(None, name)["source"].split(";")[0] for name in lines} == {
+        name: f"assigned at tb.sv:{line}" for name, line in lines.items()}
+
+
+POKED = """module tb(input logic clk, input logic [7:0] stdin);
+  import "DPI-C" context function void poke();
+  export "DPI-C" function load;
+  int poked /*verilator public_flat_rw*/ = 0, loaded /*verilator public_flat_rw*/;
+  function void load(int value); loaded = value; endfunction
+  always @(posedge clk) poke();
+endmodule
+"""
+POKER = """#include "Vtb.h"
+#include "Vtb__Dpi.h"
+#include "Vtb___024root.h"
+Vtb* top;
+std::map<int, int> counts = {{0, 0}};
+struct { std::deque<int> recent = {0}; } board; std::vector<int> history = {7};
+void poke() { ++top->rootp->tb__DOT__poked; }
+int main() {
+  top = new Vtb;
+  svSetScope(svGetScopeFromName("TOP.tb"));
+  for (int i = 0; i < 20; ++i, top->contextp()->timeInc(1)) {
+    top->clk = i & 1;
+    top->stdin = counts[0] = board.recent[0] = i;
+    top->eval();
+    load(i);
+    history.push_back(i);
+  }
+}
+"""
+
+
+def test_blame_tells_the_benchs_stores_from_the_rtls_and_claims_nothing_of_a_container(tine):
+    test = SavedTest(tine, verilate_text({"tb.sv": POKED, "main.cpp": POKER}))
+    assert test.blame(None, "tb.poked")["source"] == "stored by poke at main.cpp:7"
+    assert test.blame(None, "tb.loaded")["source"].startswith("assigned at tb.sv:5;")
+    assert test.peek(7, "stdin") == 7
+    for container in ("counts", "board"):
+        assert "keeps elements elsewhere" in test.refusal("blame", "--end", container)
+    assert "led history[0] to other bytes" in test.refusal("blame", "--end", "history[0]")
+    assert test.blame(None, "history[19]")["time"] == 19
+
+
+@pytest.mark.xfail(strict=True, reason="A25: only the outermost elements are followed")
+def test_blame_by_steps_lists_the_writer_of_a_nested_vector(tine, compile_program):
+    source = """#include <tine/tine.h>\nstd::vector<std::vector<int>> rows = {{1}};
+        int main() { tine::fork([] { rows[0][0] = 0; }).join(); return rows[0][0]; }"""
+    assert "0.0" in tine.check("blame", tine.run(compile_program(source)).result["run"], "rows")
+
+
 CHECKED = """
 module tb(input logic clk, output logic error);
   import "DPI-C" function void check(input int result);
@@ -90,7 +171,6 @@ def test_reverse_until_counts_the_latest_evaluation_once_the_time_has_moved_on(t
     assert re.findall(r"after its evaluation at time (\d+)", shown) == ["205", "125"]
 
 
-@pytest.mark.xfail(strict=True, reason="W124: all contexts share one time")
 def test_a_model_has_the_time_of_its_own_context(tine):
     assert checked(tine, "contexts").blame(None, "tb.result")["time"] == 205
 

@@ -52,6 +52,19 @@ def test_childrens_writes_find_their_objects_whatever_gdb_has_allocated(tine, tr
         assert outcome.stdout in text and text.count("its children run anew") == anew, text
 
 
+def test_a_changed_task_is_told_once_that_its_children_are_the_recorded_ones(tine):
+    run = tine.run(compile_program(ALLOCATING, "-O0")).result["run"]
+    assert gdb(tine, run, "0", "set var step = 2", "continue").count("do not see what gdb has changed") == 1
+
+
+@pytest.mark.xfail(strict=True, reason="A23: the children do what they did in the run")
+def test_a_pointer_that_gdb_has_changed_redirects_a_child(tine):
+    source = """#include <tine/tine.h>\n#include <cstdio>\nint first, second, *target = &first;
+        int main() { tine::fork([] { *target = 5; }).join(); std::printf("got %d and %d", first, second); }"""
+    run = tine.run(compile_program(source, "-O0")).result["run"]
+    assert "got 0 and 5" in gdb(tine, run, "0", "set var target = &second", "continue")
+
+
 CLOCK = r"""
 #include <tine/tine.h>
 #include <cstdio>

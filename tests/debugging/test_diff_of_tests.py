@@ -55,6 +55,12 @@ def test_large_memories_strings_and_the_wires_beside_an_enum_are_compared(tine):
     assert "ended earlier, at time 42" in good.refusal("diff", good.run, "--from", 43)
 
 
+def test_a_large_memory_that_differed_before_any_other_signal_is_the_parting(tine):
+    program = verilate_text({"tb.sv": HIDDEN.replace("#10 large_one[4500] = 0", "#10 count = large_one[4500] << 7")}, "-DSTEP=1")
+    good, bad = (SavedTest(tine, program, argument) for argument in ("+good", "+large"))
+    assert diff(good, bad) == (1, {"time": 22, "signals": ["tb.large_one[4500]"]})
+
+
 def test_what_cannot_be_compared_is_named(tine):
     more = hidden(tine, "+good", "-DSTEP=1", "-DMORE")
     assert diff(hidden(tine, "+good"), more) == (2, {"time": None, "signals": [], "uncompared": ["tb.added", "tb.sparse"]})

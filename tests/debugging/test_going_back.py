@@ -169,3 +169,32 @@ def test_a_users_habits_do_no_harm(tine, run, tmp_path):
 def test_a_signal_has_its_own_name(tine):
     run = tine.run("--no-backtrace", compile_program("#include <csignal>\nint main() { std::raise(SIGUSR1); }")).result["run"]
     assert "received signal SIGUSR1" in gdb(tine, run, "0", "continue")
+
+
+# The loop counts no tick as it turns, and keeps its counter far from the top of the stack.
+EQUAL_TURNS = """#include <cstdlib>
+volatile unsigned long turns = 1'000'000'000, frame_bytes = FRAME;
+void* volatile frame;
+unsigned long calls;
+int main() {
+  frame = __builtin_alloca(frame_bytes);
+#pragma nounroll
+  for (unsigned long i = 0, n = turns; i < n; ++i)
+    asm volatile("xor %%eax, %%eax; xor %%ecx, %%ecx; xor %%edx, %%edx; counting: incq calls(%%rip); .rept 1000; pause; .endr"
+                 ::: "rax", "rbx", "rcx", "rdx", "rsi", "rdi", "r8", "r9", "r10", "r11", "r12", "r13", "r14", "r15");
+  std::abort();
+}
+"""
+
+
+@pytest.mark.parametrize("frame_bytes", [2000, 200000])
+def test_turns_with_equal_registers_are_told_apart(tine, frame_bytes):
+    run = tine.run("--timeout", 1, compile_program(EQUAL_TURNS, "-O2", f"-DFRAME={frame_bytes}")).result["run"]
+    commands = ["tbreak *counting", "continue", "echo counting\\n", "continue", "print calls", "reverse-stepi", "print calls"]
+    debugging = start_gdb(tine, run, "0", *commands)
+    wait_until(lambda: "counting\n" in debugging.text_so_far(), "gdb is in the loop")
+    used = cpu_seconds_below(debugging.pid)
+    wait_until(lambda: cpu_seconds_below(debugging.pid) > used + 0.1, "it has turned many times")
+    interrupt(debugging)
+    stopped, just_before = map(int, re.findall(r"^\$\d = (\d+)", debugging.wait().stdout, re.MULTILINE))
+    assert stopped - just_before in (0, 1)

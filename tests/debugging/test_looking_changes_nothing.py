@@ -75,14 +75,13 @@ int main(int, char** argv) {
 
 
 def scenarios(tine, keeper):
-    return SavedTest(tine, verilate_text({"tb.sv": SCENARIO, "main.cpp": SCENARIOS}), keeper)
+    """The run itself does not ask for a time that is behind a pointer."""
+    bench = SCENARIOS.replace("{ return now; }", "{ static long* kept = &now; return *kept; }") if keeper == "pointer" else SCENARIOS
+    return SavedTest(tine, verilate_text({"tb.sv": SCENARIO, "main.cpp": bench}), "context" if keeper == "context" else "bench")
 
 
-UNSEEN = pytest.param("bench", ["--evaluations"],
-                      marks=pytest.mark.xfail(strict=True, reason="W121: no checkpoint shows that it went back"))
-
-
-@pytest.mark.parametrize("keeper, flags", [("context", []), ("context", ["--evaluations"]), ("bench", []), UNSEEN])
+@pytest.mark.parametrize("flags", [[], ["--evaluations"]])
+@pytest.mark.parametrize("keeper", ["context", "bench", "pointer"])
 def test_a_time_that_comes_twice_means_the_first_whatever_checkpoints_there_are(tine, keeper, flags):
     test = scenarios(tine, keeper)
     assert test.peek(990, "tb.scenario") == 1

@@ -153,3 +153,20 @@ def test_bounds_follow_verilators_options_and_are_not_taken_from_rtl_that_has_ch
     test = SavedTest(tine, tmp_path / "obj_dir/Vtb")
     assert re.search(r"write \[#N\].*RTL was not found as", test.refusal("peek", "--end", "tb.regs[15]"))
     assert test.peek(None, "tb.regs[#0]") == test.printed()["word"]
+
+
+def test_bounds_are_not_taken_from_another_environment(tine, tmp_path):
+    (tmp_path / "tb.sv").write_text(OPTIONS)
+    for low in "01":
+        (tmp_path / low).mkdir()
+        (tmp_path / low / "low.svh").write_text(f"`define LOW {low}\n")
+    (tmp_path / "options.f").write_text("+incdir+$CHOICE +define+MORE=1\n")
+    make = f"CXX={COMPILER} LINK={COMPILER} AR=ar OPT_GLOBAL=-O0"
+    subprocess.run([VERILATOR, "--binary", "-f", "options.f", "-j", "2", "-Wno-fatal", "-MAKEFLAGS", make, "tb.sv"], cwd=tmp_path,
+                   env=os.environ | {"CHOICE": "1"}, check=True)
+    test = SavedTest(tine, tmp_path / "obj_dir/Vtb")
+    assert test.peek(None, "tb.regs[2]") == test.printed()["word"]
+
+    os.remove(tmp_path / "obj_dir/Vtb")
+    subprocess.run(["make", "-C", tmp_path / "obj_dir", "-f", "Vtb.mk", *make.split()], env=os.environ | {"CHOICE": "0"}, check=True)
+    assert "0/low.svh, which it had not read" in SavedTest(tine, tmp_path / "obj_dir/Vtb").refusal("peek", "--end", "tb.regs[2]")

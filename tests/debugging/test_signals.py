@@ -281,10 +281,19 @@ def test_a_test_that_timed_out_ends_at_the_same_tick_however_much_is_watched(tin
     assert wave(tine, run, "t")["tb.cycle"][-1][1] == peek(tine, run, "t", None, "tb.cycle", "--evaluations") > 0
 
 
-def test_a_program_of_an_earlier_release_is_refused(tine, tmp_path):
+def refusal_of_the_first_releases_run(tine, tmp_path):
     subprocess.run(["tar", "-I", "zstd --long=30", "-xf", FOLDER / "4659980/data.tar.zst", "-C", tmp_path, "./export"], check=True)
     run = tine.check("import", tmp_path / "export").strip()
-    assert "built before Tine 0.4.0" in refusal(tine, "peek", run, "--task", "0", "--end", "tb.clk")
+    return refusal(tine, "peek", run, "--task", "0", "--end", "tb.clk")
+
+
+def test_a_program_of_an_earlier_release_is_refused(tine, tmp_path):
+    assert "built before Tine 0.4.0" in refusal_of_the_first_releases_run(tine, tmp_path)
+
+
+@pytest.mark.xfail(strict=True, reason="A52: such a program does not report its evaluations")
+def test_no_run_is_refused_for_its_age(tine, tmp_path):
+    assert "built before" not in refusal_of_the_first_releases_run(tine, tmp_path)
 
 
 OWN_SIMULATOR = """

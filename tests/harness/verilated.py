@@ -31,7 +31,7 @@ def timed_bench() -> Path:
     return verilate(["timed.sv"], "--binary", "--timing", "--trace")
 
 
-def verilate_text(files: dict[str, str], *flags: str) -> Path:
+def verilate_text(files: dict[str, str], *flags: str, compiler: Path | str = COMPILER) -> Path:
     """Of sources that a test gives, by name. Without C++ among them, Verilator writes the main."""
     with shared_folder("sources", sorted(files.items())) as folder:
         paths = [Path(folder) / name for name in files]
@@ -39,7 +39,7 @@ def verilate_text(files: dict[str, str], *flags: str) -> Path:
             if not path.exists():
                 path.write_text(files[path.name])
     kind = ["--cc"] if any(name.endswith(".cpp") for name in files) else ["--binary", "--timing"]
-    return verilate([str(path) for path in paths], *kind, *flags)
+    return verilate([str(path) for path in paths], *kind, *flags, compiler=compiler)
 
 
 def counting_bench() -> Path:

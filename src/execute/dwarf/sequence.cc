@@ -23,6 +23,13 @@ std::optional<Sequence> Covering(const Type& array_or_pointer, abi::Address begi
   return Sequence{*element, begin, size_bytes / element->size_bytes()};
 }
 
+// The library's containers whose elements do not lie in a row.
+bool HasNodes(const Type& type) {
+  constexpr auto kNames =
+      std::to_array<std::string_view>({"deque<", "list<", "forward_list<", "_Rb_tree<", "_Hashtable<"});
+  return std::ranges::any_of(kNames, [&](std::string_view name) { return type.name().starts_with(name); });
+}
+
 bool HasBuffersWithin(const Type& type, int depth, int& types_left) {
   if (depth > Type::kMaxDepth || --types_left < 0) return false;
   const auto has_any = [&](const std::optional<Type>& part) {
@@ -30,6 +37,7 @@ bool HasBuffersWithin(const Type& type, int depth, int& types_left) {
   };
   if (type.kind() == Type::Kind::kArray) return has_any(type.Inner());
   if (type.kind() != Type::Kind::kRecord) return false;
+  if (HasNodes(type)) return true;
   if (const auto start = MemberAt(type, {"_M_impl", "_M_start"}); start && HasBuffer(type))
     return has_any(start->type.Inner());
   return std::ranges::any_of(type.Members(), has_any, &Type::Member::type);

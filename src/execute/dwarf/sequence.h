@@ -19,7 +19,7 @@ Result<std::optional<Sequence>> ElementsOf(const Type& type, abi::Address addres
 
 // Whether it is a vector or a string, whose elements are not among its own bytes.
 bool HasBuffer(const Type& type);
-// Whether any of its members or elements is, at any depth.
+// Whether any of its members or elements is, at any depth; or it is or has a map, a list or the like.
 bool HasBuffersWithin(const Type& type);
 
 Result<std::uint64_t> ReadWord(abi::Address address, const ReadMemory& memory);

@@ -147,7 +147,7 @@ std::optional<std::string> RtlNameOf(std::string_view member) {
   std::string name;
   while (!member.empty()) {
     std::uint8_t code = 0;
-    if (Take(member, "__PVT__")) continue;
+    if (Take(member, "__PVT__") || Take(member, "__SYM__")) continue;
     if (Take(member, "__Vcellout__") || Take(member, "__Vcellinp__")) {
       return NameOfPort(member).transform([&](const std::string& port) { return name + port; });
     }

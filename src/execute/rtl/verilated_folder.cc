@@ -5,6 +5,7 @@
 
 #include "base/fd.h"
 #include "execute/rtl/verilator_call.h"
+#include "execute/rtl/verilog_macros.h"
 
 namespace tine {
 namespace {
@@ -52,11 +53,15 @@ Result<VerilatedFolder> ReadVerilatedFolder(const fs::path& folder, const std::s
   VerilatedFolder read;
   RE2::PartialMatch(call.arguments, kTop, &read.top);
   read.elaboration = ElaborateAgain(call, ReadWhole(folder / (model + ".mk")).value_or(""), folders);
+  VerilogMacros macros;
+  for (const VerilatorCall::Source& source : call.sources)
+    macros.AddDefinitions(ReadRtl(source.path, source.size_bytes, folders).value_or(""));
   for (const VerilatorCall::Source& source : call.sources) {
     if (source.path.extension() == ".vlt") continue;
     if (const std::optional<std::string> text = ReadRtl(source.path, source.size_bytes, folders))
-      read.rtl.Add(source.path.filename().native(), *text);
+      read.rtl.Add(source.path.filename().native(), macros.Expand(*text));
   }
+  read.rtl.ResolvePaths();
   for (const fs::path& written : call.written) {
     const fs::path file = folder / written.filename();
     if (file.extension() == ".h") read.code.AddHeader(TRY(ReadWhole(file)));

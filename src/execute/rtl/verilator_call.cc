@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <fstream>
+#include <set>
 #include <sstream>
 
 #include "base/process.h"
@@ -51,7 +52,7 @@ bool AreOnePath(const VerilatorCall& call, std::string first, const std::string&
 // False if it had none.
 bool RemoveOptionsToBuild(std::string& text) {
   static const RE2 kBinary(R"re((^|\s)"?--?binary"?(\s|$))re");
-  static const RE2 kBuild(R"re((^|\s)"?--?(?:build|hierarchical)"?(\s|$))re");
+  static const RE2 kBuild(R"re((^|\s)"?--?(?:build|hierarchical|flatten)"?(\s|$))re");
   bool had_any = false;
   while (RE2::Replace(&text, kBinary, R"(\1--cc --exe --timing\2)") || RE2::Replace(&text, kBuild, R"(\1\2)"))
     had_any = true;
@@ -84,6 +85,21 @@ Result<Words> ArgumentsOf(const VerilatorCall& call, std::string_view makefile, 
   return words;
 }
 
+// The environment, or a new file in a folder that is searched, can lead it to others.
+Result<> CheckReadSameFiles(const VerilatorCall& call, const fs::path& folder, const fs::path& scratch) {
+  const auto whole = [&](const VerilatorCall::Source& source) { return (folder / source.path).lexically_normal(); };
+  std::set<fs::path> known;
+  std::ranges::transform(call.sources, std::inserter(known, known.end()), whole);
+  Result<std::string> list = ReadSmallFile(scratch / "Vagain__verFiles.dat");
+  if (!list) list = ReadSmallFile(scratch / "Vagain__hier.dir/Vagain__verFiles.dat");
+  const VerilatorCall again = VerilatorCall::Parse(TRY(list));
+  for (const VerilatorCall::Source& source : again.sources) {
+    if (source.path.parent_path() != scratch && !known.contains(whole(source)))
+      return Fail(ErrorKind::kNotFound, "Verilator found {}, which it had not read before", source.path.native());
+  }
+  return {};
+}
+
 // The first error, if it failed.
 Result<std::optional<std::string>> Run(const VerilatorCall& call, const Words& arguments, bool wants_json,
                                        const fs::path& folder, const fs::path& scratch) {
@@ -97,7 +113,8 @@ Result<std::optional<std::string>> Run(const VerilatorCall& call, const Words& a
                      .die_with_thread = true};
   std::ranges::copy(arguments, std::back_inserter(command.arguments));
   command.arguments.insert(command.arguments.end(),
-                           {"-Wno-fatal", "--Mdir", scratch, wants_json ? "--json-only" : "--xml-only",
+                           {"-Wno-fatal", "--MMD", "--skip-identical", "--prefix", "Vagain", "--Mdir", scratch,
+                            wants_json ? "--json-only" : "--xml-only",
                             wants_json ? "--json-only-output" : "--xml-output", scratch / "tree"});
   TRY(WriteSmallFile(command.log, ""));
   if (TRY(Process::Start(command)).AwaitSuccess()) return std::nullopt;
@@ -153,6 +170,7 @@ Result<Elaboration> ElaborateAgain(const VerilatorCall& call, std::string_view m
       return Fail(ErrorKind::kUnavailable, "Verilator could not read the RTL again ({})", *error);
     }
   }
+  TRY(CheckReadSameFiles(call, *folder, scratch.path()));
   std::ifstream tree(scratch.path() / "tree");
   return Elaboration(TRY(wants_json ? ReadJsonTree(tree) : ReadXmlTree(tree)));
 }

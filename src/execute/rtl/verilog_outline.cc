@@ -41,6 +41,33 @@ std::vector<const VerilogOutline::Module*> VerilogOutline::Enter(const std::vect
   return inner;
 }
 
+std::vector<const VerilogOutline::Module*> VerilogOutline::StartOfPath(const Module& module,
+                                                                       std::string_view name) const {
+  std::vector<const Module*> found = Enter({&module}, name);
+  if (!found.empty() || module.declarations.contains(name)) return found;
+  if (HasModule(name)) return {&modules_.find(name)->second};
+  for (const auto& [its_name, other] : modules_) {  // An instance in a module above.
+    if (other.instances.contains(name)) found.push_back(&other);
+  }
+  return Enter(found, name);
+}
+
+void VerilogOutline::ResolvePaths() {
+  std::map<const Module*, ByName<std::string>> resolved;
+  for (const auto& [name, module] : modules_) {
+    for (const auto& [names, line] : module.paths) {
+      std::vector<const Module*> owners = StartOfPath(module, names[0]);
+      std::size_t i = 1;
+      for (; i + 1 < names.size() && !Enter(owners, names[i]).empty(); ++i) owners = Enter(owners, names[i]);
+      for (const Module* owner : owners) resolved[owner][names[i]].push_back(line);
+    }
+  }
+  for (auto& [name, module] : modules_) {
+    for (const auto& [variable, lines] : resolved[&module])
+      std::ranges::copy(lines, std::back_inserter(module.assignments[variable]));
+  }
+}
+
 VerilogOutline::Variable VerilogOutline::Find(std::string_view path) const {
   Variable found;
   for (bool is_first = true; path.contains('.'); is_first = false) {

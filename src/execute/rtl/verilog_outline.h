@@ -1,4 +1,4 @@
-// The lines of RTL that assign to a variable. No macro is expanded.
+// The lines of RTL that assign to a variable. It expands no macro: see verilog_macros.h.
 #pragma once
 
 #include <map>
@@ -20,17 +20,23 @@ class VerilogOutline {
     std::string name;
     bool is_written = false;  // As an output is.
   };
+  // An assignment to "a.b.c", which may be a member of a variable or a variable of another module.
+  struct PathAssignment {
+    std::vector<std::string> names;
+    std::string line;
+  };
   using Ports = std::vector<Port>;
   template <class T>
   using ByName = std::map<std::string, std::vector<T>, std::less<>>;
   struct Module {
     std::set<std::string, std::less<>> declarations;
     ByName<std::string> assignments;  // Their lines.
-    ByName<std::string> instances;    // Their modules.
+    ByName<std::string> instances;    // Their modules; or a variable's type, which may be an interface.
     ByName<Connection> connections;   // By the signal, or by ".*".
     std::set<std::string, std::less<>> blocks;
     ByName<Connection> arguments;       // Of calls, by the variable.
     std::vector<std::string> included;  // Files, as modules.
+    std::vector<PathAssignment> paths;
     Ports ports;
     bool is_interface = false;
   };
@@ -42,6 +48,8 @@ class VerilogOutline {
   };
 
   void Add(std::string_view file_name, std::string_view source);
+  // After the last Add: gives each assignment by a hierarchical name to the module that has the variable.
+  void ResolvePaths();
 
   // `path` starts with a top module or a package.
   Variable Find(std::string_view path) const;
@@ -54,6 +62,8 @@ class VerilogOutline {
  private:
   // Those in which the scope `name` of one of `modules` lies. None, if that is not known.
   std::vector<const Module*> Enter(const std::vector<const Module*>& modules, std::string_view name) const;
+  // What the first name of a path in `module` stands for. None, if it is a variable.
+  std::vector<const Module*> StartOfPath(const Module& module, std::string_view name) const;
   bool Writes(const Connection& argument) const;
   std::vector<std::string> AssignmentsIn(const Module& module, std::string_view name,
                                          std::set<std::pair<const Module*, std::string_view>>& visited) const;

@@ -116,6 +116,8 @@ class ModuleScan {
     while (IsName(name) && IsAmong(Text(AfterIndices(name + 1)), {",", ";", "=", ")"})) {
       const std::size_t end = EndOfItem(name);
       if (end != end_of_typedef_) module_.declarations.emplace(Text(name));
+      if (!IsAmong(Text(type), {"logic", "reg", "wire"}))  // BUS NAME, or BUS.MODPORT NAME
+        module_.instances[std::string(Text(name))].emplace_back(Text(Text(type - 1) == "." ? type - 2 : type));
       if (Text(end) != ",") break;
       name = end + 1;
     }
@@ -153,11 +155,23 @@ class ModuleScan {
     }
   }
 
+  // NAME, PACKAGE::NAME, or NAME[..].NAME...
+  void NoteTarget(std::size_t name) {
+    Outline::PathAssignment path = {.line = LineOf(name)};
+    if (Text(name - 1) == "::") {
+      path.names.emplace_back(Text(name - 2));
+    } else {
+      module_.assignments[std::string(Text(name))].push_back(path.line);
+    }
+    for (std::size_t i = name; i < AfterParts(name); i = AfterIndices(i + 1) + 1) path.names.emplace_back(Text(i));
+    if (path.names.size() > 1) module_.paths.push_back(std::move(path));
+  }
+
   // What writes a variable and need be no statement: ++, --, the head of a `for`, and a call.
   void NoteWithinExpression(std::size_t name) {
     if (IsAmong(Text(name - 1), {"++", "--"}) ||
         (Text(name - 1) != "." && IsAmong(Text(AfterParts(name)), {"++", "--"})))
-      module_.assignments[std::string(Text(name))].push_back(LineOf(name));
+      NoteTarget(name);
     if (Text(name + 1) != "(") return;
     if (Text(name) != "for") {
       if (!IsDirection(Text(name + 2))) NoteConnections(Text(name), name + 1, module_.arguments);
@@ -182,9 +196,7 @@ class ModuleScan {
     if (!IsName(target) && Text(target) != "{") return After(target);
     const std::size_t sign = AfterParts(target);
     if (!IsAssignment(Text(sign))) return sign;
-    for (const std::size_t name : IsName(target) ? std::vector{target} : NamesWithin(target)) {
-      module_.assignments[std::string(Text(name))].push_back(LineOf(name));
-    }
+    for (const std::size_t name : IsName(target) ? std::vector{target} : NamesWithin(target)) NoteTarget(name);
     return EndOfItem(sign);
   }
 

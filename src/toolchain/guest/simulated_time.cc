@@ -17,7 +17,10 @@ constinit std::uint64_t __tine_time = 0;
 constinit std::uint64_t __tine_watched_from = tine::guest::kNever;  // Until then, the watch is not looked at.
 constinit tine::abi::Simulation __tine_simulation;
 [[gnu::used, gnu::retain]] constinit std::uint64_t __tine_highest_time = 0;
+[[gnu::used, gnu::retain]] constinit std::uint64_t __tine_has_several_times = 0;
 [[gnu::weak]] extern const char __tine_has_simulator;
+[[gnu::weak]] extern const char __tine_guarded_vl_time_stamp64_is_harmless, __tine_guarded_sc_time_stamp_is_harmless;
+[[gnu::weak]] extern const std::uint64_t __tine_offset_of_time;
 extern const tine::abi::ModelClass __tine_models_begin[], __tine_models_end[];
 [[gnu::used, gnu::retain]] extern constexpr const void* __tine_models[] = {__tine_models_begin, __tine_models_end};
 void __tine_hook_begin();
@@ -56,8 +59,17 @@ struct Clock {
   std::uint64_t edges = 0;
 };
 
+struct ContextTime {
+  const char* context = nullptr;  // It may have been destroyed since.
+  std::uint64_t time = 0;
+};
+
+constinit ContextTime last_advanced;
 constinit TimeWatch watch;
 constinit const abi::ModelClass* evaluating = nullptr;
+constinit ContextTime followed;                  // As the last evaluation began.
+constinit const char* followed_model = nullptr;  // Until it is destroyed.
+constinit const char* context_of_model = nullptr;
 constinit Clock counted;
 constinit bool is_set_by_program = false;
 constinit std::uint64_t last_seen = 0;
@@ -138,6 +150,35 @@ void NoteInstance(const abi::ModelClass* model_class, const char* model) {
   if (instances->take_turns == 0) *room = model;
 }
 
+// Whether asking for the bench's own time can neither change the task nor crash it.
+bool MayAlwaysAskTime() {
+  if (__tine_guarded_vl_time_stamp64 != nullptr) return &__tine_guarded_vl_time_stamp64_is_harmless != nullptr;
+  return sc_time_stamp == nullptr || &__tine_guarded_sc_time_stamp_is_harmless != nullptr;
+}
+
+// See abi::kHighestTimeSymbol.
+std::uint64_t TimeIfKnown() {
+  if (__tine_simulation.has_counted_time != 0) return __tine_simulation.counted_time;
+  if (__tine_time != 0) return __tine_time;
+  if (IsWatching()) return last_seen;
+  if (MayAlwaysAskTime()) return __tine_ask_time();
+  return __tine_highest_time == 0 ? 0 : kNever;
+}
+
+void FollowContextOf(const char* model) {
+  const char* own = reinterpret_cast<const char* const*>(model)[1];
+  ContextTime now = {own, *reinterpret_cast<const std::uint64_t*>(own + __tine_offset_of_time)};
+  // A bench may leave the model's context at 0, and advance another between evaluations.
+  if (std::exchange(context_of_model, own) != own || now.time != 0 || last_advanced.context == own) last_advanced = {};
+  if (last_advanced.context != nullptr) now = last_advanced;
+  if (now.time < followed.time && now.context != followed.context && followed_model != nullptr)
+    __tine_has_several_times = 1;
+  followed = now;
+  followed_model = model;
+  __tine_time = now.time;
+  if (now.time == 0 && IsWatching()) __tine_watched_from = 0;
+}
+
 }  // namespace
 
 extern "C" [[gnu::noinline]] void __tine_on_evaluation(const abi::ModelClass* model_class, const char* model) {
@@ -163,13 +204,23 @@ extern "C" void __tine_evaluation_begins(const abi::ModelClass* model_class, con
   }
   if (__tine_simulation.is_evaluating != 0 && evaluating != model_class) return;
   evaluating = model_class;
-  __tine_highest_time = std::max(
-      __tine_highest_time, __tine_simulation.has_counted_time != 0 ? __tine_simulation.counted_time : __tine_time);
+  __tine_highest_time = std::max(__tine_highest_time, TimeIfKnown());
   // A checkpoint between these two must not seem to be within the evaluation before.
   ++__tine_simulation.evaluations;
   std::atomic_signal_fence(std::memory_order_seq_cst);
   __tine_simulation.is_evaluating = 1;
   __tine_hook_begin();
+}
+
+extern "C" void __tine_evaluation_begins_in_context(const abi::ModelClass* model_class, const char* model) {
+  if (__tine_simulation.is_evaluating == 0 && &__tine_offset_of_time != nullptr && SystemCsTime == nullptr)
+    FollowContextOf(model);
+  __tine_evaluation_begins(model_class, model);
+}
+
+extern "C" void __tine_context_time_changes(const char* context, std::uint64_t time) {
+  last_advanced = {context, time};
+  if (followed.context == nullptr || followed.context == context) __tine_time = time;
 }
 
 extern "C" void __tine_evaluation_ends(const abi::ModelClass* model_class, const char* /*model*/) {
@@ -179,6 +230,7 @@ extern "C" void __tine_evaluation_ends(const abi::ModelClass* model_class, const
 }
 
 extern "C" void __tine_model_ends(const abi::ModelClass* model_class, const char* model) {
+  if (followed_model == model) followed_model = context_of_model = nullptr;
   abi::Simulation::Instances* instances = InstancesOf(model_class);
   if (instances == nullptr) return;
   std::ranges::replace(evaluated_models, model, nullptr);

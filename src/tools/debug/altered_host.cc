@@ -40,7 +40,12 @@ AlteredHost::AlteredHost(PastRun& past, TaskId task, std::stop_token stop, Callb
       log_(AlteredLog(task_, past.saved(), past.log(), callbacks_.is_altered)) {}
 
 Result<> AlteredHost::Fork(std::shared_ptr<const ForkSpec> fork) {
-  if (!callbacks_.is_altered() || (!own_ && TRY(FitsRecord(*fork)))) return recorded_->Fork(std::move(fork));
+  if (!callbacks_.is_altered()) return recorded_->Fork(std::move(fork));
+  if (!own_ && TRY(FitsRecord(*fork))) {
+    if (!std::exchange(has_used_record_, true))
+      callbacks_.on_notice("the task's children do what they did in the run, and do not see what gdb has changed");
+    return recorded_->Fork(std::move(fork));
+  }
   if (!own_) {
     callbacks_.on_notice(
         "the task has not allocated or forked as it is known to have in the run, so from here its children run anew");

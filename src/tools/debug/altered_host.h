@@ -50,6 +50,7 @@ class AlteredHost final : public TaskHost {
   const std::unique_ptr<TaskLog> log_;
   std::unique_ptr<TaskHost> own_;
   std::set<std::uint32_t> own_forks_;  // By first child.
+  bool has_used_record_ = false;       // For a fork since it was changed.
 };
 
 }  // namespace tine

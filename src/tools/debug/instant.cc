@@ -7,7 +7,9 @@ namespace tine {
 namespace {
 
 constexpr std::size_t kRedZoneBytes = 128;
-constexpr std::size_t kStackBytes = 384;
+// A loop that counts no tick has its counter in a register, or at one end of its frame.
+constexpr std::size_t kStackBytes = 64 << 10;
+constexpr std::size_t kBytesAtFramePointer = 4 << 10;
 // In an XSAVE area.
 constexpr std::size_t kSseOffset = 160;
 constexpr std::size_t kSseBytes = 256;
@@ -22,6 +24,9 @@ Result<Sighting> Sighting::Of(Debuggee& debuggee, const Pause& pause) {
   Bytes state = TRY(debuggee.ReadSome(registers[REG_RSP], kStackBytes));
   if (state.size() >= sizeof(abi::Address)) std::memcpy(&sighting.top_of_stack, state.data(), sizeof(abi::Address));
   Append(state, TRY(debuggee.ReadSome(registers[REG_RSP] - kRedZoneBytes, kRedZoneBytes)));
+  const std::uint64_t frame_bytes = static_cast<std::uint64_t>(registers[REG_RBP]) - registers[REG_RSP];
+  if (frame_bytes > kStackBytes && frame_bytes < abi::kMostStackBytes)
+    Append(state, TRY(debuggee.ReadSome(registers[REG_RBP] - kBytesAtFramePointer, kBytesAtFramePointer)));
   Append(state, BytesOf(registers).first(REG_RIP * sizeof(greg_t)));
   Append(state, ByteView(debuggee.tracer().vector_state().bytes).subspan(kSseOffset, kSseBytes));
   sighting.fingerprint = std::hash<std::string_view>()(AsText(state));

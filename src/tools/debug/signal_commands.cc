@@ -15,7 +15,7 @@ Result<DebugMoment> DebugMoment::Of(TaskTimeline& timeline, const TaskId& task, 
                        .target = {.task = task, .at_end = true},
                        .description = fmt::format("task {}, where it ends, at time {}", task.ToString(), time)};
   }
-  const TaskStretch stretch = TRY(StretchesThrough(timeline, moment.evaluation)).back();
+  const TaskStretch stretch = TRY(timeline.StretchesThrough(evaluation)).back();
   const TaskId id = task.AncestorAt(task.depth() - stretch.generation);
   return DebugMoment{.task = &timeline.task_of({.task = id}),
                      .start = stretch.start,

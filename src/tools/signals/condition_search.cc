@@ -74,27 +74,12 @@ struct Search {
   std::uint64_t last = kNever - 1;
 };
 
-// Of the first `count`.
-Result<std::size_t> CountThrough(TaskTimeline& timeline, std::span<const TaskStretch> stretches, std::size_t count,
-                                 std::uint64_t evaluation) {
-  count = std::min(count, stretches.size());
-  while (count > 1 && TRY(timeline.FirstEvaluationOf(stretches[count - 1])) > evaluation) --count;
-  return count;
-}
-
 }  // namespace
-
-Result<std::vector<TaskStretch>> StretchesThrough(TaskTimeline& timeline, probe::Evaluation evaluation) {
-  std::vector<TaskStretch> stretches = TRY(timeline.StretchesUntil(evaluation.time));
-  stretches.resize(TRY(CountThrough(timeline, stretches, stretches.size(), evaluation.number)));
-  return stretches;
-}
 
 Found FindNextMatch(TaskTimeline& timeline, const Watched& watched, probe::Evaluation from,
                     const std::stop_token& stop) {
   const std::vector<TaskStretch> all = TRY(timeline.StretchesUntil(kNever));
-  const std::size_t passed =
-      TRY(CountThrough(timeline, all, TRY(timeline.StretchesUntil(from.time)).size(), from.number + 1)) - 1;
+  const std::size_t passed = std::min(TRY(timeline.StretchesThrough(from.number + 1)).size(), all.size()) - 1;
   const Search search = {.timeline = timeline,
                          .watched = watched,
                          .stretches = std::span(all).subspan(passed),
@@ -106,8 +91,7 @@ Found FindNextMatch(TaskTimeline& timeline, const Watched& watched, probe::Evalu
 Found FindLastMatch(TaskTimeline& timeline, const Watched& watched, probe::Evaluation from,
                     const std::stop_token& stop) {
   if (from.number <= 1) return std::nullopt;
-  const std::vector<TaskStretch> stretches =
-      TRY(StretchesThrough(timeline, {.number = from.number - 1, .time = from.time}));
+  const std::vector<TaskStretch> stretches = TRY(timeline.StretchesThrough(from.number - 1));
   return Search{.timeline = timeline, .watched = watched, .stretches = stretches, .last = from.number - 1}.InAll(stop);
 }
 

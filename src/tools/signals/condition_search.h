@@ -20,7 +20,4 @@ Result<std::optional<Match>> FindNextMatch(TaskTimeline& timeline, const Watched
 Result<std::optional<Match>> FindLastMatch(TaskTimeline& timeline, const Watched& watched, probe::Evaluation from,
                                            const std::stop_token& stop);
 
-// In order, up to the last one from which a replay sees that evaluation end.
-Result<std::vector<TaskStretch>> StretchesThrough(TaskTimeline& timeline, probe::Evaluation evaluation);
-
 }  // namespace tine

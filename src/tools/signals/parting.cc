@@ -222,7 +222,8 @@ Result<Parting> CompareToTheEnd(const std::array<ComparedTest, 2>& tests, const 
     if (!parting.time) TRY(tests[side].timeline.CheckHasEnd());
     return parting;
   }
-  const std::vector<TaskStretch> stretches = TRY(tests[0].timeline.StretchesUntil(kNever));
+  const std::vector<TaskStretch> stretches =
+      TRY(tests[0].timeline.StretchesUntil(kNever - 1));  // Only those whose times are known.
   std::vector<Parting> partings(stretches.size());
   const std::size_t pairs_of_cores = CoresOfThisThread().size() / 2;
   const std::size_t skipped = std::min(TRY(tests[0].timeline.StretchesUntil(from)).size(), stretches.size()) - 1;
@@ -298,6 +299,15 @@ struct Pairing {
   std::set<std::string> unpaired;
 };
 
+// Whether reading all large memories after each evaluation up to `time` takes no more than about a minute.
+Result<bool> AreSoonCompared(const ComparedTest& test, std::string_view scope, std::uint64_t time) {
+  constexpr std::uint64_t kMostBytesRead = 256 * 1024 * abi::kMiB;
+  std::uint64_t size_bytes = 1;
+  const SignalList list = ListSignals(*test.model.model, scope, kMostComparedWords);
+  for (const Signal& memory : list.large_memories) size_bytes += memory.size_bytes;
+  return TRY(test.timeline.Find({time})).evaluation <= kMostBytesRead / size_bytes;
+}
+
 }  // namespace
 
 Result<Parting> FindParting(const std::array<ComparedTest, 2>& tests, std::string_view scope, std::uint64_t from,
@@ -326,7 +336,8 @@ Result<Parting> FindParting(const std::array<ComparedTest, 2>& tests, std::strin
   };
   Parting parting = TRY(compare(/*with_large_memories=*/false));
   if (are_one_execution && parting.compared != 0) parting.left_out.clear();
-  if (!parting.time && !parting.left_out.empty()) parting = TRY(compare(/*with_large_memories=*/true));
+  if (!parting.left_out.empty() && (!parting.time || TRY(AreSoonCompared(tests[0], scope, *parting.time))))
+    parting = TRY(compare(/*with_large_memories=*/true));
   if (parting.compared != 0) return parting;
   return Fail(ErrorKind::kBadInput, "the two runs' models have no signal in common{}",
               scope.empty() ? "" : " in that scope");

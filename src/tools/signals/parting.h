@@ -21,7 +21,7 @@ struct Parting {
   std::vector<Difference> differences;
   std::size_t ends_first = 0;
   std::size_t compared = 0;             // Signals that both models have, with one width.
-  std::vector<std::string> left_out;    // Large memories, which are compared only if nothing else differs.
+  std::vector<std::string> left_out;    // Large memories, which may have differed before `time`.
   std::vector<std::string> uncompared;  // What only one model has, or has with another width.
 };
 

@@ -38,6 +38,7 @@ Result<SignalProbe::Symbols> SignalProbe::Symbols::Of(const Program& program) {
                      TRY(find(abi::kBeginHookSymbol, true)), TRY(find(abi::kEndHookSymbol, true)),
                      TRY(find("__wrap_exit", true))};
   symbols.highest_time = AddressOfSymbol(program.elf(), abi::kHighestTimeSymbol);
+  symbols.has_several_times = AddressOfSymbol(program.elf(), abi::kHasSeveralTimesSymbol);
   symbols.is_looking = AddressOfSymbol(program.elf(), abi::kIsLookingSymbol);
   const auto task = std::ranges::find(program.elf().symbols, kTaskSymbol, &ElfFile::Symbol::name);
   if (!symbols.is_looking && task != program.elf().symbols.end())

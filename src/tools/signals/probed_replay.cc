@@ -87,6 +87,13 @@ class ProbedReplay final : public Inspector {
     return Read<std::uint64_t>(*symbols_.highest_time).value_or(probe::kNever);
   }
 
+  Result<> CheckHasOneTime() const {
+    if (plan_.orders.counts_evaluations || !symbols_.has_several_times) return {};
+    if (TRY(Read<std::uint64_t>(*symbols_.has_several_times)) == 0) return {};
+    return Fail(ErrorKind::kBadInput,
+                "the task's models have contexts with different times; give --evaluations to count those instead");
+  }
+
   Result<> Start() {
     // An ancestor has nothing where its descendant's stack is.
     const auto exists = [&](const probe::Span& span) {
@@ -156,6 +163,7 @@ class ProbedReplay final : public Inspector {
     const probe::Shared& shared = probe_->shared();
     if (plan_.needs_rising_time && shared.time_fell_from != 0)
       return FailAsTimeGoesBack(shared.time_fell_from, shared.time_fell_to);
+    if (plan_.on_log || plan_.orders.until_time != probe::kNever) TRY(CheckHasOneTime());
     const Halt halt = {why,
                        TRY(symbols_.ReadSimulation(reader())),
                        shared.time,

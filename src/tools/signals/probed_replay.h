@@ -24,8 +24,10 @@ struct Halt {
   std::uint64_t time = 0;                   // Of the evaluation that last began; or, at the task's end, the present.
   std::optional<std::uint64_t> ended_time;  // Of the last that ended in this replay.
   probe::Matches matches;
-  std::uint64_t highest_time = 0;  // Of any evaluation since the root began, as far as the runtime knows.
+  std::uint64_t highest_time = 0;  // See abi::kHighestTimeSymbol.
 
+  // As an evaluation begins: whether no earlier one can have had a later time than `highest_time`.
+  bool knows_highest_time() const { return highest_time != probe::kNever && highest_time != 0 && highest_time >= time; }
   bool is_end_of_task() const { return why >= Why::kExit; }
   // Of the last evaluation, whether or not that has ended.
   std::uint64_t last_time() const { return simulation.is_evaluating != 0 ? time : ended_time.value_or(time); }

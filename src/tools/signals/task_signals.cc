@@ -1,5 +1,7 @@
 #include "tools/signals/task_signals.h"
 
+#include <set>
+
 #include "execute/dwarf/sequence.h"
 #include "execute/dwarf/value_text.h"
 #include "tools/signals/signal_names.h"
@@ -24,16 +26,48 @@ bool Lacks(const ChosenModel& model, std::string_view name) {
 }
 
 // The innermost frame that is not a library's.
-std::string DescribeStore(std::span<const StackFrame> frames) {
+const StackFrame* OwnFrameOf(std::span<const StackFrame> frames) {
   const auto is_own = [](const StackFrame& frame) {
     return !frame.path.empty() && !frame.path.contains("/include/c++/") && !frame.path.contains("include/verilated") &&
            !frame.path.contains("/usr/include/");
   };
-  if (frames.empty()) return "";
   const auto own = std::ranges::find_if(frames, is_own);
-  const StackFrame& frame = own == frames.end() ? frames.front() : *own;
+  return own == frames.end() ? nullptr : &*own;
+}
+
+// A DPI function stores within an evaluation, and an exported function of the RTL may store outside one.
+bool IsStoredByRtl(const LastChange& change, const RtlModel& model) {
+  const StackFrame* own = OwnFrameOf(change.store);
+  if (own == nullptr) return change.is_in_evaluation;
+  return std::filesystem::path(own->path).filename().native().starts_with(model.name + "_");
+}
+
+std::string DescribeStore(std::span<const StackFrame> frames) {
+  if (frames.empty()) return "";
+  const StackFrame* own = OwnFrameOf(frames);
+  const StackFrame& frame = own == nullptr ? frames.front() : *own;
   if (frame.path.empty() || frame.line == 0) return frame.function;
   return fmt::format("{} at {}:{}", frame.function, std::filesystem::path(frame.path).filename().native(), frame.line);
+}
+
+// The history of some bytes is a place's only if its pointers led to them as they last changed.
+Result<> CheckWasThere(TaskTimeline& timeline, const Places& places, std::string_view place, abi::Range bytes,
+                       const LastChange& change) {
+  for (const std::uint64_t time : std::set{change.time - (change.old_value ? 1 : 0), change.time}) {
+    bool was_elsewhere = false;
+    TRY(timeline.Visit({time}, {}, [&](const HaltedTask& task) -> Result<> {
+      const Result<Place> then = places.Find(place, task.memory);
+      was_elsewhere = then && then->range.begin != bytes.begin;
+      return {};
+    }));
+    if (was_elsewhere) {
+      return Fail(kBadInput,
+                  "at time {0} its pointers led {1} to other bytes; blame those pointers, or give --time {0}, or blame "
+                  "{2:#x}:{3}",
+                  time, place, bytes.begin, bytes.size());
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -99,15 +133,21 @@ Result<ChosenModel> TaskSignals::ModelWith(std::string_view scope, const When& w
 }
 
 Result<std::optional<TaskSignals::InRtl>> TaskSignals::FindInRtl(std::string_view place, const When& when) {
+  const auto zeros = [](abi::Address /*address*/, MutableByteView bytes) -> Result<> {
+    std::ranges::fill(bytes, 0);
+    return {};
+  };
+  // A library's variable, such as stdin, has no type, and hides no signal.
+  const auto is_librarys = [&] {
+    const Result<Place> variable = places_.Find(place.substr(0, place.find('[')), zeros);
+    return variable && !variable->type;
+  };
   const auto is_in_cxx = [&] {
-    const auto zeros = [](abi::Address /*address*/, MutableByteView bytes) -> Result<> {
-      std::ranges::fill(bytes, 0);
-      return {};
-    };
     return place.starts_with("0x") || place.contains("->") || places_.Find(place, zeros) ||
            places_.Find(place.substr(0, place.find_first_of(".[+")), zeros);
   };
-  if ((design_ && design_->models.empty()) || (!place.contains('.') && is_in_cxx())) return std::nullopt;
+  if ((design_ && design_->models.empty()) || (!place.contains('.') && is_in_cxx() && !is_librarys()))
+    return std::nullopt;
   const auto lacks_it = [&](const ChosenModel& each) { return Lacks(each, place); };
   if (std::ranges::all_of(Models(), lacks_it) && is_in_cxx()) return std::nullopt;
   return TRY(FindInModels(place, when));
@@ -150,9 +190,8 @@ Result<TaskSignals::Blamed> TaskSignals::Blame(std::string_view place, const Whe
   if (rtl && rtl->signal.variable->kind == RtlVariable::Kind::kString)
     return Fail(kBadInput, "{}: a string cannot be watched", place);
   Result<Place> found = Place();
+  bool has_pointers = false;
   if (!rtl) {
-    // Its pointers are followed once, as they are at that time.
-    bool has_pointers = false;
     found = places_.Find(place, [&](abi::Address /*address*/, MutableByteView /*bytes*/) -> Result<> {
       has_pointers = true;
       return Fail(kNotFound, "not yet");
@@ -170,6 +209,7 @@ Result<TaskSignals::Blamed> TaskSignals::Blame(std::string_view place, const Whe
       rtl ? rtl->signal
           : Signal{.name = std::string(place), .offset = found->range.begin, .size_bytes = found->range.size()};
   const LastChange change = TRY(FindLastChange(timeline_, rtl ? rtl->model : ChosenModel(), signal, when));
+  if (has_pointers) TRY(CheckWasThere(timeline_, places_, place, found->range, change));
   const auto format = [&](ByteView value) -> Result<std::string> {
     if (rtl) return FormatSignal(signal, value);
     return FormatValue(*found, ReaderOfCopy(signal.offset, value));
@@ -177,7 +217,7 @@ Result<TaskSignals::Blamed> TaskSignals::Blame(std::string_view place, const Whe
   Blamed blamed = {
       .time = change.time, .new_value = TRY(format(change.new_value)), .code = DescribeStore(change.store)};
   if (change.old_value) blamed.old_value = TRY(format(*change.old_value));
-  if (rtl && change.is_in_evaluation) blamed.assignments = AssignmentsTo(*rtl->model.model, signal);
+  if (rtl && IsStoredByRtl(change, *rtl->model.model)) blamed.assignments = AssignmentsTo(*rtl->model.model, signal);
   return blamed;
 }
 

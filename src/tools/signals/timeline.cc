@@ -113,7 +113,9 @@ Result<std::vector<TaskStretch>> TaskTimeline::StretchesUntil(std::uint64_t time
     if (time == kNever) return TRY(Sound(stretch, /*at_start=*/true)).simulation.is_exiting == 0;
     // If the time has gone back, a replay from the beginning would have stopped when it first passed `time`.
     const Halt halt = TRY(Sound(stretch, /*at_start=*/false));
-    return !halt.is_end_of_task() && halt.simulation.is_exiting == 0 && std::max(halt.time, halt.highest_time) <= time;
+    if (halt.is_end_of_task() || halt.simulation.is_exiting != 0) return false;
+    if (counts_evaluations_ || halt.simulation.evaluations == 1) return halt.time <= time;
+    return halt.knows_highest_time() && halt.highest_time <= time;
   };
   return CutAfterLast(is_early, [&](const TaskStretch& stretch) {
     return counts_evaluations_ || stretch.start.position.time.value_or(0) <= time;
@@ -133,13 +135,17 @@ Result<Halt> TaskTimeline::Replay(const TaskStretch& from, ReplayPlan plan, cons
   }
 }
 
-Result<Halt> TaskTimeline::ReplayThrough(std::uint64_t evaluation, const ReplayPlan& plan,
-                                         const std::stop_token& stop) {
+Result<std::vector<TaskStretch>> TaskTimeline::StretchesThrough(std::uint64_t evaluation) {
   const auto is_early = [&](const TaskStretch& stretch) -> Result<bool> {
     const Halt halt = TRY(Sound(stretch, /*at_start=*/true));
     return halt.evaluations_ended() < evaluation && halt.simulation.is_exiting == 0;
   };
-  return Replay(TRY(CutAfterLast(is_early, [](const TaskStretch&) { return true; })).back(), plan, stop);
+  return CutAfterLast(is_early, [](const TaskStretch&) { return true; });
+}
+
+Result<Halt> TaskTimeline::ReplayThrough(std::uint64_t evaluation, const ReplayPlan& plan,
+                                         const std::stop_token& stop) {
+  return Replay(TRY(StretchesThrough(evaluation)).back(), plan, stop);
 }
 
 TaskMoment TaskTimeline::MomentAt(const Halt& halt) const {

@@ -53,8 +53,11 @@ class TaskTimeline {
   // Replays from as late as it can, such that `evaluation` ends on the way.
   Result<Halt> ReplayThrough(std::uint64_t evaluation, const ReplayPlan& plan, const std::stop_token& stop = {});
 
-  // In order, up to the one in which the task comes to `time`, or to its end.
+  // In order, up to the one in which the task comes to `time`, or to its end. For a time, they stop short
+  // where checkpoints cannot show that it has never gone back.
   Result<std::vector<TaskStretch>> StretchesUntil(std::uint64_t time);
+  // Up to the one in which that evaluation ends.
+  Result<std::vector<TaskStretch>> StretchesThrough(std::uint64_t evaluation);
   // The first that ends in it.
   Result<std::uint64_t> FirstEvaluationOf(const TaskStretch& stretch);
   // Of the first that begins in it or later; probe::kNever if there is none.

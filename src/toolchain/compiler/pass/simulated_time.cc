@@ -111,9 +111,20 @@ llvm::SmallVector<llvm::Instruction*> ReturnsOf(llvm::Function& function) {
   return returns;
 }
 
+// Its first base is then VerilatedModel, where a SystemC model's is sc_module.
+bool StartsAsVerilatedModel(llvm::Function& eval_step) {
+  const llvm::StructType* model = llvm::StructType::getTypeByName(
+      eval_step.getContext(), ("class." + MangledOwnerOf(eval_step).ltrim("0123456789")).str());
+  if (model == nullptr || model->elements().empty()) return false;
+  const auto* base = llvm::dyn_cast<llvm::StructType>(model->getElementType(0));
+  return base != nullptr && base->hasName() && base->getName().starts_with("class.VerilatedModel");
+}
+
 void ReportEvaluations(llvm::Function& eval_step) {
   llvm::Constant* model_class = DescribeModel(eval_step);
-  CallRuntime(StartOf(eval_step), abi::kEvaluationBeginsSymbol, {model_class, eval_step.getArg(0)});
+  CallRuntime(StartOf(eval_step),
+              StartsAsVerilatedModel(eval_step) ? abi::kEvaluationBeginsInContextSymbol : abi::kEvaluationBeginsSymbol,
+              {model_class, eval_step.getArg(0)});
   // An exception ends it too.
   if (!eval_step.doesNotThrow() && !eval_step.hasPersonalityFn()) {
     auto* type = llvm::FunctionType::get(llvm::Type::getInt32Ty(eval_step.getContext()), /*isVarArg=*/true);
@@ -129,12 +140,22 @@ void ReportEvaluations(llvm::Function& eval_step) {
   CallRuntime(StartOf(*destructor), abi::kModelEndsSymbol, {model_class, destructor->getArg(0)});
 }
 
+void DefineOffsetOfTime(llvm::Module& module, const llvm::Value& address) {
+  if (module.getNamedValue(abi::kOffsetOfTimeSymbol) != nullptr) return;
+  llvm::APInt offset(64, 0);
+  address.stripAndAccumulateInBoundsConstantOffsets(module.getDataLayout(), offset);
+  llvm::GlobalVariable* constant = DefineConstant(module, llvm::ConstantInt::get(module.getContext(), offset));
+  constant->setName(abi::kOffsetOfTimeSymbol);
+  constant->setLinkage(llvm::GlobalValue::WeakAnyLinkage);
+}
+
 // Its one store that is not to a local variable is of the new time.
 void ReportNewTime(llvm::Function& setter) {
   for (llvm::Instruction& instruction : llvm::instructions(setter)) {
     auto* store = llvm::dyn_cast<llvm::StoreInst>(&instruction);
     if (store == nullptr || llvm::isa<llvm::AllocaInst>(store->getPointerOperand())) continue;
-    llvm::IRBuilder<>(store).CreateStore(store->getValueOperand(), Variable(*setter.getParent(), abi::kTimeSymbol));
+    CallRuntime(*store, abi::kContextTimeChangesSymbol, {setter.getArg(0), store->getValueOperand()});
+    DefineOffsetOfTime(*setter.getParent(), *store->getPointerOperand());
   }
 }
 

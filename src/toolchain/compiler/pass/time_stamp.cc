@@ -112,6 +112,19 @@ void ReturnZeroIfTooEarly(llvm::Function& function) {
   AbandonBefore(*exit, kStaticsGuard);
 }
 
+// Whether it calls nothing, follows no pointer, and writes only its own variables.
+bool OnlyReadsGlobals(const llvm::Function& function) {
+  return llvm::all_of(llvm::instructions(function), [](const llvm::Instruction& instruction) {
+    if (const llvm::Value* pointer = llvm::getLoadStorePointerOperand(&instruction)) {
+      const llvm::Value* object = pointer->stripInBoundsConstantOffsets();
+      return llvm::isa<llvm::AllocaInst>(object) ||
+             (llvm::isa<llvm::GlobalVariable>(object) && llvm::isa<llvm::LoadInst>(instruction));
+    }
+    return instruction.isLifetimeStartOrEnd() || llvm::isSafeToSpeculativelyExecute(&instruction) ||
+           llvm::isa<llvm::AllocaInst, llvm::BranchInst, llvm::PHINode, llvm::ReturnInst>(instruction);
+  });
+}
+
 void Guard(llvm::Function* original, llvm::StringRef name) {
   if (original == nullptr || original->isDiscardableIfUnused()) return;
   llvm::ValueToValueMapTy unused;
@@ -119,6 +132,7 @@ void Guard(llvm::Function* original, llvm::StringRef name) {
   copy->setName(name);
   for (int calls = 0; calls < kMostCallsInlined && InlineNextCall(*copy);) ++calls;
   llvm::stripDebugInfo(*copy);
+  if (OnlyReadsGlobals(*copy)) DefineFlag(*copy->getParent(), (name + "_is_harmless").str());
   ReturnZeroIfTooEarly(*copy);
 }
 

@@ -227,7 +227,9 @@ bool OnEnd() {
 }
 
 bool OnDemand() {
-  if (!has_begun || Simulation().is_evaluating == 0) shared.time = Now();
+  if (!has_begun || Simulation().is_evaluating == 0) {
+    if (const Word now = Now(); now != 0) shared.time = now;  // The object that kept it may be gone.
+  }
   Sample(Simulation().evaluations + (Simulation().is_evaluating == 0 ? 1 : 0));  // The next that would have ended.
   return StopFor(has_altered ? Why::kAltered : Why::kDemand);
 }
