@@ -15,3 +15,14 @@ A bound is used only if its count is the one in the program. If anything fails t
 **Forced and split variables** have no one member. We first meant to read `__VforceRd`, but Verilator 5.006 inlines that as it does any wire. So the probe copies pieces, under a mask, into the values that tracing uses. Verilator 5.052 keeps a list of forces on the heap, which only its trace functions read.
 
 **A wrong guess:** that Verilator's own waveform is the truth. The generated designs showed that `--trace-structs`, in 5.006 and 5.052, names the lowest bits of a packed `[0:2][3:0]` as `[0]`. The link reverses those indices. If a later Verilator mends that, the same test will fail under it.
+
+## Generated designs
+
+`tests/debugging/test_generated_designs.py` compares `peek`, `blame`, `wave` and `diff` with a native trace. With seeds 32 to 71, in eight kinds of build, no answer was wrong. Refused, of all names asked for:
+
+| Verilator | Plain builds | Traced builds |
+|---|---|---|
+| 5.006 | 857 of 2,175 | 22 of 1,280 |
+| 5.052 | 838 of 2,175 | 22 of 1,280 |
+
+The traced builds refused only wholes that `--trace-structs` has in parts. The plain ones refused none of the chosen words and bits of registers, but for forced ones under 5.052; they lack wires and parameters.

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "execute/rtl/generated_code.h"
+#include "execute/rtl/verilog_macros.h"
 
 namespace tine {
 namespace {
@@ -65,6 +66,21 @@ TEST(VerilogOutline, TakesPiecesOfRtlInAnyOrder) {
     for (int piece = 0; piece <= round % 20; ++piece) source += kRtl.substr(random() % kRtl.size(), random() % 30);
     const VerilogOutline outline = OutlineOf(source);
     for (const std::string& name : outline.DeclaredNames()) EXPECT_THAT(source, testing::HasSubstr(name));
+  }
+}
+
+TEST(VerilogMacros, KeepTheLinesOfAnyPiecesEvenIfTheyRecur) {
+  constexpr auto kPieces = std::to_array({"\n`define A(x, y = 1) ", "\n`define B ", "`A", "`B", "(", ")", ",", " x",
+                                          "``", ".y", "::", " = ", "\\\n", "\n", ";", "[", " module m "});
+  std::mt19937 random(1);
+  for (int round = 0; round < 3000; ++round) {
+    std::string source;
+    for (int piece = 0; piece <= round % 30; ++piece) source += kPieces[random() % kPieces.size()];
+    VerilogMacros macros;
+    macros.AddDefinitions(source);
+    const std::string expanded = macros.Expand(source);
+    EXPECT_EQ(std::ranges::count(expanded, '\n'), std::ranges::count(source, '\n')) << source;
+    OutlineOf(expanded).ResolvePaths();
   }
 }
 
