@@ -44,6 +44,8 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Tools: a solver beside the task](tools.md)
 - [Starting a program directly](direct-start.md)
 - [Reports by tests, and nights](reports-by-tests.md)
+- [Telling short hexadecimal from words](signatures.md)
+- [Knowing which files `--out` wrote](receipts.md)
 - [Public designs, from lists](public-designs.md)
 - [A trial of lists](trial-of-lists.md)
 - [How a direct start changes its user's folder](direct-delivery.md)

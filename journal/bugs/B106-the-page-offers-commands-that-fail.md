@@ -1,6 +1,6 @@
 # B106: the page offers commands that fail, and misses things
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of the page
 
@@ -14,8 +14,27 @@
 6. After a change of lead, "So far" starts again, and "Should end" stays at the current minute, as in `tine tests`.
 7. A coloured log shows raw escapes; a long error is cut within a letter; a task that does not exist is "running"; and the error of a page that was opened while the cluster was down stays.
 
-**Cause:** Only ten tests of each group are searched. The others were not traced.
+**Cause:**
 
-**Test:** `tests/commands/test_what_the_morning_shows.py::test_the_page_finds_a_run_by_its_last_failed_test`, which is expected to fail. It shows the fourth.
+1. The flag was the one for the terminal of `tine dashboard` itself.
+2. The commands were fixed, here and in `tine ls`. A list's root calls no `main` unless it has a shared boot, so gdb let it run the hung tests.
+3. The page read only the record, which has no test's text until the end.
+4. It searched only the ten tests that it showed of each group.
+5. Unfinished tasks that were lent to a node together shared one bar, with the first one's name.
+6. "So far" was the length of the last lead's timeline. A short test that waited behind hung ones gave an estimate of almost nothing.
+7. Text was cut by bytes; a task with no step was taken to be running; and nothing asked again after an error.
 
-**Known issue:** `tine dashboard` offers some commands that fail, or that lack `--cluster`; shows no test's log until its job ends; searches only ten tests of a group; and misdraws some times and text.
+**Fix:**
+
+1. A copied command has the cluster's whole path, or TINE_HOME.
+2. The server says which commands fit a task, and `ls` gives `logs` or `debug` where `replay` would be refused. `debug` refuses such a root of an aborted run.
+   `tine wave` is not offered where it has just refused.
+3. It asks the lead, as `tine logs` does.
+4. It gets every failed test's name. A run that has over 1 MiB of them, or is unread, is never hidden by a search.
+5. They share one only if that lasted under a second, or the node's 128 lanes are full.
+6. It counts from the run's first start. There is no estimate once all running tests are overdue by more than the rest should take.
+7. Escapes are taken out, and cuts fall between letters. An unknown task is an error. The page, and the error that stands in its place, ask again.
+
+**Test:** `tests/commands/test_page_under_trouble.py`, `test_the_page_finds_a_run_by_its_last_failed_test`, and `TimeLeft.IsNotGuessedWithoutGrounds`.
+
+**Cost:** the list of runs is longer by its failed tests' names, within the same 4 MiB. Not measured.

@@ -12,12 +12,12 @@ log of a test that had passed then and hung now.
 **Fix:** a refused `run` or `wait` removes the reports that its words name. It looks at the words itself, since the parser takes `--junit` for the seed in `--seed $UNSET --junit FILE`.
 It removes only what begins as a report does, since `--junit $UNSET bench` names the user's program.
 
-A run with a list removes each log and coverage file that it would have overwritten, had it made one. Emptying each test's folder was rejected: with `--out .` that may hold the user's sources.
-The first fix also went by the patterns in `logs`, and an independent tester showed that `*.log` then deleted golden files.
-Also rejected were marks in extended attributes, which NFS 3 lacks. What is left needs a record, in the folder, of which files Tine wrote.
+`--out` now leaves a receipt in TINE_HOME, and a later run removes only files that are still as a receipt has them. [receipts.md](../receipts.md) has the rule, and what else was tried.
+The first fix went by names, and so could delete a `coverage.dat` of the user's own.
 
-**Test:** `tests/commands/test_earlier_results.py`.
+**Test:** `tests/commands/test_earlier_results.py`. Its `test_out_keeps_no_waveform_that_another_home_fetched` is expected to fail.
 
-**Cost:** if the folder is not empty, the list is read, and each test's folder is listed. Not measured.
+**Cost:** each file is looked at once more, and one receipt is synced. If the folder is not empty, its receipts and the list are read, and each test's folder is listed. Not measured.
+A cluster's client now writes in TINE_HOME, if it can.
 
-**Known issue:** In an `--out` folder that is used again, an earlier run's files stay unless they are coverage or named logs of this run's tests: a waveform, a log that only a pattern or `{seed}` names, or a test that has left the list. Give each run a new folder.
+**Known issue:** Files that another TINE_HOME, an earlier release or a killed command put in an `--out` folder count as yours. Their tests' logs and coverage are set aside, but others, such as a waveform, stay. Keep one TINE_HOME, or give each run a new folder.

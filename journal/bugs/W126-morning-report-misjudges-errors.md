@@ -1,6 +1,6 @@
 # W126: the morning report hides a new error, calls an old one new, and miscounts
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of reports
 
@@ -12,7 +12,7 @@
 4. A forked test's old failure was new after a run that was `ok`, or that was cancelled before the fork.
 5. `ls` said "2 tests, 10 failed" of two tests that passed, whose children had been meant to abort.
 
-**Cause:** (from reading the code)
+**Cause:**
 
 1. `SignatureOf` takes a quote, and any word that begins with b, d, h or o, for a Verilog constant.
 2. It takes hexadecimal of under eight letters for a word, and any `NAME.NAME(NUMBER)` for a source line.
@@ -20,6 +20,15 @@
 4. `Compare` takes a test that is not among the last run's unpassed ones to have passed.
 5. `Title` prints the count of failed tasks, at every depth, as that of tests.
 
-**Test:** `tests/commands/test_what_the_morning_shows.py::test_errors_that_differ_by_a_word_in_quotes_are_two_groups`, which is expected to fail. It shows the first.
+**Fix:**
 
-**Known issue:** The morning report can merge different errors and call a new one old, or split one error and call it new each night. `ls` counts a test's failed children as failed tests. Each test's own verdict in `tine tests` is right.
+1. A constant has only its base's digits, and a quote that is closed begins none.
+2. A source line is known by its file's ending, or by its place in a simulator's message. [signatures.md](../signatures.md) has the rule for short hexadecimal.
+3. A forked test gets its last line, as a listed one does.
+4. A run that is `ok` is read too, and `ls` now shows its failed tests. A test that an unsuccessful run never forked is looked for further back. An error of any run that was looked at is not a new one,
+   and a damaged run ends the search.
+5. The count is of the tests' own verdicts.
+
+**Test:** `tests/commands/test_what_the_morning_shows.py`, and `src/tools/report/signature_test.cc`.
+
+**Cost:** some signatures have changed, and so JUnit's `type`. A forked test's reason is longer. Each failure's first line is scanned twice as often; not measured.

@@ -62,8 +62,84 @@ def test_fetching_some_files_spares_those_that_were_fetched_before(tine, subject
     assert files_in(tmp_path / "results") == set(whole.files)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W120: Tine cannot tell its earlier files from the user's")
 def test_out_keeps_no_earlier_waveform(tine, subject, tmp_path):
     for arguments in (["write=waves.vcd,last night"], []):
         tine.check("run", "--out", tmp_path / "results", "--tests", write_list(tmp_path, {"alu": arguments}), subject)
     assert "alu/waves.vcd" not in files_in(tmp_path / "results")
+
+
+@pytest.fixture
+def fetch(tine, subject, tmp_path):
+    """Runs a list into results/, and returns what is there besides the tests' text."""
+
+    def run(tests, *flags, **options):
+        tine.check("run", "--out", tmp_path / "results", "--tests", write_list(tmp_path, tests), *flags, subject, **options)
+        return {name for name in files_in(tmp_path / "results") if not name.endswith(("stdout.log", "stderr.log"))}
+
+    return run
+
+
+def test_a_test_that_has_left_the_list_leaves_the_folder(fetch, tmp_path):
+    fetch({"alu": [], "old": ["write=sim.log,TEST PASSED"]})
+    assert fetch({"alu": []}) == set() and not (tmp_path / "results/old").exists()
+
+
+def test_another_job_or_some_of_the_tests_replace_only_their_own(fetch):
+    fetch({"alu": ["write=a,1"], "dma": ["write=a,1"]})
+    assert fetch({"uart": ["write=a,1"]}, "--name", "another") == {"alu/a", "dma/a", "uart/a"}
+    assert fetch({"alu": [], "dma": []}, "--only", "alu") == {"dma/a", "uart/a"}
+
+
+def test_what_the_user_made_changed_or_gave_as_an_input_is_never_removed(fetch, tmp_path):
+    alu = tmp_path / "results/alu"
+    alu.mkdir(parents=True)
+    for name in "../coverage.dat", "overwritten":
+        (alu / name).write_text("mine")
+    kept = ["overwritten", "edited", "replaced", "linked", "input"]
+    fetch({"alu": [f"write={name},{name}" for name in (*kept, "moved", "stale")]})
+    (alu / "edited").write_text("edited by the user")
+    (alu / "copy").write_bytes((alu / "replaced").read_bytes())
+    (alu / "copy").rename(alu / "replaced")
+    (alu / "linked").rename(tmp_path / "golden")
+    (alu / "linked").symlink_to(tmp_path / "golden")
+    (alu / "moved").rename(alu / "golden")
+    assert fetch({"alu": []}, "--input", f"golden={alu}/input") == {"coverage.dat", "alu/golden", *(f"alu/{name}" for name in kept)}
+
+
+@pytest.mark.parametrize("was_used", [False, True])
+def test_nothing_is_removed_behind_a_link(was_used, fetch, tmp_path):
+    (tmp_path / "results").mkdir()
+    if was_used:
+        fetch({"alu": []}, env={"TINE_HOME": str(tmp_path / "elsewhere")})
+    (tmp_path / "merged.dat").write_text("a month's coverage")
+    (tmp_path / "results/coverage.dat").symlink_to("../merged.dat")
+    fetch({"alu": []})
+    assert (tmp_path / "merged.dat").read_text() == "a month's coverage"
+
+
+def test_a_result_that_matched_its_golden_file_is_not_taken_for_that(fetch, tmp_path):
+    (tmp_path / "golden").write_text("42")
+    fetch({"alu": ["write=result,42"]}, "--input", tmp_path / "golden")
+    assert (tmp_path / "results/alu/result").read_text() == "42"
+    assert fetch({"alu": []}, "--input", tmp_path / "golden") == set()
+
+
+def test_with_no_list_a_run_replaces_only_a_run_of_the_same_command(tine, compile_program, tmp_path):
+    program = compile_program("""#include <tine/tine.h>
+    #include <fstream>
+    int main() { std::ofstream(std::to_string(tine::io::random()) + ".log") << "TEST PASSED"; }""")
+    for count, words in enumerate([[program], [program, "--", "other"], ["--seed", 1, program], ["--seed", 2, program]], 1):
+        for _ in range(2):
+            tine.check("run", "--out", tmp_path / "results", *words)
+            assert len(files_in(tmp_path / "results")) == count
+
+
+def test_coverage_that_another_home_fetched_is_set_aside(fetch, tmp_path):
+    fetch({"alu": [COVERAGE]}, env={"TINE_HOME": str(tmp_path / "elsewhere")})
+    assert fetch({"alu": []}) == {"coverage.dat.earlier-1", "alu/coverage.dat.earlier-1"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W120: the receipts are in the TINE_HOME that fetched the files")
+def test_out_keeps_no_waveform_that_another_home_fetched(fetch, tmp_path):
+    fetch({"alu": ["write=waves.vcd,last night"]}, env={"TINE_HOME": str(tmp_path / "elsewhere")})
+    assert "alu/waves.vcd" not in fetch({"alu": []})

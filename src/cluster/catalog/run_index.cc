@@ -32,6 +32,14 @@ void Credit(const Member& life, std::vector<Member>& holders) {
   }
 }
 
+RunSummary ListedSummaryOf(const RunEntry& entry) {
+  RunSummary run = entry.Summary();
+  const bool is_import = entry.epoch == Epoch{} && entry.start_time.count() != 0;
+  // A run that no lead ended has no wall time to add.
+  if (!is_import) run.start_time = entry.gist.wall_time.count() == 0 ? entry.end_time : entry.start_time;
+  return run;
+}
+
 void RunIndex::Set(const StoredEntry& stored) {
   const RunEntry& entry = stored.entry;
   if (const auto known = rows_.find(entry.id); known != rows_.end() && known->second.revision == stored.revision)
@@ -42,6 +50,7 @@ void RunIndex::Set(const StoredEntry& stored) {
           .digest = ShareDigestOf(entry),
           .lifetime = entry,
           .submit_time = entry.spec.submit_time,
+          .end_time = ListedSummaryOf(entry).end_time(),
           .owner = &*owners_.insert(Ownership::Of(entry.spec)).first,
           .charge = UsageLedger::Charge::Of(entry),
           .night = std::hash<std::string>()(entry.spec.night),
@@ -210,7 +219,7 @@ std::vector<RunId> RunIndex::FindDue(const Retention& retention, std::chrono::mi
 bool RunIndex::IsWanted(const RunQuery& query, RunId run, const Row& row) {
   if (row.lifetime.stage < RunStage::kSettled) return true;
   if (const auto* recent = std::get_if<RunQuery::Recent>(&query.what)) {
-    return row.submit_time >= recent->since &&
+    return row.end_time >= recent->since &&
            (recent->night.empty() || row.night == std::hash<std::string>()(recent->night)) &&
            ToString(run).starts_with(recent->id_prefix);
   }

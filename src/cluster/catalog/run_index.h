@@ -26,6 +26,9 @@ struct BinSize {
   std::uint64_t bytes = 0;
 };
 
+// With the time from which its age is reckoned.
+RunSummary ListedSummaryOf(const RunEntry& entry);
+
 // Its copy was proved, but not in the life in which its node now is.
 bool HasRestarted(const Member& holder, const ClusterView& view);
 ShareDigest ShareDigestOf(const RunEntry& entry);
@@ -89,7 +92,8 @@ class RunIndex {
     std::vector<IndexedPart> parts;  // None, if all have been given up.
     Lifetime lifetime;
     std::chrono::milliseconds submit_time;
-    const Ownership* owner;  // In `owners_`.
+    std::chrono::milliseconds end_time;  // As it is listed.
+    const Ownership* owner;              // In `owners_`.
     UsageLedger::Charge charge;
     std::uint64_t night;  // A hash of the name.
     JobKey job;

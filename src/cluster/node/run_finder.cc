@@ -270,7 +270,7 @@ Result<ListRunsFrom::Reply> ListSummaries(const Catalog& catalog, const User& us
   LowestIds<RunSummary> runs(request.first);
   const auto add = [&](const RunEntry& entry) {
     if (entry.removed() || entry.spec.excerpt || !MayRead(user, entry.spec)) return;
-    if (runs.Wants(entry.id)) runs.Add(entry.id, entry.Summary());
+    if (runs.Wants(entry.id)) runs.Add(entry.id, ListedSummaryOf(entry));
   };
   const auto needs_closer_look = [&](const RunEntry& entry) {
     if (entry.stage == RunStage::kRecorded || catalog.census.IsInDoubt(entry)) return MayRead(user, entry.spec);

@@ -9,6 +9,7 @@ using namespace std::chrono_literals;
 using enum Span::Kind;
 
 constexpr std::size_t kMostLanes = 128;
+constexpr auto kLongestSharedLease = 1s;  // Tasks that were lent together for longer may each be hanging.
 // An attempt seems to have ended later than it did, by the time that its report spent on the way.
 constexpr std::chrono::microseconds kReportDelay = 15ms;
 
@@ -58,9 +59,12 @@ Span::Kind TimelineBuilder::Classify(const Span& span) {
 void TimelineBuilder::Place(Span span) {
   if (!timeline_.complete) return;
   std::vector<Span>& spans = timeline_.spans;
-  if (!spans.empty() && AreOneLease(spans.back(), span)) return void(spans.back().attempts += span.attempts);
-
   std::vector<std::uint32_t>& lanes = lanes_[span.node];
+  const bool may_share = span.length < kLongestSharedLease || lanes.size() >= kMostLanes;
+  if (may_share && !spans.empty() && AreOneLease(spans.back(), span)) {
+    return void(spans.back().attempts += span.attempts);
+  }
+
   const Microseconds slack = std::min(kReportDelay, span.length / 2 + 2ms);
   const auto gap = [&](std::uint32_t last) { return span.start - spans[last].end(); };
   auto lane = std::ranges::min_element(

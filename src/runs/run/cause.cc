@@ -49,14 +49,20 @@ Result<std::string> FindLastWords(const TaskId& task, const std::vector<TextPiec
 
 }  // namespace
 
+bool HasJustSaidWhy(std::string_view reason) { return IsExit(reason) || reason.starts_with("abort"); }
+
+std::string WithLastWords(std::string reason, std::string_view words) {
+  if (!words.empty()) reason.append(", after: ").append(words);
+  return reason;
+}
+
 Result<Cause> FindCause(std::string_view reason, const Transcript& transcript, BlobSource& source) {
   Cause cause = FindCulprit(reason, transcript.steps);
   if (const std::string error = TRY(FindSimulatorError(cause.task, transcript.text, source)); !error.empty()) {
     cause.reason = WithSimulatorError(std::move(cause.reason), error);
-  } else if (IsExit(cause.reason) || cause.reason.starts_with("abort")) {
-    // A task that exits or aborts has usually just said why.
+  } else if (HasJustSaidWhy(cause.reason)) {
     const std::string words = TRY(FindLastWords(cause.task, transcript.text, source));
-    if (!words.empty()) cause.reason += fmt::format(", after: {}", words);
+    cause.reason = WithLastWords(std::move(cause.reason), words);
   }
   return cause;
 }

@@ -8,4 +8,8 @@ namespace tine {
 // `reason` is the root's, and `transcript` its whole one.
 Result<Cause> FindCause(std::string_view reason, const Transcript& transcript, BlobSource& source);
 
+// A task that exits or aborts usually has. Its last line then belongs in its reason.
+bool HasJustSaidWhy(std::string_view reason);
+std::string WithLastWords(std::string reason, std::string_view words);
+
 }  // namespace tine

@@ -25,12 +25,18 @@ struct RunSummary {
   std::uint32_t test_count = 0;
   std::string choice;
   std::optional<std::vector<std::string>> groups;
+  std::chrono::milliseconds start_time{};  // When `gist.wall_time` began, if a cluster ran it. Otherwise zero.
   TINE_FIELDS(id, name, user, priority, submit_time, status, acknowledged, gist)
-  TINE_ADDED_FIELDS(night, test_count, choice, groups)
+  TINE_ADDED_FIELDS(night, test_count, choice, groups, start_time)
 
   static RunSummary Of(RunId id, const RunSpec& spec, RunStatus status, bool acknowledged, Gist gist);
   JobKey job_key() const;
   bool has_named_tests() const { return test_count > 0 || gist.has_names; }
+  // Of one that has ended.
+  std::chrono::milliseconds end_time() const {
+    const auto took = std::chrono::floor<std::chrono::milliseconds>(gist.wall_time);
+    return std::min(std::max(submit_time, start_time), std::chrono::milliseconds::max() / 2) + std::max(took, {});
+  }
 };
 
 // In a cluster, a run's files are spread over several nodes. This is what one of them keeps.
@@ -80,6 +86,7 @@ struct Manifest {
   // Never stored. The cluster has let go of the packs of its tasks that passed, so Files leaves those out.
   bool files_expired = false;
   std::optional<Unfinished> unfinished;
+  std::chrono::milliseconds start_time{};  // Never stored. On a cluster, when its first lead began it.
   TINE_FIELDS(id, epoch, spec, record, input_log, trail, acknowledged, replicas, share)
   TINE_ADDED_FIELDS(unfinished)
 

@@ -18,6 +18,21 @@ Result<> ReadTextOfTest(const RunRecord& record, BlobSource& source, const TestL
 
 }  // namespace
 
+Result<bool> HasStepOf(const TaskId& task, const RunRecord& record, BlobSource& blobs) {
+  bool has = false;
+  TRY(VisitSteps(record, blobs, [&](const Step& step) { has = has || task.Contains(step.task.Name()); }));
+  return has;
+}
+
+Result<bool> HasTextOf(const TaskId& task, const RunRecord& record, BlobSource& blobs) {
+  if (task.is_root() || (record.conflict && task.Contains(record.conflict->task.Name()))) return true;
+  const std::uint32_t child = task.AncestorAt(1).number();
+  for (const Leftover& leftover : TRY(ReadLeftovers(record, blobs))) {
+    if (leftover.first == child && leftover.verdict != Leftover::Verdict::kUnfinished) return true;
+  }
+  return HasStepOf(task, record, blobs);
+}
+
 Result<> ReadTextOfTask(const Manifest& manifest, BlobSource& source, const TaskId& task, const TextVisitor& visit) {
   const RunRecord& record = manifest.record;
   TRY(ReadText(record, source, visit, {}, task));

@@ -4,6 +4,11 @@
 
 namespace tine {
 
+// Whether it, or any of its descendants, has been joined.
+Result<bool> HasStepOf(const TaskId& task, const RunRecord& record, BlobSource& blobs);
+// The same, or it had ended when the run was aborted.
+Result<bool> HasTextOf(const TaskId& task, const RunRecord& record, BlobSource& blobs);
+
 // Like ReadText for that task, but also for a run of a list, whose tests' text is among their files. There the root's
 // is followed by each test's stdout and then its stderr, and a test's descendants have none apart from the test's.
 // The record of a run that is going on has no test's text; see RunService::FetchTestLogs.

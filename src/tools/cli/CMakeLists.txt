@@ -9,7 +9,7 @@ add_executable(tine
   console.cc
   dashboard_command.cc
   debug_command.cc
-  delivery.cc earlier_results.cc
+  delivery.cc earlier_results.cc out_folder.cc receipts.cc
   direct_run.cc
   doctor_command.cc
   export_commands.cc

@@ -73,11 +73,12 @@ Result<ExitCode> Show(const Flags& flags) {
   std::optional<ScratchFolder> redirect;
   if (!flags.no_browser && HasBrowser()) redirect.emplace(TRY(OpenInBrowser(address)));
   // No node knows what this user calls the cluster's folder, which the commands on the page need.
-  const HttpResponse flag{.content_type = "application/json", .body = Dump(ClusterFlag(flags.cluster))};
+  const HttpResponse flag{.content_type = "application/json", .body = Dump(ClusterFlagForAnyShell(flags.cluster))};
+  const HttpResponse home{.content_type = "application/json", .body = Dump(TRY(HomeSettingForAnyShell(flags.cluster)))};
   Waveforms waveforms({ThisProgram(), "wave", "--here", "--cluster", flags.cluster}, {});
   const auto serve = [&](std::string_view path) {
     constexpr std::string_view kWave = "/api/wave/";
-    HttpResponse page = path == "/api/cluster-flag" ? flag : pages(path);
+    HttpResponse page = path == "/api/cluster-flag" ? flag : path == "/api/home-setting" ? home : pages(path);
     // That was asked each time, so a waveform that is kept here is lost with the right to read its run.
     if (!path.starts_with(kWave) || page.status != HttpResponse().status) return page;
     Result<HttpResponse> waveform = waveforms.Get(path.substr(kWave.size()));

@@ -2,6 +2,7 @@
 #include <ranges>
 
 #include "execute/task/coverage_sum.h"
+#include "execute/task/test_list.h"
 #include "tools/cli/command_line.h"
 #include "tools/cli/delivery.h"
 #include "tools/cli/open_past.h"
@@ -69,6 +70,19 @@ Result<> CheckWasForked(const SavedRun& saved, const TaskId& task, Console& cons
   return {};
 }
 
+// Such a root never stops in `main`, and would go on to run the tests that may have hung.
+Result<> CheckCanStop(SavedRun& saved, const DebugTarget& target) {
+  const Manifest& manifest = saved.manifest();
+  if (!target.task.is_root() || target.after_join || IsAnswer(manifest.record.status) || !manifest.spec.job.tests ||
+      TRY(ReadTestList(manifest.spec.job, saved)).boot) {
+    return {};
+  }
+  return Fail(
+      ErrorKind::kBadInput,
+      "the root of a list with no shared boot runs none of the program; debug a test that `tine tests {}` lists",
+      ToString(manifest.id));
+}
+
 Result<GdbSessionEnd> DebugAfterEvaluation(const TaskMoment& moment, TaskTimeline& timeline, GdbSession session,
                                            Console& console) {
   if (moment.task != session.target.task && session.run_to_end) {
@@ -121,6 +135,7 @@ Result<ExitCode> DebugRun(const Flags& flags, const std::vector<std::string>& gd
       .on_text = [&](abi::Stream stream, ByteView text) { console.Print(stream, AsText(text)); },
   };
   TRY(PrepareDestinations({.out_folder = flags.out_folder}));
+  TRY(CheckCanStop(*saved, session.target));
   TRY(CheckWasForked(*saved, session.target.task, console));
   const std::unique_ptr<PastRun> past =
       TRY(OpenPast(*saved, flags.cluster, {session.target.task, session.target.after_join}, console));

@@ -4,8 +4,8 @@
 
 #include "base/quoted.h"
 #include "tools/cli/cause_text.h"
-#include "tools/cli/earlier_results.h"
 #include "tools/cli/open_service.h"
+#include "tools/cli/out_folder.h"
 #include "tools/cli/output_files.h"
 #include "tools/cli/user_file.h"
 #include "tools/report/json.h"
@@ -91,12 +91,11 @@ std::string NameTask(const TaskId& task, const TestCases& tests) {
   return test == tests.end() || test->name.empty() ? "task " + task.ToString() : "test " + OneLine(test->name);
 }
 
-Result<> WriteFiles(const Manifest& manifest, const TestCases& tests, const std::string& cluster,
-                    const Destinations& destinations, BlobSource& blobs, const OpenSource& open_another,
-                    Console& console) {
+Result<> WriteFiles(RunService& service, const Manifest& manifest, const TestCases& tests, const std::string& cluster,
+                    const Destinations& destinations, BlobSource& blobs, Console& console) {
   if (!destinations.junit_file.empty()) {
     TRY(WriteJunitFile(destinations.junit_file, [&](std::ostream& xml) {
-      return WriteJunitSuite(manifest, tests, ClusterFlag(cluster), blobs, xml);
+      return WriteJunitSuite(manifest, manifest.spec.name, tests, ClusterFlag(cluster), blobs, xml);
     }));
   }
   if (!destinations.out_folder.empty()) {
@@ -105,8 +104,10 @@ Result<> WriteFiles(const Manifest& manifest, const TestCases& tests, const std:
       return Fail(ErrorKind::kNotFound, "none of the run's {} files matches --only {}", manifest.record.files.size(),
                   Quoted(destinations.only));
     }
-    TRY(DiscardEarlierTestFiles(manifest, destinations, blobs, console));
-    TRY(WriteOutputs(destinations.out_folder, outputs, blobs, console, open_another, destinations.mirrors.get()));
+    TRY(ReplaceEarlierOutputs(service, manifest, outputs, destinations, blobs, console, [&] {
+      const auto open_another = [&] { return service.OpenBlobsForAnotherThread(manifest); };
+      return WriteOutputs(destinations.out_folder, outputs, blobs, console, open_another, destinations.mirrors.get());
+    }));
   }
   // Last, so that a script which finds a result can rely on the rest, even if the cluster was lost on the way.
   if (!destinations.result_file.empty()) TRY(WriteUserText(destinations.result_file, Dump(ResultJson(manifest), 2)));
@@ -136,6 +137,13 @@ struct NightDelivery {
   std::size_t file_count = 0;
   std::size_t ok_count = 0;
   ExitCode code = ExitCode::kOk;
+  std::map<std::string, unsigned> suites;  // How often each name has been asked for.
+
+  // Some readers keep only one of the cases that have the same class and name.
+  std::string NameSuite(const std::string& name) {
+    const unsigned count = ++suites[name];
+    return count == 1 || name.empty() ? name : NameSuite(fmt::format("{} ({})", name, count));
+  }
 
   Result<> Add(RunId id, std::ostream* junit) {
     const Manifest manifest = TRY(service.Wait(id, {.on_progress = WatchOn(console).on_progress}));
@@ -146,7 +154,9 @@ struct NightDelivery {
                             OneLine(manifest.spec.name)));
     TRY(SayWhatHappened(manifest, run, cluster, *blobs, console));
     console.Say(console.Paint(abi::Stream::kStderr, record.status, DescribeOutcome(manifest)));
-    if (junit != nullptr) TRY(WriteJunitSuite(manifest, run.tests, ClusterFlag(cluster), *blobs, *junit));
+    if (junit != nullptr) {
+      TRY(WriteJunitSuite(manifest, NameSuite(manifest.spec.name), run.tests, ClusterFlag(cluster), *blobs, *junit));
+    }
     if (!destinations.out_folder.empty()) TRY(WriteOutputsOf(manifest, *blobs));
     results.push_back(ResultJson(manifest));
     ok_count += record.status == RunStatus::kOk;
@@ -203,9 +213,7 @@ Result<ExitCode> Deliver(RunService& service, const std::string& cluster, const 
   }
   TRY(SayWhatHappened(manifest, run, cluster, *blobs, console));
   // Before the search for the cause, so that whoever waits for them need not wait longer.
-  const Result<> written = WriteFiles(
-      manifest, run.tests, cluster, destinations, *blobs, [&] { return service.OpenBlobsForAnotherThread(manifest); },
-      console);
+  const Result<> written = WriteFiles(service, manifest, run.tests, cluster, destinations, *blobs, console);
   if (NeedsCause(manifest, run) && !destinations.no_backtrace) {
     console.Say(LocateCause(service, manifest, cluster, memory_bytes));
   }

@@ -3,13 +3,8 @@
 #include <algorithm>
 #include <fstream>
 
-#include "base/quoted.h"
-#include "execute/task/coverage_sum.h"
-#include "execute/task/test_list.h"
-#include "tools/cli/output_files.h"
 #include "tools/cli/user_file.h"
 #include "tools/report/junit.h"
-#include "tools/report/outcome_text.h"
 
 namespace tine {
 namespace {
@@ -25,24 +20,6 @@ bool IsReport(const fs::path& path) {
   return is_result || start.starts_with(kJunitStart);
 }
 
-// A pattern in `logs` does not count: it may also match files of the user's that no run would overwrite.
-bool IsLogOrCoverage(const std::string& name, const TestSetup& setup) {
-  return name == kStdoutLog || name == kStderrLog || name == kCoverageSumName ||
-         std::ranges::count(setup.logs, name) > 0;
-}
-
-// By their names within it. It follows no link below `folder`.
-Result<std::vector<std::string>> FilesIn(const fs::path& folder) {
-  std::vector<std::string> names;
-  std::error_code error;
-  for (fs::recursive_directory_iterator entry(folder, error), end; !error && entry != end; entry.increment(error)) {
-    if (!entry->is_directory(error)) names.push_back(entry->path().lexically_relative(folder));
-  }
-  if (!error || error == std::errc::no_such_file_or_directory || error == std::errc::not_a_directory) return names;
-  errno = error.value();
-  return FailWithErrno("cannot look for an earlier run's files in " + folder.native());
-}
-
 }  // namespace
 
 Result<> DiscardReportsOfRefusedCommand(std::span<char* const> words) {
@@ -55,33 +32,6 @@ Result<> DiscardReportsOfRefusedCommand(std::span<char* const> words) {
     const fs::path path = flag == all[i] ? all[i + 1] : all[i].substr(flag.size() + 1);
     if (IsReport(path)) TRY(DiscardUserFile(path));
   }
-  return {};
-}
-
-Result<> DiscardEarlierTestFiles(const Manifest& manifest, const Destinations& destinations, BlobSource& blobs,
-                                 Console& console) {
-  const fs::path& folder = destinations.out_folder;
-  if (std::error_code error; !manifest.spec.job.tests || fs::is_empty(folder, error)) return {};
-  const auto is_lacking = [&](const std::string& name) {
-    return IsChosen(name, destinations.only) && !manifest.record.files.contains(name);
-  };
-  if (is_lacking(kCoverageSumName)) TRY(DiscardUserFile(folder / kCoverageSumName));
-  const TestList list = TRY(ReadTestList(manifest.spec.job, blobs));
-  std::vector<fs::path> others;
-  for (const ListedTest& test : list.tests) {
-    for (const std::string& file : TRY(FilesIn(folder / test.name))) {
-      const std::string name = fmt::format("{}/{}", test.name, file);
-      if (!is_lacking(name)) continue;
-      if (IsLogOrCoverage(file, list.setups[test.setup])) {
-        TRY(DiscardUserFile(folder / name));
-      } else {
-        others.push_back(folder / name);
-      }
-    }
-  }
-  if (others.empty()) return {};
-  console.Say(fmt::format("tine: warning: the tests' folders also have {} that this run did not make, such as {}",
-                          Counted(others.size(), "file"), Quoted(std::ranges::min(others).native())));
   return {};
 }
 

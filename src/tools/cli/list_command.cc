@@ -2,6 +2,7 @@
 #include <fmt/chrono.h>
 
 #include <atomic>
+#include <set>
 
 #include "runs/run/run_id.h"
 #include "tools/cli/command_line.h"
@@ -32,31 +33,47 @@ struct Flags {
 
 std::string Whose(const RunSummary& run) { return OneLine(fmt::format("{}'s {}", run.user, run.name)); }
 
-std::string Title(const RunSummary& run) {
+bool HasFailed(const TestCase& test) { return test.failure.has_value(); }
+
+// What could be read of some runs.
+struct Findings {
+  std::vector<RunTests> runs;
+  std::set<RunId> unread;  // Only the summaries of these are known.
+
+  bool HasGoneWrong(const RunTests& one) const {
+    const RunSummary& run = one.run;
+    return run.gist.cause || unread.contains(run.id) || std::ranges::any_of(one.tests, HasFailed) ||
+           (!IsFinished(run.status) && !run.has_named_tests() && run.gist.failed_tasks > 0);
+  }
+};
+
+std::string Title(const RunSummary& run, const TestCases& tests, bool is_unread) {
   std::vector<std::string> notes;
+  const auto failed = std::ranges::count_if(tests, HasFailed);
   if (run.test_count > 0) notes.push_back(Counted(run.test_count, "test"));
-  if (run.test_count > 0 && run.gist.failed_tasks > 0) notes.push_back(fmt::format("{} failed", run.gist.failed_tasks));
+  if (run.test_count > 0 && failed > 0) notes.push_back(fmt::format("{} failed", failed));
+  if (run.test_count > 0 && is_unread) notes.emplace_back("verdicts unknown");
   if (!run.choice.empty()) notes.push_back(run.choice);
   if (!run.night.empty()) notes.push_back("--night " + run.night);
   return OneLine(notes.empty() ? run.name : fmt::format("{} ({})", run.name, fmt::join(notes, ", ")));
 }
 
-std::string Table(std::span<const RunSummary> runs, const Console& console) {
+std::string Table(const Findings& found, const Console& console) {
   const auto row = [](const auto&... cells) {
     return fmt::format("{:15}  {}  {:3}  {:19}  {:10}  {:>4}  {}\n", cells...);
   };
   std::string text = row("RUN", "STATUS  ", "ACK", "SUBMITTED", "USER", "PRI", "NAME");
-  for (const RunSummary& run : runs) {
+  for (const auto& [run, tests, time_left] : found.runs) {
     text += row(ToString(run.id), console.Paint(kStdout, run.status, fmt::format("{:8}", ToString(run.status))),
                 run.acknowledged ? "yes" : "no", fmt::format("{:%F %T}", fmt::localtime(run.submit_time / 1s)),
-                OneLine(run.user), run.priority, Title(run));
+                OneLine(run.user), run.priority, Title(run, tests, found.unread.contains(run.id)));
   }
   return text;
 }
 
-std::string Totals(std::span<const RunSummary> runs, const Console& console) {
+std::string Totals(std::span<const RunTests> runs, const Console& console) {
   std::map<RunStatus, std::size_t> counts;
-  for (const RunSummary& run : runs) ++counts[run.status];
+  for (const RunTests& one : runs) ++counts[one.run.status];
   std::vector<std::string> parts;
   for (const auto& [status, count] : counts) {
     parts.push_back(console.Paint(kStdout, status, fmt::format("{} {}", count, ToString(status))));
@@ -67,7 +84,7 @@ std::string Totals(std::span<const RunSummary> runs, const Console& console) {
 std::string Describe(const FailureGroup& group, const Flags& flags, const Console& console) {
   const std::string heading = fmt::format("{} {}:", group.runs.size(), ToString(group.status));
   std::string text = fmt::format("\n{} {}\n", console.Paint(kStdout, group.status, heading),
-                                 OneLine(group.runs.front().gist.cause->reason));
+                                 OneLine(WholeLetters(group.runs.front().gist.cause->reason)));
   const std::size_t shown = flags.failed ? group.runs.size() : std::min(group.runs.size(), kExamplesInGroup);
   for (const RunSummary& run : std::span(group.runs).first(shown)) {
     const std::string replay = CommandsFor(run).replay;
@@ -92,41 +109,51 @@ std::string Describe(const TestGroup& group, const Flags& flags, const Console& 
 }
 
 // All the tests of a run that is going on, and those that did not pass of one that has ended.
-Result<RunTests> ReadTests(RunService& service, const RunSummary& run) {
+Result<RunTests> ReadTests(RunService& service, const RunSummary& run, std::string& warning) {
   if (run.status != RunStatus::kRunning) return ReadUnpassedTests(service, run);
-  const Manifest manifest = TRY(service.Describe(run.id));
-  if (!manifest.Summary().has_named_tests()) return RunTests{run};
-  RunTests current = TRY(ReadCurrentTests(service, manifest));
+  const LiveRun live = TRY(ReadLiveRun(service, run.id));
+  if (live.may_have_gone_back()) warning = WarnOfNewLead(run.id);
+  if (RunSummary now = live.manifest.Summary(); !now.has_named_tests()) {
+    now.gist.failed_tasks = TRY(CountFailedTasks(service, live));
+    return RunTests{now};
+  }
+  RunTests current = TRY(ReadCurrentTests(service, live));
   CompareWithLastRun(service, current);
   return current;
 }
 
-// One for each run. What cannot be read costs only detail, since each run's first error is in its summary.
-std::vector<RunTests> ReadFailures(RunService& service, std::span<const RunSummary> runs, const Flags& flags,
-                                   Console& console) {
+Findings ReadFailures(RunService& service, std::span<const RunSummary> runs, const Flags& flags, Console& console) {
   constexpr unsigned kMostUnavailable = 3;  // Each may have taken many seconds.
-  std::vector<RunTests> found(runs.size());
-  std::vector<std::string> troubles(runs.size());
+  std::vector<std::optional<Result<RunTests>>> read(runs.size());
+  std::vector<std::string> warnings(runs.size());
   std::atomic<unsigned> unavailable = 0;
   ForEachWithService(service, flags.cluster, runs.size(), 32, [&](RunService& own, std::size_t i) {
-    Result<RunTests> read = unavailable < kMostUnavailable ? ReadTests(own, runs[i]) : RunTests{runs[i]};
-    if (!read)
-      troubles[i] =
-          fmt::format("tine: cannot read the tests of run {}: {}", ToString(runs[i].id), read.error().message);
-    if (!read && read.error().kind == ErrorKind::kUnavailable) ++unavailable;
-    found[i] = std::move(read).value_or(RunTests{runs[i]});
+    const bool needs_reading = runs[i].status == RunStatus::kRunning || MayHaveUnpassedTests(runs[i]);
+    if (needs_reading && unavailable >= kMostUnavailable) return;
+    const Result<RunTests>& one = read[i].emplace(ReadTests(own, runs[i], warnings[i]));
+    if (!one && one.error().kind == ErrorKind::kUnavailable) ++unavailable;
   });
-  std::erase(troubles, "");
-  for (const std::string& trouble : troubles) console.Say(trouble);
-  const bool can_read = unavailable < kMostUnavailable;
-  if (!can_read) console.Say("tine: so some other runs may be shown without their tests too");
-  if (const Result<> marked = can_read ? MarkNewFailures(service, found) : Result<>(); !marked) {
-    console.Say("tine: cannot tell which failures are new: " + marked.error().message);
+  std::erase(warnings, "");
+  for (const std::string& warning : warnings) console.Say(warning);
+  Findings found;
+  for (std::size_t i = 0; std::optional<Result<RunTests>> & one : read) {
+    const RunSummary& run = runs[i++];
+    if (one && *one) {
+      found.runs.push_back(**std::move(one));
+      continue;
+    }
+    if (one)
+      console.Say(fmt::format("tine: cannot read the tests of run {}: {}", ToString(run.id), one->error().message));
+    found.runs.push_back({run});
+    found.unread.insert(run.id);
   }
+  if (flags.failed) std::erase_if(found.runs, [&](const RunTests& one) { return !found.HasGoneWrong(one); });
+  const Result<> marked = unavailable < kMostUnavailable
+                              ? MarkNewFailures(service, found.runs)
+                              : Fail(ErrorKind::kUnavailable, "too many runs cannot be read");
+  if (!marked) console.Say("tine: cannot tell which failures are new: " + marked.error().message);
   return found;
 }
-
-bool HasFailed(const TestCase& test) { return test.failure.has_value(); }
 
 std::string DescribeRunning(std::span<const RunTests> runs) {
   std::string text;
@@ -134,6 +161,10 @@ std::string DescribeRunning(std::span<const RunTests> runs) {
   for (const auto& [run, tests, time_left] : runs) {
     if (IsFinished(run.status)) continue;
     times.push_back(time_left);
+    if (tests.empty() && run.gist.failed_tasks > 0) {
+      text += fmt::format("\n{}, {}, has {} so far\n", ToString(run.id), Whose(run),
+                          Counted(run.gist.failed_tasks, "failed task"));
+    }
     if (tests.empty()) continue;
     text += fmt::format("\n{}, {}, has {}{}\n", ToString(run.id), Whose(run), CountTests(tests),
                         time_left ? "; " + DescribeTimeLeft(*time_left) : "");
@@ -144,8 +175,8 @@ std::string DescribeRunning(std::span<const RunTests> runs) {
   return least && most ? fmt::format("{}\nIn all, {}\n", text, DescribeTimeLeft(*most)) : text;
 }
 
-std::string Report(RunService& service, std::span<const RunSummary> runs, const Flags& flags, Console& console) {
-  const std::vector<RunTests> failures = ReadFailures(service, runs, flags, console);
+std::string Report(const Findings& found, const Flags& flags, const Console& console) {
+  const std::vector<RunTests>& failures = found.runs;
   std::vector<RunSummary> untold;  // By their tests.
   for (const auto& [run, tests, time_left] : failures) {
     if (run.status != RunStatus::kFailed || std::ranges::none_of(tests, HasFailed)) untold.push_back(run);
@@ -156,15 +187,24 @@ std::string Report(RunService& service, std::span<const RunSummary> runs, const 
   for (const auto& [run, tests, time_left] : failures) {
     const std::string names = NameUnfinished(tests);
     if (!names.empty()) text += fmt::format("\n{}, {}, left {}\n", ToString(run.id), Whose(run), names);
+    if (found.unread.contains(run.id)) {
+      text += fmt::format("\n{}, {}, could not be read, and may have failures that are not shown\n", ToString(run.id),
+                          Whose(run));
+    }
   }
-  return text.empty() ? text : Totals(runs, console) + text;
+  return text.empty() ? text : Totals(failures, console) + text;
 }
 
-Json ReportJson(RunService& service, std::span<const RunSummary> runs, const Flags& flags, Console& console) {
+Json ReportJson(const Findings& found) {
+  Signatures signatures;
+  for (const RunTests& one : found.runs) AddFirstErrors(one.tests, signatures);
   Json list = Json::array();
-  for (const auto& [run, tests, time_left] : ReadFailures(service, runs, flags, console)) {
-    Json& unpassed = list.emplace_back(RunJson(run))["unpassed_tests"] = Json::array();
-    for (const TestCase& test : tests) unpassed.push_back(MorningTestJson(test));
+  for (const auto& [run, tests, time_left] : found.runs) {
+    Json& unpassed = list.emplace_back(RunJson(run))["unpassed_tests"];
+    if (!found.unread.contains(run.id)) unpassed = Json::array();
+    for (const TestCase& test : tests) {
+      if (!test.is_green()) unpassed.push_back(MorningTestJson(test, signatures));
+    }
   }
   return list;
 }
@@ -177,19 +217,23 @@ Result<ExitCode> List(const Flags& flags) {
   RunService::Listing listing =
       TRY(service->ListSome({.since = filter.since, .user = filter.user, .night = filter.night}));
   const std::vector<RunSummary> all = RunFilter{.user = flags.user}.Apply(std::move(listing.runs));
-  std::vector<RunSummary> runs = filter.Apply(all);
+  const std::vector<RunSummary> runs = filter.Apply(all);
   const std::size_t older = flags.night.empty() ? listing.left_out + all.size() - runs.size() : 0;
-  if (flags.failed) std::erase_if(runs, [](const RunSummary& run) { return !run.gist.cause; });
 
   Console console;
+  const Findings found = flags.json && !flags.failed ? Findings() : ReadFailures(*service, runs, flags, console);
   if (flags.json) {
-    console.Print(kStdout, Dump(flags.failed ? ReportJson(*service, runs, flags, console) : RunsJson(runs), 2));
+    console.Print(kStdout, Dump(flags.failed ? ReportJson(found) : RunsJson(runs), 2));
   } else {
-    if (!flags.failed) console.Print(kStdout, Table(runs, console));
-    console.Print(kStdout, Report(*service, runs, flags, console));
+    if (!flags.failed) console.Print(kStdout, Table(found, console));
+    console.Print(kStdout, Report(found, flags, console));
     if (older > 0 && !flags.since) console.Say(fmt::format("tine: --since all adds {}", Counted(older, "older run")));
   }
   TRY(console.status());
+  if (flags.failed && !found.unread.empty()) {
+    return Fail(ErrorKind::kUnavailable, "this may not be every failure, since {} could not be read",
+                Counted(found.unread.size(), "run"));
+  }
   return ExitCode::kOk;
 }
 

@@ -75,9 +75,10 @@ Result<Past> MakeAndOpenExcerpt(SavedRun& saved, const std::string& cluster_fold
   const Watcher watcher{.on_progress = std::bind_front(&Console::ShowProgress, &console), .stop = interruption.token()};
   const Manifest excerpt = TRY(MakeExcerpt(saved, *cluster, milestone, watcher));
   if (interruption.token().stop_requested()) return Fail(ErrorKind::kCancelled, "interrupted");
-  console.Say(fmt::format(
-      "tine: that took {:.1f} core-seconds; the cluster keeps {:.1f} MiB of it for the next command",
-      excerpt.record.stats.task_cpu_time / 1.0s, static_cast<double>(excerpt.trail.size_bytes()) / (1 << 20)));
+  console.Say(
+      fmt::format("tine: that took {:.1f} core-seconds; the cluster keeps {:.1f} MiB of it for the next command",
+                  excerpt.record.stats.task_cpu_time / std::chrono::duration<double>(1),
+                  static_cast<double>(excerpt.trail.size_bytes()) / (1 << 20)));
   saved.set_excerpt(excerpt.id);
   return OpenExcerpt(saved, cluster_folder);
 }

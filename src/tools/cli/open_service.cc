@@ -74,6 +74,21 @@ std::string ClusterFlag(const std::string& cluster_folder) {
   return cluster_folder == (usual == nullptr ? "" : usual) ? "" : " --cluster " + ForShell(cluster_folder);
 }
 
+std::string ClusterFlagForAnyShell(const std::string& cluster_folder) {
+  if (cluster_folder.empty()) return " --cluster ''";
+  std::error_code error;
+  const std::filesystem::path whole = std::filesystem::absolute(cluster_folder, error);
+  return " --cluster " + ForShell(error ? cluster_folder : whole.native());
+}
+
+Result<std::string> HomeSettingForAnyShell(const std::string& cluster_folder) {
+  if (!cluster_folder.empty() || std::getenv("TINE_HOME") == nullptr) return "";
+  std::error_code error;
+  const std::filesystem::path home = std::filesystem::absolute(TRY(Home::DefaultFolder()), error);
+  if (error) return Fail(ErrorKind::kBadInput, "cannot tell where TINE_HOME is: {}", error.message());
+  return "TINE_HOME=" + ForShell(home) + " ";
+}
+
 Result<RunId> ResolveRun(RunService& service, const std::string& text) {
   // A whole id needs no list, which a cluster that has lost its quorum could not give.
   const std::optional<RunId> whole = ParseRunId(text);

@@ -18,6 +18,9 @@ void ForEachWithService(RunService& service, const std::string& cluster_folder, 
 
 // What a command that we suggest needs at its end to reach the same place: " --cluster DIR", or nothing.
 std::string ClusterFlag(const std::string& cluster_folder);
+// What it needs at its end, and at its start, in a shell that has another folder and other variables.
+std::string ClusterFlagForAnyShell(const std::string& cluster_folder);
+Result<std::string> HomeSettingForAnyShell(const std::string& cluster_folder);
 
 // `text` is a run's id, or the start of only one.
 Result<RunId> ResolveRun(RunService& service, const std::string& text);

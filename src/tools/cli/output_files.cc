@@ -27,21 +27,6 @@ constexpr std::uint64_t kBytesLikeOneFile = 16 << 10;
 constexpr std::size_t kFilesPerBatch = 256;
 constexpr std::uint64_t kBytesPerBatch = 4 << 20;
 
-// A part that no Linux file system would take keeps both its ends, around a hash of the whole.
-fs::path WithShortParts(const fs::path& name) {
-  constexpr std::size_t kStartBytes = 180;
-  constexpr std::size_t kEndBytes = 40;
-  if (name.native().size() <= NAME_MAX) return name;
-  fs::path shortened;
-  for (const std::string part : name) {
-    shortened /= part.size() <= NAME_MAX
-                     ? part
-                     : fmt::format("{}~{:.16}~{}", part.substr(0, kStartBytes), HashBytes(AsBytes(part)).Hex(),
-                                   part.substr(part.size() - kEndBytes));
-  }
-  return shortened;
-}
-
 Result<> MakeFolderOf(const fs::path& file) {
   // kBadInput would say that no run was made.
   const Result<> made = MakeUserFolder(file.parent_path());
@@ -169,8 +154,23 @@ Result<> Read(std::span<const Output> outputs, BlobSource& blobs, Mirrors* mirro
 
 }  // namespace
 
+fs::path WithShortParts(const fs::path& name) {
+  constexpr std::size_t kStartBytes = 180;
+  constexpr std::size_t kEndBytes = 40;
+  if (name.native().size() <= NAME_MAX) return name;
+  fs::path shortened;
+  for (const std::string part : name) {
+    shortened /= part.size() <= NAME_MAX
+                     ? part
+                     : fmt::format("{}~{:.16}~{}", part.substr(0, kStartBytes), HashBytes(AsBytes(part)).Hex(),
+                                   part.substr(part.size() - kEndBytes));
+  }
+  return shortened;
+}
+
 bool IsChosen(const std::string& name, const std::string& glob) {
-  return glob.empty() || fnmatch(glob.c_str(), name.c_str(), FNM_PATHNAME | FNM_LEADING_DIR) == 0;
+  const bool is_named = name.starts_with(glob) && (name.size() == glob.size() || name[glob.size()] == '/');
+  return glob.empty() || is_named || fnmatch(glob.c_str(), name.c_str(), FNM_PATHNAME | FNM_LEADING_DIR) == 0;
 }
 
 std::vector<Output> ChooseOutputs(const RunRecord& record, const std::string& glob) {

@@ -20,6 +20,9 @@ struct Output {
 std::vector<Output> ChooseOutputs(const RunRecord& record, const std::string& glob);
 bool IsChosen(const std::string& name, const std::string& glob);
 
+// A part that no Linux file system would take keeps both its ends, around a hash of the whole.
+std::filesystem::path WithShortParts(const std::filesystem::path& name);
+
 // Gives one more source of the same blobs, for another thread.
 using OpenSource = std::function<Result<std::shared_ptr<BlobSource>>()>;
 

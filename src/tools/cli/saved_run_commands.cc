@@ -28,16 +28,6 @@ struct Flags {
   bool json = false;
 };
 
-Result<bool> HasTextOf(const TaskId& task, const RunRecord& record, BlobSource& blobs) {
-  if (task.is_root() || (record.conflict && task.Contains(record.conflict->task.Name()))) return true;
-  const std::uint32_t child = task.AncestorAt(1).number();
-  for (const Leftover& leftover : TRY(ReadLeftovers(record, blobs))) {
-    if (leftover.first == child && leftover.verdict != Leftover::Verdict::kUnfinished) return true;
-  }
-  return std::ranges::any_of(TRY(ReadSteps(record, blobs)),
-                             [&](const Step& step) { return task.Contains(step.task.Name()); });
-}
-
 // What a run in flight shows goes with its lead. Then `read` is called again, if the next lead has come as far.
 Result<> ReadRecord(RunService& service, const Flags& flags,
                     const std::function<Result<>(const Manifest&, BlobSource&)>& read) {

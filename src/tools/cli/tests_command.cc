@@ -43,9 +43,10 @@ std::string Table(const TestCases& tests, const Console& console) {
 
 Result<ExitCode> ListTests(const Flags& flags) {
   const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster));
-  const Manifest manifest = TRY(service->Describe(TRY(ResolveRun(*service, flags.run))));
-  RunTests run = TRY(ReadCurrentTests(*service, manifest));
+  const LiveRun live = TRY(ReadLiveRun(*service, TRY(ResolveRun(*service, flags.run))));
+  RunTests run = TRY(ReadCurrentTests(*service, live));
   Console console;
+  if (live.may_have_gone_back()) console.Say(WarnOfNewLead(run.run.id));
   if (flags.json) {
     std::string lines;
     for (const TestCase& test : run.tests) lines += Dump(TestJson(test));

@@ -347,8 +347,11 @@ class ClusterService : public RunService {
     if (latest_.status == RunStatus::kQueued) {
       return Activity{.waiting_for = fmt::format("its turn on {}, its lead", lead)};
     }
-    Activity activity = link_.Ask(latest_.lead.node, ObserveRun{run})
-                            .value_or(Activity{.waiting_for = fmt::format("its lead, {}, or a successor", lead)});
+    Result<Activity> asked = link_.Ask(latest_.lead.node, ObserveRun{run});
+    if (!asked && latest_.stage == RunStage::kOpen) {
+      return Fail(ErrorKind::kUnavailable, "it may be between leads ({}); try again", asked.error().message);
+    }
+    Activity activity = std::move(asked).value_or(Activity());
     if (latest_.stage == RunStage::kRecorded) activity.waiting_for = "its results to be on three disks";
     return activity;
   }
@@ -492,6 +495,7 @@ class ClusterService : public RunService {
     Manifest manifest{.id = entry.id, .epoch = entry.epoch, .spec = entry.spec, .acknowledged = entry.acknowledged()};
     manifest.record.status = entry.Summary().status;
     manifest.record.reason = entry.reason;
+    manifest.start_time = entry.start_time;
     if (const Part* results = entry.results(); results != nullptr && entry.stage == RunStage::kSettled) {
       RunBlobs blobs(link_, entry);
       // A replay may need any file, or its maker: to make one again, or to find where a job without a list failed.

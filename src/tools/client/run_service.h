@@ -89,7 +89,7 @@ class RunService {
   virtual Result<std::optional<RunId>> ExcerptOf(const Manifest& /*manifest*/) { return std::nullopt; }
   // In any order.
   virtual Result<std::vector<RunSummary>> List() = 0;
-  // The same, but it may leave out finished runs that were submitted before `since`, or whose ids start otherwise. Of
+  // The same, but it may leave out runs that ended before `since`, or finished ones whose ids start otherwise. Of
   // those it counts the `user`'s, or anyone's.
   struct Wanted {
     std::chrono::milliseconds since{};

@@ -97,13 +97,14 @@ NodeRelay::NodeRelay(ClientConfig config) : config_(std::move(config)), nodes_(c
 
 Result<HttpResponse> NodeRelay::Get(std::string_view path) {
   const Deadline end = After(kSweepTime);
-  bool second_opinion = false;
+  std::optional<HttpResponse> refusal;  // It says more than another node's silence does.
   for (std::size_t turn = current_, left = nodes_.size();; current_ = ++turn) {
     Result<HttpResponse> response = GetFrom(nodes_[turn % nodes_.size()], path);
     // A node that is cut off from the rest still answers, but cannot help.
-    const bool another_might = response ? response->status == 503 && !std::exchange(second_opinion, true)
+    const bool another_might = response ? response->status == 503 && !std::exchange(refusal, *response)
                                         : response.error().kind == ErrorKind::kUnavailable;
-    if (!another_might || --left == 0 || Passed(end)) return response;
+    if (!another_might) return response;
+    if (--left == 0 || Passed(end)) return refusal ? *refusal : response;
   }
 }
 

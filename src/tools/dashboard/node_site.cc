@@ -39,6 +39,15 @@ ShowUsage::Reply AskForUsage(Node& node, const User& user) {
   return DecodeReply<ShowUsage::Reply>(reply).value_or(ShowUsage::Reply());
 }
 
+// As `tine cluster status` puts it.
+Error WhyNotReady(NodeId self, const NodeStatus& status) {
+  std::string message = fmt::format("{} is up, but not ready", ToString(self));
+  for (const std::string& reason : {status.waiting, status.trouble}) {
+    if (!reason.empty()) message += "; " + reason;
+  }
+  return Fail(ErrorKind::kUnavailable, "{}", message).error();
+}
+
 }  // namespace
 
 Node::Web NodeSite(NodeId self) {
@@ -49,7 +58,11 @@ Node::Web NodeSite(NodeId self) {
       if (const Result<> valid = node.CheckNotRevoked(user); !valid) return HttpResponse::For(valid.error());
       if (path == "/metrics") return Metrics(node.status(), node.load(), AskForUsage(node, user));
       const auto ask = [&](ByteView request) { return node.Ask(user, request); };
-      return sites->Of(user)->Get(path, {user.name, ToString(self)}, *ClusterFromInside(self, ask));
+      HttpResponse page = sites->Of(user)->Get(path, {user.name, ToString(self)}, *ClusterFromInside(self, ask));
+      if (page.status != 503 && path != "/api/nodes") return page;
+      // Without etcd, its list of live nodes is old.
+      const NodeStatus status = node.status();
+      return status.ready ? page : HttpResponse::For(WhyNotReady(self, status));
     });
   };
 }

@@ -7,6 +7,7 @@
 #include "data/store/file_cursor.h"
 #include "execute/task/test_list.h"
 #include "runs/run/run_id.h"
+#include "runs/run/text_of_task.h"
 #include "tools/dashboard/test_views.h"
 #include "tools/report/outcome_text.h"
 #include "tools/report/profile.h"
@@ -48,13 +49,27 @@ Json TimelineJson(const Timeline& timeline) {
 }
 
 // They only colour the timeline, which can do without.
-std::string FailedTasks(const RunRecord& record, BlobSource& blobs) {
+std::string FailedTasks(const LiveRun& run, BlobSource& blobs) {
+  const RunRecord& record = run.manifest.record;
   std::string words;
+  for (const ChildState& child : run.activity.children) {
+    if (child.failure) words += TaskId::Root().Child(child.number).ToString() + " ";
+  }
+  if (record.failed_leftover_count > 0 && record.leftovers.size <= kMostFileBytes) {
+    for (const Leftover& one : ReadLeftovers(record, blobs).value_or(std::vector<Leftover>())) {
+      if (one.verdict == Leftover::Verdict::kFailed) words += TaskId::Root().Child(one.first).ToString() + " ";
+    }
+  }
   if (record.failed_step_count == 0 || record.steps.size > kMostFileBytes) return words;
   std::ignore = VisitSteps(record, blobs, [&](const Step& step) {
     if (step.failure) words += step.task.ToString() + " ";
   });
   return words;
+}
+
+std::string_view FromFirstWholeLetter(std::string_view text) {
+  for (int i = 0; i < 3 && !text.empty() && (text[0] & 0xC0) == 0x80; ++i) text.remove_prefix(1);
+  return text;
 }
 
 Result<std::string> EndOf(const FileRef& file, BlobSource& blobs) {
@@ -65,7 +80,33 @@ Result<std::string> EndOf(const FileRef& file, BlobSource& blobs) {
     text += AsText(piece);
     left -= piece.size();
   }
-  return text;
+  return text.size() < file.size ? std::string(FromFirstWholeLetter(text)) : text;
+}
+
+// The record of a list's run that is going on has no test's text. This adds one's, and says whether that has ended.
+Result<bool> AddTextOfEndedTest(RunService& service, const TaskId& task, const std::string& name, Manifest& manifest) {
+  const std::optional<TestLogs> logs = TRY(service.FetchTestLogs(manifest, task.number()));
+  if (!logs) return false;
+  manifest.record.files[name + "/" + kStdoutLog] = logs->stdout_text;
+  manifest.record.files[name + "/" + kStderrLog] = logs->stderr_text;
+  return true;
+}
+
+// Those of `tine replay`, `debug` and `logs` that would not refuse the task. None, until the run has ended.
+Result<Json> VerbsFor(const Manifest& manifest, const TaskId& task, BlobSource& blobs) {
+  const RunRecord& record = manifest.record;
+  if (!IsFinished(record.status) || record.stats.tasks == 0) return Json::array();
+  if (task.is_root() && manifest.spec.job.tests && !TRY(ReadTestList(manifest.spec.job, blobs)).boot) {
+    return Json::array({"replay", "logs"});
+  }
+  if (task.is_root() || record.steps.size > kMostFileBytes || TRY(HasStepOf(task.Name(), record, blobs))) {
+    const bool is_within_test = manifest.spec.job.tests && task.depth() > 1;
+    return is_within_test ? Json::array({"replay", "debug"}) : Json::array({"replay", "debug", "logs"});
+  }
+  if (task.depth() > 1 && !record.conflict) return Json::array();
+  if (TRY(HasTextOf(task, record, blobs))) return Json::array({"debug", "logs"});
+  const bool was_forked = task.depth() == 1 && task.number() < record.children_forked.value_or(0);
+  return was_forked ? Json::array({"debug"}) : Json::array();
 }
 
 Result<Json> EndOfLogs(const RunRecord& record, const std::string& test, BlobSource& blobs) {
@@ -77,11 +118,12 @@ Result<Json> EndOfLogs(const RunRecord& record, const std::string& test, BlobSou
     is_whole &= saved->second.size <= kMostTextBytes;
     text += TRY(EndOf(saved->second, blobs));
   }
-  return Json{{"text", text}, {"whole", is_whole}, {"is_end", true}, {"is_pending", !IsFinished(record.status)}};
+  return Json{{"text", text}, {"whole", is_whole}, {"is_end", true}};
 }
 
 Json LogJson(std::string_view name, std::string_view end, std::uint64_t size) {
   if (end.size() < size) end.remove_prefix(end.substr(0, end.size() / 2).find('\n') + 1);  // Part of a line.
+  if (end.size() < size) end = FromFirstWholeLetter(end);
   return {{"name", name}, {"text", end}, {"bytes", size}, {"whole", end.size() == size}};
 }
 
@@ -109,11 +151,12 @@ Json LogsOfTest(const RunRecord& record, const ListedTest& test, const TestSetup
   return logs;
 }
 
-Result<Json> LogsOf(const Manifest& manifest, const TaskId& task, BlobSource& blobs) {
+Result<Json> LogsOf(RunService& service, Manifest& manifest, const TaskId& task, BlobSource& blobs) {
   if (manifest.spec.job.tests && task.depth() == 1) {
     const TestList list = TRY(ReadTestList(manifest.spec.job, blobs));
     if (task.number() >= list.tests.size()) return Json::array();
     const ListedTest& test = list.tests[task.number()];
+    if (!IsFinished(manifest.record.status)) TRY(AddTextOfEndedTest(service, task, test.name, manifest));
     return LogsOfTest(manifest.record, test, list.setups[test.setup], blobs);
   }
   TRY(CheckSize(manifest.record.text_spans, "logs"));
@@ -130,7 +173,8 @@ Result<Json> LogsOf(const Manifest& manifest, const TaskId& task, BlobSource& bl
 }
 
 // For a task that has no name.
-Result<TestCase> CaseOfTask(const Manifest& manifest, const TaskId& task, BlobSource& blobs) {
+Result<TestCase> CaseOfTask(const LiveRun& run, const TaskId& task, BlobSource& blobs) {
+  const Manifest& manifest = run.manifest;
   const RunRecord& record = manifest.record;
   TestCase test = {.task = task};
   bool has_ended = task.is_root() && (record.status == RunStatus::kOk || record.status == RunStatus::kFailed);
@@ -139,36 +183,58 @@ Result<TestCase> CaseOfTask(const Manifest& manifest, const TaskId& task, BlobSo
   TRY(VisitSteps(record, blobs, [&](const Step& step) {
     if (step.task != task) return;
     has_ended = true;
-    test.failure = step.failure;
+    test.failure = step.WhyNotPassed();
   }));
   if (test.failure && record.cause.task == task) test.failure = record.cause.reason;  // With its simulator's error.
   if (has_ended) return test;
   if (IsFinished(record.status) && !task.is_root())
     return Fail(ErrorKind::kNotFound, "run {} joined no task {}", ToString(manifest.id), task.ToString());
-  test.error = record.reason;
-  test.is_pending = !IsFinished(record.status);
-  if (test.is_pending) test.running_for.emplace();
+  if (IsFinished(record.status)) {
+    test.error = record.reason;
+    return test;
+  }
+  const auto& [children, spans] = std::tie(run.activity.children, run.activity.timeline.spans);
+  const auto child =
+      task.depth() == 1 ? std::ranges::find(children, task.number(), &ChildState::number) : children.end();
+  if (child != children.end() && child->has_ended) {
+    test.failure = child->failure;
+    return test;
+  }
+  if (!task.is_root() && child == children.end() && std::ranges::count(spans, task, &Span::task) == 0) {
+    return Fail(ErrorKind::kNotFound, "run {} knows of no task {} so far", ToString(manifest.id), task.ToString());
+  }
+  test.is_pending = true;
+  if (record.status == RunStatus::kRunning) test.running_for.emplace();
   return test;
 }
 
 }  // namespace
 
 Result<Json> RunView(RunService& service, RunId run) {
-  const Manifest manifest = TRY(service.Describe(run));
+  LiveRun live = TRY(ReadLiveRun(service, run));
+  const Manifest& manifest = live.manifest;
   const RunRecord& record = manifest.record;
   const std::shared_ptr<BlobSource> blobs = TRY(service.OpenBlobs(manifest));
   Json view = RunJson(manifest.Summary());
   view["result"] = ResultJson(manifest);
   view["arguments"] = service.JobOf(manifest).value_or(JobSpec()).arguments;
   view["choice"] = manifest.spec.choice;
-  view["tests"] = TRY(TestsView(service, manifest));
+  const Result<> counted = [&]() -> Result<> {
+    view["failed_tasks"] = TRY(CountFailedTasks(service, live));
+    view["tests"] = TRY(TestsView(service, live));
+    return {};
+  }();
+  if (IsFinished(record.status)) TRY(counted);
+  if (!counted) view.update({{"failed_tasks", Json()}, {"tests", Json()}, {"why_unknown", counted.error().message}});
+  if (record.status == RunStatus::kAborted && manifest.spec.job.tests) view["first_error"]["debug"] = Json();
   view["epoch"] = manifest.epoch;
   if (record.conflict) view["conflict"] = DescribeConflict(*record.conflict);
   if (record.status == RunStatus::kFailed) view["cause"] = record.cause.reason;
 
-  Activity activity;
+  Activity& activity = live.activity;
   if (!IsFinished(record.status)) {
-    activity = TRY(service.Observe(run));
+    const std::chrono::duration<double> so_far = WallClock() - std::max(manifest.spec.submit_time, manifest.start_time);
+    view["seconds_so_far"] = record.status == RunStatus::kRunning ? std::max(so_far.count(), 0.0) : 0.0;
     const Progress& now = activity.progress;
     view["progress"] = {{"forked", now.forked}, {"done", now.done}, {"running", now.running}, {"retried", now.retried}};
     view["waiting_for"] = activity.waiting_for;
@@ -177,7 +243,7 @@ Result<Json> RunView(RunService& service, RunId run) {
   }
   if (activity.timeline.spans.empty()) activity.timeline = TRY(SavedTimeline(record.stats.timeline, *blobs));
   view["timeline"] = TimelineJson(activity.timeline);
-  view["timeline"]["failed"] = FailedTasks(record, *blobs);
+  view["timeline"]["failed"] = FailedTasks(live, *blobs);
   return view;
 }
 
@@ -196,11 +262,18 @@ Result<Json> StepsView(RunService& service, RunId run, bool only_failed, std::si
 }
 
 Result<Json> TextView(RunService& service, RunId run, const TaskId& task) {
-  const Manifest manifest = TRY(service.Describe(run));
+  Manifest manifest = TRY(service.Describe(run));
   const std::shared_ptr<BlobSource> blobs = TRY(service.OpenBlobs(manifest));
+  const bool is_going = !IsFinished(manifest.record.status);
   if (manifest.spec.job.tests && task.depth() == 1) {
     const std::vector<ListedTest> tests = TRY(ReadTestList(manifest.spec.job, *blobs)).tests;
-    if (task.number() < tests.size()) return EndOfLogs(manifest.record, tests[task.number()].name, *blobs);
+    if (task.number() < tests.size()) {
+      const std::string& name = tests[task.number()].name;
+      const bool is_pending = is_going && !TRY(AddTextOfEndedTest(service, task, name, manifest));
+      Json view = TRY(EndOfLogs(manifest.record, name, *blobs));
+      view["is_pending"] = is_pending;
+      return view;
+    }
   }
   TRY(CheckSize(manifest.record.text_spans, "logs"));
   std::string text;
@@ -213,17 +286,25 @@ Result<Json> TextView(RunService& service, RunId run, const TaskId& task) {
   return Json{{"text", text}, {"whole", read.has_value()}};
 }
 
-Result<Json> TestView(RunService& service, RunId run, const TaskId& task) {
+Result<Json> VerbsView(RunService& service, RunId run, const TaskId& task) {
   const Manifest manifest = TRY(service.Describe(run));
+  return VerbsFor(manifest, task, *TRY(service.OpenBlobs(manifest)));
+}
+
+Result<Json> TestView(RunService& service, RunId run, const TaskId& task) {
+  LiveRun live = TRY(ReadLiveRun(service, run));
+  Manifest& manifest = live.manifest;
   const std::shared_ptr<BlobSource> blobs = TRY(service.OpenBlobs(manifest));
-  std::optional<TestCase> test = TRY(FindTest(service, manifest, task));
-  if (!test) test = TRY(CaseOfTask(manifest, task, *blobs));
+  std::optional<TestCase> test = TRY(FindTest(service, live, task));
+  if (!test) test = TRY(CaseOfTask(live, task, *blobs));
   Json view = TestJson(*test);
   view["run"] = RunJson(manifest.Summary());
   view["has_run_ended"] = IsFinished(manifest.record.status);
   view["word"] = test->task_word();
   view["new"] = test->is_new();
-  const Result<Json> logs = LogsOf(manifest, task, *blobs);
+  view["verbs"] = TRY(VerbsFor(manifest, task, *blobs));
+  if (!IsFinished(manifest.record.status) && test->seed && !test->is_pending) view["verbs"].push_back("logs");
+  const Result<Json> logs = LogsOf(service, manifest, task, *blobs);
   view["logs"] = logs ? *logs : Json::array({{{"name", "text"}, {"error", logs.error().message}}});
   return view;
 }

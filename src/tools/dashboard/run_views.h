@@ -17,5 +17,7 @@ Result<Json> TextView(RunService& service, RunId run, const TaskId& task);
 
 // A test's verdict and error, or any other task's, and the ends of its logs.
 Result<Json> TestView(RunService& service, RunId run, const TaskId& task);
+// The commands that can look into that task.
+Result<Json> VerbsView(RunService& service, RunId run, const TaskId& task);
 
 }  // namespace tine

@@ -62,6 +62,7 @@ Result<Json> AboutRun(std::span<const std::string> words, RunService& service) {
     return StepsView(service, *run, words[0] != "steps", std::strtoull(words[2].c_str(), nullptr, 10));
   }
   const std::optional<TaskId> task = TaskId::Parse(words[2]);
+  if (words[0] == "verbs" && task) return VerbsView(service, *run, *task);
   if (words[0] == "test" && task) return TestView(service, *run, *task);
   return words[0] == "text" && task ? TextView(service, *run, *task) : NoSuchPage();
 }

@@ -8,6 +8,7 @@
 //   /api/steps/RUN/SKIP            and /api/failed-steps/RUN/SKIP
 //   /api/text/RUN/TASK
 //   /api/test/RUN/TASK
+//   /api/verbs/RUN/TASK
 //   /api/wave/RUN/...              only whether the viewer may have it; see waveforms.h
 #pragma once
 

@@ -17,12 +17,17 @@ constexpr std::size_t kMostGroups = 100;  // Of one run.
 constexpr std::size_t kMostInGroup = 10;
 constexpr std::size_t kMostBytesOfReasons = 1 << 20;
 constexpr std::size_t kMostBytesOfNight = 4 << 20;
+constexpr auto kOldestCounts = 1min;
 
-std::string ShortReason(const TestCase& test) { return OneLine(FirstErrorOf(test).substr(0, Gist::kMostReasonBytes)); }
+// It keeps the escapes of colours, which the page takes out whole.
+std::string ShortReason(const TestCase& test) {
+  std::string reason = WholeLetters(FirstErrorOf(test).substr(0, Gist::kMostReasonBytes));
+  std::ranges::replace_if(reason, [](unsigned char c) { return c < ' ' && c != '\033'; }, ' ');
+  return reason;
+}
 
-Json GroupsJson(const RunTests& run) {
+Json GroupsJson(std::span<const TestGroup> groups) {
   Json list = Json::array();
-  const std::vector<TestGroup> groups = GroupFailedTests({&run, 1});
   for (const TestGroup& group : groups | std::views::take(kMostGroups)) {
     Json tests = Json::array();
     for (const auto& [its_run, test] : group.members | std::views::take(kMostInGroup)) {
@@ -41,6 +46,19 @@ Json GroupsJson(const RunTests& run) {
                     {"tests", std::move(tests)}});
   }
   return list;
+}
+
+// For the list of runs: its groups, and all that a search should find it by, though those leave it out.
+Json FailuresJson(const RunTests& run) {
+  const std::vector<TestGroup> groups = GroupFailedTests({&run, 1});
+  std::string words;
+  for (const TestGroup& group : groups) {
+    if (words.size() < kMostBytesOfReasons) words += ShortReason(*group.members.front().test) + "\n";
+  }
+  for (const TestCase& test : run.tests) {
+    if (!test.is_green() && words.size() < kMostBytesOfReasons) words += test.label() + "\n";
+  }
+  return {{"groups", GroupsJson(groups)}, {"words", words}, {"has_all_words", words.size() < kMostBytesOfReasons}};
 }
 
 // One string, which takes a fraction of the memory of arrays. Each line has a test's fields, between tabs.
@@ -63,37 +81,44 @@ Json SecondsLeft(const RunTests& run) {
 }
 
 // With no tests, if they have no names or are too many.
-Result<RunTests> ReadIfFew(RunService& service, const Manifest& manifest) {
+Result<RunTests> ReadIfFew(RunService& service, const LiveRun& live) {
+  const Manifest& manifest = live.manifest;
   const RunSummary summary = manifest.Summary();
   if (!summary.has_named_tests() ||
       std::max<std::uint64_t>(summary.test_count, manifest.record.step_count) > kMostTests ||
       manifest.record.names.size + manifest.record.text_spans.size > kMostBytesOfNight) {
     return RunTests{summary};
   }
-  RunTests run = TRY(ReadCurrentTests(service, manifest));
+  RunTests run = TRY(ReadCurrentTests(service, live));
   CompareWithLastRun(service, run);
   return run;
 }
 
 Result<Json> RunningJson(RunService& service, RunId id) {
-  const RunTests run = TRY(ReadIfFew(service, TRY(service.Describe(id))));
-  if (run.tests.empty()) return Json();
-  return Json{
-      {"counts", CountTests(run.tests)}, {"longest", NameRunning(run.tests)}, {"seconds_left", SecondsLeft(run)}};
+  const LiveRun live = TRY(ReadLiveRun(service, id));
+  const RunTests run = TRY(ReadIfFew(service, live));
+  Json view = FailuresJson(run);
+  view.update({{"counts", ""}, {"longest", NameRunning(run.tests)}, {"seconds_left", SecondsLeft(run)}});
+  if (!run.tests.empty()) {
+    view["counts"] = CountTests(run.tests);
+  } else if (const std::uint64_t failed = TRY(CountFailedTasks(service, live)); failed > 0) {
+    view["counts"] = Counted(failed, "failed task") + " so far";
+  }
+  return view;
 }
 
 }  // namespace
 
-Result<Json> TestsView(RunService& service, const Manifest& manifest) {
-  const Result<RunTests> run = ReadIfFew(service, manifest);
-  // While it is between leads, the rest of its page says so.
-  if (!run && IsFinished(manifest.record.status)) return std::unexpected(run.error());
-  if (!run || run->tests.empty()) return Json();
-  return Json{{"rows", RowsOf(run->tests)}, {"groups", GroupsJson(*run)}, {"seconds_left", SecondsLeft(*run)}};
+Result<Json> TestsView(RunService& service, const LiveRun& live) {
+  const RunTests run = TRY(ReadIfFew(service, live));
+  if (run.tests.empty()) return Json();
+  return Json{{"rows", RowsOf(run.tests)},
+              {"groups", GroupsJson(GroupFailedTests({&run, 1}))},
+              {"seconds_left", SecondsLeft(run)}};
 }
 
-Result<std::optional<TestCase>> FindTest(RunService& service, const Manifest& manifest, const TaskId& task) {
-  const TestCases tests = TRY(ReadIfFew(service, manifest)).tests;
+Result<std::optional<TestCase>> FindTest(RunService& service, const LiveRun& live, const TaskId& task) {
+  const TestCases tests = TRY(ReadIfFew(service, live)).tests;
   const auto found = std::ranges::find(tests, task, &TestCase::task);
   return found == tests.end() ? std::nullopt : std::optional(*found);
 }
@@ -103,15 +128,22 @@ Json NightOfTests::ViewRunning(RunService& service, std::span<const RunSummary> 
   auto earlier = std::exchange(running_, {});
   std::multimap<Deadline, RunId> by_age;
   for (const RunSummary& run : runs) {
-    if (run.status != RunStatus::kRunning || run.test_count == 0) continue;
+    if (run.status != RunStatus::kRunning) continue;
     by_age.emplace((running_[run.id] = std::move(earlier[run.id])).first, run.id);
   }
   Json view = Json::object();
   const Deadline enough = After(500ms);
-  for (const auto& [asked, id] : by_age) {
-    if (!Passed(enough) && Passed(asked + 1s))
+  for (std::size_t bytes = 0; const auto& [asked, id] : by_age) {
+    Json& known = running_[id].second;
+    if (!Passed(enough) && Passed(asked + 1s)) {
       running_[id] = std::pair(After(0s), RunningJson(service, id).value_or(Json()));
-    view[ToString(id)] = running_[id].second;
+    } else if (Passed(asked + kOldestCounts)) {
+      known = Json();
+    }
+    if (bytes += Dump(known).size(); bytes > kMostBytesOfNight && !known.is_null()) {
+      known.update({{"groups", Json()}, {"words", ""}});
+    }
+    view[ToString(id)] = known;
   }
   return view;
 }
@@ -122,8 +154,9 @@ Json NightOfTests::View(RunService& service, std::span<const RunSummary> runs) {
   Json view = Json::object();
   std::vector<RunSummary> unread;
   for (std::size_t bytes = 0; const RunSummary& run : runs | std::views::reverse) {
-    if (!IsFinished(run.status) || run.gist.failed_tasks == 0 || !run.has_named_tests() || bytes > kMostBytesOfNight)
-      continue;
+    if (!MayHaveUnpassedTests(run) || run.gist.tasks == 0) continue;
+    view[ToString(run.id)] = Json();
+    if (bytes > kMostBytesOfNight) continue;
     if (const auto known = groups_.find(run.id); known != groups_.end()) {
       view[ToString(run.id)] = Json::parse(known->second);
       bytes += known->second.size();
@@ -149,7 +182,7 @@ void NightOfTests::ReadSome(RunService& service, std::span<const RunSummary> run
       tests += read.emplace_back(*std::move(one)).tests.size();
   }
   if (!MarkNewFailures(service, read)) return;
-  for (const RunTests& one : read) bytes_ += (groups_[one.run.id] = Dump(GroupsJson(one))).size();
+  for (const RunTests& one : read) bytes_ += (groups_[one.run.id] = Dump(FailuresJson(one))).size();
 }
 
 }  // namespace tine

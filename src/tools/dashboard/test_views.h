@@ -4,20 +4,21 @@
 #include "base/mutex.h"
 #include "net/deadline.h"
 #include "tools/report/json.h"
-#include "tools/report/test_groups.h"
+#include "tools/report/live_tests.h"
 
 namespace tine {
 
 // Every test of a run, and its failures in groups. Null if they have no names, or are too many.
-Result<Json> TestsView(RunService& service, const Manifest& manifest);
+Result<Json> TestsView(RunService& service, const LiveRun& live);
 
 // Nothing, unless the task is one of those.
-Result<std::optional<TestCase>> FindTest(RunService& service, const Manifest& manifest, const TaskId& task);
+Result<std::optional<TestCase>> FindTest(RunService& service, const LiveRun& live, const TaskId& task);
 
 // The groups of failed tests of many runs. A run that has ended is read once. Thread-safe.
 class NightOfTests {
  public:
-  // An object, by runs' ids. It reads for about a second, and leaves the other runs to later calls.
+  // An object, by runs' ids. It reads for about a second, and leaves the other runs to later calls. Those that have
+  // not been read are null.
   Json View(RunService& service, std::span<const RunSummary> runs);
   // Likewise, how far the runs that are going on have come. Those that were asked longest ago are asked again.
   Json ViewRunning(RunService& service, std::span<const RunSummary> runs);

@@ -4,6 +4,7 @@
 
 #include "runs/run/run_id.h"
 #include "tools/report/morning.h"
+#include "tools/report/outcome_text.h"
 #include "tools/report/test_groups.h"
 
 namespace tine {
@@ -34,7 +35,7 @@ Json TextOrNull(const std::string& text) { return text.empty() ? Json() : Json(t
 
 Json CauseJson(const RunSummary& run) {
   const TaskId& task = run.gist.cause->task;
-  const std::string& reason = run.gist.cause->reason;
+  const std::string reason = WholeLetters(run.gist.cause->reason);
   const Commands commands = CommandsFor(run);
   return {{"task", task.empty() ? Json() : Json(task.ToString())},
           {"reason", reason},
@@ -112,9 +113,9 @@ Json TestJson(const TestCase& test) {
           {"cpu_seconds", test.cpu_time ? Json(*test.cpu_time / Seconds(1)) : Json()}};
 }
 
-Json MorningTestJson(const TestCase& test) {
+Json MorningTestJson(const TestCase& test, const Signatures& signatures) {
   Json json = TestJson(test);
-  json["signature"] = test.failure ? Json(SignatureOf(test)) : Json();
+  json["signature"] = test.failure ? Json(signatures.Of(FirstErrorOf(test))) : Json();
   json["new"] = test.novelty == Novelty::kUnknown ? Json() : Json(test.is_new());
   return json;
 }

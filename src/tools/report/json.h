@@ -7,6 +7,7 @@
 
 #include "runs/run/manifest.h"
 #include "tools/replay/blame.h"
+#include "tools/report/signature.h"
 #include "tools/report/test_cases.h"
 
 namespace tine {
@@ -24,7 +25,7 @@ Json RunsJson(std::span<const RunSummary> runs);
 // For `tests --json`.
 Json TestJson(const TestCase& test);
 // The same, with what the morning report adds.
-Json MorningTestJson(const TestCase& test);
+Json MorningTestJson(const TestCase& test, const Signatures& signatures);
 // For `steps --json` and `blame --json`.
 Json StepJson(std::uint64_t number, const Step& step);
 Json BlameJson(const Blame& blame);

@@ -110,7 +110,7 @@ void WriteProperties(std::ostream& xml, std::string_view indent,
   if (!lines.empty()) xml << fmt::format("{0}<properties>\n{1}{0}</properties>\n", indent, lines);
 }
 
-void WriteVerdict(std::ostream& xml, const TestCase& test, const std::string& where) {
+void WriteVerdict(std::ostream& xml, const TestCase& test, const Signatures& signatures, const std::string& where) {
   WriteProperties(xml, "      ",
                   {{"seed", test.seed ? std::to_string(*test.seed) : ""},
                    {"new", test.novelty == Novelty::kUnknown ? "" : fmt::to_string(test.is_new())}});
@@ -118,17 +118,18 @@ void WriteVerdict(std::ostream& xml, const TestCase& test, const std::string& wh
   const std::string advice = XmlText("to look: tine debug " + where, /*is_attribute=*/false);
   if (test.failure) {
     xml << fmt::format("      <failure message=\"{}\" type=\"{}\">{}{}</failure>\n", XmlText(*test.failure),
-                       XmlText(SignatureOf(test)), test.is_new() ? "new since this job's last run; " : "", advice);
+                       XmlText(signatures.Of(FirstErrorOf(test))),
+                       test.is_new() ? "new since this job's last run; " : "", advice);
   }
   if (test.error) xml << fmt::format("      <error message=\"{}\">{}</error>\n", XmlText(*test.error), advice);
 }
 
 }  // namespace
 
-Result<> WriteJunitSuite(const Manifest& manifest, const TestCases& cases, std::string_view cluster_flag,
-                         BlobSource& blobs, std::ostream& xml) {
+Result<> WriteJunitSuite(const Manifest& manifest, const std::string& suite, const TestCases& cases,
+                         std::string_view cluster_flag, BlobSource& blobs, std::ostream& xml) {
   const RunRecord& record = manifest.record;
-  const std::string name = manifest.spec.name.empty() ? ToString(manifest.id) : XmlText(manifest.spec.name);
+  const std::string name = suite.empty() ? ToString(manifest.id) : XmlText(suite);
 
   xml << fmt::format("  <testsuite name=\"{}\" tests=\"{}\" failures=\"{}\" errors=\"{}\" time=\"{:.3f}\">\n", name,
                      cases.size(),
@@ -141,6 +142,8 @@ Result<> WriteJunitSuite(const Manifest& manifest, const TestCases& cases, std::
                    {"status", std::string(ToString(record.status))},
                    {"reason", record.reason},
                    {"night", manifest.spec.night}});
+  Signatures signatures;
+  AddFirstErrors(cases, signatures);
   FileCursor out(blobs, record.stdout_text);
   FileCursor err(blobs, record.stderr_text);
   for (const TestCase& test : cases) {
@@ -150,7 +153,7 @@ Result<> WriteJunitSuite(const Manifest& manifest, const TestCases& cases, std::
                        is_empty ? " /" : "");
     if (is_empty) continue;
     const std::string where = fmt::format("{} --task {}{}", ToString(manifest.id), test.task_word(), cluster_flag);
-    WriteVerdict(xml, test, where);
+    WriteVerdict(xml, test, signatures, where);
     TRY(WriteText(xml, "system-out", {test, abi::Stream::kStdout, out}, where));
     TRY(WriteText(xml, "system-err", {test, abi::Stream::kStderr, err}, where));
     if (manifest.spec.job.tests && test.failure) TRY(WriteLogs(xml, test, record, blobs, where));

@@ -1,5 +1,6 @@
 #include "tools/report/live_tests.h"
 
+#include <set>
 #include <unordered_map>
 
 namespace tine {
@@ -8,7 +9,7 @@ namespace {
 using namespace std::chrono_literals;
 using Duration = std::chrono::nanoseconds;
 
-void AddStates(std::vector<ChildState> states, TestCases& tests) {
+void AddStates(std::vector<ChildState> states, bool is_list, TestCases& tests) {
   std::unordered_map<std::uint32_t, TestCase*> by_number;
   for (TestCase& test : tests) by_number[test.task.number()] = &test;
   for (ChildState& state : states) {
@@ -20,6 +21,7 @@ void AddStates(std::vector<ChildState> states, TestCases& tests) {
     test->running_for = state.has_ended ? std::nullopt : std::optional(state.time.value_or(0s));
     if (state.has_ended) test->cpu_time = state.time;
     test->failure = std::move(state.failure);
+    test->is_reason_partial = test->failure && !is_list;
     test->timed_out = state.timed_out;
   }
 }
@@ -34,32 +36,64 @@ void HoldBack(std::span<const std::uint32_t> unsaved, TestCases& tests) {
   }
 }
 
+Result<> CheckKnown(const LiveRun& run) {
+  if (run.why_unknown.empty()) return {};
+  return Fail(ErrorKind::kUnavailable, "run {} cannot be shown yet: {}", ToString(run.manifest.id), run.why_unknown);
+}
+
 Result<TestCases> ReadLastTests(RunService& service, const RunSummary& run) {
   const LastRuns last_runs = TRY(LastRuns::List(service, {{run.job_key(), run.submit_time}}));
   const RunSummary* last = last_runs.Find(run.job_key(), run.submit_time);
   if (last == nullptr || last->test_count == 0) return TestCases();
-  return TRY(ReadCurrentTests(service, TRY(service.Describe(last->id)))).tests;
+  return TRY(ReadCurrentTests(service, TRY(ReadLiveRun(service, last->id)))).tests;
 }
 
 }  // namespace
 
-Result<RunTests> ReadCurrentTests(RunService& service, const Manifest& manifest) {
-  const RunRecord& record = manifest.record;
-  const bool is_running = record.status == RunStatus::kRunning;
-  if (is_running && !record.reason.empty()) {
-    return Fail(ErrorKind::kUnavailable, "run {} cannot be shown yet: {}", ToString(manifest.id), record.reason);
+Result<LiveRun> ReadLiveRun(RunService& service, RunId id) {
+  LiveRun run;
+  // Its lead has nothing to say of a run that has just ended, or just changed hands. A second look shows which.
+  for (const bool is_last_look : {false, true}) {
+    run = {TRY(service.Describe(id))};
+    const RunRecord& record = run.manifest.record;
+    if (IsFinished(record.status)) break;
+    if (record.status == RunStatus::kRunning) run.why_unknown = record.reason;
+    Result<Activity> activity = service.Observe(id);
+    if (activity) run.activity = std::move(*activity);
+    if (!run.why_unknown.empty() || !run.activity.children.empty()) break;
+    if (is_last_look && !activity) run.why_unknown = activity.error().message;
   }
+  return run;
+}
+
+Result<RunTests> ReadCurrentTests(RunService& service, const LiveRun& live) {
+  const Manifest& manifest = live.manifest;
+  TRY(CheckKnown(live));
   RunTests run{manifest.Summary(), TRY(ListTestCases(manifest, *TRY(service.OpenBlobs(manifest))))};
   std::erase_if(run.tests, [](const TestCase& test) { return test.task.is_root(); });
-  if (!is_running) return run;
-  const Activity activity = TRY(service.Observe(manifest.id));
-  std::vector<ChildState> states = activity.children;
+  if (manifest.record.status != RunStatus::kRunning) return run;
+  std::vector<ChildState> states = live.activity.children;
+  const bool is_list = manifest.spec.job.tests.has_value();
   // A list's root has other children too, which sum the coverage.
-  std::erase_if(states,
-                [&](const ChildState& one) { return manifest.spec.job.tests && one.number >= run.tests.size(); });
-  AddStates(std::move(states), run.tests);
-  HoldBack(activity.unsaved, run.tests);
+  std::erase_if(states, [&](const ChildState& one) { return is_list && one.number >= run.tests.size(); });
+  AddStates(std::move(states), is_list, run.tests);
+  HoldBack(live.activity.unsaved, run.tests);
   return run;
+}
+
+Result<std::uint64_t> CountFailedTasks(RunService& service, const LiveRun& run) {
+  TRY(CheckKnown(run));
+  const RunRecord& record = run.manifest.record;
+  std::set<std::uint32_t> unjoined;
+  for (const ChildState& child : run.activity.children) {
+    if (child.failure) unjoined.insert(child.number);
+  }
+  if (!unjoined.empty() && record.failed_step_count > 0) {
+    TRY(VisitSteps(record, *TRY(service.OpenBlobs(run.manifest)), [&](const Step& step) {
+      if (step.task.depth() == 1) unjoined.erase(step.task.number());
+    }));
+  }
+  return record.gist().failed_tasks + unjoined.size();
 }
 
 void CompareWithLastRun(RunService& service, RunTests& run) {
@@ -79,17 +113,19 @@ std::optional<Duration> EstimateTimeLeft(const TestCases& tests, const TestCases
   for (const auto& [name, time] : known) mean += time / known.size();
   Seconds sum{};
   Seconds longest{};
+  Seconds least_overdue = Seconds::max();
   std::size_t running = 0;
   for (const TestCase& test : tests) {
     if (!test.is_pending) continue;
     const auto own = known.find(test.name);
-    const Seconds left =
-        std::max<Seconds>((own == known.end() ? mean : own->second) - test.running_for.value_or(0s), 0s);
+    const Seconds overdue = test.running_for.value_or(0s) - (own == known.end() ? mean : own->second);
+    const Seconds left = std::max<Seconds>(-overdue, 0s);
+    if (test.running_for) least_overdue = std::min(least_overdue, overdue);
     sum += left;
     longest = std::max(longest, left);
     running += test.running_for ? 1 : 0;
   }
-  if (running == 0 || longest == 0s) return std::nullopt;
+  if (running == 0 || longest == 0s || least_overdue > sum) return std::nullopt;
   return std::chrono::round<Duration>(std::min<Seconds>(std::max(longest, sum / running), std::chrono::years(100)));
 }
 

@@ -5,14 +5,28 @@
 
 namespace tine {
 
-// All of them, as they stand now, and without the root. It sets no `novelty` and no `time_left`.
-Result<RunTests> ReadCurrentTests(RunService& service, const Manifest& manifest);
+struct LiveRun {
+  Manifest manifest;
+  Activity activity;        // Empty once it has ended.
+  std::string why_unknown;  // If there is one, nobody can say just now how far it has come, or what has failed.
+
+  // Then a test that had ended counts as waiting or running, until the new lead finds it or runs it again.
+  bool may_have_gone_back() const { return !IsFinished(manifest.record.status) && manifest.epoch > Epoch{1}; }
+};
+Result<LiveRun> ReadLiveRun(RunService& service, RunId id);
+
+// With the root's children that have failed but are not joined yet. kUnavailable if that is unknown.
+Result<std::uint64_t> CountFailedTasks(RunService& service, const LiveRun& run);
+
+// All of them, as they stand now, and without the root; or likewise kUnavailable. It sets no `novelty` or `time_left`.
+Result<RunTests> ReadCurrentTests(RunService& service, const LiveRun& live);
 
 // Sets those two, as far as the job's earlier runs can be read. `run` must have all its tests.
 void CompareWithLastRun(RunService& service, RunTests& run);
 
 // Each test is taken to need as long as it did `before`, or else as the mean of all that are known; and as many to run
-// at once as do now. Nothing if no time is known, or if all that are left have outlasted theirs.
+// at once as do now. Nothing if no time is known, or if all that are running have outlasted theirs by more than the
+// rest should take.
 std::optional<std::chrono::nanoseconds> EstimateTimeLeft(const TestCases& tests, const TestCases& before);
 
 // Those that have been running for longest, in that order.

@@ -24,6 +24,7 @@ TEST(TimeLeft, SharesWaitingTestsAmongTheBusySlots) {
 TEST(TimeLeft, IsNotGuessedWithoutGrounds) {
   EXPECT_FALSE(EstimateTimeLeft({Pending("a", 5s), Pending("b")}, {}));
   EXPECT_FALSE(EstimateTimeLeft({Pending("hung", 500s)}, {Took("hung", 10s)}));
+  EXPECT_FALSE(EstimateTimeLeft({Took("a", 1s), Pending("hung", 500s), Pending("behind")}, {}));
 }
 
 }  // namespace

@@ -6,11 +6,12 @@
 #include <vector>
 
 #include "runs/run/manifest.h"
+#include "tools/report/signature.h"
 
 namespace tine {
 
 struct RunFilter {
-  std::chrono::milliseconds since{};  // Since 1970. A run that has not finished passes however old it is.
+  std::chrono::milliseconds since{};  // Since 1970. Only a run that had ended by then is left out.
   std::string user;                   // Empty: anyone.
   std::string night;                  // Empty: any, or none.
 
@@ -20,10 +21,6 @@ struct RunFilter {
 
 // The moment that is `age` ago, which is such as "90m", "12h" or "3d". "all" is 1970.
 Result<std::chrono::milliseconds> ParseSince(std::string_view age);
-
-// `reason` with '#' for each number, address and task, so that one bug has one signature whichever seed met it. The
-// line of a FILE:LINE is kept, since it tells bugs apart.
-std::string SignatureOf(const std::string& reason);
 
 struct FailureGroup {
   RunStatus status;

@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <bit>
+
 #include "runs/run/run_id.h"
 #include "runs/run/task_names.h"
 #include "tools/report/test_cases.h"
@@ -105,6 +107,17 @@ std::string DescribeDuration(std::chrono::duration<double> time) {
 
 std::string Counted(std::size_t count, std::string_view noun) {
   return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
+}
+
+std::string WholeLetters(std::string text) {
+  constexpr std::size_t kMostBytesInLetter = 4;
+  for (std::size_t back = 1; back < kMostBytesInLetter && back <= text.size(); ++back) {
+    const std::size_t ones = std::countl_one(static_cast<unsigned char>(text[text.size() - back]));
+    if (ones == 1) continue;  // It is not the letter's first byte, which gives its length.
+    if (ones > back && ones <= kMostBytesInLetter) text.resize(text.size() - back);
+    break;
+  }
+  return text;
 }
 
 std::string OneLine(std::string text) {

@@ -29,4 +29,7 @@ std::string Counted(std::size_t count, std::string_view noun);
 // For a table's cell, which must stay on its line and must not steer the terminal.
 std::string OneLine(std::string text);
 
+// For UTF-8 that may have been cut short: without any part of a letter at its end.
+std::string WholeLetters(std::string text);
+
 }  // namespace tine

@@ -1,11 +1,14 @@
 #include "tools/report/test_cases.h"
 
 #include <algorithm>
+#include <ranges>
+#include <set>
 #include <unordered_map>
 
 #include "base/quoted.h"
 #include "data/store/file_cursor.h"
 #include "execute/task/simulator_error.h"
+#include "runs/run/cause.h"
 #include "runs/run/run_id.h"
 #include "runs/run/task_names.h"
 #include "runs/run/test_outcomes.h"
@@ -73,7 +76,23 @@ class Cases {
   std::map<TaskId, TestCase*> by_task_;
 };
 
-Result<> AddSimulatorErrors(std::deque<TestCase>& cases, const RunRecord& record, BlobSource& blobs) {
+// The last line that is not empty, of what the test wrote to `stream`. Of a very long one, its end.
+Result<std::string> LastLineOf(const TestCase& test, abi::Stream stream, FileCursor& cursor) {
+  std::string tail;
+  for (const Stretch& stretch : test.text | std::views::reverse) {
+    if (stretch.stream != stream) continue;
+    const std::uint64_t size = std::min(stretch.end - stretch.begin, Step::kMostFailureBytes - tail.size());
+    std::string part;
+    while (part.size() < size)
+      part += AsText(TRY(cursor.ReadUpTo(stretch.end - size + part.size(), size - part.size())));
+    tail.insert(0, part);
+  }
+  tail.erase(tail.find_last_not_of("\r\n") + 1);
+  return tail.substr(tail.rfind('\n') + 1);
+}
+
+// Adds what each said of its failure, which a list's tests have in their reasons already.
+Result<> ExplainFailures(std::deque<TestCase>& cases, const RunRecord& record, BlobSource& blobs) {
   FileCursor out(blobs, record.stdout_text);
   FileCursor err(blobs, record.stderr_text);
   for (TestCase& test : cases) {
@@ -86,7 +105,13 @@ Result<> AddSimulatorErrors(std::deque<TestCase>& cases, const RunRecord& record
         offset += piece.size();
       }
     }
-    test.failure = WithSimulatorError(*std::move(test.failure), std::move(finder).Finish());
+    if (const std::string error = std::move(finder).Finish(); !error.empty()) {
+      test.failure = WithSimulatorError(*std::move(test.failure), error);
+    } else if (HasJustSaidWhy(*test.failure)) {
+      std::string words = TRY(LastLineOf(test, abi::Stream::kStderr, err));
+      if (words.empty() && !test.name.empty()) words = TRY(LastLineOf(test, abi::Stream::kStdout, out));
+      test.failure = WithLastWords(*std::move(test.failure), words);
+    }
   }
   return {};
 }
@@ -136,7 +161,7 @@ Result<TestCases> CasesOfForks(const RunRecord& record, BlobSource& blobs) {
 
   found.AddNames(TRY(ReadTaskNames(record, blobs)), !IsFinished(record.status));
   std::deque<TestCase> cases = std::move(found).Take();
-  TRY(AddSimulatorErrors(cases, record, blobs));
+  TRY(ExplainFailures(cases, record, blobs));
   return cases;
 }
 
@@ -190,6 +215,13 @@ Result<TestCases> ListTestCases(const Manifest& manifest, BlobSource& blobs) {
   const RunRecord& record = manifest.record;
   TestCases cases = TRY(manifest.spec.job.tests ? CasesOfList(manifest, blobs) : CasesOfForks(record, blobs));
   if (!IsFinished(record.status)) return cases;
+  if (record.leftovers.size > 0) {
+    std::set<TaskId> joined;
+    TRY(VisitSteps(record, blobs, [&](const Step& step) {
+      if (step.task.depth() == 1) joined.insert(step.task.Name());
+    }));
+    for (TestCase& test : cases) test.is_left_over = !joined.contains(test.task);
+  }
   // An aborted run must show an error even beside failures, since more tests might have come.
   const auto tells = [&](const TestCase& test) { return IsAnswer(record.status) ? !test.is_green() : !!test.error; };
   if (record.status != RunStatus::kOk && std::ranges::none_of(cases, tells)) cases.push_back(CaseOfRoot(record));

@@ -37,7 +37,9 @@ struct TestCase {
   std::optional<std::uint32_t> seed;
   std::optional<std::chrono::nanoseconds> cpu_time;
   bool timed_out = false;
-  bool is_pending = false;  // It has not ended, and nor has the run.
+  bool is_left_over = false;       // The run was aborted before its join, so it has no step to replay.
+  bool is_reason_partial = false;  // It was forked and has failed, but its text comes only with its join.
+  bool is_pending = false;         // It has not ended, and nor has the run.
   std::optional<std::chrono::nanoseconds> running_for;
   Novelty novelty = Novelty::kUnknown;
 

@@ -1,9 +1,11 @@
 #include "tools/report/test_groups.h"
 
+#include <list>
+#include <set>
 #include <unordered_map>
 #include <unordered_set>
 
-#include "tools/report/morning.h"
+#include "tools/report/outcome_text.h"
 
 namespace tine {
 namespace {
@@ -11,35 +13,83 @@ namespace {
 // How far to look past runs that were cancelled or refused.
 constexpr unsigned kMostRunsBack = 4;
 
-bool IsUnmarked(const TestCase& test) {
-  return test.failure && !test.name.empty() && test.novelty == Novelty::kUnknown;
+Result<TestCases> ReadEndedTests(RunService& service, const RunSummary& run) {
+  if (!MayHaveUnpassedTests(run)) return TestCases();
+  const Manifest manifest = TRY(service.Describe(run.id));
+  TestCases tests = TRY(ListTestCases(manifest, *TRY(service.OpenBlobs(manifest))));
+  std::erase_if(tests, [](const TestCase& test) { return test.task.is_root(); });
+  return tests;
 }
 
-void Compare(const TestCases& unpassed_before, TestCases& tests) {
-  std::unordered_map<std::string_view, std::optional<std::string>> signature_by_name;
-  std::unordered_set<std::string> signatures;
-  for (const TestCase& test : unpassed_before) {
-    std::optional<std::string>& signature = signature_by_name[test.name];
-    if (test.failure) signatures.insert(signature.emplace(SignatureOf(test)));
+// Compares one run's failures with its job's earlier runs, from the last one backwards.
+class Comparison {
+ public:
+  explicit Comparison(RunTests& run) : job_(run.run.job_key()), back_to_(run.run.submit_time) {
+    for (TestCase& test : run.tests) {
+      if (test.failure && !test.name.empty() && !test.is_reason_partial) open_.push_back(&test);
+    }
+    if (!open_.empty()) AddFirstErrors(run.tests, signatures_);
   }
-  for (TestCase& test : tests) {
-    if (!IsUnmarked(test)) continue;
-    const auto before = signature_by_name.find(test.name);
-    const bool was_unpassed = before != signature_by_name.end();
-    if (was_unpassed && !before->second) continue;
-    const std::string signature = SignatureOf(test);
-    test.novelty = signatures.contains(signature) ? Novelty::kNewTest : Novelty::kNewError;
-    if (was_unpassed && before->second == signature) test.novelty = Novelty::kOld;
+
+  bool is_done() const { return open_.empty(); }
+  JobKey job() const { return job_; }
+  LastRuns::Time back_to() const { return back_to_; }
+
+  void PassOver(const RunSummary& run) { back_to_ = run.submit_time; }
+  void Stop() { open_.clear(); }
+
+  void Add(const RunSummary& run, const TestCases& tests) {
+    back_to_ = run.submit_time;
+    AddFirstErrors(tests, signatures_);
+    std::unordered_map<std::string_view, Earlier> by_name;
+    for (const TestCase* test : open_) by_name[test->name];
+    for (const TestCase& test : tests) {
+      const std::string* error = test.failure ? &*errors_.insert(SignatureFor(test)).first : nullptr;
+      const auto earlier = by_name.find(test.name);
+      if (earlier == by_name.end()) continue;
+      earlier->second.was_there = true;
+      earlier->second.was_unfinished |= test.verdict() == TestVerdict::kUnfinished;
+      if (error != nullptr) earlier->second.errors.insert(*error);
+    }
+    const bool may_have_forked_more = run.test_count == 0 && run.status != RunStatus::kOk;
+    std::erase_if(open_, [&](TestCase* test) {
+      const Earlier& earlier = by_name.at(test->name);
+      const std::string error = SignatureFor(*test);
+      if (earlier.errors.contains(error)) return test->novelty = Novelty::kOld, true;
+      const bool is_in_doubt = !earlier.was_there && may_have_forked_more;
+      if (earlier.was_unfinished || (is_in_doubt && !IsAnswer(run.status))) return false;
+      test->novelty = errors_.contains(error) ? Novelty::kNewTest : Novelty::kNewError;
+      return !is_in_doubt;
+    });
   }
-}
+
+ private:
+  // Of all the tests that had one name.
+  struct Earlier {
+    bool was_there = false;
+    bool was_unfinished = false;
+    std::set<std::string_view> errors;
+  };
+
+  std::string SignatureFor(const TestCase& test) const { return signatures_.Of(FirstErrorOf(test)); }
+
+  JobKey job_;
+  LastRuns::Time back_to_;
+  std::vector<TestCase*> open_;
+  Signatures signatures_;
+  std::unordered_set<std::string> errors_;  // Of all the runs that have been added.
+};
 
 }  // namespace
 
+bool MayHaveUnpassedTests(const RunSummary& run) {
+  if (!IsFinished(run.status) || !run.has_named_tests()) return false;
+  return run.status != RunStatus::kOk || (run.test_count == 0 && run.gist.failed_tasks > 0);
+}
+
 Result<RunTests> ReadUnpassedTests(RunService& service, const RunSummary& run) {
-  if (run.status == RunStatus::kOk || !IsFinished(run.status) || !run.has_named_tests()) return RunTests{run};
-  const Manifest manifest = TRY(service.Describe(run.id));
-  TestCases tests = TRY(ListTestCases(manifest, *TRY(service.OpenBlobs(manifest))));
-  std::erase_if(tests, [](const TestCase& test) { return test.is_green() || test.task.is_root(); });
+  TestCases tests = TRY(ReadEndedTests(service, run));
+  std::erase_if(tests, [](const TestCase& test) { return test.is_green(); });
   return RunTests{run, std::move(tests)};
 }
 
@@ -57,33 +107,39 @@ const RunSummary* LastRuns::Find(JobKey job, Time before) const {
 }
 
 Result<> MarkNewFailures(RunService& service, std::span<RunTests> runs) {
-  using Time = std::chrono::milliseconds;
-  std::map<RunTests*, Time> open;  // Each with the time back to which it has been compared.
-  for (RunTests& one : runs) open[&one] = one.run.submit_time;
+  std::list<Comparison> open(runs.begin(), runs.end());
   for (unsigned back = 0; back < kMostRunsBack; ++back) {
-    std::erase_if(open, [](const auto& one) { return std::ranges::none_of(one.first->tests, IsUnmarked); });
+    open.remove_if([](const Comparison& one) { return one.is_done(); });
     if (open.empty()) break;
-    std::vector<std::pair<JobKey, Time>> wanted;
+    std::vector<std::pair<JobKey, LastRuns::Time>> wanted;
     wanted.reserve(open.size());
-    for (const auto& [one, time] : open) wanted.emplace_back(one->run.job_key(), time);
+    for (const Comparison& one : open) wanted.emplace_back(one.job(), one.back_to());
     const LastRuns last_runs = TRY(LastRuns::List(service, std::move(wanted)));
-    for (const auto& [one, time] : std::exchange(open, {})) {
-      const RunSummary* last = last_runs.Find(one->run.job_key(), time);
-      if (last == nullptr) continue;
-      const Result<RunTests> before = ReadUnpassedTests(service, *last);
+    for (Comparison& one : open) {
+      const RunSummary* last = last_runs.Find(one.job(), one.back_to());
+      const Result<TestCases> before = last == nullptr ? TestCases() : ReadEndedTests(service, *last);
       if (!before && before.error().kind == ErrorKind::kUnavailable) return std::unexpected(before.error());
-      if (before && last->has_named_tests()) Compare(before->tests, one->tests);
-      open[one] = last->submit_time;
+      // A test may have passed in a run that is damaged, so the one before that cannot show its failure to be old.
+      if (last == nullptr || (!before && IsAnswer(last->status))) {
+        one.Stop();
+      } else if (before && last->has_named_tests()) {
+        one.Add(*last, *before);
+      } else {
+        one.PassOver(*last);
+      }
     }
   }
   return {};
 }
 
 std::vector<TestGroup> GroupFailedTests(std::span<const RunTests> runs) {
+  Signatures signatures;
+  for (const RunTests& run : runs) AddFirstErrors(run.tests, signatures);
   std::map<std::pair<TestVerdict, std::string>, std::vector<TestGroup::Member>> alike;
   for (const auto& [run, tests, time_left] : runs) {
     for (const TestCase& test : tests) {
-      if (test.failure && !test.task.is_root()) alike[{test.verdict(), SignatureOf(test)}].push_back({&run, &test});
+      if (!test.failure || test.task.is_root()) continue;
+      alike[{test.verdict(), signatures.Of(FirstErrorOf(test))}].push_back({&run, &test});
     }
   }
   std::vector<TestGroup> groups;
@@ -105,9 +161,13 @@ std::vector<TestGroup> GroupFailedTests(std::span<const RunTests> runs) {
 
 std::string FirstErrorOf(const TestCase& test) {
   const std::string reason = test.reason();
-  return reason.substr(0, std::min(reason.find('\n'), Step::kMostFailureBytes));
+  return WholeLetters(reason.substr(0, std::min(reason.find('\n'), Step::kMostFailureBytes)));
 }
 
-std::string SignatureOf(const TestCase& test) { return SignatureOf(FirstErrorOf(test)); }
+void AddFirstErrors(const TestCases& tests, Signatures& signatures) {
+  for (const TestCase& test : tests) {
+    if (test.failure) signatures.Add(FirstErrorOf(test));
+  }
+}
 
 }  // namespace tine

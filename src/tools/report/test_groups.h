@@ -2,6 +2,7 @@
 #pragma once
 
 #include "tools/client/run_service.h"
+#include "tools/report/signature.h"
 #include "tools/report/test_cases.h"
 
 namespace tine {
@@ -13,7 +14,9 @@ struct RunTests {
   std::optional<std::chrono::nanoseconds> time_left;  // An estimate.
 };
 
-// Only those that did not pass, of a run that has ended. None, unless its tests have names.
+// Whether it has ended, and has tests with names, of which some may not have passed. A run that is ok can have.
+bool MayHaveUnpassedTests(const RunSummary& run);
+// Only those.
 Result<RunTests> ReadUnpassedTests(RunService& service, const RunSummary& run);
 
 // Some jobs' last finished runs before some times.
@@ -29,8 +32,8 @@ class LastRuns {
   std::map<std::pair<JobKey, Time>, RunSummary, std::greater<>> runs_;
 };
 
-// Sets each failure's `novelty`, by the last earlier run of its job in which that test was not left unfinished. If
-// there is none, or on an error, it stays unknown.
+// Sets each failure's `novelty`, by the last earlier run of its job that did not leave that test unfinished, or end
+// before forking it. If there is none, or on an error, it stays unknown.
 Result<> MarkNewFailures(RunService& service, std::span<RunTests> runs);
 
 struct TestGroup {
@@ -46,11 +49,11 @@ struct TestGroup {
   bool is_new_error = false;  // The last run of none of its jobs had it.
 };
 
-// Of the tests that failed or timed out, by SignatureOf. New errors come first, and then larger groups.
+// Of the tests that failed or timed out, by their signatures. New errors come first, and then larger groups.
 std::vector<TestGroup> GroupFailedTests(std::span<const RunTests> runs);
 
-// Of a test that has a `failure`: its first line, and the signature of that.
+// Of a test that has a `failure`: its first line.
 std::string FirstErrorOf(const TestCase& test);
-std::string SignatureOf(const TestCase& test);
+void AddFirstErrors(const TestCases& tests, Signatures& signatures);
 
 }  // namespace tine

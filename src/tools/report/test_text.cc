@@ -42,8 +42,9 @@ std::string DescribeMember(const TestGroup::Member& member, std::string_view clu
   if (test.label() != test.task_word()) notes.push_back(OneLine(test.label()));
   if (test.seed) notes.push_back(fmt::format("seed {}", *test.seed));
   if (test.is_new()) notes.emplace_back("new");
+  const char* verb = !IsFinished(member.run->status) ? "logs" : test.is_left_over ? "debug" : "replay";
   const std::string command =
-      fmt::format("  tine replay {} --task {}{}", ToString(member.run->id), test.task_word(), cluster_flag);
+      fmt::format("  tine {} {} --task {}{}", verb, ToString(member.run->id), test.task_word(), cluster_flag);
   return notes.empty() ? command : fmt::format("{:54}  # {}", command, fmt::join(notes, ", "));
 }
 
@@ -59,6 +60,12 @@ std::string NameRunning(const TestCases& tests) {
 std::string DescribeTimeLeft(std::chrono::nanoseconds time) {
   return fmt::format("about {} left, until {:%R}", DescribeDuration(time),
                      fmt::localtime((WallClock() + time) / std::chrono::seconds(1)));
+}
+
+std::string WarnOfNewLead(RunId run) {
+  return fmt::format(
+      "tine: run {} has changed its lead, so some that had failed may count as waiting or running for now",
+      ToString(run));
 }
 
 std::string NameUnfinished(const TestCases& tests) {

@@ -27,4 +27,7 @@ std::string DescribeTimeLeft(std::chrono::nanoseconds time);
 // "2 unfinished: add-3, add-7". Empty if there are none.
 std::string NameUnfinished(const TestCases& tests);
 
+// See LiveRun::may_have_gone_back.
+std::string WarnOfNewLead(RunId run);
+
 }  // namespace tine

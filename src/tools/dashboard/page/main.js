@@ -1,6 +1,6 @@
 // Shows the view that the address names: #runs, #nodes, #run/ID, #run/ID/TASK or #test/ID/TASK.
 
-import {get} from './api.js';
+import {get, pause, showTrouble} from './api.js';
 import {showNodes} from './nodes.js';
 import {showRun} from './run.js';
 import {showRuns} from './runs.js';
@@ -11,6 +11,7 @@ let leaving = new AbortController();
 function route() {
   leaving.abort();
   leaving = new AbortController();
+  showTrouble('');
   const main = document.querySelector('main');
   const [, view, run, task] = location.hash.match(/^#(run|test)\/(\w+)(?:\/([\d.]+))?$/) ?? [];
   const tab = location.hash === '#nodes' ? '#nodes' : '#runs';
@@ -23,5 +24,8 @@ function route() {
 addEventListener('hashchange', route);
 route();
 
-const {user, server} = await get('viewer');
-document.getElementById('viewer').textContent = user ? `${user}, through ${server}` : server;
+// The node that serves the page can change, or die.
+for (;; await pause()) {
+  const {user, server = ''} = await get('viewer', AbortSignal.timeout(5000)).catch(() => ({}));
+  document.getElementById('viewer').textContent = user ? `${user}, through ${server}` : server;
+}

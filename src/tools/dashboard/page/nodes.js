@@ -22,6 +22,7 @@ const COLUMNS = [
 ];
 
 function totals(nodes) {
+  if (nodes.some((node) => node.state === 'unknown')) return [tile('nodes up', 'unknown', 'unknown')];
   const up = nodes.filter(isUp);
   const sum = (field) => count(up.reduce((total, node) => total + node[field], 0));
   const missing = nodes.length - up.length;
@@ -51,7 +52,7 @@ export function showNodes(main, signal) {
   const title = h('h1', 'Nodes');
   fill(main, title, h('p.faint', 'Asking every node.'));
 
-  poll('nodes', signal, (nodes) => {
+  const show = (nodes) => {
     if (nodes.length === 0) {
       return fill(main, title, h('p.faint', 'These runs are kept on this host. For a cluster, give --cluster DIR.'));
     }
@@ -60,5 +61,6 @@ export function showNodes(main, signal) {
     const few = nodes.length <= 200;
     styled(fill(map, nodes.map((node) => square(node, few))), {'--size': few ? '38px' : '15px'});
     list.show(nodes.toSorted((a, b) => (condition(a) === 'up') - (condition(b) === 'up')));
-  });
+  };
+  poll('nodes', signal, show, (nodes) => show(nodes.map(({id, host}) => ({id, host, state: 'unknown'}))));
 }

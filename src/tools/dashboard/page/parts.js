@@ -1,7 +1,7 @@
 // What the views are made of. Names, errors and text come from other people's programs, so all text enters the page as
 // text nodes, by way of `h`. The server's policy makes the browser refuse anything else.
 
-import {clusterFlag} from './api.js';
+import {inFull} from './api.js';
 import {count} from './format.js';
 
 // h('td.number', {title: 'Tasks'}, 12). The properties are optional; children that are null or false are left out.
@@ -41,9 +41,9 @@ export function meter(whole, shares) {
 
 export function command(text) {
   if (!text) return null;
-  const button = h('button.command', {title: `Click to copy: ${text}${clusterFlag}`}, text);
+  const button = h('button.command', {title: `Click to copy: ${inFull(text)}`}, text);
   button.onclick = async () => {
-    await navigator.clipboard.writeText(text + clusterFlag);
+    await navigator.clipboard.writeText(inFull(text));
     button.classList.add('copied');
     setTimeout(() => button.classList.remove('copied'), 1500);
   };

@@ -1,6 +1,6 @@
 // One run: its progress or its outcome, its tests, timeline and profile, the task that was picked, and its steps.
 
-import {get, poll} from './api.js';
+import {get, pause, poll} from './api.js';
 import {count, duration, moment, momentIn} from './format.js';
 import {badge, command, fill, h, meter, pager, table, testLink, tile} from './parts.js';
 import {Plot} from './plot.js';
@@ -12,10 +12,16 @@ const taskLink = (task, pick) => h('a.mono', {onclick: () => pick(task)}, task);
 
 const pageLink = (run, task) => h('a', {href: `#test/${run}/${task}`}, 'Log and waveform');
 
-// Shows in `element` what `make` gives, unless it has since been asked to show something else.
+// Shows in `element` what `make` gives, unless it has since been asked to show something else. It asks again after an
+// error that may pass.
 async function load(element, path, make) {
+  const request = (element.request = {});
+  const showError = (error) => {
+    if (!error.isFinal) pause().then(() => element.request === request && element.isConnected && load(element, path, make));
+    return h('p.faint', error.message);
+  };
   element.dataset.path = path;
-  const content = await get(path).then(make, (error) => h('p.faint', error.message));
+  const content = await get(path).then(make, showError);
   if (element.dataset.path === path) fill(element, content);
 }
 
@@ -38,18 +44,19 @@ function heading(run) {
 
 const countVerdicts = (tests) => VERDICTS.map((name) => [name, tests.filter((test) => test.verdict === name).length]);
 
-function totalsOfTests({progress, result, tests: {seconds_left}}, timeline, tests) {
+function totalsOfTests({progress, result, seconds_so_far, tests: {seconds_left}}, tests) {
   const isShown = ([verdict, n]) => n > 0 || verdict === 'passed' || verdict === 'failed';
   return [
     tile('tests', count(tests.length)),
     ...countVerdicts(tests).filter(isShown).map(([verdict, n]) => tile(verdict, count(n), n && verdict)),
-    progress ? timeline.length > 0 && tile('so far', duration(timeline.length)) : tile('took', duration(result.stats.wall_seconds)),
+    progress ? seconds_so_far > 0 && tile('so far', duration(seconds_so_far)) : tile('took', duration(result.stats.wall_seconds)),
     seconds_left !== null && tile('should end', momentIn(seconds_left)),
     !progress && tile('processor time', duration(result.stats.task_cpu_seconds)),
   ];
 }
 
-function totals({progress, result, failed_tasks}, timeline) {
+function totals({progress, result, failed_tasks, seconds_so_far}, timeline) {
+  if (failed_tasks === null) return [tile('failed', 'unknown', 'unknown'), tile('so far', duration(seconds_so_far))];
   const failed = tile('failed tasks', count(failed_tasks), failed_tasks && 'failed');
   if (progress) {
     return [
@@ -57,7 +64,7 @@ function totals({progress, result, failed_tasks}, timeline) {
       failed,
       tile('running', count(progress.running)),
       tile('retried', count(progress.retried)),
-      tile('so far', duration(timeline.length)),
+      tile('so far', duration(seconds_so_far)),
     ];
   }
   return [
@@ -69,13 +76,20 @@ function totals({progress, result, failed_tasks}, timeline) {
   ];
 }
 
-function outcome(run, pick, nameOf) {
+// Only a test that is known to have passed is green.
+function progressBar({progress: {forked, done, running}, failed_tasks}, tests) {
+  if (tests.length > 0) return meter(tests.length, countVerdicts(tests).filter(([verdict]) => verdict !== 'waiting'));
+  return meter(forked, [['failed', failed_tasks], ['done', Math.max(done - failed_tasks, 0)], ['running', running]]);
+}
+
+function outcome(run, tests, pick, nameOf) {
   const card = (...children) => h(`section.card.toned.${run.status}`, {id: 'outcome'}, ...children);
+  if (run.why_unknown) return h('section.card.toned.unfinished', {id: 'outcome', role: 'alert'}, h('p', run.why_unknown));
   if (run.progress) {
-    const {forked, done, running} = run.progress;
     const awaited = run.waiting_for.replace(/task (0[\d.]*)/, (_, task) => nameOf(task));
     const waiting = awaited && h('p', h('b', 'Waiting for '), awaited);
-    return card(waiting, meter(forked, [['ok', done], ['running', running]]));
+    const doubt = run.epoch > 1 && h('p', 'The run changed its lead. What had failed counts as waiting or running until the new one finds it, or runs it again.');
+    return card(waiting, doubt, progressBar(run, tests));
   }
   if (!run.first_error || (run.status === 'failed' && run.tests?.groups.length > 0)) return null;
   const {task, replay, debug} = run.first_error;
@@ -89,7 +103,7 @@ function outcome(run, pick, nameOf) {
 
 function whyNoText({is_end, is_pending}) {
   if (!is_end) return 'None of its text has reached the root.';
-  return is_pending ? 'Its text can be read once the run has ended.' : 'The run has no text of it.';
+  return is_pending ? 'Its text can be read once it has ended.' : 'The run has no text of it.';
 }
 
 class TaskCard {
@@ -111,7 +125,9 @@ class TaskCard {
       ['Attempt', (span) => span.kind.label, 'wide'],
     ];
     const text = h('div');
-    const commands = ['replay', 'debug'].map((verb) => command(`tine ${verb} ${this.run} --task ${word}`));
+    const commands = h('div.row');
+    const offer = (verb) => verb !== 'logs' && command(`tine ${verb} ${this.run} --task ${word}`);
+    load(commands, `verbs/${this.run}/${task}`, (verbs) => verbs.map(offer));
     const title = h('div.row', h('h2.rest', test?.name ?? `Task ${task}`), pageLink(this.run, task), commands);
     fill(this.element, title, test?.reason ? h('pre', test.reason) : null, attempts.length > 0 && table(columns, attempts), text);
     return load(text, `text/${this.run}/${task}`, (written) => [
@@ -174,10 +190,10 @@ export function showRun(main, signal, id, firstPick) {
     fill(top, heading(run));
     timeline = new Timeline(run.timeline);
     tests = readTests(run.tests?.rows ?? '');
-    fill(tiles, run.tests ? totalsOfTests(run, timeline, tests) : totals(run, timeline));
+    fill(tiles, run.tests ? totalsOfTests(run, tests) : totals(run, timeline));
     failedTests.show([[run, run.tests?.groups ?? []]]);
     testsCard.show(tests);
-    fill(news, outcome(run, pick, nameOf));
+    fill(news, outcome(run, tests, pick, nameOf));
     plot.show(timeline, run.epoch > 1 ? 'The run changed its lead, and this is what the last one saw.' : '');
     fill(profile, profileCard(run, (task) => taskLink(task, pick)));
     steps.show();

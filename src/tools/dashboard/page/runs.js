@@ -3,7 +3,7 @@
 import {poll} from './api.js';
 import {count, counted, duration, moment, momentIn} from './format.js';
 import {PagedTable, badge, command, fill, h, meter, runLink, testLink, tile, titled} from './parts.js';
-import {FailedTests} from './tests.js';
+import {FailedTests, isActive} from './tests.js';
 
 const AGES = {'12h': 'Last 12 hours', '24h': 'Last 24 hours', '3d': 'Last 3 days', '7d': 'Last week', all: 'All time'};
 const STATUSES = ['ok', 'failed', 'conflict', 'aborted', 'refused', 'running', 'queued'];
@@ -11,8 +11,6 @@ const MOST_GROUPS = 100;
 
 // These outlast a visit to a run.
 const chosen = {age: '24h', user: '', night: '', search: ''};
-
-const isActive = (run) => run.status === 'running' || run.status === 'queued';
 
 const RUN = ['Run', runLink];
 const STATUS = ['Status', (run) => badge(run.status)];
@@ -33,7 +31,7 @@ const QUEUE_COLUMNS = [
   STATUS,
   USER,
   name('name'),
-  ['Tests', ({now}) => now && [titled(now.counts), h('br'), h('span.faint', titled(now.longest))], 'wide'],
+  ['Tests', ({now}) => (now === null ? badge('unknown') : now && [titled(now.counts), h('br'), h('span.faint', titled(now.longest))]), 'wide'],
   ['Priority', (run) => run.priority, 'number'],
   SUBMITTED,
   ['Should end', ({now}) => now?.seconds_left && momentIn(now.seconds_left)],
@@ -49,9 +47,8 @@ const FINISHED_COLUMNS = [
   ['First error', (run) => titled(run.first_error?.reason ?? ''), 'wide'],
 ];
 
-function matches(run, testGroups) {
-  const ofTests = testGroups.flatMap((group) => [group.reason, ...group.tests.map((test) => test.name)]);
-  const words = [run.run, run.name, run.status, run.first_error?.reason, ...ofTests].join(' ').toLowerCase();
+function matches(run, ofTests) {
+  const words = [run.run, run.name, run.status, run.first_error?.reason, ofTests].join(' ').toLowerCase();
   const has = (field) => !chosen[field] || run[field] === chosen[field];
   return has('user') && has('night') && words.includes(chosen.search.toLowerCase());
 }
@@ -84,6 +81,7 @@ class RunsView {
   #failedTests = new FailedTests((test) => testLink(test.run.run, test), [USER, name('name')]);
   #totals = h('div.tiles');
   #shares = h('div');
+  #unread = h('p.card.toned.unfinished', {id: 'unread'});
   #failures = h('section.card', {id: 'failures'});
   #queueCard = h('section.card', {id: 'queue'});
   #queue = new PagedTable(QUEUE_COLUMNS, 10);
@@ -98,6 +96,7 @@ class RunsView {
       h('div.row', h('h1.rest', 'Runs'), search, this.#users, this.#nights, ages),
       this.#totals,
       this.#shares,
+      this.#unread,
       this.#failedTests.element,
       this.#failures,
       this.#queueCard,
@@ -125,8 +124,14 @@ class RunsView {
   }
 
   #draw() {
-    const groupsOf = (run) => this.#night.tests[run.run] ?? [];
-    const runs = this.#night.runs.filter((run) => matches(run, groupsOf(run)));
+    // Null if they have not been read, and undefined if there can be none.
+    const failuresOf = (run) => (isActive(run) ? this.#night.running : this.#night.tests)[run.run];
+    const groupsOf = (run) => failuresOf(run)?.groups ?? [];
+    const isUnread = (run) => failuresOf(run) === null || failuresOf(run)?.groups === null;
+    const isUnsearched = (run) => isUnread(run) || failuresOf(run)?.has_all_words === false;
+    const runs = this.#night.runs.filter((run) => matches(run, isUnsearched(run) ? chosen.search : failuresOf(run)?.words));
+    const unread = runs.filter(chosen.search ? isUnsearched : isUnread).length;
+    fill(this.#unread, unread > 0 && `The page has not read all the failures of ${counted(unread, 'run')}; \`tine ls --failed\` lists them.`);
     const counts = STATUSES.map((status) => [status, runs.filter((run) => run.status === status).length]);
     const tiles = counts.map(([status, n]) => (n > 0 || status !== 'refused') && tile(status, count(n), n && status));
     fill(this.#totals, tile('runs', count(runs.length)), tiles);

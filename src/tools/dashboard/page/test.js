@@ -22,7 +22,8 @@ function heading(test) {
 }
 
 function outcome(test) {
-  const forms = [['debug', ' --end'], ['replay', ''], ['logs', '']];
+  const end = test.verdict === 'unfinished' ? '' : ' --end'; // It may have none.
+  const forms = [['debug', end], ['replay', ''], ['logs', '']].filter(([verb]) => test.verbs.includes(verb));
   return h(
     `section.card.toned.${test.verdict}`,
     {id: 'outcome'},
@@ -31,7 +32,7 @@ function outcome(test) {
   );
 }
 
-function logsCard({logs, reason, has_run_ended}) {
+function logsCard({logs, reason, verbs, has_run_ended}) {
   const [body, size] = [h('div'), h('span.faint.rest')];
   const show = (log) => {
     tabs.forEach((tab, i) => (tab.ariaPressed = logs[i] === log));
@@ -39,7 +40,7 @@ function logsCard({logs, reason, has_run_ended}) {
     fill(body, log.error ? h('p.faint', log.error) : h('div.text.end', h('pre', log.text)));
   };
   const tabs = logs.map((log) => h('button.mono', {onclick: () => show(log)}, log.name));
-  fill(body, h('p.faint', has_run_ended ? 'The run has no text of it.' : 'It can be read once the run has ended.'));
+  fill(body, h('p.faint', has_run_ended || verbs.includes('logs') ? 'The run has no text of it.' : 'None of its text has come yet.'));
   if (logs.length > 0) show(logs.find((log) => reason?.includes(log.name)) ?? logs[0]);
   return h('section.card', {id: 'log'}, h('div.row', h('h2', 'Log'), size, tabs), body);
 }

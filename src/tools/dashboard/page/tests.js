@@ -6,6 +6,8 @@ import {PagedTable, badge, command, fill, h, titled} from './parts.js';
 export const VERDICTS = ['failed', 'timeout', 'unfinished', 'running', 'waiting', 'passed'];
 const MOST_GROUPS = 100;
 
+export const isActive = (run) => run.status === 'running' || run.status === 'queued';
+
 const newBadge = (test) => test.new && badge('new');
 
 // From the lines that the server sends. Those that need looking at come first.
@@ -74,7 +76,7 @@ export class FailedTests {
       ['Test', (test) => [link(test), ' ', newBadge(test)], 'wide'],
       ...runColumns.map(([heading, show, kind]) => [heading, (test) => show(test.run), kind]),
       ['Seed', (test) => test.seed, 'number'],
-      ['Debug', (test) => command(`tine debug ${test.run.run} --task ${test.word}`)],
+      ['Debug', (test) => command(`tine ${isActive(test.run) ? 'logs' : 'debug'} ${test.run.run} --task ${test.word}`)],
     ];
   }
 

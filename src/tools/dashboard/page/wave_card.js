@@ -77,8 +77,9 @@ export class WaveCard {
       if (signal.aborted) return;
       // As for a bench that never advances its time.
       if (error.message.includes('--evaluations') && !this.#evaluations.checked) return this.#evaluations.click();
+      const instead = error.message.includes('`tine wave` has no such limit') && this.#waveCommand();
       const again = h('button', {onclick: () => this.#load()}, to === 'end' ? 'Try again' : 'Back to the end');
-      fill(this.#body, h('p', `There is no waveform: ${error.message.trim()}`), h('div.row', again, this.#waveCommand()));
+      fill(this.#body, h('p', `There is no waveform: ${error.message.trim()}`), h('div.row', again, instead));
     }
   }
 
