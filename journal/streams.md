@@ -36,7 +36,7 @@ then be a silent skip, where it had been an error.
 | Refuse a place that overlaps the cookie | Its size is unknown, and the position may be in a global |
 | **Compare the kept bytes before and after each call of the stream's functions** | Chosen. A kept statistic counts as part of the reader. Only 64 KiB of each place is compared, from the cookie if that is in it |
 
-A reader of the program's own over a descriptor has no such calls. If `only(...)` names its buffer, it gets just those bytes, as it did before.
+A reader of the program's own over a descriptor has no such calls. [A18](bugs/A18-a-reader-that-only-keeps-in-part.md) has what can be seen of one.
 
 ## A log that was opened at boot
 

@@ -1,6 +1,6 @@
 # B101: false conflicts on `system()`, a joined child's file, a mapped output, a memory stream and the signal stack
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of the core and of tools
 
@@ -20,6 +20,14 @@
 4. `RemoveStreams` finds streams by `_IO_list_all`, where the C library does not put this kind.
 5. `ChooseWhatIsKept` does not leave the inherited signal stack out of the merge.
 
-**Test:** `tests/semantics/test_false_conflicts.py`, which is expected to fail. It shows the second.
+**Fix:**
 
-**Known issue:** A job can end in a false conflict if children call `system`, print to one `open_memstream`, handle signals on an inherited `sigaltstack`, or run under `only` beside a shared mapping of an output; or if a parent appends to a joined child's file.
+1. With [W112](W112-a-tools-replies-are-lost-doubled-or-reordered.md).
+2. From rules 14, a write at the end of a joined file is an append too.
+3. A task writes back only its own mappings. Stores to an inherited one are merged or dropped as memory.
+4. The conflict is true, since both children write one text. Making the `FILE` private would lose that text. The report now names the stream and the remedy.
+5. A child that ran a handler on that stack drops it from its writes. The fork cannot: a program may have reused the memory without saying so.
+
+**Test:** `tests/semantics/test_false_conflicts.py`.
+
+**Cost:** a task that appends to a joined file copies it once.

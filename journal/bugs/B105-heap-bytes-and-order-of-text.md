@@ -14,6 +14,8 @@
 1. `Unmap` gives nothing back to the budget until a mapping's last page has gone, and `SetBreak` never charges it.
 2. `Following::PassOn` shows each reply's stdout and then its stderr, without the run's text spans.
 
-**Test:** `tests/bounds/test_stated_limits.py::test_heap_bytes_stops_a_child_that_leaks_by_sbrk`, which is expected to fail. It shows the first.
+**Fix:** of the first, both now count, and a join brings the count.
 
-**Known issue:** `heap_bytes` counts pages that a partial `munmap` has freed, and not those from `sbrk`. On a cluster, `tine run` may show stdout ahead of earlier stderr; `tine logs` has the true order.
+**Test:** `tests/bounds/test_stated_limits.py::test_heap_bytes_stops_a_child_that_leaks_by_sbrk` and `tests/programs/heap/the_cap_counts_the_break_and_no_unmapped_page.cc`. `tests/commands/test_order_of_text_on_a_cluster.py` is expected to fail.
+
+**Known issue:** On a cluster, `tine run` may show stdout ahead of earlier stderr; `tine logs` has the true order.

@@ -1,6 +1,6 @@
 # K15: a byte that goes wrong in memory is believed
 
-**Status:** fixed
+**Status:** open
 
 **Showed:** one bit of a logged value was flipped in the lead's memory. The run was acknowledged, and could never be replayed: "malformed input log". A second attempt at the task was given the wrong value.
 One bit of a running task's own memory gives a wrong answer.
@@ -14,3 +14,7 @@ A fork's description is checked as each child ends, on whichever node, and at ea
 **Test:** the first two of `tests/semantics/test_wrong_bytes_in_memory.py`, which fail at 04c87ab; the second only because a fork happened to disagree. `test_text_that_changes_in_its_lead_is_not_saved_as_the_answer`, `Lead.GivesNoResultOfAChildWhoseForkHasChangedInMemory` and `Children.AJoinFailsIfItsForkHasChangedInMemory`. `tests/one_answer/test_verify.py` flips a bit in a running task: without `--verify` the answer is wrong, and with it the run is aborted.
 
 **Cost:** a log is hashed once more, and a task's chain once for each attempt at it. A fork is hashed for each child and each call that joins, and each of the run's steps twice more. Not timed.
+
+**Left:** only computing twice can find a wrong bit in a running task. `test_verify.py::test_no_flipped_bit_changes_an_answer` is expected to fail.
+
+**Known issue:** One flipped bit in a running task's memory can give a wrong answer, which is acknowledged. Use memory with ECC, or `--verify`.

@@ -1,6 +1,6 @@
 # W109: A signal, a limit or a handler's fork cut into the runtime
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of the core
 
@@ -14,6 +14,5 @@
 
 **Cost:** One more test of a flag wherever a library's work is counted; not measured. A write costs fewer ticks than it did.
 
-**Left:** an independent tester of the fix found more. `tests/semantics/test_limit_within_a_logger.py` has the cases, and one is expected to fail.
-
-**Known issue:** If `max_ticks` stops a task within the `sync` of a stream buffer of its own, that log's last text may be repeated.
+**The first fix missed the program's own stream functions:** one that a limit cut short was called again by the last flush. Leaving it would lose the text instead. So the limit now waits for its return, for up to 2^20 ticks,
+and the task fails whatever it does meanwhile. No function in which a task failed is called again. `tests/semantics/test_limit_within_a_logger.py` and `tests/programs/ticks/a_stream_function_cannot_outlast_max_ticks.cc`. Each `overflow` and `xsputn` makes one more call of the runtime.

@@ -1,6 +1,6 @@
 # W113: a child is told a false position or end of a file, and a conflict names the wrong task
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of the core.
 
@@ -16,11 +16,9 @@ and `ftell` often makes no call. So `ftell`, `fgetpos`, `lseek` and `fstat` are 
 Once a child appends by name, its redirected streams append too. A read that would miss its own text fails it.
 
 A `first_maker` beside each file's `maker` mended the conflict, and was undone. Its 40 bytes, in each copy of the list of files, aborted a job of 72,000 files that fits in 128 MiB
-(`tests/bounds/test_unjoined_children.py`). It needs a table of only those files that were appended to.
+(`tests/bounds/test_unjoined_children.py`). So results and tables of files have a side table, `first_makers`, of only the files that were appended to.
 
 **Test:** In `tests/programs/files`: `a_false_position_fails_the_join`, `true_positions_and_the_librarys_own_seeks_are_fine`, `a_redirected_file_keeps_the_order_of_a_childs_writes` and
-`a_child_cannot_miss_its_own_text_in_a_redirected_file`. `tests/semantics/test_maker_of_a_file.py` is expected to fail.
+`a_child_cannot_miss_its_own_text_in_a_redirected_file`. And `tests/semantics/test_maker_of_a_file.py`.
 
-**Cost:** An added field and a call, under rules 14. Children that ask only to see whether a shared log is empty now fail their parent too. Speed was not measured.
-
-**Known issue:** A conflict over a file that was appended to may name the task that joined the append, and not the one that made the file.
+**Cost:** Three added fields and a call, under rules 14. Children that ask only to see whether a shared log is empty now fail their parent too. Speed was not measured.

@@ -2,7 +2,7 @@
 
 **Status:** open
 
-**Known issue:** After a `tine::fork` that keeps everything, a load or a store through a ruined pointer may succeed where a plain build would crash. So may one that lands within 2 GiB of the heap that is in use, in the runtime's own TiB, or among their marks.
+**Known issue:** A load or a store through a ruined pointer may succeed where a plain build would crash, if it lands within 2 GiB of heap that has been used, in the runtime's own TiB, or among their marks; or between the allocations of joined children, once more than 32 that keep everything have allocated, or one fork has had over 1,024.
 
 **Found by:** An independent tester of the admitted holes (A21).
 
@@ -10,8 +10,8 @@
 
 **Cause:** The heap and its marks fill 112 of the 128 TiB of addresses, and the node served a fault anywhere in them. Only a store's own mark caught it, and a test makes none.
 
-**Fix:** A task of rules 14 protects the heap from 1 GiB past its last allocation. The node fails any access there, or to the marks of that part, which no sandbox has mapped. Children under `only(...)` do the same. A fork that keeps everything lends addresses from all over the heap, so it still opens all of it. To close that again would take a protection for each gap between what children have kept.
+**Fix:** A task of rules 14 protects each GiB of the heap until it allocates there, or joins a child that did. The node fails any access to such a part, or to its marks, which no sandbox has mapped. Children's slices lie far apart, so each that allocates leaves another gap. Every later child must protect each gap again, so only the 32 largest stay closed.
 
-**Test:** `tests/isolation/test_wild_addresses.py::test_a_pointer_that_six_letters_have_replaced_fails_its_test`. Its case `joined` is expected to fail.
+**Test:** `tests/isolation/test_wild_addresses.py::test_a_pointer_that_six_letters_have_replaced_fails_its_test`. `test_a_ruined_pointer_fails_after_a_large_fork` is expected to fail.
 
-**Cost:** One more call as each test, and each child under `only(...)`, begins. 200,000 empty such children on one slot took 13.2 to 13.7 s of processor time, in place of 7.9 to 9.1 s with 0.5.0: 25 µs more for each. That is three runs of each, on a busy host.
+**Cost:** One more call as each test, and each child under `only(...)`, begins. 200,000 empty such children on one slot took 13.2 to 13.7 s of processor time, in place of 7.9 to 9.1 s with 0.5.0: 25 µs more for each. That is three runs of each, on a busy host. Children that keep everything now make that call too, and another at their first allocation; that was not measured.

@@ -1,6 +1,6 @@
 # W18: a load from the marks or the monitor depends on the node
 
-**Status:** fixed
+**Status:** open
 
 **Showed:** a load aimed at the marks of a written block failed the task, or aborted the job, with 64 MiB, and read 0xff with more. One aimed at the monitor read something else on every run.
 
@@ -12,3 +12,7 @@ See [wild-addresses.md](../wild-addresses.md). What cannot be removed is in [lim
 **Test:** `tests/isolation/test_wild_addresses.py`, which fails at 4659980.
 
 **Cost:** a wild load among the marks gives 0 where it was a bad access. About 0.15 µs for each system call.
+
+**Left:** with every register in use, the jump back to the program must read its target from memory. `test_no_word_of_the_monitor_depends_on_the_node` is expected to fail.
+
+**Known issue:** A wild access to Tine's monitor, which one random address in 2^30 hits, can have two outcomes, and a store there can abort the job.

@@ -1,6 +1,6 @@
 # W7: two stores to one place blended, with no conflict
 
-**Status:** fixed
+**Status:** open
 
 **Showed:** 1 and 256 gave 257 by `>>`, `%n`, `fgets`, inline assembly and MMX. Text blended by `mbsrtowcs`, `wcsrtombs` and
 `inet_ntop`.
@@ -16,3 +16,7 @@ net change, as rule 4 says of prebuilt code; so is a store that assembly does no
 at 04c87ab.
 
 **Cost:** Those functions of the streams are no longer inlined. Assembly that declares more than it stores can conflict there.
+
+**Left:** a store without a mark leaves only the bytes that it changed. Widening those to words would make neighbouring bytes conflict, and trapping each store takes microseconds. `tests/semantics/test_unseen_by_the_compiler.py` is expected to fail.
+
+**Known issue:** Two children's stores to one word can blend with no conflict if they are made by a prebuilt library, by code built with `-fno-tine-marks`, or by atomic arithmetic. Build what writes shared results with `tine c++`.

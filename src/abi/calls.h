@@ -98,6 +98,9 @@ enum class Call : std::uint64_t {
   // the task inherited it, then its parent fails unless the join puts its appends there. Returns 1 if no more such
   // calls are needed for the file.
   kNoteTold,
+  // Nothing. Returns, as an int64_t, by how many nanoseconds the time for which confirming its tools has held this task
+  // needlessly has changed since it last asked. Its timers leave that out. Logged.
+  kTakeHeldTime,
 };
 
 inline constexpr std::uint64_t kMostStoredZeros = 256 * kMiB;

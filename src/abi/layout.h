@@ -31,9 +31,10 @@ inline constexpr Range kImage = {4 * kMiB, 1 * kTiB};
 inline constexpr Range kInputs = {1 * kTiB, 3 * kTiB};
 // The heap reads as zero until written.
 inline constexpr Range kHeap = {4 * kTiB, 60 * kTiB};
-// Since rules 14, a task protects the heap from beyond its last allocation up to here, until it lends addresses to a
-// child. An access to that part is a bad one, and so is a wild one to its marks.
+// Since rules 14, a task protects unused parts of the heap below this, in whole units. An access to such a part is a
+// bad one, and so is a wild one to its marks.
 inline constexpr Address kUnusedHeapEnd = kHeap.end - kTiB;
+inline constexpr std::uint64_t kUnusedHeapUnit = 1024 * kMiB;
 
 // A task's stack depends on its depth alone. Its ancestors' stacks stay accessible; the gaps between them never are.
 inline constexpr std::uint32_t kMaxDepth = 256;

@@ -30,7 +30,6 @@ int main(int, char** argv) {
 """
 
 
-@pytest.mark.xfail(reason="B105: a raised break is not charged", strict=True, raises=AssertionError)
 def test_heap_bytes_stops_a_child_that_leaks_by_sbrk(tine, compile_program):
     assert int(tine.check("run", compile_program(LEAKS_BY_SBRK))) <= 8
 

@@ -49,7 +49,11 @@ int main(int, char** argv) {
   std::memcpy(&pointer, argv[2], std::strlen(argv[2]));
   if (how == "large") (kept = static_cast<char*>(std::malloc(8L << 30)))[(8L << 30) - 1] = 1;
   if (how == "joined") tine::fork([] {}).join();
-  if (how == "load") return *pointer;
+  static char* volatile blocks[2000];
+  const auto keep = [](size_t i) { blocks[i] = strdup("kept"); };
+  if (how == "kept" || how == "crowd") tine::parallel_for(how == "kept" ? 20 : 2000, keep);
+  if (how == "merged") return tine::fork([&] { keep(0), blocks[0][0] = *pointer; }).join(), 0;
+  if (how == "load" || how == "crowd") return *pointer;
   if (how == "child") return tine::fork([&] { *pointer = 1; }, {.keep = tine::only()}).join(), 0;
   *pointer = 1;
 }
@@ -57,12 +61,16 @@ int main(int, char** argv) {
 
 
 @pytest.mark.parametrize("top", [{}, {"branch_at": "call"}], ids=str)
-@pytest.mark.parametrize("how", ["store", "load", "large", "child",
-                                 pytest.param("joined", marks=pytest.mark.xfail(reason="W114: such a fork opens the heap", strict=True))])
+@pytest.mark.parametrize("how", ["store", "load", "large", "child", "joined", "kept", "merged"])
 def test_a_pointer_that_six_letters_have_replaced_fails_its_test(how, top, tine, tmp_path, compile_program):
     tests = write_list(tmp_path, {word: [how, word] for word in ["buffer", "FIFO_D", "lane_7", "zzzzzz", "a port"]}, **top)
     for test in by_name(tine, tine.run("--no-backtrace", "--tests", tests, compile_program(RUINED)).result["run"]).values():
         assert f"bad access to address 0x{test['name'][::-1].encode().hex()} " in (test["reason"] or ""), test
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W114: a large fork opens all that it lends")
+def test_a_ruined_pointer_fails_after_a_large_fork(tine, compile_program):
+    assert tine.run("--no-backtrace", compile_program(RUINED), "--", "crowd", "lane_H").code == 1
 
 
 @pytest.mark.parametrize("pattern", ["none", "sparse", "strided", "uneven", "zeros"])
@@ -87,3 +95,18 @@ def test_all_of_the_monitor_but_one_word_reads_the_same_on_any_node_and_core(tin
         os.sched_setaffinity(0, cores)
     assert len(dumps[0]) > 1000  # Its code, at least.
     assert len({line.split()[0] for line in dumps[0] ^ dumps[1]}) <= 1, sorted(dumps[0] ^ dumps[1])[:50]
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="W18: where the task last resumed depends on when it was stopped")
+def test_no_word_of_the_monitor_depends_on_the_node(tine, compile_program):
+    source = """
+    #include <cstdio>
+    #include "abi/calls.h"
+    int main() {
+      const auto& resume_at = *reinterpret_cast<const volatile long*>(tine::abi::kGate + 0x6000);
+      long turns = 0;
+      for (const long first = resume_at; resume_at == first && turns < 4'000'000'000;) ++turns;
+      std::printf("%ld", turns);
+    }"""
+    program = compile_program(source, f"-I{REPO}/src")
+    assert len({tine.run("--seed", 1, program).stdout for _ in range(2)}) == 1

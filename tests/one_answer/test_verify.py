@@ -121,6 +121,15 @@ def test_a_flipped_bit_gives_a_wrong_answer_without_it(start_cluster, program):
 
 
 @needs_root
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K15: without --verify, nothing is computed twice")
+def test_no_flipped_bit_changes_an_answer(start_cluster, program):
+    job = Job(start_cluster(1, *SMALL), program, "child", 1, flags=())
+    job.flip_in_a_task()
+    outcome = job.finish()
+    assert outcome.code != 0 or outcome.stdout == RIGHT
+
+
+@needs_root
 @pytest.mark.parametrize("where, said", [("child", "step 7 (task 0.6) differed"), ("last", "every step matched, but its stdout")])
 def test_a_bit_that_flips_in_a_running_task_aborts_the_run(start_cluster, program, where, said):
     cluster = start_cluster(2, *SMALL)  # With one node to a pass, no backup of the task can win.

@@ -1,7 +1,5 @@
 """Rule 10: a clock is about 10 ms behind the host's at most."""
 
-import pytest
-
 from harness.tools import write_script
 
 SOURCE = r"""
@@ -17,7 +15,6 @@ int main() {
 """
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="B112: the parent's clock leaves out a wait, whose length depends on load")
 def test_a_parents_clock_is_not_behind_its_joined_childs(tine, compile_program, tmp_path):
     tool = write_script(tmp_path / "sleeper", "echo ready; sleep 20")
     outcome = tine.run(compile_program(SOURCE), env={"TINE_TOOLS": str(tool)})

@@ -1,7 +1,5 @@
 """A conflict over a file names its first maker, and not the task that joined an append to it."""
 
-import pytest
-
 SOURCE = r"""
 #include <tine/tine.h>
 
@@ -20,7 +18,6 @@ int main(int, char** argv) {
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W113: `maker` is also the origin of the file's blobs")
 def test_a_file_that_was_appended_to_is_still_its_makers(tine, compile_program):
     conflicts = [tine.run(compile_program(SOURCE), "--", how).result["conflict"] for how in ("after", "beside")]
     assert [(conflict["task"], conflict["other"]) for conflict in conflicts] == [("0.1", "0.0.0")] * 2

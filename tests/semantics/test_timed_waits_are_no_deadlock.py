@@ -32,3 +32,16 @@ def test_a_timed_wait_is_not_charged(tine, compile_program, tmp_path, case):
     tests = write_list(tmp_path, {"t": CASES[case]}, timeout=1)
     outcome = tine.run("--no-backtrace", "--tests", tests, compile_program(SOURCE), env={"TINE_TOOLS": "bash"})
     assert verdicts(tine, outcome.result["run"]) == {"t": "passed"}, outcome
+
+
+PERIODIC = pytest.param("ualarm(100'000, 100'000);",
+                        marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="H127: a handler might end the wait"))
+
+
+@pytest.mark.parametrize("timer", ["", PERIODIC])
+def test_a_deadlock_beside_a_trap_or_a_periodic_timer_times_out(tine, compile_program, tmp_path, timer):
+    source = SOURCE.replace("  pollfd", f"  signal(SIGALRM, action.sa_handler); {timer} pollfd")
+    tests = write_list(tmp_path, {"t": ["trap : EXIT; cat", "read"]}, timeout=1)
+    outcome = tine.run("--no-backtrace", "--timeout", 6 if timer else 60, "--tests", tests, compile_program(source),
+                       env={"TINE_TOOLS": "bash"})
+    assert outcome.code == 1 and verdicts(tine, outcome.result["run"]) == {"t": "timeout"}, outcome

@@ -24,6 +24,12 @@ std::vector<abi::Protection> Protections::In(abi::Range range) const {
   return found;
 }
 
+abi::Range Protections::ClosedAround(abi::Address address) const {
+  const auto at = by_end_.upper_bound(address);
+  if (at == by_end_.end() || at->second.access != Access::kNone || !at->second.pages.Contains(address)) return {};
+  return at->second.pages;
+}
+
 void Protections::Set(const abi::Protection& protection) {
   abi::Range merged = protection.pages;
   std::vector<abi::Protection> parts;

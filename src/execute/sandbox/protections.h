@@ -20,6 +20,8 @@ class Protections {
   std::optional<abi::Address> FindForbidden(abi::Range range, bool write) const;
   // In order, and cut to `range`.
   std::vector<abi::Protection> In(abi::Range range) const;
+  // All the adjoining pages that may not be read. Empty if that address may.
+  abi::Range ClosedAround(abi::Address address) const;
 
   // None of the pages may be mapped.
   void Set(const abi::Protection& protection);

@@ -294,6 +294,8 @@ Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
       return PollTimers(TRY(guest_.Read<abi::PollTimers>(arguments)));
     case kTakeProcessorTime:
       return host_.log().PollTimer([used = processor_clock_.Take()] { return used.count(); });
+    case kTakeHeldTime:
+      return host_.log().PollTimer([&] { return tools_.TakeHeldTime().count(); });
     case kDescribeTest:
       return DescribeTest(arguments);
     case kRunTests:
@@ -658,7 +660,7 @@ Result<std::uint64_t> Attempt::PollTimers(const abi::PollTimers& poll) {
   has_polled_ = true;
   TRY(ReleaseTextIfDue());
   return host_.log().PollTimer([&]() -> std::uint64_t {
-    const std::chrono::nanoseconds now = std::chrono::system_clock::now().time_since_epoch() - tools_.held_time();
+    const std::chrono::nanoseconds now = std::chrono::system_clock::now().time_since_epoch();
     const std::chrono::nanoseconds due{poll.real.due};
     const std::chrono::nanoseconds used = processor_clock_.Untaken(), allowed{poll.processor_due};
     if (now >= due || used >= allowed) return 0;

@@ -9,10 +9,10 @@ namespace {
 
 using enum abi::Call;
 
-constexpr abi::Call kQuickCalls[] = {kOpenOutbox, kWriteText,  kWriteFile,        kWriteOrAppend, kResizeFile,
-                                     kReadFile,   kFileSize,   kRenameFile,       kLookUp,        kFindInput,
-                                     kFree,       kDiscard,    kStoreZeros,       kRandom,        kPollTimer,
-                                     kTakeAnswer, kPollTimers, kTakeProcessorTime};
+constexpr abi::Call kQuickCalls[] = {kOpenOutbox, kWriteText,  kWriteFile,         kWriteOrAppend, kResizeFile,
+                                     kReadFile,   kFileSize,   kRenameFile,        kLookUp,        kFindInput,
+                                     kFree,       kDiscard,    kStoreZeros,        kRandom,        kPollTimer,
+                                     kTakeAnswer, kPollTimers, kTakeProcessorTime, kTakeHeldTime};
 
 // It may happen at any moment, and so cannot be the task's failure.
 std::unexpected<Error> CountIsProtected() {

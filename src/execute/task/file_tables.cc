@@ -7,18 +7,18 @@ constexpr std::size_t kMostRecent = 2;
 
 }  // namespace
 
-Result<std::shared_ptr<const FileTables::Table>> FileTables::Read(const FileRef& file, const TaskId& origin,
-                                                                  BlobSource& source) {
+Result<std::shared_ptr<const FileTables::Inherited>> FileTables::Read(const FileRef& file, const TaskId& origin,
+                                                                      BlobSource& source) {
   const Entry entry = EntryFor(file);
-  const auto decode = [](ByteView bytes) { return Decode<Table>(bytes, "table of files"); };
-  return std::shared_ptr<const Table>(entry, TRY(entry->Read(file, origin, source, decode)).get());
+  const auto decode = [](ByteView bytes) { return Decode<Inherited>(bytes, "table of files"); };
+  return std::shared_ptr<const Inherited>(entry, TRY(entry->Read(file, origin, source, decode)).get());
 }
 
 FileTables::Entry FileTables::EntryFor(const FileRef& file) {
   const MutexLock lock(mutex_);
   Entry entry = in_use_[file].lock();
   if (!entry) {
-    in_use_[file] = entry = std::make_shared<DecodedOnce<Table>>();
+    in_use_[file] = entry = std::make_shared<DecodedOnce<Inherited>>();
     std::erase_if(in_use_, [](const auto& other) { return other.second.expired(); });
   }
   recent_.remove(entry);

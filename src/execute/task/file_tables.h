@@ -14,11 +14,18 @@ class FileTables {
  public:
   using Table = std::map<std::string, OutputFile>;
 
+  struct Inherited {
+    Table files;
+    FirstMakers first_makers;
+    TINE_FIELDS(files)
+    TINE_ADDED_FIELDS(first_makers)
+  };
+
   // `origin` is the task that forked.
-  Result<std::shared_ptr<const Table>> Read(const FileRef& file, const TaskId& origin, BlobSource& source);
+  Result<std::shared_ptr<const Inherited>> Read(const FileRef& file, const TaskId& origin, BlobSource& source);
 
  private:
-  using Entry = std::shared_ptr<DecodedOnce<Table>>;
+  using Entry = std::shared_ptr<DecodedOnce<Inherited>>;
 
   Entry EntryFor(const FileRef& file);
 

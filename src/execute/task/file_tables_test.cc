@@ -15,7 +15,7 @@ TEST(FileTables, AForksChildrenShareOneDecodingOfItsTable) {
   const FileRef file = WriteFile(blobs, Encode(FileTables::Table{{"r0/test7.log", {TaskId::Root().Child(7)}}})).value();
   FileTables tables;
   const auto first = tables.Read(file, TaskId::Root(), blobs).value();
-  EXPECT_TRUE(first->contains("r0/test7.log"));
+  EXPECT_TRUE(first->files.contains("r0/test7.log"));
   MemoryBlobs nothing;
   EXPECT_EQ(tables.Read(file, TaskId::Root(), nothing), first);
 }
@@ -41,7 +41,7 @@ TEST(FileTables, ChildrenThatStartTogetherShareOneDecodingAndWaitForNoOthersRead
   MemoryBlobs blobs;
   const FileRef file = WriteFile(blobs, Encode(table)).value();
   FileTables tables;
-  std::vector<std::shared_ptr<const FileTables::Table>> read(8);
+  std::vector<std::shared_ptr<const FileTables::Inherited>> read(8);
   std::latch all(std::ssize(read));
   {
     std::vector<std::jthread> children;

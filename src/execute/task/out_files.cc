@@ -42,12 +42,17 @@ std::optional<std::string> FolderOfAll(const OutFiles::Table& files) {
 
 }  // namespace
 
+Result<std::shared_ptr<const FileTables::Inherited>> OutFiles::ReadInherited() {
+  FileTables own;
+  return (tables_ != nullptr ? *tables_ : own).Read(fork_->files, fork_->parent, blobs_);
+}
+
 Result<const OutFiles::Table*> OutFiles::Inherited() {
   static const Table* const kNone = new Table();  // Never destroyed: tasks may be running at exit.
   if (fork_ == nullptr || fork_->files.size == 0) return kNone;
   if (!inherited_) {
-    FileTables own;
-    inherited_ = TRY((tables_ != nullptr ? *tables_ : own).Read(fork_->files, fork_->parent, blobs_));
+    const auto all = TRY(ReadInherited());
+    inherited_ = std::shared_ptr<const Table>(all, &all->files);
   }
   return inherited_.get();
 }
@@ -69,6 +74,23 @@ Result<const OutputFile*> OutFiles::FindOthers(const std::string& name) {
 Result<const OutputFile*> OutFiles::FindRival(const std::string& name) {
   const OutputFile* joined = RivalIn(joined_, name);
   return joined != nullptr ? joined : RivalIn(*TRY(Inherited()), name);
+}
+
+Result<FirstMakers> OutFiles::AllFirstMakers() {
+  FirstMakers all = joined_first_makers_;
+  if (rules_version_ < 14) return all;
+  if (!TRY(Inherited())->empty()) all.merge(FirstMakers(TRY(ReadInherited())->first_makers));
+  for (const auto& [name, tail] : tails_) {
+    if (const OutputFile* file = TRY(FindOthers(name))) all.emplace(name, file->maker);
+  }
+  return all;
+}
+
+Result<TaskId> OutFiles::FirstMakerOf(const OutputFile& file) {
+  for (const auto& [name, maker] : TRY(AllFirstMakers())) {
+    if (TRY(FindOthers(name)) == &file) return maker;
+  }
+  return file.maker;
 }
 
 Result<std::optional<std::uint64_t>> OutFiles::Size(const std::string& name) {
@@ -124,7 +146,9 @@ Result<> OutFiles::Claim(const std::string& name) {
   if (RivalIn(drafts_, name) != nullptr || (first != nullptr && IsScratch(name))) {
     throw TaskFault{fmt::format("{} mixes up a file and a folder", PathOf(name))};
   }
-  if (first != nullptr && !remade_) remade_ = Conflict{.task = blobs_.task(), .other = first->maker, .file = name};
+  if (first == nullptr || remade_) return {};
+  const TaskId maker = TRY(FirstMakerOf(*first));
+  remade_ = Conflict{.task = blobs_.task(), .other = maker, .file = name};
   return {};
 }
 
@@ -159,7 +183,9 @@ Result<DraftFile*> OutFiles::Make(const std::string& name, std::uint64_t size, s
 }
 
 Result<bool> OutFiles::EndsInherited(const std::string& name, std::uint64_t offset) {
-  return !IsScratch(name) && !drafts_.contains(name) && TRY(Inherited())->contains(name) && TRY(Size(name)) == offset;
+  if (IsScratch(name) || drafts_.contains(name)) return false;
+  const bool is_others = TRY(Inherited())->contains(name) || (rules_version_ >= 14 && joined_.contains(name));
+  return is_others && TRY(Size(name)) == offset;
 }
 
 Result<bool> OutFiles::NoteTold(const std::string& name, std::uint64_t offset) {
@@ -219,7 +245,9 @@ Result<FileRef> OutFiles::SaveTable(std::uint64_t children_forked) {
   table.insert(joined_.begin(), joined_.end());
   for (auto& [name, tail] : tails_) table[name] = TRY(SealWhole(name, tail));
   for (auto& [name, draft] : drafts_) table.try_emplace(name, blobs_.task(), TRY(draft.Seal()));
-  saved_table_ = table.empty() ? FileRef() : TRY(WriteFile(blobs_, Encode(table)));
+  FirstMakers first_makers = TRY(AllFirstMakers());
+  const FileTables::Inherited all{.files = std::move(table), .first_makers = std::move(first_makers)};
+  saved_table_ = all.files.empty() ? FileRef() : TRY(WriteFile(blobs_, Encode(all)));
   return *saved_table_;
 }
 
@@ -229,7 +257,8 @@ Result<std::optional<Conflict>> OutFiles::Check(const TaskId& child, const TaskR
   const bool are_apart = folder && TRY(FindRival(*folder)) == nullptr && RivalIn(drafts_, *folder) == nullptr;
   for (const auto& [name, file] : result.files | std::views::take(are_apart ? 0 : result.files.size())) {
     if (const OutputFile* first = TRY(FindRival(name))) {
-      return Conflict{.task = child, .other = first->maker, .file = name};
+      const TaskId maker = TRY(FirstMakerOf(*first));
+      return Conflict{.task = child, .other = maker, .file = name};
     }
     if (RivalIn(drafts_, name) != nullptr) return Conflict{.task = child, .other = blobs_.task(), .file = name};
   }
@@ -263,6 +292,7 @@ void OutFiles::Join(const Table& files) {
 }
 
 Result<> OutFiles::JoinAppended(const TaskResult& result) {
+  joined_first_makers_.insert(result.first_makers.begin(), result.first_makers.end());
   for (const auto& [name, end] : result.told_ends) TRY(NoteTold(name, end));
   for (const auto& [name, file] : result.appended) {
     if (!TRY(Size(name))) continue;  // Only beside a conflict.
@@ -318,6 +348,7 @@ Result<> OutFiles::Finish(TaskResult& result) && {
       result.appended.try_emplace(name, blobs_.task(), TRY(tail.bytes.Seal()));
       if (told_.contains(name)) result.told_ends[name] = TRY(FindOthers(name))->contents.size;
     } else if (!drafts_.contains(name)) {
+      if (rules_version_ >= 14) joined_first_makers_.emplace(name, joined->second.maker);
       joined->second = TRY(SealWhole(name, tail));
     }
   }
@@ -328,6 +359,7 @@ Result<> OutFiles::Finish(TaskResult& result) && {
   // The few go into the many.
   for (auto& [name, file] : result.files) joined_.insert_or_assign(name, std::move(file));
   result.files = std::exchange(joined_, {});
+  result.first_makers = std::move(joined_first_makers_);
   if (!result.conflict) result.conflict = std::move(remade_);
   return {};
 }

@@ -36,7 +36,7 @@ class OutFiles {
   // The task's own file of this name. If need be it is new, or a copy of the first `kept_bytes` of another task's.
   // `size` is the most that it is about to grow to.
   Result<DraftFile*> Make(const std::string& name, std::uint64_t size, std::uint64_t kept_bytes = UINT64_MAX);
-  // Whether it is an output that the task inherited, and `offset` is its end.
+  // Whether it is an output that the task inherited or, from rules 14, joined; and `offset` is its end.
   Result<bool> EndsInherited(const std::string& name, std::uint64_t offset);
   // See abi::Call::kNoteTold.
   Result<bool> NoteTold(const std::string& name, std::uint64_t offset);
@@ -90,6 +90,10 @@ class OutFiles {
   // One that cannot exist beside `name`: it has that name, or one of the two is the other's folder.
   Result<const OutputFile*> FindRival(const std::string& name);
   Result<const Table*> Inherited();
+  // Of a file that one of those two has found.
+  Result<TaskId> FirstMakerOf(const OutputFile& file);
+  Result<FirstMakers> AllFirstMakers();
+  Result<std::shared_ptr<const FileTables::Inherited>> ReadInherited();
   // Whether it had a scratch file of that name.
   Result<bool> Disinherit(const std::string& name);
   // Checks a name that the task is about to give a file, and notes the conflict if another task has used it.
@@ -104,6 +108,7 @@ class OutFiles {
   std::shared_ptr<const Table> inherited_;  // Read when first needed.
   std::shared_ptr<Table> own_inherited_;    // The same, once it has been copied to be changed.
   Table joined_;
+  FirstMakers joined_first_makers_;
   std::map<std::string, DraftFile> drafts_;
   std::map<std::string, Tail> tails_;
   std::unordered_set<std::string> told_;  // Inherited outputs of whose ends the task, or a child, has been told.
@@ -112,7 +117,7 @@ class OutFiles {
   DraftFile* last_written_ = nullptr;
   std::optional<Conflict> remade_;
   std::optional<FileRef> saved_table_;
-  TINE_CHECKPOINTED((own_inherited_, drafts_, tails_, remade_, told_),
+  TINE_CHECKPOINTED((own_inherited_, drafts_, tails_, remade_, told_, joined_first_makers_),
                     (fork_, blobs_, rules_version_, tables_, spool_, inherited_, joined_, children_forked_, displaced_,
                      last_written_, saved_table_))
 };

@@ -223,10 +223,10 @@ bool Pager::IsOfUnusedHeap(Address address) const {
   const bool is_mark = address >= abi::kHeap.begin + abi::kMarksOffset;
   const Address at = is_mark ? address - abi::kMarksOffset : address;
   const std::uint64_t margin = is_mark ? kMarginBytes : 0;
-  if (at < abi::kHeap.begin || at + margin >= abi::kUnusedHeapEnd) return false;
-  const abi::Range rest = {at - margin, abi::kUnusedHeapEnd};
-  if (!protections().FindForbidden({rest.begin, rest.begin + 1}, /*write=*/false)) return false;
-  return protections().In(rest).front().pages == rest;
+  if (at < abi::kHeap.begin || at >= abi::kUnusedHeapEnd) return false;
+  const abi::Range closed = protections().ClosedAround(at);
+  return (closed.begin | closed.end) % abi::kUnusedHeapUnit == 0 && closed.Contains(at - margin) &&
+         closed.Contains(at + margin);
 }
 
 Result<bool> Pager::IsAmongMarksInUse(Address address) {

@@ -72,6 +72,9 @@ struct OutputFile {
   TINE_FIELDS(maker, contents)
 };
 
+// By name, and from rules 14. A file that has been appended to is sealed again, by a task that is then its `maker`.
+using FirstMakers = std::map<std::string, TaskId>;
+
 // See abi::Warn.
 struct Warning {
   static constexpr std::size_t kMostBytes = 512;
@@ -133,10 +136,11 @@ struct TaskResult {
   std::map<std::string, OutputFile> appended;  // For the ends of files that it inherited.
   std::optional<TestEnd> test;
   std::map<std::string, std::uint64_t> told_ends;  // Where some of `appended` must go. See abi::Call::kNoteTold.
+  FirstMakers first_makers;                        // Of some of `files`.
 
   TINE_FIELDS(outcome, exit_code, reason, conflict, wanted_heap_bytes, message, patches, edits, net_changes,
               contributions, picks, transcript, files)
-  TINE_ADDED_FIELDS(frees, appended, test, told_ends)
+  TINE_ADDED_FIELDS(frees, appended, test, told_ends, first_makers)
 
   // Whether it has a write to any byte of `range`. Contributions do not count.
   Result<bool> Writes(Range range, BlobSource& source) const {

@@ -44,8 +44,9 @@ bool StagedJoins::MayClashWith(const TaskId& child, const TaskResult& result) {
 bool StagedJoins::Admits(const TaskId& child, const TaskResult& result) {
   const bool is_plain = result.outcome == Outcome::kOk || (result.outcome == Outcome::kFailed && result.edits.empty());
   const auto may_clash = [&](const Edit& edit) { return parent_.history.MayClash(parent_.point, edit); };
-  return is_plain && result.told_ends.empty() && result.picks.ranges.empty() && !MayClashWith(child, result) &&
-         std::ranges::none_of(result.edits, may_clash) && !MayHaveRivalIn(parent_.files, child, result);
+  return is_plain && result.told_ends.empty() && result.first_makers.empty() && result.picks.ranges.empty() &&
+         !MayClashWith(child, result) && std::ranges::none_of(result.edits, may_clash) &&
+         !MayHaveRivalIn(parent_.files, child, result);
 }
 
 }  // namespace tine

@@ -49,8 +49,6 @@ class ToolSource {
   // Before its replies are committed. Fails if one may have been the last words of a tool that was killed or is
   // missing.
   virtual Result<> Confirm() = 0;
-  // For how long confirming has held the task needlessly. Its clock is behind by that much.
-  virtual std::chrono::nanoseconds held_time() const = 0;
 };
 
 // See TaskLog::UseTool.

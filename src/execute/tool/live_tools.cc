@@ -160,10 +160,10 @@ nanoseconds LiveTools::Tool::charged_time() const {
   return std::max(process->processor_time() - ancestors_time - process->held().work, 0ns);
 }
 
-nanoseconds LiveTools::held_time() const {
+nanoseconds LiveTools::TakeHeldTime() {
   nanoseconds time = held_by_stopped_;
   for (const auto& [id, tool] : tools_) time += tool.process->held().time;
-  return time;
+  return time - std::exchange(held_when_taken_, time);
 }
 
 }  // namespace tine

@@ -22,7 +22,8 @@ class LiveTools final : public ToolSource {
   Result<> Repeat(const ToolExchange& logged, bool is_ancestors) override;
   Result<ToolReply> Ask(const ToolCall& call) override;
   Result<> Confirm() override;
-  std::chrono::nanoseconds held_time() const override;
+  // See abi::Call::kTakeHeldTime.
+  std::chrono::nanoseconds TakeHeldTime();
   // What Confirm last gave. A failure stands.
   const Result<>& confirmation() const { return confirmation_; }
 
@@ -62,7 +63,7 @@ class LiveTools final : public ToolSource {
   const std::uint64_t most_bytes_;
   const std::function<Result<>()> meanwhile_;
   std::map<ToolId, Tool> tools_;
-  std::chrono::nanoseconds time_of_stopped_{}, held_by_stopped_{};
+  std::chrono::nanoseconds time_of_stopped_{}, held_by_stopped_{}, held_when_taken_{};
   std::chrono::nanoseconds final_charged_time_{};
   std::chrono::nanoseconds vain_wait_{}, processor_time_before_wait_{};
   Result<> confirmation_;

@@ -51,7 +51,9 @@ bool HandlesAlarms(pid_t thread) {
   if (const std::size_t place = status.find(kLabel); place != std::string::npos) {
     std::istringstream(status.substr(place + kLabel.size())) >> std::hex >> handled;
   }
-  return (handled & (1U << (SIGALRM - 1))) != 0;
+  const auto handles = [&](int signal) { return (handled & (1U << (signal - 1))) != 0; };
+  // A shell with a trap on EXIT catches every fatal signal. It has no alarm while it waits for a command.
+  return handles(SIGALRM) && (!handles(SIGVTALRM) || !handles(SIGSYS) || ReadProcFile(thread, "wchan") != "do_wait");
 }
 
 // Of a thread that sleeps. False if that cannot be told.

@@ -222,7 +222,7 @@ class Recording : public ChainLog {
 
   // An earlier attempt may have run on a host whose clock is ahead of this one's.
   std::chrono::nanoseconds TasksTimeAt(std::chrono::nanoseconds hosts_time) const {
-    return std::max(hosts_time - (tools_ != nullptr ? tools_->held_time() : 0ns), latest_time_);
+    return std::max(hosts_time, latest_time_);
   }
 
   Result<LogValue> Beyond(const LogRequest& request) override {

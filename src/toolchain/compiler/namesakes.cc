@@ -9,9 +9,10 @@ namespace {
 
 constexpr std::string_view kWrap = "--wrap=";
 
-// zlib may be built from source, so no path tells. Each of its two files is known by two more names that it defines.
+// zlib may be built from source, so no path tells. Each of its three files is known by two more names that it defines.
 using Names = std::array<std::string_view, 2>;
-constexpr std::array kZlibsFiles = {Names{"gz_error", "gzoffset64"}, Names{"gzclose_r", "gzgetc_"}};
+constexpr std::array kZlibsFiles = {Names{"gz_error", "gzoffset64"}, Names{"gzclose_r", "gzgetc_"},
+                                    Names{"gzclose_w", "gzsetparams"}};
 
 // Empty for a reserved name: a program that defines one, such as operator delete's, means the library's function.
 std::string WrappedBy(const std::string& flag) {

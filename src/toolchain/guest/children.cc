@@ -10,11 +10,13 @@
 
 #include "tine/tine.h"
 #include "toolchain/guest/borrowed_objects.h"
+#include "toolchain/guest/buffered_writers.h"
 #include "toolchain/guest/conflicts.h"
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/freed_places.h"
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/linux/descriptors.h"
+#include "toolchain/guest/linux/protections.h"
 #include "toolchain/guest/linux/signals.h"
 #include "toolchain/guest/linux/stored_files.h"
 #include "toolchain/guest/linux/system_call.h"
@@ -32,6 +34,9 @@ namespace {
 
 using abi::JoinReport;
 using abi::kWantsIndices;
+
+// Each that allocates makes a call for it, and has a will. The parent of more opens their slices for them.
+constexpr std::uint64_t kMostChildrenThatOpenHeap = 1024;
 
 void DestroyClosure(const detail::Body& body) {
   if (body.destroy != nullptr) body.destroy(body.closure);
@@ -87,6 +92,9 @@ void StartChildren(std::uint64_t count, const detail::Body& body, const ForkOpti
   planned.containers = containers;
   const Ranges watched = ChooseWhatIsKept(options, planned);  // It may allocate, so before any addresses are lent.
   planned.loan = task.heap.space().BeginFork(options.keep.all ? count : 0);
+  if (count > kMostChildrenThatOpenHeap) {
+    for (const Loan::Run& run : planned.loan.runs) OpenHeapAround(run.slices);
+  }
   for (const abi::Reducer& reducer : reducers) planned.reduced_places.push_back(reducer.place.begin);
   WatchReducedPlaces(planned);
   HoldStandardFiles(first_child);
@@ -121,6 +129,7 @@ Fork* FindFork(std::uint64_t first_child) {
 
 // The same, with the streams flushed. That calls the program, which may fork and join.
 Fork* FindForkToJoin(std::uint64_t first_child) {
+  if (const Fork* fork = FindFork(first_child); fork != nullptr && !fork->keeps_heap) FlushWaveforms();
   if (FindFork(first_child) != nullptr) FlushStreams();
   return FindFork(first_child);
 }
@@ -183,6 +192,9 @@ std::int64_t MergeUpTo(Fork& fork, std::uint64_t end, std::span<std::byte> value
     const std::uint64_t joined = stopped ? reports.back().index : end;
     if (joined != fork.joined) space.TakeBack(fork.loan, std::exchange(fork.joined, joined), joined);
 
+    for (const Report& report : reports) {
+      if (report.kind == JoinReport::kMessage) OpenChildsHeap(report.bytes);
+    }
     // Nothing may be allocated until all that the children kept is known.
     for (const Report& report : reports) {
       if (report.kind != JoinReport::kMessage) continue;
@@ -198,6 +210,10 @@ std::int64_t MergeUpTo(Fork& fork, std::uint64_t end, std::span<std::byte> value
     if (!stopped) continue;
     const auto wanted = *reinterpret_cast<const std::uint64_t*>(reports.back().bytes.data());
     grant = wanted >= kWantsIndices ? GrantIndices(wanted - kWantsIndices) : space.Grant(fork.loan, wanted);
+  }
+  for (const auto& [open, former] : ends) {
+    if (!fork.keeps_heap && open->reader() != 0 && open->file().Size() != former.size_bytes)
+      CheckTakesAppend(open->opened());
   }
   AfterJoiningText(ends);
   return gained_bytes;
@@ -228,6 +244,7 @@ using guest::task;
 Children::Children(std::size_t count, const Body& body, const ForkOptions& options) {
   // These two call the program, which may fork.
   const auto checked = guest::CheckOptions(count, body, options);
+  if (count != 0 && !options.keep.all) guest::FlushWaveforms();
   if (count != 0) guest::FlushStreams();
   name_ = {task.identity, task.children_forked, count};
   if (count == 0) {

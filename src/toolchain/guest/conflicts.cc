@@ -4,6 +4,7 @@
 
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/linux/mappings.h"
+#include "toolchain/guest/linux/protections.h"
 #include "toolchain/guest/stream_conflicts.h"
 
 namespace tine::guest {
@@ -34,7 +35,9 @@ PrivateString Explain(const Fork& fork, [[maybe_unused]] Address lowest) {
 
 void EndInConflict(const Fork& fork, Address lowest) {
   __tine_work_left = WorkWithin(kNoTickCap);
-  FlushMappings();  // What the earlier joins brought.
+  // For what the earlier joins brought.
+  OpenHeapAround(kProgramHeap);
+  FlushMappings();
   CallNode(Call::kExplainConflict, ArrayOf(Explain(fork, lowest)));
   __builtin_trap();
 }

@@ -7,6 +7,7 @@
 #include "toolchain/guest/file_moves.h"
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/library_objects.h"
+#include "toolchain/guest/stream_calls.h"
 #include "toolchain/guest/task.h"
 
 // What fmemopen calls. fopencookie is another name for it.
@@ -33,6 +34,7 @@ struct KeptBytes {
   const Fork* fork;
   std::span<const char> place;
   PrivateVector<char> before;
+  bool has_more_of_cookie;  // Than `place`.
 };
 
 PrivateVector<KeptBytes> CopyKeptBytes(const CookieStream& stream, Moment opened) {
@@ -44,7 +46,8 @@ PrivateVector<KeptBytes> CopyKeptBytes(const CookieStream& stream, Moment opened
     for (const Range kept : fork->keep) {
       const Address begin = kept.Contains(cookie) && kept.size() > kMostBytesOfAPlace ? cookie : kept.begin;
       const std::span place(reinterpret_cast<const char*>(begin), std::min(kept.end - begin, kMostBytesOfAPlace));
-      all.push_back({fork, place, {place.begin(), place.end()}});
+      all.push_back(
+          {fork, place, {place.begin(), place.end()}, kept.Contains(cookie) && kept.end - begin > place.size()});
     }
   }
   return all;
@@ -61,7 +64,7 @@ auto Move(CookieStream& stream, auto call) {
   const auto result = call();
   PrivateVector<const Fork*> keeping_part;
   for (const KeptBytes& bytes : kept) {
-    if (!std::ranges::equal(bytes.place, bytes.before)) keeping_part.push_back(bytes.fork);
+    if (bytes.has_more_of_cookie || !std::ranges::equal(bytes.place, bytes.before)) keeping_part.push_back(bytes.fork);
   }
   NoteMove(opened, keeping_part);
   return result;
@@ -78,7 +81,13 @@ ssize_t Read(void* self, char* bytes, std::size_t size) {
   return Move(stream, [&] { return stream.functions.read(stream.cookie, bytes, size); });
 }
 
+struct StreamCall {
+  StreamCall() { EnterStreamCall(); }
+  ~StreamCall() { LeaveStreamCall(); }
+};
+
 ssize_t Write(void* self, const char* bytes, std::size_t size) {
+  const StreamCall call;
   auto& stream = *static_cast<CookieStream*>(self);
   CheckHasPosition(stream);
   return Move(stream, [&] { return stream.functions.write(stream.cookie, bytes, size); });
@@ -110,19 +119,19 @@ std::FILE* Open(const CookieStream& wanted, const char* mode) {
   const cookie_io_functions_t& given = wanted.functions;
   // A logger has no position to lose, and no way to seek.
   const bool only_writes = *mode != 'r' && !std::string_view(mode).contains('+');
-  if (!wanted.is_of_memory && (given.read == nullptr || only_writes)) {
-    return __real__IO_fopencookie(wanted.cookie, mode, given);
-  }
+  const bool is_logger = !wanted.is_of_memory && (given.read == nullptr || only_writes);
   CookieStream* stream = [] {
     const LibraryObjects::Scope scope;
     return static_cast<CookieStream*>(std::malloc(sizeof(CookieStream)));
   }();
   if (stream == nullptr) return nullptr;
   *stream = wanted;
-  stream->file = __real__IO_fopencookie(
-      stream, mode, {Read, given.write == nullptr ? nullptr : Write, given.seek == nullptr ? nullptr : Seek, Close});
+  stream->file =
+      __real__IO_fopencookie(stream, mode,
+                             {given.read == nullptr ? nullptr : Read, given.write == nullptr ? nullptr : Write,
+                              given.seek == nullptr ? nullptr : Seek, Close});
   if (stream->file == nullptr) return std::free(stream), nullptr;
-  (*streams)[stream] = NextMoment();
+  if (!is_logger) (*streams)[stream] = NextMoment();
   return stream->file;
 }
 

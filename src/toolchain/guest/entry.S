@@ -95,12 +95,13 @@ __tine_on_syscall:
         .cfi_endproc
         .size __tine_on_syscall, . - __tine_on_syscall
 
-// Changes only %r11 and the flags. With no reserve, the task fails as if its own code had made that call.
+// Changes only %r11 and the flags. With no reserve and no grace, the task fails as if its own code had made that call.
         .globl __tine_end_of_slice
         .type __tine_end_of_slice, @function
 __tine_end_of_slice:
         .cfi_startproc
-        cmpq $0, __tine_work_in_reserve(%rip)
+        mov __tine_work_in_reserve(%rip), %r11
+        or __tine_grant_grace(%rip), %r11
         je __tine_out_of_ticks
         .irp register, rax, rcx
         push %\register

@@ -9,6 +9,7 @@
 
 #include "tine/tine.h"
 #include "toolchain/guest/branching.h"
+#include "toolchain/guest/buffered_writers.h"
 #include "toolchain/guest/counted_errors.h"
 #include "toolchain/guest/freed_places.h"
 #include "toolchain/guest/gate.h"
@@ -44,10 +45,11 @@ struct FailedEnding {
 };
 constinit FailedEnding ending;
 
-// Why a task called its handler of SIGABRT. It fails for that, whatever the handler does.
+// Why a task called its handler of SIGABRT, or needed grace. It fails for that, whatever it does next.
 struct AbortCause {
   std::uint64_t task_identity = 0;
   PrivateString reason;
+  int signal = SIGABRT;
 };
 constinit Lazy<AbortCause> abort_cause;
 bool HasAborted() { return abort_cause.made() && abort_cause->task_identity == task.identity; }
@@ -57,6 +59,7 @@ void AllowTicksToFail() {
   constexpr std::int64_t kFewestTicks = 1 << 20, kMostTicksInPlaceOfTimeout = 1 << 26;
   ForgetTimers();
   ForgetTimeout();
+  ForgetStreamCalls();
   is_work_counted = true;
   const std::int64_t most_ticks = ThisTest().has_timeout != 0 ? kMostTicksInPlaceOfTimeout : kNoTickCap;
   __tine_work_left = WorkWithin(std::clamp(task.tick_cap, kFewestTicks, most_ticks));
@@ -69,7 +72,7 @@ void AllowTicksToFail() {
   bool flushes = true;
   if (!std::exchange(ending.is_flushing, true)) {
     ending.reason = HasAborted() ? abort_cause->reason : reason;
-    ending.exit_code = HasAborted() ? 128 + SIGABRT : exit_code;
+    ending.exit_code = HasAborted() ? 128 + abort_cause->signal : exit_code;
   } else if (ending.stream != nullptr && ending.spoiled_count < ending.spoiled.size()) {
     ending.spoiled[ending.spoiled_count++] = std::exchange(ending.stream, nullptr);
   } else {
@@ -80,11 +83,14 @@ void AllowTicksToFail() {
   Exit({.failed = 1, .exit_code = ending.exit_code, .reason = ArrayOf(ending.reason)});
 }
 
+PrivateString DescribeLackOfTicks() {
+  if (task.tick_cap == kNoTickCap) return "a loop or a string function would never end: is its length negative?";
+  return "passed max_ticks (" + NumberText(task.tick_cap) + "): a loop may never end";
+}
+
 [[noreturn]] void FailForTicks() {
   AllowTicksToFail();
-  if (task.tick_cap == kNoTickCap)
-    FailTask("a loop or a string function would never end: is its length negative?", SIGXCPU);
-  FailTask("passed max_ticks (" + NumberText(task.tick_cap) + "): a loop may never end", SIGXCPU);
+  FailTask(DescribeLackOfTicks(), SIGXCPU);
 }
 
 // For what calls abort on Linux.
@@ -126,7 +132,9 @@ void FailTask(std::string_view reason, int signal) { Fail(reason, 128 + signal);
 
 bool IsFailing() { return ending.is_flushing; }
 
-bool HasFailedByItself() { return IsFailing() && !ending.reason.empty() && ending.exit_code != 128 + SIGXCPU; }
+void DoomForTicks() {
+  if (!HasAborted()) *abort_cause = {task.identity, DescribeLackOfTicks(), SIGXCPU};
+}
 
 bool MayFlush(const void* stream) {
   if (!IsFailing()) return true;
@@ -155,11 +163,13 @@ void FinishChild(std::span<const char> value) {
   if (HasAborted()) FailTask("");
   CheckNoErrorWasCounted();
   CheckNamedContainers();
+  FinishBufferedWriters();
   WriteChildsProfile();
   FlushStreams();
   if (task.origin->keeps_heap) UnbufferOwnFiles();
   FreeRegexCopies();
-  const Ranges librarys = task.origin->claims.Settle();
+  Ranges librarys = task.origin->claims.Settle();
+  if (const Range frames = UsedSignalStack(); !frames.empty()) librarys = Union(librarys, {&frames, 1});
   const Range slice = task.heap.slice();
   const std::optional<WrittenWill> will = WriteWill(value);
   std::span<const Range> dropped = will ? std::span(will->unused) : std::span(&slice, slice.empty() ? 0 : 1);

@@ -10,11 +10,11 @@ namespace tine::guest {
 // `signal` is what would have killed a Linux process.
 [[noreturn]] void FailTask(std::string_view reason, int signal = SIGABRT);
 
-// Whether it is writing out its streams after a failure.
+// Whether it is writing out its streams after a failure. A stream's function in which it failed is not called again,
+// since that would repeat what it had written.
 bool IsFailing();
-// Likewise, and its own code ended it, as by abort or exit. A stream's function that did so is not called again, since
-// it would repeat what it had written. One that a limit cut short is.
-bool HasFailedByItself();
+// However it ends from now on, it fails for having passed max_ticks.
+void DoomForTicks();
 
 // Goes before each flush that the runtime makes. A failing task that fails again within one goes on with its other
 // streams, and for that one this is then false.

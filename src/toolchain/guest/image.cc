@@ -6,6 +6,7 @@
 
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/heap/range_set.h"
+#include "toolchain/guest/linux/protections.h"
 #include "toolchain/guest/private_memory.h"
 #include "toolchain/guest/task.h"
 
@@ -31,7 +32,8 @@ Range LibraryData() { return {AddressOf(__tine_private_begin), AddressOf(__tine_
 
 bool IsVariable(Address address) {
   const std::uint64_t depth = (address - abi::StackAt(0).begin) / abi::kStackSpacing;
-  return Range{AddressOf(__tine_private_begin), AddressOf(_end)}.Contains(address) || abi::kHeap.Contains(address) ||
+  return Range{AddressOf(__tine_private_begin), AddressOf(_end)}.Contains(address) ||
+         (abi::kHeap.Contains(address) && !IsUnusedHeap(address)) ||
          (depth <= DepthInRun() && abi::StackAt(depth).Contains(address));
 }
 

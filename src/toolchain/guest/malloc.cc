@@ -66,7 +66,9 @@ bool DeleteIsPlainFree(void (*sized)(void*, std::size_t)) {
 
 }  // namespace
 
-std::uint64_t AllocatedBytesAt(Address object) { return kProgramHeap.Contains(object - 1) ? Heap::SizeOf(object) : 0; }
+std::uint64_t AllocatedBytesAt(Address object) {
+  return kProgramHeap.Contains(object - 1) && !IsUnusedHeap(object - 1) ? Heap::SizeOf(object) : 0;
+}
 
 void FreeForChild(Address object) {
   DropProtections(object);

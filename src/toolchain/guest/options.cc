@@ -49,7 +49,7 @@ Ranges ChooseWhatIsKept(const ForkOptions& options, Fork& fork) {
   kept.Remove(LibraryData());
   if (fork.body.destroy == nullptr) kept.Remove(fork.closure());
   RemoveStreams(kept);
-  if (keep.all) fork.read_positions = ReadPositions();
+  if (keep.all || !keep.places.empty()) fork.read_positions = ReadPositions();
   RemoveLocales(kept, fork.claims);
   fork.random_array = RemoveRandomArray(kept, fork.claims);
   library_objects.RemoveFrom(kept);

@@ -7,6 +7,7 @@
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/image.h"
+#include "toolchain/guest/stream_calls.h"
 #include "toolchain/guest/streams.h"
 
 namespace tine::guest {
@@ -34,7 +35,7 @@ void FlushOwnBuffers() {
     std::streambuf* buffer = stream != nullptr && stream->good() ? stream->rdbuf() : nullptr;
     if (buffer == nullptr || LibraryData().Contains(AddressOf(buffer)) || !MayFlush(buffer)) continue;
     if (!Constants().Contains(*reinterpret_cast<const Address*>(buffer))) continue;  // Its memory was reused.
-    if (buffer == syncing && HasFailedByItself()) continue;
+    if (buffer == syncing && IsFailing()) continue;
     const bool put_area_grew = buffer->pptr() > buffer->pbase() && buffer->pptr() != position;
     if (!Unlist(buffer) && !put_area_grew) continue;
     buffer->pubsync();
@@ -45,24 +46,28 @@ void FlushOwnBuffers() {
 // Called by the code that compiler/pass/stream_buffers.h adds.
 extern "C" {
 
+void __tine_buffer_putting(const void* /*buffer*/) { EnterStreamCall(); }
+void __tine_buffer_left_put(const void* /*buffer*/) { LeaveStreamCall(); }
+
 void __tine_buffer_took_text(const void* buffer) {
   if (buffer == syncing) syncing = nullptr;  // A longjmp may have left its sync.
-  if (buffer == last_listed) return;
-  unsynced->insert(buffer);
-  last_listed = buffer;
+  if (buffer != last_listed) unsynced->insert(last_listed = buffer);
+  LeaveStreamCall();
 }
 
 void __tine_buffer_syncing(const void* buffer) {
   if (syncing == nullptr) syncing = buffer;
+  EnterStreamCall();
 }
 
 void __tine_buffer_left_sync(const void* buffer) {
   if (buffer == syncing) syncing = nullptr;
+  LeaveStreamCall();
 }
 
 void __tine_buffer_synced(const void* buffer) {
-  __tine_buffer_left_sync(buffer);
   Unlist(buffer);
+  __tine_buffer_left_sync(buffer);
 }
 
 }  // extern "C"

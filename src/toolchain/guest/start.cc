@@ -10,6 +10,7 @@
 
 #include "abi/descriptor.h"
 #include "toolchain/guest/branching.h"
+#include "toolchain/guest/buffered_writers.h"
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/image.h"
@@ -19,6 +20,7 @@
 #include "toolchain/guest/linux/system_call.h"
 #include "toolchain/guest/linux/user_folder.h"
 #include "toolchain/guest/profiles.h"
+#include "toolchain/guest/stream_calls.h"
 #include "toolchain/guest/streams.h"
 #include "toolchain/guest/task.h"
 #include "toolchain/guest/tests.h"
@@ -97,6 +99,8 @@ extern "C" {
   if (index == abi::kTestIndex) ResumeAsTest(AddressOf(&origin));
   BecomeChild(origin, index);
   InheritProcess();
+  ForgetStreamCalls();
+  InheritBufferedWriters();
   RestartTimeout();
   DetachStandardFiles();
   StartChildsProfile();

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <fstream>
 
+#include "toolchain/guest/buffered_writers.h"
 #include "toolchain/guest/file_buffers.h"
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/linux/descriptors.h"
@@ -14,6 +15,8 @@ namespace tine::guest {
 namespace {
 
 Range BlockAt(Address object) { return {object, object + AllocatedBytesAt(object)}; }
+
+constinit Lazy<PrivateSet<const std::FILE*>> memory_streams;
 
 PrivateString Explain(const PrivateString& what) {
   return "both used " + what +
@@ -30,8 +33,13 @@ PrivateString Describe(const std::filebuf& buffer) {
 // `descriptor` is -1 if the reader has opened the file itself.
 Address NoteReader(Address reader, int descriptor) {
   if (reader == 0) return reader;
-  OpenFile* open = descriptor < 0 ? std::ranges::max(OpenFiles(), {}, &OpenFile::opened) : FileOf(descriptor);
+  OpenFile* open = FileOf(descriptor < 0 ? LatestDescriptor() : descriptor);
   if (open != nullptr) open->SetReader(reader);
+  return reader;
+}
+
+Address NoteGzReader(Address reader, int descriptor) {
+  if (NoteReader(reader, descriptor) != 0) NoteGzFile(descriptor < 0 ? LatestDescriptor() : descriptor);
   return reader;
 }
 
@@ -48,7 +56,16 @@ PrivateString ExplainStreamConflict(bool (*conflicts_in)(Range)) {
     if (open->reader() == 0 || !conflicts_in(BlockAt(open->reader()))) continue;
     return Explain((open->file().kind == FileKind::kFolder ? "one DIR on " : "one gzFile on ") + open->file().Name());
   }
+  for (const std::FILE* file : *memory_streams) {
+    if (!conflicts_in(BlockAt(AddressOf(file)))) continue;
+    return "both used one stream from open_memstream, which is ordinary memory, as its text is: open one in each task, "
+           "use a file, or fork with .keep = tine::only(...)";
+  }
   return {};
+}
+
+void ForgetMemoryStream(const std::FILE* file) {
+  if (memory_streams.made()) memory_streams->erase(file);
 }
 
 // Each has a line in link_flags.txt. The references are weak so that they draw nothing into a program.
@@ -64,10 +81,20 @@ MAKES_READER(fdopendir, static_cast<int>(file))
 #define MAKES_GZFILE(name, descriptor)                                        \
   extern "C" [[gnu::weak]] Address __real_##name(Address file, Address mode); \
   extern "C" Address __wrap_##name(Address file, Address mode) {              \
-    return NoteReader(__real_##name(file, mode), descriptor);                 \
+    return NoteGzReader(__real_##name(file, mode), descriptor);               \
   }
 MAKES_GZFILE(gzopen, -1)
 MAKES_GZFILE(gzopen64, -1)
 MAKES_GZFILE(gzdopen, static_cast<int>(file))
+
+#define MAKES_MEMORY_STREAM(name)                                                \
+  extern "C" [[gnu::weak]] std::FILE* __real_##name(Address text, Address size); \
+  extern "C" std::FILE* __wrap_##name(Address text, Address size) {              \
+    std::FILE* file = __real_##name(text, size);                                 \
+    if (file != nullptr) memory_streams->insert(file);                           \
+    return file;                                                                 \
+  }
+MAKES_MEMORY_STREAM(open_memstream)
+MAKES_MEMORY_STREAM(open_wmemstream)
 
 }  // namespace tine::guest

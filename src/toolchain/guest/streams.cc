@@ -17,10 +17,12 @@
 #include "toolchain/guest/file_moves.h"
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/image.h"
+#include "toolchain/guest/kept_readers.h"
 #include "toolchain/guest/linux/descriptors.h"
 #include "toolchain/guest/linux/mappings.h"
 #include "toolchain/guest/malloc.h"
 #include "toolchain/guest/own_buffers.h"
+#include "toolchain/guest/stream_conflicts.h"
 #include "toolchain/guest/task.h"
 #include "toolchain/guest/text.h"
 
@@ -126,7 +128,7 @@ void FlushStreams() {
   FlushFileBuffers();
   for (std::FILE* file = _IO_list_all; file != nullptr; file = file->_chain) {
     if (file->_fileno == kClosed || !MayFlush(file)) continue;
-    if (HasFailedByItself() && IsInOwnFunction(*file)) continue;
+    if (IsFailing() && IsInOwnFunction(*file)) continue;
     // Flushing one that is being read would drop what was pushed back.
     if (file->_IO_write_ptr > file->_IO_write_base || (file->_mode > 0 && __fpending(file) > 0)) fflush_unlocked(file);
   }
@@ -147,6 +149,12 @@ bool IsOfStream(int descriptor) {
     if (file->_fileno == descriptor) return true;
   }
   return false;
+}
+
+const std::FILE* StreamOn(Moment opened) {
+  const std::FILE* file = _IO_list_all;
+  while (file != nullptr && OpenFileOf(*file) != opened) file = file->_chain;
+  return file;
 }
 
 void ForgetCachedPosition(Moment opened) {
@@ -212,7 +220,7 @@ void NoteMovesInBuffers() {
   for (const ReadPosition& at_fork : task.origin->read_positions) {
     if (at_fork.drained != nullptr && (at_fork.drained->_flags & kWriting) != 0) continue;
     // Closing a FILE clears its pointers, and it was looked at just before.
-    if (*at_fork.place != at_fork.value && *at_fork.place != 0) NoteMove(at_fork.opened);
+    if (*at_fork.place != at_fork.value && *at_fork.place != 0) NoteMoveByReader(at_fork.opened);
   }
 }
 
@@ -236,6 +244,7 @@ extern "C" {
 [[gnu::weak]] int __real_fclose(std::FILE* file);
 int __wrap_fclose(std::FILE* file) {
   NoteMovesInBuffers();
+  ForgetMemoryStream(file);
   return __real_fclose(file);
 }
 

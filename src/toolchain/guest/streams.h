@@ -40,6 +40,8 @@ void NoteMovesInBuffers();
 
 // For the streams on an open file whose position a join has changed, or has taken away.
 void ForgetCachedPosition(Moment opened);
+// The latest FILE on it, or null.
+const std::FILE* StreamOn(Moment opened);
 // Whether a FILE, or a filebuf, has it.
 bool IsOfStream(int descriptor);
 void DropWhatWasReadAhead(Moment opened);

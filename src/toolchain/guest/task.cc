@@ -37,7 +37,7 @@ class NodeHeapHost final : public HeapHost {
              ": look for a store past the end of the block before it");
   }
 
-  void Reach(Address end) override { OpenHeapUpTo(end); }
+  void Reach(Range blocks) override { OpenHeapAround(blocks); }
   CommonHeap& common() override { return *common_; }
   std::pmr::memory_resource* memory() override { return PrivateMemory(); }
 

@@ -67,6 +67,7 @@ struct ThisTask {
   std::int64_t tick_cap = kNoTickCap;
   Heap heap;
   CommonHeap::Cursor common_cursor;
+  std::int64_t break_growth_bytes = 0;  // By itself and by those that it has joined. The heap has been charged.
 
   Range spare_indices;  // See stream_indices.h.
   std::uint64_t indices_granted = 0;
@@ -79,6 +80,7 @@ struct ThisTask {
   Lazy<PrivateMap<Moment, std::uint64_t>> moved_files;  // See FileMove.
   Lazy<PrivateMap<int, Moment>> replaced_descriptors;   // Inherited ones that it has closed, with their open files.
   Lazy<PrivateMap<Address, bool>> changed_filebufs;     // See FileBufferChange.
+  Lazy<PrivateRangeSet> opened_heap;                    // See OpenHeapAround.
   Lazy<PrivateRangeSet> childrens_descriptors;          // Those that its own joins have brought.
   Lazy<PrivateVector<Range>> unmapped_inherited;        // For the parent to forget.
   Lazy<PrivateVector<Range>> unmapped_pages;            // Inherited ones. See mapped_pages.h.

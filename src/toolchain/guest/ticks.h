@@ -8,6 +8,7 @@
 
 #include "abi/layout.h"
 #include "abi/ticks.h"
+#include "toolchain/guest/stream_calls.h"
 
 extern "C" {
 extern std::uint64_t __tine_work_left, __tine_work_in_reserve;
@@ -46,6 +47,7 @@ inline void CutSlice(std::uint64_t work) {
 // Fails the task unless it has that much left.
 inline void RequireWork(std::uint64_t work) {
   if (work > __tine_work_left && is_work_counted) [[unlikely]] {
+    if (work > WorkLeft() && grant_grace != nullptr) grant_grace();
     if (work > WorkLeft()) __tine_out_of_ticks();
     CutSlice(work);
   }
@@ -73,7 +75,7 @@ template <class Element>
 std::size_t Affordable(std::size_t count) {
   if (!is_work_counted) [[unlikely]]
     return count;
-  const std::uint64_t work = std::min(WorkLeft(), abi::kMemoryLimit) + 1;
+  const std::uint64_t work = std::min(WorkLeft(), abi::kMemoryLimit) + (grant_grace != nullptr ? kGraceWork : 0) + 1;
   return std::min(count, work * abi::kBytesPerWork / sizeof(Element));
 }
 

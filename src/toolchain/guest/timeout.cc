@@ -17,6 +17,7 @@ struct Slices {
   bool are_counted = false;
   std::uint64_t end = 0;
   std::uint64_t timers_end = 0;
+  std::uint64_t overdue = 0;  // How many have begun since the last that it may have. See stream_calls.h.
 };
 constinit Slices slices;
 
@@ -36,11 +37,20 @@ bool CountIsLast() {
   return count != 0;
 }
 
+void EndSlice(bool has_grace) {
+  // So a task that is shorter than a slice has nothing to log.
+  if (Counter().slices == 0) CallNode(Call::kStartTimeout);
+  if (slices.overdue != 0 || CountIsLast()) ++slices.overdue;
+  if (!has_grace || slices.overdue > kGraceWork / abi::kTimeoutSlice) EndIfTimedOut();
+  BeginSlice();
+}
+
 }  // namespace
 
 void RestartTimeout() {
   if (ThisTest().has_timeout == 0) return ForgetTimeout();
   slices.are_counted = true;
+  slices.overdue = 0;
   if (Counter().slices != 0) Counter().slices = 0;
   BeginSlice();
   CutTimeoutSlice();
@@ -61,15 +71,16 @@ void CutTimeoutSlice() {
 }
 
 void CheckTimeout() {
-  if (slices.are_counted && WorkLeft() < slices.end) CheckTimeoutNow();
+  if (slices.are_counted && WorkLeft() < slices.end)
+    EndSlice(/*has_grace=*/IsInStreamCall() && slices.end - WorkLeft() < kGraceWork);
 }
 
 void CheckTimeoutNow() {
-  if (!slices.are_counted) return;
-  // So a task that is shorter than a slice has nothing to log.
-  if (Counter().slices == 0) CallNode(Call::kStartTimeout);
-  if (CountIsLast()) EndInParentProcess([] { CallNode(Call::kTimedOut, ticks()); });
-  BeginSlice();
+  if (slices.are_counted) EndSlice(/*has_grace=*/false);
+}
+
+void EndIfTimedOut() {
+  if (slices.overdue != 0 && slices.are_counted) EndInParentProcess([] { CallNode(Call::kTimedOut, ticks()); });
 }
 
 }  // namespace tine::guest

@@ -17,5 +17,7 @@ void CutTimeoutSlice();
 void CheckTimeout();
 // The same, for a wait that does no work. It ends the slice.
 void CheckTimeoutNow();
+// If that was put off. See stream_calls.h.
+void EndIfTimedOut();
 
 }  // namespace tine::guest

@@ -23,6 +23,8 @@ namespace {
 // Followed by those lists, in order, and then the value.
 struct Header {
   std::int64_t allocated_bytes = 0;
+  std::int64_t break_growth_bytes = 0;  // Part of those.
+  std::uint64_t opened_heap = 0;
   std::uint64_t kept_blocks = 0;
   std::uint64_t scraps = 0;
   std::uint64_t freed = 0;
@@ -105,7 +107,8 @@ FileChanges FindFileChanges() {
 }
 
 bool HasAnythingToLeave() {
-  return task.origin->keeps_heap && (task.heap.used() || task.freed_inherited.made() || task.exit_handlers.made());
+  return task.origin->keeps_heap &&
+         (task.heap.used() || task.freed_inherited.made() || task.exit_handlers.made() || task.break_growth_bytes != 0);
 }
 
 }  // namespace
@@ -119,30 +122,36 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
   if (task.origin->keeps_heap && task.exit_handlers.made()) handlers = *task.exit_handlers;
   Legacy legacy = FinishHeap();
   WrittenWill will = {.unused = std::move(legacy.unused), .picks = std::move(legacy.picks)};
-  if (value.empty() && freed.empty() && handlers.empty() && library.empty() && files.empty() &&
-      legacy.kept_blocks.empty())
+  const Ranges opened = task.opened_heap.made() ? task.opened_heap->ToVector() : Ranges(PrivateMemory());
+  const std::int64_t break_growth_bytes = task.origin->keeps_heap ? task.break_growth_bytes : 0;
+  if (value.empty() && freed.empty() && break_growth_bytes == 0 && opened.empty() && handlers.empty() &&
+      library.empty() && files.empty() && legacy.kept_blocks.empty())
     return will;
 
-  const Header header = {
-      .allocated_bytes = legacy.kept_blocks.empty() ? 0 : task.origin->heap_budget_bytes - task.heap.budget_bytes(),
-      .kept_blocks = legacy.kept_blocks.size(),
-      .scraps = legacy.scraps.size(),
-      .freed = freed.size(),
-      .exit_handlers = handlers.size(),
-      .file_buffers = library.file_buffers.size(),
-      .locales = library.locales.size(),
-      .thread_keys = library.thread_keys.size(),
-      .descriptors = files.descriptors.size(),
-      .moves = files.moves.size(),
-      .unmapped = files.unmapped.size(),
-      .mappings = files.mappings.size(),
-      .unmapped_pages = files.unmapped_pages.size(),
-      .mapped_pages = files.mapped_pages.size(),
-      .protections = files.protections.size(),
-      .scratch_changes = files.scratch.size(),
-      .name_change_bytes = files.names.size(),
-      .pipe_change_bytes = files.pipes.size()};
+  const Header header = {.allocated_bytes = legacy.kept_blocks.empty()
+                                                ? break_growth_bytes
+                                                : task.origin->heap_budget_bytes - task.heap.budget_bytes(),
+                         .break_growth_bytes = break_growth_bytes,
+                         .opened_heap = opened.size(),
+                         .kept_blocks = legacy.kept_blocks.size(),
+                         .scraps = legacy.scraps.size(),
+                         .freed = freed.size(),
+                         .exit_handlers = handlers.size(),
+                         .file_buffers = library.file_buffers.size(),
+                         .locales = library.locales.size(),
+                         .thread_keys = library.thread_keys.size(),
+                         .descriptors = files.descriptors.size(),
+                         .moves = files.moves.size(),
+                         .unmapped = files.unmapped.size(),
+                         .mappings = files.mappings.size(),
+                         .unmapped_pages = files.unmapped_pages.size(),
+                         .mapped_pages = files.mapped_pages.size(),
+                         .protections = files.protections.size(),
+                         .scratch_changes = files.scratch.size(),
+                         .name_change_bytes = files.names.size(),
+                         .pipe_change_bytes = files.pipes.size()};
   Append(will.message, std::span(&header, 1));
+  Append<Range>(will.message, opened);
   Append<Range>(will.message, legacy.kept_blocks);
   Append<Range>(will.message, legacy.scraps);
   Append(will.message, freed);
@@ -164,11 +173,18 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
   return will;
 }
 
+void OpenChildsHeap(std::span<const char> message) {
+  const Header& header = Consume<Header>(message, 1).front();
+  for (const Range pages : Consume<Range>(message, header.opened_heap)) OpenHeap(pages);
+}
+
 std::span<const char> ExecuteWill(Fork& fork, std::span<const char> message, const BorrowedObjects& borrowed) {
   const Header header = Consume<Header>(message, 1).front();
+  Consume<Range>(message, header.opened_heap);
   const auto kept_blocks = Consume<Range>(message, header.kept_blocks);
   task.heap.space().Adopt(kept_blocks, Consume<Range>(message, header.scraps));
   task.heap.Charge(header.allocated_bytes);
+  task.break_growth_bytes += header.break_growth_bytes;
   const auto freed = Consume<Address>(message, header.freed);
   for (const ExitHandler& handler : Consume<ExitHandler>(message, header.exit_handlers))
     task.exit_handlers->push_back(handler);

@@ -22,6 +22,8 @@ struct WrittenWill {
 // Nothing if the child has neither a value nor anything else to leave, and has not used its heap.
 std::optional<WrittenWill> WriteWill(std::span<const char> value);
 
+// In the parent, before it looks at anything that the join has merged.
+void OpenChildsHeap(std::span<const char> message);
 // In the parent, once it has taken back the child's addresses. `message` is aligned to 8. Returns the value.
 std::span<const char> ExecuteWill(Fork& fork, std::span<const char> message, const BorrowedObjects& borrowed);
 

@@ -43,8 +43,9 @@ void ReportStreamBufferUse(llvm::Function& function) {
   const llvm::StringRef name = function.getName();
   const bool puts = llvm::any_of(kPuts, [&](llvm::StringRef put) { return name.ends_with(put); });
   if ((!puts && !name.ends_with(kSync)) || !MayOverride(function)) return;
-  if (!puts) CallBefore(*function.getEntryBlock().getFirstNonPHIOrDbgOrAlloca(), "__tine_buffer_syncing");
-  if (!puts) CallWhenUnwound(function, "__tine_buffer_left_sync");
+  CallBefore(*function.getEntryBlock().getFirstNonPHIOrDbgOrAlloca(),
+             puts ? "__tine_buffer_putting" : "__tine_buffer_syncing");
+  CallWhenUnwound(function, puts ? "__tine_buffer_left_put" : "__tine_buffer_left_sync");
   // As it returns, because each of these may call the others.
   for (llvm::BasicBlock& block : function) {
     if (!llvm::isa<llvm::ReturnInst>(block.getTerminator())) continue;

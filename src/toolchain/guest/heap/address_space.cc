@@ -50,7 +50,7 @@ AddressSpace::Extent AddressSpace::Take(std::uint64_t size_bytes, bool prefer_ze
   const bool zero = blocks.empty();
   if (zero) blocks = TakeZeros(block_bytes);
   if (blocks.empty()) return {};
-  host_.Reach(blocks.end);
+  host_.Reach(blocks);
   forks_.NoteUsed(blocks);
   scraps_.Add({blocks.begin + size_bytes, blocks.end});
   return {{blocks.begin, blocks.begin + size_bytes}, zero};
@@ -81,7 +81,6 @@ bool AddressSpace::IsPartlyFree(Range extent) const {
 }
 
 Loan AddressSpace::BeginFork(std::uint64_t slices) {
-  if (slices != 0) host_.Reach(abi::kHeap.end);
   DiscardIfOver(kMaxDirtyBytesAtFork);
   Loan loan = {.slice_bytes = slices == 0 ? 0 : SliceBytesFor(slices),
                .runs = std::pmr::vector<Loan::Run>(host_.memory()),

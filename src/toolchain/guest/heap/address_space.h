@@ -20,8 +20,8 @@ class HeapHost {
   virtual Range AskParent(std::uint64_t size_bytes) = 0;
   // Just that many bytes, chosen by common(), or nothing.
   virtual Range Pick(std::uint64_t size_bytes) = 0;
-  // Addresses up to there are about to be used, by this task or its children.
-  virtual void Reach(Address /*end*/) {}
+  // This task is about to use them.
+  virtual void Reach(Range /*blocks*/) {}
   // A child starts with a copy of its parent's.
   virtual CommonHeap& common() = 0;
   // The program has overwritten the header there.

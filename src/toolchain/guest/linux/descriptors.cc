@@ -251,6 +251,11 @@ PrivateVector<OpenFile*> OpenFiles() {
   return files;
 }
 
+int LatestDescriptor() {
+  return std::ranges::max_element(table->entries, {}, [](const auto& entry) { return entry.second.open->opened(); })
+      ->first;
+}
+
 void RedirectDescriptors(const File& from, const File& file) {
   const PrivateString& path = from.path;
   for (OpenFile* open : ReachableFiles()) {

@@ -21,6 +21,8 @@ OpenFile* FileOf(int descriptor);
 long AddDescriptor(OpenFile file);
 bool HasRoomForDescriptor();
 PrivateVector<OpenFile*> OpenFiles();
+// That of the file which was opened last.
+int LatestDescriptor();
 
 // Makes all that have `path` open or mapped refer to `file` instead.
 void RedirectDescriptors(const File& from, const File& file);

@@ -24,12 +24,15 @@ PrivateVector<MappedPages> RemoveMappedPages(Range pages) {
   PrivateVector<MappedPages> removed;
   auto next = by_end->upper_bound(pages.begin);
   while (!pages.empty() && next != by_end->end() && next->second.pages.begin < pages.end) {
-    const auto [former, object] = next->second;
+    const auto [former, object, first_bytes] = next->second;
     next = by_end->erase(next);
     const Range part = {std::max(former.begin, pages.begin), std::min(former.end, pages.end)};
-    Insert({{former.begin, part.begin}, object});
-    Insert({{part.end, former.end}, object});
+    Insert({{former.begin, part.begin}, object, first_bytes});
+    Insert({{part.end, former.end}, object, first_bytes});
     removed.push_back({part, object});
+    if (task.heap.Owns(object)) {
+      task.heap.Charge(static_cast<std::int64_t>((HasMappedPages(object) ? 0 : first_bytes) - part.size()));
+    }
     if (task.is_root()) continue;
     if (!task.mapped_objects->contains(object)) task.unmapped_pages->push_back(part);
     if (!HasMappedPages(object)) task.mapped_objects->erase(object);

@@ -8,11 +8,13 @@ namespace tine::guest {
 
 struct MappedPages {
   Range pages;
-  Address object;  // The block of the heap that they are part of.
+  Address object;                            // The block of the heap that they are part of.
+  std::uint64_t first_bytes = pages.size();  // How many of its bytes were mapped at first.
 };
 
 void AddMappedPages(const MappedPages& mapped);
-// Returns those that were mapped. It frees no memory.
+// Returns those that were mapped. It frees no memory, but until a block has no pages left, those that have gone do not
+// count towards heap_bytes.
 PrivateVector<MappedPages> RemoveMappedPages(Range pages);
 
 bool AreMapped(Range pages);

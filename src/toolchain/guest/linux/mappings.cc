@@ -15,6 +15,9 @@ namespace {
 
 constinit Lazy<PrivateMap<Address, Mapping>> mappings;  // By first page. They do not overlap.
 
+// Outputs that lack stores which this task could see in an inherited mapping, until it unmapped that.
+constinit Lazy<PrivateSet<PrivateString>> lacking_stores;
+
 Range Common(Range a, Range b) { return {std::max(a.begin, b.begin), std::min(a.end, b.end)}; }
 
 char* BytesAt(const Mapping& mapping, std::uint64_t offset) {
@@ -42,6 +45,14 @@ void WriteBack(const Mapping& mapping) {
     if (mapping.depth == task.depth) NoteScratchChanged(StoredNameOf(mapping.file.path), /*is_emptied=*/false);
     CallNode(Call::kWriteFile, abi::FileAccess{ArrayOf(StoredNameOf(mapping.file.path)), offset, ArrayOf(piece)});
   });
+}
+
+// Before it is unmapped. Stores that only(...) drops must not make another task's output again.
+void WriteBackLast(const Mapping& mapping) {
+  const bool is_dropped = mapping.depth < task.depth && !task.origin->keeps_heap;
+  if (!is_dropped || !mapping.writes_file() || !mapping.file.is_output()) return WriteBack(mapping);
+  ForEachChange(mapping,
+                [&](std::uint64_t, std::span<char>) { lacking_stores->emplace(StoredNameOf(mapping.file.path)); });
 }
 
 // A scratch file is never merged. So a child's mapping of one shows the parent's file only if the child left it alone.
@@ -89,7 +100,7 @@ void SetMapping(const Mapping& mapping) {
 
 void ForgetMappings(Range pages) {
   for (Mapping& mapping : MappingsIn(pages)) {
-    WriteBack(mapping);
+    WriteBackLast(mapping);
     mappings->erase(mapping.pages.begin);
     if (mapping.depth < task.depth) task.unmapped_inherited->push_back(Common(mapping.pages, pages));
     KeepPart(mapping, {mapping.pages.begin, pages.begin});
@@ -110,8 +121,7 @@ void ReadPages(const Mapping& mapping, Range pages) {
 void FlushMappings() {
   if (!HasMappings()) return;
   for (const auto& [begin, mapping] : *mappings) {
-    const auto is_in_it = [&](Range kept) { return !Common(kept, mapping.pages).empty(); };
-    if (mapping.depth == task.depth || std::ranges::none_of(task.origin->keep, is_in_it)) WriteBack(mapping);
+    if (mapping.depth == task.depth) WriteBack(mapping);
   }
 }
 
@@ -137,6 +147,10 @@ void CheckNotShared(std::string_view name, Range changed_offsets) {
 }
 
 void OverlaySharedMappings(std::string_view name, std::uint64_t offset, std::span<char> bytes) {
+  if (lacking_stores.made() && lacking_stores->contains(name)) {
+    FailTask(PrivateString(name) +
+             " lacks the stores to an inherited mapping of it, which has been unmapped: read it first");
+  }
   if (!HasMappings()) return;
   for (const auto& [begin, mapping] : *mappings) {
     if (!mapping.writes_file() || StoredNameOf(mapping.file.path) != name) continue;

@@ -45,7 +45,7 @@ void ForgetMappings(Range pages);
 
 // Fills some of a mapping's pages, which are zero, from its file.
 void ReadPages(const Mapping& mapping, Range pages);
-// Writes back what no join will bring to the mapping's maker.
+// Writes back the task's own. Stores to an inherited one are merged or dropped, like any others.
 void FlushMappings();
 
 bool IsMapped(const PrivateString& path);

@@ -74,6 +74,10 @@ void Open(Range pages) {
 
 long SetBreak(Address wanted) {
   if (!kBreakArea.Contains(wanted)) return static_cast<long>(program_break);
+  const auto growth_bytes = static_cast<std::int64_t>(wanted - program_break);
+  if (growth_bytes > 0 && growth_bytes > task.heap.budget_bytes()) return static_cast<long>(program_break);
+  task.heap.Charge(growth_bytes);
+  task.break_growth_bytes += growth_bytes;
   Open({RoundUp(wanted, kPageBytes), RoundUp(program_break, kPageBytes)});
   Zero({RoundUp(wanted, kPageBytes), RoundUp(program_break, kPageBytes)});  // For whoever takes them again.
   NoteFreed({wanted, program_break});
@@ -154,7 +158,7 @@ long Unmap(Address first, std::size_t size_bytes) {
   if (pages.empty()) return -EINVAL;
   ForgetMappings(pages);
   Address freed = 0;
-  for (const auto [part, object] : RemoveMappedPages(pages)) {
+  for (const auto [part, object, first_bytes] : RemoveMappedPages(pages)) {
     if (HasMappedPages(object)) {
       NoteFreed(part);
     } else if (std::exchange(freed, object) != object) {

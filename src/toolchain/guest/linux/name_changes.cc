@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "toolchain/guest/linux/attributes.h"
+#include "toolchain/guest/linux/host_paths.h"
 #include "toolchain/guest/linux/paths.h"
 #include "toolchain/guest/linux/scratch_files.h"
 #include "toolchain/guest/task.h"
@@ -114,9 +115,10 @@ void AdoptNameChanges(std::span<const char> changes) {
     const Record& record = Consume<Record>(changes, 1).front();
     const PrivateString path(ConsumeText(changes));
     const std::string_view target = ConsumeText(changes);
-    if (record.changes.Has(kRemoved)) AdoptRemoval(path);
+    const bool takes_name = !IsUsersPath(path);  // The parent must see the user's folder as it will be left.
+    if (takes_name && record.changes.Has(kRemoved)) AdoptRemoval(path);
     if (record.kind == FileKind::kMissing) continue;
-    if (record.changes.Has(kMade)) AdoptName(record, path, target);
+    if (takes_name && record.changes.Has(kMade)) AdoptName(record, path, target);
     AdoptAttributes(record, path);
     for (const NameChange change : {kMade, kMode, kTimes}) {
       if (record.changes.Has(change)) NoteNameChange(path, change);

@@ -9,10 +9,12 @@
 #include <cstddef>
 #include <cstring>
 
+#include "toolchain/guest/buffered_writers.h"
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/file_moves.h"
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/heap/range_set.h"
+#include "toolchain/guest/kept_readers.h"
 #include "toolchain/guest/linux/attributes.h"
 #include "toolchain/guest/linux/detached_files.h"
 #include "toolchain/guest/linux/pipes.h"
@@ -117,7 +119,9 @@ long OpenFile::Read(std::span<char> bytes) {
   was_read_last_ = true;
   writes_next_at_end_ = false;
   // A child finds a false end of stdin.
-  if (result > 0 || file_.kind == FileKind::kStdin) NoteMove(opened_);
+  if (result > 0 || file_.kind == FileKind::kStdin) {
+    NoteMoveByReader(opened_, {AddressOf(bytes.data()), AddressOf(bytes.data()) + bytes.size()});
+  }
   return result;
 }
 
@@ -129,6 +133,7 @@ long OpenFile::ReadAt(std::uint64_t offset, std::span<char> bytes) const {
 }
 
 long OpenFile::Write(std::span<const char> bytes) {
+  if (reader_ != 0) CheckRepeatsNoBuffer(opened_);
   if (file_.kind != FileKind::kStored || !can_write()) return WriteAt(0, bytes);
   const bool appends = (flags_ & O_APPEND) != 0;
   if (!appends || !file_.is_output()) CheckHasPosition();  // What a child wrote to a scratch file is gone.
@@ -181,7 +186,7 @@ long OpenFile::Seek(std::int64_t offset, int whence) {
     if (writes_next_at_end_) FailWithoutPosition(file_.Name());  // It reads from one place, and writes at another.
     return position;
   }
-  if (std::cmp_not_equal(std::exchange(position_, position), position)) NoteMove(opened_);
+  if (std::cmp_not_equal(std::exchange(position_, position), position)) NoteMoveByReader(opened_);
   has_position_ = true;
   writes_next_at_end_ = skipped_to_end_ = false;
   NotePlaced();

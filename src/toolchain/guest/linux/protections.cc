@@ -1,5 +1,8 @@
 #include "toolchain/guest/linux/protections.h"
 
+#include <algorithm>
+#include <array>
+
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/linux/identity.h"
 #include "toolchain/guest/malloc.h"
@@ -17,12 +20,35 @@ struct Pages {
 };
 constinit Lazy<Pages> all;
 
-constexpr std::uint64_t kHeapBytesOpenedAhead = 1024 * abi::kMiB;
-constinit Range unused_heap = {abi::kHeap.begin + kHeapBytesOpenedAhead, abi::kUnusedHeapEnd};
+// Every child closes each of them again as it starts.
+constexpr std::size_t kMostUnusedParts = 32;
+// In no order. There is room for one too many.
+constinit std::array<Protection, kMostUnusedParts + 1> unused_parts = {
+    {{{abi::kHeap.begin + abi::kUnusedHeapUnit, abi::kUnusedHeapEnd}, kNone}}};
+constinit std::size_t unused_count = 1;
+std::span<Protection> UnusedParts() { return std::span(unused_parts).first(unused_count); }
 static_assert(abi::kUnusedHeapEnd == kProgramHeap.end);
 
 bool TellNode(std::span<const Protection> protections) {
   return protections.empty() || CallNode(Call::kProtect, ArrayOf(protections)) != 0;
+}
+
+void OpenWithin(Protection& part, Range pages) {
+  const Range whole = std::exchange(part, UnusedParts().back()).pages;
+  --unused_count;
+  const Range opened = {std::max(whole.begin, pages.begin), std::min(whole.end, pages.end)};
+  TellNode({{{opened, kAll}}});
+  if (!task.is_root() && task.origin->keeps_heap) task.opened_heap->Add(opened);
+  for (const Range rest : {Range{whole.begin, pages.begin}, Range{pages.end, whole.end}}) {
+    if (!rest.empty()) unused_parts[unused_count++] = {rest, kNone};
+  }
+}
+
+Protection* FindUnusedPart(Range bytes) {
+  for (Protection& part : UnusedParts()) {
+    if (part.pages.begin < bytes.end && bytes.begin < part.pages.end) return &part;
+  }
+  return nullptr;
 }
 
 }  // namespace
@@ -48,16 +74,21 @@ PrivateVector<Protection> ProtectionsIn(Range pages) {
   return found;
 }
 
-void CloseUnusedHeap() {
-  if (!unused_heap.empty()) TellNode({{{unused_heap, kNone}}});
+void CloseUnusedHeap() { TellNode(UnusedParts()); }
+
+void OpenHeapAround(Range bytes) {
+  constexpr std::uint64_t kUnit = abi::kUnusedHeapUnit, kMarginBytes = abi::kMiB;
+  OpenHeap({RoundDown(bytes.begin - kMarginBytes, kUnit), RoundUp(bytes.end + kMarginBytes, kUnit)});
 }
 
-void OpenHeapUpTo(Address end) {
-  if (end < unused_heap.begin || unused_heap.empty()) return;
-  const Range opened = {unused_heap.begin, std::min(end + kHeapBytesOpenedAhead, unused_heap.end)};
-  TellNode({{{opened, kAll}}});
-  unused_heap.begin = opened.end;
+void OpenHeap(Range pages) {
+  while (Protection* part = FindUnusedPart(pages)) OpenWithin(*part, pages);
+  if (unused_count <= kMostUnusedParts) return;
+  const auto size_of = [](const Protection& part) { return part.pages.size(); };
+  OpenWithin(*std::ranges::min_element(UnusedParts(), {}, size_of), abi::kHeap);
 }
+
+bool IsUnusedHeap(Address address) { return FindUnusedPart({address, address + 1}) != nullptr; }
 
 void OpenPagesOf(Address object) {
   const Range pages = {RoundUp(object, kPageBytes), RoundDown(object + AllocatedBytesAt(object), kPageBytes)};

@@ -15,7 +15,10 @@ PrivateVector<Protection> ProtectionsIn(abi::Range pages);
 
 // See abi::kUnusedHeapEnd. The first is for the root, as it starts.
 void CloseUnusedHeap();
-void OpenHeapUpTo(abi::Address end);
+void OpenHeapAround(abi::Range bytes);
+// Whole units. A parent opens what its child did, since even a dangling pointer may come with the join.
+void OpenHeap(abi::Range pages);
+bool IsUnusedHeap(abi::Address address);
 
 // Before a block of the heap is freed or resized, so that its next owner finds it open.
 extern constinit bool has_protections;

@@ -13,6 +13,7 @@
 #include "toolchain/guest/linux/system_call.h"
 #include "toolchain/guest/linux/timers.h"
 #include "toolchain/guest/numbers.h"
+#include "toolchain/guest/task.h"
 #include "toolchain/guest/ticks.h"
 
 // In entry.S.
@@ -40,6 +41,7 @@ constinit SignalSet blocked = 0;
 constinit SignalSet pending = 0;
 constinit Lazy<PrivateVector<siginfo_t>> queue;  // Of those, in the order in which they were sent.
 constinit stack_t other_stack = {.ss_flags = SS_DISABLE};
+constinit std::uint64_t last_on_other_stack = 0;  // A task's identity.
 
 bool IsOnOtherStack() {
   return AddressOf(__builtin_frame_address(0)) - AddressOf(other_stack.ss_sp) < other_stack.ss_size;
@@ -66,6 +68,7 @@ void RunHandler(siginfo_t info, const Action action) {
   SetBlockedSignals(blocked | action.mask | ((action.flags & SA_NODEFER) != 0 ? 0 : SetOf(info.si_signo)));
   if ((action.flags & SA_RESETHAND) != 0) SetHandler(info.si_signo, SIG_DFL);
   const bool moves = (action.flags & SA_ONSTACK) != 0 && other_stack.ss_size != 0 && !IsOnOtherStack();
+  if (moves) last_on_other_stack = task.identity;
   const CountedWork counted;
   const FloatingPointState interrupted = FloatingPointState::Now();
   FloatingPointState::Default().Replace(interrupted);
@@ -125,6 +128,7 @@ long SetStack(const stack_t* wanted, stack_t* old) {
     const bool disables = (wanted->ss_flags & SS_DISABLE) != 0;
     if (IsOnOtherStack()) return -EPERM;
     if (!disables && wanted->ss_size < kLeastStackBytes) return -ENOMEM;
+    if (wanted->ss_sp != other_stack.ss_sp) last_on_other_stack = 0;
     other_stack = disables ? stack_t{.ss_flags = SS_DISABLE} : stack_t{wanted->ss_sp, 0, wanted->ss_size};
   }
   return Fill(old, former);
@@ -182,6 +186,12 @@ bool HasAbortHandler() {
 }
 
 void RunAbortHandler() { RunHandler(FromItself(SIGABRT, SI_TKILL), (*actions)[SIGABRT]); }
+
+Range UsedSignalStack() {
+  const Address begin = AddressOf(other_stack.ss_sp);
+  if (last_on_other_stack != task.identity || task.heap.Owns(begin)) return {};
+  return {begin, begin + other_stack.ss_size};
+}
 
 void ForgetPendingSignals() {
   if (std::exchange(pending, 0) != 0) queue->clear();

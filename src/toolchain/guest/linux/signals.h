@@ -4,6 +4,8 @@
 #include <csignal>
 #include <cstdint>
 
+#include "abi/layout.h"
+
 namespace tine::guest {
 
 using SignalSet = std::uint64_t;
@@ -38,5 +40,7 @@ class HeldSignals {
 
 // As after fork(2): handlers and the mask stay.
 void ForgetPendingSignals();
+// The task's sigaltstack, if a handler has run there and the parent can see it. Dead frames are not to be merged.
+abi::Range UsedSignalStack();
 
 }  // namespace tine::guest

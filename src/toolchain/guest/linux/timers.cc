@@ -8,6 +8,7 @@
 
 #include "toolchain/guest/linux/clock.h"
 #include "toolchain/guest/linux/system_call.h"
+#include "toolchain/guest/linux/tools.h"
 #include "toolchain/guest/ticks.h"
 #include "toolchain/guest/timeout.h"
 
@@ -26,7 +27,7 @@ struct Timer {
   int overruns = 0;
 
   nanoseconds left() const { return *due - LastReading(is_processors); }
-  void ReadClock() const { is_processors ? ReadProcessorClock() : void(Now()); }
+  bool is_real_and_set() const { return due && !is_processors; }
 };
 
 // Those of setitimer have the negative ids.
@@ -48,8 +49,25 @@ constinit Lazy<Paused> paused;
 
 Timer* Find(int id) { return timers->by_id.contains(id) ? &timers->by_id[id] : nullptr; }
 
+// A watchdog must not fire because Tine has held the task.
+void LeaveOutHeldTime() {
+  if (!HasStartedTools()) return;
+  const nanoseconds held(static_cast<std::int64_t>(CallNode(Call::kTakeHeldTime)));
+  for (auto& [id, timer] : timers->by_id) {
+    if (timer.is_real_and_set()) *timer.due += held;
+  }
+}
+
+void ReadClock(bool is_processors) {
+  if (is_processors) return ReadProcessorClock();
+  Now();
+  LeaveOutHeldTime();
+}
+
 // Sends what is due by the clock's last reading. Returns the time to the next of those that `counts`.
 std::optional<nanoseconds> Expire(auto counts) {
+  const auto seems_due = [](const auto& entry) { return entry.second.is_real_and_set() && entry.second.left() <= 0ns; };
+  if (std::ranges::any_of(timers->by_id, seems_due)) LeaveOutHeldTime();
   std::optional<nanoseconds> soonest;
   for (auto& [id, timer] : timers->by_id) {
     if (timer.due && timer.left() <= 0ns) {
@@ -70,7 +88,7 @@ std::optional<nanoseconds> Expire() {
 }
 
 itimerspec SettingOf(const Timer& timer) {
-  if (timer.due) timer.ReadClock();
+  if (timer.due) ReadClock(timer.is_processors);
   Expire();
   return {TimespecOf(timer.interval), TimespecOf(timer.due ? timer.left() : 0ns)};
 }
@@ -82,7 +100,7 @@ long Set(Timer* timer, int flags, const itimerspec& wanted, itimerspec* old) {
   timer->due.reset();
   timer->interval = *first == 0ns ? 0ns : *interval;
   if (*first == 0ns) return 0;
-  timer->ReadClock();
+  ReadClock(timer->is_processors);
   timer->due = *first + ((flags & TIMER_ABSTIME) != 0 ? 0ns : LastReading(timer->is_processors));
   CutSlice(timers->slice_work);
   return 0;
@@ -157,7 +175,7 @@ bool HasUsedTimers() { return timers.made(); }
 
 std::optional<nanoseconds> TimeToSignal(SignalSet signals) {
   if (!timers.made() || !Expire()) return std::nullopt;
-  Now();
+  ReadClock(/*is_processors=*/false);
   return Expire([&](const Timer& timer) { return !timer.is_processors && (signals & SetOf(timer.signal)) != 0; });
 }
 

@@ -148,6 +148,7 @@ bool AreOneStream(const SharedFile& one, const SharedFile& other) {
 }  // namespace
 
 pid_t NextToolId() { return last_id + 1; }
+bool HasStartedTools() { return last_id != kProcessId; }
 
 bool StartTool(std::string_view words, StandardFiles files) {
   if (std::ranges::count_if(*tools, [](const auto& one) { return !one.second.status; }) >= abi::kMostRunningTools) {

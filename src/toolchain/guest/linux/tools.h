@@ -14,6 +14,7 @@ namespace tine::guest {
 using StandardFiles = std::array<SharedFile, 3>;  // Null where one is closed.
 
 pid_t NextToolId();
+bool HasStartedTools();  // It, or an ancestor.
 // `words` are its name and its arguments, each ending in NUL. False if it is not listed.
 bool StartTool(std::string_view words, StandardFiles files);
 

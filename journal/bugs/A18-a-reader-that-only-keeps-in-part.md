@@ -1,0 +1,18 @@
+# A18: A reader that `only` keeps in part skips or repeats data
+
+**Status:** open
+
+**Found by:** reading what the manual admits.
+
+**Showed:** A child under `only(reader)` read on. Its parent got the child's buffer with its own position in the file, read the same bytes again, and was `ok`.
+
+**Cause:** No move passed a fork with `only`, but that of an `fopencookie` stream.
+
+**Fix:** A move passes it if the read's bytes land in a kept place, or if 4 KiB at either end of one hold a pointer to that buffer or to the `FILE`. The parent's next read then fails by name, unless it seeks.
+So it is if a place holds a cookie and is too long to be watched. What is left has no such sign: `only(index)` and `only(result)` make the same calls and stores, and refusing both would refuse the main use of `only`.
+
+**Test:** `tests/programs/files/reader_that_only_keeps_has_no_position.cc`. In `tests/semantics/test_own_buffers_under_only.py`, the test that names A18 is expected to fail.
+
+**Cost:** A child searches its places up to twice for each inherited file that it moves; not measured. After children that `read` straight into their kept results, the parent must seek.
+
+**Known issue:** If `only(...)` keeps just the index of a reader of your own, or a buffer that `fread` fills and not the pointer to its `FILE`, the parent can skip or repeat data in silence. Name no part of a reader.
