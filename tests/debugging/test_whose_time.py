@@ -16,7 +16,7 @@ void Toggle(Vtb& top) { top.clk ^= 1, top.eval(); }
 int main(int, char** argv) {
   const std::string mode = argv[1];
   VerilatedContext first, second;
-  Vtb top(mode == "thread" ? &first : &second);
+  Vtb other(&first, "other"), top(mode == "thread" ? &first : &second);
   if (mode == "ahead") first.time(1000);
   if (mode == "deleted") own_time = new long();
   if (mode == "restored") {
@@ -27,7 +27,7 @@ int main(int, char** argv) {
   }
   for (int i = 0; i < 20; ++i) {
     Toggle(top);
-    if (mode == "turns") Toggle(*new Vtb(&first, std::to_string(i).c_str()));
+    if (mode == "turns") Toggle(other);
     own_time ? void(*own_time += 5) : second.timeInc(5);
     if (mode == "ahead" || mode == "turns") first.timeInc(1);
     errors += i == 10;
