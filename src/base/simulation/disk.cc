@@ -206,6 +206,7 @@ void Disk::RollBack() {
 }
 
 void Disk::Empty() {
+  ++times_emptied_;
   replacement_ = Files();
   model_state_.reset();
 }

@@ -54,6 +54,7 @@ class Disk {
   void LoseUnsyncedWrites() { replacement_ = Durable(); }
   void RollBack();
   void Empty();
+  unsigned times_emptied() const { return times_emptied_; }
   // Chooses the moment that RollBack goes back to.
   void TakeCopy();
 
@@ -75,6 +76,7 @@ class Disk {
   std::filesystem::path folder_;
   unsigned mounts_ = 0;
   unsigned injuries_ = 0;
+  unsigned times_emptied_ = 0;
   bool fails_next_sync_ = false;
   std::map<ino_t, std::set<std::size_t>> dropped_pages_;
   std::optional<Files> replacement_ = Files();  // What the next life finds, if not what the last one left.

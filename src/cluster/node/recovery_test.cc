@@ -32,6 +32,28 @@ TEST(Recovery, KeepsAResultWhoseLastHolderNeverHeardThatItWasSettled) {
   });
 }
 
+// The disks go between the recording of a run and its settling, and etcd begins a new era with the run as recorded.
+RunEntry LoseDisksOfARecordedRun(std::size_t disks, SimulatedCluster& cluster, Scenario& scenario) {
+  ModelClient& client = scenario.NewClient();
+  scenario.Finish("it is submitted", [&] { client.Submit(); });
+  scenario.Await("it is recorded", [&] { return scenario.EntryOf(client).stage >= RunStage::kRecorded; });
+  const std::vector<NodeId> holders = NodesOf(scenario.EntryOf(client).results()->holders);
+  for (const NodeId node : cluster.config().AllNodes()) cluster.Crash(node, 500ms);
+  for (const NodeId node : holders | std::views::take(disks)) cluster.disk(node).Empty();
+  scenario.RestoreSiteEtcd();
+  scenario.Await("it is settled", [&] { return scenario.EntryOf(client).stage == RunStage::kSettled; });
+  return scenario.EntryOf(client);
+}
+
+TEST(Recovery, ARecordedResultIsGivenUpOnlyWithItsThirdDisk) {
+  CheckScenario(4, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+    if (!LoseDisksOfARecordedRun(2, cluster, scenario).acknowledged()) cluster.Breach("it was given up");
+  });
+  CheckScenario(4, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+    if (!WasGivenUp(LoseDisksOfARecordedRun(3, cluster, scenario))) cluster.Breach("it has an answer, and no copy");
+  });
+}
+
 TEST(Recovery, AnAdoptedResultIsNeverShownAsRunning) {
   CheckScenario(4, 3, [](SimulatedCluster& cluster, Scenario& scenario) {
     ModelClient& client = LoseAllButAHolderThatMissedTheSettling(cluster, scenario);

@@ -264,7 +264,10 @@ void SimulatedCluster::CheckWrite(NodeId writer, const etcd::Put& put) {
   const bool writes_proposal = may_lose_proposals_ && before.stage == RunStage::kOpen && IsUnconfirmed(entry);
   if (puts_back_proposal || writes_proposal) only_proposed_.insert(entry.id);
   // etcd never chose that result, so it need not have had all its copies. Once it has had them, it must stay.
-  const bool gives_up_proposal = only_proposed_.contains(entry.id) && IsUnconfirmed(before) && WasGivenUp(entry);
+  const bool gives_up = IsUnconfirmed(before) && WasGivenUp(entry);
+  const bool gives_up_proposal = gives_up && only_proposed_.contains(entry.id);
+  if (before.stage == RunStage::kOpen && entry.stage == RunStage::kRecorded) NoteRecorded(entry);
+  if (gives_up && HasLostAllCopiesOfAPart(entry.id)) return;
   const auto may_seek_proof = [&] { return roles(writer) == nullptr || !roles(writer)->proved_store().Check(); };
   const std::string_view fault =
       puts_back_proposal || gives_up_proposal ? "" : FaultOf(writer, before, entry, may_seek_proof);
@@ -278,6 +281,21 @@ void SimulatedCluster::CheckWrite(NodeId writer, const etcd::Put& put) {
   if (needs_copies && std::ranges::any_of(entry.parts, is_short)) {
     Breach(fmt::format("run {}: it was written with too few copies", ToString(entry.id)));
   }
+}
+
+void SimulatedCluster::NoteRecorded(const RunEntry& entry) {
+  auto& parts = recorded_on_[entry.id] = {};
+  for (const Part& part : entry.parts) {
+    if (!part.is_proved() || part.holders.size() < kCopies) continue;
+    auto& disks = parts.emplace_back();
+    for (const Member& holder : part.holders) disks[holder.node] = disk(holder.node).times_emptied();
+  }
+}
+
+bool SimulatedCluster::HasLostAllCopiesOfAPart(RunId run) {
+  const auto was_emptied = [&](const auto& holder) { return disk(holder.first).times_emptied() > holder.second; };
+  return std::ranges::any_of(recorded_on_[run],
+                             [&](const auto& holders) { return std::ranges::all_of(holders, was_emptied); });
 }
 
 void SimulatedCluster::OnForgotten(const std::vector<etcd::Entry>& left) {

@@ -90,6 +90,9 @@ class SimulatedCluster : public schedule::testing::ComputeWorld {
   void CheckWrite(NodeId writer, const etcd::Put& put);
   void OnForgotten(const std::vector<etcd::Entry>& left);
   void OnRestored();
+  void NoteRecorded(const RunEntry& entry);
+  // Whether every disk that had some part of the run when it was recorded has been emptied since.
+  bool HasLostAllCopiesOfAPart(RunId run);
 
   const std::filesystem::path folder_;
   unsigned scratch_folders_ = 0;
@@ -99,6 +102,8 @@ class SimulatedCluster : public schedule::testing::ComputeWorld {
   bool was_restored_while_two_were_leaving_ = false;
   std::set<RunId> forgotten_;      // Those of which etcd has lost a write.
   std::set<RunId> only_proposed_;  // Their results came to etcd from a holder, as proposals.
+  // For each part of a run as it was recorded: its holders, and how often their disks had been emptied by then.
+  std::map<RunId, std::vector<std::map<NodeId, unsigned>>> recorded_on_;
   Threads threads_{*this};
   SimulatedEtcd etcd_;
   ClusterConfig config_;
