@@ -37,6 +37,13 @@ def fetch(tine, run, folder):
     return hashes_in(folder)
 
 
+def spoil_spool(running):
+    spools = [link for link in Path(f"/proc/{running.process.pid}/fd").iterdir() if "/scratch/#" in os.path.realpath(link)]
+    assert spools
+    with open(max(spools, key=lambda link: link.stat().st_size), "r+b") as spool:
+        spool.write(b"x" * MIB)
+
+
 def packs_of(tine):
     return list(Path(tine.env["TINE_HOME"], "vault/packs").iterdir())
 
@@ -93,11 +100,39 @@ def test_running_a_job_again_mends_its_damaged_long_file_and_replaces_the_delive
 def test_a_task_is_run_again_if_what_it_wrote_is_found_damaged(tine, plain, tmp_path):
     running = tine.start_run(compile_program(SOURCE), "--", "wait", stdin=subprocess.PIPE)
     wait_until(running.text_so_far, "the child has been joined")
-    spools = [link for link in Path(f"/proc/{running.process.pid}/fd").iterdir() if "/scratch/#" in os.path.realpath(link)]
-    assert spools
-    with open(max(spools, key=lambda link: link.stat().st_size), "r+b") as spool:
-        spool.write(b"x" * MIB)
+    spoil_spool(running)
     running.process.stdin.close()
     outcome = running.wait()
     assert (outcome.code, hashes(outcome.files)) == (0, plain), outcome
     assert fetch(tine, outcome.result["run"], tmp_path / "again") == plain
+
+
+UNREAD = """#include <tine/tine.h>
+#include <cstdio>
+#include <fstream>
+#include <random>
+void Write() {
+  std::mt19937 random;
+  std::ofstream wave("wave");
+  for (int i = 0; i < 24 << 20; ++i) wave.put(random());
+}
+int main(int count, char**) {
+  count > 1 ? void(tine::fork(Write).join()) : Write();
+  std::puts("written");
+  std::fflush(stdout);
+  std::getchar();
+}"""
+
+
+@pytest.mark.parametrize("writer, is_cancelled", [(["child"], False), ([], False), (["child"], True)])
+def test_a_long_file_that_the_disk_spoils_during_its_run_is_made_again(tine, tmp_path, writer, is_cancelled):
+    job = compile_program(UNREAD), "--", *writer
+    sound = tine.run(*job)
+    tine.check("rm", sound.result["run"])
+    running = tine.start_run(*job, stdin=subprocess.PIPE)
+    wait_until(running.text_so_far, "the file has been written")
+    spoil_spool(running)
+    running.process.send_signal(signal.SIGINT) if is_cancelled else running.process.stdin.close()
+    running.process.wait()
+    outcome = running.wait()
+    assert fetch(tine, outcome.result["run"], tmp_path / "again") == hashes(sound.files) != {}, outcome

@@ -41,8 +41,12 @@ Result<> LongFiles::TrySave(BlobSource& source, const std::stop_token& stop) {
     }
   }
   if (files.empty()) return {};
-  spool_.KeepOnly(TRY(vault_.TakeOver(spool_.Close(), spooled)));
-  saved_ = std::move(files);
+  std::vector<std::uint64_t> taken = TRY(vault_.TakeOver(spool_.Close(), spooled));
+  // The spool may have lain on the disk for hours, and only now can a task still make its chunks again.
+  for (const FileRef& file : files) {
+    if (TRY(vault_.ReadBack(file))) saved_.insert(file);
+  }
+  spool_.KeepOnly(std::move(taken));
   return {};
 }
 
