@@ -1,6 +1,7 @@
 """The files of a list's tests, when more nodes are away than a run has copies."""
 
 import json
+import re
 import shutil
 from pathlib import Path
 
@@ -27,7 +28,32 @@ def has_judged_the_loss(cluster):
     return "lost on all its holders" in logs or (logs.count("repaired 1 runs") >= 2 and status["runs_short_of_copies"] == 0)
 
 
-@pytest.mark.xfail(reason="NSJ1: later packs go to other nodes than those that are named", strict=True, raises=AssertionError)
+def test_the_named_nodes_are_those_that_keep_a_large_run(start_cluster, compile_program, tmp_path):
+    cluster = start_cluster(9, *SMALL)
+    whole = cluster.run("--tests", write_list(tmp_path, {f"t{i}": [str(i)] for i in range(6)}), compile_program(NOISE))
+    run, replicas = whole.result["run"], whole.result["replicas"]
+    assert len(replicas) > 3 and "acknowledged in parts on " + " ".join(replicas) in whole.stderr, whole
+    named = {*replicas, *whole.result["input_replicas"]}
+    for node in {node["id"] for node in cluster.nodes()} - named:
+        cluster.kill(node)
+    cluster.check("export", run, tmp_path / "run.tine")
+    for node in named - set(replicas):
+        cluster.kill(node)
+    assert cluster.wait(run).files == whole.files
+
+
+def test_a_fetch_names_the_holders_that_it_lacks(start_cluster, compile_program, tmp_path):
+    cluster = start_cluster(7, *SMALL)
+    whole = cluster.run("--tests", write_list(tmp_path, {f"t{i}": [str(i)] for i in range(6)}), compile_program(NOISE))
+    lead = cluster.lead_of(whole.result["run"])
+    for node in {node["id"] for node in cluster.nodes()} - {lead}:
+        cluster.kill(node)
+    partial = cluster.wait(whole.result["run"])
+    lacked = re.search(r"cannot read part of run \w+ from (.*), where it is kept", partial.stderr)
+    assert partial.code == 4 and lacked and set(lacked[1].split(", ")) <= set(whole.result["replicas"]) - {lead}, partial
+
+
+@pytest.mark.xfail(reason="B123: a large run's files are spread over several sets of holders", strict=True, raises=AssertionError)
 def test_each_named_holder_serves_all_the_files_alone(start_cluster, compile_program, tmp_path):
     cluster = start_cluster(7, *SMALL)
     whole = cluster.run("--tests", write_list(tmp_path, {f"t{i}": [str(i)] for i in range(24)}), compile_program(NOISE))

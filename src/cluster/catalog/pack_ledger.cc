@@ -5,6 +5,8 @@ namespace {
 
 // A holder rewrites its list of a run's pins for each pack, so many small ones are spread as if they were larger.
 constexpr std::uint64_t kLeastCountedBytes = 256 << 10;
+// But each long test has a pack of its own, and a small run of those must stay together.
+constexpr std::uint64_t kLeastCountedBytesWithRecord = 8 << 10;
 constexpr std::uint64_t kMostBytesPerCopy = 256 << 20;
 
 bool Has(std::span<const Member> members, const Member& member) { return std::ranges::count(members, member) > 0; }
@@ -35,7 +37,8 @@ PackGroup PackLedger::ChooseGroup(std::uint64_t bytes, bool passed, const Cluste
 }
 
 void PackLedger::Count(std::uint64_t bytes) {
-  placed_bytes_ += std::clamp(bytes, kLeastCountedBytes, kBytesPerGroup);
+  const std::uint64_t least = placed_bytes_ < kBytesWithRecord ? kLeastCountedBytesWithRecord : kLeastCountedBytes;
+  placed_bytes_ += std::clamp(bytes, least, kBytesPerGroup);
   ++placed_packs_;
 }
 

@@ -48,6 +48,11 @@ TEST_F(PackLedgerTest, ASmallRunIsOnTheThreeNodesOfItsRecordAndALargeOneOnMany) 
   EXPECT_THAT(Plan(), IsEmpty());
 }
 
+TEST_F(PackLedgerTest, ASmallRunStaysTogetherThoughEachOfItsTestsHasAPack) {
+  pack_bytes_ = 10 << 10;
+  for (int packs = 0; packs < 1000; ++packs) ASSERT_EQ(Save(), Place(view_, KeyOf(RunId{7}))) << packs;
+}
+
 TEST_F(PackLedgerTest, WhicheverNodeLeadsALargeRunHoldsNoMoreThanTheStartOfIt) {
   for (const NodeId lead : view_.LiveNodes()) {
     PackLedger ledger(RunId{7}, lead);

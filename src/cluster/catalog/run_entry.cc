@@ -1,5 +1,7 @@
 #include "cluster/catalog/run_entry.h"
 
+#include <functional>
+#include <ranges>
 #include <set>
 
 #include "base/format_versions.h"
@@ -14,6 +16,15 @@ Result<T> DecodeVersioned(ByteView bytes, std::string_view what) {
     return Fail(ErrorKind::kBadInput, "{} has an unknown format; use the version of Tine that wrote it", what);
   }
   return Decode<T>(bytes.subspan(1), what, /*element_bytes=*/4 * bytes.size() + (32 << 20));
+}
+
+std::vector<NodeId> ReplicasOf(std::span<const Part> parts, const std::function<bool(const Part&)>& is_wanted) {
+  std::set<NodeId> nodes;
+  for (const Part& part : parts) {
+    if (!is_wanted(part)) continue;
+    for (const Member& holder : part.holders | std::views::take(kCopies)) nodes.insert(holder.node);
+  }
+  return {nodes.begin(), nodes.end()};
 }
 
 }  // namespace
@@ -80,6 +91,16 @@ std::vector<NodeId> RunEntry::Keepers() const {
   if (trail && std::ranges::count(nodes, trail->node) == 0) nodes.push_back(trail->node);
   return nodes;
 }
+
+std::vector<NodeId> RunEntry::OutputReplicas() const {
+  std::vector<NodeId> nodes = ReplicasOf(parts, &Part::is_results);
+  for (const NodeId node : ReplicasOf(parts, &Part::is_packs)) {
+    if (std::ranges::count(nodes, node) == 0) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+std::vector<NodeId> RunEntry::InputReplicas() const { return ReplicasOf(parts, std::not_fn(&Part::is_output)); }
 
 RunSummary RunEntry::Summary() const {
   return RunSummary::Of(id, spec, stage == RunStage::kRecorded ? RunStatus::kRunning : status, acknowledged(),

@@ -81,12 +81,14 @@ struct Manifest {
   FileRef input_log;  // Written by InputLog::Save, or `spec.given_log`. An empty file is an empty log.
   Trail trail;
   bool acknowledged = false;
+  // Together they have its result and its files. If there are only three, each has them all.
   std::vector<NodeId> replicas;
   std::optional<Share> share;  // In a node's vault, this stands in place of all the above but `id`.
   // Never stored. The cluster has let go of the packs of its tasks that passed, so Files leaves those out.
   bool files_expired = false;
   std::optional<Unfinished> unfinished;
   std::chrono::milliseconds start_time{};  // Never stored. On a cluster, when its first lead began it.
+  std::vector<NodeId> input_replicas;  // Never stored. Together they have its program and its inputs.
   TINE_FIELDS(id, epoch, spec, record, input_log, trail, acknowledged, replicas, share)
   TINE_ADDED_FIELDS(unfinished)
 

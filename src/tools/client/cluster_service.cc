@@ -4,6 +4,7 @@
 
 #include "base/format_versions.h"
 #include "base/small_file.h"
+#include "cluster/catalog/census.h"
 #include "cluster/catalog/job_parts.h"
 #include "cluster/catalog/pack_parts.h"
 #include "cluster/catalog/results_index.h"
@@ -44,6 +45,7 @@ class RunBlobs : public BlobSource {
         run_(entry.id),
         was_settled_(entry.stage == RunStage::kSettled),
         had_expired_files_(entry.files_expired),
+        likeliest_(likeliest.begin(), likeliest.end()),
         entry_(entry) {
     Locate(likeliest);
   }
@@ -72,9 +74,9 @@ class RunBlobs : public BlobSource {
       if (blob || (tries >= kReadTries && blob.error().kind != ErrorKind::kUnavailable)) return blob;
       // While etcd elects a leader, one lookup can outlast all our patience. And two nodes may be of no help.
       if (give_up && tries < kReadTries) give_up = std::max(*give_up, After(kLongestPause));
-      TRY(link_.MoveOn(blob.error(), give_up));
+      TRY(NamingHolders(link_.MoveOn(blob.error(), give_up)));
       if (tries + 1 >= kReadTries || Passed(next_lookup_)) {
-        entry_ = TRY(link_.Call(FindRun{run_, /*was_accepted=*/true}));
+        entry_ = TRY(NamingHolders(link_.Call(FindRun{run_, /*was_accepted=*/true})));
         next_lookup_ = After(kBetweenLookups);
       }
       Locate();
@@ -90,6 +92,15 @@ class RunBlobs : public BlobSource {
   void Prefetch(std::span<const Ref> refs) override { remote_->Prefetch(refs); }
 
  private:
+  // The link blames whatever the cluster waits for, but one holder is all that a read needs.
+  template <class T>
+  Result<T> NamingHolders(Result<T> result) const {
+    if (result || result.error().kind != ErrorKind::kUnavailable) return result;
+    result.error().message.insert(0, fmt::format("cannot read part of run {} from {}, where it is kept; ", ToString(run_),
+                                                 NameNodes(likeliest_.empty() ? entry_.Holders() : likeliest_)));
+    return result;
+  }
+
   void Locate(std::span<const NodeId> likeliest = {}) {
     std::vector<NodeId> nodes = entry_.Holders();
     if (entry_.stage != RunStage::kSettled) nodes.insert(nodes.begin(), entry_.lead.node);
@@ -105,6 +116,7 @@ class RunBlobs : public BlobSource {
   const RunId run_;
   const bool was_settled_;
   const bool had_expired_files_;
+  const std::vector<NodeId> likeliest_;
   RunEntry entry_;
   Deadline next_lookup_;
   Deadline made_up_;  // By when the time that has been lost will have been matched by as much that has not.
@@ -505,9 +517,8 @@ class ClusterService : public RunService {
       manifest.input_log = saved.input_log;
       manifest.files_expired = entry.files_expired;
       if (entry.trail) manifest.trail = entry.trail->files;
-      manifest.replicas = NodesOf(results->holders);
-      manifest.replicas.resize(std::min(manifest.replicas.size(), kCopies));  // The rest are only places to look.
-      std::ranges::sort(manifest.replicas);
+      manifest.replicas = entry.OutputReplicas();
+      manifest.input_replicas = entry.InputReplicas();
     } else if (results != nullptr) {
       RunBlobs blobs(link_, entry);
       manifest.record = AsIfRunning(TRY(SavedResults::Load(blobs, results->file)).record);

@@ -53,8 +53,11 @@ std::string Dump(const Json& json, int indent) {
 Json ResultJson(const Manifest& manifest) {
   const RunRecord& record = manifest.record;
   const bool is_answer = IsAnswer(record.status);
-  Json replicas = Json::array();
-  for (const NodeId node : manifest.replicas) replicas.push_back(ToString(node));
+  const auto names_of = [](std::span<const NodeId> nodes) {
+    Json names = Json::array();
+    for (const NodeId node : nodes) names.push_back(ToString(node));
+    return names;
+  };
   Json warnings = Json::array();
   for (const Warning& warning : record.warnings) {
     warnings.push_back({{"task", warning.task.ToString()}, {"text", warning.text}});
@@ -74,7 +77,8 @@ Json ResultJson(const Manifest& manifest) {
           {"warnings", warnings},
           {"acknowledged", manifest.acknowledged},
           {"verified", is_answer && manifest.spec.verify},
-          {"replicas", replicas},
+          {"replicas", names_of(manifest.replicas)},
+          {"input_replicas", names_of(manifest.input_replicas)},
           {"stats",
            {{"wall_seconds", record.stats.wall_time / Seconds(1)},
             {"task_cpu_seconds", record.stats.task_cpu_time / Seconds(1)},

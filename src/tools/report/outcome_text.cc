@@ -34,11 +34,20 @@ std::string Remedy(const Conflict& conflict) {
                      is_named ? variable : "...");
 }
 
+std::string DescribeReplicas(std::span<const NodeId> nodes) {
+  constexpr std::size_t kCopiesOfEachFile = 3;
+  constexpr std::size_t kMostNamed = 9;
+  if (nodes.size() > kMostNamed) return fmt::format("in parts on {} nodes", nodes.size());
+  std::string text = nodes.size() > kCopiesOfEachFile ? "in parts on" : "on";
+  for (const NodeId node : nodes) text += " " + ToString(node);
+  return text;
+}
+
 std::string DescribeSafety(const Manifest& manifest) {
   if (!manifest.acknowledged) return "not acknowledged, which takes copies on three nodes of a lasting cluster";
-  std::string text = "acknowledged on";
-  for (const NodeId node : manifest.replicas) text += " " + ToString(node);
-  return text;
+  const std::string text = "acknowledged " + DescribeReplicas(manifest.replicas);
+  if (manifest.input_replicas.empty() || manifest.input_replicas == manifest.replicas) return text;
+  return text + ", its program and inputs " + DescribeReplicas(manifest.input_replicas);
 }
 
 }  // namespace

@@ -34,7 +34,7 @@ function heading(run) {
     run.choice,
     moment(run.submitted),
     output_hash && `output hash ${output_hash.slice(0, 12)}`,
-    acknowledged && `acknowledged on ${replicas.join(', ')}`,
+    acknowledged && `acknowledged ${replicas.length > 3 ? 'in parts on' : 'on'} ${replicas.join(', ')}`,
   ];
   return [
     h('div.row', h('h1', run.name), badge(run.status), h('code.faint.rest', run.arguments.join(' ').slice(0, 200))),
