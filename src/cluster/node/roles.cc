@@ -98,6 +98,7 @@ std::set<NodeId> MembersOutOfReach(const ClusterConfig& cluster, const etcd::Liv
 Result<std::unique_ptr<Roles>> Roles::Start(const NodeConfig& config, const Surroundings& surroundings) {
   for (const std::filesystem::path& folder : FoldersBesideVault(config)) TRY(MakeSyncedFolder(folder));
   std::unique_ptr<Vault> vault = TRY(OpenVault(config.data_dir / kVaultFolder));
+  if (IsSmall(config.cluster)) vault->DistrustLog();
   std::unique_ptr<Roles> roles(new Roles(config, surroundings, std::move(vault)));
   surroundings.membership.OnChange(std::bind_front(&Roles::OnMembership, roles.get()));
   surroundings.membership.OnConfig(std::bind_front(&Roles::OnConfig, roles.get()));

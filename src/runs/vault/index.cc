@@ -212,7 +212,7 @@ Result<> VaultIndex::Commit(Durability durability, const std::function<Result<>(
 }
 
 Result<> VaultIndex::SecureCommit(Durability durability) {
-  if (durability != Durability::kSynced || alarm_->is_watched()) return {};
+  if (durability != Durability::kSynced || (alarm_->is_watched() && !distrusts_log_)) return {};
   const Result<> moved = Checkpoint();
   if (moved || !alarm_->Check() || moved.error().code == ErrorCode::kIndexInUse || PendingGrowth(writer_) == 0)
     return moved;

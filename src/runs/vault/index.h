@@ -15,8 +15,8 @@ namespace tine {
 //
 // Once `alarm` is raised, it writes nothing. If the alarm is watched, no other process can open it, and a synced write
 // succeeds only if a process that opened the files afresh would find it. Watched or not, it adds nothing to a log that
-// it has not found to be on the disk itself. If it is not watched, it is the only copy, and a log that has lost its end
-// looks just as a crash leaves one. So there a synced write succeeds only once the database's own file has it.
+// it has not found to be on the disk itself. A log that has lost its end looks just as a crash leaves one. So if it is
+// not watched, or after DistrustLog, a synced write succeeds only once the database's own file has it.
 class VaultIndex {
  public:
   static constexpr const char* kFileName = "index.db";
@@ -49,6 +49,7 @@ class VaultIndex {
     return result;
   }
   Result<> Write(Durability durability, const std::function<Result<>(Database&)>& body);
+  void DistrustLog() { distrusts_log_ = true; }
   // So that later reads are of the files.
   void DropCaches();
 
@@ -112,6 +113,7 @@ class VaultIndex {
 
   std::filesystem::path file_;
   std::shared_ptr<DiskAlarm> alarm_;
+  std::atomic<bool> distrusts_log_ = false;
   std::vector<NamedFile> named_files_;
   // Closed last: closing any descriptor of a file lets go of all the process's locks on it, SQLite's included.
   UncachedIndex uncached_;

@@ -114,8 +114,15 @@ Result<> Vault::OpenFiles(bool is_watched) {
       TRY(VaultFiles::Open(folder_, VaultIndex::kFileName, is_watched, damaged_blobs_));
   has_unread_ = !TRY(ListUnread(folder_)).empty();
   const MutexLock lock(mutex_);
+  if (distrusts_log_) opened->index->DistrustLog();
   files_.swap(opened);
   return {};
+}
+
+void Vault::DistrustLog() {
+  const MutexLock lock(mutex_);
+  distrusts_log_ = true;
+  files_->index->DistrustLog();
 }
 
 std::shared_ptr<VaultFiles> Vault::files() const {

@@ -45,6 +45,10 @@ class Vault : public BlobSource, public BlobSink {
   static Result<> Migrate(const std::filesystem::path& folder);
   ~Vault() override;
 
+  // For a node whose cluster is too small to make its copies again. As in a vault that is not watched, nothing that it
+  // saves from now on rests on the index's log.
+  void DistrustLog();
+
   // An error says why it has failed. It never waits.
   Result<> state() const;
   // The same, after a look at its files' names, which takes microseconds. Later reads of the index are of its files.
@@ -139,6 +143,7 @@ class Vault : public BlobSource, public BlobSink {
   std::atomic<bool> has_unread_ = false;
   mutable Mutex mutex_;
   std::shared_ptr<VaultFiles> files_ GUARDED_BY(mutex_);
+  bool distrusts_log_ GUARDED_BY(mutex_) = false;
   mutable Mutex holds_mutex_;
   std::set<const Hold*> holds_ GUARDED_BY(holds_mutex_);
 };
