@@ -1,8 +1,13 @@
 """What a vault loses while its node is down."""
 
+import json
 import os
+from pathlib import Path
 
 import pytest
+
+from harness.processes import wait_until
+from promises.vault_reader import File, VaultReader
 
 pytestmark = pytest.mark.cluster
 SMALL = "--slots", 1, "--memory", "256M"
@@ -29,3 +34,26 @@ def test_a_small_cluster_loses_no_run_with_the_ends_of_its_logs(start_cluster, c
     for before in first, second:
         after = cluster.wait(before.result["run"])
         assert after.code == 0 and after.files == before.files, after
+
+
+UNSEEN = pytest.mark.xfail(reason="A3: only the scrubber finds rot beneath the file system", strict=True, raises=AssertionError)
+
+
+@pytest.mark.parametrize("shows_in_its_time", [True, pytest.param(False, marks=UNSEEN)])
+def test_a_copy_that_was_spoilt_while_its_node_was_down_does_not_count(start_cluster, compile_program, shows_in_its_time):
+    cluster = start_cluster(3, *SMALL)
+    wave = cluster.run(compile_program(NOISE), "--", 1).files["wave"]
+    data_dir = Path(cluster.kill("n2"))
+    [(pack, offset)] = [(pack, at) for pack in data_dir.glob("vault/packs/*") if (at := pack.read_bytes().find(wave[:64])) >= 0]
+    before = pack.stat()
+    with open(pack, "r+b") as file:
+        os.pwrite(file.fileno(), bytes(64), offset)
+    if not shows_in_its_time:
+        os.utime(pack, ns=(before.st_atime_ns, before.st_mtime_ns))
+    with open(cluster.dir / "nodes/n2/node.toml", "a") as config:
+        config.write("scrub_mib_per_second = 1\n")
+    cluster.restart("n2")
+    wait_until(lambda: json.loads(cluster.check("cluster", "status", "--json"))["runs_short_of_copies"] == 0, "all copies count")
+    with VaultReader(data_dir) as vault:
+        assert vault.is_whole(File.of(wave))
+    assert shows_in_its_time or cluster.metric("n2", "tine_scrubbed_bytes_total") == 0

@@ -6,6 +6,8 @@
 #include <fstream>
 #include <utility>
 
+#include "base/write_seal.h"
+
 namespace tine::simulation {
 namespace {
 
@@ -77,6 +79,7 @@ void Disk::WriteOut(const Files& files, const fs::path& folder) {
   for (const auto& [name, contents] : files) {
     fs::create_directories((folder / name).parent_path());
     std::ofstream(folder / name) << contents;
+    SealFile(folder / name);  // So that rot outlasts a restart unnoticed, as it does beneath a file system.
   }
 }
 

@@ -5,11 +5,14 @@
 #include <unistd.h>
 
 #include <charconv>
+#include <map>
 #include <random>
+#include <ranges>
 
 #include "base/disk_call.h"
 #include "base/memory/budget.h"
 #include "base/small_file.h"
+#include "base/write_seal.h"
 #include "data/store/file.h"
 #include "data/store/nameless_file.h"
 #include "runs/vault/uncached_file.h"
@@ -27,6 +30,7 @@ std::uint64_t NewPackNumber() {
 Result<> WritePack(const std::filesystem::path& path, std::span<const ByteView> chunks) {
   const Fd file = TRY(Fd::Open(path, O_WRONLY | O_CREAT | O_EXCL));
   for (std::size_t i = 0; i < chunks.size(); ++i) TRY(file.WriteAt(i * kChunkBytes, chunks[i]));
+  SealFile(path);
   TRY(file.SyncData());
   return SyncFolder(path.parent_path());
 }
@@ -133,10 +137,25 @@ std::unexpected<Error> PackFolder::ReadFailed(std::uint64_t pack, const Error& e
 void PackFolder::Free(PackSlot slot) const {
   if (const Result<Fd> file = Fd::Open(PathOf(slot.pack), O_WRONLY)) {
     const DiskCall call;
+    struct stat before{};
+    const bool was_sealed = fstat(file->get(), &before) == 0 && IsSealed(before);
     fallocate(file->get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(slot.position * kChunkBytes),
               kChunkBytes);
+    if (was_sealed) SealFile(PathOf(slot.pack));
   }
 }
+
+Result<std::vector<std::uint64_t>> PackFolder::ListUnsealed() {
+  std::multimap<std::time_t, std::uint64_t, std::greater<>> by_time;
+  for (const std::uint64_t pack : TRY(List())) {
+    struct stat status{};
+    if (stat(PathOf(pack).c_str(), &status) == 0 && !IsSealed(status)) by_time.emplace(status.st_ctime, pack);
+  }
+  const auto packs = std::views::values(by_time);
+  return std::vector(packs.begin(), packs.end());
+}
+
+void PackFolder::Seal(std::uint64_t pack) const { SealFile(PathOf(pack)); }
 
 void PackFolder::Remove(std::uint64_t pack) const {
   const DiskCall call;

@@ -53,6 +53,10 @@ class PackFolder {
   void Free(PackSlot slot) const;
   void Remove(std::uint64_t pack) const;
   Result<std::vector<std::uint64_t>> List();
+  // Those that something else has written to, or that an earlier release wrote; the last to have changed first.
+  Result<std::vector<std::uint64_t>> ListUnsealed();
+  // For one of those, once it has been read.
+  void Seal(std::uint64_t pack) const;
 
   // Raises the alarm unless the folder that has the name is the one that was opened.
   Result<> CheckFolder();

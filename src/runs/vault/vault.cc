@@ -24,6 +24,8 @@ constexpr std::size_t kBlobsEnteredAtOnce = 1 << 15;
 // A file is read back in pieces of this many blobs, a few at once: one thread cannot keep a fast disk busy.
 constexpr std::size_t kBlobsPerPiece = 2048;
 constexpr std::size_t kReadBackThreads = 4;
+// No pack is sealed after an upgrade or a careless copy, and a terabyte must not hold up the start.
+constexpr std::size_t kMostSoundPacksReadAtStart = 64;
 
 // Reads a vault, first copying into it whatever it lacks.
 class CopyingSource : public BlobSource {
@@ -90,7 +92,21 @@ Result<std::unique_ptr<Vault>> Vault::OpenWatched(const std::filesystem::path& f
   salvaged.clear();
   // What the disk has just refused either passes, or calls for a salvage.
   if (!open()) TRY(open());
+  std::ignore = vault->ScrubUnsealedPacks();  // A fault of the disk has raised the alarm.
   return vault;
+}
+
+Result<> Vault::ScrubUnsealedPacks() {
+  const std::shared_ptr<VaultFiles> open = files();
+  std::size_t sound_packs = 0;
+  for (const std::uint64_t pack : TRY(open->packs->ListUnsealed())) {
+    const std::uint64_t damaged_before = damaged_blobs_;
+    TRY(open->blobs->ScrubPack(pack));
+    if (damaged_blobs_ != damaged_before) continue;  // It stays unsealed, since that finding is not synced.
+    open->packs->Seal(pack);
+    if (++sound_packs == kMostSoundPacksReadAtStart) break;
+  }
+  return {};
 }
 
 Result<> Vault::Migrate(const std::filesystem::path& folder) {

@@ -33,6 +33,7 @@ class Vault : public BlobSource, public BlobSink {
   static Result<std::unique_ptr<Vault>> Open(const std::filesystem::path& folder);
   // For a node, which is its only writer, and calls Check and Recover. Such a vault also fails if its files are deleted
   // or replaced, or if one byte of its index is wrong. One that IsDamaged is salvaged first, and `salvaged` says how.
+  // Packs that something else has written to are read, and what is damaged in them is forgotten.
   static Result<std::unique_ptr<Vault>> OpenWatched(const std::filesystem::path& folder, std::string& salvaged);
   // Whether the folder's index is damaged or lost, which no Put can mend. Reads all of the index.
   static bool IsDamaged(const std::filesystem::path& folder);
@@ -130,6 +131,7 @@ class Vault : public BlobSource, public BlobSink {
 
   explicit Vault(std::filesystem::path folder) : folder_(std::move(folder)) {}
   Result<> OpenFiles(bool is_watched);
+  Result<> ScrubUnsealedPacks();
   Result<> Put(const Hash& hash, ByteView bytes, bool is_held = false);
   std::vector<Hold::Key> SortedHeldKeys() const;
   // A call takes these once, so that it never mixes those from before a recovery with those from after.
