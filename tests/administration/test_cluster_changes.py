@@ -157,6 +157,22 @@ def test_replace_refuses_hosts_with_which_the_cluster_would_shrink(start_cluster
     assert [node["draining"] for node in cluster.nodes()] == [False] * 5
 
 
+def test_replace_takes_the_address_of_another_node_only_if_it_added_that_one_itself(start_cluster):
+    cluster = start_cluster(4, "--slots", 1)
+    refused = cluster("cluster", "replace", "--node", "n1", "--hosts", cluster.node("n2")["address"])
+    assert refused.code == 2 and "n2, which is in the cluster already" in refused.stderr, refused
+    assert [node["draining"] for node in cluster.nodes()] == [False] * 4
+
+    host = f"127.{random.randrange(1, 255)}.{random.randrange(256)}.1"
+    interrupted = cluster.start("cluster", "replace", "--node", "n1", "--hosts", host, "--slots", 1)
+    wait_until(lambda: interrupted.text_so_far() == "n4\n", "the new node's folder is written")
+    interrupted.kill()
+    assert cluster("cluster", "replace", "--node", "n2", "--hosts", host).code == 2
+    cluster.start("node", "--config", cluster.dir / "nodes/n4/node.toml")
+    cluster.check("cluster", "replace", "--node", "n1", "--hosts", host)
+    assert [node["id"] for node in cluster.nodes()] == ["n0", "n2", "n3", "n4"]
+
+
 def test_runs_expire_by_their_status_and_their_space_is_freed(start_cluster, compile_program, tmp_path):
     cluster = start_cluster(3, "--slots", 1)
     (tmp_path / "data").write_bytes(random.randbytes(2 << 20))

@@ -1,6 +1,11 @@
 // `tine cluster add`, `drain`, `resume`, `remove`, `replace`, `retain`, `tools` and `finish-upgrade`.
-#include <iostream>
+#include <fmt/ranges.h>
+#include <unistd.h>
 
+#include <iostream>
+#include <sstream>
+
+#include "base/small_file.h"
 #include "cluster/config/local_cluster.h"
 #include "cluster/config/node_process.h"
 #include "cluster/config/plan.h"
@@ -75,7 +80,9 @@ class Change {
       for (const NodeId node : nodes_) racks_.push_back(cluster().rack(node));
     }
     TRY(administrator_.AwaitReady(TRY(AddNodes(nodes_.size()))));
-    return Remove();
+    TRY(Remove());
+    for (const NodeId node : nodes_) unlink(SuccessorsFile(node).c_str());
+    return {};
   }
 
   Result<> Retain() {
@@ -119,7 +126,7 @@ class Change {
                              folder_.node_folder(node).string());
   }
 
-  // Or the cluster would shrink. A host that already has a node passes, since the command may have been interrupted.
+  // Or the cluster would shrink.
   Result<> CheckHostsCanReplace() const {
     if (flags_.hosts.empty()) return {};
     std::set<HostPort> addresses;
@@ -131,8 +138,34 @@ class Change {
                   "give another port, or `remove` it and then `add`",
                   ToString(node), cluster().address(node).ToString());
     }
-    if (addresses.size() >= std::set(nodes_.begin(), nodes_.end()).size()) return {};
+    if (addresses.size() >= std::set(nodes_.begin(), nodes_.end()).size()) return NoteSuccessors(addresses);
     return Fail(ErrorKind::kBadInput, "give a host or port of its own for each node that is replaced, or use `remove`");
+  }
+
+  // The addresses that a `replace` of that node has set out to add, one on each line.
+  std::filesystem::path SuccessorsFile(NodeId node) const { return folder_.path() / ("replacing-" + ToString(node)); }
+
+  // An address may have a node already only if this command added it, and was interrupted.
+  Result<> NoteSuccessors(const std::set<HostPort>& addresses) const {
+    std::set<std::string> noted;
+    for (const NodeId node : nodes_) {
+      const Result<std::string> text = ReadSmallFile(SuccessorsFile(node));
+      if (!text && text.error().kind == ErrorKind::kNotFound) continue;
+      std::istringstream lines(TRY(text));
+      for (std::string line; std::getline(lines, line);) noted.insert(line);
+    }
+    for (const NodeId node : cluster().AllNodes()) {
+      const HostPort& address = cluster().address(node);
+      if (!addresses.contains(address) || noted.contains(address.ToString())) continue;
+      return Fail(ErrorKind::kBadInput,
+                  "{} is the address of {}, which is in the cluster already; give a new host or port, or use `remove` "
+                  "if no node is to be added",
+                  address.ToString(), ToString(node));
+    }
+    for (const HostPort& address : addresses) noted.insert(address.ToString());
+    const std::string text = fmt::format("{}\n", fmt::join(noted, "\n"));
+    for (const NodeId node : nodes_) TRY(WriteSyncedFile(SuccessorsFile(node), text));
+    return {};
   }
 
   // On the --hosts; or else `count` of them here. Prints their ids.
