@@ -192,6 +192,8 @@ void LeadLog::Read(const ReadChain& request, Respond<ReadChain> respond) {
 void LeadLog::Append(const AppendChain& request, Respond<AppendChain> respond) {
   const std::lock_guard lock(mutex_);
   if (closed_ || given_) return respond(Fail(ErrorKind::kUnavailable, "the run's input log is closed"));
+  const Result<> room = writer_.log().CheckRoomFor(request.append.task, request.append.head, request.append.entries);
+  if (!room) return respond(std::unexpected(room.error()));
   if (!writer_.Append(request.append)) {
     return respond(Fail(ErrorKind::kUnavailable, ErrorCode::kLoggedFirst,
                         "another attempt at task {} logged its calls first", request.append.task.ToString()));

@@ -4,6 +4,23 @@
 #include "base/memory/account.h"
 
 namespace tine {
+namespace {
+
+constexpr std::uint64_t kMostHeaderBytes = 16;
+
+std::uint64_t MostBytesOf(const TaskId& task, const Hash& head, std::span<const LogEntry> entries) {
+  std::uint64_t bytes = head.empty() ? Encode(task, SIZE_MAX, head).size() : 0;
+  for (const LogEntry& entry : entries) bytes += Encode(entry).size();
+  return bytes;
+}
+
+std::unexpected<Error> TooLarge() {
+  return Fail(ErrorKind::kAbort,
+              "the input log would pass {} GiB, and no replay could read it; give large files with --input",
+              kMostBytesReadAtOnce >> 30);
+}
+
+}  // namespace
 
 Hash ExtendChain(Hash head, std::span<const LogEntry> entries) {
   for (const LogEntry& entry : entries) head = HashValues("log entry", head, entry);
@@ -25,7 +42,15 @@ bool InputLog::Append(const TaskId& task, const Hash& head, std::span<const LogE
   TaskChain& chain = chains_[task];
   chain.entries.insert(chain.entries.end(), entries.begin(), entries.end());
   chain.head = extended;
+  appended_bytes_ += MostBytesOf(task, head, entries);
   return true;
+}
+
+Result<> InputLog::CheckRoomFor(const TaskId& task, const Hash& head, std::span<const LogEntry> entries) const {
+  const auto found = chains_.find(task);
+  if (found != chains_.end() && found->second.head != head) return {};  // It would add nothing.
+  if (kMostHeaderBytes + appended_bytes_ + MostBytesOf(task, head, entries) > kMostBytesReadAtOnce) return TooLarge();
+  return {};
 }
 
 void InputLog::Rename(const std::function<std::optional<TaskId>(const TaskId&)>& new_name) {

@@ -62,6 +62,8 @@ class InputLog {
   // Compare and set: false, and no change, unless `head` is the hash of the task's chain. Repeating the latest append
   // is true and changes nothing, so that a request whose reply was lost can be sent again.
   [[nodiscard]] bool Append(const TaskId& task, const Hash& head, std::span<const LogEntry> entries);
+  // kAbort if that append would make the log too large for Load.
+  Result<> CheckRoomFor(const TaskId& task, const Hash& head, std::span<const LogEntry> entries) const;
 
   // Gives each chain to another task, or drops it.
   void Rename(const std::function<std::optional<TaskId>(const TaskId&)>& new_name);
@@ -85,6 +87,7 @@ class InputLog {
     bool Valid() const { return head == ExtendChain({}, entries); }
   };
   std::map<TaskId, TaskChain> chains_;
+  std::uint64_t appended_bytes_ = 0;  // The most that Save writes for all the appends.
 };
 
 }  // namespace tine

@@ -42,6 +42,10 @@ Result<RunRecord> RecordBuilder::ForAnswer(const TaskResult& root, BlobSource& b
   RecordBuilder builder(source, sink);
   TRY(builder.Add(root.transcript));
   RunRecord record = TRY(builder.SoFar(StatusOf(root)));
+  if (std::max({record.steps.size, record.names.size, record.text_spans.size}) > kMostBytesReadAtOnce) {
+    return Fail(ErrorKind::kAbort, "the list of the run's steps takes over {} GiB, and no replay could read it",
+                kMostBytesReadAtOnce >> 30);
+  }
   record.exit_code = root.exit_code;
   record.conflict = root.conflict;
   if (record.status == RunStatus::kFailed) {

@@ -28,6 +28,7 @@ Result<std::vector<LogEntry>> LoneNode::Read(const TaskId& task) {
 
 Result<> LoneNode::Append(const TaskId& task, const Hash& head, std::span<const LogEntry> entries) {
   const std::lock_guard lock(mutex_);
+  TRY(recorded_.CheckRoomFor(task, head, entries));
   if (recorded_.Append(task, head, entries)) return {};
   return Fail(ErrorKind::kUnavailable, "another attempt at task {} logged first", task.ToString());
 }
