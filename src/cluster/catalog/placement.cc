@@ -19,6 +19,16 @@ std::size_t CountRacks(const ClusterView& view, const auto& counts) {
   return firsts.size();
 }
 
+bool CouldBeFurtherApart(std::span<const Member> holders, const ClusterView& view,
+                         bool (ClusterView::*are_together)(NodeId, NodeId) const) {
+  const auto holders_with = [&](NodeId node) {
+    return std::ranges::count_if(holders, [&](const Member& one) { return (view.*are_together)(one.node, node); });
+  };
+  const auto is_apart = [&](const auto& live) { return holders_with(live.first) == 0 && view.IsWilling(live.first); };
+  return std::ranges::any_of(holders, [&](const Member& one) { return holders_with(one.node) > 1; }) &&
+         std::ranges::any_of(view.live, is_apart);
+}
+
 // A set of holders as it grows.
 class Choice {
  public:
@@ -112,6 +122,10 @@ std::vector<NodeId> ClusterView::LiveFirst(std::vector<NodeId> nodes, std::span<
 std::vector<Member> Place(const ClusterView& view, PlacementKey key, std::span<const Member> current,
                           const Failures& failures) {
   Choice choice(view, failures);
+  if (CouldUseAnotherHost(current, view)) {
+    choice.AddFrom(NodesOf(current), {.hosts_apart = true});
+    choice.AddFrom(Rank(PlacementGroupOf(key), view.LiveNodes()), {.hosts_apart = true});
+  }
   for (const bool willing : {true, false}) {
     choice.AddFrom(NodesOf(current), {willing});
     if (choice.is_complete()) break;
@@ -151,13 +165,13 @@ bool CouldPlace(const ClusterView& view, const std::function<bool(NodeId)>& take
 }
 
 bool CouldUseAnotherRack(std::span<const Member> holders, const ClusterView& view) {
-  const auto holders_in_rack_of = [&](NodeId node) {
-    return std::ranges::count_if(holders, [&](const Member& holder) { return view.ShareRack(holder.node, node); });
-  };
-  return std::ranges::any_of(holders, [&](const Member& one) { return holders_in_rack_of(one.node) > 1; }) &&
-         std::ranges::any_of(view.live, [&](const auto& live) {
-           return view.IsWilling(live.first) && holders_in_rack_of(live.first) == 0;
-         });
+  return CouldBeFurtherApart(holders, view, &ClusterView::ShareRack);
+}
+
+bool CouldUseAnotherHost(std::span<const Member> holders, const ClusterView& view) {
+  const auto is_known = [&](const Member& one) { return std::to_underlying(one.node) < view.hosts.size(); };
+  return view.racks.empty() && std::ranges::all_of(holders, is_known) &&
+         CouldBeFurtherApart(holders, view, &ClusterView::ShareHost);
 }
 
 std::optional<Member> PickOne(const ClusterView& view, PlacementKey key, std::optional<NodeId> except) {

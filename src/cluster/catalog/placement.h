@@ -87,6 +87,8 @@ bool CouldPlace(const ClusterView& view, const std::function<bool(NodeId)>& take
 
 // Whether two of them share a rack, while some willing node is in one that has none.
 bool CouldUseAnotherRack(std::span<const Member> holders, const ClusterView& view);
+// Likewise a host, in a cluster that has no racks.
+bool CouldUseAnotherHost(std::span<const Member> holders, const ClusterView& view);
 
 // The best ranked live node; `except` or an unwilling one only if there is no other.
 std::optional<Member> PickOne(const ClusterView& view, PlacementKey key, std::optional<NodeId> except = {});

@@ -127,6 +127,7 @@ bool NeedsRepair(std::span<const Member> holders, const ClusterView& view, const
   if (std::ranges::any_of(holders, stays_slow, &Member::node) && std::ranges::any_of(view.live, would_be_better))
     return true;
   if (copies.live == holders.size() && CouldUseAnotherRack(holders, view)) return true;
+  if (copies.live == holders.size() && CouldUseAnotherHost(holders, view)) return true;
   // Places to look that are no longer needed.
   if (holders.size() > kCopies && copies.proven >= view.copies()) return true;
   const bool is_short = holders.size() < view.copies() || std::ranges::any_of(holders, is_going, &Member::node);
