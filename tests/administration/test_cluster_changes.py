@@ -147,6 +147,25 @@ def test_hosts_are_replaced_with_no_file_changed_on_the_others(tine, load, tmp_p
         assert members_of(alice) == ["n2", "n3", "n4"]
 
 
+def test_copies_that_came_to_share_a_host_are_spread_again(tine, compile_program, tmp_path):
+    network, admin = f"127.{random.randrange(1, 255)}.{random.randrange(256)}", tmp_path / "admin"
+    hosts = f"{network}.1:7420,{network}.1:7430,{network}.2:7420,{network}.2:7430,{network}.3:7420"
+    tine.check("cluster", "init", "--cluster", admin, "--hosts", hosts, "--slots", 1)
+    for index in range(5):
+        tine.start("node", "--config", admin / f"nodes/n{index}/node.toml")
+    with ClusterClient(tmp_path / "client", admin) as client:
+        wait_until(lambda: all(node["ready"] for node in client.nodes()), "the nodes are ready")
+        client.check("cluster", "drain", "--node", "n4")
+        before = client.run(compile_program(JOB))
+        client.check("cluster", "resume", "--node", "n4")
+
+        def hosts_of(key):
+            return {int(node[1:]) // 2 for node in client.wait(before.result["run"]).result[key]}
+
+        wait_until(lambda: len(hosts_of("replicas")) == 3 and len(hosts_of("input_replicas")) == 3, "each host has a copy")
+        assert_kept(client, [before])
+
+
 def test_replace_refuses_hosts_with_which_the_cluster_would_shrink(start_cluster):
     cluster = start_cluster(5, "--slots", 1)
     own = cluster.node("n1")["address"]

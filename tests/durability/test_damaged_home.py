@@ -1,6 +1,7 @@
 """Doubt about TINE_HOME's files never costs a run whose bytes are sound."""
 
 import contextlib
+import json
 import os
 import shutil
 import signal
@@ -60,6 +61,15 @@ def test_a_read_error_that_passes_loses_nothing(tine, run, part):
         assert tine.wait(saved.result["run"], env=fault).code != 0
     assert_kept(tine, run, [saved])
     assert tine("ls").stderr == ""
+
+
+@pytest.mark.xfail(reason="A56: a pack that could not be read is kept, though no run is left", strict=True, raises=AssertionError)
+def test_a_pack_with_a_bad_sector_goes_with_its_run(tine, run):
+    saved, pack = save_with_one_pack(tine, run)
+    tine.wait(saved.result["run"], env=unreadable(pack))
+    for listed in json.loads(tine("ls", "--json", env=unreadable(pack)).stdout):
+        tine("rm", listed["run"], env=unreadable(pack))
+    assert not (tine.home / "vault/packs" / pack).exists()
 
 
 def test_a_pack_that_is_missing_for_a_while_loses_nothing(tine, run):

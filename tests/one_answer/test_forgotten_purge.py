@@ -2,6 +2,8 @@
 
 import json
 
+import pytest
+
 from harness.build import REPO
 from harness.etcd import SiteEtcd, key_of
 from harness.forgetting import assert_kept, data_of, listed
@@ -69,3 +71,18 @@ def test_a_tombstone_that_cannot_be_read_holds_up_nothing_while_etcd_has_it(star
         wait_until(lambda: cluster("ls").code == 0, "the census is over", timeout_s=90)
         assert_kept(cluster, kept, later)
         assert run not in listed(cluster)
+
+
+@pytest.mark.xfail(reason="A10: tombstones do not leave a node with its copies", strict=True, raises=AssertionError)
+def test_a_purge_outlasts_the_replacing_of_its_holders_and_a_restore_of_etcd(start_cluster, compile_program, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(6, "--slots", 1, *site.flags)
+        result = cluster.run(compile_program("int main() {}")).result
+        cluster.check("rm", result["run"])
+        site.back_up()
+        cluster.check("bin", "purge", result["run"])
+        wait_until(lambda: len(list(cluster.dir.glob("nodes/*/data/tombstones/*"))) >= 3, "its holders have let go")
+        cluster.check("cluster", "remove", "--node", ",".join(result["replicas"]))
+        site.restore()
+        wait_until(lambda: "has gone back" in cluster.node_logs() and cluster("ls").code == 0, "the cluster has recovered")
+        assert json.loads(cluster.check("bin", "list", "--json")) == []

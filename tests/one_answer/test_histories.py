@@ -152,6 +152,30 @@ def test_replace_after_recover_spares_the_last_holder_beside_two_old_disks(start
     assert_kept(cluster, before)
 
 
+def remove_the_last_holder_by_force(cluster):
+    cluster.run(HELLO)
+    put_back = back_up(cluster, ["n0", "n1"])
+    before = cluster.run(HELLO)
+    cluster.down()
+    put_back()
+    restart_together(cluster, "n0", "n1")
+    cluster.check("cluster", "recover")
+    return before, cluster("cluster", "remove", "--force", "--node", "n2")
+
+
+def test_a_forced_removal_does_not_say_that_the_last_copy_can_be_deleted(start_cluster):
+    _, removal = remove_the_last_holder_by_force(start_cluster(3, *SMALL))
+    assert removal.code == 0 and "can be deleted" not in removal.stderr and "keep its data" in removal.stderr, removal
+
+
+@pytest.mark.xfail(reason="A8: nothing reads the disk of a node that was removed", strict=True, raises=AssertionError)
+def test_a_node_that_was_removed_by_force_gives_back_the_last_copy(start_cluster):
+    cluster = start_cluster(3, *SMALL)
+    before, _ = remove_the_last_holder_by_force(cluster)
+    cluster("cluster", "restart", "--node", "n2")
+    assert before.result["run"] in cluster("ls").stdout
+
+
 def test_replace_spares_the_last_holder_of_a_run_whose_entry_is_damaged(start_cluster, tmp_path):
     with SiteEtcd(tmp_path / "etcd") as site:
         cluster = start_cluster(3, *SMALL, *site.flags)

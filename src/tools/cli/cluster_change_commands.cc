@@ -122,6 +122,10 @@ class Change {
   const ClusterConfig& cluster() const { return administrator_.cluster(); }
 
   void SayRemoved(NodeId node) const {
+    if (flags_.force) {
+      std::cerr << ToString(node) << " is removed; keep its data if that turns up: it may have the last copy of a run\n";
+      return;
+    }
     std::cerr << fmt::format("{} is removed; its data, and {}, can be deleted\n", ToString(node),
                              folder_.node_folder(node).string());
   }
