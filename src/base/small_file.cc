@@ -119,8 +119,12 @@ Result<> MakePrivateFolder(const std::filesystem::path& folder) {
   if ((status.st_mode & S_ISVTX) != 0 && IsInCommonUse(folder, status.st_uid)) {
     return Fail(ErrorKind::kBadInput, "{} is for all accounts; name a folder inside it", folder.native());
   }
-  if (chmod(folder.c_str(), status.st_mode & (S_IRWXU | S_ISGID)) == 0) return {};
-  return FailWithErrno(fmt::format("cannot close {} to other accounts", folder.native()));
+  const std::string refusal = fmt::format("cannot close {} to other accounts", folder.native());
+  if (chmod(folder.c_str(), status.st_mode & (S_IRWXU | S_ISGID)) != 0 || stat(folder.c_str(), &status) != 0) {
+    return FailWithErrno(refusal);
+  }
+  if ((status.st_mode & (S_IRWXG | S_IRWXO)) == 0) return {};
+  return Fail(ErrorKind::kBadInput, "{}: its file system ignores chmod; mount it with mode 0700, or use another", refusal);
 }
 
 }  // namespace tine

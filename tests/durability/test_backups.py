@@ -9,7 +9,7 @@ import sys
 import pytest
 
 from bounds.test_limits import MEASURE
-from harness.build import TINE
+from harness.build import TINE, compile_tool
 from harness.command import Tine
 from harness.listed import write_list
 from harness.users import add_user
@@ -130,6 +130,15 @@ def test_a_folder_that_was_made_beforehand_is_closed_to_other_accounts(tine, job
     tine.run(job[-1], "--", "private")
     tine.check("export", "--all", backup)
     assert backup.stat().st_mode & 0o077 == 0
+
+
+def test_a_folder_whose_file_system_ignores_chmod_is_refused(tine, job, tmp_path):
+    (backup := tmp_path / "backup").mkdir()
+    backup.chmod(0o755)
+    tine.run(job[-1], "--", "private")
+    (tmp_path / "share.cc").write_text('extern "C" int chmod(const char*, unsigned) { return 0; }')
+    refused = tine("export", "--all", backup, env={"LD_PRELOAD": str(compile_tool(tmp_path / "share.cc", "-shared", "-fPIC"))})
+    assert refused.code == 2 and "ignores chmod" in refused.stderr and not any(backup.iterdir()), refused
 
 
 def test_an_import_needs_neither_a_descriptor_nor_a_chunk_of_memory_for_each_input(tine, start_cluster, job, tmp_path):
