@@ -59,6 +59,17 @@ def test_a_removed_run_is_repaired_in_the_bin_and_comes_back_whole(start_cluster
     cluster.check("export", run, tmp_path / "exported")
 
 
+def test_no_replay_of_a_run_outlasts_its_purge(start_cluster, new_job):
+    cluster = start_cluster(3, "--slots", 1)
+    run = cluster.run(*new_job("secret")).result["run"]
+    cluster.check("replay", run)
+    cluster.check("replay", run, "--to-step", 1)
+    cluster.check("rm", run)
+    cluster.check("bin", "purge", run)
+    assert in_bin(cluster) == {} and json.loads(cluster.check("ls", "--json")) == []
+    wait_until(lambda: not list(cluster.dir.glob("nodes/*/data/vault/packs/*")), "its program and its input are freed")
+
+
 def test_only_the_administrator_purges_and_only_what_is_in_the_bin(start_cluster, new_job, tine):
     cluster = start_cluster(3, "--slots", 1)
     kept, binned, purged = outcomes = [cluster.run(*new_job(name)) for name in ("kept", "binned", "purged")]

@@ -1,6 +1,7 @@
 #include "cluster/catalog/upkeep.h"
 
 #include "cluster/catalog/run_table.h"
+#include "cluster/catalog/scratch_run.h"
 
 namespace tine {
 namespace {
@@ -215,7 +216,7 @@ Verdict Judge(NodeId self, const RunEntry& held, const StoredEntry& current) {
   if (entry.stage == RunStage::kRemoved) {
     // An etcd that has gone back to when the run was in the bin purges it, not knowing that it was taken out again.
     const bool outdated =
-        entry.version <= held.version && held.stage == RunStage::kSettled && !held.binned && !held.spec.excerpt;
+        entry.version <= held.version && held.stage == RunStage::kSettled && !held.binned && !IsScratchRun(held);
     return outdated ? Verdict::kRestore : Verdict::kRelease;
   }
   const bool forgotten = current.revision == 0 || (IsAnswer(held.status) && !IsAnswer(entry.status));

@@ -2,6 +2,7 @@
 
 #include "base/wakeup.h"
 #include "cluster/catalog/job_parts.h"
+#include "cluster/catalog/scratch_run.h"
 #include "cluster/node/access.h"
 #include "cluster/node/admission.h"
 #include "cluster/node/dispatch.h"
@@ -453,8 +454,9 @@ Result<Done> UserService::Serve(const User& user, StopRun request) {
                   ToString(entry.id));
     }
     holders = entry.Keepers();
-    if (request.remove && entry.spec.excerpt) {
-      entry = entry.Tombstone();  // It is only a cache.
+    if (request.remove && IsScratchRun(entry)) {
+      TRY(RemoveExcerptOf(entry));
+      entry = entry.Tombstone();
       return true;
     }
     if (request.remove) {

@@ -3,6 +3,7 @@
 #include "compute/trail/selection.h"
 #include "data/store/file_cursor.h"
 #include "net/deadline.h"
+#include "runs/run/replay_name.h"
 #include "runs/run/run_id.h"
 #include "tools/client/local_world.h"
 #include "tools/replay/changes.h"
@@ -32,7 +33,7 @@ Result<RunId> Submit(SavedRun& saved, RunService& service, std::uint64_t trail_b
   const Manifest& manifest = saved.manifest();
   const RunSpec spec{.job = manifest.spec.job,
                      .given_log = manifest.input_log,
-                     .name = "replay of " + ToString(manifest.id),
+                     .name = NameOfReplay(manifest.id),
                      .user = manifest.spec.user,
                      .priority = kPriority,
                      .submit_time = WallClock(),
