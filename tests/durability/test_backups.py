@@ -198,3 +198,35 @@ def test_repeating_the_import_of_a_removed_run_adds_it_once(start_cluster, compi
         cluster.check("rm", run)
         (run,) = {cluster.check("import", tmp_path / "backup").strip() for _ in range(2)}
         cluster.check("wait", run)
+
+
+def test_a_repeated_import_finds_its_copy_after_the_original_was_purged(start_cluster, job, tmp_path):
+    cluster = start_cluster(3, "--slots", 1)
+    run = cluster.run(job[-1], "--", "purged").result["run"]
+    cluster.check("export", "--all", tmp_path / "backup")
+    for _ in range(2):
+        cluster.check("rm", run)
+        copy = cluster.check("import", tmp_path / "backup").strip()
+        cluster.check("bin", "purge", run)
+        assert cluster.check("import", tmp_path / "backup").strip() == (run := copy)
+    assert [listed["run"] for listed in json.loads(cluster.check("ls", "--json"))] == [run]
+
+
+MANY_LOGS = """#include <fstream>
+int main(int, char** argv) {
+  for (int i = 0; i < 20; ++i) {
+    std::ofstream("logs/uvm_test_top.env.agent_" + std::to_string(i) + ".monitor.transactions.log") << argv[1] << i;
+  }
+}"""
+
+
+@pytest.mark.xfail(reason="H125: a lead may make a larger record than an import may bring", strict=True, raises=AssertionError)
+def test_a_run_of_many_files_is_restored_onto_nodes_like_those_that_made_it(start_cluster, compile_program, tmp_path):
+    nodes = 3, "--slots", 1, "--memory", "256M"
+    old = start_cluster(*nodes)
+    (tmp_path / "list.toml").write_text('args = ["{seed}"]\n[[test]]\nname = "alu_random"\nseeds = 4500\n')
+    run = old.submit("--tests", tmp_path / "list.toml", compile_program(MANY_LOGS))
+    old.check("wait", run)
+    old.check("export", "--all", tmp_path / "backup")
+    old.down()
+    assert start_cluster(*nodes).check("import", tmp_path / "backup").split() == [run]

@@ -100,11 +100,24 @@ Result<Added> TryToAdd(RunService& service, const Manifest& manifest, BlobSource
   return present && present->files_expired ? Added::kWithoutExpiredFiles : Added::kWhole;
 }
 
+// The ids that an earlier import had to pass over may have been freed since, by a purge.
+std::optional<RunId> FindCopy(RunService& service, const Manifest& manifest) {
+  constexpr unsigned kIdsLookedAt = 3;
+  RunId id = manifest.id;
+  for (unsigned looked = 0; looked <= kIdsLookedAt; ++looked, id = service.IdAfter(id)) {
+    const Result<Manifest> present = service.Describe(id);
+    if (!present && present.error().kind != ErrorKind::kNotFound) break;
+    if (present && !present->files_expired && Encode(present->record) == Encode(manifest.record)) return id;
+  }
+  return std::nullopt;
+}
+
 // The run keeps its id, unless that is or was another's here, or its files have expired under it.
 // Then each import tries the same ids in turn, so one that is repeated finds the copy that it made.
 Result<RunId> AddRun(RunService& service, ExportFile& file) {
   constexpr unsigned kMostRefusals = 64;  // Then it draws at random, since anyone could have taken those ids.
   Manifest manifest = file.manifest();
+  manifest.id = FindCopy(service, manifest).value_or(manifest.id);
   Added added = TRY(TryToAdd(service, manifest, file));
   for (unsigned refusals = 0; added != Added::kWhole && refusals < kMostRefusals;
        refusals += added == Added::kRefused) {
@@ -131,7 +144,9 @@ std::set<std::filesystem::path> ExportsAt(const std::filesystem::path& path) {
 
 Result<RunId> ImportFile(const std::filesystem::path& path, CheckedFiles& apart, const Flags& flags) {
   ExportFile file = TRY(ExportFile::Open(path, apart));
-  return AddRun(*TRY(OpenService(flags.cluster)), file);
+  Result<RunId> run = AddRun(*TRY(OpenService(flags.cluster)), file);
+  if (run || run.error().kind != ErrorKind::kBadInput) return run;
+  return Fail(ErrorKind::kBadInput, "cannot import {}: {}", path.native(), run.error().message);
 }
 
 // One damaged file must not keep back the rest of a backup. Any other error would only come again.
