@@ -183,6 +183,36 @@ def test_letting_files_go_frees_a_disk_that_is_already_full(start_cluster, progr
         wait_until(lambda: shutil.disk_usage(disk).free > 4 << 20, "the packs are freed")
 
 
+WAVES = r"""
+#include <cstdio>
+#include <string>
+int main(int, char** argv) {
+  FILE* wave = std::fopen("wave.vcd", "w");
+  for (int i = 0; i < 1024; ++i) std::fprintf(wave, "#%d %s %s\n", i, argv[1], std::string(4000, 'x').c_str());
+}
+"""
+SMALL_HOST = f"""mount -t tmpfs small /sys/fs/cgroup && echo {512 << 20} > /sys/fs/cgroup/memory.max &&
+mount -t tmpfs -o size=300m small "$TMPDIR" && exec "$@" """
+
+
+@pytest.mark.skipif(not can_mount(), reason="it needs a small disk")
+@pytest.mark.parametrize("runs, tests", [(8, 32), (1, 200)])
+def test_a_host_backs_up_more_expired_files_than_it_could_hold(start_cluster, tine, compile_program, tmp_path, runs, tests):
+    cluster = start_cluster(3, *SMALL)
+    (tmp_path / "list.toml").write_text(f'args = ["{{seed}}"]\n[[test]]\nname = "alu"\nseeds = {tests}\n')
+    ids = [cluster.submit("--tests", tmp_path / "list.toml", compile_program(WAVES)) for _ in range(runs)]
+    some = {run: cluster.wait(run, "--only", "alu-30").files for run in ids}
+    cluster.check("cluster", "retain", "--files-days", A_SECOND)
+    for run in ids:
+        wait_until(lambda: NOTICE in cluster.wait(run, "--only", "alu-?").stderr, "its files have expired")
+    (tmp_path / "tmp").mkdir()
+    command = "unshare", "-rm", "sh", "-c", SMALL_HOST, "sh", TINE, "export", "--all", tmp_path / "backup"
+    done = subprocess.run(command, env=cluster.env | {"TMPDIR": str(tmp_path / "tmp")}, capture_output=True, text=True)
+    assert done.returncode == 0, done.stderr
+    tine.check("import", tmp_path / "backup")
+    assert all(tine.wait(run, "--only", "alu-30").files == files != {} for run, files in some.items())
+
+
 PLAIN_BENCH = r"""
 #include <chrono>
 #include <fstream>

@@ -1,6 +1,7 @@
 #include "tools/cli/backup.h"
 
 #include <atomic>
+#include <mutex>
 
 #include "base/mutex.h"
 #include "base/small_file.h"
@@ -66,8 +67,10 @@ class Backup {
                                       SizeOf(ExportPath(folder_, run.id)) > 0) {
       return Fail(ErrorKind::kBadInput, "the backup has another run of that id; give each cluster its own folder");
     }
+    std::unique_lock turn(remaking_turn_, std::defer_lock);  // Until `saved` has gone, with its sandboxes.
     const std::unique_ptr<RunService> service = TRY(OpenService(cluster_folder));
     const std::unique_ptr<SavedRun> saved = TRY(SavedRun::OpenWithoutSteps(*service, run.id));
+    if (saved->manifest().files_expired) turn.lock();
     for (const FileRef& file : FilesKeptApart(saved->manifest().spec)) TRY(AddApart(*saved, file));
     TRY(WriteUserFile(ExportPath(folder_, run.id),
                       std::bind_front(WriteExport, std::ref(*saved), ExportKind::kInBackup, ExportedTrail::kNone)));
@@ -116,6 +119,7 @@ class Backup {
 
   const fs::path folder_;
   std::array<Mutex, UINT8_MAX + 1> turns_;  // So that the runs which share a file do not all read or fetch it.
+  std::mutex remaking_turn_;  // To make one run's files again takes all of the host.
   Mutex mutex_;
   Index index_ GUARDED_BY(mutex_);
   std::set<FileRef> whole_ GUARDED_BY(mutex_);
