@@ -8,7 +8,8 @@ from pathlib import Path
 
 import pytest
 
-from harness.build import compile_program, compile_tool
+from harness.build import TINE, compile_program, compile_tool
+from harness.disks import can_mount
 from harness.listed import verdicts, write_list
 from harness.processes import wait_until
 
@@ -136,3 +137,19 @@ def test_a_long_file_that_the_disk_spoils_during_its_run_is_made_again(tine, tmp
     running.process.wait()
     outcome = running.wait()
     assert fetch(tine, outcome.result["run"], tmp_path / "again") == hashes(sound.files) != {}, outcome
+
+
+@pytest.mark.skipif(not can_mount(), reason="it needs a small disk")
+def test_a_disk_that_fills_during_a_long_file_aborts_its_run_and_harms_no_other(tine, tmp_path):
+    endless = compile_program("""#include <fstream>
+    int main() {
+      static long chunk[8192];
+      for (std::ofstream wave("wave"); ++chunk[0] < 7000;) wave.write(reinterpret_cast<char*>(chunk), sizeof chunk);
+    }""")
+    sound = tine.run(compile_program(UNREAD))
+    script = """cp -a "$TINE_HOME" "$2" && mount -t tmpfs -o size=400m disk "$TINE_HOME" && cp -a "$2/." "$TINE_HOME" || exit 1
+    "$0" run "$1"; test $? = 4 && "$0" wait "$3" --out "$4" """
+    command = "unshare", "-rm", "sh", "-c", script, TINE, endless, tmp_path / "copy", sound.result["run"], tmp_path / "again"
+    done = subprocess.run(command, env=tine.env, capture_output=True, text=True)
+    assert done.returncode == 0 and "aborted" in done.stderr and "full" in done.stderr, done
+    assert hashes_in(tmp_path / "again") == hashes(sound.files)
