@@ -124,7 +124,8 @@ Result<> MakePrivateFolder(const std::filesystem::path& folder) {
     return FailWithErrno(refusal);
   }
   if ((status.st_mode & (S_IRWXG | S_IRWXO)) == 0) return {};
-  return Fail(ErrorKind::kBadInput, "{}: its file system ignores chmod; mount it with mode 0700, or use another", refusal);
+  return Fail(ErrorKind::kBadInput, "{}: its file system ignores chmod; mount it with mode 0700, or use another",
+              refusal);
 }
 
 }  // namespace tine

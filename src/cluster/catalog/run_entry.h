@@ -181,8 +181,8 @@ struct RunEntry {
   std::vector<NodeId> Holders() const;
   // Those, and then the node that has the trail.
   std::vector<NodeId> Keepers() const;
-  // What users are told: the nodes that have some of its outputs, with those of the results first. Any other holders are
-  // only places to look.
+  // What users are told: the nodes that have some of its outputs, with those of the results first. Any other holders
+  // are only places to look.
   std::vector<NodeId> OutputReplicas() const;
   // Likewise of its program, its inputs and its job.
   std::vector<NodeId> InputReplicas() const;

@@ -119,7 +119,7 @@ class Backup {
 
   const fs::path folder_;
   std::array<Mutex, UINT8_MAX + 1> turns_;  // So that the runs which share a file do not all read or fetch it.
-  std::mutex remaking_turn_;  // To make one run's files again takes all of the host.
+  std::mutex remaking_turn_;                // To make one run's files again takes all of the host.
   Mutex mutex_;
   Index index_ GUARDED_BY(mutex_);
   std::set<FileRef> whole_ GUARDED_BY(mutex_);

@@ -96,8 +96,9 @@ class RunBlobs : public BlobSource {
   template <class T>
   Result<T> NamingHolders(Result<T> result) const {
     if (result || result.error().kind != ErrorKind::kUnavailable) return result;
-    result.error().message.insert(0, fmt::format("cannot read part of run {} from {}, where it is kept; ", ToString(run_),
-                                                 NameNodes(likeliest_.empty() ? entry_.Holders() : likeliest_)));
+    result.error().message.insert(0,
+                                  fmt::format("cannot read part of run {} from {}, where it is kept; ", ToString(run_),
+                                              NameNodes(likeliest_.empty() ? entry_.Holders() : likeliest_)));
     return result;
   }
 
