@@ -23,3 +23,13 @@
 **Fix:** Whatever keeps an import from an id, the next that it tries follows from that one. It draws at random only after 64 refusals, so that nobody can block an import by taking its ids.
 
 **Test:** `test_repeating_the_import_of_a_late_backup_adds_nothing`, in `tests/durability/test_expired_files.py`, and `test_repeating_the_import_of_a_removed_run_adds_it_once`, in `tests/durability/test_backups.py`.
+
+## Found by a later tester of retention
+
+**Showed:** In 2 of about 65 rounds, an expiry was still forgotten after etcd was restored, and sound runs were "lost on all their holders".
+
+**Cause:** By the logs and the code, a repair came before the holders had put their runs back. Each took the repair's later entry, which did not know of the expiry.
+
+**Fix:** A holder keeps the expiry in whatever entry of that result it is given.
+
+**Test:** `HoldingsTest.AnExpiryIsStillPutBackIfARepairComesBeforeTheCensus`. The race was not staged again on real nodes.

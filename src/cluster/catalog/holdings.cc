@@ -208,6 +208,7 @@ Result<Manifest> Holdings::WithHeld(const Stock& stock) {
   entry.LearnOfOwner(held->entry);
   // A repair may come before this node has put its runs back.
   if (held->entry.era() < entry.era() && HasMissedRemoval(entry, held->entry)) entry.binned = held->entry.binned;
+  if (held->entry.files_expired && entry.HasResultsOf(held->entry)) entry.ExpireFiles();
   return ManifestOf(entry, std::move(files));
 }
 

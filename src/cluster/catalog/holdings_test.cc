@@ -10,6 +10,8 @@
 
 #include "base/testing/refused_calls.h"
 
+#include "cluster/catalog/census.h"
+
 namespace tine {
 namespace {
 
@@ -52,6 +54,20 @@ TEST_F(HoldingsTest, ADamagedFileStaysPinnedUntilEtcdGivesItToAnother) {
 
   EXPECT_EQ(holdings_.Review({entry, /*revision=*/1}), Verdict::kTrim);
   EXPECT_EQ(vault_->ListDamagedRuns(), std::vector<RunId>());
+}
+
+TEST_F(HoldingsTest, AnExpiryIsStillPutBackIfARepairComesBeforeTheCensus) {
+  constexpr etcd::Era kNow{2};
+  RunEntry unexpired{.id = RunId{1}, .version = RunEntry::FirstVersionOf(kNow), .stage = RunStage::kSettled};
+  unexpired.parts = {PartOf(Bytes(100, 1))};
+  unexpired.parts.push_back({.role = RoleOf(PackGroup::kFirstPassed), .holders = {{NodeId{1}}}});
+  RunEntry expired = unexpired;
+  expired.version = RunEntry::FirstVersionOf(etcd::Era{1});
+  expired.ExpireFiles();
+  ASSERT_EQ(holdings_.Keep(expired), std::vector<FileRef>());
+  ASSERT_EQ(holdings_.Keep(unexpired), std::vector<FileRef>());
+  const auto put_back = Reconcile(holdings_.Find(expired.id)->entry, {unexpired, /*revision=*/1}, kNow);
+  EXPECT_TRUE(put_back && put_back->files_expired && put_back->parts.size() == 1);
 }
 
 TEST_F(HoldingsTest, ALargeRecordIsReadOnceButNotTakenToBeStillHere) {
