@@ -30,6 +30,6 @@
 
 **Cause:** By the logs and the code, a repair came before the holders had put their runs back. Each took the repair's later entry, which did not know of the expiry.
 
-**Fix:** A holder keeps the expiry in whatever entry of that result it is given.
+**Fix:** A holder keeps the expiry in whatever entry of that result it is given, and puts it back even from an entry of the new era.
 
 **Test:** `HoldingsTest.AnExpiryIsStillPutBackIfARepairComesBeforeTheCensus`. The race was not staged again on real nodes.

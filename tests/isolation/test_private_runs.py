@@ -177,10 +177,17 @@ def test_an_import_of_anothers_export_is_a_run_of_its_own(farm, tmp_path):
     assert farm.alice("wait", run).code == 2
 
 
-def test_a_replay_does_not_open_a_run_to_the_other_groups_of_whoever_makes_it(farm):
-    farm.carol.check("replay", farm.run)
-    for binned in json.loads(farm.cluster.check("bin", "list", "--json")):  # Where a replay goes once it has ended.
-        farm.cluster.check("bin", "restore", binned["run"])
+def test_a_replay_does_not_open_a_run_to_the_other_groups_of_whoever_makes_it(farm, compile_program):
+    run = farm.alice.run(compile_program("int main() { for (volatile long i = 0; i < 1L << 30;) i = i + 1; }")).result["run"]
+
+    def leaves_a_replay():
+        replay = farm.carol.start("replay", run)
+        wait_until(lambda: "replay of" in farm.cluster.check("ls") or replay.process.poll() is not None, "it has begun")
+        replay.process.kill()  # Or it would purge its run.
+        replay.process.wait()
+        return "replay of" in farm.cluster.check("ls")
+
+    wait_until(leaves_a_replay, "a replay is left behind")
     grace = add_user(farm.cluster, "grace", "io")
     assert "replay of" in farm.alice.check("ls") and "replay of" not in grace.check("ls")
 

@@ -249,6 +249,10 @@ std::optional<RunEntry> Reconcile(const RunEntry& held, const StoredEntry& curre
     entry.binned = {held.binned->time, held.binned->expired, /*is_timed=*/false};  // Its time there starts again.
     return entry;
   }
+  // It was put back by a holder that never heard of that. A repair may have brought this copy into the new era since.
+  if (held.files_expired && !entry.files_expired && entry.stage == RunStage::kSettled && entry.HasResultsOf(held)) {
+    return Restored(held, entry, now);
+  }
   if (held.era() >= now) return std::nullopt;
   if (entry.stage == RunStage::kRemoved) {
     const bool outdated = Judge(NodeId(), held, current) == Verdict::kRestore;
@@ -275,8 +279,7 @@ std::optional<RunEntry> Reconcile(const RunEntry& held, const StoredEntry& curre
   // Even if it is just as it is kept here: a holder that it names may have let go for a write that was forgotten.
   if (entry.stage != RunStage::kSettled || entry.era() < now) return Restored(held, entry, now);
   // It was put back by a holder that never heard of that.
-  if ((held.files_expired && !entry.files_expired) || held.assigned_in > entry.assigned_in)
-    return Restored(held, entry, now);
+  if (held.assigned_in > entry.assigned_in) return Restored(held, entry, now);
   if (std::ranges::all_of(entry.parts, &Part::is_proved) || !AddHolders(entry, held)) return std::nullopt;
   return Restored(held, current.entry, now);
 }
