@@ -183,7 +183,7 @@ def test_letting_files_go_frees_a_disk_that_is_already_full(start_cluster, progr
         wait_until(lambda: shutil.disk_usage(disk).free > 4 << 20, "the packs are freed")
 
 
-WAVES = r"""
+DULL_WAVE = r"""
 #include <cstdio>
 #include <string>
 int main(int, char** argv) {
@@ -200,7 +200,7 @@ mount -t tmpfs -o size=300m small "$TMPDIR" && exec "$@" """
 def test_a_host_backs_up_more_expired_files_than_it_could_hold(start_cluster, tine, compile_program, tmp_path, runs, tests):
     cluster = start_cluster(3, *SMALL)
     (tmp_path / "list.toml").write_text(f'args = ["{{seed}}"]\n[[test]]\nname = "alu"\nseeds = {tests}\n')
-    ids = [cluster.submit("--tests", tmp_path / "list.toml", compile_program(WAVES)) for _ in range(runs)]
+    ids = [cluster.submit("--tests", tmp_path / "list.toml", compile_program(DULL_WAVE)) for _ in range(runs)]
     some = {run: cluster.wait(run, "--only", "alu-30").files for run in ids}
     cluster.check("cluster", "retain", "--files-days", A_SECOND)
     for run in ids:
