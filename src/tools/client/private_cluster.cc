@@ -66,6 +66,7 @@ Result<Manifest> PrivateCluster::Keep(Manifest manifest) {
   }
   manifest.acknowledged = false;
   manifest.replicas.clear();
+  manifest.input_replicas.clear();
   TRY(home_->vault().SaveManifest(manifest));
   has_only_copy_ = false;
   return manifest;
