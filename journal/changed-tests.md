@@ -727,9 +727,11 @@ and ran again from the start once its maker and the next lead were lost too. By 
   the wild store without a mark, and `leaks/smashed_pointers.cc` (W114); `ftell` in `appends_to_an_inherited_output_come_with_the_join.cc` (A15); exit codes of `diff` in `test_signals.py` and `test_replay.py` (W123).
 - Two tests of retention give `--not-ok-days` (L110). The hostile export is forged by hand, since `export` refuses it (L103). The outline's tests of bounds went with the code that guessed them (W122).
 - Two programs read a scratch file that a child had changed (L113). A second reader found their first replacements weaker. `test_stale_scratch_files.py` now demands that the reads which they had fail by name.
-- An independent tester read those changes. Nobody else has yet read the later ones: the second replacements of those two programs, two tests in `test_slurm.py` (L108, L109), and the wait in `test_file_servers.py`.
+- Independent testers read those changes, two tests in `test_slurm.py` (L108, L109), and the first two that follow the next line. They found two weaker. The replacement for a mapped scratch file takes the new bytes as well as a failure by name,
+  though never the old bytes. The new test in `test_file_servers.py` does not check that its job still runs when the cluster stops, so on a very slow host it may show nothing.
 - Untraced: in one run on a shared host, a node of `test_a_copy_that_rots_while_the_other_two_are_down_is_kept_and_mended` was stopped by a signal that its test does not send. The test waited
   for a run on that node without a bound, and passed once the node was continued. Process ids were wrapping round, so another test may have paused an id that had been used again.
 - `test_an_old_run_that_is_imported_is_kept_for_its_whole_time` failed in CI. It imported one removed run until n0 settled a copy, and so leaned on B103: each import made a new run. With that mended, it passed only if
   n0 got the first. It now imports three runs, removes a copy that another node settled, and demands three different ones. Its limits and its final demand are the same.
 - `SimulatorError.IsFoundHoweverTheTextIsCut` demanded that `%Error:` after a word is no error. It now demands that it is one, and that `%Error` without a colon is none (W150).
+- `tmp_is_inherited_and_never_merged.cc` demanded that a parent does not see its child's scratch names. It now demands that it does (L113, A19).

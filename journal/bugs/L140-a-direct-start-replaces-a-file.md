@@ -19,3 +19,5 @@ or renamed there is delivered as with `O_EXCL`. To do so for every new name was 
 **Test:** `test_a_backup_that_is_put_back_over_a_childs_file_is_not_lost` and `test_a_name_that_was_seen_to_be_free_replaces_nobodys_file`, in `tests/commands/test_direct_start_files.py`.
 
 **Cost:** Of two benches side by side that both make a folder and write the same name in it, the later exits with 4, where a plain build would overwrite the other's file. Its files are in its run.
+
+**Found by a tester of the fix, and mended:** New files were delivered last, so a kill or a full disk could overwrite a file before its copy existed. A name is also known to be free from a listing, or from `O_EXCL`, and stays so through an append or a removal.

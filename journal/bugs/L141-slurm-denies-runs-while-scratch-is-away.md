@@ -13,3 +13,5 @@
 **Test:** `tests/administration/test_slurm_remembers.py`.
 
 **Cost:** One more `srun` at the start.
+
+**Found by a tester of the fix, and mended:** What a site's task prolog printed was taken for the names of nodes.

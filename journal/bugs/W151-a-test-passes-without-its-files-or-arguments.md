@@ -13,3 +13,5 @@
 **Test:** `tests/commands/test_nothing_is_left_out.py`.
 
 **Cost:** A rerun cannot have no arguments, or no inputs, where the run had some.
+
+**Found by a tester of the fix, and mended:** A broken link to a folder still uncovered files, and one input that was given again stood for all.

@@ -208,7 +208,8 @@ def test_benches_side_by_side_both_leave_their_logs(desk, habit):
 
 
 @pytest.mark.parametrize("calls", ["stat b, rename a b, write a {}", "mkdir e 777, write e/log {}", "stat b, write b {}",
-                                   "read b, {{, write b {}, }}"])
+                                   "read b, {{, write b {}, }}", "list ., rename a b, write a {}", "stat b, append b x, write b {}",
+                                   "create b x, write c {}, rename c b", "create b x, unlink b, create b {}"])
 def test_a_name_that_was_seen_to_be_free_replaces_nobodys_file(desk, calls):
     with desk.paused(*calls.format("one").split(", "), "pause") as first:
         assert desk.run(*calls.format("two").split(", ")).returncode == 0
@@ -290,6 +291,12 @@ def test_a_kill_as_it_delivers_leaves_nothing_of_the_old_file(desk):
     kill = ["-qf", "-o", "/dev/null", "-e", "trace=write", "-e", "inject=write:signal=KILL", "-P", desk.work / "a"]
     assert desk.run(*kill, desk.program, "write a new", program="strace").returncode == -signal.SIGKILL
     assert "new".startswith((desk.work / "a").read_text())
+
+
+def test_a_copy_is_delivered_before_its_original_is_overwritten(desk):
+    kill = ["-qf", "-o", "/dev/null", "-e", "trace=write", "-e", "inject=write:signal=KILL", "-P", desk.work / "a"]
+    assert desk.run(*kill, desk.program, "write a.copy old", "write a new", program="strace").returncode == -signal.SIGKILL
+    assert (desk.work / "a.copy").read_text() == "old"
 
 
 def test_an_append_that_only_a_hard_link_would_keep_is_refused(desk):

@@ -6,9 +6,10 @@ from harness.listed import SUBJECT, write_list
 
 
 @pytest.mark.parametrize("covered", ["top", "input", None])
-def test_a_broken_link_uncovers_no_other_file(tine, compile_program, tmp_path, covered):
-    for name in "common/program.hex", "alu/config":
-        (tmp_path / name).parent.mkdir()
+@pytest.mark.parametrize("default", ["common/program.hex", "common/program.hex/low"])
+def test_a_broken_link_uncovers_no_other_file(tine, compile_program, tmp_path, covered, default):
+    for name in default, "alu/config":
+        (tmp_path / name).parent.mkdir(parents=True)
         (tmp_path / name).touch()
     (tmp_path / "alu/program.hex").symlink_to("../unbuilt.hex")
     listed = write_list(tmp_path, {"alu": {"files": {"data": "alu"}}}, **({"files": {"data": "common"}} if covered == "top" else {}))
@@ -25,6 +26,6 @@ def test_a_rerun_of_the_failures_has_the_runs_arguments(tine, compile_program, t
 
 
 def test_a_rerun_of_the_failures_is_refused_without_the_runs_inputs(tine, compile_program, tmp_path):
-    job = ["--tests", listed := write_list(tmp_path, {"alu": ["exit=1"]}), compile_program(SUBJECT)]
+    job = ["--tests", listed := write_list(tmp_path, {"alu": ["exit=1"]}), "--input", f"rom={listed}", compile_program(SUBJECT)]
     rerun = tine("run", "--failed-in", tine.run("--input", f"vectors={listed}", *job).result["run"], *job)
     assert rerun.code == 2 and "had inputs" in rerun.stderr, rerun

@@ -87,3 +87,22 @@ def test_one_job_cannot_store_many_times_its_users_quota(start_cluster, compile_
     alice = add_user(cluster, "alice")
     cluster.check("cluster", "quota", "--user", "alice", "--bytes", "1M")
     assert alice("run", compile_program(NOISE), "--", 32, 1).code != 0
+
+
+def test_an_assign_to_the_importer_outlasts_the_administrators_import(start_cluster, tine, tmp_path):
+    tine.check("export", tine.run(EXAMPLES / "hello").result["run"], tmp_path / "export")
+    cluster = start_cluster(1, "--slots", 1)
+    cluster.check("cluster", "assign", add_user(cluster, "bob").check("import", tmp_path / "export").strip(), "--user", "bob")
+    cluster.check("import", tmp_path / "export")
+    assert [run["user"] for run in json.loads(cluster.check("ls", "--json"))] == ["bob"]
+
+
+@pytest.mark.cluster
+def test_an_input_that_a_removed_run_shares_with_a_kept_one_counts_once(small_disks, compile_program, tmp_path):
+    alice = add_user(small_disks, "alice")
+    small_disks.check("cluster", "quota", "--user", "alice", "--bytes", "250M")
+    (tmp_path / "image").write_bytes(random.Random(1).randbytes(150 << 20))
+    job = ["--input", tmp_path / "image", compile_program("int main() {}")]
+    removed, _ = (alice.run(*job).result["run"] for _ in range(2))
+    alice.check("rm", removed)
+    alice.check("run", *job)

@@ -49,7 +49,7 @@ CASES = {
     "systemc-fatal": ({"args": ["say=Fatal: board: mismatch"]}, "Fatal: board: mismatch\n"),
     "systemc-log": ({"args": ["say=20 ns: Fatal: board: mismatch"]}, "Fatal: board: mismatch\n"),
     "stamped-fatal": ({"args": ["say=[5] Fatal: x"]}, "Fatal: x\n"),
-    "uvm-counts": ({"args": ["say=UVM_ERROR : 2 UVM_FATAL : 0"]}, "UVM's summary has UVM_ERROR : 2 UVM_FATAL : 0\n"),
+    "uvm-counts": ({"args": ["say=UVM_ERROR : 2 UVM_FATAL : 0 (seed 5)"]}, "UVM's summary has UVM_ERROR : 2 UVM_FATAL : 0 (seed 5)\n"),
     "uvm-no-counts": ({"args": ["say=UVM_WARNING : 2 UVM_ERROR : 0 UVM_FATAL : 0"]}, None),
     "systemc-assert": ({"args": ["say=Fatal: (F4) assertion failed", "exit=1"]}, "exit with status 1, for Fatal: (F4) assertion failed\n"),
     "indented": ({"args": ["say=  UVM_ERROR bad"]}, "UVM_ERROR bad\n"),

@@ -35,6 +35,14 @@ void DropResults(RunEntry& entry) {
   entry.trail.reset();
 }
 
+bool HasMissedOwner(const RunEntry& entry, const RunEntry& held) {
+  if (entry.stage != RunStage::kSettled || held.stage != RunStage::kSettled || !entry.HasResultsOf(held)) return false;
+  RunEntry told = entry;
+  told.LearnOfOwner(held);
+  return std::tie(told.assigned_in, told.spec.user, told.spec.groups) !=
+         std::tie(entry.assigned_in, entry.spec.user, entry.spec.groups);
+}
+
 // Its next lead runs no task, and ends it as it would any run that was cancelled.
 void LeaveToBeAborted(RunEntry& entry) {
   entry.epoch = Epoch{std::to_underlying(entry.epoch) + kMostForgottenEpochs};
@@ -253,6 +261,7 @@ std::optional<RunEntry> Reconcile(const RunEntry& held, const StoredEntry& curre
   if (held.files_expired && !entry.files_expired && entry.stage == RunStage::kSettled && entry.HasResultsOf(held)) {
     return Restored(held, entry, now);
   }
+  if (HasMissedOwner(entry, held)) return Restored(held, entry, now);
   if (held.era() >= now) return std::nullopt;
   if (entry.stage == RunStage::kRemoved) {
     const bool outdated = Judge(NodeId(), held, current) == Verdict::kRestore;
@@ -278,8 +287,6 @@ std::optional<RunEntry> Reconcile(const RunEntry& held, const StoredEntry& curre
   if (!entry.HasResultsOf(held)) return std::nullopt;
   // Even if it is just as it is kept here: a holder that it names may have let go for a write that was forgotten.
   if (entry.stage != RunStage::kSettled || entry.era() < now) return Restored(held, entry, now);
-  // It was put back by a holder that never heard of that.
-  if (held.assigned_in > entry.assigned_in) return Restored(held, entry, now);
   if (std::ranges::all_of(entry.parts, &Part::is_proved) || !AddHolders(entry, held)) return std::nullopt;
   return Restored(held, current.entry, now);
 }
@@ -312,8 +319,10 @@ RunEntry Restored(const RunEntry& held, const RunEntry& current, etcd::Era now) 
                         current.status == held.status && current.version > held.version;
   RunEntry entry = is_later ? current : held;
   if (current.HasResultsOf(held)) AddHolders(entry, is_later ? held : current);
-  if (current.stage != RunStage::kRemoved) entry.LearnOfRestore(is_later ? held : current);
-  entry.LearnOfOwner(is_later ? held : current);
+  if (current.stage != RunStage::kRemoved) {
+    entry.LearnOfOwner(is_later ? held : current);
+    entry.LearnOfRestore(is_later ? held : current);
+  }
   entry.version = std::max({entry.assigned_in, held.version, current.version, RunEntry::FirstVersionOf(now)}) + 1;
   entry.reason = held.reason;
   entry.reason_code = held.reason_code;

@@ -182,6 +182,17 @@ TEST(Census, AnAssignmentIsPutBackWhicheverHolderComesFirst) {
   }
 }
 
+TEST(Census, TheOwnerThatAnImportGaveIsPutBack) {
+  const RunEntry unaware = Entry(kSettled, kBefore, 3);
+  RunEntry aware = unaware;
+  aware.spec.user = "bob";
+  aware.restore_time += std::chrono::seconds(1);
+  const RunEntry first = Reconcile(unaware, {}, kNow).value();
+  EXPECT_EQ(Reconcile(aware, InEtcd(first), kNow).value_or(first).spec.user, "bob");
+  aware.version = first.version;  // A repair has reached it first.
+  EXPECT_EQ(Reconcile(aware, InEtcd(first), kNow).value_or(first).spec.user, "bob");
+}
+
 TEST(Census, ARunWhoseExpiryOfFilesWasForgottenIsMadeWholeByTheNext) {
   RunEntry entry = WithPassedTasksPacks(Entry(kSettled, kNow, 3));
   for (Member& holder : entry.parts.back().holders) holder.incarnation = kUnproven;

@@ -204,8 +204,8 @@ Result<Manifest> Holdings::WithHeld(const Stock& stock) {
   });
   SortAndDeduplicate(files);
   RunEntry entry = Supersedes(stock.entry, held->entry) ? stock.entry : held->entry;
-  entry.LearnOfRestore(held->entry);
   entry.LearnOfOwner(held->entry);
+  entry.LearnOfRestore(held->entry);
   // A repair may come before this node has put its runs back.
   if (held->entry.era() < entry.era() && HasMissedRemoval(entry, held->entry)) entry.binned = held->entry.binned;
   if (held->entry.files_expired && entry.HasResultsOf(held->entry)) entry.ExpireFiles();

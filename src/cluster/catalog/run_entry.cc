@@ -108,7 +108,10 @@ RunSummary RunEntry::Summary() const {
 }
 
 void RunEntry::LearnOfOwner(const RunEntry& other) {
-  if (other.assigned_in <= assigned_in || stage == RunStage::kRemoved) return;
+  // The administrator's import may have given it back, too.
+  if (std::tie(other.assigned_in, other.restore_time) <= std::tie(assigned_in, restore_time) ||
+      stage == RunStage::kRemoved)
+    return;
   std::tie(assigned_in, spec.user, spec.groups) = std::tie(other.assigned_in, other.spec.user, other.spec.groups);
 }
 

@@ -66,7 +66,8 @@ Result<AssignRuns::Reply> AssignOwners(const Catalog& catalog, Level level, Assi
     if (entry.stage != RunStage::kSettled || owner == request.owners.end()) return std::nullopt;
     if (is_named) assigned.insert(entry.id);
     if (is_named && entry.excerpt) runs.push_back(*entry.excerpt);
-    const bool is_new = Ownership::Of(entry.spec) != owner->second;
+    const bool is_new =
+        Ownership::Of(entry.spec) != owner->second || (level >= kLevelOfEvidence && entry.assigned_in == 0);
     owner->second.ApplyTo(entry.spec);
     if (is_new) ++entry.version;
     if (is_new && level >= kLevelOfEvidence) entry.assigned_in = entry.version;
@@ -105,7 +106,8 @@ Result<> CheckQuota(const Catalog& catalog, const ClusterConfig& cluster, const 
   const std::uint64_t bytes = found ? found->usage[user].bytes() : 0;
   if (bytes <= quota->second) {
     // So `rm` makes room at once, for as long as the disks can spare it. This node's stands for them all.
-    const std::uint64_t removed_bytes = found ? found->usage[kBinOf + user].bytes() : 0;
+    if (found) found->usage[user].Merge(found->usage[kBinOf + user]);
+    const std::uint64_t removed_bytes = found ? found->usage[user].bytes() - bytes : 0;
     const std::uint64_t free_bytes =
         catalog.vault.FreeBytes() / kCopies * std::max(catalog.peers.view()->live.size(), kCopies);
     if (bytes + removed_bytes <= quota->second || removed_bytes <= free_bytes / 2) return {};

@@ -41,8 +41,8 @@ std::string AsShown(std::string text, bool has_old_rules) {
 bool CountsErrors(std::string_view line, bool has_old_rules) {
   static const LazyRE2 kCount = {.pattern_ = R"(UVM_(?:ERROR|FATAL) *: *[1-9]\d* *)"};
   // Other counts may follow on its line.
-  static const LazyRE2 kAmongCounts = {
-      .pattern_ = R"(UVM_(?:ERROR|FATAL)\s*:\s*[1-9]\d*[\s,;.|]*(?:UVM_\w+\s*:\s*\d+[\s,;.|]*)*$)"};
+  static const LazyRE2 kAmongCounts = {.pattern_ =
+                                           R"(UVM_(?:ERROR|FATAL)\s*:\s*[1-9]\d*[\s,;.|]*(?:$|\(|UVM_\w+\s*:\s*\d))"};
   if (!has_old_rules)
     return (line.contains("UVM_E") || line.contains("UVM_F")) && RE2::PartialMatch(line, *kAmongCounts);
   return (line.starts_with("UVM_E") || line.starts_with("UVM_F")) && RE2::FullMatch(line, *kCount);

@@ -49,7 +49,7 @@ Result<> BecomeClang(std::string_view name, std::span<const char* const> argumen
   }
   if (given == Arguments{"--version"} || given == Arguments{"-v"}) {
     // Build systems parse clang's own words, on stdout. A cache of objects reads both streams.
-    fmt::print(stderr, "With Tine's pass {}\n", &kPassDigest[0]);
+    fmt::print(stderr, "clang, with Tine's pass {}\n", &kPassDigest[0]);
   }
   if (const std::optional<std::filesystem::path> twin = VerilatorsSharedTwin(given)) {
     const std::string note = fmt::format("{} is only a placeholder; link {}.a", twin->native(), twin->stem().native());

@@ -99,7 +99,7 @@ Result<> Carry(const FolderPlan& plan, BlobSource& blobs, Mirrors& mirrors, mode
       together.push_back(*step.output);
       continue;
     }
-    if (step.kind == kSetMode) TRY(write_those());
+    if (!step.is_new) TRY(write_those());  // One may be a copy of the file that this changes.
     TRY(Take(step, blobs, umask));
     if (frees_name(step)) --names_to_free;
     changed.push_back("." / step.path);

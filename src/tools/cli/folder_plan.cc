@@ -256,7 +256,8 @@ class Planner {
     if (node->origin.empty() || node->is_folder() || node->status.entry.stamp == change.stamp) return Remove(change);
     const Use use = last_uses_[change.path];
     const bool is_reused = use.change > next_ && use.change > use.removal;
-    if (node->origin.lexically_normal() != change.path || (is_reused && use.appends)) {
+    const bool was_free = node->write_step && plan_.steps[*node->write_step].how == kExclusive;
+    if (node->origin.lexically_normal() != change.path || (is_reused && (use.appends || was_free))) {
       return Refuse(node->origin.lexically_normal(), kChanged);
     }
     if (is_reused) return Remove(change);

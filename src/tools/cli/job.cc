@@ -7,6 +7,7 @@
 #include <random>
 
 #include "base/quoted.h"
+#include "base/relative_name.h"
 #include "cluster/catalog/job_parts.h"
 #include "data/store/memory_blobs.h"
 #include "execute/program/program.h"
@@ -165,9 +166,10 @@ Result<std::set<std::string>> Job::TakeFailuresFrom(RunService& saved_runs, cons
   }
   const JobSpec earlier = TRY(saved_runs.JobOf(other));
   if (spec_.job.arguments.empty()) spec_.job.arguments = earlier.arguments;
-  if (spec_.job.inputs.empty() && !earlier.inputs.empty()) {
-    return Fail(ErrorKind::kBadInput, "run {} had inputs, such as {}; give them again, with --input", id,
-                Quoted(earlier.inputs.begin()->first));
+  for (const auto& [name, contents] : earlier.inputs) {
+    const std::string top = name.substr(0, name.find('/'));
+    if (RivalIn(spec_.job.inputs, top) != nullptr) continue;
+    return Fail(ErrorKind::kBadInput, "run {} had inputs, such as {}; give them again, with --input", id, Quoted(top));
   }
   TRY(Repeat(saved_runs, other));
   std::set<std::string> names;

@@ -149,7 +149,8 @@ class Compiler {
 
   MayLeaveOut CoversNothing() const {
     return [this](const std::string& name) {
-      return !inputs_.contains(name) && (top_sets_.empty() || !list_.file_sets[top_sets_.front()].contains(name));
+      return RivalIn(inputs_, name) == nullptr &&
+             (top_sets_.empty() || RivalIn(list_.file_sets[top_sets_.front()], name) == nullptr);
     };
   }
 

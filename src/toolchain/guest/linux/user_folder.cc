@@ -51,6 +51,10 @@ bool WasSeenFree(std::string_view path) {
   return !path.empty();
 }
 
+HowWritten Meant(HowWritten how, std::string_view path) {
+  return how == HowWritten::kEmptyFirst && WasSeenFree(path) ? HowWritten::kExclusive : how;
+}
+
 Known* KnownAt(std::string_view path) {
   if (!known.made()) return nullptr;
   const auto found = known->find(path);
@@ -223,6 +227,7 @@ std::uint64_t ReadUsersFile(const File& file, std::uint64_t offset, std::span<ch
 }
 
 void ListUsersFolder(const PrivateString& path, FolderEntries& entries) {
+  if (IsUsersPath(path)) seen_free->insert(path);  // All but the names that it has.
   ListMovedFiles(path, entries);
   LookAtUsersFile(path, S_IFDIR);
   if (!S_ISDIR(UsersEntryAt(path).mode)) return;
@@ -242,7 +247,8 @@ long NoteSeenFree(const File& missing) {
 
 void TellOfOutput(const File& file, HowWritten how, std::optional<mode_t> asked_mode) {
   if (!IsUsersPath(file.path)) return;
-  if (how == HowWritten::kEmptyFirst && WasSeenFree(file.path)) how = HowWritten::kExclusive;
+  if (how == HowWritten::kExclusive) seen_free->insert(file.path);
+  how = Meant(how, file.path);
   using enum Change::Name;
   const PrivateString origin = OriginOf(file.path);
   Known& output = (*known)[file.path];
@@ -268,6 +274,7 @@ void TellOfWrite(std::string_view path, HowWritten how) {
     output->amended = how;
     Tell({.kind = Change::Kind::kAmend, .how = how}, path);
   }
+  how = Meant(how, path);
   if (!output->write || output->write->how >= how || output->writer_depth != task.depth) return;
   output->write->how = how;
   Tell(*output->write, path);
@@ -307,7 +314,7 @@ void TellOfMove(const PrivateString& from, const PrivateString& to) {
   if (!IsUsersPath(from)) return;
   const bool is_renamed = CanHostRename(from, to);
   if (is_renamed) {
-    const HowWritten how = WasSeenFree(to) ? HowWritten::kExclusive : HowWritten::kEmptyFirst;
+    const HowWritten how = Meant(HowWritten::kEmptyFirst, to);
     Tell({.kind = Change::Kind::kRename, .how = how, .stamp = UsersEntryAt(from).stamp}, from, StoredNameOf(to));
   } else if (task.is_root()) {
     Tell({.kind = Change::Kind::kRemove, .stamp = UsersEntryAt(from).stamp}, from);
