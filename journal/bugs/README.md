@@ -18,7 +18,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [L7](L7-recover-undone.md) | One old disk, or pauses, undid `recover` | fixed |
 | [L8](L8-moving-to-another-etcd.md) | Moving to another etcd node by node denied runs | fixed |
 | [L9](L9-new-credentials-split-a-cluster.md) | New credentials split a cluster on a site's etcd | fixed |
-| [L10](L10-emptied-first-node-founds-a-cluster.md) | An emptied first node founded a cluster of its own | fixed |
+| [L10](L10-emptied-first-node-founds-a-cluster.md) | An emptied first node founded a cluster of its own | open |
 | [L11](L11-another-clusters-data-folder.md) | Another cluster's data folder purged every run, or redirected every node | fixed |
 | [L12](L12-twin-takes-copies.md) | A node that ran twice was credited with copies that it lacked | fixed |
 | [L13](L13-writes-after-failed-sync.md) | Writing went on after a failed sync | fixed |
@@ -41,22 +41,26 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [L105](L105-a-direct-start-destroys-files.md) | A program that is started directly destroys its user's files | fixed |
 | [L106](L106-private-nodes-save-a-run-without-its-program.md) | `run --nodes` with many inputs saves the run without its program | fixed |
 | [L107](L107-tine-home-loses-runs.md) | TINE_HOME loses `ok` runs, if an input folder contains it or two hosts share it | fixed |
-| [L108](L108-a-signal-loses-finished-tests.md) | Slurm's time limit, SIGTERM or a kill of a local run loses its finished tests | open |
+| [L108](L108-a-signal-loses-finished-tests.md) | Slurm's time limit, SIGTERM or a kill of a local run loses its finished tests | fixed |
 | [L109](L109-slurm-denies-a-renamed-folders-runs.md) | `tine-slurm` denied acknowledged runs once their folder was renamed | fixed |
 | [L110](L110-runs-and-files-expire-too-soon.md) | Runs and files expire too soon | fixed |
 | [L111](L111-expired-files-taken-for-lost.md) | Expired files are lost for good, not brought back, or called lost | fixed |
 | [L112](L112-a-failing-test-loses-its-logs.md) | A failing test lost its logs | fixed |
-| [L113](L113-what-children-write-is-lost-or-misplaced.md) | What children wrote was lost or misplaced | open |
-| [L114](L114-aborted-run-is-deleted-when-its-disks-return.md) | An aborted run's sound copies are deleted when their disks are put back | open |
-| [L115](L115-recover-deletes-saved-tests.md) | `cluster recover` throws away the saved tests of the jobs that it aborts | open |
+| [L113](L113-what-children-write-is-lost-or-misplaced.md) | What children wrote was lost or misplaced | fixed |
+| [L114](L114-aborted-run-is-deleted-when-its-disks-return.md) | An aborted run's sound copies are deleted when their disks are put back | fixed |
+| [L115](L115-recover-deletes-saved-tests.md) | `cluster recover` throws away the saved tests of the jobs that it aborts | fixed |
 | [L116](L116-large-tests-are-never-saved-without-tmpfile.md) | Without O_TMPFILE a large test is not saved as it ends, and no checkpoints are kept | fixed |
+| [L125](L125-an-input-log-too-large-to-read.md) | A run was saved with an input log that no replay could read | fixed |
+| [L135](L135-out-deletes-a-users-coverage.md) | `--out` deletes the user's own coverage, even behind a link | fixed |
+| [L140](L140-a-direct-start-replaces-a-file.md) | A direct start replaced a file that its program never meant to | fixed |
+| [L141](L141-slurm-denies-runs-while-scratch-is-away.md) | `tine-slurm` denied its runs while scratch was not mounted, and forgot tools and quotas | fixed |
 | [W1](W1-reaped-sandbox-loses-writes.md) | A sandbox that was killed for memory lost its task's writes | fixed |
 | [W2](W2-scan-overwrites-constants.md) | The scan overwrote constants among the code | fixed |
 | [W3](W3-rdtsc-after-data.md) | `rdtsc` after a few bytes of data ran natively | fixed |
 | [W4](W4-stores-lost-where-a-stream-was.md) | Stores were lost in memory that was taken for a library's bookkeeping | fixed |
 | [W5](W5-descriptor-numbers-collide.md) | Two tasks' descriptor numbers collided | fixed |
 | [W6](W6-only-of-a-view.md) | `only()` of a view or a column dropped every write | fixed |
-| [W7](W7-stores-blend.md) | Two stores to one place blended, with no conflict | fixed |
+| [W7](W7-stores-blend.md) | Two stores to one place blended, with no conflict | open |
 | [W8](W8-peek-shows-a-namesake.md) | `peek` and `blame` answered about a namesake | fixed |
 | [W9](W9-replay-and-diff-miss-differences.md) | `replay` and `diff` succeeded though runs differed | fixed |
 | [W10](W10-relative-paths-are-lost.md) | A bench's log and waveform at relative paths were lost | fixed |
@@ -67,7 +71,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [W15](W15-readsome-reads-nothing.md) | `readsome` found nothing in a file | fixed |
 | [W16](W16-grandchilds-errors-are-lost.md) | A grandchild's stderr went to the wrong file | fixed |
 | [W17](W17-reader-torn-by-a-join.md) | A library's reader skipped and repeated lines after a child had used it | fixed |
-| [W18](W18-wild-loads.md) | A load from the marks or the monitor depends on the node | fixed |
+| [W18](W18-wild-loads.md) | A load from the marks or the monitor depends on the node | open |
 | [W19](W19-writes-lost-in-silence.md) | A grown vector lost stores, a capture got two owners, and `rand` changed | fixed |
 | [W20](W20-small-silent-differences.md) | Six rare uses of the C library differed from a plain build | fixed |
 | [W21](W21-stale-result.md) | A failed `run` left an earlier `--result` | fixed |
@@ -79,24 +83,35 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [W106](W106-waiting-counts-as-processor-time.md) | A preemption fired a watchdog on processor time | fixed |
 | [W107](W107-host-changed-a-verdict.md) | The host's environment changed a verdict, and a timer changed `ticks()` | fixed |
 | [W108](W108-rerun-was-another-job.md) | A rerun was another job | fixed |
-| [W109](W109-a-signal-or-limit-cuts-into-the-runtime.md) | A signal, a limit or a handler's fork cut into the runtime | open |
+| [W109](W109-a-signal-or-limit-cuts-into-the-runtime.md) | A signal, a limit or a handler's fork cut into the runtime | fixed |
 | [W110](W110-timers-and-handlers-differ-from-linux.md) | Timers and handlers differed from Linux | fixed |
 | [W111](W111-grown-place-became-garbage.md) | A place of `only` or of a reducer that grew became garbage | fixed |
 | [W112](W112-a-tools-replies-are-lost-doubled-or-reordered.md) | A tool's replies were lost, doubled or reordered | open |
-| [W113](W113-a-child-is-told-a-false-position.md) | A child is told a false position or end of a file, and a conflict names the wrong task | open |
+| [W113](W113-a-child-is-told-a-false-position.md) | A child is told a false position or end of a file, and a conflict names the wrong task | fixed |
 | [W114](W114-store-through-a-ruined-pointer.md) | A store through a ruined pointer passed | open |
 | [W115](W115-a-direct-start-misreads-its-folder.md) | A direct start reads a mix of two files, or takes what it cannot read for absent | fixed |
 | [W116](W116-boot-timed-out-before-shown-text.md) | A second attempt at a boot timed out before text that had been shown | fixed |
 | [W117](W117-a-stale-list-of-tools.md) | A short cut made sound tests fail, for a tool that was listed | fixed |
 | [W118](W118-systemc-fatal-is-no-error.md) | SystemC's `Fatal:` is not taken for an error | fixed |
 | [W120](W120-earlier-results-pass-for-new-ones.md) | Last night's JUnit file, coverage and logs pass for tonight's | open |
-| [W121](W121-looking-changed-later-answers.md) | Looking at a run changed the answers about it | open |
+| [W121](W121-looking-changed-later-answers.md) | Looking at a run changed the answers about it | fixed |
 | [W122](W122-signals-showed-false-values.md) | A signal showed a false value | fixed |
 | [W123](W123-diff-called-different-runs-the-same.md) | `diff` exited with 0 for runs that differ | fixed |
 | [W124](W124-false-times-and-lines.md) | `blame` and going back gave a false time or line | open |
 | [W125](W125-wave-on-a-full-disk.md) | On a full disk, `wave` wrote false times or hung | fixed |
-| [W126](W126-morning-report-misjudges-errors.md) | The morning report hides a new error, calls an old one new, and miscounts | open |
-| [W127](W127-a-running-jobs-failures-are-hidden.md) | A running job's failures are hidden, by `ls --failed` and by the page | open |
+| [W126](W126-morning-report-misjudges-errors.md) | The morning report hides a new error, calls an old one new, and miscounts | fixed |
+| [W127](W127-a-running-jobs-failures-are-hidden.md) | A running job's failures are hidden, by `ls --failed` and by the page | fixed |
+| [W136](W136-a-shrunk-place-is-lost.md) | A container that shrank under `only` kept its old size | fixed |
+| [W143](W143-a-long-run-is-never-reported.md) | A run of over a day is never in the morning report | fixed |
+| [W144](W144-only-fetches-another-test.md) | `wait --only 'a[0]'` fetches another test's files | fixed |
+| [W145](W145-a-nights-junit-cases-share-names.md) | A night's JUnit cases share their names | fixed |
+| [W150](W150-three-more-false-passes.md) | A test passed with its boot's seed, a stamped `Fatal:`, or UVM's counts on one line | fixed |
+| [W151](W151-a-test-passes-without-its-files-or-arguments.md) | A test passed on another file than its own, or without its arguments | fixed |
+| [W152](W152-small-faults-of-a-direct-start.md) | A direct start's descriptor, link or hard link led to the wrong file | open |
+| [W153](W153-a-direct-start-splices-two-files.md) | A direct start delivered a splice of the old file and the new | fixed |
+| [W160](W160-bounds-came-from-other-files.md) | Bounds came from files that the model was not made of | fixed |
+| [W161](W161-blame-took-the-wrong-place-or-writer.md) | `blame` took the wrong place or the wrong writer | fixed |
+| [W162](W162-a-restored-or-deleted-time-was-zero.md) | A time that was restored, or whose keeper was deleted, was shown as 0 | fixed |
 | [S1](S1-forged-excerpt.md) | Any user chose what gdb showed for another's run | fixed |
 | [S2](S2-chosen-ids-replace-results.md) | After a loss of etcd, any user could replace another's result | fixed |
 | [S3](S3-line-table-swells-the-node.md) | A small program file made libdw, inside the node, ask for 64 GiB | fixed |
@@ -113,9 +128,10 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [S14](S14-memory-beyond-the-budget.md) | A program took memory far beyond its node's budget | fixed |
 | [S101](S101-older-runs-are-open-to-all.md) | After an upgrade, every user could read every older run | fixed |
 | [S102](S102-backup-open-to-all.md) | A backup into a folder that exists is open to every account | fixed |
-| [S103](S103-a-run-stays-with-the-wrong-owner.md) | A run stays with the wrong owner, after a restore or when etcd goes back | open |
+| [S103](S103-a-run-stays-with-the-wrong-owner.md) | A run stays with the wrong owner, after a restore or when etcd goes back | fixed |
 | [S104](S104-a-direct-start-opens-private-files.md) | A direct start makes a private file readable by all | fixed |
-| [S105](S105-submit-and-rm-pass-a-quota.md) | By `submit` and `rm`, a user passes their quota and stops everyone's jobs | open |
+| [S105](S105-submit-and-rm-pass-a-quota.md) | By `submit` and `rm`, a user passes their quota and stops everyone's jobs | fixed |
+| [S110](S110-a-default-acl-opens-private-files.md) | Under a default ACL, a direct start made private files readable | fixed |
 | [H1](H1-replaced-lead-retires.md) | A replaced lead retired its successor's memory | fixed |
 | [H2](H2-second-root-waits-for-the-first.md) | The root's second attempt waited for a lock that its first held | fixed |
 | [H3](H3-remakes-wait-for-a-second-try.md) | Remakes deadlocked behind a second try | fixed |
@@ -145,7 +161,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H27](H27-flaky-tests.md) | Three tests failed now and then | fixed |
 | [H28](H28-thousand-small-nodes.md) | A plain job was aborted for memory on 1,000 small nodes | partly fixed |
 | [H101](H101-job-stalls-after-its-lead-dies.md) | A job can stall for minutes after its lead is killed once | open |
-| [H102](H102-the-cluster-stays-down.md) | The cluster stays down after a passing I/O error, or after `recover` on a file server | open |
+| [H102](H102-the-cluster-stays-down.md) | The cluster stays down after a passing I/O error, or after `recover` on a file server | fixed |
 | [H103](H103-a-hung-test-is-never-stopped.md) | A hung test was never stopped, beside a tool or in a rerun | fixed |
 | [H104](H104-one-large-test-aborts-the-night.md) | One large test aborts its whole list | open |
 | [H105](H105-time-stamp-called-too-early.md) | A sound bench crashed in its `sc_time_stamp()` | open |
@@ -163,6 +179,10 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H117](H117-hung-host-locks-a-slurm-folder.md) | A hung host that Slurm has given up keeps later allocations from the folder | open |
 | [H118](H118-host-lost-before-the-start-ends-the-night.md) | Despite `--no-kill`, a host that is lost before `tine-slurm` starts costs the night | open |
 | [H119](H119-a-run-is-handed-back.md) | A run was handed back to a node that had just failed it | fixed |
+| [H123](H123-backup-of-expired-runs.md) | `export --all` ran out of descriptors or memory on runs whose files had expired | fixed |
+| [H124](H124-expired-files-must-all-fit.md) | All of a run's expired files had to fit on the client's host at once | fixed |
+| [H125](H125-a-cluster-refuses-its-own-backup.md) | A cluster refuses the backup of a run that it made | open |
+| [H127](H127-a-deadlock-beside-a-timer.md) | A deadlock with a tool is not timed out beside a timer | open |
 | [B1](B1-long-output-name.md) | One long name withheld the other outputs | fixed |
 | [B2](B2-logs-calls-a-run-lost.md) | `logs` said that a sound run was lost | fixed |
 | [B3](B3-aborted-replay-is-a-mismatch.md) | An aborted replay was called a mismatch | fixed |
@@ -175,18 +195,22 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [B10](B10-getpwuid-fails-the-task.md) | `getpwuid` failed the task | fixed |
 | [B11](B11-readme-blame.md) | The README's `blame` example was refused | fixed |
 | [B12](B12-leaking-cuts.md) | The harness's cuts leaked | fixed |
-| [B101](B101-false-conflicts.md) | False conflicts on `system()`, a joined child's file, a mapped output, a memory stream and the signal stack | open |
+| [B101](B101-false-conflicts.md) | False conflicts on `system()`, a joined child's file, a mapped output, a memory stream and the signal stack | fixed |
 | [B102](B102-sound-jobs-are-refused.md) | Sound jobs are refused during `assign`, or by a quota that counts too much | open |
-| [B103](B103-imports-and-credentials.md) | A repeated import duplicates runs, a new credential is already revoked, and a revoked `run` exits with 2 | open |
-| [B104](B104-stale-or-plain-objects-in-a-build.md) | Stale or plain objects get into a build, and a bench's empty `tine_branch` stops a list | open |
+| [B103](B103-imports-and-credentials.md) | A repeated import duplicates runs, a new credential is already revoked, and a revoked `run` exits with 2 | fixed |
+| [B104](B104-stale-or-plain-objects-in-a-build.md) | Stale or plain objects get into a build, and a bench's empty `tine_branch` stops a list | fixed |
 | [B105](B105-heap-bytes-and-order-of-text.md) | `heap_bytes` miscounts, and a cluster reorders stdout and stderr | open |
-| [B106](B106-the-page-offers-commands-that-fail.md) | The page offers commands that fail, and misses things | open |
-| [B107](B107-stated-limits-do-not-hold.md) | What is within the stated limits fails, and what is past them crashes the command | open |
+| [B106](B106-the-page-offers-commands-that-fail.md) | The page offers commands that fail, and misses things | fixed |
+| [B107](B107-stated-limits-do-not-hold.md) | What is within the stated limits fails, and what is past them crashes the command | fixed |
 | [B108](B108-export-needs-tmpfile.md) | With TMPDIR on a file server, some runs cannot be exported whole | fixed |
 | [B109](B109-late-nodes-checkpoints-are-ignored.md) | After a planned stop, long tests start over unless the hosts come back together | open |
 | [B110](B110-full-node-drops-a-checkpoint.md) | A drained test loses its work if the node that takes it has a full disk | open |
 | [B111](B111-guarded-stacks-take-quadratic-time.md) | SystemC's threads cost quadratic time, which `timeout` does not count | open |
-| [B112](B112-a-clock-lags-beside-a-tool.md) | A task's clock falls behind while its tool is confirmed | open |
+| [B112](B112-a-clock-lags-beside-a-tool.md) | A task's clock falls behind while its tool is confirmed | fixed |
+| [B123](B123-a-large-run-needs-several-holders.md) | One surviving holder does not serve all of a large run | open |
+| [B124](B124-a-replay-outlives-the-purge.md) | A purged run survived as the leftover of a replay | fixed |
+| [B125](B125-repeated-import-after-a-purge.md) | A repeated import made a second copy once the original was purged | fixed |
+| [B140](B140-flatten-and-cxx-words-hid-signals.md) | `--flatten` lost all indices, and a port named like a C++ word was missing | fixed |
 | [NA1](NA1-damaged-entry-hides-the-last-holder.md) | A damaged entry hid a run from `replace` and `remove`, which removed its last holder | fixed |
 | [NB1](NB1-blocked-stdout.md) | A job was aborted if its client's stdout was not being read | fixed |
 | [NC1](NC1-restart-after-recover.md) | A restart soon after `recover` stops the cluster until a second one | fixed |
@@ -448,12 +472,12 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [NRK1](NRK1-idle-nodes-leave-before-others-have-saved.md) | Idle nodes leave before the others have saved their tasks | open |
 | [NSH1](NSH1-a-node-that-was-down-lacks-history.md) | A node that was down when a job ended lacks its history | open |
 | [NSI1](NSI1-a-cut-off-node-keeps-a-spare-copy.md) | A node that is cut off for good keeps a spare copy, and blames its disk | open |
-| [NSJ1](NSJ1-one-holder-lacks-a-runs-other-packs.md) | A run's named holder cannot serve it alone, if its packs are spread | open |
+| [NSJ1](NSJ1-one-holder-lacks-a-runs-other-packs.md) | "acknowledged on" named nodes that lacked some of the run | fixed |
 | [NSL1](NSL1-a-function-is-taken-for-verilators.md) | A user's function is taken for Verilator's, and loses its test for null | fixed |
 | [K0](K0-other-admitted-holes.md) | The other holes that had been admitted | fixed |
 | [K8](K8-replaced-leads-proposal.md) | A replaced lead's proposal may be adopted | dismissed |
 | [K11](K11-results-given-up.md) | Results were given up, and a client was told of one that was lost | fixed |
-| [K15](K15-wrong-byte-in-memory.md) | A byte that goes wrong in memory is believed | fixed |
+| [K15](K15-wrong-byte-in-memory.md) | A byte that goes wrong in memory is believed | open |
 | [K16](K16-two-eras-with-one-number.md) | Two eras could have one number | fixed |
 | [K17](K17-purge-without-a-tombstone.md) | A full disk let a purged run go without its tombstone | fixed |
 | [K18](K18-vault-in-another-node.md) | A vault that was put into another node was trimmed, or not served | fixed |
@@ -463,6 +487,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [K23](K23-first-configuration-has-no-checksum.md) | A cluster.toml that no command has changed has no checksum | fixed |
 | [K24](K24-what-the-scan-cannot-see.md) | An undefined flag can reach a reader by a computed address | fixed |
 | [K26](K26-walked-pointer.md) | Two children that walk a captured pointer failed their parent | fixed |
+| [K27](K27-library-state-is-known-by-lists.md) | The libraries' state is known by lists | open |
 | [K28](K28-slurm-builds-a-cluster-round-old-disks.md) | A Slurm allocation built a new cluster round old disks | fixed |
 | [K29](K29-proofs-that-rest-on-time.md) | Two proofs rested on time | fixed |
 | [K32](K32-credentials-do-not-expire.md) | Credentials never expire | dismissed |
@@ -485,10 +510,29 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [K65](K65-unreadable-runs-count-as-copied.md) | `cluster status` left out runs whose entries could not be read | fixed |
 | [K67](K67-ctrl-c-in-a-join-and-stepped-watchpoints.md) | Gdb cannot be interrupted in a join, and a stepped watchpoint misses a store of the same value | partly fixed |
 | [K68](K68-xalloc-conflicts.md) | Children that each call `xalloc` conflict | partly fixed |
+| [A1](A1-a-recorded-result-changed.md) | A simulated run's recorded result changed | dismissed |
+| [A3](A3-rot-while-a-node-is-down.md) | A copy that was spoilt while its node was down counts as whole | open |
+| [A4](A4-expired-files-need-a-rerun.md) | Files that have expired cannot always be made again | open |
+| [A5](A5-long-files-are-saved-unread.md) | A long file was saved in TINE_HOME without being read | fixed |
+| [A6](A6-shown-test-is-dropped.md) | An abort drops a test whose verdict had been shown | open |
 | [A7](A7-damaged-backup-stays-damaged.md) | A damaged backup stays damaged, and each night's export succeeds | fixed |
+| [A8](A8-forced-removal-of-the-last-holder.md) | A forced removal of a run's last holder is final | open |
+| [A10](A10-copies-with-one-point-of-failure.md) | Copies can share a point of failure, and tombstones stay on nodes that leave | open |
+| [A11](A11-old-readings.md) | A submission or an acknowledgement rests on an earlier reading | open |
 | [A15](A15-ftell-in-a-child-that-appends.md) | `ftell` in a child that appends is wrong, and the run is `ok` | fixed |
 | [A16](A16-seed-drawn-before-the-branch.md) | Seeds shared what the boot had drawn, if they also drew later | fixed |
 | [A17](A17-error-in-mid-line.md) | An error in the middle of a line, or in a very long one, passed | fixed |
+| [A18](A18-a-reader-that-only-keeps-in-part.md) | A reader that `only` keeps in part skips or repeats data | open |
+| [A19](A19-a-join-drops-names-and-pipes.md) | A join dropped what the child did to names, attributes and pipes | fixed |
+| [A20](A20-a-buffered-writer-under-only.md) | A buffered writer repeats its parent's bytes under `only` | open |
+| [A22](A22-a-flag-past-a-computed-jump.md) | An answer can differ between Intel and AMD | open |
+| [A23](A23-children-do-not-see-gdbs-changes.md) | A task's children do not see what gdb has changed | open |
 | [A24](A24-diff-passed-over-signals.md) | `diff --task` and `replay --task` passed over differences | open |
+| [A25](A25-blame-missed-writers.md) | `blame` missed writers | open |
+| [A26](A26-going-back-confused-two-turns.md) | Going back took one turn of a loop for another | fixed |
 | [A27](A27-a-live-file-goes-back.md) | A live file was read with bytes that it no longer had | fixed |
 | [A28](A28-small-differences-from-linux.md) | Small differences from Linux, in a direct start, `exit`, `tellp` and the clock | open |
+| [A30](A30-accepted-jobs-pass-a-quota.md) | Jobs that were accepted pass their user's quota | open |
+| [A52](A52-old-runs-have-no-signals.md) | Not every command can look into every old run | open |
+| [A54](A54-interrupted-run-goes-on.md) | An interrupted `tine run` left its run going, without a word, if the cluster was away | fixed |
+| [A56](A56-space-that-is-never-freed.md) | Some space is never freed | open |
