@@ -5,6 +5,7 @@ import re
 import shutil
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -42,6 +43,13 @@ def await_saved(cluster, run, tasks):
 def cancel(cluster, run, *flags):
     wait_until(lambda: cluster("cancel", run).code == 0, "the run is cancelled")
     return cluster.wait(run, *flags)
+
+
+def give_own_disks(cluster, size):
+    folders = [node["data_dir"] for node in cluster.nodes()]
+    cluster.down()
+    script = f'for folder; do mount -t tmpfs -o size={size} disk "$folder"; done && exec "$0" cluster up'
+    subprocess.run(["unshare", "-rm" if os.geteuid() else "-m", "sh", "-c", script, TINE, *folders], env=cluster.env, check=True)
 
 
 def words(outcome):
@@ -138,10 +146,7 @@ def test_the_input_log_is_kept_though_one_of_its_nodes_stays_down(start_cluster,
 @pytest.mark.skipif(not can_mount(), reason="needs user namespaces")
 def test_another_node_records_the_abort_of_a_lead_whose_disk_is_full(start_cluster, submit):
     cluster = start_cluster(5, *SMALL)
-    folders = [node["data_dir"] for node in cluster.nodes()]
-    cluster.down()
-    script = 'for folder; do mount -t tmpfs -o size=1500m disk "$folder"; done && exec "$0" cluster up'
-    subprocess.run(["unshare", "-rm" if os.geteuid() else "-m", "sh", "-c", script, TINE, *folders], env=cluster.env, check=True)
+    give_own_disks(cluster, "1500m")
     tests = {"good": "pass", "bad": "fail"}
     run = submit(cluster, tests | {"hung": "hang"})
     await_saved(cluster, run, 2)
@@ -150,10 +155,7 @@ def test_another_node_records_the_abort_of_a_lead_whose_disk_is_full(start_clust
     assert words(cancel(cluster, run)) == tests
 
 
-CANNOT_SAVE = pytest.mark.xfail(reason="A6: what cannot be saved on three nodes is shown anyway", strict=True, raises=AssertionError)
-
-
-@pytest.mark.parametrize("third_node", ["up", pytest.param("down", marks=CANNOT_SAVE)])
+@pytest.mark.parametrize("third_node", ["up", "down"])
 def test_a_test_that_is_shown_outlasts_a_power_cut_at_that_moment(third_node, start_cluster, submit):
     cluster = start_cluster(3, *SMALL)
     pids = [node["pid"] for node in cluster.nodes()]
@@ -168,6 +170,79 @@ def test_a_test_that_is_shown_outlasts_a_power_cut_at_that_moment(third_node, st
     for folder in cluster.dir.glob("nodes/*/data/etcd"):  # So that no task runs again.
         shutil.rmtree(folder)
     assert words(cancel(cluster.up(3), run)) == {"joined": first, "unjoined": "fail"}
+
+
+@pytest.mark.skipif(not can_mount(), reason="needs user namespaces")
+@pytest.mark.xfail(reason="A6: what there is no room to save is shown anyway", strict=True, raises=AssertionError)
+def test_a_test_is_saved_before_it_is_shown_on_small_disks_too(small_disks, submit):
+    run = submit(small_disks, {"good": "pass", "hung": "hang"})
+    wait_until(lambda: '"passed"' in small_disks("tests", run, "--json").stdout, "one has passed")
+    assert "its progress is saved, with 1 tasks" in small_disks.node_logs()
+
+
+@pytest.mark.skipif(not can_mount(), reason="needs user namespaces")
+def test_the_first_pass_is_kept_on_small_disks_too(small_disks, submit):
+    tests = {f"t{i}": "slow" for i in range(6)}
+    run = submit(small_disks, tests, "--verify")
+    wait_until(lambda: "second pass" in small_disks.node_logs(), "the second pass has begun")
+    assert words(cancel(small_disks, run)) == tests
+
+
+@pytest.mark.skipif(not can_mount(), reason="needs user namespaces")
+def test_an_abort_waits_for_room_rather_than_drop_saved_tests(start_cluster, submit):
+    cluster = start_cluster(3, *SMALL)
+    give_own_disks(cluster, "1300m")
+    tests = {"good": "pass", "bad": "fail"}
+    run = submit(cluster, {"good": "pass", "hung": "hang", "bad": "fail"})
+    await_saved(cluster, run, 2)
+    fillers = [fill(Path(f"/proc/{node['pid']}/root{node['data_dir']}")) for node in cluster.nodes()]
+    cancelling = cluster.start("cancel", run)
+    wait_until(lambda: "room to record" in cluster.node_logs() or not is_running(cancelling.pid), "its lead has tried")
+    for filler in fillers:
+        filler.unlink()
+    assert words(cancel(cluster, run)) == tests
+
+
+def test_an_abort_waits_for_holders_that_boot_late(start_cluster, submit, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(6, *SMALL, *site.flags)
+        run = submit(cluster, {"good": "pass", "bad": "fail", "hung": "hang"})
+        await_saved(cluster, run, 2)
+        wait_until(lambda: len(cluster.steps(run)) == 2, "their steps are saved")
+        vaults = {node["id"]: Path(node["data_dir"], "vault") for node in cluster.nodes()}
+        holders = [node for node, vault in vaults.items() if subprocess.run(["grep", "-rq", "exit with status 1", vault]).returncode == 0]
+        for node in holders:
+            cluster.kill(node)
+        cancelling = cluster.start("cancel", run)
+        wait_until(lambda: re.search(f"{run}( waits for its saved tasks|: aborted)", cluster.node_logs()), "a lead has missed them")
+        cancelling.wait()
+        for node in holders:
+            cluster.restart(node)
+        assert words(cancel(cluster, run)) == {"good": "pass", "bad": "fail"}
+
+
+def test_a_child_that_is_dropped_after_it_was_saved_stays_dropped(start_cluster, compile_program):
+    code = """#include <tine/tine.h>
+#include <cstdio>
+#include <fstream>
+int main() {
+  if (const auto guess = tine::fork([] { std::ofstream("word") << "PASS"; }); true) tine::fork([] {}).join(), getchar();
+  tine::fork([] { for (volatile bool hangs = true; hangs;) continue; }).join();
+}"""
+    cluster = start_cluster(3, *SMALL)
+    running = cluster.start_run(compile_program(code), stdin=subprocess.PIPE)
+    run = wait_until(running.run_id, "the run is accepted")
+    await_saved(cluster, run, 1)
+    wait_until(lambda: cluster.steps(run), "its step is saved")
+    running.process.stdin.close()
+    for _ in range(3):  # Each look waits for what the last one saw to be saved.
+        wait_until(lambda: verdicts(cluster, run).get("0.2") == "running", "the first child has been dropped")
+        time.sleep(1)
+    cluster.down()
+    for folder in cluster.dir.glob("nodes/*/data/etcd"):  # So that no task runs again.
+        shutil.rmtree(folder)
+    assert cancel(cluster.up(3), run).files == {}
+    assert verdicts(cluster, run) == {"0.1": "passed", "0.2": "unfinished"}
 
 
 def test_tests_that_are_lost_before_they_are_saved_run_again(start_cluster, submit):
@@ -198,3 +273,12 @@ def test_an_interrupt_outlasts_a_pause_of_the_cluster(start_cluster, compile_pro
             os.killpg(pid, signal.SIGCONT)
     outcome = running.wait()
     assert outcome.result and outcome.result["status"] == "aborted", outcome
+
+
+@pytest.mark.parametrize("word", ["pass", "fail"])
+def test_a_test_that_ended_behind_a_hung_one_replays(word, tine, submit):
+    run = submit(tine, {"hung": "hang", "late": word}, *SMALL)
+    wait_until(lambda: verdicts(tine, run)["late"] == f"{word}ed", "it has ended")
+    cancel(tine, run)
+    outcome = tine("replay", run, "--task", "late")
+    assert outcome.code == 0 and "match the record" in outcome.stderr, outcome

@@ -336,7 +336,9 @@ struct PlacePack {
     RunEntry entry;
     PackGroup group{};
     std::vector<Member> holders;
+    bool is_last_chance = false;  // The run's results are about to be freed, so the pack may take almost any room.
     TINE_FIELDS(entry, group, holders)
+    TINE_ADDED_FIELDS(is_last_chance)
   };
   RunId run{};
   std::uint64_t bytes = 0;

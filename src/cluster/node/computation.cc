@@ -120,7 +120,6 @@ Result<std::shared_ptr<Computation>> Computation::StartToAbort(const Catalog& ca
   computation->is_only_for_abort_ = true;
   computation->lacks_log_ = entry.progress && computation->log_->adopted_appends() < entry.progress->log_appends;
   if (entry.progress) computation->TakeOver(*entry.progress, stop);
-  computation->packs_->AwaitHolders(TimeLimit(kPatienceWithWorkersAtAbort, stop).token());
   computation->run_->Recall(stop);
   return computation;
 }
@@ -134,9 +133,12 @@ void Computation::TakeOver(const ProgressPlace& place, const std::stop_token& st
     run_->RestoreQuickAnswers(TRY(saved.ReadQuickAnswers(source)));
     return {};
   };
-  if (const Result<> loaded = progress_.Load(place, resume, stop); !loaded && !stop.stop_requested()) {
+  if (const Result<> loaded = progress_.Load(place, resume, hooks_.may_await, stop);
+      !loaded && !stop.stop_requested()) {
+    lacks_progress_ = place.tasks > 0;
     spdlog::warn("run {}: cannot read what its last lead saved: {}", ToString(id_), loaded.error().message);
   }
+  hooks_.log.say_wait(std::nullopt);
   // With --verify, the second pass may use none of the first one's answers. It keeps their packs, for an abort.
   const std::optional<Verification> verification = entry().verification;
   const auto is_of_this_pass = [&](NodeId maker, const TaskId& /*child*/) {
@@ -179,6 +181,11 @@ Result<TaskResult> Computation::Compute(const std::stop_token& stop) {
 
 void Computation::Tick(Deadline now) {
   log_->Tick(now);
+  // Or a successor's abort would keep a child that has been dropped, and not name those that were forked since.
+  if (packs_->version() > 0 || entry().progress) {
+    const Bytes forks = Encode(published_.forked(), run_->DroppedChildren());
+    if (std::exchange(last_forks_, forks) != forks) progress_.NoteChange();
+  }
   progress_.Tick(published_count_);
   if (!is_only_for_abort_) gate_.Tick();
 }
@@ -230,6 +237,7 @@ Result<> Computation::Rehearse(const TaskResult& root, BlobSink& sink, const std
 
 void Computation::SaveProgress(const std::stop_token& stop) {
   if (is_only_for_abort_) return;
+  if (spec_.verify) packs_->GiveLastChance();
   FlushWorkers(TimeLimit(kPatienceWithWorkersAtAbort, stop).token());
   if (published_count_ == 0 && packs_->version() == 0) return;
   progress_.Reopen();
@@ -237,11 +245,19 @@ void Computation::SaveProgress(const std::stop_token& stop) {
   std::ignore = AwaitSavedProgress(After(kPatienceWithLogAtAbort));
 }
 
+void Computation::AwaitHoldersOfPacks(const std::stop_token& stop) {
+  for (std::vector<NodeId> away; !(away = packs_->AwaitedHolders()).empty();) {
+    if (!hooks_.may_await(away) || !Sleep(200ms, stop)) break;
+  }
+  hooks_.log.say_wait(std::nullopt);
+}
+
 Result<RunRecord> Computation::SaveSalvage(Error why, std::uint64_t free_bytes, const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   if (spec_.excerpt) return published_.builder().SoFar(StatusAfter(why), why.message);
   lock.unlock();
   ReleaseResults();
+  AwaitHoldersOfPacks(stop);
   Salvage salvage = run_->Gather(stop);
   if (std::ranges::any_of(salvage.ended, [](const Salvage::Child& child) { return !child.files.empty(); })) {
     salvage.packed = CollectPacks(/*flush=*/true, TimeLimit(kPatienceWithWorkersAtAbort, stop).token());
@@ -251,6 +267,8 @@ Result<RunRecord> Computation::SaveSalvage(Error why, std::uint64_t free_bytes, 
   published_.Correct(salvage, /*may_drop=*/!spec_.job.tests);
   RecordBuilder published = published_.builder();
   lock.unlock();
+  if (lacks_progress_ || !packs_->AwaitedHolders().empty())
+    why.message += "; some tasks that it had saved could not be read from their nodes";
   if (lacks_log_) why.message += "; some of its input log could not be read, so its tasks may not replay";
   return RecordWithSalvage(std::move(published), why, salvage, free_bytes, hold_);
 }
@@ -303,7 +321,7 @@ Activity Computation::ShowActivity() {
   const auto is_unsaved = [saved = progress_.saved_children()](const schedule::Finished& answer) {
     return !boost::icl::contains(saved, TaskId::FirstTryOf(answer.task.number()));
   };
-  if (progress_.lags_behind_packs() || std::ranges::any_of(run_->ListQuickAnswers(), is_unsaved)) {
+  if (progress_.is_behind() || std::ranges::any_of(run_->ListQuickAnswers(), is_unsaved)) {
     progress_.SaveSoon(After(kPatienceToShow / 4));
   }
   gate_.HoldBack(activity);

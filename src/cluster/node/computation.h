@@ -21,6 +21,7 @@ class Computation {
     LeadLog::Hooks log;
     ProgressKeeper::EntryHooks entry;
     TextVisitor show;  // Is given the run's text as it comes, from its start. May be empty.
+    ProgressKeeper::MayAwait may_await;
   };
 
   // It takes over what the last lead had saved.
@@ -77,6 +78,7 @@ class Computation {
 
  private:
   void FlushWorkers(const std::stop_token& stop);
+  void AwaitHoldersOfPacks(const std::stop_token& stop);
   Computation(const Catalog& catalog, const RunEntry& entry, std::unique_ptr<LeadLog> log, std::unique_ptr<LedRun> run,
               Hooks hooks);
 
@@ -97,7 +99,9 @@ class Computation {
   const std::unique_ptr<LedRun> run_;
   const std::shared_ptr<RunPacks> packs_;
   Trail trail_;
+  Bytes last_forks_;  // For Tick.
   bool is_only_for_abort_ = false;
+  bool lacks_progress_ = false;  // Some that had tasks.
   bool lacks_log_ = false;  // Some that the saved progress rests on.
   TestLogCopier test_logs_{*run_, hold_};
 

@@ -18,6 +18,10 @@ constexpr std::uint64_t kMostLeadsWithoutProgress = 100;
 // A file is taken to be lost once all its holders have said so this often in a row, which takes some seconds.
 constexpr unsigned kTriesAtLostFile = 10;
 
+// For hosts that boot later than others, and have all the copies of a saved task. A run that goes on can make it again.
+constexpr auto kPatienceWithHolders = 45s;
+constexpr auto kPatienceWithHoldersAtAbort = 4min;
+
 // In a row, though it could read between them.
 constexpr unsigned kLostWritesBeforeRelief = 3;
 
@@ -182,7 +186,30 @@ Computation::Hooks Lead::ComputationHooks() {
   return {.log = {.name = name_log,
                   .abort = std::bind_front(&Lead::Abort, this),
                   .say_wait = std::bind_front(&Lead::SayWait, this)},
-          .entry = {.read = [this] { return known().entry; }, .write = std::bind_front(&Lead::WriteOpen, this)}};
+          .entry = {.read = [this] { return known().entry; }, .write = std::bind_front(&Lead::WriteOpen, this)},
+          .may_await = std::bind_front(&Lead::MayAwait, this)};
+}
+
+bool Lead::MayAwait(std::span<const NodeId> holders) {
+  {
+    const Deadline now = After(0s);
+    const std::lock_guard lock(mutex_);
+    if (!awaited_since_) awaited_since_ = now;
+    const RunEntry& entry = known_.entry;
+    // Nobody has asked for that abort, so it is in no hurry.
+    const bool has_no_limit = HasTimedOutLocked(now) && !entry.cancelled;
+    const bool is_over =
+        now - *awaited_since_ > (is_recording_abort_ ? kPatienceWithHoldersAtAbort : kPatienceWithHolders);
+    if (entry.binned || (is_over && !has_no_limit)) return false;
+  }
+  SayWait(
+      fmt::format("its saved tasks on {}; start any of those, or remove them if they are lost", NameNodes(holders)));
+  return true;
+}
+
+bool Lead::HasTimedOutLocked(Deadline now) const {
+  const auto& timeout = known_.entry.spec.timeout;
+  return timeout && now > start_ && (now - start_) / 1ms >= *timeout / 1ms;
 }
 
 Recorder::Hooks Lead::RecorderHooks() {
@@ -208,6 +235,8 @@ Result<> Lead::AddText(abi::Stream stream, ByteView text) {
 
 Result<> Lead::RecordAbort(const Error& why) {
   const RunStatus status = StatusAfter(why);
+  is_recording_abort_ = true;
+  awaited_since_.reset();
   if (const RunEntry entry = known().entry; !computation() && entry.progress) {
     SetComputation(
         Computation::StartToAbort(catalog_, engine_, entry, ComputationHooks(), life_.get_token()).value_or(nullptr));
@@ -219,9 +248,20 @@ Result<> Lead::RecordAbort(const Error& why) {
     const bool may_move = status == RunStatus::kAborted && known().entry.progress;
     const bool is_full = catalog_.vault.FreeBytes() < kLeastUsefulBytes;
     if (const auto next = may_move && is_full ? FindRoomierLead() : std::nullopt) return HandOverAbort(why, *next);
-    const Result<> recorded = recorder.RecordAbort(why);
-    if (recorded || over()) return recorded;
-    if (const auto next = may_move ? FindRoomierLead() : std::nullopt) return HandOverAbort(why, *next);
+    Result<> recorded = recorder.RecordAbort(why);
+    for (bool has_waited = false;;) {
+      if (recorded || over()) return recorded;
+      if (const auto next = may_move ? FindRoomierLead() : std::nullopt) return HandOverAbort(why, *next);
+      if (NeedsRoomForAbort()) {
+        has_waited = true;
+        (*running)->run().End();  // This frees what its tasks have spilled.
+        SayWait("room to record its abort, which keeps its saved tasks; make room on any disk, or `tine rm` the run");
+        Sleep(1s, life_.get_token());
+        continue;
+      }
+      if (!std::exchange(has_waited, false)) break;
+      recorded = recorder.RecordAbort(why);
+    }
     if (const Result<> less = recorder.RecordLessOfAbort(why, recorded.error()); less || over()) return less;
     (*running)->StopSaving();
     if (may_move)
@@ -234,6 +274,11 @@ Result<> Lead::RecordAbort(const Error& why) {
       return {};
     });
   });
+}
+
+bool Lead::NeedsRoomForAbort() const {
+  const RunEntry entry = known().entry;
+  return entry.progress && entry.progress->tasks > 0 && !entry.binned && catalog_.vault.FreeBytes() < kLeastUsefulBytes;
 }
 
 std::optional<Member> Lead::FindRoomierLead() {
@@ -409,9 +454,8 @@ void Lead::Tick(Deadline now) {
   }
   if (now - std::exchange(last_tick_, now) > kOwnPause || is_out_of_touch) audience_.ExcuseSilence(now);
   Result<> going = audience_.Tick(progress, now);
-  if (const auto& timeout = known_.entry.spec.timeout;
-      timeout && now > start_ && (now - start_) / 1ms >= *timeout / 1ms) {
-    going = Fail(ErrorKind::kAbort, "its --timeout of {} s ran out", *timeout / 1.0s);
+  if (HasTimedOutLocked(now)) {
+    going = Fail(ErrorKind::kAbort, "its --timeout of {} s ran out", *known_.entry.spec.timeout / 1.0s);
   }
   lock.unlock();
   if (!going) Abort(going.error());

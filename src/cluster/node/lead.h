@@ -52,6 +52,10 @@ class Lead {
   Result<> ComputeAnswer(RunEntry claimed);
   Computation::Hooks ComputationHooks();
   Recorder::Hooks RecorderHooks();
+  bool MayAwait(std::span<const NodeId> holders);
+  bool HasTimedOutLocked(Deadline now) const;
+  // Whether the disk is too full for the record of an abort, which would cost the run its saved tasks.
+  bool NeedsRoomForAbort() const;
   void SetComputation(std::shared_ptr<Computation> computation);
   Result<> RecordAbort(const Error& why);
   // A live node whose disk has far more room than this one's, if this one is short of it.
@@ -77,6 +81,8 @@ class Lead {
   const RunId run_;
   bool head_start_ = false;
   Computation::AwaitTurn await_turn_;
+  bool is_recording_abort_ = false;
+  std::optional<Deadline> awaited_since_;  // See MayAwait.
 
   std::stop_source life_;  // Stopped when the run is settled, removed or another's.
   std::stop_source work_;  // Stopped then too, or to abort the run.

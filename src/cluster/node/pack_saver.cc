@@ -202,10 +202,11 @@ Result<> PackSaver::Send(PlacePack request, NodeId lead, BlobSource& blobs,
     const PlacePack::Reply place = TRY(errand.Ask(lead, request));
     request.group = place.group;
     const std::vector<NodeId> nodes = NodesOf(place.holders);
-    Failures failures = FindCrampedNodes(errand, nodes, 0);
+    const std::uint64_t spared_bytes = place.is_last_chance ? 4 * kLeastUsefulBytes : kBytesSparedByPacks;
+    Failures failures = FindCrampedNodes(errand, nodes, 0, spared_bytes);
     if (failures.empty() && !contents) contents = TRY(write());
     if (failures.empty() && contents->pack.file.size > 2 * Pack::kFullBytes) {
-      failures = FindCrampedNodes(errand, nodes, contents->pack.file.size);
+      failures = FindCrampedNodes(errand, nodes, contents->pack.file.size, spared_bytes);
     }
     if (failures.empty()) failures = TRY(Keep(errand, place, contents->pack.file, blobs));
     if (failures.empty()) {

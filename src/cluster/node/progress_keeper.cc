@@ -56,7 +56,8 @@ ProgressKeeper::ProgressKeeper(const Catalog& catalog, RunPacks& packs, EntryHoo
       take_snapshot_(std::move(take_snapshot)),
       start_(After(0s)) {}
 
-Result<> ProgressKeeper::Load(const ProgressPlace& place, const Resume& resume, const std::stop_token& stop) {
+Result<> ProgressKeeper::Load(const ProgressPlace& place, const Resume& resume, const MayAwait& may_await,
+                              const std::stop_token& stop) {
   Errand errand(catalog_.peers, stop);
   for (unsigned tries = 1;; ++tries) {
     RemoteBlobs source(errand, catalog_.peers.view()->LiveFirst(place.holders), &catalog_.vault);
@@ -71,6 +72,11 @@ Result<> ProgressKeeper::Load(const ProgressPlace& place, const Resume& resume, 
       mutex_.unlock();
       return resume(*saved, source);
     }
+    std::vector<NodeId> away = place.holders;
+    std::erase_if(away, [view = catalog_.peers.view()](NodeId node) {
+      return view->live.contains(node) || view->removed.contains(node);
+    });
+    if (saved.error().kind == ErrorKind::kUnavailable && place.tasks > 0 && !away.empty() && may_await(away)) tries = 0;
     if (saved.error().kind != ErrorKind::kUnavailable || tries == kMostTriesAtLoading || !Sleep(kBetweenTries, stop)) {
       return std::unexpected(saved.error());
     }
@@ -143,7 +149,12 @@ void ProgressKeeper::Run(const std::stop_token& stop) {
     const Deadline due = ended + PauseAfterSave(now - start_, took, is_wanted || HoldsUpDrain());
     pause = now < due ? std::min(due - now, kRound) : kRound;
     if (now < due || !(is_wanted || IsOutOfDate())) continue;
-    if (Save(is_wanted, stop)) saves_granted_ = asked;  // Or else it is tried again.
+    has_changed_ = false;
+    if (Save(is_wanted, stop)) {
+      saves_granted_ = asked;
+    } else {
+      has_changed_ = true;  // It is tried again.
+    }
     ended = After(0s);
     took = ended - now;
     pause = {};
@@ -162,7 +173,7 @@ bool ProgressKeeper::HoldsUpDrain() const {
 
 bool ProgressKeeper::IsOutOfDate() {
   if (const auto place = entry_.read().progress; place && place->pack_holders != packs_.NeededNodes()) return true;
-  if (published_ != saved_count_ || packs_.version() != saved_packs_version_) return true;
+  if (published_ != saved_count_ || is_behind()) return true;
   if (GenerationOfLog(entry_.read()) != saved_log_) return true;
   const std::vector<Member> wanted = packs_.PlaceRecord({});
   return !std::ranges::is_permutation(wanted, placed_on_);

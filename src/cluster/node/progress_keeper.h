@@ -32,15 +32,20 @@ class ProgressKeeper {
 
   // Gives what the last lead had saved to `resume`, with a source of its files, and adds its packs.
   using Resume = std::function<Result<>(const SavedProgress&, BlobSource&)>;
-  Result<> Load(const ProgressPlace& place, const Resume& resume, const std::stop_token& stop);
+  // Whether to go on waiting for those nodes, which are down, and have the only copies of saved tasks.
+  using MayAwait = std::function<bool(std::span<const NodeId>)>;
+  Result<> Load(const ProgressPlace& place, const Resume& resume, const MayAwait& may_await,
+                const std::stop_token& stop);
 
   // Never blocks. Call it a few times a second.
   void Tick(Count published);
+  // For a change in the snapshot that no client waits for.
+  void NoteChange() { has_changed_ = true; }
   // Whether a successor would show that much too. If not, it is saved soon.
   bool MayShow(Count count);
-  // The root's children whose answers a successor would find, and whether another save would add any from packs.
+  // The root's children whose answers a successor would find, and whether it has packs or changes to save.
   schedule::Indexes saved_children() const;
-  bool lags_behind_packs() const { return packs_.version() != saved_packs_version_; }
+  bool is_behind() const { return has_changed_ || packs_.version() != saved_packs_version_; }
   // Has it save as promptly as for text that somebody wants, and waits for that, unless it is closed.
   void SaveSoon(Deadline give_up);
   // It saves nothing more, and calls no more hooks, unless it is opened again.
@@ -61,6 +66,7 @@ class ProgressKeeper {
   const TakeSnapshot take_snapshot_;
   const Deadline start_;
   std::atomic<Count> published_ = 0;
+  std::atomic<bool> has_changed_ = false;
   std::atomic<std::uint64_t> saves_asked_ = 0;  // By SaveSoon.
   std::atomic<std::uint64_t> saves_granted_ = 0;
   std::atomic<std::uint64_t> saved_packs_version_ = 0;

@@ -61,12 +61,13 @@ Result<> CheckHasRoom(NodeId node, std::uint64_t free_bytes, std::uint64_t wante
   return Fail(ErrorKind::kAbort, "{}'s disk has only {} MiB left", ToString(node), free_bytes >> 20);
 }
 
-Failures FindCrampedNodes(Courier& courier, std::span<const NodeId> nodes, std::uint64_t bytes) {
+Failures FindCrampedNodes(Courier& courier, std::span<const NodeId> nodes, std::uint64_t bytes,
+                          std::uint64_t spared_bytes) {
   const std::vector<Result<std::uint64_t>> rooms = courier.AskAll(nodes, MeasureRoom());
   Failures failures;
   NoteFailures(nodes, rooms, failures);
   for (std::size_t i = 0; i < nodes.size(); ++i) {
-    const Result<> has_room = CheckHasRoom(nodes[i], rooms[i].value_or(UINT64_MAX), bytes + kBytesSparedByPacks);
+    const Result<> has_room = CheckHasRoom(nodes[i], rooms[i].value_or(UINT64_MAX), bytes + spared_bytes);
     if (!has_room) failures.emplace(nodes[i], has_room.error());
   }
   return failures;

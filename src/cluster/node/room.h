@@ -18,7 +18,8 @@ inline constexpr std::uint64_t kBytesSparedByPacks = 1 << 30;
 // kAbort unless a node that has `free_bytes` has `wanted_bytes`.
 Result<> CheckHasRoom(NodeId node, std::uint64_t free_bytes, std::uint64_t wanted_bytes);
 // Those of `nodes` that should take no pack of that size.
-Failures FindCrampedNodes(Courier& courier, std::span<const NodeId> nodes, std::uint64_t bytes);
+Failures FindCrampedNodes(Courier& courier, std::span<const NodeId> nodes, std::uint64_t bytes,
+                          std::uint64_t spared_bytes);
 
 // The nodes that Place would choose for `files`, which `source` has, but that have too little room.
 // It is only a forecast, and in doubt a node has room.

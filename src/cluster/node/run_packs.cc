@@ -37,9 +37,14 @@ Result<PlacePack::Reply> RunPacks::Place(const PlacePack& request) {
   const MutexLock lock(mutex_);
   const PackGroup group = request.group ? *request.group : ledger_.ChooseGroup(request.bytes, request.passed, *view);
   std::vector<Member> holders = ledger_.Place(group, *view, request.failures);
-  lacks_holders_ = holders.size() < view->copies();
+  // With a node away, two copies are better than none, and Mend adds the third.
+  const auto is_full = [](const auto& failure) { return failure.second.kind == ErrorKind::kAbort; };
+  const std::size_t fewest = is_last_chance_                                  ? 1
+                             : std::ranges::any_of(request.failures, is_full) ? kCopies
+                                                                              : kCopies - 1;
+  lacks_holders_ = holders.size() < std::min<std::size_t>(fewest, view->copies());
   if (lacks_holders_) return std::unexpected(ExplainShortage(*view, request.failures));
-  return PlacePack::Reply{.group = group, .holders = std::move(holders)};
+  return PlacePack::Reply{.group = group, .holders = std::move(holders), .is_last_chance = is_last_chance_};
 }
 
 void RunPacks::Add(const PackContents& contents, std::span<const Member> holders) {
@@ -134,13 +139,20 @@ void RunPacks::MendAll(const RunEntry& entry, const std::stop_token& stop) {
   }
 }
 
-void RunPacks::AwaitHolders(const std::stop_token& stop) const {
-  for (const std::vector<Member>& holders : List(SIZE_MAX).second) {
-    const auto is_up = [&](const Member& one) { return catalog_.peers.view()->live.contains(one.node); };
-    while (!holders.empty() && std::ranges::none_of(holders, is_up)) {
-      if (!Sleep(kLongestFlushPause, stop)) return;
+std::vector<NodeId> RunPacks::AwaitedHolders() const {
+  const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
+  std::set<NodeId> awaited;
+  const MutexLock lock(mutex_);
+  for (const PackLedger::Entry& entry : ledger_.entries()) {
+    const std::vector<NodeId> nodes = NodesOf(entry.holders);
+    if (entry.contents.tasks.empty() ||
+        std::ranges::any_of(nodes, [&](NodeId node) { return view->live.contains(node); }))
+      continue;
+    for (const NodeId node : nodes) {
+      if (!view->removed.contains(node)) awaited.insert(node);
     }
   }
+  return {awaited.begin(), awaited.end()};
 }
 
 void RunPacks::ForgetProofs() {

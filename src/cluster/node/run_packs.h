@@ -31,8 +31,8 @@ class RunPacks : public SavedTasks {
   bool Mend(const RunEntry& entry, bool is_patient, const std::stop_token& stop);
   // As many rounds as help, with no patience.
   void MendAll(const RunEntry& entry, const std::stop_token& stop);
-  // Until each pack has a holder that is up, as after a power cut.
-  void AwaitHolders(const std::stop_token& stop) const;
+  // Those that may come back with tasks which no node that is up has, as after a power cut.
+  std::vector<NodeId> AwaitedHolders() const;
   // No copy counts until its holder has read it again.
   void ForgetProofs();
   // Those that a record may name.
@@ -48,6 +48,8 @@ class RunPacks : public SavedTasks {
   // Reads fail, now and from now on.
   void Close() { closed_.request_stop(); }
 
+  // The workers are about to let go of the run's results. From now on, a pack makes do with any room that there is.
+  void GiveLastChance() { is_last_chance_ = true; }
   // Whether the last pack found too few nodes that are up and have room.
   bool lacks_holders() const { return lacks_holders_; }
 
@@ -62,6 +64,7 @@ class RunPacks : public SavedTasks {
   const RunId run_;
   std::stop_source closed_;
   std::atomic<bool> lacks_holders_ = false;
+  std::atomic<bool> is_last_chance_ = false;
 
   mutable Mutex mutex_;  // Never held for I/O.
   PackLedger ledger_ GUARDED_BY(mutex_);

@@ -201,6 +201,10 @@ class Led final : public LedRun {
     schedule::RootsChildren all =
         driver_.Tell([&](Scheduler& scheduler) { return scheduler.ListRootsChildren(run_, epoch_); });
     const JoinedChildren& joined = leadership_->joined();
+    if (site_->ended.stop_requested()) {  // The scheduler has forgotten them.
+      all.dropped = driver_.Tell([&](Scheduler& /*scheduler*/) { return dropped_; });
+      all.forked = schedule::Indexes(schedule::Interval(0, joined.forked())) - all.dropped;
+    }
     Salvage salvage{.ended = joined.children(), .blobs = std::make_unique<SalvageReader>(driver_, site_, stop)};
     AddSavedAnswers(all, joined.numbers(), stop);
     salvage.dropped = DroppedChildren();

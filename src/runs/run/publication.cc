@@ -119,9 +119,13 @@ Result<Published> Publication::SoFar(BlobSink& sink) {
   Published published{TRY(std::move(record))};
   for (const auto [first, end] : JoinedWithFiles())
     published.with_files.insert(published.with_files.end(), {first, end});
-  const MutexLock lock(mutex_);
-  published.forked = forked_;
+  published.forked = forked();
   return published;
+}
+
+std::uint32_t Publication::forked() const {
+  const MutexLock lock(mutex_);
+  return forked_;
 }
 
 std::vector<ChildRange> Publication::JoinedWithFiles() const {

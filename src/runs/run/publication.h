@@ -33,7 +33,8 @@ class Publication {
   // It may be called during any other call, and never blocks.
   void Witness(const std::vector<TaskEvent>& events);
 
-  // As Published::with_files. It too may be called at any time.
+  // As in Published. These too may be called at any time.
+  std::uint32_t forked() const;
   std::vector<ChildRange> JoinedWithFiles() const;
 
   // The few blobs that only this record has are written to `sink`.

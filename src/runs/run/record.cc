@@ -60,6 +60,14 @@ Result<> VisitSteps(const RunRecord& record, BlobSource& source, const std::func
   return {};
 }
 
+Result<std::optional<Leftover>> FindUnjoined(const RunRecord& record, const TaskId& task, BlobSource& source) {
+  if (task.depth() != 1) return std::nullopt;
+  const std::vector<Leftover> leftovers = TRY(ReadLeftovers(record, source));
+  const auto found = std::ranges::find(leftovers, task.number(), &Leftover::first);
+  if (found == leftovers.end() || found->verdict == Leftover::Verdict::kUnfinished) return std::nullopt;
+  return *found;
+}
+
 Result<std::vector<Leftover>> ReadLeftovers(const RunRecord& record, BlobSource& source) {
   std::vector<Leftover> leftovers;
   SequenceReader<Leftover> reader(source, record.leftovers, "list of children that were not joined");

@@ -168,6 +168,9 @@ Result<> VisitSteps(const RunRecord& record, BlobSource& source, const std::func
 
 Result<std::vector<Leftover>> ReadLeftovers(const RunRecord& record, BlobSource& source);
 
+// That of a child of an aborted run's root which had ended, and was kept whole, but was not joined.
+Result<std::optional<Leftover>> FindUnjoined(const RunRecord& record, const TaskId& task, BlobSource& source);
+
 // How far a reader has come in each stream.
 struct TextPosition {
   std::uint64_t stdout_bytes = 0;

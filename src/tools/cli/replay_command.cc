@@ -59,6 +59,15 @@ Result<RerunOutcome> ReplayTask(SavedRun& saved, const TaskId& task, StepNumber 
   return RerunOutcome{TRY(TRY(PastRun::Open(saved, {}, flags.resources.memory_bytes))->Verify(task, last))};
 }
 
+Result<ExitCode> ReplayUnjoined(SavedRun& saved, const Leftover& child, const Flags& flags) {
+  const std::optional<std::string> mismatch =
+      TRY(TRY(PastRun::Open(saved, {}, flags.resources.memory_bytes))->VerifyUnjoined(child));
+  Console().Say(
+      fmt::format("tine: replay of {}: {}", ToString(saved.manifest().id),
+                  mismatch.value_or("the task was not joined; its verdict, text and files match the record")));
+  return mismatch ? ExitCode::kFailed : ExitCode::kOk;
+}
+
 Result<ExitCode> Replay(const Flags& flags) {
   const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster, flags.resources));
   const std::unique_ptr<SavedRun> saved =
@@ -66,6 +75,8 @@ Result<ExitCode> Replay(const Flags& flags) {
   const TaskId name = TRY(FindTask(saved->manifest(), *saved, flags.task));
   if (!name.is_root()) TRY(saved->LoadSteps(flags.resources.memory_bytes));
   const TaskId task = saved->TaskNamed(name);
+  const std::optional<Leftover> unjoined = TRY(FindUnjoined(saved->manifest().record, task, *saved));
+  if (unjoined && !saved->StepOf(task) && !flags.rerun.last_step) return ReplayUnjoined(*saved, *unjoined, flags);
   const ChosenSteps steps = TRY(ChooseSteps(*saved, task, flags.rerun.last_step));
   Console console;
   const auto [mismatch, kept] =

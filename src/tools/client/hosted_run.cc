@@ -159,11 +159,13 @@ class Supervisor {
     for (const ChildState& child : children) {
       if (child.has_ended) ended.push_back(child.number);
     }
-    if (unsaved_ || ended != saved_as_ended_ || node_.progress().has_unsaved()) {
+    Bytes family = Encode(ended, published_.forked(), run_.DroppedChildren());
+    if (unsaved_ || (family != saved_family_ && published_.forked() + ended.size() > 0) ||
+        node_.progress().has_unsaved()) {
       if (now < next_save_) return {};
       TRY(SaveProgress(host_file, stop));
       next_save_ = std::max(next_save_, after_pause);
-      saved_as_ended_ = std::move(ended);
+      saved_family_ = std::move(family);
     }
     host_file.SetChildren(children);
     return {};
@@ -201,7 +203,7 @@ class Supervisor {
   TestLogCopier test_logs_{run_, home_.vault()};
   LongFiles long_files_{*node_.SpoolFor(manifest_.id), home_.vault()};
   HostFile::LogsRequest served_;
-  std::vector<std::uint32_t> saved_as_ended_;
+  Bytes saved_family_;  // Which of the root's children had been forked, ended and dropped.
   std::atomic<bool> has_root_ended_ = false;
 
   std::mutex mutex_;

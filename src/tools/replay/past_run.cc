@@ -88,7 +88,7 @@ Result<bool> StartsWith(const FileReader& whole, std::uint64_t whole_bytes, cons
 Result<std::optional<std::string>> CompareOutput(SavedRun& saved, const TaskId& task, const TaskResult& result,
                                                  BlobSource& blobs) {
   const RunRecord& record = saved.manifest().record;
-  const std::string step = DescribeStep(*saved.StepOf(task), task);
+  const std::string step = saved.StepOf(task) ? DescribeStep(*saved.StepOf(task), task) : "task " + task.ToString();
   bool has_same_text = TRY(MatchesRecordedText(saved, task, result.transcript.text, blobs));
   if (!has_same_text && record.status == RunStatus::kAborted) {
     has_same_text = TRY(MatchesRecordedText(saved, task, TRY(TextAsSalvaged(task, result, blobs)), blobs));
@@ -230,6 +230,18 @@ Result<> PastRun::ChargeForSnapshot(const TaskId& task) {
                             return true;
                           }));
   return state_->executions->Charge(std::vector(makers.begin(), makers.end()));
+}
+
+Result<std::optional<std::string>> PastRun::VerifyUnjoined(const Leftover& child) {
+  const TaskId task = TaskId::Root().Child(child.first);
+  const std::shared_ptr<const TaskResult> result = TRY(Execute(task));
+  // An abort also fails a child for a file that another one has made.
+  const bool had_failed = child.verdict == Leftover::Verdict::kFailed;
+  if (!child.reason.starts_with("conflict") &&
+      (had_failed != (result->outcome == Outcome::kFailed) || !result->reason.starts_with(child.reason))) {
+    return fmt::format("task {} differs from the record in its verdict", task.ToString());
+  }
+  return CompareOutput(saved(), task, *result, blobs());
 }
 
 Result<std::optional<std::string>> PastRun::Verify(const TaskId& task, StepNumber last) {

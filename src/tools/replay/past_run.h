@@ -55,6 +55,8 @@ class PastRun {
   // Executes a task and all that it joined, up to a step, and compares each of those steps with the record; and, if
   // its own join is among them, its text and files. Returns the first difference.
   Result<std::optional<std::string>> Verify(const TaskId& task, StepNumber last);
+  // The same for one that has no step. See FindUnjoined.
+  Result<std::optional<std::string>> VerifyUnjoined(const Leftover& child);
 
   // See Executions::Ration and Executions::EndRation.
   void Ration(std::size_t count, TaskId exempt);
