@@ -364,6 +364,14 @@ struct FlushPacks {
   TINE_FIELDS(run)
 };
 
+// Likewise: see Engine::PrepareForAbort.
+struct PrepareAbort {
+  using Reply = LastReport;
+  RunId run{};
+  bool is_first = false;
+  TINE_FIELDS(run, is_first)
+};
+
 // What a running run has to show. Its files are in the lead's vault.
 struct ShowRun {
   using Reply = RunRecord;
@@ -436,7 +444,7 @@ using PeerRequest =
                  TellLead, ReadChain, AppendChain, SampleWorld, ShowRun, WatchRun, MendRuns, CountLeads, DoubtLead,
                  ShowLoad, ObserveRun, RepairSoon, ReadClock, ShowConfig, Vouch, NoteRemoval, MeasureDisk, DropLog,
                  MeasureRoom, SaveTombstone, SaveSettings, CheckCopies, SearchShard, KeepPacks, PlacePack, NotePack,
-                 FlushPacks, ShowTest, ListPossessed, NoteOwners>;
+                 FlushPacks, ShowTest, ListPossessed, NoteOwners, PrepareAbort>;
 
 // ---- From a client, to any node. Each is the administrator's alone, unless node/access.h lists it.
 

@@ -252,6 +252,24 @@ void Computation::AwaitHoldersOfPacks(const std::stop_token& stop) {
   hooks_.log.say_wait(std::nullopt);
 }
 
+void Computation::PrepareForAbort(const std::stop_token& stop) {
+  const TimeLimit limit(LastReport::kPatience, stop);
+  Errand errand(catalog_.peers, limit.token());
+  std::vector<NodeId> nodes = run_->Workers();
+  nodes.push_back(catalog_.peers.self());
+  for (bool is_first = true; is_first || (!nodes.empty() && Sleep(LastReport::kPollInterval, limit.token()));
+       is_first = false) {
+    const std::vector<NodeId> asked = std::exchange(nodes, {});
+    const std::vector<Result<LastReport>> reports = errand.AskAll(asked, PrepareAbort{id_, is_first});
+    const MutexLock lock(forked_mutex_);
+    for (std::size_t i = 0; i < asked.size(); ++i) {
+      if (!reports[i]) continue;
+      if (reports[i]->has_uncommitted) nodes.push_back(asked[i]);
+      for (const auto& [task, count] : reports[i]->forked) forked_[task] = std::max(forked_[task], count);
+    }
+  }
+}
+
 Result<RunRecord> Computation::SaveSalvage(Error why, std::uint64_t free_bytes, const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   if (spec_.excerpt) return published_.builder().SoFar(StatusAfter(why), why.message);
@@ -270,7 +288,10 @@ Result<RunRecord> Computation::SaveSalvage(Error why, std::uint64_t free_bytes, 
   if (lacks_progress_ || !packs_->AwaitedHolders().empty())
     why.message += "; some tasks that it had saved could not be read from their nodes";
   if (lacks_log_) why.message += "; some of its input log could not be read, so its tasks may not replay";
-  return RecordWithSalvage(std::move(published), why, salvage, free_bytes, hold_);
+  RunRecord record = TRY(RecordWithSalvage(std::move(published), why, salvage, free_bytes, hold_));
+  const MutexLock forked_lock(forked_mutex_);
+  record.forked_by_others = forked_;
+  return record;
 }
 
 Result<RunRecord> Computation::SoFar(RunStatus status, std::string reason) {

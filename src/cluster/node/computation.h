@@ -48,6 +48,8 @@ class Computation {
   // Before the run passes to another lead, which may have to abort it: saves all that has ended, unless that takes
   // long.
   void SaveProgress(const std::stop_token& stop);
+  // While its tasks still run: Engine::PrepareForAbort, on every node that has any. It waits only briefly.
+  void PrepareForAbort(const std::stop_token& stop);
   // Writes all that a run which is being aborted has to show. See RecordWithSalvage.
   Result<RunRecord> SaveSalvage(Error why, std::uint64_t free_bytes, const std::stop_token& stop);
   // What the root has published.
@@ -108,6 +110,9 @@ class Computation {
   std::timed_mutex mutex_;  // Publishing holds it while it writes to the vault.
   Publication published_;
   std::atomic<ProgressKeeper::Count> published_count_ = 0;
+
+  Mutex forked_mutex_;
+  std::map<TaskId, std::uint32_t> forked_ GUARDED_BY(forked_mutex_);
 
   ProgressKeeper progress_;
   VerdictGate gate_{catalog_.peers, *run_, published_, *packs_, progress_};

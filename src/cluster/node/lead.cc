@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error_code.h"
+#include "base/threads.h"
 #include "cluster/catalog/upkeep.h"
 #include "cluster/node/room.h"
 #include "runs/run/run_id.h"
@@ -89,7 +90,9 @@ void Lead::Run(bool head_start, Computation::AwaitTurn await_turn) {
   Close();
   std::shared_ptr<Computation> computation;
   {
+    std::jthread aborter;  // It is joined once the lock is free.
     const std::lock_guard lock(mutex_);
+    aborter.swap(aborter_);
     computation.swap(computation_);
   }
   if (!computation) return;
@@ -420,7 +423,7 @@ void Lead::Learn(const StoredEntry& news) {
     if (const auto running = computation(); running && !superseded_) (*running)->run().End();
     return;
   }
-  if (entry.cancelled) Abort({ErrorKind::kAbort, entry.reason.empty() ? "cancelled" : entry.reason});
+  if (entry.cancelled) AbortSoon({ErrorKind::kAbort, entry.reason.empty() ? "cancelled" : entry.reason});
 }
 
 void Lead::Abort(Error why) {
@@ -429,6 +432,20 @@ void Lead::Abort(Error why) {
     if (!abort_reason_) abort_reason_ = std::move(why);
   }
   work_.request_stop();
+}
+
+void Lead::AbortSoon(Error why) {
+  std::unique_lock lock(mutex_);
+  if (std::exchange(is_aborting_, true)) return;
+  if (!computation_ || work_.stop_requested()) {
+    lock.unlock();
+    return Abort(std::move(why));
+  }
+  if (!abort_reason_) abort_reason_ = std::move(why);
+  aborter_ = StartThread([this, running = computation_](const std::stop_token& /*stop*/) {
+    running->PrepareForAbort(work_.get_token());
+    work_.request_stop();
+  });
 }
 
 void Lead::SayWait(std::optional<std::string> what) {
@@ -458,7 +475,7 @@ void Lead::Tick(Deadline now) {
     going = Fail(ErrorKind::kAbort, "its --timeout of {} s ran out", *known_.entry.spec.timeout / 1.0s);
   }
   lock.unlock();
-  if (!going) Abort(going.error());
+  if (!going) AbortSoon(going.error());
 }
 
 void Lead::ReleaseText(Computation& computation) {

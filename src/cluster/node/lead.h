@@ -3,6 +3,7 @@
 #include <atomic>
 #include <mutex>
 #include <stop_token>
+#include <thread>
 
 #include "cluster/catalog/audience.h"
 #include "cluster/node/recorder.h"
@@ -72,6 +73,8 @@ class Lead {
   void AskForReliefIfDue();
   // Stops the computing. The first reason counts.
   void Abort(Error why);
+  // The same, once its tasks have had a moment to save what a debugger needs.
+  void AbortSoon(Error why);
   void SayWait(std::optional<std::string> what);
   StoredEntry known() const;
   std::optional<std::string> waiting_for() const;
@@ -101,6 +104,8 @@ class Lead {
   std::optional<HeldText> held_text_;
   std::shared_ptr<Computation> computation_;
   std::optional<std::string> waiting_for_;  // Its input log, or room.
+  bool is_aborting_ = false;
+  std::jthread aborter_;
 };
 
 }  // namespace tine

@@ -24,6 +24,8 @@ class Leads {
   // How many runs have been started, and how many have not.
   std::pair<std::size_t, std::size_t> Count() const;
 
+  Engine& engine() const { return engine_; }
+
  private:
   struct Turn {
     std::shared_ptr<Lead> lead;

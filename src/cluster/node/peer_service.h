@@ -46,6 +46,9 @@ class PeerService {
   void Serve(const PlacePack& request, const Respond<PlacePack>& respond);
   void Serve(const NotePack& request, const Respond<NotePack>& respond);
   void Serve(FlushPacks request, const Respond<FlushPacks>& respond) { respond(pack_saver_.Flush(request.run)); }
+  void Serve(PrepareAbort request, const Respond<PrepareAbort>& respond) {
+    respond(leads_.engine().PrepareForAbort(request.run, request.is_first));
+  }
   void Serve(MendRuns request, Respond<MendRuns> respond);
   void Serve(CheckCopies request, Respond<CheckCopies> respond);
   void Serve(SearchShard request, Respond<SearchShard> respond);

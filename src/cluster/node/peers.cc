@@ -34,7 +34,7 @@ health::Judge::Need NeedOf(const PeerRequest& request) {
 std::chrono::seconds Patience(const PeerRequest& request) {
   constexpr std::uint64_t kSlowestProofBytesPerSecond = 10 << 20;
   if (IsOneOf<ShowConfig, Vouch, ReadClock, RecallRun, WatchRun, TellLead, ReviewRun, CountLeads, DoubtLead, ShowLoad,
-              MeasureDisk, MeasureRoom, FlushPacks>(request))
+              MeasureDisk, MeasureRoom, FlushPacks, PrepareAbort>(request))
     return 3s;
   if (IsOneOf<Ping>(request)) return 4s;
   if (IsOneOf<GetBlobs, SealLog, ShowRun, ShowTest, ObserveRun, ReadChain, AppendChain, SampleWorld, NoteRemoval,

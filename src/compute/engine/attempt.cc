@@ -61,6 +61,7 @@ Attempt::Outcome Attempt::Run(PooledRunner& pooled) {
                  answer.error().message);
   }
   outcome.ending = answer ? schedule::Ending(*std::move(answer)) : std::move(answer).error();
+  LeaveLastCommits();
   log_.reset();
   offer_.reset();
   StopTiming(outcome);
@@ -529,7 +530,18 @@ Result<std::optional<TimeoutMark>> Attempt::NextTimeout(const DecideTimeout& dec
 Result<> Attempt::Commit() {
   if (!log_) return {};
   const PhaseScope phase(Phase::kData);
-  return log_->Commit();
+  const Result<> committed = log_->Commit();
+  LeaveLastCommits();
+  return committed;
+}
+
+bool Attempt::WantsCommit() {
+  is_in_last_commits_ = true;
+  return site_->last_commits.NoteUncommitted(this);
+}
+
+void Attempt::LeaveLastCommits() {
+  if (std::exchange(is_in_last_commits_, false)) site_->last_commits.Forget(this);
 }
 
 Result<TaskLog*> Attempt::OpenLog() {

@@ -101,6 +101,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   Result<> Grant(std::uint32_t first_child, std::uint32_t index, Range grant) override;
   void Abandon(std::uint32_t first_child) override;
   Result<> AwaitTurn() override;
+  bool WantsCommit() override;
   bool IsParked() const override { return is_parked_; }
   Result<> AwaitSlot(const std::function<Result<>()>& meanwhile) override;
   void Publish(Transcript addition) override;
@@ -117,6 +118,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   // The real log is opened at the first logged call.
   TaskLog& log() override { return *this; }
   Result<TaskLog*> OpenLog();
+  void LeaveLastCommits();
   std::optional<NodeId> FindLead(schedule::Duration failing_for);
   Result<std::chrono::nanoseconds> Now() override;
   Result<ClockReading> LeaseClock(const EndLease& end_lease) override;
@@ -156,6 +158,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   std::optional<MemoryBudget::Offer> offer_;  // While it is held back, and until it has then given back its memory.
   std::uint32_t turns_ = 0;
   schedule::MadeBlobs made_;
+  bool is_in_last_commits_ = false;
   std::vector<Hash> remade_;  // All that it has made, if it is a remake.
   CompanionChooser fresh_;
   ReadTally reads_;

@@ -147,6 +147,14 @@ bool Driver::IsSavingTasks() {
   return scheduler_.IsSaving();
 }
 
+LastReport Driver::PrepareForAbort(RunId run, bool is_first) {
+  const std::shared_ptr<Site> site = FindSite(run);
+  if (!site) return {};
+  if (is_first) site->last_commits.Ask();
+  const std::lock_guard lock(mutex_);
+  return {site->last_commits.are_owed(), scheduler_.CountForks(run)};
+}
+
 Result<std::unique_ptr<LedRun>> Driver::Lead(RunTicket ticket) {
   return Tell([&](Scheduler& scheduler) -> Result<std::unique_ptr<LedRun>> {
     TRY(scheduler.Lead(ticket));

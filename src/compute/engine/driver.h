@@ -27,6 +27,7 @@ class Driver final : public Engine {
   void SetDraining(bool draining) override;
   void SaveTasks(Deadline give_up) override;
   bool IsSavingTasks() override;
+  LastReport PrepareForAbort(RunId run, bool is_first) override;
   Result<std::unique_ptr<LedRun>> Lead(RunTicket ticket) override;
   Workload workload() override;
 

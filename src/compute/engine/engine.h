@@ -170,6 +170,10 @@ class Engine {
   // While it is draining: whether some task has yet to take its checkpoint, or to have it copied.
   virtual bool IsSavingTasks() { return false; }
 
+  // Before the run is aborted, so that its hung tasks can be debugged. The `is_first` call has each of them on this
+  // node commit its logged values. It never blocks.
+  virtual LastReport PrepareForAbort(RunId /*run*/, bool /*is_first*/) { return {}; }
+
   // `ticket.lead` must be this node. If an earlier epoch left results on any node, they are used. kCancelled if this
   // node has seen a later epoch.
   virtual Result<std::unique_ptr<LedRun>> Lead(RunTicket ticket) = 0;

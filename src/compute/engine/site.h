@@ -8,6 +8,7 @@
 #include "compute/engine/arrivals.h"
 #include "compute/engine/companions.h"
 #include "compute/engine/fold_tree.h"
+#include "compute/engine/last_commits.h"
 #include "compute/engine/read_tally.h"
 #include "compute/engine/saved_tasks.h"
 #include "compute/schedule/ticket.h"
@@ -28,6 +29,7 @@ struct Site {
   std::atomic<std::uint64_t> sent_bytes = 0;    // See schedule::BlobTraffic.
   std::atomic<std::uint64_t> received_bytes = 0;
   RecentReads recent_reads;
+  LastCommits last_commits;
   std::weak_ptr<SavedTasks> saved;  // On the lead. Under the driver's lock.
 
   std::mutex context_mutex;

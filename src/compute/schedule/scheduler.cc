@@ -379,6 +379,16 @@ std::optional<NodeId> Scheduler::HolderOf(RunId run, const TaskId& task) const {
   return done ? std::optional(done->record->holder) : std::nullopt;
 }
 
+std::map<TaskId, std::uint32_t> Scheduler::CountForks(RunId run) const {
+  std::map<TaskId, std::uint32_t> counts;
+  const Run* known = Find(run);
+  if (known == nullptr) return counts;
+  for (const auto& [task, claim] : known->tasks().claims().all()) {
+    if (!task.is_root() && !claim.remake && claim.phase != Claim::Phase::kQueued) counts[task] = claim.forked;
+  }
+  return counts;
+}
+
 bool Scheduler::Remake(RunId run, Epoch epoch, const TaskId& task) {
   Run* led = FindLed(run, epoch);
   const auto done = led != nullptr ? led->tasks().lineage().FindDone(task) : std::nullopt;

@@ -128,7 +128,9 @@ class Scheduler {
   std::set<NodeId> HealthyCrew(RunId run) const;
   // Where a finished child of one of this node's tasks left its blobs.
   std::optional<NodeId> HolderOf(RunId run, const TaskId& task) const;
-  // Has such a child run again, unless it already is. False if it cannot be.
+  // As LastReport::forked.
+  std::map<TaskId, std::uint32_t> CountForks(RunId run) const;
+  // Has a finished child run again, unless it already is. False if it cannot be.
   bool Remake(RunId run, Epoch epoch, const TaskId& task);
   Workload workload() const { return {node_.options.slots, node_.busy_slots, runs_.size(), attempts_, task_cpu_}; }
   const Peers& peers() const { return node_.peers; }

@@ -99,6 +99,7 @@ class Tasks {
   };
   Parkable FindParkable() const;
   void Park(const TaskId& task) { claims_.Park(task); }
+  const Claims& claims() const { return claims_; }
   bool HasParked() const { return !claims_.parked().empty(); }
   bool HasTaskToResume() const { return checkpoints_.NextLost(link_.self()).has_value(); }
   bool AwaitsLease() const { return offers_.AwaitsReply(); }

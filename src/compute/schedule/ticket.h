@@ -82,6 +82,18 @@ struct ChildState {
   TINE_FIELDS(number, has_ended, time, failure, timed_out)
 };
 
+// A run's tasks on one node, just before it is aborted.
+struct LastReport {
+  bool has_uncommitted = false;            // Some have logged values that they have yet to commit.
+  std::map<TaskId, std::uint32_t> forked;  // How many children each has had. Not for the root.
+  TINE_FIELDS(has_uncommitted, forked)
+  TINE_ADDED_FIELDS()
+
+  // For how long an abort waits for those commits. A task that waits at a join makes one after a second.
+  static constexpr std::chrono::seconds kPatience{2};
+  static constexpr std::chrono::milliseconds kPollInterval{20};
+};
+
 // What a run is doing, as its lead sees it.
 struct Activity {
   Progress progress;

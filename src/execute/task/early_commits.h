@@ -20,7 +20,7 @@ class EarlyCommits {
   void OnTimer() {
     if (!host_.log().has_uncommitted()) return first_seen_.reset();
     if (!first_seen_) first_seen_ = Clock::now();
-    if (Clock::now() - *first_seen_ >= gap_) Commit();
+    if (host_.WantsCommit() || Clock::now() - *first_seen_ >= gap_) Commit();
   }
 
   // No timer runs while it waits.

@@ -122,6 +122,9 @@ class TaskHost : public BlobSource {
   // than use up what the rest of its run needs.
   virtual Result<> AwaitTurn() { return {}; }
 
+  // Asked now and then while the task runs on with logged values that it has not committed.
+  virtual bool WantsCommit() { return false; }
+
   // Whether its slot has been given to another task. It is asked as often as CheckpointKeeper::IsDue.
   virtual bool IsParked() const { return false; }
   // Waits until it has one again, and calls `meanwhile` now and then.

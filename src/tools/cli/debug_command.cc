@@ -51,7 +51,7 @@ Result<> WriteFilesOf(const TaskResult& result, PastRun& past, const std::filesy
   return WriteOutputs(folder, outputs, past.blobs(), console);
 }
 
-// The record has only the root's forks. So nothing tells another parent that hangs from one that is on its way.
+// The record has the forks only of tasks that were under way. Nothing tells whether another hangs before its fork.
 Result<> CheckWasForked(const SavedRun& saved, const TaskId& task, Console& console) {
   const RunRecord& record = saved.manifest().record;
   if (record.status != RunStatus::kAborted || task.is_root()) return {};
@@ -62,7 +62,16 @@ Result<> CheckWasForked(const SavedRun& saved, const TaskId& task, Console& cons
                 "to see why",
                 task.ToString(), *record.children_forked);
   }
-  if (record.children_forked && task.depth() == 1) return {};
+  for (TaskId child = task; child.depth() > 1; child = child.Parent()) {
+    const auto forked = record.forked_by_others.find(child.Parent());
+    if (forked == record.forked_by_others.end() || TaskId::FirstTryOf(child.number()) < forked->second) continue;
+    return Fail(ErrorKind::kBadInput,
+                "there is no task {0}: when the run was aborted, task {1} had forked {2} of its children; debug task "
+                "{1} to see why",
+                task.ToString(), child.Parent().ToString(), forked->second);
+  }
+  if (task.depth() == 1 ? record.children_forked.has_value() : record.forked_by_others.contains(task.Parent()))
+    return {};
   console.Say(fmt::format(
       "tine: the run was aborted with no step of task {}, so task {} is run until it forks that; if it hangs first, "
       "press Ctrl-C and debug task {} itself",

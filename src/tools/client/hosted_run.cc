@@ -31,8 +31,14 @@ Result<Engine::Options> EngineOptions(const Home& home, const NodeResources& lim
 // Watches over a run that an engine is leading, and keeps its manifest.
 class Supervisor {
  public:
-  Supervisor(Home& home, Manifest& manifest, LoneNode& node, LedRun& run, Clock::time_point start)
-      : home_(home), manifest_(manifest), node_(node), run_(run), start_(start), published_(run, home.vault()) {}
+  Supervisor(Home& home, Manifest& manifest, LoneNode& node, Engine& engine, LedRun& run, Clock::time_point start)
+      : home_(home),
+        manifest_(manifest),
+        node_(node),
+        engine_(engine),
+        run_(run),
+        start_(start),
+        published_(run, home.vault()) {}
   ~Supervisor() { node_.progress().Close(); }
 
   // Blocks until the root has ended or been stopped. An error is the reason why the run was aborted.
@@ -74,7 +80,10 @@ class Supervisor {
     node_.progress().AddPacksTo(salvage.packed);
     for (const tine::Salvage::Child& child : salvage.ended) long_files_.Add(child.files);
     salvage.packed.unpacked = long_files_.Save(*salvage.blobs, {});
-    return RecordWithSalvage(published_.builder(), why, salvage, home_.vault().FreeBytes(), home_.vault());
+    RunRecord record =
+        TRY(RecordWithSalvage(published_.builder(), why, salvage, home_.vault().FreeBytes(), home_.vault()));
+    record.forked_by_others = last_report_.forked;
+    return record;
   }
 
   Result<> Save(RunRecord record, std::optional<Unfinished> unfinished = {}) {
@@ -100,10 +109,20 @@ class Supervisor {
     Result<> going;
     while (going && done.wait_for(kPollInterval) != std::future_status::ready) going = Poll(host_file, stop);
     if (going) return done.get();
+    PrepareForAbort();
     work_stop.request_stop();
     unblock();
     Result<T> result = done.get();
     return result ? std::move(result) : std::unexpected(going.error());
+  }
+
+  void PrepareForAbort() {
+    last_report_ = engine_.PrepareForAbort(manifest_.id, /*is_first=*/true);
+    for (const auto give_up = Clock::now() + LastReport::kPatience;
+         last_report_.has_uncommitted && Clock::now() < give_up;) {
+      std::this_thread::sleep_for(LastReport::kPollInterval);
+      last_report_ = engine_.PrepareForAbort(manifest_.id, /*is_first=*/false);
+    }
   }
 
   void Publish(const Transcript& addition) {
@@ -196,6 +215,7 @@ class Supervisor {
   Home& home_;
   Manifest& manifest_;
   LoneNode& node_;
+  Engine& engine_;
   LedRun& run_;
   const Clock::time_point start_;
   Clock::time_point next_save_ = start_ + 200ms;
@@ -203,6 +223,7 @@ class Supervisor {
   TestLogCopier test_logs_{run_, home_.vault()};
   LongFiles long_files_{*node_.SpoolFor(manifest_.id), home_.vault()};
   HostFile::LogsRequest served_;
+  LastReport last_report_;
   Bytes saved_family_;  // Which of the root's children had been forked, ended and dropped.
   std::atomic<bool> has_root_ended_ = false;
 
@@ -223,7 +244,7 @@ Result<> ComputeAndSave(Home& home, Manifest& manifest, const NodeResources& lim
   const std::unique_ptr<LedRun> run = TRY(engine->Lead(
       {.run = manifest.id, .epoch = manifest.epoch, .user = spec.user, .job = spec.job, .name = spec.name}));
 
-  Supervisor supervisor(home, manifest, node, *run, start);
+  Supervisor supervisor(home, manifest, node, *engine, *run, start);
   Result<RunRecord> record = supervisor.Compute(host_file, world, stop);
   const Result<RunRecord> salvage = record ? Result<RunRecord>() : supervisor.Salvage(record.error());
   run->End();
