@@ -11,8 +11,8 @@
 **Fix:** `VerdictGate` shows a child as running until the saved progress has it, and has one that is lost before then run again at once. Quick children with no files, which no pack has, are saved with the progress.
 What cannot be saved is still shown, since full disks would otherwise hide a night's failures. So is a joined child of a program's own fork that is lost in that second: to run it again might restart the root.
 
-**Test:** `tests/durability/test_aborts_at_random.py`; in `test_aborts_after_faults.py`, `test_a_test_that_is_shown_outlasts_a_power_cut_at_that_moment`, whose case of a missing third node is expected to fail, and `test_tests_that_are_lost_before_they_are_saved_run_again`.
+**Test:** `tests/durability/test_aborts_at_random.py`; in `test_aborts_after_faults.py`, `test_a_test_that_is_shown_outlasts_a_power_cut_at_that_moment` and `test_tests_that_are_lost_before_they_are_saved_run_again`. `test_a_test_is_saved_before_it_is_shown_on_small_disks_too` is expected to fail.
 
 **Cost:** A verdict is shown about a second later, and asking for it may cause a write to etcd. Two added fields. Speed was not measured.
 
-**Known issue:** While fewer than three nodes are up with 1 GiB free, verdicts are shown before they are saved; so too if a local test's files take over a quarter of the free disk. An abort that follows the loss of their node or process names those tests as unfinished.
+**Known issue:** While fewer than three nodes have 1 GiB free, verdicts are shown before they are saved; so too if a local test's files take over a quarter of the free disk. An abort that follows the loss of their node or process names those tests as unfinished.

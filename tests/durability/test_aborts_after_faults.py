@@ -28,6 +28,8 @@ int main(int, char** argv) {
   for (volatile long i = 0; word == "brief" && i < 60'000'000;) i = i + 1;
   if (word == "clock") printf("%ld\n", long(std::chrono::system_clock::now().time_since_epoch().count()));
   for (int i = 0; word == "many" && i < 60; ++i) std::ofstream(std::string(200, 'n') + std::to_string(i));
+  for (int i = 0; word[0] == '+' && i < 300; ++i) std::ofstream(std::string(200, 'n') + std::to_string(i));
+  if (word[0] == '+') std::ofstream("wave") << std::string(6 << 20, 'w') << word;
   std::ofstream("word") << word;
   return word == "fail";
 }"""
@@ -282,3 +284,29 @@ def test_a_test_that_ended_behind_a_hung_one_replays(word, tine, submit):
     cancel(tine, run)
     outcome = tine("replay", run, "--task", "late")
     assert outcome.code == 0 and "match the record" in outcome.stderr, outcome
+
+
+def test_an_abort_during_a_split_keeps_what_the_lead_cannot_reach(start_cluster, submit, tmp_path):
+    """Such results are read only from their packs, most of which are not on the lead."""
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(6, *SMALL, *site.flags)
+        tests = {f"t{i}": f"+{i}" for i in range(12)}
+        run = submit(cluster, {"hung": "hang"} | tests)
+        await_saved(cluster, run, len(tests))
+        others = [node["pid"] for node in cluster.nodes() if node["id"] != cluster.lead_of(run)]
+        try:
+            for pid in others:
+                os.killpg(pid, signal.SIGSTOP)
+            cluster("cancel", run)
+        finally:
+            for pid in others:
+                os.killpg(pid, signal.SIGCONT)
+        assert words(cancel(cluster, run, "--only", "*/word")) == tests
+
+
+@pytest.mark.parametrize("nodes", [0, 3])
+def test_a_large_result_behind_a_hung_test_is_shown(nodes, tine, start_cluster, submit):
+    place = start_cluster(nodes, "--slots", 1, "--memory", "256M") if nodes else tine
+    run = submit(place, {"hung": "hang", "large": "+"}, *([] if nodes else SMALL))
+    wait_until(lambda: '"passed"' in place("tests", run, "--json").stdout, "its verdict is shown")
+    assert words(cancel(place, run, "--only", "*/word")) == {"large": "+"}

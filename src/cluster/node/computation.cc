@@ -274,14 +274,23 @@ Result<RunRecord> Computation::SaveSalvage(Error why, std::uint64_t free_bytes, 
   std::unique_lock lock(mutex_);
   if (spec_.excerpt) return published_.builder().SoFar(StatusAfter(why), why.message);
   lock.unlock();
+  // What could be read during a split is not all that had been saved.
+  for (std::ignore = packs_->TakeUnreached();;) {
+    AwaitHoldersOfPacks(stop);
+    RunRecord record = TRY(SaveWhatCanBeRead(why, free_bytes, stop));
+    const std::vector<NodeId> unreached = packs_->TakeUnreached();
+    if (unreached.empty() || !hooks_.may_await(unreached) || !Sleep(1s, stop)) return record;
+  }
+}
+
+Result<RunRecord> Computation::SaveWhatCanBeRead(Error why, std::uint64_t free_bytes, const std::stop_token& stop) {
   ReleaseResults();
-  AwaitHoldersOfPacks(stop);
   Salvage salvage = run_->Gather(stop);
   if (std::ranges::any_of(salvage.ended, [](const Salvage::Child& child) { return !child.files.empty(); })) {
     salvage.packed = CollectPacks(/*flush=*/true, TimeLimit(kPatienceWithWorkersAtAbort, stop).token());
   }
   StopSaving();  // So that nothing else writes through the builder's sink.
-  lock.lock();
+  std::unique_lock lock(mutex_);
   published_.Correct(salvage, /*may_drop=*/!spec_.job.tests);
   RecordBuilder published = published_.builder();
   lock.unlock();

@@ -81,6 +81,7 @@ class Computation {
  private:
   void FlushWorkers(const std::stop_token& stop);
   void AwaitHoldersOfPacks(const std::stop_token& stop);
+  Result<RunRecord> SaveWhatCanBeRead(Error why, std::uint64_t free_bytes, const std::stop_token& stop);
   Computation(const Catalog& catalog, const RunEntry& entry, std::unique_ptr<LeadLog> log, std::unique_ptr<LedRun> run,
               Hooks hooks);
 

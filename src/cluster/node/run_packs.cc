@@ -155,6 +155,25 @@ std::vector<NodeId> RunPacks::AwaitedHolders() const {
   return {awaited.begin(), awaited.end()};
 }
 
+std::vector<NodeId> RunPacks::TakeUnreached() {
+  const MutexLock read_lock(read_mutex_);
+  const MutexLock lock(mutex_);
+  if (unreached_.empty()) return {};
+  open_.clear();
+  absent_.clear();
+  const std::set<NodeId> nodes = std::exchange(unreached_, {});
+  return {nodes.begin(), nodes.end()};
+}
+
+void RunPacks::NoteFailure(std::span<const Member> holders, const Error& error) const {
+  const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
+  const MutexLock lock(mutex_);
+  for (const NodeId node : NodesOf(holders)) {
+    const bool has_answered = view->live.contains(node) && error.kind != ErrorKind::kUnavailable;
+    if (!has_answered && !view->removed.contains(node)) unreached_.insert(node);
+  }
+}
+
 void RunPacks::ForgetProofs() {
   const MutexLock lock(mutex_);
   ledger_.ForgetProofs();
@@ -210,7 +229,9 @@ void RunPacks::ReadAnswers(const IsWanted& wanted, const AnswerVisitor& visit, c
     visit(all[i].maker, TRY(ReadAnswersIn(*open->reader, all[i])));
     return {};
   };
-  ForEachInParallel(all.size(), kPacksReadAtOnce, [&](std::size_t i) { std::ignore = read(i); });
+  ForEachInParallel(all.size(), kPacksReadAtOnce, [&](std::size_t i) {
+    if (const Result<> done = read(i); !done) NoteFailure(holders[i], done.error());
+  });
 }
 
 bool RunPacks::MayHave(const Ref& ref) {
@@ -235,6 +256,7 @@ Result<Blob> RunPacks::Get(const Ref& ref) {
 
 Result<Blob> RunPacks::Read(const Pack& pack, std::span<const Member> holders, const Ref& ref) {
   const auto give_up = [&](const Hash& hash, Error error) {
+    if (hash.empty()) NoteFailure(holders, error);
     const MutexLock lock(mutex_);
     absent_.emplace(pack.file, hash);
     return std::unexpected(std::move(error));

@@ -33,6 +33,8 @@ class RunPacks : public SavedTasks {
   void MendAll(const RunEntry& entry, const std::stop_token& stop);
   // Those that may come back with tasks which no node that is up has, as after a power cut.
   std::vector<NodeId> AwaitedHolders() const;
+  // The holders of the packs that could not be reached since the last call. Those will now be tried again.
+  std::vector<NodeId> TakeUnreached();
   // No copy counts until its holder has read it again.
   void ForgetProofs();
   // Those that a record may name.
@@ -55,6 +57,7 @@ class RunPacks : public SavedTasks {
 
  private:
   class OpenPack;
+  void NoteFailure(std::span<const Member> holders, const Error& error) const;
 
   Result<std::unique_ptr<OpenPack>> Open(const Pack& pack, std::span<const Member> holders,
                                          const std::stop_token& stop) const;
@@ -63,6 +66,7 @@ class RunPacks : public SavedTasks {
   const Catalog& catalog_;
   const RunId run_;
   std::stop_source closed_;
+  mutable std::set<NodeId> unreached_ GUARDED_BY(mutex_);
   std::atomic<bool> lacks_holders_ = false;
   std::atomic<bool> is_last_chance_ = false;
 

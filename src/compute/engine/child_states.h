@@ -1,10 +1,14 @@
 #pragma once
 
 #include "compute/schedule/forks.h"
+#include "execute/task/result.h"
 
 namespace tine::engine {
 
+// For a result that is too large to travel with its answer. Only its verdict is needed.
+using ReadLargeResult = std::function<std::optional<TaskResult>(const schedule::StartedChild&)>;
+
 // It reads no blob. So a child whose result is in a file does not count as ended.
-std::vector<ChildState> StatesOf(std::span<const schedule::StartedChild> children);
+std::vector<ChildState> StatesOf(std::span<const schedule::StartedChild> children, const ReadLargeResult& read_large);
 
 }  // namespace tine::engine

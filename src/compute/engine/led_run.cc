@@ -103,6 +103,22 @@ class ThriftyReader final : public BlobSource {
   LeadReader reader_;
 };
 
+// Waits in vain only once, and briefly. After that it has only what is on this node.
+class BriefReader final : public SiteReader {
+ public:
+  using SiteReader::SiteReader;
+
+ private:
+  Result<> Ask(const Ref& ref) override { return has_given_up_ ? TooSlow() : SiteReader::Ask(ref); }
+  Result<> OnSlow(schedule::Duration waited) override {
+    has_given_up_ = waited > std::chrono::seconds(1);
+    return has_given_up_ ? TooSlow() : Result<>();
+  }
+  static Result<> TooSlow() { return Fail(ErrorKind::kUnavailable, "it is not at hand"); }
+
+  bool has_given_up_ = false;
+};
+
 class Led final : public LedRun {
  public:
   Led(Driver& driver, std::shared_ptr<Site> site, Epoch epoch, std::shared_ptr<Leadership> leadership)
@@ -265,7 +281,9 @@ class Led final : public LedRun {
       if (path_) activity.path = *path_;
       return scheduler.ListStartedChildren(run_, epoch_);
     });
-    activity.children = StatesOf(started);
+    BriefReader reader(driver_, site_, site_->ended.get_token());
+    activity.children =
+        StatesOf(started, [&](const schedule::StartedChild& child) { return ReadVerdict(child, reader); });
     return activity;
   }
 
@@ -286,6 +304,19 @@ class Led final : public LedRun {
   void Prefetch(std::span<const Ref> refs) override { reader_.Prefetch(refs); }
 
  private:
+  // Only of a listed test that is not joined. Any other large result may be all of a child's writes.
+  std::optional<TaskResult> ReadVerdict(const schedule::StartedChild& child, BlobSource& blobs) const {
+    if (!site_->context->job.tests) return std::nullopt;
+    if (const MutexLock lock(verdicts_mutex_); verdicts_.contains(child.number)) return verdicts_.at(child.number);
+    if (boost::icl::contains(leadership_->JoinedNumbers(), child.number)) return std::nullopt;
+    const Account::Scope scope(account());
+    const Result<TaskResult> whole = UnpackResult(child.answer, TaskId::Root().Child(child.number), blobs);
+    if (!whole) return std::nullopt;
+    const MutexLock lock(verdicts_mutex_);
+    return verdicts_[child.number] = {
+               .outcome = whole->outcome, .reason = whole->reason, .conflict = whole->conflict, .test = whole->test};
+  }
+
   // The scheduler's answers are only a cache, which it sheds when it is short of memory.
   void AddSavedAnswers(schedule::RootsChildren& all, const schedule::Indexes& joined, const std::stop_token& stop) {
     const std::shared_ptr<SavedTasks> saved =
@@ -327,6 +358,8 @@ class Led final : public LedRun {
   std::shared_ptr<Site> site_;
   std::shared_ptr<Leadership> leadership_;
   AnswerReader reader_;
+  mutable Mutex verdicts_mutex_;
+  mutable std::map<std::uint32_t, TaskResult> verdicts_ GUARDED_BY(verdicts_mutex_);
   std::vector<schedule::Finished> earlier_quick_answers_;
   Activity last_;                             // As of End. Under the driver's lock.
   schedule::Indexes dropped_;                 // Likewise.
