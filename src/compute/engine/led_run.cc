@@ -178,7 +178,7 @@ class Led final : public LedRun {
   std::vector<std::uint32_t> RemakeLost(std::span<const std::uint32_t> children,
                                         const std::function<bool(NodeId)>& is_lost) override {
     // A root that has gone on may have retired the child's snapshot, and would have to start again.
-    const schedule::Indexes past = site_->context->job.tests ? schedule::Indexes() : leadership_->JoinedNumbers();
+    const schedule::Indexes past = IsList() ? schedule::Indexes() : leadership_->JoinedNumbers();
     std::vector<std::uint32_t> impossible;
     driver_.Tell([&](Scheduler& scheduler) {
       for (const std::uint32_t number : children) {
@@ -281,9 +281,11 @@ class Led final : public LedRun {
       if (path_) activity.path = *path_;
       return scheduler.ListStartedChildren(run_, epoch_);
     });
+    const bool is_list = IsList();
     BriefReader reader(driver_, site_, site_->ended.get_token());
-    activity.children =
-        StatesOf(started, [&](const schedule::StartedChild& child) { return ReadVerdict(child, reader); });
+    activity.children = StatesOf(started, [&](const schedule::StartedChild& child) {
+      return is_list ? ReadVerdict(child, reader) : std::nullopt;
+    });
     return activity;
   }
 
@@ -304,9 +306,14 @@ class Led final : public LedRun {
   void Prefetch(std::span<const Ref> refs) override { reader_.Prefetch(refs); }
 
  private:
+  // Not by the site's context, which a lead lacks until it has run a task.
+  bool IsList() const {
+    const auto ticket = driver_.Tell([&](Scheduler& scheduler) { return scheduler.ticket(run_); });
+    return ticket && ticket->job.tests;
+  }
+
   // Only of a listed test that is not joined. Any other large result may be all of a child's writes.
   std::optional<TaskResult> ReadVerdict(const schedule::StartedChild& child, BlobSource& blobs) const {
-    if (!site_->context->job.tests) return std::nullopt;
     if (const MutexLock lock(verdicts_mutex_); verdicts_.contains(child.number)) return verdicts_.at(child.number);
     if (boost::icl::contains(leadership_->JoinedNumbers(), child.number)) return std::nullopt;
     const Account::Scope scope(account());
