@@ -184,7 +184,7 @@ def test_a_test_is_saved_before_it_is_shown_on_small_disks_too(small_disks, subm
 
 @pytest.mark.skipif(not can_mount(), reason="needs user namespaces")
 def test_the_first_pass_is_kept_on_small_disks_too(small_disks, submit):
-    tests = {f"t{i}": "slow" for i in range(6)}
+    tests = {f"t{i}": "slow" for i in range(6)} | {"many": "many"}  # So many files are flushed early.
     run = submit(small_disks, tests, "--verify")
     wait_until(lambda: "second pass" in small_disks.node_logs(), "the second pass has begun")
     assert words(cancel(small_disks, run)) == tests

@@ -164,6 +164,10 @@ Result<TaskResult> Computation::Compute(const std::stop_token& stop) {
   };
   const Deadline start = After(0s);
   Result<TaskResult> root = run_->Compute(root_stop.get_token(), publish, witness);
+  // Before any flush, since that is a pack's last try.
+  if (const auto verification = entry().verification; root && verification && !verification->first_answer) {
+    packs_->GiveLastChance();
+  }
   if (root && entry().level >= kLevelOfPrivateRuns) {
     const std::chrono::nanoseconds took = After(0s) - start;
     if (const bool passed = AllPassed(*root); CheckpointBudgetBytes(took, passed) > 0) {
