@@ -24,7 +24,6 @@ def test_four_nodes_of_five_take_jobs_after_a_power_cut(start_cluster):
     wait_until(lambda: cluster("run", EXAMPLES / "hello").code == 0, "a job is taken", timeout_s=30)
 
 
-@pytest.mark.xfail(reason="H111: each listing in turn waits out its own requests to etcd", strict=True, raises=AssertionError)
 def test_many_listings_fail_together_without_a_quorum(start_cluster):
     cluster = start_cluster(5, "--slots", 1)
     cluster.check("run", EXAMPLES / "hello")
@@ -35,9 +34,17 @@ def test_many_listings_fail_together_without_a_quorum(start_cluster):
     wait_until(lambda: all(listing.poll() == 4 for listing in listings), "all listings have failed", timeout_s=35)
 
 
+def test_a_finished_run_is_served_to_many_together_without_a_quorum(start_cluster):
+    cluster = start_cluster(3, "--slots", 1)
+    finished = cluster.run(EXAMPLES / "hello").result["run"]
+    for node in cluster.nodes()[1:]:
+        os.killpg(node["pid"], signal.SIGKILL)
+    lookups = [cluster.start("wait", finished).process for _ in range(300)]
+    wait_until(lambda: all(lookup.poll() == 0 for lookup in lookups), "all have the run", timeout_s=50)
+
+
 @pytest.mark.cluster
 @pytest.mark.skipif(not can_cut(), reason="it needs root and nftables")
-@pytest.mark.xfail(reason="H114: `tine run` gives up without a quorum, though nodes answer", strict=True, raises=AssertionError)
 def test_a_job_that_reads_stdin_outlasts_a_split(compile_program, tmp_path):
     with HalfWorkingCluster(tmp_path / "c", own_network=True) as cluster:
         cluster.up(5, "--slots", 1)

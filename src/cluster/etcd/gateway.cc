@@ -6,6 +6,7 @@
 #include "base/threads.h"
 #include "cluster/etcd/gateway_json.h"
 #include "cluster/etcd/pause.h"
+#include "cluster/etcd/queued_request.h"
 
 namespace tine::etcd {
 namespace {
@@ -180,6 +181,10 @@ Result<Json> Gateway::Call(std::string_view method, const Json& request, Repeat 
 Result<Gateway::Answer> Gateway::Ask(std::string_view method, const Json& request, Repeat repeat,
                                      const std::stop_token& stop, std::span<const NodeId> except,
                                      milliseconds persistence, milliseconds patience) {
+  if (QueuedRequest::TimeWaited() >= kPersistence) {
+    const std::lock_guard lock(mutex_);
+    if (!Passed(outage_stands_until_)) return std::unexpected(outage_);
+  }
   const EitherStop stopped(stop, cancel_.get_token());
   const std::size_t members = this->members().size();
   const Deadline give_up = After(persistence);
@@ -209,8 +214,11 @@ Result<Gateway::Answer> Gateway::Ask(std::string_view method, const Json& reques
       refusal = *refused;
     }
     if (Passed(give_up) || repeat == Repeat::kNever || (repeat == Repeat::kIfNoEffect && !refusal.harmless)) {
-      return Fail(ErrorKind::kUnavailable, "etcd is unavailable ({}); `tine cluster status` shows which nodes are down",
-                  refusal.error.message);
+      const std::unexpected<Error> failure =
+          Fail(ErrorKind::kUnavailable, "etcd is unavailable ({}); `tine cluster status` shows which nodes are down",
+               refusal.error.message);
+      if (Passed(give_up) && except.empty()) NoteOutage(failure.error());
+      return failure;
     }
     if (attempts % members == 0) {
       PauseUntil(After(pause), stopped.token());
@@ -281,6 +289,12 @@ milliseconds Gateway::FirstPatience() {
 void Gateway::NoteFailure(Deadline began, milliseconds allowed) {
   const std::lock_guard lock(mutex_);
   if (!Passed(began + allowed)) continuity_.OnClosed(std::chrono::steady_clock::now());
+}
+
+void Gateway::NoteOutage(Error error) {
+  const std::lock_guard lock(mutex_);
+  outage_ = std::move(error);
+  outage_stands_until_ = After(kPersistence);
 }
 
 void Gateway::NoteClosed() {
@@ -366,6 +380,7 @@ void Gateway::Keep(Line line, Deadline began, std::uint64_t term) {
   const Deadline::duration took = now - began;
   NoteAnswerLocked(line.connection->opened(), began, term);
   failures_ = 0;
+  outage_stands_until_ = {};
   if (took > slowest_ || Passed(slowest_until_)) slowest_ = took, slowest_until_ = After(kMemory);
   const bool is_member = std::ranges::count(members_, line.member, &MemberAddress::node) > 0;
   if (is_member && idle_[line.member].size() < kMaxIdleConnections) {

@@ -120,6 +120,8 @@ class Gateway {
   void Keep(Line line, Deadline began, std::uint64_t term);
   // A connection failed, of which the attempt that `began` then was `allowed` so long.
   void NoteFailure(Deadline began, std::chrono::milliseconds allowed);
+  // No member has answered a call, for as long as it persisted. See QueuedRequest.
+  void NoteOutage(Error error);
   std::chrono::milliseconds FirstPatience();
 
   const Access access_;
@@ -133,6 +135,8 @@ class Gateway {
   std::stop_source abandon_first_;
   int failures_ = 0;  // Members abandoned since one last answered.
   Deadline next_dial_;
+  Error outage_;
+  Deadline outage_stands_until_;  // Or until a member answers.
   std::map<NodeId, std::vector<std::unique_ptr<GatewayConnection>>> idle_;
   Deadline::duration slowest_{};  // Of the calls that were answered lately.
   Deadline slowest_until_;

@@ -189,9 +189,10 @@ void UserService::Answer(const ClientRequest& client) {
       AwaitListing({client, std::move(request)});
     } else {
       RespondFrom(workers_, std::move(respond),
-                  [this, user = client.user, connected = client.connected,
+                  [this, user = client.user, connected = client.connected, arrival = etcd::QueuedRequest::Now(),
                    request = std::move(request)]() mutable -> Result<typename Request::Reply> {
                     if (!connected()) return Fail(ErrorKind::kCancelled, "the client has gone");
+                    const etcd::QueuedRequest queued(arrival);
                     Result<typename Request::Reply> reply = this->Serve(user, std::move(request));
                     if constexpr (std::is_same_v<typename Request::Reply, RunEntry>) {
                       if (reply) TRY(CheckMayRead(user, *reply));
@@ -389,9 +390,10 @@ std::vector<UserService::Reader> UserService::TakeReaders(const std::string& las
 void UserService::List() {
   for (std::vector<Reader> readers = TakeReaders(""); !readers.empty();
        readers = TakeReaders(readers[0].client.user.name)) {
+    const etcd::QueuedRequest queued(readers[0].arrival);
     const auto reply =
         std::make_shared<const Bytes>(EncodeListing(catalog_, readers[0].client.user, readers[0].request));
-    for (const auto& [client, request] : readers) {
+    for (const auto& [client, request, arrival] : readers) {
       client.await_room(reply->size(), [reply, send = client.reply] { send(*reply); });
     }
   }

@@ -5,6 +5,7 @@
 #include "base/mutex.h"
 #include "base/worker_pool.h"
 #include "cluster/config/config_table.h"
+#include "cluster/etcd/queued_request.h"
 #include "cluster/node/catalog.h"
 #include "cluster/node/config_relay.h"
 #include "cluster/node/run_finder.h"
@@ -35,6 +36,7 @@ class UserService {
   struct Reader {
     ClientRequest client;
     std::optional<ListRunsFrom> request;  // Nothing for a ListRuns.
+    Deadline arrival = etcd::QueuedRequest::Now();
   };
 
   void Answer(const ClientRequest& client);

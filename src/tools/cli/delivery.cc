@@ -196,6 +196,13 @@ Watcher WatchOn(Console& console) {
           .on_text = std::bind_front(&Console::PrintJobText, &console)};
 }
 
+std::function<void(const Error&)> SayOutagesOn(Console& console) {
+  return [&console](const Error& error) {
+    console.Say("tine: waiting for the cluster, since the job may need this command's stdin or files: " +
+                OneLine(error.message));
+  };
+}
+
 Result<> SayWhatIsUnfinished(const RunRecord& record, BlobSource& blobs, Console& console) {
   if (const std::string text = TRY(DescribeUnfinished(record, blobs)); !text.empty()) console.Say(text);
   return {};

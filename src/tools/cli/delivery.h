@@ -27,6 +27,8 @@ Result<> PrepareDestinations(const Destinations& destinations);
 
 // Shows a run's text and progress on `console`.
 Watcher WatchOn(Console& console);
+// For Watcher::on_outage.
+std::function<void(const Error&)> SayOutagesOn(Console& console);
 
 // See DescribeUnfinished.
 Result<> SayWhatIsUnfinished(const RunRecord& record, BlobSource& blobs, Console& console);

@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "runs/run/run_id.h"
+#include "tools/cli/delivery.h"
 #include "tools/cli/exit_code.h"
 #include "tools/cli/folder_delivery.h"
 #include "tools/cli/job.h"
@@ -49,8 +50,11 @@ class DirectRun {
     };
     const RunId run = TRY(job.Submit(*service));
     const auto mirrors = std::make_shared<Mirrors>(".");
-    Result<Manifest> ended =
-        service->Wait(run, {.on_text = print, .world = folder, .stop = stop_.get_token(), .mirrors = mirrors});
+    Result<Manifest> ended = service->Wait(run, {.on_text = print,
+                                                 .world = folder,
+                                                 .stop = stop_.get_token(),
+                                                 .mirrors = mirrors,
+                                                 .on_outage = SayOutagesOn(console)});
     if (!ended && stop_.stop_requested()) {
       TRY(service->Cancel(run));
       ended = service->Wait(run, {});

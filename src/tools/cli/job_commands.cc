@@ -65,6 +65,7 @@ Result<Manifest> Attend(Job& job, RunService& service, std::optional<Interruptio
   Watcher watcher = destinations != nullptr ? WatchFor(*destinations, console) : WatchOn(console);
   watcher.world = job.world();
   watcher.stop = interruption->token();
+  if (own_nodes == nullptr) watcher.on_outage = SayOutagesOn(console);  // Nobody would start our own again.
   Result<Manifest> manifest = service.Wait(run, watcher);
   if (manifest || !watcher.stop.stop_requested()) return manifest;
   TRY(CancelPatiently(service, run, console));

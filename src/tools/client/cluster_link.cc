@@ -97,7 +97,10 @@ Result<Bytes> ClusterLink::CallOnce(ByteView request, bool first_try, bool any_n
   if (lost_) return std::unexpected(*lost_);
   if (!connection_) TRY(Connect());
   if (!any_node_will_do) TRY(CheckNodeIsCurrent());
-  return connection_->Call(request, After(kLongestCall), first_try ? kFirstSilence : ClientConnection::kPatience);
+  Result<Bytes> reply =
+      connection_->Call(request, After(kLongestCall), first_try ? kFirstSilence : ClientConnection::kPatience);
+  if (reply) heard_until_ = After(kPatienceInWait);
+  return reply;
 }
 
 std::optional<RunEntry> ClusterLink::Search(FindRun request) {

@@ -69,6 +69,8 @@ class ClusterLink : public Courier {
   void EndWait();
   // Even if it has given up, the next call tries afresh.
   void Revive() { lost_.reset(); }
+  // Whether any node has replied, if only with an error, for as long as a wait is patient.
+  bool has_heard_a_node_lately() const { return !Passed(heard_until_); }
   const ClientConfig& config() const { return config_; }
   // The node that the last call went to.
   NodeId node() const { return nodes_.front(); }
@@ -103,6 +105,7 @@ class ClusterLink : public Courier {
   std::uint64_t generation_of_node_ = 0;  // As far as it has said on this connection.
   std::set<NodeId> passed_over_;
   Deadline next_check_;  // For SwitchIfCutOff.
+  Deadline heard_until_;
   bool insists_ = true;
   RunId source_run_{};
   bool ever_connected_ = false;

@@ -485,6 +485,7 @@ class ClusterService : public RunService {
     const RunId run = latest_.id;
     Following following(link_, run, watcher);
     std::chrono::milliseconds pause = 0ms;
+    bool is_in_outage = false;
     while (latest_.stage != RunStage::kSettled && !Passed(until)) {
       if (watcher.stop.stop_requested()) return Fail(ErrorKind::kCancelled, "interrupted");
       link_.SwitchIfCutOff();
@@ -497,7 +498,15 @@ class ClusterService : public RunService {
       }
       if (news.error().kind == ErrorKind::kUnavailable) link_.Switch();
       std::this_thread::sleep_for(std::exchange(pause, std::min(2 * pause + 10ms, kLongestPause)));
-      latest_ = TRY(Find(run));
+      Result<RunEntry> found = Find(run);
+      if (!found && found.error().kind == ErrorKind::kUnavailable && watcher.on_outage &&
+          link_.has_heard_a_node_lately()) {
+        if (!std::exchange(is_in_outage, true)) watcher.on_outage(found.error());
+        link_.Revive();
+        continue;
+      }
+      latest_ = TRY(std::move(found));
+      is_in_outage = false;
     }
     return {};
   }
