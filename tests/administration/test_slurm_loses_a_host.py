@@ -1,5 +1,8 @@
 """tine-slurm, when one host of an allocation is dead or hung."""
 
+import json
+import shutil
+
 import pytest
 
 from harness import slurm as harness
@@ -34,7 +37,6 @@ def processes_of_h5(slurm):
     return found
 
 
-@pytest.mark.xfail(reason="H116: a later allocation must have every earlier host", strict=True, raises=AssertionError)
 def test_runs_on_the_hosts_own_disks_outlast_one_host(slurm):
     def allocate(hosts, *command):
         return slurm("salloc", "--no-kill", "--nodelist", hosts, "tine-slurm", "--data-dir", "scratch", "night", "tine", *command)
@@ -46,7 +48,6 @@ def test_runs_on_the_hosts_own_disks_outlast_one_host(slurm):
     assert any("hello" in listing.stdout for listing in tries), [listing.stderr for listing in tries]
 
 
-@pytest.mark.xfail(reason="H117: every node must start, and the hung one still locks its folder", strict=True, raises=AssertionError)
 def test_runs_are_found_again_beside_a_hung_host(slurm, tmp_path):
     night, morning = tmp_path / "night.log", tmp_path / "morning.log"
     submit(slurm, "h[1-5]", night, f"tine-slurm night sh -c 'tine run {EXAMPLES}/hello; until [ -e go ]; do sleep 0.1; done'; echo ended")
@@ -59,8 +60,58 @@ def test_runs_are_found_again_beside_a_hung_host(slurm, tmp_path):
     wait_until(lambda: "hello" in morning.read_text(), "the run is listed on sound hosts", timeout_s=30)
 
 
-@pytest.mark.xfail(reason="H118: `srun` is asked for as many hosts as were granted", strict=True, raises=AssertionError)
 def test_a_job_runs_on_four_of_its_five_hosts(slurm, tmp_path):
     log = tmp_path / "log"
     submit(slurm, "h[1-5]", log, f"{GIVE_UP_H5} && tine-slurm night tine run {EXAMPLES}/hello")
     wait_until(lambda: "acknowledged on" in log.read_text(), "a run is acknowledged", timeout_s=40)
+
+
+FILLED = "until ! grep -q n night/unfilled; do sleep 0.1; done"
+
+
+def on_own_disks(slurm, hosts, script):
+    return slurm("salloc", "--no-kill", "--nodelist", hosts, "tine-slurm", "--data-dir", "scratch", "night", "sh", "-ec", script)
+
+
+def test_runs_move_off_two_absent_hosts_at_a_time_and_three_are_refused(slurm, tmp_path):
+    def lose_disks(*nodes):
+        """The make-believe hosts share one."""
+        for node in nodes:
+            shutil.rmtree(next(tmp_path.glob(f"scratch/*/{node}")))
+
+    assert on_own_disks(slurm, "h[1-3]", f"tine run --result first.json {EXAMPLES}/hello").returncode == 0
+    replay = "tine replay " + json.loads((tmp_path / "first.json").read_text())["run"]
+    refused = on_own_disks(slurm, "h[4-6]", "tine ls")
+    assert refused.returncode == 2 and "and nowhere else" in refused.stderr, refused
+    lose_disks("n0", "n1")
+    moved = on_own_disks(slurm, "h[3-5]", f"{replay}; {FILLED}")
+    assert moved.returncode == 0 and "fill n0 n1 again" in moved.stderr, moved
+    lose_disks("n2")
+    (tmp_path / "night/unfilled").write_text("n0 n1\n")  # As if that allocation had ended sooner.
+    refused = on_own_disks(slurm, "h[4-6]", "tine ls")
+    assert refused.returncode == 4 and "lacks the data of n0 n1 n2" in refused.stderr, refused
+    (tmp_path / "night/unfilled").write_text("\n")
+    moved = on_own_disks(slurm, "h[4-6]", replay)
+    assert moved.returncode == 0, moved
+
+
+def test_a_host_that_runs_two_nodes_gets_one_copy_of_a_run(slurm, tmp_path):
+    assert on_own_disks(slurm, "h[1-5]", "true").returncode == 0
+    fewer = on_own_disks(slurm, "h[1-3]", f"for i in 1 2 3 4; do tine run --result $i.json {EXAMPLES}/hello; done")
+    assert fewer.returncode == 0, fewer
+    for number in range(1, 5):
+        replicas = json.loads((tmp_path / f"{number}.json").read_text())["replicas"]
+        assert sorted(int(node[1:]) % 3 for node in replicas) == [0, 1, 2], replicas
+    assert not slurm.programs() & {"tine", "etcd"}
+    assert on_own_disks(slurm, "h[1-5]", "tine ls").stdout.count("hello") == 4
+
+
+def test_earlier_runs_are_found_without_a_host_whose_death_slurm_has_not_noticed(slurm, tmp_path):
+    assert slurm("salloc", "--nodelist", "h[1-5]", "tine-slurm", "night", "tine", "run", EXAMPLES / "hello").returncode == 0
+    log = tmp_path / "log"
+    submit(slurm, "h[1-5]", log, "echo granted; until [ -e go ]; do sleep 0.1; done; tine-slurm night tine ls; echo ended")
+    wait_until(lambda: "granted" in log.read_text(), "the hosts are granted")
+    slurm("kill", "-KILL", *processes_of_h5(slurm))
+    (tmp_path / "go").touch()
+    wait_until(lambda: "ended" in log.read_text(), "the command has ended")
+    assert "hello" in log.read_text() and "h5 does not answer" in log.read_text(), log.read_text()
