@@ -101,6 +101,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Putting runs back](putting-back.md)
 - [Nodes that do not know what they have missed](stale-nodes.md)
 - [Four rules against stale state](stale-state.md)
+- [Why a power cut needs every host back](one-absent-host.md)
 - [When the cluster may say that there is no such run](denials.md)
 - [A disk that lacks a run proves nothing](absence.md)
 - [When etcd restarts, and nobody asks what it forgot](hidden-restarts.md)

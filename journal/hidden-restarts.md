@@ -33,8 +33,10 @@ etcd skips the entries that its database says it has applied. With one wrong byt
 contents at that revision, where they are right. Alone it was outvoted. With a second, in a cluster of three, no job was taken any more. An audit now also asks whether
 most members are ahead of it, in reads that are linearizable. If most are stuck, [a write shows which](bugs/H15-two-members-applied-nothing.md).
 
-## Still open
+## A denial that was mended later
 
-A site's etcd is restored, one holder has an old disk, and the other two are down: the run is denied. We reproduced that, and tried trusting only the vaults of nodes that have run
+A site's etcd is restored, one holder has an old disk, and the other two are down: the run was denied. We reproduced that, and tried trusting only the vaults of nodes that have run
 ever since a proof. Then a cluster that loses power with one node dead waits for an administrator: unclean seeds 44 and 100, of fewer than 150, never finished a job, and a lone
-node no longer mended an entry. We took it out again, so [the limit](../docs/limits.md) stands.
+node no longer mended an entry. We took it out again.
+
+A site's etcd is now [proved by every node](absence.md), so the cluster waits there, and names the two. `test_an_old_disk_does_not_prove_a_sites_etcd_while_the_other_holders_are_down` has that very case.

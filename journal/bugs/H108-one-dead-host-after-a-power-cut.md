@@ -14,6 +14,8 @@
 1. A member of etcd that has restarted votes only once the others have a quorum without it, or all are up, since its disk may be old: see [stale state](../stale-state.md).
 2. Two replicas of a log that have both restarted are not believed, for the same reason: see [K55](K55-log-on-restarted-replicas.md).
 
-**Test:** `tests/progress/test_outages.py::test_four_nodes_of_five_take_jobs_after_a_power_cut`, which is expected to fail. It shows the first.
+**Tried:** No rule can end either wait and keep one answer for each run: see [the argument](../one-absent-host.md). K56 is the first, and what is left of K55 the second. Commands already named the absent member of etcd. `tine run` and `tine wait` were silent in the second case, and now name the node and the ways on.
+
+**Test:** `tests/progress/test_outages.py::test_four_nodes_of_five_take_jobs_after_a_power_cut`, which is expected to fail. It shows the first. `tests/progress/test_waits.py::test_a_job_says_which_replica_of_its_input_log_it_waits_for` has the message.
 
 **Known issue:** After a power cut, one host that stays down stops the cluster if it is a member of etcd, and stops each job with an input log on it. `recover`, or removing the node, goes on, but aborts those jobs.

@@ -303,6 +303,7 @@ def test_a_job_says_which_replica_of_its_input_log_it_waits_for(start_cluster, c
         for node_id in restarted:
             cluster.restart(node_id)
         wait_until(lambda: f"input log on {late};" in cluster("logs", run).stderr, "it names the node", 50)
+        wait_until(lambda: f"input log on {late};" in running.text_so_far("stderr"), "`tine run` names it too")
         cluster.restart(late) if way_on == "restart" else cluster.check("cancel", run)
         result = cluster.wait(run, timeout_s=120).result
         assert (result["status"], result["reason"]) == {"restart": ("ok", None), "cancel": ("aborted", "cancelled")}[way_on]

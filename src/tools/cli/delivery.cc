@@ -193,7 +193,8 @@ Result<> PrepareDestinations(const Destinations& destinations) {
 
 Watcher WatchOn(Console& console) {
   return {.on_progress = std::bind_front(&Console::ShowProgress, &console),
-          .on_text = std::bind_front(&Console::PrintJobText, &console)};
+          .on_text = std::bind_front(&Console::PrintJobText, &console),
+          .on_wait = [&console](const std::string& what) { console.Say("tine: the run waits for " + OneLine(what)); }};
 }
 
 std::function<void(const Error&)> SayOutagesOn(Console& console) {

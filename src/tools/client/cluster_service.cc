@@ -191,6 +191,15 @@ class Following {
     stand_in_ ? stand_in_->While([&] { PassOn(news); }) : PassOn(news);
   }
 
+  // Asks a lead that has not begun to compute for a while what it waits for.
+  void ExplainWait(ClusterLink& link, NodeId lead, const RunNews& news) {
+    if (news.settled || news.progress != Progress()) next_explanation_ = After(kLeadPatience);
+    if (!watcher_.on_wait || !Passed(next_explanation_)) return;
+    const std::string what = link.Ask(lead, ObserveRun{request_.run}).value_or(Activity()).waiting_for;
+    next_explanation_ = After(kLeadPatience);
+    if (!what.empty() && std::exchange(explained_, what) != what) watcher_.on_wait(what);
+  }
+
  private:
   void PassOn(const RunNews& news) {
     Show(abi::Stream::kStdout, request_.stdout_offset, news.stdout_text);
@@ -212,6 +221,8 @@ class Following {
   WatchRun request_;
   std::optional<Attendant> attendant_;
   std::optional<StandIn> stand_in_;
+  Deadline next_explanation_ = After(kLeadPatience);
+  std::string explained_;
 };
 
 class ClusterService : public RunService {
@@ -492,6 +503,7 @@ class ClusterService : public RunService {
       Result<RunNews> news = link_.Ask(latest_.lead.node, following.NextRequest());
       if (news) {
         following.Hear(*news);
+        following.ExplainWait(link_, latest_.lead.node, *news);
         if (news->settled) latest_ = *std::move(news->settled);
         pause = 0ms;
         continue;

@@ -40,6 +40,8 @@ struct Watcher {
   std::shared_ptr<Mirrors> mirrors;
   // The record that Wait returns may lack the files whose names start otherwise.
   std::string file_prefix;
+  // What keeps the run's lead from computing it, and what to do about that. Once for each change.
+  std::function<void(const std::string&)> on_wait;
   // For a client that the run may be aborted without. If it is set, the wait outlasts any time for which a cluster's
   // nodes answer but cannot find the run, as without a quorum. It is told why, once for each such time.
   std::function<void(const Error&)> on_outage;
