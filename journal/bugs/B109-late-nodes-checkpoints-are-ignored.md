@@ -1,13 +1,15 @@
 # B109: after a planned stop, long tests start over unless the hosts come back together
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of the core
 
 **Showed:** 14 nodes with 14 long tests were stopped by `cluster down`. Etcd's five hosts were started, and the others a few seconds later. In each of three tries, three or four tests ran from their start, in silence, though two sound copies of their checkpoints were there.
 
-**Cause:** (from reading the code) `Tasks::StartRoot` sends `Recall` once, to the nodes that are live just then. One that comes later is never asked, and does not offer its checkpoints.
+**Cause:** `Tasks::StartRoot` sent `Recall` once, to the nodes that were live just then. One that came later was never asked.
 
-**Test:** `tests/progress/test_checkpoints_out_of_reach.py::test_checkpoints_on_nodes_that_start_later_are_used`, which is expected to fail. Only one test's holders are late in it. That is a race, which it showed in two of four tries.
+**Fix:** a lead that has taken a run over asks each live node that has yet to reply, once a second. If such a node has a checkpoint that is further than the task's attempt can have got, that attempt is ended, and the next goes on from the checkpoint. Waiting for absent nodes instead would have let one dead host hold up every run.
 
-**Known issue:** After all nodes have stopped, a task whose checkpoints are only on hosts that come back seconds after the others starts over. Its answer is the same.
+**Test:** `Checkpoints.AreUsedThoughTheirNodesComeBackAfterTheOthers`; `tests/progress/test_checkpoints_out_of_reach.py::test_checkpoints_on_nodes_that_start_later_are_used`.
+
+**Cost:** the work done before the late node came is thrown away.

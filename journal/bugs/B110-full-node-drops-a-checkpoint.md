@@ -1,13 +1,15 @@
 # B110: a drained test loses its work if the node that takes it has a full disk
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of the core
 
 **Showed:** Five nodes ran four long tests. The idle node's disk was filled, and a worker was drained. Its test moved to the full node, did "without its checkpoint" for both copies, and started over. `cluster status` called the full node `ok`.
 
-**Cause:** (from reading the code) `CheckpointService::Fetch` must first copy a checkpoint to the local disk, and `Attempt::RunTask` takes any failure to fetch for a bad checkpoint. A holder that is silent for 2 s is given up in the same way; that was logged once.
+**Cause:** `CheckpointService::Fetch` had to copy a checkpoint to the local disk first, and `Attempt::RunTask` took any failure to fetch for a bad checkpoint. A holder that was silent for 2 s was given up in the same way; that was logged once.
 
-**Test:** `tests/progress/test_checkpoints_out_of_reach.py::test_a_drained_test_keeps_its_work_beside_a_full_disk`, which is expected to fail. It may pass, since it depends on which node takes the test.
+**Fix:** a node that cannot store a checkpoint reads it from its holder. A silent holder is asked five times, over 10 s, as long as it is a live member. After that the task starts over, since its work can be done again.
 
-**Known issue:** A task that moves to a node with a full disk, or whose checkpoint's holders are silent for 2 s, starts over. Its answer is the same.
+**Test:** `tests/progress/test_checkpoints_out_of_reach.py::test_a_drained_test_keeps_its_work_beside_a_full_disk`. The longer patience has no test.
+
+**Cost:** a holder that has just died can delay the task until it leaves the membership, at most 10 s. On the full node the task takes no further checkpoint.

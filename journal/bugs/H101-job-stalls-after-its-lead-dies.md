@@ -1,13 +1,15 @@
 # H101: a job can stall for minutes after its lead is killed once
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of what the journal admits
 
 **Showed:** On five nodes of 96 MiB, 64 children share 128 MB word by word, for three rounds, which takes about 45 s. The lead was killed after the second round, and was back 6 s later. One run had not ended after 391 s, and another took 172 s. Release 0.1.0 took 33 s without the fault and 51 s with it, in one run.
 
-**Cause:** Not traced. It may be the serial chain in which a lost node's share of every round is made again: see [placement](../placement.md).
+**Cause:** a deadlock over memory. From its first run the nodes remember that each child writes more than a node has, so each reserves a whole node, also while it waits for data. The lost data had to be made again on that very node, and `Slots::Fill` started nothing there, since the next child did not fit. Only the boost for stalled slots, after a minute or more, let a remake through. That is why it took a first run. The first guess, the serial chain of remakes, was wrong.
 
-**Test:** `tests/progress/test_lost_lead_of_a_spilling_job.py`, which is expected to fail. The stall is a race. The test failed in three of four tries, but in none of eight without its first, fault-free run on the same cluster.
+**Fix:** when there is a slot but no memory, a run whose attempts wait for data may start a remake at once, and any other critical task once they have waited 2 s.
 
-**Known issue:** A job of several rounds whose state is larger than a node's `--memory` can stall for many minutes after its lead is lost.
+**Test:** `PlacingByMemory.ATaskThatWaitsForLostDataDoesNotKeepItFromBeingMade`; `tests/progress/test_lost_lead_of_a_spilling_job.py`.
+
+**Cost:** such a node may spill more meanwhile; not measured.

@@ -1,7 +1,5 @@
 """A `cost` only orders the work: children that are never joined cannot starve one that is."""
 
-import pytest
-
 JOINS_THE_CHEAPEST = r"""
 #include <tine/tine.h>
 double Milliseconds(std::size_t depth) { return 100 + depth / 50.0; }
@@ -15,6 +13,5 @@ int main() {
 """
 
 
-@pytest.mark.xfail(reason="H106: an awaited child stays behind all its longer siblings", strict=True, raises=AssertionError)
 def test_a_join_does_not_wait_for_costlier_siblings(tine, compile_program):
     tine.check("run", "--slots", 2, "--timeout", 15, compile_program(JOINS_THE_CHEAPEST))

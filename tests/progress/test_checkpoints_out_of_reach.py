@@ -33,7 +33,6 @@ def saved_on(cluster):
     return places
 
 
-@pytest.mark.xfail(reason="B109: a lead asks for checkpoints only once, of the nodes that are up", strict=False, raises=AssertionError)
 def test_checkpoints_on_nodes_that_start_later_are_used(start_cluster, submit_endless):
     count = 14
     cluster = start_cluster(count, "--slots", 1, "--memory", "256M")
@@ -54,7 +53,6 @@ def test_checkpoints_on_nodes_that_start_later_are_used(start_cluster, submit_en
 @pytest.mark.cluster
 @pytest.mark.skipif(not can_mount(), reason="it needs mount namespaces")
 @pytest.mark.parametrize("small_disks", [5], indirect=True)
-@pytest.mark.xfail(reason="B110: a checkpoint that cannot be fetched is taken for a bad one", strict=False, raises=AssertionError)
 def test_a_drained_test_keeps_its_work_beside_a_full_disk(small_disks, submit_endless):
     def workers():
         return {node for node in nodes if cluster.metric(node, "tine_sent_checkpoint_bytes_total") > 0}

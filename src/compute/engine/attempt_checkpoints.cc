@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/error_code.h"
 #include "compute/engine/driver.h"
 #include "runs/run/run_id.h"
 
@@ -18,19 +19,25 @@ constexpr int kHasteWhileParked = 10;
 }  // namespace
 
 Result<Resumption> AttemptCheckpoints::Fetch(NodeId node, const std::stop_token& stop) {
-  TRY(driver_.checkpoints().Fetch(name(), node, stop));
-  fetched_ = std::make_unique<Fetched>(node);
-  fetched_->read = TRY(driver_.checkpoints().store().Open(name()));
+  CheckpointService::Source source = TRY(driver_.checkpoints().Fetch(name(), node, stop));
+  fetched_ = std::make_unique<Fetched>(node, std::move(source.read), source.is_here);
   fetched_->contents = TRY(CheckpointContents::Read(fetched_->read));
   if (fetched_->contents.spec != HashOfSpec()) return Fail(ErrorKind::kBadInput, "it is of another fork");
   return Resumption{fetched_->contents.head, *this};
+}
+
+Result<Blob> AttemptCheckpoints::Get(const Ref& ref) {
+  Result<Blob> blob = fetched_->contents.ReadBlob(ref.hash, fetched_->read);
+  if (blob || fetched_->is_here) return blob;
+  return Fail(ErrorKind::kUnavailable, ErrorCode::kBadCheckpoint, "{}", blob.error().message);
 }
 
 void AttemptCheckpoints::Reject(NodeId node, const Error& why) {
   spdlog::info("run {}: task {} does without its checkpoint on {}: {}", ToString(start_.id.run),
                start_.id.task.ToString(), ToString(node), why.message);
   // The next would share its damaged blobs.
-  if (std::exchange(fetched_, nullptr)) driver_.checkpoints().store().Remove(name());
+  if (const auto rejected = std::exchange(fetched_, nullptr); rejected && rejected->is_here)
+    driver_.checkpoints().store().Remove(name());
 }
 
 void AttemptCheckpoints::Close() {
@@ -48,6 +55,7 @@ void AttemptCheckpoints::OnResumed(const Fetched& fetched) {
   spdlog::info("run {}: task {} goes on from its checkpoint on {}, after {:.1f} s of work", ToString(start_.id.run),
                start_.id.task.ToString(), ToString(fetched.from), std::chrono::duration<double>(work).count());
   pace_.OnResumed();
+  if (!fetched.is_here) return;
   driver_.Tell([&](Scheduler& scheduler) { scheduler.OnCheckpointTaken(start_.id, work); });
 }
 

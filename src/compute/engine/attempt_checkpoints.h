@@ -34,6 +34,7 @@ class AttemptCheckpoints final : public CheckpointKeeper, private BlobSource {
   struct Fetched {
     NodeId from{};
     ReadExtents read;
+    bool is_here = true;
     CheckpointContents contents;
   };
 
@@ -45,7 +46,7 @@ class AttemptCheckpoints final : public CheckpointKeeper, private BlobSource {
   bool Retain(const Hash& hash) override { return writer_->Retain(hash); }
   Result<> Add(const Hash& hash, Blob blob) override { return writer_->Add(hash, blob.bytes()); }
   Result<> Finish(const Result<Checkpoint>& checkpoint, const CheckpointCost& cost) override;
-  Result<Blob> Get(const Ref& ref) override { return fetched_->contents.ReadBlob(ref.hash, fetched_->read); }
+  Result<Blob> Get(const Ref& ref) override;
 
   Driver& driver_;
   const schedule::StartAttempt& start_;

@@ -15,6 +15,7 @@ using schedule::Scheduler;
 constexpr std::size_t kThreads = 4;
 constexpr std::size_t kMostQueued = 4096;
 constexpr auto kPatience = 2s;  // For each mebibyte.
+constexpr int kMostAsksOfLiveNode = 5;
 constexpr auto kPauseWhileBusy = 10ms;
 constexpr auto kBetweenSweeps = 1min;
 constexpr auto kLifeWithoutRun = 15min;
@@ -85,14 +86,38 @@ void CheckpointService::Sweep() {
   });
 }
 
-Result<> CheckpointService::Fetch(const CheckpointStore::Name& name, NodeId from, const std::stop_token& stop) {
-  if (from == transport_->self()) return {};
+Result<CheckpointService::Source> CheckpointService::Fetch(const CheckpointStore::Name& name, NodeId from,
+                                                           const std::stop_token& stop) {
+  if (from == transport_->self()) return Source{TRY(store_.Open(name))};
   // Another copy may be on its way here, and will leave little to fetch.
   auto writer = store_.BeginWriting(name);
   while (!writer && Sleep(kPauseWhileBusy, stop)) writer = store_.BeginWriting(name);
   if (!writer) return Fail(ErrorKind::kCancelled, "the attempt has been stopped");
-  TRY(writer->Copy(ReaderOf(name, from, stop)));
-  return {};
+  const ReadExtents read = PatientReaderOf(name, from, stop);
+  bool is_readable = true;
+  const Result<Checkpoint> copied = writer->Copy([&](std::span<const Extent> extents) {
+    Result<Bytes> bytes = read(extents);
+    is_readable = bytes.has_value();
+    return bytes;
+  });
+  writer.reset();
+  if (copied) return Source{TRY(store_.Open(name))};
+  if (!is_readable || copied.error().kind == ErrorKind::kBadInput) return std::unexpected(copied.error());
+  return Source{read, /*is_here=*/false};
+}
+
+ReadExtents CheckpointService::PatientReaderOf(const CheckpointStore::Name& name, NodeId node,
+                                               const std::stop_token& stop) {
+  return [this, node, stop, read = ReaderOf(name, node, stop)](std::span<const Extent> extents) {
+    const auto is_live = [&](Scheduler& scheduler) {
+      return std::ranges::binary_search(scheduler.peers().live(), node);
+    };
+    for (int asks = 1;; ++asks) {
+      Result<Bytes> bytes = read(extents);
+      const bool is_silent = !bytes && bytes.error().kind == ErrorKind::kUnavailable;
+      if (!is_silent || asks == kMostAsksOfLiveNode || stop.stop_requested() || !driver_.Tell(is_live)) return bytes;
+    }
+  };
 }
 
 void CheckpointService::On(NodeId from, RunId run, const CheckpointRequest& request) {

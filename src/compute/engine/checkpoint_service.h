@@ -28,8 +28,13 @@ class CheckpointService {
   // The node is about to stop, and the runs that it forgets from now on are not over.
   void KeepAll() { keeps_all_ = true; }
 
-  // Blocks until this node's store has what that node's has. A node that does not answer is soon given up.
-  Result<> Fetch(const CheckpointStore::Name& name, NodeId from, const std::stop_token& stop);
+  struct Source {
+    ReadExtents read;
+    bool is_here = true;
+  };
+  // Blocks until this node's store has what that node's has. If it has no room, the checkpoint is read where it lies.
+  // A node that does not answer is given up once it is no longer live, or after ten seconds.
+  Result<Source> Fetch(const CheckpointStore::Name& name, NodeId from, const std::stop_token& stop);
 
   void On(NodeId from, RunId run, const CheckpointRequest& request);
   void On(NodeId /*from*/, RunId /*run*/, const CheckpointReply& reply);
@@ -41,6 +46,7 @@ class CheckpointService {
 
  private:
   ReadExtents ReaderOf(const CheckpointStore::Name& name, NodeId node, const std::stop_token& stop);
+  ReadExtents PatientReaderOf(const CheckpointStore::Name& name, NodeId node, const std::stop_token& stop);
   bool PostCharged(WorkerPool& pool, std::function<void()> job);
 
   Driver& driver_;

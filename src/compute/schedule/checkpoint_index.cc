@@ -59,6 +59,11 @@ std::vector<NodeId> CheckpointIndex::Locate(const TaskId& task, NodeId borrower)
   return nodes;
 }
 
+Duration CheckpointIndex::MostWorkOf(const TaskId& task) const {
+  const auto known = known_.find(task);
+  return known == known_.end() ? Duration() : known->second.most_work;
+}
+
 std::optional<TaskId> CheckpointIndex::NextLost(NodeId borrower) const {
   std::optional<TaskId> first;
   for (const TaskId& task : lost_) {

@@ -20,6 +20,8 @@ class CheckpointIndex {
 
   // The nodes that `borrower` should try, the best first.
   std::vector<NodeId> Locate(const TaskId& task, NodeId borrower) const;
+  // In any checkpoint of the task that has been heard of.
+  Duration MostWorkOf(const TaskId& task) const;
   // A pending task that has a checkpoint, on `borrower` if there is such a one.
   std::optional<TaskId> NextLost(NodeId borrower) const;
   // Whether both nodes' attempts have checkpoints, and the first one's is the earlier.

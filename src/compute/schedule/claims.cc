@@ -97,6 +97,16 @@ std::uint32_t Claims::CountBriefWaits() const {
   });
 }
 
+std::optional<Duration> Claims::LongestWaitForData() const {
+  std::optional<Duration> longest;
+  if (fetching_ == 0) return longest;
+  for (const auto& [task, claim] : claims_) {
+    if (claim.phase != Claim::Phase::kFetching || claim.awaits_client) continue;
+    longest = std::max(longest.value_or(0s), link_.now() - claim.fetching_since);
+  }
+  return longest;
+}
+
 void Claims::Remove(const TaskId& task) {
   const auto claim = claims_.find(task);
   Count(claim->second, -1);

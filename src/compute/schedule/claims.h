@@ -71,6 +71,8 @@ class Claims {
   void SeatExtra();
   // Attempts that have only just left their slots to wait, and may need them for long afterwards.
   std::uint32_t CountBriefWaits() const;
+  // Of the waits that are going on, but for those for a client.
+  std::optional<Duration> LongestWaitForData() const;
   std::uint32_t CountHeldSlots() const { return link_.progress().running - extra_running_ + CountBriefWaits(); }
   // How far its attempt has got: the work of its last checkpoint, and its time in a slot since. Nothing if that is
   // little, or if it has forked.

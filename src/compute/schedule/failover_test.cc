@@ -194,6 +194,19 @@ TEST_F(Checkpoints, OutlastARestartOfEveryNode) {
   EXPECT_TRUE(NodesWithCheckpoints(cluster_).empty());
 }
 
+TEST_F(Checkpoints, AreUsedThoughTheirNodesComeBackAfterTheOthers) {
+  for (const Duration stopped_at : {80s, 200s}) {  // During the boot, and after it.
+    Simulation cluster(1, 12, 1);
+    cluster.SetCheckpointInterval(3s);
+    const Job& job = cluster.SubmitWithCheckpoints(BootAndTests(100'000, 4, 200'000), kLead);
+    cluster.RunFor(stopped_at);
+    const std::set<NodeId> late = NodesWithCheckpoints(cluster);
+    for (std::uint32_t i = 0; i < 12; ++i) cluster.Crash(NodeId{i}, late.contains(NodeId{i}) ? 15s : 1s);
+    ExpectRightAnswer(cluster, job);
+    EXPECT_LT(job.ended_at, 300s + 30s);
+  }
+}
+
 TEST_F(Checkpoints, KeepATaskThatGetsFurtherFromUsingUpItsAttempts) {
   cluster_.SetWeather({.sandbox_failure = 0.2});
   const Job& job = cluster_.SubmitWithCheckpoints(ByDepth({Script(200, {Op::kCompute, 4000})}), kLead);

@@ -19,6 +19,9 @@ constexpr Duration kSweepPeriod = 100ms;
 constexpr Duration kSlownessRemembered = 10s;
 constexpr Duration kShortestMovedEarly = 30s;
 constexpr Duration kSilenceRemembered = 60s;
+constexpr Duration kFullDiskRemembered = 60s;
+constexpr Duration kForGood = std::chrono::years(1);
+constexpr int kPausePerWaste = 10;
 
 // With doubling pauses, these span about 25 s.
 constexpr int kMostFailures = 10;
@@ -76,7 +79,7 @@ void Forks::Open(const Lineage::Family& family, bool held, std::uint64_t fresh_b
   for (auto loan = loans_.lower_bound(family.ChildId(0)); loan != loans_.end() && loan->first < end; ++loan) {
     if (loan->first.Parent() == family.id.parent) fork.pending.subtract(fork.IndexOf(loan->first));
   }
-  fork.opened = link_.now();
+  fork.opened = fork.joined = link_.now();
   if (forecast.children.size() == count) {
     fork.order = LongestFirst(std::move(forecast), fork.pending, link_.options().task_bytes / link_.options().slots);
   }
@@ -195,6 +198,7 @@ std::vector<Ending> Forks::Take(const TaskId& parent, const Join& join) {
     if (Interrupts(taken.back())) break;
   }
   if (taken.empty()) OnVacated(fork);
+  if (!taken.empty()) fork.joined = link_.now();
   return taken;
 }
 
@@ -277,6 +281,7 @@ void Forks::MoveLoan(const TaskId& task, NodeId to) {
   loan.node = to;
   loan.confirmed = link_.now();
   loan.worked.reset();
+  loan.is_revoked = false;
 }
 
 const Forks::Loan* Forks::FindLoan(const TaskId& task) const {
@@ -286,6 +291,7 @@ const Forks::Loan* Forks::FindLoan(const TaskId& task) const {
 
 bool Forks::Confirm(const TaskId& task, NodeId node, bool expected) {
   if (const auto loan = loans_.find(task); loan != loans_.end()) {
+    if (loan->second.node == node && loan->second.is_revoked) return false;
     if (loan->second.node == node) loan->second.confirmed = link_.now();
     return true;
   }
@@ -346,14 +352,14 @@ bool Forks::OnFinished(const Finished& finished, NodeId from) {
     if (!borrower) return false;
     // Such a node fails at once, so it would have the first free slot for every retry.
     if ((error->code == ErrorCode::kToolUnfit || error->code == ErrorCode::kCannotSpill) && from != link_.self()) {
-      unfit_.insert(from);
+      NoteUnfit(from, error->code, finished.took);
       if (fork != nullptr && fork->placement) fork->placement->Avoid(from);
       ++link_.progress().retried;
       MarkAgain(task);
       Requeue(task);
       return false;
     }
-    const std::optional<Error> last = RetryOrGiveUp(task, *error);
+    const std::optional<Error> last = RetryOrGiveUp(task, *error, remake);
     if (last && remake) link_.Abort(last->message, last->code);
     if (last && due) MakeReady(*fork, fork->IndexOf(task), *last);
     return last && due;
@@ -425,6 +431,21 @@ const Forks::Fork* Forks::Find(const TaskId& task) const {
 bool Forks::IsKnownSlow(NodeId node) const {
   const auto slow = slow_until_.find(node);
   return slow != slow_until_.end() && link_.now() < slow->second;
+}
+
+bool Forks::IsUnfit(NodeId node) const {
+  const auto unfit = unfit_.find(node);
+  return unfit != unfit_.end() && link_.now() < unfit->second.until;
+}
+
+// A disk may be freed. The pauses grow, so that a task which fits nowhere is left to its owner, where failures count.
+void Forks::NoteUnfit(NodeId node, ErrorCode why, Duration wasted) {
+  if (why == ErrorCode::kCannotSpill && IsUnfit(node)) return;
+  Unfit& unfit = unfit_[node];
+  const Duration pause =
+      std::max({kFullDiskRemembered, 2 * unfit.pause, kPausePerWaste * std::clamp<Duration>(wasted, 0s, kForGood)});
+  unfit.pause = why == ErrorCode::kCannotSpill ? std::min(pause, kForGood) : kForGood;
+  unfit.until = link_.now() + unfit.pause;
 }
 
 // A node may be too slow to have any pace. That shows if it has finished nothing, and it alone has several outliers.
@@ -514,7 +535,7 @@ void Forks::MakeReady(Fork& fork, std::uint32_t index, Ending ending) {
   rounds_.Add(fork.family->id, {fork.count, fork.rank}, std::move(fork.placement));
 }
 
-std::optional<Error> Forks::RetryOrGiveUp(const TaskId& task, const Error& error) {
+std::optional<Error> Forks::RetryOrGiveUp(const TaskId& task, const Error& error, bool is_remake) {
   if (error.kind == ErrorKind::kAbort || error.kind == ErrorKind::kBadInput) return error;
   // An owner runs whatever nobody else takes. So this node's part of the run must move, and the lead's part at once.
   if (error.code == ErrorCode::kToolUnfit) {
@@ -522,6 +543,8 @@ std::optional<Error> Forks::RetryOrGiveUp(const TaskId& task, const Error& error
       link_.Abort(fmt::format("task {} cannot be run: {}", task.ToString(), error.message), error.code);
     return error;
   }
+  // Likewise, by way of the parent's join. A remake has none: see Tasks::FailReaders.
+  if (error.code == ErrorCode::kCannotSpill && link_.lead() != link_.self() && !is_remake) return error;
   // Without a lead no logged call can succeed, and that is no reason to give up on the task.
   const bool leaderless =
       error.code == ErrorCode::kLeadOutOfReach ||

@@ -47,6 +47,7 @@ class Forks {
     bool remake = false;
     Time lent = confirmed;
     std::optional<Duration> worked;  // See Claims::WorkOf.
+    bool is_revoked = false;
   };
   struct Lent {
     const Lineage::Family* family;
@@ -80,7 +81,8 @@ class Forks {
   // Makes pending again each child that is ready, and that no join has asked for. Their results still count in
   // ready_bytes until a join asks for more of that fork, so that they do not just come back.
   void ShedResultsAhead();
-  bool IsUnfit(NodeId node) const { return unfit_.contains(node); }
+  // See kToolUnfit and kCannotSpill. Such a node is lent nothing of this run.
+  bool IsUnfit(NodeId node) const;
 
   // The depth of the deepest pending child that this node should run, if there is any.
   std::optional<std::size_t> DeepestPending() const;
@@ -129,6 +131,8 @@ class Forks {
   std::optional<Lent> LendOutOfTurn(const TaskId& task, NodeId to);
   // To a node that has another attempt at the task under way; unless it is slow, or a suspect.
   void MoveLoan(const TaskId& task, NodeId to);
+  // The borrower is told to stop, and the loan lapses.
+  void Revoke(const TaskId& task) { loans_.at(task).is_revoked = true; }
   void LendRemake(const TaskId& task, NodeId to) { loans_[task] = {to, link_.now(), true}; }
   std::map<NodeId, std::size_t> CountRemakes() const;
 
@@ -175,11 +179,16 @@ class Forks {
     std::uint32_t rank = 0;  // See Rounds::Shape.
     LongestFirst order;
     Time opened{};
+    Time joined{};                         // When a join last took a child, or else when it was opened.
     std::unique_ptr<Placement> placement;  // Null once all have finished, and on a node that is alone.
 
     std::uint32_t IndexOf(const TaskId& task) const { return task.number() - family->id.first_child; }
     std::vector<Range> GrantsOf(std::uint32_t index) const;
     std::optional<std::uint32_t> FirstToPreview(const Join& join) const;
+  };
+  struct Unfit {
+    Time until{};
+    Duration pause{};  // The last one.
   };
   using BacklogKey = std::pair<std::size_t, ForkId>;  // The children's depth comes first.
 
@@ -199,6 +208,7 @@ class Forks {
   bool HasWorkFor(const Fork& fork, NodeId node, std::uint64_t all_bytes) const;
   bool IsKnownSlow(NodeId node) const;
   void NoteCrawlingNode();
+  void NoteUnfit(NodeId node, ErrorCode why, Duration wasted);
   void DropSuspectHomes();
   void UpdateEstimates();
   void NoteCrowding(Time since);
@@ -211,7 +221,7 @@ class Forks {
   void NoteEnd(const TaskId& task, const Loan& loan, Span::Kind kind);
   void Requeue(const TaskId& task);
   void MakeReady(Fork& fork, std::uint32_t index, Ending ending);
-  std::optional<Error> RetryOrGiveUp(const TaskId& task, const Error& error);
+  std::optional<Error> RetryOrGiveUp(const TaskId& task, const Error& error, bool is_remake);
 
   Link& link_;
   const Lineage& lineage_;
@@ -231,7 +241,7 @@ class Forks {
   Indexes abandoned_by_root_;
   std::map<TaskId, Answer> left_by_root_;  // Ready when its last attempt ended. The lineage may have had no room.
   std::map<TaskId, int> failures_;
-  std::set<NodeId> unfit_;  // See kToolUnfit and kCannotSpill. They are lent no more of this run.
+  std::map<NodeId, Unfit> unfit_;
   std::multimap<Time, TaskId> retries_;
   std::uint64_t ready_bytes_ = 0;
   Time next_sweep_{};

@@ -15,6 +15,11 @@ constexpr std::uint64_t kLastRounds = 4;  // Of a fork on all its slots, which a
 // By then a larger node has taken the child if it is idle, and is known to the accountant if it is not.
 constexpr Duration kWaitForLargerNode = 2s;
 
+// An awaited child goes before longer ones once its join has waited so many times its length, unless the fork is young.
+// So children out of turn take at most a fifth of one slot.
+constexpr int kWaitPerLength = 4;
+constexpr Duration kStrictlyByLength = 5s;
+
 constexpr int kMostPassedOver = 64;  // Forks whose children are meant for other nodes. The next is taken anyway.
 
 }  // namespace
@@ -75,9 +80,15 @@ Effort Forks::Expected(const TaskId& task) const {
 bool Forks::IsBehindLonger(const TaskId& task, const Join& join) const {
   const Fork& fork = *Find(task);
   if (!IsLentByLength(fork)) return false;
-  // Children beyond the join may never be wanted, so a tiny one does not wait for them.
+  // Children beyond the join may never be wanted. So a tiny one does not wait for them, and no other waits for long.
   const std::optional<std::uint32_t> next = LongestFor(fork, link_.options().task_bytes);
-  return !next || *next < join.end || fork.order.Expected(fork.IndexOf(task)).time >= Effort::kLeastTime;
+  if (!next || *next < join.end) return true;
+  const Effort expected = fork.order.Expected(fork.IndexOf(task));
+  if (expected.time < Effort::kLeastTime) return false;
+  const std::uint64_t all_bytes = link_.options().task_bytes;
+  const bool is_for_larger_node = expected.memory_bytes > all_bytes && link_.node().cluster.most_bytes > all_bytes;
+  return is_for_larger_node || !link_.node().room().Fits(expected.memory_bytes) ||
+         link_.now() - fork.opened < kStrictlyByLength || (link_.now() - fork.joined) / kWaitPerLength < expected.time;
 }
 
 bool Forks::IsMeantForAnother(const TaskId& task) const {

@@ -178,6 +178,22 @@ TEST(PlacingByMemory, TestsThatFitNoNodeRunAloneOnTheLargest) {
   EXPECT_NEAR(RunToEnd(cluster), 23, 3);
 }
 
+TEST(PlacingByMemory, ATaskThatWaitsForLostDataDoesNotKeepItFromBeingMade) {
+  const Script rounds = {{Op::kFork, 16}, {Op::kJoin}, {Op::kFork, 16}, {Op::kJoin}, {Op::kFork, 16}, {Op::kJoin}};
+  Script child(40, {Op::kRead});
+  child.insert(child.end(), {{Op::kCompute, 1000}, {Op::kWrite}});
+  for (const NodeId lost : {NodeId{0}, NodeId{1}}) {
+    for (Duration moment = 1500ms; moment < 12s; moment += 1s) {
+      Simulation cluster(1, 4, 1);
+      for (std::uint32_t node = 0; node < 4; ++node) cluster.SetTaskBytes(NodeId{node}, kGiB);
+      cluster.Submit(ByDepth({rounds, child}), {.level = kLevelOfPrivateRuns}, List().Add(16, 1, 1, kGiB).forecast);
+      cluster.RunFor(moment);
+      cluster.Crash(lost, 6s);
+      EXPECT_LT(RunToEnd(cluster), 45) << ToString(lost) << " at " << moment / 1ms;
+    }
+  }
+}
+
 // The real night of bench/night/real_jobs.py, without its jobs of short tasks.
 std::vector<List> DrawNight(std::mt19937_64& random) {
   std::lognormal_distribution<> size(0, 1);

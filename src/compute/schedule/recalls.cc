@@ -3,6 +3,7 @@
 namespace tine::schedule {
 
 void Recalls::Begin(const TaskId& task, const std::vector<NodeId>& nodes) {
+  if (task.is_root() && !replied_for_root_) replied_for_root_ = {link_.self()};
   for (const NodeId node : nodes) {
     if (node == link_.self() || !link_.ticket()->Admits(node)) continue;
     link_.Tell(node, Recall{task, *link_.ticket()});
@@ -17,6 +18,7 @@ void Recalls::OnResult(const TaskId& parent) {
 }
 
 bool Recalls::OnReplied(const TaskId& task, NodeId node) {
+  if (task.is_root() && replied_for_root_) replied_for_root_->insert(node);
   const auto recall = recalls_.find(task);
   if (recall == recalls_.end()) return false;
   recall->second.nodes.erase(node);
@@ -33,6 +35,19 @@ std::vector<TaskId> Recalls::Tick() {
   }
   for (const TaskId& task : ended) recalls_.erase(task);
   return ended;
+}
+
+void Recalls::AskLatecomers() {
+  constexpr Duration kBetweenAsks = std::chrono::seconds(1);
+  if (!link_.ticket()->resumed || link_.now() - latecomers_asked_ < kBetweenAsks) return;
+  latecomers_asked_ = link_.now();
+  for (const NodeId node : link_.peers().live()) {
+    if (IsLatecomer(node) && link_.ticket()->Admits(node)) link_.Tell(node, Recall{TaskId::Root(), *link_.ticket()});
+  }
+}
+
+bool Recalls::IsLatecomer(NodeId node) const {
+  return replied_for_root_ && !Waiting(TaskId::Root()) && !replied_for_root_->contains(node);
 }
 
 }  // namespace tine::schedule

@@ -23,6 +23,12 @@ class Recalls {
   // Returns the tasks that have stopped waiting.
   std::vector<TaskId> Tick();
 
+  // For a lead, as long as its root runs. Nodes that were away at the root's recall may have checkpoints.
+  void AskLatecomers();
+  void OnNewEpoch() { replied_for_root_.reset(); }
+  // Whether the root's children were let go without that node's reply, which has yet to end.
+  bool IsLatecomer(NodeId node) const;
+
  private:
   struct Pending {
     std::set<NodeId> nodes;
@@ -31,6 +37,8 @@ class Recalls {
 
   Link& link_;
   std::map<TaskId, Pending> recalls_;
+  std::optional<std::set<NodeId>> replied_for_root_;  // None until it is recalled.
+  Time latecomers_asked_{};
 };
 
 }  // namespace tine::schedule

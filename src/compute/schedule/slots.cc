@@ -102,7 +102,12 @@ void Slots::Fill() {
   while (!is_kept && CountFreeSlots() > 0) {
     const Contender* best = Choose();
     // Nothing else starts meanwhile, or small tasks would keep a large one waiting for ever.
-    if (best != nullptr && !node_.room().Fits(BytesNeededBy(*best))) break;
+    if (best != nullptr && !node_.room().Fits(BytesNeededBy(*best))) {
+      // But those that hold the memory may be waiting for a task that has yet to start.
+      const auto unblocks = [](auto& entry) { return entry.second.run.tasks().StartForWaiting(); };
+      if (node_.fetching > 0 && std::ranges::any_of(contenders_, unblocks)) continue;
+      break;
+    }
     last_free_slot_ = node_.now;
     if (best == nullptr || !best->run.tasks().UseSlot(CountFreeSlots())) break;
   }

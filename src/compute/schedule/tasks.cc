@@ -16,6 +16,7 @@ constexpr std::size_t kMostCriticalAttempts = 2048;
 constexpr std::uint64_t kMostBytesSentAhead = 4 << 20;
 // A task with more data waits for bandwidth. Others beside it would only be taken from the nodes that have theirs.
 constexpr std::uint32_t kMostBytesOfLightTask = 2 << 20;
+constexpr Duration kLongestUsualFetch = std::chrono::seconds(2);
 constexpr Duration kMostWork = std::chrono::days(30);  // Whatever another node says, no sum overflows.
 
 // Whether each slot can afford a chain of waiting ancestors of its own.
@@ -52,6 +53,7 @@ void Tasks::LeaveRoot() {
 
 void Tasks::FollowLead() {
   is_root_over_ = false;
+  recalls_.OnNewEpoch();
   adopted_.clear();
   for (const auto& [task, claim] : claims_.all()) {
     if (task.depth() != 1 || claim.remake) continue;
@@ -154,7 +156,20 @@ void Tasks::Finish(const AttemptId& id, Ending ending, const Cost& cost) {
   if (const Error* error = std::get_if<Error>(&ending); error && error->code == ErrorCode::kNoRoomForProgram) {
     offers_.DeclineForNow();
   }
+  const Error* error = claims_.Find(id)->remake ? std::get_if<Error>(&ending) : nullptr;
+  const auto no_room = error && error->code == ErrorCode::kCannotSpill ? std::optional(*error) : std::nullopt;
   Conclude(id.task, std::move(ending), cost);
+  if (no_room && link_.lead() != link_.self()) FailReaders(*no_room);
+}
+
+void Tasks::FailReaders(const Error& error) {
+  std::vector<TaskId> readers;
+  for (const auto& [task, claim] : claims_.all()) {
+    if (claim.phase == Phase::kFetching && !claim.remake && !claim.awaits_client) readers.push_back(task);
+  }
+  for (const TaskId& task : readers) {
+    if (claims_.Find(task) != nullptr) FailAttempt(task, error);
+  }
 }
 
 void Tasks::Promote(const AttemptId& id) {
@@ -266,7 +281,9 @@ void Tasks::On(NodeId from, const Report& report) {
     } else if (const auto* returned = std::get_if<Returned>(&item)) {
       forks_.OnReturned(returned->task, from);
     } else if (const auto* place = std::get_if<Checkpointed>(&item)) {
-      NoteCheckpoint(*place, place->node == from && std::ranges::count(report.holding, place->task) > 0);
+      const bool is_running_there = place->node == from && std::ranges::count(report.holding, place->task) > 0;
+      if (!is_running_there && recalls_.IsLatecomer(from)) RestartIfBehind(*place);
+      NoteCheckpoint(*place, is_running_there);
     } else {
       const auto& recalled = std::get<Recalled>(item);
       for (const TaskId& child : recalled.deeper) forks_.MarkAgain(child);
@@ -334,6 +351,19 @@ bool Tasks::UseSlot(std::uint32_t idle_slots) {
   return true;
 }
 
+bool Tasks::StartForWaiting() {
+  const std::optional<Duration> waited = claims_.LongestWaitForData();
+  if (!waited) return false;
+  for (const TaskId& task : CriticalEnds()) {
+    if (!IsUnstarted(task)) continue;
+    const Claim* claim = FindClaim(task);
+    if (*waited < kLongestUsualFetch && (claim == nullptr || !claim->remake)) continue;
+    StartHere(task, Seat::kSlot);
+    return true;
+  }
+  return false;
+}
+
 void Tasks::Remake(const Lineage::Done& done, NodeId node) {
   const TaskId task = done.family->ChildId(done.assignment.index);
   if (task.is_root()) node = link_.self();
@@ -370,6 +400,7 @@ void Tasks::Tick() {
   ConfirmAdopted();
   NoteOwnWork();
   for (const TaskId& task : recalls_.Tick()) EndRecall(task);
+  if (link_.ticket()->has_checkpoints() && forks_.IsOpen(TaskId::Root())) recalls_.AskLatecomers();
   checkpoints_.Tick([&](const TaskId& task) { return IsExpected(task); });
   copies_.Tick();
   if (link_.draining()) MoveTasksAway();
@@ -449,11 +480,14 @@ std::vector<TaskId> Tasks::CriticalEnds() const {
 
 std::optional<TaskId> Tasks::CriticalUnstarted() const {
   for (TaskId& task : CriticalEnds()) {
-    const Claim* claim = FindClaim(task);
-    if ((claim != nullptr && (claim->phase == Phase::kQueued || claim->parked)) || forks_.IsPending(task))
-      return std::move(task);
+    if (IsUnstarted(task)) return std::move(task);
   }
   return std::nullopt;
+}
+
+bool Tasks::IsUnstarted(const TaskId& task) const {
+  const Claim* claim = FindClaim(task);
+  return (claim != nullptr && (claim->phase == Phase::kQueued || claim->parked)) || forks_.IsPending(task);
 }
 
 bool Tasks::HadBetterWait(const TaskId& critical) const {

@@ -77,6 +77,8 @@ class Tasks {
   bool RunsUnawaited() const;
   // Returns false if the slot is being kept for the reply to a pull.
   bool UseSlot(std::uint32_t idle_slots);
+  // For when there is a slot but no memory. Starts a critical task, if attempts here may be waiting for its data.
+  bool StartForWaiting();
   // For when endless tasks hold every slot. A run has at most one extra attempt running.
   bool CanStartExtra() const { return !claims_.extra_running() && CriticalUnstarted(); }
   Effort ExpectedOfExtra() const;
@@ -149,6 +151,7 @@ class Tasks {
   // Where each chain of critical joins leaves this node's started attempts.
   std::vector<TaskId> CriticalEnds() const;
   std::optional<TaskId> CriticalUnstarted() const;
+  bool IsUnstarted(const TaskId& task) const;
   bool HadBetterWait(const TaskId& critical) const;
   bool Throttled() const;
   // Whether this node may yet open the task's fork.
@@ -166,6 +169,8 @@ class Tasks {
   // Returns whether there is now a claim to run.
   bool Undertake(const Lineage::Family& family, const Assignment& child, NodeId owner, bool remake);
   void Conclude(const TaskId& task, Ending ending, const Cost& cost);
+  // Lost data is made again on the node that asks for it. If that has no room, those that wait for data must move.
+  void FailReaders(const Error& error);
   void Accept(NodeId from, const Finished& finished);
   void WakeIfReady(const TaskId& parent, bool in_bulk);
   void Stop(const TaskId& task);
@@ -180,6 +185,8 @@ class Tasks {
 
   void TellOwner(const Checkpointed& place);
   void NoteCheckpoint(const Checkpointed& place, bool is_running_there);
+  // Ends an attempt that began without that checkpoint, and cannot have got as far. The next will go on from it.
+  void RestartIfBehind(const Checkpointed& place);
   // Of two attempts at a task, the one whose checkpoint is the later gets the loan, and the other is stopped.
   bool MustYield(const TaskId& task, NodeId node);
   // Those on this node's disk that belong in its reply to a Recall.

@@ -2,6 +2,8 @@
 
 #include "compute/schedule/tasks.h"
 
+#include "base/error_code.h"
+
 namespace tine::schedule {
 namespace {
 
@@ -61,6 +63,17 @@ void Tasks::NoteCheckpoint(const Checkpointed& place, bool is_running_there) {
   if (own != nullptr && own->owner == link_.self() && !own->remake && MustYield(place.task, link_.self())) {
     Stop(place.task);
   }
+}
+
+void Tasks::RestartIfBehind(const Checkpointed& place) {
+  const Forks::Loan* loan = forks_.FindLoan(place.task);
+  if (loan == nullptr || loan->remake) return;
+  const Duration known = checkpoints_.MostWorkOf(place.task);
+  if (place.work <= std::max(known, loan->worked.value_or(known + (link_.now() - loan->lent)))) return;
+  if (loan->node != link_.self()) return forks_.Revoke(place.task);
+  const Claim* own = FindClaim(place.task);
+  if (own == nullptr || !CanCheckpoint(*own)) return;
+  FailAttempt(place.task, {ErrorKind::kUnavailable, "a later checkpoint has been found", ErrorCode::kGaveWay});
 }
 
 bool Tasks::MustYield(const TaskId& task, NodeId node) {

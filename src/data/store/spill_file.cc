@@ -23,7 +23,10 @@ Result<std::unique_ptr<SpillFile>> SpillFile::Create(const std::filesystem::path
   std::filesystem::create_directories(folder, ignored);
   std::string name = folder / "spill-XXXXXX";  // Not O_TMPFILE, which NFS lacks.
   spill->file_ = Fd(mkostemp(name.data(), O_CLOEXEC));
-  if (!spill->file_) return FailWithErrno("cannot make a spill file in " + folder.native());
+  if (!spill->file_) {
+    const Error why = FailWithErrno("cannot make a spill file in " + folder.native()).error();
+    return Fail(ErrorKind::kUnavailable, ErrorCode::kCannotSpill, "{}", why.message);
+  }
   std::filesystem::remove(name, ignored);
   return spill;
 }
@@ -59,7 +62,7 @@ void SpillFile::Remove(std::uint64_t offset, std::uint64_t size_bytes) {
 Result<> SpillFile::CheckRoom() const {
   const std::uint64_t size_bytes = size_bytes_;
   if (size_bytes == 0 || size_bytes / kMostBytesPerFreeByte <= FreeDiskBytes()) return {};
-  return Fail(ErrorKind::kUnavailable,
+  return Fail(ErrorKind::kUnavailable, ErrorCode::kCannotSpill,
               "the run has spilled {} MiB to {}, and the disk is too full for more; free some, or raise --memory",
               size_bytes >> 20, folder_.native());
 }
