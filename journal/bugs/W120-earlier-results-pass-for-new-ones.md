@@ -15,9 +15,11 @@ It removes only what begins as a report does, since `--junit $UNSET bench` names
 `--out` now leaves a receipt in TINE_HOME, and a later run removes only files that are still as a receipt has them. [receipts.md](../receipts.md) has the rule, and what else was tried.
 The first fix went by names, and so could delete a `coverage.dat` of the user's own.
 
-**Test:** `tests/commands/test_earlier_results.py`. Its `test_out_keeps_no_waveform_that_another_home_fetched` is expected to fail.
+A tester of the second found that it removed an `--input` that was empty or unchanged, and files behind a link to a folder that the user had moved. Those now stay.
+
+**Test:** `tests/commands/test_out_spares_the_users_files.py` and `test_earlier_results.py`. The latter's `test_out_keeps_no_waveform_that_another_home_fetched` is expected to fail.
 
 **Cost:** each file is looked at once more, and one receipt is synced. If the folder is not empty, its receipts and the list are read, and each test's folder is listed. Not measured.
 A cluster's client now writes in TINE_HOME, if it can.
 
-**Known issue:** Files that another TINE_HOME, an earlier release or a killed command put in an `--out` folder count as yours. Their tests' logs and coverage are set aside, but others, such as a waveform, stay. Keep one TINE_HOME, or give each run a new folder.
+**Known issue:** Files that another TINE_HOME, an earlier release or a killed command put in an `--out` folder count as yours. Their tests' logs and coverage are set aside, but others, such as a waveform, stay. `wait --out` may remove an earlier output that is this run's input, if it is empty or equals an earlier input. Keep one TINE_HOME, or give each run a new folder.

@@ -89,14 +89,15 @@ Result<ExitCode> Run(const Flags& flags) {
   TRY(PrepareDestinations(flags.destinations));
   Console console;
   std::optional<Interruption> interruption;
+  Destinations destinations = flags.destinations;
+  destinations.inputs = flags.job.inputs;
   if (flags.cluster.empty() && flags.nodes) {
     return Deliver(*service, flags.cluster, TRY(AttendOnPrivateCluster(job, *service, flags, interruption, console)),
-                   flags.destinations, console, flags.resources.memory_bytes);
+                   destinations, console, flags.resources.memory_bytes);
   }
   if (!flags.cluster.empty() && (flags.nodes || flags.resources.any())) {
     console.Say("tine: --nodes, --slots and --memory have no effect on a cluster that is already up");
   }
-  Destinations destinations = flags.destinations;
   if (!destinations.out_folder.empty()) destinations.mirrors = std::make_shared<Mirrors>(destinations.out_folder);
   return Deliver(*service, flags.cluster, TRY(Attend(job, *service, interruption, console, &destinations)),
                  destinations, console, flags.resources.memory_bytes);

@@ -9,6 +9,7 @@
 #include "base/quoted.h"
 #include "execute/task/coverage_sum.h"
 #include "execute/task/test_list.h"
+#include "tools/cli/named_paths.h"
 #include "tools/cli/receipts.h"
 #include "tools/cli/user_file.h"
 #include "tools/report/outcome_text.h"
@@ -67,6 +68,9 @@ class OutFolder {
             Console& console)
       : manifest_(manifest), folder_(destinations.out_folder), only_(destinations.only), console_(console) {
     for (const Output& output : outputs) coming_.emplace(WithShortParts(output.name), output.contents);
+    for (std::error_code error; const auto& [name, path] : ListInputs(destinations.inputs).value_or(NamedPaths())) {
+      input_paths_.insert(fs::canonical(path, error));
+    }
   }
 
   Result<> Clear(const JobSpec& job, BlobSource& blobs) {
@@ -102,6 +106,13 @@ class OutFolder {
  private:
   bool IsLacking(const std::string& name) const { return IsChosen(name, only_) && !coming_.contains(name); }
 
+  bool IsBehindLink(fs::path name) const {
+    for (std::error_code error; name.has_parent_path(); name = name.parent_path()) {
+      if (fs::is_symlink(folder_ / name.parent_path(), error)) return true;
+    }
+    return false;
+  }
+
   Result<> RemoveEarlierFiles(const JobSpec& job, const TestList& list) {
     std::unordered_set<std::string_view> own_places;
     if (job.tests) own_places.insert(kCoverageSumName);
@@ -112,10 +123,12 @@ class OutFolder {
       const bool is_replaced = receipt.job == job_hash && manifest_.spec.choice.empty();
       std::size_t removed = 0;
       for (const auto& [name, contents, stamp] : receipt.files) {
+        if (IsBehindLink(name)) continue;  // The user may have moved its folder to keep it.
         known_[name] = {name, contents, stamp};
         if (receipt.run == manifest_.id || !IsLacking(name)) continue;
         if (!is_replaced && !own_places.contains(name.substr(0, name.find('/')))) continue;
         if (contents.size > 0 && inputs.contains(contents)) continue;
+        if (std::error_code error; input_paths_.contains(fs::canonical(folder_ / name, error))) continue;
         TRY(Remove(name));
         ++removed;
       }
@@ -173,6 +186,7 @@ class OutFolder {
   Console& console_;
   std::map<std::string, FileRef> coming_;       // The run's files, by their names here.
   std::map<std::string, Receipt::File> known_;  // Those that had receipts.
+  std::set<fs::path> input_paths_;
   std::set<std::string> results_;               // Logs and coverage that may have had none.
 };
 
