@@ -17,3 +17,5 @@ They are also compared when another signal differs, unless that means reading ov
 **Test:** `tests/debugging/test_diff_of_tests.py`. One case of `test_a_replay_compares_what_no_digest_covers` is expected to fail.
 
 **Cost:** As for W123.
+
+**A tester of the fix** found that a large RAM with random first values hid what `--from` was given to find. If other signals part later, a large memory that already differs at `--from` is now named and passed over. If none do, it is still the answer. That costs a third pass. `tests/debugging/test_diff_past_the_reset.py`.

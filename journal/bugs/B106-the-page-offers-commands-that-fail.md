@@ -38,3 +38,5 @@
 **Test:** `tests/commands/test_page_under_trouble.py`, `test_the_page_finds_a_run_by_its_last_failed_test`, and `TimeLeft.IsNotGuessedWithoutGrounds`.
 
 **Cost:** the list of runs is longer by its failed tests' names, within the same 4 MiB. Not measured.
+
+**A tester of the fix** found that `tine logs` of a running job's forked test that was not yet joined printed nothing, and exited with 0. It now refuses, and says when the text can be read. `tests/commands/test_offered_logs.py`.

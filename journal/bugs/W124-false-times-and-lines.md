@@ -17,3 +17,5 @@ What is left is in programs that are already saved: they hold no RTL, and their 
 **Test:** `tests/debugging/test_blame_and_ends.py`, which fails without the fix. `tests/debugging/test_whose_time.py`.
 
 **Cost:** None measured.
+
+**A tester of the fix** found that each change of context forgot the time that the bench had advanced. A sound test failed `max_time`, a first evaluation was dated 0, and one untimed helper model ended all dating. Now a model at 0 keeps that time if its context has never had a model, or dated the last evaluation. Another model's context that is merely ahead does not date its first evaluation. `tests/debugging/test_contexts_at_zero.py`.

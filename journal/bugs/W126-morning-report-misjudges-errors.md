@@ -32,3 +32,5 @@
 **Test:** `tests/commands/test_what_the_morning_shows.py`, and `src/tools/report/signature_test.cc`.
 
 **Cost:** some signatures have changed, and so JUnit's `type`. A forked test's reason is longer. Each failure's first line is scanned twice as often; not measured.
+
+**A tester of the fix** found that the name `adc2` made `adc` and `dac` numbers, that `data=a` was no number, and that `ls --json` and the page judged each run alone. Letters that are followed by one or two digits are now no evidence, any hexadecimal after an announcing `=` is a number, and both use the evidence of all the runs listed (the page up to eight forms a group, of errors within 1 KiB). `tests/commands/test_one_error_one_signature.py`.

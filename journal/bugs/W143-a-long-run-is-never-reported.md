@@ -13,3 +13,5 @@
 **Test:** `tests/commands/test_what_the_morning_shows.py::test_ls_goes_by_when_a_run_ended`.
 
 **Cost:** one added field in a listed run, which earlier releases ignore, and 8 bytes a run in a node's index.
+
+**A tester of the fix** found that a standalone run whose host was killed had no wall time, and so left the report as it died. It now ends at the date of its host file, which the host keeps fresh. `tests/commands/test_killed_run_is_reported.py`.

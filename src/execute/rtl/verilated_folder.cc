@@ -54,6 +54,7 @@ Result<VerilatedFolder> ReadVerilatedFolder(const fs::path& folder, const std::s
   RE2::PartialMatch(call.arguments, kTop, &read.top);
   read.elaboration = ElaborateAgain(call, ReadWhole(folder / (model + ".mk")).value_or(""), folders);
   VerilogMacros macros;
+  macros.AddOptions(call.arguments);
   for (const VerilatorCall::Source& source : call.sources)
     macros.AddDefinitions(ReadRtl(source.path, source.size_bytes, folders).value_or(""));
   for (const VerilatorCall::Source& source : call.sources) {

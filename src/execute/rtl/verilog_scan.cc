@@ -164,6 +164,7 @@ class ModuleScan {
       module_.assignments[std::string(Text(name))].push_back(path.line);
     }
     for (std::size_t i = name; i < AfterParts(name); i = AfterIndices(i + 1) + 1) path.names.emplace_back(Text(i));
+    std::erase(path.names, "$root");
     if (path.names.size() > 1) module_.paths.push_back(std::move(path));
   }
 

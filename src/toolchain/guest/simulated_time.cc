@@ -4,6 +4,7 @@
 #include <array>
 #include <atomic>
 #include <csignal>
+#include <functional>
 #include <span>
 
 #include "abi/simulator.h"
@@ -74,7 +75,8 @@ constinit Clock counted;
 constinit bool is_set_by_program = false;
 constinit std::uint64_t last_seen = 0;
 constinit std::uint64_t evaluations_seen = 0;
-constinit std::array<const char*, 64> evaluated_models = {};  // Until they are destroyed.
+constinit std::array<const char*, 64> evaluated_models = {};      // Until they are destroyed.
+constinit std::array<const char*, 64> contexts_with_models = {};  // The latest first.
 
 bool IsWatching() { return std::min(watch.max_time, watch.branch_time) != kNever; }
 PrivateString WatchedKey() { return watch.branch_time == kNever ? "max_time" : "branch_at"; }
@@ -165,12 +167,22 @@ std::uint64_t TimeIfKnown() {
   return __tine_highest_time == 0 ? 0 : kNever;
 }
 
+const char* ContextOf(const char* model) { return reinterpret_cast<const char* const*>(model)[1]; }
+
+// Whether it has only ever kept time, or dated the last evaluation. Any other may just be ahead of a model at 0.
+bool IsClockOfBench(const char* context) {
+  return std::ranges::count(contexts_with_models, context) == 0 || (context == followed.context && followed.time != 0);
+}
+
 void FollowContextOf(const char* model) {
-  const char* own = reinterpret_cast<const char* const*>(model)[1];
+  const char* own = ContextOf(model);
   ContextTime now = {own, *reinterpret_cast<const std::uint64_t*>(own + __tine_offset_of_time)};
   // A bench may leave the model's context at 0, and advance another between evaluations.
-  if (std::exchange(context_of_model, own) != own || now.time != 0 || last_advanced.context == own) last_advanced = {};
-  if (last_advanced.context != nullptr) now = last_advanced;
+  const bool is_same_context = std::exchange(context_of_model, own) == own;
+  if (now.time == 0 && last_advanced.context != nullptr && last_advanced.context != own &&
+      (is_same_context || IsClockOfBench(last_advanced.context)))
+    now = last_advanced;
+  last_advanced = now;
   if (now.time < followed.time && now.context != followed.context && followed_model != nullptr)
     __tine_has_several_times = 1;
   followed = now;
@@ -218,6 +230,12 @@ extern "C" void __tine_evaluation_begins_in_context(const abi::ModelClass* model
   __tine_evaluation_begins(model_class, model);
 }
 
+extern "C" void __tine_context_gains_model(const char* context) {
+  if (std::ranges::count(contexts_with_models, context) != 0) return;
+  std::shift_right(contexts_with_models.begin(), contexts_with_models.end(), 1);
+  contexts_with_models[0] = context;
+}
+
 extern "C" void __tine_context_time_changes(const char* context, std::uint64_t time) {
   last_advanced = {context, time};
   if (followed.context == nullptr || followed.context == context) __tine_time = time;
@@ -234,6 +252,10 @@ extern "C" void __tine_model_ends(const abi::ModelClass* model_class, const char
   abi::Simulation::Instances* instances = InstancesOf(model_class);
   if (instances == nullptr) return;
   std::ranges::replace(evaluated_models, model, nullptr);
+  // The next scenario does not start at this one's time.
+  const bool was_last = std::ranges::all_of(evaluated_models, std::logical_not());
+  if (was_last) followed.time = 0;
+  if (was_last || last_advanced.context == ContextOf(model)) last_advanced = {};
   for (std::uint64_t* address : {&instances->latest, &instances->previous}) {
     if (*address == reinterpret_cast<std::uint64_t>(model)) *address = 0;
   }

@@ -198,9 +198,11 @@ std::string Report(const Findings& found, const Flags& flags, const Console& con
 Json ReportJson(const Findings& found) {
   Signatures signatures;
   for (const RunTests& one : found.runs) AddFirstErrors(one.tests, signatures);
-  Json list = Json::array();
-  for (const auto& [run, tests, time_left] : found.runs) {
-    Json& unpassed = list.emplace_back(RunJson(run))["unpassed_tests"];
+  std::vector<RunSummary> runs;
+  std::ranges::transform(found.runs, std::back_inserter(runs), &RunTests::run);
+  Json list = RunsJson(runs);
+  for (std::size_t i = 0; const auto& [run, tests, time_left] : found.runs) {
+    Json& unpassed = list[i++]["unpassed_tests"];
     if (!found.unread.contains(run.id)) unpassed = Json::array();
     for (const TestCase& test : tests) {
       if (!test.is_green()) unpassed.push_back(MorningTestJson(test, signatures));

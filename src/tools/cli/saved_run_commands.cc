@@ -94,6 +94,12 @@ Result<> Logs(RunService& service, const Flags& flags, Console& console) {
       return ReadTextOfEndedTest(service, manifest, blobs, wanted, print);
     }
     TRY(ReadTextOfTask(manifest, blobs, wanted, print));
+    if (printed[kStdout] + printed[kStderr] == 0 && !TRY(HasTextOf(wanted, manifest.record, blobs))) {
+      return Fail(ErrorKind::kBadInput,
+                  "run {} has not joined task {} yet; its text can be read once it has, or once the run has ended or "
+                  "been cancelled",
+                  ToString(manifest.id), flags.task);
+    }
     return wanted.is_root() ? SayWhatIsUnfinished(manifest.record, blobs, console) : Result<>();
   });
 }

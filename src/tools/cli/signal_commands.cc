@@ -192,6 +192,11 @@ Result<ExitCode> DiffTasks(SavedRun& first, SavedRun& second, const SignalFlags&
   Json json = {{"time", parting.time ? Json(*parting.time) : Json()}, {"signals", Json::array()}};
   for (const Parting::Difference& difference : parting.differences) json["signals"].push_back(difference.signal);
   if (!parting.time && !parting.uncompared.empty()) json["uncompared"] = parting.uncompared;
+  if (!parting.unlike_from_start.empty()) {
+    json["already_differ"] = parting.unlike_from_start;
+    console.Say(fmt::format("tine: large memories that already differ at time {} are left out: {}",
+                            flags.from.value_or(0), SomeOf(parting.unlike_from_start)));
+  }
   console.Print(kStdout, flags.json ? Dump(json)
                                     : Describe(parting, flags.from.value_or(0),
                                                {ToString(first.manifest().id), ToString(second.manifest().id)}));

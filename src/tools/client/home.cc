@@ -8,6 +8,7 @@
 
 #include "base/error_code.h"
 #include "base/small_file.h"
+#include "runs/run/run_id.h"
 #include "runs/vault/host_claim.h"
 
 namespace tine {
@@ -66,6 +67,14 @@ Result<bool> HasUnfinishedRun(const std::filesystem::path& nodes_folder, Vault& 
   return vault.has_unread();
 }
 
+// Its date is then all that tells when the run's host died.
+bool DatesRun(const std::filesystem::path& file, Vault& vault) {
+  if (file.extension() != ".host") return false;
+  return std::ranges::any_of(vault.ListManifests().value_or(std::vector<RunSummary>()), [&](const RunSummary& run) {
+    return !IsFinished(run.status) && file.stem() == ToString(run.id);
+  });
+}
+
 }  // namespace
 
 Result<std::filesystem::path> Home::DefaultFolder() {
@@ -116,7 +125,8 @@ Home::~Home() {
     if (entry->path().extension() == kNodesExtension && HasUnfinishedRun(entry->path(), *vault_).value_or(true))
       continue;
     const Result<Fd> held = Fd::Open(entry->path(), O_RDONLY);
-    if (held && flock(held->get(), LOCK_EX | LOCK_NB) == 0) std::filesystem::remove_all(*entry, error);
+    if (held && flock(held->get(), LOCK_EX | LOCK_NB) == 0 && !DatesRun(entry->path(), *vault_))
+      std::filesystem::remove_all(*entry, error);
   }
   if (vault_->Collect(std::chrono::seconds(0))) unlink(note.c_str());
 }

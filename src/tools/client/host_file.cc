@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <thread>
@@ -70,6 +71,15 @@ Result<std::optional<HostFile>> HostFile::Find(const Home& home, RunId run) {
   if (!host_file.host_is_alive()) return std::nullopt;
   return host_file;
 }
+
+std::optional<std::chrono::milliseconds> HostFile::LastSignOfLife(const Home& home, RunId run) {
+  struct stat status = {};
+  if (stat(PathOf(home, run).c_str(), &status) != 0) return std::nullopt;
+  return std::chrono::floor<std::chrono::milliseconds>(std::chrono::seconds(status.st_mtim.tv_sec) +
+                                                       std::chrono::nanoseconds(status.st_mtim.tv_nsec));
+}
+
+void HostFile::ShowLife() const { futimens(file_.get(), nullptr); }
 
 bool HostFile::cancel_requested() const {
   std::array<std::uint8_t, 1> flag{};

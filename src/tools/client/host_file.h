@@ -29,11 +29,14 @@ class HostFile {
   static Result<HostFile> Create(const Home& home, RunId run);
   // For the others. Nothing, if the run has no host.
   static Result<std::optional<HostFile>> Find(const Home& home, RunId run);
+  // When its host last showed that it lived, by the wall clock. Nothing, once the file has been cleared away.
+  static std::optional<std::chrono::milliseconds> LastSignOfLife(const Home& home, RunId run);
 
   int descriptor() const { return file_.get(); }
 
   // The host's side.
   bool cancel_requested() const;
+  void ShowLife() const;  // As SetProgress also does.
   void SetProgress(const RunProgress& progress) const;
   void SetChildren(const std::vector<ChildState>& children) const;
   LogsRequest logs_request() const;

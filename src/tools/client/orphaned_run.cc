@@ -6,6 +6,7 @@
 #include "cluster/catalog/saved_progress.h"
 #include "compute/engine/saved_answers.h"
 #include "runs/run/run_id.h"
+#include "tools/client/host_file.h"
 #include "tools/client/stopped_nodes.h"
 
 namespace tine {
@@ -116,11 +117,15 @@ Result<Fd> LockEnding(const Home& home, RunId run) {
 }
 
 // With only the text and steps that its record has.
-Manifest AsAborted(Manifest manifest) {
+Manifest AsAborted(const Home& home, Manifest manifest) {
   manifest.unfinished.reset();
   if (IsFinished(manifest.record.status)) return manifest;
   manifest.record.status = RunStatus::kAborted;
   manifest.record.reason = kDied;
+  if (const auto died = HostFile::LastSignOfLife(home, manifest.id)) {
+    auto& wall_time = manifest.record.stats.wall_time;
+    if (*died - manifest.spec.submit_time > wall_time) wall_time = *died - manifest.spec.submit_time;
+  }
   return manifest;
 }
 
@@ -128,7 +133,7 @@ Result<Manifest> EndAndSave(Home& home, RunId run) {
   const Fd lock = TRY(LockEnding(home, run));
   Vault& vault = home.vault();
   const Manifest saved = TRY(vault.LoadManifest(run));
-  Manifest ended = AsAborted(saved);
+  Manifest ended = AsAborted(home, saved);
   if (!saved.unfinished) return ended;
   const Unfinished& unfinished = *saved.unfinished;
   TRY(unfinished.nodes_folder.empty() ? AbortFromProgress(ended, unfinished.progress, vault, vault)
@@ -141,10 +146,10 @@ Result<Manifest> EndAndSave(Home& home, RunId run) {
 
 Result<Manifest> EndOrphanedRun(Home& home, RunId run) {
   Manifest saved = TRY(home.vault().LoadManifest(run));
-  if (!saved.unfinished) return AsAborted(std::move(saved));
+  if (!saved.unfinished) return AsAborted(home, std::move(saved));
   Result<Manifest> ended = EndAndSave(home, run);
   if (ended) return ended;
-  saved = AsAborted(std::move(saved));
+  saved = AsAborted(home, std::move(saved));
   saved.record.reason += "; its tasks that had ended are saved, but cannot be gathered yet: " + ended.error().message;
   return saved;
 }

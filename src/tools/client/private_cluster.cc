@@ -46,6 +46,7 @@ Result<> PrivateCluster::Announce(RunId run, const RunSpec& spec) {
 void PrivateCluster::PassOnCancel(RunId run, const std::stop_token& stop) const {
   constexpr std::chrono::milliseconds kPollInterval{100};
   while (Sleep(kPollInterval, stop)) {
+    host_file_->ShowLife();
     if (!host_file_->cancel_requested()) continue;
     const Result<std::unique_ptr<RunService>> own = ConnectToCluster(folder_);
     if (own && (*own)->Cancel(run)) return;

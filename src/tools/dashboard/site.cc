@@ -125,10 +125,13 @@ Result<Json> Site::Night(std::string_view age, RunService& service) {
     Json& ids = groups.emplace_back(Json::array());
     for (const RunSummary& run : group.runs) ids.push_back(ToString(run.id));
   }
+  Json ended = tests_.View(service, runs);
+  Json running = tests_.ViewRunning(service, runs);
+  ShareKeys(ended, running);
   return Json{{"runs", RunsJson(runs)},
               {"groups", std::move(groups)},
-              {"tests", tests_.View(service, runs)},
-              {"running", tests_.ViewRunning(service, runs)}};
+              {"tests", std::move(ended)},
+              {"running", std::move(running)}};
 }
 
 Result<Json> Site::Nodes(RunService& service) {

@@ -1,6 +1,7 @@
 #include "tools/dashboard/test_views.h"
 
 #include <ranges>
+#include <set>
 
 #include "net/deadline.h"
 #include "tools/report/live_tests.h"
@@ -26,6 +27,24 @@ std::string ShortReason(const TestCase& test) {
   return reason;
 }
 
+std::string KeyOf(const std::string& verdict, const std::string& signature) {
+  return HashValues("group of tests", verdict, signature).Hex();
+}
+
+// What ShareKeys needs of a group.
+void AddEvidence(const TestGroup& group, Json& json) {
+  constexpr std::size_t kMostBytes = 1024;
+  constexpr std::size_t kMostForms = 8;
+  if (group.signature.size() > kMostBytes) return;
+  std::set<std::string> forms;  // Those with '#' come first.
+  for (const TestGroup::Member& member : group.members) {
+    forms.insert(EvidenceIn(FirstErrorOf(*member.test)));
+    if (forms.size() > kMostForms) forms.erase(std::prev(forms.end()));
+  }
+  json["signature"] = group.signature;
+  json["evidence"] = forms;
+}
+
 Json GroupsJson(std::span<const TestGroup> groups) {
   Json list = Json::array();
   for (const TestGroup& group : groups | std::views::take(kMostGroups)) {
@@ -38,7 +57,7 @@ Json GroupsJson(std::span<const TestGroup> groups) {
                        {"new", test->is_new()}});
     }
     list.push_back({{"verdict", ToString(group.verdict)},
-                    {"key", HashValues("group of tests", std::string(ToString(group.verdict)), group.signature).Hex()},
+                    {"key", KeyOf(std::string(ToString(group.verdict)), group.signature)},
                     {"reason", ShortReason(*group.members.front().test)},
                     {"count", group.members.size()},
                     {"new_count", group.new_count},
@@ -58,7 +77,9 @@ Json FailuresJson(const RunTests& run) {
   for (const TestCase& test : run.tests) {
     if (!test.is_green() && words.size() < kMostBytesOfReasons) words += test.label() + "\n";
   }
-  return {{"groups", GroupsJson(groups)}, {"words", words}, {"has_all_words", words.size() < kMostBytesOfReasons}};
+  Json list = GroupsJson(groups);
+  for (std::size_t i = 0; i < list.size(); ++i) AddEvidence(groups[i], list[i]);
+  return {{"groups", std::move(list)}, {"words", words}, {"has_all_words", words.size() < kMostBytesOfReasons}};
 }
 
 // One string, which takes a fraction of the memory of arrays. Each line has a test's fields, between tabs.
@@ -121,6 +142,27 @@ Result<std::optional<TestCase>> FindTest(RunService& service, const LiveRun& liv
   const TestCases tests = TRY(ReadIfFew(service, live)).tests;
   const auto found = std::ranges::find(tests, task, &TestCase::task);
   return found == tests.end() ? std::nullopt : std::optional(*found);
+}
+
+void ShareKeys(Json& ended, Json& running) {
+  Signatures signatures;
+  std::vector<Json*> groups;
+  for (Json* view : {&ended, &running}) {
+    for (Json& run : *view) {
+      if (run.is_null()) continue;
+      for (Json& group : run["groups"]) {
+        if (!group.contains("evidence")) continue;
+        for (const Json& form : group["evidence"]) signatures.Add(form.get<std::string>());
+        groups.push_back(&group);
+      }
+    }
+  }
+  for (Json* group : groups) {
+    (*group)["key"] =
+        KeyOf(group->at("verdict").get<std::string>(), signatures.Of(group->at("signature").get<std::string>()));
+    group->erase("signature");
+    group->erase("evidence");
+  }
 }
 
 Json NightOfTests::ViewRunning(RunService& service, std::span<const RunSummary> runs) {

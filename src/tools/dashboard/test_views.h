@@ -32,4 +32,7 @@ class NightOfTests {
   std::size_t bytes_ GUARDED_BY(mutex_) = 0;
 };
 
+// Gives one key to the groups in its two views that have one error, by the evidence of all their runs.
+void ShareKeys(Json& ended, Json& running);
+
 }  // namespace tine

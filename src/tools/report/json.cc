@@ -103,8 +103,15 @@ Json RunJson(const RunSummary& run) {
 }
 
 Json RunsJson(std::span<const RunSummary> runs) {
+  Signatures signatures;
+  for (const RunSummary& run : runs) {
+    if (run.gist.cause) signatures.Add(WholeLetters(run.gist.cause->reason));
+  }
   Json list = Json::array();
-  for (const RunSummary& run : runs) list.push_back(RunJson(run));
+  for (const RunSummary& run : runs) {
+    Json& json = list.emplace_back(RunJson(run));
+    if (run.gist.cause) json["first_error"]["signature"] = signatures.Of(WholeLetters(run.gist.cause->reason));
+  }
   return list;
 }
 

@@ -29,7 +29,9 @@ bool BeginsQuotedWords(std::string_view text) {
   return RE2::PartialMatch(text, kQuoted);
 }
 
-std::string WithoutNumbers(std::string_view text) {
+// `for_names` stands for hexadecimal that may as well be a name, such as adc2.
+std::string WithoutNumbers(std::string_view text, std::string_view for_names) {
+  static const RE2 kName(R"((?i)[a-f]+\d{1,2}(?:_\w+)?)", RE2::Latin1);
   static const RE2 kNumber(R"((?i)(0x[0-9a-f_xz]+)"
                            R"(|\d*'s?(?:[bod][\d_xz]+|h[\da-f_xz]+)\b)"       // Verilog's constants.
                            R"(|\b(?:[a-f]*\d[0-9a-f_xz]*|[0-9a-fxz]{8,})\b)"  // Bare hexadecimal, but not "face".
@@ -37,7 +39,8 @@ std::string WithoutNumbers(std::string_view text) {
                            RE2::Latin1);
   std::string masked;
   const auto mask = [&](std::string_view number) {
-    masked += number[0] == '\'' && BeginsQuotedWords({number.begin(), text.end()}) ? number : "#";
+    const std::string_view mark = RE2::FullMatch(number, kName) ? for_names : "#";
+    masked += number[0] == '\'' && BeginsQuotedWords({number.begin(), text.end()}) ? number : mark;
   };
   Split(text, kNumber, mask, [&](std::string_view rest) { masked += rest; });
   return masked;
@@ -58,9 +61,7 @@ Places PlacesIn(const std::string& signature) {
   return places;
 }
 
-}  // namespace
-
-std::string SignatureOf(const std::string& reason) {
+std::string Masked(const std::string& reason, std::string_view for_names) {
   // mem.read(4096) and cpu.pc:80 have the same form, so a file is known by its ending, or by where a simulator puts it.
   static const RE2 kSourceLine(
       R"((\w+\.(?i:s?v[ahip]?|vhdl?|vams|[ch](?:c|h|pp|xx|\+\+)?|in[cl]|[it]pp|tcc|s|asm|f|f90|py|rs|scala|bsv|tcl))"
@@ -68,10 +69,10 @@ std::string SignatureOf(const std::string& reason) {
       R"(|%(?:Error|Fatal)\S* \S*?(\w+\.\w+:\d+):)"
       R"(|UVM_(?:ERROR|FATAL) \S*?(\w+\.\w+\(\d+\)) @)",
       RE2::Latin1);
-  // Whole bytes, after a word that announces a value.
+  // After a word that announces a value: whole bytes, or after its "=" any digits.
   static const RE2 kAnnounced(
       R"((?i)((?:\b|_)(?:got|gave|exp|expected|act|actual|read|wrote|byte|val|value|pc|[a-z]?data|[a-z]?addr|address))"
-      R"([ :=]+)(?:[a-f]{2}|xx|zz)+\b)",
+      R"()(?:([ :]*=[ :=]*)(?:[a-f]+|x+|z+)|([ :=]+)(?:[a-f]{2}|xx|zz)+)\b)",
       RE2::Latin1);
   // Fractions, signs, the names of tasks, and units of simulated time.
   static const RE2 kCompound(R"(-?#(?:\.#)*(?: ?[munpf]s\b)?)", RE2::Latin1);
@@ -80,15 +81,21 @@ std::string SignatureOf(const std::string& reason) {
   std::string signature;
   Split(
       reason, kSourceLine, [&](std::string_view line) { signature += line; },
-      [&](std::string_view rest) { signature += WithoutNumbers(rest); });
-  RE2::GlobalReplace(&signature, kAnnounced, R"(\1#)");
+      [&](std::string_view rest) { signature += WithoutNumbers(rest, for_names); });
+  RE2::GlobalReplace(&signature, kAnnounced, R"(\1\2\3#)");
   RE2::GlobalReplace(&signature, kCompound, "#");
   RE2::GlobalReplace(&signature, kPadded, R"(\1#)");
   return signature;
 }
 
+}  // namespace
+
+std::string SignatureOf(const std::string& reason) { return Masked(reason, "#"); }
+
+std::string EvidenceIn(const std::string& reason) { return Masked(reason, "xx"); }
+
 void Signatures::Add(const std::string& reason) {
-  const auto [around, words] = PlacesIn(SignatureOf(reason));
+  const auto [around, words] = PlacesIn(EvidenceIn(reason));
   std::vector<std::string>& numbers = numbers_[around];
   numbers.resize(words.size());
   for (std::size_t i = 0; i < words.size(); ++i) {

@@ -11,6 +11,9 @@ namespace tine {
 // line of a FILE:LINE is kept, since it tells bugs apart. So is a word, such as "add", that only may be hexadecimal.
 std::string SignatureOf(const std::string& reason);
 
+// The same, with '#' only for what is surely a number. To add it to Signatures is to add `reason`.
+std::string EvidenceIn(const std::string& reason);
+
 // The signatures of errors that are compared with each other. Here such a word is a number if another of them is the
 // same but for having a number in its place.
 class Signatures {

@@ -162,7 +162,10 @@ Result<LastChange> FindLastChange(TaskTimeline& timeline, const ChosenModel& mod
   const std::vector<Sample>& samples = found->samples();
   if (samples.empty())
     return Fail(ErrorKind::kBadInput, "the task had evaluated nothing by then, so {} has no history", signal.name);
-  LastChange change = {.time = samples.back().time, .new_value = samples.back().value};
+  LastChange change = {.time = samples.back().time,
+                       .first_evaluation = samples.back().first_evaluation,
+                       .last_evaluation = samples.back().last_evaluation,
+                       .new_value = samples.back().value};
   if (samples.size() == 1) return change;
   change.old_value = samples.end()[-2].value;
   if (signal.base != Signal::Base::kTrace) TRY(FindStore(timeline, model, signal, samples.back(), change));

@@ -295,6 +295,23 @@ struct Pairing {
     }
   }
 
+  // Takes out the whole of each variable that has one of the `differences`, and returns their names.
+  std::set<std::string> Remove(std::span<const Parting::Difference> differences) {
+    std::set<std::string_view> words;
+    for (const Parting::Difference& difference : differences) words.insert(difference.signal);
+    std::set<std::string> variables;
+    for (const Signal& signal : signals[0]) {
+      if (words.contains(signal.name)) variables.insert(signal.variable->name);
+    }
+    Signals kept;
+    for (std::size_t i = 0; i < signals[0].size(); ++i) {
+      if (variables.contains(signals[0][i].variable->name)) continue;
+      for (const std::size_t side : {0, 1}) kept[side].push_back(std::move(signals[side][i]));
+    }
+    signals = std::move(kept);
+    return variables;
+  }
+
   Signals signals;
   std::set<std::string> unpaired;
 };
@@ -313,7 +330,7 @@ Result<bool> AreSoonCompared(const ComparedTest& test, std::string_view scope, s
 Result<Parting> FindParting(const std::array<ComparedTest, 2>& tests, std::string_view scope, std::uint64_t from,
                             bool are_one_execution, const OnAlike& on_alike) {
   if (from == kNever) return Fail(ErrorKind::kBadInput, "no task comes to time {}", from);
-  const auto compare = [&](bool with_large_memories) -> Result<Parting> {
+  const auto compare = [&](bool with_large_memories, bool others_part_later = false) -> Result<Parting> {
     const std::uint64_t most_words = with_large_memories ? kMostWordsOfScope : kMostComparedWords;
     const SignalList first = ListSignals(*tests[0].model.model, scope, most_words);
     const SignalList second = ListSignals(*tests[1].model.model, scope, most_words);
@@ -329,6 +346,12 @@ Result<Parting> FindParting(const std::array<ComparedTest, 2>& tests, std::strin
     }
     Parting parting =
         pairing.signals[0].empty() ? Parting() : TRY(CompareToTheEnd(tests, pairing.signals, from, on_alike));
+    // No reset clears a RAM, so one that differs all along would hide what `from` is given to find.
+    if (others_part_later && from > 0 && parting.time == from) {
+      const std::set<std::string> unlike = pairing.Remove(parting.differences);
+      parting = TRY(CompareToTheEnd(tests, pairing.signals, from, on_alike));
+      parting.unlike_from_start.assign(unlike.begin(), unlike.end());
+    }
     parting.compared = pairing.signals[0].size();
     parting.left_out.assign(left_out.begin(), left_out.end());
     parting.uncompared.assign(pairing.unpaired.begin(), pairing.unpaired.end());
@@ -337,7 +360,7 @@ Result<Parting> FindParting(const std::array<ComparedTest, 2>& tests, std::strin
   Parting parting = TRY(compare(/*with_large_memories=*/false));
   if (are_one_execution && parting.compared != 0) parting.left_out.clear();
   if (!parting.left_out.empty() && (!parting.time || TRY(AreSoonCompared(tests[0], scope, *parting.time))))
-    parting = TRY(compare(/*with_large_memories=*/true));
+    parting = TRY(compare(/*with_large_memories=*/true, /*others_part_later=*/parting.time > from));
   if (parting.compared != 0) return parting;
   return Fail(ErrorKind::kBadInput, "the two runs' models have no signal in common{}",
               scope.empty() ? "" : " in that scope");

@@ -20,9 +20,10 @@ struct Parting {
   std::optional<std::uint64_t> time;
   std::vector<Difference> differences;
   std::size_t ends_first = 0;
-  std::size_t compared = 0;             // Signals that both models have, with one width.
-  std::vector<std::string> left_out;    // Large memories, which may have differed before `time`.
-  std::vector<std::string> uncompared;  // What only one model has, or has with another width.
+  std::size_t compared = 0;                    // Signals that both models have, with one width.
+  std::vector<std::string> left_out;           // Large memories, which may have differed before `time`.
+  std::vector<std::string> uncompared;         // What only one model has, or has with another width.
+  std::vector<std::string> unlike_from_start;  // Large memories that were passed over, as they differed at `from`.
 };
 
 inline constexpr std::uint64_t kMostComparedWords = 4096;

@@ -53,13 +53,16 @@ std::string DescribeStore(std::span<const StackFrame> frames) {
 // The history of some bytes is a place's only if its pointers led to them as they last changed.
 Result<> CheckWasThere(TaskTimeline& timeline, const Places& places, std::string_view place, abi::Range bytes,
                        const LastChange& change) {
-  for (const std::uint64_t time : std::set{change.time - (change.old_value ? 1 : 0), change.time}) {
+  for (const std::uint64_t evaluation :
+       std::set{change.old_value ? change.first_evaluation - 1 : change.last_evaluation, change.last_evaluation}) {
     bool was_elsewhere = false;
-    TRY(timeline.Visit({time}, {}, [&](const HaltedTask& task) -> Result<> {
+    ReplayPlan plan = {.orders = {.until_evaluation = evaluation}};
+    plan.on_halt = [&](const HaltedTask& task) -> Result<> {  // The last halt counts.
       const Result<Place> then = places.Find(place, task.memory);
       was_elsewhere = then && then->range.begin != bytes.begin;
       return {};
-    }));
+    };
+    const std::uint64_t time = TRY(timeline.ReplayThrough(evaluation, plan)).time;
     if (was_elsewhere) {
       return Fail(kBadInput,
                   "at time {0} its pointers led {1} to other bytes; blame those pointers, or give --time {0}, or blame "

@@ -211,6 +211,8 @@ void ReportSimulatedTime(llvm::Module& module) {
     if (function.isDeclaration()) continue;
     if (name == "_ZN16VerilatedContext4timeEm" || name == "_ZN16VerilatedContext7timeIncEm") {
       ReportNewTime(function);
+    } else if (name.starts_with("_ZN16VerilatedContext8addModelE")) {
+      CallRuntime(StartOf(function), "__tine_context_gains_model", {function.getArg(0)});
     } else if (name == "_ZN7sc_core13sc_simcontext11do_timestepERKNS_7sc_timeE") {
       ReportTimestep(function);
       DefineFlag(module, kFlag);
