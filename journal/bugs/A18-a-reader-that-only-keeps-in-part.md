@@ -15,4 +15,6 @@ So it is if a place holds a cookie and is too long to be watched. What is left h
 
 **Cost:** A child searches its places up to twice for each inherited file that it moves; not measured. After children that `read` straight into their kept results, the parent must seek.
 
+**A tester of the fix** kept `{file, next, end}`. At a refill both pointers are just past the buffer, which now counts as pointing to it. `tests/semantics/test_silent_losses_at_a_join.py`.
+
 **Known issue:** If `only(...)` keeps just the index of a reader of your own, or a buffer that `fread` fills and not the pointer to its `FILE`, the parent can skip or repeat data in silence. Name no part of a reader.

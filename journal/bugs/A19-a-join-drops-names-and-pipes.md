@@ -1,6 +1,6 @@
 # A19: A join dropped what the child did to names, attributes and pipes
 
-**Status:** fixed
+**Status:** open
 
 **Found by:** reading what the manual admits.
 
@@ -16,3 +16,15 @@ Merging the bytes too was weighed. Siblings that each use one scratch name would
 **Test:** In `tests/programs/files`: `names_and_attributes_come_with_the_join.cc`, `scratch_file_that_children_left_is_never_false.cc` and `what_a_child_leaves_in_a_pipe_comes_with_the_join.cc`.
 
 **Cost:** A child looks up each name that it made once more as it ends; not measured. Later children inherit the names that earlier ones left in `/tmp`, and must empty such a file before they read it.
+
+**A tester of the fix found more.** The tests are in `tests/semantics`.
+
+- A removal went by path, and took a file that the parent had written since the fork. Such a file now stays. `test_removal_of_a_scratch_file.py`.
+- What a folder held was adopted before the removal of what had its name. Removals now come first. `test_replaced_folder.py`.
+- Bytes that a child took from a pipe's `FILE` came twice. They now count as taken from the pipe. `test_buffered_pipe.py`.
+- Siblings that each made one file left it no size, so a later `stat`, `nftw` or `copy_file` failed. One made with `O_TRUNC` or by `rename` now replaces its rival, and `copy_file` needs no size of its target. `test_sound_uses_of_inherited_state.py`.
+- A failed child writes no will, and the node would pass none on. The cases of `test_silent_losses_at_a_join.py` that name A19 are expected to fail.
+
+Seen once each, and not fixed: `poll` shows bytes that a child took from a pipe; a child's write does not change a time of modification that its parent set; and looking up `/tmp/w/f` fails the parent if one sibling left that, and the next a file `/tmp/w`.
+
+**Known issue:** The join of a child that failed brings its text and outputs, but not its scratch files, links, modes, or what it wrote to a pipe. Take the verdict from the join, or from a file under `/out`.

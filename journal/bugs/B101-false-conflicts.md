@@ -1,6 +1,6 @@
 # B101: false conflicts on `system()`, a joined child's file, a mapped output, a memory stream and the signal stack
 
-**Status:** fixed
+**Status:** open
 
 **Found by:** an independent tester of the core and of tools
 
@@ -31,3 +31,9 @@
 **Test:** `tests/semantics/test_false_conflicts.py`.
 
 **Cost:** a task that appends to a joined file copies it once.
+
+**Fixes 3 and 5 each lost stores,** as their tester found. A child that renamed a mapped scratch file into `/out` delivered its old bytes: it now writes that mapping back (`test_mapped_scratch_file_as_output.py`).
+A child that reused its signal stack as plain memory lost what it stored there. Now the top 256 KiB are put back as a handler returns, at two copies for each such signal, and are dropped only if they are still so at the end. Putting them back was not enough alone, since the handler's stores leave marks.
+The frames of a handler that jumps out stay, since a false conflict is better than a lost store: that case of `test_sound_uses_of_inherited_state.py` is expected to fail.
+
+**Known issue:** Siblings whose handlers leave one inherited `sigaltstack` by `siglongjmp` conflict there. Have each child allocate its own.

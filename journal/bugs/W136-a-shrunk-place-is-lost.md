@@ -13,3 +13,5 @@
 **Test:** `tests/programs/only/shrinking_a_named_place_is_a_failure.cc`.
 
 **Cost:** None: each child now looks once at each named container, and not twice.
+
+**A tester of the fix** let a string grow between the options and the fork. The check took the new size and the kept range the old, so "FAIL" came as "Fone". The fork now keeps the elements that there are then. `tests/semantics/test_silent_losses_at_a_join.py`.

@@ -22,6 +22,7 @@ struct GzFile {
 struct GzWriter {
   const GzFile* file;
   int descriptor;
+  bool is_transparent;
   std::int64_t finished_at = 0;  // Its position at the end of the last whole gzip member.
   std::int64_t position_at_fork = 0;
   bool has_parents_bytes = false;  // An unfinished member, which a fork with only(...) has copied.
@@ -47,27 +48,46 @@ const GzWriter* FindWriter(Moment opened) {
            "child, or call gzflush with Z_FINISH before each fork, join and child's end");
 }
 
+// What a waveform from before then holds is an ancestor's to flush. A flush stores, so children that keep everything
+// would conflict, and each of theirs would repeat the bytes.
+constinit Moment flushes_from = {};
+
+std::optional<Moment> OldestPossibleWaveform() {
+  std::optional<Moment> oldest;
+  if (&RunVerilatorsFlushCallbacks == nullptr) return oldest;
+  for (const OpenFile* open : OpenFiles()) {
+    if (!open->can_write() || !open->file().is_output() || StreamOn(open->opened()) != nullptr) continue;
+    if (!oldest || open->opened() < *oldest) oldest = open->opened();
+  }
+  return oldest;
+}
+
+bool HasAncestorsWaveform() {
+  return flushes_from != Moment{} && OldestPossibleWaveform().value_or(flushes_from) < flushes_from;
+}
+
 }  // namespace
 
 void FlushWaveforms() {
-  // A flush stores, so siblings that keep everything would conflict.
-  if (&RunVerilatorsFlushCallbacks == nullptr || (!task.is_root() && task.origin->keeps_heap)) return;
-  const auto may_be_waveform = [](const OpenFile* open) {
-    return open->can_write() && open->file().is_output() && StreamOn(open->opened()) == nullptr;
-  };
-  if (std::ranges::any_of(OpenFiles(), may_be_waveform)) RunVerilatorsFlushCallbacks();
+  if (const auto oldest = OldestPossibleWaveform(); oldest && *oldest >= flushes_from) RunVerilatorsFlushCallbacks();
 }
 
-void NoteGzFile(int descriptor) {
+void NoteGzFile(int descriptor, bool is_transparent) {
   const OpenFile* open = FileOf(descriptor);
   if (open == nullptr || !open->can_write() || !(open->file().is_output() || open->file().kind == FileKind::kText))
     return;
   HasWriters();
   // NOLINTNEXTLINE(performance-no-int-to-ptr)
-  writers->insert_or_assign(open->opened(), GzWriter{reinterpret_cast<const GzFile*>(open->reader()), descriptor});
+  writers->insert_or_assign(open->opened(),
+                            GzWriter{reinterpret_cast<const GzFile*>(open->reader()), descriptor, is_transparent});
 }
 
+void ForgetClosedGzFiles() { HasWriters(); }
+
 void InheritBufferedWriters() {
+  if (&RunVerilatorsFlushCallbacks != nullptr && (task.origin->keeps_heap || HasAncestorsWaveform())) {
+    flushes_from = task.origin->moment;
+  }
   if (task.origin->keeps_heap || !HasWriters()) return;
   for (auto& [opened, writer] : *writers) {
     writer.position_at_fork = writer.file->position;
@@ -100,9 +120,9 @@ extern "C" {
 int __wrap_gzflush(GzFile* file, int how) {
   constexpr int kFinish = 4;  // Z_FINISH.
   const int error = __real_gzflush(file, how);
-  if (error != 0 || how != kFinish || !HasWriters()) return error;
+  if (error != 0 || !HasWriters()) return error;
   for (auto& [opened, writer] : *writers) {
-    if (writer.file == file) writer.finished_at = file->position;
+    if (writer.file == file && (how == kFinish || writer.is_transparent)) writer.finished_at = file->position;
   }
   return 0;
 }

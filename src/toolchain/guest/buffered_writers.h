@@ -10,8 +10,9 @@ namespace tine::guest {
 // Before a fork or a join with only(...).
 void FlushWaveforms();
 
-// A gzFile has just been given that descriptor.
-void NoteGzFile(int descriptor);
+// A gzFile has just been given that descriptor. A transparent one compresses nothing, and has no members.
+void NoteGzFile(int descriptor, bool is_transparent);
+void ForgetClosedGzFiles();
 
 // As a child starts, and as it ends well.
 void InheritBufferedWriters();

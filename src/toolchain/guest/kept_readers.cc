@@ -26,6 +26,8 @@ bool HasWord(Range bytes, auto is_wanted) {
 }
 
 bool PointsToReader(Range place, Range buffer, Address file) {
+  // As a reader refills its buffer, it points just past that.
+  if (!buffer.empty() && !place.Contains(buffer.end)) ++buffer.end;
   const auto is_readers = [&](Address word) { return buffer.Contains(word) || (file != 0 && word == file); };
   const std::uint64_t size_bytes = std::min(place.size(), kSearchedBytes);
   return HasWord({place.begin, place.begin + size_bytes}, is_readers) ||

@@ -45,7 +45,14 @@ Ranges ChooseWhatIsKept(const ForkOptions& options, Fork& fork) {
     kept.Add(ProgramBreakArea());
     kept.Add(kThreadKeys);
   }
-  for (const detail::Bytes place : keep.places) kept.Add(RangeOf(place));
+  auto container = fork.containers.begin();  // In the order of the places, and with their sizes of now.
+  for (const detail::Bytes place : keep.places) {
+    kept.Add(RangeOf(place));
+    if (place.container == nullptr || container == fork.containers.end() || container->address != place.address)
+      continue;
+    fork.claims.Exempt(RangeOf(*container));
+    kept.Add(RangeOf(*container++));
+  }
   kept.Remove(LibraryData());
   if (fork.body.destroy == nullptr) kept.Remove(fork.closure());
   RemoveStreams(kept);

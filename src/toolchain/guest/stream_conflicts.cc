@@ -38,8 +38,9 @@ Address NoteReader(Address reader, int descriptor) {
   return reader;
 }
 
-Address NoteGzReader(Address reader, int descriptor) {
-  if (NoteReader(reader, descriptor) != 0) NoteGzFile(descriptor < 0 ? LatestDescriptor() : descriptor);
+Address NoteGzReader(Address reader, int descriptor, const char* mode) {
+  if (NoteReader(reader, descriptor) == 0) return 0;
+  NoteGzFile(descriptor < 0 ? LatestDescriptor() : descriptor, std::string_view(mode).contains('T'));
   return reader;
 }
 
@@ -78,10 +79,10 @@ void ForgetMemoryStream(const std::FILE* file) {
 MAKES_READER(opendir, -1)
 MAKES_READER(fdopendir, static_cast<int>(file))
 
-#define MAKES_GZFILE(name, descriptor)                                        \
-  extern "C" [[gnu::weak]] Address __real_##name(Address file, Address mode); \
-  extern "C" Address __wrap_##name(Address file, Address mode) {              \
-    return NoteGzReader(__real_##name(file, mode), descriptor);               \
+#define MAKES_GZFILE(name, descriptor)                                            \
+  extern "C" [[gnu::weak]] Address __real_##name(Address file, const char* mode); \
+  extern "C" Address __wrap_##name(Address file, const char* mode) {              \
+    return NoteGzReader(__real_##name(file, mode), descriptor, mode);             \
   }
 MAKES_GZFILE(gzopen, -1)
 MAKES_GZFILE(gzopen64, -1)

@@ -20,6 +20,7 @@
 #include "toolchain/guest/kept_readers.h"
 #include "toolchain/guest/linux/descriptors.h"
 #include "toolchain/guest/linux/mappings.h"
+#include "toolchain/guest/linux/pipes.h"
 #include "toolchain/guest/malloc.h"
 #include "toolchain/guest/own_buffers.h"
 #include "toolchain/guest/stream_conflicts.h"
@@ -115,6 +116,8 @@ void GiveOwnBuffer(std::FILE& file) {
   }
   file._flags &= ~kUserBuffer;
 }
+
+bool IsPipe(const SharedFile& open) { return open != nullptr && open->file().kind == FileKind::kPipe; }
 
 }  // namespace
 
@@ -220,13 +223,16 @@ void NoteMovesInBuffers() {
   for (const ReadPosition& at_fork : task.origin->read_positions) {
     if (at_fork.drained != nullptr && (at_fork.drained->_flags & kWriting) != 0) continue;
     // Closing a FILE clears its pointers, and it was looked at just before.
-    if (*at_fork.place != at_fork.value && *at_fork.place != 0) NoteMoveByReader(at_fork.opened);
+    if (*at_fork.place == at_fork.value || *at_fork.place == 0) continue;
+    NoteMoveByReader(at_fork.opened);
+    const SharedFile open = FileOpenedAt(at_fork.opened);
+    if (IsPipe(open) && at_fork.drained == nullptr) NoteTookReadAhead(open->file());
   }
 }
 
 void DropWhatWasReadAhead(Moment opened) {
   // No seek could bring a pipe's bytes back.
-  if (const SharedFile open = FileOpenedAt(opened); open != nullptr && open->file().kind == FileKind::kPipe) return;
+  if (const SharedFile open = FileOpenedAt(opened); IsPipe(open) && HasPositionIn(open->file())) return;
   for (std::FILE* file = _IO_list_all; file != nullptr; file = file->_chain) {
     if (OpenFileOf(*file) != opened) continue;
     __fpurge(file);

@@ -198,8 +198,9 @@ std::span<const char> ExecuteWill(Fork& fork, std::span<const char> message, con
   for (const Range pages : Consume<Range>(message, header.unmapped_pages)) RemoveMappedPages(pages);
   for (const MappedPages& mapped : Consume<MappedPages>(message, header.mapped_pages)) AddMappedPages(mapped);
   for (const Protection& protection : Consume<Protection>(message, header.protections)) SetProtection(protection);
-  for (const auto& change : Consume<ScratchChange>(message, header.scratch_changes)) AdoptScratchChange(change);
-  AdoptNameChanges(Consume<char>(message, header.name_change_bytes));
+  for (const auto& change : Consume<ScratchChange>(message, header.scratch_changes))
+    AdoptScratchChange(change, fork.moment);
+  AdoptNameChanges(Consume<char>(message, header.name_change_bytes), fork.moment);
   AdoptPipeChanges(Consume<char>(message, header.pipe_change_bytes));
   for (const Address object : freed) borrowed.CheckNotIn(object);
   for (const Address object : freed) FreeForChild(object);

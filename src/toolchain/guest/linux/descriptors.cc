@@ -12,6 +12,7 @@
 #include <climits>
 #include <memory>
 
+#include "toolchain/guest/buffered_writers.h"
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/file_moves.h"
 #include "toolchain/guest/linux/detached_files.h"
@@ -114,6 +115,7 @@ long ReadEntries(int descriptor, char* bytes, std::size_t size) {
 
 long Close(int descriptor) {
   Assign(descriptor, nullptr);
+  ForgetClosedGzFiles();
   return 0;
 }
 

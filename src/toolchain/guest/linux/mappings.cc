@@ -47,9 +47,11 @@ void WriteBack(const Mapping& mapping) {
   });
 }
 
+bool IsOwn(const Mapping& mapping) { return mapping.depth == task.depth || mapping.renamers_depth == task.depth; }
+
 // Before it is unmapped. Stores that only(...) drops must not make another task's output again.
 void WriteBackLast(const Mapping& mapping) {
-  const bool is_dropped = mapping.depth < task.depth && !task.origin->keeps_heap;
+  const bool is_dropped = !IsOwn(mapping) && !task.origin->keeps_heap;
   if (!is_dropped || !mapping.writes_file() || !mapping.file.is_output()) return WriteBack(mapping);
   ForEachChange(mapping,
                 [&](std::uint64_t, std::span<char>) { lacking_stores->emplace(StoredNameOf(mapping.file.path)); });
@@ -121,7 +123,7 @@ void ReadPages(const Mapping& mapping, Range pages) {
 void FlushMappings() {
   if (!HasMappings()) return;
   for (const auto& [begin, mapping] : *mappings) {
-    if (mapping.depth == task.depth) WriteBack(mapping);
+    if (IsOwn(mapping)) WriteBack(mapping);
   }
 }
 
@@ -133,7 +135,9 @@ bool IsMapped(const PrivateString& path) {
 void RedirectMappings(const PrivateString& path, const File& file) {
   if (!HasMappings()) return;
   for (auto& [begin, mapping] : *mappings) {
-    if (mapping.file.path == path) mapping.file = file;
+    if (mapping.file.path != path) continue;
+    if (file.is_output()) mapping.renamers_depth = task.depth;
+    mapping.file = file;
   }
 }
 

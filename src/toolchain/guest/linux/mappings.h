@@ -29,6 +29,7 @@ struct MappingPlace {
 struct Mapping : MappingPlace {
   File file;                // kZero if it is anonymous, and kMissing if only the child that mapped it had the file.
   std::uint32_t depth = 0;  // Of the task that made it, or joined the one that did.
+  std::uint32_t renamers_depth = abi::kMaxDepth;  // Of the task that renamed its file into /out, and so delivers it.
 
   bool is_shared_file() const { return shared && file.kind == FileKind::kStored; }
   bool writes_file() const { return is_shared_file() && writable; }
@@ -45,7 +46,7 @@ void ForgetMappings(Range pages);
 
 // Fills some of a mapping's pages, which are zero, from its file.
 void ReadPages(const Mapping& mapping, Range pages);
-// Writes back the task's own. Stores to an inherited one are merged or dropped, like any others.
+// Writes back the task's own, and those of its own outputs. Stores to any other are merged or dropped as memory.
 void FlushMappings();
 
 bool IsMapped(const PrivateString& path);

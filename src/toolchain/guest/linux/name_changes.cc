@@ -28,7 +28,7 @@ struct Record {
   Changes changes;
   FileKind kind;
   std::uint32_t mode;
-  std::uint32_t padding;
+  std::uint32_t replaces;  // See ScratchReplaces.
   timespec accessed, modified;
   std::uint64_t size_bytes;  // A scratch file's.
 };
@@ -40,16 +40,25 @@ bool ComesByItself(const File& file, Changes changes) {
   return changes.bits == std::to_underlying(kMade) && !ModeAt(file.path) && !IsScratch(name) && IsStored(name);
 }
 
-void AdoptRemoval(const PrivateString& path) {
+void ForEachRecord(std::span<const char> records, auto visit) {
+  while (!records.empty()) {
+    const Record& record = Consume<Record>(records, 1).front();
+    const PrivateString path(ConsumeText(records));
+    visit(record, path, ConsumeText(records));
+  }
+}
+
+void AdoptRemoval(const PrivateString& path, Moment forked) {
+  if (WasScratchChangedAfter(path, forked)) return;  // The child never saw those bytes.
   const File file = FindFile(path);
   if (!file.exists() || file.is_output() || file.kind == FileKind::kInput) return;
   if (file.kind != FileKind::kFolder || ListFolder(path).empty()) Unlink(file, /*is_told=*/false);
 }
 
-void AdoptName(const Record& record, const PrivateString& path, std::string_view target) {
+void AdoptName(const Record& record, const PrivateString& path, std::string_view target, Moment forked) {
   if (record.kind == FileKind::kStored && IsScratch(StoredNameOf(path))) {
     MakeFolder(AbsolutePath(path, ".."));
-    return AdoptScratchFile(path, record.size_bytes);
+    return AdoptScratchFile(path, record.size_bytes, record.replaces != 0, forked);
   }
   if (record.kind != FileKind::kFolder && record.kind != FileKind::kLink) return;
   const File there = FindFile(path);
@@ -99,7 +108,7 @@ PrivateVector<char> NameChanges() {
     const Record record = {changes,
                            file.kind,
                            ModeAt(path).value_or(kUsualMode),
-                           0,
+                           ScratchReplaces(path) ? 1U : 0U,
                            attributes.accessed,
                            attributes.modified,
                            is_scratch ? TrueScratchSize(path) : 0};
@@ -110,20 +119,19 @@ PrivateVector<char> NameChanges() {
   return records;
 }
 
-void AdoptNameChanges(std::span<const char> changes) {
-  while (!changes.empty()) {
-    const Record& record = Consume<Record>(changes, 1).front();
-    const PrivateString path(ConsumeText(changes));
-    const std::string_view target = ConsumeText(changes);
-    const bool takes_name = !IsUsersPath(path);  // The parent must see the user's folder as it will be left.
-    if (takes_name && record.changes.Has(kRemoved)) AdoptRemoval(path);
-    if (record.kind == FileKind::kMissing) continue;
-    if (takes_name && record.changes.Has(kMade)) AdoptName(record, path, target);
+void AdoptNameChanges(std::span<const char> changes, Moment forked) {
+  // Removals come first, to free the names of new folders. The parent must see the user's folder as it will be left.
+  ForEachRecord(changes, [&](const Record& record, const PrivateString& path, std::string_view) {
+    if (record.changes.Has(kRemoved) && !IsUsersPath(path)) AdoptRemoval(path, forked);
+  });
+  ForEachRecord(changes, [&](const Record& record, const PrivateString& path, std::string_view target) {
+    if (record.kind == FileKind::kMissing) return;
+    if (record.changes.Has(kMade) && !IsUsersPath(path)) AdoptName(record, path, target, forked);
     AdoptAttributes(record, path);
     for (const NameChange change : {kMade, kMode, kTimes}) {
       if (record.changes.Has(change)) NoteNameChange(path, change);
     }
-  }
+  });
 }
 
 }  // namespace tine::guest

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "toolchain/guest/linux/file_tree.h"
+#include "toolchain/guest/moment.h"
 
 namespace tine::guest {
 
@@ -13,6 +14,6 @@ void NoteNameChange(const PrivateString& path, NameChange change);
 // As a child starts, as it ends, and in its parent.
 void InheritNames();
 PrivateVector<char> NameChanges();
-void AdoptNameChanges(std::span<const char> changes);
+void AdoptNameChanges(std::span<const char> changes, Moment forked);
 
 }  // namespace tine::guest

@@ -31,6 +31,7 @@ constexpr std::string_view kHostsFolders[] = {
 long OpenNew(File file, int flags, mode_t mode) {
   file.kind = FileKind::kStored;
   ResizeFile(StoredNameOf(file.path), 0);
+  if ((flags & O_TRUNC) != 0) NoteScratchReplaces(StoredNameOf(file.path));
   SetModeOfNew(file, mode);
   using enum HowWritten;
   TellOfOutput(file, (flags & O_EXCL) != 0 ? kExclusive : (flags & O_TRUNC) != 0 ? kEmptyFirst : kAppend, mode);

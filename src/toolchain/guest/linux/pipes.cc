@@ -9,6 +9,7 @@
 #include "toolchain/guest/linux/system_call.h"
 #include "toolchain/guest/linux/tools.h"
 #include "toolchain/guest/numbers.h"
+#include "toolchain/guest/streams.h"
 #include "toolchain/guest/task.h"
 #include "toolchain/guest/will_items.h"
 
@@ -96,6 +97,12 @@ long AddToPipe(const File& pipe, std::span<const char> bytes) {
   return std::ssize(bytes);
 }
 
+void NoteTookReadAhead(const File& pipe) {
+  if (Change* change = ChangeOf(pipe)) change->took_any = true;
+}
+
+bool HasPositionIn(const File& pipe) { return (*contents)[pipe.path].has_position; }
+
 void NoteIsTools(const File& pipe) {
   std::uint32_t& depth = (*contents)[pipe.path].tools_depth;
   depth = std::min(depth, task.depth);
@@ -128,7 +135,11 @@ void AdoptPipeChanges(std::span<const char> changes) {
     if (!HasReader(pipe) && ChangeOf(pipe) == nullptr) continue;
     if (Change* own = ChangeOf(pipe)) own->took_any |= took_any;
     contents->at(pipe.path).bytes.append(added);
-    contents->at(pipe.path).has_position &= !took_any;
+    if (!took_any) continue;
+    contents->at(pipe.path).has_position = false;
+    for (const OpenFile* open : OpenFiles()) {
+      if (open->can_read() && open->file().path == pipe.path) DropWhatWasReadAhead(open->opened());
+    }
   }
 }
 

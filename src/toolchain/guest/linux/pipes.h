@@ -19,6 +19,10 @@ std::size_t TakeFromPipe(const File& pipe, std::span<char> bytes);
 // Returns what write(2) would.
 long AddToPipe(const File& pipe, std::span<const char> bytes);
 
+// The task has taken bytes that a FILE had read ahead at the fork.
+void NoteTookReadAhead(const File& pipe);
+bool HasPositionIn(const File& pipe);
+
 // A child that uses this pipe has a tool of its own, so its join does nothing to it.
 void NoteIsTools(const File& pipe);
 

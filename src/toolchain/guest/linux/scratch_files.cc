@@ -10,6 +10,8 @@ namespace {
 
 struct Scratch {
   Moment made = NextMoment();
+  Moment changed = made;
+  bool replaces = false;
   bool is_stale = false;
   bool has_size = true;
   std::optional<std::uint64_t> unstored_size;  // If the node has yet to hear of it.
@@ -74,7 +76,22 @@ void NoteScratchChanged(std::string_view name, bool is_emptied) {
   Scratch* file = Find(name);
   if (file == nullptr) return void(Add(name));
   NoteForParent(name, is_emptied);
-  if (is_emptied) *file = {file->made};
+  file->changed = NextMoment();
+  if (is_emptied) *file = {file->made, file->changed, /*replaces=*/true};
+}
+
+void NoteScratchReplaces(std::string_view name) {
+  if (Scratch* file = Find(name)) file->replaces = true;
+}
+
+bool ScratchReplaces(std::string_view name) {
+  const Scratch* file = Find(name);
+  return file != nullptr && file->replaces;
+}
+
+bool WasScratchChangedAfter(std::string_view name, Moment moment) {
+  const Scratch* file = Find(name);
+  return file != nullptr && file->changed > moment;
 }
 
 void NoteScratchGrew(std::string_view name, std::uint64_t former_size) {
@@ -85,7 +102,10 @@ void NoteScratchRenamed(std::string_view from, std::string_view to) {
   if (from == to) return;
   NoteScratchRemoved(to);
   if (Find(from) == nullptr) return NoteScratchChanged(to, /*is_emptied=*/true);
-  if (IsScratch(to)) return void(Add(to, Take(from)));
+  if (IsScratch(to)) {
+    Add(to, Take(from)).changed = NextMoment();
+    return NoteScratchReplaces(to);
+  }
   if (Find(from)->is_stale) FailAsStale(from);
   NoteForParent(from, /*is_emptied=*/false);  // It may be written as an output, while the parent has it open.
   NoteScratchRemoved(from);
@@ -112,13 +132,18 @@ PrivateVector<ScratchChange> ScratchChanges() {
   return all;
 }
 
-void AdoptScratchChange(const ScratchChange& change) {
+void AdoptScratchChange(const ScratchChange& change, Moment forked) {
   if (!names->contains(change.made)) return;
   const PrivateString& name = names->at(change.made);
   NoteForParent(name, change.was_emptied != 0);
   Scratch& file = *Find(name);
   file.is_stale = true;
-  if (change.was_emptied != 0 || TrueScratchSize(name) == change.former_size) {
+  const bool is_last = file.changed <= forked;
+  if (is_last) file.changed = forked;
+  file.replaces |= change.was_emptied != 0;
+  if (change.was_emptied != 0) {
+    TakeSize(name, file, is_last || TrueScratchSize(name) == change.size_bytes ? change.size_bytes : kUnknownSize);
+  } else if (TrueScratchSize(name) == change.former_size) {
     TakeSize(name, file, change.size_bytes);
   } else if (change.size_bytes != change.former_size || change.size_bytes > TrueScratchSize(name)) {
     TakeSize(name, file, kUnknownSize);
@@ -131,12 +156,13 @@ std::uint64_t TrueScratchSize(std::string_view name) {
   return file != nullptr && file->unstored_size ? *file->unstored_size : StoredSize(name);
 }
 
-void AdoptScratchFile(std::string_view name, std::uint64_t size_bytes) {
-  // Whether the child would have emptied that one, or added to it, is not known.
+void AdoptScratchFile(std::string_view name, std::uint64_t size_bytes, bool replaces, Moment forked) {
   if (const Scratch* rival = Find(name)) {
-    return AdoptScratchChange({.made = rival->made, .size_bytes = kUnknownSize});
+    if (replaces) return AdoptScratchChange({.made = rival->made, .was_emptied = 1, .size_bytes = size_bytes}, forked);
+    return AdoptScratchChange({.made = rival->made, .size_bytes = kUnknownSize}, forked);
   }
-  TakeSize(name, Add(name, {.is_stale = true, .unstored_size = 0}), size_bytes);
+  TakeSize(name, Add(name, {.changed = forked, .replaces = replaces, .is_stale = true, .unstored_size = 0}),
+           size_bytes);
 }
 
 void StoreAdoptedFile(std::string_view name) {

@@ -20,6 +20,12 @@ void NoteScratchRenamed(std::string_view from, std::string_view to);
 void NoteScratchRemoved(std::string_view name);
 void NoteScratchGrew(std::string_view name, std::uint64_t former_size);
 
+// Whether a new file would have taken the place of another of its name, as with O_TRUNC, and not have added to it.
+void NoteScratchReplaces(std::string_view name);
+bool ScratchReplaces(std::string_view name);
+// What a joined child did counts as of its fork.
+bool WasScratchChangedAfter(std::string_view name, Moment moment);
+
 // For a child's will: an inherited file whose bytes it has changed. Either size may be kUnknownSize.
 struct ScratchChange {
   Moment made;
@@ -29,13 +35,13 @@ struct ScratchChange {
 };
 void InheritScratchFiles();
 PrivateVector<ScratchChange> ScratchChanges();
-void AdoptScratchChange(const ScratchChange& change);
+void AdoptScratchChange(const ScratchChange& change, Moment forked);
 
 // Or kUnknownSize.
 std::uint64_t TrueScratchSize(std::string_view name);
 // For a file that a joined child made. Children may leave more than the node has room for, so it hears of each only
 // when the program looks it up, or lists its folder.
-void AdoptScratchFile(std::string_view name, std::uint64_t size_bytes);
+void AdoptScratchFile(std::string_view name, std::uint64_t size_bytes, bool replaces, Moment forked);
 void StoreAdoptedFile(std::string_view name);
 void StoreAdoptedFilesIn(std::string_view folder_and_slash);
 

@@ -10,6 +10,7 @@
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/floating_point.h"
 #include "toolchain/guest/linux/identity.h"
+#include "toolchain/guest/linux/protections.h"
 #include "toolchain/guest/linux/system_call.h"
 #include "toolchain/guest/linux/timers.h"
 #include "toolchain/guest/numbers.h"
@@ -41,7 +42,17 @@ constinit SignalSet blocked = 0;
 constinit SignalSet pending = 0;
 constinit Lazy<PrivateVector<siginfo_t>> queue;  // Of those, in the order in which they were sent.
 constinit stack_t other_stack = {.ss_flags = SS_DISABLE};
+
+// What the top of that stack held before a handler ran. It is put back, so any difference is a later store.
+constexpr std::size_t kMostHiddenBytes = 256 << 10;
+constinit Lazy<PrivateString> under_frames;
+constinit Range last_frames = {};
 constinit std::uint64_t last_on_other_stack = 0;  // A task's identity.
+
+void WithBytesOf(Range range, auto use) {
+  const Unprotected unprotected({RoundDown(range.begin, kPageBytes), RoundUp(range.end, kPageBytes)});
+  use(std::span(reinterpret_cast<char*>(range.begin), range.size()));  // NOLINT(performance-no-int-to-ptr)
+}
 
 bool IsOnOtherStack() {
   return AddressOf(__builtin_frame_address(0)) - AddressOf(other_stack.ss_sp) < other_stack.ss_size;
@@ -68,12 +79,23 @@ void RunHandler(siginfo_t info, const Action action) {
   SetBlockedSignals(blocked | action.mask | ((action.flags & SA_NODEFER) != 0 ? 0 : SetOf(info.si_signo)));
   if ((action.flags & SA_RESETHAND) != 0) SetHandler(info.si_signo, SIG_DFL);
   const bool moves = (action.flags & SA_ONSTACK) != 0 && other_stack.ss_size != 0 && !IsOnOtherStack();
-  if (moves) last_on_other_stack = task.identity;
-  const CountedWork counted;
+  const Address top = moves ? AddressOf(other_stack.ss_sp) + other_stack.ss_size : 0;
+  const bool hides_frames = moves && !task.is_root() && !task.heap.Owns(AddressOf(other_stack.ss_sp));
+  const Range frames = hides_frames ? Range{top - std::min(other_stack.ss_size, kMostHiddenBytes), top} : Range{};
   const FloatingPointState interrupted = FloatingPointState::Now();
-  FloatingPointState::Default().Replace(interrupted);
-  __tine_call_handler(info.si_signo, &info, &context, action.handler,
-                      moves ? AddressOf(other_stack.ss_sp) + other_stack.ss_size : 0);
+  if (hides_frames) {
+    last_on_other_stack = task.identity;
+    last_frames = frames;
+    WithBytesOf(frames, [](std::span<char> bytes) { under_frames->assign(bytes.data(), bytes.size()); });
+  }
+  {
+    const CountedWork counted;
+    FloatingPointState::Default().Replace(interrupted);
+    __tine_call_handler(info.si_signo, &info, &context, action.handler, top);
+  }
+  if (hides_frames) {
+    WithBytesOf(frames, [](std::span<char> bytes) { under_frames->copy(bytes.data(), bytes.size()); });
+  }
   interrupted.Replace(FloatingPointState::Now());
   SetBlockedSignals(context.uc_sigmask.__val[0]);
 }
@@ -128,7 +150,6 @@ long SetStack(const stack_t* wanted, stack_t* old) {
     const bool disables = (wanted->ss_flags & SS_DISABLE) != 0;
     if (IsOnOtherStack()) return -EPERM;
     if (!disables && wanted->ss_size < kLeastStackBytes) return -ENOMEM;
-    if (wanted->ss_sp != other_stack.ss_sp) last_on_other_stack = 0;
     other_stack = disables ? stack_t{.ss_flags = SS_DISABLE} : stack_t{wanted->ss_sp, 0, wanted->ss_size};
   }
   return Fill(old, former);
@@ -188,9 +209,12 @@ bool HasAbortHandler() {
 void RunAbortHandler() { RunHandler(FromItself(SIGABRT, SI_TKILL), (*actions)[SIGABRT]); }
 
 Range UsedSignalStack() {
-  const Address begin = AddressOf(other_stack.ss_sp);
-  if (last_on_other_stack != task.identity || task.heap.Owns(begin)) return {};
-  return {begin, begin + other_stack.ss_size};
+  if (last_frames.empty() || last_on_other_stack != task.identity) return {};
+  bool is_unchanged = false;
+  WithBytesOf(last_frames, [&](std::span<char> bytes) {
+    is_unchanged = std::string_view(bytes.data(), bytes.size()) == std::string_view(*under_frames);
+  });
+  return is_unchanged ? last_frames : Range{};
 }
 
 void ForgetPendingSignals() {

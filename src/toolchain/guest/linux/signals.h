@@ -40,7 +40,8 @@ class HeldSignals {
 
 // As after fork(2): handlers and the mask stay.
 void ForgetPendingSignals();
-// The task's sigaltstack, if a handler has run there and the parent can see it. Dead frames are not to be merged.
+// Where a handler last ran on a sigaltstack that the parent can see, unless the task has changed that memory since.
+// Stores to dead frames are not to be merged.
 abi::Range UsedSignalStack();
 
 }  // namespace tine::guest

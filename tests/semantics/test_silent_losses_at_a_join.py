@@ -1,0 +1,60 @@
+"""A parent sees what its child left, or the job fails."""
+
+import pytest
+
+SOURCE = r"""
+#include <fcntl.h>
+#include <tine/tine.h>
+#include <unistd.h>
+#include <cstdio>
+#include <fstream>
+char buffer[4];
+int main(int, char** argv) {
+  const std::string how = argv[1];
+  const bool is_control = *argv[2] == 'c';
+  int ends[2];
+  pipe(ends);
+  if (how == "mark" || how == "pipe") {
+    tine::fork_each(1, [&](size_t) {
+      std::ofstream("/tmp/failed").flush(), write(ends[1], "F", 1);
+      if (!is_control) std::exit(1);
+    }).join_all();
+    close(ends[1]);
+    std::printf((how == "mark" ? access("/tmp/failed", F_OK) == 0 : read(ends[0], buffer, 1) == 1) ? "FAIL" : "pass");
+  }
+  if (how == "reader") {
+    std::ofstream("data") << "0123456789";
+    struct { int file; char *next, *end; } reader = {open("data", O_RDONLY), buffer, buffer};
+    const auto three = [&] {
+      for (int i = 0; i < 3; ++i) {
+        if (reader.next == reader.end) reader.end = (reader.next = buffer) + read(reader.file, buffer, 4);
+        std::putchar(*reader.next++);
+      }
+    };
+    three(), tine::fork(three, {.keep = is_control ? tine::only(reader, buffer) : tine::only(reader)}).join(), three();
+  }
+  if (how == "options") {
+    std::string verdict = is_control ? "none" : "?";
+    const tine::ForkOptions options = {.keep = tine::only(verdict)};
+    verdict = "none";
+    tine::fork([&] { verdict = "FAIL"; }, options).join();
+    std::printf("%s", verdict.c_str());
+  }
+}"""
+
+
+NO_WILL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A19: a failed child writes no will")
+
+
+@pytest.mark.parametrize("side", ["control", "trigger"])
+def test_a_reader_that_is_kept_in_part_has_no_position(tine, compile_program, side):
+    outcome = tine.run("--no-backtrace", compile_program(SOURCE), "--", "reader", side)
+    assert outcome.code == 1 and "no position" in outcome.stderr, outcome
+
+
+@pytest.mark.parametrize("how,side", [("mark", "control"), ("pipe", "control"), ("options", "control"), ("options", "trigger"),
+                                      pytest.param("mark", "trigger", marks=NO_WILL),
+                                      pytest.param("pipe", "trigger", marks=NO_WILL)])
+def test_the_verdict_reaches_the_parent(tine, compile_program, how, side):
+    outcome = tine.run("--no-backtrace", compile_program(SOURCE), "--", how, side)
+    assert (outcome.code, outcome.stdout) == (0, "FAIL"), outcome
