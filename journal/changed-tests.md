@@ -737,3 +737,4 @@ and ran again from the start once its maker and the next lead were lost too. By 
 - `tmp_is_inherited_and_never_merged.cc` demanded that a parent does not see its child's scratch names. It now demands that it does (L113, A19).
 - The simulator's checker lets a result that was never settled go, if all three of its disks were emptied (A1). A second reader found the excuse no wider than that.
 - `test_a_replay_does_not_open_a_run_to_the_other_groups...` looked at a replay's leftover in the bin (B124). It now looks at a replay while it runs.
+- `Upkeep.OnlyARunWithNoAnswerGivesUpWhatIsLost` asserted L114, and now asserts its fix.

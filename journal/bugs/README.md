@@ -50,6 +50,10 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [L114](L114-aborted-run-is-deleted-when-its-disks-return.md) | An aborted run's sound copies are deleted when their disks are put back | fixed |
 | [L115](L115-recover-deletes-saved-tests.md) | `cluster recover` throws away the saved tests of the jobs that it aborts | fixed |
 | [L116](L116-large-tests-are-never-saved-without-tmpfile.md) | Without O_TMPFILE a large test is not saved as it ends, and no checkpoints are kept | fixed |
+| [L120](L120-late-holders.md) | Hosts that boot late cost an aborted run its saved tests | fixed |
+| [L121](L121-abort-on-full-disks.md) | An abort while all disks are full drops every saved test | fixed |
+| [L122](L122-unsaved-first-pass.md) | An abort in the second pass of `--verify` loses a first pass that had no packs | fixed |
+| [L123](L123-abort-during-a-split.md) | An abort during a split drops saved tests | fixed |
 | [L125](L125-an-input-log-too-large-to-read.md) | A run was saved with an input log that no replay could read | fixed |
 | [L135](L135-out-deletes-a-users-coverage.md) | `--out` deletes the user's own coverage, even behind a link | fixed |
 | [L140](L140-a-direct-start-replaces-a-file.md) | A direct start replaced a file that its program never meant to | fixed |
@@ -101,6 +105,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [W125](W125-wave-on-a-full-disk.md) | On a full disk, `wave` wrote false times or hung | fixed |
 | [W126](W126-morning-report-misjudges-errors.md) | The morning report hides a new error, calls an old one new, and miscounts | fixed |
 | [W127](W127-a-running-jobs-failures-are-hidden.md) | A running job's failures are hidden, by `ls --failed` and by the page | fixed |
+| [W130](W130-dropped-child-comes-back.md) | A child that was saved and then dropped comes back under a later lead | fixed |
 | [W136](W136-a-shrunk-place-is-lost.md) | A container that shrank under `only` kept its old size | fixed |
 | [W143](W143-a-long-run-is-never-reported.md) | A run of over a day is never in the morning report | fixed |
 | [W144](W144-only-fetches-another-test.md) | `wait --only 'a[0]'` fetches another test's files | fixed |
@@ -160,24 +165,24 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H26](H26-crawling-worker.md) | A worker that hardly ran blocked its job | fixed |
 | [H27](H27-flaky-tests.md) | Three tests failed now and then | fixed |
 | [H28](H28-thousand-small-nodes.md) | A plain job was aborted for memory on 1,000 small nodes | partly fixed |
-| [H101](H101-job-stalls-after-its-lead-dies.md) | A job can stall for minutes after its lead is killed once | open |
+| [H101](H101-job-stalls-after-its-lead-dies.md) | A job can stall for minutes after its lead is killed once | fixed |
 | [H102](H102-the-cluster-stays-down.md) | The cluster stays down after a passing I/O error, or after `recover` on a file server | fixed |
 | [H103](H103-a-hung-test-is-never-stopped.md) | A hung test was never stopped, beside a tool or in a rerun | fixed |
 | [H104](H104-one-large-test-aborts-the-night.md) | One large test aborts its whole list | open |
 | [H105](H105-time-stamp-called-too-early.md) | A sound bench crashed in its `sc_time_stamp()` | open |
-| [H106](H106-unjoined-children-starve-a-join.md) | Children that are never joined starve the one that is | open |
+| [H106](H106-unjoined-children-starve-a-join.md) | Children that are never joined starve the one that is | fixed |
 | [H107](H107-end-of-a-hung-test.md) | `wave` and `peek --end` of a hung test never returned | fixed |
 | [H108](H108-one-dead-host-after-a-power-cut.md) | After a power cut, one host that stays down stops the cluster, or its jobs | open |
 | [H109](H109-little-room.md) | With little room, a repair fills every disk, a purge frees nothing, and one wrong bit ends a node | fixed |
 | [H110](H110-each-slot-copies-the-list.md) | Long lists and many files abort a job, or take a node past its memory | open |
-| [H111](H111-listings-queue-without-a-quorum.md) | Without a quorum, commands queue for minutes | open |
+| [H111](H111-listings-queue-without-a-quorum.md) | Without a quorum, commands queue for minutes | fixed |
 | [H112](H112-jobs-are-aborted-in-a-burst.md) | Jobs that fit alone are aborted in a burst | open |
 | [H113](H113-space-is-never-freed-without-holes.md) | Where holes cannot be punched, space is not freed | open |
-| [H114](H114-split-aborts-attended-jobs.md) | A split of over about 35 s aborts every job that still reads stdin | open |
+| [H114](H114-split-aborts-attended-jobs.md) | A split of over about 35 s aborts every job that still reads stdin | fixed |
 | [H115](H115-a-full-worker-aborts-the-night.md) | One worker's full disk aborted a night of long tests | fixed |
-| [H116](H116-one-dead-host-locks-a-slurm-folder.md) | With `tine-slurm --data-dir`, one dead host puts every run out of reach | open |
-| [H117](H117-hung-host-locks-a-slurm-folder.md) | A hung host that Slurm has given up keeps later allocations from the folder | open |
-| [H118](H118-host-lost-before-the-start-ends-the-night.md) | Despite `--no-kill`, a host that is lost before `tine-slurm` starts costs the night | open |
+| [H116](H116-one-dead-host-locks-a-slurm-folder.md) | With `tine-slurm --data-dir`, one dead host puts every run out of reach | fixed |
+| [H117](H117-hung-host-locks-a-slurm-folder.md) | A hung host that Slurm has given up keeps later allocations from the folder | fixed |
+| [H118](H118-host-lost-before-the-start-ends-the-night.md) | Despite `--no-kill`, a host that is lost before `tine-slurm` starts costs the night | fixed |
 | [H119](H119-a-run-is-handed-back.md) | A run was handed back to a node that had just failed it | fixed |
 | [H123](H123-backup-of-expired-runs.md) | `export --all` ran out of descriptors or memory on runs whose files had expired | fixed |
 | [H124](H124-expired-files-must-all-fit.md) | All of a run's expired files had to fit on the client's host at once | fixed |
@@ -195,7 +200,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [B10](B10-getpwuid-fails-the-task.md) | `getpwuid` failed the task | fixed |
 | [B11](B11-readme-blame.md) | The README's `blame` example was refused | fixed |
 | [B12](B12-leaking-cuts.md) | The harness's cuts leaked | fixed |
-| [B101](B101-false-conflicts.md) | False conflicts on `system()`, a joined child's file, a mapped output, a memory stream and the signal stack | fixed |
+| [B101](B101-false-conflicts.md) | False conflicts on `system()`, a joined child's file, a mapped output, a memory stream and the signal stack | open |
 | [B102](B102-sound-jobs-are-refused.md) | Sound jobs are refused during `assign`, or by a quota that counts too much | open |
 | [B103](B103-imports-and-credentials.md) | A repeated import duplicates runs, a new credential is already revoked, and a revoked `run` exits with 2 | fixed |
 | [B104](B104-stale-or-plain-objects-in-a-build.md) | Stale or plain objects get into a build, and a bench's empty `tine_branch` stops a list | fixed |
@@ -203,10 +208,12 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [B106](B106-the-page-offers-commands-that-fail.md) | The page offers commands that fail, and misses things | fixed |
 | [B107](B107-stated-limits-do-not-hold.md) | What is within the stated limits fails, and what is past them crashes the command | fixed |
 | [B108](B108-export-needs-tmpfile.md) | With TMPDIR on a file server, some runs cannot be exported whole | fixed |
-| [B109](B109-late-nodes-checkpoints-are-ignored.md) | After a planned stop, long tests start over unless the hosts come back together | open |
-| [B110](B110-full-node-drops-a-checkpoint.md) | A drained test loses its work if the node that takes it has a full disk | open |
+| [B109](B109-late-nodes-checkpoints-are-ignored.md) | After a planned stop, long tests start over unless the hosts come back together | fixed |
+| [B110](B110-full-node-drops-a-checkpoint.md) | A drained test loses its work if the node that takes it has a full disk | fixed |
 | [B111](B111-guarded-stacks-take-quadratic-time.md) | SystemC's threads cost quadratic time, which `timeout` does not count | open |
 | [B112](B112-a-clock-lags-beside-a-tool.md) | A task's clock falls behind while its tool is confirmed | fixed |
+| [B120](B120-advised-replay-is-refused.md) | The replay that Tine advises for a failed test of an aborted run exits with 2 | fixed |
+| [B121](B121-ended-test-is-shown-running.md) | A test with a large result stays `running` after it has failed | fixed |
 | [B123](B123-a-large-run-needs-several-holders.md) | One surviving holder does not serve all of a large run | open |
 | [B124](B124-a-replay-outlives-the-purge.md) | A purged run survived as the leftover of a replay | fixed |
 | [B125](B125-repeated-import-after-a-purge.md) | A repeated import made a second copy once the original was purged | fixed |
@@ -523,7 +530,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [A16](A16-seed-drawn-before-the-branch.md) | Seeds shared what the boot had drawn, if they also drew later | fixed |
 | [A17](A17-error-in-mid-line.md) | An error in the middle of a line, or in a very long one, passed | fixed |
 | [A18](A18-a-reader-that-only-keeps-in-part.md) | A reader that `only` keeps in part skips or repeats data | open |
-| [A19](A19-a-join-drops-names-and-pipes.md) | A join dropped what the child did to names, attributes and pipes | fixed |
+| [A19](A19-a-join-drops-names-and-pipes.md) | A join dropped what the child did to names, attributes and pipes | open |
 | [A20](A20-a-buffered-writer-under-only.md) | A buffered writer repeats its parent's bytes under `only` | open |
 | [A22](A22-a-flag-past-a-computed-jump.md) | An answer can differ between Intel and AMD | open |
 | [A23](A23-children-do-not-see-gdbs-changes.md) | A task's children do not see what gdb has changed | open |
