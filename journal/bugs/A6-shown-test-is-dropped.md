@@ -13,6 +13,8 @@ What cannot be saved is still shown, since full disks would otherwise hide a nig
 
 **Test:** `tests/durability/test_aborts_at_random.py`; in `test_aborts_after_faults.py`, `test_a_test_that_is_shown_outlasts_a_power_cut_at_that_moment` and `test_tests_that_are_lost_before_they_are_saved_run_again`. `test_a_test_is_saved_before_it_is_shown_on_small_disks_too` is expected to fail.
 
+A tester of the fix found two more ways, whose tests are expected to fail: `test_shown_text_of_an_aborted_run.py` and `test_shown_files_of_an_aborted_run.py`.
+
 **Cost:** A verdict is shown about a second later, and asking for it may cause a write to etcd. Two added fields. Speed was not measured.
 
-**Known issue:** While fewer than three nodes have 1 GiB free, verdicts are shown before they are saved; so too if a local test's files take over a quarter of the free disk. An abort that follows the loss of their node or process names those tests as unfinished.
+**Known issue:** While fewer than three nodes have 1 GiB free, verdicts are shown before they are saved; so too if a local test's files take over a quarter of the free disk. An abort that follows the loss of their node or process names those tests as unfinished. So it may a forked child that printed kilobytes and wrote no file, or, for a second, a test whose own children wrote files.

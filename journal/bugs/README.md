@@ -184,6 +184,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H117](H117-hung-host-locks-a-slurm-folder.md) | A hung host that Slurm has given up keeps later allocations from the folder | fixed |
 | [H118](H118-host-lost-before-the-start-ends-the-night.md) | Despite `--no-kill`, a host that is lost before `tine-slurm` starts costs the night | fixed |
 | [H119](H119-a-run-is-handed-back.md) | A run was handed back to a node that had just failed it | fixed |
+| [H120](H120-saved-progress-takes-an-answers-room.md) | What a local run saves for an abort takes the room that its answer needs | open |
 | [H123](H123-backup-of-expired-runs.md) | `export --all` ran out of descriptors or memory on runs whose files had expired | fixed |
 | [H124](H124-expired-files-must-all-fit.md) | All of a run's expired files had to fit on the client's host at once | fixed |
 | [H125](H125-a-cluster-refuses-its-own-backup.md) | A cluster refuses the backup of a run that it made | open |
@@ -215,7 +216,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [B120](B120-advised-replay-is-refused.md) | The replay that Tine advises for a failed test of an aborted run exits with 2 | fixed |
 | [B121](B121-ended-test-is-shown-running.md) | A test with a large result stays `running` after it has failed | fixed |
 | [B123](B123-a-large-run-needs-several-holders.md) | One surviving holder does not serve all of a large run | open |
-| [B124](B124-a-replay-outlives-the-purge.md) | A purged run survived as the leftover of a replay | fixed |
+| [B124](B124-a-replay-outlives-the-purge.md) | A purged run survived as the leftover of a replay | open |
 | [B125](B125-repeated-import-after-a-purge.md) | A repeated import made a second copy once the original was purged | fixed |
 | [B140](B140-flatten-and-cxx-words-hid-signals.md) | `--flatten` lost all indices, and a port named like a C++ word was missing | fixed |
 | [NA1](NA1-damaged-entry-hides-the-last-holder.md) | A damaged entry hid a run from `replace` and `remove`, which removed its last holder | fixed |

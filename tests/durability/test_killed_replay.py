@@ -1,0 +1,23 @@
+"""B124: no replay of a run outlasts its purge, even if `tine replay` was killed."""
+
+import signal
+
+import pytest
+
+from harness.listed import SUBJECT
+from harness.processes import send_signal, wait_until
+
+
+@pytest.mark.cluster
+@pytest.mark.xfail(reason="B124: only the command removes its replay. The kill is a race", strict=False, raises=AssertionError)
+def test_a_killed_replay_leaves_no_run(start_cluster, compile_program):
+    cluster = start_cluster(3, "--slots", 1, "--memory", "256M")
+    run = cluster.submit(compile_program(SUBJECT), "--", "spin=1500000000", "say=secret")
+    assert cluster.wait(run).code == 0
+    replay = cluster.start("replay", run)
+    wait_until(lambda: "replay of" in cluster("ls").stdout, "the replay runs")
+    send_signal(replay.pid, signal.SIGKILL)
+    replay.wait()
+    cluster.check("rm", run)
+    cluster.check("bin", "purge", run)
+    wait_until(lambda: "replay of" not in cluster.check("ls"), "the replay has gone", timeout_s=75)
