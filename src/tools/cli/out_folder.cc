@@ -187,7 +187,7 @@ class OutFolder {
   std::map<std::string, FileRef> coming_;       // The run's files, by their names here.
   std::map<std::string, Receipt::File> known_;  // Those that had receipts.
   std::set<fs::path> input_paths_;
-  std::set<std::string> results_;               // Logs and coverage that may have had none.
+  std::set<std::string> results_;  // Logs and coverage that may have had none.
 };
 
 }  // namespace
