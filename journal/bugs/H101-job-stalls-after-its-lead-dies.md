@@ -1,6 +1,6 @@
 # H101: a job can stall for minutes after its lead is killed once
 
-**Status:** fixed
+**Status:** open
 
 **Found by:** an independent tester of what the journal admits
 
@@ -10,6 +10,11 @@
 
 **Fix:** when there is a slot but no memory, a run whose attempts wait for data may start a remake at once, and any other critical task once they have waited 2 s.
 
-**Test:** `PlacingByMemory.ATaskThatWaitsForLostDataDoesNotKeepItFromBeingMade`; `tests/progress/test_lost_lead_of_a_spilling_job.py`.
+**Test:** `PlacingByMemory.ATaskThatWaitsForLostDataDoesNotKeepItFromBeingMade`; `tests/progress/test_lost_lead_of_a_spilling_job.py`, which is still expected to fail now and then.
+
+**What is left:** With that fix the test passed ten times of ten, and then failed once on a busy host. The next lead saved its progress as it began, with 75 tasks, and nothing more in the 55 s until the test gave up.
+The whole job takes 30 s, so that looks like a stall and not like load. It is untraced.
 
 **Cost:** such a node may spill more meanwhile; not measured.
+
+**Known issue:** A job of several rounds whose state is larger than a node's `--memory` can still, now and then, stall after its lead is lost.

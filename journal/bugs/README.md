@@ -165,7 +165,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H26](H26-crawling-worker.md) | A worker that hardly ran blocked its job | fixed |
 | [H27](H27-flaky-tests.md) | Three tests failed now and then | fixed |
 | [H28](H28-thousand-small-nodes.md) | A plain job was aborted for memory on 1,000 small nodes | partly fixed |
-| [H101](H101-job-stalls-after-its-lead-dies.md) | A job can stall for minutes after its lead is killed once | fixed |
+| [H101](H101-job-stalls-after-its-lead-dies.md) | A job can stall for minutes after its lead is killed once | open |
 | [H102](H102-the-cluster-stays-down.md) | The cluster stays down after a passing I/O error, or after `recover` on a file server | fixed |
 | [H103](H103-a-hung-test-is-never-stopped.md) | A hung test was never stopped, beside a tool or in a rerun | fixed |
 | [H104](H104-one-large-test-aborts-the-night.md) | One large test aborts its whole list | open |
