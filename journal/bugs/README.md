@@ -215,6 +215,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [B112](B112-a-clock-lags-beside-a-tool.md) | A task's clock falls behind while its tool is confirmed | fixed |
 | [B120](B120-advised-replay-is-refused.md) | The replay that Tine advises for a failed test of an aborted run exits with 2 | fixed |
 | [B121](B121-ended-test-is-shown-running.md) | A test with a large result stays `running` after it has failed | fixed |
+| [B122](B122-a-quick-child-stays-running.md) | A quick child that has ended behind a hung one stays `running` | open |
 | [B123](B123-a-large-run-needs-several-holders.md) | One surviving holder does not serve all of a large run | open |
 | [B124](B124-a-replay-outlives-the-purge.md) | A purged run survived as the leftover of a replay | open |
 | [B125](B125-repeated-import-after-a-purge.md) | A repeated import made a second copy once the original was purged | fixed |
