@@ -738,3 +738,5 @@ and ran again from the start once its maker and the next lead were lost too. By 
 - The simulator's checker lets a result that was never settled go, if all three of its disks were emptied (A1). A second reader found the excuse no wider than that.
 - `test_a_replay_does_not_open_a_run_to_the_other_groups...` looked at a replay's leftover in the bin (B124). It now looks at a replay while it runs.
 - `Upkeep.OnlyARunWithNoAnswerGivesUpWhatIsLost` asserted L114, and now asserts its fix.
+- Later two local runs froze in one run of the suite, in `test_cli.py` and `test_node_counts.py`; one held its vault's lock. 4,630 runs of the first by themselves did not freeze. `hold_back`, in `test_waits.py`, went on sending SIGSTOP
+  to the id of a sandbox that had ended, and any thread may get that id. It and a like loop in `test_long_tasks.py` now signal through a pidfd, with the same timing. That this froze those runs is an inference: neither was seen stopped.

@@ -4,7 +4,9 @@ import contextlib
 import os
 import re
 import threading
+import signal
 import time
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 
@@ -50,6 +52,22 @@ def send_signal(pid, number):
     """Signals a process that may have just ended."""
     with contextlib.suppress(ProcessLookupError):
         os.kill(pid, number)
+
+
+@contextlib.contextmanager
+def signalling(pid: int) -> Iterator[Callable[[int], None]]:
+    """Gives a function that signals this process, and never one that has its id after it has ended."""
+    handle = None
+
+    def send(number: int) -> None:
+        with contextlib.suppress(ProcessLookupError):
+            if handle is not None:
+                signal.pidfd_send_signal(handle, number)
+
+    with contextlib.ExitStack() as stack:
+        with contextlib.suppress(ProcessLookupError):
+            stack.callback(os.close, handle := os.pidfd_open(pid))
+        yield send
 
 
 def _memory_parts(pid):

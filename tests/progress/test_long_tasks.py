@@ -1,6 +1,5 @@
 """Losing a node, the lead too, costs a long task only the work since its last checkpoint."""
 
-import contextlib
 import os
 import re
 import signal
@@ -9,7 +8,7 @@ import time
 import pytest
 
 from harness.gated import GATED_TESTS, GatedJob
-from harness.processes import is_running, wait_until
+from harness.processes import is_running, signalling, wait_until
 from test_waits import busy_sandbox
 
 FLAGS = ("--slots", 1, "--memory", "256M")
@@ -188,11 +187,11 @@ def test_a_test_that_gets_a_third_of_a_processor_goes_on_at_an_idle_node(start_c
     sandbox = wait_until(lambda: next(filter(None, (busy_sandbox(node["pid"]) for node in cluster.nodes())), None), "it is seen running")
 
     def has_moved():
-        with contextlib.suppress(ProcessLookupError):
-            for number, seconds in ((signal.SIGSTOP, 0.2), (signal.SIGCONT, 0.1)):
-                os.kill(sandbox, number)
-                time.sleep(seconds)
+        for number, seconds in ((signal.SIGSTOP, 0.2), (signal.SIGCONT, 0.1)):
+            send(number)
+            time.sleep(seconds)
         return "task 0.0 goes on from its checkpoint" in cluster.node_logs()
 
-    wait_until(has_moved, "another node has it")
+    with signalling(sandbox) as send:
+        wait_until(has_moved, "another node has it")
     job.finish()

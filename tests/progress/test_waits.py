@@ -15,7 +15,7 @@ import pytest
 from harness.command import TIMEOUT_S
 from harness.etcd import SiteEtcd
 from harness.half_working import HalfWorkingCluster
-from harness.processes import descendants, is_running, send_signal, wait_until
+from harness.processes import descendants, is_running, send_signal, signalling, wait_until
 
 FAULTS = Path(__file__).parents[1] / "faults"
 
@@ -167,11 +167,12 @@ def test_a_task_whose_sandbox_is_stopped_runs_again(tine, compile_program):
 def hold_back(sandbox, running, seconds):
     """It is never stopped for long, and yet its task would take many minutes."""
     deadline = time.monotonic() + seconds
-    while running.process.poll() is None and time.monotonic() < deadline:
-        send_signal(sandbox, signal.SIGCONT)
-        time.sleep(0.002)
-        send_signal(sandbox, signal.SIGSTOP)
-        time.sleep(0.7)
+    with signalling(sandbox) as send:
+        while running.process.poll() is None and time.monotonic() < deadline:
+            send(signal.SIGCONT)
+            time.sleep(0.002)
+            send(signal.SIGSTOP)
+            time.sleep(0.7)
 
 
 def finish_elsewhere(cluster, program, attempts_elsewhere):
