@@ -37,6 +37,20 @@ A last cluster answers 4, repeats 1 with this release's faster code, and makes a
 
 We gave back the 50 machines before noticing that seven of them had not been fetched. Their native shares were run again on seven others, whose mean speed was 1.37 against the 43's 1.41. The accounts are of those 43.
 
+The nights, with their commits:
+
+| Cluster | Night | Faults | Commit | Seconds | Efficiency |
+|---|---|---|---|---|---|
+| 16 machines of 4 cores; 2,448 tests | First | Steady | `8a327f67` | 562 | 0.62; 0.66 |
+| | Second | Steady | `8a327f67` | 466 | **0.75**; 0.78 |
+| | Second | Steady | `0686e670` | 499, on slower machines | **0.80**; 0.77 |
+| | Second | A rack cut off, and a slow disk | `8a327f67` | 515 | 0.68; 0.69 |
+| 400 nodes of 1 core, on 50 machines; 15,305 tests of half the length | First | None | `9cffc5a5` | 310 | 0.59; 0.61 |
+| | Second | A power cut of 8 nodes every 20 s | `9cffc5a5` | 265 | **0.69**; 0.72 |
+
+The shares of the cores in docs/scale.md are of 8a327f67 and 9cffc5a5, and its shrunk nights of 8a327f67 with the bounds on probes. At 0686e670 the shares were much the same,
+and tests took 1.00 times their native time, or 1.03 when corrected. The large data was measured at 0686e670.
+
 ## Why 0.85 is missed
 
 Not for idle cores: the second nights with steady faults at 8a327f67 and on 400 nodes had no tail. On 16 machines the tests took 22,584 core-seconds against 20,708 natively, nodes and etcd 6% of the cores, and a machine that is down 3%.
