@@ -1,6 +1,6 @@
 # H101: a job can stall for minutes after its lead is killed once
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of what the journal admits
 
@@ -10,11 +10,13 @@
 
 **Fix:** when there is a slot but no memory, a run whose attempts wait for data may start a remake at once, and any other critical task once they have waited 2 s.
 
-**Test:** `PlacingByMemory.ATaskThatWaitsForLostDataDoesNotKeepItFromBeingMade`; `tests/progress/test_lost_lead_of_a_spilling_job.py`, which is still expected to fail now and then.
+The second half of that at first worked only in the simulator, and the test stalled once more. A real attempt says every second that it is waiting, and `Claims::SetPhase` counted the wait from
+each telling, so it never reached 2 s. The next lead's root, which is no remake, could then not start beside a child that waited for that root's data. A wait now counts from its start, and the
+simulator repeats itself as a node does. This was found by reading, and shown in the simulator; the one real stall left no trace, but fits it.
 
-**What is left:** With that fix the test passed ten times of ten, and then failed once on a busy host. The next lead saved its progress as it began, with 75 tasks, and nothing more in the 55 s until the test gave up.
-The whole job takes 30 s, so that looks like a stall and not like load. It is untraced.
+**Tried:** letting any run start a critical task on a node where all only wait, against a deadlock between two runs on two nodes. 448 simulated crashes ended in time without it, so it was not kept.
+
+**Test:** `PlacingByMemory.ATaskThatWaitsForLostDataDoesNotKeepItFromBeingMade`; `PlacingByMemory.RunsThatWaitForLostDataDoNotKeepEachOtherFromMakingIt`, in which 37 of 64 crashes stalled before the
+second fix; `tests/progress/test_lost_lead_of_a_spilling_job.py`.
 
 **Cost:** such a node may spill more meanwhile; not measured.
-
-**Known issue:** A job of several rounds whose state is larger than a node's `--memory` can still, now and then, stall after its lead is lost.

@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 from harness.processes import wait_until
 
 DEALS_WORDS = r"""
@@ -28,7 +26,6 @@ int main() {
 """
 
 
-@pytest.mark.xfail(reason="H101: the next lead can still stall, now and then", strict=False, raises=AssertionError)
 def test_a_lost_lead_costs_little_more_than_starting_again(start_cluster, compile_program):
     cluster = start_cluster(5, "--slots", 1, "--memory", "96M")
     calm = cluster.run(compile_program(DEALS_WORDS))

@@ -55,8 +55,9 @@ Claim& Claims::Start(const TaskId& task, Seat seat) {
 
 void Claims::SetPhase(Claim& claim, Claim::Phase phase) {
   Count(claim, -1);
+  // An attempt that waits for data says so again every second.
+  if (phase == Claim::Phase::kFetching && claim.phase != phase) claim.fetching_since = link_.now();
   claim.phase = phase;
-  if (phase == Claim::Phase::kFetching) claim.fetching_since = link_.now();
   Count(claim, 1);
 }
 

@@ -194,6 +194,26 @@ TEST(PlacingByMemory, ATaskThatWaitsForLostDataDoesNotKeepItFromBeingMade) {
   }
 }
 
+TEST(PlacingByMemory, RunsThatWaitForLostDataDoNotKeepEachOtherFromMakingIt) {
+  const Script rounds = {{Op::kFork, 8}, {Op::kJoin}, {Op::kFork, 8}, {Op::kJoin}, {Op::kFork, 8}, {Op::kJoin}};
+  Script child(40, {Op::kRead});
+  child.insert(child.begin(), {Op::kCompute, 1000});
+  child.push_back({Op::kWrite});
+  for (std::uint32_t lost = 0; lost < 4; ++lost) {
+    for (Duration moment = 1500ms; moment < 16s; moment += 1s) {
+      Simulation cluster(1, 4, 1);
+      for (std::uint32_t node = 0; node < 4; ++node) cluster.SetTaskBytes(NodeId{node}, kGiB);
+      for (const char* user : {"a", "b", "c"}) {
+        cluster.Submit(ByDepth({rounds, child}), {.user = user, .level = kLevelOfPrivateRuns},
+                       List().Add(8, 1, 1, kGiB).forecast);
+      }
+      cluster.RunFor(moment);
+      cluster.Crash(NodeId{lost}, 6s);
+      EXPECT_LT(RunToEnd(cluster), 55) << lost << " at " << moment / 1ms;
+    }
+  }
+}
+
 // The real night of bench/night/real_jobs.py, without its jobs of short tasks.
 std::vector<List> DrawNight(std::mt19937_64& random) {
   std::lognormal_distribution<> size(0, 1);

@@ -214,12 +214,17 @@ void SimulatedNode::Serve(Attempt& attempt, const ModelTask::Use& use) {
   ContinueAfter(wait, attempt.id.serial);
 }
 
+// Every second, as SiteReader does.
+void SimulatedNode::SayThatItWaits(const AttemptId& id, const std::shared_ptr<bool>& waiting) {
+  if (!*waiting || !attempts_.contains(id.serial)) return;
+  Tell([&](Scheduler& scheduler) { scheduler.SetFetching(id, true); });
+  Later(1s, [=, this] { SayThatItWaits(id, waiting); });
+}
+
 void SimulatedNode::Serve(Attempt& attempt, const Ref& ref) {
   const AttemptId id = attempt.id;
   const auto waiting = std::make_shared<bool>(true);
-  Later(3ms, [=, this] {
-    if (*waiting) Tell([&](Scheduler& scheduler) { scheduler.SetFetching(id, true); });
-  });
+  Later(3ms, [=, this] { SayThatItWaits(id, waiting); });
   Fetch(
       id.run, ref, [=, this] { return attempts_.contains(id.serial); },
       [=, this](const std::optional<Error>& error) {

@@ -100,6 +100,7 @@ class SimulatedNode {
   void Apply(const DoubtLead& doubt);
   void Apply(const Stalled& stalled);
 
+  void SayThatItWaits(const AttemptId& id, const std::shared_ptr<bool>& waiting);
   void Serve(Attempt& attempt, const ModelTask::Compute& compute);
   void Serve(Attempt& attempt, const ModelTask::Scan& scan);
   void Serve(Attempt& attempt, const ModelTask::Make& make);
