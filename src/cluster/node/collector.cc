@@ -130,8 +130,12 @@ Result<> KeepTombstone(const Catalog& catalog, const RunEntry& held, const Store
 
 }  // namespace
 
-Collector::Collector(const Catalog& catalog, SharedLogReplica& logs, CensusTaker& census_taker)
-    : catalog_(catalog), logs_(logs), census_taker_(census_taker), thread_(std::bind_front(&Collector::Run, this)) {}
+Collector::Collector(const Catalog& catalog, SharedLogReplica& logs, CensusTaker& census_taker, Engine& engine)
+    : catalog_(catalog),
+      logs_(logs),
+      census_taker_(census_taker),
+      engine_(engine),
+      thread_(std::bind_front(&Collector::Run, this)) {}
 
 void Collector::Hint(RunId run) {
   const std::lock_guard lock(mutex_);
@@ -150,7 +154,26 @@ void Collector::Run(const std::stop_token& stop) {
     const Result<> reviewed = ReviewDue();
     if (!reviewed) spdlog::warn("cannot review the runs kept here: {}", reviewed.error().message);
     if (const Result<> freed = CollectIfDue(); !freed) spdlog::warn("cannot free space: {}", freed.error().message);
+    if (const Result<> swept = ReviewEngineIfDue(); !swept)
+      spdlog::warn("cannot review the programs and checkpoints kept here: {}", swept.error().message);
   }
+}
+
+// Any node may have worked on a run, and only its holders are told of its purge.
+Result<> Collector::ReviewEngineIfDue() {
+  if (!Passed(next_engine_review_)) return {};
+  const std::set<RunId> runs = engine_.ListRunsOnDisk();
+  next_engine_review_ = After(kFullReviewInterval + runs.size() * kFullReviewIntervalPerRun);
+  if (runs.empty()) return {};
+  const bool knows_every_run = catalog_.census.ReadComplete().has_value();
+  std::set<RunId> gone;
+  TRY(catalog_.table.ReadEach(std::vector(runs.begin(), runs.end()), [&](const StoredEntry& current) -> Result<bool> {
+    if (current.revision == 0 ? knows_every_run : current.entry.stage == RunStage::kRemoved)
+      gone.insert(current.entry.id);
+    return true;
+  }));
+  if (!gone.empty()) engine_.RemoveFromDisk(gone);
+  return {};
 }
 
 // Soon after something was unpinned; and now and then for what was never pinned.

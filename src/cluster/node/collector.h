@@ -10,6 +10,7 @@
 #include "cluster/node/catalog.h"
 #include "cluster/node/census_taker.h"
 #include "cluster/node/log_folder.h"
+#include "compute/engine/engine.h"
 
 namespace tine {
 
@@ -17,7 +18,7 @@ namespace tine {
 // runs that it has lost.
 class Collector {
  public:
-  Collector(const Catalog& catalog, SharedLogReplica& logs, CensusTaker& census_taker);
+  Collector(const Catalog& catalog, SharedLogReplica& logs, CensusTaker& census_taker, Engine& engine);
 
   // Looks at this run soon. Without a hint, each is looked at now and then.
   void Hint(RunId run);
@@ -30,6 +31,7 @@ class Collector {
   void Run(const std::stop_token& stop);
   Result<> ReviewDue();
   Result<> CollectIfDue();
+  Result<> ReviewEngineIfDue();
   Result<bool> AbandonIfOverdue(const StoredEntry& current);
   Result<> Review(const StoredEntry& current, std::span<const LogName> logs);
   Result<> EndForsakenProposal(const StoredEntry& current);
@@ -40,6 +42,7 @@ class Collector {
   const Catalog& catalog_;
   SharedLogReplica& logs_;
   CensusTaker& census_taker_;
+  Engine& engine_;
 
   Mutex abandoning_;  // Held from deciding to abandon a run until it has gone.
   std::map<RunId, Deadline> unknown_since_ GUARDED_BY(abandoning_);  // Runs that etcd does not have.
@@ -48,6 +51,7 @@ class Collector {
   std::vector<RunId> unreviewed_;  // What is left of a full review.
   Deadline last_unpinned_;
   Deadline last_collected_;
+  Deadline next_engine_review_;
 
   std::mutex mutex_;
   std::set<RunId> hinted_;

@@ -108,7 +108,7 @@ class Roles {
   Repairer repairer_{catalog_};
   CensusTaker census_taker_;
   Witness witness_;
-  Collector collector_{catalog_, logs_, census_taker_};
+  Collector collector_{catalog_, logs_, census_taker_, *engine_};
   DiskWatcher disk_watcher_;
   Scrubber scrubber_;
   CopyMender mender_{catalog_, collector_};

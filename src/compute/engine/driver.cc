@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "compute/engine/attempt.h"
+#include "compute/engine/kept_program.h"
 #include "compute/engine/led_run.h"
 #include "compute/engine/wire.h"
 #include "runs/run/run_id.h"
@@ -175,6 +176,17 @@ void Driver::SaveHistory(RunId run, const HistoryFile& file) {
   for (const NodeId node : Tell([](Scheduler& scheduler) { return scheduler.peers().Trusted(); })) {
     transport_->Send(node, Channel::kSchedule, mail);
   }
+}
+
+std::set<RunId> Driver::ListRunsOnDisk() {
+  std::set<RunId> runs = KeptProgram::ListRuns(runners_.program_folder());
+  for (const RunId run : checkpoints_.store().RunsUntouchedFor({})) runs.insert(run);
+  return runs;
+}
+
+void Driver::RemoveFromDisk(const std::set<RunId>& runs) {
+  KeptProgram::RemoveRuns(runners_.program_folder(), runs);
+  for (const RunId run : runs) checkpoints_.RemoveRun(run);
 }
 
 Workload Driver::workload() {

@@ -29,6 +29,8 @@ class Driver final : public Engine {
   bool IsSavingTasks() override;
   LastReport PrepareForAbort(RunId run, bool is_first) override;
   Result<std::unique_ptr<LedRun>> Lead(RunTicket ticket) override;
+  std::set<RunId> ListRunsOnDisk() override;
+  void RemoveFromDisk(const std::set<RunId>& runs) override;
   Workload workload() override;
 
   // Calls `event(scheduler)` under the lock, and then does what follows from it. If that includes starting attempts and

@@ -178,6 +178,10 @@ class Engine {
   // node has seen a later epoch.
   virtual Result<std::unique_ptr<LedRun>> Lead(RunTicket ticket) = 0;
 
+  // The runs for which it keeps a program or a checkpoint on the node's disk. Both wait for that disk.
+  virtual std::set<RunId> ListRunsOnDisk() { return {}; }
+  virtual void RemoveFromDisk(const std::set<RunId>& /*runs*/) {}
+
   virtual Workload workload() = 0;
 };
 

@@ -9,6 +9,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kScanName = "scan";
+constexpr const char* kRunName = "run";
 constexpr std::size_t kMostRecentBlobs = 4;
 constexpr std::uint64_t kMostBytes = 16ULL << 30;
 constexpr std::uint64_t kShareOfFreeSpace = 16;
@@ -24,15 +25,21 @@ std::vector<fs::path> List(const fs::path& folder) {
   return paths;
 }
 
+RunId RunOf(const fs::path& folder) {
+  return Decode<RunId>(AsBytes(ReadSmallFile(folder / kRunName).value_or("")), "run").value_or(RunId{});
+}
+
 }  // namespace
 
-KeptProgram::KeptProgram(const fs::path& cache_folder, const FileRef& file, BlobSource& source)
+KeptProgram::KeptProgram(const fs::path& cache_folder, const FileRef& file, BlobSource& source, RunId run)
     : file_(file),
       folder_(cache_folder.empty() || file.size < kLeastBytes ? fs::path() : cache_folder / file.root.Hex()),
       source_(source),
       room_bytes_(folder_.empty() ? 0 : MostBytesIn(cache_folder)) {
+  if (folder_.empty()) return;
+  if (run != RunId{} && RunOf(folder_) == RunId{}) Keep(kRunName, Encode(run));
   std::error_code absent;
-  if (!folder_.empty()) fs::last_write_time(folder_, fs::file_time_type::clock::now(), absent);
+  fs::last_write_time(folder_, fs::file_time_type::clock::now(), absent);
 }
 
 Result<Blob> KeptProgram::Get(const Ref& ref) {
@@ -92,6 +99,19 @@ std::uint64_t KeptProgram::MostBytesIn(const fs::path& cache_folder) {
   std::error_code unknown;
   const std::uint64_t free_bytes = fs::space(cache_folder, unknown).available;
   return unknown ? 0 : std::min(free_bytes / kShareOfFreeSpace, kMostBytes);
+}
+
+std::set<RunId> KeptProgram::ListRuns(const fs::path& cache_folder) {
+  std::set<RunId> runs;
+  for (const fs::path& folder : List(cache_folder)) runs.insert(RunOf(folder));
+  return runs;
+}
+
+void KeptProgram::RemoveRuns(const fs::path& cache_folder, const std::set<RunId>& runs) {
+  std::error_code error;  // What is left will be listed again.
+  for (const fs::path& folder : List(cache_folder)) {
+    if (runs.contains(RunOf(folder))) fs::remove_all(folder, error);
+  }
 }
 
 }  // namespace tine::engine

@@ -2,7 +2,9 @@
 
 #include <filesystem>
 #include <list>
+#include <set>
 
+#include "base/ids.h"
 #include "data/store/file.h"
 #include "execute/program/program.h"
 
@@ -15,8 +17,8 @@ class KeptProgram : public BlobSource {
   // A smaller one is fetched again as quickly.
   static constexpr std::uint64_t kLeastBytes = 16 << 20;
 
-  // With an empty `cache_folder`, nothing is kept.
-  KeptProgram(const std::filesystem::path& cache_folder, const FileRef& file, BlobSource& source);
+  // With an empty `cache_folder`, nothing is kept. A program is kept for the first `run` that loads it.
+  KeptProgram(const std::filesystem::path& cache_folder, const FileRef& file, BlobSource& source, RunId run = {});
 
   Result<Blob> Get(const Ref& ref) override;
   void Prefetch(std::span<const Ref> refs) override;
@@ -29,6 +31,10 @@ class KeptProgram : public BlobSource {
   static void Trim(const std::filesystem::path& cache_folder, std::uint64_t most_bytes);
   // The cache's share of its disk, which shrinks as that fills.
   static std::uint64_t MostBytesIn(const std::filesystem::path& cache_folder);
+
+  // The runs for which programs are kept. RunId{} stands for any that is not known.
+  static std::set<RunId> ListRuns(const std::filesystem::path& cache_folder);
+  static void RemoveRuns(const std::filesystem::path& cache_folder, const std::set<RunId>& runs);
 
  private:
   Result<Blob> Read(const Ref& ref);

@@ -34,7 +34,7 @@ class ProgramCache::WatchedSource : public BlobSource {
 };
 
 Result<std::shared_ptr<const Program>> ProgramCache::Get(const FileRef& file, BlobSource& source, std::size_t most_kept,
-                                                         const std::stop_token& stop, Claim claim) {
+                                                         const std::stop_token& stop, Claim claim, RunId run) {
   std::list<std::shared_ptr<const Program>> evicted;  // Destroyed without the lock.
   const auto keep = [&](const std::shared_ptr<const Program>& program) REQUIRES(mutex_) {
     kept_.remove(program);
@@ -53,7 +53,7 @@ Result<std::shared_ptr<const Program>> ProgramCache::Get(const FileRef& file, Bl
     break;
   }
   WatchedSource watched(source, *stalls_at);
-  const auto program = Load(file, watched, claim, stop);
+  const auto program = Load(file, watched, claim, run, stop);
   const MutexLock lock(mutex_);
   stalls_at.reset();
   load_ended_.notify_all();
@@ -62,11 +62,11 @@ Result<std::shared_ptr<const Program>> ProgramCache::Get(const FileRef& file, Bl
 }
 
 Result<std::shared_ptr<const Program>> ProgramCache::Load(const FileRef& file, BlobSource& source, Claim claim,
-                                                          const std::stop_token& stop) {
+                                                          RunId run, const std::stop_token& stop) {
   if (file.size > kMostBytesReadAtOnce) {
     return Fail(ErrorKind::kAbort, "a file of {} bytes is too large to be held in memory", file.size);
   }
-  KeptProgram kept(folder_, file, source);
+  KeptProgram kept(folder_, file, source, run);
   const auto loaded = std::make_shared<std::pair<Room, std::shared_ptr<const Program>>>();
   Result<> last_read;
   const auto read = [&](std::uint64_t offset, std::uint64_t size) {

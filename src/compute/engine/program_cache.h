@@ -5,6 +5,7 @@
 #include <list>
 #include <map>
 
+#include "base/ids.h"
 #include "base/mutex.h"
 #include "data/store/file.h"
 #include "execute/program/program.h"
@@ -30,9 +31,10 @@ class ProgramCache {
   // If another thread is loading it, this waits, unless that one's source has stalled. Of the programs that no run is
   // using, it then keeps the latest `most_kept`. kNoRoomForProgram if it does not fit beside those that are in use.
   Result<std::shared_ptr<const Program>> Get(const FileRef& file, BlobSource& source, std::size_t most_kept,
-                                             const std::stop_token& stop, Claim claim = Claim::kRoot);
+                                             const std::stop_token& stop, Claim claim = Claim::kRoot, RunId run = {});
   // Frees those that no run is using.
   void ForgetUnused();
+  const std::filesystem::path& folder() const { return folder_; }
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -44,7 +46,7 @@ class ProgramCache {
   class WatchedSource;
   using Room = std::shared_ptr<const std::uint64_t>;  // So many bytes are taken while it lives.
 
-  Result<std::shared_ptr<const Program>> Load(const FileRef& file, BlobSource& source, Claim claim,
+  Result<std::shared_ptr<const Program>> Load(const FileRef& file, BlobSource& source, Claim claim, RunId run,
                                               const std::stop_token& stop);
   Result<Room> Admit(std::uint64_t bytes, Claim claim);
 

@@ -102,8 +102,8 @@ Result<const RunContext*> Runners::ContextOf(Site& site, const RunTicket& ticket
   const std::lock_guard lock(site.context_mutex);
   if (!site.context) {
     const bool is_crowded = budget_.pressure() != MemoryBudget::Pressure::kNone;
-    auto program =
-        TRY(programs_.Get(ticket.job.program, source, is_crowded ? 1 : kMostPrograms, site.ended.get_token(), claim));
+    auto program = TRY(programs_.Get(ticket.job.program, source, is_crowded ? 1 : kMostPrograms, site.ended.get_token(),
+                                     claim, ticket.run));
     if (ticket.level) TRY(CheckRulesAt(*ticket.level, program->descriptor().rules_version));
     site.context = std::make_unique<const RunContext>(ticket.job, std::move(program), *site.cache, window_bytes_);
   }

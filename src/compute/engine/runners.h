@@ -34,6 +34,7 @@ class Runners {
   void Purge(const Site& site);
   // Frees those that no run is using.
   void ForgetPrograms() { programs_.ForgetUnused(); }
+  const std::filesystem::path& program_folder() const { return programs_.folder(); }
 
  private:
   void ReleaseAll();

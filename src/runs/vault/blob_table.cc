@@ -320,6 +320,7 @@ Result<> BlobTable::Collect(std::uint64_t cutoff_ms, const Unread& unread,
   const Result<> collected = index_.DeleteInSteps(kSynced, step, [&] {
     reused_ms_.clear();
     if (!suspects.empty()) last_suspect = std::get<0>(suspects.back());
+    if (!deleted.empty()) ++deletions_;
     for (const auto& [pack, position] : deleted) {
       if (pack != 0) freed.push_back({pack, position}), thinned.insert(pack);
     }

@@ -56,6 +56,8 @@ class BlobTable {
   // asked for once, while no Put can begin.
   Result<> Collect(std::uint64_t cutoff_ms, const Unread& unread,
                    const std::function<std::vector<Hold::Key>()>& list_held);
+  // Rises whenever that has deleted something.
+  std::uint64_t deletions() const { return deletions_; }
 
  private:
   struct Unwritten {
@@ -81,6 +83,7 @@ class BlobTable {
   VaultIndex& index_;
   PackFolder& packs_;
   std::atomic<std::uint64_t>& damaged_blobs_;
+  std::atomic<std::uint64_t> deletions_ = 0;
 
   std::mutex flush_mutex_;  // Held while `writing_` is on its way to the disk.
   std::mutex mutex_;

@@ -62,7 +62,7 @@ Result<std::unique_ptr<VaultIndex>> VaultIndex::Open(const std::filesystem::path
     index.writer_.Abandon();
     return std::unexpected(usable.error());
   }
-  TRY(index.writer_.RunScript("PRAGMA foreign_keys = ON"));
+  TRY(index.writer_.RunScript("PRAGMA foreign_keys = ON; PRAGMA secure_delete = ON"));
   const MutexLock reading(index.reader_mutex_);
   index.reader_ = TRY(Database::Open(file, alarm, sharing));
   if (alarm->is_watched()) TRY(index.StartWatching());
@@ -229,10 +229,14 @@ std::uint64_t VaultIndex::PendingGrowth(Database& database) const {
 Result<> VaultIndex::MakeRoom() {
   TRY(alarm_->Check());
   unlink((file_.parent_path() / kReserveFile).c_str());  // Another process may have, just now.
-  // A checkpoint that fails would keep the room that it had taken.
-  std::error_code unknown;
-  if (PendingGrowth(writer_) > std::filesystem::space(file_, unknown).available) return DiskIsFull(file_.parent_path());
+  if (!HasRoomForCheckpoint()) return DiskIsFull(file_.parent_path());
   return Checkpoint();
+}
+
+// One that fails would keep the room that it had taken.
+bool VaultIndex::HasRoomForCheckpoint() {
+  std::error_code unknown;
+  return PendingGrowth(writer_) <= std::filesystem::space(file_, unknown).available;
 }
 
 // Through the page cache, since the log may have megabytes. What the disk itself has is for the scrubber.
@@ -319,12 +323,17 @@ Result<> VaultIndex::EmptyLog() {
   return Checkpoint();
 }
 
-Result<> VaultIndex::Checkpoint() {
+bool VaultIndex::EraseDeleted() {
+  const MutexLock lock(writer_mutex_);
+  return alarm_->Check() && HasRoomForCheckpoint() && Checkpoint(/*waits=*/false);
+}
+
+Result<> VaultIndex::Checkpoint(bool waits) {
   TRY(writer_.RunScript("PRAGMA synchronous = FULL"));
   const auto give_up = std::chrono::steady_clock::now() + kPatienceWithCheckpoint;
   for (auto pause = kFirstPauseForCheckpoint; !TRY(TryCheckpoint(writer_));
        pause = std::min(2 * pause, 2 * kLongestTryAtCheckpoint)) {
-    if (std::chrono::steady_clock::now() > give_up)
+    if (!waits || std::chrono::steady_clock::now() > give_up)
       return Fail(ErrorKind::kUnavailable, ErrorCode::kIndexInUse,
                   "{} is in use by a process that does not go on; resume it or kill it", file_.native());
     std::this_thread::sleep_for(pause);

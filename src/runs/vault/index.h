@@ -68,6 +68,8 @@ class VaultIndex {
 
   // Moves all that is in the log into the database's own file, and syncs that. Nobody may be reading.
   Result<> EmptyLog();
+  // Until that is done, both files have the rows that were deleted. False if a reader or a full disk is in the way.
+  bool EraseDeleted();
   // Lets go of the files, as they are. Every later call fails.
   void Abandon();
 
@@ -96,7 +98,8 @@ class VaultIndex {
   Result<> StartWatching() REQUIRES(writer_mutex_, reader_mutex_);
   Result<> NoteAllPages();
   Result<> TakeOverLog() REQUIRES(writer_mutex_);
-  Result<> Checkpoint() REQUIRES(writer_mutex_);
+  Result<> Checkpoint(bool waits = true) REQUIRES(writer_mutex_);
+  bool HasRoomForCheckpoint() REQUIRES(writer_mutex_);
   // Whether the page read at `offset` is the one that was last written there. It is unsealed.
   bool IsCurrent(std::uint64_t offset, MutableByteView page) const;
   Result<> Commit(Durability durability, const std::function<Result<>(Database&)>& body) REQUIRES(writer_mutex_);

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <charconv>
 #include <numeric>
 
 #include "base/small_file.h"
@@ -49,10 +50,15 @@ Result<> MoveToNewName(const fs::path& from, const fs::path& prefix) {
   }
 }
 
-// It stays inside a vault that is a file system of its own.
+// The second is for a vault that is a file system of its own.
+std::array<fs::path, 2> PrefixesOfOldIndexes(const fs::path& folder) {
+  return {folder.native() + ".damaged", folder / "damaged"};
+}
+
 Result<> PutAside(const fs::path& old_index, const fs::path& folder) {
-  const Result<> moved = MoveToNewName(old_index, folder.native() + ".damaged");
-  return !moved && errno == EXDEV ? MoveToNewName(old_index, folder / "damaged") : moved;
+  const auto [beside, inside] = PrefixesOfOldIndexes(folder);
+  const Result<> moved = MoveToNewName(old_index, beside);
+  return !moved && errno == EXDEV ? MoveToNewName(old_index, inside) : moved;
 }
 
 // Gives `visit` each row that can be reached from either end of a table: all but those in, or between, damaged pages.
@@ -356,6 +362,23 @@ Result<> FinishSalvage(const fs::path& folder) {
   TRY(SyncFolder(folder));
   if (rename(finished.c_str(), index.c_str()) != 0) return FailWithErrno(finished.native());
   return SyncFolder(folder);
+}
+
+void RemoveOldIndexes(const fs::path& folder, VaultIndex& index, bool at_once) {
+  std::error_code error;  // The next collection tries again.
+  std::vector<fs::path> due;
+  for (const fs::path& prefix : PrefixesOfOldIndexes(folder)) {
+    const std::string start = prefix.filename().native() + "-";
+    for (fs::directory_iterator entry(prefix.parent_path(), error); entry != end(entry); entry.increment(error)) {
+      const std::string name = entry->path().filename();
+      const char* const last = name.data() + name.size();
+      std::uint64_t time = 0;
+      if (!name.starts_with(start) || std::from_chars(name.data() + start.size(), last, time).ptr != last) continue;
+      if (at_once || time < MillisecondsSince1970(kOrphanTime) / 1000) due.push_back(*entry);
+    }
+  }
+  if (due.empty() || index.Read(LacksAnything).value_or(true)) return;
+  for (const fs::path& old : due) fs::remove_all(old, error);
 }
 
 Result<> StartOrphansTime(Database& database) {

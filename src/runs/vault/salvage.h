@@ -23,6 +23,10 @@ Result<std::string> Salvage(const std::filesystem::path& folder, VaultFiles* fai
 // If a crash came in the last step of Salvage, takes that step again.
 Result<> FinishSalvage(const std::filesystem::path& folder);
 
+// An old index has the small blobs of runs that may have been removed since. It goes a day after the salvage, or
+// `at_once`; but not while a run lacks anything, which somebody might find there by hand.
+void RemoveOldIndexes(const std::filesystem::path& folder, VaultIndex& index, bool at_once);
+
 // Blobs that a salvage found no use for are kept while anything is unread, or a run lacks anything; all its blobs, if
 // an index was unread. For when nothing is unread, in a transaction.
 Result<> StartOrphansTime(Database& database);

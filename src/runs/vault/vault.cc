@@ -437,6 +437,11 @@ Result<> Vault::Collect(std::chrono::seconds grace, std::chrono::seconds put_gra
     return DropUnusedFiles(database, most_rows, cutoff_ms, first_id);
   }));
   TRY(open->blobs->Collect(put_cutoff_ms, unread, [this] { return SortedHeldKeys(); }));
+  // Small blobs are rows of the index.
+  const std::uint64_t deletions = open->blobs->deletions();
+  const bool has_deleted = deletions != open->erased_deletions;
+  if (has_deleted && open->index->EraseDeleted()) open->erased_deletions = deletions;
+  if (unread.empty()) RemoveOldIndexes(folder_, *open->index, /*at_once=*/deletions != 0);
   first_id != 0 ? open->index->FitReserve() : open->index->Reserve();
   return {};
 }

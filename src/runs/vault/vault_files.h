@@ -27,6 +27,7 @@ struct VaultFiles : BlobSource {
   std::unique_ptr<PackFolder> packs;
   std::unique_ptr<VaultIndex> index;
   std::optional<BlobTable> blobs;
+  std::atomic<std::uint64_t> erased_deletions = 0;  // BlobTable::deletions, at the last VaultIndex::EraseDeleted.
 };
 
 }  // namespace tine
