@@ -1,6 +1,6 @@
 # NNI5: without etcd, a holder that missed an `rm` serves the run
 
-**Status:** partly fixed
+**Status:** open
 
 **Found by:** the outside check.
 
@@ -8,7 +8,7 @@
 
 **Cause:** From the record and the test. `rm` does not wait for every holder to hear of it, and without etcd a holder answers from its own manifest, as P39 demands.
 
-**Fix:** `rm` now waits until each holder that it can reach has synced the removal, and names any other. That mends the case in the record.
+**Fix:** `rm` now waits until each holder that it can reach has synced the removal, and names any other. That mends the case in the record. A purge holds while any node that is up has its tombstone ([S111](S111-a-stale-holder-outvotes-the-others.md)).
 
 No whole fix is possible. A holder that starts alone has the same disk whether or not the run was removed while it was down, and P39 demands that it serve the run if not. So P58 could hold only if `rm` failed while any node is down that has ever had a copy, since repair takes such a node off the list. But `rm` must succeed with a holder down: `test_a_holder_that_missed_a_restore_does_not_send_the_run_back_to_the_bin` demands that.
 

@@ -1,5 +1,6 @@
 """`tine cluster revoke` shuts out one user, at once and for good, and troubles nobody else."""
 
+import json
 import shutil
 
 import pytest
@@ -53,6 +54,17 @@ def test_a_revoked_user_loses_open_connections_and_gets_no_new_one(start_cluster
     assert_shut_out(thief, "wait", run)
     cluster.check("cluster", "revoke", "--user", "alice")
     assert_shut_out(alice, "wait", run)
+
+
+def test_a_revoked_users_jobs_are_cancelled_unless_they_are_to_be_kept(start_cluster, program):
+    cluster = start_cluster(3, *SMALL)
+    for name, jobs in ("alice", 2), ("bob", 1), ("carol", 1):
+        user = add_user(cluster, name)
+        for _ in range(jobs):
+            user.check("submit", program, "--", "stay")
+    cluster.check("cluster", "revoke", "--user", "bob", "--keep-jobs")
+    cluster.check("cluster", "revoke", "--user", "alice")
+    assert [run["user"] for run in json.loads(cluster.check("ls", "--json")) if run["status"] == "aborted"] == ["alice"] * 2
 
 
 def test_a_revocation_outlasts_a_node_that_was_down_and_an_etcd_that_went_back(start_cluster, program):

@@ -208,7 +208,9 @@ struct MendRuns {
 struct RecallRun {
   using Reply = RunEntry;
   RunId run{};
+  bool or_tombstone = false;  // If it has one, and no copy that outranks it. A node before 0.6.0 ignores this.
   TINE_FIELDS(run)
+  TINE_ADDED_FIELDS(or_tombstone)
 };
 
 // See Holdings::NoteRemoval.

@@ -25,6 +25,10 @@ class Tombstones {
 
   // What to write in place of etcd's `entry`, in a new era.
   static std::optional<RunEntry> PutBack(const RunEntry& tombstone, const RunEntry& entry, bool is_in_doubt);
+  // Whether the settled copy `held` is from before that purge, rather than from a later restore or import.
+  static bool Outranks(const RunEntry& tombstone, const RunEntry& held) {
+    return tombstone.version > held.version && PutBack(tombstone, held, /*is_in_doubt=*/false);
+  }
 
   // Synced, so that no power cut takes both it and the copy.
   Result<> Save(const RunEntry& tombstone);

@@ -210,10 +210,13 @@ void PeerService::Serve(SearchShard request, Respond<SearchShard> respond) {
 }
 
 void PeerService::Serve(RecallRun request, Respond<RecallRun> respond) {
-  RespondFrom(reads_, std::move(respond), [this, run = request.run]() -> Result<RunEntry> {
-    RunEntry entry = TRY(catalog_.holdings.Find(run)).entry;
-    if (entry.stage != RunStage::kSettled) return NoSuchRun(ToString(run));
-    return entry;
+  RespondFrom(reads_, std::move(respond), [this, request]() -> Result<RunEntry> {
+    Result<Holdings::Held> held = catalog_.holdings.Find(request.run);
+    if (held && held->entry.stage != RunStage::kSettled) held = NoSuchRun(ToString(request.run));
+    const std::optional<RunEntry> tombstone =
+        request.or_tombstone ? catalog_.tombstones.Load(request.run).value_or(std::nullopt) : std::nullopt;
+    if (tombstone && (!held || Tombstones::Outranks(*tombstone, held->entry))) return *tombstone;
+    return TRY(std::move(held)).entry;
   });
 }
 

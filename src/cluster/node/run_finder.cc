@@ -15,17 +15,31 @@ constexpr std::size_t kNodesToRecallFrom = 32;
 constexpr std::size_t kLikelyReplacements = 2 * kCopies;
 
 struct Recollection {
+  bool wants_tombstones = false;  // Otherwise it is for etcd to say what has been purged.
+  std::vector<RunEntry> tombstones;
   std::optional<RunEntry> settled;
   std::vector<NodeId> unaware;  // They answered, and do not have it as settled.
   std::set<NodeId> asked;
+
+  // A holder saves a new owner under the version that it had, so the latest copy need not be the one that has heard.
+  void Add(RunEntry copy) {
+    if (copy.stage == RunStage::kRemoved) return tombstones.push_back(std::move(copy));
+    if (!settled) settled = copy;
+    if (Supersedes(copy, *settled)) std::swap(copy, *settled);
+    if (copy.HasResultsOf(*settled)) settled->LearnOfOwner(copy);
+  }
+
+  bool is_purged() const {
+    return std::ranges::any_of(tombstones, [&](const RunEntry& one) { return Tombstones::Outranks(one, *settled); });
+  }
 };
 
 // Adds what those of `nodes` say that have not been asked yet. Returns whether there were any.
 bool AskMore(const Catalog& catalog, RunId run, std::vector<NodeId> nodes, Recollection& found) {
   std::erase_if(nodes, [&](NodeId node) { return !found.asked.insert(node).second; });
-  const auto replies = Errand(catalog.peers).AskAll(nodes, RecallRun{run});
+  const auto replies = Errand(catalog.peers).AskAll(nodes, RecallRun{run, found.wants_tombstones});
   for (std::size_t i = 0; i < nodes.size(); ++i) {
-    if (replies[i] && (!found.settled || Supersedes(*replies[i], *found.settled))) found.settled = *replies[i];
+    if (replies[i]) found.Add(*replies[i]);
     if (!replies[i] && replies[i].error().kind == ErrorKind::kNotFound) found.unaware.push_back(nodes[i]);
   }
   return !nodes.empty();
@@ -33,10 +47,9 @@ bool AskMore(const Catalog& catalog, RunId run, std::vector<NodeId> nodes, Recol
 
 // Asks the `holders`, and the best ranked `count` of `others`.
 Recollection Ask(const Catalog& catalog, RunId run, std::vector<NodeId> holders, std::vector<NodeId> others,
-                 std::size_t count) {
+                 std::size_t count, Recollection found = {}) {
   others = Rank(KeyOf(run), std::move(others));
   others.resize(std::min(others.size(), count));
-  Recollection found;
   AskMore(catalog, run, catalog.peers.view()->LiveFirst(std::move(holders), others), found);
   return found;
 }
@@ -78,10 +91,11 @@ void AskTheRest(const Catalog& catalog, RunId run, Recollection& found) {
   }
 }
 
-std::optional<RunEntry> Recall(const Catalog& catalog, const RunEntry& known, Search search) {
+std::optional<RunEntry> Recall(const Catalog& catalog, const RunEntry& known, Search search, bool is_etcd_away) {
   std::vector<NodeId> holders =
       catalog.peers.view()->LiveFirst(known.Holders(), OnceBestRanked(catalog, KeyOf(known.id)));
-  Recollection found = Ask(catalog, known.id, std::move(holders), EveryNode(catalog), kNodesToRecallFrom);
+  Recollection found = Ask(catalog, known.id, std::move(holders), EveryNode(catalog), kNodesToRecallFrom,
+                           {.wants_tombstones = is_etcd_away});
   AskMore(catalog, known.id, {catalog.peers.self()}, found);
   // A run that was saved before there were placement groups was placed by its whole id.
   if (!found.settled)
@@ -90,6 +104,7 @@ std::optional<RunEntry> Recall(const Catalog& catalog, const RunEntry& known, Se
   if (!found.settled) return std::nullopt;
   // That copy may be an old one, and the holders that it names may know better.
   while (AskMore(catalog, known.id, found.settled->Holders(), found)) continue;
+  if (found.is_purged()) return std::nullopt;
   // Only an answer outranks what etcd has settled. To spread anything else would give back copies that were let go.
   if (known.stage == RunStage::kSettled && !IsAnswer(found.settled->status)) return std::nullopt;
   return Spread(catalog, std::move(found));
@@ -208,7 +223,7 @@ Result<RunEntry> FindEntry(const Catalog& catalog, RunId run, bool was_accepted,
     return ConfirmRecorded(catalog, *stored);
   }
 
-  if (std::optional<RunEntry> recalled = Recall(catalog, known, search)) {
+  if (std::optional<RunEntry> recalled = Recall(catalog, known, search, /*is_etcd_away=*/!stored)) {
     if (stored) catalog.peers.Tell(recalled->Holders(), ReviewRun{run});
     if (recalled->removed()) return stored ? ConfirmRemoved(catalog, run) : std::unexpected(stored.error());
     return *std::move(recalled);

@@ -17,6 +17,7 @@ struct Flags {
   std::vector<std::string> users;
   std::uint64_t bytes = 0;
   bool json = false;
+  bool keep_jobs = false;
   std::vector<std::string> runs;
   bool unassigned = false;
   std::string old_owner;
@@ -37,13 +38,29 @@ void WarnOfStrangers(const Flags& flags, std::span<const std::string> users) {
   }
 }
 
+// Whoever had the credential may have submitted them, and its user can no longer stop them.
+Result<> CancelJobsOfUsers(const Flags& flags) {
+  const std::unique_ptr<RunService> service = TRY(OpenService(flags.folder));
+  Result<> all;
+  for (const RunSummary& run : TRY(service->List())) {
+    if (IsFinished(run.status) || std::ranges::count(flags.users, run.user) == 0) continue;
+    const Result<> cancelled = service->Cancel(run.id);
+    if (!cancelled && cancelled.error().kind != ErrorKind::kNotFound) all = cancelled;
+    if (cancelled) std::cerr << fmt::format("{}'s run {} is cancelled\n", run.user, ToString(run.id));
+  }
+  return all;
+}
+
 Result<> Revoke(const Flags& flags) {
   TRY(TRY(OpenAdministrator(flags)).Revoke(flags.users));
   for (const std::string& user : flags.users) {
     std::cerr << fmt::format("{} is shut out; their runs stay, and `tine cluster add-user` lets them in again\n", user);
   }
   WarnOfStrangers(flags, flags.users);
-  return {};
+  const Result<> cancelled = flags.keep_jobs ? Result<>() : CancelJobsOfUsers(flags);
+  if (cancelled) return {};
+  return Fail(ErrorKind::kUnavailable, "their jobs may still be going, so repeat the command: {}",
+              cancelled.error().message);
 }
 
 Result<> SetQuota(const Flags& flags) {
@@ -149,7 +166,8 @@ void AddUserCommands(CommandLine& command_line) {
     return command;
   };
 
-  of_users(add("revoke", "Shut out every credential that a user has been issued", Revoke));
+  of_users(add("revoke", "Shut out every credential that a user has been issued, and cancel their jobs", Revoke))
+      .add_flag("--keep-jobs", flags->keep_jobs, "Let their jobs go on, as when they only leave a group");
   CLI::App& quota = of_users(add("quota", "Limit what a user's runs may take on the disks", SetQuota));
   AddSizeOption(quota, "--bytes", flags->bytes, "Of one copy. Past it, new jobs are refused; 0 is no limit")
       ->required();
