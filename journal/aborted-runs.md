@@ -40,6 +40,24 @@ Each had code of its own that made a run's last state. Now `SavedProgress` is th
 Holding back text and steps until their packs are saved was weighed too. It would delay every job's text by a second, and make `logs` fail under load, so only verdicts wait.
 A wrong guess: that the gap between a verdict and its pack was too short to matter. The first test that killed `tine run --nodes` right after `tine tests` lost both of its tests.
 
+## Saved whole, then shown
+
+The first gate asked whether a child's answer was saved, and excused three cases. Each was a way to drop a shown test (A6).
+
+| To know that all of a child is saved | |
+|---|---|
+| Its node packs its descendants' files too | Every such file would cross the network once more |
+| The lead reads each result | It does not keep joined children's answers, and a successor would read them all again |
+| **The pack names the tasks below it that made something** | Built. It is a sum over the list of packs, so it is the same for a successor and for a local run |
+
+Without excuses, a child that nobody saves would be `running` all night. That has several causes: a grandchild's node is lost, a cache loses a blob, a lead dies between noting a pack and saving its list.
+Rather than handle each, the lead looks every 5 s for children that are held back, and saves what is lacking itself. A fixed patience would copy a slow worker's 10 GB twice, so it asks the workers whether they still have any task of that age.
+
+Where there is no room, a verdict cannot be both saved and prompt. It waits, and the page says why. To make that rare, the gigabyte that packs spare is now three times the run's packs, from 64 MiB up to that gigabyte.
+Only the chosen ways were built; the others were rejected by reading.
+
+By reading, one gap is left, which was not reproduced. Quick children are listed afresh at each save. One that the scheduler sheds for memory, to run it again later, drops out of that list.
+
 ## Runaway text
 
 Passing 1 GiB now fails the task where it aborted the job. The first version threw at every later write too. The runtime flushes stdout before its files, so that

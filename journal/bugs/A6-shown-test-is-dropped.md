@@ -1,20 +1,20 @@
 # A6: an abort drops a test whose verdict had been shown
 
-**Status:** open
+**Status:** fixed
 
-**Found by:** a reader of the manual, which admitted it.
+**Found by:** a reader of the manual, which admitted it; then a tester of the first fix.
 
-**Showed:** `tine tests` gave a verdict, the test's node and the lead were killed, and after `cancel` the test was `unfinished`.
+**Showed:** `tine tests` gave a verdict, the test's node and the lead were killed, and after `cancel` the test was `unfinished`. After the first fix that still happened to a child that
+printed kilobytes and wrote no file, to a test whose own children wrote files, and on disks with under 1 GiB free.
 
-**Cause:** A verdict was shown as soon as the lead had it. Its pack came a second later, and the progress that names the pack up to 10 s after that. A test that was lost meanwhile ran again only at the run's end, for which an abort waits 15 s.
+**Cause:** A verdict was shown as soon as the lead had it. The first fix waited only for the child's *answer*, which may name text and files that nothing had saved. It also excused whatever was hard to save,
+and took a save that had reached no disk for a success.
 
-**Fix:** `VerdictGate` shows a child as running until the saved progress has it, and has one that is lost before then run again at once. Quick children with no files, which no pack has, are saved with the progress.
-What cannot be saved is still shown, since full disks would otherwise hide a night's failures. So is a joined child of a program's own fork that is lost in that second: to run it again might restart the root.
+**Fix:** One rule, with or without a cluster: a child is shown once the saved progress has all that it names (`ProgressWriter::WholeChildren`). Nothing is excused.
+A child with more than a little text gets a pack. Packs may take a quarter of a nearly full disk, and make do with two holders. What no worker will save, the lead fetches or has made again, and saves itself.
+See [aborted-runs.md](../aborted-runs.md#saved-whole-then-shown).
 
-**Test:** `tests/durability/test_aborts_at_random.py`; in `test_aborts_after_faults.py`, `test_a_test_that_is_shown_outlasts_a_power_cut_at_that_moment` and `test_tests_that_are_lost_before_they_are_saved_run_again`. `test_a_test_is_saved_before_it_is_shown_on_small_disks_too` is expected to fail.
+**Test:** In `tests/durability`: `test_unsaved_verdicts.py`, `test_shown_text_of_an_aborted_run.py`, `test_shown_files_of_an_aborted_run.py`, `test_aborts_at_random.py`, and those of `test_aborts_after_faults.py` with "shown" in their names.
 
-A tester of the fix found two more ways, whose tests are expected to fail: `test_shown_text_of_an_aborted_run.py` and `test_shown_files_of_an_aborted_run.py`.
-
-**Cost:** A verdict is shown about a second later, and asking for it may cause a write to etcd. Two added fields. Speed was not measured.
-
-**Known issue:** While fewer than three nodes have 1 GiB free, verdicts are shown before they are saved; so too if a local test's files take over a quarter of the free disk. An abort that follows the loss of their node or process names those tests as unfinished. So it may a forked child that printed kilobytes and wrote no file, or, for a second, a test whose own children wrote files.
+**Cost:** A verdict is shown about a second later. While there is no room to save a test it is shown as `running`, at worst until the run ends. A child's text of over 2 KiB is on the disks twice until then.
+A joined child that is lost before it is saved is made again at once, not at the run's end. Five added fields. Speed was not measured.

@@ -175,7 +175,6 @@ def test_a_test_that_is_shown_outlasts_a_power_cut_at_that_moment(third_node, st
 
 
 @pytest.mark.skipif(not can_mount(), reason="needs user namespaces")
-@pytest.mark.xfail(reason="A6: what there is no room to save is shown anyway", strict=True, raises=AssertionError)
 def test_a_test_is_saved_before_it_is_shown_on_small_disks_too(small_disks, submit):
     run = submit(small_disks, {"good": "pass", "hung": "hang"})
     wait_until(lambda: '"passed"' in small_disks("tests", run, "--json").stdout, "one has passed")

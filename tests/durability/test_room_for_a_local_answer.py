@@ -1,4 +1,4 @@
-"""L108: what a local run saves for an abort must not take the room that its answer needs."""
+"""H120: what a local run saves for an abort must not take the room that its answer needs."""
 
 import subprocess
 
@@ -41,7 +41,6 @@ int main(int, char** argv) {
 
 @pytest.mark.skipif(not can_mount(), reason="needs user namespaces")
 @pytest.mark.parametrize("how", ["append", "drop"])
-@pytest.mark.xfail(reason="H120: saved files keep their room. It is a race with the saves", strict=False, raises=AssertionError)
 def test_an_answer_that_fits_the_disk_is_given(how, tine, compile_program):
     tine.home.mkdir()
     script = 'mount -t tmpfs -o size=64m,mode=700 disk "$TINE_HOME" && exec "$0" run --slots 2 --memory 2G "$1" -- "$2"'

@@ -24,7 +24,6 @@ int main(int, char** argv) {
 }"""
 
 
-@pytest.mark.xfail(reason="A6: its children's files are saved later. It is a race", strict=False, raises=AssertionError)
 def test_a_shown_test_keeps_its_files_through_a_power_cut(start_cluster, compile_program, tmp_path):
     cluster = start_cluster(3, "--slots", 1, "--memory", "256M")
     pids = [node["pid"] for node in cluster.nodes()]

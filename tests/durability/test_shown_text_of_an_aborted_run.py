@@ -19,7 +19,6 @@ int main(int, char** argv) {
   });
 }"""
 LINES = 200
-pytestmark = pytest.mark.xfail(reason="A6: a child that only prints may not be saved. It is a race", strict=False, raises=AssertionError)
 
 
 def check_kept(place, run):

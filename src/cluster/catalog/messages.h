@@ -339,8 +339,9 @@ struct PlacePack {
     PackGroup group{};
     std::vector<Member> holders;
     bool is_last_chance = false;  // The run's results are about to be freed, so the pack may take almost any room.
+    std::optional<std::uint64_t> run_bytes;  // Of the run's packs so far.
     TINE_FIELDS(entry, group, holders)
-    TINE_ADDED_FIELDS(is_last_chance)
+    TINE_ADDED_FIELDS(is_last_chance, run_bytes)
   };
   RunId run{};
   std::uint64_t bytes = 0;
@@ -363,7 +364,9 @@ struct NotePack {
 struct FlushPacks {
   using Reply = bool;
   RunId run{};
+  std::optional<std::chrono::nanoseconds> age;  // Then it only asks: see PackSaver::HasDealtWith.
   TINE_FIELDS(run)
+  TINE_ADDED_FIELDS(age)
 };
 
 // Likewise: see Engine::PrepareForAbort.

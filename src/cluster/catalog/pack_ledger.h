@@ -18,8 +18,9 @@ struct PackContents {
   std::vector<TaskId> tasks;   // It has their files and text, and their results if those are files.
   FileRef answers;             // In the pack: an encoded schedule::Finished for each that is a child of the root.
   std::optional<KeptCheckpoints> checkpoints;  // Then it has nothing else.
+  std::map<TaskId, std::vector<TaskId>> parts;  // Each EndedTask::parts that is not empty.
   TINE_FIELDS(maker, pack, files, tasks, answers)
-  TINE_ADDED_FIELDS(checkpoints)
+  TINE_ADDED_FIELDS(checkpoints, parts)
 };
 
 class PackLedger {

@@ -44,6 +44,28 @@ void ProgressWriter::Add(const PackContents& contents) {
   Append(list_, Encode(contents));
   ++pack_count_;
   task_count_ += contents.tasks.size();
+  for (const TaskId& task : contents.tasks) {
+    if (task.empty() || task.is_root()) continue;
+    if (task.depth() > 1) deeper_tasks_.insert(task);
+    const auto lacking =
+        task.depth() > 1 ? lacking_parts_.find(task.AncestorAt(1)) : lacking_parts_.try_emplace(task).first;
+    if (lacking == lacking_parts_.end()) continue;
+    auto& [child, parts] = *lacking;
+    if (const auto all = contents.parts.find(task); all != contents.parts.end()) {
+      std::ranges::copy_if(all->second, std::inserter(parts, parts.end()),
+                           [&](const TaskId& part) { return !deeper_tasks_.contains(part); });
+    }
+    parts.erase(task);
+    if (!parts.empty()) continue;
+    whole_.add(TaskId::FirstTryOf(child.number()));
+    lacking_parts_.erase(lacking);
+  }
+}
+
+schedule::Indexes ProgressWriter::WholeChildren(std::span<const schedule::Finished> quick_answers) const {
+  schedule::Indexes children = whole_;
+  for (const schedule::Finished& answer : quick_answers) children.add(TaskId::FirstTryOf(answer.task.number()));
+  return children;
 }
 
 Result<std::vector<FileRef>> ProgressWriter::Write(const Published& published,
@@ -61,7 +83,8 @@ Result<std::vector<FileRef>> ProgressWriter::Write(const Published& published,
 }
 
 std::uint64_t BytesToPack(const EndedTask& task) {
-  std::uint64_t bytes = std::get<schedule::Answer>(task.finished.ending).bytes->size() + task.result.size;
+  const auto& answer = std::get<schedule::Answer>(task.finished.ending).bytes;
+  std::uint64_t bytes = (answer ? answer->size() : 0) + task.result.size;
   for (const FileRef& file : task.files) bytes += file.size;
   return bytes + task.text.size() * kChunkBytes / 8;  // Their sizes are not known yet.
 }
@@ -75,10 +98,13 @@ Result<PackContents> WritePack(std::span<const EndedTask> tasks, BlobSink& sink)
     if (!added && added.error().kind == ErrorKind::kNotFound) continue;  // The cache has lost one.
     TRY(added);
     contents.tasks.push_back(task.finished.task);
+    if (!task.parts.empty()) contents.parts[task.finished.task] = task.parts;
     contents.files.insert(contents.files.end(), task.files.begin(), task.files.end());
     if (task.finished.task.depth() == 1) answers.push_back(task.finished);
   }
   if (!answers.empty()) contents.answers = TRY(WriteFile(writer, Encode(answers)));
+  // A pack is known by its bytes, and deeper tasks may well write the same files as others did.
+  if (answers.size() < contents.tasks.size()) TRY(WriteFile(writer, Encode(contents.tasks)));
   contents.pack = TRY(std::move(writer).Finish());
   return contents;
 }

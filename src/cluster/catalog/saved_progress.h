@@ -3,6 +3,7 @@
 
 #include "cluster/catalog/pack_ledger.h"
 #include "compute/engine/saved_tasks.h"
+#include "compute/schedule/indexes.h"
 #include "runs/run/publication.h"
 
 namespace tine {
@@ -28,6 +29,8 @@ class ProgressWriter {
   void Add(const PackContents& contents);
   std::size_t pack_count() const { return pack_count_; }
   std::size_t task_count() const { return task_count_; }
+  // The root's children of which these packs, or those answers, have the verdict and all of the text and files.
+  schedule::Indexes WholeChildren(std::span<const schedule::Finished> quick_answers) const;
   // Returns its files but for the packs. The last stands for it.
   Result<std::vector<FileRef>> Write(const Published& published, std::span<const schedule::Finished> quick_answers,
                                      std::vector<std::vector<Member>> holders, BlobSink& sink) const;
@@ -36,6 +39,9 @@ class ProgressWriter {
   Bytes list_;
   std::size_t pack_count_ = 0;
   std::size_t task_count_ = 0;
+  schedule::Indexes whole_;
+  std::set<TaskId> deeper_tasks_;
+  std::map<TaskId, std::set<TaskId>> lacking_parts_;  // By child of the root.
 };
 
 // About how much it adds to a pack, before compression.

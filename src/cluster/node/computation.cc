@@ -20,7 +20,7 @@ using namespace std::chrono_literals;
 constexpr std::uint64_t kLeastBytesWorthFlushing = 256 << 10;
 constexpr std::size_t kFewestFilesWorthFlushing = 64;
 constexpr std::size_t kMostFilesWorthCounting = 4096;  // To ask the workers is quicker.
-constexpr auto kPatienceToShow = 2s;
+constexpr std::chrono::milliseconds kPatienceToShow = 2s;
 constexpr auto kPatienceWithLogAtAbort = 8s;
 constexpr auto kPatienceWithWorkersAtAbort = 20s;
 
@@ -72,6 +72,7 @@ Computation::Computation(const Catalog& catalog, const RunEntry& entry, std::uni
       published_(*run_, hold_),
       progress_(catalog, *packs_, hooks_.entry, std::bind_front(&Computation::TakeSnapshot, this)) {
   run_->UseSaved(packs_);
+  if (entry.level < kLevelOfEvidence) gate_.Close();  // An earlier release would take its question for a flush.
 }
 
 Result<std::shared_ptr<Computation>> Computation::Start(const Catalog& catalog, Engine& engine, const RunEntry& entry,
@@ -164,6 +165,7 @@ Result<TaskResult> Computation::Compute(const std::stop_token& stop) {
   };
   const Deadline start = After(0s);
   Result<TaskResult> root = run_->Compute(root_stop.get_token(), publish, witness);
+  gate_.Close();
   // Before any flush, since that is a pack's last try.
   if (const auto verification = entry().verification; root && verification && !verification->first_answer) {
     packs_->GiveLastChance();

@@ -22,6 +22,7 @@ using namespace std::chrono_literals;
 constexpr auto kGatheringTime = 1s;
 constexpr auto kLongTask = 250ms;
 constexpr unsigned kMostLooksBetweenTries = 64;
+constexpr unsigned kLooksUntilStuck = 8;
 constexpr std::size_t kMostTasksInPack = 4096;
 constexpr unsigned kMostPlacings = 4;
 
@@ -118,6 +119,13 @@ bool PackSaver::Flush(RunId run) {
   return is_done;
 }
 
+bool PackSaver::HasDealtWith(RunId run, std::chrono::nanoseconds age) {
+  const MutexLock lock(mutex_);
+  return std::ranges::none_of(batches_, [&, now = After(0s)](const Batch& batch) {
+    return batch.run == run && now - batch.began >= age && !batch.is_stuck;
+  });
+}
+
 void PackSaver::Stop() {
   {
     const MutexLock lock(mutex_);
@@ -154,8 +162,13 @@ void PackSaver::Work() {
     const bool may_try = is_last_try || std::has_single_bit(batch->looks) || batch->looks % kMostLooksBetweenTries == 0;
     mutex_.unlock();
     const std::optional<NodeId> lead = batch->tasks.front().local->lead();
-    const bool is_over = !lead || (may_try && SaveOrSayWhy(*batch, *lead));
+    const Result<> saved = lead && may_try ? SaveOrSayWhy(*batch, *lead) : Result<>();
+    const bool is_over = !lead || (may_try && saved);
     mutex_.lock();
+    // Full disks would stop the lead too.
+    if (!saved)
+      batch->is_stuck =
+          lead != catalog_.peers.self() && batch->looks >= kLooksUntilStuck && saved.error().kind != ErrorKind::kAbort;
     if (is_over || is_last_try) {
       std::list<Batch> done;
       done.splice(done.end(), batches_, batch);
@@ -171,17 +184,18 @@ void PackSaver::Work() {
   mutex_.unlock();
 }
 
-bool PackSaver::SaveOrSayWhy(const Batch& batch, NodeId lead) {
+Result<> PackSaver::SaveOrSayWhy(const Batch& batch, NodeId lead) {
   const Result<> saved = Save(batch, lead);
   if (!saved && batch.looks == kMostLooksBetweenTries) {
     spdlog::warn("run {}: cannot save its tasks' results yet: {}", ToString(batch.run), saved.error().message);
   }
-  return saved.has_value();
+  return saved;
 }
 
 Result<> PackSaver::Save(const Batch& batch, NodeId lead) {
   ScratchBlobs blobs(scratch_folder_, 2 * FullBytes());
-  return Send({batch.run, batch.bytes, batch.passed}, lead, blobs, [&] { return WritePack(batch.tasks, blobs); });
+  return Send({batch.run, batch.bytes, batch.passed}, /*is_needed=*/true, lead, blobs,
+              [&] { return WritePack(batch.tasks, blobs); });
 }
 
 Result<> PackSaver::Save(const EndedCheckpoints& ended, std::stop_source enough) {
@@ -190,11 +204,11 @@ Result<> PackSaver::Save(const EndedCheckpoints& ended, std::stop_source enough)
   const CheckpointPack written = TRY(WriteCheckpointPack(*ended.offered, blobs, enough.get_token()));
   const std::optional<NodeId> lead = ended.local->lead();
   if (!lead) return Fail(ErrorKind::kCancelled, "the run has ended");
-  return Send({ended.run, written.pack.file.size, ended.passed}, *lead, blobs,
+  return Send({ended.run, written.pack.file.size, ended.passed}, /*is_needed=*/false, *lead, blobs,
               [&] { return PackContents{.pack = written.pack, .checkpoints = written.Of(ended.offered->task)}; });
 }
 
-Result<> PackSaver::Send(PlacePack request, NodeId lead, BlobSource& blobs,
+Result<> PackSaver::Send(PlacePack request, bool is_needed, NodeId lead, BlobSource& blobs,
                          const std::function<Result<PackContents>()>& write) {
   Errand errand(catalog_.peers, stop_.get_token());
   std::optional<PackContents> contents;
@@ -202,11 +216,14 @@ Result<> PackSaver::Send(PlacePack request, NodeId lead, BlobSource& blobs,
     const PlacePack::Reply place = TRY(errand.Ask(lead, request));
     request.group = place.group;
     const std::vector<NodeId> nodes = NodesOf(place.holders);
-    const std::uint64_t spared_bytes = place.is_last_chance ? 4 * kLeastUsefulBytes : kBytesSparedByPacks;
-    Failures failures = FindCrampedNodes(errand, nodes, 0, spared_bytes);
+    const auto spared_with = [&](std::uint64_t bytes) {
+      if (place.is_last_chance) return BytesSparedBy(0);
+      return is_needed && place.run_bytes ? BytesSparedBy(*place.run_bytes + bytes) : kBytesSparedByPacks;
+    };
+    Failures failures = FindCrampedNodes(errand, nodes, 0, spared_with(0));
     if (failures.empty() && !contents) contents = TRY(write());
     if (failures.empty() && contents->pack.file.size > 2 * Pack::kFullBytes) {
-      failures = FindCrampedNodes(errand, nodes, contents->pack.file.size, spared_bytes);
+      failures = FindCrampedNodes(errand, nodes, contents->pack.file.size, spared_with(contents->pack.file.size));
     }
     if (failures.empty()) failures = TRY(Keep(errand, place, contents->pack.file, blobs));
     if (failures.empty()) {

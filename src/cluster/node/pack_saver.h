@@ -25,6 +25,8 @@ class PackSaver {
   // The run's tasks wait no longer, and get only one more try. Returns whether none is left, nor any checkpoints that
   // are still worth waiting for.
   bool Flush(RunId run);
+  // Whether each task of the run that was added so long ago is saved, or had better be saved by another node.
+  bool HasDealtWith(RunId run, std::chrono::nanoseconds age);
   // For before the engine goes.
   void Stop();
 
@@ -36,6 +38,8 @@ class PackSaver {
     std::vector<EndedTask> tasks;
     std::uint64_t bytes = 0;
     Deadline due;
+    Deadline began = After(std::chrono::seconds(0));
+    bool is_stuck = false;  // Its tries fail, and the lead might do better.
     bool is_open = true;
     bool is_being_saved = false;
     bool is_last_try = false;
@@ -44,11 +48,13 @@ class PackSaver {
 
   void StartThreadIfNeeded() REQUIRES(mutex_);
   void Work();
-  bool SaveOrSayWhy(const Batch& batch, NodeId lead);
+  Result<> SaveOrSayWhy(const Batch& batch, NodeId lead);
   Result<> Save(const Batch& batch, NodeId lead);
   Result<> Save(const EndedCheckpoints& ended, std::stop_source enough);
-  // `write` is called once there are holders with room, and leaves the pack in `blobs`.
-  Result<> Send(PlacePack request, NodeId lead, BlobSource& blobs, const std::function<Result<PackContents>()>& write);
+  // `write` is called once there are holders with room, and leaves the pack in `blobs`. A verdict waits for one that
+  // `is_needed`.
+  Result<> Send(PlacePack request, bool is_needed, NodeId lead, BlobSource& blobs,
+                const std::function<Result<PackContents>()>& write);
 
   const Catalog& catalog_;
   const std::size_t most_threads_;

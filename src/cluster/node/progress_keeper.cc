@@ -26,18 +26,6 @@ Duration PauseAfterSave(Duration age, Duration took, bool is_wanted) {
 
 LogGeneration GenerationOfLog(const RunEntry& entry) { return entry.log ? entry.log->generation : LogGeneration(); }
 
-void AddIfChild(const TaskId& task, schedule::Indexes& children) {
-  if (task.depth() == 1) children.add(TaskId::FirstTryOf(task.number()));
-}
-
-void AddChildren(std::span<const PackContents> packs, std::span<const schedule::Finished> quick_answers,
-                 schedule::Indexes& children) {
-  for (const PackContents& contents : packs) {
-    for (const TaskId& task : contents.tasks) AddIfChild(task, children);
-  }
-  for (const schedule::Finished& answer : quick_answers) AddIfChild(answer.task, children);
-}
-
 Result<SavedProgress> ReadProgress(BlobSource& source, const FileRef& file, RunPacks& packs) {
   SavedProgress saved = TRY(SavedProgress::Load(source, file));
   TRY(saved.VisitPacks(source, [&](const PackContents& contents, std::span<const Member> holders) {
@@ -65,10 +53,10 @@ Result<> ProgressKeeper::Load(const ProgressPlace& place, const Resume& resume, 
     if (saved) {
       saved_files_ = Manifest{.record = saved->published.record}.Files();
       saved_files_.insert(saved_files_.end(), {saved->packs, saved->quick_answers, place.file});
-      AddChildren(packs_.List(0).first, saved->ReadQuickAnswers(source).value_or(std::vector<schedule::Finished>()),
-                  written_children_);
+      for (const PackContents& contents : packs_.List(writer_.pack_count()).first) writer_.Add(contents);
+      const auto quick_answers = saved->ReadQuickAnswers(source).value_or(std::vector<schedule::Finished>());
       mutex_.lock();
-      saved_children_ = written_children_;
+      saved_children_ = writer_.WholeChildren(quick_answers);
       mutex_.unlock();
       return resume(*saved, source);
     }
@@ -190,7 +178,6 @@ Result<> ProgressKeeper::Save(bool is_for_showing, const std::stop_token& stop) 
   const std::vector<Member> placed_on = packs_.PlaceRecord({});
   std::optional<ProgressPlace> place;
   for (const PackContents& contents : fresh) writer_.Add(contents);
-  AddChildren(fresh, snapshot.quick_answers, written_children_);
   const auto files = writer_.Write(snapshot.published, snapshot.quick_answers, std::move(holders), tails);
   // Full disks must not hide a run's text. It makes do with the copies that it gets, as an aborted run does.
   RunEntry proposed = entry_.read();
@@ -228,8 +215,10 @@ Result<> ProgressKeeper::Save(bool is_for_showing, const std::stop_token& stop) 
   saved_packs_version_ = packs_version;
   saved_log_ = GenerationOfLog(proposed);
   placed_on_ = place && place->holders.size() == placed_on.size() ? placed_on : std::vector<Member>();
+  const bool is_safe =
+      place && place->holders.size() >= std::min(kFewestCopiesOfTasks, catalog_.peers.view()->copies());
   const MutexLock lock(mutex_);
-  saved_children_ = written_children_;
+  if (is_safe) saved_children_ += writer_.WholeChildren(snapshot.quick_answers);
   if (is_for_showing) shown_ = snapshot.count;
   return {};
 }

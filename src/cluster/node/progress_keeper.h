@@ -43,9 +43,10 @@ class ProgressKeeper {
   void NoteChange() { has_changed_ = true; }
   // Whether a successor would show that much too. If not, it is saved soon.
   bool MayShow(Count count);
-  // The root's children whose answers a successor would find, and whether it has packs or changes to save.
+  // The root's children of which a successor would find all, and whether it has packs or changes to save.
   schedule::Indexes saved_children() const;
   bool is_behind() const { return has_changed_ || packs_.version() != saved_packs_version_; }
+  std::uint64_t saved_packs_version() const { return saved_packs_version_; }
   // Has it save as promptly as for text that somebody wants, and waits for that, unless it is closed.
   void SaveSoon(Deadline give_up);
   // It saves nothing more, and calls no more hooks, unless it is opened again.
@@ -73,7 +74,6 @@ class ProgressKeeper {
 
   // These belong to `thread_`.
   ProgressWriter writer_;
-  schedule::Indexes written_children_;
   std::size_t saved_tasks_ = 0;
   Count saved_count_ = 0;
   std::uint64_t sent_count_ = 0;

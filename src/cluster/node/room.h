@@ -2,6 +2,7 @@
 // and so take what it has from jobs that fit.
 #pragma once
 
+#include <algorithm>
 #include <unordered_set>
 
 #include "cluster/catalog/courier.h"
@@ -14,6 +15,10 @@ namespace tine {
 inline constexpr std::uint64_t kLeastUsefulBytes = 16 << 20;
 // Packs of runs that have yet to end leave this much of a disk to those that have.
 inline constexpr std::uint64_t kBytesSparedByPacks = 1 << 30;
+// But verdicts wait for them. So where there is less, those of one run's tasks may take a quarter of it.
+inline std::uint64_t BytesSparedBy(std::uint64_t run_bytes) {
+  return std::clamp(3 * run_bytes, 4 * kLeastUsefulBytes, kBytesSparedByPacks);
+}
 
 // kAbort unless a node that has `free_bytes` has `wanted_bytes`.
 Result<> CheckHasRoom(NodeId node, std::uint64_t free_bytes, std::uint64_t wanted_bytes);

@@ -37,19 +37,16 @@ Result<PlacePack::Reply> RunPacks::Place(const PlacePack& request) {
   const MutexLock lock(mutex_);
   const PackGroup group = request.group ? *request.group : ledger_.ChooseGroup(request.bytes, request.passed, *view);
   std::vector<Member> holders = ledger_.Place(group, *view, request.failures);
-  // With a node away, two copies are better than none, and Mend adds the third.
-  const auto is_full = [](const auto& failure) { return failure.second.kind == ErrorKind::kAbort; };
-  const std::size_t fewest = is_last_chance_                                  ? 1
-                             : std::ranges::any_of(request.failures, is_full) ? kCopies
-                                                                              : kCopies - 1;
+  const std::size_t fewest = is_last_chance_ ? 1 : kFewestCopiesOfTasks;
   lacks_holders_ = holders.size() < std::min<std::size_t>(fewest, view->copies());
   if (lacks_holders_) return std::unexpected(ExplainShortage(*view, request.failures));
-  return PlacePack::Reply{.group = group, .holders = std::move(holders), .is_last_chance = is_last_chance_};
+  return PlacePack::Reply{
+      .group = group, .holders = std::move(holders), .is_last_chance = is_last_chance_, .run_bytes = size_bytes_};
 }
 
 void RunPacks::Add(const PackContents& contents, std::span<const Member> holders) {
   const MutexLock lock(mutex_);
-  ledger_.Add(contents, holders);
+  if (ledger_.Add(contents, holders)) size_bytes_ += contents.pack.file.size;
 }
 
 std::vector<Member> RunPacks::PlaceRecord(const Failures& failures) {
@@ -90,9 +87,18 @@ std::pair<std::vector<PackContents>, std::vector<std::vector<Member>>> RunPacks:
 }
 
 void RunPacks::Flush(std::vector<NodeId> nodes, const std::stop_token& stop) const {
+  AskUntilDone(std::move(nodes), [&] { return FlushPacks{run_}; }, kLongestFlushPause, stop);
+}
+
+void RunPacks::AwaitWorkers(std::vector<NodeId> nodes, Deadline ended_by, const std::stop_token& stop) const {
+  AskUntilDone(std::move(nodes), [&] { return FlushPacks{run_, After(0s) - ended_by}; }, 1s, stop);
+}
+
+void RunPacks::AskUntilDone(std::vector<NodeId> nodes, const std::function<FlushPacks()>& request,
+                            std::chrono::milliseconds longest_pause, const std::stop_token& stop) const {
   Errand errand(catalog_.peers, stop);
-  for (std::chrono::milliseconds pause = 2ms; true; pause = std::min(pause + pause / 2, kLongestFlushPause)) {
-    const std::vector<Result<bool>> are_done = errand.AskAll(nodes, FlushPacks{run_});
+  for (std::chrono::milliseconds pause = 2ms; true; pause = std::min(pause + pause / 2, longest_pause)) {
+    const std::vector<Result<bool>> are_done = errand.AskAll(nodes, request());
     std::vector<NodeId> busy;
     for (std::size_t i = 0; i < nodes.size(); ++i) {
       if (!are_done[i].value_or(true)) busy.push_back(nodes[i]);
@@ -234,6 +240,11 @@ void RunPacks::ReadAnswers(const IsWanted& wanted, const AnswerVisitor& visit, c
   });
 }
 
+bool RunPacks::Has(const TaskId& task) const {
+  const MutexLock lock(mutex_);
+  return ledger_.FindPackOf(task) != nullptr;
+}
+
 bool RunPacks::MayHave(const Ref& ref) {
   const MutexLock lock(mutex_);
   const PackLedger::Entry* entry = ledger_.FindPackOf(ref.origin);
@@ -289,7 +300,7 @@ Result<KeepPacks::Reply> KeepPacksHere(const Catalog& catalog, const KeepPacks& 
       std::erase(wanted.emplace_back(file, request.sources).sources, catalog.peers.self());
       bytes += file.size;
     }
-    const std::uint64_t spare_bytes = request.is_progress ? kLeastUsefulBytes : kBytesSparedByPacks;
+    const std::uint64_t spare_bytes = request.is_progress ? kLeastUsefulBytes : BytesSparedBy(bytes);
     TRY(CheckHasRoom(catalog.peers.self(), catalog.vault.FreeBytes(), bytes + spare_bytes));
     catalog.holdings.ExpectRepair(lacking, After(0s));
     Errand errand(catalog.peers);

@@ -7,6 +7,9 @@
 
 namespace tine {
 
+// With a node away or full, two copies are better than none. The third is added when it can be.
+inline constexpr std::size_t kFewestCopiesOfTasks = kCopies - 1;
+
 // The packs of a run that this node leads: drives a PackLedger, and reads them for the engine. Thread-safe.
 class RunPacks : public SavedTasks {
  public:
@@ -26,6 +29,8 @@ class RunPacks : public SavedTasks {
 
   // Has those nodes save what they are still gathering, and waits until they have, or have given up.
   void Flush(std::vector<NodeId> nodes, const std::stop_token& stop) const;
+  // Only waits, and only for the tasks that had ended by then.
+  void AwaitWorkers(std::vector<NodeId> nodes, Deadline ended_by, const std::stop_token& stop) const;
   bool NeedsMending();
   // One round of putting each pack on the holders of its group. False if there was nothing to do.
   bool Mend(const RunEntry& entry, bool is_patient, const std::stop_token& stop);
@@ -45,6 +50,7 @@ class RunPacks : public SavedTasks {
   Result<std::vector<Part>> PartsOf(std::span<const Pack> packs, BlobSink& sink) const;
 
   void ReadAnswers(const IsWanted& wanted, const AnswerVisitor& visit, const std::stop_token& stop) const override;
+  bool Has(const TaskId& task) const override;
   bool MayHave(const Ref& ref) override;
   Result<Blob> Get(const Ref& ref) override;
   // Reads fail, now and from now on.
@@ -57,6 +63,8 @@ class RunPacks : public SavedTasks {
 
  private:
   class OpenPack;
+  void AskUntilDone(std::vector<NodeId> nodes, const std::function<FlushPacks()>& request,
+                    std::chrono::milliseconds longest_pause, const std::stop_token& stop) const;
   void NoteFailure(std::span<const Member> holders, const Error& error) const;
 
   Result<std::unique_ptr<OpenPack>> Open(const Pack& pack, std::span<const Member> holders,
@@ -72,6 +80,7 @@ class RunPacks : public SavedTasks {
 
   mutable Mutex mutex_;  // Never held for I/O.
   PackLedger ledger_ GUARDED_BY(mutex_);
+  std::uint64_t size_bytes_ GUARDED_BY(mutex_) = 0;
   std::set<std::pair<FileRef, Hash>> absent_ GUARDED_BY(mutex_);  // By pack. An empty hash stands for all its blobs.
 
   Mutex read_mutex_;

@@ -1,7 +1,15 @@
 #include "cluster/node/verdict_gate.h"
 
+#include "base/threads.h"
+#include "compute/engine/child_states.h"
+
 namespace tine {
 namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Deadline::duration kBetweenSearches = 5s;
+constexpr int kPauseToWork = 100;  // A look at 100,000 children takes a while.
 
 std::vector<std::uint32_t> ListOf(const schedule::Indexes& children) {
   return {boost::icl::elements_begin(children), boost::icl::elements_end(children)};
@@ -10,6 +18,9 @@ std::vector<std::uint32_t> ListOf(const schedule::Indexes& children) {
 }  // namespace
 
 void VerdictGate::Tick() {
+  if (const MutexLock lock(mutex_); !is_closed_ && !saver_.joinable() && Passed(start_ + kBetweenSearches)) {
+    saver_ = StartThread(std::bind_front(&VerdictGate::SaveLeftovers, this));
+  }
   const std::shared_ptr<const ClusterView> before = std::exchange(last_view_, peers_.view());
   if (before == last_view_) return;
   std::set<NodeId> lost;
@@ -20,43 +31,54 @@ void VerdictGate::Tick() {
   RemakeLost(FindHeldBack(run_.Observe()), [&](NodeId node) { return lost.contains(node); });
 }
 
-schedule::Indexes VerdictGate::FindHeldBack(const Activity& activity) {
-  schedule::Indexes ended = JoinedWithFiles();
+void VerdictGate::Close() {
+  const MutexLock lock(mutex_);
+  is_closed_ = true;
+  saver_.request_stop();
+}
+
+schedule::Indexes VerdictGate::FindHeldBack(const Activity& activity) const {
+  schedule::Indexes ended = engine::IndexesOf(published_.JoinedWithFiles());
   for (const ChildState& child : activity.children) {
     if (child.has_ended) ended.add(child.number);
   }
-  // Full disks must not hide a night's failures.
-  if (const MutexLock lock(mutex_); packs_.lacks_holders()) excused_ += ended;
-  return ended - Passed();
+  return ended - progress_.saved_children();
 }
 
 void VerdictGate::HoldBack(Activity& activity) {
   const schedule::Indexes held = FindHeldBack(activity);
-  for (ChildState& child : activity.children) {
-    if (boost::icl::contains(held, child.number)) child = {.number = child.number, .time = child.time};
+  engine::HoldBackUnsaved(activity, published_.JoinedWithFiles(), progress_.saved_children());
+  if (!held.empty() && packs_.lacks_holders()) {
+    activity.waiting_for += activity.waiting_for.empty() ? "" : "; and ";
+    activity.waiting_for += "room on two nodes for the tasks that have ended, whose verdicts are not shown until then";
   }
-  activity.unsaved = ListOf(held & JoinedWithFiles());
   RemakeLost(held, [view = peers_.view()](NodeId node) { return !view->live.contains(node); });
-}
-
-schedule::Indexes VerdictGate::Passed() const {
-  const schedule::Indexes saved = progress_.saved_children();
-  const MutexLock lock(mutex_);
-  return saved + excused_;
-}
-
-schedule::Indexes VerdictGate::JoinedWithFiles() const {
-  schedule::Indexes children;
-  for (const auto [first, end] : published_.JoinedWithFiles()) children.add(schedule::Interval(first, end));
-  return children;
 }
 
 void VerdictGate::RemakeLost(const schedule::Indexes& unsaved, const std::function<bool(NodeId)>& is_lost) {
   if (unsaved.empty()) return;
-  const std::vector<std::uint32_t> impossible =
-      run_.RemakeLost(ListOf(unsaved), [&](NodeId node) { return node != peers_.self() && is_lost(node); });
-  const MutexLock lock(mutex_);
-  for (const std::uint32_t child : impossible) excused_.add(child);
+  run_.RemakeLost(ListOf(unsaved), [&](NodeId node) { return node != peers_.self() && is_lost(node); });
+}
+
+// A node takes on a task's saving before anybody hears of its end. So once the workers have dealt with all that they
+// had at some moment, no worker will save a child that had ended by then.
+void VerdictGate::SaveLeftovers(const std::stop_token& stop) {
+  for (Deadline::duration pause{}; Sleep(pause, stop);) {
+    const Deadline start = After(0s);
+    const schedule::Indexes held = FindHeldBack(run_.Observe());
+    const Deadline seen = After(0s);
+    pause = std::clamp<Deadline::duration>((seen - start) * kPauseToWork, kBetweenSearches, 1min);
+    if (held.empty()) continue;
+    std::vector<NodeId> nodes = run_.Workers();
+    nodes.push_back(peers_.self());
+    packs_.AwaitWorkers(std::move(nodes), seen, stop);
+    for (const std::uint64_t version = packs_.version(); progress_.saved_packs_version() < version;) {
+      if (!Sleep(250ms, stop)) return;
+    }
+    const schedule::Indexes left = held - progress_.saved_children();
+    const schedule::Indexes joined = left & engine::IndexesOf(published_.JoinedWithFiles());
+    if (!stop.stop_requested()) run_.SaveFromHere(ListOf(left), ListOf(joined), stop);
+  }
 }
 
 }  // namespace tine

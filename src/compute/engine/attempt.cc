@@ -8,6 +8,7 @@
 #include "compute/engine/answer.h"
 #include "compute/engine/driver.h"
 #include "compute/engine/save_task.h"
+#include "compute/engine/saved_answers.h"
 #include "compute/engine/site_folds.h"
 #include "runs/run/run_id.h"
 
@@ -146,7 +147,7 @@ Result<schedule::Answer> Attempt::RunAndPack(PooledRunner& pooled, schedule::Cos
   schedule::Answer answer = TRY(PackResult(*result, id().task, *this));
   const schedule::Duration took = std::max(used_.total(), result->test ? result->test->cpu_time : schedule::Duration());
   if (took >= schedule::Effort::kLeastTime) answer.effort = {took, pooled.runner->MeasurePeakBytes()};
-  if (!start_.remake || WritesToFiles(*result)) {
+  if (!start_.remake || !IsQuickAnswer(*result)) {
     SaveIfWorthIt(driver_, site_, start_.spec, *result, answer, stopwatch_->Read().own());
   }
   if (kept_) kept_->SaveIfWorthIt(driver_, site_, id().task, *result);

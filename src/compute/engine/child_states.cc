@@ -28,4 +28,19 @@ std::vector<ChildState> StatesOf(std::span<const schedule::StartedChild> childre
   return states;
 }
 
+schedule::Indexes IndexesOf(std::span<const ChildRange> ranges) {
+  schedule::Indexes children;
+  for (const auto [first, end] : ranges) children.add(schedule::Interval(first, end));
+  return children;
+}
+
+void HoldBackUnsaved(Activity& activity, std::span<const ChildRange> joined_with_files,
+                     const schedule::Indexes& saved) {
+  for (ChildState& child : activity.children) {
+    if (!boost::icl::contains(saved, child.number)) child = {.number = child.number, .time = child.time};
+  }
+  const schedule::Indexes unsaved = IndexesOf(joined_with_files) - saved;
+  activity.unsaved.assign(boost::icl::elements_begin(unsaved), boost::icl::elements_end(unsaved));
+}
+
 }  // namespace tine::engine

@@ -89,12 +89,14 @@ class LedRun : public BlobSource {
   virtual std::vector<schedule::Finished> ListQuickAnswers() { return {}; }
   // Before Compute: those that an earlier lead listed. They serve only Gather, and the next such list.
   virtual void RestoreQuickAnswers(std::vector<schedule::Finished> /*answers*/) {}
-  // Of those children of the root, runs again each that ended on a node that `is_lost`, so that it is saved. Returns
-  // those for which that is due, but impossible.
-  virtual std::vector<std::uint32_t> RemakeLost(std::span<const std::uint32_t> /*children*/,
-                                                const std::function<bool(NodeId)>& /*is_lost*/) {
-    return {};
+  // Of those children of the root, runs again each that ended on a node that `is_lost`, so that it is saved, if that is
+  // sure to be cheap.
+  virtual void RemakeLost(std::span<const std::uint32_t> /*children*/, const std::function<bool(NodeId)>& /*is_lost*/) {
   }
+  // Brings here what no pack has of those children, and gives it to RunServices::SaveTask. What is lost is made again,
+  // for a later call. Of joined ones it saves only those `with_files`, which is sorted.
+  virtual void SaveFromHere(std::span<const std::uint32_t> /*children*/, std::span<const std::uint32_t> /*with_files*/,
+                            const std::stop_token& /*stop*/) {}
   // In place of Compute, for Gather: asks the other nodes for the results that they remember, and waits for them.
   virtual void Recall(const std::stop_token& stop) = 0;
   // The other nodes that have worked on the run, and seem to be well.

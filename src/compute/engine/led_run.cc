@@ -6,6 +6,7 @@
 #include "compute/engine/child_states.h"
 #include "compute/engine/driver.h"
 #include "compute/engine/salvage_reader.h"
+#include "compute/engine/save_task.h"
 #include "compute/engine/saved_answers.h"
 #include "compute/engine/site_reader.h"
 
@@ -16,6 +17,8 @@ using schedule::Scheduler;
 
 // What an aborted run has to show is worth a short wait, but its blobs may never come.
 constexpr schedule::Duration kLongestWaitAfterAbort = std::chrono::seconds(3);
+// The next look reads the rest.
+constexpr schedule::Duration kLongestReadingOfVerdicts = std::chrono::seconds(2);
 
 class LeadReader : public SiteReader {
  public:
@@ -163,7 +166,13 @@ class Led final : public LedRun {
     const std::vector<schedule::StartedChild> started =
         driver_.Tell([&](Scheduler& scheduler) { return scheduler.ListStartedChildren(run_, epoch_); });
     schedule::Indexes covered = leadership_->JoinedNumbers();
-    std::vector<schedule::Finished> answers = QuickAnswersOf(started, covered);
+    std::vector<schedule::Finished> answers =
+        QuickAnswersOf(started, covered, [&](const schedule::StartedChild& child) {
+          const MutexLock lock(verdicts_mutex_);
+          const auto found = verdicts_.find(child.number);
+          return found != verdicts_.end() && found->second.is_quick ? std::optional(found->second.result)
+                                                                    : std::nullopt;
+        });
     for (const schedule::Finished& one : answers) covered.add(TaskId::FirstTryOf(one.task.number()));
     std::ranges::copy_if(earlier_quick_answers_, std::back_inserter(answers), [&](const schedule::Finished& one) {
       return !boost::icl::contains(covered, TaskId::FirstTryOf(one.task.number()));
@@ -175,20 +184,31 @@ class Led final : public LedRun {
     earlier_quick_answers_ = std::move(answers);
   }
 
-  std::vector<std::uint32_t> RemakeLost(std::span<const std::uint32_t> children,
-                                        const std::function<bool(NodeId)>& is_lost) override {
+  void RemakeLost(std::span<const std::uint32_t> children, const std::function<bool(NodeId)>& is_lost) override {
     // A root that has gone on may have retired the child's snapshot, and would have to start again.
     const schedule::Indexes past = IsList() ? schedule::Indexes() : leadership_->JoinedNumbers();
-    std::vector<std::uint32_t> impossible;
     driver_.Tell([&](Scheduler& scheduler) {
       for (const std::uint32_t number : children) {
         const TaskId child = TaskId::Root().Child(number);
         const std::optional<NodeId> holder = scheduler.HolderOf(run_, child);
-        if (!holder || !is_lost(*holder)) continue;
-        if (boost::icl::contains(past, number) || !scheduler.Remake(run_, epoch_, child)) impossible.push_back(number);
+        if (holder && is_lost(*holder) && !boost::icl::contains(past, number)) scheduler.Remake(run_, epoch_, child);
       }
     });
-    return impossible;
+  }
+
+  void SaveFromHere(std::span<const std::uint32_t> children, std::span<const std::uint32_t> with_files,
+                    const std::stop_token& stop) override {
+    const Account::Scope scope(account());
+    const schedule::Indexes joined = leadership_->JoinedNumbers();
+    const auto saved = driver_.Tell([&](Scheduler& /*scheduler*/) { return site_->saved.lock(); });
+    for (const std::uint32_t number : children) {
+      if (!saved || stop.stop_requested()) return;
+      if (boost::icl::contains(joined, number) && !std::ranges::binary_search(with_files, number)) continue;
+      BriefReader reader(driver_, site_, stop);
+      if (const std::optional<schedule::Finished> child = FindOrRemake(number, *saved, stop)) {
+        std::ignore = SaveWhatIsLacking(driver_, site_, *child, IsList(), *saved, reader);  // The next call goes on.
+      }
+    }
   }
 
   void Recall(const std::stop_token& stop) override {
@@ -281,11 +301,17 @@ class Led final : public LedRun {
       if (path_) activity.path = *path_;
       return scheduler.ListStartedChildren(run_, epoch_);
     });
-    const bool is_list = IsList();
+    const schedule::Indexes joined = leadership_->JoinedNumbers();
+    const auto is_joined = [&](std::uint32_t number) {
+      return boost::icl::contains(joined, TaskId::FirstTryOf(number));
+    };
     BriefReader reader(driver_, site_, site_->ended.get_token());
+    const Deadline enough = After(kLongestReadingOfVerdicts);
     activity.children = StatesOf(started, [&](const schedule::StartedChild& child) {
-      return is_list ? ReadVerdict(child, reader) : std::nullopt;
+      return ReadVerdict(child, is_joined(child.number) || Passed(enough) ? nullptr : &reader);
     });
+    const MutexLock lock(verdicts_mutex_);
+    std::erase_if(verdicts_, [&](const auto& one) { return !one.second.result.test && is_joined(one.first); });
     return activity;
   }
 
@@ -312,16 +338,39 @@ class Led final : public LedRun {
     return ticket && ticket->job.tests;
   }
 
-  // Only of a listed test that is not joined. Any other large result may be all of a child's writes.
-  std::optional<TaskResult> ReadVerdict(const schedule::StartedChild& child, BlobSource& blobs) const {
-    if (const MutexLock lock(verdicts_mutex_); verdicts_.contains(child.number)) return verdicts_.at(child.number);
-    if (boost::icl::contains(leadership_->JoinedNumbers(), child.number)) return std::nullopt;
+  // Of a result that is in a file. That may be all of a child's writes, so it is read only once, and only from `blobs`.
+  std::optional<TaskResult> ReadVerdict(const schedule::StartedChild& child, BlobSource* blobs) const {
+    if (const MutexLock lock(verdicts_mutex_); verdicts_.contains(child.number))
+      return verdicts_.at(child.number).result;
+    if (blobs == nullptr) return std::nullopt;
     const Account::Scope scope(account());
-    const Result<TaskResult> whole = UnpackResult(child.answer, TaskId::Root().Child(child.number), blobs);
+    const Result<TaskResult> whole = UnpackResult(child.answer, TaskId::Root().Child(child.number), *blobs);
     if (!whole) return std::nullopt;
     const MutexLock lock(verdicts_mutex_);
-    return verdicts_[child.number] = {
-               .outcome = whole->outcome, .reason = whole->reason, .conflict = whole->conflict, .test = whole->test};
+    return (verdicts_[child.number] = {VerdictOf(*whole), IsQuickAnswer(*whole)}).result;
+  }
+
+  // If nobody has kept the child's answer, it is run again, and its node then saves it.
+  std::optional<schedule::Finished> FindOrRemake(std::uint32_t number, const SavedTasks& saved,
+                                                 const std::stop_token& stop) {
+    auto child = driver_.Tell([&](Scheduler& scheduler) {
+      const auto second = scheduler.FindFinished(run_, TaskId::Root().Child(number + TaskId::kSecondTry));
+      return second ? second : scheduler.FindFinished(run_, TaskId::Root().Child(number));
+    });
+    if (!child || std::get<schedule::Answer>(child->ending).bytes) return child;
+    if (const auto answer = driver_.Tell([&](Scheduler& scheduler) { return FindAnswer(scheduler, child->task); })) {
+      child->ending = *answer;
+      return child;
+    }
+    const TaskId task = std::exchange(child, std::nullopt)->task;
+    if (!saved.Has(task)) driver_.Tell([&](Scheduler& scheduler) { scheduler.Remake(run_, epoch_, task); });
+    Mutex mutex;
+    const auto take = [&](NodeId /*maker*/, const std::vector<schedule::Finished>& answers) {
+      const auto found = std::ranges::find(answers, task, &schedule::Finished::task);
+      if (const MutexLock lock(mutex); found != answers.end()) child = *found;
+    };
+    saved.ReadAnswers([&](NodeId /*maker*/, const TaskId& one) { return one == task; }, take, stop);
+    return child;
   }
 
   // The scheduler's answers are only a cache, which it sheds when it is short of memory.
@@ -366,7 +415,11 @@ class Led final : public LedRun {
   std::shared_ptr<Leadership> leadership_;
   AnswerReader reader_;
   mutable Mutex verdicts_mutex_;
-  mutable std::map<std::uint32_t, TaskResult> verdicts_ GUARDED_BY(verdicts_mutex_);
+  struct Verdict {
+    TaskResult result;
+    bool is_quick = false;
+  };
+  mutable std::map<std::uint32_t, Verdict> verdicts_ GUARDED_BY(verdicts_mutex_);
   std::vector<schedule::Finished> earlier_quick_answers_;
   Activity last_;                             // As of End. Under the driver's lock.
   schedule::Indexes dropped_;                 // Likewise.

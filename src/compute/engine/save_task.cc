@@ -2,12 +2,13 @@
 
 #include "compute/engine/answer.h"
 #include "compute/engine/driver.h"
+#include "compute/engine/saved_answers.h"
 #include "runs/run/kept_checkpoints.h"
 
 namespace tine::engine {
 namespace {
 
-// A quicker task that is no test and writes to no file is run again for less than it costs to save it.
+// A quicker task that has little to show is run again for less than it costs to save it.
 constexpr schedule::Duration kShortestWorthSaving = std::chrono::milliseconds(250);
 // Half of the hundredth that checkpoints may cost is left for saving them.
 constexpr SeriesKeeper::Pace kOwnPace = {.shortest_interval = kShortestKeptIfFailed, .time_per_cost = 200};
@@ -33,30 +34,76 @@ class SiteRun final : public LocalRun {
   const std::shared_ptr<Site> site_;
 };
 
+// A list's other tasks sum the coverage. That must not expire, since making it again would run every test.
+bool MayExpire(const TaskResult& result, bool is_of_list) {
+  return (result.test || !is_of_list) && result.outcome == Outcome::kOk && !result.conflict;
+}
+
+// The files and text of that result, by the task that made them. It has an entry for the task itself.
+std::map<TaskId, EndedTask> SplitByMaker(const schedule::Finished& finished, const TaskResult& result) {
+  std::map<TaskId, EndedTask> tasks;
+  for (const auto* files : {&result.files, &result.appended}) {
+    for (const auto& [name, file] : *files) {
+      if (file.contents.size > 0) tasks[file.maker].files.push_back(file.contents);
+    }
+  }
+  for (const TextPiece& piece : result.transcript.text) {
+    if (const Ref* ref = piece.text.ref()) tasks[ref->origin].text.push_back(ref->hash);
+  }
+  EndedTask& own = tasks[finished.task];
+  for (auto& [id, task] : tasks) {
+    task.finished.task = id;
+    if (id != finished.task && finished.task.depth() == 1) own.parts.push_back(id);
+  }
+  own.finished = finished;
+  own.result = FileOf(std::get<schedule::Answer>(finished.ending));
+  return tasks;
+}
+
+Result<> Fetch(const EndedTask& task, BlobSource& reader) {
+  const TaskId& origin = task.finished.task;
+  for (const FileRef& file : task.files) {
+    TRY(FileReader(reader, file, origin).ForEachChunk([](ByteView) { return Result<>(); }));
+  }
+  for (const Hash& hash : task.text) TRY(reader.Get({hash, origin}));
+  return {};
+}
+
 }  // namespace
 
 void SaveIfWorthIt(Driver& driver, const std::shared_ptr<Site>& site, const TaskSpec& spec, const TaskResult& result,
                    const schedule::Answer& answer, schedule::Duration took) {
-  if (!spec.fork || answer.needs_heap || (!WritesToFiles(result) && !result.test && took < kShortestWorthSaving))
-    return;
+  if (!spec.fork || answer.needs_heap || (IsQuickAnswer(result) && took < kShortestWorthSaving)) return;
   const TaskId id = spec.id();
-  // A list's other tasks sum the coverage. That must not expire, since making it again would run every test.
-  const bool is_test = result.test || !site->context->job.tests;
-  EndedTask task{.run = site->run, .passed = is_test && result.outcome == Outcome::kOk && !result.conflict};
-  for (const auto* files : {&result.files, &result.appended}) {
-    for (const auto& [name, file] : *files) {
-      if (file.maker == id && file.contents.size > 0) task.files.push_back(file.contents);
-    }
-  }
-  for (const TextPiece& piece : result.transcript.text) {
-    if (const Ref* ref = piece.text.ref(); ref != nullptr && ref->origin == id) task.text.push_back(ref->hash);
-  }
+  EndedTask task = std::move(SplitByMaker(schedule::FinishedOf(spec, answer, took), result).at(id));
   // Of a deeper task, only the blobs can be used again.
   if (id.depth() > 1 && task.files.empty() && task.text.empty()) return;
+  task.run = site->run;
+  task.passed = MayExpire(result, site->context->job.tests.has_value());
   task.local = std::make_shared<SiteRun>(driver, site);
-  task.finished = schedule::FinishedOf(spec, answer, took);
-  task.result = FileOf(answer);
   driver.services().SaveTask(std::move(task));
+}
+
+Result<> SaveWhatIsLacking(Driver& driver, const std::shared_ptr<Site>& site, const schedule::Finished& child,
+                           bool is_of_list, const SavedTasks& saved, BlobSource& reader) {
+  const TaskResult result = TRY(UnpackResult(child.ending, child.task, reader));
+  if (IsQuickAnswer(result)) return {};
+  Result<> all;
+  for (auto& [id, task] : SplitByMaker(child, result)) {
+    if (saved.Has(id)) continue;
+    if (const Result<> fetched = Fetch(task, reader); !fetched) {
+      // The reader may have given up before it asked, and those that are lost had better run side by side.
+      const Ref first{task.files.empty() ? task.text.front() : task.files.front().root, id};
+      driver.Tell([&](schedule::Scheduler& scheduler) { scheduler.Fetch(site->run, first); });
+      all = fetched;
+      continue;
+    }
+    task.run = site->run;
+    task.passed = id == child.task && MayExpire(result, is_of_list);
+    task.local = std::make_shared<SiteRun>(driver, site);
+    driver.services().SaveTask(std::move(task));
+  }
+  return all;
 }
 
 KeptSeries::KeptSeries(const std::filesystem::path& folder, CheckpointKeeper* leader)

@@ -11,6 +11,11 @@ class Driver;
 void SaveIfWorthIt(Driver& driver, const std::shared_ptr<Site>& site, const TaskSpec& spec, const TaskResult& result,
                    const schedule::Answer& answer, schedule::Duration took);
 
+// For a child of the root that ended anywhere: the same for it and for the tasks below it, but for those that `saved`
+// has. `reader` brings their blobs to this node.
+Result<> SaveWhatIsLacking(Driver& driver, const std::shared_ptr<Site>& site, const schedule::Finished& child,
+                           bool is_of_list, const SavedTasks& saved, BlobSource& reader);
+
 // The checkpoints of one attempt that may be saved with its run.
 class KeptSeries {
  public:

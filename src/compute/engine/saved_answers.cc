@@ -6,22 +6,37 @@
 
 namespace tine::engine {
 
+bool IsQuickAnswer(const TaskResult& result) {
+  constexpr std::size_t kMostTextBytes = 8 << 10;
+  if (result.test || WritesToFiles(result)) return false;
+  for (std::size_t size_bytes = 0; const TextPiece& piece : result.transcript.text) {
+    const Bytes* text = std::get_if<Bytes>(&piece.text.value);
+    if (text == nullptr || (size_bytes += sizeof piece + text->size()) > kMostTextBytes) return false;
+  }
+  return true;
+}
+
+TaskResult VerdictOf(const TaskResult& result) {
+  TaskResult verdict{.outcome = result.outcome,
+                     .exit_code = result.exit_code,
+                     .reason = result.reason.substr(0, Step::kMostFailureBytes),
+                     .conflict = result.conflict,
+                     .test = result.test};
+  if (IsQuickAnswer(result)) verdict.transcript.text = result.transcript.text;
+  return verdict;
+}
+
 std::vector<schedule::Finished> QuickAnswersOf(std::span<const schedule::StartedChild> children,
-                                               const schedule::Indexes& joined) {
+                                               const schedule::Indexes& joined, const ReadLargeResult& read_large) {
   std::vector<schedule::Finished> answers;
   for (const schedule::StartedChild& child : children) {
     if (!child.answer.bytes || child.answer.needs_heap) continue;
     if (boost::icl::contains(joined, TaskId::FirstTryOf(child.number))) continue;
-    std::optional<TaskResult> whole = UnpackIfInline(child.answer);
-    if (!whole || whole->test || WritesToFiles(*whole)) continue;
-    const TaskResult result{.outcome = whole->outcome,
-                            .exit_code = whole->exit_code,
-                            .reason = std::move(whole->reason),
-                            .conflict = std::move(whole->conflict),
-                            .transcript = {.text = std::move(whole->transcript.text)}};
-    const TaskId task = TaskId::Root().Child(child.number);
-    MemoryBlobs unused;  // It is no larger than it was.
-    if (const auto answer = PackResult(result, task, unused)) answers.push_back({.task = task, .ending = *answer});
+    const auto whole = FileOf(child.answer).size > 0 ? read_large(child) : UnpackIfInline(child.answer);
+    if (!whole || !IsQuickAnswer(*whole)) continue;
+    MemoryBlobs unused;  // It is packed as a root's result, which is never put in a file.
+    const auto answer = PackResult(VerdictOf(*whole), TaskId::Root(), unused);
+    if (answer) answers.push_back({.task = TaskId::Root().Child(child.number), .ending = *answer});
   }
   return answers;
 }

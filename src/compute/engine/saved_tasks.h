@@ -28,6 +28,7 @@ struct EndedTask {
   std::vector<FileRef> files;
   std::vector<Hash> text;  // Blobs of a chunk or so.
   FileRef result;          // If that is too large to travel.
+  std::vector<TaskId> parts;  // Of a child of the root: the tasks below it that made some of its files or text.
 };
 
 struct CheckpointsToKeep;
@@ -44,6 +45,8 @@ class SavedTasks : public BlobSource {
  public:
   // Never blocks. It is false once a Get of that blob has failed.
   virtual bool MayHave(const Ref& ref) = 0;
+  // Whether some pack has that task. Never blocks.
+  virtual bool Has(const TaskId& task) const = 0;
   // The answers of the root's children, with the node that ran them: all that are `wanted`, and perhaps others. Those
   // that cannot be read are left out. `visit` may be called on several threads at once.
   using AnswerVisitor = std::function<void(NodeId maker, std::vector<schedule::Finished> answers)>;

@@ -379,6 +379,13 @@ std::optional<NodeId> Scheduler::HolderOf(RunId run, const TaskId& task) const {
   return done ? std::optional(done->record->holder) : std::nullopt;
 }
 
+std::optional<Finished> Scheduler::FindFinished(RunId run, const TaskId& task) const {
+  const Run* known = Find(run);
+  const auto done = known != nullptr ? known->tasks().lineage().FindDone(task) : std::nullopt;
+  if (!done) return std::nullopt;
+  return done->family->Remember(done->assignment.index, done->assignment.grants.size());
+}
+
 std::map<TaskId, std::uint32_t> Scheduler::CountForks(RunId run) const {
   std::map<TaskId, std::uint32_t> counts;
   const Run* known = Find(run);

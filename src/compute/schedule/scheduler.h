@@ -128,6 +128,8 @@ class Scheduler {
   std::set<NodeId> HealthyCrew(RunId run) const;
   // Where a finished child of one of this node's tasks left its blobs.
   std::optional<NodeId> HolderOf(RunId run, const TaskId& task) const;
+  // What it reported. The answer's bytes are null if there was no room to keep them.
+  std::optional<Finished> FindFinished(RunId run, const TaskId& task) const;
   // As LastReport::forked.
   std::map<TaskId, std::uint32_t> CountForks(RunId run) const;
   // Has a finished child run again, unless it already is. False if it cannot be.

@@ -92,8 +92,9 @@ void HostFile::SetProgress(const RunProgress& progress) const {
   std::ignore = file_.WriteAt(kProgressOffset, bytes);
 }
 
-void HostFile::SetChildren(const std::vector<ChildState>& children) const {
-  std::ignore = WriteSlot(file_, kChildrenOffset, Encode(children));
+void HostFile::SetChildren(const Activity& activity) const {
+  std::ignore =
+      WriteSlot(file_, kChildrenOffset, Encode(Activity{.children = activity.children, .unsaved = activity.unsaved}));
 }
 
 HostFile::LogsRequest HostFile::logs_request() const { return ReadSlot<LogsRequest>(file_, kLogsRequestOffset); }
@@ -118,7 +119,12 @@ RunProgress HostFile::progress() const {
   return file_.ReadAt(kProgressOffset, bytes) && Decoder(bytes).Get(progress) ? progress : RunProgress();
 }
 
-std::vector<ChildState> HostFile::children() const { return ReadSlot<std::vector<ChildState>>(file_, kChildrenOffset); }
+Activity HostFile::children() const {
+  Activity activity = ReadSlot<Activity>(file_, kChildrenOffset);
+  // As an earlier release writes them.
+  if (activity.children.empty()) activity.children = ReadSlot<std::vector<ChildState>>(file_, kChildrenOffset);
+  return activity;
+}
 
 Result<> HostFile::RequestLogs(const LogsRequest& request) const {
   return WriteSlot(file_, kLogsRequestOffset, Encode(request));

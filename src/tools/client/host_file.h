@@ -38,7 +38,7 @@ class HostFile {
   bool cancel_requested() const;
   void ShowLife() const;  // As SetProgress also does.
   void SetProgress(const RunProgress& progress) const;
-  void SetChildren(const std::vector<ChildState>& children) const;
+  void SetChildren(const Activity& activity) const;  // Only its `children` and `unsaved`.
   LogsRequest logs_request() const;
   void SetLogsReply(LogsReply reply) const;
   void Remove() &&;
@@ -47,7 +47,7 @@ class HostFile {
   bool host_is_alive() const;
   Result<> RequestCancel() const;
   RunProgress progress() const;
-  std::vector<ChildState> children() const;
+  Activity children() const;
   Result<> RequestLogs(const LogsRequest& request) const;
   LogsReply logs_reply() const;
 

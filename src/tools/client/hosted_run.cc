@@ -4,6 +4,8 @@
 
 #include "base/threads.h"
 #include "cluster/config/config.h"
+#include "cluster/node/room.h"
+#include "compute/engine/child_states.h"
 #include "compute/engine/test_log_copier.h"
 #include "compute/trail/keeper.h"
 #include "runs/run/record_builder.h"
@@ -19,6 +21,8 @@ using Clock = std::chrono::steady_clock;
 
 // For a cancel or a timeout; the run's end is noticed at once. Each wake-up takes the processor from a task.
 constexpr auto kPollInterval = 100ms;
+constexpr std::uint64_t kBytesForIndex = 4 << 20;  // Its log.
+constexpr std::uint64_t kLeastGainBytes = 2 << 20;
 
 Result<Engine::Options> EngineOptions(const Home& home, const NodeResources& limits) {
   const NodeResources resources = TRY(limits.OnThisHost());
@@ -58,10 +62,10 @@ class Supervisor {
     manifest_.trail = keeper.Finish().value_or(Trail());
     PackedFiles saved = node_.checkpoints().Finish();
     if (!root) return std::unexpected(root.error());
-    node_.progress().AddPacksTo(saved);
-    const auto save = [&](const std::stop_token& work) {
+    const auto save = [&](const std::stop_token& work) -> Result<RunRecord> {
       long_files_.Add(root->files);
       saved.unpacked = long_files_.Save(run_, work);
+      saved = TRY(MakeRoomFor(*root, std::move(saved), work));
       return RecordBuilder::ForAnswer(*root, run_, home_.vault(), work, std::move(saved));
     };
     return Supervise<RunRecord>(host_file, stop, save, [&] { run_.Halt(); });
@@ -116,6 +120,42 @@ class Supervisor {
     return result ? std::move(result) : std::unexpected(going.error());
   }
 
+  // Returns `saved`, with what the answer can use of the saved tasks. If it fits only without the rest of them, they
+  // are freed: a kill would now lose those tasks, but otherwise the run would be sure to be aborted.
+  Result<PackedFiles> MakeRoomFor(const TaskResult& root, PackedFiles saved, const std::stop_token& stop) {
+    Vault& vault = home_.vault();
+    std::set<FileRef> extra = node_.progress().SavedFiles();
+    std::uint64_t most_bytes = kLeastUsefulBytes;
+    PackedFiles kept = saved;
+    for (const auto& [name, file] : root.files) {
+      most_bytes += file.contents.size;
+      if (extra.erase(file.contents) > 0) kept.unpacked.insert(file.contents);
+    }
+    PackedFiles with_packs = saved;
+    node_.progress().AddPacksTo(with_packs);
+    const std::uint64_t free_bytes = vault.FreeBytes();
+    if (extra.empty() || most_bytes <= free_bytes / 2) return with_packs;
+
+    TrialSink beside(vault);
+    TRY(RecordBuilder::ForAnswer(root, run_, beside, stop, with_packs));
+    if (beside.room_bytes() + kBytesForIndex <= free_bytes) return with_packs;
+    TrialSink alone(vault);
+    RunRecord unused;
+    TRY(SaveOutputs(root.files, std::move(kept), run_, alone, unused));
+    std::uint64_t room_bytes = free_bytes;
+    for (const FileRef& file : extra) room_bytes += file.size;
+    const bool gains_room = room_bytes + beside.room_bytes() > free_bytes + alone.disk_bytes() + kLeastGainBytes;
+    if (alone.disk_bytes() > room_bytes || !gains_room) return with_packs;
+    {
+      const std::lock_guard lock(manifest_mutex_);
+      Manifest last = TRY(vault.LoadManifest(manifest_.id));
+      last.unfinished = manifest_.unfinished = std::nullopt;
+      TRY(vault.ShrinkManifest(last));
+    }
+    TRY(vault.Discard(extra));
+    return saved;
+  }
+
   void PrepareForAbort() {
     last_report_ = engine_.PrepareForAbort(manifest_.id, /*is_first=*/true);
     for (const auto give_up = Clock::now() + LastReport::kPatience;
@@ -162,6 +202,7 @@ class Supervisor {
     home_.NoteGarbage();
     const std::optional<TestLogs> logs = TRY(test_logs_.Copy(number, home_.vault().FreeBytes(), stop));
     // That lets other processes read the new blobs, and saves the logged values that the text rests on.
+    const std::lock_guard lock(manifest_mutex_);
     if (logs) TRY(has_root_ended_ ? Save(manifest_.record, manifest_.unfinished) : SaveProgress(host_file, stop));
     return logs;
   }
@@ -171,11 +212,11 @@ class Supervisor {
   Result<> SaveIfDue(const HostFile& host_file, const std::stop_token& stop) {
     const Clock::time_point now = Clock::now();
     if (now < next_look_ && !(unsaved_ && now >= next_save_)) return {};
-    const std::vector<ChildState> children = run_.Observe().children;
+    Activity activity = run_.Observe();
     next_look_ = now + std::max<Clock::duration>(250ms, (Clock::now() - now) * 100);
     const Clock::time_point after_pause = now + (Clock::now() - now) * 40;
     std::vector<std::uint32_t> ended;
-    for (const ChildState& child : children) {
+    for (const ChildState& child : activity.children) {
       if (child.has_ended) ended.push_back(child.number);
     }
     Bytes family = Encode(ended, published_.forked(), run_.DroppedChildren());
@@ -186,7 +227,8 @@ class Supervisor {
       next_save_ = std::max(next_save_, after_pause);
       saved_family_ = std::move(family);
     }
-    host_file.SetChildren(children);
+    engine::HoldBackUnsaved(activity, published_.JoinedWithFiles(), node_.progress().saved_children());
+    host_file.SetChildren(shown_ = std::move(activity));
     return {};
   }
 
@@ -198,7 +240,13 @@ class Supervisor {
     Published published = TRY(TakePublished());
     published.dropped = run_.DroppedChildren();
     const auto may_go_on = [&] { return !has_root_ended_ && CheckIsWanted(host_file, stop); };
-    std::optional<Unfinished> unfinished = TRY(node_.progress().Save(published, quick_answers, may_go_on));
+    std::optional<Unfinished> unfinished =
+        TRY(node_.progress().Save(published, quick_answers, manifest_.spec.job.tests.has_value(), may_go_on));
+    // Before their steps can be read.
+    Activity joined;
+    engine::HoldBackUnsaved(joined, published_.JoinedWithFiles(), node_.progress().saved_children());
+    std::ranges::set_union(std::exchange(shown_.unsaved, {}), joined.unsaved, std::back_inserter(shown_.unsaved));
+    if (!joined.unsaved.empty()) host_file.SetChildren(shown_);
     const Clock::time_point now = Clock::now();
     TRY(Save(std::move(published.record), std::move(unfinished)));
     next_save_ = now + std::max(std::clamp<Clock::duration>((now - start_) / 20, 200ms, 2s), (Clock::now() - now) * 20);
@@ -224,6 +272,8 @@ class Supervisor {
   LongFiles long_files_{*node_.SpoolFor(manifest_.id), home_.vault()};
   HostFile::LogsRequest served_;
   LastReport last_report_;
+  Activity shown_;
+  std::mutex manifest_mutex_;  // Once the root has ended, two threads may save it.
   Bytes saved_family_;  // Which of the root's children had been forked, ended and dropped.
   std::atomic<bool> has_root_ended_ = false;
 

@@ -33,11 +33,14 @@ void LoneProgress::Add(EndedTask task) {
 }
 
 bool LoneProgress::has_unsaved() const {
+  const std::uint64_t free_bytes = without_room_.empty() ? 0 : vault_.FreeBytes();
+  if (std::ranges::any_of(without_room_, [&](const EndedTask& task) { return Fits(task, free_bytes); })) return true;
   const MutexLock lock(mutex_);
   return !unsaved_.empty();
 }
 
 void LoneProgress::Close() {
+  without_room_.clear();
   std::deque<EndedTask> dropped;
   const MutexLock lock(mutex_);
   is_closed_ = true;
@@ -45,14 +48,22 @@ void LoneProgress::Close() {
 }
 
 Result<std::optional<Unfinished>> LoneProgress::Save(const Published& published,
-                                                     std::span<const schedule::Finished> quick_answers,
+                                                     std::span<const schedule::Finished> quick_answers, bool is_list,
                                                      const std::function<bool()>& may_go_on) {
+  is_list_ = is_list;
+  for (EndedTask& task : std::exchange(without_room_, {})) Add(std::move(task));
   mutex_.lock();
   std::size_t left = unsaved_.size();
   mutex_.unlock();
   while (left > 0) {
-    std::vector<EndedTask> batch = TakeBatch(left);
-    left -= batch.size();
+    const std::uint64_t free_bytes = vault_.FreeBytes();
+    std::vector<EndedTask> batch;
+    for (std::uint64_t bytes = 0; EndedTask & task : TakeBatch(left)) {
+      --left;
+      const bool fits = Fits(task, free_bytes - std::min(2 * bytes, free_bytes));
+      if (fits) bytes += BytesToPack(task);
+      (fits ? batch : without_room_).push_back(std::move(task));
+    }
     if (const Result<> saved = SaveBatch(batch, may_go_on); !saved) {
       for (EndedTask& task : batch) Add(std::move(task));
       return std::unexpected(saved.error());
@@ -61,9 +72,22 @@ Result<std::optional<Unfinished>> LoneProgress::Save(const Published& published,
   if (published.forked == 0 && packs_.empty()) return std::nullopt;
   std::vector<FileRef> files = TRY(writer_.Write(published, quick_answers, /*holders=*/{}, vault_));
   const FileRef progress = files.back();
-  for (const auto& [pack, contents] : packs_) files.push_back(pack.file);
-  files.insert(files.end(), long_files_.begin(), long_files_.end());
+  std::ranges::copy(SavedFiles(), std::back_inserter(files));
+  saved_children_ = writer_.WholeChildren(quick_answers);
   return Unfinished{progress, std::move(files)};
+}
+
+std::set<FileRef> LoneProgress::SavedFiles() const {
+  std::set<FileRef> files = long_files_;
+  for (const auto& [pack, contents] : packs_) files.insert(pack.file);
+  return files;
+}
+
+// What may be on the disk twice takes at most half of the room. A list's answer takes over all of its packs.
+bool LoneProgress::Fits(const EndedTask& task, std::uint64_t free_bytes) const {
+  const std::uint64_t bytes = BytesToPack(task);
+  const bool is_extra = !is_list_ || std::ranges::any_of(task.files, IsLong);
+  return (is_extra ? extra_bytes_ / 4 : 0) + bytes <= free_bytes / 4;
 }
 
 std::vector<EndedTask> LoneProgress::TakeBatch(std::size_t most) {
@@ -75,14 +99,10 @@ std::vector<EndedTask> LoneProgress::TakeBatch(std::size_t most) {
   return batch;
 }
 
-// A long file is stored as it is, as it will be at the end. Until then the spool has it too, and that second copy must
-// not take the room that the answer needs.
+// A long file is stored as it is, as it will be at the end. Until then the spool has it too.
 Result<> LoneProgress::SaveBatch(std::vector<EndedTask> tasks, const std::function<bool()>& may_go_on) {
-  std::vector<EndedTask> kept;
-  const std::uint64_t free_bytes = vault_.FreeBytes();
+  if (tasks.empty()) return {};
   for (EndedTask& task : tasks) {
-    const std::uint64_t doubled_bytes = std::ranges::any_of(task.files, IsLong) ? long_bytes_ : 0;
-    if (doubled_bytes / 4 + BytesToPack(task) > free_bytes / 4) continue;
     task.local = std::make_shared<InterruptibleRun>(std::move(task.local), may_go_on);
     for (const FileRef& file : task.files) {
       if (!IsLong(file) || long_files_.contains(file)) continue;
@@ -90,14 +110,13 @@ Result<> LoneProgress::SaveBatch(std::vector<EndedTask> tasks, const std::functi
       if (!copied && copied.error().kind == ErrorKind::kNotFound) continue;  // The cache has lost some.
       TRY(copied);
       long_files_.insert(file);
-      long_bytes_ += file.size;
+      extra_bytes_ += file.size;
     }
     std::erase_if(task.files, IsLong);
-    kept.push_back(std::move(task));
   }
-  if (kept.empty()) return {};
-  PackContents contents = TRY(WritePack(kept, vault_));
+  PackContents contents = TRY(WritePack(tasks, vault_));
   writer_.Add(contents);
+  if (!is_list_) extra_bytes_ += contents.pack.file.size;
   packs_.emplace_back(contents.pack, std::move(contents.files));
   return {};
 }

@@ -179,8 +179,9 @@ class StandaloneService : public RunService {
     const std::optional<HostFile> host_file = TRY(HostFile::Find(*home_, run));
     if (host_file && nodes_.contains(run)) return nodes_.at(run)->Observe(run);
     const RunProgress now = host_file ? host_file->progress() : RunProgress();
-    return Activity{.progress = {now.tasks_forked, now.tasks_done, now.tasks_running, now.tasks_retried},
-                    .children = host_file ? host_file->children() : std::vector<ChildState>()};
+    Activity activity = host_file ? host_file->children() : Activity();
+    activity.progress = {now.tasks_forked, now.tasks_done, now.tasks_running, now.tasks_retried};
+    return activity;
   }
 
   Result<> Cancel(RunId run) override {
