@@ -9,7 +9,6 @@ from harness.processes import send_signal, wait_until
 
 
 @pytest.mark.cluster
-@pytest.mark.xfail(reason="B124: only the command removes its replay. The kill is a race", strict=False, raises=AssertionError)
 def test_a_killed_replay_leaves_no_run(start_cluster, compile_program):
     cluster = start_cluster(3, "--slots", 1, "--memory", "256M")
     run = cluster.submit(compile_program(SUBJECT), "--", "spin=1500000000", "say=secret")

@@ -10,4 +10,9 @@ inline bool IsScratchRun(const RunEntry& entry) {
   return entry.spec.excerpt || (entry.level >= kLevelOfEvidence && IsReplay(entry.spec));
 }
 
+// Nobody wants it but the command that submitted it, which removes it unless it is killed.
+inline bool IsTransientReplay(const RunEntry& entry) {
+  return IsScratchRun(entry) && !entry.spec.excerpt && entry.spec.trail_bytes == 0;
+}
+
 }  // namespace tine

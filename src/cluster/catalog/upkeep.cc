@@ -149,7 +149,8 @@ Lifetime::Lifetime(const RunEntry& entry)
       is_kept_as_ok(entry.status == RunStatus::kOk || entry.spec.excerpt),
       // Only an answer is sure to have all of its input log.
       has_files_to_expire(IsAnswer(entry.status) && std::ranges::any_of(entry.parts, &Part::is_of_passed_tasks) &&
-                          !MayLackWhatAReplayNeeds(entry)) {}
+                          !MayLackWhatAReplayNeeds(entry)),
+      is_transient(IsTransientReplay(entry)) {}
 
 bool HasExpired(const Lifetime& run, const Retention& retention, std::chrono::milliseconds now) {
   const std::chrono::seconds kept = run.is_kept_as_ok ? retention.ok : retention.not_ok;
@@ -162,6 +163,8 @@ std::optional<std::chrono::milliseconds> PurgeTime(const Lifetime& run, const Re
 }
 
 Due WhatIsDue(const Lifetime& run, const Retention& retention, std::chrono::milliseconds now) {
+  constexpr std::chrono::hours kLifeOfTransientRun{1};  // Its command may only be paused.
+  if (run.is_transient && run.stage == RunStage::kSettled && run.ended <= now - kLifeOfTransientRun) return Due::kPurge;
   if (run.binned && !run.binned->is_timed) return Due::kTiming;
   if (PurgeTime(run, retention).value_or(std::chrono::milliseconds::max()) <= now) return Due::kPurge;
   if (HasExpired(run, retention, now)) return Due::kExpiry;

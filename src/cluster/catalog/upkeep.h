@@ -68,6 +68,7 @@ struct Lifetime {
   RunStage stage;
   bool is_kept_as_ok;
   bool has_files_to_expire;
+  bool is_transient;
 };
 
 // Whether the run has been kept for long enough, and should go to the bin. `now` is since 1970.

@@ -5,7 +5,7 @@ tine_library(node
           disk_watcher.cc gauge.cc indexer.cc lead.cc lead_choice.cc lead_log.cc leads.cc
           log_folder.cc mend.cc node.cc peer_service.cc peers.cc pull.cc repairer.cc
           roles.cc run_finder.cc scrubber.cc steward.cc succession.cc task_services.cc user_service.cc
-          pack_saver.cc progress_keeper.cc recorder.cc room.cc run_packs.cc verdict_gate.cc verifier.cc wait_for_room.cc witness.cc
+          pack_saver.cc progress_keeper.cc recorder.cc room.cc run_packs.cc transient_replays.cc verdict_gate.cc verifier.cc wait_for_room.cc witness.cc
           access.cc owners.cc relay_guard.cc
   LINKS tine_catalog tine_cluster tine_engine tine_health tine_trail spdlog::spdlog)
 

@@ -131,11 +131,15 @@ Result<> Lead::Conduct() {
       if (over() || why.kind == ErrorKind::kCancelled) return answered;
       const bool is_blameless = why.code == ErrorCode::kRootCrawls || why.code == ErrorCode::kMustStartAgain;
       const bool is_this_nodes = IsTroubleOnThisNode(why) || why.code == ErrorCode::kToolUnfit;
-      const bool hands_over = (is_this_nodes && may_hand_over) || deserves_second_lead || is_blameless;
+      const bool moves_anyway = (is_this_nodes && may_hand_over) || deserves_second_lead || is_blameless;
+      // The next node in turn may well be full too.
+      const bool may_lack_room = !moves_anyway && (is_this_nodes || why.code == ErrorCode::kOutOfAttempts);
+      const std::optional<Member> roomier = may_lack_room ? FindRoomierLead() : std::nullopt;
+      const bool hands_over = moves_anyway || roomier;
       spdlog::warn("run {}: {}{}", ToString(run_), why.message, hands_over ? "; another node will lead it" : "");
       if (const auto running = computation(); running && is_blameless) (*running)->SaveProgress(life_.get_token());
       if (const auto running = computation(); running && hands_over && work_.stop_requested()) (*running)->run().End();
-      TRY(hands_over ? HandOver(/*counts=*/!is_blameless) : RecordAbort(why));
+      TRY(hands_over ? HandOver(/*counts=*/!is_blameless, roomier) : RecordAbort(why));
     }
   }
   return Settle();
@@ -311,10 +315,10 @@ Result<> Lead::HandOverAbort(const Error& why, const Member& next) {
   return Fail(ErrorKind::kCancelled, "handed over to {}, which has room to record its abort", ToString(next.node));
 }
 
-Result<> Lead::HandOver(bool counts) {
+Result<> Lead::HandOver(bool counts, std::optional<Member> next) {
   TRY(Write(RunStage::kOpen, [&](RunEntry& entry) -> Result<> {
     entry.handovers += counts ? 1 : 0;
-    entry.lead = PickAfter(*catalog_.peers.view(), KeyOf(run_), entry.lead.node).value_or(entry.lead);
+    entry.lead = next ? *next : PickAfter(*catalog_.peers.view(), KeyOf(run_), entry.lead.node).value_or(entry.lead);
     return {};
   }));
   catalog_.TellLeadOf(known());

@@ -62,7 +62,7 @@ class Lead {
   // A live node whose disk has far more room than this one's, if this one is short of it.
   std::optional<Member> FindRoomierLead();
   Result<> HandOverAbort(const Error& why, const Member& next);
-  Result<> HandOver(bool counts);  // Towards the most that a run may have.
+  Result<> HandOver(bool counts, std::optional<Member> next);  // Towards the most that a run may have.
   Result<> Settle();
 
   // Changes the entry if it is still this lead's (or else kCancelled), and still at `stage`.

@@ -10,6 +10,7 @@
 #include "cluster/node/lowest_ids.h"
 #include "cluster/node/owners.h"
 #include "cluster/node/run_finder.h"
+#include "cluster/node/transient_replays.h"
 #include "net/authority.h"
 #include "runs/run/run_id.h"
 
@@ -510,7 +511,12 @@ Result<Done> UserService::Serve(const User& /*user*/, RestoreRun request) {
 }
 
 Result<PurgeRuns::Reply> UserService::Serve(const User& /*user*/, const PurgeRuns& request) {
-  return catalog_.bin.Purge(request.runs);
+  const std::vector<RunId> gone = TRY(catalog_.bin.Purge(request.runs));
+  // A purge must work where a listing does not. The sweep finds any that this misses.
+  for (const RunEntry& replay : FindTransientReplays(catalog_, gone).value_or(std::vector<RunEntry>())) {
+    std::ignore = Serve(User{replay.spec.user}, StopRun{SeenRun::Of(replay), /*remove=*/true});
+  }
+  return gone;
 }
 
 Result<Done> UserService::Serve(const User& user, const WriteConfig& request) {
