@@ -30,6 +30,7 @@ struct Head {
 struct Index {
   Head head;
   std::uint64_t pack_numbers_offset = 0;
+  std::uint64_t offset = 0;  // Of the head's size.
 };
 
 // Encodes as the SavedResults would if the index were its first added field. Loading one passes over that.
@@ -110,12 +111,12 @@ Result<std::optional<Index>> FindIndex(BlobSource& source, const FileRef& file) 
                                 next_is(/*structs_before=*/0U) && decoder.Get(size);
   if (!has_added_fields || !next_is(/*field_number=*/0U)) return std::nullopt;
   // Those of the field, of the bytes in it, and of the head.
-  for (int sizes = 0; sizes < 3; ++sizes) {
-    if (!decoder.Get(size)) return Malformed();
-  }
+  if (!decoder.Get(size) || !decoder.Get(size)) return Malformed();
+  const std::uint64_t index_offset = start.size() - decoder.rest().size();
+  if (!decoder.Get(size)) return Malformed();
   const std::uint64_t offset = start.size() - decoder.rest().size();
   const Bytes head = TRY(ReadRange(source, file, offset, size));
-  return Index{TRY(Decode<Head>(head, "index of a run's record", 16 * head.size())), offset + size};
+  return Index{TRY(Decode<Head>(head, "index of a run's record", 16 * head.size())), offset + size, index_offset};
 }
 
 Result<SavedResults> DecodeOutline(const Head& head) {
@@ -169,7 +170,9 @@ Result<SavedResults> LoadResultsUnder(BlobSource& source, const FileRef& file, s
 Result<SavedResults> LoadAndCheckResults(BlobSource& source, const FileRef& file) {
   const std::optional<Index> index = TRY(FindIndex(source, file));
   SavedResults results = TRY(SavedResults::Load(source, file));
-  if (index && index->head.outline != Encode(OutlineOf(results))) return Malformed();
+  if (!index) return results;
+  const Bytes expected = EncodeIndex(results);
+  if (TRY(ReadRange(source, file, index->offset, expected.size())) != expected) return Malformed();
   return results;
 }
 

@@ -14,7 +14,7 @@ Result<SavedResults> LoadResultsOutline(BlobSource& source, const FileRef& file)
 // Likewise, but it may lack any file whose name does not start with `prefix`, and all makers.
 Result<SavedResults> LoadResultsUnder(BlobSource& source, const FileRef& file, std::string_view prefix);
 
-// All of them. kBadInput if their outline, by which their holders will go, disagrees.
+// All of them. kBadInput if their index, by which holders and readers will go, disagrees.
 Result<SavedResults> LoadAndCheckResults(BlobSource& source, const FileRef& file);
 
 }  // namespace tine

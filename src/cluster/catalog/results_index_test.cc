@@ -84,5 +84,22 @@ TEST(ResultsIndex, AnOutlineThatDisagreesWithItsRecordIsRefused) {
   EXPECT_FALSE(LoadAndCheckResults(blobs, WriteFile(blobs, Encode(kCatalogFormat, changed)).value()));
 }
 
+TEST(ResultsIndex, NoPageThatDisagreesWithItsRecordIsAccepted) {
+  const Bytes sound = EncodeResults(ResultsOf(1500));
+  MemoryBlobs blobs;
+  ASSERT_TRUE(LoadAndCheckResults(blobs, WriteFile(blobs, sound).value()));
+  const std::size_t index_bytes = sound.size() - Encode(kCatalogFormat, ResultsOf(1500)).size();
+  for (std::size_t place = 0; place < index_bytes; place += 23) {
+    Bytes forged = sound;
+    forged[place] ^= 1;
+    MemoryBlobs source;
+    const FileRef file = WriteFile(source, forged).value();
+    const Result<SavedResults> whole = LoadAndCheckResults(source, file);
+    if (!whole) continue;
+    const Result<SavedResults> some = LoadResultsUnder(source, file, "t");
+    ASSERT_TRUE(some && FilesUnder(some->record, "t") == FilesUnder(whole->record, "t")) << "byte " << place;
+  }
+}
+
 }  // namespace
 }  // namespace tine
