@@ -14,6 +14,10 @@
 1. `RelayGuard`, told of a new owner, forgets what every user has uploaded.
 2. `JobParts::Of` groups the inputs of a job that has over 64, and `UsageLedger` takes a whole group for one shared file.
 
-**Test:** `tests/isolation/test_owners_and_quotas.py::test_a_shared_input_counts_once_among_many_small_ones`, which is expected to fail. It shows the second.
+**Fix:** For the first, a holder forgets only what users could read, and not what they have sent. The second was not tried: an entry does not name the files of its groups, so that it stays small.
 
-**Known issue:** An input that runs share counts against the quota for each, if they have over 64 inputs of which some differ. A large upload during `cluster assign` can be refused with exit code 2: submit it again.
+**Test:** `test_an_upload_is_not_forgotten_when_other_runs_are_assigned`, which fails without that fix. Beside it is `tests/isolation/test_owners_and_quotas.py::test_a_shared_input_counts_once_among_many_small_ones`, which is expected to fail. It shows the second.
+
+**Cost:** none.
+
+**Known issue:** An input that runs share counts against the quota for each, if they have over 64 inputs of which some differ.

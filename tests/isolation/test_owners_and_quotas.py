@@ -106,3 +106,13 @@ def test_an_input_that_a_removed_run_shares_with_a_kept_one_counts_once(small_di
     removed, _ = (alice.run(*job).result["run"] for _ in range(2))
     alice.check("rm", removed)
     alice.check("run", *job)
+
+
+def test_an_upload_is_not_forgotten_when_other_runs_are_assigned(start_cluster, compile_program, tmp_path):
+    cluster, program = start_cluster(3, "--slots", 1), compile_program("int main() {}")
+    other = cluster.run(program).result["run"]
+    (tmp_path / "image").write_bytes(random.Random(1).randbytes(100 << 20))
+    submitting = add_user(cluster, "alice").start("submit", "--input", tmp_path / "image", program)
+    while submitting.process.poll() is None:
+        cluster.check("cluster", "assign", other, "--user", "admin")
+    assert (outcome := submitting.wait()).code == 0, outcome

@@ -24,10 +24,12 @@ KnownBlobs::KnownBlobs(BlobSource& source, std::size_t capacity)
     : source_(source), capacity_(capacity), salt_(DrawSalt()) {}
 
 void KnownBlobs::Add(const User& user, std::span<const Hash> blobs) {
-  for (const Hash& blob : blobs) Insert(user, std::array{KeyFor(kBlob, blob)});
+  for (const Hash& blob : blobs) Insert(user, std::array{KeyOfSent(blob)});
 }
 
-bool KnownBlobs::Has(const User& user, const Hash& blob) { return Contains(user, KeyFor(kBlob, blob)); }
+bool KnownBlobs::Has(const User& user, const Hash& blob) {
+  return Contains(user, KeyOfSent(blob)) || Contains(user, KeyFor(kBlob, blob));
+}
 
 void KnownBlobs::AddBlobsOf(const User& user, std::span<const FileRef> files, std::vector<Hash>* sought) {
   for (const FileRef& file : files) {
@@ -58,12 +60,6 @@ bool KnownBlobs::HasFile(const User& user, const FileRef& file) {
   }
   AddFile(user, file);
   return true;
-}
-
-void KnownBlobs::Clear() {
-  const MutexLock lock(mutex_);
-  by_user_.clear();
-  size_ = 0;
 }
 
 void KnownBlobs::Insert(const User& user, std::span<const Key> keys) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <map>
 #include <span>
@@ -32,7 +33,8 @@ class KnownBlobs {
   // Whether they have every blob of it.
   bool HasFile(const User& user, const FileRef& file);
 
-  void Clear();
+  // For when a run has changed hands. What users have sent stays theirs.
+  void ForgetWhatWasReadable() { ++round_; }
 
  private:
   // Salted, so that nobody can make a blob that has the key of another.
@@ -42,7 +44,10 @@ class KnownBlobs {
     boost::unordered_flat_set<Key> older;
   };
 
-  Key KeyFor(std::string_view kind, const auto& name) const { return std::hash<Hash>()(HashValues(kind, salt_, name)); }
+  Key KeyFor(std::string_view kind, const auto& name) const {
+    return std::hash<Hash>()(HashValues(kind, salt_, round_.load(), name));
+  }
+  Key KeyOfSent(const Hash& blob) const { return std::hash<Hash>()(HashValues("sent", salt_, blob)); }
   void Insert(const User& user, std::span<const Key> keys);
   bool Contains(const User& user, Key key);
   void Age(Generations& keys) REQUIRES(mutex_);
@@ -50,6 +55,7 @@ class KnownBlobs {
   BlobSource& source_;
   const std::size_t capacity_;
   const Hash salt_;
+  std::atomic<std::uint64_t> round_ = 0;  // The keys of earlier ones match nothing, and age away.
   Mutex mutex_;
   std::map<User, Generations> by_user_ GUARDED_BY(mutex_);
   std::size_t size_ GUARDED_BY(mutex_) = 0;

@@ -28,13 +28,13 @@ TEST_F(KnownBlobsTest, AUserHasAFileOnlyWithEveryBlobOfIt) {
   const FileRef file = NewFile(3);
   const std::vector<Hash> all = BlobsOf(file);
   for (const Hash& missing : all) {
-    known_.Clear();
-    known_.Add(ann_, all);
+    KnownBlobs known(blobs_, /*capacity=*/32);
+    known.Add(ann_, all);
     std::vector<Hash> others = all;
     std::erase(others, missing);
-    known_.Add(bob_, others);
-    EXPECT_TRUE(known_.HasFile(ann_, file));
-    EXPECT_FALSE(known_.HasFile(bob_, file));
+    known.Add(bob_, others);
+    EXPECT_TRUE(known.HasFile(ann_, file));
+    EXPECT_FALSE(known.HasFile(bob_, file));
   }
 }
 
@@ -66,6 +66,19 @@ TEST_F(KnownBlobsTest, AFloodCostsOnlyItsOwnUser) {
   known_.Add(bob_, BlobsOf(flood));
   EXPECT_TRUE(known_.HasFile(ann_, small));
   EXPECT_FALSE(known_.Has(bob_, flood.root));
+}
+
+TEST_F(KnownBlobsTest, ANewOwnerEndsWhatWasReadableButNotWhatWasSent) {
+  const FileRef sent = NewFile(2);
+  const FileRef read = NewFile(2);
+  known_.Add(ann_, BlobsOf(sent));
+  known_.AddBlobsOf(ann_, std::array{read});
+  ASSERT_TRUE(known_.HasFile(ann_, read));
+  known_.ForgetWhatWasReadable();
+  EXPECT_TRUE(known_.HasFile(ann_, sent));
+  EXPECT_FALSE(known_.HasFile(ann_, read) || known_.Has(ann_, read.root));
+  known_.AddBlobsOf(ann_, std::array{read});
+  EXPECT_TRUE(known_.HasFile(ann_, read));
 }
 
 }  // namespace

@@ -108,7 +108,7 @@ ListPossessed::Reply RelayGuard::Serve(const ListPossessed& request) {
 
 Result<> RelayGuard::Serve(const NoteOwners& request) {
   TRY(catalog_.holdings.NoteOwners(request.owners, request.assigned_in));
-  known_.Clear();
+  known_.ForgetWhatWasReadable();
   return {};
 }
 
