@@ -164,3 +164,11 @@ def test_a_wrong_setting_is_named(tine, tmp_path):
         assert re.match("failed: .*not trusted", doctor(tine, tmp_path / "farm"))
         for flags in ["--etcd", "h0:2379"], [*endpoints, cert], ["--etcd", "http://h0", cacert], [cacert]:
             assert tine("cluster", "init", "--cluster", tmp_path / "other", "--hosts", "h0", *flags).code == 2
+
+
+@pytest.mark.xfail(reason="A33: entries are neither encrypted nor signed", strict=True, raises=AssertionError)
+def test_another_client_of_the_etcd_learns_nothing_of_a_run(start_cluster, compile_program, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        start_cluster(1, "--slots", 1, *site.flags).run(compile_program("int main() {}"), "--", "+secret_feature")
+        site.back_up()
+        assert b"+secret_feature" not in (tmp_path / "etcd/backup").read_bytes()

@@ -323,6 +323,14 @@ def test_every_command_has_help(tine):
         assert "usage" in tine.check(command, "--help").lower()
 
 
+def test_no_cluster_is_made_on_an_etcd_that_is_open_to_the_network(tine, tmp_path):
+    init = "cluster", "init", "--hosts", "h0", "--cluster", tmp_path / "c", "--etcd"
+    for urls in "http://e0", "https://e0", "http://127.0.0.1,http://127.0.0.1.example":
+        refused = tine(*init, urls)
+        assert refused.code == 2 and "could delete runs" in refused.stderr, refused
+    tine.check(*init, "https://e0", "--etcd-cert", "tine.pem", "--etcd-key", "tine.key")
+
+
 def test_bad_flags_for_a_sites_etcd_are_bad_usage(tine, tmp_path):
     init, gone = ("cluster", "init", "--hosts", "h0", "--cluster", tmp_path / "c", "--etcd"), tine.new_folder()
     assert tine(*init, "http://").code == 2

@@ -22,9 +22,16 @@ class SiteEtcd:
         self._folder, self._token = folder, 0
         folder.mkdir()
         self.members = [SiteMember(f"e{index}", *router.attach(210 + index), folder) for index in range(count)]
-        self.flags = ["--etcd", ",".join(member.url for member in self.members)]
+        self._urls = {f"http://127.0.0.{index + 1}:2379": member.url for index, member in enumerate(self.members)}
+        self.flags = ["--etcd", ",".join(self._urls)]
         self.start(self.members)
         self.wait_until_healthy()
+
+    def write_endpoints(self, cluster_dir):
+        """`init` takes an etcd without certificates only on the loopback."""
+        for file in cluster_dir.glob("**/cluster.toml"):
+            for given, real in self._urls.items():
+                file.write_text(file.read_text().replace(given, real))
 
     def _founding(self, member):
         founders = ",".join(f"{other.name}={other.peer}" for other in self.members)

@@ -1,3 +1,4 @@
+#include <arpa/inet.h>
 #include <iostream>
 #include <random>
 
@@ -38,10 +39,21 @@ struct Flags {
   etcd::SiteEtcd site{.prefix = "/tine/"};
 };
 
+bool IsLoopback(const HostPort& address) {
+  in_addr number{};
+  if (inet_pton(AF_INET, address.host.c_str(), &number) == 1) return ntohl(number.s_addr) >> 24 == IN_LOOPBACKNET;
+  return address.host == "localhost" || address.host == "::1";
+}
+
 Result<std::optional<etcd::SiteEtcd>> SiteEtcdOf(const Flags& flags) {
   if (flags.etcd_urls.empty()) return std::nullopt;
   etcd::SiteEtcd site = flags.site;
   TRY(site.SetEndpoints(flags.etcd_urls));
+  if (site.cert_file.empty() && !std::ranges::all_of(site.endpoints, IsLoopback)) {
+    return Fail(ErrorKind::kBadInput,
+                "anybody who reaches an etcd that asks for no certificate could delete runs; use https:// with "
+                "--etcd-cert and --etcd-key, or leave out --etcd");
+  }
   for (std::string* file : {&site.ca_file, &site.cert_file, &site.key_file}) {
     if (file->empty()) continue;
     std::error_code error;
