@@ -41,6 +41,13 @@ def test_a_tool_reaches_no_file_socket_or_process(compile_program, as_nobody):
             assert secret.read_text() == "secret" and bystander.poll() is None
 
 
+@pytest.mark.xfail(reason="A34: Landlock does not govern stat, and whole folders are allowed", strict=True, raises=AssertionError)
+@pytest.mark.parametrize("deed", ["stat /etc/passwd", "cat /usr/lib/os-release"])
+def test_a_tool_learns_nothing_of_a_file_that_it_does_not_need(deed, tine, compile_program):
+    step = f">({deed}) >/dev/null 2>&1 && echo yes || echo no"
+    assert tine.run(compile_program(CLIENT), "--", "bash", "-s", step, "<", env=BASH).stdout.split() != ["yes"]
+
+
 def test_a_tool_that_cannot_be_confined_is_not_started(compile_program, tmp_path):
     with Tine(tmp_path, build.compile_tool(Path(__file__).with_name("without_landlock.cc"), "-lseccomp")) as wrapped:
         outcome = wrapped(build.TINE, "run", compile_program(CLIENT), "--", "z3", "-in", ">(check-sat)", "<")
