@@ -14,3 +14,5 @@ killer, a stack overflow, nodes that are never restarted) a run is aborted after
 `ARunOutlivesNinetyLeads`, in `src/cluster/node`.
 
 **Cost:** a run that shares its lead with the culprit three times may be aborted too, if the crash was on a thread that works for no one run. A run that loses 100 leads in any way is aborted.
+
+**Asked later, and dismissed by reading:** since 0.3.0 only leads in which no task ended count towards the 100. A job that ends its lead without a word, and also ends tasks, is not aborted; but it gets further, so it ends.
