@@ -287,6 +287,34 @@ void WaitsAreInterrupted() {
   SHOW(TEMP_FAILURE_RETRY(sem_wait(&posted)));
 }
 
+void RestartedSemaphore() {
+  static sem_t posted;
+  sem_init(&posted, 0, 0);
+  std::signal(SIGALRM, [](int /*signal*/) { sem_post(&posted); });
+  SetTimer(ITIMER_REAL, 200'000);
+  SHOW(sem_wait(&posted));
+}
+
+// Each end of a pipe whose other end is closed, in each choice of the three sets.
+void SelectEndedPipe() {
+  for (const int kept : {0, 1}) {
+    std::array<int, 2> ends;
+    pipe(ends.data());
+    close(ends[1 - kept]);
+    for (int choice = 1; choice < 8; ++choice) {
+      std::array<fd_set, 3> sets{};
+      for (int set = 0; set < 3; ++set) {
+        if ((choice >> set & 1) != 0) FD_SET(ends[kept], &sets[set]);
+      }
+      timeval time{.tv_sec = 0, .tv_usec = 10'000};
+      const int count = select(ends[kept] + 1, sets.data(), &sets[1], &sets[2], &time);
+      std::printf("%d, %d: %d ready;", kept, choice, count);
+      for (const fd_set& set : sets) std::printf(" %d", FD_ISSET(ends[kept], &set));
+      std::puts(count == 0 && time.tv_usec != 0 ? " too soon" : "");
+    }
+  }
+}
+
 void PosixTimer() {
   Handle(SIGRTMIN, 0);
   sigevent event = {};
@@ -397,6 +425,8 @@ int main(int /*argc*/, char** argv) {
                                                    CASE(HandlerChangesNoRegister),
                                                    CASE(JumpOutOfHandler),
                                                    CASE(WaitsAreInterrupted),
+                                                   CASE(RestartedSemaphore),
+                                                   CASE(SelectEndedPipe),
                                                    CASE(PosixTimer),
                                                    CASE(PollSilentInput),
                                                    CASE(Limits),

@@ -154,15 +154,18 @@ long Futex(const std::uint32_t* word, int operation, std::uint32_t expected, con
   const bool locks = command == FUTEX_LOCK_PI || command == FUTEX_LOCK_PI2;
   if (command == FUTEX_WAKE_OP) FailTask("futex(FUTEX_WAKE_OP) is not supported: a task has one thread", SIGSYS);
   if (command != FUTEX_WAIT && command != FUTEX_WAIT_BITSET && !locks) return 0;  // Nobody is waiting.
-  if (!locks && *word != expected) return -EAGAIN;
-  const long error = WithTimeout(time, command != FUTEX_WAIT, nullptr,
-                                 [](Timeout& timeout) { return AwaitEvent({"on a lock or condition"}, timeout); });
-  return error == 0 ? -ETIMEDOUT : error;
+  for (;;) {
+    if (!locks && *word != expected) return -EAGAIN;
+    const long error = WithTimeout(time, command != FUTEX_WAIT, nullptr,
+                                   [](Timeout& timeout) { return AwaitEvent({"on a lock or condition"}, timeout); });
+    // SA_RESTART holds only for a wait with no limit.
+    if (error != -EINTR || time != nullptr || !DeliverSignals()) return error == 0 ? -ETIMEDOUT : error;
+  }
 }
 
 // All but stdin and pipes are always ready. Stdin is at its end both readable and hung up, so as to pass for a file or
 // a pipe. Returns how many are ready, and leaves in `awaited` what could ready the others.
-long LookAtFiles(std::span<pollfd> files, Awaited& awaited) {
+long LookAtFiles(std::span<pollfd> files, int unasked_events, Awaited& awaited) {
   constexpr int kIn = POLLIN | POLLRDNORM, kOut = POLLOUT | POLLWRNORM;
   for (pollfd& file : files) {
     const OpenFile* open = file.fd < 0 ? nullptr : FileOf(file.fd);
@@ -175,16 +178,16 @@ long LookAtFiles(std::span<pollfd> files, Awaited& awaited) {
       ready = EventsOfPipe(*open);
       awaited.tool = std::max(awaited.tool, UseToolAcross(*open));
     }
-    ready &= file.events | POLLHUP | POLLERR;
+    ready &= file.events | unasked_events;
     file.revents = static_cast<short>(open == nullptr && file.fd >= 0 ? POLLNVAL : ready);
   }
   return std::ranges::count_if(files, [](const pollfd& file) { return file.revents != 0; });
 }
 
-long PollFiles(std::span<pollfd> files, Timeout& timeout) {
+long PollFiles(std::span<pollfd> files, int unasked_events, Timeout& timeout) {
   for (bool only_looks = timeout == 0ns;; only_looks = false) {
     Awaited awaited{"in poll or select"};
-    if (const long count = LookAtFiles(files, awaited); count != 0) return count;
+    if (const long count = LookAtFiles(files, unasked_events, awaited); count != 0) return count;
     if (only_looks && awaited.tool != 0) {
       ServeTools();
     } else if (const long result = AwaitEvent(awaited, timeout); result != 1) {
@@ -193,11 +196,14 @@ long PollFiles(std::span<pollfd> files, Timeout& timeout) {
   }
 }
 
-long PollWithMask(pollfd* files, unsigned count, timespec* time, const SignalSet* mask) {
-  if (count > kMaxDescriptors) return -EINVAL;
+long AwaitFiles(std::span<pollfd> files, int unasked_events, timespec* time, const SignalSet* mask) {
   return WithTimeout(time, false, time, [&](Timeout& timeout) {
-    return WithMask(mask, [&] { return PollFiles({files, count}, timeout); });
+    return WithMask(mask, [&] { return PollFiles(files, unasked_events, timeout); });
   });
+}
+
+long PollWithMask(pollfd* files, unsigned count, timespec* time, const SignalSet* mask) {
+  return count > kMaxDescriptors ? -EINVAL : AwaitFiles({files, count}, POLLHUP | POLLERR, time, mask);
 }
 
 long Poll(pollfd* files, unsigned count, int milliseconds) {
@@ -207,21 +213,26 @@ long Poll(pollfd* files, unsigned count, int milliseconds) {
 
 long SelectWithMask(int end, fd_set* in, fd_set* out, fd_set* urgent, timespec* time, const SignalSet* const* mask) {
   if (end < 0) return -EINVAL;
-  const std::pair<fd_set*, short> sets[] = {{in, POLLIN}, {out, POLLOUT}, {urgent, POLLPRI}};
+  const struct {
+    fd_set* members;
+    short own_event;
+    short events;
+  } sets[] = {{in, POLLIN, POLLIN | POLLHUP | POLLERR}, {out, POLLOUT, POLLOUT | POLLERR}, {urgent, POLLPRI, POLLPRI}};
   PrivateVector<pollfd> files;
   for (int descriptor = 0; descriptor < std::min(end, FD_SETSIZE); ++descriptor) {
     short events = 0;
-    for (const auto& [set, event] : sets) events |= set != nullptr && FD_ISSET(descriptor, set) ? event : 0;
+    for (const auto& set : sets) events |= set.members != nullptr && FD_ISSET(descriptor, set.members) ? set.events : 0;
     if (events != 0 && FileOf(descriptor) == nullptr) return -EBADF;
     if (events != 0) files.push_back({descriptor, events});
   }
-  long count = PollWithMask(files.data(), files.size(), time, mask == nullptr ? nullptr : *mask);
+  long count = AwaitFiles({files.data(), files.size()}, 0, time, mask == nullptr ? nullptr : *mask);
   if (count < 0) return count;
   count = 0;
   for (const pollfd& file : files) {
-    for (const auto& [set, event] : sets) {
-      count += (file.revents & event) != 0;
-      if ((file.events & ~file.revents & event) != 0) FD_CLR(file.fd, set);
+    for (const auto& set : sets) {
+      if ((file.events & set.own_event) == 0) continue;
+      count += (file.revents & set.events) != 0;
+      if ((file.revents & set.events) == 0) FD_CLR(file.fd, set.members);
     }
   }
   return count;
