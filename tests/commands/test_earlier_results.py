@@ -143,3 +143,48 @@ def test_coverage_that_another_home_fetched_is_set_aside(fetch, tmp_path):
 def test_out_keeps_no_waveform_that_another_home_fetched(fetch, tmp_path):
     fetch({"alu": ["write=waves.vcd,last night"]}, env={"TINE_HOME": str(tmp_path / "elsewhere")})
     assert "alu/waves.vcd" not in fetch({"alu": []})
+
+
+@pytest.mark.parametrize("command", ["run", "wait"])
+def test_a_result_that_became_its_golden_file_does_not_outlast_a_crash(command, tine, subject, tmp_path):
+    out = tmp_path / "results"
+
+    def night(test):
+        job = "--tests", write_list(tmp_path, {"alu": test}), subject
+        return tine(command, "--out", out, *(job if command == "run" else [tine.run(*job).result["run"]])).code
+
+    assert night(["write=signature,42"]) == 0
+    (tmp_path / "golden").write_text("42")
+    assert night({"args": ["write=signature,42"], "expect": {"signature": "golden"}}) == 0
+    assert night({"args": ["crash"], "expect": {"signature": "golden"}}) == 1
+    assert not (out / "alu/signature").exists()
+
+
+def test_a_pattern_that_matches_nothing_tonight_leaves_no_earlier_match(tine, subject, tmp_path):
+    for arguments, code in (["write=sim.log,TEST PASSED"], 0), (["crash"], 2):
+        run = tine.run("--tests", write_list(tmp_path, {"alu": arguments}), subject).result["run"]
+        assert tine("wait", run, "--out", tmp_path / "results", "--only", "*/sim.log").code == code
+    assert not files_in(tmp_path / "results")
+
+
+@pytest.mark.parametrize("use", ["matched", "empty", "live", "list"])
+def test_no_file_that_the_job_is_made_from_is_removed(use, fetch, tine, subject, tmp_path):
+    text = {"empty": "", "list": '[[test]]\nname = "dut"\n'}.get(use, "42")
+    (tmp_path / "golden").write_text(text)
+    fetch({"ref": {"args": [f"write=made.toml,{text}"], **({"expect": {"made.toml": "golden"}} if use == "matched" else {})}})
+    made = tmp_path / "results/ref/made.toml"
+    if use == "list":
+        tine.check("run", "--out", tmp_path / "results", "--tests", made, subject)
+    elif use == "live":
+        fetch({"dut": []}, "--live", f"stimulus={made}")
+    else:
+        fetch({"dut": {"files": {"stimulus": "results/ref/made.toml"}}})
+    assert made.exists()
+
+
+def test_a_tests_folder_that_was_moved_and_linked_keeps_its_files(fetch, tmp_path):
+    fetch({"alu": [COVERAGE]})
+    kept = (tmp_path / "results/alu").rename(tmp_path / "kept")
+    (tmp_path / "results/alu").symlink_to(kept)
+    fetch({"alu": []})
+    assert (kept / "coverage.dat").exists()

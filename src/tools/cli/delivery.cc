@@ -100,14 +100,14 @@ Result<> WriteFiles(RunService& service, const Manifest& manifest, const TestCas
   }
   if (!destinations.out_folder.empty()) {
     const std::vector<Output> outputs = ChooseOutputs(manifest.record, destinations.only);
-    if (outputs.empty() && !destinations.only.empty()) {
-      return Fail(ErrorKind::kNotFound, "none of the run's {} files matches --only {}", manifest.record.files.size(),
-                  Quoted(destinations.only));
-    }
     TRY(ReplaceEarlierOutputs(service, manifest, outputs, destinations, blobs, console, [&] {
       const auto open_another = [&] { return service.OpenBlobsForAnotherThread(manifest); };
       return WriteOutputs(destinations.out_folder, outputs, blobs, console, open_another, destinations.mirrors.get());
     }));
+    if (outputs.empty() && !destinations.only.empty()) {
+      return Fail(ErrorKind::kNotFound, "none of the run's {} files matches --only {}", manifest.record.files.size(),
+                  Quoted(destinations.only));
+    }
   }
   // Last, so that a script which finds a result can rely on the rest, even if the cluster was lost on the way.
   if (!destinations.result_file.empty()) TRY(WriteUserText(destinations.result_file, Dump(ResultJson(manifest), 2)));

@@ -17,7 +17,8 @@ struct Destinations {
   std::filesystem::path junit_file;
   bool no_backtrace = false;         // Nor the source lines of a conflict.
   std::shared_ptr<Mirrors> mirrors;  // In `out_folder`. May be null.
-  std::vector<std::string> inputs;   // The values of --input, which may lie there too.
+  // The job's own, which may lie there too. Empty unless this command made the job.
+  std::vector<std::filesystem::path> source_paths;
 };
 
 // To be called before anything else can fail, so that no earlier run's report is taken for this one's.

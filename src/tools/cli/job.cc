@@ -59,6 +59,8 @@ Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
   const auto inputs = TRY(ListInputs(flags.inputs));
   const auto live_files = TRY(ParseLiveFiles(flags.live));
   Job job;
+  for (const auto& [name, path] : live_files) job.source_paths_.push_back(path);
+  if (flags.tests) job.source_paths_.push_back(*flags.tests);
   RunSpec& spec = job.spec_;
   spec.name = flags.name.empty() ? flags.program.filename().string() : flags.name;
   spec.night = flags.night;
@@ -74,7 +76,7 @@ Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
   }
 
   TRY(CheckCouldBeProgram(flags.program));
-  spec.job.program = TRY(job.user_files_.Add(flags.program));
+  spec.job.program = TRY(job.AddFile(flags.program));
   TRY(CheckProgram(flags.program, spec.job.program, job.user_files_, flags.tests.has_value()));
   if (flags.input_log) {
     // Its live files are in the log, and may be long gone.
@@ -89,7 +91,7 @@ Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
   if (flags.stack_bytes && (*flags.stack_bytes < abi::kMiB || *flags.stack_bytes > abi::kMostStackBytes)) {
     return Fail(ErrorKind::kBadInput, "--stack must be from 1M to {}M", abi::kMostStackBytes / abi::kMiB);
   }
-  for (const auto& [name, path] : inputs) spec.job.inputs[name] = TRY(job.user_files_.Add(path));
+  for (const auto& [name, path] : inputs) spec.job.inputs[name] = TRY(job.AddFile(path));
   if (flags.tests) TRY(job.AddTests(flags, saved_runs));
   if (flags.stack_bytes) spec.job.stack_bytes = (*flags.stack_bytes + abi::kMiB - 1) / abi::kMiB * abi::kMiB;
   return job;
@@ -113,6 +115,11 @@ Result<RunId> Job::Submit(RunService& service) {
   return run;
 }
 
+Result<FileRef> Job::AddFile(const std::filesystem::path& path) {
+  source_paths_.push_back(path);
+  return user_files_.Add(path);
+}
+
 Result<> Job::AddTests(const JobFlags& flags, RunService& saved_runs) {
   const ListFile file = TRY(ListFile::Read(*flags.tests));
   TestChoice choice{.globs = flags.only};
@@ -126,7 +133,7 @@ Result<> Job::AddTests(const JobFlags& flags, RunService& saved_runs) {
   spec_.choice = fmt::to_string(fmt::join(words, " ")).substr(0, RunSpec::kMaxNameBytes);
 
   const TestList list =
-      TRY(CompileList(file, choice, spec_.job.seed, spec_.job.inputs, std::bind_front(&LocalFiles::Add, &user_files_)));
+      TRY(CompileList(file, choice, spec_.job.seed, spec_.job.inputs, std::bind_front(&Job::AddFile, this)));
   spec_.test_count = list.tests.size();
   const auto blobs = std::make_shared<MemoryBlobs>();
   TRY(AddTestList(list, *blobs, spec_.job));

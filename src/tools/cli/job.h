@@ -42,6 +42,8 @@ class Job {
 
   const std::shared_ptr<World>& world() const { return world_; }
   const RunSpec& spec() const { return spec_; }
+  // Every file of the user's that the job is made from, or reads as it runs.
+  const std::vector<std::filesystem::path>& source_paths() const { return source_paths_; }
 
   // Stores what `service` lacks. There is no run yet, so the process may end at any point of this.
   Result<> Store(RunService& service, bool attended);
@@ -49,6 +51,7 @@ class Job {
   Result<RunId> Submit(RunService& service);
 
  private:
+  Result<FileRef> AddFile(const std::filesystem::path& path);
   Result<> AddTests(const JobFlags& flags, RunService& saved_runs);
   // Takes that run's whole job, with its tests' seeds, but for the program, the arguments, the inputs and the list.
   Result<> Repeat(RunService& saved_runs, const Manifest& other);
@@ -58,6 +61,7 @@ class Job {
 
   RunSpec spec_;
   LocalFiles user_files_;
+  std::vector<std::filesystem::path> source_paths_;
   std::vector<std::pair<FileRef, std::shared_ptr<BlobSource>>> other_files_;  // A given log is the first.
   std::optional<TestList> given_logs_list_;
   std::map<std::string, std::uint32_t> repeated_seeds_;  // By the test's name.

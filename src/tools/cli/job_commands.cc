@@ -90,7 +90,7 @@ Result<ExitCode> Run(const Flags& flags) {
   Console console;
   std::optional<Interruption> interruption;
   Destinations destinations = flags.destinations;
-  destinations.inputs = flags.job.inputs;
+  destinations.source_paths = job.source_paths();
   if (flags.cluster.empty() && flags.nodes) {
     return Deliver(*service, flags.cluster, TRY(AttendOnPrivateCluster(job, *service, flags, interruption, console)),
                    destinations, console, flags.resources.memory_bytes);

@@ -9,7 +9,6 @@
 #include "base/quoted.h"
 #include "execute/task/coverage_sum.h"
 #include "execute/task/test_list.h"
-#include "tools/cli/named_paths.h"
 #include "tools/cli/receipts.h"
 #include "tools/cli/user_file.h"
 #include "tools/report/outcome_text.h"
@@ -68,7 +67,7 @@ class OutFolder {
             Console& console)
       : manifest_(manifest), folder_(destinations.out_folder), only_(destinations.only), console_(console) {
     for (const Output& output : outputs) coming_.emplace(WithShortParts(output.name), output.contents);
-    for (std::error_code error; const auto& [name, path] : ListInputs(destinations.inputs).value_or(NamedPaths())) {
+    for (std::error_code error; const fs::path& path : destinations.source_paths) {
       input_paths_.insert(fs::canonical(path, error));
     }
   }
@@ -78,6 +77,9 @@ class OutFolder {
     const TestList list = manifest_.spec.job.tests ? TRY(ReadTestList(manifest_.spec.job, blobs)) : TestList();
     TRY(RemoveEarlierFiles(job, list));
     TRY(LookAtOtherFiles(list));
+    for (const fs::path& path : to_set_aside_) TRY(SetAside(path));
+    Mention("put .earlier-N after the names of", to_set_aside_);
+    Mention("the folder also has", to_mention_);
     // What the user had under one of these names stays theirs, as when a program adds to its input.
     std::erase_if(coming_, [&](const auto& one) {
       if (known_.contains(one.first) || results_.contains(one.first)) return false;
@@ -126,8 +128,13 @@ class OutFolder {
         if (IsBehindLink(name)) continue;  // The user may have moved its folder to keep it.
         known_[name] = {name, contents, stamp};
         if (receipt.run == manifest_.id || !IsLacking(name)) continue;
-        if (!is_replaced && !own_places.contains(name.substr(0, name.find('/')))) continue;
-        if (contents.size > 0 && inputs.contains(contents)) continue;
+        const bool is_in_own_place = own_places.contains(name.substr(0, name.find('/')));
+        if (!is_replaced && !is_in_own_place) continue;
+        // A command that did not make the job cannot tell an input from a result that equals one.
+        if (input_paths_.empty() && contents.size > 0 && inputs.contains(contents)) {
+          (is_in_own_place ? to_set_aside_ : to_mention_).push_back(folder_ / name);
+          continue;
+        }
         if (std::error_code error; input_paths_.contains(fs::canonical(folder_ / name, error))) continue;
         TRY(Remove(name));
         ++removed;
@@ -152,14 +159,17 @@ class OutFolder {
   Result<> LookAtOtherFiles(const TestList& list) {
     bool was_used_before = false;
     std::vector<fs::path> results;
-    std::vector<fs::path> others;
     for (const ListedTest& test : list.tests) {
       for (const std::string& file : TRY(FilesIn(folder_ / test.name))) {
         const std::string name = fmt::format("{}/{}", test.name, file);
         if (known_.contains(name)) continue;
+        if (IsBehindLink(name)) {
+          if (IsLacking(name)) to_mention_.push_back(folder_ / name);
+          continue;
+        }
         was_used_before |= file == kStdoutLog;
         if (IsLogOrCoverage(file, list.setups[test.setup])) results_.insert(name);
-        if (IsLacking(name)) (results_.contains(name) ? results : others).push_back(folder_ / name);
+        if (IsLacking(name)) (results_.contains(name) ? results : to_mention_).push_back(folder_ / name);
       }
     }
     if (!list.tests.empty()) results_.insert(kCoverageSumName);
@@ -167,10 +177,7 @@ class OutFolder {
         TRY(FileStamp::Of(folder_ / kCoverageSumName))) {
       results.push_back(folder_ / kCoverageSumName);
     }
-    if (!was_used_before) std::ranges::move(std::exchange(results, {}), std::back_inserter(others));
-    for (const fs::path& path : results) TRY(SetAside(path));
-    Mention("put .earlier-N after the names of", results);
-    Mention("the folder also has", others);
+    std::ranges::move(results, std::back_inserter(was_used_before ? to_set_aside_ : to_mention_));
     return {};
   }
 
@@ -188,6 +195,8 @@ class OutFolder {
   std::map<std::string, Receipt::File> known_;  // Those that had receipts.
   std::set<fs::path> input_paths_;
   std::set<std::string> results_;  // Logs and coverage that may have had none.
+  std::vector<fs::path> to_set_aside_;
+  std::vector<fs::path> to_mention_;
 };
 
 }  // namespace
