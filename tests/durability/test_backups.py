@@ -220,7 +220,6 @@ int main(int, char** argv) {
 }"""
 
 
-@pytest.mark.xfail(reason="H125: a lead may make a larger record than an import may bring", strict=True, raises=AssertionError)
 def test_a_run_of_many_files_is_restored_onto_nodes_like_those_that_made_it(start_cluster, compile_program, tmp_path):
     nodes = 3, "--slots", 1, "--memory", "256M"
     old = start_cluster(*nodes)

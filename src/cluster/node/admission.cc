@@ -17,15 +17,15 @@ constexpr std::size_t kHoldersAskedAtOnce = 4;
 std::uint64_t MemoryBytes() { return 256 * BufferBytes(32 * kMostBytesReadAtOnce / 256); }
 
 // Each holder reads all of a record, which takes several times its size. Only an imported one has not had to fit in a
-// lead.
-std::uint64_t MaxImportedRecordBytes() {
+// lead. The administrator restores backups, and so may bring any that a lead of this size could have made.
+std::uint64_t MaxImportedRecordBytes(const User& user) {
   constexpr std::uint64_t kLeastBytes = 4 << 20;
-  return std::max(kLeastBytes, MemoryBytes() / 32);
+  return std::max(kLeastBytes, MemoryBytes() / (IsAdministrator(user) ? 2 : 32));
 }
 
 }  // namespace
 
-Result<> CheckBounds(const SubmitRun& request) {
+Result<> CheckBounds(const User& user, const SubmitRun& request) {
   const RunSpec& spec = request.spec;
   if (spec.job.program.size == 0) return Fail(ErrorKind::kBadInput, "the program is empty");
   TRY(spec.CheckName());
@@ -47,10 +47,10 @@ Result<> CheckBounds(const SubmitRun& request) {
       cause && !cause->task.empty() && cause->task.depth() > abi::kMaxDepth) {
     return Fail(ErrorKind::kBadInput, "the run blames a task that is nested more than {} deep", abi::kMaxDepth);
   }
-  if (request.imported->results.file.size <= MaxImportedRecordBytes()) return {};
+  if (request.imported->results.file.size <= MaxImportedRecordBytes(user)) return {};
   return Fail(ErrorKind::kBadInput,
               "the run's record, with its list of outputs, passes {} MiB; import it to nodes with more --memory",
-              MaxImportedRecordBytes() >> 20);
+              MaxImportedRecordBytes(user) >> 20);
 }
 
 void AbridgeLiveNames(RunSpec& spec) {

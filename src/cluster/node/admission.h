@@ -7,7 +7,7 @@
 namespace tine {
 
 // kBadInput, naming the bound.
-Result<> CheckBounds(const SubmitRun& request);
+Result<> CheckBounds(const User& user, const SubmitRun& request);
 // They are in the run's entry, which must be small. The client knows them all.
 void AbridgeLiveNames(RunSpec& spec);
 

@@ -255,7 +255,7 @@ Result<etcd::Era> UserService::Serve(const User& user, ReadEra /*request*/) {
 Result<RunEntry> UserService::Serve(const User& user, SubmitRun request) {
   const ClusterConfig cluster = applied_.config();
   AbridgeLiveNames(request.spec);
-  TRY(CheckBounds(request));
+  TRY(CheckBounds(user, request));
   TRY(OwnerOfNewRun(catalog_, cluster.level, user, request)).ApplyTo(request.spec);
   request.spec.weight = TRY(weights_.Of(user.name));
   const etcd::Era era = catalog_.census.era();  // As of reading the weight.
