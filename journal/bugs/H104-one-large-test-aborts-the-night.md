@@ -1,6 +1,6 @@
 # H104: one large test aborts its whole list
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of the core
 
@@ -8,8 +8,12 @@
 
 **Cause:** (from reading the code) `Pager::SetAside` keeps an entry for each block that a task has written. Those are charged to the run and cannot spill, and `MakeRoom` then ends the run, not the task.
 
-**Tried:** ending the child in `Pager::SetAside` once its entries took a sixteenth of `--memory` and the node was 27/32 full, and holding its error back until the other tests had ended. The run was still stopped first; why was not traced, and the change was not kept. To fail the test instead would make a verdict depend on the host's memory.
+**Tried:** ending the child in `Pager::SetAside`, by thresholds of its own. The budget still stopped the run first. To fail the test instead would make a verdict depend on the host's memory.
 
-**Test:** `tests/bounds/test_small_nodes.py::test_one_test_that_outgrows_its_node_does_not_cost_the_others`, which is expected to fail.
+**Fix:** the budget itself chooses. Each listed test has a `Stake`, which is what its thread has allocated for the run. Where the run would be stopped, and over half of it is in stakes, the largest test is stopped in its place.
+If other tests or jobs share the blame, it is tried again. Otherwise it is given up: the lead keeps that from the root's join until the other tests have ended. The job is then aborted, with their verdicts and that test's name.
+That such a test cannot spill, and so has no verdict, is [K52](K52-bookkeeping-cannot-spill.md).
 
-**Known issue:** One test that writes to very many scattered pages, such as 250,000 on a node of 128 MiB, has its whole job aborted, and is not named. Raise `--memory`.
+**Test:** in `tests/bounds/test_small_nodes.py`, `test_one_test_that_outgrows_its_node_does_not_cost_the_others` and `test_two_such_tests_on_a_cluster_do_not_cost_the_others`.
+
+**Cost:** two short locks for each listed test; not measured. The other tests go on only while their results fit the sixteenth of `--memory` that may wait for a join: by reckoning, 14,000 small ones on 128 MiB.

@@ -13,8 +13,14 @@ do not look at the budget as they go.
 **Fix:** for the aborts, `DecodedOnce`. Tasks fill one buffer together, and the one that completes it decodes it. A lock around the read was rejected: the read may wait for a task to be made
 again, and the waiters would hold every slot, and could not be cancelled.
 
-**Test:** `FileTables.ChildrenThatStartTogetherShareOneDecodingAndWaitForNoOthersRead`. What is left has a test that names this id, and is expected to fail.
+Decoding and checking a list now ask the budget at each test, so a run that has been stopped grows no further.
+
+**What is left:** the files. By reading, an abort copies every file's name in `Led::Gather`, `RecordWithSalvage`, `Recorder::RecordAbort` and the record's encoding, when the node is already full.
+To refuse those copies would lose finished tests, so the record must be written as a stream. There was no time for that.
+
+**Test:** `FileTables.ChildrenThatStartTogetherShareOneDecodingAndWaitForNoOthersRead`. In `tests/bounds/test_small_nodes.py`, `test_a_list_of_a_million_seeds_leaves_a_node_within_its_memory`; and
+`test_very_many_files_leave_a_node_within_its_memory`, which is expected to fail: it took a node of 128 MiB to 202.
 
 **Cost:** one more copy of each chunk, once for each node. Not measured.
 
-**Known issue:** A list of a million tests, or tests that leave half a million files, can take a small node to twice its `--memory` before the run is aborted.
+**Known issue:** A job that is aborted because its tests leave too many files, such as half a million on 512 MiB, can take its lead to nearly twice its `--memory` while that is recorded.

@@ -65,7 +65,7 @@
 | K49 | Hangs that escape `max_ticks` | The same as [H10](H10-hangs-past-max-ticks.md) |
 | K50 | Two members apply nothing | The same as [H15](H15-two-members-applied-nothing.md). Four damaged of five were not tried |
 | K51 | A hog that is never joined | Its own page: [K51](K51-hog-that-is-never-joined.md) |
-| K52 | A run's bookkeeping grows without bound | A documented limit: [Memory](../../docs/limits.md#memory). The job is aborted, with that reason |
+| K52 | A run's bookkeeping grows without bound | [K52](K52-bookkeeping-cannot-spill.md) |
 | K53 | A late `recover` is obeyed | Fixed by [H17](H17-recover-undone-or-obeyed-late.md) |
 | K54 | A late node aborts the jobs of an emptied etcd | Its own page: [K54](K54-late-node-aborts-jobs.md) |
 | K55 | An input log on restarted replicas | Its own page: [K55](K55-log-on-restarted-replicas.md) |

@@ -34,6 +34,8 @@ enum class ErrorCode : std::uint16_t {
   kPackLost = 40,        // No node that is alive has one of the packs that a record names. Its files can be made again.
   kMustStartAgain = 41,  // A lead has let go of what it now needs. That is never a reason to abort the run.
   kNoRoomForProgram = 42,  // Other runs' programs take all the memory that this node has for programs.
+  kCrowdedOut = 45,        // Other runs hold the memory that this one needs. It stands back, and starts again.
+  kTaskTooLarge = 46,      // A listed test has outgrown its node's memory. The other tests go on.
 
   kLoggedFirst = 50,  // Another attempt at the task has appended to its chain, so this one must start again.
 

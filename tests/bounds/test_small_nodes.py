@@ -2,7 +2,9 @@
 
 import pytest
 
+from harness.build import REPO
 from harness.listed import verdicts, write_list
+from harness.processes import wait_until
 
 SCATTERS_STORES = r"""
 #include <sys/mman.h>
@@ -34,8 +36,29 @@ int main() {
 }
 """
 
+# Its written blocks take over half of what a node of 128 MiB has for runs, until the gate opens.
+HOLDS_MEMORY = r"""
+#include <sys/mman.h>
+#include <cstdio>
+#include "gate.h"
+int main() {
+  std::puts("begun"), std::fflush(stdout);
+  auto* memory = static_cast<volatile char*>(
+      mmap(nullptr, 64L << 30, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0));
+  for (long block = 0; block < 28'000; ++block) {
+    for (long at = 0; at < 1900; ++at) memory[(block << 16) + at] = 1;
+  }
+  std::puts("written"), std::fflush(stdout);
+  WaitAtGate(1);
+}
+"""
 
-@pytest.mark.xfail(reason="H104: the list of a task's written blocks cannot spill, and ends its run", strict=True, raises=AssertionError)
+LEAVES_FILES = r"""
+#include <fstream>
+int main(int, char** argv) { for (int k = 0; k < 500; ++k) std::ofstream(std::string(202, 'd') + std::to_string(k)) << k << argv[1]; }
+"""
+
+
 def test_one_test_that_outgrows_its_node_does_not_cost_the_others(tine, compile_program, tmp_path):
     sound = {f"sound-{number}": ["10"] for number in range(20)}
     tests = write_list(tmp_path, {"scatter": ["250000"]} | sound)
@@ -43,9 +66,20 @@ def test_one_test_that_outgrows_its_node_does_not_cost_the_others(tine, compile_
     assert outcome.result, outcome
     found = verdicts(tine, outcome.result["run"])
     assert {found.get(name) for name in sound} == {"passed"}, outcome
+    assert outcome.code == 4 and found["scatter"] == "unfinished", outcome
+    assert "test scatter was given up" in outcome.result["reason"], outcome
 
 
-@pytest.mark.xfail(reason="H112: a lead starts eight runs whatever its memory, and then stops some", strict=False, raises=AssertionError)
+def test_two_such_tests_on_a_cluster_do_not_cost_the_others(start_cluster, compile_program, tmp_path):
+    cluster = start_cluster(3, "--slots", 2, "--memory", "64M")
+    sound = {f"sound-{number}": ["10"] for number in range(20)}
+    tests = write_list(tmp_path, {"scatter-0": ["250000"]} | sound | {"scatter-1": ["250000"]})
+    outcome = cluster.run("--tests", tests, compile_program(SCATTERS_STORES))
+    assert outcome.code == 4 and "test scatter-0 was given up" in outcome.result["reason"], outcome
+    given_up = {"scatter-0": "unfinished", "scatter-1": "unfinished"}
+    assert verdicts(cluster, outcome.result["run"]) == dict.fromkeys(sound, "passed") | given_up
+
+
 def test_jobs_that_fit_alone_all_get_their_answers_in_a_burst(start_cluster, compile_program):
     program = compile_program(MANY_SMALL_CHILDREN)
     cluster = start_cluster(3, "--slots", 2, "--memory", "64M")
@@ -55,7 +89,44 @@ def test_jobs_that_fit_alone_all_get_their_answers_in_a_burst(start_cluster, com
         assert outcome.code == 0, outcome
 
 
-@pytest.mark.xfail(reason="H110: a list is decoded whole, with no look at the budget", strict=True, raises=AssertionError)
+def test_a_job_that_another_crowds_out_waits_and_starts_again(start_cluster, compile_program):
+    cluster, program = start_cluster(1, "--slots", 2, "--memory", "128M"), compile_program(HOLDS_MEMORY, "-I", REPO / "tests/faults")
+    gate = cluster.new_folder() / "gate"
+    gate.write_text("0")
+    runs = [cluster.start_run("--live", f"gate={gate}", program) for _ in range(2)]
+    wait_until(lambda: "raise --memory" in cluster.node_logs(), "they do not fit together")
+    with open(gate, "r+") as file:
+        file.write("1")
+    for running in runs:
+        outcome = running.wait()
+        assert (outcome.code, outcome.stdout) == (0, "begun\nwritten\n"), outcome
+
+
+def test_jobs_with_many_arguments_wait_in_the_queue_until_there_is_room(start_cluster, compile_program):
+    cluster = start_cluster(1, "--slots", 1, "--memory", "64M")
+    program = compile_program("int main(int, char** argv) { for (volatile bool is_endless = *argv[1] == 'e'; is_endless;) continue; }")
+    *endless, last = (cluster.submit(program, "--", kind, *["0"] * 90_000) for kind in "eeq")
+    wait_until(lambda: all(f"run {run}: leading it" in cluster.node_logs() for run in endless), "two have begun")
+    cluster.check("run", program, "--", "quick")
+    assert f"run {last}: leading it" not in cluster.node_logs()
+    cluster.check("cancel", endless[0])
+    cluster.check("cancel", endless[1])
+    cluster.check("wait", last)
+
+
+@pytest.mark.xfail(reason="K52: the list of a task's written blocks cannot spill", strict=True, raises=AssertionError)
+def test_a_task_that_scatters_its_stores_spills(tine, compile_program):
+    outcome = tine.run("--slots", 1, "--memory", "64M", compile_program(SCATTERS_STORES), "--", 250_000)
+    assert outcome.code == 0, outcome
+
+
+@pytest.mark.xfail(reason="H110: an aborted run's list of files is copied outside the budget", strict=False, raises=AssertionError)
+def test_very_many_files_leave_a_node_within_its_memory(start_cluster, compile_program, tmp_path):
+    cluster = start_cluster(1, "--slots", 2, "--memory", "128M")
+    cluster("run", "--tests", write_list(tmp_path, {"t": {"args": ["{seed}"], "seeds": 250}}), compile_program(LEAVES_FILES))
+    assert cluster.node("n0")["peak_memory_bytes"] in range(1, 140 << 20)
+
+
 def test_a_list_of_a_million_seeds_leaves_a_node_within_its_memory(start_cluster, compile_program, tmp_path):
     cluster = start_cluster(1, "--slots", 2, "--memory", "64M")
     cluster("run", "--timeout", 20, "--tests", write_list(tmp_path, {"t": {"seeds": 1_000_000}}), compile_program("int main() {}"))

@@ -1,4 +1,4 @@
-tine_library(memory SOURCES account.cc budget.cc ledger.cc LINKS tine_base)
+tine_library(memory SOURCES account.cc budget.cc ledger.cc stake.cc LINKS tine_base)
 
 # A program that links this has its heap counted. A sanitizer has an operator new of its own.
 add_library(tine_counted_heap INTERFACE)

@@ -33,6 +33,8 @@ class Account {
   std::int64_t bytes() const { return ledger::BytesOf(tag_) - bytes_at_start_; }
   // kAbort, for good, once the budget has chosen this run to be stopped.
   Result<> Check() const;
+  // kUnavailable, for when there is no room just now. Both are kCrowdedOut if other runs share the blame.
+  Error Shortage() const;
 
  private:
   friend MemoryBudget;
@@ -42,6 +44,7 @@ class Account {
   ledger::Tag tag_{};
   std::int64_t bytes_at_start_ = 0;  // What the tag's earlier users left behind.
   std::atomic<bool> stopped_ = false;
+  std::atomic<bool> crowded_out_ = false;  // Set before that.
 };
 
 // Zero if it is working for nobody. A signal handler may ask.

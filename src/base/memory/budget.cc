@@ -8,6 +8,7 @@
 #include <cstdio>
 #include <optional>
 
+#include "base/memory/stake.h"
 #include "base/threads.h"
 #include "base/wakeup.h"
 
@@ -43,6 +44,9 @@ void FitHeapTo(std::uint64_t limit_bytes) {
   mallopt(M_MMAP_THRESHOLD, spare_bytes);
   mallopt(M_TRIM_THRESHOLD, spare_bytes);
 }
+
+// Whoever holds over four fifths is alone to blame.
+bool SharesBlame(std::int64_t others_bytes, std::int64_t own_bytes) { return others_bytes > own_bytes / 4; }
 
 // Resident, and neither shared nor from a file.
 std::optional<std::int64_t> ReadPrivateBytes(const Fd& statm) {
@@ -150,7 +154,7 @@ Result<> MemoryBudget::MakeRoom(Account& account, std::uint64_t size_bytes) {
   if (IsNearLimit(size_bytes)) {
     Relieve(&account, size_bytes);
     TRY(account.Check());
-    if (size_bytes > 0 && IsNearLimit(size_bytes)) return Fail(ErrorKind::kUnavailable, "the node is short of memory");
+    if (size_bytes > 0 && IsNearLimit(size_bytes)) return std::unexpected(account.Shortage());
   }
   if (Excess(size_bytes) > 0) evict_(size_bytes);
   return account.Check();
@@ -171,6 +175,27 @@ void MemoryBudget::Open(Account& account) {
 void MemoryBudget::Close(Account& account) {
   const std::lock_guard lock(accounts_mutex_);
   accounts_.erase(account.tag_);
+}
+
+void MemoryBudget::Open(Stake& stake) {
+  const std::lock_guard lock(stakes_mutex_);
+  stakes_.push_back(&stake);
+}
+
+void MemoryBudget::Close(Stake& stake) {
+  const std::lock_guard lock(stakes_mutex_);
+  std::erase(stakes_, &stake);
+}
+
+bool MemoryBudget::IsCrowdedOut(const Account& account) {
+  const std::lock_guard lock(accounts_mutex_);
+  return IsCrowdedOutLocked(account, account.bytes());
+}
+
+bool MemoryBudget::IsCrowdedOutLocked(const Account& account, std::int64_t own_bytes) const {
+  std::int64_t others_bytes = 0;
+  for (const auto& [tag, other] : accounts_) others_bytes += other != &account ? other->bytes() : 0;
+  return others_bytes > Sixteenths(1) / 2 && SharesBlame(others_bytes, own_bytes);
 }
 
 std::int64_t MemoryBudget::UsedBytes() const {
@@ -238,7 +263,7 @@ void MemoryBudget::Relieve(Account* asker, std::uint64_t wanted_bytes) {
   }
   if (IsNearLimit(wanted_bytes)) Shed(wanted_bytes);
   if (IsNearLimit(wanted_bytes)) SpareLargest(asker, wanted_bytes);
-  if (IsNearLimit(wanted_bytes)) StopLargest(asker, wanted_bytes);
+  if (IsNearLimit(wanted_bytes) && !StopLargestStake(asker, wanted_bytes)) StopLargest(asker, wanted_bytes);
   next_relief_ = Clock::now() + 1ms;
 }
 
@@ -270,9 +295,35 @@ void MemoryBudget::SpareLargest(const Account* asker, std::uint64_t wanted_bytes
   spare_(run, /*is_modest=*/bytes <= Sixteenths(4));
 }
 
+bool MemoryBudget::StopLargestStake(const Account* asker, std::uint64_t wanted_bytes) {
+  using enum Stake::State;
+  const std::lock_guard stakes_lock(stakes_mutex_);
+  std::unique_lock lock(accounts_mutex_);
+  const auto [account, bytes] = FindLargest(asker, wanted_bytes);
+  Stake* largest = nullptr;
+  std::int64_t staked_bytes = 0;
+  for (Stake* stake : stakes_) {
+    if (stake->state_ != kGoing && Clock::now() < stake->stopped_at_ + kLongestLeaving) return true;
+    if (stake->state_ != kGoing || &stake->account_ != account) continue;
+    staked_bytes += stake->bytes_;
+    if (largest == nullptr || stake->bytes_ > largest->bytes_) largest = stake;
+  }
+  if (largest == nullptr || staked_bytes <= bytes / 2) return false;
+  const Stake::State if_alone =
+      SharesBlame(staked_bytes - largest->bytes_, largest->bytes_) ? kCrowdedByOwnRun : kTooLarge;
+  largest->state_ = IsCrowdedOutLocked(*account, bytes) ? kCrowdedByOtherRuns : if_alone;
+  largest->stopped_at_ = Clock::now();
+  lock.unlock();
+  largest->stop_();
+  return true;
+}
+
 void MemoryBudget::StopLargest(Account* asker, std::uint64_t wanted_bytes) {
   const std::lock_guard lock(accounts_mutex_);
-  if (Account* largest = FindLargest(asker, wanted_bytes).first) largest->stopped_ = true;
+  const auto [largest, bytes] = FindLargest(asker, wanted_bytes);
+  if (largest == nullptr) return;
+  largest->crowded_out_ = IsCrowdedOutLocked(*largest, bytes);
+  largest->stopped_ = true;
 }
 
 }  // namespace tine

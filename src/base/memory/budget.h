@@ -6,11 +6,14 @@
 #include <mutex>
 #include <set>
 #include <thread>
+#include <vector>
 
 #include "base/fd.h"
 #include "base/memory/account.h"
 
 namespace tine {
+
+class Stake;
 
 // The least budget for a node, and how many slots a budget of at least that is enough for.
 std::uint64_t LeastMemoryBytes(unsigned slots);
@@ -26,7 +29,7 @@ std::uint64_t BufferBytes(std::uint64_t most_bytes);
 //
 // The process's own memory is measured, so nothing is left out. All that is not the cache is *firm*, and the cache has
 // the rest. As the firm part grows, the sandboxes' windows stop growing, and then are emptied. Near the limit, idle
-// sandboxes go, and then the run that holds the most is stopped.
+// sandboxes go, and then the run that holds the most is stopped, or only its largest Stake.
 class MemoryBudget {
  public:
   enum class Pressure : std::uint8_t {
@@ -119,10 +122,16 @@ class MemoryBudget {
 
  private:
   friend Account;
+  friend Stake;
   using Clock = std::chrono::steady_clock;
 
   void Open(Account& account);
   void Close(Account& account);
+  void Open(Stake& stake);
+  void Close(Stake& stake);
+  // Whether other runs hold so much that this one might well fit without them.
+  bool IsCrowdedOut(const Account& account);
+  bool IsCrowdedOutLocked(const Account& account, std::int64_t own_bytes) const;
 
   std::int64_t Sixteenths(int count) const { return limit_bytes_ / 16 * count; }
   std::int64_t UsedBytes() const;
@@ -139,6 +148,8 @@ class MemoryBudget {
   // The account to be stopped, if any, and what it would hold. `accounts_mutex_` is held.
   std::pair<Account*, std::int64_t> FindLargest(const Account* asker, std::uint64_t wanted_bytes) const;
   void SpareLargest(const Account* asker, std::uint64_t wanted_bytes);
+  // False if that would not spare the largest account.
+  bool StopLargestStake(const Account* asker, std::uint64_t wanted_bytes);
   void StopLargest(Account* asker, std::uint64_t wanted_bytes);
 
   const std::int64_t limit_bytes_;
@@ -168,6 +179,9 @@ class MemoryBudget {
   std::set<Loan*> loans_;
   std::atomic<int> offers_ = 0;
   std::atomic<bool> wants_offers_ = false;
+
+  std::mutex stakes_mutex_;  // Before the next.
+  std::vector<Stake*> stakes_;
 
   std::mutex accounts_mutex_;
   std::map<ledger::Tag, Account*> accounts_;

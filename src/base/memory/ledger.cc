@@ -36,6 +36,7 @@ struct Unposted {
   bool began = false;
 };
 constinit thread_local Unposted unposted;
+constinit thread_local std::int64_t posted_tag_bytes = 0;
 
 void AnnounceGrowth() {
   ++growths;
@@ -53,6 +54,11 @@ void AddToTag(Tag tag, std::int64_t bytes) {
   }
 }
 
+void PostToTag() {
+  if (unposted.tag != Tag::kNobody) posted_tag_bytes += unposted.tag_bytes;
+  AddToTag(unposted.tag, std::exchange(unposted.tag_bytes, 0));
+}
+
 [[gnu::noinline]] void Post() {
   struct AtThreadEnd {
     ~AtThreadEnd() {
@@ -64,7 +70,7 @@ void AddToTag(Tag tag, std::int64_t bytes) {
     thread_local const AtThreadEnd at_thread_end;
     unposted.most_bytes = kMostUnpostedBytes;
   }
-  AddToTag(unposted.tag, std::exchange(unposted.tag_bytes, 0));
+  PostToTag();
   AddToTotal(heap_bytes, std::exchange(unposted.all_bytes, 0));
 }
 
@@ -92,7 +98,10 @@ void Count(Tag tag, std::size_t size_bytes, int sign) {
 
 Tag CurrentTag() { return unposted.tag; }
 
-void SetCurrentTag(Tag tag) { AddToTag(std::exchange(unposted.tag, tag), std::exchange(unposted.tag_bytes, 0)); }
+void SetCurrentTag(Tag tag) {
+  PostToTag();
+  unposted.tag = tag;
+}
 
 void CountAllocation(Tag tag, std::size_t size_bytes) { Count(tag, size_bytes, 1); }
 void CountFree(Tag tag, std::size_t size_bytes) { Count(tag, size_bytes, -1); }
@@ -100,6 +109,7 @@ void CountFree(Tag tag, std::size_t size_bytes) { Count(tag, size_bytes, -1); }
 std::int64_t HeapBytes() { return heap_bytes.load(std::memory_order_relaxed); }
 std::int64_t ChargedBytes() { return charged_bytes.load(std::memory_order_relaxed); }
 std::int64_t BytesOf(Tag tag) { return bytes_by_tag[std::to_underlying(tag)].load(std::memory_order_relaxed); }
+std::int64_t BytesOfThisThread() { return posted_tag_bytes; }
 std::int64_t LargestAllocationBytes() { return largest_bytes.load(std::memory_order_relaxed); }
 
 void AwaitGrowth(const std::stop_token& stop) {

@@ -22,6 +22,8 @@ void CountFree(Tag tag, std::size_t size_bytes);
 std::int64_t HeapBytes();
 std::int64_t ChargedBytes();    // Of all Charges.
 std::int64_t BytesOf(Tag tag);  // Both.
+// What this thread has ever allocated under a tag, less what it has freed of that tag meanwhile.
+std::int64_t BytesOfThisThread();
 // At least the largest allocation in use, unless that is under a MiB. A vector that doubles needs that much at once.
 std::int64_t LargestAllocationBytes();
 

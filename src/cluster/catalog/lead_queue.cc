@@ -20,7 +20,7 @@ bool LeadQueue::Add(RunId run, Place place, Time now) {
   const bool outranked =
       !user.waiting.empty() && places_.at(std::get<RunId>(*user.waiting.begin())).priority > place.priority;
   const bool alone = !place.started_before && CameAlone(now);
-  if (alone && !outranked && running_ + head_starts_.size() < limits_.total()) head_starts_.insert(run);
+  if (alone && !outranked && running_ + head_starts_.size() < limits_.total() && Fits(place)) head_starts_.insert(run);
   user.waiting.insert(TurnOf(run, place));
   places_.emplace(run, std::move(place));
   return true;
@@ -47,6 +47,7 @@ void LeadQueue::Remove(RunId run) {
   if (user.waiting.erase(TurnOf(run, place)) == 0) {
     user.running.erase(user.running.find(place.priority));
     --running_;
+    reserved_bytes_ -= place.memory_bytes;
   }
   if (user.running.empty() && user.waiting.empty()) users_.erase(place.user);
 }
@@ -56,9 +57,15 @@ bool LeadQueue::CameAlone(Time now) {
   return calm_from_ <= now + kFirstFew * kCalmGap;
 }
 
+bool LeadQueue::Fits(const Place& place) const {
+  return place.memory_bytes == 0 || reserved_bytes_ == 0 ||
+         reserved_bytes_ + place.memory_bytes <= limits_.memory_bytes;
+}
+
 bool LeadQueue::MayStart(const User& user) const {
   if (user.waiting.empty() || running_ >= limits_.running + limits_.reserve) return false;
   const Place& next = places_.at(std::get<RunId>(*user.waiting.begin()));
+  if (!Fits(next)) return false;
   return running_ < limits_.running || next.started_before || user.running.empty() ||
          next.priority > *user.running.rbegin();
 }
@@ -69,6 +76,7 @@ RunId LeadQueue::Take(RunId run) {
   user.waiting.erase(TurnOf(run, place));
   user.running.insert(place.priority);
   ++running_;
+  reserved_bytes_ += place.memory_bytes;
   return run;
 }
 

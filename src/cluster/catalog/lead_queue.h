@@ -26,6 +26,7 @@ class LeadQueue {
     std::size_t reserve = 0;
     std::size_t head_starts = 0;  // And beyond those.
     std::size_t waiting_per_user = 0;
+    std::uint64_t memory_bytes = UINT64_MAX;  // For all that run, unless only one needs any.
 
     std::size_t total() const { return running + reserve + head_starts; }
   };
@@ -35,6 +36,7 @@ class LeadQueue {
     bool started_before = false;
     std::int32_t priority = 0;
     std::chrono::milliseconds submit_time{};
+    std::uint64_t memory_bytes = 0;  // What it holds from its start, even while it waits for a slot.
   };
 
   struct Start {
@@ -62,6 +64,7 @@ class LeadQueue {
     return {!place.started_before, -std::int64_t{place.priority}, place.submit_time, run};
   }
   bool CameAlone(Time now);
+  bool Fits(const Place& place) const;
   bool MayStart(const User& user) const;
   RunId Take(RunId run);
 
@@ -69,6 +72,7 @@ class LeadQueue {
   std::map<RunId, Place> places_;
   std::map<std::string, User> users_;
   std::size_t running_ = 0;
+  std::uint64_t reserved_bytes_ = 0;
   std::set<RunId> head_starts_;  // Waiting.
   Time calm_from_{};             // Each arrival puts it off.
 };

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <random>
+
 #include "base/error_code.h"
 #include "base/threads.h"
 #include "cluster/catalog/upkeep.h"
@@ -64,6 +66,19 @@ Result<> CheckRoomForText(std::uint64_t text_bytes, const Vault& vault) {
   if (text_bytes <= kAlwaysAllowedBytes || text_bytes <= vault.FreeBytes() / 4) return {};
   return Fail(ErrorKind::kAbort, "it printed {} MiB, over a quarter of what its lead's disk has left; print less",
               text_bytes >> 20);
+}
+
+std::uint64_t CountFruitlessLeads(const RunEntry& entry) {
+  const Epoch advanced = entry.progress ? std::min(entry.progress->advanced_in, entry.epoch) : Epoch{};
+  return std::to_underlying(entry.epoch) - std::to_underlying(advanced);
+}
+
+// No lead knows what the others will start. So the pauses grow, and differ, until the runs no longer meet.
+std::chrono::milliseconds PauseForMemory(const RunEntry& entry) {
+  constexpr std::uint64_t kMostDoublings = 8;
+  const std::uint64_t epoch = std::to_underlying(entry.epoch);
+  const std::uint64_t least_ms = std::uint64_t{1000} << std::min(epoch, kMostDoublings);
+  return std::chrono::milliseconds(least_ms + std::mt19937_64(std::to_underlying(entry.id) + epoch)() % (2 * least_ms));
 }
 
 bool ShouldLeave(const ClusterView& view, NodeId self) {
@@ -129,6 +144,9 @@ Result<> Lead::Conduct() {
       const bool deserves_second_lead = known_.entry.handovers == 0 && why.code == ErrorCode::kOutOfAttempts;
       lock.unlock();
       if (over() || why.kind == ErrorKind::kCancelled) return answered;
+      if (why.code == ErrorCode::kCrowdedOut && CountFruitlessLeads(known().entry) < kMostLeadsWithoutProgress) {
+        return StandBack(why);
+      }
       const bool is_blameless = why.code == ErrorCode::kRootCrawls || why.code == ErrorCode::kMustStartAgain;
       const bool is_this_nodes = IsTroubleOnThisNode(why) || why.code == ErrorCode::kToolUnfit;
       const bool moves_anyway = (is_this_nodes && may_hand_over) || deserves_second_lead || is_blameless;
@@ -162,8 +180,7 @@ Result<RunEntry> Lead::Claim() {
 Result<> Lead::ComputeAnswer(RunEntry claimed) {
   const std::stop_token stop = work_.get_token();
   if (stop.stop_requested()) return Fail(ErrorKind::kCancelled, "stopped");
-  const Epoch advanced = claimed.progress ? claimed.progress->advanced_in : Epoch{};
-  if (std::to_underlying(claimed.epoch) > std::to_underlying(advanced) + kMostLeadsWithoutProgress) {
+  if (CountFruitlessLeads(claimed) > kMostLeadsWithoutProgress) {
     return Fail(ErrorKind::kAbort, "it has lost {} leads, and may be what ends them; see those nodes' logs",
                 kMostLeadsWithoutProgress);
   }
@@ -313,6 +330,18 @@ Result<> Lead::HandOverAbort(const Error& why, const Member& next) {
   }));
   catalog_.TellLeadOf(known());
   return Fail(ErrorKind::kCancelled, "handed over to {}, which has room to record its abort", ToString(next.node));
+}
+
+Result<> Lead::StandBack(const Error& why) {
+  if (const auto running = computation()) {
+    (*running)->SaveProgress(life_.get_token());
+    (*running)->StopSaving();
+    (*running)->run().End();
+    SetComputation(nullptr);
+  }
+  SayWait("memory: " + why.message);
+  Sleep(PauseForMemory(known().entry), work_.get_token());
+  return HandOver(/*counts=*/false, std::nullopt);
 }
 
 Result<> Lead::HandOver(bool counts, std::optional<Member> next) {
@@ -521,7 +550,7 @@ Result<RunRecord> Lead::Show() const {
 }
 
 Result<std::optional<TestLogs>> Lead::ShowTestLogs(std::uint32_t number) const {
-  if (!computation() && known().entry.epoch <= Epoch{1}) return std::nullopt;
+  if (!computation() && known().entry.epoch <= Epoch{1} && !known().entry.progress) return std::nullopt;
   return TRY(computation())->ShowTestLogs(number, work_.get_token());
 }
 

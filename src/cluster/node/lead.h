@@ -62,6 +62,9 @@ class Lead {
   // A live node whose disk has far more room than this one's, if this one is short of it.
   std::optional<Member> FindRoomierLead();
   Result<> HandOverAbort(const Error& why, const Member& next);
+  // Frees the run's memory on every node, and has it start again later. Meanwhile it keeps its place on this lead, so
+  // that no run from the queue takes that memory.
+  Result<> StandBack(const Error& why);
   Result<> HandOver(bool counts, std::optional<Member> next);  // Towards the most that a run may have.
   Result<> Settle();
 

@@ -15,9 +15,23 @@ constexpr std::size_t kMaxWaitingPerUser = 2000;
 constexpr std::size_t kMostRecovering = 1000;
 
 // Enough that the slots stay busy while some runs are starting or being saved.
-LeadQueue::Limits LimitsFor(unsigned slots) {
+LeadQueue::Limits LimitsFor(unsigned slots, std::uint64_t memory_bytes) {
   const std::size_t running = std::max(8U, 2 * slots);
-  return {.running = running, .reserve = 2 * running, .head_starts = running, .waiting_per_user = kMaxWaitingPerUser};
+  return {.running = running,
+          .reserve = 2 * running,
+          .head_starts = running,
+          .waiting_per_user = kMaxWaitingPerUser,
+          .memory_bytes = memory_bytes / 4};
+}
+
+// For a job that is too large for its entry. There are two copies, and the shortest argument grows sixteenfold when
+// it is decoded. No job is taken to need all the room, so that it does not keep small ones waiting.
+std::uint64_t BytesOfJob(const RunEntry& entry, std::uint64_t room_bytes) {
+  constexpr std::uint64_t kMostBytesOfArguments = 16 << 20;
+  const auto part = std::ranges::find(entry.parts, PartRole::kJob, &Part::role);
+  if (part == entry.parts.end() || entry.stage != RunStage::kOpen) return 0;
+  const std::uint64_t size = part->file.size;
+  return std::min(std::min(32 * size, kMostBytesOfArguments) + 2 * size, room_bytes / 4 * 3);
 }
 
 }  // namespace
@@ -26,7 +40,7 @@ Leads::Leads(const Catalog& catalog, Engine& engine, unsigned slots)
     : catalog_(catalog),
       engine_(engine),
       slots_(slots),
-      limits_(LimitsFor(slots)),
+      limits_(LimitsFor(slots, engine.memory_bytes())),
       queue_(limits_),
       chores_(1, kMaxWaitingPerUser),
       running_(limits_.total() + kMostRecovering),
@@ -54,7 +68,8 @@ void Leads::Learn(const StoredEntry& news) {
   }
   if (entry.lead.node != catalog_.peers.self() || entry.stage >= RunStage::kSettled) return;
   const RunSpec& spec = entry.spec;
-  const LeadQueue::Place place{spec.user, entry.status != RunStatus::kQueued, spec.priority, spec.submit_time};
+  const LeadQueue::Place place{spec.user, entry.status != RunStatus::kQueued, spec.priority, spec.submit_time,
+                               BytesOfJob(entry, limits_.memory_bytes)};
   // A run that is taken up again may wait for its input log without end, so it joins the queue only once it has that.
   // Meanwhile it needs its thread, which is also what ends it if it is cancelled or its time runs out.
   const bool is_resumed = place.started_before && entry.stage == RunStage::kOpen;

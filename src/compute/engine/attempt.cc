@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error_code.h"
+#include "base/memory/stake.h"
 #include "base/threads.h"
 #include "base/wakeup.h"
 #include "compute/engine/answer.h"
@@ -10,6 +11,7 @@
 #include "compute/engine/save_task.h"
 #include "compute/engine/saved_answers.h"
 #include "compute/engine/site_folds.h"
+#include "execute/task/shared_test_list.h"
 #include "runs/run/run_id.h"
 
 namespace tine::engine {
@@ -48,9 +50,12 @@ Attempt::Outcome Attempt::Run(PooledRunner& pooled) {
   Outcome outcome;
   stopwatch_.emplace();
   is_under_way_ = true;
-  Result<schedule::Answer> answer = RunAndPack(pooled, outcome.cost);
+  const bool is_test = start_.ticket->job.tests && id().task.depth() == 1 && !start_.remake;
+  Result<schedule::Answer> answer = is_test ? RunTest(pooled, outcome.cost) : RunAndPack(pooled, outcome.cost);
   is_under_way_ = false;
-  if (const Error* why = why_it_gave_way_; why != nullptr && !answer) answer = std::unexpected(*why);
+  if (const Error* why = why_it_gave_way_; why != nullptr && !answer) {
+    answer = std::unexpected(why == &kShortOfMemory ? site_->cache->account().Shortage() : *why);
+  }
   driver_.Start(std::move(held_));
   FinishPublishing();
   outcome.cost.made = std::move(made_);
@@ -153,6 +158,22 @@ Result<schedule::Answer> Attempt::RunAndPack(PooledRunner& pooled, schedule::Cos
   if (kept_) kept_->SaveIfWorthIt(driver_, site_, id().task, *result);
   kept_.reset();
   return answer;
+}
+
+// Nothing of a listed test is merged, so one that outgrows the node can be stopped by itself.
+Result<schedule::Answer> Attempt::RunTest(PooledRunner& pooled, schedule::Cost& cost) {
+  Stake stake(site_->cache->account(), [this] { Stop(); });
+  Result<schedule::Answer> answer = RunAndPack(pooled, cost);
+  if (answer || stake.Check()) return answer;
+  pooled.runner.reset();
+  Error why = stake.Check().error();
+  const std::uint32_t number = TaskId::FirstTryOf(id().task.number());
+  if (pooled.site != site_) return std::unexpected(why);
+  const auto list = site_->context->test_list->Read(start_.ticket->job, reader_);
+  if (list && number < (*list)->tests.size()) {
+    why.message = fmt::format("test {} was given up: {}", (*list)->tests[number].name, why.message);
+  }
+  return std::unexpected(why);
 }
 
 Result<Hash> Attempt::Put(ByteView bytes) {

@@ -60,6 +60,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
     Attempt& attempt_;
   };
 
+  Result<schedule::Answer> RunTest(PooledRunner& pooled, schedule::Cost& cost);
   Result<schedule::Answer> RunAndPack(PooledRunner& pooled, schedule::Cost& cost);
   // From the best checkpoint that can be had, or else from its start.
   Result<TaskResult> RunTask(PooledRunner& pooled, schedule::Cost& cost);

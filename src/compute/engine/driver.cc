@@ -443,7 +443,8 @@ void Driver::EndAttemptsToSpare(RunId run, bool is_modest) {
 
 void Driver::AbortRunsOverBudget() {
   for (const auto& [run, site] : sites_) {
-    if (const Result<> going = site->cache->account().Check(); !going) scheduler_.Abort(run, going.error().message);
+    const Result<> going = site->cache->account().Check();
+    if (!going) scheduler_.Abort(run, going.error().message, going.error().code);
   }
 }
 

@@ -185,6 +185,7 @@ class Engine {
   virtual void RemoveFromDisk(const std::set<RunId>& /*runs*/) {}
 
   virtual Workload workload() = 0;
+  virtual std::uint64_t memory_bytes() { return UINT64_MAX; }
 };
 
 }  // namespace tine

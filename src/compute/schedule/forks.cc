@@ -361,6 +361,10 @@ bool Forks::OnFinished(const Finished& finished, NodeId from) {
     }
     const std::optional<Error> last = RetryOrGiveUp(task, *error, remake);
     if (last && remake) link_.Abort(last->message, last->code);
+    if (last && due && last->code == ErrorCode::kTaskTooLarge && task.depth() == 1) {
+      given_up_.insert_or_assign(task, *last);
+      return false;
+    }
     if (last && due) MakeReady(*fork, fork->IndexOf(task), *last);
     return last && due;
   }
@@ -392,6 +396,7 @@ void Forks::Tick(const std::function<bool(const TaskId&)>& claimed) {
   }
   if (link_.now() < next_sweep_) return;
   NoteCrowding(std::exchange(next_sweep_, link_.now() + kSweepPeriod) - kSweepPeriod);
+  ReleaseGivenUp();
   NoteCrawlingNode();
   DropSuspectHomes();
   UpdateEstimates();
@@ -414,6 +419,21 @@ void Forks::Tick(const std::function<bool(const TaskId&)>& claimed) {
     MarkAgain(task);
     Requeue(task);
   }
+}
+
+// The join ends the job, so it waits for as long as any other test can still run.
+void Forks::ReleaseGivenUp() {
+  std::erase_if(given_up_, [&](const auto& entry) {
+    const TaskId& task = entry.first;
+    const Fork* fork = Find(task);
+    return fork == nullptr || !icl::contains(fork->unfinished, fork->IndexOf(task)) ||
+           icl::contains(fork->pending, fork->IndexOf(task)) || loans_.contains(task);
+  });
+  if (given_up_.empty()) return;
+  const Fork& fork = *Find(given_up_.begin()->first);
+  if (icl::length(fork.unfinished) > given_up_.size() && ready_bytes_ <= link_.options().result_bytes) return;
+  for (const auto& [task, error] : std::exchange(given_up_, {}))
+    MakeReady(*Find(task), Find(task)->IndexOf(task), error);
 }
 
 void Forks::ShowLoans(TimelineBuilder& timeline) const {
@@ -553,10 +573,11 @@ std::optional<Error> Forks::RetryOrGiveUp(const TaskId& task, const Error& error
   const bool gave_way = error.code == ErrorCode::kGaveWay || error.code == ErrorCode::kNoRoomForProgram;
   if (!gave_way && (!leaderless || failures < kMostFailures / 2)) ++failures;
   if (failures > kMostFailures) {
+    const bool is_for_memory = error.code == ErrorCode::kCrowdedOut || error.code == ErrorCode::kTaskTooLarge;
     // The root has been tried only on this node, and another lead may do better.
     return Error{task.is_root() ? ErrorKind::kUnavailable : ErrorKind::kAbort,
                  fmt::format("task {} could not be run in {} attempts: {}", task.ToString(), failures, error.message),
-                 ErrorCode::kOutOfAttempts};
+                 is_for_memory ? error.code : ErrorCode::kOutOfAttempts};
   }
   ++link_.progress().retried;
   MarkAgain(task);

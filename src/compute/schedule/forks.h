@@ -207,6 +207,7 @@ class Forks {
   std::optional<std::uint32_t> LongestFor(const Fork& fork, std::uint64_t all_bytes) const;
   bool HasWorkFor(const Fork& fork, NodeId node, std::uint64_t all_bytes) const;
   bool IsKnownSlow(NodeId node) const;
+  void ReleaseGivenUp();
   void NoteCrawlingNode();
   void NoteUnfit(NodeId node, ErrorCode why, Duration wasted);
   void DropSuspectHomes();
@@ -241,6 +242,7 @@ class Forks {
   Indexes abandoned_by_root_;
   std::map<TaskId, Answer> left_by_root_;  // Ready when its last attempt ended. The lineage may have had no room.
   std::map<TaskId, int> failures_;
+  std::map<TaskId, Error> given_up_;  // Tests that are too large. They are unfinished, but neither pending nor lent.
   std::map<NodeId, Unfit> unfit_;
   std::multimap<Time, TaskId> retries_;
   std::uint64_t ready_bytes_ = 0;

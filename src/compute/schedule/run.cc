@@ -33,7 +33,9 @@ void Run::Adopt(const RunTicket& ticket) {
   replaced_leads_.erase(ticket.lead);
   // That may be just why the run has been handed over.
   const ErrorCode why = link_.abort() ? link_.abort()->code : ErrorCode::kNone;
-  if (why == ErrorCode::kOutOfAttempts || why == ErrorCode::kToolUnfit) link_.ForgetAbort();
+  if (why == ErrorCode::kOutOfAttempts || why == ErrorCode::kToolUnfit || why == ErrorCode::kCrowdedOut) {
+    link_.ForgetAbort();
+  }
   tasks_.ForgetFailures();
   tasks_.FollowLead();
   crew_.OnNewEpoch();

@@ -6,6 +6,7 @@
 #include <set>
 #include <unordered_set>
 
+#include "base/memory/account.h"
 #include "base/quoted.h"
 #include "base/relative_name.h"
 
@@ -41,6 +42,8 @@ std::vector<FileRef> FilesNamedBy(const TestList& list) {
 
 }  // namespace
 
+bool ListedTest::Valid() const { return MakeRoom(name.size()).has_value(); }
+
 Result<> TestList::Check() const {
   if (tests.empty()) return Fail(ErrorKind::kBadInput, "the list has no tests");
   for (const FileSet& files : file_sets) TRY(CheckFileNames(files));
@@ -49,8 +52,10 @@ Result<> TestList::Check() const {
     TRY(CheckFileNames(setup.expect));
     for (const std::string& log : setup.logs) TRY(CheckFileName(log));
   }
+  TRY(MakeRoom(tests.size() * sizeof(void*)));
   std::unordered_set<std::string_view> names(tests.size());
   for (const ListedTest& test : tests) {
+    TRY(MakeRoom());
     TRY(CheckTestName(test.name));
     TRY(CheckPlace(test.setup, setups));
     if (!names.insert(test.name).second) return Fail(ErrorKind::kBadInput, "two tests are named {}", Quoted(test.name));
@@ -89,8 +94,9 @@ Result<> AddTestList(const TestList& list, BlobSink& sink, JobSpec& job) {
 }
 
 Result<TestList> DecodeTestList(ByteView bytes) {
-  TestList list = TRY(Decode<TestList>(bytes, "list of tests"));
-  TRY(list.Check());
+  Result<TestList> list = Decode<TestList>(bytes, "list of tests");
+  TRY(MakeRoom());
+  if (list) TRY(list->Check());
   return list;
 }
 

@@ -49,6 +49,8 @@ struct ListedTest {
   std::uint32_t setup = 0;  // A place in TestList::setups.
   TINE_FIELDS(name, seed, setup)
   TINE_ADDED_FIELDS()
+  // False once the run has been stopped for its memory, so that a long list is decoded no further.
+  bool Valid() const;
 };
 
 // With `branch_at`: what runs once, in the root.

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <atomic>
+#include <chrono>
+#include <functional>
+
+#include "base/memory/account.h"
+
+namespace tine {
+
+// The part of a run's account that this thread allocates while this lives, for a task that can end without the run.
+// If most of an account is in stakes, the budget stops the largest of those in its place.
+class Stake {
+ public:
+  // `stop` is called at most once, from any thread. The task must then free its memory, and end this.
+  Stake(Account& account, std::function<void()> stop);
+  Stake(const Stake&) = delete;
+  ~Stake();
+
+  // Fails for good once it has been stopped: with kAbort if it took nearly all that runs held, or else kUnavailable.
+  Result<> Check() const;
+  // Brings the size of this thread's stake up to date, if it has one, and checks it.
+  static Result<> Update();
+
+ private:
+  friend MemoryBudget;
+  enum class State : std::uint8_t { kGoing, kTooLarge, kCrowdedByOwnRun, kCrowdedByOtherRuns };
+
+  Account& account_;
+  const std::function<void()> stop_;
+  Stake* const outer_;
+  const std::int64_t bytes_at_start_ = ledger::BytesOfThisThread();
+  std::atomic<std::int64_t> bytes_ = 0;
+  std::atomic<State> state_ = State::kGoing;
+  std::chrono::steady_clock::time_point stopped_at_;  // Under the budget's lock.
+};
+
+}  // namespace tine
