@@ -740,3 +740,4 @@ and ran again from the start once its maker and the next lead were lost too. By 
 - `Upkeep.OnlyARunWithNoAnswerGivesUpWhatIsLost` asserted L114, and now asserts its fix.
 - Later two local runs froze in one run of the suite, in `test_cli.py` and `test_node_counts.py`; one held its vault's lock. 4,630 runs of the first by themselves did not freeze. `hold_back`, in `test_waits.py`, went on sending SIGSTOP
   to the id of a sandbox that had ended, and any thread may get that id. It and a like loop in `test_long_tasks.py` now signal through a pidfd, with the same timing. That this froze those runs is an inference: neither was seen stopped.
+- `test_tasks_that_write_one_file_by_two_names_lose_nothing_in_silence` demanded a refusal of an append after the join. That must now equal a plain build, and the same refusal is demanded of one before the join (W152).

@@ -23,8 +23,9 @@ Merging the bytes too was weighed. Siblings that each use one scratch name would
 - What a folder held was adopted before the removal of what had its name. Removals now come first. `test_replaced_folder.py`.
 - Bytes that a child took from a pipe's `FILE` came twice. They now count as taken from the pipe. `test_buffered_pipe.py`.
 - Siblings that each made one file left it no size, so a later `stat`, `nftw` or `copy_file` failed. One made with `O_TRUNC` or by `rename` now replaces its rival, and `copy_file` needs no size of its target. `test_sound_uses_of_inherited_state.py`.
-- A failed child writes no will, and the node would pass none on. The cases of `test_silent_losses_at_a_join.py` that name A19 are expected to fail.
+- A failed child wrote no will, and the node would pass none on. It now leaves the part that refers to no memory, after its last flush. `test_silent_losses_at_a_join.py`.
+- A child's removal of an input stayed its own. It now comes with the join. The same file.
 
 Seen once each, and not fixed: `poll` shows bytes that a child took from a pipe; a child's write does not change a time of modification that its parent set; and looking up `/tmp/w/f` fails the parent if one sibling left that, and the next a file `/tmp/w`.
 
-**Known issue:** The join of a child that failed brings its text and outputs, but not its scratch files, links, modes, or what it wrote to a pipe. Take the verdict from the join, or from a file under `/out`.
+**Known issue:** After a join, `poll` can show bytes that the child took from a pipe, and a child's write does not change a time of modification that its parent set.

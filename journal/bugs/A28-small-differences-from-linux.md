@@ -9,11 +9,11 @@ over 400 times a second stands still for up to 10 ms.
 
 **Cause:** For the first, see [L105](L105-a-direct-start-destroys-files.md). `ExitWithStatus` judges the whole status. A fork flushes every stream. The clock is leased, to keep the input log small.
 
-**Fix:** Modes, hard links and the root's links are now kept. A child's links are not, since only its files are merged. A join brings [its modes and times](A19-a-join-drops-names-and-pipes.md), and could bring its names, but the command cannot order a removal among siblings' writes, and a wrong order would destroy a user's file. The rest is unchanged. To follow Linux in `exit(256)` would pass a bench that returns
+**Fix:** Modes, hard links and the root's links are now kept. So are a child's links, folders, modes and removals. The command cannot order those, so the root tells of them [at the join](A19-a-join-drops-names-and-pipes.md), as its own. A removal takes only the file that the child saw, is put off until the outputs are written if its name is not needed, and is never made for an aborted run. The rest is unchanged. To follow Linux in `exit(256)` would pass a bench that returns
 its count of 256 errors; the other two were not attempted.
 
-**Test:** `tests/commands/test_direct_start_files.py`, where the tests that name A28 are expected to fail. None shows `tellp` or the clock.
+**Test:** `tests/commands/test_direct_start_files.py`, which compares random calls by children with a plain build. Its test of `exit` is expected to fail. None shows `tellp` or the clock.
 
 **Cost:** As for L105.
 
-**Known issue:** In a program that is started directly, a child's symbolic links and removals do not reach the folder. `exit(256)` fails, where Linux gives 0. `tellp` on a stream that appends can differ after a fork, and a clock that is read very often stands still for up to 10 ms.
+**Known issue:** `exit(256)` fails, where Linux gives 0. `tellp` on a stream that appends can differ after a fork, and a clock that is read very often stands still for up to 10 ms.

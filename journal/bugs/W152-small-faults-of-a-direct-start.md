@@ -8,10 +8,12 @@
 
 **Cause:** Descriptors followed a path, not a file. A last slash followed a link for every call. A join does not merge which file a name stands for. A file that is opened to write is copied whole.
 
-**Fix:** A descriptor follows only its own file; if the name has become an output, a read fails by name. Those calls give `ENOTDIR`. Delivery refuses two outputs of one file. What a parent reads by the other name, and the copy, remain.
+**Fix:** A descriptor follows only its own file; if the name has become an output, a read fails by name. Those calls give `ENOTDIR`. Delivery refuses two outputs of one file. A will now says which output stands for which of the user's files, so the parent follows it. A call that makes or removes a name never follows a last slash, and gives Linux's error.
 
-**Test:** `tests/commands/test_direct_start_files.py`. `test_a_childs_write_is_seen_by_the_files_other_name` and `test_an_append_does_not_store_the_whole_file` are expected to fail.
+The copy remains. Leaving its first part as zeros would make `tine wait --out` give a false file; an output that has only its end needs a new kind of record. Neither was built.
+
+**Test:** `tests/commands/test_direct_start_files.py`. `test_an_append_does_not_store_the_whole_file` is expected to fail.
 
 **Cost:** None.
 
-**Known issue:** In a program that is started directly, a parent reads the old bytes of a file that its child wrote by another hard link. An append stores the whole file, so one to a file of over 1 GiB aborts the run.
+**Known issue:** In a program that is started directly, an append stores the whole file, so one to a file of over 1 GiB aborts the run.

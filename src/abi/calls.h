@@ -119,7 +119,7 @@ struct Exit {
   std::uint64_t failed;
   std::int64_t exit_code;
   Buffer reason;      // Why it failed. After `on_fault`, the node's own reason stands instead.
-  Buffer message;     // For the parent's runtime: the return value, the heap that was kept. Ignored if it failed.
+  Buffer message;     // For the parent's runtime: its will. Before rules 14, ignored if it failed.
   Array<Range> drop;  // Sorted and disjoint. Writes here are not merged: the task's free heap.
   // Sorted and disjoint: the blocks of the common heap that it keeps. If, since its fork, its parent has picked any of
   // them or had it from another child, then nothing of this task is joined. It has a second try from its snapshot, in

@@ -40,11 +40,21 @@ struct Entry {
   std::uint16_t denied;    // What the user may not do: a sum of R_OK, W_OK, X_OK and kChangeMode.
 };
 
-// The root tells of each of its changes, in order. Only a child's outputs are merged, so it tells only how it came to
-// write them, and their modes and their folders'.
+// The root tells of each of its changes, in order, and at a join of all the child's but its outputs. A child tells how
+// it came to write those, and their modes and their folders'.
 struct Change {
   // kAmend is a later kWrite, with only its `how`, of a file whose first the task may have told between fork and exec.
-  enum class Kind : std::uint16_t { kWrite, kMakeFolder, kMakeLink, kRemove, kRename, kSetMode, kAmend };
+  // A child renames by copying, so a kRemoveForChild waits for the outputs if it can.
+  enum class Kind : std::uint16_t {
+    kWrite,
+    kMakeFolder,
+    kMakeLink,
+    kRemove,
+    kRename,
+    kSetMode,
+    kAmend,
+    kRemoveForChild
+  };
   // A file's first kWrite is followed by another if it needs a later one of these. kExclusive, which a kRename
   // may have too, says that the program was told that the name was free.
   enum class How : std::uint16_t { kAppend, kUpdate, kEmptyFirst, kExclusive };

@@ -100,7 +100,11 @@ void MakeCalls(char** words) {
 #else
       MakeCalls(words + 1);
 #endif
-      while (std::strcmp(*words, "}") != 0) ++words;
+      for (int depth = 1; depth != 0;) {
+        ++words;
+        if (**words == '{') ++depth;
+        if (**words == '}') --depth;
+      }
     } else if (verb == "pause") {
       std::cout << "paused\n" << std::flush;
       std::getline(std::cin, more);

@@ -101,6 +101,20 @@ def test_any_series_of_file_calls_leaves_the_folder_as_a_plain_build_does(desk, 
     desk.compare(*random_calls(seed))
 
 
+@pytest.mark.parametrize("seed", SEEDS)
+def test_it_does_so_if_a_descendant_makes_them(desk, seed):
+    first, *calls = [call for call in random_calls(seed) if "held" not in call]
+    depth = 1 + seed % 2
+    looks = [f"{verb} {name}" for name in ["a", "b", "d", "l", "d/a", "d/d", "tests/a", "hard", "twin"] for verb in ["lstat", "read", "list"]]
+    desk.compare(first, *["{"] * depth, *calls, *["}"] * depth, *looks)
+
+
+@pytest.mark.parametrize("call", ["write {}/ x", "create {}/ x", "read {}/", "lstat {}/", "mkdir {}/ 777", "symlink {}/ a", "unlink {}/",
+                                  "rmdir {}/", "rename {}/ e", "rename d/d {}/", "rename hard {}/", "truncate {}/ 0", "chmod {}/ 700"])
+def test_a_last_slash_means_what_it_does_on_linux(desk, call):
+    desk.compare(*[call.format(name) for name in ["a", "a/b", "l", "latest", "d/d/l", "b", "d"]])
+
+
 def test_it_does_so_on_a_cluster(start_cluster, desk):
     desk.env = start_cluster(3, "--slots", 1).env
     for seed in range(1000, 1004):
@@ -256,13 +270,20 @@ def test_a_slash_after_a_link_spares_its_target(desk, calls):
     desk.compare(*calls.split(", "))
 
 
-def test_tasks_that_write_one_file_by_two_names_lose_nothing_in_silence(desk):
+def test_tasks_that_write_one_file_by_two_names_lose_nothing_in_silence(desk, compile_program):
+    desk.compare("{", "write hard child;", "}", "append twin root;")
     before = desk.state()
-    done = desk.run("{", "write hard child;", "}", "append twin root;")
+    done = desk.run(program=compile_program("""
+        #include <tine/tine.h>
+        #include <fstream>
+        int main() {
+          auto child = tine::fork([] { std::ofstream("hard") << "child"; });
+          std::ofstream("twin", std::ios::app) << "root";
+          child.join();
+        }"""))
     assert done.returncode == 4 and "under different names" in done.stderr and desk.state() == before
 
 
-@pytest.mark.xfail(reason="W152: a join does not tell the parent whose other name a child wrote", strict=True, raises=AssertionError)
 def test_a_childs_write_is_seen_by_the_files_other_name(desk):
     desk.compare("{", "write hard child;", "}", "read twin")
 
@@ -342,8 +363,7 @@ def test_what_the_user_may_not_do_is_denied_as_on_linux(desk):
     assert done.returncode == 0 and (desk.work / "a").read_text() == "x"
 
 
-@pytest.mark.xfail(strict=True, reason="A28: only a child's files are merged")
-@pytest.mark.parametrize("call", ["symlink b a", "unlink a"])
+@pytest.mark.parametrize("call", ["symlink b a", "unlink a", "unlink tests/a", "mkdir e 750", "chmod a 700", "rename d e"])
 def test_a_childs_links_and_removals_reach_the_folder(desk, call):
     desk.compare("{", call, "}")
 

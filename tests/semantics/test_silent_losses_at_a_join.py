@@ -22,6 +22,10 @@ int main(int, char** argv) {
     close(ends[1]);
     std::printf((how == "mark" ? access("/tmp/failed", F_OK) == 0 : read(ends[0], buffer, 1) == 1) ? "FAIL" : "pass");
   }
+  if (how == "input") {
+    tine::fork([] { unlink("data"); }, {.keep = tine::only()}).join();
+    return access("data", F_OK) == 0 || access("/in/data", F_OK) != 0;
+  }
   if (how == "reader") {
     std::ofstream("data") << "0123456789";
     struct { int file; char *next, *end; } reader = {open("data", O_RDONLY), buffer, buffer};
@@ -43,9 +47,6 @@ int main(int, char** argv) {
 }"""
 
 
-NO_WILL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A19: a failed child writes no will")
-
-
 @pytest.mark.parametrize("side", ["control", "trigger"])
 def test_a_reader_that_is_kept_in_part_has_no_position(tine, compile_program, side):
     outcome = tine.run("--no-backtrace", compile_program(SOURCE), "--", "reader", side)
@@ -53,8 +54,12 @@ def test_a_reader_that_is_kept_in_part_has_no_position(tine, compile_program, si
 
 
 @pytest.mark.parametrize("how,side", [("mark", "control"), ("pipe", "control"), ("options", "control"), ("options", "trigger"),
-                                      pytest.param("mark", "trigger", marks=NO_WILL),
-                                      pytest.param("pipe", "trigger", marks=NO_WILL)])
+                                      ("mark", "trigger"), ("pipe", "trigger")])
 def test_the_verdict_reaches_the_parent(tine, compile_program, how, side):
     outcome = tine.run("--no-backtrace", compile_program(SOURCE), "--", how, side)
     assert (outcome.code, outcome.stdout) == (0, "FAIL"), outcome
+
+
+def test_an_input_that_a_child_removed_is_gone(tine, compile_program):
+    outcome = tine.run("--no-backtrace", "--input", f"data={__file__}", compile_program(SOURCE), "--", "input", "trigger")
+    assert outcome.code == 0, outcome

@@ -386,6 +386,7 @@ Result<> Attempt::Exit(const abi::Exit& exit) {
     result_.contributions = std::move(delta.contributions);
     result_.frees = std::move(delta.frees);
   }
+  if (exit.failed != 0 && rules_version() >= 14) result_.message = ToBytes(AsBytes(TRY(guest_.ReadText(exit.message))));
   ended_ = true;
   return {};
 }

@@ -274,11 +274,11 @@ Result<bool> Children::ClashesIn(Range range) {
 
 Result<> Children::Accept(Joining& joining, const TaskId& child, const TaskResult& result) {
   Bytes& reports = joining.joined.reports;
+  if (!result.message.empty()) Report(reports, joining.fork.next, abi::JoinReport::kMessage, result.message);
   if (result.outcome == Outcome::kFailed) {
     Report(reports, joining.fork.next, abi::JoinReport::kFailed, AsBytes(result.reason));
     return {};
   }
-  if (!result.message.empty()) Report(reports, joining.fork.next, abi::JoinReport::kMessage, result.message);
   if (joining.fork.reduced.ranges.empty()) return {};
   joining.last_contributor = child;
   return joining.totals.Add(result.contributions);

@@ -123,7 +123,7 @@ struct TaskResult {
   std::optional<Conflict> conflict;
   std::uint64_t wanted_heap_bytes = 0;  // kNeedsHeap.
 
-  Bytes message;                       // kOk: for the parent's guest runtime.
+  Bytes message;                       // For the parent's guest runtime.
   std::vector<Patch> patches;          // kOk: its writes. These share no byte, and come first.
   std::vector<Edit> edits;             // kOk: the rest, in block order.
   std::vector<NetChange> net_changes;  // kOk: parts of the edits, in the same order.

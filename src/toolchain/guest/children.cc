@@ -199,7 +199,8 @@ std::int64_t MergeUpTo(Fork& fork, std::uint64_t end, std::span<std::byte> value
     for (const Report& report : reports) {
       if (report.kind != JoinReport::kMessage) continue;
       const std::int64_t budget_bytes = task.heap.budget_bytes();
-      std::ranges::copy(std::as_bytes(ExecuteWill(fork, report.bytes, borrowed)).first(value.size()), value.begin());
+      const auto returned = std::as_bytes(ExecuteWill(fork, report.bytes, borrowed));  // Nothing, if it failed.
+      std::ranges::copy(returned.first(std::min(returned.size(), value.size())), value.begin());
       gained_bytes += budget_bytes - task.heap.budget_bytes();
     }
     borrowed.CheckNoneWasDestroyed();

@@ -39,6 +39,7 @@ struct FailedEnding {
   std::string_view reason;
   int exit_code = 0;
   bool is_flushing = false;
+  bool has_begun_will = false;
   const void* stream = nullptr;  // The one being flushed.
   std::size_t spoiled_count = 0;
   std::array<const void*, 32> spoiled{};  // Those in which it has failed again.
@@ -80,7 +81,10 @@ void AllowTicksToFail() {
   }
   SendText();
   if (flushes) FlushStreams();
-  Exit({.failed = 1, .exit_code = ending.exit_code, .reason = ArrayOf(ending.reason)});
+  ending.stream = nullptr;
+  const bool has_will = !task.is_root() && !std::exchange(ending.has_begun_will, true);
+  const PrivateVector<char> will = has_will ? WriteWillOfFailure() : PrivateVector<char>();
+  Exit({.failed = 1, .exit_code = ending.exit_code, .reason = ArrayOf(ending.reason), .message = ArrayOf(will)});
 }
 
 PrivateString DescribeLackOfTicks() {

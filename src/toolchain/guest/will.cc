@@ -11,6 +11,7 @@
 #include "toolchain/guest/linux/pipes.h"
 #include "toolchain/guest/linux/protections.h"
 #include "toolchain/guest/linux/scratch_files.h"
+#include "toolchain/guest/linux/user_folder.h"
 #include "toolchain/guest/locales.h"
 #include "toolchain/guest/malloc.h"
 #include "toolchain/guest/task.h"
@@ -20,7 +21,7 @@
 namespace tine::guest {
 namespace {
 
-// Followed by those lists, in order, and then the value.
+// Followed by those lists, in order, the TreeChanges, and then the value.
 struct Header {
   std::int64_t allocated_bytes = 0;
   std::int64_t break_growth_bytes = 0;  // Part of those.
@@ -39,9 +40,30 @@ struct Header {
   std::uint64_t unmapped_pages = 0;
   std::uint64_t mapped_pages = 0;
   std::uint64_t protections = 0;
-  std::uint64_t scratch_changes = 0;
-  std::uint64_t name_change_bytes = 0;
-  std::uint64_t pipe_change_bytes = 0;
+};
+
+// What a child leaves even if it fails, since none of it refers to memory.
+struct TreeChanges {
+  PrivateVector<ScratchChange> scratch = ScratchChanges();
+  PrivateVector<char> names = NameChanges();
+  PrivateVector<char> copies = CopiesOfUsersFiles();
+  PrivateVector<char> pipes = PipeChanges();
+
+  bool empty() const { return scratch.empty() && names.empty() && copies.empty() && pipes.empty(); }
+
+  void AppendTo(PrivateVector<char>& message) const {
+    AppendText(message, {reinterpret_cast<const char*>(scratch.data()), std::span(scratch).size_bytes()});
+    for (const auto* records : {&names, &copies, &pipes}) AppendText(message, std::string_view(*records));
+  }
+
+  static void Adopt(std::span<const char>& message, Moment forked) {
+    for (std::span<const char> rest = ConsumeText(message); !rest.empty();) {
+      AdoptScratchChange(Consume<ScratchChange>(rest, 1).front(), forked);
+    }
+    AdoptNameChanges(ConsumeText(message), forked);
+    AdoptCopiesOfUsersFiles(ConsumeText(message));
+    AdoptPipeChanges(ConsumeText(message));
+  }
 };
 
 Legacy FinishHeap() {
@@ -89,13 +111,11 @@ struct FileChanges {
   PrivateVector<Range> unmapped_pages;
   PrivateVector<MappedPages> mapped_pages;
   PrivateVector<Protection> protections = ProtectionsLeft();
-  PrivateVector<ScratchChange> scratch = ScratchChanges();
-  PrivateVector<char> names = NameChanges();
-  PrivateVector<char> pipes = PipeChanges();
+  TreeChanges tree;
 
   bool empty() const {
     return descriptors.empty() && moves.empty() && unmapped.empty() && mappings.empty() && unmapped_pages.empty() &&
-           mapped_pages.empty() && protections.empty() && scratch.empty() && names.empty() && pipes.empty();
+           mapped_pages.empty() && protections.empty() && tree.empty();
   }
 };
 
@@ -146,10 +166,7 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
                          .mappings = files.mappings.size(),
                          .unmapped_pages = files.unmapped_pages.size(),
                          .mapped_pages = files.mapped_pages.size(),
-                         .protections = files.protections.size(),
-                         .scratch_changes = files.scratch.size(),
-                         .name_change_bytes = files.names.size(),
-                         .pipe_change_bytes = files.pipes.size()};
+                         .protections = files.protections.size()};
   Append(will.message, std::span(&header, 1));
   Append<Range>(will.message, opened);
   Append<Range>(will.message, legacy.kept_blocks);
@@ -166,11 +183,19 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
   Append<Range>(will.message, files.unmapped_pages);
   Append<MappedPages>(will.message, files.mapped_pages);
   Append<Protection>(will.message, files.protections);
-  Append<ScratchChange>(will.message, files.scratch);
-  Append<char>(will.message, files.names);
-  Append<char>(will.message, files.pipes);
+  files.tree.AppendTo(will.message);
   Append(will.message, value);
   return will;
+}
+
+PrivateVector<char> WriteWillOfFailure() {
+  PrivateVector<char> message;
+  const TreeChanges tree;
+  if (tree.empty()) return message;
+  const Header header;
+  Append(message, std::span(&header, 1));
+  tree.AppendTo(message);
+  return message;
 }
 
 void OpenChildsHeap(std::span<const char> message) {
@@ -198,10 +223,7 @@ std::span<const char> ExecuteWill(Fork& fork, std::span<const char> message, con
   for (const Range pages : Consume<Range>(message, header.unmapped_pages)) RemoveMappedPages(pages);
   for (const MappedPages& mapped : Consume<MappedPages>(message, header.mapped_pages)) AddMappedPages(mapped);
   for (const Protection& protection : Consume<Protection>(message, header.protections)) SetProtection(protection);
-  for (const auto& change : Consume<ScratchChange>(message, header.scratch_changes))
-    AdoptScratchChange(change, fork.moment);
-  AdoptNameChanges(Consume<char>(message, header.name_change_bytes), fork.moment);
-  AdoptPipeChanges(Consume<char>(message, header.pipe_change_bytes));
+  TreeChanges::Adopt(message, fork.moment);
   for (const Address object : freed) borrowed.CheckNotIn(object);
   for (const Address object : freed) FreeForChild(object);
   return message;

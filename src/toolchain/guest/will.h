@@ -21,6 +21,8 @@ struct WrittenWill {
 // In the child. After WriteWill its heap must not be used.
 // Nothing if the child has neither a value nor anything else to leave, and has not used its heap.
 std::optional<WrittenWill> WriteWill(std::span<const char> value);
+// A child that has failed leaves only what it did to files and pipes. Empty if that is nothing.
+PrivateVector<char> WriteWillOfFailure();
 
 // In the parent, before it looks at anything that the join has merged.
 void OpenChildsHeap(std::span<const char> message);

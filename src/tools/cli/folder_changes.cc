@@ -36,6 +36,8 @@ void AddChild(const std::vector<FolderChange>& changes, FolderChanges& all) {
     FolderChanges::OfChild& name = own[change.path];
     if (change.kind == kWrite) {
       name.write = change;
+      all.of_children[change.path].has_changed_users |=
+          change.stamp != 0 && change.how != Change::How::kAppend && change.name != Change::Name::kFreed;
       if (name.changed_mode) name.changed_mode = change.mode;  // It may be another file by now.
     }
     if (change.kind == kAmend && name.write) name.write->how = std::max(name.write->how, change.how);

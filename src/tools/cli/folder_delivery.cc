@@ -73,6 +73,7 @@ Result<> Take(const FolderPlan::Step& step, BlobSource& blobs, mode_t umask) {
     case kMakeLink:
       return outcome(symlink(step.other.c_str(), path) == 0, "make");
     case kRemove:
+    case kRemoveForChild:
       return outcome(std::remove(path) == 0 || errno == ENOENT, "remove");
     case kRename:
       return outcome(std::rename(path, step.other.c_str()) == 0, "rename");
@@ -85,7 +86,9 @@ Result<> Take(const FolderPlan::Step& step, BlobSource& blobs, mode_t umask) {
 }
 
 Result<> Carry(const FolderPlan& plan, BlobSource& blobs, Mirrors& mirrors, mode_t umask, Console& console) {
-  const auto frees_name = [](const FolderPlan::Step& step) { return step.kind == kRemove || step.kind == kRename; };
+  const auto frees_name = [](const FolderPlan::Step& step) {
+    return step.kind == kRemove || step.kind == kRemoveForChild || step.kind == kRename;
+  };
   std::size_t names_to_free = std::ranges::count_if(plan.steps, frees_name);
   // New files that no later step moves are written together, which is quicker.
   std::vector<Output> together;

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <ranges>
 #include <set>
 
 namespace tine {
@@ -31,6 +32,24 @@ std::unexpected<Error> Refuse(const fs::path& path, std::string_view why) {
 
 constexpr std::string_view kChanged = "was changed by something else while the program ran";
 
+// Moves to the end each that no later step needs.
+void PutOffChildrensRemovals(std::vector<FolderPlan::Step>& steps) {
+  std::set<fs::path> used, on_the_way;
+  std::vector<FolderPlan::Step> early, late;
+  for (FolderPlan::Step& step : steps | std::views::reverse) {
+    bool can_wait = step.kind == kRemoveForChild && !on_the_way.contains(step.path);
+    for (fs::path above; const fs::path& part : step.path) can_wait = can_wait && !used.contains(above /= part);
+    for (const fs::path& path : {step.path, step.kind == kRename ? step.other : step.path}) {
+      if (can_wait) break;
+      used.insert(path);
+      for (fs::path above; const fs::path& part : path) on_the_way.insert(above /= part);
+    }
+    (can_wait ? late : early).push_back(std::move(step));
+  }
+  steps.assign(early.rbegin(), early.rend());
+  steps.insert(steps.end(), late.rbegin(), late.rend());
+}
+
 class Planner {
  public:
   Planner(const FolderChanges& changes, mode_t umask) : changes_(changes), umask_(umask) {}
@@ -41,8 +60,9 @@ class Planner {
     top_ = {TRY(UserFileStatus::Of("/")), "/"};
     for (std::size_t i = 0; i < count; ++i) {
       const FolderChange& change = changes_.of_root[i];
-      if (change.kind == kRemove) last_uses_[change.path].removal = i;
-      if (change.kind != kRemove) NoteUse(change.kind == kRename ? change.other : change.path, change, i);
+      const bool removes = change.kind == kRemove || change.kind == kRemoveForChild;
+      if (removes) last_uses_[change.path].removal = i;
+      if (!removes) NoteUse(change.kind == kRename ? change.other : change.path, change, i);
     }
     for (const auto& [path, name] : changes_.of_children) {
       if (name.write) NoteUse(path, *name.write, count);
@@ -107,6 +127,7 @@ class Planner {
     for (const auto& [identity, path] : written_and_removed_) {
       if (names_left_[identity] > 0) return Refuse(path, "was written and then removed, but has another name");
     }
+    PutOffChildrensRemovals(plan_.steps);
     AddLastModes(here_, ".");
     AddLastModes(top_, "/");
     return std::move(plan_);
@@ -243,7 +264,12 @@ class Planner {
 
   Result<> Remove(const FolderChange& change) {
     TRY(PrepareFolderOf(change.path));
-    TRY(Vacate(change.path, *TRY(Find(change.path))));
+    Node* node = TRY(Find(change.path));
+    const auto told = changes_.of_children.find(change.path);
+    if (node->status.names > 1 && told != changes_.of_children.end() && told->second.has_changed_users) {
+      written_and_removed_[node->status.entry.identity] = change.path;
+    }
+    TRY(Vacate(change.path, *node));
     plan_.steps.push_back({change});
     return {};
   }
@@ -317,6 +343,7 @@ class Planner {
       case kMakeLink:
         return MakeLink(change);
       case kRemove:
+      case kRemoveForChild:
         return RemoveIfAsSeen(change);
       case kRename:
         return Rename(change);
@@ -359,7 +386,7 @@ std::size_t CountSafeChanges(const FolderChanges& changes, std::span<const Outpu
     const fs::path& path = all[i].path;
     const bool is_taken = (kept.contains(path) && changes.of_children.contains(path)) ||
                           (i + 1 < all.size() && all[i + 1].kind == kRename && all[i + 1].other == path);
-    if (all[i].kind == kWrite || (all[i].kind == kRemove && !is_taken)) return i;
+    if (all[i].kind == kWrite || all[i].kind == kRemoveForChild || (all[i].kind == kRemove && !is_taken)) return i;
   }
   return all.size();
 }

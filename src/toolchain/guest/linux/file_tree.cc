@@ -157,8 +157,12 @@ File FindFile(const PrivateString& path) {
     if (found != abi::LookUp::kNothing) LookAtUsersFile(path, found == abi::LookUp::kFile ? S_IFREG : S_IFDIR);
     if (found != abi::LookUp::kNothing)
       return {found == abi::LookUp::kFile ? FileKind::kStored : FileKind::kFolder, path};
-    if (made_names->contains(path)) return {LinkAt(path).empty() ? FileKind::kFolder : FileKind::kLink, path};
   }
+  return FindUnstored(path);
+}
+
+File FindUnstored(const PrivateString& path) {
+  if (made_names->contains(path)) return {LinkAt(path).empty() ? FileKind::kFolder : FileKind::kLink, path};
   File input = FindInputAt(path);
   return input.exists() || input.path.empty() ? input : FindUsersFile(path);
 }

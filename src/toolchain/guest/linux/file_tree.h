@@ -47,6 +47,8 @@ std::string_view TakePart(std::string_view& text, char separator);
 PrivateString AbsolutePath(std::string_view folder, std::string_view path);
 
 File FindFile(const PrivateString& path);
+// What would be there but for the stored files, which a join may just have put in its place.
+File FindUnstored(const PrivateString& path);
 // Whether it is an output that another task made.
 bool IsAnotherTasks(const File& file);
 

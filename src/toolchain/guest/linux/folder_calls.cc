@@ -27,6 +27,8 @@ long DeclineAnotherTasks(const File& file) {
   return Decline("removing or renaming " + file.path + ", which another task made,", EPERM);
 }
 
+bool EndsInSlash(std::string_view path) { return path.ends_with('/'); }
+
 long MakeFolderAt(int folder, const char* path, mode_t mode) {
   const File file = FindName(folder, path);
   if (file.exists()) return -EEXIST;
@@ -41,6 +43,7 @@ long MakeLinkAt(const char* target, int folder, const char* path) {
   if (target == nullptr || *target == '\0') return target == nullptr ? -EFAULT : -ENOENT;
   const File file = FindName(folder, path);
   if (file.exists()) return -EEXIST;
+  if (EndsInSlash(path)) return -file.error;
   if (const long error = CheckNameCanChange(file); error != 0) return error;
   MakeLink(file.path, target);
   NoteNameChange(file.path, NameChange::kMade);
@@ -56,17 +59,11 @@ long MakeHardLinkAt(int from_folder, const char* from_path, int to_folder, const
   return FindName(to_folder, to_path).exists() ? -EEXIST : Decline("link", EPERM);
 }
 
-// A slash after a link leads to its target, but not for a call that would remove or rename that.
-bool HasSlashAfterLink(int folder, std::string_view path) {
-  const PrivateString name(path.substr(0, path.find_last_not_of('/') + 1));
-  return name.size() < path.size() && FindName(folder, name.c_str()).kind == FileKind::kLink;
-}
-
 long RemoveAt(int folder, const char* path, int flags) {
   if ((flags & ~AT_REMOVEDIR) != 0) return -EINVAL;
   const File file = FindName(folder, path);
   if (!file.exists()) return NoteMissing(file, path);
-  if (HasSlashAfterLink(folder, path)) return -ENOTDIR;
+  if (file.kind != FileKind::kFolder && EndsInSlash(path)) return -ENOTDIR;
   if (const long error = CheckNameCanChange(file); error != 0) return error;
   if ((file.kind == FileKind::kFolder) != (flags != 0)) return flags != 0 ? -ENOTDIR : -EISDIR;
   if (flags != 0 && (PrivateString("/") + path).ends_with("/.")) return -EINVAL;
@@ -127,8 +124,7 @@ long RenameAt(int from_folder, const char* from_path, int to_folder, const char*
   const File from = FindName(from_folder, from_path), to = FindName(to_folder, to_path);
   if (!from.path.empty() && to.path.empty()) return -to.error;
   if (!from.exists()) return NoteMissing(from, from_path);
-  if (HasSlashAfterLink(from_folder, from_path) || HasSlashAfterLink(to_folder, to_path)) return -ENOTDIR;
-  if (from.kind != FileKind::kFolder && std::string_view(to_path).ends_with('/')) return -ENOTDIR;
+  if (from.kind != FileKind::kFolder && (EndsInSlash(from_path) || EndsInSlash(to_path))) return -ENOTDIR;
   if ((PrivateString("/") + from_path).ends_with("/.")) return -EBUSY;
   for (const File* file : {&from, &to}) {
     if (const long error = CheckNameCanChange(*file); error != 0) return error;
@@ -149,7 +145,9 @@ long RenameAt(int from_folder, const char* from_path, int to_folder, const char*
   if (flags == RENAME_NOREPLACE) NoteSeenFree(to);
   // A target that is another task's is made again, which is a conflict. These two are no outputs, so would make none.
   if (IsAnotherTasks(to) && (from.kind == FileKind::kLink || IsUsersFile(from))) return DeclineAnotherTasks(to);
-  if (to.exists() && !IsAnotherTasks(to)) Unlink(to, /*is_told=*/!CanHostRename(from.path, to.path));
+  if (to.exists() && !IsAnotherTasks(to)) {
+    Unlink(to, CanHostRename(from.path, to.path) ? std::nullopt : std::optional(ChangeKind::kRemove));
+  }
   MoveTree(moving, to.path);
   return 0;
 }

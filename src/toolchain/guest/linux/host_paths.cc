@@ -68,6 +68,10 @@ bool IsUsersPath(std::string_view path) {
   return IsWithin(path, kOut) && IsStartedDirectly() && (!IsWithin(path, kLinked) || IsInLinkedPlace(HostPathOf(path)));
 }
 
+void AdoptUsersPath(std::string_view path) {
+  if (IsWithin(path, kLinked) && !IsUsersPath(path)) AddLinkedPlace(HostPathOf(path));
+}
+
 void AddLinkedPlace(std::string_view place) { host->linked_places.emplace(place); }
 void AddLinkOnTheWay(std::string_view link, std::string_view target) { host->links[PrivateString(link)] = target; }
 

@@ -17,6 +17,8 @@ PrivateString HostPathOf(std::string_view path);
 // Whether the user's host can be asked about it.
 bool IsUsersPath(std::string_view path);
 // These take the host's paths.
+// For a path that was the user's in a joined child, which may have followed a link that this task has not.
+void AdoptUsersPath(std::string_view path);
 void AddLinkedPlace(std::string_view place);
 void AddLinkOnTheWay(std::string_view link, std::string_view target);
 // These are for the paths that are not the user's.

@@ -2,10 +2,12 @@
 
 #include <ranges>
 
+#include "toolchain/guest/exit.h"
 #include "toolchain/guest/linux/attributes.h"
 #include "toolchain/guest/linux/host_paths.h"
 #include "toolchain/guest/linux/paths.h"
 #include "toolchain/guest/linux/scratch_files.h"
+#include "toolchain/guest/linux/user_folder.h"
 #include "toolchain/guest/task.h"
 #include "toolchain/guest/will_items.h"
 
@@ -16,7 +18,8 @@ using enum NameChange;
 
 // kRemoved is among them only if what the task inherited there has gone.
 struct Changes {
-  std::uint32_t bits = 0;
+  std::uint64_t bits = 0;
+  std::uint64_t removed_stamp = 0;  // See StampAt.
   bool Has(NameChange change) const { return (bits & std::to_underlying(change)) != 0; }
 };
 constinit Lazy<PrivateMap<PrivateString, Changes>> changed;
@@ -28,7 +31,7 @@ struct Record {
   Changes changes;
   FileKind kind;
   std::uint32_t mode;
-  std::uint32_t replaces;  // See ScratchReplaces.
+  std::uint64_t replaces;  // See ScratchReplaces.
   timespec accessed, modified;
   std::uint64_t size_bytes;  // A scratch file's.
 };
@@ -40,30 +43,53 @@ bool ComesByItself(const File& file, Changes changes) {
   return changes.bits == std::to_underlying(kMade) && !ModeAt(file.path) && !IsScratch(name) && IsStored(name);
 }
 
-void ForEachRecord(std::span<const char> records, auto visit) {
+struct Name {
+  const Record& record;
+  PrivateString path;
+  std::string_view target;
+};
+
+PrivateVector<Name> NamesIn(std::span<const char> records) {
+  PrivateVector<Name> names;
   while (!records.empty()) {
-    const Record& record = Consume<Record>(records, 1).front();
-    const PrivateString path(ConsumeText(records));
-    visit(record, path, ConsumeText(records));
+    names.push_back({Consume<Record>(records, 1).front(), PrivateString(ConsumeText(records)), ConsumeText(records)});
   }
+  return names;
 }
 
-void AdoptRemoval(const PrivateString& path, Moment forked) {
-  if (WasScratchChangedAfter(path, forked)) return;  // The child never saw those bytes.
-  const File file = FindFile(path);
-  if (!file.exists() || file.is_output() || file.kind == FileKind::kInput) return;
-  if (file.kind != FileKind::kFolder || ListFolder(path).empty()) Unlink(file, /*is_told=*/false);
+// Tells the user's file or link from any that has its name later. 0 for all else.
+std::uint64_t StampAt(std::string_view path) {
+  const abi::user_folder::Entry entry = UsersEntryAt(path);
+  return S_ISDIR(entry.mode) ? 0 : entry.stamp;
 }
 
-void AdoptName(const Record& record, const PrivateString& path, std::string_view target, Moment forked) {
+// What the child never saw stays, as if it had been written after the removal.
+void AdoptRemoval(const Record& record, const PrivateString& path, Moment forked) {
+  if (WasScratchChangedAfter(path, forked)) return;
+  File file = FindFile(path);
+  if (file.is_output() && record.kind != FileKind::kStored) return;
+  const bool is_folder = file.kind == FileKind::kFolder;
+  if (IsUsersPath(path)) file = FindUnstored(path);
+  if (!file.exists() || file.is_output() || StampAt(path) != record.changes.removed_stamp) return;
+  if (is_folder && file.kind == FileKind::kFolder && !ListFolder(path).empty()) return;
+  Unlink(file, ChangeKind::kRemoveForChild);
+}
+
+// Returns whether it has made a folder or a link.
+bool AdoptName(const Record& record, const PrivateString& path, std::string_view target, Moment forked) {
   if (record.kind == FileKind::kStored && IsScratch(StoredNameOf(path))) {
     MakeFolder(AbsolutePath(path, ".."));
-    return AdoptScratchFile(path, record.size_bytes, record.replaces != 0, forked);
+    AdoptScratchFile(path, record.size_bytes, record.replaces != 0, forked);
   }
-  if (record.kind != FileKind::kFolder && record.kind != FileKind::kLink) return;
+  if (record.kind != FileKind::kFolder && record.kind != FileKind::kLink) return false;
   const File there = FindFile(path);
-  if (there.path.empty() || (there.exists() && there.kind != FileKind::kLink)) return;
+  if (there.path.empty() || (there.exists() && there.kind != FileKind::kLink)) {
+    if (there.kind == record.kind || !IsUsersPath(path)) return false;
+    FailTask("a child made " + path + ", and something else has since taken that name: give each a name of its own");
+  }
+  if (there.exists() && IsUsersPath(path)) Unlink(there);
   MakeLink(path, PrivateString(target));
+  return true;
 }
 
 void AdoptAttributes(const Record& record, const PrivateString& path) {
@@ -78,6 +104,13 @@ void AdoptAttributes(const Record& record, const PrivateString& path) {
   attributes.has_times = true;
 }
 
+void TellOfAdopted(const Record& record, const PrivateString& path, bool is_new) {
+  if (is_new) return record.kind == FileKind::kLink ? TellOfLink(path) : TellOfFolder({record.kind, path});
+  const bool is_old_folder = record.changes.Has(kRemoved) && S_ISDIR(UsersEntryAt(path).mode);
+  if (!(record.changes.Has(kMode) || is_old_folder) || record.mode == kUsualMode) return;
+  if (const File file = FindFile(path); file.exists()) TellOfMode(file, record.mode);
+}
+
 }  // namespace
 
 void NoteNameChange(const PrivateString& path, NameChange change) {
@@ -88,7 +121,7 @@ void NoteNameChange(const PrivateString& path, NameChange change) {
   } else if (changes.Has(kMade) && !changes.Has(kRemoved)) {
     changed->erase(path);
   } else {
-    changes = {std::to_underlying(kRemoved)};
+    changes = {std::to_underlying(kRemoved), changes.Has(kRemoved) ? changes.removed_stamp : StampAt(path)};
   }
 }
 
@@ -102,6 +135,9 @@ PrivateVector<char> NameChanges() {
   // A folder comes after what it holds.
   for (const auto& [path, changes] : *changed | std::views::reverse) {
     const File file = FindFile(path);
+    // The parent could take its mode from another of the user's files.
+    if (changes.Has(kMade) && IsUsersPath(path) && (changes.Has(kRemoved) || UsersEntryAt(path).mode != 0))
+      ChangeAttributesAt(path).mode = file.Mode();
     if (ComesByItself(file, changes)) continue;
     const Attributes attributes = changes.Has(kTimes) ? AttributesAt(path) : Attributes{};
     const bool is_scratch = file.kind == FileKind::kStored && !file.is_output();
@@ -120,18 +156,21 @@ PrivateVector<char> NameChanges() {
 }
 
 void AdoptNameChanges(std::span<const char> changes, Moment forked) {
-  // Removals come first, to free the names of new folders. The parent must see the user's folder as it will be left.
-  ForEachRecord(changes, [&](const Record& record, const PrivateString& path, std::string_view) {
-    if (record.changes.Has(kRemoved) && !IsUsersPath(path)) AdoptRemoval(path, forked);
-  });
-  ForEachRecord(changes, [&](const Record& record, const PrivateString& path, std::string_view target) {
-    if (record.kind == FileKind::kMissing) return;
-    if (record.changes.Has(kMade) && !IsUsersPath(path)) AdoptName(record, path, target, forked);
+  const PrivateVector<Name> names = NamesIn(changes);
+  for (const Name& name : names) AdoptUsersPath(name.path);
+  // Removals come first, to free the names of new folders.
+  for (const auto& [record, path, target] : names) {
+    if (record.changes.Has(kRemoved)) AdoptRemoval(record, path, forked);
+  }
+  for (const auto& [record, path, target] : names | std::views::reverse) {
+    if (record.kind == FileKind::kMissing) continue;
+    const bool is_new = record.changes.Has(kMade) && AdoptName(record, path, target, forked);
     AdoptAttributes(record, path);
+    if (IsUsersPath(path)) TellOfAdopted(record, path, is_new);
     for (const NameChange change : {kMade, kMode, kTimes}) {
       if (record.changes.Has(change)) NoteNameChange(path, change);
     }
-  });
+  }
 }
 
 }  // namespace tine::guest

@@ -47,8 +47,7 @@ long Create(const File& file, const char* path, int flags, mode_t mode) {
                                    : ": only the current folder can be written; link that place into it, or "
                                      "build this program with a plain compiler"));
   }
-  if (refusal != 0) return refusal;
-  return std::string_view(path).ends_with('/') ? -EISDIR : OpenNew(file, flags, mode);
+  return refusal != 0 ? refusal : OpenNew(file, flags, mode);
 }
 
 long Open(int folder, const char* path, int flags, mode_t mode) {
@@ -56,6 +55,10 @@ long Open(int folder, const char* path, int flags, mode_t mode) {
   const bool creating = (flags & O_CREAT) != 0, must_create = creating && (flags & O_EXCL) != 0;
   const bool truncating = (flags & O_TRUNC) != 0, writing = truncating || (flags & O_ACCMODE) != O_RDONLY;
   if (!HasRoomForDescriptor()) return -EMFILE;
+  if (creating && path != nullptr && std::string_view(path).ends_with('/')) {
+    const File name = FindName(folder, path);
+    return name.path.empty() ? -name.error : -EISDIR;
+  }
   File file =
       must_create ? FindName(folder, path) : Find(folder, path, (flags & O_NOFOLLOW) != 0 ? AT_SYMLINK_NOFOLLOW : 0);
   if (!file.exists()) return creating ? Create(file, path, flags, mode) : NoteSeenFree(file);

@@ -119,7 +119,12 @@ File Find(int folder, const char* path, int flags) {
   return FollowHardLink(std::move(file));
 }
 
-File FindName(int folder, const char* path) { return Resolve(folder, path, AT_SYMLINK_NOFOLLOW); }
+File FindName(int folder, const char* path) {
+  if (path == nullptr) return Missing(EFAULT);
+  PrivateString name = path;
+  while (name.size() > 1 && name.ends_with('/')) name.pop_back();
+  return Resolve(folder, name.c_str(), AT_SYMLINK_NOFOLLOW);
+}
 
 long NoteMissing(const File& file, const char* path) {
   const auto is_libraries = [&](std::string_view start) { return file.path.starts_with(start); };
@@ -193,11 +198,11 @@ void MoveName(const File& from, const PrivateString& to) {
   if (WorkingFolder() == from.path && !IsUnlinked(to)) ChangeWorkingFolder(to);
 }
 
-void Unlink(const File& file, bool is_told) {
+void Unlink(const File& file, std::optional<ChangeKind> told_as) {
   const PrivateString unlinked = NewUnlinkedPath();
   TellOfLostAppends(file);
   MoveName(file, unlinked);
-  if (is_told) TellOfMove(file.path, unlinked);
+  if (told_as) TellOfMove(file.path, unlinked, *told_as);
   RemoveUnlessOpen(unlinked);
 }
 

@@ -2,13 +2,14 @@
 #pragma once
 
 #include "toolchain/guest/linux/file_tree.h"
+#include "toolchain/guest/linux/user_folder.h"
 
 namespace tine::guest {
 
 // As the *at calls do: `folder` is a descriptor or AT_FDCWD, and `flags` may have AT_SYMLINK_NOFOLLOW and
 // AT_EMPTY_PATH. If there is no such file, the result has the error, and has a path only if one could be made there.
 File Find(int folder, const char* path, int flags = 0);
-// For a call that makes, removes or changes the name itself.
+// For a call that makes, removes or changes the name itself. Slashes after that are left to the caller.
 File FindName(int folder, const char* path);
 // Returns the error. The user is told if a plain build would have found the file. Find does this by itself.
 long NoteMissing(const File& file, const char* path);
@@ -24,8 +25,8 @@ void CopyIfInput(File& file, std::uint64_t size_bytes = UINT64_MAX);
 
 // Gives a file, a link or just a folder's own name another path. Whatever had it open follows.
 void MoveName(const File& from, const PrivateString& to);
-// A file lives on without a name while it is open. `is_told`: see TellOfMove.
-void Unlink(const File& file, bool is_told = true);
+// A file lives on without a name while it is open. `told_as`: see TellOfMove.
+void Unlink(const File& file, std::optional<ChangeKind> told_as = ChangeKind::kRemove);
 
 // Gives a new file or folder `mode`, less the task's umask.
 void SetModeOfNew(const File& file, mode_t mode);

@@ -10,6 +10,7 @@
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/linux/host_paths.h"
 #include "toolchain/guest/task.h"
+#include "toolchain/guest/will_items.h"
 
 namespace tine::guest {
 namespace {
@@ -37,6 +38,7 @@ struct Source {
   std::uint64_t identity;
   PrivateString origin;
   PrivateString copy;  // The path of the output that has taken its place.
+  std::uint32_t copiers_depth = 0;
 };
 constinit Lazy<PrivateVector<Source>> sources;
 constinit Lazy<PrivateMap<std::uint64_t, std::uint64_t>> source_by_identity;
@@ -63,8 +65,20 @@ Known* KnownAt(std::string_view path) {
 
 Source& SourceOf(const File& file) { return sources->at((file.input.begin - abi::kMemoryLimit) / kSpacing); }
 
+std::uint64_t NumberOfSource(std::uint64_t identity) {
+  const auto [number, is_new] = source_by_identity->emplace(identity, sources->size());
+  if (is_new) sources->push_back({identity});
+  return number->second;
+}
+
+void NoteCopy(std::uint64_t identity, std::string_view path) {
+  Source& source = sources->at(NumberOfSource(identity));
+  source.copy = path;
+  source.copiers_depth = task.depth;
+}
+
 void NoteCopy(const Known& file, const PrivateString& path) {
-  if (file.write && S_ISREG(file.entry.mode)) sources->at(source_by_identity->at(file.entry.identity)).copy = path;
+  if (file.write && S_ISREG(file.entry.mode)) NoteCopy(file.entry.identity, path);
 }
 
 PrivateString OriginOf(std::string_view path) {
@@ -167,10 +181,9 @@ File FindUsersFile(const PrivateString& path) {
   if (const int error = LookUp(path); error != 0) return error == ENOENT ? File{.path = path} : Missing(error);
   const folder::Entry entry = UsersEntryAt(path);
   if (S_ISDIR(entry.mode) || S_ISLNK(entry.mode)) return {KindOfEntry(IFTODT(entry.mode)), path};
-  const auto [number, is_new] = source_by_identity->emplace(entry.identity, sources->size());
-  if (is_new) sources->push_back({entry.identity});
-  sources->at(number->second).origin = OriginOf(path);
-  const abi::Address begin = abi::kMemoryLimit + number->second * kSpacing;
+  const std::uint64_t number = NumberOfSource(entry.identity);
+  sources->at(number).origin = OriginOf(path);
+  const abi::Address begin = abi::kMemoryLimit + number * kSpacing;
   return {FileKind::kInput, path, {begin, begin + std::min(entry.size_bytes, folder::kMostFileBytes)}};
 }
 
@@ -209,7 +222,28 @@ File FollowHardLink(File file) {
   if (IsUnlinked(SourceOf(file).copy)) {
     FailTask(file.Name() + " was written by another name, which has since been removed: use only one of its names");
   }
+  LookAtUsersFile(SourceOf(file).copy, S_IFREG);
   return {FileKind::kStored, SourceOf(file).copy};
+}
+
+PrivateVector<char> CopiesOfUsersFiles() {
+  PrivateVector<char> records;
+  if (!sources.made()) return records;
+  for (const Source& source : *sources) {
+    if (source.copiers_depth != task.depth) continue;
+    Append(records, std::span(&source.identity, 1));
+    AppendText(records, source.copy);
+  }
+  return records;
+}
+
+void AdoptCopiesOfUsersFiles(std::span<const char> records) {
+  while (!records.empty()) {
+    const std::uint64_t identity = Consume<std::uint64_t>(records, 1).front();
+    const std::string_view path = ConsumeText(records);
+    AdoptUsersPath(path);
+    NoteCopy(identity, path);
+  }
 }
 
 std::uint64_t ReadUsersFile(const File& file, std::uint64_t offset, std::span<char> bytes) {
@@ -230,7 +264,7 @@ void ListUsersFolder(const PrivateString& path, FolderEntries& entries) {
   if (IsUsersPath(path)) seen_free->insert(path);  // All but the names that it has.
   ListMovedFiles(path, entries);
   LookAtUsersFile(path, S_IFDIR);
-  if (!S_ISDIR(UsersEntryAt(path).mode)) return;
+  if (!S_ISDIR(UsersEntryAt(path).mode) || OriginOf(path).empty()) return;
   const PrivateVector<char> answer = TakeAnswer(Ask(Joined(folder::kList, StoredNameOf(OriginOf(path)))));
   for (std::string_view rest(answer); !rest.empty();) {
     const std::string_view entry = TakePart(rest, '\0');
@@ -297,7 +331,8 @@ void TellOfFolder(const File& folder, std::optional<mode_t> asked_mode) {
 
 void TellOfLink(const PrivateString& path) {
   if (task.is_root() && IsUsersPath(path)) return Tell({.kind = Change::Kind::kMakeLink}, path, LinkAt(path));
-  if (path.starts_with("/out/")) Warn(path + " is a symbolic link, so it is not among the outputs");
+  if (path.starts_with("/out/") && !IsUsersPath(path))
+    Warn(path + " is a symbolic link, so it is not among the outputs");
 }
 
 void TellOfMode(const File& file, mode_t mode) {
@@ -310,14 +345,14 @@ bool CanHostRename(std::string_view from, std::string_view to) {
   return task.is_root() && IsUsersPath(from) && IsUsersPath(to);
 }
 
-void TellOfMove(const PrivateString& from, const PrivateString& to) {
+void TellOfMove(const PrivateString& from, const PrivateString& to, ChangeKind removal) {
   if (!IsUsersPath(from)) return;
   const bool is_renamed = CanHostRename(from, to);
   if (is_renamed) {
     const HowWritten how = Meant(HowWritten::kEmptyFirst, to);
     Tell({.kind = Change::Kind::kRename, .how = how, .stamp = UsersEntryAt(from).stamp}, from, StoredNameOf(to));
   } else if (task.is_root()) {
-    Tell({.kind = Change::Kind::kRemove, .stamp = UsersEntryAt(from).stamp}, from);
+    Tell({.kind = removal, .stamp = UsersEntryAt(from).stamp}, from);
   }
   PrivateString origin = is_renamed ? OriginOf(from) : "";
   TakeKnown(to);

@@ -26,6 +26,9 @@ std::optional<mode_t> NewModeOfUsersFile(std::string_view path);
 void CheckIsOrdinary(const File& file);
 // The task's copy of the user's file, if it has opened that for writing by another name. Otherwise `file`.
 File FollowHardLink(File file);
+// For a child's will, and in its parent.
+PrivateVector<char> CopiesOfUsersFiles();
+void AdoptCopiesOfUsersFiles(std::span<const char> records);
 std::uint64_t ReadUsersFile(const File& file, std::uint64_t offset, std::span<char> bytes);
 void ListUsersFolder(const PrivateString& path, FolderEntries& entries);
 
@@ -46,7 +49,8 @@ void TellOfMode(const File& file, mode_t mode);
 // The task has moved a file, or a folder with all that is in it. Unless the user's host can do the same, that is told
 // as a removal.
 bool CanHostRename(std::string_view from, std::string_view to);
-void TellOfMove(const PrivateString& from, const PrivateString& to);
+using ChangeKind = abi::user_folder::Change::Kind;
+void TellOfMove(const PrivateString& from, const PrivateString& to, ChangeKind removal = ChangeKind::kRemove);
 // `question` is kNotFound or kNotMade, and `given` is what the program called the file.
 void TellIfOutOfReach(std::string_view question, const File& file, std::string_view given);
 
