@@ -127,3 +127,23 @@ def test_a_verilator_library_that_tine_did_not_compile_fails_the_child_by_name(t
     subprocess.run(command, cwd=tmp_path, check=True, timeout=600)
     outcome = tine.run(tmp_path / "mixed")
     assert outcome.code == 1 and "build verilated.cpp again, with CXX=tine-c++" in outcome.result["failure"]["reason"], outcome
+
+
+CHECKER = """
+module top(input clk);
+  integer seed = 5, again = 5, sent;
+  bit has_sent = 0;
+  always @(posedge clk) begin
+    if (has_sent) $display("%0d", $random(again) == sent);
+    else sent = $random(seed);
+    has_sent = 1;
+  end
+endmodule
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="NPD1: an explicit seed's numbers are mixed too")
+def test_a_checker_can_make_the_boots_numbers_again(tine, tmp_path):
+    if run_plain(tmp_path, CHECKER) != ["1"] * 4:
+        pytest.fail("the plain build's checker fails")
+    assert tine.run(build(tmp_path, CHECKER)).stdout.split() == ["1"] * 4

@@ -128,6 +128,7 @@ int main() {
 }"""
 
 
-def test_a_users_function_with_a_like_name_may_be_given_a_null(tine, compile_program):
-    outcome = tine.run(compile_program(LIKE_NAME))
+@pytest.mark.parametrize("name", ["Node___eval", "Node___nba_sequent__TOP__0"])
+def test_a_users_function_with_a_like_name_may_be_given_a_null(tine, compile_program, name):
+    outcome = tine.run(compile_program(LIKE_NAME.replace("Node___eval", name)))
     assert (outcome.code, outcome.stdout) == (0, "-1\n"), outcome

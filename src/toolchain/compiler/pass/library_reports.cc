@@ -12,6 +12,7 @@ namespace {
 constexpr llvm::StringLiteral kFillers[] = {"_ZNKSt5ctypeIcE6narrow", "8do_widenE", "9do_narrowE"};
 constexpr llvm::StringLiteral kString = "_ZNSt7__cxx1112basic_stringI";
 constexpr llvm::StringLiteral kVector = "_ZNSt6vectorI";
+constexpr llvm::StringLiteral kBoostVector = "_ZN5boost9container6vectorI";
 constexpr llvm::StringLiteral kRelocate = "_ZSt14__relocate_a_1I";
 constexpr llvm::StringLiteral kMoveRange = "_ZSt22__uninitialized_copy_aISt13move_iteratorI";
 constexpr llvm::StringLiteral kShrink = "16_M_shrink_to_fitEv";
@@ -126,6 +127,19 @@ void ReportMovedRange(llvm::Function& function) {
   }
 }
 
+// Boost's vector, which is also under its small_vector and its flat containers. The call has the allocator, and then
+// the start of the old elements, the place of the new ones, and the end.
+void ReportGrowthOfBoosts(llvm::Function& function) {
+  for (llvm::Instruction& instruction : llvm::instructions(function)) {
+    if (!CalleeOf(instruction).starts_with("_ZN5boost9container35uninitialized_move_and_insert_allocI")) continue;
+    auto& call = llvm::cast<llvm::CallBase>(instruction);
+    if (!IsPointer(*call.getCalledFunction(), 1) || !IsPointer(*call.getCalledFunction(), 3)) continue;
+    llvm::IRBuilder<> builder(&call);
+    llvm::Value* begin = call.getArgOperand(1);
+    Report(builder, kMovingBuffer, {begin, builder.CreatePtrDiff(builder.getInt8Ty(), call.getArgOperand(3), begin)});
+  }
+}
+
 }  // namespace
 
 void Report(llvm::IRBuilder<>& builder, llvm::StringRef name, llvm::ArrayRef<llvm::Value*> arguments) {
@@ -145,6 +159,7 @@ void ReportMoves(llvm::Function& function) {
   if (name.starts_with(kMoveRange)) return ReportMovedRange(function);
   if (!IsPointer(function, 0)) return;
   if (name.starts_with(kVector) || name.starts_with(kString)) return ReportGrowth(function);
+  if (name.starts_with(kBoostVector)) return ReportGrowthOfBoosts(function);
   if (name.starts_with(kRelocate) && !name.drop_front(kRelocate.size()).starts_with("P")) ReportRelocation(function);
 }
 

@@ -1,8 +1,34 @@
 #include "toolchain/compiler/pass/model_functions.h"
 
+#include <llvm/IR/IntrinsicInst.h>
 #include <llvm/Support/Regex.h>
 
 namespace tine {
+namespace {
+
+// Whether it uses the object behind its one argument before it could test that for null. A name is no proof.
+bool StartsByUsingArgument(const llvm::Function& function, const llvm::StructType* type) {
+  const llvm::Value* variable = nullptr;
+  const auto is_argument = [&](const llvm::Value* value) {
+    const auto* load = llvm::dyn_cast<llvm::LoadInst>(value);
+    return load != nullptr && load->getPointerOperand() == variable;
+  };
+  for (const llvm::Instruction& instruction : function.getEntryBlock()) {
+    if (const auto* store = llvm::dyn_cast<llvm::StoreInst>(&instruction)) {
+      if (store->getPointerOperand() == variable) return false;
+      if (store->getValueOperand() == function.getArg(0)) variable = store->getPointerOperand();
+    } else if (const auto* member = llvm::dyn_cast<llvm::GetElementPtrInst>(&instruction)) {
+      if (member->getSourceElementType() == type && is_argument(member->getPointerOperand())) return true;
+    } else if (llvm::isa<llvm::CallBase>(instruction) && !llvm::isa<llvm::IntrinsicInst>(instruction)) {
+      // Later Verilators begin with std::ref(*vlSelf). Any other call might not return.
+      const auto& call = llvm::cast<llvm::CallBase>(instruction);
+      return call.arg_size() == 1 && is_argument(call.getArgOperand(0)) && call.getParamDereferenceableBytes(0) != 0;
+    }
+  }
+  return false;
+}
+
+}  // namespace
 
 llvm::StructType* EvaluatedModuleOf(const llvm::Function& function) {
   // CLASS___REGION...(CLASS*)
@@ -22,6 +48,7 @@ llvm::StructType* EvaluatedModuleOf(const llvm::Function& function) {
 void DeclareSignalsReadable(llvm::Function& function) {
   llvm::StructType* type = EvaluatedModuleOf(function);
   if (type == nullptr || function.isPresplitCoroutine()) return;  // A process may be destroyed after its module.
+  if (!StartsByUsingArgument(function, type)) return;
   function.addDereferenceableParamAttr(0, function.getDataLayout().getTypeAllocSize(type));
   // Each module holds a pointer.
   function.addParamAttr(0, llvm::Attribute::getWithAlignment(function.getContext(), llvm::Align(alignof(void*))));
