@@ -28,6 +28,22 @@ snapshot has it. The tests hash their dead stack as they hang, with clocks, time
 
 A checkpoint logs the count that it has reached. Otherwise a slower attempt could be stopped before a point from which a third has already resumed.
 
+## Loops with no ticks
+
+A counted loop, or prebuilt code, never ends its last slice (NQA2). Only the last option was built.
+
+| Option | Why not |
+|---|---|
+| Cut counted loops into pieces | It slows the loops that matter most, and leaves prebuilt code |
+| Stop it where it is | No replay can find that turn of the loop, and the text that is flushed may depend on it |
+| End it as of its last call to the node, or its last slice | Repeatable, but it loses what was printed just before the hang |
+| Log the instruction, with the counts of calls and slices, and stop at the first visit after those | |
+
+The attempt that logs this is past that visit, so it starts again, and no checkpoint from that stretch is used. The sandbox swaps that page of code for a copy with a `hlt`, since its image is shared.
+That is done only at a call, which is the same moment in each attempt. The entry has a hash of the code, so no byte of another program is changed in a rerun.
+
+A task used to log nothing until its first slice had ended. It can hang before that, and then one attempt could end unlogged while another logged a stop. So each now logs its end.
+
 ## Numbers
 
 A loop of 10^9 turns at 2.9 ns, the worst case, took 2.89 s of processor time without a timeout and 2.86 s with one, on a busy host.

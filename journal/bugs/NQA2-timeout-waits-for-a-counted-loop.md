@@ -1,6 +1,6 @@
 # NQA2: a timeout waits for a loop that paid for all its turns at its start
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** reading the compiler's pass, while building [timeouts](../timeouts.md).
 
@@ -8,6 +8,8 @@
 
 **Cause:** a test can be stopped repeatably only at a tick. A loop that calls nothing, and whose length is known when it starts, has none inside it.
 
-**Test:** `tests/semantics/test_verdicts_of_tests.py::test_a_timeout_stops_a_loop_whose_length_is_known` is expected to fail.
+**Fix:** A task's end is also the end of a slice. If the last slice does not end, the node logs the instruction that it finds the task at, and every attempt from then on stops at its first visit there. [The design](../timeouts.md#loops-with-no-ticks) has the options.
 
-**Known issue:** A test's `timeout` does not interrupt a loop of known length that calls nothing, or one in prebuilt code. If a wrong bound could make such a loop endless, set `max_ticks` too, which stops the first kind before it starts.
+**Test:** `tests/semantics/test_verdicts_of_tests.py::test_a_timeout_stops_a_loop_whose_length_is_known`, and `test_timeouts_without_ticks.py` beside it.
+
+**Cost:** Such a task runs a second time, as far as its loop. Every task with a `timeout` now has an entry in the input log, however short it is. A timer's signal still waits for a tick.

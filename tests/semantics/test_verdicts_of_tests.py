@@ -193,7 +193,6 @@ def test_a_pause_does_not_count_towards_a_timeout(tine, tmp_path, subject):
     assert running.wait().result["status"] == "ok"
 
 
-@pytest.mark.xfail(reason="NQA2: such a loop has no tick inside it", strict=True)
 def test_a_timeout_stops_a_loop_whose_length_is_known(tine, tmp_path, compile_program):
     program = compile_program("volatile long last; int main() { for (long i = 0; i < 4'000'000'000; ++i) last = i; }")
     outcome = tine.run("--tests", write_list(tmp_path, {"t": []}, timeout=0.01), program)

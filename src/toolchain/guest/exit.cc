@@ -155,6 +155,7 @@ void ExitWithStatus(int status) {
     Fail("exit with status " + NumberText(status), low_byte == 0 ? status : low_byte);
   }
   if (task.is_root()) {
+    CheckTimeoutNow();
     BeforePassing();
     FlushStreams();
     Exit({});
@@ -165,6 +166,7 @@ void ExitWithStatus(int status) {
 
 void FinishChild(std::span<const char> value) {
   if (HasAborted()) FailTask("");
+  CheckTimeoutNow();
   CheckNoErrorWasCounted();
   CheckNamedContainers();
   FinishBufferedWriters();

@@ -38,9 +38,7 @@ bool CountIsLast() {
 }
 
 void EndSlice(bool has_grace) {
-  // So a task that is shorter than a slice has nothing to log.
-  if (Counter().slices == 0) CallNode(Call::kStartTimeout);
-  if (slices.overdue != 0 || CountIsLast()) ++slices.overdue;
+  if (slices.overdue != 0 || (CountIsLast() && CallNode(Call::kEndLastSlice) != 0)) ++slices.overdue;
   if (!has_grace || slices.overdue > kGraceWork / abi::kTimeoutSlice) EndIfTimedOut();
   BeginSlice();
 }
@@ -52,6 +50,7 @@ void RestartTimeout() {
   slices.are_counted = true;
   slices.overdue = 0;
   if (Counter().slices != 0) Counter().slices = 0;
+  CallNode(Call::kStartTimeout);
   BeginSlice();
   CutTimeoutSlice();
 }

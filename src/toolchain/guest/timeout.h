@@ -15,7 +15,7 @@ void CutTimeoutSlice();
 
 // Fails the task if a slice has ended, and was its last.
 void CheckTimeout();
-// The same, for a wait that does no work. It ends the slice.
+// The same, for a wait that does no work, and for the task's end. It ends the slice.
 void CheckTimeoutNow();
 // If that was put off. See stream_calls.h.
 void EndIfTimedOut();
