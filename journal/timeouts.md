@@ -43,6 +43,7 @@ The attempt that logs this is past that visit, so it starts again, and no checkp
 That is done only at a call, which is the same moment in each attempt. The entry has a hash of the code, so no byte of another program is changed in a rerun.
 
 A task used to log nothing until its first slice had ended. It can hang before that, and then one attempt could end unlogged while another logged a stop. So each now logs its end.
+That let a rerun with a program that hangs run for ever, which an old test caught. The count at the end is logged too, and a rerun that passes both it and the limit is aborted.
 
 ## Numbers
 

@@ -105,7 +105,8 @@ def test_any_series_of_file_calls_leaves_the_folder_as_a_plain_build_does(desk, 
 def test_it_does_so_if_a_descendant_makes_them(desk, seed):
     first, *calls = [call for call in random_calls(seed) if "held" not in call]
     depth = 1 + seed % 2
-    looks = [f"{verb} {name}" for name in ["a", "b", "d", "l", "d/a", "d/d", "tests/a", "hard", "twin"] for verb in ["lstat", "read", "list"]]
+    names = ["a", "b", "d", "l", "d/a", "d/d", "tests/a", "hard", "twin"]
+    looks = [f"{verb} {name}" for name in names for verb in ["lstat", "read", "list"]]
     desk.compare(first, *["{"] * depth, *calls, *["}"] * depth, *looks)
 
 

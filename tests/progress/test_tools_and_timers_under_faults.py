@@ -117,7 +117,8 @@ class Night:
 @pytest.mark.parametrize("seed", SEEDS)
 def test_no_fault_changes_a_verdict_or_a_hash(start_cluster, compile_program, tmp_path, seed):
     cluster, dice = start_cluster(3, "--slots", 1), random.Random(seed)
-    night = Night(cluster, compile_program, tmp_path, 'echo starting >&2; exec /usr/bin/z3 "$@"', dice.sample(list(VERDICTS), len(VERDICTS)))
+    names = dice.sample(list(VERDICTS), len(VERDICTS))
+    night = Night(cluster, compile_program, tmp_path, 'echo starting >&2; exec /usr/bin/z3 "$@"', names)
     calm = cluster.run(*night.job)
     upset = night.run(dice.sample(FAULTS, len(FAULTS)), dice)
     for outcome in (calm, upset):

@@ -21,11 +21,16 @@ std::chrono::nanoseconds GraceAfter(std::chrono::nanoseconds limit) {
 }  // namespace
 
 Result<> Timeout::BeforeRunning(std::chrono::nanoseconds used) {
-  TRY(Follow([&]() -> Result<std::optional<TimeoutMark>> {
+  const auto decide = [&]() -> Result<std::optional<TimeoutMark>> {
     if (used < limit_) return std::nullopt;
     // The task may already have compared the count that it has stored.
     return TimeoutMark{.slices = std::max(TRY(ReadSlices()), logged_.slices), .stops_at_next = true};
-  }));
+  };
+  TRY(Follow(decide));
+  // Only a rerun can go further than the task that ended, and its log will say that it lacks this.
+  if (logged_.slices == abi::kNoLimit && logs_its_end() && used >= limit_ && TRY(ReadSlices()) > reached_) {
+    TRY(host_.log().NextTimeout(decide));
+  }
   if (!logged_.stops_at_next) return {};
   const Address instruction = logged_.instruction;
   if (IsInLastStretch(slices_at_call_) && program_.IsCode(instruction) && HashOfCodeAt(instruction) == logged_.code) {
@@ -82,7 +87,7 @@ Hash Timeout::HashOfCodeAt(Address instruction) const {
 
 Result<> Timeout::BeforeServing() {
   ++calls_;
-  if (has_started() && program_.descriptor().rules_version >= 14) slices_at_call_ = TRY(ReadSlices());
+  if (has_started() && logs_its_end()) slices_at_call_ = TRY(ReadSlices());
   return logged_.stops_at_next ? WriteStop(0) : Result<>();
 }
 
@@ -95,6 +100,7 @@ Result<> Timeout::BeforeCheckpoint() {
 
 Result<> Timeout::Finish() {
   sandbox_.ClearTripwire();
+  if (logs_its_end()) TRY(BeforeCheckpoint());
   return Follow([] { return std::optional(TimeoutMark{.slices = abi::kNoLimit}); });
 }
 
@@ -105,7 +111,7 @@ Result<> Timeout::Follow(const TaskLog::DecideTimeout& decide) {
     const std::optional<TimeoutMark> mark =
         TRY(host_.log().NextTimeout([&] { return logged_.stops_at_next ? std::optional<TimeoutMark>() : decide(); }));
     if (!mark) break;
-    logged_ = *mark;
+    reached_ = std::exchange(logged_, *mark).slices;
   }
   return {};
 }

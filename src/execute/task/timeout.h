@@ -42,6 +42,7 @@ class Timeout {
 
  private:
   bool is_decided() const;
+  bool logs_its_end() const { return program_.descriptor().rules_version >= 14; }
   bool IsInLastStretch(std::uint64_t slices) const;
   Hash HashOfCodeAt(Address instruction) const;
   // Takes the marks that come next in the log. At its end, it logs the one that `decide` gives.
@@ -55,11 +56,12 @@ class Timeout {
   TaskHost& host_;
   std::optional<std::chrono::nanoseconds> limit_;  // Before rules 14, nothing until its first slice has ended.
   TimeoutMark logged_;
+  std::uint64_t reached_ = 0;  // The most slices that it is logged to have ended.
   std::uint64_t calls_ = 0;
   std::uint64_t slices_at_call_ = 0;  // At the last. Unlike a count that a timer finds, it is the same in each attempt.
   bool has_crashed_ = false;
   std::optional<std::chrono::nanoseconds> overdue_since_;
-  TINE_CHECKPOINTED((limit_, logged_, calls_, slices_at_call_, has_crashed_, overdue_since_),
+  TINE_CHECKPOINTED((limit_, logged_, reached_, calls_, slices_at_call_, has_crashed_, overdue_since_),
                     (guest_, program_, sandbox_, host_))
 };
 

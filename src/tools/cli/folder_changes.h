@@ -29,7 +29,7 @@ struct FolderChanges {
     std::optional<mode_t> folder_mode;
     mode_t asked_folder_mode = ALLPERMS;
     bool has_changed_users = false;  // It wrote the user's file, whatever has the name now.
-    bool is_disputed = false;  // Two wrote it in different ways, and the run does not say whose file it has.
+    bool is_disputed = false;        // Two wrote it in different ways, and the run does not say whose file it has.
   };
 
   std::vector<FolderChange> of_root;  // In order.

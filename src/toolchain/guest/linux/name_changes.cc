@@ -63,6 +63,12 @@ std::uint64_t StampAt(std::string_view path) {
   return S_ISDIR(entry.mode) ? 0 : entry.stamp;
 }
 
+// As a call with that path would.
+void LearnWayTo(PrivateString path) {
+  AdoptUsersPath(path);
+  while (IsUsersPath(path = AbsolutePath(path, ".."))) LookAtUsersFile(path, S_IFDIR);
+}
+
 // What the child never saw stays, as if it had been written after the removal.
 void AdoptRemoval(const Record& record, const PrivateString& path, Moment forked) {
   if (WasScratchChangedAfter(path, forked)) return;
@@ -108,6 +114,7 @@ void TellOfAdopted(const Record& record, const PrivateString& path, bool is_new)
   if (is_new) return record.kind == FileKind::kLink ? TellOfLink(path) : TellOfFolder({record.kind, path});
   const bool is_old_folder = record.changes.Has(kRemoved) && S_ISDIR(UsersEntryAt(path).mode);
   if (!(record.changes.Has(kMode) || is_old_folder) || record.mode == kUsualMode) return;
+  NoteNameChange(path, kMode);
   if (const File file = FindFile(path); file.exists()) TellOfMode(file, record.mode);
 }
 
@@ -157,7 +164,7 @@ PrivateVector<char> NameChanges() {
 
 void AdoptNameChanges(std::span<const char> changes, Moment forked) {
   const PrivateVector<Name> names = NamesIn(changes);
-  for (const Name& name : names) AdoptUsersPath(name.path);
+  for (const Name& name : names) LearnWayTo(name.path);
   // Removals come first, to free the names of new folders.
   for (const auto& [record, path, target] : names) {
     if (record.changes.Has(kRemoved)) AdoptRemoval(record, path, forked);
