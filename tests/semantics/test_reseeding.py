@@ -131,7 +131,7 @@ def test_a_verilator_library_that_tine_did_not_compile_fails_the_child_by_name(t
 
 CHECKER = """
 module top(input clk);
-  integer seed = 5, again = 5, sent;
+  integer seed /*verilator public_flat*/ = 5, again /*verilator public_flat*/ = 5, sent;
   bit has_sent = 0;
   always @(posedge clk) begin
     if (has_sent) $display("%0d", $random(again) == sent);

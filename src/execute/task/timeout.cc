@@ -100,8 +100,9 @@ Result<> Timeout::BeforeCheckpoint() {
 
 Result<> Timeout::Finish() {
   sandbox_.ClearTripwire();
-  if (logs_its_end()) TRY(BeforeCheckpoint());
-  return Follow([] { return std::optional(TimeoutMark{.slices = abi::kNoLimit}); });
+  return Follow([&] {
+    return std::optional(TimeoutMark{.slices = slices_at_call_ > logged_.slices ? slices_at_call_ : abi::kNoLimit});
+  });
 }
 
 bool Timeout::is_decided() const { return logged_.instruction != 0 || logged_.slices == abi::kNoLimit; }
