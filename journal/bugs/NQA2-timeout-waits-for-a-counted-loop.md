@@ -12,4 +12,4 @@
 
 **Test:** `tests/semantics/test_verdicts_of_tests.py::test_a_timeout_stops_a_loop_whose_length_is_known`, and `test_timeouts_without_ticks.py` beside it.
 
-**Cost:** Such a task runs a second time, as far as its loop. Every task with a `timeout` now has an entry in the input log, however short it is; one of over 8,192 ticks always had. A test of 100,000 empty children went from 8 s to 16 s on two slots, and one of 10,000 on three nodes from 1.2 s to 38 s: one run each, on a very busy host. A timer's signal still waits for a tick.
+**Cost:** Such a task runs a second time, as far as its loop. Every task with a `timeout` now has entries in the input log, however short it is; one of over 8,192 ticks always had. A test of 100,000 empty children went from 8 s to 16 s on two slots, and one of 10,000 on three nodes from 1.2 s to 38 s: one run each, on a very busy host. A rerun with `--input-log` that passes both its limit and the logged task's end is now aborted. A timer's signal still waits for a tick.

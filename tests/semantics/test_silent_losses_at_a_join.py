@@ -4,6 +4,7 @@ import pytest
 
 SOURCE = r"""
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <tine/tine.h>
 #include <unistd.h>
 #include <cstdio>
@@ -25,6 +26,13 @@ int main(int, char** argv) {
   if (how == "input") {
     tine::fork([] { unlink("data"); }, {.keep = tine::only()}).join();
     return access("data", F_OK) == 0 || access("/in/data", F_OK) != 0;
+  }
+  if (how == "time") {
+    const timespec old[] = {{5, 0}, {5, 0}};
+    std::ofstream("log").flush(), utimensat(AT_FDCWD, "log", old, 0);
+    tine::fork([] { std::ofstream("log", std::ios::app) << "more"; }).join();
+    struct stat status;
+    return stat("log", &status) != 0 || status.st_mtime == 5;
   }
   if (how == "reader") {
     std::ofstream("data") << "0123456789";
@@ -63,3 +71,8 @@ def test_the_verdict_reaches_the_parent(tine, compile_program, how, side):
 def test_an_input_that_a_child_removed_is_gone(tine, compile_program):
     outcome = tine.run("--no-backtrace", "--input", f"data={__file__}", compile_program(SOURCE), "--", "input", "trigger")
     assert outcome.code == 0, outcome
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A19: a will has only the times that were set")
+def test_a_childs_write_changes_a_time_that_its_parent_set(tine, compile_program):
+    assert tine.run("--no-backtrace", compile_program(SOURCE), "--", "time", "trigger").code == 0

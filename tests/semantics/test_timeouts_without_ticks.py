@@ -75,8 +75,9 @@ def test_it_does_so_on_a_cluster(start_cluster, build_with, tmp_path):
 def test_no_attempt_goes_on_from_a_checkpoint_within_the_loop(build_with, tmp_path):
     hops = Hops(tmp_path / "hops")
     with Tine(tmp_path / "tine", HOPPING_TINE) as hopping:
+        hopping.env |= hops.env
         listed = write_list(tmp_path, {"late": ["late"]}, timeout=0.5)
-        check_timed_out(hopping, hopping.run("--timeout", 100, "--tests", listed, build_with(), env=hops.env), "late")
+        check_timed_out(hopping, hopping.run("--timeout", 100, "--tests", listed, build_with()), "late")
 
 
 def test_the_debugger_ends_in_the_loop(tine, build_with, tmp_path):
