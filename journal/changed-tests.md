@@ -741,3 +741,5 @@ and ran again from the start once its maker and the next lead were lost too. By 
 - Later two local runs froze in one run of the suite, in `test_cli.py` and `test_node_counts.py`; one held its vault's lock. 4,630 runs of the first by themselves did not freeze. `hold_back`, in `test_waits.py`, went on sending SIGSTOP
   to the id of a sandbox that had ended, and any thread may get that id. It and a like loop in `test_long_tasks.py` now signal through a pidfd, with the same timing. That this froze those runs is an inference: neither was seen stopped.
 - `test_tasks_that_write_one_file_by_two_names_lose_nothing_in_silence` demanded a refusal of an append after the join. That must now equal a plain build, and the same refusal is demanded of one before the join (W152).
+- The checker demanded that all of an aborted run's text is a start of the true text. Seed 9401 broke that with a run that went on with two unjoined children, as P8 and commands.md of 0.5.0 say that it must.
+  The final text of an aborted run may now go on with true lines that it has not had, in the children's order. All other text must still be a start.

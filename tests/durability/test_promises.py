@@ -232,3 +232,12 @@ def test_the_promises_hold_and_a_doctored_record_breaks_each(tmp_path):
 def test_every_bug_can_still_be_planted():
     for patch in (REPO / "tests/planted").glob("*.patch"):
         subprocess.run(["git", "apply", "--check", patch], cwd=REPO, check=True)
+
+
+@pytest.mark.parametrize(("kind", "truth", "kept", "is_sound"), [
+    ("data", "012", "02", True), ("data", "012", "021", False), ("data", "012", "00", False), ("data", "012", "03", False),
+    ("nested", "3210", "301", True), ("nested", "3210", "310", False), ("nested", "3210", "303", False),
+])
+def test_an_aborted_run_may_only_go_on_with_unjoined_children_in_their_order(kind, truth, kept, is_sound):
+    truth, kept = ("".join(f"0.{child}: text\n" for child in children) for children in (truth, kept))
+    assert check.is_kept_of(truth, kept, kind) == is_sound

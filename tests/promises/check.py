@@ -89,13 +89,26 @@ def a_replay_or_rerun_gives_every_step_again(history):
             yield f"{job} was neither replayed nor rerun"
 
 
+def is_kept_of(truth: str, text: str, kind: str) -> bool:
+    """Whether an aborted run may have `text`: a start of the truth, and then that of children which were not joined, in their order."""
+    true_lines, lines = truth.splitlines(keepends=True), text.splitlines(keepends=True)
+    joined = sum(1 for _ in itertools.takewhile(lambda pair: pair[0] == pair[1], zip(true_lines, lines)))
+    rest = true_lines[joined:]
+    if kind == "nested":  # It joins its last child first. Each line begins with its task's name.
+        rest.sort(key=lambda line: line.partition(":")[0].split(".")[:2])
+    unjoined = iter(rest)
+    return all(line in unjoined for line in lines[joined:])
+
+
 def an_unanswered_job_says_nothing_false(history):
     """Text that was shown before an abort is the start of the true text, and an abort is final."""
     for job in history.jobs:
         truths = [*filter(answer, job.having("one node")), *job.answered]
         for command in job.having(*ON_THE_RUN):
             if not answer(command) and truths and not truths[0]["stdout"].startswith(command["stdout"]):
-                yield f"{job} showed other text: {describe(command)}"
+                is_final = command["result"] and command["result"]["status"] == "aborted"
+                if not (is_final and is_kept_of(truths[0]["stdout"], command["stdout"], command["kind"])):
+                    yield f"{job} showed other text: {describe(command)}"
             if not answer(command) and command["code"] not in (2, 4) and not command["hung"]:
                 yield f"{job} has a misleading exit code: {describe(command)}"
             if command["result"] and command["code"] != EXIT_CODES[command["result"]["status"]]:
