@@ -11,6 +11,6 @@
 **Fix:** At level 9 it is purged as it is removed, as an excerpt is. `bin purge` also removes the replays of what it purges, and the sweep purges any replay an hour after its end.
 One that the user asked to keep, for its trail, is a run of its own, and stays.
 
-**Test:** `tests/durability/test_killed_replay.py`, and `test_bin.py::test_no_replay_of_a_run_outlasts_its_purge`.
+**Test:** `tests/durability/test_killed_replay.py`, `Upkeep.AReplayThatItsCommandHasLeftIsPurgedUnlessItWasToBeKept`, and `test_bin.py::test_no_replay_of_a_run_outlasts_its_purge`.
 
 **Cost:** A purge lists the runs. It ends a replay that is under way, and so does a pause of its command for an hour after its end. Replays from before the upgrade stay for their time.

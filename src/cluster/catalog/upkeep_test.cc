@@ -1,7 +1,9 @@
 #include "cluster/catalog/upkeep.h"
 
 #include "cluster/catalog/example_cluster.h"
+#include "cluster/catalog/run_repair.h"
 #include "cluster/catalog/run_table.h"
+#include "runs/run/replay_name.h"
 
 namespace tine {
 namespace {
@@ -28,6 +30,34 @@ TEST(Upkeep, EachShardHasOneSteward) {
   std::size_t shards = 0;
   for (const NodeId node : view.LiveNodes()) shards += StewardedShards(view, node).size();
   EXPECT_EQ(shards, RunTable::kShards);
+}
+
+TEST(Upkeep, ARepairThatFindsNoCopyOfAPartLeavesItsHoldersUnproven) {
+  ClusterView view = ViewOf(3);
+  for (const NodeId node : view.LiveNodes()) Restart(view, node);
+  RunRepair repair(InEtcd(kSettled, 4));
+  constexpr std::uint32_t kLostPart = 1;
+  for (repair.Step(view); !repair.is_over(); repair.Step(view)) {
+    const NodeId node = *repair.wanted().begin();
+    MendRuns::Outcome outcome = MendRuns::Unobtainable{kLostPart, {ErrorKind::kNotFound, "no node has it"}};
+    if (std::ranges::count(repair.Ask(node).left_parts, kLostPart) > 0) outcome = Done();
+    repair.OnReply(node, outcome);
+  }
+  const std::optional<RunEntry> written = repair.Outcome();
+  ASSERT_TRUE(written);
+  ASSERT_THAT(written->parts[kLostPart].holders, testing::SizeIs(kCopies));
+  for (const Member& holder : written->parts[kLostPart].holders) EXPECT_EQ(holder.incarnation, kUnproven);
+}
+
+TEST(Upkeep, AReplayThatItsCommandHasLeftIsPurgedUnlessItWasToBeKept) {
+  using namespace std::chrono_literals;
+  RunEntry entry = HeldRun(kSettled, 4);
+  entry.level = kLevelOfEvidence;
+  entry.spec = {.given_log = FileNamed("log"), .name = NameOfReplay(RunId{9}), .attended = true, .trail_bytes = 0};
+  EXPECT_EQ(WhatIsDue(entry, {}, 59min), Due::kNothing);
+  EXPECT_EQ(WhatIsDue(entry, {}, 1h), Due::kPurge);
+  entry.spec.trail_bytes = 1;
+  EXPECT_EQ(WhatIsDue(entry, {}, 1h), Due::kNothing);
 }
 
 TEST(Upkeep, ASlowNodeIsNoStewardAndKeepsOnlyRunsThatHaveComeFar) {
