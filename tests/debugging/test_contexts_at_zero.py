@@ -41,3 +41,23 @@ def test_the_first_evaluation_has_the_advanced_time(tine, mode):
 @pytest.mark.parametrize("mode", ["control", "helper"])
 def test_an_untimed_helper_model_does_not_end_all_dating(tine, mode):
     assert SavedTest(tine, bench(), mode).peek(50, "turns") == 9
+
+
+MADE_AGAIN = """
+#include "Vtb.h"
+int turns;
+int main() {
+  VerilatedContext own, clock;
+  auto top = std::make_unique<Vtb>(&own);
+  for (; turns < 20; ++turns) {
+    clock.timeInc(5);
+    if (turns == 9) top.reset(), top = std::make_unique<Vtb>(&own);
+    top->clk = turns % 2, top->eval();
+  }
+}
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W204: a destroyed model resets the time")
+def test_the_time_outlives_a_model(tine):
+    assert (50, 1) in SavedTest(tine, verilate_text({"tb.sv": COUNTER, "main.cpp": MADE_AGAIN})).wave()["tb.clk"]

@@ -118,6 +118,7 @@ class ModelDescriber {
     model_.top = TopOf(*root);
     model_.time_exponent = folder_.code.time_exponent().value_or(model_.time_exponent);
     model_.declared = folder_.rtl.DeclaredNames();
+    for (const Field& instance : instances) paths_.insert(folder_.code.PathOf(instance.name).value_or(""));
     for (const Field& instance : instances) {
       if (instance.name == "__Vm_baseCode") model_.trace.base_code_offset = instance.offset - root->offset;
       if (instance.name == "__Vm_activity") AddActivityFlags(instance, instance.offset - root->offset);
@@ -164,6 +165,21 @@ class ModelDescriber {
     return folder_.elaboration ? folder_.elaboration->ShapeOf(name) : std::nullopt;
   }
 
+  std::optional<std::string> NameOfMember(const std::optional<std::string>& path, const std::string& member) const {
+    if (std::optional<std::string> name = RtlNameOf(member)) return name;
+    const std::vector<std::string> names = PossibleNamesOf(member);
+    if (names.empty() || ForcedMemberOf(member)) return std::nullopt;
+    const auto exists = [&](const std::string& name) { return ShapeOf(WholeName(path, name)).has_value(); };
+    return std::ranges::count_if(names, exists) == 1 ? *std::ranges::find_if(names, exists) : names.back();
+  }
+
+  // The other pointers lead to an instance, or to Verilator's own, and never change.
+  bool IsVirtualInterface(const Type& pointer, const std::string& name) const {
+    const std::string_view target = pointer.Inner() ? pointer.Inner()->name() : "";
+    return target.starts_with(model_.name) && !target.ends_with("__Syms") && !target.ends_with("__Vclpkg") &&
+           !paths_.contains(name);
+  }
+
   void AddInstance(const Field& instance, std::uint64_t root_offset) {
     const std::optional<std::string> path = folder_.code.PathOf(instance.name);
     const Dwarf_Die module = *ReferenceOf(instance.entry, DW_AT_type);
@@ -191,12 +207,15 @@ class ModelDescriber {
     }
     for (const Field& field : fields) {
       if (field.name == "__Vm_traceActivity") AddActivityFlags(field, field.offset);
-      const std::optional<std::string> name = RtlNameOf(field.name);
+      const std::optional<std::string> name = NameOfMember(path, field.name);
       const Type type = *Type::Of(field.entry);
-      if (!name || IsOfWrapper(*name) || type.kind() == Type::Kind::kPointer || type.name().starts_with("sc_"))
-        continue;
-      const bool is_port = !path && !name->contains('.');
+      const bool is_port = name && !path && !name->contains('.');
       if (!is_port && !IsUsed(instance, field, is_interface)) continue;
+      if (!name && !IsScratch(field.name))  // So that `diff` says that it has not compared it.
+        model_.held.push_back({.name = WholeName(path, Unescaped(field.name)), .kind = Kind::kOther, .bits = 1});
+      if (!name || IsOfWrapper(*name) || type.name().starts_with("sc_")) continue;
+      if (type.kind() == Type::Kind::kPointer && (is_port || !IsVirtualInterface(type, WholeName(path, *name))))
+        continue;
       RtlVariable variable = {.name = WholeName(path, *name), .offset = field.offset};
       if (field.name.ends_with("__KET__")) variable.name = NameOfPiece(variable.name);
       if (!names_.insert(variable.name).second) continue;
@@ -270,7 +289,8 @@ class ModelDescriber {
     }
     if (variable.kind != Kind::kString && BytesForBits(variable.bits) != type.size_bytes())
       variable.kind = Kind::kOther;
-    if (variable.Valid()) model_.held.push_back(WithRtl(std::move(variable)));
+    if (!variable.Valid()) variable = {.name = variable.name, .kind = Kind::kOther, .bits = 1};
+    model_.held.push_back(WithRtl(std::move(variable)));
   }
 
   RtlVariable WithRtl(RtlVariable variable) {
@@ -352,6 +372,7 @@ class ModelDescriber {
   RtlModel& model_;
   VerilatedFolder folder_;
   std::unordered_set<std::string> names_;
+  std::unordered_set<std::string> paths_;  // Of instances.
   std::map<VerilogOutline::Variable, std::uint32_t> assignments_;
   std::map<std::string, Scattered> scattered_;
   int activity_fields_ = 0;

@@ -19,6 +19,21 @@ std::string_view NameAtStartOf(std::string_view text) {
   return {text.begin(), std::ranges::find_if_not(text, IsNameCharacter)};
 }
 
+constexpr std::string_view kStatic = "__Vstatic__";  // Between a function or task and its static variable.
+
+// The second part starts with the first "__V" that Verilator added, or is empty.
+std::pair<std::string_view, std::string_view> SplitAtOwnPart(std::string_view member) {
+  std::string_view rest = member;
+  while (!rest.empty() && !rest.starts_with("__V")) {
+    const auto take = [&](std::string_view mark) { return Take(rest, mark); };
+    if (std::ranges::none_of(std::array{"__PVT__", "__SYM__", "__DOT__", "__BRA__", "__KET__"}, take))
+      rest.remove_prefix(1);
+  }
+  return {member.substr(0, member.size() - rest.size()), rest};
+}
+
+bool TakePortMark(std::string_view& text) { return Take(text, "__Vcellout__") || Take(text, "__Vcellinp__"); }
+
 // A register in an inlined module is often kept only as INSTANCE__PORT.
 std::optional<std::string> NameOfPort(std::string_view text) {
   static const RE2 kPlain(
@@ -144,14 +159,41 @@ std::string NameOfPiece(std::string name) {
 }
 
 std::optional<std::string> RtlNameOf(std::string_view member) {
+  const auto [scope, own] = SplitAtOwnPart(member);
+  if (own.empty()) return Unescaped(scope);
+  std::string_view rest = own;
+  const std::optional<std::string> name = TakePortMark(rest) ? NameOfPort(rest) : std::nullopt;
+  if (name) return Unescaped(scope) + *name;
+  if (!own.starts_with(kStatic)) return std::nullopt;
+  return RtlNameOf(std::string(scope).append("__DOT__").append(own.substr(kStatic.size())));
+}
+
+std::vector<std::string> PossibleNamesOf(std::string_view member) {
+  auto [scope, port] = SplitAtOwnPart(member);
+  if (!TakePortMark(port)) return {};
+  std::vector<std::string> names;
+  for (std::size_t end = 0; (end = port.find("__", end + 1)) != std::string_view::npos;) {
+    names.push_back(Unescaped(scope) + Unescaped(port.substr(0, end)) + "." + Unescaped(port.substr(end + 2)));
+    if (port.substr(end + 2).starts_with("__pinNumber")) return {names.back()};
+  }
+  names.push_back(Unescaped(scope) + Unescaped(port));
+  return names;
+}
+
+bool IsScratch(std::string_view member) {
+  static const RE2 kScratch(
+      "__V(?:$|m_|act|nba|ico|stl|inact|obs|react|pre|trig|dyn|Dyn|dly|dfg|Dfg|func|task|fork|force|sampled|intra|"
+      "temp|tmp|Tmp|Expr|deep|assignW|concswap|lvbound|lem|table|enum|dimtab|case|Case|incr|ilp|inline|inside|Inside|"
+      "repeat|foreach|xrand|togcov|coverage|monitor|strobe|dpi|mtask|thread|splitVar|cvt|randcase|triunconn|"
+      "i$|clocking|clpkg$)");
+  return RE2::PartialMatch(SplitAtOwnPart(member).second, kScratch);
+}
+
+std::string Unescaped(std::string_view member) {
   std::string name;
   while (!member.empty()) {
     std::uint8_t code = 0;
     if (Take(member, "__PVT__") || Take(member, "__SYM__")) continue;
-    if (Take(member, "__Vcellout__") || Take(member, "__Vcellinp__")) {
-      return NameOfPort(member).transform([&](const std::string& port) { return name + port; });
-    }
-    if (member.starts_with("__V")) return std::nullopt;
     if (Take(member, "__DOT__")) {
       name += '.';
     } else if (Take(member, "__BRA__")) {

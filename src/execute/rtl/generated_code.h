@@ -54,6 +54,13 @@ class GeneratedCode {
 
 // "lane[2].a$b", of "__PVT__lane__BRA__2__KET____DOT__a__024b". Nothing, for one of Verilator's own.
 std::optional<std::string> RtlNameOf(std::string_view member);
+// For a member that has no RtlNameOf. If it is a variable of the RTL's all the same, each name that it may stand for,
+// and last one that is safe to call it by.
+std::vector<std::string> PossibleNamesOf(std::string_view member);
+// Whether it is known to be Verilator's own: a copy, a temporary, a table or part of the scheduler.
+bool IsScratch(std::string_view member);
+// With its scopes and escapes spelt as in the RTL, and the rest as it is.
+std::string Unescaped(std::string_view member);
 
 // "count", of "count__VforceEn" or any other member that Verilator adds for a `force` of it.
 std::optional<std::string_view> ForcedMemberOf(std::string_view member);

@@ -11,6 +11,11 @@ std::span<const T> Named(const VerilogOutline::ByName<T>& all, std::string_view 
   return found == all.end() ? std::span<const T>() : found->second;
 }
 
+template <class T>
+void AddAll(const VerilogOutline::ByName<T>& added, VerilogOutline::ByName<T>& all) {
+  for (const auto& [name, items] : added) std::ranges::copy(items, std::back_inserter(all[name]));
+}
+
 const VerilogOutline::Port* PortOf(const VerilogOutline::Ports& ports, const VerilogOutline::Connection& connection) {
   if (connection.port.empty()) return connection.position < ports.size() ? &ports[connection.position] : nullptr;
   const auto found = std::ranges::find(ports, connection.port, &VerilogOutline::Port::name);
@@ -52,19 +57,58 @@ std::vector<const VerilogOutline::Module*> VerilogOutline::StartOfPath(const Mod
   return Enter(found, name);
 }
 
-void VerilogOutline::ResolvePaths() {
-  std::map<const Module*, ByName<std::string>> resolved;
+void VerilogOutline::ResolveInterfaces() {
+  ByName<std::string> meanings;
   for (const auto& [name, module] : modules_) {
-    for (const auto& [names, line] : module.paths) {
-      std::vector<const Module*> owners = StartOfPath(module, names[0]);
-      std::size_t i = 1;
-      for (; i + 1 < names.size() && !Enter(owners, names[i]).empty(); ++i) owners = Enter(owners, names[i]);
-      for (const Module* owner : owners) resolved[owner][names[i]].push_back(line);
+    if (module.is_interface) meanings["interface"].push_back(name);
+    for (const auto& [alias, types] : module.instances) {
+      if (module.declarations.contains(alias)) continue;
+      for (const std::string& type : types) {
+        if (HasModule(type) && modules_.at(type).is_interface && !HasModule(alias)) meanings[alias].push_back(type);
+      }
     }
   }
   for (auto& [name, module] : modules_) {
-    for (const auto& [variable, lines] : resolved[&module])
-      std::ranges::copy(lines, std::back_inserter(module.assignments[variable]));
+    for (auto& [instance, types] : module.instances) {
+      for (const std::string& type : std::set(types.begin(), types.end()))
+        std::ranges::copy(Named(meanings, type), std::back_inserter(types));
+    }
+  }
+}
+
+void VerilogOutline::ResolvePaths() {
+  ResolveInterfaces();
+  ByName<const Module*> handles;  // The interfaces of any variable of that name, such as a member of a class.
+  for (const auto& [name, module] : modules_) {
+    for (const auto& [variable, types] : module.instances) {
+      if (!module.declarations.contains(variable)) continue;
+      for (const Module* type : Enter({&module}, variable)) {
+        if (type->is_interface && std::ranges::count(handles[variable], type) == 0) handles[variable].push_back(type);
+      }
+    }
+  }
+  std::map<const Module*, Module> resolved;
+  for (const auto& [name, module] : modules_) {
+    for (const auto& [names, line, connection, is_argument] : module.paths) {
+      std::vector<const Module*> owners = StartOfPath(module, names[0]);
+      std::size_t i = 1;
+      for (; owners.empty() && i + 1 < names.size(); ++i)
+        std::ranges::copy(Named(handles, names[i]), std::back_inserter(owners));
+      for (; i + 1 < names.size() && !Enter(owners, names[i]).empty(); ++i) owners = Enter(owners, names[i]);
+      for (const Module* owner : owners) {
+        Module& added = resolved[owner];
+        if (connection) {
+          (is_argument ? added.arguments : added.connections)[names[i]].push_back(*connection);
+        } else {
+          added.assignments[names[i]].push_back(line);
+        }
+      }
+    }
+  }
+  for (auto& [name, module] : modules_) {
+    AddAll(resolved[&module].assignments, module.assignments);
+    AddAll(resolved[&module].arguments, module.arguments);
+    AddAll(resolved[&module].connections, module.connections);
   }
 }
 
@@ -112,10 +156,14 @@ std::vector<std::string> VerilogOutline::AssignmentsIn(
     if (HasModule(file)) std::ranges::copy(AssignmentsIn(modules_.at(file), name, visited), std::back_inserter(lines));
   }
   for (const std::string_view key : {name, std::string_view(".*")}) {
-    if (key != name && !lines.empty()) break;  // An instance's signal of the same name need not be a port.
+    const bool has_writer = !lines.empty();
     for (const Connection& connection : Named(module.connections, key)) {
       if (!HasModule(connection.module)) continue;
       const Module& of = modules_.at(connection.module);
+      // An instance's signal of the same name need not be a port; but a macro may hide that it is.
+      if (key != name && (std::ranges::count(connection.others, name) != 0 ||
+                          (has_writer && std::ranges::count(of.ports, name, &Port::name) == 0)))
+        continue;
       const Port* port = PortOf(of.ports, connection);
       const std::string_view inside = port != nullptr ? port->name : connection.port;
       const std::vector<std::string> inner = AssignmentsIn(of, key == name ? inside : name, visited);

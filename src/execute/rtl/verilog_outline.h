@@ -15,6 +15,7 @@ class VerilogOutline {
     std::string port;    // Empty, if it is by position.
     std::size_t position = 0;
     std::string line;
+    std::vector<std::string> others;  // Of a ".*": the ports that its instance connects by name.
   };
   struct Port {
     std::string name;
@@ -24,18 +25,20 @@ class VerilogOutline {
   struct PathAssignment {
     std::vector<std::string> names;
     std::string line;
+    std::optional<Connection> connection;  // If it is only given to a port or a call, which may write it.
+    bool is_argument = false;
   };
   using Ports = std::vector<Port>;
   template <class T>
   using ByName = std::map<std::string, std::vector<T>, std::less<>>;
   struct Module {
     std::set<std::string, std::less<>> declarations;
-    ByName<std::string> assignments;  // Their lines.
-    ByName<std::string> instances;    // Their modules; or a variable's type, which may be an interface.
-    ByName<Connection> connections;   // By the signal, or by ".*".
-    std::set<std::string, std::less<>> blocks;
-    ByName<Connection> arguments;       // Of calls, by the variable.
-    std::vector<std::string> included;  // Files, as modules.
+    ByName<std::string> assignments;            // Their lines.
+    ByName<std::string> instances;              // Their modules; or a variable's type, which may be an interface.
+    ByName<Connection> connections;             // By the signal, or by ".*".
+    std::set<std::string, std::less<>> blocks;  // With clocking blocks and modports.
+    ByName<Connection> arguments;               // Of calls, by the variable.
+    std::vector<std::string> included;          // Files, as modules.
     std::vector<PathAssignment> paths;
     Ports ports;
     bool is_interface = false;
@@ -64,6 +67,8 @@ class VerilogOutline {
   std::vector<const Module*> Enter(const std::vector<const Module*>& modules, std::string_view name) const;
   // What the first name of a path in `module` stands for. None, if it is a variable.
   std::vector<const Module*> StartOfPath(const Module& module, std::string_view name) const;
+  // Gives each generic port, and each variable of a typedef's type, the interfaces that it may stand for.
+  void ResolveInterfaces();
   bool Writes(const Connection& argument) const;
   std::vector<std::string> AssignmentsIn(const Module& module, std::string_view name,
                                          std::set<std::pair<const Module*, std::string_view>>& visited) const;

@@ -44,7 +44,9 @@ class ModuleScan {
       if (!IsName(i)) continue;
       if (IsAmong(Text(i), {"task", "function"})) NotePorts(i, /*is_module=*/false);
       NoteWithinExpression(i);
+      if (Text(i) == "clocking" && Text(i + 2) == "@") NoteClocking(i + 1, end);
       if (Text(i) == "modport") {
+        module_.blocks.emplace(Text(i + 1));
         i = EndOfItem(i);
       } else if (Text(i) == "typedef") {
         end_of_typedef_ = EndOfItem(i);
@@ -105,9 +107,25 @@ class ModuleScan {
     return names;
   }
 
+  // The BUS of "BUS #(..)", given its last token.
+  std::size_t BeforeParameters(std::size_t last) const {
+    return Text(last) == ")" && Text(tokens_[last].partner - 1) == "#" ? tokens_[last].partner - 2 : last;
+  }
+
+  // NAME @(..); output SIGNAL, ALIAS = SIGNAL; endclocking
+  void NoteClocking(std::size_t name, std::size_t end) {
+    module_.blocks.emplace(Text(name));
+    bool is_written = false;
+    for (std::size_t i = name; i < end && Text(i) != "endclocking"; i = After(i)) {
+      if (IsDirection(Text(i))) is_written = Text(i) != "input";
+      if (!is_written || Text(i) != "=") continue;
+      for (const std::size_t signal : NamesBetween(i + 1, EndOfItem(i))) NoteTarget(signal);
+    }
+  }
+
   // TYPE [..] NAME [..] = VALUE, NAME [..], ...
   void NoteDeclarations(std::size_t name) {
-    std::size_t type = name - 1;
+    std::size_t type = BeforeParameters(name - 1);
     while (Text(type) == "]") type = tokens_[type].partner - 1;
     const std::string_view next = Text(AfterIndices(name + 1));
     const bool is_type = IsName(type) ? !PrecedesUse(Text(type)) && !IsAmong(Text(type - 1), {":", "#", "@"})
@@ -117,7 +135,8 @@ class ModuleScan {
       const std::size_t end = EndOfItem(name);
       if (end != end_of_typedef_) module_.declarations.emplace(Text(name));
       if (!IsAmong(Text(type), {"logic", "reg", "wire"}))  // BUS NAME, or BUS.MODPORT NAME
-        module_.instances[std::string(Text(name))].emplace_back(Text(Text(type - 1) == "." ? type - 2 : type));
+        module_.instances[std::string(Text(name))].emplace_back(
+            Text(Text(type - 1) == "." ? BeforeParameters(type - 2) : type));
       if (Text(end) != ",") break;
       name = end + 1;
     }
@@ -142,27 +161,35 @@ class ModuleScan {
   }
 
   // (SIGNALS, .PORT(SIGNALS), .PORT, .*)
-  void NoteConnections(std::string_view to, std::size_t list, Outline::ByName<Outline::Connection>& connections) const {
+  void NoteConnections(std::string_view to, std::size_t list, bool is_call) {
+    Outline::ByName<Outline::Connection>& connections = is_call ? module_.arguments : module_.connections;
     for (std::size_t position = 0; const std::size_t i : ItemsFrom(list + 1)) {
       const bool is_named = Text(i) == ".";
       const Outline::Connection connection = {std::string(to), std::string(is_named ? Text(i + 1) : ""), position++,
                                               LineOf(i)};
-      if (Text(i) == ".*") connections[".*"].push_back(connection);
+      if (Text(i) == ".*") {
+        std::vector<std::string>& others = connections[".*"].emplace_back(connection).others;
+        for (const std::size_t other : ItemsFrom(list + 1)) {
+          if (Text(other) == ".") others.emplace_back(Text(other + 1));
+        }
+      }
       for (const std::size_t signal : !is_named            ? NamesBetween(i, EndOfItem(i))
                                       : Text(i + 2) == "(" ? NamesWithin(i + 2)
-                                                           : std::vector{i + 1})
-        connections[std::string(Text(signal))].push_back(connection);
+                                                           : std::vector{i + 1}) {
+        if (Text(signal - 1) != "::") connections[std::string(Text(signal))].push_back(connection);
+        NotePath(signal, {.connection = connection, .is_argument = is_call});
+      }
     }
   }
 
-  // NAME, PACKAGE::NAME, or NAME[..].NAME...
   void NoteTarget(std::size_t name) {
-    Outline::PathAssignment path = {.line = LineOf(name)};
-    if (Text(name - 1) == "::") {
-      path.names.emplace_back(Text(name - 2));
-    } else {
-      module_.assignments[std::string(Text(name))].push_back(path.line);
-    }
+    if (Text(name - 1) != "::") module_.assignments[std::string(Text(name))].push_back(LineOf(name));
+    NotePath(name, {.line = LineOf(name)});
+  }
+
+  // PACKAGE::NAME, or NAME[..].NAME...
+  void NotePath(std::size_t name, Outline::PathAssignment path) {
+    if (Text(name - 1) == "::") path.names.emplace_back(Text(name - 2));
     for (std::size_t i = name; i < AfterParts(name); i = AfterIndices(i + 1) + 1) path.names.emplace_back(Text(i));
     std::erase(path.names, "$root");
     if (path.names.size() > 1) module_.paths.push_back(std::move(path));
@@ -175,7 +202,7 @@ class ModuleScan {
       NoteTarget(name);
     if (Text(name + 1) != "(") return;
     if (Text(name) != "for") {
-      if (!IsDirection(Text(name + 2))) NoteConnections(Text(name), name + 1, module_.arguments);
+      if (!IsDirection(Text(name + 2))) NoteConnections(Text(name), name + 1, /*is_call=*/true);
       return;
     }
     for (std::size_t i = name + 2; i < tokens_[name + 1].partner; i = After(i)) {
@@ -189,7 +216,7 @@ class ModuleScan {
     if (!IsName(name) || Text(AfterIndices(name + 1)) != "(") return;
     const std::string of(Text(type));
     module_.instances[std::string(Text(name))].push_back(of);
-    NoteConnections(of, AfterIndices(name + 1), module_.connections);
+    NoteConnections(of, AfterIndices(name + 1), /*is_call=*/false);
   }
 
   // Returns where the next one may start.

@@ -348,6 +348,11 @@ Result<Parting> FindParting(const std::array<ComparedTest, 2>& tests, std::strin
         pairing.signals[0].empty() ? Parting() : TRY(CompareToTheEnd(tests, pairing.signals, from, on_alike));
     // No reset clears a RAM, so one that differs all along would hide what `from` is given to find.
     if (others_part_later && from > 0 && parting.time == from) {
+      std::set<std::string> earlier;
+      const Parting before = TRY(Compare(tests, pairing.signals, {from - 1, from}, {}));
+      for (const Parting::Difference& each : before.differences) earlier.insert(each.signal);
+      std::erase_if(parting.differences,
+                    [&](const auto& each) { return before.time == from || !earlier.contains(each.signal); });
       const std::set<std::string> unlike = pairing.Remove(parting.differences);
       parting = TRY(CompareToTheEnd(tests, pairing.signals, from, on_alike));
       parting.unlike_from_start.assign(unlike.begin(), unlike.end());

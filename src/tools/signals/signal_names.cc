@@ -22,7 +22,13 @@ std::string WholeName(const RtlModel& model, std::string_view text) {
   if (text == "TOP") return "";
   if (text.starts_with("TOP.") && model.top != "TOP") text.remove_prefix(4);
   std::string name(text);
-  if (const std::size_t colons = name.find("::"); colons != name.npos) name.replace(colons, 2, ".");
+  // Verilator's own name for the scope of a class's statics is "pkg::item__Vclpkg".
+  if (const std::size_t colons = name.find("::");
+      colons != name.npos &&
+      std::ranges::none_of(model.held, [scope = text.substr(0, text.find('.', colons))](const RtlVariable& each) {
+        return each.name.starts_with(scope) && each.name[scope.size()] == '.';
+      }))
+    name.replace(colons, 2, ".");
   return name.empty() || name.contains('.') || name == model.top ? name : model.top + "." + name;
 }
 
@@ -148,6 +154,18 @@ bool IsWithin(std::string_view name, std::string_view scope) {
          (name.starts_with(scope) && (name == scope || std::string_view(".[#").contains(name[scope.size()])));
 }
 
+// Whether it has "cache[0].data", say, for the `member` "cache.data" of the `array` "cache".
+bool TracesMember(const RtlTrace& trace, std::string_view array, std::string_view member) {
+  return std::ranges::any_of(trace.signals, [&](const RtlVariable& signal) {
+    if (!signal.name.starts_with(array)) return false;
+    std::string name(array);
+    for (std::string_view rest = std::string_view(signal.name).substr(array.size()); !rest.empty();) {
+      if (!TakeIndex(rest)) name += std::exchange(rest, rest.substr(1))[0];
+    }
+    return IsWithin(name, member);
+  });
+}
+
 void AddWords(const Signal& signal, std::size_t added_characters, std::vector<Signal>& words) {
   if (signal.indices == signal.variable->words.size()) return words.push_back(signal);
   const RtlVariable::Dimension& dimension = signal.variable->words[signal.indices];
@@ -246,7 +264,10 @@ SignalList ListSignals(const RtlModel& model, std::string_view scope, std::uint6
   for (const RtlVariable& variable : model.held) {
     const std::string_view outermost =
         std::string_view(variable.name).substr(0, variable.words.empty() ? SIZE_MAX : variable.words[0].position);
-    if (traced.contains(outermost.substr(0, outermost.find('#'))) || !IsWithin(variable.name, whole)) continue;
+    if (!IsWithin(variable.name, whole)) continue;
+    if (traced.contains(outermost.substr(0, outermost.find('#'))) &&
+        (outermost == variable.name || TracesMember(model.trace, outermost, variable.name)))
+      continue;
     const Signal signal = WordOf(variable, Base::kRoot, variable.name);
     if (variable.kind > Kind::kReal) {
       if (!variable.is_event) list.unwatchable.push_back(signal);

@@ -1,0 +1,17 @@
+# W204: destroying a model makes the runtime forget a separate context's time
+
+**Status:** open
+
+**Known issue:** If a model's own context stays at 0 while the bench advances another, an evaluation just after a model is destroyed may be dated 0. Advance the model's own context, or use `--evaluations`.
+
+**Found by:** an independent tester of the debugger.
+
+**Showed:** With a context that only keeps time, `peek` said "at time 0" after a temporary model of that context. A model that was made again was refused, as if the time had gone back.
+
+**Cause:** `__tine_model_ends` forgets the last advanced context, so that the next scenario does not start at this one's time. It cannot tell whether that context lives on.
+
+**Fix:** None, for lack of time. The plan is to report a context's destructor, and until then remember which context dated which.
+
+**Test:** `test_the_time_outlives_a_model` in `tests/debugging/test_contexts_at_zero.py` is expected to fail.
+
+**Cost:** None.

@@ -1,0 +1,51 @@
+"""W203: blame lists the line that wrote, whichever way that reaches the variable."""
+
+import re
+
+import pytest
+
+from harness.looking import SavedTest
+from harness.verilated import verilate_text
+
+RTL = """interface bus(input clk);
+  logic [7:0] clocked = 0, driven = 0, handled = 0, typed = 0;
+  clocking cb @(posedge clk); output clocked; endclocking
+  initial #12 cb.clocked <= 5; // tb.b.clocked
+endinterface
+typedef virtual bus bus_t;
+class settings; virtual bus vif; endclass
+module flop(input clk, input [7:0] d, output logic [7:0] q); always @(posedge clk) q <= d; endmodule
+module star(input clk, input [7:0] n, output logic [7:0] y);
+  always @(posedge clk) y <= n + 1; // tb.y
+endmodule
+module ram; int word = 0; endmodule
+module tb;
+  parameter ON = 1;
+  logic clk = 0;
+  logic [7:0] n = 0, y;
+  always #5 clk = ~clk;
+  always @(posedge clk) n <= n + 1;
+  bus b(clk);
+  ram r();
+  settings given = new;
+  bus_t named;
+  if (ON) begin : on star u(.*); end
+  else begin : off assign y = 0; end
+  flop f(.clk(clk), .d(n), .q(b.driven)); // tb.b.driven
+  initial begin
+    given.vif = b;
+    named = b;
+    #10 void'($sscanf("7", "%d", r.word)); // tb.r.word
+    given.vif.handled = 1; // tb.b.handled
+    named.typed = 1; // tb.b.typed
+    #50 $finish;
+  end
+endmodule
+"""
+WRITERS = [(line.split("// ")[1], number) for number, line in enumerate(RTL.splitlines(), 1) if "// " in line]
+
+
+@pytest.mark.parametrize("name, line", WRITERS)
+def test_blame_lists_the_line_that_wrote(tine, name, line):
+    blamed = SavedTest(tine, verilate_text({"tb.sv": RTL}, "--public-flat-rw")).blame(None, name)
+    assert re.search(rf"tb.sv:{line}\b", blamed["source"].split(";")[0]), blamed
