@@ -2,7 +2,7 @@
 
 **Status:** open
 
-**Known issue:** If a model's own context stays at 0 while the bench advances another, an evaluation just after a model is destroyed may be dated 0. Advance the model's own context, or use `--evaluations`.
+**Known issue:** If a model's own context stays at 0 while the bench advances another, an evaluation just after that model is destroyed and made again may be dated 0. Advance the model's own context, or use `--evaluations`.
 
 **Found by:** an independent tester of the debugger.
 
@@ -10,8 +10,8 @@
 
 **Cause:** `__tine_model_ends` forgets the last advanced context, so that the next scenario does not start at this one's time. It cannot tell whether that context lives on.
 
-**Fix:** None, for lack of time. The plan is to report a context's destructor, and until then remember which context dated which.
+**Fix:** A context is not forgotten while it dates a live model, which mends the temporary model. The model that is made again is left, for lack of time. The plan is to report a context's destructor, and until then remember which context dated which.
 
-**Test:** `test_the_time_outlives_a_model` in `tests/debugging/test_contexts_at_zero.py` is expected to fail.
+**Test:** `test_the_time_outlives_a_model` in `tests/debugging/test_contexts_at_zero.py` is expected to fail. The test before it fails without the fix.
 
 **Cost:** None.

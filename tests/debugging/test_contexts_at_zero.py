@@ -43,6 +43,27 @@ def test_an_untimed_helper_model_does_not_end_all_dating(tine, mode):
     assert SavedTest(tine, bench(), mode).peek(50, "turns") == 9
 
 
+TEMPORARY = """
+#include "Vtb.h"
+int turns;
+int main() {
+  VerilatedContext own, clock;
+  Vtb top(&own);
+  for (; turns < 20; ++turns) {
+    clock.timeInc(5);
+    top.eval();
+    Vtb(&clock, "helper").eval();
+    top.eval();
+  }
+}
+"""
+
+
+def test_a_temporary_model_of_the_clocks_context_leaves_the_time(tine):
+    outcome = SavedTest(tine, verilate_text({"tb.sv": COUNTER, "main.cpp": TEMPORARY}))("peek", "--time", 50, "turns")
+    assert int(outcome.stdout, 0) == 9 and "at time" not in outcome.stderr, outcome
+
+
 MADE_AGAIN = """
 #include "Vtb.h"
 int turns;

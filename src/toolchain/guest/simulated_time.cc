@@ -71,6 +71,8 @@ constinit const abi::ModelClass* evaluating = nullptr;
 constinit ContextTime followed;                  // As the last evaluation began.
 constinit const char* followed_model = nullptr;  // Until it is destroyed.
 constinit const char* context_of_model = nullptr;
+constinit const char* borrower = nullptr;  // The last model to be dated by another context, until it is destroyed.
+constinit const char* lender = nullptr;    // That context.
 constinit Clock counted;
 constinit bool is_set_by_program = false;
 constinit std::uint64_t last_seen = 0;
@@ -180,8 +182,11 @@ void FollowContextOf(const char* model) {
   // A bench may leave the model's context at 0, and advance another between evaluations.
   const bool is_same_context = std::exchange(context_of_model, own) == own;
   if (now.time == 0 && last_advanced.context != nullptr && last_advanced.context != own &&
-      (is_same_context || IsClockOfBench(last_advanced.context)))
+      (is_same_context || IsClockOfBench(last_advanced.context))) {
     now = last_advanced;
+    borrower = model;
+    lender = now.context;
+  }
   last_advanced = now;
   if (now.time < followed.time && now.context != followed.context && followed_model != nullptr)
     __tine_has_several_times = 1;
@@ -255,7 +260,8 @@ extern "C" void __tine_model_ends(const abi::ModelClass* model_class, const char
   // The next scenario does not start at this one's time.
   const bool was_last = std::ranges::all_of(evaluated_models, std::logical_not());
   if (was_last) followed.time = 0;
-  if (was_last || last_advanced.context == ContextOf(model)) last_advanced = {};
+  if (borrower == model) borrower = lender = nullptr;
+  if (was_last || (last_advanced.context == ContextOf(model) && last_advanced.context != lender)) last_advanced = {};
   for (std::uint64_t* address : {&instances->latest, &instances->previous}) {
     if (*address == reinterpret_cast<std::uint64_t>(model)) *address = 0;
   }
