@@ -52,3 +52,15 @@ def test_a_client_finds_the_last_holder_among_hosts_that_say_nothing(tmp_path):
             assert [outcome.stderr for outcome in (wait.wait() for wait in waits) if outcome.code != 0] == []
         finally:
             cluster.mend_network()
+
+
+@pytest.mark.parametrize("nodes", [5, 16])
+def test_a_client_finds_the_last_holder_among_nodes_that_hang(start_cluster, nodes):
+    """Their kernels still accept connections."""
+    cluster = start_cluster(nodes, *SMALL)
+    result = cluster.run(HELLO).result
+    for node in cluster.nodes():
+        if node["id"] != result["replicas"][0]:
+            os.killpg(node["pid"], signal.SIGSTOP)
+    waits = [cluster.start("wait", result["run"]) for _ in range(12)]
+    assert [outcome.stderr for outcome in (wait.wait() for wait in waits) if outcome.code != 0] == []

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "net/socket.h"
+#include "tools/client/first_to_answer.h"
 
 namespace tine {
 namespace {
@@ -41,6 +42,15 @@ bool SeemsCutOff(NodeId relay, std::span<const NodeId> nodes, std::span<const By
     ++unreached;
   }
   return unreached > 1;
+}
+
+// Tries as many as there is `time` for. If none of them answers, the last of them is first.
+bool PutAnsweringNodeFirst(const ClientConfig& config, std::vector<NodeId>& nodes, std::chrono::milliseconds time) {
+  const auto count = std::min<std::size_t>(nodes.size(), time / kWideDialStagger * 3 / 4);
+  const std::optional<std::size_t> position =
+      FirstToAnswer(config, std::span(nodes).first(count), kWideDialStagger, After(time));
+  std::ranges::rotate(nodes, nodes.begin() + position.value_or(count - 1));
+  return position.has_value();
 }
 
 }  // namespace
@@ -133,19 +143,21 @@ Result<> ClusterLink::Connect() {
 }
 
 Result<> ClusterLink::Sweep(Refusals& refusals) {
-  const Deadline end = After(kSweepTime);
+  Deadline end = After(kSweepTime);
   Error last;
   std::chrono::milliseconds time = kFirstConnectTime;
   bool was_hung_up_on = false;
   for (std::size_t left = nodes_.size(); left > 0 && !Passed(end) && !stop_.stop_requested(); --left) {
-    const Deadline deadline = After(time);
-    // After a silence, as many as there is time for: of hundreds of hosts, only one may be on.
-    const std::size_t count = time == kFirstConnectTime ? kMostDialsAtOnce : time / kWideDialStagger * 3 / 4;
+    Deadline deadline = After(time);
+    // After a silence, as many as there is time for: of hundreds of nodes, only one may run.
+    const bool is_wide = time > kFirstConnectTime && nodes_.size() > 1;
+    if (is_wide && PutAnsweringNodeFirst(config_, nodes_, time)) deadline = After(time);
     bool accepted = false;
-    Result<ClientConnection> opened = Dial(count, deadline, accepted);
+    Result<ClientConnection> opened = Dial(is_wide ? 1 : kMostDialsAtOnce, deadline, accepted);
     generation_of_node_ = 0;
     if (opened && PassesOver(*opened, deadline)) {
       left = nodes_.size() + 1;  // It comes round to this node again, if no other will do.
+      if (passed_over_.size() <= kMostDetours) end = After(kSweepTime);
       std::ranges::rotate(nodes_, nodes_.begin() + 1);
       continue;
     }
@@ -177,12 +189,7 @@ Result<> ClusterLink::Sweep(Refusals& refusals) {
 Result<ClientConnection> ClusterLink::Dial(std::size_t count, Deadline deadline, bool& accepted) {
   std::vector<HostPort> addresses;
   for (const NodeId next : nodes_ | std::views::take(count)) addresses.push_back(config_.cluster.address(next));
-  auto dialled = ConnectToAny(addresses, count > kMostDialsAtOnce ? kWideDialStagger : kDialStagger, deadline);
-  // None of those needs another turn yet.
-  if (!dialled && Passed(deadline) && count > kMostDialsAtOnce && count < nodes_.size()) {
-    std::ranges::rotate(nodes_, nodes_.begin() + count - 1);
-    return std::unexpected(dialled.error());
-  }
+  auto dialled = ConnectToAny(addresses, kDialStagger, deadline);
   accepted = dialled.has_value();
   const std::size_t position = dialled ? dialled->first : 0;
   // One that has refused does not take the turn of those before it, which may only be far away.
