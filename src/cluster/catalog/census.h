@@ -65,6 +65,9 @@ class CensusTable {
   // in doubt even to a node that has not heard of the new era, which would take it for a result that etcd chose.
   bool IsInDoubt(const RunEntry& entry) const;
 
+  // Notes on this node's disk how far etcd has come, so that even after a power cut it notices if etcd goes back.
+  Result<> RememberWrites() { return store_.Save(); }
+
   // Applies `change` to the present era's, and returns that. A first era has one too: etcd may have been emptied.
   Result<Census> Update(const ClusterConfig& cluster, const std::function<void(Census&)>& change);
   // kUnavailable, which says for whom, until every node has been heard.

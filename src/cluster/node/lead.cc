@@ -204,8 +204,13 @@ Result<> Lead::ComputeAnswer(RunEntry claimed) {
 }
 
 Computation::Hooks Lead::ComputationHooks() {
-  const auto name_log = [this](const LogPlace& place) {
-    return WriteOpen([&](RunEntry& entry) { entry.log = place; });
+  const auto name_log = [this](const LogPlace& place) -> Result<> {
+    TRY(WriteOpen([&](RunEntry& entry) { entry.log = place; }));
+    // Before any value in the log is used. If etcd forgot the log unnoticed, the run would begin afresh with others.
+    if (const Result<> saved = catalog_.census.RememberWrites(); !saved) {
+      spdlog::debug("cannot save the era: {}", saved.error().message);
+    }
+    return {};
   };
   return {.log = {.name = name_log,
                   .abort = std::bind_front(&Lead::Abort, this),
