@@ -10,7 +10,7 @@ import pytest
 from harness.build import BUILD
 from harness.disks import can_mount, fill
 from harness.etcd import Member
-from harness.processes import wait_until
+from harness.processes import descendants, is_running, wait_until
 
 pytestmark = pytest.mark.skipif(not can_mount(), reason="needs user namespaces")
 HELLO = BUILD / "examples/hello"
@@ -31,6 +31,27 @@ def test_etcd_has_room_to_purge_runs_on_full_disks(small_disks):
     wait_until(lambda: cluster("rm", run).code in (0, 2), "the run is removed")
     wait_until(lambda: cluster("bin", "purge", "--all").code == 0, "it is purged")
     assert "no space left on device" not in cluster.node_logs()
+
+
+@pytest.mark.parametrize("is_freed", [False, pytest.param(True, marks=pytest.mark.xfail(reason="H188: others take it", strict=True))])
+def test_a_member_that_got_sigterm_has_room_for_its_next_log_file(small_disks, is_freed):
+    node = small_disks.node("n0")
+    folder = disk_of(node) / "etcd"
+
+    def has_next_log():
+        return any(file.stat().st_blocks * 512 > 60_000_000 for file in folder.glob("*/member/wal/*.tmp"))
+
+    small_disks.run(HELLO)
+    wait_until(lambda: has_next_log() and (folder / "ballast").exists(), "the member has set room aside")
+    (etcd,) = (pid for pid in descendants(node["pid"]) if os.path.realpath(f"/proc/{pid}/exe").endswith("/etcd"))
+    os.kill(node["pid"], signal.SIGSTOP)
+    os.kill(etcd, signal.SIGTERM)
+    wait_until(lambda: not is_running(etcd), "etcd has ended")
+    if is_freed:  # As it is just before etcd starts, and by `cluster down`.
+        (folder / "next-log").unlink()
+    fill(disk_of(node))
+    os.kill(node["pid"], signal.SIGCONT)
+    wait_until(has_next_log, "etcd has allocated its next log file", timeout_s=40)
 
 
 def test_etcd_can_start_over_on_full_disks(small_disks):

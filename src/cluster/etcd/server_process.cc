@@ -95,7 +95,8 @@ off_t SizeOf(int descriptor) {
 }
 
 SpareRoom SpareRoomIn(const fs::path& member_folder) {
-  return {member_folder / kDataFolder / "member/snap/db", member_folder / "ballast"};
+  return {member_folder / kDataFolder / "member/snap/db", member_folder / "ballast",
+          member_folder / kDataFolder / kLogFolder, member_folder / "next-log"};
 }
 
 std::string InitialCluster(const Bootstrap& bootstrap) {
@@ -152,6 +153,7 @@ Result<> ServerProcess::Start(const Bootstrap& bootstrap) {
   const std::uintmax_t output_bytes = fs::file_size(output_file(), absent);
   earlier_output_bytes_ = absent ? 0 : output_bytes;
   const off_t revoked_bytes = SizeOf(options_.revocation_list);
+  SpareRoomIn(options_.folder).ReleaseNextLog();
   running_ =
       std::make_unique<Running>(TRY(StartWithCoarseTimers({.arguments = Arguments(bootstrap),
                                                            .environment = std::vector<std::string>{"GOMAXPROCS=4"},

@@ -34,11 +34,23 @@ void Allocate(const Fd& file, int mode, off_t bytes) {
   if (lacking > 0 && AvailableBytes(file) >= lacking + kPlentyBytes) fallocate(file.get(), mode, 0, bytes);
 }
 
+void LinkNextLog(const std::filesystem::path& log_folder, const std::filesystem::path& second_name) {
+  for (const char* name : {"0.tmp", "1.tmp"}) {  // etcd uses them in turn.
+    std::error_code ignored;
+    const std::filesystem::path file = log_folder / name;
+    if (!std::filesystem::exists(file, ignored)) continue;
+    if (std::filesystem::equivalent(file, second_name, ignored)) return;
+    std::filesystem::remove(second_name, ignored);
+    return std::filesystem::create_hard_link(file, second_name, ignored);
+  }
+}
+
 }  // namespace
 
 void SpareRoom::Keep() const {
   const Result<Fd> grows = Fd::Open(database, O_WRONLY);
   if (!grows) return;
+  LinkNextLog(log_folder, next_log);
   const off_t size = StatusOf(*grows).st_size;
   Allocate(*grows, FALLOC_FL_KEEP_SIZE, size + size / 2 + kLeastGrowthBytes);
   if (const Result<Fd> file = Fd::Open(ballast, O_WRONLY | O_CREAT)) Allocate(*file, 0, kBallastBytes);
@@ -50,11 +62,14 @@ void SpareRoom::GiveWay() const {
   std::ignore = ftruncate(file->get(), std::max<off_t>(StatusOf(*file).st_size - kBallastStepBytes, 0));
 }
 
+void SpareRoom::ReleaseNextLog() const { unlink(next_log.c_str()); }
+
 void SpareRoom::Release() const {
   const Result<Fd> file = Fd::Open(database, O_WRONLY);
   if (!file || flock(file->get(), LOCK_EX | LOCK_NB) != 0) return;  // etcd locks it.
   std::ignore = ftruncate(file->get(), StatusOf(*file).st_size);
   unlink(ballast.c_str());
+  ReleaseNextLog();
 }
 
 }  // namespace tine::etcd
