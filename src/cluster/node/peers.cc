@@ -143,17 +143,20 @@ Result<GetBlobs::Reply> Errand::AskAcrossCut(NodeId holder, GetBlobs request) {
   return Ask(*between, std::move(request));
 }
 
-// Each call tries other nodes. It tries fewer if many are silent: the cluster may be swamped, and each is a handshake.
-std::optional<NodeId> Errand::FindGoBetween(NodeId holder) {
+std::vector<NodeId> ChooseGoBetweens(const ClusterView& view, NodeId self, NodeId holder) {
   constexpr std::ptrdiff_t kMostTried = 32;
   constexpr std::ptrdiff_t kFewestTried = 2;
+  std::vector<NodeId> others = Rank(PlacementKey(After(0s).time_since_epoch().count()), view.LiveNodes());
+  std::erase_if(others, [&](NodeId node) { return node == self || node == holder || view.silent.contains(node); });
+  others.resize(std::min(std::ssize(others), std::max(kFewestTried, kMostTried - std::ssize(view.silent))));
+  return others;
+}
+
+std::optional<NodeId> Errand::FindGoBetween(NodeId holder) {
   const std::shared_ptr<const ClusterView> view = peers_.view();
   // One that has no lease is dead, as a rule.
   if (!view->live.contains(holder) && peers_.health().StandingOf(holder) == health::Standing::kOk) return std::nullopt;
-  std::vector<NodeId> others = Rank(PlacementKey(After(0s).time_since_epoch().count()), view->LiveNodes());
-  std::erase_if(others,
-                [&](NodeId node) { return node == peers_.self() || node == holder || view->silent.contains(node); });
-  others.resize(std::min(std::ssize(others), std::max(kFewestTried, kMostTried - std::ssize(view->silent))));
+  const std::vector<NodeId> others = ChooseGoBetweens(*view, peers_.self(), holder);
   const auto replies = AskAll(others, GetBlobs{.holder = holder});
   for (std::size_t i = 0; i < others.size(); ++i) {
     if (replies[i]) return others[i];

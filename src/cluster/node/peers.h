@@ -81,4 +81,8 @@ class Errand : public Courier {
   const std::stop_token stop_;
 };
 
+// The nodes through which to try for `holder`; others at each call. Fewer if many are silent: the cluster may be
+// swamped, and each is a handshake.
+std::vector<NodeId> ChooseGoBetweens(const ClusterView& view, NodeId self, NodeId holder);
+
 }  // namespace tine

@@ -21,5 +21,16 @@ TEST(Patience, LeavesASlowDiskTimeToReadEachOfManySmallFiles) {
   EXPECT_GT(Patience(OfferFiles{std::vector(kFiles, output)}), kFiles * kTwoSlowReads);
 }
 
+TEST(ChooseGoBetweens, TriesFewerTheMoreNodesAreSilent) {
+  ClusterView view;
+  for (std::uint32_t id = 0; id < 400; ++id) view.live[NodeId{id}] = etcd::Incarnation{1};
+  EXPECT_EQ(ChooseGoBetweens(view, NodeId{0}, NodeId{1}).size(), 32);
+
+  for (std::uint32_t id = 100; id < 400; ++id) view.silent.insert(NodeId{id});
+  const std::vector<NodeId> chosen = ChooseGoBetweens(view, NodeId{0}, NodeId{1});
+  EXPECT_EQ(chosen.size(), 2);
+  for (const NodeId node : chosen) EXPECT_FALSE(view.silent.contains(node));
+}
+
 }  // namespace
 }  // namespace tine
