@@ -29,3 +29,13 @@ def test_a_rerun_of_the_failures_is_refused_without_the_runs_inputs(tine, compil
     job = ["--tests", listed := write_list(tmp_path, {"alu": ["exit=1"]}), "--input", f"rom={listed}", compile_program(SUBJECT)]
     rerun = tine("run", "--failed-in", tine.run("--input", f"vectors={listed}", *job).result["run"], *job)
     assert rerun.code == 2 and "had inputs" in rerun.stderr, rerun
+
+
+def test_one_input_of_a_folder_does_not_stand_for_the_rest(tine, compile_program, tmp_path):
+    job = ["--tests", listed := write_list(tmp_path, {"alu": ["exit=1"]}), compile_program(SUBJECT)]
+    night = tine.run("--input", f"roms/low={listed}", "--input", f"roms/high={listed}", *job).result["run"]
+    rerun = tine("run", "--failed-in", night, "--input", f"roms/high={listed}", *job)
+    assert rerun.code == 2 and "roms/low" in rerun.stderr, rerun
+    (tmp_path / "roms").mkdir()
+    (tmp_path / "roms/whole").touch()
+    assert tine("run", "--failed-in", night, "--input", tmp_path / "roms", *job).code == 1

@@ -10,6 +10,7 @@
 #include "toolchain/guest/image.h"
 #include "toolchain/guest/malloc.h"
 #include "toolchain/guest/streams.h"
+#include "toolchain/guest/reseeding.h"
 
 namespace tine::guest {
 namespace {
@@ -78,7 +79,7 @@ extern "C" {
 
 [[gnu::weak]] int __real___initstate_r(unsigned seed, char* state, std::size_t size_bytes, random_data* generator);
 int __wrap___initstate_r(unsigned seed, char* state, std::size_t size_bytes, random_data* generator) {
-  return NoteRandomState(__real___initstate_r(seed, state, size_bytes, generator), state, generator);
+  return NoteRandomState(__real___initstate_r(SeedForRandom(seed), state, size_bytes, generator), state, generator);
 }
 
 [[gnu::weak]] int __real___setstate_r(char* state, random_data* generator);

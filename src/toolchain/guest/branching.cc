@@ -79,6 +79,7 @@ void Branch() {
   if (difference) Refuse(*difference, "branch earlier, or put this test in a list without branch_at");
   if (ClockName() != clock) Refuse("its clock is not the boot's", "with branch_at, name the clock only at the top");
   CheckBootsNumbersAreShared();
+  if (ThisTest().has_other_seeds != 0 && (in_boot.drew || in_boot.used_verilators_seed)) MixLaterSeeds();
   NoteRandomnessFromNow();
   WatchThisTest();
   ResumeTimers();

@@ -1,6 +1,8 @@
 #include "toolchain/guest/freed_places.h"
 
 #include <algorithm>
+#include <ranges>
+#include <stdexcept>
 
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/malloc.h"
@@ -29,18 +31,42 @@ bool IsLost(const detail::Bytes& place) {
   return now.size != 0 && place.size != 0 && now.address != place.address;
 }
 
+// Whether its container has other elements than it had. Nothing tells which are meant, unless both are named alike, as
+// after a swap of two buffers.
+bool IsAmbiguous(const detail::Bytes& place, auto&& named_alike) {
+  const detail::Bytes now = place.find_again(place.container);
+  const auto is_now = [&](const detail::Bytes& other) { return other.address == now.address && other.size == now.size; };
+  return now.size != 0 && !is_now(PlaceAtFork(place)) && std::ranges::none_of(named_alike, is_now, PlaceAtFork);
+}
+
 }  // namespace
+
+detail::Bytes PlaceAtFork(const detail::Bytes& place) {
+  if (place.container == nullptr) return place;
+  const detail::Bytes now = place.find_again(place.container);
+  return now.address == place.address || place.size == 0 ? now : place;
+}
 
 PrivateVector<detail::Bytes> NamedContainers(const ForkOptions& options) {
   PrivateVector<detail::Bytes> containers;
-  const auto note = [&](const detail::Bytes& place) {
+  const auto note = [&](const detail::Bytes& place, auto&& named_alike) {
     if (place.container == nullptr) return;
-    // Options may be made long before their fork, and their container since have handed its elements to another.
+    if (IsAmbiguous(place, named_alike)) {
+      throw std::invalid_argument(
+          "tine: a container has moved its elements since only(...) or a reducer named it; make the options after it "
+          "is resized, assigned or swapped");
+    }
+    // It may have handed its elements to another.
     const detail::Bytes now = place.find_again(place.container);
-    if (now.address == place.address) containers.push_back(now);
+    if (now.address == PlaceAtFork(place).address) containers.push_back(now);
   };
-  for (const detail::Bytes& place : options.keep.places) note(place);
-  for (const Reducer& reducer : options.reduce) note(reducer.place.bytes);
+  for (const detail::Bytes& place : options.keep.places) note(place, options.keep.places);
+  for (const Reducer& reducer : options.reduce) {
+    const auto if_alike = [&](const Reducer& other) {
+      return other.operation == reducer.operation ? other.place.bytes : detail::Bytes();
+    };
+    note(reducer.place.bytes, std::views::transform(options.reduce, if_alike));
+  }
   return containers;
 }
 

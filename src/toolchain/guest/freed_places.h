@@ -18,6 +18,10 @@ void NoteFreeOfPlaces(Address object);
 void NoteLossOfOwnPlaces(Range bytes);
 void CheckReducedPlacesExist(const Fork& fork);
 
+// Options may be made long before their fork. Returns the place with the size that its container has now, or with all
+// its elements if it had none. NamedContainers throws std::invalid_argument if it has exchanged them for others.
+detail::Bytes PlaceAtFork(const detail::Bytes& place);
+
 // At a fork, and as each child ends. That fails if a named container has moved meanwhile, or has another size and that
 // is not kept. No free shows it of a short string, of a vector in an arena, or of one that had room to spare.
 PrivateVector<detail::Bytes> NamedContainers(const ForkOptions& options);

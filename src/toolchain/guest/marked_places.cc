@@ -6,6 +6,7 @@
 
 // NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
 constinit const tine::abi::MarkedPlace* __tine_marked_places = nullptr;
+#include "toolchain/guest/freed_places.h"
 
 namespace tine::guest {
 namespace {
@@ -20,8 +21,8 @@ PrivateVector<abi::MarkedPlace> NamedPlaces(const ForkOptions& options) {
   if (options.keep.all) return places;
   RangeSet named(PrivateMemory());
   const auto add = [&](detail::Bytes bytes) { named.Add({.begin = bytes.address, .end = bytes.address + bytes.size}); };
-  for (const detail::Bytes place : options.keep.places) add(place);
-  for (const Reducer& reducer : options.reduce) add(reducer.place.bytes);
+  for (const detail::Bytes place : options.keep.places) add(PlaceAtFork(place));
+  for (const Reducer& reducer : options.reduce) add(PlaceAtFork(reducer.place.bytes));
   for (const Range range : named.by_address()) {
     if (places.size() < kMostPlaces) places.push_back({.first = static_cast<std::int64_t>(range.begin)});
     places.back().last = static_cast<std::int64_t>(range.end - 1);

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "toolchain/guest/borrowed_objects.h"
+#include "toolchain/guest/freed_places.h"
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/image.h"
 #include "toolchain/guest/library_objects.h"
@@ -15,7 +16,10 @@
 namespace tine::guest {
 namespace {
 
-Range RangeOf(detail::Bytes bytes) { return {bytes.address, bytes.address + bytes.size}; }
+Range RangeOf(const detail::Bytes& place) {
+  const detail::Bytes bytes = PlaceAtFork(place);
+  return {bytes.address, bytes.address + bytes.size};
+}
 
 abi::Element ElementOf(const detail::Numbers& numbers) {
   if (numbers.is_floating) return numbers.width_bytes == sizeof(float) ? abi::Element::kF32 : abi::Element::kF64;
@@ -45,14 +49,7 @@ Ranges ChooseWhatIsKept(const ForkOptions& options, Fork& fork) {
     kept.Add(ProgramBreakArea());
     kept.Add(kThreadKeys);
   }
-  auto container = fork.containers.begin();  // In the order of the places, and with their sizes of now.
-  for (const detail::Bytes place : keep.places) {
-    kept.Add(RangeOf(place));
-    if (place.container == nullptr || container == fork.containers.end() || container->address != place.address)
-      continue;
-    fork.claims.Exempt(RangeOf(*container));
-    kept.Add(RangeOf(*container++));
-  }
+  for (const detail::Bytes& place : keep.places) kept.Add(RangeOf(place));
   kept.Remove(LibraryData());
   if (fork.body.destroy == nullptr) kept.Remove(fork.closure());
   RemoveStreams(kept);
@@ -91,11 +88,12 @@ PrivateVector<abi::Reducer> CheckedReducers(const std::vector<Reducer>& reducers
   PrivateVector<abi::Reducer> checked;
   for (const Reducer& reducer : reducers) {
     const detail::Numbers& place = reducer.place;
-    if (place.bytes.size == 0) continue;
-    if (place.bytes.address % place.width_bytes != 0) {
+    const Range range = RangeOf(place.bytes);
+    if (range.empty()) continue;
+    if (range.begin % place.width_bytes != 0) {
       throw std::invalid_argument("tine: a reducer's place is not aligned to its elements");
     }
-    checked.push_back({RangeOf(place.bytes), OpOf(reducer), ElementOf(place)});
+    checked.push_back({range, OpOf(reducer), ElementOf(place)});
   }
   std::ranges::sort(checked, {}, [](const abi::Reducer& reducer) { return reducer.place.begin; });
   const auto overlap = [](const abi::Reducer& a, const abi::Reducer& b) { return a.place.end > b.place.begin; };

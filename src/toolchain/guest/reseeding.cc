@@ -5,6 +5,7 @@
 #include <optional>
 #include <utility>
 
+#include "toolchain/guest/arguments.h"
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/simulated_time.h"
@@ -16,8 +17,7 @@ extern "C" [[gnu::weak]] void __tine_sees_draws();
 extern "C" [[gnu::weak]] void _ZN16VerilatedContext8randSeedEi();
 // A program may use the usual names for something else.
 extern "C" [[gnu::weak]] void __srandom(unsigned seed);
-extern "C" [[gnu::weak]] long __random();
-extern "C" [[gnu::weak]] drand48_data __libc_drand48_data;
+extern "C" drand48_data __libc_drand48_data;
 
 namespace tine::guest {
 namespace {
@@ -34,14 +34,20 @@ struct Reseeding {
 };
 constinit Reseeding reseeding;
 constinit std::optional<RandomnessUsed> used;
+constinit std::uint64_t last_to_add_use = 0;  // The identity of that task.
+constinit bool mixes_seeds = false;
 
-// How its generators start.
 struct CLibrary {
-  unsigned seed = 1;
-  long first_random = 0;
-  std::optional<std::uint64_t> rand48;
+  // Whether a draw from each generator counts. In a test, that is if its state depends on the test's seed.
+  bool random_counts = true;
+  bool rand48_counts = false;  // Not in the boot, since Verilator seeds itself from this one.
+  bool next_seed_is_literal = false;
 };
 constinit CLibrary c_library;
+
+void Note(bool RandomnessUsed::* use) {
+  if (used && !std::exchange(*used.*use, true)) last_to_add_use = task.identity;
+}
 
 // SplitMix64's last step. It is a permutation, so uniform numbers stay uniform.
 std::uint64_t Mix(std::uint64_t x) {
@@ -59,43 +65,61 @@ void CheckDrawsAreSeen() {
 
 void NoteDraw() {
   if (first_user == 0) first_user = task.identity;
-  if (used && HasEvaluated()) used->drew = true;
+  if (HasEvaluated()) Note(&RandomnessUsed::drew);
 }
 
 void ReseedCLibrary(std::uint64_t seed) {
-  c_library.seed = static_cast<unsigned>(seed) | 0x8000'0000;  // 1 would give the boot's numbers again.
-  if (__srandom != nullptr) __srandom(c_library.seed);
-  if (&__libc_drand48_data == nullptr) return;
-  c_library.rand48 = Mix(seed);
-  std::memcpy(__libc_drand48_data.__x, &*c_library.rand48, sizeof __libc_drand48_data.__x);
+  // 1 would give the boot's numbers again.
+  if (__srandom != nullptr) __srandom(static_cast<unsigned>(seed) | 0x8000'0000);
+  const std::uint64_t state = Mix(seed);
+  std::memcpy(__libc_drand48_data.__x, &state, sizeof __libc_drand48_data.__x);
+  c_library = {.random_counts = true, .rand48_counts = true};
+}
+
+// The test's own seed stays, so that it gives the numbers of a lone run.
+std::uint64_t WithTestsSeed(std::uint64_t seed) {
+  return mixes_seeds && seed != ThisTest().seed ? Mix(seed + Mix(ThisTest().seed)) : seed;
+}
+
+std::uint64_t SeedForCLibrary(std::uint64_t seed, bool& counts) {
+  const bool is_literal = std::exchange(c_library.next_seed_is_literal, false);
+  if (mixes_seeds) counts = !is_literal;
+  return is_literal ? seed : WithTestsSeed(seed);
+}
+
+void ReseedVerilator() {
+  Reseed(ThisTest().seed);
+  reseeding.is_needless_once_seeded = !has_other_generators;
 }
 
 }  // namespace
 
 void ReseedTest() {
-  Reseed(ThisTest().seed);
-  reseeding.is_needless_once_seeded = !has_other_generators;
+  ReseedVerilator();
   ReseedCLibrary(ThisTest().seed);
 }
 
-void NoteRandomnessFromNow() {
-  used.emplace();
-  if (__random == nullptr) return;
-  c_library.first_random = __random();
-  __srandom(c_library.seed);
-}
+void MixLaterSeeds() { mixes_seeds = true; }
 
-RandomnessUsed TakeRandomnessUsed() {
-  RandomnessUsed taken = std::exchange(used, std::nullopt).value_or(RandomnessUsed());
-  taken.drew |= __random != nullptr && __random() != c_library.first_random;
-  // Not before reseeding, since Verilator seeds itself from this one.
-  taken.drew |=
-      c_library.rand48 && std::memcmp(__libc_drand48_data.__x, &*c_library.rand48, sizeof __libc_drand48_data.__x) != 0;
-  return taken;
+unsigned SeedForRandom(unsigned seed) { return SeedForCLibrary(seed, c_library.random_counts); }
+
+void NoteRandomnessFromNow() { used.emplace(); }
+
+RandomnessUsed TakeRandomnessUsed() { return std::exchange(used, std::nullopt).value_or(RandomnessUsed()); }
+
+std::optional<RandomnessUsed> RandomnessForParent() { return last_to_add_use == task.identity ? used : std::nullopt; }
+
+void AdoptRandomness(const RandomnessUsed& childs) {
+  for (const auto use : {&RandomnessUsed::drew, &RandomnessUsed::used_verilators_seed, &RandomnessUsed::drew_entropy}) {
+    if (childs.*use) Note(use);
+  }
+  // A boot's children may fill its tables from engines of their own. Where those seeds came from is noted above.
+  if (childs.seeded_engine && ThisTest().role != abi::Test::Role::kBoot) Note(&RandomnessUsed::seeded_engine);
 }
 
 std::uint64_t DrawEntropy() {
-  if (used) used->drew = used->drew_entropy = true;
+  Note(&RandomnessUsed::drew);
+  Note(&RandomnessUsed::drew_entropy);
   return CallNode(Call::kRandom);
 }
 
@@ -109,9 +133,11 @@ extern "C" void __tine_on_rand_seed(int seed) {
   if (task.is_root()) {
     const bool is_own = std::cmp_equal(seed, ThisTest().seed) || (seed != 0 && ThisTest().has_other_seeds == 0);
     if (reseeding.is_needless_once_seeded && is_own) reseeding = {};
+    if (mixes_seeds && !is_own && !reseeding.key) ReseedVerilator();
     return;
   }
   CheckDrawsAreSeen();
+  if (mixes_seeds) return Reseed(WithTestsSeed(seed));
   if (first_user == 0 || first_user == task.identity) return;
   Reseed(seed);
   reseeding.mixes_all = false;
@@ -119,7 +145,7 @@ extern "C" void __tine_on_rand_seed(int seed) {
 
 extern "C" std::uint64_t __tine_on_draw(std::uint64_t number) {
   NoteDraw();
-  if (used) used->used_verilators_seed = true;
+  Note(&RandomnessUsed::used_verilators_seed);
   return reseeding.key && (reseeding.mixes_all || has_other_generators) ? Mix(number + *reseeding.key) : number;
 }
 
@@ -139,13 +165,54 @@ extern "C" void __tine_on_randc(void* variable, void* generator, void (*restart)
   if (reseeding.key && reseeding.restarted_cycles->insert(variable).second) restart(variable, generator);
 }
 
-extern "C" void __tine_on_fixed_engine() {
-  if (used) used->fixed_engine = true;
+extern "C" void __tine_on_fixed_engine() { Note(&RandomnessUsed::fixed_engine); }
+
+extern "C" void __tine_on_seeded_engine() { Note(&RandomnessUsed::seeded_engine); }
+
+extern "C" std::uint64_t __tine_on_engines_seed(std::uint64_t seed) {
+  if (mixes_seeds) Note(&RandomnessUsed::drew);
+  return WithTestsSeed(seed);
 }
 
-extern "C" void __tine_on_seeded_engine() {
-  if (used) used->seeded_engine = true;
+extern "C" void __tine_on_seed_sequence(std::uint32_t* begin, const std::uint32_t* end) {
+  for (; mixes_seeds && begin != end; ++begin) *begin = __tine_on_engines_seed(*begin);
 }
+
+extern "C" void __tine_on_literal_seed() { c_library.next_seed_is_literal = true; }
+
+// What srand, rand and their kin call. Each has a line in link_flags.txt.
+extern "C" {
+
+int __real___srandom_r(unsigned seed, random_data* generator);
+int __wrap___srandom_r(unsigned seed, random_data* generator) {
+  return __real___srandom_r(SeedForRandom(seed), generator);
+}
+
+int __real___random_r(random_data* generator, std::int32_t* number);
+int __wrap___random_r(random_data* generator, std::int32_t* number) {
+  if (c_library.random_counts) Note(&RandomnessUsed::drew);
+  return __real___random_r(generator, number);
+}
+
+int __real___srand48_r(std::uint64_t seed, drand48_data* generator);
+int __wrap___srand48_r(std::uint64_t seed, drand48_data* generator) {
+  return __real___srand48_r(SeedForCLibrary(seed, c_library.rand48_counts), generator);
+}
+
+// This also puts back a state that was saved, so it cannot be mixed.
+int __real___seed48_r(std::uint16_t* seed, drand48_data* generator);
+int __wrap___seed48_r(std::uint16_t* seed, drand48_data* generator) {
+  if (mixes_seeds) c_library.rand48_counts = SeedReadsOfTest().read_own;
+  return __real___seed48_r(seed, generator);
+}
+
+int __real___drand48_iterate(std::uint16_t* state, drand48_data* generator);
+int __wrap___drand48_iterate(std::uint16_t* state, drand48_data* generator) {
+  if (c_library.rand48_counts && state == __libc_drand48_data.__x) Note(&RandomnessUsed::drew);
+  return __real___drand48_iterate(state, generator);
+}
+
+}  // extern "C"
 // NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
 
 }  // namespace tine::guest

@@ -4,7 +4,9 @@
 // makes the calls. See journal/reseeding.md.
 #pragma once
 
+#include <array>
 #include <cstdint>
+#include <optional>
 
 namespace tine::guest {
 
@@ -16,16 +18,26 @@ void Reseed(std::uint64_t seed);
 // has only its one generator, and is then given the test's seed, it draws what a plain build does.
 void ReseedTest();
 
-struct RandomnessUsed {
+// For a test with several seeds whose boot drew, so that a seed which it computes may be the boot's, and the same in all
+// tests. Each is mixed with the test's from now on, unless it is that, or a literal for the C or C++ library.
+void MixLaterSeeds();
+// What `random` is to be seeded with in its place.
+unsigned SeedForRandom(unsigned seed);
+
+struct alignas(8) RandomnessUsed {
   bool drew = false;  // From Verilator, the C library or the job's seed. A model's initial values do not count.
   bool used_verilators_seed = false;  // For any number, those included.
   bool drew_entropy = false;          // From the job's seed.
   bool fixed_engine = false;          // An engine of <random> was given a constant as its seed.
   bool seeded_engine = false;         // One was given any other seed.
+  std::array<bool, 3> padding = {};   // It goes into a will.
 };
-// Call the first before any draw, or straight after reseeding. The second disturbs rand.
+// Call the first before any draw, or straight after reseeding.
 void NoteRandomnessFromNow();
 RandomnessUsed TakeRandomnessUsed();
+// In a child that is ending: nothing, unless it has added to what it inherited. And then in its parent.
+std::optional<RandomnessUsed> RandomnessForParent();
+void AdoptRandomness(const RandomnessUsed& childs);
 
 // The task's next number from the job's seed.
 std::uint64_t DrawEntropy();

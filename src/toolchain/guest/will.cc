@@ -14,6 +14,7 @@
 #include "toolchain/guest/linux/user_folder.h"
 #include "toolchain/guest/locales.h"
 #include "toolchain/guest/malloc.h"
+#include "toolchain/guest/reseeding.h"
 #include "toolchain/guest/task.h"
 #include "toolchain/guest/thread_keys.h"
 #include "toolchain/guest/will_items.h"
@@ -25,6 +26,7 @@ namespace {
 struct Header {
   std::int64_t allocated_bytes = 0;
   std::int64_t break_growth_bytes = 0;  // Part of those.
+  RandomnessUsed randomness;
   std::uint64_t opened_heap = 0;
   std::uint64_t kept_blocks = 0;
   std::uint64_t scraps = 0;
@@ -91,8 +93,9 @@ struct LibraryChanges {
   PrivateVector<FileBufferChange> file_buffers;
   PrivateVector<Address> locales;
   PrivateVector<std::uint64_t> thread_keys;
+  std::optional<RandomnessUsed> randomness = RandomnessForParent();
 
-  bool empty() const { return file_buffers.empty() && locales.empty() && thread_keys.empty(); }
+  bool empty() const { return file_buffers.empty() && locales.empty() && thread_keys.empty() && !randomness; }
 };
 
 LibraryChanges FindLibraryChanges() {
@@ -152,6 +155,7 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
                                                 ? break_growth_bytes
                                                 : task.origin->heap_budget_bytes - task.heap.budget_bytes(),
                          .break_growth_bytes = break_growth_bytes,
+                         .randomness = library.randomness.value_or(RandomnessUsed()),
                          .opened_heap = opened.size(),
                          .kept_blocks = legacy.kept_blocks.size(),
                          .scraps = legacy.scraps.size(),
@@ -208,6 +212,7 @@ std::span<const char> ExecuteWill(Fork& fork, std::span<const char> message, con
   Consume<Range>(message, header.opened_heap);
   const auto kept_blocks = Consume<Range>(message, header.kept_blocks);
   task.heap.space().Adopt(kept_blocks, Consume<Range>(message, header.scraps));
+  AdoptRandomness(header.randomness);
   task.heap.Charge(header.allocated_bytes);
   task.break_growth_bytes += header.break_growth_bytes;
   const auto freed = Consume<Address>(message, header.freed);

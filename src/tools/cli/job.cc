@@ -173,10 +173,12 @@ Result<std::set<std::string>> Job::TakeFailuresFrom(RunService& saved_runs, cons
   }
   const JobSpec earlier = TRY(saved_runs.JobOf(other));
   if (spec_.job.arguments.empty()) spec_.job.arguments = earlier.arguments;
+  // A folder that is given again may have lost files in the fix.
+  const std::vector<std::string> given = TRY(NamesOfInputs(flags.inputs));
   for (const auto& [name, contents] : earlier.inputs) {
-    const std::string top = name.substr(0, name.find('/'));
-    if (RivalIn(spec_.job.inputs, top) != nullptr) continue;
-    return Fail(ErrorKind::kBadInput, "run {} had inputs, such as {}; give them again, with --input", id, Quoted(top));
+    const auto holds_it = [&](const std::string& folder) { return name.starts_with(folder + "/"); };
+    if (RivalIn(spec_.job.inputs, name) != nullptr || std::ranges::any_of(given, holds_it)) continue;
+    return Fail(ErrorKind::kBadInput, "run {} had inputs, such as {}; give them again, with --input", id, Quoted(name));
   }
   TRY(Repeat(saved_runs, other));
   std::set<std::string> names;

@@ -86,18 +86,44 @@ Result<> Choose(const ListFile& file, const TestChoice& choice, std::vector<Test
               choice.globs.empty() ? "" : " that matches --only");
 }
 
+// A generated list may give each seed of one test a section of its own, so those that run the same are taken together.
+std::set<const Section*> SectionsWithSeveralSeeds(const std::vector<Test>& tests) {
+  struct Alike {
+    std::set<const Section*> sections;
+    std::set<std::uint32_t> seeds;
+  };
+  std::map<std::pair<std::vector<std::string>, std::vector<std::string>>, Alike> groups;  // By arguments and files.
+  Alike* group = nullptr;
+  for (const auto& [name, seed, section] : tests) {
+    if (name == section->name) continue;  // It has no `seeds`.
+    if (group == nullptr || !group->sections.contains(section)) {
+      std::vector<std::string> files;
+      for (const auto& named : section->files) files.insert(files.end(), {named.name, named.path.native()});
+      group = &groups[{section->setup.arguments, std::move(files)}];
+      group->sections.insert(section);
+    }
+    group->seeds.insert(seed);
+  }
+  std::set<const Section*> sections;
+  for (auto& [key, alike] : groups) {
+    if (alike.seeds.size() > 1) sections.merge(alike.sections);
+  }
+  return sections;
+}
+
 class Compiler {
  public:
   Compiler(const ListFile& file, const FileSet& inputs, const AddListedFile& add_file)
       : file_(file), inputs_(inputs), add_file_(add_file) {}
 
-  Result<TestList> Compile(std::vector<Test> tests, std::uint64_t run_seed) && {
+  Result<TestList> Compile(std::vector<Test> tests, std::uint64_t run_seed, const std::set<const Section*>& with_several_seeds) && {
     if (!file_.top.files.empty()) top_sets_.push_back(AddSet(TRY(ReadFiles(file_.top.files, CoversNothing()))));
     if (file_.boot) list_.boot = {file_.boot->until_time, SeedOf(run_seed, ""), TRY(AddSetup(file_.top))};
     const Section* last = nullptr;
     std::uint32_t setup = 0;
     for (auto& [name, seed, section] : tests) {
       if (std::exchange(last, section) != section) setup = TRY(AddSetup(*section));
+      list_.setups[setup].has_several_seeds = with_several_seeds.contains(section);
       list_.tests.push_back({std::move(name), seed, setup});
     }
     return std::move(list_);
@@ -107,9 +133,6 @@ class Compiler {
   Result<std::uint32_t> AddSetup(const Section& section) {
     TestSetup setup = section.setup;
     setup.file_sets = top_sets_;
-    const auto* count = std::get_if<std::uint32_t>(&section.seeds);
-    const auto* seeds = std::get_if<std::vector<std::uint32_t>>(&section.seeds);
-    setup.has_several_seeds = (count != nullptr && *count > 1) || (seeds != nullptr && seeds->size() > 1);
     if (section.expect)
       setup.expect = TRY(ReadFiles(*section.expect, [](const std::string& /*name*/) { return false; }));
     if (&section != &file_.top) {
@@ -191,11 +214,12 @@ Result<TestList> CompileList(const ListFile& file, const TestChoice& choice, std
                              const FileSet& inputs, const AddListedFile& add_file) {
   std::vector<Test> tests = TRY(ExpandSeeds(file, run_seed));
   TRY(CheckNames(file, tests));
+  const std::set<const Section*> with_several_seeds = SectionsWithSeveralSeeds(tests);
   TRY(Choose(file, choice, tests));
   for (Test& test : tests) {
     if (const auto earlier = choice.seeds.find(test.name); earlier != choice.seeds.end()) test.seed = earlier->second;
   }
-  return Compiler(file, inputs, add_file).Compile(std::move(tests), run_seed);
+  return Compiler(file, inputs, add_file).Compile(std::move(tests), run_seed, with_several_seeds);
 }
 
 }  // namespace tine

@@ -85,6 +85,8 @@ Result<> CheckNoFileIsAFolder(const NamedPaths& inputs) {
   return {};
 }
 
+auto SplitInput(const std::string& value) { return value.contains('=') ? Split("--input", value) : NameByLastPart(value); }
+
 }  // namespace
 
 Result<NamedPaths> ParseLiveFiles(std::span<const std::string> values) {
@@ -99,11 +101,20 @@ Result<NamedPaths> ParseLiveFiles(std::span<const std::string> values) {
 Result<NamedPaths> ListInputs(std::span<const std::string> values) {
   NamedPaths inputs;
   for (const std::string& value : values) {
-    const auto [name, path] = TRY(value.contains('=') ? Split("--input", value) : NameByLastPart(value));
+    const auto [name, path] = TRY(SplitInput(value));
     TRY(AddPath("--input", name, path, [](const std::string& /*name*/) { return true; }, inputs));
   }
   TRY(CheckNoFileIsAFolder(inputs));
   return inputs;
+}
+
+Result<std::vector<std::string>> NamesOfInputs(std::span<const std::string> values) {
+  std::vector<std::string> names;
+  for (const std::string& value : values) {
+    const auto [name, path] = TRY(SplitInput(value));
+    names.push_back(name);
+  }
+  return names;
 }
 
 Result<NamedPaths> ListFilesBelow(std::string_view flag, const std::string& name, const fs::path& path,

@@ -6,6 +6,7 @@
 #include <map>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/error.h"
 
@@ -18,6 +19,8 @@ Result<NamedPaths> ParseLiveFiles(std::span<const std::string> values);
 
 // A value may also be just PATH, which is named by its last part. A folder stands for all the files below it.
 Result<NamedPaths> ListInputs(std::span<const std::string> values);
+// One for each value, whether a file or a folder.
+Result<std::vector<std::string>> NamesOfInputs(std::span<const std::string> values);
 
 // Is asked about each link in a folder that leads nowhere. No program could open such an input here either, but a
 // golden file that is left out is never compared, and a test's file may uncover another.

@@ -1,5 +1,6 @@
 #include "toolchain/compiler/pass/reseeding.h"
 
+#include <llvm/IR/IRBuilder.h>
 #include <llvm/IR/InstIterator.h>
 #include <llvm/IR/Module.h>
 #include <llvm/Support/Regex.h>
@@ -42,13 +43,37 @@ bool SeedsAnEngine(llvm::StringRef name) {
   return name.contains("_engineI") && kNames.match(name);
 }
 
+llvm::CallInst* WithoutEffects(llvm::CallInst* report) {
+  report->setOnlyAccessesInaccessibleMemory();
+  report->addFnAttr(llvm::Attribute::WillReturn);
+  return report;
+}
+
 void ReportSeedings(llvm::Function& seeder) {
   for (llvm::CallBase* call : CallsOf(&seeder)) {
     if (call->arg_size() != 2 || SeedsAnEngine(call->getFunction()->getName())) continue;
-    const bool is_fixed = llvm::isa<llvm::ConstantInt>(call->getArgOperand(1));
-    llvm::CallInst* report = CallRuntime(*call, is_fixed ? "__tine_on_fixed_engine" : "__tine_on_seeded_engine", {});
-    report->setOnlyAccessesInaccessibleMemory();
-    report->addFnAttr(llvm::Attribute::WillReturn);
+    llvm::Value* seed = call->getArgOperand(1);
+    const bool is_fixed = llvm::isa<llvm::ConstantInt>(seed);
+    WithoutEffects(CallRuntime(*call, is_fixed ? "__tine_on_fixed_engine" : "__tine_on_seeded_engine", {}));
+    if (is_fixed || !seed->getType()->isIntegerTy()) continue;
+    llvm::IRBuilder<> builder(call);
+    llvm::Value* wide = builder.CreateZExtOrTrunc(seed, builder.getInt64Ty());
+    llvm::Value* mixed = WithoutEffects(CallRuntime(*call, "__tine_on_engines_seed", wide, wide->getType()));
+    call->setArgOperand(1, builder.CreateZExtOrTrunc(mixed, seed->getType()));
+  }
+}
+
+void ReportLiteralSeeds(llvm::Function& seeder) {
+  for (llvm::CallBase* call : CallsOf(&seeder)) {
+    if (call->arg_size() == 0 || !llvm::isa<llvm::ConstantInt>(call->getArgOperand(0))) continue;
+    CallRuntime(*call, "__tine_on_literal_seed", {});
+  }
+}
+
+void ReportSeedSequence(llvm::Function& generate) {
+  for (llvm::BasicBlock& block : generate) {
+    if (!llvm::isa<llvm::ReturnInst>(block.getTerminator())) continue;
+    CallRuntime(*block.getTerminator(), "__tine_on_seed_sequence", {generate.getArg(1), generate.getArg(2)});
   }
 }
 
@@ -57,7 +82,11 @@ void ReportSeedings(llvm::Function& seeder) {
 void ReportRandomness(llvm::Function& function) {
   const llvm::StringRef name = function.getName();
   if (SeedsAnEngine(name)) ReportSeedings(function);
-  if (function.isDeclaration()) return;
+  if (function.isDeclaration()) {
+    if (name == "srand" || name == "srandom" || name == "srand48" || name == "initstate") ReportLiteralSeeds(function);
+    return;
+  }
+  if (name.starts_with("_ZNSt8seed_seq8generateIPjE")) return ReportSeedSequence(function);
   llvm::Module& module = *function.getParent();
   llvm::Instruction& first = StartOf(function);
   if (name == "_ZN5VlRNGC2Ev" || SeedsForTheBench(name)) {
