@@ -84,11 +84,14 @@ def test_children_that_seed_verilator_differ_from_test_to_test(tine, tmp_path):
     assert outcome.code == 0, outcome
 
 
-@pytest.mark.parametrize("boot,seeds", [("std::random_device()()", [[1], [2]]),
-                                        ("tine::fork([] { return std::random_device()(); }).join()", [[1, 2]])],
-                         ids=["sections", "boots child"])
-def test_seeds_never_share_the_boots_entropy(tine, tmp_path, compile_program, boot, seeds):
-    sections = "".join(f'[[test]]\nname = "t"\nseeds = {some}\n' for some in seeds)
+def test_seeds_never_share_the_boots_entropy(tine, tmp_path, compile_program):
+    sections = "".join(f'[[test]]\nname = "t"\nseeds = {some}\n' for some in [[1], [2]])
     (tmp_path / "tests.toml").write_text('branch_at = "call"\nargs = ["engine"]\n' + sections)
-    outcome = tine.run("--no-backtrace", "--tests", tmp_path / "tests.toml", compile_program(SOURCE.replace("BOOT", boot)))
+    outcome = tine.run("--no-backtrace", "--tests", tmp_path / "tests.toml", compile_program(SOURCE.replace("BOOT", "std::random_device()()")))
     assert all("would share a number" in reason for reason in reasons(tine, outcome)), outcome
+
+
+def test_a_boot_that_forks_is_refused_by_name(tine, tmp_path, compile_program):
+    listed = write_list(tmp_path, {"t": ["srand"]}, branch_at="call")
+    outcome = tine.run("--no-backtrace", "--tests", listed, compile_program(SOURCE.replace("BOOT", "tine::fork(rand).join()")))
+    assert outcome.code == 1 and "tine::fork was called before branch_at" in outcome.stderr, outcome

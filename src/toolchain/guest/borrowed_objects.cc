@@ -9,8 +9,8 @@
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/image.h"
 #include "toolchain/guest/malloc.h"
-#include "toolchain/guest/streams.h"
 #include "toolchain/guest/reseeding.h"
+#include "toolchain/guest/streams.h"
 
 namespace tine::guest {
 namespace {

@@ -27,6 +27,7 @@
 #include "toolchain/guest/stream_indices.h"
 #include "toolchain/guest/streams.h"
 #include "toolchain/guest/task.h"
+#include "toolchain/guest/tests.h"
 #include "toolchain/guest/will.h"
 
 namespace tine::guest {
@@ -66,6 +67,9 @@ std::int64_t CapOr(std::uint64_t cap, std::int64_t otherwise, std::int64_t most)
 void StartChildren(std::uint64_t count, const detail::Body& body, const ForkOptions& options,
                    const CheckedOptions& checked) {
   const auto& [reducers, hints, containers] = checked;
+  if (ThisTest().role == abi::Test::Role::kBoot) {
+    FailTask("tine::fork was called before branch_at; fork only after the tests have begun");
+  }
   if (DepthInRun() + 1 >= abi::kMaxDepth) {
     FailTask("forks are nested more than " + NumberText(abi::kMaxDepth - 1) + " deep");
   }

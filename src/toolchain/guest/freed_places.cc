@@ -35,7 +35,9 @@ bool IsLost(const detail::Bytes& place) {
 // after a swap of two buffers.
 bool IsAmbiguous(const detail::Bytes& place, auto&& named_alike) {
   const detail::Bytes now = place.find_again(place.container);
-  const auto is_now = [&](const detail::Bytes& other) { return other.address == now.address && other.size == now.size; };
+  const auto is_now = [&](const detail::Bytes& other) {
+    return other.address == now.address && other.size == now.size;
+  };
   return now.size != 0 && !is_now(PlaceAtFork(place)) && std::ranges::none_of(named_alike, is_now, PlaceAtFork);
 }
 

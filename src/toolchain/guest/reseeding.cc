@@ -110,11 +110,10 @@ RandomnessUsed TakeRandomnessUsed() { return std::exchange(used, std::nullopt).v
 std::optional<RandomnessUsed> RandomnessForParent() { return last_to_add_use == task.identity ? used : std::nullopt; }
 
 void AdoptRandomness(const RandomnessUsed& childs) {
-  for (const auto use : {&RandomnessUsed::drew, &RandomnessUsed::used_verilators_seed, &RandomnessUsed::drew_entropy}) {
+  for (const auto use :
+       {&RandomnessUsed::drew, &RandomnessUsed::used_verilators_seed, &RandomnessUsed::seeded_engine}) {
     if (childs.*use) Note(use);
   }
-  // A boot's children may fill its tables from engines of their own. Where those seeds came from is noted above.
-  if (childs.seeded_engine && ThisTest().role != abi::Test::Role::kBoot) Note(&RandomnessUsed::seeded_engine);
 }
 
 std::uint64_t DrawEntropy() {

@@ -18,8 +18,8 @@ void Reseed(std::uint64_t seed);
 // has only its one generator, and is then given the test's seed, it draws what a plain build does.
 void ReseedTest();
 
-// For a test with several seeds whose boot drew, so that a seed which it computes may be the boot's, and the same in all
-// tests. Each is mixed with the test's from now on, unless it is that, or a literal for the C or C++ library.
+// For a test with several seeds whose boot drew, so that a seed which it computes may be the boot's, and the same in
+// all tests. Each is mixed with the test's from now on, unless it is that, or a literal for the C or C++ library.
 void MixLaterSeeds();
 // What `random` is to be seeded with in its place.
 unsigned SeedForRandom(unsigned seed);

@@ -51,8 +51,6 @@ void StartList() {
 }
 
 void ForkTests() {
-  if (task.children_forked != 0)
-    FailTask("tine::fork was called before branch_at; fork only after the tests have begun");
   const FloatingPointState floating_point = FloatingPointState::Now();
   FlushStreams();
   ForkOnThisStack();

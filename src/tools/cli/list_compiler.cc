@@ -116,7 +116,8 @@ class Compiler {
   Compiler(const ListFile& file, const FileSet& inputs, const AddListedFile& add_file)
       : file_(file), inputs_(inputs), add_file_(add_file) {}
 
-  Result<TestList> Compile(std::vector<Test> tests, std::uint64_t run_seed, const std::set<const Section*>& with_several_seeds) && {
+  Result<TestList> Compile(std::vector<Test> tests, std::uint64_t run_seed,
+                           const std::set<const Section*>& with_several_seeds) && {
     if (!file_.top.files.empty()) top_sets_.push_back(AddSet(TRY(ReadFiles(file_.top.files, CoversNothing()))));
     if (file_.boot) list_.boot = {file_.boot->until_time, SeedOf(run_seed, ""), TRY(AddSetup(file_.top))};
     const Section* last = nullptr;

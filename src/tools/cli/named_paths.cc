@@ -85,7 +85,9 @@ Result<> CheckNoFileIsAFolder(const NamedPaths& inputs) {
   return {};
 }
 
-auto SplitInput(const std::string& value) { return value.contains('=') ? Split("--input", value) : NameByLastPart(value); }
+auto SplitInput(const std::string& value) {
+  return value.contains('=') ? Split("--input", value) : NameByLastPart(value);
+}
 
 }  // namespace
 
