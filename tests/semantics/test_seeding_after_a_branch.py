@@ -87,7 +87,8 @@ def test_children_that_seed_verilator_differ_from_test_to_test(tine, tmp_path):
 def test_seeds_never_share_the_boots_entropy(tine, tmp_path, compile_program):
     sections = "".join(f'[[test]]\nname = "t"\nseeds = {some}\n' for some in [[1], [2]])
     (tmp_path / "tests.toml").write_text('branch_at = "call"\nargs = ["engine"]\n' + sections)
-    outcome = tine.run("--no-backtrace", "--tests", tmp_path / "tests.toml", compile_program(SOURCE.replace("BOOT", "std::random_device()()")))
+    program = compile_program(SOURCE.replace("BOOT", "std::random_device()()"))
+    outcome = tine.run("--no-backtrace", "--tests", tmp_path / "tests.toml", program)
     assert all("would share a number" in reason for reason in reasons(tine, outcome)), outcome
 
 

@@ -19,15 +19,22 @@ struct GzFile {
   std::int64_t position;
 };
 
+constexpr int kFinish = 4;  // Z_FINISH.
+extern "C" [[gnu::weak]] int __real_gzflush(void* file, int how);
+
 struct GzWriter {
-  const GzFile* file;
+  GzFile* file;
   int descriptor;
   bool is_transparent;
   std::int64_t finished_at = 0;  // Its position at the end of the last whole gzip member.
   std::int64_t position_at_fork = 0;
   bool has_parents_bytes = false;  // An unfinished member, which a fork with only(...) has copied.
 
-  bool is_finished() const { return file->position == finished_at; }
+  bool has_written_part = false;    // The file has the start of a member from this task or an ancestor.
+  bool has_adopted = false;         // A child's progress, in the join that is going on.
+  std::uint64_t last_to_write = 0;  // The identity of that task.
+
+  bool is_finished() const { return file->position == finished_at && !has_written_part; }
 };
 constinit Lazy<PrivateMap<Moment, GzWriter>> writers;
 
@@ -38,9 +45,19 @@ bool HasWriters() {
   return !writers->empty();
 }
 
-const GzWriter* FindWriter(Moment opened) {
+GzWriter* FindWriter(Moment opened) {
   return HasWriters() && writers->contains(opened) ? &writers->at(opened) : nullptr;
 }
+
+// By fstWriterCreate's result. An FST can be neither flushed nor appended to.
+struct FstWriter {
+  std::uint32_t depth;             // Of the task that opened it.
+  std::uint64_t last_to_dump = 0;  // The identity of that task.
+
+  bool is_dropped_at_join() const { return depth < task.depth && !task.origin->keeps_heap; }
+};
+constinit Lazy<PrivateMap<void*, FstWriter>> fst_writers;
+constinit bool is_flushing_waveforms = false;
 
 [[noreturn]] void FailAsShared(const GzWriter& writer) {
   FailTask("a gzFile on " + FileOf(writer.descriptor)->file().Name() +
@@ -69,7 +86,10 @@ bool HasAncestorsWaveform() {
 }  // namespace
 
 void FlushWaveforms() {
-  if (const auto oldest = OldestPossibleWaveform(); oldest && *oldest >= flushes_from) RunVerilatorsFlushCallbacks();
+  if (const auto oldest = OldestPossibleWaveform(); !oldest || *oldest < flushes_from) return;
+  is_flushing_waveforms = true;
+  RunVerilatorsFlushCallbacks();
+  is_flushing_waveforms = false;
 }
 
 void NoteGzFile(int descriptor, bool is_transparent) {
@@ -79,7 +99,7 @@ void NoteGzFile(int descriptor, bool is_transparent) {
   HasWriters();
   // NOLINTNEXTLINE(performance-no-int-to-ptr)
   writers->insert_or_assign(open->opened(),
-                            GzWriter{reinterpret_cast<const GzFile*>(open->reader()), descriptor, is_transparent});
+                            GzWriter{reinterpret_cast<GzFile*>(open->reader()), descriptor, is_transparent});
 }
 
 void ForgetClosedGzFiles() { HasWriters(); }
@@ -97,6 +117,14 @@ void InheritBufferedWriters() {
 
 void FinishBufferedWriters() {
   FlushWaveforms();
+  const auto loses_dumps = [](const auto& entry) {
+    return entry.second.is_dropped_at_join() && entry.second.last_to_dump == task.identity;
+  };
+  if (fst_writers.made() && std::ranges::any_of(*fst_writers, loses_dumps)) {
+    FailTask(
+        "a child under only(...) dumped to its parent's FST waveform, which would lose those times: open one in the "
+        "child, use VCD, or keep everything");
+  }
   if (task.origin->keeps_heap || !HasWriters()) return;
   for (const auto& [opened, writer] : *writers) {
     const bool was_used = opened < task.origin->moment && writer.file->position != writer.position_at_fork;
@@ -104,9 +132,47 @@ void FinishBufferedWriters() {
   }
 }
 
+void EndMembersOfFailingChild() {
+  if (task.is_root() || __real_gzflush == nullptr || !HasWriters()) return;
+  for (const auto& [opened, writer] : *writers) {
+    const bool left_half = writer.has_written_part && writer.last_to_write == task.identity;
+    if (left_half && MayFlush(writer.file)) __real_gzflush(writer.file, kFinish);
+  }
+}
+
+PrivateVector<GzProgress> GzProgressForParent() {
+  PrivateVector<GzProgress> all;
+  if (!HasWriters()) return all;
+  for (const auto& [opened, writer] : *writers) {
+    if (writer.last_to_write != task.identity || opened >= task.origin->moment) continue;
+    all.push_back({opened, writer.finished_at, writer.has_written_part ? 1U : 0U});
+  }
+  return all;
+}
+
+void AdoptGzProgress(const GzProgress& progress) {
+  GzWriter* writer = FindWriter(progress.opened);
+  if (writer == nullptr) return;
+  writer->finished_at = progress.finished_at;
+  writer->has_written_part = progress.has_written_part != 0;
+  writer->last_to_write = task.identity;
+  writer->has_adopted = true;
+}
+
 void CheckRepeatsNoBuffer(Moment opened) {
-  const GzWriter* writer = FindWriter(opened);
-  if (writer != nullptr && writer->has_parents_bytes) FailAsShared(*writer);
+  GzWriter* writer = FindWriter(opened);
+  if (writer == nullptr) return;
+  if (writer->has_parents_bytes) FailAsShared(*writer);
+  writer->has_written_part = !writer->is_transparent;
+  writer->last_to_write = task.identity;
+}
+
+void CheckStateCameWithAppend(Moment opened, bool has_any_failed) {
+  GzWriter* writer = FindWriter(opened);
+  if (writer == nullptr || std::exchange(writer->has_adopted, false) || !has_any_failed || writer->is_finished())
+    return;
+  FailTask("a child that failed had written to the gzFile on " + FileOf(writer->descriptor)->file().Name() +
+           ", which would spoil the rest: open it in the child, or call gzflush with Z_FINISH before each fork");
 }
 
 void CheckTakesAppend(Moment opened) {
@@ -116,15 +182,38 @@ void CheckTakesAppend(Moment opened) {
 
 extern "C" {
 
-[[gnu::weak]] int __real_gzflush(GzFile* file, int how);
 int __wrap_gzflush(GzFile* file, int how) {
-  constexpr int kFinish = 4;  // Z_FINISH.
   const int error = __real_gzflush(file, how);
   if (error != 0 || !HasWriters()) return error;
   for (auto& [opened, writer] : *writers) {
-    if (writer.file == file && (how == kFinish || writer.is_transparent)) writer.finished_at = file->position;
+    if (writer.file != file || (how != kFinish && !writer.is_transparent)) continue;
+    writer.finished_at = file->position;
+    writer.has_written_part = false;
   }
   return 0;
+}
+
+// See compiler/pass/fst_calls.h. The library does nothing if it is given null.
+void* __tine_on_fst_create(void* fst) {
+  fst_writers->insert_or_assign(fst, FstWriter{task.depth});
+  return fst;
+}
+
+void* __tine_on_fst_dump(void* fst) {
+  if (const auto known = fst_writers->find(fst); known != fst_writers->end())
+    known->second.last_to_dump = task.identity;
+  return fst;
+}
+
+// It would write nothing, and only store a flag, on which siblings would conflict.
+void* __tine_on_fst_flush(void* fst) { return is_flushing_waveforms ? nullptr : fst; }
+
+// As with a FILE, a child that only closes it, as at a $fatal, leaves its parent's as it was.
+void* __tine_on_fst_close(void* fst) {
+  const auto known = fst_writers->extract(fst);
+  const bool is_parents = known && known.mapped().is_dropped_at_join() &&
+                          known.mapped().last_to_dump != task.identity && task.children_forked == 0;
+  return is_parents ? nullptr : fst;
 }
 
 }  // extern "C"

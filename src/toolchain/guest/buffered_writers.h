@@ -4,6 +4,7 @@
 #pragma once
 
 #include "toolchain/guest/moment.h"
+#include "toolchain/guest/private_memory.h"
 
 namespace tine::guest {
 
@@ -17,9 +18,22 @@ void ForgetClosedGzFiles();
 // As a child starts, and as it ends well.
 void InheritBufferedWriters();
 void FinishBufferedWriters();
+// As it fails. Half a gzip member would hide all that others append.
+void EndMembersOfFailingChild();
+
+// What goes with the memory of an inherited gzFile that a child has written and keeps. And then in its parent.
+struct GzProgress {
+  Moment opened;
+  std::int64_t finished_at;
+  std::uint64_t has_written_part;
+};
+PrivateVector<GzProgress> GzProgressForParent();
+void AdoptGzProgress(const GzProgress& progress);
 
 // Before a write to an open file, and after the join of a child under only(...) has added to its file.
 void CheckRepeatsNoBuffer(Moment opened);
 void CheckTakesAppend(Moment opened);
+// The same for children that keep everything, which a failed one does not.
+void CheckStateCameWithAppend(Moment opened, bool has_any_failed);
 
 }  // namespace tine::guest

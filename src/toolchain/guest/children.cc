@@ -217,8 +217,8 @@ std::int64_t MergeUpTo(Fork& fork, std::uint64_t end, std::span<std::byte> value
     grant = wanted >= kWantsIndices ? GrantIndices(wanted - kWantsIndices) : space.Grant(fork.loan, wanted);
   }
   for (const auto& [open, former] : ends) {
-    if (!fork.keeps_heap && open->reader() != 0 && open->file().Size() != former.size_bytes)
-      CheckTakesAppend(open->opened());
+    if (open->reader() == 0 || open->file().Size() == former.size_bytes) continue;
+    fork.keeps_heap ? CheckStateCameWithAppend(open->opened(), !failures.empty()) : CheckTakesAppend(open->opened());
   }
   AfterJoiningText(ends);
   return gained_bytes;

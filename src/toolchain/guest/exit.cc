@@ -81,6 +81,7 @@ void AllowTicksToFail() {
   }
   SendText();
   if (flushes) FlushStreams();
+  if (flushes) EndMembersOfFailingChild();
   ending.stream = nullptr;
   const bool has_will = !task.is_root() && !std::exchange(ending.has_begun_will, true);
   const PrivateVector<char> will = has_will ? WriteWillOfFailure() : PrivateVector<char>();

@@ -114,6 +114,13 @@ void __wrap__ZNSt13basic_filebufIcSt11char_traitsIcEEC1EOS2_(std::filebuf* buffe
   NoteExistence(buffer, true);
 }
 
+// The wide one's.
+[[gnu::weak]] void __real__ZNSt13basic_filebufIwSt11char_traitsIwEEC1EOS2_(std::filebuf* buffer, std::filebuf* from);
+void __wrap__ZNSt13basic_filebufIwSt11char_traitsIwEEC1EOS2_(std::filebuf* buffer, std::filebuf* from) {
+  __real__ZNSt13basic_filebufIwSt11char_traitsIwEEC1EOS2_(buffer, from);
+  NoteExistence(buffer, true);
+}
+
 // __basic_file::open. It catches those of the program's own classes.
 void* __real__ZNSt12__basic_fileIcE4openEPKcSt13_Ios_Openmodei(std::__basic_file<char>* file, const char* path,
                                                                int mode, int permissions);

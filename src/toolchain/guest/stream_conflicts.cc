@@ -10,6 +10,7 @@
 #include "toolchain/guest/linux/descriptors.h"
 #include "toolchain/guest/malloc.h"
 #include "toolchain/guest/namesakes.h"
+#include "toolchain/guest/told_positions.h"
 
 namespace tine::guest {
 namespace {
@@ -82,6 +83,7 @@ MAKES_READER(fdopendir, static_cast<int>(file))
 #define MAKES_GZFILE(name, descriptor)                                            \
   extern "C" [[gnu::weak]] Address __real_##name(Address file, const char* mode); \
   extern "C" Address __wrap_##name(Address file, const char* mode) {              \
+    const InGzopen scope;                                                         \
     return NoteGzReader(__real_##name(file, mode), descriptor, mode);             \
   }
 MAKES_GZFILE(gzopen, -1)

@@ -1,6 +1,9 @@
 // A child's appends land after those of earlier joins, so the node must know if it has been told where they are. The C
 // library seeks and measures files for its own ends, and so only these functions count. Each has a line in
 // link_flags.txt.
+#include "toolchain/guest/told_positions.h"
+
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -8,6 +11,7 @@
 
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/linux/detached_files.h"
+#include "toolchain/guest/linux/paths.h"
 #include "toolchain/guest/linux/scratch_files.h"
 #include "toolchain/guest/streams.h"
 #include "toolchain/guest/task.h"
@@ -18,21 +22,26 @@ namespace {
 // By path: the depth of the task whose node knows.
 constinit Lazy<PrivateMap<PrivateString, std::uint32_t>> noted;
 constinit Moment last_sought_to_end{};
+constinit bool is_in_gzopen = false;
 
 bool MayBeFalse() { return !task.is_root() || MayLackSizes(); }
+
+void NoteTold(const File& file, off_t position) {
+  if (task.is_root() || !file.is_output() || is_in_gzopen) return;
+  const PrivateString& path = file.path;
+  std::uint32_t& depth = (*noted)[path];
+  const auto offset = static_cast<std::uint64_t>(position);
+  if (HasDetachedFiles() && offset >= file.Size()) CheckLacksNoText(path, /*is_at_end=*/true);
+  if (depth != task.depth && CallNode(Call::kNoteTold, abi::FileAccess{ArrayOf(StoredNameOf(path)), offset}) == 1) {
+    depth = task.depth;
+  }
+}
 
 void NoteTold(int descriptor, off_t position) {
   const OpenFile* open = !MayBeFalse() || descriptor < 0 || position < 0 ? nullptr : FileOf(descriptor);
   if (open == nullptr) return;
   if (MayLackSizes() && std::cmp_greater_equal(position, open->file().Size())) CheckSizeIsKnown(open->file());
-  if (task.is_root() || !open->file().is_output()) return;
-  const PrivateString& path = open->file().path;
-  std::uint32_t& depth = (*noted)[path];
-  const auto offset = static_cast<std::uint64_t>(position);
-  if (HasDetachedFiles() && offset >= open->file().Size()) CheckLacksNoText(path, /*is_at_end=*/true);
-  if (depth != task.depth && CallNode(Call::kNoteTold, abi::FileAccess{ArrayOf(StoredNameOf(path)), offset}) == 1) {
-    depth = task.depth;
-  }
+  NoteTold(open->file(), position);
 }
 
 // A filebuf seeks to the end to go there, and asks again if the program wants to know where that is. One that only
@@ -47,6 +56,9 @@ void NoteSeek(int descriptor, int whence, off_t position) {
 }
 
 }  // namespace
+
+InGzopen::InGzopen() { is_in_gzopen = true; }
+InGzopen::~InGzopen() { is_in_gzopen = false; }
 
 extern "C" {
 
@@ -80,6 +92,17 @@ extern "C" {
 FTELL(ftell)
 TELLS(lseek, ftello, fgetpos, fstat)
 TELLS(lseek64, ftello64, fgetpos64, fstat64)
+
+// A path begins with the address of its text.
+#define FILE_SIZE(name)                                                      \
+  [[gnu::weak]] off_t __real_##name(const char* const*, void*);              \
+  off_t __wrap_##name(const char* const* path, void* error) {                \
+    const off_t size = __real_##name(path, error);                           \
+    if (size >= 0 && !task.is_root()) NoteTold(Find(AT_FDCWD, *path), size); \
+    return size;                                                             \
+  }
+FILE_SIZE(_ZNSt10filesystem9file_sizeERKNS_7__cxx114pathE)
+FILE_SIZE(_ZNSt10filesystem9file_sizeERKNS_7__cxx114pathERSt10error_code)
 
 }  // extern "C"
 }  // namespace tine::guest

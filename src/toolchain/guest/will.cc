@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "toolchain/guest/buffered_writers.h"
 #include "toolchain/guest/file_buffers.h"
 #include "toolchain/guest/file_moves.h"
 #include "toolchain/guest/linux/descriptors.h"
@@ -35,6 +36,7 @@ struct Header {
   std::uint64_t file_buffers = 0;
   std::uint64_t locales = 0;
   std::uint64_t thread_keys = 0;
+  std::uint64_t gz_files = 0;
   std::uint64_t descriptors = 0;
   std::uint64_t moves = 0;
   std::uint64_t unmapped = 0;
@@ -93,15 +95,18 @@ struct LibraryChanges {
   PrivateVector<FileBufferChange> file_buffers;
   PrivateVector<Address> locales;
   PrivateVector<std::uint64_t> thread_keys;
+  PrivateVector<GzProgress> gz_files;
   std::optional<RandomnessUsed> randomness = RandomnessForParent();
 
-  bool empty() const { return file_buffers.empty() && locales.empty() && thread_keys.empty() && !randomness; }
+  bool empty() const {
+    return file_buffers.empty() && locales.empty() && thread_keys.empty() && gz_files.empty() && !randomness;
+  }
 };
 
 LibraryChanges FindLibraryChanges() {
   const Fork& origin = *task.origin;
   if (!origin.keeps_heap) return {};
-  return {FileBufferChanges(), OwnLocales(), KeptThreadKeys()};
+  return {FileBufferChanges(), OwnLocales(), KeptThreadKeys(), GzProgressForParent()};
 }
 
 // What the parent must know of the child's files: memory that refers to them comes with the join, and the node merges
@@ -164,6 +169,7 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
                          .file_buffers = library.file_buffers.size(),
                          .locales = library.locales.size(),
                          .thread_keys = library.thread_keys.size(),
+                         .gz_files = library.gz_files.size(),
                          .descriptors = files.descriptors.size(),
                          .moves = files.moves.size(),
                          .unmapped = files.unmapped.size(),
@@ -180,6 +186,7 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
   Append<FileBufferChange>(will.message, library.file_buffers);
   Append<Address>(will.message, library.locales);
   Append<std::uint64_t>(will.message, library.thread_keys);
+  Append<GzProgress>(will.message, library.gz_files);
   Append<Range>(will.message, files.descriptors);
   Append<FileMove>(will.message, files.moves);
   Append<Range>(will.message, files.unmapped);
@@ -221,6 +228,7 @@ std::span<const char> ExecuteWill(Fork& fork, std::span<const char> message, con
   for (const auto& change : Consume<FileBufferChange>(message, header.file_buffers)) AdoptFileBuffer(change);
   for (const Address locale : Consume<Address>(message, header.locales)) AdoptLocale(locale);
   for (const std::uint64_t key : Consume<std::uint64_t>(message, header.thread_keys)) AdoptThreadKey(key);
+  for (const GzProgress& progress : Consume<GzProgress>(message, header.gz_files)) AdoptGzProgress(progress);
   for (const Range numbers : Consume<Range>(message, header.descriptors)) AdoptDescriptorsLeftOpen(numbers);
   for (const FileMove& move : Consume<FileMove>(message, header.moves)) AdoptMove(move);
   for (const Range pages : Consume<Range>(message, header.unmapped)) ForgetMappings(pages);

@@ -12,6 +12,7 @@
 #include "toolchain/compiler/pass/counted_errors.h"
 #include "toolchain/compiler/pass/facet_ids.h"
 #include "toolchain/compiler/pass/fewer_spills.h"
+#include "toolchain/compiler/pass/fst_calls.h"
 #include "toolchain/compiler/pass/library_calls.h"
 #include "toolchain/compiler/pass/library_reports.h"
 #include "toolchain/compiler/pass/marks.h"
@@ -63,6 +64,7 @@ struct PreparePass : llvm::PassInfoMixin<PreparePass> {
     for (llvm::Function& function : module) {
       DeclareSignalsReadable(function);
       ReportRandomness(function);
+      ReportFstCalls(function);
       NoteIndexTemplate(function);
       ExemptReferenceCounts(function);
       ReportStreamBufferUse(function);

@@ -1,0 +1,120 @@
+"""A child's bytes come with the state of their writer, or a task fails by name."""
+
+import gzip
+import re
+import subprocess
+
+import pytest
+
+from harness.verilated import verilate_text
+
+SOURCE = r"""
+#include <sys/stat.h>
+#include <tine/tine.h>
+#include <zlib.h>
+#include <filesystem>
+#include <fstream>
+int main(int, char** argv) {
+  const std::string how = argv[1];
+  const auto each = [](auto child) { tine::fork_each(3, child, {.keep = tine::only()}).join_all(); };
+  gzFile log = gzopen("log.gz", "w");
+  const auto second_fails = [&](int i) {
+    gzprintf(log, "%d", i), gzflush(log, Z_SYNC_FLUSH);
+    if (i == 1) abort();
+    if (how != "unfinished" && how != "beside") gzflush(log, Z_FINISH);
+  };
+  if (how == "only") each(second_fails);
+  if (how == "beside") tine::fork_each(2, second_fails).join_all();
+  for (int i = 0; i < 3 && how.ends_with("finished"); ++i) tine::fork_each(1, [&](int) { second_fails(i); }).join_all();
+  if (how == "header") gzflush(log, Z_SYNC_FLUSH), tine::fork([&] { second_fails(0); }, {.keep = tine::only()}).join();
+  gzputs(log, "."), gzclose(log);
+  if (how == "append") each([&](int i) { log = gzopen("log.gz", "a"), gzprintf(log, "%d", i), gzclose(log); });
+
+  std::wofstream first("text"), text(std::move(first));
+  if (how == "wide") each([&](int i) { text << i; });
+  if (how == "file_size") each([](int) { std::ofstream("text", std::ios::app) << std::filesystem::file_size("text"); });
+  if (how == "look") each([&](int i) { i == 0 ? void(text << "012") : void(std::filesystem::file_size("text")); });
+  if (struct stat status; how == "stat") each([&](int) { stat("text", &status), text << status.st_size; });
+  if (how == "renamed") {
+    FILE* file = fopen("/tmp/draft", "a");
+    fputs("0", file), tine::fork([] { rename("/tmp/draft", "moved"); }).join(), fputs("1", file), fclose(file);
+  }
+}"""
+
+TRACED = {
+    "tb.sv": "module tb(input clk); endmodule",
+    "main.cpp": r"""
+#include <fcntl.h>
+#include <tine/tine.h>
+#include <verilated_fst_c.h>
+#include "Vtb.h"
+int main(int, char** argv) {
+  const std::string how = argv[1];
+  Verilated::traceEverOn(true);
+  Vtb top;
+  VerilatedFstC wave;
+  top.trace(&wave, 9), wave.open("wave.fst");
+  const auto run = [&](uint64_t from) { for (int i = 0; i < 5; ++i) top.clk = !top.clk, top.eval(), wave.dump(from + i); };
+  run(0);
+  if (how == "fatal") tine::fork_each(2, [](int) { vl_fatal("x", 1, "", "no"); }, {.keep = tine::only()}).join_all();
+  if (how == "descriptor") tine::parallel_for(2, [](int i) { creat(i == 0 ? "a" : "b", 0644); });
+  if (how == "only" || how == "all") tine::fork([&] { run(5); }, {.keep = how == "all" ? tine::everything() : tine::only()}).join();
+  run(10), wave.close();
+}""",
+}
+
+
+def still_open(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@pytest.fixture
+def run(tine, compile_program):
+    return lambda how: tine.run("--no-backtrace", compile_program(SOURCE, "-lz"), "--", how)
+
+
+@pytest.mark.parametrize("how,text", [("only", b"012."), ("finished", b"012."), ("append", b".012")])
+def test_a_gzip_file_has_every_record(run, how, text):
+    outcome = run(how)
+    assert outcome.code == 0 and gzip.decompress(outcome.files["log.gz"]) == text, outcome
+
+
+@pytest.mark.parametrize("how,reason", [
+    ("unfinished", "a child that failed had written"), ("header", "on both sides of a fork"), ("file_size", "asked where"),
+    pytest.param("beside", "gzFile", marks=still_open("L163: a sibling's state hides the failed child's bytes")),
+    pytest.param("stat", "asked where", marks=still_open("W196: stat is not taken to tell a size")),
+])
+def test_what_would_spoil_a_file_fails_by_name(run, how, reason):
+    outcome = run(how)
+    assert outcome.code == 1 and reason in outcome.stderr, outcome
+
+
+@pytest.mark.parametrize("how", ["wide", "look"])
+def test_a_wide_stream_that_was_moved_is_flushed(run, how):
+    outcome = run(how)
+    assert outcome.code == 0 and outcome.files["text"] == b"012", outcome
+
+
+@still_open("L166: the parent's descriptor does not follow")
+def test_writes_follow_a_scratch_file_that_a_child_made_an_output(run):
+    outcome = run("renamed")
+    assert outcome.code != 0 or outcome.files["moved"] == b"01", outcome
+
+
+def run_traced(tine, how):
+    return tine.run("--no-backtrace", verilate_text(TRACED, "--trace-fst", "-CFLAGS", "-std=c++20"), "--", how)
+
+
+@pytest.mark.parametrize("how,times", [("fatal", 10), ("descriptor", 10),
+                                       pytest.param("all", 15, marks=still_open("L164: the parent has no position")),
+                                       pytest.param("only", 15, marks=still_open("L164: it is refused"))])
+def test_an_fst_has_every_time(tine, tmp_path, how, times):
+    outcome = run_traced(tine, how)
+    assert outcome.code == 0, outcome
+    (tmp_path / "wave.fst").write_bytes(outcome.files["wave.fst"])
+    assert len(re.findall(rb"^#", subprocess.check_output(["fst2vcd", tmp_path / "wave.fst"]), re.M)) == times
+
+
+def test_dumps_to_an_fst_are_never_dropped_in_silence(tine):
+    outcome = run_traced(tine, "only")
+    assert outcome.code == 1 and "FST waveform" in outcome.stderr, outcome
