@@ -1,6 +1,6 @@
 // Reads the clock in each cycle, and prints a digest of every reading.
 //
-//   watches_the_clock MILLISECONDS [fork | alarm | pause]
+//   watches_the_clock MILLISECONDS [fork | alarm | pause | gate]
 #include <sys/time.h>
 #include <tine/tine.h>
 
@@ -44,6 +44,7 @@ int main(int argc, char** argv) {
   }
   Watch(length);
   if (mode == "fork") tine::parallel_for(2, [&](std::size_t) { Watch(length); });
+  while (mode == "gate" && tine::io::read("gate", 0, 1).at(0) == std::byte{'0'}) Watch(length);
   // No call and no reading, for at least 500 ms: each turn takes four cycles.
   for (unsigned long turn = 0, state = 1; mode == "pause" && turn < 1'000'000'000; ++turn) {
     state = state * state + 1;

@@ -19,7 +19,7 @@ def test_the_last_holder_serves_a_run_that_was_placed_while_most_nodes_were_down
         os.killpg(node["pid"], signal.SIGKILL)
     wait_until(lambda: cluster.run(HELLO).code == 0, "the four that are left take jobs", timeout_s=90)
     jobs = [cluster.run(*new_job(f"job{i}")) for i in range(24)]
-    assert all(job.result["acknowledged"] for job in jobs)
+    assert [job.stderr for job in jobs if not (job.result and job.result["acknowledged"])] == []
     kept = [job.result["run"] for job in jobs if last["id"] in job.result["replicas"]]
     assert kept
     for node in others[:3]:

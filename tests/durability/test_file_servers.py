@@ -28,14 +28,20 @@ def test_a_large_test_that_has_ended_outlasts_a_restart(cluster, compile_program
     program = compile_program(NOISE)
     cluster.up(3, "--slots", 1, "--memory", "1G")
     tests = write_list(tmp_path, {"large": ["20", "1", str(2 * 10**9)], "hung": ["0", "2", str(10**18)]})
-    run = cluster.submit("--timeout", 30, "--tests", tests, program)
-    time_is_up = time.monotonic() + 32
-    wait_until(lambda: verdicts(cluster, run).get("large") == "passed", "the large test has ended", timeout_s=30)
-    await_saved(cluster, run, 1)
-    cluster.down()
-    time.sleep(max(0, time_is_up - time.monotonic()))  # So it is not run again, as if it took an hour.
-    cluster.check("cluster", "up")
+    for limit_s in 30, 90:  # The second only if the job's time ran out before the fault.
+        earliest_end = time.monotonic() + limit_s
+        run = cluster.submit("--timeout", limit_s, "--tests", tests, program)
+        time_is_up = time.monotonic() + limit_s + 2
+        wait_until(lambda: verdicts(cluster, run).get("large") == "passed", "the large test has ended", timeout_s=30)
+        await_saved(cluster, run, 1)
+        cluster.down()
+        was_running = time.monotonic() < earliest_end
+        time.sleep(max(0, time_is_up - time.monotonic()))  # So it is not run again, as if it took an hour.
+        cluster.check("cluster", "up")
+        if was_running:
+            break
     outcome = cluster.wait(run)
+    assert was_running and "--timeout" in outcome.result["reason"], outcome
     assert "large/wave.fst" in list(outcome.files), outcome
 
 

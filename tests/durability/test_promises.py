@@ -241,3 +241,9 @@ def test_every_bug_can_still_be_planted():
 def test_an_aborted_run_may_only_go_on_with_unjoined_children_in_their_order(kind, truth, kept, is_sound):
     truth, kept = ("".join(f"0.{child}: text\n" for child in children) for children in (truth, kept))
     assert check.is_kept_of(truth, kept, kind) == is_sound
+
+
+@pytest.mark.parametrize(("kept", "is_sound"), [("0.0.1 0.0", True), ("0.0.1", False), ("0.0", False), ("0.0.1 0.0 0", False)])
+def test_it_goes_on_with_whole_children_and_not_with_the_root(kept, is_sound):
+    truth, kept = ("".join(f"{task}: text\n" for task in tasks.split()) for tasks in ("0.1 0.0.1 0.0 0", kept))
+    assert check.is_kept_of(truth, kept, "nested") == is_sound

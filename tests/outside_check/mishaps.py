@@ -268,7 +268,7 @@ class Mishaps(faults.Faults):
                 self.farm.adopt(index)
 
         together(
-            lambda: outcome.append(self._change(*args, "--hosts", hosts, *self.farm.resources)),
+            lambda: outcome.append(self._change(*args, "--hosts", hosts, *self.farm.rack_flags(indexes), *self.farm.resources)),
             *(lambda index=index: start(index) for index in indexes),
         )
         return outcome[0]

@@ -104,8 +104,8 @@ class Nights(burdens.Burdens):
         self._lose_two_once_repaired("restart_without_some_packs", node)
 
     def rack_is_lost(self) -> None:
-        rack = self.rng.choice(self.farm.racks)
-        nodes = [node for node, its in zip(self.farm.nodes, self.farm.racks) if its == rack]
+        rack = self.farm.rack_of(int(self.rng.choice(self.farm.nodes).name[1:]))
+        nodes = [node for node in self.farm.nodes if self.farm.rack_of(int(node.name[1:])) == rack]
         latest = [run for run in self.world.answered if run not in self.world.removed][-20:]
         self._kill_at_once("rack_is_lost", nodes, nodes, lambda: [self.bob().wait(run, without_rack=rack) for run in latest])
 

@@ -20,9 +20,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from clients import COMMAND_LIMIT_S
 from farm import BUILD, TINE, until
 
+COMMAND_LIMIT_S = 120
 SECRET = "s3cr3t"  # In every name, text, file and error of alice's.
 READERS = "alice", "ally", "admin"
 SOURCE = """#include <tine/tine.h>
@@ -52,10 +52,10 @@ ONCE_ENDED = [
     *(f"{verb} RUN --task 0.1 {when} cycle" for verb in ("peek", "blame") for when in ("--time 7", "--end")),
     *("peek RUN --step 1 cycle", "blame RUN cycle", "diff RUN RUN", "export RUN file", "export RUN file --no-trail"),
     *(f"debug RUN {place} -- -batch -ex 'p cycle'" for place in ("--task 0.1 --out out", "--task 0.1 --end", "--task 0.1 --time 7")),
+    "debug RUN --step 1 -- -batch -ex 'p cycle'",
     *(f"run --tests LIST {flag} RUN PROGRAM" for flag in ("--input-log", "--failed-in")),
 ]
 FOR_STRANGERS = [
-    "debug RUN --step 1 -- -batch",  # On a list it fails for its owner too: NRJ1.
     *("wave RUN --task 0.1 -o w.vcd", "diff RUN RUN --task 0.1", "diff OWN RUN", "diff RUN OWN", "diff OWN RUN --task 0.1"),
     *("cancel RUN", "rm RUN", "bin restore RUN", "bin purge RUN", "cluster assign RUN --user eve"),
     *(f"submit --tests LIST {flag} RUN PROGRAM" for flag in ("--input-log", "--failed-in")),

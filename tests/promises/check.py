@@ -89,15 +89,26 @@ def a_replay_or_rerun_gives_every_step_again(history):
             yield f"{job} was neither replayed nor rerun"
 
 
+def is_roots(line: str, kind: str) -> bool:
+    return not line.startswith("child") if kind == "failures" else line.startswith(("0:", "0 ", "round", "merged", "exposed"))
+
+
+def by_child(lines: list[str]) -> list[list[str]]:
+    """The lines of each child of the root. One that names no task stands alone."""
+    named = [(re.match(r"0\.\d+", line), line) for line in lines]
+    return [[line for _, line in group] for _, group in itertools.groupby(named, lambda pair: pair[0][0] if pair[0] else object())]
+
+
 def is_kept_of(truth: str, text: str, kind: str) -> bool:
-    """Whether an aborted run may have `text`: a start of the truth, and then that of children which were not joined, in their order."""
+    """Whether an aborted run may have `text`: a start of the truth, and then all that of some unjoined children, in their order."""
     true_lines, lines = truth.splitlines(keepends=True), text.splitlines(keepends=True)
     joined = sum(1 for _ in itertools.takewhile(lambda pair: pair[0] == pair[1], zip(true_lines, lines)))
     rest = true_lines[joined:]
     if kind == "nested":  # It joins its last child first. Each line begins with its task's name.
         rest.sort(key=lambda line: line.partition(":")[0].split(".")[:2])
-    unjoined = iter(rest)
-    return all(line in unjoined for line in lines[joined:])
+    kept = lines[joined:]
+    unjoined = iter(by_child(rest))
+    return not any(is_roots(line, kind) for line in kept) and all(child in unjoined for child in by_child(kept))
 
 
 def an_unanswered_job_says_nothing_false(history):

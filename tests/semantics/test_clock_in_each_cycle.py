@@ -28,6 +28,26 @@ def test_readings_are_never_ahead_and_show_the_time_of_work_that_makes_no_call(t
     assert before <= start and end + 400 * MS <= second_start and second_end <= time.time_ns(), outcome
 
 
+AWAITS_SHORT_STEPS = """#include <chrono>
+using namespace std::chrono;
+int main() {
+  const auto start = steady_clock::now();
+  int short_steps = 0;
+  for (auto last = start; short_steps < 100 && last - start < 45s;) {
+    const auto now = steady_clock::now();
+    short_steps += last - start > 3s && now - last > 5ms && now - last < 15ms;
+    last = now;
+  }
+  return short_steps < 100;
+}"""
+
+
+def test_a_reading_is_repeated_for_about_ten_milliseconds_however_old_its_task_is(tine):
+    """A busy host makes some steps longer, so this waits for short ones. With a longer lease there would be none."""
+    outcome = tine.run(compile_program(AWAITS_SHORT_STEPS))
+    assert outcome.code == 0, outcome
+
+
 def test_many_readings_take_less_than_a_byte_each_in_the_log(tine, tmp_path):
     program, exported = compile_program(SOURCE), tmp_path / "run"
     outcome = tine.run(program, "--", 100)
@@ -66,10 +86,14 @@ def test_a_test_that_reads_the_clock_times_out_at_the_same_reading_in_a_rerun(ti
 @pytest.mark.cluster
 def test_text_that_was_shown_stands_when_the_lead_is_lost(start_cluster):
     cluster = start_cluster(4, "--slots", 1, "--memory", "256M")
-    running = cluster.start_run(compile_program(SOURCE), "--", 2000)
+    gate = cluster.new_folder() / "gate"
+    gate.write_text("0")
+    running = cluster.start_run("--live", f"gate={gate}", compile_program(SOURCE), "--", 2000, "gate")
     run = wait_until(running.run_id, "the run to be accepted")
     wait_until(lambda: running.text_so_far("stderr").count("\n") > 10, "some digests to be shown")
     cluster.kill(cluster.lead_of(run))
+    with open(gate, "r+") as file:
+        file.write("1")
     outcome = running.wait()
     assert outcome.code == 0, outcome
     shown, saved = ([line for line in text.splitlines() if " " not in line] for text in (outcome.stderr, cluster("logs", run).stderr))

@@ -35,7 +35,7 @@ int main(int, char** argv) {
 @pytest.mark.parametrize("how", ["control", "rename", "unlink", "map", "text", "from_out", "empty"])
 def test_old_bytes_do_not_pass_for_new(tine, compile_program, how):
     outcome = tine.run("--no-backtrace", compile_program(SOURCE), "--", how)
-    assert b"FAIL" in outcome.files["report"] if outcome.code == 0 else "never merged" in outcome.stderr, outcome
+    assert outcome.code == 1 and "never merged" in outcome.stderr, outcome
 
 
 def test_an_unlinked_file_that_children_wrote_cannot_be_read_after_their_join(tine, compile_program):

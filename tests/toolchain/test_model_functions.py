@@ -12,7 +12,7 @@ import pytest
 from harness.build import COMPILER
 
 SEEDS = range(*map(int, os.environ.get("TINE_MODEL_FUNCTION_SEEDS", "0:2").split(":")))
-SIGNALS, LOCALS, FUNCTIONS = 96, 12, 12
+SIGNALS, LOCALS, FUNCTIONS = 96, 12, 24
 TYPES = ("unsigned char", "unsigned short", "unsigned", "unsigned long")
 
 PRELUDE = """
