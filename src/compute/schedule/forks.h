@@ -83,6 +83,7 @@ class Forks {
   void ShedResultsAhead();
   // See kToolUnfit and kCannotSpill. Such a node is lent nothing of this run.
   bool IsUnfit(NodeId node) const;
+  void OnPull(NodeId from, const Room& room) { pulls_[from] = {link_.now(), room.all_bytes}; }
 
   // The depth of the deepest pending child that this node should run, if there is any.
   std::optional<std::size_t> DeepestPending() const;
@@ -186,6 +187,10 @@ class Forks {
     std::vector<Range> GrantsOf(std::uint32_t index) const;
     std::optional<std::uint32_t> FirstToPreview(const Join& join) const;
   };
+  struct LastPull {
+    Time when{};
+    std::uint64_t all_bytes = 0;
+  };
   struct Unfit {
     Time until{};
     Duration pause{};  // The last one.
@@ -204,6 +209,8 @@ class Forks {
   const Fork* BesideVacated(const std::set<BacklogKey>& forks) const;
   const Fork* ChooseToSpread() const;
   bool IsLentByLength(const Fork& fork) const;
+  // Of the largest node that a child may wait for.
+  std::uint64_t MostBytes() const;
   std::optional<std::uint32_t> LongestFor(const Fork& fork, std::uint64_t all_bytes) const;
   bool HasWorkFor(const Fork& fork, NodeId node, std::uint64_t all_bytes) const;
   bool IsKnownSlow(NodeId node) const;
@@ -244,6 +251,7 @@ class Forks {
   std::map<TaskId, int> failures_;
   std::map<TaskId, Error> given_up_;  // Tests that are too large. They are unfinished, but neither pending nor lent.
   std::map<NodeId, Unfit> unfit_;
+  std::map<NodeId, LastPull> pulls_;
   std::multimap<Time, TaskId> retries_;
   std::uint64_t ready_bytes_ = 0;
   Time next_sweep_{};

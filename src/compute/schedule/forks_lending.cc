@@ -14,6 +14,8 @@ constexpr std::uint64_t kLastRounds = 4;  // Of a fork on all its slots, which a
 
 // By then a larger node has taken the child if it is idle, and is known to the accountant if it is not.
 constexpr Duration kWaitForLargerNode = 2s;
+// One that has not asked for work since may be draining or dead.
+constexpr Duration kPullRemembered = 30s;
 
 // An awaited child goes before longer ones once its join has waited so many times its length, unless the fork is young.
 // So children out of turn take at most a fifth of one slot.
@@ -50,10 +52,24 @@ bool Forks::IsLentByLength(const Fork& fork) const {
          !(fork.placement && fork.placement->FollowsData());
 }
 
+// The accountant does not know who is unfit for this run. If its largest node may be, this goes by those that pull.
+std::uint64_t Forks::MostBytes() const {
+  const std::uint64_t of_cluster = link_.node().cluster.most_bytes;
+  const auto may_be_largest = [&](NodeId node) {
+    return IsUnfit(node) && (!pulls_.contains(node) || pulls_.at(node).all_bytes >= of_cluster);
+  };
+  if (std::ranges::none_of(unfit_ | std::views::keys, may_be_largest)) return of_cluster;
+  std::uint64_t most_bytes = link_.options().task_bytes;
+  for (const auto& [node, pull] : pulls_) {
+    if (!IsUnfit(node) && link_.now() - pull.when < kPullRemembered) most_bytes = std::max(most_bytes, pull.all_bytes);
+  }
+  return most_bytes;
+}
+
 std::optional<std::uint32_t> Forks::LongestFor(const Fork& fork, std::uint64_t all_bytes) const {
   const bool is_largest =
       link_.peers().live().empty() || (link_.now() - fork.opened > kWaitForLargerNode &&
-                                       (link_.ticket()->nodes || all_bytes >= link_.node().cluster.most_bytes));
+                                       (link_.ticket()->nodes || all_bytes >= MostBytes()));
   return fork.order.Next(is_largest ? UINT64_MAX : all_bytes);
 }
 
@@ -86,7 +102,7 @@ bool Forks::IsBehindLonger(const TaskId& task, const Join& join) const {
   const Effort expected = fork.order.Expected(fork.IndexOf(task));
   if (expected.time < Effort::kLeastTime) return false;
   const std::uint64_t all_bytes = link_.options().task_bytes;
-  const bool is_for_larger_node = expected.memory_bytes > all_bytes && link_.node().cluster.most_bytes > all_bytes;
+  const bool is_for_larger_node = expected.memory_bytes > all_bytes && MostBytes() > all_bytes;
   return is_for_larger_node || !link_.node().room().Fits(expected.memory_bytes) ||
          link_.now() - fork.opened < kStrictlyByLength || (link_.now() - fork.joined) / kWaitPerLength < expected.time;
 }

@@ -87,6 +87,7 @@ void Recruiter::InviteMore(std::size_t count) {
 
 void Offers::OnInvite(NodeId owner, bool urgent, const Outlook& outlook) {
   outlook_ = outlook;
+  is_outlook_from_lease_ = false;
   pulled_.try_emplace(owner);
   invited_ = link_.now();
   urgent_ = urgent;

@@ -56,7 +56,9 @@ class Offers {
   void OnLease(NodeId owner, const Outlook& outlook) {
     pulled_[owner].reset();
     outlook_ = outlook;
+    is_outlook_from_lease_ = true;
   }
+  bool is_outlook_from_lease() const { return is_outlook_from_lease_; }
   // This node cannot run the run's tasks just now. Owners go on inviting it.
   void DeclineForNow();
   void OnNoWork(NodeId owner) { pulled_.erase(owner); }
@@ -85,6 +87,7 @@ class Offers {
   std::map<NodeId, std::optional<Time>> pulled_;  // When, if the pull is unanswered.
   NodeId last_{};
   Time invited_{};
+  bool is_outlook_from_lease_ = false;
   Time declined_until_{};
   Outlook outlook_;
   bool urgent_ = false;

@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "base/error_code.h"
 #include "compute/schedule/testing/simulation.h"
 
 namespace tine::schedule::testing {
@@ -176,6 +177,39 @@ TEST(PlacingByMemory, TestsThatFitNoNodeRunAloneOnTheLargest) {
   for (std::uint32_t node = 0; node < 2; ++node) cluster.SetTaskBytes(NodeId{node}, kGiB);
   List().Add(4, 10, 10, 100 * kGiB).Submit(cluster);
   EXPECT_NEAR(RunToEnd(cluster), 23, 3);
+}
+
+// H190. Node 3 is the accountant, so it counts as the largest though it is idle.
+void SetSizes(Simulation& cluster) {
+  for (const auto [node, gib] : {std::pair(0, 1), {1, 2}, {2, 1}, {3, 4}})
+    cluster.SetTaskBytes(NodeId(node), gib * kGiB);
+}
+
+TEST(PlacingByMemory, TestsTakeTurnsOnTheNextLargestNodeIfTheLargestIsUnfit) {
+  for (const ErrorCode why : {ErrorCode::kCannotSpill, ErrorCode::kToolUnfit}) {
+    for (const std::uint64_t gib : {3, 100}) {
+      Simulation cluster(1, 4, 4);
+      SetSizes(cluster);
+      cluster.MakeUnfit(NodeId{3}, why);
+      const Job& job = List().Add(4, 10, 10, gib * kGiB).Submit(cluster);
+      ASSERT_NEAR(RunToEnd(cluster), 45, 5);
+      for (std::uint32_t child = 0; child < 4; ++child)
+        EXPECT_EQ(job.finished_on.at(TaskId::Root().Child(child)), NodeId{1});
+      EXPECT_LT(cluster.traffic(NodeId{1}).messages_received, 5000);
+    }
+  }
+}
+
+TEST(PlacingByMemory, TestsDoNotWaitForALargerNodeThatDrains) {
+  for (const NodeId draining : {NodeId{3}, NodeId{1}}) {
+    Simulation cluster(1, 4, 4);
+    SetSizes(cluster);
+    if (draining != NodeId{3}) cluster.MakeUnfit(NodeId{3}, ErrorCode::kToolUnfit);
+    List().Add(4, 10, 10, 100 * kGiB).Submit(cluster);
+    cluster.RunFor(1s);
+    cluster.node(draining).Tell([](Scheduler& scheduler) { scheduler.SetDraining(true); });
+    EXPECT_LT(RunToEnd(cluster), 120);
+  }
 }
 
 TEST(PlacingByMemory, ATaskThatWaitsForLostDataDoesNotKeepItFromBeingMade) {

@@ -50,7 +50,9 @@ class Shares {
 
   bool IsFavoured(const std::string& user) const { return node_.now < favoured_until_ && user == favoured_; }
   void Fade();
-  Load OwnLoad() const { return {work_, node_.options.slots, node_.options.task_bytes, remainder_}; }
+  Load OwnLoad() const {
+    return {work_, node_.options.slots, node_.draining ? 0 : node_.options.task_bytes, remainder_};
+  }
   void AddUpLoads();
   // Books it at once, for the cluster and for the node that asked.
   std::optional<Transfer> Grant(const std::optional<Transfer>& wish, Holdings& askers);

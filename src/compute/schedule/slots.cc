@@ -94,6 +94,7 @@ Slots::Contender* Slots::Choose() {
 // For its next task. None if that is for a larger node, since this one will be lent another.
 std::uint64_t Slots::BytesNeededBy(const Contender& contender) const {
   const std::uint64_t needed = contender.run.tasks().outlook().next.memory_bytes;
+  if (contender.run.tasks().IsNextMeantForHere()) return needed;
   return needed > node_.options.task_bytes && node_.cluster.most_bytes > node_.options.task_bytes ? 0 : needed;
 }
 

@@ -234,6 +234,7 @@ void Tasks::On(NodeId from, const Keep& keep) {
 }
 
 void Tasks::On(NodeId from, const Pull& pull) {
+  forks_.OnPull(from, pull.room);
   if (forks_.IsUnfit(from)) {
     recruiter_.OnTurnedAway(from);
     return link_.Tell(from, NoWork{});

@@ -69,6 +69,8 @@ class Tasks {
 
   bool CanUseSlot() const;
   bool HasWorkHere() const { return claims_.NextQueued() != nullptr || forks_.DeepestPending() || HasParked(); }
+  // Whether the next task of outlook() was chosen with this node's memory in mind.
+  bool IsNextMeantForHere() const { return HasWorkHere() || offers_.is_outlook_from_lease(); }
   // Its owner can as well lend it to another node.
   bool HasOnlyLeasedWork() const { return claims_.queued() > 0 && !forks_.DeepestPending() && !CriticalUnstarted(); }
   // Of what it would run next on this node.

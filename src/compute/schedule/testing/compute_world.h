@@ -54,6 +54,8 @@ class ComputeWorld : public simulation::World {
     machine(node).task_bytes = bytes;
     OnRestart(node);
   }
+  // Every attempt on that node fails so.
+  void MakeUnfit(NodeId node, ErrorCode why) { machine(node).unfit = why; }
 
   std::uint64_t Below(std::uint64_t bound) { return dice().Below(bound); }
   std::uint32_t node_count() const { return static_cast<std::uint32_t>(machines_.size()); }
@@ -74,6 +76,7 @@ class ComputeWorld : public simulation::World {
   struct Machine {
     std::unique_ptr<SimulatedNode> node;  // Null while down.
     std::uint64_t task_bytes = UINT64_MAX;
+    std::optional<ErrorCode> unfit;
     int slowness = 1;
     Duration time_per_blob{};
     Time link_busy_until{};

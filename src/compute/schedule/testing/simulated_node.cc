@@ -91,6 +91,8 @@ void SimulatedNode::Continue(std::uint64_t serial) {
   if (attempt.parked_since) return StandStill(attempt, world_.now() - *attempt.parked_since);
   if (attempt.progress.left_to_compute > 0s) return ComputeSlice(attempt);
   if (world_.SandboxFails()) return Serve(attempt, Ending(Error{ErrorKind::kUnavailable, "sandbox killed"}));
+  if (const std::optional<ErrorCode> why = world_.machine(id_).unfit)
+    return Serve(attempt, Ending(Error{ErrorKind::kUnavailable, "unfit", *why}));
   std::visit([&](const auto& request) { Serve(attempt, request); }, attempt.task.Next(blobs_[attempt.id.run]));
 }
 
