@@ -38,6 +38,9 @@ constexpr std::chrono::seconds kTurn{10};
 static_assert(kTurn > 2 * kMissedAfter, "`recover` is refused for kMissedAfter of each turn");
 // For how long a member that lags leaves the way free for a learner. It then runs for at least twice as long.
 constexpr std::chrono::seconds kStandDown{5};
+// For how long etcd may run with no vote beside a quorum. It doubles each time, in case it only catches up slowly.
+constexpr std::chrono::seconds kWaitToCatchUp{20};
+constexpr unsigned kMostDoublings = 6;
 // What etcd failed on may have passed. With no quorum to rejoin, its log is the only way back.
 constexpr std::chrono::seconds kPauseBeforeTryingLog{30};
 constexpr unsigned kFailuresBeforeRejoining = 3;
@@ -241,6 +244,7 @@ void Member::Run(const std::stop_token& stop) {
     TakeNewSeats(stop);
     Report();
     const Result<> stepped = Step();
+    RestartIfLeftOut();
     std::string problem = wait().reason;
     if (problem.empty() && !stepped) problem = stepped.error().message;
     if (std::exchange(last_problem, problem) != problem && !problem.empty() && !stop.stop_requested()) {
@@ -413,6 +417,26 @@ void Member::MakeWayIfStuck() {
   SetCleared(false);
 }
 
+// Whatever keeps it out, a restart is as safe as a crash. A learner has its own time limit.
+void Member::RestartIfLeftOut() {
+  const std::lock_guard lock(mutex_);
+  if (voting_ || !server_.started() || promotion_due_ || is_stalled()) {
+    left_out_for_ = {};
+    last_left_out_.reset();
+    return;
+  }
+  // The others may come and go, so only the time in which they have a quorum is added up.
+  const Deadline now = std::chrono::steady_clock::now();
+  const Deadline last = std::exchange(last_left_out_, now).value_or(now);
+  if (OtherVotersLocked() < QuorumOf(heard_.size())) return;
+  left_out_for_ += now - last;
+  if (left_out_for_ < kWaitToCatchUp * (1U << std::min(times_left_out_, kMostDoublings))) return;
+  spdlog::warn("etcd's member does not vote, though the others have a quorum; check its disk and etcd's ports");
+  ++times_left_out_;
+  left_out_for_ = {};
+  server_.StandDown(After(2 * kBeat));
+}
+
 // As `recover` would, and with more to go by: every member has reported, and is in touch with this one. The census that
 // follows hears every node.
 void Member::StartOverIfNothingElseCan() {
@@ -560,7 +584,7 @@ Result<> Member::Attend() {
     vote_stale_at_ = After(kMissedAfter);
     revision_ = *applied;
     server_.NoteServing();
-    failures_ = failures_with_log_ = rejoinings_ = turns_ = 0;
+    failures_ = failures_with_log_ = rejoinings_ = turns_ = times_left_out_ = 0;
     promotion_due_.reset();
     SetTrouble("");
     {

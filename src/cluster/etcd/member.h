@@ -100,6 +100,7 @@ class Member {
   bool IsSuperseded() const;
   bool SeekClearance();
   void MakeWayIfStuck();
+  void RestartIfLeftOut();
   void StartOverIfNothingElseCan();
   void SetCleared(bool cleared);
   Result<> Forget(std::string_view why);
@@ -162,6 +163,9 @@ class Member {
   unsigned turns_ = 0;                     // Likewise, how often it has made way.
   unsigned failures_ = 0;                  // How often etcd has ended since it last voted.
   unsigned failures_with_log_ = 0;         // Of those, with its present log and room on its disk.
+  unsigned times_left_out_ = 0;            // How often RestartIfLeftOut has acted since it last voted.
+  Deadline::duration left_out_for_{};
+  std::optional<Deadline> last_left_out_;
   Revision revision_ = 0;
 
   mutable std::mutex mutex_;
