@@ -67,9 +67,8 @@ std::uint64_t Forks::MostBytes() const {
 }
 
 std::optional<std::uint32_t> Forks::LongestFor(const Fork& fork, std::uint64_t all_bytes) const {
-  const bool is_largest =
-      link_.peers().live().empty() || (link_.now() - fork.opened > kWaitForLargerNode &&
-                                       (link_.ticket()->nodes || all_bytes >= MostBytes()));
+  const bool is_largest = link_.peers().live().empty() || (link_.now() - fork.opened > kWaitForLargerNode &&
+                                                           (link_.ticket()->nodes || all_bytes >= MostBytes()));
   return fork.order.Next(is_largest ? UINT64_MAX : all_bytes);
 }
 
