@@ -18,6 +18,7 @@ constexpr std::uint64_t kGiB = 1ULL << 30;
 struct List {
   std::vector<double> seconds;
   Forecast forecast;
+  Level level = kLevelOfPrivateRuns;
 
   List& Add(int count, double length, double expected, std::uint64_t memory_bytes = 0) {
     seconds.insert(seconds.end(), count, length);
@@ -27,7 +28,7 @@ struct List {
   }
 
   const Job& Submit(Simulation& cluster, RunTicket ticket = {}) const {
-    ticket.level = kLevelOfPrivateRuns;
+    ticket.level = level;
     const auto program = [seconds = seconds](const TaskId& task) -> Script {
       if (!task.is_root())
         return {{.kind = Op::kCompute, .amount = static_cast<std::uint32_t>(1000 * seconds[task.number()])}};
@@ -278,7 +279,7 @@ struct Morning {
   double median_wait_s;
 };
 
-Morning RunNight(std::uint64_t seed, bool has_history) {
+Morning RunNight(std::uint64_t seed, bool has_history, Level level = kLevelOfPrivateRuns) {
   std::mt19937_64 random(seed);
   std::discrete_distribution<> user(10, 0, 10, [](double rank) { return std::pow(rank + 0.5, -1.5); });
   Simulation cluster(seed, 16, 2);
@@ -289,6 +290,7 @@ Morning RunNight(std::uint64_t seed, bool has_history) {
   for (List& list : DrawNight(random)) {
     for (const double seconds : list.seconds) work_s += seconds;
     if (!has_history) list.forecast = {};
+    list.level = level;
     const NodeId lead{static_cast<std::uint32_t>(random() % 16)};
     jobs.push_back(&list.Submit(cluster, {.lead = lead, .user = std::to_string(user(random))}));
     cluster.RunFor(50ms);
@@ -311,6 +313,12 @@ TEST(LongestFirst, ANightWithHistoryAndFaultsKeepsItsSlotsBusyToTheEnd) {
   EXPECT_GT(surprising, 0.85);
   EXPECT_GT(usual, 0.85);
   EXPECT_GT((surprising + usual) / 2, 0.85);
+}
+
+TEST(LongestFirst, ItDoesSoAtALevelWithoutPreemption) {
+  for (const std::uint64_t seed : {1, 2}) {
+    EXPECT_GT(RunNight(seed, /*has_history=*/true, kLevelOfLists).efficiency, 0.85) << seed;
+  }
 }
 
 // Closer to `make real-night`: it has jobs of short tasks in two rounds, checkpoints that are as rare, and all three
