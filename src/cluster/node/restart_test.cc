@@ -71,5 +71,33 @@ TEST(Restart, ASpareCopyIsFreedThoughEveryHolderHasRestartedSinceItsProof) {
 
 TEST(Restart, SoIsOneWhoseNodeIsCutOffFromThem) { CheckSpareCopyIsFreed(/*is_cut_off=*/true); }
 
+// NSI1, which is open. The holders' copies count for the steward, but this node cannot ask after them.
+TEST(Restart, DISABLED_AProposalThatWasNeverNeededIsFreedThoughItsNodeIsCutOffFromARestartedHolder) {
+  CheckScenario(3, 12, [](SimulatedCluster& cluster, Scenario& scenario) {
+    const ModelClient& client = scenario.SaveRun();
+    cluster.RunFor(1min);
+    const NodeId holder = scenario.EntryOf(client).results()->holders[0].node;
+    cluster.Crash(holder, 1s);
+    cluster.RunFor(30s);
+    std::vector<NodeId> spares = Rank(KeyOf(client.run()), cluster.config().AllNodes());
+    for (const NodeId keeper : scenario.EntryOf(client).Keepers()) std::erase(spares, keeper);
+    if (spares.empty()) return;
+    const NodeId spare = spares.back();
+    cluster.CutOneWay(spare, holder, 1h);
+    cluster.CutOneWay(holder, spare, 1h);
+    cluster.RunFor(30s);
+    RunEntry proposal = scenario.EntryOf(client);
+    ++proposal.version;
+    Holdings& holdings = cluster.roles(spare)->holdings();
+    bool is_freed = false;
+    cluster.threads().Start(spare, [&] {
+      if (!holdings.Keep(proposal)) cluster.Breach("it was never kept");
+      while (holdings.Find(proposal.id)) cluster.threads().Sleep(1s);
+      is_freed = true;
+    });
+    scenario.Await("it is freed", [&] { return is_freed; });
+  });
+}
+
 }  // namespace
 }  // namespace tine::simulation
