@@ -56,7 +56,7 @@ Rather than handle each, the lead looks every 5 s for children that are held bac
 Where there is no room, a verdict cannot be both saved and prompt. It waits, and the page says why. To make that rare, the gigabyte that packs spare is now three times the run's packs, from 64 MiB up to that gigabyte.
 Only the chosen ways were built; the others were rejected by reading.
 
-By reading, one gap is left, which was not reproduced. Quick children are listed afresh at each save. One that the scheduler sheds for memory, to run it again later, drops out of that list.
+Two gaps were found later. Quick children were listed afresh at each save, so one that the scheduler had shed dropped out (L176). And text was still shown after a save that had reached no disk (L175).
 
 ## Runaway text
 

@@ -263,6 +263,13 @@ def test_a_breakpoint_counts_each_pass_once_though_a_second_watchpoint_is_silent
     assert text.count("pass\n") == 2 and "exited normally" in text, text
 
 
+@pytest.mark.xfail(reason="A57: the step is spent on the second watchpoint's stop", strict=True)
+def test_stepi_moves_though_a_second_watchpoint_is_silent(tine):
+    run = tine.run(compile_program(PAIR, "-O0")).result["run"]
+    watches = "watch pair.a", "watch pair.b if pair.b == 99"
+    assert "$1 = true" in gdb(tine, run, "0", *watches, "continue", "set $before = $pc", "stepi", "print $pc != $before")
+
+
 UNJOINED = r"""
 #include <cstdlib>
 volatile int step = 1;

@@ -201,6 +201,12 @@ Result<ProgressKeeper::Snapshot> Computation::TakeSnapshot(BlobSink& sink) {
   std::vector<schedule::Finished> quick_answers = run_->ListQuickAnswers();
   std::unique_lock lock(mutex_, 2s);
   if (!lock) return Fail(ErrorKind::kUnavailable, "the run's text is being written");
+  // After a write that failed, this lead publishes nothing more, though its saves may succeed.
+  if (!published_.state()) {
+    lock.unlock();
+    hooks_.entry.leave_full_disk();
+    lock.lock();
+  }
   ProgressKeeper::Snapshot snapshot{TRY(published_.SoFar(sink)), published_count_, log_->safe(),
                                     std::move(quick_answers)};
   lock.unlock();

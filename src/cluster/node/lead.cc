@@ -81,6 +81,10 @@ std::chrono::milliseconds PauseForMemory(const RunEntry& entry) {
   return std::chrono::milliseconds(least_ms + std::mt19937_64(std::to_underlying(entry.id) + epoch)() % (2 * least_ms));
 }
 
+Error TimeoutOf(const RunEntry& entry) {
+  return {ErrorKind::kAbort, fmt::format("its --timeout of {} s ran out", *entry.spec.timeout / 1.0s)};
+}
+
 bool ShouldLeave(const ClusterView& view, NodeId self) {
   return view.inactive.contains(self) &&
          std::ranges::any_of(view.LiveNodes(), [&](NodeId node) { return view.IsWilling(node); });
@@ -212,10 +216,19 @@ Computation::Hooks Lead::ComputationHooks() {
     }
     return {};
   };
+  // The workers keep their tasks, as when a lead is lost. RecordAbort moves a run that is being aborted.
+  const auto leave_full_disk = [this] {
+    const std::optional<Member> next = FindRoomierLead();
+    if (const std::lock_guard lock(mutex_); !next || abort_reason_ || is_recording_abort_) return;
+    spdlog::warn("run {}: its lead's disk is too full; another node will lead it", ToString(run_));
+    std::ignore = HandOver(/*counts=*/false, next);  // It is called again if this fails.
+  };
   return {.log = {.name = name_log,
                   .abort = std::bind_front(&Lead::Abort, this),
                   .say_wait = std::bind_front(&Lead::SayWait, this)},
-          .entry = {.read = [this] { return known().entry; }, .write = std::bind_front(&Lead::WriteOpen, this)},
+          .entry = {.read = [this] { return known().entry; },
+                    .write = std::bind_front(&Lead::WriteOpen, this),
+                    .leave_full_disk = leave_full_disk},
           .may_await = std::bind_front(&Lead::MayAwait, this)};
 }
 
@@ -244,7 +257,8 @@ bool Lead::HasTimedOutLocked(Deadline now) const {
 Recorder::Hooks Lead::RecorderHooks() {
   return {.entry = [this] { return known().entry; },
           .write = std::bind_front(&Lead::Write, this, RunStage::kOpen),
-          .say_wait = std::bind_front(&Lead::SayWait, this)};
+          .say_wait = std::bind_front(&Lead::SayWait, this),
+          .leave_full_disk = ComputationHooks().entry.leave_full_disk};
 }
 
 void Lead::SetComputation(std::shared_ptr<Computation> computation) {
@@ -324,11 +338,17 @@ std::optional<Member> Lead::FindRoomierLead() {
 }
 
 Result<> Lead::HandOverAbort(const Error& why, const Member& next) {
+  std::unique_lock lock(mutex_);
+  // The next lead sees that for itself. Were it told to cancel, it would soon give up on holders that are down.
+  const bool is_timeout = HasTimedOutLocked(After(0s)) && why.message == TimeoutOf(known_.entry).message;
+  lock.unlock();
   if (const auto running = computation()) (*running)->SaveProgress(life_.get_token());
   TRY(Persist(run_, life_.get_token(), UINT_MAX, [&] {
     return WriteOpen([&](RunEntry& entry) {
-      entry.cancelled = true;
-      entry.reason = why.message;
+      if (!is_timeout) {
+        entry.cancelled = true;
+        entry.reason = why.message;
+      }
       entry.lead = next;
       ++entry.handovers;
     });
@@ -509,9 +529,7 @@ void Lead::Tick(Deadline now) {
   }
   if (now - std::exchange(last_tick_, now) > kOwnPause || is_out_of_touch) audience_.ExcuseSilence(now);
   Result<> going = audience_.Tick(progress, now);
-  if (HasTimedOutLocked(now)) {
-    going = Fail(ErrorKind::kAbort, "its --timeout of {} s ran out", *known_.entry.spec.timeout / 1.0s);
-  }
+  if (HasTimedOutLocked(now)) going = std::unexpected(TimeoutOf(known_.entry));
   lock.unlock();
   if (!going) AbortSoon(going.error());
 }

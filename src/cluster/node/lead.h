@@ -87,7 +87,7 @@ class Lead {
   const RunId run_;
   bool head_start_ = false;
   Computation::AwaitTurn await_turn_;
-  bool is_recording_abort_ = false;
+  std::atomic<bool> is_recording_abort_ = false;
   std::optional<Deadline> awaited_since_;  // See MayAwait.
 
   std::stop_source life_;  // Stopped when the run is settled, removed or another's.

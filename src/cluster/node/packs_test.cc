@@ -102,7 +102,7 @@ TEST(Packs, ProgressStaysPinnedIfAWriteThatSeemedToFailMayHaveNamedIt) {
       };
       const Catalog& catalog = cluster.roles(NodeId{0})->catalog();
       RunPacks packs(catalog, open.id);
-      ProgressKeeper keeper(catalog, packs, {[&] { return RunEntry(open); }, write}, take_snapshot);
+      ProgressKeeper keeper(catalog, packs, {[&] { return RunEntry(open); }, write, [] {}}, take_snapshot);
       while (writes < 4 && !keeper.MayShow(1)) cluster.threads().Sleep(100ms);
       keeper.Close();
       for (const NodeId node : in_etcd.progress->holders) {

@@ -4,6 +4,7 @@
 
 #include "base/threads.h"
 #include "cluster/catalog/transfer.h"
+#include "cluster/node/room.h"
 #include "runs/run/run_id.h"
 
 namespace tine {
@@ -142,6 +143,7 @@ void ProgressKeeper::Run(const std::stop_token& stop) {
       saves_granted_ = asked;
     } else {
       has_changed_ = true;  // It is tried again.
+      if (!stop.stop_requested() && catalog_.vault.FreeBytes() < kLeastUsefulBytes) entry_.leave_full_disk();
     }
     ended = After(0s);
     took = ended - now;
@@ -176,47 +178,41 @@ Result<> ProgressKeeper::Save(bool is_for_showing, const std::stop_token& stop) 
   Snapshot snapshot = TRY(take_snapshot_(tails));
 
   const std::vector<Member> placed_on = packs_.PlaceRecord({});
-  std::optional<ProgressPlace> place;
   for (const PackContents& contents : fresh) writer_.Add(contents);
-  const auto files = writer_.Write(snapshot.published, snapshot.quick_answers, std::move(holders), tails);
-  // Full disks must not hide a run's text. It makes do with the copies that it gets, as an aborted run does.
+  const std::vector<FileRef> files =
+      TRY(writer_.Write(snapshot.published, snapshot.quick_answers, std::move(holders), tails));
   RunEntry proposed = entry_.read();
-  if (files) {
-    proposed.progress = {.file = files->back(),
-                         .log_appends = snapshot.log_appends,
-                         .pack_holders = pack_holders,
-                         .serial = {proposed.epoch, ++sent_count_}};
-    proposed.progress->holders = Copy(proposed, *files, stop);
-    if (!proposed.progress->holders.empty()) place = proposed.progress;
-  }
+  proposed.progress = {.file = files.back(),
+                       .log_appends = snapshot.log_appends,
+                       .pack_holders = pack_holders,
+                       .serial = {proposed.epoch, ++sent_count_}};
+  ProgressPlace place = *proposed.progress;
+  place.holders = Copy(proposed, files, stop);
   if (stop.stop_requested()) return Fail(ErrorKind::kCancelled, "stopped");
+  // Text makes do with the copies that it gets, as an aborted run does. But with none, an abort would drop it.
+  if (place.holders.empty()) return Fail(ErrorKind::kUnavailable, "no node has taken the run's progress");
   const RunEntry known = entry_.read();
-  if (place) {
-    const ProgressPlace before = known.progress.value_or(ProgressPlace());
-    place->tasks = std::max<std::uint64_t>(before.tasks, writer_.task_count());
-    place->advanced_in = place->tasks > before.tasks ? known.epoch : before.advanced_in;
-  }
-  if ((place && place != known.progress) || (is_for_showing && snapshot.log_appends > known.shown_appends)) {
+  const ProgressPlace before = known.progress.value_or(ProgressPlace());
+  place.tasks = std::max<std::uint64_t>(before.tasks, writer_.task_count());
+  place.advanced_in = place.tasks > before.tasks ? known.epoch : before.advanced_in;
+  if (place != known.progress || (is_for_showing && snapshot.log_appends > known.shown_appends)) {
     TRY(entry_.write([&](RunEntry& entry) {
-      if (place) {
-        entry.progress = place;
-        // A write that seems to fail may yet be applied.
-        std::ranges::copy_if(*files, std::back_inserter(saved_files_),
-                             [&](const FileRef& file) { return std::ranges::count(saved_files_, file) == 0; });
-      }
+      entry.progress = place;
+      // A write that seems to fail may yet be applied.
+      std::ranges::copy_if(files, std::back_inserter(saved_files_),
+                           [&](const FileRef& file) { return std::ranges::count(saved_files_, file) == 0; });
       if (is_for_showing) entry.shown_appends = std::max(entry.shown_appends, snapshot.log_appends);
     }));
   }
-  if (place) saved_files_ = *files;
-  if (place && std::exchange(saved_tasks_, writer_.task_count()) != writer_.task_count()) {
+  saved_files_ = files;
+  if (std::exchange(saved_tasks_, writer_.task_count()) != writer_.task_count()) {
     spdlog::info("run {}: its progress is saved, with {} tasks in packs", ToString(known.id), saved_tasks_);
   }
   saved_count_ = snapshot.count;
   saved_packs_version_ = packs_version;
   saved_log_ = GenerationOfLog(proposed);
-  placed_on_ = place && place->holders.size() == placed_on.size() ? placed_on : std::vector<Member>();
-  const bool is_safe =
-      place && place->holders.size() >= std::min(kFewestCopiesOfTasks, catalog_.peers.view()->copies());
+  placed_on_ = place.holders.size() == placed_on.size() ? placed_on : std::vector<Member>();
+  const bool is_safe = place.holders.size() >= std::min(kFewestCopiesOfTasks, catalog_.peers.view()->copies());
   const MutexLock lock(mutex_);
   if (is_safe) saved_children_ += writer_.WholeChildren(snapshot.quick_answers);
   if (is_for_showing) shown_ = snapshot.count;

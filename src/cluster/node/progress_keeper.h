@@ -26,6 +26,7 @@ class ProgressKeeper {
   struct EntryHooks {
     std::function<RunEntry()> read;                                        // As it was last seen.
     std::function<Result<>(const std::function<void(RunEntry&)>&)> write;  // If it is still open, and this lead's.
+    std::function<void()> leave_full_disk;  // Gives the run to a lead that has room, if there is one.
   };
 
   ProgressKeeper(const Catalog& catalog, RunPacks& packs, EntryHooks entry, TakeSnapshot take_snapshot);

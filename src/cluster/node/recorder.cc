@@ -104,8 +104,10 @@ Result<> Recorder::AwaitRoomHere(const TaskResult& root, const Error& refusal, W
   do {
     TRY(room.Pause(named, {}, stop_));
     if (catalog_.holdings.RoomFor(room_bytes, After(0s)) < room_bytes) {
-      if (!may_hand_over() || !room.DoEnoughDisksHave(room_bytes, stop_)) continue;
-      return Fail(ErrorKind::kUnavailable, "its lead's disk has no room for its answer");
+      if (!room.DoEnoughDisksHave(room_bytes, stop_)) continue;
+      if (may_hand_over()) return Fail(ErrorKind::kUnavailable, "its lead's disk has no room for its answer");
+      hooks_.leave_full_disk();
+      continue;
     }
     TrialSink trial(vault);
     TRY(computation_.Rehearse(root, trial, stop_));

@@ -13,6 +13,7 @@ class Recorder {
     // Changes it if it is still this lead's, and still open.
     std::function<Result<>(const std::function<Result<>(RunEntry&)>&)> write;
     WaitForRoom::SayWait say_wait;
+    std::function<void()> leave_full_disk;  // See ProgressKeeper::EntryHooks.
     // Sees an answer before anything is proposed. An error ends the recording. May be empty.
     std::function<Result<>(const RunRecord&)> approve;
   };

@@ -174,13 +174,16 @@ class Led final : public LedRun {
                                                                     : std::nullopt;
         });
     for (const schedule::Finished& one : answers) covered.add(TaskId::FirstTryOf(one.task.number()));
+    covered += driver_.Tell([&](Scheduler& scheduler) { return scheduler.AbandonedByRoot(run_, epoch_); });
+    const MutexLock lock(verdicts_mutex_);
     std::ranges::copy_if(earlier_quick_answers_, std::back_inserter(answers), [&](const schedule::Finished& one) {
       return !boost::icl::contains(covered, TaskId::FirstTryOf(one.task.number()));
     });
-    return answers;
+    return earlier_quick_answers_ = std::move(answers);
   }
 
   void RestoreQuickAnswers(std::vector<schedule::Finished> answers) override {
+    const MutexLock lock(verdicts_mutex_);
     earlier_quick_answers_ = std::move(answers);
   }
 
@@ -393,6 +396,7 @@ class Led final : public LedRun {
       }
     };
     saved->ReadAnswers(is_wanted, add, stop);
+    const MutexLock lock(verdicts_mutex_);
     add(NodeId(), earlier_quick_answers_);
     all.ended.merge(found);
     DropFirstTries(all.ended);
@@ -420,7 +424,8 @@ class Led final : public LedRun {
     bool is_quick = false;
   };
   mutable std::map<std::uint32_t, Verdict> verdicts_ GUARDED_BY(verdicts_mutex_);
-  std::vector<schedule::Finished> earlier_quick_answers_;
+  // As last listed, here or by an earlier lead. They may have been shown, so they outlast the scheduler's copies.
+  std::vector<schedule::Finished> earlier_quick_answers_ GUARDED_BY(verdicts_mutex_);
   Activity last_;                             // As of End. Under the driver's lock.
   schedule::Indexes dropped_;                 // Likewise.
   std::shared_ptr<const CriticalPath> path_;  // The root's. Likewise.

@@ -16,6 +16,18 @@ Result<> ReadTextOfTest(const RunRecord& record, BlobSource& source, const TestL
   return {};
 }
 
+// A child that had ended is unfinished all the same, if an abort could not keep all of it.
+Result<> CheckIsWhole(const TaskId& task, const RunRecord& record, BlobSource& source) {
+  if (task.is_root()) return {};
+  const TaskId child = task.AncestorAt(1).Name();
+  for (const Leftover& leftover : TRY(ReadLeftovers(record, source))) {
+    if (leftover.verdict != Leftover::Verdict::kUnfinished || leftover.reason.empty()) continue;
+    if (child.number() < leftover.first || child.number() >= leftover.first + leftover.count) continue;
+    return Fail(ErrorKind::kNotFound, "text of task {} may be missing: {}", child.ToString(), leftover.reason);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<bool> HasStepOf(const TaskId& task, const RunRecord& record, BlobSource& blobs) {
@@ -36,7 +48,7 @@ Result<bool> HasTextOf(const TaskId& task, const RunRecord& record, BlobSource& 
 Result<> ReadTextOfTask(const Manifest& manifest, BlobSource& source, const TaskId& task, const TextVisitor& visit) {
   const RunRecord& record = manifest.record;
   TRY(ReadText(record, source, visit, {}, task));
-  if (!manifest.spec.job.tests) return {};
+  if (!manifest.spec.job.tests) return CheckIsWhole(task, record, source);
   if (task.depth() > 1) {
     return Fail(ErrorKind::kBadInput, "the text of task {} is part of its test's; give --task {}", task.ToString(),
                 task.AncestorAt(1).ToString());
@@ -45,7 +57,7 @@ Result<> ReadTextOfTask(const Manifest& manifest, BlobSource& source, const Task
   for (std::uint32_t number = 0; number < list.tests.size(); ++number) {
     if (task.is_root() || task.number() == number) TRY(ReadTextOfTest(record, source, list, number, visit));
   }
-  return {};
+  return CheckIsWhole(task, record, source);
 }
 
 }  // namespace tine
