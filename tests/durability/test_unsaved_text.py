@@ -59,7 +59,8 @@ def test_text_that_is_shown_while_the_leads_disk_is_full_outlasts_a_cancel(lines
 
 def test_logs_fails_for_a_test_that_an_abort_could_not_keep(tine, compile_program, tmp_path):
     tine.home.mkdir()
-    script = """mount -t tmpfs -o size=64m,mode=700 disk "$TINE_HOME" && run=$("$0" submit --slots 2 --memory 1G --tests "$2" "$1") || exit 9
+    script = """mount -t tmpfs -o size=64m,mode=700 disk "$TINE_HOME" &&
+run=$("$0" submit --slots 2 --memory 1G --tests "$2" "$1") || exit 9
 until "$0" steps $run | grep -q .; do sleep 0.1; done
 "$0" cancel $run; "$0" wait $run >/dev/null 2>&1; "$0" logs $run --task large"""
     listed = write_list(tmp_path, {"large": [], "hung": ["hang"]})
