@@ -777,3 +777,4 @@ The reader wrote none of these. A verdict is by reading, unless it says what was
 | NOA2 (check) | The fix has a test: `Upkeep.ARepairThatFindsNoCopyOfAPartLeavesItsHoldersUnproven`. The old scenario demanded that three disks be outlasted at any moment, and two are promised | Run: it passes, and fails with only that fix undone |
 | NRI2 | **Still an inference**, since CI's output did not say why. The bug itself was shown, and has its own test. The old test now prints what a job without a result said | Read |
 | NRI4 | The model administrator was wrong: it now removes only nodes that are lost for good and unheard, when the message says to | Seeds 990240 and 20746171 pass, though their courses may have changed |
+- Three tests in `test_signalled_runs.py` look for the private nodes in `run-nodes`, to which they have moved from `scratch` (L171).

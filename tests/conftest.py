@@ -42,15 +42,25 @@ def start_cluster(tmp_path):
 
 
 @pytest.fixture
-def small_disks(request, tmp_path):
-    """Three nodes of 128 MiB, or as many as the parameter says, each with a disk of 512 MiB that only it sees."""
-    with Cluster(tmp_path / "c") as cluster:
-        cluster.up(getattr(request, "param", 3), "--slots", 1, "--memory", "128M")
-        folders = [node["data_dir"] for node in cluster.nodes()]
+def cluster_on_disks(tmp_path):
+    """Starts a node of 128 MiB for each size, with such a disk that only it sees."""
+
+    def start(sizes):
+        cluster.up(len(sizes), "--slots", 1, "--memory", "128M")
+        disks = [f"{size}:{node['data_dir']}" for size, node in zip(sizes, cluster.nodes(), strict=True)]
         cluster.down()
-        script = 'for folder; do mount -t tmpfs -o size=512m disk "$folder"; done && exec "$0" cluster up'
-        subprocess.run(["unshare", "-rm" if os.geteuid() else "-m", "sh", "-c", script, build.TINE, *folders], env=cluster.env, check=True)
-        yield cluster
+        script = 'for disk; do mount -t tmpfs -o "size=${disk%%:*}" disk "${disk#*:}"; done && exec "$0" cluster up'
+        subprocess.run(["unshare", "-rm" if os.geteuid() else "-m", "sh", "-c", script, build.TINE, *disks], env=cluster.env, check=True)
+        return cluster
+
+    with Cluster(tmp_path / "c") as cluster:
+        yield start
+
+
+@pytest.fixture
+def small_disks(request, cluster_on_disks):
+    """Three nodes, or as many as the parameter says, each with a disk of 512 MiB."""
+    return cluster_on_disks(["512m"] * getattr(request, "param", 3))
 
 
 @pytest.hookimpl(hookwrapper=True)

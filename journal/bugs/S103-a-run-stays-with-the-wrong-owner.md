@@ -18,6 +18,6 @@
 
 **Test:** `tests/isolation/test_owners_and_quotas.py::test_the_administrators_import_gives_a_run_back_to_its_owner`; `Census.AnAssignmentIsPutBackWhicheverHolderComesFirst`.
 
-**Cost:** One added field in the entry of a run that was assigned, from level 9 on. An `assign` at an earlier level has no such mark, so the administrator's import of an older backup undoes it.
+**Cost:** One added field in the entry of a run that was assigned, from level 9 on.
 
-**Found by a tester of the fix, and mended:** A holder that repair had reached first did not put its owner back. The owner that an import gave was still undone by `recover`; copies are now also ordered by when they were imported. An `assign` to the present owner left no mark. Of two backups, the one that is imported last gives the owner, since an export does not say which is newer.
+**Found by a tester of the fix, and mended:** A holder that repair had reached first did not put its owner back. The owner that an import gave was still undone by `recover`; copies are now also ordered by when they were imported. An `assign` to the present owner left no mark. The import took too many runs from their owners: see [S120](S120-import-changes-a-known-owner.md).

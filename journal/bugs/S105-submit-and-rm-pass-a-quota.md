@@ -13,6 +13,6 @@ To purge it for them would lose runs that the bin promises to keep. Jobs that we
 
 **Test:** `tests/isolation/test_owners_and_quotas.py::test_a_user_with_a_quota_cannot_fill_the_disks_through_the_bin`.
 
-**Cost:** One look at the disk for each job of a user who has a quota. The room is estimated from the disk of the node that is asked.
+**Cost:** One look at the disk for each job of a user who has a quota. The room was at first estimated from one disk: see [S123](S123-bin-allowance-goes-by-one-disk.md).
 
 **Found by a tester of the fix, and mended:** An input that a removed run shared with a kept one counted twice.

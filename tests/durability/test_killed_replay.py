@@ -20,3 +20,13 @@ def test_a_killed_replay_leaves_no_run(start_cluster, compile_program):
     cluster.check("rm", run)
     cluster.check("bin", "purge", run)
     wait_until(lambda: "replay of" not in cluster.check("ls"), "the replay has gone", timeout_s=75)
+
+
+@pytest.mark.cluster
+def test_a_replay_that_was_kept_goes_to_the_bin(start_cluster, compile_program):
+    cluster = start_cluster(1, "--slots", 1)
+    run = cluster.run(compile_program(SUBJECT), "--", "say=hello").result["run"]
+    kept = cluster.check("replay", run, "--trail", "64M").strip()
+    cluster.check("rm", kept)
+    cluster.check("bin", "restore", kept)
+    assert cluster.check("logs", kept) == "hello\n"

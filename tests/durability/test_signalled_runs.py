@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import signal
 from pathlib import Path
 
@@ -55,7 +56,7 @@ def test_a_submitted_run_keeps_its_ended_tests(number, tine, job):
 def test_a_run_on_private_nodes_keeps_its_ended_tests(number, tine, job):
     running = tine.start_run("--nodes", 3, *job)
     run = wait_until(running.run_id, "the run is accepted")
-    logs = list(tine.home.glob("scratch/*.cluster/nodes/*/log"))
+    logs = list(tine.home.glob("run-nodes/*.cluster/nodes/*/log"))
     wait_until(lambda: any("is saved, with 2 tasks" in log.read_text() for log in logs), "two tests are saved")
     below = descendants(running.pid)
     etcd = [pid for pid in below if is_etcd(pid)]
@@ -78,7 +79,7 @@ def test_other_commands_follow_and_cancel_a_run_on_private_nodes(tine, job):
     tine.check("cancel", run)
     assert running.wait().code == 4
     check_kept(tine, run)
-    assert not list(tine.home.glob("scratch/*.cluster"))
+    assert not list(tine.home.glob("run-nodes/*.cluster"))
 
 
 @pytest.mark.cluster
@@ -91,4 +92,17 @@ def test_the_disks_of_private_nodes_stay_until_their_run_is_ended(tine, job):
     running.wait()
     tine.check("rm", other)  # It collects the garbage.
     check_kept(tine, run)
-    assert not list(tine.home.glob("scratch/*.cluster"))
+    assert not list(tine.home.glob("run-nodes/*.cluster"))
+
+
+@pytest.mark.cluster
+def test_the_disks_of_private_nodes_outlast_an_earlier_releases_collection(tine, job):
+    running = tine.start_run("--nodes", 2, *job)
+    run = wait_until(running.run_id, "the run is accepted")
+    wait_until(lambda: verdicts(tine, run) == ENDED | {"soak": "running"}, "two tests have ended")
+    below = descendants(running.pid)
+    send_signal(running.pid, signal.SIGKILL)
+    running.wait()
+    wait_until(lambda: not any(map(is_running, below)), "the nodes have ended")
+    shutil.rmtree(tine.home / "scratch")  # As 0.5.0 empties it.
+    check_kept(tine, run)

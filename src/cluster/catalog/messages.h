@@ -468,7 +468,9 @@ struct PlaceFile {
   using Reply = std::vector<Member>;
   FileRef file;
   Failures failures;
+  bool begins_new_run = false;  // Then a quota that would refuse the run refuses this, before anything is uploaded.
   TINE_FIELDS(file, failures)
+  TINE_ADDED_FIELDS(begins_new_run)
 };
 
 // The present era, from etcd.
@@ -483,8 +485,9 @@ struct RunEnding {
   Part results;
   Gist gist;
   std::chrono::nanoseconds task_cpu_time{};
+  std::vector<RunId> passed_ids;  // Those that it could not take, in order. It may be here under one of them.
   TINE_FIELDS(status, results, gist)
-  TINE_ADDED_FIELDS(task_cpu_time)
+  TINE_ADDED_FIELDS(task_cpu_time, passed_ids)
   bool Valid() const { return IsFinished(status) && results.is_results(); }
 };
 

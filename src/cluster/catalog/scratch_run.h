@@ -6,13 +6,12 @@
 namespace tine {
 
 // It only repeats another run, whose purge it must not outlast. So it is purged as it is removed, and never in the bin.
+// A replay with a trail is not one: its user has asked to keep it.
 inline bool IsScratchRun(const RunEntry& entry) {
-  return entry.spec.excerpt || (entry.level >= kLevelOfEvidence && IsReplay(entry.spec));
+  return entry.spec.excerpt || (entry.level >= kLevelOfEvidence && IsReplay(entry.spec) && entry.spec.trail_bytes == 0);
 }
 
 // Nobody wants it but the command that submitted it, which removes it unless it is killed.
-inline bool IsTransientReplay(const RunEntry& entry) {
-  return IsScratchRun(entry) && !entry.spec.excerpt && entry.spec.trail_bytes == 0;
-}
+inline bool IsTransientReplay(const RunEntry& entry) { return IsScratchRun(entry) && !entry.spec.excerpt; }
 
 }  // namespace tine

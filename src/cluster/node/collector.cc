@@ -35,6 +35,7 @@ Result<> BringUpToDate(const Catalog& catalog, RunEntry& held) {
   auto [copies, unheard] = catalog.RecallFromAll(held.id);
   for (RunEntry& copy : copies) {
     if (copy.HasResultsOf(held) && copy.era() <= catalog.census.era() && Supersedes(copy, held)) std::swap(held, copy);
+    if (copy.HasResultsOf(held)) held.LearnOfOwner(copy);
     held.LearnOfRestore(copy);
   }
   if (unheard.empty()) return {};

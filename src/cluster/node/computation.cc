@@ -158,7 +158,8 @@ Result<TaskResult> Computation::Compute(const std::stop_token& stop) {
   const std::stop_callback pass_on(stop, [&] { root_stop.request_stop(); });
   std::optional<TrailKeeper::End> end;
   if (spec_.excerpt) end = {spec_.excerpt->end, root_stop};
-  TrailKeeper keeper(*run_, hold_, spec_.trail_bytes, std::move(end));
+  TrailKeeper keeper(*run_, hold_, std::bind_front(&Vault::FreeBytes, &catalog_.vault), spec_.trail_bytes,
+                     std::move(end));
   const auto witness = [&, keep = keeper.witness()](std::vector<TaskEvent> events) {
     published_.Witness(events);
     keep(std::move(events));

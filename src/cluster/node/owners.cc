@@ -2,7 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include <numeric>
+#include <ranges>
+
 #include "cluster/node/access.h"
+#include "cluster/node/admission.h"
 #include "cluster/node/run_finder.h"
 #include "net/authority.h"
 
@@ -24,7 +28,43 @@ std::vector<NodeId> TellHolders(const Catalog& catalog, const std::map<NodeId, N
   return unaware;
 }
 
+// Of an import that is here already, but in the bin or without its files.
+Result<std::optional<Ownership>> KnownOwnerOfCopy(const Catalog& catalog, const SubmitRun& request) {
+  for (const RunId run : request.imported->passed_ids | std::views::reverse) {
+    const StoredEntry stored = TRY(catalog.table.Read(run));
+    if (stored.revision != 0 && IsSameRun(stored.entry, request) && IsOwnerKnown(stored.entry))
+      return Ownership::Of(stored.entry.spec);
+  }
+  return std::nullopt;
+}
+
+// How much more the cluster can store, with each copy on another node. In a large one, some disks stand for them all.
+std::uint64_t MeasureClusterRoom(const Catalog& catalog) {
+  const std::shared_ptr<const ClusterView> view = catalog.peers.view();
+  std::vector<NodeId> nodes = view->LiveNodes();
+  std::erase_if(nodes, [&](NodeId node) { return view->inactive.contains(node) || view->silent.contains(node); });
+  std::vector<NodeId> asked;
+  for (std::size_t i = 0; i < nodes.size(); i += 1 + nodes.size() / kNodesToldAtOnce) asked.push_back(nodes[i]);
+  std::vector<std::uint64_t> rooms;
+  for (const Result<std::uint64_t>& room : Errand(catalog.peers).AskAll(asked, MeasureRoom())) {
+    if (room) rooms.push_back(*room * nodes.size() / asked.size());
+  }
+  if (rooms.empty()) return catalog.vault.FreeBytes();
+  std::ranges::sort(rooms);
+  std::uint64_t room_bytes = UINT64_MAX;
+  // However roomy a disk is, it takes one copy, and the others must take the rest.
+  for (std::size_t copies = std::min(kCopies, rooms.size()); copies > 0; --copies, rooms.pop_back()) {
+    room_bytes = std::min(room_bytes, std::reduce(rooms.begin(), rooms.end()) / copies);
+  }
+  return room_bytes;
+}
+
 }  // namespace
+
+bool IsOwnerKnown(const RunEntry& entry) {
+  const bool is_import = entry.epoch == Epoch{} && entry.start_time.count() != 0;
+  return !is_import || entry.level < kLevelOfEvidence || entry.assigned_in != 0;
+}
 
 Result<Ownership> OwnerOfNewRun(const Catalog& catalog, Level level, const User& user, const SubmitRun& request) {
   const RunSpec& spec = request.spec;
@@ -42,6 +82,7 @@ Result<Ownership> OwnerOfNewRun(const Catalog& catalog, Level level, const User&
     std::erase_if(*owner.groups,
                   [&](const std::string& group) { return std::ranges::count(*spec.groups, group) == 0; });
   }
+  if (request.imported && IsAdministrator(user)) owner = TRY(KnownOwnerOfCopy(catalog, request)).value_or(owner);
   if (level < kLevelOfPrivateRuns) owner.groups.reset();
   return owner;
 }
@@ -105,12 +146,10 @@ Result<> CheckQuota(const Catalog& catalog, const ClusterConfig& cluster, const 
   if (!found) spdlog::warn("cannot check the quota of {}, so the job is taken: {}", user, found.error().message);
   const std::uint64_t bytes = found ? found->usage[user].bytes() : 0;
   if (bytes <= quota->second) {
-    // So `rm` makes room at once, for as long as the disks can spare it. This node's stands for them all.
+    // So `rm` makes room at once, for as long as the disks can spare it.
     if (found) found->usage[user].Merge(found->usage[kBinOf + user]);
     const std::uint64_t removed_bytes = found ? found->usage[user].bytes() - bytes : 0;
-    const std::uint64_t free_bytes =
-        catalog.vault.FreeBytes() / kCopies * std::max(catalog.peers.view()->live.size(), kCopies);
-    if (bytes + removed_bytes <= quota->second || removed_bytes <= free_bytes / 2) return {};
+    if (bytes + removed_bytes <= quota->second || removed_bytes <= MeasureClusterRoom(catalog) / 2) return {};
     return Fail(ErrorKind::kAbort,
                 "the job is refused: the runs that {} has removed still take {} bytes, past the quota of {}, and the "
                 "disks are filling; ask the administrator for a `tine bin purge`",

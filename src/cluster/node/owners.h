@@ -5,8 +5,14 @@
 
 namespace tine {
 
-// Of the run that `user` submits. It is theirs, unless the administrator imports it.
+// Of the run that `user` submits. It is theirs, unless the administrator imports it. It then has the owner that this
+// cluster knows it to have, under any id, or else the export's.
 Result<Ownership> OwnerOfNewRun(const Catalog& catalog, Level level, const User& user, const SubmitRun& request);
+
+// The `assigned_in` of a run that the administrator has imported. Any `assign` outranks it.
+inline constexpr std::uint64_t kAssignedByImport = 1;
+// False if it is a user's only because they imported it. Earlier levels left no sign of that.
+bool IsOwnerKnown(const RunEntry& entry);
 
 Result<AssignRuns::Reply> AssignOwners(const Catalog& catalog, Level level, AssignRuns request);
 

@@ -94,7 +94,10 @@ Result<StoredEntry> RestartRetention(const Catalog& catalog, const User& user, c
     if (entry.stage != RunStage::kSettled || entry.removed() || !IsSameRun(entry, request)) return false;
     entry.restore_time = std::max(entry.restore_time, TRY(catalog.bin.ConfirmedClock()));
     // A user may have imported it first.
-    if (IsAdministrator(user) && entry.assigned_in == 0) Ownership::Of(request.spec).ApplyTo(entry.spec);
+    if (IsAdministrator(user) && !IsOwnerKnown(entry)) {
+      Ownership::Of(request.spec).ApplyTo(entry.spec);
+      entry.assigned_in = kAssignedByImport;
+    }
     return true;
   });
 }
@@ -231,6 +234,7 @@ Result<std::vector<Member>> UserService::Serve(const User& user, const PlaceFile
   if (catalog_.peers.health().is_out_of_touch()) TRY(weights_.Of(user.name));
   const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
   if (view->live.empty()) return NotJoined();
+  if (request.begins_new_run) TRY(CheckQuota(catalog_, applied_.config(), user.name));
   std::vector<Member> holders = Place(*view, KeyOf(request.file), {}, request.failures);
   if (holders.size() < view->copies()) {
     Error shortage = ExplainShortage(*view, request.failures);
@@ -283,6 +287,7 @@ Result<RunEntry> UserService::Serve(const User& user, SubmitRun request) {
       entry.status = imported->status;
       entry.gist = imported->gist;
       entry.task_cpu_time = imported->task_cpu_time;
+      if (IsAdministrator(user) && cluster.level >= kLevelOfEvidence) entry.assigned_in = kAssignedByImport;
       // It was submitted long ago, so its retention would otherwise run from its lead's clock alone.
       entry.start_time = catalog_.bin.LatestClock();
       entry.restore_time = entry.start_time;  // It outranks a tombstone of the same id that etcd has lost.

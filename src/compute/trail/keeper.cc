@@ -7,6 +7,8 @@ namespace {
 
 constexpr std::chrono::milliseconds kRest{250};
 constexpr int kRunTimePerPatience = 50;
+// For answers, and for saved progress, which itself stops at half of this.
+constexpr std::uint64_t kSparedBytes = 2ULL << 30;
 
 bool Reaches(const TaskEvent& event, const Milestone& milestone) {
   if (const auto* joined = std::get_if<event::Joined>(&event)) return joined->child == milestone.child;
@@ -22,8 +24,10 @@ std::uint64_t MostMemoryBytes(const LedRun& run) {
 
 }  // namespace
 
-TrailKeeper::TrailKeeper(LedRun& run, BlobSink& sink, std::optional<std::uint64_t> budget_bytes, std::optional<End> end)
+TrailKeeper::TrailKeeper(LedRun& run, BlobSink& sink, FreeBytes free_bytes, std::optional<std::uint64_t> budget_bytes,
+                         std::optional<End> end)
     : run_(run),
+      free_bytes_(std::move(free_bytes)),
       budget_bytes_(budget_bytes),
       end_(std::move(end)),
       reader_(run.OpenReader(stop_.get_token())),
@@ -84,6 +88,10 @@ Result<bool> TrailKeeper::Advance() {
   if (end_) before_end_.insert(before_end_.end(), events.begin(), events.end());
   if (end_ && !at_end) budget_bytes /= 2;
   if (at_end && !before_end_.empty()) selection_.PutLatestFirst(std::exchange(before_end_, {}));
+  if (budget_bytes > 0) {
+    const std::uint64_t room_bytes = std::max(free_bytes_(), kSparedBytes) - kSparedBytes;
+    budget_bytes = std::min(budget_bytes, selection_.written_bytes() + room_bytes);
+  }
   TRY(selection_.KeepEvents(budget_bytes));
   return stop_.stop_requested() ? false : selection_.KeepSomeBlobs(budget_bytes);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <functional>
 #include <mutex>
 #include <thread>
 
@@ -11,7 +12,7 @@ namespace tine {
 
 // Writes a run's trail while the run goes on, on a thread of its own, so that the root never waits for it.
 //
-//   TrailKeeper keeper(run, vault, spec.trail_bytes);
+//   TrailKeeper keeper(run, vault, free_bytes, spec.trail_bytes);
 //   run.Compute(stop, publish, keeper.witness());
 //   manifest.trail = keeper.Finish().value_or(Trail());
 class TrailKeeper {
@@ -22,8 +23,11 @@ class TrailKeeper {
     std::stop_source reached;
   };
 
+  using FreeBytes = std::function<std::uint64_t()>;  // Of the sink's disk, whose last bytes a trail never takes.
+
   // `run` and `sink` must outlive it.
-  TrailKeeper(LedRun& run, BlobSink& sink, std::optional<std::uint64_t> budget_bytes, std::optional<End> end = {});
+  TrailKeeper(LedRun& run, BlobSink& sink, FreeBytes free_bytes, std::optional<std::uint64_t> budget_bytes,
+              std::optional<End> end = {});
   ~TrailKeeper() { stop_.request_stop(); }
 
   LedRun::Witness witness();
@@ -39,6 +43,7 @@ class TrailKeeper {
   Result<bool> Advance();
 
   LedRun& run_;
+  const FreeBytes free_bytes_;
   const std::optional<std::uint64_t> budget_bytes_;
   std::optional<End> end_;
   const Clock::time_point start_ = Clock::now();

@@ -33,6 +33,7 @@ class TrailSelection {
   // Does a few MiB of work towards keeping blobs. False if there is none that fits. Only the sink's errors are
   // returned.
   Result<bool> KeepSomeBlobs(std::uint64_t budget_bytes);
+  std::uint64_t written_bytes() const { return writer_.size_bytes(); }
   Result<Trail> Finish() && { return std::move(writer_).Finish(); }
 
  private:

@@ -83,7 +83,8 @@ Result<ExitCode> Export(Flags flags) {
 enum class Added : std::uint8_t { kWhole, kWithoutExpiredFiles, kIdIsTaken, kRefused };
 
 // Under the manifest's id.
-Result<Added> TryToAdd(RunService& service, const Manifest& manifest, BlobSource& source) {
+Result<Added> TryToAdd(RunService& service, const Manifest& manifest, BlobSource& source,
+                       const std::vector<RunId>& passed_ids) {
   Result<Manifest> present = service.Describe(manifest.id);
   if (!present && present.error().kind == ErrorKind::kUnavailable) return std::unexpected(present.error());
   if (present) {
@@ -94,7 +95,7 @@ Result<Added> TryToAdd(RunService& service, const Manifest& manifest, BlobSource
   }
   const auto essence = [](const Manifest& run) { return Encode(run.spec.job, run.record, run.input_log); };
   if (present && essence(*present) != essence(manifest)) return Added::kIdIsTaken;
-  const Result<> added = service.Import(manifest, source);
+  const Result<> added = service.Import(manifest, source, passed_ids);
   if (!added && added.error().kind == ErrorKind::kNotFound) return Added::kRefused;  // For a run in the bin, say.
   TRY(added);
   return present && present->files_expired ? Added::kWithoutExpiredFiles : Added::kWhole;
@@ -118,18 +119,19 @@ Result<RunId> AddRun(RunService& service, ExportFile& file) {
   constexpr unsigned kMostRefusals = 64;  // Then it draws at random, since anyone could have taken those ids.
   Manifest manifest = file.manifest();
   manifest.id = FindCopy(service, manifest).value_or(manifest.id);
-  Added added = TRY(TryToAdd(service, manifest, file));
+  std::vector<RunId> passed_ids;
+  Added added = TRY(TryToAdd(service, manifest, file, passed_ids));
   for (unsigned refusals = 0; added != Added::kWhole && refusals < kMostRefusals;
        refusals += added == Added::kRefused) {
-    manifest.id = service.IdAfter(manifest.id);
-    added = TRY(TryToAdd(service, manifest, file));
+    passed_ids.push_back(std::exchange(manifest.id, service.IdAfter(manifest.id)));
+    added = TRY(TryToAdd(service, manifest, file, passed_ids));
   }
   if (added == Added::kWhole) return manifest.id;
   // A new id may be refused until the service has learnt to draw for this era.
   constexpr unsigned kMostDraws = 5;
   for (unsigned draws = 1;; ++draws) {
     manifest.id = service.NewId();
-    const Result<> imported = service.Import(manifest, file);
+    const Result<> imported = service.Import(manifest, file, passed_ids);
     if (imported) return manifest.id;
     if (imported.error().kind != ErrorKind::kNotFound || draws == kMostDraws) return std::unexpected(imported.error());
   }

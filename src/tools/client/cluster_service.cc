@@ -238,15 +238,20 @@ class ClusterService : public RunService {
     return StoreAll(spec, {&file, 1}, source);
   }
 
-  // A node takes the holders of a group to be those of its least file.
   Result<> StoreAll(const RunSpec& spec, std::span<const FileRef> files, BlobSource& source) override {
+    return StoreInGroups(spec, files, source, /*needs_quota=*/!spec.excerpt);
+  }
+
+  // A node takes the holders of a group to be those of its least file.
+  Result<> StoreInGroups(const RunSpec& spec, std::span<const FileRef> files, BlobSource& source, bool needs_quota) {
     std::map<FileRef, std::vector<FileRef>> by_landmark;
     for (const FileRef& file : files) {
       const PartRole role = RoleOf(file, spec);
       if (file.size > 0) by_landmark[role == PartRole::kFile ? file : LandmarkOf(role)].push_back(file);
     }
     for (const auto& [landmark, group] : by_landmark) {
-      TRY(Put(uploads_.emplace_back(Part{std::ranges::min(group)}, group, &source, landmark)));
+      const bool begins_new_run = needs_quota && uploads_.empty();
+      TRY(Put(uploads_.emplace_back(Part{std::ranges::min(group)}, group, &source, landmark, begins_new_run)));
     }
     return {};
   }
@@ -260,8 +265,9 @@ class ClusterService : public RunService {
     }
   }
 
-  Result<> Import(const Manifest& manifest, BlobSource& source) override {
-    TRY(StoreAll(manifest.spec, Manifest{.spec = manifest.spec}.Files(), source));
+  Result<> Import(const Manifest& manifest, BlobSource& source, const std::vector<RunId>& passed_ids) override {
+    const bool was_found = latest_.id == manifest.id;  // To mend a run takes no quota.
+    TRY(StoreInGroups(manifest.spec, Manifest{.spec = manifest.spec}.Files(), source, /*needs_quota=*/!was_found));
     Overlay blobs(source);
     const SavedResults saved{manifest.record, manifest.spec.given_log ? FileRef() : manifest.input_log};
     const Part results = TRY(Part::OfResults(TRY(SaveAsStored(manifest.id, saved, blobs)), blobs));
@@ -274,7 +280,8 @@ class ClusterService : public RunService {
                        .spec = manifest.spec,
                        .imported = {{.status = manifest.record.status,
                                      .gist = manifest.record.gist(),
-                                     .task_cpu_time = manifest.record.stats.task_cpu_time}}}));
+                                     .task_cpu_time = manifest.record.stats.task_cpu_time,
+                                     .passed_ids = passed_ids}}}));
     TRY(Wait(manifest.id, {}));
     return {};
   }
@@ -413,6 +420,7 @@ class ClusterService : public RunService {
     std::vector<FileRef> files;
     BlobSource* source;
     FileRef landmark;  // They go where this file belongs.
+    bool begins_new_run = false;
   };
 
   Result<RunEntry> Find(RunId run) { return link_.Call(FindRun{run, identity_ && WasMadeFor(run, *identity_)}); }
@@ -471,7 +479,7 @@ class ClusterService : public RunService {
     Error last{ErrorKind::kUnavailable, "no node is alive"};
     // However many nodes have died unnoticed, each try that finds one more is progress.
     for (unsigned fruitless = 0; fruitless < kMaxPlacings;) {
-      std::vector<Member> holders = TRY(link_.Call(PlaceFile{upload.landmark, failures}));
+      std::vector<Member> holders = TRY(link_.Call(PlaceFile{upload.landmark, failures, upload.begins_new_run}));
       Failures fresh = TRY(PushFiles(link_, NodesOf(holders), upload.files, *upload.source));
       if (fresh.empty() && !holders.empty()) return holders;
       if (!fresh.empty()) last = fresh.begin()->second;

@@ -75,6 +75,16 @@ bool DatesRun(const std::filesystem::path& file, Vault& vault) {
   });
 }
 
+// Removes all that is neither locked nor wanted.
+void Sweep(const std::filesystem::path& folder, const std::function<bool(const std::filesystem::path&)>& is_wanted) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(folder, error); entry != end(entry); entry.increment(error)) {
+    if (is_wanted(entry->path())) continue;
+    const Result<Fd> held = Fd::Open(entry->path(), O_RDONLY);
+    if (held && flock(held->get(), LOCK_EX | LOCK_NB) == 0) std::filesystem::remove_all(*entry, error);
+  }
+}
+
 }  // namespace
 
 Result<std::filesystem::path> Home::DefaultFolder() {
@@ -119,15 +129,10 @@ Home::~Home() {
     return;
   }
   if (flock(whole_in_use_.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) return;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(scratch_folder(), error); entry != end(entry);
-       entry.increment(error)) {
-    if (entry->path().extension() == kNodesExtension && HasUnfinishedRun(entry->path(), *vault_).value_or(true))
-      continue;
-    const Result<Fd> held = Fd::Open(entry->path(), O_RDONLY);
-    if (held && flock(held->get(), LOCK_EX | LOCK_NB) == 0 && !DatesRun(entry->path(), *vault_))
-      std::filesystem::remove_all(*entry, error);
-  }
+  Sweep(scratch_folder(), [&](const auto& file) { return DatesRun(file, *vault_); });
+  Sweep(nodes_folder(), [&](const auto& folder) {
+    return folder.extension() != kNodesExtension || HasUnfinishedRun(folder, *vault_).value_or(true);
+  });
   if (vault_->Collect(std::chrono::seconds(0))) unlink(note.c_str());
 }
 

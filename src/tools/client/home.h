@@ -23,8 +23,11 @@ class Home {
 
   const std::filesystem::path& folder() const { return folder_; }
   Vault& vault() { return *vault_; }
-  // For what only a live process needs. Whatever is left here unlocked is garbage, unless a manifest names it.
+  // For what only a live process needs. Whatever is left here unlocked is garbage.
   std::filesystem::path scratch_folder() const { return folder_ / "scratch"; }
+  // Has the folder of each PrivateCluster, which is likewise garbage unless a manifest names it. Earlier releases,
+  // which cannot tell, do not look here.
+  std::filesystem::path nodes_folder() const { return folder_ / "run-nodes"; }
 
   // Says that there is, or may come to be, something to collect.
   void NoteGarbage() const;

@@ -47,7 +47,8 @@ class Supervisor {
 
   // Blocks until the root has ended or been stopped. An error is the reason why the run was aborted.
   Result<RunRecord> Compute(const HostFile& host_file, World& world, const std::stop_token& stop) {
-    TrailKeeper keeper(run_, home_.vault(), manifest_.spec.trail_bytes);
+    TrailKeeper keeper(run_, home_.vault(), std::bind_front(&Vault::FreeBytes, &home_.vault()),
+                       manifest_.spec.trail_bytes);
     const auto witness = [&, keep = keeper.witness()](std::vector<TaskEvent> events) {
       published_.Witness(events);
       keep(std::move(events));

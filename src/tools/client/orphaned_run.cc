@@ -137,7 +137,7 @@ Result<Manifest> EndAndSave(Home& home, RunId run) {
   if (!saved.unfinished) return ended;
   const Unfinished& unfinished = *saved.unfinished;
   TRY(unfinished.nodes_folder.empty() ? AbortFromProgress(ended, unfinished.progress, vault, vault)
-                                      : EndFromNodes(ended, home.scratch_folder() / unfinished.nodes_folder, vault));
+                                      : EndFromNodes(ended, home.nodes_folder() / unfinished.nodes_folder, vault));
   TRY(vault.SaveManifest(ended));
   return ended;
 }

@@ -1,5 +1,6 @@
 #include "tools/client/private_cluster.h"
 
+#include "base/small_file.h"
 #include "base/threads.h"
 #include "base/wakeup.h"
 #include "runs/run/run_id.h"
@@ -8,12 +9,13 @@
 namespace tine {
 
 PrivateCluster::PrivateCluster(std::unique_ptr<Home> home)
-    : home_(std::move(home)), folder_(home_->scratch_folder() / (ToString(NewRunId()) + Home::kNodesExtension)) {}
+    : home_(std::move(home)), folder_(home_->nodes_folder() / (ToString(NewRunId()) + Home::kNodesExtension)) {}
 
 Result<std::unique_ptr<PrivateCluster>> PrivateCluster::Start(const std::filesystem::path& home_folder,
                                                               LocalClusterOptions options) {
   std::unique_ptr<PrivateCluster> cluster(new PrivateCluster(TRY(Home::Open(home_folder))));
   cluster->home_->NoteGarbage();  // If we are killed, the cluster's folder stays behind.
+  TRY(MakePrivateFolder(cluster->home_->nodes_folder()));
   options.die_with_caller = true;
   options.tools = TRY(ListedTools::FromEnvironment());
   TRY(StartLocalCluster(cluster->folder_, options));

@@ -9,7 +9,7 @@
 
 namespace tine {
 
-// A local cluster for one `tine run --nodes N`, in TINE_HOME's scratch folder. Its nodes end when this is destroyed, or
+// A local cluster for one `tine run --nodes N`, in TINE_HOME's nodes_folder(). Its nodes end when this is destroyed, or
 // with the thread that started it, however that ends.
 class PrivateCluster {
  public:

@@ -71,7 +71,8 @@ class RunService {
 
   // Adds a finished run that was made elsewhere, whose files `source` has. The service must have no other run of that
   // id. NoSuchRun() if it can never take the id, having removed such a run.
-  virtual Result<> Import(const Manifest& manifest, BlobSource& source) = 0;
+  // `passed_ids` are those that were tried before.
+  virtual Result<> Import(const Manifest& manifest, BlobSource& source, const std::vector<RunId>& passed_ids) = 0;
 
   // Returns when the run has finished and, if the service can acknowledge it, that has been done.
   // kCancelled soon after `watcher.stop` is requested.

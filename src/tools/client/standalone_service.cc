@@ -92,7 +92,7 @@ class StandaloneService : public RunService {
     return run;
   }
 
-  Result<> Import(const Manifest& manifest, BlobSource& source) override {
+  Result<> Import(const Manifest& manifest, BlobSource& source, const std::vector<RunId>& /*passed_ids*/) override {
     TRY(StoreAll(manifest.spec, manifest.Files(), source));
     Manifest finished = manifest;
     finished.unfinished.reset();
@@ -208,7 +208,7 @@ class StandaloneService : public RunService {
   // For one of `tine run --nodes`. Once it has ended, they are about to go, and its host is copying it here.
   Result<Manifest> DescribeOnNodes(const Manifest& saved, const HostFile& host_file) {
     if (!nodes_.contains(saved.id)) {
-      auto connected = ConnectToCluster(home_->scratch_folder() / saved.unfinished->nodes_folder);
+      auto connected = ConnectToCluster(home_->nodes_folder() / saved.unfinished->nodes_folder);
       if (connected) nodes_[saved.id] = *std::move(connected);
     }
     if (RunService* nodes = NodesOf(saved)) {

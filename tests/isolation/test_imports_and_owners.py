@@ -1,0 +1,67 @@
+"""S120: an import never changes, or goes round, the owner that the cluster knows a run to have."""
+
+import json
+
+import pytest
+
+from harness.examples import EXAMPLES
+from harness.listed import write_list
+from harness.noise import NOISE
+from harness.processes import wait_until
+from harness.users import add_user
+
+pytestmark = pytest.mark.cluster
+
+
+def owners(user):
+    return {run["run"]: run["user"] for run in json.loads(user.check("ls", "--json"))}
+
+
+@pytest.mark.parametrize("was_restored", [False, True], ids=["submitted", "restored"])
+def test_another_clusters_copy_does_not_take_a_run_from_its_owner(was_restored, start_cluster, tmp_path):
+    farm, lab = (start_cluster(1, "--slots", 1) for _ in range(2))
+    run = add_user(farm, "alice", "cpu").run(EXAMPLES / "hello").result["run"]
+    farm.check("export", run, tmp_path / "alices")
+    add_user(lab, "bob", "guests").check("import", tmp_path / "alices")
+    lab.check("export", run, tmp_path / "bobs")
+    if was_restored:
+        farm = start_cluster(1, "--slots", 1)
+        farm.check("import", tmp_path / "alices")
+    farm.check("import", tmp_path / "bobs")
+    assert owners(farm) == {run: "alice"} and not owners(add_user(farm, "eve", "guests"))
+
+
+def expire_files(cluster, _run):
+    def has_expired():
+        usage = cluster("cluster", "usage", "--json")
+        return usage.code == 0 and 0 < sum(row["bytes"] for row in json.loads(usage.stdout)) < 24 << 20
+
+    cluster.check("cluster", "retain", "--files-days", 0.00001)
+    wait_until(has_expired, "the files have expired")
+    cluster.check("cluster", "retain", "--files-days", 0)
+
+
+def remove(cluster, run):
+    cluster.check("rm", run)
+
+
+@pytest.mark.parametrize("lose", [expire_files, remove])
+def test_a_copy_under_a_new_id_has_the_assigned_owner(lose, start_cluster, compile_program, tmp_path):
+    cluster = start_cluster(1, "--slots", 2)
+    alice, bob = add_user(cluster, "alice", "cpu"), add_user(cluster, "bob", "secret")
+    tests = write_list(tmp_path, {f"t{seed}": ["1", str(seed)] for seed in range(32)})
+    run = alice.run("--tests", tests, compile_program(NOISE)).result["run"]
+    cluster.check("export", "--all", tmp_path / "backup")
+    cluster.check("cluster", "assign", run, "--user", "bob")
+    lose(cluster, run)
+    (copy,) = {cluster.check("import", tmp_path / "backup").strip() for _ in range(2)}
+    assert copy != run and copy in owners(bob) and not owners(alice)
+
+
+def test_a_user_who_imported_a_run_and_removed_it_does_not_get_its_copy(start_cluster, tmp_path):
+    old, new = (start_cluster(1, "--slots", 1) for _ in range(2))
+    old.check("export", add_user(old, "alice").run(EXAMPLES / "hello").result["run"], tmp_path / "export")
+    bob = add_user(new, "bob")
+    bob.check("rm", bob.check("import", tmp_path / "export").strip())
+    new.check("import", tmp_path / "export")
+    assert list(owners(new).values()) == ["alice"]
