@@ -756,6 +756,7 @@ The reader wrote none of these. A verdict is by reading, unless it says what was
 | `hopping.cc` starts a task again if its checkpoint "may be past where its task timed out" | A new refusal, which only a logged timeout in a loop without ticks can cause. Any other still aborts the run, and answers are compared as before |
 | The simulated node says every second that it waits for data | As `SiteReader::Fetch` does. No check changed |
 | `test_tasks_that_write_one_file_by_two_names...`; `file_calls.cc` nests its braces | Stricter: the old calls must equal a plain build, and the refusal is still demanded before the join |
+| `MakeUnfit`, in the schedulers' simulation | A new fault, which no old test makes |
 | `test_a_quick_child_is_shown` lost its 15 s | As strict. They only kept an expected failure short: the other child never ends |
 | Marks off A6, A19, A28, B122, B124, H101, H104, H110, H112, H120, H125, NQA2 and W152 | Stricter, with the same bodies or more demands |
 | `test_stale_scratch_files.py` took the new bytes too | **Restored:** all seven ways must fail by name, as rule 8 says. Run |
@@ -769,12 +770,12 @@ The reader wrote none of these. A verdict is by reading, unless it says what was
 | A63 | No narrowed promise stands for a fix. A15 and A17 (128 KiB) are fixed. A4 (P39), A22, NRK1, K35 and K15 each have a known issue and a test that is expected to fail. The test that demands K15's wrong answer is only a control | Read. `--files-go` was not recorded again |
 | A65 | **Still an inference.** Without the trim the budget's tests passed 52 times of 52. The trim takes no demand away. `StopsTheLargestRunAndNoOther` does fail if `MakesSmallRunsWait` comes before it, since the peak is the process's; only `--gtest_shuffle` does that | Run. The mode of /dev/null was not looked into |
 | A66 | **Restored:** 120 s, and the owner's `debug --step`. NRJ1 and H111 are fixed | Run: 2,563 trials held |
-| A67 | The judge was wrong each time. The model now has the child's line that tools.md allows; version 5 was a real one; a reason's first line is still compared exactly; and P39 is about a holder, so only those are asked. **The excuse for an abort for memory beside another job is gone**, since that is H112. New nodes now name a rack | Seed 15002 was made again with its own arguments, added a node, and held (61 checks). The others were read; the mend of 13001's model has no commit of its own to read |
+| A67 | The judge was wrong each time. The model now has the child's line that tools.md allows; version 5 was a real one; a reason's first line is still compared exactly; and P39 is about a holder, so only those are asked. **The excuse for an abort for memory beside another job is gone**, since that is H112. New nodes now name a rack | Seed 15002 was made again with its own arguments, added a node, and held (61 checks). So did 14003, without that excuse (74 checks). Both were at ba7e5848. The others were read; the mend of 13001's model has no commit of its own to read |
 | A68 | Seeds 1 and 2 must each give 0.85, as at first. **A night at level 7 is back**, with the same demand. The model saves results, as leads do. 0.85 is a target of speed and no promise, so the seeds that miss it get no page | The night at level 7 was run. Seeds 3 to 24 were not |
 | A69 | **A new test demands the 10 ms:** it waits for 100 steps of the clock of 5 to 15 ms, and fails with those bounds halved. **`test_text_that_was_shown_stands...` cannot end before its kill**, by a gate. The promised second of preemption is demanded in simulated time, by `Preemption.AHigherPriorityHasItsSlotsWithinASecond...`. The kept checkpoints' test only picks a run that has its premise | The first two were run five times each. The rest was read |
 | A70 | **24 functions are back.** Exit code 2 was wrong, since it says that no run was made. A name of 256 bytes is within limits.md. `mprotect` has `...CanMakeNothingWritableThatOthersSee`, and moved seats two scenarios. `AHolderOfAnyRank...` redraws only for its premise. **Still less direct:** a needless prefetch of a program, `memset`'s own marks at its ends, and a user's proof of possession amid a slow submission | The model's functions were run. The rest was read, and the last three were left |
 | A71 | 8370e851 to 1f509984 lost no demand. The refusals of `gcore` and of `debug --step` on a list became tests that they work. NX7's fix was undone, and its test is expected to fail again. NOH7 and NOH8 have such tests in `test_hung_tasks.py` | Read; of the rewrites in `test_debug.py`, `test_steps_of_a_list.py` and `test_walkthrough.py`, only the first parts |
 | NOA2 (check) | The fix has a test: `Upkeep.ARepairThatFindsNoCopyOfAPartLeavesItsHoldersUnproven`. The old scenario demanded that three disks be outlasted at any moment, and two are promised | Run: it passes, and fails with only that fix undone |
-| NRI2 | **Still an inference**, since CI's output did not say why. The bug itself was shown, and has its own test. The old test now prints what a job without a result said | Read |
-| NRI4 | The model administrator was wrong: it now removes only nodes that are lost for good and unheard, when the message says to | Seeds 990240 and 20746171 pass, though their courses may have changed |
+| NRI2 | **Still an inference**, since CI's output did not say why. The bug itself was shown, and has its own test. The old test now prints what a job without a result said | The old test passed once. The fix was only read |
+| NRI4 | The model administrator was wrong: it now removes only nodes that are lost for good and unheard, when the message says to. **`recover` now excuses an abort only if** that run met a new era, or etcd forgot a write. **The audit counts the copies of a settled run whose client heard no answer** | Run on 12b2dbf7 with both: 150 unclean seeds, 40 further, 60 large, 10 of an old configuration and 150 clean. Seeds 990240 and 20746171 passed before them too, so no seed shows either |
 - Three tests in `test_signalled_runs.py` look for the private nodes in `run-nodes`, to which they have moved from `scratch` (L171).

@@ -121,7 +121,7 @@ These are the rest of that million, all of d0088e6. [The list of bugs](bugs/READ
 |---|---|---|
 | 20057607, 20425930 | A job never finished | Mended: [K44](bugs/K44-jobs-that-never-finished.md), which also explains 20461189 and 20571275 |
 | 20142533 | etcd lost its quorum as a seat was dropped | **Open**: [K45](bugs/K45-seat-dropped-beside-a-late-member.md) |
-| 20746171 | The simulator's audit skips runs whose client heard no answer, and so allowed a third loss too early | **Open**, in the simulator alone |
+| 20746171 | The simulator's audit skips runs whose client heard no answer, and so allowed a third loss too early | The simulator's. Its audit now counts those runs' copies too |
 | 20024243, 20606733, 20642639, 20422260 | A proposal that a holder had written for its lead was given up; or a client was told of it when its files were lost | No acknowledged run was lost in the first three, and the last is mended: [K11](bugs/K11-results-given-up.md). The abort is **open**: [NX7](bugs/NX7-proposal-on-one-disk.md) |
 | 20168815 | Repair rewrote an entry for ever | Mended: [K46](bugs/K46-repair-rewrites-for-ever.md) |
 | 20201259, 20868422, 20838926 | Two old disks of three gave a second answer, and one undid `recover` | Mended by [four rules](stale-state.md) |

@@ -304,7 +304,9 @@ Result<> ModelClient::Audit(const std::vector<NodeId>& sound, const std::set<Nod
                   spare ? "copy" : "input log");
     }
   }
-  if (!answer_ || (may_be_purged_ && (entry.stage == RunStage::kRemoved || cluster_.has_forgotten()))) return {};
+  if (may_be_purged_ && (entry.stage == RunStage::kRemoved || cluster_.has_forgotten())) return {};
+  // Nobody has heard its answer, but the next loss must wait for its repair too.
+  if (!answer_) return entry.has_settled_results() && !entry.has_lost_part ? CountCopies(entry, useless) : Result<>();
   if (entry.results() == nullptr) return Fail(ErrorKind::kUnavailable, "it has no result any more");
   TRY(CountCopies(entry, useless));
   return entry.binned && may_be_removed_ ? Result<>() : Verify();

@@ -190,6 +190,8 @@ class Ordeal {
     cluster_.threads().Sleep(dice_.Below(2000ms));
     const Time submitted = cluster_.now();
     client.Submit();
+    const auto accepted = cluster_.entries().find(client.run());
+    const auto first_era = accepted == cluster_.entries().end() ? std::nullopt : std::optional(accepted->second.era());
     const bool stops = !is_gentle && dice_.OneIn(faults_.contains(Fault::kBin) ? 3 : 8);
     if (stops) {
       cluster_.threads().Sleep(dice_.Below(2000ms));
@@ -198,7 +200,10 @@ class Ordeal {
     }
     const RunEntry entry = client.Wait();
     if (!IsAnswer(entry.status)) {
-      if (!stops && (is_gentle || !(injector_.may_abort() || administration_.has_started_over())))
+      // An order to recover is no excuse unless it took effect during this run.
+      const bool has_met_new_era =
+          administration_.has_started_over() && (first_era != entry.era() || cluster_.has_forgotten());
+      if (!stops && (is_gentle || !(injector_.may_abort() || has_met_new_era)))
         cluster_.Breach("a job was aborted needlessly:" + DescribeRuns());
       return;
     }
