@@ -756,6 +756,7 @@ The reader wrote none of these. A verdict is by reading, unless it says what was
 | `hopping.cc` starts a task again if its checkpoint "may be past where its task timed out" | A new refusal, which only a logged timeout in a loop without ticks can cause. Any other still aborts the run, and answers are compared as before |
 | The simulated node says every second that it waits for data | As `SiteReader::Fetch` does. No check changed |
 | `test_tasks_that_write_one_file_by_two_names...`; `file_calls.cc` nests its braces | Stricter: the old calls must equal a plain build, and the refusal is still demanded before the join |
+| `small_disks` goes through `cluster_on_disks`; `test_signalled_runs.py` looks in `run-nodes`; a new argument in `packs_test.cc` | As strict: the same nodes, disks and demands |
 | `MakeUnfit`, in the schedulers' simulation | A new fault, which no old test makes |
 | `test_a_quick_child_is_shown` lost its 15 s | As strict. They only kept an expected failure short: the other child never ends |
 | Marks off A6, A19, A28, B122, B124, H101, H104, H110, H112, H120, H125, NQA2 and W152 | Stricter, with the same bodies or more demands |
