@@ -21,3 +21,11 @@ def test_a_job_outlasts_the_only_disk_with_a_result_that_no_other_node_could_tak
         [BUILD / "src/cluster/node/node_test", "--gtest_also_run_disabled_tests", "--gtest_filter=*ProposalWhichCouldNotBeCopied*"],
         check=True,
     )
+
+
+@pytest.mark.xfail(reason="NOA2: a spare copy is freed while the listed holders seem well", strict=True)
+def test_a_spare_copy_outlasts_three_losses_that_nobody_has_noticed():
+    subprocess.run(
+        [BUILD / "src/cluster/node/node_test", "--gtest_also_run_disabled_tests", "--gtest_filter=*ReviewedJustAfterThreeLosses"],
+        check=True,
+    )

@@ -539,8 +539,8 @@ TEST(Recovery, ACopyThatWasProposedIsFreedThoughItsRunHasLostAPart) {
 }
 
 // Its steward died before it could write that, and then the old holders lost their disks.
-TEST(Recovery, TheLastCopyIsNotLetGoThoughOnlyAnUnfinishedRepairMadeIt) {
-  CheckScenario(3, 16, [](SimulatedCluster& cluster, Scenario& scenario) {
+void LoseAllButASpareCopy(bool is_reviewed_at_once) {
+  CheckScenario(3, 16, [=](SimulatedCluster& cluster, Scenario& scenario) {
     ModelClient& client = scenario.SaveRun();
     cluster.RunFor(1min);  // Its lead has the files too, until it collects them.
     const RunEntry before = scenario.EntryOf(client);
@@ -568,12 +568,20 @@ TEST(Recovery, TheLastCopyIsNotLetGoThoughOnlyAnUnfinishedRepairMadeIt) {
     if (scenario.EntryOf(client).version != proposal.version) cluster.Breach("its proposal was not ended by one write");
     propose();
     for (const NodeId node : emptied) scenario.Empty(node);
+    if (is_reviewed_at_once) {
+      cluster.threads().Start(newcomer, [&] { catalog.peers.Tell({&newcomer, 1}, ReviewRun{client.run()}); });
+    }
     cluster.RunFor(1min);
     scenario.Finish("it is whole", [&] {
       while (!client.Audit(cluster.config().AllNodes(), {}, false)) cluster.threads().Sleep(4s);
     });
   });
 }
+
+TEST(Recovery, TheLastCopyIsNotLetGoThoughOnlyAnUnfinishedRepairMadeIt) { LoseAllButASpareCopy(false); }
+
+// NOA2, of which this is open. tests/progress/test_one_lost_disk.py runs it, as expected to fail.
+TEST(Recovery, DISABLED_ASpareCopyIsKeptThoughItIsReviewedJustAfterThreeLosses) { LoseAllButASpareCopy(true); }
 
 TEST(Recovery, ARunWhoseEntryCannotBeReadDoesNotCountAsCopied) {
   CheckScenario(2, 6, [](SimulatedCluster& cluster, Scenario& scenario) {
