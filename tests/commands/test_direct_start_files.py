@@ -215,7 +215,7 @@ def test_an_interrupt_makes_no_half_of_a_change(desk, calls):
     assert desk.state() == before
 
 
-@pytest.mark.parametrize("habit", ["unlink last, symlink last {}", "rename a a.old"])
+@pytest.mark.parametrize("habit", ["unlink last, symlink last {}", "rename a a.old", "list ., write d/dump {}"])
 def test_benches_side_by_side_both_leave_their_logs(desk, habit):
     with desk.paused(*habit.format("one").split(", "), "write one passed", "pause") as first:
         assert desk.run(*habit.format("two").split(", "), "write two passed").returncode == 0
@@ -224,7 +224,10 @@ def test_benches_side_by_side_both_leave_their_logs(desk, habit):
 
 @pytest.mark.parametrize("calls", ["stat b, rename a b, write a {}", "mkdir e 777, write e/log {}", "stat b, write b {}",
                                    "read b, {{, write b {}, }}", "list ., rename a b, write a {}", "stat b, append b x, write b {}",
-                                   "create b x, write c {}, rename c b", "create b x, unlink b, create b {}"])
+                                   "create b x, write c {}, rename c b", "create b x, unlink b, create b {}",
+                                   "rename b c, rename a b, write a {}", "chdir b, rename a b, write a {}",
+                                   pytest.param("{{, stat b, }}, write b {}", marks=pytest.mark.xfail(
+                                       strict=True, raises=AssertionError, reason="L174: a join does not bring what a child saw free"))])
 def test_a_name_that_was_seen_to_be_free_replaces_nobodys_file(desk, calls):
     with desk.paused(*calls.format("one").split(", "), "pause") as first:
         assert desk.run(*calls.format("two").split(", ")).returncode == 0

@@ -55,7 +55,7 @@ long MakeLinkAt(const char* target, int folder, const char* path) {
 long MakeHardLinkAt(int from_folder, const char* from_path, int to_folder, const char* to_path, int flags) {
   const File from = Find(from_folder, from_path,
                          (flags & AT_EMPTY_PATH) | ((flags & AT_SYMLINK_FOLLOW) != 0 ? 0 : AT_SYMLINK_NOFOLLOW));
-  if (!from.exists()) return -from.error;
+  if (!from.exists()) return NoteSeenFree(from);
   return FindName(to_folder, to_path).exists() ? -EEXIST : Decline("link", EPERM);
 }
 
@@ -123,7 +123,10 @@ long RenameAt(int from_folder, const char* from_path, int to_folder, const char*
   if ((flags & ~RENAME_NOREPLACE) != 0) return Decline("renameat2 with a flag other than RENAME_NOREPLACE", EINVAL);
   const File from = FindName(from_folder, from_path), to = FindName(to_folder, to_path);
   if (!from.path.empty() && to.path.empty()) return -to.error;
-  if (!from.exists()) return NoteMissing(from, from_path);
+  if (!from.exists()) {
+    NoteSeenFree(from);
+    return NoteMissing(from, from_path);
+  }
   if (from.kind != FileKind::kFolder && (EndsInSlash(from_path) || EndsInSlash(to_path))) return -ENOTDIR;
   if ((PrivateString("/") + from_path).ends_with("/.")) return -EBUSY;
   for (const File* file : {&from, &to}) {
@@ -154,7 +157,7 @@ long RenameAt(int from_folder, const char* from_path, int to_folder, const char*
 
 long ChangeFolderAt(int folder, const char* path, int flags) {
   const File file = Find(folder, path, flags);
-  if (file.kind != FileKind::kFolder) return file.exists() ? -ENOTDIR : -file.error;
+  if (file.kind != FileKind::kFolder) return file.exists() ? -ENOTDIR : NoteSeenFree(file);
   if (IsUnlinked(file.path)) return -ENOENT;
   if (!IsPermitted(file.path, X_OK)) return -EACCES;
   ChangeWorkingFolder(file.path);

@@ -49,7 +49,9 @@ constinit Lazy<PrivateSet<PrivateString>> seen_free;
 
 bool WasSeenFree(std::string_view path) {
   if (!seen_free.made() || UsersEntryAt(path).mode != 0) return false;
-  while (!path.empty() && !seen_free->contains(path)) path = path.substr(0, path.rfind('/'));
+  for (; !path.empty() && !seen_free->contains(path); path = path.substr(0, path.rfind('/'))) {
+    if (UsersEntryAt(path).mode != 0) return false;  // A listing says nothing of what is in the folders that it names.
+  }
   return !path.empty();
 }
 
