@@ -14,4 +14,6 @@
 
 **Cost:** a cluster on one or two hosts that is given another copies a third of all that it has there.
 
+**Breaks:** P58, P88.
+
 **Known issue:** If all of a purged run's holders have been replaced, and etcd then goes back to before the purge, the run is listed again, without its files: purge it again. A running job's input log is not spread again when a rack or host returns.

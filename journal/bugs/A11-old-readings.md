@@ -14,4 +14,6 @@
 
 **Cost:** none.
 
+**Breaks:** P33, P41.
+
 **Known issue:** A file of over 1 MiB that the cluster already has is not read again before `submit` returns, and an acknowledgement may rest on a reading that is a second old for each 32 MiB. Rot beneath the file system since then is not seen.

@@ -16,4 +16,6 @@ A program's own move cannot be told from a copy that it means to keep. Following
 
 **Cost:** One call each time that such a vector grows.
 
+**Breaks:** P15.
+
 **Known issue:** If one child moves data by its own code out of memory that it does not free, a sibling's store to the old place is lost with no conflict. Reserve room before the fork.

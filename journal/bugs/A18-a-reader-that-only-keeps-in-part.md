@@ -17,4 +17,6 @@ So it is if a place holds a cookie and is too long to be watched. What is left h
 
 **A tester of the fix** kept `{file, next, end}`. At a refill both pointers are just past the buffer, which now counts as pointing to it. `tests/semantics/test_silent_losses_at_a_join.py`.
 
+**Breaks:** P89.
+
 **Known issue:** If `only(...)` keeps just the index of a reader of your own, or a buffer that `fread` fills and not the pointer to its `FILE`, the parent can skip or repeat data in silence. Name no part of a reader.

@@ -28,4 +28,6 @@ Merging the bytes too was weighed. Siblings that each use one scratch name would
 
 Seen once each, and not fixed: `poll` shows bytes that a child took from a pipe; a child's write does not change a time of modification that its parent set; and looking up `/tmp/w/f` fails the parent if one sibling left that, and the next a file `/tmp/w`.
 
+**Breaks:** P90.
+
 **Known issue:** After a join, `poll` can show bytes that the child took from a pipe, and a child's write does not change a time of modification that its parent set.

@@ -20,4 +20,6 @@ For a writer of the program's own, two signs were weighed: a `write` from inheri
 **The fix had three faults,** as its tester found. Below a child that kept everything, and so did not flush, idle children under `only` each flushed its bytes. Such a child now flushes if it opened every output that may be a waveform;
 if it cannot, its children do not either (`test_waveform_below_a_plain_fork.py`). A transparent `gzFile` was refused though any flush leaves it whole, and a closed one came back with its descriptor's number (`test_sound_uses_of_inherited_state.py`).
 
+**Breaks:** P86.
+
 **Known issue:** As after Linux's `fork`, a writer with a buffer of your own repeats its unflushed bytes in each child under `only(...)` that flushes it: flush it before the fork. Flush waveforms yourself too, in and below a child that keeps everything and inherited one, or any output that is open by a bare descriptor. After a child's append, all the parent's descriptors that were at that file's end follow it, where Linux moves only one.

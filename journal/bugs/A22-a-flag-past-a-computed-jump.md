@@ -12,4 +12,6 @@
 
 **Test:** `tests/toolchain/test_code_and_data.py::test_an_undefined_flag_cannot_reach_a_reader_that_nothing_names`, which is expected to fail.
 
+**Breaks:** P5.
+
 **Known issue:** Assembly that jumps to a computed address which no symbol names can read an undefined flag, and so differ between Intel and AMD. In the system's archives, and under `--tine-trust`, a short table among code can be taken for code.

@@ -2,6 +2,8 @@
 
 **Status:** open
 
+**Breaks:** P49.
+
 **Known issue:** After `set var` in gdb, the task's children do what they did in the run, even if a pointer was changed. At a fork that the record has no step of, they run anew if the unchanged task takes over 10 s to get there. Tine says which of the two it does.
 
 **Found by:** a reading of the manual against the promises.

@@ -2,6 +2,8 @@
 
 **Status:** open
 
+**Breaks:** P47, P50.
+
 **Known issue:** `replay --task` passes over a stream of which the record has nothing; a whole `replay` compares it. If `diff --task` finds a late difference in a design with very large memories, one of those may have differed earlier; it names them.
 
 **Found by:** a reading of the manual against the promises.

@@ -2,6 +2,8 @@
 
 **Status:** open
 
+**Breaks:** P46.
+
 **Known issue:** `blame` by steps does not list writes to the elements of a nested vector or string, or those before a move or a swap; it says so, and what to ask instead. It misses a line whose target is a macro that a `-f` file defines, or a path's macro built on another that has several definitions. For a program of rules 10, `peek` and gdb show a stream without its later stores.
 
 **Found by:** a reading of the manual against the promises.

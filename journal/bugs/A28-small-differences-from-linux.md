@@ -16,4 +16,6 @@ its count of 256 errors; the other two were not attempted.
 
 **Cost:** As for L105.
 
+**Breaks:** P24.
+
 **Known issue:** `exit(256)` fails, where Linux gives 0. `tellp` on a stream that appends can differ after a fork, and a clock that is read very often stands still for up to 10 ms.

@@ -17,4 +17,6 @@ Rot beneath the file system changes no time. To count no copy until all are read
 
 **Cost:** a `stat` of each pack at a start; and a reading of up to 64 packs, or 512 MiB, while any from an earlier release are unsealed.
 
+**Breaks:** P41.
+
 **Known issue:** A copy that rots beneath its file system counts as whole until the scrubber reads it, which takes 18 hours for each TiB. Raise `scrub_mib_per_second` to shorten that.

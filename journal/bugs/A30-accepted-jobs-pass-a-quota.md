@@ -10,4 +10,6 @@
 
 **Test:** `tests/isolation/test_owners_and_quotas.py::test_one_job_cannot_store_many_times_its_users_quota`, which is expected to fail.
 
+**Breaks:** P122.
+
 **Known issue:** A quota does not stop jobs that were accepted, so their outputs can fill the disks. `tine rm` and `tine bin purge` free them.

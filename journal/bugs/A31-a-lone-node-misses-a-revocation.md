@@ -23,4 +23,6 @@ P39 demands that it serve her in the first, and P121 that it refuse her in the s
 
 **Cost:** none.
 
+**Breaks:** P121.
+
 **Known issue:** A node that was down during a `revoke` or an `assign`, and comes back while it can reach no node that has heard, still gives the runs on its own disk to those who could read them before.

@@ -14,4 +14,6 @@
 
 **Cost:** a site whose etcd has no TLS must use Tine's own for a new cluster.
 
+**Breaks:** P78, P120.
+
 **Known issue:** Any client of a site's etcd, and anyone who reaches one without certificates, can read runs' names and arguments, and purge them. Give Tine an etcd that nobody else can write, or use its own.

@@ -14,4 +14,6 @@
 
 **Cost:** none.
 
+**Breaks:** P79.
+
 **Known issue:** A listed tool can read the `bin` and `lib` folders of `/`, `/usr` and `/usr/local`, and see whether any path exists. Keep a node's credentials and data out of those folders.

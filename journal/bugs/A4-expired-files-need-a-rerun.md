@@ -15,4 +15,6 @@ To keep the inputs with every run would copy a night's 200 GB to every node, whi
 
 **Cost:** none.
 
+**Breaks:** P39, P102.
+
 **Known issue:** A file that `retain --files-days` has let go comes back only if holders of the program and inputs are up, its test fits on your host, and the test gives the same bytes again. Otherwise the command names it, and exits with 4.

@@ -14,4 +14,6 @@
 
 **Cost:** none.
 
+**Breaks:** P64.
+
 **Known issue:** A run with `--verify` waits while all nodes of one of its halves are down: one node of three, or two of five. Restart them, or submit the job again.

@@ -15,4 +15,6 @@ That a queued run does not move to an idle node, that `import` waits behind jobs
 
 **Cost:** none.
 
+**Breaks:** P74.
+
 **Known issue:** A job whose program takes a large part of its lead's `--memory` waits for as long as smaller ones keep coming. Raise `--memory`.

@@ -14,4 +14,6 @@
 
 **Cost:** none.
 
+**Breaks:** P60.
+
 **Known issue:** A purge does not free a pack or an old index that has a bad sector, until you delete `vault/unread`. An import that failed keeps its space until it is repeated, and a purged run keeps a tombstone.

@@ -14,4 +14,6 @@
 
 **Cost:** none.
 
+**Breaks:** P31, P71.
+
 **Known issue:** After `recover`, the only way past a node that is down is `remove --force`. If that node had the last copy of a run, nothing can fetch it, even if the node turns up.

@@ -36,4 +36,6 @@
 A child that reused its signal stack as plain memory lost what it stored there. Now the top 256 KiB are put back as a handler returns, at two copies for each such signal, and are dropped only if they are still so at the end. Putting them back was not enough alone, since the handler's stores leave marks.
 The frames of a handler that jumps out stay, since a false conflict is better than a lost store: that case of `test_sound_uses_of_inherited_state.py` is expected to fail.
 
+**Breaks:** P24.
+
 **Known issue:** Siblings whose handlers leave one inherited `sigaltstack` by `siglongjmp` conflict there. Have each child allocate its own.

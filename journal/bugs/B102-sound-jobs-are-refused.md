@@ -20,4 +20,6 @@
 
 **Cost:** none.
 
+**Breaks:** P122.
+
 **Known issue:** An input that runs share counts against the quota for each, if they have over 64 inputs of which some differ.

@@ -18,4 +18,6 @@
 
 **Test:** `tests/bounds/test_stated_limits.py::test_heap_bytes_stops_a_child_that_leaks_by_sbrk` and `tests/programs/heap/the_cap_counts_the_break_and_no_unmapped_page.cc`. `tests/commands/test_order_of_text_on_a_cluster.py` is expected to fail.
 
+**Breaks:** P53.
+
 **Known issue:** On a cluster, `tine run` may show stdout ahead of earlier stderr; `tine logs` has the true order.

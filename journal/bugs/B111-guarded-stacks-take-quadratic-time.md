@@ -10,4 +10,6 @@
 
 **Test:** `tests/bounds/test_guarded_stacks.py`, which is expected to fail. It compares processor times, so it may pass under load.
 
+**Breaks:** P98.
+
 **Known issue:** Thousands of guarded stacks, as of SystemC's threads, take quadratic time, which a test's `timeout` does not count: about a minute for 10,000.

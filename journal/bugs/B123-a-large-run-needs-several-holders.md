@@ -14,4 +14,6 @@
 
 **Cost:** none.
 
+**Breaks:** P39.
+
 **Known issue:** A run with over 16 MiB of files is "acknowledged in parts". With more than two nodes down, it may give its result but only some of its files. The command then exits with 4, and names the nodes to start.

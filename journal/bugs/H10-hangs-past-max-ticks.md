@@ -25,4 +25,6 @@ To refuse a cap in a program that has uncounted loops would refuse every program
 **Cost:** A few comparisons in each small allocation, a `strlen` in each `strcpy`, and ten instructions in each turn of a loop in
 assembly. Rules version 10: a sound tree of forks under a cap can now fail, if it is bushy below 32 levels or has millions of tasks: see [NNQ1](NNQ1-a-deep-sound-tree-fails-under-a-cap.md).
 
+**Breaks:** P19.
+
 **Known issue:** `max_ticks` does not stop a loop in a prebuilt library, a file of assembly, or a rare string function such as `strverscmp`. Nor in assembly that is in Intel's syntax, lies in a section of data, or has `loop`, `jrcxz`, a computed jump, a use of `.`, data, a macro, a string, or a label that is exported or has its address taken. Outside a C++ function, only the part from a label of type `@function` to its first way out is counted. Give such tests a `timeout`, which does stop them, and such jobs a `--timeout`.

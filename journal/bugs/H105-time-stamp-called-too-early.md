@@ -2,6 +2,8 @@
 
 **Status:** open
 
+**Breaks:** P93.
+
 **Known issue:** Under `max_time` or `branch_at`, a sound test still fails if its `sc_time_stamp()` follows a null pointer within a function of another file, or needs a lock that is held around `eval()`. Have it return a plain global.
 
 **Found by:** An independent tester of Verilator benches.

@@ -18,4 +18,6 @@
 
 **Test:** `tests/progress/test_outages.py::test_four_nodes_of_five_take_jobs_after_a_power_cut`, which is expected to fail. It shows the first. `tests/progress/test_waits.py::test_a_job_says_which_replica_of_its_input_log_it_waits_for` has the message.
 
+**Breaks:** P65, P70.
+
 **Known issue:** After a power cut, one host that stays down stops the cluster if it is a member of etcd, and stops each job with an input log on it. With a site's etcd, or fewer than five members, any node that is down can stop the cluster, and a restart of that etcd is enough. `recover`, or removing the node, goes on, but aborts those jobs.

@@ -23,4 +23,6 @@ To refuse those copies would lose finished tests, so the record must be written 
 
 **Cost:** one more copy of each chunk, once for each node. Not measured.
 
+**Breaks:** P73.
+
 **Known issue:** A job that is aborted because its tests leave too many files, such as half a million on 512 MiB, can take its lead to nearly twice its `--memory` while that is recorded.

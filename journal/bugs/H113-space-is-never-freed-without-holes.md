@@ -16,4 +16,6 @@
 
 **Test:** `tests/durability/test_file_servers.py::test_a_purge_frees_what_the_last_night_does_not_share`, which is expected to fail. It shows the second, and needs root and FUSE.
 
+**Breaks:** P60, P64.
+
 **Known issue:** On a file system that cannot punch holes, such as NFS before 4.2, a purge frees little, and a job of many rounds that spills can fill the disk and be aborted.

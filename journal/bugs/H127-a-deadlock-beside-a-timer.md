@@ -16,4 +16,6 @@
 
 **A tool's own limit** was found wanting by a later tester, and is not fixed. `HandlesAlarms` sees only a `SIGALRM` that is caught, and under `timeout 3 cat`, `cat` outlived the limit. Both cases of `tests/semantics/test_tools_own_time_limit.py` are expected to fail.
 
+**Breaks:** P98.
+
 **Known issue:** A test that is in a deadlock with a tool is not stopped by its `timeout` while either has a timer set. Give the job a `--timeout`. Within a tool, the `timeout` command does not end its child, and a wait that only an uncaught `alarm` ends counts against the test's `timeout`.

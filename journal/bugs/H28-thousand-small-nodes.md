@@ -13,4 +13,6 @@ which is some 25 MiB more of results. So an owner now has at most 64 children on
 
 **Cost:** a fork runs about 100 small children ahead of a late one for each MiB of `--memory`, where it ran about 500.
 
+**Breaks:** P64, P75.
+
 **Known issue:** On about 1,000 nodes of 128 MiB, a job of tens of thousands of tasks may be aborted for its lead's memory, though it fits on fewer nodes. Give the nodes more `--memory`.

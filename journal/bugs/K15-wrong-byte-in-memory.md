@@ -17,4 +17,6 @@ A fork's description is checked as each child ends, on whichever node, and at ea
 
 **Left:** only computing twice can find a wrong bit in a running task. `test_verify.py::test_no_flipped_bit_changes_an_answer` is expected to fail.
 
+**Breaks:** P1, P42.
+
 **Known issue:** One flipped bit in a running task's memory can give a wrong answer, which is acknowledged. Use memory with ECC, or `--verify`.

@@ -12,4 +12,6 @@
 
 **Test:** `tests/semantics/test_unseen_by_the_compiler.py`, which is expected to fail.
 
+**Breaks:** P24.
+
 **Known issue:** Text that a prebuilt stream buffer holds outside its put area can be lost or repeated at a fork. Flush the stream before the fork, and at each child's end.

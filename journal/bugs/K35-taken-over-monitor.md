@@ -13,4 +13,6 @@ Measuring comes after the fact. To refuse a page takes a cgroup, which a node wi
 
 **Cost:** a read of `status` for each look. A fork or join also takes a look, if the task has run for 250 µs since the last. Not timed.
 
+**Breaks:** P73.
+
 **Known issue:** A malicious program can pass `--memory` by what it takes in 10 ms (50 ms on a node with ample memory), or longer if its node is kept from running; or, mainly on Linux before 6.6, while it only pretends to wait for a child. Run the node in a cgroup if programs may be malicious.

@@ -19,4 +19,6 @@ The trial was given up, since a lost quorum loses no run, and `recover` mends it
 
 **Cost:** none.
 
+**Breaks:** P72.
+
 **Known issue:** While `drain`, `remove` or `replace` moves a member of etcd, etcd can lose one member fewer than usual. If that costs its quorum, `cluster status` says so, and `tine cluster recover` goes on, aborting the jobs in flight. Change the cluster while its other nodes are healthy.

@@ -18,4 +18,6 @@ The second's case `joining` was aborted in 11 runs of 16 at 17e3f3b, and in none
 
 **Cost:** at seven eighths of `--memory`, each run on the node whose results take over a 128th of it loses those that are ahead of its joins, and those that would have spared work after a failure. What was shed still counts against the sixteenth of `--memory` that may wait for joins. So a run that had half of that may then run one task at a time, until it joins that fork.
 
+**Breaks:** P13.
+
 **Known issue:** A child that is never joined, and that makes very many logged calls, can keep up to a quarter of its lead's `--memory`. So a job that needs nearly all of it may be aborted because of that child. Raise `--memory`, or do not fork it.

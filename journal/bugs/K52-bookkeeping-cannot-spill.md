@@ -14,4 +14,6 @@
 
 **Cost:** none.
 
+**Breaks:** P64.
+
 **Known issue:** A job whose bookkeeping does not fit in a node's `--memory`, such as 250,000 scattered written blocks on 128 MiB, is aborted and does not spill. Raise `--memory`.

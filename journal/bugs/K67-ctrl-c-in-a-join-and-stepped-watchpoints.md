@@ -18,4 +18,6 @@ To see a store while stepping, each instruction must be decoded for its address,
 
 **Cost:** none.
 
+**Breaks:** P49.
+
 **Known issue:** In `tine debug`, once gdb has changed the task, Ctrl-C takes effect only when a join has returned: debug the child itself, with `--task`. On a host that forbids `ptrace`, a conflict's report misses the line of a store of the value already there.

@@ -18,4 +18,6 @@ Siblings' keys lie side by side, and never meet. Cousins' can, since a key has 3
 **Cost:** A child that calls `xalloc` waits for its turn to be joined, and may run again from its start, once for each doubling of the number that it has taken. So may one that is the first to use a prebuilt facet, once for each kind.
 One under `only(...)` does not. One that is never joined gets no index, except [under `debug`](NNK2-debug-stopped-at-xalloc.md). A child's thread key is no longer below 1,024, and each child that makes one writes a page for it.
 
+**Breaks:** P15.
+
 **Known issue:** Two tasks with different parents that each call `pthread_key_create` and keep the key conflict if their names pick the same one: about one program in 4,000, if the children of 1,024 parents do so. Make the call once, before the fork.

@@ -18,4 +18,6 @@ Clusters that grew under 4659980 go on working, and `tine node --found` stays fo
 
 **Cost:** A trial cluster of one or two nodes cannot become the real one.
 
+**Breaks:** P35, P36, P37.
+
 **Known issue:** If a cluster grew from one or two nodes under release 0.1.0, a first host that is put back from an image from before that, while the others are down, is a cluster of its own. To a user whose folder is as old, `ls` leaves out the later runs. Delete such images.

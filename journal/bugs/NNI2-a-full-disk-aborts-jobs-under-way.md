@@ -22,4 +22,6 @@ And neither would be enough: a job that ends writes its log into the vault while
 
 **Cost:** Three new messages between nodes. A waiting job keeps its memory and its place among the runs that its lead leads, and `tine logs` gives the reason in place of its text.
 
+**Breaks:** P64.
+
 **Known issue:** If a disk fills while a job's input log takes over half of that disk, and no other node can take the copy, the job is aborted after a minute. Give nodes disks of over twice their `--memory`.

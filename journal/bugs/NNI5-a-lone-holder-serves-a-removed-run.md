@@ -16,4 +16,6 @@ No whole fix is possible. A holder that starts alone has the same disk whether o
 
 **Cost:** two new messages, and a sync on each holder for each `rm`.
 
+**Breaks:** P58.
+
 **Known issue:** A node that was down during an `rm` may still give out that run, if it comes back while etcd and the other holders are away. `rm` names that node, unless repair had already replaced it. The answer is right, and the run is gone again once etcd is back. If `rm` named every holder, and etcd then goes back, remove the run again.

@@ -15,4 +15,6 @@ At a cancel, a signal or a timeout, every running task now commits first (`Engin
 
 **Cost:** A long task that reads the clock makes a few more appends, and is stopped every 50 ms while it has values that are not committed. Not measured. It also waits for each such append: a tester saw one stand still through a 70 s outage of etcd, where it used to compute on and wait only at its end. The fix brought [NOL2](NOL2-a-backup-never-overtook-a-task-that-reads-the-clock.md). An early commit blocks, so such a task stands still while its run's log cannot be saved, as when etcd is away before the run's first append.
 
+**Breaks:** P49.
+
 **Known issue:** In an aborted run, a task that was waiting for input, or whose node or process was lost, can lack up to 16 s of its last readings of the clock or of a live file. `tine debug` and `--end` stop at the first that is missing. Give the job `max_ticks`, so that a hang is a failure.

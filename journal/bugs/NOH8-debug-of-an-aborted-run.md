@@ -14,4 +14,6 @@
 
 **Cost:** One more line on stderr, for a task of an aborted run that has no step.
 
+**Breaks:** P68.
+
 **Known issue:** If a parent hung before forking a task, and had been abandoned or was lost with its node or process, `tine debug --task` of that task waits for ever, after saying that it may. Press Ctrl-C, and debug the parent.

@@ -10,4 +10,6 @@
 
 **Test:** `tests/semantics/test_timed_bench_from_a_list.py::test_two_draws_in_one_call_come_in_the_order_of_a_gcc_build` is expected to fail.
 
+**Breaks:** P24.
+
 **Known issue:** A bench that draws two random numbers in one statement may get them in another order than its g++ build does. To compare the two seed for seed, make the plain build with clang.

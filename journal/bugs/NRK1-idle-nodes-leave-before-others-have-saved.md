@@ -11,4 +11,6 @@ It should stay until none is saving, but only a client can ask that.
 
 **Test:** `tests/progress/test_long_tasks.py::test_a_test_that_is_slow_to_stop_is_saved_though_all_nodes_are_stopping` is expected to fail.
 
+**Breaks:** P100.
+
 **Known issue:** When all nodes stop at once, a task that reads the clock, or logs other values, is not saved if a busy host or disk holds it up for 2 s. It goes on from its last checkpoint, as after a crash.

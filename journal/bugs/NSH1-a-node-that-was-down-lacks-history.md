@@ -10,4 +10,6 @@
 
 **Test:** `tests/progress/test_missed_history.py`, which is expected to fail.
 
+**Breaks:** P101.
+
 **Known issue:** A node that is down when a job ends misses how long its tests took. If it leads that job next time, it goes by an older run, or else by the listed order, so the job may end late.

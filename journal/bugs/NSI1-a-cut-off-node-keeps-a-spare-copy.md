@@ -19,4 +19,6 @@ A sound fix has the steward, which knows whether it still wants the proposal, en
 
 **Cost:** the room of those files, while the cut lasts.
 
+**Breaks:** P76.
+
 **Known issue:** A node that cannot reach a run's holders may keep spare files of that run until it can, and log "this vault was that of" another node. Mend the network; no disk needs moving.

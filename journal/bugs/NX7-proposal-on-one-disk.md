@@ -26,4 +26,6 @@ Besides, results that are computed again have other statistics, and so are anoth
 
 **Cost:** availability. After a restart, a site's etcd, or one of few members, is not used until the results of the jobs that were just ending have been copied; or, if they cannot be, for 10 s.
 
+**Breaks:** P64.
+
 **Known issue:** With a site's etcd, or fewer than five members: if etcd restarts and a job's lead crashes just as the job ends, while every node is up but the one with its results cannot copy them to two others, for full disks or a cut, those can rest on one disk until the next lead has copied them. If that disk is lost meanwhile, the job is aborted. No answer had been given. Submit it again.

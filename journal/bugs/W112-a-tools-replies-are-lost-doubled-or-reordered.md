@@ -18,4 +18,6 @@
 
 One pipe keeps the order and loses which stream a byte came from; two pipes do the reverse. Letting any line differ would take another solver's replies for the logged ones, so the abort, which names the remedy, stays.
 
+**Breaks:** P99.
+
 **Known issue:** If a tool's stderr shares its stdout, as by `2>&1`, and differs from one start to the next, the job is aborted when a child uses that tool or the task moves. Send its stderr elsewhere.

@@ -2,6 +2,8 @@
 
 **Status:** open
 
+**Breaks:** P18.
+
 **Known issue:** A load or a store through a ruined pointer may succeed where a plain build would crash, if it lands within 2 GiB of heap that has been used, in the runtime's own TiB, or among their marks; or between the allocations of joined children, once more than 32 that keep everything have allocated, or one fork has had over 1,024.
 
 **Found by:** An independent tester of the admitted holes (A21).

@@ -2,6 +2,8 @@
 
 **Status:** open
 
+**Breaks:** P133.
+
 **Known issue:** In a run that was saved under rules 13, `blame` may name the wrong lines, and misses an evaluation that threw; and with two `VerilatedContext`s, times are those of the one that was advanced last. Build the program again, and rerun the test with `--failed-in`.
 
 **Found by:** an independent tester of the debugger.

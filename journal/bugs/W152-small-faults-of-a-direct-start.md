@@ -16,4 +16,6 @@ The copy remains. Leaving its first part as zeros would make `tine wait --out` g
 
 **Cost:** None.
 
+**Breaks:** P24.
+
 **Known issue:** In a program that is started directly, an append stores the whole file, so one to a file of over 1 GiB aborts the run.

@@ -15,4 +15,6 @@ See [wild-addresses.md](../wild-addresses.md). What cannot be removed is in [lim
 
 **Left:** with every register in use, the jump back to the program must read its target from memory. `test_no_word_of_the_monitor_depends_on_the_node` is expected to fail.
 
+**Breaks:** P6.
+
 **Known issue:** A wild access to Tine's monitor, which one random address in 2^30 hits, can have two outcomes, and a store there can abort the job.

@@ -2,6 +2,8 @@
 
 **Status:** open
 
+**Breaks:** P47.
+
 **Known issue:** A program that an earlier release linked lacks these members, and static variables of functions, so `diff` may still exit with 0 over them. Link it again, and rerun the test with `--failed-in`.
 
 **Found by:** an independent tester of the debugger.

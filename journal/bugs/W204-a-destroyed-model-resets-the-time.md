@@ -2,6 +2,8 @@
 
 **Status:** open
 
+**Breaks:** P133.
+
 **Known issue:** If a model's own context stays at 0 while the bench advances another, an evaluation just after that model is destroyed and made again may be dated 0. Advance the model's own context, or use `--evaluations`.
 
 **Found by:** an independent tester of the debugger.

@@ -19,4 +19,6 @@ at 04c87ab.
 
 **Left:** a store without a mark leaves only the bytes that it changed. Widening those to words would make neighbouring bytes conflict, and trapping each store takes microseconds. `tests/semantics/test_unseen_by_the_compiler.py` is expected to fail.
 
+**Breaks:** P14, P15.
+
 **Known issue:** Two children's stores to one word can blend with no conflict if they are made by a prebuilt library, by code built with `-fno-tine-marks`, or by atomic arithmetic. Build what writes shared results with `tine c++`.
