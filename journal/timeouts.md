@@ -30,7 +30,7 @@ A checkpoint logs the count that it has reached. Otherwise a slower attempt coul
 
 ## Loops with no ticks
 
-A counted loop, or prebuilt code, never ends its last slice (NQA2). Only the last option was built.
+A counted loop, or prebuilt code, never ends its last slice (NQA2). Only the last option was built, in c9a4dbd4, and it was taken out again.
 
 | Option | Why not |
 |---|---|
@@ -44,6 +44,13 @@ That is done only at a call, which is the same moment in each attempt. The entry
 
 A task used to log nothing until its first slice had ended. It can hang before that, and then one attempt could end unlogged while another logged a stop. So each now logs its end.
 That let a rerun with a program that hangs run for ever, which an old test caught. The count at the end is logged too, and a rerun that passes both it and the limit is aborted.
+
+**Why it was taken out.** A tester found two faults in plain use, each worse than the bug:
+
+- The call at the end of the last slice counted among the logged calls, but the attempt that logged the count had not made it. So an attempt from a checkpoint stopped later than a replay did, and an acknowledged answer did not replay.
+- A task that ended within its grace logged nothing more. A slightly slower replay then wanted to log an instruction, and was aborted.
+
+And logging every end took 10,000 empty children on three nodes from 1.2 s to 38 s, in one run on a busy host. A second try must settle all three. What stayed: a task that has ended a slice also ends one as it ends.
 
 ## Numbers
 

@@ -14,7 +14,6 @@ tick. A recursion of forks is counted apart from ticks, from the steps that each
 ancestor, without waiting for other children. A bound on depth would not do: 255 levels are promised, and 60 never end.
 Prebuilt code has no room for a tick, a trap at each turn would be thousands of times slower, and a timer cannot give a repeatable failure.
 Adding the same ticks to a file of assembly was tried. It gave wrong values, and was undone ([NNZ1](NNZ1-ticks-changed-files-of-assembly.md)); so were those in an `asm` that another file can read ([NNZ2](NNZ2-ticks-changed-assembly-that-is-measured.md)).
-A test's `timeout` [now stops such loops](NQA2-timeout-waits-for-a-counted-loop.md), by a logged instruction. That cannot serve `max_ticks`, whose verdict must not depend on the host's speed.
 To refuse a cap in a program that has uncounted loops would refuse every program, since libc has hundreds.
 
 **Test:** `tests/programs/heap/store_past_a_block_fails_and_never_hangs.cc` and
@@ -27,4 +26,4 @@ assembly. Rules version 10: a sound tree of forks under a cap can now fail, if i
 
 **Breaks:** P19.
 
-**Known issue:** `max_ticks` does not stop a loop in a prebuilt library, a file of assembly, or a rare string function such as `strverscmp`. Nor in assembly that is in Intel's syntax, lies in a section of data, or has `loop`, `jrcxz`, a computed jump, a use of `.`, data, a macro, a string, or a label that is exported or has its address taken. Outside a C++ function, only the part from a label of type `@function` to its first way out is counted. Give such tests a `timeout`, which does stop them, and such jobs a `--timeout`.
+**Known issue:** `max_ticks` does not stop a loop in a prebuilt library, a file of assembly, or a rare string function such as `strverscmp`. Nor in assembly that is in Intel's syntax, lies in a section of data, or has `loop`, `jrcxz`, a computed jump, a use of `.`, data, a macro, a string, or a label that is exported or has its address taken. Outside a C++ function, only the part from a label of type `@function` to its first way out is counted. Give such jobs a `--timeout`.

@@ -14,4 +14,6 @@ Overload alone did not show it at a small size. 60 nodes without `CAP_SYS_NICE`,
 
 **Test:** `tests/progress/test_etcd_out_of_order.py::test_a_submission_waits_for_an_etcd_that_is_slow`, which is expected to fail.
 
+**Breaks:** P4, P64, P81.
+
 **Known issue:** An etcd that takes over 2.5 s to answer counts as away, and submissions exit with 4. Hundreds of nodes on one host can cause that, above all without `CAP_SYS_NICE`.

@@ -12,4 +12,6 @@
 
 **Test:** `tests/progress/test_etcd_out_of_order.py::test_runs_are_listed_though_four_members_are_damaged`, which is expected to fail.
 
+**Breaks:** P69.
+
 **Known issue:** If four of etcd's five members are damaged at once, listings fail. An etcd that cannot be read in 2.5 s is not audited.

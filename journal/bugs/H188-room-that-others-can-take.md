@@ -14,4 +14,6 @@ The vault's part did not show: with each vault's reserve deleted and the disks f
 
 **Test:** `tests/durability/test_full_disks_and_etcd.py::test_a_member_that_got_sigterm_has_room_for_its_next_log_file[True]`, which is expected to fail.
 
+**Breaks:** P69.
+
 **Known issue:** If something else fills a disk while etcd starts, or after `cluster down`, that member may end when its log file is full, until other files are deleted.

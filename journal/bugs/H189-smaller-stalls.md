@@ -16,4 +16,6 @@ Not staged, for lack of time: the cuts of [NOB2](NOB2-census-waits-where-every-m
 
 **Test:** `tests/progress/test_stopped_reader.py`, which is expected to fail.
 
+**Breaks:** P68.
+
 **Known issue:** A save in `TINE_HOME` fails if another command is stopped in a read for a minute. Some cuts between many nodes stop a cluster until they are mended.

@@ -14,4 +14,6 @@
 
 **Cost:** None measured.
 
+**Breaks:** P86.
+
 **Known issue:** A `gzFile` is spoiled in silence if two children that keep everything write it, one fails, and one call joins both; or if a child is stopped in a member with no chance to flush. Give each child a file of its own.

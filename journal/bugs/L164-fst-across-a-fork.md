@@ -14,4 +14,6 @@
 
 **Cost:** One look-up for each dump; not measured. A child whose dumps were not wanted must now close the waveform first. Verilator's library must be built again.
 
+**Breaks:** P24.
+
 **Known issue:** A child under `only(...)` cannot add to its parent's FST waveform, and fails; if a child of its own dumps there, those times are lost in silence. One that keeps everything and dumps there can fail its parent. Children that keep everything can conflict over an inherited waveform, at a `$fatal` or beside a fork with `only(...)`. Open waveforms in the child.

@@ -14,4 +14,6 @@
 
 **Cost:** None.
 
+**Breaks:** P20.
+
 **Known issue:** If a child renames a scratch file into `/out` while its parent has it open, the parent's later writes are lost. Close it before the fork.

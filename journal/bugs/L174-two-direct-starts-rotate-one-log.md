@@ -16,4 +16,6 @@
 
 **Cost:** Of two such benches the later exits with 4. Its files are in its run.
 
+**Breaks:** P24.
+
 **Known issue:** Of two direct starts in one folder, one can overwrite the other's file if only its child saw that name free, or carry off the other's files by renaming a folder that both made. Two that `copy_file` over one new name are refused. Give each its own folder.

@@ -14,4 +14,6 @@
 
 **Cost:** Children that ask `file_size` and then append to the same file fail their parent, as with `fstat`.
 
+**Breaks:** P86.
+
 **Known issue:** A child that takes an output's size from `stat`, and then appends, may be told another offset than its bytes get. Use `fstat` or `file_size`, which are checked.

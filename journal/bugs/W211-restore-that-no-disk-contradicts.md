@@ -12,4 +12,6 @@
 
 **Test:** `tests/one_answer/test_restored_members.py`, case `whole disks`, which is expected to fail.
 
+**Breaks:** P29, P34.
+
 **Known issue:** If all of etcd's members are restored from a backup, and a running job's lead is too or stays down, the job may begin afresh and differ from the text that it had shown. Cancel such jobs.

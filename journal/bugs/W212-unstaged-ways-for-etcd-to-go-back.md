@@ -16,4 +16,6 @@
 
 **Test:** none.
 
+**Breaks:** P70, P81.
+
 **Known issue:** Restore the administrator's folder along with the nodes. A power cut while two of etcd's five seats have no vote may abort the jobs in flight.

@@ -81,7 +81,7 @@ enum class Call : std::uint64_t {
   kDescribeTest,  // A Test, which it fills. The answer: the test's `clock`.
   kRunTests,      // A uint64_t, as Fork::argument. Forks all the tests, joins them and ends the root. Does not return.
   kTestNumber,    // Nothing. Returns k, for a task within 0.k.
-  kStartTimeout,  // Nothing. As it begins; before rules 14, after its first slice. Logged from then on.
+  kStartTimeout,  // Nothing. The task has ended its first slice. Logged from then on.
   kTimedOut,      // A uint64_t, its ticks. Does not return.
 
   kUserFolder,     // Nothing. The answer: JobSpec::user_folder, each ending in NUL.
@@ -101,8 +101,6 @@ enum class Call : std::uint64_t {
   // Nothing. Returns, as an int64_t, by how many nanoseconds the time for which confirming its tools has held this task
   // needlessly has changed since it last asked. Its timers leave that out. Logged.
   kTakeHeldTime,
-  // Nothing. Its TimeoutCounter has come to `stop_at`. Returns 1 if it has timed out, or 0 if it is to go on.
-  kEndLastSlice,
 };
 
 inline constexpr std::uint64_t kMostStoredZeros = 256 * kMiB;

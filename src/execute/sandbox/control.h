@@ -63,7 +63,6 @@ struct Change {
     kCopyLinesToTray,  // Of one page, the lines that have marks or are not zero.
     kCopyFromArena,
     kRestoreFromTray,  // And clears its marks.
-    kSwapCode,         // One page, with kSparePage.
   };
   Kind kind;
   abi::Range range;
@@ -152,9 +151,6 @@ struct Control {
 // Parts of the scratch file that are not in use wait here, each at its offset. Moving a mapping keeps its page tables,
 // and costs a seventh as much as making it anew. Like abi::kMonitor, it is no address that a bug is likely to make.
 inline constexpr abi::Address kParking = 0x7dcb'a7c9'0000;
-
-// A page of code that only the node can write. It is the last of the Control's file. The page after it is free.
-inline constexpr abi::Address kSparePage = kParking - 2 * kPageBytes;
 
 // A traced sandbox has room for a debugger's own code, and then its data, where no task has memory. That, and its
 // marks, follow the Control in its file.

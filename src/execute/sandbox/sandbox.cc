@@ -24,7 +24,6 @@ using monitor::Report;
 
 constexpr std::chrono::milliseconds kAuditPeriod{4};
 constexpr std::uint64_t kHugePageBytes = 2 << 20;
-constexpr std::uint8_t kHalt = 0xf4;  // Not int3, which a debugger would take for its own.
 
 std::vector<Change> ImageChanges(const Program& program, bool traced) {
   std::vector<Change> changes;
@@ -50,11 +49,6 @@ bool Extends(const Change& next, const Change& last) {
          (!has_file || next.offset == last.offset + last.range.size());
 }
 
-abi::Range PageAt(abi::Address address) {
-  const abi::Address begin = address / monitor::kPageBytes * monitor::kPageBytes;
-  return {begin, begin + monitor::kPageBytes};
-}
-
 abi::Range ParkingOf(std::uint64_t offset, std::uint64_t size_bytes) {
   return {monitor::kParking + offset, monitor::kParking + offset + size_bytes};
 }
@@ -70,15 +64,12 @@ Result<std::unique_ptr<Sandbox>> Sandbox::Start(std::shared_ptr<const Program> p
   sandbox->scratch_for_slabs_ = {slabs_at, slabs_at + slab_bytes};
   sandbox->scratch_file_ = TRY(Fd::InMemory("tine-scratch", slabs_at + slab_bytes));
   sandbox->scratch_ = TRY(Mapping::Of(sandbox->scratch_file_, scratch_bytes));
-  const std::uint64_t control_bytes =
-      sizeof(monitor::Control) + (traced ? 2 * monitor::kProbe.size() : 0) + monitor::kPageBytes;
+  const std::uint64_t control_bytes = sizeof(monitor::Control) + (traced ? 2 * monitor::kProbe.size() : 0);
   const Fd control = TRY(Fd::InMemory("tine-control", control_bytes));
   sandbox->control_ = TRY(Mapping::Of(control, control_bytes));
 
   sandbox->control().on_syscall = program->descriptor().on_syscall;
-  std::vector<Change> changes = ImageChanges(*program, traced);
-  changes.push_back({Change::Kind::kProbeCode, PageAt(monitor::kSparePage), control_bytes - monitor::kPageBytes});
-  sandbox->Post({.action = Order::Action::kWait}, changes);
+  sandbox->Post({.action = Order::Action::kWait}, ImageChanges(*program, traced));
   if (traced) sandbox->tracer_ = TRY(Tracer::Create(*program, sandbox->control()));
   const Fd& image = traced ? sandbox->tracer_->image() : program->image();
   sandbox->process_ = TRY(MonitorProcess::Spawn({arena, sandbox->scratch_file_, image, control}, sandbox->control()));
@@ -195,30 +186,6 @@ Result<Stop> Sandbox::Return(std::uint64_t value) { return Run({.action = Order:
 
 Result<Stop> Sandbox::Continue() { return Run({.action = Order::Action::kResume}); }
 
-Result<> Sandbox::SetTripwire(abi::Address instruction, Crash crash) {
-  if (tripwire_) return {};
-  std::uint8_t replaced = 0;
-  if (tracer_) {
-    replaced = tracer_->ExchangeCode(instruction, kHalt);
-  } else {  // The image is shared with other sandboxes.
-    const abi::Range page = PageAt(instruction);
-    const auto code = std::ranges::find_if(program_->segments(), [&](auto& s) { return s.range.Contains(page.begin); });
-    TRY(program_->image().ReadAt(code->image_offset + (page.begin - code->range.begin), spare_page()));
-    spare_page()[instruction - page.begin] = kHalt;
-    changes_.push_back({Change::Kind::kSwapCode, page});
-  }
-  tripwire_ = {instruction, std::move(crash), replaced};
-  return {};
-}
-
-void Sandbox::ClearTripwire() {
-  const std::optional<Tripwire> wire = std::exchange(tripwire_, std::nullopt);
-  if (!wire) return;
-  if (tracer_) return void(tracer_->ExchangeCode(wire->instruction, wire->replaced));
-  std::ranges::fill(spare_page(), 0);
-  changes_.push_back({Change::Kind::kSwapCode, PageAt(wire->instruction)});
-}
-
 ProcessorTime Sandbox::TakeProcessorTime() {
   ProcessorTime used = process_->TakeProcessorTime();
   used.faults = std::exchange(page_faults_, 0);
@@ -316,7 +283,6 @@ Result<Stop> Sandbox::Run(Order order) {
     if (tracer_ && (report.signal == SIGTRAP || report.signal == SIGINT)) return Crash{"trap", report.signal};
     Fault fault = {report.signal, report.address, control().registers};
     std::atomic_signal_fence(std::memory_order_seq_cst);  // The compiler must not read the shared page again instead.
-    if (tripwire_ && fault.registers[REG_RIP] == tripwire_->instruction) return tripwire_->crash;
     const std::optional<Order> resumption = Emulate(*program_, thread_pointer_, fault);
     page_faults_ += resumption ? 0 : 1;
     if (!resumption) return Diagnose(*program_, fault);

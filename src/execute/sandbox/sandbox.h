@@ -114,12 +114,6 @@ class Sandbox {
   // Likewise, there will be one about a millisecond after that time at the latest.
   void StopAt(std::optional<std::chrono::steady_clock::time_point> time) { stop_at_ = time; }
 
-  // After a TimerExpired: the one that it will run next.
-  abi::Address instruction() const { return control().registers[REG_RIP]; }
-  // The program stops with `crash` when it comes to that instruction of its code. There is one at a time.
-  Result<> SetTripwire(abi::Address instruction, Crash crash);
-  void ClearTripwire();
-
   ProcessorTime TakeProcessorTime();
 
   // These are thread-safe.
@@ -131,8 +125,6 @@ class Sandbox {
  private:
   Sandbox() = default;
   monitor::Control& control() const { return *reinterpret_cast<monitor::Control*>(control_.bytes().data()); }
-
-  MutableByteView spare_page() const { return control_.bytes().last(monitor::kPageBytes); }
 
   void Queue(const monitor::Change& change);
   void Post(monitor::Order order, std::span<const monitor::Change> changes);
@@ -149,12 +141,6 @@ class Sandbox {
   Mapping control_;
   std::vector<monitor::Change> changes_;
   Protections protections_;
-  struct Tripwire {
-    abi::Address instruction;
-    Crash crash;
-    std::uint8_t replaced;
-  };
-  std::optional<Tripwire> tripwire_;
   std::chrono::nanoseconds timer_period_{};
   bool keeps_timer_ = false;
   // Since TakeProcessorTime: how often the program has stopped, and how often for a page.

@@ -89,11 +89,6 @@ void Tracer::ClearBreakpoint(abi::Address address) {
   if (const auto replaced = replaced_.extract(address)) *CodeAt(address) = replaced.mapped();
 }
 
-std::uint8_t Tracer::ExchangeCode(abi::Address address, std::uint8_t byte) {
-  const auto replaced = replaced_.find(address);
-  return std::exchange(replaced == replaced_.end() ? *CodeAt(address) : replaced->second, byte);
-}
-
 void Tracer::ReplaceCode(abi::Address address, ByteView code) { std::ranges::copy(code, CodeAt(address)); }
 
 void Tracer::SetStepping(bool stepping) const {

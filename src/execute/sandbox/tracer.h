@@ -36,7 +36,6 @@ class Tracer {
   // The address must be in the program's code. The trap comes with the instruction pointer just after it.
   void SetBreakpoint(abi::Address address);
   void ClearBreakpoint(abi::Address address);
-  std::uint8_t ExchangeCode(abi::Address address, std::uint8_t byte);  // Under any breakpoint that is there.
   // All of it must lie in the program's code, and under no breakpoint.
   void ReplaceCode(abi::Address address, ByteView code);
 

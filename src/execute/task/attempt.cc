@@ -130,7 +130,6 @@ Result<std::optional<Stop>> Attempt::Handle(TimerExpired) {
   TRY(ReleaseTextIfDue());
   TRY(PreviewOutbox());
   TRY(WatchTimeout());
-  if (timeout_.has_started() && rules_version() >= 14) TRY(timeout_.CheckIsTicking(CpuTime()));
   early_commits_.OnTimer();
   TRY(Result<>(tools_.confirmation()));
   KeepTimerRunning();
@@ -139,8 +138,6 @@ Result<std::optional<Stop>> Attempt::Handle(TimerExpired) {
 
 Result<std::optional<Stop>> Attempt::Handle(const Crash& crash) {
   if (result_.outcome == Outcome::kConflict) return std::nullopt;  // It crashed while explaining that.
-  timeout_.OnCrash();
-  if (crash.signal == SIGXCPU && test_.is_test()) result_.test = {.timed_out = true};
   try {
     TRY(EmptyOutbox());
   } catch (const TaskFault&) {  // NOLINT(bugprone-empty-catch): the first reason stands.
@@ -309,8 +306,6 @@ Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
     case kStartTimeout:
       StartTimeout();
       return 0;
-    case kEndLastSlice:
-      return TRY(timeout_.GoesOn()) ? 0 : 1;
     case kTimedOut:
       TimeOut(TRY(guest_.Read<std::uint64_t>(arguments)));
 

@@ -159,7 +159,7 @@ class Attempt {
   LiveTools tools_{[this](const std::string& name) { return host_.FindTool(name); },
                    stage_.context.cache.account().budget().limit_bytes() / 2, [this] { return WhileToolWorks(); }};
   TestPart test_{stage_.context, id_, files_, transcriber_};
-  Timeout timeout_{guest_, *stage_.context.program, *stage_.sandbox, host_};
+  Timeout timeout_{guest_, host_};
   // Only with a list of tests: what CpuTime and ReadCpuClock gave at the start, or at the last checkpoint. Both
   // leave out the tools that were running then.
   std::chrono::nanoseconds cpu_time_then_{};

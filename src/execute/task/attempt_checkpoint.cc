@@ -151,11 +151,11 @@ Result<Stop> Attempt::Resume(const Resumption& from) {
     return std::unexpected(differs ? BadCheckpoint("rests on values that are not in the input log") : found.error());
   }
 
-  if (timeout_.has_started()) TRY(timeout_.AfterResuming(CpuTime()));
   work_.Set(head.work);
   if (head.position) progress_ = head.position->progress;
   TRY(memory_.WitnessAgain());
   TRY(transcriber_.PublishAgain());
+  TRY(WatchTimeout());
   KeepTimerRunning();
   BeginInspection(/*is_resumed=*/true);
   return stage_.sandbox->ContinueFrom(processor);

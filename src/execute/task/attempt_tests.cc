@@ -65,7 +65,12 @@ Result<> Attempt::WatchTimeout() {
 }
 
 void Attempt::TimeOut(std::uint64_t tick) {
-  throw TaskFault{.reason = timeout_.Describe(fmt::format("at tick {}", tick)), .signal = SIGXCPU};
+  if (test_.is_test()) result_.test = {.timed_out = true};
+  const std::chrono::duration<double> limit = test_.setup().timeout.value_or(std::chrono::milliseconds());
+  throw TaskFault{.reason = fmt::format("timeout: {} s of processor time, at tick {}\nthat is outside input: only "
+                                        "max_time and max_ticks give the same verdict on every host",
+                                        limit.count(), tick),
+                  .signal = SIGXCPU};
 }
 
 std::chrono::nanoseconds Attempt::ReadCpuClock() const { return stage_.sandbox->cpu_time() + tools_.charged_time(); }

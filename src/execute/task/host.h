@@ -33,11 +33,7 @@ struct LogCursor {
 struct TimeoutMark {
   std::uint64_t slices = 0;
   bool stops_at_next = false;
-  // If not 0, the next never came. It stops when it first comes here after those slices and that many calls.
-  Address instruction = 0;
-  std::uint64_t calls = 0;
-  Hash code;  // Of the bytes there, since a rerun may have another program.
-  TINE_FIELDS(slices, stops_at_next, instruction, calls, code)
+  TINE_FIELDS(slices, stops_at_next)
 };
 
 // See abi::ClockLease.

@@ -79,7 +79,6 @@ class ChainLog : public TaskLog {
     if (!peeked_) return TimeoutBeyond(decide);
     if (peeked_->request.kind != LogRequest::Kind::kTimeout) return std::nullopt;
     const LogEntry mark = *TRY(PassNext());
-    if (mark.value.bytes) return TRY(Decode<TimeoutMark>(*mark.value.bytes, "a logged timeout"));
     return TimeoutMark{.slices = mark.request.offset, .stops_at_next = mark.value.time != 0ns};
   }
 
@@ -301,9 +300,7 @@ class Recording : public ChainLog {
     const std::optional<TimeoutMark> mark = TRY(decide());
     if (!mark) return mark;
     TRY(CloseClockEntry());  // A replay looks for the mark only once it has used up the readings before it.
-    TRY(Add({.kind = LogRequest::Kind::kTimeout, .offset = mark->slices},
-            {.time = mark->stops_at_next ? 1ns : 0ns,
-             .bytes = mark->instruction != 0 ? std::optional(Encode(*mark)) : std::nullopt}));
+    TRY(Add({.kind = LogRequest::Kind::kTimeout, .offset = mark->slices}, {.time = mark->stops_at_next ? 1ns : 0ns}));
     return mark;
   }
 

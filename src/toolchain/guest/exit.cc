@@ -156,7 +156,7 @@ void ExitWithStatus(int status) {
     Fail("exit with status " + NumberText(status), low_byte == 0 ? status : low_byte);
   }
   if (task.is_root()) {
-    CheckTimeoutNow();
+    CheckTimeoutAtEnd();
     BeforePassing();
     FlushStreams();
     Exit({});
@@ -167,7 +167,7 @@ void ExitWithStatus(int status) {
 
 void FinishChild(std::span<const char> value) {
   if (HasAborted()) FailTask("");
-  CheckTimeoutNow();
+  CheckTimeoutAtEnd();
   CheckNoErrorWasCounted();
   CheckNamedContainers();
   FinishBufferedWriters();

@@ -38,7 +38,9 @@ bool CountIsLast() {
 }
 
 void EndSlice(bool has_grace) {
-  if (slices.overdue != 0 || (CountIsLast() && CallNode(Call::kEndLastSlice) != 0)) ++slices.overdue;
+  // So a task that is shorter than a slice has nothing to log.
+  if (Counter().slices == 0) CallNode(Call::kStartTimeout);
+  if (slices.overdue != 0 || CountIsLast()) ++slices.overdue;
   if (!has_grace || slices.overdue > kGraceWork / abi::kTimeoutSlice) EndIfTimedOut();
   BeginSlice();
 }
@@ -50,7 +52,6 @@ void RestartTimeout() {
   slices.are_counted = true;
   slices.overdue = 0;
   if (Counter().slices != 0) Counter().slices = 0;
-  CallNode(Call::kStartTimeout);
   BeginSlice();
   CutTimeoutSlice();
 }
@@ -76,6 +77,10 @@ void CheckTimeout() {
 
 void CheckTimeoutNow() {
   if (slices.are_counted) EndSlice(/*has_grace=*/false);
+}
+
+void CheckTimeoutAtEnd() {
+  if (slices.are_counted && Counter().slices != 0) CheckTimeoutNow();
 }
 
 void EndIfTimedOut() {

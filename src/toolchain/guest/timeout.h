@@ -15,8 +15,10 @@ void CutTimeoutSlice();
 
 // Fails the task if a slice has ended, and was its last.
 void CheckTimeout();
-// The same, for a wait that does no work, and for the task's end. It ends the slice.
+// The same, for a wait that does no work. It ends the slice.
 void CheckTimeoutNow();
+// So that a task which overran in a loop with no ticks does not pass. One that is shorter than a slice logs nothing.
+void CheckTimeoutAtEnd();
 // If that was put off. See stream_calls.h.
 void EndIfTimedOut();
 

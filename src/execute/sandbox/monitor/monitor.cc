@@ -124,15 +124,6 @@ long CopyFromArena(abi::Range range, std::uint64_t offset) {
   return 0;
 }
 
-bool MovePage(abi::Address from, abi::Address to) {
-  return Syscall(SYS_mremap, from, kPageBytes, kPageBytes, kMoveFlags, to) >= 0;
-}
-
-long SwapWithSparePage(abi::Address page) {
-  constexpr abi::Address kAside = kSparePage + kPageBytes;
-  return MovePage(page, kAside) && MovePage(kSparePage, page) && MovePage(kAside, kSparePage) ? 0 : -1;
-}
-
 long Make(const Change& change) {
   const auto& [kind, range, offset, source] = change;
   const auto [protection, flags, file] = ArgumentsFor(kind);
@@ -163,8 +154,6 @@ long Make(const Change& change) {
       if (MoveScratch(from, range.begin, range.size(), offset) < 0) return -1;
       return SetOpen(range.begin, range.size(), true);
     }
-    case Change::Kind::kSwapCode:
-      return SwapWithSparePage(range.begin);
     case Change::Kind::kHide:
       return Syscall(SYS_prctl, PR_SET_DUMPABLE, 0);
     case Change::Kind::kClear:

@@ -105,10 +105,6 @@ Result<TaskResult> HoppingRun(Runner* runner, const TaskSpec& task, TaskHost& ho
   next_hopper = nullptr;
   if (result && result->outcome != Outcome::kNeedsHeap) hopper.Forget();
   if (result || result.error().code != ErrorCode::kBadCheckpoint) return result;
-  if (result.error().message.contains("past where its task timed out")) {  // The only sound reason.
-    hopper.Forget();
-    return Fail(ErrorKind::kUnavailable, ErrorCode::kGaveWay, "it starts again");
-  }
   return Fail(ErrorKind::kAbort, "task {} could not hop: {}", task.id().ToString(), result.error().message);
 }
 
