@@ -278,3 +278,14 @@ So has [preemption](../tests/planted/preemption); `try_each.sh` there gives them
 On one host the checker cannot catch a skipped sync: a killed process loses nothing that it wrote, so that takes a power
 cut. The last bug needs a kill in the moment before an entry is saved, and 210 plain kills of a lead missed it, 60 of them with only logged jobs.
 So its run now first cuts the lead off from most nodes, which makes that moment half a second long. That caught it in both tries, of 30 and 80 faults; without the bug, 30 such faults broke nothing.
+
+## Seeds 9401 and 9402, again
+
+At 6f656d6b, with the default flags, on 32 cores that other work kept at a load of 60 to 280. That is not the steady starvation of `test_starved_host.py`, and neither run had the 7,671 jobs of the one that lost a run.
+
+| Seed | Faults | Jobs | Verdict |
+|---|---|---|---|
+| 9401 | 325 | 1,951 | Two checks failed. A member of etcd never voted again after its disk had hung: [H191](bugs/README.md). And an aborted run had its unjoined children's text, as it should: [the checker was wrong](changed-tests.md#release-060) |
+| 9402 | 325 | 2,820 | All held |
+
+Of 6,000 unclean seeds from 5100000, at that commit, four failed: 5101163, 5101407, 5104489 and 5105933. In each a node does not let go of a spare copy, which is NSI1's symptom.

@@ -1,6 +1,6 @@
 # H104: one large test aborts its whole list
 
-**Status:** fixed
+**Status:** open
 
 **Found by:** an independent tester of the core
 
@@ -17,3 +17,10 @@ That such a test cannot spill, and so has no verdict, is [K52](K52-bookkeeping-c
 **Test:** in `tests/bounds/test_small_nodes.py`, `test_one_test_that_outgrows_its_node_does_not_cost_the_others` and `test_two_such_tests_on_a_cluster_do_not_cost_the_others`.
 
 **Cost:** two short locks for each listed test; not measured. The other tests go on only while their results fit the sixteenth of `--memory` that may wait for a join: by reckoning, 14,000 small ones on 128 MiB.
+
+**What is left:** A tester ran 12 tests that each fit alone, on four slots and 128 MiB. Twice the list was aborted with no test named, and twice none ended in 170 s. On one slot each passes in 5 s. The cause is untraced.
+`test_tests_that_each_fit_alone_take_turns` is expected to fail.
+
+**Breaks:** P64.
+
+**Known issue:** Tests that each write to so many scattered pages that only one fits its node can, on several slots, stall or abort their list. Raise `--memory`, or use fewer slots.

@@ -29,3 +29,5 @@ Each restart still had every run of that node read back and rewritten, and stewa
 
 **Its tests:** `Restart.*` in `src/cluster/node/restart_test.cc`, and `ShardIndexTest.*`. `make bench-stored-runs` measures it.
 `tests/durability/test_starved_host.py` repeats the check that failed. It takes an hour of a whole host, so it runs only when asked, and **has not been run since**. No repair meets a fixed time on a host that is starved enough.
+
+Seeds 9401 and 9402 [were run again](../promise-runs.md#seeds-9401-and-9402-again) at full length, at a load of 60 to 280. Lost copies were made again in time, and no run was lost.

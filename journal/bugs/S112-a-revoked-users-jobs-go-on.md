@@ -1,6 +1,6 @@
 # S112: a revoked user's jobs went on
 
-**Status:** fixed
+**Status:** open
 
 **Found by:** an independent reader of the manual, which stated it (A31).
 
@@ -12,4 +12,10 @@
 
 **Test:** `tests/isolation/test_revocation.py::test_a_revoked_users_jobs_are_cancelled_unless_they_are_to_be_kept`.
 
-**Cost:** A script that revokes in order to change groups needs the flag. `revoke` lists the runs, and waits for each job to stop. By the code, a submission that a node is saving at that very moment can be missed; the command can be repeated.
+**Cost:** A script that revokes in order to change groups needs the flag. `revoke` lists the runs, and waits for each job to stop.
+
+**What is left:** A tester showed, in three tries of four, that it misses submissions that are under way, since it lists the runs once. The test after that one is expected to fail.
+
+**Breaks:** P121.
+
+**Known issue:** `cluster revoke` can miss a job that its user is submitting at that moment. Repeat the command.

@@ -1,5 +1,8 @@
 """W120: nothing that an earlier run left at --junit, --result or --out passes for this run's."""
 
+import os
+import threading
+
 import pytest
 
 from harness.listed import SUBJECT, write_list
@@ -188,3 +191,10 @@ def test_a_tests_folder_that_was_moved_and_linked_keeps_its_files(fetch, tmp_pat
     (tmp_path / "results/alu").symlink_to(kept)
     fetch({"alu": []})
     assert (kept / "coverage.dat").exists()
+
+
+def test_a_file_that_was_given_through_a_pipe_is_not_removed(fetch, tmp_path):
+    fetch({"ref": ["write=made,42"]})
+    os.mkfifo(tmp_path / "pipe")
+    threading.Thread(target=(tmp_path / "pipe").write_text, args=["42"], daemon=True).start()
+    assert "ref/made" in fetch({"dut": []}, "--input", tmp_path / "pipe")

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -65,6 +66,18 @@ def test_a_revoked_users_jobs_are_cancelled_unless_they_are_to_be_kept(start_clu
     cluster.check("cluster", "revoke", "--user", "bob", "--keep-jobs")
     cluster.check("cluster", "revoke", "--user", "alice")
     assert [run["user"] for run in json.loads(cluster.check("ls", "--json")) if run["status"] == "aborted"] == ["alice"] * 2
+
+
+@pytest.mark.xfail(reason="S112: a submission that is under way is missed. It is a race", strict=False, raises=AssertionError)
+def test_no_job_that_is_being_submitted_outlasts_a_revocation(start_cluster, program):
+    cluster = start_cluster(3, *SMALL)
+    alice = add_user(cluster, "alice")
+    with ThreadPoolExecutor(6) as pool:
+        for _ in range(6):
+            pool.submit(all, (alice("submit", program, "--", "stay").code == 0 for _ in range(8)))
+        wait_until(lambda: listed(cluster), "she has begun")
+        cluster.check("cluster", "revoke", "--user", "alice")
+    assert {run["status"] for run in json.loads(cluster.check("ls", "--json"))} == {"aborted"}
 
 
 def test_a_revocation_outlasts_a_node_that_was_down_and_an_etcd_that_went_back(start_cluster, program):

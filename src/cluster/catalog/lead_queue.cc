@@ -65,8 +65,7 @@ bool LeadQueue::Fits(const Place& place) const {
 bool LeadQueue::MayStart(const User& user) const {
   if (user.waiting.empty() || running_ >= limits_.running + limits_.reserve) return false;
   const Place& next = places_.at(std::get<RunId>(*user.waiting.begin()));
-  if (!Fits(next)) return false;
-  return running_ < limits_.running || next.started_before || user.running.empty() ||
+  return (running_ < limits_.running && Fits(next)) || next.started_before || user.running.empty() ||
          next.priority > *user.running.rbegin();
 }
 

@@ -40,6 +40,20 @@ TEST_F(LeadQueueTest, ANewUserStartsAtOnceButOnlyWithinTheReserve) {
   EXPECT_THAT(Started(), ElementsAre(6));
 }
 
+TEST(LeadQueue, OneUsersLargeJobsKeepOutOnlyTheirOwnLike) {
+  LeadQueue queue({.running = 8, .reserve = 8, .waiting_per_user = 8, .memory_bytes = 100});
+  std::uint64_t runs = 0;
+  const auto starts = [&](LeadQueue::Place place) {
+    place.memory_bytes = 75;
+    return queue.Add(RunId{++runs}, place, {}) && queue.Next().has_value();
+  };
+  EXPECT_TRUE(starts({.user = "ada"}));
+  EXPECT_FALSE(starts({.user = "ada"}));
+  EXPECT_TRUE(starts({.user = "bo"}));
+  EXPECT_TRUE(starts({.user = "ada", .priority = 9}));
+  EXPECT_TRUE(starts({.user = "ada", .started_before = true}));
+}
+
 TEST_F(LeadQueueTest, ARunThatLostItsLeadGoesFirstAndIsNeverRefused) {
   for (const std::uint64_t run : {1, 2, 3, 4}) ASSERT_TRUE(Add(run, "ada"));
   EXPECT_FALSE(Add(5, "ada"));

@@ -66,9 +66,11 @@ class OutFolder {
   OutFolder(const Manifest& manifest, std::span<const Output> outputs, const Destinations& destinations,
             Console& console)
       : manifest_(manifest), folder_(destinations.out_folder), only_(destinations.only), console_(console) {
+    knows_all_inputs_ = !destinations.source_paths.empty();
     for (const Output& output : outputs) coming_.emplace(WithShortParts(output.name), output.contents);
     for (std::error_code error; const fs::path& path : destinations.source_paths) {
       input_paths_.insert(fs::canonical(path, error));
+      knows_all_inputs_ &= fs::is_regular_file(path, error);
     }
   }
 
@@ -130,8 +132,8 @@ class OutFolder {
         if (receipt.run == manifest_.id || !IsLacking(name)) continue;
         const bool is_in_own_place = own_places.contains(name.substr(0, name.find('/')));
         if (!is_replaced && !is_in_own_place) continue;
-        // A command that did not make the job cannot tell an input from a result that equals one.
-        if (input_paths_.empty() && contents.size > 0 && inputs.contains(contents)) {
+        // Contents cannot tell an input from a result that equals one.
+        if (!knows_all_inputs_ && contents.size > 0 && inputs.contains(contents)) {
           (is_in_own_place ? to_set_aside_ : to_mention_).push_back(folder_ / name);
           continue;
         }
@@ -194,6 +196,7 @@ class OutFolder {
   std::map<std::string, FileRef> coming_;       // The run's files, by their names here.
   std::map<std::string, Receipt::File> known_;  // Those that had receipts.
   std::set<fs::path> input_paths_;
+  bool knows_all_inputs_ = false;  // Not if another command made the job, or if one came through a pipe.
   std::set<std::string> results_;  // Logs and coverage that may have had none.
   std::vector<fs::path> to_set_aside_;
   std::vector<fs::path> to_mention_;
