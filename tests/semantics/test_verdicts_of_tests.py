@@ -194,8 +194,8 @@ def test_a_pause_does_not_count_towards_a_timeout(tine, tmp_path, subject):
 
 
 @pytest.mark.xfail(reason="NQA2: such a loop has no tick inside it", strict=True, raises=AssertionError)
-def test_a_timeout_interrupts_such_a_loop_if_it_would_take_years(tine, tmp_path, compile_program):
-    program = compile_program("volatile long last; int main() { for (long i = 0; i < 1L << 58; ++i) last = i; }")
+def test_a_timeout_interrupts_such_a_loop_if_it_would_take_minutes(tine, tmp_path, compile_program):
+    program = compile_program("volatile long last; int main() { for (long i = 0; i < 1L << 40; ++i) last = i; }")
     assert tine.run("--timeout", 10, "--tests", write_list(tmp_path, {"t": []}, timeout=0.01), program).code == 1
 
 
