@@ -557,3 +557,25 @@ Seeds 31, 10 and 21 have the arguments that broke promises at 04c87ab. Most runs
 | 04c87ab | `--seed 100 --nodes 5 --seconds 100 --faults log_back_in_place,stop_a_sandbox --taken-ids --writers 2` | 4 | 227 of 285 | **Broke P1 P2 P3 P4 P7 P10 P11 P12 P13 P14 P16 P17 P18 P20 P26 P35 P36 P37 P45 P46 P47 P53 P57 P62 P69 P77** | A control, on the old commit: the additions can fail. The wrong answers follow taken ids (L18), and the cluster stuck after a log went back. Not traced one by one |
 
 Without the control, that is 33 records, 62,680 commands, 6,850 acknowledged runs and 603 faults.
+
+## The summary for 0.5.0
+
+At 0686e670, on one host, no answer was wrong and no acknowledged run was lost.
+
+| Check | Faults | Load | Verdict |
+|---|---|---|---|
+| The checker, two seeds, nine nodes | 130 | 1,405 jobs | All held |
+| The recorder: bulk data and trees of forks | 28 | 148 runs | Held |
+| Lists, preemption, outsiders and backups | 15 | 102 runs | Held |
+| Nights and power cuts | 9 | 301 runs | P72 failed, by the recorder's mistake: it added a node with no rack, which was rightly refused |
+| A lost rack, and power cuts of all nodes | 3 | 62 runs | Held |
+| Upgrades from 0.4.0 and back, with bulk data, amid other faults | 21 | 182 runs | Held |
+| Upgrades, with lists and nights | 18 | 177 runs | **P41's check failed** for one run. It had three copies of each file, but [two of its holders could not serve it alone](bugs/NSJ1-one-holder-lacks-a-runs-other-packs.md) |
+
+The simulator fails about one unclean seed in 900, where a node that is cut off for good [keeps a spare copy](bugs/NSI1-a-cut-off-node-keeps-a-spare-copy.md).
+
+## At 6f656d6b
+
+An independent tester made four records with a checker of their own, of 6,904 commands and 92 faults, and ran the recorder for 7,706 more. Each of 70 rules failed on planted faults; two were narrowed after the records were seen.
+92 promises held, many of them checked only in part, and 13 were not judged. P38, P39, P53, P54, P64 and P83 were broken: see L175, W216, H184 and H190.
+Another upgraded clusters of 1f509984 node by node under load and faults, and back, with 380 runs. The upgrades held. etcd 3.5 and 3.6 could not be had.

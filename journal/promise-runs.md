@@ -285,7 +285,7 @@ At 6f656d6b, with the default flags, on 32 cores that other work kept at a load 
 
 | Seed | Faults | Jobs | Verdict |
 |---|---|---|---|
-| 9401 | 325 | 1,951 | Two checks failed. A member of etcd never voted again after its disk had hung: [H191](bugs/README.md). And an aborted run had its unjoined children's text, as it should: [the checker was wrong](changed-tests.md#release-060) |
+| 9401 | 325 | 1,951 | Two checks failed. A member of etcd never voted again after its disk had hung: [H191](bugs/H191-a-member-never-votes-after-a-hung-disk.md). And an aborted run had its unjoined children's text, as it should: [the checker was wrong](changed-tests.md#release-060) |
 | 9402 | 325 | 2,820 | All held |
 
 Of 6,000 unclean seeds from 5100000, at that commit, four failed: 5101163, 5101407, 5104489 and 5105933. In each a node does not let go of a spare copy, which is NSI1's symptom.

@@ -15,4 +15,6 @@ Not tried: a `submit` on full disks that exits with 2; a job that is purged befo
 
 **Cost:** None.
 
+**Breaks:** P122.
+
 **Known issue:** `usage` omits the processor time of a node that was killed during a run. In gdb, `stepi` may have to be repeated after one instruction has hit two watchpoints.

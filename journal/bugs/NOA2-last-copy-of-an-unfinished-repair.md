@@ -17,4 +17,6 @@ What is left is shown in the simulator by `tests/progress/test_one_lost_disk.py:
 **Cost:** Spare copies of such a part stay until it has been proved again. The run is still called lost for a moment; in a cluster of over 32 nodes, perhaps until the node that has it reviews all its runs.
 A spare copy is still freed while one holder seems well. So if all three disks are lost, and the copy is reviewed before their nodes' leases end or they register anew, it goes too.
 
+**Breaks:** P31.
+
 **Known issue:** If all three disks of a run are lost at once, a fourth copy that an unfinished repair had left may be freed before the loss is noticed.
