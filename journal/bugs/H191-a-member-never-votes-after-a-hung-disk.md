@@ -18,4 +18,6 @@ This page is open because nothing shows that a restart would have cured the memb
 
 **Cost:** a member that needs over 20 s to catch up, or whose peer port is cut off, is restarted needlessly.
 
+**Breaks:** P69.
+
 **Known issue:** Once, a member of etcd did not vote again after its disk had hung. Its node now restarts such a member. If it still does not vote while the others have a quorum, stop the node, remove `etcd/` from its data folder and start it.

@@ -58,6 +58,16 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [L135](L135-out-deletes-a-users-coverage.md) | `--out` deletes the user's own coverage, even behind a link | fixed |
 | [L140](L140-a-direct-start-replaces-a-file.md) | A direct start replaced a file that its program never meant to | fixed |
 | [L141](L141-slurm-denies-runs-while-scratch-is-away.md) | `tine-slurm` denied its runs while scratch was not mounted, and forgot tools and quotas | fixed |
+| [L163](L163-failed-child-spoils-a-gzfile.md) | One failed child spoiled a shared `gzFile` | open |
+| [L164](L164-fst-across-a-fork.md) | A child's part of an FST waveform vanished | open |
+| [L165](L165-moved-wide-stream.md) | A `wofstream` that had been moved was never flushed | fixed |
+| [L166](L166-scratch-file-renamed-by-a-child.md) | Writes are lost after a child makes an open scratch file an output | open |
+| [L170](L170-kept-replay-skips-the-bin.md) | `rm` of a replay that was kept skips the bin | fixed |
+| [L171](L171-earlier-release-deletes-private-nodes.md) | 0.5.0 deletes the saved tests of a killed `run --nodes` | fixed |
+| [L174](L174-two-direct-starts-rotate-one-log.md) | Two direct starts that rotate one log destroyed the user's file | open |
+| [L175](L175-a-full-lead-shows-unsaved-text.md) | A lead with a full disk showed text that a cancel then dropped | fixed |
+| [L176](L176-a-shed-child-is-dropped.md) | An abort dropped shown children whose answers had been shed for memory | fixed |
+| [L177](L177-a-moved-timeout-is-taken-for-a-cancel.md) | A timeout that a full lead handed over was taken for a cancel | fixed |
 | [W1](W1-reaped-sandbox-loses-writes.md) | A sandbox that was killed for memory lost its task's writes | fixed |
 | [W2](W2-scan-overwrites-constants.md) | The scan overwrote constants among the code | fixed |
 | [W3](W3-rdtsc-after-data.md) | `rdtsc` after a few bytes of data ran natively | fixed |
@@ -117,6 +127,22 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [W160](W160-bounds-came-from-other-files.md) | Bounds came from files that the model was not made of | fixed |
 | [W161](W161-blame-took-the-wrong-place-or-writer.md) | `blame` took the wrong place or the wrong writer | fixed |
 | [W162](W162-a-restored-or-deleted-time-was-zero.md) | A time that was restored, or whose keeper was deleted, was shown as 0 | fixed |
+| [W192](W192-seeding-after-a-branch.md) | Seeding after the branch made all seeds one simulation | fixed |
+| [W193](W193-one-seed-for-each-section.md) | A list with a section for each seed shared its boot's entropy | fixed |
+| [W194](W194-one-input-stood-for-its-folder.md) | With `--failed-in`, one input stood for all of its folder | fixed |
+| [W195](W195-options-made-before-their-container.md) | Options made before their container was sized lost results | fixed |
+| [W196](W196-size-by-path.md) | A child was told a false end of a file that it named by its path | open |
+| [W200](W200-a-netlists-flip-flops-were-dropped.md) | A netlist's flip-flops were dropped in silence | open |
+| [W201](W201-an-array-in-traced-structs-was-dropped.md) | An array within traced structs was dropped in silence | fixed |
+| [W202](W202-static-variables-were-dropped.md) | Static variables of functions and tasks were dropped in silence | fixed |
+| [W203](W203-blame-listed-only-innocent-lines.md) | `blame` listed only innocent lines | fixed |
+| [W204](W204-a-destroyed-model-resets-the-time.md) | Destroying a model makes the runtime forget a separate context's time | open |
+| [W205](W205-diff-passed-over-a-ram-that-parted-at-from.md) | `diff` passed over a RAM that first differed exactly at `--from` | fixed |
+| [W210](W210-restored-members-go-unnoticed.md) | A job had a second answer after etcd's five members were restored | fixed |
+| [W211](W211-restore-that-no-disk-contradicts.md) | A job begins afresh if its lead is restored along with all of etcd | open |
+| [W212](W212-unstaged-ways-for-etcd-to-go-back.md) | Ways for etcd to go back that nobody has staged | open |
+| [W215](W215-select-misses-the-end-of-a-pipe.md) | `select` never reports the end of a pipe | fixed |
+| [W216](W216-logs-of-a-lost-test-are-empty.md) | `logs --task` of a test that an abort could not keep printed nothing, and exited with 0 | fixed |
 | [S1](S1-forged-excerpt.md) | Any user chose what gdb showed for another's run | fixed |
 | [S2](S2-chosen-ids-replace-results.md) | After a loss of etcd, any user could replace another's result | fixed |
 | [S3](S3-line-table-swells-the-node.md) | A small program file made libdw, inside the node, ask for 64 GiB | fixed |
@@ -137,6 +163,13 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [S104](S104-a-direct-start-opens-private-files.md) | A direct start makes a private file readable by all | fixed |
 | [S105](S105-submit-and-rm-pass-a-quota.md) | By `submit` and `rm`, a user passes their quota and stops everyone's jobs | fixed |
 | [S110](S110-a-default-acl-opens-private-files.md) | Under a default ACL, a direct start made private files readable | fixed |
+| [S111](S111-a-stale-holder-outvotes-the-others.md) | Without etcd, a holder that had missed an `assign` or a purge outvoted those that had not | fixed |
+| [S112](S112-a-revoked-users-jobs-go-on.md) | A revoked user's jobs went on | open |
+| [S120](S120-import-changes-a-known-owner.md) | The administrator's import takes a run from its owner | fixed |
+| [S121](S121-copy-goes-round-an-assign.md) | An import gives a copy of a run to its former owner | fixed |
+| [S122](S122-trails-pass-a-quota.md) | Trails count against no quota, and take a disk's last byte | fixed |
+| [S123](S123-bin-allowance-goes-by-one-disk.md) | One roomy disk lets the bin fill the others | fixed |
+| [S124](S124-refused-job-uploads-first.md) | A job that a quota refuses uploads its inputs first | fixed |
 | [H1](H1-replaced-lead-retires.md) | A replaced lead retired its successor's memory | fixed |
 | [H2](H2-second-root-waits-for-the-first.md) | The root's second attempt waited for a lock that its first held | fixed |
 | [H3](H3-remakes-wait-for-a-second-try.md) | Remakes deadlocked behind a second try | fixed |
@@ -165,7 +198,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H26](H26-crawling-worker.md) | A worker that hardly ran blocked its job | fixed |
 | [H27](H27-flaky-tests.md) | Three tests failed now and then | fixed |
 | [H28](H28-thousand-small-nodes.md) | A plain job was aborted for memory on 1,000 small nodes | partly fixed |
-| [H101](H101-job-stalls-after-its-lead-dies.md) | A job can stall for minutes after its lead is killed once | open |
+| [H101](H101-job-stalls-after-its-lead-dies.md) | A job can stall for minutes after its lead is killed once | fixed |
 | [H102](H102-the-cluster-stays-down.md) | The cluster stays down after a passing I/O error, or after `recover` on a file server | fixed |
 | [H103](H103-a-hung-test-is-never-stopped.md) | A hung test was never stopped, beside a tool or in a rerun | fixed |
 | [H104](H104-one-large-test-aborts-the-night.md) | One large test aborts its whole list | open |
@@ -176,7 +209,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H109](H109-little-room.md) | With little room, a repair fills every disk, a purge frees nothing, and one wrong bit ends a node | fixed |
 | [H110](H110-each-slot-copies-the-list.md) | Long lists and many files abort a job, or take a node past its memory | open |
 | [H111](H111-listings-queue-without-a-quorum.md) | Without a quorum, commands queue for minutes | fixed |
-| [H112](H112-jobs-are-aborted-in-a-burst.md) | Jobs that fit alone are aborted in a burst | open |
+| [H112](H112-jobs-are-aborted-in-a-burst.md) | Jobs that fit alone are aborted in a burst | fixed |
 | [H113](H113-space-is-never-freed-without-holes.md) | Where holes cannot be punched, space is not freed | open |
 | [H114](H114-split-aborts-attended-jobs.md) | A split of over about 35 s aborts every job that still reads stdin | fixed |
 | [H115](H115-a-full-worker-aborts-the-night.md) | One worker's full disk aborted a night of long tests | fixed |
@@ -184,11 +217,23 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H117](H117-hung-host-locks-a-slurm-folder.md) | A hung host that Slurm has given up keeps later allocations from the folder | fixed |
 | [H118](H118-host-lost-before-the-start-ends-the-night.md) | Despite `--no-kill`, a host that is lost before `tine-slurm` starts costs the night | fixed |
 | [H119](H119-a-run-is-handed-back.md) | A run was handed back to a node that had just failed it | fixed |
-| [H120](H120-saved-progress-takes-an-answers-room.md) | What a local run saves for an abort takes the room that its answer needs | open |
+| [H120](H120-saved-progress-takes-an-answers-room.md) | What a local run saves for an abort takes the room that its answer needs | fixed |
 | [H123](H123-backup-of-expired-runs.md) | `export --all` ran out of descriptors or memory on runs whose files had expired | fixed |
 | [H124](H124-expired-files-must-all-fit.md) | All of a run's expired files had to fit on the client's host at once | fixed |
-| [H125](H125-a-cluster-refuses-its-own-backup.md) | A cluster refuses the backup of a run that it made | open |
+| [H125](H125-a-cluster-refuses-its-own-backup.md) | A cluster refuses the backup of a run that it made | fixed |
 | [H127](H127-a-deadlock-beside-a-timer.md) | A deadlock with a tool is not timed out beside a timer | open |
+| [H160](H160-two-full-leads-abort-a-job.md) | Two leads with full disks abort a job, though others have room | fixed |
+| [H161](H161-local-run-froze.md) | A local run froze, twice in one loaded run of the suite | dismissed |
+| [H184](H184-hung-nodes-hide-the-holder.md) | A client did not reach the last holder among nodes that hang | fixed |
+| [H185](H185-sigterm-frees-etcds-next-log.md) | A member that got SIGTERM lost the room for etcd's next log file | fixed |
+| [H186](H186-a-slow-etcd-counts-as-away.md) | A submission is refused while etcd is only slow | open |
+| [H187](H187-four-damaged-members.md) | Runs are not listed once four of etcd's five members are damaged | open |
+| [H188](H188-room-that-others-can-take.md) | The room that etcd counts on can be taken | open |
+| [H189](H189-smaller-stalls.md) | A stopped reader fails a save, and other stalls | open |
+| [H190](H190-tests-wait-for-an-unfit-largest-node.md) | Large tests waited for ever for a largest node that could not run them | fixed |
+| [H191](H191-a-member-never-votes-after-a-hung-disk.md) | A member of etcd did not vote again after its disk had hung | open |
+| [H192](H192-a-fourth-full-lead-waits.md) | After three handovers, a lead waited for its own full disk, though three others had room | fixed |
+| [H194](H194-large-jobs-shut-out-other-users.md) | One user's large jobs shut out other users | fixed |
 | [B1](B1-long-output-name.md) | One long name withheld the other outputs | fixed |
 | [B2](B2-logs-calls-a-run-lost.md) | `logs` said that a sound run was lost | fixed |
 | [B3](B3-aborted-replay-is-a-mismatch.md) | An aborted replay was called a mismatch | fixed |
@@ -215,11 +260,16 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [B112](B112-a-clock-lags-beside-a-tool.md) | A task's clock falls behind while its tool is confirmed | fixed |
 | [B120](B120-advised-replay-is-refused.md) | The replay that Tine advises for a failed test of an aborted run exits with 2 | fixed |
 | [B121](B121-ended-test-is-shown-running.md) | A test with a large result stays `running` after it has failed | fixed |
-| [B122](B122-a-quick-child-stays-running.md) | A quick child that has ended behind a hung one stays `running` | open |
+| [B122](B122-a-quick-child-stays-running.md) | A quick child that has ended behind a hung one stays `running` | fixed |
 | [B123](B123-a-large-run-needs-several-holders.md) | One surviving holder does not serve all of a large run | open |
-| [B124](B124-a-replay-outlives-the-purge.md) | A purged run survived as the leftover of a replay | open |
+| [B124](B124-a-replay-outlives-the-purge.md) | A purged run survived as the leftover of a replay | fixed |
 | [B125](B125-repeated-import-after-a-purge.md) | A repeated import made a second copy once the original was purged | fixed |
 | [B140](B140-flatten-and-cxx-words-hid-signals.md) | `--flatten` lost all indices, and a port named like a C++ word was missing | fixed |
+| [B170](B170-fork-in-a-boot-crashes.md) | A fork in a shared boot showed as a crash of the first test | fixed |
+| [B171](B171-gzopen-to-append.md) | Children that appended with `gzopen` failed their parent | fixed |
+| [B174](B174-peek-refused-a-classs-static.md) | `peek` refused a class's static by the name that Tine gave it | fixed |
+| [B178](B178-three-lost-disks.md) | Three lost disks lose a run, or its statistics | dismissed |
+| [B179](B179-jobs-are-aborted-when-etcd-goes-back.md) | Jobs in flight are aborted after a restore of etcd or `recover` | dismissed |
 | [NA1](NA1-damaged-entry-hides-the-last-holder.md) | A damaged entry hid a run from `replace` and `remove`, which removed its last holder | fixed |
 | [NB1](NB1-blocked-stdout.md) | A job was aborted if its client's stdout was not being read | fixed |
 | [NC1](NC1-restart-after-recover.md) | A restart soon after `recover` stops the cluster until a second one | fixed |
@@ -339,7 +389,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [NNI2](NNI2-a-full-disk-aborts-jobs-under-way.md) | One of three disks that is full for a moment aborts jobs under way | partly fixed |
 | [NNI3](NNI3-a-leads-damaged-spill-stalls-its-job.md) | A lead's damaged spill file stalls its job for 12 s | fixed |
 | [NNI4](NNI4-an-export-crawls-amid-a-partition.md) | An export of many inputs neither ends nor gives up while the nodes are cut off from each other | fixed |
-| [NNI5](NNI5-a-lone-holder-serves-a-removed-run.md) | Without etcd, a holder that missed an `rm` serves the run | partly fixed |
+| [NNI5](NNI5-a-lone-holder-serves-a-removed-run.md) | Without etcd, a holder that missed an `rm` serves the run | open |
 | [NNJ1](NNJ1-a-late-founder-on-an-etcd-that-was-left.md) | A blank node completed the founding of an etcd that the others had left | fixed |
 | [NNK1](NNK1-owner-reached-through-a-base.md) | A handle that its destructor reached through a base class was released twice | fixed |
 | [NNK2](NNK2-debug-stopped-at-xalloc.md) | `debug` could not take an unjoined child past `xalloc` | fixed |
@@ -384,7 +434,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [NNZ3](NNZ3-a-logged-member-was-merged.md) | A member that a copy constructor logged was merged from a closure | fixed |
 | [NNZ4](NNZ4-a-seeded-shuffle-was-refused.md) | A link that shuffled all sections by a fixed seed was refused | fixed |
 | [NOA1](NOA1-repair-falls-behind.md) | Repair fell behind as runs accumulated, and an acknowledged run was lost | fixed |
-| [NOA2](NOA2-last-copy-of-an-unfinished-repair.md) | The last copy was let go, if only an unfinished repair had made it | fixed |
+| [NOA2](NOA2-last-copy-of-an-unfinished-repair.md) | The last copy was let go, if only an unfinished repair had made it | open |
 | [NOB1](NOB1-slow-renewals.md) | No node was ready while a site's etcd took over 1.25 s to answer | fixed |
 | [NOB2](NOB2-census-waits-where-every-member-is-cut.md) | The census waited for ever where every member was cut off from another | fixed |
 | [NOC1](NOC1-a-free-merged-a-closure.md) | A child that frees a block has all of its closure merged | fixed |
@@ -451,7 +501,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [NOQ1](NOQ1-signal-during-delivery.md) | SIGTERM just after a run has ended kills `tine run` before it reports | fixed |
 | [NOQ2](NOQ2-roots-reserve-is-no-room.md) | A node that runs as root is called full though it can write in ext4's reserve | fixed |
 | [NPC1](NPC1-calls-that-pretend.md) | System calls that report success and do nothing | fixed |
-| [NPD1](NPD1-forked-tests-draw-alike.md) | Tests forked from one boot drew the same random numbers | fixed |
+| [NPD1](NPD1-forked-tests-draw-alike.md) | Tests forked from one boot drew the same random numbers | open |
 | [NPG1](NPG1-a-burst-of-one-program-was-aborted.md) | Jobs of one large program that started together were aborted for memory | fixed |
 | [NPH1](NPH1-refusal-taken-for-an-answer.md) | A refusal from etcd 3.6 was taken for an answer | fixed |
 | [NPH2](NPH2-leader-of-etcd-commits-nothing.md) | A leader of etcd that dropped large packets stopped the whole cluster | fixed |
@@ -509,6 +559,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [K46](K46-repair-rewrites-for-ever.md) | Repair rewrote a run's entry for ever | fixed |
 | [K47](K47-half-working-nodes-not-judged.md) | Some half-working nodes are never judged | partly fixed |
 | [K51](K51-hog-that-is-never-joined.md) | A child that is never joined can still have its job aborted | partly fixed |
+| [K52](K52-bookkeeping-cannot-spill.md) | A run's bookkeeping cannot spill | open |
 | [K54](K54-late-node-aborts-jobs.md) | A late node aborted the jobs of an emptied etcd | fixed |
 | [K55](K55-log-on-restarted-replicas.md) | A job is aborted though two copies of its input log are whole | fixed |
 | [K57](K57-full-disk-is-not-freed.md) | A full disk may not be freed | fixed |
@@ -520,14 +571,16 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [K67](K67-ctrl-c-in-a-join-and-stepped-watchpoints.md) | Gdb cannot be interrupted in a join, and a stepped watchpoint misses a store of the same value | partly fixed |
 | [K68](K68-xalloc-conflicts.md) | Children that each call `xalloc` conflict | partly fixed |
 | [A1](A1-a-recorded-result-changed.md) | A simulated run's recorded result changed | dismissed |
+| [A2](A2-slurm-keeps-all-copies-on-one-server.md) | Under `tine-slurm`, all three copies are by default on one file server | dismissed |
 | [A3](A3-rot-while-a-node-is-down.md) | A copy that was spoilt while its node was down counts as whole | open |
 | [A4](A4-expired-files-need-a-rerun.md) | Files that have expired cannot always be made again | open |
 | [A5](A5-long-files-are-saved-unread.md) | A long file was saved in TINE_HOME without being read | fixed |
-| [A6](A6-shown-test-is-dropped.md) | An abort drops a test whose verdict had been shown | open |
+| [A6](A6-shown-test-is-dropped.md) | An abort drops a test whose verdict had been shown | fixed |
 | [A7](A7-damaged-backup-stays-damaged.md) | A damaged backup stays damaged, and each night's export succeeds | fixed |
 | [A8](A8-forced-removal-of-the-last-holder.md) | A forced removal of a run's last holder is final | open |
 | [A10](A10-copies-with-one-point-of-failure.md) | Copies can share a point of failure, and tombstones stay on nodes that leave | open |
 | [A11](A11-old-readings.md) | A submission or an acknowledgement rests on an earlier reading | open |
+| [A14](A14-a-move-without-a-free-loses-a-store.md) | A move without a free loses a sibling's store | open |
 | [A15](A15-ftell-in-a-child-that-appends.md) | `ftell` in a child that appends is wrong, and the run is `ok` | fixed |
 | [A16](A16-seed-drawn-before-the-branch.md) | Seeds shared what the boot had drawn, if they also drew later | fixed |
 | [A17](A17-error-in-mid-line.md) | An error in the middle of a line, or in a very long one, passed | fixed |
@@ -542,6 +595,20 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [A27](A27-a-live-file-goes-back.md) | A live file was read with bytes that it no longer had | fixed |
 | [A28](A28-small-differences-from-linux.md) | Small differences from Linux, in a direct start, `exit`, `tellp` and the clock | open |
 | [A30](A30-accepted-jobs-pass-a-quota.md) | Jobs that were accepted pass their user's quota | open |
+| [A31](A31-a-lone-node-misses-a-revocation.md) | A lone node that missed a revocation or an `assign` serves the old reader | open |
+| [A32](A32-a-forged-index-of-results.md) | An import's index could disagree with its record | fixed |
+| [A33](A33-whoever-can-write-a-sites-etcd.md) | Whoever can write to a site's etcd can delete runs | open |
+| [A34](A34-a-tool-sees-some-of-the-nodes-files.md) | A tool can read the system's programs and libraries, and `stat` any path | open |
+| [A35](A35-a-user-can-slow-others.md) | A hostile user or host can slow others down | dismissed |
+| [A36](A36-what-a-purge-leaves.md) | A purge left copies of a run on the nodes' disks | fixed |
+| [A38](A38-jobs-crowd-each-other-out.md) | Jobs that fit alone are aborted when they share small nodes | fixed |
+| [A39](A39-programs-crawl-on-eight-nodes.md) | Programs whose tasks read each other's data crawl on eight nodes | open |
+| [A42](A42-lost-node-costs-every-round.md) | A lost node costs its share of every round so far | dismissed |
+| [A43](A43-a-tool-that-replies-otherwise-aborts-the-job.md) | A tool that replies otherwise after a loss aborts the job | dismissed |
+| [A45](A45-verify-waits-for-its-half.md) | One dead node of three can stop a run with `--verify` | open |
+| [A46](A46-large-programs-are-overtaken.md) | A large program can be overtaken for ever | open |
 | [A52](A52-old-runs-have-no-signals.md) | Not every command can look into every old run | open |
+| [A53](A53-no-checkpoint-after-a-fork.md) | A long task that has forked loses all its work since | open |
 | [A54](A54-interrupted-run-goes-on.md) | An interrupted `tine run` left its run going, without a word, if the cluster was away | fixed |
 | [A56](A56-space-that-is-never-freed.md) | Some space is never freed | open |
+| [A57](A57-smaller-breaches.md) | `usage` is low after a kill, and `stepi` may not move | open |
