@@ -1,6 +1,6 @@
 # W192: Seeding after the branch made all seeds one simulation
 
-**Status:** fixed
+**Status:** open
 
 **Found by:** an independent tester of the runtime.
 
@@ -8,10 +8,15 @@
 
 **Cause:** The test's seed was put into the C library once, and any later change of state counted as a draw from it. A child's `randSeed` replaced the test's key. No join reported a child's draws.
 
-**Fix:** If the boot drew and the test has several seeds, its seed is mixed into each later one, other than itself or a literal. Draws are noted as they happen, and count only from a state that depends on the seed. A child's will reports them.
+**Fix:** If the boot drew or read its seed, and the test has several, the test's seed is mixed into any that goes to Verilator. A seed for the C or C++ library is left as it is. Its draws count only if it is known to be the test's: the seed itself, or the number last drawn. If it is neither that nor a literal, and the boot had Verilator's seed, a pass becomes a refusal. A child's will reports all this.
 
-Two other ways were weighed, and not built. Making `randSeed()` return the test's seed misses a copy that the boot kept, and `time(0)`. Mixing literals too would change a bench's fixed tables.
+The first fix mixed every seed that was no literal. A second tester showed that to be a guess: a bench that made `pattern(42)` in its boot, and again to check it, failed in 4 of 4 tests. It also missed a boot that only read its seed, `setstate` and `lcong48`.
+Making `randSeed()` return the test's seed was weighed, and not built: it misses a copy that the boot kept. Following a value from the boot to the call was not tried.
 
-**Test:** `tests/semantics/test_seeding_after_a_branch.py`.
+**Test:** `tests/semantics/test_seeding_after_a_branch.py`, where the case that names this bug is expected to fail.
 
-**Cost:** Such a test cannot repeat a sequence of its boot's by seeding again, unless with a literal; and a fixed seed that goes through a variable is mixed too. A child that is the first to draw writes a will. Programs must be built again.
+**Cost:** Some sound tests are refused. A child that is the first to draw writes a will. Programs must be built again.
+
+**Breaks:** P24.
+
+**Known issue:** After a shared boot that used or read Verilator's seed, a test with several seeds is refused if it gives `srand` or an engine of `<random>` a computed seed, even a sound one: a constant in a variable, or its own seed plus 1. Pass its own seed, a number just drawn or a literal, or branch earlier.

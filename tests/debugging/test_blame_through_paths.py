@@ -49,3 +49,17 @@ WRITERS = [(line.split("// ")[1], number) for number, line in enumerate(RTL.spli
 def test_blame_lists_the_line_that_wrote(tine, name, line):
     blamed = SavedTest(tine, verilate_text({"tb.sv": RTL}, "--public-flat-rw")).blame(None, name)
     assert re.search(rf"tb.sv:{line}\b", blamed["source"].split(";")[0]), blamed
+
+
+IMPORTED = """package pkg; int errors = 0; endpackage
+module tb; import pkg::*; logic clk = 0; always #5 clk = ~clk;
+  always @(posedge clk) errors <= errors + 1;
+  initial begin #32 $display(errors); $finish; end
+endmodule
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W206")
+def test_blame_follows_an_import(tine):
+    blamed = SavedTest(tine, verilate_text({"tb.sv": IMPORTED}, "--public-flat-rw")).blame(None, "pkg::errors")
+    assert re.search(r"tb.sv:3\b", blamed["source"]), blamed

@@ -1,4 +1,4 @@
-"""After a boot that drew, whatever a test with several seeds goes on to seed depends on its own, or it is refused."""
+"""After a boot that drew, a later seed is never changed, and a test whose seeds may have run alike is refused."""
 
 import pytest
 
@@ -9,9 +9,14 @@ SOURCE = r"""
 #include <tine/tine.h>
 #include <cstdio>
 #include <cstdlib>
+#include <memory>
 #include <random>
+int Pattern(unsigned seed) { return srand(seed), rand(); }
 int main(int argc, char** argv) {
   const unsigned boots = BOOT;
+  const int pattern = Pattern(42);
+  static char first[128], second[128];
+  initstate(boots, first, sizeof first), initstate(boots, second, sizeof second);
   tine_branch();
   const std::string how = argv[1];
   const unsigned own = how == "own" ? atoi(argv[2]) : 0;
@@ -20,11 +25,17 @@ int main(int argc, char** argv) {
   if (how == "srand") srand(boots), drawn = rand();
   if (how == "initstate") initstate(boots, state, sizeof state), drawn = random();
   if (how == "srand48") srand48(boots), drawn = lrand48();
-  if (how == "engine") rand(), drawn = std::mt19937(boots)();
-  if (std::seed_seq sequence{boots}; how == "sequence") rand(), drawn = std::mt19937_64(sequence)();
+  if (how == "engine") drawn = std::mt19937(boots)();
+  if (std::seed_seq sequence{boots}; how == "sequence") drawn = std::mt19937_64(sequence)();
   if (how == "child") drawn = tine::fork([] { return tine::fork(rand).join(); }, {.keep = tine::only()}).join();
   if (how == "literal") srand(1), srand48(1), drawn = rand(), lrand48();
   if (unsigned short words[3] = {1, 2, 3}; how == "seed48") seed48(words), drawn = lrand48();
+  if (unsigned short words[7] = {1, 2, 3, 4, 5, 6, 7}; how == "lcong48") lcong48(words), drawn = lrand48();
+  if (how == "setstate") setstate(first), drawn = random();
+  if (how == "restored") setstate(setstate(first)), drawn = random();
+  if (how == "chained") srand(rand()), drawn = std::mt19937(rand())();
+  if (how == "pattern" && (drawn = rand(), Pattern(42) != pattern)) return 3;
+  if (how == "pattern" && (*std::make_unique<std::mt19937>(1))() != std::mt19937(1)()) return 4;
   if (how == "own") srand(own), drawn = rand();
   std::printf("%lu", drawn);
 }"""
@@ -34,12 +45,28 @@ BENCH = {
     "tb.sv": 'module tb(input clk); always @(posedge clk) $display("%x", $urandom); endmodule',
     "main.cpp": r"""
 #include <tine/tine.h>
+#include <random>
 #include "Vtb.h"
 int main(int argc, char** argv) {
   Verilated::commandArgs(argc, argv);
   Vtb top;
   const auto draw = [&] { top.clk = 0, top.eval(), top.clk = 1, top.eval(); };
-  draw(), tine_branch();
+  const auto has = [](const char* name) { return *Verilated::commandArgsPlusMatch(name) != 0; };
+  has("quiet") ? top.eval() : draw();
+  const unsigned kept = Verilated::threadContextp()->randSeed();
+  static char first[128], second[128];
+  initstate(kept, first, sizeof first), initstate(kept, second, sizeof second);
+  unsigned short words[7] = {static_cast<unsigned short>(kept), 2, 3, 4, 5, 6, 7};
+  tine_branch();
+  if (has("setstate")) return setstate(first), random(), draw(), 0;
+  if (has("lcong48")) return lcong48(words), lrand48(), draw(), 0;
+  if (has("srand")) return srand(kept), rand(), draw(), 0;
+  if (has("rand48")) return srand48(kept), lrand48(), draw(), 0;
+  if (has("engine")) return std::mt19937{kept}(), draw(), 0;
+  if (std::seed_seq sequence{kept}; has("sequence")) return std::mt19937{sequence}(), draw(), 0;
+  if (has("child")) return tine::fork([&] { srand(kept); }, {.keep = tine::only()}).join(), draw(), 0;
+  if (has("fixed")) return (*std::make_unique<std::mt19937>(42))(), draw(), 0;
+  if (has("chained")) return srand(VL_RANDOM_I()), printf("%lu", std::mt19937(rand())()), 0;
   tine::parallel_for(2, [&](size_t i) { Verilated::randSeed(1 + i), draw(); }, {.keep = tine::only()});
 }""",
 }
@@ -60,7 +87,7 @@ def program(compile_program):
     return compile_program(SOURCE.replace("BOOT", "rand()"))
 
 
-@pytest.mark.parametrize("how", ["srand", "initstate", "srand48", "engine", "sequence", "child"])
+@pytest.mark.parametrize("how", ["child", "chained", "restored", "pattern"])
 def test_each_seed_draws_its_own_number(tine, tmp_path, program, how):
     outcome, logs = run(tine, tmp_path, program, how)
     assert outcome.code == 0 and len(set(logs)) == 3, outcome
@@ -71,7 +98,9 @@ def test_the_tests_own_seed_gives_the_numbers_of_a_plain_build(tine, tmp_path, p
     assert outcome.code == 0 and logs[0] == FIRST_RAND_OF_SEED_1, outcome
 
 
-@pytest.mark.parametrize("how", ["literal", "seed48"])
+@pytest.mark.parametrize(
+    "how", ["literal", "seed48", "lcong48", "setstate", "srand", "initstate", "srand48", "engine", "sequence"]
+)
 def test_draws_from_a_fixed_state_do_not_count(tine, tmp_path, program, how):
     outcome, logs = run(tine, tmp_path, program, how)
     assert all("ran alike" in reason for reason in reasons(tine, outcome)), outcome
@@ -81,6 +110,32 @@ def test_draws_from_a_fixed_state_do_not_count(tine, tmp_path, program, how):
 def test_children_that_seed_verilator_differ_from_test_to_test(tine, tmp_path):
     outcome, logs = run(tine, tmp_path, verilate_text(BENCH, "-CFLAGS", "-std=c++20"), "+verilator+seed+9")
     assert len({number for log in logs for number in log.split()[1:]}) == 6, logs
+    assert outcome.code == 0, outcome
+
+
+@pytest.mark.parametrize("boot", ["+draws", "+quiet"])
+@pytest.mark.parametrize("how", ["+srand", "+rand48", "+engine", "+sequence", "+child", "+setstate", "+lcong48"])
+def test_a_seed_that_may_be_the_boots_is_refused(tine, tmp_path, boot, how):
+    outcome, _ = run(tine, tmp_path, verilate_text(BENCH, "-CFLAGS", "-std=c++20"), "+verilator+seed+9", boot, how)
+    assert all("may be the boot's" in reason for reason in reasons(tine, outcome)), outcome
+
+
+def test_a_number_just_drawn_is_a_seed_of_the_tests_own(tine, tmp_path):
+    outcome, logs = run(tine, tmp_path, verilate_text(BENCH, "-CFLAGS", "-std=c++20"), "+verilator+seed+9", "+chained")
+    assert outcome.code == 0 and len(set(logs)) == 3, outcome
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W192")
+def test_a_fixed_seed_in_a_variable_is_accepted_after_verilator_drew(tine, tmp_path):
+    outcome, _ = run(tine, tmp_path, verilate_text(BENCH, "-CFLAGS", "-std=c++20"), "+verilator+seed+9", "+fixed")
+    assert outcome.code == 0, outcome
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W193")
+def test_sections_with_different_verdicts_are_different_tests(tine, tmp_path, program):
+    sections = "".join(f'[[test]]\nname = "t{text}"\npass = "{text}"\n' for text in ["1804", "9383"])
+    (tmp_path / "tests.toml").write_text('branch_at = "call"\nseeds = 1\nargs = ["literal"]\n' + sections)
+    outcome = tine.run("--no-backtrace", "--tests", tmp_path / "tests.toml", program)
     assert outcome.code == 0, outcome
 
 

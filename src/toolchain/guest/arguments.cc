@@ -206,6 +206,10 @@ std::optional<PrivateString> FindOwnVerilatorSeed() {
   return state->contexts.empty() ? std::nullopt : FindDifference(IsSeed);
 }
 
+bool BootAskedForVerilatorsSeed() {
+  return std::ranges::any_of(state->prefixes, [](const auto& prefix) { return prefix.starts_with("verilator+seed"); });
+}
+
 SeedReads SeedReadsOfTest() { return state->seed_reads; }
 
 extern "C" {

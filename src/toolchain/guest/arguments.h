@@ -18,6 +18,8 @@ std::optional<PrivateString> TakeOwnArguments(std::uint64_t seed);
 // After that: its +verilator+seed+, if Verilator had another in the boot.
 std::optional<PrivateString> FindOwnVerilatorSeed();
 
+bool BootAskedForVerilatorsSeed();
+
 // Since the branch.
 struct SeedReads {
   bool read_own = false;         // It may have read an argument that has its seed in it.

@@ -79,7 +79,8 @@ extern "C" {
 
 [[gnu::weak]] int __real___initstate_r(unsigned seed, char* state, std::size_t size_bytes, random_data* generator);
 int __wrap___initstate_r(unsigned seed, char* state, std::size_t size_bytes, random_data* generator) {
-  return NoteRandomState(__real___initstate_r(SeedForRandom(seed), state, size_bytes, generator), state, generator);
+  NoteSeedOfRandom(seed, state + sizeof(std::int32_t));  // The first word holds its kind.
+  return NoteRandomState(__real___initstate_r(seed, state, size_bytes, generator), state, generator);
 }
 
 [[gnu::weak]] int __real___setstate_r(char* state, random_data* generator);

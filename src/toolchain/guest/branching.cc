@@ -56,9 +56,10 @@ void CheckBootsNumbersAreShared() {
   }
 }
 
+bool BootHadItsSeed() { return in_boot.used_verilators_seed || BootAskedForVerilatorsSeed(); }
+
 // A seed counts only if it reached a generator.
-bool HaveSeedsRunAlike() {
-  const RandomnessUsed in_test = TakeRandomnessUsed();
+bool HaveSeedsRunAlike(const RandomnessUsed& in_test) {
   const SeedReads reads = SeedReadsOfTest();
   if (in_test.drew || (in_test.seeded_engine && reads.read_own)) return false;
   if (in_boot.drew || in_boot.fixed_engine) return true;
@@ -79,7 +80,7 @@ void Branch() {
   if (difference) Refuse(*difference, "branch earlier, or put this test in a list without branch_at");
   if (ClockName() != clock) Refuse("its clock is not the boot's", "with branch_at, name the clock only at the top");
   CheckBootsNumbersAreShared();
-  if (ThisTest().has_other_seeds != 0 && (in_boot.drew || in_boot.used_verilators_seed)) MixLaterSeeds();
+  if (ThisTest().has_other_seeds != 0 && (in_boot.drew || BootHadItsSeed())) WatchLaterSeeds();
   NoteRandomnessFromNow();
   WatchThisTest();
   ResumeTimers();
@@ -105,7 +106,14 @@ void BeforePassing() {
                  : "the program ended at time " + NumberText(LastTimeSeen()) +
                        ", with no evaluation after branch_at (" + NumberText(ThisTest().branch_time) + ")");
   }
-  if (ThisTest().has_other_seeds != 0 && HaveSeedsRunAlike()) {
+  if (ThisTest().has_other_seeds == 0) return;
+  const RandomnessUsed in_test = TakeRandomnessUsed();
+  if (in_test.gave_unknown_seed && BootHadItsSeed()) {
+    Refuse(
+        "it gave srand, an engine of <random> or their like a seed that may be the boot's, and the same in all tests",
+        "pass the test's own seed, a number just drawn, or a literal at the call itself; or branch earlier");
+  }
+  if (HaveSeedsRunAlike(in_test)) {
     Refuse("its seeds all ran alike, since none reached a generator that drew a number after the branch",
            "branch before the numbers that should differ, or give the test one seed");
   }

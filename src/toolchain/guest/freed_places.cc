@@ -31,6 +31,29 @@ bool IsLost(const detail::Bytes& place) {
   return now.size != 0 && place.size != 0 && now.address != place.address;
 }
 
+detail::Bytes Now(const detail::Bytes& place) {
+  return place.container == nullptr ? place : place.find_again(place.container);
+}
+
+// A place stays with its elements, and has the size of whichever container holds them now.
+detail::Bytes Locate(const detail::Bytes& place, auto&& named_alike) {
+  const detail::Bytes now = Now(place);
+  if (now.address == place.address) return now;
+  for (const detail::Bytes& other : named_alike) {
+    if (other.container != nullptr && place.address != 0 && Now(other).address == place.address) return Now(other);
+  }
+  const auto named_them = [&](const detail::Bytes& other) {
+    return other.container != nullptr && other.address == now.address;
+  };
+  return place.size == 0 && std::ranges::none_of(named_alike, named_them) ? now : place;
+}
+
+auto PlacesLike(const Reducer& reducer, std::span<const Reducer> all) {
+  return std::views::transform(all, [&reducer](const Reducer& other) {
+    return other.operation == reducer.operation ? other.place.bytes : detail::Bytes();
+  });
+}
+
 // Whether its container has other elements than it had. Nothing tells which are meant, unless both are named alike, as
 // after a swap of two buffers.
 bool IsAmbiguous(const detail::Bytes& place, auto&& named_alike) {
@@ -38,15 +61,16 @@ bool IsAmbiguous(const detail::Bytes& place, auto&& named_alike) {
   const auto is_now = [&](const detail::Bytes& other) {
     return other.address == now.address && other.size == now.size;
   };
-  return now.size != 0 && !is_now(PlaceAtFork(place)) && std::ranges::none_of(named_alike, is_now, PlaceAtFork);
+  const auto locate = [&](const detail::Bytes& other) { return Locate(other, named_alike); };
+  return now.size != 0 && !is_now(locate(place)) && std::ranges::none_of(named_alike, is_now, locate);
 }
 
 }  // namespace
 
-detail::Bytes PlaceAtFork(const detail::Bytes& place) {
-  if (place.container == nullptr) return place;
-  const detail::Bytes now = place.find_again(place.container);
-  return now.address == place.address || place.size == 0 ? now : place;
+detail::Bytes PlaceAtFork(const detail::Bytes& place, std::span<const detail::Bytes> all) { return Locate(place, all); }
+
+detail::Bytes PlaceAtFork(const Reducer& reducer, std::span<const Reducer> all) {
+  return Locate(reducer.place.bytes, PlacesLike(reducer, all));
 }
 
 PrivateVector<detail::Bytes> NamedContainers(const ForkOptions& options) {
@@ -60,15 +84,10 @@ PrivateVector<detail::Bytes> NamedContainers(const ForkOptions& options) {
     }
     // It may have handed its elements to another.
     const detail::Bytes now = place.find_again(place.container);
-    if (now.address == PlaceAtFork(place).address) containers.push_back(now);
+    if (now.size != 0 || place.size == 0 || now.address == place.address) containers.push_back(now);
   };
   for (const detail::Bytes& place : options.keep.places) note(place, options.keep.places);
-  for (const Reducer& reducer : options.reduce) {
-    const auto if_alike = [&](const Reducer& other) {
-      return other.operation == reducer.operation ? other.place.bytes : detail::Bytes();
-    };
-    note(reducer.place.bytes, std::views::transform(options.reduce, if_alike));
-  }
+  for (const Reducer& reducer : options.reduce) note(reducer.place.bytes, PlacesLike(reducer, options.reduce));
   return containers;
 }
 

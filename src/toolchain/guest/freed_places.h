@@ -2,6 +2,8 @@
 // children's results go to a buffer that nobody reads, or the compiler drops their stores. That fails the task instead.
 #pragma once
 
+#include <span>
+
 #include "tine/tine.h"
 #include "toolchain/guest/task.h"
 
@@ -20,7 +22,8 @@ void CheckReducedPlacesExist(const Fork& fork);
 
 // Options may be made long before their fork. Returns the place with the size that its container has now, or with all
 // its elements if it had none. NamedContainers throws std::invalid_argument if it has exchanged them for others.
-detail::Bytes PlaceAtFork(const detail::Bytes& place);
+detail::Bytes PlaceAtFork(const detail::Bytes& place, std::span<const detail::Bytes> all);
+detail::Bytes PlaceAtFork(const Reducer& reducer, std::span<const Reducer> all);
 
 // At a fork, and as each child ends. That fails if a named container has moved meanwhile, or has another size and that
 // is not kept. No free shows it of a short string, of a vector in an arena, or of one that had room to spare.

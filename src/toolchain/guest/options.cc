@@ -16,10 +16,7 @@
 namespace tine::guest {
 namespace {
 
-Range RangeOf(const detail::Bytes& place) {
-  const detail::Bytes bytes = PlaceAtFork(place);
-  return {bytes.address, bytes.address + bytes.size};
-}
+Range RangeOf(detail::Bytes bytes) { return {bytes.address, bytes.address + bytes.size}; }
 
 abi::Element ElementOf(const detail::Numbers& numbers) {
   if (numbers.is_floating) return numbers.width_bytes == sizeof(float) ? abi::Element::kF32 : abi::Element::kF64;
@@ -37,8 +34,8 @@ abi::ReduceOp OpOf(const Reducer& reducer) {
 
 Ranges ChooseWhatIsKept(const ForkOptions& options, Fork& fork) {
   const Keep& keep = options.keep;
-  for (const detail::Bytes& place : keep.places) fork.claims.Exempt(RangeOf(place));
-  for (const Reducer& reducer : options.reduce) fork.claims.Exempt(RangeOf(reducer.place.bytes));
+  for (const detail::Bytes& place : keep.places) fork.claims.Exempt(RangeOf(PlaceAtFork(place, keep.places)));
+  for (const Reducer& reducer : options.reduce) fork.claims.Exempt(RangeOf(PlaceAtFork(reducer, options.reduce)));
   RangeSet kept(PrivateMemory());
   if (keep.all) {
     kept.Add(abi::kImage);
@@ -49,7 +46,7 @@ Ranges ChooseWhatIsKept(const ForkOptions& options, Fork& fork) {
     kept.Add(ProgramBreakArea());
     kept.Add(kThreadKeys);
   }
-  for (const detail::Bytes& place : keep.places) kept.Add(RangeOf(place));
+  for (const detail::Bytes& place : keep.places) kept.Add(RangeOf(PlaceAtFork(place, keep.places)));
   kept.Remove(LibraryData());
   if (fork.body.destroy == nullptr) kept.Remove(fork.closure());
   RemoveStreams(kept);
@@ -77,9 +74,10 @@ Hints AskForHints(std::size_t count, const ForkOptions& options) {
 
 Ranges BoolsThatStartTrue(const std::vector<Reducer>& reducers) {
   Ranges places(PrivateMemory());
-  for (const auto& [operation, place] : reducers) {
+  for (const Reducer& reducer : reducers) {
+    const auto& [operation, place] = reducer;
     const bool identity = operation == detail::Operation::kAnd || operation == detail::Operation::kMin;
-    if (place.is_bool && identity) places.push_back(RangeOf(place.bytes));
+    if (place.is_bool && identity) places.push_back(RangeOf(PlaceAtFork(reducer, reducers)));
   }
   return places;
 }
@@ -88,7 +86,7 @@ PrivateVector<abi::Reducer> CheckedReducers(const std::vector<Reducer>& reducers
   PrivateVector<abi::Reducer> checked;
   for (const Reducer& reducer : reducers) {
     const detail::Numbers& place = reducer.place;
-    const Range range = RangeOf(place.bytes);
+    const Range range = RangeOf(PlaceAtFork(reducer, reducers));
     if (range.empty()) continue;
     if (range.begin % place.width_bytes != 0) {
       throw std::invalid_argument("tine: a reducer's place is not aligned to its elements");

@@ -1,9 +1,11 @@
 #include "toolchain/guest/reseeding.h"
 
+#include <algorithm>
 #include <cstdlib>
 #include <cstring>
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include "toolchain/guest/arguments.h"
 #include "toolchain/guest/exit.h"
@@ -35,12 +37,14 @@ struct Reseeding {
 constinit Reseeding reseeding;
 constinit std::optional<RandomnessUsed> used;
 constinit std::uint64_t last_to_add_use = 0;  // The identity of that task.
-constinit bool mixes_seeds = false;
+constinit bool watches_seeds = false;
+constinit std::optional<std::uint32_t> last_own_draw;  // Of those that depend on the test's seed.
 
 struct CLibrary {
   // Whether a draw from each generator counts. In a test, that is if its state depends on the test's seed.
-  bool random_counts = true;
-  bool rand48_counts = false;  // Not in the boot, since Verilator seeds itself from this one.
+  const void* words_that_count = nullptr;  // Of `random`, which may have several states.
+  bool rand48_counts = false;              // Not in the boot, since Verilator seeds itself from this one.
+  const void* words_last_seeded = nullptr;
   bool next_seed_is_literal = false;
 };
 constinit CLibrary c_library;
@@ -73,18 +77,40 @@ void ReseedCLibrary(std::uint64_t seed) {
   if (__srandom != nullptr) __srandom(static_cast<unsigned>(seed) | 0x8000'0000);
   const std::uint64_t state = Mix(seed);
   std::memcpy(__libc_drand48_data.__x, &state, sizeof __libc_drand48_data.__x);
-  c_library = {.random_counts = true, .rand48_counts = true};
+  c_library.rand48_counts = true;
 }
 
 // The test's own seed stays, so that it gives the numbers of a lone run.
 std::uint64_t WithTestsSeed(std::uint64_t seed) {
-  return mixes_seeds && seed != ThisTest().seed ? Mix(seed + Mix(ThisTest().seed)) : seed;
+  return seed != ThisTest().seed ? Mix(seed + Mix(ThisTest().seed)) : seed;
 }
 
-std::uint64_t SeedForCLibrary(std::uint64_t seed, bool& counts) {
+std::uint64_t NoteOwnDraw(std::uint64_t number) {
+  if (watches_seeds) last_own_draw = number;
+  return number;
+}
+
+bool IsOwn(std::uint32_t seed) { return seed == ThisTest().seed || seed == last_own_draw; }
+
+// Returns whether the draws that follow count.
+bool NoteSeedOfCLibrary(std::uint32_t seed) {
   const bool is_literal = std::exchange(c_library.next_seed_is_literal, false);
-  if (mixes_seeds) counts = !is_literal;
-  return is_literal ? seed : WithTestsSeed(seed);
+  if (!watches_seeds) return true;
+  if (is_literal) return false;
+  if (IsOwn(seed)) return true;
+  Note(&RandomnessUsed::gave_unknown_seed);
+  return SeedReadsOfTest().read_own;
+}
+
+void NoteSeedOfEngine(bool is_own) {
+  if (watches_seeds) Note(is_own ? &RandomnessUsed::drew : &RandomnessUsed::gave_unknown_seed);
+}
+
+// It may be one that was saved.
+void NoteStateOfRand48() {
+  if (!watches_seeds) return;
+  Note(&RandomnessUsed::gave_unknown_seed);
+  c_library.rand48_counts = SeedReadsOfTest().read_own;
 }
 
 void ReseedVerilator() {
@@ -99,9 +125,16 @@ void ReseedTest() {
   ReseedCLibrary(ThisTest().seed);
 }
 
-void MixLaterSeeds() { mixes_seeds = true; }
+void WatchLaterSeeds() { watches_seeds = true; }
 
-unsigned SeedForRandom(unsigned seed) { return SeedForCLibrary(seed, c_library.random_counts); }
+void NoteSeedOfRandom(unsigned seed, const void* words) {
+  c_library.words_last_seeded = words;
+  if (NoteSeedOfCLibrary(seed)) {
+    c_library.words_that_count = words;
+  } else if (c_library.words_that_count == words) {
+    c_library.words_that_count = nullptr;
+  }
+}
 
 void NoteRandomnessFromNow() { used.emplace(); }
 
@@ -110,8 +143,8 @@ RandomnessUsed TakeRandomnessUsed() { return std::exchange(used, std::nullopt).v
 std::optional<RandomnessUsed> RandomnessForParent() { return last_to_add_use == task.identity ? used : std::nullopt; }
 
 void AdoptRandomness(const RandomnessUsed& childs) {
-  for (const auto use :
-       {&RandomnessUsed::drew, &RandomnessUsed::used_verilators_seed, &RandomnessUsed::seeded_engine}) {
+  for (const auto use : {&RandomnessUsed::drew, &RandomnessUsed::used_verilators_seed, &RandomnessUsed::seeded_engine,
+                         &RandomnessUsed::gave_unknown_seed}) {
     if (childs.*use) Note(use);
   }
 }
@@ -119,7 +152,7 @@ void AdoptRandomness(const RandomnessUsed& childs) {
 std::uint64_t DrawEntropy() {
   Note(&RandomnessUsed::drew);
   Note(&RandomnessUsed::drew_entropy);
-  return CallNode(Call::kRandom);
+  return NoteOwnDraw(CallNode(Call::kRandom));
 }
 
 void Reseed(std::uint64_t seed) {
@@ -132,11 +165,11 @@ extern "C" void __tine_on_rand_seed(int seed) {
   if (task.is_root()) {
     const bool is_own = std::cmp_equal(seed, ThisTest().seed) || (seed != 0 && ThisTest().has_other_seeds == 0);
     if (reseeding.is_needless_once_seeded && is_own) reseeding = {};
-    if (mixes_seeds && !is_own && !reseeding.key) ReseedVerilator();
+    if (watches_seeds && !is_own && !reseeding.key) ReseedVerilator();
     return;
   }
   CheckDrawsAreSeen();
-  if (mixes_seeds) return Reseed(WithTestsSeed(seed));
+  if (watches_seeds) return Reseed(WithTestsSeed(seed));
   if (first_user == 0 || first_user == task.identity) return;
   Reseed(seed);
   reseeding.mixes_all = false;
@@ -145,7 +178,8 @@ extern "C" void __tine_on_rand_seed(int seed) {
 extern "C" std::uint64_t __tine_on_draw(std::uint64_t number) {
   NoteDraw();
   Note(&RandomnessUsed::used_verilators_seed);
-  return reseeding.key && (reseeding.mixes_all || has_other_generators) ? Mix(number + *reseeding.key) : number;
+  const bool mixes = reseeding.key && (reseeding.mixes_all || has_other_generators);
+  return NoteOwnDraw(mixes ? Mix(number + *reseeding.key) : number);
 }
 
 extern "C" void __tine_on_generator() {
@@ -168,13 +202,11 @@ extern "C" void __tine_on_fixed_engine() { Note(&RandomnessUsed::fixed_engine); 
 
 extern "C" void __tine_on_seeded_engine() { Note(&RandomnessUsed::seeded_engine); }
 
-extern "C" std::uint64_t __tine_on_engines_seed(std::uint64_t seed) {
-  if (mixes_seeds) Note(&RandomnessUsed::drew);
-  return WithTestsSeed(seed);
-}
+extern "C" void __tine_on_engines_seed(std::uint32_t seed) { NoteSeedOfEngine(IsOwn(seed)); }
 
-extern "C" void __tine_on_seed_sequence(std::uint32_t* begin, const std::uint32_t* end) {
-  for (; mixes_seeds && begin != end; ++begin) *begin = __tine_on_engines_seed(*begin);
+// A std::seed_seq has this one member.
+extern "C" void __tine_on_seed_sequence(const std::vector<std::uint32_t>& seeds) {
+  NoteSeedOfEngine(watches_seeds && std::ranges::any_of(seeds, IsOwn));
 }
 
 extern "C" void __tine_on_literal_seed() { c_library.next_seed_is_literal = true; }
@@ -184,25 +216,39 @@ extern "C" {
 
 int __real___srandom_r(unsigned seed, random_data* generator);
 int __wrap___srandom_r(unsigned seed, random_data* generator) {
-  return __real___srandom_r(SeedForRandom(seed), generator);
+  if (generator != nullptr) NoteSeedOfRandom(seed, generator->state);
+  return __real___srandom_r(seed, generator);
 }
 
 int __real___random_r(random_data* generator, std::int32_t* number);
 int __wrap___random_r(random_data* generator, std::int32_t* number) {
-  if (c_library.random_counts) Note(&RandomnessUsed::drew);
-  return __real___random_r(generator, number);
+  if (const int error = __real___random_r(generator, number)) return error;
+  if (watches_seeds && generator->state != c_library.words_that_count) {
+    if (generator->state != c_library.words_last_seeded) Note(&RandomnessUsed::gave_unknown_seed);
+    return 0;
+  }
+  Note(&RandomnessUsed::drew);
+  NoteOwnDraw(*number);
+  return 0;
 }
 
 int __real___srand48_r(std::uint64_t seed, drand48_data* generator);
 int __wrap___srand48_r(std::uint64_t seed, drand48_data* generator) {
-  return __real___srand48_r(SeedForCLibrary(seed, c_library.rand48_counts), generator);
+  const bool counts = NoteSeedOfCLibrary(seed);
+  if (watches_seeds) c_library.rand48_counts = counts;
+  return __real___srand48_r(seed, generator);
 }
 
-// This also puts back a state that was saved, so it cannot be mixed.
 int __real___seed48_r(std::uint16_t* seed, drand48_data* generator);
 int __wrap___seed48_r(std::uint16_t* seed, drand48_data* generator) {
-  if (mixes_seeds) c_library.rand48_counts = SeedReadsOfTest().read_own;
+  NoteStateOfRand48();
   return __real___seed48_r(seed, generator);
+}
+
+int __real___lcong48_r(std::uint16_t* parameters, drand48_data* generator);
+int __wrap___lcong48_r(std::uint16_t* parameters, drand48_data* generator) {
+  NoteStateOfRand48();
+  return __real___lcong48_r(parameters, generator);
 }
 
 int __real___drand48_iterate(std::uint16_t* state, drand48_data* generator);

@@ -18,11 +18,11 @@ void Reseed(std::uint64_t seed);
 // has only its one generator, and is then given the test's seed, it draws what a plain build does.
 void ReseedTest();
 
-// For a test with several seeds whose boot drew, so that a seed which it computes may be the boot's, and the same in
-// all tests. Each is mixed with the test's from now on, unless it is that, or a literal for the C or C++ library.
-void MixLaterSeeds();
-// What `random` is to be seeded with in its place.
-unsigned SeedForRandom(unsigned seed);
+// For a test with several seeds whose boot drew or read its seed. From now on the test's seed is mixed into any that is
+// given to Verilator. One for the C or C++ library is never changed, and its draws count only if it is the test's own.
+void WatchLaterSeeds();
+// `random` is about to be seeded, with these words as its state.
+void NoteSeedOfRandom(unsigned seed, const void* words);
 
 struct alignas(8) RandomnessUsed {
   bool drew = false;  // From Verilator, the C library or the job's seed. A model's initial values do not count.
@@ -30,7 +30,8 @@ struct alignas(8) RandomnessUsed {
   bool drew_entropy = false;          // From the job's seed.
   bool fixed_engine = false;          // An engine of <random> was given a constant as its seed.
   bool seeded_engine = false;         // One was given any other seed.
-  std::array<bool, 3> padding = {};   // It goes into a will.
+  bool gave_unknown_seed = false;     // To the C or C++ library: neither a literal nor the test's own.
+  std::array<bool, 2> padding = {};   // It goes into a will.
 };
 // Call the first before any draw, or straight after reseeding.
 void NoteRandomnessFromNow();

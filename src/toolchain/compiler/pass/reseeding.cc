@@ -57,9 +57,7 @@ void ReportSeedings(llvm::Function& seeder) {
     WithoutEffects(CallRuntime(*call, is_fixed ? "__tine_on_fixed_engine" : "__tine_on_seeded_engine", {}));
     if (is_fixed || !seed->getType()->isIntegerTy()) continue;
     llvm::IRBuilder<> builder(call);
-    llvm::Value* wide = builder.CreateZExtOrTrunc(seed, builder.getInt64Ty());
-    llvm::Value* mixed = WithoutEffects(CallRuntime(*call, "__tine_on_engines_seed", wide, wide->getType()));
-    call->setArgOperand(1, builder.CreateZExtOrTrunc(mixed, seed->getType()));
+    WithoutEffects(CallRuntime(*call, "__tine_on_engines_seed", builder.CreateZExtOrTrunc(seed, builder.getInt32Ty())));
   }
 }
 
@@ -67,13 +65,6 @@ void ReportLiteralSeeds(llvm::Function& seeder) {
   for (llvm::CallBase* call : CallsOf(&seeder)) {
     if (call->arg_size() == 0 || !llvm::isa<llvm::ConstantInt>(call->getArgOperand(0))) continue;
     CallRuntime(*call, "__tine_on_literal_seed", {});
-  }
-}
-
-void ReportSeedSequence(llvm::Function& generate) {
-  for (llvm::BasicBlock& block : generate) {
-    if (!llvm::isa<llvm::ReturnInst>(block.getTerminator())) continue;
-    CallRuntime(*block.getTerminator(), "__tine_on_seed_sequence", {generate.getArg(1), generate.getArg(2)});
   }
 }
 
@@ -86,11 +77,12 @@ void ReportRandomness(llvm::Function& function) {
     if (name == "srand" || name == "srandom" || name == "srand48" || name == "initstate") ReportLiteralSeeds(function);
     return;
   }
-  if (name.starts_with("_ZNSt8seed_seq8generateIPjE")) return ReportSeedSequence(function);
   llvm::Module& module = *function.getParent();
   llvm::Instruction& first = StartOf(function);
   if (name == "_ZN5VlRNGC2Ev" || SeedsForTheBench(name)) {
     CallRuntime(first, "__tine_on_generator", {});
+  } else if (name.starts_with("_ZNSt8seed_seq8generateIPjE")) {
+    CallRuntime(first, "__tine_on_seed_sequence", function.getArg(0));
   } else if (name == "_ZL17_vl_dbase_uniformRjii") {
     CallRuntime(first, "__tine_on_distribution", function.getArg(0));
   } else if (name.starts_with("_ZN7VlRandCI") && name.ends_with("9randomizeER5VlRNG")) {
