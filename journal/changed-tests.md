@@ -780,3 +780,4 @@ The reader wrote none of these. A verdict is by reading, unless it says what was
 | NRI2 | **Still an inference**, since CI's output did not say why. The bug itself was shown, and has its own test. The old test now prints what a job without a result said | The old test passed once. The fix was only read |
 | NRI4 | The model administrator was wrong: it now removes only nodes that are lost for good and unheard, when the message says to. **`recover` now excuses an abort only if** that run met a new era, or etcd forgot a write. **The audit counts the copies of a settled run whose client heard no answer** | Run on 12b2dbf7 with both: 150 unclean seeds, 40 further, 60 large, 10 of an old configuration and 150 clean. Seeds 990240 and 20746171 passed before them too, so no seed shows either |
 - Three tests in `test_signalled_runs.py` look for the private nodes in `run-nodes`, to which they have moved from `scratch` (L171).
+- In `test_seeding_after_a_branch.py`, five cases that seed a generator with the boot's number demanded different draws, which took the guess that W192 has dropped. They now demand the refusal; the two with an engine no longer call `rand` beside it.
