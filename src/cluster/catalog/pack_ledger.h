@@ -17,7 +17,7 @@ struct PackContents {
   std::vector<FileRef> files;  // Each is whole in the pack.
   std::vector<TaskId> tasks;   // It has their files and text, and their results if those are files.
   FileRef answers;             // In the pack: an encoded schedule::Finished for each that is a child of the root.
-  std::optional<KeptCheckpoints> checkpoints;  // Then it has nothing else.
+  std::optional<KeptCheckpoints> checkpoints;   // Then it has nothing else.
   std::map<TaskId, std::vector<TaskId>> parts;  // Each EndedTask::parts that is not empty.
   TINE_FIELDS(maker, pack, files, tasks, answers)
   TINE_ADDED_FIELDS(checkpoints, parts)

@@ -26,8 +26,8 @@ struct EndedTask {
   schedule::Finished finished;
   bool passed = false;
   std::vector<FileRef> files;
-  std::vector<Hash> text;  // Blobs of a chunk or so.
-  FileRef result;          // If that is too large to travel.
+  std::vector<Hash> text;     // Blobs of a chunk or so.
+  FileRef result;             // If that is too large to travel.
   std::vector<TaskId> parts;  // Of a child of the root: the tasks below it that made some of its files or text.
 };
 
