@@ -41,7 +41,7 @@ struct Entry {
 };
 
 // The root tells of each of its changes, in order, and at a join of all the child's but its outputs. A child tells how
-// it came to write those, and their modes and their folders'.
+// it came to write those, and their modes and their folders'. Its kRemove only takes back its own kWrite.
 struct Change {
   // kAmend is a later kWrite, with only its `how`, of a file whose first the task may have told between fork and exec.
   // A child renames by copying, so a kRemoveForChild waits for the outputs if it can.
@@ -53,7 +53,8 @@ struct Change {
     kRename,
     kSetMode,
     kAmend,
-    kRemoveForChild
+    kRemoveForChild,
+    kDispute  // From any task: at a join, one side had written the file, and the other had removed or renamed it.
   };
   // A file's first kWrite is followed by another if it needs a later one of these. kExclusive, which a kRename
   // may have too, says that the program was told that the name was free.

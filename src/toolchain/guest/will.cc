@@ -6,6 +6,7 @@
 #include "toolchain/guest/file_buffers.h"
 #include "toolchain/guest/file_moves.h"
 #include "toolchain/guest/linux/descriptors.h"
+#include "toolchain/guest/linux/disputed_names.h"
 #include "toolchain/guest/linux/mapped_pages.h"
 #include "toolchain/guest/linux/mappings.h"
 #include "toolchain/guest/linux/name_changes.h"
@@ -49,21 +50,23 @@ struct Header {
 // What a child leaves even if it fails, since none of it refers to memory.
 struct TreeChanges {
   PrivateVector<ScratchChange> scratch = ScratchChanges();
+  PrivateVector<char> uses = NameUses();
   PrivateVector<char> names = NameChanges();
   PrivateVector<char> copies = CopiesOfUsersFiles();
   PrivateVector<char> pipes = PipeChanges();
 
-  bool empty() const { return scratch.empty() && names.empty() && copies.empty() && pipes.empty(); }
+  bool empty() const { return scratch.empty() && uses.empty() && names.empty() && copies.empty() && pipes.empty(); }
 
   void AppendTo(PrivateVector<char>& message) const {
     AppendText(message, {reinterpret_cast<const char*>(scratch.data()), std::span(scratch).size_bytes()});
-    for (const auto* records : {&names, &copies, &pipes}) AppendText(message, std::string_view(*records));
+    for (const auto* records : {&uses, &names, &copies, &pipes}) AppendText(message, std::string_view(*records));
   }
 
   static void Adopt(std::span<const char>& message, Moment forked) {
     for (std::span<const char> rest = ConsumeText(message); !rest.empty();) {
       AdoptScratchChange(Consume<ScratchChange>(rest, 1).front(), forked);
     }
+    AdoptNameUses(ConsumeText(message), forked);
     AdoptNameChanges(ConsumeText(message), forked);
     AdoptCopiesOfUsersFiles(ConsumeText(message));
     AdoptPipeChanges(ConsumeText(message));

@@ -40,6 +40,7 @@ void AddChild(const std::vector<FolderChange>& changes, FolderChanges& all) {
           change.stamp != 0 && change.how != Change::How::kAppend && change.name != Change::Name::kFreed;
       if (name.changed_mode) name.changed_mode = change.mode;  // It may be another file by now.
     }
+    if (change.kind == kRemove) name.write.reset();
     if (change.kind == kAmend && name.write) name.write->how = std::max(name.write->how, change.how);
     if (change.kind == kSetMode) name.changed_mode = change.mode;
     if (change.kind == kMakeFolder || change.kind == kSetMode) {
@@ -64,6 +65,8 @@ Result<FolderChanges> FolderChanges::Read(const GivenLog& log, const UserFolder&
   FolderChanges all;
   for (const auto& [task, chain] : log.chains()) {
     std::vector<FolderChange> changes = TRY(ChangesIn(chain, folder));
+    const auto dispute = std::ranges::find(changes, kDispute, &FolderChange::kind);
+    if (dispute != changes.end()) all.written_and_moved = dispute->path;
     if (task.is_root()) {
       all.of_root = std::move(changes);
     } else {

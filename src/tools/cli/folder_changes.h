@@ -34,6 +34,7 @@ struct FolderChanges {
 
   std::vector<FolderChange> of_root;  // In order.
   std::map<std::filesystem::path, OfChild> of_children;
+  std::optional<std::filesystem::path> written_and_moved;  // By tasks side by side. One such name, if there are any.
 };
 
 }  // namespace tine

@@ -80,6 +80,7 @@ Result<> Take(const FolderPlan::Step& step, BlobSource& blobs, mode_t umask) {
     case kSetMode:
       return outcome(chmod(path, step.mode) == 0, "change the mode of");
     case kAmend:
+    case kDispute:
       break;
   }
   std::unreachable();

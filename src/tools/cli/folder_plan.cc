@@ -31,6 +31,8 @@ std::unexpected<Error> Refuse(const fs::path& path, std::string_view why) {
 }
 
 constexpr std::string_view kChanged = "was changed by something else while the program ran";
+constexpr std::string_view kWrittenAndMoved =
+    "was written by one task, and removed or renamed by another beside it: join the one before the other begins";
 
 // Moves to the end each that no later step needs.
 void PutOffChildrensRemovals(std::vector<FolderPlan::Step>& steps) {
@@ -61,6 +63,7 @@ class Planner {
     for (std::size_t i = 0; i < count; ++i) {
       const FolderChange& change = changes_.of_root[i];
       const bool removes = change.kind == kRemove || change.kind == kRemoveForChild;
+      if ((removes || change.kind == kRename) && change.stamp != 0) vacated_.emplace(change.path, change.stamp);
       if (removes) last_uses_[change.path].removal = i;
       if (!removes) NoteUse(change.kind == kRename ? change.other : change.path, change, i);
     }
@@ -92,8 +95,16 @@ class Planner {
       plan_.undone.push_back(path);
       return {};
     }
+    // A tool leaves no will, so its join finds no dispute.
+    if (child.write && child.write->name != Change::Name::kFreed && vacated_.contains({path, child.write->stamp}) &&
+        TRY(Find(path))->status.entry.stamp != child.write->stamp) {
+      return Refuse(path, kWrittenAndMoved);
+    }
     if (obstacle && (child.is_disputed || (!child.write && !S_ISREG(TRY(Find(path))->status.entry.mode)))) {
       return Refuse(path, "is there already, and the run does not say how it was written");
+    }
+    if (child.is_disputed && child.write->how == kAppend && child.write->kept_bytes != 0) {
+      return Refuse(path, "was written by several tasks, and the run does not say whose file it has");
     }
     const Change write = child.write.value_or(Change{.kind = kWrite,
                                                      .how = kEmptyFirst,
@@ -349,6 +360,8 @@ class Planner {
         return Rename(change);
       case kSetMode:
         return SetMode(change);
+      case kDispute:
+        return Refuse(change.path, kWrittenAndMoved);
     }
     return Refuse(change.path, "was changed in a way that this release does not know");
   }
@@ -367,6 +380,7 @@ class Planner {
   std::size_t next_ = 0;  // Of the root's changes.
   FolderPlan plan_;
   std::set<fs::path> unset_modes_;                             // By the changes that are not taken.
+  std::set<std::pair<fs::path, std::uint64_t>> vacated_;       // Names that the user's files lose, and their stamps.
   std::map<fs::path, Use> last_uses_;                          // Of a name, or of one below it.
   std::set<std::size_t> live_writes_;                          // The steps whose files still have names.
   std::map<std::size_t, std::uint64_t> stamps_before_writes_;  // By step, for files that are there already.
@@ -395,6 +409,7 @@ std::size_t CountSafeChanges(const FolderChanges& changes, std::span<const Outpu
 
 Result<FolderPlan> FolderPlan::For(const FolderChanges& changes, std::span<const Output> outputs, bool is_aborted,
                                    const UserFolder& folder) {
+  if (changes.written_and_moved) return Refuse(*changes.written_and_moved, kWrittenAndMoved);
   const std::vector<FolderChange>& roots = changes.of_root;
   for (bool is_cut_short = is_aborted;; is_cut_short = true) {
     Planner planner(changes, folder.umask());

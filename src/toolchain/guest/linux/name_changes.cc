@@ -4,6 +4,7 @@
 
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/linux/attributes.h"
+#include "toolchain/guest/linux/disputed_names.h"
 #include "toolchain/guest/linux/host_paths.h"
 #include "toolchain/guest/linux/paths.h"
 #include "toolchain/guest/linux/scratch_files.h"
@@ -134,6 +135,7 @@ void NoteNameChange(const PrivateString& path, NameChange change) {
 
 void InheritNames() {
   if (changed.made()) changed = {};
+  InheritNameUses();
 }
 
 PrivateVector<char> NameChanges() {

@@ -8,6 +8,7 @@
 
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/gate.h"
+#include "toolchain/guest/linux/disputed_names.h"
 #include "toolchain/guest/linux/host_paths.h"
 #include "toolchain/guest/task.h"
 #include "toolchain/guest/will_items.h"
@@ -146,6 +147,21 @@ PrivateMap<PrivateString, Known> TakeKnown(const PrivateString& top) {
     take(known->extract(next++));
   }
   return taken;
+}
+
+bool IsOwnOutput(const Known& file) { return file.write && file.writer_depth == task.depth; }
+bool IsUsersFileOrLink(const Known& file) { return file.entry.mode != 0 && !S_ISDIR(file.entry.mode); }
+
+void NoteNameLost(const Known& file, const PrivateString& path) {
+  if (IsUsersFileOrLink(file)) NoteNameMoved(path);
+  if (!IsOwnOutput(file)) return;
+  ForgetNameWritten(path);
+  if (!task.is_root()) Tell({.kind = Change::Kind::kRemove}, path);
+}
+
+void NoteNameTaken(const Known& file, const PrivateString& path) {
+  if (IsUsersFileOrLink(file)) NoteNameMoved(path);
+  if (IsOwnOutput(file)) NoteNameWritten(path);
 }
 
 FileKind KindOfEntry(char type) {
@@ -299,6 +315,7 @@ void TellOfOutput(const File& file, HowWritten how, std::optional<mode_t> asked_
                         .asked_mode = asked_mode.value_or(file.Mode()) & ALLPERMS};
   output.writer_depth = task.depth;
   NoteCopy(output, file.path);
+  NoteNameWritten(file.path);
   Tell(*output.write, file.path);
 }
 
@@ -357,13 +374,20 @@ void TellOfMove(const PrivateString& from, const PrivateString& to, ChangeKind r
     Tell({.kind = removal, .stamp = UsersEntryAt(from).stamp}, from);
   }
   PrivateString origin = is_renamed ? OriginOf(from) : "";
-  TakeKnown(to);
+  for (const auto& [rest, file] : TakeKnown(to)) NoteNameLost(file, to + rest);
   for (auto& [rest, file] : TakeKnown(from)) {
+    NoteNameLost(file, from + rest);
+    if (is_renamed) NoteNameTaken(file, to + rest);
     NoteCopy(file, to + rest);
     known->emplace(to + rest, std::move(file));
   }
   if (IsUsersPath(to)) (*known)[to].origin = std::move(origin);
   (*known)[from].origin = "";
+}
+
+void TellOfDispute(std::string_view path) {
+  AdoptUsersPath(path);
+  Tell({.kind = Change::Kind::kDispute}, path);
 }
 
 void TellIfOutOfReach(std::string_view question, const File& file, std::string_view given) {

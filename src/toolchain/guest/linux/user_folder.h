@@ -51,6 +51,8 @@ void TellOfMode(const File& file, mode_t mode);
 bool CanHostRename(std::string_view from, std::string_view to);
 using ChangeKind = abi::user_folder::Change::Kind;
 void TellOfMove(const PrivateString& from, const PrivateString& to, ChangeKind removal = ChangeKind::kRemove);
+// See disputed_names.h.
+void TellOfDispute(std::string_view path);
 // `question` is kNotFound or kNotMade, and `given` is what the program called the file.
 void TellIfOutOfReach(std::string_view question, const File& file, std::string_view given);
 
