@@ -95,11 +95,7 @@ class Planner {
       plan_.undone.push_back(path);
       return {};
     }
-    // A tool leaves no will, so its join finds no dispute.
-    if (child.write && child.write->name != Change::Name::kFreed && vacated_.contains({path, child.write->stamp}) &&
-        TRY(Find(path))->status.entry.stamp != child.write->stamp) {
-      return Refuse(path, kWrittenAndMoved);
-    }
+    if (child.write && WasMovedUnseen(path, *TRY(Find(path)), *child.write)) return Refuse(path, kWrittenAndMoved);
     if (obstacle && (child.is_disputed || (!child.write && !S_ISREG(TRY(Find(path))->status.entry.mode)))) {
       return Refuse(path, "is there already, and the run does not say how it was written");
     }
@@ -154,6 +150,13 @@ class Planner {
   void NoteUse(const fs::path& path, const Change& change, std::size_t index) {
     for (fs::path above; const fs::path& part : path) last_uses_[above /= part].change = index;
     last_uses_[path].appends = change.kind == kWrite && change.how == kAppend;
+  }
+
+  // Whether the name has lost or gained a file since the writer's fork. A join does not find that for a tool's write.
+  bool WasMovedUnseen(const fs::path& path, const Node& node, const Change& write) const {
+    if (write.name == Change::Name::kFreed || node.status.entry.stamp == write.stamp) return false;
+    return vacated_.contains({path, write.stamp}) ||
+           (write.name == Change::Name::kUntouched && !node.origin.empty() && node.origin.lexically_normal() != path);
   }
 
   bool LacksRootsMode(const fs::path& path) const {
