@@ -11,6 +11,7 @@ LISTED = {
     "test_memory_bounds.py": "it takes the whole of a large host",
     "test_full_input_logs.py": "it mounts ext4, which takes root",
     "test_reseeding.py": "this Verilator's objects have no generators",
+    "test_diff_drops_nothing.py": "this Verilator cannot build that; set VERILATOR to a current one",
     "test_simulated_time.py": "SYSTEMC_LIBDIR has no libsystemc.a: see docs/building.md",
     "test_wild_addresses.py": "the doorbell holds the number of a core",
 }

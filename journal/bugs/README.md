@@ -68,6 +68,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [L175](L175-a-full-lead-shows-unsaved-text.md) | A lead with a full disk showed text that a cancel then dropped | fixed |
 | [L176](L176-a-shed-child-is-dropped.md) | An abort dropped shown children whose answers had been shed for memory | fixed |
 | [L177](L177-a-moved-timeout-is-taken-for-a-cancel.md) | A timeout that a full lead handed over was taken for a cancel | fixed |
+| [L178](L178-a-file-is-written-beside-its-removal.md) | A direct start loses part of a file that one task writes while another removes or renames it | open |
 | [W1](W1-reaped-sandbox-loses-writes.md) | A sandbox that was killed for memory lost its task's writes | fixed |
 | [W2](W2-scan-overwrites-constants.md) | The scan overwrote constants among the code | fixed |
 | [W3](W3-rdtsc-after-data.md) | `rdtsc` after a few bytes of data ran natively | fixed |
@@ -127,10 +128,10 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [W160](W160-bounds-came-from-other-files.md) | Bounds came from files that the model was not made of | fixed |
 | [W161](W161-blame-took-the-wrong-place-or-writer.md) | `blame` took the wrong place or the wrong writer | fixed |
 | [W162](W162-a-restored-or-deleted-time-was-zero.md) | A time that was restored, or whose keeper was deleted, was shown as 0 | fixed |
-| [W192](W192-seeding-after-a-branch.md) | Seeding after the branch made all seeds one simulation | fixed |
-| [W193](W193-one-seed-for-each-section.md) | A list with a section for each seed shared its boot's entropy | fixed |
+| [W192](W192-seeding-after-a-branch.md) | Seeding after the branch made all seeds one simulation | open |
+| [W193](W193-one-seed-for-each-section.md) | A list with a section for each seed shared its boot's entropy | open |
 | [W194](W194-one-input-stood-for-its-folder.md) | With `--failed-in`, one input stood for all of its folder | fixed |
-| [W195](W195-options-made-before-their-container.md) | Options made before their container was sized lost results | fixed |
+| [W195](W195-options-made-before-their-container.md) | Options made before their container was sized lost results | open |
 | [W196](W196-size-by-path.md) | A child was told a false end of a file that it named by its path | open |
 | [W200](W200-a-netlists-flip-flops-were-dropped.md) | A netlist's flip-flops were dropped in silence | open |
 | [W201](W201-an-array-in-traced-structs-was-dropped.md) | An array within traced structs was dropped in silence | fixed |
@@ -138,6 +139,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [W203](W203-blame-listed-only-innocent-lines.md) | `blame` listed only innocent lines | fixed |
 | [W204](W204-a-destroyed-model-resets-the-time.md) | Destroying a model makes the runtime forget a separate context's time | open |
 | [W205](W205-diff-passed-over-a-ram-that-parted-at-from.md) | `diff` passed over a RAM that first differed exactly at `--from` | fixed |
+| [W206](W206-blame-does-not-follow-an-import.md) | `blame` does not follow an import | open |
 | [W210](W210-restored-members-go-unnoticed.md) | A job had a second answer after etcd's five members were restored | fixed |
 | [W211](W211-restore-that-no-disk-contradicts.md) | A job begins afresh if its lead is restored along with all of etcd | open |
 | [W212](W212-unstaged-ways-for-etcd-to-go-back.md) | Ways for etcd to go back that nobody has staged | open |
