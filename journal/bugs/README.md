@@ -236,6 +236,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H191](H191-a-member-never-votes-after-a-hung-disk.md) | A member of etcd did not vote again after its disk had hung | open |
 | [H192](H192-a-fourth-full-lead-waits.md) | After three handovers, a lead waited for its own full disk, though three others had room | fixed |
 | [H194](H194-large-jobs-shut-out-other-users.md) | One user's large jobs shut out other users | fixed |
+| [H195](H195-a-damaged-will-hung-its-parent.md) | A child's damaged will hung its parent, despite `max_ticks` | fixed |
 | [B1](B1-long-output-name.md) | One long name withheld the other outputs | fixed |
 | [B2](B2-logs-calls-a-run-lost.md) | `logs` said that a sound run was lost | fixed |
 | [B3](B3-aborted-replay-is-a-mismatch.md) | An aborted replay was called a mismatch | fixed |

@@ -5,6 +5,7 @@
 #include <span>
 #include <string_view>
 
+#include "toolchain/guest/exit.h"
 #include "toolchain/guest/heap/range_set.h"
 #include "toolchain/guest/private_memory.h"
 
@@ -18,6 +19,7 @@ void Append(PrivateVector<char>& message, std::span<const T> items) {
 
 template <class T>
 std::span<const T> Consume(std::span<const char>& message, std::uint64_t count) {
+  if (count > message.size() / sizeof(T)) FailTask("a child has damaged what Tine's runtime passes to its parent");
   const std::span items(reinterpret_cast<const T*>(message.data()), count);
   message = message.subspan(items.size_bytes());
   return items;
