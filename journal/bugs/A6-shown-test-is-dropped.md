@@ -14,7 +14,9 @@ and took a save that had reached no disk for a success.
 A child with more than a little text gets a pack. Packs may take a quarter of a nearly full disk, and make do with two holders. What no worker will save, the lead fetches or has made again, and saves itself.
 See [aborted-runs.md](../aborted-runs.md#saved-whole-then-shown).
 
-**Test:** In `tests/durability`: `test_unsaved_verdicts.py`, `test_shown_text_of_an_aborted_run.py`, `test_shown_files_of_an_aborted_run.py`, `test_aborts_at_random.py`, and those of `test_aborts_after_faults.py` with "shown" in their names.
+A tester of that fix found that an abort still dropped saved children whose text or appended bytes passed half of the free disk: only packed files were exempt from that limit. Now a saved child is exempt as a whole (`SalvageRoom`).
+
+**Test:** In `tests/durability`: `test_room_for_an_abort.py`, `test_unsaved_verdicts.py`, `test_shown_text_of_an_aborted_run.py`, `test_shown_files_of_an_aborted_run.py`, `test_aborts_at_random.py`, and those of `test_aborts_after_faults.py` with "shown" in their names.
 
 **Cost:** A verdict is shown about a second later. While there is no room to save a test it is shown as `running`, at worst until the run ends. A child's text of over 2 KiB is on the disks twice until then.
 A joined child that is lost before it is saved is made again at once, not at the run's end. Five added fields. Speed was not measured.

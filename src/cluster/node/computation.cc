@@ -10,6 +10,7 @@
 #include "execute/task/test_list.h"
 #include "runs/run/kept_checkpoints.h"
 #include "runs/run/run_id.h"
+#include "runs/run/salvage_room.h"
 
 namespace tine {
 namespace {
@@ -310,7 +311,10 @@ Result<RunRecord> Computation::SaveWhatCanBeRead(Error why, std::uint64_t free_b
   if (lacks_progress_ || !packs_->AwaitedHolders().empty())
     why.message += "; some tasks that it had saved could not be read from their nodes";
   if (lacks_log_) why.message += "; some of its input log could not be read, so its tasks may not replay";
-  RunRecord record = TRY(RecordWithSalvage(std::move(published), why, salvage, free_bytes, hold_));
+  const auto is_saved = [saved = progress_.saved_children()](std::uint32_t child) {
+    return boost::icl::contains(saved, child);
+  };
+  RunRecord record = TRY(RecordWithSalvage(std::move(published), why, salvage, {free_bytes, is_saved}, hold_));
   const MutexLock forked_lock(forked_mutex_);
   record.forked_by_others = forked_;
   return record;

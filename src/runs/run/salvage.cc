@@ -4,6 +4,7 @@
 
 #include "base/relative_name.h"
 #include "execute/task/coverage_sum.h"
+#include "runs/run/salvage_room.h"
 
 namespace tine {
 namespace {
@@ -38,15 +39,15 @@ bool HasTooMuchText(const Salvage::Child& child, const Salvage& salvage) {
   return size_bytes > *salvage.most_text_bytes;
 }
 
-// Brings all of the child's data that is not saved to this node, and returns its size.
+// Brings all of the child's data that is not packed to this node, and returns its size.
 Result<std::uint64_t> Fetch(const Salvage::Child& child, std::uint64_t room_bytes, const Salvage& salvage) {
   BlobSource& source = *salvage.blobs;
   std::map<std::string, OutputFile> unsaved = child.files;
   std::erase_if(unsaved, [&](const auto& file) { return salvage.packed.Has(file.second.contents); });
   std::uint64_t size_bytes = 0;
   const auto count = [&](std::uint64_t bytes) -> Result<> {
-    if ((size_bytes += bytes) <= std::min(room_bytes, kMostBytesOfChild)) return {};
-    return Fail(ErrorKind::kAbort, "they take over {} MiB", std::min(room_bytes, kMostBytesOfChild) >> 20);
+    if ((size_bytes += bytes) <= room_bytes) return {};
+    return Fail(ErrorKind::kAbort, "they take over {} MiB", room_bytes >> 20);
   };
   for (const auto* files : {&std::as_const(unsaved), &child.appended}) {
     for (const auto& [name, file] : *files) TRY(count(file.contents.size));
@@ -99,7 +100,13 @@ bool WritesToFiles(const TaskResult& result) {
 
 Result<RunRecord> RecordWithSalvage(RecordBuilder published, const Error& why, const Salvage& salvage,
                                     std::uint64_t free_bytes, BlobSink& sink) {
-  std::uint64_t room_bytes = free_bytes / 2;
+  const SalvageRoom room{free_bytes, [](std::uint32_t /*child*/) { return false; }};
+  return RecordWithSalvage(std::move(published), why, salvage, room, sink);
+}
+
+Result<RunRecord> RecordWithSalvage(RecordBuilder published, const Error& why, const Salvage& salvage,
+                                    const SalvageRoom& room, BlobSink& sink) {
+  std::uint64_t room_bytes = room.free_bytes / 2;
   std::vector<Leftover> leftovers = salvage.unfinished;
   std::map<std::string, OutputFile> files;
   std::uint64_t failed_count = 0;
@@ -122,7 +129,9 @@ Result<RunRecord> RecordWithSalvage(RecordBuilder published, const Error& why, c
       leftovers.push_back(LeftoverOf(child));
       failed_count += child.failure ? 1 : 0;
     }
-    const Result<std::uint64_t> size_bytes = Fetch(child, room_bytes, salvage);
+    const bool is_saved = room.is_saved(TaskId::FirstTryOf(child.task.number()));
+    const Result<std::uint64_t> size_bytes =
+        Fetch(child, is_saved ? UINT64_MAX : std::min(room_bytes, kMostBytesOfChild), salvage);
     if (!size_bytes) {
       leftovers.push_back({LeftoverOf(child).first, 1, Leftover::Verdict::kUnfinished,
                            "it had ended, but its text and files could not be kept: " + size_bytes.error().message});
@@ -132,7 +141,7 @@ Result<RunRecord> RecordWithSalvage(RecordBuilder published, const Error& why, c
       leftovers.push_back({LeftoverOf(child).first, 1, Leftover::Verdict::kUnfinished,
                            "it had ended, and its files are kept, but not all of its text"});
     }
-    room_bytes -= *size_bytes;
+    room_bytes -= std::min(room_bytes, *size_bytes);
     TRY(AddText(child, *salvage.blobs, published));
     for (const auto& [name, file] : child.files) {
       if (RivalIn(files, name) == nullptr) files[name] = file;

@@ -10,6 +10,7 @@
 #include "compute/trail/keeper.h"
 #include "runs/run/record_builder.h"
 #include "runs/run/run_id.h"
+#include "runs/run/salvage_room.h"
 #include "tools/client/lone_node.h"
 #include "tools/client/long_files.h"
 
@@ -85,8 +86,11 @@ class Supervisor {
     node_.progress().AddPacksTo(salvage.packed);
     for (const tine::Salvage::Child& child : salvage.ended) long_files_.Add(child.files);
     salvage.packed.unpacked = long_files_.Save(*salvage.blobs, {});
-    RunRecord record =
-        TRY(RecordWithSalvage(published_.builder(), why, salvage, home_.vault().FreeBytes(), home_.vault()));
+    const auto is_saved = [&](std::uint32_t child) {
+      return boost::icl::contains(node_.progress().saved_children(), child);
+    };
+    const SalvageRoom room{home_.vault().FreeBytes(), is_saved};
+    RunRecord record = TRY(RecordWithSalvage(published_.builder(), why, salvage, room, home_.vault()));
     record.forked_by_others = last_report_.forked;
     return record;
   }

@@ -1,6 +1,7 @@
 #include "tools/client/lone_progress.h"
 
 #include "base/memory/account.h"
+#include "compute/engine/answer.h"
 #include "data/store/spool.h"
 
 namespace tine {
@@ -51,6 +52,7 @@ Result<std::optional<Unfinished>> LoneProgress::Save(const Published& published,
                                                      std::span<const schedule::Finished> quick_answers, bool is_list,
                                                      const std::function<bool()>& may_go_on) {
   is_list_ = is_list;
+  CountDropped(published.dropped);
   for (EndedTask& task : std::exchange(without_room_, {})) Add(std::move(task));
   mutex_.lock();
   std::size_t left = unsaved_.size();
@@ -90,6 +92,35 @@ bool LoneProgress::Fits(const EndedTask& task, std::uint64_t free_bytes) const {
   return (is_extra ? extra_bytes_ / 4 : 0) + bytes <= free_bytes / 4;
 }
 
+// All of it is extra, but for the share of the files that its tasks made. A later file of one name replaces an earlier.
+void LoneProgress::CountPack(std::span<const EndedTask> tasks, std::uint64_t pack_bytes) {
+  extra_bytes_ += pack_bytes;
+  std::uint64_t raw_bytes = 1;
+  for (const EndedTask& task : tasks) raw_bytes += BytesToPack(task);
+  const double ratio = std::min(1.0, static_cast<double>(pack_bytes) / static_cast<double>(raw_bytes));
+  for (const EndedTask& task : tasks) {
+    const TaskId& id = task.finished.task;
+    if (id.empty() || id.is_root() || task.files.empty()) continue;
+    const auto result = engine::UnpackResult(std::get<schedule::Answer>(task.finished.ending), id, *task.local);
+    if (!result) continue;
+    std::set<FileRef> packed(task.files.begin(), task.files.end());
+    for (const auto& [name, file] : result->files) {
+      if (packed.erase(file.contents) == 0) continue;
+      const auto bytes = static_cast<std::uint64_t>(ratio * static_cast<double>(file.contents.size));
+      extra_bytes_ += std::exchange(shares_[name], {id.AncestorAt(1).number(), bytes}).bytes;
+      extra_bytes_ -= std::min(extra_bytes_, bytes);
+    }
+  }
+}
+
+void LoneProgress::CountDropped(std::span<const ChildRange> dropped) {
+  if (dropped.empty()) return;
+  for (auto& [name, share] : shares_) {
+    const auto range = std::ranges::upper_bound(dropped, share.child, {}, &ChildRange::end);
+    if (range != dropped.end() && range->first <= share.child) extra_bytes_ += std::exchange(share.bytes, 0);
+  }
+}
+
 std::vector<EndedTask> LoneProgress::TakeBatch(std::size_t most) {
   std::vector<EndedTask> batch;
   const MutexLock lock(mutex_);
@@ -116,7 +147,7 @@ Result<> LoneProgress::SaveBatch(std::vector<EndedTask> tasks, const std::functi
   }
   PackContents contents = TRY(WritePack(tasks, vault_));
   writer_.Add(contents);
-  if (!is_list_) extra_bytes_ += contents.pack.file.size;
+  if (!is_list_) CountPack(tasks, contents.pack.file.size);
   packs_.emplace_back(contents.pack, std::move(contents.files));
   return {};
 }

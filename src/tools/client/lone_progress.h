@@ -33,7 +33,14 @@ class LoneProgress {
   std::set<FileRef> SavedFiles() const;
 
  private:
+  struct Share {
+    std::uint32_t child = 0;
+    std::uint64_t bytes = 0;
+  };
+
   bool Fits(const EndedTask& task, std::uint64_t free_bytes) const;
+  void CountPack(std::span<const EndedTask> tasks, std::uint64_t pack_bytes);
+  void CountDropped(std::span<const ChildRange> dropped);
   std::vector<EndedTask> TakeBatch(std::size_t most);
   Result<> SaveBatch(std::vector<EndedTask> tasks, const std::function<bool()>& may_go_on);
 
@@ -43,7 +50,8 @@ class LoneProgress {
   std::vector<std::pair<Pack, std::vector<FileRef>>> packs_;
   std::set<FileRef> long_files_;
   bool is_list_ = false;
-  std::uint64_t extra_bytes_ = 0;  // Of those, what the answer may not take over.
+  std::uint64_t extra_bytes_ = 0;        // Of those, what the answer may not take over.
+  std::map<std::string, Share> shares_;  // Of the packs, by the name of a file that the answer is expected to have.
   std::vector<EndedTask> without_room_;
 
   mutable Mutex mutex_;

@@ -1,0 +1,45 @@
+"""A6, B185: neither the limit on what an abort adds, nor that on what is on the disk twice, is for saved outputs."""
+
+import subprocess
+
+import pytest
+
+from harness.build import TINE
+from harness.disks import can_mount
+
+pytestmark = pytest.mark.skipif(not can_mount(), reason="needs user namespaces")
+CODE = r"""#include <tine/tine.h>
+#include <cstdio>
+#include <fstream>
+#include <random>
+#include <string>
+int main(int, char** argv) {
+  tine::parallel_for(1 + atol(argv[1]), [lines = atol(argv[2]), words = atol(argv[3])](std::size_t child) {
+    for (volatile bool hangs = child == 0; hangs;) continue;
+    for (long i = 0; i < lines; ++i) printf("test %06zu cycle %09ld: nothing to report...\n", child, i);
+    std::mt19937_64 random(child);
+    std::ofstream file("part" + std::to_string(child));
+    for (long i = 0; i < words; ++i) {
+      auto word = random();
+      file.write(reinterpret_cast<char*>(&word), 8);
+    }
+  });
+}"""
+SCRIPT = """mount -t tmpfs -o size=$1m,mode=700 disk "$TINE_HOME" || exit
+run=$("$0" submit --slots 2 --memory 2G "$2" -- $3 $4 $5) || exit
+passed() { "$0" tests $run --json | grep -c '"passed"'; }
+until [ $(passed) = $3 ] || [ $SECONDS -gt 40 ]; do sleep 0.2; done
+passed; "$0" cancel $run >&2; "$0" wait $run --out out | wc -l; passed; ls out | wc -l"""
+
+
+@pytest.mark.parametrize(
+    ("disk_mib", "children", "lines", "words"), [(256, 40, 80_000, 10), (64, 170, 0, 31_250)], ids=["text", "files"]
+)
+def test_children_that_take_over_half_of_the_disk_are_shown_and_kept(
+    disk_mib, children, lines, words, tine, compile_program, tmp_path
+):
+    tine.home.mkdir()
+    arguments = map(str, [TINE, disk_mib, compile_program(CODE), children, lines, words])
+    command = ["unshare", "-rm", "bash", "-c", SCRIPT, *arguments]
+    done = subprocess.run(command, env=tine.env, cwd=tmp_path, capture_output=True, text=True, timeout=180)
+    assert list(map(int, done.stdout.split())) == [children, children * lines, children, children], done.stderr[-600:]
