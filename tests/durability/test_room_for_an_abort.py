@@ -1,11 +1,15 @@
 """A6, B185: neither the limit on what an abort adds, nor that on what is on the disk twice, is for saved outputs."""
 
+import os
 import subprocess
+from pathlib import Path
 
 import pytest
 
 from harness.build import TINE
-from harness.disks import can_mount
+from harness.disks import can_mount, fill
+from harness.listed import verdicts
+from harness.processes import wait_until
 
 pytestmark = pytest.mark.skipif(not can_mount(), reason="needs user namespaces")
 CODE = r"""#include <tine/tine.h>
@@ -43,3 +47,35 @@ def test_children_that_take_over_half_of_the_disk_are_shown_and_kept(
     command = ["unshare", "-rm", "bash", "-c", SCRIPT, *arguments]
     done = subprocess.run(command, env=tine.env, cwd=tmp_path, capture_output=True, text=True, timeout=180)
     assert list(map(int, done.stdout.split())) == [children, children * lines, children, children], done.stderr[-600:]
+
+
+NOISY = r"""#include <tine/tine.h>
+#include <cstdio>
+#include <random>
+int main() {
+  tine::parallel_for(41, [](std::size_t child) {
+    for (volatile bool hangs = child == 0; hangs;) continue;
+    std::mt19937_64 random(child);
+    for (long i = 0; i < 60'000; ++i) printf("%016lx%016lx\n", random(), random());
+  });
+}"""
+
+
+@pytest.mark.cluster
+def test_an_abort_waits_for_room_for_saved_text(small_disks, compile_program):
+    cluster = small_disks
+    run = cluster.submit(compile_program(NOISY))
+    wait_until(lambda: cluster("tests", run, "--json").stdout.count('"passed"') == 40, "all but one are shown")
+    fillers = [fill(Path(f"/proc/{node['pid']}/root{node['data_dir']}")) for node in cluster.nodes()]
+    for filler in fillers:
+        os.truncate(filler, filler.stat().st_size - (40 << 20))
+    cluster("cancel", run)
+    wait_until(
+        lambda: "room to record its abort" in cluster.node_logs() or '"unfinished"' in cluster("tests", run, "--json").stdout,
+        "it waits or ends",
+    )
+    for filler in fillers:
+        filler.unlink()
+    lines = cluster.wait(run).stdout.count("\n")
+    assert lines == 40 * 60_000
+    assert list(verdicts(cluster, run).values()).count("passed") == 40
