@@ -20,3 +20,6 @@ A tester of that fix found that an abort still dropped saved children whose text
 
 **Cost:** A verdict is shown about a second later. While there is no room to save a test it is shown as `running`, at worst until the run ends. A child's text of over 2 KiB is on the disks twice until then.
 A joined child that is lost before it is saved is made again at once, not at the run's end. Five added fields. Speed was not measured.
+
+**Leads:** By reading, a cluster's abort waits for room only below 16 MiB, so one that cannot write saved text with more than that may keep no child; with 40 MiB it kept all.
+And on a full local disk, a child that was not kept can be said to have been lost with its node.

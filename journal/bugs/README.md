@@ -273,6 +273,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [B174](B174-peek-refused-a-classs-static.md) | `peek` refused a class's static by the name that Tine gave it | fixed |
 | [B178](B178-three-lost-disks.md) | Three lost disks lose a run, or its statistics | dismissed |
 | [B179](B179-jobs-are-aborted-when-etcd-goes-back.md) | Jobs in flight are aborted after a restore of etcd or `recover` | dismissed |
+| [B185](B185-a-local-run-stops-saving-at-half-the-disk.md) | A local run of a program's own forks stops saving at half of the disk | fixed |
 | [NA1](NA1-damaged-entry-hides-the-last-holder.md) | A damaged entry hid a run from `replace` and `remove`, which removed its last holder | fixed |
 | [NB1](NB1-blocked-stdout.md) | A job was aborted if its client's stdout was not being read | fixed |
 | [NC1](NC1-restart-after-recover.md) | A restart soon after `recover` stops the cluster until a second one | fixed |
