@@ -781,3 +781,9 @@ The reader wrote none of these. A verdict is by reading, unless it says what was
 | NRI4 | The model administrator was wrong: it now removes only nodes that are lost for good and unheard, when the message says to. **`recover` now excuses an abort only if** that run met a new era, or etcd forgot a write. **The audit counts the copies of a settled run whose client heard no answer** | Run on 12b2dbf7 with both: 150 unclean seeds, 40 further, 60 large, 10 of an old configuration and 150 clean. Seeds 990240 and 20746171 passed before them too, so no seed shows either |
 - Three tests in `test_signalled_runs.py` look for the private nodes in `run-nodes`, to which they have moved from `scratch` (L171).
 - In `test_seeding_after_a_branch.py`, five cases that seed a generator with the boot's number demanded different draws, which took the guess that W192 has dropped. They now demand the refusal; the two with an engine no longer call `rand` beside it.
+
+### A checkpoint that was not worth going back to
+
+`test_checkpoints_on_nodes_that_start_later_are_used` failed once at a load of 70: 13 of 14 tests went on from their checkpoints. Some of those held 0.3 s of work, and the late nodes took a second or more to be heard.
+`RestartIfBehind` keeps an attempt that may have passed its checkpoint, so the test demanded too much of such a task. That the fourteenth was one is an inference, since its checkpoint was gone.
+The test now lets each node work for 8 s before the stop. Its demand and its limits are the same. A second reader agreed with the cause and the remedy, before it was written.

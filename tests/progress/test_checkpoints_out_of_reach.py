@@ -9,7 +9,7 @@ import pytest
 from harness.disks import can_mount, fill
 from harness.forgetting import restart_together
 from harness.listed import SUBJECT, write_list
-from harness.processes import wait_until
+from harness.processes import cpu_seconds_below, wait_until
 
 
 @pytest.fixture
@@ -38,6 +38,9 @@ def test_checkpoints_on_nodes_that_start_later_are_used(start_cluster, submit_en
     cluster = start_cluster(count, "--slots", 1, "--memory", "256M")
     run = submit_endless(cluster, count)
     wait_until(lambda: sum(len(nodes) > 1 for nodes in saved_on(cluster).values()) == count, "each test is saved twice")
+    # A fresh attempt rightly goes on if it has passed the checkpoint by the time that the late nodes come.
+    pids = [node["pid"] for node in cluster.nodes()]
+    wait_until(lambda: min(map(cpu_seconds_below, pids)) > 8, "each has done more work than that", timeout_s=300)
     cluster.check("cluster", "down")
     for log in cluster.dir.glob("nodes/*/log"):
         log.write_text("")
