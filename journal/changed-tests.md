@@ -787,3 +787,5 @@ The reader wrote none of these. A verdict is by reading, unless it says what was
 `test_checkpoints_on_nodes_that_start_later_are_used` failed once at a load of 70: 13 of 14 tests went on from their checkpoints. Some of those held 0.3 s of work, and the late nodes took a second or more to be heard.
 `RestartIfBehind` keeps an attempt that may have passed its checkpoint, so the test demanded too much of such a task. That the fourteenth was one is an inference, since its checkpoint was gone.
 The test now lets each node work for 8 s before the stop. Its demand and its limits are the same. A second reader agreed with the cause and the remedy, before it was written.
+
+That reader also found that two cases of `test_seeding_after_a_branch.py` had lost a stray draw, which hid a false pass. They are back, as `test_a_stray_draw_does_not_let_seeds_pass_alike`, and are expected to fail (W192).

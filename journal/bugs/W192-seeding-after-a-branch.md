@@ -17,6 +17,6 @@ Making `randSeed()` return the test's seed was weighed, and not built: it misses
 
 **Cost:** Some sound tests are refused. A child that is the first to draw writes a will. Programs must be built again.
 
-**Breaks:** P24.
+**Breaks:** P24, P94.
 
-**Known issue:** After a shared boot that used or read Verilator's seed, a test with several seeds is refused if it gives `srand` or an engine of `<random>` a computed seed, even a sound one: a constant in a variable, or its own seed plus 1. Pass its own seed, a number just drawn or a literal, or branch earlier.
+**Known issue:** If a shared boot drew only from `rand`, tests that seed an engine with that number and also call `rand` all pass with one stimulus. After a shared boot that used or read Verilator's seed, a test with several seeds is refused if it gives `srand` or an engine of `<random>` a computed seed, even a sound one: a constant in a variable, or its own seed plus 1. Pass its own seed, a number just drawn or a literal, or branch earlier.

@@ -131,6 +131,14 @@ def test_a_fixed_seed_in_a_variable_is_accepted_after_verilator_drew(tine, tmp_p
     assert outcome.code == 0, outcome
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W192: any other draw hides an engine that has the boot's seed")
+@pytest.mark.parametrize("how", ["engine", "sequence"])
+def test_a_stray_draw_does_not_let_seeds_pass_alike(tine, tmp_path, compile_program, how):
+    program = compile_program(SOURCE.replace("BOOT", "rand()").replace("tine_branch();", "tine_branch(), rand();"))
+    outcome, logs = run(tine, tmp_path, program, how)
+    assert outcome.code == 1 or len(set(logs)) == 3, outcome
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="W193")
 def test_sections_with_different_verdicts_are_different_tests(tine, tmp_path, program):
     sections = "".join(f'[[test]]\nname = "t{text}"\npass = "{text}"\n' for text in ["1804", "9383"])
