@@ -8,12 +8,10 @@
 
 **Cause:** Only calls on descriptors counted as telling a position.
 
-**Fix:** `file_size` counts too. `stat` does not yet: it is also how sound children ask whether a log exists, and they would be refused.
+**Tried:** Counting `file_size` too. That refused sound programs, such as `appends_reach_a_file_that_a_sibling_made.cc` and children that ask whether to write a header, so it was undone.
 
 **Test:** `tests/semantics/test_writers_at_a_join.py`, where the case that names this bug is expected to fail.
 
-**Cost:** Children that ask `file_size` and then append to the same file fail their parent, as with `fstat`.
-
 **Breaks:** P86.
 
-**Known issue:** A child that takes an output's size from `stat`, and then appends, may be told another offset than its bytes get. Use `fstat` or `file_size`, which are checked.
+**Known issue:** A child that takes an output's size from `stat` or `file_size`, and then appends, may be told another offset than its bytes get. Use `fstat`, which is checked.

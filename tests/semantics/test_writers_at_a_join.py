@@ -80,7 +80,8 @@ def test_a_gzip_file_has_every_record(run, how, text):
 
 
 @pytest.mark.parametrize("how,reason", [
-    ("unfinished", "a child that failed had written"), ("header", "on both sides of a fork"), ("file_size", "asked where"),
+    ("unfinished", "a child that failed had written"), ("header", "on both sides of a fork"),
+    pytest.param("file_size", "asked where", marks=still_open("W196: file_size is not taken to tell an offset")),
     pytest.param("beside", "gzFile", marks=still_open("L163: a sibling's state hides the failed child's bytes")),
     pytest.param("stat", "asked where", marks=still_open("W196: stat is not taken to tell a size")),
 ])

@@ -3,7 +3,6 @@
 // link_flags.txt.
 #include "toolchain/guest/told_positions.h"
 
-#include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -11,7 +10,6 @@
 
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/linux/detached_files.h"
-#include "toolchain/guest/linux/paths.h"
 #include "toolchain/guest/linux/scratch_files.h"
 #include "toolchain/guest/streams.h"
 #include "toolchain/guest/task.h"
@@ -92,17 +90,6 @@ extern "C" {
 FTELL(ftell)
 TELLS(lseek, ftello, fgetpos, fstat)
 TELLS(lseek64, ftello64, fgetpos64, fstat64)
-
-// A path begins with the address of its text.
-#define FILE_SIZE(name)                                                      \
-  [[gnu::weak]] off_t __real_##name(const char* const*, void*);              \
-  off_t __wrap_##name(const char* const* path, void* error) {                \
-    const off_t size = __real_##name(path, error);                           \
-    if (size >= 0 && !task.is_root()) NoteTold(Find(AT_FDCWD, *path), size); \
-    return size;                                                             \
-  }
-FILE_SIZE(_ZNSt10filesystem9file_sizeERKNS_7__cxx114pathE)
-FILE_SIZE(_ZNSt10filesystem9file_sizeERKNS_7__cxx114pathERSt10error_code)
 
 }  // extern "C"
 }  // namespace tine::guest
