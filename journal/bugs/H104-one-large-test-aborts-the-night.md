@@ -1,6 +1,6 @@
 # H104: one large test aborts its whole list
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of the core
 
@@ -18,9 +18,11 @@ That such a test cannot spill, and so has no verdict, is [K52](K52-bookkeeping-c
 
 **Cost:** two short locks for each listed test; not measured. The other tests go on only while their results fit the sixteenth of `--memory` that may wait for a join: by reckoning, 14,000 small ones on 128 MiB.
 
-**What is left:** A tester ran 12 tests that each fit alone, on four slots and 128 MiB. Twice the list was aborted with no test named, and twice none ended in 170 s. On one slot each passes in 5 s. The cause is untraced.
-`test_tests_that_each_fit_alone_take_turns` is expected to fail.
+**Two more causes.** The second test failed in CI, and 10 times in 16 on a busy host; and a tester's 12 tests that each fit alone never ended on four slots. A log of the budget's choices showed why.
 
-**Breaks:** P64.
+- A stake's size was brought up to date only when its thread asked for room. A test that was packing its result grew from 21 to 44 MiB without asking, so most of the account seemed to be in no stake, and the run was stopped.
+  The budget now reads the thread's count itself. The test then passed 16 times in 16. A stake that has been stopped also still counts, however long it takes to end.
+- The largest test is the one nearest to its end, so tests stopped each other for ever. The oldest is now spared while the others hold enough to matter, and to give way to one's own run uses up no attempt.
 
-**Known issue:** Tests that each write to so many scattered pages that only one fits its node can, on several slots, stall or abort their list. Raise `--memory`, or use fewer slots.
+`BudgetTest.StopsAStakeThatGrowsWithoutAskingForRoom` shows the first. `test_tests_that_each_fit_alone_take_turns` shows the second: it failed 6 times in 6 before, and passed 6 times in 6 after.
+Tests that give way repeat their work, on slots that would otherwise be idle.

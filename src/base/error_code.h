@@ -13,7 +13,7 @@ enum class ErrorCode : std::uint16_t {
 
   // Why an attempt at a task failed. The first two say nothing against the task.
   kLeadOutOfReach = 3,
-  kGaveWay = 4,        // Its node was short of memory, which may have gone to another run.
+  kGaveWay = 4,        // Its node was short of memory, which may have gone to another run or test.
   kOutOfAttempts = 5,  // Retries mostly go to its parent's node, so the fault may be the lead's.
   kRootCrawls = 6,     // The root has no backup, so the run moves. That is never a reason to abort it.
 

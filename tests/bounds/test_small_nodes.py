@@ -102,7 +102,6 @@ def test_a_job_that_another_crowds_out_waits_and_starts_again(start_cluster, com
         assert (outcome.code, outcome.stdout) == (0, "begun\nwritten\n"), outcome
 
 
-@pytest.mark.xfail(reason="H104: they stop each other, or the run is stopped. It is a race", strict=False, raises=AssertionError)
 def test_tests_that_each_fit_alone_take_turns(start_cluster, compile_program, tmp_path):
     cluster = start_cluster(1, "--slots", 4, "--memory", "128M")
     program = compile_program(HOLDS_MEMORY.replace("WaitAtGate(1);", ""), "-I", REPO / "tests/faults")

@@ -47,7 +47,7 @@ RunId RunOfThisThread() { return current != nullptr ? current->run() : RunId(); 
 
 Result<> MakeRoom(std::uint64_t size_bytes) {
   if (current == nullptr) return {};
-  TRY(Stake::Update());
+  TRY(Stake::CheckCurrent());
   return current->budget().MakeRoom(*current, size_bytes);
 }
 

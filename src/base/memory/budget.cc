@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cstdio>
 #include <optional>
+#include <ranges>
 
 #include "base/memory/stake.h"
 #include "base/threads.h"
@@ -300,18 +301,24 @@ bool MemoryBudget::StopLargestStake(const Account* asker, std::uint64_t wanted_b
   const std::lock_guard stakes_lock(stakes_mutex_);
   std::unique_lock lock(accounts_mutex_);
   const auto [account, bytes] = FindLargest(asker, wanted_bytes);
-  Stake* largest = nullptr;
+  std::vector<std::pair<std::int64_t, Stake*>> going;  // With their sizes, from the oldest.
   std::int64_t staked_bytes = 0;
   for (Stake* stake : stakes_) {
     if (stake->state_ != kGoing && Clock::now() < stake->stopped_at_ + kLongestLeaving) return true;
-    if (stake->state_ != kGoing || &stake->account_ != account) continue;
-    staked_bytes += stake->bytes_;
-    if (largest == nullptr || stake->bytes_ > largest->bytes_) largest = stake;
+    if (&stake->account_ != account) continue;
+    staked_bytes += stake->bytes();
+    if (stake->state_ == kGoing) going.emplace_back(stake->bytes(), stake);
   }
-  if (largest == nullptr || staked_bytes <= bytes / 2) return false;
-  const Stake::State if_alone =
-      SharesBlame(staked_bytes - largest->bytes_, largest->bytes_) ? kCrowdedByOwnRun : kTooLarge;
-  largest->state_ = IsCrowdedOutLocked(*account, bytes) ? kCrowdedByOtherRuns : if_alone;
+  if (staked_bytes <= bytes / 2) return false;
+  if (going.empty()) return true;  // Their memory is on its way back.
+  // The oldest is spared while the others hold enough to matter, so that one always gets to its end.
+  const bool spares_oldest = going.size() > 1 && staked_bytes - going.front().first > Sixteenths(1) / 2;
+  const auto [largest_bytes, largest] = std::ranges::max(going | std::views::drop(spares_oldest ? 1 : 0));
+  if (IsCrowdedOutLocked(*account, bytes)) {
+    largest->state_ = kCrowdedByOtherRuns;
+  } else {
+    largest->state_ = SharesBlame(staked_bytes - largest_bytes, largest_bytes) ? kCrowdedByOwnRun : kTooLarge;
+  }
   largest->stopped_at_ = Clock::now();
   lock.unlock();
   largest->stop_();

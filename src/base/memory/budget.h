@@ -29,7 +29,7 @@ std::uint64_t BufferBytes(std::uint64_t most_bytes);
 //
 // The process's own memory is measured, so nothing is left out. All that is not the cache is *firm*, and the cache has
 // the rest. As the firm part grows, the sandboxes' windows stop growing, and then are emptied. Near the limit, idle
-// sandboxes go, and then the run that holds the most is stopped, or only its largest Stake.
+// sandboxes go, and then the run that holds the most is stopped, or only one of its Stakes.
 class MemoryBudget {
  public:
   enum class Pressure : std::uint8_t {

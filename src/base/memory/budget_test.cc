@@ -5,6 +5,9 @@
 
 #include <list>
 
+#include "base/error_code.h"
+#include "base/memory/stake.h"
+
 namespace tine {
 namespace {
 
@@ -51,6 +54,19 @@ TEST_F(BudgetTest, StopsTheLargestRunAndNoOther) {
   }
   EXPECT_EQ(hog.Check().error().kind, ErrorKind::kAbort);
   EXPECT_LT(PeakMemoryBytes(), kLimitBytes);
+}
+
+TEST_F(BudgetTest, StopsAStakeThatGrowsWithoutAskingForRoom) {
+  Account account(budget_);
+  const Account::Scope scope(&account);
+  const Stake stake(account, [] {});
+  std::list<std::list<Bytes>> hoards;
+  while (stake.Check() && account.Check()) {
+    hoards.push_back(Hoard(account, kMib));
+    std::jthread([&] { std::ignore = budget_.MakeRoom(account, 0); }).join();
+  }
+  ASSERT_TRUE(account.Check());
+  EXPECT_EQ(stake.Check().error().code, ErrorCode::kTaskTooLarge);
 }
 
 TEST_F(BudgetTest, StopsARunBeforeItTakesTooMuchAtOnce) {

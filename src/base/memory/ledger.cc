@@ -36,7 +36,7 @@ struct Unposted {
   bool began = false;
 };
 constinit thread_local Unposted unposted;
-constinit thread_local std::int64_t posted_tag_bytes = 0;
+constinit thread_local std::atomic<std::int64_t> posted_tag_bytes = 0;
 
 void AnnounceGrowth() {
   ++growths;
@@ -55,7 +55,7 @@ void AddToTag(Tag tag, std::int64_t bytes) {
 }
 
 void PostToTag() {
-  if (unposted.tag != Tag::kNobody) posted_tag_bytes += unposted.tag_bytes;
+  if (unposted.tag != Tag::kNobody) posted_tag_bytes.fetch_add(unposted.tag_bytes, std::memory_order_relaxed);
   AddToTag(unposted.tag, std::exchange(unposted.tag_bytes, 0));
 }
 
@@ -109,7 +109,7 @@ void CountFree(Tag tag, std::size_t size_bytes) { Count(tag, size_bytes, -1); }
 std::int64_t HeapBytes() { return heap_bytes.load(std::memory_order_relaxed); }
 std::int64_t ChargedBytes() { return charged_bytes.load(std::memory_order_relaxed); }
 std::int64_t BytesOf(Tag tag) { return bytes_by_tag[std::to_underlying(tag)].load(std::memory_order_relaxed); }
-std::int64_t BytesOfThisThread() { return posted_tag_bytes; }
+const std::atomic<std::int64_t>& BytesOfThisThread() { return posted_tag_bytes; }
 std::int64_t LargestAllocationBytes() { return largest_bytes.load(std::memory_order_relaxed); }
 
 void AwaitGrowth(const std::stop_token& stop) {

@@ -1,6 +1,7 @@
 // This process's memory: how much it holds, and for whom. All of it is thread-safe, and none of it allocates.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <stop_token>
 
@@ -22,8 +23,9 @@ void CountFree(Tag tag, std::size_t size_bytes);
 std::int64_t HeapBytes();
 std::int64_t ChargedBytes();    // Of all Charges.
 std::int64_t BytesOf(Tag tag);  // Both.
-// What this thread has ever allocated under a tag, less what it has freed of that tag meanwhile.
-std::int64_t BytesOfThisThread();
+// What this thread has ever allocated under a tag, less what it has freed of that tag meanwhile. Any thread
+// may read it while this one lives.
+const std::atomic<std::int64_t>& BytesOfThisThread();
 // At least the largest allocation in use, unless that is under a MiB. A vector that doubles needs that much at once.
 std::int64_t LargestAllocationBytes();
 

@@ -31,15 +31,11 @@ Result<> Stake::Check() const {
                 account_.budget().limit_bytes() >> 20);
   }
   return Fail(ErrorKind::kUnavailable,
-              state == State::kCrowdedByOwnRun ? ErrorCode::kTaskTooLarge : ErrorCode::kCrowdedOut,
+              state == State::kCrowdedByOwnRun ? ErrorCode::kGaveWay : ErrorCode::kCrowdedOut,
               "it does not fit beside the other tasks in a node's {} MiB; raise --memory",
               account_.budget().limit_bytes() >> 20);
 }
 
-Result<> Stake::Update() {
-  if (current == nullptr) return {};
-  current->bytes_.store(ledger::BytesOfThisThread() - current->bytes_at_start_, std::memory_order_relaxed);
-  return current->Check();
-}
+Result<> Stake::CheckCurrent() { return current != nullptr ? current->Check() : Result<>(); }
 
 }  // namespace tine

@@ -9,7 +9,7 @@
 namespace tine {
 
 // The part of a run's account that this thread allocates while this lives, for a task that can end without the run.
-// If most of an account is in stakes, the budget stops the largest of those in its place.
+// If most of an account is in stakes, the budget stops one of those in its place.
 class Stake {
  public:
   // `stop` is called at most once, from any thread. The task must then free its memory, and end this.
@@ -19,18 +19,20 @@ class Stake {
 
   // Fails for good once it has been stopped: with kAbort if it took nearly all that runs held, or else kUnavailable.
   Result<> Check() const;
-  // Brings the size of this thread's stake up to date, if it has one, and checks it.
-  static Result<> Update();
+  // Checks this thread's stake, if it has one.
+  static Result<> CheckCurrent();
 
  private:
   friend MemoryBudget;
   enum class State : std::uint8_t { kGoing, kTooLarge, kCrowdedByOwnRun, kCrowdedByOtherRuns };
 
+  std::int64_t bytes() const { return thread_bytes_ - bytes_at_start_; }
+
   Account& account_;
   const std::function<void()> stop_;
   Stake* const outer_;
-  const std::int64_t bytes_at_start_ = ledger::BytesOfThisThread();
-  std::atomic<std::int64_t> bytes_ = 0;
+  const std::atomic<std::int64_t>& thread_bytes_ = ledger::BytesOfThisThread();
+  const std::int64_t bytes_at_start_ = thread_bytes_;
   std::atomic<State> state_ = State::kGoing;
   std::chrono::steady_clock::time_point stopped_at_;  // Under the budget's lock.
 };
