@@ -76,7 +76,8 @@ void AdoptRemoval(const Record& record, const PrivateString& path, Moment forked
   File file = FindFile(path);
   if (file.is_output() && record.kind != FileKind::kStored) return;
   const bool is_folder = file.kind == FileKind::kFolder;
-  if (IsUsersPath(path)) file = FindUnstored(path);
+  // What the child stored there may already hide the link that it removed.
+  if (IsUsersPath(path) || !LinkAt(path).empty()) file = FindUnstored(path);
   if (!file.exists() || file.is_output() || StampAt(path) != record.changes.removed_stamp) return;
   if (is_folder && file.kind == FileKind::kFolder && !ListFolder(path).empty()) return;
   Unlink(file, ChangeKind::kRemoveForChild);
