@@ -23,4 +23,4 @@ A joined child that is lost before it is saved is made again at once, not at the
 
 **Leads:** By reading, a cluster's abort waits for room only below 16 MiB, so one that cannot write saved text with more than that may keep no child; with 40 MiB it kept all.
 And on a full local disk, a child that was not kept can be said to have been lost with its node.
-The bound of 16 GiB on what an abort fetches of one child holds for saved children too: without it, `test_a_timeout_is_not_held_up_by_the_large_outputs_of_children_that_ended` failed. Whether that can drop a child that was shown has not been tried.
+A bound of 16 GiB on saved children did drop one: [L190](L190-abort-drops-a-saved-child-with-long-files.md).

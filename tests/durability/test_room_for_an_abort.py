@@ -49,6 +49,32 @@ def test_children_that_take_over_half_of_the_disk_are_shown_and_kept(
     assert list(map(int, done.stdout.split())) == [children, children * lines, children, children], done.stderr[-600:]
 
 
+IMAGES = r"""#include <tine/tine.h>
+#include <fcntl.h>
+#include <unistd.h>
+#include <cstdlib>
+#include <string>
+int main(int, char** argv) {
+  tine::parallel_for(2, [images = atol(argv[2]), mib = atol(argv[3])](std::size_t child) {
+    for (volatile bool hangs = child == 0; hangs;) continue;
+    if (write(creat("result", 0644), "ok", 2) != 2) abort();
+    for (long i = 0; i < images; ++i) {
+      if (ftruncate(creat(("image" + std::to_string(i)).c_str(), 0644), (mib << 20) + i) != 0) abort();
+    }
+  });
+}"""
+
+
+@pytest.mark.parametrize(("images", "mib"), [(1, 17 << 10), (4, 4200)])
+def test_a_shown_child_with_over_16_gib_of_sparse_files_is_kept(images, mib, tine, compile_program, tmp_path):
+    """L190. The disk is large enough for the child to be saved, and stays nearly empty."""
+    tine.home.mkdir()
+    arguments = map(str, [TINE, 1 << 20, compile_program(IMAGES), 1, images, mib])
+    command = ["unshare", "-rm", "bash", "-c", SCRIPT.replace("--out out", "--out out --only result"), *arguments]
+    done = subprocess.run(command, env=tine.env, cwd=tmp_path, capture_output=True, text=True, timeout=180)
+    assert list(map(int, done.stdout.split())) == [1, 0, 1, 1], done.stderr[-600:]
+
+
 NOISY = r"""#include <tine/tine.h>
 #include <cstdio>
 #include <random>

@@ -58,6 +58,22 @@ def test_a_copy_under_a_new_id_has_the_assigned_owner(lose, start_cluster, compi
     assert copy != run and copy in owners(bob) and not owners(alice)
 
 
+@pytest.mark.parametrize("lose", [expire_files, remove])
+def test_a_copy_that_the_assigned_owner_imported_stays_theirs(lose, start_cluster, compile_program, tmp_path):
+    """S130"""
+    cluster = start_cluster(1, "--slots", 2)
+    alice, bob = add_user(cluster, "alice", "cpu"), add_user(cluster, "bob", "secret")
+    tests = write_list(tmp_path, {f"t{seed}": ["1", str(seed)] for seed in range(32)})
+    run = alice.run("--tests", tests, compile_program(NOISE)).result["run"]
+    cluster.check("export", "--all", tmp_path / "backup")
+    cluster.check("cluster", "assign", run, "--user", "bob")
+    bob.check("export", run, tmp_path / "bobs")
+    lose(cluster, run)
+    copy = bob.check("import", tmp_path / "bobs").strip()
+    assert cluster.check("import", tmp_path / "backup").strip() == copy != run
+    assert copy in owners(bob) and not owners(alice)
+
+
 def test_a_user_who_imported_a_run_and_removed_it_does_not_get_its_copy(start_cluster, tmp_path):
     old, new = (start_cluster(1, "--slots", 1) for _ in range(2))
     old.check("export", add_user(old, "alice").run(EXAMPLES / "hello").result["run"], tmp_path / "export")

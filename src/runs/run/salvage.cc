@@ -131,7 +131,7 @@ Result<RunRecord> RecordWithSalvage(RecordBuilder published, const Error& why, c
     }
     const bool is_saved = room.is_saved(TaskId::FirstTryOf(child.task.number()));
     const Result<std::uint64_t> size_bytes =
-        Fetch(child, is_saved ? kMostBytesOfChild : std::min(room_bytes, kMostBytesOfChild), salvage);
+        Fetch(child, is_saved ? UINT64_MAX : std::min(room_bytes, kMostBytesOfChild), salvage);
     if (!size_bytes) {
       leftovers.push_back({LeftoverOf(child).first, 1, Leftover::Verdict::kUnfinished,
                            "it had ended, but its text and files could not be kept: " + size_bytes.error().message});

@@ -102,15 +102,16 @@ Result<Added> TryToAdd(RunService& service, const Manifest& manifest, BlobSource
 }
 
 // The ids that an earlier import had to pass over may have been freed since, by a purge.
-std::optional<RunId> FindCopy(RunService& service, const Manifest& manifest) {
+// Returns how many ids come before the copy's, or 0 if there is none.
+unsigned CountIdsBeforeCopy(RunService& service, const Manifest& manifest) {
   constexpr unsigned kIdsLookedAt = 3;
   RunId id = manifest.id;
   for (unsigned looked = 0; looked <= kIdsLookedAt; ++looked, id = service.IdAfter(id)) {
     const Result<Manifest> present = service.Describe(id);
     if (!present && present.error().kind != ErrorKind::kNotFound) break;
-    if (present && !present->files_expired && Encode(present->record) == Encode(manifest.record)) return id;
+    if (present && !present->files_expired && Encode(present->record) == Encode(manifest.record)) return looked;
   }
-  return std::nullopt;
+  return 0;
 }
 
 // The run keeps its id, unless that is or was another's here, or its files have expired under it.
@@ -118,12 +119,13 @@ std::optional<RunId> FindCopy(RunService& service, const Manifest& manifest) {
 Result<RunId> AddRun(RunService& service, ExportFile& file) {
   constexpr unsigned kMostRefusals = 64;  // Then it draws at random, since anyone could have taken those ids.
   Manifest manifest = file.manifest();
-  manifest.id = FindCopy(service, manifest).value_or(manifest.id);
   std::vector<RunId> passed_ids;
+  const auto pass_id = [&] { passed_ids.push_back(std::exchange(manifest.id, service.IdAfter(manifest.id))); };
+  for (unsigned left = CountIdsBeforeCopy(service, manifest); left > 0; --left) pass_id();
   Added added = TRY(TryToAdd(service, manifest, file, passed_ids));
   for (unsigned refusals = 0; added != Added::kWhole && refusals < kMostRefusals;
        refusals += added == Added::kRefused) {
-    passed_ids.push_back(std::exchange(manifest.id, service.IdAfter(manifest.id)));
+    pass_id();
     added = TRY(TryToAdd(service, manifest, file, passed_ids));
   }
   if (added == Added::kWhole) return manifest.id;

@@ -86,6 +86,7 @@ class Supervisor {
     node_.progress().AddPacksTo(salvage.packed);
     for (const tine::Salvage::Child& child : salvage.ended) long_files_.Add(child.files);
     salvage.packed.unpacked = long_files_.Save(*salvage.blobs, {});
+    node_.progress().AddLongFilesTo(salvage.packed);
     const auto is_saved = [&](std::uint32_t child) {
       return boost::icl::contains(node_.progress().saved_children(), child);
     };

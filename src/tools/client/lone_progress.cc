@@ -163,4 +163,10 @@ void LoneProgress::AddPacksTo(PackedFiles& packed) const {
   }
 }
 
+void LoneProgress::AddLongFilesTo(PackedFiles& packed) const {
+  for (const FileRef& file : long_files_) {
+    if (vault_.HasFile(file).value_or(false)) packed.unpacked.insert(file);
+  }
+}
+
 }  // namespace tine

@@ -29,6 +29,8 @@ class LoneProgress {
   const schedule::Indexes& saved_children() const { return saved_children_; }
   // Adds the packs that the run's record had better use than write again.
   void AddPacksTo(PackedFiles& packed) const;
+  // Adds the long files that are still in the vault.
+  void AddLongFilesTo(PackedFiles& packed) const;
   // The packs and long files.
   std::set<FileRef> SavedFiles() const;
 
