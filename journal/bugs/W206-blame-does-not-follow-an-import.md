@@ -1,19 +1,16 @@
 # W206: `blame` does not follow an import
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of the fixes.
 
 **Showed:** For a package's variable that a module wrote through `import pkg::*`, it listed only the declaration. With `pkg::` before the name, it listed the store.
 
-**Cause:** The scanner of Verilog does not read imports.
+**Cause:** The scanner of Verilog did not read imports.
 
-**Fix:** None was tried, for lack of time.
+**Fix:** It notes each import. A name that a module writes and does not declare is given to the package that it imports it from, by name or by `*`, or else to one that is imported outside any module.
+The scanner has no scopes within a module, so a local variable of the same name hides the package's in all of it.
 
-**Test:** `tests/debugging/test_blame_through_paths.py`, where the case that names this bug is expected to fail.
+**Test:** `test_blame_follows_an_import` in `tests/debugging/test_blame_through_paths.py`. It was expected to fail, and now also has two packages and a module with one name.
 
-**Cost:** None.
-
-**Breaks:** P46.
-
-**Known issue:** `blame` leaves out the lines that assign a package's variable by a name that they have from `import`. Search the source for the name.
+**Cost:** Not measured: a look-up for each name that a module writes, at the link. A program gets the fix when it is linked again.

@@ -52,14 +52,20 @@ def test_blame_lists_the_line_that_wrote(tine, name, line):
 
 
 IMPORTED = """package pkg; int errors = 0; endpackage
+package other; int errors = 0; endpackage
+import pkg::*;
+module by_unit(input clk); always @(negedge clk) errors++; endmodule
+module by_name import other::errors; (input clk); always @(posedge clk) errors <= errors + 2; endmodule
+module own(input clk); int errors = 0; always @(posedge clk) errors <= errors + 3; endmodule
 module tb; import pkg::*; logic clk = 0; always #5 clk = ~clk;
-  always @(posedge clk) errors <= errors + 1;
-  initial begin #32 $display(errors); $finish; end
+  by_unit u(clk); by_name n(clk); own o(clk);
+  always @(posedge clk) errors = errors + 1;
+  initial begin #32 $display(errors, other::errors, o.errors); $finish; end
 endmodule
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W206")
-def test_blame_follows_an_import(tine):
-    blamed = SavedTest(tine, verilate_text({"tb.sv": IMPORTED}, "--public-flat-rw")).blame(None, "pkg::errors")
-    assert re.search(r"tb.sv:3\b", blamed["source"]), blamed
+@pytest.mark.parametrize("name, lines", [("pkg::errors", {1, 4, 9}), ("other::errors", {2, 5})])
+def test_blame_follows_an_import(tine, name, lines):
+    blamed = SavedTest(tine, verilate_text({"tb.sv": IMPORTED}, "--public-flat-rw")).blame(None, name)
+    assert {int(line) for line in re.findall(r"tb.sv:(\d+)", blamed["source"])} == lines, blamed

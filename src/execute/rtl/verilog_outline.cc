@@ -24,20 +24,23 @@ const VerilogOutline::Port* PortOf(const VerilogOutline::Ports& ports, const Ver
 
 }  // namespace
 
+std::vector<const VerilogOutline::Module*> VerilogOutline::WithFiles(std::vector<const Module*> modules) const {
+  for (std::size_t i = 0; i < modules.size(); ++i) {
+    for (const std::string& file : modules[i]->included) {
+      if (HasModule(file) && std::ranges::count(modules, &modules_.at(file)) == 0)
+        modules.push_back(&modules_.at(file));
+    }
+  }
+  return modules;
+}
+
 std::vector<const VerilogOutline::Module*> VerilogOutline::Enter(const std::vector<const Module*>& modules,
                                                                  std::string_view name) const {
   std::vector<const Module*> inner;
   const auto add = [&](const Module* module) {
     if (std::ranges::count(inner, module) == 0) inner.push_back(module);
   };
-  std::vector<const Module*> with_files = modules;
-  for (std::size_t i = 0; i < with_files.size(); ++i) {
-    for (const std::string& file : with_files[i]->included) {
-      if (HasModule(file) && std::ranges::count(with_files, &modules_.at(file)) == 0)
-        with_files.push_back(&modules_.at(file));
-    }
-  }
-  for (const Module* module : with_files) {
+  for (const Module* module : WithFiles(modules)) {
     for (const std::string& type : Named(module->instances, name)) {
       if (HasModule(type)) add(&modules_.at(type));
     }
@@ -76,6 +79,56 @@ void VerilogOutline::ResolveInterfaces() {
   }
 }
 
+std::vector<const VerilogOutline::Module*> VerilogOutline::ImportedFrom(const std::vector<const Module*>& parts,
+                                                                        std::string_view name) const {
+  const auto declares = [&](const Module* module) { return module->declarations.contains(name); };
+  std::vector<const Module*> packages;
+  for (const std::string_view key : {name, std::string_view("*")}) {
+    for (const Module* part : parts) {
+      for (const std::string& package : Named(part->imports, key)) {
+        if (HasModule(package) && std::ranges::any_of(WithFiles({&modules_.at(package)}), declares))
+          packages.push_back(&modules_.at(package));
+      }
+    }
+    if (!packages.empty()) break;
+  }
+  std::ranges::sort(packages);
+  packages.erase(std::ranges::unique(packages).begin(), packages.end());
+  return packages;
+}
+
+void VerilogOutline::ResolveImports(std::map<const Module*, Module>& resolved) const {
+  std::set<std::string_view> included;
+  for (const auto& [name, module] : modules_) {
+    if (!name.starts_with('`')) included.insert(module.included.begin(), module.included.end());
+  }
+  Module unit;  // What is imported outside any module, all of them see.
+  for (const auto& [name, module] : modules_) {
+    if (name.starts_with('`') && !included.contains(name)) AddAll(module.imports, unit.imports);
+  }
+  for (const auto& [name, module] : modules_) {
+    if (included.contains(name)) continue;
+    const std::vector<const Module*> parts = WithFiles({&module});
+    const auto packages_of = [&](std::string_view variable) -> std::vector<const Module*> {
+      if (std::ranges::any_of(parts, [&](const Module* part) { return part->declarations.contains(variable); }))
+        return {};
+      const std::vector<const Module*> packages = ImportedFrom(parts, variable);
+      return packages.empty() ? ImportedFrom({&unit}, variable) : packages;
+    };
+    const auto resolve = [&](auto uses) {
+      for (const Module* part : parts) {
+        for (const auto& [variable, items] : part->*uses) {
+          for (const Module* package : packages_of(variable))
+            std::ranges::copy(items, std::back_inserter((resolved[package].*uses)[variable]));
+        }
+      }
+    };
+    resolve(&Module::assignments);
+    resolve(&Module::arguments);
+    resolve(&Module::connections);
+  }
+}
+
 void VerilogOutline::ResolvePaths() {
   ResolveInterfaces();
   ByName<const Module*> handles;  // The interfaces of any variable of that name, such as a member of a class.
@@ -88,6 +141,7 @@ void VerilogOutline::ResolvePaths() {
     }
   }
   std::map<const Module*, Module> resolved;
+  ResolveImports(resolved);
   for (const auto& [name, module] : modules_) {
     for (const auto& [names, line, connection, is_argument] : module.paths) {
       std::vector<const Module*> owners = StartOfPath(module, names[0]);

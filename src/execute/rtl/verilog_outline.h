@@ -39,6 +39,7 @@ class VerilogOutline {
     std::set<std::string, std::less<>> blocks;  // With clocking blocks and modports.
     ByName<Connection> arguments;               // Of calls, by the variable.
     std::vector<std::string> included;          // Files, as modules.
+    ByName<std::string> imports;                // Their packages, by the name or by "*".
     std::vector<PathAssignment> paths;
     Ports ports;
     bool is_interface = false;
@@ -51,7 +52,7 @@ class VerilogOutline {
   };
 
   void Add(std::string_view file_name, std::string_view source);
-  // After the last Add: gives each assignment by a hierarchical name to the module that has the variable.
+  // After the last Add: gives each assignment by a hierarchical or imported name to the module that has the variable.
   void ResolvePaths();
 
   // `path` starts with a top module or a package.
@@ -63,12 +64,17 @@ class VerilogOutline {
   std::vector<std::string> DeclaredNames() const;
 
  private:
+  // Those, and all the files that they include.
+  std::vector<const Module*> WithFiles(std::vector<const Module*> modules) const;
   // Those in which the scope `name` of one of `modules` lies. None, if that is not known.
   std::vector<const Module*> Enter(const std::vector<const Module*>& modules, std::string_view name) const;
   // What the first name of a path in `module` stands for. None, if it is a variable.
   std::vector<const Module*> StartOfPath(const Module& module, std::string_view name) const;
   // Gives each generic port, and each variable of a typedef's type, the interfaces that it may stand for.
   void ResolveInterfaces();
+  // The packages from which `parts` import the variable `name`.
+  std::vector<const Module*> ImportedFrom(const std::vector<const Module*>& parts, std::string_view name) const;
+  void ResolveImports(std::map<const Module*, Module>& resolved) const;
   bool Writes(const Connection& argument) const;
   std::vector<std::string> AssignmentsIn(const Module& module, std::string_view name,
                                          std::set<std::pair<const Module*, std::string_view>>& visited) const;

@@ -44,6 +44,7 @@ class ModuleScan {
       if (!IsName(i)) continue;
       if (IsAmong(Text(i), {"task", "function"})) NotePorts(i, /*is_module=*/false);
       NoteWithinExpression(i);
+      if (Text(i) == "import") NoteImports(i + 1);
       if (Text(i) == "clocking" && Text(i + 2) == "@") NoteClocking(i + 1, end);
       if (Text(i) == "modport") {
         module_.blocks.emplace(Text(i + 1));
@@ -110,6 +111,13 @@ class ModuleScan {
   // The BUS of "BUS #(..)", given its last token.
   std::size_t BeforeParameters(std::size_t last) const {
     return Text(last) == ")" && Text(tokens_[last].partner - 1) == "#" ? tokens_[last].partner - 2 : last;
+  }
+
+  // PACKAGE::NAME, PACKAGE::*, ...
+  void NoteImports(std::size_t first) {
+    for (const std::size_t item : ItemsFrom(first)) {
+      if (Text(item + 1) == "::") module_.imports[std::string(Text(item + 2))].emplace_back(Text(item));
+    }
   }
 
   // NAME @(..); output SIGNAL, ALIAS = SIGNAL; endclocking
