@@ -13,6 +13,7 @@
 
 #include "abi/tools.h"
 #include "toolchain/guest/exit.h"
+#include "toolchain/guest/linux/forked_paths.h"
 #include "toolchain/guest/linux/identity.h"
 #include "toolchain/guest/linux/paths.h"
 #include "toolchain/guest/linux/shell_command.h"
@@ -46,6 +47,7 @@ struct Note {
     std::array<char, 2 * PATH_MAX> path;
   };
   std::array<StandardFile, 3> files;
+  ForkedPaths paths;
   void (*end)();  // If set, nothing is started. See EndInParentProcess.
   bool is_from_shell;
   std::size_t word_bytes;
@@ -67,12 +69,13 @@ constinit const char* forked_by = nullptr;    // In the child: the call's name.
 }
 
 StandardFiles FilesIn(const Note& note) {
+  const PrivateMap<Moment, SharedFile> reopened = note.paths.Repeat();
   StandardFiles files;
   for (std::size_t i = 0; i < files.size(); ++i) {
     const auto& [opened, kind, input, stream, flags, path] = note.files[i];
     if (opened == Moment{}) continue;
     const std::size_t first = std::ranges::find(note.files, opened, &Note::StandardFile::opened) - note.files.begin();
-    files[i] = first < i ? files[first] : FileOpenedAt(opened);
+    files[i] = first < i ? files[first] : reopened.contains(opened) ? reopened.at(opened) : FileOpenedAt(opened);
     if (files[i] == nullptr) files[i] = Share({{kind, path.data(), input, stream}, flags});
   }
   return files;
@@ -94,6 +97,7 @@ long StartNotedTool(const char* call) {
 [[gnu::noinline]] long Fork(const char* call) {
   SendText();
   ForgetStoredFiles();
+  TheNote().paths.Clear();
   if (__builtin_setjmp(fork_point.data()) != 0) return StartNotedTool(call);
   CallNode(Call::kBeginRollback, kFaultStack);
   forked_by = call;
@@ -180,11 +184,12 @@ long Exec(const char* path, const char* const* arguments) {
     note.word_bytes += word.size() + 1;
   }
   for (int descriptor = 0; Note::StandardFile & file : note.files) NoteFile(FileOf(descriptor++), file);
+  note.paths.RemoveNewFiles();
   ReturnToParent(nullptr);
 }
 
 Answer AnswerChild(const SystemCall& call) {
-  if (std::ranges::count(kPreparations, call.number) != 0) return std::nullopt;
+  if (std::ranges::count(kPreparations, call.number) != 0) return TheNote().paths.Note(call);
   if (call.number == SYS_getpid || call.number == SYS_gettid || call.number == SYS_setsid) return NextToolId();
   if (call.number == SYS_getppid) return kProcessId;
   if (call.number == SYS_setpgid || (call.number == SYS_prctl && call.arguments[0] == PR_SET_PDEATHSIG)) return 0;
