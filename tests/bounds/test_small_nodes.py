@@ -109,6 +109,19 @@ def test_tests_that_each_fit_alone_take_turns(start_cluster, compile_program, tm
     assert outcome.code == 0, outcome
 
 
+@pytest.mark.xfail(reason="H220: one join gathers all its children's scratch names at once", strict=True, raises=AssertionError)
+def test_children_may_leave_many_scratch_files(tine, compile_program):
+    program = compile_program(r"""#include <tine/tine.h>
+    #include <fstream>
+    int main() {
+      tine::parallel_for(1000, [](size_t child) {
+        for (int k = 0; k < 60; ++k) std::ofstream("/tmp/" + std::string(230, 'n') + std::to_string(child * 60 + k));
+      });
+    }""")
+    outcome = tine.run("--slots", 2, "--memory", "64M", program)
+    assert outcome.code == 0, outcome
+
+
 def test_jobs_with_many_arguments_wait_in_the_queue_until_there_is_room(start_cluster, compile_program):
     cluster = start_cluster(1, "--slots", 1, "--memory", "64M")
     program = compile_program("int main(int, char** argv) { for (volatile bool is_endless = *argv[1] == 'e'; is_endless;) continue; }")

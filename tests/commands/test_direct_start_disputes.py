@@ -74,8 +74,7 @@ def test_siblings_that_write_and_move_one_file_are_refused(start, order, first, 
     ("rename a b", "append a", "a"),
     ("tool a", "rename a b", "a"),
     ("tool b", "rename a b", "b"),
-    pytest.param("unlink a", "tool a", "a", marks=pytest.mark.xfail(
-        reason="L178: a join does not know of a tool's write", strict=True, raises=AssertionError)),
+    ("unlink a", "tool a", "a"),
 ])
 def test_a_parent_that_does_either_before_the_join_is_refused(start, child, parent, name):
     assert_refused(name, *start("forward", child, "", parent))
