@@ -30,8 +30,7 @@ Result<> Stake::Check() const {
                 "keeping track of what it has written takes too much of a node's {} MiB; raise --memory",
                 account_.budget().limit_bytes() >> 20);
   }
-  return Fail(ErrorKind::kUnavailable,
-              state == State::kCrowdedByOwnRun ? ErrorCode::kGaveWay : ErrorCode::kCrowdedOut,
+  return Fail(ErrorKind::kUnavailable, state == State::kCrowdedByOwnRun ? ErrorCode::kGaveWay : ErrorCode::kCrowdedOut,
               "it does not fit beside the other tasks in a node's {} MiB; raise --memory",
               account_.budget().limit_bytes() >> 20);
 }
