@@ -16,4 +16,7 @@
 Not all that Tine wrote may go, since users gather several jobs in one folder, rerun a few tests into it, or feed one job's files to the next. A run replaces only its own job's files,
 and those in its tests' folders, and never an input.
 
+A default name does not show that two runs are one job ([L180](bugs/L180-out-deleted-another-benchs-results.md)). A shared test alone does not either, since every bench has a `smoke`; nor does the program's hash
+where there is a list, since one bench has several. A run's record does not say whether its name was chosen, so `wait` always doubts it.
+
 **What it gives up.** Another TINE_HOME has no receipts. A test's `stdout.log` that has none shows this, and then logs and coverage are renamed, which loses nothing if the guess is wrong.

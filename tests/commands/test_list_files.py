@@ -102,6 +102,12 @@ MISTAKES = {
     'memory = "lots"': 'as in memory = "2G"',
     'memory = "99999999999999G"': 'as in memory = "2G"',
     'fail = "(open"': "not an RE2 expression",
+    r'fail = "\bERROR\b"': "has a backspace",
+    r'fail = "TIMEOUT|MISMATCH\n"': "asks for a newline",
+    r"fail = '[(]ERROR.*\n'": "asks for a newline",
+    r'fail = "^(TIMEOUT|\nMISMATCH)"': "asks for a newline",
+    'logs = ["**/*.log"]': "no star matches a slash",
+    'logs = ["logs/**.log"]': "no star matches a slash",
     "branch_at = 5": "move it above the first [[test]]",
     'files = { rom.hex = "other.hex" }': "quotes around a name that has a dot",
     'files = { "../up" = "other.hex" }': "not a name in a test's working folder",
@@ -126,6 +132,14 @@ def test_a_mistake_gets_its_file_line_and_remedy_and_makes_no_run(tine, bench, l
         assert refused.code == 2 and message in refused.stderr, refused
         assert refused.stderr.startswith(f"tine: {listed}:{2 + len(lines.splitlines())}: "), refused
     assert json.loads(tine.check("ls", "--json")) == []
+
+
+def test_patterns_and_logs_that_only_look_like_mistakes_are_taken(tine, compile_program, tmp_path):
+    patterns = ["BAD[^\n]*", r"BAD[^\n]*", "BAD\n?", r"BAD(\r?\n|$)", r"\bBAD\b"]
+    patterns += [r"BAD|a\\n", r"BAD|\Qa\n\E", "(?:.|\n)*BAD", "[[:alpha:]\n]AD", "BAD|é"]
+    tests = {f"t{i}": {"args": ["write=logs/a/b,BAD"], "fail": each, "logs": ["logs/**"]} for i, each in enumerate(patterns)}
+    run = tine.run("--tests", write_list(tmp_path, tests), compile_program(SUBJECT)).result["run"]
+    assert [("a line matches fail" in json.dumps(test)) for test in by_name(tine, run).values()] == [True] * len(patterns)
 
 
 def test_a_choice_of_no_tests_is_refused(tine, bench, listed):

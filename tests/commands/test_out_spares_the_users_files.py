@@ -1,6 +1,11 @@
 """--out never removes a file that is an input of the run, or that the user has moved away."""
 
+import os
+import shutil
+
 import pytest
+
+from harness.listed import write_list
 
 SOURCE = r"""
 #include <fstream>
@@ -29,3 +34,59 @@ def test_the_file_stays(tine, compile_program, tmp_path, how, text):
     else:
         run(kept)
     assert kept.exists()
+
+
+def bench(compile_program, path, name):
+    """It writes NAME.vcd."""
+    path.parent.mkdir(exist_ok=True)
+    path.unlink(missing_ok=True)
+    return shutil.copy(compile_program(f'#include <fstream>\nint main() {{ std::ofstream("{name}.vcd") << "{name}"; }}'), path)
+
+
+@pytest.mark.parametrize("command", ["run", "wait"])
+@pytest.mark.parametrize("how", ["no list", "two lists", "lists that share a test", "one program", "one path"])
+def test_another_job_of_the_same_default_name_keeps_its_files(tine, compile_program, tmp_path, command, how):
+    out = tmp_path / "results"
+    for name in "alu", "cache":
+        (tmp_path / name).mkdir()
+        folder = tmp_path / ("obj_dir" if how.startswith("one") else name)
+        job = [bench(compile_program, folder / "Vtb", "alu" if how == "one program" else name)]
+        if how != "no list":
+            tests = {name: [], "smoke": []} if how in ("lists that share a test", "one program") else {name: []}
+            job += ["--tests", write_list(folder if how == "one path" else tmp_path / name, tests)]
+        tine.check(command, "--out", out, *(job if command == "run" else [tine.run(*job).result["run"]]))
+    assert (out / ("alu.vcd" if how == "no list" else "alu/alu.vcd")).read_text() == "alu"
+
+
+@pytest.mark.parametrize("flags, left", [([], {"alu.vcd.earlier-1"}), (["--name", "nightly"], set())])
+def test_a_program_that_was_built_again_deletes_only_under_a_chosen_name(tine, compile_program, tmp_path, flags, left):
+    for name in "alu", "cache":
+        tine.check("run", "--out", tmp_path / "results", *flags, bench(compile_program, tmp_path / "Vtb", name))
+    assert set(os.listdir(tmp_path / "results")) == {"cache.vcd", *left}
+
+
+@pytest.mark.parametrize("use", ["input", "live", "list", "input of a refused flag"])
+def test_a_report_that_the_job_is_made_from_stays(tine, compile_program, tmp_path, use):
+    program, result, junit = compile_program(SOURCE), tmp_path / "r.json", tmp_path / "r.xml"
+    tine.check("run", "--result", result, "--junit", junit, program)
+    before = result.read_bytes()
+    flags = {"live": ["--live", f"last={result}"], "list": ["--tests", write_list(tmp_path, {"a": {"files": {"last": "r.json"}}})]}
+    slip = ["--no-such-flag"] if "refused" in use else []
+    assert tine("run", *slip, *flags.get(use, ["--input", f"last={result}"]), "--result", result, "--junit", junit, program).code == 2
+    assert result.read_bytes() == before and not junit.exists()
+
+
+@pytest.mark.parametrize("words", [["run", "+cycles=5"], ["wait", "abc"], ["run", "{bench}"]])
+def test_a_program_that_slipped_into_a_reports_place_stays(tine, compile_program, tmp_path, words):
+    program = bench(compile_program, tmp_path / "bench", "alu")
+    assert tine(words[0], "--junit", program, words[1].format(bench=program)).code == 2
+    assert program.read_bytes().startswith(b"\x7fELF")
+
+
+def test_a_report_may_lie_in_a_folder_of_inputs(tine, compile_program, tmp_path):
+    (folder := tmp_path / "work").mkdir()
+    (folder / "data").write_text("1")
+    (folder / "r.json").touch()
+    for _ in range(2):
+        tine.check("run", "--input", folder, "--result", folder / "r.json", compile_program(SOURCE))
+        assert "output_hash" in (folder / "r.json").read_text()

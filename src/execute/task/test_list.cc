@@ -40,6 +40,22 @@ std::vector<FileRef> FilesNamedBy(const TestList& list) {
   return {named.begin(), named.end()};
 }
 
+// Whether one of its alternatives does. Not so [^\n], \n? or (\n|$).
+bool NeedsNewline(std::string_view pattern) {
+  static const RE2 kPart(R"((?s)(\\Q.*?(?:\\E|$)|\\.|\[\^?\]?(?:\[:\^?\w+:\]|\\.|[^\]])*\]|.)((?:[?*]|\{0)?))",
+                         RE2::Latin1);
+  int depth = 0;
+  std::string last;
+  re2::StringPiece rest(pattern.data(), pattern.size());
+  const auto is_text = [](unsigned char byte) { return std::isalnum(byte) != 0 || byte == ' '; };
+  for (std::string part, optional; RE2::Consume(&rest, kPart, &part, &optional); last = part + optional) {
+    depth += static_cast<int>(part == "(") - static_cast<int>(part == ")");
+    if (!optional.empty() || (part != "\n" && part != "\\n")) continue;
+    if (depth == 0 || (last.size() == 1 && is_text(last[0])) || (!rest.empty() && is_text(rest[0]))) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 bool ListedTest::Valid() const { return MakeRoom(name.size()).has_value(); }
@@ -77,8 +93,15 @@ Result<> CheckTestName(std::string_view name) {
 
 Result<> CheckPattern(const std::string& pattern) {
   const RE2 compiled(pattern, RE2::Quiet);
-  if (compiled.ok()) return {};
-  return Fail(ErrorKind::kBadInput, "{} is not an RE2 expression: {}", Quoted(pattern), compiled.error());
+  if (!compiled.ok())
+    return Fail(ErrorKind::kBadInput, "{} is not an RE2 expression: {}", Quoted(pattern), compiled.error());
+  if (pattern.contains('\b')) {
+    return Fail(ErrorKind::kBadInput, R"({} has a backspace, which is what \b means in double quotes; use single ones)",
+                Quoted(pattern));
+  }
+  if (!NeedsNewline(pattern)) return {};
+  return Fail(ErrorKind::kBadInput,
+              "{} asks for a newline, which no line has; write it on one line, with $ for the end", Quoted(pattern));
 }
 
 Result<> CheckRulesHaveLists(std::uint64_t rules_version) {

@@ -175,12 +175,10 @@ struct NightDelivery {
 
 }  // namespace
 
-Result<> DiscardEarlierReports(const Destinations& destinations) {
-  TRY(DiscardUserFile(destinations.result_file));
-  return DiscardUserFile(destinations.junit_file);
-}
-
 Result<> PrepareDestinations(const Destinations& destinations) {
+  for (const fs::path& file : {destinations.result_file, destinations.junit_file}) {
+    if (!IsAmong(file, destinations.source_paths)) TRY(DiscardUserFile(file));
+  }
   TRY(MakeUserFolder(destinations.out_folder));
   for (const fs::path& file : {destinations.result_file, destinations.junit_file}) {
     TRY(MakeUserFolder(file.parent_path()));

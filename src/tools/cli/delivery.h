@@ -19,12 +19,12 @@ struct Destinations {
   std::shared_ptr<Mirrors> mirrors;  // In `out_folder`. May be null.
   // The job's own, which may lie there too. Empty unless this command made the job.
   std::vector<std::filesystem::path> source_paths;
+  Hash origin;                   // Likewise. Of the paths of its program and its list.
+  bool has_chosen_name = false;  // Likewise. The default, such as Vtb, is many jobs'.
 };
 
-// To be called before anything else can fail, so that no earlier run's report is taken for this one's.
-Result<> DiscardEarlierReports(const Destinations& destinations);
-
-// Makes the folders that they need, so that a bad path is found before the run rather than after it.
+// For a command that has been checked. Makes the folders that they need, so that a bad path is found before the run
+// rather than after it, and discards whatever is in the reports' places, unless the job is made from it.
 Result<> PrepareDestinations(const Destinations& destinations);
 
 // Shows a run's text and progress on `console`.

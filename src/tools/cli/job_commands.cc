@@ -6,6 +6,7 @@
 #include "runs/run/run_id.h"
 #include "tools/cli/command_line.h"
 #include "tools/cli/delivery.h"
+#include "tools/cli/earlier_results.h"
 #include "tools/cli/job.h"
 #include "tools/cli/open_service.h"
 #include "tools/cli/output_files.h"
@@ -82,15 +83,26 @@ Result<Manifest> AttendOnPrivateCluster(Job& job, RunService& home, const Flags&
       TRY(Attend(job, cluster->service(), interruption, console, /*destinations=*/nullptr, cluster.get())));
 }
 
+// Links are not followed, since one may lead to each night's build in turn.
+Hash OriginOf(const JobFlags& job) {
+  const auto whole = [](const std::filesystem::path& path) {
+    std::error_code error;
+    return std::filesystem::absolute(path, error).lexically_normal().string();
+  };
+  return HashValues("origin", whole(job.program), whole(job.tests.value_or("")));
+}
+
 Result<ExitCode> Run(const Flags& flags) {
-  TRY(DiscardEarlierReports(flags.destinations));
+  TRY(DiscardEarlierReports(flags.destinations, flags.job));
   const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster, flags.resources));
   Job job = TRY(Job::Prepare(flags.job, *service));
-  TRY(PrepareDestinations(flags.destinations));
-  Console console;
-  std::optional<Interruption> interruption;
   Destinations destinations = flags.destinations;
   destinations.source_paths = job.source_paths();
+  destinations.origin = OriginOf(flags.job);
+  destinations.has_chosen_name = !flags.job.name.empty();
+  TRY(PrepareDestinations(destinations));
+  Console console;
+  std::optional<Interruption> interruption;
   if (flags.cluster.empty() && flags.nodes) {
     return Deliver(*service, flags.cluster, TRY(AttendOnPrivateCluster(job, *service, flags, interruption, console)),
                    destinations, console, flags.resources.memory_bytes);
@@ -141,7 +153,7 @@ Result<Manifest> AwaitWhatIsWanted(RunService& service, RunId run, const Destina
 }
 
 Result<ExitCode> Wait(const Flags& flags) {
-  TRY(DiscardEarlierReports(flags.destinations));
+  TRY(DiscardEarlierReports(flags.destinations, flags.job));
   TRY(CheckRunOrNight(flags.run, flags.night));
   const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster));
   if (!flags.night.empty()) return WaitForNight(*service, flags);

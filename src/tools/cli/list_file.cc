@@ -149,6 +149,14 @@ Result<> CheckName(const std::string& name) {
   return Fail(ErrorKind::kBadInput, "--task would take the name {} for a task's id; put a letter in it", Quoted(name));
 }
 
+// At the end it does no harm, since a glob also matches all that is in a folder.
+Result<> CheckLog(const std::string& log) {
+  if (!log.substr(0, log.find_last_not_of('*') + 1).contains("**")) return Value::CheckFileName(log);
+  return Fail(ErrorKind::kBadInput,
+              R"({} has **, but no star matches a slash; name a folder, or each depth, as in ["*.log", "*/*.log"])",
+              Quoted(log));
+}
+
 Result<> Set(std::string_view key, const Value& value, ListFile::Section& section, std::optional<SharedBoot>& boot) {
   TestSetup& setup = section.setup;
   if (key == "args") setup.arguments = TRY(value.Texts([](std::string_view /*any*/) { return Result<>(); }));
@@ -158,7 +166,7 @@ Result<> Set(std::string_view key, const Value& value, ListFile::Section& sectio
   if (key == "expect") section.expect = std::make_shared<std::vector<ListFile::NamedPath>>(TRY(value.Paths()));
   if (key == "fail") setup.fail = TRY(value.Pattern());
   if (key == "files") section.files = TRY(value.Paths());
-  if (key == "logs") setup.logs = TRY(value.Texts(Value::CheckFileName));
+  if (key == "logs") setup.logs = TRY(value.Texts(CheckLog));
   if (key == "max_ticks") setup.max_ticks = TRY(value.Whole(1));
   if (key == "max_time") setup.max_time = TRY(value.Whole(1));
   if (key == "memory") setup.memory_bytes = TRY(value.Size());

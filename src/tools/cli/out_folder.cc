@@ -36,8 +36,8 @@ Result<std::vector<std::string>> FilesIn(const fs::path& folder) {
   return FailWithErrno("cannot look for an earlier run's files in " + folder.native());
 }
 
-// Runs that have the same one stand in each other's place. With no list, a loop over arguments, inputs or seeds may
-// gather several runs' files in one folder. A seed that nobody chose is all but never so small.
+// Only runs that have the same one can stand in each other's place. With no list, a loop over arguments, inputs or
+// seeds may gather several runs' files in one folder. A seed that nobody chose is all but never so small.
 Hash JobHashOf(const RunSpec& spec, const JobSpec& job) {
   if (job.tests) return HashValues("job with a list", spec.user, spec.name);
   std::vector<std::string> inputs;
@@ -65,7 +65,11 @@ class OutFolder {
  public:
   OutFolder(const Manifest& manifest, std::span<const Output> outputs, const Destinations& destinations,
             Console& console)
-      : manifest_(manifest), folder_(destinations.out_folder), only_(destinations.only), console_(console) {
+      : manifest_(manifest),
+        destinations_(destinations),
+        folder_(destinations.out_folder),
+        only_(destinations.only),
+        console_(console) {
     knows_all_inputs_ = !destinations.source_paths.empty();
     for (const Output& output : outputs) coming_.emplace(WithShortParts(output.name), output.contents);
     for (std::error_code error; const fs::path& path : destinations.source_paths) {
@@ -94,6 +98,8 @@ class OutFolder {
   Result<> NoteWhatWasWritten(const JobSpec& job) {
     const std::set<FileRef> inputs = InputsOf(job);
     Receipt receipt{manifest_.id, JobHashOf(manifest_.spec, job)};
+    receipt.program = job.program;
+    receipt.origin = destinations_.origin;
     for (const auto& [name, contents] : coming_) {
       const std::optional<FileStamp> stamp = FileStamp::Of(folder_ / name).value_or(std::nullopt);
       const auto earlier = known_.find(name);
@@ -117,6 +123,21 @@ class OutFolder {
     return false;
   }
 
+  enum class Fate : std::uint8_t { kKept, kMentioned, kSetAside, kRemoved };
+
+  // Of the files that an earlier run of the same JobHashOf has outside this run's own places.
+  Fate FateOf(const Receipt& receipt, const JobSpec& job,
+              const std::unordered_set<std::string_view>& own_places) const {
+    if (destinations_.has_chosen_name || (!job.tests && receipt.program == job.program)) return Fate::kRemoved;
+    if (receipt.origin.empty() || destinations_.origin.empty()) return Fate::kMentioned;
+    if (receipt.origin != destinations_.origin) return Fate::kKept;
+    if (!job.tests) return Fate::kSetAside;  // The same bench built again, or another in its place.
+    const bool shares_a_test = std::ranges::any_of(receipt.files, [&](const Receipt::File& file) {
+      return file.name != kCoverageSumName && own_places.contains(file.name.substr(0, file.name.find('/')));
+    });
+    return shares_a_test ? Fate::kRemoved : Fate::kMentioned;
+  }
+
   Result<> RemoveEarlierFiles(const JobSpec& job, const TestList& list) {
     std::unordered_set<std::string_view> own_places;
     if (job.tests) own_places.insert(kCoverageSumName);
@@ -124,20 +145,26 @@ class OutFolder {
     const std::set<FileRef> inputs = InputsOf(job);
     const Hash job_hash = JobHashOf(manifest_.spec, job);
     for (const Receipt& receipt : TRY(ReadReceipts(folder_))) {
-      const bool is_replaced = receipt.job == job_hash && manifest_.spec.choice.empty();
+      const Fate fate_elsewhere =
+          receipt.job == job_hash && manifest_.spec.choice.empty() ? FateOf(receipt, job, own_places) : Fate::kKept;
       std::size_t removed = 0;
       for (const auto& [name, contents, stamp] : receipt.files) {
         if (IsBehindLink(name)) continue;  // The user may have moved its folder to keep it.
         known_[name] = {name, contents, stamp};
         if (receipt.run == manifest_.id || !IsLacking(name)) continue;
         const bool is_in_own_place = own_places.contains(name.substr(0, name.find('/')));
-        if (!is_replaced && !is_in_own_place) continue;
+        const Fate fate = is_in_own_place ? Fate::kRemoved : fate_elsewhere;
+        if (fate == Fate::kKept) continue;
         // Contents cannot tell an input from a result that equals one.
         if (!knows_all_inputs_ && contents.size > 0 && inputs.contains(contents)) {
           (is_in_own_place ? to_set_aside_ : to_mention_).push_back(folder_ / name);
           continue;
         }
         if (std::error_code error; input_paths_.contains(fs::canonical(folder_ / name, error))) continue;
+        if (fate != Fate::kRemoved) {
+          (fate == Fate::kSetAside ? to_set_aside_ : to_mention_).push_back(folder_ / name);
+          continue;
+        }
         TRY(Remove(name));
         ++removed;
       }
@@ -190,6 +217,7 @@ class OutFolder {
   }
 
   const Manifest& manifest_;
+  const Destinations& destinations_;
   const fs::path& folder_;
   const std::string& only_;
   Console& console_;

@@ -34,8 +34,10 @@ struct Receipt {
   RunId run{};
   Hash job;
   std::vector<File> files;
+  FileRef program;
+  Hash origin;  // See Destinations.
   TINE_FIELDS(run, job, files)
-  TINE_ADDED_FIELDS()
+  TINE_ADDED_FIELDS(program, origin)
 };
 
 // With only the files that are still as they were written. A receipt that has none left, or is damaged, is dropped.

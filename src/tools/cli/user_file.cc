@@ -6,6 +6,7 @@
 #include <sys/vfs.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <fstream>
 #include <optional>
 #include <random>
@@ -179,6 +180,12 @@ Result<> DiscardUserFile(const fs::path& path) {
   if (IsReplaceable(*target) && unlink(target->c_str()) == 0) return Sync(FolderOf(*target));
   if (truncate(target->c_str(), 0) == 0) return Sync(*target);
   return FailWithErrno("cannot write " + path.native());
+}
+
+bool IsAmong(const fs::path& path, std::span<const fs::path> others) {
+  std::error_code ignored;
+  return fs::is_regular_file(path, ignored) &&
+         std::ranges::any_of(others, [&](const fs::path& other) { return fs::equivalent(path, other, ignored); });
 }
 
 }  // namespace tine

@@ -32,4 +32,7 @@ Result<> MakeUserFolder(const std::filesystem::path& folder);
 // Removes an ordinary file, or empties it if that is all that can be done. Anything else is left alone.
 Result<> DiscardUserFile(const std::filesystem::path& path);
 
+// Whether it is an ordinary file that one of `others` also leads to.
+bool IsAmong(const std::filesystem::path& path, std::span<const std::filesystem::path> others);
+
 }  // namespace tine
