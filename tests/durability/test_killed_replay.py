@@ -30,3 +30,28 @@ def test_a_replay_that_was_kept_goes_to_the_bin(start_cluster, compile_program):
     cluster.check("rm", kept)
     cluster.check("bin", "restore", kept)
     assert cluster.check("logs", kept) == "hello\n"
+
+
+@pytest.mark.cluster
+def test_no_run_of_a_users_own_is_taken_for_a_replay(start_cluster, compile_program):
+    """L191"""
+    cluster = start_cluster(1, "--slots", 1)
+    job = compile_program(SUBJECT), "--", "say=hello"
+    run = cluster.run(*job).result["run"]
+    name, log, no_trail = ("--name", f"replay of {run}"), ("--input-log", run), ("--trail", 0)
+    refused = cluster("run", *name, *log, *no_trail, *job)
+    assert refused.code == 2 and "give another --name" in refused.stderr, refused
+
+    nearest = [
+        (*name, *log),
+        (*name, *no_trail),
+        (*name, *log, "--trail", "64M"),
+        ("--name", f"replay of {run} again", *log, *no_trail),
+        ("--name", "replay of last night", *log, *no_trail),
+    ]
+    kept = [cluster.run(*flags, *job).result["run"] for flags in nearest]
+    kept.append(cluster.submit(*name, *log, *no_trail, *job))
+    assert cluster.wait(kept[-1]).code == cluster("replay", run).code == 0
+    cluster.check("rm", run)
+    cluster.check("bin", "purge", run)
+    assert [cluster.wait(one).stdout for one in kept] == ["hello\n"] * 6

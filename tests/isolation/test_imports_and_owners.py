@@ -74,6 +74,19 @@ def test_a_copy_that_the_assigned_owner_imported_stays_theirs(lose, start_cluste
     assert copy in owners(bob) and not owners(alice)
 
 
+def test_a_backup_that_made_expired_files_again_has_the_assigned_owner(start_cluster, compile_program, tmp_path):
+    """S131"""
+    cluster = start_cluster(1, "--slots", 2)
+    alice, bob = add_user(cluster, "alice", "cpu"), add_user(cluster, "bob", "secret")
+    tests = write_list(tmp_path, {f"t{seed}": ["1", str(seed)] for seed in range(32)})
+    run = alice.run("--tests", tests, compile_program(NOISE)).result["run"]
+    expire_files(cluster, run)
+    cluster.check("export", "--all", tmp_path / "backup")
+    cluster.check("cluster", "assign", run, "--user", "bob")
+    (copy,) = {cluster.check("import", tmp_path / "backup").strip() for _ in range(2)}
+    assert copy != run and copy in owners(bob) and not owners(alice)
+
+
 def test_a_user_who_imported_a_run_and_removed_it_does_not_get_its_copy(start_cluster, tmp_path):
     old, new = (start_cluster(1, "--slots", 1) for _ in range(2))
     old.check("export", add_user(old, "alice").run(EXAMPLES / "hello").result["run"], tmp_path / "export")

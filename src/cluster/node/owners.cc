@@ -5,6 +5,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "cluster/catalog/job_parts.h"
 #include "cluster/node/access.h"
 #include "cluster/node/admission.h"
 #include "cluster/node/run_finder.h"
@@ -28,11 +29,20 @@ std::vector<NodeId> TellHolders(const Catalog& catalog, const std::map<NodeId, N
   return unaware;
 }
 
-// Of an import that is here already, but in the bin or without its files.
+// An export packs expired files anew, and leaves out lost checkpoints, so its record may differ from the run's own.
+// Two runs of one job are then told apart by the nanoseconds that they took.
+bool IsExportOf(const RunEntry& entry, const SubmitRun& request) {
+  if (IsSameRun(entry, request)) return true;
+  const RunEnding& ending = *request.imported;
+  return entry.has_settled_results() && HasJob(entry, request.spec.job) && entry.status == ending.status &&
+         entry.gist.wall_time == ending.gist.wall_time && ending.gist.wall_time.count() != 0;
+}
+
+// Of an import that is here already, but in the bin, without its files, or packed in another way.
 Result<std::optional<Ownership>> KnownOwnerOfCopy(const Catalog& catalog, const SubmitRun& request) {
   for (const RunId run : request.imported->passed_ids | std::views::reverse) {
     const StoredEntry stored = TRY(catalog.table.Read(run));
-    if (stored.revision != 0 && IsSameRun(stored.entry, request) && IsOwnerKnown(stored.entry))
+    if (stored.revision != 0 && IsExportOf(stored.entry, request) && IsOwnerKnown(stored.entry))
       return Ownership::Of(stored.entry.spec);
   }
   return std::nullopt;

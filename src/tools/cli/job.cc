@@ -13,6 +13,7 @@
 #include "execute/program/program.h"
 #include "net/deadline.h"
 #include "runs/run/log_by_name.h"
+#include "runs/run/replay_name.h"
 #include "runs/run/run_id.h"
 #include "tools/cli/list_compiler.h"
 #include "tools/cli/named_paths.h"
@@ -101,9 +102,14 @@ Result<> Job::Store(RunService& service, bool attended) {
   if (!attended && !spec_.live_names.empty()) {
     return Fail(ErrorKind::kBadInput, "a --live file needs a client that stays to serve it; use `tine run`");
   }
+  spec_.attended = attended;
+  if (IsReplay(spec_) && spec_.trail_bytes == 0) {
+    return Fail(ErrorKind::kBadInput,
+                "{} is the name of `tine replay`'s own run, which is not kept; give another --name",
+                Quoted(spec_.name));
+  }
   TRY(service.StoreAll(spec_, user_files_.refs(), user_files_));
   for (const auto& [file, source] : other_files_) TRY(service.Store(spec_, file, *source));
-  spec_.attended = attended;
   return {};
 }
 
