@@ -1,6 +1,6 @@
 # W193: A list with a section for each seed shared its boot's entropy
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of the runtime.
 
@@ -8,12 +8,9 @@
 
 **Cause:** Whether a test has several seeds was decided for each section alone.
 
-**Fix:** Sections with `seeds` and the same arguments and files are taken together.
+**Fix:** Sections with `seeds` are taken together if they run the same and are judged alike. `timeout`, `cost` and `memory` may differ, since a script may estimate those for each seed.
+The first fix looked only at arguments and files. A second tester showed that it refused two directed tests that differed in `pass`.
 
-**Test:** `tests/semantics/test_seeding_after_a_branch.py`, where the case that names this bug is expected to fail.
+**Test:** `tests/semantics/test_seeding_after_a_branch.py`.
 
-**Cost:** Sections that differ only in their verdicts are taken together too. Grouping by `pass`, `fail`, `expect` and `max_time` as well has not been tried.
-
-**Breaks:** P24.
-
-**Known issue:** After a shared boot that drew, two directed tests with one seed each that differ only in `pass`, `fail`, `expect` or `max_time` are refused as having run alike. Leave out `seeds`, or give them different arguments.
+**Cost:** Sections that each have one seed and their own `pass`, `fail`, `logs`, `expect`, `max_time` or `max_ticks` are different tests, and may share a boot's numbers.

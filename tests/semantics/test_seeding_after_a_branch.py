@@ -139,16 +139,19 @@ def test_a_stray_draw_does_not_let_seeds_pass_alike(tine, tmp_path, compile_prog
     assert outcome.code == 1 or len(set(logs)) == 3, outcome
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W193")
-def test_sections_with_different_verdicts_are_different_tests(tine, tmp_path, program):
-    sections = "".join(f'[[test]]\nname = "t{text}"\npass = "{text}"\n' for text in ["1804", "9383"])
+@pytest.mark.parametrize(
+    "key", ['pass = "1804"', 'fail = "bad"', "max_ticks = 1_000_000_000", 'expect = { "stdout.log" = "golden" }']
+)
+def test_sections_with_different_verdicts_are_different_tests(tine, tmp_path, program, key):
+    (tmp_path / "golden").write_bytes(FIRST_RAND_OF_SEED_1)
+    sections = f'[[test]]\nname = "a"\n[[test]]\nname = "b"\n{key}\n'
     (tmp_path / "tests.toml").write_text('branch_at = "call"\nseeds = 1\nargs = ["literal"]\n' + sections)
     outcome = tine.run("--no-backtrace", "--tests", tmp_path / "tests.toml", program)
     assert outcome.code == 0, outcome
 
 
 def test_seeds_never_share_the_boots_entropy(tine, tmp_path, compile_program):
-    sections = "".join(f'[[test]]\nname = "t"\nseeds = {some}\n' for some in [[1], [2]])
+    sections = "".join(f'[[test]]\nname = "t"\nseeds = [{seed}]\ntimeout = {seed}00\n' for seed in [1, 2])
     (tmp_path / "tests.toml").write_text('branch_at = "call"\nargs = ["engine"]\n' + sections)
     program = compile_program(SOURCE.replace("BOOT", "std::random_device()()"))
     outcome = tine.run("--no-backtrace", "--tests", tmp_path / "tests.toml", program)

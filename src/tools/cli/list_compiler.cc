@@ -86,20 +86,31 @@ Result<> Choose(const ListFile& file, const TestChoice& choice, std::vector<Test
               choice.globs.empty() ? "" : " that matches --only");
 }
 
-// A generated list may give each seed of one test a section of its own, so those that run the same are taken together.
+std::vector<std::string> TextsOf(std::span<const ListFile::NamedPath> paths) {
+  std::vector<std::string> texts;
+  for (const auto& named : paths) texts.insert(texts.end(), {named.name, named.path.native()});
+  return texts;
+}
+
+// What it runs, and how that is judged. Not `timeout`, `cost` or `memory`, which a script may estimate for each seed.
+auto IdentityOf(const Section& section) {
+  const TestSetup& setup = section.setup;
+  return std::tuple(setup.arguments, TextsOf(section.files), setup.pass, setup.fail, setup.logs, setup.max_time,
+                    setup.max_ticks, section.expect ? TextsOf(*section.expect) : std::vector<std::string>());
+}
+
+// A generated list may give each seed of one test a section of its own, so those are taken together.
 std::set<const Section*> SectionsWithSeveralSeeds(const std::vector<Test>& tests) {
   struct Alike {
     std::set<const Section*> sections;
     std::set<std::uint32_t> seeds;
   };
-  std::map<std::pair<std::vector<std::string>, std::vector<std::string>>, Alike> groups;  // By arguments and files.
+  std::map<decltype(IdentityOf({})), Alike> groups;
   Alike* group = nullptr;
   for (const auto& [name, seed, section] : tests) {
     if (name == section->name) continue;  // It has no `seeds`.
     if (group == nullptr || !group->sections.contains(section)) {
-      std::vector<std::string> files;
-      for (const auto& named : section->files) files.insert(files.end(), {named.name, named.path.native()});
-      group = &groups[{section->setup.arguments, std::move(files)}];
+      group = &groups[IdentityOf(*section)];
       group->sections.insert(section);
     }
     group->seeds.insert(seed);
