@@ -46,12 +46,6 @@ int main(int, char** argv) {
   std::vector<int> now(4), next(how == "empty" ? 0 : 4);
   tine::ForkOptions options = {.keep = tine::only(now, next)};
   if (*argv[1] == 's') options = {.keep = tine::only(), .reduce = {tine::sum(now), tine::sum(next)}};
-  if (how == "released") {
-    now = std::vector<int>();
-    const std::vector<int> other(4, 7);
-    tine::parallel_for(4, [&](size_t i) { std::printf("%d", other[i]); }, options);
-    return 0;
-  }
   for (const int size : {4, 3, 2, 4}) {
     if (how == "empty" && next.empty()) now.swap(next);
     next.assign(size, 0);
@@ -69,7 +63,44 @@ def test_swapped_containers_may_differ_in_size(tine, compile_program, kind, how)
     assert (outcome.code, outcome.stdout) == (0, "4444333224444"), outcome
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W195")
-def test_a_released_place_is_not_taken_for_the_next_in_its_block(tine, compile_program):
-    outcome = tine.run("--no-backtrace", compile_program(ROUNDS), "--", "sum", "released")
-    assert outcome.code != 0 or outcome.stdout == "7777", outcome
+RELEASED = r"""
+#include <tine/tine.h>
+#include <cstdio>
+#include <memory_resource>
+#include <vector>
+int main(int, char** argv) {
+  const std::string how = argv[2];
+  const size_t size = how == "large" ? 1 << 20 : 4;
+  std::pmr::unsynchronized_pool_resource pool;
+  std::pmr::set_default_resource(&pool);
+  VECTOR<int> named(size), spare(size), heir;
+  tine::ForkOptions options = {.keep = tine::only(named, spare)};
+  if (*argv[1] == 's') options = {.keep = tine::only(), .reduce = {tine::sum(named), tine::sum(spare)}};
+  const int* const block = named.data();
+  if (how == "handed on") heir = std::move(named), heir = VECTOR<int>();
+  if (how == "swapped") named.swap(spare), spare = VECTOR<int>();
+  if (how == "in a child") tine::fork([&] { named = VECTOR<int>(); }).join();
+  if (how == "small" || how == "large") named.clear(), named.shrink_to_fit();
+  VECTOR<int> other(size, 7);
+  tine::parallel_for(2, [&](size_t i) { std::printf("%d", other[i]++); }, options);
+  std::printf(" %d %s", other[0], other.data() == block ? "reused" : "elsewhere");
+}"""
+
+
+@pytest.mark.parametrize("kind", ["only", "sum"])
+@pytest.mark.parametrize("how", ["small", "large", "handed on", "swapped", "in a child"])
+def test_a_released_place_is_not_taken_for_the_next_in_its_block(tine, compile_program, kind, how):
+    outcome = tine.run("--no-backtrace", compile_program(RELEASED.replace("VECTOR", "std::vector")), "--", kind, how)
+    assert (outcome.code, outcome.stdout) == (0, "77 7 reused"), outcome
+
+
+def test_a_place_that_may_be_back_in_a_pool_is_refused(tine, compile_program):
+    outcome = tine.run("--no-backtrace", compile_program(RELEASED.replace("VECTOR", "std::pmr::vector")), "--", "sum", "small")
+    assert outcome.code == 1 and "has moved its elements" in outcome.stderr, outcome
+
+
+@pytest.mark.parametrize("how", ["resized", "empty"])
+def test_containers_of_another_allocator_may_be_swapped(tine, compile_program, how):
+    source = "#include <memory_resource>" + ROUNDS.replace("std::vector", "std::pmr::vector")
+    outcome = tine.run("--no-backtrace", compile_program(source), "--", "sum", how)
+    assert (outcome.code, outcome.stdout) == (0, "4444333224444"), outcome

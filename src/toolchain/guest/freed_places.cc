@@ -1,6 +1,7 @@
 #include "toolchain/guest/freed_places.h"
 
 #include <algorithm>
+#include <bitset>
 #include <ranges>
 #include <stdexcept>
 
@@ -10,6 +11,22 @@
 
 namespace tine::guest {
 namespace {
+
+// The blocks that containers had when options named them.
+struct NamedBlocks {
+  static constexpr int kHashBits = 12;
+  static std::size_t HashOf(Address block) { return block * 0x9e37'79b9'7f4a'7c15 >> (64 - kHashBits); }
+
+  std::bitset<1 << kHashBits> hashes;  // So that most frees need no search.
+  PrivateMap<Address, std::uint64_t> lives;
+};
+constinit Lazy<NamedBlocks> named_blocks;
+
+bool WasFreed(const detail::Bytes& place) {
+  if (place.life == 0) return false;
+  const auto named = named_blocks->lives.find(place.address);
+  return named != named_blocks->lives.end() && named->second > place.life;
+}
 
 [[noreturn]] void FailFreedPlace(const char* kind, Address place) {
   FailTask(PrivateString(kind) + " place at 0x" + NumberText(place, 16) +
@@ -45,7 +62,8 @@ detail::Bytes Locate(const detail::Bytes& place, auto&& named_alike) {
   const auto named_them = [&](const detail::Bytes& other) {
     return other.container != nullptr && other.address == now.address;
   };
-  return place.size == 0 && std::ranges::none_of(named_alike, named_them) ? now : place;
+  if (place.size == 0 && std::ranges::none_of(named_alike, named_them)) return now;
+  return WasFreed(place) ? detail::Bytes() : place;
 }
 
 auto PlacesLike(const Reducer& reducer, std::span<const Reducer> all) {
@@ -65,6 +83,15 @@ bool IsAmbiguous(const detail::Bytes& place, auto&& named_alike) {
   return now.size != 0 && !is_now(locate(place)) && std::ranges::none_of(named_alike, is_now, locate);
 }
 
+// Whether its elements have left the named containers, and may as well be back in a pool as with another container.
+bool MayBeInAPool(const detail::Bytes& place, auto&& named_alike) {
+  const auto holds_them = [&](const detail::Bytes& other) {
+    return other.container != nullptr && Now(other).address == place.address;
+  };
+  if (place.size == 0 || WasFreed(place) || std::ranges::any_of(named_alike, holds_them)) return false;
+  return place.life == 0 || AllocatedBytesAt(place.address) == 0;  // The program may have its own operator new.
+}
+
 }  // namespace
 
 detail::Bytes PlaceAtFork(const detail::Bytes& place, std::span<const detail::Bytes> all) { return Locate(place, all); }
@@ -77,7 +104,7 @@ PrivateVector<detail::Bytes> NamedContainers(const ForkOptions& options) {
   PrivateVector<detail::Bytes> containers;
   const auto note = [&](const detail::Bytes& place, auto&& named_alike) {
     if (place.container == nullptr) return;
-    if (IsAmbiguous(place, named_alike)) {
+    if (IsAmbiguous(place, named_alike) || MayBeInAPool(place, named_alike)) {
       throw std::invalid_argument(
           "tine: a container has moved its elements since only(...) or a reducer named it; make the options after it "
           "is resized, assigned or swapped");
@@ -117,6 +144,11 @@ void NoteFreeOfPlaces(Address object) {
   NoteLossOfOwnPlaces(freed);
 }
 
+void NoteFreeOfNamedBlock(Address object) {
+  if (!named_blocks.made() || !named_blocks->hashes[NamedBlocks::HashOf(object)]) return;
+  if (const auto named = named_blocks->lives.find(object); named != named_blocks->lives.end()) ++named->second;
+}
+
 void NoteLossOfOwnPlaces(Range bytes) {
   if (!task.reduced_places.made()) return;
   auto& watched = *task.reduced_places;
@@ -130,3 +162,8 @@ void CheckReducedPlacesExist(const Fork& fork) {
 }
 
 }  // namespace tine::guest
+
+std::uint64_t tine::detail::WatchFrees(std::uintptr_t block) noexcept {
+  guest::named_blocks->hashes.set(guest::NamedBlocks::HashOf(block));
+  return guest::named_blocks->lives.try_emplace(block, 1).first->second;
+}

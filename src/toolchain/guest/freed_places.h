@@ -20,8 +20,11 @@ void NoteFreeOfPlaces(Address object);
 void NoteLossOfOwnPlaces(Range bytes);
 void CheckReducedPlacesExist(const Fork& fork);
 
-// Options may be made long before their fork. Returns the place with the size that its container has now, or with all
-// its elements if it had none. NamedContainers throws std::invalid_argument if it has exchanged them for others.
+// Before any free. Options may be made long before their fork, and another object may have the block by then.
+void NoteFreeOfNamedBlock(Address object);
+
+// Returns the place with the size that its container has now, with all its elements if it had none, or empty if they
+// were freed. NamedContainers throws std::invalid_argument if it has exchanged them for others.
 detail::Bytes PlaceAtFork(const detail::Bytes& place, std::span<const detail::Bytes> all);
 detail::Bytes PlaceAtFork(const Reducer& reducer, std::span<const Reducer> all);
 
