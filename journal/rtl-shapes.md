@@ -9,7 +9,9 @@
 | The trace's declarations | A plain build has none, and they flatten packed arrays. They give a traced signal's range in a waveform |
 | **Run Verilator again at the link, for its XML or JSON** | Chosen. It took under 0.1 s for a design of 30 signals. Large ones were not measured |
 
-Verilator records its arguments without their quoting, and not its folder. The folder is the first from which every source has its recorded size and date. The model's makefile says which words belonged to `-CFLAGS`, and a word of `-MAKEFLAGS` that Verilator rejects is dropped.
+Verilator records its arguments without their quoting, and not its folder. The folder is the first from which every source has its recorded size and date. The model's makefile says which words belonged to `-CFLAGS`.
+At first every word that Verilator rejected was dropped, which cut macros short ([W221](bugs/W221-bounds-of-another-command-line.md)). Now a definition goes on until an option or a file, and a word after one is never dropped.
+An underscore stands for a quotation mark too: where a macro can be read both ways, there are no bounds. Trying both readings would cost 2^N elaborations, and comparing new C++ with the old a whole Verilation, which need not show a memory's bounds.
 A bound is used only if its count is the one in the program. If anything fails the link warns, and indices are refused.
 
 **Forced and split variables** have no one member. We first meant to read `__VforceRd`, but Verilator 5.006 inlines that as it does any wire. So the probe copies pieces, under a mask, into the values that tracing uses. Verilator 5.052 keeps a list of forces on the heap, which only its trace functions read.

@@ -1,6 +1,7 @@
 #include "execute/rtl/elaboration.h"
 
 #include <algorithm>
+#include <unordered_set>
 
 namespace tine {
 namespace {
@@ -13,9 +14,24 @@ bool TakeIndex(std::string_view& text) {
   return true;
 }
 
+void AddUsedModules(const TreeNode& node, std::unordered_set<std::string_view>& ids) {
+  if (node.kind == "cell") ids.insert(node.target);
+  for (const TreeNode& child : node.children) AddUsedModules(child, ids);
+}
+
 }  // namespace
 
-Elaboration::Elaboration(TreeNode root) : root_(std::move(root)) { Index(root_); }
+Elaboration::Elaboration(TreeNode root, std::string other_name_of_top)
+    : root_(std::move(root)), other_name_of_top_(std::move(other_name_of_top)) {
+  Index(root_);
+  if (other_name_of_top_.empty()) return;
+  std::unordered_set<std::string_view> used;
+  AddUsedModules(root_, used);
+  const auto is_top = [&](const TreeNode& each) {
+    return each.kind == "module" && !each.name.starts_with('@') && !used.contains(each.id);
+  };
+  if (std::ranges::count_if(root_.children, is_top) == 1) top_ = &*std::ranges::find_if(root_.children, is_top);
+}
 
 void Elaboration::Index(const TreeNode& node) {
   for (const TreeNode& child : node.children) {
@@ -24,7 +40,10 @@ void Elaboration::Index(const TreeNode& node) {
   }
 }
 
-std::optional<Shape> Elaboration::ShapeOf(std::string_view path) const { return Within(root_, path); }
+std::optional<Shape> Elaboration::ShapeOf(std::string_view path) const {
+  if (other_name_of_top_.empty() || !path.starts_with(other_name_of_top_ + ".")) return Within(root_, path);
+  return top_ == nullptr ? std::nullopt : From(*top_, path.substr(other_name_of_top_.size()));
+}
 
 // A generate block's name has brackets in it, and an escaped one may have dots.
 std::optional<Shape> Elaboration::Within(const TreeNode& scope, std::string_view path) const {

@@ -33,7 +33,8 @@ class Elaboration {
   };
 
   Elaboration() = default;
-  explicit Elaboration(TreeNode root);
+  // Paths begin with `other_name_of_top`, unless that is empty.
+  Elaboration(TreeNode root, std::string other_name_of_top);
   Elaboration(Elaboration&&) = default;
   Elaboration& operator=(Elaboration&&) = default;
 
@@ -49,6 +50,8 @@ class Elaboration {
   std::optional<Shape> InAnyInterface(std::string_view rest) const;
 
   TreeNode root_;
+  std::string other_name_of_top_;
+  const TreeNode* top_ = nullptr;  // Only if it has another name.
   std::unordered_map<std::string, const TreeNode*> by_id_;
 };
 

@@ -11,6 +11,7 @@
 #include "base/scratch_folder.h"
 #include "base/small_file.h"
 #include "execute/rtl/generated_code.h"
+#include "execute/rtl/verilator_words.h"
 
 namespace tine {
 namespace {
@@ -22,31 +23,6 @@ bool IsUnchanged(const VerilatorCall::Source& source, const fs::path& folder) {
   struct stat now = {};
   return stat((folder / source.path).c_str(), &now) == 0 && std::cmp_equal(now.st_size, source.size_bytes) &&
          now.st_mtim.tv_sec == source.changed_seconds && now.st_mtim.tv_nsec == source.changed_nanoseconds;
-}
-
-// Only the makefile shows whether `-CFLAGS -O2 -DWIDE` had a macro for the RTL.
-std::string WithoutCompilersFlags(std::string arguments, std::string_view makefile) {
-  static const RE2 kListed(R"(\s+(.*) \\)");
-  Words values;
-  ForEachLine(makefile, [&](std::string_view line) {
-    if (std::string value; RE2::FullMatch(line, kListed, &value)) values.push_back(value);
-  });
-  std::ranges::sort(values, std::greater(), &std::string::size);
-  arguments += ' ';
-  for (std::string& value : values) {
-    std::ranges::replace(value, '"', '_');
-    RE2::Replace(&arguments, "--?(?:C|LD)FLAGS " + RE2::QuoteMeta(value) + " ", "");
-  }
-  return arguments;
-}
-
-// Whether the space between these was part of a path.
-bool AreOnePath(const VerilatorCall& call, std::string first, const std::string& second) {
-  static const RE2 kOption(R"(^(?:-I|\+incdir\+))");
-  RE2::Replace(&first, kOption, "");
-  const auto continues = [&](const fs::path& path) { return path.native().starts_with(first + " " + second); };
-  return std::ranges::any_of(call.sources, continues, &VerilatorCall::Source::path) ||
-         std::ranges::any_of(call.written, continues);
 }
 
 // False if it had none.
@@ -61,20 +37,14 @@ bool RemoveOptionsToBuild(std::string& text) {
 
 Result<Words> ArgumentsOf(const VerilatorCall& call, std::string_view makefile, const fs::path& folder,
                           const fs::path& scratch) {
-  static const RE2 kQuoted(R"(((?:^| )(?:-G|-D|-pvalue\+|\+define\+)\S*?=)_(.*?)_( |\+|$))");
-  static const RE2 kForOthers(R"((^| )--?(?:MAKE|C|LD)FLAGS \S*(?: \w+=\S*)*)");
-  std::string text = WithoutCompilersFlags(call.arguments, makefile);
-  RE2::GlobalReplace(&text, kForOthers, "");
-  RemoveOptionsToBuild(text);
-  while (RE2::Replace(&text, kQuoted, R"(\1"\2"\3)")) continue;
   Words words;
-  std::istringstream stream(text);
-  for (std::string word; stream >> word;) {
-    if (!words.empty() && (std::ranges::count(words.back(), '"') % 2 != 0 || AreOnePath(call, words.back(), word))) {
-      words.back() += " " + word;
-    } else {
+  for (std::string& word : TRY(WordsOf(call, makefile, folder))) {
+    if (word.contains(' ') || !RemoveOptionsToBuild(word)) {
       words.push_back(word);
+      continue;
     }
+    std::istringstream instead(word);
+    while (instead >> word) words.push_back(word);
   }
   for (std::size_t i = 1; i < words.size(); ++i) {
     std::string options = words[i - 1] == "-f" ? ReadSmallFile(folder / words[i]).value_or("") : "";
@@ -83,6 +53,32 @@ Result<Words> ArgumentsOf(const VerilatorCall& call, std::string_view makefile, 
     TRY(WriteSmallFile(words[i], options));
   }
   return words;
+}
+
+// Of a word that Verilator has rejected, and so was part of another. False if that other may have been a definition.
+bool EraseStray(const std::string& stray, Words& words) {
+  const auto follows_definition = [&](const std::string& one, const std::string& next) {
+    return IsDefinition(one) && next == stray;
+  };
+  if (std::ranges::adjacent_find(words, follows_definition) != words.end()) return false;
+  const bool may_be_a_value = !stray.starts_with('-') && std::ranges::count(words, stray) > 1;
+  return !may_be_a_value && std::erase(words, stray) > 0;
+}
+
+// What --l2-name calls the top module. Empty if it has its own name.
+std::string OtherNameOfTop(const Words& words, const fs::path& folder) {
+  static const RE2 kOption(R"re((?s).*(?:^|\s)"?--?l2-name"?\s+"?(\w+))re", RE2::Latin1);
+  static const RE2 kComment(R"((?:^|\s)(?://|#).*|/\*(?s:.*?)\*/)", RE2::Latin1);
+  std::string text;
+  for (std::size_t i = 0; i < words.size(); ++i) {
+    const bool has_options = i > 0 && (words[i - 1] == "-f" || words[i - 1] == "-F");
+    std::string options = has_options ? ReadSmallFile(folder / words[i]).value_or("") : words[i];
+    RE2::GlobalReplace(&options, kComment, " ");
+    text += " " + options;
+  }
+  std::string name;
+  RE2::PartialMatch(text, kOption, &name);
+  return name;
 }
 
 // The environment, or a new file in a folder that is searched, can lead it to others.
@@ -166,13 +162,13 @@ Result<Elaboration> ElaborateAgain(const VerilatorCall& call, std::string_view m
     RE2::PartialMatch(*error, kStray, &stray);
     if (wants_json && stray == "--json-only") {
       wants_json = false;
-    } else if (std::erase(arguments, stray) == 0) {
+    } else if (!EraseStray(stray, arguments)) {
       return Fail(ErrorKind::kUnavailable, "Verilator could not read the RTL again ({})", *error);
     }
   }
   TRY(CheckReadSameFiles(call, *folder, scratch.path()));
   std::ifstream tree(scratch.path() / "tree");
-  return Elaboration(TRY(wants_json ? ReadJsonTree(tree) : ReadXmlTree(tree)));
+  return Elaboration(TRY(wants_json ? ReadJsonTree(tree) : ReadXmlTree(tree)), OtherNameOfTop(arguments, *folder));
 }
 
 }  // namespace tine
