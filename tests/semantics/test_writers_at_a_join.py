@@ -59,9 +59,37 @@ int main(int, char** argv) {
   if (how == "fatal") tine::fork_each(2, [](int) { vl_fatal("x", 1, "", "no"); }, {.keep = tine::only()}).join_all();
   if (how == "descriptor") tine::parallel_for(2, [](int i) { creat(i == 0 ? "a" : "b", 0644); });
   if (how == "only" || how == "all") tine::fork([&] { run(5); }, {.keep = how == "all" ? tine::everything() : tine::only()}).join();
+  const auto apart = [](auto child) { tine::fork(child, {.keep = tine::only()}).join(); };
+  if (how == "grandchild") apart([&] { tine::fork([&] { run(5); }).join(); });
+  if (how == "closed") wave.flush(), wave.dump(5), apart([&] { wave.close(), run(6), wave.flush(), wave.close(); });
+  if (how == "closed below") apart([&] { tine::fork([&] { wave.close(); }).join(), wave.flush(), run(5); });
+  if (how == "closed later") apart([&] { tine::fork([] {}).join(), wave.close(); });
+  if (how == "own") apart([&] { wave.close(), wave.open("own.fst"), run(5), wave.close(); });
   run(10), wave.close();
 }""",
 }
+
+# Verilator 5.052 has this class over a library with other names than that of 5.006.
+OTHER_LIBRARY = r"""
+#include <tine/tine.h>
+#include <fstream>
+struct VerilatedFst {
+  void open(const char* name), close(), emitTimeChange(uint64_t time);
+  std::string times;
+  std::ofstream* file = nullptr;
+};
+void VerilatedFst::open(const char* name) { file = new std::ofstream(name); }
+void VerilatedFst::emitTimeChange(uint64_t time) { times += std::to_string(time); }
+void VerilatedFst::close() { if (file) *file << times, delete file; file = nullptr; }
+int main(int, char** argv) {
+  VerilatedFst wave;
+  wave.open("wave"), wave.emitTimeChange(0);
+  tine::fork([&] {
+    if (*argv[1] == 'c') wave.close();
+    if (wave.file) wave.emitTimeChange(1);
+  }, {.keep = tine::only()}).join();
+  wave.emitTimeChange(2), wave.close();
+}"""
 
 
 def still_open(reason):
@@ -106,16 +134,25 @@ def run_traced(tine, how):
     return tine.run("--no-backtrace", verilate_text(TRACED, "--trace-fst", "-CFLAGS", "-std=c++20"), "--", how)
 
 
-@pytest.mark.parametrize("how,times", [("fatal", 10), ("descriptor", 10),
+@pytest.mark.parametrize("how,times", [("fatal", 10), ("descriptor", 10), ("closed", 10), ("closed below", 10),
+                                       ("closed later", 10), ("own", 10),
                                        pytest.param("all", 15, marks=still_open("L164: the parent has no position")),
                                        pytest.param("only", 15, marks=still_open("L164: it is refused"))])
 def test_an_fst_has_every_time(tine, tmp_path, how, times):
     outcome = run_traced(tine, how)
     assert outcome.code == 0, outcome
     (tmp_path / "wave.fst").write_bytes(outcome.files["wave.fst"])
-    assert len(re.findall(rb"^#", subprocess.check_output(["fst2vcd", tmp_path / "wave.fst"]), re.M)) == times
+    text = subprocess.check_output(["fst2vcd", tmp_path / "wave.fst"])
+    assert len(re.findall(rb"^#\d+\n[^#]", text, re.M)) == times
 
 
-def test_dumps_to_an_fst_are_never_dropped_in_silence(tine):
-    outcome = run_traced(tine, "only")
+@pytest.mark.parametrize("how", ["only", "grandchild"])
+def test_dumps_to_an_fst_are_never_dropped_in_silence(tine, how):
+    outcome = run_traced(tine, how)
     assert outcome.code == 1 and "FST waveform" in outcome.stderr, outcome
+
+
+def test_an_fst_is_known_whichever_library_writes_it(tine, compile_program):
+    dumped, closed = (tine.run("--no-backtrace", compile_program(OTHER_LIBRARY), "--", how) for how in ("dump", "close"))
+    assert dumped.code == 1 and "FST waveform" in dumped.stderr, dumped
+    assert closed.code == 0 and closed.files["wave"] == b"02", closed

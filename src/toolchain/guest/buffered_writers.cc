@@ -49,15 +49,28 @@ GzWriter* FindWriter(Moment opened) {
   return HasWriters() && writers->contains(opened) ? &writers->at(opened) : nullptr;
 }
 
-// By fstWriterCreate's result. An FST can be neither flushed nor appended to.
+// By its VerilatedFst, and by fstWriterCreate's result. An FST can be neither flushed nor appended to.
 struct FstWriter {
   std::uint32_t depth;             // Of the task that opened it.
   std::uint64_t last_to_dump = 0;  // The identity of that task.
 
-  bool is_dropped_at_join() const { return depth < task.depth && !task.origin->keeps_heap; }
+  // Whether a fork with only(...) lies between that task and this one.
+  bool is_dropped() const {
+    const Fork* fork = task.origin;
+    for (std::uint32_t below = depth; below < task.depth; ++below, fork = fork->above) {
+      if (!fork->keeps_heap) return true;
+    }
+    return false;
+  }
 };
 constinit Lazy<PrivateMap<void*, FstWriter>> fst_writers;
 constinit bool is_flushing_waveforms = false;
+
+// Whether all that it holds is an ancestor's to write.
+bool IsAncestorsFst(void* fst) {
+  const auto known = fst_writers->find(fst);
+  return known != fst_writers->end() && known->second.is_dropped() && known->second.last_to_dump != task.identity;
+}
 
 [[noreturn]] void FailAsShared(const GzWriter& writer) {
   FailTask("a gzFile on " + FileOf(writer.descriptor)->file().Name() +
@@ -118,12 +131,12 @@ void InheritBufferedWriters() {
 void FinishBufferedWriters() {
   FlushWaveforms();
   const auto loses_dumps = [](const auto& entry) {
-    return entry.second.is_dropped_at_join() && entry.second.last_to_dump == task.identity;
+    return entry.second.is_dropped() && entry.second.last_to_dump == task.identity;
   };
   if (fst_writers.made() && std::ranges::any_of(*fst_writers, loses_dumps)) {
     FailTask(
-        "a child under only(...) dumped to its parent's FST waveform, which would lose those times: open one in the "
-        "child, use VCD, or keep everything");
+        "a task under only(...) dumped to an FST waveform from before that fork, which would lose those times: open "
+        "one in the child, use VCD, or keep everything");
   }
   if (task.origin->keeps_heap || !HasWriters()) return;
   for (const auto& [opened, writer] : *writers) {
@@ -193,7 +206,7 @@ int __wrap_gzflush(GzFile* file, int how) {
   return 0;
 }
 
-// See compiler/pass/fst_calls.h. The library does nothing if it is given null.
+// See compiler/pass/fst_calls.h. Null says that the call is to do nothing.
 void* __tine_on_fst_create(void* fst) {
   fst_writers->insert_or_assign(fst, FstWriter{task.depth});
   return fst;
@@ -206,14 +219,13 @@ void* __tine_on_fst_dump(void* fst) {
 }
 
 // It would write nothing, and only store a flag, on which siblings would conflict.
-void* __tine_on_fst_flush(void* fst) { return is_flushing_waveforms ? nullptr : fst; }
+void* __tine_on_fst_flush(void* fst) { return is_flushing_waveforms || IsAncestorsFst(fst) ? nullptr : fst; }
 
 // As with a FILE, a child that only closes it, as at a $fatal, leaves its parent's as it was.
 void* __tine_on_fst_close(void* fst) {
-  const auto known = fst_writers->extract(fst);
-  const bool is_parents = known && known.mapped().is_dropped_at_join() &&
-                          known.mapped().last_to_dump != task.identity && task.children_forked == 0;
-  return is_parents ? nullptr : fst;
+  if (IsAncestorsFst(fst)) return nullptr;
+  fst_writers->erase(fst);
+  return fst;
 }
 
 }  // extern "C"

@@ -1,14 +1,19 @@
 #include "toolchain/compiler/pass/fst_calls.h"
 
 #include <llvm/ADT/StringSwitch.h>
+#include <llvm/IR/InstIterator.h>
 #include <llvm/IR/Instructions.h>
+#include <llvm/Transforms/Utils/BasicBlockUtils.h>
+
+#include <optional>
 
 #include "toolchain/compiler/pass/runtime_calls.h"
 
 namespace tine {
+namespace {
 
-void ReportFstCalls(llvm::Function& function) {
-  if (function.isDeclaration()) return;
+// GTKWave's library, which a bench may call itself. It does nothing if it is given null.
+void ReportFstapiCalls(llvm::Function& function) {
   if (function.getName() == "fstWriterCreate" && function.getReturnType()->isPointerTy()) {
     for (llvm::BasicBlock& block : function) {
       auto* exit = llvm::dyn_cast<llvm::ReturnInst>(block.getTerminator());
@@ -24,6 +29,56 @@ void ReportFstCalls(llvm::Function& function) {
   llvm::Argument* writer = function.getArg(0);
   llvm::CallInst* checked = CallRuntime(StartOf(function), hook, {writer}, writer->getType());
   writer->replaceUsesWithIf(checked, [&](const llvm::Use& use) { return use.getUser() != checked; });
+}
+
+llvm::CallInst* ReportThis(llvm::Function& method, llvm::StringRef hook) {
+  return CallRuntime(StartOf(method), hook, {method.getArg(0)}, method.getArg(0)->getType());
+}
+
+// Returns the new return.
+llvm::Instruction* ReturnIfNull(llvm::CallInst* answer) {
+  llvm::Instruction* next = answer->getNextNode();
+  llvm::Instruction* end =
+      llvm::SplitBlockAndInsertIfThen(llvm::IRBuilder<>(next).CreateIsNull(answer), next, /*Unreachable=*/true);
+  llvm::Instruction* exit = llvm::IRBuilder<>(end).CreateRetVoid();
+  end->eraseFromParent();
+  return exit;
+}
+
+// Of the pointer that `close` clears, by which the waveform knows that it is open.
+std::optional<std::uint64_t> OffsetOfWriter(llvm::Function& close) {
+  for (llvm::Instruction& instruction : llvm::instructions(close)) {
+    auto* store = llvm::dyn_cast<llvm::StoreInst>(&instruction);
+    if (store == nullptr || !llvm::isa<llvm::ConstantPointerNull>(store->getValueOperand())) continue;
+    auto* member = llvm::dyn_cast<llvm::GetElementPtrInst>(store->getPointerOperand());
+    llvm::APInt offset(64, 0);
+    if (member != nullptr && member->accumulateConstantOffset(close.getParent()->getDataLayout(), offset))
+      return offset.getZExtValue();
+  }
+  return std::nullopt;
+}
+
+// Verilator's own class, whichever library is beneath it.
+void ReportVerilatedFstCalls(llvm::Function& method) {
+  if (method.arg_empty() || !method.getReturnType()->isVoidTy()) return;
+  const llvm::StringRef name = method.getName();
+  if (name == "_ZN12VerilatedFst4openEPKc") ReportThis(method, "__tine_on_fst_create");
+  if (name == "_ZN12VerilatedFst14emitTimeChangeEm") ReportThis(method, "__tine_on_fst_dump");
+  if (name == "_ZN12VerilatedFst5flushEv") ReturnIfNull(ReportThis(method, "__tine_on_fst_flush"));
+  if (name != "_ZN12VerilatedFst5closeEv") return;
+  if (const std::optional<std::uint64_t> offset = OffsetOfWriter(method)) {
+    llvm::IRBuilder<> builder(ReturnIfNull(ReportThis(method, "__tine_on_fst_close")));
+    builder.CreateStore(llvm::ConstantPointerNull::get(builder.getPtrTy()),
+                        builder.CreateConstGEP1_64(builder.getInt8Ty(), method.getArg(0), *offset));
+  }
+}
+
+}  // namespace
+
+void ReportFstCalls(llvm::Function& function) {
+  if (function.isDeclaration()) return;
+  ReportFstapiCalls(function);
+  ReportVerilatedFstCalls(function);
 }
 
 }  // namespace tine
