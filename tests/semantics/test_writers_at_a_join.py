@@ -12,8 +12,10 @@ SOURCE = r"""
 #include <sys/stat.h>
 #include <tine/tine.h>
 #include <zlib.h>
+#include <cstring>
 #include <filesystem>
 #include <fstream>
+#include <set>
 int main(int, char** argv) {
   const std::string how = argv[1];
   const auto each = [](auto child) { tine::fork_each(3, child, {.keep = tine::only()}).join_all(); };
@@ -21,11 +23,28 @@ int main(int, char** argv) {
   const auto second_fails = [&](int i) {
     gzprintf(log, "%d", i), gzflush(log, Z_SYNC_FLUSH);
     if (i == 1) abort();
-    if (how != "unfinished" && how != "beside") gzflush(log, Z_FINISH);
+    if (!std::set<std::string>{"unfinished", "beside", "first", "below", "idle"}.contains(how)) gzflush(log, Z_FINISH);
   };
   if (how == "only") each(second_fails);
   if (how == "beside") tine::fork_each(2, second_fails).join_all();
   for (int i = 0; i < 3 && how.ends_with("finished"); ++i) tine::fork_each(1, [&](int) { second_fails(i); }).join_all();
+  if (how == "whole") tine::fork_each(2, second_fails).join_all();
+  if (how == "first") tine::fork_each(2, [&](int i) { i == 0 ? second_fails(1) : second_fails(2); }).join_all();
+  if (how == "below") tine::fork_each(2, [&](int i) {
+    i == 0 ? second_fails(0) : void(tine::fork_each(1, [&](int) { second_fails(1); }).join_all());
+  }).join_all();
+  if (how == "idle") tine::fork_each(2, [&](int i) { i == 0 ? second_fails(0) : abort(); }).join_all();
+  if (how == "repeated") {
+    gzputs(log, "held");
+    auto child = tine::fork_each(1, [&](int) { second_fails(1); });
+    gzflush(log, Z_FINISH), child.join_all();
+  }
+  if (how == "closed") tine::fork_each(1, [&](int) { gzputs(log, "0"), gzclose(log), abort(); }).join_all();
+  if (how == "stopped") each([&](int i) { if (i == 1) gzputs(log, "0"), gzflush(log, Z_SYNC_FLUSH), gzwrite(log, (void*)8, 9); });
+  if (how == "damaged") each([&](int i) { if (i == 1) gzputs(log, "0"), gzflush(log, Z_SYNC_FLUSH), memset(log + 1, 0, 8), abort(); });
+  if (how == "inside") tine::fork_each(2, [&](int i) {
+    gzputs(log, "0"), i == 0 ? void(gzflush(log, Z_SYNC_FLUSH)) : (gzclose(log), abort());
+  }).join_all();
   if (how == "header") gzflush(log, Z_SYNC_FLUSH), tine::fork([&] { second_fails(0); }, {.keep = tine::only()}).join();
   gzputs(log, "."), gzclose(log);
   if (how == "append") each([&](int i) { log = gzopen("log.gz", "a"), gzprintf(log, "%d", i), gzclose(log); });
@@ -101,7 +120,8 @@ def run(tine, compile_program):
     return lambda how: tine.run("--no-backtrace", compile_program(SOURCE, "-lz"), "--", how)
 
 
-@pytest.mark.parametrize("how,text", [("only", b"012."), ("finished", b"012."), ("append", b".012")])
+@pytest.mark.parametrize("how,text", [("only", b"012."), ("finished", b"012."), ("append", b".012"),
+                                      ("whole", b"01."), ("first", b"12."), ("idle", b"0."), ("closed", b"0."), ("stopped", b"0.")])
 def test_a_gzip_file_has_every_record(run, how, text):
     outcome = run(how)
     assert outcome.code == 0 and gzip.decompress(outcome.files["log.gz"]) == text, outcome
@@ -110,7 +130,7 @@ def test_a_gzip_file_has_every_record(run, how, text):
 @pytest.mark.parametrize("how,reason", [
     ("unfinished", "a child that failed had written"), ("header", "on both sides of a fork"),
     pytest.param("file_size", "asked where", marks=still_open("W196: file_size is not taken to tell an offset")),
-    pytest.param("beside", "gzFile", marks=still_open("L163: a sibling's state hides the failed child's bytes")),
+    ("beside", "gzFile"), ("below", "gzFile"), ("repeated", "gzFile"), ("damaged", "gzFile"), ("inside", "gzFile"),
     pytest.param("stat", "asked where", marks=still_open("W196: stat is not taken to tell a size")),
 ])
 def test_what_would_spoil_a_file_fails_by_name(run, how, reason):

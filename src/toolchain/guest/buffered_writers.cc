@@ -28,20 +28,33 @@ struct GzWriter {
   bool is_transparent;
   std::int64_t finished_at = 0;  // Its position at the end of the last whole gzip member.
   std::int64_t position_at_fork = 0;
+  bool was_finished_at_fork = true;
   bool has_parents_bytes = false;  // An unfinished member, which a fork with only(...) has copied.
 
   bool has_written_part = false;    // The file has the start of a member from this task or an ancestor.
   bool has_adopted = false;         // A child's progress, in the join that is going on.
   std::uint64_t last_to_write = 0;  // The identity of that task.
+  std::uint64_t last_to_take = 0;   // That of one to which a join brought bytes.
 
   bool is_finished() const { return file->position == finished_at && !has_written_part; }
 };
 constinit Lazy<PrivateMap<Moment, GzWriter>> writers;
+constinit Lazy<PrivateVector<GzProgress>> closed_writers;  // That the task wrote. For its will, in case it fails.
+
+GzProgress::Kind KindOfPart(bool is_whole) {
+  return is_whole ? GzProgress::Kind::kWholeMembers : GzProgress::Kind::kBrokenMember;
+}
 
 // Forgets those that have been closed. Returns whether any is left.
 bool HasWriters() {
   if (!writers.made()) return false;
-  std::erase_if(*writers, [](const auto& entry) { return OpenedAt(entry.second.descriptor) != entry.first; });
+  std::erase_if(*writers, [](const auto& entry) {
+    const auto& [opened, writer] = entry;
+    if (OpenedAt(writer.descriptor) == opened) return false;
+    if (!task.is_root() && opened < task.origin->moment && writer.last_to_write == task.identity)
+      closed_writers->push_back({opened, KindOfPart(writer.was_finished_at_fork)});
+    return true;
+  });
   return !writers->empty();
 }
 
@@ -76,6 +89,12 @@ bool IsAncestorsFst(void* fst) {
   FailTask("a gzFile on " + FileOf(writer.descriptor)->file().Name() +
            " is written on both sides of a fork with only(...), which would repeat or lose its bytes: open it in the "
            "child, or call gzflush with Z_FINISH before each fork, join and child's end");
+}
+
+[[noreturn]] void FailAsSpoiled(const GzWriter& writer) {
+  FailTask("a child that failed had written to the gzFile on " + FileOf(writer.descriptor)->file().Name() +
+           ", which would spoil the rest: open it in the child, or call gzflush with Z_FINISH before each fork and "
+           "child's end");
 }
 
 // What a waveform from before then holds is an ancestor's to flush. A flush stores, so children that keep everything
@@ -121,8 +140,11 @@ void InheritBufferedWriters() {
   if (&RunVerilatorsFlushCallbacks != nullptr && (task.origin->keeps_heap || HasAncestorsWaveform())) {
     flushes_from = task.origin->moment;
   }
-  if (task.origin->keeps_heap || !HasWriters()) return;
+  if (closed_writers.made()) closed_writers = {};
+  if (!HasWriters()) return;
   for (auto& [opened, writer] : *writers) {
+    writer.was_finished_at_fork = writer.is_finished();
+    if (task.origin->keeps_heap) continue;
     writer.position_at_fork = writer.file->position;
     writer.has_parents_bytes |= !writer.is_finished();
   }
@@ -147,18 +169,23 @@ void FinishBufferedWriters() {
 
 void EndMembersOfFailingChild() {
   if (task.is_root() || __real_gzflush == nullptr || !HasWriters()) return;
-  for (const auto& [opened, writer] : *writers) {
+  for (auto& [opened, writer] : *writers) {
     const bool left_half = writer.has_written_part && writer.last_to_write == task.identity;
-    if (left_half && MayFlush(writer.file)) __real_gzflush(writer.file, kFinish);
+    if (left_half && MayFlush(writer.file) && __real_gzflush(writer.file, kFinish) == 0) writer.has_written_part = false;
   }
 }
 
 PrivateVector<GzProgress> GzProgressForParent() {
+  const bool has_writers = HasWriters();
   PrivateVector<GzProgress> all;
-  if (!HasWriters()) return all;
+  if (IsFailing() && closed_writers.made()) all = *closed_writers;
+  if (!has_writers) return all;
   for (const auto& [opened, writer] : *writers) {
-    if (writer.last_to_write != task.identity || opened >= task.origin->moment) continue;
-    all.push_back({opened, writer.finished_at, writer.has_written_part ? 1U : 0U});
+    const bool has_written = writer.last_to_write == task.identity;
+    if (opened >= task.origin->moment || (!has_written && writer.last_to_take != task.identity)) continue;
+    const bool is_broken = has_written && (writer.has_written_part || !writer.was_finished_at_fork);
+    const auto kind = has_written && !IsFailing() ? GzProgress::Kind::kWithMemory : KindOfPart(!is_broken);
+    all.push_back({opened, kind, writer.finished_at, writer.has_written_part ? 1U : 0U});
   }
   return all;
 }
@@ -166,6 +193,10 @@ PrivateVector<GzProgress> GzProgressForParent() {
 void AdoptGzProgress(const GzProgress& progress) {
   GzWriter* writer = FindWriter(progress.opened);
   if (writer == nullptr) return;
+  if (progress.kind != GzProgress::Kind::kWithMemory) {
+    if (progress.kind == GzProgress::Kind::kBrokenMember || writer->has_written_part) FailAsSpoiled(*writer);
+    return;
+  }
   writer->finished_at = progress.finished_at;
   writer->has_written_part = progress.has_written_part != 0;
   writer->last_to_write = task.identity;
@@ -182,15 +213,16 @@ void CheckRepeatsNoBuffer(Moment opened) {
 
 void CheckStateCameWithAppend(Moment opened, bool has_any_failed) {
   GzWriter* writer = FindWriter(opened);
-  if (writer == nullptr || std::exchange(writer->has_adopted, false) || !has_any_failed || writer->is_finished())
-    return;
-  FailTask("a child that failed had written to the gzFile on " + FileOf(writer->descriptor)->file().Name() +
-           ", which would spoil the rest: open it in the child, or call gzflush with Z_FINISH before each fork");
+  if (writer == nullptr) return;
+  writer->last_to_take = task.identity;
+  if (!std::exchange(writer->has_adopted, false) && has_any_failed && !writer->is_finished()) FailAsSpoiled(*writer);
 }
 
 void CheckTakesAppend(Moment opened) {
-  const GzWriter* writer = FindWriter(opened);
-  if (writer != nullptr && !writer->is_finished()) FailAsShared(*writer);
+  GzWriter* writer = FindWriter(opened);
+  if (writer == nullptr) return;
+  writer->last_to_take = task.identity;
+  if (!writer->is_finished()) FailAsShared(*writer);
 }
 
 extern "C" {

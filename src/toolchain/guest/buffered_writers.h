@@ -21,9 +21,15 @@ void FinishBufferedWriters();
 // As it fails. Half a gzip member would hide all that others append.
 void EndMembersOfFailingChild();
 
-// What goes with the memory of an inherited gzFile that a child has written and keeps. And then in its parent.
+// What a child has added to the file of an inherited gzFile. And then in its parent, in the order of the joins.
 struct GzProgress {
+  enum class Kind : std::uint64_t {
+    kWithMemory,    // The gzFile comes with the join, and the rest goes with that.
+    kWholeMembers,  // It does not, but the bytes can be read by themselves.
+    kBrokenMember
+  };
   Moment opened;
+  Kind kind;
   std::int64_t finished_at;
   std::uint64_t has_written_part;
 };

@@ -205,9 +205,11 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
 PrivateVector<char> WriteWillOfFailure() {
   PrivateVector<char> message;
   const TreeChanges tree;
-  if (tree.empty()) return message;
-  const Header header;
+  const PrivateVector<GzProgress> gz_files = GzProgressForParent();
+  if (tree.empty() && gz_files.empty()) return message;
+  const Header header = {.gz_files = gz_files.size()};
   Append(message, std::span(&header, 1));
+  Append<GzProgress>(message, gz_files);
   tree.AppendTo(message);
   return message;
 }
