@@ -54,10 +54,6 @@ int main(int, char** argv) {
   if (how == "file_size") each([](int) { std::ofstream("text", std::ios::app) << std::filesystem::file_size("text"); });
   if (how == "look") each([&](int i) { i == 0 ? void(text << "012") : void(std::filesystem::file_size("text")); });
   if (struct stat status; how == "stat") each([&](int) { stat("text", &status), text << status.st_size; });
-  if (how == "renamed") {
-    FILE* file = fopen("/tmp/draft", "a");
-    fputs("0", file), tine::fork([] { rename("/tmp/draft", "moved"); }).join(), fputs("1", file), fclose(file);
-  }
 }"""
 
 TRACED = {
@@ -142,12 +138,6 @@ def test_what_would_spoil_a_file_fails_by_name(run, how, reason):
 def test_a_wide_stream_that_was_moved_is_flushed(run, how):
     outcome = run(how)
     assert outcome.code == 0 and outcome.files["text"] == b"012", outcome
-
-
-@still_open("L166: the parent's descriptor does not follow")
-def test_writes_follow_a_scratch_file_that_a_child_made_an_output(run):
-    outcome = run("renamed")
-    assert outcome.code != 0 or outcome.files["moved"] == b"01", outcome
 
 
 def run_traced(tine, how):

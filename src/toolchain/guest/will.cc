@@ -12,6 +12,7 @@
 #include "toolchain/guest/linux/name_changes.h"
 #include "toolchain/guest/linux/pipes.h"
 #include "toolchain/guest/linux/protections.h"
+#include "toolchain/guest/linux/published_files.h"
 #include "toolchain/guest/linux/scratch_files.h"
 #include "toolchain/guest/linux/user_folder.h"
 #include "toolchain/guest/locales.h"
@@ -49,20 +50,23 @@ struct Header {
 
 // What a child leaves even if it fails, since none of it refers to memory.
 struct TreeChanges {
+  PrivateVector<char> published = PublishedFiles();
   PrivateVector<ScratchChange> scratch = ScratchChanges();
   PrivateVector<char> uses = NameUses();
   PrivateVector<char> names = NameChanges();
   PrivateVector<char> copies = CopiesOfUsersFiles();
   PrivateVector<char> pipes = PipeChanges();
 
-  bool empty() const { return scratch.empty() && uses.empty() && names.empty() && copies.empty() && pipes.empty(); }
+  bool empty() const { return published.empty() && scratch.empty() && uses.empty() && names.empty() && copies.empty() && pipes.empty(); }
 
   void AppendTo(PrivateVector<char>& message) const {
+    AppendText(message, std::string_view(published));
     AppendText(message, {reinterpret_cast<const char*>(scratch.data()), std::span(scratch).size_bytes()});
     for (const auto* records : {&uses, &names, &copies, &pipes}) AppendText(message, std::string_view(*records));
   }
 
   static void Adopt(std::span<const char>& message, Moment forked) {
+    AdoptPublishedFiles(ConsumeText(message), forked);
     for (std::span<const char> rest = ConsumeText(message); !rest.empty();) {
       AdoptScratchChange(Consume<ScratchChange>(rest, 1).front(), forked);
     }

@@ -18,6 +18,7 @@
 #include "toolchain/guest/linux/detached_files.h"
 #include "toolchain/guest/linux/identity.h"
 #include "toolchain/guest/linux/mappings.h"
+#include "toolchain/guest/linux/published_files.h"
 #include "toolchain/guest/linux/scratch_files.h"
 #include "toolchain/guest/linux/system_call.h"
 #include "toolchain/guest/linux/tools.h"
@@ -90,17 +91,6 @@ void RouteStandardFiles(const TextFiles& files) {
                                               .kind = abi::RouteText::kToEndOfFile,
                                               .file = ArrayOf(StoredNameOf(open->file().path))});
   }
-}
-
-// With those that only tools, or children that are yet to be joined, have open.
-PrivateVector<OpenFile*> ReachableFiles() {
-  PrivateVector<OpenFile*> all = OpenFiles();
-  for (OpenFile* open : FilesOfTools()) all.push_back(open);
-  if (!text_files.made()) return all;
-  for (const auto& [first_child, files] : *text_files) {
-    for (const auto& [stream, open] : files) all.push_back(open.get());
-  }
-  return all;
 }
 
 // The rest are called only with a descriptor that is open.
@@ -253,6 +243,16 @@ PrivateVector<OpenFile*> OpenFiles() {
   return files;
 }
 
+PrivateVector<OpenFile*> ReachableFiles() {
+  PrivateVector<OpenFile*> all = OpenFiles();
+  for (OpenFile* open : FilesOfTools()) all.push_back(open);
+  if (!text_files.made()) return all;
+  for (const auto& [first_child, files] : *text_files) {
+    for (const auto& [stream, open] : files) all.push_back(open.get());
+  }
+  return all;
+}
+
 int LatestDescriptor() {
   return std::ranges::max_element(table->entries, {}, [](const auto& entry) { return entry.second.open->opened(); })
       ->first;
@@ -263,9 +263,9 @@ void RedirectDescriptors(const File& from, const File& file) {
   for (OpenFile* open : ReachableFiles()) {
     // Another process may have given the name to another file.
     const bool is_replaced = IsUsersFile(open->file()) && open->file().input.begin != from.input.begin;
-    if (open->file().path == path && !is_replaced) open->Redirect(file);
+    if (open->file().GoesWith(from) && !is_replaced) open->Redirect(file);
   }
-  RedirectMappings(path, file);
+  RedirectMappings(from, file);
   ForgetDetached(path);
 }
 
@@ -302,6 +302,7 @@ FileEnds BeforeJoiningText(std::uint64_t first_child) {
   const TextFiles files = HasTextFiles(first_child) ? text_files->at(first_child) : TextFiles();
   RouteStandardFiles(files);
   for (const auto& [stream, open] : files) ends[open.get()] = {open->file().Size(), /*takes_text=*/true};
+  NoteDraftsThatTakeText(ends);
   for (const auto& [descriptor, entry] : table->entries) {
     OpenFile* open = entry.open.get();
     if (IsWritableFile(open) && open->file().is_output()) ends.try_emplace(open, open->file().Size());

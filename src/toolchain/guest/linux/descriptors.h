@@ -21,6 +21,8 @@ OpenFile* FileOf(int descriptor);
 long AddDescriptor(OpenFile file);
 bool HasRoomForDescriptor();
 PrivateVector<OpenFile*> OpenFiles();
+// With those that only tools, or children that are yet to be joined, have open.
+PrivateVector<OpenFile*> ReachableFiles();
 // That of the file which was opened last.
 int LatestDescriptor();
 

@@ -33,6 +33,8 @@ struct File {
   bool is_regular() const { return kind == FileKind::kInput || kind == FileKind::kStored; }
   bool is_pipe() const { return kind >= FileKind::kStdin; }
   bool is_output() const { return kind == FileKind::kStored && path.starts_with("/out/"); }
+  // Whether it moves when that does. A join may have put an output in the place of an input that it then removes.
+  bool GoesWith(const File& other) const { return path == other.path && (!is_output() || other.is_output()); }
   PrivateString Name() const;  // For a message.
   std::uint64_t Size() const;
   mode_t Mode() const;  // Its permissions.

@@ -132,10 +132,10 @@ bool IsMapped(const PrivateString& path) {
          std::ranges::any_of(*mappings, [&](const auto& entry) { return entry.second.file.path == path; });
 }
 
-void RedirectMappings(const PrivateString& path, const File& file) {
+void RedirectMappings(const File& from, const File& file) {
   if (!HasMappings()) return;
   for (auto& [begin, mapping] : *mappings) {
-    if (mapping.file.path != path) continue;
+    if (!mapping.file.GoesWith(from)) continue;
     if (file.is_output()) mapping.renamers_depth = task.depth;
     mapping.file = file;
   }

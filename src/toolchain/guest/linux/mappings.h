@@ -50,7 +50,7 @@ void ReadPages(const Mapping& mapping, Range pages);
 void FlushMappings();
 
 bool IsMapped(const PrivateString& path);
-void RedirectMappings(const PrivateString& path, const File& file);
+void RedirectMappings(const File& from, const File& file);
 
 // These take the node's name for a file.
 void CheckNotShared(std::string_view name, Range changed_offsets);

@@ -18,6 +18,7 @@
 #include "toolchain/guest/linux/attributes.h"
 #include "toolchain/guest/linux/detached_files.h"
 #include "toolchain/guest/linux/pipes.h"
+#include "toolchain/guest/linux/published_files.h"
 #include "toolchain/guest/linux/scratch_files.h"
 #include "toolchain/guest/linux/stored_files.h"
 #include "toolchain/guest/linux/user_folder.h"
@@ -145,6 +146,7 @@ long OpenFile::Write(std::span<const char> bytes) {
   if (!appends) TellOfWrite(file_.path, HowWritten::kUpdate);
   (is_placed_ && !appends ? WriteFile : WriteOrAppend)(StoredNameOf(file_.path), position_, bytes);
   NoteWritten(file_.path);
+  NoteWriteToDraft(StoredNameOf(file_.path), opened_);
   position_ += bytes.size();
   was_read_last_ = skipped_to_end_ = false;
   if (!file_.is_output()) NoteMove(opened_);
@@ -161,6 +163,7 @@ long OpenFile::WriteAt(std::uint64_t offset, std::span<const char> bytes) const 
   if ((flags_ & O_APPEND) == 0) TellOfWrite(file_.path, HowWritten::kUpdate);
   if (file_.kind == FileKind::kStored) WriteFile(StoredNameOf(file_.path), offset, bytes);
   NoteWritten(file_.path);
+  NoteWriteToDraft(StoredNameOf(file_.path), opened_);
   if (file_.kind == FileKind::kText) {
     NoteText(file_.stream);
     WriteText(file_.stream, {bytes.data(), bytes.size()});

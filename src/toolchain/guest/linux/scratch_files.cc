@@ -89,6 +89,13 @@ bool ScratchReplaces(std::string_view name) {
   return file != nullptr && file->replaces;
 }
 
+std::optional<Moment> WhenScratchWasMade(std::string_view name) {
+  const Scratch* file = Find(name);
+  return file == nullptr ? std::nullopt : std::optional(file->made);
+}
+
+PrivateString ScratchMadeAt(Moment made) { return names->contains(made) ? names->at(made) : PrivateString(); }
+
 bool WasScratchChangedAfter(std::string_view name, Moment moment) {
   const Scratch* file = Find(name);
   return file != nullptr && file->changed > moment;

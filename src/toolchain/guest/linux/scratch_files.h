@@ -3,6 +3,7 @@
 // unless another task has resized it too. These take the node's names.
 #pragma once
 
+#include <optional>
 #include <string_view>
 
 #include "toolchain/guest/linux/file_tree.h"
@@ -23,6 +24,9 @@ void NoteScratchGrew(std::string_view name, std::uint64_t former_size);
 // Whether a new file would have taken the place of another of its name, as with O_TRUNC, and not have added to it.
 void NoteScratchReplaces(std::string_view name);
 bool ScratchReplaces(std::string_view name);
+// This tells one file from another, whatever becomes of its name. The second is empty if the file has gone.
+std::optional<Moment> WhenScratchWasMade(std::string_view name);
+PrivateString ScratchMadeAt(Moment made);
 // What a joined child did counts as of its fork.
 bool WasScratchChangedAfter(std::string_view name, Moment moment);
 
