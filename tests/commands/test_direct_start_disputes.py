@@ -60,7 +60,8 @@ def assert_refused(name, done, files):
 
 
 @pytest.mark.parametrize("order", ["forward", "backward", "together", "nested"])
-@pytest.mark.parametrize("first, second", [("write a", "rename a b"), ("unlink a", "append a"), ("rename a b", "append a")])
+@pytest.mark.parametrize("first, second", [("write a", "rename a b"), ("unlink a", "append a"), ("rename a b", "append a"),
+                                           ("unlink a", "tool a"), ("tool a", "unlink a")])
 def test_siblings_that_write_and_move_one_file_are_refused(start, order, first, second):
     assert_refused("a", *start(order, first, second, ""))
 
@@ -75,6 +76,8 @@ def test_siblings_that_write_and_move_one_file_are_refused(start, order, first, 
     ("tool a", "rename a b", "a"),
     ("tool b", "rename a b", "b"),
     ("unlink a", "tool a", "a"),
+    ("rename a b", "tool a", "a"),
+    ("unlink a", "child tool a", "a"),
 ])
 def test_a_parent_that_does_either_before_the_join_is_refused(start, child, parent, name):
     assert_refused(name, *start("forward", child, "", parent))
@@ -85,6 +88,13 @@ def test_a_parent_that_does_either_before_the_join_is_refused(start, child, pare
     ("rename a b", "write c", {"a": None, "b": OLD["a"], "c": NEW}),
     ("write t rename t x", "write t", {"x": NEW, "t": NEW}),
     ("write a rename a x", "write a rename a y", {"a": None, "x": NEW, "y": NEW}),
+    ("tool a", "unlink d/a", {"a": OLD["a"] + OLD["c"], "d/a": None}),
+    ("tool a rename a x", "tool a rename a y", {"a": None, "x": OLD["a"] + OLD["c"], "y": OLD["a"] + OLD["c"]}),
+    ("tool a unlink a", "unlink a", {"a": None}),
+    ("tool t rename t x", "write t", {"x": OLD["c"], "t": NEW}),
+    ("unlink a tool a", "", {"a": OLD["c"]}),
+    ("child unlink a; tool a", "", {"a": OLD["c"]}),
+    ("child rename a b; tool b", "", {"a": None, "b": OLD["a"] + OLD["c"]}),
     ("child rename a b; write a", "", {"a": NEW, "b": OLD["a"]}),
     ("child rename a b; child write a", "", {"a": NEW, "b": OLD["a"]}),
 ])

@@ -215,7 +215,9 @@ def test_an_interrupt_makes_no_half_of_a_change(desk, calls):
     assert desk.state() == before
 
 
-@pytest.mark.parametrize("habit", ["unlink last, symlink last {}", "rename a a.old", "list ., write d/dump {}"])
+@pytest.mark.parametrize("habit", ["unlink last, symlink last {}", "rename a a.old", "list ., write d/dump {}", "copy a b",
+                                   "{{, list ., }}, write d/dump {}", "{{, stat c, }}, write b {}", "{{, stat b, }}, append b {}",
+                                   "{{, unlink a, stat a, }}, write a {}", "mkdir e 777, write e/{0} x, rename e/{0} e/{0}.log"])
 def test_benches_side_by_side_both_leave_their_logs(desk, habit):
     with desk.paused(*habit.format("one").split(", "), "write one passed", "pause") as first:
         assert desk.run(*habit.format("two").split(", "), "write two passed").returncode == 0
@@ -226,11 +228,19 @@ def test_benches_side_by_side_both_leave_their_logs(desk, habit):
                                    "read b, {{, write b {}, }}", "list ., rename a b, write a {}", "stat b, append b x, write b {}",
                                    "create b x, write c {}, rename c b", "create b x, unlink b, create b {}",
                                    "rename b c, rename a b, write a {}", "chdir b, rename a b, write a {}",
-                                   pytest.param("{{, stat b, }}, write b {}", marks=pytest.mark.xfail(
-                                       strict=True, raises=AssertionError, reason="L174: a join does not bring what a child saw free"))])
+                                   "{{, stat b, }}, write b {}", "{{, {{, list ., }}, }}, {{, write b {}, }}",
+                                   "{{, stat b, }}, rename a b, write a {}", "stat b, copy a b"])
 def test_a_name_that_was_seen_to_be_free_replaces_nobodys_file(desk, calls):
     with desk.paused(*calls.format("one").split(", "), "pause") as first:
         assert desk.run(*calls.format("two").split(", ")).returncode == 0
+        before = desk.state()
+    assert first.returncode == 4 and "was changed by something else" in first.errors and desk.state() == before
+
+
+@pytest.mark.parametrize("calls", ["mkdir e 777, write e/one x", "write e/one x", "{, mkdir e 777, }"])
+def test_a_new_folder_is_not_renamed_with_anothers_files(desk, calls):
+    with desk.paused(*calls.split(", "), "rename e done", "pause") as first:
+        assert desk.run("mkdir e 777", "write e/two x").returncode == 0
         before = desk.state()
     assert first.returncode == 4 and "was changed by something else" in first.errors and desk.state() == before
 

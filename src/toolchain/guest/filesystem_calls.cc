@@ -6,6 +6,7 @@
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/linux/paths.h"
 #include "toolchain/guest/linux/scratch_files.h"
+#include "toolchain/guest/linux/user_folder.h"
 #include "toolchain/guest/linux/working_folder.h"
 
 namespace tine::guest {
@@ -20,6 +21,7 @@ struct IfTargetExists {
 // Returns whether it has taken the target away.
 bool BeforeCopying(const char* from, const char* to, IfTargetExists choice) {
   const File source = Find(AT_FDCWD, from), target = Find(AT_FDCWD, to);
+  if (!source.exists()) NoteSeenFree(source);
   if (source.exists() && !(choice.skip && target.exists())) CheckSizeIsKnown(source);
   // To copy /in/NAME to /out/NAME is to ask for an output, though the input shows there already.
   if (target.kind == FileKind::kInput && !target.is_read_only() && source.is_read_only() &&
@@ -43,6 +45,7 @@ extern "C" {
   bool __wrap_##name(const char* from, const char* to, IfTargetExists choice, Word a, Word b, Word c) { \
     if (BeforeCopying(from, to, choice)) b = 0; /* What the caller knew of the target. */               \
     const WithoutSizes scope;                   /* That of the target is of no use. */                  \
+    const BlindLooks blind(choice.overwrite); \
     return __real_##name(from, to, choice, a, b, c);                                                    \
   }
 COPIES(_ZNSt10filesystem12do_copy_fileEPKcS1_NS_26copy_options_existing_fileEP4statS4_RSt10error_code)

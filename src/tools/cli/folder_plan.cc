@@ -323,6 +323,8 @@ class Planner {
     if (!from->exists() || abi::user_folder::IsWithin(change.other.native(), change.path.native())) {
       return Refuse(change.path, kChanged);
     }
+    // The program made that folder, and so did another process, whose files would go with it.
+    if (from->is_folder() && change.stamp == 0 && !from->origin.empty()) return Refuse(change.path, kChanged);
     TRY(PrepareFolderOf(change.path));
     TRY(PrepareFolderOf(change.other));
     Node* to = TRY(Find(change.other));

@@ -12,6 +12,7 @@ constexpr Moment kNever{};
 struct Use {
   Moment written = kNever;
   Moment moved = kNever;
+  std::uint64_t was_free = 0;
 };
 constinit Lazy<PrivateMap<PrivateString, Use>> uses;
 
@@ -32,6 +33,7 @@ void ForEachUse(std::span<const char> records, auto visit) {
 void NoteNameWritten(const PrivateString& path) { (*uses)[path].written = NextMoment(); }
 void ForgetNameWritten(const PrivateString& path) { (*uses)[path].written = kNever; }
 void NoteNameMoved(const PrivateString& path) { (*uses)[path].moved = NextMoment(); }
+void NoteNameFree(const PrivateString& path) { (*uses)[path].was_free = 1; }
 
 void InheritNameUses() {
   if (uses.made()) uses = {};
@@ -58,6 +60,7 @@ void AdoptNameUses(std::span<const char> records, Moment forked) {
   ForEachUse(records, [](std::string_view path, Use childs) {
     if (childs.written != kNever) NoteNameWritten(PrivateString(path));
     if (childs.moved != kNever) NoteNameMoved(PrivateString(path));
+    if (childs.was_free != 0) AdoptSeenFree(PrivateString(path));
   });
 }
 

@@ -47,6 +47,11 @@ constinit Lazy<PrivateMap<std::uint64_t, std::uint64_t>> source_by_identity;
 constinit Lazy<PrivateMap<std::uint64_t, mode_t>> new_mode_by_identity;
 constinit Lazy<PrivateSet<PrivateString>> misses;
 constinit Lazy<PrivateSet<PrivateString>> seen_free;
+constinit bool are_looks_blind = false;
+
+void AddSeenFree(const PrivateString& path) {
+  if (seen_free->insert(path).second && !task.is_root()) NoteNameFree(path);
+}
 
 bool WasSeenFree(std::string_view path) {
   if (!seen_free.made() || UsersEntryAt(path).mode != 0) return false;
@@ -279,7 +284,7 @@ std::uint64_t ReadUsersFile(const File& file, std::uint64_t offset, std::span<ch
 }
 
 void ListUsersFolder(const PrivateString& path, FolderEntries& entries) {
-  if (IsUsersPath(path)) seen_free->insert(path);  // All but the names that it has.
+  if (IsUsersPath(path)) AddSeenFree(path);  // All but the names that it has.
   ListMovedFiles(path, entries);
   LookAtUsersFile(path, S_IFDIR);
   if (!S_ISDIR(UsersEntryAt(path).mode) || OriginOf(path).empty()) return;
@@ -293,13 +298,18 @@ void ListUsersFolder(const PrivateString& path, FolderEntries& entries) {
 }
 
 long NoteSeenFree(const File& missing) {
-  if (IsUsersPath(missing.path)) seen_free->insert(missing.path);
+  if (IsUsersPath(missing.path) && !are_looks_blind) AddSeenFree(missing.path);
   return -missing.error;
 }
 
+void AdoptSeenFree(const PrivateString& path) { AddSeenFree(path); }
+
+BlindLooks::BlindLooks(bool are_blind) : were_blind_(std::exchange(are_looks_blind, are_blind)) {}
+BlindLooks::~BlindLooks() { are_looks_blind = were_blind_; }
+
 void TellOfOutput(const File& file, HowWritten how, std::optional<mode_t> asked_mode) {
   if (!IsUsersPath(file.path)) return;
-  if (how == HowWritten::kExclusive) seen_free->insert(file.path);
+  if (how == HowWritten::kExclusive) AddSeenFree(file.path);
   how = Meant(how, file.path);
   using enum Change::Name;
   const PrivateString origin = OriginOf(file.path);

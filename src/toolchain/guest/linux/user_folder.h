@@ -37,6 +37,18 @@ using HowWritten = abi::user_folder::Change::How;
 // The program has learnt that nothing has this name, nor any below it. So it does not mean to replace a file there.
 // Returns the negative errno.
 long NoteSeenFree(const File& missing);
+void AdoptSeenFree(const PrivateString& path);
+// Nothing is noted while one of these lives: the library looks, but the program does not learn the answer.
+class BlindLooks {
+ public:
+  explicit BlindLooks(bool are_blind);
+  ~BlindLooks();
+  BlindLooks(const BlindLooks&) = delete;
+  BlindLooks& operator=(const BlindLooks&) = delete;
+
+ private:
+  bool were_blind_;
+};
 // The task has just made this output: a new one, or a copy of the user's.
 void TellOfOutput(const File& file, HowWritten how, std::optional<mode_t> asked_mode = {});
 // For each later change to it but an append.
