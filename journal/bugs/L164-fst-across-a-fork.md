@@ -8,8 +8,9 @@
 
 **Cause:** Flushing an FST only sets a flag, so the changes stayed in dropped memory, and siblings both stored the flag. Verilator's exit callback closed the inherited file.
 
-**Fix:** The compiler reports the FST library's calls. A child under `only(...)` that dumps to an inherited FST and leaves it open fails by name. One that only closes it leaves its parent's alone. Tine's own flush skips an FST. Carrying the child's part was not tried: the format's header and index depend on all that came before.
-A second tester showed that none of this works under Verilator 5.052, which writes FST with another library, `fstcpp`: a job was `ok` with 200 of 300 times, and the false conflicts remain. The compiler knows only the old library's calls. Adding the new was not tried, and Debian's Verilator cannot show it, so it has no test.
+**Fix:** The compiler reports when an FST is opened, dumped to, flushed and closed. A task that dumps to one from beyond a fork with `only(...)`, at any depth, and leaves it open fails by name. One that only flushes or closes it leaves its ancestor's alone. Tine's own flush skips an FST.
+The first fix knew only the calls of fstapi, which Verilator 5.052 no longer uses: a job was `ok` with 200 of 300 times. So the compiler now reports those of Verilator's own class too. The tests were run with 5.006 and 5.052.
+Carrying the child's part was not tried: the format's header and index depend on all that came before.
 
 **Test:** `tests/semantics/test_writers_at_a_join.py`, where the case that names this bug is expected to fail.
 
@@ -17,4 +18,4 @@ A second tester showed that none of this works under Verilator 5.052, which writ
 
 **Breaks:** P24.
 
-**Known issue:** A child under `only(...)` cannot add to its parent's FST waveform, and fails; if a child of its own dumps there, those times are lost in silence. One that keeps everything and dumps there can fail its parent. Children that keep everything can conflict over an inherited waveform, at a `$fatal` or beside a fork with `only(...)`. Under Verilator 5.052 the first child's times are lost in silence too, and children that never dump can conflict. Open waveforms in the child.
+**Known issue:** A task under `only(...)` cannot add to an FST waveform from before that fork, and fails. A child that keeps everything and dumps there can fail its parent. Such children can conflict over an inherited waveform, at a `$fatal` or beside a fork with `only(...)`. Open waveforms in the child.

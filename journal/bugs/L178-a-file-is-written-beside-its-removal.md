@@ -1,6 +1,6 @@
 # L178: a direct start loses part of a file that one task writes while another removes or renames it
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** a tester of the fix of [A28](A28-small-differences-from-linux.md), which caused it. No release had it.
 
@@ -14,12 +14,8 @@ outlived the name, so it was used for another task's output. That cut a file eve
 The command then refuses by name, and changes nothing. A child takes back its record of a write when the output loses its name. The command also refuses a write by a child's tool to a name that has since lost or gained a file.
 Failing the parent at the join was weighed, but a failed task's files are delivered. Tasks that each only remove or rename one file lose nothing, and go on working.
 
-A join does not know of what a tool wrote, so a removal that it passes over for that reason is not refused. There was no time to try that.
+A tool's file is opened between fork and exec, whose memory is undone, so the join did not know of that write. It is noted again when the tool starts.
 
-**Test:** `tests/commands/test_direct_start_disputes.py`. The case of a parent's tool is expected to fail.
+**Test:** `tests/commands/test_direct_start_disputes.py`.
 
 **Cost:** In a direct start, each child that writes a file leaves a will with its path. The program runs to its end before it is refused.
-
-**Breaks:** P24.
-
-**Known issue:** In a program that is started directly, if a tool appends to a file while a child beside it removes that, the run may succeed and leave the file in place.

@@ -82,6 +82,7 @@ std::string Call(const std::string& verb, const char* path, const std::string& m
   if (verb == "unlink") return Outcome(unlink(path));
   if (verb == "rename") return Outcome(rename(path, more.c_str()));
   if (verb == "copy") return copy_file(path, more, std::filesystem::copy_options::overwrite_existing) ? "ok" : "no";
+  if (verb == "copy-tree") return copy(path, more, std::filesystem::copy_options::overwrite_existing), "ok";
   if (verb == "symlink") return Outcome(symlink(more.c_str(), path));
   if (verb == "list") return List(path);
   if (verb == "stat" || verb == "lstat") return Status(path, verb == "stat" ? 0 : AT_SYMLINK_NOFOLLOW);

@@ -215,7 +215,7 @@ def test_an_interrupt_makes_no_half_of_a_change(desk, calls):
     assert desk.state() == before
 
 
-@pytest.mark.parametrize("habit", ["unlink last, symlink last {}", "rename a a.old", "list ., write d/dump {}", "copy a b",
+@pytest.mark.parametrize("habit", ["unlink last, symlink last {}", "rename a a.old", "list ., write d/dump {}", "copy a b", "copy-tree a b",
                                    "{{, list ., }}, write d/dump {}", "{{, stat c, }}, write b {}", "{{, stat b, }}, append b {}",
                                    "{{, unlink a, stat a, }}, write a {}", "mkdir e 777, write e/{0} x, rename e/{0} e/{0}.log"])
 def test_benches_side_by_side_both_leave_their_logs(desk, habit):

@@ -171,7 +171,8 @@ void EndMembersOfFailingChild() {
   if (task.is_root() || __real_gzflush == nullptr || !HasWriters()) return;
   for (auto& [opened, writer] : *writers) {
     const bool left_half = writer.has_written_part && writer.last_to_write == task.identity;
-    if (left_half && MayFlush(writer.file) && __real_gzflush(writer.file, kFinish) == 0) writer.has_written_part = false;
+    if (left_half && MayFlush(writer.file) && __real_gzflush(writer.file, kFinish) == 0)
+      writer.has_written_part = false;
   }
 }
 

@@ -14,6 +14,8 @@ namespace {
 
 using Word = std::uintptr_t;
 
+constexpr std::uint16_t kOverwriteExisting = 2;  // Of std::filesystem::copy_options.
+
 struct IfTargetExists {
   bool skip, update, overwrite;
 };
@@ -45,10 +47,20 @@ extern "C" {
   bool __wrap_##name(const char* from, const char* to, IfTargetExists choice, Word a, Word b, Word c) { \
     if (BeforeCopying(from, to, choice)) b = 0; /* What the caller knew of the target. */               \
     const WithoutSizes scope;                   /* That of the target is of no use. */                  \
-    const BlindLooks blind(choice.overwrite); \
+    const BlindLooks blind(choice.overwrite);                                                           \
     return __real_##name(from, to, choice, a, b, c);                                                    \
   }
 COPIES(_ZNSt10filesystem12do_copy_fileEPKcS1_NS_26copy_options_existing_fileEP4statS4_RSt10error_code)
+
+// `copy` looks at its target by itself. A path begins with a pointer to its text.
+#define COPIES_TREE(name)                                                                          \
+  [[gnu::weak]] void __real_##name(const char* const*, Word, std::uint16_t, Word);                 \
+  void __wrap_##name(const char* const* from, Word to, std::uint16_t options, Word error) {        \
+    const BlindLooks blind((options & kOverwriteExisting) != 0 && Find(AT_FDCWD, *from).exists()); \
+    __real_##name(from, to, options, error);                                                       \
+  }
+COPIES_TREE(_ZNSt10filesystem4copyERKNS_7__cxx114pathES3_NS_12copy_optionsE)
+COPIES_TREE(_ZNSt10filesystem4copyERKNS_7__cxx114pathES3_NS_12copy_optionsERSt10error_code)
 
 // `exists` and its like call these, which give only a file's type and permissions.
 #define GIVES_NO_SIZE(name)                     \

@@ -57,7 +57,9 @@ struct TreeChanges {
   PrivateVector<char> copies = CopiesOfUsersFiles();
   PrivateVector<char> pipes = PipeChanges();
 
-  bool empty() const { return published.empty() && scratch.empty() && uses.empty() && names.empty() && copies.empty() && pipes.empty(); }
+  bool empty() const {
+    return published.empty() && scratch.empty() && uses.empty() && names.empty() && copies.empty() && pipes.empty();
+  }
 
   void AppendTo(PrivateVector<char>& message) const {
     AppendText(message, std::string_view(published));

@@ -1,5 +1,6 @@
 // A scratch file that a child renames into /out is published. If the child kept everything, the descriptors and
-// mappings that its parent has on that file go with it at the join, as they would on Linux. These take the node's names.
+// mappings that its parent has on that file go with it at the join, as they would on Linux. These take the node's
+// names.
 #pragma once
 
 #include <span>
