@@ -14,7 +14,7 @@ outlived the name, so it was used for another task's output. That cut a file eve
 The command then refuses by name, and changes nothing. A child takes back its record of a write when the output loses its name. The command also refuses a write by a child's tool to a name that has since lost or gained a file.
 Failing the parent at the join was weighed, but a failed task's files are delivered. Tasks that each only remove or rename one file lose nothing, and go on working.
 
-A tool's file is opened between fork and exec, whose memory is undone, so the join did not know of that write. It is noted again when the tool starts.
+A tool's file is opened between fork and exec, whose memory is undone, so the join did not know of that write. Since the fix of W241, the parent opens it again when the tool starts.
 
 **Test:** `tests/commands/test_direct_start_disputes.py`.
 
