@@ -17,11 +17,11 @@ std::uint64_t TakeNumber(std::string_view& line) {
   return number;
 }
 
+}  // namespace
+
 std::filesystem::path PathOf(std::string_view file) {
   return file.ends_with(')') ? file.substr(0, file.rfind('(')) : file;
 }
-
-}  // namespace
 
 std::vector<LinkedSection> SectionsInMap(std::string_view map) {
   constexpr std::size_t kIndent = 9;  // An output section has less, and a symbol more.

@@ -1,6 +1,7 @@
 // Who made each part of a program's code, which decides whether its bytes may be changed.
 #pragma once
 
+#include <filesystem>
 #include <span>
 #include <string>
 #include <vector>
@@ -19,6 +20,9 @@ struct LinkedSection {
 
 // The input sections in a map that lld wrote, which must outlive them.
 std::vector<LinkedSection> SectionsInMap(std::string_view map);
+
+// The object or archive, of a LinkedSection's `file`.
+std::filesystem::path PathOf(std::string_view file);
 
 // The name of its object or archive, with no folder, and without what clang adds to that of a temporary file.
 std::string ShortNameOf(const LinkedSection& section);

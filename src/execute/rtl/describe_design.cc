@@ -74,6 +74,23 @@ void SetBounds(RtlVariable& variable, Elaboration::Shape shape) {
   variable.packed = std::move(shape.packed);
 }
 
+// An archive may have cut its date to seconds, and some build systems give every file a date in 1970 or 1980.
+bool IsOlderThan(const fs::path& file, FileDate date) {
+  constexpr std::int64_t kEarliestTrueSeconds = 1'000'000'000;
+  const FileDate own = DateOf(file);
+  return own.first > kEarliestTrueSeconds && (own.second == 0 ? own.first < date.first : own < date);
+}
+
+// For each of the program's abi::ModelClasses.
+std::vector<fs::path> InputsWithModels(std::span<const LinkedSection> sections) {
+  std::vector<fs::path> inputs;
+  for (const LinkedSection& section : sections) {
+    if (section.name == abi::kModelsSection)
+      inputs.insert(inputs.end(), section.range.size() / sizeof(abi::ModelClass), PathOf(section.file));
+  }
+  return inputs;
+}
+
 class ModelDescriber {
  public:
   ModelDescriber(const ElfFile& program, const DwarfFile& dwarf, RtlModel& model)
@@ -81,7 +98,8 @@ class ModelDescriber {
     std::ranges::partition(units_, [&](Dwarf_Die unit) { return NameOf(unit).contains(model.name); });
   }
 
-  Result<> Run() {
+  // `input` is the object or archive that had the model.
+  Result<> Run(const fs::path& input) {
     if (model_.name.empty())
       return Fail(ErrorKind::kNotFound, "the model was compiled before Tine 0.4.0; build it afresh");
     const std::string all_instances = model_.name + "__Syms";
@@ -107,6 +125,11 @@ class ModelDescriber {
       return Fail(ErrorKind::kNotFound,
                   "Verilator's output was gone when the program was linked ({}); keep it until then",
                   read.error().message);
+    }
+    if (IsOlderThan(input, read->written_at)) {
+      return Fail(ErrorKind::kNotFound,
+                  "Verilator wrote its output again after {} was made; give each build of the model its own --Mdir",
+                  input.native());
     }
     folder_ = *std::move(read);
     model_.unconfirmed = folder_.elaboration ? "" : folder_.elaboration.error().message;
@@ -389,17 +412,20 @@ std::string NameOfClassAt(abi::Address address, const ElfFile& program) {
 
 }  // namespace
 
-RtlDesign DescribeDesign(const ElfFile& program) {
+RtlDesign DescribeDesign(const ElfFile& program, std::span<const LinkedSection> sections) {
   RtlDesign design;
   const abi::Range classes = ModelClassesOf(program).value_or(abi::Range());
   if (classes.empty() || program.LoadedAt(classes.begin).size() < classes.size()) return design;
   const DwarfFile dwarf(program);
+  std::vector<fs::path> inputs = InputsWithModels(sections);
+  inputs.resize(classes.size() / sizeof(abi::ModelClass));
   for (const abi::ModelClass& model_class :
        ElementsOf<abi::ModelClass>(program.LoadedAt(classes.begin).first(classes.size()))) {
     RtlModel& model =
         design.models.emplace_back(NameOfClassAt(classes.begin + design.models.size() * sizeof model_class, program));
     model.root_pointer_offset = model_class.root_offset;
-    if (const Result<> done = ModelDescriber(program, dwarf, model).Run(); !done) model.lacking = done.error().message;
+    if (const Result<> done = ModelDescriber(program, dwarf, model).Run(inputs[design.models.size() - 1]); !done)
+      model.lacking = done.error().message;
   }
   return design;
 }

@@ -1,11 +1,12 @@
 #pragma once
 
+#include "execute/program/origins.h"
 #include "execute/rtl/design.h"
 
 namespace tine {
 
 // For a program that has just been linked: from its debug information, and from Verilator's output and the RTL, which
 // that leads to. What cannot be found makes a model `lacking`, and is no error. See journal/rtl-names.md.
-RtlDesign DescribeDesign(const ElfFile& program);
+RtlDesign DescribeDesign(const ElfFile& program, std::span<const LinkedSection> sections);
 
 }  // namespace tine

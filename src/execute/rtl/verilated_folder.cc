@@ -51,6 +51,7 @@ Result<VerilatedFolder> ReadVerilatedFolder(const fs::path& folder, const std::s
     call = VerilatorCall::Parse(TRY(ReadWhole(folder / (model + "__hier.dir") / list)));
 
   VerilatedFolder read;
+  read.written_at = std::min(call.written_dates[model + ".cpp"], DateOf(folder / (model + ".cpp")));
   RE2::PartialMatch(call.arguments, kTop, &read.top);
   read.elaboration = ElaborateAgain(call, ReadWhole(folder / (model + ".mk")).value_or(""), folders);
   VerilogMacros macros;

@@ -2,6 +2,7 @@
 
 #include "execute/rtl/elaboration.h"
 #include "execute/rtl/generated_code.h"
+#include "execute/rtl/verilator_call.h"
 #include "execute/rtl/verilog_outline.h"
 
 namespace tine {
@@ -11,7 +12,8 @@ struct VerilatedFolder {
   GeneratedCode code;
   VerilogOutline rtl;  // Of the files that were found.
   Result<Elaboration> elaboration;
-  std::string top;  // If Verilator was told it.
+  std::string top;      // If Verilator was told it.
+  FileDate written_at;  // MODEL.cpp is at least this new, wherever the folder has been copied since.
 };
 
 // `model` is the class's name. Verilator does not record where it was run, so RTL that it was given by a relative path

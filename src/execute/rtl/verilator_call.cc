@@ -122,6 +122,11 @@ Result<std::optional<std::string>> Run(const VerilatorCall& call, const Words& a
 
 }  // namespace
 
+FileDate DateOf(const fs::path& file) {
+  struct stat now = {};
+  return stat(file.c_str(), &now) == 0 ? FileDate(now.st_mtim.tv_sec, now.st_mtim.tv_nsec) : FileDate();
+}
+
 VerilatorCall VerilatorCall::Parse(std::string_view text) {
   static const RE2 kArguments(R"re(C "(.*)")re", RE2::Latin1);
   static const RE2 kFile(R"re(([ST]) +(\d+) +\S+ +\S+ +\S+ +(-?\d+) +(\d+) .*"([^"]*)")re", RE2::Latin1);
@@ -136,6 +141,7 @@ VerilatorCall VerilatorCall::Parse(std::string_view text) {
     file.path = name;
     if (kind == "T") {
       call.written.push_back(file.path);
+      call.written_dates[file.path.filename()] = {file.changed_seconds, file.changed_nanoseconds};
     } else if (file.path.filename().native().starts_with("verilator_bin")) {
       if (!call.program.is_absolute()) call.program = file.path;
     } else if (file.size_bytes != 0) {

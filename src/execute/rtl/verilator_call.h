@@ -1,9 +1,15 @@
 // How Verilator was run for a model, and a second run that only elaborates it. See journal/rtl-shapes.md.
 #pragma once
 
+#include <map>
+
 #include "execute/rtl/elaboration.h"
 
 namespace tine {
+
+using FileDate = std::pair<std::int64_t, std::int64_t>;  // Seconds and nanoseconds.
+// When it was last changed. Zero if there is no such file.
+FileDate DateOf(const std::filesystem::path& file);
 
 // What MODEL__verFiles.dat says.
 struct VerilatorCall {
@@ -19,6 +25,7 @@ struct VerilatorCall {
   std::string arguments;  // Joined by spaces, with "_" for each quotation mark.
   std::vector<Source> sources;
   std::vector<std::filesystem::path> written;
+  std::map<std::string, FileDate> written_dates;  // By the last part of each.
 };
 
 // It runs in the first of `folders` from which every source is just as it was. `makefile` is the text of MODEL.mk.

@@ -137,8 +137,8 @@ Result<int> Link(std::span<const char* const> arguments) {
   TRY(Inspect(*command.program,
               [&](const ElfFile& elf) { return LinkSystemCallsDirectly(*command.program, elf, sections); }));
   TRY(RecordCommand(*command.program, toolchain.command()));
-  const RtlDesign design =
-      TRY(Inspect(*command.program, [](const ElfFile& elf) -> Result<RtlDesign> { return DescribeDesign(elf); }));
+  const RtlDesign design = TRY(Inspect(
+      *command.program, [&](const ElfFile& elf) -> Result<RtlDesign> { return DescribeDesign(elf, sections); }));
   for (const RtlModel& model : design.models) {
     if (model.unconfirmed.value_or("").empty()) continue;
     fmt::print(stderr, "tine-ld: warning: `tine peek` will not know the indices of {}'s signals: {}\n", model.name,

@@ -1,0 +1,61 @@
+"""W222: a model's names never come from what Verilator has since written into its folder."""
+
+import os
+import shutil
+import subprocess
+
+import pytest
+
+from harness.build import COMPILER
+from harness.looking import SavedTest
+from harness.verilated import VERILATOR
+
+DESIGN = """
+module tb #(parameter BASE = 0);
+  logic [7:0] mem [BASE:BASE+15];
+  initial begin
+    for (int i = 0; i < 16; i++) mem[BASE+i] = 8'(BASE+i);
+    #1 $display(mem[BASE + $urandom % 16]);
+    $finish;
+  end
+endmodule
+"""
+
+
+def verilate(folder, *flags):
+    subprocess.run([VERILATOR, "--cc", "--exe", "--main", "--timing", "-Wno-fatal", "tb.sv", *flags], cwd=folder, check=True)
+
+
+def link(tine, folder, archive):
+    runtime = sorted((folder / "obj_dir").glob("verilated*.o"))
+    subprocess.run([COMPILER, archive, *runtime, "-o", "sim"], cwd=folder, check=True)
+    return SavedTest(tine, folder / "sim")
+
+
+@pytest.fixture
+def archive(tmp_path):
+    (tmp_path / "tb.sv").write_text(DESIGN)
+    make = f"CXX={COMPILER} LINK={COMPILER} AR=ar OPT_FAST=-O0 OPT_GLOBAL=-O0"
+    verilate(tmp_path, "-GBASE=8", "--build", "-j", "2", "-MAKEFLAGS", make)
+    return shutil.copy2(tmp_path / "obj_dir/Vtb__ALL.a", tmp_path / "libfirst.a")
+
+
+LATE = pytest.param("copied afterwards", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="W222: only dates tell"))
+
+
+@pytest.mark.parametrize("how", ["kept", LATE])
+def test_an_earlier_archive_gets_no_names_from_another_configuration(tine, tmp_path, archive, how):
+    verilate(tmp_path, "-GBASE=0")
+    test = link(tine, tmp_path, archive if how == "kept" else shutil.copy(archive, tmp_path / "libcopy.a"))
+    assert "wrote its output again after" in test.refusal("peek", "--end", "tb.mem[9]")
+
+
+def test_dates_that_only_copying_has_changed_cost_no_names(tine, tmp_path, archive):
+    made = archive.stat().st_mtime
+    verilate(tmp_path, "-GBASE=0", "--Mdir", "other")
+    assert link(tine, tmp_path, archive).peek(None, "tb.mem[9]") == 9
+    for file in (tmp_path / "obj_dir").iterdir():
+        os.utime(file)
+    for date in made, int(made), 1:
+        os.utime(archive, (date, date))
+        assert link(tine, tmp_path, archive).peek(None, "tb.mem[9]") == 9
