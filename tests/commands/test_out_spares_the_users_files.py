@@ -2,9 +2,11 @@
 
 import os
 import shutil
+import subprocess
 
 import pytest
 
+from harness.build import TINE
 from harness.listed import write_list
 
 SOURCE = r"""
@@ -90,3 +92,13 @@ def test_a_report_may_lie_in_a_folder_of_inputs(tine, compile_program, tmp_path)
     for _ in range(2):
         tine.check("run", "--input", folder, "--result", folder / "r.json", compile_program(SOURCE))
         assert "output_hash" in (folder / "r.json").read_text()
+
+
+def test_a_folder_that_cannot_be_read_does_not_fail_the_run(compile_program, tmp_path):
+    (private := tmp_path / "results/alu/private").mkdir(parents=True)
+    private.chmod(0)
+    as_user = ["setpriv", "--bounding-set", "-dac_override,-dac_read_search"] if os.geteuid() == 0 else []
+    job = ["--out", tmp_path / "results", "--tests", write_list(tmp_path, {"alu": []}), compile_program(SOURCE)]
+    ended = subprocess.run([*as_user, TINE, "run", *job], env=os.environ | {"TINE_HOME": str(tmp_path / "home")}, stdin=subprocess.DEVNULL)
+    private.chmod(0o700)
+    assert ended.returncode == 0

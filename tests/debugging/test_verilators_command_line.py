@@ -1,5 +1,7 @@
 """Verilator records its command line without quoting. Bounds are those of the design that it built, or else there are none."""
 
+import os
+import re
 import subprocess
 
 import pytest
@@ -35,14 +37,20 @@ MAIN = '#include "Vtb.h"\nint main() { Vtb tb; for (int i = 0; i < 3; ++i) { tb.
 MAKE = f"CXX={COMPILER} LINK={COMPILER} AR=ar OPT_FAST=-O0 OPT_GLOBAL=-O0"
 
 
-def build(folder, *flags):
+def build(folder, *flags, **options):
     """What the link printed. The flags come just before a path with a space."""
     (folder / "my rtl").mkdir(exist_ok=True)
     if not (folder / "main.cpp").exists():
         (folder / "my rtl/tb.sv").write_text(DESIGN)
         (folder / "main.cpp").write_text(MAIN)
     command = [VERILATOR, "--cc", "--exe", "--build", "-j", "2", "-Wno-fatal", "-MAKEFLAGS", MAKE, *flags, "my rtl/tb.sv", "main.cpp"]
-    return subprocess.run(command, cwd=folder, check=True, capture_output=True, text=True).stderr
+    return subprocess.run(command, cwd=folder, check=True, capture_output=True, text=True, **options).stderr
+
+
+def link_again(folder, makefile="Vtb.mk", **options):
+    (folder / "obj_dir/Vtb").unlink()
+    command = ["make", "-C", folder / "obj_dir", "-f", makefile, *MAKE.split()]
+    return subprocess.run(command, check=True, capture_output=True, text=True, **options).stderr
 
 
 CERTAIN = {
@@ -83,3 +91,41 @@ def test_the_top_may_have_another_name(tine, tmp_path, name):
 def test_a_macro_may_have_what_looks_like_an_option(tine, tmp_path):
     if "will not know the indices" not in build(tmp_path, "-DBASE=20 -DEPTH"):
         assert SavedTest(tine, tmp_path / "obj_dir/Vtb").peek(None, "tb.mem[80]") == 80
+
+
+def test_a_source_that_the_link_cannot_find_is_not_left_out(tmp_path):
+    (tmp_path / "defs.vh").write_text("`define BASE 8\n")
+    assert "will not know" not in build(tmp_path, "--top-module", "tb", "$CFG/defs.vh", env=os.environ | {"CFG": "."})
+    assert "will not know the indices" in link_again(tmp_path)
+
+
+def test_options_that_came_through_a_pipe_give_no_bounds(tmp_path):
+    assert "will not know the indices" in build(tmp_path, "-f", "/dev/stdin", input="-DBASE=8\n")
+
+
+def test_with_no_makefile_a_macro_for_the_compiler_gives_no_bounds(tmp_path):
+    """As under CMake."""
+    build(tmp_path, "-CFLAGS", "-w -DBASE=8")
+    makefile = tmp_path / "obj_dir/Vtb.mk"
+    makefile.rename(makefile.with_name("other.mk"))
+    makefile.touch()
+    assert "will not know the indices" in link_again(tmp_path, "other.mk")
+
+
+@pytest.mark.parametrize("flags", [["--waiver-output", "w.vlt"], ["-f", "options.f"]])
+def test_the_link_writes_none_of_verilators_files_again(tmp_path, flags):
+    (tmp_path / "options.f").write_text("--waiver-output w.vlt\n")
+    build(tmp_path, *flags)
+    (tmp_path / "w.vlt").write_text("// edited\n")
+    assert "will not know" not in link_again(tmp_path)
+    assert (tmp_path / "w.vlt").read_text() == "// edited\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="B192: a bare name is looked for on the PATH")
+def test_the_link_finds_a_verilator_that_is_not_on_the_path(tmp_path):
+    build(tmp_path)
+    record = tmp_path / "obj_dir/Vtb__verFiles.dat"
+    record.write_text(re.sub(r'"[^"\n]*/verilator_bin"', '"verilator_bin"', record.read_text()))  # As 5.052 does under CMake.
+    (other := tmp_path / "other").mkdir()
+    (other / "verilator_bin").symlink_to("/bin/false")
+    assert "will not know" not in link_again(tmp_path, env=os.environ | {"PATH": f"{other}:{os.environ['PATH']}"})

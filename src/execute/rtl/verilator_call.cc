@@ -46,7 +46,14 @@ Result<Words> ArgumentsOf(const VerilatorCall& call, std::string_view makefile, 
     std::istringstream instead(word);
     while (instead >> word) words.push_back(word);
   }
+  static const RE2 kDescriptor(R"(/dev/stdin|/dev/fd/\d+|/proc/\w+/fd/\d+)");
+  static const RE2 kOutput("--?[-a-z]+-output");
+  for (std::error_code error; const std::string& word : words) {
+    if (RE2::FullMatch(word, kDescriptor) || fs::is_fifo(folder / word, error))
+      return Fail(ErrorKind::kNotFound, "Verilator had read {}, which cannot be read again", word);
+  }
   for (std::size_t i = 1; i < words.size(); ++i) {
+    if (RE2::FullMatch(words[i - 1], kOutput)) words[i] = scratch / "output";
     std::string options = words[i - 1] == "-f" ? ReadSmallFile(folder / words[i]).value_or("") : "";
     if (!RemoveOptionsToBuild(options)) continue;
     words[i] = scratch / fmt::format("{}.f", i);
@@ -55,8 +62,13 @@ Result<Words> ArgumentsOf(const VerilatorCall& call, std::string_view makefile, 
   return words;
 }
 
-// Of a word that Verilator has rejected, and so was part of another. False if that other may have been a definition.
-bool EraseStray(const std::string& stray, Words& words) {
+// Of a word that Verilator has rejected, and so was part of another. False if that other may have been a definition,
+// or if it named a source by a variable that the link does not have.
+bool EraseStray(const VerilatorCall& call, const std::string& stray, Words& words) {
+  const auto has_name = [name = fs::path(stray).filename()](const VerilatorCall::Source& source) {
+    return source.path.filename() == name;
+  };
+  if (stray.contains('$') || std::ranges::any_of(call.sources, has_name)) return false;
   const auto follows_definition = [&](const std::string& one, const std::string& next) {
     return IsDefinition(one) && next == stray;
   };
@@ -110,7 +122,7 @@ Result<std::optional<std::string>> Run(const VerilatorCall& call, const Words& a
   std::ranges::copy(arguments, std::back_inserter(command.arguments));
   command.arguments.insert(command.arguments.end(),
                            {"-Wno-fatal", "--MMD", "--skip-identical", "--prefix", "Vagain", "--Mdir", scratch,
-                            wants_json ? "--json-only" : "--xml-only",
+                            "--waiver-output", scratch / "output", wants_json ? "--json-only" : "--xml-only",
                             wants_json ? "--json-only-output" : "--xml-output", scratch / "tree"});
   TRY(WriteSmallFile(command.log, ""));
   if (TRY(Process::Start(command)).AwaitSuccess()) return std::nullopt;
@@ -168,7 +180,7 @@ Result<Elaboration> ElaborateAgain(const VerilatorCall& call, std::string_view m
     RE2::PartialMatch(*error, kStray, &stray);
     if (wants_json && stray == "--json-only") {
       wants_json = false;
-    } else if (!EraseStray(stray, arguments)) {
+    } else if (!EraseStray(call, stray, arguments)) {
       return Fail(ErrorKind::kUnavailable, "Verilator could not read the RTL again ({})", *error);
     }
   }

@@ -28,7 +28,9 @@ bool IsLogOrCoverage(const std::string& name, const TestSetup& setup) {
 Result<std::vector<std::string>> FilesIn(const fs::path& folder) {
   std::vector<std::string> names;
   std::error_code error;
-  for (fs::recursive_directory_iterator entry(folder, error), end; !error && entry != end; entry.increment(error)) {
+  constexpr auto kOptions = fs::directory_options::skip_permission_denied;
+  for (fs::recursive_directory_iterator entry(folder, kOptions, error), end; !error && entry != end;
+       entry.increment(error)) {
     if (!entry->is_directory(error)) names.push_back(entry->path().lexically_relative(folder));
   }
   if (!error || error == std::errc::no_such_file_or_directory || error == std::errc::not_a_directory) return names;
