@@ -1,6 +1,7 @@
 """B124: no replay of a run outlasts its purge, even if `tine replay` was killed."""
 
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -55,3 +56,17 @@ def test_no_run_of_a_users_own_is_taken_for_a_replay(start_cluster, compile_prog
     cluster.check("rm", run)
     cluster.check("bin", "purge", run)
     assert [cluster.wait(one).stdout for one in kept] == ["hello\n"] * 6
+
+
+@pytest.mark.cluster
+def test_a_replay_that_ends_meanwhile_does_not_spoil_a_list_of_failures(start_cluster, compile_program):
+    """B200"""
+    cluster = start_cluster(1, "--slots", 4)
+    run = cluster.run(compile_program(SUBJECT), "--", "say=hello").result["run"]
+    with ThreadPoolExecutor(4) as pool:
+        loops = [pool.submit(all, (cluster("replay", run).code == 0 for _ in range(25))) for _ in range(4)]
+        errors = []
+        while not all(loop.done() for loop in loops):
+            errors.append(cluster("ls", "--failed").stderr)
+    assert all(loop.result() for loop in loops)
+    assert not [error for error in errors if "there is no run" in error]

@@ -8,7 +8,7 @@ import pytest
 
 from harness.build import TINE
 from harness.disks import can_mount, fill
-from harness.listed import verdicts
+from harness.listed import SUBJECT, verdicts, write_list
 from harness.processes import wait_until
 
 pytestmark = pytest.mark.skipif(not can_mount(), reason="needs user namespaces")
@@ -105,3 +105,16 @@ def test_an_abort_waits_for_room_for_saved_text(small_disks, compile_program):
     lines = cluster.wait(run).stdout.count("\n")
     assert lines == 40 * 60_000
     assert list(verdicts(cluster, run).values()).count("passed") == 40
+
+
+@pytest.mark.cluster
+def test_a_full_disk_is_not_said_to_be_a_test_that_has_not_ended(small_disks, compile_program, tmp_path):
+    """B201"""
+    cluster = small_disks
+    tests = write_list(tmp_path, {"good": ["say=hello"], "hung": ["spin=1000000000000000"]})
+    run = cluster.submit("--tests", tests, compile_program(SUBJECT))
+    wait_until(lambda: verdicts(cluster, run).get("good") == "passed", "one has passed")
+    for node in cluster.nodes():
+        fill(Path(f"/proc/{node['pid']}/root{node['data_dir']}"))
+    outcome = cluster("logs", run, "--task", "good")
+    assert (outcome.code, outcome.stdout) in {(4, ""), (0, "hello\n")}, outcome

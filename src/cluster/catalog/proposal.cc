@@ -14,6 +14,12 @@ PlacementKey KeyOfPart(const RunEntry& entry, const Part& part) {
   return part.role == PartRole::kFile ? KeyOf(part.file) : KeyOf(entry.id, part.role);
 }
 
+bool HoldsOutput(const RunEntry& entry, NodeId node) {
+  return std::ranges::any_of(entry.parts, [&](const Part& part) {
+    return part.is_output() && std::ranges::count(part.holders, node, &Member::node) > 0;
+  });
+}
+
 bool IsAsGood(std::span<const Member> holders, std::span<const Member> than, const ClusterView& view) {
   const auto merits = [&](std::span<const Member> members) {
     std::set<std::uint32_t> hosts;
@@ -73,6 +79,12 @@ Proposal Proposal::ForSettling(RunEntry entry, std::chrono::milliseconds now) {
   return proposal;
 }
 
+Proposal Proposal::ForOutputs(RunEntry entry) {
+  Proposal proposal(std::move(entry));
+  proposal.is_for_outputs_ = true;
+  return proposal;
+}
+
 Result<Proposal::Step> Proposal::Next(const ClusterView& view) {
   if (!lacking_.empty()) {
     Copy copy{.files = lacking_.begin()->second};
@@ -86,6 +98,7 @@ Result<Proposal::Step> Proposal::Next(const ClusterView& view) {
   if (recorded_) ChooseStage();
   AskToKeep ask{entry_.Holders()};
   std::erase_if(ask.nodes, [&](NodeId node) {
+    if (is_for_outputs_ && !HoldsOutput(entry_, node)) return true;
     return kept_.contains(node) || failures_.contains(node) || !view.live.contains(node);
   });
   for (const NodeId node : ask.nodes) ask.credited.push_back({node, view.live.at(node)});
@@ -193,6 +206,7 @@ std::vector<Member> Proposal::HoldersInRepair(std::size_t part, const ClusterVie
 
 Result<std::vector<Member>> Proposal::HoldersOf(std::size_t part, const ClusterView& view) const {
   if (before_repair_) return HoldersInRepair(part, view);
+  if (is_for_outputs_ && !entry_.parts[part].is_output()) return entry_.parts[part].holders;
   const PlacementKey key = KeyOfPart(entry_, entry_.parts[part]);
   std::vector<Member> holders = Place(view, key, entry_.parts[part].holders, failures_);
   const bool makes_do = IsFinished(entry_.status) && !IsAnswer(entry_.status);

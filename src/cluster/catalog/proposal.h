@@ -39,6 +39,9 @@ class Proposal {
   // any list of holders that has not been proved is first secured as recorded. `now` is since 1970.
   static Proposal ForSettling(RunEntry entry, std::chrono::milliseconds now);
 
+  // For an abort whose job cannot be had just now. Only its outputs are secured: the other parts stay where they are.
+  static Proposal ForOutputs(RunEntry entry);
+
   // A job and an answer need all their copies, and fail as ExplainShortage says. A run that has ended with no answer
   // makes do with the nodes that are up, and is topped up by repair.
   Result<Step> Next(const ClusterView& view);
@@ -66,6 +69,7 @@ class Proposal {
   RunEntry entry_;
   std::optional<std::vector<Part>> before_repair_;
   std::optional<std::vector<Part>> recorded_;  // In settling: as they were last secured.
+  bool is_for_outputs_ = false;
   Failures failures_;
   Failures declined_;
   std::map<std::uint32_t, NodeId> doubted_parts_;  // That node could not fetch them.

@@ -56,9 +56,18 @@ Result<RunEntry> CarryOut(const Catalog& catalog, Proposal proposal, BlobSource*
 
 Result<> Catalog::Secure(RunEntry& entry, Sources from, const std::stop_token& stop, const Failures& failures,
                          std::span<const NodeId> more_sources) const {
-  Proposal proposal(entry);
-  for (const auto& [node, error] : failures) proposal.OnFailure(node, error);
-  entry = TRY(CarryOut(*this, std::move(proposal), FirstSource(*this, from), stop, more_sources));
+  const auto carry_out = [&](Proposal proposal) {
+    for (const auto& [node, error] : failures) proposal.OnFailure(node, error);
+    return CarryOut(*this, std::move(proposal), FirstSource(*this, from), stop, more_sources);
+  };
+  Result<RunEntry> secured = carry_out(Proposal(entry));
+  // What an aborted run had finished must not depend on the nodes that have its program. Repair sees to that later.
+  const bool is_abort = entry.stage == RunStage::kRecorded && !IsAnswer(entry.status);
+  if (!secured && is_abort &&
+      (secured.error().kind == ErrorKind::kUnavailable || secured.error().kind == ErrorKind::kNotFound)) {
+    secured = carry_out(Proposal::ForOutputs(entry));
+  }
+  entry = TRY(std::move(secured));
   entry.has_lost_part = false;
   return {};
 }

@@ -135,9 +135,13 @@ void Computation::TakeOver(const ProgressPlace& place, const std::stop_token& st
     run_->RestoreQuickAnswers(TRY(saved.ReadQuickAnswers(source)));
     return {};
   };
-  if (const Result<> loaded = progress_.Load(place, resume, hooks_.may_await, stop);
-      !loaded && !stop.stop_requested()) {
+  // A run that goes on soon makes again what is in no pack.
+  const auto may_await = [&](std::span<const NodeId> holders) {
+    return (is_only_for_abort_ || place.tasks > 0) && hooks_.may_await(holders);
+  };
+  if (const Result<> loaded = progress_.Load(place, resume, may_await, stop); !loaded && !stop.stop_requested()) {
     lacks_progress_ = place.tasks > 0;
+    lacks_text_ = true;
     spdlog::warn("run {}: cannot read what its last lead saved: {}", ToString(id_), loaded.error().message);
   }
   hooks_.log.say_wait(std::nullopt);
@@ -308,8 +312,11 @@ Result<RunRecord> Computation::SaveWhatCanBeRead(Error why, std::uint64_t free_b
   published_.Correct(salvage, /*may_drop=*/!spec_.job.tests);
   RecordBuilder published = published_.builder();
   lock.unlock();
-  if (lacks_progress_ || !packs_->AwaitedHolders().empty())
+  if (lacks_progress_ || !packs_->AwaitedHolders().empty()) {
     why.message += "; some tasks that it had saved could not be read from their nodes";
+  } else if (lacks_text_) {
+    why.message += "; the text and steps that it had saved could not be read from their nodes, so some may be missing";
+  }
   if (lacks_log_) why.message += "; some of its input log could not be read, so its tasks may not replay";
   const auto is_saved = [saved = progress_.saved_children()](std::uint32_t child) {
     return boost::icl::contains(saved, child);

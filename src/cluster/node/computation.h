@@ -105,6 +105,7 @@ class Computation {
   Bytes last_forks_;  // For Tick.
   bool is_only_for_abort_ = false;
   bool lacks_progress_ = false;  // Some that had tasks.
+  bool lacks_text_ = false;      // It has failed to read some progress, with tasks or not.
   bool lacks_log_ = false;  // Some that the saved progress rests on.
   TestLogCopier test_logs_{*run_, hold_};
 

@@ -65,7 +65,7 @@ Result<> ProgressKeeper::Load(const ProgressPlace& place, const Resume& resume, 
     std::erase_if(away, [view = catalog_.peers.view()](NodeId node) {
       return view->live.contains(node) || view->removed.contains(node);
     });
-    if (saved.error().kind == ErrorKind::kUnavailable && place.tasks > 0 && !away.empty() && may_await(away)) tries = 0;
+    if (saved.error().kind == ErrorKind::kUnavailable && !away.empty() && may_await(away)) tries = 0;
     if (saved.error().kind != ErrorKind::kUnavailable || tries == kMostTriesAtLoading || !Sleep(kBetweenTries, stop)) {
       return std::unexpected(saved.error());
     }

@@ -15,6 +15,8 @@ using namespace std::chrono_literals;
 
 // A run with no answer is worth this many tries at saving what it has to show.
 constexpr unsigned kTriesWithoutAnswer = 3;
+// Or longer, if it has saved something: after a power cut, dead nodes seem live until their leases have run out.
+constexpr auto kPatienceWithProgress = 30s;
 // Each time, the files of the packs that were lost are fetched or made again.
 constexpr unsigned kMostLossesOfPacks = 4;
 constexpr std::uint64_t kMostBytesCheckedAtOnce = 1 << 20;
@@ -170,7 +172,9 @@ Result<> Recorder::Record(RunRecord record) {
     const bool is_retry = !known_failures;
     const Result<> secured =
         Secure(entry, record, is_retry ? find_nodes_without_room() : *std::exchange(known_failures, {}), is_retry);
-    if (secured || secured.error().kind != ErrorKind::kUnavailable || --tries > 0) return secured;
+    if (secured || secured.error().kind != ErrorKind::kUnavailable) return secured;
+    if (!patient_until_) patient_until_ = After(kPatienceWithProgress);
+    if ((entry.progress && !entry.binned && !Passed(*patient_until_)) || --tries > 0) return secured;
     return Fail(ErrorKind::kAbort, "{}", secured.error().message);
   };
   const auto write = [&] {

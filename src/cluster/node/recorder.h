@@ -24,7 +24,7 @@ class Recorder {
 
   // It waits for nodes and for room, as long as that may help and no other lead would do better.
   Result<> RecordAnswer(const TaskResult& root);
-  // This one does not wait, and makes do with the copies that it gets.
+  // This one waits only briefly, and makes do with the copies that it gets.
   Result<> RecordAbort(const Error& why);
   // If that has failed, and no other lead would do better: the disks may have room for less.
   Result<> RecordLessOfAbort(Error why, const Error& failure);
@@ -43,6 +43,7 @@ class Recorder {
   const Hooks hooks_;
   const std::stop_token stop_;
   std::optional<RunRecord> salvage_;  // Written here, but not recorded.
+  std::optional<Deadline> patient_until_;
   bool has_ended_tasks_ = false;      // So the answer cannot be written again.
 };
 

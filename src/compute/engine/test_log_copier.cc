@@ -44,8 +44,8 @@ Result<> TestLogCopier::Begin(std::uint32_t number, std::uint64_t bytes, std::ui
   }
   if (bytes_ + bytes > free_bytes / 4) {
     return Fail(
-        ErrorKind::kBadInput,
-        "the disk of the run's lead has too little room for a copy of that text; read it when the run has ended");
+        ErrorKind::kAbort,
+        "the disk of the run's lead has too little room for a copy of that text; try later, or when the run has ended");
   }
   copying_.insert(number);
   bytes_ += bytes;

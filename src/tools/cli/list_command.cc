@@ -122,6 +122,12 @@ Result<RunTests> ReadTests(RunService& service, const RunSummary& run, std::stri
   return current;
 }
 
+// Whether a run has been removed since it was listed, as a replay is when it ends. One that is lost is still listed.
+bool HasGone(RunService& service, RunId run, std::optional<Result<std::vector<RunSummary>>>& listed_again) {
+  if (!listed_again) listed_again = service.List();
+  return *listed_again && std::ranges::count(**listed_again, run, &RunSummary::id) == 0;
+}
+
 Findings ReadFailures(RunService& service, std::span<const RunSummary> runs, const Flags& flags, Console& console) {
   constexpr unsigned kMostUnavailable = 3;  // Each may have taken many seconds.
   std::vector<std::optional<Result<RunTests>>> read(runs.size());
@@ -136,12 +142,14 @@ Findings ReadFailures(RunService& service, std::span<const RunSummary> runs, con
   std::erase(warnings, "");
   for (const std::string& warning : warnings) console.Say(warning);
   Findings found;
+  std::optional<Result<std::vector<RunSummary>>> listed_again;
   for (std::size_t i = 0; std::optional<Result<RunTests>> & one : read) {
     const RunSummary& run = runs[i++];
     if (one && *one) {
       found.runs.push_back(**std::move(one));
       continue;
     }
+    if (one && one->error().kind == ErrorKind::kNotFound && HasGone(service, run.id, listed_again)) continue;
     if (one)
       console.Say(fmt::format("tine: cannot read the tests of run {}: {}", ToString(run.id), one->error().message));
     found.runs.push_back({run});
