@@ -134,7 +134,7 @@ Result<RunRecord> RecordWithSalvage(RecordBuilder published, const Error& why, c
         Fetch(child, is_saved ? UINT64_MAX : std::min(room_bytes, kMostBytesOfChild), salvage);
     if (!size_bytes) {
       leftovers.push_back({LeftoverOf(child).first, 1, Leftover::Verdict::kUnfinished,
-                           "it had ended, but its text and files could not be kept: " + size_bytes.error().message});
+                           std::string(kChildNotKept) + size_bytes.error().message});
       continue;
     }
     if (child.lacks_text) {

@@ -7,6 +7,9 @@
 
 namespace tine {
 
+// How the reason of a child that was left out begins. It is stored, so it must not change.
+inline constexpr std::string_view kChildNotKept = "it had ended, but its text and files could not be kept: ";
+
 struct SalvageRoom {
   std::uint64_t free_bytes = 0;
   // By the number of its first try. A saved child may have been shown, so no limit of room applies to it.

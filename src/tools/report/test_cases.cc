@@ -10,6 +10,7 @@
 #include "execute/task/simulator_error.h"
 #include "runs/run/cause.h"
 #include "runs/run/run_id.h"
+#include "runs/run/salvage_room.h"
 #include "runs/run/task_names.h"
 #include "runs/run/test_outcomes.h"
 #include "tools/report/outcome_text.h"
@@ -161,6 +162,10 @@ Result<TestCases> CasesOfForks(const RunRecord& record, BlobSource& blobs) {
 
   found.AddNames(TRY(ReadTaskNames(record, blobs)), !IsFinished(record.status));
   std::deque<TestCase> cases = std::move(found).Take();
+  for (TestCase& test : cases) {
+    if (!test.failure || !test.error || !test.error->starts_with(kChildNotKept)) continue;
+    *test.error += "; it had failed: " + *std::exchange(test.failure, std::nullopt);
+  }
   TRY(ExplainFailures(cases, record, blobs));
   return cases;
 }
