@@ -10,6 +10,6 @@
 
 **Fix:** Such a child is `unfinished`. Its reason says that it could not be kept, and why it had failed.
 
-**Test:** `tests/commands/test_child_that_is_not_kept.py`, which loses the files by their size rather than with a node.
+**Test:** `tests/commands/test_child_that_is_not_kept.py`, which loses the files by their size rather than with a node. The tester's script covers that.
 
 **Cost:** Reports count such a child as unfinished rather than failed, also in runs that were saved earlier.

@@ -1,6 +1,7 @@
 """L175, W216: text is shown only once it is saved, and `logs` says so if an abort could not keep a task's."""
 
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -55,6 +56,50 @@ def test_text_that_is_shown_while_the_leads_disk_is_full_outlasts_a_cancel(lines
     kept = cluster.wait(run).stdout
     assert len(kept) == len(shown)
     assert kept == shown
+
+
+STEADY = r"""#include <tine/tine.h>
+#include <cstdio>
+#include <fstream>
+#include <random>
+#include <string>
+int main() {
+  for (int child = 0;; ++child) {
+    tine::fork([child] {
+      for (volatile long i = 0; i < 200'000'000;) i = i + 1;
+      std::ofstream("r" + std::to_string(child)) << child;
+      std::mt19937_64 random(child);
+      for (int i = 0; i < 1500; ++i) printf("%016lx\n", random());
+    }).join();
+  }
+}"""
+
+
+@pytest.mark.cluster
+@pytest.mark.parametrize("goes_on", [False, True], ids=["cancelled at once", "goes on"])
+def test_disks_that_were_full_for_a_moment_cost_no_shown_text(goes_on, small_disks, compile_program):
+    """L194"""
+    cluster = small_disks
+    nodes = cluster.nodes()
+    run = cluster.submit(compile_program(STEADY))
+    wait_until(lambda: '"passed"' in cluster("tests", run, "--json").stdout, "a verdict is shown")
+    shown = wait_until(lambda: cluster("logs", run).stdout, "some text is shown")
+    nodes.sort(key=lambda node: node["id"] != cluster.lead_of(run))
+    disks = [Path(f"/proc/{node['pid']}/root{node['data_dir']}") for node in nodes]
+    fillers = set()
+    end = time.monotonic() + 4  # The fault's shape.
+    while time.monotonic() < end:
+        fillers |= {fill(disk) for disk in reversed(disks)}  # The nodes keep freeing a little.
+        time.sleep(0.1)
+    for filler in sorted(fillers, key=lambda filler: disks[0] not in filler.parents):
+        filler.unlink()
+    if goes_on:
+        more = len(shown) + (512 << 10)
+        shown = wait_until(lambda: len(text := cluster("logs", run).stdout) > more and text, "more text is shown")
+    wait_until(lambda: cluster("cancel", run).code == 0, "the run is cancelled")
+    outcome = cluster.wait(run)
+    is_kept = outcome.stdout.startswith(shown) and "r0" in outcome.files
+    assert is_kept, outcome.result["reason"]
 
 
 def test_logs_fails_for_a_test_that_an_abort_could_not_keep(tine, compile_program, tmp_path):

@@ -223,12 +223,21 @@ Computation::Hooks Lead::ComputationHooks() {
     spdlog::warn("run {}: its lead's disk is too full; another node will lead it", ToString(run_));
     std::ignore = HandOver(/*counts=*/false, next);  // It is called again if this fails.
   };
+  const auto start_again = [this] {
+    if (const std::lock_guard lock(mutex_);
+        abort_reason_ || is_recording_abort_ || known_.entry.handovers >= 2 * kMaxHandovers) {
+      return;
+    }
+    spdlog::warn("run {}: its lead's vault has dropped what it had published; it gets a new lead", ToString(run_));
+    std::ignore = HandOver(/*counts=*/true, std::nullopt);  // Likewise.
+  };
   return {.log = {.name = name_log,
                   .abort = std::bind_front(&Lead::Abort, this),
                   .say_wait = std::bind_front(&Lead::SayWait, this)},
           .entry = {.read = [this] { return known().entry; },
                     .write = std::bind_front(&Lead::WriteOpen, this),
-                    .leave_full_disk = leave_full_disk},
+                    .leave_full_disk = leave_full_disk,
+                    .start_again = start_again},
           .may_await = std::bind_front(&Lead::MayAwait, this)};
 }
 
@@ -305,6 +314,12 @@ Result<> Lead::RecordAbort(const Error& why) {
       if (!std::exchange(has_waited, false)) break;
       recorded = recorder.RecordAbort(why);
     }
+    // This vault may have dropped text at a write that failed. A new lead begins from the saved progress.
+    const bool lacks_blob =
+        recorded.error().kind == ErrorKind::kNotFound && recorded.error().code != ErrorCode::kPackLost;
+    if (const RunEntry entry = known().entry; may_move && lacks_blob && entry.handovers < 2 * kMaxHandovers) {
+      return HandOverAbort(why, PickAfter(*catalog_.peers.view(), KeyOf(run_), entry.lead.node).value_or(entry.lead));
+    }
     if (const Result<> less = recorder.RecordLessOfAbort(why, recorded.error()); less || over()) return less;
     (*running)->StopSaving();
     if (may_move)
@@ -354,7 +369,7 @@ Result<> Lead::HandOverAbort(const Error& why, const Member& next) {
     });
   }));
   catalog_.TellLeadOf(known());
-  return Fail(ErrorKind::kCancelled, "handed over to {}, which has room to record its abort", ToString(next.node));
+  return Fail(ErrorKind::kCancelled, "handed over to {}, which is to record its abort", ToString(next.node));
 }
 
 Result<> Lead::StandBack(const Error& why) {

@@ -16,6 +16,9 @@ using Duration = Deadline::duration;
 constexpr Duration kRound = 1s;
 constexpr unsigned kMostPlacings = 4;
 constexpr unsigned kMostTriesAtLoading = 20;
+// A write that fails drops all that the vault had not synced. Each save writes some of that again, but not whole
+// chunks.
+constexpr unsigned kMissesOfLostBlob = 2;
 constexpr Duration kBetweenTries = 250ms;
 
 // Each save is a write to etcd. So they are frequent only while a run is young, or somebody is waiting for its text.
@@ -124,6 +127,7 @@ void ProgressKeeper::Run(const std::stop_token& stop) {
   std::future<bool> mending;
   Deadline ended;
   Duration took{};
+  unsigned misses = 0;
   for (Duration pause{}; wakeup_.Sleep(pause, stop);) {
     // On a thread of its own, since text must not wait while gigabytes are copied.
     const bool is_mending = mending.valid() && mending.wait_for(0s) != std::future_status::ready;
@@ -139,11 +143,15 @@ void ProgressKeeper::Run(const std::stop_token& stop) {
     pause = now < due ? std::min(due - now, kRound) : kRound;
     if (now < due || !(is_wanted || IsOutOfDate())) continue;
     has_changed_ = false;
-    if (Save(is_wanted, stop)) {
+    const Result<> saved = Save(is_wanted, stop);
+    const bool is_full = !saved && catalog_.vault.FreeBytes() < kLeastUsefulBytes;
+    misses = !saved && !is_full && saved.error().kind == ErrorKind::kNotFound ? misses + 1 : 0;
+    if (saved) {
       saves_granted_ = asked;
     } else {
       has_changed_ = true;  // It is tried again.
-      if (!stop.stop_requested() && catalog_.vault.FreeBytes() < kLeastUsefulBytes) entry_.leave_full_disk();
+      if (!stop.stop_requested() && is_full) entry_.leave_full_disk();
+      if (!stop.stop_requested() && misses >= kMissesOfLostBlob) entry_.start_again();
     }
     ended = After(0s);
     took = ended - now;
@@ -189,6 +197,9 @@ Result<> ProgressKeeper::Save(bool is_for_showing, const std::stop_token& stop) 
   ProgressPlace place = *proposed.progress;
   place.holders = Copy(proposed, files, stop);
   if (stop.stop_requested()) return Fail(ErrorKind::kCancelled, "stopped");
+  if (place.holders.empty() && !TRY(catalog_.vault.Lacking(files)).empty()) {
+    return Fail(ErrorKind::kNotFound, "the lead's vault lacks some of the run's progress");
+  }
   // Text makes do with the copies that it gets, as an aborted run does. But with none, an abort would drop it.
   if (place.holders.empty()) return Fail(ErrorKind::kUnavailable, "no node has taken the run's progress");
   const RunEntry known = entry_.read();

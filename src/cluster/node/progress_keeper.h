@@ -27,6 +27,7 @@ class ProgressKeeper {
     std::function<RunEntry()> read;                                        // As it was last seen.
     std::function<Result<>(const std::function<void(RunEntry&)>&)> write;  // If it is still open, and this lead's.
     std::function<void()> leave_full_disk;  // Gives the run to a lead that has room, if there is one.
+    std::function<void()> start_again;      // Gives it to any new lead, since this one's vault has dropped its text.
   };
 
   ProgressKeeper(const Catalog& catalog, RunPacks& packs, EntryHooks entry, TakeSnapshot take_snapshot);

@@ -1,6 +1,7 @@
 #include "runs/run/publication.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "data/store/memory_blobs.h"
@@ -72,6 +73,20 @@ TEST(Publication, AFailureWhoseStepIsDroppedIsStillAFailure) {
   }
   EXPECT_THAT(failures, ElementsAre("zero", "one"));
   EXPECT_EQ(record.failed_leftover_count, 2);
+}
+
+// L195 is open, so this is expected to fail.
+TEST(Publication, AChildWhoseJoinWasSavedBeforeItWasWitnessedIsNotTakenToHaveNoFiles) {
+  MemoryBlobs saved;
+  Publication first(saved, saved);
+  first.Witness({event::Forked{std::make_shared<ForkSpec>(ForkSpec{.count = 1})}});
+  first.Add({.steps = {{Child(0)}}}, /*visit=*/{});
+  Publication next(saved, saved);
+  ASSERT_TRUE(next.Resume(first.SoFar(saved).value(), saved, /*visit=*/{}));
+
+  Salvage salvage;
+  next.Correct(salvage);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(salvage.unfinished.size(), 1), "salvage.unfinished");
 }
 
 }  // namespace

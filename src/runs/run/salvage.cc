@@ -133,8 +133,9 @@ Result<RunRecord> RecordWithSalvage(RecordBuilder published, const Error& why, c
     const Result<std::uint64_t> size_bytes =
         Fetch(child, is_saved ? UINT64_MAX : std::min(room_bytes, kMostBytesOfChild), salvage);
     if (!size_bytes) {
-      leftovers.push_back({LeftoverOf(child).first, 1, Leftover::Verdict::kUnfinished,
-                           std::string(kChildNotKept) + size_bytes.error().message});
+      leftovers.push_back(
+          {LeftoverOf(child).first, 1, Leftover::Verdict::kUnfinished,
+           std::string(kChildNotKept) + "its text and files could not be kept: " + size_bytes.error().message});
       continue;
     }
     if (child.lacks_text) {

@@ -8,7 +8,7 @@
 namespace tine {
 
 // How the reason of a child that was left out begins. It is stored, so it must not change.
-inline constexpr std::string_view kChildNotKept = "it had ended, but its text and files could not be kept: ";
+inline constexpr std::string_view kChildNotKept = "it had ended, but ";
 
 struct SalvageRoom {
   std::uint64_t free_bytes = 0;
