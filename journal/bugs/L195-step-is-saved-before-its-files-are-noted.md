@@ -4,7 +4,7 @@
 
 **Found by:** an independent tester who checked a record of clients' requests. It was seen once, with four of five disks full, a cancel, and the lead killed just then.
 
-**Showed:** Of 400 forked children, 19 had steps, text and a verdict but no file, and were not named as lost. None had been shown before the abort.
+**Showed:** Of 400 forked children, 19 had steps, text and a verdict but no file, and were not named as lost. None had been shown before the abort. That may well have been [L196](L196-children-of-a-lost-lead-are-not-named.md), which is fixed. This page is for a second cause, which was found by reading.
 
 **Cause:** By reading: `Attempt::Publish` publishes a batch of steps, and only then witnesses their joins, from which `Publication` learns which children have files. Progress that is saved between the two has the steps without that note. The next lead takes those children to have had no files.
 

@@ -1,6 +1,8 @@
 """Rule 17: what an abort keeps does not depend on which nodes happen to be down."""
 
+import os
 import re
+import signal
 import subprocess
 from pathlib import Path
 
@@ -62,3 +64,44 @@ int main() {
         shown = wait_until(lambda: cluster("logs", run).stdout, "its text is shown")
         outcome = cancel_without(cluster, run, {cluster.lead_of(run), *holders_of(cluster, "the number is 42")})
         assert outcome.stdout == shown, outcome
+
+
+def test_children_that_were_lost_with_the_lead_are_named(start_cluster, compile_program):
+    """L196, W230"""
+    code = r"""#include <tine/tine.h>
+#include <cstdlib>
+#include <fstream>
+#include <random>
+#include <string>
+#include <vector>
+int main() {
+  const auto start = [](int child) {
+    return tine::fork([child] {
+      for (volatile long i = 0; i < 100'000'000;) i = i + 1;
+      std::mt19937_64 random(child);
+      std::ofstream file("r" + std::to_string(child));
+      for (int i = 0; i < 1000; ++i) file << random();
+      file.close();
+      if (child % 2 == 1) exit(1);
+    });
+  };
+  std::vector<decltype(start(0))> tasks;
+  for (int child = 0; child < 400; ++child) tasks.push_back(start(child));
+  for (auto& task : tasks) {
+    try {
+      task.join();
+    } catch (const tine::TaskFailed&) {
+    }
+  }
+  for (volatile bool hangs = true; hangs;) continue;
+}"""
+    cluster = start_cluster(5, "--slots", 1, "--memory", "256M")
+    pids = {node["id"]: node["pid"] for node in cluster.nodes()}
+    run = cluster.submit(compile_program(code))
+    lead = cluster.lead_of(run)
+    wait_until(lambda: len(cluster.steps(run)) > 30, "some are joined")
+    os.killpg(pids[lead], signal.SIGKILL)
+    wait_until(lambda: cluster("cancel", run).code == 0, "the run is cancelled")
+    files = cluster.wait(run).files
+    ended = [task for task, verdict in verdicts(cluster, run).items() if verdict != "unfinished"]
+    assert [task for task in ended if f"r{task[2:]}" not in files] == []

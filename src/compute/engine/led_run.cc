@@ -249,6 +249,11 @@ class Led final : public LedRun {
     salvage.dropped = DroppedChildren();
     if (!all.forked.empty()) salvage.forked = all.forked.rbegin()->upper();
     salvage.ever_forked = std::max(salvage.forked, joined.forked());
+    // Of an earlier root's forks, the scheduler knows only the children that some worker or pack still has.
+    if (epoch_ > Epoch{1} && salvage.forked > 0) {
+      all.forked = schedule::Indexes(schedule::Interval(0, salvage.forked)) - all.dropped;
+      for (const auto [first, end] : salvage.dropped) all.forked.subtract(schedule::Interval(first, end));
+    }
     schedule::Indexes unfinished = all.forked - joined.numbers();
     for (const auto& [task, answer] : all.ended) {
       const std::uint32_t number = TaskId::FirstTryOf(task.number());
