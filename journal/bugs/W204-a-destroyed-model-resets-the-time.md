@@ -1,6 +1,10 @@
 # W204: destroying a model makes the runtime forget a separate context's time
 
-**Status:** fixed
+**Status:** open
+
+**Breaks:** P133.
+
+**Known issue:** If a model's own context stays at 0 while the bench advances another, an evaluation just after that model is destroyed and made again may be dated 0. Advance the model's own context, or use `--evaluations`.
 
 **Found by:** an independent tester of the debugger.
 
@@ -8,9 +12,8 @@
 
 **Cause:** `__tine_model_ends` forgets the last advanced context, so that the next scenario does not start at this one's time. It cannot tell whether that context lives on.
 
-**Fix:** A context is not forgotten while it dates a live model, which mends the temporary model. When the last model ends, the runtime remembers which context dated it.
-The next model of the same context goes on from that time, unless either context has been destroyed since, which the compiler now reports.
+**Fix:** A context is not forgotten while it dates a live model, which mends the temporary model. The model that is made again is left, for lack of time. The plan is to report a context's destructor, and until then remember which context dated which.
 
-**Test:** `test_the_time_outlives_a_model` in `tests/debugging/test_contexts_at_zero.py`, and the test before it, fail without the fix. The one after it checks that a destroyed context's time is not used.
+**Test:** `test_the_time_outlives_a_model` in `tests/debugging/test_contexts_at_zero.py` is expected to fail. The test before it fails without the fix.
 
-**Cost:** One call for each destroyed context. A program gets the fix when it is built again.
+**Cost:** None.

@@ -79,25 +79,6 @@ int main() {
 """
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W204: a destroyed model resets the time")
 def test_the_time_outlives_a_model(tine):
     assert (50, 1) in SavedTest(tine, verilate_text({"tb.sv": COUNTER, "main.cpp": MADE_AGAIN})).wave()["tb.clk"]
-
-
-SCENARIOS = """
-#include "Vtb.h"
-int main() {
-  VerilatedContext own;
-  for (int scenario = 0; scenario < 2; ++scenario) {
-    VerilatedContext clock;
-    Vtb top(&own);
-    top.eval(), top.eval();
-    if (scenario == 0) clock.timeInc(5), top.eval(), clock.timeInc(500);
-  }
-}
-"""
-
-
-def test_the_time_does_not_outlive_its_context(tine, tmp_path):
-    program = verilate_text({"tb.sv": COUNTER, "main.cpp": SCENARIOS})
-    outcome = tine.run("--tests", write_list(tmp_path, {"t": []}, max_time=100), program)
-    assert outcome.code == 0, outcome

@@ -1,7 +1,6 @@
 #include "toolchain/guest/arguments.h"
 
 #include <algorithm>
-#include <charconv>
 #include <functional>
 #include <span>
 #include <string>
@@ -41,7 +40,6 @@ struct State {
   Arguments own;
   PrivateVector<char*> own_argv;
   PrivateString own_seed;
-  std::optional<std::uint64_t> boots_seed;  // Of its +verilator+seed+.
 
   const char* reader_of_all = nullptr;
   bool has_scanned = false;  // argc or argv.
@@ -185,10 +183,6 @@ bool NoteUse(ArgumentUse use, bool& is_stale) {
 void NoteArgumentsFromNow() {
   phase = Phase::kBoot;
   state->boots = AskNode();
-  for (const std::string_view argument : state->boots) {
-    if (!IsSeed(argument)) continue;
-    std::from_chars(argument.begin() + abi::kSeedPlusarg.size(), argument.end(), state->boots_seed.emplace());
-  }
 }
 
 std::optional<PrivateString> TakeOwnArguments(std::uint64_t seed) {
@@ -214,10 +208,6 @@ std::optional<PrivateString> FindOwnVerilatorSeed() {
 
 bool BootAskedForVerilatorsSeed() {
   return std::ranges::any_of(state->prefixes, [](const auto& prefix) { return prefix.starts_with("verilator+seed"); });
-}
-
-bool IsSeedThatBootAskedFor(std::uint64_t number) {
-  return number == state->boots_seed && BootAskedForVerilatorsSeed();
 }
 
 SeedReads SeedReadsOfTest() { return state->seed_reads; }

@@ -19,7 +19,6 @@ std::optional<PrivateString> TakeOwnArguments(std::uint64_t seed);
 std::optional<PrivateString> FindOwnVerilatorSeed();
 
 bool BootAskedForVerilatorsSeed();
-bool IsSeedThatBootAskedFor(std::uint64_t number);
 
 // Since the branch.
 struct SeedReads {

@@ -11,7 +11,6 @@
 #include "toolchain/guest/linux/timers.h"
 #include "toolchain/guest/numbers.h"
 #include "toolchain/guest/reseeding.h"
-#include "toolchain/guest/seed_origins.h"
 #include "toolchain/guest/simulated_time.h"
 #include "toolchain/guest/task.h"
 #include "toolchain/guest/tests.h"
@@ -93,7 +92,6 @@ void BeforeSimulating() {
   if (ThisTest().role == kNone) return;
   if (ThisTest().role == kBoot) {
     NoteArgumentsFromNow();
-    FollowSeeds(SeedsOf::kBoot);
     NoteRandomnessFromNow();
   }
   WatchThisTest();
@@ -113,15 +111,11 @@ void BeforePassing() {
   if (in_test.gave_unknown_seed && BootHadItsSeed()) {
     Refuse(
         "it gave srand, an engine of <random> or their like a seed that may be the boot's, and the same in all tests",
-        "compute it in the same file, from constants, the test's own seed or a number just drawn; or branch earlier");
+        "pass the test's own seed, a number just drawn, or a literal at the call itself; or branch earlier");
   }
   if (HaveSeedsRunAlike(in_test)) {
     Refuse("its seeds all ran alike, since none reached a generator that drew a number after the branch",
            "branch before the numbers that should differ, or give the test one seed");
-  }
-  if (in_test.gave_boots_draw) {
-    Refuse("it gave srand, an engine of <random> or their like a seed that the boot drew, the same in all tests",
-           "draw that seed after the branch, or give the test one seed");
   }
 }
 

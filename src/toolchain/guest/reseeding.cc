@@ -1,5 +1,6 @@
 #include "toolchain/guest/reseeding.h"
 
+#include <algorithm>
 #include <cstdlib>
 #include <cstring>
 #include <optional>
@@ -9,7 +10,6 @@
 #include "toolchain/guest/arguments.h"
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/gate.h"
-#include "toolchain/guest/seed_origins.h"
 #include "toolchain/guest/simulated_time.h"
 #include "toolchain/guest/task.h"
 #include "toolchain/guest/tests.h"
@@ -38,13 +38,14 @@ constinit Reseeding reseeding;
 constinit std::optional<RandomnessUsed> used;
 constinit std::uint64_t last_to_add_use = 0;  // The identity of that task.
 constinit bool watches_seeds = false;
+constinit std::optional<std::uint32_t> last_own_draw;  // Of those that depend on the test's seed.
 
 struct CLibrary {
   // Whether a draw from each generator counts. In a test, that is if its state depends on the test's seed.
   const void* words_that_count = nullptr;  // Of `random`, which may have several states.
   bool rand48_counts = false;              // Not in the boot, since Verilator seeds itself from this one.
   const void* words_last_seeded = nullptr;
-  abi::SeedOrigin next_seeds_origin = abi::kFromUnknown;
+  bool next_seed_is_literal = false;
 };
 constinit CLibrary c_library;
 
@@ -85,30 +86,24 @@ std::uint64_t WithTestsSeed(std::uint64_t seed) {
 }
 
 std::uint64_t NoteOwnDraw(std::uint64_t number) {
-  if (watches_seeds) NoteDrawnNumber(number);
+  if (watches_seeds) last_own_draw = number;
   return number;
 }
 
-void NoteUnknownSeed(abi::SeedOrigin origin) {
-  Note(&RandomnessUsed::gave_unknown_seed);
-  if ((origin & abi::kFromBootsDraw) != 0) Note(&RandomnessUsed::gave_boots_draw);
-}
+bool IsOwn(std::uint32_t seed) { return seed == ThisTest().seed || seed == last_own_draw; }
 
 // Returns whether the draws that follow count.
 bool NoteSeedOfCLibrary(std::uint32_t seed) {
-  const abi::SeedOrigin origin = OriginOf(seed, std::exchange(c_library.next_seeds_origin, abi::kFromUnknown));
+  const bool is_literal = std::exchange(c_library.next_seed_is_literal, false);
   if (!watches_seeds) return true;
-  if (origin == abi::kFromConstants) return false;
-  if ((origin & abi::kFromTest) != 0) return true;
-  NoteUnknownSeed(origin);
+  if (is_literal) return false;
+  if (IsOwn(seed)) return true;
+  Note(&RandomnessUsed::gave_unknown_seed);
   return SeedReadsOfTest().read_own;
 }
 
-void NoteSeedOfEngine(abi::SeedOrigin origin) {
-  if (!watches_seeds || origin == abi::kFromConstants) return;
-  Note(&RandomnessUsed::seeded_engine);
-  if ((origin & abi::kFromTest) != 0) return Note(&RandomnessUsed::drew);
-  NoteUnknownSeed(origin);
+void NoteSeedOfEngine(bool is_own) {
+  if (watches_seeds) Note(is_own ? &RandomnessUsed::drew : &RandomnessUsed::gave_unknown_seed);
 }
 
 // It may be one that was saved.
@@ -128,13 +123,9 @@ void ReseedVerilator() {
 void ReseedTest() {
   ReseedVerilator();
   ReseedCLibrary(ThisTest().seed);
-  FollowSeeds(SeedsOf::kNobody);
 }
 
-void WatchLaterSeeds() {
-  watches_seeds = true;
-  FollowSeeds(SeedsOf::kTest);
-}
+void WatchLaterSeeds() { watches_seeds = true; }
 
 void NoteSeedOfRandom(unsigned seed, const void* words) {
   c_library.words_last_seeded = words;
@@ -153,7 +144,7 @@ std::optional<RandomnessUsed> RandomnessForParent() { return last_to_add_use == 
 
 void AdoptRandomness(const RandomnessUsed& childs) {
   for (const auto use : {&RandomnessUsed::drew, &RandomnessUsed::used_verilators_seed, &RandomnessUsed::seeded_engine,
-                         &RandomnessUsed::gave_unknown_seed, &RandomnessUsed::gave_boots_draw}) {
+                         &RandomnessUsed::gave_unknown_seed}) {
     if (childs.*use) Note(use);
   }
 }
@@ -209,22 +200,16 @@ extern "C" void __tine_on_randc(void* variable, void* generator, void (*restart)
 
 extern "C" void __tine_on_fixed_engine() { Note(&RandomnessUsed::fixed_engine); }
 
-extern "C" void __tine_on_seeded_engine(int will_be_judged) {
-  if (!watches_seeds || will_be_judged == 0) Note(&RandomnessUsed::seeded_engine);
-}
+extern "C" void __tine_on_seeded_engine() { Note(&RandomnessUsed::seeded_engine); }
 
-extern "C" void __tine_on_engines_seed(std::uint32_t seed, abi::SeedOrigin origin) {
-  NoteSeedOfEngine(OriginOf(seed, origin));
-}
+extern "C" void __tine_on_engines_seed(std::uint32_t seed) { NoteSeedOfEngine(IsOwn(seed)); }
 
 // A std::seed_seq has this one member.
 extern "C" void __tine_on_seed_sequence(const std::vector<std::uint32_t>& seeds) {
-  abi::SeedOrigin origin = OriginOfGenerator(&seeds);
-  for (const std::uint32_t seed : seeds) origin = OriginOf(seed, origin);
-  NoteSeedOfEngine(origin);
+  NoteSeedOfEngine(watches_seeds && std::ranges::any_of(seeds, IsOwn));
 }
 
-extern "C" void __tine_on_next_seed(abi::SeedOrigin origin) { c_library.next_seeds_origin = origin; }
+extern "C" void __tine_on_literal_seed() { c_library.next_seed_is_literal = true; }
 
 // What srand, rand and their kin call. Each has a line in link_flags.txt.
 extern "C" {
@@ -243,7 +228,7 @@ int __wrap___random_r(random_data* generator, std::int32_t* number) {
     return 0;
   }
   Note(&RandomnessUsed::drew);
-  NoteDrawnNumber(*number);
+  NoteOwnDraw(*number);
   return 0;
 }
 

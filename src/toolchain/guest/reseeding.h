@@ -30,9 +30,8 @@ struct alignas(8) RandomnessUsed {
   bool drew_entropy = false;          // From the job's seed.
   bool fixed_engine = false;          // An engine of <random> was given a constant as its seed.
   bool seeded_engine = false;         // One was given any other seed.
-  bool gave_unknown_seed = false;     // To the C or C++ library: neither made of constants nor the test's own.
-  bool gave_boots_draw = false;       // Such a seed was made of a number that the boot drew.
-  std::array<bool, 1> padding = {};   // It goes into a will.
+  bool gave_unknown_seed = false;     // To the C or C++ library: neither a literal nor the test's own.
+  std::array<bool, 2> padding = {};   // It goes into a will.
 };
 // Call the first before any draw, or straight after reseeding.
 void NoteRandomnessFromNow();

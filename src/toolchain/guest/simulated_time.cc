@@ -73,9 +73,6 @@ constinit const char* followed_model = nullptr;  // Until it is destroyed.
 constinit const char* context_of_model = nullptr;
 constinit const char* borrower = nullptr;  // The last model to be dated by another context, until it is destroyed.
 constinit const char* lender = nullptr;    // That context.
-// If the last model was such a borrower: its own context, and the lender's time, which a successor there goes on from.
-constinit const char* orphaned_context = nullptr;
-constinit ContextTime orphans_time;
 constinit Clock counted;
 constinit bool is_set_by_program = false;
 constinit std::uint64_t last_seen = 0;
@@ -183,9 +180,7 @@ void FollowContextOf(const char* model) {
   const char* own = ContextOf(model);
   ContextTime now = {own, *reinterpret_cast<const std::uint64_t*>(own + __tine_offset_of_time)};
   // A bench may leave the model's context at 0, and advance another between evaluations.
-  const bool is_successor = std::exchange(orphaned_context, nullptr) == own;
-  if (is_successor && last_advanced.context == nullptr) last_advanced = orphans_time;
-  const bool is_same_context = std::exchange(context_of_model, own) == own || is_successor;
+  const bool is_same_context = std::exchange(context_of_model, own) == own;
   if (now.time == 0 && last_advanced.context != nullptr && last_advanced.context != own &&
       (is_same_context || IsClockOfBench(last_advanced.context))) {
     now = last_advanced;
@@ -246,11 +241,6 @@ extern "C" void __tine_context_gains_model(const char* context) {
   contexts_with_models[0] = context;
 }
 
-extern "C" void __tine_context_ends(const char* context) {
-  if (orphaned_context != nullptr && (context == orphaned_context || context == orphans_time.context))
-    orphaned_context = nullptr;
-}
-
 extern "C" void __tine_context_time_changes(const char* context, std::uint64_t time) {
   last_advanced = {context, time};
   if (followed.context == nullptr || followed.context == context) __tine_time = time;
@@ -270,10 +260,6 @@ extern "C" void __tine_model_ends(const abi::ModelClass* model_class, const char
   // The next scenario does not start at this one's time.
   const bool was_last = std::ranges::all_of(evaluated_models, std::logical_not());
   if (was_last) followed.time = 0;
-  if (was_last && borrower == model && last_advanced.context == lender) {
-    orphaned_context = ContextOf(model);
-    orphans_time = last_advanced;
-  }
   if (borrower == model) borrower = lender = nullptr;
   if (was_last || (last_advanced.context == ContextOf(model) && last_advanced.context != lender)) last_advanced = {};
   for (std::uint64_t* address : {&instances->latest, &instances->previous}) {

@@ -61,7 +61,6 @@ struct PreparePass : llvm::PassInfoMixin<PreparePass> {
     GuardTimeStamps(module);
     ReportCountedErrors(module);
     FavourSpeedInSimulator(module);
-    ReportSeeds(module);
     for (llvm::Function& function : module) {
       DeclareSignalsReadable(function);
       ReportRandomness(function);

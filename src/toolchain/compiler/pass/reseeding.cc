@@ -6,7 +6,6 @@
 #include <llvm/Support/Regex.h>
 
 #include "toolchain/compiler/pass/runtime_calls.h"
-#include "toolchain/compiler/pass/seed_origins.h"
 
 namespace tine {
 namespace {
@@ -44,55 +43,40 @@ bool SeedsAnEngine(llvm::StringRef name) {
   return name.contains("_engineI") && kNames.match(name);
 }
 
-void ReportSeedOfEngine(llvm::CallBase& call, SeedOrigins& origins) {
-  llvm::IRBuilder<> builder(&call);
-  llvm::Value* seed = call.getArgOperand(1);
-  const bool is_number = seed->getType()->isIntegerTy();
-  origins.AddSeedingOfEngine(call);
-  if (llvm::isa<llvm::ConstantInt>(seed)) {
-    WithoutEffects(CallRuntime(call, "__tine_on_fixed_engine", {}));
-    return;
-  }
-  const bool will_be_judged = is_number || call.getCalledOperand()->getName().contains("St8seed_seq");
-  WithoutEffects(CallRuntime(call, "__tine_on_seeded_engine", builder.getInt32(will_be_judged ? 1 : 0)));
-  if (!is_number) return;
-  llvm::Value* origin = origins.Of(seed);
-  WithoutEffects(
-      CallRuntime(call, "__tine_on_engines_seed", {builder.CreateZExtOrTrunc(seed, builder.getInt32Ty()), origin}));
+llvm::CallInst* WithoutEffects(llvm::CallInst* report) {
+  report->setOnlyAccessesInaccessibleMemory();
+  report->addFnAttr(llvm::Attribute::WillReturn);
+  return report;
 }
 
-bool MakesASequence(llvm::StringRef name) { return name.starts_with("_ZNSt8seed_seqC"); }
+void ReportSeedings(llvm::Function& seeder) {
+  for (llvm::CallBase* call : CallsOf(&seeder)) {
+    if (call->arg_size() != 2 || SeedsAnEngine(call->getFunction()->getName())) continue;
+    llvm::Value* seed = call->getArgOperand(1);
+    const bool is_fixed = llvm::isa<llvm::ConstantInt>(seed);
+    WithoutEffects(CallRuntime(*call, is_fixed ? "__tine_on_fixed_engine" : "__tine_on_seeded_engine", {}));
+    if (is_fixed || !seed->getType()->isIntegerTy()) continue;
+    llvm::IRBuilder<> builder(call);
+    WithoutEffects(CallRuntime(*call, "__tine_on_engines_seed", builder.CreateZExtOrTrunc(seed, builder.getInt32Ty())));
+  }
+}
 
-bool SeedsTheCLibrary(const llvm::Function& function) {
-  return function.isDeclaration() &&
-         llvm::is_contained({"srand", "srandom", "srand48", "initstate"}, function.getName());
+void ReportLiteralSeeds(llvm::Function& seeder) {
+  for (llvm::CallBase* call : CallsOf(&seeder)) {
+    if (call->arg_size() == 0 || !llvm::isa<llvm::ConstantInt>(call->getArgOperand(0))) continue;
+    CallRuntime(*call, "__tine_on_literal_seed", {});
+  }
 }
 
 }  // namespace
 
-void ReportSeeds(llvm::Module& module) {
-  SeedOrigins origins(module);
-  for (llvm::Function& function : module) {
-    if (SeedsAnEngine(function.getName())) {
-      for (llvm::CallBase* call : CallsOf(&function)) {
-        if (call->arg_size() == 2 && !SeedsAnEngine(call->getFunction()->getName())) ReportSeedOfEngine(*call, origins);
-      }
-    } else if (MakesASequence(function.getName())) {
-      for (llvm::CallBase* call : CallsOf(&function)) {
-        if (!MakesASequence(call->getFunction()->getName())) origins.KeepForGenerator(*call, origins.OfList(*call));
-      }
-    } else if (SeedsTheCLibrary(function)) {
-      for (llvm::CallBase* call : CallsOf(&function)) {
-        if (!call->arg_empty()) CallRuntime(*call, "__tine_on_next_seed", origins.Of(call->getArgOperand(0)));
-      }
-    }
-  }
-  origins.Finish();
-}
-
 void ReportRandomness(llvm::Function& function) {
-  if (function.isDeclaration()) return;
   const llvm::StringRef name = function.getName();
+  if (SeedsAnEngine(name)) ReportSeedings(function);
+  if (function.isDeclaration()) {
+    if (name == "srand" || name == "srandom" || name == "srand48" || name == "initstate") ReportLiteralSeeds(function);
+    return;
+  }
   llvm::Module& module = *function.getParent();
   llvm::Instruction& first = StartOf(function);
   if (name == "_ZN5VlRNGC2Ev" || SeedsForTheBench(name)) {

@@ -18,13 +18,6 @@ inline llvm::CallInst* CallRuntime(llvm::Instruction& before, llvm::StringRef na
   return call;
 }
 
-// For a call that touches only the runtime's own data, so that the code around it is optimised as before.
-inline llvm::CallInst* WithoutEffects(llvm::CallInst* report) {
-  report->setOnlyAccessesInaccessibleMemory();
-  report->addFnAttr(llvm::Attribute::WillReturn);
-  return report;
-}
-
 // Null unless the module has its body.
 inline llvm::Function* Defined(llvm::Module& module, llvm::StringRef name) {
   llvm::Function* function = module.getFunction(name);

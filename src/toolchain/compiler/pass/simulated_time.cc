@@ -213,8 +213,6 @@ void ReportSimulatedTime(llvm::Module& module) {
       ReportNewTime(function);
     } else if (name.starts_with("_ZN16VerilatedContext8addModelE")) {
       CallRuntime(StartOf(function), "__tine_context_gains_model", {function.getArg(0)});
-    } else if (name == "_ZN16VerilatedContextD2Ev") {
-      CallRuntime(StartOf(function), "__tine_context_ends", {function.getArg(0)});
     } else if (name == "_ZN7sc_core13sc_simcontext11do_timestepERKNS_7sc_timeE") {
       ReportTimestep(function);
       DefineFlag(module, kFlag);
