@@ -12,6 +12,8 @@ A child's `> /tmp/answer` did not come with the join, and a later round that emp
 **Fix:** The forked process notes each path that it opens or looks up, and its parent uses them again, in order. Files that the first opens made are removed just before, so that the second make them.
 To put the opens off until then was weighed, but a forked process may open or `stat` what it has just made.
 
-**Test:** `tests/semantics/test_redirections_of_tools.py`. Six of its nine cases fail without the fix; the others are sound programs that lie near.
+**Test:** `tests/semantics/test_redirections_of_tools.py`. Six of its first nine cases fail without the fix; the others are sound programs that lie near.
+
+**A tester of the fix** found that it dropped an `O_APPEND` that `fcntl` had set, and failed `cat < file > file`. That flag now comes back, and the files stay open until all are. Three more cases show those.
 
 **Cost:** Each such file is opened twice; not measured. Over 256 paths between a fork and its exec are refused. A program gets the fix when it is built again.

@@ -12,6 +12,7 @@ SOURCE = r"""
 #include <spawn.h>
 #include <sys/wait.h>
 #include <tine/tine.h>
+#include <unistd.h>
 #include <fstream>
 #include <iostream>
 extern "C" void tine_branch();
@@ -31,6 +32,15 @@ int main(int, char** argv) {
   }
   if (how == "over") system("cat > second < first"), Show("second");
   if (how == "append") system("cat < first >> second"), system("cat < first >> third"), Show("second");
+  if (how == "itself") system("cat < second > second"), Show("second");
+  if (how == "flagged" || how == "inherited") {
+    const int inherited = open("second", how == "inherited" ? O_WRONLY : O_RDONLY);
+    if (fork() == 0) {
+      dup2(open("first", O_RDONLY), 0), dup2(how == "inherited" ? inherited : open("second", O_WRONLY), 1);
+      fcntl(1, F_SETFL, O_APPEND), execlp("cat", "cat", nullptr);
+    }
+    wait(nullptr);
+  }
   if (how == "boot") fgets(line, sizeof line, popen("cat < /in/problem", "r")), tine_branch();
   if (how == "rounds") Copy(9), tine::parallel_for(2, Copy), tine::parallel_for(2, Copy);
   if (how == "shared") {
@@ -58,7 +68,8 @@ int main(int, char** argv) {
 
 
 @pytest.mark.parametrize("how, text, files", [
-    ("beside", "1", {"second": "2"}), ("over", "1;", {"second": "1"}), ("append", "21;", {"second": "21", "third": "1"})])
+    ("beside", "1", {"second": "2"}), ("over", "1;", {"second": "1"}), ("append", "21;", {"second": "21", "third": "1"}),
+    ("itself", ";", {"second": ""}), ("flagged", "", {"second": "21"}), ("inherited", "", {"second": "21"})])
 def test_a_direct_start_gives_a_tool_the_users_files_that_it_names(tine, compile_program, tmp_path, how, text, files):
     folder = tmp_path / "work"
     folder.mkdir()

@@ -84,6 +84,7 @@ void ForkedPaths::RemoveNewFiles() const {
 
 PrivateMap<Moment, SharedFile> ForkedPaths::Repeat() const {
   PrivateMap<Moment, SharedFile> files;
+  PrivateVector<long> descriptors;  // Until the end, so that they follow a file that a later open replaces.
   for (const Use& use : std::span(uses_).first(count_)) {
     if (use.opened == Moment{}) {
       Find(AT_FDCWD, use.path.data());
@@ -97,8 +98,9 @@ PrivateMap<Moment, SharedFile> ForkedPaths::Repeat() const {
                " for a tool: " + strerrordesc_np(static_cast<int>(-descriptor)));
     }
     files[use.opened] = FileOpenedAt(OpenedAt(static_cast<int>(descriptor)));
-    AnswerDescriptorCall({SYS_close, {descriptor}});
+    descriptors.push_back(descriptor);
   }
+  for (const long descriptor : descriptors) AnswerDescriptorCall({SYS_close, {descriptor}});
   return files;
 }
 

@@ -77,6 +77,7 @@ StandardFiles FilesIn(const Note& note) {
     const std::size_t first = std::ranges::find(note.files, opened, &Note::StandardFile::opened) - note.files.begin();
     files[i] = first < i ? files[first] : reopened.contains(opened) ? reopened.at(opened) : FileOpenedAt(opened);
     if (files[i] == nullptr) files[i] = Share({{kind, path.data(), input, stream}, flags});
+    files[i]->SetFlags((files[i]->flags() & ~O_APPEND) | (flags & O_APPEND));  // As after its fcntl.
   }
   return files;
 }
