@@ -37,7 +37,7 @@ void NoteTold(const File& file, off_t position) {
 
 void NoteTold(int descriptor, off_t position) {
   const OpenFile* open = !MayBeFalse() || descriptor < 0 || position < 0 ? nullptr : FileOf(descriptor);
-  if (open == nullptr) return;
+  if (open == nullptr || is_in_gzopen) return;
   if (MayLackSizes() && std::cmp_greater_equal(position, open->file().Size())) CheckSizeIsKnown(open->file());
   NoteTold(open->file(), position);
 }
