@@ -1,6 +1,6 @@
 # H104: one large test aborts its whole list
 
-**Status:** fixed
+**Status:** open
 
 **Found by:** an independent tester of the core
 
@@ -26,3 +26,10 @@ That such a test cannot spill, and so has no verdict, is [K52](K52-bookkeeping-c
 
 `BudgetTest.StopsAStakeThatGrowsWithoutAskingForRoom` shows the first. `test_tests_that_each_fit_alone_take_turns` shows the second: it failed 6 times in 6 before, and passed 6 times in 6 after.
 Tests that give way repeat their work, on slots that would otherwise be idle.
+
+**What is left:** A tester of that fix ran 12 tests that each write 16,000 scattered pages and then fork, on four slots and 64 MiB. The list was aborted with no test named, 3 times in 3; on one slot it passes. The cause is untraced: perhaps a test's snapshot and children are in no stake.
+`test_tests_that_fork_and_each_fit_alone_take_turns` is expected to fail.
+
+**Breaks:** P64.
+
+**Known issue:** Tests that each write to so many scattered pages that only one fits its node, and that then fork, can abort their list on several slots. Raise `--memory`, or use fewer slots.

@@ -11,7 +11,9 @@
 **Fix:** If the boot drew or read its seed, and the test has several, the test's seed is mixed into any that goes to Verilator. A seed for the C or C++ library is left as it is. Its draws count only if it is known to be the test's: the seed itself, or the number last drawn. If it is neither that nor a literal, and the boot had Verilator's seed, a pass becomes a refusal. A child's will reports all this.
 
 The first fix mixed every seed that was no literal. A second tester showed that to be a guess: a bench that made `pattern(42)` in its boot, and again to check it, failed in 4 of 4 tests. It also missed a boot that only read its seed, `setstate` and `lcong48`.
-Making `randSeed()` return the test's seed was weighed, and not built: it misses a copy that the boot kept. Following a value from the boot to the call was not tried.
+Making `randSeed()` return the test's seed was weighed, and not built: it misses a copy that the boot kept.
+
+**Tried:** [following each seed back through its file](../seed-origins.md). It refused the false pass below and let sound computed seeds pass, but a tester broke it in five ways, so it was undone.
 
 **Test:** `tests/semantics/test_seeding_after_a_branch.py`, where the case that names this bug is expected to fail.
 

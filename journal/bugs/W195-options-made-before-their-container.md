@@ -1,6 +1,6 @@
 # W195: Options made before their container was sized lost results
 
-**Status:** fixed
+**Status:** open
 
 **Found by:** an independent tester of the runtime.
 
@@ -15,3 +15,10 @@ was freed is empty. A pool's frees cannot be seen, so the fork throws if the ele
 **Test:** `tests/semantics/test_options_made_early.py`.
 
 **Cost:** A program that swaps a named container with an unnamed one must make its options again, as must one that empties a named container with an allocator of its own. Each `free` tests a bit, and each address that was ever named takes about 50 bytes; not measured. Programs must be built again.
+
+**What is left:** A tester of that fix found three rarer ways. A vector that is freed, gets its block back and is then moved loses its children's results, which is new: a place whose block was once freed stays so. The old fault remains for options that a child made, since its count of frees is private, and for a `valarray`, which is not watched.
+The fix stays, since it ends the commonest way. `test_a_block_that_was_freed_and_got_back_is_still_the_place` is expected to fail.
+
+**Breaks:** P16, P17.
+
+**Known issue:** If a container frees its elements after `only(...)` or a reducer named it, gets the same block back, and is then moved, its children's results are lost. If a child made the options, or it is a `valarray`, a reducer's children may see whatever got the block zeroed. The job is `ok`. Make the options again after any such change.

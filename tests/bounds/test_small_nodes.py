@@ -109,6 +109,15 @@ def test_tests_that_each_fit_alone_take_turns(start_cluster, compile_program, tm
     assert outcome.code == 0, outcome
 
 
+@pytest.mark.xfail(reason="H104: the run is stopped. It is a race", strict=False, raises=AssertionError)
+def test_tests_that_fork_and_each_fit_alone_take_turns(tine, compile_program, tmp_path):
+    forks = "tine::parallel_for(16, [](size_t) { for (volatile long turn = 0; turn < 3'000'000;) turn = turn + 1; }); }"
+    program = compile_program("#include <tine/tine.h>" + SCATTERS_STORES.rstrip().removesuffix("}") + forks)
+    tests = write_list(tmp_path, {f"t{number}": ["16000"] for number in range(12)})
+    outcome = tine.run("--timeout", 60, "--slots", 4, "--memory", "64M", "--tests", tests, program)
+    assert outcome.code == 0, outcome
+
+
 @pytest.mark.xfail(reason="H220: one join gathers all its children's scratch names at once", strict=True, raises=AssertionError)
 def test_children_may_leave_many_scratch_files(tine, compile_program):
     program = compile_program(r"""#include <tine/tine.h>

@@ -104,3 +104,20 @@ def test_containers_of_another_allocator_may_be_swapped(tine, compile_program, h
     source = "#include <memory_resource>" + ROUNDS.replace("std::vector", "std::pmr::vector")
     outcome = tine.run("--no-backtrace", compile_program(source), "--", "sum", how)
     assert (outcome.code, outcome.stdout) == (0, "4444333224444"), outcome
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W195: a place whose block was once freed stays empty")
+def test_a_block_that_was_freed_and_got_back_is_still_the_place(tine, compile_program):
+    outcome = tine.run("--no-backtrace", compile_program(r"""#include <tine/tine.h>
+    #include <cstdio>
+    #include <vector>
+    int main() {
+      std::vector<int> named(4);
+      const tine::ForkOptions options = {.keep = tine::only(named)};
+      named = std::vector<int>();
+      named.resize(4);
+      std::vector<int> heir = std::move(named);
+      tine::fork([&] { heir[0] = 5; }, options).join();
+      std::printf("%d", heir[0]);
+    }"""))
+    assert outcome.stdout == "5" or "make the options" in outcome.stderr, outcome

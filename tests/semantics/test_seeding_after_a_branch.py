@@ -150,6 +150,13 @@ def test_sections_with_different_verdicts_are_different_tests(tine, tmp_path, pr
     assert outcome.code == 0, outcome
 
 
+def test_sections_with_different_patterns_are_different_tests(tine, tmp_path, program):
+    sections = "".join(f'[[test]]\nname = "t{text}"\npass = "{text}"\n' for text in ["1804", "9383"])
+    (tmp_path / "tests.toml").write_text('branch_at = "call"\nseeds = 1\nargs = ["literal"]\n' + sections)
+    outcome = tine.run("--no-backtrace", "--tests", tmp_path / "tests.toml", program)
+    assert outcome.code == 0, outcome
+
+
 def test_seeds_never_share_the_boots_entropy(tine, tmp_path, compile_program):
     sections = "".join(f'[[test]]\nname = "t"\nseeds = [{seed}]\ntimeout = {seed}00\n' for seed in [1, 2])
     (tmp_path / "tests.toml").write_text('branch_at = "call"\nargs = ["engine"]\n' + sections)
