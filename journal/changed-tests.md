@@ -789,3 +789,18 @@ The reader wrote none of these. A verdict is by reading, unless it says what was
 The test now lets each node work for 8 s before the stop. Its demand and its limits are the same. A second reader agreed with the cause and the remedy, before it was written.
 
 That reader also found that two cases of `test_seeding_after_a_branch.py` had lost a stray draw, which hid a false pass. They are back, as `test_a_stray_draw_does_not_let_seeds_pass_alike`, and are expected to fail (W192).
+
+### The last readers of 0.6.0
+
+Each wrote none of the change.
+
+| Change | Verdict |
+|---|---|
+| `test_checkpoints_on_nodes_that_start_later_are_used`, as written (9bb73eb0) | The old test was wrong, and the demand and limits are the same. It does change the workload, and late nodes that take over 8 s would fail it again |
+| `verilog_outline_test.cc` (c9ec876f, 2870b272) | Overtaken, and nearly as strict. No test now has a size as in `[N]`, a typedef of an unpacked array, or bounds in a file from Windows. The reader tried those by hand, and they work |
+| 67f3c5b9 | The old tests were too weak, and each part is stricter |
+| The simulator's excuse for an abort (e68ab6b3) | Stricter, but less than its title says: `has_forgotten()` excuses any run of that seed |
+| `test_options_made_early.py` (6976b49e) | Stricter |
+| `test_sections_with_different_verdicts_are_different_tests` (e9efc40e) | It no longer compared two values of `pass`. That case is back, as a test of its own |
+
+A62's two debugging tests passed 10 times in 10 at a load of 60 to 130, so its race was not shown.

@@ -14,4 +14,6 @@
 
 **Cost:** none.
 
+**Breaks:** P133.
+
 **Known issue:** Under CMake, put the Verilator that builds the model first on the PATH. Otherwise the link may warn, and `tine peek` refuse indices.

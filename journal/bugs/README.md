@@ -58,17 +58,27 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [L135](L135-out-deletes-a-users-coverage.md) | `--out` deletes the user's own coverage, even behind a link | fixed |
 | [L140](L140-a-direct-start-replaces-a-file.md) | A direct start replaced a file that its program never meant to | fixed |
 | [L141](L141-slurm-denies-runs-while-scratch-is-away.md) | `tine-slurm` denied its runs while scratch was not mounted, and forgot tools and quotas | fixed |
-| [L163](L163-failed-child-spoils-a-gzfile.md) | One failed child spoiled a shared `gzFile` | open |
+| [L163](L163-failed-child-spoils-a-gzfile.md) | One failed child spoiled a shared `gzFile` | fixed |
 | [L164](L164-fst-across-a-fork.md) | A child's part of an FST waveform vanished | open |
 | [L165](L165-moved-wide-stream.md) | A `wofstream` that had been moved was never flushed | fixed |
-| [L166](L166-scratch-file-renamed-by-a-child.md) | Writes are lost after a child makes an open scratch file an output | open |
+| [L166](L166-scratch-file-renamed-by-a-child.md) | Writes are lost after a child makes an open scratch file an output | fixed |
 | [L170](L170-kept-replay-skips-the-bin.md) | `rm` of a replay that was kept skips the bin | fixed |
 | [L171](L171-earlier-release-deletes-private-nodes.md) | 0.5.0 deletes the saved tests of a killed `run --nodes` | fixed |
-| [L174](L174-two-direct-starts-rotate-one-log.md) | Two direct starts that rotate one log destroyed the user's file | open |
+| [L174](L174-two-direct-starts-rotate-one-log.md) | Two direct starts that rotate one log destroyed the user's file | fixed |
 | [L175](L175-a-full-lead-shows-unsaved-text.md) | A lead with a full disk showed text that a cancel then dropped | fixed |
 | [L176](L176-a-shed-child-is-dropped.md) | An abort dropped shown children whose answers had been shed for memory | fixed |
 | [L177](L177-a-moved-timeout-is-taken-for-a-cancel.md) | A timeout that a full lead handed over was taken for a cancel | fixed |
-| [L178](L178-a-file-is-written-beside-its-removal.md) | A direct start loses part of a file that one task writes while another removes or renames it | open |
+| [L178](L178-a-file-is-written-beside-its-removal.md) | A direct start loses part of a file that one task writes while another removes or renames it | fixed |
+| [L180](L180-out-deleted-another-benchs-results.md) | `--out` deleted another bench's results | fixed |
+| [L181](L181-reports-place-was-emptied-unchecked.md) | `--junit` and `--result` deleted a program or an input | fixed |
+| [L182](L182-link-overwrote-a-waiver-file.md) | The link overwrote a file of waivers | fixed |
+| [L190](L190-abort-drops-a-saved-child-with-long-files.md) | A local abort dropped a saved child whose long files passed 16 GiB | fixed |
+| [L191](L191-run-named-like-a-replay-is-purged.md) | A user's run that was named like a replay was purged unasked | fixed |
+| [L192](L192-abort-needs-the-programs-holders.md) | An abort dropped every saved test while the holders of the job's program or of an input were down | fixed |
+| [L193](L193-abort-does-not-wait-for-shown-text.md) | An abort did not wait for the holders of shown text, if no task was in a pack | fixed |
+| [L194](L194-moment-of-full-disks-loses-an-aborted-run.md) | After disks had been full for a moment, an abort lost all of a run | fixed |
+| [L195](L195-step-is-saved-before-its-files-are-noted.md) | After a lost lead and an abort, a joined child can be `passed` with its files gone and unnamed | open |
+| [L196](L196-children-of-a-lost-lead-are-not-named.md) | After a lost lead and an abort, children that it had run kept their verdicts, with their files gone and unnamed | fixed |
 | [W1](W1-reaped-sandbox-loses-writes.md) | A sandbox that was killed for memory lost its task's writes | fixed |
 | [W2](W2-scan-overwrites-constants.md) | The scan overwrote constants among the code | fixed |
 | [W3](W3-rdtsc-after-data.md) | `rdtsc` after a few bytes of data ran natively | fixed |
@@ -129,7 +139,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [W161](W161-blame-took-the-wrong-place-or-writer.md) | `blame` took the wrong place or the wrong writer | fixed |
 | [W162](W162-a-restored-or-deleted-time-was-zero.md) | A time that was restored, or whose keeper was deleted, was shown as 0 | fixed |
 | [W192](W192-seeding-after-a-branch.md) | Seeding after the branch made all seeds one simulation | open |
-| [W193](W193-one-seed-for-each-section.md) | A list with a section for each seed shared its boot's entropy | open |
+| [W193](W193-one-seed-for-each-section.md) | A list with a section for each seed shared its boot's entropy | fixed |
 | [W194](W194-one-input-stood-for-its-folder.md) | With `--failed-in`, one input stood for all of its folder | fixed |
 | [W195](W195-options-made-before-their-container.md) | Options made before their container was sized lost results | open |
 | [W196](W196-size-by-path.md) | A child was told a false end of a file that it named by its path | open |
@@ -145,6 +155,13 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [W212](W212-unstaged-ways-for-etcd-to-go-back.md) | Ways for etcd to go back that nobody has staged | open |
 | [W215](W215-select-misses-the-end-of-a-pipe.md) | `select` never reports the end of a pipe | fixed |
 | [W216](W216-logs-of-a-lost-test-are-empty.md) | `logs --task` of a test that an abort could not keep printed nothing, and exited with 0 | fixed |
+| [W220](W220-logs-and-patterns-that-could-not-match.md) | A test passed because `logs` or `fail` could not mean what it seemed to | fixed |
+| [W221](W221-bounds-of-another-command-line.md) | `peek` took its bounds from another command line than Verilator's | open |
+| [W222](W222-names-from-a-folder-that-was-verilated-again.md) | `peek` showed another signal if the model's folder was verilated again before the link | open |
+| [W230](W230-failed-child-without-its-files.md) | A failed child whose files an abort could not keep was shown as `failed`, with no word of the loss | fixed |
+| [W240](W240-a-replaced-link-survives-the-join.md) | A link that a child replaced survives the join | fixed |
+| [W241](W241-a-tools-redirections-were-forgotten.md) | The runtime forgot the files that a tool's redirections opened | fixed |
+| [W242](W242-a-scratch-file-renamed-within-tmp.md) | A parent's descriptor does not follow a child's rename within `/tmp` | open |
 | [S1](S1-forged-excerpt.md) | Any user chose what gdb showed for another's run | fixed |
 | [S2](S2-chosen-ids-replace-results.md) | After a loss of etcd, any user could replace another's result | fixed |
 | [S3](S3-line-table-swells-the-node.md) | A small program file made libdw, inside the node, ask for 64 GiB | fixed |
@@ -172,6 +189,8 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [S122](S122-trails-pass-a-quota.md) | Trails count against no quota, and take a disk's last byte | fixed |
 | [S123](S123-bin-allowance-goes-by-one-disk.md) | One roomy disk lets the bin fill the others | fixed |
 | [S124](S124-refused-job-uploads-first.md) | A job that a quota refuses uploads its inputs first | fixed |
+| [S130](S130-import-takes-the-assigned-owners-copy.md) | The administrator's import gave a user's copy of their own run to its former owner | fixed |
+| [S131](S131-remade-export-goes-to-the-former-owner.md) | The import of a backup that was made after a run's files had expired went to the former owner | fixed |
 | [H1](H1-replaced-lead-retires.md) | A replaced lead retired its successor's memory | fixed |
 | [H2](H2-second-root-waits-for-the-first.md) | The root's second attempt waited for a lock that its first held | fixed |
 | [H3](H3-remakes-wait-for-a-second-try.md) | Remakes deadlocked behind a second try | fixed |
@@ -237,6 +256,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H192](H192-a-fourth-full-lead-waits.md) | After three handovers, a lead waited for its own full disk, though three others had room | fixed |
 | [H194](H194-large-jobs-shut-out-other-users.md) | One user's large jobs shut out other users | fixed |
 | [H195](H195-a-damaged-will-hung-its-parent.md) | A child's damaged will hung its parent, despite `max_ticks` | fixed |
+| [H220](H220-scratch-names-fill-a-join.md) | The names of children's scratch files can abort their join | open |
 | [B1](B1-long-output-name.md) | One long name withheld the other outputs | fixed |
 | [B2](B2-logs-calls-a-run-lost.md) | `logs` said that a sound run was lost | fixed |
 | [B3](B3-aborted-replay-is-a-mismatch.md) | An aborted replay was called a mismatch | fixed |
@@ -274,6 +294,12 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [B178](B178-three-lost-disks.md) | Three lost disks lose a run, or its statistics | dismissed |
 | [B179](B179-jobs-are-aborted-when-etcd-goes-back.md) | Jobs in flight are aborted after a restore of etcd or `recover` | dismissed |
 | [B185](B185-a-local-run-stops-saving-at-half-the-disk.md) | A local run of a program's own forks stops saving at half of the disk | fixed |
+| [B190](B190-no-bounds-after-ordinary-options.md) | `peek` refused every index after two ordinary options of Verilator's | fixed |
+| [B191](B191-unreadable-folder-failed-the-run.md) | An unreadable folder within `--out` turned an `ok` run into exit code 4 | fixed |
+| [B192](B192-link-runs-the-verilator-on-the-path.md) | Under CMake, the link runs the Verilator that is on the PATH | open |
+| [B200](B200-ls-failed-beside-a-replay.md) | `ls --failed` exited with 4 if a replay ended while it read | fixed |
+| [B201](B201-logs-on-a-full-lead-exits-with-2.md) | On a full lead, `logs --task` of a passed test exited with 2 | fixed |
+| [B210](B210-gzopen-of-a-scratch-file.md) | `gzopen` could not append to a scratch file that children had changed | fixed |
 | [NA1](NA1-damaged-entry-hides-the-last-holder.md) | A damaged entry hid a run from `replace` and `remove`, which removed its last holder | fixed |
 | [NB1](NB1-blocked-stdout.md) | A job was aborted if its client's stdout was not being read | fixed |
 | [NC1](NC1-restart-after-recover.md) | A restart soon after `recover` stops the cluster until a second one | fixed |

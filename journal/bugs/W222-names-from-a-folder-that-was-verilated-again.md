@@ -17,4 +17,6 @@ The compiler's pass could record them; that was not tried. Nor need the C++ diff
 
 **Cost:** an archive loses its names even if Verilator wrote the same files again.
 
+**Breaks:** P133.
+
 **Known issue:** If Verilator writes another configuration into a model's folder, and an earlier archive of that model is then copied and linked, `tine peek` may show other signals' values. Give each configuration its own `--Mdir`.
