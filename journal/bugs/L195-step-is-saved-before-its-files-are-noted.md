@@ -1,6 +1,6 @@
 # L195: after a lost lead and an abort, a joined child can be `passed` with its files gone and unnamed
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester who checked a record of clients' requests. It was seen once, with four of five disks full, a cancel, and the lead killed just then.
 
@@ -8,10 +8,8 @@
 
 **Cause:** By reading: `Attempt::Publish` publishes a batch of steps, and only then witnesses their joins, from which `Publication` learns which children have files. Progress that is saved between the two has the steps without that note. The next lead takes those children to have had no files.
 
-**Tried:** Nothing was built, for lack of time. To swap the two calls would be wrong: a witnessed child leaves the saved quick answers, and its step would not be there yet. Either the snapshot must not fall between them, or a child whose join is yet to be witnessed must count as having files.
+**Fix:** A child whose step has come, and whose join is yet to be witnessed, counts as having files. To swap the two calls would be wrong: a witnessed child leaves the saved quick answers, and its step would not be there yet.
 
-**Test:** `Publication.AChildWhoseJoinWasSavedBeforeItWasWitnessedIsNotTakenToHaveNoFiles` in `src/runs/run/publication_test.cc` expects the failure. It shows that order of calls, and no test shows the race on a cluster.
+**Test:** `Publication.AChildWhoseJoinWasSavedBeforeItWasWitnessedIsNotTakenToHaveNoFiles` in `src/runs/run/publication_test.cc`, which was expected to fail. It shows that order of calls; no test shows the race on a cluster.
 
-**Breaks:** P83, P85.
-
-**Known issue:** If a run loses its lead and is then aborted, a forked child that had only just been joined can be listed as passed though its files are missing.
+**Cost:** A set's entry for each child of a batch of joins, for a moment; not measured. After that race, a lost lead and an abort, a child that had no files may be called unfinished.

@@ -52,6 +52,13 @@ Result<> Publication::Resume(const Published& saved, BlobSource& source, const T
 }
 
 void Publication::Add(const Transcript& addition, const TextVisitor& visit) {
+  {
+    const MutexLock lock(mutex_);
+    for (const Step& step : addition.steps) {
+      if (step.task.depth() == 1 && with_event_only_.erase(step.task.number()) == 0)
+        with_step_only_.insert(step.task.number());
+    }
+  }
   const bool is_behind = text_bytes_ahead_ > 0 || steps_ahead_ > 0 || warnings_ahead_ > 0 || names_ahead_ > 0;
   std::ignore = is_behind ? AddUnlessBroken(WithoutRepeats(addition), visit) : AddUnlessBroken(addition, visit);
 }
@@ -106,9 +113,9 @@ void Publication::Witness(const std::vector<TaskEvent>& events) {
       if (fork.first_child < TaskId::kSecondTry) forked_ = std::max(forked_, fork.first_child + fork.count);
     }
     const auto* joined = std::get_if<event::Joined>(&event);
-    if (joined != nullptr && !joined->conflicted && WritesToFiles(*joined->result)) {
-      with_files_.insert(TaskId::FirstTryOf(joined->child));
-    }
+    if (joined == nullptr) continue;
+    if (with_step_only_.erase(joined->child) == 0) with_event_only_.insert(joined->child);
+    if (!joined->conflicted && WritesToFiles(*joined->result)) with_files_.insert(TaskId::FirstTryOf(joined->child));
   }
 }
 
@@ -131,7 +138,11 @@ std::uint32_t Publication::forked() const {
 std::vector<ChildRange> Publication::JoinedWithFiles() const {
   std::vector<ChildRange> ranges;
   const MutexLock lock(mutex_);
-  for (const std::uint32_t child : with_files_) {
+  std::set<std::uint32_t> unwitnessed;
+  for (const std::uint32_t child : with_step_only_) unwitnessed.insert(TaskId::FirstTryOf(child));
+  std::vector<std::uint32_t> children;
+  std::ranges::set_union(with_files_, unwitnessed, std::back_inserter(children));
+  for (const std::uint32_t child : children) {
     if (ranges.empty() || ranges.back().end != child) ranges.push_back({child, child});
     ++ranges.back().end;
   }

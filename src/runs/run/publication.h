@@ -35,7 +35,7 @@ class Publication {
 
   // As in Published. These too may be called at any time.
   std::uint32_t forked() const;
-  std::vector<ChildRange> JoinedWithFiles() const;
+  std::vector<ChildRange> JoinedWithFiles() const;  // And those whose joins have yet to be witnessed.
 
   // The few blobs that only this record has are written to `sink`.
   Result<Published> SoFar(BlobSink& sink);
@@ -69,6 +69,9 @@ class Publication {
   mutable Mutex mutex_;
   std::uint32_t forked_ GUARDED_BY(mutex_) = 0;
   std::set<std::uint32_t> with_files_ GUARDED_BY(mutex_);
+  // A join's step and its event come by separate calls. These are the children of which only one has come.
+  std::set<std::uint32_t> with_step_only_ GUARDED_BY(mutex_);
+  std::set<std::uint32_t> with_event_only_ GUARDED_BY(mutex_);
 
   // Of earlier epochs: what this one's root has yet to publish, and the children that were joined.
   bool has_resumed_ = false;

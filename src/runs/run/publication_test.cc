@@ -1,7 +1,6 @@
 #include "runs/run/publication.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "data/store/memory_blobs.h"
@@ -75,7 +74,6 @@ TEST(Publication, AFailureWhoseStepIsDroppedIsStillAFailure) {
   EXPECT_EQ(record.failed_leftover_count, 2);
 }
 
-// L195 is open, so this is expected to fail.
 TEST(Publication, AChildWhoseJoinWasSavedBeforeItWasWitnessedIsNotTakenToHaveNoFiles) {
   MemoryBlobs saved;
   Publication first(saved, saved);
@@ -86,7 +84,17 @@ TEST(Publication, AChildWhoseJoinWasSavedBeforeItWasWitnessedIsNotTakenToHaveNoF
 
   Salvage salvage;
   next.Correct(salvage);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(salvage.unfinished.size(), 1), "salvage.unfinished");
+  EXPECT_EQ(salvage.unfinished.size(), 1);
+}
+
+TEST(Publication, AWitnessedChildWithoutFilesHasNoneWhicheverCameFirst) {
+  MemoryBlobs saved;
+  Publication publication(saved, saved);
+  const auto result = std::make_shared<TaskResult>();
+  publication.Add({.steps = {{Child(0)}}}, /*visit=*/{});
+  publication.Witness({event::Joined{0, result}, event::Joined{1, result}});
+  publication.Add({.steps = {{Child(1)}}}, /*visit=*/{});
+  EXPECT_TRUE(publication.JoinedWithFiles().empty());
 }
 
 }  // namespace
