@@ -1,6 +1,6 @@
 # L163: One failed child spoiled a shared `gzFile`
 
-**Status:** fixed
+**Status:** open
 
 **Found by:** an independent tester of the runtime.
 
@@ -14,3 +14,10 @@ Every failure goes through the runtime, which writes that will, unless it crashe
 **Test:** `tests/semantics/test_writers_at_a_join.py`.
 
 **Cost:** None measured.
+
+**What is left:** A tester of that fix began a member in the root, and had a grandchild write and fail beside a sound child. The run was `ok`, and the file unreadable. By reading, the middle task fails before its will has noted the grandchild's bytes.
+With `only(...)` above such a pair, the failure is reported as a conflict. `test_a_grandchild_that_fails_in_the_roots_member_fails_it_by_name` is expected to fail.
+
+**Breaks:** P24.
+
+**Known issue:** A `gzFile` is spoiled in silence if a grandchild writes to it and fails, while its grandparent has begun a member and another child writes too. Give each child a file of its own.

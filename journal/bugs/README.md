@@ -58,7 +58,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [L135](L135-out-deletes-a-users-coverage.md) | `--out` deletes the user's own coverage, even behind a link | fixed |
 | [L140](L140-a-direct-start-replaces-a-file.md) | A direct start replaced a file that its program never meant to | fixed |
 | [L141](L141-slurm-denies-runs-while-scratch-is-away.md) | `tine-slurm` denied its runs while scratch was not mounted, and forgot tools and quotas | fixed |
-| [L163](L163-failed-child-spoils-a-gzfile.md) | One failed child spoiled a shared `gzFile` | fixed |
+| [L163](L163-failed-child-spoils-a-gzfile.md) | One failed child spoiled a shared `gzFile` | open |
 | [L164](L164-fst-across-a-fork.md) | A child's part of an FST waveform vanished | open |
 | [L165](L165-moved-wide-stream.md) | A `wofstream` that had been moved was never flushed | fixed |
 | [L166](L166-scratch-file-renamed-by-a-child.md) | Writes are lost after a child makes an open scratch file an output | fixed |
@@ -77,7 +77,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [L192](L192-abort-needs-the-programs-holders.md) | An abort dropped every saved test while the holders of the job's program or of an input were down | fixed |
 | [L193](L193-abort-does-not-wait-for-shown-text.md) | An abort did not wait for the holders of shown text, if no task was in a pack | fixed |
 | [L194](L194-moment-of-full-disks-loses-an-aborted-run.md) | After disks had been full for a moment, an abort lost all of a run | fixed |
-| [L195](L195-step-is-saved-before-its-files-are-noted.md) | After a lost lead and an abort, a joined child can be `passed` with its files gone and unnamed | open |
+| [L195](L195-step-is-saved-before-its-files-are-noted.md) | After a lost lead and an abort, a joined child can be `passed` with its files gone and unnamed | fixed |
 | [L196](L196-children-of-a-lost-lead-are-not-named.md) | After a lost lead and an abort, children that it had run kept their verdicts, with their files gone and unnamed | fixed |
 | [W1](W1-reaped-sandbox-loses-writes.md) | A sandbox that was killed for memory lost its task's writes | fixed |
 | [W2](W2-scan-overwrites-constants.md) | The scan overwrote constants among the code | fixed |

@@ -27,4 +27,4 @@ A cluster's client now writes in TINE_HOME, if it can.
 
 **Breaks:** P51.
 
-**Known issue:** Files that another TINE_HOME, an earlier release or a killed command put in an `--out` folder count as yours. Their tests' logs and coverage are set aside, but others, such as a waveform, stay. `wait --out` may remove an earlier output that is this run's input, if it is empty or equals an earlier input, and sets aside one that is in its own test's folder. Keep one TINE_HOME, or give each run a new folder.
+**Known issue:** Files that another TINE_HOME, an earlier release or a killed command put in an `--out` folder count as yours. Their tests' logs and coverage are set aside, but others, such as a waveform, stay. `wait --out` may remove an earlier output that is this run's input, if it is empty or equals an earlier input, and sets aside one that is in its own test's folder. Without `--name`, those of a program or list at another path stay too, with a warning. Keep one TINE_HOME, or give each run a new folder.

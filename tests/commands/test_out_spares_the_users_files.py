@@ -67,6 +67,12 @@ def test_a_program_that_was_built_again_deletes_only_under_a_chosen_name(tine, c
     assert set(os.listdir(tmp_path / "results")) == {"cache.vcd", *left}
 
 
+def test_what_a_build_in_another_folder_left_is_pointed_out(tine, compile_program, tmp_path):
+    for name in "alu", "cache":
+        outcome = tine("run", "--out", tmp_path / "results", bench(compile_program, tmp_path / name / "Vtb", name))
+    assert outcome.code == 0 and "alu.vcd" in outcome.stderr, outcome
+
+
 @pytest.mark.parametrize("use", ["input", "live", "list", "input of a refused flag"])
 def test_a_report_that_the_job_is_made_from_stays(tine, compile_program, tmp_path, use):
     program, result, junit = compile_program(SOURCE), tmp_path / "r.json", tmp_path / "r.xml"

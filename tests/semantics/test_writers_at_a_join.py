@@ -134,6 +134,20 @@ def test_what_would_spoil_a_file_fails_by_name(run, how, reason):
     assert outcome.code == 1 and reason in outcome.stderr, outcome
 
 
+@still_open("L163: the middle task's will says nothing of the grandchild's bytes")
+def test_a_grandchild_that_fails_in_the_roots_member_fails_it_by_name(tine, compile_program):
+    outcome = tine.run("--no-backtrace", compile_program(r"""#include <tine/tine.h>
+    #include <zlib.h>
+    int main() {
+      gzFile log = gzopen("log.gz", "w");
+      const auto add = [&] { gzputs(log, "A"), gzflush(log, Z_SYNC_FLUSH); };
+      gzputs(log, "H");
+      tine::fork_each(2, [&](int i) { i == 0 ? add() : void(tine::fork_each(1, [&](int) { add(), abort(); }).join_all()); }).join_all();
+      gzputs(log, "Z"), gzclose(log);
+    }""", "-lz"))
+    assert outcome.code == 1 and "gzFile" in outcome.stderr, outcome
+
+
 @pytest.mark.parametrize("how", ["wide", "look"])
 def test_a_wide_stream_that_was_moved_is_flushed(run, how):
     outcome = run(how)

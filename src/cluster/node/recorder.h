@@ -44,7 +44,7 @@ class Recorder {
   const std::stop_token stop_;
   std::optional<RunRecord> salvage_;  // Written here, but not recorded.
   std::optional<Deadline> patient_until_;
-  bool has_ended_tasks_ = false;      // So the answer cannot be written again.
+  bool has_ended_tasks_ = false;  // So the answer cannot be written again.
 };
 
 // Calls `attempt` until it gives anything but kUnavailable, at most `tries` times.

@@ -131,8 +131,7 @@ class OutFolder {
   Fate FateOf(const Receipt& receipt, const JobSpec& job,
               const std::unordered_set<std::string_view>& own_places) const {
     if (destinations_.has_chosen_name || (!job.tests && receipt.program == job.program)) return Fate::kRemoved;
-    if (receipt.origin.empty() || destinations_.origin.empty()) return Fate::kMentioned;
-    if (receipt.origin != destinations_.origin) return Fate::kKept;
+    if (receipt.origin.empty() || receipt.origin != destinations_.origin) return Fate::kMentioned;
     if (!job.tests) return Fate::kSetAside;  // The same bench built again, or another in its place.
     const bool shares_a_test = std::ranges::any_of(receipt.files, [&](const Receipt::File& file) {
       return file.name != kCoverageSumName && own_places.contains(file.name.substr(0, file.name.find('/')));
