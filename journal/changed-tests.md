@@ -802,5 +802,7 @@ Each wrote none of the change.
 | The simulator's excuse for an abort (e68ab6b3) | Stricter, but less than its title says: `has_forgotten()` excuses any run of that seed |
 | `test_options_made_early.py` (6976b49e) | Stricter |
 | `test_sections_with_different_verdicts_are_different_tests` (e9efc40e) | It no longer compared two values of `pass`. That case is back, as a test of its own |
+| L166's case, which moved to `test_published_files.py` | Its outcome is stricter, but it always flushed before the fork. The buffered case is back |
+| `test_an_fst_has_every_time` (9423ca23) | It counts only times that have values, so it would miss extra empty ones |
 
 A62's two debugging tests passed 10 times in 10 at a load of 60 to 130, so its race was not shown.

@@ -1,6 +1,6 @@
 # L166: Writes are lost after a child makes an open scratch file an output
 
-**Status:** fixed
+**Status:** open
 
 **Found by:** an independent tester of the runtime.
 
@@ -13,3 +13,10 @@
 **Test:** `tests/semantics/test_published_files.py`.
 
 **Cost:** A write to a scratch file looks at the forks that are not yet joined; not measured.
+
+**What is left:** A tester of the fix found that an `ftruncate` between the fork and the join was dropped, which now fails by name too. So is a store through a mapping, and `test_a_store_between_the_fork_and_the_join_is_not_lost` is expected to fail.
+After the join the parent can only append, as to any child's output: another write is a conflict.
+
+**Breaks:** P20.
+
+**Known issue:** If a child renames a scratch file into `/out`, what its parent stores through a mapping of it between the fork and the join is lost. Rename it in the parent.

@@ -61,7 +61,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [L163](L163-failed-child-spoils-a-gzfile.md) | One failed child spoiled a shared `gzFile` | open |
 | [L164](L164-fst-across-a-fork.md) | A child's part of an FST waveform vanished | open |
 | [L165](L165-moved-wide-stream.md) | A `wofstream` that had been moved was never flushed | fixed |
-| [L166](L166-scratch-file-renamed-by-a-child.md) | Writes are lost after a child makes an open scratch file an output | fixed |
+| [L166](L166-scratch-file-renamed-by-a-child.md) | Writes are lost after a child makes an open scratch file an output | open |
 | [L170](L170-kept-replay-skips-the-bin.md) | `rm` of a replay that was kept skips the bin | fixed |
 | [L171](L171-earlier-release-deletes-private-nodes.md) | 0.5.0 deletes the saved tests of a killed `run --nodes` | fixed |
 | [L174](L174-two-direct-starts-rotate-one-log.md) | Two direct starts that rotate one log destroyed the user's file | fixed |

@@ -59,9 +59,11 @@ CERTAIN = {
     "strings": ['-DTEXT="x  y"', '-DUNUSED="q"', '-GNAME="a_ b -c"'],
     "several macros": ['+define+TEXT="d/x.hex"+BASE=8+PFX=u_'],
     "flags of make": ["-MAKEFLAGS", "-s OPT='-w -DBASE=1 -march=x86-64-v2' X=\"-w -DBASE=2\" Y=-w\\ -DBASE=3 -k"],
+    "jobs of make": ["-MAKEFLAGS", "-j 2"],
     "flags of the compiler": ["-CFLAGS", " -w -DBASE=1", "-LDFLAGS", "", "-DTEXT=0"],
 }
-DOUBTFUL = [["-DRST=_n", "-DBASE=8", "-DPFX=u_"], ["+define+RST=_n+BASE=8+PFX=u_"], ["-DBASE=_L_"], ["-DBASE=1 +_L_"]]
+DOUBTFUL = [["-DRST=_n", "-DBASE=8", "-DPFX=u_"], ["+define+RST=_n+BASE=8+PFX=u_"], ["-DBASE=_L_"], ["-DBASE=1 +_L_"],
+            ["-MAKEFLAGS", 'X="-Ia"/b', "-DBASE=8", '-DF="x"'], ["-MAKEFLAGS", "A=it\\'s", "-DBASE=8", "-DF=8'd3"]]
 
 
 @pytest.mark.parametrize("case", CERTAIN)

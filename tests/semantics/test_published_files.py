@@ -39,6 +39,14 @@ int main(int, char** argv) {
     how == "beside" ? put("p") : void(std::ofstream(draft) << "next");
     first.join();
   }
+  if (how == "buffered") fputs("b", file), child(publish);
+  if (how == "cut" || how == "stored") {
+    auto* mapped = how == "cut" ? nullptr : static_cast<char*>(mmap(nullptr, 1, PROT_WRITE, MAP_SHARED, fileno(file), 0));
+    auto first = tine::fork(publish);
+    how == "cut" ? void(ftruncate(fileno(file), 0)) : void(*mapped = 'm');
+    first.join();
+    return 0;
+  }
   if (how == "siblings") {
     tine::parallel_for(2, [&](int i) { std::ofstream(draft) << i, rename(draft, i == 0 ? "moved" : "next"); });
   }
@@ -56,7 +64,7 @@ def run(tine, compile_program):
 @pytest.mark.parametrize("how,text", [
     ("plain", b"01"), ("closed", b"01"), ("twice", b"01"), ("folder", b"01"), ("grandchild", b"0g1"), ("failed", b"01"),
     ("after", b"0c1"), ("later", b"0cc1"), ("removed", b"other"), ("replaced", b"other"), ("only", b"0"), ("mapped", b"m"),
-    ("read", b"01"), ("stdout", b"0t1"), ("reused", b"01"), ("siblings", b"0"),
+    ("read", b"01"), ("stdout", b"0t1"), ("reused", b"01"), ("siblings", b"0"), ("buffered", b"0b1"),
 ])
 def test_writes_follow_a_scratch_file_that_a_child_made_an_output(run, how, mode, text):
     outcome = run(how, mode)
@@ -70,10 +78,17 @@ def test_an_append_follows_what_the_child_wrote_first(run):
     assert outcome.code == 0 and outcome.files["moved"] == b"0c1", outcome
 
 
-@pytest.mark.parametrize("how,reason", [("beside", "a child renamed"), ("text", "a child renamed"), ("before", "no position")])
+@pytest.mark.parametrize("how,reason", [("beside", "a child renamed"), ("text", "a child renamed"), ("cut", "a child renamed"),
+                                        ("before", "no position")])
 def test_what_cannot_follow_fails_by_name(run, how, reason):
     outcome = run(how, "w")
     assert outcome.code == 1 and reason in outcome.stderr, outcome
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="L166: a store through a mapping is not noticed")
+def test_a_store_between_the_fork_and_the_join_is_not_lost(run):
+    outcome = run("stored", "w+")
+    assert outcome.files.get("moved") == b"m" or "a child renamed" in outcome.stderr, outcome
 
 
 def test_a_direct_start_delivers_them_too(tine, compile_program, tmp_path):

@@ -59,7 +59,8 @@ class WordReader {
     while (at_ < parts_.size()) {
       const std::string& part = parts_[at_];
       const bool is_for_compiler = RE2::FullMatch(part, kForCompiler);
-      if (part.empty()) {
+      const bool is_number = part.find_first_not_of("0123456789") == std::string::npos;
+      if (part.empty() || (has_make && is_number && words.back() == kIdleOption)) {  // As of make's "-j 4".
         ++at_;
       } else if (is_for_compiler || RE2::FullMatch(part, kForMake)) {
         has_make |= !is_for_compiler;
@@ -113,7 +114,9 @@ class WordReader {
   Result<> SkipShellWord() {
     const std::string& first = parts_[at_];
     const std::size_t end = EndOfShellWord();
-    const bool is_surely_quoted = first.contains('\'') || first.ends_with('\\') || first.contains("=_-");
+    static const RE2 kOpensQuotation(R"(=_-[^_]*$)", RE2::Latin1);
+    const bool is_surely_quoted = (first.contains('\'') && !first.contains("\\'")) || first.ends_with('\\') ||
+                                  RE2::PartialMatch(first, kOpensQuotation);
     if (!is_surely_quoted && HasDefinition(at_ + 1, end)) return FailAsDoubtful(first);
     at_ = end;
     return {};

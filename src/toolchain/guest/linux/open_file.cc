@@ -201,6 +201,7 @@ long OpenFile::Resize(std::int64_t size_bytes) const {
   TellOfWrite(file_.path, size_bytes == 0 ? HowWritten::kEmptyFirst : HowWritten::kUpdate);
   ResizeFile(StoredNameOf(file_.path), size_bytes);
   NoteWritten(file_.path);
+  NoteWriteToDraft(StoredNameOf(file_.path), opened_);
   return 0;
 }
 
