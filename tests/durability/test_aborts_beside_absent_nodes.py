@@ -66,6 +66,48 @@ int main() {
         assert outcome.stdout == shown, outcome
 
 
+@pytest.mark.xfail(strict=False, reason="L192 is open")
+def test_an_abort_keeps_saved_tests_beside_an_inputs_holder_with_a_new_disk(start_cluster, compile_program, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(5, *SMALL, *site.flags)
+        (tmp_path / "input").write_text("the text of the input")
+        tests = write_list(tmp_path, {"good": ["say=well"], "hung": ["spin=1000000000000000"]})
+        run = cluster.submit("--input", tmp_path / "input", "--tests", tests, compile_program(SUBJECT))
+        wait_until(lambda: verdicts(cluster, run).get("good") == "passed", "a verdict is shown")
+        emptied, *absent = holders_of(cluster, "the text of the input")
+        for node in absent:
+            cluster.kill(node)
+        cluster.destroy(emptied)
+        cluster.restart(emptied)
+        cluster.start("cancel", run)
+        wait_until(lambda: f"{run}: aborted" in cluster.node_logs(), "it is aborted", timeout_s=60)
+        assert verdicts(cluster, run).get("good") == "passed"
+
+
+@pytest.mark.xfail(strict=False, reason="L193 is open")
+def test_shown_text_outlasts_a_cancel_after_a_new_lead_has_begun_without_it(start_cluster, compile_program, tmp_path):
+    code = r"""#include <tine/tine.h>
+#include <cstdio>
+int main() {
+  for (volatile long i = 0; i < 8'000'000'000;) i = i + 1;
+  std::printf("the number is %d\n", 42), std::fflush(stdout);
+  tine::fork([] {}).join();
+  for (volatile bool hangs = true; hangs;) continue;
+}"""
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(7, *SMALL, *site.flags)
+        run = cluster.submit(compile_program(code))
+        shown = wait_until(lambda: cluster("logs", run).stdout, "its text is shown", timeout_s=30)
+        absent = {cluster.lead_of(run), *holders_of(cluster, "the number is 42")}
+        for node in absent:
+            cluster.kill(node)
+        wait_until(lambda: f"{run}: cannot read what" in cluster.node_logs(), "a lead has given up on it", timeout_s=30)
+        cluster.check("cancel", run)
+        for node in absent:
+            cluster.restart(node)
+        assert cluster.wait(run).stdout == shown
+
+
 def test_children_that_were_lost_with_the_lead_are_named(start_cluster, compile_program):
     """L196, W230"""
     code = r"""#include <tine/tine.h>

@@ -75,15 +75,7 @@ int main() {
 }"""
 
 
-@pytest.mark.cluster
-@pytest.mark.parametrize("goes_on", [False, True], ids=["cancelled at once", "goes on"])
-def test_disks_that_were_full_for_a_moment_cost_no_shown_text(goes_on, small_disks, compile_program):
-    """L194"""
-    cluster = small_disks
-    nodes = cluster.nodes()
-    run = cluster.submit(compile_program(STEADY))
-    wait_until(lambda: '"passed"' in cluster("tests", run, "--json").stdout, "a verdict is shown")
-    shown = wait_until(lambda: cluster("logs", run).stdout, "some text is shown")
+def fill_for_a_moment(cluster, nodes, run):
     nodes.sort(key=lambda node: node["id"] != cluster.lead_of(run))
     disks = [Path(f"/proc/{node['pid']}/root{node['data_dir']}") for node in nodes]
     fillers = set()
@@ -93,9 +85,42 @@ def test_disks_that_were_full_for_a_moment_cost_no_shown_text(goes_on, small_dis
         time.sleep(0.1)
     for filler in sorted(fillers, key=lambda filler: disks[0] not in filler.parents):
         filler.unlink()
+
+
+@pytest.mark.cluster
+@pytest.mark.parametrize("goes_on", [False, True], ids=["cancelled at once", "goes on"])
+def test_disks_that_were_full_for_a_moment_cost_no_shown_text(goes_on, small_disks, compile_program):
+    """L194"""
+    cluster = small_disks
+    nodes = cluster.nodes()
+    run = cluster.submit(compile_program(STEADY))
+    wait_until(lambda: '"passed"' in cluster("tests", run, "--json").stdout, "a verdict is shown")
+    shown = wait_until(lambda: cluster("logs", run).stdout, "some text is shown")
+    fill_for_a_moment(cluster, nodes, run)
     if goes_on:
         more = len(shown) + (512 << 10)
         shown = wait_until(lambda: len(text := cluster("logs", run).stdout) > more and text, "more text is shown")
+    wait_until(lambda: cluster("cancel", run).code == 0, "the run is cancelled")
+    outcome = cluster.wait(run)
+    is_kept = outcome.stdout.startswith(shown) and "r0" in outcome.files
+    assert is_kept, outcome.result["reason"]
+
+
+@pytest.mark.cluster
+@pytest.mark.parametrize("small_disks, losses", [(1, 1), (3, 7)], indirect=["small_disks"], ids=["alone", "seven times"])
+def test_a_run_goes_on_showing_text_after_each_moment_of_full_disks(losses, small_disks, compile_program):
+    """L194"""
+    cluster = small_disks
+    nodes = cluster.nodes()
+    run = cluster.submit(compile_program(STEADY))
+    wait_until(lambda: '"passed"' in cluster("tests", run, "--json").stdout, "a verdict is shown")
+    shown = wait_until(lambda: cluster("logs", run).stdout, "some text is shown")
+    for _ in range(2 * losses):  # Not every moment costs the lead some text.
+        if cluster.node_logs().count("vault has dropped") >= losses:
+            break
+        fill_for_a_moment(cluster, nodes, run)
+        more = len(shown) + (128 << 10)
+        shown = wait_until(lambda more=more: len(text := cluster("logs", run).stdout) > more and text, "more text is shown")
     wait_until(lambda: cluster("cancel", run).code == 0, "the run is cancelled")
     outcome = cluster.wait(run)
     is_kept = outcome.stdout.startswith(shown) and "r0" in outcome.files

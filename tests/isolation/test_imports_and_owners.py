@@ -74,6 +74,21 @@ def test_a_copy_that_the_assigned_owner_imported_stays_theirs(lose, start_cluste
     assert copy in owners(bob) and not owners(alice)
 
 
+def test_a_copy_that_the_assigned_owner_imported_stays_theirs_once_the_run_is_purged(start_cluster, tmp_path):
+    """S130"""
+    cluster = start_cluster(1, "--slots", 1)
+    alice, bob = add_user(cluster, "alice", "cpu"), add_user(cluster, "bob", "secret")
+    run = alice.run(EXAMPLES / "hello").result["run"]
+    cluster.check("export", "--all", tmp_path / "backup")
+    cluster.check("cluster", "assign", run, "--user", "bob")
+    bob.check("export", run, tmp_path / "bobs")
+    cluster.check("rm", run)
+    copy = bob.check("import", tmp_path / "bobs").strip()
+    cluster.check("bin", "purge", run)
+    assert cluster.check("import", tmp_path / "backup").strip() == copy != run
+    assert copy in owners(bob) and not owners(alice)
+
+
 def test_a_backup_that_made_expired_files_again_has_the_assigned_owner(start_cluster, compile_program, tmp_path):
     """S131"""
     cluster = start_cluster(1, "--slots", 2)

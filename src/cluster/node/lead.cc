@@ -225,11 +225,17 @@ Computation::Hooks Lead::ComputationHooks() {
   };
   const auto start_again = [this] {
     if (const std::lock_guard lock(mutex_);
-        abort_reason_ || is_recording_abort_ || known_.entry.handovers >= 2 * kMaxHandovers) {
+        abort_reason_ || is_recording_abort_ || CountFruitlessLeads(known_.entry) >= kMostLeadsWithoutProgress / 2) {
       return;
     }
-    spdlog::warn("run {}: its lead's vault has dropped what it had published; it gets a new lead", ToString(run_));
-    std::ignore = HandOver(/*counts=*/true, std::nullopt);  // Likewise.
+    const std::string why = "its lead's vault has dropped what it had published";
+    const std::optional<Member> next = PickAfter(*catalog_.peers.view(), KeyOf(run_), catalog_.peers.self());
+    // A handover to this node would not end this lead.
+    if (!next || next->node == catalog_.peers.self()) {
+      return Abort(Fail(ErrorKind::kUnavailable, ErrorCode::kMustStartAgain, "{}", why).error());
+    }
+    spdlog::warn("run {}: {}; it gets a new lead", ToString(run_), why);
+    std::ignore = HandOver(/*counts=*/false, next);  // Likewise.
   };
   return {.log = {.name = name_log,
                   .abort = std::bind_front(&Lead::Abort, this),
@@ -317,7 +323,10 @@ Result<> Lead::RecordAbort(const Error& why) {
     // This vault may have dropped text at a write that failed. A new lead begins from the saved progress.
     const bool lacks_blob =
         recorded.error().kind == ErrorKind::kNotFound && recorded.error().code != ErrorCode::kPackLost;
-    if (const RunEntry entry = known().entry; may_move && lacks_blob && entry.handovers < 2 * kMaxHandovers) {
+    const RunEntry entry = known().entry;
+    // A lead that only records an abort saves none, so this does not go on for ever.
+    const bool has_saved = entry.progress && entry.progress->serial.first == entry.epoch;
+    if (may_move && lacks_blob && (has_saved || entry.handovers < 2 * kMaxHandovers)) {
       return HandOverAbort(why, PickAfter(*catalog_.peers.view(), KeyOf(run_), entry.lead.node).value_or(entry.lead));
     }
     if (const Result<> less = recorder.RecordLessOfAbort(why, recorded.error()); less || over()) return less;

@@ -39,10 +39,11 @@ bool IsExportOf(const RunEntry& entry, const SubmitRun& request) {
 }
 
 // Of an import that is here already, but in the bin, without its files, or packed in another way.
-Result<std::optional<Ownership>> KnownOwnerOfCopy(const Catalog& catalog, const SubmitRun& request) {
+Result<std::optional<Ownership>> KnownOwnerOfCopy(const Catalog& catalog, const SubmitRun& request,
+                                                  bool (*matches)(const RunEntry&, const SubmitRun&)) {
   for (const RunId run : request.imported->passed_ids | std::views::reverse) {
     const StoredEntry stored = TRY(catalog.table.Read(run));
-    if (stored.revision != 0 && IsExportOf(stored.entry, request) && IsOwnerKnown(stored.entry))
+    if (stored.revision != 0 && matches(stored.entry, request) && IsOwnerKnown(stored.entry))
       return Ownership::Of(stored.entry.spec);
   }
   return std::nullopt;
@@ -76,6 +77,14 @@ bool IsOwnerKnown(const RunEntry& entry) {
   return !is_import || entry.level < kLevelOfEvidence || entry.assigned_in != 0;
 }
 
+Result<bool> IsCopyOfOwnRun(const Catalog& catalog, const User& user, const SubmitRun& request) {
+  constexpr std::size_t kMostIdsRead = 64;
+  if (request.imported->passed_ids.size() > kMostIdsRead) return false;
+  // Not IsExportOf, which takes the client's word for the time that the run took.
+  const std::optional<Ownership> known = TRY(KnownOwnerOfCopy(catalog, request, IsSameRun));
+  return known && known->user == user.name;
+}
+
 Result<Ownership> OwnerOfNewRun(const Catalog& catalog, Level level, const User& user, const SubmitRun& request) {
   const RunSpec& spec = request.spec;
   Ownership owner{user.name, user.groups};
@@ -92,7 +101,8 @@ Result<Ownership> OwnerOfNewRun(const Catalog& catalog, Level level, const User&
     std::erase_if(*owner.groups,
                   [&](const std::string& group) { return std::ranges::count(*spec.groups, group) == 0; });
   }
-  if (request.imported && IsAdministrator(user)) owner = TRY(KnownOwnerOfCopy(catalog, request)).value_or(owner);
+  if (request.imported && IsAdministrator(user))
+    owner = TRY(KnownOwnerOfCopy(catalog, request, IsExportOf)).value_or(owner);
   if (level < kLevelOfPrivateRuns) owner.groups.reset();
   return owner;
 }

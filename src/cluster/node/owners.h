@@ -9,7 +9,10 @@ namespace tine {
 // cluster knows it to have, under any id, or else the export's.
 Result<Ownership> OwnerOfNewRun(const Catalog& catalog, Level level, const User& user, const SubmitRun& request);
 
-// The `assigned_in` of a run that the administrator has imported. Any `assign` outranks it.
+// Whether `request`, an import, is of a run that this cluster knows to be `user`'s under an earlier id.
+Result<bool> IsCopyOfOwnRun(const Catalog& catalog, const User& user, const SubmitRun& request);
+
+// The `assigned_in` of such a copy, and of a run that the administrator has imported. Any `assign` outranks it.
 inline constexpr std::uint64_t kAssignedByImport = 1;
 // False if it is a user's only because they imported it. Earlier levels left no sign of that.
 bool IsOwnerKnown(const RunEntry& entry);

@@ -287,7 +287,10 @@ Result<RunEntry> UserService::Serve(const User& user, SubmitRun request) {
       entry.status = imported->status;
       entry.gist = imported->gist;
       entry.task_cpu_time = imported->task_cpu_time;
-      if (IsAdministrator(user) && cluster.level >= kLevelOfEvidence) entry.assigned_in = kAssignedByImport;
+      if (cluster.level >= kLevelOfEvidence &&
+          (IsAdministrator(user) || TRY(IsCopyOfOwnRun(catalog_, user, request)))) {
+        entry.assigned_in = kAssignedByImport;
+      }
       // It was submitted long ago, so its retention would otherwise run from its lead's clock alone.
       entry.start_time = catalog_.bin.LatestClock();
       entry.restore_time = entry.start_time;  // It outranks a tombstone of the same id that etcd has lost.
