@@ -74,8 +74,8 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [L182](L182-link-overwrote-a-waiver-file.md) | The link overwrote a file of waivers | fixed |
 | [L190](L190-abort-drops-a-saved-child-with-long-files.md) | A local abort dropped a saved child whose long files passed 16 GiB | fixed |
 | [L191](L191-run-named-like-a-replay-is-purged.md) | A user's run that was named like a replay was purged unasked | fixed |
-| [L192](L192-abort-needs-the-programs-holders.md) | An abort dropped every saved test while the holders of the job's program or of an input were down | fixed |
-| [L193](L193-abort-does-not-wait-for-shown-text.md) | An abort did not wait for the holders of shown text, if no task was in a pack | fixed |
+| [L192](L192-abort-needs-the-programs-holders.md) | An abort dropped every saved test while the holders of the job's program or of an input were down | open |
+| [L193](L193-abort-does-not-wait-for-shown-text.md) | An abort did not wait for the holders of shown text, if no task was in a pack | open |
 | [L194](L194-moment-of-full-disks-loses-an-aborted-run.md) | After disks had been full for a moment, an abort lost all of a run | fixed |
 | [L195](L195-step-is-saved-before-its-files-are-noted.md) | After a lost lead and an abort, a joined child can be `passed` with its files gone and unnamed | fixed |
 | [L196](L196-children-of-a-lost-lead-are-not-named.md) | After a lost lead and an abort, children that it had run kept their verdicts, with their files gone and unnamed | fixed |
