@@ -189,7 +189,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [S122](S122-trails-pass-a-quota.md) | Trails count against no quota, and take a disk's last byte | fixed |
 | [S123](S123-bin-allowance-goes-by-one-disk.md) | One roomy disk lets the bin fill the others | fixed |
 | [S124](S124-refused-job-uploads-first.md) | A job that a quota refuses uploads its inputs first | fixed |
-| [S130](S130-import-takes-the-assigned-owners-copy.md) | The administrator's import gave a user's copy of their own run to its former owner | fixed |
+| [S130](S130-import-takes-the-assigned-owners-copy.md) | The administrator's import gave a user's copy of their own run to its former owner | open |
 | [S131](S131-remade-export-goes-to-the-former-owner.md) | The import of a backup that was made after a run's files had expired went to the former owner | fixed |
 | [H1](H1-replaced-lead-retires.md) | A replaced lead retired its successor's memory | fixed |
 | [H2](H2-second-root-waits-for-the-first.md) | The root's second attempt waited for a lock that its first held | fixed |

@@ -19,7 +19,7 @@ One part is left. `'-DBASE=A -DEPTH'` and the two options `-DBASE=A -DEPTH` leav
 
 **Cost:** the RTL is searched once more for each macro that is a string. A string that has a word like an option, as in `-DARGS="a -b"`, now costs the bounds. So does a definition after `-CFLAGS` or `-LDFLAGS` under CMake; one before them does not.
 
-**A tester of the fix** got another word after two rare quotings in `-MAKEFLAGS`, which are now in doubt, and no bounds after `-j 4 -MAKEFLAGS "-j 4"`, which now has them. `$(NAME)` in that option, or a quoted value with a `-D` after its first word, still gives none.
+**A tester of the fix** got another word after two rare quotings in `-MAKEFLAGS`, which are now in doubt, and no bounds after `-j 4 -MAKEFLAGS "-j 4"`, which now has them. `$(NAME)` in that option, or a quoted value with a `-D` after its first word, still gives none. That now takes in `OPT="-DVL_X -DFOO"`, whose underscore may be a closing quotation mark.
 
 **Breaks:** P133.
 

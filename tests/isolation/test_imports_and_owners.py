@@ -89,6 +89,20 @@ def test_a_copy_that_the_assigned_owner_imported_stays_theirs_once_the_run_is_pu
     assert copy in owners(bob) and not owners(alice)
 
 
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="S130: the copy's id, which is drawn, is not among those passed over")
+def test_a_copy_in_the_bin_keeps_its_owner_once_the_run_is_purged(start_cluster, tmp_path):
+    cluster = start_cluster(1, "--slots", 1)
+    alice, bob = add_user(cluster, "alice", "cpu"), add_user(cluster, "bob", "secret")
+    run = alice.run(EXAMPLES / "hello").result["run"]
+    cluster.check("export", "--all", tmp_path / "backup")
+    cluster.check("cluster", "assign", run, "--user", "bob")
+    cluster.check("rm", run)
+    copy = cluster.check("import", tmp_path / "backup").strip()
+    cluster.check("bin", "purge", run)
+    cluster.check("rm", copy)
+    assert cluster.check("import", tmp_path / "backup").strip() in owners(bob) and not owners(alice)
+
+
 def test_a_backup_that_made_expired_files_again_has_the_assigned_owner(start_cluster, compile_program, tmp_path):
     """S131"""
     cluster = start_cluster(1, "--slots", 2)
