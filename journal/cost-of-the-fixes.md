@@ -25,10 +25,13 @@ An earlier comparison, with df30ece9, gave 0.850, 0.908 and 0.920 against 0.884,
 
 `make bench-rtl ARGS="--repeats 2"`: processor time over a plain build's.
 
-| Bench | 0.5.0 | a242e6bf |
+| Bench | 0.5.0 | ce2a1655 |
 |---|---|---|
-| The SoC, alone | 1.022, 1.026, 1.025 | 1.026, 1.032, 1.060 |
-| The SoC, branched | 1.038, 1.038, 1.040 | 1.042, 1.047, 1.075 |
-| The example's regression | 1.033, 1.014, 1.050 | 1.085, 1.076, 1.157 |
+| The SoC, alone | 1.021, 1.026, 1.025 | 1.032, 1.044, 1.031 |
+| The SoC, branched | 1.036, 1.045, 1.035 | 1.047, 1.056, 1.041 |
+| The example's regression | 1.011, 1.004, 1.012 | 1.094, 1.103, 1.095 |
+| Their geometric mean, alone | 1.016, 1.015, 1.019 | 1.063, 1.073, 1.063 |
 
-The last run of a242e6bf waited 57 s for its host's processors, and the others at most 2 s. That commit [followed seeds](seed-origins.md), which has been undone.
+So the goal of 1.05 is missed. The likely cause, from reading and not from a profile, is the work at each evaluation in `guest/simulated_time.cc`, which finds the right context's time (25473c9d). A small model feels that most.
+
+An earlier comparison, with a242e6bf, gave 1.033, 1.014 and 1.050 against 1.085, 1.076 and 1.157 for the regression; and 1.022, 1.026 and 1.025 against 1.026, 1.032 and 1.060 for the SoC. Its last run waited 57 s for its host's processors.

@@ -579,3 +579,9 @@ The simulator fails about one unclean seed in 900, where a node that is cut off 
 An independent tester made four records with a checker of their own, of 6,904 commands and 92 faults, and ran the recorder for 7,706 more. Each of 70 rules failed on planted faults; two were narrowed after the records were seen.
 92 promises held, many of them checked only in part, and 13 were not judged. P38, P39, P53, P54, P64 and P83 were broken: see L175, W216, H184 and H190.
 Another upgraded clusters of 1f509984 node by node under load and faults, and back, with 380 runs. The upgrades held. etcd 3.5 and 3.6 could not be had.
+
+## At 25f2df84
+
+An independent tester recorded 23,606 commands and 275 faults, with three seeds. In the last, 98 promises of the list held, 12 were broken and P75 was not judged. 57 of the 98 have open bugs whose triggers were not reached.
+The breaks were L192, L193, L196, W230, B200, B201, A4, NNI5 and H108, and in another seed B123.
+Another upgraded a cluster of 1f509984 node by node under load; ran a night under faults, backed it up, restored it into a new cluster and compared it byte for byte; and ran the README's commands from the .deb in a clean Debian 12 root. Those held.

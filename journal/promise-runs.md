@@ -289,3 +289,15 @@ At 6f656d6b, with the default flags, on 32 cores that other work kept at a load 
 | 9402 | 325 | 2,820 | All held |
 
 Of 6,000 unclean seeds from 5100000, at that commit, four failed: 5101163, 5101407, 5104489 and 5105933. In each a node does not let go of a spare copy, which is NSI1's symptom.
+
+## At b6a6a58f
+
+On 32 cores that other work kept at a load of about 200. A few fixes to aborts came later.
+
+**Seed 9501 did not finish.** At fault 310 of 325, a `drain` had not ended after the checker's 240 s. It had gone from 2,303 runs to copy down to 1,080, so it was slow and not stuck.
+The checker then stopped before its last audit, so nothing was fetched or replayed at the end, and 27 staged jobs had no answer to be compared with. In the rest of that record, of 2,010 jobs, no answer was wrong and no other check failed.
+
+Of the first 4,102 unclean seeds from 6100000, seven failed. In four a node does not let go of a spare copy, which is NSI1's symptom: 6100116, 6100614, 6101288 and 6104051.
+In 6100450, 6100507 and 6102469 "a job was aborted needlessly"; the first two fail at 25f2df84 too. In each trace etcd is restored more than once, and the job is given up as its submission ends, with the advice to submit it again.
+In two it was submitted after a restore that no node had yet noticed. [A restore aborts the jobs in flight](bugs/B179-jobs-are-aborted-when-etcd-goes-back.md), but the judge, since e68ab6b3, looks at the era only once the submission has returned.
+So the judge may be wrong here. It was left as it is, and 6100450 is not explained.
