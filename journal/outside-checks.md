@@ -585,3 +585,8 @@ Another upgraded clusters of 1f509984 node by node under load and faults, and ba
 An independent tester recorded 23,606 commands and 275 faults, with three seeds. In the last, 98 promises of the list held, 12 were broken and P75 was not judged. 57 of the 98 have open bugs whose triggers were not reached.
 The breaks were L192, L193, L196, W230, B200, B201, A4, NNI5 and H108, and in another seed B123.
 Another upgraded a cluster of 1f509984 node by node under load; ran a night under faults, backed it up, restored it into a new cluster and compared it byte for byte; and ran the README's commands from the .deb in a clean Debian 12 root. Those held.
+
+## At ce2a1655
+
+The same record, with a new seed: 8,058 commands and 88 faults. 106 promises of the list held, P75 was not judged, and four were broken: P8 where the only holder of shown text never returns (L193), P58 (NNI5), and P65 and P70 (H108).
+It also showed the cost of [L181](bugs/L181-reports-place-was-emptied-unchecked.md). The upgrade and the restored night held again.

@@ -301,3 +301,10 @@ Of the first 4,102 unclean seeds from 6100000, seven failed. In four a node does
 In 6100450, 6100507 and 6102469 "a job was aborted needlessly"; the first two fail at 25f2df84 too. In each trace etcd is restored more than once, and the job is given up as its submission ends, with the advice to submit it again.
 In two it was submitted after a restore that no node had yet noticed. [A restore aborts the jobs in flight](bugs/B179-jobs-are-aborted-when-etcd-goes-back.md), but the judge, since e68ab6b3, looks at the era only once the submission has returned.
 So the judge may be wrong here. It was left as it is, and 6100450 is not explained.
+
+That sweep was stopped after 9,550 seeds, of which 16 had failed: six as NSI1, nine with such an abort, and one as [H221](bugs/H221-jobs-never-end-after-two-restores.md).
+
+**Seed 9502** ran to its end, with 325 faults and 3,035 jobs. All held.
+
+Of the 25 planted bugs, the simulator caught the 16 that there was time for. The checker was not run on them.
+Under the address sanitizer 41 of the 42 test programs passed, and one was stopped unfinished. Each of the ten fuzzers ran for a minute, and found nothing. The thread sanitizer was not run.

@@ -13,4 +13,4 @@ An earlier report within a folder of inputs is still discarded first, and so is 
 
 **Test:** `tests/commands/test_out_spares_the_users_files.py`: `test_a_report_that_the_job_is_made_from_stays` and `test_a_program_that_slipped_into_a_reports_place_stays`.
 
-**Cost:** the list is parsed twice if a report's place is taken. Not measured.
+**Cost:** A file at that place which Tine does not know for its own report, such as one that a script has rewritten, now outlasts a command that is refused. Release 0.5.0 removed it. The list is parsed twice if a report's place is taken. Not measured.

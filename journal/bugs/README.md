@@ -257,6 +257,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H194](H194-large-jobs-shut-out-other-users.md) | One user's large jobs shut out other users | fixed |
 | [H195](H195-a-damaged-will-hung-its-parent.md) | A child's damaged will hung its parent, despite `max_ticks` | fixed |
 | [H220](H220-scratch-names-fill-a-join.md) | The names of children's scratch files can abort their join | open |
+| [H221](H221-jobs-never-end-after-two-restores.md) | Jobs never end after a partial cut, changes of the cluster and two restores of etcd | open |
 | [B1](B1-long-output-name.md) | One long name withheld the other outputs | fixed |
 | [B2](B2-logs-calls-a-run-lost.md) | `logs` said that a sound run was lost | fixed |
 | [B3](B3-aborted-replay-is-a-mismatch.md) | An aborted replay was called a mismatch | fixed |
