@@ -22,6 +22,7 @@ constexpr std::array kLevels = {
     LevelRow{kLevelOfLists, 12},
     LevelRow{kLevelOfPrivateRuns, 13},
     LevelRow{kLevelOfEvidence, 14},
+    LevelRow{kLevelOfCommands, 15},
 };
 static_assert(kLevels.back().newest_rules == abi::kRulesVersion, "new rules need a new level");
 

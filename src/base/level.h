@@ -22,6 +22,8 @@ inline constexpr Level kLevelOfLists{7};
 inline constexpr Level kLevelOfPrivateRuns{8};
 // Brings rules 14, by which a pass needs evidence.
 inline constexpr Level kLevelOfEvidence{9};
+// Brings rules 15, and tests that are commands.
+inline constexpr Level kLevelOfCommands{10};
 
 struct LevelRange {
   Level oldest{};
