@@ -4,6 +4,7 @@
 
 #include "base/scratch_folder.h"
 #include "runs/run/run_id.h"
+#include "tools/cli/incomplete_answer.h"
 #include "tools/cli/open_past.h"
 #include "tools/cli/user_file.h"
 #include "tools/report/json.h"
@@ -112,7 +113,8 @@ Result<ExitCode> PeekInTask(SavedRun& saved, const SignalFlags& flags, Console& 
 
 Result<ExitCode> BlameInTask(SavedRun& saved, const SignalFlags& flags, Console& console) {
   const OpenTask task = TRY(Open(saved, flags, console));
-  const auto [time, old_value, new_value, assignments, code] = TRY(task.signals->Blame(flags.place, *flags.when()));
+  const auto [time, old_value, new_value, assignments, code, omissions] =
+      TRY(task.signals->Blame(flags.place, *flags.when()));
   std::vector<std::string> source;
   if (!assignments.empty()) source.push_back("assigned at " + assignments);
   if (!code.empty()) source.push_back("stored by " + code);
@@ -123,12 +125,12 @@ Result<ExitCode> BlameInTask(SavedRun& saved, const SignalFlags& flags, Console&
                        {"new", new_value},
                        {"source", fmt::format("{}", fmt::join(source, "; "))}};
     console.Print(kStdout, Dump(json));
-    return ExitCode::kOk;
+    return Conclude(ExitCode::kOk, omissions, console);
   }
   const std::string change = old_value ? fmt::format("changed at time {} from {} to {}", time, *old_value, new_value)
                                        : fmt::format("has been {} from the start, at time {}", new_value, time);
   console.Print(kStdout, fmt::format("{} {}\n  {}\n", flags.place, change, fmt::join(source, "\n  ")));
-  return ExitCode::kOk;
+  return Conclude(ExitCode::kOk, omissions, console);
 }
 
 Result<ExitCode> WriteWave(SavedRun& saved, const SignalFlags& flags, Console& console) {

@@ -1,6 +1,7 @@
 // What the names that a user gives mean in one task.
 #pragma once
 
+#include "tools/replay/omissions.h"
 #include "tools/signals/last_change.h"
 
 namespace tine {
@@ -30,6 +31,7 @@ class TaskSignals {
     std::string new_value;
     std::string assignments;  // The RTL's lines, if it was the model's doing and they are known.
     std::string code;         // The function and line of the store, if that was seen.
+    Omissions omissions;
   };
   Result<Blamed> Blame(std::string_view place, const When& when);
 
