@@ -1,6 +1,6 @@
 add_subdirectory(monitor)
 
-tine_library(sandbox SOURCES emulation.cc fault.cc hand_over.cc private_pages.cc process.cc protections.cc sandbox.cc tracer.cc turn_watch.cc
+tine_library(sandbox SOURCES emulation.cc fault.cc hand_over.cc private_pages.cc process.cc protections.cc sandbox.cc spawn.cc tracer.cc turn_watch.cc
                              direct_moves.cc processor_state.cc sandbox_checkpoint.cc monitor_binary.S
              LINKS tine_profile tine_program)
 add_dependencies(tine_sandbox tine_monitor)

@@ -3,17 +3,15 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <signal.h>
-#include <spawn.h>
-#include <sys/mman.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <fstream>
 #include <mutex>
-#include <vector>
 
 #include "base/affinity.h"
 #include "base/threads.h"
+#include "execute/sandbox/spawn.h"
 #include "execute/sandbox/turn_watch.h"
 
 extern "C" const std::uint8_t tine_monitor_begin[], tine_monitor_end[];
@@ -33,8 +31,6 @@ std::chrono::nanoseconds ReadClock(clockid_t clock) {
   clock_gettime(clock, &time);
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
-
-constexpr unsigned kMemfdExec = 0x10;  // MFD_EXEC, which Linux has had since 6.3.
 
 // A task that waits for its children keeps a thread and a sandbox. If such tasks could take the last threads that the
 // host allows, nothing would be left to run those children, or even to stop the run. So each few sandboxes more need
@@ -73,50 +69,6 @@ bool HostLetsVsyscallPageBeRead() {
     if (line.starts_with("ffffffffff600000-ffffffffff601000 r")) return true;
   }
   return false;
-}
-
-// A copy whose number is none of those that the monitor's files are given.
-Result<Fd> AboveMonitorFiles(const Fd& fd) {
-  Fd copy(fcntl(fd.get(), F_DUPFD_CLOEXEC, monitor::kFileEnd));
-  if (!copy) return FailWithErrno("cannot start a sandbox");
-  return copy;
-}
-
-Result<Fd> WriteMonitorFile() {
-  Fd file(memfd_create("tine-sandbox", MFD_CLOEXEC | kMemfdExec));
-  if (!file && errno == EINVAL) file = Fd(memfd_create("tine-sandbox", MFD_CLOEXEC));
-  if (!file) return FailWithErrno("cannot make an executable file in memory (is vm.memfd_noexec set to 2?)");
-  TRY(file.WriteAt(0, {tine_monitor_begin, tine_monitor_end}));
-  return AboveMonitorFiles(file);
-}
-
-// posix_spawn does not copy the node's page tables, so its cost does not grow with the node.
-Result<pid_t> SpawnMonitor(std::initializer_list<std::pair<monitor::File, const Fd&>> files) {
-  const Fd executable = TRY(WriteMonitorFile());
-  std::vector<std::pair<monitor::File, Fd>> copies;
-  for (const auto& [number, fd] : files) copies.emplace_back(number, TRY(AboveMonitorFiles(fd)));
-
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  for (const auto& [number, fd] : copies) posix_spawn_file_actions_adddup2(&actions, fd.get(), number);
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  sigset_t all;
-  sigfillset(&all);
-  posix_spawnattr_setsigmask(&attributes, &all);  // Until the monitor has said what each one does.
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK);
-
-  pid_t pid = 0;
-  char name[] = "tine-sandbox";
-  char* const arguments[] = {name, nullptr};
-  char* const environment[] = {nullptr};
-  const std::string path = fmt::format("/proc/self/fd/{}", executable.get());
-  const int error = posix_spawn(&pid, path.c_str(), &actions, &attributes, arguments, environment);
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&actions);
-  errno = error;
-  if (error != 0) return FailWithErrno("cannot start a sandbox");
-  return pid;
 }
 
 std::string_view DescribeExit(monitor::Exit status) {
@@ -162,13 +114,13 @@ Result<std::unique_ptr<MonitorProcess>> MonitorProcess::Spawn(const Files& files
   Result<pid_t> pid;
   const auto spawn = [&](bool hands_over) {
     control.hands_over = hands_over;
-    pid = SpawnMonitor({{monitor::kOrdersPipe, orders.reader},
-                        {monitor::kReportsPipe, reports.writer},
-                        {monitor::kLifelinePipe, lifeline.reader},
-                        {monitor::kArenaFile, files.arena},
-                        {monitor::kScratchFile, files.scratch},
-                        {monitor::kImageFile, files.image},
-                        {monitor::kControlFile, files.control}});
+    pid = SpawnSandbox({tine_monitor_begin, tine_monitor_end}, {{monitor::kOrdersPipe, orders.reader},
+                                                                {monitor::kReportsPipe, reports.writer},
+                                                                {monitor::kLifelinePipe, lifeline.reader},
+                                                                {monitor::kArenaFile, files.arena},
+                                                                {monitor::kScratchFile, files.scratch},
+                                                                {monitor::kImageFile, files.image},
+                                                                {monitor::kControlFile, files.control}});
   };
   TRY(sandbox_count.Add());
   std::optional<HandOver> hand_over = HandOver::With([&] { spawn(true); });

@@ -1,0 +1,126 @@
+// What a node and the kernel of a command say to each other. See docs/kernel.md.
+//
+// A kernel is an input of its job, and a saved run keeps its own. So a node must run every earlier kernel: only add to
+// what is here, and let zero mean what was so before. The node trusts nothing that a kernel writes or sends.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "abi/image.h"
+
+namespace tine::abi::command {
+
+// Raised when kernels start to need something that earlier nodes lack.
+inline constexpr std::uint32_t kVersion = 1;
+
+inline constexpr std::uint64_t kMostImages = 64;
+inline constexpr std::uint64_t kMostProcesses = 256;
+inline constexpr std::uint64_t kMostCpus = 1024;
+inline constexpr std::uint64_t kMostFileBytes = std::uint64_t{1} << 38;
+inline constexpr std::uint64_t kNoLimit = ~std::uint64_t{0};
+
+// The descriptors that a kernel starts with. It can get no others.
+inline constexpr int kMessagesPipe = 3;    // To the node.
+inline constexpr int kRepliesPipe = 4;     // From the node.
+inline constexpr int kLifelinePipe = 5;    // Kills all of the test's processes when the node dies.
+inline constexpr int kSharedFile = 6;      // The memory that they share: sparse, and of kSharedFileBytes.
+inline constexpr int kFirstImageFile = 7;  // Each image, read-only, in order.
+inline constexpr std::uint64_t kSharedFileBytes = std::uint64_t{1} << 62;
+
+// A kernel is a static ELF file whose segments lie in kKernelBytes from kKernelAddress. They are copied to the start of
+// the shared file, and a Launch follows them. Both are mapped, shared and with every permission, at kKernelAddress, and
+// nothing else is mapped but the starter's few pages. The kernel is entered with no stack. The filter allows host calls
+// only from the 4 GiB at kKernelAddress, and raises SIGSYS for any other.
+inline constexpr std::uint64_t kKernelAddress = 0x7f01'0000'0000;
+inline constexpr std::uint64_t kKernelBytes = 16 << 20;
+inline constexpr std::uint64_t kLaunchBytes = 16 << 20;
+inline constexpr std::uint64_t kStarterAddress = kKernelAddress + kKernelBytes + kLaunchBytes;
+
+// The first bytes at kKernelAddress.
+struct KernelHeader {
+  std::array<char, 12> magic = {'t', 'i', 'n', 'e', '-', 'k', 'e', 'r', 'n', 'e', 'l', '\n'};
+  std::uint32_t version = kVersion;
+};
+
+// An image's file holds only the chunks that tests have asked for. A byte for each chunk follows it, from this offset,
+// and is 1 once that chunk is there. The index always is.
+constexpr std::uint64_t PresenceOffset(std::uint64_t image_bytes) {
+  return (image_bytes + kImageChunkBytes - 1) / kImageChunkBytes * kImageChunkBytes;
+}
+constexpr std::uint64_t PresenceBytes(std::uint64_t image_bytes) {
+  return PresenceOffset(image_bytes) / kImageChunkBytes;
+}
+
+// Ways of running a test that it cannot tell apart. They are for testing the kernel.
+inline constexpr std::uint64_t kTraceCalls = 1;     // Each system call is sent as a kTrace.
+inline constexpr std::uint64_t kTranslateOnly = 2;  // No code is run where it lies.
+
+// At kStringsOffset from it come the folder, the arguments and the environment's entries, each ended by a NUL.
+struct Launch {
+  static constexpr std::uint64_t kStringsOffset = 4096;
+
+  std::uint64_t entry = 0;  // The kernel's, for the starter.
+  std::uint64_t image_count = 0;
+  std::uint64_t argument_count = 0;
+  std::uint64_t environment_count = 0;
+  std::uint64_t seed = 0;
+  std::uint64_t cpus = 1;
+  std::uint64_t max_ticks = kNoLimit;
+  std::uint64_t stop_at_call = kNoLimit;  // It ends as kTimedOut once that many calls have been made.
+  std::array<std::uint8_t, 32> entropy{};
+  std::uint64_t options = 0;
+  // The only field that changes. The node sets it, and then sends kInterruptSignal to every process, again and again,
+  // until the kernel has ended the test.
+  std::uint64_t time_is_up = 0;
+};
+inline constexpr int kInterruptSignal = 10;  // SIGUSR1.
+
+// Each is followed by `payload_bytes`: the structure that its kind names, if any, and then any text.
+struct Message {
+  enum class Kind : std::uint32_t {
+    kStdout = 1,
+    kStderr = 2,
+    kLoadImage = 3,    // A LoadImage. The node replies with one byte when the range is there.
+    kWarning = 4,      // A sentence.
+    kMissingFile = 5,  // A sentence on a file that was looked for in vain. Sent at the end.
+    kOutput = 6,       // An Output, and its name within the folder. Sent at the end, in ascending order of name.
+    kEnd = 7,          // An End, and the reason if it has one. The node then kills every process.
+    kHostRefused = 8,  // What the host would not do. It is no answer, and the test is run again.
+    kTrace = 9,
+  };
+  static constexpr std::uint32_t kMostPayloadBytes = 64 << 10;
+
+  Kind kind{};
+  std::uint32_t payload_bytes = 0;
+};
+
+struct LoadImage {
+  std::uint64_t image = 0;
+  std::uint64_t offset = 0;
+  std::uint64_t size = 0;
+};
+
+// A file under the test's folder that it made or changed.
+struct Output {
+  std::uint64_t offset = 0;  // In the shared file.
+  std::uint64_t size = 0;
+};
+
+enum class Ending : std::uint32_t {
+  kExited = 1,      // The first process did. `status` is from 0 to 255.
+  kSignalled = 2,   // The first process was killed by signal `status`.
+  kFailed = 3,      // It could not start, deadlocked or did what the kernel cannot do. The reason says which.
+  kOutOfTicks = 4,  // At `max_ticks`.
+  kTimedOut = 5,    // Its text and files are as they were after `calls`.
+};
+
+struct End {
+  Ending ending{};
+  std::uint32_t status = 0;
+  std::uint64_t calls = 0;
+  std::uint64_t ticks = 0;
+  std::uint64_t digest = 0;  // Of each call's thread, number, result and time.
+};
+
+}  // namespace tine::abi::command

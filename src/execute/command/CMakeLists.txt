@@ -1,0 +1,18 @@
+# It has no libc, and is linked at abi::command::kStarterAddress: too high for 32-bit absolute addresses, hence -fPIE.
+add_executable(tine_starter starter.cc)
+target_include_directories(tine_starter PRIVATE ${PROJECT_SOURCE_DIR}/src)
+target_compile_options(tine_starter PRIVATE -O2 -fPIE -fno-builtin -fno-exceptions -fno-stack-protector -Wall -Wextra -Werror)
+target_link_options(tine_starter PRIVATE -fuse-ld=lld -static -nostdlib LINKER:--build-id=none,--image-base=0x7f0102000000,-s)
+set_target_properties(tine_starter PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+
+tine_library(command SOURCES command_processes.cc command_run.cc image_index.cc image_memory.cc kernel_file.cc kernel_messages.cc
+                             starter_binary.S
+             LINKS tine_sandbox tine_tool)
+add_dependencies(tine_command tine_starter)
+set(STARTER_BINARY ${CMAKE_CURRENT_BINARY_DIR}/tine_starter)
+set_source_files_properties(starter_binary.S PROPERTIES OBJECT_DEPENDS ${STARTER_BINARY}
+                            COMPILE_DEFINITIONS STARTER_BINARY="${STARTER_BINARY}")
+
+add_executable(run_command run_command.cc)
+target_link_libraries(run_command PRIVATE tine_command)
+target_compile_definitions(run_command PRIVATE KERNEL_PATH="${PROJECT_BINARY_DIR}/lib/tine/kernel")

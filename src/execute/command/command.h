@@ -1,0 +1,89 @@
+// A Linux command as a test: what it is given, what it needs of its caller, and how it ends. See docs/kernel.md.
+#pragma once
+
+#include <chrono>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "abi/calls.h"
+#include "abi/command.h"
+#include "execute/command/image_memory.h"
+
+namespace tine {
+
+// A command's text, files and outcome are a function of these and of its entropy. Only `timeout` lets the world in.
+struct CommandSpec {
+  ByteView kernel;                                   // The file lib/tine/kernel. It must outlive the run.
+  std::vector<std::shared_ptr<ImageMemory>> images;  // Later ones cover earlier. At most abi::command::kMostImages.
+  std::vector<std::string> arguments;    // If the first has no slash, it is looked for on the environment's PATH.
+  std::vector<std::string> environment;  // Each is NAME=VALUE. The kernel adds none.
+  std::string folder;                    // Where it starts: an absolute path, which is made if no image has it.
+  std::uint64_t seed = 0;                // For the threads' slices, and the time at which the clock starts.
+  std::uint64_t cpus = 1;                // From 1 to abi::command::kMostCpus.
+  std::optional<std::uint64_t> max_ticks;
+  // Of the files under `folder` that it made or changed, only those are delivered whose names there match one of these,
+  // by MatchesGlob. Without a list, all are.
+  std::optional<std::vector<std::string>> outputs;
+
+  // It is stopped, as kTimedOut, when it has used that much processor time.
+  std::optional<std::chrono::nanoseconds> timeout;
+  // The `calls` of a run that timed out. This one then ends with the same text, files and outcome.
+  std::optional<std::uint64_t> stop_at_call;
+
+  std::uint64_t options = 0;  // See abi::command::kTraceCalls.
+};
+
+// These depend on the host.
+struct CommandUsage {
+  std::chrono::nanoseconds processor_time{};  // Of all its processes. Without that of the caller's thread.
+  std::uint64_t memory_bytes = 0;             // Its processes' own pages and the files it wrote. Without its images.
+  std::uint64_t peak_memory_bytes = 0;
+};
+
+// All but `usage` is the same on every run.
+struct CommandOutcome {
+  abi::command::Ending ending{};
+  int status = 0;  // For kExited, the exit status. For kSignalled, the signal.
+  // One line on why it ended, such as "exit with status 2" or "make called ptrace, which a command cannot". Empty only
+  // if it exited with 0.
+  std::string reason;
+  std::vector<std::string> warnings;  // Sentences, of which there are few.
+  // Warnings that name the files that it looked for last, and never found. They are worth showing only if the test
+  // fails, which the caller may decide by its text.
+  std::vector<std::string> missing_files;
+  std::uint64_t calls = 0;   // Log this for kTimedOut.
+  std::uint64_t ticks = 0;   // Those that were counted. Without `max_ticks`, a thread that is alone has none counted.
+  std::uint64_t digest = 0;  // Of all its system calls, for comparing two runs.
+  CommandUsage usage;
+};
+
+// The caller's side. Every call comes from the thread that is in CommandRun::Run. An error ends the run and is returned
+// as it is; an exception passes through too. Either way no process is left.
+class CommandHost {
+ public:
+  virtual ~CommandHost() = default;
+
+  // For CommandSpec::images[image]. See ImageMemory::Reader.
+  virtual Result<> ReadImage(std::size_t image, std::uint64_t offset, MutableByteView bytes) = 0;
+
+  // Called once. All that the command draws, by getrandom, /dev/urandom or `rdrand`, is made from this.
+  virtual std::array<std::uint8_t, 32> DrawEntropy() = 0;
+
+  // In the order of writing, and cut into the same pieces on every run. There is no limit but the caller's.
+  virtual Result<> AddText(abi::Stream stream, ByteView text) = 0;
+
+  // After the command has ended, however it did: each output, in ascending order of name, and then its bytes in order.
+  // A name is relative to the folder, has no empty part, "." or "..", and is not the folder of another.
+  virtual Result<> StartOutput(const std::string& name, std::uint64_t size) = 0;
+  virtual Result<> AddToOutput(ByteView bytes) = 0;
+
+  // About ten times a second. The caller enforces its limit on memory here, by an error: that is never a test's answer.
+  virtual Result<> Observe(const CommandUsage& /*usage*/) { return {}; }
+
+  // A line for each system call, with abi::command::kTraceCalls.
+  virtual void Trace(std::string_view /*line*/) {}
+};
+
+}  // namespace tine

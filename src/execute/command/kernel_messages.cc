@@ -1,0 +1,156 @@
+#include "execute/command/kernel_messages.h"
+
+#include <algorithm>
+#include <csignal>
+#include <cstring>
+
+#include "base/glob.h"
+#include "base/relative_name.h"
+
+namespace tine {
+namespace {
+
+using abi::command::Ending;
+using abi::command::Message;
+
+constexpr std::size_t kMostSentences = 32;
+constexpr std::size_t kMostSentenceBytes = 2000;
+constexpr std::size_t kMostOutputNameBytes = 4096;
+// Of all outputs' names, each with kBytesPerOutput more.
+constexpr std::uint64_t kMostOutputListBytes = 64 << 20;
+constexpr std::uint64_t kBytesPerOutput = 64;
+
+// Removes it from the start of `bytes`.
+template <class T>
+std::optional<T> TakeFront(ByteView& bytes) {
+  if (bytes.size() < sizeof(T)) return std::nullopt;
+  T value;
+  std::memcpy(&value, bytes.data(), sizeof value);
+  bytes = bytes.subspan(sizeof value);
+  return value;
+}
+
+// It may quote a command's names, which can have any bytes.
+std::string OneLine(ByteView text) {
+  std::string line;
+  for (const std::uint8_t byte : text.first(std::min(text.size(), kMostSentenceBytes))) {
+    line += byte >= ' ' && byte < 0x7f ? std::string(1, static_cast<char>(byte)) : fmt::format("\\x{:02x}", byte);
+  }
+  return line;
+}
+
+bool AddSentence(std::vector<std::string>& sentences, ByteView text) {
+  if (sentences.size() < kMostSentences) sentences.push_back(OneLine(text));
+  return true;
+}
+
+}  // namespace
+
+Result<> KernelMessages::Take(Bytes& received) {
+  ByteView left = received;
+  while (!has_ended_) {
+    ByteView rest = left;
+    const auto message = TakeFront<Message>(rest);
+    if (!message) break;
+    const bool fits = message->payload_bytes <= Message::kMostPayloadBytes;
+    if (fits && rest.size() < message->payload_bytes) break;
+    if (fits && TRY(Obey(message->kind, rest.first(message->payload_bytes)))) {
+      left = rest.subspan(message->payload_bytes);
+    } else {
+      FailKernel("sent a malformed message");
+    }
+  }
+  received.erase(received.begin(), received.end() - std::ssize(left));
+  return {};
+}
+
+void KernelMessages::FailKernel(std::string_view what_it_did) {
+  has_ended_ = true;
+  outputs_.clear();
+  outcome_.ending = Ending::kFailed;
+  outcome_.reason = fmt::format("the test's kernel {}; the command may have written over it", what_it_did);
+}
+
+Result<bool> KernelMessages::Obey(Message::Kind kind, ByteView payload) {
+  using enum Message::Kind;
+  switch (kind) {
+    case kStdout:
+    case kStderr:
+      TRY(host_.AddText(kind == kStdout ? abi::Stream::kStdout : abi::Stream::kStderr, payload));
+      return true;
+    case kLoadImage:
+      return Load(payload);
+    case kWarning:
+      return AddSentence(outcome_.warnings, payload);
+    case kMissingFile:
+      return AddSentence(outcome_.missing_files, payload);
+    case kOutput:
+      return AddOutput(payload);
+    case kEnd:
+      return End(payload);
+    case kHostRefused:
+      return Fail(ErrorKind::kUnavailable,
+                  "this host would not let a command {}; check its free memory, vm.max_map_count and its limit on "
+                  "processes",
+                  OneLine(payload));
+    case kTrace:
+      host_.Trace(OneLine(payload));
+      return true;
+  }
+  return false;
+}
+
+Result<bool> KernelMessages::Load(ByteView payload) {
+  const auto load = TakeFront<abi::command::LoadImage>(payload);
+  if (!load || load->image >= spec_.images.size()) return false;
+  ImageMemory& image = *spec_.images[load->image];
+  if (load->offset > image.image_bytes() || load->size > image.image_bytes() - load->offset) return false;
+  TRY(image.Load(load->offset, load->size, [&](std::uint64_t offset, MutableByteView bytes) {
+    return host_.ReadImage(load->image, offset, bytes);
+  }));
+  reply_();
+  return true;
+}
+
+bool KernelMessages::AddOutput(ByteView payload) {
+  const auto output = TakeFront<abi::command::Output>(payload);
+  const std::string name(AsText(payload));
+  if (!output || output->size > abi::command::kMostFileBytes ||
+      output->offset > abi::command::kSharedFileBytes - output->size || name.size() > kMostOutputNameBytes ||
+      !IsPlainRelativeName(name) || RivalIn(outputs_, name) != nullptr) {
+    return false;
+  }
+  const auto matches = [&](const std::string& glob) { return MatchesGlob(glob, name); };
+  if (spec_.outputs && std::ranges::none_of(*spec_.outputs, matches)) return true;
+  output_name_bytes_ += name.size() + kBytesPerOutput;
+  outputs_.emplace(name, *output);
+  if (output_name_bytes_ > kMostOutputListBytes) {
+    has_ended_ = true;
+    outputs_.clear();
+    outcome_.ending = Ending::kFailed;
+    outcome_.reason = "the command left too many files to deliver; choose some with `outputs`";
+  }
+  return true;
+}
+
+bool KernelMessages::End(ByteView payload) {
+  const auto end = TakeFront<abi::command::End>(payload);
+  if (!end) return false;
+  const bool may_time_out = spec_.timeout || spec_.stop_at_call == end->calls;
+  const bool is_valid = (end->ending == Ending::kExited && end->status <= 255) ||
+                        (end->ending == Ending::kSignalled && end->status > 0 && end->status < NSIG) ||
+                        (end->status == 0 && (end->ending == Ending::kFailed || end->ending == Ending::kOutOfTicks ||
+                                              (end->ending == Ending::kTimedOut && may_time_out)));
+  const bool has_passed = end->ending == Ending::kExited && end->status == 0;
+  if (!is_valid || has_passed != payload.empty()) return false;
+  has_ended_ = true;
+  outcome_.ending = end->ending;
+  outcome_.status = static_cast<int>(end->status);
+  outcome_.reason = OneLine(payload);
+  outcome_.calls = end->calls;
+  outcome_.ticks = end->ticks;
+  outcome_.digest = end->digest;
+  return true;
+}
+
+}  // namespace tine
