@@ -123,8 +123,9 @@ real-night: examples plain-soc
 plain-soc: plain-traces | bench-packages
 	@$(MAKE) -s -j $(JOBS) -C bench/night/real OUT=$(abspath $(BUILD))/plain CXX="$(PLAIN_CXX)" LINK='$$(CXX)' EXTRA=plain_branch.cc
 
-# A worker for each core keeps them all busy; more would starve the fault tests. See journal/test-time.md.
-PYTEST = TINE_BUILD=$(abspath $(BUILD)) /usr/bin/python3 -m pytest -q -n $$(( $(JOBS) < 16 ? $(JOBS) : 16 ))
+# Workers beyond the steady ones start a test only while a core is idle. See journal/test-time.md.
+PYTEST = TINE_BUILD=$(abspath $(BUILD)) /usr/bin/python3 -m pytest -q -n $$(( $(JOBS) < 32 ? $(JOBS) * 3 / 2 : 48 )) \
+  --steady-workers $$(( $(JOBS) < 32 ? ($(JOBS) + 1) / 2 : 16 ))
 
 # `cluster-test` has the tests that start or simulate a cluster, and `test` all the others. Named together, they share
 # one queue, so that neither leaves cores idle while its last tests end.

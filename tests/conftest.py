@@ -15,7 +15,8 @@ from harness.cluster import Cluster
 from harness.command import Tine
 from harness.last_words import last_words
 
-pytest_plugins = ["harness.scheduling"]
+pytest_plugins = ["harness.scheduling", "harness.spare_workers", "harness.times"]
+os.environ.setdefault("OBJCACHE", str(build.REPO / "tests/harness/objcache"))
 
 FAILED = pytest.StashKey[bool]()
 
