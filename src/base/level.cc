@@ -18,11 +18,8 @@ struct LevelRow {
 
 // Oldest first. A row never changes once it is released.
 constexpr std::array kLevels = {
-    LevelRow{kFirstLevel, 11},
-    LevelRow{kLevelOfLists, 12},
-    LevelRow{kLevelOfPrivateRuns, 13},
-    LevelRow{kLevelOfEvidence, 14},
-    LevelRow{kLevelOfCommands, 15},
+    LevelRow{kFirstLevel, 11},      LevelRow{kLevelOfLists, 12},    LevelRow{kLevelOfPrivateRuns, 13},
+    LevelRow{kLevelOfEvidence, 14}, LevelRow{kLevelOfCommands, 15},
 };
 static_assert(kLevels.back().newest_rules == abi::kRulesVersion, "new rules need a new level");
 

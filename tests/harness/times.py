@@ -29,7 +29,8 @@ def pytest_runtest_setup(item: pytest.Item) -> Generator[None, Any, None]:
 @pytest.hookimpl(hookwrapper=True)  # type: ignore[misc]
 def pytest_runtest_teardown(item: pytest.Item) -> Generator[None, Any, None]:
     yield
-    *processor, elapsed = (now - then for now, then in zip(os.times(), item.stash[STARTED]))
+    started = item.stash[STARTED]
+    *processor, elapsed = (now - then for now, then in zip(os.times(), started))
     if BUILD.is_dir():
         with open(RECORD, "a") as record:
             record.write(f"{elapsed:.1f}\t{sum(processor):.1f}\t{item.nodeid}\n")
