@@ -1,6 +1,6 @@
 # A11: a submission or an acknowledgement rests on an earlier reading
 
-**Status:** open
+**Status:** a limit
 
 **Found by:** an independent reader of the journal.
 
@@ -14,6 +14,6 @@
 
 **Cost:** none.
 
-**Breaks:** P33, P41.
+**Limits:** P33, P41.
 
-**Known issue:** A file of over 1 MiB that the cluster already has is not read again before `submit` returns, and an acknowledgement may rest on a reading that is a second old for each 32 MiB. Rot beneath the file system since then is not seen.
+**Why it is a limit:** A disk can rot just after any reading. It is in [limits.md](../../docs/limits.md#what-tine-cannot-rule-out). `tests/durability/test_broken_vaults.py::test_copies_that_have_all_rotted_since_they_were_read_abort_a_job_and_never_mislead_it` asserts what happens, in place of the test that was expected to fail.

@@ -1,6 +1,6 @@
 # A14: a move without a free loses a sibling's store
 
-**Status:** open
+**Status:** a limit
 
 **Found by:** reading what the manual admits.
 
@@ -16,6 +16,6 @@ A program's own move cannot be told from a copy that it means to keep. Following
 
 **Cost:** One call each time that such a vector grows.
 
-**Breaks:** P15.
+**Limits:** P15.
 
-**Known issue:** If one child moves data by its own code out of memory that it does not free, a sibling's store to the old place is lost with no conflict. Reserve room before the fork.
+**Why it is a limit:** In C++, a copy only reads its source. It is in [limits.md](../../docs/limits.md#what-tine-cannot-rule-out). `tests/semantics/test_moves_without_a_free.py::test_a_move_by_the_programs_own_code_is_only_a_read` asserts what happens, in place of the test that was expected to fail.

@@ -1,6 +1,6 @@
 # A18: A reader that `only` keeps in part skips or repeats data
 
-**Status:** open
+**Status:** a limit
 
 **Found by:** reading what the manual admits.
 
@@ -17,6 +17,6 @@ So it is if a place holds a cookie and is too long to be watched. What is left h
 
 **A tester of the fix** kept `{file, next, end}`. At a refill both pointers are just past the buffer, which now counts as pointing to it. `tests/semantics/test_silent_losses_at_a_join.py`.
 
-**Breaks:** P89.
+**Limits:** P89.
 
-**Known issue:** If `only(...)` keeps just the index of a reader of your own, or a buffer that `fread` fills and not the pointer to its `FILE`, the parent can skip or repeat data in silence. Name no part of a reader.
+**Why it is a limit:** Keeping a reader's index and keeping a result are the same calls and stores. It is in [limits.md](../../docs/limits.md#what-tine-cannot-rule-out). `tests/semantics/test_own_buffers_under_only.py` asserts what happens, in place of the test that was expected to fail.

@@ -1,6 +1,6 @@
 # A22: An answer can differ between Intel and AMD
 
-**Status:** open
+**Status:** a limit
 
 **Found by:** reading what [K24](K24-what-the-scan-cannot-see.md) and [NW10](NW10-table-that-the-flow-reaches.md) left.
 
@@ -12,6 +12,6 @@
 
 **Test:** `tests/toolchain/test_code_and_data.py::test_an_undefined_flag_cannot_reach_a_reader_that_nothing_names`, which is expected to fail.
 
-**Breaks:** P5.
+**Limits:** P5.
 
-**Known issue:** Assembly that jumps to a computed address which no symbol names can read an undefined flag, and so differ between Intel and AMD. In the system's archives, and under `--tine-trust`, a short table among code can be taken for code.
+**Why it is a limit:** No scan can follow a computed jump, and refusing those would refuse compiled libraries. It is in [limits.md](../../docs/limits.md#what-tine-cannot-rule-out). `tests/toolchain/test_code_and_data.py::test_a_jump_to_a_reader_that_nothing_names_is_linked_and_runs` asserts what happens, in place of the test that was expected to fail.

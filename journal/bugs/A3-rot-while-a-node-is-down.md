@@ -1,6 +1,6 @@
 # A3: a copy that was spoilt while its node was down counts as whole
 
-**Status:** open
+**Status:** a limit
 
 **Found by:** an independent reader of the journal.
 
@@ -17,6 +17,6 @@ Rot beneath the file system changes no time. To count no copy until all are read
 
 **Cost:** a `stat` of each pack at a start; and a reading of up to 64 packs, or 512 MiB, while any from an earlier release are unsealed.
 
-**Breaks:** P41.
+**Limits:** P41.
 
-**Known issue:** A copy that rots beneath its file system counts as whole until the scrubber reads it, which takes 18 hours for each TiB. Raise `scrub_mib_per_second` to shorten that.
+**Why it is a limit:** A disk can rot just after any reading. It is in [limits.md](../../docs/limits.md#what-tine-cannot-rule-out). `tests/durability/test_harm_to_a_stopped_node.py::test_a_copy_that_was_spoilt_while_its_node_was_down_does_not_count` asserts what happens, in place of the test that was expected to fail.

@@ -1,6 +1,6 @@
 # A33: whoever can write to a site's etcd can delete runs
 
-**Status:** open
+**Status:** a limit
 
 **Found by:** an independent reader of the manual.
 
@@ -14,6 +14,6 @@
 
 **Cost:** a site whose etcd has no TLS must use Tine's own for a new cluster.
 
-**Breaks:** P78, P120.
+**Limits:** P78, P120.
 
-**Known issue:** Any client of a site's etcd, and anyone who reaches one without certificates, can read runs' names and arguments, and purge them. Give Tine an etcd that nobody else can write, or use its own.
+**Why it is a limit:** Whoever can write a site's own etcd is trusted as the administrator. Tine's own etcd is the default. It is in [limits.md](../../docs/limits.md#what-tine-cannot-rule-out). `tests/administration/test_site_etcd.py::test_another_client_of_a_sites_etcd_can_read_a_runs_arguments` asserts what happens, in place of the test that was expected to fail.

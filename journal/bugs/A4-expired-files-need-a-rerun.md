@@ -1,6 +1,6 @@
 # A4: files that have expired cannot always be made again
 
-**Status:** open
+**Status:** a limit
 
 **Found by:** seeds 13004 and 13006 of the outside recorder.
 
@@ -15,6 +15,6 @@ To keep the inputs with every run would copy a night's 200 GB to every node, whi
 
 **Cost:** none.
 
-**Breaks:** P39, P102.
+**Limits:** P39, P102.
 
-**Known issue:** A file that `retain --files-days` has let go comes back only if holders of the program and inputs are up, its test fits on your host, and the test gives the same bytes again. Otherwise the command names it, and exits with 4.
+**Why it is a limit:** The administrator let those files go, and the command names what it lacks. It is in [limits.md](../../docs/limits.md#what-tine-cannot-rule-out). `tests/durability/test_expired_files.py::test_expired_files_need_a_holder_of_the_program` asserts what happens, in place of the test that was expected to fail.

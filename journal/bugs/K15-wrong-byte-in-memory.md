@@ -1,6 +1,6 @@
 # K15: a byte that goes wrong in memory is believed
 
-**Status:** open
+**Status:** a limit
 
 **Showed:** one bit of a logged value was flipped in the lead's memory. The run was acknowledged, and could never be replayed: "malformed input log". A second attempt at the task was given the wrong value.
 One bit of a running task's own memory gives a wrong answer.
@@ -17,6 +17,6 @@ A fork's description is checked as each child ends, on whichever node, and at ea
 
 **Left:** only computing twice can find a wrong bit in a running task. `test_verify.py::test_no_flipped_bit_changes_an_answer` is expected to fail.
 
-**Breaks:** P1, P42.
+**Limits:** P1, P42.
 
-**Known issue:** One flipped bit in a running task's memory can give a wrong answer, which is acknowledged. Use memory with ECC, or `--verify`.
+**Why it is a limit:** Only computing twice finds a flipped bit. It is in [limits.md](../../docs/limits.md#what-tine-cannot-rule-out). `tests/one_answer/test_verify.py::test_a_flipped_bit_gives_a_wrong_answer_without_it` asserts what happens, in place of the test that was expected to fail.

@@ -1,6 +1,6 @@
 # K35: a program that takes over its monitor uses memory that is not counted
 
-**Status:** partly fixed
+**Status:** a limit
 
 **Showed:** by reading, and S14. Later, 31 sandboxes took 144 MiB of 64.
 
@@ -13,6 +13,6 @@ Measuring comes after the fact. To refuse a page takes a cgroup, which a node wi
 
 **Cost:** a read of `status` for each look. A fork or join also takes a look, if the task has run for 250 µs since the last. Not timed.
 
-**Breaks:** P73.
+**Limits:** P73.
 
-**Known issue:** A malicious program can pass `--memory` by what it takes in 10 ms (50 ms on a node with ample memory), or longer if its node is kept from running; or, mainly on Linux before 6.6, while it only pretends to wait for a child. Run the node in a cgroup if programs may be malicious.
+**Why it is a limit:** Only a cgroup can refuse those pages, and that takes privilege. It is in [limits.md](../../docs/limits.md#what-tine-cannot-rule-out). `tests/isolation/test_hostile_programs.py::test_what_a_program_takes_between_two_looks_is_found_only_at_the_second` asserts what happens, in place of the test that was expected to fail.

@@ -1,6 +1,6 @@
 # L10: an emptied first node founded a cluster of its own
 
-**Status:** open
+**Status:** a limit
 
 **Found by:** a tester, on real nodes.
 
@@ -18,6 +18,6 @@ Clusters that grew under 4659980 go on working, and `tine node --found` stays fo
 
 **Cost:** A trial cluster of one or two nodes cannot become the real one.
 
-**Breaks:** P35, P36, P37.
+**Limits:** P35, P36, P37.
 
-**Known issue:** If a cluster grew from one or two nodes under release 0.1.0, a first host that is put back from an image from before that, while the others are down, is a cluster of its own. To a user whose folder is as old, `ls` leaves out the later runs. Delete such images.
+**Why it is a limit:** Such a host has data of an old release, which cannot be made again. It is in [limits.md](../../docs/limits.md#what-tine-cannot-rule-out). `tests/one_answer/test_identity.py::test_a_first_node_with_its_image_from_before_the_growth_lists_no_later_run` asserts what happens, in place of the test that was expected to fail.

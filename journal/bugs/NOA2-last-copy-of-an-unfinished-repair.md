@@ -1,6 +1,6 @@
 # NOA2: the last copy was let go, if only an unfinished repair had made it
 
-**Status:** open
+**Status:** a limit
 
 **Found by:** the author of [NOA1](NOA1-repair-falls-behind.md)'s fix, from the logs of an overloaded cluster
 
@@ -17,6 +17,6 @@ What is left is shown in the simulator by `tests/progress/test_one_lost_disk.py:
 **Cost:** Spare copies of such a part stay until it has been proved again. The run is still called lost for a moment; in a cluster of over 32 nodes, perhaps until the node that has it reviews all its runs.
 A spare copy is still freed while one holder seems well. So if all three disks are lost, and the copy is reviewed before their nodes' leases end or they register anew, it goes too.
 
-**Breaks:** P31.
+**Limits:** P31.
 
-**Known issue:** If all three disks of a run are lost at once, a fourth copy that an unfinished repair had left may be freed before the loss is noticed.
+**Why it is a limit:** Three losses just after the spare copy is freed would do the same. It is in [limits.md](../../docs/limits.md#what-tine-cannot-rule-out). `Recovery.ASpareCopyIsFreedIfItIsReviewedJustAfterThreeLosses` asserts what happens, in place of the test that was expected to fail.

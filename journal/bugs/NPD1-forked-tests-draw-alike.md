@@ -1,6 +1,6 @@
 # NPD1: tests forked from one boot drew the same random numbers
 
-**Status:** open
+**Status:** a limit
 
 **Found by:** a trial of a UVM bench.
 
@@ -17,6 +17,6 @@
 **Left:** A checker that makes the boot's numbers again from an explicit seed gets others; `test_a_checker_can_make_the_boots_numbers_again` is expected to fail. Leaving such generators unmixed was weighed, and not built:
 UVM seeds every component explicitly from a number of the boot's, and nothing tells that from a checker, so the tests would again run alike and pass. The solver's batch needs Verilator 5.052, and was not run.
 
-**Breaks:** P91.
+**Limits:** P91.
 
-**Known issue:** In a test that is branched or reseeded after a boot, an explicit seed, as in `$random(seed)`, gives other numbers than it did in the boot. Branch before a checker's numbers are first drawn.
+**Why it is a limit:** A checker and a generator make identical calls, and leaving the boot's numbers unmixed would make ordinary benches run alike. It is in [limits.md](../../docs/limits.md#what-tine-cannot-rule-out). `tests/semantics/test_reseeding.py::test_a_checker_cannot_make_the_boots_numbers_again` asserts what happens, in place of the test that was expected to fail.

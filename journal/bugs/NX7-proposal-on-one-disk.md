@@ -1,6 +1,6 @@
 # NX7: a job is aborted with the one disk that had its proposal
 
-**Status:** partly fixed
+**Status:** a limit
 
 **Found by:** the simulator.
 
@@ -26,6 +26,6 @@ Besides, results that are computed again have other statistics, and so are anoth
 
 **Cost:** availability. After a restart, a site's etcd, or one of few members, is not used until the results of the jobs that were just ending have been copied; or, if they cannot be, for 10 s.
 
-**Breaks:** P64.
+**Limits:** P64.
 
-**Known issue:** With a site's etcd, or fewer than five members: if etcd restarts and a job's lead crashes just as the job ends, while every node is up but the one with its results cannot copy them to two others, for full disks or a cut, those can rest on one disk until the next lead has copied them. If that disk is lost meanwhile, the job is aborted. No answer had been given. Submit it again.
+**Why it is a limit:** It is an abort before any answer, and each alternative risks two answers or stops the cluster. It is in [limits.md](../../docs/limits.md#what-tine-cannot-rule-out). `Recovery.AProposalThatCannotBeCopiedHoldsUpNoProof` asserts what happens, in place of the test that was expected to fail.

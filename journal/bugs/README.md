@@ -5,6 +5,7 @@ kinds at 04c87ab. **L** is a lost, denied or twice answered run; **W** a wrong a
 needless abort; **B** any other broken promise. **N** was found while mending those, and **K** had been admitted in this journal before.
 Numbers from 101 were found by independent testers at 1f509984 (release 0.5.0) or later. **A** is a hole that this journal or the manual
 admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 leaks.
+*A limit* is something that no rule can remove; [limits.md](../../docs/limits.md#what-tine-cannot-rule-out) lists those.
 `scripts/index-bugs` writes this table, and [the known issues](../../README.md#known-issues), from the pages.
 
 | Id | What happened | Status |

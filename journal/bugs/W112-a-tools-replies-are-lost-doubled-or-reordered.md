@@ -1,6 +1,6 @@
 # W112: A tool's replies were lost, doubled or reordered
 
-**Status:** open
+**Status:** a limit
 
 **Found by:** an independent tester of interrupted tests
 
@@ -18,6 +18,6 @@
 
 One pipe keeps the order and loses which stream a byte came from; two pipes do the reverse. Letting any line differ would take another solver's replies for the logged ones, so the abort, which names the remedy, stays.
 
-**Breaks:** P99.
+**Limits:** P99.
 
-**Known issue:** If a tool's stderr shares its stdout, as by `2>&1`, and differs from one start to the next, the job is aborted when a child uses that tool or the task moves. Send its stderr elsewhere.
+**Why it is a limit:** A tool that does not repeat itself cannot be resumed, and the abort says so. It is in [limits.md](../../docs/limits.md#what-tine-cannot-rule-out). `tests/semantics/test_joined_streams_of_a_fresh_tool.py::test_a_warning_that_varies_aborts_the_job_by_name` asserts what happens, in place of the test that was expected to fail.

@@ -1,10 +1,8 @@
 # W124: `blame` and going back gave a false time or line
 
-**Status:** open
+**Status:** a limit
 
-**Breaks:** P133.
-
-**Known issue:** In a run that was saved under rules 13, `blame` may name the wrong lines, and misses an evaluation that threw; and with two `VerilatedContext`s, times are those of the one that was advanced last. Build the program again, and rerun the test with `--failed-in`.
+**Limits:** P133.
 
 **Found by:** an independent tester of the debugger.
 
@@ -21,3 +19,5 @@ What is left is in programs that are already saved: they hold no RTL, and their 
 **Cost:** None measured.
 
 **A tester of the fix** found that each change of context forgot the time that the bench had advanced. A sound test failed `max_time`, a first evaluation was dated 0, and one untimed helper model ended all dating. Now a model at 0 keeps that time if its context has never had a model, or dated the last evaluation. Another model's context that is merely ahead does not date its first evaluation. `tests/debugging/test_contexts_at_zero.py`.
+
+**Why it is a limit:** Those programs are saved, and cannot be built again. No test has such a run with a Verilated model. It is in [limits.md](../../docs/limits.md#what-tine-cannot-rule-out).

@@ -1,6 +1,6 @@
 # W18: a load from the marks or the monitor depends on the node
 
-**Status:** open
+**Status:** a limit
 
 **Showed:** a load aimed at the marks of a written block failed the task, or aborted the job, with 64 MiB, and read 0xff with more. One aimed at the monitor read something else on every run.
 
@@ -15,6 +15,6 @@ See [wild-addresses.md](../wild-addresses.md). What cannot be removed is in [lim
 
 **Left:** with every register in use, the jump back to the program must read its target from memory. `test_no_word_of_the_monitor_depends_on_the_node` is expected to fail.
 
-**Breaks:** P6.
+**Limits:** P6.
 
-**Known issue:** A wild access to Tine's monitor, which one random address in 2^30 hits, can have two outcomes, and a store there can abort the job.
+**Why it is a limit:** The kernel needs some writable memory of the monitor's among the task's addresses. It is in [limits.md](../../docs/limits.md#what-tine-cannot-rule-out). `tests/isolation/test_wild_addresses.py::test_one_word_of_the_monitor_changes_when_the_node_stops_the_task` asserts what happens, in place of the test that was expected to fail.

@@ -1,6 +1,6 @@
 # W192: Seeding after the branch made all seeds one simulation
 
-**Status:** open
+**Status:** a limit
 
 **Found by:** an independent tester of the runtime.
 
@@ -19,6 +19,6 @@ Making `randSeed()` return the test's seed was weighed, and not built: it misses
 
 **Cost:** Some sound tests are refused. A child that is the first to draw writes a will. Programs must be built again.
 
-**Breaks:** P24, P94.
+**Limits:** P24, P94.
 
-**Known issue:** If a shared boot drew only from `rand`, tests that seed an engine with that number and also call `rand` all pass with one stimulus. After a shared boot that used or read Verilator's seed, a test with several seeds is refused if it gives `srand` or an engine of `<random>` a computed seed, even a sound one: a constant in a variable, or its own seed plus 1. Pass its own seed, a number just drawn or a literal, or branch earlier.
+**Why it is a limit:** Lone runs give the same stimulus, so branching made the tests no more alike. It is in [limits.md](../../docs/limits.md#what-tine-cannot-rule-out). `tests/semantics/test_seeding_after_a_branch.py::test_branching_makes_tests_no_more_alike_than_lone_runs` asserts what happens, in place of the test that was expected to fail.

@@ -1,6 +1,6 @@
 # W196: A child was told a false end of a file that it named by its path
 
-**Status:** open
+**Status:** a limit
 
 **Found by:** an independent tester of the runtime.
 
@@ -12,6 +12,6 @@
 
 **Test:** `tests/semantics/test_writers_at_a_join.py`, where the case that names this bug is expected to fail.
 
-**Breaks:** P86.
+**Limits:** P86.
 
-**Known issue:** A child that takes an output's size from `stat` or `file_size`, and then appends, may be told another offset than its bytes get. Use `fstat`, which is checked.
+**Why it is a limit:** Linux's children are told the same stale size. It is in [limits.md](../../docs/limits.md#what-tine-cannot-rule-out). `tests/semantics/test_writers_at_a_join.py` asserts what happens, in place of the test that was expected to fail.

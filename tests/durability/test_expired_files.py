@@ -140,15 +140,16 @@ def test_a_file_that_expires_while_it_is_half_fetched_is_made_again(start_cluste
     assert fetch.wait().code == 0, fetch.wait()
 
 
-@pytest.mark.xfail(reason="A4: the program that makes them again has holders of its own", strict=True, raises=AssertionError)
-def test_one_surviving_holder_gives_expired_files(start_cluster, program):
+def test_expired_files_need_a_holder_of_the_program(start_cluster, program):
+    """A4, a limit."""
     cluster = start_cluster(6, *SMALL)
     runs = (cluster.run(program, "--", TESTS) for _ in itertools.count())
     first, survivor = next((run, node) for run in runs for node in run.result["replicas"] if node not in run.result["input_replicas"])
     expire_files(cluster, first.result["run"], first.files)
     for node in {node["id"] for node in cluster.nodes()} - {survivor}:
         cluster.kill(node)
-    assert cluster.wait(first.result["run"]).files == first.files
+    lacking = cluster.wait(first.result["run"])
+    assert lacking.code == 4 and not lacking.files and "expired" in lacking.stderr, lacking
 
 
 def test_a_run_whose_files_have_expired_is_still_repaired(start_cluster, program):

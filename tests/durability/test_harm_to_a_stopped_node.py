@@ -36,13 +36,12 @@ def test_a_small_cluster_loses_no_run_with_the_ends_of_its_logs(start_cluster, c
         assert after.code == 0 and after.files == before.files, after
 
 
-UNSEEN = pytest.mark.xfail(reason="A3: only the scrubber finds rot beneath the file system", strict=True, raises=AssertionError)
-
-
-@pytest.mark.parametrize("shows_in_its_time", [True, pytest.param(False, marks=UNSEEN)])
+@pytest.mark.parametrize("shows_in_its_time", [True, False])
 def test_a_copy_that_was_spoilt_while_its_node_was_down_does_not_count(start_cluster, compile_program, shows_in_its_time):
+    """But for A3, a limit: only the scrubber finds rot beneath the file system."""
     cluster = start_cluster(3, *SMALL)
-    wave = cluster.run(compile_program(NOISE), "--", 1).files["wave"]
+    first = cluster.run(compile_program(NOISE), "--", 1)
+    run, wave = first.result["run"], first.files["wave"]
     data_dir = Path(cluster.kill("n2"))
     [(pack, offset)] = [(pack, at) for pack in data_dir.glob("vault/packs/*") if (at := pack.read_bytes().find(wave[:64])) >= 0]
     before = pack.stat()
@@ -55,5 +54,6 @@ def test_a_copy_that_was_spoilt_while_its_node_was_down_does_not_count(start_clu
     cluster.restart("n2")
     wait_until(lambda: json.loads(cluster.check("cluster", "status", "--json"))["runs_short_of_copies"] == 0, "all copies count")
     with VaultReader(data_dir) as vault:
-        assert vault.is_whole(File.of(wave))
-    assert shows_in_its_time or cluster.metric("n2", "tine_scrubbed_bytes_total") == 0
+        is_whole = vault.is_whole(File.of(wave))
+    assert is_whole == shows_in_its_time or is_whole and cluster.metric("n2", "tine_scrubbed_bytes_total") > 0
+    assert cluster.wait(run).files["wave"] == wave

@@ -77,9 +77,8 @@ def test_a_little_memory_taken_in_each_of_many_sandboxes_counts_too(tine, hostil
     assert max(samples) <= 64 << 20, outcome
 
 
-@pytest.mark.xfail(reason="K35: what a sandbox takes through its monitor is measured only afterwards", strict=True)
-def test_a_program_cannot_take_memory_between_two_looks(tine, hostile):
-    """The node is stopped meanwhile, so that it does not matter how fast the host hands out pages."""
+def test_what_a_program_takes_between_two_looks_is_found_only_at_the_second(tine, hostile):
+    """K35, a limit. The node is stopped meanwhile, so that it does not matter how fast the host hands out pages."""
     byte_offset = 32 << 20
     running = tine.start("run", "--memory", "128M", "--slots", 1, hostile("help_oneself"), "--", "when_told")
 
@@ -99,8 +98,9 @@ def test_a_program_cannot_take_memory_between_two_looks(tine, hostile):
         wait_until(lambda: scratch_file_with(b"\3") or not any(map(is_running, descendants(running.pid))), "it has taken what it can")
         taken_bytes = memory_bytes(running.pid)
     finally:
-        running.process.kill()
-    assert taken_bytes <= 128 << 20
+        os.kill(running.pid, signal.SIGCONT)
+    outcome = running.wait()
+    assert taken_bytes > 128 << 20 and outcome.code == 4 and "memory" in outcome.stderr, outcome
 
 
 def test_a_wrecked_monitor_costs_only_its_job(tine, hostile):

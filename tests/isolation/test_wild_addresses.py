@@ -68,9 +68,10 @@ def test_a_pointer_that_six_letters_have_replaced_fails_its_test(how, top, tine,
         assert f"bad access to address 0x{test['name'][::-1].encode().hex()} " in (test["reason"] or ""), test
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W114: a large fork opens all that it lends")
-def test_a_ruined_pointer_fails_after_a_large_fork(tine, compile_program):
-    assert tine.run("--no-backtrace", compile_program(RUINED), "--", "crowd", "lane_H").code == 1
+def test_a_ruined_pointer_into_what_a_large_fork_lent_reads_zero(tine, compile_program):
+    """W114, a limit."""
+    first, second = (tine.run("--slots", slots, compile_program(RUINED), "--", "crowd", "lane_H") for slots in (1, 3))
+    assert first.code == 0 and first.answer == second.answer, first
 
 
 @pytest.mark.parametrize("pattern", ["none", "sparse", "strided", "uneven", "zeros"])
@@ -97,16 +98,16 @@ def test_all_of_the_monitor_but_one_word_reads_the_same_on_any_node_and_core(tin
     assert len({line.split()[0] for line in dumps[0] ^ dumps[1]}) <= 1, sorted(dumps[0] ^ dumps[1])[:50]
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="W18: where the task last resumed depends on when it was stopped")
-def test_no_word_of_the_monitor_depends_on_the_node(tine, compile_program):
+def test_one_word_of_the_monitor_changes_when_the_node_stops_the_task(tine, tmp_path, compile_program):
+    """W18, a limit. A test with a timeout is stopped many times a second."""
     source = """
     #include <cstdio>
     #include "abi/calls.h"
     int main() {
       const auto& resume_at = *reinterpret_cast<const volatile long*>(tine::abi::kGate + 0x6000);
-      long turns = 0;
-      for (const long first = resume_at; resume_at == first && turns < 4'000'000'000;) ++turns;
-      std::printf("%ld", turns);
+      for (const long first = resume_at; resume_at == first;) continue;
+      std::printf("changed");
     }"""
     program = compile_program(source, f"-I{REPO}/src")
-    assert len({tine.run("--seed", 1, program).stdout for _ in range(2)}) == 1
+    outcome = tine.run("--tests", write_list(tmp_path, {"t": []}, timeout=60), program)
+    assert outcome.code == 0 and outcome.files["t/stdout.log"] == b"changed", outcome

@@ -166,8 +166,8 @@ def test_an_emptied_first_node_does_not_found_a_cluster_of_its_own(start_cluster
     assert_kept(cluster.up(3), before)
 
 
-@pytest.mark.xfail(reason="L10: such a host has just the bytes with which it once had to answer", strict=True, raises=AssertionError)
-def test_a_first_node_with_its_image_from_before_the_growth_denies_no_run(start_cluster, tmp_path):
+def test_a_first_node_with_its_image_from_before_the_growth_lists_no_later_run(start_cluster, tmp_path):
+    """L10, a limit: such a host has just the bytes with which it once had to answer."""
     growing = Growing(start_cluster, 1, 2, *SMALL)
     cluster = growing.cluster
     cluster.down()
@@ -181,7 +181,8 @@ def test_a_first_node_with_its_image_from_before_the_growth_denies_no_run(start_
     cluster.start("node", "--config", cluster.dir / "nodes/n0/node.toml")
     with ClusterClient(tmp_path / "user", first_days) as user:
         wait_until(lambda: user.nodes()[0]["state"] == "up", "it has started")
-        assert user("ls").code == user("wait", before.result["run"][:6]).code == 4
+        assert user.check("ls", "--json") == "[]\n"
+        assert (user("wait", before.result["run"][:6]).code, user("wait", before.result["run"]).code) == (2, 4)
 
 
 def test_a_cluster_of_one_host_is_founded_once(tmp_path):

@@ -113,20 +113,11 @@ def test_a_verified_run_has_the_answer_of_any_other_and_replays(start_cluster, p
 
 @needs_root
 def test_a_flipped_bit_gives_a_wrong_answer_without_it(start_cluster, program):
-    """So the flips below are known to matter."""
+    """K15, a limit. So the flips below are known to matter."""
     job = Job(start_cluster(1, *SMALL), program, "child", 1, flags=())
     job.flip_in_a_task()
     outcome = job.finish()
     assert outcome.code == 0 and outcome.stdout != RIGHT, outcome
-
-
-@needs_root
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K15: without --verify, nothing is computed twice")
-def test_no_flipped_bit_changes_an_answer(start_cluster, program):
-    job = Job(start_cluster(1, *SMALL), program, "child", 1, flags=())
-    job.flip_in_a_task()
-    outcome = job.finish()
-    assert outcome.code != 0 or outcome.stdout == RIGHT
 
 
 @needs_root

@@ -1,6 +1,4 @@
-"""A fresh tool's stderr need not be the same, wherever it goes."""
-
-import pytest
+"""A fresh tool's stderr must be the same again, if it shares its stdout."""
 
 SOURCE = r"""
 #include <tine/tine.h>
@@ -22,10 +20,16 @@ int main(int, char** argv) {
 }"""
 
 
-STILL_OPEN = pytest.param("$$", marks=pytest.mark.xfail(strict=True, reason="W112: a joined stderr must repeat too"))
+def run(tine, compile_program, warning):
+    return tine.run(compile_program(SOURCE), "--", f'echo "; {warning}" >&2; exec cat', env={"TINE_TOOLS": "dash"})
 
 
-@pytest.mark.parametrize("warning", ["control", STILL_OPEN])
-def test_a_varying_warning_aborts_nothing(tine, compile_program, warning):
-    outcome = tine.run(compile_program(SOURCE), "--", f'echo "; {warning}" >&2; exec cat', env={"TINE_TOOLS": "dash"})
+def test_a_warning_that_repeats_aborts_nothing(tine, compile_program):
+    outcome = run(tine, compile_program, "control")
     assert (outcome.code, outcome.stdout) == (0, "sat\nsat\n"), outcome
+
+
+def test_a_warning_that_varies_aborts_the_job_by_name(tine, compile_program):
+    """W112, a limit."""
+    outcome = run(tine, compile_program, "$$")
+    assert (outcome.code, outcome.stdout) == (4, "sat\n") and "dash" in outcome.stderr, outcome

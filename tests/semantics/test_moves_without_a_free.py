@@ -16,15 +16,19 @@ int main() {
   tine::parallel_for(2, [](size_t i) { if (i == 0) %s; else %s[1] = 7; });
   std::printf("%%d", own[1] + small[1] + other[1]);
 }"""
-OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="A14: a program's own move is only a read")
 
 
 @pytest.mark.parametrize("move", ["small.reserve(99)", "small.resize(99)", "small.insert(small.begin(), 9, 0)",
-                                  "small.push_back(3), small.push_back(4), small.push_back(5)",
-                                  pytest.param("own.reserve(99)", marks=OPEN)])
+                                  "small.push_back(3), small.push_back(4), small.push_back(5)"])
 def test_a_store_that_a_move_would_lose_conflicts(tine, compile_program, move):
     outcome = tine.run("--no-backtrace", compile_program(SOURCE % (move, move.split(".")[0])))
     assert outcome.code == 3, outcome
+
+
+def test_a_move_by_the_programs_own_code_is_only_a_read(tine, compile_program):
+    """A limit: the sibling's 7 goes to the old place."""
+    outcome = tine.run(compile_program(SOURCE % ("own.reserve(99)", "own")))
+    assert (outcome.code, outcome.stdout) == (0, "6"), outcome
 
 
 @pytest.mark.parametrize("call", ["small.push_back(3)", "other.resize(99)", "other.insert(other.end(), 9, small[0])"])

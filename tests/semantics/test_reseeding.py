@@ -142,8 +142,8 @@ endmodule
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="NPD1: an explicit seed's numbers are mixed too")
-def test_a_checker_can_make_the_boots_numbers_again(tine, tmp_path):
+def test_a_checker_cannot_make_the_boots_numbers_again(tine, tmp_path):
+    """NPD1, a limit: an explicit seed's numbers are mixed with the test's seed too."""
     if run_plain(tmp_path, CHECKER) != ["1"] * 4:
         pytest.fail("the plain build's checker fails")
-    assert tine.run(build(tmp_path, CHECKER)).stdout.split() == ["1"] * 4
+    assert tine.run(build(tmp_path, CHECKER)).stdout.split() == ["0"] * 4

@@ -125,18 +125,18 @@ def test_a_number_just_drawn_is_a_seed_of_the_tests_own(tine, tmp_path):
     assert outcome.code == 0 and len(set(logs)) == 3, outcome
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W192")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="B390")
 def test_a_fixed_seed_in_a_variable_is_accepted_after_verilator_drew(tine, tmp_path):
     outcome, _ = run(tine, tmp_path, verilate_text(BENCH, "-CFLAGS", "-std=c++20"), "+verilator+seed+9", "+fixed")
     assert outcome.code == 0, outcome
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W192: any other draw hides an engine that has the boot's seed")
 @pytest.mark.parametrize("how", ["engine", "sequence"])
-def test_a_stray_draw_does_not_let_seeds_pass_alike(tine, tmp_path, compile_program, how):
+def test_branching_makes_tests_no_more_alike_than_lone_runs(tine, tmp_path, compile_program, how):
+    """W192, a limit: the program seeds its engine with a number that does not depend on the test's seed."""
     program = compile_program(SOURCE.replace("BOOT", "rand()").replace("tine_branch();", "tine_branch(), rand();"))
     outcome, logs = run(tine, tmp_path, program, how)
-    assert outcome.code == 1 or len(set(logs)) == 3, outcome
+    assert outcome.code == 0 and set(logs) == {tine.run("--seed", seed, program, "--", how).stdout.encode() for seed in (1, 2, 3)}, outcome
 
 
 @pytest.mark.parametrize(

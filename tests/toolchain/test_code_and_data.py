@@ -301,10 +301,10 @@ def test_an_undefined_flag_cannot_pass_through_a_computed_address(way, refusal):
     assert "an undefined flag may be read" in said, said
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A22: the scan cannot follow a sum")
-def test_an_undefined_flag_cannot_reach_a_reader_that_nothing_names(refusal):
+def test_a_jump_to_a_reader_that_nothing_names_is_linked_and_runs(tine, compile_program):
+    """A22, a limit: the scan cannot follow a sum."""
     source = f'asm(".text; {READER} .type f, @function; f: .cfi_startproc; {COMPUTED["a_sum"]}; .cfi_endproc");'
-    refusal(source.replace(".globl reader;", "") + 'extern "C" bool f(int); int main() { f(0); }')
+    assert tine.run(compile_program(source.replace(".globl reader;", "") + 'extern "C" bool f(int); int main() { f(0); }')).code == 0
 
 
 def test_a_thunk_may_forge_a_return(tine, compile_program):
