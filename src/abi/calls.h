@@ -101,6 +101,9 @@ enum class Call : std::uint64_t {
   // Nothing. Returns, as an int64_t, by how many nanoseconds the time for which confirming its tools has held this task
   // needlessly has changed since it last asked. Its timers leave that out. Logged.
   kTakeHeldTime,
+
+  kEnvironment,  // Nothing. The answer: the variables that cover the fixed ones, as NAME=VALUE, each ending in NUL.
+  kSeededTexts,  // Nothing. The answer: those of kArguments and kEnvironment in which the test's seed was filled in.
 };
 
 inline constexpr std::uint64_t kMostStoredZeros = 256 * kMiB;
@@ -247,8 +250,8 @@ struct FileAccess {
 
 // For the result's warnings, which are in no hash. It keeps the first few different texts of each kind.
 struct Warn {
-  enum class Kind : std::uint8_t { kCall, kFile, kLast = kFile };
-  Buffer text;
+  enum class Kind : std::uint8_t { kCall, kFile, kVariable, kLast = kVariable };
+  Buffer text;  // For kVariable, just the name of one that was asked for in vain. The node words it, or drops it.
   Kind kind;
 };
 

@@ -31,7 +31,7 @@ struct Test {
   std::uint64_t max_time = kNoLimit;
   std::uint64_t branch_time = kNoLimit;  // A kBoot's, unless it goes on until tine_branch().
   std::uint64_t has_timeout = 0;
-  std::uint64_t has_other_seeds = 0;  // Only after a shared boot.
+  std::uint64_t has_other_seeds = 0;  // Before rules 15, only after a shared boot.
 };
 
 // A task that has a timeout counts slices of its work here, and calls kTimedOut when `slices` comes to `stop_at`. So it

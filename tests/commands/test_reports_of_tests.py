@@ -88,6 +88,34 @@ def test_failures_are_new_or_not_by_the_same_jobs_last_run(anywhere, bench, tmp_
     assert [mark.get("value") for mark in marks] == ["false", "true", "true", "true"]
 
 
+FAILS_BY_SEED = r"""
+#include <cstdio>
+#include <cstdlib>
+int main(int, char** argv) {
+  if (std::atol(argv[1]) % 5 == 0) std::printf("%%Error: fifo.sv:12: %s\n", argv[2]);
+}
+"""
+
+
+def test_a_failure_of_a_seed_is_new_only_if_its_section_had_no_such_error(tine, compile_program, tmp_path):
+    def night(number, errors, pinned):
+        tests = {name: {"args": ["{seed}", error], "seeds": 40} for name, error in errors.items()}
+        tests["pinned"] = {"args": ["{seed}", "stuck"], "seeds": [pinned]}
+        flags = ("--seed", number, "--night", f"n{number}", "--junit", tmp_path / "junit.xml")
+        return tine.run("--tests", write_list(tmp_path, tests), *flags, compile_program(FAILS_BY_SEED))
+
+    night(1, {"same": "overflow", "changed": "overflow"}, 5)
+    ran = night(2, {"same": "overflow", "changed": "underflow", "same-too": "overflow"}, 10)
+    [entry] = json.loads(tine.check("ls", "--night", "n2", "--failed", "--json"))
+    marks = {test["name"]: test["new"] for test in entry["unpassed_tests"]}
+    sections = {(name.rpartition("-")[0], is_new) for name, is_new in marks.items()}
+    assert sections == {("same", False), ("changed", True), ("same-too", True), ("pinned", False)}
+    rows = tine.check("tests", ran.result["run"]).splitlines()
+    assert {row.split()[0] for row in rows if "new: " in row} == {name for name, is_new in marks.items() if is_new}
+    junit = ElementTree.parse(tmp_path / "junit.xml").findall(".//property[@name='new']")
+    assert [mark.get("value") == "true" for mark in junit] == list(marks.values())
+
+
 def test_a_night_is_listed_cancelled_waited_for_and_exported_as_one(anywhere, bench, tmp_path):
     def submit(name, night, tests):
         return anywhere.submit("--tests", write_list(tmp_path, tests), "--slots", 2, "--name", name, "--night", night, bench)

@@ -185,6 +185,10 @@ Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
     }
     case kArguments:
       return AnswerWithList(test_.Arguments());
+    case kEnvironment:
+      return AnswerWithList(test_.Environment());
+    case kSeededTexts:
+      return AnswerWithList(test_.SeededTexts());
     case kUserFolder:
       return AnswerWithList(stage_.context.job.user_folder);
     case kSetThreadPointer:
@@ -532,7 +536,7 @@ Result<> Attempt::PublishOrHoldText() {
 Result<> Attempt::Warn(const abi::Warn& warn) {
   if (warn.kind > abi::Warn::Kind::kLast) throw TaskFault{"the task gave a kind of warning that does not exist"};
   std::string text = TRY(guest_.ReadText({warn.text.address, std::min(warn.text.size, Warning::kMostBytes)}));
-  return transcriber_.AddWarning({id_, warn.kind, std::move(text)}) ? transcriber_.Publish() : Result<>();
+  return test_.AddWarning(warn.kind, std::move(text)) ? transcriber_.Publish() : Result<>();
 }
 
 Result<> Attempt::RouteText(const abi::RouteText& route) {

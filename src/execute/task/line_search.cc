@@ -65,7 +65,10 @@ void LineSearch::Pattern::LookAhead(std::string_view lines) {
 
 LineSearch::LineSearch(const std::optional<std::string>& pass, const std::optional<std::string>& fail,
                        std::uint64_t rules_version)
-    : has_old_rules_(rules_version < kRulesOfEvidence), pass_(pass), fail_(fail) {}
+    : has_old_rules_(rules_version < kRulesOfEvidence),
+      splits_at_returns_(rules_version >= kRulesOfReturns),
+      pass_(pass),
+      fail_(fail) {}
 
 LineSearch::~LineSearch() = default;
 
@@ -93,6 +96,7 @@ void LineSearch::Add(std::string_view text) {
 }
 
 void LineSearch::EndFile() {
+  if (splits_at_returns_ && unended_.find_first_not_of('\r') == std::string::npos) unended_.clear();
   if (!unended_.empty() && !is_decided()) EndLine(unended_);
 }
 
@@ -116,16 +120,27 @@ void LineSearch::EndLine(std::string_view line) {
 }
 
 void LineSearch::Search(std::string_view part, bool ends_line) {
-  if (!IsPlainAscii(part)) SearchBytes(AsShown(std::string(part), has_old_rules_), ends_line);
-  if (!is_decided()) SearchBytes(part, ends_line);
+  if (!splits_at_returns_ || !part.contains('\r')) return SearchPiece(part, !has_lost_start_, ends_line);
+  std::size_t begin = part.find_first_not_of('\r');
+  if (begin == std::string_view::npos) return SearchPiece("", !has_lost_start_, ends_line);
+  while (begin != std::string_view::npos && !is_decided()) {
+    const std::size_t end = std::min(part.find('\r', begin), part.size());
+    SearchPiece(part.substr(begin, end - begin), begin > 0 || !has_lost_start_, end < part.size() || ends_line);
+    begin = part.find_first_not_of('\r', end);
+  }
 }
 
-void LineSearch::SearchBytes(std::string_view part, bool ends_line) {
+void LineSearch::SearchPiece(std::string_view piece, bool starts_line, bool ends_line) {
+  if (!IsPlainAscii(piece)) SearchBytes(AsShown(std::string(piece), has_old_rules_), starts_line, ends_line);
+  if (!is_decided()) SearchBytes(piece, starts_line, ends_line);
+}
+
+void LineSearch::SearchBytes(std::string_view part, bool starts_line, bool ends_line) {
   const auto found = [&](std::string_view text) {
     return Line{.file = file_, .number = line_number_, .text = std::string(text.substr(0, kMostBytesShown))};
   };
   const std::string_view error =
-      has_old_rules_ ? SimulatorErrorIn(has_lost_start_ ? "" : part) : SimulatorErrorWithin(part);
+      has_old_rules_ ? SimulatorErrorIn(starts_line ? part : "") : SimulatorErrorWithin(part);
   if (!error.empty()) findings_.simulator_error = found(error);
   if (!findings_.error_count && CountsErrors(part, has_old_rules_)) findings_.error_count = found(part);
 
@@ -133,8 +148,8 @@ void LineSearch::SearchBytes(std::string_view part, bool ends_line) {
   re2::StringPiece match;
   const auto matches_first = [&](Pattern& pattern) {
     if (!pattern.in_line || pattern.is_ruled_out) return false;
-    if (!pattern.in_line->Match(part, has_lost_start_ ? 1 : 0, part.size() - (ends_line ? 0 : 1), RE2::UNANCHORED,
-                                &match, 1))
+    if (!pattern.in_line->Match(part, starts_line ? 0 : 1, part.size() - (ends_line ? 0 : 1), RE2::UNANCHORED, &match,
+                                1))
       return false;
     pattern.in_line.reset();
     return true;

@@ -16,6 +16,8 @@ namespace tine {
 
 // From these rules on, a simulator's error counts anywhere in a line, and a log that cannot be searched fails its test.
 inline constexpr std::uint64_t kRulesOfEvidence = 14;
+// From these on, a carriage return ends a line wherever it is. Lines are still numbered by their newlines.
+inline constexpr std::uint64_t kRulesOfReturns = 15;
 
 // Looks through a test's text and logs for the lines that decide its verdict. They may be of any size, and come in
 // pieces of any size.
@@ -65,11 +67,13 @@ class LineSearch {
 
   void EndLines(std::string_view lines);
   void EndLine(std::string_view line);
-  // As a terminal shows it, and as it is.
   void Search(std::string_view part, bool ends_line);
-  void SearchBytes(std::string_view part, bool ends_line);
+  // As a terminal shows it, and as it is.
+  void SearchPiece(std::string_view piece, bool starts_line, bool ends_line);
+  void SearchBytes(std::string_view part, bool starts_line, bool ends_line);
 
   const bool has_old_rules_;
+  const bool splits_at_returns_;
   Pattern pass_;
   Pattern fail_;
   Findings findings_;

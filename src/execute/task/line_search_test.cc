@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
+#include <random>
+
 namespace tine {
 namespace {
 
@@ -75,6 +78,36 @@ TEST(LineSearch, ALongMatchIsFoundOrItsLineIsNamed) {
   EXPECT_TRUE(search(3 << 20, "got.*wrong").fail);
   EXPECT_EQ(Show(search(2 * LineSearch::kMostLineBytes, "got.*wrong").too_long), "sim.log:1: ");
   EXPECT_FALSE(search(2 * LineSearch::kMostLineBytes, "bad").too_long);
+}
+
+TEST(LineSearch, EveryKindOfLineEndGivesWhatANewlineDoes) {
+  const std::array<std::string_view, 6> lines = {"", "DONE", "not DONE", "\x1b[31mbad\x1b[0m", "not bad", "Error: x"};
+  for (unsigned seed = 0; seed < 500; ++seed) {
+    std::mt19937 random(seed);
+    const std::string_view line_end = std::array{"\r\n", "\n\r", "\r\r\n", "\r\n\r"}[random() % 4];
+    std::string plain;
+    std::string text;
+    for (std::size_t count = random() % 6; count > 0; --count) {
+      const std::string_view line = lines.at(random() % lines.size());
+      plain.append(line).append("\n");
+      text.append(line).append(line_end);
+    }
+    const char* fail = std::array{"^bad$", "^$", "^[^nD]"}[random() % 3];
+    const LineSearch::Findings wanted = Search(plain, 100, "^DONE$", fail);
+    const LineSearch::Findings found = Search(text, 1 + random() % 20, "^DONE$", fail);
+    EXPECT_EQ(std::tuple(found.has_pass, Show(found.fail), Show(found.simulator_error)),
+              std::tuple(wanted.has_pass, Show(wanted.fail), Show(wanted.simulator_error)))
+        << "seed " << seed;
+  }
+}
+
+TEST(LineSearch, ALoneCarriageReturnEndsALineFromItsRulesOn) {
+  for (const std::uint64_t rules : {kRulesOfReturns - 1, kRulesOfReturns}) {
+    LineSearch search("^OK$", "^FAILED", rules);
+    search.Add("10%\r20%\rFAILED\nboot\n\rOK\r\r\n");
+    EXPECT_EQ(search.findings().fail.has_value(), rules == kRulesOfReturns);
+    EXPECT_EQ(search.findings().has_pass, rules == kRulesOfReturns);
+  }
 }
 
 TEST(LineSearch, AProgramOfEarlierRulesKeepsItsVerdict) {

@@ -23,8 +23,10 @@ struct JobSpec {
   std::optional<FileRef> tests;                  // An encoded TestList. AddTestList sets these two.
   std::vector<FileRef> test_files;               // Those that the list names.
   std::vector<std::string> user_folder;  // If it was started directly: the absolute paths of the current folder.
+  std::map<std::string, std::string> environment;  // By --env.
+  Bytes submitters_variables;                      // Only for warnings: see DigestNames.
   TINE_FIELDS(program, arguments, inputs, seed)
-  TINE_ADDED_FIELDS(stack_bytes, tests, test_files, user_folder)
+  TINE_ADDED_FIELDS(stack_bytes, tests, test_files, user_folder, environment, submitters_variables)
   bool Valid() const { return stack_bytes > 0 && stack_bytes <= abi::kMostStackBytes && stack_bytes % abi::kMiB == 0; }
 
   // All that its tasks can read, besides the program.

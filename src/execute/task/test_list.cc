@@ -40,7 +40,8 @@ std::vector<FileRef> FilesNamedBy(const TestList& list) {
   return {named.begin(), named.end()};
 }
 
-// Whether one of its alternatives does. Not so [^\n], \n? or (\n|$).
+// Whether one of its alternatives does, or needs a carriage return, which also ends a line. Not so [^\n], \n? or
+// (\n|$).
 bool NeedsNewline(std::string_view pattern) {
   static const RE2 kPart(R"((?s)(\\Q.*?(?:\\E|$)|\\.|\[\^?\]?(?:\[:\^?\w+:\]|\\.|[^\]])*\]|.)((?:[?*]|\{0)?))",
                          RE2::Latin1);
@@ -50,7 +51,7 @@ bool NeedsNewline(std::string_view pattern) {
   const auto is_text = [](unsigned char byte) { return std::isalnum(byte) != 0 || byte == ' '; };
   for (std::string part, optional; RE2::Consume(&rest, kPart, &part, &optional); last = part + optional) {
     depth += static_cast<int>(part == "(") - static_cast<int>(part == ")");
-    if (!optional.empty() || (part != "\n" && part != "\\n")) continue;
+    if (!optional.empty() || (part != "\n" && part != "\\n" && part != "\r" && part != "\\r")) continue;
     if (depth == 0 || (last.size() == 1 && is_text(last[0])) || (!rest.empty() && is_text(rest[0]))) return true;
   }
   return false;
@@ -66,6 +67,7 @@ Result<> TestList::Check() const {
   for (const TestSetup& setup : setups) {
     for (const std::uint32_t place : setup.file_sets) TRY(CheckPlace(place, file_sets));
     TRY(CheckFileNames(setup.expect));
+    if (setup.own_argument_count > 0) TRY(CheckPlace(setup.own_argument_count - 1, setup.arguments));
     for (const std::string& log : setup.logs) TRY(CheckFileName(log));
   }
   TRY(MakeRoom(tests.size() * sizeof(void*)));
@@ -101,7 +103,8 @@ Result<> CheckPattern(const std::string& pattern) {
   }
   if (!NeedsNewline(pattern)) return {};
   return Fail(ErrorKind::kBadInput,
-              "{} asks for a newline, which no line has; write it on one line, with $ for the end", Quoted(pattern));
+              "{} asks for a newline or a carriage return, which no line has; write it on one line, with $ for the end",
+              Quoted(pattern));
 }
 
 Result<> CheckRulesHaveLists(std::uint64_t rules_version) {

@@ -35,12 +35,14 @@ struct TestSetup {
   std::optional<std::uint64_t> max_time;
   std::optional<std::uint64_t> max_ticks;
   std::optional<std::chrono::milliseconds> timeout;
-  bool has_several_seeds = false;  // In the list's file, whichever of them were chosen.
+  bool has_several_seeds = false;                  // In the list's file, whichever of them were chosen.
+  std::map<std::string, std::string> environment;  // It covers the job's own. "{seed}" stands for the test's.
+  std::uint32_t own_argument_count = 0;            // The last of `arguments`. The others are the top's.
   // These two are only for the scheduler, and are in no hash.
   std::optional<double> cost_seconds;
   std::optional<std::uint64_t> memory_bytes;
   TINE_FIELDS(arguments, file_sets, expect, pass, fail, logs, clock, max_time, max_ticks, timeout)
-  TINE_ADDED_FIELDS(has_several_seeds, cost_seconds, memory_bytes)
+  TINE_ADDED_FIELDS(has_several_seeds, cost_seconds, memory_bytes, environment, own_argument_count)
 };
 
 struct ListedTest {

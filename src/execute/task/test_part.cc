@@ -1,14 +1,19 @@
 #include "execute/task/test_part.h"
 
 #include "execute/task/line_search.h"
+#include "execute/task/plusargs.h"
 #include "execute/task/task_fault.h"
+#include "execute/task/variables.h"
 #include "execute/task/verdict.h"
 
 namespace tine {
 namespace {
 
+constexpr std::string_view kSeed = "{seed}";
+// From these rules on, a test's own plusargs win, and its seed must reach it.
+constexpr std::uint64_t kRulesOfOwnInputs = 15;
+
 std::string WithSeed(std::string argument, std::uint32_t seed) {
-  constexpr std::string_view kSeed = "{seed}";
   for (std::size_t at = argument.find(kSeed); at != std::string::npos; at = argument.find(kSeed, at)) {
     argument.replace(at, kSeed.size(), std::to_string(seed));
   }
@@ -55,13 +60,14 @@ abi::Test TestPart::Describe() const {
   using enum abi::Test::Role;
   if (setup_ == nullptr) return {.role = list_ == nullptr ? kNone : kList};
   const std::optional<SharedBoot> boot = test_ == nullptr ? list_->boot : std::nullopt;
+  const bool is_seed_watched = list_->boot || rules_version() >= kRulesOfOwnInputs;
   return {.role = boot ? kBoot : kTest,
           .seed = seed_,
           .max_ticks = setup_->max_ticks.value_or(abi::kNoLimit),
           .max_time = setup_->max_time.value_or(abi::kNoLimit),
           .branch_time = boot ? boot->until_time.value_or(abi::kNoLimit) : abi::kNoLimit,
           .has_timeout = setup_->timeout ? 1U : 0U,
-          .has_other_seeds = list_->boot && setup_->has_several_seeds ? 1U : 0U};
+          .has_other_seeds = is_seed_watched && setup_->has_several_seeds ? 1U : 0U};
 }
 
 const TestSetup& TestPart::setup() const {
@@ -75,12 +81,42 @@ std::vector<const FileSet*> TestPart::FileSets() const {
   return sets;
 }
 
-std::vector<std::string> TestPart::Arguments() const {
+std::vector<std::string> TestPart::WrittenArguments() const {
   std::vector<std::string> arguments = context_.job.arguments;
-  if (setup_ == nullptr) return arguments;
-  arguments.insert(arguments.end(), setup_->arguments.begin(), setup_->arguments.end());
-  for (std::string& argument : arguments) argument = WithSeed(std::move(argument), seed_);
+  const std::span listed(setup().arguments);
+  if (setup_ != nullptr && rules_version() >= kRulesOfOwnInputs) {
+    const std::size_t of_top = listed.size() - setup_->own_argument_count;
+    return JoinArguments(arguments, listed.first(of_top), listed.subspan(of_top));
+  }
+  arguments.insert(arguments.end(), listed.begin(), listed.end());
   return arguments;
+}
+
+std::vector<std::string> TestPart::WrittenEnvironment() const {
+  Variables variables = setup().environment;
+  variables.insert(context_.job.environment.begin(), context_.job.environment.end());
+  std::vector<std::string> texts;
+  for (const auto& [name, value] : variables) texts.push_back(fmt::format("{}={}", name, value));
+  return texts;
+}
+
+std::vector<std::string> TestPart::FillInSeed(std::vector<std::string> texts) const {
+  if (setup_ == nullptr) return texts;
+  for (std::string& text : texts) text = WithSeed(std::move(text), seed_);
+  return texts;
+}
+
+std::vector<std::string> TestPart::SeededTexts() const {
+  std::vector<std::string> texts = WrittenArguments();
+  std::ranges::move(WrittenEnvironment(), std::back_inserter(texts));
+  std::erase_if(texts, [](const std::string& text) { return !text.contains(kSeed); });
+  return FillInSeed(std::move(texts));
+}
+
+bool TestPart::AddWarning(abi::Warn::Kind kind, std::string text) {
+  if (kind != abi::Warn::Kind::kVariable) return transcriber_.AddWarning({task_, kind, std::move(text)});
+  std::optional<std::string> words = DescribeWithheldVariable(text, context_.job.submitters_variables);
+  return words && transcriber_.AddWarning({task_, kind, *std::move(words)});
 }
 
 Hash TestPart::RandomSource(std::uint64_t calls) const {
@@ -114,10 +150,8 @@ Result<> TestPart::Conclude(TaskResult& result, BlobSource& inputs) {
   if (const auto& conflict = result.conflict ? result.conflict : files_.remade()) failure = DescribeConflict(*conflict);
   if (result.outcome == Outcome::kFailed) failure = result.reason;
 
-  const std::uint64_t rules_version = context_.program->descriptor().rules_version;
-  TestLogs logs = {.named = setup().logs};
-  for (std::string& log : logs.named) log = WithSeed(std::move(log), seed_);
-  const bool needs_evidence = rules_version >= kRulesOfEvidence;
+  TestLogs logs = {.named = FillInSeed(setup().logs)};
+  const bool needs_evidence = rules_version() >= kRulesOfEvidence;
   // Before the text is among the files, where *.log would match it.
   if (needs_evidence) TRY(logs.Find(files_));
   std::vector<std::string> notes;
@@ -126,7 +160,7 @@ Result<> TestPart::Conclude(TaskResult& result, BlobSource& inputs) {
     logs.FollowMove(log, kept_as);
   }
   if (!needs_evidence) TRY(logs.Find(files_));
-  failure = TRY(JudgeTest(setup(), logs, failure, rules_version, files_, inputs));
+  failure = TRY(JudgeTest(setup(), logs, failure, rules_version(), files_, inputs));
   for (const std::string& log : setup().logs) {
     if (failure || std::ranges::count(logs.unwritten, WithSeed(log, seed_)) == 0) continue;
     notes.push_back(fmt::format("a test passed without writing {}, which logs names; check that name", log));

@@ -27,7 +27,13 @@ class TestPart {
   abi::Test Describe() const;
   const TestSetup& setup() const;
   std::vector<const FileSet*> FileSets() const;
-  std::vector<std::string> Arguments() const;
+  // These are as abi::Call::kArguments, kEnvironment and kSeededTexts answer.
+  std::vector<std::string> Arguments() const { return FillInSeed(WrittenArguments()); }
+  std::vector<std::string> Environment() const { return FillInSeed(WrittenEnvironment()); }
+  std::vector<std::string> SeededTexts() const;
+
+  // For one that the task has given. Returns whether the transcript has changed.
+  bool AddWarning(abi::Warn::Kind kind, std::string text);
 
   // What the task's random numbers are made from. Within a test, it has the test's name in place of its id.
   Hash RandomSource(std::uint64_t calls) const;
@@ -42,6 +48,11 @@ class TestPart {
   Result<> Conclude(TaskResult& result, BlobSource& inputs);
 
  private:
+  std::uint64_t rules_version() const { return context_.program->descriptor().rules_version; }
+  std::vector<std::string> WrittenArguments() const;
+  std::vector<std::string> WrittenEnvironment() const;
+  std::vector<std::string> FillInSeed(std::vector<std::string> texts) const;
+
   const RunContext& context_;
   const TaskId& task_;
   OutFiles& files_;

@@ -66,8 +66,10 @@ void Transcriber::AddChildSteps(const Transcript& child, Step join) {
 
 bool Transcriber::AddWarning(const Warning& warning) {
   std::vector<Warning>& all = transcript_.warnings;
-  const bool is_kept = std::ranges::count(all, warning.kind, &Warning::kind) < Warning::kMostOfAKind &&
-                       std::ranges::count(all, warning.text, &Warning::text) == 0;
+  // There are no more of those than the submitter had variables.
+  const bool has_room = warning.kind == abi::Warn::Kind::kVariable ||
+                        std::ranges::count(all, warning.kind, &Warning::kind) < Warning::kMostOfAKind;
+  const bool is_kept = has_room && std::ranges::count(all, warning.text, &Warning::text) == 0;
   if (is_kept) all.push_back(warning);
   return is_kept;
 }

@@ -49,34 +49,36 @@ Result<LineSearch::Findings> SearchLogs(const TestSetup& setup, const std::vecto
   return search.findings();
 }
 
-Result<std::string> LastLineOf(const std::string& log, OutFiles& files) {
+Result<std::string> LastLineOf(const std::string& log, std::uint64_t rules_version, OutFiles& files) {
   const std::uint64_t size = TRY(files.Size(log)).value_or(0);
   std::string end = TRY(ReadPart(ChunksOf(files, log), size, size - std::min(size, kMostBytesOfLastLine), size));
   end.erase(end.find_last_not_of("\r\n") + 1);
-  return end.substr(end.rfind('\n') + 1);
+  return end.substr(end.find_last_of(rules_version >= kRulesOfReturns ? "\r\n" : "\n") + 1);
 }
 
 std::string WithPlace(const std::string& reason, const LineSearch::Line& line) {
   return fmt::format("{}\nat {}:{}", reason, line.file, line.number);
 }
 
-Result<std::string> ExplainFailure(const std::string& failure, const LineSearch::Findings& found, OutFiles& files) {
+Result<std::string> ExplainFailure(const std::string& failure, const LineSearch::Findings& found,
+                                   std::uint64_t rules_version, OutFiles& files) {
   if (const auto& line = found.simulator_error ? found.simulator_error : found.fail) {
     return WithPlace(WithSimulatorError(failure, line->text), *line);
   }
   // A test that exits or aborts has usually just said why.
   if (!failure.starts_with("exit with status") && !failure.starts_with("abort")) return failure;
   for (const char* log : {kStderrLog, kStdoutLog}) {
-    const std::string words = TRY(LastLineOf(log, files));
+    const std::string words = TRY(LastLineOf(log, rules_version, files));
     if (!words.empty()) return fmt::format("{}, after: {}", failure, words);
   }
   return failure;
 }
 
-Result<std::string> ExplainNoPass(const std::string& pass, const TestLogs& logs, OutFiles& files) {
+Result<std::string> ExplainNoPass(const std::string& pass, const TestLogs& logs, std::uint64_t rules_version,
+                                  OutFiles& files) {
   std::string reason = fmt::format("no line matches pass = '{}'", pass);
   for (const std::string& log : logs.unwritten) reason += fmt::format(", and it did not write {}", log);
-  const std::string words = TRY(LastLineOf(kStdoutLog, files));
+  const std::string words = TRY(LastLineOf(kStdoutLog, rules_version, files));
   return words.empty() ? reason : fmt::format("{}\n{} ends: {}", reason, kStdoutLog, words);
 }
 
@@ -156,11 +158,11 @@ Result<std::optional<std::string>> JudgeTest(const TestSetup& setup, const TestL
                                              OutFiles& files, BlobSource& inputs) {
   const LineSearch::Findings found = TRY(SearchLogs(setup, logs.found, rules_version, files));
   const bool is_told_by_line = found.simulator_error && failure == abi::kCountedErrorReason;
-  if (failure && !is_told_by_line) return TRY(ExplainFailure(*failure, found, files));
+  if (failure && !is_told_by_line) return TRY(ExplainFailure(*failure, found, rules_version, files));
   if (found.simulator_error) return WithPlace(found.simulator_error->text, *found.simulator_error);
   if (found.fail) return WithPlace("a line matches fail: " + found.fail->text, *found.fail);
   if (found.error_count) return WithPlace("UVM's summary has " + found.error_count->text, *found.error_count);
-  if (setup.pass && !found.has_pass) return TRY(ExplainNoPass(*setup.pass, logs, files));
+  if (setup.pass && !found.has_pass) return TRY(ExplainNoPass(*setup.pass, logs, rules_version, files));
   if (rules_version >= kRulesOfEvidence && !logs.unwritten.empty()) {
     return fmt::format("it did not write {}, which logs names", logs.unwritten.front());
   }

@@ -28,7 +28,7 @@ set_source_files_properties(locales.cc own_buffers.cc file_buffers.cc stream_con
 set_source_files_properties(malloc.cc PROPERTIES COMPILE_OPTIONS -fno-builtin)
 set_target_properties(tine_guest PROPERTIES ARCHIVE_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib/tine)
 target_sources(tine_guest PRIVATE marked_places.cc profiles.cc tests.cc timeout.cc)
-target_sources(tine_guest PRIVATE arguments.cc boot_inputs.cc branching.cc counted_errors.cc reseeding.cc simulated_time.cc simulated_time_hooks.S)
+target_sources(tine_guest PRIVATE arguments.cc boot_inputs.cc branching.cc counted_errors.cc environment.cc reseeding.cc simulated_time.cc simulated_time_hooks.S)
 add_dependencies(tine-cxx tine_guest)
 
 configure_file(link_flags.txt ${PROJECT_BINARY_DIR}/lib/tine/link_flags.txt COPYONLY)

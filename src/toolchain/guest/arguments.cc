@@ -56,9 +56,8 @@ struct State {
 constinit Lazy<State> state;
 
 Arguments AskNode() {
-  const PrivateVector<char> answer = TakeAnswer(CallNode(Call::kArguments));
-  Arguments arguments = {"program"};
-  for (std::size_t i = 0; i < answer.size(); i += arguments.back().size() + 1) arguments.emplace_back(&answer[i]);
+  Arguments arguments = TakeTexts(CallNode(Call::kArguments));
+  arguments.emplace(arguments.begin(), "program");
   return arguments;
 }
 

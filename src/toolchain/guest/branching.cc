@@ -6,6 +6,7 @@
 #include "toolchain/guest/arguments.h"
 #include "toolchain/guest/boot_inputs.h"
 #include "toolchain/guest/counted_errors.h"
+#include "toolchain/guest/environment.h"
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/linux/timers.h"
@@ -76,6 +77,7 @@ void Branch() {
 
   ReseedTest();
   std::optional<PrivateString> difference = DescribeDifferentInput();
+  if (!difference) difference = TakeOwnEnvironment();
   if (!difference) difference = TakeOwnArguments(ThisTest().seed);
   if (difference) Refuse(*difference, "branch earlier, or put this test in a list without branch_at");
   if (ClockName() != clock) Refuse("its clock is not the boot's", "with branch_at, name the clock only at the top");

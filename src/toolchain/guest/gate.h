@@ -45,4 +45,12 @@ inline PrivateVector<char> TakeAnswer(std::uint64_t size_bytes) {
   return answer;
 }
 
+// For an answer that is texts, each ending in NUL.
+inline PrivateVector<PrivateString> TakeTexts(std::uint64_t size_bytes) {
+  const PrivateVector<char> answer = TakeAnswer(size_bytes);
+  PrivateVector<PrivateString> texts;
+  for (std::size_t i = 0; i < answer.size(); i += texts.back().size() + 1) texts.emplace_back(&answer[i]);
+  return texts;
+}
+
 }  // namespace tine::guest

@@ -4,13 +4,13 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <cstddef>
 #include <cstdio>
 
 #include "abi/descriptor.h"
 #include "toolchain/guest/branching.h"
 #include "toolchain/guest/buffered_writers.h"
+#include "toolchain/guest/environment.h"
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/image.h"
@@ -46,14 +46,11 @@ namespace {
 // Writable, as a program may expect.
 constinit char program_name[] = "program";
 constinit char environment[][16] = {"HOME=/", "LANG=C", "PATH=/usr/bin", "TZ=UTC0", "USER=tine"};
-constinit std::array<char*, std::size(environment) + 1> environment_list{};
 constexpr char kNotRandom[16] = "tine is steady.";
 
 // Runs before any static constructor.
 void PrepareLibraries() {
-  // setenv and unsetenv change this list in place, so it must not be the one on the stack, which is merged.
-  std::ranges::copy(environment, environment_list.begin());
-  environ = environment_list.data();
+  StartEnvironment();
   SetStandardBuffers();
   if (IsStdoutUsersTerminal()) setlinebuf(stdout);
   NoteLibrarysBreak();

@@ -12,6 +12,7 @@ add_executable(tine
   delivery.cc earlier_results.cc out_folder.cc receipts.cc
   direct_run.cc
   doctor_command.cc
+  environment_flag.cc
   export_commands.cc
   folder_changes.cc
   folder_delivery.cc

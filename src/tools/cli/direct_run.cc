@@ -19,6 +19,7 @@ void SayWhatTheProgramCouldNot(const Manifest& manifest, const UserFolder& folde
   const RunRecord& record = manifest.record;
   for (const std::string& line : folder.out_of_reach()) console.Say("tine: " + OneLine(line));
   for (const Warning& warning : record.warnings) {
+    if (warning.kind == abi::Warn::Kind::kVariable) console.Say("tine: warning: " + OneLine(warning.text));
     if (warning.kind == abi::Warn::Kind::kCall && record.status == RunStatus::kFailed) {
       console.Say("tine: " + OneLine(warning.text));
     }

@@ -15,6 +15,7 @@
 #include "runs/run/log_by_name.h"
 #include "runs/run/replay_name.h"
 #include "runs/run/run_id.h"
+#include "tools/cli/environment_flag.h"
 #include "tools/cli/list_compiler.h"
 #include "tools/cli/named_paths.h"
 #include "tools/cli/open_service.h"
@@ -27,10 +28,12 @@ namespace {
 namespace fs = std::filesystem;
 
 // A program that was built for other rules passes: refusing it is up to whoever would run it.
-Result<> CheckProgram(const fs::path& path, const FileRef& file, BlobSource& source, bool has_list) {
+Result<> CheckProgram(const fs::path& path, const FileRef& file, BlobSource& source, bool has_list,
+                      bool has_variables) {
   const Result<abi::Descriptor> descriptor = Program::Check(TRY(FileReader(source, file).ReadAll()));
   Result<> verdict = descriptor ? Result<>() : std::unexpected(descriptor.error());
   if (verdict && has_list) verdict = CheckRulesHaveLists(descriptor->rules_version);
+  if (verdict && has_variables) verdict = CheckRulesHaveVariables(descriptor->rules_version);
   if (verdict || verdict.error().kind == ErrorKind::kAbort) return {};
   return Fail(ErrorKind::kBadInput, "{}: {}", path.native(), verdict.error().message);
 }
@@ -71,6 +74,7 @@ Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
   spec.trail_bytes = flags.trail_bytes;
   spec.verify = flags.verify;
   spec.job.arguments = flags.arguments;
+  spec.job.environment = TRY(ParseVariables(flags.environment));
   spec.job.seed = flags.seed ? *flags.seed : FreshSeed();
   if (flags.timeout_seconds) {
     spec.timeout = std::chrono::ceil<std::chrono::milliseconds>(std::chrono::duration<double>(*flags.timeout_seconds));
@@ -78,7 +82,10 @@ Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
 
   TRY(CheckCouldBeProgram(flags.program));
   spec.job.program = TRY(job.AddFile(flags.program));
-  TRY(CheckProgram(flags.program, spec.job.program, job.user_files_, flags.tests.has_value()));
+  std::optional<ListFile> list;
+  if (flags.tests) list = TRY(ListFile::Read(*flags.tests));
+  TRY(CheckProgram(flags.program, spec.job.program, job.user_files_, list.has_value(),
+                   !flags.environment.empty() || (list && list->HasVariables())));
   if (flags.input_log) {
     // Its live files are in the log, and may be long gone.
     TRY(job.TakeLogFrom(saved_runs, *flags.input_log));
@@ -93,7 +100,8 @@ Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
     return Fail(ErrorKind::kBadInput, "--stack must be from 1M to {}M", abi::kMostStackBytes / abi::kMiB);
   }
   for (const auto& [name, path] : inputs) spec.job.inputs[name] = TRY(job.AddFile(path));
-  if (flags.tests) TRY(job.AddTests(flags, saved_runs));
+  if (list) TRY(job.AddTests(*std::move(list), flags, saved_runs));
+  spec.job.submitters_variables = DigestOwnEnvironment();
   if (flags.stack_bytes) spec.job.stack_bytes = (*flags.stack_bytes + abi::kMiB - 1) / abi::kMiB * abi::kMiB;
   return job;
 }
@@ -126,8 +134,7 @@ Result<FileRef> Job::AddFile(const std::filesystem::path& path) {
   return user_files_.Add(path);
 }
 
-Result<> Job::AddTests(const JobFlags& flags, RunService& saved_runs) {
-  const ListFile file = TRY(ListFile::Read(*flags.tests));
+Result<> Job::AddTests(ListFile file, const JobFlags& flags, RunService& saved_runs) {
   TestChoice choice{.globs = flags.only};
   std::vector<std::string> words;
   if (flags.failed_in) {
@@ -138,6 +145,8 @@ Result<> Job::AddTests(const JobFlags& flags, RunService& saved_runs) {
   for (const std::string& glob : flags.only) words.push_back("--only " + glob);
   spec_.choice = fmt::to_string(fmt::join(words, " ")).substr(0, RunSpec::kMaxNameBytes);
 
+  // --env covers the top's, and a test's own covers both.
+  for (const auto& [name, value] : spec_.job.environment) file.top.setup.environment.erase(name);
   const TestList list =
       TRY(CompileList(file, choice, spec_.job.seed, spec_.job.inputs, std::bind_front(&Job::AddFile, this)));
   spec_.test_count = list.tests.size();
@@ -155,6 +164,7 @@ Result<> Job::Repeat(RunService& saved_runs, const Manifest& other) {
   JobSpec given = std::exchange(spec_.job, TRY(saved_runs.JobOf(other)));
   spec_.job.program = given.program;
   spec_.job.arguments = std::move(given.arguments);
+  spec_.job.environment = std::move(given.environment);
   spec_.job.inputs = std::move(given.inputs);
   spec_.job.tests.reset();
   spec_.job.test_files.clear();
@@ -179,6 +189,7 @@ Result<std::set<std::string>> Job::TakeFailuresFrom(RunService& saved_runs, cons
   }
   const JobSpec earlier = TRY(saved_runs.JobOf(other));
   if (spec_.job.arguments.empty()) spec_.job.arguments = earlier.arguments;
+  spec_.job.environment.insert(earlier.environment.begin(), earlier.environment.end());
   // A folder that is given again may have lost files in the fix.
   const std::vector<std::string> given = TRY(NamesOfInputs(flags.inputs));
   for (const auto& [name, contents] : earlier.inputs) {

@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "execute/task/test_list.h"
+#include "tools/cli/list_file.h"
 #include "tools/client/local_file.h"
 #include "tools/client/run_service.h"
 
@@ -17,8 +17,9 @@ namespace tine {
 struct JobFlags {
   std::filesystem::path program;
   std::vector<std::string> arguments;
-  std::vector<std::string> inputs;  // NAME=PATH.
-  std::vector<std::string> live;    // NAME=PATH.
+  std::vector<std::string> inputs;       // NAME=PATH.
+  std::vector<std::string> live;         // NAME=PATH.
+  std::vector<std::string> environment;  // NAME=VALUE.
   std::optional<std::uint64_t> seed;
   std::optional<std::string> input_log;  // A run.
   std::optional<std::filesystem::path> tests;
@@ -52,8 +53,9 @@ class Job {
 
  private:
   Result<FileRef> AddFile(const std::filesystem::path& path);
-  Result<> AddTests(const JobFlags& flags, RunService& saved_runs);
-  // Takes that run's whole job, with its tests' seeds, but for the program, the arguments, the inputs and the list.
+  Result<> AddTests(ListFile file, const JobFlags& flags, RunService& saved_runs);
+  // Takes that run's whole job, with its tests' seeds, but for the program, the arguments, the variables, the inputs
+  // and the list.
   Result<> Repeat(RunService& saved_runs, const Manifest& other);
   // Repeats that run, and returns the names of its tests that did not pass.
   Result<std::set<std::string>> TakeFailuresFrom(RunService& saved_runs, const JobFlags& flags);

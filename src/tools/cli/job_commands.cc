@@ -198,6 +198,9 @@ void AddJobOptions(CLI::App& command, Flags& flags) {
   command.add_option("--live", job.live, "A file that `tine run` serves to tine::io::read, as it is at each read")
       ->type_name("NAME=PATH")
       ->allow_extra_args(false);
+  command.add_option("--env", job.environment, "A variable of the program's environment; it may be given again")
+      ->type_name("NAME=VALUE")
+      ->allow_extra_args(false);
   command.add_option("--seed", job.seed, "Decides all randomness; by default it is fresh")
       ->type_name("N")
       ->check(CheckSeed);

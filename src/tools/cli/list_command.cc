@@ -118,7 +118,7 @@ Result<RunTests> ReadTests(RunService& service, const RunSummary& run, std::stri
     return RunTests{now};
   }
   RunTests current = TRY(ReadCurrentTests(service, live));
-  CompareWithLastRun(service, current);
+  CompareWithLastRun(service, live, current);
   return current;
 }
 

@@ -95,8 +95,9 @@ std::vector<std::string> TextsOf(std::span<const ListFile::NamedPath> paths) {
 // What it runs, and how that is judged. Not `timeout`, `cost` or `memory`, which a script may estimate for each seed.
 auto IdentityOf(const Section& section) {
   const TestSetup& setup = section.setup;
-  return std::tuple(setup.arguments, TextsOf(section.files), setup.pass, setup.fail, setup.logs, setup.max_time,
-                    setup.max_ticks, section.expect ? TextsOf(*section.expect) : std::vector<std::string>());
+  return std::tuple(setup.arguments, setup.environment, TextsOf(section.files), setup.pass, setup.fail, setup.logs,
+                    setup.max_time, setup.max_ticks,
+                    section.expect ? TextsOf(*section.expect) : std::vector<std::string>());
 }
 
 // A generated list may give each seed of one test a section of its own, so those are taken together.
@@ -149,7 +150,9 @@ class Compiler {
       setup.expect = TRY(ReadFiles(*section.expect, [](const std::string& /*name*/) { return false; }));
     if (&section != &file_.top) {
       const std::vector<std::string>& first = file_.top.setup.arguments;
+      setup.own_argument_count = setup.arguments.size();
       setup.arguments.insert(setup.arguments.begin(), first.begin(), first.end());
+      setup.environment.insert(file_.top.setup.environment.begin(), file_.top.setup.environment.end());
       for (const ListFile::NamedPath& named : section.files) TRY(AddOwnFiles(named, setup));
     }
     bytes_ += Encode(setup).size();

@@ -8,6 +8,8 @@
 #include "base/quoted.h"
 #include "base/relative_name.h"
 #include "cluster/config/toml_file.h"
+#include "execute/task/pass_pattern.h"
+#include "execute/task/variables.h"
 
 namespace tine {
 namespace {
@@ -41,8 +43,8 @@ class Value {
   }
 
   // An empty one is none, so that a test can do without the top's.
-  Result<std::optional<std::string>> Pattern() const {
-    std::string pattern = TRY(Checked(CheckPattern));
+  Result<std::optional<std::string>> Pattern(const auto& check) const {
+    std::string pattern = TRY(Checked(check));
     if (pattern.empty()) return std::nullopt;
     return pattern;
   }
@@ -92,6 +94,17 @@ class Value {
     return paths;
   }
 
+  Result<Variables> Environment() const {
+    if (!node_.is_table()) return Needs("names and values, in braces");
+    Variables variables;
+    for (const auto& [name, node] : *node_.as_table()) {
+      const Value value(file_, node, example_);
+      TRY(file_.At(value.line(), CheckVariableName(name.str())));
+      variables.emplace(name.str(), TRY(value.Text()));
+    }
+    return variables;
+  }
+
   Result<decltype(ListFile::Section::seeds)> Seeds() const {
     if (!node_.is_array()) return static_cast<std::uint32_t>(TRY(Whole(1, ListFile::kMostTests)));
     std::vector<std::uint32_t> seeds;
@@ -130,6 +143,7 @@ const std::map<std::string_view, std::string_view>& Examples() {
       {"branch_at", "branch_at = 1000"},
       {"clock", R"(clock = "tb.clk")"},
       {"cost", "cost = 120"},
+      {"env", R"(env = { SUITE = "floating", SEED = "{seed}" })"},
       {"expect", R"(expect = { "signature.txt" = "golden/add.txt" })"},
       {"fail", R"(fail = "MISMATCH|TIMEOUT")"},
       {"files", R"(files = { "program.hex" = "tests/add.hex" })"},
@@ -163,15 +177,16 @@ Result<> Set(std::string_view key, const Value& value, ListFile::Section& sectio
   if (key == "branch_at") boot = TRY(value.Boot());
   if (key == "clock") setup.clock = TRY(value.Text());
   if (key == "cost") setup.cost_seconds = TRY(value.Seconds(0));
+  if (key == "env") setup.environment = TRY(value.Environment());
   if (key == "expect") section.expect = std::make_shared<std::vector<ListFile::NamedPath>>(TRY(value.Paths()));
-  if (key == "fail") setup.fail = TRY(value.Pattern());
+  if (key == "fail") setup.fail = TRY(value.Pattern(CheckPattern));
   if (key == "files") section.files = TRY(value.Paths());
   if (key == "logs") setup.logs = TRY(value.Texts(CheckLog));
   if (key == "max_ticks") setup.max_ticks = TRY(value.Whole(1));
   if (key == "max_time") setup.max_time = TRY(value.Whole(1));
   if (key == "memory") setup.memory_bytes = TRY(value.Size());
   if (key == "name") section.name = TRY(value.Checked(CheckName));
-  if (key == "pass") setup.pass = TRY(value.Pattern());
+  if (key == "pass") setup.pass = TRY(value.Pattern(CheckPassPattern));
   if (key == "seeds") section.seeds = TRY(value.Seeds());
   if (key == "timeout") {
     const std::chrono::duration<double> time(TRY(value.Seconds(0.001)));
@@ -214,6 +229,7 @@ Result<ListFile> ListFile::Read(const std::filesystem::path& path) {
   }
   Section defaults = file.top;
   defaults.setup.arguments.clear();
+  defaults.setup.environment.clear();
   defaults.files.clear();
   file.tests.reserve(tests->as_array()->size());
   std::uint64_t bytes = 0;
@@ -223,6 +239,11 @@ Result<ListFile> ListFile::Read(const std::filesystem::path& path) {
     TRY(file.CheckSize(section.line, bytes += Encode(section.setup).size()));
   }
   return file;
+}
+
+bool ListFile::HasVariables() const {
+  const auto has_any = [](const Section& section) { return !section.setup.environment.empty(); };
+  return has_any(top) || std::ranges::any_of(tests, has_any);
 }
 
 Result<> ListFile::CheckSize(std::uint32_t line, std::uint64_t bytes) const {

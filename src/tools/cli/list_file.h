@@ -20,7 +20,7 @@ struct ListFile {
     std::uint32_t line = 0;
   };
 
-  // The top, or one [[test]] with the top's defaults put in. But its arguments and `files` are only its own.
+  // The top, or one [[test]] with the top's defaults put in. But its arguments, `env` and `files` are only its own.
   struct Section {
     std::string name;
     std::uint32_t line = 0;
@@ -32,6 +32,8 @@ struct ListFile {
 
   // It opens no other file. Every error is kBadInput, and names the line.
   static Result<ListFile> Read(const std::filesystem::path& path);
+
+  bool HasVariables() const;
 
   std::unexpected<Error> Complain(std::uint32_t line, std::string_view problem) const;
   // For the size of what the tests up to that line have together.

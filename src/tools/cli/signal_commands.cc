@@ -98,7 +98,9 @@ std::string Describe(const Parting& parting, std::uint64_t from, const std::arra
 }  // namespace
 
 bool AreOneExecution(const Manifest& one, const Manifest& other) {
-  return Encode(one.spec.job) == Encode(other.spec.job) && one.input_log == other.input_log;
+  JobSpec job = one.spec.job;
+  job.submitters_variables = other.spec.job.submitters_variables;  // No task sees them.
+  return Encode(job) == Encode(other.spec.job) && one.input_log == other.input_log;
 }
 
 Result<ExitCode> PeekInTask(SavedRun& saved, const SignalFlags& flags, Console& console) {

@@ -52,7 +52,7 @@ Result<ExitCode> ListTests(const Flags& flags) {
     for (const TestCase& test : run.tests) lines += Dump(TestJson(test));
     console.Print(kStdout, lines);
   } else {
-    CompareWithLastRun(*service, run);
+    CompareWithLastRun(*service, live, run);
     console.Print(kStdout, fmt::format("{}\n{}{}\n", Table(run.tests, console), CountTests(run.tests),
                                        run.time_left ? "; " + DescribeTimeLeft(*run.time_left) : ""));
   }

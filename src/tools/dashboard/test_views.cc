@@ -111,7 +111,7 @@ Result<RunTests> ReadIfFew(RunService& service, const LiveRun& live) {
     return RunTests{summary};
   }
   RunTests run = TRY(ReadCurrentTests(service, live));
-  CompareWithLastRun(service, run);
+  CompareWithLastRun(service, live, run);
   return run;
 }
 

@@ -3,11 +3,13 @@
 #include <set>
 #include <unordered_map>
 
+#include "net/deadline.h"
+#include "tools/report/time_left.h"
+
 namespace tine {
 namespace {
 
 using namespace std::chrono_literals;
-using Duration = std::chrono::nanoseconds;
 
 void AddStates(std::vector<ChildState> states, bool is_list, TestCases& tests) {
   std::unordered_map<std::uint32_t, TestCase*> by_number;
@@ -96,37 +98,10 @@ Result<std::uint64_t> CountFailedTasks(RunService& service, const LiveRun& run) 
   return record.gist().failed_tasks + unjoined.size();
 }
 
-void CompareWithLastRun(RunService& service, RunTests& run) {
+void CompareWithLastRun(RunService& service, const LiveRun& live, RunTests& run) {
   if (!MarkNewFailures(service, {&run, 1}) || run.run.status != RunStatus::kRunning || run.run.test_count == 0) return;
-  run.time_left = EstimateTimeLeft(run.tests, ReadLastTests(service, run.run).value_or(TestCases()));
-}
-
-std::optional<Duration> EstimateTimeLeft(const TestCases& tests, const TestCases& before) {
-  using Seconds = std::chrono::duration<double>;
-  std::unordered_map<std::string_view, Seconds> known;
-  for (const TestCases* some : {&before, &tests}) {
-    for (const TestCase& test : *some) {
-      if (test.cpu_time) known[test.name] = *test.cpu_time;
-    }
-  }
-  Seconds mean{};
-  for (const auto& [name, time] : known) mean += time / known.size();
-  Seconds sum{};
-  Seconds longest{};
-  Seconds least_overdue = Seconds::max();
-  std::size_t running = 0;
-  for (const TestCase& test : tests) {
-    if (!test.is_pending) continue;
-    const auto own = known.find(test.name);
-    const Seconds overdue = test.running_for.value_or(0s) - (own == known.end() ? mean : own->second);
-    const Seconds left = std::max<Seconds>(-overdue, 0s);
-    if (test.running_for) least_overdue = std::min(least_overdue, overdue);
-    sum += left;
-    longest = std::max(longest, left);
-    running += test.running_for ? 1 : 0;
-  }
-  if (running == 0 || longest == 0s || least_overdue > sum) return std::nullopt;
-  return std::chrono::round<Duration>(std::min<Seconds>(std::max(longest, sum / running), std::chrono::years(100)));
+  const ListPace pace = {.busy_slots = live.activity.progress.running, .age = WallClock() - run.run.submit_time};
+  run.time_left = EstimateTimeLeft(run.tests, ReadLastTests(service, run.run).value_or(TestCases()), pace);
 }
 
 std::vector<const TestCase*> LongestRunning(const TestCases& tests, std::size_t most) {

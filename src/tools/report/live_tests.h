@@ -22,12 +22,7 @@ Result<std::uint64_t> CountFailedTasks(RunService& service, const LiveRun& run);
 Result<RunTests> ReadCurrentTests(RunService& service, const LiveRun& live);
 
 // Sets those two, as far as the job's earlier runs can be read. `run` must have all its tests.
-void CompareWithLastRun(RunService& service, RunTests& run);
-
-// Each test is taken to need as long as it did `before`, or else as the mean of all that are known; and as many to run
-// at once as do now. Nothing if no time is known, or if all that are running have outlasted theirs by more than the
-// rest should take.
-std::optional<std::chrono::nanoseconds> EstimateTimeLeft(const TestCases& tests, const TestCases& before);
+void CompareWithLastRun(RunService& service, const LiveRun& live, RunTests& run);
 
 // Those that have been running for longest, in that order.
 std::vector<const TestCase*> LongestRunning(const TestCases& tests, std::size_t most);

@@ -134,6 +134,8 @@ Result<TestCases> CasesOfList(const Manifest& manifest, BlobSource& blobs) {
     TestCase& test = cases.emplace_back(TaskId::Root().Child(cases.size()));
     test.name = std::move(listed.name);
     test.seed = listed.seed;
+    test.is_numbered =
+        list.setups[listed.setup].has_several_seeds || test.name.ends_with(fmt::format("-{}", listed.seed));
     test.timed_out = outcome.verdict == kTimeout;
     test.is_pending = outcome.verdict == kUnfinished && !IsFinished(record.status);
     if (outcome.verdict != kUnfinished) test.cpu_time = outcome.cpu_time;
@@ -181,6 +183,10 @@ TestVerdict TestCase::verdict() const {
   if (failure) return timed_out ? TestVerdict::kTimeout : TestVerdict::kFailed;
   if (is_pending) return running_for ? TestVerdict::kRunning : TestVerdict::kWaiting;
   return error ? TestVerdict::kUnfinished : TestVerdict::kPassed;
+}
+
+std::string_view TestCase::section() const {
+  return std::string_view(name).substr(0, is_numbered ? name.rfind('-') + 1 : name.size());
 }
 
 std::string TestCase::label() const { return name.empty() ? NameChildren(task, count) : name; }

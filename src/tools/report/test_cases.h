@@ -20,7 +20,7 @@ std::string_view ToString(TestVerdict verdict);
 // How a failure compares with its job's last run.
 enum class Novelty : std::uint8_t {
   kUnknown,
-  kOld,       // The test failed in this way then too.
+  kOld,       // The test, or another seed of its section, failed in this way then too.
   kNewTest,   // Only other tests did.
   kNewError,  // None did.
 };
@@ -35,6 +35,7 @@ struct TestCase {
   std::string name;  // Empty if it was given none.
   bool shares_name = false;
   std::optional<std::uint32_t> seed;
+  bool is_numbered = false;  // Its name ends in a number that its section's `seeds` gave it.
   std::optional<std::chrono::nanoseconds> cpu_time;
   bool timed_out = false;
   bool is_left_over = false;       // The run was aborted before its join, so it has no step to replay.
@@ -47,6 +48,8 @@ struct TestCase {
   bool is_new() const { return novelty > Novelty::kOld; }
   TestVerdict verdict() const;
   std::string reason() const { return failure.value_or(error.value_or("")); }
+  // What it has in common with the other seeds of its section, from night to night: "random-". Or else its name.
+  std::string_view section() const;
   // Its name, or else its id.
   std::string label() const;
   // What to give --task, as a word for the shell.

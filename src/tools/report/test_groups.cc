@@ -41,19 +41,19 @@ class Comparison {
   void Add(const RunSummary& run, const TestCases& tests) {
     back_to_ = run.submit_time;
     AddFirstErrors(tests, signatures_);
-    std::unordered_map<std::string_view, Earlier> by_name;
-    for (const TestCase* test : open_) by_name[test->name];
+    std::unordered_map<std::string_view, Earlier> by_section;
+    for (const TestCase* test : open_) by_section[test->section()];
     for (const TestCase& test : tests) {
       const std::string* error = test.failure ? &*errors_.insert(SignatureFor(test)).first : nullptr;
-      const auto earlier = by_name.find(test.name);
-      if (earlier == by_name.end()) continue;
+      const auto earlier = by_section.find(test.section());
+      if (earlier == by_section.end()) continue;
       earlier->second.was_there = true;
       earlier->second.was_unfinished |= test.verdict() == TestVerdict::kUnfinished;
       if (error != nullptr) earlier->second.errors.insert(*error);
     }
     const bool may_have_forked_more = run.test_count == 0 && run.status != RunStatus::kOk;
     std::erase_if(open_, [&](TestCase* test) {
-      const Earlier& earlier = by_name.at(test->name);
+      const Earlier& earlier = by_section.at(test->section());
       const std::string error = SignatureFor(*test);
       if (earlier.errors.contains(error)) return test->novelty = Novelty::kOld, true;
       const bool is_in_doubt = !earlier.was_there && may_have_forked_more;
@@ -64,7 +64,7 @@ class Comparison {
   }
 
  private:
-  // Of all the tests that had one name.
+  // Of all the tests that had one section, or one name.
   struct Earlier {
     bool was_there = false;
     bool was_unfinished = false;

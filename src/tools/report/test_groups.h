@@ -32,7 +32,7 @@ class LastRuns {
   std::map<std::pair<JobKey, Time>, RunSummary, std::greater<>> runs_;
 };
 
-// Sets each failure's `novelty`, by the last earlier run of its job that did not leave that test unfinished, or end
+// Sets each failure's `novelty`, by the last earlier run of its job that did not leave its section unfinished, or end
 // before forking it. If there is none, or on an error, it stays unknown.
 Result<> MarkNewFailures(RunService& service, std::span<RunTests> runs);
 

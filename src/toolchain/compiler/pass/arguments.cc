@@ -262,9 +262,22 @@ void ReportUsesOfSeed(llvm::Module& module) {
   }
 }
 
+// Other than by getenv, whose calls the runtime sees.
+bool ReadsEnvironment(llvm::Module& module) {
+  for (const char* name : {"environ", "_environ", "__environ"}) {
+    const llvm::GlobalVariable* list = module.getNamedGlobal(name);
+    if (list != nullptr && list->isDeclaration() && !list->use_empty()) return true;
+  }
+  llvm::Function* main = Defined(module, "main");
+  if (main == nullptr || main->arg_size() < 3 || main->getArg(2)->use_empty()) return false;
+  const llvm::StoreInst* first = FirstStoreOf(*main->getArg(2));
+  return first == nullptr || !first->getPointerOperand()->hasOneUse();
+}
+
 }  // namespace
 
 void ReportArgumentUse(llvm::Module& module) {
+  if (ReadsEnvironment(module)) DefineFlag(module, "__tine_reads_environ");
   for (const char* name : {"main", "sc_main"}) {
     // Without the flag, the runtime assumes the worst.
     llvm::Function* main = Defined(module, name);
