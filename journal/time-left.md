@@ -18,3 +18,9 @@ In [the simulated night](where-the-cores-go.md), with six seeds and a look every
 | Without | 1.88 | 1.38 |
 
 A job's is rough because its rate depends on the others: its pressing tests start early, and the rest wait for their turn. The old rule was not scored.
+
+## The figure of `tine tests`
+
+That one is the client's own, and was once 700 times too short ([W325](bugs/W325-time-left-far-too-short.md)). Dividing by the busy slots mends that case, but a tiny test holds its slot for longer than its processor time.
+The rate so far has no such fault, but is too low for a run that waited, or whose share has grown. So both are worked out, and there is a figure only where they agree within a factor of two.
+The mean of unlike tests is no longer used: on a first night the short ones end first.

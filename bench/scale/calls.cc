@@ -89,7 +89,7 @@ int main(int argc, char** argv) {
       {"waveform", Waveform}, {"clock", Clock<1000>}, {"fast_clock", Clock<50>}};
   if (argc < 3 || !shapes.contains(argv[1])) return std::fputs("usage: calls SHAPE COUNT [CHILDREN]\n", stderr), 2;
   const auto run = [&](std::size_t child) { shapes.at(argv[1])(std::stol(argv[2]), "log" + std::to_string(child)); };
-  if (argc < 4 || argv[3][0] == '+') return run(0), 0;
+  if (argc < 4) return run(0), 0;
 #ifdef __TINE__
   tine::parallel_for(std::stoul(argv[3]), run, {.keep = tine::only()});
 #else

@@ -58,7 +58,7 @@ def commands_for(tine: str | None, program: Path, shape: str, count: int, way: s
     if way != "listed":
         return [[*run, str(program), "--", *arguments]]
     tests = program.with_name("tests.toml")
-    tests.write_text(f"[[test]]\nname = 't'\nargs = {[*arguments, '+seed={seed}']}\nseeds = {TASKS}\n")
+    tests.write_text(f"args = {arguments}\n" + "".join(f"[[test]]\nname = 't-{i}'\n" for i in range(TASKS)))
     return [[*run, "--tests", str(tests), str(program)]]
 
 

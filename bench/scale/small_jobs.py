@@ -63,7 +63,7 @@ def main() -> None:
     os.environ.pop("TINE_CLUSTER", None)
     with tempfile.TemporaryDirectory() as scratch:
         os.chdir(scratch)
-        Path("tests.toml").write_text(f"[[test]]\nname = 't'\nargs = {[*SHORT_TEST, '+seed={seed}']}\nseeds = {tests}\n")
+        Path("tests.toml").write_text(f"args = {SHORT_TEST}\n" + "".join(f"[[test]]\nname = 't-{i}'\n" for i in range(tests)))
         plain = str(build("calls", "clang++-19", Path(scratch, "plain")))
         print(f"plain: nothing {each_ms([plain, *NOTHING], jobs):.1f}, short test {each_ms([plain, *SHORT_TEST], jobs):.2f}")
         for number, tine in enumerate(tines):

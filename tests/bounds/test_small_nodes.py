@@ -105,7 +105,7 @@ def test_a_job_that_another_crowds_out_waits_and_starts_again(start_cluster, com
 def test_tests_that_each_fit_alone_take_turns(start_cluster, compile_program, tmp_path):
     cluster = start_cluster(1, "--slots", 4, "--memory", "128M")
     program = compile_program(HOLDS_MEMORY.replace("WaitAtGate(1);", ""), "-I", REPO / "tests/faults")
-    outcome = cluster.run("--timeout", 60, "--tests", write_list(tmp_path, {"t": {"args": ["{seed}"], "seeds": 6}}), program)
+    outcome = cluster.run("--timeout", 60, "--tests", write_list(tmp_path, {f"t-{i}": [] for i in range(6)}), program)
     assert outcome.code == 0, outcome
 
 
@@ -158,5 +158,6 @@ def test_very_many_files_leave_a_node_within_its_memory(start_cluster, compile_p
 
 def test_a_list_of_a_million_seeds_leaves_a_node_within_its_memory(start_cluster, compile_program, tmp_path):
     cluster = start_cluster(1, "--slots", 2, "--memory", "64M")
-    cluster("run", "--timeout", 20, "--tests", write_list(tmp_path, {"t": {"seeds": 1_000_000}}), compile_program("int main() {}"))
+    program = compile_program("int main(int, char** argv) { return *argv[1] == '0'; }")
+    cluster("run", "--timeout", 20, "--tests", write_list(tmp_path, {"t": {"args": ["{seed}"], "seeds": 1_000_000}}), program)
     assert cluster.node("n0")["peak_memory_bytes"] in range(1, 80 << 20)

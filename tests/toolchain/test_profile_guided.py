@@ -52,7 +52,7 @@ def test_each_childs_work_counts_once_and_the_answer_stays(tine, tmp_path, keep)
 
 
 def test_each_listed_test_counts_and_so_does_a_later_run(tine, tmp_path):
-    (tmp_path / "tests.toml").write_text('[[test]]\nname = "a,b"\nseeds = 5\n')
+    (tmp_path / "tests.toml").write_text("".join(f'[[test]]\nname = "a,b-{i}"\n' for i in range(5)))
     train(tine, tmp_path / "training/first", "--tests", tmp_path / "tests.toml")
     assert cycles_counted_in(tmp_path / "training") == 500
     train(tine, tmp_path / "training/second")

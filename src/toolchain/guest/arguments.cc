@@ -9,6 +9,8 @@
 #include "abi/simulator.h"
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/numbers.h"
+#include "toolchain/guest/reseeding.h"
+#include "toolchain/guest/tests.h"
 
 // NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)
 extern "C" {
@@ -29,6 +31,7 @@ constexpr const char* kProgram = "the program read argc or argv";
 
 enum class Phase : std::uint8_t { kUnshared, kBoot, kTest };
 constinit Phase phase = Phase::kUnshared;
+constinit bool reports_reads = false;
 
 struct VerilatorsCopy {
   std::vector<std::string>* arguments;
@@ -39,7 +42,6 @@ struct State {
   Arguments boots;  // Both start with the program's name.
   Arguments own;
   PrivateVector<char*> own_argv;
-  PrivateString own_seed;
 
   const char* reader_of_all = nullptr;
   bool has_scanned = false;  // argc or argv.
@@ -51,7 +53,6 @@ struct State {
 
   bool argc_is_stale = false;
   bool argv_is_stale = false;
-  SeedReads seed_reads;
 };
 constinit Lazy<State> state;
 
@@ -146,36 +147,18 @@ void ReplaceInArgv() {
   }
 }
 
-// Not just as some of the digits of another number.
-bool HasOwnSeed(std::string_view text) {
-  constexpr std::string_view kDigits = "0123456789";
-  for (std::size_t end = 0;;) {
-    const std::size_t begin = text.find_first_of(kDigits, end);
-    if (begin == std::string_view::npos) return false;
-    end = text.find_first_not_of(kDigits, begin);
-    if (text.substr(begin, end - begin) == state->own_seed) return true;
-  }
-}
-
-void NoteReadOfOwn(auto was_read) {
-  state->seed_reads.read_own |=
-      std::ranges::any_of(state->own, [&](std::string_view text) { return was_read(text) && HasOwnSeed(text); });
-}
-
 void NoteReadOfAll(const char* reader) {
   if (phase == Phase::kBoot) state->reader_of_all = reader;
-  if (phase == Phase::kTest) NoteReadOfOwn([](std::string_view) { return true; });
+  if (reports_reads) std::ranges::for_each(state->own, NoteRead);
 }
 
 // Whether the program's value must be replaced.
 bool NoteUse(ArgumentUse use, bool& is_stale) {
-  if (phase == Phase::kBoot && use == ArgumentUse::kScan) {
-    state->has_scanned = true;
-  } else if (use != ArgumentUse::kHandOver) {
-    NoteReadOfAll(kProgram);
-  }
+  if (phase == Phase::kBoot && use == ArgumentUse::kScan) state->has_scanned = true;
   return phase == Phase::kTest && (use == ArgumentUse::kReadCopy || std::exchange(is_stale, false));
 }
+
+bool ReadsAll(ArgumentUse use) { return use == ArgumentUse::kRead || use == ArgumentUse::kReadCopy; }
 
 }  // namespace
 
@@ -184,11 +167,10 @@ void NoteArgumentsFromNow() {
   state->boots = AskNode();
 }
 
-std::optional<PrivateString> TakeOwnArguments(std::uint64_t seed) {
+std::optional<PrivateString> TakeOwnArguments() {
   state->own = AskNode();
   if (std::optional<PrivateString> difference = DescribeDifference()) return difference;
   phase = Phase::kTest;
-  state->own_seed = NumberText(seed);
   for (PrivateString& argument : state->own) state->own_argv.push_back(argument.data());
   state->own_argv.push_back(nullptr);
   // A main that has read them may have changed them too, and the test's are no different to it.
@@ -209,15 +191,21 @@ bool BootAskedForVerilatorsSeed() {
   return std::ranges::any_of(state->prefixes, [](const auto& prefix) { return prefix.starts_with("verilator+seed"); });
 }
 
-SeedReads SeedReadsOfTest() { return state->seed_reads; }
+void ReportReadArguments() {
+  if (phase == Phase::kUnshared) state->own = AskNode();
+  reports_reads = true;
+  if (!AreUsesSeen()) NoteReadOfAll(kProgram);
+}
 
 extern "C" {
 
 int __tine_on_argc(int argc, ArgumentUse use) {
+  if (phase == Phase::kBoot && ReadsAll(use)) NoteReadOfAll(kProgram);
   return phase != Phase::kUnshared && NoteUse(use, state->argc_is_stale) ? static_cast<int>(state->own.size()) : argc;
 }
 
 char** __tine_on_argv(char** argv, ArgumentUse use) {
+  if (ReadsAll(use)) NoteReadOfAll(kProgram);
   if (phase == Phase::kBoot && use == ArgumentUse::kHandOver) state->handed_over.insert(argv);
   if (phase == Phase::kBoot && state->first_argv == nullptr) state->first_argv = argv;
   if (phase == Phase::kBoot && use == ArgumentUse::kScan) {
@@ -228,7 +216,16 @@ char** __tine_on_argv(char** argv, ArgumentUse use) {
   return phase != Phase::kUnshared && NoteUse(use, state->argv_is_stale) ? state->own_argv.data() : argv;
 }
 
+// It may be the end of one, as optarg is.
+void __tine_on_digits_of_argument(const char* part) {
+  if (!reports_reads || part == nullptr || !std::string_view(part).contains(NumberText(ThisTest().seed))) return;
+  for (const PrivateString& argument : state->own) {
+    if (argument.ends_with(part)) NoteRead(argument);
+  }
+}
+
 void __tine_on_argument(const char* argument) {
+  __tine_on_digits_of_argument(argument);
   if (phase == Phase::kBoot && argument != nullptr && IsSeed(argument)) NoteReadOfAll(kProgram);
 }
 
@@ -253,12 +250,17 @@ void __tine_on_context_end(void* context) {
 
 void __tine_on_plusarg(const char* prefix) {
   if (phase == Phase::kBoot && !state->prefixes.contains(prefix)) state->prefixes.emplace(prefix);
-  if (phase != Phase::kTest) return;
-  NoteReadOfOwn([&](std::string_view text) { return IsPlusarg(text, prefix); });
-  state->seed_reads.asked_verilator |= std::string_view(prefix).starts_with("verilator+seed");
+  if (!reports_reads) return;
+  const auto first = std::ranges::find_if(state->own, [&](std::string_view text) { return IsPlusarg(text, prefix); });
+  if (first != state->own.end()) NoteRead(*first);
 }
 
-void __tine_on_seed_read() { __tine_on_plusarg("verilator+seed+"); }
+// The bench has asked Verilator for it.
+void __tine_on_seed_read(int seed) {
+  if (phase == Phase::kBoot) __tine_on_plusarg("verilator+seed+");
+  if (reports_reads) NoteRead(PrivateString(abi::kSeedPlusarg) + NumberText(seed));
+}
+
 void __tine_on_all_plusargs() { NoteReadOfAll("vpi_get_vlog_info, which UVM calls, read them all"); }
 
 }  // extern "C"

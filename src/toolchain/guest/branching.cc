@@ -33,6 +33,10 @@ PrivateString ClockName() {
 }
 
 void WatchThisTest() {
+  if (ThisTest().has_other_seeds != 0) {
+    ReportReadArguments();
+    ReportUnseenReadsOfVariables();
+  }
   WatchTime({.max_time = ThisTest().max_time, .branch_time = ThisTest().branch_time, .branch = Branch}, ClockName());
 }
 
@@ -59,13 +63,9 @@ void CheckBootsNumbersAreShared() {
 
 bool BootHadItsSeed() { return in_boot.used_verilators_seed || BootAskedForVerilatorsSeed(); }
 
-// A seed counts only if it reached a generator.
+// After a boot that drew, a seed counts only if it reached a generator.
 bool HaveSeedsRunAlike(const RandomnessUsed& in_test) {
-  const SeedReads reads = SeedReadsOfTest();
-  if (in_test.drew || (in_test.seeded_engine && reads.read_own)) return false;
-  if (in_boot.drew || in_boot.fixed_engine) return true;
-  // A bench that uses no generator but one of its own does just what it would alone.
-  return !reads.read_own && (in_boot.used_verilators_seed || in_test.seeded_engine || reads.asked_verilator);
+  return (in_boot.drew || in_boot.fixed_engine) && !in_test.drew && !(in_test.seeded_engine && in_test.read_seed);
 }
 
 void Branch() {
@@ -78,12 +78,12 @@ void Branch() {
   ReseedTest();
   std::optional<PrivateString> difference = DescribeDifferentInput();
   if (!difference) difference = TakeOwnEnvironment();
-  if (!difference) difference = TakeOwnArguments(ThisTest().seed);
+  if (ThisTest().has_other_seeds != 0) WatchSeed(/*follows_boot=*/true);  // Before Verilator is given it.
+  if (!difference) difference = TakeOwnArguments();
   if (difference) Refuse(*difference, "branch earlier, or put this test in a list without branch_at");
   if (ClockName() != clock) Refuse("its clock is not the boot's", "with branch_at, name the clock only at the top");
   CheckBootsNumbersAreShared();
-  if (ThisTest().has_other_seeds != 0 && (in_boot.drew || BootHadItsSeed())) WatchLaterSeeds();
-  NoteRandomnessFromNow();
+  if (ThisTest().has_other_seeds != 0 && (in_boot.drew || BootHadItsSeed())) MixLaterSeeds();
   WatchThisTest();
   ResumeTimers();
 }
@@ -95,6 +95,8 @@ void BeforeSimulating() {
   if (ThisTest().role == kBoot) {
     NoteArgumentsFromNow();
     NoteRandomnessFromNow();
+  } else if (ThisTest().has_other_seeds != 0) {
+    WatchSeed(/*follows_boot=*/false);
   }
   WatchThisTest();
 }
@@ -118,6 +120,14 @@ void BeforePassing() {
   if (HaveSeedsRunAlike(in_test)) {
     Refuse("its seeds all ran alike, since none reached a generator that drew a number after the branch",
            "branch before the numbers that should differ, or give the test one seed");
+  }
+  if (!HasSeedArrived(in_test)) {
+    FailTask(
+        "its seeds all ran alike, since none reached the bench; put {seed} in an argument or variable that it reads, "
+        "as "
+        "in args = [\"+verilator+seed+{seed}\"]\n"
+        "Verilator's seed must be given to the model's own context, by commandArgs, and it does not seed rand or "
+        "<random>; a test that needs no seed needs no seeds");
   }
 }
 

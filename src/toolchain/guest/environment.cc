@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "toolchain/guest/gate.h"
+#include "toolchain/guest/reseeding.h"
 
 // NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)
 // See compiler/pass/arguments.cc.
@@ -84,9 +85,15 @@ std::optional<PrivateString> TakeOwnEnvironment() {
   return std::nullopt;
 }
 
+void ReportUnseenReadsOfVariables() {
+  if (&__tine_reads_environ == nullptr) return;
+  for (char** variable = environ; variable != nullptr && *variable != nullptr; ++variable) NoteRead(*variable);
+}
+
 // It has a line in link_flags.txt. What the C library asks as it starts does not count.
 extern "C" char* __wrap_getenv(const char* name) {
   char* value = __real_getenv(name);
+  if (value != nullptr) NoteRead(value - std::string_view(name).size() - 1);
   if (!state.made() || state->asked.contains(name)) return value;
   state->asked.emplace(name);
   if (value == nullptr && !state->had.contains(name)) Warn(name, abi::Warn::Kind::kVariable);

@@ -13,4 +13,7 @@ void StartEnvironment();
 // In a test, as it leaves a shared boot. If it differs in one that had been used, this changes nothing, and says how.
 std::optional<PrivateString> TakeOwnEnvironment();
 
+// What getenv finds goes to NoteRead. If the program uses `environ` itself, this gives it every variable.
+void ReportUnseenReadsOfVariables();
+
 }  // namespace tine::guest

@@ -7,7 +7,7 @@
 #include <utility>
 #include <vector>
 
-#include "toolchain/guest/arguments.h"
+#include "abi/simulator.h"
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/simulated_time.h"
@@ -16,6 +16,7 @@
 
 // NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)
 extern "C" [[gnu::weak]] void __tine_sees_draws();
+extern "C" [[gnu::weak]] const char __tine_sees_seed_taken;
 extern "C" [[gnu::weak]] void _ZN16VerilatedContext8randSeedEi();
 // A program may use the usual names for something else.
 extern "C" [[gnu::weak]] void __srandom(unsigned seed);
@@ -32,13 +33,16 @@ struct Reseeding {
   std::optional<std::uint64_t> key;
   bool mixes_all = false;
   bool is_needless_once_seeded = false;
+  bool took_other_seed = false;  // Verilator's generator last started from one that is not the test's.
   Lazy<PrivateSet<void*>> restarted_cycles;
 };
 constinit Reseeding reseeding;
 constinit std::optional<RandomnessUsed> used;
 constinit std::uint64_t last_to_add_use = 0;  // The identity of that task.
 constinit bool watches_seeds = false;
-constinit std::optional<std::uint32_t> last_own_draw;  // Of those that depend on the test's seed.
+constinit bool mixes_later_seeds = false;
+constinit Lazy<PrivateSet<PrivateString>> seeded_texts;  // See abi::Call::kSeededTexts.
+constinit std::optional<std::uint32_t> last_own_draw;    // Of those that depend on the test's seed.
 
 struct CLibrary {
   // Whether a draw from each generator counts. In a test, that is if its state depends on the test's seed.
@@ -51,6 +55,15 @@ constinit CLibrary c_library;
 
 void Note(bool RandomnessUsed::* use) {
   if (used && !std::exchange(*used.*use, true)) last_to_add_use = task.identity;
+}
+
+bool HasReadSeed() { return used && used->read_seed; }
+
+// Whether the list made it of the test's seed. Verilator reads it as a decimal number.
+bool IsVerilatorsOwn(int seed) {
+  return seeded_texts.made() && std::ranges::any_of(*seeded_texts, [&](const PrivateString& text) {
+           return text.starts_with(abi::kSeedPlusarg) && std::atoi(text.c_str() + abi::kSeedPlusarg.size()) == seed;
+         });
 }
 
 // SplitMix64's last step. It is a permutation, so uniform numbers stay uniform.
@@ -67,9 +80,13 @@ void CheckDrawsAreSeen() {
       "build verilated.cpp again, with CXX=tine-c++");
 }
 
-void NoteDraw() {
+// Returns whether it counts.
+bool NoteDraw() {
   if (first_user == 0) first_user = task.identity;
+  Note(&RandomnessUsed::drew_anything);
+  if (watches_seeds && !reseeding.key && reseeding.took_other_seed) return false;
   if (HasEvaluated()) Note(&RandomnessUsed::drew);
+  return true;
 }
 
 void ReseedCLibrary(std::uint64_t seed) {
@@ -99,7 +116,7 @@ bool NoteSeedOfCLibrary(std::uint32_t seed) {
   if (is_literal) return false;
   if (IsOwn(seed)) return true;
   Note(&RandomnessUsed::gave_unknown_seed);
-  return SeedReadsOfTest().read_own;
+  return HasReadSeed();
 }
 
 void NoteSeedOfEngine(bool is_own) {
@@ -110,7 +127,7 @@ void NoteSeedOfEngine(bool is_own) {
 void NoteStateOfRand48() {
   if (!watches_seeds) return;
   Note(&RandomnessUsed::gave_unknown_seed);
-  c_library.rand48_counts = SeedReadsOfTest().read_own;
+  c_library.rand48_counts = HasReadSeed();
 }
 
 void ReseedVerilator() {
@@ -125,7 +142,24 @@ void ReseedTest() {
   ReseedCLibrary(ThisTest().seed);
 }
 
-void WatchLaterSeeds() { watches_seeds = true; }
+void WatchSeed(bool follows_boot) {
+  watches_seeds = follows_boot;
+  for (PrivateString& text : TakeTexts(CallNode(Call::kSeededTexts))) seeded_texts->insert(std::move(text));
+  NoteRandomnessFromNow();
+}
+
+void MixLaterSeeds() { mixes_later_seeds = true; }
+
+void NoteRead(std::string_view text) {
+  if (seeded_texts.made() && seeded_texts->contains(text)) Note(&RandomnessUsed::read_seed);
+}
+
+bool HasSeedArrived(const RandomnessUsed& in_test) {
+  if (in_test.read_seed || in_test.drew_by_seed) return true;
+  if (watches_seeds && (in_test.drew || in_test.used_verilators_seed)) return true;
+  // A bench with no random numbers has taken the seed, and needs none.
+  return in_test.gave_verilator_its_seed && !in_test.drew_anything && !in_test.fixed_engine && !in_test.seeded_engine;
+}
 
 void NoteSeedOfRandom(unsigned seed, const void* words) {
   c_library.words_last_seeded = words;
@@ -144,7 +178,8 @@ std::optional<RandomnessUsed> RandomnessForParent() { return last_to_add_use == 
 
 void AdoptRandomness(const RandomnessUsed& childs) {
   for (const auto use : {&RandomnessUsed::drew, &RandomnessUsed::used_verilators_seed, &RandomnessUsed::seeded_engine,
-                         &RandomnessUsed::gave_unknown_seed}) {
+                         &RandomnessUsed::gave_unknown_seed, &RandomnessUsed::read_seed, &RandomnessUsed::drew_by_seed,
+                         &RandomnessUsed::gave_verilator_its_seed, &RandomnessUsed::drew_anything}) {
     if (childs.*use) Note(use);
   }
 }
@@ -152,6 +187,7 @@ void AdoptRandomness(const RandomnessUsed& childs) {
 std::uint64_t DrawEntropy() {
   Note(&RandomnessUsed::drew);
   Note(&RandomnessUsed::drew_entropy);
+  Note(&RandomnessUsed::drew_by_seed);
   return NoteOwnDraw(CallNode(Call::kRandom));
 }
 
@@ -162,22 +198,30 @@ void Reseed(std::uint64_t seed) {
 
 // A simulator that starts in this task, or has only the one generator, draws what a plain build does.
 extern "C" void __tine_on_rand_seed(int seed) {
+  if (IsVerilatorsOwn(seed)) {
+    Note(&__tine_sees_seed_taken != nullptr ? &RandomnessUsed::gave_verilator_its_seed : &RandomnessUsed::drew_by_seed);
+  }
   if (task.is_root()) {
     const bool is_own = std::cmp_equal(seed, ThisTest().seed) || (seed != 0 && ThisTest().has_other_seeds == 0);
     if (reseeding.is_needless_once_seeded && is_own) reseeding = {};
-    if (watches_seeds && !is_own && !reseeding.key) ReseedVerilator();
+    if (mixes_later_seeds && !is_own && !reseeding.key) ReseedVerilator();
     return;
   }
   CheckDrawsAreSeen();
-  if (watches_seeds) return Reseed(WithTestsSeed(seed));
+  if (mixes_later_seeds) return Reseed(WithTestsSeed(seed));
   if (first_user == 0 || first_user == task.identity) return;
   Reseed(seed);
   reseeding.mixes_all = false;
 }
 
+// Verilator is about to make numbers of it.
+extern "C" void __tine_on_seed_taken(int seed) {
+  if (watches_seeds) reseeding.took_other_seed = !IsOwn(seed);
+  if (IsVerilatorsOwn(seed)) Note(&RandomnessUsed::drew_by_seed);
+}
+
 extern "C" std::uint64_t __tine_on_draw(std::uint64_t number) {
-  NoteDraw();
-  Note(&RandomnessUsed::used_verilators_seed);
+  if (NoteDraw()) Note(&RandomnessUsed::used_verilators_seed);
   const bool mixes = reseeding.key && (reseeding.mixes_all || has_other_generators);
   return NoteOwnDraw(mixes ? Mix(number + *reseeding.key) : number);
 }
@@ -223,6 +267,7 @@ int __wrap___srandom_r(unsigned seed, random_data* generator) {
 int __real___random_r(random_data* generator, std::int32_t* number);
 int __wrap___random_r(random_data* generator, std::int32_t* number) {
   if (const int error = __real___random_r(generator, number)) return error;
+  Note(&RandomnessUsed::drew_anything);
   if (watches_seeds && generator->state != c_library.words_that_count) {
     if (generator->state != c_library.words_last_seeded) Note(&RandomnessUsed::gave_unknown_seed);
     return 0;
@@ -253,6 +298,7 @@ int __wrap___lcong48_r(std::uint16_t* parameters, drand48_data* generator) {
 
 int __real___drand48_iterate(std::uint16_t* state, drand48_data* generator);
 int __wrap___drand48_iterate(std::uint16_t* state, drand48_data* generator) {
+  Note(&RandomnessUsed::drew_anything);
   if (c_library.rand48_counts && state == __libc_drand48_data.__x) Note(&RandomnessUsed::drew);
   return __real___drand48_iterate(state, generator);
 }

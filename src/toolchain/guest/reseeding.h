@@ -7,6 +7,7 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <string_view>
 
 namespace tine::guest {
 
@@ -18,9 +19,14 @@ void Reseed(std::uint64_t seed);
 // has only its one generator, and is then given the test's seed, it draws what a plain build does.
 void ReseedTest();
 
-// For a test with several seeds whose boot drew or read its seed. From now on the test's seed is mixed into any that is
-// given to Verilator. One for the C or C++ library is never changed, and its draws count only if it is the test's own.
-void WatchLaterSeeds();
+// For a test with several seeds, before it runs. After a shared boot, a seed for the C or C++ library is never changed,
+// and its draws count only if it is the test's own.
+void WatchSeed(bool follows_boot);
+// For such a test whose boot drew or read its seed. From now on the test's seed is mixed into any that is given to
+// Verilator.
+void MixLaterSeeds();
+// The program has read this argument, or this NAME=VALUE.
+void NoteRead(std::string_view text);
 // `random` is about to be seeded, with these words as its state.
 void NoteSeedOfRandom(unsigned seed, const void* words);
 
@@ -31,11 +37,17 @@ struct alignas(8) RandomnessUsed {
   bool fixed_engine = false;          // An engine of <random> was given a constant as its seed.
   bool seeded_engine = false;         // One was given any other seed.
   bool gave_unknown_seed = false;     // To the C or C++ library: neither a literal nor the test's own.
-  std::array<bool, 2> padding = {};   // It goes into a will.
+  bool read_seed = false;             // In an argument or a variable.
+  bool drew_by_seed = false;          // Entropy, or from Verilator while that had the test's seed.
+  bool gave_verilator_its_seed = false;
+  bool drew_anything = false;        // Whether it counts or not.
+  std::array<bool, 6> padding = {};  // It goes into a will.
 };
 // Call the first before any draw, or straight after reseeding.
 void NoteRandomnessFromNow();
 RandomnessUsed TakeRandomnessUsed();
+// Whether, by all that, the test's seed has reached it. See journal/what-reaches-a-test.md.
+bool HasSeedArrived(const RandomnessUsed& in_test);
 // In a child that is ending: nothing, unless it has added to what it inherited. And then in its parent.
 std::optional<RandomnessUsed> RandomnessForParent();
 void AdoptRandomness(const RandomnessUsed& childs);

@@ -1,6 +1,7 @@
 #include "toolchain/compiler/pass/arguments.h"
 
 #include <llvm/ADT/SetVector.h>
+#include <llvm/ADT/StringExtras.h>
 #include <llvm/Analysis/ValueTracking.h>
 #include <llvm/IR/InstIterator.h>
 #include <llvm/Support/Regex.h>
@@ -67,8 +68,20 @@ bool StopsShortOfDigits(llvm::StringRef compared) {
   return compared.size() <= abi::kSeedPlusarg.size() || !compared.starts_with(abi::kSeedPlusarg);
 }
 
+bool HasDigit(llvm::StringRef text) { return llvm::any_of(text, llvm::isDigit); }
+
+// Whether this byte is only tested for being some character that is no digit.
+bool TellsNoDigit(const llvm::Value& byte) {
+  return llvm::all_of(byte.users(), [](const llvm::User* user) {
+    if (llvm::isa<llvm::CastInst>(user)) return TellsNoDigit(*user);
+    const auto* test = llvm::dyn_cast<llvm::ICmpInst>(user);
+    const auto* other = test == nullptr ? nullptr : llvm::dyn_cast<llvm::ConstantInt>(test->getOperand(1));
+    return other != nullptr && test->isEquality() && !llvm::isDigit(static_cast<char>(other->getZExtValue()));
+  });
+}
+
 // Whether this use makes a std::string that is only compared with constants, none of which can tell seeds apart.
-bool MakesComparedString(const llvm::Use& text) {
+bool MakesComparedString(const llvm::Use& text, llvm::function_ref<bool(llvm::StringRef)> is_harmless) {
   static const std::string kString = "^_ZNSt7__cxx1112basic_stringIcSt11char_traitsIcESaIcEE";
   static const llvm::Regex kConstructor(kString + "C[12](IS3_E)?EPKcRKS3_$");
   static const llvm::Regex kDestructor(kString + "D[12]Ev$");
@@ -83,8 +96,7 @@ bool MakesComparedString(const llvm::Use& text) {
            if (user == text.getUser() || user->isLifetimeStartOrEnd() || calls(use, kDestructor)) return true;
            llvm::StringRef other;
            return calls(use, kComparison) &&
-                  llvm::getConstantStringInfo(user->getOperand(1 - use.getOperandNo()), other) &&
-                  StopsShortOfDigits(other);
+                  llvm::getConstantStringInfo(user->getOperand(1 - use.getOperandNo()), other) && is_harmless(other);
          });
 }
 
@@ -103,6 +115,9 @@ class Scan {
   void ReportLoads() const {
     for (llvm::LoadInst* load : read_whole_) {
       ReportQuietly(*load->getNextNode(), "__tine_on_argument", load, nullptr);
+    }
+    for (llvm::LoadInst* load : read_in_part_) {
+      ReportQuietly(*load->getNextNode(), "__tine_on_digits_of_argument", load, nullptr);
     }
     for (llvm::CallInst* call : option_readers_) {
       llvm::Instruction& after = *call->getNextNode();
@@ -140,7 +155,11 @@ class Scan {
     if (llvm::isa<llvm::GetElementPtrInst>(use.getUser())) return FollowUses(*use.getUser(), &Scan::FollowArray);
     if (auto* load = llvm::dyn_cast<llvm::LoadInst>(use.getUser())) {
       if (!load->getType()->isPointerTy()) return false;
-      if (!Scan().FollowUses(*load, &Scan::FollowText)) read_whole_.insert(load);
+      if (Scan text; !text.FollowUses(*load, &Scan::FollowText)) {
+        read_whole_.insert(load);
+      } else if (text.may_tell_digits_) {
+        read_in_part_.insert(load);
+      }
       return true;
     }
     if (IsHandedOver(use, 0)) return true;
@@ -151,9 +170,15 @@ class Scan {
     return true;
   }
 
-  bool FollowText(llvm::Use& use) {  // NOLINT(readability-convert-member-functions-to-static): it is a Rule.
-    const auto loads_byte = [](const llvm::User* user) {
-      return llvm::isa<llvm::LoadInst>(user) && user->getType()->isIntegerTy(8);
+  bool FollowText(llvm::Use& use) {
+    const auto loads_byte = [this](const llvm::User* user) {
+      if (!llvm::isa<llvm::LoadInst>(user) || !user->getType()->isIntegerTy(8)) return false;
+      may_tell_digits_ |= !TellsNoDigit(*user);
+      return true;
+    };
+    const auto is_harmless = [this](llvm::StringRef compared) {
+      may_tell_digits_ |= HasDigit(compared);
+      return StopsShortOfDigits(compared);
     };
     if (const auto* element = llvm::dyn_cast<llvm::GetElementPtrInst>(use.getUser())) {
       const auto* index = llvm::dyn_cast<llvm::ConstantInt>(element->getOperand(1));
@@ -161,7 +186,7 @@ class Scan {
              index->getZExtValue() < abi::kSeedPlusarg.size() && llvm::all_of(element->users(), loads_byte);
     }
     const std::optional<llvm::StringRef> other = ConstantGivenWith(use, {"strcmp", "strncmp"}, 1 - use.getOperandNo());
-    return other ? StopsShortOfDigits(*other) : loads_byte(use.getUser()) || MakesComparedString(use);
+    return other ? is_harmless(*other) : loads_byte(use.getUser()) || MakesComparedString(use, is_harmless);
   }
 
   // The string at that place among the arguments, if this use is in a call of one of those.
@@ -179,6 +204,8 @@ class Scan {
 
   llvm::SmallPtrSet<const llvm::Value*, 8> seen_;
   llvm::SetVector<llvm::LoadInst*> read_whole_;
+  llvm::SetVector<llvm::LoadInst*> read_in_part_;  // Enough to tell a seed that is not Verilator's.
+  bool may_tell_digits_ = false;
   llvm::SetVector<llvm::CallInst*> option_readers_;
 };
 
@@ -255,10 +282,12 @@ void ReportVerilatorsUses(llvm::Module& module, llvm::Function& parse) {
   }
 }
 
-// Outside Verilator's library.
-void ReportUsesOfSeed(llvm::Module& module) {
+void ReportUsesOfSeed(llvm::Module& module, bool is_verilators_library) {
   for (llvm::CallBase* call : CallsOf(module.getFunction("_ZNK16VerilatedContext8randSeedEv"))) {
-    CallRuntime(*call, "__tine_on_seed_read", {});
+    // It is asked again, since nothing can come straight after an invoke.
+    llvm::Value* seed = llvm::IRBuilder<>(call).CreateCall(call->getCalledFunction(), call->getArgOperand(0));
+    CallRuntime(*call, is_verilators_library ? "__tine_on_seed_taken" : "__tine_on_seed_read", seed);
+    if (call->getFunction()->getName().contains("randSeedDefault64")) DefineFlag(module, "__tine_sees_seed_taken");
   }
 }
 
@@ -291,7 +320,8 @@ void ReportArgumentUse(llvm::Module& module) {
   }
   llvm::Function* parse =
       Defined(module, "_ZN19VerilatedContextImp12commandArgVlERKNSt7__cxx1112basic_stringIcSt11char_traitsIcESaIcEEE");
-  parse != nullptr ? ReportVerilatorsUses(module, *parse) : ReportUsesOfSeed(module);
+  if (parse != nullptr) ReportVerilatorsUses(module, *parse);
+  ReportUsesOfSeed(module, /*is_verilators_library=*/parse != nullptr);
 }
 
 }  // namespace tine
