@@ -260,7 +260,7 @@ void Member::Run(const std::stop_token& stop) {
     if (voting_) last_hopeful_ = now;
     if (voting_ && !restore_ordered_) starting_over_until_ = {};
     news_.wait_for(lock, stop, pause, [&, step = CouncilLocked().NextStep()] {
-      if (restore_ordered_ || IsReportDueLocked()) return true;
+      if (restore_ordered_ || (!withholds_report_ && IsReportDueLocked())) return true;
       const Council::Step next = CouncilLocked().NextStep();
       return new_seats_ || next != step || (next == Council::Step::kForget && server_.started());
     });
@@ -303,12 +303,15 @@ void Member::TakeNewSeats(const std::stop_token& stop) {
 // Reads our log if somebody needs to know of it, and tells the others.
 void Member::Report() {
   std::unique_lock lock(mutex_);
+  withholds_report_ = false;
   if (!IsReportDueLocked()) return;
   // A founder needs no clearance, so the others must reckon with its vote.
   LogReport report{.lives = LivesLocked(),
                    .cleared = report_.cleared || CouncilLocked().NextStep() == Council::Step::kFound,
                    .has_voted = report_.has_voted};
   lock.unlock();
+  withholds_report_ = !EndAnyElection();
+  if (withholds_report_) return;
   if (charter_.phase != Phase::kEmpty && server_.HasLog() && failures_with_log_ < kFailuresBeforeRejoining) {
     report.log = server_.ReadPosition();
   }
@@ -322,6 +325,27 @@ void Member::Report() {
   if (MayReportsRevivePastLocked()) ++lost_quorums_;
   lock.unlock();
   Announce(/*ask=*/false);
+}
+
+// Our report may clear a member whose disk has forgotten a vote for ours, and which would then vote again in that term.
+// So our etcd must be past counting it: part of a quorum, or restarted. False if it is given more time for the first.
+bool Member::EndAnyElection() {
+  if (!server_.started() || charter_.phase != Phase::kMember || joining_ || seat_->CheckVoting()) return true;
+  const std::lock_guard lock(mutex_);
+  // The report can clear nobody without them, and a restart that finds our log damaged would cost its vote.
+  const auto is_missed = [](const std::optional<Heard>& one) { return one && Passed(one->at + kMissedAfter); };
+  if (std::ranges::any_of(heard_, is_missed)) return false;
+  const auto runs = [](const std::optional<Heard>& one) { return one && one->report.cleared; };
+  const std::size_t running = 1 + std::ranges::count_if(heard_, runs);
+  const bool may_elect = !report_.has_voted || running + vacant_seats_ >= QuorumOf(heard_.size());
+  // The time grows, or a member that keeps failing would end every election.
+  const Deadline since = std::max(last_hopeful_, last_election_ended_);
+  if (may_elect && !Passed(since + kMissedAfter * (elections_ended_ + 1))) return false;
+  spdlog::info("etcd's member has no quorum and another has restarted, so it restarts too");
+  elections_ended_ += may_elect;
+  last_election_ended_ = std::chrono::steady_clock::now();
+  server_.Interrupt();
+  return true;
 }
 
 Result<> Member::Step() {
@@ -584,7 +608,7 @@ Result<> Member::Attend() {
     vote_stale_at_ = After(kMissedAfter);
     revision_ = *applied;
     server_.NoteServing();
-    failures_ = failures_with_log_ = rejoinings_ = turns_ = times_left_out_ = 0;
+    failures_ = failures_with_log_ = rejoinings_ = turns_ = times_left_out_ = elections_ended_ = 0;
     promotion_due_.reset();
     SetTrouble("");
     {

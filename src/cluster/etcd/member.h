@@ -95,6 +95,7 @@ class Member {
   // Its thread is stuck, as on a disk that hangs. Then what it last knew is not to be passed off as news.
   bool is_stalled() const;
   void Report();
+  bool EndAnyElection();
   Result<> Step();
   bool ListenAwake();
   bool IsSuperseded() const;
@@ -164,6 +165,9 @@ class Member {
   unsigned failures_ = 0;                  // How often etcd has ended since it last voted.
   unsigned failures_with_log_ = 0;         // Of those, with its present log and room on its disk.
   unsigned times_left_out_ = 0;            // How often RestartIfLeftOut has acted since it last voted.
+  unsigned elections_ended_ = 0;           // Likewise, EndAnyElection.
+  Deadline last_election_ended_;
+  bool withholds_report_ = false;
   Deadline::duration left_out_for_{};
   std::optional<Deadline> last_left_out_;
   Revision revision_ = 0;

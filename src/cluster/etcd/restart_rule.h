@@ -3,7 +3,8 @@
 // is *cleared* to run only by one of two proofs.
 //
 //  1. The others commit a write without it. Then a quorum has every earlier commit, and no leader can lack one.
-//  2. Every member has reported its log. This file decides that case, and has no I/O.
+//  2. Every member has reported its log, and has first ended any election that might count a forgotten vote. This file
+//     decides that case, and has no I/O.
 //
 // Both hold while a minority of the disks at most are old or empty. journal/forgetting.md has the argument. Where two
 // disks may be more than that, the nodes prove etcd as well: see proved_store.h.

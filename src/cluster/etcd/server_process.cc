@@ -235,6 +235,11 @@ void ServerProcess::Kill() {
   ForgetLogFile();
 }
 
+void ServerProcess::Interrupt() {
+  running_->was_stopped = true;
+  running_->process.Kill();
+}
+
 void ServerProcess::ForgetLogFile() {
   log_path_.clear();
   log_file_ = Fd();

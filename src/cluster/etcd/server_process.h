@@ -68,6 +68,8 @@ class ServerProcess {
   // It has answered a request, so it has opened its log for good.
   void NoteServing() { may_mend_log_ = false; }
   void Kill();
+  // Ends it as a crash would, and leaves the rest to Reap. That does not count as ending by itself.
+  void Interrupt();
   // From any thread. Ends it within a second, if that is before `until`, which does not count as ending by itself.
   void StandDown(Deadline until) { *stands_down_until_ = until; }
   Deadline stands_down_until() const { return *stands_down_until_; }

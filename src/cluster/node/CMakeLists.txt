@@ -14,6 +14,7 @@ if(NOT TINE_SANITIZE)
   tine_test(node SHARDS 8
     SOURCES etcd_members_test.cc packs_test.cc peers_test.cc recovery_test.cc restart_test.cc room_test.cc simulation_test.cc stuck_nodes_test.cc
             testing/administration.cc testing/catastrophe.cc
+            forgetting_test.cc
             testing/census.cc testing/etcd_connection.cc testing/etcd_log.cc testing/fault_budget.cc
             testing/fault_injector.cc testing/fault_mix.cc testing/model_administrator.cc testing/model_client.cc
             testing/model_engine.cc testing/ordeal.cc testing/simulated_cluster.cc testing/simulated_etcd.cc

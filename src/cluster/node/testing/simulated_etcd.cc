@@ -130,12 +130,31 @@ void SimulatedEtcd::Lead(Server& leader) {
 void SimulatedEtcd::Campaign(Server& candidate) {
   const EtcdLogEntry* last = candidate.log.last;
   if (last == nullptr || !Votes(last->seats, candidate.log.id)) return;
-  const auto votes = std::ranges::count_if(servers_, [&](const auto& entry) {
+  const auto votes = [&](const auto& entry) {
     const Server& voter = entry.second;
     return AreInTouch(candidate, voter) && Votes(last->seats, voter.log.id) && !HasLeader(voter) &&
            Standing(voter.log.last) <= Standing(last);
-  });
-  if (IsMajority(last->seats, votes)) Elect(candidate);
+  };
+  if (!IsMajority(last->seats, std::ranges::count_if(servers_, votes))) return;
+  is_stalled_election_outdated_ |= std::ranges::any_of(
+      servers_, [&](const auto& entry) { return entry.second.log.has_voted_in_stalled_election && votes(entry); });
+  Elect(candidate);
+}
+
+void SimulatedEtcd::StallElection(NodeId candidate, const std::vector<NodeId>& voters) {
+  const auto vote = [&](NodeId host) {
+    servers_.at(host).log.has_voted_in_stalled_election = true;
+    Save(servers_.at(host));
+  };
+  for (auto& [host, server] : servers_) server.state.reset();
+  vote(candidate);
+  std::ranges::for_each(voters, vote);
+  servers_.at(candidate).is_stopped = true;
+}
+
+void SimulatedEtcd::ResumeElection(NodeId candidate) {
+  if (!IsRunning(candidate) || !std::exchange(servers_.at(candidate).is_stopped, false)) return;
+  if (!is_stalled_election_outdated_) Elect(servers_.at(candidate));
 }
 
 void SimulatedEtcd::Elect(Server& leader) {
@@ -176,7 +195,7 @@ void SimulatedEtcd::AppendUncommitted(NodeId host) {
 
 bool SimulatedEtcd::IsAwake(const Server& server) const {
   const DiskTrouble* trouble = world_.disk_trouble(server.host);
-  if (server.life != world_.life(server.host) || world_.paused(server.host)) return false;
+  if (server.life != world_.life(server.host) || world_.paused(server.host) || server.is_stopped) return false;
   if (trouble == nullptr) return true;
   // Where the others can make a quorum they leave a slow member behind. Where they cannot, they wait for it.
   const auto votes = [](const auto& seat) { return !seat.second.learner; };

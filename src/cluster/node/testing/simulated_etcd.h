@@ -41,6 +41,11 @@ class SimulatedEtcd {
   void HandOver(NodeId host, NodeId successor);
   // As a leader does just after it has been cut off.
   void AppendUncommitted(NodeId host);
+  // Any leader steps down. The `voters` then vote for `candidate`, whose process is stopped before it counts them.
+  void StallElection(NodeId candidate, const std::vector<NodeId>& voters);
+  // If that process is still there, it goes on. It wins, unless another has won in a later term: which only a member
+  // that remembers this one would bring about.
+  void ResumeElection(NodeId candidate);
   bool has_been_restored() const { return has_been_restored_; }
   // Of any server.
   std::uint64_t starts() const { return starts_; }
@@ -76,6 +81,7 @@ class SimulatedEtcd {
     MemberId id{};
     const EtcdLogEntry* last = nullptr;
     std::optional<Flip> flip;
+    bool has_voted_in_stalled_election = false;
   };
   struct Server {
     NodeId host{};
@@ -83,6 +89,7 @@ class SimulatedEtcd {
     Log log;
     std::unique_ptr<EtcdState> state;  // While it leads.
     Time last_quorum{};
+    bool is_stopped = false;
   };
 
   void Tick();
@@ -115,6 +122,7 @@ class SimulatedEtcd {
   std::map<std::string, std::uint64_t> changes_;
   std::uint64_t starts_ = 0;
   bool has_been_restored_ = false;
+  bool is_stalled_election_outdated_ = false;
 };
 
 }  // namespace tine::simulation

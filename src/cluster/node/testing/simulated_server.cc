@@ -97,8 +97,12 @@ Result<> ServerProcess::Start(const Bootstrap& bootstrap) {
 
 bool ServerProcess::Reap() {
   if (!running_ || Etcd().IsRunning(options_.own().node)) return false;
-  running_.reset();
-  return true;
+  return !std::exchange(running_, nullptr)->was_stopped;
+}
+
+void ServerProcess::Interrupt() {
+  running_->was_stopped = true;
+  Etcd().Kill(options_.own().node);
 }
 
 void ServerProcess::Kill() {
