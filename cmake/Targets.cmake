@@ -20,6 +20,7 @@ find_package(GTest REQUIRED)
 find_package(Threads REQUIRED)
 # Static, since it decides verdicts, which must not depend on the version that a host has.
 find_library(RE2_ARCHIVE libre2.a REQUIRED)
+set(LLVM_DIR /usr/lib/llvm-19 CACHE PATH "Where clang, lld and LLVM's headers are")
 
 add_library(tine_options INTERFACE)
 target_include_directories(tine_options INTERFACE ${PROJECT_SOURCE_DIR}/src)

@@ -1,6 +1,6 @@
 # B192: under CMake, the link runs the Verilator that is on the PATH
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of the clients.
 
@@ -8,12 +8,8 @@
 
 **Cause:** the record of that call has only the bare name `verilator_bin`.
 
-**Fix:** none; there was no time to try one. The folder of `verilated.h`, which the program's debug information has, would lead to the right one.
+**Fix:** the link runs the Verilator that belongs to the `verilated.h` in the program's debug information.
 
-**Test:** `test_the_link_finds_a_verilator_that_is_not_on_the_path` in `tests/debugging/test_verilators_command_line.py`, which is expected to fail. It edits the record, since it has only one Verilator.
+**Test:** `test_the_link_finds_a_verilator_that_is_not_on_the_path` in `tests/debugging/test_verilators_command_line.py`, which was expected to fail. `test_newest_verilator.py` runs it with a Verilator that is not on the PATH at all.
 
 **Cost:** none.
-
-**Breaks:** P133.
-
-**Known issue:** Under CMake, put the Verilator that builds the model first on the PATH. Otherwise the link may warn, and `tine peek` refuse indices.

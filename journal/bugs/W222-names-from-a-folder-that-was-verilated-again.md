@@ -1,6 +1,6 @@
 # W222: `peek` showed another signal if the model's folder was verilated again before the link
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of the clients.
 
@@ -8,15 +8,12 @@
 
 **Cause:** offsets come from the objects, but the trace's codes and the bounds from what the folder has at the link. Nothing checked that these belong together.
 
-**Fix:** the model has no RTL names if the archive or object that had it is older than the `MODEL.cpp` in the folder, both by that file's date and by Verilator's record of it.
+**Fix:** the compiler's pass notes the MD5 of each source in its object, and the model has no RTL names unless the folder's sources have those sums. See [rtl-from-verilator.md](../rtl-from-verilator.md).
 
-An archive that is copied or packed again afterwards has a new date, and still passes. Contents would tell, but the line table of a model's object, as clang 19 writes it, had no MD5 sums.
-The compiler's pass could record them; that was not tried. Nor need the C++ differ where only a memory's bounds do.
+The first fix compared the archive's date with the folder's. An archive that was copied or packed again afterwards had a new date, and still passed.
 
-**Test:** `tests/debugging/test_folder_verilated_again.py`. The case `copied afterwards` is expected to fail.
+If the two configurations give the very same C++, the program gets the later one's bounds. That is in docs/limits.md.
 
-**Cost:** an archive loses its names even if Verilator wrote the same files again.
+**Test:** `tests/debugging/test_folder_verilated_again.py`, whose case `copied afterwards` was expected to fail.
 
-**Breaks:** P133.
-
-**Known issue:** If Verilator writes another configuration into a model's folder, and an earlier archive of that model is then copied and linked, `tine peek` may show other signals' values. Give each configuration its own `--Mdir`.
+**Cost:** a model that an earlier release compiled has no sums, and so no names until it is compiled again.

@@ -71,7 +71,7 @@ endmodule
 
 def test_blame_lists_assignments_in_macros_and_by_hierarchical_names(tine):
     test = SavedTest(tine, verilate_text({"tb.sv": DISTANT_WRITERS}))
-    lines = {"tb.flopped": 16, "tb.beat_count": 18, "tb.above": 9, "tb.wires.data": 8, "tb.unit.data": 19, "totals::all": 20, "tb.all": 21}
+    lines = {"tb.flopped": 17, "tb.beat_count": 18, "tb.above": 9, "tb.wires.data": 8, "tb.unit.data": 19, "totals::all": 20, "tb.all": 21}
     assert {name: test.blame(None, name)["source"].split(";")[0] for name in lines} == {
         name: f"assigned at tb.sv:{line}" for name, line in lines.items()}
 
@@ -178,15 +178,16 @@ def test_a_model_has_the_time_of_its_own_context(tine):
 def test_objects_from_another_checkout_do_not_bring_its_rtl(tine, tmp_path):
     """The copy does what a compiler's cache would."""
     make = ["make", "-j2", "-f", "Vtb.mk", f"CXX={COMPILER}", f"LINK={COMPILER}", "AR=ar", "OPT_GLOBAL=-O0"]
-    for low in (0, 1):
+    for low in (1, 2):
         (folder := tmp_path / str(low)).mkdir()
         (folder / "tb.sv").write_text(
-            f"module tb; int a [{low}:{low}+1]; initial begin a[{low}] = 5; #1 $display(a[$random & 1]); $finish; end endmodule\n")
+            f"module tb; int a [{low}:{low}+1]; initial begin a[{low}] = 5;"
+            f" #1 $display(a[{low} + ($random & 1)]); $finish; end endmodule\n")
         subprocess.run([VERILATOR, "--cc", "--exe", "--main", "--timing", "-Wno-fatal", "tb.sv"], cwd=folder, check=True)
-        for made in sorted(tmp_path.glob("0/obj_dir/*.[ao]"), key=os.path.getmtime):
+        for made in sorted(tmp_path.glob("1/obj_dir/*.[ao]"), key=os.path.getmtime):
             shutil.copy(made, folder / "obj_dir")
-        subprocess.run([*make, "-o", "Vtb__ALL.a"] if low else make, cwd=folder / "obj_dir", check=True)
-    assert SavedTest(tine, folder / "obj_dir/Vtb").peek(None, "tb.a[1]") == 5
+        subprocess.run([*make, "-o", "Vtb__ALL.a"] if low == 2 else make, cwd=folder / "obj_dir", check=True)
+    assert SavedTest(tine, folder / "obj_dir/Vtb").peek(None, "tb.a[2]") == 5
 
 
 def test_a_test_that_never_ended_needs_a_time(tine, tmp_path):

@@ -44,10 +44,15 @@ module tb;
   initial #30 begin $display(unit.pc, unit.sp, unit.ra); $finish; end
 endmodule
 """
-NESTED = pytest.mark.xfail(strict=True, reason="A25: a path with several definitions, within another path's macro")
 
 
-@pytest.mark.parametrize("name, line", [("pc", 10), ("sp", 11), pytest.param("ra", 12, marks=NESTED)])
+@pytest.mark.parametrize("name, line", [("pc", 10), ("sp", 11), ("ra", 12)])
 def test_blame_follows_a_path_that_the_build_chooses(tine, name, line):
     test = SavedTest(tine, verilate_text({"tb.sv": CHOSEN}, "+define+GIVEN=tb.unit"))
     assert f"tb.sv:{line}" in test.blame(None, f"tb.unit.{name}")["source"]
+
+
+def test_blame_follows_a_macro_that_a_file_of_options_defines(tine, tmp_path):
+    (tmp_path / "options.f").write_text("+define+GIVEN=tb.unit\n")
+    test = SavedTest(tine, verilate_text({"tb.sv": CHOSEN}, "-f", str(tmp_path / "options.f")))
+    assert test.blame(None, "tb.unit.sp")["source"].startswith("assigned at tb.sv:7, tb.sv:11;")

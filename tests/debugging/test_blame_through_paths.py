@@ -71,7 +71,6 @@ def test_blame_follows_an_import(tine, name, lines):
     assert {int(line) for line in re.findall(r"tb.sv:(\d+)", blamed["source"])} == lines, blamed
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W206: the scanner has no scopes within a module")
 def test_blame_follows_an_import_past_a_local_name(tine):
     rtl = IMPORTED.replace("own o(clk);", "own o(clk); function int same(int errors); return errors; endfunction")
     blamed = SavedTest(tine, verilate_text({"tb.sv": rtl}, "--public-flat-rw")).blame(None, "pkg::errors")

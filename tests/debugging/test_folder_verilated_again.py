@@ -32,18 +32,19 @@ def link(tine, folder, archive):
     return SavedTest(tine, folder / "sim")
 
 
+def build_archive(folder, design, *flags):
+    (folder / "tb.sv").write_text(design)
+    make = f"CXX={COMPILER} LINK={COMPILER} AR=ar OPT_FAST=-O0 OPT_GLOBAL=-O0"
+    verilate(folder, "-GBASE=8", "--build", "-j", "2", "-MAKEFLAGS", make, *flags)
+    return shutil.copy2(folder / "obj_dir/Vtb__ALL.a", folder / "libfirst.a")
+
+
 @pytest.fixture
 def archive(tmp_path):
-    (tmp_path / "tb.sv").write_text(DESIGN)
-    make = f"CXX={COMPILER} LINK={COMPILER} AR=ar OPT_FAST=-O0 OPT_GLOBAL=-O0"
-    verilate(tmp_path, "-GBASE=8", "--build", "-j", "2", "-MAKEFLAGS", make)
-    return shutil.copy2(tmp_path / "obj_dir/Vtb__ALL.a", tmp_path / "libfirst.a")
+    return build_archive(tmp_path, DESIGN)
 
 
-LATE = pytest.param("copied afterwards", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="W222: only dates tell"))
-
-
-@pytest.mark.parametrize("how", ["kept", LATE])
+@pytest.mark.parametrize("how", ["kept", "copied afterwards"])
 def test_an_earlier_archive_gets_no_names_from_another_configuration(tine, tmp_path, archive, how):
     verilate(tmp_path, "-GBASE=0")
     test = link(tine, tmp_path, archive if how == "kept" else shutil.copy(archive, tmp_path / "libcopy.a"))
@@ -59,3 +60,26 @@ def test_dates_that_only_copying_has_changed_cost_no_names(tine, tmp_path, archi
     for date in made, int(made), 1:
         os.utime(archive, (date, date))
         assert link(tine, tmp_path, archive).peek(None, "tb.mem[9]") == 9
+
+
+@pytest.mark.parametrize("flag", ["-gdwarf-5", "-gdwarf-4"])
+def test_the_same_output_written_again_costs_no_names(tine, tmp_path, flag):
+    archive = build_archive(tmp_path, DESIGN, "-CFLAGS", flag)
+    verilate(tmp_path, "-GBASE=8", "--no-skip-identical")
+    assert link(tine, tmp_path, archive).peek(None, "tb.mem[9]") == 9
+
+
+SHIFTER = """
+module tb #(parameter BASE = 0);
+  logic [7:0] mem [BASE:BASE+1];
+  initial begin mem[BASE] = $urandom; mem[BASE+1] = $urandom; #1 $display(mem[BASE + ($urandom & 1)]); $finish; end
+endmodule
+"""
+
+
+def test_a_configuration_with_the_very_same_cxx_gives_its_own_bounds(tine, tmp_path):
+    """A limit: the earlier archive is just what the later configuration would have given."""
+    archive = build_archive(tmp_path, SHIFTER)
+    first = link(tine, tmp_path, archive).peek(None, "tb.mem[9]")
+    verilate(tmp_path, "-GBASE=4")
+    assert link(tine, tmp_path, archive).peek(None, "tb.mem[5]") == first

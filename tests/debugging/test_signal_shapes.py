@@ -129,7 +129,8 @@ module tb #(parameter NAME = "", int STEP = 0);
   localparam LOW = `LOW + `MORE + STEP + (NAME == "a b" ? 8 : 0);
 `endif
   logic [7:0] regs [LOW:LOW+1];
-  initial begin regs[LOW] = $urandom; regs[LOW+1] = $urandom; #1 $display("word=%h", regs[LOW]); $finish; end
+  initial begin regs[LOW] = $urandom; regs[LOW+1] = $urandom; end
+  initial begin #1 $display("word=%h", regs[LOW], " ", regs[LOW + ($urandom & 1)]); $finish; end
 endmodule
 """
 
@@ -148,6 +149,7 @@ def test_bounds_follow_verilators_options_and_are_not_taken_from_rtl_that_has_ch
 
     (rtl / "low.svh").write_text("`define LOW 0\n")
     os.remove(tmp_path / "obj_dir/Vtb")
+    os.remove(tmp_path / "obj_dir/Vtb__tine.dat")
     link = subprocess.run(["make", "-C", tmp_path / "obj_dir", "-f", "Vtb.mk", *make.split()], check=True, capture_output=True, text=True)
     assert "will not know the indices" in link.stderr
     test = SavedTest(tine, tmp_path / "obj_dir/Vtb")
@@ -168,5 +170,6 @@ def test_bounds_are_not_taken_from_another_environment(tine, tmp_path):
     assert test.peek(None, "tb.regs[2]") == test.printed()["word"]
 
     os.remove(tmp_path / "obj_dir/Vtb")
+    os.remove(tmp_path / "obj_dir/Vtb__tine.dat")
     subprocess.run(["make", "-C", tmp_path / "obj_dir", "-f", "Vtb.mk", *make.split()], env=os.environ | {"CHOICE": "0"}, check=True)
-    assert "0/low.svh, which it had not read" in SavedTest(tine, tmp_path / "obj_dir/Vtb").refusal("peek", "--end", "tb.regs[2]")
+    assert "read other files this time" in SavedTest(tine, tmp_path / "obj_dir/Vtb").refusal("peek", "--end", "tb.regs[2]")

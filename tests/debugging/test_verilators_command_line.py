@@ -1,8 +1,10 @@
-"""Verilator records its command line without quoting. Bounds are those of the design that it built, or else there are none."""
+"""Verilator records its command line without quoting. Bounds are those of a design with the same C++, or else there are none."""
 
 import os
 import re
+import shutil
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -47,8 +49,11 @@ def build(folder, *flags, **options):
     return subprocess.run(command, cwd=folder, check=True, capture_output=True, text=True, **options).stderr
 
 
-def link_again(folder, makefile="Vtb.mk", **options):
+def link_again(folder, makefile="Vtb.mk", keeps_tree=False, **options):
+    """With no Verilator above it to ask."""
     (folder / "obj_dir/Vtb").unlink()
+    if not keeps_tree:
+        (folder / "obj_dir/Vtb__tine.dat").unlink(missing_ok=True)
     command = ["make", "-C", folder / "obj_dir", "-f", makefile, *MAKE.split()]
     return subprocess.run(command, check=True, capture_output=True, text=True, **options).stderr
 
@@ -58,24 +63,26 @@ CERTAIN = {
     "signs": ["+define+BASE=4 * 4 - 1", "-DOTHER=a b", "-DRST=_n"],
     "strings": ['-DTEXT="x  y"', '-DUNUSED="q"', '-GNAME="a_ b -c"'],
     "several macros": ['+define+TEXT="d/x.hex"+BASE=8+PFX=u_'],
-    "flags of make": ["-MAKEFLAGS", "-s OPT='-w -DBASE=1 -march=x86-64-v2' X=\"-w -DBASE=2\" Y=-w\\ -DBASE=3 -k"],
-    "jobs of make": ["-MAKEFLAGS", "-j 2"],
+    "flags of make": ["-MAKEFLAGS", "-s -k -j 2 --no-print-directory"],
     "flags of the compiler": ["-CFLAGS", " -w -DBASE=1", "-LDFLAGS", "", "-DTEXT=0"],
 }
 DOUBTFUL = [["-DRST=_n", "-DBASE=8", "-DPFX=u_"], ["+define+RST=_n+BASE=8+PFX=u_"], ["-DBASE=_L_"], ["-DBASE=1 +_L_"],
-            ["-MAKEFLAGS", 'X="-Ia"/b', "-DBASE=8", '-DF="x"'], ["-MAKEFLAGS", "A=it\\'s", "-DBASE=8", "-DF=8'd3"]]
+            ["-MAKEFLAGS", 'X="-Ia"/b', "-DBASE=8", '-DF="x"'], ["-MAKEFLAGS", "A=it\\'s", "-DBASE=8", "-DF=8'd3"],
+            ["-MAKEFLAGS", "-s OPT='-w -DBASE=1 -march=x86-64-v2' X=\"-w -DBASE=2\" Y=-w\\ -DBASE=3 -k"], ["-DBASE=20 -DEPTH"]]
 
 
 @pytest.mark.parametrize("case", CERTAIN)
 def test_a_command_line_that_has_one_reading_gives_bounds(tine, tmp_path, case):
-    assert "will not know" not in build(tmp_path, *CERTAIN[case])
+    assert "will not know" not in build(tmp_path, *CERTAIN[case]) + link_again(tmp_path)
     test = SavedTest(tine, tmp_path / "obj_dir/Vtb")
     assert test.peek(None, "tb.mem[80]") == test.printed()["word"] == 80
 
 
 @pytest.mark.parametrize("flags", DOUBTFUL)
-def test_one_that_is_in_doubt_gives_no_other_word(tine, tmp_path, flags):
-    printed = build(tmp_path, *flags)
+def test_one_that_is_in_doubt_gives_bounds_under_build_and_never_another_word(tine, tmp_path, flags):
+    assert "will not know" not in build(tmp_path, *flags) + link_again(tmp_path, keeps_tree=True)
+    assert SavedTest(tine, tmp_path / "obj_dir/Vtb").peek(None, "tb.mem[80]") == 80
+    printed = link_again(tmp_path)
     test = SavedTest(tine, tmp_path / "obj_dir/Vtb")
     if "will not know the indices" in printed:
         assert "write [#N]" in test.refusal("peek", "--end", "tb.mem[80]")
@@ -89,9 +96,43 @@ def test_the_top_may_have_another_name(tine, tmp_path, name):
     assert SavedTest(tine, tmp_path / "obj_dir/Vtb").peek(None, f"{name}.mem[80]") == 80
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W221: Verilator's record is the same as for two options")
-def test_a_macro_may_have_what_looks_like_an_option(tine, tmp_path):
-    if "will not know the indices" not in build(tmp_path, "-DBASE=20 -DEPTH"):
+def test_after_a_separate_make_a_wrong_reading_gives_no_bounds_and_no_lines(tine, tmp_path):
+    build(tmp_path, "-DBASE=20 -DEPTH")
+    assert "Verilator wrote another" in link_again(tmp_path)
+    outcome = SavedTest(tine, tmp_path / "obj_dir/Vtb")("blame", "--end", "tb.mem[#70]")
+    assert outcome.code == 2 and "the lines of RTL are not known" in outcome.stderr and "assigned at" not in outcome.stdout, outcome
+
+
+SHIFTER = """module tb(input clk);
+  localparam int DEPTH = 4, L = `BASE;
+  logic [7:0] mem [L:L+1];
+  initial begin mem[L] = $urandom; mem[L+1] = $urandom; $display("word=%h", mem[L]); end
+  always @(posedge clk) $display(mem[L + ($urandom & 1)]);
+endmodule
+"""
+
+
+def test_after_a_separate_make_two_readings_with_the_same_cxx_are_not_told_apart(tine, tmp_path):
+    """A limit."""
+    (tmp_path / "my rtl").mkdir()
+    (tmp_path / "my rtl/tb.sv").write_text(SHIFTER)
+    (tmp_path / "main.cpp").write_text(MAIN)
+    build(tmp_path, "-DBASE=20 -DEPTH")
+    test = SavedTest(tine, tmp_path / "obj_dir/Vtb")
+    assert test.peek(None, "tb.mem[16]") == test.printed()["word"]
+    assert "will not know" not in link_again(tmp_path)
+    test = SavedTest(tine, tmp_path / "obj_dir/Vtb")
+    assert test.peek(None, "tb.mem[20]") == test.printed()["word"]
+
+
+def test_a_tree_that_was_kept_serves_only_its_own_verilation_and_only_whole(tine, tmp_path):
+    build(tmp_path, "-DBASE=8")
+    kept = tmp_path / "obj_dir/Vtb__tine.dat"
+    earlier = kept.read_bytes()
+    build(tmp_path, "-DBASE=9")
+    for contents in earlier, kept.read_bytes()[:-9], b"":
+        kept.write_bytes(contents)
+        assert "will not know" not in link_again(tmp_path, keeps_tree=True)
         assert SavedTest(tine, tmp_path / "obj_dir/Vtb").peek(None, "tb.mem[80]") == 80
 
 
@@ -123,7 +164,6 @@ def test_the_link_writes_none_of_verilators_files_again(tmp_path, flags):
     assert (tmp_path / "w.vlt").read_text() == "// edited\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="B192: a bare name is looked for on the PATH")
 def test_the_link_finds_a_verilator_that_is_not_on_the_path(tmp_path):
     build(tmp_path)
     record = tmp_path / "obj_dir/Vtb__verFiles.dat"
@@ -131,3 +171,18 @@ def test_the_link_finds_a_verilator_that_is_not_on_the_path(tmp_path):
     (other := tmp_path / "other").mkdir()
     (other / "verilator_bin").symlink_to("/bin/false")
     assert "will not know" not in link_again(tmp_path, env=os.environ | {"PATH": f"{other}:{os.environ['PATH']}"})
+
+
+def test_with_another_verilator_the_link_says_what_will_be_missing(tine, tmp_path):
+    root = Path(subprocess.check_output([VERILATOR, "--getenv", "VERILATOR_ROOT"], text=True).strip())
+    shutil.copytree(root, other := tmp_path / "other", ignore=lambda folder, names: [
+        name for name in names if Path(folder) == root and name not in ("bin", "include")])
+    (other / "bin/verilator_bin").write_text("#!/bin/sh\necho Verilator 6.002 2030-01-01\n")
+    (other / "bin/verilator_bin").chmod(0o755)
+    printed = build(tmp_path, "-MAKEFLAGS", f"VERILATOR_ROOT={other}")
+    assert "indices of Vtb's signals, nor `tine blame` their lines: Tine knows Verilator 5.006 to 5.054, and with 6.002" in printed
+    assert SavedTest(tine, tmp_path / "obj_dir/Vtb").peek(None, "tb.mem[#64]") == 80
+
+
+def test_the_link_says_when_a_model_will_have_no_names(tmp_path):
+    assert "will not know Vtb's signals: " in build(tmp_path, "--protect-ids")

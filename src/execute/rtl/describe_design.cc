@@ -5,27 +5,17 @@
 #include "abi/simulator.h"
 #include "execute/dwarf/entries.h"
 #include "execute/dwarf/type.h"
+#include "execute/rtl/model_origin.h"
 #include "execute/rtl/scattered.h"
-#include "execute/rtl/verilated_folder.h"
-#include "execute/rtl/verilog_tokens.h"
 
 namespace tine {
 namespace {
 
-namespace fs = std::filesystem;
 using Kind = RtlVariable::Kind;
-
-constexpr std::size_t kMostAssignments = 12;
 
 std::string_view NameOf(Dwarf_Die entry) {
   const char* name = dwarf_diename(&entry);
   return name == nullptr ? "" : name;
-}
-
-fs::path FolderOf(Dwarf_Die unit, std::string_view file) {
-  Dwarf_Attribute attribute;
-  const char* folder = dwarf_formstring(dwarf_attr(&unit, DW_AT_comp_dir, &attribute));
-  return (fs::path(folder == nullptr ? "" : folder) / file).lexically_normal().parent_path();
 }
 
 struct Field {
@@ -34,13 +24,14 @@ struct Field {
   Dwarf_Die entry;
 };
 
-// Verilator puts a large module's variables in any number of anonymous structs.
+// Verilator groups variables and instances in any number of structs and unions, whose types have no names.
 void AddFields(Dwarf_Die record, std::uint64_t offset, std::vector<Field>& fields) {
   for (Dwarf_Die child : ChildrenOf(record)) {
     const std::optional<std::uint64_t> place = NumberOf(child, DW_AT_data_member_location);
     if (dwarf_tag(&child) != DW_TAG_member || !place || !Type::Of(child)) continue;
-    if (NameOf(child).empty()) {
-      AddFields(*ReferenceOf(child, DW_AT_type), offset + *place, fields);
+    if (Dwarf_Die type = *ReferenceOf(child, DW_AT_type);
+        NameOf(type).empty() && dwarf_hasattr(&type, DW_AT_type) == 0) {
+      AddFields(type, offset + *place, fields);
     } else {
       fields.push_back({std::string(NameOf(child)), offset + *place, child});
     }
@@ -74,65 +65,26 @@ void SetBounds(RtlVariable& variable, Elaboration::Shape shape) {
   variable.packed = std::move(shape.packed);
 }
 
-// An archive may have cut its date to seconds, and some build systems give every file a date in 1970 or 1980.
-bool IsOlderThan(const fs::path& file, FileDate date) {
-  constexpr std::int64_t kEarliestTrueSeconds = 1'000'000'000;
-  const FileDate own = DateOf(file);
-  return own.first > kEarliestTrueSeconds && (own.second == 0 ? own.first < date.first : own < date);
-}
-
-// For each of the program's abi::ModelClasses.
-std::vector<fs::path> InputsWithModels(std::span<const LinkedSection> sections) {
-  std::vector<fs::path> inputs;
-  for (const LinkedSection& section : sections) {
-    if (section.name == abi::kModelsSection)
-      inputs.insert(inputs.end(), section.range.size() / sizeof(abi::ModelClass), PathOf(section.file));
-  }
-  return inputs;
-}
-
 class ModelDescriber {
  public:
   ModelDescriber(const ElfFile& program, const DwarfFile& dwarf, RtlModel& model)
-      : program_(program), units_(UnitsOf(dwarf)), model_(model) {
+      : program_(program), dwarf_(dwarf), units_(UnitsOf(dwarf)), model_(model) {
     std::ranges::partition(units_, [&](Dwarf_Die unit) { return NameOf(unit).contains(model.name); });
   }
 
-  // `input` is the object or archive that had the model.
-  Result<> Run(const fs::path& input) {
+  Result<> Run(const RtlDesign& design) {
     if (model_.name.empty())
       return Fail(ErrorKind::kNotFound, "the model was compiled before Tine 0.4.0; build it afresh");
     const std::string all_instances = model_.name + "__Syms";
     std::optional<Dwarf_Die> symbols = FindDefinition(all_instances);
-    Dwarf_Die unit;
-    if (!symbols || dwarf_decl_file(&*symbols) == nullptr ||
-        dwarf_diecu(&*symbols, &unit, nullptr, nullptr) == nullptr) {
+    if (!symbols || dwarf_decl_file(&*symbols) == nullptr) {
       return Fail(ErrorKind::kNotFound,
                   "the program has no debug information for the class {}; compile the model without -g0 or -g1",
                   all_instances);
     }
-    std::set<fs::path> other_folders;
-    for (const Dwarf_Die& other : units_) other_folders.insert(FolderOf(other, NameOf(other)));
-    if (const char* shells = std::getenv("PWD")) other_folders.insert(shells);  // `make -C` leaves it as it was.
-    // A compiler's cache may have brought the objects from another folder than the one whose makefile is linking them.
-    std::error_code error;
-    const bool is_made_here =
-        fs::exists(model_.name + "__ALL.a", error) && fs::exists(model_.name + "__verFiles.dat", error);
-    Result<VerilatedFolder> read =
-        ReadVerilatedFolder(is_made_here ? fs::current_path(error) : FolderOf(unit, dwarf_decl_file(&*symbols)),
-                            model_.name, other_folders);
-    if (!read) {
-      return Fail(ErrorKind::kNotFound,
-                  "Verilator's output was gone when the program was linked ({}); keep it until then",
-                  read.error().message);
-    }
-    if (IsOlderThan(input, read->written_at)) {
-      return Fail(ErrorKind::kNotFound,
-                  "Verilator wrote its output again after {} was made; give each build of the model its own --Mdir",
-                  input.native());
-    }
-    folder_ = *std::move(read);
-    model_.unconfirmed = folder_.elaboration ? "" : folder_.elaboration.error().message;
+    folder_ = TRY(ReadOriginOf(model_.name, design, dwarf_, *symbols));
+    model_.unconfirmed = folder_.unconfirmed;
+    rtl_ = folder_.elaboration.get();
 
     const std::vector<Field> instances = FieldsOf(*symbols);
     const auto root = std::ranges::find(instances, "TOP", &Field::name);
@@ -140,7 +92,7 @@ class ModelDescriber {
       return Fail(ErrorKind::kNotFound, "{} has no TOP; verilate without --protect-ids", all_instances);
     model_.top = TopOf(*root);
     model_.time_exponent = folder_.code.time_exponent().value_or(model_.time_exponent);
-    model_.declared = folder_.rtl.DeclaredNames();
+    if (rtl_ != nullptr) model_.declared = rtl_->DeclaredNames();
     for (const Field& instance : instances) paths_.insert(folder_.code.PathOf(instance.name).value_or(""));
     for (const Field& instance : instances) {
       if (instance.name == "__Vm_baseCode") model_.trace.base_code_offset = instance.offset - root->offset;
@@ -149,7 +101,11 @@ class ModelDescriber {
     }
     if (!AddTrace()) model_.trace = {};
     model_.has_unread_trace = model_.trace.signals.empty() && !folder_.code.trace().full_functions().empty();
-    for (const auto& [name, members] : scattered_) AddScattered(name, members);
+    std::set<std::string> assembled_parts;
+    for (auto& [name, members] : scattered_) {
+      if (AddScattered(name, members)) assembled_parts.merge(members.parts);
+    }
+    std::erase_if(model_.held, [&](const RtlVariable& each) { return assembled_parts.contains(each.name); });
     return {};
   }
 
@@ -185,7 +141,7 @@ class ModelDescriber {
   }
 
   std::optional<Elaboration::Shape> ShapeOf(std::string_view name) const {
-    return folder_.elaboration ? folder_.elaboration->ShapeOf(name) : std::nullopt;
+    return rtl_ == nullptr ? std::nullopt : rtl_->ShapeOf(name);
   }
 
   std::optional<std::string> NameOfMember(const std::optional<std::string>& path, const std::string& member) const {
@@ -203,60 +159,96 @@ class ModelDescriber {
            !paths_.contains(name);
   }
 
+  // If that member is an element or a member of an array or a struct, into which Verilator has decomposed that.
+  std::optional<Elaboration::Part> ComponentAt(std::string_view name, std::uint64_t bits) const {
+    const auto part = rtl_ != nullptr && rtl_->decomposes() ? rtl_->PartAt(name) : std::nullopt;
+    const bool is_one = part && part->variable != name && (part->word == name || part->shape.bits == bits);
+    return is_one && !part->may_be_a_bit ? part : std::nullopt;
+  }
+
+  // Notes the variable of which that member is a piece, if it is one.
+  void NotePiece(const std::string& name, RtlPiece piece, std::map<std::string, Scattered>& scattered) const {
+    const std::size_t open = name.rfind('[');
+    std::string word;
+    std::int64_t lowest_bit = 0;
+    if (const std::optional<Elaboration::Part> part = ComponentAt(name, piece.bits)) {
+      if (part->word == name) return;
+      word = part->word;
+      lowest_bit = static_cast<std::int64_t>(part->lowest_bit);
+    } else if (name.ends_with(']') && rtl_ != nullptr) {
+      const std::optional<Elaboration::Part> whole = rtl_->PartAt(std::string_view(name).substr(0, open));
+      if (!whole || rtl_->PartAt(name).value_or(*whole).may_be_a_bit) return;
+      const std::size_t lowest = name.find_last_of("[:") + 1;
+      word = whole->word;
+      lowest_bit = static_cast<std::int64_t>(whole->lowest_bit) +
+                   DecimalOf(std::string_view(name).substr(lowest, name.size() - 1 - lowest)).value_or(INT32_MIN);
+    } else {
+      return;
+    }
+    scattered[word].split[lowest_bit] = piece;
+    scattered[word].parts.insert({name, NameOfPiece(name)});
+  }
+
   void AddInstance(const Field& instance, std::uint64_t root_offset) {
     const std::optional<std::string> path = folder_.code.PathOf(instance.name);
     const Dwarf_Die module = *ReferenceOf(instance.entry, DW_AT_type);
-    const bool is_interface =
-        path && std::ranges::any_of(folder_.rtl.Find(*path + ".").modules, &VerilogOutline::Module::is_interface);
+    const bool is_interface = path && rtl_ != nullptr && rtl_->IsInterface(*path);
     std::vector<Field> fields = FieldsOf(module, instance.offset - root_offset);
     // Ports come first, and so stand for the top module's own copies of them.
     std::ranges::partition(fields, [](const Field& field) { return !field.name.contains("__DOT__"); });
     std::map<std::string, Scattered> scattered;
+    std::set<std::string, std::less<>> used;
     for (const Field& field : fields) {
       if (!IsUsed(instance, field, is_interface)) continue;
       const std::optional<RtlBounds> bits = Type::Of(field.entry)->name().starts_with("VlUnpacked<")
                                                 ? std::nullopt
                                                 : folder_.code.BitsOf(NameOf(module), field.name);
       const RtlPiece piece = {.offset = field.offset, .bits = bits ? bits->count() : 0};
-      if (const std::optional<std::string> name = ForcedMemberOf(field.name).and_then(RtlNameOf)) {
-        scattered[WholeName(path, *name)].forcing[field.name.substr(ForcedMemberOf(field.name)->size())] = piece;
-      } else if (const std::optional<std::string> part =
-                     field.name.ends_with("__KET__") && bits ? RtlNameOf(field.name) : std::nullopt) {
-        const std::size_t lowest = part->find_last_of("[:") + 1;
-        scattered[WholeName(path, part->substr(0, part->rfind('[')))]
-            .split[DecimalOf(std::string_view(*part).substr(lowest, part->size() - 1 - lowest)).value_or(INT32_MIN)] =
-            piece;
+      if (const std::optional<std::string> forced = ForcedMemberOf(field.name).and_then(RtlNameOf)) {
+        scattered[WholeName(path, *forced)].forcing[field.name.substr(ForcedMemberOf(field.name)->size())] = piece;
+      } else if (const std::optional<std::string> name = RtlNameOf(field.name)) {
+        used.insert(WholeName(path, *name));
+        if (bits) NotePiece(WholeName(path, *name), piece, scattered);
       }
     }
     for (const Field& field : fields) {
-      if (field.name == "__Vm_traceActivity") AddActivityFlags(field, field.offset);
+      if (field.name == "__Vm_traceActivity" || field.name == "__VtraceActivity") AddActivityFlags(field, field.offset);
       const std::optional<std::string> name = NameOfMember(path, field.name);
       const Type type = *Type::Of(field.entry);
       const bool is_port = name && !path && !name->contains('.');
-      if (!is_port && !IsUsed(instance, field, is_interface)) continue;
+      if (!is_port && !IsUsed(instance, field, is_interface)) {
+        // Only the tree tells whether a virtual interface may lead here. `diff` must not pass over it in silence.
+        if (rtl_ == nullptr && path && name && folder_.code.UsesThroughPointer(field.name))
+          model_.held.push_back({.name = WholeName(path, *name), .kind = Kind::kOther, .bits = 1});
+        continue;
+      }
       if (!name && !IsScratch(field.name))  // So that `diff` says that it has not compared it.
         model_.held.push_back({.name = WholeName(path, Unescaped(field.name)), .kind = Kind::kOther, .bits = 1});
       if (!name || IsOfWrapper(*name) || type.name().starts_with("sc_")) continue;
       if (type.kind() == Type::Kind::kPointer && (is_port || !IsVirtualInterface(type, WholeName(path, *name))))
         continue;
       RtlVariable variable = {.name = WholeName(path, *name), .offset = field.offset};
-      if (field.name.ends_with("__KET__")) variable.name = NameOfPiece(variable.name);
+      const std::optional<RtlBounds> bits = folder_.code.BitsOf(NameOf(module), field.name);
+      const std::optional<Elaboration::Part> part = ComponentAt(variable.name, bits ? bits->count() : 0);
+      if (part && used.contains(part->variable)) continue;  // Tracing has the model keep the whole up to date too.
+      if (!part && field.name.ends_with("__KET__")) variable.name = NameOfPiece(variable.name);
       if (!names_.insert(variable.name).second) continue;
       if (const auto found = scattered.find(variable.name); found != scattered.end()) {
         found->second.own_offset = field.offset;
         if (!found->second.forcing.empty()) continue;
       }
-      AddVariable(variable, type, folder_.code.BitsOf(NameOf(module), field.name));
+      AddVariable(variable, type, bits);
     }
     scattered_.merge(scattered);
   }
 
-  void AddScattered(const std::string& name, const Scattered& members) {
+  // False if its members do not make it up.
+  bool AddScattered(const std::string& name, const Scattered& members) {
     const std::vector<RtlPiece> pieces = PiecesOf(members, ShapeOf(name));
     if (pieces.empty()) {
       if (!members.forcing.empty())
         model_.held.push_back({.name = name, .kind = Kind::kOther, .bits = 1, .is_forced = true});
-      return;
+      return false;
     }
     RtlTrace& trace = model_.trace;
     const RtlVariable variable = {.name = name,
@@ -265,8 +257,7 @@ class ModelDescriber {
     trace.values_bytes = variable.offset + BytesForBits(variable.bits);
     for (const RtlPiece& piece : pieces) trace.pieces.emplace_back(piece).to_bit += 8 * variable.offset;
     model_.assembled.push_back(WithRtl(variable));
-    const std::string start_of_pieces = name + "#";
-    std::erase_if(model_.held, [&](const RtlVariable& each) { return each.name.starts_with(start_of_pieces); });
+    return true;
   }
 
   void AddActivityFlags(const Field& field, std::uint64_t offset) {
@@ -317,19 +308,12 @@ class ModelDescriber {
   }
 
   RtlVariable WithRtl(RtlVariable variable) {
-    const VerilogOutline::Variable in_rtl =
-        folder_.rtl.Find(variable.name.substr(0, variable.name.find('[', variable.name.rfind('.'))));
+    if (rtl_ == nullptr) return variable;
     if (const std::optional<Elaboration::Shape> shape = ShapeOf(variable.name)) SetBounds(variable, *shape);
-    const auto [listed, is_new] = assignments_.emplace(in_rtl, model_.assignments.size());
+    const std::string lines = fmt::to_string(fmt::join(rtl_->LinesOf(variable.name), ", "));
+    const auto [listed, is_new] = assignments_.emplace(lines, model_.assignments.size());
     variable.assignments = listed->second;
-    if (is_new) {
-      std::vector<std::string> lines = folder_.rtl.AssignmentsTo(in_rtl);
-      if (lines.size() > kMostAssignments) {
-        lines[kMostAssignments] = fmt::format("and {} more", lines.size() - kMostAssignments);
-        lines.resize(kMostAssignments + 1);
-      }
-      model_.assignments.push_back(fmt::format("{}", fmt::join(lines, ", ")));
-    }
+    if (is_new) model_.assignments.push_back(lines);
     return variable;
   }
 
@@ -391,12 +375,14 @@ class ModelDescriber {
   }
 
   const ElfFile& program_;
+  const DwarfFile& dwarf_;
   std::vector<Dwarf_Die> units_;
   RtlModel& model_;
   VerilatedFolder folder_;
+  const Elaboration* rtl_ = nullptr;  // The folder's, if it has one.
   std::unordered_set<std::string> names_;
   std::unordered_set<std::string> paths_;  // Of instances.
-  std::map<VerilogOutline::Variable, std::uint32_t> assignments_;
+  std::unordered_map<std::string, std::uint32_t> assignments_;
   std::map<std::string, Scattered> scattered_;
   int activity_fields_ = 0;
 };
@@ -412,22 +398,38 @@ std::string NameOfClassAt(abi::Address address, const ElfFile& program) {
 
 }  // namespace
 
-RtlDesign DescribeDesign(const ElfFile& program, std::span<const LinkedSection> sections) {
+RtlDesign DescribeDesign(const ElfFile& program) {
   RtlDesign design;
   const abi::Range classes = ModelClassesOf(program).value_or(abi::Range());
   if (classes.empty() || program.LoadedAt(classes.begin).size() < classes.size()) return design;
   const DwarfFile dwarf(program);
-  std::vector<fs::path> inputs = InputsWithModels(sections);
-  inputs.resize(classes.size() / sizeof(abi::ModelClass));
   for (const abi::ModelClass& model_class :
        ElementsOf<abi::ModelClass>(program.LoadedAt(classes.begin).first(classes.size()))) {
     RtlModel& model =
         design.models.emplace_back(NameOfClassAt(classes.begin + design.models.size() * sizeof model_class, program));
     model.root_pointer_offset = model_class.root_offset;
-    if (const Result<> done = ModelDescriber(program, dwarf, model).Run(inputs[design.models.size() - 1]); !done)
+  }
+  for (RtlModel& model : design.models) {
+    if (const Result<> done = ModelDescriber(program, dwarf, model).Run(design); !done)
       model.lacking = done.error().message;
   }
   return design;
+}
+
+std::vector<std::string> GapsIn(const RtlModel& model) {
+  std::vector<std::string> gaps;
+  if (!model.lacking.empty())
+    gaps.push_back(fmt::format("`tine peek`, `blame`, `wave` and `diff` will not know {}'s signals: {}", model.name,
+                               model.lacking));
+  if (!model.unconfirmed.value_or("").empty()) {
+    gaps.push_back(
+        fmt::format("`tine peek` will not know the indices of {}'s signals, nor `tine blame` their lines: {}",
+                    model.name, *model.unconfirmed));
+  }
+  if (model.has_unread_trace)
+    gaps.push_back(
+        fmt::format("{}'s wires will be missing: Tine cannot read how this Verilator traces them", model.name));
+  return gaps;
 }
 
 }  // namespace tine

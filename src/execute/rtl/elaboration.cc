@@ -1,102 +1,128 @@
 #include "execute/rtl/elaboration.h"
 
 #include <algorithm>
-#include <unordered_set>
+#include <ranges>
+
+#include "execute/rtl/generated_code.h"
 
 namespace tine {
 namespace {
 
 using Shape = Elaboration::Shape;
 
-bool TakeIndex(std::string_view& text) {
-  if (!text.starts_with('[') || !text.contains(']')) return false;
-  text.remove_prefix(text.find(']') + 1);
-  return true;
+bool IsArray(const TreeNode& type) { return type.kind.ends_with("packarraydtype") && type.ranges.size() == 1; }
+bool HasMembers(const TreeNode& type) { return type.kind == "structdtype" || type.kind == "uniondtype"; }
+bool IsUnpacked(const TreeNode& type) {
+  return type.kind == "unpackarraydtype" || (HasMembers(type) && !type.is_packed);
 }
 
-void AddUsedModules(const TreeNode& node, std::unordered_set<std::string_view>& ids) {
-  if (node.kind == "cell") ids.insert(node.target);
-  for (const TreeNode& child : node.children) AddUsedModules(child, ids);
+// "pkg::item__Vclpkg.count" is Verilator's name for a static member of a class.
+std::string WithPlainScopes(std::string_view path) {
+  std::string plain(path);
+  if (const std::size_t end = plain.find("__Vclpkg."); end != std::string::npos) {
+    plain.erase(end, std::string_view("__Vclpkg").size());
+    for (std::size_t colons = 0; (colons = plain.find("::")) != std::string::npos;) plain.replace(colons, 2, ".");
+  }
+  return plain;
 }
 
 }  // namespace
 
-Elaboration::Elaboration(TreeNode root, std::string other_name_of_top)
-    : root_(std::move(root)), other_name_of_top_(std::move(other_name_of_top)) {
-  Index(root_);
-  if (other_name_of_top_.empty()) return;
-  std::unordered_set<std::string_view> used;
-  AddUsedModules(root_, used);
-  const auto is_top = [&](const TreeNode& each) {
-    return each.kind == "module" && !each.name.starts_with('@') && !used.contains(each.id);
-  };
-  if (std::ranges::count_if(root_.children, is_top) == 1) top_ = &*std::ranges::find_if(root_.children, is_top);
+const TreeNode* Elaboration::TypeOf(const TreeNode& node) const {
+  constexpr auto kAliases =
+      std::to_array<std::string_view>({"refdtype", "enumdtype", "paramtypedtype", "constdtype", "memberdtype"});
+  const TreeNode* type = hierarchy_.NodeWithId(node.target);
+  if (type == &node) return nullptr;
+  return type != nullptr && std::ranges::count(kAliases, type->kind) != 0 ? TypeOf(*type) : type;
 }
 
-void Elaboration::Index(const TreeNode& node) {
-  for (const TreeNode& child : node.children) {
-    if (!child.id.empty() && child.kind != "var") by_id_.emplace(child.id, &child);
-    Index(child);
+std::optional<Shape> Elaboration::ShapeOfType(const TreeNode* type) const {
+  if (type == nullptr) return std::nullopt;
+  if (type->kind == "basicdtype")
+    return Shape{.packed = type->ranges, .bits = type->ranges.empty() ? 1 : type->ranges[0].count()};
+  if (HasMembers(*type)) {
+    Shape shape = {.ends_in_struct = true};
+    for (const TreeNode& member : type->children) {
+      const std::uint64_t bits = ShapeOfType(TypeOf(member)).value_or(Shape()).bits;
+      shape.bits = type->kind == "uniondtype" ? std::max(shape.bits, bits) : shape.bits + bits;
+    }
+    return shape;
   }
+  std::optional<Shape> shape = IsArray(*type) ? ShapeOfType(TypeOf(*type)) : std::nullopt;
+  if (!shape) return std::nullopt;
+  std::vector<RtlBounds>& dimensions = IsUnpacked(*type) ? shape->unpacked : shape->packed;
+  dimensions.insert(dimensions.begin(), type->ranges[0]);
+  if (!IsUnpacked(*type)) shape->bits *= type->ranges[0].count();
+  return shape;
+}
+
+const TreeNode* Elaboration::TakePart(const TreeNode& type, std::string_view& rest, Part& part) const {
+  const auto bits_of = [&](const TreeNode& node) { return ShapeOfType(TypeOf(node)).value_or(Shape()).bits; };
+  part.may_be_a_bit = false;
+  if (IsArray(type) && rest.starts_with('[')) {
+    const std::optional<std::int64_t> index = TakeIndex(rest).and_then(DecimalOf);
+    const auto [left, right] = type.ranges[0];
+    if (index < std::min(left, right) || index > std::max(left, right)) return nullptr;
+    if (IsUnpacked(type)) return TypeOf(type);
+    part.lowest_bit += std::abs(*index - right) * bits_of(type);
+    part.may_be_a_bit = bits_of(type) == 1 && (right != 0 || left < right);
+    return TypeOf(type);
+  }
+  if (IsArray(type) && IsUnpacked(type)) {  // A member of every element.
+    part.shape.unpacked.push_back(type.ranges[0]);
+    return TypeOf(type);
+  }
+  if (!HasMembers(type) || !rest.starts_with('.')) return nullptr;
+  const std::string_view name = rest.substr(1, rest.find_first_of(".[", 1) - 1);
+  rest.remove_prefix(1 + name.size());
+  for (const TreeNode& member : type.children | std::views::reverse) {
+    if (member.name == name) return TypeOf(member);
+    if (type.is_packed && type.kind == "structdtype") part.lowest_bit += bits_of(member);
+  }
+  return nullptr;
+}
+
+std::optional<Elaboration::Part> Elaboration::PartAt(std::string_view path) const {
+  const std::string plain = WithPlainScopes(path);
+  const std::vector<Hierarchy::Place> places = hierarchy_.Find(plain);
+  if (places.empty() || places[0].variable == nullptr) return std::nullopt;
+  std::string_view rest = places[0].rest;
+  const auto taken = [&] { return path.substr(0, path.size() - rest.size()); };
+  Part part = {.variable = taken(), .word = taken()};
+  const TreeNode* type = TypeOf(*places[0].variable);
+  while (type != nullptr && !rest.empty()) {
+    const bool is_unpacked = IsUnpacked(*type);
+    type = TakePart(*type, rest, part);
+    if (is_unpacked) part.word = taken();
+  }
+  std::optional<Shape> shape = ShapeOfType(type);
+  if (!shape) return std::nullopt;
+  shape->unpacked.insert(shape->unpacked.begin(), part.shape.unpacked.begin(), part.shape.unpacked.end());
+  part.shape = *std::move(shape);
+  return part;
 }
 
 std::optional<Shape> Elaboration::ShapeOf(std::string_view path) const {
-  if (other_name_of_top_.empty() || !path.starts_with(other_name_of_top_ + ".")) return Within(root_, path);
-  return top_ == nullptr ? std::nullopt : From(*top_, path.substr(other_name_of_top_.size()));
+  return PartAt(path).transform([](const Part& part) { return part.shape; });
 }
 
-// A generate block's name has brackets in it, and an escaped one may have dots.
-std::optional<Shape> Elaboration::Within(const TreeNode& scope, std::string_view path) const {
-  for (std::size_t end = 0; end < path.size();) {
-    end = std::min(path.find_first_of(".[", end + 1), path.size());
-    for (const TreeNode& child : std::ranges::equal_range(scope.children, path.substr(0, end), {}, &TreeNode::name)) {
-      if (child.kind.ends_with("dtype") && child.kind != "memberdtype") continue;
-      if (std::optional<Shape> shape = From(child, path.substr(end))) return shape;
+std::vector<std::string> Elaboration::LinesOf(std::string_view path) const {
+  return writers_.LinesOf(WithPlainScopes(path));
+}
+
+bool Elaboration::IsInterface(std::string_view path) const {
+  return std::ranges::any_of(hierarchy_.Find(path),
+                             [](const Hierarchy::Place& place) { return place.scope->node->kind == "iface"; });
+}
+
+std::vector<std::string> Elaboration::DeclaredNames() const {
+  std::set<std::string> names;
+  for (const Hierarchy::Scope& scope : hierarchy_.scopes()) {
+    for (const TreeNode& child : scope.node->children) {
+      if (child.kind == "var") names.insert(child.name);
     }
   }
-  return std::nullopt;
-}
-
-std::optional<Shape> Elaboration::FromTarget(const TreeNode& node, std::string_view rest) const {
-  const auto found = by_id_.find(node.target);
-  return found == by_id_.end() || found->second == &node ? std::nullopt : From(*found->second, rest);
-}
-
-std::optional<Shape> Elaboration::From(const TreeNode& node, std::string_view rest) const {
-  const std::string& kind = node.kind;
-  if (kind == "basicdtype") {
-    if (!rest.empty()) return std::nullopt;
-    return node.range ? Shape{.packed = {*node.range}} : Shape();
-  }
-  if (kind == "packarraydtype" || kind == "unpackarraydtype") {
-    if (TakeIndex(rest)) return FromTarget(node, rest);
-    std::optional<Shape> shape = FromTarget(node, rest);
-    if (!shape || !node.range) return std::nullopt;
-    auto& dimensions = kind == "packarraydtype" ? shape->packed : shape->unpacked;
-    dimensions.insert(dimensions.begin(), *node.range);
-    return shape;
-  }
-  if (kind == "ifacerefdtype") return InAnyInterface(rest);
-  if (kind == "cell") {
-    while (TakeIndex(rest)) continue;
-    return FromTarget(node, rest);
-  }
-  if (kind == "var" || kind == "memberdtype" || kind == "refdtype" || kind == "enumdtype" || kind == "paramtypedtype" ||
-      kind == "constdtype")
-    return FromTarget(node, rest);
-  if (rest.empty() && (kind == "structdtype" || kind == "uniondtype")) return Shape{.ends_in_struct = true};
-  return rest.starts_with('.') ? Within(node, rest.substr(1)) : std::nullopt;
-}
-
-// The tree does not say which interface a port has, so all that have such a member must agree.
-std::optional<Shape> Elaboration::InAnyInterface(std::string_view rest) const {
-  std::optional<Shape> agreed;
-  for (const TreeNode& each : root_.children) {
-    std::optional<Shape> shape = each.kind == "iface" ? From(each, rest) : std::nullopt;
-    if (shape && agreed && shape != agreed) return std::nullopt;
-    if (shape) agreed = std::move(shape);
-  }
-  return agreed;
+  return {names.begin(), names.end()};
 }
 
 }  // namespace tine

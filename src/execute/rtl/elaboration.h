@@ -1,58 +1,50 @@
-// The types that Verilator gave a design's variables, once it had expanded each macro and parameter.
+// What Verilator made of a design's variables: their types, and the lines that assign to them.
 #pragma once
 
-#include <istream>
-#include <unordered_map>
-
-#include "execute/rtl/design.h"
+#include "execute/rtl/writers.h"
 
 namespace tine {
-
-// A scope, a variable or a type of Verilator's tree. Statements and expressions are left out.
-struct TreeNode {
-  std::string kind;  // In lower case, as in "var".
-  std::string name;
-  std::string id;
-  std::string target;  // The id of its type, its elements' type or its module.
-  std::optional<RtlVariable::Bounds> range;
-  std::vector<TreeNode> children;  // In order of name.
-};
-
-// Of what --xml-only and --json-only write.
-Result<TreeNode> ReadXmlTree(std::istream& text);
-Result<TreeNode> ReadJsonTree(std::istream& text);
 
 class Elaboration {
  public:
   // Both are outermost first. A member of a struct has the unpacked dimensions of the struct too.
   struct Shape {
-    std::vector<RtlVariable::Bounds> unpacked;
-    std::vector<RtlVariable::Bounds> packed;
+    std::vector<RtlBounds> unpacked;
+    std::vector<RtlBounds> packed;
     bool ends_in_struct = false;  // Which has a last packed dimension that is not listed, down to 0.
-    bool operator==(const Shape&) const = default;
+    std::uint64_t bits = 0;       // Of each word.
+  };
+  // Where an element or a member lies.
+  struct Part {
+    std::string_view variable;
+    std::string_view word;  // The outermost packed value that has it, which may be itself.
+    std::uint64_t lowest_bit = 0;
+    bool may_be_a_bit = false;  // Its last index may instead count the bits of the array, from 0.
+    Shape shape;
   };
 
-  Elaboration() = default;
-  // Paths begin with `other_name_of_top`, unless that is empty.
-  Elaboration(TreeNode root, std::string other_name_of_top);
-  Elaboration(Elaboration&&) = default;
-  Elaboration& operator=(Elaboration&&) = default;
+  explicit Elaboration(DesignTree tree) : tree_(std::move(tree)), hierarchy_(tree_.root), writers_(tree_, hierarchy_) {}
 
   // Of "tb.lane[1].unit.regs", or of a part such as "tb.entries[2].tag". Nothing, if the tree does not have it.
+  std::optional<Part> PartAt(std::string_view path) const;
   std::optional<Shape> ShapeOf(std::string_view path) const;
+  std::vector<std::string> LinesOf(std::string_view path) const;
+  bool IsInterface(std::string_view path) const;
+  // Of all variables, in order.
+  std::vector<std::string> DeclaredNames() const;
+  // Whether this Verilator replaces arrays and structs by their elements and members, named as in the RTL.
+  bool decomposes() const { return tree_.version >= 5054; }
 
  private:
-  void Index(const TreeNode& node);
-  std::optional<Shape> Within(const TreeNode& scope, std::string_view path) const;
-  // `rest` is what follows the node's own name.
-  std::optional<Shape> From(const TreeNode& node, std::string_view rest) const;
-  std::optional<Shape> FromTarget(const TreeNode& node, std::string_view rest) const;
-  std::optional<Shape> InAnyInterface(std::string_view rest) const;
+  // The type that `node` has or stands for. Null if the tree lacks it.
+  const TreeNode* TypeOf(const TreeNode& node) const;
+  std::optional<Shape> ShapeOfType(const TreeNode* type) const;
+  // Takes an index or a member from `rest`, and gives its type. Null if `type` has no such part.
+  const TreeNode* TakePart(const TreeNode& type, std::string_view& rest, Part& part) const;
 
-  TreeNode root_;
-  std::string other_name_of_top_;
-  const TreeNode* top_ = nullptr;  // Only if it has another name.
-  std::unordered_map<std::string, const TreeNode*> by_id_;
+  DesignTree tree_;
+  Hierarchy hierarchy_;
+  Writers writers_;
 };
 
 }  // namespace tine

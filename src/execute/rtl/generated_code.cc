@@ -4,8 +4,6 @@
 
 #include <charconv>
 
-#include "execute/rtl/verilog_tokens.h"
-
 namespace tine {
 namespace {
 
@@ -16,7 +14,8 @@ bool Take(std::string_view& text, std::string_view prefix) {
 }
 
 std::string_view NameAtStartOf(std::string_view text) {
-  return {text.begin(), std::ranges::find_if_not(text, IsNameCharacter)};
+  const auto is_in_name = [](unsigned char each) { return std::isalnum(each) != 0 || each == '_'; };
+  return {text.begin(), std::ranges::find_if_not(text, is_in_name)};
 }
 
 constexpr std::string_view kStatic = "__Vstatic__";  // Between a function or task and its static variable.
@@ -52,6 +51,18 @@ void ForEachLine(std::string_view text, const std::function<void(std::string_vie
   }
 }
 
+std::optional<std::string_view> TakeIndex(std::string_view& text) {
+  const std::size_t end = text.find(']');
+  if (!text.starts_with('[') || end == text.npos) return std::nullopt;
+  return std::exchange(text, text.substr(end + 1)).substr(1, end - 1);
+}
+
+std::optional<std::int64_t> DecimalOf(std::string_view text) {
+  std::int64_t number = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  return error == std::errc() && end == text.end() ? std::optional(number) : std::nullopt;
+}
+
 void GeneratedCode::AddHeader(std::string_view text) {
   static const RE2 kRecord(R"(^(?:class|struct|union) (?:alignas\(\w+\) )?(\w+).*\{)");
   static const RE2 kVariable(R"(/\*(-?\d+):(-?\d+)\*/.* (\w+)(?:\[\d+\])*;)");
@@ -67,11 +78,17 @@ void GeneratedCode::AddHeader(std::string_view text) {
   });
 }
 
-void GeneratedCode::AddSource(std::string_view text) {
+void GeneratedCode::AddSource(std::string text) {
+  static const RE2 kGroup(R"((?:vlInst|__VprimaryPorts|__Vnontrivs)\.)", RE2::Latin1);
+  // A public variable may be written only from outside.
+  static const RE2 kPublic(R"(offsetof\(\w+, (\w+)\))");
   static const RE2 kDefinition(R"(^[^(]*?([\w:~]+)\()");
   std::string name;
   Function* function = nullptr;
+  RE2::GlobalReplace(&text, kGroup, "");
   ForEachLine(text, [&](std::string_view line) {
+    if (std::string member; line.contains("offsetof(") && RE2::PartialMatch(line, kPublic, &member))
+      public_.insert(member);
     if (!NameAtStartOf(line).empty()) {
       if (line.ends_with(';') || !RE2::PartialMatch(line, kDefinition, &name)) return;
       function = name.contains("ctor_var_reset") ? nullptr : &functions_[name];
@@ -110,13 +127,15 @@ void GeneratedCode::NoteUses(std::string_view line, Function& function) {
 void GeneratedCode::NoteSetting(std::string_view line) {
   static const RE2 kInstance(R"re(^[ ,]*(TOP__\w+)(?:\.ctor\(|[{(])this, [^"]*"(.*)")re");
   static const RE2 kPrecision(R"(->timeprecision\((-?\d+)\))");
-  // A public variable may be written only from outside.
-  static const RE2 kPublic(R"(offsetof\(\w+, (\w+)\))");
-  std::string name, path;
+  // From 5.054, an instance's path follows the name of one of the top modules, or of the model.
+  static const RE2 kTop(R"re(__Vm_topNames\[(\d+)\] = [^"]*"(.*)")re");
+  static const RE2 kInTop(R"re(CONSTRUCT\(vlSymsp->(TOP__\w+), [^"]*__Vm_topNames\[(\d+)\][^"]*(?:"(.*)")?)re");
+  std::string name, top, path;
   std::int32_t exponent = 0;
-  if (RE2::PartialMatch(line, kInstance, &name, &path)) paths_[name] = path;
+  if (RE2::PartialMatch(line, kInstance, &name, &path) || RE2::PartialMatch(line, kInTop, &name, &top, &path))
+    paths_[name] = {top, path};
+  if (RE2::PartialMatch(line, kTop, &top, &name)) tops_[top] = name;
   if (RE2::PartialMatch(line, kPrecision, &exponent)) time_exponent_ = exponent;
-  if (RE2::PartialMatch(line, kPublic, &name)) public_.insert(name);
 }
 
 void GeneratedCode::Finish() {
@@ -143,7 +162,9 @@ bool GeneratedCode::Uses(const std::string& instance, const std::string& member)
 }
 
 std::optional<std::string> GeneratedCode::PathOf(const std::string& instance) const {
-  return paths_.contains(instance) ? std::optional(paths_.at(instance)) : std::nullopt;
+  if (!paths_.contains(instance)) return std::nullopt;
+  const auto& [top, path] = paths_.at(instance);
+  return tops_.contains(top) ? tops_.at(top) + (path.empty() ? "" : ".") + path : path;
 }
 
 std::optional<std::string_view> ForcedMemberOf(std::string_view member) {
@@ -185,7 +206,7 @@ bool IsScratch(std::string_view member) {
       "__V(?:$|m_|act|nba|ico|stl|inact|obs|react|pre|trig|dyn|Dyn|dly|dfg|Dfg|func|task|fork|force|sampled|intra|"
       "temp|tmp|Tmp|Expr|deep|assignW|concswap|lvbound|lem|table|enum|dimtab|case|Case|incr|ilp|inline|inside|Inside|"
       "repeat|foreach|xrand|togcov|coverage|monitor|strobe|dpi|mtask|thread|splitVar|cvt|randcase|triunconn|"
-      "i$|clocking|clpkg$)");
+      "traceActivity|decomp|bitblast|i$|clocking|clpkg$)");
   return RE2::PartialMatch(SplitAtOwnPart(member).second, kScratch);
 }
 

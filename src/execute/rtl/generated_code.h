@@ -13,7 +13,7 @@ namespace tine {
 class GeneratedCode {
  public:
   void AddHeader(std::string_view text);
-  void AddSource(std::string_view text);
+  void AddSource(std::string text);
   // After the last of those.
   void Finish();
 
@@ -47,7 +47,8 @@ class GeneratedCode {
   std::unordered_map<std::string, Names> used_;          // By instance.
   Names used_through_pointers_;
   Names public_;
-  std::unordered_map<std::string, std::string> paths_;
+  std::unordered_map<std::string, std::pair<std::string, std::string>> paths_;  // Each with its key in `tops_`.
+  std::map<std::string, std::string> tops_;
   std::optional<std::int32_t> time_exponent_;
   TraceDeclarations trace_;
 };
@@ -67,6 +68,10 @@ std::optional<std::string_view> ForcedMemberOf(std::string_view member);
 // "lanes#7:4", of a split variable's "lanes[7:4]", whose numbers count bits and need not be the RTL's indices.
 std::string NameOfPiece(std::string name);
 
+// Takes a "[3]" from its start, and gives what is between the brackets.
+std::optional<std::string_view> TakeIndex(std::string_view& text);
+// If it is all one decimal number.
+std::optional<std::int64_t> DecimalOf(std::string_view text);
 // Calls `visit` with each line, without its end.
 void ForEachLine(std::string_view text, const std::function<void(std::string_view)>& visit);
 

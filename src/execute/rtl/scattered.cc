@@ -19,16 +19,14 @@ std::vector<RtlPiece> PiecesOfForced(const Scattered& members) {
 
 std::vector<RtlPiece> PiecesOf(const Scattered& members, const std::optional<Elaboration::Shape>& shape) {
   if (!members.forcing.empty()) return PiecesOfForced(members);
-  if (members.own_offset || !shape || !shape->unpacked.empty() || shape->ends_in_struct) return {};
+  if (members.own_offset || !shape || !shape->unpacked.empty()) return {};
   std::vector<RtlPiece> pieces;
   std::uint64_t bits = 0;
   for (const auto& [lowest, piece] : members.split) {
     if (std::cmp_not_equal(lowest - members.split.begin()->first, bits)) return {};
     pieces.emplace_back(piece).to_bit = std::exchange(bits, bits + piece.bits);
   }
-  std::uint64_t declared_bits = 1;
-  for (const RtlBounds& bounds : shape->packed) declared_bits *= bounds.count();
-  return bits == declared_bits ? pieces : std::vector<RtlPiece>();
+  return bits == shape->bits ? pieces : std::vector<RtlPiece>();
 }
 
 }  // namespace tine

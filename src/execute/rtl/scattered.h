@@ -11,7 +11,8 @@ namespace tine {
 struct Scattered {
   std::optional<std::uint64_t> own_offset;  // Of the one that has its plain name.
   std::map<std::string, RtlPiece> forcing;  // By the name's ending, such as "__VforceEn".
-  std::map<std::int64_t, RtlPiece> split;   // By the lowest bit that the name gives.
+  std::map<std::int64_t, RtlPiece> split;   // By the lowest bit of each.
+  std::set<std::string> parts;              // The names that those have by themselves.
 };
 
 // What makes up its value; the last has the highest bit. None, if that is not known, or if one plain member has it.

@@ -2,7 +2,7 @@
 
 #include <re2/re2.h>
 
-#include "execute/rtl/verilog_tokens.h"
+#include "execute/rtl/generated_code.h"
 
 namespace tine {
 namespace {

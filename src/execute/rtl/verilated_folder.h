@@ -1,24 +1,32 @@
 #pragma once
 
+#include <memory>
+
 #include "execute/rtl/elaboration.h"
 #include "execute/rtl/generated_code.h"
-#include "execute/rtl/verilator_call.h"
-#include "execute/rtl/verilog_outline.h"
 
 namespace tine {
 
-// What Verilator wrote for one model, and the RTL that it read.
+// What Verilator wrote for one model, and what it made of the RTL.
 struct VerilatedFolder {
   GeneratedCode code;
-  VerilogOutline rtl;  // Of the files that were found.
-  Result<Elaboration> elaboration;
-  std::string top;      // If Verilator was told it.
-  FileDate written_at;  // MODEL.cpp is at least this new, wherever the folder has been copied since.
+  std::unique_ptr<const Elaboration> elaboration;
+  std::string unconfirmed;  // Why there is none, if so.
+  std::string top;          // If Verilator was told it.
 };
 
-// `model` is the class's name. Verilator does not record where it was run, so RTL that it was given by a relative path
-// is looked for from `folder`, each of `other_folders`, and those above them.
-Result<VerilatedFolder> ReadVerilatedFolder(const std::filesystem::path& folder, const std::string& model,
-                                            const std::set<std::filesystem::path>& other_folders);
+// What the program says of how a model was built.
+struct ModelOrigin {
+  std::string model;                             // The class's name.
+  std::multimap<std::string, std::string> sums;  // Of the sources that it was compiled from, by their names.
+  std::filesystem::path verilator_root;
+  // Verilator does not record where it was run, so RTL that it was given by a relative path is looked for from its
+  // output's folder, each of these, and those above them.
+  std::set<std::filesystem::path> other_folders;
+};
+
+// It fails unless the folder has the sources that the model was compiled from. It keeps Verilator's tree in there, for
+// the next link.
+Result<VerilatedFolder> ReadVerilatedFolder(const std::filesystem::path& folder, const ModelOrigin& origin);
 
 }  // namespace tine

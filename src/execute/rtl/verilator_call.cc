@@ -1,11 +1,12 @@
 #include "execute/rtl/verilator_call.h"
 
+#include <fcntl.h>
+#include <llvm/ADT/StringExtras.h>
+#include <llvm/Support/MD5.h>
 #include <re2/re2.h>
 #include <sys/stat.h>
 
-#include <fstream>
 #include <set>
-#include <sstream>
 
 #include "base/process.h"
 #include "base/scratch_folder.h"
@@ -19,124 +20,99 @@ namespace {
 namespace fs = std::filesystem;
 using Words = std::vector<std::string>;
 
+// docs/signals.md names these.
+constexpr std::uint32_t kOldestVersion = 5006;
+constexpr std::uint32_t kNewestVersion = 5054;
+
 bool IsUnchanged(const VerilatorCall::Source& source, const fs::path& folder) {
   struct stat now = {};
   return stat((folder / source.path).c_str(), &now) == 0 && std::cmp_equal(now.st_size, source.size_bytes) &&
          now.st_mtim.tv_sec == source.changed_seconds && now.st_mtim.tv_nsec == source.changed_nanoseconds;
 }
 
-// False if it had none.
-bool RemoveOptionsToBuild(std::string& text) {
-  static const RE2 kBinary(R"re((^|\s)"?--?binary"?(\s|$))re");
-  static const RE2 kBuild(R"re((^|\s)"?--?(?:build|hierarchical|flatten)"?(\s|$))re");
-  bool had_any = false;
-  while (RE2::Replace(&text, kBinary, R"(\1--cc --exe --timing\2)") || RE2::Replace(&text, kBuild, R"(\1\2)"))
-    had_any = true;
-  return had_any;
+// A kit has it in the root, and Debian's package beside that. The record may have only its bare name.
+fs::path ProgramOf(const Verilation& first) {
+  for (const char* place : {"bin/verilator_bin", "../../bin/verilator_bin"}) {
+    if (access((first.root / place).c_str(), X_OK) == 0) return first.root / place;
+  }
+  return first.call.program;
 }
 
-Result<Words> ArgumentsOf(const VerilatorCall& call, std::string_view makefile, const fs::path& folder,
-                          const fs::path& scratch) {
-  Words words;
-  for (std::string& word : TRY(WordsOf(call, makefile, folder))) {
-    if (word.contains(' ') || !RemoveOptionsToBuild(word)) {
-      words.push_back(word);
-      continue;
-    }
-    std::istringstream instead(word);
-    while (instead >> word) words.push_back(word);
-  }
+// What it printed; or else its first error. It starts no build.
+Result<std::string> Run(const Verilation& first, const Words& arguments, const fs::path& folder, const fs::path& log) {
+  static const RE2 kError("(%Error.*)");
+  constexpr const char* kScript = R"(ulimit -s unlimited; export MAKE=true
+      if [ -d "$1/include" ]; then export VERILATOR_ROOT="$1"; fi; shift; cd "$0" && exec "$@")";
+  Command command = {.arguments = {"/bin/sh", "-c", kScript, folder, first.root, ProgramOf(first)},
+                     .log = log,
+                     .die_with_thread = true};
+  std::ranges::copy(arguments, std::back_inserter(command.arguments));
+  TRY(WriteSmallFile(log, ""));
+  const bool has_succeeded = TRY(Process::Start(command)).AwaitSuccess();
+  std::string printed = TRY(ReadWhole(log));
+  if (has_succeeded) return printed;
+  std::string error = printed.substr(0, printed.find('\n'));
+  RE2::PartialMatch(printed, kError, &error);
+  return Fail(ErrorKind::kUnavailable, "Verilator could not read the RTL again ({})", error);
+}
+
+Result<std::uint32_t> KnownVersionOf(const Verilation& first, const fs::path& log) {
+  static const RE2 kVersion(R"(Verilator (\d+)\.(\d\d\d))");
+  std::uint32_t major = 0;
+  std::uint32_t minor = 0;
+  RE2::PartialMatch(TRY(Run(first, {"--version"}, "/", log)), kVersion, &major, &minor);
+  const std::uint32_t version = 1000 * major + minor;
+  if (version >= kOldestVersion && version <= kNewestVersion) return version;
+  return Fail(ErrorKind::kUnavailable,
+              "Tine knows Verilator {:.3f} to {:.3f}, and with {}.{:03} some signals may be missing too",
+              kOldestVersion / 1000.0, kNewestVersion / 1000.0, major, minor);
+}
+
+// So that the second run waits for no input, and writes none of the user's files.
+Result<> Confine(Words& words, const fs::path& folder, const fs::path& scratch) {
   static const RE2 kDescriptor(R"(/dev/stdin|/dev/fd/\d+|/proc/\w+/fd/\d+)");
   static const RE2 kOutput("--?[-a-z]+-output");
-  for (std::error_code error; const std::string& word : words) {
-    if (RE2::FullMatch(word, kDescriptor) || fs::is_fifo(folder / word, error))
-      return Fail(ErrorKind::kNotFound, "Verilator had read {}, which cannot be read again", word);
-  }
-  for (std::size_t i = 1; i < words.size(); ++i) {
-    if (RE2::FullMatch(words[i - 1], kOutput)) words[i] = scratch / "output";
-    std::string options = words[i - 1] == "-f" ? ReadSmallFile(folder / words[i]).value_or("") : "";
-    if (!RemoveOptionsToBuild(options)) continue;
-    words[i] = scratch / fmt::format("{}.f", i);
-    TRY(WriteSmallFile(words[i], options));
-  }
-  return words;
-}
-
-// Of a word that Verilator has rejected, and so was part of another. False if that other may have been a definition,
-// or if it named a source by a variable that the link does not have.
-bool EraseStray(const VerilatorCall& call, const std::string& stray, Words& words) {
-  const auto has_name = [name = fs::path(stray).filename()](const VerilatorCall::Source& source) {
-    return source.path.filename() == name;
-  };
-  if (stray.contains('$') || std::ranges::any_of(call.sources, has_name)) return false;
-  const auto follows_definition = [&](const std::string& one, const std::string& next) {
-    return IsDefinition(one) && next == stray;
-  };
-  if (std::ranges::adjacent_find(words, follows_definition) != words.end()) return false;
-  const bool may_be_a_value = !stray.starts_with('-') && std::ranges::count(words, stray) > 1;
-  return !may_be_a_value && std::erase(words, stray) > 0;
-}
-
-// What --l2-name calls the top module. Empty if it has its own name.
-std::string OtherNameOfTop(const Words& words, const fs::path& folder) {
-  static const RE2 kOption(R"re((?s).*(?:^|\s)"?--?l2-name"?\s+"?(\w+))re", RE2::Latin1);
-  static const RE2 kComment(R"((?:^|\s)(?://|#).*|/\*(?s:.*?)\*/)", RE2::Latin1);
-  std::string text;
   for (std::size_t i = 0; i < words.size(); ++i) {
-    const bool has_options = i > 0 && (words[i - 1] == "-f" || words[i - 1] == "-F");
-    std::string options = has_options ? ReadSmallFile(folder / words[i]).value_or("") : words[i];
-    RE2::GlobalReplace(&options, kComment, " ");
-    text += " " + options;
+    if (std::error_code error; RE2::FullMatch(words[i], kDescriptor) || fs::is_fifo(folder / words[i], error))
+      return Fail(ErrorKind::kNotFound, "Verilator had read {}, which cannot be read again", words[i]);
+    if (i > 0 && RE2::FullMatch(words[i - 1], kOutput)) words[i] = scratch / "output";
   }
-  std::string name;
-  RE2::PartialMatch(text, kOption, &name);
-  return name;
+  words.insert(words.begin(), {"-MAKEFLAGS", "#"});  // A shell reads them, and now takes the others for a comment.
+  words.insert(words.end(), {"-Wno-fatal", "--Mdir", scratch, "--waiver-output", scratch / "output"});
+  return {};
 }
 
-// The environment, or a new file in a folder that is searched, can lead it to others.
-Result<> CheckReadSameFiles(const VerilatorCall& call, const fs::path& folder, const fs::path& scratch) {
-  const auto whole = [&](const VerilatorCall::Source& source) { return (folder / source.path).lexically_normal(); };
-  std::set<fs::path> known;
-  std::ranges::transform(call.sources, std::inserter(known, known.end()), whole);
-  Result<std::string> list = ReadSmallFile(scratch / "Vagain__verFiles.dat");
-  if (!list) list = ReadSmallFile(scratch / "Vagain__hier.dir/Vagain__verFiles.dat");
-  const VerilatorCall again = VerilatorCall::Parse(TRY(list));
-  for (const VerilatorCall::Source& source : again.sources) {
-    if (source.path.parent_path() != scratch && !known.contains(whole(source)))
-      return Fail(ErrorKind::kNotFound, "Verilator found {}, which it had not read before", source.path.native());
+Result<> CheckIsSame(const Verilation& first, const fs::path& folder, const fs::path& scratch) {
+  const auto sources_of = [&](const VerilatorCall& call) {
+    std::set<fs::path> paths;
+    for (const VerilatorCall::Source& source : call.sources) paths.insert((folder / source.path).lexically_normal());
+    return paths;
+  };
+  const VerilatorCall again = VerilatorCall::Parse(TRY(ReadWhole(FileEndingWith(scratch, "__verFiles.dat"))));
+  if (sources_of(again) != sources_of(first.call))
+    return Fail(ErrorKind::kNotFound, "Verilator read other files this time; link in the environment that it had");
+  for (const auto& [name, sum] : first.sums) {
+    if (SumOf(ReadWhole(scratch / name).value_or("")) == sum) continue;
+    return Fail(ErrorKind::kNotFound,
+                "Verilator wrote another {} this time; give it --build, or put its quoted arguments in a file for -f",
+                name);
   }
   return {};
 }
 
-// The first error, if it failed.
-Result<std::optional<std::string>> Run(const VerilatorCall& call, const Words& arguments, bool wants_json,
-                                       const fs::path& folder, const fs::path& scratch) {
-  static const RE2 kError("(%Error.*)");
-  // The script finds Verilator's own files. But Debian's cannot find the program once VERILATOR_ROOT is set.
-  const fs::path script = call.program.parent_path() / "verilator";
-  const bool needs_script = std::getenv("VERILATOR_ROOT") == nullptr && access((folder / script).c_str(), X_OK) == 0;
-  Command command = {.arguments = {"/bin/sh", "-c", R"(ulimit -s unlimited; export MAKE=true; cd "$0" && exec "$@")",
-                                   folder, needs_script ? script : call.program},
-                     .log = scratch / "log",
-                     .die_with_thread = true};
-  std::ranges::copy(arguments, std::back_inserter(command.arguments));
-  command.arguments.insert(command.arguments.end(),
-                           {"-Wno-fatal", "--MMD", "--skip-identical", "--prefix", "Vagain", "--Mdir", scratch,
-                            "--waiver-output", scratch / "output", wants_json ? "--json-only" : "--xml-only",
-                            wants_json ? "--json-only-output" : "--xml-output", scratch / "tree"});
-  TRY(WriteSmallFile(command.log, ""));
-  if (TRY(Process::Start(command)).AwaitSuccess()) return std::nullopt;
-  const std::string log = TRY(ReadSmallFile(command.log));
-  std::string error = log.substr(0, log.find('\n'));
-  RE2::PartialMatch(log, kError, &error);
-  return error;
-}
-
 }  // namespace
 
-FileDate DateOf(const fs::path& file) {
-  struct stat now = {};
-  return stat(file.c_str(), &now) == 0 ? FileDate(now.st_mtim.tv_sec, now.st_mtim.tv_nsec) : FileDate();
+Result<std::string> ReadWhole(const fs::path& path) {
+  const Fd file = TRY(Fd::Open(path, O_RDONLY));
+  std::error_code error;
+  const std::uint64_t size_bytes = fs::file_size(path, error);
+  std::string text(error ? 0 : size_bytes, '\0');
+  TRY(file.ReadAt(0, {reinterpret_cast<std::uint8_t*>(text.data()), text.size()}));
+  return text;
+}
+
+std::string SumOf(std::string_view text) {
+  return llvm::MD5::hash(llvm::arrayRefFromStringRef(text)).digest().str().str();
 }
 
 VerilatorCall VerilatorCall::Parse(std::string_view text) {
@@ -153,7 +129,6 @@ VerilatorCall VerilatorCall::Parse(std::string_view text) {
     file.path = name;
     if (kind == "T") {
       call.written.push_back(file.path);
-      call.written_dates[file.path.filename()] = {file.changed_seconds, file.changed_nanoseconds};
     } else if (file.path.filename().native().starts_with("verilator_bin")) {
       if (!call.program.is_absolute()) call.program = file.path;
     } else if (file.size_bytes != 0) {
@@ -163,30 +138,30 @@ VerilatorCall VerilatorCall::Parse(std::string_view text) {
   return call;
 }
 
-Result<Elaboration> ElaborateAgain(const VerilatorCall& call, std::string_view makefile,
-                                   const std::vector<fs::path>& folders) {
+Result<DesignTree> VerilateAgain(const Verilation& first) {
   // What was meant for `make` can be taken for an option or a module.
-  static const RE2 kStray(R"((?:Invalid option|containing module): '?([^\s']+?)(?:'|\.\.\.|$))");
-  const auto folder = std::ranges::find_if(folders, [&](const fs::path& each) {
-    return std::ranges::all_of(call.sources, [&](const auto& source) { return IsUnchanged(source, each); });
-  });
-  if (folder == folders.end()) return Fail(ErrorKind::kNotFound, "the RTL was not found as Verilator had read it");
+  static const RE2 kStray(R"((?:Invalid option|containing module): '?([^\s']+?)(?:'|\.\.\.|\)$))");
   const char* temporary = std::getenv("TMPDIR");
   const ScratchFolder scratch = TRY(ScratchFolder::In(temporary == nullptr || *temporary != '/' ? "/tmp" : temporary));
-  Words arguments = TRY(ArgumentsOf(call, makefile, *folder, scratch.path()));
-  bool wants_json = true;
-  while (const std::optional<std::string> error = TRY(Run(call, arguments, wants_json, *folder, scratch.path()))) {
+  const fs::path log = scratch.path() / "log";
+  const std::uint32_t version = TRY(KnownVersionOf(first, log));
+
+  const std::optional<RunningVerilator> running = FindAncestorWith(first.call);
+  const std::vector<fs::path> folders = running ? std::vector{running->folder} : first.folders;
+  const auto folder = std::ranges::find_if(folders, [&](const fs::path& each) {
+    return std::ranges::all_of(first.call.sources, [&](const auto& source) { return IsUnchanged(source, each); });
+  });
+  if (folder == folders.end()) return Fail(ErrorKind::kNotFound, "the RTL was not found as Verilator had read it");
+  Words words = running ? running->words : WordsOf(first.call, first.makefile, *folder);
+  TRY(Confine(words, *folder, scratch.path()));
+  std::ranges::copy(OptionsForTree(version), std::back_inserter(words));
+  for (Result<std::string> done; !(done = Run(first, words, *folder, log));) {
     std::string stray;
-    RE2::PartialMatch(*error, kStray, &stray);
-    if (wants_json && stray == "--json-only") {
-      wants_json = false;
-    } else if (!EraseStray(call, stray, arguments)) {
-      return Fail(ErrorKind::kUnavailable, "Verilator could not read the RTL again ({})", *error);
-    }
+    if (running || !RE2::PartialMatch(done.error().message, kStray, &stray) || std::erase(words, stray) == 0)
+      return std::unexpected(done.error());
   }
-  TRY(CheckReadSameFiles(call, *folder, scratch.path()));
-  std::ifstream tree(scratch.path() / "tree");
-  return Elaboration(TRY(wants_json ? ReadJsonTree(tree) : ReadXmlTree(tree)), OtherNameOfTop(arguments, *folder));
+  TRY(CheckIsSame(first, *folder, scratch.path()));
+  return ReadTree(scratch.path(), version);
 }
 
 }  // namespace tine

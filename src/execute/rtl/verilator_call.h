@@ -1,15 +1,9 @@
-// How Verilator was run for a model, and a second run that only elaborates it. See journal/rtl-shapes.md.
+// How Verilator was run for a model, and the same run again, for its tree. See journal/rtl-from-verilator.md.
 #pragma once
 
-#include <map>
-
-#include "execute/rtl/elaboration.h"
+#include "execute/rtl/tree.h"
 
 namespace tine {
-
-using FileDate = std::pair<std::int64_t, std::int64_t>;  // Seconds and nanoseconds.
-// When it was last changed. Zero if there is no such file.
-FileDate DateOf(const std::filesystem::path& file);
 
 // What MODEL__verFiles.dat says.
 struct VerilatorCall {
@@ -25,11 +19,22 @@ struct VerilatorCall {
   std::string arguments;  // Joined by spaces, with "_" for each quotation mark.
   std::vector<Source> sources;
   std::vector<std::filesystem::path> written;
-  std::map<std::string, FileDate> written_dates;  // By the last part of each.
 };
 
-// It runs in the first of `folders` from which every source is just as it was. `makefile` is the text of MODEL.mk.
-Result<Elaboration> ElaborateAgain(const VerilatorCall& call, std::string_view makefile,
-                                   const std::vector<std::filesystem::path>& folders);
+struct Verilation {
+  VerilatorCall call;
+  std::filesystem::path root;                  // Of the Verilator that the program's verilated.h belongs to.
+  std::vector<std::filesystem::path> folders;  // Where it may have run.
+  std::string makefile;                        // The text of MODEL.mk.
+  std::map<std::string, std::string> sums;     // Of the C++ that it wrote, by each file's name.
+};
+
+// Runs it again, into a scratch folder. It fails unless that reads the same RTL and writes the same C++, or if it is no
+// version whose tree Tine knows.
+Result<DesignTree> VerilateAgain(const Verilation& first);
+
+Result<std::string> ReadWhole(const std::filesystem::path& path);
+// Its MD5, in hexadecimal.
+std::string SumOf(std::string_view text);
 
 }  // namespace tine

@@ -1,4 +1,3 @@
-set(LLVM_DIR /usr/lib/llvm-19 CACHE PATH "Where clang, lld and LLVM's headers are")
 set(SUPPORT_DIR ${PROJECT_BINARY_DIR}/lib/tine)
 
 tine_library(compiler SOURCES clang_command.cc link_command.cc namesakes.cc old_constructors.cc response_files.cc shared_libraries.cc toolchain.cc
@@ -12,7 +11,7 @@ add_library(tine_pass MODULE assembly_text.cc pass/assembly.cc pass/facet_ids.cc
 target_sources(tine_pass PRIVATE pass/mark_checks.cc pass/narrow_loads.cc pass/needless_marks.cc pass/second_body.cc pass/second_body_scopes.cc)
 target_include_directories(tine_pass PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_sources(tine_pass PRIVATE pass/arguments.cc pass/counted_errors.cc pass/fst_calls.cc pass/reseeding.cc pass/simulated_time.cc pass/time_stamp.cc)
-target_sources(tine_pass PRIVATE pass/fewer_spills.cc pass/model_functions.cc pass/signal_accesses.cc)
+target_sources(tine_pass PRIVATE pass/fewer_spills.cc pass/model_functions.cc pass/signal_accesses.cc pass/debug_notes.cc pass/idle_plusargs.cc)
 target_include_directories(tine_pass SYSTEM PRIVATE ${LLVM_DIR}/include)
 target_compile_options(tine_pass PRIVATE -Wall -Wextra -Werror)
 set_target_properties(tine_pass PROPERTIES PREFIX "" OUTPUT_NAME pass LIBRARY_OUTPUT_DIRECTORY ${SUPPORT_DIR}

@@ -137,12 +137,10 @@ Result<int> Link(std::span<const char* const> arguments) {
   TRY(Inspect(*command.program,
               [&](const ElfFile& elf) { return LinkSystemCallsDirectly(*command.program, elf, sections); }));
   TRY(RecordCommand(*command.program, toolchain.command()));
-  const RtlDesign design = TRY(Inspect(
-      *command.program, [&](const ElfFile& elf) -> Result<RtlDesign> { return DescribeDesign(elf, sections); }));
+  const RtlDesign design =
+      TRY(Inspect(*command.program, [&](const ElfFile& elf) -> Result<RtlDesign> { return DescribeDesign(elf); }));
   for (const RtlModel& model : design.models) {
-    if (model.unconfirmed.value_or("").empty()) continue;
-    fmt::print(stderr, "tine-ld: warning: `tine peek` will not know the indices of {}'s signals: {}\n", model.name,
-               *model.unconfirmed);
+    for (const std::string& gap : GapsIn(model)) fmt::print(stderr, "tine-ld: warning: {}\n", gap);
   }
   if (!design.models.empty()) TRY(AddDesign(*command.program, design));
   TRY(StampProgram(*command.program));

@@ -9,7 +9,7 @@
 #include <unordered_set>
 
 #include "execute/program/symbols.h"
-#include "execute/rtl/verilog_tokens.h"
+#include "execute/rtl/generated_code.h"
 
 namespace tine {
 namespace {
@@ -34,13 +34,6 @@ std::string WholeName(const RtlModel& model, std::string_view text) {
 
 Signal WordOf(const RtlVariable& variable, Base base, std::string name) {
   return {std::move(name), &variable, base, variable.offset, BytesForBits(variable.bits), 0, 0, variable.bits};
-}
-
-// What is between the brackets.
-std::optional<std::string_view> TakeIndex(std::string_view& text) {
-  const std::size_t end = text.find(']');
-  if (!text.starts_with('[') || end == text.npos) return std::nullopt;
-  return std::exchange(text, text.substr(end + 1)).substr(1, end - 1);
 }
 
 // The indices in `text`, if it is the variable's name but for those.

@@ -220,7 +220,13 @@ Result<TaskSignals::Blamed> TaskSignals::Blame(std::string_view place, const Whe
   Blamed blamed = {
       .time = change.time, .new_value = TRY(format(change.new_value)), .code = DescribeStore(change.store)};
   if (change.old_value) blamed.old_value = TRY(format(*change.old_value));
-  if (rtl && IsStoredByRtl(change, *rtl->model.model)) blamed.assignments = AssignmentsTo(*rtl->model.model, signal);
+  if (!rtl || !IsStoredByRtl(change, *rtl->model.model)) return blamed;
+  const RtlModel& model = *rtl->model.model;
+  blamed.assignments = AssignmentsTo(model, signal);
+  if (model.declared.empty() && !model.unconfirmed.value_or("").empty())
+    blamed.omissions.push_back("the lines of RTL are not known: " + Printable(*model.unconfirmed));
+  if (blamed.assignments.ends_with(" more"))
+    blamed.omissions.emplace_back("an earlier Tine kept only 12 lines; build the program afresh, and rerun the test");
   return blamed;
 }
 

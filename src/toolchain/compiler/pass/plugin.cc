@@ -1,8 +1,6 @@
 // The plugin that tine-c++ loads into clang. It instruments the code that the optimiser has finished with, at every -O
 // level, so it neither hinders an optimisation nor can be undone by one.
 
-#include <llvm/BinaryFormat/Dwarf.h>
-#include <llvm/IR/DebugInfoMetadata.h>
 #include <llvm/Passes/PassBuilder.h>
 #include <llvm/Passes/PassPlugin.h>
 #include <llvm/Support/CommandLine.h>
@@ -10,9 +8,11 @@
 #include "toolchain/compiler/pass/arguments.h"
 #include "toolchain/compiler/pass/assembly.h"
 #include "toolchain/compiler/pass/counted_errors.h"
+#include "toolchain/compiler/pass/debug_notes.h"
 #include "toolchain/compiler/pass/facet_ids.h"
 #include "toolchain/compiler/pass/fewer_spills.h"
 #include "toolchain/compiler/pass/fst_calls.h"
+#include "toolchain/compiler/pass/idle_plusargs.h"
 #include "toolchain/compiler/pass/library_calls.h"
 #include "toolchain/compiler/pass/library_reports.h"
 #include "toolchain/compiler/pass/marks.h"
@@ -34,20 +34,6 @@ namespace {
 
 llvm::cl::opt<bool> with_marks("tine-marks", llvm::cl::desc("Mark every store"), llvm::cl::init(true));
 
-// A class lists no instances of its templates, and one that is optimised away is described nowhere. But `peek` must
-// know that the class has an operator[] of its own. So the file keeps a type that is only a name: see dwarf/type.cc.
-void NoteIndexTemplate(const llvm::Function& function) {
-  const llvm::DISubprogram* definition = function.getSubprogram();
-  if (definition == nullptr || !definition->getName().starts_with("operator[]<") || !definition->getScope()) return;
-  llvm::DICompileUnit* unit = definition->getUnit();
-  const std::string name = "__tine_own_index_of_" + definition->getScope()->getName().str();
-  auto* note = llvm::DIBasicType::get(function.getContext(), llvm::dwarf::DW_TAG_unspecified_type, name);
-  if (unit == nullptr || llvm::is_contained(unit->getRetainedTypes(), note)) return;
-  llvm::SmallVector<llvm::Metadata*> types(unit->getRetainedTypes().begin(), unit->getRetainedTypes().end());
-  types.push_back(note);
-  unit->replaceRetainedTypes(llvm::MDTuple::get(function.getContext(), types));
-}
-
 // Runs before inlining, while functions still have their names.
 struct PreparePass : llvm::PassInfoMixin<PreparePass> {
   static bool isRequired() { return true; }
@@ -57,6 +43,8 @@ struct PreparePass : llvm::PassInfoMixin<PreparePass> {
     NumberFacetsAtStart(module);
     ReportArgumentUse(module);
     if (llvm::Function* own = Defined(module, "tine_branch")) CallRuntime(StartOf(*own), "__tine_on_branch", {});
+    SkipIdlePlusargs(module);
+    NoteSources(module);
     ReportSimulatedTime(module);
     GuardTimeStamps(module);
     ReportCountedErrors(module);

@@ -22,7 +22,7 @@ struct Member {
   const llvm::DIDerivedType* entry;
 };
 
-// Verilator puts a large module's signals in anonymous structs.
+// Verilator groups signals in structs and unions whose types have no names.
 std::vector<Member> MembersOf(const llvm::DINode* type, std::uint64_t offset_bytes = 0) {
   std::vector<Member> members;
   const auto* record = llvm::dyn_cast_or_null<llvm::DICompositeType>(type);
@@ -31,8 +31,9 @@ std::vector<Member> MembersOf(const llvm::DINode* type, std::uint64_t offset_byt
     const auto* entry = llvm::dyn_cast<llvm::DIDerivedType>(element);
     if (entry == nullptr || entry->getTag() != llvm::dwarf::DW_TAG_member || entry->isStaticMember()) continue;
     const std::uint64_t offset = offset_bytes + (entry->getOffsetInBits() / 8);
-    if (entry->getName().empty()) {
-      llvm::append_range(members, MembersOf(entry->getBaseType(), offset));
+    const auto* group = llvm::dyn_cast_or_null<llvm::DICompositeType>(entry->getBaseType());
+    if (group != nullptr && group->getName().empty() && group->getBaseType() == nullptr) {
+      llvm::append_range(members, MembersOf(group, offset));
     } else {
       members.push_back({entry->getName(), offset, entry});
     }

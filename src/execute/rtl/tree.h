@@ -1,0 +1,52 @@
+// Verilator's tree of a design, as it stands once each macro, parameter and generate block is expanded and each name is
+// linked, and before anything is optimised. See journal/rtl-from-verilator.md.
+#pragma once
+
+#include <map>
+
+#include "execute/rtl/design.h"
+
+namespace tine {
+
+// A use of a variable: one that writes it, or that connects it to a port.
+struct TreeReference {
+  std::string variable;  // Its id.
+  std::string name;
+  std::string path;    // What comes before that, as "tb.unit".
+  std::string member;  // What follows it, as ".tag", if it is an unpacked struct.
+  bool is_written = false;
+  bool is_through_handle = false;        // Then it may be any instance's.
+  std::optional<std::int32_t> position;  // Of the element that a constant selects, from the lowest.
+  std::string file;                      // Its letters.
+  std::uint32_t line = 0;
+  TINE_FIELDS(variable, name, path, member, is_written, is_through_handle, position, file, line)
+};
+
+// A scope, a variable, a connection or a type. Of statements and expressions, only the references are left.
+struct TreeNode {
+  std::string kind;  // In lower case, as in "var".
+  std::string name;
+  std::string id;
+  std::string target;  // The id of its type, its elements' type, its module or its port.
+  bool is_packed = false;
+  std::vector<RtlBounds> ranges;
+  std::vector<TreeReference> references;
+  std::vector<TreeNode> children;  // In order of name, but for a type's members.
+  TINE_FIELDS(kind, name, id, target, is_packed, ranges, references, children)
+};
+
+struct DesignTree {
+  TreeNode root;
+  std::map<std::string, std::string> files;  // The last part of each one's path, by its letters.
+  std::uint32_t version = 0;                 // Of the Verilator, as 5006.
+  TINE_FIELDS(root, files, version)
+};
+
+// The options that make that Verilator write its tree beside its C++.
+std::vector<std::string> OptionsForTree(std::uint32_t version);
+// From the folder that it then wrote.
+Result<DesignTree> ReadTree(const std::filesystem::path& folder, std::uint32_t version);
+// The file under `folder` whose name ends so. Empty if there is none.
+std::filesystem::path FileEndingWith(const std::filesystem::path& folder, std::string_view ending);
+
+}  // namespace tine

@@ -1,0 +1,93 @@
+#include "execute/rtl/writers.h"
+
+#include <re2/re2.h>
+
+#include <algorithm>
+#include <unordered_set>
+
+namespace tine {
+namespace {
+
+using Scope = Hierarchy::Scope;
+
+// Of those that enclose `scope`. Null for a variable of a package or a class.
+const Scope* ScopeThatDeclares(const TreeNode* variable, const Scope* scope) {
+  for (; scope != nullptr; scope = scope->parent) {
+    const std::span<const TreeNode> children = scope->node->children;
+    if (!std::less()(variable, children.data()) && std::less()(variable, std::to_address(children.end()))) break;
+  }
+  return scope;
+}
+
+// Whether one of the members, such as ".entry" and ".entry.tag", is the other or a part of it.
+bool Overlap(std::string_view one, std::string_view other) {
+  if (one.size() > other.size()) std::swap(one, other);
+  return other.starts_with(one) && (one.size() == other.size() || other[one.size()] == '.');
+}
+
+}  // namespace
+
+Writers::Writers(const DesignTree& tree, const Hierarchy& hierarchy) : tree_(tree), hierarchy_(hierarchy) {
+  for (const Scope& scope : hierarchy.scopes()) {
+    Add(scope, *scope.node, {});
+    // A clocking block's output has a variable of its own, which drives the signal.
+    for (const TreeNode& item : scope.node->children) {
+      if (item.kind == "clockingitem" && !item.children.empty()) Add(scope, item, {nullptr, &item.children.front()});
+    }
+    if (scope.cell == nullptr) continue;
+    for (const TreeNode& pin : scope.cell->children)
+      Add(*scope.parent, pin, {&scope, hierarchy.NodeWithId(pin.target)});
+  }
+}
+
+void Writers::Add(const Scope& scope, const TreeNode& statements, Variable source) {
+  for (const TreeReference& reference : statements.references) {
+    const TreeNode* node = hierarchy_.NodeWithId(reference.variable);
+    if (!reference.is_written || node == nullptr) continue;
+    std::vector<Variable> targets;
+    if (!reference.path.empty()) {
+      const std::string path = reference.path + "." + reference.name;
+      for (const Hierarchy::Place& place : Hierarchy::FindFrom(scope, path)) {
+        if (place.variable != nullptr && place.rest.empty()) targets.emplace_back(place.scope, place.variable);
+      }
+    }
+    const bool is_near = reference.path.empty() && !reference.is_through_handle;
+    if (targets.empty()) targets.emplace_back(is_near ? ScopeThatDeclares(node, &scope) : nullptr, node);
+    for (const Variable& target : targets) writes_[target].emplace(&reference, source);
+  }
+}
+
+void Writers::Collect(Variable variable, std::string_view member, std::set<Variable>& visited,
+                      std::vector<std::string>& lines) const {
+  if (!visited.insert(variable).second) return;
+  std::multimap<std::pair<std::string, std::uint32_t>, Write> by_line;
+  for (const Variable& key : {variable, Variable(nullptr, variable.node)}) {
+    if (!writes_.contains(key)) continue;
+    for (const Write& write : writes_.at(key)) {
+      const TreeReference& reference = *write.reference;
+      if (Overlap(reference.member, member) && tree_.files.contains(reference.file))
+        by_line.emplace(std::pair(tree_.files.at(reference.file), reference.line), write);
+    }
+  }
+  for (const auto& [line, write] : by_line) {
+    lines.push_back(fmt::format("{}:{}", line.first, line.second));
+    const std::string_view inner = member.substr(std::min(member.size(), write.reference->member.size()));
+    if (write.source.node != nullptr) Collect(write.source, inner, visited, lines);
+  }
+}
+
+std::vector<std::string> Writers::LinesOf(std::string_view path) const {
+  static const RE2 kIndex(R"(\[[^]]*\]|#.*)");
+  std::vector<std::string> lines;
+  std::set<Variable> visited;
+  for (const Hierarchy::Place& place : hierarchy_.Find(path)) {
+    std::string member(place.rest);
+    RE2::GlobalReplace(&member, kIndex, "");
+    Collect({place.scope, place.variable}, member, visited, lines);
+  }
+  std::unordered_set<std::string> seen;
+  std::erase_if(lines, [&](const std::string& line) { return !seen.insert(line).second; });
+  return lines;
+}
+
+}  // namespace tine

@@ -1,0 +1,39 @@
+// The lines of RTL that assign to each variable of each instance.
+#pragma once
+
+#include <set>
+
+#include "execute/rtl/hierarchy.h"
+
+namespace tine {
+
+class Writers {
+ public:
+  // Both must outlive this.
+  Writers(const DesignTree& tree, const Hierarchy& hierarchy);
+
+  // As "cpu.v:12". If an instance's output drives it: that connection, and the assignments inside.
+  std::vector<std::string> LinesOf(std::string_view path) const;
+
+ private:
+  struct Variable {
+    const Hierarchy::Scope* scope = nullptr;  // Null stands for each that has it.
+    const TreeNode* node = nullptr;
+    auto operator<=>(const Variable&) const = default;
+  };
+  struct Write {
+    const TreeReference* reference = nullptr;
+    Variable source;  // Of a connection: the port that drives it.
+    auto operator<=>(const Write&) const = default;
+  };
+
+  void Add(const Hierarchy::Scope& scope, const TreeNode& statements, Variable source);
+  void Collect(Variable variable, std::string_view member, std::set<Variable>& visited,
+               std::vector<std::string>& lines) const;
+
+  const DesignTree& tree_;
+  const Hierarchy& hierarchy_;
+  std::map<Variable, std::set<Write>> writes_;
+};
+
+}  // namespace tine
