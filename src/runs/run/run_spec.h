@@ -27,6 +27,17 @@ struct Excerpt {
   TINE_ADDED_FIELDS()
 };
 
+// Where a job came from, so that any command that fetches its files knows what they may replace. It is empty in a run
+// of an earlier release. See tools/cli/provenance.h.
+struct Provenance {
+  std::uint64_t origin = 0;      // A digest of the paths of the program and the list.
+  bool has_chosen_name = false;  // The default, such as Vtb, is many jobs'.
+  // Digests of the real paths of the earlier outputs that the job is made from, or of folders above those. In order.
+  std::vector<std::uint64_t> sources;
+  TINE_FIELDS(origin, has_chosen_name, sources)
+  TINE_ADDED_FIELDS()
+};
+
 // All that a client says when it submits a run. Only `job` and `given_log` can affect the answer.
 struct RunSpec {
   static constexpr std::size_t kMaxNameBytes = 256;  // Every list of runs has it.
@@ -60,10 +71,11 @@ struct RunSpec {
   // Whose members may read it, besides its `user` and the administrator. The cluster sets it. Nothing, as in a run of
   // an earlier level, which is in no group.
   std::optional<std::vector<std::string>> groups;
+  Provenance provenance;
 
   TINE_FIELDS(job, given_log, name, user, priority, weight, submit_time, timeout, attended, live_names, trail_bytes,
               excerpt)
-  TINE_ADDED_FIELDS(verify, night, test_count, choice, groups)
+  TINE_ADDED_FIELDS(verify, night, test_count, choice, groups, provenance)
 
   // What must be stored before the run can start: the program, the inputs and the given log.
   std::vector<FileRef> Files() const;
