@@ -13,8 +13,10 @@
 #include <array>
 #include <memory>
 #include <ranges>
+#include <set>
 
 #include "base/fd.h"
+#include "base/mutex.h"
 
 namespace tine {
 namespace {
@@ -97,7 +99,50 @@ Result<> ConfineCalls() {
   return {};
 }
 
+// A tool is a child of the process, whichever of its nodes or replays starts it.
+struct KeptPaths {
+  Mutex mutex;
+  std::set<fs::path> all GUARDED_BY(mutex);
+};
+
+KeptPaths& Kept() {
+  static KeptPaths kept;
+  return kept;
+}
+
+// As Landlock does, it goes by what the folders above it are, and not by their names.
+Result<> CheckOutOfReach(const fs::path& path) {
+  std::error_code error;
+  for (fs::path above; const fs::path& part : fs::canonical(path, error)) {
+    above /= part;
+    for (const char* folder : kSystemFolders) {
+      if (!fs::equivalent(above, folder, error)) continue;
+      return Fail(ErrorKind::kUnavailable, "it could read {}, which lies in {}; move that elsewhere", path.native(),
+                  folder);
+    }
+  }
+  return {};
+}
+
 }  // namespace
+
+void KeepFromTools(const fs::path& path) {
+  std::error_code error;
+  const MutexLock lock(Kept().mutex);
+  if (!path.empty()) Kept().all.insert(fs::absolute(path, error));
+}
+
+Result<> CheckKeptFromTools() {
+  const MutexLock lock(Kept().mutex);
+  for (const fs::path& path : Kept().all) {
+    TRY(CheckOutOfReach(path));
+    std::error_code error;
+    for (fs::directory_iterator entry(path, error); !error && entry != end(entry); entry.increment(error)) {
+      if (std::error_code ignored; entry->is_symlink(ignored)) TRY(CheckOutOfReach(*entry));
+    }
+  }
+  return {};
+}
 
 Result<> ConfineTo(const fs::path& program) {
   __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3, .pid = 0};

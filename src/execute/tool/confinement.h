@@ -14,4 +14,9 @@ namespace tine {
 // signal or inspect no process, and cannot leave its process group. After an error it must run nothing.
 Result<> ConfineTo(const std::filesystem::path& program);
 
+// Names a file or folder that no tool of this process's may read: a node's data, or credentials. Thread-safe.
+void KeepFromTools(const std::filesystem::path& path);
+// Fails, and says why, if one of those, or what a link in it leads to, lies in a folder that ConfineTo leaves open.
+Result<> CheckKeptFromTools();
+
 }  // namespace tine

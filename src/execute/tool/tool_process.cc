@@ -10,6 +10,7 @@
 #include <algorithm>
 
 #include "base/error_code.h"
+#include "execute/tool/confinement.h"
 #include "execute/tool/process_group.h"
 
 namespace tine {
@@ -89,6 +90,9 @@ Result<std::unique_ptr<ToolProcess>> ToolProcess::Start(const std::string& progr
   const std::string path = program.starts_with('/') ? program : FindProgram(program, program).value_or("");
   if (access(path.c_str(), X_OK) != 0) {
     return tool->FailAsUnfit("is not installed on its node, or is not on that node's PATH; install it on every node");
+  }
+  if (const Result<> kept = CheckKeptFromTools(); !kept) {
+    return tool->FailAsUnfit("is not started, since " + kept.error().message);
   }
   Files files;
   tool->input_ = TRY(MakePipe(files[STDIN_FILENO], /*they_read=*/true));

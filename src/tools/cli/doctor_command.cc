@@ -2,8 +2,10 @@
 #include <algorithm>
 #include <iostream>
 
+#include "execute/tool/confinement.h"
 #include "tools/cli/command_line.h"
 #include "tools/cli/console.h"
+#include "tools/cli/open_service.h"
 #include "tools/client/home.h"
 #include "tools/doctor/checks.h"
 #include "tools/report/json.h"
@@ -24,6 +26,7 @@ std::string Name(Finding::Verdict verdict) {
 }
 
 Result<doctor::Needs> NeedsOf(const std::optional<NodeConfig>& config) {
+  config ? KeepNodeFromTools(*config) : KeepFromTools(TRY(Home::DefaultFolder()));
   if (config)
     return doctor::Needs{config->slots,        config->memory_bytes,
                          config->data_dir,

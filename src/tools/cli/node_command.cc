@@ -14,6 +14,7 @@
 #include "tools/cli/command_line.h"
 #include "tools/cli/json_log.h"
 #include "tools/cli/log_sink.h"
+#include "tools/cli/open_service.h"
 #include "tools/client/interruption.h"
 #include "tools/dashboard/node_site.h"
 
@@ -54,6 +55,7 @@ Result<ExitCode> RunNode(const Flags& flags) {
     TRY(FoundDataFolder(config));
     return ExitCode::kOk;
   }
+  KeepNodeFromTools(config);
   const Interruption interruption;
   if (flags.until_sigint) {
     for (const int number : {SIGTERM, SIGHUP}) std::signal(number, SIG_IGN);

@@ -5,6 +5,7 @@
 #include "base/mutex.h"
 #include "base/quoted.h"
 #include "base/worker_pool.h"
+#include "execute/tool/confinement.h"
 #include "runs/run/run_id.h"
 #include "tools/cli/console.h"
 #include "tools/client/cluster_service.h"
@@ -48,8 +49,16 @@ class Remakers {
 
 }  // namespace
 
+void KeepNodeFromTools(const NodeConfig& node) {
+  KeepFromTools(node.data_dir);
+  KeepFromTools(node.credentials);
+  if (node.cluster.site_etcd) KeepFromTools(node.cluster.site_etcd->key_file);
+}
+
 Result<std::unique_ptr<RunService>> OpenService(const std::string& cluster_folder, const NodeResources& limits) {
+  KeepFromTools(Home::DefaultFolder().value_or(""));
   if (!cluster_folder.empty()) {
+    KeepFromTools(std::filesystem::path(cluster_folder) / kCredentialsFolder);
     return ConnectToCluster(cluster_folder,
                             std::bind_front(&Remakers::Open, std::make_shared<Remakers>(cluster_folder)));
   }

@@ -28,4 +28,7 @@ Result<RunId> ResolveRun(RunService& service, const std::string& text);
 // The runs that were submitted with that --night, oldest first. kNotFound if there are none.
 Result<std::vector<RunSummary>> ResolveNight(RunService& service, const std::string& night);
 
+// See KeepFromTools. OpenService does the same for TINE_HOME, and for a client's credentials.
+void KeepNodeFromTools(const NodeConfig& node);
+
 }  // namespace tine
