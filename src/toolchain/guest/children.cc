@@ -73,9 +73,6 @@ void StartChildren(std::uint64_t count, const detail::Body& body, const ForkOpti
   if (DepthInRun() + 1 >= abi::kMaxDepth) {
     FailTask("forks are nested more than " + NumberText(abi::kMaxDepth - 1) + " deep");
   }
-  NoteInHistory(AddressOf(__builtin_frame_address(0)));
-  NoteInHistory(reinterpret_cast<Address>(body.run));
-  NoteInHistory(count);
   // As at a first thread. Or shared_ptr would count with plain stores, which conflict. Testing first saves a fault.
   if (__libc_single_threaded != 0) __libc_single_threaded = 0;
   if (task.children_forked == 0 && !task.is_root()) UseFreshPrivateMemory();

@@ -6,16 +6,13 @@
 
 namespace tine {
 
-// The host of an attempt that a debugger may have changed.
-//
-// Its children are the recorded ones, whose results name addresses. So they fit only while it has allocated just what
-// it did in the run, and forks at the same depth of its stack. From a fork at which it has not, they are executed
-// again, from its own memory.
+// The host of an attempt that a debugger may have changed. The children that it forks after a change are executed
+// again, from its own memory. Those of earlier forks are the recorded ones.
 class AlteredHost final : public TaskHost {
  public:
   struct Callbacks {
     std::function<bool()> is_altered;
-    std::function<Address()> stack_in_use;  // From there up, during a gate call.
+    std::function<bool()> has_other_hashes;  // Than in the run, though its bytes are the same.
     PastHost::OnEvent on_event;
     std::function<void(std::string_view line)> on_notice;
   };
@@ -38,9 +35,7 @@ class AlteredHost final : public TaskHost {
 
  private:
   TaskHost& HostOf(std::uint32_t first_child) { return own_forks_.contains(first_child) ? *own_ : *recorded_; }
-  Result<bool> FitsRecord(const ForkSpec& fork);
-  Result<bool> HaveSameCallers(const Ref& recorded, const Ref& own);
-  Result<std::vector<std::uint64_t>> WordsIn(const Ref& snapshot, Range range);
+  bool IsSecondTo(const TaskId& child) const;
 
   PastRun& past_;
   const TaskId task_;
@@ -50,7 +45,6 @@ class AlteredHost final : public TaskHost {
   const std::unique_ptr<TaskLog> log_;
   std::unique_ptr<TaskHost> own_;
   std::set<std::uint32_t> own_forks_;  // By first child.
-  bool has_used_record_ = false;       // For a fork since it was changed.
 };
 
 }  // namespace tine

@@ -26,16 +26,14 @@ bool RunsMain(const JobSpec& job, const TaskId& task) { return task.depth() <= (
 Result<TaskResult> Debuggee::Run(PastTask::Replayer& replayer, const PastTask::Start& start, const DebugTarget& target,
                                  Driver& driver, const std::stop_token& stop) {
   Debuggee debuggee(replayer, target, driver);
-  const auto is_altered = [&] {
-    return debuggee.altered_ || (debuggee.split_join_ && debuggee.split_join_->has_reduced_in_parts());
-  };
+  const auto has_other_hashes = [&] { return debuggee.split_join_ && debuggee.split_join_->has_reduced_in_parts(); };
   const auto on_event = [&](const TaskEvent& event) {
     if (debuggee.split_join_) debuggee.split_join_->Witness(event);
     return driver.OnEvent(debuggee, event);
   };
-  AlteredHost host(replayer.task().past(), target.task, stop,
-                   {is_altered, [&] { return debuggee.last_call_.arguments; }, on_event,
-                    std::bind_front(&Driver::OnNotice, &driver)});
+  AlteredHost host(
+      replayer.task().past(), target.task, stop,
+      {[&] { return debuggee.altered_; }, has_other_hashes, on_event, std::bind_front(&Driver::OnNotice, &driver)});
   return replayer.Run(start, debuggee, host, stop);
 }
 

@@ -10,6 +10,7 @@ LIBRARY_FOLDERS = ("include/tine/", "/include/c++/", "/usr/include/")
 MOST_STEPS_TO_CLOSURE = 1000
 
 has_failed = False
+has_shown_reason = False  # For the last stop: a breakpoint, a watchpoint or a signal.
 join_to_leave = None  # The innermost frame, for as long as the task has not moved from a join that is under way.
 
 
@@ -112,7 +113,8 @@ def leave_join():
 
 
 def on_stop(event):
-    global has_failed, join_to_leave
+    global has_failed, has_shown_reason, join_to_leave
+    has_shown_reason = isinstance(event, (gdb.BreakpointEvent, gdb.SignalEvent))
     if join_to_leave is not None and gdb.newest_frame() != join_to_leave:
         join_to_leave = None
     has_failed = isinstance(event, gdb.SignalEvent) and event.stop_signal != "SIGINT"
@@ -121,6 +123,16 @@ def on_stop(event):
         if (frame := users_frame()) is not None and frame.newer() is not None:
             frame.select()
             gdb.execute("frame")
+
+
+def take_spent_steps() -> int:
+    """A stop names one watchpoint. Each other that the same instruction hit takes a step, in which nothing moves."""
+    return int(ask("spent-steps")) if gdb.selected_thread() is not None else 0
+
+
+def make_up_steps(command: str) -> None:
+    while (count := take_spent_steps()) and not has_shown_reason:
+        gdb.execute(f"{command} {count}")
 
 
 class Needless(gdb.Command):
@@ -251,6 +263,9 @@ def add_commands():
     for name in ("generate-core-file", "gcore"):
         add_command(name, core_command, gdb.COMPLETE_FILENAME)
     SignalFunction("signal")
+    for command in ("stepi", "nexti"):
+        run(f"define hook-{command}\npython tine['take_spent_steps']()\nend")
+        run(f"define hookpost-{command}\npython tine['make_up_steps']('{command}')\nend")
 
 
 def load_printers():

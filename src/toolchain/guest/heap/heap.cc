@@ -8,16 +8,7 @@
 
 namespace tine::guest {
 
-constinit std::uint64_t heap_history asm("__tine_heap_history") = 0;  // See abi::kHeapHistorySymbol.
-
-void NoteInHistory(std::uint64_t value) { heap_history = (std::rotl(heap_history, 29) + value) * 0x9E3779B97F4A7C15; }
-
 namespace {
-
-std::uint64_t Noted(std::uint64_t value) {
-  NoteInHistory(value);
-  return value;
-}
 
 std::size_t SizeClassOf(std::uint64_t size_bytes) {
   return kSizeClassOfUnits[(size_bytes + kMinAlignment - 1) / kMinAlignment];
@@ -87,7 +78,7 @@ Address Heap::AllocateGrowing(std::uint64_t size_bytes) {
     span->words_with_room &= span->words_with_room - 1;
     if (span->words_with_room == 0) Unlist(span);
   }
-  return Noted(reinterpret_cast<Address>(span) + sizes.first_offset + index * sizes.size_bytes);
+  return reinterpret_cast<Address>(span) + sizes.first_offset + index * sizes.size_bytes;
 }
 
 Address Heap::AllocateLarge(std::uint64_t size_bytes, std::uint64_t capacity_bytes, std::uint64_t alignment,
@@ -100,8 +91,7 @@ Address Heap::AllocateLarge(std::uint64_t size_bytes, std::uint64_t capacity_byt
   const Address object = RoundUp(extent.begin + sizeof(LargeSpan), alignment);
   *HeaderOf<LargeSpan>(object) = {SpanKind::kLarge, object, size_bytes, extent};
   if (zeroed && !zero) std::memset(reinterpret_cast<void*>(object), 0, size_bytes);
-  Noted(size_bytes);
-  return Noted(object);
+  return object;
 }
 
 bool Heap::Affords(std::uint64_t size_bytes) const {
@@ -117,7 +107,6 @@ std::uint64_t Heap::SizeOf(Address object) {
 }
 
 bool Heap::Free(Address object) {
-  Noted(object);
   auto* span = HeaderOf<SmallSpan>(object);
   if (span->kind != SpanKind::kSmall) [[unlikely]] {
     return FreeLarge(object);
@@ -150,12 +139,10 @@ bool Heap::FreeUnseen(Address object, std::uint64_t size_bytes) {
   if (space().IsPartlyFree(extent)) return false;
   budget_bytes_ += size_bytes;
   space().Release(extent);
-  Noted(object);
   return true;
 }
 
 bool Heap::Resize(Address object, std::uint64_t size_bytes) {
-  Noted(size_bytes);
   LargeSpan* span = LargeSpanOf(object);
   if (span == nullptr) {
     const std::uint64_t room_bytes = SizeOf(object);

@@ -9,9 +9,6 @@
 
 namespace tine::guest {
 
-// For anything that decides where the task's objects lie. See abi::kHeapHistorySymbol.
-void NoteInHistory(std::uint64_t value);
-
 // One task's allocator. It writes only to memory that the task owns, so allocating never conflicts. Making one costs
 // nothing until it is used. An address of 0 means that there was no room.
 class Heap {
