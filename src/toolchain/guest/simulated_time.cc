@@ -73,6 +73,7 @@ constinit const char* followed_model = nullptr;  // Until it is destroyed.
 constinit const char* context_of_model = nullptr;
 constinit const char* borrower = nullptr;  // The last model to be dated by another context, until it is destroyed.
 constinit const char* lender = nullptr;    // That context.
+constinit bool has_lost_borrower = false;  // Since the last evaluation.
 constinit Clock counted;
 constinit bool is_set_by_program = false;
 constinit std::uint64_t last_seen = 0;
@@ -190,6 +191,8 @@ void FollowContextOf(const char* model) {
   last_advanced = now;
   if (now.time < followed.time && now.context != followed.context && followed_model != nullptr)
     __tine_has_several_times = 1;
+  // This may be the next scenario, or the same one with its model made again. They look alike.
+  if (std::exchange(has_lost_borrower, false) && now.time == 0) __tine_has_several_times = 1;
   followed = now;
   followed_model = model;
   __tine_time = now.time;
@@ -260,7 +263,10 @@ extern "C" void __tine_model_ends(const abi::ModelClass* model_class, const char
   // The next scenario does not start at this one's time.
   const bool was_last = std::ranges::all_of(evaluated_models, std::logical_not());
   if (was_last) followed.time = 0;
-  if (borrower == model) borrower = lender = nullptr;
+  if (borrower == model) {
+    borrower = lender = nullptr;
+    has_lost_borrower = true;
+  }
   if (was_last || (last_advanced.context == ContextOf(model) && last_advanced.context != lender)) last_advanced = {};
   for (std::uint64_t* address : {&instances->latest, &instances->previous}) {
     if (*address == reinterpret_cast<std::uint64_t>(model)) *address = 0;
