@@ -47,17 +47,17 @@ int main() {
 def test_childrens_writes_find_their_objects_whatever_gdb_has_allocated(tine, trail):
     outcome = tine.run("--trail", trail, compile_program(ALLOCATING, "-O0"))
     assert outcome.stdout == "sum 9900, 8, 5\n"
-    for command, anew in [("print IsTest(0)", 0), ("set var step = 2", 0), ('print IsTest("alu")', 1), ("set var record_waveform = 1", 1)]:
+    for command, anew in [("print step", 0), ("print IsTest(0)", 1), ('print IsTest("alu")', 1), ("set var record_waveform = 1", 1)]:
         text = gdb(tine, outcome.result["run"], "0", command, "continue")
         assert outcome.stdout in text and text.count("its children run anew") == anew, text
 
 
-def test_a_changed_task_is_told_once_that_its_children_are_the_recorded_ones(tine):
+def test_children_see_each_change_though_gdb_goes_back_in_between(tine):
     run = tine.run(compile_program(ALLOCATING, "-O0")).result["run"]
-    assert gdb(tine, run, "0", "set var step = 2", "continue").count("do not see what gdb has changed") == 1
+    again = "set var step = 2", "break printf", "continue", "reverse-continue", "set var step = 3", "delete", "continue"
+    assert "sum 29700, 8, 5" in gdb(tine, run, "0", *again)
 
 
-@pytest.mark.xfail(strict=True, reason="A23: the children do what they did in the run")
 def test_a_pointer_that_gdb_has_changed_redirects_a_child(tine):
     source = """#include <tine/tine.h>\n#include <cstdio>\nint first, second, *target = &first;
         int main() { tine::fork([] { *target = 5; }).join(); std::printf("got %d and %d", first, second); }"""
@@ -263,11 +263,14 @@ def test_a_breakpoint_counts_each_pass_once_though_a_second_watchpoint_is_silent
     assert text.count("pass\n") == 2 and "exited normally" in text, text
 
 
-@pytest.mark.xfail(reason="A57: the step is spent on the second watchpoint's stop", strict=True)
 def test_stepi_moves_though_a_second_watchpoint_is_silent(tine):
     run = tine.run(compile_program(PAIR, "-O0")).result["run"]
     watches = "watch pair.a", "watch pair.b if pair.b == 99"
     assert "$1 = true" in gdb(tine, run, "0", *watches, "continue", "set $before = $pc", "stepi", "print $pc != $before")
+    # The instruction after the store is a nop, and so is as long as one step.
+    assert "$1 = 1" in gdb(tine, run, "0", *watches, "continue", "set $before = $pc", "nexti", "print $pc - $before")
+    at_prompt = "\n".join([*watches, "continue", "set $before = $pc", "stepi", "print $pc - $before", ""])
+    assert "$1 = 1" in tine.check("debug", run, "--task", "0", "--", "-nx", "-q", stdin=at_prompt)
 
 
 UNJOINED = r"""
@@ -286,9 +289,9 @@ int main() {
 """
 
 
-def test_children_of_an_unjoined_task_do_what_they_did_until_it_hung(tine):
+def test_children_of_an_unjoined_task_see_what_gdb_has_changed(tine):
     run = tine.run(compile_program(SWITCH + UNJOINED, "-O0")).result["run"]
-    assert "early 1, late 7" in gdb(tine, run, "0.0", "set var step = 2", "set var other = 1", "continue")
+    assert "early 2, late 7" in gdb(tine, run, "0.0", "set var step = 2", "set var other = 1", "continue")
 
 
 LOCAL_INDEX = r"""

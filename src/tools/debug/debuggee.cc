@@ -143,6 +143,13 @@ void Debuggee::WatchFromReturn(const Tracer::Watch& watch) {
   tracer().SetSteppingOnReturn(true);
 }
 
+bool Debuggee::HasUnreportedHit() const {
+  const monitor::Registers& registers = tracer().registers();
+  const auto is_watched = [&](abi::Address start) { return watchpoints_->Find(start).has_value(); };
+  return registers[REG_RIP] == unreported_.at && registers[REG_RSP] == unreported_.stack &&
+         std::ranges::any_of(unreported_.watched, is_watched);
+}
+
 void Debuggee::SetStops(const Stops& stops) {
   std::vector<abi::Address> changed;
   std::ranges::set_symmetric_difference(breakpoints_, stops.breakpoints, std::back_inserter(changed));

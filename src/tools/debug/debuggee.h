@@ -70,6 +70,8 @@ class Debuggee final : private Inspector {
   void ClearBreakpoint(abi::Address address);
   // For OnEvent, which comes during a gate call. At a pause, use watchpoints().
   void WatchFromReturn(const Tracer::Watch& watch);
+  // Whether the task will pause again before it moves, for another watchpoint.
+  bool HasUnreportedHit() const;
   Stops stops() const { return {.breakpoints = breakpoints_, .watches = watchpoints_->all()}; }
   void SetStops(const Stops& stops);
 

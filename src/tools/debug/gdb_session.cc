@@ -126,7 +126,6 @@ class GdbDriver final : public Debuggee::Driver {
 
   // Keeps `now_` up to date, for as long as the task is as it was in the run.
   Result<> Follow(Debuggee& debuggee, const Pause& pause) {
-    spent_steps_ += pause.again && resume_.step;
     if (debuggee.is_altered() || pause.again) return {};
     if (pause.why != Why::kWatch && pause.why != Why::kMerge) {
       // An interruption may fall in a long loop with no tick, where nothing else leads.
@@ -197,7 +196,7 @@ class GdbDriver final : public Debuggee::Driver {
     if (verb == "peek") return TRY(session_.signals)->Peek(debuggee, rest);
     if (verb == "place") return TRY(session_.signals)->TellPlace(debuggee, rest);
     if (verb == "arrival") return arrival_;
-    if (verb == "spent-steps") return std::to_string(std::exchange(spent_steps_, 0));
+    if (verb == "more-hits") return debuggee.HasUnreportedHit() ? "yes" : "no";
     if (verb != "aim") return Fail(ErrorKind::kBadInput, "there is only `monitor checkpoints`; see also `help tine`");
     aim_ = rest;
     NoteNoArrival({ErrorKind::kCancelled});
@@ -318,7 +317,6 @@ class GdbDriver final : public Debuggee::Driver {
   Instant now_;
   Bytes registers_now_;
   Resume resume_;             // As gdb last asked.
-  unsigned spent_steps_ = 0;  // That only reported one more watchpoint, since gdb_setup.py last asked.
   bool was_on_breakpoint_ = false;
   std::optional<std::string> aim_;
   Result<std::string> arrival_;

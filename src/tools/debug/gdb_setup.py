@@ -10,7 +10,6 @@ LIBRARY_FOLDERS = ("include/tine/", "/include/c++/", "/usr/include/")
 MOST_STEPS_TO_CLOSURE = 1000
 
 has_failed = False
-has_shown_reason = False  # For the last stop: a breakpoint, a watchpoint or a signal.
 join_to_leave = None  # The innermost frame, for as long as the task has not moved from a join that is under way.
 
 
@@ -113,8 +112,7 @@ def leave_join():
 
 
 def on_stop(event):
-    global has_failed, has_shown_reason, join_to_leave
-    has_shown_reason = isinstance(event, (gdb.BreakpointEvent, gdb.SignalEvent))
+    global has_failed, join_to_leave
     if join_to_leave is not None and gdb.newest_frame() != join_to_leave:
         join_to_leave = None
     has_failed = isinstance(event, gdb.SignalEvent) and event.stop_signal != "SIGINT"
@@ -125,14 +123,12 @@ def on_stop(event):
             gdb.execute("frame")
 
 
-def take_spent_steps() -> int:
+def report_other_hits() -> None:
     """A stop names one watchpoint. Each other that the same instruction hit takes a step, in which nothing moves."""
-    return int(ask("spent-steps")) if gdb.selected_thread() is not None else 0
-
-
-def make_up_steps(command: str) -> None:
-    while (count := take_spent_steps()) and not has_shown_reason:
-        gdb.execute(f"{command} {count}")
+    if gdb.selected_thread() is None or "Reverse" in run("show exec-direction"):
+        return
+    while ask("more-hits").endswith("yes"):
+        gdb.execute("stepi")
 
 
 class Needless(gdb.Command):
@@ -264,8 +260,7 @@ def add_commands():
         add_command(name, core_command, gdb.COMPLETE_FILENAME)
     SignalFunction("signal")
     for command in ("stepi", "nexti"):
-        run(f"define hook-{command}\npython tine['take_spent_steps']()\nend")
-        run(f"define hookpost-{command}\npython tine['make_up_steps']('{command}')\nend")
+        run(f"define hook-{command}\npython tine['report_other_hits']()\nend")
 
 
 def load_printers():
