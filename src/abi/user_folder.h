@@ -26,6 +26,10 @@ inline constexpr std::string_view kNotMade = "/not-made/";
 // there has this name followed by the host's absolute path.
 inline constexpr std::string_view kLinked = ".tine-linked";
 
+// If the user's file is opened only to append, its output has zeros in the place of the bytes that it had. A second
+// output, whose name has this after it, says how many by its size. So the two are merged, saved and lost together.
+inline constexpr std::string_view kUnstoredSuffix = ".tine-unstored";
+
 inline constexpr std::uint64_t kMostFileBytes = (1ULL << 40) - 1;
 
 struct Entry {

@@ -11,6 +11,7 @@
 #include "toolchain/guest/linux/published_files.h"
 #include "toolchain/guest/linux/scratch_files.h"
 #include "toolchain/guest/linux/stored_files.h"
+#include "toolchain/guest/linux/unstored_bytes.h"
 #include "toolchain/guest/linux/user_folder.h"
 #include "toolchain/guest/linux/working_folder.h"
 #include "toolchain/guest/numbers.h"
@@ -256,6 +257,7 @@ void WriteOrAppend(std::string_view name, std::uint64_t offset, std::span<const 
 
 std::uint64_t ReadFile(std::string_view name, std::uint64_t offset, std::span<char> bytes) {
   const std::uint64_t size_bytes = CallNode(Call::kReadFile, abi::FileAccess{ArrayOf(name), offset, ArrayOf(bytes)});
+  OverlayUnstored(name, offset, bytes.first(size_bytes));
   OverlaySharedMappings(name, offset, bytes.first(size_bytes));
   return size_bytes;
 }

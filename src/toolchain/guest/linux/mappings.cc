@@ -1,4 +1,5 @@
 #include "toolchain/guest/linux/mappings.h"
+#include "toolchain/guest/linux/unstored_bytes.h"
 
 #include <algorithm>
 #include <cstring>
@@ -33,6 +34,7 @@ void ForEachChange(const Mapping& mapping, auto visit) {
   for (std::uint64_t offset = offsets.begin; offset < offsets.end; offset += stored.size()) {
     const std::span piece(BytesAt(mapping, offset), std::min(stored.size(), offsets.end - offset));
     CallNode(Call::kReadFile, abi::FileAccess{name, offset, {AddressOf(stored.data()), piece.size()}});
+    OverlayUnstored(StoredNameOf(mapping.file.path), offset, std::span(stored).first(piece.size()));
     if (std::memcmp(stored.data(), piece.data(), piece.size()) != 0) visit(offset, piece);
   }
 }

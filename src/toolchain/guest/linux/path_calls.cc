@@ -75,7 +75,7 @@ long Open(int folder, const char* path, int flags, mode_t mode) {
     return -EACCES;  // Or it would seem to be empty.
   }
   CheckIsOrdinary(file);
-  if (writing) CopyIfInput(file, truncating ? 0 : UINT64_MAX);
+  if (writing) CopyIfInput(file, truncating ? 0 : UINT64_MAX, /*only_appends=*/(flags & O_APPEND) != 0);
   if (truncating && file.kind == FileKind::kStored) OpenFile(file, O_WRONLY).Resize(0);
   OpenFile open(std::move(file), flags);
   open.NotePlaced();

@@ -1,4 +1,5 @@
 #include "toolchain/guest/linux/paths.h"
+#include "toolchain/guest/linux/unstored_bytes.h"
 
 #include <fcntl.h>
 #include <unistd.h>
@@ -169,23 +170,29 @@ long CheckNameCanChange(const File& file) {
   return IsPermitted(AbsolutePath(file.path, ".."), W_OK) ? 0 : -EACCES;
 }
 
-void CopyIfInput(File& file, std::uint64_t size_bytes) {
+void CopyIfInput(File& file, std::uint64_t size_bytes, bool only_appends) {
   const std::string_view name = StoredNameOf(file.path);
   if (file.kind != FileKind::kInput || name.empty()) return;
   CheckIsOrdinary(file);
-  std::span bytes(reinterpret_cast<const char*>(file.input.begin), std::min(size_bytes, file.input.size()));
+  const std::uint64_t kept_bytes = std::min(size_bytes, file.input.size());
+  const bool is_left = only_appends && IsUsersFile(file) && kept_bytes != 0;
+  std::span bytes(reinterpret_cast<const char*>(file.input.begin), is_left ? 0 : kept_bytes);
   PrivateVector<char> fetched(IsUsersFile(file) ? bytes.size() : 0);
   if (!fetched.empty()) bytes = std::span(fetched).first(ReadUsersFile(file, 0, fetched));
   SpendOnBytes(bytes.size());
   ResizeFile(name, 0);
-  WriteFile(name, 0, bytes);
+  is_left ? LeaveUnstored(name, kept_bytes) : WriteFile(name, 0, bytes);
   const File input = std::exchange(file, {FileKind::kStored, file.path});
   RedirectDescriptors(input, file);
   TellOfOutput(file, size_bytes == 0 ? HowWritten::kEmptyFirst : HowWritten::kAppend);
 }
 
 void MoveName(const File& from, const PrivateString& to) {
-  if (from.kind == FileKind::kStored) RenameFile(StoredNameOf(from.path), StoredNameOf(to));
+  if (from.kind == FileKind::kStored) {
+    const std::string_view name = StoredNameOf(from.path);
+    CanHostRename(from.path, to) ? MoveUnstored(name, StoredNameOf(to)) : EndUnstored(name, /*are_kept=*/true);
+    RenameFile(name, StoredNameOf(to));
+  }
   if (from.kind == FileKind::kFolder && !IsUnlinked(to)) MakeFolder(to);
   if (from.kind == FileKind::kLink && !IsUnlinked(to)) MakeLink(to, PrivateString(LinkAt(from.path)));
   if (from.kind == FileKind::kInput && !IsUnlinked(to)) MakeFolder(AbsolutePath(to, ".."));

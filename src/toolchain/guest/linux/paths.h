@@ -21,7 +21,7 @@ PrivateString BeginOutput(std::string_view name);
 long CheckNameCanChange(const File& file);
 
 // Replaces an input that shows under /out with an output that has its first `size_bytes`. Leaves other files alone.
-void CopyIfInput(File& file, std::uint64_t size_bytes = UINT64_MAX);
+void CopyIfInput(File& file, std::uint64_t size_bytes = UINT64_MAX, bool only_appends = false);
 
 // Gives a file, a link or just a folder's own name another path. Whatever had it open follows.
 void MoveName(const File& from, const PrivateString& to);

@@ -10,6 +10,7 @@
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/linux/disputed_names.h"
 #include "toolchain/guest/linux/host_paths.h"
+#include "toolchain/guest/linux/unstored_bytes.h"
 #include "toolchain/guest/task.h"
 #include "toolchain/guest/will_items.h"
 
@@ -116,6 +117,17 @@ std::uint64_t Ask(std::string_view question, std::uint64_t most_bytes = UINT32_M
 
 void Tell(const Change& change, std::string_view path, std::string_view other = {}) {
   if (IsUsersPath(path)) Ask(Joined(folder::kChange, TextOf(change), StoredNameOf(path), kNul, other), 0);
+}
+
+std::uint64_t ReadSource(std::uint64_t identity, std::string_view origin, std::uint64_t offset, std::span<char> bytes) {
+  const PrivateString question = Joined(folder::kRead, TextOf(identity), StoredNameOf(origin));
+  for (std::uint64_t done = 0;;) {
+    const std::uint64_t size_bytes = Ask(question, std::min(bytes.size() - done, abi::kMiB), offset + done);
+    TakeAnswer(bytes.data() + done, size_bytes);
+    SpendOnBytes(size_bytes);
+    done += size_bytes;
+    if (size_bytes < abi::kMiB || done == bytes.size()) return done;
+  }
 }
 
 // Returns an errno, or 0.
@@ -272,19 +284,19 @@ void AdoptCopiesOfUsersFiles(std::span<const char> records) {
 std::uint64_t ReadUsersFile(const File& file, std::uint64_t offset, std::span<char> bytes) {
   if (const File copy = FollowHardLink(file); !IsUsersFile(copy))
     return ReadFile(StoredNameOf(copy.path), offset, bytes);
-  const Source& source = SourceOf(file);
-  const PrivateString question = Joined(folder::kRead, TextOf(source.identity), StoredNameOf(source.origin));
-  for (std::uint64_t done = 0;;) {
-    const std::uint64_t size_bytes = Ask(question, std::min(bytes.size() - done, abi::kMiB), offset + done);
-    TakeAnswer(bytes.data() + done, size_bytes);
-    SpendOnBytes(size_bytes);
-    done += size_bytes;
-    if (size_bytes < abi::kMiB || done == bytes.size()) return done;
-  }
+  return ReadSource(SourceOf(file).identity, SourceOf(file).origin, offset, bytes);
+}
+
+std::uint64_t ReadUsersFileAt(const PrivateString& path, std::uint64_t offset, std::span<char> bytes) {
+  LookAtUsersFile(path, S_IFREG);
+  const folder::Entry entry = UsersEntryAt(path);
+  return S_ISREG(entry.mode) ? ReadSource(entry.identity, OriginOf(path), offset, bytes) : 0;
 }
 
 void ListUsersFolder(const PrivateString& path, FolderEntries& entries) {
   if (IsUsersPath(path)) AddSeenFree(path);  // All but the names that it has.
+  if (IsUsersPath(path))
+    std::erase_if(entries, [](const auto& one) { return one.first.ends_with(folder::kUnstoredSuffix); });
   ListMovedFiles(path, entries);
   LookAtUsersFile(path, S_IFDIR);
   if (!S_ISDIR(UsersEntryAt(path).mode) || OriginOf(path).empty()) return;
@@ -333,6 +345,10 @@ void TellOfWrite(std::string_view path, HowWritten how) {
   if (!IsUsersPath(path)) return;
   Known* output = KnownAt(path);
   if (output == nullptr) output = &(*known)[PrivateString(path)];
+  // Only the first such change can find any.
+  if ((output->write ? output->write->how : output->amended) == HowWritten::kAppend) {
+    EndUnstored(StoredNameOf(path), /*are_kept=*/how == HowWritten::kUpdate);
+  }
   if (!output->write && output->amended < how) {
     output->amended = how;
     Tell({.kind = Change::Kind::kAmend, .how = how}, path);

@@ -30,6 +30,8 @@ File FollowHardLink(File file);
 PrivateVector<char> CopiesOfUsersFiles();
 void AdoptCopiesOfUsersFiles(std::span<const char> records);
 std::uint64_t ReadUsersFile(const File& file, std::uint64_t offset, std::span<char> bytes);
+// The one that had this path before an output took it.
+std::uint64_t ReadUsersFileAt(const PrivateString& path, std::uint64_t offset, std::span<char> bytes);
 void ListUsersFolder(const PrivateString& path, FolderEntries& entries);
 
 using HowWritten = abi::user_folder::Change::How;
