@@ -116,11 +116,13 @@ def test_blame_tells_the_benchs_stores_from_the_rtls_and_claims_nothing_of_a_con
     assert test.blame(None, "history[19]")["time"] == 19
 
 
-@pytest.mark.xfail(strict=True, reason="A25: only the outermost elements are followed")
-def test_blame_by_steps_lists_the_writer_of_a_nested_vector(tine, compile_program):
+def test_blame_by_steps_says_that_it_leaves_out_a_nested_vector(tine, compile_program):
     source = """#include <tine/tine.h>\nstd::vector<std::vector<int>> rows = {{1}};
         int main() { tine::fork([] { rows[0][0] = 0; }).join(); return rows[0][0]; }"""
-    assert "0.0" in tine.check("blame", tine.run(compile_program(source)).result["run"], "rows")
+    run = tine.run(compile_program(source)).result["run"]
+    outcome = tine("blame", run, "rows")
+    assert outcome.code == 2 and "holds elements elsewhere" in outcome.stderr, outcome
+    assert "0.0" in tine.check("blame", run, "rows[0]")
 
 
 CHECKED = """

@@ -79,6 +79,8 @@ int main() {
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W204: a destroyed model resets the time")
-def test_the_time_outlives_a_model(tine):
-    assert (50, 1) in SavedTest(tine, verilate_text({"tb.sv": COUNTER, "main.cpp": MADE_AGAIN})).wave()["tb.clk"]
+def test_a_model_that_is_made_again_gets_no_false_time(tine, tmp_path):
+    test = SavedTest(tine, verilate_text({"tb.sv": COUNTER, "main.cpp": MADE_AGAIN}))
+    assert "--evaluations" in test.refusal("wave", "-o", tmp_path / "wave.vcd")
+    assert "--evaluations" in test.refusal("peek", "--time", 50, "turns")
+    assert test.peek(10, "turns", "--evaluations") == 9

@@ -61,6 +61,21 @@ def test_a_large_memory_that_differed_before_any_other_signal_is_the_parting(tin
     assert diff(good, bad) == (1, {"time": 22, "signals": ["tb.large_one[4500]"]})
 
 
+VAST = """module tb;
+  logic [63:0] vast [4000000];
+  logic clk = 0, flag = 0;
+  always #1 clk = ~clk;
+  initial begin #20000 flag = $test$plusargs("bad"); vast[flag] = 1; #2 $display(vast[1]); $finish; end
+endmodule
+"""
+
+
+def test_a_parting_is_only_a_bound_if_a_memory_was_left_out(tine):
+    good, bad = (SavedTest(tine, verilate_text({"tb.sv": VAST}), argument) for argument in ("+good", "+bad"))
+    outcome = good("diff", bad.run)
+    assert outcome.code == 1 and "part at or before time 20000" in outcome.stdout and "tb.vast" in outcome.stderr, outcome
+
+
 def test_what_cannot_be_compared_is_named(tine):
     more = hidden(tine, "+good", "-DSTEP=1", "-DMORE")
     assert diff(hidden(tine, "+good"), more) == (2, {"time": None, "signals": [], "uncompared": ["tb.added", "tb.sparse"]})

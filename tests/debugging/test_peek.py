@@ -236,7 +236,9 @@ def test_blame_of_a_vector_or_a_string_counts_its_elements(tine, compile_program
     run = tine.run(compile_program(code)).result["run"]
     assert blame(tine, run, "counts") == [(1, "0.0", "merged"), (2, "0.1", "reduced")]
     assert blame(tine, run, "names[1]") == [(3, "0.2", "merged")]
-    said = tine("blame", run, "names").stderr
+    outcome = tine("blame", run, "names")
+    assert outcome.code == 2, outcome
+    said = outcome.stderr
     assert "writes to those are not listed" in said and "no step wrote" not in said
     assert "no step wrote" in tine("blame", run, "names[0]").stderr
 
@@ -462,7 +464,9 @@ def test_blame_gives_the_address_of_a_block_that_was_written_under_another_name(
       tine::fork([] {}).join();
     }"""
     run = tine.run(compile_program(code)).result["run"]
-    said = tine("blame", run, "results[2]").stderr
+    outcome = tine("blame", run, "results[2]")
+    assert outcome.code == 2, outcome
+    said = outcome.stderr
     assert "last at step 3 by task 0.2" in said and "no step wrote" not in said
     assert blame(tine, run, re.search(r"blame (0x\w+:8) too", said)[1]) == [(3, "0.2", "merged")]
 

@@ -138,7 +138,6 @@ int main() {
         (("reason", "another"), (), "the outcome of task 0 differs"),
         (("text", 1), ("--task", "0.0"), "in the text that was printed"),
         (("file", "log"), ("--task", "0.0"), "in the file"),
-        pytest.param(("lose", "text"), ("--task", "0.0"), "in the text", marks=pytest.mark.xfail(strict=True, reason="A24")),
     ],
 )
 def test_a_replay_compares_what_no_digest_covers(tine, compile_program, what, flags, message):
@@ -148,11 +147,32 @@ def test_a_replay_compares_what_no_digest_covers(tine, compile_program, what, fl
     assert_fails(tine("replay", run, *flags), 1, message)
 
 
+def assert_matches_in_part(tine, run, left_out):
+    outcome = tine("replay", run, "--task", "0.0")
+    assert outcome.code == 2 and "matches the record" in outcome.stderr and f"not compared: {left_out}" in outcome.stderr, outcome
+
+
+def test_a_replay_of_one_task_does_not_pass_over_text_that_the_record_has_lost(tine, compile_program):
+    run = tine.run(compile_program(SPEAKER), stdin="parity").result["run"]
+    forge(tine, run, "lose", "text")
+    assert_matches_in_part(tine, run, "text")
+
+
+def test_a_replay_of_one_task_names_what_it_appended(tine, compile_program):
+    source = '#include <tine/tine.h>\n#include <cstdio>\nint main() { FILE* log = fopen("log", "a"); tine::fork([=] { fputs("a", log); }).join(); }'
+    assert_matches_in_part(tine, tine.run(compile_program(source)).result["run"], 'what it appended to "log"')
+
+
 @pytest.mark.parametrize("route", ["dup2(1, 2)", 'freopen("/out/log", "w", stdout)', 'freopen("/dev/null", "w", stderr)'])
 def test_a_task_whose_parent_sent_its_text_elsewhere_replays(tine, compile_program, route):
     child = 'tine::fork([] { std::puts("out"); std::fputs("err", stderr); }).join();'
     source = f"#include <tine/tine.h>\n#include <unistd.h>\n#include <cstdio>\nint main() {{ {route}; {child} }}"
-    tine.check("replay", tine.run(compile_program(source)).result["run"], "--task", "0.0")
+    run = tine.run(compile_program(source)).result["run"]
+    tine.check("replay", run)
+    if "/out/log" in route:
+        assert_matches_in_part(tine, run, "text")
+    else:
+        tine.check("replay", run, "--task", "0.0")
 
 
 def test_a_task_whose_join_conflicted_replays_though_its_text_was_not_kept(tine, compile_program):
@@ -160,7 +180,7 @@ def test_a_task_whose_join_conflicted_replays_though_its_text_was_not_kept(tine,
     source = f"#include <tine/tine.h>\n#include <cstdio>\nint shared;\nint main() {{ {child} shared = 1; child.join(); }}"
     result = tine.run(compile_program(source)).result
     assert result["status"] == "conflict"
-    tine.check("replay", result["run"], "--task", "0.0")
+    assert_matches_in_part(tine, result["run"], "text")
 
 
 def test_diff_compares_why_the_roots_failed(tine, compile_program):

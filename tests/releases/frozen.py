@@ -41,7 +41,8 @@ def observe(tine: Tine, run: str, place: str) -> Json:
     }
     tine.check("replay", run, "--batch")
     if steps:
-        tine.check("replay", run, "--batch", "--task", task)
+        alone = tine("replay", run, "--batch", "--task", task)
+        assert alone.code == (2 if "tine: not compared: " in alone.stderr else 0), alone
         seen["peeks"] = [digest(tine.check("peek", run, "--step", step, place, "--raw")) for step in (1, len(steps))]
     shown = gdb(tine, run, task, "print/x $pc", "print/x $sp", "print/x *(unsigned long*)$sp@4", "continue")
     seen["gdb"] = re.findall(r"^\$\d = (.*)", shown, re.MULTILINE)

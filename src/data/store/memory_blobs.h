@@ -23,4 +23,10 @@ class MemoryBlobs : public BlobSource, public BlobSink {
   std::unordered_map<Hash, Blob> blobs_;
 };
 
+// Keeps nothing, for a file of which only the FileRef is wanted.
+class HashingSink : public BlobSink {
+ public:
+  Result<Hash> Put(ByteView bytes) override { return HashBytes(bytes); }
+};
+
 }  // namespace tine

@@ -30,17 +30,26 @@ bool HasNodes(const Type& type) {
   return std::ranges::any_of(kNames, [&](std::string_view name) { return type.name().starts_with(name); });
 }
 
-bool HasBuffersWithin(const Type& type, int depth, int& types_left) {
+bool IsStream(const Type& type) {
+  return type.name().starts_with("basic_") && (type.name().contains("stream<") || type.name().contains("buf<"));
+}
+
+// Whether any of its members or elements passes the test, at any depth.
+bool HasWithin(const Type& type, bool (*passes)(const Type&), int depth, int& types_left) {
   if (depth > Type::kMaxDepth || --types_left < 0) return false;
   const auto has_any = [&](const std::optional<Type>& part) {
-    return part && (HasBuffer(*part) || HasBuffersWithin(*part, depth + 1, types_left));
+    return part && (passes(*part) || HasWithin(*part, passes, depth + 1, types_left));
   };
   if (type.kind() == Type::Kind::kArray) return has_any(type.Inner());
   if (type.kind() != Type::Kind::kRecord) return false;
-  if (HasNodes(type)) return true;
   if (const auto start = MemberAt(type, {"_M_impl", "_M_start"}); start && HasBuffer(type))
     return has_any(start->type.Inner());
   return std::ranges::any_of(type.Members(), has_any, &Type::Member::type);
+}
+
+bool HasWithin(const Type& type, bool (*passes)(const Type&)) {
+  int types_left = 10'000;
+  return HasWithin(type, passes, 0, types_left);
 }
 
 }  // namespace
@@ -50,9 +59,10 @@ bool HasBuffer(const Type& type) {
 }
 
 bool HasBuffersWithin(const Type& type) {
-  int types_left = 10'000;
-  return HasBuffersWithin(type, 0, types_left);
+  return HasNodes(type) || HasWithin(type, [](const Type& part) { return HasBuffer(part) || HasNodes(part); });
 }
+
+bool HasStream(const Type& type) { return IsStream(type) || HasWithin(type, IsStream); }
 
 Result<std::uint64_t> ReadWord(abi::Address address, const ReadMemory& memory) {
   std::uint64_t word = 0;

@@ -21,6 +21,8 @@ Result<std::optional<Sequence>> ElementsOf(const Type& type, abi::Address addres
 bool HasBuffer(const Type& type);
 // Whether any of its members or elements is, at any depth; or it is or has a map, a list or the like.
 bool HasBuffersWithin(const Type& type);
+// Whether it is one of the library's streams or their buffers, or has one at any depth.
+bool HasStream(const Type& type);
 
 Result<std::uint64_t> ReadWord(abi::Address address, const ReadMemory& memory);
 

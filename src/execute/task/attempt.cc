@@ -69,6 +69,7 @@ Result<TaskResult> Attempt::Run(CheckpointKeeper* keeper, const Resumption* from
     TRY(transcriber_.Release());
     TRY(transcriber_.CheckPublished());
     result_.transcript = std::move(transcriber_).Finish();
+    result_.drew_entropy = random_calls_ > 0;
   }
   TRY(host_.log().Commit());
   return std::move(result_);

@@ -195,7 +195,7 @@ Result<> Children::Record(Joining& joining, const TaskId& child, const std::shar
   transcriber_.AddChildSteps(
       result.transcript,
       {child, memory_.digest(), failed ? std::optional(result.reason.substr(0, Step::kMostFailureBytes)) : std::nullopt,
-       result.test, conflict ? Summarise(*conflict) : ""});
+       result.test, conflict ? Summarise(*conflict) : "", result.drew_entropy});
   nested_forks_.Add(result);
   if (false_end && !conflict) {
     throw TaskFault{

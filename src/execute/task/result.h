@@ -52,8 +52,9 @@ struct Step {
   std::optional<TestEnd> test;
   // The summary, if this join conflicted. The report is in the root's result, which an aborted run never gets.
   std::string conflict;
+  bool drew_entropy = false;  // See TaskResult.
   TINE_FIELDS(task, digest, failure)
-  TINE_ADDED_FIELDS(test, conflict)
+  TINE_ADDED_FIELDS(test, conflict, drew_entropy)
 
   std::optional<std::string> WhyNotPassed() const { return conflict.empty() ? failure : "conflict: " + conflict; }
 };
@@ -137,10 +138,11 @@ struct TaskResult {
   std::optional<TestEnd> test;
   std::map<std::string, std::uint64_t> told_ends;  // Where some of `appended` must go. See abi::Call::kNoteTold.
   FirstMakers first_makers;                        // Of some of `files`.
+  bool drew_entropy = false;                       // Itself, and so the job's seed reached it.
 
   TINE_FIELDS(outcome, exit_code, reason, conflict, wanted_heap_bytes, message, patches, edits, net_changes,
               contributions, picks, transcript, files)
-  TINE_ADDED_FIELDS(frees, appended, test, told_ends, first_makers)
+  TINE_ADDED_FIELDS(frees, appended, test, told_ends, first_makers, drew_entropy)
 
   // Whether it has a write to any byte of `range`. Contributions do not count.
   Result<bool> Writes(Range range, BlobSource& source) const {

@@ -126,7 +126,7 @@ struct RunRecord {
 
   FileRef leftovers;  // Encoded Leftovers, one after another, in order.
   std::uint64_t failed_leftover_count = 0;
-  std::optional<std::uint32_t> children_forked;  // By an aborted run's root, if that is known.
+  std::optional<std::uint32_t> children_forked;      // By an aborted run's root, if that is known.
   std::map<TaskId, std::uint32_t> forked_by_others;  // Likewise, by each other task that was under way.
 
   // See outputs.h. For each of `files` in order, unless none is packed: 0, or its pack's place in `packs`, from 1.
@@ -136,11 +136,12 @@ struct RunRecord {
   std::vector<TaskId> makers;
   // Each is in one of `packs`. They differ from run to run, and are in no hash.
   std::vector<KeptCheckpoints> checkpoints;
+  bool root_drew_entropy = false;  // Only an answer says. Each step says so of its own task.
 
   TINE_FIELDS(status, exit_code, reason, conflict, cause, stdout_text, stderr_text, text_spans, steps, step_count,
               failed_step_count, files, output_hash, steps_hash, stats)
   TINE_ADDED_FIELDS(warnings, leftovers, failed_leftover_count, packs, pack_numbers, makers, names, tests, checkpoints,
-                    children_forked, forked_by_others)
+                    children_forked, forked_by_others, root_drew_entropy)
 
   // The tasks are the root and those that were joined. A node that was lost takes its own counts with it.
   void SetStats(std::chrono::nanoseconds wall_time, std::chrono::nanoseconds task_cpu_time, std::uint64_t attempts,

@@ -48,6 +48,7 @@ Result<RunRecord> RecordBuilder::ForAnswer(const TaskResult& root, BlobSource& b
   }
   record.exit_code = root.exit_code;
   record.conflict = root.conflict;
+  record.root_drew_entropy = root.drew_entropy;
   if (record.status == RunStatus::kFailed) {
     record.reason = root.reason.empty() ? fmt::format("exit code {}", root.exit_code) : root.reason;
     record.cause = TRY(FindCause(record.reason, root.transcript, source));

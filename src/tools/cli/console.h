@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "data/store/file.h"
+#include "data/store/memory_blobs.h"
 #include "tools/client/run_service.h"
 
 namespace tine {
@@ -33,17 +34,12 @@ class Console {
  private:
   using Clock = std::chrono::steady_clock;
 
-  // Keeps nothing, for a file of which only the FileRef is wanted.
-  struct Hasher : BlobSink {
-    Result<Hash> Put(ByteView bytes) override { return HashBytes(bytes); }
-  };
-
   void EraseProgress();
 
   const bool stdout_is_terminal_;
   const bool stderr_is_terminal_;
   TextPosition printed_;
-  Hasher hasher_;
+  HashingSink hasher_;
   FileWriter printed_stdout_{hasher_};
   FileWriter printed_stderr_{hasher_};
   bool in_mid_line_ = false;  // Where stderr goes.

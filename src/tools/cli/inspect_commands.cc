@@ -3,10 +3,12 @@
 #include "runs/run/run_id.h"
 #include "tools/cli/command_line.h"
 #include "tools/cli/console.h"
+#include "tools/cli/incomplete_answer.h"
 #include "tools/cli/memory_text.h"
 #include "tools/cli/open_past.h"
 #include "tools/cli/open_service.h"
 #include "tools/cli/signal_commands.h"
+#include "tools/cli/unlike_seeds.h"
 #include "tools/replay/blame.h"
 #include "tools/report/json.h"
 
@@ -29,20 +31,28 @@ Result<Destination> AfterStep(const SavedRun& saved, StepNumber number) {
   return Destination{child.Parent(), child.number()};
 }
 
+// Under those rules a child's changes to a stream came in its will, which the parent carried out after the step.
+bool LacksChangesToStreams(const PastRun& past) { return past.context().program->descriptor().rules_version <= 10; }
+constexpr const char* kChangesToStreams =
+    "a step of a program that Tine 0.1.0 linked lacks its child's changes to a C++ stream; link it and run it again";
+
 // With --raw, it goes on after the `printed_bytes` of an earlier try.
-Result<> PrintPlace(PastRun& past, const Flags& flags, std::uint64_t& printed_bytes, Console& console) {
+Result<Omissions> PrintPlace(PastRun& past, const Flags& flags, std::uint64_t& printed_bytes, Console& console) {
   const Places places(past.context().program->elf());
   const std::unique_ptr<PastMemory> memory = TRY(PastMemory::At(past, *flags.step));
+  const Result<Place> found = places.Find(flags.place, ReaderOf(*memory));
+  const bool may_be_stale = LacksChangesToStreams(past) && found && found->type && HasStream(*found->type);
+  const Omissions omissions = may_be_stale ? Omissions{kChangesToStreams} : Omissions();
   if (!flags.raw) {
     console.Print(kStdout, TRY(DescribePlace(places, *memory, flags.place)));
-    return {};
+    return omissions;
   }
-  const Range place = TRY(places.Find(flags.place, ReaderOf(*memory))).range;
+  const Range place = TRY(found).range;
   for (; printed_bytes < place.size(); printed_bytes += kRawBytesAtOnce) {
     const Address at = place.begin + printed_bytes;
     console.Print(kStdout, AsText(TRY(memory->Read({at, std::min(place.end, at + kRawBytesAtOnce)}))));
   }
-  return {};
+  return omissions;
 }
 
 Result<ExitCode> Peek(RunService& /*service*/, SavedRun& saved, const Flags& flags, Console& console) {
@@ -51,15 +61,19 @@ Result<ExitCode> Peek(RunService& /*service*/, SavedRun& saved, const Flags& fla
   }
   if (flags.when()) return PeekInTask(saved, flags, console);
   std::uint64_t printed_bytes = 0;
-  TRY(OpenPast(saved, flags.cluster, TRY(AfterStep(saved, *flags.step)), console,
-               [&](PastRun& past) { return PrintPlace(past, flags, printed_bytes, console); }));
-  return ExitCode::kOk;
+  Omissions omissions;
+  TRY(OpenPast(saved, flags.cluster, TRY(AfterStep(saved, *flags.step)), console, [&](PastRun& past) -> Result<> {
+    omissions = TRY(PrintPlace(past, flags, printed_bytes, console));
+    return {};
+  }));
+  return Conclude(ExitCode::kOk, omissions, console);
 }
 
 struct BlamedBytes {
   std::vector<Range> ranges;  // The place, and then its elements if it is a vector or a string.
   bool has_more = false;      // Whether `peek` shows others too.
   bool may_move = false;      // Whether a pointer was followed.
+  bool may_have_stream = false;
 };
 
 Result<BlamedBytes> FindBytes(const Places& places, std::string_view text, const ReadMemory& read, bool with_elements) {
@@ -67,6 +81,7 @@ Result<BlamedBytes> FindBytes(const Places& places, std::string_view text, const
   const Range range = found;
   if (!range.Valid()) return Fail(ErrorKind::kBadInput, "{} is outside a task's memory", text);
   BlamedBytes blamed = {{range}, type && HasBuffersWithin(*type)};
+  blamed.may_have_stream = !type || HasStream(*type);
   if (!type || !HasBuffer(*type) || !with_elements) return blamed;
   const std::optional<Sequence> elements = TRY(ElementsOf(*type, range.begin, read));
   const Range buffer = elements ? Range(elements->begin, elements->AddressOf(elements->count)) : Range();
@@ -118,22 +133,24 @@ Result<ExitCode> PrintBlame(RunService& /*service*/, SavedRun& saved, const Flag
                        : fmt::format("{:>7}  {:12}  {}\n", blame.step, blame.task.ToString(), ToString(blame.effect));
   }
   console.Print(kStdout, text);
+  Omissions omissions;
+  if (LacksChangesToStreams(*past) && blamed.may_have_stream) omissions.emplace_back(kChangesToStreams);
   if (!unsure.empty()) {
-    console.Say(fmt::format(
-        "tine: the bytes that {0} has in the end were also written while it did not have them, last at step {1} by "
+    omissions.push_back(fmt::format(
+        "the bytes that {0} has in the end were also written while it did not have them, last at step {1} by "
         "task {2}; if they came to it by a move or a swap, blame {3:#x}:{4} too",
         flags.place, unsure.back().step, unsure.back().task.ToString(), place.begin, place.size()));
   }
   if (blamed.has_more) {
-    console.Say(
-        fmt::format("tine: {} holds elements elsewhere, and writes to those are not listed; name the vector or "
+    omissions.push_back(
+        fmt::format("{} holds elements elsewhere, and writes to those are not listed; name the vector or "
                     "string itself, or an address",
                     flags.place));
   } else if (found.empty() && unsure.empty()) {
     console.Say(fmt::format("tine: no step wrote {} ({:#x}:{}); task {} itself may have", flags.place, place.begin,
                             place.size(), name));
   }
-  return ExitCode::kOk;
+  return Conclude(ExitCode::kOk, omissions, console);
 }
 
 std::string DescribeSide(const SavedRun& saved, StepNumber number) {
@@ -154,16 +171,13 @@ Result<bool> KeptTheSame(SavedRun& first, SavedRun& second) {
   return one.files == other.files && std::ranges::equal(ones, others, {}, verdicts, verdicts);
 }
 
-Result<ExitCode> Diff(RunService& service, SavedRun& first, const Flags& flags, Console& console) {
-  const std::unique_ptr<SavedRun> second =
-      TRY(SavedRun::Open(service, TRY(ResolveRun(service, flags.other_run)), &first));
-  if (flags.task) return DiffTasks(first, *second, flags, console);
-  const std::optional<StepNumber> number = FirstDifference(first.steps(), second->steps());
+Result<ExitCode> DiffSteps(SavedRun& first, SavedRun& second, const Flags& flags, Console& console) {
+  const std::optional<StepNumber> number = FirstDifference(first.steps(), second.steps());
   if (!number) {
-    bool same = HaveSameOutput(first.manifest().record, second->manifest().record);
+    bool same = HaveSameOutput(first.manifest().record, second.manifest().record);
     if (same && !IsAnswer(first.manifest().record.status)) {
-      same = TRY(KeptTheSame(first, *second));
-      if (same && !AreOneExecution(first.manifest(), second->manifest())) {
+      same = TRY(KeptTheSame(first, second));
+      if (same && !AreOneExecution(first.manifest(), second.manifest())) {
         return Fail(ErrorKind::kBadInput,
                     "neither run has an answer; what they kept does not differ, but what had not ended cannot be "
                     "compared; give --task");
@@ -174,13 +188,13 @@ Result<ExitCode> Diff(RunService& service, SavedRun& first, const Flags& flags, 
     return same ? ExitCode::kOk : ExitCode::kFailed;
   }
   console.Print(kStdout, fmt::format("the runs first differ at step {}\n{}{}", *number, DescribeSide(first, *number),
-                                     DescribeSide(*second, *number)));
+                                     DescribeSide(second, *number)));
   const Result<Step> one = first.StepAt(*number);
-  const Result<Step> other = second->StepAt(*number);
+  const Result<Step> other = second.StepAt(*number);
   if (!one || !other || one->task.Parent() != other->task.Parent()) return ExitCode::kFailed;
   Changes changes;
   TRY(OpenPast(first, flags.cluster, TRY(AfterStep(first, *number)), console, [&](PastRun& first_past) -> Result<> {
-    TRY(OpenPast(*second, flags.cluster, TRY(AfterStep(*second, *number)), console, [&](PastRun& past) -> Result<> {
+    TRY(OpenPast(second, flags.cluster, TRY(AfterStep(second, *number)), console, [&](PastRun& past) -> Result<> {
       changes = TRY(ChangesBetweenRuns(first_past, past, *number, kMostChanges));
       return {};
     }));
@@ -191,6 +205,17 @@ Result<ExitCode> Diff(RunService& service, SavedRun& first, const Flags& flags, 
                             changes.first.empty() ? " is the same; the child returned or failed otherwise" : ":",
                             DescribeChanges(changes, "|")));
   return ExitCode::kFailed;
+}
+
+Result<ExitCode> Diff(RunService& service, SavedRun& first, const Flags& flags, Console& console) {
+  const std::unique_ptr<SavedRun> second =
+      TRY(SavedRun::Open(service, TRY(ResolveRun(service, flags.other_run)), &first));
+  const ExitCode code =
+      TRY(flags.task ? DiffTasks(first, *second, flags, console) : DiffSteps(first, *second, flags, console));
+  if (code != ExitCode::kFailed) return code;
+  // Then the difference may say nothing of what the user changed.
+  const std::optional<std::string> seeds = TRY(DescribeUnlikeSeeds(service, first, *second, flags.task));
+  return seeds ? Conclude(ExitCode::kOk, {*seeds}, console) : code;
 }
 
 void AddPlaceArgument(CLI::App& command, std::string& place) {

@@ -3,6 +3,7 @@
 
 #include "runs/run/run_id.h"
 #include "tools/cli/command_line.h"
+#include "tools/cli/incomplete_answer.h"
 #include "tools/cli/open_service.h"
 #include "tools/cli/stepper.h"
 #include "tools/client/interruption.h"
@@ -56,16 +57,18 @@ Result<RerunOutcome> ReplayAll(SavedRun& saved, RunService& keeper, const Flags&
 }
 
 Result<RerunOutcome> ReplayTask(SavedRun& saved, const TaskId& task, StepNumber last, const Flags& flags) {
-  return RerunOutcome{TRY(TRY(PastRun::Open(saved, {}, flags.resources.memory_bytes))->Verify(task, last))};
+  auto [mismatch, omissions] = TRY(TRY(PastRun::Open(saved, {}, flags.resources.memory_bytes))->Verify(task, last));
+  return RerunOutcome{.mismatch = std::move(mismatch), .omissions = std::move(omissions)};
 }
 
 Result<ExitCode> ReplayUnjoined(SavedRun& saved, const Leftover& child, const Flags& flags) {
-  const std::optional<std::string> mismatch =
+  const auto [mismatch, omissions] =
       TRY(TRY(PastRun::Open(saved, {}, flags.resources.memory_bytes))->VerifyUnjoined(child));
-  Console().Say(
-      fmt::format("tine: replay of {}: {}", ToString(saved.manifest().id),
-                  mismatch.value_or("the task was not joined; its verdict, text and files match the record")));
-  return mismatch ? ExitCode::kFailed : ExitCode::kOk;
+  const char* const matching = omissions.empty() ? "its verdict, text and files match" : "its verdict matches";
+  Console console;
+  console.Say(fmt::format("tine: replay of {}: {}", ToString(saved.manifest().id),
+                          mismatch.value_or(fmt::format("the task was not joined; {} the record", matching))));
+  return Conclude(mismatch ? ExitCode::kFailed : ExitCode::kOk, omissions, console);
 }
 
 Result<ExitCode> Replay(const Flags& flags) {
@@ -79,7 +82,7 @@ Result<ExitCode> Replay(const Flags& flags) {
   if (unjoined && !saved->StepOf(task) && !flags.rerun.last_step) return ReplayUnjoined(*saved, *unjoined, flags);
   const ChosenSteps steps = TRY(ChooseSteps(*saved, task, flags.rerun.last_step));
   Console console;
-  const auto [mismatch, kept] =
+  const auto [mismatch, kept, omissions] =
       TRY(task.is_root() ? ReplayAll(*saved, *service, flags, console) : ReplayTask(*saved, task, steps.last, flags));
 
   const std::string matching = steps.count == 1 ? "1 step matches" : fmt::format("all {} steps match", steps.count);
@@ -87,11 +90,12 @@ Result<ExitCode> Replay(const Flags& flags) {
                           mismatch.value_or(matching + " the record")));
   if (mismatch) return ExitCode::kFailed;
   if (kept) console.Print(abi::Stream::kStdout, ToString(*kept) + "\n");
+  const ExitCode code = Conclude(ExitCode::kOk, omissions, console);
   if (flags.interactive && steps.count > 0) {
     TRY(saved->LoadSteps());
     StepThrough(*TRY(PastRun::Open(*saved)), flags.rerun.last_step ? steps.last : steps.first, console);
   }
-  return ExitCode::kOk;
+  return code;
 }
 
 }  // namespace

@@ -20,6 +20,7 @@ using enum abi::Stream;
 
 constexpr std::uint64_t kMostWordsInWave = 65'536;
 constexpr std::size_t kMostShownDifferences = 24;
+constexpr std::uint64_t kRulesThatNameAllState = 14;
 
 struct OpenTask {
   std::unique_ptr<PastRun> past;
@@ -48,10 +49,9 @@ std::string SomeOf(std::vector<std::string> names) {
   return fmt::format("{}", fmt::join(names, ", "));
 }
 
-void SayLeftOut(const std::vector<std::string>& memories, std::uint64_t most_words, Console& console) {
-  if (memories.empty()) return;
-  console.Say(fmt::format("tine: memories of over {} words are left out, unless one is the --scope: {}", most_words,
-                          SomeOf(memories)));
+std::string DescribeLeftOut(const std::vector<std::string>& memories, std::uint64_t most_words) {
+  return fmt::format("memories of over {} words are left out, unless one is the --scope: {}", most_words,
+                     SomeOf(memories));
 }
 
 // What lies in `scope` that no probe can watch. A string counts as compared if it ends alike.
@@ -77,16 +77,36 @@ std::vector<std::string> Unwatched(const std::array<const OpenTask*, 2>& tasks,
   return {names.begin(), names.end()};
 }
 
-std::string Describe(const Parting& parting, std::uint64_t from, const std::array<std::string, 2>& runs) {
-  if (!parting.time && !parting.uncompared.empty())
+Omissions OmissionsOf(const Parting& parting, std::uint64_t from) {
+  Omissions omissions;
+  if (!parting.uncompared.empty()) {
+    omissions.push_back(
+        fmt::format("not compared, since the models do not have them alike or they cannot be watched: {}; a --scope "
+                    "can leave them out",
+                    SomeOf(parting.uncompared)));
+  }
+  if (!parting.left_out.empty()) omissions.push_back(DescribeLeftOut(parting.left_out, kMostComparedWords));
+  if (!parting.unlike_from_start.empty()) {
+    omissions.push_back(fmt::format("large memories that already differ at time {} are left out: {}", from,
+                                    SomeOf(parting.unlike_from_start)));
+  }
+  return omissions;
+}
+
+std::string Describe(const Parting& parting, bool is_complete, std::uint64_t from,
+                     const std::array<std::string, 2>& runs) {
+  if (!parting.time && !is_complete)
     return fmt::format("the {} signals that could be compared do not differ, but others may\n", parting.compared);
   if (!parting.time) return fmt::format("all {} signals are the same to the end\n", parting.compared);
   if (parting.differences.empty()) {
-    return fmt::format("all {} signals are the same until time {}, where it ends in {} and goes on in {}\n",
-                       parting.compared, *parting.time, runs[parting.ends_first], runs[1 - parting.ends_first]);
+    return fmt::format("{} {} signals{} are the same until time {}, where it ends in {} and goes on in {}\n",
+                       is_complete ? "all" : "the", parting.compared, is_complete ? "" : " that were compared",
+                       *parting.time, runs[parting.ends_first], runs[1 - parting.ends_first]);
   }
-  std::string text = fmt::format("the runs {} at time {}, in {} of {} signals ({} | {})\n",
-                                 from > 0 && parting.time == from ? "already differ" : "part", *parting.time,
+  const char* const verb = from > 0 && parting.time == from ? "already differ at"
+                           : parting.left_out.empty()       ? "part at"
+                                                            : "part at or before";
+  std::string text = fmt::format("the runs {} time {}, in {} of {} signals ({} | {})\n", verb, *parting.time,
                                  parting.differences.size(), parting.compared, runs[0], runs[1]);
   for (const auto& [signal, values] :
        std::span(parting.differences).first(std::min(parting.differences.size(), kMostShownDifferences))) {
@@ -157,7 +177,7 @@ Result<ExitCode> WriteWave(SavedRun& saved, const SignalFlags& flags, Console& c
 
   std::vector<std::string> left_out;
   for (const Signal& memory : list.large_memories) left_out.push_back(memory.name);
-  SayLeftOut(left_out, kMostWordsInWave, console);
+  if (!left_out.empty()) console.Say("tine: " + DescribeLeftOut(left_out, kMostWordsInWave));
   std::vector<std::string> forced;
   for (const Signal& signal : list.unwatchable) {
     if (signal.variable->is_forced) forced.push_back(signal.name);
@@ -184,26 +204,24 @@ Result<ExitCode> DiffTasks(SavedRun& first, SavedRun& second, const SignalFlags&
   Parting parting = TRY(FindParting(tests, flags.scope, flags.from.value_or(0), are_one_execution, on_alike));
   if (!parting.time && !are_one_execution)
     std::ranges::move(Unwatched({&one, &other}, tests, flags.scope), std::back_inserter(parting.uncompared));
-  if (!parting.uncompared.empty()) {
-    console.Say(
-        fmt::format("tine: not compared, since the models do not have them alike or they cannot be watched: {}; a "
-                    "--scope can leave them out",
-                    SomeOf(parting.uncompared)));
+  Omissions omissions = OmissionsOf(parting, flags.from.value_or(0));
+  const auto is_old = [](const OpenTask* task) {
+    return task->timeline->program().descriptor().rules_version < kRulesThatNameAllState;
+  };
+  if (!are_one_execution && (is_old(&one) || is_old(&other))) {
+    omissions.emplace_back(
+        "a program that Tine 0.5.0 or earlier linked has no names for a netlist's cells or a function's static "
+        "variables; link it again, and rerun the test");
   }
-  SayLeftOut(parting.left_out, kMostComparedWords, console);
   Json json = {{"time", parting.time ? Json(*parting.time) : Json()}, {"signals", Json::array()}};
   for (const Parting::Difference& difference : parting.differences) json["signals"].push_back(difference.signal);
   if (!parting.time && !parting.uncompared.empty()) json["uncompared"] = parting.uncompared;
-  if (!parting.unlike_from_start.empty()) {
-    json["already_differ"] = parting.unlike_from_start;
-    console.Say(fmt::format("tine: large memories that already differ at time {} are left out: {}",
-                            flags.from.value_or(0), SomeOf(parting.unlike_from_start)));
-  }
+  if (!parting.unlike_from_start.empty()) json["already_differ"] = parting.unlike_from_start;
+  if (!parting.left_out.empty()) json["left_out"] = parting.left_out;
   console.Print(kStdout, flags.json ? Dump(json)
-                                    : Describe(parting, flags.from.value_or(0),
+                                    : Describe(parting, omissions.empty(), flags.from.value_or(0),
                                                {ToString(first.manifest().id), ToString(second.manifest().id)}));
-  if (parting.time) return ExitCode::kFailed;
-  return parting.uncompared.empty() ? ExitCode::kOk : ExitCode::kBadUsage;
+  return Conclude(parting.time ? ExitCode::kFailed : ExitCode::kOk, omissions, console);
 }
 
 }  // namespace tine

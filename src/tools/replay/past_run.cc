@@ -8,7 +8,9 @@
 #include "base/check.h"
 #include "base/quoted.h"
 #include "cluster/config/config.h"
+#include "data/store/memory_blobs.h"
 #include "data/workspace/recipe.h"
+#include "execute/task/coverage_sum.h"
 #include "execute/task/task_memory.h"
 #include "runs/run/record_builder.h"
 
@@ -23,14 +25,11 @@ std::filesystem::path SpillFolder() {
   return error ? "/tmp" : folder;
 }
 
-class HashingSink : public BlobSink {
- public:
-  Result<Hash> Put(ByteView bytes) override { return HashBytes(bytes); }
-};
+enum class TextMatch : std::uint8_t { kDiffers, kSomeStreams, kWhole };
 
 // An ancestor may have sent any of the task's streams, as a whole, to another stream, a file or nowhere.
-Result<bool> MatchesRecordedText(SavedRun& saved, const TaskId& task, std::span<const TextPiece> text,
-                                 BlobSource& blobs) {
+Result<TextMatch> MatchRecordedText(SavedRun& saved, const TaskId& task, std::span<const TextPiece> text,
+                                    BlobSource& blobs) {
   HashingSink sink;
   RecordBuilder recorded(blobs, sink);
   const auto add = [&](const TaskId& writer, abi::Stream /*stream*/, ByteView bytes) {
@@ -41,17 +40,20 @@ Result<bool> MatchesRecordedText(SavedRun& saved, const TaskId& task, std::span<
   std::map<abi::Stream, unsigned> bits;
   for (const TextPiece& piece : text) {
     bits.try_emplace(piece.stream, 1U << bits.size());
-    if (bits.size() > kMostStreams) return true;
+    if (bits.size() > kMostStreams) return TextMatch::kSomeStreams;
   }
-  for (unsigned shown = (1U << bits.size()) - 1;; --shown) {
+  const unsigned all = (1U << bits.size()) - 1;
+  for (unsigned shown = all;; --shown) {
     Transcript kept;
     for (const TextPiece& piece : text) {
       if ((shown & bits[piece.stream]) != 0) kept.text.push_back({piece.task, abi::Stream::kStdout, piece.text});
     }
     RecordBuilder replayed(blobs, sink);
     TRY(replayed.Add(kept));
-    if (HaveSameOutput(TRY(recorded.SoFar(RunStatus::kOk)), TRY(replayed.SoFar(RunStatus::kOk)))) return true;
-    if (shown == 0) return false;
+    if (HaveSameOutput(TRY(recorded.SoFar(RunStatus::kOk)), TRY(replayed.SoFar(RunStatus::kOk)))) {
+      return shown == all ? TextMatch::kWhole : TextMatch::kSomeStreams;
+    }
+    if (shown == 0) return TextMatch::kDiffers;
   }
 }
 
@@ -85,26 +87,45 @@ Result<bool> StartsWith(const FileReader& whole, std::uint64_t whole_bytes, cons
 }
 
 // A step's digest covers neither the text nor the files of the task that it joins.
-Result<std::optional<std::string>> CompareOutput(SavedRun& saved, const TaskId& task, const TaskResult& result,
-                                                 BlobSource& blobs) {
+Result<ReplayComparison> CompareOutput(SavedRun& saved, const TaskId& task, const TaskResult& result,
+                                       BlobSource& blobs) {
   const RunRecord& record = saved.manifest().record;
   const std::string step = saved.StepOf(task) ? DescribeStep(*saved.StepOf(task), task) : "task " + task.ToString();
-  bool has_same_text = TRY(MatchesRecordedText(saved, task, result.transcript.text, blobs));
-  if (!has_same_text && record.status == RunStatus::kAborted) {
-    has_same_text = TRY(MatchesRecordedText(saved, task, TRY(TextAsSalvaged(task, result, blobs)), blobs));
+  TextMatch text = TRY(MatchRecordedText(saved, task, result.transcript.text, blobs));
+  bool has_compared_appends = result.appended.empty();
+  if ((text != TextMatch::kWhole || !has_compared_appends) && record.status == RunStatus::kAborted) {
+    const TextMatch salvaged = TRY(MatchRecordedText(saved, task, TRY(TextAsSalvaged(task, result, blobs)), blobs));
+    text = std::max(text, salvaged);
+    has_compared_appends |= salvaged == TextMatch::kWhole;
   }
-  if (!has_same_text) return fmt::format("{} differs from the record in the text that was printed", step);
-  // After a conflict, the record may have another task's file of the same name.
-  if (record.status == RunStatus::kConflict) return std::nullopt;
+  if (text == TextMatch::kDiffers) {
+    return ReplayComparison{fmt::format("{} differs from the record in the text that was printed", step)};
+  }
+  std::vector<std::string> left_out;
+  if (text == TextMatch::kSomeStreams) left_out.emplace_back("text that the record does not have under this task");
+  if (!has_compared_appends) left_out.push_back("what it appended to " + Quoted(result.appended.begin()->first));
+  std::optional<std::string> unmatched;
   for (const auto& [name, file] : result.files) {
     const auto recorded = record.files.find(name);
-    if (recorded == record.files.end() || recorded->second == file.contents) continue;
+    if (IsCoverageWork(name) || (recorded != record.files.end() && recorded->second == file.contents)) continue;
     // Later tasks may have appended to it.
-    if (!TRY(StartsWith(FileReader(saved, recorded->second), recorded->second.size, file, blobs))) {
-      return fmt::format("{} differs from the record in the file {}", step, Quoted(name));
+    const bool is_recorded = recorded != record.files.end();
+    if (is_recorded && TRY(StartsWith(FileReader(saved, recorded->second), recorded->second.size, file, blobs)))
+      continue;
+    // After a conflict, the record may have another task's file of the same name.
+    if (is_recorded && record.status != RunStatus::kConflict) {
+      return ReplayComparison{fmt::format("{} differs from the record in the file {}", step, Quoted(name))};
     }
+    if (!unmatched) unmatched = name;
   }
-  return std::nullopt;
+  if (unmatched)
+    left_out.push_back("files that the record does not have from this task, such as " + Quoted(*unmatched));
+  ReplayComparison comparison;
+  for (const std::string& what : left_out) {
+    comparison.omissions.push_back(
+        fmt::format("not compared: {}; leave out --task to compare all that the run kept", what));
+  }
+  return comparison;
 }
 
 }  // namespace
@@ -187,7 +208,7 @@ std::unique_ptr<PastHost> PastRun::HostFor(const TaskId& task, std::stop_token s
 }
 
 std::unique_ptr<TaskHost> PastRun::HostApartFor(const TaskId& task, std::stop_token stop) {
-  CHECK(!state_->executions_apart);
+  if (state_->executions_apart) state_->executions_apart->Stop();
   const auto make_host = [&s = *state_](const TaskId& each, const Executions::Caller& caller) {
     return std::make_unique<PastHost>(s.past_apart(), each, caller);
   };
@@ -232,31 +253,31 @@ Result<> PastRun::ChargeForSnapshot(const TaskId& task) {
   return state_->executions->Charge(std::vector(makers.begin(), makers.end()));
 }
 
-Result<std::optional<std::string>> PastRun::VerifyUnjoined(const Leftover& child) {
+Result<ReplayComparison> PastRun::VerifyUnjoined(const Leftover& child) {
   const TaskId task = TaskId::Root().Child(child.first);
   const std::shared_ptr<const TaskResult> result = TRY(Execute(task));
   // An abort also fails a child for a file that another one has made.
   const bool had_failed = child.verdict == Leftover::Verdict::kFailed;
   if (!child.reason.starts_with("conflict") &&
       (had_failed != (result->outcome == Outcome::kFailed) || !result->reason.starts_with(child.reason))) {
-    return fmt::format("task {} differs from the record in its verdict", task.ToString());
+    return ReplayComparison{fmt::format("task {} differs from the record in its verdict", task.ToString())};
   }
   return CompareOutput(saved(), task, *result, blobs());
 }
 
-Result<std::optional<std::string>> PastRun::Verify(const TaskId& task, StepNumber last) {
+Result<ReplayComparison> PastRun::Verify(const TaskId& task, StepNumber last) {
   Executions& executions = *state_->executions;
-  const auto execute = [&]() -> Result<std::optional<std::string>> {
+  const auto execute = [&]() -> Result<ReplayComparison> {
     for (const Step& step : std::span(saved().steps()).first(last)) {
       std::shared_ptr<const TaskResult> result;
       if (step.task == task) result = TRY(executions.Execute(task, state_->caller));
       if (task.Contains(step.task)) TRY(executions.AwaitJoinOf(step.task, state_->caller));
       if (result) return CompareOutput(saved(), task, *result, blobs());
     }
-    return std::nullopt;
+    return ReplayComparison();
   };
-  const Result<std::optional<std::string>> difference = execute();
-  return !difference && executions.mismatch() ? executions.mismatch() : difference;
+  const Result<ReplayComparison> difference = execute();
+  return !difference && executions.mismatch() ? ReplayComparison{executions.mismatch()} : difference;
 }
 
 }  // namespace tine

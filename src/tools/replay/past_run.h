@@ -9,9 +9,16 @@
 // host's cores, and no more of them than is needed. If one of them differs from the record, the error is kAbort.
 #pragma once
 
+#include "tools/replay/omissions.h"
 #include "tools/replay/past_host.h"
 
 namespace tine {
+
+// Of an execution with the record.
+struct ReplayComparison {
+  std::optional<std::string> mismatch;  // The first.
+  Omissions omissions;
+};
 
 // Thread-safe. It must outlive every Runner, host and Blob that comes of it.
 class PastRun {
@@ -40,7 +47,7 @@ class PastRun {
   // K has just been joined when it is given an event::Joined for the child saved().StepAt(K)->task.
   std::unique_ptr<PastHost> HostFor(const TaskId& task, std::stop_token stop, PastHost::OnEvent on_event = {});
   // The same for the forks of an attempt that has left the record: its children are executed from its own snapshots.
-  // At most once.
+  // The last such host must be gone.
   std::unique_ptr<TaskHost> HostApartFor(const TaskId& task, std::stop_token stop);
 
   // The events of the task that joined `child`, as Journal::ThroughJoinOf gives them.
@@ -53,10 +60,10 @@ class PastRun {
   // A hint that all of a reached task's events will be wanted.
   void ExecuteSoon(const TaskId& task);
   // Executes a task and all that it joined, up to a step, and compares each of those steps with the record; and, if
-  // its own join is among them, its text and files. Returns the first difference.
-  Result<std::optional<std::string>> Verify(const TaskId& task, StepNumber last);
+  // its own join is among them, its text and files.
+  Result<ReplayComparison> Verify(const TaskId& task, StepNumber last);
   // The same for one that has no step. See FindUnjoined.
-  Result<std::optional<std::string>> VerifyUnjoined(const Leftover& child);
+  Result<ReplayComparison> VerifyUnjoined(const Leftover& child);
 
   // See Executions::Ration and Executions::EndRation.
   void Ration(std::size_t count, TaskId exempt);

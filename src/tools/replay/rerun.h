@@ -1,5 +1,6 @@
 #pragma once
 
+#include "tools/replay/omissions.h"
 #include "tools/replay/saved_run.h"
 
 namespace tine {
@@ -12,6 +13,7 @@ struct RerunOptions {
 struct RerunOutcome {
   std::optional<std::string> mismatch;  // The first step at which the execution and the record part, and how.
   std::optional<RunId> kept;
+  Omissions omissions;
 };
 
 // Has `service` execute the saved run again, from its program, inputs and input log alone, and compares the steps with
