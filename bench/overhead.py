@@ -57,7 +57,7 @@ def run(command):
         times.touch()
         env = {"TINE_HOME": f"{scratch}/home", "TINE_CLUSTER": "", "TINE_PLAIN_TIMES": str(times)}
         cpu_s, text = cpu_of_descendants(command, out, env)
-        files = {file.name: file.read_bytes() for file in out.iterdir()}
+        files = {file.name: file.read_bytes() for file in out.iterdir() if file.name != ".tine-out"}
         return Run(cpu_s, (text, files), [float(line.split()[1]) for line in times.read_text().splitlines()])
 
 

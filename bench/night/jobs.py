@@ -63,5 +63,5 @@ def night(scale):
 
 def answer(succeeded, text, out_folder):
     """What both builds must agree on. The plain build cannot say why a test failed, only which did."""
-    files = {file.name: file.read_bytes() for file in Path(out_folder).iterdir()}
+    files = {file.name: file.read_bytes() for file in Path(out_folder).iterdir() if file.name != ".tine-out"}
     return succeeded, re.sub(r"(?m)^(FAIL \S+:).*$", r"\1", text), files

@@ -1,10 +1,6 @@
 # A23: a task's children do not see what gdb has changed
 
-**Status:** open
-
-**Breaks:** P49.
-
-**Known issue:** After `set var` in gdb, the task's children do what they did in the run, even if a pointer was changed. At a fork that the record has no step of, they run anew if the unchanged task takes over 10 s to get there. Tine says which of the two it does.
+**Status:** fixed
 
 **Found by:** a reading of the manual against the promises.
 
@@ -12,8 +8,8 @@
 
 **Cause:** The recorded children are used by design, so that a call from gdb does not repeat a night. Nothing recorded says whether a task that never ended came to a fork.
 
-**Fix:** None. The session now says when a changed task gets recorded children.
+**Fix:** Once gdb has changed a task, the children that it forks later always run anew. `FitsRecord`, `Patience` and the heap's history, which judged whether the recorded ones still fit, are gone. See [incomplete-answers.md](../incomplete-answers.md).
 
-**Test:** `test_a_pointer_that_gdb_has_changed_redirects_a_child` in `tests/debugging/test_debug_changes.py` is expected to fail.
+**Test:** `test_a_pointer_that_gdb_has_changed_redirects_a_child` in `tests/debugging/test_debug_changes.py`.
 
-**Cost:** None.
+**Cost:** After a call from gdb, going on through a fork executes its children on this host, even if the trail has them.

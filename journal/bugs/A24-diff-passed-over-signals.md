@@ -1,10 +1,6 @@
 # A24: `diff --task` and `replay --task` passed over differences
 
-**Status:** open
-
-**Breaks:** P47, P50.
-
-**Known issue:** `replay --task` passes over a stream of which the record has nothing; a whole `replay` compares it. If `diff --task` finds a late difference in a design with very large memories, one of those may have differed earlier; it names them.
+**Status:** fixed
 
 **Found by:** a reading of the manual against the promises.
 
@@ -16,7 +12,9 @@
 They are also compared when another signal differs, unless that means reading over 256 GiB.
 `replay --task` is unchanged: the record does not say whether an ancestor sent a stream elsewhere. To fall back on a whole replay was weighed and not built: one test would then cost its whole night.
 
-**Test:** `tests/debugging/test_diff_of_tests.py`. One case of `test_a_replay_compares_what_no_digest_covers` is expected to fail.
+**The last fix:** [An incomplete answer exits with 2](../incomplete-answers.md). `replay --task` names the text, appends and files that the record does not have under the task. A `diff` that left out a memory says "at or before".
+
+**Test:** `tests/debugging/test_diff_of_tests.py`, and the users of `assert_matches_in_part` in `test_replay.py`.
 
 **Cost:** As for W123.
 

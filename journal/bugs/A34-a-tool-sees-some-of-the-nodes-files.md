@@ -1,6 +1,6 @@
 # A34: a tool can read the system's programs and libraries, and `stat` any path
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent reader of the manual.
 
@@ -8,12 +8,9 @@
 
 **Cause:** A tool needs its libraries and its interpreter, so Landlock allows it their folders whole. Landlock does not govern `stat`.
 
-**Fix:** None was tried. To hide paths takes a mount namespace, which a node without root may be denied; and no list says which files a tool will load. Whether `z3`, the only tool that is listed by default, can be made to tell any of this was not tried either.
+**Fix:** A node starts no tool if its data, its credentials or a site etcd's key lie in a folder that tools may read, or if a link directly in them leads there. It compares the folders above each by inode, as Landlock does.
+The libraries themselves and `stat` are [a limit](../../docs/limits.md#trust): to hide paths takes a mount namespace, which a node without root may be denied, and no list says which files a tool will load.
 
-**Test:** `tests/isolation/test_confined_tools.py::test_a_tool_learns_nothing_of_a_file_that_it_does_not_need`, which is expected to fail.
+**Test:** `test_a_node_whose_secrets_a_tool_could_read_starts_none` and its two neighbours in `tests/isolation/test_confined_tools.py`.
 
 **Cost:** none.
-
-**Breaks:** P79.
-
-**Known issue:** A listed tool can read the `bin` and `lib` folders of `/`, `/usr` and `/usr/local`, and see whether any path exists. Keep a node's credentials and data out of those folders.

@@ -1,6 +1,6 @@
 # W152: a direct start's descriptor, link or hard link led to the wrong file
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** An independent tester of the clients.
 
@@ -10,12 +10,8 @@
 
 **Fix:** A descriptor follows only its own file; if the name has become an output, a read fails by name. Those calls give `ENOTDIR`. Delivery refuses two outputs of one file. A will now says which output stands for which of the user's files, so the parent follows it. A call that makes or removes a name never follows a last slash, and gives Linux's error.
 
-The copy remains. Leaving its first part as zeros would make `tine wait --out` give a false file; an output that has only its end needs a new kind of record. Neither was built.
+A file that is opened only to append now has zeros in the place of its first part, and a second output says how many. `tine wait --out` gives the rest, under `.tine-appended`. See [receipts.md](../receipts.md#a-file-that-is-only-appended-to).
 
-**Test:** `tests/commands/test_direct_start_files.py`. `test_an_append_does_not_store_the_whole_file` is expected to fail.
+**Test:** `tests/commands/test_direct_start_files.py`, from `test_an_append_does_not_store_the_whole_file` on.
 
 **Cost:** None.
-
-**Breaks:** P24.
-
-**Known issue:** In a program that is started directly, an append stores the whole file, so one to a file of over 1 GiB aborts the run.

@@ -1,10 +1,6 @@
 # W204: destroying a model makes the runtime forget a separate context's time
 
-**Status:** open
-
-**Breaks:** P133.
-
-**Known issue:** If a model's own context stays at 0 while the bench advances another, an evaluation just after that model is destroyed and made again may be dated 0. Advance the model's own context, or use `--evaluations`.
+**Status:** fixed
 
 **Found by:** an independent tester of the debugger.
 
@@ -17,6 +13,8 @@
 **Tried:** (50bc0ce5) reporting a context's destructor, and until then giving the next model of the same context the time that dated the last. A tester's second scenario, with a clock of its own, then began at the first one's time and failed `max_time`.
 At that evaluation the two benches look alike, and a false verdict is worse than a false date, so it was undone.
 
-**Test:** `test_the_time_outlives_a_model` in `tests/debugging/test_contexts_at_zero.py` is expected to fail. The test before it fails without the fix.
+**The last fix:** Since they look alike, neither gets a date. If a model that another context dated is destroyed, and the next evaluation is at 0, the task is marked as having several times. Commands then ask for `--evaluations`.
+
+**Test:** `test_a_model_that_is_made_again_gets_no_false_time` in `tests/debugging/test_contexts_at_zero.py`, and the test before it.
 
 **Cost:** None.

@@ -1,6 +1,7 @@
 """Rule 22: a program that is started directly leaves its user's folder as a plain build does (L105, S104, W115)."""
 
 import contextlib
+import json
 import os
 import random
 import shutil
@@ -302,11 +303,32 @@ def test_a_childs_write_is_seen_by_the_files_other_name(desk):
     desk.compare("{", "write hard child;", "}", "read twin")
 
 
-@pytest.mark.xfail(reason="W152: a file is copied whole when it is opened to append", strict=True, raises=AssertionError)
 def test_an_append_does_not_store_the_whole_file(desk, tine):
     (desk.work / "a").write_bytes(random.randbytes(64 << 20))
     desk.run("append a line")
     assert sum(file.stat().st_size for file in tine.home.rglob("packs/*")) < 64 << 20
+
+
+def test_an_append_to_a_file_of_2_gib_is_made_and_wait_gives_only_its_end(desk, tine):
+    os.truncate(desk.work / "a", 2 << 30)
+    assert desk.run("append a line", "rename a a.1", "append d/a more", "update d/a new").returncode == 0
+    with (desk.work / "a.1").open("rb") as file:
+        assert (file.read(11), file.seek(-4, os.SEEK_END), file.read()) == (b"old work/a;", 2 << 30, b"line")
+    (run,) = json.loads(tine.check("ls", "--json"))
+    assert tine.wait(run["run"]).files == {".tine-appended/a.1": b"line", "d/a": b"new work/d/a;more"}
+    assert tine.wait(run["run"], "--only", "a.1").files == {".tine-appended/a.1": b"line"}
+
+
+@pytest.mark.parametrize("calls", [
+    "append a x, read a, list ., update a y, read a",
+    "{, append a x, }, read a, append a y, read a, list .",
+    "append a x, {, read a, append a y, }, read a",
+    "append d/a x, rename d e, read e/a, truncate e/a 3, read e/a",
+    "{, append a x, rename a e, }, read e",
+    "hold a, write-held x, write a y, write-held z, read a",
+])
+def test_a_file_that_was_only_appended_to_is_still_whole_to_the_program(desk, calls):
+    desk.compare(*calls.split(", "))
 
 
 @pytest.mark.parametrize("task", ["write()", "tine::fork(write).join()"])

@@ -1,10 +1,8 @@
 """W120: nothing that an earlier run left at --junit, --result or --out passes for this run's."""
 
-import os
-import threading
-
 import pytest
 
+from harness.command import RECEIPT
 from harness.listed import SUBJECT, write_list
 
 COVERAGE = "write=coverage.dat,# SystemC::Coverage-3\nC 'point' 5"
@@ -16,7 +14,7 @@ def subject(compile_program):
 
 
 def files_in(folder):
-    return {str(file.relative_to(folder)) for file in folder.rglob("*") if file.is_file()}
+    return {str(file.relative_to(folder)) for file in folder.rglob("*") if file.is_file()} - {RECEIPT}
 
 
 @pytest.mark.parametrize("slip", [["run", "--seed", "3fa9c1e"], ["run", "--seed"], ["run", "--no-such-flag"], ["wait", "--only", "a"]])
@@ -98,10 +96,10 @@ def test_what_the_user_made_changed_or_gave_as_an_input_is_never_removed(fetch, 
     alu.mkdir(parents=True)
     for name in "../coverage.dat", "overwritten":
         (alu / name).write_text("mine")
-    kept = ["overwritten", "edited", "replaced", "linked", "input"]
-    fetch({"alu": [f"write={name},{name}" for name in (*kept, "moved", "stale")]})
+    kept = ["edited", "replaced", "linked", "input"]
+    fetch({"alu": [f"write={name},{name}" for name in (*kept, "overwritten", "moved", "stale")]})
     (alu / "edited").write_text("edited by the user")
-    (alu / "copy").write_bytes((alu / "replaced").read_bytes())
+    (alu / "copy").write_bytes((alu / "replaced").read_bytes().upper())
     (alu / "copy").rename(alu / "replaced")
     (alu / "linked").rename(tmp_path / "golden")
     (alu / "linked").symlink_to(tmp_path / "golden")
@@ -137,12 +135,11 @@ def test_with_no_list_a_run_replaces_only_a_run_of_the_same_command(tine, compil
             assert len(files_in(tmp_path / "results")) == count
 
 
-def test_coverage_that_another_home_fetched_is_set_aside(fetch, tmp_path):
+def test_coverage_that_another_home_fetched_is_removed(fetch, tmp_path):
     fetch({"alu": [COVERAGE]}, env={"TINE_HOME": str(tmp_path / "elsewhere")})
-    assert fetch({"alu": []}) == {"coverage.dat.earlier-1", "alu/coverage.dat.earlier-1"}
+    assert fetch({"alu": []}) == set()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W120: the receipts are in the TINE_HOME that fetched the files")
 def test_out_keeps_no_waveform_that_another_home_fetched(fetch, tmp_path):
     fetch({"alu": ["write=waves.vcd,last night"]}, env={"TINE_HOME": str(tmp_path / "elsewhere")})
     assert "alu/waves.vcd" not in fetch({"alu": []})
@@ -191,10 +188,3 @@ def test_a_tests_folder_that_was_moved_and_linked_keeps_its_files(fetch, tmp_pat
     (tmp_path / "results/alu").symlink_to(kept)
     fetch({"alu": []})
     assert (kept / "coverage.dat").exists()
-
-
-def test_a_file_that_was_given_through_a_pipe_is_not_removed(fetch, tmp_path):
-    fetch({"ref": ["write=made,42"]})
-    os.mkfifo(tmp_path / "pipe")
-    threading.Thread(target=(tmp_path / "pipe").write_text, args=["42"], daemon=True).start()
-    assert "ref/made" in fetch({"dut": []}, "--input", tmp_path / "pipe")

@@ -60,11 +60,11 @@ def test_another_job_of_the_same_default_name_keeps_its_files(tine, compile_prog
     assert (out / ("alu.vcd" if how == "no list" else "alu/alu.vcd")).read_text() == "alu"
 
 
-@pytest.mark.parametrize("flags, left", [([], {"alu.vcd.earlier-1"}), (["--name", "nightly"], set())])
-def test_a_program_that_was_built_again_deletes_only_under_a_chosen_name(tine, compile_program, tmp_path, flags, left):
+@pytest.mark.parametrize("flags", [[], ["--name", "nightly"]])
+def test_a_program_that_was_built_again_is_the_same_job(tine, compile_program, tmp_path, flags):
     for name in "alu", "cache":
         tine.check("run", "--out", tmp_path / "results", *flags, bench(compile_program, tmp_path / "Vtb", name))
-    assert set(os.listdir(tmp_path / "results")) == {"cache.vcd", *left}
+    assert set(os.listdir(tmp_path / "results")) == {"cache.vcd", ".tine-out"}
 
 
 def test_what_a_build_in_another_folder_left_is_pointed_out(tine, compile_program, tmp_path):

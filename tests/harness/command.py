@@ -14,6 +14,13 @@ from harness.build import TINE
 from harness.processes import descendants, send_signal
 
 TIMEOUT_S = int(os.environ.get("TINE_TEST_TIMEOUT_S", 300))  # Only turns a hang into a failure.
+RECEIPT = ".tine-out"
+
+
+def files_in(folder: Path) -> dict[str, bytes]:
+    """Those of an --out folder but for its receipt, by their names within it."""
+    files = (file for file in sorted(folder.rglob("*")) if file.is_file() and file != folder / RECEIPT)
+    return {str(file.relative_to(folder)): file.read_bytes() for file in files}
 
 
 @dataclasses.dataclass(repr=False)
@@ -84,7 +91,7 @@ class Running:
             stdout=self.text_so_far("stdout"),
             stderr=self.text_so_far("stderr"),
             result=json.loads(result.read_text()) if result.exists() and result.stat().st_size else None,
-            files={str(file.relative_to(out)): file.read_bytes() for file in sorted(out.rglob("*")) if file.is_file()},
+            files=files_in(out),
         )
 
 

@@ -12,6 +12,7 @@ import pytest
 
 from harness import build
 from harness.command import Tine
+from harness.disks import can_mount
 from harness.processes import is_running, wait_until
 from harness.tools import CLIENT, processes_below
 
@@ -41,11 +42,44 @@ def test_a_tool_reaches_no_file_socket_or_process(compile_program, as_nobody):
             assert secret.read_text() == "secret" and bystander.poll() is None
 
 
-@pytest.mark.xfail(reason="A34: Landlock does not govern stat, and whole folders are allowed", strict=True, raises=AssertionError)
 @pytest.mark.parametrize("deed", ["stat /etc/passwd", "cat /usr/lib/os-release"])
-def test_a_tool_learns_nothing_of_a_file_that_it_does_not_need(deed, tine, compile_program):
+def test_a_tool_can_read_the_systems_libraries_and_stat_any_path(deed, tine, compile_program):
+    """As docs/limits.md says."""
     step = f">({deed}) >/dev/null 2>&1 && echo yes || echo no"
-    assert tine.run(compile_program(CLIENT), "--", "bash", "-s", step, "<", env=BASH).stdout.split() != ["yes"]
+    assert tine.run(compile_program(CLIENT), "--", "bash", "-s", step, "<", env=BASH).stdout.split() == ["yes"]
+
+
+MOUNTS = pytest.mark.skipif(not can_mount(), reason="this host allows no private mounts")
+SOLVE = "z3", "-in", ">(check-sat)", "<"
+
+
+def with_library_folder(folder, *command):
+    """For `unshare`: only to that command, `folder` is /usr/local/lib."""
+    return "-rm" if os.geteuid() else "-m", "sh", "-c", 'mount --bind "$0" /usr/local/lib && exec "$@"', folder, *command
+
+
+@MOUNTS
+@pytest.mark.parametrize(("folder", "expected"), [("elsewhere", (0, "sat\n")), ("home", (4, ""))])
+def test_no_tool_is_started_that_could_read_tine_home(folder, expected, compile_program, tmp_path):
+    (tmp_path / folder).mkdir()
+    with Tine(tmp_path, "unshare") as unshared:
+        outcome = unshared(*with_library_folder(tmp_path / folder, build.TINE, "run", compile_program(CLIENT), "--", *SOLVE))
+        doctor = unshared(*with_library_folder(tmp_path / folder, build.TINE, "doctor"))
+    assert (outcome.code, outcome.stdout) == expected, outcome
+    assert ("lies in /usr/local/lib" in outcome.stderr) == ("lies in /usr/local/lib" in doctor.stdout) == (folder == "home")
+
+
+@MOUNTS
+@pytest.mark.parametrize("pattern", ["data", "credentials", "credentials/identity.pem"])
+def test_a_node_whose_secrets_a_tool_could_read_starts_none(pattern, start_cluster, compile_program, tmp_path):
+    cluster = start_cluster(1, "--slots", 1)
+    cluster.down()
+    (library := tmp_path / "lib").mkdir()
+    secret = min(cluster.dir.glob(f"nodes/n0/{pattern}"))
+    secret.symlink_to(secret.rename(library / "moved"))
+    subprocess.run(["unshare", *with_library_folder(library, build.TINE, "cluster", "up")], env=cluster.env, check=True)
+    outcome = cluster.run(compile_program(CLIENT), "--", *SOLVE)
+    assert (outcome.code, outcome.stdout) == (4, "") and "lies in /usr/local/lib" in outcome.stderr, outcome
 
 
 def test_a_tool_that_cannot_be_confined_is_not_started(compile_program, tmp_path):

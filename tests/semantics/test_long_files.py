@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from harness.build import TINE, compile_program, compile_tool
+from harness.command import files_in
 from harness.disks import can_mount
 from harness.listed import verdicts, write_list
 from harness.processes import wait_until
@@ -22,7 +23,7 @@ def hashes(files):
 
 
 def hashes_in(folder):
-    return hashes({str(path.relative_to(folder)): path.read_bytes() for path in folder.rglob("*") if path.is_file()})
+    return hashes(files_in(folder))
 
 
 @pytest.fixture

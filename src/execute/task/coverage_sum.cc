@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <charconv>
-#include <map>
 #include <set>
 
 #include "base/memory/account.h"
@@ -10,7 +9,6 @@
 namespace tine {
 namespace {
 
-constexpr std::string_view kHeader = "# SystemC::Coverage-3\n";
 // A point's line is C 'NAME' COUNT.
 constexpr std::string_view kBeforeName = "C '";
 constexpr std::string_view kAfterName = "' ";
@@ -43,45 +41,38 @@ Result<> ForEachPoint(const OutputFile& file, BlobSource& source, auto visit) {
   return {};
 }
 
-class Sum {
- public:
-  Result<> Add(const CoverageFile& file, BlobSource& source) {
-    const auto [layout, is_new] = layouts_.try_emplace(file.points);
-    std::vector<std::uint64_t*>& totals = layout->second;
-    if (is_new || !file.counts) {
-      totals.clear();
-      return ForEachPoint(file.whole, source, [&](std::string_view name, std::uint64_t count) {
-        // Verilator's own files are nearly in order.
-        *totals.emplace_back(&totals_.try_emplace(totals_.end(), std::string(name))->second) += count;
-      });
-    }
-    const FileReader reader(source, file.counts->contents, file.counts->maker);
-    const Counts counts = TRY(Decode<Counts>(TRY(reader.ReadAll()), "counts of coverage"));
-    if (counts.size() != totals.size()) return Fail(ErrorKind::kBadInput, "malformed counts of coverage");
-    for (std::size_t i = 0; i < counts.size(); ++i) *totals[i] += counts[i];
-    return {};
-  }
-
-  Result<FileRef> Write(BlobSink& sink) const {
-    FileWriter file(sink);
-    TRY(file.Append(AsBytes(kHeader)));
-    for (const auto& [name, total] : totals_) {
-      TRY(file.Append(AsBytes(fmt::format("{}{}{}{}\n", kBeforeName, name, kAfterName, total))));
-    }
-    return std::move(file).Finish();
-  }
-
- private:
-  std::map<std::string, std::uint64_t> totals_;
-  std::map<Hash, std::vector<std::uint64_t*>> layouts_;  // By CoverageFile::points.
-};
-
 }  // namespace
 
+Result<> CoverageSum::Add(const CoverageFile& file, BlobSource& source) {
+  const auto [layout, is_new] = layouts_.try_emplace(file.points);
+  std::vector<std::uint64_t*>& totals = layout->second;
+  if (is_new || !file.counts) {
+    totals.clear();
+    return ForEachPoint(file.whole, source, [&](std::string_view name, std::uint64_t count) {
+      // Verilator's own files are nearly in order.
+      *totals.emplace_back(&totals_.try_emplace(totals_.end(), std::string(name))->second) += count;
+    });
+  }
+  const FileReader reader(source, file.counts->contents, file.counts->maker);
+  const Counts counts = TRY(Decode<Counts>(TRY(reader.ReadAll()), "counts of coverage"));
+  if (counts.size() != totals.size()) return Fail(ErrorKind::kBadInput, "malformed counts of coverage");
+  for (std::size_t i = 0; i < counts.size(); ++i) *totals[i] += counts[i];
+  return {};
+}
+
+Result<FileRef> CoverageSum::Write(BlobSink& sink) const {
+  FileWriter file(sink);
+  TRY(file.Append(AsBytes(kCoverageHeader)));
+  for (const auto& [name, total] : totals_) {
+    TRY(file.Append(AsBytes(fmt::format("{}{}{}{}\n", kBeforeName, name, kAfterName, total))));
+  }
+  return std::move(file).Finish();
+}
+
 Result<std::optional<CoverageFile>> AsCoverageFile(const OutputFile& file, TaskBlobs& blobs) {
-  if (file.contents.size < kHeader.size()) return std::nullopt;
+  if (file.contents.size < kCoverageHeader.size()) return std::nullopt;
   const Blob start = TRY(FileReader(blobs, file.contents, file.maker).Chunk(0));
-  if (!AsText(start.bytes()).starts_with(kHeader)) return std::nullopt;
+  if (!AsText(start.bytes()).starts_with(kCoverageHeader)) return std::nullopt;
   CoverageFile found = {.whole = file};
   if (file.contents.chunk_count() == 1) return found;
 
@@ -115,7 +106,7 @@ Result<OutputFile> SumCoverageFiles(std::span<const CoverageFile> files, TaskBlo
     roots.push_back({wanted.contents.root, wanted.maker});
   }
   blobs.Prefetch(roots);
-  Sum sum;
+  CoverageSum sum;
   for (const CoverageFile& file : files) TRY(sum.Add(file, blobs));
   return OutputFile{.maker = blobs.task(), .contents = TRY(sum.Write(blobs))};
 }

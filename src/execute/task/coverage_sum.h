@@ -2,6 +2,7 @@
 // is the names of its points, which are the same from test to test. So its maker also saves just the counts.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <span>
 #include <string_view>
@@ -11,6 +12,7 @@
 namespace tine {
 
 inline constexpr const char* kCoverageSumName = "coverage.dat";
+inline constexpr std::string_view kCoverageHeader = "# SystemC::Coverage-3\n";
 
 // Counts and partial sums are among a task's files, so that they are saved as those are, but are no outputs of the job.
 // No program can make such a name.
@@ -31,6 +33,16 @@ Result<std::optional<CoverageFile>> AsCoverageFile(const OutputFile& file, TaskB
 std::uint64_t BytesToSum(std::span<const CoverageFile> files);
 
 // It holds the name of each distinct point in memory.
+class CoverageSum {
+ public:
+  Result<> Add(const CoverageFile& file, BlobSource& source);
+  Result<FileRef> Write(BlobSink& sink) const;
+
+ private:
+  std::map<std::string, std::uint64_t> totals_;
+  std::map<Hash, std::vector<std::uint64_t*>> layouts_;  // By CoverageFile::points.
+};
+
 Result<OutputFile> SumCoverageFiles(std::span<const CoverageFile> files, TaskBlobs& blobs);
 
 }  // namespace tine

@@ -9,7 +9,7 @@ add_executable(tine
   console.cc
   dashboard_command.cc
   debug_command.cc
-  delivery.cc earlier_results.cc out_folder.cc receipts.cc
+  delivery.cc earlier_results.cc folder_coverage.cc out_folder.cc provenance.cc receipt.cc
   direct_run.cc
   doctor_command.cc
   export_commands.cc
@@ -37,6 +37,7 @@ add_executable(tine
   signal_commands.cc
   stepper.cc
   tests_command.cc
+  unlike_seeds.cc
   user_commands.cc
   user_file.cc
   when_flags.cc

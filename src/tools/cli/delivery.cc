@@ -99,12 +99,10 @@ Result<> WriteFiles(RunService& service, const Manifest& manifest, const TestCas
     }));
   }
   if (!destinations.out_folder.empty()) {
-    const std::vector<Output> outputs = ChooseOutputs(manifest.record, destinations.only);
-    TRY(ReplaceEarlierOutputs(service, manifest, outputs, destinations, blobs, console, [&] {
-      const auto open_another = [&] { return service.OpenBlobsForAnotherThread(manifest); };
-      return WriteOutputs(destinations.out_folder, outputs, blobs, console, open_another, destinations.mirrors.get());
-    }));
-    if (outputs.empty() && !destinations.only.empty()) {
+    std::vector<Output> outputs = ChooseOutputs(manifest.record, destinations.only);
+    const bool has_none = outputs.empty();
+    TRY(FillOutFolder(service, manifest, tests, std::move(outputs), destinations, blobs, console));
+    if (has_none && !destinations.only.empty()) {
       return Fail(ErrorKind::kNotFound, "none of the run's {} files matches --only {}", manifest.record.files.size(),
                   Quoted(destinations.only));
     }

@@ -19,8 +19,6 @@ struct Destinations {
   std::shared_ptr<Mirrors> mirrors;  // In `out_folder`. May be null.
   // The job's own, which may lie there too. Empty unless this command made the job.
   std::vector<std::filesystem::path> source_paths;
-  Hash origin;                   // Likewise. Of the paths of its program and its list.
-  bool has_chosen_name = false;  // Likewise. The default, such as Vtb, is many jobs'.
 };
 
 // For a command that has been checked. Makes the folders that they need, so that a bad path is found before the run

@@ -131,6 +131,12 @@ class Planner {
       const bool would_undo = write.how == kExclusive || (write.how == kUpdate && write.stamp != stamp);
       if (write.output != nullptr && would_undo) return Refuse(write.path, kChanged);
     }
+    for (const FolderPlan::Step& step : plan_.steps) {
+      const std::uint64_t unstored_bytes = step.output == nullptr ? 0 : step.output->unstored_bytes;
+      if (unstored_bytes > (step.how == kAppend ? step.kept_bytes : 0)) {
+        return Refuse(step.path, "was written by several tasks, and the run has only what one of them appended");
+      }
+    }
     for (const auto& [identity, path] : written_and_removed_) {
       if (names_left_[identity] > 0) return Refuse(path, "was written and then removed, but has another name");
     }

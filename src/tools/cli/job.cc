@@ -18,6 +18,7 @@
 #include "tools/cli/list_compiler.h"
 #include "tools/cli/named_paths.h"
 #include "tools/cli/open_service.h"
+#include "tools/cli/provenance.h"
 #include "tools/client/local_world.h"
 #include "tools/report/test_cases.h"
 
@@ -95,6 +96,7 @@ Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
   for (const auto& [name, path] : inputs) spec.job.inputs[name] = TRY(job.AddFile(path));
   if (flags.tests) TRY(job.AddTests(flags, saved_runs));
   if (flags.stack_bytes) spec.job.stack_bytes = (*flags.stack_bytes + abi::kMiB - 1) / abi::kMiB * abi::kMiB;
+  spec.provenance = ProvenanceOf(flags, job.source_paths_);
   return job;
 }
 

@@ -83,23 +83,12 @@ Result<Manifest> AttendOnPrivateCluster(Job& job, RunService& home, const Flags&
       TRY(Attend(job, cluster->service(), interruption, console, /*destinations=*/nullptr, cluster.get())));
 }
 
-// Links are not followed, since one may lead to each night's build in turn.
-Hash OriginOf(const JobFlags& job) {
-  const auto whole = [](const std::filesystem::path& path) {
-    std::error_code error;
-    return std::filesystem::absolute(path, error).lexically_normal().string();
-  };
-  return HashValues("origin", whole(job.program), whole(job.tests.value_or("")));
-}
-
 Result<ExitCode> Run(const Flags& flags) {
   TRY(DiscardEarlierReports(flags.destinations, flags.job));
   const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster, flags.resources));
   Job job = TRY(Job::Prepare(flags.job, *service));
   Destinations destinations = flags.destinations;
   destinations.source_paths = job.source_paths();
-  destinations.origin = OriginOf(flags.job);
-  destinations.has_chosen_name = !flags.job.name.empty();
   TRY(PrepareDestinations(destinations));
   Console console;
   std::optional<Interruption> interruption;

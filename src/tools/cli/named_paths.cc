@@ -2,6 +2,7 @@
 
 #include "base/quoted.h"
 #include "base/relative_name.h"
+#include "tools/cli/receipt.h"
 
 namespace tine {
 namespace {
@@ -36,12 +37,13 @@ Result<> Add(std::string_view flag, const std::string& name, const fs::path& pat
   return Fail(ErrorKind::kBadInput, "{} has the name '{}' twice; give each its own", flag, name);
 }
 
-// Links are followed.
+// Links are followed. A receipt is left out, so that an --out folder is just the files of its run.
 Result<> AddFolder(std::string_view flag, const std::string& name, const fs::path& folder,
                    const MayLeaveOut& may_leave_out, NamedPaths& inputs) {
   std::error_code error;
   for (fs::directory_iterator entry(folder, error); !error && entry != fs::directory_iterator();
        entry.increment(error)) {
+    if (IsReceiptName(entry->path().filename().native())) continue;
     const std::string inner = name + "/" + entry->path().filename().string();
     const fs::file_type type = entry->status(error).type();
     if (type == fs::file_type::not_found) {

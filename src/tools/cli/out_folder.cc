@@ -7,22 +7,20 @@
 #include <unordered_set>
 
 #include "base/quoted.h"
+#include "data/store/memory_blobs.h"
 #include "execute/task/coverage_sum.h"
 #include "execute/task/test_list.h"
-#include "tools/cli/receipts.h"
+#include "tools/cli/folder_coverage.h"
+#include "tools/cli/provenance.h"
+#include "tools/cli/receipt.h"
 #include "tools/cli/user_file.h"
+#include "tools/client/local_file.h"
 #include "tools/report/outcome_text.h"
 
 namespace tine {
 namespace {
 
 namespace fs = std::filesystem;
-
-// A pattern in `logs` does not count: it may also match files of the user's that no run would overwrite.
-bool IsLogOrCoverage(const std::string& name, const TestSetup& setup) {
-  return name == kStdoutLog || name == kStderrLog || name == kCoverageSumName ||
-         std::ranges::count(setup.logs, name) > 0;
-}
 
 // By their names within it. It follows no link below `folder`.
 Result<std::vector<std::string>> FilesIn(const fs::path& folder) {
@@ -48,204 +46,249 @@ Hash JobHashOf(const RunSpec& spec, const JobSpec& job) {
   return HashValues("job with no list", spec.user, spec.name, job.arguments, inputs, chosen_seed);
 }
 
-std::set<FileRef> InputsOf(const JobSpec& job) {
-  const std::vector<FileRef> files = job.InputFiles();
-  return {files.begin(), files.end()};
-}
+// A test's folder, or a file that is in none.
+std::string_view PlaceOf(std::string_view name) { return name.substr(0, name.find('/')); }
 
-// Gives it a name that no script looks for, and that nothing has.
-Result<> SetAside(const fs::path& path) {
-  for (unsigned number = 1;; ++number) {
-    const std::string aside = fmt::format("{}.earlier-{}", path.native(), number);
-    if (std::error_code error; fs::exists(fs::symlink_status(aside, error))) continue;
-    if (rename(path.c_str(), aside.c_str()) == 0 || errno == ENOENT) return {};
-    return FailWithErrno("cannot set aside " + path.native());
-  }
-}
+bool IsSum(const Output& output) { return output.name == kCoverageSumName; }
 
+// One delivery of one run.
 class OutFolder {
  public:
-  OutFolder(const Manifest& manifest, std::span<const Output> outputs, const Destinations& destinations,
-            Console& console)
+  OutFolder(const Manifest& manifest, JobSpec job, const Destinations& destinations, Console& console)
       : manifest_(manifest),
-        destinations_(destinations),
+        job_(std::move(job)),
         folder_(destinations.out_folder),
         only_(destinations.only),
-        console_(console) {
-    knows_all_inputs_ = !destinations.source_paths.empty();
-    for (const Output& output : outputs) coming_.emplace(WithShortParts(output.name), output.contents);
-    for (std::error_code error; const fs::path& path : destinations.source_paths) {
-      input_paths_.insert(fs::canonical(path, error));
-      knows_all_inputs_ &= fs::is_regular_file(path, error);
-    }
+        console_(console),
+        own_{manifest.id, JobHashOf(manifest.spec, job_), job_.program, manifest.spec.provenance.origin} {}
+
+  // All that must come before the first file is written. It takes the run's sum out of `outputs` if that would not be
+  // the folder's.
+  Result<> Begin(const TestCases& tests, std::vector<Output>& outputs, BlobSource& blobs) {
+    std::error_code error;
+    const bool is_new = fs::is_empty(folder_, error);
+    OpenReceipt();
+    TRY(ListOwnFiles(tests, outputs, blobs));
+    const Result<> cleared = is_new && receipt_.deliveries.empty() ? Result<>() : Clear(outputs, blobs);
+    if (!own_.files.empty()) receipt_.deliveries.push_back(own_);
+    SaveReceipt();
+    return cleared;
   }
 
-  Result<> Clear(const JobSpec& job, BlobSource& blobs) {
-    if (std::error_code error; fs::is_empty(folder_, error)) return {};
-    const TestList list = manifest_.spec.job.tests ? TRY(ReadTestList(manifest_.spec.job, blobs)) : TestList();
-    TRY(RemoveEarlierFiles(job, list));
-    TRY(LookAtOtherFiles(list));
-    for (const fs::path& path : to_set_aside_) TRY(SetAside(path));
-    Mention("put .earlier-N after the names of", to_set_aside_);
-    Mention("the folder also has", to_mention_);
-    // What the user had under one of these names stays theirs, as when a program adds to its input.
-    std::erase_if(coming_, [&](const auto& one) {
-      if (known_.contains(one.first) || results_.contains(one.first)) return false;
-      return access((folder_ / one.first).c_str(), F_OK) == 0;
-    });
+  // Once all of the run's files are there.
+  Result<> Finish() {
+    if (!own_.files.empty()) receipt_.deliveries.pop_back();
+    bool has_replaced = false;
+    receipt_.Forget([&](const Receipt::File& file) { return coming_.contains(file.name) && (has_replaced = true); });
+    if (!own_.files.empty()) receipt_.deliveries.push_back(std::move(own_));
+    if (has_replaced) SaveReceipt();
+    if (needs_sum_) TRY(WriteSum());
+    if (has_removed_sum_ && !HasSum()) {
+      console_.Say(fmt::format("tine: removed {}, which was the sum of earlier tests",
+                               Quoted((folder_ / kCoverageSumName).native())));
+    }
     return {};
   }
 
-  // One of the run's files that could not be written may have left the earlier one in its place.
-  Result<> NoteWhatWasWritten(const JobSpec& job) {
-    const std::set<FileRef> inputs = InputsOf(job);
-    Receipt receipt{manifest_.id, JobHashOf(manifest_.spec, job)};
-    receipt.program = job.program;
-    receipt.origin = destinations_.origin;
-    for (const auto& [name, contents] : coming_) {
-      const std::optional<FileStamp> stamp = FileStamp::Of(folder_ / name).value_or(std::nullopt);
-      const auto earlier = known_.find(name);
-      if (!stamp || (earlier != known_.end() && earlier->second.stamp == stamp)) continue;
-      if (stamp->size_bytes != contents.size) continue;
-      // As with a result that matches its golden file.
-      const bool is_like_another_input =
-          inputs.contains(contents) && (earlier == known_.end() || earlier->second.contents != contents);
-      receipt.files.push_back({name, is_like_another_input ? FileRef() : contents, *stamp});
+ private:
+  enum class Fate : std::uint8_t { kKept, kMentioned, kRemoved };
+
+  void OpenReceipt() {
+    Result<ReceiptLock> lock = ReceiptLock::Take(
+        folder_, [&] { console_.Say("tine: waiting for another command to finish with " + Quoted(folder_.native())); });
+    if (!lock) return WarnOfNoReceipt(lock.error());
+    lock_.emplace(*std::move(lock));
+    Result<Receipt> receipt = Receipt::Read(folder_);
+    if (!receipt) {
+      return console_.Say("tine: warning: the files that are there count as your own: " + receipt.error().message);
     }
-    return receipt.files.empty() ? Result<>() : AddReceipt(folder_, receipt);
+    receipt_ = *std::move(receipt);
+    std::vector<fs::path> paths;
+    receipt_.Forget([&](const Receipt::File& file) {
+      std::error_code error;
+      return fs::file_size(paths.emplace_back(folder_ / file.name), error) != file.contents.size;
+    });
+    RemoveDraftsOf(paths);
   }
 
- private:
+  void SaveReceipt() {
+    if (const Result<> saved = lock_ ? lock_->Save(receipt_) : Result<>(); !saved) WarnOfNoReceipt(saved.error());
+  }
+
+  void WarnOfNoReceipt(const Error& error) {
+    console_.Say("tine: warning: a later run will take these files for your own: " + error.message);
+  }
+
+  Result<> ListOwnFiles(const TestCases& tests, std::span<const Output> outputs, BlobSource& blobs) {
+    // An aborted run makes no sum, and a record that was fetched for --only may lack it.
+    const bool may_have_coverage =
+        job_.tests && (std::ranges::any_of(outputs, IsSum) || !IsAnswer(manifest_.record.status) || !only_.empty());
+    std::unordered_set<std::string_view> not_summed = {kCoverageSumName};
+    for (const TestCase& test : tests) {
+      if (!test.is_green()) not_summed.insert(test.name);
+    }
+    for (const Output& output : outputs) {
+      const bool is_summed = may_have_coverage && !not_summed.contains(PlaceOf(output.name));
+      own_.files.push_back({output.SavedName(), TRY(output.SavedContents(blobs)), is_summed});
+      coming_.insert(own_.files.back().name);
+    }
+    return {};
+  }
+
+  Result<> Clear(std::vector<Output>& outputs, BlobSource& blobs) {
+    const TestList list = job_.tests ? TRY(ReadTestList(manifest_.spec.job, blobs)) : TestList();
+    for (const ListedTest& test : list.tests) own_places_.insert(test.name);
+    if (job_.tests) own_places_.insert(kCoverageSumName);
+    for (Receipt::Delivery& earlier : receipt_.deliveries) TRY(RemoveStaleFiles(earlier));
+    if (job_.tests) TRY(PlanSum(outputs));
+    receipt_.Forget([](const Receipt::File& file) { return file.name.empty(); });
+    for (const ListedTest& test : list.tests) {
+      for (const std::string& file : TRY(FilesIn(folder_ / test.name))) {
+        const std::string name = fmt::format("{}/{}", test.name, file);
+        if (IsLacking(name)) to_mention_.insert(folder_ / name);
+      }
+    }
+    if (job_.tests && IsLacking(kCoverageSumName) && HasSum()) to_mention_.insert(folder_ / kCoverageSumName);
+    if (to_mention_.empty()) return {};
+    console_.Say(fmt::format("tine: warning: the folder also has {} that this run did not make, such as {}",
+                             Counted(to_mention_.size(), "file"), Quoted(to_mention_.begin()->native())));
+    return {};
+  }
+
   bool IsLacking(const std::string& name) const { return IsChosen(name, only_) && !coming_.contains(name); }
 
-  bool IsBehindLink(fs::path name) const {
-    for (std::error_code error; name.has_parent_path(); name = name.parent_path()) {
-      if (fs::is_symlink(folder_ / name.parent_path(), error)) return true;
+  bool HasSum() const {
+    std::error_code error;
+    return fs::exists(fs::symlink_status(folder_ / kCoverageSumName, error));
+  }
+
+  // Of the files that an earlier run has outside this run's own places.
+  Fate FateOf(const Receipt::Delivery& earlier) const {
+    if (earlier.job != own_.job || !manifest_.spec.choice.empty()) return Fate::kKept;
+    if (manifest_.spec.provenance.has_chosen_name) return Fate::kRemoved;
+    const bool has_same_paths = own_.origin != 0 && earlier.origin == own_.origin;
+    const auto is_in_shared_test = [&](const Receipt::File& file) {
+      return file.name != kCoverageSumName && own_places_.contains(std::string(PlaceOf(file.name)));
+    };
+    const bool is_same_job = job_.tests ? has_same_paths && std::ranges::any_of(earlier.files, is_in_shared_test)
+                                        : has_same_paths || earlier.program == own_.program;
+    return is_same_job ? Fate::kRemoved : Fate::kMentioned;
+  }
+
+  Result<> RemoveStaleFiles(Receipt::Delivery& earlier) {
+    const Fate fate_elsewhere = FateOf(earlier);
+    std::size_t removed = 0;
+    for (Receipt::File& file : earlier.files) {
+      if (!IsLacking(file.name)) continue;
+      const Fate fate = own_places_.contains(std::string(PlaceOf(file.name))) ? Fate::kRemoved : fate_elsewhere;
+      if (fate == Fate::kMentioned) to_mention_.insert(folder_ / file.name);
+      if (fate != Fate::kRemoved) continue;
+      const bool is_sum = file.name == kCoverageSumName;
+      const bool is_removed = TRY(RemoveIfTines(file));
+      removed += is_removed && !is_sum;
+      has_removed_sum_ |= is_removed && is_sum;
+    }
+    if (removed == 0) return {};
+    console_.Say(fmt::format("tine: removed {} that run {} had left in {}", Counted(removed, "file"),
+                             ToString(earlier.run), Quoted(folder_.native())));
+    return {};
+  }
+
+  // With the folders that it leaves empty. It clears the name of a file that the receipt is to forget.
+  Result<bool> RemoveIfTines(Receipt::File& file) {
+    file.is_summed = false;
+    const fs::path path = folder_ / file.name;
+    // The user may have moved a file or its folder to keep it, and left a link.
+    if (HasLink(file.name) || IsSource(manifest_.spec.provenance, path)) return false;
+    fs::path name = std::exchange(file.name, {});
+    if (const Result<LocalFile> local = LocalFile::Open(path); !local || local->ref() != file.contents) return false;
+    if (unlink(path.c_str()) != 0 && errno != ENOENT) {
+      file.name = name;
+      return FailWithErrno("cannot remove the earlier run's " + path.native());
+    }
+    while (name.has_parent_path() && rmdir((folder_ / name.parent_path()).c_str()) == 0) name = name.parent_path();
+    return true;
+  }
+
+  bool HasLink(fs::path name) const {
+    for (std::error_code error; !name.empty(); name = name.parent_path()) {
+      if (fs::is_symlink(folder_ / name, error)) return true;
     }
     return false;
   }
 
-  enum class Fate : std::uint8_t { kKept, kMentioned, kSetAside, kRemoved };
-
-  // Of the files that an earlier run of the same JobHashOf has outside this run's own places.
-  Fate FateOf(const Receipt& receipt, const JobSpec& job,
-              const std::unordered_set<std::string_view>& own_places) const {
-    if (destinations_.has_chosen_name || (!job.tests && receipt.program == job.program)) return Fate::kRemoved;
-    if (receipt.origin.empty() || receipt.origin != destinations_.origin) return Fate::kMentioned;
-    if (!job.tests) return Fate::kSetAside;  // The same bench built again, or another in its place.
-    const bool shares_a_test = std::ranges::any_of(receipt.files, [&](const Receipt::File& file) {
-      return file.name != kCoverageSumName && own_places.contains(file.name.substr(0, file.name.find('/')));
-    });
-    return shares_a_test ? Fate::kRemoved : Fate::kMentioned;
-  }
-
-  Result<> RemoveEarlierFiles(const JobSpec& job, const TestList& list) {
-    std::unordered_set<std::string_view> own_places;
-    if (job.tests) own_places.insert(kCoverageSumName);
-    for (const ListedTest& test : list.tests) own_places.insert(test.name);
-    const std::set<FileRef> inputs = InputsOf(job);
-    const Hash job_hash = JobHashOf(manifest_.spec, job);
-    for (const Receipt& receipt : TRY(ReadReceipts(folder_))) {
-      const Fate fate_elsewhere =
-          receipt.job == job_hash && manifest_.spec.choice.empty() ? FateOf(receipt, job, own_places) : Fate::kKept;
-      std::size_t removed = 0;
-      for (const auto& [name, contents, stamp] : receipt.files) {
-        if (IsBehindLink(name)) continue;  // The user may have moved its folder to keep it.
-        known_[name] = {name, contents, stamp};
-        if (receipt.run == manifest_.id || !IsLacking(name)) continue;
-        const bool is_in_own_place = own_places.contains(name.substr(0, name.find('/')));
-        const Fate fate = is_in_own_place ? Fate::kRemoved : fate_elsewhere;
-        if (fate == Fate::kKept) continue;
-        // Contents cannot tell an input from a result that equals one.
-        if (!knows_all_inputs_ && contents.size > 0 && inputs.contains(contents)) {
-          (is_in_own_place ? to_set_aside_ : to_mention_).push_back(folder_ / name);
-          continue;
-        }
-        if (std::error_code error; input_paths_.contains(fs::canonical(folder_ / name, error))) continue;
-        if (fate != Fate::kRemoved) {
-          (fate == Fate::kSetAside ? to_set_aside_ : to_mention_).push_back(folder_ / name);
-          continue;
-        }
-        TRY(Remove(name));
-        ++removed;
-      }
-      if (removed == 0) continue;
-      console_.Say(fmt::format("tine: removed {} that run {} had left in {}", Counted(removed, "file"),
-                               ToString(receipt.run), Quoted(folder_.native())));
-    }
-    return {};
-  }
-
-  // With the folders that it leaves empty.
-  Result<> Remove(fs::path name) {
-    if (const fs::path path = folder_ / name; unlink(path.c_str()) != 0 && errno != ENOENT) {
-      return FailWithErrno("cannot remove the earlier run's " + path.native());
-    }
-    while (name.has_parent_path() && rmdir((folder_ / name.parent_path()).c_str()) == 0) name = name.parent_path();
-    return {};
-  }
-
-  // A test's text that has no receipt shows that a run was fetched here with another TINE_HOME, or an earlier release.
-  Result<> LookAtOtherFiles(const TestList& list) {
-    bool was_used_before = false;
-    std::vector<fs::path> results;
-    for (const ListedTest& test : list.tests) {
-      for (const std::string& file : TRY(FilesIn(folder_ / test.name))) {
-        const std::string name = fmt::format("{}/{}", test.name, file);
-        if (known_.contains(name)) continue;
-        if (IsBehindLink(name)) {
-          if (IsLacking(name)) to_mention_.push_back(folder_ / name);
-          continue;
-        }
-        was_used_before |= file == kStdoutLog;
-        if (IsLogOrCoverage(file, list.setups[test.setup])) results_.insert(name);
-        if (IsLacking(name)) (results_.contains(name) ? results : to_mention_).push_back(folder_ / name);
+  // The run's own sum serves unless tests of other runs stay. A sum that is to be made again goes now, so that no kill
+  // can leave it beside newer tests.
+  Result<> PlanSum(std::vector<Output>& outputs) {
+    const bool brings_sum = coming_.contains(kCoverageSumName);
+    if (brings_sum && outputs.size() == 1) return {};  // It alone was asked for.
+    bool is_mixed = false;
+    std::vector<Receipt::File*> sums;
+    bool has_other_sum = false;
+    for (Receipt::Delivery& earlier : receipt_.deliveries) {
+      const bool is_others = earlier.run != manifest_.id;
+      for (Receipt::File& file : earlier.files) {
+        is_mixed |= is_others && file.is_summed && !file.name.empty() && !coming_.contains(file.name);
+        if (file.name != kCoverageSumName) continue;
+        sums.push_back(&file);
+        has_other_sum |= is_others;
       }
     }
-    if (!list.tests.empty()) results_.insert(kCoverageSumName);
-    if (!list.tests.empty() && IsLacking(kCoverageSumName) && !known_.contains(kCoverageSumName) &&
-        TRY(FileStamp::Of(folder_ / kCoverageSumName))) {
-      results.push_back(folder_ / kCoverageSumName);
-    }
-    std::ranges::move(results, std::back_inserter(was_used_before ? to_set_aside_ : to_mention_));
+    const bool is_chosen = IsChosen(kCoverageSumName, only_);
+    if (!is_mixed && (is_chosen || !has_other_sum)) return {};
+    for (Receipt::File* sum : sums) has_removed_sum_ |= TRY(RemoveIfTines(*sum));
+    needs_sum_ = brings_sum || (!HasSum() && (is_chosen || has_removed_sum_));
+    std::erase_if(outputs, IsSum);
+    std::erase_if(own_.files, [](const Receipt::File& file) { return file.name == kCoverageSumName; });
     return {};
   }
 
-  void Mention(std::string_view start, std::span<const fs::path> files) {
-    if (files.empty()) return;
-    console_.Say(fmt::format("tine: warning: {} {} that this run did not make, such as {}", start,
-                             Counted(files.size(), "file"), Quoted(std::ranges::min(files).native())));
+  Result<> WriteSum() {
+    MemoryBlobs blobs;
+    const auto [sum, test_count] = TRY(FolderCoverage::Sum(folder_, receipt_, blobs));
+    if (test_count == 0) return {};
+    receipt_.deliveries.push_back({.files = {{kCoverageSumName, sum}}});
+    SaveReceipt();
+    TRY(WriteOutputs(folder_, std::array{Output{kCoverageSumName, sum}}, blobs, console_));
+    console_.Say(fmt::format("tine: {} is the sum of the {} in that folder that passed and had coverage",
+                             Quoted((folder_ / kCoverageSumName).native()), Counted(test_count, "test")));
+    return {};
   }
 
   const Manifest& manifest_;
-  const Destinations& destinations_;
+  const JobSpec job_;
   const fs::path& folder_;
   const std::string& only_;
   Console& console_;
-  std::map<std::string, FileRef> coming_;       // The run's files, by their names here.
-  std::map<std::string, Receipt::File> known_;  // Those that had receipts.
-  std::set<fs::path> input_paths_;
-  bool knows_all_inputs_ = false;  // Not if another command made the job, or if one came through a pipe.
-  std::set<std::string> results_;  // Logs and coverage that may have had none.
-  std::vector<fs::path> to_set_aside_;
-  std::vector<fs::path> to_mention_;
+  Receipt::Delivery own_;
+  std::unordered_set<std::string> coming_;      // The names of the run's files.
+  std::unordered_set<std::string> own_places_;  // Where no other run's file may stay.
+  std::optional<ReceiptLock> lock_;
+  Receipt receipt_;
+  std::set<fs::path> to_mention_;
+  bool has_removed_sum_ = false;
+  bool needs_sum_ = false;
 };
 
 }  // namespace
 
-Result<> ReplaceEarlierOutputs(RunService& service, const Manifest& manifest, std::span<const Output> outputs,
-                               const Destinations& destinations, BlobSource& blobs, Console& console,
-                               const std::function<Result<>()>& write) {
+Result<> FillOutFolder(RunService& service, const Manifest& manifest, const TestCases& tests,
+                       std::vector<Output> outputs, const Destinations& destinations, BlobSource& blobs,
+                       Console& console) {
+  const auto takes_receipts_name = [](const Output& output) { return IsReceiptName(PlaceOf(output.name)); };
+  const bool has_clash = std::erase_if(outputs, takes_receipts_name) > 0;
   // Results can be fetched even if their job has been lost. Then it is like no other.
-  const JobSpec job =
+  JobSpec job =
       service.JobOf(manifest).value_or(JobSpec{.arguments = {ToString(manifest.id)}, .tests = manifest.spec.job.tests});
-  OutFolder folder(manifest, outputs, destinations, console);
-  const Result<> cleared = folder.Clear(job, blobs);
-  const Result<> written = write();
-  if (const Result<> noted = cleared ? folder.NoteWhatWasWritten(job) : Result<>(); !noted) {
-    console.Say("tine: warning: a later run will take these files for your own: " + noted.error().message);
-  }
-  return written ? cleared : written;
+  OutFolder folder(manifest, std::move(job), destinations, console);
+  const Result<> begun = folder.Begin(tests, outputs, blobs);
+  const auto open_another = [&] { return service.OpenBlobsForAnotherThread(manifest); };
+  TRY(WriteOutputs(destinations.out_folder, outputs, blobs, console, open_another, destinations.mirrors.get()));
+  TRY(begun);
+  TRY(folder.Finish());
+  if (!has_clash) return {};
+  return Fail(ErrorKind::kUnavailable, "the run's file {} was not written, since the folder's receipt has that name",
+              kReceiptName);
 }
 
 }  // namespace tine

@@ -5,11 +5,14 @@
 
 #include <climits>
 #include <deque>
+#include <map>
 
+#include "abi/user_folder.h"
 #include "base/quoted.h"
 #include "base/relative_name.h"
 #include "base/threads.h"
 #include "base/worker_pool.h"
+#include "data/store/memory_blobs.h"
 #include "runs/run/outputs.h"
 #include "tools/cli/user_file.h"
 
@@ -27,6 +30,32 @@ constexpr std::uint64_t kBytesLikeOneFile = 16 << 10;
 constexpr std::size_t kFilesPerBatch = 256;
 constexpr std::uint64_t kBytesPerBatch = 4 << 20;
 
+constexpr const char* kAppendedFolder = ".tine-appended";
+
+// A part that no Linux file system would take keeps both its ends, around a hash of the whole.
+fs::path WithShortParts(const fs::path& name) {
+  constexpr std::size_t kStartBytes = 180;
+  constexpr std::size_t kEndBytes = 40;
+  if (name.native().size() <= NAME_MAX) return name;
+  fs::path shortened;
+  for (const std::string part : name) {
+    shortened /= part.size() <= NAME_MAX
+                     ? part
+                     : fmt::format("{}~{:.16}~{}", part.substr(0, kStartBytes), HashBytes(AsBytes(part)).Hex(),
+                                   part.substr(part.size() - kEndBytes));
+  }
+  return shortened;
+}
+
+Result<> ForEachSavedPiece(const Output& output, BlobSource& blobs, const std::function<Result<>(ByteView)>& visit) {
+  const FileReader contents(blobs, output.contents, output.origin);
+  if (output.unstored_bytes == 0) return contents.ForEachChunk(visit);
+  for (std::uint64_t offset = output.unstored_bytes; offset < output.contents.size; offset += kBytesPerBatch) {
+    TRY(visit(TRY(contents.ReadRange(offset, std::min(kBytesPerBatch, output.contents.size - offset)))));
+  }
+  return {};
+}
+
 Result<> MakeFolderOf(const fs::path& file) {
   // kBadInput would say that no run was made.
   const Result<> made = MakeUserFolder(file.parent_path());
@@ -36,10 +65,11 @@ Result<> MakeFolderOf(const fs::path& file) {
 // Errors of the source are returned at once. The first of this host's waits for Finish.
 class OutputWriter {
  public:
-  Result<> Add(fs::path path, const FileReader& contents, std::uint64_t size_bytes) {
-    if (size_bytes > kBytesPerBatch) return Stream(std::move(path), contents);
-    batch_.emplace_back(std::move(path), TRY(contents.ReadAll()));
-    batch_bytes_ += size_bytes;
+  Result<> Add(fs::path path, const Output& output, BlobSource& blobs) {
+    if (output.contents.size > kBytesPerBatch || output.unstored_bytes != 0)
+      return Stream(std::move(path), output, blobs);
+    batch_.emplace_back(std::move(path), TRY(FileReader(blobs, output.contents, output.origin).ReadAll()));
+    batch_bytes_ += output.contents.size;
     if (batch_.size() == kFilesPerBatch || batch_bytes_ >= kBytesPerBatch) StartBatch();
     return {};
   }
@@ -99,10 +129,10 @@ class OutputWriter {
     if (done_.first_failure) done_.first_failure = outcome.first_failure;
   }
 
-  Result<> Stream(fs::path path, const FileReader& contents) {
+  Result<> Stream(fs::path path, const Output& output, BlobSource& blobs) {
     Result<> read;
     const auto fill = [&](std::ostream& file) {
-      const Result<> copied = contents.ForEachChunk([&](ByteView chunk) -> Result<> {
+      const Result<> copied = ForEachSavedPiece(output, blobs, [&](ByteView chunk) -> Result<> {
         if (!(file << AsText(chunk))) return FailWithErrno("cannot write " + path.native());
         return {};
       });
@@ -144,28 +174,37 @@ Result<> Read(std::span<const Output> outputs, BlobSource& blobs, Mirrors* mirro
   for (const Output& output : outputs) files.push_back(output.contents);
   for (std::size_t next = 0; const Output& output : outputs) {
     PrefetchFiles(blobs, files, next++);
-    fs::path path = folder / WithShortParts(output.name);
-    if (mirrors != nullptr && writer.AddNameless(path, TRY(mirrors->Take(output.contents, blobs)))) continue;
-    const FileReader contents(blobs, output.contents, output.origin);
-    TRY(writer.Add(std::move(path), contents, output.contents.size));
+    fs::path path = folder / output.SavedName();
+    const bool may_be_mirrored = mirrors != nullptr && output.unstored_bytes == 0;
+    if (may_be_mirrored && writer.AddNameless(path, TRY(mirrors->Take(output.contents, blobs)))) continue;
+    TRY(writer.Add(std::move(path), output, blobs));
   }
   return {};
 }
 
 }  // namespace
 
-fs::path WithShortParts(const fs::path& name) {
-  constexpr std::size_t kStartBytes = 180;
-  constexpr std::size_t kEndBytes = 40;
-  if (name.native().size() <= NAME_MAX) return name;
-  fs::path shortened;
-  for (const std::string part : name) {
-    shortened /= part.size() <= NAME_MAX
-                     ? part
-                     : fmt::format("{}~{:.16}~{}", part.substr(0, kStartBytes), HashBytes(AsBytes(part)).Hex(),
-                                   part.substr(part.size() - kEndBytes));
+fs::path Output::SavedName() const { return (unstored_bytes == 0 ? "" : kAppendedFolder) / WithShortParts(name); }
+
+Result<FileRef> Output::SavedContents(BlobSource& blobs) const {
+  if (unstored_bytes == 0) return contents;
+  HashingSink sink;
+  FileWriter rest(sink);
+  TRY(ForEachSavedPiece(*this, blobs, [&](ByteView piece) { return rest.Append(piece); }));
+  return std::move(rest).Finish();
+}
+
+void NoteUnstoredBytes(std::vector<Output>& outputs) {
+  using abi::user_folder::kUnstoredSuffix;
+  std::map<std::string_view, std::uint64_t> sizes;
+  std::erase_if(outputs, [&](const Output& output) {
+    if (!output.name.ends_with(kUnstoredSuffix)) return false;
+    sizes[output.name.substr(0, output.name.size() - kUnstoredSuffix.size())] = output.contents.size;
+    return true;
+  });
+  for (Output& output : outputs) {
+    if (const auto size = sizes.find(output.name); size != sizes.end()) output.unstored_bytes = size->second;
   }
-  return shortened;
 }
 
 bool IsChosen(const std::string& name, const std::string& glob) {
@@ -176,10 +215,11 @@ bool IsChosen(const std::string& name, const std::string& glob) {
 std::vector<Output> ChooseOutputs(const RunRecord& record, const std::string& glob) {
   std::vector<Output> outputs;
   for (const RunRecord::NamedFile* file : InReadingOrder(record)) {
-    if (IsChosen(file->first, glob)) {
+    if (IsChosen(file->first, glob) || file->first.ends_with(abi::user_folder::kUnstoredSuffix)) {
       outputs.push_back({file->first, file->second});
     }
   }
+  NoteUnstoredBytes(outputs);
   return outputs;
 }
 

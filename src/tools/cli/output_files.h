@@ -12,16 +12,21 @@ namespace tine {
 struct Output {
   std::string_view name;
   FileRef contents;
-  TaskId origin;  // Empty if the run has saved it.
+  TaskId origin;                     // Empty if the run has saved it.
+  std::uint64_t unstored_bytes = 0;  // At its start, where it has zeros. See abi::user_folder::kUnstoredSuffix.
+
+  // Within the folder that it is written to. Of a file that was only appended to, the rest goes under .tine-appended.
+  std::filesystem::path SavedName() const;
+  Result<FileRef> SavedContents(BlobSource& blobs) const;
 };
+
+// Sets the `unstored_bytes` of each of `outputs` that has any, and takes out the files that only say how many.
+void NoteUnstoredBytes(std::vector<Output>& outputs);
 
 // Those of the record's files whose name, or one of whose folders, matches `glob`; all, if that is empty.
 // They point into the record.
 std::vector<Output> ChooseOutputs(const RunRecord& record, const std::string& glob);
 bool IsChosen(const std::string& name, const std::string& glob);
-
-// A part that no Linux file system would take keeps both its ends, around a hash of the whole.
-std::filesystem::path WithShortParts(const std::filesystem::path& name);
 
 // Gives one more source of the same blobs, for another thread.
 using OpenSource = std::function<Result<std::shared_ptr<BlobSource>>()>;

@@ -8,11 +8,13 @@
 
 #include <algorithm>
 #include <fstream>
+#include <map>
 #include <optional>
 #include <random>
 #include <set>
 
 #include "base/fd.h"
+#include "base/hash.h"
 #include "base/worker_pool.h"
 #include "data/store/nameless_file.h"
 
@@ -66,9 +68,13 @@ Result<> Fill(const fs::path& file, const fs::path& shown, const FillFile& fill)
   return {};
 }
 
+// It tells which file a draft is of. Eight random digits follow it.
+std::string StartOfDraftFor(const fs::path& target) {
+  return fmt::format(".tine-{:.8}", HashBytes(AsBytes(target.filename().native())).Hex());
+}
+
 fs::path DraftFor(const fs::path& target) {
-  std::random_device entropy;
-  return FolderOf(target) / fmt::format(".tine-{:08x}{:08x}", entropy(), entropy());
+  return FolderOf(target) / fmt::format("{}{:08x}", StartOfDraftFor(target), std::random_device()());
 }
 
 void CopyOwnerAndMode(const fs::path& from, const Fd& to) {
@@ -165,6 +171,19 @@ Result<> SyncUserFiles(std::span<const fs::path> paths, const fs::path& top) {
   }
   TRY(Sync(top));
   return Sync(top / "..");
+}
+
+void RemoveDraftsOf(std::span<const fs::path> paths) {
+  constexpr std::size_t kRandomDigits = 8;
+  std::map<fs::path, std::set<std::string>> starts_by_folder;
+  for (const fs::path& path : paths) starts_by_folder[FolderOf(path)].insert(StartOfDraftFor(path));
+  for (const auto& [folder, starts] : starts_by_folder) {
+    std::error_code error;
+    for (fs::directory_iterator entry(folder, error); !error && entry != end(entry); entry.increment(error)) {
+      const std::string name = entry->path().filename();
+      if (starts.contains(name.substr(0, name.size() - kRandomDigits))) unlink(entry->path().c_str());
+    }
+  }
 }
 
 Result<> MakeUserFolder(const fs::path& folder) {

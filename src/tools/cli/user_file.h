@@ -26,6 +26,9 @@ bool NameUnsyncedUserFile(const std::filesystem::path& path, const Fd& file);
 // With the folders that they are in, up to `top`.
 Result<> SyncUserFiles(std::span<const std::filesystem::path> paths, const std::filesystem::path& top);
 
+// What a killed command left as it wrote those files. No other command may be writing them.
+void RemoveDraftsOf(std::span<const std::filesystem::path> paths);
+
 // With its parents. An empty path is the current folder.
 Result<> MakeUserFolder(const std::filesystem::path& folder);
 

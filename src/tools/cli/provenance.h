@@ -1,0 +1,19 @@
+// What a submission records of its job's paths, so that `wait --out` knows what `run --out` knows.
+#pragma once
+
+#include <filesystem>
+#include <span>
+
+#include "runs/run/run_spec.h"
+#include "tools/cli/job.h"
+
+namespace tine {
+
+// `sources` are all the files that the job is made from. Only those that a receipt names are recorded, since no other
+// could be removed. If they are very many, their folders stand for them.
+Provenance ProvenanceOf(const JobFlags& flags, std::span<const std::filesystem::path> sources);
+
+// Whether the job is made from that file.
+bool IsSource(const Provenance& provenance, const std::filesystem::path& path);
+
+}  // namespace tine
