@@ -267,10 +267,11 @@ def test_stepi_moves_though_a_second_watchpoint_is_silent(tine):
     run = tine.run(compile_program(PAIR, "-O0")).result["run"]
     watches = "watch pair.a", "watch pair.b if pair.b == 99"
     assert "$1 = true" in gdb(tine, run, "0", *watches, "continue", "set $before = $pc", "stepi", "print $pc != $before")
-    # The instruction after the store is a nop, and so is as long as one step.
-    assert "$1 = 1" in gdb(tine, run, "0", *watches, "continue", "set $before = $pc", "nexti", "print $pc - $before")
-    at_prompt = "\n".join([*watches, "continue", "set $before = $pc", "stepi", "print $pc - $before", ""])
-    assert "$1 = 1" in tine.check("debug", run, "--task", "0", "--", "-nx", "-q", stdin=at_prompt)
+    for command in "stepi", "nexti":
+        step = "continue", "set $before = $pc", command, "print $pc - $before"
+        moved = re.search(r"\$1 = \d+\n", gdb(tine, run, "0", watches[0], *step))[0]
+        assert moved in gdb(tine, run, "0", *watches, *step)
+        assert moved in tine.check("debug", run, "--task", "0", "--", "-nx", "-q", stdin="\n".join([*watches, *step, ""]))
 
 
 UNJOINED = r"""

@@ -71,7 +71,7 @@ endmodule
 
 
 def test_a_parting_is_only_a_bound_if_a_memory_was_left_out(tine):
-    good, bad = (SavedTest(tine, verilate_text({"tb.sv": VAST}), argument) for argument in ("+good", "+bad"))
+    good, bad = (SavedTest(tine, verilate_text({"tb.sv": VAST}, "--public-flat-rw"), argument) for argument in ("+good", "+bad"))
     outcome = good("diff", bad.run)
     assert outcome.code == 1 and "part at or before time 20000" in outcome.stdout and "tb.vast" in outcome.stderr, outcome
 

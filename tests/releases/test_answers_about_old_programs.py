@@ -1,7 +1,9 @@
 """What an earlier release's program cannot show is named, with exit code 2 (A25, W200)."""
 
 import struct
+import subprocess
 
+from harness.build import BUILD
 from harness.looking import SavedTest
 from harness.verilated import verilate_text
 
@@ -13,6 +15,7 @@ def as_if_of_rules(rules, program, folder):
     contents = bytearray(program.read_bytes())
     struct.pack_into("<Q", contents, contents.index(MAGIC) + len(MAGIC), rules)
     (folder / "old").write_bytes(contents)
+    subprocess.run([BUILD / "src/tools/replay/forge", "--stamp", folder / "old"], check=True)
     return folder / "old"
 
 

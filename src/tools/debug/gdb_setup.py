@@ -123,12 +123,12 @@ def on_stop(event):
             gdb.execute("frame")
 
 
-def report_other_hits() -> None:
+def report_other_hits(command: str) -> None:
     """A stop names one watchpoint. Each other that the same instruction hit takes a step, in which nothing moves."""
     if gdb.selected_thread() is None or "Reverse" in run("show exec-direction"):
         return
     while ask("more-hits").endswith("yes"):
-        gdb.execute("stepi")
+        gdb.execute(command)  # Within its own hook, it has none.
 
 
 class Needless(gdb.Command):
@@ -260,7 +260,7 @@ def add_commands():
         add_command(name, core_command, gdb.COMPLETE_FILENAME)
     SignalFunction("signal")
     for command in ("stepi", "nexti"):
-        run(f"define hook-{command}\npython tine['report_other_hits']()\nend")
+        run(f"define hook-{command}\npython tine['report_other_hits']('{command}')\nend")
 
 
 def load_printers():

@@ -4,4 +4,4 @@ tine_library(replay
   LINKS tine_client tine_trail)
 
 add_executable(forge testing/forge.cc)
-target_link_libraries(forge PRIVATE tine_vault)
+target_link_libraries(forge PRIVATE tine_program tine_vault)

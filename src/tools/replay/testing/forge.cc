@@ -9,8 +9,10 @@
 //   forge VAULT RUN lose text       no text at all
 //   forge VAULT RUN reason TEXT     that reason for the root's failure
 //   forge --hash                    prints the hash of stdin
+//   forge --stamp PROGRAM           gives a program file that has been changed a fresh checksum
 #include <iostream>
 
+#include "execute/program/stamp.h"
 #include "runs/run/input_log.h"
 #include "runs/run/run_id.h"
 #include "runs/vault/vault.h"
@@ -67,6 +69,7 @@ int main(int argc, char** argv) {
     std::cout << tine::HashBytes(tine::AsBytes(bytes)).Hex();
     return 0;
   }
+  if (words.at(1) == "--stamp") return tine::StampProgram(words.at(2)) ? 0 : 1;
   const tine::Result<> forged =
       tine::Forge(words.at(1), tine::ParseRunId(words.at(2)).value(), words.at(3), words.at(4));
   if (!forged) std::cerr << forged.error().message << "\n";
