@@ -1,0 +1,65 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include "toolchain/kernel/core/result.h"
+
+namespace tine::kernel {
+
+// The bytes of a regular file. They stay in their image until it is changed, and then have a slot of the shared file.
+class Contents {
+ public:
+  // On the host.
+  struct Place {
+    int file = -1;
+    std::uint64_t offset = 0;
+    std::uint64_t size = 0;
+  };
+
+  Contents() = default;
+  Contents(const Contents&) = delete;
+  ~Contents();
+
+  void SetFromImage(int image, std::uint64_t offset, std::uint64_t size);
+  std::uint64_t size() const { return size_; }
+
+  // These stop at the end.
+  std::uint64_t Read(std::uint64_t offset, std::span<char> bytes) const;
+  std::string Read(std::uint64_t offset, std::uint64_t count) const;
+  // EFBIG past abi::command::kMostFileBytes.
+  Result<> Write(std::uint64_t offset, std::string_view bytes);
+  Result<> Resize(std::uint64_t size);
+  void Zero(std::uint64_t offset, std::uint64_t count);
+
+  // For as many of those pages as can be mapped, from the first. If none can, any access at that place faults.
+  Place PlaceForMapping(std::uint64_t offset, std::uint64_t size);
+  // Where it is in the shared file. That takes it out of its image.
+  std::uint64_t OwnOffset();
+
+  // While the result lives, the bytes may change without a call.
+  std::shared_ptr<void> NoteSharedWriter();
+  bool has_shared_writer() const { return !shared_writer_.expired(); }
+  bool has_changed() const { return has_changed_; }
+
+  // It has been run as code. A later change then raises `code_writes`.
+  void NoteRun() { has_run_ = true; }
+  static std::uint64_t code_writes();
+
+ private:
+  static constexpr int kOwn = -1;
+
+  void BeforeChange();
+  void Grow(std::uint64_t size);
+  void Punch(std::uint64_t offset, std::uint64_t count) const;
+
+  int image_ = kOwn;
+  bool has_changed_ = false;
+  bool has_run_ = false;
+  bool may_have_bytes_past_end_ = false;
+  std::uint64_t offset_ = 0;  // Zero until an own one needs a slot.
+  std::uint64_t size_ = 0;
+  std::weak_ptr<void> shared_writer_;
+};
+
+}  // namespace tine::kernel

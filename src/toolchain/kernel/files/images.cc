@@ -1,0 +1,53 @@
+#include "toolchain/kernel/files/images.h"
+
+#include <sys/mman.h>
+#include <algorithm>
+#include "toolchain/kernel/core/node.h"
+#include "toolchain/kernel/core/text.h"
+
+namespace tine::kernel {
+namespace {
+
+Address IndexOf(int image) { return kImageIndexes + image * kImageIndexSpacing; }
+Address PresenceOf(int image) { return IndexOf(image) + abi::kMostImageIndexBytes; }
+const abi::ImageHeader& HeaderOf(int image) { return *reinterpret_cast<const abi::ImageHeader*>(IndexOf(image)); }
+
+}  // namespace
+
+void MapImages() {
+  for (int image = 0; image < static_cast<int>(launch().image_count); ++image) {
+    const int file = abi::command::kFirstImageFile + image;
+    MapOnHost(IndexOf(image), kPageBytes, PROT_READ, true, file);
+    MapOnHost(IndexOf(image), abi::ImageIndexBytes(HeaderOf(image)), PROT_READ, true, file);
+    const std::uint64_t size = HeaderOf(image).image_bytes;
+    MapOnHost(PresenceOf(image), abi::command::PresenceBytes(size), PROT_READ, true, file,
+              abi::command::PresenceOffset(size));
+  }
+}
+
+Nanoseconds NewestTimeInImages() {
+  Nanoseconds newest = 0;
+  for (std::uint64_t image = 0; image < launch().image_count; ++image)
+    newest = std::max(newest, HeaderOf(image).newest_time_ns);
+  return newest;
+}
+
+const abi::ImageEntry& EntryOf(int image, std::uint64_t number) {
+  return reinterpret_cast<const abi::ImageEntry*>(IndexOf(image) + sizeof(abi::ImageHeader))[number];
+}
+
+std::string_view TextOf(int image, std::uint64_t offset, std::uint64_t size) {
+  return {reinterpret_cast<const char*>(IndexOf(image) + abi::ImageTextOffset(HeaderOf(image)) + offset), size};
+}
+
+void LoadFromImage(int image, std::uint64_t offset, std::uint64_t size) {
+  const auto* const presence = reinterpret_cast<const std::uint8_t*>(PresenceOf(image));
+  for (std::uint64_t chunk = offset / abi::kImageChunkBytes; chunk * abi::kImageChunkBytes < offset + size; ++chunk) {
+    if (__atomic_load_n(&presence[chunk], __ATOMIC_ACQUIRE) != 0) continue;
+    SendToNode(MessageKind::kLoadImage,
+               BytesOf(abi::command::LoadImage{static_cast<std::uint64_t>(image), offset, size}));
+    return AwaitReply();
+  }
+}
+
+}  // namespace tine::kernel

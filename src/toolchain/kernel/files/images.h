@@ -1,0 +1,19 @@
+// The test's images, whose indexes the node has checked. See abi/image.h.
+#pragma once
+
+#include <string_view>
+#include "abi/image.h"
+#include "toolchain/kernel/core/clock.h"
+
+namespace tine::kernel {
+
+void MapImages();
+Nanoseconds NewestTimeInImages();
+
+const abi::ImageEntry& EntryOf(int image, std::uint64_t number);
+std::string_view TextOf(int image, std::uint64_t offset, std::uint64_t size);
+
+// Has the node fetch that range, unless some test already has.
+void LoadFromImage(int image, std::uint64_t offset, std::uint64_t size);
+
+}  // namespace tine::kernel

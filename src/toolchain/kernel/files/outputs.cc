@@ -1,0 +1,42 @@
+#include "toolchain/kernel/files/outputs.h"
+
+#include "toolchain/kernel/core/node.h"
+#include "toolchain/kernel/core/text.h"
+#include "toolchain/kernel/files/paths.h"
+
+namespace tine::kernel {
+namespace {
+
+constexpr std::size_t kMostNameBytes = 4095;
+
+// All that is in a folder which has been renamed has a new name.
+void SendUnder(Inode& folder, const std::string& prefix, bool is_all_new, bool without_mapped) {
+  if (folder.is_unread() && !is_all_new) return;
+  for (const auto& [name, inode] : folder.entries()) {
+    const bool is_new = is_all_new || inode->is_new;
+    if (inode->behaviour ||
+        !(inode->is_folder() || (S_ISREG(inode->mode) && (is_new || inode->contents.has_changed()))))
+      continue;
+    if (prefix.size() + name.size() > kMostNameBytes) {
+      Warn(Text("files whose paths have more than ", kMostNameBytes, " bytes were not delivered"));
+    } else if (inode->is_folder()) {
+      SendUnder(*inode, Text(prefix, name, "/"), is_new, without_mapped);
+    } else if (without_mapped && inode->contents.has_shared_writer()) {
+      Warn(Text(prefix, name, " was not delivered, since it was mapped for writing when the test timed out"));
+    } else {
+      const abi::command::Output output = {inode->contents.OwnOffset(), inode->contents.size()};
+      SendToNode(MessageKind::kOutput, Text(BytesOf(output), prefix, name));
+    }
+  }
+}
+
+}  // namespace
+
+void SendOutputs(bool without_mapped) {
+  const char* const path = reinterpret_cast<const char*>(&launch()) + abi::command::Launch::kStringsOffset;
+  const Result<Entry> entry = Resolve(AT_FDCWD, path, LastLink::kFollowed);
+  if (entry && entry->inode && entry->inode->is_folder())
+    SendUnder(*entry->inode, "", entry->inode->is_new, without_mapped);
+}
+
+}  // namespace tine::kernel

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <sys/mman.h>
+#include <map>
+#include <memory>
+#include "toolchain/kernel/core/layout.h"
+#include "toolchain/kernel/core/result.h"
+#include "toolchain/kernel/files/inode.h"
+
+namespace tine::kernel {
+
+// A stretch of the command's memory that is all alike.
+struct Region {
+  // As on x86, what can be written or run can be read.
+  bool Allows(int access) const {
+    return !is_past_end && (access == PROT_READ ? protection != PROT_NONE : (protection & access) != 0);
+  }
+  void NoteRun();
+
+  Address end = 0;
+  int protection = PROT_NONE;
+  bool is_shared = false;
+  bool may_write = true;     // False for a shared mapping of a file that was opened only to be read.
+  bool is_past_end = false;  // Of an image's file. Any access raises SIGBUS.
+  bool has_run = false;      // The code cache may have some of it.
+  InodePointer file;         // Null for private zeros.
+  std::uint64_t offset = 0;
+  std::shared_ptr<void> writer;  // See Contents::NoteSharedWriter.
+};
+
+// The memory of a process, or of those that share it after vfork. It is one process of the host's, and only that one
+// may call the methods that change it. The kernel chooses every address, so the host's choices never show.
+class AddressSpace {
+ public:
+  AddressSpace();
+  // The same regions, for a fork.
+  AddressSpace(const AddressSpace& parent);
+  ~AddressSpace();
+
+  // These take whole pages, between kUserBegin and kUserEnd.
+  void Map(Address begin, Region region);
+  void Unmap(Address begin, Address end);
+  // The range must be mapped. EACCES if a region may not be written.
+  Result<> Protect(Address begin, Address end, int protection);
+  // Private pages go back to zeros, or to their file's bytes.
+  void Discard(Address begin, Address end);
+  // From within one region, to where nothing is mapped.
+  void Move(Address from, std::uint64_t size, Address to);
+  // For exec.
+  void Clear();
+
+  Region* Find(Address address);
+  // The part of a region that starts at that page, which must be mapped.
+  Region From(Address page);
+  bool IsFree(Address begin, Address end) const;
+  bool IsMapped(Address begin, Address end) const;
+  // The highest place for `size` bytes within those bounds. ENOMEM if there is none.
+  Result<Address> FindRoom(std::uint64_t size, Address bottom = kUserBegin, Address top = kUserEnd) const;
+  // How many of those bytes, from the first, allow that access.
+  std::uint64_t Reach(Address address, std::uint64_t size, int access);
+  std::uint64_t MappedBytes() const;
+  const std::map<Address, Region>& regions() const { return regions_; }
+
+  // Whether code that has run may have been unmapped or changed since the last call.
+  bool TakeChangeOfCode();
+
+  // Where a file's code is, as "name+0x1234".
+  std::string Describe(Address address);
+
+  const std::uint64_t id;
+  Address break_begin = 0;
+  Address break_end = 0;
+  Address stack_bottom = kStackTop;
+  // The flags of each interrupted thread, by the address of its signal's frame. Some are undefined, so memory never
+  // holds them.
+  std::map<Address, std::uint64_t> hidden_flags;
+  int turn = 0;  // The futex on which its process waits.
+
+ private:
+  using Iterator = std::map<Address, Region>::iterator;
+
+  // The region that then starts there, or the next.
+  Iterator Split(Address address);
+  void Forget(Address begin, Address end);
+  void Insert(Address begin, Region region);
+  void MergeAround(Address begin, Address end);
+
+  std::map<Address, Region> regions_;
+  bool has_code_changed_ = false;
+  std::uint64_t seen_code_writes_ = 0;
+};
+
+// Null once it has been destroyed. The process then ends as soon as it has passed its turn on.
+PER_PROCESS extern AddressSpace* this_space;
+inline AddressSpace& ThisSpace() { return *this_space; }
+
+}  // namespace tine::kernel

@@ -1,0 +1,91 @@
+#include "toolchain/kernel/process/machine.h"
+
+#include <sched.h>
+#include <sys/random.h>
+#include <sys/sysinfo.h>
+#include <sys/utsname.h>
+#include "toolchain/kernel/core/node.h"
+#include "toolchain/kernel/core/random.h"
+#include "toolchain/kernel/process/calls.h"
+
+namespace tine::kernel {
+namespace {
+
+CallResult Uname(User<utsname> to) {
+  utsname name{.sysname = "Linux", .version = "#1 SMP", .machine = "x86_64", .domainname = "(none)"};
+  kHostName.copy(name.nodename, kHostName.size());
+  kLinuxRelease.copy(name.release, kLinuxRelease.size());
+  return to.Store(name);
+}
+
+CallResult Sysinfo(User<struct sysinfo> to) {
+  return to.Store({.uptime = static_cast<long>((Now() - test_clock.boot) / kSecond),
+                   .totalram = kMachineMemoryBytes,
+                   .freeram = kMachineMemoryBytes,
+                   .procs = static_cast<unsigned short>(AllThreads().size()),
+                   .mem_unit = 1});
+}
+
+CallResult Getrandom(Address address, std::uint64_t size, unsigned flags) {
+  if ((flags & ~(GRND_NONBLOCK | GRND_RANDOM | GRND_INSECURE)) != 0) return Error(EINVAL);
+  Buffers buffers = TRY(Buffers::Of(address, size, PROT_WRITE));
+  const std::uint64_t count = TRY(buffers.Limit(size));
+  if (count > 0) entropy.Fill(buffers.NextPiece(count));
+  return count;
+}
+
+CallResult SchedGetaffinity(int id, std::uint32_t size, Address to) {
+  const std::vector<std::uint8_t>& affinity = TRY(FindProcess(id))->affinity;
+  if (size < affinity.size() || size % sizeof(long) != 0) return Error(EINVAL);
+  TRY(CopyToUser(to, affinity.data(), affinity.size()));
+  return affinity.size();
+}
+
+// One thread runs at a time whatever it says, and all of a process's threads share it.
+CallResult SchedSetaffinity(int id, std::uint32_t size, Address from) {
+  std::vector<std::uint8_t>& affinity = TRY(FindProcess(id))->affinity;
+  std::vector<std::uint8_t> wanted(affinity.size());
+  TRY(CopyFromUser(wanted.data(), from, std::min<std::size_t>(size, wanted.size())));
+  for (std::size_t cpu = launch().cpus; cpu < 8 * wanted.size(); ++cpu) wanted[cpu / 8] &= ~(1 << cpu % 8);
+  if (std::ranges::count(wanted, 0) == std::ssize(wanted)) return Error(EINVAL);
+  affinity = wanted;
+  return 0;
+}
+
+CallResult Getcpu(User<int> cpu, User<int> node) {
+  int first = 0;
+  while ((ThisProcess().affinity[first / 8] >> first % 8 & 1) == 0) ++first;
+  TRY(cpu.StoreUnlessNull(first));
+  return node.StoreUnlessNull(0);
+}
+
+// Every thread has the ordinary policy, at priority 0.
+CallResult SchedGetparam(int /*id*/, User<int> priority) { return priority.Store(0); }
+CallResult SchedSetparam(int /*id*/, User<int> priority) {
+  return TRY(priority.Load()) == 0 ? CallResult(0) : Error(EINVAL);
+}
+CallResult SchedSetscheduler(int id, int policy, User<int> priority) {
+  return policy == SCHED_OTHER ? SchedSetparam(id, priority) : Error(EPERM);
+}
+CallResult LeastPriority(int policy) { return policy == SCHED_FIFO || policy == SCHED_RR ? 1 : 0; }
+CallResult MostPriority(int policy) { return 99 * TRY(LeastPriority(policy)); }
+
+}  // namespace
+
+void AddHostCalls(CallTable& table) {
+  table.Add<Uname>(SYS_uname);
+  table.Add<Sysinfo>(SYS_sysinfo);
+  table.Add<Getrandom>(SYS_getrandom);
+  table.Add<SchedGetaffinity>(SYS_sched_getaffinity);
+  table.Add<SchedSetaffinity>(SYS_sched_setaffinity);
+  table.Add<Getcpu>(SYS_getcpu);
+  table.Add<SchedGetparam>(SYS_sched_getparam);
+  table.Add<SchedSetparam>(SYS_sched_setparam);
+  table.Add<SchedSetscheduler>(SYS_sched_setscheduler);
+  table.Add<LeastPriority>(SYS_sched_get_priority_min);
+  table.Add<MostPriority>(SYS_sched_get_priority_max);
+  // The last two are hints, of no use where nothing waits for a disk.
+  for (const int number : {SYS_sched_getscheduler, SYS_ioprio_get, SYS_ioprio_set}) table.Add<Succeed>(number);
+}
+
+}  // namespace tine::kernel

@@ -1,0 +1,135 @@
+#include "toolchain/kernel/process/main_loop.h"
+
+#include <linux/futex.h>
+#include <sched.h>
+#include "toolchain/kernel/core/ending.h"
+#include "toolchain/kernel/core/node.h"
+#include "toolchain/kernel/core/text.h"
+#include "toolchain/kernel/cpu/code_cache.h"
+#include "toolchain/kernel/cpu/emulation.h"
+#include "toolchain/kernel/cpu/engine.h"
+#include "toolchain/kernel/cpu/fetch.h"
+#include "toolchain/kernel/process/dispatch.h"
+#include "toolchain/kernel/process/loader.h"
+#include "toolchain/kernel/process/scheduler.h"
+#include "toolchain/kernel/process/signals.h"
+
+namespace tine::kernel {
+namespace {
+
+using Kind = DecodedInstruction::Kind;
+
+void AwaitTurn() {
+  int& turn = ThisSpace().turn;
+  while (__atomic_exchange_n(&turn, 0, __ATOMIC_ACQUIRE) == 0) HostCall(SYS_futex, &turn, FUTEX_WAIT, 0);
+}
+
+// From the store on, all that is shared is the other process's.
+void PassTurn(AddressSpace& to) {
+  __atomic_store_n(&to.turn, 1, __ATOMIC_RELEASE);
+  HostCall(SYS_futex, &to.turn, FUTEX_WAKE, 1);
+  if (this_space == nullptr) HostCall(SYS_exit_group, 0);
+  AwaitTurn();
+}
+
+void RaiseBadAccess(Address address) {
+  const Region* const region = ThisSpace().Find(address);
+  if (region != nullptr && region->is_past_end && region->protection != PROT_NONE) {
+    return RaiseFault(SIGBUS, BUS_ADRERR, address);
+  }
+  RaiseFault(SIGSEGV, region != nullptr ? SEGV_ACCERR : SEGV_MAPERR, address);
+}
+
+void OnFault(const HostFault& fault) {
+  if (fault.signal != SIGSEGV && fault.signal != SIGBUS) {
+    return RaiseFault(fault.signal, fault.code, ThisThread().registers.rip);
+  }
+  if (fault.code == SI_KERNEL) return RaiseFault(fault.signal, SI_KERNEL, 0);
+  const Region* const region = ThisSpace().Find(fault.address);
+  if (fault.signal == SIGBUS && region != nullptr && !region->is_past_end) MustSucceed(-1, "have more memory");
+  RaiseBadAccess(fault.address);
+}
+
+[[noreturn]] void FailAtInstruction(const DecodedInstruction& instruction, Address pc) {
+  const std::string place = ThisSpace().Describe(pc);
+  if (instruction.kind == Kind::k32Bit) FailAsUnsupported("went into 32-bit code at " + place);
+  std::string bytes;
+  for (std::size_t i = 0; i < 6; ++i) bytes += Hex(instruction.bytes[i], 2) + " ";
+  FailTest(Text(ThisProcess().name, " reached an instruction that is beyond x86-64-v3 or depends on the processor (",
+                bytes, "...) at ", place, "; build it with -march=x86-64-v3 or lower"));
+}
+
+void OnInstruction(Registers& registers, bool counts_ticks) {
+  const Fetcher fetcher(registers.rip);
+  const DecodedInstruction instruction = fetcher.At(registers.rip);
+  switch (instruction.kind) {
+    case Kind::kSystemCall:
+      registers[kRcx] = registers.rip += instruction.length;
+      registers[kR11] = 0x246;  // Linux gives the flags, of which some are undefined.
+      return MakeCall();
+    case Kind::kPause:
+      registers.rip += instruction.length;
+      if (!counts_ticks) return;
+      SpendOnCall();
+      return EndTurn();
+    case Kind::kBreakpoint:
+      registers.rip += instruction.length;
+      return RaiseFault(SIGTRAP, SI_KERNEL, 0);
+    case Kind::kUndefined:
+      return RaiseFault(SIGILL, ILL_ILLOPN, registers.rip);
+    case Kind::kPrivileged:
+      return RaiseFault(SIGSEGV, SI_KERNEL, 0);
+    case Kind::kCutShort:
+      return RaiseBadAccess(fetcher.end());
+    case Kind::k32Bit:
+    case Kind::kRefused:
+      FailAtInstruction(instruction, registers.rip);
+    default:
+      break;
+  }
+  if (instruction.kind < Kind::kSystemCall) return code_cache.Empty();  // It was not there when it was translated.
+  if (const auto done = Emulate(instruction, registers); !done) {
+    done.error() == 0 ? RaiseFault(SIGSEGV, SI_KERNEL, 0) : RaiseBadAccess(done.error());
+  }
+}
+
+void RunThread(Thread& thread) {
+  const bool counts_ticks = launch().max_ticks != abi::command::kNoLimit || !IsAlone();
+  const std::uint64_t allowed = std::min(TicksLeftInSlice(), launch().max_ticks - tally.ticks);
+  std::uint64_t left = allowed;
+  const Stop stop = RunCommand(thread.registers, counts_ticks ? &left : nullptr);
+  SpendTicks(allowed - left);
+  if (stop.kind == Stop::Kind::kFault) OnFault(stop.fault);
+  if (stop.kind == Stop::Kind::kInstruction) OnInstruction(thread.registers, counts_ticks);
+}
+
+void Step() {
+  EndIfAtLimit();
+  Schedule();
+  Thread& thread = ThisThread();
+  if (thread.process->space.get() != this_space) return PassTurn(*thread.process->space);
+  if (thread.process->next_program) LoadNextProgram();
+  if (TakeUnhandledSignals(thread)) return;
+  if (thread.call.is_repeated) return MakeCall();
+  if (const int signal = NextHandledSignal(thread)) return StartHandler(thread, signal);
+  if (thread.mask_after_call) thread.mask = *std::exchange(thread.mask_after_call, std::nullopt);
+  RunThread(thread);
+}
+
+}  // namespace
+
+void RunMainLoop() {
+  for (;;) Step();
+}
+
+void ForkHostProcess(AddressSpace& space) {
+  if (MustSucceed(HostCall(SYS_clone, CLONE_PARENT | SIGCHLD), "start another process") != 0) return;
+  this_space = &space;
+  // What is on this stack belongs to the parent.
+  RestartStack([] {
+    AwaitTurn();
+    RunMainLoop();
+  });
+}
+
+}  // namespace tine::kernel

@@ -1,0 +1,107 @@
+#include "toolchain/kernel/process/scheduler.h"
+
+#include "toolchain/kernel/core/ending.h"
+#include "toolchain/kernel/core/random.h"
+#include "toolchain/kernel/core/text.h"
+#include "toolchain/kernel/process/dispatch.h"
+#include "toolchain/kernel/process/signals.h"
+
+namespace tine::kernel {
+namespace {
+
+constexpr Nanoseconds kTimePerTick = 8;
+constexpr Nanoseconds kTimePerCall = 1000;
+constexpr std::uint64_t kTicksPerCall = 128;
+constexpr std::uint64_t kUsualSlice = 1 << 16;
+
+constinit Random slices;
+constinit std::uint64_t slice_left = 0;
+
+// One slice in four is shorter, by up to 512 times, so that even a brief race has several outcomes.
+std::uint64_t DrawSlice() {
+  const std::uint64_t word = slices.Next();
+  const std::uint64_t ticks = kUsualSlice + word % kUsualSlice;
+  return (word >> 16) % 4 == 0 ? ticks >> (word >> 32) % 10 : ticks;
+}
+
+bool CanRun(Thread& thread) {
+  if (thread.has_ended) return false;
+  if (thread.process->is_stopped) return (thread.process->pending.set() & SetOf(SIGKILL)) != 0;
+  const Call& call = thread.call;
+  return !call.is_repeated || Now() >= call.deadline || WakesForSignal(thread) || (call.is_ready && call.is_ready());
+}
+
+void Spend(std::uint64_t ticks, Nanoseconds time) {
+  tally.ticks += ticks;
+  slice_left -= std::min(slice_left, ticks);
+  test_clock.now += time;
+  ThisThread().run_time += time;
+  ThisProcess().run_time += time;
+}
+
+[[noreturn]] void FailAsDeadlocked() {
+  constexpr std::size_t kMostNamed = 8;
+  std::string waiters;
+  std::size_t count = 0;
+  for (const auto& thread : AllThreads()) {
+    if (++count > kMostNamed) break;
+    const std::string state =
+        thread->process->is_stopped ? " is stopped" : " waits in " + CallName(thread->registers[kRax]);
+    waiters += Text(count > 1 ? ", " : "", thread->name, " (", thread->id, ")", state);
+  }
+  FailTest(Text("deadlock: ", waiters, count > kMostNamed ? ", and more" : ""));
+}
+
+void JumpClock() {
+  Nanoseconds next = Timer::NextExpiry();
+  for (const auto& thread : AllThreads()) {
+    if (!thread->process->is_stopped) next = std::min(next, thread->call.deadline);
+  }
+  if (next == kNever) FailAsDeadlocked();
+  test_clock.now = next;
+  // A timer may tick for ever, and wake nobody.
+  tally.ticks += kTicksPerCall;
+  EndIfAtLimit();
+  Timer::FireThoseDue();
+}
+
+}  // namespace
+
+void SeedScheduler(std::uint64_t seed) {
+  slices.Seed({seed});
+  slice_left = DrawSlice();
+}
+
+void Schedule() {
+  Timer::FireThoseDue();
+  if (slice_left > 0 && CanRun(ThisThread())) return;
+  auto& threads = AllThreads();
+  std::size_t next = 0;  // Where the one after this will be.
+  for (const auto& thread : threads) {
+    if (!thread->has_ended) ++next;
+    if (thread.get() == this_thread) break;
+  }
+  std::erase_if(threads, [](const auto& thread) { return thread->has_ended; });
+  for (;; JumpClock()) {
+    for (std::size_t i = 0; i < threads.size(); ++i) {
+      this_thread = threads[(next + i) % threads.size()].get();
+      if (!CanRun(ThisThread())) continue;
+      slice_left = DrawSlice();
+      return;
+    }
+  }
+}
+
+void EndTurn() { slice_left = 0; }
+
+bool IsAlone() {
+  return !Timer::AnyIsSet() && std::ranges::none_of(AllThreads(), [](const auto& thread) {
+    return thread.get() != this_thread && (thread->call.deadline != kNever || CanRun(*thread));
+  });
+}
+
+std::uint64_t TicksLeftInSlice() { return slice_left; }
+void SpendTicks(std::uint64_t ticks) { Spend(ticks, ticks * kTimePerTick); }
+void SpendOnCall() { Spend(kTicksPerCall, kTimePerCall); }
+
+}  // namespace tine::kernel
