@@ -219,9 +219,6 @@ struct UnsentText {
   char bytes[4096];
 };
 inline constexpr char kUnsentTextSymbol[] = "__tine_unsent_text";
-// A hash, in 8 bytes, of what a task has allocated and freed, and of where it has forked. A debugger compares it with
-// that of the recorded task.
-inline constexpr char kHeapHistorySymbol[] = "__tine_heap_history";
 
 // A function of (Address begin, Address end), called for each block of a kFree as it is freed. A debugger stops there.
 inline constexpr char kFreedSymbol[] = "__tine_freed";

@@ -316,7 +316,7 @@ class GdbDriver final : public Debuggee::Driver {
 
   Instant now_;
   Bytes registers_now_;
-  Resume resume_;             // As gdb last asked.
+  Resume resume_;  // As gdb last asked.
   bool was_on_breakpoint_ = false;
   std::optional<std::string> aim_;
   Result<std::string> arrival_;
