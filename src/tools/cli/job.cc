@@ -19,6 +19,7 @@
 #include "tools/cli/list_compiler.h"
 #include "tools/cli/named_paths.h"
 #include "tools/cli/open_service.h"
+#include "tools/cli/provenance.h"
 #include "tools/client/local_world.h"
 #include "tools/report/test_cases.h"
 
@@ -103,6 +104,7 @@ Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
   if (list) TRY(job.AddTests(*std::move(list), flags, saved_runs));
   spec.job.submitters_variables = DigestOwnEnvironment();
   if (flags.stack_bytes) spec.job.stack_bytes = (*flags.stack_bytes + abi::kMiB - 1) / abi::kMiB * abi::kMiB;
+  spec.provenance = ProvenanceOf(flags, job.source_paths_);
   return job;
 }
 
