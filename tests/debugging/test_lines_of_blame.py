@@ -59,3 +59,32 @@ def test_arrays_of_instances_and_of_ports_are_told_apart(tine):
     for name in "tb.wires[4].data", "tb.wires[5].data", "tb.idle.data", "tb.counters[1].count", "pkg::item__Vclpkg.made":
         assert lines_of(test, name) == {test.peek(None, name)}, name
     assert lines_of(test, "tb.counts") == {6, 12}
+
+
+FAR = """interface bus; int data; modport out(output data); task set; data = 1; endtask endinterface
+module tree #(int DEPTH = 0) (input clk, output int value);
+  if (DEPTH == 0) always @(posedge clk) value <= 3;
+  else tree #(DEPTH - 1) below(clk, value);
+endmodule
+module watcher(input clk); always @(posedge clk) holder.seen = 6; endmodule
+module holder #(int BIND = 0) (input clk); int seen; if (BIND != 0) watcher w(clk); endmodule
+module driver(input clk, bus.out port); always @(posedge clk) port.data = 8; endmodule
+module extra(input clk, output int count); always @(posedge clk) count <= 9; endmodule
+module tb(input clk, input int cycle);
+  int deep, bound, \\odd.name ;
+  tree #(3) root(clk, deep);
+  holder #(1) with_watcher(clk); holder #(1) other(clk); holder #(0) alone(clk);
+  always @(posedge clk) alone.seen = 14;
+  bus first(), second(); driver unit(clk, first.out);
+  always @(posedge clk) second.data = 16;
+  always @(posedge clk) \\odd.name = 17;
+endmodule
+bind tb extra added(clk, bound);
+"""
+
+
+def test_recursion_upward_names_modports_and_binds_are_followed(tine):
+    test = SavedTest(tine, verilate_text({"tb.sv": FAR, "main.cpp": BENCH}, "--public-flat-rw"))
+    lines = {"deep": {3, 4, 12}, "with_watcher.seen": {6}, "alone.seen": {14}, "first.data": {1, 8}, "second.data": {1, 16},
+             "odd.name": {17}, "bound": {9, 19}}
+    assert {name: lines_of(test, f"tb.{name}") for name in lines} == lines
