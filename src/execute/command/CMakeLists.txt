@@ -16,3 +16,11 @@ set_source_files_properties(starter_binary.S PROPERTIES OBJECT_DEPENDS ${STARTER
 add_executable(run_command run_command.cc)
 target_link_libraries(run_command PRIVATE tine_command)
 target_compile_definitions(run_command PRIVATE KERNEL_PATH="${PROJECT_BINARY_DIR}/lib/tine/kernel")
+
+add_executable(hostile_kernel hostile_kernel.cc)
+target_include_directories(hostile_kernel PRIVATE ${PROJECT_SOURCE_DIR}/src)
+target_compile_options(hostile_kernel PRIVATE -O2 -fPIE -fno-builtin -fno-exceptions -fno-stack-protector -Wall -Wextra -Werror)
+target_link_options(hostile_kernel PRIVATE -fuse-ld=lld -static -nostdlib -T ${PROJECT_SOURCE_DIR}/src/toolchain/kernel/kernel.ld)
+tine_test(command SOURCES command_run_test.cc image_index_test.cc)
+add_dependencies(command_test hostile_kernel)
+target_compile_definitions(command_test PRIVATE HOSTILE_KERNEL_PATH="$<TARGET_FILE:hostile_kernel>")

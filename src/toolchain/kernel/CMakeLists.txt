@@ -28,3 +28,6 @@ target_link_options(tine_kernel PRIVATE -fuse-ld=lld -static -nostdlib LINKER:--
 target_link_libraries(tine_kernel PRIVATE stdc++ quadmath gcc)
 set_target_properties(tine_kernel PROPERTIES LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/kernel.ld OUTPUT_NAME kernel
                       RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib/tine)
+
+# For its fuzzer.
+tine_library(kernel_decoder SOURCES cpu/decoder.cc)

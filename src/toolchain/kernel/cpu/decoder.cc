@@ -62,7 +62,7 @@ class Decoder {
     decoded_.kind = decoded_.map == 0 && !decoded_.is_vex ? ReadOneByteForm() : ReadEscapedForm();
     // With a 16-bit prefix, a branch means different things to Intel and AMD.
     const bool is_branch = decoded_.kind > kPlain && decoded_.kind < kSystemCall;
-    if (has_gs_ || (is_branch && is_16_bits())) decoded_.kind = kRefused;
+    if (decoded_.has_gs || (is_branch && is_16_bits())) decoded_.kind = kRefused;
     if (has_lock_ && decoded_.kind != kPlain && decoded_.kind < kBreakpoint) decoded_.kind = kUndefined;
     decoded_.length = at_;
   }
@@ -93,7 +93,7 @@ class Decoder {
       } else if (byte == 0xf2 || byte == 0xf3) {
         decoded_.prefix = byte == 0xf2 ? Prefix::kF2 : Prefix::kF3;
       } else if (byte == 0x64 || byte == 0x65) {
-        (byte == 0x64 ? decoded_.has_fs : has_gs_) = true;
+        (byte == 0x64 ? decoded_.has_fs : decoded_.has_gs) = true;
       } else if (byte == 0xf0) {
         has_lock_ = true;
       } else if (!is_rex && (byte & 0xe7) != 0x26) {
@@ -247,7 +247,7 @@ class Decoder {
         if (decoded_.modrm == 0xd0 && decoded_.prefix == Prefix::kNone) return kXgetbv;
         return decoded_.modrm == 0xf9 ? kRdtscp : kRefused;
       case 0x0d:
-        return in_memory ? kPlain : kRefused;
+        return in_memory && extension() != 2 ? kPlain : kRefused;
       case 0x52 ... 0x53:
         return kApproximation;
       case 0xa4 ... 0xa5:
@@ -268,7 +268,6 @@ class Decoder {
 
   DecodedInstruction& decoded_;
   std::uint8_t at_ = 0;
-  bool has_gs_ = false;  // The kernel has that segment for itself.
   bool has_lock_ = false;
 };
 

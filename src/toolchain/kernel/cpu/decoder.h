@@ -69,6 +69,7 @@ struct DecodedInstruction {
   bool has_operand_size = false;
   bool has_address_size = false;
   bool has_fs = false;
+  bool has_gs = false;  // It is refused, since the kernel has that segment for itself.
   std::int32_t displacement = 0;
   std::int32_t immediate = 0;  // If it has 1, 2 or 4 bytes.
 };

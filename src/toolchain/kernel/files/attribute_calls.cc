@@ -57,7 +57,7 @@ CallResult DescribeFileSystem(const Inode& inode, User<struct statfs> to) {
   constexpr long kValidFlags = 0x20, kNoAccessTimes = 0x400;
   return to.Store({.f_type = type,
                    .f_bsize = kPageBytes,
-                   .f_blocks = kBlocks,
+                   .f_blocks = 2 * kBlocks,
                    .f_bfree = kBlocks,
                    .f_bavail = kBlocks,
                    .f_files = kInodes,

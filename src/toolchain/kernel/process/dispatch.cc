@@ -24,7 +24,7 @@ constexpr NamedCall kNames[] = {
 #include "system_call_names.inc"
 };
 
-// Linux may lack these, by its age or its configuration, so programs have another way. So it is with all after clone3.
+// Linux may lack these, by its age or its configuration, so programs have another way. So it is with all after rseq.
 bool IsOptional(std::uint64_t number) {
   constexpr std::uint64_t kOptional[] = {
       SYS_copy_file_range, SYS_splice,        SYS_tee,           SYS_vmsplice,        SYS_rseq,
@@ -32,8 +32,7 @@ bool IsOptional(std::uint64_t number) {
       SYS_move_pages,      SYS_pkey_alloc,    SYS_pkey_mprotect, SYS_io_uring_setup,  SYS_io_setup,
       SYS_userfaultfd,     SYS_bpf,           SYS_kcmp,          SYS_perf_event_open, SYS_name_to_handle_at,
       SYS_keyctl,          SYS_inotify_init,  SYS_inotify_init1, SYS_fanotify_init,   SYS_process_vm_readv};
-  return number >= SYS_clone3 || (number > SYS_rseq && number < SYS_pidfd_send_signal) ||
-         std::ranges::count(kOptional, number) > 0;
+  return number > SYS_rseq || std::ranges::count(kOptional, number) > 0;
 }
 
 CallResult Handle(std::uint64_t number, const CallTable::Arguments& arguments) {

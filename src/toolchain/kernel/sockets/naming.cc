@@ -69,6 +69,7 @@ Result<> Socket::BindLocal(SocketAddress address) {
   }
   name_ = std::move(address);
   is_named_ = holds_name_ = true;
+  if (const Pointer peer = peer_.lock(); peer && peer->peer_.lock().get() == this) peer->peer_name_ = name_;
   return {};
 }
 
@@ -175,6 +176,9 @@ Result<Socket::Pointer> Socket::Accept() {
 void Socket::Disconnect() {
   is_connected_ = false;
   peer_.reset();
+  if (!is_local()) return;
+  input_.clear();
+  input_bytes_ = 0;
 }
 
 }  // namespace tine::kernel

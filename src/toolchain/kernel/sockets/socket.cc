@@ -37,7 +37,7 @@ Socket::~Socket() {
   }
   const Pointer peer = peer_.lock();
   if (!peer || type_ == SOCK_DGRAM) return;
-  if (!input_.empty() && !(is_tcp() && peer->is_reset_))
+  if (input_bytes_ > 0 && !(is_tcp() && peer->is_reset_))
     peer->Reset(is_tcp() && peer->has_no_more_input_ ? EPIPE : ECONNRESET);
   peer->has_no_more_input_ = true;
   if (is_local()) peer->has_no_more_output_ = true;
