@@ -39,10 +39,17 @@ bool Agree(ByteView code) {
   const Instruction theirs = Instruction::Decode(code);
   const kernel::DecodedInstruction ours = kernel::Decode(code);
   if (theirs.mnemonic == 0) return true;  // No processor runs it, so a copy of it faults too.
+  // A wrong length for these only leaves a function to the translator: AMD's own sets, and moves to control registers.
+  const bool is_rare =
+      ours.map == 0
+          ? ours.opcode == 0x8f || ours.is_vex || ours.has_operand_size
+          : ours.map > 6 || (ours.map == 1 && ours.opcode >> 4 == 8) ||
+                (ours.map == 1 && !ours.is_vex &&
+                 (ours.opcode == 0x0f || ours.opcode == 0x78 || (ours.opcode & 0xfc) == 0x20 || ours.opcode >> 4 == 8));
+  if (ours.length != theirs.length && (ours.kind != Ours::kRefused || !is_rare)) return false;
   if (ours.map == 1 && ours.opcode == 0x0d && !ours.has_memory_operand())
     return ours.kind >= Ours::kBreakpoint;  // AMD faults.
   if (ours.kind >= Ours::kBreakpoint) return !theirs.runs_natively() || theirs.flow == Flow::kStop || ours.has_gs;
-  if (ours.length != theirs.length) return false;
   if (theirs.operand_distance && ours.modrm_at != 0 &&
       (!ours.is_relative_to_rip() || ours.displacement != *theirs.operand_distance)) {
     return false;
@@ -71,8 +78,8 @@ void Try(ByteView given) {
   const ByteView input = bytes;
   // Random bytes seldom have an escape, or a VEX prefix for a map that exists.
   constexpr std::string_view kStarts[] = {
-      "",         "\x0f", "\x66\x0f", "\xf3\x0f", "\xf2\x0f", "\x66\x0f\x38", "\x66\x0f\x3a",
-      "\x0f\x38", "\xc5", "\xc4\xe1", "\xc4\x62", "\xc4\xe3", "\x66\x48"};
+      "",     "\x0f",     "\x66\x0f", "\xf3\x0f", "\xf2\x0f", "\x66\x0f\x38", "\x66\x0f\x3a", "\x0f\x38",
+      "\xc5", "\xc4\xe1", "\xc4\x62", "\xc4\xe3", "\x66\x48", "\x62\xf1",     "\x62\xf3"};
   for (std::size_t at = 0; at + kernel::DecodedInstruction::kMostBytes <= input.size(); ++at) {
     for (const std::string_view start : kStarts) {
       Bytes code = ToBytes(AsBytes(start));

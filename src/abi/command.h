@@ -55,6 +55,8 @@ constexpr std::uint64_t PresenceBytes(std::uint64_t image_bytes) {
 // Ways of running a test that it cannot tell apart. They are for testing the kernel.
 inline constexpr std::uint64_t kTraceCalls = 1;     // Each system call is sent as a kTrace.
 inline constexpr std::uint64_t kTranslateOnly = 2;  // No code is run where it lies.
+inline constexpr std::uint64_t kHashMemory = 4;     // The digest has each process's memory, as it ends.
+inline constexpr std::uint64_t kCheckSweep = 8;     // Where `cpuid` can fault, one that runs where it lies is a crash.
 
 // At kStringsOffset from it come the folder, the arguments and the environment's entries, each ended by a NUL.
 struct Launch {

@@ -85,8 +85,13 @@ int main(int argc, char** argv) {
   app.add_option("--max-ticks", spec.max_ticks);
   app.add_option("--timeout-ms", timeout_ms);
   app.add_option("--stop-at-call", spec.stop_at_call);
-  app.add_flag_callback("--trace", [&] { spec.options |= tine::abi::command::kTraceCalls; });
-  app.add_flag_callback("--translate-only", [&] { spec.options |= tine::abi::command::kTranslateOnly; });
+  using namespace tine::abi::command;
+  for (const auto& [flag, option] : {std::pair("--trace", kTraceCalls),
+                                     {"--translate-only", kTranslateOnly},
+                                     {"--hash-memory", kHashMemory},
+                                     {"--check-sweep", kCheckSweep}}) {
+    app.add_flag_callback(flag, [&spec, option] { spec.options |= option; });
+  }
   app.add_option("command", spec.arguments)->required();
   CLI11_PARSE(app, argc, argv);
   if (timeout_ms) spec.timeout = std::chrono::milliseconds(*timeout_ms);

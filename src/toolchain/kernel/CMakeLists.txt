@@ -2,15 +2,16 @@
 # It is linked too high for 32-bit absolute addresses, hence -fPIE.
 add_executable(tine_kernel start.cc ../../execute/program/processor.cc
                core/ending.cc core/node.cc core/runtime.cc core/text.cc
-               cpu/code_cache.cc cpu/decoder.cc cpu/emulation.cc cpu/engine.cc cpu/fetch.cc cpu/registers.cc
+               cpu/code_cache.cc cpu/decoder.cc cpu/emulation.cc cpu/engine.cc cpu/fetch.cc cpu/function_table.cc cpu/sweep.cc
+               cpu/registers.cc
                cpu/switch.cc cpu/translator.cc cpu/x87.cc
-               memory/address_space.cc memory/memory_calls.cc memory/user.cc
+               memory/address_space.cc memory/memory_calls.cc memory/opened_code.cc memory/user.cc
                process/clocks.cc process/dispatch.cc process/exec.cc process/futex.cc process/identity_calls.cc
                process/life_calls.cc process/loader.cc process/machine.cc process/main_loop.cc process/process.cc
                process/scheduler.cc process/signal_calls.cc process/signal_frames.cc process/signals.cc
                process/timer.cc process/wait_calls.cc
                files/attribute_calls.cc files/contents.cc files/descriptor_calls.cc files/descriptors.cc
-               files/devices.cc files/disk_files.cc files/epoll.cc files/event_files.cc files/file.cc files/images.cc
+               files/devices.cc files/disk_files.cc files/epoll.cc files/event_files.cc files/file.cc files/file_view.cc files/images.cc
                files/inode.cc files/line_discipline.cc files/locks.cc files/missing_files.cc files/name_calls.cc
                files/outputs.cc files/paths.cc files/pipe.cc files/poll_calls.cc files/proc.cc files/process_files.cc
                files/terminal.cc files/transfer_calls.cc

@@ -32,6 +32,10 @@ inline constexpr std::uint64_t kKernelHeapOffset = kGiB;  // In the shared file.
 inline constexpr Address kImageIndexes = kKernelHeap + kKernelHeapBytes;
 inline constexpr std::uint64_t kImageIndexSpacing = 2 * abi::kMostImageIndexBytes;
 
+// See FileView.
+inline constexpr Address kFileView = kImageIndexes + abi::command::kMostImages * kImageIndexSpacing;
+inline constexpr std::uint64_t kFileViewBytes = 16 * kGiB;
+
 // The kernel's variables are shared by all of the test's processes, unless they are marked so. Such a one starts as
 // zeros, is copied by a fork, and holds nothing that the command can tell from another value.
 #define PER_PROCESS [[gnu::section(".bss.per_process")]] constinit

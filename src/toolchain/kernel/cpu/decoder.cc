@@ -17,9 +17,9 @@ using enum DecodedInstruction::Kind;
 // clang-format off
 constexpr std::string_view kOneByteForms =
     "mmmm1zxxmmmm1zxx" "mmmm1zxxmmmm1zxx" "mmmm1zxxmmmm1zxx" "mmmm1zxxmmmm1zxx"
-    "xxxxxxxxxxxxxxxx" "................" "xxrmxxxxzZ1Bpppp" "1111111111111111"
-    "BZxBmmmmmmmmrmrm" "..........x....." "aaaa....1z......" "11111111vvvvvvvv"
-    "BB2.xxBZ3.rr.1xr" "mmmmxrx.mmmmmmmm" "1111ppppzzx1pppp" "xrxxp.mm..pp..mm";
+    "xxxxxxxxxxxxxxxx" "................" "xxxmxxxxzZ1Bpppp" "1111111111111111"
+    "BZxBmmmmmmmmmmmm" "..........x....." "aaaa....1z......" "11111111vvvvvvvv"
+    "BB2.xxBZ3.2r.1xr" "mmmmxrx.mmmmmmmm" "11111111zzx1pppp" "xrxxp.mm..pp..mm";
 
 // For the other maps, a hex digit for each opcode says with which prefixes x86-64-v3 has it. See Prefix for the bits.
 constexpr std::string_view kLegacyPrefixes[3] = {
@@ -118,6 +118,10 @@ class Decoder {
       decoded_.vex_register = ~byte >> 3 & 15;
       decoded_.is_256_bits = (byte & 4) != 0;
       decoded_.prefix = static_cast<Prefix>(byte & 3);
+    } else if (first == 0x62) {
+      decoded_.is_vex = is_avx512_ = true;
+      decoded_.map = Next() & 7;
+      at_ += 2;
     } else if (first == 0x0f) {
       const std::uint8_t second = decoded_.bytes[at_];
       decoded_.map = second == 0x38 ? 2 : second == 0x3a ? 3 : 1;
@@ -155,6 +159,12 @@ class Decoder {
     switch (decoded_.opcode) {
       case 0x70 ... 0x7f:
         return kJumpIf;
+      case 0x8c:
+      case 0x8e:
+      case 0xca:
+        return kRefused;
+      case 0xe4 ... 0xe7:
+        return kPrivileged;
       case 0x8f:
         return extension() == 0 ? kPlain : kRefused;  // AMD's XOP.
       case 0x90:
@@ -199,29 +209,35 @@ class Decoder {
   }
 
   bool IsInV3() const {
-    if (decoded_.map < 1 || decoded_.map > 3) return false;
+    if (is_avx512_ || decoded_.map < 1 || decoded_.map > 3) return false;
     const std::string_view table = (decoded_.is_vex ? kVexPrefixes : kLegacyPrefixes)[decoded_.map - 1];
     const char digit = decoded_.opcode < table.size() ? table[decoded_.opcode] : '0';
     return ((digit <= '9' ? digit - '0' : digit - 'a' + 10) >> static_cast<int>(decoded_.prefix) & 1) != 0;
   }
 
+  // The sweep needs the length even of one that is refused.
   Kind ReadEscapedForm() {
-    if (!IsInV3()) return kRefused;
     const std::uint8_t opcode = decoded_.opcode;
-    if (decoded_.map == 1) {
+    if (decoded_.map == 1 && (!decoded_.is_vex || opcode == 0x77)) {
       switch (opcode) {
+        case 0x06 ... 0x09:
+        case 0x0e:
+        case 0x30:
+        case 0x32 ... 0x33:
+        case 0x35 ... 0x37:
+        case 0xa0 ... 0xa1:
+        case 0xa8 ... 0xaa:
+          return kRefused;
         case 0x05:
           return kSystemCall;
         case 0x0b:
-        case 0xb9:
-        case 0xff:
           return kUndefined;
         case 0x31:
           return kRdtsc;
         case 0x34:
           return k32Bit;
         case 0x77:
-          return kPlain;
+          return IsInV3() ? kPlain : kRefused;
         case 0x80 ... 0x8f:
           ReadSizedImmediate();
           return kJumpIf;
@@ -237,7 +253,7 @@ class Decoder {
     const bool takes_byte = (opcode & 0xfc) == 0x70 || opcode == 0xa4 || opcode == 0xac || opcode == 0xba ||
                             opcode == 0xc2 || (opcode >= 0xc4 && opcode <= 0xc6);
     if (decoded_.map == 3 || (decoded_.map == 1 && takes_byte)) ReadImmediate(1);
-    return decoded_.map == 1 ? KindInMap1() : kPlain;
+    return !IsInV3() ? kRefused : decoded_.map == 1 ? KindInMap1() : kPlain;
   }
 
   Kind KindInMap1() const {
@@ -248,6 +264,9 @@ class Decoder {
         return decoded_.modrm == 0xf9 ? kRdtscp : kRefused;
       case 0x0d:
         return in_memory && extension() != 2 ? kPlain : kRefused;
+      case 0xb9:
+      case 0xff:
+        return kUndefined;
       case 0x52 ... 0x53:
         return kApproximation;
       case 0xa4 ... 0xa5:
@@ -269,6 +288,7 @@ class Decoder {
   DecodedInstruction& decoded_;
   std::uint8_t at_ = 0;
   bool has_lock_ = false;
+  bool is_avx512_ = false;
 };
 
 }  // namespace
@@ -282,7 +302,7 @@ DecodedInstruction Decode(std::span<const std::uint8_t> code) {
   }
   Decoder(decoded).Run();
   if (decoded.length > DecodedInstruction::kMostBytes) decoded.kind = kPrivileged;
-  if (decoded.length > code.size() && code.size() < DecodedInstruction::kMostBytes) return {.kind = kCutShort};
+  if (decoded.length > code.size() && code.size() < DecodedInstruction::kMostBytes) decoded = {.kind = kCutShort};
   return decoded;
 }
 

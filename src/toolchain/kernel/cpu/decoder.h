@@ -41,7 +41,7 @@ struct DecodedInstruction {
     kUndefined,   // SIGILL.
     kPrivileged,  // SIGSEGV.
     kCutShort,    // It goes on past the bytes that were given. Only the kind is set.
-    k32Bit,       // These two fail the test, and their lengths may be wrong.
+    k32Bit,       // These two fail the test.
     kRefused,     // It is beyond x86-64-v3, or shows the processor.
   };
   enum class Prefix : std::uint8_t { kNone, k66, kF3, kF2 };  // The one that picks among SIMD instructions.

@@ -146,18 +146,18 @@ class Emulator {
 
   // Without the auxiliary carry, which many instructions leave undefined.
   Access PushFlags() {
-    const std::uint64_t flags = registers_.flags & ~std::uint64_t{0x10};
+    const std::uint64_t flags = (registers_.flags & ~std::uint64_t{0x10}) | registers_.inert_flags;
     TRY(Write(registers_[kRsp] - sizeof flags, &flags, sizeof flags));
     registers_[kRsp] -= sizeof flags;
     return {};
   }
 
   Access PopFlags() {
-    constexpr std::uint64_t kCpuidFlag = 1 << 21;  // Programs see whether they can change it.
     std::uint64_t flags = 0;
     TRY(Read(registers_[kRsp], &flags, sizeof flags));
     registers_[kRsp] += sizeof flags;
-    registers_.flags = (flags & (Registers::kUserFlags | kCpuidFlag)) | Registers::kFixedFlags;
+    registers_.inert_flags = flags & Registers::kInertFlags;
+    registers_.flags = (flags & Registers::kUserFlags) | Registers::kFixedFlags;
     return {};
   }
 

@@ -16,7 +16,7 @@ struct Stop {
 };
 
 // Runs a thread of this process, and takes what it spends from `ticks_left`, which is not zero. Without that, ticks are
-// not counted.
+// not counted, and code is run where it lies if it can be.
 Stop RunCommand(Registers& registers, std::uint64_t* ticks_left);
 
 }  // namespace tine::kernel

@@ -54,6 +54,8 @@ struct Registers {
   static constexpr std::uint64_t kCarryFlag = 1;
   static constexpr std::uint64_t kDirectionFlag = 0x400;
   static constexpr std::uint64_t kUserFlags = 0x8d5 | kDirectionFlag;
+  // AC and ID. Programs tell an old processor by whether they can change these, which here do nothing else.
+  static constexpr std::uint64_t kInertFlags = 1 << 18 | 1 << 21;
 
   std::uint64_t& operator[](int number) { return general[number]; }
   std::uint64_t operator[](int number) const { return general[number]; }
@@ -61,6 +63,7 @@ struct Registers {
   std::array<std::uint64_t, 16> general{};
   Address rip = 0;
   std::uint64_t flags = kFixedFlags;
+  std::uint64_t inert_flags = 0;
   Address thread_pointer = 0;
   VectorState vectors;
 };

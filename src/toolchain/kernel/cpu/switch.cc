@@ -103,6 +103,7 @@ HostFault EnterCommand(Registers& registers, Address code) {
 void PrepareHostProcess() {
   constexpr std::string_view kWhat = "handle its faults";
   MustSucceed(HostCall(SYS_arch_prctl, ARCH_SET_GS, &cpu), kWhat);
+  if ((launch().options & abi::command::kCheckSweep) != 0) HostCall(SYS_arch_prctl, ARCH_SET_CPUID, 0);
   const stack_t stack = {.ss_sp = signal_stack.data(), .ss_flags = 0, .ss_size = signal_stack.size()};
   MustSucceed(HostCall(SYS_sigaltstack, &stack), kWhat);
   constexpr std::uint64_t kHasRestorer = 0x0400'0000;

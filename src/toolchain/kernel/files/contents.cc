@@ -51,12 +51,15 @@ void Contents::SetFromImage(int image, std::uint64_t offset, std::uint64_t size)
   size_ = size;
 }
 
+Contents::Place Contents::place() const {
+  return {image_ == kOwn ? kSharedFile : abi::command::kFirstImageFile + image_, offset_, size_};
+}
+
 std::uint64_t Contents::Read(std::uint64_t offset, std::span<char> bytes) const {
   if (offset >= size_) return 0;
   const std::uint64_t count = std::min(bytes.size(), size_ - offset);
   if (image_ != kOwn) LoadFromImage(image_, offset_ + offset, count);
-  Transfer(SYS_pread64, image_ == kOwn ? kSharedFile : abi::command::kFirstImageFile + image_, bytes.data(), count,
-           offset_ + offset);
+  Transfer(SYS_pread64, place().file, bytes.data(), count, offset_ + offset);
   return count;
 }
 
@@ -98,7 +101,7 @@ Contents::Place Contents::PlaceForMapping(std::uint64_t offset, std::uint64_t si
   size = std::min(size, end - offset);
   if (image_ == kOwn) return {kSharedFile, OwnOffset() + offset, size};
   LoadFromImage(image_, offset_ + offset, size);
-  return {abi::command::kFirstImageFile + image_, offset_ + offset, size};
+  return {place().file, offset_ + offset, size};
 }
 
 std::uint64_t Contents::OwnOffset() {
@@ -125,6 +128,7 @@ std::uint64_t Contents::code_writes() { return code_write_count; }
 void Contents::BeforeChange() {
   OwnOffset();
   has_changed_ = true;
+  swept_chunks_.clear();
   if (std::exchange(has_run_, false)) ++code_write_count;
 }
 

@@ -1,11 +1,14 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <span>
 #include <string>
 #include "toolchain/kernel/core/result.h"
 
 namespace tine::kernel {
+
+struct SweptChunk;
 
 // The bytes of a regular file. They stay in their image until it is changed, and then have a slot of the shared file.
 class Contents {
@@ -23,6 +26,8 @@ class Contents {
 
   void SetFromImage(int image, std::uint64_t offset, std::uint64_t size);
   std::uint64_t size() const { return size_; }
+  // Of all its bytes. Those of an image may not have been loaded.
+  Place place() const;
 
   // These stop at the end.
   std::uint64_t Read(std::uint64_t offset, std::span<char> bytes) const;
@@ -45,6 +50,8 @@ class Contents {
   // It has been run as code. A later change then raises `code_writes`.
   void NoteRun() { has_run_ = true; }
   static std::uint64_t code_writes();
+  // By offset. A change empties it.
+  std::map<std::uint64_t, std::shared_ptr<const SweptChunk>>& swept_chunks() { return swept_chunks_; }
 
  private:
   static constexpr int kOwn = -1;
@@ -60,6 +67,7 @@ class Contents {
   std::uint64_t offset_ = 0;  // Zero until an own one needs a slot.
   std::uint64_t size_ = 0;
   std::weak_ptr<void> shared_writer_;
+  std::map<std::uint64_t, std::shared_ptr<const SweptChunk>> swept_chunks_;
 };
 
 }  // namespace tine::kernel

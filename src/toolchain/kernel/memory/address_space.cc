@@ -1,6 +1,7 @@
 #include "toolchain/kernel/memory/address_space.h"
 
 #include "toolchain/kernel/core/node.h"
+#include "toolchain/kernel/core/random.h"
 #include "toolchain/kernel/core/text.h"
 
 namespace tine::kernel {
@@ -11,14 +12,15 @@ namespace {
 
 constinit std::uint64_t space_count = 0;
 
-// The command's code runs from the cache.
+// Nothing can be run until it has been opened.
 int OnHost(int protection) { return protection == PROT_NONE ? PROT_NONE : PROT_READ | (protection & PROT_WRITE); }
 
 bool Continues(const std::pair<const Address, Region>& first, const std::pair<const Address, Region>& second) {
   const Region& a = first.second;
   const Region& b = second.second;
   return a.end == second.first && a.protection == b.protection && a.is_shared == b.is_shared &&
-         a.may_write == b.may_write && a.is_past_end == b.is_past_end && a.file == b.file &&
+         a.may_write == b.may_write && (!a.file || a.was_writable == b.was_writable) &&
+         a.is_past_end == b.is_past_end && a.file == b.file &&
          (!a.file || a.offset + (a.end - first.first) == b.offset);
 }
 
@@ -50,6 +52,7 @@ AddressSpace::AddressSpace(const AddressSpace& parent)
       stack_bottom(parent.stack_bottom),
       hidden_flags(parent.hidden_flags),
       regions_(parent.regions_),
+      opened_code_(parent.opened_code_),
       has_code_changed_(parent.has_code_changed_),
       seen_code_writes_(parent.seen_code_writes_) {}
 
@@ -88,7 +91,9 @@ Result<> AddressSpace::Protect(Address begin, Address end, int protection) {
     Region& region = entry->second;
     if (region.protection == protection) continue;
     has_code_changed_ |= std::exchange(region.has_run, false);
+    CloseCode(entry->first, region.end);
     region.protection = protection;
+    region.was_writable |= (protection & PROT_WRITE) != 0;
     MustSucceed(HostCall(SYS_mprotect, entry->first, region.end - entry->first, OnHost(protection)), "protect memory");
   }
   MergeAround(begin, end);
@@ -102,6 +107,7 @@ void AddressSpace::Discard(Address begin, Address end) {
     has_code_changed_ |= region.has_run && (region.protection & PROT_WRITE) == 0;
     at = region.end;
   }
+  CloseCode(begin, end);
   MustSucceed(HostCall(SYS_madvise, begin, end - begin, MADV_DONTNEED), "free memory");
 }
 
@@ -114,6 +120,7 @@ void AddressSpace::Move(Address from, std::uint64_t size, Address to) {
 }
 
 void AddressSpace::Clear() {
+  opened_code_ = {};
   Unmap(0, kUserEnd);
   hidden_flags.clear();
   stack_bottom = kStackTop;
@@ -175,8 +182,37 @@ std::uint64_t AddressSpace::MappedBytes() const {
 }
 
 bool AddressSpace::TakeChangeOfCode() {
-  const bool file_has_changed = std::exchange(seen_code_writes_, Contents::code_writes()) != Contents::code_writes();
-  return std::exchange(has_code_changed_, false) || file_has_changed;
+  if (std::exchange(seen_code_writes_, Contents::code_writes()) != Contents::code_writes()) {
+    CloseCode(0, kUserEnd);
+    has_code_changed_ = true;
+  }
+  return std::exchange(has_code_changed_, false);
+}
+
+void AddressSpace::OpenCode(Address pc) {
+  if (opened_code_.IsOpen(pc)) return;
+  Region* const region = Find(pc);
+  if (region == nullptr || !region->Allows(PROT_EXEC) || !region->file || region->was_writable || region->MayChange())
+    return;
+  region->NoteRun();
+  const Address region_begin = std::prev(regions_.upper_bound(pc))->first;
+  const std::uint64_t offset = region->offset + (pc - region_begin);
+  const Address chunk = pc - offset % kSweepBytes;
+  const Address begin = std::max(region_begin, chunk), end = std::min(region->end, chunk + kSweepBytes);
+  CloseCode(begin, end);  // The region may have been smaller.
+  opened_code_.Open(begin, end, chunk, Sweep(region->file->contents, offset - offset % kSweepBytes));
+}
+
+std::uint64_t AddressSpace::HashContents() const {
+  std::uint64_t hash = 0;
+  for (const auto& [begin, region] : regions_) {
+    if (region.is_shared || !region.Allows(PROT_WRITE | PROT_EXEC)) continue;
+    for (Address at = begin; at < region.end; at += sizeof hash) {
+      if (const auto word = *reinterpret_cast<const std::uint64_t*>(at); word != 0)
+        hash = Mix(hash, word ^ std::rotl(at, 32));
+    }
+  }
+  return hash;
 }
 
 std::string AddressSpace::Describe(Address address) {
@@ -194,6 +230,7 @@ AddressSpace::Iterator AddressSpace::Split(Address address) {
 }
 
 void AddressSpace::Forget(Address begin, Address end) {
+  CloseCode(begin, end);
   const auto first = Split(begin);
   const auto last = Split(end);
   has_code_changed_ |= std::any_of(first, last, [](const auto& entry) { return entry.second.has_run; });
@@ -203,6 +240,7 @@ void AddressSpace::Forget(Address begin, Address end) {
 void AddressSpace::Insert(Address begin, Region region) {
   const Address end = region.end;
   region.has_run = false;
+  region.was_writable |= (region.protection & PROT_WRITE) != 0;
   regions_.emplace(begin, std::move(region));
   MergeAround(begin, end);
 }

@@ -6,6 +6,7 @@
 #include "toolchain/kernel/core/layout.h"
 #include "toolchain/kernel/core/result.h"
 #include "toolchain/kernel/files/inode.h"
+#include "toolchain/kernel/memory/opened_code.h"
 
 namespace tine::kernel {
 
@@ -15,15 +16,20 @@ struct Region {
   bool Allows(int access) const {
     return !is_past_end && (access == PROT_READ ? protection != PROT_NONE : (protection & access) != 0);
   }
+  // Whether its bytes can change without a call to the kernel.
+  bool MayChange() const {
+    return is_shared || (protection & PROT_WRITE) != 0 || (file && file->contents.has_shared_writer());
+  }
   void NoteRun();
 
   Address end = 0;
   int protection = PROT_NONE;
   bool is_shared = false;
-  bool may_write = true;     // False for a shared mapping of a file that was opened only to be read.
-  bool is_past_end = false;  // Of an image's file. Any access raises SIGBUS.
-  bool has_run = false;      // The code cache may have some of it.
-  InodePointer file;         // Null for private zeros.
+  bool may_write = true;      // False for a shared mapping of a file that was opened only to be read.
+  bool is_past_end = false;   // Of an image's file. Any access raises SIGBUS.
+  bool was_writable = false;  // So it may differ from its file.
+  bool has_run = false;       // The code cache may have some of it.
+  InodePointer file;          // Null for private zeros.
   std::uint64_t offset = 0;
   std::shared_ptr<void> writer;  // See Contents::NoteSharedWriter.
 };
@@ -61,9 +67,14 @@ class AddressSpace {
   std::uint64_t MappedBytes() const;
   const std::map<Address, Region>& regions() const { return regions_; }
 
+  // Before the instruction at `pc` is run: opens its part of a file's code, if it has not been.
+  void OpenCode(Address pc);
+  const OpenedCode& opened_code() const { return opened_code_; }
   // Whether code that has run may have been unmapped or changed since the last call.
   bool TakeChangeOfCode();
 
+  // Of all that it has to itself, and can write or run.
+  std::uint64_t HashContents() const;
   // Where a file's code is, as "name+0x1234".
   std::string Describe(Address address);
 
@@ -81,11 +92,13 @@ class AddressSpace {
 
   // The region that then starts there, or the next.
   Iterator Split(Address address);
+  void CloseCode(Address begin, Address end) { has_code_changed_ |= opened_code_.Close(begin, end); }
   void Forget(Address begin, Address end);
   void Insert(Address begin, Region region);
   void MergeAround(Address begin, Address end);
 
   std::map<Address, Region> regions_;
+  OpenedCode opened_code_;
   bool has_code_changed_ = false;
   std::uint64_t seen_code_writes_ = 0;
 };

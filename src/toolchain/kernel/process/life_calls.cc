@@ -48,6 +48,11 @@ CallResult Clone(std::uint32_t flags, Address stack, User<int> parent_id, User<i
   if ((flags & kNamespaces) != 0) FailAsUnsupported("asked for a namespace");
   if ((flags & CLONE_PIDFD) != 0 || (flags & CSIGNAL) > kLastSignal) return Error(EINVAL);
   const bool is_thread = (flags & ~kForEither) == kForThread;
+  if (flags == (CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_UNTRACED)) {
+    FailTest(Text(
+        ThisProcess().name,
+        " started a tracer, as LeakSanitizer does, and a command cannot use ptrace; set ASAN_OPTIONS=detect_leaks=0"));
+  }
   if (!is_thread && (flags & ~(kForEither | CLONE_VM | CLONE_VFORK)) != 0) {
     FailAsUnsupported(Text("called clone for something between a thread and a process (flags 0x", Hex(flags), ")"));
   }

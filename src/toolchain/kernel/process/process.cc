@@ -2,6 +2,8 @@
 
 #include <sys/wait.h>
 #include "toolchain/kernel/core/ending.h"
+#include "toolchain/kernel/core/node.h"
+#include "toolchain/kernel/core/random.h"
 #include "toolchain/kernel/core/text.h"
 #include "toolchain/kernel/files/terminal.h"
 #include "toolchain/kernel/process/futex.h"
@@ -98,6 +100,7 @@ void EndOtherThreads() {
 
 void EndThisProcess(int wait_status, std::string_view cause) {
   Process& process = ThisProcess();
+  if ((launch().options & abi::command::kHashMemory) != 0) tally.digest = Mix(tally.digest, ThisSpace().HashContents());
   if (process.id == kFirstProcessId) EndWithStatus(wait_status, cause);
   EndOtherThreads();
   EndThread(ThisThread());

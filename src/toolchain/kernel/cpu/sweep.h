@@ -1,0 +1,23 @@
+// Finds, in 64 KiB of an ELF file, the instructions that must not run where they lie.
+//
+// Each function that the unwinder's table names is decoded from its start, and must end where the table says. Its
+// instructions that are for the kernel are then certain, and can be replaced. Any other byte may be code or data, and
+// is never changed: a page in which one might start such an instruction is left to the translator.
+#pragma once
+
+#include <map>
+#include "toolchain/kernel/files/contents.h"
+
+namespace tine::kernel {
+
+inline constexpr std::uint64_t kSweepBytes = 64 << 10;
+
+struct SweptChunk {
+  std::uint16_t doubtful_pages = 0;
+  std::map<std::uint16_t, std::uint8_t> traps;  // The first byte of each, by its place in the chunk.
+};
+
+// `offset` is a multiple of kSweepBytes. The result is remembered until the file changes.
+std::shared_ptr<const SweptChunk> Sweep(Contents& file, std::uint64_t offset);
+
+}  // namespace tine::kernel
