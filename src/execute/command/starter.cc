@@ -34,7 +34,7 @@ static_assert(kKernelAddress % kFilterRangeBytes == 0, "the filter tests only th
 // makes a descriptor, takes a path or names a process. Numbers of the x32 ABI match none of them.
 constexpr monitor::Filter kFilter = [] {
   monitor::Filter filter;
-  filter.Require({offsetof(seccomp_data, arch), AUDIT_ARCH_X86_64}, SECCOMP_RET_KILL_PROCESS);
+  filter.Require({offsetof(seccomp_data, arch), AUDIT_ARCH_X86_64}, SECCOMP_RET_TRAP);
   filter.Require({offsetof(seccomp_data, instruction_pointer) + 4, kKernelAddress >> 32}, SECCOMP_RET_TRAP);
   filter.Allow({Number(SYS_pread64)});
   filter.Allow({Number(SYS_pwrite64), Argument(0, kSharedFile)});
@@ -61,6 +61,7 @@ constexpr monitor::Filter kFilter = [] {
   for (const std::uint32_t request : {ARCH_SET_FS, ARCH_SET_GS, ARCH_SET_CPUID}) {
     filter.Allow({Number(SYS_arch_prctl), Argument(0, request)});
   }
+  filter.Allow({Number(SYS_prctl), Argument(0, PR_SET_SYSCALL_USER_DISPATCH)});  // It can only refuse more calls.
   filter.Allow({Number(SYS_exit_group)});
   filter.Return(SECCOMP_RET_KILL_PROCESS);
   return filter;
@@ -87,8 +88,6 @@ void VolunteerForOomKiller() {
 }
 
 void Seal() {
-  // Recent kernels let two calls, meant for uprobes, past every filter. This raises the same SIGSYS for them.
-  HostCall(SYS_prctl, PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_ON, kKernelAddress, kFilterRangeBytes, 0);
   const sock_fprog program = {kFilter.size, const_cast<sock_filter*>(kFilter.program)};
   Must(HostCall(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1), StarterExit::kCannotFilter);
   Must(HostCall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, 0, &program), StarterExit::kCannotFilter);

@@ -84,7 +84,9 @@ void Fork() {
 void ForkAndSignal() {
   const int signal = OneOf({SIGKILL, SIGTERM, SIGSTOP});
   const pid_t child = fork();
-  while (child == 0) pause();
+  if (child == 0) {
+    for (;;) pause();
+  }
   Result(waitpid(child, nullptr, WNOHANG));
   Result(kill(child, signal));
   Await(child, WUNTRACED);

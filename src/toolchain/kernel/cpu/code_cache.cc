@@ -44,7 +44,7 @@ bool CodeCache::MakeRoom() {
 
   leave_ = cold_end_;
   cold().Bytes(0xff, 0x25, 0, 0, 0, 0);  // jmp *(%rip)
-  cold().Value(&LeaveCommand);
+  cold().Value(reinterpret_cast<Address>(&LeaveCommand));
   out_of_ticks_ = WriteIndirectExit(Exit::Kind::kOutOfTicks);
   cpu.landing_pads.fill(WriteIndirectExit(Exit::Kind::kNoLandingPad));
   return true;

@@ -77,6 +77,6 @@ class CodeCache {
   std::size_t origin_count_ = 0;
 };
 
-PER_PROCESS extern CodeCache code_cache;
+PER_PROCESS extern CodeCache code_cache;  // NOLINT(bugprone-dynamic-static-initializers): it is constinit.
 
 }  // namespace tine::kernel

@@ -1,6 +1,7 @@
 #include "toolchain/kernel/cpu/switch.h"
 
 #include <asm/prctl.h>
+#include <sys/prctl.h>
 #include <ucontext.h>
 #include <cstddef>
 #include <cstring>
@@ -100,7 +101,14 @@ HostFault EnterCommand(Registers& registers, Address code) {
   return last_fault;
 }
 
+// Recent releases of Linux let two calls, meant for uprobes, past every filter. This raises the same SIGSYS for them.
+void TrapEveryCall() {
+  HostCall(SYS_prctl, PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_ON, abi::command::kKernelAddress,
+           abi::command::kKernelBytes, 0);
+}
+
 void PrepareHostProcess() {
+  TrapEveryCall();
   constexpr std::string_view kWhat = "handle its faults";
   MustSucceed(HostCall(SYS_arch_prctl, ARCH_SET_GS, &cpu), kWhat);
   if ((launch().options & abi::command::kCheckSweep) != 0) HostCall(SYS_arch_prctl, ARCH_SET_CPUID, 0);

@@ -18,7 +18,7 @@ struct Cpu {
   Address saved_rsp = 0;
   std::array<Address, 1 << 16> landing_pads{};  // By a hash of an indirect branch's target.
 };
-PER_PROCESS extern Cpu cpu;
+PER_PROCESS extern Cpu cpu;  // NOLINT(bugprone-dynamic-static-initializers): it is constinit.
 
 // A signal of the host's that the command's own instruction raised.
 struct HostFault {
@@ -29,6 +29,9 @@ struct HostFault {
 
 // Once, in the first process.
 void PrepareHostProcess();
+
+// In every process, since a fork does not keep it.
+void TrapEveryCall();
 
 // Runs the host's code at `code` with those registers, until it jumps to LeaveCommand or faults. Only after a fault is
 // `rip` set, and then it is the host's.

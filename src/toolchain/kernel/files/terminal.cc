@@ -89,7 +89,6 @@ class TerminalEnd : public File {
       case TCXONC:
         return 0;  // Nothing is ever on its way.
       case TIOCOUTQ:
-        return number.Store(0);
       case TIOCGETD:
         return number.Store(0);
       default:

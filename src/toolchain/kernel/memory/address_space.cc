@@ -128,8 +128,8 @@ void AddressSpace::Clear() {
 }
 
 Region* AddressSpace::Find(Address address) {
-  auto entry = regions_.upper_bound(address);
-  return entry != regions_.begin() && address < (--entry)->second.end ? &entry->second : nullptr;
+  const auto after = regions_.upper_bound(address);
+  return after != regions_.begin() && address < std::prev(after)->second.end ? &std::prev(after)->second : nullptr;
 }
 
 Region AddressSpace::From(Address page) {

@@ -104,7 +104,7 @@ class AddressSpace {
 };
 
 // Null once it has been destroyed. The process then ends as soon as it has passed its turn on.
-PER_PROCESS extern AddressSpace* this_space;
+PER_PROCESS extern AddressSpace* this_space;  // NOLINT(bugprone-dynamic-static-initializers): it is constinit.
 inline AddressSpace& ThisSpace() { return *this_space; }
 
 }  // namespace tine::kernel

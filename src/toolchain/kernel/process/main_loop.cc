@@ -125,6 +125,7 @@ void RunMainLoop() {
 void ForkHostProcess(AddressSpace& space) {
   if (MustSucceed(HostCall(SYS_clone, CLONE_PARENT | SIGCHLD), "start another process") != 0) return;
   this_space = &space;
+  TrapEveryCall();
   // What is on this stack belongs to the parent.
   RestartStack([] {
     AwaitTurn();

@@ -51,7 +51,7 @@ Result<Collected> Collect(const Wanted& wanted, User<rusage> usage) {
     if ((wanted.options & WNOHANG) != 0) return Collected();
     return WaitUntil([wanted] { return wanted.Find().value_or(nullptr) != nullptr || !wanted.Find(); });
   }
-  const Collected collected = {child, *child->news};
+  Collected collected = {child, *child->news};
   const Nanoseconds run_time = child->run_time + child->childrens_run_time;
   if ((wanted.options & WNOWAIT) == 0) {
     child->news.reset();

@@ -97,7 +97,7 @@ Result<Socket::Pointer> Socket::Find(const SocketAddress& address) const {
 // Where what is sent to `address` goes. The socket then has a name.
 Result<SocketAddress> Socket::Route(const SocketAddress& address) {
   if (is_local()) return address;
-  const SocketAddress to = address.AsDestination();
+  SocketAddress to = address.AsDestination();
   if (!to.is_loopback()) {
     Warn(Text(ThisProcess().name, " tried to reach ", to.Describe(),
               ", but a test has no network beyond its own loopback"));
