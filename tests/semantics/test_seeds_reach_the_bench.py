@@ -112,21 +112,29 @@ def test_seeds_pass_just_when_their_stimuli_differ(tine, tmp_path, seed, top):
     assert outcomes == {False, True}
 
 
-OTHER_READERS = {
-    "first digit": ("int main(int, char** argv) { return argv[1][0] == '0'; }", ["{seed}"]),
-    "compared": ('#include <cstring>\nint main(int, char** argv) { return !std::strcmp(argv[1], "m=0"); }', ["m={seed}"]),
-    "copied": ("#include <string>\n#include <vector>\nint main(int n, char** v) { return std::vector<std::string>(v, v + n)[1] == \"0\"; }", ["{seed}"]),
-    "environ": ('#include <cstdio>\n#include <unistd.h>\nint main() { for (char** v = environ; *v; ++v) std::puts(*v); }', []),
-    "child": ("#include <tine/tine.h>\n#include <cstdlib>\nint main() { tine::fork([] { return std::getenv(\"SEED\"); }).join(); }", []),
-    "grandchild": ("#include <tine/tine.h>\nint main() { tine::fork([] { tine::fork([] { tine::io::random(); }).join(); }).join(); }", []),
+# The body of a main, and whether its seeds pass.
+OTHER_BENCHES = {
+    "first digit": ("return argv[1][0] == '0';", True),
+    "compared": ('return !std::strcmp(argv[1], "0");', True),
+    "copied": ('return std::vector<std::string>(argv, argv + argc)[1] == "0";', True),
+    "environ": ("for (char** each = environ; *each; ++each) std::puts(*each);", True),
+    "child": ('tine::fork([] { std::getenv("SEED"); }, {.keep = tine::only()}).join();', True),
+    "grandchild": ("tine::fork([] { tine::fork([] { tine::io::random(); }).join(); }).join();", True),
+    "at exit": ('std::atexit([] { std::getenv("SEED"); });', True),
+    "only flags": ("return argv[1][0] == '-' || !std::strcmp(argv[1], \"help\");", False),
+    "clock": ("std::srand(std::time(nullptr)); return std::rand() < 0;", False),
+    "quick exit": ("_exit(0);", False),
+    "scratch file": ("return std::tmpfile() == nullptr || mkstemp(std::string(\"/tmp/aXXXXXX\").data()) < 0;", False),
 }
+HEADERS = "".join(f"#include <{name}>\n" for name in ("tine/tine.h", "unistd.h", "cstdio", "cstdlib", "cstring", "ctime", "vector"))
 
 
-@pytest.mark.parametrize("reader", OTHER_READERS)
-def test_other_ways_to_read_a_seed_count(tine, compile_program, tmp_path, reader):
-    source, arguments = OTHER_READERS[reader]
-    ran = tine.run("--tests", write_list(tmp_path, {"t": arguments}, seeds=3, env={"SEED": "{seed}"}), compile_program(source))
-    assert ran.code == 0, ran
+@pytest.mark.parametrize("name", OTHER_BENCHES)
+def test_other_benches_pass_if_they_read_their_seed(tine, compile_program, tmp_path, name):
+    body, passes = OTHER_BENCHES[name]
+    program = compile_program(f"{HEADERS}int main(int argc, char** argv) {{ {body} }}")
+    ran = tine.run("--tests", write_list(tmp_path, {"t": ["{seed}"]}, seeds=3, env={"SEED": "{seed}"}), program)
+    assert (ran.code, REMEDY in ran.stderr) == (0 if passes else 1, not passes), ran
 
 
 def test_the_rule_is_for_several_seeds_whichever_of_them_are_chosen(tine, compile_program, tmp_path):
