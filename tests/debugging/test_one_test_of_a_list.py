@@ -37,8 +37,10 @@ def test_logs_has_each_tests_text(tine, run):
 
 
 def test_each_test_replays(tine, run):
-    for task in ["0", "first", "crashes", "hangs", "0.1.0"]:
+    for task in ["0", "first", "crashes", "hangs"]:
         tine.check("replay", run, "--task", task, "--slots", 2)
+    child = tine("replay", run, "--task", "0.1.0", "--slots", 2)  # Its text is only a part of its test's log.
+    assert child.code == 2 and "1 step matches" in child.stderr and "not compared: text" in child.stderr, child
 
 
 def test_gdb_starts_a_test_at_main_and_stops_where_it_ended(tine, run):
