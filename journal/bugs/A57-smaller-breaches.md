@@ -9,12 +9,12 @@ Not tried: a `submit` on full disks that exits with 2; a job that is purged befo
 
 **Cause:** Saved progress has no total of processor time. For `stepi`, see [NOP1](NOP1-breakpoint-counted-twice-again.md). By reading, `SubmitUploads` passes on `kNotFound` once its last upload has been dropped.
 
-**Fix:** None was tried, for lack of time.
+**Fix:** Before a `stepi` or `nexti`, gdb now has the instruction's other watchpoints reported: see [incomplete-answers.md](../incomplete-answers.md). None was tried for `usage`, for lack of time.
 
-**Test:** `tests/bounds/test_usage_after_a_kill.py` and `tests/debugging/test_debug_changes.py::test_stepi_moves_though_a_second_watchpoint_is_silent` are expected to fail.
+**Test:** `tests/bounds/test_usage_after_a_kill.py` is expected to fail. `tests/debugging/test_debug_changes.py::test_stepi_moves_though_a_second_watchpoint_is_silent` fails without the fix.
 
 **Cost:** None.
 
 **Breaks:** P122.
 
-**Known issue:** `usage` omits the processor time of a node that was killed during a run. In gdb, `stepi` may have to be repeated after one instruction has hit two watchpoints.
+**Known issue:** `usage` omits the processor time of a node that was killed during a run.
