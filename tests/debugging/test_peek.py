@@ -24,8 +24,10 @@ def recorded(request, tine):
     return story.record(tine, "--trail", request.param)
 
 
-def blame(tine, run, place, *flags):
-    lines = tine.check("blame", run, place, "--json", *flags).splitlines()
+def blame(tine, run, place, *flags, code=0):
+    outcome = tine("blame", run, place, "--json", *flags)
+    assert outcome.code == code, outcome
+    lines = outcome.stdout.splitlines()
     return [tuple(json.loads(line).values()) for line in lines]
 
 
@@ -449,7 +451,9 @@ int main() {
 @pytest.mark.parametrize("trail", TRAILS)
 def test_blame_follows_a_vector_whose_block_changes(tine, compile_program, trail):
     run = tine.run("--trail", trail, compile_program(MOVING)).result["run"]
-    for place, writers in {"reused[1]": ["0.4"], "grown[2]": ["0.2", "0.4", "0.5"], "nested[1]": ["0.7.1", "0.7"]}.items():
+    # The record cannot tell a block that was used again from one that was moved.
+    assert [task for _, task, _ in blame(tine, run, "reused[1]", code=2)] == ["0.4"]
+    for place, writers in {"grown[2]": ["0.2", "0.4", "0.5"], "nested[1]": ["0.7.1", "0.7"]}.items():
         assert [task for _, task, _ in blame(tine, run, place)] == writers, place
     assert [task for _, task, _ in blame(tine, run, "grown")] == [f"0.{child}" for child in range(7)]
 
