@@ -38,7 +38,8 @@ struct Body {
 class Children {
  public:
   Children() = default;
-  Children(std::size_t count, const Body& body, const ForkOptions& options);
+  // The tag changes with the layout of ForkOptions, so that an object file which has another does not link.
+  [[gnu::abi_tag("rules15")]] Children(std::size_t count, const Body& body, const ForkOptions& options);
   Children(Children&& other) noexcept : name_(std::exchange(other.name_, {})) {}
   Children& operator=(Children other) noexcept {
     std::swap(name_, other.name_);

@@ -17,15 +17,10 @@ namespace tine::detail {
 struct Bytes {
   std::uintptr_t address = 0;
   std::size_t size = 0;
-  // If they are the elements of a container that can grow: that, and where it has them now.
+  // If they are the elements of a container, which is a range that owns them: that, and where it has them now.
   void* container = nullptr;
   Bytes (*find_again)(void* container) = nullptr;
-  // If that gives its memory back to the heap, and not to a pool: what WatchFrees returned as the place was named.
-  std::uint64_t life = 0;
 };
-
-// Returns a number that is never 0, and is higher after each free of the block at that address.
-std::uint64_t WatchFrees(std::uintptr_t block) noexcept;
 
 // As std::is_trivially_copyable, but it lets in std::pair and std::tuple, which fail that only for their assignment.
 template <class T>
@@ -68,19 +63,9 @@ template <class P>
 Bytes BytesOf(P& place) {
   const auto elements = ElementsOf(place);
   Bytes bytes = {reinterpret_cast<std::uintptr_t>(elements.data()), elements.size_bytes()};
-  if constexpr (std::ranges::contiguous_range<P&> && !std::is_const_v<P> && !PlainData<P> &&
-                requires { place.capacity(); }) {
-    bytes.container = std::addressof(place);
+  if constexpr (std::ranges::contiguous_range<P&> && !PlainData<P> && !std::ranges::borrowed_range<P>) {
+    bytes.container = const_cast<std::remove_const_t<P>*>(std::addressof(place));
     bytes.find_again = [](void* container) { return BytesOf(*static_cast<P*>(container)); };
-  }
-  return bytes;
-}
-
-template <class P>
-Bytes WatchedBytesOf(P& place) {
-  Bytes bytes = BytesOf(place);
-  if constexpr (requires { requires std::is_same_v<typename P::allocator_type, std::allocator<ElementOf<P>>>; }) {
-    if (bytes.container != nullptr && bytes.size != 0) bytes.life = WatchFrees(bytes.address);
   }
   return bytes;
 }
@@ -89,7 +74,7 @@ Bytes WatchedBytesOf(P& place) {
 // members. All of it is kept.
 template <class P>
 Bytes KeptBytesOf(P& place) {
-  const Bytes elements = WatchedBytesOf(place);
+  const Bytes elements = BytesOf(place);
   const Bytes object = {reinterpret_cast<std::uintptr_t>(std::addressof(place)), sizeof(P)};
   if constexpr (std::ranges::forward_range<P&> && !std::ranges::contiguous_range<P&>) {
     if constexpr (std::is_lvalue_reference_v<std::ranges::range_reference_t<P&>>) {
@@ -133,7 +118,7 @@ struct Numbers {
 template <class P>
 Numbers NumbersOf(P& place) {
   using Number = ScalarOf<P>;
-  return {WatchedBytesOf(place), sizeof(Number), std::is_signed_v<Number>, std::is_floating_point_v<Number>,
+  return {BytesOf(place), sizeof(Number), std::is_signed_v<Number>, std::is_floating_point_v<Number>,
           std::is_same_v<Number, bool>};
 }
 

@@ -10,7 +10,7 @@ add_library(tine_guest STATIC ${heap_sources} api.cc borrowed_objects.cc childre
             linux/paths.cc linux/transfer_calls.cc linux/working_folder.cc)
 target_sources(tine_guest PRIVATE linux/mapped_pages.cc linux/protections.cc linux/signals.cc linux/timers.cc linux/waiting_calls.cc)
 target_sources(tine_guest PRIVATE linux/forked_paths.cc linux/pipes.cc linux/scratch_files.cc linux/shell_command.cc linux/spawn_calls.cc linux/tools.cc)
-target_sources(tine_guest PRIVATE outbox.cc linux/published_files.cc linux/stored_files.cc)
+target_sources(tine_guest PRIVATE outbox.cc linux/stored_files.cc)
 target_sources(tine_guest PRIVATE bench_refusals.cc direct_start.cc linux/host_paths.cc linux/user_folder.cc)
 target_sources(tine_guest PRIVATE told_positions.cc linux/detached_files.cc linux/disputed_names.cc linux/name_changes.cc stream_calls.cc kept_readers.cc buffered_writers.cc)
 # Each system call's name, for messages.

@@ -1,264 +1,203 @@
 #include "toolchain/guest/buffered_writers.h"
 
+#include <unistd.h>
+
 #include <algorithm>
+#include <cstdarg>
 
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/linux/descriptors.h"
+#include "toolchain/guest/stream_calls.h"
 #include "toolchain/guest/task.h"
 
-[[gnu::weak]] void RunVerilatorsFlushCallbacks() asm("_ZN9Verilated17runFlushCallbacksEv");
+[[gnu::weak]] void FlushVcd(void* vcd) asm("_ZN12VerilatedVcd5flushEv");
 
 namespace tine::guest {
 namespace {
 
-// The part of a gzFile that zlib.h shows.
-struct GzFile {
-  unsigned have;
-  const unsigned char* next;
-  std::int64_t position;
-};
-
 constexpr int kFinish = 4;  // Z_FINISH.
 extern "C" [[gnu::weak]] int __real_gzflush(void* file, int how);
 
-struct GzWriter {
-  GzFile* file;
-  int descriptor;
-  bool is_transparent;
-  std::int64_t finished_at = 0;  // Its position at the end of the last whole gzip member.
-  std::int64_t position_at_fork = 0;
-  bool was_finished_at_fork = true;
-  bool has_parents_bytes = false;  // An unfinished member, which a fork with only(...) has copied.
-
-  bool has_written_part = false;    // The file has the start of a member from this task or an ancestor.
-  bool has_adopted = false;         // A child's progress, in the join that is going on.
-  std::uint64_t last_to_write = 0;  // The identity of that task.
-  std::uint64_t last_to_take = 0;   // That of one to which a join brought bytes.
-
-  bool is_finished() const { return file->position == finished_at && !has_written_part; }
+struct Writer {
+  Moment opened;  // Its open file's, if it has one.
+  bool is_vcd = false;
+  bool is_pending = false;  // Whether it has been used since its last flush.
 };
-constinit Lazy<PrivateMap<Moment, GzWriter>> writers;
-constinit Lazy<PrivateVector<GzProgress>> closed_writers;  // That the task wrote. For its will, in case it fails.
+constinit Lazy<PrivateMap<void*, Writer>> writers;
+constinit Lazy<PrivateSet<Moment>> broken;
+constinit Moment broken_by_child = {};
 
-GzProgress::Kind KindOfPart(bool is_whole) {
-  return is_whole ? GzProgress::Kind::kWholeMembers : GzProgress::Kind::kBrokenMember;
+// The depth of the task that opened each: by its VerilatedFst, and by fstWriterCreate's result.
+constinit Lazy<PrivateMap<void*, std::uint32_t>> fst_depths;
+
+bool IsAncestorsFst(void* fst) { return fst_depths->contains(fst) && fst_depths->at(fst) != task.depth; }
+
+// A scratch file is never merged, so a child's bytes can reach its parent only while they are in the buffer.
+bool IsShared(const Writer& writer) {
+  const SharedFile open = FileOpenedAt(writer.opened);
+  if (open == nullptr) return writer.is_vcd;
+  const bool takes_text = writer.opened == OpenedAt(STDOUT_FILENO) || writer.opened == OpenedAt(STDERR_FILENO);
+  return open->file().kind != FileKind::kStored || open->file().is_output() || takes_text;
 }
 
-// Forgets those that have been closed. Returns whether any is left.
-bool HasWriters() {
+bool IsDue(const Writer& writer) { return writer.is_pending && IsShared(writer); }
+
+// Returns whether there was one.
+bool FlushOneWriter() {
   if (!writers.made()) return false;
-  std::erase_if(*writers, [](const auto& entry) {
-    const auto& [opened, writer] = entry;
-    if (OpenedAt(writer.descriptor) == opened) return false;
-    if (!task.is_root() && opened < task.origin->moment && writer.last_to_write == task.identity)
-      closed_writers->push_back({opened, KindOfPart(writer.was_finished_at_fork)});
-    return true;
-  });
-  return !writers->empty();
+  const auto due = std::ranges::find_if(*writers, [](const auto& entry) { return IsDue(entry.second); });
+  if (due == writers->end()) return false;
+  const auto [object, writer] = *due;
+  // It stays pending meanwhile, in case the task fails there.
+  const bool may_flush = MayFlush(object);
+  if (may_flush && writer.is_vcd) FlushVcd(object);
+  if (!may_flush || (!writer.is_vcd && __real_gzflush(object, kFinish) != 0)) broken->insert(writer.opened);
+  if (writers->contains(object)) writers->at(object).is_pending = false;
+  return true;
 }
 
-GzWriter* FindWriter(Moment opened) {
-  return HasWriters() && writers->contains(opened) ? &writers->at(opened) : nullptr;
+void SetPending(void* object, bool is_pending) {
+  if (const auto known = writers->find(object); known != writers->end()) known->second.is_pending = is_pending;
 }
 
-// By its VerilatedFst, and by fstWriterCreate's result. An FST can be neither flushed nor appended to.
-struct FstWriter {
-  std::uint32_t depth;             // Of the task that opened it.
-  std::uint64_t last_to_dump = 0;  // The identity of that task.
-
-  // Whether a fork with only(...) lies between that task and this one.
-  bool is_dropped() const {
-    const Fork* fork = task.origin;
-    for (std::uint32_t below = depth; below < task.depth; ++below, fork = fork->above) {
-      if (!fork->keeps_heap) return true;
-    }
-    return false;
-  }
-};
-constinit Lazy<PrivateMap<void*, FstWriter>> fst_writers;
-constinit bool is_flushing_waveforms = false;
-
-// Whether all that it holds is an ancestor's to write.
-bool IsAncestorsFst(void* fst) {
-  const auto known = fst_writers->find(fst);
-  return known != fst_writers->end() && known->second.is_dropped() && known->second.last_to_dump != task.identity;
-}
-
-[[noreturn]] void FailAsShared(const GzWriter& writer) {
-  FailTask("a gzFile on " + FileOf(writer.descriptor)->file().Name() +
-           " is written on both sides of a fork with only(...), which would repeat or lose its bytes: open it in the "
-           "child, or call gzflush with Z_FINISH before each fork, join and child's end");
-}
-
-[[noreturn]] void FailAsSpoiled(const GzWriter& writer) {
-  FailTask("a child that failed had written to the gzFile on " + FileOf(writer.descriptor)->file().Name() +
-           ", which would spoil the rest: open it in the child, or call gzflush with Z_FINISH before each fork and "
-           "child's end");
-}
-
-// What a waveform from before then holds is an ancestor's to flush. A flush stores, so children that keep everything
-// would conflict, and each of theirs would repeat the bytes.
-constinit Moment flushes_from = {};
-
-std::optional<Moment> OldestPossibleWaveform() {
-  std::optional<Moment> oldest;
-  if (&RunVerilatorsFlushCallbacks == nullptr) return oldest;
-  for (const OpenFile* open : OpenFiles()) {
-    if (!open->can_write() || !open->file().is_output() || StreamOn(open->opened()) != nullptr) continue;
-    if (!oldest || open->opened() < *oldest) oldest = open->opened();
-  }
-  return oldest;
-}
-
-bool HasAncestorsWaveform() {
-  return flushes_from != Moment{} && OldestPossibleWaveform().value_or(flushes_from) < flushes_from;
+// No limit ends the task in the middle of it: see stream_calls.h.
+auto Use(void* file, auto call) {
+  SetPending(file, true);
+  EnterStreamCall();
+  const auto result = call();
+  LeaveStreamCall();
+  return result;
 }
 
 }  // namespace
 
-void FlushWaveforms() {
-  if (const auto oldest = OldestPossibleWaveform(); !oldest || *oldest < flushes_from) return;
-  is_flushing_waveforms = true;
-  RunVerilatorsFlushCallbacks();
-  is_flushing_waveforms = false;
+void FlushWriters() {
+  do FlushStreams();
+  while (FlushOneWriter());
 }
 
-void NoteGzFile(int descriptor, bool is_transparent) {
-  const OpenFile* open = FileOf(descriptor);
-  if (open == nullptr || !open->can_write() || !(open->file().is_output() || open->file().kind == FileKind::kText))
-    return;
-  HasWriters();
-  // NOLINTNEXTLINE(performance-no-int-to-ptr)
-  writers->insert_or_assign(open->opened(),
-                            GzWriter{reinterpret_cast<GzFile*>(open->reader()), descriptor, is_transparent});
+void NoteGzFile(void* file, Moment opened) {
+  if (opened == Moment{}) return void(writers->erase(file));
+  Writer& writer = (*writers)[file] = {opened};
+  writer.is_pending = !IsShared(writer);  // A join may bring it bytes, before its file is renamed into /out.
 }
-
-void ForgetClosedGzFiles() { HasWriters(); }
 
 void InheritBufferedWriters() {
-  if (&RunVerilatorsFlushCallbacks != nullptr && (task.origin->keeps_heap || HasAncestorsWaveform())) {
-    flushes_from = task.origin->moment;
-  }
-  if (closed_writers.made()) closed_writers = {};
-  if (!HasWriters()) return;
-  for (auto& [opened, writer] : *writers) {
-    writer.was_finished_at_fork = writer.is_finished();
-    if (task.origin->keeps_heap) continue;
-    writer.position_at_fork = writer.file->position;
-    writer.has_parents_bytes |= !writer.is_finished();
-  }
+  if (broken.made()) broken = {};
 }
 
-void FinishBufferedWriters() {
-  FlushWaveforms();
-  const auto loses_dumps = [](const auto& entry) {
-    return entry.second.is_dropped() && entry.second.last_to_dump == task.identity;
-  };
-  if (fst_writers.made() && std::ranges::any_of(*fst_writers, loses_dumps)) {
-    FailTask(
-        "a task under only(...) dumped to an FST waveform from before that fork, which would lose those times: open "
-        "one in the child, use VCD, or keep everything");
+PrivateVector<Moment> BrokenWriters() {
+  PrivateVector<Moment> inherited;
+  if (!writers.made() && !broken.made()) return inherited;
+  for (const auto& [object, writer] : *writers) {
+    if (IsDue(writer)) broken->insert(writer.opened);
   }
-  if (task.origin->keeps_heap || !HasWriters()) return;
-  for (const auto& [opened, writer] : *writers) {
-    const bool was_used = opened < task.origin->moment && writer.file->position != writer.position_at_fork;
-    if (was_used && !writer.is_finished()) FailAsShared(writer);
-  }
+  if (broken.made()) inherited.assign(broken->begin(), broken->lower_bound(task.origin->moment));
+  return inherited;
 }
 
-void EndMembersOfFailingChild() {
-  if (task.is_root() || __real_gzflush == nullptr || !HasWriters()) return;
-  for (auto& [opened, writer] : *writers) {
-    const bool left_half = writer.has_written_part && writer.last_to_write == task.identity;
-    if (left_half && MayFlush(writer.file) && __real_gzflush(writer.file, kFinish) == 0)
-      writer.has_written_part = false;
-  }
+void AdoptBrokenWriters(std::span<const Moment> opened) {
+  for (const Moment one : opened) broken->insert(broken_by_child = one);
 }
 
-PrivateVector<GzProgress> GzProgressForParent() {
-  const bool has_writers = HasWriters();
-  PrivateVector<GzProgress> all;
-  if (IsFailing() && closed_writers.made()) all = *closed_writers;
-  if (!has_writers) return all;
-  for (const auto& [opened, writer] : *writers) {
-    const bool has_written = writer.last_to_write == task.identity;
-    if (opened >= task.origin->moment || (!has_written && writer.last_to_take != task.identity)) continue;
-    const bool is_broken = has_written && (writer.has_written_part || !writer.was_finished_at_fork);
-    const auto kind = has_written && !IsFailing() ? GzProgress::Kind::kWithMemory : KindOfPart(!is_broken);
-    all.push_back({opened, kind, writer.finished_at, writer.has_written_part ? 1U : 0U});
-  }
-  return all;
-}
-
-void AdoptGzProgress(const GzProgress& progress) {
-  GzWriter* writer = FindWriter(progress.opened);
-  if (writer == nullptr) return;
-  if (progress.kind != GzProgress::Kind::kWithMemory) {
-    if (progress.kind == GzProgress::Kind::kBrokenMember || writer->has_written_part) FailAsSpoiled(*writer);
-    return;
-  }
-  writer->finished_at = progress.finished_at;
-  writer->has_written_part = progress.has_written_part != 0;
-  writer->last_to_write = task.identity;
-  writer->has_adopted = true;
-}
-
-void CheckRepeatsNoBuffer(Moment opened) {
-  GzWriter* writer = FindWriter(opened);
-  if (writer == nullptr) return;
-  if (writer->has_parents_bytes) FailAsShared(*writer);
-  writer->has_written_part = !writer->is_transparent;
-  writer->last_to_write = task.identity;
-}
-
-void CheckStateCameWithAppend(Moment opened, bool has_any_failed) {
-  GzWriter* writer = FindWriter(opened);
-  if (writer == nullptr) return;
-  writer->last_to_take = task.identity;
-  if (!std::exchange(writer->has_adopted, false) && has_any_failed && !writer->is_finished()) FailAsSpoiled(*writer);
-}
-
-void CheckTakesAppend(Moment opened) {
-  GzWriter* writer = FindWriter(opened);
-  if (writer == nullptr) return;
-  writer->last_to_take = task.identity;
-  if (!writer->is_finished()) FailAsShared(*writer);
+void CheckJoinBrokeNoWriter() {
+  if (broken_by_child == Moment{}) return;
+  const SharedFile open = FileOpenedAt(broken_by_child);
+  FailTask("a child could not finish what it had written to a gzFile or a waveform" +
+           (open == nullptr ? "" : " on " + open->file().Name()) +
+           ", which would spoil the rest: give each child a file of its own");
 }
 
 extern "C" {
 
-int __wrap_gzflush(GzFile* file, int how) {
-  const int error = __real_gzflush(file, how);
-  if (error != 0 || !HasWriters()) return error;
-  for (auto& [opened, writer] : *writers) {
-    if (writer.file != file || (how != kFinish && !writer.is_transparent)) continue;
-    writer.finished_at = file->position;
-    writer.has_written_part = false;
+// Each has a line in link_flags.txt. It has up to three more arguments, which like its result are passed in registers.
+#define USES_GZFILE(name)                                                             \
+  [[gnu::weak]] long __real_##name(void* file, long second, long third, long fourth); \
+  long __wrap_##name(void* file, long second, long third, long fourth) {              \
+    return Use(file, [&] { return __real_##name(file, second, third, fourth); });     \
   }
-  return 0;
+USES_GZFILE(gzwrite)
+USES_GZFILE(gzputc)
+USES_GZFILE(gzputs)
+USES_GZFILE(gzvprintf)
+USES_GZFILE(gzsetparams)
+USES_GZFILE(gzseek)
+USES_GZFILE(gzseek64)
+
+[[gnu::weak]] std::size_t __real_gzfwrite(const void* items, std::size_t size, std::size_t count, void* file);
+std::size_t __wrap_gzfwrite(const void* items, std::size_t size, std::size_t count, void* file) {
+  return Use(file, [&] { return __real_gzfwrite(items, size, count, file); });
 }
 
-// See compiler/pass/fst_calls.h. Null says that the call is to do nothing.
+int __wrap_gzprintf(void* file, const char* format, ...) {
+  std::va_list values;
+  va_start(values, format);
+  const long result =
+      __wrap_gzvprintf(file, static_cast<long>(AddressOf(format)), static_cast<long>(AddressOf(values)), 0);
+  va_end(values);
+  return static_cast<int>(result);
+}
+
+int __wrap_gzflush(void* file, int how) {
+  return Use(file, [&] {
+    const int error = __real_gzflush(file, how);
+    if (error == 0 && how == kFinish) SetPending(file, writers->contains(file) && !IsShared(writers->at(file)));
+    return error;
+  });
+}
+
+[[gnu::weak]] int __real_gzclose_w(void* file);
+int __wrap_gzclose_w(void* file) {
+  return Use(file, [&] {
+    const bool is_shared = writers->contains(file) && IsShared(writers->at(file));
+    const int error = __real_gzclose_w(file);
+    if (error != 0 && is_shared) broken->insert(writers->at(file).opened);
+    writers->erase(file);
+    return error;
+  });
+}
+
+// See compiler/pass/waveform_calls.h.
+void __tine_on_vcd_use(void* vcd) {
+  if (!writers->contains(vcd)) writers->emplace(vcd, Writer{NextMoment(), /*is_vcd=*/true});
+  SetPending(vcd, true);
+  EnterStreamCall();
+}
+
+void __tine_on_vcd_dumped(void* /*vcd*/) { LeaveStreamCall(); }
+
+void __tine_on_vcd_opened(void* vcd) {
+  Moment& opened = writers->at(vcd).opened;
+  if (FileOpenedAt(opened) == nullptr) opened = std::max(opened, OpenedAt(LatestDescriptor()));
+  LeaveStreamCall();
+}
+
+void __tine_on_vcd_closed(void* vcd) { writers->erase(vcd); }
+
+// Null says that the call is to do nothing.
 void* __tine_on_fst_create(void* fst) {
-  fst_writers->insert_or_assign(fst, FstWriter{task.depth});
+  fst_depths->try_emplace(fst, task.depth);  // Opening one that is open does nothing.
   return fst;
 }
 
 void* __tine_on_fst_dump(void* fst) {
-  if (const auto known = fst_writers->find(fst); known != fst_writers->end())
-    known->second.last_to_dump = task.identity;
-  return fst;
+  if (!IsAncestorsFst(fst)) return fst;
+  FailTask(
+      "a child dumped to an FST waveform from before its fork, which cannot be added to: open one in the child, or use "
+      "VCD");
 }
 
-// It would write nothing, and only store a flag, on which siblings would conflict.
-void* __tine_on_fst_flush(void* fst) { return is_flushing_waveforms || IsAncestorsFst(fst) ? nullptr : fst; }
+void* __tine_on_fst_flush(void* fst) { return IsAncestorsFst(fst) ? nullptr : fst; }
 
-// As with a FILE, a child that only closes it, as at a $fatal, leaves its parent's as it was.
-void* __tine_on_fst_close(void* fst) {
-  if (IsAncestorsFst(fst)) return nullptr;
-  fst_writers->erase(fst);
-  return fst;
+// As with a FILE, a child that closes it, as at a $fatal, leaves its ancestor's as it was. If `handle`, by which the
+// object knows that it is open, is this task's alone, then it is cleared, so that the task can open another file.
+void* __tine_on_fst_close(void* fst, void** handle) {
+  const bool is_ancestors = IsAncestorsFst(fst);
+  if (is_ancestors && (handle == nullptr || task.Keeps(AddressOf(handle)))) return nullptr;
+  fst_depths->erase(fst);
+  if (is_ancestors) *handle = nullptr;
+  return is_ancestors ? nullptr : fst;
 }
 
 }  // extern "C"

@@ -133,8 +133,7 @@ Fork* FindFork(std::uint64_t first_child) {
 
 // The same, with the streams flushed. That calls the program, which may fork and join.
 Fork* FindForkToJoin(std::uint64_t first_child) {
-  if (const Fork* fork = FindFork(first_child); fork != nullptr && !fork->keeps_heap) FlushWaveforms();
-  if (FindFork(first_child) != nullptr) FlushStreams();
+  if (FindFork(first_child) != nullptr) FlushWriters();
   return FindFork(first_child);
 }
 
@@ -216,11 +215,8 @@ std::int64_t MergeUpTo(Fork& fork, std::uint64_t end, std::span<std::byte> value
     const auto wanted = *reinterpret_cast<const std::uint64_t*>(reports.back().bytes.data());
     grant = wanted >= kWantsIndices ? GrantIndices(wanted - kWantsIndices) : space.Grant(fork.loan, wanted);
   }
-  for (const auto& [open, former] : ends) {
-    if (open->reader() == 0 || open->file().Size() == former.size_bytes) continue;
-    fork.keeps_heap ? CheckStateCameWithAppend(open->opened(), !failures.empty()) : CheckTakesAppend(open->opened());
-  }
   AfterJoiningText(ends);
+  CheckJoinBrokeNoWriter();
   return gained_bytes;
 }
 
@@ -249,8 +245,7 @@ using guest::task;
 Children::Children(std::size_t count, const Body& body, const ForkOptions& options) {
   // These two call the program, which may fork.
   const auto checked = guest::CheckOptions(count, body, options);
-  if (count != 0 && !options.keep.all) guest::FlushWaveforms();
-  if (count != 0) guest::FlushStreams();
+  if (count != 0) guest::FlushWriters();
   name_ = {task.identity, task.children_forked, count};
   if (count == 0) {
     guest::DestroyClosure(body);

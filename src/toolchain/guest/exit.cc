@@ -80,8 +80,7 @@ void AllowTicksToFail() {
     flushes = false;
   }
   SendText();
-  if (flushes) FlushStreams();
-  if (flushes) EndMembersOfFailingChild();
+  if (flushes) task.is_root() ? FlushStreams() : FlushWriters();
   ending.stream = nullptr;
   const bool has_will = !task.is_root() && !std::exchange(ending.has_begun_will, true);
   const PrivateVector<char> will = has_will ? WriteWillOfFailure() : PrivateVector<char>();
@@ -156,7 +155,7 @@ void ExitWithStatus(int status) {
     Fail("exit with status " + NumberText(status), low_byte == 0 ? status : low_byte);
   }
   if (task.is_root()) {
-    CheckTimeoutAtEnd();
+    CheckTimeoutNow();
     BeforePassing();
     FlushStreams();
     Exit({});
@@ -167,12 +166,11 @@ void ExitWithStatus(int status) {
 
 void FinishChild(std::span<const char> value) {
   if (HasAborted()) FailTask("");
-  CheckTimeoutAtEnd();
+  CheckTimeoutNow();
   CheckNoErrorWasCounted();
   CheckNamedContainers();
-  FinishBufferedWriters();
   WriteChildsProfile();
-  FlushStreams();
+  FlushWriters();
   if (task.origin->keeps_heap) UnbufferOwnFiles();
   FreeRegexCopies();
   Ranges librarys = task.origin->claims.Settle();

@@ -2,8 +2,6 @@
 // children's results go to a buffer that nobody reads, or the compiler drops their stores. That fails the task instead.
 #pragma once
 
-#include <span>
-
 #include "tine/tine.h"
 #include "toolchain/guest/task.h"
 
@@ -20,13 +18,9 @@ void NoteFreeOfPlaces(Address object);
 void NoteLossOfOwnPlaces(Range bytes);
 void CheckReducedPlacesExist(const Fork& fork);
 
-// Before any free. Options may be made long before their fork, and another object may have the block by then.
-void NoteFreeOfNamedBlock(Address object);
-
-// Returns the place with the size that its container has now, with all its elements if it had none, or empty if they
-// were freed. NamedContainers throws std::invalid_argument if it has exchanged them for others.
-detail::Bytes PlaceAtFork(const detail::Bytes& place, std::span<const detail::Bytes> all);
-detail::Bytes PlaceAtFork(const Reducer& reducer, std::span<const Reducer> all);
+// A place is what its container holds at the fork. If that had elements when it was named, and no container that is
+// named alike has them now, nothing tells which are meant: NamedContainers then throws std::invalid_argument.
+detail::Bytes PlaceAtFork(const detail::Bytes& place);
 
 // At a fork, and as each child ends. That fails if a named container has moved meanwhile, or has another size and that
 // is not kept. No free shows it of a short string, of a vector in an arena, or of one that had room to spare.

@@ -72,7 +72,6 @@ std::uint64_t AllocatedBytesAt(Address object) {
 
 void FreeForChild(Address object) {
   DropProtections(object);
-  NoteFreeOfNamedBlock(object);
   NoteFreeOfPlaces(object);
   if (!task.heap.Owns(object)) return PassFreeUp(object);
   if (!task.heap.Free(object)) FailBadFree(object);
@@ -94,7 +93,6 @@ void free(void* pointer) noexcept {
   if (object == 0) return;
   DropProtections(object);
   library_objects.NoteFreed(object);
-  NoteFreeOfNamedBlock(object);
   if (!IsThisTasksAlone(object)) [[unlikely]] {
     return FreeShared(object);
   }
@@ -157,7 +155,7 @@ extern "C" void __real__ZdlPvm(void* pointer, std::size_t size) noexcept;
 extern "C" void __wrap__ZdlPvm(void* pointer, std::size_t size) noexcept {
   if (size > kMaxSmallBytes && !has_protections && DeleteIsPlainFree(__real__ZdlPvm)) {
     const Address object = AddressOf(pointer);
-    if (IsThisTasksAlone(object) && task.heap.FreeUnseen(object, size)) return NoteFreeOfNamedBlock(object);
+    if (IsThisTasksAlone(object) && task.heap.FreeUnseen(object, size)) return;
   }
   __real__ZdlPvm(pointer, size);
 }

@@ -21,8 +21,8 @@ PrivateVector<abi::MarkedPlace> NamedPlaces(const ForkOptions& options) {
   if (options.keep.all) return places;
   RangeSet named(PrivateMemory());
   const auto add = [&](detail::Bytes bytes) { named.Add({.begin = bytes.address, .end = bytes.address + bytes.size}); };
-  for (const detail::Bytes place : options.keep.places) add(PlaceAtFork(place, options.keep.places));
-  for (const Reducer& reducer : options.reduce) add(PlaceAtFork(reducer, options.reduce));
+  for (const detail::Bytes place : options.keep.places) add(PlaceAtFork(place));
+  for (const Reducer& reducer : options.reduce) add(PlaceAtFork(reducer.place.bytes));
   for (const Range range : named.by_address()) {
     if (places.size() < kMostPlaces) places.push_back({.first = static_cast<std::int64_t>(range.begin)});
     places.back().last = static_cast<std::int64_t>(range.end - 1);

@@ -34,8 +34,8 @@ abi::ReduceOp OpOf(const Reducer& reducer) {
 
 Ranges ChooseWhatIsKept(const ForkOptions& options, Fork& fork) {
   const Keep& keep = options.keep;
-  for (const detail::Bytes& place : keep.places) fork.claims.Exempt(RangeOf(PlaceAtFork(place, keep.places)));
-  for (const Reducer& reducer : options.reduce) fork.claims.Exempt(RangeOf(PlaceAtFork(reducer, options.reduce)));
+  for (const detail::Bytes& place : keep.places) fork.claims.Exempt(RangeOf(PlaceAtFork(place)));
+  for (const Reducer& reducer : options.reduce) fork.claims.Exempt(RangeOf(PlaceAtFork(reducer.place.bytes)));
   RangeSet kept(PrivateMemory());
   if (keep.all) {
     kept.Add(abi::kImage);
@@ -46,7 +46,7 @@ Ranges ChooseWhatIsKept(const ForkOptions& options, Fork& fork) {
     kept.Add(ProgramBreakArea());
     kept.Add(kThreadKeys);
   }
-  for (const detail::Bytes& place : keep.places) kept.Add(RangeOf(PlaceAtFork(place, keep.places)));
+  for (const detail::Bytes& place : keep.places) kept.Add(RangeOf(PlaceAtFork(place)));
   kept.Remove(LibraryData());
   if (fork.body.destroy == nullptr) kept.Remove(fork.closure());
   RemoveStreams(kept);
@@ -77,7 +77,7 @@ Ranges BoolsThatStartTrue(const std::vector<Reducer>& reducers) {
   for (const Reducer& reducer : reducers) {
     const auto& [operation, place] = reducer;
     const bool identity = operation == detail::Operation::kAnd || operation == detail::Operation::kMin;
-    if (place.is_bool && identity) places.push_back(RangeOf(PlaceAtFork(reducer, reducers)));
+    if (place.is_bool && identity) places.push_back(RangeOf(PlaceAtFork(reducer.place.bytes)));
   }
   return places;
 }
@@ -86,7 +86,7 @@ PrivateVector<abi::Reducer> CheckedReducers(const std::vector<Reducer>& reducers
   PrivateVector<abi::Reducer> checked;
   for (const Reducer& reducer : reducers) {
     const detail::Numbers& place = reducer.place;
-    const Range range = RangeOf(PlaceAtFork(reducer, reducers));
+    const Range range = RangeOf(PlaceAtFork(reducer.place.bytes));
     if (range.empty()) continue;
     if (range.begin % place.width_bytes != 0) {
       throw std::invalid_argument("tine: a reducer's place is not aligned to its elements");

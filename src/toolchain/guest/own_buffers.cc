@@ -18,6 +18,10 @@ namespace {
 constinit Lazy<PrivateSet<const void*>> unsynced;
 constinit const void* last_listed = nullptr;  // An unbuffered one reports every character.
 constinit const void* syncing = nullptr;      // The outermost whose sync has not returned.
+// The vtables of those whose `sync` the compiler's pass has seen. Any other is prebuilt, and reports no text.
+constinit Lazy<PrivateSet<Address>> reporting;
+
+Address VtableOf(const void* buffer) { return *static_cast<const Address*>(buffer); }
 
 // Returns whether it was listed.
 bool Unlist(const void* buffer) {
@@ -34,10 +38,10 @@ void FlushOwnBuffers() {
     const char*& position = *synced++;
     std::streambuf* buffer = stream != nullptr && stream->good() ? stream->rdbuf() : nullptr;
     if (buffer == nullptr || LibraryData().Contains(AddressOf(buffer)) || !MayFlush(buffer)) continue;
-    if (!Constants().Contains(*reinterpret_cast<const Address*>(buffer))) continue;  // Its memory was reused.
+    if (!Constants().Contains(VtableOf(buffer))) continue;  // Its memory was reused.
     if (buffer == syncing && IsFailing()) continue;
     const bool put_area_grew = buffer->pptr() > buffer->pbase() && buffer->pptr() != position;
-    if (!Unlist(buffer) && !put_area_grew) continue;
+    if (!Unlist(buffer) && !put_area_grew && reporting->contains(VtableOf(buffer))) continue;
     buffer->pubsync();
     position = buffer->pptr();
   }
@@ -56,6 +60,7 @@ void __tine_buffer_took_text(const void* buffer) {
 }
 
 void __tine_buffer_syncing(const void* buffer) {
+  reporting->insert(VtableOf(buffer));
   if (syncing == nullptr) syncing = buffer;
   EnterStreamCall();
 }

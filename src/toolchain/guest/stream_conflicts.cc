@@ -28,7 +28,7 @@ PrivateString Describe(const std::filebuf& buffer) {
   const std::FILE* file = buffer._M_file._M_cfile;
   if (file == nullptr || OpenedAt(file->_fileno) == Moment{})
     return "one C++ file stream that was not open at the fork";
-  return "one C++ stream on " + FileOf(file->_fileno)->file().Name();
+  return "one C++ stream on " + FileOpenedAt(OpenedAt(file->_fileno))->file().Name();
 }
 
 // `descriptor` is -1 if the reader has opened the file itself.
@@ -41,7 +41,10 @@ Address NoteReader(Address reader, int descriptor) {
 
 Address NoteGzReader(Address reader, int descriptor, const char* mode) {
   if (NoteReader(reader, descriptor) == 0) return 0;
-  NoteGzFile(descriptor < 0 ? LatestDescriptor() : descriptor, std::string_view(mode).contains('T'));
+  const bool writes = !std::string_view(mode).contains('r');
+  // NOLINTNEXTLINE(performance-no-int-to-ptr)
+  NoteGzFile(reinterpret_cast<void*>(reader),
+             writes ? OpenedAt(descriptor < 0 ? LatestDescriptor() : descriptor) : Moment{});
   return reader;
 }
 

@@ -38,7 +38,6 @@ bool CountIsLast() {
 }
 
 void EndSlice(bool has_grace) {
-  // So a task that is shorter than a slice has nothing to log.
   if (Counter().slices == 0) CallNode(Call::kStartTimeout);
   if (slices.overdue != 0 || CountIsLast()) ++slices.overdue;
   if (!has_grace || slices.overdue > kGraceWork / abi::kTimeoutSlice) EndIfTimedOut();
@@ -77,10 +76,6 @@ void CheckTimeout() {
 
 void CheckTimeoutNow() {
   if (slices.are_counted) EndSlice(/*has_grace=*/false);
-}
-
-void CheckTimeoutAtEnd() {
-  if (slices.are_counted && Counter().slices != 0) CheckTimeoutNow();
 }
 
 void EndIfTimedOut() {

@@ -15,10 +15,9 @@ void CutTimeoutSlice();
 
 // Fails the task if a slice has ended, and was its last.
 void CheckTimeout();
-// The same, for a wait that does no work. It ends the slice.
+// The same, for a wait that does no work, and as the task ends: it may have overrun in code that counts nothing. It
+// ends the slice.
 void CheckTimeoutNow();
-// So that a task which overran in a loop with no ticks does not pass. One that is shorter than a slice logs nothing.
-void CheckTimeoutAtEnd();
 // If that was put off. See stream_calls.h.
 void EndIfTimedOut();
 

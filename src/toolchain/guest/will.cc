@@ -12,7 +12,6 @@
 #include "toolchain/guest/linux/name_changes.h"
 #include "toolchain/guest/linux/pipes.h"
 #include "toolchain/guest/linux/protections.h"
-#include "toolchain/guest/linux/published_files.h"
 #include "toolchain/guest/linux/scratch_files.h"
 #include "toolchain/guest/linux/user_folder.h"
 #include "toolchain/guest/locales.h"
@@ -38,7 +37,6 @@ struct Header {
   std::uint64_t file_buffers = 0;
   std::uint64_t locales = 0;
   std::uint64_t thread_keys = 0;
-  std::uint64_t gz_files = 0;
   std::uint64_t descriptors = 0;
   std::uint64_t moves = 0;
   std::uint64_t unmapped = 0;
@@ -50,7 +48,8 @@ struct Header {
 
 // What a child leaves even if it fails, since none of it refers to memory.
 struct TreeChanges {
-  PrivateVector<char> published = PublishedFiles();
+  PrivateVector<Moment> broken = BrokenWriters();
+  PrivateVector<Moment> renamed = RenamedScratchFiles();
   PrivateVector<ScratchChange> scratch = ScratchChanges();
   PrivateVector<char> uses = NameUses();
   PrivateVector<char> names = NameChanges();
@@ -58,20 +57,21 @@ struct TreeChanges {
   PrivateVector<char> pipes = PipeChanges();
 
   bool empty() const {
-    return published.empty() && scratch.empty() && uses.empty() && names.empty() && copies.empty() && pipes.empty();
+    return broken.empty() && renamed.empty() && scratch.empty() && uses.empty() && names.empty() && copies.empty() &&
+           pipes.empty();
   }
 
   void AppendTo(PrivateVector<char>& message) const {
-    AppendText(message, std::string_view(published));
-    AppendText(message, {reinterpret_cast<const char*>(scratch.data()), std::span(scratch).size_bytes()});
+    AppendList<Moment>(message, broken);
+    AppendList<Moment>(message, renamed);
+    AppendList<ScratchChange>(message, scratch);
     for (const auto* records : {&uses, &names, &copies, &pipes}) AppendText(message, std::string_view(*records));
   }
 
   static void Adopt(std::span<const char>& message, Moment forked) {
-    AdoptPublishedFiles(ConsumeText(message), forked);
-    for (std::span<const char> rest = ConsumeText(message); !rest.empty();) {
-      AdoptScratchChange(Consume<ScratchChange>(rest, 1).front(), forked);
-    }
+    AdoptBrokenWriters(ConsumeList<Moment>(message));
+    for (const Moment made : ConsumeList<Moment>(message)) AdoptScratchRename(made, forked);
+    for (const ScratchChange& change : ConsumeList<ScratchChange>(message)) AdoptScratchChange(change, forked);
     AdoptNameUses(ConsumeText(message), forked);
     AdoptNameChanges(ConsumeText(message), forked);
     AdoptCopiesOfUsersFiles(ConsumeText(message));
@@ -104,18 +104,15 @@ struct LibraryChanges {
   PrivateVector<FileBufferChange> file_buffers;
   PrivateVector<Address> locales;
   PrivateVector<std::uint64_t> thread_keys;
-  PrivateVector<GzProgress> gz_files;
   std::optional<RandomnessUsed> randomness = RandomnessForParent();
 
-  bool empty() const {
-    return file_buffers.empty() && locales.empty() && thread_keys.empty() && gz_files.empty() && !randomness;
-  }
+  bool empty() const { return file_buffers.empty() && locales.empty() && thread_keys.empty() && !randomness; }
 };
 
 LibraryChanges FindLibraryChanges() {
   const Fork& origin = *task.origin;
   if (!origin.keeps_heap) return {};
-  return {FileBufferChanges(), OwnLocales(), KeptThreadKeys(), GzProgressForParent()};
+  return {FileBufferChanges(), OwnLocales(), KeptThreadKeys()};
 }
 
 // What the parent must know of the child's files: memory that refers to them comes with the join, and the node merges
@@ -178,7 +175,6 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
                          .file_buffers = library.file_buffers.size(),
                          .locales = library.locales.size(),
                          .thread_keys = library.thread_keys.size(),
-                         .gz_files = library.gz_files.size(),
                          .descriptors = files.descriptors.size(),
                          .moves = files.moves.size(),
                          .unmapped = files.unmapped.size(),
@@ -195,7 +191,6 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
   Append<FileBufferChange>(will.message, library.file_buffers);
   Append<Address>(will.message, library.locales);
   Append<std::uint64_t>(will.message, library.thread_keys);
-  Append<GzProgress>(will.message, library.gz_files);
   Append<Range>(will.message, files.descriptors);
   Append<FileMove>(will.message, files.moves);
   Append<Range>(will.message, files.unmapped);
@@ -211,11 +206,9 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
 PrivateVector<char> WriteWillOfFailure() {
   PrivateVector<char> message;
   const TreeChanges tree;
-  const PrivateVector<GzProgress> gz_files = GzProgressForParent();
-  if (tree.empty() && gz_files.empty()) return message;
-  const Header header = {.gz_files = gz_files.size()};
+  if (tree.empty()) return message;
+  const Header header;
   Append(message, std::span(&header, 1));
-  Append<GzProgress>(message, gz_files);
   tree.AppendTo(message);
   return message;
 }
@@ -239,7 +232,6 @@ std::span<const char> ExecuteWill(Fork& fork, std::span<const char> message, con
   for (const auto& change : Consume<FileBufferChange>(message, header.file_buffers)) AdoptFileBuffer(change);
   for (const Address locale : Consume<Address>(message, header.locales)) AdoptLocale(locale);
   for (const std::uint64_t key : Consume<std::uint64_t>(message, header.thread_keys)) AdoptThreadKey(key);
-  for (const GzProgress& progress : Consume<GzProgress>(message, header.gz_files)) AdoptGzProgress(progress);
   for (const Range numbers : Consume<Range>(message, header.descriptors)) AdoptDescriptorsLeftOpen(numbers);
   for (const FileMove& move : Consume<FileMove>(message, header.moves)) AdoptMove(move);
   for (const Range pages : Consume<Range>(message, header.unmapped)) ForgetMappings(pages);

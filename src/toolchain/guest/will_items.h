@@ -25,10 +25,21 @@ std::span<const T> Consume(std::span<const char>& message, std::uint64_t count) 
   return items;
 }
 
+// With its length.
+template <class T>
+void AppendList(PrivateVector<char>& message, std::span<const T> items) {
+  const std::uint64_t count = items.size();
+  Append(message, std::span(&count, 1));
+  Append(message, items);
+}
+
+template <class T>
+std::span<const T> ConsumeList(std::span<const char>& message) {
+  return Consume<T>(message, Consume<std::uint64_t>(message, 1).front());
+}
+
 inline void AppendText(PrivateVector<char>& message, std::string_view text) {
-  const std::uint64_t size_bytes = text.size();
-  Append(message, std::span(&size_bytes, 1));
-  Append<char>(message, text);
+  AppendList<char>(message, text);
   message.resize(RoundUp(message.size(), 8));
 }
 

@@ -68,7 +68,10 @@ class DirectRun {
     TRY(delivered);
     TRY(console.status());
     if (record.status == RunStatus::kConflict) return std::to_underlying(ExitCode::kConflict);
-    return IsAnswer(record.status) ? record.exit_code : std::to_underlying(ExitCode::kAborted);
+    if (!IsAnswer(record.status)) return std::to_underlying(ExitCode::kAborted);
+    // Linux keeps only the low byte, in which 256 errors would look like none.
+    const bool would_pass = record.status != RunStatus::kOk && record.exit_code % 256 == 0;
+    return would_pass ? std::to_underlying(ExitCode::kFailed) : record.exit_code;
   }
 
   // The one that stopped it, or 0.

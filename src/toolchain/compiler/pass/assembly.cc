@@ -30,6 +30,12 @@ bool IsAlsoRead(const llvm::CallBase& call, const InlineAsm::ConstraintInfoVecto
   return false;
 }
 
+// As in visible_stores.h, that is no store. Each other instruction that `lock` can precede is one.
+bool OnlyAddsAtomically(llvm::StringRef text) {
+  return Matches(text, "(^|[^a-z_])lock([^a-z_]|$)") && !Matches(text, "(^|[^a-z])xchg") &&
+         !Matches(text, "(^|[^a-z_])lock[^a-z_]+(and|x?or|not|neg|bt[crs]|cmpxchg)");
+}
+
 void ForEachAssembly(llvm::Module& module, llvm::function_ref<void(llvm::CallBase&, const InlineAsm&)> visit) {
   for (llvm::Function& function : module) {
     for (llvm::Instruction& instruction : llvm::instructions(function)) {
@@ -105,7 +111,7 @@ llvm::SmallVector<MemoryOutput, 1> MemoryOutputsOf(const llvm::Instruction& inst
     const unsigned argument = arguments++;
     llvm::Value* address = call->getArgOperand(argument);
     if (constraint.Type != InlineAsm::isOutput || address->getType()->getPointerAddressSpace() != 0) continue;
-    if (Matches(text, "(^|[^a-z_])lock([^a-z_]|$)") && !Matches(text, "(^|[^a-z])xchg")) continue;
+    if (OnlyAddsAtomically(text)) continue;
     const bool is_named = Matches(text, "(^|[^$])[$][{]?" + std::to_string(number) + "([^0-9]|$)");
     if (!is_named && IsAlsoRead(*call, constraints, address)) continue;
     llvm::Type* type = call->getParamElementType(argument);

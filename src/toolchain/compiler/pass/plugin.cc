@@ -12,7 +12,6 @@
 #include "toolchain/compiler/pass/counted_errors.h"
 #include "toolchain/compiler/pass/facet_ids.h"
 #include "toolchain/compiler/pass/fewer_spills.h"
-#include "toolchain/compiler/pass/fst_calls.h"
 #include "toolchain/compiler/pass/library_calls.h"
 #include "toolchain/compiler/pass/library_reports.h"
 #include "toolchain/compiler/pass/marks.h"
@@ -27,6 +26,7 @@
 #include "toolchain/compiler/pass/ticks.h"
 #include "toolchain/compiler/pass/time_stamp.h"
 #include "toolchain/compiler/pass/visible_stores.h"
+#include "toolchain/compiler/pass/waveform_calls.h"
 #include "toolchain/compiler/pass/whole_variables.h"
 
 namespace tine {
@@ -64,7 +64,7 @@ struct PreparePass : llvm::PassInfoMixin<PreparePass> {
     for (llvm::Function& function : module) {
       DeclareSignalsReadable(function);
       ReportRandomness(function);
-      ReportFstCalls(function);
+      ReportWaveformCalls(function);
       NoteIndexTemplate(function);
       ExemptReferenceCounts(function);
       ReportStreamBufferUse(function);

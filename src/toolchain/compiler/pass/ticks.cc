@@ -25,14 +25,16 @@ namespace {
 using llvm::dyn_cast;
 
 constexpr llvm::StringLiteral kEndOfSlice = "__tine_end_of_slice";
+constexpr llvm::StringLiteral kWorkLeft = "__tine_work_left", kWorkInReserve = "__tine_work_in_reserve";
 
 void Charge(Charges& charges, llvm::Instruction* place, std::uint64_t work = abi::kWorkPerTick) {
   charges.insert({place, llvm::ConstantInt::get(llvm::Type::getInt64Ty(place->getContext()), work)});
 }
 
-// Returns the loops that need nothing more.
-llvm::SmallPtrSet<const llvm::Loop*, 8> ChargeInAdvance(llvm::Function& function,
-                                                        llvm::FunctionAnalysisManager& analyses, Charges& charges) {
+// For each loop that calls nothing, and is short or has a known length. Nothing for a short one.
+using KnownLoops = llvm::MapVector<const llvm::Loop*, std::optional<CountedLoop>>;
+
+KnownLoops FindKnownLoops(llvm::Function& function, llvm::FunctionAnalysisManager& analyses) {
   auto& loops = analyses.getResult<llvm::LoopAnalysis>(function);
   auto& dominators = analyses.getResult<llvm::DominatorTreeAnalysis>(function);
   auto candidates = loops.getLoopsInPreorder();
@@ -42,19 +44,39 @@ llvm::SmallPtrSet<const llvm::Loop*, 8> ChargeInAdvance(llvm::Function& function
   });
   auto& evolution = analyses.getResult<llvm::ScalarEvolutionAnalysis>(function);
   evolution.forgetAllLoops();
-  llvm::SmallPtrSet<const llvm::Loop*, 8> paid;
+  KnownLoops known;
   for (const llvm::Loop* loop : candidates) {
     if (IsShort(*loop, evolution, dominators)) {
-      paid.insert(loop);
-    } else if (llvm::Value* turns = ComputeTurns(*loop, evolution, dominators)) {
-      llvm::Instruction* place = loop->getLoopPreheader()->getTerminator();
+      known[loop] = std::nullopt;
+    } else if (const std::optional<CountedLoop> counted = ComputeTurns(*loop, evolution, dominators)) {
       // So that a failure can say which loop would have hung.
-      if (const llvm::DebugLoc line = loop->getStartLoc()) place->setDebugLoc(line);
-      charges.insert({place, turns});
-      paid.insert(loop);
+      if (const llvm::DebugLoc line = loop->getStartLoc()) counted->entry->setDebugLoc(line);
+      known[loop] = counted;
     }
   }
-  return paid;
+  return known;
+}
+
+llvm::Constant* WorkVariable(llvm::Module& module, llvm::StringRef name) {
+  auto* variable =
+      llvm::cast<llvm::GlobalValue>(module.getOrInsertGlobal(name, llvm::Type::getInt64Ty(module.getContext())));
+  variable->setDSOLocal(true);
+  return variable;
+}
+
+// A long loop pays as it goes. But one that is sure to pass the cap is charged for all its turns before it starts.
+void ChargeIfHopeless(const CountedLoop& loop, Charges& charges) {
+  llvm::IRBuilder<> builder(loop.entry);
+  llvm::Value* is_long = builder.CreateICmpUGT(loop.turns, builder.getInt64(kTurnsOfPiece));
+  llvm::MDNode* unlikely = llvm::MDBuilder(builder.getContext()).createUnlikelyBranchWeights();
+  llvm::Instruction* place = llvm::SplitBlockAndInsertIfThen(is_long, loop.entry, false, unlikely);
+  builder.SetInsertPoint(place);
+  const auto load = [&](llvm::StringRef name) {
+    return builder.CreateLoad(builder.getInt64Ty(), WorkVariable(*place->getModule(), name));
+  };
+  llvm::Value* in_slice = load(kWorkLeft);
+  llvm::Value* is_hopeless = builder.CreateICmpUGT(loop.turns, builder.CreateAdd(in_slice, load(kWorkInReserve)));
+  charges.insert({place, builder.CreateSelect(is_hopeless, loop.turns, builder.getInt64(0))});
 }
 
 using Blocks = llvm::SmallSetVector<llvm::BasicBlock*, 2>;
@@ -75,17 +97,29 @@ llvm::Instruction* PlaceOnEdges(const Blocks& sources, llvm::BasicBlock* top) {
 
 // Every cycle has an edge that a depth-first search finds going back, even one made with goto that is not a loop.
 void PlanLoops(llvm::Function& function, llvm::FunctionAnalysisManager& analyses, Charges& charges) {
-  const auto paid = ChargeInAdvance(function, analyses, charges);
+  const KnownLoops known = FindKnownLoops(function, analyses);
   llvm::SmallVector<std::pair<const llvm::BasicBlock*, const llvm::BasicBlock*>> back_edges;
   llvm::FindFunctionBackedges(function, back_edges);
   llvm::MapVector<llvm::BasicBlock*, Blocks> sources;
+  llvm::SmallPtrSet<const llvm::BasicBlock*, 8> tops_of_unknown;
   for (const auto& [from, to] : back_edges) {
     const llvm::Loop* loop = analyses.getResult<llvm::LoopAnalysis>(function).getLoopFor(to);
     const bool is_turn = loop != nullptr && loop->getHeader() == to && loop->contains(from);
-    if (is_turn && paid.contains(loop)) continue;
+    if (!is_turn || !known.contains(loop)) {
+      tops_of_unknown.insert(to);
+    } else if (const auto counted = known.lookup(loop); !counted || !counted->may_be_long || counted->test != nullptr) {
+      continue;
+    }
     sources[const_cast<llvm::BasicBlock*>(to)].insert(const_cast<llvm::BasicBlock*>(from));
   }
-  for (const auto& [top, blocks] : sources) Charge(charges, PlaceOnEdges(blocks, top));
+  for (const auto& [top, blocks] : sources)
+    Charge(charges, PlaceOnEdges(blocks, top), tops_of_unknown.contains(top) ? abi::kWorkPerTick : 1);
+  for (const auto& [loop, counted] : known) {
+    if (!counted) continue;
+    if (!counted->may_be_long) charges.insert({counted->entry, counted->turns});
+    if (counted->may_be_long) ChargeIfHopeless(*counted, charges);
+    if (counted->test != nullptr) charges.insert(CutIntoPieces(*counted));
+  }
 }
 
 // Whether nothing that makes code comes between an instruction and the return.
@@ -313,9 +347,7 @@ TickPlan PlanTicks(llvm::Module& module, llvm::FunctionAnalysisManager& analyses
 void AddTicks(llvm::Module& module, const TickPlan& plan) {
   if (plan.empty()) return;
   llvm::LLVMContext& context = module.getContext();
-  auto* counter =
-      llvm::cast<llvm::GlobalValue>(module.getOrInsertGlobal("__tine_work_left", llvm::Type::getInt64Ty(context)));
-  counter->setDSOLocal(true);
+  llvm::Constant* counter = WorkVariable(module, kWorkLeft);
   const auto attributes = llvm::AttributeList::get(context, llvm::AttributeList::FunctionIndex,
                                                    {llvm::Attribute::NoUnwind, llvm::Attribute::Cold});
   llvm::FunctionCallee end_of_slice =

@@ -13,8 +13,9 @@ namespace tine {
 using Charges = llvm::MapVector<llvm::Instruction*, llvm::Value*>;
 using TickPlan = llvm::MapVector<llvm::Function*, Charges>;
 
-// A loop whose length is known when it starts pays for all its turns then, and any other as it goes. So does each
-// return from setjmp, each tail call that may be part of a cycle, and each function whose calls might multiply.
+// A loop whose length is known when it starts pays for up to kTurnsOfPiece turns at a time, and any other for each
+// turn. So does each return from setjmp, each tail call that may be part of a cycle, and each function whose calls
+// might multiply.
 TickPlan PlanTicks(llvm::Module& module, llvm::FunctionAnalysisManager& analyses);
 
 void AddTicks(llvm::Module& module, const TickPlan& plan);

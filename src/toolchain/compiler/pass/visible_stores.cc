@@ -18,11 +18,20 @@ constexpr unsigned kMostUsesToExplore = 10000;
 // With one thread, the scope of an atomic operation means nothing. So it is free to say "exempt".
 constexpr llvm::SyncScope::ID kExemptScope = llvm::SyncScope::SingleThread;
 
+// Two tasks' sums that changed different bytes merge to the exact sum, and others conflict.
+bool IsAddition(const llvm::AtomicRMWInst& change) {
+  const auto* constant = dyn_cast<llvm::ConstantInt>(change.getValOperand());
+  const bool adds_zero =  // As the optimiser writes that.
+      change.getOperation() == llvm::AtomicRMWInst::Or && constant != nullptr && constant->isZero();
+  return adds_zero || change.getOperation() == llvm::AtomicRMWInst::Add ||
+         change.getOperation() == llvm::AtomicRMWInst::Sub;
+}
+
 Value* StoredAddress(llvm::Instruction& instruction) {
   if (auto* store = dyn_cast<llvm::StoreInst>(&instruction)) return store->getPointerOperand();
   if (auto* fill = dyn_cast<llvm::MemIntrinsic>(&instruction)) return fill->getRawDest();
   if (auto* change = dyn_cast<llvm::AtomicRMWInst>(&instruction)) {
-    return change->getOperation() == llvm::AtomicRMWInst::Xchg ? change->getPointerOperand() : nullptr;
+    return IsAddition(*change) ? nullptr : change->getPointerOperand();
   }
   if (auto* compare = dyn_cast<llvm::AtomicCmpXchgInst>(&instruction)) {
     return compare->getSyncScopeID() == kExemptScope ? nullptr : compare->getPointerOperand();

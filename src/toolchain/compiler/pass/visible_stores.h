@@ -7,7 +7,8 @@ namespace tine {
 
 // Tells which instructions are stores, in the contract's sense, that another task could see.
 //
-// Atomic arithmetic is not a store; an exchange that succeeds is. A local is out of sight unless its address escapes.
+// Every atomic change is a store, but for adding to an integer or subtracting from one. A local is out of sight unless
+// its address escapes.
 class VisibleStores {
  public:
   // The address that such a store writes to, or a vector of them. Null for any other instruction.

@@ -5,6 +5,7 @@
 #include <chrono>
 
 #include "toolchain/guest/linux/clock.h"
+#include "toolchain/guest/linux/name_changes.h"
 #include "toolchain/guest/linux/user_folder.h"
 #include "toolchain/guest/numbers.h"
 
@@ -53,7 +54,9 @@ void ForgetAttributes(std::string_view path) {
 }
 
 void NoteWritten(std::string_view path) {
-  if (Attributes* attributes = Find(path)) attributes->was_written = attributes->has_times;
+  if (!HasTimesAt(path)) return;
+  Find(path)->was_written = true;
+  NoteNameChange(PrivateString(path), NameChange::kTimes);
 }
 
 bool IsPermitted(std::string_view path, int wanted) {

@@ -12,13 +12,12 @@
 #include <climits>
 #include <memory>
 
-#include "toolchain/guest/buffered_writers.h"
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/file_moves.h"
+#include "toolchain/guest/linux/attributes.h"
 #include "toolchain/guest/linux/detached_files.h"
 #include "toolchain/guest/linux/identity.h"
 #include "toolchain/guest/linux/mappings.h"
-#include "toolchain/guest/linux/published_files.h"
 #include "toolchain/guest/linux/scratch_files.h"
 #include "toolchain/guest/linux/system_call.h"
 #include "toolchain/guest/linux/tools.h"
@@ -85,6 +84,22 @@ long AddFrom(int descriptor, SharedFile file, bool close_on_exec) {
 
 Entry& EntryOf(int descriptor) { return table->entries.at(descriptor); }
 
+// Those that tools, and children that are yet to be joined, have open.
+PrivateVector<OpenFile*> OthersFiles() {
+  PrivateVector<OpenFile*> all = FilesOfTools();
+  if (!text_files.made()) return all;
+  for (const auto& [first_child, files] : *text_files) {
+    for (const auto& [stream, open] : files) all.push_back(open.get());
+  }
+  return all;
+}
+
+PrivateVector<OpenFile*> ReachableFiles() {
+  PrivateVector<OpenFile*> all = OpenFiles();
+  for (OpenFile* open : OthersFiles()) all.push_back(open);
+  return all;
+}
+
 void RouteStandardFiles(const TextFiles& files) {
   for (const auto& [stream, open] : files) {
     CallNode(Call::kRouteText, abi::RouteText{.from = StreamOf(task.depth, stream),
@@ -105,7 +120,6 @@ long ReadEntries(int descriptor, char* bytes, std::size_t size) {
 
 long Close(int descriptor) {
   Assign(descriptor, nullptr);
-  ForgetClosedGzFiles();
   return 0;
 }
 
@@ -124,7 +138,7 @@ long Duplicate(int descriptor) { return AddFrom(0, EntryOf(descriptor).open, fal
 
 long DuplicateWithFlags(int descriptor, int copy, int flags) {
   if (copy == descriptor || (flags & ~O_CLOEXEC) != 0) return -EINVAL;
-  if (FileOf(copy) == nullptr && (copy < 0 || copy >= kMaxDescriptors)) return -EBADF;
+  if (!table->entries.contains(copy) && FileOf(copy) == nullptr && (copy < 0 || copy >= kMaxDescriptors)) return -EBADF;
   return Assign(copy, EntryOf(descriptor).open, flags != 0);
 }
 
@@ -217,8 +231,12 @@ SharedFile FileOpenedAt(Moment opened) {
 }
 
 OpenFile* FileOf(int descriptor) {
-  if (const auto entry = table->entries.find(descriptor); entry != table->entries.end())
-    return entry->second.open.get();
+  if (const auto entry = table->entries.find(descriptor); entry != table->entries.end()) {
+    OpenFile* open = entry->second.open.get();
+    if (open->renamed_from().empty()) return open;
+    FailTask("a child renamed " + open->renamed_from() +
+             ", so a descriptor that was open on it can only be closed: rename it in the parent, or open it again");
+  }
   if (descriptor == kChildsDescriptor) {
     FailTask(
         "a stream that a child opened, moved or swapped cannot be used after its join: open it again, or give the "
@@ -243,16 +261,6 @@ PrivateVector<OpenFile*> OpenFiles() {
   return files;
 }
 
-PrivateVector<OpenFile*> ReachableFiles() {
-  PrivateVector<OpenFile*> all = OpenFiles();
-  for (OpenFile* open : FilesOfTools()) all.push_back(open);
-  if (!text_files.made()) return all;
-  for (const auto& [first_child, files] : *text_files) {
-    for (const auto& [stream, open] : files) all.push_back(open.get());
-  }
-  return all;
-}
-
 int LatestDescriptor() {
   return std::ranges::max_element(table->entries, {}, [](const auto& entry) { return entry.second.open->opened(); })
       ->first;
@@ -267,6 +275,19 @@ void RedirectDescriptors(const File& from, const File& file) {
   }
   RedirectMappings(from, file);
   ForgetDetached(path);
+}
+
+void EndDescriptorsOn(const File& file) {
+  for (OpenFile* open : OpenFiles()) {
+    if (open->file().path != file.path || !open->renamed_from().empty()) continue;
+    open->SetRenamedFrom(file.Name());
+    DropWhatWasReadAhead(open->opened());
+  }
+}
+
+bool TakesOthersText(const PrivateString& path) {
+  return std::ranges::any_of(OthersFiles(),
+                             [&](const OpenFile* open) { return open->can_write() && open->file().path == path; });
 }
 
 void RemoveUnlessOpen(const PrivateString& path) {
@@ -302,7 +323,6 @@ FileEnds BeforeJoiningText(std::uint64_t first_child) {
   const TextFiles files = HasTextFiles(first_child) ? text_files->at(first_child) : TextFiles();
   RouteStandardFiles(files);
   for (const auto& [stream, open] : files) ends[open.get()] = {open->file().Size(), /*takes_text=*/true};
-  NoteDraftsThatTakeText(ends);
   for (const auto& [descriptor, entry] : table->entries) {
     OpenFile* open = entry.open.get();
     if (IsWritableFile(open) && open->file().is_output()) ends.try_emplace(open, open->file().Size());
@@ -316,6 +336,7 @@ void AfterJoiningText(const FileEnds& ends) {
     const std::uint64_t size_bytes = open->file().Size();
     if (size_bytes == former.size_bytes) continue;
     CheckNotShared(StoredNameOf(open->file().path), {former.size_bytes, size_bytes});
+    NoteWritten(open->file().path);
     NoteScratchGrew(StoredNameOf(open->file().path), former.size_bytes);
     open->FollowEnd(former.takes_text ? open->position() : former.size_bytes);
     ForgetCachedPosition(open->opened());
@@ -382,7 +403,7 @@ Answer AnswerDescriptorCall(const SystemCall& call) {
     case SYS_getdents64:
       return if_open(ReadEntries);
     case SYS_close:
-      return unless_childs(Close);
+      return table->entries.contains(descriptor) ? call(Close) : unless_childs(Close);
     case SYS_close_range:
       return call(CloseRange);
     case SYS_dup:

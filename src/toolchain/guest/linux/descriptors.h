@@ -13,21 +13,23 @@ SharedFile Share(OpenFile file);
 // Null unless a descriptor has it.
 SharedFile FileOpenedAt(Moment opened);
 
-// Null if it is not open. Fails the task if a child opened it: otherwise a stream would only set an error flag, which
-// few programs look at.
+// Null if it is not open. Fails the task if a child opened it, or renamed its file: otherwise a stream would only set
+// an error flag, which few programs look at.
 OpenFile* FileOf(int descriptor);
 
 // Returns the lowest free descriptor of the standard three and this task's own, or -EMFILE.
 long AddDescriptor(OpenFile file);
 bool HasRoomForDescriptor();
 PrivateVector<OpenFile*> OpenFiles();
-// With those that only tools, or children that are yet to be joined, have open.
-PrivateVector<OpenFile*> ReachableFiles();
 // That of the file which was opened last.
 int LatestDescriptor();
 
 // Makes all that have `path` open or mapped refer to `file` instead.
 void RedirectDescriptors(const File& from, const File& file);
+// After a child has renamed it. Each can then only be closed.
+void EndDescriptorsOn(const File& file);
+// Whether a tool, or a child that is yet to be joined, has it as stdout or stderr.
+bool TakesOthersText(const PrivateString& path);
 // Frees a file that is unlinked, once nobody can reach it.
 void RemoveUnlessOpen(const PrivateString& path);
 

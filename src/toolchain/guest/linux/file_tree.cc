@@ -8,7 +8,6 @@
 #include "toolchain/guest/linux/attributes.h"
 #include "toolchain/guest/linux/identity.h"
 #include "toolchain/guest/linux/mappings.h"
-#include "toolchain/guest/linux/published_files.h"
 #include "toolchain/guest/linux/scratch_files.h"
 #include "toolchain/guest/linux/stored_files.h"
 #include "toolchain/guest/linux/user_folder.h"
@@ -263,7 +262,6 @@ std::uint64_t ReadFile(std::string_view name, std::uint64_t offset, std::span<ch
 bool RemoveFile(std::string_view name) {
   ForgetAttributes(PrivateString("/").append(name));  // If it was unlinked.
   ForgetStoredFile(name);
-  ForgetPublished(name);
   NoteScratchRemoved(name);
   return CallNode(Call::kRemoveFile, abi::FileAccess{ArrayOf(name)}) == 1;
 }
@@ -271,7 +269,6 @@ bool RemoveFile(std::string_view name) {
 bool RenameFile(std::string_view from, std::string_view to) {
   ForgetStoredFile(from);
   ForgetStoredFile(to);
-  NotePublishing(from, to);
   NoteScratchRenamed(from, to);
   return CallNode(Call::kRenameFile, abi::FileAccess{ArrayOf(from), 0, ArrayOf(to)}) == 1;
 }

@@ -5,6 +5,7 @@
 
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/gate.h"
+#include "toolchain/guest/linux/attributes.h"
 #include "toolchain/guest/linux/descriptors.h"
 #include "toolchain/guest/linux/protections.h"
 #include "toolchain/guest/linux/scratch_files.h"
@@ -43,11 +44,12 @@ void WriteBack(const Mapping& mapping) {
   ForEachChange(mapping, [&](std::uint64_t offset, std::span<char> piece) {
     // Stores to an inherited mapping are merged as memory.
     if (mapping.depth == task.depth) NoteScratchChanged(StoredNameOf(mapping.file.path), /*is_emptied=*/false);
+    NoteWritten(mapping.file.path);
     CallNode(Call::kWriteFile, abi::FileAccess{ArrayOf(StoredNameOf(mapping.file.path)), offset, ArrayOf(piece)});
   });
 }
 
-bool IsOwn(const Mapping& mapping) { return mapping.depth == task.depth || mapping.renamers_depth == task.depth; }
+bool IsOwn(const Mapping& mapping) { return mapping.depth == task.depth; }
 
 // Before it is unmapped. Stores that only(...) drops must not make another task's output again.
 void WriteBackLast(const Mapping& mapping) {
@@ -132,11 +134,20 @@ bool IsMapped(const PrivateString& path) {
          std::ranges::any_of(*mappings, [&](const auto& entry) { return entry.second.file.path == path; });
 }
 
+bool IsMappedToWrite(const PrivateString& path) {
+  const auto writes_it = [&](const auto& entry) {
+    return entry.second.may_write_file() && entry.second.file.path == path;
+  };
+  return HasMappings() && std::ranges::any_of(*mappings, writes_it);
+}
+
 void RedirectMappings(const File& from, const File& file) {
   if (!HasMappings()) return;
   for (auto& [begin, mapping] : *mappings) {
     if (!mapping.file.GoesWith(from)) continue;
-    if (file.is_output()) mapping.renamers_depth = task.depth;
+    // No join will take this task's stores to the parent's mapping, so it delivers them itself.
+    if (file.is_output() && mapping.may_write_file() && !task.is_root() && !task.origin->keeps_heap)
+      mapping.depth = task.depth;
     mapping.file = file;
   }
 }

@@ -29,9 +29,9 @@ struct MappingPlace {
 struct Mapping : MappingPlace {
   File file;                // kZero if it is anonymous, and kMissing if only the child that mapped it had the file.
   std::uint32_t depth = 0;  // Of the task that made it, or joined the one that did.
-  std::uint32_t renamers_depth = abi::kMaxDepth;  // Of the task that renamed its file into /out, and so delivers it.
 
   bool is_shared_file() const { return shared && file.kind == FileKind::kStored; }
+  bool may_write_file() const { return is_shared_file() && may_write; }
   bool writes_file() const { return is_shared_file() && writable; }
   Range part_of_file() const { return {offset, offset + pages.size()}; }
 };
@@ -50,6 +50,7 @@ void ReadPages(const Mapping& mapping, Range pages);
 void FlushMappings();
 
 bool IsMapped(const PrivateString& path);
+bool IsMappedToWrite(const PrivateString& path);  // Now, or after an mprotect.
 void RedirectMappings(const File& from, const File& file);
 
 // These take the node's name for a file.

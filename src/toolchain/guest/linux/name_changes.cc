@@ -7,7 +7,6 @@
 #include "toolchain/guest/linux/disputed_names.h"
 #include "toolchain/guest/linux/host_paths.h"
 #include "toolchain/guest/linux/paths.h"
-#include "toolchain/guest/linux/published_files.h"
 #include "toolchain/guest/linux/scratch_files.h"
 #include "toolchain/guest/linux/user_folder.h"
 #include "toolchain/guest/task.h"
@@ -138,7 +137,6 @@ void NoteNameChange(const PrivateString& path, NameChange change) {
 void InheritNames() {
   if (changed.made()) changed = {};
   InheritNameUses();
-  InheritPublishedFiles();
 }
 
 PrivateVector<char> NameChanges() {

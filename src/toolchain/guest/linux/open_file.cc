@@ -9,7 +9,6 @@
 #include <cstddef>
 #include <cstring>
 
-#include "toolchain/guest/buffered_writers.h"
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/file_moves.h"
 #include "toolchain/guest/gate.h"
@@ -18,7 +17,6 @@
 #include "toolchain/guest/linux/attributes.h"
 #include "toolchain/guest/linux/detached_files.h"
 #include "toolchain/guest/linux/pipes.h"
-#include "toolchain/guest/linux/published_files.h"
 #include "toolchain/guest/linux/scratch_files.h"
 #include "toolchain/guest/linux/stored_files.h"
 #include "toolchain/guest/linux/user_folder.h"
@@ -134,7 +132,6 @@ long OpenFile::ReadAt(std::uint64_t offset, std::span<char> bytes) const {
 }
 
 long OpenFile::Write(std::span<const char> bytes) {
-  if (reader_ != 0) CheckRepeatsNoBuffer(opened_);
   if (file_.kind != FileKind::kStored || !can_write()) return WriteAt(0, bytes);
   const bool appends = (flags_ & O_APPEND) != 0;
   if (!appends || !file_.is_output()) CheckHasPosition();  // What a child wrote to a scratch file is gone.
@@ -146,7 +143,6 @@ long OpenFile::Write(std::span<const char> bytes) {
   if (!appends) TellOfWrite(file_.path, HowWritten::kUpdate);
   (is_placed_ && !appends ? WriteFile : WriteOrAppend)(StoredNameOf(file_.path), position_, bytes);
   NoteWritten(file_.path);
-  NoteWriteToDraft(StoredNameOf(file_.path), opened_);
   position_ += bytes.size();
   was_read_last_ = skipped_to_end_ = false;
   if (!file_.is_output()) NoteMove(opened_);
@@ -163,7 +159,6 @@ long OpenFile::WriteAt(std::uint64_t offset, std::span<const char> bytes) const 
   if ((flags_ & O_APPEND) == 0) TellOfWrite(file_.path, HowWritten::kUpdate);
   if (file_.kind == FileKind::kStored) WriteFile(StoredNameOf(file_.path), offset, bytes);
   NoteWritten(file_.path);
-  NoteWriteToDraft(StoredNameOf(file_.path), opened_);
   if (file_.kind == FileKind::kText) {
     NoteText(file_.stream);
     WriteText(file_.stream, {bytes.data(), bytes.size()});
@@ -201,7 +196,6 @@ long OpenFile::Resize(std::int64_t size_bytes) const {
   TellOfWrite(file_.path, size_bytes == 0 ? HowWritten::kEmptyFirst : HowWritten::kUpdate);
   ResizeFile(StoredNameOf(file_.path), size_bytes);
   NoteWritten(file_.path);
-  NoteWriteToDraft(StoredNameOf(file_.path), opened_);
   return 0;
 }
 

@@ -29,6 +29,8 @@ class OpenFile {
   void SetLock(int lock) { lock_ = lock; }
   abi::Address reader() const { return reader_; }  // The gzFile or DIR that owns it, or 0.
   void SetReader(abi::Address reader) { reader_ = reader; }
+  const PrivateString& renamed_from() const { return renamed_from_; }  // Empty unless a child has renamed its file.
+  void SetRenamedFrom(PrivateString name) { renamed_from_ = std::move(name); }
   // For when the file is renamed or removed.
   void Redirect(File file) { file_ = std::move(file); }
 
@@ -58,6 +60,7 @@ class OpenFile {
   Moment opened_ = NextMoment();
   std::uint64_t position_ = 0;  // In a folder, it counts entries.
   abi::Address reader_ = 0;
+  PrivateString renamed_from_;
   bool has_position_ = true;
   bool was_read_last_ = false;
   bool writes_next_at_end_ = false;  // See FollowEnd.

@@ -22,6 +22,8 @@ struct Contents {
   std::uint32_t shared_from_depth = 0;         // Its maker's. Changes by deeper tasks reach their parents.
   std::uint32_t tools_depth = abi::kMaxDepth;  // Of the task that gave it to a tool. Those of deeper tasks do not.
   bool has_position = true;
+
+  std::size_t size() const { return bytes.size() - taken; }
 };
 
 // What a child has done to an inherited pipe.
@@ -43,7 +45,7 @@ bool IsOpen(std::string_view path, bool (OpenFile::*can)() const) {
 Change* ChangeOf(const File& pipe) {
   const Contents& held = (*contents)[pipe.path];
   if (task.depth <= held.shared_from_depth || task.depth > held.tools_depth || !task.origin->keeps_heap) return nullptr;
-  return &changed->try_emplace(pipe.path, Change{BytesIn(pipe)}).first->second;
+  return &changed->try_emplace(pipe.path, Change{held.size()}).first->second;
 }
 
 }  // namespace
@@ -64,21 +66,23 @@ long MakePipe(int* descriptors, int flags) {
 }
 
 std::size_t BytesIn(const File& pipe) {
-  const Contents& held = (*contents)[pipe.path];
-  return held.bytes.size() - held.taken;
+  if (!HasPositionIn(pipe)) {
+    FailTask(
+        "a child read from a pipe, so since its join there is no position there: read it in one task, or fork with "
+        "only(...)");
+  }
+  return contents->at(pipe.path).size();
 }
+
+bool HasRoomIn(const File& pipe) { return (*contents)[pipe.path].size() < kPipeBytes; }
 
 bool HasReader(const File& pipe) { return IsOpen(pipe.path, &OpenFile::can_read); }
 bool HasWriter(const File& pipe) { return IsOpen(pipe.path, &OpenFile::can_write); }
 
 std::size_t TakeFromPipe(const File& pipe, std::span<char> bytes) {
-  Contents& held = (*contents)[pipe.path];
-  if (!held.has_position) {
-    FailTask(
-        "a child read from a pipe, so since its join there is no position there: read it in one task, or fork with "
-        "only(...)");
-  }
-  const std::size_t count = held.bytes.copy(bytes.data(), bytes.size(), held.taken);
+  const std::size_t count = std::min(BytesIn(pipe), bytes.size());
+  Contents& held = contents->at(pipe.path);
+  held.bytes.copy(bytes.data(), count, held.taken);
   if (Change* change = ChangeOf(pipe); change != nullptr && change->parents_bytes != 0) {
     *change = {change->parents_bytes - std::min(count, change->parents_bytes), /*took_any=*/true};
   }

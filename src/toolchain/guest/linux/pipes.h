@@ -12,7 +12,8 @@ inline constexpr std::size_t kPipeBytes = 64 << 10;
 long MakePipe(int* descriptors, int flags);
 
 // Each takes a file of FileKind::kPipe.
-std::size_t BytesIn(const File& pipe);
+std::size_t BytesIn(const File& pipe);  // Fails the task if it has no position there.
+bool HasRoomIn(const File& pipe);
 bool HasReader(const File& pipe);
 bool HasWriter(const File& pipe);
 std::size_t TakeFromPipe(const File& pipe, std::span<char> bytes);

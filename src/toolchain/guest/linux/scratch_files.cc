@@ -2,6 +2,8 @@
 
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/gate.h"
+#include "toolchain/guest/linux/descriptors.h"
+#include "toolchain/guest/linux/mappings.h"
 #include "toolchain/guest/linux/stored_files.h"
 #include "toolchain/guest/task.h"
 
@@ -14,11 +16,13 @@ struct Scratch {
   bool replaces = false;
   bool is_stale = false;
   bool has_size = true;
+  Moment written = made;                       // By this task or an ancestor, or with a joined child's text.
   std::optional<std::uint64_t> unstored_size;  // If the node has yet to hear of it.
 };
 constinit Lazy<PrivateMap<PrivateString, Scratch>> files;
 constinit Lazy<PrivateMap<Moment, PrivateString>> names;
 constinit Lazy<PrivateMap<Moment, ScratchChange>> changes;
+constinit Lazy<PrivateSet<Moment>> renamed;
 constinit bool may_lack_sizes = false;
 constinit int scopes_without_sizes = 0;
 
@@ -45,9 +49,17 @@ Scratch Take(std::string_view name) {
            "to drop their changes");
 }
 
+bool ConcernsParent(Moment made) { return !task.is_root() && task.origin->keeps_heap && made <= task.origin->moment; }
+
+// The two differ for a file that is unlinked and still open.
+PrivateString PathOf(std::string_view name) {
+  const PrivateString unlinked = PrivateString("/").append(name);
+  return IsUnlinked(unlinked) ? unlinked : PrivateString(name);
+}
+
 void NoteForParent(std::string_view name, bool is_emptied, std::optional<std::uint64_t> former_size = {}) {
   const Moment made = Find(name)->made;
-  if (task.is_root() || !task.origin->keeps_heap || made > task.origin->moment) return;
+  if (!ConcernsParent(made)) return;
   const auto [change, is_first] = changes->try_emplace(made, ScratchChange{made});
   if (is_first) change->second.former_size = former_size ? *former_size : TrueScratchSize(name);
   if (is_emptied) change->second.was_emptied = 1;
@@ -78,6 +90,7 @@ void NoteScratchChanged(std::string_view name, bool is_emptied) {
   NoteForParent(name, is_emptied);
   file->changed = NextMoment();
   if (is_emptied) *file = {file->made, file->changed, /*replaces=*/true};
+  file->written = file->changed;
 }
 
 void NoteScratchReplaces(std::string_view name) {
@@ -89,32 +102,28 @@ bool ScratchReplaces(std::string_view name) {
   return file != nullptr && file->replaces;
 }
 
-std::optional<Moment> WhenScratchWasMade(std::string_view name) {
-  const Scratch* file = Find(name);
-  return file == nullptr ? std::nullopt : std::optional(file->made);
-}
-
-PrivateString ScratchMadeAt(Moment made) { return names->contains(made) ? names->at(made) : PrivateString(); }
-
 bool WasScratchChangedAfter(std::string_view name, Moment moment) {
   const Scratch* file = Find(name);
   return file != nullptr && file->changed > moment;
 }
 
 void NoteScratchGrew(std::string_view name, std::uint64_t former_size) {
-  if (Find(name) != nullptr) NoteForParent(name, /*is_emptied=*/false, former_size);
+  if (Find(name) == nullptr) return;
+  NoteForParent(name, /*is_emptied=*/false, former_size);
+  Find(name)->written = NextMoment();
 }
 
 void NoteScratchRenamed(std::string_view from, std::string_view to) {
   if (from == to) return;
   NoteScratchRemoved(to);
   if (Find(from) == nullptr) return NoteScratchChanged(to, /*is_emptied=*/true);
+  if (ConcernsParent(Find(from)->made) && !IsUnlinked(PathOf(to))) renamed->insert(Find(from)->made);
   if (IsScratch(to)) {
     Add(to, Take(from)).changed = NextMoment();
     return NoteScratchReplaces(to);
   }
   if (Find(from)->is_stale) FailAsStale(from);
-  NoteForParent(from, /*is_emptied=*/false);  // It may be written as an output, while the parent has it open.
+  NoteForParent(from, /*is_emptied=*/false);  // It may be written as an output, while the parent has it mapped.
   NoteScratchRemoved(from);
 }
 
@@ -127,6 +136,7 @@ void NoteScratchRemoved(std::string_view name) {
 
 void InheritScratchFiles() {
   if (changes.made()) changes = {};
+  if (renamed.made()) renamed = {};
 }
 
 PrivateVector<ScratchChange> ScratchChanges() {
@@ -155,6 +165,23 @@ void AdoptScratchChange(const ScratchChange& change, Moment forked) {
   } else if (change.size_bytes != change.former_size || change.size_bytes > TrueScratchSize(name)) {
     TakeSize(name, file, kUnknownSize);
   }
+}
+
+PrivateVector<Moment> RenamedScratchFiles() {
+  return renamed.made() ? PrivateVector<Moment>(renamed->begin(), renamed->end()) : PrivateVector<Moment>();
+}
+
+void AdoptScratchRename(Moment made, Moment forked) {
+  if (ConcernsParent(made)) renamed->insert(made);
+  if (!names->contains(made)) return;
+  const File file = {FileKind::kStored, PathOf(names->at(made))};
+  if (Find(names->at(made))->written > forked || IsMappedToWrite(file.path) || TakesOthersText(file.path)) {
+    FailTask(
+        "a child renamed " + file.Name() +
+        ", which its parent has written since the fork, has mapped for writing, or has as stdout or stderr: rename "
+        "it in the parent");
+  }
+  EndDescriptorsOn(file);
 }
 
 std::uint64_t TrueScratchSize(std::string_view name) {

@@ -24,9 +24,6 @@ void NoteScratchGrew(std::string_view name, std::uint64_t former_size);
 // Whether a new file would have taken the place of another of its name, as with O_TRUNC, and not have added to it.
 void NoteScratchReplaces(std::string_view name);
 bool ScratchReplaces(std::string_view name);
-// This tells one file from another, whatever becomes of its name. The second is empty if the file has gone.
-std::optional<Moment> WhenScratchWasMade(std::string_view name);
-PrivateString ScratchMadeAt(Moment made);
 // What a joined child did counts as of its fork.
 bool WasScratchChangedAfter(std::string_view name, Moment moment);
 
@@ -40,6 +37,10 @@ struct ScratchChange {
 void InheritScratchFiles();
 PrivateVector<ScratchChange> ScratchChanges();
 void AdoptScratchChange(const ScratchChange& change, Moment forked);
+// The same for those that it has renamed, each by when it was made. The parent's descriptors on one can then only be
+// closed. If the parent has written it since the fork, or still could without a call, it fails.
+PrivateVector<Moment> RenamedScratchFiles();
+void AdoptScratchRename(Moment made, Moment forked);
 
 // Or kUnknownSize.
 std::uint64_t TrueScratchSize(std::string_view name);

@@ -53,7 +53,7 @@ bool IsPipe(const OpenFile* open) { return open != nullptr && open->file().kind 
 int EventsOfPipe(const OpenFile& end) {
   const File& pipe = end.file();
   if (end.can_read()) return (BytesIn(pipe) != 0 ? POLLIN | POLLRDNORM : 0) | (HasWriter(pipe) ? 0 : POLLHUP);
-  return (BytesIn(pipe) < kPipeBytes ? POLLOUT | POLLWRNORM : 0) | (HasReader(pipe) ? 0 : POLLERR);
+  return (HasRoomIn(pipe) ? POLLOUT | POLLWRNORM : 0) | (HasReader(pipe) ? 0 : POLLERR);
 }
 
 struct Awaited {

@@ -1,4 +1,4 @@
-#include "toolchain/compiler/pass/fst_calls.h"
+#include "toolchain/compiler/pass/waveform_calls.h"
 
 #include <llvm/ADT/StringSwitch.h>
 #include <llvm/IR/InstIterator.h>
@@ -27,7 +27,9 @@ void ReportFstapiCalls(llvm::Function& function) {
                          .Default(nullptr);
   if (hook == nullptr || function.arg_empty()) return;
   llvm::Argument* writer = function.getArg(0);
-  llvm::CallInst* checked = CallRuntime(StartOf(function), hook, {writer}, writer->getType());
+  llvm::SmallVector<llvm::Value*, 2> arguments = {writer};
+  if (function.getName() == "fstWriterClose") arguments.push_back(llvm::Constant::getNullValue(writer->getType()));
+  llvm::CallInst* checked = CallRuntime(StartOf(function), hook, arguments, writer->getType());
   writer->replaceUsesWithIf(checked, [&](const llvm::Use& use) { return use.getUser() != checked; });
 }
 
@@ -35,14 +37,12 @@ llvm::CallInst* ReportThis(llvm::Function& method, llvm::StringRef hook) {
   return CallRuntime(StartOf(method), hook, {method.getArg(0)}, method.getArg(0)->getType());
 }
 
-// Returns the new return.
-llvm::Instruction* ReturnIfNull(llvm::CallInst* answer) {
+void ReturnIfNull(llvm::CallInst* answer) {
   llvm::Instruction* next = answer->getNextNode();
   llvm::Instruction* end =
       llvm::SplitBlockAndInsertIfThen(llvm::IRBuilder<>(next).CreateIsNull(answer), next, /*Unreachable=*/true);
-  llvm::Instruction* exit = llvm::IRBuilder<>(end).CreateRetVoid();
+  llvm::IRBuilder<>(end).CreateRetVoid();
   end->eraseFromParent();
-  return exit;
 }
 
 // Of the pointer that `close` clears, by which the waveform knows that it is open.
@@ -67,18 +67,33 @@ void ReportVerilatedFstCalls(llvm::Function& method) {
   if (name == "_ZN12VerilatedFst5flushEv") ReturnIfNull(ReportThis(method, "__tine_on_fst_flush"));
   if (name != "_ZN12VerilatedFst5closeEv") return;
   if (const std::optional<std::uint64_t> offset = OffsetOfWriter(method)) {
-    llvm::IRBuilder<> builder(ReturnIfNull(ReportThis(method, "__tine_on_fst_close")));
-    builder.CreateStore(llvm::ConstantPointerNull::get(builder.getPtrTy()),
-                        builder.CreateConstGEP1_64(builder.getInt8Ty(), method.getArg(0), *offset));
+    llvm::Instruction& start = StartOf(method);
+    llvm::IRBuilder<> builder(&start);
+    llvm::Value* handle = builder.CreateConstGEP1_64(builder.getInt8Ty(), method.getArg(0), *offset);
+    ReturnIfNull(CallRuntime(start, "__tine_on_fst_close", {method.getArg(0), handle}, handle->getType()));
+  }
+}
+
+void ReportVerilatedVcdCalls(llvm::Function& method) {
+  const llvm::StringRef name = method.getName();
+  const bool dumps = name.starts_with("_ZN14VerilatedTraceI12VerilatedVcd") && name.ends_with("4dumpEm");
+  const bool closes = name == "_ZN12VerilatedVcd5closeEv";
+  if (!dumps && !closes && name != "_ZN12VerilatedVcd4openEPKc") return;
+  if (!closes) CallRuntime(StartOf(method), "__tine_on_vcd_use", {method.getArg(0)});
+  const char* hook = closes ? "__tine_on_vcd_closed" : dumps ? "__tine_on_vcd_dumped" : "__tine_on_vcd_opened";
+  for (llvm::BasicBlock& block : method) {
+    if (llvm::isa<llvm::ReturnInst>(block.getTerminator()))
+      CallRuntime(*block.getTerminator(), hook, {method.getArg(0)});
   }
 }
 
 }  // namespace
 
-void ReportFstCalls(llvm::Function& function) {
+void ReportWaveformCalls(llvm::Function& function) {
   if (function.isDeclaration()) return;
   ReportFstapiCalls(function);
   ReportVerilatedFstCalls(function);
+  ReportVerilatedVcdCalls(function);
 }
 
 }  // namespace tine
