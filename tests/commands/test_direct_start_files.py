@@ -382,7 +382,7 @@ def test_a_childs_links_and_removals_reach_the_folder(desk, call):
     desk.compare("{", call, "}")
 
 
-@pytest.mark.xfail(strict=True, reason="A28: the whole status is judged")
-def test_an_exit_status_is_cut_to_a_byte(desk, compile_program):
-    assert desk.run(program=compile_program("int main() { return 256; }")).returncode == 0
-    assert '"ok"' in desk.run("ls", "--json", program=build.TINE).stdout
+@pytest.mark.parametrize("ending,code", [("return 256", 1), ("std::exit(-512)", 1), ("std::_Exit(256)", 1), ("return 259", 3)])
+def test_a_failure_never_exits_with_0(desk, compile_program, ending, code):
+    assert desk.run(program=compile_program(f"#include <cstdlib>\nint main() {{ {ending}; }}")).returncode == code
+    assert '"failed"' in desk.run("ls", "--json", program=build.TINE).stdout

@@ -24,7 +24,12 @@ int main(int, char** argv) {
 }"""
 
 
-@pytest.mark.parametrize("how", ["control", "mapped", "unmapped", "everything"])
+@pytest.mark.parametrize("how", ["control", "mapped", "unmapped"])
 def test_the_output_has_the_childs_stores(tine, compile_program, how):
     outcome = tine.run("--no-backtrace", compile_program(SOURCE), "--", how)
     assert (outcome.code, outcome.files) == (0, {"image": b"NEW"}), outcome
+
+
+def test_a_parent_whose_mapping_would_miss_the_output_fails_by_name(tine, compile_program):
+    outcome = tine.run("--no-backtrace", compile_program(SOURCE), "--", "everything")
+    assert outcome.code == 1 and "a child renamed /tmp/image" in outcome.stderr, outcome

@@ -24,14 +24,14 @@ int main(int, char** argv) {
 
 
 @pytest.mark.parametrize("kind", ["only", "sum"])
-@pytest.mark.parametrize("how", ["grown", "empty", "swapped", "handed on"])
+@pytest.mark.parametrize("how", ["grown", "empty", "swapped"])
 def test_every_result_arrives(tine, compile_program, kind, how):
     outcome = tine.run(compile_program(SOURCE), "--", kind, how)
     assert (outcome.code, outcome.stdout) == (0, "1111"), outcome
 
 
 @pytest.mark.parametrize("kind", ["only", "sum"])
-@pytest.mark.parametrize("how", ["moved", "assigned"])
+@pytest.mark.parametrize("how", ["moved", "assigned", "handed on"])
 def test_a_container_with_other_elements_is_refused(tine, compile_program, kind, how):
     outcome = tine.run("--no-backtrace", compile_program(SOURCE), "--", kind, how)
     assert outcome.code == 1 and "has moved its elements" in outcome.stderr, outcome
@@ -91,7 +91,7 @@ int main(int, char** argv) {
 @pytest.mark.parametrize("how", ["small", "large", "handed on", "swapped", "in a child"])
 def test_a_released_place_is_not_taken_for_the_next_in_its_block(tine, compile_program, kind, how):
     outcome = tine.run("--no-backtrace", compile_program(RELEASED.replace("VECTOR", "std::vector")), "--", kind, how)
-    assert (outcome.code, outcome.stdout) == (0, "77 7 reused"), outcome
+    assert (outcome.code, outcome.stdout) == (1, "") and "has moved its elements" in outcome.stderr, outcome
 
 
 def test_a_place_that_may_be_back_in_a_pool_is_refused(tine, compile_program):
@@ -106,18 +106,28 @@ def test_containers_of_another_allocator_may_be_swapped(tine, compile_program, h
     assert (outcome.code, outcome.stdout) == (0, "4444333224444"), outcome
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W195: a place whose block was once freed stays empty")
-def test_a_block_that_was_freed_and_got_back_is_still_the_place(tine, compile_program):
-    outcome = tine.run("--no-backtrace", compile_program(r"""#include <tine/tine.h>
-    #include <cstdio>
-    #include <vector>
-    int main() {
-      std::vector<int> named(4);
-      const tine::ForkOptions options = {.keep = tine::only(named)};
-      named = std::vector<int>();
-      named.resize(4);
-      std::vector<int> heir = std::move(named);
-      tine::fork([&] { heir[0] = 5; }, options).join();
-      std::printf("%d", heir[0]);
-    }"""))
-    assert outcome.stdout == "5" or "make the options" in outcome.stderr, outcome
+REUSED = r"""
+#include <tine/tine.h>
+#include <cstdio>
+#include <utility>
+#include <valarray>
+#include <vector>
+int main(int, char** argv) {
+  const std::string how = argv[1];
+  std::vector<int> named(4);
+  std::valarray<int> numbers(4);
+  tine::ForkOptions options = {.keep = tine::only(named)};
+  if (how == "valarray") options = {.reduce = {tine::sum(numbers)}}, numbers = std::valarray<int>();
+  if (how == "const") options = {.keep = tine::only(std::as_const(named))};
+  if (how == "by a child") options = tine::fork([&] { return tine::ForkOptions{.reduce = {tine::sum(named)}}; }).join();
+  if (how != "valarray") named = std::vector<int>();
+  if (how == "got back") named.resize(4);
+  std::vector<int> other = how == "got back" ? std::move(named) : std::vector<int>(4, 7);
+  tine::fork([&] { std::printf("%d", other[0]++); }, options).join();
+}"""
+
+
+@pytest.mark.parametrize("how", ["got back", "by a child", "valarray", "const"])
+def test_whatever_has_the_block_now_is_never_taken_for_the_place(tine, compile_program, how):
+    outcome = tine.run("--no-backtrace", compile_program(REUSED), "--", how)
+    assert (outcome.code, outcome.stdout) == (1, "") and "make the options" in outcome.stderr, outcome

@@ -25,15 +25,11 @@ int main(int, char** argv) {
 }"""
 
 
-@pytest.mark.parametrize("unfinished", ["before", "child", "meanwhile"])
-def test_a_gzfile_that_would_be_spoilt_fails_by_name(tine, compile_program, unfinished):
-    outcome = tine.run("--no-backtrace", compile_program(GZFILE, "-lz"), "--", unfinished, "write")
-    assert outcome.code == 1 and "a gzFile on /out/log.gz" in outcome.stderr, outcome
-
-
-@pytest.mark.parametrize("unfinished,children,text",
-                         [("none", "write", b"childchild"), ("before", "idle", b""), ("meanwhile", "idle", b"")])
-def test_a_sound_gzfile_is_whole(tine, compile_program, unfinished, children, text):
+@pytest.mark.parametrize("unfinished,children,text", [
+    *((unfinished, "write", b"childchild") for unfinished in ("none", "before", "child", "meanwhile")),
+    ("before", "idle", b""), ("meanwhile", "idle", b""),
+])
+def test_a_gzfile_is_whole(tine, compile_program, unfinished, children, text):
     outcome = tine.run(compile_program(GZFILE, "-lz"), "--", unfinished, children)
     assert outcome.code == 0 and gzip.decompress(outcome.files["log.gz"]) == b"beforemeanwhile" + text, outcome
 
@@ -90,7 +86,18 @@ def test_a_reader_of_which_only_the_index_is_kept(tine, compile_program):
     assert outcome.code == 1 or outcome.stdout == "bcd"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A20: unflushed bytes look like any inherited data")
-def test_a_writer_of_the_programs_own_repeats_nothing(tine, compile_program):
+def test_a_writer_of_the_programs_own_repeats_its_bytes_as_after_linuxs_fork(tine, compile_program):
     outcome = tine.run(compile_program(OWN), "--", "write")
-    assert outcome.code == 1 or outcome.files["file"] == b"ab"
+    assert (outcome.code, outcome.files["file"]) == (0, b"aba"), outcome
+
+
+def test_every_descriptor_at_a_files_end_follows_a_childs_append(tine, compile_program):
+    outcome = tine.run(compile_program(r"""#include <fcntl.h>
+    #include <tine/tine.h>
+    #include <unistd.h>
+    int main() {
+      const int used = creat("file", 0644), other = open("file", O_WRONLY);
+      tine::fork([&] { write(used, "c", 1); }).join();
+      write(other, "p", 1);
+    }"""))
+    assert (outcome.code, outcome.files["file"]) == (0, b"cp"), outcome

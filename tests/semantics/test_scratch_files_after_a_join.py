@@ -17,8 +17,7 @@ def test_children_of_a_second_round_may_append_by_gzopen(tine, compile_program):
     assert outcome.code == 0, outcome
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W242: the parent's descriptor does not follow the rename")
-def test_a_descriptor_follows_a_childs_rename(tine, compile_program):
+def test_a_descriptor_does_not_follow_a_childs_rename(tine, compile_program):
     outcome = tine.run("--no-backtrace", compile_program(r"""#include <fcntl.h>
     #include <tine/tine.h>
     #include <unistd.h>
@@ -29,4 +28,4 @@ def test_a_descriptor_follows_a_childs_rename(tine, compile_program):
       write(file, "abc", 3);
       printf("%zu", std::filesystem::file_size("/tmp/new"));
     }"""))
-    assert outcome.stdout == "3" or "a child changed" in outcome.stderr, outcome
+    assert outcome.code == 1 and "a child renamed /tmp/old" in outcome.stderr, outcome

@@ -4,6 +4,7 @@ import pytest
 
 SOURCE = r"""
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/stat.h>
 #include <tine/tine.h>
 #include <unistd.h>
@@ -27,12 +28,18 @@ int main(int, char** argv) {
     tine::fork([] { unlink("data"); }, {.keep = tine::only()}).join();
     return access("data", F_OK) == 0 || access("/in/data", F_OK) != 0;
   }
-  if (how == "time") {
+  if (how.starts_with("time")) {
     const timespec old[] = {{5, 0}, {5, 0}};
     std::ofstream("log").flush(), utimensat(AT_FDCWD, "log", old, 0);
-    tine::fork([] { std::ofstream("log", std::ios::app) << "more"; }).join();
+    if (how == "time") tine::fork([] { std::ofstream("log", std::ios::app) << "more"; }).join();
+    else dup2(open("log", O_WRONLY), 1), tine::fork([] { std::puts("more"); }).join();
     struct stat status;
     return stat("log", &status) != 0 || status.st_mtime == 5;
+  }
+  if (how == "poll") {
+    write(ends[1], "x", 1), tine::fork([&] { read(ends[0], buffer, 1); }).join();
+    pollfd asked = is_control ? pollfd{ends[1], POLLOUT} : pollfd{ends[0], POLLIN};
+    std::printf("%d", poll(&asked, 1, 0));
   }
   if (how == "reader") {
     std::ofstream("data") << "0123456789";
@@ -73,6 +80,12 @@ def test_an_input_that_a_child_removed_is_gone(tine, compile_program):
     assert outcome.code == 0, outcome
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A19: a will has only the times that were set")
-def test_a_childs_write_changes_a_time_that_its_parent_set(tine, compile_program):
-    assert tine.run("--no-backtrace", compile_program(SOURCE), "--", "time", "trigger").code == 0
+@pytest.mark.parametrize("how", ["time", "time by text"])
+def test_a_childs_write_changes_a_time_that_its_parent_set(tine, compile_program, how):
+    assert tine.run("--no-backtrace", compile_program(SOURCE), "--", how, "trigger").code == 0
+
+
+def test_poll_never_shows_bytes_that_a_child_took(tine, compile_program):
+    room, left = (tine.run("--no-backtrace", compile_program(SOURCE), "--", "poll", side) for side in ("control", "trigger"))
+    assert (room.code, room.stdout) == (0, "1"), room
+    assert left.code == 1 and "a child read from a pipe" in left.stderr, left

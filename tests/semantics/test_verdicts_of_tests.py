@@ -193,10 +193,9 @@ def test_a_pause_does_not_count_towards_a_timeout(tine, tmp_path, subject):
     assert running.wait().result["status"] == "ok"
 
 
-@pytest.mark.xfail(reason="NQA2: such a loop has no tick inside it", strict=True, raises=AssertionError)
 def test_a_timeout_interrupts_such_a_loop_if_it_would_take_minutes(tine, tmp_path, compile_program):
     program = compile_program("volatile long last; int main() { for (long i = 0; i < 1L << 40; ++i) last = i; }")
-    assert tine.run("--timeout", 10, "--tests", write_list(tmp_path, {"t": []}, timeout=0.01), program).code == 1
+    assert tine.run("--timeout", 120, "--tests", write_list(tmp_path, {"t": []}, timeout=0.01), program).code == 1
 
 
 def test_a_timeout_stops_a_loop_whose_length_is_known(tine, tmp_path, compile_program):

@@ -41,7 +41,9 @@ int main(int, char** argv) {
   }
   if (how == "closed") tine::fork_each(1, [&](int) { gzputs(log, "0"), gzclose(log), abort(); }).join_all();
   if (how == "stopped") each([&](int i) { if (i == 1) gzputs(log, "0"), gzflush(log, Z_SYNC_FLUSH), gzwrite(log, (void*)8, 9); });
-  if (how == "damaged") each([&](int i) { if (i == 1) gzputs(log, "0"), gzflush(log, Z_SYNC_FLUSH), memset(log + 1, 0, 8), abort(); });
+  const auto damage = [&](int i) { if (i == 1) gzputs(log, "0"), gzflush(log, Z_SYNC_FLUSH), memset(log + 1, 0, 8), abort(); };
+  if (how == "damaged") each(damage);
+  if (how == "damaged below") each([&](int) { each(damage); });
   if (how == "inside") tine::fork_each(2, [&](int i) {
     gzputs(log, "0"), i == 0 ? void(gzflush(log, Z_SYNC_FLUSH)) : (gzclose(log), abort());
   }).join_all();
@@ -72,6 +74,9 @@ int main(int, char** argv) {
   const auto run = [&](uint64_t from) { for (int i = 0; i < 5; ++i) top.clk = !top.clk, top.eval(), wave.dump(from + i); };
   run(0);
   if (how == "fatal") tine::fork_each(2, [](int) { vl_fatal("x", 1, "", "no"); }, {.keep = tine::only()}).join_all();
+  if (how == "fatal keeping all") tine::fork_each(2, [](int) { vl_fatal("x", 1, "", "no"); }).join_all();
+  if (how == "closed keeping all") tine::parallel_for(2, [&](int) { wave.close(); });
+  if (how == "beside") tine::parallel_for(2, [](int) { tine::fork([] {}, {.keep = tine::only()}).join(); });
   if (how == "descriptor") tine::parallel_for(2, [](int i) { creat(i == 0 ? "a" : "b", 0644); });
   if (how == "only" || how == "all") tine::fork([&] { run(5); }, {.keep = how == "all" ? tine::everything() : tine::only()}).join();
   const auto apart = [](auto child) { tine::fork(child, {.keep = tine::only()}).join(); };
@@ -117,16 +122,17 @@ def run(tine, compile_program):
 
 
 @pytest.mark.parametrize("how,text", [("only", b"012."), ("finished", b"012."), ("append", b".012"),
-                                      ("whole", b"01."), ("first", b"12."), ("idle", b"0."), ("closed", b"0."), ("stopped", b"0.")])
+                                      ("whole", b"01."), ("first", b"12."), ("idle", b"0."), ("closed", b"0."), ("stopped", b"0."),
+                                      ("unfinished", b"012."), ("header", b"0."), ("beside", b"01."), ("below", b"01."),
+                                      ("repeated", b"held1."), ("inside", b"00.")])
 def test_a_gzip_file_has_every_record(run, how, text):
     outcome = run(how)
     assert outcome.code == 0 and gzip.decompress(outcome.files["log.gz"]) == text, outcome
 
 
 @pytest.mark.parametrize("how,reason", [
-    ("unfinished", "a child that failed had written"), ("header", "on both sides of a fork"),
     pytest.param("file_size", "asked where", marks=still_open("W196: file_size is not taken to tell an offset")),
-    ("beside", "gzFile"), ("below", "gzFile"), ("repeated", "gzFile"), ("damaged", "gzFile"), ("inside", "gzFile"),
+    ("damaged", "gzFile or a waveform on /out/log.gz"), ("damaged below", "gzFile or a waveform on /out/log.gz"),
     pytest.param("stat", "asked where", marks=still_open("W196: stat is not taken to tell a size")),
 ])
 def test_what_would_spoil_a_file_fails_by_name(run, how, reason):
@@ -134,8 +140,7 @@ def test_what_would_spoil_a_file_fails_by_name(run, how, reason):
     assert outcome.code == 1 and reason in outcome.stderr, outcome
 
 
-@still_open("L163: the middle task's will says nothing of the grandchild's bytes")
-def test_a_grandchild_that_fails_in_the_roots_member_fails_it_by_name(tine, compile_program):
+def test_a_grandchild_that_fails_after_the_root_has_written_leaves_a_whole_file(tine, compile_program):
     outcome = tine.run("--no-backtrace", compile_program(r"""#include <tine/tine.h>
     #include <zlib.h>
     int main() {
@@ -145,7 +150,7 @@ def test_a_grandchild_that_fails_in_the_roots_member_fails_it_by_name(tine, comp
       tine::fork_each(2, [&](int i) { i == 0 ? add() : void(tine::fork_each(1, [&](int) { add(), abort(); }).join_all()); }).join_all();
       gzputs(log, "Z"), gzclose(log);
     }""", "-lz"))
-    assert outcome.code == 1 and "gzFile" in outcome.stderr, outcome
+    assert outcome.code == 0 and gzip.decompress(outcome.files["log.gz"]) == b"HAAZ", outcome
 
 
 @pytest.mark.parametrize("how", ["wide", "look"])
@@ -158,19 +163,16 @@ def run_traced(tine, how):
     return tine.run("--no-backtrace", verilate_text(TRACED, "--trace-fst", "-CFLAGS", "-std=c++20"), "--", how)
 
 
-@pytest.mark.parametrize("how,times", [("fatal", 10), ("descriptor", 10), ("closed", 10), ("closed below", 10),
-                                       ("closed later", 10), ("own", 10),
-                                       pytest.param("all", 15, marks=still_open("L164: the parent has no position")),
-                                       pytest.param("only", 15, marks=still_open("L164: it is refused"))])
-def test_an_fst_has_every_time(tine, tmp_path, how, times):
+@pytest.mark.parametrize("how", ["fatal", "fatal keeping all", "closed keeping all", "beside", "descriptor", "closed", "closed later", "own"])
+def test_an_fst_has_every_time(tine, tmp_path, how):
     outcome = run_traced(tine, how)
     assert outcome.code == 0, outcome
     (tmp_path / "wave.fst").write_bytes(outcome.files["wave.fst"])
     text = subprocess.check_output(["fst2vcd", tmp_path / "wave.fst"])
-    assert len(re.findall(rb"^#\d+\n[^#]", text, re.M)) == times
+    assert len(re.findall(rb"^#\d+\n[^#]", text, re.M)) == 10
 
 
-@pytest.mark.parametrize("how", ["only", "grandchild"])
+@pytest.mark.parametrize("how", ["only", "all", "grandchild", "closed below"])
 def test_dumps_to_an_fst_are_never_dropped_in_silence(tine, how):
     outcome = run_traced(tine, how)
     assert outcome.code == 1 and "FST waveform" in outcome.stderr, outcome

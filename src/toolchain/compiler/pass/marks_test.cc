@@ -89,11 +89,12 @@ TEST(Marks, LeaveTheValuesOfAMaskedStoreAlone) {
   EXPECT_EQ(Opaque(lanes)[0] + Opaque(lanes)[1] + Opaque(bytes)[0] + Opaque(bytes)[4], 14);
 }
 
-TEST(Marks, CoverAtomicStoresAndExchangesButNotArithmetic) {
+TEST(Marks, CoverEveryAtomicChangeButASum) {
   std::atomic<short> number = 0;
   EXPECT_EQ(MarksOf(number, [&] { number.store(0); }), "XX");
   EXPECT_EQ(MarksOf(number, [&] { number.exchange(0); }), "XX");
   EXPECT_EQ(MarksOf(number, [&] { number.fetch_add(1); }), "..");
+  EXPECT_EQ(MarksOf(number, [&] { number.fetch_or(1); }), "XX");
   short expected = 0;
   EXPECT_EQ(MarksOf(number, [&] { number.compare_exchange_strong(expected, 1); }), "..");
   EXPECT_EQ(MarksOf(number, [&] { number.compare_exchange_strong(expected, 1); }), "XX");

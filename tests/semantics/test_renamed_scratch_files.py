@@ -1,4 +1,4 @@
-"""A parent's descriptors go with a scratch file that its child renames into /out (L166)."""
+"""A descriptor does not follow a child's rename: it can only be closed (L166, W242)."""
 
 import subprocess
 
@@ -26,12 +26,11 @@ int main(int, char** argv) {
   if (how == "failed") tine::fork_each(1, [&](int) { publish(), abort(); }).join_all();
   if (how == "after") child([&] { publish(), put("c"); });
   if (how == "before") child([&] { put("c"), publish(); });
-  if (how == "later") child(publish), tine::parallel_for(2, [&](int) { put("c"); });
   if (how == "removed") child([&] { publish(), unlink("moved"), std::ofstream("moved") << "other"; });
   if (how == "replaced") child([&] { publish(), std::ofstream("new") << "other", rename("new", "moved"); });
   if (how == "only") tine::fork(publish, {.keep = tine::only()}).join();
   if (how == "mapped") *static_cast<char*>(mmap(nullptr, 1, PROT_WRITE, MAP_SHARED, fileno(file), 0)) = 'm', child(publish);
-  if (how == "read") child(publish), rewind(file), printf("%c", fgetc(file)), fseek(file, 0, SEEK_END);
+  if (how == "read") put("more"), rewind(file), fgetc(file), child(publish), fgetc(file);
   if (how == "stdout") dup2(fileno(file), 1), child(publish), child([] { printf("t"); });
   if (how == "text") dup2(fileno(file), 1), child([&] { publish(), printf("t"); });
   if (how == "reused" || how == "beside") {
@@ -50,8 +49,14 @@ int main(int, char** argv) {
   if (how == "siblings") {
     tine::parallel_for(2, [&](int i) { std::ofstream(draft) << i, rename(draft, i == 0 ? "moved" : "next"); });
   }
-  if (how != "siblings" && how != "mapped") put("1");
-  fclose(file);
+  if (how == "stdout" || how == "text") close(1);
+  const std::string then = argv[3];
+  if (then == "write") put("1");
+  if (then == "truncate") ftruncate(fileno(file), 0);
+  if (then == "map") mmap(nullptr, 1, PROT_READ, MAP_SHARED, fileno(file), 0);
+  if (then == "replace") dup2(2, fileno(file));
+  if (then == "reopen") freopen("moved", "a", file), put("1");
+  return fclose(file);
 }"""
 
 
@@ -60,39 +65,38 @@ def run(tine, compile_program):
     return lambda *words: tine.run("--no-backtrace", compile_program(SOURCE), "--", *words)
 
 
-@pytest.mark.parametrize("mode", ["a+", "w+"])
-@pytest.mark.parametrize("how,text", [
-    ("plain", b"01"), ("closed", b"01"), ("twice", b"01"), ("folder", b"01"), ("grandchild", b"0g1"), ("failed", b"01"),
-    ("after", b"0c1"), ("later", b"0cc1"), ("removed", b"other"), ("replaced", b"other"), ("only", b"0"), ("mapped", b"m"),
-    ("read", b"01"), ("stdout", b"0t1"), ("reused", b"01"), ("siblings", b"0"), ("buffered", b"0b1"),
-])
-def test_writes_follow_a_scratch_file_that_a_child_made_an_output(run, how, mode, text):
-    outcome = run(how, mode)
+RENAMES = [("plain", b"0"), ("closed", b"0"), ("twice", b"0"), ("folder", b"0"), ("failed", b"0"), ("after", b"0c"),
+           ("before", b"0c"), ("removed", b"other"), ("replaced", b"other"), ("siblings", b"0"), ("buffered", b"0b")]
+
+
+@pytest.mark.parametrize("how,text", [*RENAMES, ("only", b"0")])
+def test_the_parent_may_close_its_descriptor(run, how, text):
+    outcome = run(how, "a+", "close")
     assert outcome.code == 0 and outcome.files["moved"] == text, outcome
-    assert outcome.files.get("next") == (b"1" if how == "siblings" else None)
-    assert outcome.stdout == ("0" if how == "read" else "")
 
 
-def test_an_append_follows_what_the_child_wrote_first(run):
-    outcome = run("before", "a")
-    assert outcome.code == 0 and outcome.files["moved"] == b"0c1", outcome
+@pytest.mark.parametrize("then,text", [("replace", b"0"), ("reopen", b"01")])
+def test_the_parent_may_put_another_file_on_its_number(run, then, text):
+    outcome = run("plain", "w", then)
+    assert outcome.code == 0 and outcome.files["moved"] == text, outcome
 
 
-@pytest.mark.parametrize("how,reason", [("beside", "a child renamed"), ("text", "a child renamed"), ("cut", "a child renamed"),
-                                        ("before", "no position")])
-def test_what_cannot_follow_fails_by_name(run, how, reason):
-    outcome = run(how, "w")
-    assert outcome.code == 1 and reason in outcome.stderr, outcome
+@pytest.mark.parametrize("how,then", [
+    *((how, "write") for how, _ in RENAMES), ("plain", "truncate"), ("plain", "map"),
+    *((how, "close") for how in ("grandchild", "read", "mapped", "stored", "cut", "beside", "reused", "stdout", "text")),
+])
+def test_any_other_use_fails_by_name(run, how, then):
+    outcome = run(how, "w+", then)
+    assert outcome.code == 1 and "a child renamed /tmp/d/draft" in outcome.stderr, outcome
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="L166: a store through a mapping is not noticed")
-def test_a_store_between_the_fork_and_the_join_is_not_lost(run):
-    outcome = run("stored", "w+")
-    assert outcome.files.get("moved") == b"m" or "a child renamed" in outcome.stderr, outcome
+def test_under_only_the_parent_keeps_its_file(run):
+    outcome = run("only", "w", "write")
+    assert (outcome.code, outcome.files) == (0, {"moved": b"0"}), outcome
 
 
-def test_a_direct_start_delivers_them_too(tine, compile_program, tmp_path):
+def test_a_direct_start_delivers_what_is_added_after_opening_it_again(tine, compile_program, tmp_path):
     (work := tmp_path / "work").mkdir()
     (work / "moved").write_text("last night's")
-    subprocess.run([compile_program(SOURCE), "plain", "w"], cwd=work, env=tine.env, timeout=120, check=True)
+    subprocess.run([compile_program(SOURCE), "plain", "w", "reopen"], cwd=work, env=tine.env, timeout=120, check=True)
     assert (work / "moved").read_text() == "01"
