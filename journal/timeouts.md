@@ -52,6 +52,8 @@ That let a rerun with a program that hangs run for ever, which an old test caugh
 
 And logging every end took 10,000 empty children on three nodes from 1.2 s to 38 s, in one run on a busy host. A second try must settle all three. What stayed: a task that has ended a slice also ends one as it ends.
 
+Later, counted loops were cut into pieces after all, and every task logs its end: see [the rules at a join](rules-at-a-join.md).
+
 ## Numbers
 
 A loop of 10^9 turns at 2.9 ns, the worst case, took 2.89 s of processor time without a timeout and 2.86 s with one, on a busy host.

@@ -1,6 +1,6 @@
 # A19: A join dropped what the child did to names, attributes and pipes
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** reading what the manual admits.
 
@@ -8,14 +8,14 @@
 
 **Cause:** All of that is in the runtime's private memory, and the will said nothing of it.
 
-**Fix:** The will lists each path that the child changed, as the child left it, and the parent does the same. A new scratch file comes without its bytes, so reading it fails by name.
+**At first:** The will lists each path that the child changed, as the child left it, and the parent does the same. A new scratch file comes without its bytes, so reading it fails by name.
 What a child left in a pipe is added at the join. A join no longer empties a `FILE` that has read ahead in a pipe. A child's `setenv`, locale and `fclose` stay its own, as after Linux's `fork`.
 
 Merging the bytes too was weighed. Siblings that each use one scratch name would conflict, and every forgotten temporary file would cross the network.
 
-**Test:** In `tests/programs/files`: `names_and_attributes_come_with_the_join.cc`, `scratch_file_that_children_left_is_never_false.cc` and `what_a_child_leaves_in_a_pipe_comes_with_the_join.cc`.
+**Its test was:** In `tests/programs/files`: `names_and_attributes_come_with_the_join.cc`, `scratch_file_that_children_left_is_never_false.cc` and `what_a_child_leaves_in_a_pipe_comes_with_the_join.cc`.
 
-**Cost:** A child looks up each name that it made once more as it ends; not measured. Later children inherit the names that earlier ones left in `/tmp`, and must empty such a file before they read it.
+**Its cost was:** A child looks up each name that it made once more as it ends; not measured. Later children inherit the names that earlier ones left in `/tmp`, and must empty such a file before they read it.
 
 **A tester of the fix found more.** The tests are in `tests/semantics`.
 
@@ -28,6 +28,6 @@ Merging the bytes too was weighed. Siblings that each use one scratch name would
 
 Seen once each, and not fixed: `poll` shows bytes that a child took from a pipe; a child's write does not change a time of modification that its parent set; and looking up `/tmp/w/f` fails the parent if one sibling left that, and the next a file `/tmp/w`.
 
-**Breaks:** P90.
+**Fix:** `poll` on a pipe with no position fails as `read` does. A write to a file that has times notes them for the will, and so do a child's text and stores through a mapping. See [the rules at a join](../rules-at-a-join.md).
 
-**Known issue:** After a join, `poll` can show bytes that the child took from a pipe, and a child's write does not change a time of modification that its parent set.
+**Test:** `tests/semantics/test_silent_losses_at_a_join.py`.

@@ -1,6 +1,6 @@
 # A20: A buffered writer repeats its parent's bytes under `only`
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** reading what the manual admits.
 
@@ -8,18 +8,18 @@
 
 **Cause:** Such a buffer is ordinary memory, which the fork copies and the join drops.
 
-**Fix:** Verilator's waveforms are flushed before such a fork or join, and as such a child ends; but not by a child that keeps everything, since its siblings would conflict. A `gzFile` could be shared only by ending its
+**At first:** Verilator's waveforms are flushed before such a fork or join, and as such a child ends; but not by a child that keeps everything, since its siblings would conflict. A `gzFile` could be shared only by ending its
 member, which changes the file. So writing one across such a fork fails by name, unless the program ends the members itself.
 
 For a writer of the program's own, two signs were weighed: a `write` from inherited memory, and one whose first bytes are as they were at the fork. Sound programs show both, such as one that fills in a record which its parent prepared.
 
-**Test:** `tests/semantics/test_own_buffers_under_only.py`, where the test that names A20 is expected to fail.
+**Its test was:** `tests/semantics/test_own_buffers_under_only.py`, where the test that names A20 was expected to fail.
 
-**Cost:** A flush for each such fork, join and child, if an output is open other than by a stream; not measured.
+**Its cost was:** A flush for each such fork, join and child, if an output is open other than by a stream; not measured.
 
 **The fix had three faults,** as its tester found. Below a child that kept everything, and so did not flush, idle children under `only` each flushed its bytes. Such a child now flushes if it opened every output that may be a waveform;
 if it cannot, its children do not either (`test_waveform_below_a_plain_fork.py`). A transparent `gzFile` was refused though any flush leaves it whole, and a closed one came back with its descriptor's number (`test_sound_uses_of_inherited_state.py`).
 
-**Breaks:** P86.
+**Fix:** The compiler reports each dump to a VCD, and zlib's writing functions are wrapped. Each that has been used is flushed at every boundary, whatever is kept. A buffer of the program's own, and descriptors that follow an append, are [limits](../../docs/limits.md#where-a-task-differs-from-a-process). See [the rules at a join](../rules-at-a-join.md).
 
-**Known issue:** As after Linux's `fork`, a writer with a buffer of your own repeats its unflushed bytes in each child under `only(...)` that flushes it: flush it before the fork. Flush waveforms yourself too, in and below a child that keeps everything and inherited one, or any output that is open by a bare descriptor. After a child's append, all the parent's descriptors that were at that file's end follow it, where Linux moves only one.
+**Test:** `tests/semantics/test_own_buffers_under_only.py`, which asserts both limits, and `test_writers_like_a_plain_build.py`.

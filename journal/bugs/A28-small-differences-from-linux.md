@@ -1,6 +1,6 @@
 # A28: small differences from Linux, in a direct start, `exit`, `tellp` and the clock
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** [a trial of lists](../trial-of-lists.md), [attacks](../attacks.md), and the design of [the clock](../clock.md).
 
@@ -9,13 +9,13 @@ over 400 times a second stands still for up to 10 ms.
 
 **Cause:** For the first, see [L105](L105-a-direct-start-destroys-files.md). `ExitWithStatus` judges the whole status. A fork flushes every stream. The clock is leased, to keep the input log small.
 
-**Fix:** Modes, hard links and the root's links are now kept. So are a child's links, folders, modes and removals. The command cannot order those, so the root tells of them [at the join](A19-a-join-drops-names-and-pipes.md), as its own. A removal takes only the file that the child saw, is put off until the outputs are written if its name is not needed, and is never made for an aborted run. The rest is unchanged. To follow Linux in `exit(256)` would pass a bench that returns
+**At first:** Modes, hard links and the root's links are now kept. So are a child's links, folders, modes and removals. The command cannot order those, so the root tells of them [at the join](A19-a-join-drops-names-and-pipes.md), as its own. A removal takes only the file that the child saw, is put off until the outputs are written if its name is not needed, and is never made for an aborted run. The rest is unchanged. To follow Linux in `exit(256)` would pass a bench that returns
 its count of 256 errors; the other two were not attempted.
 
-**Test:** `tests/commands/test_direct_start_files.py`, which compares random calls by children with a plain build. Its test of `exit` is expected to fail. None shows `tellp` or the clock.
+**Its test was:** `tests/commands/test_direct_start_files.py`, which compares random calls by children with a plain build. Its test of `exit` was expected to fail. None shows `tellp` or the clock.
 
-**Cost:** As for L105.
+**Its cost was:** As for L105.
 
-**Breaks:** P24.
+**Fix:** A direct start of a run that failed exits with 1 if the low byte of its status is 0. The early flush and the coarse clock are [limits](../../docs/limits.md#where-a-task-differs-from-a-process). See [the rules at a join](../rules-at-a-join.md).
 
-**Known issue:** `exit(256)` fails, where Linux gives 0. `tellp` on a stream that appends can differ after a fork, and a clock that is read very often stands still for up to 10 ms.
+**Test:** `test_a_failure_never_exits_with_0` in `tests/commands/test_direct_start_files.py`. `tests/semantics/test_what_cpp_allows.py` asserts the limits.

@@ -1,6 +1,6 @@
 # K27: The libraries' state is known by lists
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** reading what [the journal](../library-bookkeeping.md) admits.
 
@@ -8,10 +8,12 @@
 
 **Cause:** Only the compiler's pass tells the runtime that such a buffer has taken text.
 
-**Fix:** None. Calling every buffer's `sync` at each child's end makes silent siblings conflict in it. An `iconv_t`, or a pattern of `re_compile_pattern`, is judged by net change, as in [W7](W7-stores-blend.md).
+**At first:** None. Calling every buffer's `sync` at each child's end makes silent siblings conflict in it. An `iconv_t`, or a pattern of `re_compile_pattern`, is judged by net change, as in [W7](W7-stores-blend.md).
 
-**Test:** `tests/semantics/test_unseen_by_the_compiler.py`, which is expected to fail.
+**Its test was:** `tests/semantics/test_unseen_by_the_compiler.py`, which was expected to fail.
 
-**Breaks:** P24.
+**Fix:** A standard stream's buffer whose `sync` has never reported to the runtime is prebuilt, and is synced at every boundary. See [the rules at a join](../rules-at-a-join.md).
 
-**Known issue:** Text that a prebuilt stream buffer holds outside its put area can be lost or repeated at a fork. Flush the stream before the fork, and at each child's end.
+**Test:** `tests/semantics/test_unseen_by_the_compiler.py`.
+
+**Cost:** Silent siblings that keep everything conflict if a prebuilt `sync` changes memory when it has no text. A buffer of the program's may be synced once with nothing in it.

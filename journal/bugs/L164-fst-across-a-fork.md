@@ -1,6 +1,6 @@
 # L164: A child's part of an FST waveform vanished
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of the runtime.
 
@@ -8,14 +8,16 @@
 
 **Cause:** Flushing an FST only sets a flag, so the changes stayed in dropped memory, and siblings both stored the flag. Verilator's exit callback closed the inherited file.
 
-**Fix:** The compiler reports when an FST is opened, dumped to, flushed and closed. A task that dumps to one from beyond a fork with `only(...)`, at any depth, and leaves it open fails by name. One that only flushes or closes it leaves its ancestor's alone. Tine's own flush skips an FST.
+**At first:** The compiler reports when an FST is opened, dumped to, flushed and closed. A task that dumps to one from beyond a fork with `only(...)`, at any depth, and leaves it open fails by name. One that only flushes or closes it leaves its ancestor's alone. Tine's own flush skips an FST.
 The first fix knew only the calls of fstapi, which Verilator 5.052 no longer uses: a job was `ok` with 200 of 300 times. So the compiler now reports those of Verilator's own class too. The tests were run with 5.006 and 5.052.
 Carrying the child's part was not tried: the format's header and index depend on all that came before.
 
-**Test:** `tests/semantics/test_writers_at_a_join.py`, where the case that names this bug is expected to fail.
+**Its test was:** `tests/semantics/test_writers_at_a_join.py`, where the case that names this bug was expected to fail.
 
-**Cost:** One look-up for each dump; not measured. A child whose dumps were not wanted must now close the waveform first. Verilator's library must be built again.
+**Its cost was:** One look-up for each dump; not measured. A child whose dumps were not wanted must now close the waveform first. Verilator's library must be built again.
 
-**Breaks:** P24.
+**Fix:** Any task but the opener fails at its first dump, whatever it keeps. Its flush and close leave the file alone, and Tine no longer runs Verilator's flush callbacks. See [the rules at a join](../rules-at-a-join.md).
 
-**Known issue:** A task under `only(...)` cannot add to an FST waveform from before that fork, and fails. A child that keeps everything and dumps there can fail its parent. Such children can conflict over an inherited waveform, at a `$fatal` or beside a fork with `only(...)`. Open waveforms in the child.
+**Test:** `tests/semantics/test_writers_at_a_join.py`.
+
+**Cost:** A child must open an FST of its own.

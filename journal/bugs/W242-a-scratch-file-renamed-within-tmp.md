@@ -1,6 +1,6 @@
 # W242: a parent's descriptor does not follow a child's rename within `/tmp`
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent tester of the core.
 
@@ -8,12 +8,12 @@
 
 **Cause:** (from reading the code) The join takes such a rename for a removal and a new file. [L166](L166-scratch-file-renamed-by-a-child.md) follows only a rename into `/out`.
 
-**Fix:** None was tried, for lack of time. Reading the new name fails the task by name, so only its size can mislead.
+**At first:** None was tried, for lack of time. Reading the new name fails the task by name, so only its size can mislead.
 
-**Test:** `test_a_descriptor_follows_a_childs_rename` in `tests/semantics/test_scratch_files_after_a_join.py` is expected to fail.
+**Its test was:** `test_a_descriptor_follows_a_childs_rename` in `tests/semantics/test_scratch_files_after_a_join.py` was expected to fail.
 
-**Cost:** None.
+**Its cost was:** None.
 
-**Breaks:** P86.
+**Fix:** As for [L166](L166-scratch-file-renamed-by-a-child.md), whatever the new name: the parent's write fails by name. See [the rules at a join](../rules-at-a-join.md).
 
-**Known issue:** If a child renames a scratch file within `/tmp` while its parent has it open, the size of the new name leaves out the parent's later writes. Close it before the fork.
+**Test:** `test_a_descriptor_does_not_follow_a_childs_rename` in `tests/semantics/test_scratch_files_after_a_join.py`.
