@@ -8,12 +8,12 @@ enable_testing()
 foreach(folder
         base base/memory base/profile base/simulation
         data/store data/workspace
-        execute/program execute/dwarf execute/rtl execute/sandbox execute/tool execute/task
+        execute/program execute/dwarf execute/rtl execute/sandbox execute/tool execute/command execute/task
         runs/run runs/vault
         net
         compute/schedule compute/engine compute/trail
         cluster/etcd cluster/health cluster/config cluster/catalog cluster/node
-        toolchain/compiler toolchain/guest
+        toolchain/compiler toolchain/guest toolchain/kernel
         tools/client tools/replay tools/signals tools/debug tools/report tools/dashboard tools/doctor tools/cli)
   add_subdirectory(src/${folder})
 endforeach()
