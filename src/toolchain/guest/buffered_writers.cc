@@ -88,13 +88,11 @@ void InheritBufferedWriters() {
 }
 
 PrivateVector<Moment> BrokenWriters() {
-  PrivateVector<Moment> inherited;
-  if (!writers.made() && !broken.made()) return inherited;
+  if (!writers.made() && !broken.made()) return {};
   for (const auto& [object, writer] : *writers) {
     if (IsDue(writer)) broken->insert(writer.opened);
   }
-  if (broken.made()) inherited.assign(broken->begin(), broken->lower_bound(task.origin->moment));
-  return inherited;
+  return {broken->begin(), broken->lower_bound(task.origin->moment)};
 }
 
 void AdoptBrokenWriters(std::span<const Moment> opened) {

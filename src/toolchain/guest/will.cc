@@ -24,26 +24,12 @@
 namespace tine::guest {
 namespace {
 
-// Followed by those lists, in order, the TreeChanges, and then the value.
+// Followed by WriteWill's lists unless the child failed, the TreeChanges, and then the value.
 struct Header {
   std::int64_t allocated_bytes = 0;
   std::int64_t break_growth_bytes = 0;  // Part of those.
   RandomnessUsed randomness;
-  std::uint64_t opened_heap = 0;
-  std::uint64_t kept_blocks = 0;
-  std::uint64_t scraps = 0;
-  std::uint64_t freed = 0;
-  std::uint64_t exit_handlers = 0;
-  std::uint64_t file_buffers = 0;
-  std::uint64_t locales = 0;
-  std::uint64_t thread_keys = 0;
-  std::uint64_t descriptors = 0;
-  std::uint64_t moves = 0;
-  std::uint64_t unmapped = 0;
-  std::uint64_t mappings = 0;
-  std::uint64_t unmapped_pages = 0;
-  std::uint64_t mapped_pages = 0;
-  std::uint64_t protections = 0;
+  std::uint64_t has_failed = 0;
 };
 
 // What a child leaves even if it fails, since none of it refers to memory.
@@ -166,38 +152,23 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
                                                 ? break_growth_bytes
                                                 : task.origin->heap_budget_bytes - task.heap.budget_bytes(),
                          .break_growth_bytes = break_growth_bytes,
-                         .randomness = library.randomness.value_or(RandomnessUsed()),
-                         .opened_heap = opened.size(),
-                         .kept_blocks = legacy.kept_blocks.size(),
-                         .scraps = legacy.scraps.size(),
-                         .freed = freed.size(),
-                         .exit_handlers = handlers.size(),
-                         .file_buffers = library.file_buffers.size(),
-                         .locales = library.locales.size(),
-                         .thread_keys = library.thread_keys.size(),
-                         .descriptors = files.descriptors.size(),
-                         .moves = files.moves.size(),
-                         .unmapped = files.unmapped.size(),
-                         .mappings = files.mappings.size(),
-                         .unmapped_pages = files.unmapped_pages.size(),
-                         .mapped_pages = files.mapped_pages.size(),
-                         .protections = files.protections.size()};
+                         .randomness = library.randomness.value_or(RandomnessUsed())};
   Append(will.message, std::span(&header, 1));
-  Append<Range>(will.message, opened);
-  Append<Range>(will.message, legacy.kept_blocks);
-  Append<Range>(will.message, legacy.scraps);
-  Append(will.message, freed);
-  Append(will.message, handlers);
-  Append<FileBufferChange>(will.message, library.file_buffers);
-  Append<Address>(will.message, library.locales);
-  Append<std::uint64_t>(will.message, library.thread_keys);
-  Append<Range>(will.message, files.descriptors);
-  Append<FileMove>(will.message, files.moves);
-  Append<Range>(will.message, files.unmapped);
-  Append<LeftMapping>(will.message, files.mappings);
-  Append<Range>(will.message, files.unmapped_pages);
-  Append<MappedPages>(will.message, files.mapped_pages);
-  Append<Protection>(will.message, files.protections);
+  AppendList<Range>(will.message, opened);
+  AppendList<Range>(will.message, legacy.kept_blocks);
+  AppendList<Range>(will.message, legacy.scraps);
+  AppendList(will.message, freed);
+  AppendList(will.message, handlers);
+  AppendList<FileBufferChange>(will.message, library.file_buffers);
+  AppendList<Address>(will.message, library.locales);
+  AppendList<std::uint64_t>(will.message, library.thread_keys);
+  AppendList<Range>(will.message, files.descriptors);
+  AppendList<FileMove>(will.message, files.moves);
+  AppendList<Range>(will.message, files.unmapped);
+  AppendList<LeftMapping>(will.message, files.mappings);
+  AppendList<Range>(will.message, files.unmapped_pages);
+  AppendList<MappedPages>(will.message, files.mapped_pages);
+  AppendList<Protection>(will.message, files.protections);
   files.tree.AppendTo(will.message);
   Append(will.message, value);
   return will;
@@ -207,38 +178,41 @@ PrivateVector<char> WriteWillOfFailure() {
   PrivateVector<char> message;
   const TreeChanges tree;
   if (tree.empty()) return message;
-  const Header header;
+  const Header header = {.has_failed = 1};
   Append(message, std::span(&header, 1));
   tree.AppendTo(message);
   return message;
 }
 
 void OpenChildsHeap(std::span<const char> message) {
-  const Header& header = Consume<Header>(message, 1).front();
-  for (const Range pages : Consume<Range>(message, header.opened_heap)) OpenHeap(pages);
+  if (Consume<Header>(message, 1).front().has_failed != 0) return;
+  for (const Range pages : ConsumeList<Range>(message)) OpenHeap(pages);
 }
 
 std::span<const char> ExecuteWill(Fork& fork, std::span<const char> message, const BorrowedObjects& borrowed) {
   const Header header = Consume<Header>(message, 1).front();
-  Consume<Range>(message, header.opened_heap);
-  const auto kept_blocks = Consume<Range>(message, header.kept_blocks);
-  task.heap.space().Adopt(kept_blocks, Consume<Range>(message, header.scraps));
+  if (header.has_failed != 0) {
+    TreeChanges::Adopt(message, fork.moment);
+    return {};
+  }
+  ConsumeList<Range>(message);  // OpenChildsHeap's.
+  const auto kept_blocks = ConsumeList<Range>(message);
+  task.heap.space().Adopt(kept_blocks, ConsumeList<Range>(message));
   AdoptRandomness(header.randomness);
   task.heap.Charge(header.allocated_bytes);
   task.break_growth_bytes += header.break_growth_bytes;
-  const auto freed = Consume<Address>(message, header.freed);
-  for (const ExitHandler& handler : Consume<ExitHandler>(message, header.exit_handlers))
-    task.exit_handlers->push_back(handler);
-  for (const auto& change : Consume<FileBufferChange>(message, header.file_buffers)) AdoptFileBuffer(change);
-  for (const Address locale : Consume<Address>(message, header.locales)) AdoptLocale(locale);
-  for (const std::uint64_t key : Consume<std::uint64_t>(message, header.thread_keys)) AdoptThreadKey(key);
-  for (const Range numbers : Consume<Range>(message, header.descriptors)) AdoptDescriptorsLeftOpen(numbers);
-  for (const FileMove& move : Consume<FileMove>(message, header.moves)) AdoptMove(move);
-  for (const Range pages : Consume<Range>(message, header.unmapped)) ForgetMappings(pages);
-  for (const LeftMapping& mapping : Consume<LeftMapping>(message, header.mappings)) AdoptMapping(mapping, fork.moment);
-  for (const Range pages : Consume<Range>(message, header.unmapped_pages)) RemoveMappedPages(pages);
-  for (const MappedPages& mapped : Consume<MappedPages>(message, header.mapped_pages)) AddMappedPages(mapped);
-  for (const Protection& protection : Consume<Protection>(message, header.protections)) SetProtection(protection);
+  const auto freed = ConsumeList<Address>(message);
+  for (const ExitHandler& handler : ConsumeList<ExitHandler>(message)) task.exit_handlers->push_back(handler);
+  for (const auto& change : ConsumeList<FileBufferChange>(message)) AdoptFileBuffer(change);
+  for (const Address locale : ConsumeList<Address>(message)) AdoptLocale(locale);
+  for (const std::uint64_t key : ConsumeList<std::uint64_t>(message)) AdoptThreadKey(key);
+  for (const Range numbers : ConsumeList<Range>(message)) AdoptDescriptorsLeftOpen(numbers);
+  for (const FileMove& move : ConsumeList<FileMove>(message)) AdoptMove(move);
+  for (const Range pages : ConsumeList<Range>(message)) ForgetMappings(pages);
+  for (const LeftMapping& mapping : ConsumeList<LeftMapping>(message)) AdoptMapping(mapping, fork.moment);
+  for (const Range pages : ConsumeList<Range>(message)) RemoveMappedPages(pages);
+  for (const MappedPages& mapped : ConsumeList<MappedPages>(message)) AddMappedPages(mapped);
+  for (const Protection& protection : ConsumeList<Protection>(message)) SetProtection(protection);
   TreeChanges::Adopt(message, fork.moment);
   for (const Address object : freed) borrowed.CheckNotIn(object);
   for (const Address object : freed) FreeForChild(object);
