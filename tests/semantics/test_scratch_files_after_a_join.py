@@ -1,7 +1,5 @@
 """What may still be done with a scratch file that a joined child has changed."""
 
-import pytest
-
 
 def test_children_of_a_second_round_may_append_by_gzopen(tine, compile_program):
     outcome = tine.run("--no-backtrace", compile_program(r"""#include <tine/tine.h>

@@ -163,7 +163,8 @@ def run_traced(tine, how):
     return tine.run("--no-backtrace", verilate_text(TRACED, "--trace-fst", "-CFLAGS", "-std=c++20"), "--", how)
 
 
-@pytest.mark.parametrize("how", ["fatal", "fatal keeping all", "closed keeping all", "beside", "descriptor", "closed", "closed later", "own"])
+@pytest.mark.parametrize("how", ["fatal", "fatal keeping all", "closed keeping all", "beside", "descriptor",
+                                 "closed", "closed later", "own"])
 def test_an_fst_has_every_time(tine, tmp_path, how):
     outcome = run_traced(tine, how)
     assert outcome.code == 0, outcome

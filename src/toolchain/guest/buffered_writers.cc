@@ -192,7 +192,7 @@ void* __tine_on_fst_flush(void* fst) { return IsAncestorsFst(fst) ? nullptr : fs
 // object knows that it is open, is this task's alone, then it is cleared, so that the task can open another file.
 void* __tine_on_fst_close(void* fst, void** handle) {
   const bool is_ancestors = IsAncestorsFst(fst);
-  if (is_ancestors && (handle == nullptr || task.Keeps(AddressOf(handle)))) return nullptr;
+  if (is_ancestors && (handle == nullptr || task.Keeps(reinterpret_cast<Address>(handle)))) return nullptr;
   fst_depths->erase(fst);
   if (is_ancestors) *handle = nullptr;
   return is_ancestors ? nullptr : fst;

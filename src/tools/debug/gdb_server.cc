@@ -166,7 +166,9 @@ void GdbServer::ReportEnd(const Result<TaskResult>& result) {
     return link_.Send("W03");
   }
   const std::optional<int> signal = SignalFor(result->exit_code, result->reason);
-  link_.Send(signal ? fmt::format("X{:02x}", GdbSignal(*signal)) : fmt::format("W{:02x}", result->exit_code & 0xff));
+  const bool would_pass = result->outcome == Outcome::kFailed && (result->exit_code & 0xff) == 0;  // As with 256.
+  const std::int64_t status = would_pass ? 1 : result->exit_code & 0xff;
+  link_.Send(signal ? fmt::format("X{:02x}", GdbSignal(*signal)) : fmt::format("W{:02x}", status));
 }
 
 Result<std::string> GdbServer::Answer(std::string_view packet) {
