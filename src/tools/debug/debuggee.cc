@@ -26,16 +26,14 @@ bool RunsMain(const JobSpec& job, const TaskId& task) { return task.depth() <= (
 Result<TaskResult> Debuggee::Run(PastTask::Replayer& replayer, const PastTask::Start& start, const DebugTarget& target,
                                  Driver& driver, const std::stop_token& stop) {
   Debuggee debuggee(replayer, target, driver);
-  const auto is_altered = [&] {
-    return debuggee.altered_ || (debuggee.split_join_ && debuggee.split_join_->has_reduced_in_parts());
-  };
+  const auto has_other_hashes = [&] { return debuggee.split_join_ && debuggee.split_join_->has_reduced_in_parts(); };
   const auto on_event = [&](const TaskEvent& event) {
     if (debuggee.split_join_) debuggee.split_join_->Witness(event);
     return driver.OnEvent(debuggee, event);
   };
-  AlteredHost host(replayer.task().past(), target.task, stop,
-                   {is_altered, [&] { return debuggee.last_call_.arguments; }, on_event,
-                    std::bind_front(&Driver::OnNotice, &driver)});
+  AlteredHost host(
+      replayer.task().past(), target.task, stop,
+      {[&] { return debuggee.altered_; }, has_other_hashes, on_event, std::bind_front(&Driver::OnNotice, &driver)});
   return replayer.Run(start, debuggee, host, stop);
 }
 
@@ -143,6 +141,13 @@ void Debuggee::WatchFromReturn(const Tracer::Watch& watch) {
   watchpoints_->Add(watch);
   watchpoints_->Arm();
   tracer().SetSteppingOnReturn(true);
+}
+
+bool Debuggee::HasUnreportedHit() const {
+  const monitor::Registers& registers = tracer().registers();
+  const auto is_watched = [&](abi::Address start) { return watchpoints_->Find(start).has_value(); };
+  return registers[REG_RIP] == unreported_.at && registers[REG_RSP] == unreported_.stack &&
+         std::ranges::any_of(unreported_.watched, is_watched);
 }
 
 void Debuggee::SetStops(const Stops& stops) {
