@@ -196,6 +196,7 @@ class GdbDriver final : public Debuggee::Driver {
     if (verb == "peek") return TRY(session_.signals)->Peek(debuggee, rest);
     if (verb == "place") return TRY(session_.signals)->TellPlace(debuggee, rest);
     if (verb == "arrival") return arrival_;
+    if (verb == "more-hits") return debuggee.HasUnreportedHit() ? "yes" : "no";
     if (verb != "aim") return Fail(ErrorKind::kBadInput, "there is only `monitor checkpoints`; see also `help tine`");
     aim_ = rest;
     NoteNoArrival({ErrorKind::kCancelled});
