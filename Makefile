@@ -6,7 +6,7 @@ JOBS ?= $(shell nproc)
 PREFIX ?= /usr/local
 SOURCES = $(shell git ls-files '*.cc' '*.h')
 
-.PHONY: all product install deb packages bench-packages test-packages bench-growth bench-peers bench-shapes peer-programs plots examples demo promises sweep planted-bugs plain-examples bench-overhead bench-rtl night plain-traces real-night plain-soc test cluster-test chosen-tests quick-test unit-test system-test fuzz format lint clean
+.PHONY: all product install deb packages bench-packages test-packages bench-growth bench-peers bench-shapes peer-programs plots examples demo promises sweep planted-bugs plain-examples bench-overhead bench-rtl night plain-traces real-night plain-soc test cluster-test chosen-tests quick-test touched-test unit-test system-test fuzz format lint clean
 
 all: $(BUILD)/build.ninja
 	cmake --build $(BUILD) -j $(JOBS)
@@ -144,6 +144,10 @@ QUICK := structure releases unit_tests.py isolation/test_security.py progress/te
   $(patsubst %,debugging/test_%.py,debug replay) $(patsubst %,durability/test_%.py,bin fetching life_of_a_run)
 quick-test: all examples plain-examples | test-packages
 	$(PYTEST) $(QUICK:%=tests/%) -k "not (test_ctest and (node_ or etcd_ or schedule or client or workspace))"
+
+# make touched-test SINCE=main: those that the changes since that commit touch. By default, the uncommitted changes.
+touched-test: all examples plain-examples | test-packages
+	scripts/touched-tests $(SINCE) | xargs -d '\n' env $(PYTEST)
 
 unit-test: all
 	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --progress
