@@ -4,7 +4,7 @@ foreach(shell bash zsh)
   add_custom_command(OUTPUT completion.${shell} COMMAND tine completion ${shell} > completion.${shell} DEPENDS tine)
 endforeach()
 add_custom_target(completions ALL DEPENDS completion.bash completion.zsh)
-add_custom_target(product DEPENDS tine tine-cxx completions probe tine_kernel)
+add_custom_target(product DEPENDS tine tine-cxx completions probe empty_bench tine_kernel)
 configure_file(tine-slurm ${PROJECT_BINARY_DIR}/bin/tine-slurm COPYONLY)
 
 install(TARGETS tine tine-cxx DESTINATION bin)

@@ -72,6 +72,10 @@ std::vector<char*> Pointers(std::vector<std::string>& strings) {
 
 }  // namespace
 
+std::filesystem::path SupportFile(std::string_view name) {
+  return ThisProgram().parent_path().parent_path() / "lib/tine" / name;
+}
+
 std::filesystem::path ThisProgram() {
   std::error_code ignored;
   return std::filesystem::read_symlink("/proc/self/exe", ignored);

@@ -25,6 +25,8 @@ struct Command {
 
 // The file that this process is running.
 std::filesystem::path ThisProgram();
+// One of those that were installed with it, in lib/tine.
+std::filesystem::path SupportFile(std::string_view name);
 
 // Looks on the PATH. The error says to install that Debian package.
 Result<std::string> FindProgram(std::string_view name, std::string_view package);

@@ -1,7 +1,7 @@
 tine_library(task
   SOURCES address_map.cc attempt.cc attempt_blobs.cc children.cc draft_file.cc file_tables.cc evicted_marks.cc guest_memory.cc island_scan.cc
           merged_blocks.cc nested_forks.cc open_pages.cc out_files.cc pager.cc pager_writes.cc
-          patch_checks.cc picks.cc prefetcher.cc private_blocks.cc read_ahead.cc
+          patch_checks.cc picks.cc prefetcher.cc private_blocks.cc program_runner.cc read_ahead.cc
           read_around.cc readable_blocks.cc runaway_text.cc runner.cc simulator_error.cc staged_joins.cc superseded.cc task_memory.cc
           totals.cc transcriber.cc window_share.cc writable_blocks.cc
   LINKS tine_sandbox tine_tool tine_workspace)
@@ -18,9 +18,13 @@ tine_test(task
 
 # Lists of tests.
 target_sources(tine_task PRIVATE attempt_tests.cc line_search.cc test_list.cc test_part.cc test_text.cc timeout.cc verdict.cc)
-target_sources(tine_task PRIVATE attempt_coverage.cc coverage_sum.cc)
+target_sources(tine_task PRIVATE attempt_coverage.cc coverage_report.cc coverage_sum.cc)
 target_sources(tine_task PRIVATE pass_pattern.cc plusargs.cc variables.cc)
 target_link_libraries(tine_task PRIVATE ${RE2_ARCHIVE})
+
+# Tests that are commands.
+target_sources(tine_task PRIVATE command_attempt.cc command_line.cc command_runner.cc files_image.cc other_simulators.cc shared_images.cc)
+target_link_libraries(tine_task PRIVATE tine_command)
 
 tine_library(scripted_task SOURCES testing/scripted_task.cc LINKS tine_task)
 add_dependencies(tine_scripted_task puppet)

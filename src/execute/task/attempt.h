@@ -21,7 +21,7 @@
 
 namespace tine {
 
-// The parts of a Runner that outlive a task.
+// The parts of a ProgramRunner that outlive a task.
 struct Stage {
   // What a sandbox's process takes, besides its window.
   static constexpr std::uint64_t kUncountedBytes = 256 << 10;
@@ -137,8 +137,7 @@ class Attempt {
   Result<> PrepareTestForCheckpoint();
   Result<> ConcludeTest();
 
-  // In attempt_coverage.cc: the parts of a test, of the root, and of a task that sums.
-  Result<> TellRootOfCoverage();
+  // In attempt_coverage.cc: the parts of the root, and of a task that sums.
   Result<> SumCoverage(ByteView reports_of_tests);
   Result<TaskResult> SumShareOfCoverage();
 

@@ -1,6 +1,7 @@
 // The sum of a list's coverage. Once the root has joined the tests it forks rounds of further children, which run no
 // program. Each adds up some of the last round's files, until one is left. See journal/coverage.md.
 #include "execute/task/attempt.h"
+#include "execute/task/coverage_report.h"
 #include "execute/task/coverage_sum.h"
 #include "execute/task/join_reports.h"
 
@@ -31,19 +32,6 @@ Result<CoverageFiles> CoverageFilesIn(ByteView reports) {
 
 }  // namespace
 
-Result<> Attempt::TellRootOfCoverage() {
-  if (result_.outcome != Outcome::kOk) return {};
-  CoverageFiles found;
-  for (const auto& [name, file] : result_.files) {
-    if (std::optional<CoverageFile> one = TRY(AsCoverageFile(file, stage_.blobs))) found.push_back(*std::move(one));
-  }
-  for (std::size_t number = 0; const CoverageFile& file : found) {
-    if (file.counts) result_.files[fmt::format("{}{}.{}", kCoverageWorkPrefix, id_.number(), number++)] = *file.counts;
-  }
-  if (!found.empty()) result_.message = Encode(found);
-  return {};
-}
-
 Result<> Attempt::SumCoverage(ByteView reports_of_tests) {
   auto first_child = static_cast<std::uint32_t>(test_.list()->tests.size());
   for (CoverageFiles files = TRY(CoverageFilesIn(reports_of_tests)); !files.empty();) {
@@ -70,7 +58,7 @@ Result<TaskResult> Attempt::SumShareOfCoverage() {
     result_.files[kCoverageSumName] = sum;
   } else {
     result_.files[fmt::format("{}{}", kCoverageWorkPrefix, id_.number())] = sum;
-    TRY(TellRootOfCoverage());
+    TRY(TellRootOfCoverage(result_, stage_.blobs));
   }
   return std::move(result_);
 }

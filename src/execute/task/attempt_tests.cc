@@ -66,11 +66,7 @@ Result<> Attempt::WatchTimeout() {
 
 void Attempt::TimeOut(std::uint64_t tick) {
   if (test_.is_test()) result_.test = {.timed_out = true};
-  const std::chrono::duration<double> limit = test_.setup().timeout.value_or(std::chrono::milliseconds());
-  throw TaskFault{.reason = fmt::format("timeout: {} s of processor time, at tick {}\nthat is outside input: only "
-                                        "max_time and max_ticks give the same verdict on every host",
-                                        limit.count(), tick),
-                  .signal = SIGXCPU};
+  throw TaskFault{.reason = test_.DescribeTimeout("tick", tick), .signal = SIGXCPU};
 }
 
 std::chrono::nanoseconds Attempt::ReadCpuClock() const { return stage_.sandbox->cpu_time() + tools_.charged_time(); }
@@ -90,7 +86,7 @@ Result<> Attempt::ConcludeTest() {
   result_.test = {.timed_out = result_.test && result_.test->timed_out, .cpu_time = CpuTime()};
   TRY(test_.Conclude(result_, stage_.blobs));
   if (result_.test) result_.test->cpu_time += node_time_then_ + ThreadCpuTime() - thread_clock_then_;
-  return TellRootOfCoverage();
+  return {};
 }
 
 }  // namespace tine

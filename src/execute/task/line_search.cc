@@ -2,6 +2,7 @@
 
 #include <re2/re2.h>
 
+#include "execute/task/other_simulators.h"
 #include "execute/task/simulator_error.h"
 
 namespace tine {
@@ -139,8 +140,8 @@ void LineSearch::SearchBytes(std::string_view part, bool starts_line, bool ends_
   const auto found = [&](std::string_view text) {
     return Line{.file = file_, .number = line_number_, .text = std::string(text.substr(0, kMostBytesShown))};
   };
-  const std::string_view error =
-      has_old_rules_ ? SimulatorErrorIn(starts_line ? part : "") : SimulatorErrorWithin(part);
+  std::string_view error = has_old_rules_ ? SimulatorErrorIn(starts_line ? part : "") : SimulatorErrorWithin(part);
+  if (error.empty() && knows_other_simulators_) error = OtherSimulatorsErrorIn(part);
   if (!error.empty()) findings_.simulator_error = found(error);
   if (!findings_.error_count && CountsErrors(part, has_old_rules_)) findings_.error_count = found(part);
 

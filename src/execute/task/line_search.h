@@ -46,6 +46,9 @@ class LineSearch {
              std::uint64_t rules_version = abi::kRulesVersion);
   ~LineSearch();
 
+  // For a command's text. See OtherSimulatorsErrorIn.
+  void KnowOtherSimulators() { knows_other_simulators_ = true; }
+
   void BeginFile(std::string name);
   void Add(std::string_view text);
   void EndFile();
@@ -74,6 +77,7 @@ class LineSearch {
 
   const bool has_old_rules_;
   const bool splits_at_returns_;
+  bool knows_other_simulators_ = false;
   Pattern pass_;
   Pattern fail_;
   Findings findings_;

@@ -1,55 +1,46 @@
 #include "execute/task/runner.h"
 
-#include "execute/task/attempt.h"
+#include "execute/task/command_runner.h"
+#include "execute/task/program_runner.h"
 
 namespace tine {
+namespace {
 
-struct Runner::State : Stage {
-  using Stage::Stage;
+// For a list, any of whose tests may be a command. It has no sandbox until a task needs one.
+class ListRunner final : public Runner {
+ public:
+  explicit ListRunner(const RunContext& context) : context_(context), commands_(context) {}
+
+  Result<TaskResult> Run(const TaskSpec& task, TaskHost& host, const std::stop_token& stop,
+                         const Resumption* from) override {
+    last_ = &commands_;
+    if (!TRY(commands_.CanRun(task, host))) {
+      if (!program_) program_ = TRY(ProgramRunner::Create(context_));
+      last_ = program_.get();
+    }
+    return last_->Run(task, host, stop, from);
+  }
+
+  void Kill() override {
+    if (program_) program_->Kill();
+  }
+
+  ProcessorTime TakeProcessorTime() override { return last_->TakeProcessorTime(); }
+  std::uint64_t faulted_bytes() const override { return last_->faulted_bytes(); }
+  std::uint64_t MeasurePeakBytes() override { return last_->MeasurePeakBytes(); }
+
+ private:
+  const RunContext& context_;
+  CommandRunner commands_;
+  std::unique_ptr<ProgramRunner> program_;
+  Runner* last_ = &commands_;
 };
 
+}  // namespace
+
 Result<std::unique_ptr<Runner>> Runner::Create(const RunContext& context) {
-  const Account::Scope scope(&context.cache.account());
-  TRY(MakeRoom(Stage::kUncountedBytes));
-  AddressMap map = TRY(AddressMap::Create(*context.program, context.job));
-  auto sandbox = TRY(Sandbox::Start(
-      context.program, context.cache.arena(), WritableBlocks::ScratchBytes(context.cache.account().budget()),
-      PrivateBlocks::MostMappedBytes(context.cache.account().budget()),
-      /*traced=*/context.inspector != nullptr, ScratchSlabs::FileBytes(context.cache.account().budget())));
-  return std::unique_ptr<Runner>(new Runner(std::make_unique<State>(context, std::move(map), std::move(sandbox))));
+  if (context.job.tests) return std::make_unique<ListRunner>(context);
+  return TRY(ProgramRunner::Create(context));
 }
-
-Runner::Runner(std::unique_ptr<State> state) : state_(std::move(state)) {}
-Runner::~Runner() = default;
-
-Result<TaskResult> Runner::Run(const TaskSpec& task, TaskHost& host, const std::stop_token& stop,
-                               const Resumption* from) {
-  const Account::Scope scope(&state_->context.cache.account());
-  const auto run = [&]() -> Result<TaskResult> {
-    const std::stop_callback interrupt(stop, [&] { state_->sandbox->Kill(); });
-    state_->blobs.Begin(task.id(), host);
-    const Ref snapshot =
-        task.fork ? task.fork->snapshot : TRY(InitialSnapshot(*state_->context.program, state_->trees, state_->blobs));
-    CheckpointKeeper* keeper = state_->context.checkpoint_keeper;
-    return Attempt(*state_, task, snapshot, host).Run(keeper != nullptr ? keeper : host.checkpoint_keeper(), from);
-  };
-  Result<TaskResult> result = run();
-  state_->sandbox->set_wants_stop(nullptr);
-  // Even if it finished, the sandbox may have been killed since.
-  if (stop.stop_requested()) return Fail(ErrorKind::kCancelled, "task {} was stopped", task.id().ToString());
-  return result;
-}
-
-void Runner::Kill() { state_->sandbox->Kill(); }
-
-ProcessorTime Runner::TakeProcessorTime() {
-  ProcessorTime used = state_->sandbox->TakeProcessorTime();
-  used.program += std::exchange(state_->tool_time, {});
-  return used;
-}
-
-std::uint64_t Runner::MeasurePeakBytes() { return state_->pager.MeasurePeakBytes(); }
-
-std::uint64_t Runner::faulted_bytes() const { return state_->pager.faulted_bytes(); }
 
 }  // namespace tine

@@ -15,6 +15,8 @@ namespace tine {
 
 class Inspector;
 struct Resumption;
+class SharedImages;
+std::shared_ptr<SharedImages> MakeSharedImages();
 
 // What a node has set up for a run. It must outlive the run's Runners.
 struct RunContext {
@@ -27,14 +29,16 @@ struct RunContext {
   std::shared_ptr<FileTables> file_tables = std::make_shared<FileTables>();
   std::shared_ptr<SharedTestList> test_list = std::make_shared<SharedTestList>();
   CheckpointKeeper* checkpoint_keeper = nullptr;  // In place of the host's.
+  std::shared_ptr<SharedImages> images = MakeSharedImages();
 };
 
-// Runs one run's tasks, one at a time, in one sandbox process. Reuse it: a sibling of the last task starts in
-// microseconds, with its working set already mapped. It may move between threads.
+// Runs one run's tasks, one at a time. Reuse it: a sibling of the last task may then start in microseconds, with its
+// working set already mapped. It may move between threads.
 class Runner {
  public:
+  // One for any task of the run: a test that is a command goes to a CommandRunner, and all else to a ProgramRunner.
   static Result<std::unique_ptr<Runner>> Create(const RunContext& context);
-  ~Runner();
+  virtual ~Runner() = default;
 
   // Blocks until the task ends, and leaves the blobs that it made in the run's cache. A stop request interrupts the
   // task's own code, but the host must interrupt its own calls. After an error the Runner must be destroyed.
@@ -42,23 +46,18 @@ class Runner {
   // With `from`, the host is told again of the blobs that the task still needs and, for a root, of all that it has
   // published and witnessed. If that checkpoint is of no use the error's code is kBadCheckpoint. Nothing has then been
   // published or witnessed, but the host's log may have moved.
-  Result<TaskResult> Run(const TaskSpec& task, TaskHost& host, const std::stop_token& stop,
-                         const Resumption* from = nullptr);
+  virtual Result<TaskResult> Run(const TaskSpec& task, TaskHost& host, const std::stop_token& stop,
+                                 const Resumption* from = nullptr) = 0;
 
-  // Lets its sandbox begin to end, so that many can do so at once. It must then be destroyed.
-  void Kill();
+  // Lets its processes begin to end, so that many can do so at once. It must then be destroyed.
+  virtual void Kill() = 0;
 
-  // The sandbox's, since the last call.
-  ProcessorTime TakeProcessorTime();
+  // Of its processes, since the last call.
+  virtual ProcessorTime TakeProcessorTime() = 0;
   // How much of its snapshot and inputs the last task read that the one before had not.
-  std::uint64_t faulted_bytes() const;
+  virtual std::uint64_t faulted_bytes() const = 0;
   // About the most memory that the last task had written at once.
-  std::uint64_t MeasurePeakBytes();
-
- private:
-  struct State;
-  explicit Runner(std::unique_ptr<State> state);
-  std::unique_ptr<State> state_;
+  virtual std::uint64_t MeasurePeakBytes() = 0;
 };
 
 }  // namespace tine

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "abi/calls.h"
+#include "execute/task/command_setup.h"
 #include "execute/task/spec.h"
 
 namespace tine {
@@ -38,11 +39,12 @@ struct TestSetup {
   bool has_several_seeds = false;                  // In the list's file, whichever of them were chosen.
   std::map<std::string, std::string> environment;  // It covers the job's own. "{seed}" stands for the test's.
   std::uint32_t own_argument_count = 0;            // The last of `arguments`. The others are the top's.
+  std::optional<CommandSetup> command;             // It runs in place of the job's program.
   // These two are only for the scheduler, and are in no hash.
   std::optional<double> cost_seconds;
   std::optional<std::uint64_t> memory_bytes;
   TINE_FIELDS(arguments, file_sets, expect, pass, fail, logs, clock, max_time, max_ticks, timeout)
-  TINE_ADDED_FIELDS(has_several_seeds, cost_seconds, memory_bytes, environment, own_argument_count)
+  TINE_ADDED_FIELDS(has_several_seeds, cost_seconds, memory_bytes, environment, own_argument_count, command)
 };
 
 struct ListedTest {
@@ -71,8 +73,9 @@ struct TestList {
   std::vector<TestSetup> setups;
   std::vector<ListedTest> tests;
   std::optional<SharedBoot> boot;
+  std::optional<CommandPlace> commands;  // If any test is one.
   TINE_FIELDS(file_sets, setups, tests, boot)
-  TINE_ADDED_FIELDS()
+  TINE_ADDED_FIELDS(commands)
 
   // kBadInput if it has no test, two of one name, a name that no folder or file can have, or a place that is empty.
   Result<> Check() const;

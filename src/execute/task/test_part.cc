@@ -1,5 +1,6 @@
 #include "execute/task/test_part.h"
 
+#include "execute/task/coverage_report.h"
 #include "execute/task/line_search.h"
 #include "execute/task/plusargs.h"
 #include "execute/task/task_fault.h"
@@ -143,7 +144,14 @@ Transcriber::Route TestPart::RouteTo(abi::Stream stream) const {
   return is_test() ? Transcriber::Route(TestText::ScratchFileOf(stream)) : stream;
 }
 
-Result<> TestPart::Conclude(TaskResult& result, BlobSource& inputs) {
+std::string TestPart::DescribeTimeout(std::string_view unit, std::uint64_t count) const {
+  const std::chrono::duration<double> limit = setup().timeout.value_or(std::chrono::milliseconds());
+  return fmt::format(
+      "timeout: {} s of processor time, at {} {}\nthat is outside input: only {} the same verdict on every host",
+      limit.count(), unit, count, setup().command ? "max_ticks gives" : "max_time and max_ticks give");
+}
+
+Result<> TestPart::Conclude(TaskResult& result, TaskBlobs& blobs) {
   const bool has_run_away = TRY(text_.IsTooLong());
   std::optional<std::string> failure;
   if (has_run_away) failure = TestText::DescribeLimit();
@@ -160,7 +168,7 @@ Result<> TestPart::Conclude(TaskResult& result, BlobSource& inputs) {
     logs.FollowMove(log, kept_as);
   }
   if (!needs_evidence) TRY(logs.Find(files_));
-  failure = TRY(JudgeTest(setup(), logs, failure, rules_version(), files_, inputs));
+  failure = TRY(JudgeTest(setup(), logs, failure, rules_version(), files_, blobs));
   for (const std::string& log : setup().logs) {
     if (failure || std::ranges::count(logs.unwritten, WithSeed(log, seed_)) == 0) continue;
     notes.push_back(fmt::format("a test passed without writing {}, which logs names; check that name", log));
@@ -177,7 +185,7 @@ Result<> TestPart::Conclude(TaskResult& result, BlobSource& inputs) {
             .reason = failure.value_or(""),
             .test = result.test};
   for (auto& [name, file] : made.files) result.files.emplace(test_->name + "/" + name, std::move(file));
-  return {};
+  return TellRootOfCoverage(result, blobs);
 }
 
 }  // namespace tine

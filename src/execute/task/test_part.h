@@ -32,6 +32,9 @@ class TestPart {
   std::vector<std::string> Environment() const { return FillInSeed(WrittenEnvironment()); }
   std::vector<std::string> SeededTexts() const;
 
+  // Puts its seed for each "{seed}".
+  std::vector<std::string> FillInSeed(std::vector<std::string> texts) const;
+
   // For one that the task has given. Returns whether the transcript has changed.
   bool AddWarning(abi::Warn::Kind kind, std::string text);
 
@@ -44,14 +47,16 @@ class TestPart {
   // For what its children send to that stream.
   Transcriber::Route RouteTo(abi::Stream stream) const;
 
-  // For a test that has ended: makes `result` its verdict, and puts its text and files in its folder.
-  Result<> Conclude(TaskResult& result, BlobSource& inputs);
+  // Its reason, if its `timeout` has stopped it at that count of ticks or of calls.
+  std::string DescribeTimeout(std::string_view unit, std::uint64_t count) const;
+
+  // For a test that has ended, a bench or a command: makes `result` its verdict, with its text and files in its folder.
+  Result<> Conclude(TaskResult& result, TaskBlobs& blobs);
 
  private:
   std::uint64_t rules_version() const { return context_.program->descriptor().rules_version; }
   std::vector<std::string> WrittenArguments() const;
   std::vector<std::string> WrittenEnvironment() const;
-  std::vector<std::string> FillInSeed(std::vector<std::string> texts) const;
 
   const RunContext& context_;
   const TaskId& task_;

@@ -38,6 +38,7 @@ Result<LineSearch::Findings> SearchLogs(const TestSetup& setup, const std::vecto
   for (const std::string log : {kStdoutLog, kStderrLog}) logs.insert(logs.end(), {log, log + TestText::kOwnSuffix});
   logs.insert(logs.end(), named.begin(), named.end());
   LineSearch search(setup.pass, setup.fail, rules_version);
+  if (setup.command) search.KnowOtherSimulators();
   for (const std::string& log : logs) {
     search.BeginFile(log);
     const std::uint64_t size = TRY(files.Size(log)).value_or(0);

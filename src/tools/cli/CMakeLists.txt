@@ -17,6 +17,7 @@ add_executable(tine
   folder_changes.cc
   folder_delivery.cc
   folder_plan.cc
+  image_command.cc
   inspect_commands.cc
   job.cc
   job_commands.cc
@@ -24,6 +25,8 @@ add_executable(tine
   list_command.cc
   list_compiler.cc
   list_file.cc
+  list_images.cc
+  list_kinds.cc
   log_sink.cc
   main.cc
   memory_text.cc
@@ -49,6 +52,7 @@ target_link_libraries(tine PRIVATE
   tine_dashboard
   tine_debug
   tine_doctor
+  tine_image
   tine_program
   tine_cluster
   tine_dwarf
@@ -60,8 +64,8 @@ target_link_libraries(tine PRIVATE
 set_source_files_properties(old_processor.cc PROPERTIES COMPILE_OPTIONS "-march=x86-64;-fno-sanitize=all")
 set_target_properties(tine PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 
-# For tests of checkpoints. The two names are those of Runner::Run and Attempt::Run.
-set(RUNNER_RUN _ZN4tine6Runner3RunERKNS_8TaskSpecERNS_8TaskHostERKSt10stop_tokenPKNS_10ResumptionE)
+# For tests of checkpoints. The two names are those of ProgramRunner::Run and Attempt::Run.
+set(RUNNER_RUN _ZN4tine13ProgramRunner3RunERKNS_8TaskSpecERNS_8TaskHostERKSt10stop_tokenPKNS_10ResumptionE)
 set(ATTEMPT_RUN _ZNO4tine7Attempt3RunEPNS_16CheckpointKeeperEPKNS_10ResumptionE)
 add_executable(tine-hopping $<TARGET_OBJECTS:tine> ${PROJECT_SOURCE_DIR}/src/execute/task/testing/hopping.cc)
 get_target_property(LIBRARIES tine LINK_LIBRARIES)

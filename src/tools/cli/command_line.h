@@ -66,6 +66,7 @@ void AddDashboardCommand(CommandLine& command_line);
 void AddDebugCommand(CommandLine& command_line);
 void AddDoctorCommand(CommandLine& command_line);
 void AddExportCommands(CommandLine& command_line);
+void AddImageCommand(CommandLine& command_line);
 void AddInspectCommands(CommandLine& command_line);
 void AddJobCommands(CommandLine& command_line);
 void AddListCommand(CommandLine& command_line);

@@ -16,7 +16,7 @@
 #include "runs/run/replay_name.h"
 #include "runs/run/run_id.h"
 #include "tools/cli/environment_flag.h"
-#include "tools/cli/list_compiler.h"
+#include "tools/cli/list_kinds.h"
 #include "tools/cli/named_paths.h"
 #include "tools/cli/open_service.h"
 #include "tools/cli/provenance.h"
@@ -29,12 +29,16 @@ namespace {
 namespace fs = std::filesystem;
 
 // A program that was built for other rules passes: refusing it is up to whoever would run it.
-Result<> CheckProgram(const fs::path& path, const FileRef& file, BlobSource& source, bool has_list,
-                      bool has_variables) {
+Result<> CheckProgram(const fs::path& path, const FileRef& file, BlobSource& source, const JobFlags& flags,
+                      const std::optional<ListFile>& list) {
   const Result<abi::Descriptor> descriptor = Program::Check(TRY(FileReader(source, file).ReadAll()));
   Result<> verdict = descriptor ? Result<>() : std::unexpected(descriptor.error());
-  if (verdict && has_list) verdict = CheckRulesHaveLists(descriptor->rules_version);
+  const bool has_variables = !flags.environment.empty() || (list && list->HasVariables());
+  if (verdict && list) verdict = CheckRulesHaveLists(descriptor->rules_version);
   if (verdict && has_variables) verdict = CheckRulesHaveVariables(descriptor->rules_version);
+  if (verdict && list && list->HasCommands() && descriptor->rules_version < kRulesOfCommands) {
+    verdict = Fail(ErrorKind::kBadInput, "the program was built before a list could have commands; build it again");
+  }
   if (verdict || verdict.error().kind == ErrorKind::kAbort) return {};
   return Fail(ErrorKind::kBadInput, "{}: {}", path.native(), verdict.error().message);
 }
@@ -45,6 +49,14 @@ Result<> CheckCouldBeProgram(const fs::path& path) {
   if (!error && size <= kMostBytesReadAtOnce) return {};
   return Fail(ErrorKind::kBadInput, "{}: {}; name a program that was built with `tine c++`", path.native(),
               error ? error.message() : "too large");
+}
+
+// The program's, or else the list's with its folder's.
+std::string DefaultNameOf(const JobFlags& flags) {
+  if (!flags.program.empty() || !flags.tests) return flags.program.filename();
+  std::error_code ignored;
+  const fs::path list = fs::absolute(*flags.tests, ignored).lexically_normal();
+  return list.parent_path().filename() / list.stem();
 }
 
 std::string UserName() {
@@ -63,11 +75,13 @@ std::uint64_t FreshSeed() {
 Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
   const auto inputs = TRY(ListInputs(flags.inputs));
   const auto live_files = TRY(ParseLiveFiles(flags.live));
+  std::optional<ListFile> list;
+  if (flags.tests) list = TRY(ListFile::Read(*flags.tests));
   Job job;
   for (const auto& [name, path] : live_files) job.source_paths_.push_back(path);
   if (flags.tests) job.source_paths_.push_back(*flags.tests);
   RunSpec& spec = job.spec_;
-  spec.name = flags.name.empty() ? flags.program.filename().string() : flags.name;
+  spec.name = flags.name.empty() ? DefaultNameOf(flags) : flags.name;
   spec.night = flags.night;
   TRY(spec.CheckName());
   spec.user = UserName();
@@ -81,12 +95,7 @@ Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
     spec.timeout = std::chrono::ceil<std::chrono::milliseconds>(std::chrono::duration<double>(*flags.timeout_seconds));
   }
 
-  TRY(CheckCouldBeProgram(flags.program));
-  spec.job.program = TRY(job.AddFile(flags.program));
-  std::optional<ListFile> list;
-  if (flags.tests) list = TRY(ListFile::Read(*flags.tests));
-  TRY(CheckProgram(flags.program, spec.job.program, job.user_files_, list.has_value(),
-                   !flags.environment.empty() || (list && list->HasVariables())));
+  TRY(job.AddProgram(flags, list));
   if (flags.input_log) {
     // Its live files are in the log, and may be long gone.
     TRY(job.TakeLogFrom(saved_runs, *flags.input_log));
@@ -127,6 +136,7 @@ Result<RunId> Job::Submit(RunService& service) {
   spec_.submit_time = WallClock();
   const RunId run = TRY(service.Submit(service.NewId(), spec_));
   user_files_ = {};
+  images_.reset();
   other_files_.clear();
   return run;
 }
@@ -134,6 +144,16 @@ Result<RunId> Job::Submit(RunService& service) {
 Result<FileRef> Job::AddFile(const std::filesystem::path& path) {
   source_paths_.push_back(path);
   return user_files_.Add(path);
+}
+
+Result<> Job::AddProgram(const JobFlags& flags, const std::optional<ListFile>& list) {
+  const bool is_named = !flags.program.empty();
+  if (!is_named && !list) return Fail(ErrorKind::kBadInput, "name a PROGRAM, or give --tests a list of commands");
+  if (list) TRY(CheckFitsCommandLine(*list, is_named, !flags.arguments.empty()));
+  const fs::path path = is_named ? flags.program : EmptyBenchPath();
+  TRY(CheckCouldBeProgram(path));
+  spec_.job.program = TRY(AddFile(path));
+  return CheckProgram(path, spec_.job.program, user_files_, flags, list);
 }
 
 Result<> Job::AddTests(ListFile file, const JobFlags& flags, RunService& saved_runs) {
@@ -149,8 +169,8 @@ Result<> Job::AddTests(ListFile file, const JobFlags& flags, RunService& saved_r
 
   // --env covers the top's, and a test's own covers both.
   for (const auto& [name, value] : spec_.job.environment) file.top.setup.environment.erase(name);
-  const TestList list =
-      TRY(CompileList(file, choice, spec_.job.seed, spec_.job.inputs, std::bind_front(&Job::AddFile, this)));
+  const TestList list = TRY(CompileList(file, choice, spec_.job.seed, spec_.job.inputs,
+                                        std::bind_front(&Job::AddFile, this), images_.emplace(flags.destinations)));
   spec_.test_count = list.tests.size();
   const auto blobs = std::make_shared<MemoryBlobs>();
   TRY(AddTestList(list, *blobs, spec_.job));

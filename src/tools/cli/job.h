@@ -8,14 +8,14 @@
 #include <string>
 #include <vector>
 
-#include "tools/cli/list_file.h"
+#include "tools/cli/list_images.h"
 #include "tools/client/local_file.h"
 #include "tools/client/run_service.h"
 
 namespace tine {
 
 struct JobFlags {
-  std::filesystem::path program;
+  std::filesystem::path program;  // Empty if all its tests are commands.
   std::vector<std::string> arguments;
   std::vector<std::string> inputs;       // NAME=PATH.
   std::vector<std::string> live;         // NAME=PATH.
@@ -32,7 +32,8 @@ struct JobFlags {
   bool verify = false;
   std::optional<std::uint64_t> trail_bytes;
   std::optional<std::uint64_t> stack_bytes;
-  std::vector<std::string> user_folder;  // See JobSpec. The caller serves it.
+  std::vector<std::filesystem::path> destinations;  // Of its files and reports. No command finds those.
+  std::vector<std::string> user_folder;             // See JobSpec. The caller serves it.
 };
 
 // A job whose flags and files have been checked.
@@ -53,6 +54,7 @@ class Job {
 
  private:
   Result<FileRef> AddFile(const std::filesystem::path& path);
+  Result<> AddProgram(const JobFlags& flags, const std::optional<ListFile>& list);
   Result<> AddTests(ListFile file, const JobFlags& flags, RunService& saved_runs);
   // Takes that run's whole job, with its tests' seeds, but for the program, the arguments, the variables, the inputs
   // and the list.
@@ -63,6 +65,7 @@ class Job {
 
   RunSpec spec_;
   LocalFiles user_files_;
+  std::optional<ListImages> images_;
   std::vector<std::filesystem::path> source_paths_;
   std::vector<std::pair<FileRef, std::shared_ptr<BlobSource>>> other_files_;  // A given log is the first.
   std::optional<TestList> given_logs_list_;

@@ -169,8 +169,9 @@ std::string CheckTimeout(const std::string& text) {
 
 void AddJobOptions(CLI::App& command, Flags& flags) {
   JobFlags& job = flags.job;
-  command.add_option("PROGRAM", job.program, "Built with `tine c++`; its arguments follow --")
-      ->required()
+  command
+      .add_option("PROGRAM", job.program,
+                  "Built with `tine c++`, unless all tests are commands; its arguments follow --")
       ->type_name("");
   command.add_option("--tests", job.tests, "Run the program once for each test of this list, which is TOML")
       ->type_name("FILE");
@@ -238,6 +239,8 @@ void AddJobCommands(CommandLine& command_line) {
   const auto add = [&](const std::string& name, const std::string& description, auto action) -> CLI::App& {
     return command_line.Add(command_line.root(), name, description, [flags, action, &command_line] {
       flags->job.arguments = command_line.program_arguments();
+      const Destinations& to = flags->destinations;
+      flags->job.destinations = {to.out_folder, to.result_file, to.junit_file};
       return action(*flags);
     });
   };

@@ -5,6 +5,7 @@
 #include "base/glob.h"
 #include "base/quoted.h"
 #include "base/relative_name.h"
+#include "tools/cli/list_images.h"
 #include "tools/cli/named_paths.h"
 
 namespace tine {
@@ -125,8 +126,8 @@ std::set<const Section*> SectionsWithSeveralSeeds(const std::vector<Test>& tests
 
 class Compiler {
  public:
-  Compiler(const ListFile& file, const FileSet& inputs, const AddListedFile& add_file)
-      : file_(file), inputs_(inputs), add_file_(add_file) {}
+  Compiler(const ListFile& file, const FileSet& inputs, const AddListedFile& add_file, ListImages& images)
+      : file_(file), inputs_(inputs), add_file_(add_file), images_(images) {}
 
   Result<TestList> Compile(std::vector<Test> tests, std::uint64_t run_seed,
                            const std::set<const Section*>& with_several_seeds) && {
@@ -155,10 +156,21 @@ class Compiler {
       setup.environment.insert(file_.top.setup.environment.begin(), file_.top.setup.environment.end());
       for (const ListFile::NamedPath& named : section.files) TRY(AddOwnFiles(named, setup));
     }
+    if (!section.command.words.empty()) setup.command = TRY(AddCommand(section));
     bytes_ += Encode(setup).size();
     TRY(file_.CheckSize(section.line, bytes_));
     list_.setups.push_back(std::move(setup));
     return list_.setups.size() - 1;
+  }
+
+  Result<CommandSetup> AddCommand(const Section& section) {
+    if (!list_.commands) list_.commands = TRY(images_.AddPlace(file_, add_file_));
+    CommandSetup command = section.command;
+    for (const auto& [name, path, line] : section.images) {
+      command.images.push_back(TRY(file_.At(line, images_.Add(path, add_file_))));
+    }
+    command.images.push_back(TRY(images_.Add(file_.folder(), add_file_)));
+    return command;
   }
 
   // Each key has a set of its own, so that a folder is listed once whatever else its tests have.
@@ -215,6 +227,7 @@ class Compiler {
   const ListFile& file_;
   const FileSet& inputs_;
   const AddListedFile& add_file_;
+  ListImages& images_;
   TestList list_;
   std::uint64_t bytes_ = 0;
   std::vector<std::uint32_t> top_sets_;
@@ -226,7 +239,7 @@ class Compiler {
 }  // namespace
 
 Result<TestList> CompileList(const ListFile& file, const TestChoice& choice, std::uint64_t run_seed,
-                             const FileSet& inputs, const AddListedFile& add_file) {
+                             const FileSet& inputs, const AddListedFile& add_file, ListImages& images) {
   std::vector<Test> tests = TRY(ExpandSeeds(file, run_seed));
   TRY(CheckNames(file, tests));
   const std::set<const Section*> with_several_seeds = SectionsWithSeveralSeeds(tests);
@@ -234,7 +247,7 @@ Result<TestList> CompileList(const ListFile& file, const TestChoice& choice, std
   for (Test& test : tests) {
     if (const auto earlier = choice.seeds.find(test.name); earlier != choice.seeds.end()) test.seed = earlier->second;
   }
-  return Compiler(file, inputs, add_file).Compile(std::move(tests), run_seed, with_several_seeds);
+  return Compiler(file, inputs, add_file, images).Compile(std::move(tests), run_seed, with_several_seeds);
 }
 
 }  // namespace tine

@@ -10,6 +10,7 @@
 #include "cluster/config/toml_file.h"
 #include "execute/task/pass_pattern.h"
 #include "execute/task/variables.h"
+#include "tools/cli/list_kinds.h"
 
 namespace tine {
 namespace {
@@ -23,6 +24,8 @@ std::uint64_t BytesIn(std::string text) try {
 } catch (const CLI::ValidationError&) {
   return 0;
 }
+
+Result<> AnyText(std::string_view /*text*/) { return {}; }
 
 // One value of the file. Whatever is wrong with it, the remedy is to write it like the example.
 class Value {
@@ -87,11 +90,26 @@ class Value {
       const Value value(file_, node, example_);
       if (node.is_table()) return value.Needs("quotes around a name that has a dot");
       TRY(file_.At(value.line(), CheckFileName(name.str())));
-      const std::string path = TRY(value.Text());
-      if (path.empty()) return value.Needs("a path that is not empty");
-      paths.push_back({std::string(name.str()), file_.path.parent_path() / path, value.line()});
+      paths.push_back({std::string(name.str()), TRY(value.Path()), value.line()});
     }
     return paths;
+  }
+
+  Result<> Command(CommandSetup& command) const {
+    command.is_script = !node_.is_array();
+    if (!node_.is_array() && !node_.is_string()) return Needs("a list of words, or text for the shell");
+    command.words = command.is_script ? std::vector{TRY(Text())} : TRY(Texts(AnyText));
+    if (!command.words.empty() && command.words.front().find_first_not_of(" \t\r\n") != std::string::npos) return {};
+    return Needs("a program to run");
+  }
+
+  Result<std::vector<ListFile::NamedPath>> Images() const {
+    std::vector<ListFile::NamedPath> paths;
+    for (const Value& value : node_.is_string() ? std::vector{*this} : TRY(Elements())) {
+      paths.push_back({.path = TRY(value.Path()), .line = value.line()});
+    }
+    if (paths.size() < CommandSetup::kMostImages) return paths;
+    return Needs(fmt::format("at most {} paths", CommandSetup::kMostImages - 1));
   }
 
   Result<Variables> Environment() const {
@@ -127,6 +145,11 @@ class Value {
 
  private:
   std::uint32_t line() const { return node_.source().begin.line; }
+  Result<std::filesystem::path> Path() const {
+    const std::string path = TRY(Text());
+    if (path.empty()) return Needs("a path that is not empty");
+    return file_.path.parent_path() / path;
+  }
   std::unexpected<Error> Needs(std::string_view what) const {
     const std::string_view key = example_.substr(0, example_.find(' '));
     return file_.Complain(line(), fmt::format("'{}' needs {}; write it as in {}", key, what, example_));
@@ -142,16 +165,20 @@ const std::map<std::string_view, std::string_view>& Examples() {
       {"args", R"(args = ["+cycles=100", "+verbose"])"},
       {"branch_at", "branch_at = 1000"},
       {"clock", R"(clock = "tb.clk")"},
+      {"command", R"(command = ["make", "SIM=icarus"])"},
       {"cost", "cost = 120"},
+      {"cpus", "cpus = 4"},
       {"env", R"(env = { SUITE = "floating", SEED = "{seed}" })"},
       {"expect", R"(expect = { "signature.txt" = "golden/add.txt" })"},
       {"fail", R"(fail = "MISMATCH|TIMEOUT")"},
       {"files", R"(files = { "program.hex" = "tests/add.hex" })"},
+      {"image", R"(image = ["tools.img", "../rtl"])"},
       {"logs", R"(logs = ["sim.log"])"},
       {"max_ticks", "max_ticks = 1_000_000_000"},
       {"max_time", "max_time = 5_000_000"},
       {"memory", R"(memory = "2G")"},
       {"name", R"(name = "add")"},
+      {"outputs", R"(outputs = ["results.xml", "*.fst"])"},
       {"pass", R"(pass = "TEST PASSED")"},
       {"seeds", "seeds = 20, or seeds = [7, 99]"},
       {"timeout", "timeout = 3600"}};
@@ -173,19 +200,23 @@ Result<> CheckLog(const std::string& log) {
 
 Result<> Set(std::string_view key, const Value& value, ListFile::Section& section, std::optional<SharedBoot>& boot) {
   TestSetup& setup = section.setup;
-  if (key == "args") setup.arguments = TRY(value.Texts([](std::string_view /*any*/) { return Result<>(); }));
+  if (key == "args") setup.arguments = TRY(value.Texts(AnyText));
   if (key == "branch_at") boot = TRY(value.Boot());
   if (key == "clock") setup.clock = TRY(value.Text());
+  if (key == "command") TRY(value.Command(section.command));
   if (key == "cost") setup.cost_seconds = TRY(value.Seconds(0));
+  if (key == "cpus") section.command.cpus = TRY(value.Whole(1, CommandSetup::kMostCpus));
   if (key == "env") setup.environment = TRY(value.Environment());
   if (key == "expect") section.expect = std::make_shared<std::vector<ListFile::NamedPath>>(TRY(value.Paths()));
   if (key == "fail") setup.fail = TRY(value.Pattern(CheckPattern));
   if (key == "files") section.files = TRY(value.Paths());
+  if (key == "image") section.images = TRY(value.Images());
   if (key == "logs") setup.logs = TRY(value.Texts(CheckLog));
   if (key == "max_ticks") setup.max_ticks = TRY(value.Whole(1));
   if (key == "max_time") setup.max_time = TRY(value.Whole(1));
   if (key == "memory") setup.memory_bytes = TRY(value.Size());
   if (key == "name") section.name = TRY(value.Checked(CheckName));
+  if (key == "outputs") section.command.outputs = TRY(value.Texts(CheckLog));
   if (key == "pass") setup.pass = TRY(value.Pattern(CheckPassPattern));
   if (key == "seeds") section.seeds = TRY(value.Seeds());
   if (key == "timeout") {
@@ -210,6 +241,7 @@ Result<> ReadSection(const toml::table& table, ListFile::Section& section, ListF
     if (!is_top && key == "branch_at") {
       return file.Complain(line, "'branch_at' is for the whole list; move it above the first [[test]]");
     }
+    section.key_lines[example->first] = line;
     TRY(Set(key.str(), Value(file, node, example->second), section, file.boot));
   }
   if (is_top || !section.name.empty()) return {};
@@ -231,14 +263,20 @@ Result<ListFile> ListFile::Read(const std::filesystem::path& path) {
   defaults.setup.arguments.clear();
   defaults.setup.environment.clear();
   defaults.files.clear();
+  defaults.key_lines.clear();
   file.tests.reserve(tests->as_array()->size());
   std::uint64_t bytes = 0;
   for (const toml::node& test : *tests->as_array()) {
     Section& section = file.tests.emplace_back(defaults);
     TRY(ReadSection(*test.as_table(), section, file));
-    TRY(file.CheckSize(section.line, bytes += Encode(section.setup).size()));
+    TRY(file.CheckSize(section.line, bytes += Encode(section.setup, section.command).size()));
   }
+  TRY(CheckKindsOfKeys(file));
   return file;
+}
+
+bool ListFile::HasCommands() const {
+  return std::ranges::any_of(tests, [](const Section& test) { return !test.command.words.empty(); });
 }
 
 bool ListFile::HasVariables() const {

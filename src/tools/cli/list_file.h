@@ -24,7 +24,10 @@ struct ListFile {
   struct Section {
     std::string name;
     std::uint32_t line = 0;
-    TestSetup setup;  // Without files.
+    std::map<std::string_view, std::uint32_t> key_lines;  // Of its own keys.
+    TestSetup setup;                                      // Without files or a command.
+    CommandSetup command;                                 // Without images, and without words if it has none.
+    std::vector<NamedPath> images;                        // They have no names.
     std::vector<NamedPath> files;
     std::shared_ptr<const std::vector<NamedPath>> expect;                           // Null if it has none.
     std::variant<std::monostate, std::uint32_t, std::vector<std::uint32_t>> seeds;  // None, how many, or which.
@@ -34,6 +37,8 @@ struct ListFile {
   static Result<ListFile> Read(const std::filesystem::path& path);
 
   bool HasVariables() const;
+  bool HasCommands() const;
+  std::filesystem::path folder() const { return path.has_parent_path() ? path.parent_path() : "."; }
 
   std::unexpected<Error> Complain(std::uint32_t line, std::string_view problem) const;
   // For the size of what the tests up to that line have together.

@@ -91,6 +91,7 @@ ExitCode Main(int argc, char** argv) {
   CommandLine command_line;
   command_line.root().add_subcommand("c++", "Build a program; it takes clang++'s arguments");
   AddJobCommands(command_line);
+  AddImageCommand(command_line);
   AddListCommand(command_line);
   AddTestsCommand(command_line);
   AddDashboardCommand(command_line);

@@ -12,8 +12,6 @@ namespace fs = std::filesystem;
 
 constexpr std::chrono::seconds kPatience{60};
 
-fs::path SupportFile(std::string_view name) { return ThisProgram().parent_path().parent_path() / "lib/tine" / name; }
-
 Result<ScratchFolder> TemporaryFolder() {
   const char* chosen = std::getenv("TMPDIR");
   return ScratchFolder::In(chosen == nullptr ? "/tmp" : chosen);

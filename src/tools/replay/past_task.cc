@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error_code.h"
+#include "execute/task/command_runner.h"
 #include "tools/replay/altered_log.h"
 #include "tools/replay/checkpoint_cache.h"
 
@@ -112,6 +113,12 @@ class PastTask::Packs final : public BlobSource {
 };
 
 Result<std::unique_ptr<PastTask>> PastTask::Open(PastRun& past, const TaskId& task) {
+  if (TRY(IsCommand(past.context(), task, past.blobs()))) {
+    return Fail(ErrorKind::kBadInput,
+                "task {} is a command, and only a program that `tine c++` built can be looked into; `tine logs` gives "
+                "its text, and `tine replay` runs it again",
+                task.ToString());
+  }
   return std::unique_ptr<PastTask>(new PastTask(past, TRY(past.Reach(task))));
 }
 

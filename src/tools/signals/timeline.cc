@@ -15,11 +15,12 @@ constexpr std::uint64_t kMostNearStops = 32;
 }  // namespace
 
 Result<std::unique_ptr<TaskTimeline>> TaskTimeline::Open(PastRun& past, const TaskId& task, bool counts_evaluations) {
+  std::unique_ptr<PastTask> opened = TRY(PastTask::Open(past, task));
   const Program& program = *past.context().program;
   std::unique_ptr<TaskTimeline> timeline(
       new TaskTimeline(program, TRY(SignalProbe::Symbols::Of(program)), counts_evaluations));
   std::vector<Generation>& generations = timeline->generations_;
-  generations.push_back({task, TRY(PastTask::Open(past, task))});
+  generations.push_back({task, std::move(opened)});
   while (!generations.back().id.is_root()) {
     const std::uint64_t first =
         TRY(timeline->FirstEvaluationOf({generations.size() - 1, generations.back().task->starts()[0]}));

@@ -2,7 +2,7 @@
 // attempt gives way, and the next goes on in another process, from a file in the folder $TINE_HOPS. The file `log`
 // there gets a line for each checkpoint and each resumption.
 //
-// The linker puts the two functions at the end in front of Runner::Run and Attempt::Run.
+// The linker puts the two functions at the end in front of ProgramRunner::Run and Attempt::Run.
 
 #include <unistd.h>
 

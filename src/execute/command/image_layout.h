@@ -1,0 +1,40 @@
+// From a tree of files to the bytes of its image. It reads no file. See abi/image.h.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/error.h"
+
+namespace tine {
+
+// A folder, a file or a symbolic link.
+struct ImageNode {
+  std::uint16_t mode = 0;  // As st_mode.
+  // A folder's is not used: it gets that of the newest entry below it. So what comes and goes beside the files of an
+  // image, as in /tmp, changes neither the image nor its tests' clocks.
+  std::uint64_t time_ns = 0;
+  std::map<std::string, ImageNode> entries;  // Of a folder.
+  std::string target;                        // Of a link.
+  std::uint64_t size = 0;                    // Of a file.
+  std::size_t contents = 0;  // Of a file: the caller's number for its bytes. Equal ones are stored once.
+};
+
+struct ImageLayout {
+  struct Piece {
+    std::uint64_t start = 0;
+    std::uint64_t size = 0;
+    std::size_t contents = 0;
+  };
+
+  // kBadInput if it passes a limit of the format.
+  static Result<ImageLayout> Of(const ImageNode& root);
+
+  Bytes index;                // The image begins with it.
+  std::vector<Piece> pieces;  // In order. All else is zeros.
+  std::uint64_t image_bytes = 0;
+};
+
+}  // namespace tine

@@ -1,0 +1,170 @@
+#include "execute/task/command_attempt.h"
+
+#include <csignal>
+
+#include "execute/command/command_run.h"
+#include "execute/command/image_index.h"
+#include "execute/task/command_line.h"
+#include "execute/task/shared_images.h"
+#include "execute/task/task_fault.h"
+
+namespace tine {
+namespace {
+
+using abi::command::Ending;
+
+static_assert(CommandSetup::kMostImages < abi::command::kMostImages);
+static_assert(CommandSetup::kMostCpus <= abi::command::kMostCpus);
+
+constexpr std::uint64_t kNsPerSecond = 1'000'000'000;
+constexpr std::uint64_t kChunksReadAhead = 16;
+
+// As a shell would give it.
+std::int32_t ExitCodeOf(const CommandOutcome& outcome) {
+  switch (outcome.ending) {
+    case Ending::kExited:
+      return outcome.status;
+    case Ending::kSignalled:
+      return 128 + outcome.status;
+    case Ending::kOutOfTicks:
+    case Ending::kTimedOut:
+      return 128 + SIGXCPU;
+    case Ending::kFailed:
+      break;
+  }
+  return 1;
+}
+
+}  // namespace
+
+CommandAttempt::CommandAttempt(const RunContext& context, const TaskSpec& task, TaskBlobs& blobs, TaskHost& host)
+    : context_(context),
+      id_(task.id()),
+      blobs_(blobs),
+      host_(host),
+      files_(task.fork.get(), blobs, context.program->descriptor().rules_version, context.file_tables.get(),
+             context.cache.spool()) {}
+
+Result<TaskResult> CommandAttempt::Run(const std::stop_token& stop) {
+  TRY(test_.Find(blobs_));
+  TRY(test_.Start());
+  CommandSpec spec = TRY(Describe());
+  TRY(PlanTimeout(spec));
+  const CommandOutcome outcome = TRY(RunToEnd(std::move(spec), stop));
+  TRY(LogTimeout(outcome));
+  TaskResult result = TRY(Conclude(outcome));
+  TRY(host_.log().Commit());
+  return result;
+}
+
+Result<CommandSpec> CommandAttempt::Describe() {
+  const CommandPlace& place = *test_.list()->commands;
+  kernel_ = TRY(context_.images->ReadKernel(place.kernel, blobs_));
+  CommandSpec spec = {.kernel = *kernel_,
+                      .arguments = CommandLineOf(test_),
+                      .environment = EnvironmentOf(test_, place.folder),
+                      .folder = place.folder,
+                      .seed = test_.Describe().seed,
+                      .cpus = command().cpus,
+                      .max_ticks = test_.setup().max_ticks,
+                      .outputs = OutputGlobsOf(test_)};
+  TRY(AddImages(spec));
+  return spec;
+}
+
+Result<> CommandAttempt::AddImages(CommandSpec& spec) {
+  for (const FileRef& image : command().images) spec.images.push_back(TRY(context_.images->MemoryOf(image)));
+  std::vector<const FileSet*> sets = test_.FileSets();
+  if (!context_.job.inputs.empty()) sets.insert(sets.begin(), &context_.job.inputs);
+  if (sets.empty()) return {};
+  // They are the newest, so that make builds again whatever the images have that was made from others of their names.
+  std::uint64_t newest_ns = 0;
+  for (const FileRef& image : command().images) {
+    const Blob start = TRY(FileReader(blobs_, image).Chunk(0));
+    const Result<abi::ImageHeader> header = ReadImageHeader(start.bytes(), image.size);
+    if (header) newest_ns = std::max(newest_ns, header->newest_time_ns);  // CommandRun refuses a bad one.
+  }
+  files_image_ = TRY(FilesImage::Make(sets, spec.folder, newest_ns + kNsPerSecond));
+  files_memory_ = spec.images.emplace_back(TRY(ImageMemory::Make(files_image_->image_bytes())));
+  return {};
+}
+
+Result<CommandOutcome> CommandAttempt::RunToEnd(CommandSpec spec, const std::stop_token& stop) try {
+  CommandRun run(std::move(spec), *this);
+  const std::stop_callback interrupt(stop, [&] { run.Stop(); });
+  CommandOutcome outcome = TRY(run.Run());
+  usage_ = outcome.usage;
+  memory_.Resize(0);
+  context_.images->Recount();
+  return outcome;
+} catch (const TaskFault& fault) {
+  return CommandOutcome{.ending = Ending::kFailed, .reason = fault.reason};
+}
+
+Result<> CommandAttempt::PlanTimeout(CommandSpec& spec) {
+  if (!test_.setup().timeout) return {};
+  const std::optional<TimeoutMark> logged = TRY(host_.log().NextTimeout([] { return std::optional<TimeoutMark>(); }));
+  is_timeout_open_ = !logged;
+  if (is_timeout_open_) spec.timeout = *test_.setup().timeout;
+  if (logged && logged->stops_at_next) spec.stop_at_call = logged->slices;
+  return {};
+}
+
+Result<> CommandAttempt::LogTimeout(const CommandOutcome& outcome) {
+  if (!is_timeout_open_) return {};
+  const bool is_stopped = outcome.ending == Ending::kTimedOut;
+  const TimeoutMark own = {.slices = is_stopped ? outcome.calls : abi::kNoLimit, .stops_at_next = is_stopped};
+  const std::optional<TimeoutMark> logged = TRY(host_.log().NextTimeout([&] { return std::optional(own); }));
+  if (logged ? logged->slices == own.slices : !is_stopped) return {};
+  return Fail(ErrorKind::kUnavailable, "the input log does not have task {} stopped where it was", id_.ToString());
+}
+
+Result<TaskResult> CommandAttempt::Conclude(const CommandOutcome& outcome) {
+  const bool has_timed_out = outcome.ending == Ending::kTimedOut;
+  TaskResult result = {.outcome = outcome.reason.empty() ? Outcome::kOk : Outcome::kFailed,
+                       .exit_code = ExitCodeOf(outcome),
+                       .reason = has_timed_out ? test_.DescribeTimeout("call", outcome.calls) : outcome.reason,
+                       .test = TestEnd{.timed_out = has_timed_out, .cpu_time = usage_.processor_time}};
+  const auto warn = [&](abi::Warn::Kind kind, const std::vector<std::string>& texts) {
+    for (const std::string& text : texts) test_.AddWarning(kind, text.substr(0, Warning::kMostBytes));
+  };
+  warn(abi::Warn::Kind::kCall, outcome.warnings);
+  TRY(test_.Conclude(result, blobs_));
+  if (result.outcome != Outcome::kOk) warn(abi::Warn::Kind::kFile, outcome.missing_files);
+  result.transcript = std::move(transcriber_).Finish();
+  return result;
+}
+
+Result<> CommandAttempt::ReadImage(std::size_t image, std::uint64_t offset, MutableByteView bytes) {
+  TRY(MakeRoom(bytes.size()));
+  if (image == command().images.size()) return files_image_->Read(offset, bytes, blobs_);
+  const FileReader reader(blobs_, command().images[image]);
+  std::ranges::copy(TRY(reader.ReadRange(offset, bytes.size(), kChunksReadAhead)), bytes.begin());
+  loaded_bytes_ += bytes.size();
+  context_.images->Recount();
+  return {};
+}
+
+std::array<std::uint8_t, 32> CommandAttempt::DrawEntropy() { return test_.RandomSource(/*calls=*/0).bytes; }
+
+Result<> CommandAttempt::AddText(abi::Stream stream, ByteView text) { return test_.AddOwnText(stream, text); }
+
+Result<> CommandAttempt::StartOutput(const std::string& name, std::uint64_t size) {
+  TRY(MakeRoom(name.size()));
+  output_ = TRY(files_.Make(name, size));
+  return {};
+}
+
+Result<> CommandAttempt::AddToOutput(ByteView bytes) {
+  TRY(host_.AwaitTurn());
+  return output_->Write(output_->size(), bytes);
+}
+
+Result<> CommandAttempt::Observe(const CommandUsage& usage) {
+  usage_ = usage;
+  memory_.Resize(usage.memory_bytes + (files_memory_ ? files_memory_->loaded_bytes() : 0));
+  TRY(MakeRoom());
+  return host_.AwaitTurn();
+}
+
+}  // namespace tine

@@ -1,0 +1,57 @@
+#pragma once
+
+#include "execute/command/command.h"
+#include "execute/task/files_image.h"
+#include "execute/task/test_part.h"
+
+namespace tine {
+
+// One execution of a test that is a command. Its text and files are kept and judged just as a bench's are.
+class CommandAttempt final : private CommandHost {
+ public:
+  CommandAttempt(const RunContext& context, const TaskSpec& task, TaskBlobs& blobs, TaskHost& host);
+
+  // Call it once.
+  Result<TaskResult> Run(const std::stop_token& stop);
+
+  const CommandUsage& usage() const { return usage_; }
+  // Of images, which no test on this node had needed before.
+  std::uint64_t loaded_bytes() const { return loaded_bytes_; }
+
+ private:
+  const CommandSetup& command() const { return *test_.setup().command; }
+
+  Result<CommandSpec> Describe();
+  Result<> AddImages(CommandSpec& spec);
+  Result<CommandOutcome> RunToEnd(CommandSpec spec, const std::stop_token& stop);
+  // If the test has a `timeout`. Each follows the log, or adds to it.
+  Result<> PlanTimeout(CommandSpec& spec);
+  Result<> LogTimeout(const CommandOutcome& outcome);
+  Result<TaskResult> Conclude(const CommandOutcome& outcome);
+
+  Result<> ReadImage(std::size_t image, std::uint64_t offset, MutableByteView bytes) override;
+  std::array<std::uint8_t, 32> DrawEntropy() override;
+  Result<> AddText(abi::Stream stream, ByteView text) override;
+  Result<> StartOutput(const std::string& name, std::uint64_t size) override;
+  Result<> AddToOutput(ByteView bytes) override;
+  Result<> Observe(const CommandUsage& usage) override;
+
+  const RunContext& context_;
+  const TaskId id_;
+  TaskBlobs& blobs_;
+  TaskHost& host_;
+  OutFiles files_;
+  Transcriber transcriber_{blobs_, host_};
+  TestPart test_{context_, id_, files_, transcriber_};
+
+  std::shared_ptr<const Bytes> kernel_;
+  std::optional<FilesImage> files_image_;  // It comes after those of the list.
+  std::shared_ptr<ImageMemory> files_memory_;
+  bool is_timeout_open_ = false;  // The log does not yet say whether it is stopped.
+  DraftFile* output_ = nullptr;
+  CommandUsage usage_;
+  std::uint64_t loaded_bytes_ = 0;
+  ledger::Charge memory_{ledger::CurrentTag()};
+};
+
+}  // namespace tine

@@ -1,0 +1,50 @@
+#include "execute/task/command_line.h"
+
+#include <ranges>
+
+#include "execute/task/variables.h"
+
+namespace tine {
+namespace {
+
+std::string GlobOfJust(std::string_view name) {
+  std::string glob;
+  for (const char letter : name)
+    glob += std::string_view("*?[\\").contains(letter) ? std::string{'\\', letter} : std::string{letter};
+  return glob;
+}
+
+}  // namespace
+
+std::vector<std::string> CommandLineOf(const TestPart& test) {
+  const CommandSetup& command = *test.setup().command;
+  const std::vector<std::string> arguments = test.Arguments();
+  std::vector<std::string> words = test.FillInSeed(command.words);
+  if (command.is_script) {
+    std::string script = words.front();
+    if (!arguments.empty()) script.erase(script.find_last_not_of(" \t\n") + 1).append(R"( "$@")");
+    words = {"/bin/sh", "-c", script, "sh"};
+  }
+  words.insert(words.end(), arguments.begin(), arguments.end());
+  return words;
+}
+
+std::vector<std::string> EnvironmentOf(const TestPart& test, const std::string& folder) {
+  Variables fixed = {{"HOME", "/"},   {"LANG", "C"},  {"PATH", "/usr/bin"},
+                     {"PWD", folder}, {"TZ", "UTC0"}, {"USER", "tine"}};
+  std::vector<std::string> texts = test.Environment();
+  for (const std::string& text : texts) fixed.erase(text.substr(0, text.find('=')));
+  for (const auto& [name, value] : fixed) texts.push_back(fmt::format("{}={}", name, value));
+  return texts;
+}
+
+std::optional<std::vector<std::string>> OutputGlobsOf(const TestPart& test) {
+  const TestSetup& setup = test.setup();
+  if (!setup.command->outputs) return std::nullopt;
+  std::vector<std::string> globs = test.FillInSeed(*setup.command->outputs);
+  for (const std::string& log : test.FillInSeed(setup.logs)) globs.insert(globs.end(), {log, GlobOfJust(log)});
+  for (const std::string& name : setup.expect | std::views::keys) globs.push_back(GlobOfJust(name));
+  return globs;
+}
+
+}  // namespace tine

@@ -1,0 +1,17 @@
+// How the keys of a test that is a command become what its kernel is given. A change here needs new rules.
+#pragma once
+
+#include "execute/task/test_part.h"
+
+namespace tine {
+
+// A script's arguments follow its last word, and are also its $1, $2 and so on.
+std::vector<std::string> CommandLineOf(const TestPart& test);
+
+// A bench's fixed variables and PWD, unless the test has its own of those names.
+std::vector<std::string> EnvironmentOf(const TestPart& test, const std::string& folder);
+
+// Its `outputs`, with the files by which it is judged.
+std::optional<std::vector<std::string>> OutputGlobsOf(const TestPart& test);
+
+}  // namespace tine

@@ -1,0 +1,56 @@
+// Some of this host's files, on their way into an image.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <filesystem>
+#include <functional>
+#include <optional>
+
+#include "execute/command/image_layout.h"
+
+namespace tine {
+
+class HostTree {
+ public:
+  // Asked of each real, absolute path below those that are added.
+  using LeaveOut = std::function<bool(const std::filesystem::path&)>;
+
+  explicit HostTree(LeaveOut leave_out) : leave_out_(std::move(leave_out)) {}
+
+  // A file, or a folder and all below it, with every symbolic link on the way there. Links below it are kept as links.
+  // Devices, sockets, pipes and other images are left out. Every error is kBadInput.
+  Result<> Add(const std::filesystem::path& path);
+  // /usr without /usr/local, the links into it, and what its programs need of /etc.
+  Result<> AddSystem();
+
+  std::size_t file_count() const { return sources_.size(); }
+  // If any was left out because this user may not read it.
+  std::optional<std::string> DescribeUnreadable() const;
+
+  Result<ImageLayout> LayOut() const { return ImageLayout::Of(root_); }
+  // Gives `write` the whole image, in order. kBadInput if a file has changed since it was added.
+  Result<> Write(const ImageLayout& layout, const std::function<Result<>(ByteView)>& write) const;
+
+ private:
+  struct Source {
+    std::filesystem::path path;
+    std::uint64_t time_ns = 0;
+  };
+
+  // Adds the folders and links that lead to `path`, and returns where it really is.
+  Result<std::filesystem::path> AddWayTo(const std::filesystem::path& path);
+  // Its folder must be there already.
+  ImageNode& NodeAt(const std::filesystem::path& real);
+  // Without a folder's entries.
+  Result<> Describe(const std::filesystem::path& real, const struct stat& status, ImageNode& node);
+  Result<> AddEntries(const std::filesystem::path& real, ImageNode& folder, const LeaveOut& leave_out);
+
+  const LeaveOut leave_out_;
+  ImageNode root_ = {.mode = S_IFDIR | 0755};
+  std::vector<Source> sources_;  // By ImageNode::contents.
+  std::map<std::pair<dev_t, ino_t>, std::size_t> by_inode_;
+  std::vector<std::filesystem::path> unreadable_;
+};
+
+}  // namespace tine
