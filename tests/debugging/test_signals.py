@@ -251,7 +251,9 @@ def test_diff_of_passing_tests_finds_a_difference_that_leaves_no_trace(tine, kin
     bad = run_list(tine, {name: [f"+glitch={cycle}"] for name, cycle in glitches.items()} | {"same": []}, kind, args=arguments)
     for name, cycle in glitches.items():
         outcome = tine("diff", good, bad, "--task", name, "--json")
-        assert outcome.code == 1 and json.loads(outcome.stdout) == {"time": rise(cycle), "signals": ["tb.poked"]}, outcome
+        found = json.loads(outcome.stdout)
+        assert found.pop("left_out", []) == (["tb.cpu.big"] if name == "late" else []), outcome
+        assert outcome.code == 1 and found == {"time": rise(cycle), "signals": ["tb.poked"]}, outcome
     if kind == "traced":
         check_same_but_for_what_was_added(tine, good, bad)
     else:
