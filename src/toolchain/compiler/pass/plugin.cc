@@ -11,7 +11,6 @@
 #include "toolchain/compiler/pass/debug_notes.h"
 #include "toolchain/compiler/pass/facet_ids.h"
 #include "toolchain/compiler/pass/fewer_spills.h"
-#include "toolchain/compiler/pass/fst_calls.h"
 #include "toolchain/compiler/pass/idle_plusargs.h"
 #include "toolchain/compiler/pass/library_calls.h"
 #include "toolchain/compiler/pass/library_reports.h"
@@ -27,6 +26,7 @@
 #include "toolchain/compiler/pass/ticks.h"
 #include "toolchain/compiler/pass/time_stamp.h"
 #include "toolchain/compiler/pass/visible_stores.h"
+#include "toolchain/compiler/pass/waveform_calls.h"
 #include "toolchain/compiler/pass/whole_variables.h"
 
 namespace tine {
@@ -52,7 +52,7 @@ struct PreparePass : llvm::PassInfoMixin<PreparePass> {
     for (llvm::Function& function : module) {
       DeclareSignalsReadable(function);
       ReportRandomness(function);
-      ReportFstCalls(function);
+      ReportWaveformCalls(function);
       NoteIndexTemplate(function);
       ExemptReferenceCounts(function);
       ReportStreamBufferUse(function);
