@@ -40,3 +40,9 @@ So the pass reports the value that Verilator's generator really starts from. A b
 `seeds` and that argument at the top for directed tests too.
 
 What is left passes as it did: a seed that is read and ignored, as by a `main` that copies all of `argv`; and a private generator with a fixed seed, beside a `+verilator+seed+` that nothing draws from.
+
+### Seeds as a count of copies
+
+The first version failed every test whose seed had not arrived. That broke each list that uses `seeds = N` to get N copies of a program with no stimulus at all: three of our own tests, two benchmarks, and the
+load generators of the farm. Those followed the manual. So a program that evaluates no model, draws from no generator that we can see and is offered no `{seed}` passes, with a warning.
+The price is one false pass: such a program may have a private generator, whose seed the list forgot to give. Any Verilated bench, any use of `rand` or `<random>`, and any misspelt `{seed}` argument still fail.

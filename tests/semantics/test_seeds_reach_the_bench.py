@@ -147,3 +147,14 @@ def test_the_rule_is_for_several_seeds_whichever_of_them_are_chosen(tine, compil
 def test_a_bench_with_no_random_numbers_may_take_verilators_seed(tine, tmp_path):
     listed = write_list(tmp_path, {"t": ["+verilator+seed+{seed}"]}, seeds=2, env={"WAY": "directed"})
     assert tine.run("--tests", listed, build()).code == 0
+
+
+@pytest.mark.parametrize("body, passes", [("return 0;", True), ("return std::rand() < 0;", False)])
+def test_seeds_may_only_repeat_a_program_that_simulates_and_draws_nothing(tine, compile_program, tmp_path, body, passes):
+    ran = tine.run("--tests", write_list(tmp_path, {"t": []}, seeds=2), compile_program(f"#include <cstdlib>\nint main() {{ {body} }}"))
+    assert ran.code == (0 if passes else 1) and ("only repeat one" if passes else REMEDY) in ran.stderr, ran
+
+
+def test_seeds_may_not_repeat_a_model(tine, tmp_path):
+    ran = tine.run("--tests", write_list(tmp_path, {"t": []}, seeds=2, env={"WAY": "directed"}), build())
+    assert ran.code == 1 and REMEDY in ran.stderr, ran

@@ -121,7 +121,10 @@ void BeforePassing() {
     Refuse("its seeds all ran alike, since none reached a generator that drew a number after the branch",
            "branch before the numbers that should differ, or give the test one seed");
   }
-  if (!HasSeedArrived(in_test)) {
+  if (HasSeedArrived(in_test)) return;
+  if (IsOnlyRepeated(in_test)) {
+    Warn("its seeds only repeat one and the same run, since no argument or variable has {seed}");
+  } else {
     FailTask(
         "its seeds all ran alike, since none reached the bench; put {seed} in an argument or variable that it reads, "
         "as "

@@ -57,6 +57,10 @@ void Note(bool RandomnessUsed::* use) {
   if (used && !std::exchange(*used.*use, true)) last_to_add_use = task.identity;
 }
 
+bool UsedAnyGenerator(const RandomnessUsed& in_test) {
+  return in_test.drew_anything || in_test.fixed_engine || in_test.seeded_engine;
+}
+
 bool HasReadSeed() { return used && used->read_seed; }
 
 // Whether the list made it of the test's seed. Verilator reads it as a decimal number.
@@ -158,7 +162,11 @@ bool HasSeedArrived(const RandomnessUsed& in_test) {
   if (in_test.read_seed || in_test.drew_by_seed) return true;
   if (watches_seeds && (in_test.drew || in_test.used_verilators_seed)) return true;
   // A bench with no random numbers has taken the seed, and needs none.
-  return in_test.gave_verilator_its_seed && !in_test.drew_anything && !in_test.fixed_engine && !in_test.seeded_engine;
+  return in_test.gave_verilator_its_seed && !UsedAnyGenerator(in_test);
+}
+
+bool IsOnlyRepeated(const RandomnessUsed& in_test) {
+  return seeded_texts->empty() && !HasEvaluated() && !UsedAnyGenerator(in_test);
 }
 
 void NoteSeedOfRandom(unsigned seed, const void* words) {

@@ -48,6 +48,8 @@ void NoteRandomnessFromNow();
 RandomnessUsed TakeRandomnessUsed();
 // Whether, by all that, the test's seed has reached it. See journal/what-reaches-a-test.md.
 bool HasSeedArrived(const RandomnessUsed& in_test);
+// It simulated no model, drew no number and was offered no seed, so its `seeds` are just a count of copies.
+bool IsOnlyRepeated(const RandomnessUsed& in_test);
 // In a child that is ending: nothing, unless it has added to what it inherited. And then in its parent.
 std::optional<RandomnessUsed> RandomnessForParent();
 void AdoptRandomness(const RandomnessUsed& childs);
