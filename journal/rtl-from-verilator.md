@@ -50,6 +50,7 @@ and nearly every array or struct that is indexed only by constants is replaced b
 
 ## Checks
 
-`tests/harness/writers.py` makes designs in which each assignment stores its own line's number, so a signal's values are the lines that really assign to it. Seeds 0 to 2 pass with 5.006, 5.020, 5.032 and 5.054.
+`tests/harness/writers.py` makes designs in which each assignment stores its own line's number, so a signal's values are the lines that really assign to it. Seeds 0 to 5 pass with 5.006, 0 to 4 with 5.054, and 0 to 2 with 5.020 and 5.032.
 
 **Wrong guesses.** That `MAKE='true #'` would silence a build: Verilator escapes the space, so the `#` goes first among `-MAKEFLAGS` instead. That a macro counts where its use begins: Verilator has only the line where it ends.
+That all of its C++ repeats: the wrapper of a hierarchical block does not, so only the model's own files are compared.

@@ -186,3 +186,12 @@ def test_with_another_verilator_the_link_says_what_will_be_missing(tine, tmp_pat
 
 def test_the_link_says_when_a_model_will_have_no_names(tmp_path):
     assert "will not know Vtb's signals: " in build(tmp_path, "--protect-ids")
+
+
+def test_a_hierarchical_block_has_its_own_bounds(tine, tmp_path):
+    (tmp_path / "tb.sv").write_text(DESIGN.replace("no_inline_module", "hier_block").replace("[0:127]", "[1:128]"))
+    (tmp_path / "main.cpp").write_text(MAIN)
+    command = [VERILATOR, "--cc", "--exe", "--build", "-j", "2", "-Wno-fatal", "--hierarchical", "-MAKEFLAGS", MAKE, "tb.sv"]
+    assert "will not know" not in subprocess.run([*command, tmp_path / "main.cpp"], cwd=tmp_path, check=True, capture_output=True,
+                                                 text=True).stderr
+    assert "from 1 to 128" in SavedTest(tine, tmp_path / "obj_dir/Vtb").refusal("peek", "--end", "unit.mem[0]")

@@ -59,7 +59,8 @@ Result<VerilatedFolder> ReadVerilatedFolder(const fs::path& folder, const ModelO
   for (const fs::path& written : verilation.call.written) {
     if (!is_source(written) && written.extension() != ".h") continue;
     const std::string text = TRY(ReadOutput(folder / written.filename()));
-    verilation.sums[written.filename()] = SumOf(text);
+    // The wrapper of a library or a hierarchical block is no part of the model, and differs from run to run.
+    if (written.filename().native().starts_with(origin.model)) verilation.sums[written.filename()] = SumOf(text);
     is_source(written) ? read.code.AddSource(text) : read.code.AddHeader(text);
   }
   read.code.Finish();
