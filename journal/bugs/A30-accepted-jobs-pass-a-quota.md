@@ -1,6 +1,6 @@
 # A30: jobs that were accepted pass their user's quota
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** A reader of the manual.
 
@@ -8,8 +8,9 @@
 
 **Cause:** A quota is checked only as a job is submitted, and results count when their run ends. The bin was [S105](S105-submit-and-rm-pass-a-quota.md).
 
-**Test:** `tests/isolation/test_owners_and_quotas.py::test_one_job_cannot_store_many_times_its_users_quota`, which is expected to fail.
+**Fix:** An open run's saved progress says what it and the packs take, and that counts as its user's. After each save, and before it records an answer, the lead of a run that has stored over 16 MiB compares its user's total with the quota (`RunQuota`). Past it, the run is aborted, and keeps its finished tests.
+Without those 16 MiB, one job's waveforms would abort every other job of that user's night, and a program that is larger than the quota could never run.
 
-**Breaks:** P122.
+**Test:** `tests/isolation/test_owners_and_quotas.py::test_one_job_cannot_store_many_times_its_users_quota` and `tests/isolation/test_quota_of_running_jobs.py`.
 
-**Known issue:** A quota does not stop jobs that were accepted, so their outputs can fill the disks. `tine rm` and `tine bin purge` free them.
+**Cost:** A search of the index for each save that adds a MiB or more, for users with a quota. What ends between two saves is still kept, and so can pass the quota.

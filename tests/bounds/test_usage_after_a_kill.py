@@ -11,7 +11,6 @@ BENCH = "int main(int argc, char**) { for (volatile long i = 0; argc > 1 || i < 
 
 
 @pytest.mark.cluster
-@pytest.mark.xfail(reason="A57: a run forgets the processor time of a node that is killed", strict=False)
 def test_usage_counts_the_tests_of_a_lead_that_was_killed(start_cluster, compile_program, tmp_path):
     cluster = start_cluster(4, "--slots", 1, "--memory", "256M")
     listed = write_list(tmp_path, {f"t{i}": [] for i in range(24)} | {"hung": ["hang"]})

@@ -32,6 +32,15 @@ int main() {
   for (char c = 0; c != '.'; (void)tine::io::now()) (void)!read(0, &c, 1);
   return Hang();
 }"""
+POLLS = r"""#include <tine/tine.h>
+#include <cstdio>
+volatile long rounds = 0;
+int main() {
+  for (;; (void)tine::io::now()) {
+    if ((rounds = rounds + 1) == 100) puts("polling"), fflush(stdout);
+    for (volatile int i = 0; i < 100'000;) i = i + 1;
+  }
+}"""
 NEVER_FORKS = r"""#include <tine/tine.h>
 volatile bool go_on = false;
 int main() { tine::fork([] { while (!go_on) continue; }).join(); }"""
@@ -52,13 +61,25 @@ def test_an_abort_keeps_a_hung_tasks_last_readings_and_its_forks(nodes, tine, co
         assert outcome.code == 2 and "task 0.0 had forked 1 of its children" in outcome.stderr, outcome
 
 
-@pytest.mark.xfail(reason="NOH7: a task that waits for input cannot commit", strict=True, raises=AssertionError)
-def test_a_task_that_waits_for_input_has_its_last_reading(tine, compile_program):
-    running = tine.start_run("--timeout", 8, compile_program(AWAITS_INPUT), stdin=subprocess.PIPE)
+@pytest.mark.parametrize("nodes", [[], pytest.param(["--nodes", 3], marks=pytest.mark.cluster)], ids=["alone", "nodes"])
+def test_a_task_that_waits_for_input_has_its_last_reading(nodes, tine, compile_program):
+    """NOH7"""
+    running = tine.start_run(*nodes, "--slots", 1, "--timeout", 8, compile_program(AWAITS_INPUT), stdin=subprocess.PIPE)
     running.process.stdin.write(b"x" * 20 + b".")
     running.process.stdin.flush()
     wait_until(lambda: running.process.poll() is not None, "its time is up")
     assert "Breakpoint 1, Hang" in gdb(tine, running.wait().result["run"], "0", "break Hang", "continue")
+
+
+def test_a_task_that_is_lost_lacks_its_last_readings(tine, compile_program):
+    """As docs/limits.md says. It has those on which its text rests."""
+    running = tine.start_run(compile_program(POLLS))
+    wait_until(lambda: "polling" in running.text_so_far(), "it has read the clock")
+    run = running.run_id()
+    send_signal(running.pid, signal.SIGKILL)
+    running.wait()
+    stopped = gdb(tine, run, "0", "continue", "print rounds >= 100")
+    assert "SIGKILL" in stopped and "= true" in stopped, stopped
 
 
 @pytest.mark.xfail(reason="NOH8: nobody counts a task's forks before its process is killed", strict=True, raises=AssertionError)

@@ -157,13 +157,14 @@ def test_another_node_records_the_abort_of_a_lead_whose_disk_is_full(start_clust
     assert words(cancel(cluster, run)) == tests
 
 
-@pytest.mark.parametrize("third_node", ["up", "down"])
-def test_a_test_that_is_shown_outlasts_a_power_cut_at_that_moment(third_node, start_cluster, submit):
-    cluster = start_cluster(3, *SMALL)
+@pytest.mark.parametrize("nodes", [3, 4], ids=["up", "down"])
+def test_a_test_that_is_shown_outlasts_a_power_cut_at_that_moment(nodes, start_cluster, submit):
+    """A fourth node is down."""
+    cluster = start_cluster(nodes, *SMALL)
     pids = [node["pid"] for node in cluster.nodes()]
-    first = "pass" if third_node == "up" else "slow"
+    first = "pass" if nodes == 3 else "slow"
     run = submit(cluster, {"joined": first, "hung": "hang", "unjoined": "fail"})
-    if third_node == "down":
+    if nodes == 4:
         os.killpg(pids.pop(), signal.SIGKILL)
     wait_until(lambda: len(re.findall('"verdict": ?"(passed|failed)', cluster("tests", run, "--json").stdout)) == 2, "two have ended")
     for pid in pids:
@@ -171,7 +172,7 @@ def test_a_test_that_is_shown_outlasts_a_power_cut_at_that_moment(third_node, st
     cluster.down()
     for folder in cluster.dir.glob("nodes/*/data/etcd"):  # So that no task runs again.
         shutil.rmtree(folder)
-    assert words(cancel(cluster.up(3), run)) == {"joined": first, "unjoined": "fail"}
+    assert words(cancel(cluster.up(nodes), run)) == {"joined": first, "unjoined": "fail"}
 
 
 @pytest.mark.skipif(not can_mount(), reason="needs user namespaces")

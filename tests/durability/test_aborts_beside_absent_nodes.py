@@ -10,10 +10,17 @@ import pytest
 
 from harness.etcd import SiteEtcd
 from harness.listed import SUBJECT, verdicts, write_list
-from harness.processes import wait_until
+from harness.processes import cpu_seconds_below, wait_until
 
 pytestmark = pytest.mark.cluster
 SMALL = "--slots", 2, "--memory", "256M"
+PRINTS_AND_HANGS = r"""#include <tine/tine.h>
+#include <cstdio>
+int main() {
+  std::printf("the number is %d\n", 42), std::fflush(stdout);
+  tine::fork([] {}).join();
+  for (volatile bool hangs = true; hangs;) continue;
+}"""
 
 
 def holders_of(cluster, text):
@@ -21,9 +28,9 @@ def holders_of(cluster, text):
     return [node for node, vault in vaults.items() if subprocess.run(["grep", "-rq", text, vault]).returncode == 0]
 
 
-def cancel_without(cluster, run, nodes):
+def cancel_without(cluster, run, nodes, are_down=False):
     """They are down until the abort has been recorded, or waits for them."""
-    for node in nodes:
+    for node in [] if are_down else nodes:
         cluster.kill(node)
     cancelling = cluster.start("cancel", run)
     wait_until(lambda: re.search(f"{run}( waits for its saved tasks|: aborted)", cluster.node_logs()), "a lead has tried")
@@ -51,23 +58,16 @@ def test_an_abort_keeps_saved_tests_while_an_inputs_holders_are_down(start_clust
 
 def test_an_abort_waits_for_the_holders_of_shown_text(start_cluster, compile_program, tmp_path):
     """L193"""
-    code = r"""#include <tine/tine.h>
-#include <cstdio>
-int main() {
-  std::printf("the number is %d\n", 42), std::fflush(stdout);
-  tine::fork([] {}).join();
-  for (volatile bool hangs = true; hangs;) continue;
-}"""
     with SiteEtcd(tmp_path / "etcd") as site:
         cluster = start_cluster(7, *SMALL, *site.flags)
-        run = cluster.submit(compile_program(code))
+        run = cluster.submit(compile_program(PRINTS_AND_HANGS))
         shown = wait_until(lambda: cluster("logs", run).stdout, "its text is shown")
         outcome = cancel_without(cluster, run, {cluster.lead_of(run), *holders_of(cluster, "the number is 42")})
         assert outcome.stdout == shown, outcome
 
 
-@pytest.mark.xfail(strict=False, reason="L192 is open")
 def test_an_abort_keeps_saved_tests_beside_an_inputs_holder_with_a_new_disk(start_cluster, compile_program, tmp_path):
+    """L192"""
     with SiteEtcd(tmp_path / "etcd") as site:
         cluster = start_cluster(5, *SMALL, *site.flags)
         (tmp_path / "input").write_text("the text of the input")
@@ -79,33 +79,52 @@ def test_an_abort_keeps_saved_tests_beside_an_inputs_holder_with_a_new_disk(star
             cluster.kill(node)
         cluster.destroy(emptied)
         cluster.restart(emptied)
-        cluster.start("cancel", run)
-        wait_until(lambda: f"{run}: aborted" in cluster.node_logs(), "it is aborted", timeout_s=60)
+        cancel_without(cluster, run, absent, are_down=True)
         assert verdicts(cluster, run).get("good") == "passed"
 
 
-@pytest.mark.xfail(strict=False, reason="L193 is open")
-def test_shown_text_outlasts_a_cancel_after_a_new_lead_has_begun_without_it(start_cluster, compile_program, tmp_path):
-    code = r"""#include <tine/tine.h>
-#include <cstdio>
-int main() {
-  for (volatile long i = 0; i < 8'000'000'000;) i = i + 1;
-  std::printf("the number is %d\n", 42), std::fflush(stdout);
-  tine::fork([] {}).join();
-  for (volatile bool hangs = true; hangs;) continue;
-}"""
+def test_a_new_lead_neither_goes_on_nor_aborts_without_the_holders_of_shown_text(start_cluster, compile_program, tmp_path):
+    """L193"""
     with SiteEtcd(tmp_path / "etcd") as site:
         cluster = start_cluster(7, *SMALL, *site.flags)
-        run = cluster.submit(compile_program(code))
-        shown = wait_until(lambda: cluster("logs", run).stdout, "its text is shown", timeout_s=30)
-        absent = {cluster.lead_of(run), *holders_of(cluster, "the number is 42")}
+        run = cluster.submit(compile_program(PRINTS_AND_HANGS))
+        shown = wait_until(lambda: cluster("logs", run).stdout, "its text is shown")
+        holders = holders_of(cluster, "the number is 42")
+        absent = {cluster.lead_of(run), *holders}
         for node in absent:
             cluster.kill(node)
-        wait_until(lambda: f"{run}: cannot read what" in cluster.node_logs(), "a lead has given up on it", timeout_s=30)
-        cluster.check("cancel", run)
-        for node in absent:
-            cluster.restart(node)
-        assert cluster.wait(run).stdout == shown
+        waits = re.compile(r"waits for its saved tasks and text on (n[^;]*);")
+        wait_until(lambda: waits.search(cluster("logs", run).stderr), "a new lead waits")
+        cancelled = cluster("cancel", run)
+        named = waits.search(cancelled.stderr)
+        assert cancelled.code == 4 and named, cancelled
+        cluster.restart(named[1].split(", ")[0])
+        assert set(named[1].split(", ")) <= absent and cluster.wait(run).stdout == shown
+
+
+def test_nothing_more_is_shown_while_there_is_no_third_node_to_save_it(start_cluster, compile_program):
+    code = r"""#include <cstdio>
+#include <unistd.h>
+int main() {
+  puts("first"), fflush(stdout);
+  for (volatile long i = 0; i < 1L << 62;) {
+    if ((i = i + 1) % 100'000'000 == 0) puts("more"), fflush(stdout);
+  }
+}"""
+    cluster = start_cluster(3, *SMALL)
+    run = cluster.submit(compile_program(code))
+    wait_until(lambda: cluster("logs", run).stdout, "its text is shown")
+    third = next(node["id"] for node in cluster.nodes() if node["id"] != cluster.lead_of(run))
+    cluster.kill(third)
+    wait_until(lambda: "too few nodes" in cluster.node_logs(), "a save has failed")
+    shown = cluster.check("logs", run)
+    assert shown.startswith("first\n")
+    used = cpu_seconds_below(cluster.node(cluster.lead_of(run))["pid"])
+    wait_until(lambda: cpu_seconds_below(cluster.node(cluster.lead_of(run))["pid"]) > used + 2, "it has printed more")
+    assert cluster.check("logs", run) == shown
+    cluster.restart(third)
+    wait_until(lambda: len(cluster("logs", run).stdout) > len(shown), "more is shown")
+    cluster.check("cancel", run)
 
 
 def test_children_that_were_lost_with_the_lead_are_named(start_cluster, compile_program):

@@ -81,12 +81,12 @@ def test_a_run_whose_user_is_revoked_does_not_say_that_there_was_none(start_clus
     assert running.process.wait(120) == 4
 
 
-@pytest.mark.xfail(reason="A30: a quota is checked only as a job is submitted", strict=True, raises=AssertionError)
 def test_one_job_cannot_store_many_times_its_users_quota(start_cluster, compile_program):
     cluster = start_cluster(3, "--slots", 1)
     alice = add_user(cluster, "alice")
     cluster.check("cluster", "quota", "--user", "alice", "--bytes", "1M")
-    assert alice("run", compile_program(NOISE), "--", 32, 1).code != 0
+    outcome = alice("run", compile_program(NOISE), "--", 32, 1)
+    assert outcome.code == 4 and "past the quota of 1048576" in outcome.stderr, outcome
 
 
 def test_an_assign_to_the_importer_outlasts_the_administrators_import(start_cluster, tine, tmp_path):

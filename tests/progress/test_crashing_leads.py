@@ -11,6 +11,7 @@ from harness.cluster import Cluster
 from harness.processes import is_running, wait_until
 
 ENDLESS = "int main() { for (volatile int i;;) i = 0; }"
+PRINTS = '#include <cstdio>\nint main() { puts("shown"), fflush(stdout); for (volatile int i;;) i = 0; }'
 
 
 @pytest.fixture
@@ -39,6 +40,19 @@ def test_a_run_is_aborted_once_three_of_its_leads_have_crashed(cluster, compile_
     assert result["status"] == "aborted" and "keeps ending its leads" in result["reason"], result
     assert cluster.run(compile_program("int main() {}")).code == 0
     wait_until(lambda: not Path(cluster.node("n0")["data_dir"], "crashes").exists(), "it will not be counted again")
+
+
+def test_crashes_that_are_reported_later_cost_nothing_that_was_shown(cluster, compile_program):
+    """L340. Each crash that a node has noted is reported when it is back."""
+    run = cluster.submit(compile_program(PRINTS))
+    shown = wait_until(lambda: cluster("logs", run).stdout, "its text is shown")
+    pid, crashes = cluster.node("n0")["pid"], Path(cluster.node("n0")["data_dir"], "crashes")
+    os.kill(pid, signal.SIGSEGV)
+    wait_until(lambda: not is_running(pid), "the node has ended")
+    crashes.write_bytes(crashes.read_bytes() * 5)
+    cluster.restart("n0")
+    outcome = cluster.wait(run, timeout_s=60)
+    assert "keeps ending its leads" in outcome.result["reason"] and outcome.stdout == shown, outcome
 
 
 def test_leads_that_are_killed_do_not_count_against_a_run(cluster, compile_program):

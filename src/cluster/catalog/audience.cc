@@ -7,15 +7,24 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t kTailBytes = 1 << 20;
 // Any number of clients may watch. Those that are answered together share one tail's worth; any other gets this.
 constexpr std::size_t kLittleTextBytes = 4 << 10;
 constexpr std::size_t kMaxQuestionsAtOnce = 32;
-constexpr auto kQuestionHold = 2s;
+// A task that is told to ask again commits its log, for which an abort waits.
+constexpr auto kQuestionHold = 1s;
+static_assert(kQuestionHold < LastReport::kPatience);
 // Long enough for a client to give up on a paused node and find the run again.
 constexpr auto kClientPatience = 20s;
 
-std::size_t ShareOfText(std::size_t watchers) { return 2 * kTailBytes / std::max<std::size_t>(watchers, 1) + 1; }
+std::size_t ShareOfText(std::size_t watchers) {
+  return 2 * TextTail::kLeastKeptBytes / std::max<std::size_t>(watchers, 1) + 1;
+}
+
+TextPosition PositionOf(const WatchRun& request) { return {request.stdout_offset, request.stderr_offset}; }
+
+bool HasMore(TextPosition one, TextPosition than) {
+  return one.stdout_bytes > than.stdout_bytes || one.stderr_bytes > than.stderr_bytes;
+}
 
 }  // namespace
 
@@ -62,23 +71,17 @@ void Audience::Sample(LogRequest request, Respond<SampleWorld> respond, Time now
 }
 
 void Audience::AddText(abi::Stream stream, ByteView text, bool is_held_back) {
-  Tail& tail = stream == abi::Stream::kStdout ? stdout_ : stderr_;
-  Append(tail.bytes, text);
-  if (!is_held_back) Release({stdout_.end(), stderr_.end()});
-  if (tail.bytes.size() <= 2 * kTailBytes) return;
-  tail.offset += tail.bytes.size() - kTailBytes;
-  tail.bytes.erase(tail.bytes.begin(), tail.bytes.end() - kTailBytes);
+  text_.Add(stream, text);
+  if (!is_held_back) Release(text_.end());
 }
 
-std::optional<Audience::TextEnds> Audience::TextToRelease() const {
-  if (watchers_.empty() || (stdout_.released == stdout_.end() && stderr_.released == stderr_.end()))
-    return std::nullopt;
-  return TextEnds{stdout_.end(), stderr_.end()};
+std::optional<TextPosition> Audience::TextToRelease() const {
+  if (watchers_.empty() || !HasMore(text_.end(), released_)) return std::nullopt;
+  return text_.end();
 }
 
-void Audience::Release(const TextEnds& ends) {
-  stdout_.released = std::max(stdout_.released, ends.stdout_bytes);
-  stderr_.released = std::max(stderr_.released, ends.stderr_bytes);
+void Audience::Release(TextPosition end) {
+  if (HasMore(end, released_)) released_ = end;
 }
 
 Result<> Audience::Tick(const Progress& progress, Time now) {
@@ -106,20 +109,14 @@ Result<> Audience::Tick(const Progress& progress, Time now) {
 
 void Audience::Close(Result<RunEntry> outcome) {
   outcome_ = std::move(outcome);
-  if (*outcome_) Release({stdout_.end(), stderr_.end()});
+  // An abort may have kept less than this lead has.
+  if (*outcome_ && IsAnswer((*outcome_)->status)) Release(text_.end());
   for (const Question& question : std::exchange(questions_, {})) Sample(question.request, question.respond, {});
   const std::size_t text_bytes = ShareOfText(watchers_.size());
   for (const Watcher& watcher : std::exchange(watchers_, {})) Answer(watcher, text_bytes);
 }
 
-Bytes Audience::Tail::From(std::uint64_t wanted, std::size_t most_bytes) const {
-  return Has(wanted) ? ToBytes(ByteView(bytes).subspan(wanted - offset, std::min(released - wanted, most_bytes)))
-                     : Bytes();
-}
-
-bool Audience::HasTextFor(const WatchRun& request) const {
-  return stdout_.Has(request.stdout_offset) || stderr_.Has(request.stderr_offset);
-}
+bool Audience::HasTextFor(const WatchRun& request) const { return HasMore(released_, PositionOf(request)); }
 
 bool Audience::IsTooOldFor(const WatchRun& request, const Question& question) const {
   if (question.request.is_of_stdin() || !request.asked) return false;  // Stdin's bytes never change.
@@ -140,9 +137,9 @@ std::vector<LogRequest> Audience::NewQuestions(const WatchRun& request) const {
 void Audience::Answer(const Watcher& watcher, std::size_t text_bytes) const {
   if (outcome_ && !*outcome_) return watcher.respond(std::unexpected(outcome_->error()));
   RunNews news{.progress = progress_,
-               .stdout_text = stdout_.From(watcher.request.stdout_offset, text_bytes),
-               .stderr_text = stderr_.From(watcher.request.stderr_offset, text_bytes),
-               .questions = NewQuestions(watcher.request)};
+               .questions = NewQuestions(watcher.request),
+               .has_missed_text = !outcome_ && !text_.Reaches(PositionOf(watcher.request))};
+  text_.Read(PositionOf(watcher.request), released_, text_bytes, news);
   if (!news.questions.empty()) news.asked = asked_;
   if (outcome_) news.settled = **outcome_;
   watcher.respond(std::move(news));

@@ -5,6 +5,7 @@
 
 #include "abi/calls.h"
 #include "cluster/catalog/courier.h"
+#include "cluster/catalog/text_tail.h"
 
 namespace tine {
 
@@ -18,15 +19,11 @@ class Audience {
 
   void Watch(WatchRun request, Respond<WatchRun> respond, Time now);
   void Sample(LogRequest request, Respond<SampleWorld> respond, Time now);
-  // Text that is held back waits for Release, for later text that is not, or until the run is settled.
+  // Text that is held back waits for Release, for later text that is not, or for the run's answer.
   void AddText(abi::Stream stream, ByteView text, bool is_held_back = false);
-  struct TextEnds {
-    std::uint64_t stdout_bytes = 0;
-    std::uint64_t stderr_bytes = 0;
-  };
   // Nothing unless somebody is waiting for text that is held back.
-  std::optional<TextEnds> TextToRelease() const;
-  void Release(const TextEnds& ends);
+  std::optional<TextPosition> TextToRelease() const;
+  void Release(TextPosition end);
 
   // For when a client may have been unable to get through, so that its silence until now says nothing.
   void ExcuseSilence(Time now) { last_attended_ = std::max(last_attended_, now); }
@@ -36,15 +33,6 @@ class Audience {
   void Close(Result<RunEntry> outcome);
 
  private:
-  // The latest bytes of a stream. A client that falls further behind gets the rest from the record.
-  struct Tail {
-    std::uint64_t offset = 0;
-    Bytes bytes;
-    std::uint64_t released = 0;  // Up to this offset.
-    std::uint64_t end() const { return offset + bytes.size(); }
-    bool Has(std::uint64_t wanted) const { return wanted >= offset && wanted < released; }
-    Bytes From(std::uint64_t wanted, std::size_t most_bytes) const;
-  };
   struct Watcher {
     WatchRun request;
     Respond<WatchRun> respond;
@@ -62,7 +50,7 @@ class Audience {
   bool IsTooOldFor(const WatchRun& request, const Question& question) const;
   std::vector<LogRequest> NewQuestions(const WatchRun& request) const;
   bool HasTextFor(const WatchRun& request) const;
-  // With at most so much of each stream.
+  // With at most so much text.
   void Answer(const Watcher& watcher, std::size_t text_bytes) const;
 
   const std::string user_;
@@ -70,8 +58,8 @@ class Audience {
   const std::vector<std::string> live_names_;
 
   Progress progress_;
-  Tail stdout_;
-  Tail stderr_;
+  TextTail text_;  // A client that falls further behind gets the rest from the record.
+  TextPosition released_;
   std::vector<Watcher> watchers_;
   std::vector<Question> questions_;
   Time last_attended_;

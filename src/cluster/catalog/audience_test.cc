@@ -79,6 +79,27 @@ TEST_F(AudienceTest, AWatcherIsHeldUntilThereIsProgressOrText) {
   EXPECT_TRUE(news_);
 }
 
+// B105.
+TEST_F(AudienceTest, TextComesInTheOrderOfWriting) {
+  audience_.AddText(abi::Stream::kStdout, AsBytes("seen"));
+  audience_.AddText(abi::Stream::kStderr, AsBytes("a"));
+  audience_.AddText(abi::Stream::kStdout, AsBytes("bc"));
+  audience_.AddText(abi::Stream::kStderr, AsBytes("def"));
+  audience_.AddText(abi::Stream::kStderr, AsBytes("held"), /*is_held_back=*/true);
+  Watch({.stdout_offset = 4});
+  ASSERT_TRUE(audience_.Tick({}, now_));
+  EXPECT_EQ(AsText(news_->stdout_text), "bc");
+  EXPECT_EQ(AsText(news_->stderr_text), "adef");
+  EXPECT_THAT(news_->turns, ElementsAre(0, 1, 2, 3));
+}
+
+TEST_F(AudienceTest, TextThatWasHeldBackIsNotShownAtAnAbort) {
+  audience_.AddText(abi::Stream::kStdout, AsBytes("x"), /*is_held_back=*/true);
+  Watch({});
+  audience_.Close(RunEntry{.stage = RunStage::kSettled, .status = RunStatus::kAborted});
+  EXPECT_THAT(news_->stdout_text, IsEmpty());
+}
+
 TEST_F(AudienceTest, AClientIsMissedOnlyWhenATaskNeedsIt) {
   now_ += 1h;
   EXPECT_TRUE(audience_.Tick({}, now_));

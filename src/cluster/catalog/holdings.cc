@@ -212,12 +212,22 @@ Result<Manifest> Holdings::WithHeld(const Stock& stock) {
   return ManifestOf(entry, std::move(files));
 }
 
-Result<std::vector<FileRef>> Holdings::Keep(const RunEntry& entry, const std::function<Result<>()>& may_pin) {
+Result<std::vector<FileRef>> Holdings::Keep(const RunEntry& entry, const std::function<Result<>()>& may_pin,
+                                            std::span<const std::uint32_t> left_parts) {
   const Proofs::Freshness to_acknowledge{.begun_since = FirstHeardOf(entry.id)};
   const bool is_settled = entry.stage == RunStage::kSettled;
-  const Stock stock = TRY(
-      std::move(TakeStock({&entry, 1}, is_settled ? to_acknowledge : Proofs::Freshness{.is_recent = false}).front()));
+  const RunEntry asked = WithoutLeftParts(entry, left_parts);
+  Stock stock = TRY(
+      std::move(TakeStock({&asked, 1}, is_settled ? to_acknowledge : Proofs::Freshness{.is_recent = false}).front()));
   if (!stock.lacking.empty()) return stock.lacking;
+  // They keep their holders; but HasSameProof must not take them for proved here.
+  stock.entry = entry;
+  for (const std::uint32_t part : left_parts) {
+    if (part >= entry.parts.size()) continue;
+    for (Member& holder : stock.entry.parts[part].holders) {
+      if (holder.node == self_) holder.incarnation = kUnproven;
+    }
+  }
   if (entry.stage == RunStage::kOpen) {
     for (const FileRef& file : stock.files) proofs_.Prepare(file, to_acknowledge);
   }

@@ -57,7 +57,8 @@ class Holdings {
   void AwaitPins();
   // See KeepRun. A settled entry is what acknowledges a run, so for that every file is proved by a recent reading,
   // begun since this node first heard of the run. For an earlier entry those readings are only started.
-  Result<std::vector<FileRef>> Keep(const RunEntry& entry, const std::function<Result<>()>& may_pin = {});
+  Result<std::vector<FileRef>> Keep(const RunEntry& entry, const std::function<Result<>()>& may_pin = {},
+                                    std::span<const std::uint32_t> left_parts = {});
   // Lacking, by readings that will also do for acknowledging the run while they are recent.
   Result<std::vector<FileRef>> LackingForRun(RunId run, const std::vector<FileRef>& files);
   // Syncs and pins files that are here, until the run is settled. With `last_progress` they are the run's progress,

@@ -56,6 +56,16 @@ TEST_F(HoldingsTest, ADamagedFileStaysPinnedUntilEtcdGivesItToAnother) {
   EXPECT_EQ(vault_->ListDamagedRuns(), std::vector<RunId>());
 }
 
+// L192.
+TEST_F(HoldingsTest, APartThatIsLeftIsNeitherAskedForNorTakenForProved) {
+  RunEntry entry{.id = RunId{1}, .version = 1, .stage = RunStage::kRecorded};
+  entry.parts = {{.file = {100, HashBytes(Bytes(100, 2))}}, PartOf(Bytes(100, 1))};
+  for (Part& part : entry.parts) part.holders = {{kSelf, etcd::Incarnation{1}}};
+  ASSERT_EQ(holdings_.Keep(entry), std::vector{entry.parts[0].file});
+  ASSERT_EQ(holdings_.Keep(entry, {}, std::array{0U}), std::vector<FileRef>());
+  EXPECT_EQ(holdings_.StillProved(entry), std::set{entry.parts[1].file});
+}
+
 TEST_F(HoldingsTest, AnExpiryIsStillPutBackIfARepairComesBeforeTheCensus) {
   constexpr etcd::Era kNow{2};
   RunEntry unexpired{.id = RunId{1}, .version = RunEntry::FirstVersionOf(kNow), .stage = RunStage::kSettled};

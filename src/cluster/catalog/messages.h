@@ -160,7 +160,9 @@ struct KeepRun {
   RunEntry entry;
   // The incarnations that will be credited with a copy. Any other process of one of those nodes refuses.
   std::vector<Member> credited;
+  std::vector<std::uint32_t> left_parts;  // It need not prove these. A node before 0.7.0 does all the same.
   TINE_FIELDS(entry, credited)
+  TINE_ADDED_FIELDS(left_parts)
 };
 
 // Prove, sync and pin files of an open run that its entry does not name. It first fetches from `sources` what it lacks.
@@ -420,8 +422,11 @@ struct RunNews {
   Bytes stderr_text;
   std::vector<LogRequest> questions;  // For the client that attends.
   std::optional<QuestionCount> asked;
+  // The order of writing: so many bytes of stdout, then of stderr, and so on. What is left of each comes after those.
+  std::vector<std::uint64_t> turns;
+  bool has_missed_text = false;  // The lead no longer has at hand what comes next. ShowRun does.
   TINE_FIELDS(settled, progress, stdout_text, stderr_text, questions)
-  TINE_ADDED_FIELDS(asked)
+  TINE_ADDED_FIELDS(asked, turns, has_missed_text)
 };
 
 // Answered at once when the run is settled or has a new question, and within a fraction of a second if it has other

@@ -160,6 +160,10 @@ std::vector<NodeId> PackLedger::NeededNodes() const {
   return {needed.begin(), needed.end()};
 }
 
+bool PackLedger::IsNeededForTasks(const Entry& entry) const {
+  return std::ranges::any_of(entry.contents.tasks, [&](const TaskId& task) { return FindPackOf(task) == &entry; });
+}
+
 const PackLedger::Entry* PackLedger::FindPackOf(const TaskId& task) const {
   const auto place = place_of_task_.find(task);
   return place == place_of_task_.end() ? nullptr : &entries_[place->second];

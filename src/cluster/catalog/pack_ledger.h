@@ -69,6 +69,8 @@ class PackLedger {
   // In the order in which they were added.
   const std::vector<Entry>& entries() const { return entries_; }
   const Entry* FindPackOf(const TaskId& task) const;
+  // False if it has no task, or if each has been saved again since.
+  bool IsNeededForTasks(const Entry& entry) const;
   // Every node that may have pinned something for the run.
   const std::set<NodeId>& nodes() const { return nodes_; }
   // Those that some pack relies on: the holders of its group, and all its others until those have it.

@@ -82,6 +82,9 @@ Proposal Proposal::ForSettling(RunEntry entry, std::chrono::milliseconds now) {
 Proposal Proposal::ForOutputs(RunEntry entry) {
   Proposal proposal(std::move(entry));
   proposal.is_for_outputs_ = true;
+  for (std::uint32_t i = 0; i < proposal.entry_.parts.size(); ++i) {
+    if (!proposal.entry_.parts[i].is_output()) proposal.left_parts_.insert(i);
+  }
   return proposal;
 }
 
@@ -206,13 +209,25 @@ std::vector<Member> Proposal::HoldersInRepair(std::size_t part, const ClusterVie
 
 Result<std::vector<Member>> Proposal::HoldersOf(std::size_t part, const ClusterView& view) const {
   if (before_repair_) return HoldersInRepair(part, view);
-  if (is_for_outputs_ && !entry_.parts[part].is_output()) return entry_.parts[part].holders;
+  if (left_parts_.contains(part)) return entry_.parts[part].holders;
   const PlacementKey key = KeyOfPart(entry_, entry_.parts[part]);
   std::vector<Member> holders = Place(view, key, entry_.parts[part].holders, failures_);
   const bool makes_do = IsFinished(entry_.status) && !IsAnswer(entry_.status);
   if (makes_do) holders = TopUp(view, key, std::move(holders), entry_.parts[part].holders, failures_);
-  if (holders.size() < (makes_do ? 1 : view.copies())) return std::unexpected(ExplainShortage(view, failures_));
+  if (holders.size() < view.copies() && (!makes_do || MustWaitForMoreThan(holders.size(), part, view))) {
+    return std::unexpected(ExplainShortage(view, failures_));
+  }
   return holders;
+}
+
+// One node that is up and does not answer may be at fault itself. If there are more, it may be this one. What was shown
+// must not then be left to this one's disk, since all other holders let go once the run is settled.
+bool Proposal::MustWaitForMoreThan(std::size_t copies, std::size_t part, const ClusterView& view) const {
+  const auto is_unreached = [&](const auto& failure) {
+    return view.live.contains(failure.first) && failure.second.kind != ErrorKind::kAbort;
+  };
+  const bool has_more_now = recorded_ ? copies < (*recorded_)[part].holders.size() : entry_.must_keep_progress();
+  return copies == 0 || (has_more_now && std::ranges::count_if(failures_, is_unreached) > 1);
 }
 
 }  // namespace tine

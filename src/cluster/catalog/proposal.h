@@ -39,11 +39,11 @@ class Proposal {
   // any list of holders that has not been proved is first secured as recorded. `now` is since 1970.
   static Proposal ForSettling(RunEntry entry, std::chrono::milliseconds now);
 
-  // For an abort whose job cannot be had just now. Only its outputs are secured: the other parts stay where they are.
+  // For recording an abort, which must not depend on the nodes that have its job. All parts but its outputs are left.
   static Proposal ForOutputs(RunEntry entry);
 
   // A job and an answer need all their copies, and fail as ExplainShortage says. A run that has ended with no answer
-  // makes do with the nodes that are up, and is topped up by repair.
+  // makes do with the nodes that are up and have room, and is topped up by repair.
   Result<Step> Next(const ClusterView& view);
   // `lacking` is empty if the node has kept the entry.
   void OnAnswer(NodeId node, std::vector<FileRef> lacking);
@@ -64,6 +64,7 @@ class Proposal {
   Result<> ChooseHolders(const ClusterView& view);
   void ChooseStage();
   Result<std::vector<Member>> HoldersOf(std::size_t part, const ClusterView& view) const;
+  bool MustWaitForMoreThan(std::size_t copies, std::size_t part, const ClusterView& view) const;
   std::vector<Member> HoldersInRepair(std::size_t part, const ClusterView& view) const;
 
   RunEntry entry_;

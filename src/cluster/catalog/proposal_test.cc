@@ -42,6 +42,20 @@ TEST(Proposal, ACopyCountsOnlyOnceItIsKept) {
   EXPECT_TRUE(std::holds_alternative<Proposal::Secured>(*proposal.Next(view)));
 }
 
+// L340.
+TEST(Proposal, AnAbortIsNotLeftToALeadThatMayBeCutOff) {
+  ClusterView view = ViewOf(3);
+  RunEntry entry = AnsweredRun(RunStage::kRecorded);
+  entry.status = RunStatus::kAborted;
+  const Failures unreached = {{NodeId{1}, kSilent}, {NodeId{2}, kSilent}};
+  EXPECT_TRUE(CarryOut(entry, view, unreached));
+  entry.progress.emplace();
+  EXPECT_EQ(CarryOut(entry, view, unreached).error().kind, ErrorKind::kUnavailable);
+  EXPECT_TRUE(CarryOut(entry, view, {{NodeId{1}, kDiskFull}, {NodeId{2}, kSilent}}));
+  view.live.erase(NodeId{1});
+  EXPECT_TRUE(CarryOut(entry, view, unreached));
+}
+
 TEST(Proposal, AHolderThatRestartsOnTheWayProvesItsShareAgain) {
   ClusterView view = ViewOf(3);
   Proposal proposal(AnsweredRun(RunStage::kSettled));

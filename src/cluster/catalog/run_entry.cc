@@ -176,6 +176,13 @@ bool StoredEntry::IsDamaged() const {
 Bytes EncodeEntry(const RunEntry& entry) { return Encode(kCatalogFormat, entry); }
 Result<RunEntry> DecodeEntry(ByteView bytes) { return DecodeVersioned<RunEntry>(bytes, "a run's entry"); }
 
+RunEntry WithoutLeftParts(RunEntry entry, std::span<const std::uint32_t> left_parts) {
+  for (const std::uint32_t part : left_parts) {
+    if (part < entry.parts.size()) entry.parts[part].holders.clear();
+  }
+  return entry;
+}
+
 Result<std::vector<FileRef>> ListFiles(const Part& part, BlobSource& source) {
   if (part.is_list()) {
     auto files = TRY(Decode<std::vector<FileRef>>(TRY(FileReader(source, part.file).ReadAll()), "a list of files"));

@@ -96,15 +96,16 @@ struct LogPlace {
 struct ProgressPlace {
   FileRef file;
   std::vector<NodeId> holders;
-  std::uint64_t log_appends = 0;   // It rests on this many appends to the input log.
-  bool is_of_second_pass = false;  // Only earlier releases set it. Unless it is, their second pass uses no pack.
-  std::uint64_t tasks = 0;         // The most that its packs have had.
-  Epoch advanced_in{};             // When that last rose.
+  std::uint64_t log_appends = 0;     // It rests on this many appends to the input log.
+  bool is_of_second_pass = false;    // Only earlier releases set it. Unless it is, their second pass uses no pack.
+  std::uint64_t tasks = 0;           // The most that its packs have had.
+  Epoch advanced_in{};               // When that last rose.
   std::vector<NodeId> pack_holders;  // A drain waits until neither these nor `holders` include its nodes.
   // The epoch of the lead that sent it to its holders, and how many that had sent, whether or not etcd heard of them.
   std::pair<Epoch, std::uint64_t> serial;
+  std::uint64_t bytes = 0;  // Of one copy of its files and packs, which count against its user's quota.
   TINE_FIELDS(file, holders, log_appends, is_of_second_pass)
-  TINE_ADDED_FIELDS(tasks, advanced_in, pack_holders, serial)
+  TINE_ADDED_FIELDS(tasks, advanced_in, pack_holders, serial, bytes)
   bool operator==(const ProgressPlace&) const = default;
 };
 
@@ -172,6 +173,8 @@ struct RunEntry {
   bool has_been_restored() const { return restore_time.count() != 0 && restore_time != start_time; }
   const Part* FindPart(PartRole role) const;
   const Part* results() const { return FindPart(PartRole::kResults); }
+  // A client may have been shown some of its progress, so it must not end with less, unless it is removed.
+  bool must_keep_progress() const { return progress && !binned; }
   // An answer, or what an aborted run had finished. Neither can be made again.
   bool has_settled_results() const { return stage == RunStage::kSettled && results() != nullptr; }
   // Also if neither has any.
@@ -222,6 +225,9 @@ struct StoredEntry {
 
 Bytes EncodeEntry(const RunEntry& entry);
 Result<RunEntry> DecodeEntry(ByteView bytes);
+
+// As if those parts had no holders. `left_parts` are places in its list.
+RunEntry WithoutLeftParts(RunEntry entry, std::span<const std::uint32_t> left_parts);
 
 // The files of a part. For the results or a list, this reads `part.file`.
 Result<std::vector<FileRef>> ListFiles(const Part& part, BlobSource& source);

@@ -70,12 +70,14 @@ schedule::Indexes ProgressWriter::WholeChildren(std::span<const schedule::Finish
 
 Result<std::vector<FileRef>> ProgressWriter::Write(const Published& published,
                                                    std::span<const schedule::Finished> quick_answers,
-                                                   std::vector<std::vector<Member>> holders, BlobSink& sink) const {
+                                                   std::vector<std::vector<Member>> holders, BlobSink& sink,
+                                                   const CpuShares& cpu_shares) const {
   FileWriter answers(sink);
   for (const schedule::Finished& answer : quick_answers) TRY(answers.Append(Encode(answer)));
   holders.resize(pack_count_);
   SavedProgress progress{published, TRY(WriteFile(sink, list_)), std::move(holders)};
   progress.quick_answers = TRY(std::move(answers).Finish());
+  progress.cpu_shares = cpu_shares;
   std::vector<FileRef> files = Manifest{.record = published.record, .input_log = progress.packs}.Files();
   if (progress.quick_answers.size > 0) files.push_back(progress.quick_answers);
   files.push_back(TRY(WriteFile(sink, Encode(kProgressVersion, progress))));

@@ -4,6 +4,7 @@
 #include "cluster/catalog/pack_ledger.h"
 #include "compute/engine/saved_tasks.h"
 #include "compute/schedule/indexes.h"
+#include "compute/schedule/ticket.h"
 #include "runs/run/publication.h"
 
 namespace tine {
@@ -14,8 +15,9 @@ struct SavedProgress {
   FileRef packs;                             // Encoded PackContents, one after another.
   std::vector<std::vector<Member>> holders;  // Of each of those.
   FileRef quick_answers;                     // Those of LedRun::ListQuickAnswers, one after another.
+  CpuShares cpu_shares;
   TINE_FIELDS(published, packs, holders)
-  TINE_ADDED_FIELDS(quick_answers)
+  TINE_ADDED_FIELDS(quick_answers, cpu_shares)
 
   static Result<SavedProgress> Load(BlobSource& source, const FileRef& file);
   using PackVisitor = std::function<Result<>(PackContents contents, std::span<const Member> holders)>;
@@ -33,7 +35,8 @@ class ProgressWriter {
   schedule::Indexes WholeChildren(std::span<const schedule::Finished> quick_answers) const;
   // Returns its files but for the packs. The last stands for it.
   Result<std::vector<FileRef>> Write(const Published& published, std::span<const schedule::Finished> quick_answers,
-                                     std::vector<std::vector<Member>> holders, BlobSink& sink) const;
+                                     std::vector<std::vector<Member>> holders, BlobSink& sink,
+                                     const CpuShares& cpu_shares = {}) const;
 
  private:
   Bytes list_;

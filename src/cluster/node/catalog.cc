@@ -7,7 +7,7 @@ namespace tine {
 namespace {
 
 Result<> Perform(const Proposal::AskToKeep& ask, Proposal& proposal, Courier& courier) {
-  auto replies = courier.AskAll(ask.nodes, KeepRun{proposal.entry(), ask.credited});
+  auto replies = courier.AskAll(ask.nodes, KeepRun{proposal.entry(), ask.credited, proposal.left_parts()});
   for (std::size_t i = 0; i < replies.size(); ++i) {
     if (!replies[i] && replies[i].error().kind == ErrorKind::kCancelled) return std::unexpected(replies[i].error());
     if (replies[i]) proposal.OnAnswer(ask.nodes[i], *std::move(replies[i]));
@@ -56,18 +56,10 @@ Result<RunEntry> CarryOut(const Catalog& catalog, Proposal proposal, BlobSource*
 
 Result<> Catalog::Secure(RunEntry& entry, Sources from, const std::stop_token& stop, const Failures& failures,
                          std::span<const NodeId> more_sources) const {
-  const auto carry_out = [&](Proposal proposal) {
-    for (const auto& [node, error] : failures) proposal.OnFailure(node, error);
-    return CarryOut(*this, std::move(proposal), FirstSource(*this, from), stop, more_sources);
-  };
-  Result<RunEntry> secured = carry_out(Proposal(entry));
-  // What an aborted run had finished must not depend on the nodes that have its program. Repair sees to that later.
   const bool is_abort = entry.stage == RunStage::kRecorded && !IsAnswer(entry.status);
-  if (!secured && is_abort &&
-      (secured.error().kind == ErrorKind::kUnavailable || secured.error().kind == ErrorKind::kNotFound)) {
-    secured = carry_out(Proposal::ForOutputs(entry));
-  }
-  entry = TRY(std::move(secured));
+  Proposal proposal = is_abort ? Proposal::ForOutputs(entry) : Proposal(entry);
+  for (const auto& [node, error] : failures) proposal.OnFailure(node, error);
+  entry = TRY(CarryOut(*this, std::move(proposal), FirstSource(*this, from), stop, more_sources));
   entry.has_lost_part = false;
   return {};
 }

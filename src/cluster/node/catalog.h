@@ -7,6 +7,7 @@
 #include "cluster/catalog/run_table.h"
 #include "cluster/catalog/tombstones.h"
 #include "cluster/node/bin.h"
+#include "cluster/node/config_relay.h"
 #include "cluster/node/peers.h"
 
 namespace tine {
@@ -22,6 +23,7 @@ struct Catalog {
   Bin& bin;
   Settings& settings;
   Indexer& indexer;
+  const ConfigRelay& applied;  // The cluster's configuration.
 
   // Only a lead has files that no holder has. Nobody can give up on this node's own disk, so all others stay off it.
   enum class Sources : bool { kHolders, kOwnVaultFirst };

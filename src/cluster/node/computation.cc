@@ -6,6 +6,7 @@
 #include "base/threads.h"
 #include "cluster/catalog/job_parts.h"
 #include "cluster/catalog/transfer.h"
+#include "cluster/node/room.h"
 #include "cluster/node/task_services.h"
 #include "execute/task/test_list.h"
 #include "runs/run/kept_checkpoints.h"
@@ -57,6 +58,19 @@ bool AllPassed(const TaskResult& root) {
   return root.outcome == Outcome::kOk && std::ranges::none_of(root.transcript.steps, failed);
 }
 
+// This may take days, so it comes before the run takes its turn.
+void AwaitProgress(const Catalog& catalog, const ProgressPlace& place, const Computation::Hooks& hooks,
+                   const std::stop_token& stop) {
+  ProgressSource source(catalog, place, hooks.may_await, stop);
+  std::ignore = SavedProgress::Load(source, place.file);
+  while (catalog.vault.FreeBytes() < kLeastUsefulBytes && !stop.stop_requested()) {
+    hooks.entry.leave_full_disk();
+    hooks.log.say_wait("room on its lead for what it has shown; make room on any disk");
+    Sleep(1s, stop);
+  }
+  hooks.log.say_wait(std::nullopt);
+}
+
 }  // namespace
 
 Computation::Computation(const Catalog& catalog, const RunEntry& entry, std::unique_ptr<LeadLog> log,
@@ -81,12 +95,7 @@ Result<std::shared_ptr<Computation>> Computation::Start(const Catalog& catalog, 
                                                         const std::stop_token& stop) {
   // The log comes first: results that earlier epochs left may be used only with the entries that they rest on.
   std::unique_ptr<LeadLog> log = TRY(LeadLog::Open(catalog, entry, hooks.log, stop));
-  std::optional<ProgressPlace> progress = entry.progress;
-  if (progress && progress->log_appends > log->adopted_appends()) {
-    // For good, and before the log can grow again with other values.
-    TRY(hooks.entry.write([](RunEntry& open) { open.progress.reset(); }));
-    progress.reset();
-  }
+  if (entry.progress) AwaitProgress(catalog, *entry.progress, hooks, stop);
   TRY(await_turn(stop));
   RunTicket ticket = TicketFor(entry, head_start);
   const JobSpec job = TRY(FetchJob(catalog, entry, stop));
@@ -104,53 +113,54 @@ Result<std::shared_ptr<Computation>> Computation::Start(const Catalog& catalog, 
   }
   const std::shared_ptr<Computation> computation(
       new Computation(catalog, entry, std::move(log), std::move(run), std::move(hooks)));
-  if (progress) computation->TakeOver(*progress, stop);
-  // It may have taken over only some.
-  if (progress && stop.stop_requested()) return Fail(ErrorKind::kCancelled, "stopped");
+  if (entry.progress) TRY(computation->TakeOver(*entry.progress, stop));
   return computation;
 }
 
 Result<std::shared_ptr<Computation>> Computation::StartToAbort(const Catalog& catalog, Engine& engine,
                                                                const RunEntry& entry, Hooks hooks,
                                                                const std::stop_token& stop) {
+  std::unique_ptr<LedRun> run = TRY(engine.Lead(TicketFor(entry, /*head_start=*/false)));
+  run->Recall(stop);
+  run->Halt();
   std::unique_ptr<LeadLog> opened =
       LeadLog::OpenClosed(catalog, entry, hooks.log, TimeLimit(kPatienceWithLogAtAbort, stop).token());
-  std::unique_ptr<LedRun> run = TRY(engine.Lead(TicketFor(entry, /*head_start=*/false)));
   const std::shared_ptr<Computation> computation(
       new Computation(catalog, entry, std::move(opened), std::move(run), std::move(hooks)));
   computation->StopSaving();
   computation->is_only_for_abort_ = true;
   computation->lacks_log_ = entry.progress && computation->log_->adopted_appends() < entry.progress->log_appends;
-  if (entry.progress) computation->TakeOver(*entry.progress, stop);
-  computation->run_->Recall(stop);
+  if (entry.progress) TRY(computation->TakeOver(*entry.progress, stop));
   return computation;
 }
 
-// All of it can be made again, so the run goes on without whatever cannot be had.
-void Computation::TakeOver(const ProgressPlace& place, const std::stop_token& stop) {
+Result<> Computation::TakeOver(const ProgressPlace& place, const std::stop_token& stop) {
   const Account::Scope scope(run_->account());
-  const auto resume = [&](const SavedProgress& saved, BlobSource& source) -> Result<> {
+  ProgressSource source(catalog_, place, hooks_.may_await, stop);
+  const Result<> resumed = [&]() -> Result<> {
+    const SavedProgress saved = TRY(progress_.Load(place, source));
     ++published_count_;
-    TRY(published_.Resume(saved.published, source, hooks_.show));
+    run_->RestoreCpuShares(saved.cpu_shares);
     run_->RestoreQuickAnswers(TRY(saved.ReadQuickAnswers(source)));
+    TRY(published_.Resume(saved.published, source, hooks_.show));
+    TRY(published_.state());
+    progress_.SetLastSaved(TRY(SoFar(RunStatus::kRunning)));
     return {};
-  };
-  // A run that goes on soon makes again what is in no pack.
-  const auto may_await = [&](std::span<const NodeId> holders) {
-    return (is_only_for_abort_ || place.tasks > 0) && hooks_.may_await(holders);
-  };
-  if (const Result<> loaded = progress_.Load(place, resume, may_await, stop); !loaded && !stop.stop_requested()) {
-    lacks_progress_ = place.tasks > 0;
-    lacks_text_ = true;
-    spdlog::warn("run {}: cannot read what its last lead saved: {}", ToString(id_), loaded.error().message);
-  }
+  }();
   hooks_.log.say_wait(std::nullopt);
+  if (stop.stop_requested()) return Fail(ErrorKind::kCancelled, "stopped");
+  if (!resumed && !source.has_given_up()) {
+    return Fail(ErrorKind::kUnavailable, "its lead cannot take over what it had saved: {}", resumed.error().message);
+  }
+  if (!resumed) spdlog::warn("run {}: what its last lead saved is lost: {}", ToString(id_), resumed.error().message);
   // With --verify, the second pass may use none of the first one's answers. It keeps their packs, for an abort.
   const std::optional<Verification> verification = entry().verification;
   const auto is_of_this_pass = [&](NodeId maker, const TaskId& /*child*/) {
     return !verification || verification->nodes().Contains(id_, maker);
   };
   packs_->ReadAnswers(is_of_this_pass, std::bind_front(&LedRun::Restore, run_.get()), stop);
+  if (stop.stop_requested()) return Fail(ErrorKind::kCancelled, "stopped");
+  return {};
 }
 
 Result<TaskResult> Computation::Compute(const std::stop_token& stop) {
@@ -216,6 +226,7 @@ Result<ProgressKeeper::Snapshot> Computation::TakeSnapshot(BlobSink& sink) {
   ProgressKeeper::Snapshot snapshot{TRY(published_.SoFar(sink)), published_count_, log_->safe(),
                                     std::move(quick_answers)};
   lock.unlock();
+  snapshot.cpu_shares = run_->cpu_shares();
   // Last, so that it has every drop that came before those steps and forks.
   snapshot.published.dropped = published_.AllDropped(run_->DroppedChildren());
   return snapshot;
@@ -312,11 +323,6 @@ Result<RunRecord> Computation::SaveWhatCanBeRead(Error why, std::uint64_t free_b
   published_.Correct(salvage, /*may_drop=*/!spec_.job.tests);
   RecordBuilder published = published_.builder();
   lock.unlock();
-  if (lacks_progress_ || !packs_->AwaitedHolders().empty()) {
-    why.message += "; some tasks that it had saved could not be read from their nodes";
-  } else if (lacks_text_) {
-    why.message += "; the text and steps that it had saved could not be read from their nodes, so some may be missing";
-  }
   if (lacks_log_) why.message += "; some of its input log could not be read, so its tasks may not replay";
   const auto is_saved = [saved = progress_.saved_children()](std::uint32_t child) {
     return boost::icl::contains(saved, child);
@@ -341,7 +347,8 @@ void Computation::StopSaving() {
 Result<> Computation::AwaitSavedProgress(Deadline give_up) {
   constexpr std::chrono::milliseconds kPollInterval{10};
   for (const ProgressKeeper::Count count = published_count_; !progress_.MayShow(count);) {
-    if (Passed(give_up)) return Fail(ErrorKind::kUnavailable, "its latest text and steps are still being saved");
+    if (Passed(give_up) || progress_.lacks_holders())
+      return Fail(ErrorKind::kUnavailable, "its latest text and steps are still being saved");
     Sleep(kPollInterval, {});
   }
   return {};
@@ -350,7 +357,9 @@ Result<> Computation::AwaitSavedProgress(Deadline give_up) {
 Result<RunRecord> Computation::Show() {
   const Deadline give_up = After(kPatienceToShow);
   RunRecord record = TRY(SoFar(RunStatus::kRunning));
-  TRY(AwaitSavedProgress(give_up));
+  const Result<> saved = AwaitSavedProgress(give_up);
+  if (!saved && progress_.lacks_holders()) return progress_.last_saved();
+  TRY(saved);
   return record;
 }
 
@@ -360,12 +369,6 @@ Result<std::optional<TestLogs>> Computation::ShowTestLogs(std::uint32_t number, 
   if (logs && !gate_.MayShow(number)) {
     progress_.SaveSoon(give_up);
     if (!gate_.MayShow(number)) return Fail(ErrorKind::kUnavailable, "it is still being saved");
-  }
-  // A task ends only once its logged values are safe. The entry must also say that they have been shown, so that no
-  // successor goes on without them.
-  if (logs && log_->safe() > entry().shown_appends) {
-    ++published_count_;
-    TRY(AwaitSavedProgress(give_up));
   }
   return logs;
 }

@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "cluster/node/lead_log.h"
+#include "cluster/node/progress_source.h"
 #include "cluster/node/verdict_gate.h"
 #include "compute/engine/engine.h"
 #include "compute/engine/test_log_copier.h"
@@ -21,14 +22,14 @@ class Computation {
     LeadLog::Hooks log;
     ProgressKeeper::EntryHooks entry;
     TextVisitor show;  // Is given the run's text as it comes, from its start. May be empty.
-    ProgressKeeper::MayAwait may_await;
+    ProgressSource::MayAwait may_await;
   };
 
-  // It takes over what the last lead had saved.
+  // Both take over what the last lead had saved, and wait for as long as that takes.
   static Result<std::shared_ptr<Computation>> Start(const Catalog& catalog, Engine& engine, const RunEntry& entry,
                                                     bool head_start, Hooks hooks, const AwaitTurn& await_turn,
                                                     const std::stop_token& stop);
-  // For a run that is aborted before this lead has begun. It runs no task, and waits only briefly for anything.
+  // For a run that is aborted before this lead has begun. It stops all tasks at once, and runs none.
   static Result<std::shared_ptr<Computation>> StartToAbort(const Catalog& catalog, Engine& engine,
                                                            const RunEntry& entry, Hooks hooks,
                                                            const std::stop_token& stop);
@@ -54,7 +55,8 @@ class Computation {
   Result<RunRecord> SaveSalvage(Error why, std::uint64_t free_bytes, const std::stop_token& stop);
   // What the root has published.
   Result<RunRecord> SoFar(RunStatus status, std::string reason = {});
-  // The same for a client, once it may be shown. kUnavailable if that takes long.
+  // The same for a client, once it may be shown; or what was last saved, while too few nodes can save more.
+  // kUnavailable if that takes long.
   Result<RunRecord> Show();
   // Likewise for the text of a listed test; see TestLogCopier.
   Result<std::optional<TestLogs>> ShowTestLogs(std::uint32_t number, const std::stop_token& stop);
@@ -85,7 +87,7 @@ class Computation {
   Computation(const Catalog& catalog, const RunEntry& entry, std::unique_ptr<LeadLog> log, std::unique_ptr<LedRun> run,
               Hooks hooks);
 
-  void TakeOver(const ProgressPlace& place, const std::stop_token& stop);
+  Result<> TakeOver(const ProgressPlace& place, const std::stop_token& stop);
   Result<ProgressKeeper::Snapshot> TakeSnapshot(BlobSink& sink);
   // Until a successor would be bound by all that has been published.
   Result<> AwaitSavedProgress(Deadline give_up);
@@ -104,8 +106,6 @@ class Computation {
   Trail trail_;
   Bytes last_forks_;  // For Tick.
   bool is_only_for_abort_ = false;
-  bool lacks_progress_ = false;  // Some that had tasks.
-  bool lacks_text_ = false;      // It has failed to read some progress, with tasks or not.
   bool lacks_log_ = false;  // Some that the saved progress rests on.
   TestLogCopier test_logs_{*run_, hold_};
 

@@ -96,8 +96,9 @@ Result<> CrashLog::Report(RunId run) {
         "it keeps ending its leads: {} nodes have crashed or failed under it, of which {} crashed; report that, with "
         "the node's log",
         entry.handovers, ToString(catalog_.peers.self()));
-    // One more lead saves what it has shown, and runs none of its tasks.
-    if (entry.progress && !std::exchange(entry.cancelled, true)) return true;
+    // The next lead keeps what it has shown, and runs none of its tasks. Earlier crashes may be reported meanwhile.
+    entry.cancelled = true;
+    if (entry.must_keep_progress()) return true;
     entry.EndWithoutResults(RunStatus::kAborted, entry.reason);
     entry.end_time = WallClock();
     return true;

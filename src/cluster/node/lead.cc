@@ -21,9 +21,7 @@ constexpr std::uint64_t kMostLeadsWithoutProgress = 100;
 // A file is taken to be lost once all its holders have said so this often in a row, which takes some seconds.
 constexpr unsigned kTriesAtLostFile = 10;
 
-// For hosts that boot later than others, and have all the copies of a saved task. A run that goes on can make it again.
-constexpr auto kPatienceWithHolders = 45s;
-constexpr auto kPatienceWithHoldersAtAbort = 4min;
+constexpr std::uint32_t kMostSecondsBetweenTriesAtAbort = 30;
 
 // In a row, though it could read between them.
 constexpr unsigned kLostWritesBeforeRelief = 3;
@@ -196,14 +194,14 @@ Result<> Lead::ComputeAnswer(RunEntry claimed) {
   SetComputation(computation);
   const TaskResult root = TRY(computation->Compute(stop));
   Recorder::Hooks recording = RecorderHooks();
-  if (claimed.verification) {
-    recording.approve = [&](const RunRecord& record) {
-      if (!claimed.verification->first_answer) computation->SaveProgress(stop);
-      computation->StopSaving();
-      if (stop.stop_requested()) return Result<>(Fail(ErrorKind::kCancelled, "stopped"));
-      return verifier().Check(known().entry, record, catalog_.vault, [&] { computation->run().End(); });
-    };
-  }
+  recording.approve = [&](const RunRecord& record) -> Result<> {
+    TRY(quota_.Check(known().entry, record));
+    if (!claimed.verification) return {};
+    if (!claimed.verification->first_answer) computation->SaveProgress(stop);
+    computation->StopSaving();
+    if (stop.stop_requested()) return Fail(ErrorKind::kCancelled, "stopped");
+    return verifier().Check(known().entry, record, catalog_.vault, [&] { computation->run().End(); });
+  };
   return Recorder(catalog_, *computation, start_, std::move(recording), stop).RecordAnswer(root);
 }
 
@@ -237,30 +235,24 @@ Computation::Hooks Lead::ComputationHooks() {
     spdlog::warn("run {}: {}; it gets a new lead", ToString(run_), why);
     std::ignore = HandOver(/*counts=*/false, next);  // Likewise.
   };
+  const auto check_quota = [this](std::uint64_t bytes) {
+    if (const Result<> fits = quota_.Check(known().entry, bytes); !fits) AbortSoon(fits.error());
+  };
   return {.log = {.name = name_log,
                   .abort = std::bind_front(&Lead::Abort, this),
                   .say_wait = std::bind_front(&Lead::SayWait, this)},
           .entry = {.read = [this] { return known().entry; },
                     .write = std::bind_front(&Lead::WriteOpen, this),
                     .leave_full_disk = leave_full_disk,
-                    .start_again = start_again},
+                    .start_again = start_again,
+                    .on_stored = check_quota},
           .may_await = std::bind_front(&Lead::MayAwait, this)};
 }
 
 bool Lead::MayAwait(std::span<const NodeId> holders) {
-  {
-    const Deadline now = After(0s);
-    const std::lock_guard lock(mutex_);
-    if (!awaited_since_) awaited_since_ = now;
-    const RunEntry& entry = known_.entry;
-    // Nobody has asked for that abort, so it is in no hurry.
-    const bool has_no_limit = HasTimedOutLocked(now) && !entry.cancelled;
-    const bool is_over =
-        now - *awaited_since_ > (is_recording_abort_ ? kPatienceWithHoldersAtAbort : kPatienceWithHolders);
-    if (entry.binned || (is_over && !has_no_limit)) return false;
-  }
-  SayWait(
-      fmt::format("its saved tasks on {}; start any of those, or remove them if they are lost", NameNodes(holders)));
+  if (known().entry.binned) return false;
+  SayWait(fmt::format("its saved tasks and text on {}; start any of those, or remove them if they are lost",
+                      NameNodes(holders)));
   return true;
 }
 
@@ -294,10 +286,10 @@ Result<> Lead::AddText(abi::Stream stream, ByteView text) {
 Result<> Lead::RecordAbort(const Error& why) {
   const RunStatus status = StatusAfter(why);
   is_recording_abort_ = true;
-  awaited_since_.reset();
+  Error failure;
   if (const RunEntry entry = known().entry; !computation() && entry.progress) {
-    SetComputation(
-        Computation::StartToAbort(catalog_, engine_, entry, ComputationHooks(), life_.get_token()).value_or(nullptr));
+    const auto started = Computation::StartToAbort(catalog_, engine_, entry, ComputationHooks(), life_.get_token());
+    started ? SetComputation(*started) : void(failure = started.error());
   }
   std::string reason = why.message;
   if (const auto running = computation()) {
@@ -323,17 +315,15 @@ Result<> Lead::RecordAbort(const Error& why) {
     // This vault may have dropped text at a write that failed. A new lead begins from the saved progress.
     const bool lacks_blob =
         recorded.error().kind == ErrorKind::kNotFound && recorded.error().code != ErrorCode::kPackLost;
-    const RunEntry entry = known().entry;
-    // A lead that only records an abort saves none, so this does not go on for ever.
-    const bool has_saved = entry.progress && entry.progress->serial.first == entry.epoch;
-    if (may_move && lacks_blob && (has_saved || entry.handovers < 2 * kMaxHandovers)) {
-      return HandOverAbort(why, PickAfter(*catalog_.peers.view(), KeyOf(run_), entry.lead.node).value_or(entry.lead));
-    }
-    if (const Result<> less = recorder.RecordLessOfAbort(why, recorded.error()); less || over()) return less;
+    if (lacks_blob && known().entry.must_keep_progress()) return PassOnAbort(why, recorded.error());
+    const Result<> less = recorder.RecordLessOfAbort(why, recorded.error());
+    if (less || over()) return less;
+    failure = less.error();
     (*running)->StopSaving();
     if (may_move)
       reason += "; what had finished could not be kept: " + NameFullDisk(recorded.error(), catalog_.vault).message;
   }
+  if (known().entry.must_keep_progress()) return PassOnAbort(why, failure);
   return Persist(run_, life_.get_token(), UINT_MAX, [&] {
     return Write(RunStage::kOpen, [&](RunEntry& entry) -> Result<> {
       entry.EndWithoutResults(status, reason, entry.reason_code);
@@ -344,8 +334,17 @@ Result<> Lead::RecordAbort(const Error& why) {
 }
 
 bool Lead::NeedsRoomForAbort() const {
-  const RunEntry entry = known().entry;
-  return entry.progress && entry.progress->tasks > 0 && !entry.binned && catalog_.vault.FreeBytes() < kLeastUsefulBytes;
+  return known().entry.must_keep_progress() && catalog_.vault.FreeBytes() < kLeastUsefulBytes;
+}
+
+Result<> Lead::PassOnAbort(const Error& why, const Error& failure) {
+  if (over()) return Fail(ErrorKind::kCancelled, "stopped");
+  SayWait(fmt::format("a lead that can record its abort with all that it has shown ({}); `tine rm` the run to give up",
+                      NameFullDisk(failure, catalog_.vault).message));
+  Sleep(1s * std::min(known().entry.handovers, kMostSecondsBetweenTriesAtAbort), life_.get_token());
+  const Member self = known().entry.lead;
+  return HandOverAbort(
+      why, FindRoomierLead().value_or(PickAfter(*catalog_.peers.view(), KeyOf(run_), self.node).value_or(self)));
 }
 
 std::optional<Member> Lead::FindRoomierLead() {
@@ -362,17 +361,11 @@ std::optional<Member> Lead::FindRoomierLead() {
 }
 
 Result<> Lead::HandOverAbort(const Error& why, const Member& next) {
-  std::unique_lock lock(mutex_);
-  // The next lead sees that for itself. Were it told to cancel, it would soon give up on holders that are down.
-  const bool is_timeout = HasTimedOutLocked(After(0s)) && why.message == TimeoutOf(known_.entry).message;
-  lock.unlock();
   if (const auto running = computation()) (*running)->SaveProgress(life_.get_token());
   TRY(Persist(run_, life_.get_token(), UINT_MAX, [&] {
     return WriteOpen([&](RunEntry& entry) {
-      if (!is_timeout) {
-        entry.cancelled = true;
-        entry.reason = why.message;
-      }
+      entry.cancelled = true;
+      entry.reason = why.message;
       entry.lead = next;
       ++entry.handovers;
     });
@@ -561,13 +554,13 @@ void Lead::Tick(Deadline now) {
 void Lead::ReleaseText(Computation& computation) {
   std::unique_lock lock(mutex_);
   std::optional<HeldText> held = std::exchange(held_text_, std::nullopt);
-  const std::optional<Audience::TextEnds> ends = audience_.TextToRelease();
+  const std::optional<TextPosition> end = audience_.TextToRelease();
   lock.unlock();
-  if (!held && ends) held = {*ends, computation.published_count()};
+  if (!held && end) held = {*end, computation.published_count()};
   if (!held) return;
   const bool may_show = computation.MayShow(held->count);
   lock.lock();
-  if (may_show) return audience_.Release(held->ends);
+  if (may_show) return audience_.Release(held->end);
   held_text_ = held;
 }
 

@@ -7,6 +7,7 @@
 
 #include "cluster/catalog/audience.h"
 #include "cluster/node/recorder.h"
+#include "cluster/node/run_quota.h"
 #include "cluster/node/verifier.h"
 
 namespace tine {
@@ -41,7 +42,7 @@ class Lead {
 
  private:
   struct HeldText {
-    Audience::TextEnds ends;
+    TextPosition end;
     ProgressKeeper::Count count = 0;
   };
 
@@ -59,6 +60,8 @@ class Lead {
   bool NeedsRoomForAbort() const;
   void SetComputation(std::shared_ptr<Computation> computation);
   Result<> RecordAbort(const Error& why);
+  // For an abort that this lead has failed to record. The next begins afresh, from the saved progress.
+  Result<> PassOnAbort(const Error& why, const Error& failure);
   // A live node whose disk has far more room than this one's, if this one is short of it.
   std::optional<Member> FindRoomierLead();
   Result<> HandOverAbort(const Error& why, const Member& next);
@@ -88,7 +91,8 @@ class Lead {
   bool head_start_ = false;
   Computation::AwaitTurn await_turn_;
   std::atomic<bool> is_recording_abort_ = false;
-  std::optional<Deadline> awaited_since_;  // See MayAwait.
+
+  RunQuota quota_{catalog_};
 
   std::stop_source life_;  // Stopped when the run is settled, removed or another's.
   std::stop_source work_;  // Stopped then too, or to abort the run.

@@ -140,7 +140,7 @@ Result<std::unique_ptr<LeadLog>> LeadLog::Open(const Catalog& catalog, const Run
   if (entry.log)
     adopted = TRY(Recover(catalog.peers, entry.id, *entry.log, entry.handovers < kMaxHandovers, hooks, stop));
   hooks.say_wait(std::nullopt);
-  if (adopted.size() < entry.shown_appends) {
+  if (adopted.size() < std::max(entry.shown_appends, entry.progress ? entry.progress->log_appends : 0)) {
     return Fail(ErrorKind::kAbort,
                 "every copy of the run's input log is cut short, so it could not repeat the text that it has shown; "
                 "run the job again");

@@ -17,15 +17,6 @@ constexpr int kFetchingRounds = 3;
 // To move a run costs each of its holders a new manifest, which is about as much work as to fetch this.
 constexpr std::uint64_t kMostBytesNotDeclined = 128 << 10;
 
-// The entry as if the parts that are left had no holders.
-RunEntry WithoutLeftParts(const MendRuns::Run& run) {
-  RunEntry entry = run.entry;
-  for (const std::uint32_t part : run.left_parts) {
-    if (part < entry.parts.size()) entry.parts[part].holders.clear();
-  }
-  return entry;
-}
-
 // The entry as if only those parts had holders that are left, have several files, and are not proved to be on `node`.
 RunEntry OnlyPartsToSalvage(const MendRuns::Run& run, NodeId node, const ClusterView& view) {
   const auto is_proof = [&](const Member& holder) { return holder.node == node && view.IsLive(holder); };
@@ -65,7 +56,8 @@ class Mending {
  public:
   Mending(const Catalog& catalog, std::span<const MendRuns::Run> runs, const std::stop_token& stop)
       : catalog_(catalog), runs_(runs), errand_(catalog.peers, stop), outcomes_(runs.size()) {
-    for (std::size_t run = 0; run < runs.size(); ++run) open_[run] = {WithoutLeftParts(runs[run])};
+    for (std::size_t run = 0; run < runs.size(); ++run)
+      open_[run] = {WithoutLeftParts(runs[run].entry, runs[run].left_parts)};
     // A node that mends its own copy is credited with nothing, and has reason to read it all.
     for (const auto& [run, stock] : open_) {
       if (!runs[run].credited.empty()) still_proved_[run] = catalog.holdings.StillProved(stock.entry);

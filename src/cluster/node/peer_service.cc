@@ -149,16 +149,16 @@ void PeerService::Serve(KeepRun request, Respond<KeepRun> respond) {
   if (const Result<> own = CheckIsCredited(request.credited); !own) return respond(std::unexpected(own.error()));
   std::uint64_t bytes = 0;
   for (const Part& part : request.entry.parts) bytes += part.bytes();
-  RespondFrom(PoolToProve(bytes), std::move(respond),
-              [this, entry = std::move(request.entry),
-               credited = std::move(request.credited)]() -> Result<std::vector<FileRef>> {
-                TRY(EnterEraOf(entry, credited));
-                if (entry.stage == RunStage::kOpen) collector_.Renew(entry.id);
-                Result<std::vector<FileRef>> lacking =
-                    catalog_.holdings.Keep(entry, [&] { return CheckIsNotSettledLate(catalog_, entry); });
-                if (!lacking && lacking.error().kind == ErrorKind::kCancelled) collector_.Hint(entry.id);
-                return lacking;
-              });
+  RespondFrom(
+      PoolToProve(bytes), std::move(respond), [this, request = std::move(request)]() -> Result<std::vector<FileRef>> {
+        const RunEntry& entry = request.entry;
+        TRY(EnterEraOf(entry, request.credited));
+        if (entry.stage == RunStage::kOpen) collector_.Renew(entry.id);
+        Result<std::vector<FileRef>> lacking =
+            catalog_.holdings.Keep(entry, [&] { return CheckIsNotSettledLate(catalog_, entry); }, request.left_parts);
+        if (!lacking && lacking.error().kind == ErrorKind::kCancelled) collector_.Hint(entry.id);
+        return lacking;
+      });
 }
 
 void PeerService::Serve(KeepPacks request, Respond<KeepPacks> respond) {

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/threads.h"
-#include "cluster/catalog/transfer.h"
 #include "cluster/node/room.h"
 #include "runs/run/run_id.h"
 
@@ -15,11 +14,9 @@ using Duration = Deadline::duration;
 
 constexpr Duration kRound = 1s;
 constexpr unsigned kMostPlacings = 4;
-constexpr unsigned kMostTriesAtLoading = 20;
 // A write that fails drops all that the vault had not synced. Each save writes some of that again, but not whole
 // chunks.
 constexpr unsigned kMissesOfLostBlob = 2;
-constexpr Duration kBetweenTries = 250ms;
 
 // Each save is a write to etcd. So they are frequent only while a run is young, or somebody is waiting for its text.
 Duration PauseAfterSave(Duration age, Duration took, bool is_wanted) {
@@ -30,15 +27,6 @@ Duration PauseAfterSave(Duration age, Duration took, bool is_wanted) {
 
 LogGeneration GenerationOfLog(const RunEntry& entry) { return entry.log ? entry.log->generation : LogGeneration(); }
 
-Result<SavedProgress> ReadProgress(BlobSource& source, const FileRef& file, RunPacks& packs) {
-  SavedProgress saved = TRY(SavedProgress::Load(source, file));
-  TRY(saved.VisitPacks(source, [&](const PackContents& contents, std::span<const Member> holders) {
-    packs.Add(contents, holders);
-    return Result<>();
-  }));
-  return saved;
-}
-
 }  // namespace
 
 ProgressKeeper::ProgressKeeper(const Catalog& catalog, RunPacks& packs, EntryHooks entry, TakeSnapshot take_snapshot)
@@ -48,31 +36,29 @@ ProgressKeeper::ProgressKeeper(const Catalog& catalog, RunPacks& packs, EntryHoo
       take_snapshot_(std::move(take_snapshot)),
       start_(After(0s)) {}
 
-Result<> ProgressKeeper::Load(const ProgressPlace& place, const Resume& resume, const MayAwait& may_await,
-                              const std::stop_token& stop) {
-  Errand errand(catalog_.peers, stop);
-  for (unsigned tries = 1;; ++tries) {
-    RemoteBlobs source(errand, catalog_.peers.view()->LiveFirst(place.holders), &catalog_.vault);
-    const Result<SavedProgress> saved = ReadProgress(source, place.file, packs_);
-    if (saved) {
-      saved_files_ = Manifest{.record = saved->published.record}.Files();
-      saved_files_.insert(saved_files_.end(), {saved->packs, saved->quick_answers, place.file});
-      for (const PackContents& contents : packs_.List(writer_.pack_count()).first) writer_.Add(contents);
-      const auto quick_answers = saved->ReadQuickAnswers(source).value_or(std::vector<schedule::Finished>());
-      mutex_.lock();
-      saved_children_ = writer_.WholeChildren(quick_answers);
-      mutex_.unlock();
-      return resume(*saved, source);
-    }
-    std::vector<NodeId> away = place.holders;
-    std::erase_if(away, [view = catalog_.peers.view()](NodeId node) {
-      return view->live.contains(node) || view->removed.contains(node);
-    });
-    if (saved.error().kind == ErrorKind::kUnavailable && !away.empty() && may_await(away)) tries = 0;
-    if (saved.error().kind != ErrorKind::kUnavailable || tries == kMostTriesAtLoading || !Sleep(kBetweenTries, stop)) {
-      return std::unexpected(saved.error());
-    }
-  }
+Result<SavedProgress> ProgressKeeper::Load(const ProgressPlace& place, BlobSource& source) {
+  SavedProgress saved = TRY(SavedProgress::Load(source, place.file));
+  saved_files_ = Manifest{.record = saved.published.record}.Files();
+  saved_files_.insert(saved_files_.end(), {saved.packs, saved.quick_answers, place.file});
+  TRY(saved.VisitPacks(source, [&](const PackContents& contents, std::span<const Member> holders) {
+    packs_.Add(contents, holders);
+    return Result<>();
+  }));
+  for (const PackContents& contents : packs_.List(writer_.pack_count()).first) writer_.Add(contents);
+  const std::vector<schedule::Finished> quick_answers = TRY(saved.ReadQuickAnswers(source));
+  const MutexLock lock(mutex_);
+  saved_children_ = writer_.WholeChildren(quick_answers);
+  return saved;
+}
+
+void ProgressKeeper::SetLastSaved(RunRecord published) {
+  const MutexLock lock(mutex_);
+  last_saved_ = std::move(published);
+}
+
+RunRecord ProgressKeeper::last_saved() const {
+  const MutexLock lock(mutex_);
+  return last_saved_;
 }
 
 void ProgressKeeper::Tick(Count published) {
@@ -143,7 +129,7 @@ void ProgressKeeper::Run(const std::stop_token& stop) {
     pause = now < due ? std::min(due - now, kRound) : kRound;
     if (now < due || !(is_wanted || IsOutOfDate())) continue;
     has_changed_ = false;
-    const Result<> saved = Save(is_wanted, stop);
+    const Result<> saved = Save(stop);
     const bool is_full = !saved && catalog_.vault.FreeBytes() < kLeastUsefulBytes;
     misses = !saved && !is_full && saved.error().kind == ErrorKind::kNotFound ? misses + 1 : 0;
     if (saved) {
@@ -155,6 +141,7 @@ void ProgressKeeper::Run(const std::stop_token& stop) {
     }
     ended = After(0s);
     took = ended - now;
+    if (entry_.on_stored && !stop.stop_requested()) entry_.on_stored(stored_bytes_);
     pause = {};
   }
 }
@@ -177,44 +164,49 @@ bool ProgressKeeper::IsOutOfDate() {
   return !std::ranges::is_permutation(wanted, placed_on_);
 }
 
-Result<> ProgressKeeper::Save(bool is_for_showing, const std::stop_token& stop) {
+Result<> ProgressKeeper::Save(const std::stop_token& stop) {
   // In this order, so that the snapshot says what the packs rest on too.
   const std::uint64_t packs_version = packs_.version();
   const std::vector<NodeId> pack_holders = packs_.NeededNodes();
   auto [fresh, holders] = packs_.List(writer_.pack_count());
-  Hold tails(catalog_.vault);
-  Snapshot snapshot = TRY(take_snapshot_(tails));
+  const schedule::Indexes short_of_copies = packs_.ChildrenShortOfCopies();
+  auto tails = std::make_unique<Hold>(catalog_.vault);
+  Snapshot snapshot = TRY(take_snapshot_(*tails));
 
   const std::vector<Member> placed_on = packs_.PlaceRecord({});
   for (const PackContents& contents : fresh) writer_.Add(contents);
   const std::vector<FileRef> files =
-      TRY(writer_.Write(snapshot.published, snapshot.quick_answers, std::move(holders), tails));
+      TRY(writer_.Write(snapshot.published, snapshot.quick_answers, std::move(holders), *tails, snapshot.cpu_shares));
+  stored_bytes_ = packs_.size_bytes();
+  for (const FileRef& file : files) stored_bytes_ += file.size;
   RunEntry proposed = entry_.read();
   proposed.progress = {.file = files.back(),
                        .log_appends = snapshot.log_appends,
                        .pack_holders = pack_holders,
-                       .serial = {proposed.epoch, ++sent_count_}};
+                       .serial = {proposed.epoch, ++sent_count_},
+                       .bytes = stored_bytes_};
   ProgressPlace place = *proposed.progress;
   place.holders = Copy(proposed, files, stop);
   if (stop.stop_requested()) return Fail(ErrorKind::kCancelled, "stopped");
-  if (place.holders.empty() && !TRY(catalog_.vault.Lacking(files)).empty()) {
+  const bool is_short = place.holders.size() < catalog_.peers.view()->copies();
+  if (is_short && !TRY(catalog_.vault.Lacking(files)).empty()) {
     return Fail(ErrorKind::kNotFound, "the lead's vault lacks some of the run's progress");
   }
-  // Text makes do with the copies that it gets, as an aborted run does. But with none, an abort would drop it.
-  if (place.holders.empty()) return Fail(ErrorKind::kUnavailable, "no node has taken the run's progress");
+  if (!lacks_holders_.exchange(is_short) && is_short) {
+    spdlog::warn("run {}: too few nodes take its progress, so it shows nothing more for now", ToString(proposed.id));
+  }
+  if (is_short) return Fail(ErrorKind::kUnavailable, "too few nodes have taken the run's progress");
   const RunEntry known = entry_.read();
   const ProgressPlace before = known.progress.value_or(ProgressPlace());
   place.tasks = std::max<std::uint64_t>(before.tasks, writer_.task_count());
   place.advanced_in = place.tasks > before.tasks ? known.epoch : before.advanced_in;
-  if (place != known.progress || (is_for_showing && snapshot.log_appends > known.shown_appends)) {
-    TRY(entry_.write([&](RunEntry& entry) {
-      entry.progress = place;
-      // A write that seems to fail may yet be applied.
-      std::ranges::copy_if(files, std::back_inserter(saved_files_),
-                           [&](const FileRef& file) { return std::ranges::count(saved_files_, file) == 0; });
-      if (is_for_showing) entry.shown_appends = std::max(entry.shown_appends, snapshot.log_appends);
-    }));
-  }
+  TRY(entry_.write([&](RunEntry& entry) {
+    entry.progress = place;
+    // A write that seems to fail may yet be applied.
+    std::ranges::copy_if(files, std::back_inserter(saved_files_),
+                         [&](const FileRef& file) { return std::ranges::count(saved_files_, file) == 0; });
+    entry.shown_appends = std::max(entry.shown_appends, snapshot.log_appends);  // For a lead before 0.7.0.
+  }));
   saved_files_ = files;
   if (std::exchange(saved_tasks_, writer_.task_count()) != writer_.task_count()) {
     spdlog::info("run {}: its progress is saved, with {} tasks in packs", ToString(known.id), saved_tasks_);
@@ -222,11 +214,12 @@ Result<> ProgressKeeper::Save(bool is_for_showing, const std::stop_token& stop) 
   saved_count_ = snapshot.count;
   saved_packs_version_ = packs_version;
   saved_log_ = GenerationOfLog(proposed);
-  placed_on_ = place.holders.size() == placed_on.size() ? placed_on : std::vector<Member>();
-  const bool is_safe = place.holders.size() >= std::min(kFewestCopiesOfTasks, catalog_.peers.view()->copies());
+  placed_on_ = placed_on;
+  saved_tails_ = std::move(tails);
   const MutexLock lock(mutex_);
-  if (is_safe) saved_children_ += writer_.WholeChildren(snapshot.quick_answers);
-  if (is_for_showing) shown_ = snapshot.count;
+  saved_children_ += writer_.WholeChildren(snapshot.quick_answers) - short_of_copies;
+  shown_ = snapshot.count;
+  last_saved_ = std::move(snapshot.published.record);
   return {};
 }
 

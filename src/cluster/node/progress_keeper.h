@@ -11,7 +11,7 @@ namespace tine {
 
 // On a run's lead: keeps what the root has published, and the list of packs, on three nodes, where the next lead finds
 // them; and keeps the packs on three. A run that ends within a second, and that nobody is watching, costs nothing.
-// Thread-safe.
+// A save that lacks a copy does not count: it replaces nothing, and lets nothing be shown. Thread-safe.
 class ProgressKeeper {
  public:
   // How often the root has published. It begins at 0.
@@ -21,6 +21,7 @@ class ProgressKeeper {
     Count count = 0;
     std::uint64_t log_appends = 0;  // It, and every pack that had been added, rest on no more of the input log.
     std::vector<schedule::Finished> quick_answers;
+    CpuShares cpu_shares;
   };
   using TakeSnapshot = std::function<Result<Snapshot>(BlobSink&)>;
   struct EntryHooks {
@@ -28,16 +29,15 @@ class ProgressKeeper {
     std::function<Result<>(const std::function<void(RunEntry&)>&)> write;  // If it is still open, and this lead's.
     std::function<void()> leave_full_disk;  // Gives the run to a lead that has room, if there is one.
     std::function<void()> start_again;      // Gives it to any new lead, since this one's vault has dropped its text.
+    std::function<void(std::uint64_t bytes)> on_stored;  // Is told now and then what the run takes. May be empty.
   };
 
   ProgressKeeper(const Catalog& catalog, RunPacks& packs, EntryHooks entry, TakeSnapshot take_snapshot);
 
-  // Gives what the last lead had saved to `resume`, with a source of its files, and adds its packs.
-  using Resume = std::function<Result<>(const SavedProgress&, BlobSource&)>;
-  // Whether to go on waiting for those nodes, which are down, and have the only copies of saved tasks.
-  using MayAwait = std::function<bool(std::span<const NodeId>)>;
-  Result<> Load(const ProgressPlace& place, const Resume& resume, const MayAwait& may_await,
-                const std::stop_token& stop);
+  // Before any other call. Adds the packs of what the last lead had saved, and returns that.
+  Result<SavedProgress> Load(const ProgressPlace& place, BlobSource& source);
+  // After that, with what was read as this lead's vault has it.
+  void SetLastSaved(RunRecord published);
 
   // Never blocks. Call it a few times a second.
   void Tick(Count published);
@@ -45,6 +45,9 @@ class ProgressKeeper {
   void NoteChange() { has_changed_ = true; }
   // Whether a successor would show that much too. If not, it is saved soon.
   bool MayShow(Count count);
+  // Whether the last save found too few nodes that are up and have room; and what the last good one had.
+  bool lacks_holders() const { return lacks_holders_; }
+  RunRecord last_saved() const;
   // The root's children of which a successor would find all, and whether it has packs or changes to save.
   schedule::Indexes saved_children() const;
   bool is_behind() const { return has_changed_ || packs_.version() != saved_packs_version_; }
@@ -60,7 +63,7 @@ class ProgressKeeper {
   void Run(const std::stop_token& stop);
   bool IsOutOfDate();
   bool HoldsUpDrain() const;
-  Result<> Save(bool is_for_showing, const std::stop_token& stop);
+  Result<> Save(const std::stop_token& stop);
   std::vector<NodeId> Copy(RunEntry entry, const std::vector<FileRef>& files, const std::stop_token& stop);
 
   const Catalog& catalog_;
@@ -70,6 +73,7 @@ class ProgressKeeper {
   const Deadline start_;
   std::atomic<Count> published_ = 0;
   std::atomic<bool> has_changed_ = false;
+  std::atomic<bool> lacks_holders_ = false;
   std::atomic<std::uint64_t> saves_asked_ = 0;  // By SaveSoon.
   std::atomic<std::uint64_t> saves_granted_ = 0;
   std::atomic<std::uint64_t> saved_packs_version_ = 0;
@@ -79,13 +83,16 @@ class ProgressKeeper {
   std::size_t saved_tasks_ = 0;
   Count saved_count_ = 0;
   std::uint64_t sent_count_ = 0;
+  std::uint64_t stored_bytes_ = 0;
   LogGeneration saved_log_;
   std::vector<FileRef> saved_files_;
-  std::vector<Member> placed_on_;  // Where the last save should have gone, unless it got too few copies.
+  std::unique_ptr<Hold> saved_tails_;  // Of `last_saved_`.
+  std::vector<Member> placed_on_;      // Where the last save should have gone.
 
   mutable Mutex mutex_;
   Count wanted_ GUARDED_BY(mutex_) = 0;
   Count shown_ GUARDED_BY(mutex_) = 0;
+  RunRecord last_saved_ GUARDED_BY(mutex_) = {.status = RunStatus::kRunning};
   schedule::Indexes saved_children_ GUARDED_BY(mutex_);
   bool is_closed_ GUARDED_BY(mutex_) = false;
   Wakeup wakeup_;

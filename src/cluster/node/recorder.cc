@@ -15,8 +15,6 @@ using namespace std::chrono_literals;
 
 // A run with no answer is worth this many tries at saving what it has to show.
 constexpr unsigned kTriesWithoutAnswer = 3;
-// Or longer, if it has saved something: after a power cut, dead nodes seem live until their leases have run out.
-constexpr auto kPatienceWithProgress = 30s;
 // Each time, the files of the packs that were lost are fetched or made again.
 constexpr unsigned kMostLossesOfPacks = 4;
 constexpr std::uint64_t kMostBytesCheckedAtOnce = 1 << 20;
@@ -134,7 +132,9 @@ Result<> Recorder::RecordLessOfAbort(Error why, const Error& failure) {
   computation_.run().End();  // This frees what its tasks have spilled.
   if (salvage_ && Record(*salvage_)) return {};
   // What is in packs takes no more room.
-  if (const Result<RunRecord> saved = computation_.SaveSalvage(why, 0, stop_); saved && Record(*saved)) return {};
+  Result<RunRecord> saved = computation_.SaveSalvage(why, 0, stop_);
+  const Result<> recorded = saved ? Record(*std::move(saved)) : std::unexpected(saved.error());
+  if (recorded || hooks_.entry().must_keep_progress()) return recorded;
   why.message += "; its tasks' files could not be kept: " + NameFullDisk(failure, catalog_.vault).message;
   return Record(TRY(computation_.SoFar(StatusAfter(why), why.message)));
 }
@@ -173,8 +173,7 @@ Result<> Recorder::Record(RunRecord record) {
     const Result<> secured =
         Secure(entry, record, is_retry ? find_nodes_without_room() : *std::exchange(known_failures, {}), is_retry);
     if (secured || secured.error().kind != ErrorKind::kUnavailable) return secured;
-    if (!patient_until_) patient_until_ = After(kPatienceWithProgress);
-    if ((entry.progress && !entry.binned && !Passed(*patient_until_)) || --tries > 0) return secured;
+    if (entry.must_keep_progress() || --tries > 0) return secured;
     return Fail(ErrorKind::kAbort, "{}", secured.error().message);
   };
   const auto write = [&] {

@@ -24,9 +24,10 @@ class Recorder {
 
   // It waits for nodes and for room, as long as that may help and no other lead would do better.
   Result<> RecordAnswer(const TaskResult& root);
-  // This one waits only briefly, and makes do with the copies that it gets.
+  // This one makes do with the copies that it gets. It waits only briefly, unless the run must keep its progress.
   Result<> RecordAbort(const Error& why);
-  // If that has failed, and no other lead would do better: the disks may have room for less.
+  // If that has failed, and no other lead would do better: the disks may have room for less, if not for less than
+  // was saved.
   Result<> RecordLessOfAbort(Error why, const Error& failure);
 
  private:
@@ -43,8 +44,7 @@ class Recorder {
   const Hooks hooks_;
   const std::stop_token stop_;
   std::optional<RunRecord> salvage_;  // Written here, but not recorded.
-  std::optional<Deadline> patient_until_;
-  bool has_ended_tasks_ = false;  // So the answer cannot be written again.
+  bool has_ended_tasks_ = false;      // So the answer cannot be written again.
 };
 
 // Calls `attempt` until it gives anything but kUnavailable, at most `tries` times.

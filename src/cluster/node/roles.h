@@ -99,7 +99,8 @@ class Roles {
   ConfigRelay config_relay_;
   Indexer indexer_{table_, peers_};
   Bin bin_{table_, peers_, configs_, settings_, cluster_.retention};
-  const Catalog catalog_{table_, peers_, *vault_, holdings_, tombstones_, census_, bin_, settings_, indexer_};
+  const Catalog catalog_{table_,  peers_, *vault_,   holdings_, tombstones_,
+                         census_, bin_,   settings_, indexer_,  config_relay_};
   PackSaver pack_saver_;
   TaskServices task_services_{catalog_, pack_saver_, configs_, cluster_};
   std::unique_ptr<Engine> engine_;

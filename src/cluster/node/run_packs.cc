@@ -15,6 +15,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// With a node away or full, two copies are better than none. The third is added when it can be.
+constexpr std::size_t kFewestCopiesOfTasks = kCopies - 1;
 constexpr std::size_t kMostOpenPacks = 2;
 constexpr std::size_t kPacksReadAtOnce = 8;
 constexpr std::chrono::milliseconds kLongestFlushPause{100};
@@ -38,8 +40,9 @@ Result<PlacePack::Reply> RunPacks::Place(const PlacePack& request) {
   const PackGroup group = request.group ? *request.group : ledger_.ChooseGroup(request.bytes, request.passed, *view);
   std::vector<Member> holders = ledger_.Place(group, *view, request.failures);
   const std::size_t fewest = is_last_chance_ ? 1 : kFewestCopiesOfTasks;
-  lacks_holders_ = holders.size() < std::min<std::size_t>(fewest, view->copies());
-  if (lacks_holders_) return std::unexpected(ExplainShortage(*view, request.failures));
+  lacks_holders_ = holders.size() < view->copies();
+  if (holders.size() < std::min(fewest, view->copies()))
+    return std::unexpected(ExplainShortage(*view, request.failures));
   return PlacePack::Reply{
       .group = group, .holders = std::move(holders), .is_last_chance = is_last_chance_, .run_bytes = size_bytes_};
 }
@@ -73,6 +76,25 @@ std::vector<NodeId> RunPacks::NeededNodes() const {
 std::uint64_t RunPacks::version() const {
   const MutexLock lock(mutex_);
   return ledger_.version();
+}
+
+std::uint64_t RunPacks::size_bytes() const {
+  const MutexLock lock(mutex_);
+  return size_bytes_;
+}
+
+schedule::Indexes RunPacks::ChildrenShortOfCopies() const {
+  const std::size_t copies = catalog_.peers.view()->copies();
+  schedule::Indexes children;
+  const MutexLock lock(mutex_);
+  for (const PackLedger::Entry& entry : ledger_.entries()) {
+    if (entry.holders.size() >= copies) continue;
+    for (const TaskId& task : entry.contents.tasks) {
+      if (task.empty() || task.is_root() || ledger_.FindPackOf(task) != &entry) continue;
+      children.add(TaskId::FirstTryOf(task.AncestorAt(1).number()));
+    }
+  }
+  return children;
 }
 
 std::pair<std::vector<PackContents>, std::vector<std::vector<Member>>> RunPacks::List(std::size_t first) const {
@@ -151,9 +173,8 @@ std::vector<NodeId> RunPacks::AwaitedHolders() const {
   const MutexLock lock(mutex_);
   for (const PackLedger::Entry& entry : ledger_.entries()) {
     const std::vector<NodeId> nodes = NodesOf(entry.holders);
-    if (entry.contents.tasks.empty() ||
-        std::ranges::any_of(nodes, [&](NodeId node) { return view->live.contains(node); }))
-      continue;
+    const auto is_live = [&](NodeId node) { return view->live.contains(node); };
+    if (std::ranges::any_of(nodes, is_live) || !ledger_.IsNeededForTasks(entry)) continue;
     for (const NodeId node : nodes) {
       if (!view->removed.contains(node)) awaited.insert(node);
     }

@@ -4,11 +4,9 @@
 
 #include "cluster/node/catalog.h"
 #include "compute/engine/saved_tasks.h"
+#include "compute/schedule/indexes.h"
 
 namespace tine {
-
-// With a node away or full, two copies are better than none. The third is added when it can be.
-inline constexpr std::size_t kFewestCopiesOfTasks = kCopies - 1;
 
 // The packs of a run that this node leads: drives a PackLedger, and reads them for the engine. Thread-safe.
 class RunPacks : public SavedTasks {
@@ -24,6 +22,9 @@ class RunPacks : public SavedTasks {
   std::vector<NodeId> nodes() const;
   std::vector<NodeId> NeededNodes() const;
   std::uint64_t version() const;
+  std::uint64_t size_bytes() const;  // Of one copy of each.
+  // The root's children of which some task is in a pack that lacks a copy.
+  schedule::Indexes ChildrenShortOfCopies() const;
   // The contents of the packs from `first` on, and the holders of all.
   std::pair<std::vector<PackContents>, std::vector<std::vector<Member>>> List(std::size_t first) const;
 
@@ -58,7 +59,7 @@ class RunPacks : public SavedTasks {
 
   // The workers are about to let go of the run's results. From now on, a pack makes do with any room that there is.
   void GiveLastChance() { is_last_chance_ = true; }
-  // Whether the last pack found too few nodes that are up and have room.
+  // Whether the last pack found too few nodes, up and with room, for all its copies.
   bool lacks_holders() const { return lacks_holders_; }
 
  private:

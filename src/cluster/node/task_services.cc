@@ -92,6 +92,8 @@ class AttemptLog : public TaskLog, private LogStore, private World {
       if (reply) {
         answered = After(0s);
         lead_ = find_lead_(0s).value_or(lead_);
+        // The client is slow or gone, and the run may be aborted for it.
+        if constexpr (std::is_same_v<Request, SampleWorld>) TRY(log_->Commit());
         continue;
       }
       if (reply.error().kind == ErrorKind::kAbort) return std::unexpected(reply.error());

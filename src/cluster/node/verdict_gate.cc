@@ -48,9 +48,11 @@ schedule::Indexes VerdictGate::FindHeldBack(const Activity& activity) const {
 void VerdictGate::HoldBack(Activity& activity) {
   const schedule::Indexes held = FindHeldBack(activity);
   engine::HoldBackUnsaved(activity, published_.JoinedWithFiles(), progress_.saved_children());
-  if (!held.empty() && packs_.lacks_holders()) {
+  if (!held.empty() && (packs_.lacks_holders() || progress_.lacks_holders())) {
     activity.waiting_for += activity.waiting_for.empty() ? "" : "; and ";
-    activity.waiting_for += "room on two nodes for the tasks that have ended, whose verdicts are not shown until then";
+    activity.waiting_for +=
+        fmt::format("room on {} nodes for the tasks that have ended, whose verdicts are not shown until then",
+                    peers_.view()->copies());
   }
   RemakeLost(held, [view = peers_.view()](NodeId node) { return !view->live.contains(node); });
 }

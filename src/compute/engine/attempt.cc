@@ -502,6 +502,7 @@ Result<ClockReading> Attempt::LeaseClock(const EndLease& end_lease) {
 Result<std::optional<Bytes>> Attempt::ReadLive(const std::string& name, std::uint64_t offset, std::uint64_t size) {
   const PhaseScope phase(Phase::kData);
   TaskLog* log = TRY(OpenLog());
+  if (has_uncommitted() && (driver_.alone() || WantsCommit())) TRY(Commit());  // As in ReadStdin.
   BeginAwaitingClient();
   auto bytes = log->ReadLive(name, offset, size);
   SetFetching(false);
@@ -525,6 +526,9 @@ Result<std::optional<std::string>> Attempt::FindTool(const std::string& name) {
 Result<Bytes> Attempt::ReadStdin(std::uint64_t size) {
   const PhaseScope phase(Phase::kData);
   TaskLog* log = TRY(OpenLog());
+  // No timer runs while it waits, and the run may be aborted meanwhile. In a cluster a commit takes three disks, so the
+  // log makes one only once the client is slow to answer. An abort then waits for that.
+  if (has_uncommitted() && (driver_.alone() || WantsCommit())) TRY(Commit());
   BeginAwaitingClient();
   auto bytes = log->ReadStdin(size);
   SetFetching(false);
@@ -535,6 +539,7 @@ Result<std::uint64_t> Attempt::PollStdin(std::chrono::nanoseconds patience) {
   TaskLog* log = TRY(OpenLog());
   if (patience.count() <= 0) return log->PollStdin(patience);
   const PhaseScope phase(Phase::kData);
+  if (has_uncommitted() && WantsCommit()) TRY(Commit());  // Otherwise the log does, if the wait is long.
   BeginAwaitingClient();
   auto answer = log->PollStdin(patience);
   SetFetching(false);

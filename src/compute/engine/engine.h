@@ -89,6 +89,9 @@ class LedRun : public BlobSource {
   virtual std::vector<schedule::Finished> ListQuickAnswers() { return {}; }
   // Before Compute: those that an earlier lead listed. They serve only Gather, and the next such list.
   virtual void RestoreQuickAnswers(std::vector<schedule::Finished> /*answers*/) {}
+  // The processor time so far; and, before Compute, what an earlier lead had counted.
+  virtual CpuShares cpu_shares() const { return {}; }
+  virtual void RestoreCpuShares(const CpuShares& /*shares*/) {}
   // Of those children of the root, runs again each that ended on a node that `is_lost`, so that it is saved, if that is
   // sure to be cheap.
   virtual void RemakeLost(std::span<const std::uint32_t> /*children*/, const std::function<bool(NodeId)>& /*is_lost*/) {

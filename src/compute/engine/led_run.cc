@@ -187,6 +187,17 @@ class Led final : public LedRun {
     earlier_quick_answers_ = std::move(answers);
   }
 
+  CpuShares cpu_shares() const override {
+    return driver_.Tell([&](Scheduler& scheduler) {
+      const CpuShares shares = scheduler.cpu_shares(run_, epoch_);
+      return shares.empty() ? last_cpu_shares_ : shares;
+    });
+  }
+
+  void RestoreCpuShares(const CpuShares& shares) override {
+    driver_.Tell([&](Scheduler& scheduler) { scheduler.RestoreCpuShares(run_, epoch_, shares); });
+  }
+
   void RemakeLost(std::span<const std::uint32_t> children, const std::function<bool(NodeId)>& is_lost) override {
     // A root that has gone on may have retired the child's snapshot, and would have to start again.
     const schedule::Indexes past = IsList() ? schedule::Indexes() : leadership_->JoinedNumbers();
@@ -330,7 +341,10 @@ class Led final : public LedRun {
       driver_.SaveHistory(run_, *file);
     }
     driver_.Tell([&](Scheduler& scheduler) {
-      if (std::optional<Activity> last = scheduler.Observe(run_, epoch_)) last_ = *std::move(last);
+      if (std::optional<Activity> last = scheduler.Observe(run_, epoch_)) {
+        last_ = *std::move(last);
+        last_cpu_shares_ = scheduler.cpu_shares(run_, epoch_);
+      }
       dropped_ += scheduler.AbandonedByRoot(run_, epoch_);
       scheduler.EndRun(run_, epoch_);
     });
@@ -433,6 +447,7 @@ class Led final : public LedRun {
   std::vector<schedule::Finished> earlier_quick_answers_ GUARDED_BY(verdicts_mutex_);
   Activity last_;                             // As of End. Under the driver's lock.
   schedule::Indexes dropped_;                 // Likewise.
+  CpuShares last_cpu_shares_;                 // Likewise.
   std::shared_ptr<const CriticalPath> path_;  // The root's. Likewise.
 };
 

@@ -14,6 +14,11 @@ constexpr Duration kDoubtPeriod = 2s;
 
 }  // namespace
 
+Crew::Crew(Link& link) : link_(link) {
+  link_.progress().counted_since = link_.now() - Time();
+  OnNewEpoch();
+}
+
 void Crew::OnNewEpoch() {
   members_ = {link_.lead()};
   progress_.clear();
@@ -47,16 +52,28 @@ void Crew::OnProgress(NodeId from, const Progress& progress) {
   const auto [known, added] = progress_.try_emplace(from);
   if (added) members_.push_back(from);
   if (progress.attempts >= known->second.attempts) known->second = progress;
+  AddCpuShares({{{from, progress.counted_since}, progress.task_cpu}});
+}
+
+void Crew::AddCpuShares(const CpuShares& shares) {
+  for (const auto& [counter, time] : shares) cpu_shares_[counter] = std::max(cpu_shares_[counter], time);
+}
+
+CpuShares Crew::cpu_shares() const {
+  CpuShares shares = cpu_shares_;
+  shares[{link_.self(), link_.progress().counted_since}] = link_.progress().task_cpu;
+  return shares;
 }
 
 Progress Crew::Total() const {
   Progress total = link_.progress();
+  total.counted_since = total.task_cpu = {};
+  for (const auto& [counter, time] : cpu_shares()) total.task_cpu += time;
   for (const auto& [node, share] : progress_) {
     total.forked += share.forked;
     total.done += share.done;
     total.retried += share.retried;
     total.attempts += share.attempts;
-    total.task_cpu += share.task_cpu;
     total.usage += share.usage;
     if (link_.peers().HeardSince(node, link_.now() - kIdlePulse)) total.running += share.running;
   }

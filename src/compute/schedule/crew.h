@@ -11,7 +11,7 @@ namespace tine::schedule {
 // any reason to abort. From the replies it learns who else is in the crew, and that the run is still going.
 class Crew {
  public:
-  explicit Crew(Link& link) : link_(link) { OnNewEpoch(); }
+  explicit Crew(Link& link);
 
   void OnNewEpoch();
   // This node has taken on a task.
@@ -24,6 +24,9 @@ class Crew {
   void OnPulse(NodeId from, const Pulse& pulse);
   void OnProgress(NodeId from, const Progress& progress);
   Progress Total() const;
+  // With those of nodes that have since been lost, and those that an earlier lead knew of.
+  CpuShares cpu_shares() const;
+  void AddCpuShares(const CpuShares& shares);
   // Emits RootEnded. If other nodes have owned forks, their last counts and disputes have not come with the results, so
   // it first gives the crew a moment to answer a roll call.
   void OnRootEnded(Ending ending);
@@ -53,6 +56,7 @@ class Crew {
   bool enlisted_ = false;
   std::vector<NodeId> members_;
   std::map<NodeId, Progress> progress_;
+  CpuShares cpu_shares_;
   std::optional<Closing> closing_;
   std::optional<std::uint32_t> stalls_;
   Time pulsed_{};

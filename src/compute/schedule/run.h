@@ -39,6 +39,7 @@ class Run {
 
   Link& link() { return link_; }
   const Crew& crew() const { return crew_; }
+  Crew& crew() { return crew_; }
   Fetches& fetches() { return fetches_; }
   Tasks& tasks() { return tasks_; }
   const Tasks& tasks() const { return tasks_; }

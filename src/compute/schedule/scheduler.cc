@@ -139,6 +139,15 @@ void Scheduler::Restore(RunId run, Epoch epoch, NodeId maker, std::span<const Fi
   if (Run* led = FindLed(run, epoch)) led->tasks().Restore(maker, results);
 }
 
+CpuShares Scheduler::cpu_shares(RunId run, Epoch epoch) const {
+  const Run* led = FindLed(run, epoch);
+  return led != nullptr ? led->crew().cpu_shares() : CpuShares();
+}
+
+void Scheduler::RestoreCpuShares(RunId run, Epoch epoch, const CpuShares& shares) {
+  if (Run* led = FindLed(run, epoch)) led->crew().AddCpuShares(shares);
+}
+
 void Scheduler::RecallRootsChildren(RunId run, Epoch epoch) {
   if (Run* led = FindLed(run, epoch)) led->tasks().RecallRootsChildren();
 }

@@ -52,6 +52,9 @@ class Scheduler {
   void MoveRootIfCheap(RunId run, Epoch epoch);
   // Before the root is started: results of its children, which an earlier epoch has saved.
   void Restore(RunId run, Epoch epoch, NodeId maker, std::span<const Finished> results);
+  // See Crew::cpu_shares.
+  CpuShares cpu_shares(RunId run, Epoch epoch) const;
+  void RestoreCpuShares(RunId run, Epoch epoch, const CpuShares& shares);
   // In place of starting it.
   void RecallRootsChildren(RunId run, Epoch epoch);
   bool IsRecallingRootsChildren(RunId run, Epoch epoch) const;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <map>
 #include <string>
 
 #include "base/ids.h"
@@ -67,10 +68,16 @@ struct Progress {
   std::chrono::nanoseconds task_cpu{};
   Usage usage;
   TimeLeft left;  // Only from the lead.
+  // Only of one node's share: when it began to count, by its own clock. One that restarts begins again.
+  std::chrono::nanoseconds counted_since{};
   TINE_FIELDS(forked, done, running, retried, attempts, task_cpu, usage)
-  TINE_ADDED_FIELDS(left)
+  TINE_ADDED_FIELDS(left, counted_since)
   bool operator==(const Progress&) const = default;
 };
+
+// A run's Progress::task_cpu, by node and Progress::counted_since. Each share only grows, so two of these can be
+// merged.
+using CpuShares = std::map<std::pair<NodeId, std::chrono::nanoseconds>, std::chrono::nanoseconds>;
 
 // A child of the root that has started, and whose fork is open.
 struct ChildState {

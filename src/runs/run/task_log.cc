@@ -320,6 +320,7 @@ class Recording : public ChainLog {
       if (answer == 0 && patience <= 0ns)
         next_look_at_stdin_ = start + std::clamp<std::chrono::nanoseconds>(20 * waited, 1ms, 1s);
       if (answer != 0 || waited >= patience) return answer;
+      TRY(Commit());  // The run may be aborted while it waits.
     }
   }
 

@@ -187,8 +187,12 @@ class Following {
     return request_;
   }
 
-  void Hear(const RunNews& news) {
-    stand_in_ ? stand_in_->While([&] { PassOn(news); }) : PassOn(news);
+  void Hear(ClusterLink& link, NodeId lead, const RunNews& news) {
+    const auto pass_on = [&] {
+      PassOn(news);
+      if (news.has_missed_text && watcher_.on_text) std::ignore = CatchUp(link, lead);  // The next news says so again.
+    };
+    stand_in_ ? stand_in_->While(pass_on) : pass_on();
   }
 
   // Asks a lead that has not begun to compute for a while what it waits for.
@@ -202,8 +206,13 @@ class Following {
 
  private:
   void PassOn(const RunNews& news) {
-    Show(abi::Stream::kStdout, request_.stdout_offset, news.stdout_text);
-    Show(abi::Stream::kStderr, request_.stderr_offset, news.stderr_text);
+    std::array<ByteView, 2> texts = {news.stdout_text, news.stderr_text};
+    for (std::size_t turn = 0; turn < news.turns.size() + texts.size(); ++turn) {
+      ByteView& text = texts.at(turn % 2);
+      const std::size_t size = turn < news.turns.size() ? std::min(news.turns[turn], text.size()) : text.size();
+      Show(turn % 2 == 0 ? abi::Stream::kStdout : abi::Stream::kStderr, text.first(size));
+      text = text.subspan(size);
+    }
     const Progress& progress = news.progress;
     if (watcher_.on_progress) {
       watcher_.on_progress({progress.forked, progress.done, progress.running, progress.retried, progress.left});
@@ -212,7 +221,19 @@ class Following {
     if (attendant_) attendant_->Ask(news.questions);
   }
 
-  void Show(abi::Stream stream, std::uint64_t& offset, ByteView text) const {
+  Result<> CatchUp(ClusterLink& link, NodeId lead) {
+    const RunRecord so_far = TRY(link.Ask(lead, ShowRun{request_.run}));
+    RemoteBlobs blobs(link, {lead}, request_.run);
+    const auto show = [&](const TaskId& /*task*/, abi::Stream stream, ByteView text) -> Result<> {
+      if (watcher_.stop.stop_requested()) return Fail(ErrorKind::kCancelled, "interrupted");
+      Show(stream, text);
+      return {};
+    };
+    return ReadText(so_far, blobs, show, {request_.stdout_offset, request_.stderr_offset});
+  }
+
+  void Show(abi::Stream stream, ByteView text) {
+    std::uint64_t& offset = stream == abi::Stream::kStdout ? request_.stdout_offset : request_.stderr_offset;
     if (watcher_.on_text && !text.empty()) watcher_.on_text(stream, offset, text);
     offset += text.size();
   }
@@ -396,9 +417,10 @@ class ClusterService : public RunService {
     TRY(Recollect(run));
     TRY(AwaitSettled({}, After(kCancelPatience)));
     if (latest_.stage == RunStage::kSettled) return {};
+    const std::string what = link_.Ask(latest_.lead.node, ObserveRun{run}).value_or(Activity()).waiting_for;
     return Fail(ErrorKind::kUnavailable,
-                "the run has been told to stop, but has not done so after {} s; `tine wait` will say when it has",
-                kCancelPatience.count());
+                "the run has been told to stop, but has not done so after {} s; `tine wait` will say when it has{}",
+                kCancelPatience.count(), what.empty() ? "" : ". It waits for " + what);
   }
 
   Result<std::vector<NodeId>> Remove(RunId run) override {
@@ -510,7 +532,7 @@ class ClusterService : public RunService {
       link_.SwitchIfCutOff();
       Result<RunNews> news = link_.Ask(latest_.lead.node, following.NextRequest());
       if (news) {
-        following.Hear(*news);
+        following.Hear(link_, latest_.lead.node, *news);
         following.ExplainWait(link_, latest_.lead.node, *news);
         if (news->settled) latest_ = *std::move(news->settled);
         pause = 0ms;
@@ -570,7 +592,7 @@ class ClusterService : public RunService {
   std::vector<Upload> uploads_;                       // Since the last Submit.
   std::optional<etcd::Era> refused_in_;               // In which an id was not free.
   std::optional<RunId> last_cancelled_;
-  RunEntry latest_;                                   // The last that we heard of, which saves asking again.
+  RunEntry latest_;  // The last that we heard of, which saves asking again.
 };
 
 }  // namespace

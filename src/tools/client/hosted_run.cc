@@ -280,7 +280,7 @@ class Supervisor {
   LastReport last_report_;
   Activity shown_;
   std::mutex manifest_mutex_;  // Once the root has ended, two threads may save it.
-  Bytes saved_family_;  // Which of the root's children had been forked, ended and dropped.
+  Bytes saved_family_;         // Which of the root's children had been forked, ended and dropped.
   std::atomic<bool> has_root_ended_ = false;
 
   std::mutex mutex_;
@@ -305,11 +305,14 @@ Result<> ComputeAndSave(Home& home, Manifest& manifest, const NodeResources& lim
   const Result<RunRecord> salvage = record ? Result<RunRecord>() : supervisor.Salvage(record.error());
   run->End();
   if (record) return supervisor.Save(*std::move(record));
-  const std::optional<Unfinished> saved_tasks = manifest.unfinished;
+  const bool has_saved_tasks = manifest.unfinished.has_value();
   if (salvage && supervisor.Save(*salvage)) return {};
   // What ended the run, such as a full disk, may also keep it from being saved. It is still the thing to report.
-  const Result<RunRecord> reached = supervisor.SoFar(StatusAfter(record.error()), record.error().message);
-  if (reached && supervisor.Save(*reached, saved_tasks)) return {};
+  // The next reader gathers saved tasks into a record with the text that was saved with them. So no more is shown now.
+  if (!has_saved_tasks) {
+    const Result<RunRecord> reached = supervisor.SoFar(StatusAfter(record.error()), record.error().message);
+    if (reached && supervisor.Save(*reached)) return {};
+  }
   return std::unexpected(record.error());
 }
 

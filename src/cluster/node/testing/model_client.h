@@ -41,6 +41,10 @@ class ModelClient : private Courier {
   bool may_be_in_bin() const { return may_be_removed_ && !may_be_purged_; }
 
   RunId run() const { return run_; }
+  // Before Submit.
+  void NameJob(std::string name) { spec_.name = std::move(name); }
+  // For requests of one's own, as this user.
+  Courier& courier() { return *this; }
 
   bool SaysThatItWaitsForItsLog(NodeId lead);
 

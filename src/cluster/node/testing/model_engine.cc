@@ -1,5 +1,7 @@
 #include "cluster/node/testing/model_engine.h"
 
+#include "base/wakeup.h"
+#include "cluster/node/testing/narrator.h"
 #include "data/store/memory_blobs.h"
 
 namespace tine::simulation {
@@ -13,19 +15,18 @@ constexpr auto kShortestWorthSaving = 250ms;  // As in a real engine, for a task
 
 class ModelEngine::Led : public LedRun {
  public:
-  Led(ModelEngine& engine, RunId run, Epoch epoch)
-      : engine_(engine),
-        node_(engine.node_),
-        run_(run),
-        epoch_(epoch),
-        leadership_(engine.leaderships_[{run, epoch}]) {}
+  Led(ModelEngine& engine, RunId run, Epoch epoch, bool is_narrated)
+      : engine_(engine), node_(engine.node_), run_(run), epoch_(epoch), leadership_(engine.leaderships_[{run, epoch}]) {
+    if (is_narrated) narrator_.emplace(node_, run, epoch);
+  }
   ~Led() override { Tell(&Scheduler::Resign); }
 
   void Resign() override { Tell(&Scheduler::Resign); }
 
-  Result<TaskResult> Compute(const std::stop_token& stop, const Publish& /*publish*/,
-                             const Witness& /*witness*/) override {
+  Result<TaskResult> Compute(const std::stop_token& stop, const Publish& publish, const Witness& /*witness*/) override {
     Tell(&Scheduler::StartRoot);
+    for (std::uint32_t line = 0; narrator_ && line < Narrator::kLines && Sleep(Narrator::kBetweenLines, stop); ++line)
+      publish({.text = {Narrator::Line(line)}});
     const std::optional<schedule::Ending> ending = leadership_.ending().Wait(stop);
     if (!ending) {
       Tell(&Scheduler::StopRoot);
@@ -34,6 +35,8 @@ class ModelEngine::Led : public LedRun {
     if (const Error* error = std::get_if<Error>(&*ending)) return std::unexpected(*error);
     const Bytes& state = *std::get<schedule::Answer>(*ending).bytes;
     TaskResult result;
+    for (std::uint32_t line = 0; narrator_ && line < Narrator::kLines; ++line)
+      result.transcript.text.push_back(Narrator::Line(line));
     result.transcript.text.push_back({.task = TaskId::Root(), .text = {state}});
     const std::vector<Ref> blobs = TRY(Decode<schedule::testing::ModelState>(state, "result")).blobs;
     for (std::size_t i = 0; i < blobs.size(); i += 4)
@@ -78,13 +81,14 @@ class ModelEngine::Led : public LedRun {
     Tell(&Scheduler::StopRoot);
     leadership_.OnRootEnded(Error{ErrorKind::kAbort, "the run was stopped"});
   }
-  // A model's children have no text or files.
-  Salvage Gather(std::stop_token /*stop*/) override { return {}; }
+  Salvage Gather(std::stop_token stop) override {
+    return narrator_ ? narrator_->Gather(engine_.saved(run_), stop) : Salvage();
+  }
 
   // Only a trail is read this way, and a model has none.
   std::unique_ptr<BlobSource> OpenReader(std::stop_token /*stop*/) override { return std::make_unique<MemoryBlobs>(); }
   Progress progress() const override { return {}; }
-  Activity Observe() const override { return {}; }
+  Activity Observe() const override { return narrator_ ? narrator_->Observe() : Activity(); }
   void End() override { Tell(&Scheduler::EndRun); }
 
  private:
@@ -97,6 +101,7 @@ class ModelEngine::Led : public LedRun {
   const RunId run_;
   const Epoch epoch_;
   engine::Leadership& leadership_;
+  std::optional<Narrator> narrator_;
 };
 
 class ModelEngine::Local : public LocalRun {
@@ -122,7 +127,7 @@ class ModelEngine::Local : public LocalRun {
 void ModelEngine::SaveTask(RunId run, const schedule::Finished& finished) {
   const Bytes& answer = *std::get<schedule::Answer>(finished.ending).bytes;
   const auto state = Decode<schedule::testing::ModelState>(answer, "result").value();
-  EndedTask task{run, std::make_shared<Local>(node_, run), finished, /*passed=*/state.value % 8 != 0};
+  EndedTask task{run, std::make_shared<Local>(node_, run), finished, Narrator::HasPassed(state)};
   task.finished.took *= kSlowdown;
   for (const Ref& ref : state.blobs) {
     if (ref.origin == finished.task) task.files.push_back({schedule::testing::SizeOfBlob(ref.hash), ref.hash});
@@ -142,7 +147,7 @@ Result<std::unique_ptr<LedRun>> ModelEngine::Lead(RunTicket ticket) {
   Result<> leading;
   node_.Tell([&](Scheduler& scheduler) { leading = scheduler.Lead(ticket); });
   TRY(leading);
-  return std::make_unique<Led>(*this, ticket.run, ticket.epoch);
+  return std::make_unique<Led>(*this, ticket.run, ticket.epoch, ticket.name == Narrator::kJobName);
 }
 
 void ModelEngine::OnRootEnded(const schedule::RootEnded& ended) {

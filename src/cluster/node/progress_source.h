@@ -1,0 +1,39 @@
+#pragma once
+
+#include <functional>
+
+#include "cluster/catalog/transfer.h"
+#include "cluster/node/catalog.h"
+
+namespace tine {
+
+// The files of what a run's last lead saved. Only a lead that has read them may replace them, or end the run. So a read
+// waits until a holder gives the blob, or each has been removed or has said that it lacks it. Not thread-safe.
+class ProgressSource : public BlobSource {
+ public:
+  // Says for which nodes the run waits. False if it has been removed, and so need not wait.
+  using MayAwait = std::function<bool(std::span<const NodeId>)>;
+
+  ProgressSource(const Catalog& catalog, const ProgressPlace& place, MayAwait may_await, const std::stop_token& stop)
+      : catalog_(catalog),
+        holders_(place.holders),
+        may_await_(std::move(may_await)),
+        stop_(stop),
+        errand_(catalog.peers, stop) {}
+
+  Result<Blob> Get(const Ref& ref) override;
+  void Prefetch(std::span<const Ref> refs) override;
+  // Whether a read has failed for good: there is no copy to wait for, or no need to.
+  bool has_given_up() const { return has_given_up_; }
+
+ private:
+  const Catalog& catalog_;
+  std::vector<NodeId> holders_;
+  const MayAwait may_await_;
+  const std::stop_token stop_;
+  Errand errand_;
+  std::optional<RemoteBlobs> remote_;
+  bool has_given_up_ = false;
+};
+
+}  // namespace tine
