@@ -57,3 +57,9 @@ So a run without a cluster always commits, which is only a copy. In a cluster a 
 ## The test
 
 `Shown.IsKeptByAnAbortUnderRandomFaults` runs whole nodes in the simulator. Its oracle is a second run of the same job that is not aborted. The model's tasks had no text or verdicts, so `Narrator` gives them some; the engine's own gathering is not under this test.
+
+| With this part of the rule taken out | Of its 20 seeds, fail |
+|---|---|
+| A lead waits for the holders of the progress | 10 |
+| A save needs all its copies | 2 |
+| An abort is not left to a lead that may be cut off | None; only `proposal_test.cc` sees that |

@@ -19,6 +19,6 @@
 
 **Fix:** A run that has saved progress ends only with all of it, unless it is removed (`RunEntry::must_keep_progress`). See [shown.md](../shown.md).
 
-**Test:** `src/cluster/node/shown_test.cc`, for 2 and 6; `Proposal.AnAbortIsNotLeftToALeadThatMayBeCutOff`, for 6; `AudienceTest.TextThatWasHeldBackIsNotShownAtAnAbort`, for 7; `tests/progress/test_crashing_leads.py`, for 4. The others have no test of their own.
+**Test:** `src/cluster/node/shown_test.cc`, for 2; `Proposal.AnAbortIsNotLeftToALeadThatMayBeCutOff`, for 6; `AudienceTest.TextThatWasHeldBackIsNotShownAtAnAbort`, for 7; `tests/progress/test_crashing_leads.py`, for 4. The others have no test of their own.
 
 **Cost:** An abort that cannot be recorded goes from lead to lead, with pauses of up to 30 s, until it can be or the run is removed.

@@ -42,7 +42,7 @@ int main(int, char** argv) {
 @needs_mounts
 @pytest.mark.cluster
 @pytest.mark.parametrize("full_disks", [1, 2])
-def test_a_verdict_waits_for_room_on_two_disks(full_disks, small_disks, compile_program):
+def test_a_verdict_waits_for_room_on_three_disks(full_disks, small_disks, compile_program):
     cluster = small_disks
     running = cluster.start_run(compile_program(CODE), "--", 0, 1000, stdin=subprocess.PIPE)
     wait_until(lambda: "ready" in running.text_so_far("stdout"), "it has begun")
@@ -53,10 +53,10 @@ def test_a_verdict_waits_for_room_on_two_disks(full_disks, small_disks, compile_
         os.truncate(filler, filler.stat().st_size - (40 << 20))
     running.process.stdin.close()
     wait_until(lambda: "joined" in running.text_so_far("stdout"), "the child is joined")
-    if full_disks == 2:
+    for filler in fillers:
         with pytest.raises(AssertionError, match="shown unsaved"):
             wait_until(lambda: '"passed"' in cluster("tests", run, "--json").stdout, "it is shown unsaved", timeout_s=4)
-        fillers[0].unlink()
+        filler.unlink()
     wait_until(lambda: '"passed"' in cluster("tests", run, "--json").stdout, "its verdict is shown")
     assert "its progress is saved, with 1 tasks" in cluster.node_logs()
 
@@ -74,7 +74,7 @@ until "$0" logs $run | grep -q joined; do sleep 0.1; done
 
 @pytest.mark.cluster
 def test_files_that_are_lost_below_a_child_are_made_again_and_saved(start_cluster, compile_program):
-    cluster = start_cluster(3, "--slots", 1, "--memory", "256M")
+    cluster = start_cluster(4, "--slots", 1, "--memory", "256M")
     pids = {node["id"]: node["pid"] for node in cluster.nodes()}
     running = cluster.start_run(compile_program(CODE), "--", 60, 1000, stdin=subprocess.PIPE)
     wait_until(lambda: "ready" in running.text_so_far("stdout"), "it has begun")
@@ -91,5 +91,5 @@ def test_files_that_are_lost_below_a_child_are_made_again_and_saved(start_cluste
     cluster.down()
     for folder in cluster.dir.glob("nodes/*/data/etcd"):  # So that no task runs again.
         shutil.rmtree(folder)
-    assert len(cluster.up(3).wait(run).files) == 60
+    assert len(cluster.up(4).wait(run).files) == 60
     assert verdicts(cluster, run)["0.0"] == "passed"
