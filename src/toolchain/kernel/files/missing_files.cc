@@ -18,8 +18,8 @@ constexpr std::string_view kRoutineParts[] = {"/etc/ld.so.", "/locale",       "/
                                               "/gconv/",     "/__pycache__",  "/__init__.",         "._pth",
                                               "/os.py",      "/lib/python31", "/.local/lib/python", "/selinux"};
 constexpr std::string_view kRoutineNames[] = {
-    "",          "tls",      "x86_64", "haswell", "localtime",  "nsswitch.conf",  "resolv.conf",
-    "host.conf", "gai.conf", "RCS",    "SCCS",    "pyvenv.cfg", "pybuilddir.txt", "Setup.local"};
+    "",         "tls", "x86_64", "haswell",    "localtime",      "nsswitch.conf", "resolv.conf", "host.conf",
+    "gai.conf", "RCS", "SCCS",   "pyvenv.cfg", "pybuilddir.txt", "Setup.local",   "UTC0"};
 
 struct Missing {
   std::uint64_t order = 0;

@@ -207,7 +207,9 @@ std::uint64_t AddressSpace::HashContents() const {
   std::uint64_t hash = 0;
   for (const auto& [begin, region] : regions_) {
     if (region.is_shared || !region.Allows(PROT_WRITE | PROT_EXEC)) continue;
-    for (Address at = begin; at < region.end; at += sizeof hash) {
+    // A stack may have gigabytes that were never used.
+    for (Address at = region.end == kStackTop ? std::max(begin, kStackTop - kMiB) : begin; at < region.end;
+         at += sizeof hash) {
       if (const auto word = *reinterpret_cast<const std::uint64_t*>(at); word != 0)
         hash = Mix(hash, word ^ std::rotl(at, 32));
     }

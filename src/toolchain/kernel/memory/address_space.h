@@ -73,7 +73,7 @@ class AddressSpace {
   // Whether code that has run may have been unmapped or changed since the last call.
   bool TakeChangeOfCode();
 
-  // Of all that it has to itself, and can write or run.
+  // Of all that it has to itself, and can write or run; but of its stack, only the top 1 MiB.
   std::uint64_t HashContents() const;
   // Where a file's code is, as "name+0x1234".
   std::string Describe(Address address);

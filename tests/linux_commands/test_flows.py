@@ -1,0 +1,68 @@
+"""Real flows print what they print natively, and give the same bytes on every run and in both of the kernel's engines."""
+
+import re
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness.kernel import CONDA, conda_image, end_of_run, tools_image
+from harness.listed import write_list
+
+FLOWS = Path(__file__).parent / "flows"
+needs_cocotb = pytest.mark.skipif(not (CONDA / "bin/cocotb-config").exists(),
+                                  reason="`make test-packages` needs micromamba to install cocotb")
+
+
+def comparable(text):
+    """Without what differs between native runs: the lines that say so, and cocotb's columns of real time."""
+    text = re.sub(r"^varies: .*\n", "", text, flags=re.MULTILINE)
+    return re.sub(r" +[0-9.]+ +[0-9.]+ +\*\*$", "", text, flags=re.MULTILINE)
+
+
+@pytest.mark.parametrize("flow, command, last_words", [
+    ("vvp", "./run.sh +wave", "TEST PASSED"),
+    ("ghdl", "./run.sh", "TEST PASSED"),
+    ("script", "./run.sh", "TEST PASSED"),
+    ("varies", "python3 varies.py", "TEST PASSED"),
+    ("dlopen-model", "./bench && ./bench bare-spin", "TEST PASSED"),
+    ("verilator-threads", "obj_dir/Vtb 100", "TEST PASSED"),
+    pytest.param("cocotb", "make SIM=icarus", "PASS=1 FAIL=0", marks=needs_cocotb),
+    pytest.param("cocotb", "make SIM=verilator", "PASS=1 FAIL=0", marks=needs_cocotb),
+    ("mixes", "make -s -j2", "the answer is 42"),
+    ("mixes", "bash shell.sh", "cat"),
+    ("mixes", "perl children.pl", "alarm\n3"),
+    ("mixes", "tclsh server.tcl", "SIGSEGV"),
+    ("mixes", "python3 terminal.py", "HALT"),
+])
+def test_a_flow_prints_what_it_does_natively_and_repeats(flow, command, last_words, tine, tmp_path):
+    folder = tmp_path / flow
+    images = [tools_image(), conda_image()] if flow == "cocotb" else [tools_image()]
+    path = f"{CONDA}/bin:/usr/bin" if flow == "cocotb" else "/usr/bin"
+
+    def run_natively(script):
+        return subprocess.run(["sh", "-c", script], cwd=folder, env={"PATH": path, "LANG": "C"}, stdin=subprocess.DEVNULL,
+                              stdout=subprocess.PIPE, text=True, check=True).stdout
+
+    shutil.copytree(FLOWS / flow, folder)
+    if (folder / "build.sh").exists():
+        run_natively("./build.sh")
+    if "SIM=verilator" in command:  # Compiling Verilator's library takes long, so it is done once.
+        run_natively(f"{command} BUILD_ARGS='OPT_FAST=-O0 OPT_GLOBAL=-O0 CXX=clang++-19 LINK=clang++-19' sim_build/Vtop")
+    listed = write_list(folder, {"t": {}}, image=list(map(str, images)), command=command, env={"PATH": path}, cpus=2)
+
+    first, second = (tine.run("--tests", listed, "--seed", 1) for _ in range(2))
+    assert first.code == 0 and first.answer == second.answer, first
+    native_engine, translator = (end_of_run(images, folder, path, "--cpus=2", "--hash-memory", engine, "--", "sh", "-c", command)
+                                 for engine in ("--check-sweep", "--translate-only"))
+    assert native_engine == translator
+    text = comparable(first.files["t/stdout.log"].decode())
+    assert last_words in text and text == comparable(run_natively(command))
+
+
+def test_seeds_meet_different_interleavings(tine, tmp_path):
+    folder = shutil.copytree(FLOWS / "dlopen-model", tmp_path / "bench")
+    subprocess.run(["./build.sh"], cwd=folder, check=True)
+    ran = tine.run("--tests", write_list(folder, {"t": {"seeds": 6}}, image=str(tools_image()), command=["./bench"]))
+    assert ran.code == 0 and len({ran.files[f"t-{seed}/stdout.log"].split()[2] for seed in range(1, 7)}) > 3, ran
