@@ -1,6 +1,6 @@
 # A8: a forced removal of a run's last holder is final
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent reader of the journal.
 
@@ -8,12 +8,8 @@
 
 **Cause:** That is three disks, of which the administrator has given one up. A removed node is never heard again, since it may have led another history of the cluster.
 
-**Fix:** A forced removal now says to keep the data. What is missing is a command that exports runs from the disk of a node that is not in the cluster.
+**Fix:** A forced removal says to keep the data, and `tine import` reads such a data folder. It adds the runs that the cluster lacks, under new ids. [The design](../absences-and-rights.md).
 
-**Test:** `test_a_forced_removal_does_not_say_that_the_last_copy_can_be_deleted`, in `tests/one_answer/test_histories.py`; and `test_a_node_that_was_removed_by_force_gives_back_the_last_copy`, which is expected to fail.
+**Test:** `test_a_forced_removal_does_not_say_that_the_last_copy_can_be_deleted` and `test_a_node_that_was_removed_by_force_gives_back_the_last_copy`, in `tests/one_answer/test_histories.py`; and `tests/one_answer/test_data_folder_import.py`.
 
 **Cost:** none.
-
-**Breaks:** P31, P71.
-
-**Known issue:** After `recover`, the only way past a node that is down is `remove --force`. If that node had the last copy of a run, nothing can fetch it, even if the node turns up.

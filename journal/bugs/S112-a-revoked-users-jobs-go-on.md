@@ -1,6 +1,6 @@
 # S112: a revoked user's jobs went on
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent reader of the manual, which stated it (A31).
 
@@ -14,8 +14,5 @@
 
 **Cost:** A script that revokes in order to change groups needs the flag. `revoke` lists the runs, and waits for each job to stop.
 
-**What is left:** A tester showed, in three tries of four, that it misses submissions that are under way, since it lists the runs once. The test after that one is expected to fail.
-
-**Breaks:** P121.
-
-**Known issue:** `cluster revoke` can miss a job that its user is submitting at that moment. Repeat the command.
+**A second fix:** A tester showed, in three tries of four, that it missed submissions that were under way, since it lists the runs once. Each write that a user asks for is now conditional on the revision of the configuration in which that user was found not to be revoked. So the one listing is complete. That costs one more read of etcd for each submission, `cancel` and `rm`.
+`Rights.NoRunIsAcceptedAfterItsUserHasBeenRevoked` tests it, and so does `test_no_job_that_is_being_submitted_outlasts_a_revocation`. [The design](../absences-and-rights.md).

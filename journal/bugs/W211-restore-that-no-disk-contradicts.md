@@ -1,6 +1,6 @@
 # W211: a job begins afresh if its lead is restored along with all of etcd
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** the developer of the fix for [W210](W210-restored-members-go-unnoticed.md)
 
@@ -8,10 +8,10 @@
 
 **Cause:** no disk that is heard knows of anything after the backup. That takes more old disks than the two that are promised for, but the answer is false rather than refused.
 
-**Tried:** nothing yet. The log's replicas could save what the lead saves, which would cover a lead that is down. With every disk restored, only a client knows better.
+**Fix:** a run's entry names, from its submission, the nodes to which its log would go. Replicas save the entry that names their log before any value in it is used. Each lead asks them before it begins, and if one knows of a log that etcd lacks, a new era begins and the job is aborted. That also covers a restore to when the log was on other nodes. [The design](../absences-and-rights.md).
 
-**Test:** `tests/one_answer/test_restored_members.py`, case `whole disks`, which is expected to fail.
+**Test:** `Forgetting.AJobWhoseLogEtcdHasForgottenDoesNotBeginAfresh` and `AJobDoesNotGoOnFromACopyOfItsLogThatItHadLeft`; `tests/one_answer/test_restored_members.py`.
 
-**Breaks:** P29, P34.
+**Cost:** one request to three nodes for each lead, and one sync on each replica each time that a log is placed. A job waits if all three of those nodes are down.
 
-**Known issue:** If all of etcd's members are restored from a backup, and a running job's lead is too or stays down, the job may begin afresh and differ from the text that it had shown. Cancel such jobs.
+**Limit:** if the disks of all the replicas that are up were restored too, only a client knows better. [limits.md](../../docs/limits.md) says so, and `test_it_does_if_every_disk_is_restored` asserts it.

@@ -1,6 +1,6 @@
 # W212: ways for etcd to go back that nobody has staged
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** a reader of the journal's admitted holes
 
@@ -12,10 +12,10 @@
 
 **Cause:** see those pages.
 
-**Tried:** there was no time to stage any of them.
+**Fix:** the first was staged in the simulator, where one term had two leaders and etcd forgot a write. A member now reports its log only once it has been part of a quorum, or has restarted its etcd, since it heard of the other's restart. [The design](../absences-and-rights.md).
 
-**Test:** none.
+**Test:** `Forgetting.AVoteThatADiskHasForgottenIsNeverCounted`. It has not been staged with the real etcd.
 
-**Breaks:** P70, P81.
+**Cost:** one read through the quorum for each report. With no quorum, a restart of the members that had stayed up, after 4 s or more if they could still elect a leader.
 
-**Known issue:** Restore the administrator's folder along with the nodes. A power cut while two of etcd's five seats have no vote may abort the jobs in flight.
+**Limit:** the other two are in [limits.md](../../docs/limits.md). `Forgetting.ACompleteRestoreBeginsAJobAfreshAndUndoesADrain` and `APowerCutWhileTwoSeatsHaveNoVoteAbortsTheJobsInFlight` assert them.

@@ -29,6 +29,8 @@ enum class ErrorCode : std::uint16_t {
   kOtherLevel = 13,      // The peer's release, or its cluster, shares no level with ours.
   kOtherFormat = 14,     // Only another release can read it.
 
+  kNotCaughtUp = 25,  // A node that has restarted cannot know yet what a user may read.
+
   kBadCheckpoint = 30,  // It is damaged, incomplete, or another task's or build's. The task can start over.
 
   kPackLost = 40,        // No node that is alive has one of the packs that a record names. Its files can be made again.

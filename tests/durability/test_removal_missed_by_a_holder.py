@@ -2,9 +2,8 @@
 
 import re
 
-import pytest
-
 from harness.processes import wait_until
+from harness.users import add_user
 
 
 def test_rm_names_a_holder_that_it_has_not_reached(start_cluster, compile_program):
@@ -15,10 +14,10 @@ def test_rm_names_a_holder_that_it_has_not_reached(start_cluster, compile_progra
     assert removed.code == 0 and re.search(r"is removed, but .*n1.* may not have heard", removed.stderr), removed
 
 
-@pytest.mark.xfail(reason="NNI5: without etcd, a holder that missed the removal serves the run", strict=False)
 def test_a_holder_that_missed_a_removal_does_not_serve_the_run(start_cluster, compile_program):
     cluster = start_cluster(5, "--slots", 1, "--memory", "256M")
-    result = cluster.run(compile_program("int main() {}")).result
+    alice = add_user(cluster, "alice")
+    result = alice.run(compile_program("int main() {}")).result
     holder = result["replicas"][0]
     cluster.kill(holder)
     cluster.check("rm", result["run"])
@@ -26,4 +25,4 @@ def test_a_holder_that_missed_a_removal_does_not_serve_the_run(start_cluster, co
     starts = cluster.node_logs().count("listening on")
     cluster.start("cluster", "restart", "--node", holder)
     wait_until(lambda: cluster.node_logs().count("listening on") > starts, "the holder is back")
-    assert cluster.wait(result["run"]).code in (2, 4)
+    assert alice.wait(result["run"]).code == 4

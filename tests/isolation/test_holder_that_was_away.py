@@ -6,7 +6,7 @@ import pytest
 
 from harness.forgetting import data_of
 from harness.processes import wait_until
-from harness.users import add_user
+from harness.users import add_user, get_page
 
 
 class Farm:
@@ -16,6 +16,7 @@ class Farm:
         self.cluster, self.alice, self.bob = cluster, add_user(cluster, "alice"), add_user(cluster, "bob")
         result = self.alice.run(program).result
         self.run, self.holders = result["run"], result["replicas"]
+        self.addresses = {node["id"]: node["address"] for node in cluster.nodes()}
 
     @contextlib.contextmanager
     def missed_by(self, away, *survivors):
@@ -62,13 +63,22 @@ def test_a_revocation_holds_beside_one_node_that_has_it(farm):
     assert "revoked" in farm.alice.wait(farm.run).stderr
 
 
-def test_a_lone_holder_that_missed_nothing_serves_the_owner(farm):
+def test_a_lone_holder_that_has_restarted_serves_only_the_administrator(farm):
     with farm.missed_by(farm.holders[0]):
         pass
+    refused = farm.alice.wait(farm.run)
+    assert refused.code == 4 and "only the administrator" in refused.stderr and not refused.stdout, refused
+    status, text = get_page(farm.alice, farm.addresses[farm.holders[0]], f"/api/run/{farm.run}")
+    assert status != 200 and "only the administrator" in text
+    assert farm.cluster.wait(farm.run).stdout == "secret\n"
+
+
+def test_a_lone_holder_that_has_stayed_up_serves_the_owner(farm):
+    for node in farm.addresses.keys() - {farm.holders[0]}:
+        farm.cluster.kill(node)
     assert farm.alice.wait(farm.run).stdout == "secret\n"
 
 
-@pytest.mark.xfail(reason="A31: its disk is the same as if it had missed nothing", strict=True, raises=AssertionError)
 def test_a_lone_holder_that_missed_a_revocation_refuses_the_owner(farm):
     with farm.missed_by(farm.holders[0]):
         farm.cluster.check("cluster", "revoke", "--user", "alice")

@@ -89,7 +89,6 @@ def test_a_copy_that_the_assigned_owner_imported_stays_theirs_once_the_run_is_pu
     assert copy in owners(bob) and not owners(alice)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="S130: the copy's id, which is drawn, is not among those passed over")
 def test_a_copy_in_the_bin_keeps_its_owner_once_the_run_is_purged(start_cluster, tmp_path):
     cluster = start_cluster(1, "--slots", 1)
     alice, bob = add_user(cluster, "alice", "cpu"), add_user(cluster, "bob", "secret")
@@ -101,6 +100,27 @@ def test_a_copy_in_the_bin_keeps_its_owner_once_the_run_is_purged(start_cluster,
     cluster.check("bin", "purge", run)
     cluster.check("rm", copy)
     assert cluster.check("import", tmp_path / "backup").strip() in owners(bob) and not owners(alice)
+
+
+@pytest.mark.parametrize("purges", [False, True], ids=["in the bin", "purged"])
+def test_the_latest_assignment_of_a_run_or_of_any_copy_holds_for_the_next_copy(purges, start_cluster, tmp_path):
+    cluster = start_cluster(1, "--slots", 1)
+    users = {name: add_user(cluster, name) for name in ("alice", "bob", "carol", "dave")}
+    run = users["alice"].run(EXAMPLES / "hello").result["run"]
+    cluster.check("export", run, tmp_path / "first")
+    exported = tmp_path / "first"
+    for name in "bob", "carol", "dave":  # Carol's is a copy, and Dave's a copy of that.
+        cluster.check("cluster", "assign", run, "--user", name)
+        if name == "carol":
+            cluster.check("export", run, exported := tmp_path / "second")
+        remove(cluster, run)
+        if purges:
+            cluster.check("bin", "purge", run)
+        run = cluster.check("import", exported).strip()
+        assert owners(cluster) == {run: name}
+    remove(cluster, run)
+    cluster.check("import", tmp_path / "first")
+    assert list(owners(cluster).values()) == ["dave"]
 
 
 def test_a_backup_that_made_expired_files_again_has_the_assigned_owner(start_cluster, compile_program, tmp_path):

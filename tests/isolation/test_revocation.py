@@ -68,7 +68,6 @@ def test_a_revoked_users_jobs_are_cancelled_unless_they_are_to_be_kept(start_clu
     assert [run["user"] for run in json.loads(cluster.check("ls", "--json")) if run["status"] == "aborted"] == ["alice"] * 2
 
 
-@pytest.mark.xfail(reason="S112: a submission that is under way is missed. It is a race", strict=False, raises=AssertionError)
 def test_no_job_that_is_being_submitted_outlasts_a_revocation(start_cluster, program):
     cluster = start_cluster(3, *SMALL)
     alice = add_user(cluster, "alice")

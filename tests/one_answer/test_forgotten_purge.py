@@ -2,8 +2,6 @@
 
 import json
 
-import pytest
-
 from harness.build import REPO
 from harness.etcd import SiteEtcd, key_of
 from harness.forgetting import assert_kept, data_of, listed
@@ -73,7 +71,6 @@ def test_a_tombstone_that_cannot_be_read_holds_up_nothing_while_etcd_has_it(star
         assert run not in listed(cluster)
 
 
-@pytest.mark.xfail(reason="A10: tombstones do not leave a node with its copies", strict=True, raises=AssertionError)
 def test_a_purge_outlasts_the_replacing_of_its_holders_and_a_restore_of_etcd(start_cluster, compile_program, tmp_path):
     with SiteEtcd(tmp_path / "etcd") as site:
         cluster = start_cluster(6, "--slots", 1, *site.flags)

@@ -11,7 +11,7 @@ import pytest
 
 from harness.build import BUILD
 from harness.etcd import SiteEtcd, key_of
-from harness.forgetting import add_bystander, assert_cannot_tell, assert_kept, back_up, listed, restart_together
+from harness.forgetting import add_bystander, assert_cannot_tell, assert_kept, back_up, data_of, listed, restart_together
 from harness.half_working import HalfWorkingCluster, can_cut
 from harness.processes import wait_until
 
@@ -168,12 +168,16 @@ def test_a_forced_removal_does_not_say_that_the_last_copy_can_be_deleted(start_c
     assert removal.code == 0 and "can be deleted" not in removal.stderr and "keep its data" in removal.stderr, removal
 
 
-@pytest.mark.xfail(reason="A8: nothing reads the disk of a node that was removed", strict=True, raises=AssertionError)
 def test_a_node_that_was_removed_by_force_gives_back_the_last_copy(start_cluster):
     cluster = start_cluster(3, *SMALL)
     before, _ = remove_the_last_holder_by_force(cluster)
-    cluster("cluster", "restart", "--node", "n2")
-    assert before.result["run"] in cluster("ls").stdout
+    assert cluster("cluster", "add").code == 0
+    others = listed(cluster)
+    (copy,) = cluster.check("import", data_of(cluster, "n2")).split()
+    after = cluster.wait(copy)
+    assert after.answer == before.answer and after.result["acknowledged"], after
+    assert cluster.check("import", data_of(cluster, "n2")).split() == [copy] != [before.result["run"]]
+    assert listed(cluster).keys() == {*others, copy}
 
 
 def test_replace_spares_the_last_holder_of_a_run_whose_entry_is_damaged(start_cluster, tmp_path):

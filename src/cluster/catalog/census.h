@@ -68,6 +68,9 @@ class CensusTable {
   // Notes on this node's disk how far etcd has come, so that even after a power cut it notices if etcd goes back.
   Result<> RememberWrites() { return store_.Save(); }
 
+  // See EraStore::End.
+  void EndEra(etcd::Era era) { store_.End(era); }
+
   // Applies `change` to the present era's, and returns that. A first era has one too: etcd may have been emptied.
   Result<Census> Update(const ClusterConfig& cluster, const std::function<void(Census&)>& change);
   // kUnavailable, which says for whom, until every node has been heard.

@@ -206,6 +206,7 @@ Result<Manifest> Holdings::WithHeld(const Stock& stock) {
   RunEntry entry = Supersedes(stock.entry, held->entry) ? stock.entry : held->entry;
   entry.LearnOfOwner(held->entry);
   entry.LearnOfRestore(held->entry);
+  if (entry.stage == RunStage::kOpen && entry.era() == held->entry.era()) entry.LearnOfLog(held->entry);
   // A repair may come before this node has put its runs back.
   if (held->entry.era() < entry.era() && HasMissedRemoval(entry, held->entry)) entry.binned = held->entry.binned;
   if (held->entry.files_expired && entry.HasResultsOf(held->entry)) entry.ExpireFiles();
@@ -244,7 +245,7 @@ Result<> Holdings::KeepWhileOpen(const RunEntry& entry, const std::vector<FileRe
   // What is held may be a proposal, which only a later lead outdates.
   if (entry.epoch > held.epoch && Supersedes(entry, held)) {
     share.entry = EncodeEntry(entry);
-  } else if (last_progress != nullptr && held.LearnOfProgress(entry)) {
+  } else if (last_progress != nullptr ? held.LearnOfProgress(entry) : held.LearnOfLog(entry)) {
     share.entry = EncodeEntry(held);
   }
 

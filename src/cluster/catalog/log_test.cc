@@ -76,6 +76,31 @@ TEST(InputLog, ItGetsThreeReplicasOnceTheClusterHasGrown) {
   }
 }
 
+TEST(InputLog, ItIsSpreadAgainWhenARackOrAHostReturns) {
+  for (const bool has_racks : {false, true}) {
+    ClusterView whole = ViewOf(6);
+    (has_racks ? whole.racks : whole.hosts) = {0, 0, 1, 1, 2, 2};
+    ClusterView partial = whole;
+    std::erase_if(partial.live, [](const auto& node) { return node.first >= NodeId{4}; });
+    LogWriter writer(kRun, Epoch{1}, {});
+    ASSERT_TRUE(writer.Append(NextAppend({}, TaskId::Root(), 1)));
+    const auto copy_and_count_racks = [&](const ClusterView& view) {
+      std::set<std::uint32_t> racks;
+      const LogWriter::Step step = *writer.Next(view);
+      if (!std::holds_alternative<LogWriter::Write>(step)) return racks.size();
+      for (const Member& replica : std::get<LogWriter::Write>(step).place.replicas)
+        racks.insert(std::to_underlying(replica.node) / 2);
+      writer.OnWritten({});
+      writer.OnNamed();
+      return racks.size();
+    };
+    EXPECT_EQ(copy_and_count_racks(partial), 2);
+    EXPECT_EQ(copy_and_count_racks(partial), 0);
+    EXPECT_EQ(copy_and_count_racks(whole), 3);
+    EXPECT_EQ(copy_and_count_racks(whole), 0);
+  }
+}
+
 TEST(InputLog, ARestartSealsAReplica) {
   MemoryDisk disk;
   ASSERT_TRUE(LogReplica(disk).Extend({}, 0, Bytes{1}));

@@ -11,6 +11,10 @@ std::size_t CountUnwanted(std::span<const Member> replicas, const ClusterView& v
   });
 }
 
+bool IsCrowded(std::span<const Member> replicas, const ClusterView& view) {
+  return CouldUseAnotherRack(replicas, view) || CouldUseAnotherHost(replicas, view);
+}
+
 }  // namespace
 
 LogWriter::LogWriter(RunId run, Epoch epoch, std::vector<LogAppend> adopted) : run_(run), epoch_(epoch) {
@@ -39,6 +43,7 @@ LogWriter::Position LogWriter::PositionOf(const TaskId& task) const {
 Result<LogWriter::Step> LogWriter::Next(const ClusterView& view) {
   if (appends_.empty()) return Idle();
   if (NeedsNewGeneration(view)) TRY(StartGeneration(view));
+  generation_->was_crowded = IsCrowded(generation_->place.replicas, view);
   // An earlier lead may have called any of the adopted appends safe.
   const Position owed = std::max({safe_, adopted_, Position{1}});
   if (!generation_->named && generation_->written >= owed) return Name{generation_->place};
@@ -67,7 +72,8 @@ bool LogWriter::NeedsNewGeneration(const ClusterView& view) const {
   const std::vector<Member>& replicas = generation_->place.replicas;
   // The cluster may have grown from one node or two. Until enough of the new ones have started, the log stays.
   const bool can_have_more = replicas.size() < view.copies() && view.live.size() >= view.copies();
-  return can_have_more || CountUnwanted(replicas, view) > generation_->unwanted ||
+  const bool can_be_spread = !generation_->was_crowded && IsCrowded(replicas, view);
+  return can_have_more || can_be_spread || CountUnwanted(replicas, view) > generation_->unwanted ||
          !std::ranges::all_of(replicas, [&](const Member& replica) { return view.IsLive(replica); });
 }
 

@@ -11,9 +11,9 @@ namespace tine {
 
 // The lead's side of the input log: puts appends in order, and gets them onto every replica, many at a time.
 //
-// Nothing is ever sent to a replica twice. After any doubt about one, when one is drained, or when the cluster has
-// grown and can keep more, the whole log is copied to a new generation, which counts once etcd names it. So the
-// generation that etcd names always has every safe append on each of its replicas.
+// Nothing is ever sent to a replica twice. After any doubt about one, when one is drained, or when the cluster can
+// keep more copies or keep them further apart, the whole log is copied to a new generation, which counts once etcd
+// names it. So the generation that etcd names always has every safe append on each of its replicas.
 //
 // Call Next, do what it says, report back, and repeat. Appends may come at any time.
 class LogWriter {
@@ -55,6 +55,7 @@ class LogWriter {
   struct Generation {
     LogPlace place;
     std::size_t unwanted = 0;  // How many replicas were being drained already, and were chosen for want of others.
+    bool was_crowded = false;  // They could have been further apart then and ever since, had all nodes taken a copy.
     bool named = false;
     Position written = 0;
     Position writing = 0;

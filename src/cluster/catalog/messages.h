@@ -209,8 +209,11 @@ struct RecallRun {
   using Reply = RunEntry;
   RunId run{};
   bool or_tombstone = false;  // If it has one, and no copy that outranks it. A node before 0.6.0 ignores this.
+  // A node before 0.7.0 ignores these two.
+  bool or_unsettled = false;
+  bool only_if_current = false;  // kUnavailable if it has kept the run since before it started, and not yet asked etcd.
   TINE_FIELDS(run)
-  TINE_ADDED_FIELDS(or_tombstone)
+  TINE_ADDED_FIELDS(or_tombstone, or_unsettled, only_if_current)
 };
 
 // See Holdings::NoteRemoval.
@@ -485,9 +488,9 @@ struct RunEnding {
   Part results;
   Gist gist;
   std::chrono::nanoseconds task_cpu_time{};
-  std::vector<RunId> passed_ids;  // Those that it could not take, in order. It may be here under one of them.
+  std::vector<RunId> original_id;  // The export's, if it tries another. A client before 0.7.0 adds more, for nothing.
   TINE_FIELDS(status, results, gist)
-  TINE_ADDED_FIELDS(task_cpu_time, passed_ids)
+  TINE_ADDED_FIELDS(task_cpu_time, original_id)
   bool Valid() const { return IsFinished(status) && results.is_results(); }
 };
 

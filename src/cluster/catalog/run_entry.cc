@@ -107,6 +107,33 @@ RunSummary RunEntry::Summary() const {
                         stage == RunStage::kSettled ? gist : Gist());
 }
 
+bool RunEntry::IsOwnerKnown() const {
+  const bool is_import = epoch == Epoch{} && start_time.count() != 0;
+  return !is_import || level < kLevelOfEvidence || assigned_in != 0;
+}
+
+std::optional<Ownership> RunEntry::OwnerOfCopies() const {
+  if (owner_of_copies || results() == nullptr || !IsOwnerKnown()) return owner_of_copies;
+  return Ownership::Of(spec);
+}
+
+Hash RunEntry::Fingerprint() const {
+  if (results() == nullptr) return purged_fingerprint;
+  const Part* job = FindPart(PartRole::kJob);
+  return HashBytes(Encode(spec.job, job == nullptr ? FileRef() : job->file, status, gist.wall_time));
+}
+
+RunEntry RunEntry::Tombstone() const {
+  return {.id = id,
+          .version = version,
+          .stage = RunStage::kRemoved,
+          .lead = lead,
+          .restore_time = restore_time,
+          .copy_of = copy_of,
+          .owner_of_copies = OwnerOfCopies(),
+          .purged_fingerprint = Fingerprint()};
+}
+
 void RunEntry::LearnOfOwner(const RunEntry& other) {
   // The administrator's import may have given it back, too.
   if (std::tie(other.assigned_in, other.restore_time) <= std::tie(assigned_in, restore_time) ||
@@ -127,10 +154,14 @@ bool RunEntry::LearnOfProgress(const RunEntry& other) {
     return one.progress ? one.progress->serial : std::pair<Epoch, std::uint64_t>(one.epoch, 0);
   };
   const bool has_later_progress = (other.progress || other.epoch > epoch) && age(other) > age(*this);
-  const bool has_later_log = other.log && (!log || log->generation < other.log->generation);
   if (has_later_progress) std::tie(progress, start_time) = std::tie(other.progress, other.start_time);
-  if (has_later_log) log = other.log;
-  return has_later_progress || has_later_log;
+  return LearnOfLog(other) || has_later_progress;
+}
+
+bool RunEntry::LearnOfLog(const RunEntry& other) {
+  const bool is_later = other.log && (!log || log->generation < other.log->generation);
+  if (is_later) log = other.log;
+  return is_later;
 }
 
 void RunEntry::ForgetProofs() {
@@ -149,6 +180,7 @@ void RunEntry::MarkSettled(std::chrono::milliseconds now) {
   stage = RunStage::kSettled;
   end_time = now;
   log.reset();
+  first_replicas.clear();
   verification.reset();
   progress.reset();
 }
@@ -160,6 +192,7 @@ void RunEntry::EndWithoutResults(RunStatus final_status, std::string why, ErrorC
   reason_code = code;
   gist = RunRecord{.status = status, .reason = reason}.gist();
   log.reset();
+  first_replicas.clear();
   verification.reset();
   progress.reset();
 }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/level.h"
+#include "cluster/catalog/ownership.h"
 #include "cluster/catalog/placement.h"
 #include "cluster/catalog/verification.h"
 #include "cluster/etcd/era_store.h"
@@ -96,10 +97,10 @@ struct LogPlace {
 struct ProgressPlace {
   FileRef file;
   std::vector<NodeId> holders;
-  std::uint64_t log_appends = 0;   // It rests on this many appends to the input log.
-  bool is_of_second_pass = false;  // Only earlier releases set it. Unless it is, their second pass uses no pack.
-  std::uint64_t tasks = 0;         // The most that its packs have had.
-  Epoch advanced_in{};             // When that last rose.
+  std::uint64_t log_appends = 0;     // It rests on this many appends to the input log.
+  bool is_of_second_pass = false;    // Only earlier releases set it. Unless it is, their second pass uses no pack.
+  std::uint64_t tasks = 0;           // The most that its packs have had.
+  Epoch advanced_in{};               // When that last rose.
   std::vector<NodeId> pack_holders;  // A drain waits until neither these nor `holders` include its nodes.
   // The epoch of the lead that sent it to its holders, and how many that had sent, whether or not etcd heard of them.
   std::pair<Epoch, std::uint64_t> serial;
@@ -158,9 +159,17 @@ struct RunEntry {
   bool files_expired = false;                // See ExpireFiles.
   std::chrono::nanoseconds task_cpu_time{};  // As in its record.
   std::uint64_t assigned_in = 0;             // The version in which the administrator last assigned it.
+  // While it is open: where its input log would go. A lead asks them before it believes that there is none.
+  std::vector<NodeId> first_replicas;
+  std::optional<RunId> copy_of;  // The id in the export, if an import had to give it another.
+  // Whom the administrator last gave a copy of it, if that came after its own assignment. A tombstone has here
+  // whatever OwnerOfCopies gave.
+  std::optional<Ownership> owner_of_copies;
+  Hash purged_fingerprint;  // Of a tombstone: what Fingerprint gave.
   TINE_FIELDS(id, version, stage, spec, parts, lead, epoch, handovers, cancelled, start_time, end_time, log, status,
               reason, gist, trail, excerpt, binned, restore_time, shown_appends, has_lost_part)
-  TINE_ADDED_FIELDS(reason_code, level, verification, progress, files_expired, task_cpu_time, assigned_in)
+  TINE_ADDED_FIELDS(reason_code, level, verification, progress, files_expired, task_cpu_time, assigned_in,
+                    first_replicas, copy_of, owner_of_copies, purged_fingerprint)
 
   // In which it was submitted, or last put back. A version of an earlier era may repeat one that etcd has forgotten, so
   // a holder puts the run back before it lets go of anything.
@@ -188,14 +197,23 @@ struct RunEntry {
   std::vector<NodeId> InputReplicas() const;
   RunSummary Summary() const;
 
-  RunEntry Tombstone() const {
-    return {.id = id, .version = version, .stage = RunStage::kRemoved, .lead = lead, .restore_time = restore_time};
-  }
+  // False if it is a user's only because they imported it. Earlier levels left no sign of that.
+  bool IsOwnerKnown() const;
+  // Of the copies that the administrator's imports make of it, if the cluster knows better than an export.
+  std::optional<Ownership> OwnerOfCopies() const;
+  // The same for a run and for its exports, whose records may differ: they pack expired files anew. Two runs of one job
+  // are told apart by the nanoseconds that they took. Empty if it has no results, or was purged by a release before
+  // 0.7.0.
+  Hash Fingerprint() const;
+
+  RunEntry Tombstone() const;
   // If `other` has come out of the bin since this copy last did, takes its word on the bin. The versions cannot tell:
   // whichever copy is put back into etcd first outranks all the others, however old it is.
   void LearnOfRestore(const RunEntry& other);
   // Takes what `other` knows better of where the open run's progress and input log are. True if that is anything.
   bool LearnOfProgress(const RunEntry& other);
+  // Likewise of the log alone.
+  bool LearnOfLog(const RunEntry& other);
   // No copy counts until repair has proved it again.
   void ForgetProofs();
   // Takes the owner of `other`, if that was assigned later.

@@ -261,7 +261,7 @@ Result<bool> RunTable::FenceUnlessListed(RunId run) {
   return TRY(store_.Commit({{{Key(kAll, run), 0}}, {etcd::Put{kFenceKey, ""}}})).succeeded;
 }
 
-Result<StoredEntry> RunTable::Update(StoredEntry known, const Change& change) {
+Result<StoredEntry> RunTable::Update(StoredEntry known, const Change& change, const Guard& guard) {
   // It may have come from another node, or lain in memory for hours, and etcd would compare only its revision.
   if (known.IsDamaged()) return Fail(ErrorKind::kUnavailable, "this node's copy of the run's entry is damaged");
   while (true) {
@@ -272,8 +272,10 @@ Result<StoredEntry> RunTable::Update(StoredEntry known, const Change& change) {
     etcd::Transaction write = CompareAndSet(next, known.revision);
     RecordChanges({&next.id, 1}, write);
     if (known.revision == 0) write.conditions.push_back({kFenceKey, fence});
+    if (guard) write.conditions.push_back(TRY(guard(store_)));
     const etcd::Outcome outcome = TRY(store_.Commit(write));
     if (outcome.succeeded) return StoredEntry::Checked(std::move(next), outcome.revision);
+    if (guard && TRY(guard(store_)).modified != write.conditions.back().modified) continue;
     if (known.revision == 0 && outcome.entries.empty()) {
       const etcd::Revision later = TRY(store_.Read(kFenceKey)).value_or(etcd::Entry()).modified;
       fence_ = later;

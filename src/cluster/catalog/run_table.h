@@ -34,6 +34,9 @@ class RunTable {
   // Edits an entry, whose version has already been raised. False: write nothing.
   using Change = std::function<Result<bool>(RunEntry&)>;
 
+  // Checks the writer's right to write, and gives the key on which that rests.
+  using Guard = std::function<Result<etcd::Unchanged>(etcd::KeyValueStore&)>;
+
   // Sees each entry of a listing as it comes, and says whether to return it. All of them may not fit in memory.
   using Filter = std::function<bool(const RunEntry&)>;
 
@@ -64,8 +67,8 @@ class RunTable {
 
   // Applies `change` to `known` and writes that, unless the entry is no longer as known; then it starts again from the
   // current one. Returns the entry afterwards. kNotFound if it has vanished. After kUnavailable it may have been
-  // written.
-  Result<StoredEntry> Update(StoredEntry known, const Change& change);
+  // written. With a `guard`, it is written only while what that has checked is unchanged.
+  Result<StoredEntry> Update(StoredEntry known, const Change& change, const Guard& guard = {});
   // Writes each entry whose `revision` is still etcd's, many in each transaction, and returns those runs. Together
   // the entries are no larger than one may be.
   Result<std::set<RunId>> Replace(std::vector<StoredEntry> entries);

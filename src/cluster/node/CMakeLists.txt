@@ -6,7 +6,7 @@ tine_library(node
           log_folder.cc mend.cc node.cc peer_service.cc peers.cc pull.cc repairer.cc
           roles.cc run_finder.cc scrubber.cc steward.cc succession.cc task_services.cc user_service.cc
           pack_saver.cc progress_keeper.cc recorder.cc room.cc run_packs.cc transient_replays.cc verdict_gate.cc verifier.cc wait_for_room.cc witness.cc
-          access.cc owners.cc relay_guard.cc
+          access.cc log_witnesses.cc owners.cc relay_guard.cc tombstone_mover.cc
   LINKS tine_catalog tine_cluster tine_engine tine_health tine_trail spdlog::spdlog)
 
 # The sanitizers, too, replace the C library's threads.
@@ -14,7 +14,7 @@ if(NOT TINE_SANITIZE)
   tine_test(node SHARDS 8
     SOURCES etcd_members_test.cc packs_test.cc peers_test.cc recovery_test.cc restart_test.cc room_test.cc simulation_test.cc stuck_nodes_test.cc
             testing/administration.cc testing/catastrophe.cc
-            forgetting_test.cc
+            forgetting_test.cc rights_test.cc
             testing/census.cc testing/etcd_connection.cc testing/etcd_log.cc testing/fault_budget.cc
             testing/fault_injector.cc testing/fault_mix.cc testing/model_administrator.cc testing/model_client.cc
             testing/model_engine.cc testing/ordeal.cc testing/simulated_cluster.cc testing/simulated_etcd.cc

@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "cluster/config/config_table.h"
+
 namespace tine {
 namespace {
 
@@ -44,6 +46,16 @@ Result<> CheckMayAsk(const User& user, const UserRequest& request) {
   if (IsAdministrator(user) || IsForAnybody(request)) return {};
   return Fail(ErrorKind::kBadInput, "only the administrator can {}; ask them, or use the cluster's own folder",
               DeedOf(request));
+}
+
+RunTable::Guard UnlessRevoked(const User& user) {
+  if (IsAdministrator(user)) return {};
+  return [user](etcd::KeyValueStore& store) -> Result<etcd::Unchanged> {
+    const etcd::Entry found = TRY(store.Read(etcd::kConfigKey)).value_or(etcd::Entry());
+    const std::optional<ClusterConfig> config = ConfigTable::Parse(found.value);
+    if (config && IsRevoked(user, config->revocations)) return CredentialRevoked();
+    return etcd::Unchanged{etcd::kConfigKey, found.modified};
+  };
 }
 
 void SignAs(const User& user, UserRequest& request) {

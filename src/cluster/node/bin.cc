@@ -4,6 +4,7 @@
 
 #include "base/wakeup.h"
 #include "cluster/catalog/upkeep.h"
+#include "cluster/node/tombstone_mover.h"
 #include "runs/run/run_id.h"
 
 namespace tine {
@@ -161,14 +162,7 @@ Result<> Bin::SpreadTombstones(const std::vector<RunId>& runs, std::map<RunId, s
   for (const StoredEntry& stored : TRY(table_.Read(runs))) {
     const RunEntry& entry = stored.entry;
     if (stored.revision == 0 || entry.stage != RunStage::kRemoved) continue;
-    for (std::size_t failed = SIZE_MAX; std::exchange(failed, failures.size()) != failures.size();) {
-      const std::vector<NodeId> nodes = NodesOf(Place(*peers_.view(), KeyOf(entry.id), holders[entry.id], failures));
-      if (nodes.empty()) return {};
-      const auto replies = Errand(peers_).AskAll(nodes, SaveTombstone{entry});
-      for (std::size_t i = 0; i < nodes.size(); ++i) {
-        if (!replies[i]) failures[nodes[i]] = replies[i].error();
-      }
-    }
+    SendTombstone(peers_, entry, holders[entry.id], failures);
   }
   return {};
 }
@@ -215,14 +209,20 @@ Result<> Bin::Sweep(std::span<const unsigned> shards, Indexer& indexer, CensusTa
   }
   const auto due_for = [&](const RunEntry& entry) { return WhatIsDue(entry, agreed, earliest); };
   const std::set<RunId> changed = TRY(Rewrite(runs, [&](RunEntry& entry) { CarryOut(due_for(entry), entry, latest); }));
+  std::vector<RunId> purged;
+  std::map<RunId, std::vector<Member>> holders;
   for (const auto& [entry, revision, checksum] : runs) {
     const Due done = changed.contains(entry.id) ? due_for(entry) : Due::kNothing;
     if (done == Due::kExpiryOfFiles)
       spdlog::info("run {}: its passing tests' files have been let go", ToString(entry.id));
     if (done == Due::kExpiry) spdlog::info("run {}: expired", ToString(entry.id));
-    if (done == Due::kPurge) spdlog::info("run {}: purged after its time in the bin", ToString(entry.id));
+    if (done != Due::kPurge) continue;
+    spdlog::info("run {}: purged after its time in the bin", ToString(entry.id));
+    purged.push_back(entry.id);
+    if (const Part* results = entry.results()) holders[entry.id] = results->holders;
   }
-  return {};
+  // Their holders save them too, but may be leaving.
+  return SpreadTombstones(purged, std::move(holders));
 }
 
 Result<std::set<RunId>> Bin::Rewrite(std::span<const StoredEntry> runs, const std::function<void(RunEntry&)>& change) {

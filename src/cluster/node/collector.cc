@@ -226,6 +226,7 @@ Result<> Collector::ReviewDue() {
     return {};
   }
   unreviewed_.resize(left);
+  if (left == 0) has_reviewed_all_ = true;
   mend_entries();
   lock.lock();
   if (Passed(due) && next_full_review_ == due) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <set>
@@ -26,6 +27,8 @@ class Collector {
   void ReviewAll();
   // For before a holder keeps a run: its SubmitTime starts again. This may wait for the disk.
   void Renew(RunId run);
+  // Whether every run that it had when this node started has since been held up against etcd.
+  bool has_reviewed_all() const { return has_reviewed_all_; }
 
  private:
   void Run(const std::stop_token& stop);
@@ -43,6 +46,7 @@ class Collector {
   SharedLogReplica& logs_;
   CensusTaker& census_taker_;
   Engine& engine_;
+  std::atomic<bool> has_reviewed_all_ = false;
 
   Mutex abandoning_;  // Held from deciding to abandon a run until it has gone.
   std::map<RunId, Deadline> unknown_since_ GUARDED_BY(abandoning_);  // Runs that etcd does not have.

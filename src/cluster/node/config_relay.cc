@@ -30,6 +30,8 @@ bool ConfigRelay::is_current() const {
   return (own && caught_up_as_ == own->incarnation) || !Passed(current_until_);
 }
 
+bool ConfigRelay::is_alone() const { return !has_heard_ && config().AllNodes().size() > 1; }
+
 std::optional<ClusterConfig> ConfigRelay::LaterThan(std::uint64_t generation) const {
   const MutexLock lock(mutex_);
   return config_.generation > generation ? std::optional(config_) : std::nullopt;
@@ -43,14 +45,21 @@ void ConfigRelay::CatchUp(const std::stop_token& stop) {
   std::vector<NodeId> nodes = Rank(KeyFor(PlacementKey{++rounds_}, peers_.self()), own.AllNodes());
   std::erase_if(nodes, [&](NodeId node) { return node == peers_.self() || own.EtcdPosition(node); });
   nodes.resize(std::min(nodes.size(), kOthersAsked));
-  for (const etcd::MemberAddress& member : own.etcd) nodes.push_back(member.node);
+  for (const etcd::MemberAddress& member : own.etcd) {
+    if (member.node != peers_.self()) nodes.push_back(member.node);
+  }
+  bool has_heard = false;
   for (const auto& reply : Errand(peers_, stop).AskAll(nodes, ShowConfig{own.generation})) {
+    has_heard |= reply.has_value();
     if (reply && *reply && (*reply)->generation > config().generation)
       membership_.OfferConfig(ConfigTable::ValueOf(**reply));
   }
+  if (has_heard) NoteHeard();
+  constexpr std::chrono::seconds kPauseWhileAlone{1};
+  const Deadline next = After(is_alone() ? kPauseWhileAlone : own.lease);
   const MutexLock lock(mutex_);
   if (registration) caught_up_as_ = registration->incarnation;
-  current_until_ = After(own.lease);
+  current_until_ = next;
 }
 
 }  // namespace tine

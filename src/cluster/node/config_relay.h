@@ -28,11 +28,16 @@ class ConfigRelay {
   void CatchUp(const std::stop_token& stop);
   // False if the node has started, or lost touch with etcd, and has not caught up since.
   bool is_current() const;
+  // etcd or another node has said which configuration it has.
+  void NoteHeard() { has_heard_ = true; }
+  // It has started, and neither has since. So any user may have been revoked meanwhile.
+  bool is_alone() const;
 
  private:
   Peers& peers_;
   etcd::Membership& membership_;
   std::atomic<std::uint64_t> rounds_ = 0;
+  std::atomic<bool> has_heard_ = false;
   mutable Mutex mutex_;
   ClusterConfig config_ GUARDED_BY(mutex_);
   std::optional<etcd::Incarnation> caught_up_as_ GUARDED_BY(mutex_);

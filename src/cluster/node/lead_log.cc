@@ -7,6 +7,7 @@
 #include "base/memory/account.h"
 #include "base/threads.h"
 #include "cluster/catalog/transfer.h"
+#include "cluster/node/log_witnesses.h"
 #include "runs/run/run_id.h"
 
 namespace tine {
@@ -113,6 +114,23 @@ Result<std::vector<LogAppend>> Recover(Peers& peers, RunId run, const LogPlace& 
   return Fail(ErrorKind::kCancelled, "stopped");
 }
 
+// For a run of which etcd names no log. It returns once one of the nodes that would have it has said the same.
+Result<> ConfirmNoLog(const Catalog& catalog, const RunEntry& entry, const LeadLog::Hooks& hooks,
+                      const std::stop_token& stop) {
+  const Deadline start = After(0s);
+  do {
+    const std::vector<NodeId> unheard = TRY(CheckEtcdKnowsLog(catalog, entry, stop));
+    if (unheard.empty()) return ReplaceFirstReplicas(catalog, entry);
+    const auto is_live = [view = catalog.peers.view()](NodeId node) { return view->live.contains(node); };
+    if (!Passed(start + kPatienceWithReplicas)) continue;
+    // This node may be the one that is cut off.
+    if (entry.handovers < kMaxHandovers && std::ranges::any_of(unheard, is_live))
+      return Fail(ErrorKind::kUnavailable, "its lead cannot ask {} for the input log", NameNodes(unheard));
+    hooks.say_wait(DescribeWait(unheard));
+  } while (Sleep(kRetryPause, stop));
+  return Fail(ErrorKind::kCancelled, "stopped");
+}
+
 ChainPage PageOf(std::span<const LogEntry> chain, std::uint64_t first) {
   ChainPage page;
   for (std::size_t bytes = 0; first < chain.size() && bytes < kPageBytes; ++first) {
@@ -129,6 +147,7 @@ LeadLog::LeadLog(const Catalog& catalog, const RunEntry& entry, std::vector<LogA
     : catalog_(catalog),
       peers_(catalog.peers),
       run_(entry.id),
+      entry_(entry),
       may_hand_over_(entry.handovers < kMaxHandovers),
       hooks_(std::move(hooks)),
       adopted_appends_(adopted.size()),
@@ -137,8 +156,12 @@ LeadLog::LeadLog(const Catalog& catalog, const RunEntry& entry, std::vector<LogA
 Result<std::unique_ptr<LeadLog>> LeadLog::Open(const Catalog& catalog, const RunEntry& entry, Hooks hooks,
                                                const std::stop_token& stop) {
   std::vector<LogAppend> adopted;
-  if (entry.log)
+  if (entry.log) {
     adopted = TRY(Recover(catalog.peers, entry.id, *entry.log, entry.handovers < kMaxHandovers, hooks, stop));
+    TRY(CheckEtcdKnowsLog(catalog, entry, stop));  // One of them has just answered.
+  } else if (!entry.spec.given_log) {
+    TRY(ConfirmNoLog(catalog, entry, hooks, stop));
+  }
   hooks.say_wait(std::nullopt);
   if (adopted.size() < entry.shown_appends) {
     return Fail(ErrorKind::kAbort,
@@ -286,8 +309,11 @@ Result<> LeadLog::Perform(const LogWriter::Step& step, const std::stop_token& st
     writer_.OnWritten(failures);
   } else if (const auto* name = std::get_if<LogWriter::Name>(&step)) {
     TRY(hooks_.name(name->place));
+    entry_.log = name->place;
+    const Failures failures = TellReplicasOfName(catalog_, entry_, stop);
+    if (stop.stop_requested()) return Fail(ErrorKind::kCancelled, "stopped");
     const std::lock_guard lock(mutex_);
-    writer_.OnNamed();
+    failures.empty() ? writer_.OnNamed() : writer_.OnWritten(failures);
   } else {
     // It wakes now and then, to notice a replica that has died.
     wakeup_.Sleep(kRetryPause, stop);

@@ -16,7 +16,7 @@ namespace tine {
 inline constexpr std::uint32_t kMaxHandovers = 3;
 
 // The input log of a run that this node leads: drives a LogWriter, and answers the run's tasks on every node. A run
-// that makes no logged call costs no thread, no message and no write. Thread-safe; only Open, Close and Save block.
+// that makes no logged call costs no thread and no write. Thread-safe; only Open, Close and Save block.
 class LeadLog {
  public:
   struct Hooks {
@@ -65,6 +65,7 @@ class LeadLog {
   const Catalog& catalog_;
   Peers& peers_;
   const RunId run_;
+  RunEntry entry_;  // As it was claimed, but with the log that was last named. It belongs to `replicator_`.
   const bool may_hand_over_;
   const Hooks hooks_;
   const std::uint64_t adopted_appends_;

@@ -7,7 +7,6 @@
 
 #include "cluster/catalog/job_parts.h"
 #include "cluster/node/access.h"
-#include "cluster/node/admission.h"
 #include "cluster/node/run_finder.h"
 #include "net/authority.h"
 
@@ -29,24 +28,26 @@ std::vector<NodeId> TellHolders(const Catalog& catalog, const std::map<NodeId, N
   return unaware;
 }
 
-// An export packs expired files anew, and leaves out lost checkpoints, so its record may differ from the run's own.
-// Two runs of one job are then told apart by the nanoseconds that they took.
-bool IsExportOf(const RunEntry& entry, const SubmitRun& request) {
-  if (IsSameRun(entry, request)) return true;
-  const RunEnding& ending = *request.imported;
-  return entry.has_settled_results() && HasJob(entry, request.spec.job) && entry.status == ending.status &&
-         entry.gist.wall_time == ending.gist.wall_time && ending.gist.wall_time.count() != 0;
-}
-
-// Of an import that is here already, but in the bin, without its files, or packed in another way.
-Result<std::optional<Ownership>> KnownOwnerOfCopy(const Catalog& catalog, const SubmitRun& request,
-                                                  bool (*matches)(const RunEntry&, const SubmitRun&)) {
-  for (const RunId run : request.imported->passed_ids | std::views::reverse) {
-    const StoredEntry stored = TRY(catalog.table.Read(run));
-    if (stored.revision != 0 && matches(stored.entry, request) && IsOwnerKnown(stored.entry))
-      return Ownership::Of(stored.entry.spec);
+// A later import asks only the original, so that hears whom each of its copies is given. `owners` are by the originals.
+Result<> NoteOwnersOfCopies(const Catalog& catalog, std::map<RunId, Ownership> owners) {
+  std::set<RunId> seen;  // Two runs can each be imported as a copy of the other, once etcd has lost one.
+  while (!owners.empty()) {
+    std::map<RunId, Ownership> next;
+    const auto note = [&](const StoredEntry& stored) -> Result<std::optional<RunEntry>> {
+      RunEntry entry = stored.entry;
+      const Ownership& owner = owners.at(entry.id);
+      seen.insert(entry.id);
+      if (entry.copy_of && !seen.contains(*entry.copy_of)) next[*entry.copy_of] = owner;
+      if (entry.stage < RunStage::kSettled || entry.OwnerOfCopies() == owner) return std::nullopt;
+      ++entry.version;
+      entry.owner_of_copies = owner;
+      return entry;
+    };
+    const auto originals = std::views::keys(owners);
+    TRY(catalog.table.UpdateAll({originals.begin(), originals.end()}, note));
+    owners = std::move(next);
   }
-  return std::nullopt;
+  return {};
 }
 
 // How much more the cluster can store, with each copy on another node. In a large one, some disks stand for them all.
@@ -72,20 +73,20 @@ std::uint64_t MeasureClusterRoom(const Catalog& catalog) {
 
 }  // namespace
 
-bool IsOwnerKnown(const RunEntry& entry) {
-  const bool is_import = entry.epoch == Epoch{} && entry.start_time.count() != 0;
-  return !is_import || entry.level < kLevelOfEvidence || entry.assigned_in != 0;
+Result<std::optional<RunEntry>> FindOriginal(const Catalog& catalog, const SubmitRun& request) {
+  if (!request.imported || request.imported->original_id.empty()) return std::nullopt;
+  const RunEnding& ending = *request.imported;
+  JobParts job = TRY(JobParts::Of(request.spec, {}));
+  job.parts.push_back(ending.results);
+  const RunEntry exported{.spec = {.job = job.job}, .parts = job.parts, .status = ending.status, .gist = ending.gist};
+  const RunEntry original = TRY(catalog.table.Read(ending.original_id.front())).entry;
+  const bool says_nothing = original.stage == RunStage::kRemoved && original.Fingerprint().empty();
+  if (says_nothing || original.Fingerprint() == exported.Fingerprint()) return original;
+  return std::nullopt;
 }
 
-Result<bool> IsCopyOfOwnRun(const Catalog& catalog, const User& user, const SubmitRun& request) {
-  constexpr std::size_t kMostIdsRead = 64;
-  if (request.imported->passed_ids.size() > kMostIdsRead) return false;
-  // Not IsExportOf, which takes the client's word for the time that the run took.
-  const std::optional<Ownership> known = TRY(KnownOwnerOfCopy(catalog, request, IsSameRun));
-  return known && known->user == user.name;
-}
-
-Result<Ownership> OwnerOfNewRun(const Catalog& catalog, Level level, const User& user, const SubmitRun& request) {
+Result<Ownership> OwnerOfNewRun(const Catalog& catalog, Level level, const User& user, const SubmitRun& request,
+                                const std::optional<RunEntry>& original) {
   const RunSpec& spec = request.spec;
   Ownership owner{user.name, user.groups};
   if (request.imported && IsAdministrator(user) && Authority::CheckUserName(spec.user)) {
@@ -101,8 +102,7 @@ Result<Ownership> OwnerOfNewRun(const Catalog& catalog, Level level, const User&
     std::erase_if(*owner.groups,
                   [&](const std::string& group) { return std::ranges::count(*spec.groups, group) == 0; });
   }
-  if (request.imported && IsAdministrator(user))
-    owner = TRY(KnownOwnerOfCopy(catalog, request, IsExportOf)).value_or(owner);
+  if (original && IsAdministrator(user)) owner = original->OwnerOfCopies().value_or(owner);
   if (level < kLevelOfPrivateRuns) owner.groups.reset();
   return owner;
 }
@@ -120,6 +120,7 @@ Result<AssignRuns::Reply> AssignOwners(const Catalog& catalog, Level level, Assi
 
   std::set<RunId> assigned;
   std::map<NodeId, NoteOwners> notes;
+  std::map<RunId, Ownership> owners_of_copies;
   const auto assign = [&](const StoredEntry& stored) -> Result<std::optional<RunEntry>> {
     RunEntry entry = stored.entry;
     const bool is_named = request.owners.contains(entry.id);
@@ -127,8 +128,9 @@ Result<AssignRuns::Reply> AssignOwners(const Catalog& catalog, Level level, Assi
     if (entry.stage != RunStage::kSettled || owner == request.owners.end()) return std::nullopt;
     if (is_named) assigned.insert(entry.id);
     if (is_named && entry.excerpt) runs.push_back(*entry.excerpt);
-    const bool is_new =
-        Ownership::Of(entry.spec) != owner->second || (level >= kLevelOfEvidence && entry.assigned_in == 0);
+    if (entry.copy_of) owners_of_copies[*entry.copy_of] = owner->second;
+    const bool is_new = std::exchange(entry.owner_of_copies, {}) || Ownership::Of(entry.spec) != owner->second ||
+                        (level >= kLevelOfEvidence && entry.assigned_in == 0);
     owner->second.ApplyTo(entry.spec);
     if (is_new) ++entry.version;
     if (is_new && level >= kLevelOfEvidence) entry.assigned_in = entry.version;
@@ -140,6 +142,7 @@ Result<AssignRuns::Reply> AssignOwners(const Catalog& catalog, Level level, Assi
   };
   TRY(catalog.table.UpdateAll(std::exchange(runs, {}), assign));
   TRY(catalog.table.UpdateAll(std::exchange(runs, {}), assign));  // Their excerpts.
+  TRY(NoteOwnersOfCopies(catalog, std::move(owners_of_copies)));
   return AssignRuns::Reply{{assigned.begin(), assigned.end()}, TellHolders(catalog, notes)};
 }
 

@@ -212,7 +212,9 @@ void PeerService::Serve(SearchShard request, Respond<SearchShard> respond) {
 void PeerService::Serve(RecallRun request, Respond<RecallRun> respond) {
   RespondFrom(reads_, std::move(respond), [this, request]() -> Result<RunEntry> {
     Result<Holdings::Held> held = catalog_.holdings.Find(request.run);
-    if (held && held->entry.stage != RunStage::kSettled) held = NoSuchRun(ToString(request.run));
+    if (held && held->entry.stage != RunStage::kSettled && !request.or_unsettled)
+      held = NoSuchRun(ToString(request.run));
+    if (held && request.only_if_current) TRY(CheckIsCurrent(held->entry));
     const std::optional<RunEntry> tombstone =
         request.or_tombstone ? catalog_.tombstones.Load(request.run).value_or(std::nullopt) : std::nullopt;
     if (tombstone && (!held || Tombstones::Outranks(*tombstone, held->entry))) return *tombstone;
@@ -322,6 +324,19 @@ void PeerService::Serve(WatchRun request, Respond<WatchRun> respond) {
   const auto lead = leads_.Find(request.run);
   if (!lead) return respond(std::unexpected(lead.error()));
   (*lead)->Watch(std::move(request), std::move(respond));
+}
+
+Result<> PeerService::CheckIsCurrent(const RunEntry& held) const {
+  const NodeId self = catalog_.peers.self();
+  const std::optional<etcd::Registration> own = membership_.registration();
+  const auto is_from_this_life = [&](const Part& part) {
+    return own && std::ranges::count(part.holders, Member{self, own->incarnation}) > 0;
+  };
+  if (collector_.has_reviewed_all() || std::ranges::any_of(held.parts, is_from_this_life)) return {};
+  return Fail(ErrorKind::kUnavailable, ErrorCode::kNotCaughtUp,
+              "the cluster cannot tell who may read run {}: {} has heard of it from neither etcd nor another holder "
+              "since it started, so it gives it only to the administrator; have more nodes started",
+              ToString(held.id), ToString(self));
 }
 
 Result<> PeerService::CheckIsCredited(std::span<const Member> credited) const {

@@ -76,6 +76,8 @@ class PeerService {
   void Serve(ObserveRun request, Respond<ObserveRun> respond);
   void Serve(WatchRun request, Respond<WatchRun> respond);
 
+  // See RecallRun::only_if_current.
+  Result<> CheckIsCurrent(const RunEntry& held) const;
   // A node may be running twice, as on a cloned host. One process must not vouch for what is on the other's disk.
   Result<> CheckIsCredited(std::span<const Member> credited) const;
   // Before this node is first credited with a copy in an era, it saves that era, so that no other can pass for it. And

@@ -102,6 +102,7 @@ Result<std::unique_ptr<Roles>> Roles::Start(const NodeConfig& config, const Surr
   std::unique_ptr<Roles> roles(new Roles(config, surroundings, std::move(vault)));
   surroundings.membership.OnChange(std::bind_front(&Roles::OnMembership, roles.get()));
   surroundings.membership.OnConfig(std::bind_front(&Roles::OnConfig, roles.get()));
+  surroundings.membership.OnConfig([&relay = roles->config_relay_](std::string_view /*value*/) { relay.NoteHeard(); });
   surroundings.membership.OnHealthReports(std::bind_front(&Roles::OnHealthReports, roles.get()));
   roles->health_.Start(std::bind_front(&Peers::SetSilent, &roles->peers_));
   return roles;
@@ -149,8 +150,8 @@ Roles::Roles(const NodeConfig& config, const Surroundings& surroundings, std::un
       gauge_{catalog_, *engine_, leads_, repairer_, disk_watcher_, scrubber_, mender_, config.memory_bytes},
       peer_service_(catalog_, logs_, leads_, collector_, repairer_, gauge_, config_relay_, witness_,
                     surroundings.membership, eras_, pack_saver_),
-      user_service_(catalog_, weights_, configs_, config_relay_, std::bind_front(&Roles::Recover, this),
-                    std::bind_front(&Roles::DescribeMember, this),
+      user_service_(catalog_, weights_, configs_, config_relay_, tombstone_mover_,
+                    std::bind_front(&Roles::Recover, this), std::bind_front(&Roles::DescribeMember, this),
                     std::bind_front(&CensusTaker::AwaitAdmission, &census_taker_)) {}
 
 Roles::~Roles() {
@@ -256,6 +257,7 @@ void Roles::ApplyView() {
   indexer_.OnViewChanged();
   steward_.OnViewChanged();
   repairer_.OnViewChanged();
+  tombstone_mover_.OnViewChanged();
   if (!view.live.contains(self) || before->IsLive({self, view.live.at(self)})) return;
   census_taker_.CheckSoon();
   collector_.ReviewAll();

@@ -106,6 +106,7 @@ class Roles {
   Leads leads_;
   Steward steward_{catalog_};
   Repairer repairer_{catalog_};
+  TombstoneMover tombstone_mover_{table_, proved_, census_, peers_};
   CensusTaker census_taker_;
   Witness witness_;
   Collector collector_{catalog_, logs_, census_taker_, *engine_};

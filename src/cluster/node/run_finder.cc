@@ -20,6 +20,7 @@ struct Recollection {
   std::optional<RunEntry> settled;
   std::vector<NodeId> unaware;  // They answered, and do not have it as settled.
   std::set<NodeId> asked;
+  std::vector<NodeId> keepers;  // They gave a copy.
 
   // A holder saves a new owner under the version that it had, so the latest copy need not be the one that has heard.
   void Add(RunEntry copy) {
@@ -40,6 +41,7 @@ bool AskMore(const Catalog& catalog, RunId run, std::vector<NodeId> nodes, Recol
   const auto replies = Errand(catalog.peers).AskAll(nodes, RecallRun{run, found.wants_tombstones});
   for (std::size_t i = 0; i < nodes.size(); ++i) {
     if (replies[i]) found.Add(*replies[i]);
+    if (replies[i] && replies[i]->stage == RunStage::kSettled) found.keepers.push_back(nodes[i]);
     if (!replies[i] && replies[i].error().kind == ErrorKind::kNotFound) found.unaware.push_back(nodes[i]);
   }
   return !nodes.empty();
@@ -91,7 +93,8 @@ void AskTheRest(const Catalog& catalog, RunId run, Recollection& found) {
   }
 }
 
-std::optional<RunEntry> Recall(const Catalog& catalog, const RunEntry& known, Search search, bool is_etcd_away) {
+Result<std::optional<RunEntry>> Recall(const Catalog& catalog, const RunEntry& known, Search search, StaleCopy stale,
+                                       bool is_etcd_away) {
   std::vector<NodeId> holders =
       catalog.peers.view()->LiveFirst(known.Holders(), OnceBestRanked(catalog, KeyOf(known.id)));
   Recollection found = Ask(catalog, known.id, std::move(holders), EveryNode(catalog), kNodesToRecallFrom,
@@ -107,6 +110,11 @@ std::optional<RunEntry> Recall(const Catalog& catalog, const RunEntry& known, Se
   if (found.is_purged()) return std::nullopt;
   // Only an answer outranks what etcd has settled. To spread anything else would give back copies that were let go.
   if (known.stage == RunStage::kSettled && !IsAnswer(found.settled->status)) return std::nullopt;
+  if (is_etcd_away && stale == StaleCopy::kIsRefused && found.keepers.size() == 1) {
+    const Result<RunEntry> current =
+        Errand(catalog.peers).Ask(found.keepers[0], RecallRun{.run = known.id, .only_if_current = true});
+    if (!current) return std::unexpected(Error{ErrorKind::kUnavailable, current.error().message, current.error().code});
+  }
   return Spread(catalog, std::move(found));
 }
 
@@ -209,7 +217,7 @@ Result<> AddFromElsewhere(const Catalog& catalog, std::set<RunId> left_out, std:
 
 }  // namespace
 
-Result<RunEntry> FindEntry(const Catalog& catalog, RunId run, bool was_accepted, Search search) {
+Result<RunEntry> FindEntry(const Catalog& catalog, RunId run, bool was_accepted, Search search, StaleCopy stale) {
   if (search == Search::kEveryNode && catalog.peers.view()->hosts.size() <= kNodesToRecallFrom) {
     return Fail(ErrorKind::kUnavailable, "there are no other nodes to ask");
   }
@@ -223,7 +231,7 @@ Result<RunEntry> FindEntry(const Catalog& catalog, RunId run, bool was_accepted,
     return ConfirmRecorded(catalog, *stored);
   }
 
-  if (std::optional<RunEntry> recalled = Recall(catalog, known, search, /*is_etcd_away=*/!stored)) {
+  if (std::optional<RunEntry> recalled = TRY(Recall(catalog, known, search, stale, /*is_etcd_away=*/!stored))) {
     if (stored) catalog.peers.Tell(recalled->Holders(), ReviewRun{run});
     if (recalled->removed()) return stored ? ConfirmRemoved(catalog, run) : std::unexpected(stored.error());
     return *std::move(recalled);

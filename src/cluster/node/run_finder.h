@@ -9,11 +9,14 @@ namespace tine {
 // Who is asked for a run that etcd does not give. See SearchForRun.
 enum class Search : bool { kLikelyHolders, kEveryNode };
 
+// Without etcd, the only copy to be found may be on a node that was down during an `rm` or an `assign`.
+enum class StaleCopy : bool { kWillDo, kIsRefused };
+
 // kNotFound only if the run has been removed, or is known never to have been acknowledged. A settled run is found
 // without etcd too. A removal leaves a tombstone for good, so a run that `was_accepted` and has left no trace shows
 // that something has been forgotten, whatever this node believes.
 Result<RunEntry> FindEntry(const Catalog& catalog, RunId run, bool was_accepted = false,
-                           Search search = Search::kLikelyHolders);
+                           Search search = Search::kLikelyHolders, StaleCopy stale = StaleCopy::kWillDo);
 
 // How many runs are short of copies, if those on `absent` nodes do not count.
 Result<std::uint64_t> CountShort(const Catalog& catalog, std::vector<NodeId> absent);

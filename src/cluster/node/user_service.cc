@@ -90,16 +90,18 @@ Result<> SecureSubmission(const Catalog& catalog, const ClusterView& view, Uploa
 Result<StoredEntry> RestartRetention(const Catalog& catalog, const User& user, const SubmitRun& request,
                                      const StoredEntry& own) {
   if (own.revision == 0) return own;
-  return catalog.table.Update(own, [&](RunEntry& entry) -> Result<bool> {
+  const auto restart = [&](RunEntry& entry) -> Result<bool> {
     if (entry.stage != RunStage::kSettled || entry.removed() || !IsSameRun(entry, request)) return false;
+    if (!MayRead(user, entry.spec)) return IdNotFree();
     entry.restore_time = std::max(entry.restore_time, TRY(catalog.bin.ConfirmedClock()));
     // A user may have imported it first.
-    if (IsAdministrator(user) && !IsOwnerKnown(entry)) {
+    if (IsAdministrator(user) && !entry.IsOwnerKnown()) {
       Ownership::Of(request.spec).ApplyTo(entry.spec);
       entry.assigned_in = kAssignedByImport;
     }
     return true;
-  });
+  };
+  return catalog.table.Update(own, restart, UnlessRevoked(user));
 }
 
 // The run is there, but its files may have been lost since. The client has just uploaded them, which pins nothing.
@@ -146,11 +148,12 @@ Bytes EncodeListing(const Catalog& catalog, const User& user, const std::optiona
 }  // namespace
 
 UserService::UserService(const Catalog& catalog, WeightTable& weights, ConfigTable& configs, ConfigRelay& applied,
-                         Recover recover, Describe describe, Admit admit)
+                         TombstoneMover& tombstones, Recover recover, Describe describe, Admit admit)
     : catalog_(catalog),
       weights_(weights),
       configs_(configs),
       applied_(applied),
+      tombstones_(tombstones),
       recover_(std::move(recover)),
       describe_(std::move(describe)),
       admit_(std::move(admit)),
@@ -168,11 +171,22 @@ void UserService::Handle(const ClientRequest& client) {
 
 Result<> UserService::CheckNotRevoked(const User& user) {
   if (!IsAdministrator(user) && !applied_.is_current()) applied_.CatchUp({});
-  return applied_.HasRevoked(user) ? CredentialRevoked() : Result<>();
+  return CheckIsAdmitted(user);
+}
+
+Result<> UserService::CheckIsAdmitted(const User& user) const {
+  const bool is_alone = applied_.is_alone();  // First, since it takes up what it hears before it stops being so.
+  if (applied_.HasRevoked(user)) return CredentialRevoked();
+  if (IsAdministrator(user) || !is_alone) return {};
+  return Fail(ErrorKind::kUnavailable, ErrorCode::kNotCaughtUp,
+              "the cluster cannot tell who may use it: {} has heard from no other node since it started, so it serves "
+              "only the administrator; have another node started",
+              ToString(catalog_.peers.self()));
 }
 
 void UserService::Answer(const ClientRequest& client) {
-  if (applied_.HasRevoked(client.user)) return client.reply(EncodeError(CredentialRevoked().error()));
+  if (const Result<> admitted = CheckIsAdmitted(client.user); !admitted)
+    return client.reply(EncodeError(admitted.error()));
   if (client.was_too_large) {
     return client.reply(
         EncodeError({ErrorKind::kBadInput, fmt::format("the request passes {} MiB", kMaxRequestBytes >> 20)}));
@@ -260,14 +274,15 @@ Result<RunEntry> UserService::Serve(const User& user, SubmitRun request) {
   const ClusterConfig cluster = applied_.config();
   AbridgeLiveNames(request.spec);
   TRY(CheckBounds(user, request));
-  TRY(OwnerOfNewRun(catalog_, cluster.level, user, request)).ApplyTo(request.spec);
+  const std::optional<RunEntry> original = TRY(FindOriginal(catalog_, request));
+  TRY(OwnerOfNewRun(catalog_, cluster.level, user, request, original)).ApplyTo(request.spec);
   request.spec.weight = TRY(weights_.Of(user.name));
   const etcd::Era era = catalog_.census.era();  // As of reading the weight.
   StoredEntry own = TRY(ReadOwnEntry(catalog_, user, request, era));
   if (request.imported) own = TRY(RestartRetention(catalog_, user, request, own));
-  if (own.revision == 0 && request.spec.excerpt) TRY(NameExcerpt(request));
-  Result<StoredEntry> accepted = catalog_.table.Update(own, [&](RunEntry& entry) -> Result<bool> {
-    if (entry.version > 1 && !IsSameRun(entry, request)) return IdNotFree();
+  if (own.revision == 0 && request.spec.excerpt) TRY(NameExcerpt(user, request));
+  const auto accept = [&](RunEntry& entry) -> Result<bool> {
+    if (entry.version > 1 && !(MayRead(user, entry.spec) && IsSameRun(entry, request))) return IdNotFree();
     if (entry.version > 1) return request.imported ? ImportAgain(catalog_, request, entry) : false;  // Or a retry.
     const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
     if (view->live.empty()) return NotJoined();
@@ -287,10 +302,8 @@ Result<RunEntry> UserService::Serve(const User& user, SubmitRun request) {
       entry.status = imported->status;
       entry.gist = imported->gist;
       entry.task_cpu_time = imported->task_cpu_time;
-      if (cluster.level >= kLevelOfEvidence &&
-          (IsAdministrator(user) || TRY(IsCopyOfOwnRun(catalog_, user, request)))) {
-        entry.assigned_in = kAssignedByImport;
-      }
+      if (cluster.level >= kLevelOfEvidence && IsAdministrator(user)) entry.assigned_in = kAssignedByImport;
+      if (original) entry.copy_of = original->id;
       // It was submitted long ago, so its retention would otherwise run from its lead's clock alone.
       entry.start_time = catalog_.bin.LatestClock();
       entry.restore_time = entry.start_time;  // It outranks a tombstone of the same id that etcd has lost.
@@ -302,9 +315,11 @@ Result<RunEntry> UserService::Serve(const User& user, SubmitRun request) {
     if (check_room_) TRY(check_room_());
     if (!entry.spec.excerpt) TRY(CheckQuota(catalog_, cluster, user.name));
     if (cluster.level >= kLevelOfPrivateRuns) TRY(CheckPossession(catalog_, user, request));
+    if (entry.stage == RunStage::kOpen) entry.first_replicas = NodesOf(Place(*view, KeyOf(entry.id)));
     TRY(SecureSubmission(catalog_, *view, uploads, entry));
     return true;
-  });
+  };
+  Result<StoredEntry> accepted = catalog_.table.Update(own, accept, UnlessRevoked(user));
   if (!accepted && !request.imported) {
     // An earlier try may have been accepted, and its reply lost.
     Result<StoredEntry> earlier = catalog_.table.Read(request.run);
@@ -317,10 +332,11 @@ Result<RunEntry> UserService::Serve(const User& user, SubmitRun request) {
 
 // Before the excerpt exists, so that there is none that nothing names.
 // Anybody who may debug the run may. Its input log is in its record, so whoever reads the excerpt compares that.
-Result<> UserService::NameExcerpt(const SubmitRun& request) {
+Result<> UserService::NameExcerpt(const User& user, const SubmitRun& request) {
   const RunId run = request.spec.excerpt->of;
   const RunId excerpt = request.run;
-  TRY(catalog_.table.Update(TRY(FindEntryToChange(catalog_, run)), [&](RunEntry& entry) -> Result<bool> {
+  const auto name = [&](RunEntry& entry) -> Result<bool> {
+    TRY(CheckMayRead(user, entry));
     if (entry.stage != RunStage::kSettled || entry.binned || entry.spec.excerpt) return NoSuchRun(ToString(run));
     if (!HasJob(entry, request.spec.job) || !request.spec.given_log) {
       return Fail(ErrorKind::kBadInput, "an excerpt must have the job and the input log of run {}", ToString(run));
@@ -329,7 +345,8 @@ Result<> UserService::NameExcerpt(const SubmitRun& request) {
     TRY(RemoveExcerptOf(entry));
     entry.excerpt = excerpt;
     return true;
-  }));
+  };
+  TRY(catalog_.table.Update(TRY(FindEntryToChange(catalog_, run)), name, UnlessRevoked(user)));
   return {};
 }
 
@@ -339,7 +356,7 @@ Result<> UserService::RemoveExcerptOf(const RunEntry& entry) {
   const StoredEntry stored = TRY(catalog_.table.Read(*entry.excerpt));
   const RunSpec& spec = stored.entry.spec;
   if (!spec.excerpt || spec.excerpt->of != entry.id) return {};
-  const Result<Done> removed = Serve(User{spec.user}, StopRun{SeenRun::Of(stored.entry), /*remove=*/true});
+  const Result<Done> removed = Serve(User{kAdministrator}, StopRun{SeenRun::Of(stored.entry), /*remove=*/true});
   if (!removed && removed.error().kind != ErrorKind::kNotFound) return std::unexpected(removed.error());
   return {};
 }
@@ -356,8 +373,9 @@ StoredEntry UserService::Assign(const StoredEntry& stored) {
   return moved.value_or(stored);
 }
 
-Result<RunEntry> UserService::Serve(const User& /*user*/, FindRun request, Search search) {
-  RunEntry entry = TRY(FindEntry(catalog_, request.run, request.was_accepted, search));
+Result<RunEntry> UserService::Serve(const User& user, FindRun request, Search search) {
+  const StaleCopy stale = IsAdministrator(user) ? StaleCopy::kWillDo : StaleCopy::kIsRefused;
+  RunEntry entry = TRY(FindEntry(catalog_, request.run, request.was_accepted, search, stale));
   if (entry.removed()) return NoSuchRun(ToString(request.run));
   return entry;
 }
@@ -453,7 +471,7 @@ Result<SurveyNodes::Reply> UserService::Serve(const User& /*user*/, SurveyNodes 
 Result<Done> UserService::Serve(const User& user, StopRun request) {
   const StoredEntry before = TRY(FindEntryToChange(catalog_, request.run.id));
   std::vector<NodeId> holders;
-  const StoredEntry after = TRY(catalog_.table.Update(before, [&](RunEntry& entry) -> Result<bool> {
+  const auto stop = [&](RunEntry& entry) -> Result<bool> {
     if (entry.removed()) return NoSuchRun(ToString(entry.id));
     TRY(CheckMayRead(user, entry));
     if (entry.spec.user != user.name && !IsAdministrator(user)) {
@@ -480,7 +498,8 @@ Result<Done> UserService::Serve(const User& user, StopRun request) {
     entry.EndWithoutResults(RunStatus::kAborted, "cancelled");
     entry.end_time = WallClock();
     return true;
-  }));
+  };
+  const StoredEntry after = TRY(catalog_.table.Update(before, stop, UnlessRevoked(user)));
   catalog_.TellLeadOf(after);
   catalog_.peers.Tell(holders, ReviewRun{request.run.id});
   return Done();
@@ -522,7 +541,7 @@ Result<PurgeRuns::Reply> UserService::Serve(const User& /*user*/, const PurgeRun
   const std::vector<RunId> gone = TRY(catalog_.bin.Purge(request.runs));
   // A purge must work where a listing does not. The sweep finds any that this misses.
   for (const RunEntry& replay : FindTransientReplays(catalog_, gone).value_or(std::vector<RunEntry>())) {
-    std::ignore = Serve(User{replay.spec.user}, StopRun{SeenRun::Of(replay), /*remove=*/true});
+    std::ignore = Serve(User{kAdministrator}, StopRun{SeenRun::Of(replay), /*remove=*/true});
   }
   return gone;
 }
@@ -589,6 +608,8 @@ Result<CountDuties::Reply> UserService::Serve(const User& /*user*/, CountDuties 
   };
   for (const StoredEntry& damaged : TRY(SearchDespiteDamage(catalog_, {RunQuery::HeldBy{request.nodes}}, count)))
     count(damaged.entry);
+  // A steward of an earlier release moves none.
+  if (applied_.level() >= kLevelOfCommands) duties.runs_held += TRY(tombstones_.CountUnmovedShards());
   return duties;
 }
 

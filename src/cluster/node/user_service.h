@@ -9,6 +9,7 @@
 #include "cluster/node/catalog.h"
 #include "cluster/node/config_relay.h"
 #include "cluster/node/run_finder.h"
+#include "cluster/node/tombstone_mover.h"
 #include "net/tls_transport.h"
 
 namespace tine {
@@ -20,8 +21,8 @@ class UserService {
   using Describe = std::function<Result<etcd::Candidate>()>;      // See ShowCandidate.
   using Admit = std::function<Result<>(etcd::Era)>;               // Fails while no run may be accepted in that era.
 
-  UserService(const Catalog& catalog, WeightTable& weights, ConfigTable& configs, ConfigRelay& applied, Recover recover,
-              Describe describe, Admit admit);
+  UserService(const Catalog& catalog, WeightTable& weights, ConfigTable& configs, ConfigRelay& applied,
+              TombstoneMover& tombstones, Recover recover, Describe describe, Admit admit);
 
   // Call it before any request comes. `check` is asked before each new run is stored.
   using CheckRoom = std::function<Result<>()>;
@@ -39,6 +40,8 @@ class UserService {
     Deadline arrival = etcd::QueuedRequest::Now();
   };
 
+  // By the configuration that this node has applied.
+  Result<> CheckIsAdmitted(const User& user) const;
   void Answer(const ClientRequest& client);
   void PassOn(const Relay& relay, const Respond<Relay>& respond);
   void AwaitListing(Reader reader);
@@ -71,7 +74,7 @@ class UserService {
   Result<AssignRuns::Reply> Serve(const User& user, AssignRuns request);
   Result<ShowUsage::Reply> Serve(const User& user, ShowUsage request);
 
-  Result<> NameExcerpt(const SubmitRun& request);
+  Result<> NameExcerpt(const User& user, const SubmitRun& request);
   Result<> RemoveExcerptOf(const RunEntry& entry);
   StoredEntry Assign(const StoredEntry& stored);
 
@@ -79,6 +82,7 @@ class UserService {
   WeightTable& weights_;
   ConfigTable& configs_;
   ConfigRelay& applied_;
+  TombstoneMover& tombstones_;
   const Recover recover_;
   const Describe describe_;
   const Admit admit_;

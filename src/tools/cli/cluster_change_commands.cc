@@ -123,8 +123,9 @@ class Change {
 
   void SayRemoved(NodeId node) const {
     if (flags_.force) {
-      std::cerr << ToString(node)
-                << " is removed; keep its data if that turns up: it may have the last copy of a run\n";
+      std::cerr
+          << ToString(node)
+          << " is removed; keep its data if that turns up: it may have the last copy of a run, for `tine import`\n";
       return;
     }
     std::cerr << fmt::format("{} is removed; its data, and {}, can be deleted\n", ToString(node),

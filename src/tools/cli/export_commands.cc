@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/mutex.h"
+#include "base/scratch_folder.h"
 #include "base/worker_pool.h"
 #include "runs/run/run_id.h"
 #include "tools/cli/backup.h"
@@ -11,7 +12,9 @@
 #include "tools/cli/console.h"
 #include "tools/cli/open_service.h"
 #include "tools/cli/user_file.h"
+#include "tools/client/removed_nodes.h"
 #include "tools/replay/export_file.h"
+#include "tools/replay/remaker.h"
 
 namespace tine {
 namespace {
@@ -83,8 +86,7 @@ Result<ExitCode> Export(Flags flags) {
 enum class Added : std::uint8_t { kWhole, kWithoutExpiredFiles, kIdIsTaken, kRefused };
 
 // Under the manifest's id.
-Result<Added> TryToAdd(RunService& service, const Manifest& manifest, BlobSource& source,
-                       const std::vector<RunId>& passed_ids) {
+Result<Added> TryToAdd(RunService& service, const Manifest& manifest, BlobSource& source, RunId original) {
   Result<Manifest> present = service.Describe(manifest.id);
   if (!present && present.error().kind == ErrorKind::kUnavailable) return std::unexpected(present.error());
   if (present) {
@@ -95,7 +97,7 @@ Result<Added> TryToAdd(RunService& service, const Manifest& manifest, BlobSource
   }
   const auto essence = [](const Manifest& run) { return Encode(run.spec.job, run.record, run.input_log); };
   if (present && essence(*present) != essence(manifest)) return Added::kIdIsTaken;
-  const Result<> added = service.Import(manifest, source, passed_ids);
+  const Result<> added = service.Import(manifest, source, original);
   if (!added && added.error().kind == ErrorKind::kNotFound) return Added::kRefused;  // For a run in the bin, say.
   TRY(added);
   return present && present->files_expired ? Added::kWithoutExpiredFiles : Added::kWhole;
@@ -114,26 +116,29 @@ unsigned CountIdsBeforeCopy(RunService& service, const Manifest& manifest) {
   return 0;
 }
 
+enum class FirstId : bool { kOwn, kNew };
+
 // The run keeps its id, unless that is or was another's here, or its files have expired under it.
 // Then each import tries the same ids in turn, so one that is repeated finds the copy that it made.
-Result<RunId> AddRun(RunService& service, ExportFile& file) {
+Result<RunId> AddRun(RunService& service, ExportFile& file, FirstId first = FirstId::kOwn) {
   constexpr unsigned kMostRefusals = 64;  // Then it draws at random, since anyone could have taken those ids.
   Manifest manifest = file.manifest();
-  std::vector<RunId> passed_ids;
-  const auto pass_id = [&] { passed_ids.push_back(std::exchange(manifest.id, service.IdAfter(manifest.id))); };
+  const RunId original = manifest.id;
+  const auto pass_id = [&] { manifest.id = service.IdAfter(manifest.id); };
+  if (first == FirstId::kNew) pass_id();
   for (unsigned left = CountIdsBeforeCopy(service, manifest); left > 0; --left) pass_id();
-  Added added = TRY(TryToAdd(service, manifest, file, passed_ids));
+  Added added = TRY(TryToAdd(service, manifest, file, original));
   for (unsigned refusals = 0; added != Added::kWhole && refusals < kMostRefusals;
        refusals += added == Added::kRefused) {
     pass_id();
-    added = TRY(TryToAdd(service, manifest, file, passed_ids));
+    added = TRY(TryToAdd(service, manifest, file, original));
   }
   if (added == Added::kWhole) return manifest.id;
   // A new id may be refused until the service has learnt to draw for this era.
   constexpr unsigned kMostDraws = 5;
   for (unsigned draws = 1;; ++draws) {
     manifest.id = service.NewId();
-    const Result<> imported = service.Import(manifest, file, passed_ids);
+    const Result<> imported = service.Import(manifest, file, original);
     if (imported) return manifest.id;
     if (imported.error().kind != ErrorKind::kNotFound || draws == kMostDraws) return std::unexpected(imported.error());
   }
@@ -153,8 +158,45 @@ Result<RunId> ImportFile(const std::filesystem::path& path, CheckedFiles& apart,
   return Fail(ErrorKind::kBadInput, "cannot import {}: {}", path.native(), run.error().message);
 }
 
+// By way of an export, which checks every byte and makes expired files again.
+Result<RunId> ImportFromDisks(const RemovedNodes& nodes, const RemovedNodes::Wanted& wanted, const Flags& flags) {
+  const auto open_remaker = [&](RunId run) { return OpenRemakerOnThisHost(nodes.OpenService({}), run); };
+  std::error_code no_folder;  // ScratchFolder will then say so.
+  const ScratchFolder scratch = TRY(ScratchFolder::In(std::filesystem::temp_directory_path(no_folder)));
+  const std::filesystem::path path = ExportPath(scratch.path(), wanted.run);
+  TRY(ExportRun(*nodes.OpenService(open_remaker), wanted.run, path, {.no_trail = true}));
+  CheckedFiles apart;
+  ExportFile file = TRY(ExportFile::Open(path, apart));
+  return AddRun(*TRY(OpenService(flags.cluster)), file, wanted.mends ? FirstId::kOwn : FirstId::kNew);
+}
+
+// A run of which some part is missing must not keep back the others.
+Result<ExitCode> ImportDataFolders(const RemovedNodes& nodes, const Flags& flags) {
+  const std::vector<Fd> locks = TRY(nodes.Lock());
+  const std::vector<RemovedNodes::Wanted> runs = TRY(nodes.ListWanted());
+  Console console;
+  if (runs.empty()) console.Say(fmt::format("tine: {} has no finished run that is missing", flags.file.native()));
+  std::size_t failed = 0;
+  for (const RemovedNodes::Wanted& wanted : runs) {
+    const Result<RunId> run = ImportFromDisks(nodes, wanted, flags);
+    failed += !run;
+    console.Say(run ? fmt::format("tine: run {} is now {}", ToString(wanted.run), ToString(*run))
+                    : fmt::format("tine: cannot import run {}: {}", ToString(wanted.run), run.error().message));
+    if (run) console.Print(abi::Stream::kStdout, ToString(*run) + "\n");
+  }
+  TRY(console.status());
+  if (failed == 0) return ExitCode::kOk;
+  return Fail(ErrorKind::kAbort,
+              "{} of {} runs were not imported; if other removed nodes have parts of them, put all their data folders "
+              "in one folder, and import that",
+              failed, runs.size());
+}
+
 // One damaged file must not keep back the rest of a backup. Any other error would only come again.
 Result<ExitCode> Import(const Flags& flags) {
+  const RemovedNodes nodes = RemovedNodes::At(flags.file, flags.cluster);
+  if (!nodes.data_folders.empty() && ListExports(flags.file).value_or(ExportsByRun()).empty())
+    return ImportDataFolders(nodes, flags);
   std::set<std::filesystem::path> paths = ExportsAt(flags.file);
   const std::size_t threads =
       flags.cluster.empty() ? 1 : std::clamp<std::size_t>(paths.size() / kLeastImportsOfAThread, 1, kImportsAtOnce);
@@ -199,7 +241,8 @@ void AddExportCommands(CommandLine& command_line) {
   CLI::App& read = command_line.Add(command_line.root(), "import", "Add an exported run, and print its id",
                                     [flags] { return Import(*flags); });
   for (CLI::App* command : {&write, &read}) {
-    command->add_option("FILE", flags->file, "The exported run; for a night or a backup, a folder")
+    const std::string or_disk = command == &read ? ". Or the data folder of a node that was removed" : "";
+    command->add_option("FILE", flags->file, "The exported run; for a night or a backup, a folder" + or_disk)
         ->required(command == &read)
         ->type_name("");
     AddClusterOption(*command, flags->cluster);

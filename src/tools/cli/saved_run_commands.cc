@@ -158,8 +158,8 @@ Result<> Remove(RunService& service, const Flags& flags, Console& console) {
   CheckpointCache().Remove(run);
   if (unaware.empty()) return {};
   console.Say(
-      fmt::format("tine: run {} is removed, but {} may not have heard of that yet, and may give it out while etcd is "
-                  "away; start any of those that is down",
+      fmt::format("tine: run {} is removed, but {} may not have heard of that yet, and may give it out while cut off "
+                  "from etcd; start any of those that is down",
                   ToString(run), NameNodes(unaware)));
   return {};
 }

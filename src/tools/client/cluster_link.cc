@@ -210,6 +210,7 @@ bool ClusterLink::PassesOver(ClientConnection& connection, Deadline deadline) {
 }
 
 Error ClusterLink::Explained(Error error) const {
+  if (error.code == ErrorCode::kNotCaughtUp) return error;
   for (const etcd::MemberAddress& member : config_.cluster.etcd) {
     const Deadline deadline = After(kFirstSilence);
     Result<ClientConnection> opened =

@@ -265,7 +265,7 @@ class ClusterService : public RunService {
     }
   }
 
-  Result<> Import(const Manifest& manifest, BlobSource& source, const std::vector<RunId>& passed_ids) override {
+  Result<> Import(const Manifest& manifest, BlobSource& source, RunId original) override {
     const bool was_found = latest_.id == manifest.id;  // To mend a run takes no quota.
     TRY(StoreInGroups(manifest.spec, Manifest{.spec = manifest.spec}.Files(), source, /*needs_quota=*/!was_found));
     Overlay blobs(source);
@@ -276,12 +276,13 @@ class ClusterService : public RunService {
       const FileRef& landmark = SetOf(group) == 0 ? results.file : part.file;
       TRY(Put(uploads_.emplace_back(part, TRY(ListFiles(part, blobs)), &blobs, landmark)));
     }
-    TRY(SubmitUploads({.run = manifest.id,
-                       .spec = manifest.spec,
-                       .imported = {{.status = manifest.record.status,
-                                     .gist = manifest.record.gist(),
-                                     .task_cpu_time = manifest.record.stats.task_cpu_time,
-                                     .passed_ids = passed_ids}}}));
+    TRY(SubmitUploads(
+        {.run = manifest.id,
+         .spec = manifest.spec,
+         .imported = {{.status = manifest.record.status,
+                       .gist = manifest.record.gist(),
+                       .task_cpu_time = manifest.record.stats.task_cpu_time,
+                       .original_id = original == manifest.id ? std::vector<RunId>() : std::vector{original}}}}));
     TRY(Wait(manifest.id, {}));
     return {};
   }
@@ -570,7 +571,7 @@ class ClusterService : public RunService {
   std::vector<Upload> uploads_;                       // Since the last Submit.
   std::optional<etcd::Era> refused_in_;               // In which an id was not free.
   std::optional<RunId> last_cancelled_;
-  RunEntry latest_;                                   // The last that we heard of, which saves asking again.
+  RunEntry latest_;  // The last that we heard of, which saves asking again.
 };
 
 }  // namespace

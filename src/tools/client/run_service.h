@@ -71,8 +71,8 @@ class RunService {
 
   // Adds a finished run that was made elsewhere, whose files `source` has. The service must have no other run of that
   // id. NoSuchRun() if it can never take the id, having removed such a run.
-  // `passed_ids` are those that were tried before.
-  virtual Result<> Import(const Manifest& manifest, BlobSource& source, const std::vector<RunId>& passed_ids) = 0;
+  // `original` is the id that it had there.
+  virtual Result<> Import(const Manifest& manifest, BlobSource& source, RunId original) = 0;
 
   // Returns when the run has finished and, if the service can acknowledge it, that has been done.
   // kCancelled soon after `watcher.stop` is requested.

@@ -92,7 +92,7 @@ class StandaloneService : public RunService {
     return run;
   }
 
-  Result<> Import(const Manifest& manifest, BlobSource& source, const std::vector<RunId>& /*passed_ids*/) override {
+  Result<> Import(const Manifest& manifest, BlobSource& source, RunId /*original*/) override {
     TRY(StoreAll(manifest.spec, manifest.Files(), source));
     Manifest finished = manifest;
     finished.unfinished.reset();

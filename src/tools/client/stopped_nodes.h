@@ -5,10 +5,12 @@
 
 namespace tine {
 
-// The disks of a PrivateCluster whose command has died, read without a node or etcd.
+// The disks of nodes that do not run, read without a node or etcd.
 class StoppedNodes : public BlobSource {
  public:
-  // Waits until no node is left. A folder that is gone has no disks.
+  explicit StoppedNodes(std::vector<std::filesystem::path> data_folders = {})
+      : data_folders_(std::move(data_folders)) {}
+  // Those of a PrivateCluster whose command has died. Waits until no node is left. A folder that is gone has no disks.
   static Result<StoppedNodes> Open(const std::filesystem::path& cluster_folder);
 
   // The furthest that any of them has, with the latest progress and log that any knows of.

@@ -1,0 +1,33 @@
+// A node that has been removed is never heard again, since it may have led another history of the cluster. Yet its
+// disk may have the last copy of a run. So that is read like a backup.
+#pragma once
+
+#include <filesystem>
+
+#include "base/fd.h"
+#include "tools/client/expired_files.h"
+#include "tools/client/run_service.h"
+
+namespace tine {
+
+struct RemovedNodes {
+  std::vector<std::filesystem::path> data_folders;
+  std::string cluster_folder;  // Its nodes give the parts of a run that those folders lack. It may be empty.
+
+  // `path` itself if it is a node's data folder, or else those in it. There may be none.
+  static RemovedNodes At(const std::filesystem::path& path, std::string cluster_folder);
+
+  // No node starts on them while these are open. kBadInput if one is running.
+  Result<std::vector<Fd>> Lock() const;
+
+  struct Wanted {
+    RunId run{};
+    bool mends = false;  // The cluster has this very result, but has lost a part of it.
+  };
+  // The runs of which they have results, but for those that the cluster has whole or has removed.
+  Result<std::vector<Wanted>> ListWanted() const;
+  // It only reads.
+  std::unique_ptr<RunService> OpenService(OpenRemaker open_remaker) const;
+};
+
+}  // namespace tine
