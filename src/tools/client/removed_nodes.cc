@@ -24,7 +24,7 @@ bool IsDataFolder(const fs::path& path) {
 class RunOnDisks : public BlobSource {
  public:
   static Result<std::shared_ptr<RunOnDisks>> Open(const RemovedNodes& nodes, RunId run) {
-    const auto opened = std::make_shared<RunOnDisks>(nodes.data_folders);
+    auto opened = std::make_shared<RunOnDisks>(nodes.data_folders);
     const std::optional<RunEntry> entry = TRY(opened->disks_.FindEntry(run));
     if (!entry || entry->results() == nullptr) return NoSuchRun(ToString(run));
     opened->entry_ = *entry;
@@ -40,7 +40,7 @@ class RunOnDisks : public BlobSource {
 
   const RunEntry& entry() const { return entry_; }
   Result<Blob> Get(const Ref& ref) override {
-    const Result<Blob> blob = disks_.Get(ref);
+    Result<Blob> blob = disks_.Get(ref);
     return blob || !remote_ ? blob : remote_->Get(ref);
   }
 
@@ -72,7 +72,7 @@ class DiskService : public RunService {
   Result<Manifest> Wait(RunId run, const Watcher& /*watcher*/) override { return Describe(run); }
 
   Result<std::shared_ptr<BlobSource>> OpenBlobs(const Manifest& manifest) override {
-    const std::shared_ptr<BlobSource> disks = TRY(RunOnDisks::Open(nodes_, manifest.id));
+    std::shared_ptr<BlobSource> disks = TRY(RunOnDisks::Open(nodes_, manifest.id));
     auto kept = std::make_shared<UnpackedBlobs>(
         manifest.record, disks, [disks](PackGroup /*group*/) { return disks; }, manifest.files_expired);
     if (!manifest.files_expired || !open_remaker_) return kept;
