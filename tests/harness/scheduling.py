@@ -1,8 +1,13 @@
 """The order in which tests start, chosen so that all workers end together. See journal/test-time.md."""
 
 import collections
+from pathlib import Path
 
 import pytest
+
+# Longest first. docs/testing.md says how to bring it up to date.
+LONG_TESTS = Path(__file__).with_name("long_tests.txt").read_text().splitlines()
+SHARE_IN_WHICH_LONG_TESTS_START = 0.3
 
 
 def pytest_itemcollected(item):
@@ -15,13 +20,15 @@ def pytest_collection_modifyitems(items):
     """Spreads each file evenly over the run, so that tests which compute run beside tests which wait.
 
     Slow tests are in files of few. Such a file ends early, and leaves the end of the run to the files of many quick ones.
+    Those that are known to be long start early too, but not all at once.
     """
     sizes, taken = collections.Counter(item.path for item in items), collections.Counter()
     places = {}
     for item in items:
         places[item] = taken[item.path] / (sizes[item.path] + 3)
         taken[item.path] += 1
-    items.sort(key=places.get)
+    early = {name: SHARE_IN_WHICH_LONG_TESTS_START * rank / len(LONG_TESTS) for rank, name in enumerate(LONG_TESTS)}
+    items.sort(key=lambda item: min(places[item], early.get(item.nodeid, 1)))
 
 
 @pytest.hookimpl(optionalhook=True)

@@ -8,7 +8,7 @@ tine_library(schedule_testing
   SOURCES testing/compute_world.cc testing/model_task.cc testing/simulated_checkpoints.cc
           testing/simulated_node.cc testing/simulation.cc
   LINKS tine_schedule tine_simulation)
-tine_test(schedule
+tine_test(schedule SHARDS 4
   SOURCES cluster_test.cc failover_test.cc
           fetches_test.cc night_test.cc peers_test.cc placement_test.cc random_faults_test.cc scheduler_test.cc
           shares_test.cc spread_test.cc
