@@ -24,8 +24,10 @@ def recorded(request, tine):
     return story.record(tine, "--trail", request.param)
 
 
-def blame(tine, run, place, *flags):
-    lines = tine.check("blame", run, place, "--json", *flags).splitlines()
+def blame(tine, run, place, *flags, code=0):
+    outcome = tine("blame", run, place, "--json", *flags)
+    assert outcome.code == code, outcome
+    lines = outcome.stdout.splitlines()
     return [tuple(json.loads(line).values()) for line in lines]
 
 
@@ -236,7 +238,9 @@ def test_blame_of_a_vector_or_a_string_counts_its_elements(tine, compile_program
     run = tine.run(compile_program(code)).result["run"]
     assert blame(tine, run, "counts") == [(1, "0.0", "merged"), (2, "0.1", "reduced")]
     assert blame(tine, run, "names[1]") == [(3, "0.2", "merged")]
-    said = tine("blame", run, "names").stderr
+    outcome = tine("blame", run, "names")
+    assert outcome.code == 2, outcome
+    said = outcome.stderr
     assert "writes to those are not listed" in said and "no step wrote" not in said
     assert "no step wrote" in tine("blame", run, "names[0]").stderr
 
@@ -447,7 +451,9 @@ int main() {
 @pytest.mark.parametrize("trail", TRAILS)
 def test_blame_follows_a_vector_whose_block_changes(tine, compile_program, trail):
     run = tine.run("--trail", trail, compile_program(MOVING)).result["run"]
-    for place, writers in {"reused[1]": ["0.4"], "grown[2]": ["0.2", "0.4", "0.5"], "nested[1]": ["0.7.1", "0.7"]}.items():
+    # The record cannot tell a block that was used again from one that was moved.
+    assert [task for _, task, _ in blame(tine, run, "reused[1]", code=2)] == ["0.4"]
+    for place, writers in {"grown[2]": ["0.2", "0.4", "0.5"], "nested[1]": ["0.7.1", "0.7"]}.items():
         assert [task for _, task, _ in blame(tine, run, place)] == writers, place
     assert [task for _, task, _ in blame(tine, run, "grown")] == [f"0.{child}" for child in range(7)]
 
@@ -462,7 +468,9 @@ def test_blame_gives_the_address_of_a_block_that_was_written_under_another_name(
       tine::fork([] {}).join();
     }"""
     run = tine.run(compile_program(code)).result["run"]
-    said = tine("blame", run, "results[2]").stderr
+    outcome = tine("blame", run, "results[2]")
+    assert outcome.code == 2, outcome
+    said = outcome.stderr
     assert "last at step 3 by task 0.2" in said and "no step wrote" not in said
     assert blame(tine, run, re.search(r"blame (0x\w+:8) too", said)[1]) == [(3, "0.2", "merged")]
 
