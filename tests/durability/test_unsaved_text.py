@@ -36,7 +36,7 @@ int main(int argc, char**) {
 
 @pytest.mark.cluster
 @pytest.mark.parametrize("small_disks", [5], indirect=True)
-@pytest.mark.parametrize("lines, command", [(10_000, "run"), (300_000, "logs")])  # `run` cannot follow a burst of over 2 MiB.
+@pytest.mark.parametrize("lines, command", [(10_000, "run"), (300_000, "logs")])
 def test_text_that_is_shown_while_the_leads_disk_is_full_outlasts_a_cancel(lines, command, small_disks, compile_program):
     cluster = small_disks
     nodes = {node["id"]: node for node in cluster.nodes()}

@@ -16,9 +16,7 @@ static_assert(kQuestionHold < LastReport::kPatience);
 // Long enough for a client to give up on a paused node and find the run again.
 constexpr auto kClientPatience = 20s;
 
-std::size_t ShareOfText(std::size_t watchers) {
-  return 2 * TextTail::kLeastKeptBytes / std::max<std::size_t>(watchers, 1) + 1;
-}
+std::size_t ShareOfText(std::size_t watchers) { return TextTail::kMostBytes / std::max<std::size_t>(watchers, 1) + 1; }
 
 TextPosition PositionOf(const WatchRun& request) { return {request.stdout_offset, request.stderr_offset}; }
 

@@ -20,8 +20,7 @@ void TextTail::Add(abi::Stream stream, ByteView text) {
     end_[stream] += some.size();
     size_bytes_ += some.size();
     text = text.subspan(some.size());
-    for (; size_bytes_ > 2 * kLeastKeptBytes; turns_.pop_front())
-      size_bytes_ -= sizeof(Turn) + turns_.front().text.size();
+    for (; size_bytes_ > kMostBytes; turns_.pop_front()) size_bytes_ -= sizeof(Turn) + turns_.front().text.size();
   }
 }
 

@@ -10,7 +10,7 @@ namespace tine {
 // The latest text of a run's two streams, in the order of writing. Not thread-safe.
 class TextTail {
  public:
-  static constexpr std::size_t kLeastKeptBytes = 1 << 20;
+  static constexpr std::size_t kMostBytes = 4 << 20;
 
   void Add(abi::Stream stream, ByteView text);
   TextPosition end() const { return end_; }
