@@ -206,18 +206,29 @@ Result<Manifest> Holdings::WithHeld(const Stock& stock) {
   RunEntry entry = Supersedes(stock.entry, held->entry) ? stock.entry : held->entry;
   entry.LearnOfOwner(held->entry);
   entry.LearnOfRestore(held->entry);
+  if (entry.stage == RunStage::kOpen && entry.era() == held->entry.era()) entry.LearnOfLog(held->entry);
   // A repair may come before this node has put its runs back.
   if (held->entry.era() < entry.era() && HasMissedRemoval(entry, held->entry)) entry.binned = held->entry.binned;
   if (held->entry.files_expired && entry.HasResultsOf(held->entry)) entry.ExpireFiles();
   return ManifestOf(entry, std::move(files));
 }
 
-Result<std::vector<FileRef>> Holdings::Keep(const RunEntry& entry, const std::function<Result<>()>& may_pin) {
+Result<std::vector<FileRef>> Holdings::Keep(const RunEntry& entry, const std::function<Result<>()>& may_pin,
+                                            std::span<const std::uint32_t> left_parts) {
   const Proofs::Freshness to_acknowledge{.begun_since = FirstHeardOf(entry.id)};
   const bool is_settled = entry.stage == RunStage::kSettled;
-  const Stock stock = TRY(
-      std::move(TakeStock({&entry, 1}, is_settled ? to_acknowledge : Proofs::Freshness{.is_recent = false}).front()));
+  const RunEntry asked = WithoutLeftParts(entry, left_parts);
+  Stock stock = TRY(
+      std::move(TakeStock({&asked, 1}, is_settled ? to_acknowledge : Proofs::Freshness{.is_recent = false}).front()));
   if (!stock.lacking.empty()) return stock.lacking;
+  // They keep their holders; but HasSameProof must not take them for proved here.
+  stock.entry = entry;
+  for (const std::uint32_t part : left_parts) {
+    if (part >= entry.parts.size()) continue;
+    for (Member& holder : stock.entry.parts[part].holders) {
+      if (holder.node == self_) holder.incarnation = kUnproven;
+    }
+  }
   if (entry.stage == RunStage::kOpen) {
     for (const FileRef& file : stock.files) proofs_.Prepare(file, to_acknowledge);
   }
@@ -244,7 +255,7 @@ Result<> Holdings::KeepWhileOpen(const RunEntry& entry, const std::vector<FileRe
   // What is held may be a proposal, which only a later lead outdates.
   if (entry.epoch > held.epoch && Supersedes(entry, held)) {
     share.entry = EncodeEntry(entry);
-  } else if (last_progress != nullptr && held.LearnOfProgress(entry)) {
+  } else if (last_progress != nullptr ? held.LearnOfProgress(entry) : held.LearnOfLog(entry)) {
     share.entry = EncodeEntry(held);
   }
 
