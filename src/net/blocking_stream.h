@@ -31,6 +31,7 @@ class BlockingStream {
 
   // Whether nothing has happened since the last Read, as on an idle connection that is still open.
   bool Quiet() const;
+  int socket() const { return tls_->socket(); }
 
   // Makes the call in progress, and any later one, fail. From any thread, or a signal handler.
   void Interrupt();

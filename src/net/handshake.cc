@@ -9,7 +9,7 @@ class Handshaker : public std::enable_shared_from_this<Handshaker> {
  public:
   Handshaker(EventLoop& loop, const TransportOptions& options, std::unique_ptr<TlsStream> stream,
              std::optional<Channel> channel, std::function<bool(const TlsStream&)> bans,
-             std::function<void(Result<Connection>)> done)
+             std::function<void(Result<Connection>)> done, std::function<void()> on_silence)
       : options_(options),
         stream_(std::move(stream)),
         waiter_(std::in_place, loop, stream_->socket()),
@@ -17,7 +17,8 @@ class Handshaker : public std::enable_shared_from_this<Handshaker> {
         dialled_(channel.has_value()),
         channel_(channel.value_or(Channel{})),
         bans_(std::move(bans)),
-        done_(std::move(done)) {}
+        done_(std::move(done)),
+        on_silence_(std::move(on_silence)) {}
 
   void Start() {
     Beat(0);
@@ -38,7 +39,12 @@ class Handshaker : public std::enable_shared_from_this<Handshaker> {
 
   void Beat(unsigned beats) {
     if (!stream_) return;
-    if (beats > options_.silent_beats) return Finish(Fail(ErrorKind::kUnavailable, "no answer in time"));
+    if (beats - beats_told_ > options_.ScaledSilentBeats()) {
+      if (!on_silence_ || !options_.IsWorthKeeping(stream_->socket(), beats))
+        return Finish(Fail(ErrorKind::kUnavailable, "no answer in time"));
+      beats_told_ = beats;
+      on_silence_();
+    }
     alarm_.Set(After(options_.beat), [self = shared_from_this(), beats] { self->Beat(beats + 1); });
   }
 
@@ -103,6 +109,8 @@ class Handshaker : public std::enable_shared_from_this<Handshaker> {
   Channel channel_;
   const std::function<bool(const TlsStream&)> bans_;
   std::function<void(Result<Connection>)> done_;
+  const std::function<void()> on_silence_;
+  unsigned beats_told_ = 0;
   Stage stage_ = Stage::kTls;
   bool is_http_ = false;
   FrameReader reader_{kMostHelloBytes};
@@ -112,9 +120,10 @@ class Handshaker : public std::enable_shared_from_this<Handshaker> {
 
 void Handshake(EventLoop& loop, const TransportOptions& options, std::unique_ptr<TlsStream> stream,
                std::optional<Channel> channel, std::function<bool(const TlsStream&)> bans,
-               std::function<void(Result<Connection>)> done) {
-  loop.Post([handshaker = std::make_shared<Handshaker>(loop, options, std::move(stream), channel, std::move(bans),
-                                                       std::move(done))] { handshaker->Start(); });
+               std::function<void(Result<Connection>)> done, std::function<void()> on_silence) {
+  loop.Post(
+      [handshaker = std::make_shared<Handshaker>(loop, options, std::move(stream), channel, std::move(bans),
+                                                 std::move(done), std::move(on_silence))] { handshaker->Start(); });
 }
 
 }  // namespace tine

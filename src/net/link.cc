@@ -59,6 +59,7 @@ void Link::AwaitRoom(std::size_t reply_bytes, std::function<void()> begin) {
 }
 
 void Link::Attach(std::unique_ptr<TlsStream> stream) {
+  is_attached_ = true;
   loop_.Post([self = shared_from_this(), this, stream = std::move(stream)]() mutable {
     if (closed_) return;
     stream_ = std::move(stream);
@@ -224,12 +225,12 @@ void Link::Beat() {
     if (reader_.inside_frame()) idle_beats_ = 0;
     const bool waiting = awaits_answer_ || said_goodbye_ || stalled || reader_.inside_frame();
     silent_beats_ = waiting ? silent_beats_ + 1 : 0;
-    if (silent_beats_ > context_.options.silent_beats) return Close(Fail(ErrorKind::kUnavailable, "it fell silent"));
+    if (!OutlastSilence()) return Close(Fail(ErrorKind::kUnavailable, "it fell silent"));
     if (++idle_beats_ > context_.options.idle_beats) SayGoodbye();
   }
   if (++beats_without_progress_ > 2) permit_.reset();
   if (!to_node() && reader_.inside_frame() && !awaits_request_permit_ &&
-      ++silent_beats_ > 2 * context_.options.silent_beats) {
+      ++silent_beats_ > 2 * context_.options.ScaledSilentBeats()) {
     return Close(Fail(ErrorKind::kUnavailable, "it fell silent in the middle of a request"));
   }
   if (!stalled && (owes_answer_ || serving_ || reader_.inside_frame())) {
@@ -238,6 +239,15 @@ void Link::Beat() {
   }
   stream_->Shrink();
   AwaitBeat();
+}
+
+bool Link::OutlastSilence() {
+  if (silent_beats_ <= silent_beats_told_) silent_beats_told_ = 0;
+  if (silent_beats_ - silent_beats_told_ <= context_.options.ScaledSilentBeats()) return true;
+  if (!context_.options.IsWorthKeeping(stream_->socket(), silent_beats_)) return false;
+  silent_beats_told_ = silent_beats_;
+  context_.on_silence(*this);
+  return true;
 }
 
 // A client has nobody else to tell it that this node is gone, and so must be able to judge sooner.

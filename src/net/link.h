@@ -23,6 +23,7 @@ struct LinkContext {
   // A node's message, or a client's request or probe. A large request comes with the permit under which it was read.
   std::function<void(Link&, WireFrame, Pacer::Permit)> on_frame;
   std::function<void(Link&, const Result<>& how)> on_close;  // With an error if frames may have been lost.
+  std::function<void(Link&)> on_silence;                     // A node owes an answer, but its link stays.
   std::function<void()> on_hoard;                            // A client's link has a Hoard. On any thread.
   Pacer replies;
   std::shared_ptr<Pacer> requests;  // A request may be worked on after the transport has gone.
@@ -44,6 +45,7 @@ class Link : public std::enable_shared_from_this<Link> {
   const User& user() const { return user_; }  // Empty if the peer is a node.
   bool bulk() const { return bulk_; }
   bool ending() const;
+  bool is_attached() const { return is_attached_; }
 
   // What a client makes the node keep for as long as it likes: a large reply that it has not read.
   struct Hoard {
@@ -76,6 +78,7 @@ class Link : public std::enable_shared_from_this<Link> {
   void Write();
   Result<bool> SendBatch();
   void Beat();
+  bool OutlastSilence();
   void AwaitBeat();
   void CloseIfBothSaidGoodbye();
   void Close(const Result<>& how);
@@ -85,6 +88,7 @@ class Link : public std::enable_shared_from_this<Link> {
   const Identity peer_;
   const User user_;
   const bool bulk_;
+  std::atomic<bool> is_attached_ = false;
 
   mutable std::mutex mutex_;
   std::deque<WireFrame> queue_;
@@ -112,6 +116,7 @@ class Link : public std::enable_shared_from_this<Link> {
   bool awaits_request_permit_ = false;
   unsigned beats_without_progress_ = 0;
   unsigned silent_beats_ = 0;
+  unsigned silent_beats_told_ = 0;  // Of those, how many there had been at the last `on_silence`.
   unsigned idle_beats_ = 0;
 };
 

@@ -81,12 +81,19 @@ Result<std::string> LookUpHost(const std::string& host) {
   return ip;
 }
 
-Result<> CheckConnected(const Fd& socket) {
+Result<> CheckConnected(const Fd& socket, ErrorKind if_refused) {
   int error = 0;
   socklen_t size = sizeof error;
   if (getsockopt(socket.get(), SOL_SOCKET, SO_ERROR, &error, &size) != 0) error = errno;
-  if (error != 0) return Fail(ErrorKind::kUnavailable, "{}", std::strerror(error));
+  if (error != 0) return Fail(error == ECONNREFUSED ? if_refused : ErrorKind::kUnavailable, "{}", std::strerror(error));
   return {};
+}
+
+bool IsAcknowledged(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  return getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 && info.tcpi_state == TCP_ESTABLISHED &&
+         info.tcpi_retransmits == 0;
 }
 
 Result<Fd> BeginConnect(const HostPort& address) {

@@ -23,7 +23,10 @@ Result<Fd> BeginConnect(const HostPort& address);
 // position and the socket of the first that accepts or refuses. Blocks.
 Result<std::pair<std::size_t, Fd>> ConnectToAny(std::span<const HostPort> addresses, std::chrono::milliseconds stagger,
                                                 Deadline deadline);
-// Whether a socket that has become writable is connected.
-Result<> CheckConnected(const Fd& socket);
+// Whether a socket that has become writable is connected. If the other host refused, the error is of kind `if_refused`.
+Result<> CheckConnected(const Fd& socket, ErrorKind if_refused = ErrorKind::kUnavailable);
+// Whether it is connected, and the other host's kernel acknowledges what it is sent. If the program there is silent all
+// the same, then it is slow or paused, and a new connection would only give it more to do.
+bool IsAcknowledged(int socket);
 
 }  // namespace tine

@@ -53,7 +53,7 @@ class TrialDial {
     if (!socket) return dial->End(std::unexpected(socket.error()));
     dial->socket_ = *std::move(socket);
     dial->waiter_.emplace(dial->loop_, dial->socket_.get());
-    dial->waiter_->WhenWritable([dial] { dial->End(CheckConnected(dial->socket_)); });
+    dial->waiter_->WhenWritable([dial] { dial->End(CheckConnected(dial->socket_, ErrorKind::kNotFound)); });
   }
 
  private:
@@ -80,6 +80,17 @@ class LinkedTransport final : public TlsTransport {
   ~LinkedTransport() override { Stop(); }
 
   NodeId self() const override { return std::get<NodeId>(credentials_.identity()); }
+  TimeoutScale timeout_scale() const override { return options_.timeout_scale; }
+  Contact ContactWith(NodeId node) override {
+    const std::lock_guard lock(mutex_);
+    Contact contact;
+    if (const auto heard = heard_.find(node); heard != heard_.end()) contact.heard = heard->second;
+    for (const bool bulk : {false, true}) {
+      const auto route = routes_.find({node, bulk});
+      contact.is_connecting |= route != routes_.end() && !route->second.link->is_attached();
+    }
+    return contact;
+  }
   void Listen(Channel channel, Handler handler) override {
     CHECK(handlers_.emplace(channel, std::move(handler)).second);
   }
@@ -233,12 +244,14 @@ class LinkedTransport final : public TlsTransport {
     const NodeId node = std::get<NodeId>(link->peer());
     Result<Fd> socket = ConnectTo(address);
     if (!socket) return link->Abort(std::move(socket).error());
-    Handshake(dial_loop_, options_, std::make_unique<TlsStream>(*std::move(socket), credentials_, node, &traffic_),
-              channel, std::bind_front(&LinkedTransport::BansPeerOf, this),
-              [this, link, node](Result<Connection> made) {
-                if (!made && made.error().kind == ErrorKind::kAbort && !Bans(node)) is_banned_ = true;
-                made ? link->Attach(std::move(made->stream)) : link->Abort(made.error());
-              });
+    Handshake(
+        dial_loop_, options_, std::make_unique<TlsStream>(*std::move(socket), credentials_, node, &traffic_), channel,
+        std::bind_front(&LinkedTransport::BansPeerOf, this),
+        [this, link, node](Result<Connection> made) {
+          if (!made && made.error().kind == ErrorKind::kAbort && !Bans(node)) is_banned_ = true;
+          made ? link->Attach(std::move(made->stream)) : link->Abort(made.error());
+        },
+        [this, node] { HintLoss(node); });
   }
 
   void Greet(Fd socket, std::function<void()> leave) {
@@ -276,22 +289,24 @@ class LinkedTransport final : public TlsTransport {
     // A peer dials because it has no link to us, so the one we have is dead; unless we both dialled at once.
     const RouteKey key(*node, link->bulk());
     const auto route = routes_.find(key);
-    if (route == routes_.end() || route->second.link->ending() || Passed(route->second.made + 2 * options_.beat)) {
+    const std::chrono::milliseconds at_once = options_.timeout_scale(2 * options_.beat);
+    if (route == routes_.end() || route->second.link->ending() || Passed(route->second.made + at_once)) {
       RouteLocked(key, link);
     }
   }
 
-  // Of two nodes that dialled at once, each sends on its own link. If ours has died, dialling again may be of no use.
-  void RouteIfNoOther(Link& link) {
+  void NoteMessageOn(Link& link) {
     const RouteKey key(std::get<NodeId>(link.peer()), link.bulk());
     const std::lock_guard lock(mutex_);
+    heard_[key.first] = std::chrono::steady_clock::now();
+    // Of two nodes that dialled at once, each sends on its own link. If ours has died, dialling again may be of no use.
     if (!stopped_ && !routes_.contains(key) && !link.ending()) RouteLocked(key, link.shared_from_this());
   }
 
   void OnFrame(Link& link, WireFrame frame, Pacer::Permit permit) {
     if (frame.kind == FrameKind::kMessage) {
       ++messages_received_;
-      RouteIfNoOther(link);
+      NoteMessageOn(link);
       return Deliver(std::get<NodeId>(link.peer()), frame.channel, std::move(frame.body));
     }
     const std::weak_ptr<Link> client = link.weak_from_this();
@@ -388,6 +403,7 @@ class LinkedTransport final : public TlsTransport {
   LinkContext context_{options_,
                        std::bind_front(&LinkedTransport::OnFrame, this),
                        std::bind_front(&LinkedTransport::OnClose, this),
+                       [this](Link& link) { HintLoss(std::get<NodeId>(link.peer())); },
                        std::bind_front(&LinkedTransport::LimitHoards, this),
                        Pacer(MostHoardBytes() / 2),
                        std::make_shared<Pacer>(options_.max_request_bytes_at_once)};
@@ -414,6 +430,7 @@ class LinkedTransport final : public TlsTransport {
   std::set<std::shared_ptr<Link>> links_;
   std::map<RouteKey, Route> routes_;
   std::map<NodeId, Deadline> redial_after_;
+  std::map<NodeId, Deadline> heard_;
   std::uint64_t uses_ = 0;
   std::uint64_t messages_sent_ = 0;
   std::size_t bulk_links_made_ = 0;
@@ -422,6 +439,10 @@ class LinkedTransport final : public TlsTransport {
 };
 
 }  // namespace
+
+bool TransportOptions::IsWorthKeeping(int socket, unsigned beats) const {
+  return beats <= idle_beats * timeout_scale.factor() && IsAcknowledged(socket);
+}
 
 Result<std::unique_ptr<TlsTransport>> TlsTransport::Open(TransportOptions options, Credentials credentials) {
   CHECK(std::holds_alternative<NodeId>(credentials.identity()) && options.bulk_threads > 0);

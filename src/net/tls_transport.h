@@ -52,8 +52,14 @@ struct TransportOptions {
 
   // A connection is looked at once a beat. Counting beats, not time, a node that was paused blames nobody else.
   std::chrono::milliseconds beat{1000};
-  unsigned silent_beats = 8;  // Until a peer that owes an answer is given up.
+  unsigned silent_beats = 8;  // Until a peer that owes an answer is given up; times the `timeout_scale`.
   unsigned idle_beats = 60;   // Until an unused connection is closed.
+  TimeoutScale timeout_scale;
+
+  double ScaledSilentBeats() const { return silent_beats * timeout_scale.factor(); }
+  // For a connection that has been silent for longer. A timeout ends the requests that wait, but it ends the connection
+  // only if that may be at fault, or after a long time.
+  bool IsWorthKeeping(int socket, unsigned beats) const;
 };
 
 // The Transport of a real node: TCP with mutual TLS, connecting on demand. Its port serves clients too.

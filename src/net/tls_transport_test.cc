@@ -152,6 +152,19 @@ TEST(TlsTransport, HintsAtAPeerThatFallsSilent) {
   EXPECT_TRUE(Eventually([&] { return a.Losses(kB) > 0; }));
 }
 
+TEST(TlsTransport, KeepsTheConnectionToAPeerThatIsOnlySlow) {
+  const TestNodes nodes(2);
+  Peer a(nodes, kA, {.beat = milliseconds(100), .idle_beats = 60'000}), b(nodes, kB);
+  a.transport->ServeProbes([] { return NodeStatus(); });
+  const std::lock_guard stuck(b.gate);
+  ASSERT_TRUE(Eventually([&] {
+    if (a.transport->Status().connections == 0) a.transport->Send(kB, Channel::kBlobs, {1});
+    return b.Count(kA, Channel::kBlobs) > 0;
+  }));
+  ASSERT_TRUE(Eventually([&, before = a.Losses(kB)] { return a.Losses(kB) > before; }));
+  EXPECT_EQ(a.transport->Status().connections, 1);
+}
+
 TEST(TlsTransport, HintsAtAPeerThatAcceptsButNeverAnswers) {
   const TestNodes nodes(2);
   Peer a(nodes, kA, {.beat = milliseconds(10)});

@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "base/ids.h"
 #include "net/deadline.h"
+#include "net/timeout_scale.h"
 
 namespace tine {
 
@@ -25,6 +26,12 @@ enum class Channel : std::uint8_t {
 
 constexpr bool IsBulk(Channel channel) { return channel >= Channel::kBlobs; }
 
+// What a transport knows of a peer without asking it.
+struct Contact {
+  Deadline heard = Deadline::min();  // When its last message came, on any channel.
+  bool is_connecting = false;        // Some message to it waits for a connection.
+};
+
 // Messages between nodes. Each arrives whole and at most once, or not at all. Those of one channel keep their order,
 // except across a change of connection.
 //
@@ -38,12 +45,15 @@ class Transport {
   virtual ~Transport() = default;
 
   virtual NodeId self() const = 0;
+  // The node's.
+  virtual TimeoutScale timeout_scale() const { return {}; }
+  virtual Contact ContactWith(NodeId /*node*/) { return {}; }
 
   // From any thread, to any node, this one included. Never blocks.
   virtual void Send(NodeId to, Channel channel, Bytes message) = 0;
 
   // Finds out whether a new connection to `node` could be made, and leaves those that there are alone. Calls `done`,
-  // which must not wait, once by the deadline; unless the transport stops first.
+  // which must not wait, once by the deadline; unless the transport stops first. kNotFound if its host refuses.
   virtual void TestDial(NodeId /*node*/, Deadline /*deadline*/, std::function<void(Result<>)> done) { done({}); }
 
   // A channel has one handler.

@@ -31,7 +31,25 @@ void World::AtNode(NodeId node, Duration delay, Action action) {
   At(delay, [this, node, meant_for = life(node), action = std::move(action)]() mutable {
     if (!up(node) || life(node) != meant_for) return;
     if (paused(node)) return AtNode(node, host(node).paused_until - now_, std::move(action));
-    action();
+    Execute(node, std::move(action));
+  });
+}
+
+void World::Execute(NodeId node, Action action) {
+  const bool shares = std::to_underlying(node) < processor_.nodes;
+  processor_.steps += shares;
+  if (!shares || processor_.step == Duration()) return action();
+  processor_.queue.emplace_back([this, node, meant_for = life(node), action = std::move(action)] {
+    if (up(node) && life(node) == meant_for) action();
+  });
+  if (processor_.queue.size() == 1) ServeNextStep();
+}
+
+void World::ServeNextStep() {
+  At(processor_.step, [this] {
+    processor_.queue.front()();
+    processor_.queue.pop_front();
+    if (!processor_.queue.empty()) ServeNextStep();
   });
 }
 

@@ -2,6 +2,7 @@
 // everything. What runs on the hosts is up to a subclass.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <list>
 #include <map>
@@ -70,6 +71,9 @@ class World {
   // A firewall drops all that is sent to the node's port. It can still dial, and be answered on that connection.
   void ClosePort(NodeId node, Duration time);
   void Afflict(NodeId node, const DiskTrouble& trouble) { disk_troubles_[node] = trouble; }
+  // From now on the first `nodes` hosts share one processor, on which each step of theirs takes that long, in the order
+  // of coming. So what they do about being slow makes them slower. With 0, steps take no time, as at first.
+  void ShareProcessor(std::uint32_t nodes, Duration step) { processor_.nodes = nodes, processor_.step = step; }
   // Crashes, pauses or cuts off one of the first `nodes` hosts, for anything up to 16 s.
   void InjectFault(std::uint32_t nodes);
   Duration AnyFaultTime();
@@ -86,6 +90,8 @@ class World {
   std::uint64_t life(NodeId node) const { return host(node).life; }
   // Including those that were lost.
   std::uint64_t messages_sent() const { return messages_sent_; }
+  // That the hosts which share the processor have taken.
+  std::uint64_t steps() const { return processor_.steps; }
   // A digest of when every event so far took place.
   std::uint64_t trace() const { return trace_; }
 
@@ -101,9 +107,18 @@ class World {
     std::map<std::pair<NodeId, Line>, Time> dialled;  // The node's connections, and when each was last used.
   };
 
+  struct Processor {
+    std::uint32_t nodes = 0;
+    Duration step{};
+    std::uint64_t steps = 0;
+    std::deque<Action> queue;  // The first is being served.
+  };
+
   virtual void OnCrash(NodeId node) = 0;
   virtual void OnRestart(NodeId node) = 0;
 
+  void Execute(NodeId node, Action action);
+  void ServeNextStep();
   bool PassesFirewalls(NodeId from, NodeId to, Line line);
 
   Host& host(NodeId node) { return hosts_[std::to_underlying(node)]; }
@@ -120,6 +135,7 @@ class World {
   std::map<NodeId, ClosedPort> closed_ports_;
   std::map<NodeId, DiskTrouble> disk_troubles_;
   Weather weather_;
+  Processor processor_;
 };
 
 }  // namespace tine::simulation

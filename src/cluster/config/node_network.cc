@@ -105,14 +105,15 @@ void NodeNetwork::Connect(const ClusterConfig& cluster) {
       spdlog::error("etcd's member at {} and another contradict each other; have the damaged one replaced",
                     urls.at(std::to_underlying(member)));
     };
-    client_ = std::make_unique<etcd::Client>(*site, config_.id, cluster.lease, cluster.nodes.size(), complain);
+    client_ = std::make_unique<etcd::Client>(*site, config_.id, cluster.lease, cluster.nodes.size(), complain,
+                                             transport_->timeout_scale());
   } else {
     const auto ask_for_audit = [this](NodeId member) {
       spdlog::warn("the member of etcd on {} and another contradict each other", ToString(member));
       transport_->Send(member, Channel::kEtcd, {});  // That is what an empty message means.
     };
-    client_ =
-        std::make_unique<etcd::Client>(cluster.etcd, credentials_, cluster.lease, cluster.nodes.size(), ask_for_audit);
+    client_ = std::make_unique<etcd::Client>(cluster.etcd, credentials_, cluster.lease, cluster.nodes.size(),
+                                             ask_for_audit, transport_->timeout_scale());
   }
   store_ = std::make_unique<etcd::SealedStore>(*client_, cluster.site_etcd ? cluster.site_etcd->prefix : "");
 }
@@ -171,9 +172,9 @@ Result<> NodeNetwork::TakeSeat(const ClusterConfig& cluster) {
     if (cluster.generation > 0) std::filesystem::remove_all(folder, ignored);
     return {};
   }
-  auto member = TRY(etcd::Member::Open(
-      {cluster.etcd, *position, config_.listen.host, folder, credentials_, cluster.generation, revoked_->descriptor()},
-      *transport_));
+  auto member = TRY(etcd::Member::Open({cluster.etcd, *position, config_.listen.host, folder, credentials_,
+                                        cluster.generation, revoked_->descriptor(), transport_->timeout_scale()},
+                                       *transport_));
   member->SetLeaving(cluster.Leaving());
   const std::lock_guard lock(mutex_);
   member_ = std::move(member);

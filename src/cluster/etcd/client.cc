@@ -19,20 +19,22 @@ std::size_t FirstMember(const std::vector<MemberAddress>& members, NodeId self) 
 }  // namespace
 
 Client::Client(const std::vector<MemberAddress>& members, const Credentials& credentials, std::chrono::seconds lease,
-               std::size_t nodes, std::function<void(NodeId)> on_disagreement)
+               std::size_t nodes, std::function<void(NodeId)> on_disagreement, const TimeoutScale& timeout_scale)
     : self_(std::get<NodeId>(credentials.identity())),
       renewal_patience_(std::chrono::milliseconds(lease) / 4),
-      gateway_(std::make_unique<Gateway>(members, FirstMember(members, self_), credentials, nodes)),
+      gateway_(std::make_unique<Gateway>(members, FirstMember(members, self_), credentials,
+                                         GatewayOptions{nodes, lease, timeout_scale})),
       check_(std::make_unique<CrossCheck>(*gateway_, std::move(on_disagreement))) {}
 
 Client::Client(const SiteEtcd& site, NodeId self, std::chrono::seconds lease, std::size_t nodes,
-               std::function<void(NodeId)> on_disagreement)
+               std::function<void(NodeId)> on_disagreement, const TimeoutScale& timeout_scale)
     : self_(self),
       // If it is slow, it may be so on every member. A renewal then gets as long as any other call.
       renewal_patience_(
           std::clamp(Gateway::kPatience, std::chrono::milliseconds(lease) / 4, std::chrono::milliseconds(lease) / 2)),
-      gateway_(std::make_unique<Gateway>(site.Members(), std::to_underlying(self), site, nodes,
-                                         site.prefix + "marks/" + ToString(self))),
+      gateway_(std::make_unique<Gateway>(
+          site.Members(), std::to_underlying(self), site,
+          GatewayOptions{nodes, lease, timeout_scale, site.prefix + "marks/" + ToString(self)})),
       check_(std::make_unique<CrossCheck>(*gateway_, std::move(on_disagreement))) {}
 
 void Client::SetMembers(const std::vector<MemberAddress>& members) {
@@ -75,6 +77,7 @@ Result<> Client::CheckRoom() {
     Result<Gateway::Line> line = gateway_->Open({});
     const Result<Space> space = line ? ReadSpace(*line->connection) : std::unexpected(line.error());
     if (space) space_ = std::make_unique<Space>(*space);
+    if (space || (line && line->connection->is_late())) gateway_->GiveBack(*std::move(line));
     space_stands_until_ = After(kSpaceStands);
   }
   return space_ ? space_->CheckRoom() : Result<>();

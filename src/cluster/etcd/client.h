@@ -9,6 +9,7 @@
 #include "cluster/etcd/site_etcd.h"
 #include "net/credentials.h"
 #include "net/deadline.h"
+#include "net/timeout_scale.h"
 
 namespace tine::etcd {
 
@@ -23,10 +24,11 @@ class Client final : public KeyValueStore {
   // `credentials` are a node's. Connects when it is first used. A renewal gives up on a silent member so soon that it
   // can try three before a `lease` runs out. `on_disagreement` is told of each member that another contradicts.
   Client(const std::vector<MemberAddress>& members, const Credentials& credentials, std::chrono::seconds lease,
-         std::size_t nodes = 1, std::function<void(NodeId)> on_disagreement = {});
+         std::size_t nodes = 1, std::function<void(NodeId)> on_disagreement = {},
+         const TimeoutScale& timeout_scale = {});
   // The same for a site's etcd, whose members `on_disagreement` names by their places among its endpoints.
   Client(const SiteEtcd& site, NodeId self, std::chrono::seconds lease, std::size_t nodes,
-         std::function<void(NodeId)> on_disagreement);
+         std::function<void(NodeId)> on_disagreement, const TimeoutScale& timeout_scale = {});
   ~Client() override;
 
   Result<Outcome> Commit(const Transaction& transaction) override;

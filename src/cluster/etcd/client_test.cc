@@ -72,7 +72,7 @@ TEST(Client, AKeyGoesWithItsLease) {
 
 TEST(Client, OneOfAThousandBacksOffWhileNoMemberAnswers) {
   const TestEtcd etcd(3);
-  Gateway gateway(etcd.addresses(), 0, etcd.ClientCredentials(), /*clients=*/1000);
+  Gateway gateway(etcd.addresses(), 0, etcd.ClientCredentials(), {.clients = 1000});
   int dials = 0;
   for (const Deadline end = After(std::chrono::seconds(1)); !Passed(end); ++dials) EXPECT_FALSE(gateway.Open({}));
   EXPECT_LT(dials, 20);

@@ -15,13 +15,11 @@ using std::chrono::milliseconds;
 
 constexpr milliseconds kFirstPause{10};  // After each round of the members. It doubles.
 constexpr milliseconds kLongestPause{160};
-constexpr milliseconds kLeastPatience{400};
-// A client that gives up on a member costs another a handshake. If all do so too often, etcd does nothing else.
-constexpr milliseconds kPatiencePerClient{4};
+constexpr int kFirstPatiencesPerLease = 12;
+constexpr milliseconds kSlowestPace = 8 * Gateway::kPatience;
 constexpr milliseconds kJitterPerClient{2};
 constexpr int kMostJitters = 4;
-constexpr milliseconds kMemory{10'000};         // Of a slow call.
-constexpr std::size_t kMaxIdleConnections = 4;  // To each member.
+constexpr milliseconds kMemory{10'000};  // Of a slow call.
 
 constexpr milliseconds kSparesInterval{200};
 
@@ -48,12 +46,8 @@ std::vector<MemberAddress> Shuffled(std::vector<MemberAddress> members, std::siz
 
 }  // namespace
 
-Gateway::Gateway(std::vector<MemberAddress> members, std::size_t first, Access access, std::size_t clients,
-                 std::string mark_key)
-    : access_(std::move(access)),
-      clients_(static_cast<int>(clients)),
-      mark_key_(std::move(mark_key)),
-      members_(Shuffled(std::move(members), first)) {
+Gateway::Gateway(std::vector<MemberAddress> members, std::size_t first, Access access, GatewayOptions options)
+    : access_(std::move(access)), options_(std::move(options)), members_(Shuffled(std::move(members), first)) {
   if (is_sites() && members_.size() > 1)
     spares_keeper_ = StartThread([this](const std::stop_token& stop) { KeepSpares(stop); });
 }
@@ -65,11 +59,11 @@ void Gateway::KeepSpares(const std::stop_token& stop) {
           spares_.contains(member.node) && spares_.at(member.node).connection->Reusable()) {
         continue;
       }
-      auto spare = GatewayConnection::Open(member, access_, kPatience, stop);
+      auto spare = GatewayConnection::Open(member, access_, Stretch(kPatience), stop);
       if (!spare) continue;
       std::string process = ProcessOf(**spare);
       if (!(*spare)->Reusable()) continue;
-      const Result<Json> status = (*spare)->Call("maintenance/status", Json::object(), kPatience, stop);
+      const Result<Json> status = (*spare)->Call("maintenance/status", Json::object(), Stretch(kPatience), stop);
       if (!status) continue;
       const std::lock_guard lock(spares_mutex_);
       spares_[member.node] = {*std::move(spare), std::move(process), TermOf(*status)};
@@ -119,12 +113,12 @@ bool Gateway::FindSurvivor(std::uint64_t term_before, std::uint64_t term, NodeId
     const Spare& spare = found->second;
     if (spare.process.empty() || spare.term > term_before) continue;
     const auto if_marked = [&](Operation operation) {
-      const Json request = ToJsonOrLater({{{mark_key_, before.revision}}, {std::move(operation)}});
-      return spare.connection->Call("kv/txn", request, kPatience / 2, stop);
+      const Json request = ToJsonOrLater({{{options_.mark_key, before.revision}}, {std::move(operation)}});
+      return spare.connection->Call("kv/txn", request, Stretch(kPatience / 2), stop);
     };
-    Result<Json> answer = if_marked(Put{mark_key_, ""});
+    Result<Json> answer = if_marked(Put{options_.mark_key, ""});
     const bool is_refused = answer && ToRefusal(*answer);
-    if (is_refused) answer = if_marked(Get{mark_key_});
+    if (is_refused) answer = if_marked(Get{options_.mark_key});
     if (!answer || !ToOutcome(*answer).succeeded || TermOf(*answer) < term) continue;
     if (ProcessOf(*spare.connection) != spare.process) {
       spares_.erase(found);
@@ -141,7 +135,7 @@ bool Gateway::FindSurvivor(std::uint64_t term_before, std::uint64_t term, NodeId
 // Returns the term. Only a member that is part of a quorum answers.
 Result<std::uint64_t> Gateway::ReadThrough(GatewayConnection& spare, const std::stop_token& stop) {
   const Json read = ToJson({.then = {Get{std::get<SiteEtcd>(access_).prefix + "any"}}});
-  const Json answer = TRY(spare.Call("kv/txn", read, kPatience / 2, stop));
+  const Json answer = TRY(spare.Call("kv/txn", read, Stretch(kPatience / 2), stop));
   if (const std::optional<Refusal> refusal = ToRefusal(answer)) return std::unexpected(refusal->error);
   return TermOf(answer);
 }
@@ -157,12 +151,12 @@ void Gateway::SetMembers(std::vector<MemberAddress> members, std::size_t first) 
   const std::lock_guard lock(mutex_);
   if (std::ranges::is_permutation(members, members_)) return;
   members_ = Shuffled(std::move(members), first);
-  idle_.clear();
+  pools_.clear();
   std::exchange(abandon_first_, {}).request_stop();
 }
 
 milliseconds Gateway::Jitter() const {
-  return milliseconds(std::random_device()() % (kJitterPerClient.count() * clients_));
+  return milliseconds(std::random_device()() % (kJitterPerClient.count() * options_.clients));
 }
 
 std::vector<NodeId> Gateway::members() {
@@ -187,14 +181,18 @@ Result<Gateway::Answer> Gateway::Ask(std::string_view method, const Json& reques
   }
   const EitherStop stopped(stop, cancel_.get_token());
   const std::size_t members = this->members().size();
-  const Deadline give_up = After(persistence);
-  const milliseconds first_patience = repeat == Repeat::kAlways && members > 1 ? FirstPatience() : patience;
+  const Deadline first_try = std::chrono::steady_clock::now();
   milliseconds pause = kFirstPause;
   for (std::size_t attempts = 1; !stopped.token().stop_requested(); ++attempts) {
-    // It doubles after two members, since the first two may be a paused one and one that waits for an election.
-    const milliseconds allowed =
-        std::min(first_patience * (1 << std::min<std::size_t>((attempts - 1) / 2, 3)), patience);
-    Result<Line> line = Open(stopped.token(), allowed, except);
+    const auto allowance = [&] {
+      const milliseconds most = Stretch(patience);
+      if (repeat != Repeat::kAlways || members == 1) return most;
+      // It doubles after two members, since the first two may be a paused one and one that waits for an election.
+      const std::lock_guard lock(mutex_);
+      return std::min(FirstPatienceLocked() * (1 << std::min<std::size_t>((attempts - 1) / 2, 3)), most);
+    };
+    Result<Line> line = Connect(stopped.token(), allowance(), except);
+    const milliseconds allowed = allowance();  // It may just have seen how slow etcd is.
     const Deadline began = std::chrono::steady_clock::now();
     Refusal refusal{line ? Error() : line.error(), /*harmless=*/true};
     if (line) {
@@ -209,10 +207,10 @@ Result<Gateway::Answer> Gateway::Ask(std::string_view method, const Json& reques
         return Answer{member, *std::move(response)};
       }
       if (stopped.token().stop_requested()) break;
-      if (!response) NoteFailure(began, allowed);
-      Abandon(line->member);
+      response ? PassOver(*std::move(line)) : NoteFailure(*std::move(line), began, allowed);
       refusal = *refused;
     }
+    const Deadline give_up = first_try + Stretch(persistence);
     if (Passed(give_up) || repeat == Repeat::kNever || (repeat == Repeat::kIfNoEffect && !refusal.harmless)) {
       const std::unexpected<Error> failure =
           Fail(ErrorKind::kUnavailable, "etcd is unavailable ({}); `tine cluster status` shows which nodes are down",
@@ -221,7 +219,7 @@ Result<Gateway::Answer> Gateway::Ask(std::string_view method, const Json& reques
       return failure;
     }
     if (attempts % members == 0) {
-      PauseUntil(After(pause), stopped.token());
+      PauseUntil(After(options_.timeout_scale(pause)), stopped.token());
       pause = std::min(2 * pause, kLongestPause);
     }
   }
@@ -230,45 +228,71 @@ Result<Gateway::Answer> Gateway::Ask(std::string_view method, const Json& reques
 
 Result<Gateway::Line> Gateway::Open(const std::stop_token& stop, milliseconds patience,
                                     std::span<const NodeId> except) {
+  return Connect(stop, Stretch(patience), except);
+}
+
+Result<Gateway::Line> Gateway::Connect(const std::stop_token& stop, milliseconds patience,
+                                       std::span<const NodeId> except) {
   std::unique_lock lock(mutex_);
+  const Deadline not_before = next_try_;
+  lock.unlock();
+  if (!PauseUntil(not_before, stop)) return Fail(ErrorKind::kCancelled, "the node is stopping");
+  lock.lock();
   const auto found = std::ranges::find_if(
       members_, [&](const MemberAddress& one) { return std::ranges::count(except, one.node) == 0; });
   if (found == members_.end()) return Fail(ErrorKind::kUnavailable, "it has no other member");
   const MemberAddress member = *found;
-  Line line{.member = member.node, .abandoned = abandon_first_.get_token()};
-  for (auto& idle = idle_[member.node]; !idle.empty();) {
-    line.connection = std::move(idle.back());
-    idle.pop_back();
-    if (line.connection->Reusable()) return line;
-    continuity_.OnClosed(std::chrono::steady_clock::now());
-  }
-  const Deadline not_before = next_dial_;
-  lock.unlock();
-  if (!PauseUntil(not_before, stop)) return Fail(ErrorKind::kCancelled, "the node is stopping");
   const Deadline began = std::chrono::steady_clock::now();
-  auto connection = GatewayConnection::Open(member, access_, patience, stop);
-  if (!connection && !stop.stop_requested()) {
-    NoteFailure(began, patience);
-    Abandon(line.member);
-  }
-  line.connection = TRY(std::move(connection));
+  ConnectionPool& pool = pools_[member.node];
+  if (pool.DropClosed()) continuity_.OnClosed(began);
+  Line line{member.node, pool.Take(FirstPatienceLocked()), abandon_first_.get_token()};
+  lock.unlock();
+  if (line.connection && !line.connection->is_late()) return line;
+
+  const bool was_late = line.connection != nullptr;
+  const Result<> ready = [&]() -> Result<> {
+    if (!was_late) line.connection = TRY(GatewayConnection::Dial(member, access_));
+    return line.connection->CatchUp(patience, stop);
+  }();
+  if (!ready && !stop.stop_requested()) NoteFailure(std::move(line), began, patience);
+  TRY(ready);
+  if (was_late) NoteLateAnswer(line.connection->asked());
   return line;
+}
+
+void Gateway::GiveBack(Line line) {
+  const std::lock_guard lock(mutex_);
+  GiveBackLocked(std::move(line));
+}
+
+void Gateway::GiveBackLocked(Line line) {
+  if (std::ranges::count(members_, line.member, &MemberAddress::node) == 0) return;
+  pools_[line.member].Put(std::move(line.connection));
 }
 
 void Gateway::Abandon(NodeId member) {
   const std::lock_guard lock(mutex_);
   // These may be the only sign that it has restarted.
-  for (const auto& connection : idle_[member]) {
-    if (!connection->Reusable()) continuity_.OnClosed(std::chrono::steady_clock::now());
-  }
-  idle_.erase(member);
+  if (pools_[member].DropClosed()) continuity_.OnClosed(std::chrono::steady_clock::now());
+  pools_.erase(member);
+  if (PutLastLocked(member)) std::exchange(abandon_first_, {}).request_stop();
+}
+
+void Gateway::PassOver(Line line) {
+  const std::lock_guard lock(mutex_);
+  if (pools_[line.member].DropClosed()) continuity_.OnClosed(std::chrono::steady_clock::now());
+  has_passed_over_first_ |= PutLastLocked(line.member);
+  GiveBackLocked(std::move(line));
+}
+
+bool Gateway::PutLastLocked(NodeId member) {
   const auto found = std::ranges::find(members_, member, &MemberAddress::node);
   const bool was_first = found == members_.begin();
-  if (found == members_.end() || (!was_first && found + 1 == members_.end())) return;
+  if (found == members_.end() || (!was_first && found + 1 == members_.end())) return false;
   std::rotate(found, found + 1, members_.end());
-  next_dial_ = After(Jitter() * failures_);
+  next_try_ = After(Jitter() * failures_);
   failures_ = std::min(failures_ + 1, kMostJitters);
-  if (was_first) std::exchange(abandon_first_, {}).request_stop();
+  return was_first;
 }
 
 void Gateway::TryLast(const std::set<NodeId>& nodes) {
@@ -281,14 +305,29 @@ void Gateway::TryLast(const std::set<NodeId>& nodes) {
   if (members_.front().node != first) std::exchange(abandon_first_, {}).request_stop();
 }
 
-milliseconds Gateway::FirstPatience() {
+milliseconds Gateway::Stretch(milliseconds timeout) {
   const std::lock_guard lock(mutex_);
-  return std::max({kLeastPatience, kPatiencePerClient * clients_, std::chrono::ceil<milliseconds>(3 * slowest_)});
+  return std::max(options_.timeout_scale(timeout), std::chrono::ceil<milliseconds>(2 * pace_));
 }
 
-void Gateway::NoteFailure(Deadline began, milliseconds allowed) {
+milliseconds Gateway::FirstPatienceLocked() const {
+  return std::max(options_.timeout_scale(milliseconds(options_.lease) / kFirstPatiencesPerLease),
+                  std::chrono::ceil<milliseconds>(std::max(3 * slowest_, 2 * pace_)));
+}
+
+void Gateway::NoteFailure(Line line, Deadline began, milliseconds allowed) {
+  if (line.connection && line.connection->is_late()) return PassOver(std::move(line));
+  if (!Passed(began + allowed)) NoteClosed();
+  Abandon(line.member);
+}
+
+// The answer may have lain unread, or etcd may only have been paused. So one answer can do no more than double the
+// pace.
+void Gateway::NoteLateAnswer(Deadline asked) {
   const std::lock_guard lock(mutex_);
-  if (!Passed(began + allowed)) continuity_.OnClosed(std::chrono::steady_clock::now());
+  if (answered_ > asked) return;
+  const Deadline::duration most = std::clamp<Deadline::duration>(2 * pace_, kPatience, kSlowestPace);
+  pace_ = std::max(pace_, std::min(std::chrono::steady_clock::now() - asked, most));
 }
 
 void Gateway::NoteOutage(Error error) {
@@ -335,7 +374,7 @@ Gateway::Mark Gateway::mark() {
 Result<> Gateway::CheckMark() {
   while (true) {
     const Mark before = mark();
-    const auto [member, read] = TRY(Ask("kv/txn", ToJson({.then = {Get{mark_key_}}}), Repeat::kAlways, {}));
+    const auto [member, read] = TRY(Ask("kv/txn", ToJson({.then = {Get{options_.mark_key}}}), Repeat::kAlways, {}));
     const std::vector<Entry> found = ToOutcome(read).entries;
     const bool is_there = before.revision != 0 && !found.empty() && found.front().modified >= before.revision;
     if (is_there && TermOf(read) == before.term) return {};
@@ -350,7 +389,7 @@ Result<> Gateway::CheckMark() {
       if (mark_ != before) continue;
       if (std::exchange(mark_, {}).revision != 0) continuity_.OnBreak();
     }
-    const Json written = TRY(Call("kv/txn", ToJson({.then = {Put{mark_key_, ""}}}), Repeat::kAlways));
+    const Json written = TRY(Call("kv/txn", ToJson({.then = {Put{options_.mark_key, ""}}}), Repeat::kAlways));
     const std::lock_guard lock(mutex_);
     mark_ = {TermOf(written), RevisionOf(written)};
     return {};
@@ -382,10 +421,10 @@ void Gateway::Keep(Line line, Deadline began, std::uint64_t term) {
   failures_ = 0;
   outage_stands_until_ = {};
   if (took > slowest_ || Passed(slowest_until_)) slowest_ = took, slowest_until_ = After(kMemory);
-  const bool is_member = std::ranges::count(members_, line.member, &MemberAddress::node) > 0;
-  if (is_member && idle_[line.member].size() < kMaxIdleConnections) {
-    idle_[line.member].push_back(std::move(line.connection));
-  }
+  answered_ = now;
+  pace_ = std::min<Deadline::duration>(took, kSlowestPace);
+  if (std::exchange(has_passed_over_first_, false)) std::exchange(abandon_first_, {}).request_stop();
+  GiveBackLocked(std::move(line));
 }
 
 }  // namespace tine::etcd

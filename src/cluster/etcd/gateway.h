@@ -11,15 +11,24 @@
 #include <thread>
 #include <vector>
 
+#include "cluster/etcd/connection_pool.h"
 #include "cluster/etcd/continuity.h"
-#include "cluster/etcd/gateway_connection.h"
 #include "cluster/etcd/key_value_store.h"
 #include "net/deadline.h"
+#include "net/timeout_scale.h"
 
 namespace tine::etcd {
 
+struct GatewayOptions {
+  std::size_t clients = 1;        // How many use these members.
+  std::chrono::seconds lease{5};  // The cluster's.
+  TimeoutScale timeout_scale;
+  std::string mark_key;  // For a site's etcd; see Gateway::CheckMark.
+};
+
 // Calls to whichever member of etcd answers. It stays with one member, and keeps a few connections to it, until that
-// one fails and goes to the back of the line. Thread-safe.
+// one fails and goes to the back of the line. Its timeouts grow with the node's TimeoutScale, and with what etcd's last
+// answer took, so an etcd that is only slow does not count as away. Thread-safe.
 class Gateway {
  public:
   // When a request that has failed is sent to the next member.
@@ -41,9 +50,8 @@ class Gateway {
   static constexpr std::chrono::milliseconds kPatience{2500};     // With a silent member, by default.
 
   // Begins with members[first], counted round. The order of the rest is random, so that a failed member's clients
-  // spread over the others. `clients`: how many use these members. `mark_key`: for a site's etcd; see CheckMark.
-  Gateway(std::vector<MemberAddress> members, std::size_t first, Access access, std::size_t clients = 1,
-          std::string mark_key = "");
+  // spread over the others.
+  Gateway(std::vector<MemberAddress> members, std::size_t first, Access access, GatewayOptions options = {});
 
   // As in the constructor. Calls that are under way go on.
   void SetMembers(std::vector<MemberAddress> members, std::size_t first);
@@ -60,12 +68,16 @@ class Gateway {
   // For a stream. Tries one member.
   Result<Line> Open(const std::stop_token& stop, std::chrono::milliseconds patience = kPatience,
                     std::span<const NodeId> except = {});
-  // Puts the member last, unless someone already has. The more fail in a row, the later the next is dialled: a slow
-  // etcd would never catch up with the handshakes of clients that keep giving up on it.
+  // For another call to use.
+  void GiveBack(Line line);
+  // Puts the member last, unless someone already has, and drops the connections to it. The more fail in a row, the
+  // later the next is tried.
   void Abandon(NodeId member);
   // A connection that was had from Open has been lost, so the next answer may be another etcd's. See continuity.h.
   void NoteClosed();
   std::vector<NodeId> members();
+  // What becomes of a timeout at present.
+  std::chrono::milliseconds Stretch(std::chrono::milliseconds timeout);
   bool is_sites() const { return std::holds_alternative<SiteEtcd>(access_); }
 
   // See Continuity.
@@ -118,26 +130,36 @@ class Gateway {
   Result<std::uint64_t> ReadThrough(GatewayConnection& spare, const std::stop_token& stop);
   void NoteAnswerLocked(Deadline opened, Deadline began, std::uint64_t term);
   void Keep(Line line, Deadline began, std::uint64_t term);
-  // A connection failed, of which the attempt that `began` then was `allowed` so long.
-  void NoteFailure(Deadline began, std::chrono::milliseconds allowed);
+  // As Open, but `patience` is not stretched.
+  Result<Line> Connect(const std::stop_token& stop, std::chrono::milliseconds patience, std::span<const NodeId> except);
+  // Its connection, if it has one, has failed in an attempt that `began` then and was `allowed` so long.
+  void NoteFailure(Line line, Deadline began, std::chrono::milliseconds allowed);
+  // For a member that is there, but is late or has no leader. It goes last, and keeps its connections.
+  void PassOver(Line line);
+  // Returns whether it was first.
+  bool PutLastLocked(NodeId member);
+  void GiveBackLocked(Line line);
+  void NoteLateAnswer(Deadline asked);
   // No member has answered a call, for as long as it persisted. See QueuedRequest.
   void NoteOutage(Error error);
-  std::chrono::milliseconds FirstPatience();
+  std::chrono::milliseconds FirstPatienceLocked() const;
 
   const Access access_;
-  const int clients_;
-  const std::string mark_key_;
+  const GatewayOptions options_;
   std::stop_source cancel_;
   std::atomic<Reach> reach_ = Reach::kUnknown;  // Of a site's members.
 
   std::mutex mutex_;
   std::vector<MemberAddress> members_;  // In the order in which they are tried.
   std::stop_source abandon_first_;
-  int failures_ = 0;  // Members abandoned since one last answered.
-  Deadline next_dial_;
+  bool has_passed_over_first_ = false;  // Its streams move at the next answer. Until then there is no better place.
+  int failures_ = 0;                    // Members put last since one last answered.
+  Deadline next_try_;
   Error outage_;
   Deadline outage_stands_until_;  // Or until a member answers.
-  std::map<NodeId, std::vector<std::unique_ptr<GatewayConnection>>> idle_;
+  std::map<NodeId, ConnectionPool> pools_;
+  Deadline answered_;             // When a call last was, in time.
+  Deadline::duration pace_{};     // What that one took; or a late one, if none has been answered since it began.
   Deadline::duration slowest_{};  // Of the calls that were answered lately.
   Deadline slowest_until_;
   Continuity continuity_;

@@ -5,6 +5,8 @@
 #include <limits>
 #include <nlohmann/json.hpp>
 
+#include "net/socket.h"
+
 namespace tine::etcd {
 namespace {
 
@@ -54,20 +56,37 @@ GatewayConnection::~GatewayConnection() = default;
 Result<std::unique_ptr<GatewayConnection>> GatewayConnection::Open(const MemberAddress& member, const Access& access,
                                                                    std::chrono::milliseconds patience,
                                                                    const std::stop_token& stop) {
-  std::unique_ptr<MemberStream> stream = TRY(MemberStream::Dial(member, access));
-  stream->Limit(patience);
-  {
-    const std::stop_callback interrupt(stop, [&] { stream->Interrupt(); });
-    TRY(stream->Handshake());
-  }
-  return std::make_unique<GatewayConnection>(std::move(stream), member.client);
+  std::unique_ptr<GatewayConnection> connection = TRY(Dial(member, access));
+  TRY(connection->CatchUp(patience, stop));
+  return connection;
+}
+
+Result<std::unique_ptr<GatewayConnection>> GatewayConnection::Dial(const MemberAddress& member, const Access& access) {
+  return std::make_unique<GatewayConnection>(TRY(MemberStream::Dial(member, access)), member.client);
+}
+
+Result<> GatewayConnection::CatchUp(std::chrono::milliseconds patience, const std::stop_token& stop) {
+  const std::stop_callback interrupt(stop, [&] { stream_->Interrupt(); });
+  stream_->Limit(patience);
+  TRY(NoteIfLate(patience, [&] { return response_ ? ReadAll() : stream_->Handshake(); }));
+  response_.reset();
+  opened_ = std::min(opened_, std::chrono::steady_clock::now());
+  return {};
+}
+
+Result<> GatewayConnection::NoteIfLate(std::chrono::milliseconds patience, const std::function<Result<>()>& step) {
+  const Deadline due = After(patience);
+  const Result<> done = step();
+  is_late_ = !done && Passed(due) && IsAcknowledged(stream_->socket());
+  return done;
 }
 
 Result<nlohmann::json> GatewayConnection::Call(std::string_view method, const nlohmann::json& request,
                                                std::chrono::milliseconds patience, const std::stop_token& stop) {
   const std::stop_callback interrupt(stop, [&] { stream_->Interrupt(); });
+  asked_ = std::chrono::steady_clock::now();
   TRY(Begin(method, request, patience));
-  while (!response_->parser.is_done()) TRY(ReadMore());
+  TRY(NoteIfLate(patience, [&] { return ReadAll(); }));
   const std::unique_ptr<Response> response = std::move(response_);
   return response->Parse(response->body());
 }
@@ -76,7 +95,7 @@ Result<std::string> GatewayConnection::Get(std::string_view path, std::chrono::m
   response_ = std::make_unique<Response>();
   stream_->Limit(patience);
   TRY(stream_->Write(AsBytes(fmt::format("GET {} HTTP/1.1\r\nHost: {}\r\n\r\n", path, host_))));
-  while (!response_->parser.is_done()) TRY(ReadMore());
+  TRY(ReadAll());
   return std::move(std::exchange(response_, nullptr)->body());
 }
 
@@ -109,6 +128,11 @@ Result<nlohmann::json> GatewayConnection::Next(const std::stop_token& stop) {
 }
 
 bool GatewayConnection::Reusable() const { return !response_ && stream_->Quiet(); }
+
+Result<> GatewayConnection::ReadAll() {
+  while (!response_->parser.is_done()) TRY(ReadMore());
+  return {};
+}
 
 Result<> GatewayConnection::ReadMore() {
   std::uint8_t part[kReadBytes];

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <nlohmann/json_fwd.hpp>
 #include <stop_token>
@@ -9,13 +10,16 @@
 
 namespace tine::etcd {
 
-// One HTTP connection to the JSON gateway of one member, for one thread at a time. After an error it is useless.
+// One HTTP connection to the JSON gateway of one member, for one thread at a time. After an error it is useless,
+// unless it is only late.
 class GatewayConnection {
  public:
   // Here and below, a call fails when the member has been silent for `patience`, or when `stop` is requested.
   static Result<std::unique_ptr<GatewayConnection>> Open(const MemberAddress& member, const Access& access,
                                                          std::chrono::milliseconds patience,
                                                          const std::stop_token& stop);
+  // Returns before the connection is made. It needs CatchUp.
+  static Result<std::unique_ptr<GatewayConnection>> Dial(const MemberAddress& member, const Access& access);
   GatewayConnection(std::unique_ptr<MemberStream> stream, const HostPort& address);
   ~GatewayConnection();
 
@@ -32,6 +36,14 @@ class GatewayConnection {
 
   // Whether it can take another call.
   bool Reusable() const;
+  // Whether its handshake or its last Call has failed only because the member is slow or paused.
+  bool is_late() const { return is_late_; }
+  // Whether the member has since said something, or hung up.
+  bool HasNews() const { return !stream_->Quiet(); }
+  // Finishes the handshake, or reads and drops the answer that is owed.
+  Result<> CatchUp(std::chrono::milliseconds patience, const std::stop_token& stop);
+  // When it was dialled, or its last Call began.
+  Deadline asked() const { return asked_; }
 
   Deadline opened() const { return opened_; }
 
@@ -39,8 +51,13 @@ class GatewayConnection {
   struct Response;
 
   Result<> ReadMore();
+  Result<> ReadAll();
+  // For a step that has begun to wait for the member, with that `patience`.
+  Result<> NoteIfLate(std::chrono::milliseconds patience, const std::function<Result<>()>& step);
 
-  const Deadline opened_ = std::chrono::steady_clock::now();
+  Deadline opened_ = Deadline::max();
+  Deadline asked_ = std::chrono::steady_clock::now();
+  bool is_late_ = false;
   std::unique_ptr<MemberStream> stream_;
   const std::string host_;
   std::unique_ptr<Response> response_;

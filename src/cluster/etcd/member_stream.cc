@@ -23,6 +23,7 @@ class OwnStream final : public MemberStream {
   Result<std::size_t> Read(MutableByteView into) override { return stream_->Read(into); }
   Result<> Write(ByteView bytes) override { return stream_->Write(bytes); }
   bool Quiet() const override { return stream_->Quiet(); }
+  int socket() const override { return stream_->socket(); }
   void Interrupt() override { stream_->Interrupt(); }
 
  private:
@@ -92,6 +93,7 @@ class SiteStream final : public MemberStream {
     return poll(&wanted, 1, 0) == 0;
   }
 
+  int socket() const override { return socket_.get(); }
   void Interrupt() override { shutdown(socket_.get(), SHUT_RDWR); }
 
  private:

@@ -25,6 +25,7 @@ class MemberStream {
   virtual Result<std::size_t> Read(MutableByteView into) = 0;
   virtual Result<> Write(ByteView bytes) = 0;
   virtual bool Quiet() const = 0;
+  virtual int socket() const = 0;
   virtual void Interrupt() = 0;
 };
 

@@ -70,6 +70,12 @@ void Membership::OfferConfig(std::string_view value) {
   for (const auto& handler : config_handlers_) handler(value);
 }
 
+void Membership::Repeat() {
+  const MutexLock handling(handling_);
+  if (!started_) return;
+  for (const auto& handler : handlers_) handler(live());
+}
+
 void Membership::Stop() {
   {
     const MutexLock handling(handling_);

@@ -56,6 +56,8 @@ class Membership {
   void Start();
   // Calls the handlers of OnConfig, on this thread, with a value that etcd is known to have had.
   void OfferConfig(std::string_view value);
+  // Calls the handlers of OnChange again, on this thread, with the same set.
+  void Repeat();
   // Changes MembershipOptions::publishes_roster. From a handler.
   void SetPublishing(bool publishes);
   // Once it returns no handler is running or will run.

@@ -48,7 +48,7 @@ Result<> PrefixWatch::Follow(const std::stop_token& stop) {
   request["start_revision"] = position_.revision + 1;
   request["progress_notify"] = true;
   TRY(line.connection->Begin("watch", {{"create_request", request}},
-                             gateway_.is_sites() ? kSitePatience : 3 * kWatchProgressInterval));
+                             gateway_.is_sites() ? kSitePatience : gateway_.Stretch(3 * kWatchProgressInterval)));
 
   for (bool is_first = true;; is_first = false) {
     const Result<Json> message = line.connection->Next(stopped.token());

@@ -173,7 +173,7 @@ Result<> ServerProcess::Start(const Bootstrap& bootstrap) {
   running_->leader_watch = StartThread([options = options_, until = stands_down_until_,
                                         times = times_stuck_](const std::stop_token& stop) {
     const milliseconds patience = kPatienceWithLeader * (1U << std::min(times->load(), kMostDoublings));
-    if (!AwaitStuckLeader(options.members, options.self, options.credentials, patience, stop)) return;
+    if (!AwaitStuckLeader(options, patience, stop)) return;
     spdlog::warn("etcd's member leads but commits nothing, so it stands down; check whether large packets get through");
     ++*times;
     *until = After(kTimeToElect);

@@ -14,6 +14,7 @@
 #include "cluster/etcd/member_address.h"
 #include "net/credentials.h"
 #include "net/deadline.h"
+#include "net/timeout_scale.h"
 
 namespace tine::etcd {
 
@@ -27,6 +28,7 @@ struct MemberOptions {
   Credentials credentials;
   std::uint64_t generation = 0;  // Of the configuration that lists `members`.
   int revocation_list = -1;      // A descriptor. etcd refuses the certificates that it lists. It only grows.
+  TimeoutScale timeout_scale;
 
   const MemberAddress& own() const { return members[self]; }
 };

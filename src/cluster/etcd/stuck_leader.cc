@@ -18,9 +18,10 @@ struct Committed {
 // Any member will do for all of this. The same fault can block ours, whose gateway is a connection to itself.
 class LeaderWatch {
  public:
-  LeaderWatch(const std::vector<MemberAddress>& members, std::size_t self, const Credentials& credentials,
-              const std::stop_token& stop)
-      : self_(members[self].node), any_(members, self, credentials), stop_(stop) {}
+  LeaderWatch(const MemberOptions& options, const std::stop_token& stop)
+      : self_(options.own().node),
+        any_(options.members, options.self, options.credentials, {.timeout_scale = options.timeout_scale}),
+        stop_(stop) {}
 
   // Nothing unless our member leads.
   std::optional<Committed> CommittedIfLeading() {
@@ -50,9 +51,8 @@ class LeaderWatch {
 
 }  // namespace
 
-bool AwaitStuckLeader(const std::vector<MemberAddress>& members, std::size_t self, const Credentials& credentials,
-                      std::chrono::milliseconds patience, const std::stop_token& stop) {
-  LeaderWatch watch(members, self, credentials, stop);
+bool AwaitStuckLeader(const MemberOptions& options, std::chrono::milliseconds patience, const std::stop_token& stop) {
+  LeaderWatch watch(options, stop);
   std::optional<Committed> last;
   for (Deadline give_up = Deadline::max(); PauseUntil(After(kInterval), stop);) {
     const std::optional<Committed> now = watch.CommittedIfLeading();
@@ -61,7 +61,7 @@ bool AwaitStuckLeader(const std::vector<MemberAddress>& members, std::size_t sel
       continue;
     }
     // It may only be idle.
-    give_up = std::min(give_up, After(patience));
+    give_up = std::min(give_up, After(options.timeout_scale(patience)));
     if (watch.Writes() || !Passed(give_up)) continue;
     if (watch.Reads() && watch.CommittedIfLeading() == now) return true;
   }

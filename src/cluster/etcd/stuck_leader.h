@@ -4,17 +4,13 @@
 #pragma once
 
 #include <stop_token>
-#include <vector>
 
-#include "cluster/etcd/member_address.h"
-#include "net/credentials.h"
-#include "net/deadline.h"
+#include "cluster/etcd/server_process.h"
 
 namespace tine::etcd {
 
-// Returns true once `members[self]` has led for `patience` without committing a write that it was given, though a
+// Returns true once our member has led for `patience` without committing a write that it was given, though a
 // quorum hears it; or false, once `stop` is requested.
-bool AwaitStuckLeader(const std::vector<MemberAddress>& members, std::size_t self, const Credentials& credentials,
-                      std::chrono::milliseconds patience, const std::stop_token& stop);
+bool AwaitStuckLeader(const MemberOptions& options, std::chrono::milliseconds patience, const std::stop_token& stop);
 
 }  // namespace tine::etcd

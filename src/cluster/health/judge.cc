@@ -33,8 +33,8 @@ constexpr Duration kHarmlessRoundTrip = 200ms;
 constexpr int kSlowerToAccuse = 5;
 constexpr int kSlowerToStayAccused = 2;
 
-// A node that a thousand others talk to may be only swamped.
-constexpr Duration kAllowancePerNode = 4ms;
+// A peer whose messages still come is alive, and its answer is probably in a queue. But it may not be hearing us.
+constexpr int kPatienceWhileHeard = 3;
 // Each report goes to every node. So those who are not witnesses take turns to speak, and only if nobody else has.
 constexpr Duration kTurnPerNode = 5ms;
 constexpr std::size_t kMostOwnComplaints = 8;
@@ -94,7 +94,7 @@ Judge::Request Judge::OnSent(NodeId node, Time due, Temper temper, Need need) {
 void Judge::Suspect(NodeId node, Time now) {
   Peer& peer = peers_[node];
   peer.last_wanted = now;
-  peer.probe_due |= !peer.probing_since && peer.last_probed <= now - kCloseProbePeriod;
+  peer.probe_due |= !peer.probing_since && peer.last_probed <= now - strain_(kCloseProbePeriod);
 }
 
 void Judge::OnLoss(NodeId node) {
@@ -109,37 +109,40 @@ void Judge::OnProbeEnded(NodeId node, const std::optional<Answer>& answer, Time 
   const Duration took = now - *std::exchange(peer.probing_since, std::nullopt);
   if (!answer) {
     peer.large_passed.reset();
-    return peer.link.Observe(Finding::kStalled, took, now, limits());
+    return peer.link.Observe(Finding::kStalled, took, now, lease());
   }
 
   if (peer.probe_is_large) peer.large_passed = now;
   if (peer.probe_is_huge) peer.lost_traffic = false;
-  peer.disk_stalled = answer->disk_wait >= kDiskStall;
+  peer.disk_stalled = answer->disk_wait >= strain_(kDiskStall);
   peer.round_trip = took;
+  if (node != self_) strain_.OnAnswer(node, took, now);
   // The probe may have waited out a pause, and must not make the next pause take three times as long to notice.
   peer.probe_due |= std::exchange(peer.silent, false);
-  const bool far = took > kHarmlessRoundTrip && IsSlower(took, kHarmlessRoundTrip, QuickestRoundTrip(node), peer.link);
-  peer.link.Observe(far ? Finding::kSlow : Finding::kFine, {}, now, limits());
+  const Duration harmless = strain_(kHarmlessRoundTrip);
+  const bool far = took > harmless && IsSlower(took, harmless, QuickestRoundTrip(node), peer.link);
+  peer.link.Observe(far ? Finding::kSlow : Finding::kFine, {}, now, lease());
 
   // This node's own disk has nothing to be compared with. Its peers will do that.
   const Duration usual = node == self_ ? Duration() : answer->own_disk_wait;
-  const Finding disk = !IsSlower(answer->disk_wait, kHarmlessDiskWait, usual, peer.disk) ? Finding::kFine
-                       : answer->disk_wait < kDiskStall                                  ? Finding::kSlow
-                                                                                         : Finding::kStalled;
-  peer.disk.Observe(disk, answer->disk_wait, now, limits());
+  const Finding disk = !IsSlower(answer->disk_wait, strain_(kHarmlessDiskWait), usual, peer.disk) ? Finding::kFine
+                       : peer.disk_stalled                                                        ? Finding::kStalled
+                                                                                                  : Finding::kSlow;
+  peer.disk.Observe(disk, answer->disk_wait, now, lease());
 }
 
 Judge::Due Judge::Tick(Time now) {
   const bool was_held_up = tick_due_ && now - *tick_due_ > kOwnPause;
+  strain_.OnTick(tick_due_.value_or(now), now);
   for (auto& [node, peer] : peers_) {
     if (was_held_up) {
       if (peer.probing_since) peer.probing_since = now;
       peer.link.Restart();
       peer.disk.Restart();
     }
-    if (peer.probing_since && now - *peer.probing_since >= Patience(peer, Temper::kPatient)) {
+    if (IsOverdue(node, peer, Temper::kPatient, now)) {
       peer.silent = true;
-      peer.link.Observe(Finding::kStalled, now - *peer.probing_since, now, limits());
+      peer.link.Observe(Finding::kStalled, now - *peer.probing_since, now, lease());
     }
     const bool accused = peer.link.standing() != Standing::kOk || peer.disk.standing() != Standing::kOk;
     peer.accused_since = accused ? std::optional(peer.accused_since.value_or(now)) : std::nullopt;
@@ -147,6 +150,8 @@ Judge::Due Judge::Tick(Time now) {
   Due due;
   GiveUpRequests(now, due);
   StartProbes(now, due);
+  // Its own ticks must not add to the load.
+  if (strain_.factor() > 1) due.sleep = strain_(kTick);
   tick_due_ = now + due.sleep;
   return due;
 }
@@ -154,11 +159,10 @@ Judge::Due Judge::Tick(Time now) {
 void Judge::GiveUpRequests(Time now, Due& due) {
   bool any_silent = std::ranges::any_of(peers_, [](const auto& entry) { return entry.second.silent; });
   for (const auto& [request, pending] : pending_) {
-    if (now - pending.due < kLate) continue;
+    if (now - pending.due < strain_(kLate)) continue;
     Suspect(pending.node, now);
     Peer& peer = peers_.at(pending.node);
-    const Duration unanswered = now - peer.probing_since.value_or(now);
-    if (unanswered >= Patience(peer, any_silent ? Temper::kPatient : pending.temper)) {
+    if (IsOverdue(pending.node, peer, any_silent ? Temper::kPatient : pending.temper, now)) {
       due.given_up.push_back({request, Resource::kLink});
       any_silent = peer.silent = true;
     } else if (peer.disk_stalled && StandingOrFailed(pending.node) > pending.tolerated) {
@@ -181,7 +185,7 @@ void Judge::StartProbes(Time now, Due& due) {
     neighbour = ring_[(place + 1 + routines_++ % std::min(kNeighbours, ring_.size() - 1)) % ring_.size()];
     peers_.try_emplace(*neighbour);
   }
-  if (now >= next_routine_) next_routine_ = now + kRoutinePeriod;
+  if (now >= next_routine_) next_routine_ = now + strain_(kRoutinePeriod);
   due.sleep = pending_.empty() ? next_routine_ - now : kTick;
 
   std::set<std::pair<Time, NodeId>> in_turn;
@@ -189,7 +193,7 @@ void Judge::StartProbes(Time now, Due& due) {
   for (auto& [node, peer] : peers_) {
     const std::optional<Duration> period = ProbePeriod(node, peer, now);
     if (!period) peer.silent = false;
-    const bool wanted = peer.probe_due || (period && peer.last_probed <= now - *period);
+    const bool wanted = peer.probe_due || (period && peer.last_probed <= now - strain_(*period));
     const bool can_wait = node != neighbour && !witnessed_.contains(node) && peer.last_wanted <= peer.last_probed;
     if (peer.probing_since) {
       ++under_way;
@@ -214,9 +218,12 @@ Judge::Probe Judge::BeginProbe(NodeId node, bool routine, Time now) {
   Peer& peer = peers_.at(node);
   peer.probe_due = false;
   peer.probing_since = peer.last_probed = now;
-  peer.probe_is_large = !peer.large_passed || *peer.large_passed <= now - kLargeProbePeriod;
+  peer.probe_is_large = !peer.large_passed || *peer.large_passed <= now - strain_(kLargeProbePeriod);
   peer.probe_is_huge = peer.lost_traffic || (peer.probe_is_large && witnessed_.contains(node));
-  return {node, routine, peer.probe_is_large, peer.probe_is_huge};
+  const bool is_in_doubt = peer.silent || peer.link.is_bad() || peer.link.standing() != Standing::kOk ||
+                           peer.lost_traffic || witnessed_.contains(node) || contact_with_(node).is_connecting;
+  peer.probe_dials = (routine || is_in_doubt) && peer.dial_passed <= now - strain_(kRoutinePeriod);
+  return {node, routine, peer.probe_is_large, peer.probe_is_huge, peer.probe_dials};
 }
 
 std::optional<Duration> Judge::ProbePeriod(NodeId node, const Peer& peer, Time now) const {
@@ -277,8 +284,14 @@ Standing Judge::StandingOrFailed(NodeId node) const {
   return live_.contains(node) ? StandingOf(node) : Standing::kFailed;
 }
 
-Duration Judge::Patience(const Peer& peer, Temper temper) const {
-  return std::max(temper == Temper::kHasty ? kLeastPatienceInHaste : kLeastPatience, 3 * peer.round_trip);
+bool Judge::IsOverdue(NodeId node, const Peer& peer, Temper temper, Time now) const {
+  if (!peer.probing_since) return false;
+  const Duration patience =
+      std::max(strain_(temper == Temper::kHasty ? kLeastPatienceInHaste : kLeastPatience), 3 * peer.round_trip);
+  const Duration unanswered = now - *peer.probing_since;
+  if (unanswered < patience) return false;
+  const bool is_dialling = peer.probe_dials && peer.dial_passed < peer.last_probed;
+  return is_dialling || unanswered >= kPatienceWhileHeard * patience || contact_with_(node).heard < now - patience;
 }
 
 Duration Judge::QuickestRoundTrip(NodeId except) const {
@@ -289,8 +302,6 @@ Duration Judge::QuickestRoundTrip(NodeId except) const {
   }
   return quickest.value_or(peers_.at(except).round_trip);
 }
-
-Record::Limits Judge::limits() const { return {static_cast<int>(live_.size()) * kAllowancePerNode, lease_}; }
 
 std::size_t Judge::DistanceTo(NodeId node) const {
   if (!live_.contains(self_) || !live_.contains(node)) return 0;

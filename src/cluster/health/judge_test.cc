@@ -143,6 +143,41 @@ TEST(Judge, ProbesAFewAtATimeOfManyLostPeersButAtOnceOneThatIsWaitedFor) {
   EXPECT_EQ(probed.size(), kNodes - 1);
 }
 
+// A judge of n1, to which it has a late request.
+class LateRequest : public testing::Test {
+ protected:
+  LateRequest() { judge_.OnSent(kPeer, now_, Judge::Temper::kPatient, Judge::Need::kThisNode); }
+
+  Judge::Due Tick() { return judge_.Tick(now_ += Judge::kTick); }
+  Judge::Probe AwaitProbe() {
+    while (true) {
+      if (const Judge::Due due = Tick(); !due.probes.empty()) return due.probes[0];
+    }
+  }
+  // From now, while the peer's other messages keep coming.
+  Duration TimeUntilGivenUp() {
+    const Time start = now_;
+    while (Tick().given_up.empty()) contact_.heard = now_;
+    return now_ - start;
+  }
+
+  static constexpr NodeId kPeer{1};
+  Time now_ = Time() + 1h;
+  Contact contact_;
+  Judge judge_{NodeId{0}, kLease, [this](NodeId /*node*/) { return contact_; }};
+};
+
+TEST_F(LateRequest, IsLookedIntoOverTheOpenConnectionAndAnyTrafficIsProofOfLife) {
+  EXPECT_FALSE(AwaitProbe().dials);
+  EXPECT_EQ(TimeUntilGivenUp(), 2100ms);
+}
+
+TEST_F(LateRequest, ThatWaitsForAConnectionIsNotExcusedByTraffic) {
+  contact_.is_connecting = true;
+  EXPECT_TRUE(AwaitProbe().dials);
+  EXPECT_EQ(TimeUntilGivenUp(), 700ms);
+}
+
 TEST(Judge, GivesUpOnASlowLinkOnlyOnce) {
   Cluster cluster(3);
   cluster.round_trip = [](auto, auto) { return 2s; };

@@ -10,6 +10,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kLongestProbe = 4s;
+constexpr Duration kLongestRefusal = 400ms;  // Of a connection, by a host whose node has ended.
 constexpr Duration kFreshDiskReading = 150ms;
 // A thousand quiet nodes must not keep etcd busy; nor the disk of their host, if they share one.
 constexpr Duration kRoutineAge = 3s;
@@ -27,8 +28,8 @@ using ProbeReply = std::pair<std::uint32_t, Bytes>;  // The disk's wait in micro
 
 Duration RoutineAge(std::size_t nodes) { return std::max(kRoutineAge, static_cast<int>(nodes) * kRoutineAgePerNode); }
 
-std::string DiskFailure(const DiskProbe::Reading& disk) {
-  return disk.unexplained >= kHungDisk ? "its disk hangs; check the disk" : disk.failure;
+std::string DiskFailure(const DiskProbe::Reading& disk, const TimeoutScale& scale) {
+  return disk.unexplained >= scale(kHungDisk) ? "its disk hangs; check the disk" : disk.failure;
 }
 
 void LogChange(NodeId self, const Verdict& before, const Verdict& now) {
@@ -38,14 +39,25 @@ void LogChange(NodeId self, const Verdict& before, const Verdict& now) {
                now.reason);
 }
 
+// As it doubles, and when it is over.
+void LogStrain(double& logged, double now) {
+  constexpr double kWorthALine = 4;
+  if (now == 1 && std::exchange(logged, now) > 1) spdlog::info("this node is no longer strained");
+  if (now < std::max(kWorthALine, 2 * logged)) return;
+  logged = now;
+  spdlog::warn("this node or the cluster is overloaded, so its timeouts are {:.0f} times as long", now);
+}
+
 }  // namespace
 
 Monitor::Monitor(Options options, Transport& transport, etcd::KeyValueStore& store, etcd::Membership& membership)
     : transport_(transport),
       store_(store),
       membership_(membership),
+      lease_(options.lease),
       disk_(options.data_dir, std::move(options.disk_usage)),
-      judge_(transport.self(), options.lease),
+      judge_(transport.self(), options.lease, std::bind_front(&Transport::ContactWith, &transport)),
+      brake_(transport.self(), options.lease),
       rpc_(transport, Channel::kHealth,
            [this](NodeId /*from*/, const Bytes& request, const Rpc::Reply& reply) { Answer(request, reply); }) {
   transport.OnLoss([this](NodeId node) {
@@ -55,13 +67,47 @@ Monitor::Monitor(Options options, Transport& transport, etcd::KeyValueStore& sto
   });
 }
 
-void Monitor::Start(SilenceHandler handler) {
-  thread_ = std::jthread(std::bind_front(&Monitor::Run, this, std::move(handler)));
+void Monitor::Start(Handlers handlers) {
+  thread_ = std::jthread(std::bind_front(&Monitor::Run, this, std::move(handlers)));
 }
 
 void Monitor::Stop() {
   thread_ = {};
   rpc_.Cancel();
+}
+
+etcd::LiveNodes Monitor::WithHeldNodes(const etcd::LiveNodes& roster) {
+  const MutexLock lock(mutex_);
+  WakeIfDozing();
+  const bool held_any = brake_.holds_any();
+  etcd::LiveNodes live = brake_.OnRoster(roster, judge_.strain(), After(0s));
+  if (!held_any && brake_.holds_any()) {
+    spdlog::warn("leases have run out, perhaps from overload; waiting for those nodes before doing without them");
+  }
+  return live;
+}
+
+bool Monitor::SuspectsOverload() const {
+  if (!membership_.is_renewed()) return true;
+  const MutexLock lock(mutex_);
+  return judge_.strain().is_high() || brake_.holds_any() || brake_.HaveManyLapsed(After(0s));
+}
+
+void Monitor::CheckRefuses(NodeId node, std::function<void(bool)> done) {
+  transport_.TestDial(node, After(timeout_scale_(kLongestRefusal)), [done = std::move(done)](const Result<>& dialled) {
+    done(!dialled && dialled.error().kind == ErrorKind::kNotFound);
+  });
+}
+
+void Monitor::CheckHeld(NodeId node) {
+  CheckRefuses(node, [this, node](bool refuses) {
+    const MutexLock lock(mutex_);
+    if (refuses && brake_.OnRefused(node)) RepeatRoster();
+  });
+}
+
+void Monitor::RepeatRoster() {
+  repeater_.Post([this] { membership_.Repeat(); });
 }
 
 Verdicts Monitor::Update(const etcd::LiveNodes& live, const etcd::HealthReports& reports, std::size_t spare,
@@ -106,9 +152,10 @@ Verdict Monitor::own_verdict() const {
 
 Verdict Monitor::own_disk_verdict() const {
   const DiskProbe::Reading disk = disk_.Read();
-  if (std::string failure = DiskFailure(disk); !failure.empty()) return {Standing::kFailed, std::move(failure)};
+  if (std::string failure = DiskFailure(disk, timeout_scale_); !failure.empty())
+    return {Standing::kFailed, std::move(failure)};
   if (disk.is_slow_only_for_work) return {Standing::kSlow, "its disk is slow for some of its files; check the disk"};
-  if (disk.unexplained < Judge::kDiskStall) return {};
+  if (disk.unexplained < timeout_scale_(Judge::kDiskStall)) return {};
   return {Standing::kSlow, fmt::format("its disk takes {} s or more to sync; check the disk", disk.wait / 1s)};
 }
 
@@ -122,32 +169,42 @@ Verdicts Monitor::verdicts() const {
   return judge_.verdicts();
 }
 
-void Monitor::Run(const SilenceHandler& on_silence, const std::stop_token& stop) {
+void Monitor::Run(const Handlers& handlers, const std::stop_token& stop) {
   std::set<NodeId> last_silent;
   Verdict last_verdict;
+  double logged_strain = 1;
   for (Judge::Due due; wakeup_.Sleep(due.sleep, stop);) {
     const DiskProbe::Reading disk = disk_.Read();
     std::vector<std::pair<Rpc::Callback, Result<Bytes>>> given_up;
     std::set<NodeId> silent;
+    std::vector<NodeId> held;
+    const double last_strain = timeout_scale_.factor();
     {
       const MutexLock lock(mutex_);
       const Time now = After(0s);
       due = judge_.Tick(now);
+      timeout_scale_.Set(judge_.strain().factor());
+      if (brake_.Tick(judge_.strain(), now)) RepeatRoster();
+      held = brake_.TakeDueDials(judge_.strain(), now);
+      if (brake_.holds_any()) due.sleep = std::min(due.sleep, judge_.strain()(Judge::kTick));
       for (const auto& [request, resource] : due.given_up) {
         auto [node, done] = std::move(watched_.extract(request).mapped());
         given_up.emplace_back(std::move(done),
                               Fail(ErrorKind::kUnavailable, "{}{}", tine::ToString(node),
                                    resource == Resource::kLink ? " does not answer" : "'s disk hangs"));
       }
-      dozing_ = due.sleep > Judge::kTick;
+      dozing_ = due.sleep > judge_.strain()(Judge::kTick);
       silent = judge_.silent();
-      PublishIfChanged({judge_.Complaints(now), DiskFailure(disk)}, now);
+      PublishIfChanged({judge_.Complaints(now), DiskFailure(disk, timeout_scale_)}, now);
       CheckEtcdIfDue(now);
-      disk_.Refresh(RoutineAge(live_nodes_));
+      disk_.Refresh(timeout_scale_(RoutineAge(live_nodes_)));
     }
-    if (silent != last_silent) on_silence(last_silent = silent);
+    if (timeout_scale_.factor() != last_strain) handlers.on_strain(timeout_scale_.factor());
+    LogStrain(logged_strain, timeout_scale_.factor());
+    if (silent != last_silent) handlers.on_silence(last_silent = silent);
     for (auto& [done, error] : given_up) done(std::move(error));
     for (const Judge::Probe& probe : due.probes) Send(probe);
+    for (const NodeId node : held) CheckHeld(node);
     const Verdict verdict = own_verdict();
     LogChange(transport_.self(), std::exchange(last_verdict, verdict), verdict);
   }
@@ -162,21 +219,26 @@ void Monitor::Send(const Judge::Probe& probe) {
     const MutexLock lock(mutex_);
     judge_.OnProbeEnded(node, answer, After(0s));
   };
-  if (!probe.routine) disk_.Refresh(kFreshDiskReading);
-  const Deadline deadline = After(kLongestProbe);
+  if (!probe.routine) disk_.Refresh(timeout_scale_(kFreshDiskReading));
+  const Deadline deadline = After(timeout_scale_(kLongestProbe));
+  const auto ask = [=, this] {
+    const std::size_t padding = probe.huge ? kHugeProbeBytes : probe.large ? kLargeProbeBytes : 0;
+    rpc_.Call(probe.node, Encode(ProbeRequest(probe.routine, Bytes(padding))), deadline, end);
+  };
+  if (!probe.dials) return ask();
   transport_.TestDial(probe.node, deadline, [=, this](const Result<>& dialled) {
     if (!dialled) return end(std::unexpected(dialled.error()));
-    rpc_.Call(probe.node,
-              Encode(ProbeRequest(probe.routine, Bytes(probe.huge    ? kHugeProbeBytes
-                                                       : probe.large ? kLargeProbeBytes
-                                                                     : 0))),
-              deadline, end);
+    {
+      const MutexLock lock(mutex_);
+      judge_.OnDialled(probe.node, After(0s));
+    }
+    ask();
   });
 }
 
 void Monitor::Answer(const Bytes& request, const Rpc::Reply& reply) {
   auto [routine, padding] = Decode<ProbeRequest>(request, "probe").value_or(ProbeRequest(true, {}));
-  if (!routine) disk_.Refresh(kFreshDiskReading);
+  if (!routine) disk_.Refresh(timeout_scale_(kFreshDiskReading));
   reply(Encode(ProbeReply(std::min<Duration>(disk_.Read().unexplained, 1h) / 1us, std::move(padding))));
 }
 
@@ -192,7 +254,7 @@ void Monitor::PublishIfChanged(Report report, Time now) {
     std::ignore = store_.Commit({.then = {report == Report() ? etcd::Operation(etcd::Delete{key})
                                                              : etcd::Put{key, EncodeReport(report), lease}}});
     const MutexLock lock(mutex_);
-    next_publication_ = After(kPublicationPause);
+    next_publication_ = After(timeout_scale_(kPublicationPause));
   });
 }
 
@@ -204,7 +266,7 @@ void Monitor::CheckEtcdIfDue(Time now) {
   etcd_calls_.Post([this] {
     is_out_of_touch_ = !store_.Read(etcd::HealthReportKey(transport_.self()));
     const MutexLock lock(mutex_);
-    next_etcd_check_ = After(RoutineAge(live_nodes_));
+    next_etcd_check_ = After(timeout_scale_(RoutineAge(live_nodes_)));
   });
 }
 

@@ -7,9 +7,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// From the first bad probe to a complaint.
-constexpr Duration kToConfirmStall = 400ms;
-constexpr Duration kToConfirmSlowness = 1s;
+// From the first bad probe to a complaint, in parts of a lease.
+constexpr double kToConfirmStall = 0.08;
+constexpr double kToConfirmSlowness = 0.2;
 constexpr Duration kFirstProbation = 2s;
 constexpr Duration kLongestProbation = 64s;
 constexpr Duration kRelapse = 2min;  // Trouble within this time of being cleared.
@@ -19,7 +19,7 @@ static_assert(kRelapse > kLongestProbation);
 
 }  // namespace
 
-void Record::Observe(Finding finding, Duration lasted, Time now, const Limits& limits) {
+void Record::Observe(Finding finding, Duration lasted, Time now, Duration lease) {
   if (finding != Finding::kStalled) stalled_since_.reset();
   if (finding == Finding::kFine) {
     bad_since_.reset();
@@ -32,12 +32,12 @@ void Record::Observe(Finding finding, Duration lasted, Time now, const Limits& l
   good_since_.reset();
   if (!bad_since_) bad_since_ = now;
   if (finding == Finding::kStalled && !stalled_since_) stalled_since_ = now - lasted;
-  if (now - *bad_since_ < (stalled_since_ ? kToConfirmStall : kToConfirmSlowness) + limits.allowance) return;
+  if (now - *bad_since_ < (stalled_since_ ? kToConfirmStall : kToConfirmSlowness) * lease) return;
   if (standing_ == Standing::kOk) {
     standing_ = Standing::kSlow;
     probation_ = cleared_ && now - *cleared_ < kRelapse ? std::min(2 * probation_, kLongestProbation) : kFirstProbation;
   }
-  if (stalled_since_ && now - *stalled_since_ >= limits.failure + limits.allowance) standing_ = Standing::kFailed;
+  if (stalled_since_ && now - *stalled_since_ >= lease) standing_ = Standing::kFailed;
 }
 
 }  // namespace tine::health

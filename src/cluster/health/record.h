@@ -17,13 +17,9 @@ enum class Finding : std::uint8_t { kFine, kSlow, kStalled };
 // probation of nothing but good probes, which doubles with each relapse, so a peer that comes and goes stays out.
 class Record {
  public:
-  struct Limits {
-    Duration allowance{};  // Added to the time that it takes to be sure.
-    Duration failure{};    // For so long it must stall, to have failed.
-  };
-
-  // `lasted`: how long it is known to have been stalled already.
-  void Observe(Finding finding, Duration lasted, Time now, const Limits& limits);
+  // `lasted`: how long it is known to have been stalled already. It has failed once it has stalled for a `lease`, and
+  // the time that it takes to be sure of less is a fraction of that.
+  void Observe(Finding finding, Duration lasted, Time now, Duration lease);
   // For when the observer itself was held up, so that what it has seen since proves nothing.
   void Restart() { bad_since_ = stalled_since_ = good_since_ = std::nullopt; }
 

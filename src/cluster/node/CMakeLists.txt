@@ -13,6 +13,7 @@ tine_library(node
 if(NOT TINE_SANITIZE)
   tine_test(node SHARDS 8
     SOURCES etcd_members_test.cc packs_test.cc peers_test.cc recovery_test.cc restart_test.cc room_test.cc simulation_test.cc stuck_nodes_test.cc
+            overload_test.cc
             testing/administration.cc testing/catastrophe.cc
             forgetting_test.cc
             testing/census.cc testing/etcd_connection.cc testing/etcd_log.cc testing/fault_budget.cc

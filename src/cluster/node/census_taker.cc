@@ -28,12 +28,13 @@ CensusTaker::CensusTaker(const Catalog& catalog, etcd::EraStore& eras, const etc
 
 void CensusTaker::Run(const std::stop_token& stop) {
   std::vector<NodeId> unheard;
-  for (std::chrono::milliseconds pause = kLeastInterval; wakeup_.Sleep(pause, stop);) {
+  const TimeoutScale& scale = catalog_.peers.health().timeout_scale();
+  for (std::chrono::milliseconds pause = kLeastInterval; wakeup_.Sleep(scale(pause), stop);) {
     const ClusterConfig cluster = configs_.config();
     pause = std::max<std::chrono::milliseconds>(kLeastInterval, cluster.nodes.size() * kIntervalPerNode);
     const Result<Census> census = Report(cluster);
     if (!census) {
-      configs_.CatchUp(stop);
+      configs_.AskAround(stop);
       if (!is_introduced()) pause /= 8;  // It is not ready until then.
       continue;
     }

@@ -35,19 +35,37 @@ std::optional<ClusterConfig> ConfigRelay::LaterThan(std::uint64_t generation) co
   return config_.generation > generation ? std::optional(config_) : std::nullopt;
 }
 
+std::vector<NodeId> ConfigRelay::Others(const ClusterConfig& own) {
+  std::vector<NodeId> nodes = Rank(KeyFor(PlacementKey{++rounds_}, peers_.self()), own.AllNodes());
+  std::erase(nodes, peers_.self());
+  return nodes;
+}
+
+void ConfigRelay::Ask(std::span<const NodeId> nodes, const std::stop_token& stop) {
+  for (const auto& reply : Errand(peers_, stop).AskAll(nodes, ShowConfig{config().generation})) {
+    if (reply && *reply && (*reply)->generation > config().generation)
+      membership_.OfferConfig(ConfigTable::ValueOf(**reply));
+  }
+}
+
+// A handshake from every node is the last thing that the hosts of an overloaded etcd need.
+void ConfigRelay::AskAround(const std::stop_token& stop) {
+  constexpr std::size_t kLargestSmallCluster = 32;
+  const ClusterConfig own = config();
+  if (own.nodes.size() <= kLargestSmallCluster || own.EtcdPosition(peers_.self())) return CatchUp(stop);
+  if (const std::vector<NodeId> others = Others(own); !others.empty()) Ask({others.data(), 1}, stop);
+}
+
 void ConfigRelay::CatchUp(const std::stop_token& stop) {
   const ClusterConfig own = config();
   const std::optional<etcd::Registration> registration = membership_.registration();
   constexpr std::size_t kOthersAsked = 3;
   // The members may all have lost power before they saved it, or be out of reach.
-  std::vector<NodeId> nodes = Rank(KeyFor(PlacementKey{++rounds_}, peers_.self()), own.AllNodes());
-  std::erase_if(nodes, [&](NodeId node) { return node == peers_.self() || own.EtcdPosition(node); });
+  std::vector<NodeId> nodes = Others(own);
+  std::erase_if(nodes, [&](NodeId node) { return own.EtcdPosition(node).has_value(); });
   nodes.resize(std::min(nodes.size(), kOthersAsked));
   for (const etcd::MemberAddress& member : own.etcd) nodes.push_back(member.node);
-  for (const auto& reply : Errand(peers_, stop).AskAll(nodes, ShowConfig{own.generation})) {
-    if (reply && *reply && (*reply)->generation > config().generation)
-      membership_.OfferConfig(ConfigTable::ValueOf(**reply));
-  }
+  Ask(nodes, stop);
   const MutexLock lock(mutex_);
   if (registration) caught_up_as_ = registration->incarnation;
   current_until_ = After(own.lease);

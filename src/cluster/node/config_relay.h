@@ -26,10 +26,16 @@ class ConfigRelay {
 
   // Asks the nodes that it takes for etcd's members, and a few others, and applies anything later. It blocks.
   void CatchUp(const std::stop_token& stop);
+  // For when etcd does not answer. Then every node does this, so in a large cluster one with no seat asks few.
+  void AskAround(const std::stop_token& stop);
   // False if the node has started, or lost touch with etcd, and has not caught up since.
   bool is_current() const;
 
  private:
+  void Ask(std::span<const NodeId> nodes, const std::stop_token& stop);
+  // In another order at each call.
+  std::vector<NodeId> Others(const ClusterConfig& own);
+
   Peers& peers_;
   etcd::Membership& membership_;
   std::atomic<std::uint64_t> rounds_ = 0;

@@ -166,7 +166,7 @@ void Leads::Tick(const std::stop_token& stop) {
       std::vector<RunId> silent;
       for (auto& [run, turn] : turns_) {
         leads.emplace_back(run, turn.lead);
-        if (!Passed(turn.last_news + kSilence)) continue;
+        if (!Passed(turn.last_news + catalog_.peers.health().timeout_scale()(kSilence))) continue;
         turn.last_news = After(0s);
         silent.push_back(run);
       }

@@ -118,7 +118,7 @@ void Peers::Scatter(std::span<const NodeId> nodes, const PeerRequest& request, G
       gathering->replies[i] = reply ? *std::move(reply) : EncodeError(reply.error());
       if (--gathering->missing == 0) gathering->done(std::move(gathering->replies));
     };
-    rpc.Call(nodes[i], bytes, After(Patience(request)),
+    rpc.Call(nodes[i], bytes, After(health_.timeout_scale()(Patience(request))),
              health_.Watch(nodes[i], After(Hold(request)), temper, NeedOf(request), gather));
   }
 }

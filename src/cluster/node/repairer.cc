@@ -59,6 +59,7 @@ std::vector<unsigned> Repairer::WithStandIns(std::vector<unsigned> shards) {
 }
 
 void Repairer::Run(const std::stop_token& stop) {
+  const TimeoutScale& scale = catalog_.peers.health().timeout_scale();
   Deadline rested;
   for (Deadline next_survey = After(1h); inbox_->wakeup.Sleep(next_survey - After(0s), stop);) {
     Replies replies;
@@ -66,7 +67,7 @@ void Repairer::Run(const std::stop_token& stop) {
       const MutexLock lock(inbox_->mutex);
       replies.swap(inbox_->replies);
       if (std::exchange(inbox_->view_changed, false))
-        next_survey = std::min(next_survey, std::max(After(kLeastPause), rested));
+        next_survey = std::min(next_survey, std::max(After(scale(kLeastPause)), rested));
     }
     for (const auto& [message, reply] : replies) queue_.OnReply(message, reply, *catalog_.peers.view());
     if (Passed(next_survey)) {
@@ -76,7 +77,7 @@ void Repairer::Run(const std::stop_token& stop) {
       // break, so without this rest a backlog would get one write for each survey.
       const std::chrono::nanoseconds rest = std::min<std::chrono::nanoseconds>(2 * (After(0s) - start), kLongestRest);
       rested = After(backlog_ > 0 && short_runs_ >= 0 ? rest : 0s);
-      next_survey = std::max(After(stands), rested);
+      next_survey = std::max(After(stands == kBusyInterval ? scale(stands) : stands), rested);
     }
     if (ReadEntries()) inbox_->wakeup.Ring();
     SendMessages();

@@ -103,7 +103,8 @@ Result<std::unique_ptr<Roles>> Roles::Start(const NodeConfig& config, const Surr
   surroundings.membership.OnChange(std::bind_front(&Roles::OnMembership, roles.get()));
   surroundings.membership.OnConfig(std::bind_front(&Roles::OnConfig, roles.get()));
   surroundings.membership.OnHealthReports(std::bind_front(&Roles::OnHealthReports, roles.get()));
-  roles->health_.Start(std::bind_front(&Peers::SetSilent, &roles->peers_));
+  roles->health_.Start({std::bind_front(&Peers::SetSilent, &roles->peers_),
+                        std::bind_front(&Engine::ScaleTimeouts, roles->engine_.get())});
   return roles;
 }
 
@@ -194,11 +195,12 @@ void Roles::OnConfig(std::string_view value) {
   bin_.SetRetention(cluster_.retention);
   task_services_.SetListedTools(cluster_);
   config_relay_.SetConfig(cluster_);
-  OnMembership(registered_);
+  WeighHealth();
+  ApplyView();
 }
 
 void Roles::OnMembership(const etcd::LiveNodes& live) {
-  registered_ = live;
+  registered_ = health_.WithHeldNodes(live);
   WeighHealth();
   ApplyView();
 }

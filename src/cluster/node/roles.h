@@ -73,7 +73,7 @@ class Roles {
   std::atomic<Deadline> orders_expire_at_;
   std::atomic<std::uint64_t> config_confirmed_at_ = 0;  // By the count of its connections' breaks.
   ClusterConfig cluster_;                               // These belong to those handlers.
-  etcd::LiveNodes registered_;
+  etcd::LiveNodes registered_;                          // With those that the health::Brake holds.
   etcd::HealthReports reports_;
   health::Verdicts verdicts_;
   std::set<NodeId> failed_;

@@ -19,7 +19,8 @@ constexpr auto kLeastPause = 100ms;
 Steward::Steward(const Catalog& catalog) : catalog_(catalog), thread_(std::bind_front(&Steward::Run, this)) {}
 
 void Steward::Run(const std::stop_token& stop) {
-  for (std::chrono::milliseconds pause = 1h; Sleep(kLeastPause, stop) && wakeup_.Sleep(pause, stop);) {
+  const TimeoutScale& scale = catalog_.peers.health().timeout_scale();
+  for (std::chrono::milliseconds pause = 1h; Sleep(scale(kLeastPause), stop) && wakeup_.Sleep(pause, stop);) {
     const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
     const std::vector<unsigned> shards = StewardedShards(*view, catalog_.peers.self());
     Result<> tended = shards.empty() ? Result<>() : Tend(shards, *view);
@@ -27,7 +28,7 @@ void Steward::Run(const std::stop_token& stop) {
     if (tended) tended = SweepIfDue(shards, stop);
     if (!tended) spdlog::warn("cannot look after runs: {}", tended.error().message);
     // With no shard there is nothing to do until the view changes.
-    pause = shards.empty() ? std::chrono::milliseconds(1h) : tended ? kRoundInterval : kRetryInterval;
+    pause = shards.empty() ? std::chrono::milliseconds(1h) : scale(tended ? kRoundInterval : kRetryInterval);
   }
 }
 
@@ -101,8 +102,11 @@ Result<> Steward::Reassign(const StoredEntry& stored, const ClusterView& view) {
   const StoredEntry after = TRY(catalog_.table.Update(stored, [&](RunEntry& entry) -> Result<bool> {
     return NeedsAnotherLead(entry, view, WallClock()) && std::exchange(entry.lead, next) == earlier;
   }));
-  spdlog::info("run {}: {} leads it after {}", ToString(after.entry.id), ToString(after.entry.lead.node),
-               ToString(earlier.node));
+  if (const NodeId lead = after.entry.lead.node; lead == earlier.node) {
+    spdlog::info("run {}: {} is back, and keeps it", ToString(after.entry.id), ToString(lead));
+  } else {
+    spdlog::info("run {}: {} leads it after {}", ToString(after.entry.id), ToString(lead), ToString(earlier.node));
+  }
   catalog_.TellLeadOf(after);
   catalog_.peers.Tell({&earlier.node, 1}, TellLead{after});
   return {};

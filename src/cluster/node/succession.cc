@@ -2,25 +2,31 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/wakeup.h"
 #include "runs/run/run_id.h"
 
 namespace tine {
 namespace {
 
-// The lead of a run on very many nodes may be only swamped.
-constexpr std::chrono::milliseconds kGracePerNode{4};
-// Where more nodes than this share a host, the lead's share of it is too little for silence to mean anything.
-constexpr std::ptrdiff_t kMostNodesOnHost = 64;
-constexpr std::chrono::milliseconds kLongestRefusal{400};  // Of a connection, by a host whose node has ended.
+// A lead must be silent for this part of a lease. A large cluster's lease is longer, and its leads have more to answer.
+constexpr int kSilencesPerLease = 5;
 constexpr std::size_t kThreads = 8;
 constexpr std::size_t kMaxQueued = 256;
 // A run that has had more leads than this may be in a cluster where everybody is slow to answer. So its
 // lead is replaced only for a refused connection, or a lost lease.
 constexpr Epoch kLastHastyEpoch{3};
 
-bool IsOnCrowdedHost(const ClusterView& view, NodeId lead) {
-  return std::to_underlying(lead) < view.hosts.size() &&
-         std::ranges::count(view.hosts, view.hosts[std::to_underlying(lead)]) > kMostNodesOnHost;
+bool Refuses(health::Monitor& health, NodeId node, const std::stop_token& stop) {
+  struct Reply {
+    Wakeup came;
+    std::atomic<bool> refuses = false;
+  };
+  const auto reply = std::make_shared<Reply>();
+  health.CheckRefuses(node, [reply](bool refuses) {
+    reply->refuses = refuses;
+    reply->came.Ring();
+  });
+  return reply->came.Sleep(health.lease(), stop) && reply->refuses;
 }
 
 }  // namespace
@@ -61,14 +67,17 @@ Result<> Succession::BringUpToDate(const DoubtLead& doubt) {
 Result<> Succession::TakeOverIfSilent(const DoubtLead& doubt) {
   const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
   Errand errand(catalog_.peers, stop_.get_token());
+  health::Monitor& health = catalog_.peers.health();
+  const Deadline asked = After(std::chrono::seconds(0));
   if (errand.Ask(doubt.lead, Ping())) return view->live.contains(doubt.lead) ? Result<>() : BringUpToDate(doubt);
-  if (!Sleep(kGracePerNode * view->live.size(), stop_.get_token())) return {};
-  const Deadline refused_by = After(kLongestRefusal);
+  const bool is_silent = catalog_.peers.view()->silent.contains(doubt.lead);
+  if (!is_silent && Refuses(health, doubt.lead, stop_.get_token())) return TakeOver(doubt);
+  const Deadline long_enough = asked + health.timeout_scale()(health.lease() / kSilencesPerLease);
+  if (!Sleep(long_enough - After(std::chrono::seconds(0)), stop_.get_token())) return {};
   if (errand.Ask(doubt.lead, Ping()) || stop_.stop_requested()) return {};
-  const bool refused = !Passed(refused_by) && !catalog_.peers.view()->silent.contains(doubt.lead);
-  const bool awaits_lease = doubt.epoch > kLastHastyEpoch && view->live.contains(doubt.lead);
-  if (!refused && (awaits_lease || IsOnCrowdedHost(*view, doubt.lead))) return {};
-  return TakeOver(doubt);
+  const bool awaits_lease =
+      (doubt.epoch > kLastHastyEpoch || health.SuspectsOverload()) && view->live.contains(doubt.lead);
+  return awaits_lease ? Result<>() : TakeOver(doubt);
 }
 
 Result<> Succession::TakeOver(const DoubtLead& doubt) {

@@ -128,6 +128,10 @@ void Driver::SetPeers(std::vector<NodeId> live, std::set<NodeId> failed) {
   if (!alone()) Tell([&](Scheduler& scheduler) { scheduler.SetPeers(std::move(live), std::move(failed)); });
 }
 
+void Driver::ScaleTimeouts(double factor) {
+  Tell([&](Scheduler& scheduler) { scheduler.ScaleTimeouts(factor); });
+}
+
 void Driver::SetRacks(std::vector<std::uint32_t> racks) {
   Tell([&](Scheduler& scheduler) { scheduler.SetRacks(std::move(racks)); });
 }

@@ -23,6 +23,7 @@ class Driver final : public Engine {
   ~Driver() override;
 
   void SetPeers(std::vector<NodeId> live, std::set<NodeId> failed) override;
+  void ScaleTimeouts(double factor) override;
   void SetRacks(std::vector<std::uint32_t> racks) override;
   void SetDraining(bool draining) override;
   void SaveTasks(Deadline give_up) override;

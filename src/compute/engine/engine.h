@@ -163,6 +163,8 @@ class Engine {
   // The nodes believed to be alive, this one included or not. Only a hint: a wrong list costs time, never an answer.
   // The `failed` may still speak, but nothing is to wait for them.
   virtual void SetPeers(std::vector<NodeId> live, std::set<NodeId> failed) = 0;
+  // See TimeoutScale.
+  virtual void ScaleTimeouts(double /*factor*/) {}
   // By node. A checkpoint is copied to another rack, if there is one.
   virtual void SetRacks(std::vector<std::uint32_t> /*racks*/) {}
   // While it is draining, the node takes no tasks from others, and moves those that it has away.

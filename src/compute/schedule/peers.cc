@@ -24,7 +24,7 @@ void Peers::SetLive(std::vector<NodeId> live, std::set<NodeId> failed) {
   std::ranges::sort(live);
   for (const NodeId node : live_) {
     // One that is still talking to this node has only lost touch with etcd.
-    if (!std::ranges::binary_search(live, node) && !HeardSince(node, now_ - kLeastPatience)) Suspect(node);
+    if (!std::ranges::binary_search(live, node) && !HeardSince(node, now_ - Scaled(kLeastPatience))) Suspect(node);
   }
   std::erase_if(suspects_, [&](const auto& entry) {
     return !IsLive(entry.first) && std::ranges::binary_search(live, entry.first);
@@ -75,7 +75,7 @@ std::vector<NodeId> Peers::Suspects() const {
 }
 
 void Peers::OnRumour(NodeId node) {
-  if (node == self_ || HeardSince(node, now_ - kLeastPatience)) return;
+  if (node == self_ || HeardSince(node, now_ - Scaled(kLeastPatience))) return;
   if (HeardSince(node, now_ - kAcquaintance)) return Suspect(node);
   avoided_until_[node] = now_ + kRumourLife;
 }
@@ -90,7 +90,7 @@ std::vector<NodeId> Peers::TakeDueProbes() {
   for (auto& [node, suspicion] : suspects_) {
     if (now_ < suspicion.next_probe || !(IsLive(node) || suspicion.vouched_for)) continue;
     suspicion.vouched_for = false;
-    suspicion.next_probe = now_ + period;
+    suspicion.next_probe = now_ + Scaled(period);
     due.push_back(node);
   }
   return due;
@@ -102,7 +102,7 @@ bool Peers::HeardSince(NodeId node, Time time) const {
 }
 
 Duration Peers::patience() const {
-  return std::max(kLeastPatience, raised_patience_ - (now_ - raised_at_) / kPatienceDecay);
+  return std::max(Scaled(kLeastPatience), raised_patience_ - (now_ - raised_at_) / kPatienceDecay);
 }
 
 void Peers::SuspectIfSilent(NodeId node) {

@@ -44,9 +44,10 @@ class Peers {
   std::vector<NodeId> TakeDueProbes();
   bool HeardSince(NodeId node, Time time) const;
 
-  // How long a silence has to be before work is repeated elsewhere. It grows when nodes that were given up on turn out
-  // to be alive, so that an overloaded cluster does not bury itself in backups, and shrinks back with time.
+  // How long a silence has to be before work is repeated elsewhere. It grows with the node's strain. It also grows when
+  // nodes that were given up on turn out to be alive, as one swamped worker would, and shrinks back with time.
   Duration patience() const;
+  void ScaleTimeouts(double factor) { timeout_scale_ = factor; }
   // Suspects a node that has said nothing for that long.
   void SuspectIfSilent(NodeId node);
 
@@ -63,6 +64,7 @@ class Peers {
   };
 
   bool IsLive(NodeId node) const { return std::ranges::binary_search(live_, node); }
+  Duration Scaled(Duration time) const { return std::chrono::ceil<Duration>(time * timeout_scale_); }
 
   NodeId self_;
   const Time& now_;
@@ -71,6 +73,7 @@ class Peers {
   std::map<NodeId, Peer> peers_;
   std::map<NodeId, Suspicion> suspects_;
   std::map<NodeId, Time> avoided_until_;
+  double timeout_scale_ = 1;
   Duration raised_patience_{};
   Time raised_at_{};
 };

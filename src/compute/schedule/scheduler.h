@@ -30,6 +30,7 @@ class Scheduler {
   void SetPeers(std::vector<NodeId> live, std::set<NodeId> failed = {}) {
     node_.peers.SetLive(std::move(live), std::move(failed));
   }
+  void ScaleTimeouts(double factor) { node_.peers.ScaleTimeouts(factor); }
   void SetRacks(std::vector<std::uint32_t> racks) { node_.racks = std::move(racks); }
   void SetDraining(bool draining) {
     if (!std::exchange(node_.draining, draining)) node_.draining_since = node_.now;

@@ -32,16 +32,16 @@ void EtcdConnection::SetMembers(std::vector<NodeId> hosts) {
 template <class T>
 Result<T> EtcdConnection::Call(const std::function<Result<T>(NodeId host)>& act) {
   const World& world = threads_.world();
-  const Time give_up = world.now() + kPersistence;
+  const Time give_up = world.now() + timeout_scale_(kPersistence);
   for (std::size_t attempts = 1;; ++attempts) {
     const NodeId host = hosts_.front();
     const Duration patience =
         hosts_.size() == 1 ? kPatienceWithLoneMember : kFirstPatience * static_cast<int>(1 + attempts / 3);
-    Result<T> result = RoundTrip<T>(threads_, host, Line::kEtcd, world.up(host) ? patience : 1ms,
+    Result<T> result = RoundTrip<T>(threads_, host, Line::kEtcd, world.up(host) ? timeout_scale_(patience) : 1ms,
                                     [=](const auto& reply) { reply(act(host)); });
     if (result || result.error().kind != ErrorKind::kUnavailable) return result;
     if (host == hosts_.front()) std::ranges::rotate(hosts_, hosts_.begin() + 1);
-    if (attempts % hosts_.size() == 0) threads_.Sleep(kPauseAfterRound);
+    if (attempts % hosts_.size() == 0) threads_.Sleep(timeout_scale_(kPauseAfterRound));
     if (hosts_.size() == 1 || world.now() >= give_up) return result;
   }
 }

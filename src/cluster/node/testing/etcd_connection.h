@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/node/testing/simulated_etcd.h"
+#include "net/timeout_scale.h"
 
 namespace tine::simulation {
 
@@ -11,8 +12,13 @@ namespace tine::simulation {
 // had contradicted them, and the rest get through, as if none had answered.
 class EtcdConnection : public etcd::KeyValueStore {
  public:
-  EtcdConnection(SimulatedEtcd& etcd, NodeId node, std::function<void(NodeId member)> on_disagreement)
-      : etcd_(etcd), threads_(etcd.threads()), node_(node), on_disagreement_(std::move(on_disagreement)) {}
+  EtcdConnection(SimulatedEtcd& etcd, NodeId node, TimeoutScale timeout_scale,
+                 std::function<void(NodeId member)> on_disagreement)
+      : etcd_(etcd),
+        threads_(etcd.threads()),
+        node_(node),
+        timeout_scale_(std::move(timeout_scale)),
+        on_disagreement_(std::move(on_disagreement)) {}
   void SetMembers(std::vector<NodeId> hosts);
 
   Result<etcd::Outcome> Commit(const etcd::Transaction& transaction) override;
@@ -29,6 +35,7 @@ class EtcdConnection : public etcd::KeyValueStore {
   SimulatedEtcd& etcd_;
   Threads& threads_;
   const NodeId node_;
+  const TimeoutScale timeout_scale_;
   const std::function<void(NodeId member)> on_disagreement_;
   std::vector<NodeId> hosts_;  // In the order in which they are tried.
 };

@@ -134,6 +134,10 @@ void ModelEngine::SetPeers(std::vector<NodeId> live, std::set<NodeId> failed) {
   node_.Tell([&](Scheduler& scheduler) { scheduler.SetPeers(std::move(live), std::move(failed)); });
 }
 
+void ModelEngine::ScaleTimeouts(double factor) {
+  node_.Tell([&](Scheduler& scheduler) { scheduler.ScaleTimeouts(factor); });
+}
+
 void ModelEngine::SetDraining(bool draining) {
   node_.Tell([&](Scheduler& scheduler) { scheduler.SetDraining(draining); });
 }

@@ -15,6 +15,7 @@ class ModelEngine : public Engine {
       : threads_(threads), node_(node), services_(services) {}
 
   void SetPeers(std::vector<NodeId> live, std::set<NodeId> failed) override;
+  void ScaleTimeouts(double factor) override;
   void SetDraining(bool draining) override;
   Result<std::unique_ptr<LedRun>> Lead(RunTicket ticket) override;
   Workload workload() override { return {}; }

@@ -12,7 +12,7 @@ SimulatedProcess::SimulatedProcess(SimulatedEtcd& etcd, NodeConfig config, std::
       config_(std::move(config)),
       site_etcd_(site_etcd),
       wire_(etcd.threads(), config_.id, std::move(directory)),
-      connection_(etcd, config_.id,
+      connection_(etcd, config_.id, wire_.timeout_scale(),
                   [this](NodeId member) {
                     if (!site_etcd_) wire_.Send(member, Channel::kEtcd, {});
                   }),

@@ -17,6 +17,8 @@ class Wire : public Transport {
       : threads_(threads), self_(self), directory_(std::move(directory)) {}
 
   NodeId self() const override { return self_; }
+  TimeoutScale timeout_scale() const override { return timeout_scale_; }
+  Contact ContactWith(NodeId node) override;
   void Listen(Channel channel, Handler handler) override { handlers_[channel] = std::move(handler); }
   void OnLoss(LossHandler handler) override { loss_handlers_.push_back(std::move(handler)); }
   void Send(NodeId to, Channel channel, Bytes message) override;
@@ -31,6 +33,8 @@ class Wire : public Transport {
   Threads& threads_;
   const NodeId self_;
   const Directory directory_;
+  TimeoutScale timeout_scale_;
+  std::map<NodeId, Deadline> heard_;
   std::map<Channel, Handler> handlers_;
   std::vector<LossHandler> loss_handlers_;
   std::set<std::pair<NodeId, std::chrono::microseconds>> hints_due_;

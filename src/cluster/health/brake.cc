@@ -1,0 +1,64 @@
+#include "cluster/health/brake.h"
+
+#include <algorithm>
+
+namespace tine::health {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kLeasesHeld = 2;
+// So many are *many*: more than may be faulty at once, and more than a tenth of the cluster.
+constexpr std::size_t kMostFaulty = 2;
+constexpr std::size_t kNodesPerFaulty = 10;
+constexpr std::size_t kDialsAtOnce = 8;
+constexpr Duration kStrainedDialPeriod = 1s;
+
+}  // namespace
+
+etcd::LiveNodes Brake::OnRoster(const etcd::LiveNodes& roster, const Strain& strain, Time now) {
+  std::erase_if(held_, [&](const auto& one) { return roster.contains(one.first); });
+  etcd::LiveNodes gone = std::exchange(roster_, roster);
+  most_nodes_ = std::max(most_nodes_, roster.size());
+  std::erase_if(gone, [&](const auto& one) { return roster.contains(one.first) || one.first == self_; });
+  for (const auto& [node, incarnation] : gone) lapsed_at_[node] = now;
+  if (held_.empty()) last_tick_ = now;
+  if (HaveManyLapsed(now) || strain.is_high()) {
+    for (const auto& [node, incarnation] : gone) held_[node] = {incarnation, kLeasesHeld * lease_};
+  }
+  etcd::LiveNodes live = roster;
+  for (const auto& [node, held] : held_) live[node] = held.incarnation;
+  return live;
+}
+
+bool Brake::HaveManyLapsed(Time now) const {
+  const auto is_recent = [&](const auto& one) {
+    return one.second >= now - kLeasesHeld * lease_ || held_.contains(one.first);
+  };
+  return std::cmp_greater(std::ranges::count_if(lapsed_at_, is_recent),
+                          std::max(kMostFaulty, most_nodes_ / kNodesPerFaulty));
+}
+
+bool Brake::Tick(const Strain& strain, Time now) {
+  const auto passed = std::chrono::floor<Duration>((now - std::exchange(last_tick_, now)) / strain.factor());
+  for (auto& [node, held] : held_) held.left -= passed;
+  return std::erase_if(held_, [](const auto& one) { return one.second.left <= Duration(); }) > 0;
+}
+
+bool Brake::OnRefused(NodeId node) {
+  lapsed_at_.erase(node);
+  return held_.erase(node) > 0;
+}
+
+std::vector<NodeId> Brake::TakeDueDials(const Strain& strain, Time now) {
+  std::vector<NodeId> due;
+  if (now < next_dials_) return due;
+  for (auto& [node, held] : held_) {
+    if (due.size() == (strain.is_high() ? 1 : kDialsAtOnce)) break;
+    if (!std::exchange(held.was_dialled, true)) due.push_back(node);
+  }
+  if (strain.is_high() && !due.empty()) next_dials_ = now + kStrainedDialPeriod;
+  return due;
+}
+
+}  // namespace tine::health

@@ -1,0 +1,101 @@
+#include "cluster/health/strain.h"
+
+#include <gmock/gmock.h>
+
+#include "cluster/health/brake.h"
+
+namespace tine::health {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+constexpr Duration kTick = 100ms;
+constexpr Duration kLease = 5s;
+
+class StrainTest : public testing::Test {
+ protected:
+  void Run(Duration time, Duration lateness = {}) {
+    for (const Time end = now_ + time; now_ < end;) {
+      const Time due = now_ + kTick;
+      strain_.OnTick(due, now_ = due + lateness);
+      brake_.Tick(strain_, now_);
+    }
+  }
+  // Of the first `live` nodes. Returns how many the view then has.
+  std::size_t SetRoster(std::uint32_t live) {
+    etcd::LiveNodes roster;
+    for (std::uint32_t id = 0; id < live; ++id) roster[NodeId{id}] = etcd::Incarnation{1};
+    return brake_.OnRoster(roster, strain_, now_).size();
+  }
+
+  Time now_ = Time() + 1h;
+  Strain strain_;
+  Brake brake_{NodeId{0}, kLease};
+};
+
+TEST_F(StrainTest, FollowsLateTicksUpAndDown) {
+  Run(10s, 40ms);
+  EXPECT_EQ(strain_.factor(), 1);
+  Run(2s, 400ms);
+  EXPECT_EQ(strain_(1s), 8s);
+  Run(20s, 5s);
+  EXPECT_EQ(strain_.factor(), Strain::kMost);
+  Run(13s);
+  EXPECT_EQ(strain_.factor(), 1);
+}
+
+TEST_F(StrainTest, OnePauseIsSoonForgotten) {
+  Run(1s, 1min);
+  EXPECT_EQ(strain_.factor(), 2);
+  Run(4s);
+  EXPECT_EQ(strain_.factor(), 1);
+}
+
+TEST_F(StrainTest, TwoSlowPeersMayBeFaultyButThreeAreASignOfLoad) {
+  for (const std::uint32_t id : {1U, 2U, 3U}) strain_.OnAnswer(NodeId{id}, id < 3 ? 1s : 0s, now_);
+  Run(1s);
+  EXPECT_EQ(strain_.factor(), 1);
+  strain_.OnAnswer(NodeId{4}, 1s, now_);
+  Run(1s);
+  EXPECT_EQ(strain_.factor(), 5);
+}
+
+TEST_F(StrainTest, TheBrakeLetsATenthGoAtOnceAndHoldsMoreForTwoLeases) {
+  SetRoster(100);
+  EXPECT_EQ(SetRoster(90), 90);
+  EXPECT_EQ(SetRoster(80), 90);
+  Run(2 * kLease - kTick);
+  EXPECT_EQ(SetRoster(80), 90);
+  Run(kTick);
+  EXPECT_EQ(SetRoster(80), 80);
+}
+
+TEST_F(StrainTest, AStrainedNodeHoldsEvenOneAndItsTimeRunsSlowly) {
+  SetRoster(9);
+  Run(5s, 400ms);
+  EXPECT_EQ(SetRoster(8), 9);
+  Run(1min, 400ms);
+  EXPECT_EQ(SetRoster(8), 9);
+  Run(30s, 400ms);
+  EXPECT_EQ(SetRoster(8), 8);
+}
+
+TEST_F(StrainTest, EachHeldNodeIsDialledOnceAndLetGoIfItRefuses) {
+  SetRoster(30);
+  SetRoster(20);
+  const std::vector<NodeId> first = brake_.TakeDueDials(strain_, now_);
+  ASSERT_THAT(first, SizeIs(8));
+  for (const NodeId node : first) EXPECT_TRUE(brake_.OnRefused(node));
+  EXPECT_EQ(SetRoster(20), 22);
+  Run(2s, 400ms);
+  for (int second = 0; second < 2; ++second, Run(1s, 400ms)) {
+    EXPECT_THAT(brake_.TakeDueDials(strain_, now_), SizeIs(1));
+    EXPECT_THAT(brake_.TakeDueDials(strain_, now_), IsEmpty());
+  }
+  EXPECT_THAT(brake_.TakeDueDials(strain_, now_), IsEmpty());
+}
+
+}  // namespace
+}  // namespace tine::health
