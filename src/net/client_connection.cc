@@ -8,28 +8,23 @@
 namespace tine {
 namespace {
 
-// Sends one frame, and returns the next that is not a mere sign of life.
-Result<WireFrame> Exchange(BlockingStream& stream, FrameKind kind, ByteView body) {
+Result<> Send(BlockingStream& stream, FrameKind kind, ByteView body) {
   TRY(stream.Write(WireFrame::HeaderOf(kind, Channel{}, body)));
-  TRY(stream.Write(body));
-  FrameReader reader;
+  return stream.Write(body);
+}
+
+// The next frame that is not a mere sign of life.
+Result<WireFrame> Receive(BlockingStream& stream, FrameReader& reader) {
   while (true) {
     std::optional<WireFrame> frame = TRY(reader.Filled(TRY(stream.Read(reader.Space()))));
     if (frame && frame->kind != FrameKind::kAlive) return *std::move(frame);
   }
 }
 
-Result<std::unique_ptr<BlockingStream>> Connect(NodeId node, Result<Fd> socket, const Credentials& credentials,
-                                                Deadline deadline) {
-  auto stream =
-      std::make_unique<BlockingStream>(std::make_unique<TlsStream>(TRY(std::move(socket)), credentials, node));
-  stream->Limit(deadline, ClientConnection::kPatience);
-  TRY(stream->Handshake());
-  // In TLS 1.3 a client learns that its certificate was rejected only when it first reads.
-  const WireFrame hello = TRY(Exchange(*stream, FrameKind::kHello, Hello(Channel{}).body));
-  if (CheckHello(hello, kRevokedGreeting)) return CredentialRevoked();
-  TRY(CheckHello(hello));
-  return stream;
+Result<WireFrame> Exchange(BlockingStream& stream, FrameKind kind, ByteView body) {
+  TRY(Send(stream, kind, body));
+  FrameReader reader;
+  return Receive(stream, reader);
 }
 
 Result<Bytes> Ask(BlockingStream& stream, std::string_view where, FrameKind kind, ByteView body) {
@@ -48,20 +43,45 @@ ClientConnection::~ClientConnection() = default;
 
 Result<ClientConnection> ClientConnection::Open(NodeId node, const HostPort& address, const Credentials& credentials,
                                                 Deadline deadline) {
-  return Open(node, address, BeginConnect(address), credentials, deadline);
-}
-
-Result<ClientConnection> ClientConnection::Open(NodeId node, const HostPort& address, Result<Fd> socket,
-                                                const Credentials& credentials, Deadline deadline) {
-  ClientConnection connection;
-  connection.where_ = fmt::format("node {} at {}", ToString(node), address.ToString());
-  auto stream = Connect(node, std::move(socket), credentials, deadline);
-  if (!stream)
-    return Fail(stream.error().kind, stream.error().code, "cannot connect to {}: {}", connection.where_,
-                stream.error().message);
-  connection.stream_ = *std::move(stream);
+  ClientConnection connection = TRY(Begin(node, address, BeginConnect(address), credentials));
+  TRY(connection.Greet(deadline));
   return connection;
 }
+
+Result<ClientConnection> ClientConnection::Begin(NodeId node, const HostPort& address, Result<Fd> socket,
+                                                 const Credentials& credentials) {
+  ClientConnection connection;
+  connection.where_ = fmt::format("node {} at {}", ToString(node), address.ToString());
+  if (!socket) return std::unexpected(connection.CannotConnect(socket.error()));
+  connection.stream_ =
+      std::make_unique<BlockingStream>(std::make_unique<TlsStream>(*std::move(socket), credentials, node));
+  return connection;
+}
+
+Result<> ClientConnection::Greet(Deadline deadline, std::chrono::milliseconds patience) {
+  stream_->Limit(deadline, patience);
+  const Result<> exchanged = ExchangeHellos();
+  return exchanged ? exchanged : std::unexpected(CannotConnect(exchanged.error()));
+}
+
+Result<> ClientConnection::ExchangeHellos() {
+  if (!hello_) {
+    TRY(stream_->Handshake());
+    TRY(Send(*stream_, FrameKind::kHello, Hello(Channel{}).body));
+    hello_ = std::make_unique<FrameReader>();
+  }
+  // In TLS 1.3 a client learns that its certificate was rejected only when it first reads.
+  const WireFrame hello = TRY(Receive(*stream_, *hello_));
+  hello_.reset();
+  if (CheckHello(hello, kRevokedGreeting)) return CredentialRevoked();
+  return CheckHello(hello);
+}
+
+Error ClientConnection::CannotConnect(const Error& why) const {
+  return Fail(why.kind, why.code, "cannot connect to {}: {}", where_, why.message).error();
+}
+
+bool ClientConnection::HasNews() const { return HasBytesWaiting(stream_->socket()); }
 
 Result<Bytes> ClientConnection::Call(ByteView request, Deadline deadline, std::chrono::milliseconds patience) {
   if (request.size() > kMaxMessageBytes) {

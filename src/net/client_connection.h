@@ -14,6 +14,7 @@
 namespace tine {
 
 class BlockingStream;
+class FrameReader;
 
 // A client's connection to one node, for one thread at a time. After any error it is useless: open another.
 class ClientConnection {
@@ -24,9 +25,12 @@ class ClientConnection {
   // kUnavailable if the node cannot be reached.
   static Result<ClientConnection> Open(NodeId node, const HostPort& address, const Credentials& credentials,
                                        Deadline deadline);
-  // The same, on a socket that has been dialled.
-  static Result<ClientConnection> Open(NodeId node, const HostPort& address, Result<Fd> socket,
-                                       const Credentials& credentials, Deadline deadline);
+  // Open in two steps, on a socket that has been dialled. If Greet runs out of time, it may be called again.
+  static Result<ClientConnection> Begin(NodeId node, const HostPort& address, Result<Fd> socket,
+                                        const Credentials& credentials);
+  Result<> Greet(Deadline deadline, std::chrono::milliseconds patience = kPatience);
+  // Whether the node has said something since then.
+  bool HasNews() const;
   ClientConnection(ClientConnection&&) noexcept;
   ClientConnection& operator=(ClientConnection&&) noexcept;
   ~ClientConnection();
@@ -42,8 +46,12 @@ class ClientConnection {
  private:
   ClientConnection();
 
+  Result<> ExchangeHellos();
+  Error CannotConnect(const Error& why) const;
+
   std::string where_;
   std::unique_ptr<BlockingStream> stream_;
+  std::unique_ptr<FrameReader> hello_;  // From when ours is sent until the node's has come.
 };
 
 }  // namespace tine

@@ -6,6 +6,7 @@
 
 #include "net/blocking_stream.h"
 #include "net/frame.h"
+#include "net/socket.h"
 #include "net/testing/test_nodes.h"
 
 namespace tine {
@@ -106,6 +107,20 @@ TEST_F(ClientConnectionTest, ALateReplyIsNeverTakenForTheNextOne) {
   EXPECT_EQ(connection.Call(AsBytes("hold"), After({})).error().kind, ErrorKind::kUnavailable);
   held_.get_future().get().reply({42});
   EXPECT_FALSE(connection.Call(AsBytes("?"), After(kTestPatience)));
+}
+
+TEST(ClientConnection, AHandshakeThatRanOutOfTimeGoesOn) {
+  const TestNodes nodes(1);
+  const std::unique_ptr<TlsTransport> node = nodes.Open(kNode);
+  node->ServeProbes([] { return NodeStatus{.ready = true}; });
+  const HostPort& address = nodes.address(kNode);
+  ClientConnection connection = Must(ClientConnection::Begin(kNode, address, BeginConnect(address), nodes.User("bo")));
+  EXPECT_FALSE(connection.Greet(After(std::chrono::milliseconds(50))));
+  EXPECT_FALSE(connection.HasNews());
+  node->Start();
+  ASSERT_TRUE(Eventually([&] { return connection.HasNews(); }));
+  Must(connection.Greet(After(kTestPatience)));
+  EXPECT_TRUE(Must(connection.Probe(After(kTestPatience))).ready);
 }
 
 TEST_F(ClientConnectionTest, SaysWhichNodeCannotBeReached) {

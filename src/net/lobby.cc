@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "net/socket.h"
+
 namespace tine {
 namespace {
 
@@ -20,11 +22,6 @@ std::string HostOf(const Fd& socket) {
   const auto* bytes = reinterpret_cast<const char*>(&peer);
   if (peer.sin6_family == AF_INET) return {bytes + offsetof(sockaddr_in, sin_addr), sizeof(in_addr)};
   return {bytes + offsetof(sockaddr_in6, sin6_addr), sizeof(in6_addr)};
-}
-
-bool HasSpoken(int socket) {
-  char byte = 0;
-  return recv(socket, &byte, 1, MSG_PEEK | MSG_DONTWAIT) > 0;
 }
 
 // It has neither spoken nor hung up.
@@ -89,7 +86,7 @@ void Lobby::Clear() {
 // It joins the queue, or else is hung up on.
 void Lobby::EndSilence(Ticket ticket) {
   std::optional<Visitor> visitor = silent_.Take(ticket);
-  if (!visitor || !HasSpoken(visitor->descriptor)) return;
+  if (!visitor || !HasBytesWaiting(visitor->descriptor)) return;
   visitor->waiter.reset();
   if (queued_.visitors.size() >= limits_.waiting) queued_.Take(queued_.OldestOfLargestHost());
   queued_.Add(*std::move(visitor));

@@ -96,6 +96,11 @@ bool IsAcknowledged(int socket) {
          info.tcpi_retransmits == 0;
 }
 
+bool HasBytesWaiting(int socket) {
+  char byte = 0;
+  return recv(socket, &byte, 1, MSG_PEEK | MSG_DONTWAIT) > 0;
+}
+
 Result<Fd> BeginConnect(const HostPort& address) {
   const Resolved resolved = TRY(Resolve(address));
   Fd socket = TRY(SocketFor(*resolved));

@@ -28,5 +28,6 @@ Result<> CheckConnected(const Fd& socket, ErrorKind if_refused = ErrorKind::kUna
 // Whether it is connected, and the other host's kernel acknowledges what it is sent. If the program there is silent all
 // the same, then it is slow or paused, and a new connection would only give it more to do.
 bool IsAcknowledged(int socket);
+bool HasBytesWaiting(int socket);
 
 }  // namespace tine

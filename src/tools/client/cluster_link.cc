@@ -21,6 +21,7 @@ constexpr std::chrono::milliseconds kDialStagger = 15ms;
 constexpr std::size_t kMostDialsAtOnce = 3;
 constexpr std::chrono::milliseconds kWideDialStagger = 5ms;  // So that a sweep gets through a thousand hosts.
 constexpr auto kSweepTime = 10s;
+constexpr double kMostScale = 16;
 // Long enough for etcd to elect a leader; and for a client that has a run to lose, for a whole cluster to restart.
 constexpr auto kPatience = 6s;
 constexpr auto kPatienceInWait = 25s;
@@ -84,7 +85,9 @@ void ClusterLink::Switch() {
 
 void ClusterLink::SwitchIfCutOff() {
   if (!connection_ || nodes_.size() == 1 || !Passed(next_check_)) return;
-  const Result<NodeStatus> status = connection_->Probe(After(kLongestConnectTime));
+  const Deadline asked = After(0s);
+  const Result<NodeStatus> status = connection_->Probe(After(scale_(kLongestConnectTime)));
+  if (status) NotePace(asked);
   next_check_ = After(kCheckPeriod);
   if (!status || !status->ready || status->health == "failed") Switch();
 }
@@ -108,7 +111,7 @@ Result<Bytes> ClusterLink::CallOnce(ByteView request, bool first_try, bool any_n
   if (!connection_) TRY(Connect());
   if (!any_node_will_do) TRY(CheckNodeIsCurrent());
   Result<Bytes> reply =
-      connection_->Call(request, After(kLongestCall), first_try ? kFirstSilence : ClientConnection::kPatience);
+      connection_->Call(request, After(kLongestCall), scale_(first_try ? kFirstSilence : ClientConnection::kPatience));
   if (reply) heard_until_ = After(kPatienceInWait);
   return reply;
 }
@@ -123,7 +126,7 @@ std::optional<RunEntry> ClusterLink::Search(FindRun request) {
 
 Result<> ClusterLink::CheckNodeIsCurrent() {
   if (generation_of_node_ >= config_.cluster.generation) return {};
-  generation_of_node_ = TRY(connection_->Probe(After(kLongestConnectTime))).generation;
+  generation_of_node_ = TRY(connection_->Probe(After(scale_(kLongestConnectTime)))).generation;
   if (generation_of_node_ >= config_.cluster.generation) return {};
   return Fail(ErrorKind::kUnavailable,
               "the cluster cannot tell: {0} has missed a change of its configuration; start the other nodes, or copy "
@@ -143,21 +146,27 @@ Result<> ClusterLink::Connect() {
 }
 
 Result<> ClusterLink::Sweep(Refusals& refusals) {
-  Deadline end = After(kSweepTime);
+  Deadline began = After(0s);
+  std::vector<Late> late;
   Error last;
   std::chrono::milliseconds time = kFirstConnectTime;
   bool was_hung_up_on = false;
-  for (std::size_t left = nodes_.size(); left > 0 && !Passed(end) && !stop_.stop_requested(); --left) {
-    Deadline deadline = After(time);
-    // After a silence, as many as there is time for: of hundreds of nodes, only one may run.
-    const bool is_wide = time > kFirstConnectTime && nodes_.size() > 1;
+  for (std::size_t left = nodes_.size(); left > 0 && !stop_.stop_requested(); --left) {
+    std::optional<Result<ClientConnection>> resumed = Resume(late);
+    if (!resumed && Passed(began + scale_(kSweepTime))) break;
+    Deadline deadline = After(scale_(time));
+    // After a silence, as many as there is time for: of hundreds of nodes, only one may run. But not at once if
+    // their hosts answer, since all may be overloaded.
+    const bool may_be_overloaded = (!late.empty() && late.size() <= kMostDetours) || scale_.factor() > 1;
+    const bool is_wide = time > kFirstConnectTime && nodes_.size() > 1 && !resumed && !may_be_overloaded;
     if (is_wide && PutAnsweringNodeFirst(config_, nodes_, time)) deadline = After(time);
-    bool accepted = false;
-    Result<ClientConnection> opened = Dial(is_wide ? 1 : kMostDialsAtOnce, deadline, accepted);
+    bool accepted = resumed.has_value();
+    Result<ClientConnection> opened =
+        resumed ? *std::move(resumed) : Dial(is_wide ? 1 : kMostDialsAtOnce, deadline, accepted, late);
     generation_of_node_ = 0;
-    if (opened && PassesOver(*opened, deadline)) {
+    if (opened && PassesOver(*opened, After(scale_(time)))) {
       left = nodes_.size() + 1;  // It comes round to this node again, if no other will do.
-      if (passed_over_.size() <= kMostDetours) end = After(kSweepTime);
+      if (passed_over_.size() <= kMostDetours) began = After(0s);
       std::ranges::rotate(nodes_, nodes_.begin() + 1);
       continue;
     }
@@ -175,6 +184,8 @@ Result<> ClusterLink::Sweep(Refusals& refusals) {
       continue;
     }
     last = opened.error();
+    // This process has been kept from running, and a node hangs up on one that dawdles.
+    if (Passed(deadline + scale_(kFirstConnectTime))) NotePace(deadline);
     if (Passed(deadline) && time < kLongestConnectTime) {
       time = std::min(3 * time, kLongestConnectTime);
       left = nodes_.size() + 1;  // It may be that all are slow.
@@ -186,7 +197,9 @@ Result<> ClusterLink::Sweep(Refusals& refusals) {
   return Fail(ErrorKind::kUnavailable, "cannot reach the cluster ({}); start it with `tine cluster up`", last.message);
 }
 
-Result<ClientConnection> ClusterLink::Dial(std::size_t count, Deadline deadline, bool& accepted) {
+Result<ClientConnection> ClusterLink::Dial(std::size_t count, Deadline deadline, bool& accepted,
+                                           std::vector<Late>& late) {
+  const Deadline began = After(0s);
   std::vector<HostPort> addresses;
   for (const NodeId next : nodes_ | std::views::take(count)) addresses.push_back(config_.cluster.address(next));
   auto dialled = ConnectToAny(addresses, kDialStagger, deadline);
@@ -195,7 +208,34 @@ Result<ClientConnection> ClusterLink::Dial(std::size_t count, Deadline deadline,
   // One that has refused does not take the turn of those before it, which may only be far away.
   std::rotate(nodes_.begin(), nodes_.begin() + position, nodes_.begin() + position + 1);
   Result<Fd> socket = dialled ? Result<Fd>(std::move(dialled->second)) : std::unexpected(dialled.error());
-  return ClientConnection::Open(node(), addresses[position], std::move(socket), config_.credentials, deadline);
+  ClientConnection connection =
+      TRY(ClientConnection::Begin(node(), addresses[position], std::move(socket), config_.credentials));
+  const Result<> greeted = connection.Greet(deadline, scale_(ClientConnection::kPatience));
+  if (greeted) {
+    NotePace(began);
+    return connection;
+  }
+  if (Passed(deadline) && greeted.error().kind == ErrorKind::kUnavailable)
+    late.emplace_back(node(), std::move(connection), began);
+  return std::unexpected(greeted.error());
+}
+
+// To begin again elsewhere would only give an overloaded cluster more handshakes to make.
+std::optional<Result<ClientConnection>> ClusterLink::Resume(std::vector<Late>& late) {
+  const auto found = std::ranges::find_if(
+      late, [&](const Late& one) { return one.connection.HasNews() && std::ranges::count(nodes_, one.node) > 0; });
+  if (found == late.end()) return std::nullopt;
+  Late resumed = std::move(*found);
+  late.erase(found);
+  std::ranges::rotate(nodes_, std::ranges::find(nodes_, resumed.node));
+  NotePace(resumed.dialled);
+  const std::chrono::milliseconds patience = scale_(kLongestConnectTime);
+  const Result<> greeted = resumed.connection.Greet(After(2 * patience), patience);
+  return greeted ? Result<ClientConnection>(std::move(resumed.connection)) : std::unexpected(greeted.error());
+}
+
+void ClusterLink::NotePace(Deadline asked) {
+  scale_.Set(std::clamp(std::chrono::duration<double>(After(0s) - asked) / kFirstConnectTime, 1.0, kMostScale));
 }
 
 // Each node once at most.
@@ -229,7 +269,7 @@ Result<> ClusterLink::MoveOn(const Error& error, std::optional<Deadline>& give_u
     return std::unexpected(*lost_);
   }
   if (give_up) std::this_thread::sleep_for(kRetryPause);
-  if (!give_up) give_up = After(patience_);
+  if (!give_up) give_up = After(scale_(patience_));
   return {};
 }
 

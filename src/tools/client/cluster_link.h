@@ -7,6 +7,7 @@
 #include "cluster/catalog/courier.h"
 #include "cluster/config/config.h"
 #include "net/client_connection.h"
+#include "net/timeout_scale.h"
 
 namespace tine {
 
@@ -82,6 +83,13 @@ class ClusterLink : public Courier {
     Error last;
   };
 
+  // A node whose host took the connection, and which has not finished the handshake in time. It is slow or paused.
+  struct Late {
+    NodeId node{};
+    ClientConnection connection;
+    Deadline dialled;
+  };
+
   std::vector<Bytes> Exchange(std::span<const NodeId> nodes, PeerRequest request) override;
   Result<Bytes> CallOnce(ByteView request, bool first_try, bool any_node_will_do);
   // The last try at a FindRun.
@@ -93,7 +101,11 @@ class ClusterLink : public Courier {
   // would deny runs, and acknowledge others with too few copies.
   Result<> CheckNodeIsCurrent();
   // Sets `accepted` if a node took the connection, whatever came of the handshake.
-  Result<ClientConnection> Dial(std::size_t count, Deadline deadline, bool& accepted);
+  Result<ClientConnection> Dial(std::size_t count, Deadline deadline, bool& accepted, std::vector<Late>& late);
+  // Goes on with one that has spoken since, if there is any, and puts its node first.
+  std::optional<Result<ClientConnection>> Resume(std::vector<Late>& late);
+  // A node has answered what it was asked then. If that was slow, so will the rest be.
+  void NotePace(Deadline asked);
   bool PassesOver(ClientConnection& connection, Deadline deadline);
   // Adds for whom etcd is waiting, if one of its members says.
   Error Explained(Error error) const;
@@ -111,6 +123,7 @@ class ClusterLink : public Courier {
   bool ever_connected_ = false;
   std::optional<Error> lost_;  // Once it has given up, it does so at once.
   std::chrono::seconds patience_;
+  TimeoutScale scale_;
   std::stop_token stop_;
 };
 

@@ -1,7 +1,6 @@
 #include "tools/client/first_to_answer.h"
 
 #include <poll.h>
-#include <sys/socket.h>
 
 #include <algorithm>
 #include <memory>
@@ -18,11 +17,6 @@ std::unique_ptr<TlsStream> BeginHandshake(const ClientConfig& config, NodeId nod
   if (!socket) return nullptr;
   auto stream = std::make_unique<TlsStream>(*std::move(socket), config.credentials, node);
   return stream->Handshake() ? std::move(stream) : nullptr;
-}
-
-bool HasReplied(const TlsStream& stream) {
-  char byte = 0;
-  return recv(stream.socket(), &byte, 1, MSG_PEEK | MSG_DONTWAIT) == 1;
 }
 
 }  // namespace
@@ -48,7 +42,7 @@ std::optional<std::size_t> FirstToAnswer(const ClientConfig& config, std::span<c
         if (!is_sent) waits[i].fd = kRefused;
         if (is_sent.value_or(false)) waits[i].events = POLLIN;
       } else if (waits[i].revents != 0) {
-        if (HasReplied(*streams[i])) return i;
+        if (HasBytesWaiting(streams[i]->socket())) return i;
         waits[i].fd = kRefused;
       }
     }
