@@ -6,12 +6,8 @@
 #include <mutex>
 #include <thread>
 
-#include "cluster/etcd/allegiance.h"
-#include "cluster/etcd/charter.h"
-#include "cluster/etcd/eviction.h"
-#include "cluster/etcd/restart_rule.h"
+#include "cluster/etcd/member_state.h"
 #include "cluster/etcd/server_process.h"
-#include "cluster/etcd/survivor.h"
 #include "net/deadline.h"
 #include "net/transport.h"
 
@@ -21,7 +17,8 @@ class Seat;
 
 // Runs this node's member of etcd, and restarts it if it ends. It founds etcd if no member has a log. If our log is
 // missing, old or broken, it rejoins as a learner, which does not vote until it has caught up. See charter.h. After a
-// restart it runs only once that is proved harmless. See restart_rule.h.
+// restart it runs only once that is proved harmless. See restart_rule.h. This is the driver: the thread, the
+// disk, the process and the pace of its tries. What may be done is for MemberState to say.
 class Member {
  public:
   // It sends on the transport's Channel::kEtcd. Fails if etcd is not installed, or its ports or its folder cannot be
@@ -49,10 +46,7 @@ class Member {
   // What keeps it from running, if that is a fault of this node which will not pass by itself; else empty.
   std::string trouble() const;
 
-  struct Wait {
-    std::string reason;          // For whom etcd is waiting, and what to do. Empty if it is not, or only for a moment.
-    bool needs_recover = false;  // Nobody is left to wait for.
-  };
+  using Wait = MemberState::Wait;
   Wait wait() const;
   // How many seats do not count towards etcd's quorum: they have not been taken since it was started over, or their
   // nodes are leaving, and have been evicted early or still vote.
@@ -71,24 +65,12 @@ class Member {
   Result<NodeId> Recover(bool needs_log = false);
 
  private:
-  struct Heard {
-    Charter charter;
-    LogReport report;
-    Life life{};
-    bool voting = false;
-    Deadline at;
-    Deadline hopeful_at;  // When it last voted, or was a learner that runs.
-    Bytes message;        // As its author sent it to us. Empty if another passed it on.
-
-    bool IsDirectAndFresh() const;
-  };
-
   struct Order {
     std::string_view why;
     bool needs_log = false;
   };
 
-  Member(MemberOptions options, Transport& transport, ServerProcess server);
+  Member(MemberOptions options, Transport& transport, ServerProcess server, Charter charter);
 
   void Run(const std::stop_token& stop);
   void TakeNewSeats(const std::stop_token& stop);
@@ -119,21 +101,11 @@ class Member {
   Result<> StartEmpty(std::uint64_t now_us);
 
   Result<> Adopt(const Charter& charter);
-  void NoteAllegianceLocked(const Charter& next);
   void SetTrouble(std::string trouble);
   void StandDownIfLaggingLocked();
   void Announce(bool ask);
   Bytes AnnouncementLocked(const Charter& charter, bool ask) const;
-  std::vector<Life> LivesLocked() const;
-  bool IsReportDueLocked() const;
-  bool MayReportsRevivePastLocked() const;
-  bool LacksTwoVotersLocked() const;
-  bool MustStartOverLocked() const;
-  // All are empty if ours is out of date.
-  std::vector<LogReport> ReportsLocked() const;
-  std::size_t OtherVotersLocked() const;
   Result<> CheckMayRecoverLocked(bool needs_log) const;
-  Council CouncilLocked() const;
   Council council() const;
 
   Transport& transport_;
@@ -174,21 +146,14 @@ class Member {
 
   mutable std::mutex mutex_;
   std::condition_variable_any news_;
-  MemberOptions options_;  // Only the thread changes this and the next four.
-  Charter charter_;        // As on the disk.
-  Life life_;
-  LogReport report_;
-  Deadline last_quorum_;   // When it last knew of one, or else started.
-  Deadline last_hopeful_;  // When it last voted, or started, or was cleared to run.
+  // Only the thread changes the options, and the state's charter and report. So it needs no lock to read those.
+  MemberOptions options_;
+  MemberState state_;
   std::optional<Order> restore_ordered_;
   Deadline starting_over_until_;
-  std::vector<NodeId> leaving_;
-  Deadline leaving_set_at_;
   std::optional<std::vector<MemberAddress>> new_seats_;
   std::uint64_t new_generation_ = 0;
-  std::vector<std::optional<Heard>> heard_;
   std::string trouble_;
-  Allegiance allegiance_;  // But for `has_log`.
   std::jthread thread_;
 };
 
