@@ -198,6 +198,11 @@ etcd::Allegiance NodeNetwork::AllegianceOfMember() const {
   return own ? own->allegiance() : etcd::Allegiance();
 }
 
+etcd::Votes NodeNetwork::VotesOfOtherMembers() const {
+  const std::shared_ptr<etcd::Member> own = member();
+  return own ? own->OtherVotes() : etcd::Votes();
+}
+
 bool NodeNetwork::HasQuorumIfSeated() const {
   const std::shared_ptr<etcd::Member> own = member();
   return !own || own->voting();

@@ -13,6 +13,7 @@
 #include "cluster/etcd/membership.h"
 #include "cluster/etcd/survivor.h"
 #include "cluster/etcd/unfit_members.h"
+#include "cluster/etcd/votes.h"
 #include "net/revocation.h"
 #include "net/tls_transport.h"
 
@@ -52,6 +53,8 @@ class NodeNetwork {
   // See etcd::Member::lost_quorums.
   std::uint64_t CountLostQuorums() const;
   etcd::Allegiance AllegianceOfMember() const;
+  // See etcd::Member::OtherVotes.
+  etcd::Votes VotesOfOtherMembers() const;
   bool HasQuorumIfSeated() const;
   // See etcd::Member::Recover.
   Result<NodeId> RecoverEtcd(bool needs_log);

@@ -51,9 +51,13 @@ struct UnfitToSeat {
   std::set<NodeId> slow;    // Seated only for want of others.
   std::set<NodeId> failed;  // Never seated.
 };
-// One step towards that: a seat is moved, or the last is added or dropped. Most members are always among the `ready`
-// nodes and untouched, so that etcd keeps its quorum. kUnavailable if there is no such step. etcd does not count
-// the `vacant` seats: see Member::vacant_seats.
+// A node with less free on its disk is one of those.
+inline constexpr std::uint64_t kSeatBytes = 192 << 20;
+// Gives that seat to the best of `candidates`, as ChangeOneSeat would if its node were leaving. That one stays active.
+Result<> MoveSeat(ClusterConfig& cluster, std::size_t seat, std::vector<NodeId> candidates, const UnfitToSeat& unfit);
+// One step towards IsWellSeated: a seat is moved, or the last is added or dropped. Most members are always among the
+// `ready` nodes and untouched, so that etcd keeps its quorum. kUnavailable if there is no such step. etcd does not
+// count the `vacant` seats: see Member::vacant_seats.
 Result<> ChangeOneSeat(ClusterConfig& cluster, const std::set<NodeId>& ready, std::size_t vacant = 0,
                        const UnfitToSeat& unfit = {});
 // For a cluster that is well seated: moves one seat to a `ready` node whose rack has at least two fewer. False if there

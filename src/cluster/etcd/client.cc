@@ -5,6 +5,7 @@
 #include "cluster/etcd/cross_check.h"
 #include "cluster/etcd/gateway_json.h"
 #include "cluster/etcd/prefix_watch.h"
+#include "cluster/etcd/queued_request.h"
 #include "cluster/etcd/space.h"
 
 namespace tine::etcd {
@@ -44,6 +45,14 @@ void Client::SetMembers(const std::vector<MemberAddress>& members) {
 Client::~Client() = default;
 
 Result<Outcome> Client::Commit(const Transaction& transaction) {
+  const Deadline::duration waited = QueuedRequest::TimeWaited();
+  const Deadline arrival = QueuedRequest::Now() - waited;
+  std::optional<Turnstile::Turn> turn;
+  std::optional<QueuedRequest> queued;
+  if (waited > Deadline::duration()) {
+    turn.emplace(gateway_->turnstile());
+    queued.emplace(arrival);
+  }
   Outcome outcome = TRY(check_->Commit(transaction)).outcome;
   if (gateway_->is_sites()) TRY(gateway_->CheckProgress());
   return outcome;

@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::size_t kMostIdle = 4;
 constexpr std::size_t kMostLate = 4;
+constexpr std::chrono::seconds kLongestHandshake{60};
 
 }  // namespace
 
@@ -15,6 +16,7 @@ void ConnectionPool::Put(std::unique_ptr<GatewayConnection> connection) {
     if (idle_.size() < kMostIdle) idle_.push_back(std::move(connection));
     return;
   }
+  if (!connection->is_open()) no_dial_until_ = std::max(no_dial_until_, connection->asked() + kLongestHandshake);
   const auto place = std::ranges::upper_bound(late_, connection->asked(), {}, &GatewayConnection::asked);
   late_.insert(place, std::move(connection));
   // Behind a proxy the oldest may never be answered, though a new one would be.
@@ -31,7 +33,8 @@ std::unique_ptr<GatewayConnection> ConnectionPool::Take(Deadline::duration patie
   if (const auto found = std::ranges::find_if(late_, &GatewayConnection::HasNews); found != late_.end()) {
     return take(late_, found);
   }
-  if (late_.empty() || Passed(late_.back()->asked() + patience * (1 << (late_.size() - 1)))) return nullptr;
+  if (late_.empty()) return nullptr;
+  if (MayDial() && Passed(late_.back()->asked() + patience * (1 << (late_.size() - 1)))) return nullptr;
   return take(late_, late_.end() - 1);
 }
 

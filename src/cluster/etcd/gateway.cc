@@ -246,17 +246,23 @@ Result<Gateway::Line> Gateway::Connect(const std::stop_token& stop, milliseconds
   ConnectionPool& pool = pools_[member.node];
   if (pool.DropClosed()) continuity_.OnClosed(began);
   Line line{member.node, pool.Take(FirstPatienceLocked()), abandon_first_.get_token()};
+  const bool may_dial = pool.MayDial();
   lock.unlock();
   if (line.connection && !line.connection->is_late()) return line;
+  if (!line.connection && !may_dial) {
+    PauseUntil(After(std::min(patience, options_.timeout_scale(kLongestPause))), stop);
+    PassOver(std::move(line));
+    return Fail(ErrorKind::kUnavailable, "no answer in time");
+  }
 
   const bool was_late = line.connection != nullptr;
-  const Result<> ready = [&]() -> Result<> {
+  const Result<bool> was_served = [&]() -> Result<bool> {
     if (!was_late) line.connection = TRY(GatewayConnection::Dial(member, access_));
     return line.connection->CatchUp(patience, stop);
   }();
-  if (!ready && !stop.stop_requested()) NoteFailure(std::move(line), began, patience);
-  TRY(ready);
-  if (was_late) NoteLateAnswer(line.connection->asked());
+  if (!was_served && !stop.stop_requested()) NoteFailure(std::move(line), began, patience);
+  TRY(was_served);
+  if (was_late) NoteCaughtUp(line, *was_served);
   return line;
 }
 
@@ -266,7 +272,7 @@ void Gateway::GiveBack(Line line) {
 }
 
 void Gateway::GiveBackLocked(Line line) {
-  if (std::ranges::count(members_, line.member, &MemberAddress::node) == 0) return;
+  if (!line.connection || std::ranges::count(members_, line.member, &MemberAddress::node) == 0) return;
   pools_[line.member].Put(std::move(line.connection));
 }
 
@@ -323,8 +329,12 @@ void Gateway::NoteFailure(Line line, Deadline began, milliseconds allowed) {
 
 // The answer may have lain unread, or etcd may only have been paused. So one answer can do no more than double the
 // pace.
-void Gateway::NoteLateAnswer(Deadline asked) {
+void Gateway::NoteCaughtUp(const Line& line, bool was_served) {
+  const Deadline asked = line.connection->asked();
   const std::lock_guard lock(mutex_);
+  pools_[line.member].OnCaughtUp();
+  if (!was_served) return;  // An etcd that has no quorum is slow to say so.
+  turnstile_.NoteAnswer(std::chrono::steady_clock::now() - asked);
   if (answered_ > asked) return;
   const Deadline::duration most = std::clamp<Deadline::duration>(2 * pace_, kPatience, kSlowestPace);
   pace_ = std::max(pace_, std::min(std::chrono::steady_clock::now() - asked, most));
@@ -422,6 +432,8 @@ void Gateway::Keep(Line line, Deadline began, std::uint64_t term) {
   outage_stands_until_ = {};
   if (took > slowest_ || Passed(slowest_until_)) slowest_ = took, slowest_until_ = After(kMemory);
   answered_ = now;
+  turnstile_.NoteAnswer(took);
+  pools_[line.member].OnCaughtUp();
   pace_ = std::min<Deadline::duration>(took, kSlowestPace);
   if (std::exchange(has_passed_over_first_, false)) std::exchange(abandon_first_, {}).request_stop();
   GiveBackLocked(std::move(line));

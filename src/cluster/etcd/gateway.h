@@ -14,6 +14,7 @@
 #include "cluster/etcd/connection_pool.h"
 #include "cluster/etcd/continuity.h"
 #include "cluster/etcd/key_value_store.h"
+#include "cluster/etcd/turnstile.h"
 #include "net/deadline.h"
 #include "net/timeout_scale.h"
 
@@ -78,6 +79,7 @@ class Gateway {
   std::vector<NodeId> members();
   // What becomes of a timeout at present.
   std::chrono::milliseconds Stretch(std::chrono::milliseconds timeout);
+  Turnstile& turnstile() { return turnstile_; }
   bool is_sites() const { return std::holds_alternative<SiteEtcd>(access_); }
 
   // See Continuity.
@@ -139,7 +141,7 @@ class Gateway {
   // Returns whether it was first.
   bool PutLastLocked(NodeId member);
   void GiveBackLocked(Line line);
-  void NoteLateAnswer(Deadline asked);
+  void NoteCaughtUp(const Line& line, bool was_served);
   // No member has answered a call, for as long as it persisted. See QueuedRequest.
   void NoteOutage(Error error);
   std::chrono::milliseconds FirstPatienceLocked() const;
@@ -147,6 +149,7 @@ class Gateway {
   const Access access_;
   const GatewayOptions options_;
   std::stop_source cancel_;
+  Turnstile turnstile_;
   std::atomic<Reach> reach_ = Reach::kUnknown;  // Of a site's members.
 
   std::mutex mutex_;

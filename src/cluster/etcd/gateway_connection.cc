@@ -65,13 +65,13 @@ Result<std::unique_ptr<GatewayConnection>> GatewayConnection::Dial(const MemberA
   return std::make_unique<GatewayConnection>(TRY(MemberStream::Dial(member, access)), member.client);
 }
 
-Result<> GatewayConnection::CatchUp(std::chrono::milliseconds patience, const std::stop_token& stop) {
+Result<bool> GatewayConnection::CatchUp(std::chrono::milliseconds patience, const std::stop_token& stop) {
   const std::stop_callback interrupt(stop, [&] { stream_->Interrupt(); });
   stream_->Limit(patience);
   TRY(NoteIfLate(patience, [&] { return response_ ? ReadAll() : stream_->Handshake(); }));
-  response_.reset();
   opened_ = std::min(opened_, std::chrono::steady_clock::now());
-  return {};
+  const std::unique_ptr<Response> response = std::move(response_);
+  return response && !response->Parse(response->body()).value_or(nlohmann::json{{"error", {}}}).contains("error");
 }
 
 Result<> GatewayConnection::NoteIfLate(std::chrono::milliseconds patience, const std::function<Result<>()>& step) {

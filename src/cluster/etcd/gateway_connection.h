@@ -40,11 +40,12 @@ class GatewayConnection {
   bool is_late() const { return is_late_; }
   // Whether the member has since said something, or hung up.
   bool HasNews() const { return !stream_->Quiet(); }
-  // Finishes the handshake, or reads and drops the answer that is owed.
-  Result<> CatchUp(std::chrono::milliseconds patience, const std::stop_token& stop);
+  // Finishes the handshake, or reads and drops the answer that is owed. Returns whether that was a success.
+  Result<bool> CatchUp(std::chrono::milliseconds patience, const std::stop_token& stop);
   // When it was dialled, or its last Call began.
   Deadline asked() const { return asked_; }
 
+  bool is_open() const { return opened_ != Deadline::max(); }  // Its handshake is done.
   Deadline opened() const { return opened_; }
 
  private:

@@ -2,6 +2,8 @@
 
 #include <sys/socket.h>
 
+#include <list>
+
 #include "net/socket.h"
 #include "net/testing/test_nodes.h"
 
@@ -61,12 +63,34 @@ TEST(Gateway, ATimeoutEndsTheRequestAndNotItsConnection) {
   EXPECT_EQ(member.connections, 1);
 }
 
+TEST(Gateway, NoOtherHandshakeIsBegunWhileOneIsLate) {
+  const TestNodes nodes(1);
+  const Fd listener = Must(ListenOn(nodes.Port(1)));
+  Gateway gateway({{NodeId{0}, nodes.Port(1), nodes.Port(2)}}, 0, nodes.Node(NodeId{0}));
+  for (int calls = 0; calls < 10; ++calls) EXPECT_FALSE(CallOnce(gateway, 100ms));
+  EXPECT_TRUE(Must(Accept(listener)));
+  EXPECT_FALSE(Must(Accept(listener)));
+}
+
 TEST(Gateway, AMemberWithNoLeaderIsAskedAgainOverTheSameConnection) {
   ScriptedMember member("503 Service Unavailable", R"({"message": "etcdserver: no leader", "code": 14})");
   Gateway gateway = member.NewGateway();
   for (int calls = 0; calls < 5; ++calls) EXPECT_FALSE(CallOnce(gateway, kTestPatience));
   EXPECT_EQ(member.answers, 5);
   EXPECT_EQ(member.connections, 1);
+}
+
+TEST(Turnstile, LetsAllInUntilEtcdIsSlowAndThenOnlyTwo) {
+  Turnstile turnstile;
+  std::list<Turnstile::Turn> turns;
+  for (int turn = 0; turn < 4; ++turn) turns.emplace_back(turnstile);
+  turnstile.NoteAnswer(1s);
+  std::atomic<std::size_t> inside = turns.size();
+  const std::jthread next([&] {
+    const Turnstile::Turn turn(turnstile);
+    EXPECT_LT(inside, Turnstile::kMostWhileSlow);
+  });
+  for (; !turns.empty(); turns.pop_front()) --inside;
 }
 
 }  // namespace

@@ -99,6 +99,11 @@ Allegiance Member::allegiance() const {
   return state_.allegiance();
 }
 
+Votes Member::OtherVotes() const {
+  const std::lock_guard lock(mutex_);
+  return voting() && !new_seats_ ? state_.OtherVotes(Now()) : Votes();
+}
+
 bool Member::is_stalled() const { return Passed(stalled_at_); }
 
 Member::Wait Member::wait() const {

@@ -57,6 +57,8 @@ class Member {
   std::uint64_t lost_quorums() const { return lost_quorums_; }
 
   Allegiance allegiance() const;
+  // Empty unless it votes, and has taken up the latest seats.
+  Votes OtherVotes() const;
 
   // For the administrator, who goes on without proof that nothing is forgotten. See survivor.h.
   Result<Candidate> Describe() const;

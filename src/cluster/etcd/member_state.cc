@@ -255,7 +255,8 @@ Floor MemberState::FewestVotersToLeave(Deadline now) const {
 }
 
 MemberState::Wait MemberState::Explain(Deadline now) const {
-  if (now < last_quorum_ + kMissedAfter) return {};
+  // Not by the last step alone, which may be a long one.
+  if (now < last_quorum_ + kMissedAfter || CountOtherVoters(now) > 0) return {};
   std::vector<std::string> missing;
   std::vector<std::string> emptied;
   for (std::size_t seat = 0; seat < heard_.size(); ++seat) {

@@ -11,8 +11,8 @@ constexpr int kLeasesHeld = 2;
 // So many are *many*: more than may be faulty at once, and more than a tenth of the cluster.
 constexpr std::size_t kMostFaulty = 2;
 constexpr std::size_t kNodesPerFaulty = 10;
-constexpr std::size_t kDialsAtOnce = 8;
-constexpr Duration kStrainedDialPeriod = 1s;
+constexpr Duration kDialPeriod = 1s;
+constexpr std::size_t kDialsPerRefusal = 2;
 
 }  // namespace
 
@@ -47,17 +47,17 @@ bool Brake::Tick(const Strain& strain, Time now) {
 
 bool Brake::OnRefused(NodeId node) {
   lapsed_at_.erase(node);
+  earned_dials_ += kDialsPerRefusal;
   return held_.erase(node) > 0;
 }
 
 std::vector<NodeId> Brake::TakeDueDials(const Strain& strain, Time now) {
   std::vector<NodeId> due;
-  if (now < next_dials_) return due;
+  const std::size_t most = std::exchange(earned_dials_, 0) + (now >= next_dial_ ? 1 : 0);
   for (auto& [node, held] : held_) {
-    if (due.size() == (strain.is_high() ? 1 : kDialsAtOnce)) break;
-    if (!std::exchange(held.was_dialled, true)) due.push_back(node);
+    if (due.size() < most && !std::exchange(held.was_dialled, true)) due.push_back(node);
   }
-  if (strain.is_high() && !due.empty()) next_dials_ = now + kStrainedDialPeriod;
+  if (!due.empty()) next_dial_ = now + strain(kDialPeriod);
   return due;
 }
 

@@ -21,7 +21,8 @@ class Brake {
   // Both return whether a node was let go.
   bool Tick(const Strain& strain, Time now);
   bool OnRefused(NodeId node);
-  // The held nodes that it is time to dial. Each is given once.
+  // The held nodes that it is time to dial: one in an unstrained second, and two for each that has refused. Each is
+  // given once.
   std::vector<NodeId> TakeDueDials(const Strain& strain, Time now);
 
   // Lately, whether they are back or not. Those that were found dead do not count.
@@ -42,7 +43,8 @@ class Brake {
   std::map<NodeId, Time> lapsed_at_;
   std::map<NodeId, Held> held_;
   Time last_tick_;
-  Time next_dials_;
+  Time next_dial_;
+  std::size_t earned_dials_ = 0;
 };
 
 }  // namespace tine::health

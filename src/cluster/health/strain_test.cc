@@ -82,19 +82,18 @@ TEST_F(StrainTest, AStrainedNodeHoldsEvenOneAndItsTimeRunsSlowly) {
   EXPECT_EQ(SetRoster(8), 8);
 }
 
-TEST_F(StrainTest, EachHeldNodeIsDialledOnceAndLetGoIfItRefuses) {
+TEST_F(StrainTest, HeldNodesAreDialledSlowlyUntilOneRefusesAndIsLetGo) {
   SetRoster(30);
   SetRoster(20);
-  const std::vector<NodeId> first = brake_.TakeDueDials(strain_, now_);
-  ASSERT_THAT(first, SizeIs(8));
-  for (const NodeId node : first) EXPECT_TRUE(brake_.OnRefused(node));
-  EXPECT_EQ(SetRoster(20), 22);
-  Run(2s, 400ms);
-  for (int second = 0; second < 2; ++second, Run(1s, 400ms)) {
-    EXPECT_THAT(brake_.TakeDueDials(strain_, now_), SizeIs(1));
-    EXPECT_THAT(brake_.TakeDueDials(strain_, now_), IsEmpty());
-  }
+  EXPECT_THAT(brake_.TakeDueDials(strain_, now_), SizeIs(1));
   EXPECT_THAT(brake_.TakeDueDials(strain_, now_), IsEmpty());
+  Run(1s);
+  for (const std::size_t expected : {1, 2, 4, 2, 0}) {
+    const std::vector<NodeId> due = brake_.TakeDueDials(strain_, now_);
+    ASSERT_THAT(due, SizeIs(expected));
+    for (const NodeId node : due) EXPECT_TRUE(brake_.OnRefused(node));
+  }
+  EXPECT_EQ(SetRoster(20), 21);
 }
 
 }  // namespace

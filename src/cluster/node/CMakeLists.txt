@@ -4,7 +4,7 @@ tine_library(node
   SOURCES admission.cc bin.cc catalog.cc census_taker.cc collector.cc computation.cc config_relay.cc copy_mender.cc crash_log.cc
           disk_watcher.cc gauge.cc indexer.cc lead.cc lead_choice.cc lead_log.cc leads.cc
           log_folder.cc mend.cc node.cc peer_service.cc peers.cc pull.cc repairer.cc
-          roles.cc run_finder.cc scrubber.cc steward.cc succession.cc task_services.cc user_service.cc
+          reseater.cc roles.cc run_finder.cc scrubber.cc steward.cc succession.cc task_services.cc user_service.cc
           pack_saver.cc progress_keeper.cc recorder.cc room.cc run_packs.cc transient_replays.cc verdict_gate.cc verifier.cc wait_for_room.cc witness.cc
           access.cc owners.cc relay_guard.cc
   LINKS tine_catalog tine_cluster tine_engine tine_health tine_trail spdlog::spdlog)
@@ -13,7 +13,7 @@ tine_library(node
 if(NOT TINE_SANITIZE)
   tine_test(node SHARDS 8
     SOURCES etcd_members_test.cc packs_test.cc peers_test.cc recovery_test.cc restart_test.cc room_test.cc simulation_test.cc stuck_nodes_test.cc
-            overload_test.cc
+            overload_test.cc reseater_test.cc
             testing/administration.cc testing/catastrophe.cc
             forgetting_test.cc
             testing/census.cc testing/etcd_connection.cc testing/etcd_log.cc testing/fault_budget.cc

@@ -34,7 +34,8 @@ Result<std::unique_ptr<Node>> Node::Start(const NodeConfig& config, Web web) {
        std::bind_front(&NodeNetwork::Avoid, network.get()), std::bind_front(&NodeNetwork::RecoverEtcd, network.get()),
        std::bind_front(&NodeNetwork::DescribeMember, network.get()), count_breaks, config.cluster.site_etcd.has_value(),
        std::bind_front(&NodeNetwork::CountLostQuorums, network.get()),
-       std::bind_front(&NodeNetwork::AllegianceOfMember, network.get())}));
+       std::bind_front(&NodeNetwork::AllegianceOfMember, network.get()),
+       std::bind_front(&NodeNetwork::VotesOfOtherMembers, network.get())}));
   roles->LimitSubmissions(std::bind_front(&NodeNetwork::CheckRoomInEtcd, network.get()));
   network->transport().ServeClients(std::bind_front(&Roles::Serve, roles.get()));
   network->transport().ServeProbes([&network = *network, &roles = *roles] {

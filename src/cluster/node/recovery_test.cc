@@ -1334,9 +1334,10 @@ TEST(Recovery, AReplacedLeadProposedTheSameAnswerAsItsSuccessor) {
     using namespace schedule::testing;
     ModelClient client(
         cluster,
-        WithLoggedCalls(ByDepth({{{Op::kFork, 2}, {Op::kJoin}, {Op::kCompute, 1'000}}, {{Op::kCompute, 10}}})));
+        WithLoggedCalls(ByDepth({{{Op::kFork, 2}, {Op::kJoin}, {Op::kCompute, 4'000}}, {{Op::kCompute, 10}}})));
     scenario.Finish("it is submitted", [&] { client.Submit(); });
     scenario.Await("it has a log", [&] { return scenario.EntryOf(client).log.has_value(); });
+    cluster.RunFor(3s);  // Or the lead may be stuck in saving its children, and never get to its proposal.
     const RunEntry open = scenario.EntryOf(client);
     cluster.CutOneWay(open.lead.node, cluster.etcd_host(), kForever);
     const auto answer_in_epoch = [&](const auto& is_wanted) -> Bytes {

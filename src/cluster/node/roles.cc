@@ -144,6 +144,7 @@ Roles::Roles(const NodeConfig& config, const Surroundings& surroundings, std::un
       leads_(catalog_, *engine_, config.slots),
       census_taker_(catalog_, eras_, proved_, config_relay_, surroundings.allegiance),
       witness_(catalog_, surroundings.store, eras_, proved_, config_relay_, etcd_is_sites_),
+      reseater_(catalog_, proved_, configs_, config_relay_, etcd_is_sites_ ? nullptr : surroundings.other_votes),
       disk_watcher_(*vault_, FoldersBesideVault(config), surroundings.membership),
       scrubber_(*vault_, logs_, config.scrub_bytes_per_second,
                 [this, slots = config.slots] { return engine_->workload().busy_slots >= slots; }),

@@ -6,6 +6,7 @@
 #include "cluster/node/etcd_breaks.h"
 #include "cluster/node/peer_service.h"
 #include "cluster/node/repairer.h"
+#include "cluster/node/reseater.h"
 #include "cluster/node/steward.h"
 #include "cluster/node/task_services.h"
 #include "cluster/node/user_service.h"
@@ -29,6 +30,7 @@ class Roles {
     bool etcd_is_sites = false;
     EtcdBreaks::Counter count_lost_quorums;  // May be empty. See etcd::Member::lost_quorums.
     CensusTaker::AskMember allegiance;       // Likewise.
+    Reseater::AskMember other_votes;         // Likewise.
   };
 
   static Result<std::unique_ptr<Roles>> Start(const NodeConfig& config, const Surroundings& surroundings);
@@ -108,6 +110,7 @@ class Roles {
   Repairer repairer_{catalog_};
   CensusTaker census_taker_;
   Witness witness_;
+  Reseater reseater_;
   Collector collector_{catalog_, logs_, census_taker_, *engine_};
   DiskWatcher disk_watcher_;
   Scrubber scrubber_;

@@ -28,6 +28,21 @@ Result<typename Request::Reply> Ask(const ClientConfig& client, NodeId node, Req
   return DecodeReply<typename Request::Reply>(TRY(connection.Call(EncodeRequest(UserRequest(request)), deadline)));
 }
 
+// The nodes move seats by themselves, so the folder may not know who has them; and without etcd it cannot be told.
+std::vector<NodeId> FindMembers(const ClusterFolder& folder, const ClientConfig& client) {
+  const std::vector<NodeReport> reports = Survey(folder, client, client.cluster.AllNodes());
+  std::uint64_t latest = client.cluster.generation;
+  for (const NodeReport& report : reports) latest = std::max(latest, report.status.generation);
+  std::vector<NodeId> members;
+  for (const NodeReport& report : reports) {
+    const bool is_member = latest == client.cluster.generation
+                               ? client.cluster.EtcdPosition(report.id).has_value()
+                               : report.status.generation == latest && Ask(client, report.id, ShowCandidate());
+    if (is_member) members.push_back(report.id);
+  }
+  return members;
+}
+
 Result<etcd::Candidate> FindSurvivor(const ClientConfig& client, std::span<const NodeReport> members) {
   std::vector<etcd::Candidate> candidates;
   for (const NodeReport& member : members) {
@@ -36,7 +51,7 @@ Result<etcd::Candidate> FindSurvivor(const ClientConfig& client, std::span<const
     if (!candidate && candidate.error().kind == ErrorKind::kBadInput) return candidate;
     if (candidate) candidates.push_back(*std::move(candidate));
   }
-  if (!candidates.empty()) return etcd::ChooseSurvivor(candidates, members.size());
+  if (!candidates.empty()) return etcd::ChooseSurvivor(candidates, client.cluster.etcd.size());
   return Fail(ErrorKind::kAbort,
               "no node that runs a member of etcd answers and has a working disk; start at least one, on any machine "
               "that can take its address");
@@ -83,7 +98,6 @@ Result<> RefreshLocked(const ClusterFolder& folder, ClientConfig& client) {
 
 // As far as any node can say.
 std::set<NodeId> LackRoomForSeat(const ClientConfig& client) {
-  constexpr std::uint64_t kSeatBytes = 192 << 20;
   std::set<NodeId> nodes;
   for (const SurveyedNode& node : ClusterLink(client).Call(SurveyNodes()).value_or(SurveyNodes::Reply())) {
     if (node.load && node.load->free_disk_bytes < kSeatBytes) nodes.insert(node.id);
@@ -116,8 +130,7 @@ Result<std::optional<NodeId>> RecoverCluster(const ClusterFolder& folder) {
   if (read && !WitnessesOf(*read).empty() && !ClusterLink(client).Call(ReadWeightsRevision()))
     return OverruleWitnesses(client);
 
-  std::vector<NodeId> members;
-  for (const etcd::MemberAddress& member : client.cluster.etcd) members.push_back(member.node);
+  const std::vector<NodeId> members = FindMembers(folder, client);
   Result<NodeId> ordered = Fail(ErrorKind::kUnavailable, "etcd has not finished starting over; try again");
   for (const Deadline give_up = After(kRecoveryPatience); !Passed(give_up);
        std::this_thread::sleep_for(kPollInterval)) {

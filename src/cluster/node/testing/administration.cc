@@ -48,7 +48,7 @@ void Administration::RecoverWhenStuck(bool is_hasty) {
     bool has_quorum = false;
     // While a seat is being moved there is a voter fewer, so fewer lost disks than usual end the quorum.
     bool lacks_proof = is_hasty || (cluster_.config().generation > 0 && budget_.has_damaged());
-    for (const etcd::MemberAddress& member : cluster_.config().etcd) {
+    for (const etcd::MemberAddress& member : cluster_.latest_config().etcd) {
       const SimulatedProcess* process = cluster_.process(member.node);
       has_quorum |= !IsLost(member.node) && process != nullptr && process->votes();
       lacks_proof |= IsLost(member.node) || (process != nullptr && process->needs_recover());

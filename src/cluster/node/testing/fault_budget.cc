@@ -19,7 +19,7 @@ bool FaultBudget::Allows(const std::set<NodeId>& struck, const std::set<NodeId>&
   std::set<NodeId> all = struck;
   all.insert(broken.begin(), broken.end());
   if (leaving_) return all.size() == 1;
-  const auto has_seat = [&](NodeId node) { return config.EtcdPosition(node).has_value(); };
+  const auto has_seat = [&](NodeId node) { return cluster_.latest_config().EtcdPosition(node).has_value(); };
   return 2 * std::ranges::count_if(all, has_seat) < std::ssize(config.etcd);
 }
 

@@ -255,7 +255,7 @@ void FaultInjector::Vanish(NodeId node) {
 void FaultInjector::FlipInEtcd() {
   const std::vector<etcd::Entry> contents = cluster_.etcd().Contents();
   if (cluster_.has_site_etcd() || cluster_.config().etcd.size() == 1 || contents.empty()) return;
-  const NodeId node = AnyOf(dice_, cluster_.config().etcd).node;
+  const NodeId node = AnyOf(dice_, cluster_.latest_config().etcd).node;
   if (has_flipped_in_etcd_ || !budget_.Damage(node)) return;
   has_flipped_in_etcd_ = true;
   const etcd::Entry* entry = &AnyOf(dice_, contents);
@@ -270,7 +270,7 @@ void FaultInjector::FlipInEtcd() {
 // A job ends while a minority of the members is away. Then only they and one with an old disk are up.
 void FaultInjector::ReturnOldToMinority() {
   std::vector<NodeId> members;
-  for (const etcd::MemberAddress& member : cluster_.config().etcd) members.push_back(member.node);
+  for (const etcd::MemberAddress& member : cluster_.latest_config().etcd) members.push_back(member.node);
   members = Shuffled(dice_, members);
   const NodeId old = members.front();
   const std::span away = std::span(members).subspan(1, members.size() / 2);

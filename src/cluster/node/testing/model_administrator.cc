@@ -205,7 +205,7 @@ Result<> ModelAdministrator::Overrule(NodeId node) {
 }
 
 Result<> ModelAdministrator::Recover() {
-  const std::vector<etcd::MemberAddress> members = cluster_.config().etcd;
+  const std::vector<etcd::MemberAddress> members = cluster_.latest_config().etcd;
   std::vector<etcd::Candidate> candidates;
   for (const etcd::MemberAddress& member : members) {
     if (const Result<etcd::Candidate> candidate = Call(member.node, ShowCandidate())) candidates.push_back(*candidate);

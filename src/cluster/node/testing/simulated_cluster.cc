@@ -140,13 +140,17 @@ void SimulatedCluster::Breach(std::string what) {
   if (!breach_) breach_ = fmt::format("at {:.3f} s, {}", now() / 1.0s, what.substr(0, 2000));
 }
 
-// The nodes may know of a change whose reply the administrator never got.
-void SimulatedCluster::OnRestored() {
+const ClusterConfig& SimulatedCluster::latest_config() const {
   const ClusterConfig* latest = &config_;
   for (const SimulatedProcess* process : processes_) {
     if (process != nullptr && process->cluster().generation > latest->generation) latest = &process->cluster();
   }
-  was_restored_while_two_were_leaving_ |= latest->NodesIn(NodeState::kDraining).size() >= 2;
+  return *latest;
+}
+
+// The nodes may know of a change whose reply the administrator never got.
+void SimulatedCluster::OnRestored() {
+  was_restored_while_two_were_leaving_ |= latest_config().NodesIn(NodeState::kDraining).size() >= 2;
 }
 
 void SimulatedCluster::OnCrash(NodeId node) {

@@ -56,6 +56,8 @@ class SimulatedCluster : public schedule::testing::ComputeWorld {
   Result<Bytes> Ask(NodeId node, const Bytes& request, const std::string& user = "ann");
   // The administrator's copy, from which a node starts unless it has saved one of its own.
   ClusterConfig& config() { return config_; }
+  // That, or a later one that a running node has. The nodes move seats by themselves.
+  const ClusterConfig& latest_config() const;
   // As they now are in etcd.
   const std::map<RunId, RunEntry>& entries() const { return entries_; }
   // Whether etcd has ever lost a write to one of those.

@@ -43,6 +43,10 @@ Result<> SimulatedProcess::Open(schedule::testing::SimulatedNode& scheduler) {
   const auto count_breaks = [this] { return etcd_.starts(); };
   const auto count_lost_quorums = [this] { return member_ ? member_->lost_quorums() : 0; };
   const auto allegiance = [this] { return member_ ? member_->allegiance() : etcd::Allegiance(); };
+  const auto other_votes = [this] {
+    const std::shared_ptr<etcd::Member> member = member_;
+    return member ? member->OtherVotes() : etcd::Votes();
+  };
   roles_ = TRY(Roles::Start(config_, {wire_,
                                       store_,
                                       membership_,
@@ -54,7 +58,8 @@ Result<> SimulatedProcess::Open(schedule::testing::SimulatedNode& scheduler) {
                                       count_breaks,
                                       site_etcd_.has_value(),
                                       count_lost_quorums,
-                                      allegiance}));
+                                      allegiance,
+                                      other_votes}));
   return {};
 }
 

@@ -1,0 +1,41 @@
+# Overload must not feed itself
+
+**The problem** ([H370](bugs/H370-overload-outlasts-its-cause.md), [H186](bugs/H186-a-slow-etcd-counts-as-away.md)). 128 nodes that used half of five cores were confined to one for 40 s. With the five back, a tester saw no job end in 90 s.
+Each timeout closed a connection and made another, each late request was probed over a new one, and each lost lease moved work. Four places had an allowance of their own for large clusters, and none of those knew whether anything was slow.
+
+## What was built
+
+| Rule | Where | What went |
+|---|---|---|
+| One factor, from 1 to 16, stretches every timeout and retry. It follows the node's own late ticks, and the third slowest of its peers' answers | `health/strain.h`, `net/timeout_scale.h` | 4 ms for each node in the judge, in the gateway and in succession; the rule for hosts with over 64 nodes. What depends on size is now a fraction of the lease |
+| A timeout ends a request. The connection stays if the other host's kernel acknowledges it, since then only the program is slow | `IsAcknowledged`; links, handshakes, `etcd/connection_pool.h`, the client | A new handshake after each timeout, and after each "no leader" |
+| A probe uses the open connection, and a peer that is heard from has three times as long | `health/judge.cc` | A dial for each late request |
+| When many leases run out, a node's view holds those nodes for two more leases, unless they refuse a connection | `health/brake.h` | Nothing. Takeovers, repair and stewards needed no code, since a view may always lag |
+| While etcd is slow, two of a node's users' calls go to it at once, and its timeouts are twice its last answer | `etcd/turnstile.h`, `etcd/gateway.cc` | The fixed 2.5 s |
+
+The factor ignores peers that give no answer at all. Lifeguard counts those, but then a cut would slow the very verdicts that settle it, and a dead node would be replaced later than before.
+
+Two allowances stay, because one swamped peer strains nobody else: the scheduler's patience, which grows when a suspect turns out to be alive, and the rule that a run's fourth lead is replaced only for its lease.
+
+## Not built
+
+All by argument.
+
+| Option | Why not |
+|---|---|
+| Keep a node's incarnation through a lost lease | A virtual machine that is put back with its memory would keep proofs that its disk no longer bears out. The lost leases cost one write for each open run, and the proofs again |
+| Brake in the roster's publishers | They would rewrite each other's roster whenever they disagreed, and 0.6.0's always would |
+| One gRPC connection to each member; or only stewards talk to etcd | A new dependency or a new protocol, for the same few connections |
+
+## Measured
+
+See the bugs' pages.
+
+## Wrong guesses
+
+- "Starved nodes will see their own ticks late." Those that host etcd did, by 16 times. The rest mostly sleep, so the kernel wakes them soon: many stayed near 2, and went on giving up handshakes with the five that were swamped. So handshakes are kept too.
+- "A witness that is not strained may replace a silent lead." Two seconds after relief, one had calmed down while the lead, which hosted etcd, was still catching up. A witness now also waits while its own lease or many others have just run out.
+- "Held nodes can be dialled eight at a time." After relief every node held a hundred living ones. It is now one a second, and more only after a refusal.
+- "A strained node should tick often, to see when it is over." That is load too. In the simulator, stretching the tick and the disk's probe took the first seed's job from 11 s to 8.9.
+- "A late answer shows how slow etcd is." Without a quorum it takes 7 s to say so, and 80 listings that should fail together took over 35 s. Only successes count.
+- While etcd was away, every node asked all five members for the configuration every 3 s. In a large cluster one that has no seat now asks one node.
