@@ -30,6 +30,8 @@ bool ConfigRelay::is_current() const {
   return (own && caught_up_as_ == own->incarnation) || !Passed(current_until_);
 }
 
+bool ConfigRelay::is_alone() const { return !has_heard_ && config().AllNodes().size() > 1; }
+
 std::optional<ClusterConfig> ConfigRelay::LaterThan(std::uint64_t generation) const {
   const MutexLock lock(mutex_);
   return config_.generation > generation ? std::optional(config_) : std::nullopt;
@@ -42,10 +44,13 @@ std::vector<NodeId> ConfigRelay::Others(const ClusterConfig& own) {
 }
 
 void ConfigRelay::Ask(std::span<const NodeId> nodes, const std::stop_token& stop) {
+  bool has_heard = false;
   for (const auto& reply : Errand(peers_, stop).AskAll(nodes, ShowConfig{config().generation})) {
+    has_heard |= reply.has_value();
     if (reply && *reply && (*reply)->generation > config().generation)
       membership_.OfferConfig(ConfigTable::ValueOf(**reply));
   }
+  if (has_heard) NoteHeard();
 }
 
 // A handshake from every node is the last thing that the hosts of an overloaded etcd need.
@@ -64,11 +69,15 @@ void ConfigRelay::CatchUp(const std::stop_token& stop) {
   std::vector<NodeId> nodes = Others(own);
   std::erase_if(nodes, [&](NodeId node) { return own.EtcdPosition(node).has_value(); });
   nodes.resize(std::min(nodes.size(), kOthersAsked));
-  for (const etcd::MemberAddress& member : own.etcd) nodes.push_back(member.node);
+  for (const etcd::MemberAddress& member : own.etcd) {
+    if (member.node != peers_.self()) nodes.push_back(member.node);
+  }
   Ask(nodes, stop);
+  constexpr std::chrono::seconds kPauseWhileAlone{1};
+  const Deadline next = After(is_alone() ? kPauseWhileAlone : own.lease);
   const MutexLock lock(mutex_);
   if (registration) caught_up_as_ = registration->incarnation;
-  current_until_ = After(own.lease);
+  current_until_ = next;
 }
 
 }  // namespace tine

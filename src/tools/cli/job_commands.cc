@@ -83,23 +83,12 @@ Result<Manifest> AttendOnPrivateCluster(Job& job, RunService& home, const Flags&
       TRY(Attend(job, cluster->service(), interruption, console, /*destinations=*/nullptr, cluster.get())));
 }
 
-// Links are not followed, since one may lead to each night's build in turn.
-Hash OriginOf(const JobFlags& job) {
-  const auto whole = [](const std::filesystem::path& path) {
-    std::error_code error;
-    return std::filesystem::absolute(path, error).lexically_normal().string();
-  };
-  return HashValues("origin", whole(job.program), whole(job.tests.value_or("")));
-}
-
 Result<ExitCode> Run(const Flags& flags) {
   TRY(DiscardEarlierReports(flags.destinations, flags.job));
   const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster, flags.resources));
   Job job = TRY(Job::Prepare(flags.job, *service));
   Destinations destinations = flags.destinations;
   destinations.source_paths = job.source_paths();
-  destinations.origin = OriginOf(flags.job);
-  destinations.has_chosen_name = !flags.job.name.empty();
   TRY(PrepareDestinations(destinations));
   Console console;
   std::optional<Interruption> interruption;
@@ -180,8 +169,9 @@ std::string CheckTimeout(const std::string& text) {
 
 void AddJobOptions(CLI::App& command, Flags& flags) {
   JobFlags& job = flags.job;
-  command.add_option("PROGRAM", job.program, "Built with `tine c++`; its arguments follow --")
-      ->required()
+  command
+      .add_option("PROGRAM", job.program,
+                  "Built with `tine c++`, unless all tests are commands; its arguments follow --")
       ->type_name("");
   command.add_option("--tests", job.tests, "Run the program once for each test of this list, which is TOML")
       ->type_name("FILE");
@@ -249,6 +239,8 @@ void AddJobCommands(CommandLine& command_line) {
   const auto add = [&](const std::string& name, const std::string& description, auto action) -> CLI::App& {
     return command_line.Add(command_line.root(), name, description, [flags, action, &command_line] {
       flags->job.arguments = command_line.program_arguments();
+      const Destinations& to = flags->destinations;
+      flags->job.destinations = {to.out_folder, to.result_file, to.junit_file};
       return action(*flags);
     });
   };

@@ -8,9 +8,9 @@
 #include "toolchain/guest/linux/attributes.h"
 #include "toolchain/guest/linux/identity.h"
 #include "toolchain/guest/linux/mappings.h"
-#include "toolchain/guest/linux/published_files.h"
 #include "toolchain/guest/linux/scratch_files.h"
 #include "toolchain/guest/linux/stored_files.h"
+#include "toolchain/guest/linux/unstored_bytes.h"
 #include "toolchain/guest/linux/user_folder.h"
 #include "toolchain/guest/linux/working_folder.h"
 #include "toolchain/guest/numbers.h"
@@ -256,6 +256,7 @@ void WriteOrAppend(std::string_view name, std::uint64_t offset, std::span<const 
 
 std::uint64_t ReadFile(std::string_view name, std::uint64_t offset, std::span<char> bytes) {
   const std::uint64_t size_bytes = CallNode(Call::kReadFile, abi::FileAccess{ArrayOf(name), offset, ArrayOf(bytes)});
+  OverlayUnstored(name, offset, bytes.first(size_bytes));
   OverlaySharedMappings(name, offset, bytes.first(size_bytes));
   return size_bytes;
 }
@@ -263,7 +264,6 @@ std::uint64_t ReadFile(std::string_view name, std::uint64_t offset, std::span<ch
 bool RemoveFile(std::string_view name) {
   ForgetAttributes(PrivateString("/").append(name));  // If it was unlinked.
   ForgetStoredFile(name);
-  ForgetPublished(name);
   NoteScratchRemoved(name);
   return CallNode(Call::kRemoveFile, abi::FileAccess{ArrayOf(name)}) == 1;
 }
@@ -271,7 +271,6 @@ bool RemoveFile(std::string_view name) {
 bool RenameFile(std::string_view from, std::string_view to) {
   ForgetStoredFile(from);
   ForgetStoredFile(to);
-  NotePublishing(from, to);
   NoteScratchRenamed(from, to);
   return CallNode(Call::kRenameFile, abi::FileAccess{ArrayOf(from), 0, ArrayOf(to)}) == 1;
 }
