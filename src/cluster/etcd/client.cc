@@ -5,6 +5,7 @@
 #include "cluster/etcd/cross_check.h"
 #include "cluster/etcd/gateway_json.h"
 #include "cluster/etcd/prefix_watch.h"
+#include "cluster/etcd/queued_request.h"
 #include "cluster/etcd/space.h"
 
 namespace tine::etcd {
@@ -19,20 +20,22 @@ std::size_t FirstMember(const std::vector<MemberAddress>& members, NodeId self) 
 }  // namespace
 
 Client::Client(const std::vector<MemberAddress>& members, const Credentials& credentials, std::chrono::seconds lease,
-               std::size_t nodes, std::function<void(NodeId)> on_disagreement)
+               std::size_t nodes, std::function<void(NodeId)> on_disagreement, const TimeoutScale& timeout_scale)
     : self_(std::get<NodeId>(credentials.identity())),
       renewal_patience_(std::chrono::milliseconds(lease) / 4),
-      gateway_(std::make_unique<Gateway>(members, FirstMember(members, self_), credentials, nodes)),
+      gateway_(std::make_unique<Gateway>(members, FirstMember(members, self_), credentials,
+                                         GatewayOptions{nodes, lease, timeout_scale})),
       check_(std::make_unique<CrossCheck>(*gateway_, std::move(on_disagreement))) {}
 
 Client::Client(const SiteEtcd& site, NodeId self, std::chrono::seconds lease, std::size_t nodes,
-               std::function<void(NodeId)> on_disagreement)
+               std::function<void(NodeId)> on_disagreement, const TimeoutScale& timeout_scale)
     : self_(self),
       // If it is slow, it may be so on every member. A renewal then gets as long as any other call.
       renewal_patience_(
           std::clamp(Gateway::kPatience, std::chrono::milliseconds(lease) / 4, std::chrono::milliseconds(lease) / 2)),
-      gateway_(std::make_unique<Gateway>(site.Members(), std::to_underlying(self), site, nodes,
-                                         site.prefix + "marks/" + ToString(self))),
+      gateway_(std::make_unique<Gateway>(
+          site.Members(), std::to_underlying(self), site,
+          GatewayOptions{nodes, lease, timeout_scale, site.prefix + "marks/" + ToString(self)})),
       check_(std::make_unique<CrossCheck>(*gateway_, std::move(on_disagreement))) {}
 
 void Client::SetMembers(const std::vector<MemberAddress>& members) {
@@ -42,6 +45,14 @@ void Client::SetMembers(const std::vector<MemberAddress>& members) {
 Client::~Client() = default;
 
 Result<Outcome> Client::Commit(const Transaction& transaction) {
+  const Deadline::duration waited = QueuedRequest::TimeWaited();
+  const Deadline arrival = QueuedRequest::Now() - waited;
+  std::optional<Turnstile::Turn> turn;
+  std::optional<QueuedRequest> queued;
+  if (waited > Deadline::duration()) {
+    turn.emplace(gateway_->turnstile());
+    queued.emplace(arrival);
+  }
   Outcome outcome = TRY(check_->Commit(transaction)).outcome;
   if (gateway_->is_sites()) TRY(gateway_->CheckProgress());
   return outcome;
@@ -75,6 +86,7 @@ Result<> Client::CheckRoom() {
     Result<Gateway::Line> line = gateway_->Open({});
     const Result<Space> space = line ? ReadSpace(*line->connection) : std::unexpected(line.error());
     if (space) space_ = std::make_unique<Space>(*space);
+    if (space || (line && line->connection->is_late())) gateway_->GiveBack(*std::move(line));
     space_stands_until_ = After(kSpaceStands);
   }
   return space_ ? space_->CheckRoom() : Result<>();

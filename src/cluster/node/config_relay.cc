@@ -37,24 +37,42 @@ std::optional<ClusterConfig> ConfigRelay::LaterThan(std::uint64_t generation) co
   return config_.generation > generation ? std::optional(config_) : std::nullopt;
 }
 
-void ConfigRelay::CatchUp(const std::stop_token& stop) {
-  const ClusterConfig own = config();
-  const std::optional<etcd::Registration> registration = membership_.registration();
-  constexpr std::size_t kOthersAsked = 3;
-  // The members may all have lost power before they saved it, or be out of reach.
+std::vector<NodeId> ConfigRelay::Others(const ClusterConfig& own) {
   std::vector<NodeId> nodes = Rank(KeyFor(PlacementKey{++rounds_}, peers_.self()), own.AllNodes());
-  std::erase_if(nodes, [&](NodeId node) { return node == peers_.self() || own.EtcdPosition(node); });
-  nodes.resize(std::min(nodes.size(), kOthersAsked));
-  for (const etcd::MemberAddress& member : own.etcd) {
-    if (member.node != peers_.self()) nodes.push_back(member.node);
-  }
+  std::erase(nodes, peers_.self());
+  return nodes;
+}
+
+void ConfigRelay::Ask(std::span<const NodeId> nodes, const std::stop_token& stop) {
   bool has_heard = false;
-  for (const auto& reply : Errand(peers_, stop).AskAll(nodes, ShowConfig{own.generation})) {
+  for (const auto& reply : Errand(peers_, stop).AskAll(nodes, ShowConfig{config().generation})) {
     has_heard |= reply.has_value();
     if (reply && *reply && (*reply)->generation > config().generation)
       membership_.OfferConfig(ConfigTable::ValueOf(**reply));
   }
   if (has_heard) NoteHeard();
+}
+
+// A handshake from every node is the last thing that the hosts of an overloaded etcd need.
+void ConfigRelay::AskAround(const std::stop_token& stop) {
+  constexpr std::size_t kLargestSmallCluster = 32;
+  const ClusterConfig own = config();
+  if (own.nodes.size() <= kLargestSmallCluster || own.EtcdPosition(peers_.self())) return CatchUp(stop);
+  if (const std::vector<NodeId> others = Others(own); !others.empty()) Ask({others.data(), 1}, stop);
+}
+
+void ConfigRelay::CatchUp(const std::stop_token& stop) {
+  const ClusterConfig own = config();
+  const std::optional<etcd::Registration> registration = membership_.registration();
+  constexpr std::size_t kOthersAsked = 3;
+  // The members may all have lost power before they saved it, or be out of reach.
+  std::vector<NodeId> nodes = Others(own);
+  std::erase_if(nodes, [&](NodeId node) { return own.EtcdPosition(node).has_value(); });
+  nodes.resize(std::min(nodes.size(), kOthersAsked));
+  for (const etcd::MemberAddress& member : own.etcd) {
+    if (member.node != peers_.self()) nodes.push_back(member.node);
+  }
+  Ask(nodes, stop);
   constexpr std::chrono::seconds kPauseWhileAlone{1};
   const Deadline next = After(is_alone() ? kPauseWhileAlone : own.lease);
   const MutexLock lock(mutex_);

@@ -104,7 +104,8 @@ Result<std::unique_ptr<Roles>> Roles::Start(const NodeConfig& config, const Surr
   surroundings.membership.OnConfig(std::bind_front(&Roles::OnConfig, roles.get()));
   surroundings.membership.OnConfig([&relay = roles->config_relay_](std::string_view /*value*/) { relay.NoteHeard(); });
   surroundings.membership.OnHealthReports(std::bind_front(&Roles::OnHealthReports, roles.get()));
-  roles->health_.Start(std::bind_front(&Peers::SetSilent, &roles->peers_));
+  roles->health_.Start({std::bind_front(&Peers::SetSilent, &roles->peers_),
+                        std::bind_front(&Engine::ScaleTimeouts, roles->engine_.get())});
   return roles;
 }
 
@@ -144,6 +145,7 @@ Roles::Roles(const NodeConfig& config, const Surroundings& surroundings, std::un
       leads_(catalog_, *engine_, config.slots),
       census_taker_(catalog_, eras_, proved_, config_relay_, surroundings.allegiance),
       witness_(catalog_, surroundings.store, eras_, proved_, config_relay_, etcd_is_sites_),
+      reseater_(catalog_, proved_, configs_, config_relay_, etcd_is_sites_ ? nullptr : surroundings.other_votes),
       disk_watcher_(*vault_, FoldersBesideVault(config), surroundings.membership),
       scrubber_(*vault_, logs_, config.scrub_bytes_per_second,
                 [this, slots = config.slots] { return engine_->workload().busy_slots >= slots; }),
@@ -195,11 +197,12 @@ void Roles::OnConfig(std::string_view value) {
   bin_.SetRetention(cluster_.retention);
   task_services_.SetListedTools(cluster_);
   config_relay_.SetConfig(cluster_);
-  OnMembership(registered_);
+  WeighHealth();
+  ApplyView();
 }
 
 void Roles::OnMembership(const etcd::LiveNodes& live) {
-  registered_ = live;
+  registered_ = health_.WithHeldNodes(live);
   WeighHealth();
   ApplyView();
 }

@@ -6,6 +6,7 @@
 #include "cluster/node/etcd_breaks.h"
 #include "cluster/node/peer_service.h"
 #include "cluster/node/repairer.h"
+#include "cluster/node/reseater.h"
 #include "cluster/node/steward.h"
 #include "cluster/node/task_services.h"
 #include "cluster/node/user_service.h"
@@ -29,6 +30,7 @@ class Roles {
     bool etcd_is_sites = false;
     EtcdBreaks::Counter count_lost_quorums;  // May be empty. See etcd::Member::lost_quorums.
     CensusTaker::AskMember allegiance;       // Likewise.
+    Reseater::AskMember other_votes;         // Likewise.
   };
 
   static Result<std::unique_ptr<Roles>> Start(const NodeConfig& config, const Surroundings& surroundings);
@@ -73,7 +75,7 @@ class Roles {
   std::atomic<Deadline> orders_expire_at_;
   std::atomic<std::uint64_t> config_confirmed_at_ = 0;  // By the count of its connections' breaks.
   ClusterConfig cluster_;                               // These belong to those handlers.
-  etcd::LiveNodes registered_;
+  etcd::LiveNodes registered_;                          // With those that the health::Brake holds.
   etcd::HealthReports reports_;
   health::Verdicts verdicts_;
   std::set<NodeId> failed_;
@@ -110,6 +112,7 @@ class Roles {
   TombstoneMover tombstone_mover_{table_, proved_, census_, peers_};
   CensusTaker census_taker_;
   Witness witness_;
+  Reseater reseater_;
   Collector collector_{catalog_, logs_, census_taker_, *engine_};
   DiskWatcher disk_watcher_;
   Scrubber scrubber_;

@@ -12,7 +12,7 @@ SimulatedProcess::SimulatedProcess(SimulatedEtcd& etcd, NodeConfig config, std::
       config_(std::move(config)),
       site_etcd_(site_etcd),
       wire_(etcd.threads(), config_.id, std::move(directory)),
-      connection_(etcd, config_.id,
+      connection_(etcd, config_.id, wire_.timeout_scale(),
                   [this](NodeId member) {
                     if (!site_etcd_) wire_.Send(member, Channel::kEtcd, {});
                   }),
@@ -43,6 +43,10 @@ Result<> SimulatedProcess::Open(schedule::testing::SimulatedNode& scheduler) {
   const auto count_breaks = [this] { return etcd_.starts(); };
   const auto count_lost_quorums = [this] { return member_ ? member_->lost_quorums() : 0; };
   const auto allegiance = [this] { return member_ ? member_->allegiance() : etcd::Allegiance(); };
+  const auto other_votes = [this] {
+    const std::shared_ptr<etcd::Member> member = member_;
+    return member ? member->OtherVotes() : etcd::Votes();
+  };
   roles_ = TRY(Roles::Start(config_, {wire_,
                                       store_,
                                       membership_,
@@ -54,7 +58,8 @@ Result<> SimulatedProcess::Open(schedule::testing::SimulatedNode& scheduler) {
                                       count_breaks,
                                       site_etcd_.has_value(),
                                       count_lost_quorums,
-                                      allegiance}));
+                                      allegiance,
+                                      other_votes}));
   return {};
 }
 
