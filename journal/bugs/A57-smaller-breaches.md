@@ -1,6 +1,6 @@
 # A57: `usage` is low after a kill, and `stepi` may not move
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** a reader of the journal, which admitted five smaller breaches.
 
@@ -9,12 +9,8 @@ Not tried: a `submit` on full disks that exits with 2; a job that is purged befo
 
 **Cause:** Saved progress has no total of processor time. For `stepi`, see [NOP1](NOP1-breakpoint-counted-twice-again.md). By reading, `SubmitUploads` passes on `kNotFound` once its last upload has been dropped.
 
-**Fix:** Before a `stepi` or `nexti`, gdb now has the instruction's other watchpoints reported: see [incomplete-answers.md](../incomplete-answers.md). None was tried for `usage`, for lack of time.
+**Fix:** Before a `stepi` or `nexti`, gdb now has the instruction's other watchpoints reported: see [incomplete-answers.md](../incomplete-answers.md). Saved progress has the processor time of each life of each node: see [shown.md](../shown.md).
 
-**Test:** `tests/bounds/test_usage_after_a_kill.py` is expected to fail. `tests/debugging/test_debug_changes.py::test_stepi_moves_though_a_second_watchpoint_is_silent` fails without the fix.
+**Test:** `tests/bounds/test_usage_after_a_kill.py` and `tests/debugging/test_debug_changes.py::test_stepi_moves_though_a_second_watchpoint_is_silent`.
 
 **Cost:** None.
-
-**Breaks:** P122.
-
-**Known issue:** `usage` omits the processor time of a node that was killed during a run.
