@@ -1,6 +1,8 @@
 """A30: what open runs store counts against their user's quota, and a run that passes it is aborted."""
 
 import json
+import re
+import subprocess
 
 import pytest
 
@@ -47,3 +49,44 @@ def test_a_run_that_passes_the_quota_with_anothers_packs_is_aborted_and_keeps_it
     assert len(passed) >= 3 and all(len(outcome.files[f"{name}/wave"]) == 8 * MIB for name in passed)
     assert verdicts(alice, first)["hung"] == "running"
     alice.check("cancel", first)
+
+
+JOINS_AND_WAITS = r"""#include <tine/tine.h>
+#include <cstdio>
+#include <random>
+#include <string>
+int main(int, char** argv) {
+  for (int child = 0; child < 6; ++child) {
+    tine::fork([&] {
+      std::mt19937_64 random(child);
+      FILE* out = argv[1] == std::string("text") ? stdout : fopen(std::to_string(child).c_str(), "w");
+      for (int words = 0; words < 1 << 20; ++words) {
+        const unsigned long word = random();
+        fwrite(&word, sizeof word, 1, out);
+      }
+      fflush(out);
+    }).join();
+  }
+  getchar();
+}"""
+
+
+@pytest.mark.parametrize("output", ["text", "files"])
+def test_a_run_that_fits_is_not_aborted_by_a_new_lead_or_in_a_replay(output, start_cluster, compile_program):
+    """B450: it stores 48 MiB."""
+    cluster = start_cluster(3, "--slots", 1, "--memory", "512M")
+    alice = add_user(cluster, "alice")
+    cluster.check("cluster", "quota", "--user", "alice", "--bytes", "70M")
+    running = alice.start_run(compile_program(JOINS_AND_WAITS), "--", output, stdin=subprocess.PIPE, keep_stdout=False)
+    run = wait_until(running.run_id, "it is accepted")
+
+    def await_saved(tasks):
+        saved = re.compile(rf"{run}: (its progress is saved, with (\d+) tasks|aborted)")
+        wait_until(lambda: any(not count or int(count) >= tasks for _, count in saved.findall(cluster.node_logs())), "they are saved")
+
+    await_saved(6)
+    cluster.restart(cluster.lead_of(run))
+    running.process.stdin.close()
+    outcome = running.wait()
+    assert outcome.code == 0, outcome.stderr
+    alice.check("replay", run, "--batch", keep_stdout=False)

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/catalog/scratch_run.h"
+
 namespace tine {
 
 std::uint64_t UserUsage::bytes() const {
@@ -25,7 +27,8 @@ UsageLedger::Charge UsageLedger::Charge::Of(const RunEntry& entry) {
                 .cpu_time = std::chrono::ceil<std::chrono::milliseconds>(std::max(entry.task_cpu_time, {}))};
   if (!charge.is_listed && !charge.was_removed) return charge;
   if (entry.trail) charge.output_bytes = entry.trail->files.size_bytes();
-  if (entry.progress && entry.stage == RunStage::kOpen) charge.output_bytes += entry.progress->bytes;
+  if (entry.progress && entry.stage == RunStage::kOpen && !IsScratchRun(entry))
+    charge.output_bytes += entry.progress->bytes;
   for (const Part& part : entry.parts) {
     if (part.is_output()) {
       charge.output_bytes += part.bytes();

@@ -44,11 +44,20 @@ Result<SavedProgress> ProgressKeeper::Load(const ProgressPlace& place, BlobSourc
     packs_.Add(contents, holders);
     return Result<>();
   }));
-  for (const PackContents& contents : packs_.List(writer_.pack_count()).first) writer_.Add(contents);
+  for (const PackContents& contents : packs_.List(writer_.pack_count()).first) AddPack(contents);
   const std::vector<schedule::Finished> quick_answers = TRY(saved.ReadQuickAnswers(source));
   const MutexLock lock(mutex_);
   saved_children_ = writer_.WholeChildren(quick_answers);
   return saved;
+}
+
+// Its user is charged for what the run's record will keep, and that has a pack only for a file which no earlier one
+// has. Text is charged as it is published.
+void ProgressKeeper::AddPack(const PackContents& contents) {
+  writer_.Add(contents);
+  const std::size_t known = packed_files_.size();
+  for (const FileRef& file : contents.files) packed_files_.insert(std::hash<Hash>()(file.root));
+  if (packed_files_.size() > known) charged_pack_bytes_ += contents.pack.file.size;
 }
 
 void ProgressKeeper::SetLastSaved(RunRecord published) {
@@ -174,10 +183,10 @@ Result<> ProgressKeeper::Save(const std::stop_token& stop) {
   Snapshot snapshot = TRY(take_snapshot_(*tails));
 
   const std::vector<Member> placed_on = packs_.PlaceRecord({});
-  for (const PackContents& contents : fresh) writer_.Add(contents);
+  for (const PackContents& contents : fresh) AddPack(contents);
   const std::vector<FileRef> files =
       TRY(writer_.Write(snapshot.published, snapshot.quick_answers, std::move(holders), *tails, snapshot.cpu_shares));
-  stored_bytes_ = packs_.size_bytes();
+  stored_bytes_ = charged_pack_bytes_;
   for (const FileRef& file : files) stored_bytes_ += file.size;
   RunEntry proposed = entry_.read();
   proposed.progress = {.file = files.back(),

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <thread>
+#include <unordered_set>
 
 #include "base/wakeup.h"
 #include "cluster/catalog/saved_progress.h"
@@ -59,6 +60,7 @@ class ProgressKeeper {
   void Reopen();
 
  private:
+  void AddPack(const PackContents& contents);
   void Start() REQUIRES(mutex_);
   void Run(const std::stop_token& stop);
   bool IsOutOfDate();
@@ -83,6 +85,8 @@ class ProgressKeeper {
   std::size_t saved_tasks_ = 0;
   Count saved_count_ = 0;
   std::uint64_t sent_count_ = 0;
+  std::unordered_set<std::size_t> packed_files_;  // By the start of their hashes.
+  std::uint64_t charged_pack_bytes_ = 0;
   std::uint64_t stored_bytes_ = 0;
   LogGeneration saved_log_;
   std::vector<FileRef> saved_files_;

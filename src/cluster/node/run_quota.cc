@@ -1,12 +1,13 @@
 #include "cluster/node/run_quota.h"
 
+#include "cluster/catalog/scratch_run.h"
 #include "cluster/node/indexer.h"
 
 namespace tine {
 
 // A run of an earlier level was accepted with the promise that no quota would stop it.
 bool RunQuota::Applies(const RunEntry& entry) const {
-  return entry.level >= kLevelOfCommands && !entry.spec.excerpt &&
+  return entry.level >= kLevelOfCommands && !IsScratchRun(entry) &&
          catalog_.applied.config().quota_bytes.contains(entry.spec.user);
 }
 
