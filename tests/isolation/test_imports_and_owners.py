@@ -5,6 +5,7 @@ import json
 import pytest
 
 from harness.examples import EXAMPLES
+from harness.forgetting import back_up, data_of, restart_together
 from harness.listed import write_list
 from harness.noise import NOISE
 from harness.processes import wait_until
@@ -143,3 +144,32 @@ def test_a_user_who_imported_a_run_and_removed_it_does_not_get_its_copy(start_cl
     bob.check("rm", bob.check("import", tmp_path / "export").strip())
     new.check("import", tmp_path / "export")
     assert list(owners(new).values()) == ["alice"]
+
+
+@pytest.mark.parametrize("cluster_is", ["new", "the one that lost it"])
+def test_a_run_from_a_removed_nodes_disk_stays_assigned_and_removed(cluster_is, start_cluster, tmp_path):
+    """S450"""
+    farm = start_cluster(3, "--slots", 1)
+    farm.check("rm", farm.run(EXAMPLES / "hello").result["run"])
+    put_back = back_up(farm, ["n0", "n1"])
+    run = add_user(farm, "alice").run(EXAMPLES / "hello").result["run"]
+    farm.check("export", run, tmp_path / "backup")
+    farm.down()
+    disk = data_of(farm, "n2")
+    if cluster_is == "new":
+        farm = start_cluster(1, "--slots", 1)
+    else:
+        put_back()
+        restart_together(farm, "n0", "n1")
+        for words in ["recover"], ["remove", "--force", "--node", "n2"], ["add"]:
+            farm.check("cluster", *words)
+    (copy,) = farm.check("import", disk).split()
+    farm.check("cluster", "assign", copy, "--user", "bob")
+    farm.check("import", tmp_path / "backup")
+    assert owners(farm) == {copy: "bob"}
+    farm.check("rm", copy)
+    assert farm.check("import", disk) == ""
+    farm.check("bin", "purge", copy)
+    assert farm.check("import", disk) == ""
+    farm.check("import", tmp_path / "backup")
+    assert list(owners(farm).values()) == ["bob"]

@@ -79,9 +79,13 @@ Result<std::optional<RunEntry>> FindOriginal(const Catalog& catalog, const Submi
   JobParts job = TRY(JobParts::Of(request.spec, {}));
   job.parts.push_back(ending.results);
   const RunEntry exported{.spec = {.job = job.job}, .parts = job.parts, .status = ending.status, .gist = ending.gist};
-  const RunEntry original = TRY(catalog.table.Read(ending.original_id.front())).entry;
-  const bool says_nothing = original.stage == RunStage::kRemoved && original.Fingerprint().empty();
-  if (says_nothing || original.Fingerprint() == exported.Fingerprint()) return original;
+  constexpr std::size_t kFirstIds = 2;  // The export's, and the one that a run from a removed node's disk is given.
+  for (const RunId id : ending.original_id | std::views::take(kFirstIds)) {
+    if (id == request.run) continue;
+    const RunEntry original = TRY(catalog.table.Read(id)).entry;
+    const bool says_nothing = original.stage == RunStage::kRemoved && original.Fingerprint().empty();
+    if (says_nothing || original.Fingerprint() == exported.Fingerprint()) return original;
+  }
   return std::nullopt;
 }
 

@@ -5,8 +5,8 @@
 
 namespace tine {
 
-// For an import under another id than the export's: the entry or tombstone that has that id, unless it is another
-// run's.
+// For an import: the entry or tombstone that the run first had here, if that is under another id. It is the export's
+// id, or else the next.
 Result<std::optional<RunEntry>> FindOriginal(const Catalog& catalog, const SubmitRun& request);
 
 // Of the run that `user` submits. It is theirs, unless the administrator imports it. It then has the owner that the

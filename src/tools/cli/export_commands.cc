@@ -110,7 +110,9 @@ unsigned CountIdsBeforeCopy(RunService& service, const Manifest& manifest) {
   RunId id = manifest.id;
   for (unsigned looked = 0; looked <= kIdsLookedAt; ++looked, id = service.IdAfter(id)) {
     const Result<Manifest> present = service.Describe(id);
-    if (!present && present.error().kind != ErrorKind::kNotFound) break;
+    // A run that was lost here leaves no trace under its own id.
+    const bool is_lost = !present && looked == 0 && present.error().kind == ErrorKind::kAbort;
+    if (!present && !is_lost && present.error().kind != ErrorKind::kNotFound) break;
     if (present && !present->files_expired && Encode(present->record) == Encode(manifest.record)) return looked;
   }
   return 0;
@@ -173,7 +175,7 @@ Result<RunId> ImportFromDisks(const RemovedNodes& nodes, const RemovedNodes::Wan
 // A run of which some part is missing must not keep back the others.
 Result<ExitCode> ImportDataFolders(const RemovedNodes& nodes, const Flags& flags) {
   const std::vector<Fd> locks = TRY(nodes.Lock());
-  const std::vector<RemovedNodes::Wanted> runs = TRY(nodes.ListWanted());
+  const std::vector<RemovedNodes::Wanted> runs = TRY(nodes.ListWanted(*TRY(OpenService(flags.cluster))));
   Console console;
   if (runs.empty()) console.Say(fmt::format("tine: {} has no finished run that is missing", flags.file.native()));
   std::size_t failed = 0;

@@ -253,7 +253,7 @@ class ClusterService : public RunService {
   ClusterService(NodeId self, ClusterLink::Door door) : open_remaker_(RefuseToRemake), link_(self, std::move(door)) {}
 
   RunId NewId() const override { return MarkIfRefused(NewRunId(identity_.value_or(Hash()))); }
-  RunId IdAfter(RunId taken) const override { return MarkIfRefused(IdOfCopy(taken, identity_.value_or(Hash()))); }
+  RunId IdAfter(RunId taken) const override { return MarkIfRefused(FirstIdOfCopy(taken)); }
 
   Result<> Store(const RunSpec& spec, const FileRef& file, BlobSource& source) override {
     return StoreAll(spec, {&file, 1}, source);
@@ -297,13 +297,12 @@ class ClusterService : public RunService {
       const FileRef& landmark = SetOf(group) == 0 ? results.file : part.file;
       TRY(Put(uploads_.emplace_back(part, TRY(ListFiles(part, blobs)), &blobs, landmark)));
     }
-    TRY(SubmitUploads(
-        {.run = manifest.id,
-         .spec = manifest.spec,
-         .imported = {{.status = manifest.record.status,
-                       .gist = manifest.record.gist(),
-                       .task_cpu_time = manifest.record.stats.task_cpu_time,
-                       .original_id = original == manifest.id ? std::vector<RunId>() : std::vector{original}}}}));
+    TRY(SubmitUploads({.run = manifest.id,
+                       .spec = manifest.spec,
+                       .imported = {{.status = manifest.record.status,
+                                     .gist = manifest.record.gist(),
+                                     .task_cpu_time = manifest.record.stats.task_cpu_time,
+                                     .original_id = {original, FirstIdOfCopy(original)}}}}));
     TRY(Wait(manifest.id, {}));
     return {};
   }
@@ -434,6 +433,7 @@ class ClusterService : public RunService {
   }
 
  private:
+  RunId FirstIdOfCopy(RunId run) const { return IdOfCopy(run, identity_.value_or(Hash())); }
   RunId MarkIfRefused(RunId drawn) const {
     return refused_in_ ? MarkWithEra(drawn, std::to_underlying(*refused_in_), identity_.value_or(Hash())) : drawn;
   }

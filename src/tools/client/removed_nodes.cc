@@ -127,27 +127,33 @@ Result<std::vector<Fd>> RemovedNodes::Lock() const {
   return locks;
 }
 
-Result<std::vector<RemovedNodes::Wanted>> RemovedNodes::ListWanted() const {
+Result<std::vector<RemovedNodes::Wanted>> RemovedNodes::ListWanted(const RunService& target) const {
   std::set<RunId> runs;
   for (const fs::path& folder : data_folders) {
     for (const RunSummary& run : TRY(TRY(Vault::Open(folder / kVaultFolder))->ListManifests())) runs.insert(run.id);
   }
   std::optional<ClusterLink> link;
   if (!cluster_folder.empty()) link.emplace(TRY(ClientConfig::Load(cluster_folder)));
+  const auto find = [&](RunId run) -> Result<RunEntry> {
+    return link ? link->Call(FindRun{run, /*was_accepted=*/true}) : Fail(ErrorKind::kAbort, "");
+  };
+  const auto was_removed = [](const Result<RunEntry>& found) {
+    return !found && found.error().kind == ErrorKind::kNotFound;
+  };
   std::vector<Wanted> wanted;
   for (const RunId run : runs) {
     const std::optional<RunEntry> held = TRY(StoppedNodes(data_folders).FindEntry(run));
     if (!held || held->results() == nullptr || held->removed() || held->spec.excerpt) continue;
-    const Result<RunEntry> found = link ? link->Call(FindRun{run, /*was_accepted=*/true}) : Fail(ErrorKind::kAbort, "");
-    if (!found && found.error().kind == ErrorKind::kNotFound) continue;  // Only a removal gives that.
+    const Result<RunEntry> found = find(run);
+    if (was_removed(found)) continue;
     if (!found && found.error().kind == ErrorKind::kAbort) {
-      wanted.push_back({run});
+      if (!was_removed(find(target.IdAfter(run)))) wanted.push_back({run});
       continue;
     }
     const RunEntry known = TRY(found);
     const bool is_same = known.HasResultsOf(*held);
     if (known.stage != RunStage::kSettled || (!known.has_lost_part && (is_same || IsAnswer(known.status)))) continue;
-    wanted.push_back({run, is_same});
+    if (is_same || !was_removed(find(target.IdAfter(run)))) wanted.push_back({run, is_same});
   }
   return wanted;
 }

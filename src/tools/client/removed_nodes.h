@@ -24,8 +24,9 @@ struct RemovedNodes {
     RunId run{};
     bool mends = false;  // The cluster has this very result, but has lost a part of it.
   };
-  // The runs of which they have results, but for those that the cluster has whole or has removed.
-  Result<std::vector<Wanted>> ListWanted() const;
+  // The runs of which they have results, but for those that the cluster has whole or has removed, under their
+  // own ids or those that an earlier import into `target` gave them.
+  Result<std::vector<Wanted>> ListWanted(const RunService& target) const;
   // It only reads.
   std::unique_ptr<RunService> OpenService(OpenRemaker open_remaker) const;
 };
