@@ -1,7 +1,7 @@
 find_package(spdlog REQUIRED)
 tine_library(engine
   SOURCES attempt_checkpoints.cc checkpoint_file.cc checkpoint_service.cc checkpoint_store.cc
-          answer.cc attempt.cc child_states.cc companions.cc cores.cc driver.cc fold_tree.cc histories.cc job_history.cc
+          answer.cc attempt.cc child_states.cc companions.cc cores.cc driver.cc ended_children.cc fold_tree.cc histories.cc job_history.cc
           joined_children.cc kept_program.cc lane.cc leadership.cc led_run.cc
           program_cache.cc runners.cc salvage_reader.cc save_task.cc saved_answers.cc site_folds.cc site_reader.cc task_threads.cc test_log_copier.cc transfers.cc
   LINKS tine_schedule tine_task tine_run spdlog::spdlog)

@@ -5,6 +5,7 @@
 #include "compute/engine/answer.h"
 #include "compute/engine/child_states.h"
 #include "compute/engine/driver.h"
+#include "compute/engine/ended_children.h"
 #include "compute/engine/salvage_reader.h"
 #include "compute/engine/save_task.h"
 #include "compute/engine/saved_answers.h"
@@ -159,6 +160,7 @@ class Led final : public LedRun {
 
   void Restore(NodeId maker, std::vector<schedule::Finished> answers) override {
     const Account::Scope scope(account());
+    ended_.Restore(answers);
     driver_.Tell([&](Scheduler& scheduler) { scheduler.Restore(run_, epoch_, maker, answers); });
   }
 
@@ -183,6 +185,7 @@ class Led final : public LedRun {
   }
 
   void RestoreQuickAnswers(std::vector<schedule::Finished> answers) override {
+    ended_.Restore(answers);
     const MutexLock lock(verdicts_mutex_);
     earlier_quick_answers_ = std::move(answers);
   }
@@ -329,6 +332,7 @@ class Led final : public LedRun {
     activity.children = StatesOf(started, [&](const schedule::StartedChild& child) {
       return ReadVerdict(child, is_joined(child.number) || Passed(enough) ? nullptr : &reader);
     });
+    activity.children = ended_.Complete(std::move(activity.children), joined + IndexesOf(DroppedChildren()));
     const MutexLock lock(verdicts_mutex_);
     std::erase_if(verdicts_, [&](const auto& one) { return !one.second.result.test && is_joined(one.first); });
     return activity;
@@ -437,6 +441,7 @@ class Led final : public LedRun {
   std::shared_ptr<Site> site_;
   std::shared_ptr<Leadership> leadership_;
   AnswerReader reader_;
+  mutable EndedChildren ended_;
   mutable Mutex verdicts_mutex_;
   struct Verdict {
     TaskResult result;
