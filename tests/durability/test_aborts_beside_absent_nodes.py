@@ -90,11 +90,13 @@ def test_a_new_lead_neither_goes_on_nor_aborts_without_the_holders_of_shown_text
         run = cluster.submit(compile_program(PRINTS_AND_HANGS))
         shown = wait_until(lambda: cluster("logs", run).stdout, "its text is shown")
         holders = holders_of(cluster, "the number is 42")
-        absent = {cluster.lead_of(run), *holders}
-        for node in absent:
+        lead = cluster.lead_of(run)
+        absent = {lead, *holders}
+        for node in *(absent - {lead}), lead:
             cluster.kill(node)
         waits = re.compile(r"waits for its saved tasks and text on (n[^;]*);")
-        wait_until(lambda: waits.search(cluster("logs", run).stderr), "a new lead waits")
+        # They are also the nodes that would have its input log, for which a lead asks first.
+        wait_until(lambda: re.search("waits for (its saved tasks|the copy of its input log)", cluster("logs", run).stderr), "a new lead waits")
         cancelled = cluster("cancel", run)
         named = waits.search(cancelled.stderr)
         assert cancelled.code == 4 and named, cancelled

@@ -1,5 +1,6 @@
 """A job that is aborted because etcd has gone back keeps what any aborted run does."""
 
+import re
 import shutil
 
 import pytest
@@ -26,6 +27,8 @@ def test_the_tests_that_had_been_saved_are_kept(how, start_cluster, compile_prog
     restore = back_up(cluster, NODES, "etcd")
     assert cluster.run(compile_program(SUBJECT)).code == 0  # By this the nodes notice a restore, however recent the backup.
     wait_until(lambda: "is saved, with 3 tasks" in cluster.node_logs(), "three tests are saved")
+    # That count includes a test that was packed twice.
+    wait_until(lambda: re.search('"late".*"passed"', cluster("tests", run, "--json").stdout), "the last is one of them")
     steps = wait_until(lambda: len(shown := cluster.steps(run)) == 2 and shown, "two tests are joined")
 
     cluster.down()
