@@ -590,3 +590,24 @@ Another upgraded a cluster of 1f509984 node by node under load; ran a night unde
 
 The same record, with a new seed: 8,058 commands and 88 faults. 106 promises of the list held, P75 was not judged, and four were broken: P8 where the only holder of shown text never returns (L193), P58 (NNI5), and P65 and P70 (H108).
 It also showed the cost of [L181](bugs/L181-reports-place-was-emptied-unchecked.md). The upgrade and the restored night held again.
+
+## The rules on what was shown, on absences and on rights
+
+A tester who wrote none of them tried them on local clusters of a1cff619, with the last changes for overload, on a host that was loaded two to five times over. "Later" is with the three fixes that this led to.
+
+| Run | Verdict |
+|---|---|
+| The checker: `--seed 77 --faults 25 --jobs 60 --clients 4` | All held: 27 faults, 174 jobs, 1,371 commands |
+| Four lists, two of them commands. Each had four faults drawn from kills, pauses, empty and old disks and power cuts, and was then cancelled, while a client kept asking for text, steps and verdicts | **Two took verdicts back** for a moment ([W450](bugs/W450-tests-takes-verdicts-back.md)). Nothing else shrank. All four then failed a wrong check of the tester's, that `wait` prints a list's text. Later, the first of the two held |
+| Quotas, with a root's file, children's files and text | All three hogs were aborted, though only as they ended. **Both jobs that fitted were aborted too**, and so was a replay ([B450](bugs/B450-a-run-that-fits-passes-its-quota.md)) |
+| Imports of a data folder and of a backup, after `assign`, `rm` and `purge` | Held where the cluster had the run. **Where it had not, the former owner got it back** ([S450](bugs/S450-a-run-from-a-disk-forgets-its-owner.md)) |
+| A lone holder restarts, having missed an `assign` and an `rm` | Held: 17 commands gave 4, and three pages 503 |
+| `cancel`, `--timeout`, Ctrl-C and `revoke`, with all holders of the progress down | Each waited, and kept the text. All four lacked a child's file, since the tester had killed its node before its verdict was shown |
+| `rm` and `bin restore`, likewise | The run came back **without its text**. `rm` ends that wait by design, and retention.md now says what that costs |
+| The holders of the progress lose their disks in turn, or die in turn, 25 s apart | Both held |
+| They are removed in turn | The progress moved on twice. Removing the lead waited for its root, which was reading stdin, until the tester gave up after 100 s |
+| Later: nine nodes, with the lead and all holders of some packs down, and a cancel before or after the takeover | Both held |
+| From 0.6.0 node by node, with two lists in flight at each step and one hung throughout; `finish-upgrade` amid a list; a list of commands whose lead is killed | Held, and again later. All 11 lists, and the commands, gave one node's answer. In the first run the commands may have ended before the kill |
+| Later, the recorder: `--seed 450 --nodes 5 --seconds 170 --faults brief,leads,lists,nights,sharing --lists --nights --outsiders --backups --writers 1 --short-audit` | 13 faults, 54 runs, 1,582 commands. 59 held and 43 were not exercised. **The checks of P10 and P35 failed**: two `replay --task` exited with 2 and named what they had not compared, which is new, and which the judge takes for a denial |
+
+No restore of all of etcd, and no race with `revoke`, was tried beyond the existing tests.
