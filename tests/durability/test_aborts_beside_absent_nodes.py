@@ -96,7 +96,8 @@ def test_a_new_lead_neither_goes_on_nor_aborts_without_the_holders_of_shown_text
             cluster.kill(node)
         waits = re.compile(r"waits for its saved tasks and text on (n[^;]*);")
         # They are also the nodes that would have its input log, for which a lead asks first.
-        wait_until(lambda: re.search("waits for (its saved tasks|the copy of its input log)", cluster("logs", run).stderr), "a new lead waits")
+        either = re.compile("waits for (its saved tasks|the copy of its input log)")
+        wait_until(lambda: either.search(cluster("logs", run).stderr), "a new lead waits")
         cancelled = cluster("cancel", run)
         named = waits.search(cancelled.stderr)
         assert cancelled.code == 4 and named, cancelled
