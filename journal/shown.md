@@ -51,8 +51,7 @@ So a run without a cluster always commits, which is only a copy. In a cluster a 
 
 ## What is left
 
-- Without a cluster, progress is not synced, so a power cut can lose the last of what was shown. A kill cannot.
-- Without a cluster, an answer that fits on the disk only without the saved tasks frees them first. A kill or a cancel in that moment loses them; otherwise the run would be sure to be aborted.
+- Without a cluster, an answer that fits on the disk only without the saved tasks frees them first. A kill in that moment loses them ([L462](bugs/L462-a-kill-while-an-answer-takes-the-saved-tasks-room.md)); otherwise the run would be sure to be aborted.
 
 ## The test
 

@@ -186,14 +186,23 @@ VaultIndex::~VaultIndex() {
 }
 
 Result<> VaultIndex::Write(Durability durability, const std::function<Result<>(Database&)>& body) {
+  return CommitAndSecure(durability, durability, body);
+}
+
+Result<> VaultIndex::WriteToLog(const std::function<Result<>(Database&)>& body) {
+  return CommitAndSecure(Durability::kSynced, Durability::kUnsynced, body);
+}
+
+Result<> VaultIndex::CommitAndSecure(Durability commit, Durability secured,
+                                     const std::function<Result<>(Database&)>& body) {
   const MutexLock lock(writer_mutex_);
   std::uint64_t growth = 0;
-  TRY(Commit(durability, [&](Database& database) -> Result<> {
+  TRY(Commit(commit, [&](Database& database) -> Result<> {
     TRY(body(database));
     growth = PendingGrowth(database);
     return {};
   }));
-  TRY(SecureCommit(durability));
+  TRY(SecureCommit(secured));
   if (growth > 0) Reserve(std::min(growth, kMostGrowthReserved));
   return {};
 }

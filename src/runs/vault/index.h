@@ -49,6 +49,8 @@ class VaultIndex {
     return result;
   }
   Result<> Write(Durability durability, const std::function<Result<>(Database&)>& body);
+  // Synced before anybody can read it, but left in the log, so it waits for no reader.
+  Result<> WriteToLog(const std::function<Result<>(Database&)>& body);
   void DistrustLog() { distrusts_log_ = true; }
   // So that later reads are of the files.
   void DropCaches();
@@ -102,6 +104,7 @@ class VaultIndex {
   bool HasRoomForCheckpoint() REQUIRES(writer_mutex_);
   // Whether the page read at `offset` is the one that was last written there. It is unsealed.
   bool IsCurrent(std::uint64_t offset, MutableByteView page) const;
+  Result<> CommitAndSecure(Durability commit, Durability secured, const std::function<Result<>(Database&)>& body);
   Result<> Commit(Durability durability, const std::function<Result<>(Database&)>& body) REQUIRES(writer_mutex_);
   // By how many bytes a checkpoint would make the database's file grow.
   std::uint64_t PendingGrowth(Database& database) const;

@@ -367,14 +367,17 @@ Result<> Vault::SaveManifests(std::span<const Manifest> manifests, std::span<con
       listed.emplace_back(file, TRY(std::move(hashes)));
     }
   }
-  TRY(open->index->Write(durability, [&](Database& database) -> Result<> {
+  const auto enter = [&](Database& database) -> Result<> {
     for (std::size_t i = 0; i < manifests.size(); ++i) {
       for (const FileRef& incomplete : TRY(EnterManifest(database, manifests[i], listings[i]))) {
         if (must_be_whole(incomplete)) return NotAllHere(incomplete);
       }
     }
     return {};
-  }));
+  };
+  // In a home, other commands show a manifest as soon as they can read it, and there is no other copy.
+  const bool is_shown_progress = durability == kUnsynced && !open->alarm->is_watched();
+  TRY(is_shown_progress ? open->index->WriteToLog(enter) : open->index->Write(durability, enter));
   return open->packs->CheckFolder();
 }
 

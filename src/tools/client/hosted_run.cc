@@ -105,12 +105,21 @@ class Supervisor {
     // After the record was made, so that the log has all that its steps rest on.
     if (!manifest_.spec.given_log) manifest_.input_log = TRY(node_.SaveLog());
     TRY(RecordBuilder::CheckIntact(manifest_.record));
-    // A synced save waits for every other command's reads. That is no reason to hold up a run, or to abort it.
+    // A home syncs either kind before it can be read. kSynced also waits for every other command's reads, which is no
+    // reason to hold up a run, or to abort it.
     const Durability durability = IsFinished(manifest_.record.status) ? Durability::kSynced : Durability::kUnsynced;
     return home_.vault().SaveManifests({&manifest_, 1}, /*may_be_damaged=*/{}, durability);
   }
 
  private:
+  enum class Ending : std::uint8_t { kOpen, kAbort, kAnswer };
+
+  // False if the other was chosen first. An abort needs the saved tasks, and an answer may need their room.
+  bool Choose(Ending ending) {
+    Ending before = Ending::kOpen;
+    return ending_.compare_exchange_strong(before, ending) || before == ending;
+  }
+
   // Has another thread do `work`, and stops it if the run is to be aborted. `unblock` ends waits that its token cannot.
   template <class T>
   Result<T> Supervise(const HostFile& host_file, const std::stop_token& stop, const auto& work, const auto& unblock) {
@@ -118,7 +127,7 @@ class Supervisor {
     std::future<Result<T>> done = StartAsync([&] { return work(work_stop.get_token()); });
     Result<> going;
     while (going && done.wait_for(kPollInterval) != std::future_status::ready) going = Poll(host_file, stop);
-    if (going) return done.get();
+    if (going || !Choose(Ending::kAbort)) return done.get();
     PrepareForAbort();
     work_stop.request_stop();
     unblock();
@@ -127,7 +136,8 @@ class Supervisor {
   }
 
   // Returns `saved`, with what the answer can use of the saved tasks. If it fits only without the rest of them, they
-  // are freed: a kill would now lose those tasks, but otherwise the run would be sure to be aborted.
+  // are freed, and it is too late to cancel. A kill would then lose those tasks (L462), but otherwise the run would be
+  // sure to be aborted.
   Result<PackedFiles> MakeRoomFor(const TaskResult& root, PackedFiles saved, const std::stop_token& stop) {
     Vault& vault = home_.vault();
     std::set<FileRef> extra = node_.progress().SavedFiles();
@@ -151,7 +161,7 @@ class Supervisor {
     std::uint64_t room_bytes = free_bytes;
     for (const FileRef& file : extra) room_bytes += file.size;
     const bool gains_room = room_bytes + beside.room_bytes() > free_bytes + alone.disk_bytes() + kLeastGainBytes;
-    if (alone.disk_bytes() > room_bytes || !gains_room) return with_packs;
+    if (alone.disk_bytes() > room_bytes || !gains_room || !Choose(Ending::kAnswer)) return with_packs;
     {
       const std::lock_guard lock(manifest_mutex_);
       Manifest last = TRY(vault.LoadManifest(manifest_.id));
@@ -229,6 +239,8 @@ class Supervisor {
     if (unsaved_ || (family != saved_family_ && published_.forked() + ended.size() > 0) ||
         node_.progress().has_unsaved()) {
       if (now < next_save_) return {};
+      const std::lock_guard lock(manifest_mutex_);
+      if (ending_ == Ending::kAnswer) return {};  // The saved tasks are being freed.
       TRY(SaveProgress(host_file, stop));
       next_save_ = std::max(next_save_, after_pause);
       saved_family_ = std::move(family);
@@ -282,6 +294,7 @@ class Supervisor {
   std::mutex manifest_mutex_;  // Once the root has ended, two threads may save it.
   Bytes saved_family_;         // Which of the root's children had been forked, ended and dropped.
   std::atomic<bool> has_root_ended_ = false;
+  std::atomic<Ending> ending_ = Ending::kOpen;
 
   std::mutex mutex_;
   Publication published_;
