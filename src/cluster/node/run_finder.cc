@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/catalog/ownership.h"
 #include "cluster/catalog/upkeep.h"
 #include "cluster/node/lowest_ids.h"
 #include "runs/run/run_id.h"
@@ -292,7 +293,10 @@ Result<ListRunsFrom::Reply> ListSummaries(const Catalog& catalog, const User& us
   const Census census = TRY(catalog.census.ReadComplete());
   LowestIds<RunSummary> runs(request.first);
   const auto add = [&](const RunEntry& entry) {
-    if (entry.removed() || entry.spec.excerpt || !MayRead(user, entry.spec)) return;
+    if (entry.removed() || !MayRead(user, entry.spec)) return;
+    // An excerpt is only a cache. But one that is still going is among the jobs that `revoke` must find.
+    const bool is_sought = IsAdministrator(user) && entry.spec.user == request.only.user;
+    if (entry.spec.excerpt && !(is_sought && entry.stage == RunStage::kOpen)) return;
     if (runs.Wants(entry.id)) runs.Add(entry.id, ListedSummaryOf(entry));
   };
   const auto needs_closer_look = [&](const RunEntry& entry) {

@@ -42,11 +42,14 @@ void WarnOfStrangers(const Flags& flags, std::span<const std::string> users) {
 Result<> CancelJobsOfUsers(const Flags& flags) {
   const std::unique_ptr<RunService> service = TRY(OpenService(flags.folder));
   Result<> all;
-  for (const RunSummary& run : TRY(service->List())) {
-    if (IsFinished(run.status) || std::ranges::count(flags.users, run.user) == 0) continue;
-    const Result<> cancelled = service->Cancel(run.id);
-    if (!cancelled && cancelled.error().kind != ErrorKind::kNotFound) all = cancelled;
-    if (cancelled) std::cerr << fmt::format("{}'s run {} is cancelled\n", run.user, ToString(run.id));
+  for (const std::string& user : flags.users) {
+    const RunService::Listing listing = TRY(service->ListSome({.user = user}));  // With their excerpts.
+    for (const RunSummary& run : listing.runs) {
+      if (IsFinished(run.status) || run.user != user) continue;
+      const Result<> cancelled = service->Cancel(run.id);
+      if (!cancelled && cancelled.error().kind != ErrorKind::kNotFound) all = cancelled;
+      if (cancelled) std::cerr << fmt::format("{}'s run {} is cancelled\n", run.user, ToString(run.id));
+    }
   }
   return all;
 }
