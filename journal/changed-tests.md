@@ -806,3 +806,25 @@ Each wrote none of the change.
 | `test_an_fst_has_every_time` (9423ca23) | It counts only times that have values, so it would miss extra empty ones |
 
 A62's two debugging tests passed 10 times in 10 at a load of 60 to 130, so its race was not shown.
+
+## Release 0.7.0: aborts, rights and limits, by a second reader
+
+The reader wrote none of these changes, and compared each with git's earlier text. The rules are those of [shown.md](shown.md) and [absences-and-rights.md](absences-and-rights.md).
+
+| Change | Verdict |
+|---|---|
+| A verdict waits for three disks, not two; two tests that kill a node have four, not three | Overtaken by the rule. Their demands are the same, and a new test demands that three nodes with one down show nothing more |
+| L193's racy test became `test_a_new_lead_neither_goes_on_nor_aborts_...` | Overtaken: no lead gives up on the progress now. It demands the same text, and also exit code 4 and the holders' names |
+| L192's test brings the two absent nodes back before it reads the verdict | **Weaker, as the rule allows:** the abort may wait for them. It no longer shows that an abort ends without the holders of an input. The old test was expected to fail, so nothing that passed was lost |
+| The order of text; a task that waits for input; the quota | Stricter: all text comes while the job runs, a cluster is tried too, and the exit code and reason are checked |
+| The tests of A57, S112, S130, A31 and A10 | Only their marks have gone |
+| A lone holder that missed nothing | Overtaken for one that has restarted. The old demand is kept for one that stayed up, and for the administrator |
+| A holder that missed a removal is asked by a user | Overtaken: the rule serves the administrator, who can so still get a removed run. For a user it is stricter: 4, where 2 also passed |
+| `test_restored_members.py` | As strict for etcd alone, and it has a harder case. Restoring every disk is a limit, and its test asserts that |
+| The last copy on a removed node comes back by `import` | Overtaken: it has a new id. It now compares the answer, where the old test looked only for the id |
+| The limits A3, A4, A14, A22, A33, K35, L10, NOA2, NPD1, W18, W112, W114 and W192 | Each was expected to fail, and now asserts what happens. The cases beside them that passed demand as much as before. A22's shows only that the program links and runs |
+| A11 | It allows an abort with no text or the first answer, since it races with the scrubber. A wrong answer fails it |
+| K15's and NX7's expected failures were deleted | Nothing is lost: a test with the same fault asserts K15's wrong answer, and one with NX7's scenario that no client is told of a lost result |
+| A18 and W196 | Their pages said that a test asserts what happens, but both were still expected to fail, which any other failure would have met too. **They now assert the exact bytes** |
+| W124 | It has no test, as its page says |
+| Three planted patches | They follow the code, and change the same call as before. They were not run again |

@@ -10,7 +10,7 @@
 
 **Fix:** None. Each `submit` would have to wait for a reading of all its inputs. For an acknowledgement the window can be narrowed and never closed: a reading's first bytes are old when it ends.
 
-**Test:** `tests/durability/test_broken_vaults.py::test_a_submission_replaces_copies_that_have_rotted_since_they_were_read`, which is expected to fail.
+**Test:** `tests/durability/test_broken_vaults.py::test_a_submission_replaces_copies_that_have_rotted_since_they_were_read`, which was expected to fail.
 
 **Cost:** none.
 

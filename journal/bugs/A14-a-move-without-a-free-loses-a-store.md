@@ -12,7 +12,7 @@
 
 A program's own move cannot be told from a copy that it means to keep. Following copies [was tried](../frees.md), and made conflicts depend on `-O`.
 
-**Test:** `tests/semantics/test_moves_without_a_free.py`. The case of the program's own container is expected to fail.
+**Test:** `tests/semantics/test_moves_without_a_free.py`. The case of the program's own container was expected to fail.
 
 **Cost:** One call each time that such a vector grows.
 

@@ -10,7 +10,7 @@
 
 **Fix:** None. Refusing every indirect jump with an undefined flag would refuse compiled libraries, and trapping each takes microseconds. `tine replay` on the other processor shows any difference.
 
-**Test:** `tests/toolchain/test_code_and_data.py::test_an_undefined_flag_cannot_reach_a_reader_that_nothing_names`, which is expected to fail.
+**Test:** `tests/toolchain/test_code_and_data.py::test_an_undefined_flag_cannot_reach_a_reader_that_nothing_names`, which was expected to fail.
 
 **Limits:** P5.
 

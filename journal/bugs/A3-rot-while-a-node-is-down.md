@@ -13,7 +13,7 @@ That finds whatever went through the file system, with no clock and no new forma
 
 Rot beneath the file system changes no time. To count no copy until all are read would find it. But then each restart would leave a terabyte's runs short for as long as that takes, and the same rot can come a moment later. That was not built.
 
-**Test:** `tests/durability/test_harm_to_a_stopped_node.py::test_a_copy_that_was_spoilt_while_its_node_was_down_does_not_count`. Its case that hides the write is expected to fail.
+**Test:** `tests/durability/test_harm_to_a_stopped_node.py::test_a_copy_that_was_spoilt_while_its_node_was_down_does_not_count`. Its case that hides the write was expected to fail.
 
 **Cost:** a `stat` of each pack at a start; and a reading of up to 64 packs, or 512 MiB, while any from an earlier release are unsealed.
 

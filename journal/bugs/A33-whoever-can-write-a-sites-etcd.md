@@ -10,7 +10,7 @@
 
 **Fix:** `init` and `up` refuse an etcd on another host unless they are given a certificate for it. Clusters that exist go on. To keep out that etcd's other clients, the nodes would need a shared key to sign with, or etcd's own users. Neither was tried.
 
-**Test:** `tests/commands/test_cli.py::test_no_cluster_is_made_on_an_etcd_that_is_open_to_the_network`, which fails without the fix. `tests/administration/test_site_etcd.py::test_another_client_of_the_etcd_learns_nothing_of_a_run` is expected to fail: it reads a job's arguments.
+**Test:** `tests/commands/test_cli.py::test_no_cluster_is_made_on_an_etcd_that_is_open_to_the_network`, which fails without the fix. `tests/administration/test_site_etcd.py::test_another_client_of_the_etcd_learns_nothing_of_a_run` was expected to fail: it reads a job's arguments.
 
 **Cost:** a site whose etcd has no TLS must use Tine's own for a new cluster.
 

@@ -11,7 +11,7 @@
 **Fix:** The result now [names those holders](NSJ1-one-holder-lacks-a-runs-other-packs.md), and the files need no longer [fit on the client's host together](H124-expired-files-must-all-fit.md).
 To keep the inputs with every run would copy a night's 200 GB to every node, which is the room that the setting is meant to free.
 
-**Test:** `tests/durability/test_expired_files.py::test_one_surviving_holder_gives_expired_files`, which is expected to fail.
+**Test:** `tests/durability/test_expired_files.py::test_one_surviving_holder_gives_expired_files`, which was expected to fail.
 
 **Cost:** none.
 

@@ -15,7 +15,7 @@ A fork's description is checked as each child ends, on whichever node, and at ea
 
 **Cost:** a log is hashed once more, and a task's chain once for each attempt at it. A fork is hashed for each child and each call that joins, and each of the run's steps twice more. Not timed.
 
-**Left:** only computing twice can find a wrong bit in a running task. `test_verify.py::test_no_flipped_bit_changes_an_answer` is expected to fail.
+**Left:** only computing twice can find a wrong bit in a running task. `test_verify.py::test_no_flipped_bit_changes_an_answer` was expected to fail.
 
 **Limits:** P1, P42.
 

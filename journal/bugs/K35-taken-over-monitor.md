@@ -9,7 +9,7 @@
 **Fix:** the allowance is only what the monitor is charged for, and two huge pages where the host does give those. A sandbox is measured before its task waits, and its page tables count beyond a 256th of `--memory`.
 Measuring comes after the fact. To refuse a page takes a cgroup, which a node without root may not have: the filter cannot tell the program's `mmap` from the monitor's, and `RLIMIT_DATA` bounds what is mapped, of which an honest window touches little. It is lifted for a sandbox that maps [spans](../sparse-memories.md).
 
-**Test:** `tests/isolation/test_hostile_programs.py::test_a_little_memory_taken_in_each_of_many_sandboxes_counts_too`, the case `page_tables` of S14's test, and `Pager.WhatASandboxTookSinceItsLastAuditIsChargedBeforeItsTaskWaits`. Each fails without its part of the fix. `::test_a_program_cannot_take_memory_between_two_looks` is expected to fail. It used to race with the node, which mostly won, since the last eighth of the budget lasts longer than 10 ms here. Now it stops the node meanwhile, and finds 134 MiB of 128.
+**Test:** `tests/isolation/test_hostile_programs.py::test_a_little_memory_taken_in_each_of_many_sandboxes_counts_too`, the case `page_tables` of S14's test, and `Pager.WhatASandboxTookSinceItsLastAuditIsChargedBeforeItsTaskWaits`. Each fails without its part of the fix. `::test_a_program_cannot_take_memory_between_two_looks` was expected to fail. It used to race with the node, which mostly won, since the last eighth of the budget lasts longer than 10 ms here. Now it stops the node meanwhile, and finds 134 MiB of 128.
 
 **Cost:** a read of `status` for each look. A fork or join also takes a look, if the task has run for 250 µs since the last. Not timed.
 

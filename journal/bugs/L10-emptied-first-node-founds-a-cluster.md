@@ -14,7 +14,7 @@ Nothing less would do. A host that gets back both an old disk and its old file, 
 
 Clusters that grew under 4659980 go on working, and `tine node --found` stays for their sake: an emptied n0 with its first file does not start without it. Their whole images from before the growth cannot be made safe by any later release, so docs/operations.md says to delete them.
 
-**Test:** `tests/one_answer/test_identity.py::test_a_cluster_of_fewer_than_three_nodes_does_not_grow_and_its_runs_can_be_moved`, which fails at 4659980. `tests/harness/grown.py` makes clusters that have grown, for `test_an_emptied_first_node_does_not_found_a_cluster_of_its_own` and others. `test_a_first_node_with_its_image_from_before_the_growth_denies_no_run` is expected to fail.
+**Test:** `tests/one_answer/test_identity.py::test_a_cluster_of_fewer_than_three_nodes_does_not_grow_and_its_runs_can_be_moved`, which fails at 4659980. `tests/harness/grown.py` makes clusters that have grown, for `test_an_emptied_first_node_does_not_found_a_cluster_of_its_own` and others. `test_a_first_node_with_its_image_from_before_the_growth_denies_no_run` was expected to fail.
 
 **Cost:** A trial cluster of one or two nodes cannot become the real one.
 

@@ -12,7 +12,7 @@ three old holders are emptied. The run was called lost, and stayed so. We did no
 **Fix:** A repair that writes a part with no copy that counts gives all its holders 0. So any node that has the part offers it. When a run is first called lost, its 32 likeliest holders are told to look.
 
 **Test:** `Recovery.TheLastCopyIsNotLetGoThoughOnlyAnUnfinishedRepairMadeIt`, which a later guard also passes; and `Upkeep.ARepairThatFindsNoCopyOfAPartLeavesItsHoldersUnproven`, which fails if only this fix is undone.
-What is left is shown in the simulator by `tests/progress/test_one_lost_disk.py::test_a_spare_copy_outlasts_three_losses_that_nobody_has_noticed`, which is expected to fail. No fix for it was tried, nor a cluster of over 32 nodes.
+What is left is shown in the simulator by `tests/progress/test_one_lost_disk.py::test_a_spare_copy_outlasts_three_losses_that_nobody_has_noticed`, which was expected to fail. No fix for it was tried, nor a cluster of over 32 nodes.
 
 **Cost:** Spare copies of such a part stay until it has been proved again. The run is still called lost for a moment; in a cluster of over 32 nodes, perhaps until the node that has it reviews all its runs.
 A spare copy is still freed while one holder seems well. So if all three disks are lost, and the copy is reviewed before their nodes' leases end or they register anew, it goes too.

@@ -14,7 +14,7 @@
 
 **Cost:** One call for each number. Such a test's numbers are not those of a plain build.
 
-**Left:** A checker that makes the boot's numbers again from an explicit seed gets others; `test_a_checker_can_make_the_boots_numbers_again` is expected to fail. Leaving such generators unmixed was weighed, and not built:
+**Left:** A checker that makes the boot's numbers again from an explicit seed gets others; `test_a_checker_can_make_the_boots_numbers_again` was expected to fail. Leaving such generators unmixed was weighed, and not built:
 UVM seeds every component explicitly from a number of the boot's, and nothing tells that from a checker, so the tests would again run alike and pass. The solver's batch needs Verilator 5.052, and was not run.
 
 **Limits:** P91.

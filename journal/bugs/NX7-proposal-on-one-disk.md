@@ -22,7 +22,7 @@ If it does not write, or the run is opened again, a run that was acknowledged ma
 Besides, results that are computed again have other statistics, and so are another file, which a holder of the first takes for a contradiction. Another try needs a new level.
 
 **Test:** in `src/cluster/node`, `Recovery.AJobOutlastsTheOnlyDiskThatHadItsProposalWhenEtcdRestarted` fails at cb8a028, `AJobOutlastsTheOnlyDiskThatHadAProposalWhichIsSlowToCopy` at e3333e2, and `AJobOutlastsTheOnlyDiskThatHadAProposalWhileTheOtherNodesWereDown` at 17e3f3b.
-`AProposalThatCannotBeCopiedHoldsUpNoProof` shows that the wait ends. `tests/progress/test_one_lost_disk.py::test_a_job_outlasts_the_only_disk_with_a_result_that_no_other_node_could_take` is expected to fail.
+`AProposalThatCannotBeCopiedHoldsUpNoProof` shows that the wait ends. `tests/progress/test_one_lost_disk.py::test_a_job_outlasts_the_only_disk_with_a_result_that_no_other_node_could_take` was expected to fail.
 
 **Cost:** availability. After a restart, a site's etcd, or one of few members, is not used until the results of the jobs that were just ending have been copied; or, if they cannot be, for 10 s.
 

@@ -14,7 +14,7 @@
 
 **Cost:** After `2>&1`, a fresh tool must repeat its stderr exactly too.
 
-**Left:** an independent tester of the fix found more. `tests/semantics/test_joined_streams_of_a_fresh_tool.py` has the cases, and one is expected to fail.
+**Left:** an independent tester of the fix found more. `tests/semantics/test_joined_streams_of_a_fresh_tool.py` has the cases, and one was expected to fail.
 
 One pipe keeps the order and loses which stream a byte came from; two pipes do the reverse. Letting any line differ would take another solver's replies for the logged ones, so the abort, which names the remedy, stays.
 

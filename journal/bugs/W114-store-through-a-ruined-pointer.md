@@ -12,7 +12,7 @@
 
 **Fix:** A task of rules 14 protects each GiB of the heap until it allocates there, or joins a child that did. The node fails any access to such a part, or to its marks, which no sandbox has mapped. Children's slices lie far apart, so each that allocates leaves another gap. Every later child must protect each gap again, so only the 32 largest stay closed.
 
-**Test:** `tests/isolation/test_wild_addresses.py::test_a_pointer_that_six_letters_have_replaced_fails_its_test`. `test_a_ruined_pointer_fails_after_a_large_fork` is expected to fail.
+**Test:** `tests/isolation/test_wild_addresses.py::test_a_pointer_that_six_letters_have_replaced_fails_its_test`. `test_a_ruined_pointer_fails_after_a_large_fork` was expected to fail.
 
 **Cost:** One more call as each test, and each child under `only(...)`, begins. 200,000 empty such children on one slot took 13.2 to 13.7 s of processor time, in place of 7.9 to 9.1 s with 0.5.0: 25 µs more for each. That is three runs of each, on a busy host. Children that keep everything now make that call too, and another at their first allocation; that was not measured.
 

@@ -13,7 +13,7 @@ See [wild-addresses.md](../wild-addresses.md). What cannot be removed is in [lim
 
 **Cost:** a wild load among the marks gives 0 where it was a bad access. About 0.15 µs for each system call.
 
-**Left:** with every register in use, the jump back to the program must read its target from memory. `test_no_word_of_the_monitor_depends_on_the_node` is expected to fail.
+**Left:** with every register in use, the jump back to the program must read its target from memory. `test_no_word_of_the_monitor_depends_on_the_node` was expected to fail.
 
 **Limits:** P6.
 

@@ -15,7 +15,7 @@ Making `randSeed()` return the test's seed was weighed, and not built: it misses
 
 **Tried:** [following each seed back through its file](../seed-origins.md). It refused the false pass below and let sound computed seeds pass, but a tester broke it in five ways, so it was undone.
 
-**Test:** `tests/semantics/test_seeding_after_a_branch.py`, where the case that names this bug is expected to fail.
+**Test:** `tests/semantics/test_seeding_after_a_branch.py`, where the case that names this bug was expected to fail.
 
 **Cost:** Some sound tests are refused. A child that is the first to draw writes a will. Programs must be built again.
 
