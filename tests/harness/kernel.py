@@ -10,8 +10,9 @@ from harness.images import image_of
 RUN_COMMAND = BUILD / "src/execute/command/run_command"
 CONDA = REPO / "build/newest-verilator"
 
-PROGRAMS = """as basename bash cat cc cp cut date diff dirname echo env expr gcc ghdl ghdl-mcode grep head iverilog iverilog-vpi ld
-    make md5sum mkdir mkfifo objcopy perl python3 rm sed seq sleep sort stty tar tclsh tee timeout tr true uname vvp wc which xargs yes""".split()
+PROGRAMS = """as basename bash cat cc cp cut date diff dirname echo env expr gcc ghdl ghdl-mcode grep head iverilog iverilog-vpi
+    ld make md5sum mkdir mkfifo objcopy perl python3 rm sed seq sleep sort stty tar tclsh tee timeout tr true uname vvp wc which
+    xargs yes""".split()
 PACKAGES = """cpp-12 gcc-12 ghdl-common ghdl-mcode iverilog libc6 libc6-dev libgcc-12-dev libgcc-s1 libperl5.36 libtcl8.6 linux-libc-dev
     perl-base perl-modules-5.36""".split()
 PYTHON = ("/usr/lib/python3.11", "/usr/lib/python3/dist-packages/numpy")

@@ -60,14 +60,27 @@ CallResult Getcpu(User<int> cpu, User<int> node) {
 }
 
 // Every thread has the ordinary policy, at priority 0.
-CallResult SchedGetparam(int /*id*/, User<int> priority) { return priority.Store(0); }
-CallResult SchedSetparam(int /*id*/, User<int> priority) {
+CallResult SchedGetscheduler(int id) {
+  if (id < 0) return Error(EINVAL);
+  TRY(FindThread(id));
+  return SCHED_OTHER;
+}
+CallResult SchedGetparam(int id, User<int> priority) {
+  TRY(SchedGetscheduler(id));
+  return priority.Store(0);
+}
+CallResult SchedSetparam(int id, User<int> priority) {
+  TRY(SchedGetscheduler(id));
   return TRY(priority.Load()) == 0 ? CallResult(0) : Error(EINVAL);
 }
 CallResult SchedSetscheduler(int id, int policy, User<int> priority) {
   return policy == SCHED_OTHER ? SchedSetparam(id, priority) : Error(EPERM);
 }
-CallResult LeastPriority(int policy) { return policy == SCHED_FIFO || policy == SCHED_RR ? 1 : 0; }
+CallResult SchedRrGetInterval(int /*id*/, User<timespec> slice) { return slice.Store({0, 1'000'000}); }
+CallResult LeastPriority(int policy) {
+  if (policy < SCHED_OTHER || policy > SCHED_DEADLINE) return Error(EINVAL);
+  return policy == SCHED_FIFO || policy == SCHED_RR ? 1 : 0;
+}
 CallResult MostPriority(int policy) { return 99 * TRY(LeastPriority(policy)); }
 
 }  // namespace
@@ -82,10 +95,12 @@ void AddHostCalls(CallTable& table) {
   table.Add<SchedGetparam>(SYS_sched_getparam);
   table.Add<SchedSetparam>(SYS_sched_setparam);
   table.Add<SchedSetscheduler>(SYS_sched_setscheduler);
+  table.Add<SchedRrGetInterval>(SYS_sched_rr_get_interval);
   table.Add<LeastPriority>(SYS_sched_get_priority_min);
   table.Add<MostPriority>(SYS_sched_get_priority_max);
-  // The last two are hints, of no use where nothing waits for a disk.
-  for (const int number : {SYS_sched_getscheduler, SYS_ioprio_get, SYS_ioprio_set}) table.Add<Succeed>(number);
+  table.Add<SchedGetscheduler>(SYS_sched_getscheduler);
+  // These are hints, of no use where nothing waits for a disk.
+  for (const int number : {SYS_ioprio_get, SYS_ioprio_set}) table.Add<Succeed>(number);
 }
 
 }  // namespace tine::kernel
