@@ -12,6 +12,7 @@ PRINTER = r"""
 int main(int, char** argv) { std::fputs(argv[1], stdout); }
 """
 SOUND = [r"\[SOC-PASS\]", "PASS|OK", "(?i)y", "✓", "1", r"^\d+$", "PASS( again)?", "[Pp]ass", "seed [0-9a-fA-F]+ ok", r"a[\s\S]b"]
+SOUND += ["成功", "[Уу]спех", "(?i)я", "✓|✔", r"^\s*PASS\s*$"]
 
 
 @pytest.fixture(scope="module")
@@ -59,6 +60,17 @@ def test_pasted_text_is_refused_or_tells_a_pass_from_a_failure(tine, printer, tm
 def test_the_refusal_has_the_spelling_that_was_meant(tine, printer, tmp_path, written, meant):
     said = judge(tine, printer, tmp_path, {"one": ""}, **{"pass": written})
     assert "tests.toml:1: " in said and re.findall(r"write pass = '([^']*)'", said)[0] == meant
+
+
+@pytest.mark.parametrize(
+    ("good", "bad"), [("[УСПЕХ]", "[СБОЙ]"), ("[通过]", "[未通过]"), ("PASSED | ", "FAILED | "), (" | PASS", " | FAIL")]
+)
+def test_letters_of_any_script_and_blanks_are_no_evidence_either(tine, printer, tmp_path, good, bad):
+    texts = {"good": good, "bad": bad}
+    said = judge(tine, printer, tmp_path, texts, **{"pass": good})
+    assert "a test that failed could pass" in said
+    meant = re.findall(r"write pass = '([^']*)'", said)[0]
+    assert judge(tine, printer, tmp_path, texts, **{"pass": meant}) == {"good": "passed", "bad": "failed"}
 
 
 def test_expressions_that_are_evidence_are_taken(tine, printer, tmp_path):

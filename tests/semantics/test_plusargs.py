@@ -58,6 +58,13 @@ def test_the_first_match_and_the_last_are_those_of_the_winner_alone(tine, compil
             assert len(layers) > 1 or found == layers[0]
 
 
+def test_a_number_with_a_sign_is_no_plusarg(tine, compile_program, tmp_path):
+    top = ["--offset", "+10", "--gain", "+1.5", "--base", "+0x10", "--drift", "+2e+3"]
+    own = ["--skew", "+12", "--loss", "+1.25", "--end", "+0x20", "--jitter", "+2e+4"]
+    ran = tine.run("--tests", write_list(tmp_path, {"t": [*own, "+8b10b=1"]}, args=[*top, "+8b10b=0"]), compile_program(ECHO))
+    assert ran.files["t/stdout.log"].decode().split() == [*top, "+8b10b=1", "+8b10b=0", *own, "+8b10b=1"]
+
+
 def test_verilator_gives_a_test_what_it_would_have_without_the_tops(tine, tmp_path):
     bench = verilate_text({"tb.sv": BENCH})
     tests = {"own": ["+depth=500", "+verilator+seed+77"], "plain": []}

@@ -30,6 +30,17 @@ bool IsWordInBrackets(const std::string& part) {
   return std::ranges::any_of(part, [&](unsigned char c) { return std::isalpha(c) != 0 && !letters.insert(c).second; });
 }
 
+// Of the letters outside ASCII that it names, how many satisfy it as a whole line.
+std::size_t CountOtherLetters(const RE2& pattern) {
+  static const LazyRE2 kLetter = {.pattern_ = R"(([^\x00-\x7f\PL]))"};
+  std::set<std::string> enough;
+  re2::StringPiece rest(pattern.pattern());
+  for (std::string letter; RE2::FindAndConsume(&rest, *kLetter, &letter);) {
+    if (RE2::PartialMatch(letter, pattern)) enough.insert(letter);
+  }
+  return enough.size();
+}
+
 // A letter counts if it does as a whole line. Any other character must do amid anything, so that ^\d+$ is taken.
 bool IsSatisfiedBySet(const RE2& pattern) {
   std::set<int> enough;
@@ -37,7 +48,7 @@ bool IsSatisfiedBySet(const RE2& pattern) {
     const std::string line = std::isalpha(c) != 0 ? std::string{c} : std::string{'\1', c, '\1'};
     if (RE2::PartialMatch(line, pattern)) enough.insert(std::tolower(c));
   }
-  return enough.size() > 1;
+  return enough.size() + CountOtherLetters(pattern) > 1;
 }
 
 // Empty if nothing is wrong with it.
@@ -46,6 +57,7 @@ std::string_view FlawOf(const std::string& pattern) {
   if (!compiled.ok()) return "is no expression";
   if (RE2::PartialMatch("", compiled)) return "is satisfied by an empty line";
   if (IsSatisfiedBySet(compiled)) return "is satisfied by any one letter of a set";
+  if (RE2::PartialMatch(" ", compiled)) return "is satisfied by a blank line";
   if (std::ranges::any_of(PartsOf(pattern), IsWordInBrackets)) return "has brackets, which mean any one letter in them";
   return "";
 }

@@ -10,16 +10,17 @@ namespace {
 
 enum class Rank : std::uint8_t { kTop, kCommandLine, kOwn };
 
-// All but the value of +cycles=10, +mode:fast, +verilator+seed+7 or +depth8. Empty if the argument is no plusarg, or is
-// one of those that UVM applies one after another.
+// All but the value of +cycles=10, +mode:fast, +verilator+seed+7 or +depth8. Empty if the argument is no plusarg, as a
+// number with a sign is not, or is one of those that UVM applies one after another.
 std::string NameOf(const std::string& argument) {
   static const LazyRE2 kAddsUp = {.pattern_ = R"((?i)^\+uvm_set_)", .options_ = RE2::Latin1};
   static const LazyRE2 kName = {.pattern_ = R"((?s)^(?:(\+[^=:]*[=:])|(\+.*\+)|(\+.+?)(?:\d|\{seed\})*$))",
                                 .options_ = RE2::Latin1};
+  static const LazyRE2 kNumber = {.pattern_ = R"((?i)\+(?:0x[\da-f]+|[\d.]+(?:e[-+]?\d+)?))", .options_ = RE2::Latin1};
   std::string before_sign;
   std::string before_plus;
   std::string before_digits;
-  if (!RE2::PartialMatch(argument, *kAddsUp)) {
+  if (!RE2::PartialMatch(argument, *kAddsUp) && !RE2::FullMatch(argument, *kNumber)) {
     RE2::PartialMatch(argument, *kName, &before_sign, &before_plus, &before_digits);
   }
   return before_sign + before_plus + before_digits;
