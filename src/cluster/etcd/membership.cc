@@ -62,6 +62,7 @@ void Membership::Start() {
   SetPublishing(options_.publishes_roster);
   roster_watch_ = store_.WatchPrefix(kRosterKey, std::bind_front(&Membership::OnRoster, this));
   registrar_ = std::jthread([this](const std::stop_token& stop) { StayRegistered(stop); });
+  stand_in_ = std::jthread([this](const std::stop_token& stop) { RenewWhileAnswerIsLate(stop); });
 }
 
 void Membership::OfferConfig(std::string_view value) {
@@ -82,6 +83,7 @@ void Membership::Stop() {
     started_ = false;
   }
   registrar_ = {};
+  stand_in_ = {};
   roster_watch_.reset();
   publisher_.reset();
 }
@@ -159,6 +161,18 @@ void Membership::StayRegistered(const std::stop_token& stop) {
   }
 }
 
+void Membership::RenewWhileAnswerIsLate(const std::stop_token& stop) {
+  const std::chrono::milliseconds half_lease = std::chrono::milliseconds(options_.lease) / 2;
+  for (Deadline next = After(half_lease); PauseUntil(next, stop);) {
+    std::unique_lock lock(mutex_);
+    next = renewing_since_ ? *renewing_since_ + half_lease : After(half_lease);
+    lock.unlock();
+    if (!Passed(next)) continue;
+    next = After(half_lease);
+    if (const std::optional<Registration> current = registration()) std::ignore = store_.RenewLease(current->lease);
+  }
+}
+
 bool Membership::IsRegistrationDamaged(const Registration& current) {
   const Result<std::optional<Entry>> found = store_.Read(RegistrationKey(options_.self));
   if (found && *found && !(*found)->damaged && (*found)->modified > RevisionOf(current.incarnation)) {
@@ -170,9 +184,13 @@ bool Membership::IsRegistrationDamaged(const Registration& current) {
 
 Result<> Membership::RegisterOrRenew() {
   if (const std::optional<Registration> current = registration()) {
+    std::unique_lock lock(mutex_);
+    renewing_since_ = std::chrono::steady_clock::now();
+    lock.unlock();
     Result<> renewed = store_.RenewLease(current->lease);
+    lock.lock();
+    renewing_since_.reset();
     if (renewed || renewed.error().kind != ErrorKind::kNotFound) return renewed;
-    const std::lock_guard lock(mutex_);
     registration_.reset();
   }
   const LeaseId lease = TRY(store_.GrantLease(options_.lease));

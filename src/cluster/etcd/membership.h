@@ -76,6 +76,8 @@ class Membership {
 
  private:
   void StayRegistered(const std::stop_token& stop);
+  // An etcd that is slow to answer a renewal has had it all the same, and needs the next on time.
+  void RenewWhileAnswerIsLate(const std::stop_token& stop);
   Result<> RegisterOrRenew();
   bool IsRegistrationDamaged(const Registration& current);
   // Whether it is suspended.
@@ -97,12 +99,14 @@ class Membership {
   LiveNodes live_;
   std::optional<Registration> registration_;
   std::chrono::steady_clock::time_point renewed_until_;
+  std::optional<std::chrono::steady_clock::time_point> renewing_since_;
   bool suspended_ = false;
   bool registration_is_outdated_ = false;
 
   std::unique_ptr<RosterPublisher> publisher_;
   std::unique_ptr<Watch> roster_watch_;
   std::jthread registrar_;
+  std::jthread stand_in_;
 };
 
 }  // namespace tine::etcd
