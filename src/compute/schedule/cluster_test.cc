@@ -95,6 +95,19 @@ TEST(Cluster, LeavesMostNodesAloneWhenAJobIsSmall) {
   EXPECT_LE(disturbed, 20);
 }
 
+TEST(Cluster, AListGetsOnlyAsManyNodesAsItsWorkPaysFor) {
+  const auto nodes_used = [](std::uint32_t tests, std::uint32_t milliseconds) {
+    Simulation cluster(1, 128, 1);
+    const Job& job = cluster.Submit(FlatProgram(tests, milliseconds), {.lead = kLead, .job = {.tests = FileRef()}});
+    ExpectRightAnswer(cluster, job);
+    std::set<NodeId> nodes;
+    for (const auto& [task, node] : job.finished_on) nodes.insert(node);
+    return nodes.size();
+  };
+  EXPECT_LE(nodes_used(4000, 1), 30);
+  EXPECT_EQ(nodes_used(1000, 1000), 128);
+}
+
 TEST(Cluster, AsksOnlyAsManyNodesAsWouldWorkLongerThanTheyFetch) {
   for (const auto& [children, nodes] : {std::pair(50U, 1), std::pair(400U, 4)}) {
     Simulation cluster(1, 16, 2);

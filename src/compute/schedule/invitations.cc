@@ -22,6 +22,8 @@ constexpr Duration kFetchTimePerByte = 5ns;
 constexpr Duration kDearFetch = 100ms;
 constexpr std::int64_t kWorkPerWarmUp = 10;
 constexpr std::chrono::seconds kDeclining{10};
+// A list that has a backlog for this long is not the small one that its first tests suggested.
+constexpr Duration kLongestSmallList = 5s;
 
 }  // namespace
 
@@ -43,8 +45,25 @@ void Recruiter::Tick(std::uint64_t backlog, Duration work) {
   // Even an idle node is little help unless it will work for longer than it fetches.
   const Duration time_alone = work > 0s ? work / link_.options().slots : now - *backlog_since_;
   const std::uint64_t helpful = fetch_time > kSandboxWarmUp ? time_alone / fetch_time : UINT64_MAX;
-  const std::uint64_t wanted = std::min({working + unanswered, helpful, link_.peers().live().size()});
+  std::uint64_t wanted = std::min({working + unanswered, helpful, link_.peers().live().size()});
+  if (link_.ticket()->job.tests && now - *backlog_since_ < kLongestSmallList) {
+    wanted = std::min(wanted, CountPaidFor(warm_up));
+  }
   if (wanted > invited_.size()) InviteMore(wanted - invited_.size());
+}
+
+// Each node that runs tests also saves packs on three others. It goes by the processor time of those that have run
+// here: on a crowded host their durations grow with each node that joins.
+std::uint64_t Recruiter::CountPaidFor(Duration warm_up) const {
+  const Progress& own = link_.progress();
+  const std::uint64_t slots = link_.options().slots;
+  if (own.attempts <= 2 * slots + kFirstInvitations) return UINT64_MAX;  // Too few have ended.
+  const double share = std::chrono::duration<double>(own.task_cpu) / (warm_up * kWorkPerWarmUp) / own.attempts;
+  const auto paid = static_cast<std::uint64_t>(share * own.forked / slots);
+  const std::uint64_t busy = std::ranges::count_if(invited_, [&](const auto& entry) {
+    return !entry.second.accepted && link_.now() - entry.second.renewed > kWidening;
+  });
+  return busy + std::max(kFirstInvitations, paid);
 }
 
 void Recruiter::SetOutlook(const Outlook& outlook) {

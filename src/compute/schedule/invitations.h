@@ -35,6 +35,8 @@ class Recruiter {
     bool accepted = false;
   };
 
+  // How many nodes a list's work makes it worth while to invite.
+  std::uint64_t CountPaidFor(Duration warm_up) const;
   void InviteMore(std::size_t count);
 
   Link& link_;
