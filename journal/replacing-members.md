@@ -27,6 +27,8 @@ of the old seats, of which three have saved the new ones and at most two are old
 
 One gap is shared with `drain`. The newcomer does not wait until the voters have saved the change. A voter that dies in that moment has old seats on a sound disk, and so would be a third.
 
+Where `drain` or `recover` has left three voters, no seat moves. At first one did, and the simulator then brought back two old disks among four voters. Nothing was denied, but etcd waited for `recover`, where with three it starts over by itself.
+
 **What it cost elsewhere.** The administrator's folder can now be out of date without any command having been interrupted. `recover` chose among the members that the folder named, so it now asks the nodes who has a seat.
 
 ## Measured

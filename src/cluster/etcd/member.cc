@@ -101,7 +101,8 @@ Allegiance Member::allegiance() const {
 
 Votes Member::OtherVotes() const {
   const std::lock_guard lock(mutex_);
-  return voting() && !new_seats_ ? state_.OtherVotes(Now()) : Votes();
+  // Only `drain` or `recover` leaves three voters in five seats, and it is for the administrator to finish that.
+  return voting() && !new_seats_ && !state_.charter().lacks_two_voters ? state_.OtherVotes(Now()) : Votes();
 }
 
 bool Member::is_stalled() const { return Passed(stalled_at_); }

@@ -222,7 +222,8 @@ Judge::Probe Judge::BeginProbe(NodeId node, bool routine, Time now) {
   peer.probe_is_huge = peer.lost_traffic || (peer.probe_is_large && witnessed_.contains(node));
   const bool is_in_doubt = peer.silent || peer.link.is_bad() || peer.link.standing() != Standing::kOk ||
                            peer.lost_traffic || witnessed_.contains(node) || contact_with_(node).is_connecting;
-  peer.probe_dials = (routine || is_in_doubt) && peer.dial_passed <= now - strain_(kRoutinePeriod);
+  peer.probe_dials =
+      (routine || (is_in_doubt && !strain_.is_high())) && peer.dial_passed <= now - strain_(kRoutinePeriod);
   return {node, routine, peer.probe_is_large, peer.probe_is_huge, peer.probe_dials};
 }
 
