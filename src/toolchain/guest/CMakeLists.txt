@@ -30,9 +30,15 @@ set_source_files_properties(malloc.cc PROPERTIES COMPILE_OPTIONS -fno-builtin)
 set_target_properties(tine_guest PROPERTIES ARCHIVE_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib/tine)
 target_sources(tine_guest PRIVATE marked_places.cc profiles.cc tests.cc timeout.cc)
 target_sources(tine_guest PRIVATE arguments.cc boot_inputs.cc branching.cc counted_errors.cc environment.cc reseeding.cc simulated_time.cc simulated_time_hooks.S)
-add_dependencies(tine-cxx tine_guest)
 
-configure_file(link_flags.txt ${PROJECT_BINARY_DIR}/lib/tine/link_flags.txt COPYONLY)
+# Each __wrap_NAME that the runtime defines takes the place of NAME. See wrap.h.
+set(link_flags ${PROJECT_BINARY_DIR}/lib/tine/link_flags.txt)
+add_custom_command(OUTPUT ${link_flags} DEPENDS tine_guest link_flags.txt VERBATIM
+                   COMMAND ${CMAKE_NM} $<TARGET_FILE:tine_guest> | sed -n "s/.* T __wrap_/--wrap=/p" > ${link_flags}
+                   COMMAND cat ${CMAKE_CURRENT_SOURCE_DIR}/link_flags.txt >> ${link_flags})
+add_custom_target(tine_link_flags DEPENDS ${link_flags})
+add_dependencies(tine-cxx tine_link_flags)
+
 foreach(header tine.h detail/children.h detail/closure.h detail/place.h)
   configure_file(${PROJECT_SOURCE_DIR}/include/tine/${header} ${PROJECT_BINARY_DIR}/include/tine/${header} COPYONLY)
 endforeach()

@@ -1,4 +1,4 @@
-// Tells a bench what it cannot have, in its own terms. Each function has a line in link_flags.txt.
+// Tells a bench what it cannot have, in its own terms.
 #include "toolchain/guest/exit.h"
 
 // VlMTaskVertex's constructor, which only a model with threads calls.

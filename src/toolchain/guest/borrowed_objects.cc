@@ -11,6 +11,7 @@
 #include "toolchain/guest/malloc.h"
 #include "toolchain/guest/reseeding.h"
 #include "toolchain/guest/streams.h"
+#include "toolchain/guest/wrap.h"
 
 namespace tine::guest {
 namespace {
@@ -73,20 +74,14 @@ Address RemoveRandomArray(RangeSet& kept, Claims& claims) {
   return !array.empty() && claims.Add(kRandomArray, array.begin, {&array, 1}, {}, kept) ? array.begin : 0;
 }
 
-// What initstate and setstate call: a program may use those two names for something else. The references are weak so
-// that they draw nothing into a program.
-extern "C" {
-
-[[gnu::weak]] int __real___initstate_r(unsigned seed, char* state, std::size_t size_bytes, random_data* generator);
-int __wrap___initstate_r(unsigned seed, char* state, std::size_t size_bytes, random_data* generator) {
+// What initstate and setstate call: a program may use those two names for something else.
+WRAP_IF_LINKED(int, __initstate_r, unsigned seed, char* state, std::size_t size_bytes, random_data* generator) {
   NoteSeedOfRandom(seed, state + sizeof(std::int32_t));  // The first word holds its kind.
   return NoteRandomState(__real___initstate_r(seed, state, size_bytes, generator), state, generator);
 }
 
-[[gnu::weak]] int __real___setstate_r(char* state, random_data* generator);
-int __wrap___setstate_r(char* state, random_data* generator) {
+WRAP_IF_LINKED(int, __setstate_r, char* state, random_data* generator) {
   return NoteRandomState(__real___setstate_r(state, generator), state, generator);
 }
 
-}  // extern "C"
 }  // namespace tine::guest

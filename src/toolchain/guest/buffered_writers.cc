@@ -109,7 +109,7 @@ void CheckJoinBrokeNoWriter() {
 
 extern "C" {
 
-// Each has a line in link_flags.txt. It has up to three more arguments, which like its result are passed in registers.
+// Each has up to three more arguments, which like its result are passed in registers.
 #define USES_GZFILE(name)                                                             \
   [[gnu::weak]] long __real_##name(void* file, long second, long third, long fourth); \
   long __wrap_##name(void* file, long second, long third, long fourth) {              \

@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <array>
-#include <cstring>
 #include <optional>
 
 #include "tine/tine.h"
@@ -21,11 +20,9 @@
 #include "toolchain/guest/linux/stored_files.h"
 #include "toolchain/guest/linux/system_call.h"
 #include "toolchain/guest/locales.h"
-#include "toolchain/guest/malloc.h"
 #include "toolchain/guest/numbers.h"
 #include "toolchain/guest/options.h"
 #include "toolchain/guest/stream_indices.h"
-#include "toolchain/guest/streams.h"
 #include "toolchain/guest/task.h"
 #include "toolchain/guest/tests.h"
 #include "toolchain/guest/will.h"

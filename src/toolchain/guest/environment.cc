@@ -90,7 +90,7 @@ void ReportUnseenReadsOfVariables() {
   for (char** variable = environ; variable != nullptr && *variable != nullptr; ++variable) NoteRead(*variable);
 }
 
-// It has a line in link_flags.txt. What the C library asks as it starts does not count.
+// What the C library asks as it starts does not count.
 extern "C" char* __wrap_getenv(const char* name) {
   char* value = __real_getenv(name);
   if (value != nullptr) NoteRead(value - std::string_view(name).size() - 1);

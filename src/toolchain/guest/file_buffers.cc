@@ -11,6 +11,7 @@
 #include "toolchain/guest/image.h"
 #include "toolchain/guest/malloc.h"
 #include "toolchain/guest/task.h"
+#include "toolchain/guest/wrap.h"
 
 [[gnu::weak]] extern const char narrow_filebuf_vtable[] asm("_ZTVSt13basic_filebufIcSt11char_traitsIcEE");
 [[gnu::weak]] extern const char wide_filebuf_vtable[] asm("_ZTVSt13basic_filebufIwSt11char_traitsIwEE");
@@ -98,44 +99,35 @@ void AdoptFileBuffer(const FileBufferChange& change) {
   NoteExistence(reinterpret_cast<std::filebuf*>(change.filebuf), change.exists != 0);
 }
 
-extern "C" {
-
 // __basic_file's constructor, which every basic_filebuf calls unless it is being moved to.
-void __real__ZNSt12__basic_fileIcEC1EP15pthread_mutex_t(std::__basic_file<char>* file, void* lock);
-void __wrap__ZNSt12__basic_fileIcEC1EP15pthread_mutex_t(std::__basic_file<char>* file, void* lock) {
+WRAP(void, _ZNSt12__basic_fileIcEC1EP15pthread_mutex_t, std::__basic_file<char>* file, void* lock) {
   __real__ZNSt12__basic_fileIcEC1EP15pthread_mutex_t(file, lock);
   NoteExistence(FilebufHolding(file), true);
 }
 
 // basic_filebuf's move constructor.
-void __real__ZNSt13basic_filebufIcSt11char_traitsIcEEC1EOS2_(std::filebuf* buffer, std::filebuf* from);
-void __wrap__ZNSt13basic_filebufIcSt11char_traitsIcEEC1EOS2_(std::filebuf* buffer, std::filebuf* from) {
+WRAP(void, _ZNSt13basic_filebufIcSt11char_traitsIcEEC1EOS2_, std::filebuf* buffer, std::filebuf* from) {
   __real__ZNSt13basic_filebufIcSt11char_traitsIcEEC1EOS2_(buffer, from);
   NoteExistence(buffer, true);
 }
 
 // The wide one's.
-[[gnu::weak]] void __real__ZNSt13basic_filebufIwSt11char_traitsIwEEC1EOS2_(std::filebuf* buffer, std::filebuf* from);
-void __wrap__ZNSt13basic_filebufIwSt11char_traitsIwEEC1EOS2_(std::filebuf* buffer, std::filebuf* from) {
+WRAP_IF_LINKED(void, _ZNSt13basic_filebufIwSt11char_traitsIwEEC1EOS2_, std::filebuf* buffer, std::filebuf* from) {
   __real__ZNSt13basic_filebufIwSt11char_traitsIwEEC1EOS2_(buffer, from);
   NoteExistence(buffer, true);
 }
 
 // __basic_file::open. It catches those of the program's own classes.
-void* __real__ZNSt12__basic_fileIcE4openEPKcSt13_Ios_Openmodei(std::__basic_file<char>* file, const char* path,
-                                                               int mode, int permissions);
-void* __wrap__ZNSt12__basic_fileIcE4openEPKcSt13_Ios_Openmodei(std::__basic_file<char>* file, const char* path,
-                                                               int mode, int permissions) {
+WRAP(void*, _ZNSt12__basic_fileIcE4openEPKcSt13_Ios_Openmodei, std::__basic_file<char>* file, const char* path,
+     int mode, int permissions) {
   NoteExistence(FilebufHolding(file), true);
   return __real__ZNSt12__basic_fileIcE4openEPKcSt13_Ios_Openmodei(file, path, mode, permissions);
 }
 
 // __basic_file's destructor.
-void __real__ZNSt12__basic_fileIcED1Ev(std::__basic_file<char>* file);
-void __wrap__ZNSt12__basic_fileIcED1Ev(std::__basic_file<char>* file) {
+WRAP(void, _ZNSt12__basic_fileIcED1Ev, std::__basic_file<char>* file) {
   NoteExistence(FilebufHolding(file), false);
   __real__ZNSt12__basic_fileIcED1Ev(file);
 }
 
-}  // extern "C"
 }  // namespace tine::guest

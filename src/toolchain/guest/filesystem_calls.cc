@@ -1,4 +1,4 @@
-// What <filesystem> needs beyond system calls. Each function has a line in link_flags.txt.
+// What <filesystem> needs beyond system calls.
 #include <fcntl.h>
 
 #include <cstdint>
@@ -8,6 +8,7 @@
 #include "toolchain/guest/linux/scratch_files.h"
 #include "toolchain/guest/linux/user_folder.h"
 #include "toolchain/guest/linux/working_folder.h"
+#include "toolchain/guest/wrap.h"
 
 namespace tine::guest {
 namespace {
@@ -40,39 +41,33 @@ bool BeforeCopying(const char* from, const char* to, IfTargetExists choice) {
 
 }  // namespace
 
-extern "C" {
-
-#define COPIES(name)                                                                                    \
-  [[gnu::weak]] bool __real_##name(const char*, const char*, IfTargetExists, Word, Word, Word);         \
-  bool __wrap_##name(const char* from, const char* to, IfTargetExists choice, Word a, Word b, Word c) { \
-    if (BeforeCopying(from, to, choice)) b = 0; /* What the caller knew of the target. */               \
-    const WithoutSizes scope;                   /* That of the target is of no use. */                  \
-    const BlindLooks blind(choice.overwrite);                                                           \
-    return __real_##name(from, to, choice, a, b, c);                                                    \
+#define COPIES(name)                                                                                            \
+  WRAP_IF_LINKED(bool, name, const char* from, const char* to, IfTargetExists choice, Word a, Word b, Word c) { \
+    if (BeforeCopying(from, to, choice)) b = 0; /* What the caller knew of the target. */                       \
+    const WithoutSizes scope;                   /* That of the target is of no use. */                          \
+    const BlindLooks blind(choice.overwrite);                                                                   \
+    return __real_##name(from, to, choice, a, b, c);                                                            \
   }
 COPIES(_ZNSt10filesystem12do_copy_fileEPKcS1_NS_26copy_options_existing_fileEP4statS4_RSt10error_code)
 
 // `copy` looks at its target by itself. A path begins with a pointer to its text.
-#define COPIES_TREE(name)                                                                          \
-  [[gnu::weak]] void __real_##name(const char* const*, Word, std::uint16_t, Word);                 \
-  void __wrap_##name(const char* const* from, Word to, std::uint16_t options, Word error) {        \
-    const BlindLooks blind((options & kOverwriteExisting) != 0 && Find(AT_FDCWD, *from).exists()); \
-    __real_##name(from, to, options, error);                                                       \
+#define COPIES_TREE(name)                                                                           \
+  WRAP_IF_LINKED(void, name, const char* const* from, Word to, std::uint16_t options, Word error) { \
+    const BlindLooks blind((options & kOverwriteExisting) != 0 && Find(AT_FDCWD, *from).exists());  \
+    __real_##name(from, to, options, error);                                                        \
   }
 COPIES_TREE(_ZNSt10filesystem4copyERKNS_7__cxx114pathES3_NS_12copy_optionsE)
 COPIES_TREE(_ZNSt10filesystem4copyERKNS_7__cxx114pathES3_NS_12copy_optionsERSt10error_code)
 
 // `exists` and its like call these, which give only a file's type and permissions.
-#define GIVES_NO_SIZE(name)                     \
-  [[gnu::weak]] Word __real_##name(Word, Word); \
-  Word __wrap_##name(Word path, Word error) {   \
-    const WithoutSizes scope;                   \
-    return __real_##name(path, error);          \
+#define GIVES_NO_SIZE(name)                           \
+  WRAP_IF_LINKED(Word, name, Word path, Word error) { \
+    const WithoutSizes scope;                         \
+    return __real_##name(path, error);                \
   }
 GIVES_NO_SIZE(_ZNSt10filesystem6statusERKNS_7__cxx114pathE)
 GIVES_NO_SIZE(_ZNSt10filesystem6statusERKNS_7__cxx114pathERSt10error_code)
 GIVES_NO_SIZE(_ZNSt10filesystem14symlink_statusERKNS_7__cxx114pathE)
 GIVES_NO_SIZE(_ZNSt10filesystem14symlink_statusERKNS_7__cxx114pathERSt10error_code)
 
-}  // extern "C"
 }  // namespace tine::guest

@@ -1,4 +1,4 @@
-// Where the C library would ask the host for what a task does not have. Each has a line in link_flags.txt.
+// Where the C library would ask the host for what a task does not have.
 #include <algorithm>
 #include <cstddef>
 #include <string_view>

@@ -1,5 +1,4 @@
-// The C library's functions that allocate for its own variables, or as they backtrack. Each has a line in
-// link_flags.txt.
+// The C library's functions that allocate for its own variables, or as they backtrack.
 #include <cstdint>
 
 #include "toolchain/guest/gate.h"

@@ -1,5 +1,5 @@
-// The libraries' functions that can run for long without calling the program, made to count their work. Each has a
-// line in link_flags.txt, so that the libraries' calls of each other count too.
+// The libraries' functions that can run for long without calling the program, made to count their work. The
+// libraries' calls of each other count too.
 #include <printf.h>
 #include <pthread.h>
 
@@ -14,6 +14,7 @@
 
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/ticks.h"
+#include "toolchain/guest/wrap.h"
 
 namespace tine::guest {
 namespace {
@@ -101,29 +102,14 @@ TreeNode* Previous(TreeNode* node) {
 
 }  // namespace
 
-// Declares the real function, and starts to define its wrapper.
-#define WRAP(Result, name, ...)                 \
-  extern "C" Result __real_##name(__VA_ARGS__); \
-  extern "C" Result __wrap_##name(__VA_ARGS__)
-
-// The same, with a weak reference, which draws nothing into a program.
-#define WRAP_IF_LINKED(Result, name, ...)                     \
-  extern "C" [[gnu::weak]] Result __real_##name(__VA_ARGS__); \
-  extern "C" Result __wrap_##name(__VA_ARGS__)
-
 #define FILLS(name, Element, Source)                             \
   WRAP(Element*, name, Element* to, Source from, size_t count) { \
     SpendOnBytes(count, sizeof(Element));                        \
     return __real_##name(to, from, count);                       \
   }
-#define COPIES(name)                                            \
-  WRAP(char*, name, char* to, const char* from, size_t count) { \
-    SpendOnBytes(count, 1);                                     \
-    return __real_##name(to, from, count);                      \
-  }
-COPIES(memcpy)
-COPIES(mempcpy)
-COPIES(memmove)
+FILLS(memcpy, char, const char*)
+FILLS(mempcpy, char, const char*)
+FILLS(memmove, char, const char*)
 FILLS(memset, char, int)
 FILLS(strncpy, char, const char*)
 FILLS(stpncpy, char, const char*)
@@ -323,8 +309,7 @@ WRAP(size_t, _ZSt11_Hash_bytesPKvmm, const void* first, size_t count, size_t see
 }
 
 // How printf fills a field, even one that snprintf then throws away. It does so 16 bytes at a time.
-extern "C" [[gnu::weak]] std::ptrdiff_t __real__IO_padn(void* file, int padding, std::ptrdiff_t count);
-extern "C" std::ptrdiff_t __wrap__IO_padn(void* file, int padding, std::ptrdiff_t count) {
+WRAP_IF_LINKED(std::ptrdiff_t, _IO_padn, void* file, int padding, std::ptrdiff_t count) {
   if (count > 0) SpendWork(count);
   return __real__IO_padn(file, padding, count);
 }

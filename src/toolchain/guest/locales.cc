@@ -9,6 +9,7 @@
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/private_memory.h"
 #include "toolchain/guest/task.h"
+#include "toolchain/guest/wrap.h"
 
 extern "C" std::size_t __real__ZNKSt6locale2id5_M_idEv(const std::locale::id* kind);
 
@@ -121,14 +122,13 @@ std::uint64_t IndexOfFacet(Address kind) {
   return __real__ZNKSt6locale2id5_M_idEv(id);
 }
 
-extern "C" {
-
 // locale::id::_M_id.
-std::size_t __wrap__ZNKSt6locale2id5_M_idEv(const std::locale::id* kind) { return IndexOfFacet(AddressOf(kind)); }
+extern "C" std::size_t __wrap__ZNKSt6locale2id5_M_idEv(const std::locale::id* kind) {
+  return IndexOfFacet(AddressOf(kind));
+}
 
 // locale::_Impl's constructor for the classic locale. Its facets' counts miss what children keep, and they are static.
-void __real__ZNSt6locale5_ImplC1Em(Locale* locale, std::size_t count);
-void __wrap__ZNSt6locale5_ImplC1Em(Locale* locale, std::size_t count) {
+WRAP(void, _ZNSt6locale5_ImplC1Em, Locale* locale, std::size_t count) {
   asm("" : : "r"(&kMakeClassicLocale));
   __real__ZNSt6locale5_ImplC1Em(locale, count);
   for (const Facet** table : {locale->_M_facets, locale->_M_caches}) {
@@ -139,40 +139,33 @@ void __wrap__ZNSt6locale5_ImplC1Em(Locale* locale, std::size_t count) {
 }
 
 // Its constructors from another and from a name.
-void __real__ZNSt6locale5_ImplC1ERKS0_m(Locale* locale, const Locale* from, std::size_t count);
-void __wrap__ZNSt6locale5_ImplC1ERKS0_m(Locale* locale, const Locale* from, std::size_t count) {
+WRAP(void, _ZNSt6locale5_ImplC1ERKS0_m, Locale* locale, const Locale* from, std::size_t count) {
   __real__ZNSt6locale5_ImplC1ERKS0_m(locale, from, count);
   locales->insert(locale);
 }
 
-void __real__ZNSt6locale5_ImplC1EPKcm(Locale* locale, const char* name, std::size_t count);
-void __wrap__ZNSt6locale5_ImplC1EPKcm(Locale* locale, const char* name, std::size_t count) {
+WRAP(void, _ZNSt6locale5_ImplC1EPKcm, Locale* locale, const char* name, std::size_t count) {
   __real__ZNSt6locale5_ImplC1EPKcm(locale, name, count);
   locales->insert(locale);
 }
 
 // Its destructor.
-void __real__ZNSt6locale5_ImplD1Ev(Locale* locale);
-void __wrap__ZNSt6locale5_ImplD1Ev(Locale* locale) {
+WRAP(void, _ZNSt6locale5_ImplD1Ev, Locale* locale) {
   locales->erase(locale);
   __real__ZNSt6locale5_ImplD1Ev(locale);
 }
 
 // ios_base::imbue.
-std::locale* __real__ZNSt8ios_base5imbueERKSt6locale(std::locale* old, std::ios_base* stream,
-                                                     const std::locale* locale);
-std::locale* __wrap__ZNSt8ios_base5imbueERKSt6locale(std::locale* old, std::ios_base* stream,
-                                                     const std::locale* locale) {
+WRAP(std::locale*, _ZNSt8ios_base5imbueERKSt6locale, std::locale* old, std::ios_base* stream,
+     const std::locale* locale) {
   NoteInstalled(*locale);
   return __real__ZNSt8ios_base5imbueERKSt6locale(old, stream, locale);
 }
 
 // locale::global.
-std::locale* __real__ZNSt6locale6globalERKS_(std::locale* old, const std::locale* locale);
-std::locale* __wrap__ZNSt6locale6globalERKS_(std::locale* old, const std::locale* locale) {
+WRAP(std::locale*, _ZNSt6locale6globalERKS_, std::locale* old, const std::locale* locale) {
   NoteInstalled(*locale);
   return __real__ZNSt6locale6globalERKS_(old, locale);
 }
 
-}  // extern "C"
 }  // namespace tine::guest

@@ -6,7 +6,6 @@
 
 #include "toolchain/guest/borrowed_objects.h"
 #include "toolchain/guest/freed_places.h"
-#include "toolchain/guest/gate.h"
 #include "toolchain/guest/image.h"
 #include "toolchain/guest/library_objects.h"
 #include "toolchain/guest/locales.h"

@@ -13,6 +13,7 @@
 #include "toolchain/guest/simulated_time.h"
 #include "toolchain/guest/task.h"
 #include "toolchain/guest/tests.h"
+#include "toolchain/guest/wrap.h"
 
 // NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)
 extern "C" [[gnu::weak]] void __tine_sees_draws();
@@ -263,17 +264,13 @@ extern "C" void __tine_on_seed_sequence(const std::vector<std::uint32_t>& seeds)
 
 extern "C" void __tine_on_literal_seed() { c_library.next_seed_is_literal = true; }
 
-// What srand, rand and their kin call. Each has a line in link_flags.txt.
-extern "C" {
-
-int __real___srandom_r(unsigned seed, random_data* generator);
-int __wrap___srandom_r(unsigned seed, random_data* generator) {
+// What srand, rand and their kin call.
+WRAP(int, __srandom_r, unsigned seed, random_data* generator) {
   if (generator != nullptr) NoteSeedOfRandom(seed, generator->state);
   return __real___srandom_r(seed, generator);
 }
 
-int __real___random_r(random_data* generator, std::int32_t* number);
-int __wrap___random_r(random_data* generator, std::int32_t* number) {
+WRAP(int, __random_r, random_data* generator, std::int32_t* number) {
   if (const int error = __real___random_r(generator, number)) return error;
   Note(&RandomnessUsed::drew_anything);
   if (watches_seeds && generator->state != c_library.words_that_count) {
@@ -285,33 +282,27 @@ int __wrap___random_r(random_data* generator, std::int32_t* number) {
   return 0;
 }
 
-int __real___srand48_r(std::uint64_t seed, drand48_data* generator);
-int __wrap___srand48_r(std::uint64_t seed, drand48_data* generator) {
+WRAP(int, __srand48_r, std::uint64_t seed, drand48_data* generator) {
   const bool counts = NoteSeedOfCLibrary(seed);
   if (watches_seeds) c_library.rand48_counts = counts;
   return __real___srand48_r(seed, generator);
 }
 
-int __real___seed48_r(std::uint16_t* seed, drand48_data* generator);
-int __wrap___seed48_r(std::uint16_t* seed, drand48_data* generator) {
+WRAP(int, __seed48_r, std::uint16_t* seed, drand48_data* generator) {
   NoteStateOfRand48();
   return __real___seed48_r(seed, generator);
 }
 
-int __real___lcong48_r(std::uint16_t* parameters, drand48_data* generator);
-int __wrap___lcong48_r(std::uint16_t* parameters, drand48_data* generator) {
+WRAP(int, __lcong48_r, std::uint16_t* parameters, drand48_data* generator) {
   NoteStateOfRand48();
   return __real___lcong48_r(parameters, generator);
 }
 
-int __real___drand48_iterate(std::uint16_t* state, drand48_data* generator);
-int __wrap___drand48_iterate(std::uint16_t* state, drand48_data* generator) {
+WRAP(int, __drand48_iterate, std::uint16_t* state, drand48_data* generator) {
   Note(&RandomnessUsed::drew_anything);
   if (c_library.rand48_counts && state == __libc_drand48_data.__x) Note(&RandomnessUsed::drew);
   return __real___drand48_iterate(state, generator);
 }
-
-}  // extern "C"
 // NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
 
 }  // namespace tine::guest

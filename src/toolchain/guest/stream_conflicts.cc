@@ -1,7 +1,6 @@
 // Built with -fno-access-control: it reads the insides of libstdc++'s streams.
 #include "toolchain/guest/stream_conflicts.h"
 
-#include <algorithm>
 #include <fstream>
 
 #include "toolchain/guest/buffered_writers.h"
@@ -73,7 +72,7 @@ void ForgetMemoryStream(const std::FILE* file) {
   if (memory_streams.made()) memory_streams->erase(file);
 }
 
-// Each has a line in link_flags.txt. The references are weak so that they draw nothing into a program.
+// The references are weak so that they draw nothing into a program.
 #define MAKES_READER(name, descriptor)                                        \
   extern "C" [[gnu::weak]] Address __real_##name(Address file, Address mode); \
   extern "C" Address __tine_noted_##name(Address file, Address mode) {        \

@@ -14,7 +14,6 @@
 #include "toolchain/guest/cookie_streams.h"
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/file_buffers.h"
-#include "toolchain/guest/file_moves.h"
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/image.h"
 #include "toolchain/guest/kept_readers.h"

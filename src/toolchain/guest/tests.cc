@@ -1,7 +1,6 @@
 // Most of this runs before the C library is ready, and so must not call even memcpy.
 #include "toolchain/guest/tests.h"
 
-#include "toolchain/guest/exit.h"
 #include "toolchain/guest/floating_point.h"
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/linux/system_call.h"

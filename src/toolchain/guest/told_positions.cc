@@ -1,6 +1,5 @@
 // A child's appends land after those of earlier joins, so the node must know if it has been told where they are. The C
-// library seeks and measures files for its own ends, and so only these functions count. Each has a line in
-// link_flags.txt.
+// library seeks and measures files for its own ends, and so only these functions count.
 #include "toolchain/guest/told_positions.h"
 
 #include <sys/stat.h>
@@ -13,6 +12,7 @@
 #include "toolchain/guest/linux/scratch_files.h"
 #include "toolchain/guest/streams.h"
 #include "toolchain/guest/task.h"
+#include "toolchain/guest/wrap.h"
 
 namespace tine::guest {
 namespace {
@@ -58,31 +58,25 @@ void NoteSeek(int descriptor, int whence, off_t position) {
 InGzopen::InGzopen() { is_in_gzopen = true; }
 InGzopen::~InGzopen() { is_in_gzopen = false; }
 
-extern "C" {
-
 #define TELLS(lseek, ftell, fgetpos, fstat)                                    \
-  off_t __real_##lseek(int, off_t, int);                                       \
-  off_t __wrap_##lseek(int descriptor, off_t offset, int whence) {             \
+  WRAP(off_t, lseek, int descriptor, off_t offset, int whence) {               \
     const off_t position = __real_##lseek(descriptor, offset, whence);         \
     if (position >= 0 && MayBeFalse()) NoteSeek(descriptor, whence, position); \
     return position;                                                           \
   }                                                                            \
   FTELL(ftell)                                                                 \
-  int __real_##fgetpos(std::FILE*, std::fpos_t*);                              \
-  int __wrap_##fgetpos(std::FILE* file, std::fpos_t* position) {               \
+  WRAP(int, fgetpos, std::FILE* file, std::fpos_t* position) {                 \
     const int result = __real_##fgetpos(file, position);                       \
     if (result == 0) NoteTold(file->_fileno, position->__pos);                 \
     return result;                                                             \
   }                                                                            \
-  int __real_##fstat(int, struct stat*);                                       \
-  int __wrap_##fstat(int descriptor, struct stat* status) {                    \
+  WRAP(int, fstat, int descriptor, struct stat* status) {                      \
     const int result = __real_##fstat(descriptor, status);                     \
     if (result == 0) NoteTold(descriptor, status->st_size);                    \
     return result;                                                             \
   }
 #define FTELL(name)                             \
-  off_t __real_##name(std::FILE*);              \
-  off_t __wrap_##name(std::FILE* file) {        \
+  WRAP(off_t, name, std::FILE* file) {          \
     const off_t position = __real_##name(file); \
     NoteTold(file->_fileno, position);          \
     return position;                            \
@@ -91,5 +85,4 @@ FTELL(ftell)
 TELLS(lseek, ftello, fgetpos, fstat)
 TELLS(lseek64, ftello64, fgetpos64, fstat64)
 
-}  // extern "C"
 }  // namespace tine::guest

@@ -10,7 +10,6 @@
 #include <ranges>
 
 #include "toolchain/guest/linux/attributes.h"
-#include "toolchain/guest/linux/descriptors.h"
 #include "toolchain/guest/linux/host_paths.h"
 #include "toolchain/guest/linux/name_changes.h"
 #include "toolchain/guest/linux/paths.h"

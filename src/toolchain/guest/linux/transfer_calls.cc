@@ -19,28 +19,22 @@ namespace {
 constexpr std::uint64_t kMostBytesAtOnce = 0x7FFF'F000;  // As on Linux.
 
 // At `*offset`, which it moves on; or if that is null, at the file's own position.
-long Read(int descriptor, std::span<char> bytes, off_t* offset) {
+template <bool kWrites>
+long Transfer(int descriptor, std::span<char> bytes, off_t* offset) {
   OpenFile* open = FileOf(descriptor);
   if (open == nullptr) return -EBADF;
   if (offset == nullptr) {
-    NoteReadInPlaceOfParents(descriptor);
-    return open->Read(bytes);
+    if (!kWrites) NoteReadInPlaceOfParents(descriptor);
+    return kWrites ? open->Write(bytes) : open->Read(bytes);
   }
   if (*offset < 0) return -EINVAL;
-  const long result = open->file().is_pipe() ? -ESPIPE : open->ReadAt(*offset, bytes);
+  if (open->file().is_pipe()) return -ESPIPE;
+  const long result = kWrites ? open->WriteAt(*offset, bytes) : open->ReadAt(*offset, bytes);
   *offset += std::max(result, 0L);
   return result;
 }
 
-long Write(int descriptor, std::span<char> bytes, off_t* offset) {
-  OpenFile* open = FileOf(descriptor);
-  if (open == nullptr) return -EBADF;
-  if (offset == nullptr) return open->Write(bytes);
-  if (*offset < 0) return -EINVAL;
-  const long result = open->file().is_pipe() ? -ESPIPE : open->WriteAt(*offset, bytes);
-  *offset += std::max(result, 0L);
-  return result;
-}
+constexpr auto kRead = Transfer<false>, kWrite = Transfer<true>;
 
 template <auto kTransfer>
 long One(int descriptor, char* bytes, long size_bytes, off_t* offset) {
@@ -60,7 +54,7 @@ template <auto kTransfer>
 long Pieces(int descriptor, const iovec* pieces, int count, off_t* offset) {
   if (count < 0 || count > IOV_MAX) return -EINVAL;
   long total = kTransfer(descriptor, {}, offset);
-  if (kTransfer == Write && total == 0) RequireWorkOf({pieces, static_cast<std::size_t>(count)});
+  if (kTransfer == kWrite && total == 0) RequireWorkOf({pieces, static_cast<std::size_t>(count)});
   for (const iovec& piece : std::span(pieces, total < 0 ? 0 : count)) {
     const long result =
         One<kTransfer>(descriptor, static_cast<char*>(piece.iov_base), static_cast<long>(piece.iov_len), offset);
@@ -72,7 +66,7 @@ long Pieces(int descriptor, const iovec* pieces, int count, off_t* offset) {
 }
 
 long Copy(int from, off_t* from_offset, int to, off_t* to_offset, std::uint64_t size_bytes) {
-  for (const long error : {Read(from, {}, from_offset), Write(to, {}, to_offset)}) {
+  for (const long error : {kRead(from, {}, from_offset), kWrite(to, {}, to_offset)}) {
     if (error < 0) return error == -EISDIR ? -EINVAL : error;
   }
   if (FileOf(from)->file().is_pipe()) return -EINVAL;
@@ -80,9 +74,9 @@ long Copy(int from, off_t* from_offset, int to, off_t* to_offset, std::uint64_t 
   const std::uint64_t wanted = std::min(size_bytes, kMostBytesAtOnce);
   std::uint64_t total = 0;
   while (total < wanted) {
-    const long count = Read(from, std::span(buffer).first(std::min(buffer.size(), wanted - total)), from_offset);
+    const long count = kRead(from, std::span(buffer).first(std::min(buffer.size(), wanted - total)), from_offset);
     if (count <= 0) break;
-    const long written = Write(to, std::span(buffer).first(count), to_offset);
+    const long written = kWrite(to, std::span(buffer).first(count), to_offset);
     if (written < 0) return written;
     total += written;
   }
@@ -127,21 +121,21 @@ Answer AnswerTransferCall(const SystemCall& call) {
   const SystemCall in_turn = {0, {a, b, c}}, at_offset = {0, {a, b, c, static_cast<long>(AddressOf(&offset))}};
   switch (call.number) {
     case SYS_read:
-      return in_turn(One<Read>);
+      return in_turn(One<kRead>);
     case SYS_write:
-      return in_turn(One<Write>);
+      return in_turn(One<kWrite>);
     case SYS_pread64:
-      return at_offset(One<Read>);
+      return at_offset(One<kRead>);
     case SYS_pwrite64:
-      return at_offset(One<Write>);
+      return at_offset(One<kWrite>);
     case SYS_readv:
-      return in_turn(Pieces<Read>);
+      return in_turn(Pieces<kRead>);
     case SYS_writev:
-      return in_turn(Pieces<Write>);
+      return in_turn(Pieces<kWrite>);
     case SYS_preadv:
-      return at_offset(Pieces<Read>);
+      return at_offset(Pieces<kRead>);
     case SYS_pwritev:
-      return at_offset(Pieces<Write>);
+      return at_offset(Pieces<kWrite>);
     case SYS_sendfile:
       return call(SendFile);
     case SYS_copy_file_range:

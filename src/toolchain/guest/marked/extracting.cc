@@ -70,23 +70,11 @@ void MarkContents(std::basic_string<Char>& text) {
     if (count > 0) Mark(to, count);                                 \
     return count;                                                   \
   }
-#define GETS(Char, name)                                                              \
-  WRAP(Stream<Char>&, name, Stream<Char>& in, Char* to, streamsize size, Char last) { \
-    return MarkLine(Real_##name(in, to, size, last), to, size, false);                \
-  }
-#define GETS_LINE(Char, name)                                                         \
-  WRAP(Stream<Char>&, name, Stream<Char>& in, Char* to, streamsize size, Char last) { \
-    return MarkLine(Real_##name(in, to, size, last), to, size, true);                 \
-  }
-#define GETS_TO_NEWLINE(Char, name)                                        \
-  WRAP(Stream<Char>&, name, Stream<Char>& in, Char* to, streamsize size) { \
-    return MarkLine(Real_##name(in, to, size), to, size, false);           \
-  }
-#define GETS_LINE_TO_NEWLINE(Char, name)                                   \
-  WRAP(Stream<Char>&, name, Stream<Char>& in, Char* to, streamsize size) { \
-    return MarkLine(Real_##name(in, to, size), to, size, true);            \
-  }
 // In these, the last arguments are passed on whether or not the function has them.
+#define GETS(Char, takes_delimiter, name)                                             \
+  WRAP(Stream<Char>&, name, Stream<Char>& in, Char* to, streamsize size, Char last) { \
+    return MarkLine(Real_##name(in, to, size, last), to, size, takes_delimiter);      \
+  }
 #define FILLS_STRING(Char, name)                                                         \
   WRAP(Stream<Char>&, name, Stream<Char>& in, std::basic_string<Char>& text, int last) { \
     if (!Real_##name(in, text, last).fail()) MarkContents(text);                         \
@@ -141,14 +129,14 @@ READS_SOME(char, _ZNSi8readsomeEPcl)
 READS_SOME(wchar_t, _ZNSt13basic_istreamIwSt11char_traitsIwEE8readsomeEPwl)
 READS_SOME(char, _ZNSt15basic_streambufIcSt11char_traitsIcEE5sgetnEPcl)
 READS_SOME(wchar_t, _ZNSt15basic_streambufIwSt11char_traitsIwEE5sgetnEPwl)
-GETS(char, _ZNSi3getEPclc)
-GETS(wchar_t, _ZNSt13basic_istreamIwSt11char_traitsIwEE3getEPwlw)
-GETS_LINE(char, _ZNSi7getlineEPclc)
-GETS_LINE(wchar_t, _ZNSt13basic_istreamIwSt11char_traitsIwEE7getlineEPwlw)
-GETS_TO_NEWLINE(char, _ZNSi3getEPcl)
-GETS_TO_NEWLINE(wchar_t, _ZNSt13basic_istreamIwSt11char_traitsIwEE3getEPwl)
-GETS_LINE_TO_NEWLINE(char, _ZNSi7getlineEPcl)
-GETS_LINE_TO_NEWLINE(wchar_t, _ZNSt13basic_istreamIwSt11char_traitsIwEE7getlineEPwl)
+GETS(char, /*takes_delimiter=*/false, _ZNSi3getEPclc)
+GETS(wchar_t, /*takes_delimiter=*/false, _ZNSt13basic_istreamIwSt11char_traitsIwEE3getEPwlw)
+GETS(char, /*takes_delimiter=*/true, _ZNSi7getlineEPclc)
+GETS(wchar_t, /*takes_delimiter=*/true, _ZNSt13basic_istreamIwSt11char_traitsIwEE7getlineEPwlw)
+GETS(char, /*takes_delimiter=*/false, _ZNSi3getEPcl)
+GETS(wchar_t, /*takes_delimiter=*/false, _ZNSt13basic_istreamIwSt11char_traitsIwEE3getEPwl)
+GETS(char, /*takes_delimiter=*/true, _ZNSi7getlineEPcl)
+GETS(wchar_t, /*takes_delimiter=*/true, _ZNSt13basic_istreamIwSt11char_traitsIwEE7getlineEPwl)
 FILLS_STRING(char, _ZStrsIcSt11char_traitsIcESaIcEERSt13basic_istreamIT_T0_ES7_RNSt7__cxx1112basic_stringIS4_S5_T1_EE)
 FILLS_STRING(char,
              _ZSt7getlineIcSt11char_traitsIcESaIcEERSt13basic_istreamIT_T0_ES7_RNSt7__cxx1112basic_stringIS4_S5_T1_EE)

@@ -1,7 +1,6 @@
 // Wrappers of the scanf family. They go through the format again to find the targets that were assigned.
 
 #include <cstdio>
-#include <cstdlib>
 #include <cwchar>
 
 #include "toolchain/guest/marked/formats.h"
