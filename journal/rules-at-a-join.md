@@ -38,7 +38,7 @@ So the handle is cleared only if the fork drops it. That is enough for a child u
 | A second copy of the loop, for long runs | It doubles the code of every counted loop |
 | An outer loop, and an inner one whose bound is the end of the piece | |
 
-The last adds a few instructions for each entry to a loop that may be long, and none for a turn. Its speed was not measured. A loop that is sure to pass `max_ticks` still fails before it starts.
+The last adds a few instructions for each entry to a loop that may be long, and none for a turn. Six kinds of loop, of 8 and of up to 2,048 turns, had as many vector instructions as under 0.6.0, and took from 18% less to 14% more time (the best of three, on a busy host). A loop that is sure to pass `max_ticks` still fails before it starts.
 
 **The timeout at each end.** Whether a task overran depends on time, so two attempts can agree only if both outcomes are logged. One test that forks 10,000 empty children, once each, on a very busy host:
 
@@ -47,7 +47,7 @@ The last adds a few instructions for each entry to a loop that may be long, and 
 | One node | 0.26 s | 0.48 s |
 | Three nodes | 0.22 s | 9.4 s |
 
-Only a test that has a `timeout` pays, and only for its tasks that are shorter than a slice. Sparing children would let one that overran in prebuilt code pass.
+Only a test that has a `timeout` pays, and only for its tasks that are shorter than a slice. Sparing children would let one that overran in prebuilt code pass. [H430](bugs/H430-each-tiny-child-logs-its-end.md) has a way that would not.
 
 ## What failed
 

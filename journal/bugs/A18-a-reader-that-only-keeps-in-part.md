@@ -11,7 +11,7 @@
 **Fix:** A move passes it if the read's bytes land in a kept place, or if 4 KiB at either end of one hold a pointer to that buffer or to the `FILE`. The parent's next read then fails by name, unless it seeks.
 So it is if a place holds a cookie and is too long to be watched. What is left has no such sign: `only(index)` and `only(result)` make the same calls and stores, and refusing both would refuse the main use of `only`.
 
-**Test:** `tests/programs/files/reader_that_only_keeps_has_no_position.cc`. In `tests/semantics/test_own_buffers_under_only.py`, the test that names A18 is expected to fail.
+**Test:** `tests/programs/files/reader_that_only_keeps_has_no_position.cc`.
 
 **Cost:** A child searches its places up to twice for each inherited file that it moves; not measured. After children that `read` straight into their kept results, the parent must seek.
 

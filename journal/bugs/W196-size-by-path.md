@@ -10,7 +10,7 @@
 
 **Tried:** Counting `file_size` too. That refused sound programs, such as `appends_reach_a_file_that_a_sibling_made.cc` and children that ask whether to write a header, so it was undone.
 
-**Test:** `tests/semantics/test_writers_at_a_join.py`, where the case that names this bug is expected to fail.
+**Test:** `tests/semantics/test_writers_at_a_join.py`, the cases `file_size` and `stat`.
 
 **Limits:** P86.
 

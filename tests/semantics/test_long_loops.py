@@ -96,3 +96,15 @@ def test_a_test_that_overran_in_prebuilt_code_alone_does_not_pass(tine, spinner,
 def test_only_the_jobs_timeout_ends_an_endless_prebuilt_loop(tine, spinner, tmp_path):
     outcome = tine.run("--timeout", 2, "--tests", write_list(tmp_path, {"t": ["-1"]}, timeout=0.01), spinner)
     assert outcome.code == 4, outcome
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="H430: each child logs its end")
+def test_a_timeout_adds_nothing_to_the_record_for_each_empty_child(tine, compile_program, tmp_path):
+    program = compile_program("#include <tine/tine.h>\nint main() { tine::parallel_for(1000, [](int) {}); }")
+
+    def size_of_record(**keys):
+        run = tine.run("--tests", write_list(tmp_path, {"t": []}, **keys), program).result["run"]
+        tine.check("export", run, tmp_path / run)
+        return (tmp_path / run).stat().st_size
+
+    assert size_of_record(timeout=100) - size_of_record() < 8000

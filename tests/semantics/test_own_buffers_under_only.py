@@ -80,10 +80,9 @@ int main(int, char** argv) {
 }"""
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A18: a reader's index looks like any result")
-def test_a_reader_of_which_only_the_index_is_kept(tine, compile_program):
+def test_a_reader_of_which_only_the_index_is_kept_repeats_data(tine, compile_program):
     outcome = tine.run(compile_program(OWN), "--", "read")
-    assert outcome.code == 1 or outcome.stdout == "bcd"
+    assert (outcome.code, outcome.stdout) == (0, "bcb"), outcome
 
 
 def test_a_writer_of_the_programs_own_repeats_its_bytes_as_after_linuxs_fork(tine, compile_program):

@@ -26,6 +26,7 @@ int main(int, char** argv) {
   if (how == "failed") tine::fork_each(1, [&](int) { publish(), abort(); }).join_all();
   if (how == "after") child([&] { publish(), put("c"); });
   if (how == "before") child([&] { put("c"), publish(); });
+  if (how == "later") child(publish), tine::parallel_for(2, [&](int) { put("c"); });
   if (how == "removed") child([&] { publish(), unlink("moved"), std::ofstream("moved") << "other"; });
   if (how == "replaced") child([&] { publish(), std::ofstream("new") << "other", rename("new", "moved"); });
   if (how == "only") tine::fork(publish, {.keep = tine::only()}).join();
@@ -69,10 +70,13 @@ RENAMES = [("plain", b"0"), ("closed", b"0"), ("twice", b"0"), ("folder", b"0"),
            ("before", b"0c"), ("removed", b"other"), ("replaced", b"other"), ("siblings", b"0"), ("buffered", b"0b")]
 
 
+@pytest.mark.parametrize("mode", ["a+", "w+"])
 @pytest.mark.parametrize("how,text", [*RENAMES, ("only", b"0")])
-def test_the_parent_may_close_its_descriptor(run, how, text):
-    outcome = run(how, "a+", "close")
+def test_the_parent_may_close_its_descriptor(run, how, mode, text):
+    outcome = run(how, mode, "close")
     assert outcome.code == 0 and outcome.files["moved"] == text, outcome
+    assert outcome.files.get("next") == (b"1" if how == "siblings" else None)
+    assert outcome.stdout == ""
 
 
 @pytest.mark.parametrize("then,text", [("replace", b"0"), ("reopen", b"01")])
@@ -81,12 +85,13 @@ def test_the_parent_may_put_another_file_on_its_number(run, then, text):
     assert outcome.code == 0 and outcome.files["moved"] == text, outcome
 
 
+@pytest.mark.parametrize("mode", ["a+", "w+"])
 @pytest.mark.parametrize("how,then", [
     *((how, "write") for how, _ in RENAMES), ("plain", "truncate"), ("plain", "map"),
-    *((how, "close") for how in ("grandchild", "read", "mapped", "stored", "cut", "beside", "reused", "stdout", "text")),
+    *((how, "close") for how in ("grandchild", "later", "read", "mapped", "stored", "cut", "beside", "reused", "stdout", "text")),
 ])
-def test_any_other_use_fails_by_name(run, how, then):
-    outcome = run(how, "w+", then)
+def test_any_other_use_fails_by_name(run, how, mode, then):
+    outcome = run(how, mode, then)
     assert outcome.code == 1 and "a child renamed /tmp/d/draft" in outcome.stderr, outcome
 
 

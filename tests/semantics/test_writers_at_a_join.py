@@ -112,10 +112,6 @@ int main(int, char** argv) {
 }"""
 
 
-def still_open(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
 @pytest.fixture
 def run(tine, compile_program):
     return lambda how: tine.run("--no-backtrace", compile_program(SOURCE, "-lz"), "--", how)
@@ -130,14 +126,16 @@ def test_a_gzip_file_has_every_record(run, how, text):
     assert outcome.code == 0 and gzip.decompress(outcome.files["log.gz"]) == text, outcome
 
 
-@pytest.mark.parametrize("how,reason", [
-    pytest.param("file_size", "asked where", marks=still_open("W196: file_size is not taken to tell an offset")),
-    ("damaged", "gzFile or a waveform on /out/log.gz"), ("damaged below", "gzFile or a waveform on /out/log.gz"),
-    pytest.param("stat", "asked where", marks=still_open("W196: stat is not taken to tell a size")),
-])
-def test_what_would_spoil_a_file_fails_by_name(run, how, reason):
+@pytest.mark.parametrize("how", ["damaged", "damaged below"])
+def test_what_would_spoil_a_file_fails_by_name(run, how):
     outcome = run(how)
-    assert outcome.code == 1 and reason in outcome.stderr, outcome
+    assert outcome.code == 1 and "gzFile or a waveform on /out/log.gz" in outcome.stderr, outcome
+
+
+@pytest.mark.parametrize("how", ["file_size", "stat"])
+def test_children_that_ask_a_size_by_path_are_all_told_that_of_the_fork(run, how):
+    outcome = run(how)
+    assert (outcome.code, outcome.files["text"]) == (0, b"000"), outcome
 
 
 def test_a_grandchild_that_fails_after_the_root_has_written_leaves_a_whole_file(tine, compile_program):
