@@ -94,18 +94,19 @@ OTHER_LIBRARY = r"""
 #include <tine/tine.h>
 #include <fstream>
 struct VerilatedFst {
-  void open(const char* name), close(), emitTimeChange(uint64_t time);
+  void open(const char* name), close(), flush(), emitTimeChange(uint64_t time);
   std::string times;
   std::ofstream* file = nullptr;
 };
 void VerilatedFst::open(const char* name) { file = new std::ofstream(name); }
 void VerilatedFst::emitTimeChange(uint64_t time) { times += std::to_string(time); }
+void VerilatedFst::flush() { if (!times.empty()) *file << times, times.clear(); }
 void VerilatedFst::close() { if (file) *file << times, delete file; file = nullptr; }
 int main(int, char** argv) {
   VerilatedFst wave;
   wave.open("wave"), wave.emitTimeChange(0);
   tine::fork([&] {
-    if (*argv[1] == 'c') wave.close();
+    if (*argv[1] == 'c') wave.close(), wave.flush();
     if (wave.file) wave.emitTimeChange(1);
   }, {.keep = tine::only()}).join();
   wave.emitTimeChange(2), wave.close();

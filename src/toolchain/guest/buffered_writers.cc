@@ -30,6 +30,8 @@ constinit Moment broken_by_child = {};
 
 // The depth of the task that opened each: by its VerilatedFst, and by fstWriterCreate's result.
 constinit Lazy<PrivateMap<void*, std::uint32_t>> fst_depths;
+// In place of a depth, from when a child closes its ancestor's until it opens another. The object still has that state.
+constexpr std::uint32_t kLetGo = UINT32_MAX;
 
 bool IsAncestorsFst(void* fst) { return fst_depths->contains(fst) && fst_depths->at(fst) != task.depth; }
 
@@ -175,7 +177,8 @@ void __tine_on_vcd_closed(void* vcd) { writers->erase(vcd); }
 
 // Null says that the call is to do nothing.
 void* __tine_on_fst_create(void* fst) {
-  fst_depths->try_emplace(fst, task.depth);  // Opening one that is open does nothing.
+  std::uint32_t& depth = fst_depths->try_emplace(fst, kLetGo).first->second;
+  if (depth == kLetGo) depth = task.depth;  // Opening one that is open does nothing.
   return fst;
 }
 
@@ -191,11 +194,14 @@ void* __tine_on_fst_flush(void* fst) { return IsAncestorsFst(fst) ? nullptr : fs
 // As with a FILE, a child that closes it, as at a $fatal, leaves its ancestor's as it was. If `handle`, by which the
 // object knows that it is open, is this task's alone, then it is cleared, so that the task can open another file.
 void* __tine_on_fst_close(void* fst, void** handle) {
-  const bool is_ancestors = IsAncestorsFst(fst);
-  if (is_ancestors && (handle == nullptr || task.Keeps(reinterpret_cast<Address>(handle)))) return nullptr;
-  fst_depths->erase(fst);
-  if (is_ancestors) *handle = nullptr;
-  return is_ancestors ? nullptr : fst;
+  if (!IsAncestorsFst(fst)) {
+    fst_depths->erase(fst);
+    return fst;
+  }
+  if (handle == nullptr || task.Keeps(reinterpret_cast<Address>(handle))) return nullptr;
+  *handle = nullptr;
+  fst_depths->at(fst) = kLetGo;
+  return nullptr;
 }
 
 }  // extern "C"
