@@ -172,4 +172,4 @@ def test_bounds_are_not_taken_from_another_environment(tine, tmp_path):
     os.remove(tmp_path / "obj_dir/Vtb")
     os.remove(tmp_path / "obj_dir/Vtb__tine.dat")
     subprocess.run(["make", "-C", tmp_path / "obj_dir", "-f", "Vtb.mk", *make.split()], env=os.environ | {"CHOICE": "0"}, check=True)
-    assert "read other files this time" in SavedTest(tine, tmp_path / "obj_dir/Vtb").refusal("peek", "--end", "tb.regs[2]")
+    assert "0/low.svh in only one of its two runs" in SavedTest(tine, tmp_path / "obj_dir/Vtb").refusal("peek", "--end", "tb.regs[2]")

@@ -7,4 +7,4 @@ tine_library(rtl
   LINKS tine_dwarf zstd::libzstd_shared ${RE2_ARCHIVE} nlohmann_json::nlohmann_json)
 target_include_directories(tine_rtl SYSTEM PRIVATE ${LLVM_DIR}/include)
 target_link_libraries(tine_rtl PRIVATE ${EXPAT_ARCHIVE} ${LLVM_DIR}/lib/libLLVMSupport.a ${LLVM_DIR}/lib/libLLVMDemangle.a)
-tine_test(rtl SOURCES older_design_test.cc)
+tine_test(rtl SOURCES generated_code_test.cc older_design_test.cc)

@@ -89,8 +89,13 @@ Result<> CheckIsSame(const Verilation& first, const fs::path& folder, const fs::
     return paths;
   };
   const VerilatorCall again = VerilatorCall::Parse(TRY(ReadWhole(FileEndingWith(scratch, "__verFiles.dat"))));
-  if (sources_of(again) != sources_of(first.call))
-    return Fail(ErrorKind::kNotFound, "Verilator read other files this time; link in the environment that it had");
+  std::vector<fs::path> read_once;
+  std::ranges::set_symmetric_difference(sources_of(again), sources_of(first.call), std::back_inserter(read_once));
+  if (!read_once.empty()) {
+    return Fail(ErrorKind::kNotFound,
+                "Verilator read {} in only one of its two runs; link in the environment that it had",
+                read_once.front().native());
+  }
   for (const auto& [name, sum] : first.sums) {
     if (SumOf(ReadWhole(scratch / name).value_or("")) == sum) continue;
     return Fail(ErrorKind::kNotFound,
