@@ -3,14 +3,17 @@
 TINE_DESIGN_SEEDS=FIRST:END tries other designs.
 """
 
+import json
 import os
 import re
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from harness.build import COMPILER
 from harness.looking import SavedTest
-from harness.verilated import verilate_text
+from harness.verilated import VERILATOR, verilate_text
 from harness.writers import BENCH, WrittenDesign
 
 SEEDS = range(*map(int, os.environ.get("TINE_DESIGN_SEEDS", "0:3").split(":")))
@@ -88,3 +91,63 @@ def test_recursion_upward_names_modports_and_binds_are_followed(tine):
     lines = {"deep": {3, 4, 12}, "with_watcher.seen": {6}, "alone.seen": {14}, "first.data": {1, 8}, "second.data": {1, 16},
              "odd.name": {17}, "bound": {9, 19}}
     assert {name: lines_of(test, f"tb.{name}") for name in lines} == lines
+
+
+TWO_WAY = """module pad(input clk, inout wire [7:0] io); assign io = clk ? 1 : 'z; endmodule
+module far(input clk, inout wire [7:0] io); assign io = clk ? 'z : 2; endmodule
+module adder(input clk, ref int count); always @(posedge clk) count = 3; endmodule
+module tb(input clk, input int cycle);
+  wire [7:0] net, apart; int count;
+  assign net = cycle < 0 ? 6 : 'z;
+  pad near(clk, net);
+  far other(clk, net);
+  pad alone(clk, apart);
+  adder unit(clk, count);
+  always @(negedge clk) count = 11;
+endmodule
+"""
+
+
+def test_an_inout_or_ref_port_has_the_lines_of_both_its_sides(tine):
+    test = SavedTest(tine, verilate_text({"tb.sv": TWO_WAY, "main.cpp": BENCH}, "--public-flat-rw"))
+    net = {1, 2, 6, 7, 8}
+    lines = {"net": net, "near.io": net, "other.io": net, "alone.io": {1, 9}, "count": {3, 10, 11}, "unit.count": {3, 10, 11}}
+    assert {name: lines_of(test, f"tb.{name}") for name in lines} == lines
+
+
+FILES = {
+    "ip/alu/core.sv": "module alu(input clk, output int out);\nalways @(posedge clk) out <= 1;\nendmodule\n",
+    "ip/fpu/core.sv": "module fpu(input clk, output int out);\nalways @(posedge clk) out <= 2;\nendmodule\n",
+    "top/tb.sv": "module tb(input clk, input int cycle);\nwire [63:0] both;\n"
+                 "alu a(clk, both[31:0]);\nfpu f(clk, both[63:32]);\nendmodule\n",
+}
+
+
+def make_and_run(tine, folder, line_end="\n", edit=""):
+    """`edit` is added to the RTL between Verilator and make."""
+    for name, text in FILES.items():
+        (folder / name).parent.mkdir(parents=True)
+        (folder / name).write_text(text, newline=line_end)
+    (folder / "main.cpp").write_text(BENCH)
+    subprocess.run([VERILATOR, "--cc", "--exe", "-Wno-fatal", "--public-flat-rw", "--top-module", "tb", *FILES, folder / "main.cpp"],
+                   cwd=folder, check=True)
+    if edit:
+        (folder / "top/tb.sv").write_text(edit + FILES["top/tb.sv"])
+    subprocess.run(["make", "-j2", "-C", folder / "obj_dir", "-f", "Vtb.mk", f"CXX={COMPILER}", f"LINK={COMPILER}", "AR=ar",
+                    "OPT_FAST=-O0", "OPT_GLOBAL=-O0"], check=True)
+    return SavedTest(tine, folder / "obj_dir/Vtb")
+
+
+@pytest.mark.parametrize("line_end", ["\n", "\r\n"], ids=["LF", "CRLF"])
+def test_files_of_one_name_are_told_apart(tine, tmp_path, line_end):
+    source = make_and_run(tine, tmp_path, line_end).blame(None, "tb.both")["source"]
+    assert source.split(";")[0] == "assigned at tb.sv:3, alu/core.sv:2, tb.sv:4, fpu/core.sv:2"
+
+
+def test_without_its_lines_blame_gives_the_change_and_exits_with_2(tine, tmp_path):
+    test = make_and_run(tine, tmp_path, edit="// Every line moves down.\n")
+    plain, as_json = test("blame", "--end", "tb.f.out"), test("blame", "--end", "tb.f.out", "--json")
+    for outcome in plain, as_json:
+        assert outcome.code == 2 and "the lines of RTL are not known" in outcome.stderr and "assigned at" not in outcome.stdout, outcome
+    assert "changed at time 1 from 0x00000000 to 0x00000002" in plain.stdout
+    assert json.loads(as_json.stdout)["new"] == "0x00000002"

@@ -6,6 +6,7 @@
 
 #include <fstream>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "execute/rtl/generated_code.h"
 
@@ -154,6 +155,7 @@ class JsonReader final : public nlohmann::json_sax<nlohmann::json> {
     if (key_ == "range") AddRangeOfVector(value, node);
     if (key_ == "loc") RE2::PartialMatch(value, kPlace, &node.reference.file, &node.reference.line);
     if (key_ == "dotted") node.reference.path = Unescaped(value);
+    if (key_ == "direction") node.is_two_way = value == "INOUT" || value == "REF";
     if (key_ == "access") node.reference.is_written = value.contains('W');
     if (value != "UNLINKED" && (std::ranges::count(kLinks, key_) != 0 || (key_ == "dtypep" && node.target.empty())))
       node.target = value;
@@ -201,6 +203,7 @@ void DescribeDumpedNode(const std::string& text, TreeBuilder::OpenNode& node) {
   static const RE2 kName(R"(  (\S+))", RE2::Latin1);
   static const RE2 kType(R"( @dt=(0x\w+))", RE2::Latin1);
   static const RE2 kInnerType(R"( refdt=(0x\w+))", RE2::Latin1);
+  static const RE2 kTwoWay(R"(\S (?:INOUT|REF) )", RE2::Latin1);
   std::string own = text;
   std::string path;
   RE2::PartialMatch(text, kLink, &own, &path, &node.target);
@@ -209,6 +212,7 @@ void DescribeDumpedNode(const std::string& text, TreeBuilder::OpenNode& node) {
   node.reference.path = Unescaped(path);
   node.reference.is_written = own.contains(" [LV]") || own.contains(" [LRV]");
   node.is_packed = own.contains(" [PACKED]");
+  node.is_two_way = RE2::PartialMatch(own, kTwoWay);
   if (node.kind == "var" || node.kind.ends_with("dtype"))
     RE2::PartialMatch(own, kInnerType, &node.target) || RE2::PartialMatch(own, kType, &node.target);
   if (own.contains(" range=")) AddRangeOfVector(own.substr(own.find(" range=")), node);
@@ -252,6 +256,28 @@ Files ReadXmlFiles(std::ifstream text) {
   return reader.files;
 }
 
+// Each keeps the fewest last parts that no other ends with: "top.sv", but "alu/core.sv" beside "fpu/core.sv".
+void ShortenPaths(Files& files) {
+  const auto endings_of = [](const fs::path& path) {
+    std::vector<std::string> endings;
+    for (auto part = path.end(); part != path.begin();) {
+      --part;
+      endings.push_back(endings.empty() ? *part : *part / endings.back());
+    }
+    return endings;
+  };
+  std::map<std::string, std::set<std::string>> paths_by_ending;
+  for (auto& [letters, path] : files) {
+    path = fs::path(path).lexically_normal();
+    for (const std::string& ending : endings_of(path)) paths_by_ending[ending].insert(path);
+  }
+  for (auto& [letters, path] : files) {
+    const std::vector<std::string> endings = endings_of(path);
+    const auto own = std::ranges::find_if(endings, [&](const auto& each) { return paths_by_ending[each].size() == 1; });
+    if (own != endings.end()) path = *own;
+  }
+}
+
 }  // namespace
 
 std::vector<std::string> OptionsForTree(std::uint32_t version) {
@@ -266,7 +292,7 @@ Result<DesignTree> ReadTree(const fs::path& folder, std::uint32_t version) {
   tree.root = TRY(has_json ? ReadJsonTree(open("_width.tree.json")) : ReadDumpedTree(open("_width.tree")));
   tree.files = has_json ? ReadJsonFiles(open(".tree.meta.json")) : ReadXmlFiles(open(".xml"));
   if (tree.files.empty()) return FailAsUnreadable();
-  for (auto& [letters, path] : tree.files) path = fs::path(path).filename();
+  ShortenPaths(tree.files);
   return tree;
 }
 

@@ -29,15 +29,16 @@ struct TreeNode {
   std::string id;
   std::string target;  // The id of its type, its elements' type, its module or its port.
   bool is_packed = false;
+  bool is_two_way = false;  // An inout or ref port, which is one with what it is connected to.
   std::vector<RtlBounds> ranges;
   std::vector<TreeReference> references;
   std::vector<TreeNode> children;  // In order of name, but for a type's members.
-  TINE_FIELDS(kind, name, id, target, is_packed, ranges, references, children)
+  TINE_FIELDS(kind, name, id, target, is_packed, is_two_way, ranges, references, children)
 };
 
 struct DesignTree {
   TreeNode root;
-  std::map<std::string, std::string> files;  // The last part of each one's path, by its letters.
+  std::map<std::string, std::string> files;  // As much of each one's path as tells it apart, by its letters.
   std::uint32_t version = 0;                 // Of the Verilator, as 5006.
   TINE_FIELDS(root, files, version)
 };

@@ -12,7 +12,7 @@ namespace {
 namespace fs = std::filesystem;
 
 // Raise it whenever a tree is read otherwise.
-constexpr int kVersionOfKeptTree = 1;
+constexpr int kVersionOfKeptTree = 2;
 
 void AddWithAncestors(fs::path folder, std::vector<fs::path>& folders) {
   for (; std::ranges::count(folders, folder) == 0; folder = folder.parent_path()) folders.push_back(folder);

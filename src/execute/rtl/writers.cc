@@ -53,7 +53,11 @@ void Writers::Add(const Scope& scope, const TreeNode& statements, Variable sourc
     }
     const bool is_near = reference.path.empty() && !reference.is_through_handle;
     if (targets.empty()) targets.emplace_back(is_near ? ScopeThatDeclares(node, &scope) : nullptr, node);
-    for (const Variable& target : targets) writes_[target].emplace(&reference, source);
+    for (const Variable& target : targets) {
+      writes_[target].emplace(&reference, source);
+      if (source.scope != nullptr && source.node != nullptr && source.node->is_two_way)
+        writes_[source].emplace(&reference, target, /*is_outward=*/true);
+    }
   }
 }
 
@@ -65,14 +69,16 @@ void Writers::Collect(Variable variable, std::string_view member, std::set<Varia
     if (!writes_.contains(key)) continue;
     for (const Write& write : writes_.at(key)) {
       const TreeReference& reference = *write.reference;
-      if (Overlap(reference.member, member) && tree_.files.contains(reference.file))
+      if ((write.is_outward || Overlap(reference.member, member)) && tree_.files.contains(reference.file))
         by_line.emplace(std::pair(tree_.files.at(reference.file), reference.line), write);
     }
   }
   for (const auto& [line, write] : by_line) {
     lines.push_back(fmt::format("{}:{}", line.first, line.second));
-    const std::string_view inner = member.substr(std::min(member.size(), write.reference->member.size()));
-    if (write.source.node != nullptr) Collect(write.source, inner, visited, lines);
+    const std::string& connected = write.reference->member;
+    const std::string beyond = write.is_outward ? connected + std::string(member)
+                                                : std::string(member.substr(std::min(member.size(), connected.size())));
+    if (write.source.node != nullptr) Collect(write.source, beyond, visited, lines);
   }
 }
 

@@ -13,6 +13,7 @@ class Writers {
   Writers(const DesignTree& tree, const Hierarchy& hierarchy);
 
   // As "cpu.v:12". If an instance's output drives it: that connection, and the assignments inside.
+  // An inout or ref port has those outside too.
   std::vector<std::string> LinesOf(std::string_view path) const;
 
  private:
@@ -23,7 +24,8 @@ class Writers {
   };
   struct Write {
     const TreeReference* reference = nullptr;
-    Variable source;  // Of a connection: the port that drives it.
+    Variable source;          // Of a connection: what drives it from the other side.
+    bool is_outward = false;  // That side is the outside of a two-way port, and `reference` names it.
     auto operator<=>(const Write&) const = default;
   };
 
