@@ -15,6 +15,25 @@ bool HasForgotten(RunEntry in_etcd, const RunEntry& held) {
 
 }  // namespace
 
+std::vector<NodeId> ChooseFirstReplicas(const Catalog& catalog, RunId run) {
+  const std::shared_ptr<const ClusterView> view = catalog.peers.view();
+  Errand errand(catalog.peers);
+  Failures failures;
+  const auto answers = [&](NodeId node) {
+    const Result<RunEntry> held = errand.Ask(node, RecallRun{.run = run, .or_unsettled = true});
+    if (held || held.error().kind == ErrorKind::kNotFound) return true;
+    failures[node] = held.error();
+    return false;
+  };
+  for (std::vector<NodeId> last;;) {
+    std::vector<NodeId> replicas = NodesOf(Place(*view, KeyOf(run), {}, failures));
+    if (replicas.empty()) return last;
+    if (std::ranges::count(replicas, catalog.peers.self()) > 0 || std::ranges::any_of(replicas, answers))
+      return replicas;
+    last = std::move(replicas);
+  }
+}
+
 Failures TellReplicasOfName(const Catalog& catalog, const RunEntry& entry, const std::stop_token& stop) {
   const std::vector<NodeId> replicas = NodesOf(entry.log->replicas);
   Failures failures;

@@ -7,6 +7,10 @@
 
 namespace tine {
 
+// For a submission: the nodes to which the run's log would go, of which one has just answered. A lead waits until it
+// has heard from one of them, and the view may still have nodes that are dead.
+std::vector<NodeId> ChooseFirstReplicas(const Catalog& catalog, RunId run);
+
 // For an `entry` that etcd has just taken, before any value in its log is used. Returns the replicas that did not
 // answer.
 Failures TellReplicasOfName(const Catalog& catalog, const RunEntry& entry, const std::stop_token& stop);

@@ -7,6 +7,7 @@
 #include "cluster/node/admission.h"
 #include "cluster/node/dispatch.h"
 #include "cluster/node/lead_choice.h"
+#include "cluster/node/log_witnesses.h"
 #include "cluster/node/lowest_ids.h"
 #include "cluster/node/owners.h"
 #include "cluster/node/run_finder.h"
@@ -315,7 +316,7 @@ Result<RunEntry> UserService::Serve(const User& user, SubmitRun request) {
     if (check_room_) TRY(check_room_());
     if (!entry.spec.excerpt) TRY(CheckQuota(catalog_, cluster, user.name));
     if (cluster.level >= kLevelOfPrivateRuns) TRY(CheckPossession(catalog_, user, request));
-    if (entry.stage == RunStage::kOpen) entry.first_replicas = NodesOf(Place(*view, KeyOf(entry.id)));
+    if (entry.stage == RunStage::kOpen) entry.first_replicas = ChooseFirstReplicas(catalog_, entry.id);
     TRY(SecureSubmission(catalog_, *view, uploads, entry));
     return true;
   };
