@@ -33,6 +33,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Files that lose their names, and text that is sent to a file](files.md)
 - [The same program files on Intel and AMD](two-processors.md)
 - [Telling code from data](code-and-data.md)
+- [Five rules in place of the cases at a join](rules-at-a-join.md)
 
 **Unchanged benches**
 
@@ -51,6 +52,9 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [How a direct start changes its user's folder](direct-delivery.md)
 - [A trial of debugging](trial-of-debugging.md)
 - [A trial of speed](trial-of-speed.md)
+- [What reaches a test: variables, plusargs and seeds](what-reaches-a-test.md)
+- [How a command joins a list](commands-in-lists.md)
+- [A kernel for commands](command-kernel.md)
 
 **Memory and joins**
 
@@ -131,6 +135,10 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Adding, draining and replacing nodes](changing-a-cluster.md)
 - [Overload, intruders and fuzzing](security.md)
 - [Private runs, revocation and quotas](private-runs.md)
+- [What was shown is never replaced by less](shown.md)
+- [Never trust an absence in etcd, and check rights in the write that acts](absences-and-rights.md)
+- [Overload must not feed itself](overload.md)
+- [The nodes replace a dead member of etcd](replacing-members.md)
 
 **Looking back at a run**
 
@@ -142,6 +150,8 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Stopping at a time, and watching signals](signals.md)
 - [gdb backwards](going-back.md)
 - [The page, the timeline and the morning report](dashboard.md)
+- [An incomplete answer exits with 2](incomplete-answers.md)
+- [A design is read once, by Verilator](rtl-from-verilator.md)
 
 **Testing and installing**
 

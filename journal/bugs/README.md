@@ -19,7 +19,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [L7](L7-recover-undone.md) | One old disk, or pauses, undid `recover` | fixed |
 | [L8](L8-moving-to-another-etcd.md) | Moving to another etcd node by node denied runs | fixed |
 | [L9](L9-new-credentials-split-a-cluster.md) | New credentials split a cluster on a site's etcd | fixed |
-| [L10](L10-emptied-first-node-founds-a-cluster.md) | An emptied first node founded a cluster of its own | open |
+| [L10](L10-emptied-first-node-founds-a-cluster.md) | An emptied first node founded a cluster of its own | a limit |
 | [L11](L11-another-clusters-data-folder.md) | Another cluster's data folder purged every run, or redirected every node | fixed |
 | [L12](L12-twin-takes-copies.md) | A node that ran twice was credited with copies that it lacked | fixed |
 | [L13](L13-writes-after-failed-sync.md) | Writing went on after a failed sync | fixed |
@@ -59,10 +59,10 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [L135](L135-out-deletes-a-users-coverage.md) | `--out` deletes the user's own coverage, even behind a link | fixed |
 | [L140](L140-a-direct-start-replaces-a-file.md) | A direct start replaced a file that its program never meant to | fixed |
 | [L141](L141-slurm-denies-runs-while-scratch-is-away.md) | `tine-slurm` denied its runs while scratch was not mounted, and forgot tools and quotas | fixed |
-| [L163](L163-failed-child-spoils-a-gzfile.md) | One failed child spoiled a shared `gzFile` | open |
-| [L164](L164-fst-across-a-fork.md) | A child's part of an FST waveform vanished | open |
+| [L163](L163-failed-child-spoils-a-gzfile.md) | One failed child spoiled a shared `gzFile` | fixed |
+| [L164](L164-fst-across-a-fork.md) | A child's part of an FST waveform vanished | fixed |
 | [L165](L165-moved-wide-stream.md) | A `wofstream` that had been moved was never flushed | fixed |
-| [L166](L166-scratch-file-renamed-by-a-child.md) | Writes are lost after a child makes an open scratch file an output | open |
+| [L166](L166-scratch-file-renamed-by-a-child.md) | Writes are lost after a child makes an open scratch file an output | fixed |
 | [L170](L170-kept-replay-skips-the-bin.md) | `rm` of a replay that was kept skips the bin | fixed |
 | [L171](L171-earlier-release-deletes-private-nodes.md) | 0.5.0 deletes the saved tests of a killed `run --nodes` | fixed |
 | [L174](L174-two-direct-starts-rotate-one-log.md) | Two direct starts that rotate one log destroyed the user's file | fixed |
@@ -75,18 +75,19 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [L182](L182-link-overwrote-a-waiver-file.md) | The link overwrote a file of waivers | fixed |
 | [L190](L190-abort-drops-a-saved-child-with-long-files.md) | A local abort dropped a saved child whose long files passed 16 GiB | fixed |
 | [L191](L191-run-named-like-a-replay-is-purged.md) | A user's run that was named like a replay was purged unasked | fixed |
-| [L192](L192-abort-needs-the-programs-holders.md) | An abort dropped every saved test while the holders of the job's program or of an input were down | open |
-| [L193](L193-abort-does-not-wait-for-shown-text.md) | An abort did not wait for the holders of shown text, if no task was in a pack | open |
+| [L192](L192-abort-needs-the-programs-holders.md) | An abort dropped every saved test while the holders of the job's program or of an input were down | fixed |
+| [L193](L193-abort-does-not-wait-for-shown-text.md) | An abort did not wait for the holders of shown text, if no task was in a pack | fixed |
 | [L194](L194-moment-of-full-disks-loses-an-aborted-run.md) | After disks had been full for a moment, an abort lost all of a run | fixed |
 | [L195](L195-step-is-saved-before-its-files-are-noted.md) | After a lost lead and an abort, a joined child can be `passed` with its files gone and unnamed | fixed |
 | [L196](L196-children-of-a-lost-lead-are-not-named.md) | After a lost lead and an abort, children that it had run kept their verdicts, with their files gone and unnamed | fixed |
+| [L340](L340-an-abort-fell-back-on-less-than-was-shown.md) | An abort could fall back on less than had been shown | fixed |
 | [W1](W1-reaped-sandbox-loses-writes.md) | A sandbox that was killed for memory lost its task's writes | fixed |
 | [W2](W2-scan-overwrites-constants.md) | The scan overwrote constants among the code | fixed |
 | [W3](W3-rdtsc-after-data.md) | `rdtsc` after a few bytes of data ran natively | fixed |
 | [W4](W4-stores-lost-where-a-stream-was.md) | Stores were lost in memory that was taken for a library's bookkeeping | fixed |
 | [W5](W5-descriptor-numbers-collide.md) | Two tasks' descriptor numbers collided | fixed |
 | [W6](W6-only-of-a-view.md) | `only()` of a view or a column dropped every write | fixed |
-| [W7](W7-stores-blend.md) | Two stores to one place blended, with no conflict | open |
+| [W7](W7-stores-blend.md) | Two stores to one place blended, with no conflict | fixed |
 | [W8](W8-peek-shows-a-namesake.md) | `peek` and `blame` answered about a namesake | fixed |
 | [W9](W9-replay-and-diff-miss-differences.md) | `replay` and `diff` succeeded though runs differed | fixed |
 | [W10](W10-relative-paths-are-lost.md) | A bench's log and waveform at relative paths were lost | fixed |
@@ -97,7 +98,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [W15](W15-readsome-reads-nothing.md) | `readsome` found nothing in a file | fixed |
 | [W16](W16-grandchilds-errors-are-lost.md) | A grandchild's stderr went to the wrong file | fixed |
 | [W17](W17-reader-torn-by-a-join.md) | A library's reader skipped and repeated lines after a child had used it | fixed |
-| [W18](W18-wild-loads.md) | A load from the marks or the monitor depends on the node | open |
+| [W18](W18-wild-loads.md) | A load from the marks or the monitor depends on the node | a limit |
 | [W19](W19-writes-lost-in-silence.md) | A grown vector lost stores, a capture got two owners, and `rand` changed | fixed |
 | [W20](W20-small-silent-differences.md) | Six rare uses of the C library differed from a plain build | fixed |
 | [W21](W21-stale-result.md) | A failed `run` left an earlier `--result` | fixed |
@@ -112,18 +113,18 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [W109](W109-a-signal-or-limit-cuts-into-the-runtime.md) | A signal, a limit or a handler's fork cut into the runtime | fixed |
 | [W110](W110-timers-and-handlers-differ-from-linux.md) | Timers and handlers differed from Linux | fixed |
 | [W111](W111-grown-place-became-garbage.md) | A place of `only` or of a reducer that grew became garbage | fixed |
-| [W112](W112-a-tools-replies-are-lost-doubled-or-reordered.md) | A tool's replies were lost, doubled or reordered | open |
+| [W112](W112-a-tools-replies-are-lost-doubled-or-reordered.md) | A tool's replies were lost, doubled or reordered | a limit |
 | [W113](W113-a-child-is-told-a-false-position.md) | A child is told a false position or end of a file, and a conflict names the wrong task | fixed |
-| [W114](W114-store-through-a-ruined-pointer.md) | A store through a ruined pointer passed | open |
+| [W114](W114-store-through-a-ruined-pointer.md) | A store through a ruined pointer passed | a limit |
 | [W115](W115-a-direct-start-misreads-its-folder.md) | A direct start reads a mix of two files, or takes what it cannot read for absent | fixed |
 | [W116](W116-boot-timed-out-before-shown-text.md) | A second attempt at a boot timed out before text that had been shown | fixed |
 | [W117](W117-a-stale-list-of-tools.md) | A short cut made sound tests fail, for a tool that was listed | fixed |
 | [W118](W118-systemc-fatal-is-no-error.md) | SystemC's `Fatal:` is not taken for an error | fixed |
-| [W120](W120-earlier-results-pass-for-new-ones.md) | Last night's JUnit file, coverage and logs pass for tonight's | open |
+| [W120](W120-earlier-results-pass-for-new-ones.md) | Last night's JUnit file, coverage and logs pass for tonight's | fixed |
 | [W121](W121-looking-changed-later-answers.md) | Looking at a run changed the answers about it | fixed |
 | [W122](W122-signals-showed-false-values.md) | A signal showed a false value | fixed |
 | [W123](W123-diff-called-different-runs-the-same.md) | `diff` exited with 0 for runs that differ | fixed |
-| [W124](W124-false-times-and-lines.md) | `blame` and going back gave a false time or line | open |
+| [W124](W124-false-times-and-lines.md) | `blame` and going back gave a false time or line | a limit |
 | [W125](W125-wave-on-a-full-disk.md) | On a full disk, `wave` wrote false times or hung | fixed |
 | [W126](W126-morning-report-misjudges-errors.md) | The morning report hides a new error, calls an old one new, and miscounts | fixed |
 | [W127](W127-a-running-jobs-failures-are-hidden.md) | A running job's failures are hidden, by `ls --failed` and by the page | fixed |
@@ -134,35 +135,48 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [W145](W145-a-nights-junit-cases-share-names.md) | A night's JUnit cases share their names | fixed |
 | [W150](W150-three-more-false-passes.md) | A test passed with its boot's seed, a stamped `Fatal:`, or UVM's counts on one line | fixed |
 | [W151](W151-a-test-passes-without-its-files-or-arguments.md) | A test passed on another file than its own, or without its arguments | fixed |
-| [W152](W152-small-faults-of-a-direct-start.md) | A direct start's descriptor, link or hard link led to the wrong file | open |
+| [W152](W152-small-faults-of-a-direct-start.md) | A direct start's descriptor, link or hard link led to the wrong file | fixed |
 | [W153](W153-a-direct-start-splices-two-files.md) | A direct start delivered a splice of the old file and the new | fixed |
 | [W160](W160-bounds-came-from-other-files.md) | Bounds came from files that the model was not made of | fixed |
 | [W161](W161-blame-took-the-wrong-place-or-writer.md) | `blame` took the wrong place or the wrong writer | fixed |
 | [W162](W162-a-restored-or-deleted-time-was-zero.md) | A time that was restored, or whose keeper was deleted, was shown as 0 | fixed |
-| [W192](W192-seeding-after-a-branch.md) | Seeding after the branch made all seeds one simulation | open |
+| [W192](W192-seeding-after-a-branch.md) | Seeding after the branch made all seeds one simulation | a limit |
 | [W193](W193-one-seed-for-each-section.md) | A list with a section for each seed shared its boot's entropy | fixed |
 | [W194](W194-one-input-stood-for-its-folder.md) | With `--failed-in`, one input stood for all of its folder | fixed |
-| [W195](W195-options-made-before-their-container.md) | Options made before their container was sized lost results | open |
-| [W196](W196-size-by-path.md) | A child was told a false end of a file that it named by its path | open |
-| [W200](W200-a-netlists-flip-flops-were-dropped.md) | A netlist's flip-flops were dropped in silence | open |
+| [W195](W195-options-made-before-their-container.md) | Options made before their container was sized lost results | fixed |
+| [W196](W196-size-by-path.md) | A child was told a false end of a file that it named by its path | a limit |
+| [W200](W200-a-netlists-flip-flops-were-dropped.md) | A netlist's flip-flops were dropped in silence | fixed |
 | [W201](W201-an-array-in-traced-structs-was-dropped.md) | An array within traced structs was dropped in silence | fixed |
 | [W202](W202-static-variables-were-dropped.md) | Static variables of functions and tasks were dropped in silence | fixed |
 | [W203](W203-blame-listed-only-innocent-lines.md) | `blame` listed only innocent lines | fixed |
-| [W204](W204-a-destroyed-model-resets-the-time.md) | Destroying a model makes the runtime forget a separate context's time | open |
+| [W204](W204-a-destroyed-model-resets-the-time.md) | Destroying a model makes the runtime forget a separate context's time | fixed |
 | [W205](W205-diff-passed-over-a-ram-that-parted-at-from.md) | `diff` passed over a RAM that first differed exactly at `--from` | fixed |
-| [W206](W206-blame-does-not-follow-an-import.md) | `blame` does not follow an import | open |
+| [W206](W206-blame-does-not-follow-an-import.md) | `blame` does not follow an import | fixed |
 | [W210](W210-restored-members-go-unnoticed.md) | A job had a second answer after etcd's five members were restored | fixed |
-| [W211](W211-restore-that-no-disk-contradicts.md) | A job begins afresh if its lead is restored along with all of etcd | open |
-| [W212](W212-unstaged-ways-for-etcd-to-go-back.md) | Ways for etcd to go back that nobody has staged | open |
+| [W211](W211-restore-that-no-disk-contradicts.md) | A job begins afresh if its lead is restored along with all of etcd | fixed |
+| [W212](W212-unstaged-ways-for-etcd-to-go-back.md) | Ways for etcd to go back that nobody has staged | fixed |
 | [W215](W215-select-misses-the-end-of-a-pipe.md) | `select` never reports the end of a pipe | fixed |
 | [W216](W216-logs-of-a-lost-test-are-empty.md) | `logs --task` of a test that an abort could not keep printed nothing, and exited with 0 | fixed |
 | [W220](W220-logs-and-patterns-that-could-not-match.md) | A test passed because `logs` or `fail` could not mean what it seemed to | fixed |
-| [W221](W221-bounds-of-another-command-line.md) | `peek` took its bounds from another command line than Verilator's | open |
-| [W222](W222-names-from-a-folder-that-was-verilated-again.md) | `peek` showed another signal if the model's folder was verilated again before the link | open |
+| [W221](W221-bounds-of-another-command-line.md) | `peek` took its bounds from another command line than Verilator's | fixed |
+| [W222](W222-names-from-a-folder-that-was-verilated-again.md) | `peek` showed another signal if the model's folder was verilated again before the link | fixed |
 | [W230](W230-failed-child-without-its-files.md) | A failed child whose files an abort could not keep was shown as `failed`, with no word of the loss | fixed |
 | [W240](W240-a-replaced-link-survives-the-join.md) | A link that a child replaced survives the join | fixed |
 | [W241](W241-a-tools-redirections-were-forgotten.md) | The runtime forgot the files that a tool's redirections opened | fixed |
-| [W242](W242-a-scratch-file-renamed-within-tmp.md) | A parent's descriptor does not follow a child's rename within `/tmp` | open |
+| [W242](W242-a-scratch-file-renamed-within-tmp.md) | A parent's descriptor does not follow a child's rename within `/tmp` | fixed |
+| [W310](W310-blame-cut-its-lines-and-named-absent-hardware.md) | `blame` stopped at 12 lines, and named lines that are not in the design | fixed |
+| [W311](W311-verilator-5-054-lost-every-name.md) | With Verilator 5.054 a program had no RTL names, and the link did not say so | fixed |
+| [W320](W320-variable-dropped-in-silence.md) | A bench got none of the user's variables, and its default passed | fixed |
+| [W321](W321-own-plusarg-loses.md) | A test's own plusarg lost to the list's default | fixed |
+| [W322](W322-pass-that-anything-satisfies.md) | A `pass` that nearly any line satisfies passed a failed test | fixed |
+| [W323](W323-line-ends-of-a-console.md) | A console's LF CR hid a line from an anchored `fail` | fixed |
+| [W324](W324-known-failure-is-new-each-night.md) | A known failure was new again on each night's seeds | fixed |
+| [W325](W325-time-left-far-too-short.md) | `tine tests` said that 0.05 s were left when 34 were | fixed |
+| [W326](W326-seeds-that-never-reach-the-bench.md) | Seeds that never reached the bench passed as different tests | fixed |
+| [W330](W330-a-rerun-replaced-the-summed-coverage.md) | A rerun replaced the night's summed coverage | fixed |
+| [W331](W331-diff-compared-different-seeds.md) | `diff` compared different seeds in silence | fixed |
+| [W400](W400-pass-in-another-script-or-blank.md) | A `pass` of another script, or with a blank beside its bar, passed a failed test | fixed |
+| [W401](W401-a-signed-number-was-a-plusarg.md) | A number with a sign was taken for a plusarg | fixed |
 | [S1](S1-forged-excerpt.md) | Any user chose what gdb showed for another's run | fixed |
 | [S2](S2-chosen-ids-replace-results.md) | After a loss of etcd, any user could replace another's result | fixed |
 | [S3](S3-line-table-swells-the-node.md) | A small program file made libdw, inside the node, ask for 64 GiB | fixed |
@@ -184,13 +198,13 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [S105](S105-submit-and-rm-pass-a-quota.md) | By `submit` and `rm`, a user passes their quota and stops everyone's jobs | fixed |
 | [S110](S110-a-default-acl-opens-private-files.md) | Under a default ACL, a direct start made private files readable | fixed |
 | [S111](S111-a-stale-holder-outvotes-the-others.md) | Without etcd, a holder that had missed an `assign` or a purge outvoted those that had not | fixed |
-| [S112](S112-a-revoked-users-jobs-go-on.md) | A revoked user's jobs went on | open |
+| [S112](S112-a-revoked-users-jobs-go-on.md) | A revoked user's jobs went on | fixed |
 | [S120](S120-import-changes-a-known-owner.md) | The administrator's import takes a run from its owner | fixed |
 | [S121](S121-copy-goes-round-an-assign.md) | An import gives a copy of a run to its former owner | fixed |
 | [S122](S122-trails-pass-a-quota.md) | Trails count against no quota, and take a disk's last byte | fixed |
 | [S123](S123-bin-allowance-goes-by-one-disk.md) | One roomy disk lets the bin fill the others | fixed |
 | [S124](S124-refused-job-uploads-first.md) | A job that a quota refuses uploads its inputs first | fixed |
-| [S130](S130-import-takes-the-assigned-owners-copy.md) | The administrator's import gave a user's copy of their own run to its former owner | open |
+| [S130](S130-import-takes-the-assigned-owners-copy.md) | The administrator's import gave a user's copy of their own run to its former owner | fixed |
 | [S131](S131-remade-export-goes-to-the-former-owner.md) | The import of a backup that was made after a run's files had expired went to the former owner | fixed |
 | [H1](H1-replaced-lead-retires.md) | A replaced lead retired its successor's memory | fixed |
 | [H2](H2-second-root-waits-for-the-first.md) | The root's second attempt waited for a lock that its first held | fixed |
@@ -248,7 +262,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H161](H161-local-run-froze.md) | A local run froze, twice in one loaded run of the suite | dismissed |
 | [H184](H184-hung-nodes-hide-the-holder.md) | A client did not reach the last holder among nodes that hang | fixed |
 | [H185](H185-sigterm-frees-etcds-next-log.md) | A member that got SIGTERM lost the room for etcd's next log file | fixed |
-| [H186](H186-a-slow-etcd-counts-as-away.md) | A submission is refused while etcd is only slow | open |
+| [H186](H186-a-slow-etcd-counts-as-away.md) | A submission is refused while etcd is only slow | fixed |
 | [H187](H187-four-damaged-members.md) | Runs are not listed once four of etcd's five members are damaged | open |
 | [H188](H188-room-that-others-can-take.md) | The room that etcd counts on can be taken | open |
 | [H189](H189-smaller-stalls.md) | A stopped reader fails a save, and other stalls | open |
@@ -259,6 +273,10 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H195](H195-a-damaged-will-hung-its-parent.md) | A child's damaged will hung its parent, despite `max_ticks` | fixed |
 | [H220](H220-scratch-names-fill-a-join.md) | The names of children's scratch files can abort their join | open |
 | [H221](H221-jobs-never-end-after-two-restores.md) | Jobs never end after a partial cut, changes of the cluster and two restores of etcd | open |
+| [H370](H370-overload-outlasts-its-cause.md) | A short overload outlasted its cause | fixed |
+| [H371](H371-dead-members-of-etcd-stay.md) | Dead members of etcd were never replaced | fixed |
+| [H430](H430-each-tiny-child-logs-its-end.md) | Under a `timeout`, each tiny child logs its end | open |
+| [H431](H431-a-closed-fst-crashed-its-child.md) | A child crashed at a flush of an inherited FST that it had closed | fixed |
 | [B1](B1-long-output-name.md) | One long name withheld the other outputs | fixed |
 | [B2](B2-logs-calls-a-run-lost.md) | `logs` said that a sound run was lost | fixed |
 | [B3](B3-aborted-replay-is-a-mismatch.md) | An aborted replay was called a mismatch | fixed |
@@ -275,7 +293,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [B102](B102-sound-jobs-are-refused.md) | Sound jobs are refused during `assign`, or by a quota that counts too much | open |
 | [B103](B103-imports-and-credentials.md) | A repeated import duplicates runs, a new credential is already revoked, and a revoked `run` exits with 2 | fixed |
 | [B104](B104-stale-or-plain-objects-in-a-build.md) | Stale or plain objects get into a build, and a bench's empty `tine_branch` stops a list | fixed |
-| [B105](B105-heap-bytes-and-order-of-text.md) | `heap_bytes` miscounts, and a cluster reorders stdout and stderr | open |
+| [B105](B105-heap-bytes-and-order-of-text.md) | `heap_bytes` miscounts, and a cluster reorders stdout and stderr | fixed |
 | [B106](B106-the-page-offers-commands-that-fail.md) | The page offers commands that fail, and misses things | fixed |
 | [B107](B107-stated-limits-do-not-hold.md) | What is within the stated limits fails, and what is past them crashes the command | fixed |
 | [B108](B108-export-needs-tmpfile.md) | With TMPDIR on a file server, some runs cannot be exported whole | fixed |
@@ -298,10 +316,12 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [B185](B185-a-local-run-stops-saving-at-half-the-disk.md) | A local run of a program's own forks stops saving at half of the disk | fixed |
 | [B190](B190-no-bounds-after-ordinary-options.md) | `peek` refused every index after two ordinary options of Verilator's | fixed |
 | [B191](B191-unreadable-folder-failed-the-run.md) | An unreadable folder within `--out` turned an `ok` run into exit code 4 | fixed |
-| [B192](B192-link-runs-the-verilator-on-the-path.md) | Under CMake, the link runs the Verilator that is on the PATH | open |
+| [B192](B192-link-runs-the-verilator-on-the-path.md) | Under CMake, the link runs the Verilator that is on the PATH | fixed |
 | [B200](B200-ls-failed-beside-a-replay.md) | `ls --failed` exited with 4 if a replay ended while it read | fixed |
 | [B201](B201-logs-on-a-full-lead-exits-with-2.md) | On a full lead, `logs --task` of a passed test exited with 2 | fixed |
 | [B210](B210-gzopen-of-a-scratch-file.md) | `gzopen` could not append to a scratch file that children had changed | fixed |
+| [B310](B310-a-boot-asked-for-a-plusarg-that-could-not-matter.md) | With Verilator 5.054 a shared boot refused sound tests | fixed |
+| [B390](B390-a-sound-seed-is-refused-after-a-branch.md) | A sound seed is refused after a shared boot | open |
 | [NA1](NA1-damaged-entry-hides-the-last-holder.md) | A damaged entry hid a run from `replace` and `remove`, which removed its last holder | fixed |
 | [NB1](NB1-blocked-stdout.md) | A job was aborted if its client's stdout was not being read | fixed |
 | [NC1](NC1-restart-after-recover.md) | A restart soon after `recover` stops the cluster until a second one | fixed |
@@ -375,7 +395,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [NX4](NX4-ruined-end-of-the-log.md) | Damage to the last commit in TINE_HOME's log undid it in silence | fixed |
 | [NX5](NX5-growing-run-counts-newcomers.md) | A run with fewer than three holders counted newcomers that had no copy | fixed |
 | [NX6](NX6-settled-behind-the-census.md) | A holder settled a run after it had told the census otherwise | fixed |
-| [NX7](NX7-proposal-on-one-disk.md) | A job is aborted with the one disk that had its proposal | partly fixed |
+| [NX7](NX7-proposal-on-one-disk.md) | A job is aborted with the one disk that had its proposal | a limit |
 | [NX8](NX8-logs-shows-nothing.md) | `logs` printed nothing, and succeeded, while etcd was slow | fixed |
 | [NY1](NY1-sleeper-vouched.md) | A node that was drained during a pause vouched for two old disks | fixed |
 | [NY2](NY2-moving-back-to-an-etcd.md) | Moving back to an earlier etcd took jobs beside the later one | fixed |
@@ -421,7 +441,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [NNI2](NNI2-a-full-disk-aborts-jobs-under-way.md) | One of three disks that is full for a moment aborts jobs under way | partly fixed |
 | [NNI3](NNI3-a-leads-damaged-spill-stalls-its-job.md) | A lead's damaged spill file stalls its job for 12 s | fixed |
 | [NNI4](NNI4-an-export-crawls-amid-a-partition.md) | An export of many inputs neither ends nor gives up while the nodes are cut off from each other | fixed |
-| [NNI5](NNI5-a-lone-holder-serves-a-removed-run.md) | Without etcd, a holder that missed an `rm` serves the run | open |
+| [NNI5](NNI5-a-lone-holder-serves-a-removed-run.md) | Without etcd, a holder that missed an `rm` serves the run | fixed |
 | [NNJ1](NNJ1-a-late-founder-on-an-etcd-that-was-left.md) | A blank node completed the founding of an etcd that the others had left | fixed |
 | [NNK1](NNK1-owner-reached-through-a-base.md) | A handle that its destructor reached through a base class was released twice | fixed |
 | [NNK2](NNK2-debug-stopped-at-xalloc.md) | `debug` could not take an unjoined child past `xalloc` | fixed |
@@ -466,7 +486,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [NNZ3](NNZ3-a-logged-member-was-merged.md) | A member that a copy constructor logged was merged from a closure | fixed |
 | [NNZ4](NNZ4-a-seeded-shuffle-was-refused.md) | A link that shuffled all sections by a fixed seed was refused | fixed |
 | [NOA1](NOA1-repair-falls-behind.md) | Repair fell behind as runs accumulated, and an acknowledged run was lost | fixed |
-| [NOA2](NOA2-last-copy-of-an-unfinished-repair.md) | The last copy was let go, if only an unfinished repair had made it | open |
+| [NOA2](NOA2-last-copy-of-an-unfinished-repair.md) | The last copy was let go, if only an unfinished repair had made it | a limit |
 | [NOB1](NOB1-slow-renewals.md) | No node was ready while a site's etcd took over 1.25 s to answer | fixed |
 | [NOB2](NOB2-census-waits-where-every-member-is-cut.md) | The census waited for ever where every member was cut off from another | fixed |
 | [NOC1](NOC1-a-free-merged-a-closure.md) | A child that frees a block has all of its closure merged | fixed |
@@ -489,7 +509,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [NOH4](NOH4-three-small-false-answers.md) | Three small false answers of the commands | fixed |
 | [NOH5](NOH5-joins-landed-in-other-objects.md) | After gdb had allocated, joins landed in other objects | fixed |
 | [NOH6](NOH6-verilators-errors-in-one-group.md) | Every failed Verilog assertion was in one group | fixed |
-| [NOH7](NOH7-hung-task-lost-its-readings.md) | A task that hung could not be debugged, if it had read the clock | partly fixed |
+| [NOH7](NOH7-hung-task-lost-its-readings.md) | A task that hung could not be debugged, if it had read the clock | a limit |
 | [NOH8](NOH8-debug-of-an-aborted-run.md) | On an aborted run, `debug --out` saved no files, and `debug` of a task that was never forked does not end | partly fixed |
 | [NOH9](NOH9-signal-during-submission.md) | A signal while `tine run` was submitting left the run going | fixed |
 | [NOH10](NOH10-two-link-errors.md) | `tine-c++` could not link from a very long response file, nor a program that uses `etext` or `edata` | fixed |
@@ -533,7 +553,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [NOQ1](NOQ1-signal-during-delivery.md) | SIGTERM just after a run has ended kills `tine run` before it reports | fixed |
 | [NOQ2](NOQ2-roots-reserve-is-no-room.md) | A node that runs as root is called full though it can write in ext4's reserve | fixed |
 | [NPC1](NPC1-calls-that-pretend.md) | System calls that report success and do nothing | fixed |
-| [NPD1](NPD1-forked-tests-draw-alike.md) | Tests forked from one boot drew the same random numbers | open |
+| [NPD1](NPD1-forked-tests-draw-alike.md) | Tests forked from one boot drew the same random numbers | a limit |
 | [NPG1](NPG1-a-burst-of-one-program-was-aborted.md) | Jobs of one large program that started together were aborted for memory | fixed |
 | [NPH1](NPH1-refusal-taken-for-an-answer.md) | A refusal from etcd 3.6 was taken for an answer | fixed |
 | [NPH2](NPH2-leader-of-etcd-commits-nothing.md) | A leader of etcd that dropped large packets stopped the whole cluster | fixed |
@@ -545,7 +565,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [NPJ5](NPJ5-stale-mapping-of-an-input.md) | A mapping or a descriptor of an input did not show a write to it | fixed |
 | [NPJ6](NPJ6-false-difference-in-an-aborted-run.md) | `replay --task` found a difference in an aborted run that had none | fixed |
 | [NQA1](NQA1-no-text-of-a-test-until-the-run-ends.md) | A listed test's text cannot be read until its run ends | fixed |
-| [NQA2](NQA2-timeout-waits-for-a-counted-loop.md) | A timeout waits for a loop that paid for all its turns at its start | open |
+| [NQA2](NQA2-timeout-waits-for-a-counted-loop.md) | A timeout waits for a loop that paid for all its turns at its start | fixed |
 | [NQI1](NQI1-reply-needs-a-connection-that-cannot-be-dialled.md) | A run waited 40 s for a reply from a node that could not dial | fixed |
 | [NQI2](NQI2-one-holder-cannot-report-a-list.md) | One surviving holder could not deliver a list's results | fixed |
 | [NQJ1](NQJ1-a-cancel-hides-a-conflict.md) | A cancel just after a conflict shows the conflicting child as passed | fixed |
@@ -568,7 +588,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [K0](K0-other-admitted-holes.md) | The other holes that had been admitted | fixed |
 | [K8](K8-replaced-leads-proposal.md) | A replaced lead's proposal may be adopted | dismissed |
 | [K11](K11-results-given-up.md) | Results were given up, and a client was told of one that was lost | fixed |
-| [K15](K15-wrong-byte-in-memory.md) | A byte that goes wrong in memory is believed | open |
+| [K15](K15-wrong-byte-in-memory.md) | A byte that goes wrong in memory is believed | a limit |
 | [K16](K16-two-eras-with-one-number.md) | Two eras could have one number | fixed |
 | [K17](K17-purge-without-a-tombstone.md) | A full disk let a purged run go without its tombstone | fixed |
 | [K18](K18-vault-in-another-node.md) | A vault that was put into another node was trimmed, or not served | fixed |
@@ -578,13 +598,13 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [K23](K23-first-configuration-has-no-checksum.md) | A cluster.toml that no command has changed has no checksum | fixed |
 | [K24](K24-what-the-scan-cannot-see.md) | An undefined flag can reach a reader by a computed address | fixed |
 | [K26](K26-walked-pointer.md) | Two children that walk a captured pointer failed their parent | fixed |
-| [K27](K27-library-state-is-known-by-lists.md) | The libraries' state is known by lists | open |
+| [K27](K27-library-state-is-known-by-lists.md) | The libraries' state is known by lists | fixed |
 | [K28](K28-slurm-builds-a-cluster-round-old-disks.md) | A Slurm allocation built a new cluster round old disks | fixed |
 | [K29](K29-proofs-that-rest-on-time.md) | Two proofs rested on time | fixed |
 | [K32](K32-credentials-do-not-expire.md) | Credentials never expire | dismissed |
 | [K33](K33-libdw-in-the-node.md) | Libdw parsed a user's file inside the node | fixed |
 | [K34](K34-requests-outside-the-budget.md) | Large requests could take a node over its budget | fixed |
-| [K35](K35-taken-over-monitor.md) | A program that takes over its monitor uses memory that is not counted | partly fixed |
+| [K35](K35-taken-over-monitor.md) | A program that takes over its monitor uses memory that is not counted | a limit |
 | [K36](K36-import-under-any-id.md) | Any user could import a forged run under an id of their choice | fixed |
 | [K44](K44-jobs-that-never-finished.md) | Jobs that never finished in the simulator | fixed |
 | [K45](K45-seat-dropped-beside-a-late-member.md) | Etcd lost its quorum as a seat was dropped | partly fixed |
@@ -604,33 +624,33 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [K68](K68-xalloc-conflicts.md) | Children that each call `xalloc` conflict | partly fixed |
 | [A1](A1-a-recorded-result-changed.md) | A simulated run's recorded result changed | dismissed |
 | [A2](A2-slurm-keeps-all-copies-on-one-server.md) | Under `tine-slurm`, all three copies are by default on one file server | dismissed |
-| [A3](A3-rot-while-a-node-is-down.md) | A copy that was spoilt while its node was down counts as whole | open |
-| [A4](A4-expired-files-need-a-rerun.md) | Files that have expired cannot always be made again | open |
+| [A3](A3-rot-while-a-node-is-down.md) | A copy that was spoilt while its node was down counts as whole | a limit |
+| [A4](A4-expired-files-need-a-rerun.md) | Files that have expired cannot always be made again | a limit |
 | [A5](A5-long-files-are-saved-unread.md) | A long file was saved in TINE_HOME without being read | fixed |
 | [A6](A6-shown-test-is-dropped.md) | An abort drops a test whose verdict had been shown | fixed |
 | [A7](A7-damaged-backup-stays-damaged.md) | A damaged backup stays damaged, and each night's export succeeds | fixed |
-| [A8](A8-forced-removal-of-the-last-holder.md) | A forced removal of a run's last holder is final | open |
-| [A10](A10-copies-with-one-point-of-failure.md) | Copies can share a point of failure, and tombstones stay on nodes that leave | open |
-| [A11](A11-old-readings.md) | A submission or an acknowledgement rests on an earlier reading | open |
-| [A14](A14-a-move-without-a-free-loses-a-store.md) | A move without a free loses a sibling's store | open |
+| [A8](A8-forced-removal-of-the-last-holder.md) | A forced removal of a run's last holder is final | fixed |
+| [A10](A10-copies-with-one-point-of-failure.md) | Copies can share a point of failure, and tombstones stay on nodes that leave | fixed |
+| [A11](A11-old-readings.md) | A submission or an acknowledgement rests on an earlier reading | a limit |
+| [A14](A14-a-move-without-a-free-loses-a-store.md) | A move without a free loses a sibling's store | a limit |
 | [A15](A15-ftell-in-a-child-that-appends.md) | `ftell` in a child that appends is wrong, and the run is `ok` | fixed |
 | [A16](A16-seed-drawn-before-the-branch.md) | Seeds shared what the boot had drawn, if they also drew later | fixed |
 | [A17](A17-error-in-mid-line.md) | An error in the middle of a line, or in a very long one, passed | fixed |
-| [A18](A18-a-reader-that-only-keeps-in-part.md) | A reader that `only` keeps in part skips or repeats data | open |
-| [A19](A19-a-join-drops-names-and-pipes.md) | A join dropped what the child did to names, attributes and pipes | open |
-| [A20](A20-a-buffered-writer-under-only.md) | A buffered writer repeats its parent's bytes under `only` | open |
-| [A22](A22-a-flag-past-a-computed-jump.md) | An answer can differ between Intel and AMD | open |
-| [A23](A23-children-do-not-see-gdbs-changes.md) | A task's children do not see what gdb has changed | open |
-| [A24](A24-diff-passed-over-signals.md) | `diff --task` and `replay --task` passed over differences | open |
-| [A25](A25-blame-missed-writers.md) | `blame` missed writers | open |
+| [A18](A18-a-reader-that-only-keeps-in-part.md) | A reader that `only` keeps in part skips or repeats data | a limit |
+| [A19](A19-a-join-drops-names-and-pipes.md) | A join dropped what the child did to names, attributes and pipes | fixed |
+| [A20](A20-a-buffered-writer-under-only.md) | A buffered writer repeats its parent's bytes under `only` | fixed |
+| [A22](A22-a-flag-past-a-computed-jump.md) | An answer can differ between Intel and AMD | a limit |
+| [A23](A23-children-do-not-see-gdbs-changes.md) | A task's children do not see what gdb has changed | fixed |
+| [A24](A24-diff-passed-over-signals.md) | `diff --task` and `replay --task` passed over differences | fixed |
+| [A25](A25-blame-missed-writers.md) | `blame` missed writers | fixed |
 | [A26](A26-going-back-confused-two-turns.md) | Going back took one turn of a loop for another | fixed |
 | [A27](A27-a-live-file-goes-back.md) | A live file was read with bytes that it no longer had | fixed |
-| [A28](A28-small-differences-from-linux.md) | Small differences from Linux, in a direct start, `exit`, `tellp` and the clock | open |
-| [A30](A30-accepted-jobs-pass-a-quota.md) | Jobs that were accepted pass their user's quota | open |
-| [A31](A31-a-lone-node-misses-a-revocation.md) | A lone node that missed a revocation or an `assign` serves the old reader | open |
+| [A28](A28-small-differences-from-linux.md) | Small differences from Linux, in a direct start, `exit`, `tellp` and the clock | fixed |
+| [A30](A30-accepted-jobs-pass-a-quota.md) | Jobs that were accepted pass their user's quota | fixed |
+| [A31](A31-a-lone-node-misses-a-revocation.md) | A lone node that missed a revocation or an `assign` serves the old reader | fixed |
 | [A32](A32-a-forged-index-of-results.md) | An import's index could disagree with its record | fixed |
-| [A33](A33-whoever-can-write-a-sites-etcd.md) | Whoever can write to a site's etcd can delete runs | open |
-| [A34](A34-a-tool-sees-some-of-the-nodes-files.md) | A tool can read the system's programs and libraries, and `stat` any path | open |
+| [A33](A33-whoever-can-write-a-sites-etcd.md) | Whoever can write to a site's etcd can delete runs | a limit |
+| [A34](A34-a-tool-sees-some-of-the-nodes-files.md) | A tool can read the system's programs and libraries, and `stat` any path | fixed |
 | [A35](A35-a-user-can-slow-others.md) | A hostile user or host can slow others down | dismissed |
 | [A36](A36-what-a-purge-leaves.md) | A purge left copies of a run on the nodes' disks | fixed |
 | [A38](A38-jobs-crowd-each-other-out.md) | Jobs that fit alone are aborted when they share small nodes | fixed |
@@ -643,4 +663,4 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [A53](A53-no-checkpoint-after-a-fork.md) | A long task that has forked loses all its work since | open |
 | [A54](A54-interrupted-run-goes-on.md) | An interrupted `tine run` left its run going, without a word, if the cluster was away | fixed |
 | [A56](A56-space-that-is-never-freed.md) | Some space is never freed | open |
-| [A57](A57-smaller-breaches.md) | `usage` is low after a kill, and `stepi` may not move | open |
+| [A57](A57-smaller-breaches.md) | `usage` is low after a kill, and `stepi` may not move | fixed |
