@@ -72,6 +72,21 @@ def test_time_is_invented(tine, folder):
     assert end - start in (86400, 86401)
 
 
+def test_text_that_other_processes_still_hold_at_the_end_is_judged(tine, folder):
+    through_cat = "mkfifo log; cat log | cat & exec >log; "
+    tests = {"error": {"command": through_cat + "echo 'ERROR: tb.v:3: late'"},
+             "status": {"command": through_cat + "echo words; exit 3"},
+             "watchdog": {"command": "(sleep 0.5; echo 'ERROR: tb.v:1: too slow') & echo done"},
+             "server": {"command": "mkfifo never; cat never & echo done"},
+             "spinner": {"command": "python3 -Sc 'while True: pass' & echo done"}}
+    ran = run_list(tine, folder, tests)
+    results = by_name(tine, ran.result["run"])
+    assert {name: (results[name]["verdict"], ran.files[f"{name}/stdout.log"]) for name in tests} == {
+        "error": ("failed", b"ERROR: tb.v:3: late\n"), "status": ("failed", b"words\n"),
+        "watchdog": ("passed", b"done\n"), "server": ("passed", b"done\n"), "spinner": ("passed", b"done\n")}
+    assert "exit with status 3" in results["status"]["reason"]
+
+
 def in_c(statement):
     return f"echo 'int main(void) {{ {statement}; }}' | gcc -w -xc - && ./a.out"
 
@@ -89,6 +104,7 @@ REFUSALS = {
     "beyond x86-64-v3": in_c('asm("vpxorq %zmm0, %zmm0, %zmm0")'),
     "depends on the processor": in_c('asm("aesenc %xmm0, %xmm0")'),
     "more than 256 processes": in_c("while (fork()) {} pause()"),
+    "mapped as shared and read-only": in_python("import mmap; f = open('crlf'); m = mmap.mmap(f.fileno(), 0, prot=1); open('crlf', 'w')"),
     "deadlock: sh (100) waits in wait4, cat (": "mkfifo named; cat named; true",
     "was linked by `tine c++`": "./subject",
     "killed by SIGSEGV at a.out+0x": in_c("*(volatile int*)8 = 1").replace("./a.out", "exec ./a.out"),

@@ -10,6 +10,7 @@ import pytest
 from harness.build import REPO
 from harness.command import Tine
 from harness.images import image_of, shell_image
+from harness.kernel import tools_image
 from harness.listed import SUBJECT, by_name, verdicts, write_list
 
 
@@ -77,6 +78,25 @@ def test_a_log_of_an_earlier_native_run_is_no_evidence(tine, folder):
     (folder / "sim.log").write_text("TEST PASSED\n")
     ran = run_list(tine, folder, {"t": {}}, command="true", logs=["sim.log"], **{"pass": "TEST PASSED"})
     assert verdicts(tine, ran.result["run"]) == {"t": "failed"}
+
+
+def test_a_link_to_a_file_that_the_test_wrote_is_judged_and_delivered(tine, folder):
+    (folder / "old").write_text("ERROR: tb.v:1: of last night\n")
+    links = "echo fine >a.log; ln -s old old.log; ln -s loop.log loop.log; ln -s /dev/stdout text.log; ln -s . here"
+    links += "; ln -s /tmp/run latest.log"
+    tests = {"fine": {"command": f"{links}; echo fine >/tmp/run"},
+             "wrong": {"command": f"{links}; echo 'ERROR: tb.v:2: bad' >/tmp/run"}}
+    ran = run_list(tine, folder, tests, logs=["*.log"])
+    assert verdicts(tine, ran.result["run"]) == {"fine": "passed", "wrong": "failed"}
+    assert {name for name in ran.files if name.startswith("fine/")} == {f"fine/{name}.log" for name in ("a", "latest", "stdout", "stderr")}
+    assert ran.files["fine/latest.log"] == b"fine\n"
+
+
+@pytest.mark.xfail(strict=True, reason="W413: nothing checks that a command's seed reaches its simulator")
+def test_one_simulation_does_not_count_as_many_seeds(tine, folder):
+    (folder / "tb.v").write_text("module tb; initial $display($random); endmodule")
+    ran = run_list(tine, folder, {"t": {"seeds": 3}}, image=str(tools_image()), command="iverilog -o sim tb.v && vvp sim")
+    assert ran.code != 0 or len({text(ran, f"t-{number}") for number in (1, 2, 3)}) > 1
 
 
 def draw_script(draw):

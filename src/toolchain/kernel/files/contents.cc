@@ -36,6 +36,12 @@ void Transfer(long number, int file, const char* bytes, std::uint64_t count, std
   }
 }
 
+std::shared_ptr<void> Share(std::weak_ptr<void>& sharers) {
+  std::shared_ptr<void> sharer = sharers.lock();
+  if (!sharer) sharers = sharer = std::make_shared<char>();
+  return sharer;
+}
+
 }  // namespace
 
 Contents::~Contents() {
@@ -118,14 +124,17 @@ std::uint64_t Contents::OwnOffset() {
 std::shared_ptr<void> Contents::NoteSharedWriter() {
   BeforeChange();
   may_have_bytes_past_end_ = true;
-  std::shared_ptr<void> writer = shared_writer_.lock();
-  if (!writer) shared_writer_ = writer = std::make_shared<char>();
-  return writer;
+  return Share(shared_writer_);
 }
+
+std::shared_ptr<void> Contents::NoteSharedReader() { return Share(shared_reader_); }
 
 std::uint64_t Contents::code_writes() { return code_write_count; }
 
 void Contents::BeforeChange() {
+  if (image_ != kOwn && !shared_reader_.expired()) {
+    FailAsUnsupported("changed an image's file while that was mapped as shared and read-only");
+  }
   OwnOffset();
   has_changed_ = true;
   swept_chunks_.clear();

@@ -44,6 +44,8 @@ class Contents {
 
   // While the result lives, the bytes may change without a call.
   std::shared_ptr<void> NoteSharedWriter();
+  // While the result lives, a change fails the test if the bytes are still in their image, which cannot show it.
+  std::shared_ptr<void> NoteSharedReader();
   bool has_shared_writer() const { return !shared_writer_.expired(); }
   bool has_changed() const { return has_changed_; }
 
@@ -67,6 +69,7 @@ class Contents {
   std::uint64_t offset_ = 0;  // Zero until an own one needs a slot.
   std::uint64_t size_ = 0;
   std::weak_ptr<void> shared_writer_;
+  std::weak_ptr<void> shared_reader_;
   std::map<std::uint64_t, std::shared_ptr<const SweptChunk>> swept_chunks_;
 };
 

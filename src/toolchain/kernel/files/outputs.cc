@@ -9,10 +9,23 @@ namespace {
 
 constexpr std::size_t kMostNameBytes = 4095;
 
+const char* StartingFolder() { return reinterpret_cast<const char*>(&launch()) + abi::command::Launch::kStringsOffset; }
+
+// A symbolic link stands for the file that it leads to, if that is one that the test wrote. Otherwise it is null.
+InodePointer WrittenFileBehind(const std::string& link) {
+  const Result<Entry> entry = Resolve(AT_FDCWD, Text(StartingFolder(), "/", link), LastLink::kFollowed);
+  return entry && entry->inode && S_ISREG(entry->inode->mode) &&
+                 (entry->inode->is_new || entry->inode->contents.has_changed())
+             ? entry->inode
+             : nullptr;
+}
+
 // All that is in a folder which has been renamed has a new name.
 void SendUnder(Inode& folder, const std::string& prefix, bool is_all_new, bool without_mapped) {
   if (folder.is_unread() && !is_all_new) return;
-  for (const auto& [name, inode] : folder.entries()) {
+  for (const auto& [name, named] : folder.entries()) {
+    const InodePointer inode = S_ISLNK(named->mode) ? WrittenFileBehind(prefix + name) : named;
+    if (!inode) continue;
     const bool is_new = is_all_new || inode->is_new;
     if (inode->behaviour ||
         !(inode->is_folder() || (S_ISREG(inode->mode) && (is_new || inode->contents.has_changed()))))
@@ -33,8 +46,7 @@ void SendUnder(Inode& folder, const std::string& prefix, bool is_all_new, bool w
 }  // namespace
 
 void SendOutputs(bool without_mapped) {
-  const char* const path = reinterpret_cast<const char*>(&launch()) + abi::command::Launch::kStringsOffset;
-  const Result<Entry> entry = Resolve(AT_FDCWD, path, LastLink::kFollowed);
+  const Result<Entry> entry = Resolve(AT_FDCWD, StartingFolder(), LastLink::kFollowed);
   if (entry && entry->inode && entry->inode->is_folder())
     SendUnder(*entry->inode, "", entry->inode->is_new, without_mapped);
 }

@@ -51,7 +51,11 @@ Result<> SetFile(Region& region, const File* file, std::uint64_t size, std::uint
     region.file->name = "zero";
     TRY(Renaming(EFBIG, ENOMEM, region.file->contents.Resize(size)));
   }
-  if (region.is_shared && region.may_write) region.writer = region.file->contents.NoteSharedWriter();
+  if (region.is_shared) {
+    Contents& contents = region.file->contents;
+    // Either lasts as long as some part of the mapping does.
+    region.writer = region.may_write ? contents.NoteSharedWriter() : contents.NoteSharedReader();
+  }
   return {};
 }
 

@@ -15,7 +15,27 @@ namespace {
 
 constexpr std::size_t kMostThreads = 32768;
 
+// On the test's clock. It ends a process that was left running, and that never waits.
+constexpr Nanoseconds kMostTimeAfterFirstProcess = kSecond;
+
 constinit int next_id = kFirstProcessId;
+
+struct EndOfTest {
+  int wait_status;
+  std::string cause;
+  Timer at_latest{[](std::uint64_t) { EndTestIfFirstProcessHas(); }};
+};
+constinit EndOfTest* end_of_test = nullptr;
+
+// Other processes may still hold its text, as the `tee` of `exec > >(tee log)` does, and the verdict needs that.
+void BeginEndOfTest(int wait_status, std::string_view cause) {
+  end_of_test = new EndOfTest{wait_status, std::string(cause)};
+  end_of_test->at_latest.Set({kMostTimeAfterFirstProcess, 0});
+}
+
+std::size_t CountLiveProcesses() {
+  return std::ranges::count_if(AllProcesses(), [](const auto& entry) { return !entry.second->has_ended(); });
+}
 
 void EndThread(Thread& thread) {
   ReleaseFutexes(thread);
@@ -65,8 +85,7 @@ Result<Thread*> FindThread(int id) {
 }
 
 Process& AddProcess(const Inherited& inherited, const Thread& model) {
-  const auto is_live = [](const auto& entry) { return !entry.second->has_ended(); };
-  if (std::ranges::count_if(AllProcesses(), is_live) >= static_cast<long>(abi::command::kMostProcesses)) {
+  if (CountLiveProcesses() >= abi::command::kMostProcesses) {
     FailAsUnsupported(Text("tried to have more than ", abi::command::kMostProcesses, " processes at once"));
   }
   const auto process = std::make_shared<Process>(inherited);
@@ -101,7 +120,8 @@ void EndOtherThreads() {
 void EndThisProcess(int wait_status, std::string_view cause) {
   Process& process = ThisProcess();
   if ((launch().options & abi::command::kHashMemory) != 0) tally.digest = Mix(tally.digest, ThisSpace().HashContents());
-  if (process.id == kFirstProcessId) EndWithStatus(wait_status, cause);
+  if (process.id == kFirstProcessId) BeginEndOfTest(wait_status, cause);
+  if (CountLiveProcesses() == 1) EndTestIfFirstProcessHas();
   EndOtherThreads();
   EndThread(ThisThread());
   EndTurn();
@@ -116,6 +136,10 @@ void EndThisProcess(int wait_status, std::string_view cause) {
   process.posix_timers.clear();
   GiveAwayChildren(process);
   ReportToParent(process, wait_status);
+}
+
+void EndTestIfFirstProcessHas() {
+  if (end_of_test != nullptr) EndWithStatus(end_of_test->wait_status, end_of_test->cause);
 }
 
 siginfo_t DescribeChange(const Process& process, int wait_status) {

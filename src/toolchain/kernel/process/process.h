@@ -133,6 +133,8 @@ Thread& AddThread(const std::shared_ptr<Process>& process, const Thread& model);
 void EndThisThread(int exit_status);
 void EndThisProcess(int wait_status, std::string_view cause = {});
 void EndOtherThreads();
+// For when every thread waits. The test ends with the status of its first process.
+void EndTestIfFirstProcessHas();
 
 // Tells the parent that it has ended, stopped or gone on, with that wait status.
 void ReportToParent(Process& process, int wait_status);

@@ -53,6 +53,7 @@ void Spend(std::uint64_t ticks, Nanoseconds time) {
 }
 
 void JumpClock() {
+  EndTestIfFirstProcessHas();
   Nanoseconds next = Timer::NextExpiry();
   for (const auto& thread : AllThreads()) {
     if (!thread->process->is_stopped) next = std::min(next, thread->call.deadline);
