@@ -37,8 +37,10 @@ On 8 of a busy host's 32 cores, once for each row. The load is the host's as the
 | Strain, kept connections and the brake | 36; 74 | 6 s; 9 s | 328; 731 | 0; 1 |
 | And kept handshakes, a wary witness, and asking one node for the configuration | 73 | 6 s | 556 | 0 |
 | And no second handshake with a member, and slower dials of held nodes | 32 | 8 s | 383 | 0 |
+| And only routine dials while strained | 81 | 11 s | 250 | 0 |
 
-At rest the cluster makes about 70 connections a second, and we wanted under five times that. Nearly every lease is still lost. The rules of the second row were not measured apart.
+At rest the cluster makes about 70 connections a second, and we wanted under five times that, and a job within 10 s. Only one run of the five met both. In the simulator, without strain and the brake, the first job took 59 s.
+Nearly every lease is still lost. The rules of the second row were not measured apart.
 
 | 20,000 tiny tests on 128 nodes | Load | Seconds | Messages for each test | New connections |
 |---|---|---|---|---|

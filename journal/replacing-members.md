@@ -34,6 +34,7 @@ Where `drain` or `recover` has left three voters, no seat moves. At first one di
 ## Measured
 
 `test_replaced_members.py` loses four of the first five members of seven nodes. With two of nine killed, the job after a third's restart at 60 s was taken (once, at a load of 229 on 32 cores); 0.6.0 refused it.
+In a cluster of 0.6.0 with three of seven nodes upgraded, two dead members were replaced within 45 s, one of them by a node of 0.6.0 (once, by hand).
 
 ## Splitting `Member`
 
