@@ -825,6 +825,6 @@ The reader wrote none of these changes, and compared each with git's earlier tex
 | The limits A3, A4, A14, A22, A33, K35, L10, NOA2, NPD1, W18, W112, W114 and W192 | Each was expected to fail, and now asserts what happens. The cases beside them that passed demand as much as before. A22's shows only that the program links and runs |
 | A11 | It allows an abort with no text or the first answer, since it races with the scrubber. A wrong answer fails it |
 | K15's and NX7's expected failures were deleted | Nothing is lost: a test with the same fault asserts K15's wrong answer, and one with NX7's scenario that no client is told of a lost result |
-| A18 and W196 | Their pages said that a test asserts what happens, but both were still expected to fail, which any other failure would have met too. **They now assert the exact bytes** |
+| A18 and W196 | That commit left both expected to fail. A later one has them assert the exact bytes, which are those that the reader found too |
 | W124 | It has no test, as its page says |
 | Three planted patches | They follow the code, and change the same call as before. They were not run again |

@@ -80,8 +80,7 @@ int main(int, char** argv) {
 }"""
 
 
-def test_a_reader_of_which_only_the_index_is_kept(tine, compile_program):
-    """A18, a limit: that index looks like any result, so the parent takes a byte from its old buffer, and not the d."""
+def test_a_reader_of_which_only_the_index_is_kept_repeats_data(tine, compile_program):
     outcome = tine.run(compile_program(OWN), "--", "read")
     assert (outcome.code, outcome.stdout) == (0, "bcb"), outcome
 
