@@ -92,11 +92,20 @@ def test_a_link_to_a_file_that_the_test_wrote_is_judged_and_delivered(tine, fold
     assert ran.files["fine/latest.log"] == b"fine\n"
 
 
-@pytest.mark.xfail(strict=True, reason="W413: nothing checks that a command's seed reaches its simulator")
 def test_one_simulation_does_not_count_as_many_seeds(tine, folder):
-    (folder / "tb.v").write_text("module tb; initial $display($random); endmodule")
-    ran = run_list(tine, folder, {"t": {"seeds": 3}}, image=str(tools_image()), command="iverilog -o sim tb.v && vvp sim")
-    assert ran.code != 0 or len({text(ran, f"t-{number}") for number in (1, 2, 3)}) > 1
+    body = 'if (!$value$plusargs("s=%d", s)) s = 1; $display($random(s));'
+    (folder / "tb.v").write_text(f"module tb; int s; initial begin {body} end endmodule")
+    build = "iverilog -g2012 -o sim tb.v && vvp sim"
+    tests = {"unseeded": {}, "argument": {"args": ["+s={seed}"]}, "word": {"command": build + " +s={seed}"},
+             "variable": {"command": build + " +s=$S", "env": {"S": "{seed}"}},
+             "entropy": {"command": build + " +s=$(python3 -c 'import random; print(random.randrange(1 << 30))')"}}
+    ran = run_list(tine, folder, tests, image=str(tools_image()), command=build, seeds=3)
+    told = by_name(tine, ran.result["run"])
+    for name in tests:
+        seeds = [f"{name}-{number}" for number in (1, 2, 3)]
+        differ = len({text(ran, seed) for seed in seeds}) > 1
+        assert differ == (name != "unseeded"), ran
+        assert all(told[seed]["verdict"] == "passed" if differ else "none reached the simulator" in told[seed]["reason"] for seed in seeds)
 
 
 def draw_script(draw):

@@ -38,6 +38,11 @@ std::vector<std::string> EnvironmentOf(const TestPart& test, const std::string& 
   return texts;
 }
 
+bool LacksItsSeed(const TestPart& test) {
+  const std::vector<std::string>& words = test.setup().command->words;
+  return test.setup().has_several_seeds && test.SeededTexts().empty() && test.FillInSeed(words) == words;
+}
+
 std::optional<std::vector<std::string>> OutputGlobsOf(const TestPart& test) {
   const TestSetup& setup = test.setup();
   if (!setup.command->outputs) return std::nullopt;

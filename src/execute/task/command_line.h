@@ -11,6 +11,9 @@ std::vector<std::string> CommandLineOf(const TestPart& test);
 // A bench's fixed variables and PWD, unless the test has its own of those names.
 std::vector<std::string> EnvironmentOf(const TestPart& test, const std::string& folder);
 
+// Whether it is one of several seeds, and neither its command, its arguments nor its variables have {seed}.
+bool LacksItsSeed(const TestPart& test);
+
 // Its `outputs`, with the files by which it is judged.
 std::optional<std::vector<std::string>> OutputGlobsOf(const TestPart& test);
 

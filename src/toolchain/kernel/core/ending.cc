@@ -17,8 +17,9 @@ using abi::command::Ending;
   const bool has_timed_out = ending == Ending::kTimedOut;
   ReportMissingFiles();
   SendOutputs(/*without_mapped=*/has_timed_out);
-  const abi::command::End end = {ending, status, tally.calls, has_timed_out ? tally.ticks_at_last_call : tally.ticks,
-                                 tally.digest};
+  const abi::command::End end = {ending,       status,
+                                 tally.calls,  has_timed_out ? tally.ticks_at_last_call : tally.ticks,
+                                 tally.digest, tally.has_started_simulator && !tally.has_asked_for_entropy};
   SendToNode(MessageKind::kEnd, Text(BytesOf(end), reason.substr(0, 4096)));
   AwaitDeath();
 }

@@ -1,6 +1,7 @@
 #include "toolchain/kernel/files/devices.h"
 
 #include <algorithm>
+#include "toolchain/kernel/core/ending.h"
 #include "toolchain/kernel/core/node.h"
 #include "toolchain/kernel/core/random.h"
 #include "toolchain/kernel/core/text.h"
@@ -20,6 +21,7 @@ class MemoryDevice : public File {
     const std::uint64_t count = minor() == kNull ? 0 : TRY(to.Limit(to.wanted()));
     for (std::uint64_t done = 0; done < count;) {
       const std::span<char> piece = to.NextPiece(count - done);
+      tally.has_asked_for_entropy |= minor() >= kRandom;
       minor() >= kRandom ? entropy.Fill(piece) : std::fill(piece.begin(), piece.end(), 0);
       done += piece.size();
     }

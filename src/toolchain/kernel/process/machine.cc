@@ -4,6 +4,7 @@
 #include <sys/random.h>
 #include <sys/sysinfo.h>
 #include <sys/utsname.h>
+#include "toolchain/kernel/core/ending.h"
 #include "toolchain/kernel/core/node.h"
 #include "toolchain/kernel/core/random.h"
 #include "toolchain/kernel/process/calls.h"
@@ -30,6 +31,8 @@ CallResult Getrandom(Address address, std::uint64_t size, unsigned flags) {
   if ((flags & ~(GRND_NONBLOCK | GRND_RANDOM | GRND_INSECURE)) != 0) return Error(EINVAL);
   Buffers buffers = TRY(Buffers::Of(address, size, PROT_WRITE));
   const std::uint64_t count = TRY(buffers.Limit(size));
+  // The C library asks for just one word, without blocking, for malloc and for mkstemp.
+  tally.has_asked_for_entropy |= size != sizeof(std::uint64_t) || flags != GRND_NONBLOCK;
   if (count > 0) entropy.Fill(buffers.NextPiece(count));
   return count;
 }
