@@ -51,7 +51,7 @@ So a run without a cluster always commits, which is only a copy. In a cluster a 
 
 ## What is left
 
-- Without a cluster, an answer that fits on the disk only without the saved tasks frees them first. A kill in that moment loses them ([L462](bugs/L462-a-kill-while-an-answer-takes-the-saved-tasks-room.md)); otherwise the run would be sure to be aborted.
+- Without a cluster, an answer that fitted on the disk only without the saved tasks used to free them first, and a kill in that moment lost them. They are now never freed, so such a run is aborted ([H462](bugs/H462-an-answer-has-no-room-beside-its-saved-tasks.md)).
 
 ## The test
 

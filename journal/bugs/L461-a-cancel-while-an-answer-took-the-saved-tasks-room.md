@@ -11,8 +11,6 @@ One such run, with no interrupt, was aborted: "blob ... is not saved here".
 By reading, the other abort came of a save of progress that went on beside the freeing, which took its new blobs for garbage.
 
 **Fix:** The freeing and an abort exclude each other (`Supervisor::Choose`). Once the tasks are freed, a cancel or a timeout is too late, and the run gives its answer. No progress is saved from then on.
-A kill is [L462](L462-a-kill-while-an-answer-takes-the-saved-tasks-room.md).
+The fix of [L462](L462-a-kill-while-an-answer-takes-the-saved-tasks-room.md) then deleted the freeing, and this choice with it.
 
-**Test:** `tests/durability/test_room_for_a_local_answer.py::test_saved_children_outlast_a_signal_as_their_room_goes_to_the_answer[cancel]`, which fails without the fix. The race with a save has no test of its own.
-
-**Cost:** On such a disk, a cancel waits until the answer is written.
+**Test:** that of L462.

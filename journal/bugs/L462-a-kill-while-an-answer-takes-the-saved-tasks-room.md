@@ -1,6 +1,6 @@
 # L462: a kill loses a local run's saved tasks while its answer is taking their room
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** the author of [shown.md](../shown.md), by reading.
 
@@ -8,13 +8,8 @@
 
 **Cause:** The disk cannot hold both, so `Supervisor::MakeRoomFor` frees the saved tasks first.
 
-**Fix:** none. Never to free them would keep the rule of [shown.md](../shown.md), and is a deletion of about 35 lines. But each such run would then be aborted just as it had its answer, which is
-[H120](H120-saved-progress-takes-an-answers-room.md) again: a certain abort, in place of a loss that takes a kill within those seconds. To avoid both, an answer would have to be made of the saved tasks' own bytes, appended ones too.
+**Fix:** Saved tasks are never freed, which is the rule of [shown.md](../shown.md). `Supervisor::MakeRoomFor` and `Vault::Discard` are deleted, and with them the choice that [L461](L461-a-cancel-while-an-answer-took-the-saved-tasks-room.md) needed.
 
-**Test:** `tests/durability/test_room_for_a_local_answer.py::test_saved_children_outlast_a_signal_as_their_room_goes_to_the_answer[kill]`, which is expected to fail.
+**Test:** `tests/durability/test_room_for_a_local_answer.py::test_saved_children_never_give_their_room_to_the_answer`. The earlier test sent its signal at the freeing, which no longer happens, so no test fails without this fix.
 
-**Cost:** none.
-
-**Breaks:** P83.
-
-**Known issue:** Without a cluster, if `TINE_HOME` has room for a run's answer only without its saved tasks, a kill, a power cut or a failed write while the answer is being saved loses those tasks' files. Keep twice the answer's size free.
+**Cost:** Such a run is now aborted for its full disk, and keeps its saved tasks: [H462](H462-an-answer-has-no-room-beside-its-saved-tasks.md). A job may be aborted, but what was shown may not be lost.

@@ -81,6 +81,9 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [L195](L195-step-is-saved-before-its-files-are-noted.md) | After a lost lead and an abort, a joined child can be `passed` with its files gone and unnamed | fixed |
 | [L196](L196-children-of-a-lost-lead-are-not-named.md) | After a lost lead and an abort, children that it had run kept their verdicts, with their files gone and unnamed | fixed |
 | [L340](L340-an-abort-fell-back-on-less-than-was-shown.md) | An abort could fall back on less than had been shown | fixed |
+| [L460](L460-a-power-cut-lost-a-local-runs-progress.md) | Without a cluster, a power cut lost what a run had shown | fixed |
+| [L461](L461-a-cancel-while-an-answer-took-the-saved-tasks-room.md) | A cancel lost a local run's saved tasks while its answer was taking their room | fixed |
+| [L462](L462-a-kill-while-an-answer-takes-the-saved-tasks-room.md) | A kill loses a local run's saved tasks while its answer is taking their room | fixed |
 | [W1](W1-reaped-sandbox-loses-writes.md) | A sandbox that was killed for memory lost its task's writes | fixed |
 | [W2](W2-scan-overwrites-constants.md) | The scan overwrote constants among the code | fixed |
 | [W3](W3-rdtsc-after-data.md) | `rdtsc` after a few bytes of data ran natively | fixed |
@@ -177,6 +180,13 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [W331](W331-diff-compared-different-seeds.md) | `diff` compared different seeds in silence | fixed |
 | [W400](W400-pass-in-another-script-or-blank.md) | A `pass` of another script, or with a blank beside its bar, passed a failed test | fixed |
 | [W401](W401-a-signed-number-was-a-plusarg.md) | A number with a sign was taken for a plusarg | fixed |
+| [W410](W410-last-lines-through-tee-are-lost.md) | A script that logs through `tee` passes with an error | fixed |
+| [W411](W411-log-behind-a-link-is-not-searched.md) | A command's log that is a symbolic link is not searched | fixed |
+| [W412](W412-shared-mapping-shows-old-bytes.md) | A command's shared mapping shows a file's old bytes | fixed |
+| [W413](W413-seed-need-not-reach-a-command.md) | One simulation of a command counts as many seeds | fixed |
+| [W440](W440-blame-of-a-two-way-port.md) | `blame` of an `inout` or `ref` port left out the lines outside its module | fixed |
+| [W441](W441-blame-of-files-of-one-name.md) | `blame` did not tell apart files of one name | fixed |
+| [W450](W450-tests-takes-verdicts-back.md) | `tine tests` took back verdicts that it had shown | fixed |
 | [S1](S1-forged-excerpt.md) | Any user chose what gdb showed for another's run | fixed |
 | [S2](S2-chosen-ids-replace-results.md) | After a loss of etcd, any user could replace another's result | fixed |
 | [S3](S3-line-table-swells-the-node.md) | A small program file made libdw, inside the node, ask for 64 GiB | fixed |
@@ -206,6 +216,8 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [S124](S124-refused-job-uploads-first.md) | A job that a quota refuses uploads its inputs first | fixed |
 | [S130](S130-import-takes-the-assigned-owners-copy.md) | The administrator's import gave a user's copy of their own run to its former owner | fixed |
 | [S131](S131-remade-export-goes-to-the-former-owner.md) | The import of a backup that was made after a run's files had expired went to the former owner | fixed |
+| [S450](S450-a-run-from-a-disk-forgets-its-owner.md) | A run from a removed node's disk went back to its former owner | fixed |
+| [S460](S460-a-revoked-users-excerpt-went-on.md) | A revoked user's excerpt went on running | fixed |
 | [H1](H1-replaced-lead-retires.md) | A replaced lead retired its successor's memory | fixed |
 | [H2](H2-second-root-waits-for-the-first.md) | The root's second attempt waited for a lock that its first held | fixed |
 | [H3](H3-remakes-wait-for-a-second-try.md) | Remakes deadlocked behind a second try | fixed |
@@ -277,6 +289,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H371](H371-dead-members-of-etcd-stay.md) | Dead members of etcd were never replaced | fixed |
 | [H430](H430-each-tiny-child-logs-its-end.md) | Under a `timeout`, each tiny child logs its end | open |
 | [H431](H431-a-closed-fst-crashed-its-child.md) | A child crashed at a flush of an inherited FST that it had closed | fixed |
+| [H462](H462-an-answer-has-no-room-beside-its-saved-tasks.md) | A local run's answer has no room beside its saved tasks | open |
 | [B1](B1-long-output-name.md) | One long name withheld the other outputs | fixed |
 | [B2](B2-logs-calls-a-run-lost.md) | `logs` said that a sound run was lost | fixed |
 | [B3](B3-aborted-replay-is-a-mismatch.md) | An aborted replay was called a mismatch | fixed |
@@ -322,6 +335,8 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [B210](B210-gzopen-of-a-scratch-file.md) | `gzopen` could not append to a scratch file that children had changed | fixed |
 | [B310](B310-a-boot-asked-for-a-plusarg-that-could-not-matter.md) | With Verilator 5.054 a shared boot refused sound tests | fixed |
 | [B390](B390-a-sound-seed-is-refused-after-a-branch.md) | A sound seed is refused after a shared boot | open |
+| [B440](B440-cached-objects-of-an-earlier-driver.md) | The tests' cache of objects outlived a change to `tine-c++`'s flags | fixed |
+| [B450](B450-a-run-that-fits-passes-its-quota.md) | A run that fits its user's quota was aborted for passing it | fixed |
 | [NA1](NA1-damaged-entry-hides-the-last-holder.md) | A damaged entry hid a run from `replace` and `remove`, which removed its last holder | fixed |
 | [NB1](NB1-blocked-stdout.md) | A job was aborted if its client's stdout was not being read | fixed |
 | [NC1](NC1-restart-after-recover.md) | A restart soon after `recover` stops the cluster until a second one | fixed |

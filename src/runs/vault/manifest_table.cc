@@ -77,19 +77,6 @@ Result<> DeleteManifestAlone(Database& database, RunId run) {
   return database.Run("DELETE FROM manifests WHERE run = ?", std::to_underlying(run));
 }
 
-Result<> DropUnlessPinned(Database& database, const FileRef& file) {
-  const auto rows = TRY(database.Rows<std::uint64_t>(
-      "SELECT id FROM files WHERE root = ? AND size = ? AND id NOT IN (SELECT file FROM pins)", file.root, file.size));
-  for (const auto& [id] : rows) {
-    TRY(database.Run(
-        "UPDATE suspects SET put_ms = 0 WHERE put_ms <= ?2 AND hash IN (SELECT hash FROM contents WHERE file = ?1)", id,
-        MillisecondsSince1970()));
-    TRY(database.Run("DELETE FROM contents WHERE file = ?", id));
-    TRY(database.Run("DELETE FROM files WHERE id = ?", id));
-  }
-  return {};
-}
-
 Result<bool> LacksAnything(Database& database) {
   return database.Any("SELECT 1 FROM files JOIN pins ON file = id WHERE NOT whole LIMIT 1");
 }

@@ -30,9 +30,6 @@ Result<> DeleteManifest(Database& database, RunId run);
 // The same in little room. Its pins are left for DropStrayPins.
 Result<> DeleteManifestAlone(Database& database, RunId run);
 
-// The next collection frees those of its blobs that no other file has, however lately they were put.
-Result<> DropUnlessPinned(Database& database, const FileRef& file);
-
 // Whether some file that a run pins is incomplete.
 Result<bool> LacksAnything(Database& database);
 

@@ -427,14 +427,6 @@ Result<> Vault::RemoveManifest(RunId run, Durability durability) {
   return remove_by(DeleteManifest) ? Result<>() : remove_by(DeleteManifestAlone);
 }
 
-Result<> Vault::Discard(const std::set<FileRef>& files) {
-  const std::shared_ptr<VaultFiles> open = this->files();
-  for (const FileRef& file : files) {
-    TRY(open->index->WriteToFreeSpace(kUnsynced, [&](Database& database) { return DropUnlessPinned(database, file); }));
-  }
-  return open->blobs->Collect(/*cutoff_ms=*/0, TRY(ListUnread(folder_)), [this] { return SortedHeldKeys(); });
-}
-
 Result<> Vault::Collect(std::chrono::seconds grace, std::chrono::seconds put_grace, std::uint64_t asked_after_ms) {
   const std::shared_ptr<VaultFiles> open = files();
   const std::uint64_t put_cutoff_ms = MillisecondsSince1970(std::max(grace, put_grace));

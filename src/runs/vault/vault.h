@@ -124,9 +124,6 @@ class Vault : public BlobSource, public BlobSink {
   // freed; and for as long as a Hold has them. Files asked for after `asked_after_ms`, since 1970, are spared too.
   Result<> Collect(std::chrono::seconds grace, std::chrono::seconds put_grace = {},
                    std::uint64_t asked_after_ms = UINT64_MAX);
-  // Frees just those files at once, unless a manifest pins them. Other processes may be using the vault: at worst, one
-  // that has just put the same bytes fails to save its manifest.
-  Result<> Discard(const std::set<FileRef>& files);
 
  private:
   friend class Hold;

@@ -4,7 +4,6 @@
 
 #include "base/threads.h"
 #include "cluster/config/config.h"
-#include "cluster/node/room.h"
 #include "compute/engine/child_states.h"
 #include "compute/engine/test_log_copier.h"
 #include "compute/trail/keeper.h"
@@ -22,8 +21,6 @@ using Clock = std::chrono::steady_clock;
 
 // For a cancel or a timeout; the run's end is noticed at once. Each wake-up takes the processor from a task.
 constexpr auto kPollInterval = 100ms;
-constexpr std::uint64_t kBytesForIndex = 4 << 20;  // Its log.
-constexpr std::uint64_t kLeastGainBytes = 2 << 20;
 
 Result<Engine::Options> EngineOptions(const Home& home, const NodeResources& limits) {
   const NodeResources resources = TRY(limits.OnThisHost());
@@ -67,7 +64,7 @@ class Supervisor {
     const auto save = [&](const std::stop_token& work) -> Result<RunRecord> {
       long_files_.Add(root->files);
       saved.unpacked = long_files_.Save(run_, work);
-      saved = TRY(MakeRoomFor(*root, std::move(saved), work));
+      node_.progress().AddPacksTo(saved);
       return RecordBuilder::ForAnswer(*root, run_, home_.vault(), work, std::move(saved));
     };
     return Supervise<RunRecord>(host_file, stop, save, [&] { run_.Halt(); });
@@ -112,14 +109,6 @@ class Supervisor {
   }
 
  private:
-  enum class Ending : std::uint8_t { kOpen, kAbort, kAnswer };
-
-  // False if the other was chosen first. An abort needs the saved tasks, and an answer may need their room.
-  bool Choose(Ending ending) {
-    Ending before = Ending::kOpen;
-    return ending_.compare_exchange_strong(before, ending) || before == ending;
-  }
-
   // Has another thread do `work`, and stops it if the run is to be aborted. `unblock` ends waits that its token cannot.
   template <class T>
   Result<T> Supervise(const HostFile& host_file, const std::stop_token& stop, const auto& work, const auto& unblock) {
@@ -127,49 +116,12 @@ class Supervisor {
     std::future<Result<T>> done = StartAsync([&] { return work(work_stop.get_token()); });
     Result<> going;
     while (going && done.wait_for(kPollInterval) != std::future_status::ready) going = Poll(host_file, stop);
-    if (going || !Choose(Ending::kAbort)) return done.get();
+    if (going) return done.get();
     PrepareForAbort();
     work_stop.request_stop();
     unblock();
     Result<T> result = done.get();
     return result ? std::move(result) : std::unexpected(going.error());
-  }
-
-  // Returns `saved`, with what the answer can use of the saved tasks. If it fits only without the rest of them, they
-  // are freed, and it is too late to cancel. A kill would then lose those tasks (L462), but otherwise the run would be
-  // sure to be aborted.
-  Result<PackedFiles> MakeRoomFor(const TaskResult& root, PackedFiles saved, const std::stop_token& stop) {
-    Vault& vault = home_.vault();
-    std::set<FileRef> extra = node_.progress().SavedFiles();
-    std::uint64_t most_bytes = kLeastUsefulBytes;
-    PackedFiles kept = saved;
-    for (const auto& [name, file] : root.files) {
-      most_bytes += file.contents.size;
-      if (extra.erase(file.contents) > 0) kept.unpacked.insert(file.contents);
-    }
-    PackedFiles with_packs = saved;
-    node_.progress().AddPacksTo(with_packs);
-    const std::uint64_t free_bytes = vault.FreeBytes();
-    if (extra.empty() || most_bytes <= free_bytes / 2) return with_packs;
-
-    TrialSink beside(vault);
-    TRY(RecordBuilder::ForAnswer(root, run_, beside, stop, with_packs));
-    if (beside.room_bytes() + kBytesForIndex <= free_bytes) return with_packs;
-    TrialSink alone(vault);
-    RunRecord unused;
-    TRY(SaveOutputs(root.files, std::move(kept), run_, alone, unused));
-    std::uint64_t room_bytes = free_bytes;
-    for (const FileRef& file : extra) room_bytes += file.size;
-    const bool gains_room = room_bytes + beside.room_bytes() > free_bytes + alone.disk_bytes() + kLeastGainBytes;
-    if (alone.disk_bytes() > room_bytes || !gains_room || !Choose(Ending::kAnswer)) return with_packs;
-    {
-      const std::lock_guard lock(manifest_mutex_);
-      Manifest last = TRY(vault.LoadManifest(manifest_.id));
-      last.unfinished = manifest_.unfinished = std::nullopt;
-      TRY(vault.ShrinkManifest(last));
-    }
-    TRY(vault.Discard(extra));
-    return saved;
   }
 
   void PrepareForAbort() {
@@ -240,7 +192,6 @@ class Supervisor {
         node_.progress().has_unsaved()) {
       if (now < next_save_) return {};
       const std::lock_guard lock(manifest_mutex_);
-      if (ending_ == Ending::kAnswer) return {};  // The saved tasks are being freed.
       TRY(SaveProgress(host_file, stop));
       next_save_ = std::max(next_save_, after_pause);
       saved_family_ = std::move(family);
@@ -294,7 +245,6 @@ class Supervisor {
   std::mutex manifest_mutex_;  // Once the root has ended, two threads may save it.
   Bytes saved_family_;         // Which of the root's children had been forked, ended and dropped.
   std::atomic<bool> has_root_ended_ = false;
-  std::atomic<Ending> ending_ = Ending::kOpen;
 
   std::mutex mutex_;
   Publication published_;
