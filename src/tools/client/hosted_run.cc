@@ -4,7 +4,6 @@
 
 #include "base/threads.h"
 #include "cluster/config/config.h"
-#include "cluster/node/room.h"
 #include "compute/engine/child_states.h"
 #include "compute/engine/test_log_copier.h"
 #include "compute/trail/keeper.h"
@@ -22,8 +21,6 @@ using Clock = std::chrono::steady_clock;
 
 // For a cancel or a timeout; the run's end is noticed at once. Each wake-up takes the processor from a task.
 constexpr auto kPollInterval = 100ms;
-constexpr std::uint64_t kBytesForIndex = 4 << 20;  // Its log.
-constexpr std::uint64_t kLeastGainBytes = 2 << 20;
 
 Result<Engine::Options> EngineOptions(const Home& home, const NodeResources& limits) {
   const NodeResources resources = TRY(limits.OnThisHost());
@@ -67,7 +64,7 @@ class Supervisor {
     const auto save = [&](const std::stop_token& work) -> Result<RunRecord> {
       long_files_.Add(root->files);
       saved.unpacked = long_files_.Save(run_, work);
-      saved = TRY(MakeRoomFor(*root, std::move(saved), work));
+      node_.progress().AddPacksTo(saved);
       return RecordBuilder::ForAnswer(*root, run_, home_.vault(), work, std::move(saved));
     };
     return Supervise<RunRecord>(host_file, stop, save, [&] { run_.Halt(); });
@@ -105,7 +102,8 @@ class Supervisor {
     // After the record was made, so that the log has all that its steps rest on.
     if (!manifest_.spec.given_log) manifest_.input_log = TRY(node_.SaveLog());
     TRY(RecordBuilder::CheckIntact(manifest_.record));
-    // A synced save waits for every other command's reads. That is no reason to hold up a run, or to abort it.
+    // A home syncs either kind before it can be read. kSynced also waits for every other command's reads, which is no
+    // reason to hold up a run, or to abort it.
     const Durability durability = IsFinished(manifest_.record.status) ? Durability::kSynced : Durability::kUnsynced;
     return home_.vault().SaveManifests({&manifest_, 1}, /*may_be_damaged=*/{}, durability);
   }
@@ -124,42 +122,6 @@ class Supervisor {
     unblock();
     Result<T> result = done.get();
     return result ? std::move(result) : std::unexpected(going.error());
-  }
-
-  // Returns `saved`, with what the answer can use of the saved tasks. If it fits only without the rest of them, they
-  // are freed: a kill would now lose those tasks, but otherwise the run would be sure to be aborted.
-  Result<PackedFiles> MakeRoomFor(const TaskResult& root, PackedFiles saved, const std::stop_token& stop) {
-    Vault& vault = home_.vault();
-    std::set<FileRef> extra = node_.progress().SavedFiles();
-    std::uint64_t most_bytes = kLeastUsefulBytes;
-    PackedFiles kept = saved;
-    for (const auto& [name, file] : root.files) {
-      most_bytes += file.contents.size;
-      if (extra.erase(file.contents) > 0) kept.unpacked.insert(file.contents);
-    }
-    PackedFiles with_packs = saved;
-    node_.progress().AddPacksTo(with_packs);
-    const std::uint64_t free_bytes = vault.FreeBytes();
-    if (extra.empty() || most_bytes <= free_bytes / 2) return with_packs;
-
-    TrialSink beside(vault);
-    TRY(RecordBuilder::ForAnswer(root, run_, beside, stop, with_packs));
-    if (beside.room_bytes() + kBytesForIndex <= free_bytes) return with_packs;
-    TrialSink alone(vault);
-    RunRecord unused;
-    TRY(SaveOutputs(root.files, std::move(kept), run_, alone, unused));
-    std::uint64_t room_bytes = free_bytes;
-    for (const FileRef& file : extra) room_bytes += file.size;
-    const bool gains_room = room_bytes + beside.room_bytes() > free_bytes + alone.disk_bytes() + kLeastGainBytes;
-    if (alone.disk_bytes() > room_bytes || !gains_room) return with_packs;
-    {
-      const std::lock_guard lock(manifest_mutex_);
-      Manifest last = TRY(vault.LoadManifest(manifest_.id));
-      last.unfinished = manifest_.unfinished = std::nullopt;
-      TRY(vault.ShrinkManifest(last));
-    }
-    TRY(vault.Discard(extra));
-    return saved;
   }
 
   void PrepareForAbort() {
@@ -229,6 +191,7 @@ class Supervisor {
     if (unsaved_ || (family != saved_family_ && published_.forked() + ended.size() > 0) ||
         node_.progress().has_unsaved()) {
       if (now < next_save_) return {};
+      const std::lock_guard lock(manifest_mutex_);
       TRY(SaveProgress(host_file, stop));
       next_save_ = std::max(next_save_, after_pause);
       saved_family_ = std::move(family);
