@@ -835,5 +835,5 @@ The reader did not write dcfcb3c2, and compared `test_room_for_a_local_answer.py
 
 | Change | Verdict |
 |---|---|
-| `test_an_answer_that_fits_the_disk_is_given[append]` is now expected to fail | **Weaker.** It passed, and such a run is now aborted: a step back that [H462](bugs/H462-an-answer-has-no-room-beside-its-saved-tasks.md) and the changelog admit. Its input and demand are the same. The mark is not strict, and also covers a crash, or an abort for any other reason |
+| `test_an_answer_that_fits_the_disk_is_given[append]` is now expected to fail | **Weaker.** It passed, and such a run is now aborted: a step back that [H462](bugs/H462-an-answer-has-no-room-beside-its-saved-tasks.md) and the changelog admit. Its input and demand are the same. The mark also covered a crash, or an abort for any other reason; it has since been narrowed to a full disk |
 | The test of a signal at the freeing became `test_saved_children_never_give_their_room_to_the_answer` | **Weaker, though its moment is gone.** It demands the same 10 MiB, but sends no signal, and the old code would pass it by giving the answer. So nothing would notice if the freeing came back, as L462's page says. It does show that an abort for a full disk keeps saved children |

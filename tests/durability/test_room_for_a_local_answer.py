@@ -38,16 +38,17 @@ int main(int, char** argv) {
     Spin(100'000'000);
   });
 }"""
-ABORTED = pytest.mark.xfail(reason="H462: the disk cannot hold both the answer and the saved children", strict=False, raises=AssertionError)
 
 
 @pytest.mark.skipif(not can_mount(), reason="needs user namespaces")
-@pytest.mark.parametrize("how", [pytest.param("append", marks=ABORTED), "drop"])
+@pytest.mark.parametrize("how", ["append", "drop"])
 def test_an_answer_that_fits_the_disk_is_given(how, tine, compile_program):
     tine.home.mkdir()
     script = 'mount -t tmpfs -o size=64m,mode=700 disk "$TINE_HOME" && exec "$0" run --slots 2 --memory 2G "$1" -- "$2"'
     command = ["unshare", "-rm", "sh", "-c", script, TINE, compile_program(CODE), how]
     done = subprocess.run(command, env=tine.env, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
+    if how == "append" and done.returncode == 4 and "No space left on device" in done.stderr:
+        pytest.xfail("H462: the disk cannot hold both the answer and the saved children")
     assert done.returncode == 0, done.stderr[-600:]
 
 

@@ -493,7 +493,7 @@ struct RunEnding {
   Part results;
   Gist gist;
   std::chrono::nanoseconds task_cpu_time{};
-  std::vector<RunId> original_id;  // The export's, if it tries another. A client before 0.7.0 adds more, for nothing.
+  std::vector<RunId> original_id;  // The export's, and the next. A client before 0.7.0 gives all that it has tried.
   TINE_FIELDS(status, results, gist)
   TINE_ADDED_FIELDS(task_cpu_time, original_id)
   bool Valid() const { return IsFinished(status) && results.is_results(); }

@@ -82,7 +82,7 @@ Result<std::optional<RunEntry>> FindOriginal(const Catalog& catalog, const Submi
   constexpr std::size_t kFirstIds = 2;  // The export's, and the one that a run from a removed node's disk is given.
   for (const RunId id : ending.original_id | std::views::take(kFirstIds)) {
     if (id == request.run) continue;
-    const RunEntry original = TRY(catalog.table.Read(id)).entry;
+    RunEntry original = TRY(catalog.table.Read(id)).entry;
     const bool says_nothing = original.stage == RunStage::kRemoved && original.Fingerprint().empty();
     if (says_nothing || original.Fingerprint() == exported.Fingerprint()) return original;
   }
