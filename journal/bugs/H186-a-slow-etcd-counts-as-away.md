@@ -10,7 +10,7 @@ Overload alone did not show it at a small size. 60 nodes without `CAP_SYS_NICE`,
 
 **Cause:** a call to etcd had 2.5 s, and a submission was tried for 25 s. Neither told an etcd that is slow from one that is gone.
 
-**Fix:** a late answer is read, and the next calls get twice as long as it took. While etcd is slow, users' calls wait their turn in the node, and a lease is renewed again before the last renewal is answered. So is a new lease while its claim is unanswered: without that, a node that had once lost its lease never kept another, and the test failed under load. See [the design](../overload.md).
+**Fix:** a late answer is read, and the next calls get twice as long as it took. While etcd is slow, users' calls wait their turn in the node, and a lease is renewed again before the last renewal is answered. See [the design](../overload.md).
 
 **Test:** `tests/progress/test_etcd_out_of_order.py::test_a_submission_waits_for_an_etcd_that_is_slow`, and `src/cluster/etcd/gateway_test.cc`.
 

@@ -193,11 +193,7 @@ Result<> Membership::RegisterOrRenew() {
     if (renewed || renewed.error().kind != ErrorKind::kNotFound) return renewed;
     registration_.reset();
   }
-  const Deadline renewal_due = After(std::chrono::milliseconds(options_.lease) / kRenewalsPerLease);
   const LeaseId lease = TRY(store_.GrantLease(options_.lease));
-  // If etcd is this slow, the lease would run out before the claim is answered, and so would each after it.
-  std::jthread renewal;
-  if (Passed(renewal_due)) renewal = std::jthread([&] { std::ignore = store_.RenewLease(lease); });
   // The condition keeps an attempt that we gave up on from landing on top of a later one.
   const std::string key = RegistrationKey(options_.self);
   const std::string nonce = NewNonce(lease);
