@@ -29,6 +29,12 @@ One gap is shared with `drain`. The newcomer does not wait until the voters have
 
 **What it cost elsewhere.** The administrator's folder can now be out of date without any command having been interrupted. `recover` chose among the members that the folder named, so it now asks the nodes who has a seat.
 
+## Spreading the seats again
+
+A rack that is down for 40 s loses its seats, and of three racks one then has three of the five for good ([H471](bugs/H471-replaced-seats-gather-in-one-rack.md)). Both options were judged by argument.
+To refuse such a move would leave etcd a voter short for as long as the rack is down. So the move is made, and undone later by the step that `add` takes: while all five vote, one seat goes where fewer share a rack or a host.
+The delay before that doubles, or a node whose member cannot run would cost etcd a voter for 90 s in every 120.
+
 ## Measured
 
 `test_replaced_members.py` loses four of the first five members of seven nodes. With two of nine killed, the job after a third's restart at 60 s was taken (once, at a load of 229 on 32 cores); 0.6.0 refused it.

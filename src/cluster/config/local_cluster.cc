@@ -141,12 +141,15 @@ class Launcher {
   Result<> Await(const std::vector<NodeId>& nodes, Until until) const {
     std::map<NodeId, std::int64_t> ready;  // With the newest incarnation that each knew of.
     std::int64_t newest = 0;
+    std::uint64_t generation = 0;  // The latest of any node. One that is behind judges by seats that have since moved.
     std::vector<NodeId> pending = nodes;
     std::size_t fewest_pending = pending.size();
     for (Deadline give_up = After(kWaitForProgress);; std::this_thread::sleep_for(kPollInterval)) {
       const std::vector<NodeReport> reports = TRY(Ask(pending));
+      for (const NodeReport& report : reports) generation = std::max(generation, report.status.generation);
       for (const NodeReport& report : reports) {
-        if (report.status.needs_recover) return Fail(ErrorKind::kAbort, "{}", report.status.waiting);
+        if (report.status.needs_recover && report.status.generation == generation)
+          return Fail(ErrorKind::kAbort, "{}", report.status.waiting);
         if (report.status.generation > client_.cluster.generation && SavedLater(folder_, client_.cluster, report.id))
           return {};
         if (until == Until::kReadyOrWaiting && !report.status.waiting.empty()) return {};

@@ -29,15 +29,15 @@ Result<HostPort> TakeFreePort(HostPort address, std::set<HostPort>& taken) {
   return address;
 }
 
-// A node that is draining may be hung, with a member that still listens on ports which the cluster no longer lists.
-// Those are below the ports of some seat on its host, or just above them all. `may_be_hung`: so may any other node.
-HostPort LowestPortForSeat(const ClusterConfig& cluster, NodeId node, bool may_be_hung) {
+// After any change, a node may be hung, with a member that still listens on ports which the cluster no longer lists.
+// Those are below the ports of some seat on its host, or, if it is draining, perhaps just above them all.
+HostPort LowestPortForSeat(const ClusterConfig& cluster, NodeId node) {
   HostPort lowest = cluster.address(node);
   unsigned unseated = 0;
   for (const NodeId other : cluster.Leaving()) {
     unseated += other != node && cluster.address(other).host == lowest.host && !cluster.EtcdPosition(other);
   }
-  if (unseated == 0 && !may_be_hung) return lowest;
+  if (unseated == 0 && cluster.generation == 0) return lowest;
   for (const etcd::MemberAddress& member : cluster.etcd) {
     if (member.peer.host == lowest.host) lowest.port = std::max({lowest.port, member.client.port, member.peer.port});
   }
@@ -53,7 +53,7 @@ std::size_t SeatsInRackOf(const ClusterConfig& cluster, NodeId node) {
 
 // For the first of `candidates` that is active and fit, has no seat, and whose rack, and then host, has the fewest.
 Result<etcd::MemberAddress> NewSeat(const ClusterConfig& cluster, std::vector<NodeId> candidates,
-                                    const UnfitToSeat& unfit = {}, bool may_be_hung = false) {
+                                    const UnfitToSeat& unfit = {}) {
   std::erase_if(candidates, [&](NodeId node) {
     return cluster.inactive.contains(node) || cluster.EtcdPosition(node) || unfit.failed.contains(node);
   });
@@ -65,7 +65,7 @@ Result<etcd::MemberAddress> NewSeat(const ClusterConfig& cluster, std::vector<No
     return std::tuple(unfit.slow.contains(candidate), SeatsInRackOf(cluster, candidate), seats_on_host);
   });
   std::set<HostPort> taken = AddressesOf(cluster);
-  const HostPort client = TRY(TakeFreePort(LowestPortForSeat(cluster, node, may_be_hung), taken));
+  const HostPort client = TRY(TakeFreePort(LowestPortForSeat(cluster, node), taken));
   return etcd::MemberAddress{node, client, TRY(TakeFreePort(client, taken))};
 }
 
@@ -188,7 +188,8 @@ bool IsWellSeated(const ClusterConfig& cluster) {
 Result<> MoveSeat(ClusterConfig& cluster, std::size_t seat, std::vector<NodeId> candidates, const UnfitToSeat& unfit) {
   ClusterConfig as_if = cluster;
   as_if.inactive[cluster.etcd[seat].node] = NodeState::kDraining;
-  cluster.etcd[seat] = TRY(NewSeat(as_if, std::move(candidates), unfit, /*may_be_hung=*/true));
+  ++as_if.generation;
+  cluster.etcd[seat] = TRY(NewSeat(as_if, std::move(candidates), unfit));
   return {};
 }
 

@@ -34,7 +34,8 @@ bool ConfigRelay::is_alone() const { return !has_heard_ && config().AllNodes().s
 
 std::optional<ClusterConfig> ConfigRelay::LaterThan(std::uint64_t generation) const {
   const MutexLock lock(mutex_);
-  return config_.generation > generation ? std::optional(config_) : std::nullopt;
+  // The sum wraps, so the greatest number comes before generation 0. Release 0.6.0 answers that with none.
+  return config_.generation >= generation + 1 ? std::optional(config_) : std::nullopt;
 }
 
 std::vector<NodeId> ConfigRelay::Others(const ClusterConfig& own) {

@@ -4,6 +4,7 @@
 
 #include "base/wakeup.h"
 #include "cluster/config/plan.h"
+#include "cluster/config/seat_spread.h"
 
 namespace tine {
 namespace {
@@ -11,6 +12,21 @@ namespace {
 constexpr std::chrono::seconds kInterval{1};
 constexpr std::chrono::seconds kRetryInterval{3};
 constexpr int kMostCandidatesAsked = 8;
+constexpr std::string_view kVoteless = "has long had no vote";
+constexpr std::string_view kCrowded = "shares its rack or host needlessly";
+constexpr std::uint64_t kBeforeAnyGeneration = UINT64_MAX;  // See ConfigRelay::LaterThan.
+
+// Then a seat is moved only to spread them.
+bool DoAllVote(const etcd::Votes& votes) {
+  return !votes.empty() &&
+         std::ranges::all_of(votes, [](const auto& one) { return one.second == etcd::Vote::kVoting; });
+}
+
+std::vector<NodeId> SoundNodes(const ClusterView& view) {
+  std::vector<NodeId> nodes = view.LiveNodes();
+  std::erase_if(nodes, [&](NodeId node) { return view.slow.contains(node) || view.silent.contains(node); });
+  return nodes;
+}
 
 // Whether `nodes` have all taken up that configuration, so that none of them still goes by the seats before it.
 bool HaveApplied(const ClusterConfig& cluster, std::span<const NodeId> nodes, Errand& errand) {
@@ -18,6 +34,17 @@ bool HaveApplied(const ClusterConfig& cluster, std::span<const NodeId> nodes, Er
   return std::ranges::all_of(errand.AskAll(nodes, ShowConfig{cluster.generation - 1}), [&](const auto& reply) {
     return reply && *reply && (*reply)->generation == cluster.generation;
   });
+}
+
+// Until its first change, each node goes by a file of its own, which has no checksum and may have been edited. That
+// change replaces them all, so it must not be made from one that is wrong.
+Result<> CheckMostAgree(const ClusterConfig& cluster, std::span<const NodeId> voters, Errand& errand) {
+  if (cluster.generation > 0) return {};
+  const auto is_alike = [&](const auto& reply) { return reply && *reply == cluster; };
+  const std::size_t alike = std::ranges::count_if(errand.AskAll(voters, ShowConfig{kBeforeAnyGeneration}), is_alike);
+  if (2 * alike > voters.size()) return {};
+  return Fail(ErrorKind::kUnavailable,
+              "most members do not confirm this node's cluster.toml; make the copies alike, or finish the upgrade");
 }
 
 }  // namespace
@@ -30,14 +57,20 @@ Reseater::Reseater(const Catalog& catalog, const etcd::ProvedStore& proved, Conf
 
 void Reseater::Run(const std::stop_token& stop) {
   std::string last_obstacle;
+  SpreadDelay spread_delay;
   for (std::chrono::seconds pause = kInterval; Sleep(pause, stop);) {
-    const std::optional<NodeId> due = FindDueSeat();
+    std::optional<NodeId> due = FindDueSeat();
+    const bool is_crowded = due && DoAllVote(ask_member_());
+    const bool may_spread =
+        spread_delay.Observe(is_crowded, applied_.config().generation, After(std::chrono::seconds(0)));
+    if (is_crowded && !may_spread) due.reset();
     pause = due ? kRetryInterval : kInterval;
     if (!due) continue;
     const Result<> moved = MoveSeatOf(*due, stop);
     const std::string obstacle = moved ? "" : moved.error().message;
     if (std::exchange(last_obstacle, obstacle) != obstacle && !moved && !stop.stop_requested()) {
-      spdlog::warn("the member of etcd on {} has no vote, and cannot be replaced yet: {}", ToString(*due), obstacle);
+      spdlog::warn("the member of etcd on {} {}, and cannot be replaced yet: {}", ToString(*due),
+                   is_crowded ? kCrowded : kVoteless, obstacle);
     }
   }
 }
@@ -50,7 +83,8 @@ std::optional<NodeId> Reseater::FindDueSeat() {
   for (const auto& [node, vote] : votes) {
     if (view->live.contains(node)) live.insert(node);
   }
-  return watch_.Observe(votes, live, After(std::chrono::seconds(0)));
+  const std::optional<NodeId> voteless = watch_.Observe(votes, live, After(std::chrono::seconds(0)));
+  return DoAllVote(votes) ? FindCrowdedSeat(applied_.config(), SoundNodes(*view)) : voteless;
 }
 
 Result<> Reseater::MoveSeatOf(NodeId node, const std::stop_token& stop) {
@@ -67,14 +101,20 @@ Result<> Reseater::MoveSeatOf(NodeId node, const std::stop_token& stop) {
   for (const auto& [other, vote] : ask_member_()) {
     if (vote == etcd::Vote::kVoting) voters.push_back(other);
   }
+  TRY(CheckMostAgree(cluster, voters, errand));
   if (2 * voters.size() <= cluster.etcd.size() || !HaveApplied(cluster, voters, errand) ||
       TRY(configs_.Read()).generation != cluster.generation || FindDueSeat() != node) {
     return Fail(ErrorKind::kUnavailable, "the members are changing");
   }
+  const bool is_spreading = DoAllVote(ask_member_());
+  if (is_spreading && !IsBetterSpread(next, cluster)) {
+    return Fail(ErrorKind::kUnavailable, "no node elsewhere answers and has room");
+  }
   ++next.generation;
   TRY(configs_.Write(next));
   const NodeId heir = next.etcd[*cluster.EtcdPosition(node)].node;
-  spdlog::warn("the member of etcd on {} has long had no vote, so {} takes its seat", ToString(node), ToString(heir));
+  spdlog::warn("the member of etcd on {} {}, so {} takes its seat", ToString(node), is_spreading ? kCrowded : kVoteless,
+               ToString(heir));
   return {};
 }
 
@@ -82,7 +122,8 @@ Result<ClusterConfig> Reseater::PlanMove(const ClusterConfig& cluster, NodeId no
   const std::optional<std::size_t> seat = cluster.EtcdPosition(node);
   if (!seat) return Fail(ErrorKind::kUnavailable, "the members are changing");
   const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
-  UnfitToSeat unfit{.slow = watch_.unseated(), .failed = view->silent};
+  UnfitToSeat unfit{.failed = view->silent};
+  if (!DoAllVote(ask_member_())) unfit.slow = watch_.unseated();
   unfit.slow.insert(view->slow.begin(), view->slow.end());
   for (int asked = 0; asked < kMostCandidatesAsked; ++asked) {
     ClusterConfig next = cluster;
