@@ -7,7 +7,7 @@ Each timeout closed a connection and made another, each late request was probed 
 
 | Rule | Where | What went |
 |---|---|---|
-| One factor, from 1 to 16, stretches every timeout and retry. It follows the node's own late ticks, and the third slowest of its peers' answers | `health/strain.h`, `net/timeout_scale.h` | 4 ms for each node in the judge, in the gateway and in succession; the rule for hosts with over 64 nodes. What depends on size is now a fraction of the lease |
+| One factor, from 1 to 16, stretches every timeout and retry. It follows the node's own late ticks, and the third slowest of its peers' answers | `health/strain.h`, `net/timeout_scale.h` | 4 ms for each node in the judge, in the gateway and in succession. What depends on size is now a fraction of the lease |
 | A timeout ends a request. The connection stays if the other host's kernel acknowledges it, since then only the program is slow | `IsAcknowledged`; links, handshakes, `etcd/connection_pool.h`, the client | A new handshake after each timeout, and after each "no leader" |
 | A probe uses the open connection, and a peer that is heard from has three times as long | `health/judge.cc` | A dial for each late request |
 | When many leases run out, a node's view holds those nodes for two more leases, unless they refuse a connection | `health/brake.h` | Nothing. Takeovers, repair and stewards needed no code, since a view may always lag |
@@ -62,3 +62,5 @@ It was not run again. On eight cores 0.6.0 takes all 900.
 - "A strained node should tick often, to see when it is over." That is load too. In the simulator, stretching the tick and the disk's probe took the first seed's job from 11 s to 8.9.
 - "A late answer shows how slow etcd is." Without a quorum it takes 7 s to say so, and 80 listings that should fail together took over 35 s. Only successes count.
 - While etcd was away, every node asked all five members for the configuration every 3 s. In a large cluster one that has no seat now asks one node.
+
+The rule for hosts with over 64 nodes was deleted too, and then put back. A node that is not strained itself replaced a paused lead there before its lease had run out, and a test of that rule failed.

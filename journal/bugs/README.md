@@ -274,7 +274,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H161](H161-local-run-froze.md) | A local run froze, twice in one loaded run of the suite | dismissed |
 | [H184](H184-hung-nodes-hide-the-holder.md) | A client did not reach the last holder among nodes that hang | fixed |
 | [H185](H185-sigterm-frees-etcds-next-log.md) | A member that got SIGTERM lost the room for etcd's next log file | fixed |
-| [H186](H186-a-slow-etcd-counts-as-away.md) | A submission is refused while etcd is only slow | fixed |
+| [H186](H186-a-slow-etcd-counts-as-away.md) | A submission is refused while etcd is only slow | partly fixed |
 | [H187](H187-four-damaged-members.md) | Runs are not listed once four of etcd's five members are damaged | open |
 | [H188](H188-room-that-others-can-take.md) | The room that etcd counts on can be taken | open |
 | [H189](H189-smaller-stalls.md) | A stopped reader fails a save, and other stalls | open |
@@ -290,6 +290,10 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H430](H430-each-tiny-child-logs-its-end.md) | Under a `timeout`, each tiny child logs its end | open |
 | [H431](H431-a-closed-fst-crashed-its-child.md) | A child crashed at a flush of an inherited FST that it had closed | fixed |
 | [H462](H462-an-answer-has-no-room-beside-its-saved-tasks.md) | A local run's answer has no room beside its saved tasks | open |
+| [H470](H470-a-replacement-spreads-one-members-wrong-file.md) | Replacing a member spread one node's wrong cluster.toml | fixed |
+| [H471](H471-replaced-seats-gather-in-one-rack.md) | After a rack had been down, another held most of etcd | fixed |
+| [H472](H472-drain-takes-a-hung-members-ports.md) | Drain gave away the ports of a hung member that had been replaced | fixed |
+| [H473](H473-up-believes-nodes-with-old-seats.md) | `cluster up` called for `recover` on the word of nodes with old seats | fixed |
 | [B1](B1-long-output-name.md) | One long name withheld the other outputs | fixed |
 | [B2](B2-logs-calls-a-run-lost.md) | `logs` said that a sound run was lost | fixed |
 | [B3](B3-aborted-replay-is-a-mismatch.md) | An aborted replay was called a mismatch | fixed |

@@ -96,8 +96,10 @@ def test_the_maker_of_a_file_that_was_appended_to_replays(tine, compile_program)
       for (const char* word : {"boot", " test"}) tine::fork([=] { std::ofstream("log", std::ios::app) << word; }).join();
     }"""))
     assert outcome.files == {"log": b"boot test"}
-    for flags in [], ["--task", "0.0"], ["--task", "0.1"]:
+    for flags in [], ["--task", "0.0"]:
         tine.check("replay", outcome.result["run"], *flags)
+    appender = tine("replay", outcome.result["run"], "--task", "0.1")
+    assert appender.code == 2 and "1 step matches" in appender.stderr and "not compared: what it appended" in appender.stderr, appender
 
 
 def test_only_an_input_itself_can_be_copied_onto_its_name(tine, compile_program, tmp_path):

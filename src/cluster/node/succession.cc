@@ -10,11 +10,18 @@ namespace {
 
 // A lead must be silent for this part of a lease. A large cluster's lease is longer, and its leads have more to answer.
 constexpr int kSilencesPerLease = 5;
+// Where more nodes than this share a host, the lead's share of it is too little for silence to mean anything.
+constexpr std::ptrdiff_t kMostNodesOnHost = 64;
 constexpr std::size_t kThreads = 8;
 constexpr std::size_t kMaxQueued = 256;
 // A run that has had more leads than this may be in a cluster where everybody is slow to answer. So its
 // lead is replaced only for a refused connection, or a lost lease.
 constexpr Epoch kLastHastyEpoch{3};
+
+bool IsOnCrowdedHost(const ClusterView& view, NodeId lead) {
+  return std::to_underlying(lead) < view.hosts.size() &&
+         std::ranges::count(view.hosts, view.hosts[std::to_underlying(lead)]) > kMostNodesOnHost;
+}
 
 bool Refuses(health::Monitor& health, NodeId node, const std::stop_token& stop) {
   struct Reply {
@@ -76,7 +83,8 @@ Result<> Succession::TakeOverIfSilent(const DoubtLead& doubt) {
   if (!Sleep(long_enough - After(std::chrono::seconds(0)), stop_.get_token())) return {};
   if (errand.Ask(doubt.lead, Ping()) || stop_.stop_requested()) return {};
   const bool awaits_lease =
-      (doubt.epoch > kLastHastyEpoch || health.SuspectsOverload()) && view->live.contains(doubt.lead);
+      (doubt.epoch > kLastHastyEpoch || health.SuspectsOverload() || IsOnCrowdedHost(*view, doubt.lead)) &&
+      view->live.contains(doubt.lead);
   return awaits_lease ? Result<>() : TakeOver(doubt);
 }
 

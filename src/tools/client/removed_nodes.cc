@@ -15,11 +15,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-bool IsDataFolder(const fs::path& path) {
-  std::error_code unknown;
-  return fs::is_directory(path / kVaultFolder, unknown);
-}
-
 // One run's files: from the disks, or else from those of its holders that are still in the cluster.
 class RunOnDisks : public BlobSource {
  public:
