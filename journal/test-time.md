@@ -48,3 +48,19 @@ Every further 500 s of processor time will add a minute. The slowest shard of `n
 
 By e3333e2 all the tests took 14 minutes with 16 workers, so about twice that on 8 cores. Those that start or simulate a cluster take about half of the time, and are now `make cluster-test`.
 CI names both targets at once, which keeps the one queue.
+
+## A third target: all of CI in 18 minutes on 32 cores
+
+At d6533750 CI took 35 minutes, with 16 workers. A sample of 1,057 tests, under load, took 6,800 s and 3,000 s of processor time, without their clusters' nodes. So the tests wait for over half of their time.
+
+| Change | What it gained |
+|---|---|
+| Lint remembers each check that passed, by the hashes of its inputs, and checks a header through a source that includes it | Five files: 28 s, and 0.7 s the second time. With nothing remembered, all of lint still takes about five minutes |
+| 32 further workers, each of which starts a test only while a core is idle | Not measured by itself. They ran about a quarter of the tests |
+| Tests that are known to be long start early, and the scheduler's unit tests are in four shards | Not measured by itself |
+| ccache keeps the objects of Verilator's library | Not measured by itself. A model's own objects name their folder, so they are never shared |
+
+The first whole run of the 4,074 tests took 24 minutes, with other builds beside it, and its last five were two tests that hung.
+
+More workers without the gate were not tried, since a starved fault test fails for no fault of Tine's. Nice does not help here: each node is a session of its own, and Linux shares the processors between sessions first.
+Not done: compiled test programs are kept only within one build's folder, a link still takes a second, and the three tests that sleep for 15 to 60 s still do.

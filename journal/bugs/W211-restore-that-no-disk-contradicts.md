@@ -15,3 +15,6 @@
 **Cost:** one request to three nodes for each lead, and one sync on each replica each time that a log is placed. A job waits if all three of those nodes are down.
 
 **Limit:** if the disks of all the replicas that are up were restored too, only a client knows better. [limits.md](../../docs/limits.md) says so, and `test_it_does_if_every_disk_is_restored` asserts it.
+
+**Two waits that the fix brought**, both found by existing tests under load. A job that was submitted just after three nodes had died could name those, and wait for ever; a submission now names three of which one has just answered.
+And a lead that was cut off from all three, which had been left out for their bad links, waited where another node could have asked them; it now hands the run over. After its last handover it still waits.

@@ -12,11 +12,12 @@ import pytest
 from harness.build import BUILD
 
 RECORD = BUILD / "test-times.tsv"
+IS_KEPT = BUILD.is_dir() and "PYTEST_CURRENT_TEST" not in os.environ  # Some tests start a pytest of their own.
 STARTED = pytest.StashKey[os.times_result]()
 
 
 def pytest_sessionstart(session: pytest.Session) -> None:
-    if not hasattr(session.config, "workerinput") and BUILD.is_dir():
+    if not hasattr(session.config, "workerinput") and IS_KEPT:
         RECORD.write_text("")
 
 
@@ -31,6 +32,6 @@ def pytest_runtest_teardown(item: pytest.Item) -> Generator[None, Any, None]:
     yield
     started = item.stash[STARTED]
     *processor, elapsed = (now - then for now, then in zip(os.times(), started))
-    if BUILD.is_dir():
+    if IS_KEPT:
         with open(RECORD, "a") as record:
             record.write(f"{elapsed:.1f}\t{sum(processor):.1f}\t{item.nodeid}\n")

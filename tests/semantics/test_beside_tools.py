@@ -42,6 +42,6 @@ def test_a_test_ends_with_its_logs_and_its_true_reason(tine, program, tmp_path, 
 def test_a_rerun_is_aborted_if_it_needs_a_timeout_that_its_log_lacks(tine, start_cluster, compile_program, tmp_path, nodes):
     place = start_cluster(nodes, "--slots", 1) if nodes else tine
     hangs_if_told = compile_program("int main(int, char** argv) { for (volatile int n = 0; *argv[1] == 'y';) n = 1; }")
-    first = place.run("--tests", write_list(tmp_path, {"t": ["no"]}, timeout=1), hangs_if_told)
+    first = place.run("--tests", write_list(tmp_path, {"t": ["no"]}), hangs_if_told)  # With a timeout, it would log its end.
     again = place.run("--input-log", first.result["run"], "--tests", write_list(tmp_path, {"t": ["yes"]}, timeout=1), hangs_if_told)
     assert again.result["status"] == "aborted" and "whether it timed out, which the input log lacks" in again.stderr, again

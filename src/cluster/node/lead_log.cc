@@ -121,10 +121,13 @@ Result<> ConfirmNoLog(const Catalog& catalog, const RunEntry& entry, const LeadL
   do {
     const std::vector<NodeId> unheard = TRY(CheckEtcdKnowsLog(catalog, entry, stop));
     if (unheard.empty()) return ReplaceFirstReplicas(catalog, entry);
-    const auto is_live = [view = catalog.peers.view()](NodeId node) { return view->live.contains(node); };
+    // One that is left out for its bad links is not live, but another lead may reach it.
+    const auto is_running = [&, view = catalog.peers.view()](NodeId node) {
+      return view->live.contains(node) || catalog.peers.health().StandingOf(node) != health::Standing::kOk;
+    };
     if (!Passed(start + kPatienceWithReplicas)) continue;
     // This node may be the one that is cut off.
-    if (entry.handovers < kMaxHandovers && std::ranges::any_of(unheard, is_live))
+    if (entry.handovers < kMaxHandovers && std::ranges::any_of(unheard, is_running))
       return Fail(ErrorKind::kUnavailable, "its lead cannot ask {} for the input log", NameNodes(unheard));
     hooks.say_wait(DescribeWait(unheard));
   } while (Sleep(kRetryPause, stop));
