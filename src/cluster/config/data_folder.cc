@@ -80,15 +80,6 @@ std::string MarkOf(const NodeConfig& config) {
   return fmt::format("{}{}-{}", kMarkPrefix, ToString(config.cluster.id), ToString(config.id));
 }
 
-bool IsDataFolder(const fs::path& path) {
-  std::error_code error;
-  if (!fs::is_directory(path / kVaultFolder, error)) return false;
-  for (fs::directory_iterator entry(path, error); entry != end(entry); entry.increment(error)) {
-    if (entry->path().filename().native().starts_with(kMarkPrefix)) return true;
-  }
-  return false;
-}
-
 bool NeedsFounding(const ClusterConfig& cluster, NodeId node) { return IsSmall(cluster) && node == NodeId{0}; }
 
 Result<> CheckDataFolder(const NodeConfig& config) {

@@ -14,9 +14,6 @@ inline constexpr const char* kVaultFolder = "vault";  // In a data folder.
 // The name of this node's.
 std::string MarkOf(const NodeConfig& config);
 
-// Whether it is some node's, and has a vault. A TINE_HOME has a vault too, but no mark.
-bool IsDataFolder(const std::filesystem::path& path);
-
 // Makes the data folder and its mark if need be, and keeps other processes out for as long as the result is open.
 // kBadInput, with nothing changed, if the folder is another node's, another cluster's, or of an earlier format; or if
 // it is empty and the node would then take itself for a new cluster.

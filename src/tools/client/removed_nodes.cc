@@ -15,6 +15,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// A TINE_HOME has a vault too, but its runs are no node's.
+bool IsDataFolder(const fs::path& path) {
+  std::error_code unknown;
+  return fs::is_directory(path / kVaultFolder, unknown) && !fs::exists(path / "host-claim", unknown);
+}
+
 // One run's files: from the disks, or else from those of its holders that are still in the cluster.
 class RunOnDisks : public BlobSource {
  public:
