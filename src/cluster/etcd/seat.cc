@@ -191,16 +191,18 @@ Result<Outcome> Seat::ReadThroughQuorum(Gateway& gateway, Gateway::Repeat repeat
 }
 
 // In pages, since all of etcd may be far larger than this node's memory. Members that agree are asked for the same
-// ones.
+// ones. The first is as small as can be, since nothing is known yet of the entries' size.
 Result<Hash> Seat::HashContents(const MemberAddress& member, Revision revision) {
   Gateway gateway({member}, 0, options_.credentials);
   const Deadline give_up = After(Gateway::kPatience);
   Hash hash;
-  for (Get get{.prefix = true, .limit = kSafePageEntries}; !Passed(give_up);) {
+  for (Get get{.prefix = true, .limit = kLeastPageEntries}; !Passed(give_up);) {
     const auto left = std::chrono::ceil<std::chrono::milliseconds>(give_up - std::chrono::steady_clock::now());
     const Json page = TRY(gateway.Call("kv/txn", ToJsonAt({&get, 1}, revision), Gateway::Repeat::kNever, stop_, left));
     for (const Json& part : Field(page, "responses")) {
-      hash = HashValues("page of etcd", hash, Field(Field(part, "response_range"), "kvs").dump());
+      for (const Json& entry : Field(Field(part, "response_range"), "kvs")) {
+        hash = HashValues("entry of etcd", hash, entry.dump());
+      }
     }
     const std::vector<Entry> entries = ToOutcome(page).entries;
     // A key that leads backwards is damaged, and the hash already differs.
