@@ -721,6 +721,14 @@ struct AssignRuns {
   bool Valid() const { return owners.size() <= kMaxRuns; }
 };
 
+// For a settled run. Anybody who may read it may ask.
+struct SaveDiagnosis {
+  using Reply = Done;
+  RunId run{};
+  Diagnosis diagnosis;
+  TINE_FIELDS(run, diagnosis)
+};
+
 // Of every user, for the administrator and the members of this group; and otherwise the user's own.
 struct ShowUsage {
   static constexpr const char* kGroup = "metrics";
@@ -739,6 +747,6 @@ using UserRequest =
     std::variant<Relay, PlaceFile, SubmitRun, FindRun, ListRuns, StopRun, WeighUsers, SurveyNodes, ReadConfig,
                  WriteConfig, RecoverEtcd, CountShortRuns, CountDuties, ListBin, RestoreRun, PurgeRuns, ShowCandidate,
                  ReadEra, ReadWeightsRevision, ListRunsFrom, ListBinFrom, SearchForRun, SpreadRemoval, NoteRetention,
-                 ChangeConfig, ListUnheard, AssignRuns, ShowUsage>;
+                 ChangeConfig, ListUnheard, AssignRuns, ShowUsage, SaveDiagnosis>;
 
 }  // namespace tine

@@ -103,8 +103,10 @@ std::vector<NodeId> RunEntry::OutputReplicas() const {
 std::vector<NodeId> RunEntry::InputReplicas() const { return ReplicasOf(parts, std::not_fn(&Part::is_output)); }
 
 RunSummary RunEntry::Summary() const {
-  return RunSummary::Of(id, spec, stage == RunStage::kRecorded ? RunStatus::kRunning : status, acknowledged(),
-                        stage == RunStage::kSettled ? gist : Gist());
+  RunSummary run = RunSummary::Of(id, spec, stage == RunStage::kRecorded ? RunStatus::kRunning : status, acknowledged(),
+                                  stage == RunStage::kSettled ? gist : Gist());
+  run.diagnoses = diagnoses;
+  return run;
 }
 
 bool RunEntry::IsOwnerKnown() const {

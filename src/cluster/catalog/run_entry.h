@@ -167,10 +167,11 @@ struct RunEntry {
   // whatever OwnerOfCopies gave.
   std::optional<Ownership> owner_of_copies;
   Hash purged_fingerprint;  // Of a tombstone: what Fingerprint gave.
+  std::vector<Diagnosis> diagnoses;
   TINE_FIELDS(id, version, stage, spec, parts, lead, epoch, handovers, cancelled, start_time, end_time, log, status,
               reason, gist, trail, excerpt, binned, restore_time, shown_appends, has_lost_part)
   TINE_ADDED_FIELDS(reason_code, level, verification, progress, files_expired, task_cpu_time, assigned_in,
-                    first_replicas, copy_of, owner_of_copies, purged_fingerprint)
+                    first_replicas, copy_of, owner_of_copies, purged_fingerprint, diagnoses)
 
   // In which it was submitted, or last put back. A version of an earlier era may repeat one that etcd has forgotten, so
   // a holder puts the run back before it lets go of anything.

@@ -2,7 +2,7 @@ find_package(spdlog REQUIRED)
 
 tine_library(node
   SOURCES admission.cc bin.cc catalog.cc census_taker.cc collector.cc computation.cc config_relay.cc copy_mender.cc crash_log.cc
-          disk_watcher.cc gauge.cc indexer.cc lead.cc lead_choice.cc lead_log.cc leads.cc
+          disk_watcher.cc diagnoses.cc gauge.cc indexer.cc lead.cc lead_choice.cc lead_log.cc leads.cc
           log_folder.cc mend.cc node.cc peer_service.cc peers.cc pull.cc repairer.cc
           reseater.cc roles.cc run_finder.cc scrubber.cc steward.cc succession.cc task_services.cc user_service.cc
           pack_saver.cc progress_keeper.cc progress_source.cc recorder.cc room.cc run_packs.cc run_quota.cc transient_replays.cc verdict_gate.cc verifier.cc wait_for_room.cc witness.cc

@@ -25,9 +25,8 @@ bool IsForAnybody(const UserRequest& request) {
   if (const auto* retain = std::get_if<NoteRetention>(&request)) return retain->asked.empty();
   const bool tells_of_no_run = IsAnyOf<PlaceFile, ReadEra, ReadConfig, ReadWeightsRevision, SurveyNodes, ListUnheard,
                                        CountShortRuns, CountDuties>(request);
-  return tells_of_no_run ||
-         IsAnyOf<Relay, SubmitRun, FindRun, SearchForRun, ListRuns, ListRunsFrom, StopRun, SpreadRemoval, ShowUsage>(
-             request);
+  return tells_of_no_run || IsAnyOf<Relay, SubmitRun, FindRun, SearchForRun, ListRuns, ListRunsFrom, StopRun,
+                                    SpreadRemoval, ShowUsage, SaveDiagnosis>(request);
 }
 
 std::string_view DeedOf(const UserRequest& request) {

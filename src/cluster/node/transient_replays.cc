@@ -8,7 +8,7 @@ namespace tine {
 Result<std::vector<RunEntry>> FindTransientReplays(const Catalog& catalog, std::span<const RunId> runs) {
   if (runs.empty()) return {};
   std::set<std::string> names;
-  for (const RunId run : runs) names.insert(NameOfReplay(run));
+  for (const RunId run : runs) names.insert({NameOfReplay(run), std::string(kTrialPrefix) + ToString(run)});
   std::vector<RunEntry> replays;
   for (std::optional<RunId> first = RunId{}; first;) {
     const ListRunsFrom::Reply some = TRY(ListSummaries(catalog, User{std::string(kAdministrator)}, {*first}));

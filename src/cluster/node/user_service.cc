@@ -5,6 +5,7 @@
 #include "cluster/catalog/scratch_run.h"
 #include "cluster/node/access.h"
 #include "cluster/node/admission.h"
+#include "cluster/node/diagnoses.h"
 #include "cluster/node/dispatch.h"
 #include "cluster/node/lead_choice.h"
 #include "cluster/node/log_witnesses.h"
@@ -616,6 +617,10 @@ Result<CountDuties::Reply> UserService::Serve(const User& /*user*/, CountDuties 
 
 Result<AssignRuns::Reply> UserService::Serve(const User& /*user*/, AssignRuns request) {
   return AssignOwners(catalog_, applied_.level(), std::move(request));
+}
+
+Result<Done> UserService::Serve(const User& user, SaveDiagnosis request) {
+  return KeepDiagnosis(catalog_, user, std::move(request));
 }
 
 Result<ShowUsage::Reply> UserService::Serve(const User& user, ShowUsage /*request*/) {

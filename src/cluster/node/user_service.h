@@ -73,6 +73,7 @@ class UserService {
   Result<CountDuties::Reply> Serve(const User& user, CountDuties request);
   Result<AssignRuns::Reply> Serve(const User& user, AssignRuns request);
   Result<ShowUsage::Reply> Serve(const User& user, ShowUsage request);
+  Result<Done> Serve(const User& user, SaveDiagnosis request);
 
   Result<> NameExcerpt(const User& user, const SubmitRun& request);
   Result<> RemoveExcerptOf(const RunEntry& entry);

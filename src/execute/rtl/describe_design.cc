@@ -314,6 +314,7 @@ class ModelDescriber {
     const auto [listed, is_new] = assignments_.emplace(lines, model_.assignments.size());
     variable.assignments = listed->second;
     if (is_new) model_.assignments.push_back(lines);
+    variable.drive_rank = rtl_->DriveRankOf(variable.name);
     return variable;
   }
 

@@ -46,8 +46,9 @@ struct RtlVariable {
   std::optional<Bounds> range;    // Of all its bits, as a waveform declares it, if that is known.
   bool is_forced = false;         // Then it is kOther: no member has its value while a `force` lasts.
   bool is_event = false;          // Likewise: it has no value.
+  std::uint32_t drive_rank = 0;   // See DriveOrder. Before 0.7.0, always 0.
   TINE_FIELDS(name, kind, offset, bits, lowest_bit, words, packed, assignments)
-  TINE_ADDED_FIELDS(range, is_forced, is_event)
+  TINE_ADDED_FIELDS(range, is_forced, is_event, drive_rank)
   bool Valid() const;
 };
 

@@ -110,6 +110,10 @@ std::vector<std::string> Elaboration::LinesOf(std::string_view path) const {
   return writers_.LinesOf(WithPlainScopes(path));
 }
 
+std::uint32_t Elaboration::DriveRankOf(std::string_view path) const {
+  return drive_order_.RankOf(WithPlainScopes(path));
+}
+
 bool Elaboration::IsInterface(std::string_view path) const {
   return std::ranges::any_of(hierarchy_.Find(path),
                              [](const Hierarchy::Place& place) { return place.scope->node->kind == "iface"; });

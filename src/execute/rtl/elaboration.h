@@ -1,6 +1,7 @@
 // What Verilator made of a design's variables: their types, and the lines that assign to them.
 #pragma once
 
+#include "execute/rtl/drive_order.h"
 #include "execute/rtl/writers.h"
 
 namespace tine {
@@ -29,6 +30,7 @@ class Elaboration {
   std::optional<Part> PartAt(std::string_view path) const;
   std::optional<Shape> ShapeOf(std::string_view path) const;
   std::vector<std::string> LinesOf(std::string_view path) const;
+  std::uint32_t DriveRankOf(std::string_view path) const;
   bool IsInterface(std::string_view path) const;
   // Of all variables, in order.
   std::vector<std::string> DeclaredNames() const;
@@ -45,6 +47,7 @@ class Elaboration {
   DesignTree tree_;
   Hierarchy hierarchy_;
   Writers writers_;
+  DriveOrder drive_order_{hierarchy_};
 };
 
 }  // namespace tine

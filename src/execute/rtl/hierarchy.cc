@@ -45,6 +45,15 @@ std::vector<Place> Descend(const Scope& scope, std::string_view path) {
   return places;
 }
 
+// Of those that enclose `scope`. Null for a variable of a package or a class.
+const Scope* ScopeThatDeclares(const TreeNode* variable, const Scope* scope) {
+  for (; scope != nullptr; scope = scope->parent) {
+    const std::span<const TreeNode> children = scope->node->children;
+    if (!std::less()(variable, children.data()) && std::less()(variable, std::to_address(children.end()))) break;
+  }
+  return scope;
+}
+
 }  // namespace
 
 Hierarchy::Hierarchy(const TreeNode& root) {
@@ -68,6 +77,18 @@ Hierarchy::Hierarchy(const TreeNode& root) {
 void Hierarchy::Index(const TreeNode& node) {
   by_id_.emplace(node.id, &node);
   for (const TreeNode& child : node.children) Index(child);
+}
+
+std::vector<Hierarchy::Variable> Hierarchy::Resolve(const Scope& scope, const TreeName& name) const {
+  const TreeNode* node = NodeWithId(name.variable);
+  if (node == nullptr) return {};
+  std::vector<Variable> found;
+  for (const Place& place : name.path.empty() ? std::vector<Place>() : FindFrom(scope, name.path + "." + name.name)) {
+    if (place.variable != nullptr && place.rest.empty()) found.emplace_back(place.scope, place.variable);
+  }
+  const bool is_near = name.path.empty() && !name.is_through_handle;
+  if (found.empty()) found.emplace_back(is_near ? ScopeThatDeclares(node, &scope) : nullptr, node);
+  return found;
 }
 
 const TreeNode* Hierarchy::NodeWithId(const std::string& id) const {

@@ -22,6 +22,11 @@ class Hierarchy {
     const TreeNode* variable = nullptr;  // Null if the place is the scope itself.
     std::string_view rest;               // The indices and members that follow the variable's name.
   };
+  struct Variable {
+    const Scope* scope = nullptr;  // Null stands for each that has it.
+    const TreeNode* node = nullptr;
+    auto operator<=>(const Variable&) const = default;
+  };
 
   // `root` must outlive this.
   explicit Hierarchy(const TreeNode& root);
@@ -32,6 +37,8 @@ class Hierarchy {
   std::vector<Place> Find(std::string_view path) const;
   // As Verilog looks for it: in that scope, or else in the nearest one above.
   static std::vector<Place> FindFrom(const Scope& scope, std::string_view path);
+  // What a statement in that scope means by it. None, if the tree lacks it.
+  std::vector<Variable> Resolve(const Scope& scope, const TreeName& name) const;
 
   // Parents come before their children.
   const std::deque<Scope>& scopes() const { return scopes_; }

@@ -42,6 +42,8 @@ class TreeBuilder {
   struct OpenNode : TreeNode {
     TreeReference reference;            // Which it is, if it is one.
     std::vector<std::int32_t> numbers;  // Of its constant operands.
+    std::set<TreeName> reads;           // By its operands, but for those in statements that have used them up.
+    std::set<TreeName> events;          // That its statements wait for.
     bool is_reset = false;              // It is Verilator's own first assignment.
   };
 
@@ -59,7 +61,10 @@ class TreeBuilder {
     if (kind == "range" && ended.numbers.size() == 2) node().ranges.emplace_back(ended.numbers[0], ended.numbers[1]);
     node().is_reset |= kind == "creset";
     SettleReferences(ended);
+    SettleFlows(ended);
     if (!IsKept(ended)) {
+      (kind == "sentree" ? node().events : node().reads).merge(ended.reads);
+      std::ranges::move(ended.flows, std::back_inserter(node().flows));
       std::ranges::move(ended.children, std::back_inserter(node().children));
       std::ranges::move(ended.references, std::back_inserter(node().references));
       return;
@@ -93,6 +98,7 @@ class TreeBuilder {
       own.variable = ended.target;
       own.name = ended.name.substr(0, ended.name.find("__Viftop"));
       own.is_through_handle = is_member;
+      if (!own.is_written) ended.reads.insert(own);
       if (own.is_written || std::ranges::count(open_, "pin", &TreeNode::kind) != 0) inner.push_back(std::move(own));
     }
     if (ended.kind == "arraysel" && inner.size() == 1 && ended.numbers.size() == 1)
@@ -101,6 +107,28 @@ class TreeBuilder {
       for (TreeReference& each : inner) each.member += "." + ended.name;
     }
     if (ended.is_reset) inner.clear();
+  }
+
+  static void AddSources(TreeNode& node, const std::set<TreeName>& sources, bool are_events) {
+    for (TreeFlow& flow : node.flows) {
+      if (are_events || !flow.is_delayed) flow.sources.insert(flow.sources.end(), sources.begin(), sources.end());
+    }
+    for (TreeNode& block : node.children) AddSources(block, sources, are_events);
+  }
+
+  static void SettleFlows(OpenNode& ended) {
+    constexpr auto kConditional =
+        std::to_array<std::string_view>({"if", "case", "caseitem", "while", "loop", "repeat"});
+    const std::string& kind = ended.kind;
+    const bool assigns = kind.starts_with("assign") || kind == "taskref";
+    if (assigns && !ended.references.empty()) {
+      ended.flows.push_back({{ended.references.begin(), ended.references.end()}, {}, kind == "assigndly"});
+    }
+    if (assigns || std::ranges::count(kConditional, kind) != 0)
+      AddSources(ended, std::exchange(ended.reads, {}), /*are_events=*/false);
+    if (!ended.events.empty()) AddSources(ended, ended.events, /*are_events=*/true);
+    if (kind == "display") ended.reads.clear();
+    if (kind == "func" || kind == "task") ended.flows.clear();
   }
 
   std::vector<OpenNode> open_{1};

@@ -8,21 +8,36 @@
 
 namespace tine {
 
-// A use of a variable: one that writes it, or that connects it to a port.
-struct TreeReference {
+// How a statement names a variable.
+struct TreeName {
   std::string variable;  // Its id.
   std::string name;
-  std::string path;    // What comes before that, as "tb.unit".
+  std::string path;                // What comes before that, as "tb.unit".
+  bool is_through_handle = false;  // Then it may be any instance's.
+  TINE_FIELDS(variable, name, path, is_through_handle)
+  auto operator<=>(const TreeName&) const = default;
+};
+
+// An assignment, and what can change its result within one instant.
+struct TreeFlow {
+  std::vector<TreeName> targets;
+  std::vector<TreeName> sources;
+  bool is_delayed = false;  // Then only the events that it waits for can.
+  TINE_FIELDS(targets, sources, is_delayed)
+};
+
+// A use of a variable: one that writes it, or that connects it to a port.
+struct TreeReference : TreeName {
   std::string member;  // What follows it, as ".tag", if it is an unpacked struct.
   bool is_written = false;
-  bool is_through_handle = false;        // Then it may be any instance's.
   std::optional<std::int32_t> position;  // Of the element that a constant selects, from the lowest.
   std::string file;                      // Its letters.
   std::uint32_t line = 0;
   TINE_FIELDS(variable, name, path, member, is_written, is_through_handle, position, file, line)
 };
 
-// A scope, a variable, a connection or a type. Of statements and expressions, only the references are left.
+// A scope, a variable, a connection or a type. Of statements and expressions, only the references and the
+// flows are left.
 struct TreeNode {
   std::string kind;  // In lower case, as in "var".
   std::string name;
@@ -33,7 +48,8 @@ struct TreeNode {
   std::vector<RtlBounds> ranges;
   std::vector<TreeReference> references;
   std::vector<TreeNode> children;  // In order of name, but for a type's members.
-  TINE_FIELDS(kind, name, id, target, is_packed, is_two_way, ranges, references, children)
+  std::vector<TreeFlow> flows;
+  TINE_FIELDS(kind, name, id, target, is_packed, is_two_way, ranges, references, children, flows)
 };
 
 struct DesignTree {

@@ -12,7 +12,7 @@ namespace {
 namespace fs = std::filesystem;
 
 // Raise it whenever a tree is read otherwise.
-constexpr int kVersionOfKeptTree = 2;
+constexpr int kVersionOfKeptTree = 3;
 
 void AddWithAncestors(fs::path folder, std::vector<fs::path>& folders) {
   for (; std::ranges::count(folders, folder) == 0; folder = folder.parent_path()) folders.push_back(folder);

@@ -10,15 +10,6 @@ namespace {
 
 using Scope = Hierarchy::Scope;
 
-// Of those that enclose `scope`. Null for a variable of a package or a class.
-const Scope* ScopeThatDeclares(const TreeNode* variable, const Scope* scope) {
-  for (; scope != nullptr; scope = scope->parent) {
-    const std::span<const TreeNode> children = scope->node->children;
-    if (!std::less()(variable, children.data()) && std::less()(variable, std::to_address(children.end()))) break;
-  }
-  return scope;
-}
-
 // Whether one of the members, such as ".entry" and ".entry.tag", is the other or a part of it.
 bool Overlap(std::string_view one, std::string_view other) {
   if (one.size() > other.size()) std::swap(one, other);
@@ -42,18 +33,8 @@ Writers::Writers(const DesignTree& tree, const Hierarchy& hierarchy) : tree_(tre
 
 void Writers::Add(const Scope& scope, const TreeNode& statements, Variable source) {
   for (const TreeReference& reference : statements.references) {
-    const TreeNode* node = hierarchy_.NodeWithId(reference.variable);
-    if (!reference.is_written || node == nullptr) continue;
-    std::vector<Variable> targets;
-    if (!reference.path.empty()) {
-      const std::string path = reference.path + "." + reference.name;
-      for (const Hierarchy::Place& place : Hierarchy::FindFrom(scope, path)) {
-        if (place.variable != nullptr && place.rest.empty()) targets.emplace_back(place.scope, place.variable);
-      }
-    }
-    const bool is_near = reference.path.empty() && !reference.is_through_handle;
-    if (targets.empty()) targets.emplace_back(is_near ? ScopeThatDeclares(node, &scope) : nullptr, node);
-    for (const Variable& target : targets) {
+    if (!reference.is_written) continue;
+    for (const Variable& target : hierarchy_.Resolve(scope, reference)) {
       writes_[target].emplace(&reference, source);
       if (source.scope != nullptr && source.node != nullptr && source.node->is_two_way)
         writes_[source].emplace(&reference, target, /*is_outward=*/true);

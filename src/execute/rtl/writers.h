@@ -17,11 +17,7 @@ class Writers {
   std::vector<std::string> LinesOf(std::string_view path) const;
 
  private:
-  struct Variable {
-    const Hierarchy::Scope* scope = nullptr;  // Null stands for each that has it.
-    const TreeNode* node = nullptr;
-    auto operator<=>(const Variable&) const = default;
-  };
+  using Variable = Hierarchy::Variable;
   struct Write {
     const TreeReference* reference = nullptr;
     Variable source;          // Of a connection: what drives it from the other side.

@@ -27,6 +27,12 @@ std::vector<FileRef> Trail::Files() const {
   return files;
 }
 
+RunSummary Manifest::Summary() const {
+  RunSummary run = RunSummary::Of(id, spec, record.status, acknowledged, record.gist());
+  run.diagnoses = diagnoses;
+  return run;
+}
+
 std::vector<FileRef> Manifest::Files() const {
   if (share) return share->files;
   std::vector<FileRef> files = record.Files(files_expired);

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "runs/run/diagnosis.h"
 #include "runs/run/record.h"
 #include "runs/run/run_spec.h"
 
@@ -26,8 +27,9 @@ struct RunSummary {
   std::string choice;
   std::optional<std::vector<std::string>> groups;
   std::chrono::milliseconds start_time{};  // When `gist.wall_time` began, if a cluster ran it. Otherwise zero.
+  std::vector<Diagnosis> diagnoses;
   TINE_FIELDS(id, name, user, priority, submit_time, status, acknowledged, gist)
-  TINE_ADDED_FIELDS(night, test_count, choice, groups, start_time)
+  TINE_ADDED_FIELDS(night, test_count, choice, groups, start_time, diagnoses)
 
   static RunSummary Of(RunId id, const RunSpec& spec, RunStatus status, bool acknowledged, Gist gist);
   JobKey job_key() const;
@@ -88,13 +90,14 @@ struct Manifest {
   bool files_expired = false;
   std::optional<Unfinished> unfinished;
   std::chrono::milliseconds start_time{};  // Never stored. On a cluster, when its first lead began it.
-  std::vector<NodeId> input_replicas;  // Never stored. Together they have its program and its inputs.
+  std::vector<NodeId> input_replicas;      // Never stored. Together they have its program and its inputs.
+  std::vector<Diagnosis> diagnoses;
   TINE_FIELDS(id, epoch, spec, record, input_log, trail, acknowledged, replicas, share)
-  TINE_ADDED_FIELDS(unfinished)
+  TINE_ADDED_FIELDS(unfinished, diagnoses)
 
   // Every file that it names, other than empty ones, once each.
   std::vector<FileRef> Files() const;
-  RunSummary Summary() const { return RunSummary::Of(id, spec, record.status, acknowledged, record.gist()); }
+  RunSummary Summary() const;
 };
 
 }  // namespace tine

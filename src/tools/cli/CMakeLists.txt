@@ -37,6 +37,7 @@ add_executable(tine
   open_service.cc
   output_files.cc
   replay_command.cc
+  rerun_command.cc
   saved_run_commands.cc
   signal_commands.cc
   stepper.cc
@@ -45,6 +46,7 @@ add_executable(tine
   user_commands.cc
   user_file.cc
   when_flags.cc
+  why_command.cc
 )
 target_link_libraries(tine PRIVATE
   tine_client
@@ -60,6 +62,7 @@ target_link_libraries(tine PRIVATE
   tine_replay
   tine_report
   tine_signals
+  tine_why
 )
 set_source_files_properties(old_processor.cc PROPERTIES COMPILE_OPTIONS "-march=x86-64;-fno-sanitize=all")
 set_target_properties(tine PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)

@@ -72,8 +72,10 @@ void AddJobCommands(CommandLine& command_line);
 void AddListCommand(CommandLine& command_line);
 void AddNodeCommand(CommandLine& command_line);
 void AddReplayCommand(CommandLine& command_line);
+void AddRerunCommand(CommandLine& command_line);
 void AddSavedRunCommands(CommandLine& command_line);
 void AddTestsCommand(CommandLine& command_line);
 void AddUserCommands(CommandLine& command_line);  // After AddClusterCommands.
+void AddWhyCommand(CommandLine& command_line);
 
 }  // namespace tine

@@ -54,7 +54,7 @@ void Console::PrintJobText(abi::Stream stream, std::uint64_t offset, ByteView te
   std::uint64_t& printed = printed_[stream];
   if (offset > printed || offset + text.size() <= printed) return;
   text = text.subspan(printed - offset);
-  Print(stream, AsText(text));
+  if (!withholds_job_text_) Print(stream, AsText(text));
   printed += text.size();
   std::ignore = (stream == abi::Stream::kStdout ? printed_stdout_ : printed_stderr_).Append(text);  // It cannot fail.
 }

@@ -20,6 +20,8 @@ class Console {
   // Prints what the record has beyond that. Once only. kAbort if the run has an answer, and what has been printed is
   // not its text: a lead that finds every copy of the input log spoilt can take other values than the one before it.
   Result<> PrintRestOfJobText(const RunRecord& record, BlobSource& blobs);
+  // From now on those two print nothing, since stdout is for JSON.
+  void WithholdJobText() { withholds_job_text_ = true; }
   void Print(abi::Stream stream, std::string_view text);
   // A line of our own, on stderr.
   void Say(std::string_view message);
@@ -45,6 +47,7 @@ class Console {
   bool in_mid_line_ = false;  // Where stderr goes.
   Result<> status_;
   bool has_lost_reader_ = false;
+  bool withholds_job_text_ = false;
 
   const Clock::time_point start_ = Clock::now();
   Clock::time_point last_progress_ = start_;

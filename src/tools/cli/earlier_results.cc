@@ -69,7 +69,7 @@ Result<> DiscardEarlierReports(const Destinations& destinations, const JobFlags&
 
 Result<> DiscardReportsOfRefusedCommand(std::span<char* const> words) {
   const std::vector<std::string_view> all(words.begin(), words.end());
-  if (all.empty() || (all[0] != "run" && all[0] != "wait")) return {};
+  if (all.empty() || (all[0] != "run" && all[0] != "wait" && all[0] != "rerun")) return {};
   // Not by the parser, which takes `--junit` for the seed in `--seed $UNSET --junit FILE`.
   std::vector<fs::path> reports;
   std::vector<fs::path> others;

@@ -12,9 +12,12 @@
 #include "tools/cli/console.h"
 #include "tools/cli/open_service.h"
 #include "tools/cli/user_file.h"
+#include "tools/client/interruption.h"
 #include "tools/client/removed_nodes.h"
+#include "tools/client/standalone_service.h"
 #include "tools/replay/export_file.h"
 #include "tools/replay/remaker.h"
+#include "tools/why/test_extract.h"
 
 namespace tine {
 namespace {
@@ -26,6 +29,7 @@ struct Flags {
   std::string cluster;
   std::string run;
   std::string night;
+  std::optional<std::string> task;
   std::filesystem::path file;
   bool all = false;
   bool no_trail = false;
@@ -52,6 +56,14 @@ Result<> ExportRun(RunService& service, RunId run, const std::filesystem::path& 
   return {};
 }
 
+Result<> ExportTest(RunService& service, RunId run, const std::string& test, const Flags& flags) {
+  std::error_code no_folder;  // ScratchFolder will then say so.
+  const Interruption interruption;
+  const ScratchFolder scratch = TRY(ScratchFolder::In(std::filesystem::temp_directory_path(no_folder)));
+  const std::unique_ptr<RunService> home = TRY(OpenStandalone(scratch.path() / "home", {}));
+  return ExportRun(*home, TRY(MakeRunOfOneTest(service, run, test, *home, interruption.token())), flags.file, flags);
+}
+
 Result<> ExportNight(RunService& service, const Flags& flags) {
   const std::vector<RunSummary> runs = TRY(ResolveNight(service, flags.night));
   if (const auto going = std::ranges::find_if_not(runs, IsFinished, &RunSummary::status); going != runs.end()) {
@@ -76,7 +88,8 @@ Result<ExitCode> Export(Flags flags) {
   TRY(CheckRunOrNight(flags.run, flags.night));
   const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster));
   if (flags.night.empty()) {
-    TRY(ExportRun(*service, TRY(ResolveRun(*service, flags.run)), flags.file, flags));
+    const RunId run = TRY(ResolveRun(*service, flags.run));
+    TRY(flags.task ? ExportTest(*service, run, *flags.task, flags) : ExportRun(*service, run, flags.file, flags));
   } else {
     TRY(ExportNight(*service, flags));
   }
@@ -236,6 +249,9 @@ void AddExportCommands(CommandLine& command_line) {
                                      [flags] { return Export(*flags); });
   AddRunOrNight(write, flags->run, flags->night);
   write.add_flag("--all", flags->all, "Add every finished run to a backup, which is a folder")->excludes("--night");
+  write.add_option("--task", flags->task, "Only that test of a list, which this host runs again to take it out")
+      ->type_name("NAME|ID")
+      ->excludes("--night", "--all");
   // It gains a smaller file: a run of 21 core-minutes had a trail of 2,839 MB. It is off because with the trail, peek
   // and blame answered in about a second, and without it they run tasks again. Turn it on when size matters more, or
   // for an import into a cluster, which drops the trail. See journal/trail.md.

@@ -59,11 +59,6 @@ std::string DefaultNameOf(const JobFlags& flags) {
   return list.parent_path().filename() / list.stem();
 }
 
-std::string UserName() {
-  const passwd* user = getpwuid(geteuid());
-  return user != nullptr ? user->pw_name : std::to_string(geteuid());
-}
-
 // Small enough that a reader of JSON, for which every number is a double, gets it right.
 std::uint64_t FreshSeed() {
   std::random_device entropy;
@@ -71,6 +66,11 @@ std::uint64_t FreshSeed() {
 }
 
 }  // namespace
+
+std::string UserName() {
+  const passwd* user = getpwuid(geteuid());
+  return user != nullptr ? user->pw_name : std::to_string(geteuid());
+}
 
 Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
   const auto inputs = TRY(ListInputs(flags.inputs));
@@ -122,10 +122,9 @@ Result<> Job::Store(RunService& service, bool attended) {
     return Fail(ErrorKind::kBadInput, "a --live file needs a client that stays to serve it; use `tine run`");
   }
   spec_.attended = attended;
-  if (IsReplay(spec_) && spec_.trail_bytes == 0) {
-    return Fail(ErrorKind::kBadInput,
-                "{} is the name of `tine replay`'s own run, which is not kept; give another --name",
-                Quoted(spec_.name));
+  if ((IsReplay(spec_) || IsTrial(spec_)) && spec_.trail_bytes == 0) {
+    return Fail(ErrorKind::kBadInput, "{} is the name of `tine {}`'s own run, which is not kept; give another --name",
+                Quoted(spec_.name), IsTrial(spec_) ? "why" : "replay");
   }
   TRY(service.StoreAll(spec_, user_files_.refs(), user_files_));
   for (const auto& [file, source] : other_files_) TRY(service.Store(spec_, file, *source));

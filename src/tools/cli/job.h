@@ -36,6 +36,9 @@ struct JobFlags {
   std::vector<std::string> user_folder;             // See JobSpec. The caller serves it.
 };
 
+// This account's, for RunSpec::user.
+std::string UserName();
+
 // A job whose flags and files have been checked.
 class Job {
  public:

@@ -1,4 +1,6 @@
 // `tine run`, `submit` and `wait`.
+#include "tools/cli/job_commands.h"
+
 #include <thread>
 
 #include "data/store/mirrors.h"
@@ -67,10 +69,7 @@ Result<Manifest> Attend(Job& job, RunService& service, std::optional<Interruptio
   watcher.world = job.world();
   watcher.stop = interruption->token();
   if (own_nodes == nullptr) watcher.on_outage = SayOutagesOn(console);  // Nobody would start our own again.
-  Result<Manifest> manifest = service.Wait(run, watcher);
-  if (manifest || !watcher.stop.stop_requested()) return manifest;
-  TRY(CancelPatiently(service, run, console));
-  return service.Wait(run, WatchOn(console));
+  return StayWith(service, run, watcher, console);
 }
 
 // Leaves the run in TINE_HOME, and no node behind.
@@ -219,6 +218,15 @@ void AddJobOptions(CLI::App& command, Flags& flags) {
   AddClusterOption(command, flags.cluster);
 }
 
+}  // namespace
+
+Result<Manifest> StayWith(RunService& service, RunId run, const Watcher& watcher, Console& console) {
+  Result<Manifest> manifest = service.Wait(run, watcher);
+  if (manifest || !watcher.stop.stop_requested()) return manifest;
+  TRY(CancelPatiently(service, run, console));
+  return service.Wait(run, WatchOn(console));
+}
+
 void AddDestinationOptions(CLI::App& command, Destinations& destinations) {
   command.add_option("--out", destinations.out_folder, "Write the run's /out files here")->type_name("DIR");
   command.add_option("--result", destinations.result_file, "Write the status, hashes and statistics, as JSON")
@@ -231,8 +239,6 @@ void AddDestinationOptions(CLI::App& command, Destinations& destinations) {
   command.add_flag("--no-backtrace", destinations.no_backtrace,
                    "After a failure or a conflict, do not run tasks again to find source lines");
 }
-
-}  // namespace
 
 void AddJobCommands(CommandLine& command_line) {
   const auto flags = std::make_shared<Flags>();

@@ -98,6 +98,8 @@ ExitCode Main(int argc, char** argv) {
   AddSavedRunCommands(command_line);
   AddBinCommands(command_line);
   AddReplayCommand(command_line);
+  AddRerunCommand(command_line);
+  AddWhyCommand(command_line);
   AddInspectCommands(command_line);
   AddExportCommands(command_line);
   AddDebugCommand(command_line);

@@ -108,7 +108,7 @@ std::string Describe(const Parting& parting, bool is_complete, std::uint64_t fro
                                                             : "part at or before";
   std::string text = fmt::format("the runs {} time {}, in {} of {} signals ({} | {})\n", verb, *parting.time,
                                  parting.differences.size(), parting.compared, runs[0], runs[1]);
-  for (const auto& [signal, values] :
+  for (const auto& [signal, values, drive_rank] :
        std::span(parting.differences).first(std::min(parting.differences.size(), kMostShownDifferences))) {
     text += fmt::format("  {}  {} | {}\n", Printable(signal), values[0], values[1]);
   }
@@ -220,6 +220,7 @@ Result<ExitCode> DiffTasks(SavedRun& first, SavedRun& second, const SignalFlags&
   if (!parting.time && !parting.uncompared.empty()) json["uncompared"] = parting.uncompared;
   if (!parting.unlike_from_start.empty()) json["already_differ"] = parting.unlike_from_start;
   if (!parting.left_out.empty()) json["left_out"] = parting.left_out;
+  parting.PutDriversFirst();
   console.Print(kStdout, flags.json ? Dump(json)
                                     : Describe(parting, omissions.empty(), flags.from.value_or(0),
                                                {ToString(first.manifest().id), ToString(second.manifest().id)}));

@@ -410,6 +410,11 @@ class ClusterService : public RunService {
 
   Result<std::vector<SurveyedNode>> ListNodes() override { return link_.Call(SurveyNodes()); }
 
+  Result<> Keep(RunId run, const Diagnosis& diagnosis) override {
+    TRY(link_.Call(SaveDiagnosis{run, diagnosis}));
+    return {};
+  }
+
   Result<> Cancel(RunId run) override {
     if (std::exchange(last_cancelled_, run) == run) link_.Revive();
     const RunEntry found = TRY(Find(run));  // Only that can tell a run that is lost from one that never was.
@@ -561,6 +566,7 @@ class ClusterService : public RunService {
     manifest.record.status = entry.Summary().status;
     manifest.record.reason = entry.reason;
     manifest.start_time = entry.start_time;
+    manifest.diagnoses = entry.diagnoses;
     if (const Part* results = entry.results(); results != nullptr && entry.stage == RunStage::kSettled) {
       RunBlobs blobs(link_, entry);
       // A replay may need any file, or its maker: to make one again, or to find where a job without a list failed.

@@ -155,11 +155,18 @@ Result<Manifest> EndOrphanedRun(Home& home, RunId run) {
 }
 
 Result<> RemoveUnhostedRun(Home& home, RunId run) {
-  const Result<Manifest> saved = home.vault().LoadManifest(run);
   // A disk that is too full for the lock must still let a run go.
-  const Result<Fd> lock = saved && saved->unfinished ? LockEnding(home, run) : Result<Fd>();
+  const Result<Fd> lock = LockEnding(home, run);
   home.NoteGarbage();
   return home.vault().RemoveManifest(run);
+}
+
+Result<> KeepDiagnosis(Home& home, RunId run, const Diagnosis& diagnosis) {
+  const Fd lock = TRY(LockEnding(home, run));
+  Manifest manifest = TRY(home.vault().LoadManifest(run));
+  if (!IsFinished(manifest.record.status)) return Fail(ErrorKind::kBadInput, "the run has not ended");
+  TRY(AddDiagnosis(diagnosis, manifest.diagnoses));
+  return home.vault().SaveManifest(manifest);
 }
 
 }  // namespace tine

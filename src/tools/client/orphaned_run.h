@@ -10,5 +10,7 @@ namespace tine {
 Result<Manifest> EndOrphanedRun(Home& home, RunId run);
 // Removes any run that has no host, and lets no such ending bring it back.
 Result<> RemoveUnhostedRun(Home& home, RunId run);
+// See RunService::Keep. Nor does this bring back a run that is being removed.
+Result<> KeepDiagnosis(Home& home, RunId run, const Diagnosis& diagnosis);
 
 }  // namespace tine

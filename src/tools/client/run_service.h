@@ -115,6 +115,11 @@ class RunService {
   // Empty if there is no cluster.
   virtual Result<std::vector<SurveyedNode>> ListNodes() { return {}; }
 
+  // Keeps it with a finished run, which the caller need only be allowed to read. See AddDiagnosis.
+  virtual Result<> Keep(RunId /*run*/, const Diagnosis& /*diagnosis*/) {
+    return Fail(ErrorKind::kBadInput, "these runs can only be read");
+  }
+
   // Aborts the run, unless it has finished. If it is repeated, it seeks a cluster that it had given up on.
   virtual Result<> Cancel(RunId run) = 0;
   // Cancels the run and forgets it. Returns the holders that are not known to have heard of that.

@@ -184,6 +184,8 @@ class StandaloneService : public RunService {
     return activity;
   }
 
+  Result<> Keep(RunId run, const Diagnosis& diagnosis) override { return KeepDiagnosis(*home_, run, diagnosis); }
+
   Result<> Cancel(RunId run) override {
     to_host_.erase(run);
     const std::optional<HostFile> host_file = TRY(HostFile::Find(*home_, run));

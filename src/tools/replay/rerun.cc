@@ -16,7 +16,6 @@ using Clock = std::chrono::steady_clock;
 
 // A larger file is not read through this process unless the rerun is aborted. Nodes check the blocks that they use.
 constexpr std::uint64_t kMostBytesCheckedFirst = 256 << 20;
-constexpr std::int32_t kPriority = 1000;  // Above all of its user's other runs, since somebody is waiting for it.
 
 Result<> CheckFiles(SavedRun& saved, bool large) {
   Manifest essentials = saved.manifest();
@@ -35,7 +34,7 @@ Result<RunId> Submit(SavedRun& saved, RunService& service, std::uint64_t trail_b
                      .given_log = manifest.input_log,
                      .name = NameOfReplay(manifest.id),
                      .user = manifest.spec.user,
-                     .priority = kPriority,
+                     .priority = kPriorityOfWaitingUser,
                      .submit_time = WallClock(),
                      .timeout = excerpt ? manifest.spec.timeout : std::nullopt,
                      .attended = true,

@@ -125,7 +125,8 @@ Result<Parting> Compare(const std::array<ComparedTest, 2>& tests, const Signals&
         return has_values[side] ? FormatSignal(signals[side][signal], samplers[side].BytesOfSignal(signal))
                                 : "none yet";
       };
-      parting.differences.push_back({signals[0][signal].name, {text(0), text(1)}});
+      parting.differences.push_back(
+          {signals[0][signal].name, {text(0), text(1)}, signals[0][signal].variable->drive_rank});
     }
     return parting;
   }

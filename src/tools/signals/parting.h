@@ -15,7 +15,12 @@ struct Parting {
   struct Difference {
     std::string signal;
     std::array<std::string, 2> values;
+    std::uint32_t drive_rank = 0;  // In the first test's model.
   };
+
+  // They come in order of name. After this, none of them drives an earlier one, as far as DriveOrder can tell.
+  void PutDriversFirst() { std::ranges::stable_sort(differences, {}, &Difference::drive_rank); }
+
   // Nothing, if they are alike to the end. If no signal differs, it is the last time of the one that ends first.
   std::optional<std::uint64_t> time;
   std::vector<Difference> differences;

@@ -1,0 +1,55 @@
+#include "runs/run/diagnosis.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+
+namespace tine {
+namespace {
+
+// On a cluster they are in the run's entry, which etcd holds, and in each list of runs.
+constexpr std::size_t kMostBytesOfOne = 8 << 10;
+constexpr std::size_t kMostBytesOfAll = 32 << 10;
+
+void Shorten(std::string& text, std::size_t most_bytes) {
+  if (text.size() <= most_bytes) return;
+  while (most_bytes > 0 && (text[most_bytes] & 0xc0) == 0x80) --most_bytes;  // Within a letter of UTF-8.
+  text.replace(most_bytes, std::string::npos, "...");
+}
+
+void KeepFirst(auto& items, std::size_t count) { items.resize(std::min(items.size(), count)); }
+
+}  // namespace
+
+Diagnosis Shortened(Diagnosis diagnosis) {
+  constexpr std::size_t kMostItems = 5;
+  Shorten(diagnosis.summary, 800);
+  if (std::vector<RunId>& runs = diagnosis.suspects; runs.size() > kMostItems)
+    runs.erase(runs.begin() + kMostItems - 1, runs.end() - 1);
+  KeepFirst(diagnosis.signals, kMostItems);
+  KeepFirst(diagnosis.changes, kMostItems);
+  KeepFirst(diagnosis.notes, kMostItems);
+  for (auto& [name, good_value, bad_value, lines] : diagnosis.signals) {
+    Shorten(name, 200);
+    Shorten(good_value, 40);
+    Shorten(bad_value, 40);
+    Shorten(lines, 200);
+  }
+  for (std::string& change : diagnosis.changes) Shorten(change, 200);
+  for (std::string& note : diagnosis.notes) Shorten(note, 300);
+  return diagnosis;
+}
+
+Result<> AddDiagnosis(Diagnosis diagnosis, std::vector<Diagnosis>& diagnoses) {
+  const std::size_t bytes = Encode(diagnosis).size();
+  if (bytes > kMostBytesOfOne) return Fail(ErrorKind::kBadInput, "a diagnosis may have {} KiB", kMostBytesOfOne >> 10);
+  std::vector<Diagnosis> all = diagnoses;
+  std::erase_if(all, [&](const Diagnosis& earlier) { return earlier.task == diagnosis.task; });
+  all.push_back(std::move(diagnosis));
+  if (Encode(all).size() > kMostBytesOfAll)
+    return Fail(ErrorKind::kBadInput, "the run keeps only {} KiB of diagnoses", kMostBytesOfAll >> 10);
+  diagnoses = std::move(all);
+  return {};
+}
+
+}  // namespace tine

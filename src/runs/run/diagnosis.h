@@ -1,0 +1,54 @@
+// What `tine why` found out about one failure. It is kept with the failed run, for all who may read that. It is in no
+// hash and no export, and may be lost, since it can be found again. See docs/formats/run.md.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+#include "base/ids.h"
+#include "base/task_id.h"
+
+namespace tine {
+
+struct Diagnosis {
+  enum class Kind : std::uint8_t {
+    kUnknown,  // No cause was shown.
+    kProgram,  // Or a command's images.
+    kInputs,
+    kOldBug,  // The last good program had it too. A new seed, test or input has found it.
+    kLast = kOldBug,
+  };
+  struct Signal {
+    std::string name;
+    std::string good_value;
+    std::string bad_value;
+    std::string lines;  // That assign to it, in the bad program.
+    TINE_FIELDS(name, good_value, bad_value, lines)
+  };
+
+  TaskId task;
+  Kind kind = Kind::kUnknown;
+  std::string summary;  // For people.
+  // With what this run had, the test passes. With what the last of the `suspects` had, it fails as it does now. Any
+  // others lie between those two, and could not tell.
+  std::optional<RunId> last_good;
+  std::vector<RunId> suspects;
+  std::optional<std::uint64_t> time;  // At which those two first differ,
+  std::vector<Signal> signals;        // in these and perhaps more, drivers first.
+  std::uint64_t signal_count = 0;
+  std::vector<std::string> changes;  // Some of the files and keys in which they differ.
+  std::uint64_t change_count = 0;
+  std::vector<std::string> notes;
+  std::string user;  // Who saved it. The keeper of the run sets this.
+  TINE_FIELDS(task, kind, summary, last_good, suspects, time, signals, signal_count, changes, change_count, notes, user)
+  TINE_ADDED_FIELDS()
+};
+
+// With as much as a run can keep of it.
+Diagnosis Shortened(Diagnosis diagnosis);
+// In place of any about the same task. kBadInput if it is longer than Shortened leaves one, or the run has no room.
+Result<> AddDiagnosis(Diagnosis diagnosis, std::vector<Diagnosis>& diagnoses);
+
+}  // namespace tine

@@ -1,0 +1,142 @@
+"""`tine why` names the run and the part that broke a test, and only a cause that it has shown."""
+
+import json
+import random
+import signal
+
+import pytest
+
+from harness.images import shell_image
+from harness.listed import write_list
+from harness.processes import wait_until
+from harness.saved_builds import ALSO_BAD, ALSO_GOOD, BAD, BROKEN, GOOD, build_of, runs_of, why
+from harness.users import add_user
+
+SEED = 13  # The bad builds fail with it, and with no other.
+
+
+def night(tine, folder, build, *flags, seed=SEED, rom="fine", arguments=(), name="random"):
+    (folder / "rom").write_text(rom + "\n")
+    tests = {name: {"args": ["+seed={seed}", *arguments], "seeds": [1, seed], "files": {"rom": "rom"}}}
+    ran = tine("run", "--tests", write_list(folder, tests), "--name", "job", *flags, build_of(build))
+    assert ran.code in (0, 1), ran
+    return runs_of(tine)[-1]["run"]
+
+
+def cause(answer):
+    return answer["cause"], answer["last_good"], answer["first_bad"]
+
+
+def test_a_build_is_named_although_its_assertion_has_moved_since(tine, tmp_path):
+    runs = [night(tine, tmp_path, build, "--night", f"n{i}") for i, build in enumerate((GOOD, ALSO_GOOD, BAD, ALSO_BAD))]
+    answer = why(tine, runs[3], "random-13")
+    assert cause(answer) == ("program", runs[1], runs[2]) and "another line" in answer["notes"][0], answer
+    text = tine.check("why", runs[3], "--task", "random-13")
+    assert f"came with the program of run {runs[2]} (night n2)" in text
+    tine.check(*text.split("To see it pass: tine ")[1].split())
+
+
+def test_a_new_seed_or_test_finds_an_old_bug(tine, tmp_path):
+    runs = [night(tine, tmp_path, build, seed=2) for build in (BAD, BAD)]
+    answer = why(tine, night(tine, tmp_path, BAD), "random-13")
+    assert cause(answer) == ("old_bug", None, None) and answer["summary"].startswith("A new seed found an old bug"), answer
+    assert runs[1] in answer["summary"]
+    answer = why(tine, night(tine, tmp_path, BAD, name="added"), "added-13")
+    assert answer["cause"] == "old_bug" and answer["summary"].startswith("A new test found an old bug"), answer
+
+
+def test_changed_inputs_are_the_cause_and_not_the_build_that_came_with_them(tine, tmp_path):
+    runs = [night(tine, tmp_path, build, rom=rom) for build, rom in ((GOOD, "fine"), (ALSO_GOOD, "bad"), (ALSO_GOOD, "bad"))]
+    answer = why(tine, runs[2], "random-13")
+    assert cause(answer) == ("inputs", runs[0], runs[1]) and answer["changes"] == ["the file rom"], answer
+    tine.check(*answer["passes_with"].split()[1:])
+
+
+def test_no_cause_is_named_without_a_program_that_passes(tine, tmp_path):
+    first = night(tine, tmp_path, GOOD)
+    tine.check("rm", first)  # As if it had expired.
+    alone = night(tine, tmp_path, BAD)
+    assert "No earlier run" in why(tine, alone, "random-13", code=1)["summary"]
+    answer = why(tine, night(tine, tmp_path, ALSO_BAD), "random-13", code=1)
+    assert cause(answer) == ("unknown", None, None) and alone in answer["summary"], answer
+
+
+def test_another_error_on_the_old_program_is_quoted_and_names_no_build(tine, tmp_path):
+    night(tine, tmp_path, BROKEN, name="other")
+    answer = why(tine, night(tine, tmp_path, BAD), "random-13", code=1)
+    assert cause(answer) == ("unknown", None, None) and "the reset never ends" in answer["summary"], answer
+
+
+def test_a_failure_that_depends_on_the_clock_gets_no_cause(tine, tmp_path):
+    runs = [night(tine, tmp_path, build, arguments=["+flaky"]) for build in (GOOD, ALSO_GOOD)]
+    answer = why(tine, runs[1], "random-13", code=1)
+    assert cause(answer) == ("unknown", None, None) and "the clock" in answer["summary"], answer
+
+
+def test_a_forked_test_and_a_whole_job_have_causes_too(tine, compile_program):
+    source = """#include <tine/tine.h>
+    #include <stdexcept>
+    int main() {
+      return tine::fork_each(3, [](std::size_t i) { if (i == BUG) throw std::runtime_error("no parity"); }).join_all().size();
+    }"""
+    runs = [tine.run("--name", "job", "--no-backtrace", compile_program(source, f"-DBUG={bug}")).result["run"] for bug in (9, 1, 1)]
+    assert cause(why(tine, runs[2], None)) == cause(why(tine, runs[2], "0.1")) == ("program", runs[0], runs[1])
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_generated_histories_of_a_command(tine, tmp_path, seed):
+    """A bug comes with one night's script or stimulus. Some nights are broken, and some have seeds that miss it."""
+    draw = random.Random(seed)
+    count = draw.randrange(3, 9)
+    bad, is_in_stimulus = draw.randrange(1, count), seed % 3 == 0
+    broken = {i for i in range(1, count - 1) if not is_in_stimulus and draw.random() < 0.25}
+    lucky = {i for i in range(count - 1) if not is_in_stimulus and draw.random() < 0.5}
+    runs = []
+    for i in range(count):
+        folder = tmp_path / (f"night{i}" if seed % 2 else "bench")
+        folder.mkdir(exist_ok=True)
+        bug = f'[ "$1" = {SEED} ]' if i >= bad and not is_in_stimulus else '[ "$(cat stimulus)" = bad ]'
+        fault = "echo no licence >&2; exit 3" if i in broken else f"if {bug}; then echo ERROR: dut.v:4: parity at {i}; fi"
+        (folder / "dut.sh").write_text(fault + "\n")
+        (folder / "notes").write_text(str(i // 3))
+        (tmp_path / "stimulus").write_text("bad" if i >= bad and is_in_stimulus else "fine")
+        test = {"seeds": [1, 2 if i in lucky else SEED], "files": {"stimulus": "../stimulus"}}
+        tests = write_list(folder, {"t": test}, image=str(shell_image()), command=["sh", "dut.sh", "{seed}"])
+        runs.append(tine.run("--tests", tests, "--name", "job").result["run"])
+
+    answer = why(tine, runs[-1], f"t-{SEED}")
+    good = max(i for i in range(bad) if i not in broken)
+    first = min(i for i in range(bad, count) if i not in broken)
+    was_missed = any(i >= bad for i in lucky - broken)
+    assert answer["cause"] == ("inputs" if is_in_stimulus else "old_bug" if was_missed else "program"), answer
+    assert (answer["last_good"], answer["suspects"]) == (runs[good], runs[good + 1 : first + 1]), answer
+    assert answer["first_bad"] == (runs[bad] if first == good + 1 else None)
+    files = ["stimulus"] if is_in_stimulus else ["dut.sh"] + ["notes"] * (good // 3 != first // 3)
+    assert [each for each in answer["changes"] if "tests.toml" not in each and "folder" not in each] == [f"the file {name}" for name in files]
+
+
+def test_an_interrupted_why_leaves_no_trial(tine, tmp_path, compile_program):
+    source = "int main(int count, char**) { for (volatile int turn = HANGS && count > 1; turn;) {} return !HANGS; }"
+    for hangs, arguments in (1, []), (0, ["more"]):
+        run = tine.run("--tests", write_list(tmp_path, {"t": arguments}), "--name", "job", compile_program(source, f"-DHANGS={hangs}")).result["run"]
+    asking = tine.start("why", run, "--task", "t")
+    wait_until(lambda: any(each["name"] == f"trial for {run}" for each in runs_of(tine)), "a trial has begun")
+    asking.process.send_signal(signal.SIGINT)
+    assert asking.wait().code == 4 and [each["name"] for each in runs_of(tine)] == ["job", "job"]
+
+
+def test_a_nights_new_errors_are_explained_once_for_all_who_may_read_them(start_cluster, tmp_path):
+    cluster = start_cluster(3)
+    alice, bob = add_user(cluster, "alice", "cpu", "io"), add_user(cluster, "bob", "cpu")
+    carol, dave = add_user(cluster, "carol", "io"), add_user(cluster, "dave", "other")
+    good = night(alice, tmp_path, GOOD, "--night", "monday")
+    assert json.loads(bob.check("why", "--night", "monday", "--json")) == []
+    bad = night(alice, tmp_path, BAD, "--night", "tuesday")
+    assert dave("why", "--night", "tuesday").code == 2
+
+    [answer] = json.loads(bob.check("why", "--night", "tuesday", "--json"))
+    assert (answer["run"], answer["test"]["name"], *cause(answer)) == (bad, "random-13", "program", good, bad) and answer["trials"]
+    [again] = json.loads(carol.check("why", "--night", "tuesday", "--json"))
+    assert (cause(again), again["by"], again["trials"]) == (cause(answer), "bob", [])
+    assert [each["run"] for each in runs_of(cluster)] == [good, bad] and json.loads(cluster.check("bin", "list", "--json")) == []
+    assert runs_of(dave) == []
