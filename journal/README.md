@@ -46,6 +46,8 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Starting a program directly](direct-start.md)
 - [Reports by tests, and nights](reports-by-tests.md)
 - [Telling short hexadecimal from words](signatures.md)
+- [Waivers, excuses and a gate on new failures](waivers.md)
+- [A job's history](job-history.md)
 - [Knowing which files `--out` wrote](receipts.md)
 - [Public designs, from lists](public-designs.md)
 - [A trial of lists](trial-of-lists.md)

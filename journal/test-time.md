@@ -64,3 +64,11 @@ The first whole run of the 4,074 tests took 24 minutes, with other builds beside
 
 More workers without the gate were not tried, since a starved fault test fails for no fault of Tine's. Nice does not help here: each node is a session of its own, and Linux shares the processors between sessions first.
 Not done: compiled test programs are kept only within one build's folder, a link still takes a second, and the three tests that sleep for 15 to 60 s still do.
+
+## Fields that are tied only when used
+
+`-ftime-trace` of `admission.cc` showed 396 instantiations of `std::tie`, which took 38% of its time: `TINE_FIELDS` made two tuples for every struct of every header, used or not. They are now
+member templates. In processor seconds, on a busy host: `admission.cc` 17.8 to 13.0, `job.cc` 15.6 to 12.8, `children.cc` 16.0 to 14.0. That is less than the trace promised, since the first
+tuple also paid for instantiating its members' types.
+
+Tried and not taken: `-O1` saved 8%, and `-O0` 24%. A precompiled header of the standard library saved about 2 s a file, but ccache shares such objects only with looser checks.

@@ -46,3 +46,7 @@ What is left passes as it did: a seed that is read and ignored, as by a `main` t
 The first version failed every test whose seed had not arrived. That broke each list that uses `seeds = N` to get N copies of a program with no stimulus at all: three of our own tests, two benchmarks, and the
 load generators of the farm. Those followed the manual. So a program that evaluates no model, draws from no generator that we can see and is offered no `{seed}` passes, with a warning.
 The price is one false pass: such a program may have a private generator, whose seed the list forgot to give. Any Verilated bench, any use of `rand` or `<random>`, and any misspelt `{seed}` argument still fail.
+
+That left the fault itself in place for such a program: one run was still reported as twenty passes, each with a seed that it never used. No rule can fail it and spare the load generators, since
+those are the same thing: a private generator, keyed by a fixed argument. But each copy's verdict is true, and only the claim that they differ was false. So the claim went. The runtime tells the node that
+the test is a copy, the step keeps that, no report gives it a seed, and the count reads `20 passed (1 different, and 19 only repeated)` ([W660](bugs/W660-copies-count-as-seeds.md)).

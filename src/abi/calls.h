@@ -247,7 +247,9 @@ struct FileAccess {
 
 // For the result's warnings, which are in no hash. It keeps the first few different texts of each kind.
 struct Warn {
-  enum class Kind : std::uint8_t { kCall, kFile, kVariable, kLast = kVariable };
+  // kRepeat: a test passes, but is the same run as those of its other seeds. kSeeds: it exits or aborts with a failure,
+  // and would have failed for its seeds anyway. The node keeps that only if it might excuse the failure.
+  enum class Kind : std::uint8_t { kCall, kFile, kVariable, kRepeat, kSeeds, kLast = kSeeds };
   Buffer text;  // For kVariable, just the name of one that was asked for in vain. The node words it, or drops it.
   Kind kind;
 };

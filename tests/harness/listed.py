@@ -1,6 +1,7 @@
 """Lists of tests for tests/lists/subject.cc, which does what its arguments say."""
 
 import json
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
@@ -16,11 +17,13 @@ def _assignments(keys: Keys) -> list[str]:
     return [f"{json.dumps(key)} = {text(value)}" for key, value in keys.items()]
 
 
-def write_list(folder: Path, tests: dict[str, Keys | list[str]], **top: Any) -> Path:
+def write_list(folder: Path, tests: dict[str, Keys | list[str]], waive: Sequence[Keys] = (), **top: Any) -> Path:
     """Writes a tests.toml. `tests` has, by name, each one's keys or just its arguments."""
     lines = _assignments(top)
     for name, keys in tests.items():
         lines += ["[[test]]", *_assignments({"name": name, **(keys if isinstance(keys, dict) else {"args": keys})})]
+    for waiver in waive:
+        lines += ["[[waive]]", *_assignments(waiver)]
     (folder / "tests.toml").write_text("\n".join(lines) + "\n")
     return folder / "tests.toml"
 

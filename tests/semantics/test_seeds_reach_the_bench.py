@@ -155,6 +155,14 @@ def test_seeds_may_only_repeat_a_program_that_simulates_and_draws_nothing(tine, 
     assert ran.code == (0 if passes else 1) and ("only repeat one" if passes else REMEDY) in ran.stderr, ran
 
 
+def test_copies_of_one_run_are_not_counted_as_different_seeds(tine, compile_program, tmp_path):
+    listed = write_list(tmp_path, {"copy": {"seeds": 5}, "alone": []})
+    ran = tine.run("--tests", listed, compile_program("int main() { unsigned own = 1; return (own = own * 69069 + 1) == 0; }"))
+    assert "6 tests: 6 passed (2 different, and 4 only repeated)" in ran.stderr, ran
+    copies = [test for name, test in by_name(tine, ran.result["run"]).items() if name != "alone"]
+    assert [(test["seed"], test.get("repeat")) for test in copies] == [(None, None)] + 4 * [(None, True)]
+
+
 def test_seeds_may_not_repeat_a_model(tine, tmp_path):
     ran = tine.run("--tests", write_list(tmp_path, {"t": []}, seeds=2, env={"WAY": "directed"}), build())
     assert ran.code == 1 and REMEDY in ran.stderr, ran

@@ -39,9 +39,12 @@ struct RunQuery {
     // If it is not empty, only each of these jobs' last runs before those times.
     std::vector<std::pair<JobKey, std::chrono::milliseconds>> last_before;
     std::optional<User> reader;  // It neither finds nor counts the runs that they may not read.
+    std::string name;            // If it is not empty, only the runs that have it.
     TINE_FIELDS(since, user, id_prefix)
-    TINE_ADDED_FIELDS(night, last_before, reader)
-    bool finds_all() const { return since.count() == 0 && id_prefix.empty() && night.empty() && last_before.empty(); }
+    TINE_ADDED_FIELDS(night, last_before, reader, name)
+    bool finds_all() const {
+      return since.count() == 0 && id_prefix.empty() && night.empty() && last_before.empty() && name.empty();
+    }
     bool operator==(const Recent&) const = default;
   };
   struct Binned {

@@ -54,6 +54,7 @@ void RunIndex::Set(const StoredEntry& stored) {
           .owner = &*owners_.insert(Ownership::Of(entry.spec)).first,
           .charge = UsageLedger::Charge::Of(entry),
           .night = std::hash<std::string>()(entry.spec.night),
+          .name = std::hash<std::string>()(entry.spec.name),
           .job = entry.Summary().job_key(),
           .entry_bytes = static_cast<std::uint32_t>(EncodeEntry(entry).size()),
           .era = entry.era()};
@@ -221,6 +222,7 @@ bool RunIndex::IsWanted(const RunQuery& query, RunId run, const Row& row) {
   if (const auto* recent = std::get_if<RunQuery::Recent>(&query.what)) {
     return row.end_time >= recent->since &&
            (recent->night.empty() || row.night == std::hash<std::string>()(recent->night)) &&
+           (recent->name.empty() || row.name == std::hash<std::string>()(recent->name)) &&
            ToString(run).starts_with(recent->id_prefix);
   }
   const auto has_holder = [&](const auto& is_wanted) {

@@ -96,6 +96,7 @@ class RunIndex {
     const Ownership* owner;              // In `owners_`.
     UsageLedger::Charge charge;
     std::uint64_t night;  // A hash of the name.
+    std::uint64_t name;   // Likewise.
     JobKey job;
     std::uint64_t bytes;
     std::uint32_t entry_bytes;

@@ -19,7 +19,7 @@ tine_test(task
 # Lists of tests.
 target_sources(tine_task PRIVATE attempt_tests.cc line_search.cc test_list.cc test_part.cc test_text.cc timeout.cc verdict.cc)
 target_sources(tine_task PRIVATE attempt_coverage.cc coverage_report.cc coverage_sum.cc)
-target_sources(tine_task PRIVATE pass_pattern.cc plusargs.cc variables.cc)
+target_sources(tine_task PRIVATE pass_pattern.cc plusargs.cc variables.cc waivers.cc)
 target_link_libraries(tine_task PRIVATE ${RE2_ARCHIVE})
 
 # Tests that are commands.

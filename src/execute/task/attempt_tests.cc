@@ -2,7 +2,6 @@
 #include <csignal>
 
 #include "execute/task/attempt.h"
-#include "execute/task/join_reports.h"
 
 namespace tine {
 
@@ -39,7 +38,7 @@ Result<> Attempt::RunTests(std::uint64_t argument) {
   const abi::Join all = {.count = count};
   const Children::Joined joined = TRY(inspector_ != nullptr ? inspector_->Join(all) : children_.Join(all));
   TRY(SumCoverage(joined.reports));
-  if (const std::size_t failures = ReportsOfKind(joined.reports, abi::JoinReport::kFailed).size(); failures > 0) {
+  if (const std::size_t failures = test_.CountUnwaivedFailures(joined.reports); failures > 0) {
     result_ = {.outcome = Outcome::kFailed,
                .exit_code = 1,
                .reason = fmt::format("exit with status 1: {} of {} tests did not pass", failures, count)};

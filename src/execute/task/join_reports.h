@@ -8,15 +8,19 @@
 
 namespace tine {
 
-// The bodies of those of one kind, among the reports that Children::Join has made.
-inline std::vector<ByteView> ReportsOfKind(ByteView reports, abi::JoinReport::Kind kind) {
-  std::vector<ByteView> bodies;
+// Calls `visit` with the index and the body of each of one kind, among the reports that Children::Join has made.
+void VisitReports(ByteView reports, abi::JoinReport::Kind kind, const auto& visit) {
   while (!reports.empty()) {
     abi::JoinReport report{};
     std::memcpy(&report, reports.data(), sizeof report);
-    if (report.kind == kind) bodies.push_back(reports.subspan(sizeof report, report.size));
+    if (report.kind == kind) visit(report.index, reports.subspan(sizeof report, report.size));
     reports = reports.subspan(sizeof report + ((report.size + 7) / 8 * 8));
   }
+}
+
+inline std::vector<ByteView> ReportsOfKind(ByteView reports, abi::JoinReport::Kind kind) {
+  std::vector<ByteView> bodies;
+  VisitReports(reports, kind, [&](std::uint64_t /*index*/, ByteView body) { bodies.push_back(body); });
   return bodies;
 }
 

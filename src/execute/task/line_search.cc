@@ -2,6 +2,8 @@
 
 #include <re2/re2.h>
 
+#include <utility>
+
 #include "execute/task/other_simulators.h"
 #include "execute/task/simulator_error.h"
 
@@ -69,11 +71,15 @@ LineSearch::LineSearch(const std::optional<std::string>& pass, const std::option
     : has_old_rules_(rules_version < kRulesOfEvidence),
       splits_at_returns_(rules_version >= kRulesOfReturns),
       pass_(pass),
-      fail_(fail) {}
+      fail_(fail),
+      excuse_(std::nullopt) {}
 
 LineSearch::~LineSearch() = default;
 
+void LineSearch::Excuse(const std::optional<std::string>& pattern) { excuse_ = Pattern(pattern); }
+
 void LineSearch::BeginFile(std::string name) {
+  excused_ = {};
   file_ = std::move(name);
   line_number_ = 1;
 }
@@ -99,6 +105,7 @@ void LineSearch::Add(std::string_view text) {
 void LineSearch::EndFile() {
   if (splits_at_returns_ && unended_.find_first_not_of('\r') == std::string::npos) unended_.clear();
   if (!unended_.empty() && !is_decided()) EndLine(unended_);
+  if (excused_.last_line > 0 && excused_.last_line + 2 == line_number_) findings_.ends_after_excused.insert(file_);
 }
 
 void LineSearch::EndLines(std::string_view lines) {
@@ -136,14 +143,41 @@ void LineSearch::SearchPiece(std::string_view piece, bool starts_line, bool ends
   if (!is_decided()) SearchBytes(piece, starts_line, ends_line);
 }
 
+bool LineSearch::IsKnownLine(std::string_view part) const {
+  return is_known_ && is_known_(AsShown(std::string(part), has_old_rules_));
+}
+
+bool LineSearch::IsExcused(std::string_view part, std::string_view error) {
+  if (!excuse_.in_line || !RE2::PartialMatch(AsShown(std::string(part), has_old_rules_), *excuse_.in_line)) {
+    return false;
+  }
+  findings_.has_excused = true;
+  if (std::exchange(excused_.last_line, line_number_) == line_number_) return true;
+  excused_.uvm_errors += error.starts_with("UVM_ERROR") ? 1 : 0;
+  excused_.uvm_fatals += error.starts_with("UVM_FATAL") ? 1 : 0;
+  return true;
+}
+
+bool LineSearch::CountsOnlyExcused(std::string_view summary) const {
+  static const LazyRE2 kCount = {.pattern_ = R"(UVM_(ERROR|FATAL)\s*:\s*(\d{1,18}))", .options_ = RE2::Latin1};
+  std::string severity;
+  std::uint64_t count = 0;
+  for (re2::StringPiece rest = summary; RE2::FindAndConsume(&rest, *kCount, &severity, &count);) {
+    if (count > (severity == "ERROR" ? excused_.uvm_errors : excused_.uvm_fatals)) return false;
+  }
+  return excused_.last_line > 0;
+}
+
 void LineSearch::SearchBytes(std::string_view part, bool starts_line, bool ends_line) {
   const auto found = [&](std::string_view text) {
     return Line{.file = file_, .number = line_number_, .text = std::string(text.substr(0, kMostBytesShown))};
   };
   std::string_view error = has_old_rules_ ? SimulatorErrorIn(starts_line ? part : "") : SimulatorErrorWithin(part);
   if (error.empty() && knows_other_simulators_) error = OtherSimulatorsErrorIn(part);
-  if (!error.empty()) findings_.simulator_error = found(error);
-  if (!findings_.error_count && CountsErrors(part, has_old_rules_)) findings_.error_count = found(part);
+  if (!error.empty() && !IsExcused(part, error) && !IsKnownLine(part)) findings_.simulator_error = found(error);
+  if (!findings_.error_count && CountsErrors(part, has_old_rules_) && !CountsOnlyExcused(part)) {
+    findings_.error_count = found(part);
+  }
 
   // A byte is left out at each edge that is not the line's, so that ^ and $ do not match there.
   re2::StringPiece match;
@@ -152,6 +186,7 @@ void LineSearch::SearchBytes(std::string_view part, bool starts_line, bool ends_
     if (!pattern.in_line->Match(part, starts_line ? 0 : 1, part.size() - (ends_line ? 0 : 1), RE2::UNANCHORED, &match,
                                 1))
       return false;
+    if (&pattern == &fail_ && IsKnownLine(part)) return false;
     pattern.in_line.reset();
     return true;
   };

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -40,6 +42,8 @@ class LineSearch {
         error_count;               // UVM's summary, unless it says 0. The messages may be elsewhere, or in any format.
     std::optional<Line> too_long;  // It may have a match of `fail` that none of its parts has whole.
     bool has_pass = false;
+    bool has_excused = false;
+    std::set<std::string> ends_after_excused;  // The files in which just one line follows the last excused one.
   };
 
   LineSearch(const std::optional<std::string>& pass, const std::optional<std::string>& fail,
@@ -48,6 +52,12 @@ class LineSearch {
 
   // For a command's text. See OtherSimulatorsErrorIn.
   void KnowOtherSimulators() { knows_other_simulators_ = true; }
+
+  // A line that matches it is no simulator's error, and UVM's summary may count it.
+  void Excuse(const std::optional<std::string>& pattern);
+  // Such lines, as a terminal shows them, are found neither as a simulator's error nor by `fail`.
+  using IsKnown = std::function<bool(std::string_view line)>;
+  void PassOver(IsKnown is_known) { is_known_ = std::move(is_known); }
 
   void BeginFile(std::string name);
   void Add(std::string_view text);
@@ -74,12 +84,24 @@ class LineSearch {
   // As a terminal shows it, and as it is.
   void SearchPiece(std::string_view piece, bool starts_line, bool ends_line);
   void SearchBytes(std::string_view part, bool starts_line, bool ends_line);
+  bool IsKnownLine(std::string_view part) const;
+  // For a line that has `error`. It counts the line, if so.
+  bool IsExcused(std::string_view part, std::string_view error);
+  bool CountsOnlyExcused(std::string_view summary) const;
 
   const bool has_old_rules_;
   const bool splits_at_returns_;
   bool knows_other_simulators_ = false;
   Pattern pass_;
   Pattern fail_;
+  Pattern excuse_;
+  IsKnown is_known_;
+  // Of this file.
+  struct Excused {
+    std::uint64_t last_line = 0;
+    std::uint64_t uvm_errors = 0;
+    std::uint64_t uvm_fatals = 0;
+  } excused_;
   Findings findings_;
   std::string file_;
   std::uint64_t line_number_ = 1;

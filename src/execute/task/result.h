@@ -39,8 +39,10 @@ inline std::string Summarise(const Conflict& conflict) {
 struct TestEnd {
   bool timed_out = false;
   std::chrono::nanoseconds cpu_time{};  // It differs between attempts.
+  bool is_waived = false;               // See waivers.h.
+  bool is_repeat = false;               // It has several seeds, and nothing that they could have changed.
   TINE_FIELDS(timed_out, cpu_time)
-  TINE_ADDED_FIELDS()
+  TINE_ADDED_FIELDS(is_waived, is_repeat)
 };
 
 struct Step {

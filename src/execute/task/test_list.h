@@ -11,6 +11,7 @@
 #include "abi/calls.h"
 #include "execute/task/command_setup.h"
 #include "execute/task/spec.h"
+#include "execute/task/waivers.h"
 
 namespace tine {
 
@@ -40,11 +41,14 @@ struct TestSetup {
   std::map<std::string, std::string> environment;  // It covers the job's own. "{seed}" stands for the test's.
   std::uint32_t own_argument_count = 0;            // The last of `arguments`. The others are the top's.
   std::optional<CommandSetup> command;             // It runs in place of the job's program.
+  std::optional<std::string> excuse;               // A line that matches it is no simulator's error.
+  std::vector<Waiver> waivers;                     // Those that cover any of its tests.
   // These two are only for the scheduler, and are in no hash.
   std::optional<double> cost_seconds;
   std::optional<std::uint64_t> memory_bytes;
   TINE_FIELDS(arguments, file_sets, expect, pass, fail, logs, clock, max_time, max_ticks, timeout)
-  TINE_ADDED_FIELDS(has_several_seeds, cost_seconds, memory_bytes, environment, own_argument_count, command)
+  TINE_ADDED_FIELDS(has_several_seeds, cost_seconds, memory_bytes, environment, own_argument_count, command, excuse,
+                    waivers)
 };
 
 struct ListedTest {

@@ -1,6 +1,7 @@
 #include "execute/task/test_part.h"
 
 #include "execute/task/coverage_report.h"
+#include "execute/task/join_reports.h"
 #include "execute/task/line_search.h"
 #include "execute/task/plusargs.h"
 #include "execute/task/task_fault.h"
@@ -115,6 +116,7 @@ std::vector<std::string> TestPart::SeededTexts() const {
 }
 
 bool TestPart::AddWarning(abi::Warn::Kind kind, std::string text) {
+  if (kind == abi::Warn::Kind::kSeeds && !setup().excuse) return false;
   if (kind != abi::Warn::Kind::kVariable) return transcriber_.AddWarning({task_, kind, std::move(text)});
   std::optional<std::string> words = DescribeWithheldVariable(text, context_.job.submitters_variables);
   return words && transcriber_.AddWarning({task_, kind, *std::move(words)});
@@ -151,6 +153,15 @@ std::string TestPart::DescribeTimeout(std::string_view unit, std::uint64_t count
       limit.count(), unit, count, setup().command ? "max_ticks gives" : "max_time and max_ticks give");
 }
 
+std::size_t TestPart::CountUnwaivedFailures(ByteView reports) const {
+  std::size_t count = 0;
+  VisitReports(reports, abi::JoinReport::kFailed, [&](std::uint64_t index, ByteView reason) {
+    const ListedTest& test = list_->tests[index];
+    count += FindWaiver(list_->setups[test.setup].waivers, test.name, AsText(reason)) == nullptr ? 1 : 0;
+  });
+  return count;
+}
+
 Result<> TestPart::Conclude(TaskResult& result, TaskBlobs& blobs) {
   const bool has_run_away = TRY(text_.IsTooLong());
   std::optional<std::string> failure;
@@ -168,7 +179,14 @@ Result<> TestPart::Conclude(TaskResult& result, TaskBlobs& blobs) {
     logs.FollowMove(log, kept_as);
   }
   if (!needs_evidence) TRY(logs.Find(files_));
-  failure = TRY(JudgeTest(setup(), logs, failure, rules_version(), files_, blobs));
+  failure = TRY(JudgeTest(setup(), test_->name, logs, failure, rules_version(), files_, blobs));
+  if (const Warning* seeds = transcriber_.FindWarning(abi::Warn::Kind::kSeeds); seeds != nullptr && !failure) {
+    failure = seeds->text;
+  }
+  if (result.test) {
+    result.test->is_waived = failure && FindWaiver(setup().waivers, test_->name, *failure) != nullptr;
+    result.test->is_repeat = transcriber_.FindWarning(abi::Warn::Kind::kRepeat) != nullptr;
+  }
   for (const std::string& log : setup().logs) {
     if (failure || std::ranges::count(logs.unwritten, WithSeed(log, seed_)) == 0) continue;
     notes.push_back(fmt::format("a test passed without writing {}, which logs names; check that name", log));
@@ -181,7 +199,9 @@ Result<> TestPart::Conclude(TaskResult& result, TaskBlobs& blobs) {
   TaskResult made;
   TRY(std::move(files_).Finish(made));
   result = {.outcome = failure ? Outcome::kFailed : Outcome::kOk,
-            .exit_code = failure && result.exit_code == 0 ? 1 : result.exit_code,
+            .exit_code = !failure                ? 0
+                         : result.exit_code == 0 ? 1
+                                                 : result.exit_code,
             .reason = failure.value_or(""),
             .test = result.test};
   for (auto& [name, file] : made.files) result.files.emplace(test_->name + "/" + name, std::move(file));

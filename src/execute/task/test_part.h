@@ -50,6 +50,9 @@ class TestPart {
   // Its reason, if its `timeout` has stopped it at that count of ticks or of calls.
   std::string DescribeTimeout(std::string_view unit, std::uint64_t count) const;
 
+  // For the root, from the reports of its join of all the tests.
+  std::size_t CountUnwaivedFailures(ByteView reports) const;
+
   // For a test that has ended, a bench or a command: makes `result` its verdict, with its text and files in its folder.
   Result<> Conclude(TaskResult& result, TaskBlobs& blobs);
 

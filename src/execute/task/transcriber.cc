@@ -74,6 +74,11 @@ bool Transcriber::AddWarning(const Warning& warning) {
   return is_kept;
 }
 
+const Warning* Transcriber::FindWarning(abi::Warn::Kind kind) const {
+  const auto found = std::ranges::find(transcript_.warnings, kind, &Warning::kind);
+  return found == transcript_.warnings.end() ? nullptr : &*found;
+}
+
 void Transcriber::Hold() {
   if (blobs_.task().is_root()) sealed_pieces_ = transcript_.text.size();
 }

@@ -28,6 +28,8 @@ class Transcriber {
   void AddChildSteps(const Transcript& child, Step join);
   // False if it is a repeat, or one too many.
   bool AddWarning(const Warning& warning);
+  // Null if it has none of that kind.
+  const Warning* FindWarning(abi::Warn::Kind kind) const;
 
   // Does nothing, except in the root.
   Result<> Publish();

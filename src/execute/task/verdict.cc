@@ -32,13 +32,16 @@ auto ChunksOf(OutFiles& files, const std::string& name) {
 }
 
 Result<LineSearch::Findings> SearchLogs(const TestSetup& setup, const std::vector<std::string>& named,
-                                        std::uint64_t rules_version, OutFiles& files) {
+                                        std::uint64_t rules_version, OutFiles& files,
+                                        LineSearch::IsKnown is_known = nullptr) {
   std::vector<std::string> logs;
   // A test may have sent its text to a file of just that name.
   for (const std::string log : {kStdoutLog, kStderrLog}) logs.insert(logs.end(), {log, log + TestText::kOwnSuffix});
   logs.insert(logs.end(), named.begin(), named.end());
   LineSearch search(setup.pass, setup.fail, rules_version);
   if (setup.command) search.KnowOtherSimulators();
+  search.Excuse(setup.excuse);
+  search.PassOver(std::move(is_known));
   for (const std::string& log : logs) {
     search.BeginFile(log);
     const std::uint64_t size = TRY(files.Size(log)).value_or(0);
@@ -131,6 +134,55 @@ Result<std::optional<std::string>> Compare(const std::string& name, const FileRe
       at.line, is, should_be, at.offset, *size, expected.size);
 }
 
+// Verilator ends a bench at $stop as at an error: it prints that line and "Aborting...", and then aborts or exits.
+Result<bool> HasEndedAtExcusedLine(const std::string& failure, const LineSearch::Findings& found, OutFiles& files) {
+  constexpr std::string_view kLastLine = "Aborting...\n";
+  if (failure != "abort was called" && failure != "exit with status 1") return false;
+  const std::string log = kStdoutLog;
+  const std::uint64_t size = TRY(files.Size(log)).value_or(0);
+  if (!found.ends_after_excused.contains(log) || size < kLastLine.size()) return false;
+  return TRY(ReadPart(ChunksOf(files, log), size, size - kLastLine.size(), kLastLine.size())) == kLastLine;
+}
+
+// Whether the task failed only because its simulator took excused lines for errors.
+Result<bool> IsExcused(const TestSetup& setup, const std::string& failure, const LineSearch::Findings& found,
+                       OutFiles& files) {
+  if (!found.has_excused || found.simulator_error || setup.command) return false;
+  return failure == abi::kCountedErrorReason || TRY(HasEndedAtExcusedLine(failure, found, files));
+}
+
+std::optional<std::string> DescribeBadLine(const LineSearch::Findings& found) {
+  if (found.simulator_error) return WithPlace(found.simulator_error->text, *found.simulator_error);
+  if (found.fail) return WithPlace("a line matches fail: " + found.fail->text, *found.fail);
+  return std::nullopt;
+}
+
+Result<std::optional<std::string>> FindFirstFailure(const TestSetup& setup, const TestLogs& logs,
+                                                    const std::optional<std::string>& failure,
+                                                    const LineSearch::Findings& found, std::uint64_t rules_version,
+                                                    OutFiles& files, BlobSource& inputs) {
+  const bool is_told_by_line = found.simulator_error && failure == abi::kCountedErrorReason;
+  if (failure && !is_told_by_line && !TRY(IsExcused(setup, *failure, found, files))) {
+    return TRY(ExplainFailure(*failure, found, rules_version, files));
+  }
+  if (std::optional<std::string> reason = DescribeBadLine(found)) return reason;
+  if (found.error_count) return WithPlace("UVM's summary has " + found.error_count->text, *found.error_count);
+  if (setup.pass && !found.has_pass) return TRY(ExplainNoPass(*setup.pass, logs, rules_version, files));
+  if (rules_version >= kRulesOfEvidence && !logs.unwritten.empty()) {
+    return fmt::format("it did not write {}, which logs names", logs.unwritten.front());
+  }
+  if (found.too_long) {
+    return WithPlace(
+        fmt::format("a line of over {} MiB cannot be searched for a fail that has *, + or {{; print shorter lines",
+                    LineSearch::kMostLineBytes >> 20),
+        *found.too_long);
+  }
+  for (const auto& [name, expected] : setup.expect) {
+    if (std::optional<std::string> reason = TRY(Compare(name, expected, files, inputs))) return reason;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Result<> TestLogs::Find(OutFiles& files) {
@@ -154,29 +206,21 @@ void TestLogs::FollowMove(const std::string& from, const std::string& to) {
   }
 }
 
-Result<std::optional<std::string>> JudgeTest(const TestSetup& setup, const TestLogs& logs,
+Result<std::optional<std::string>> JudgeTest(const TestSetup& setup, std::string_view name, const TestLogs& logs,
                                              const std::optional<std::string>& failure, std::uint64_t rules_version,
                                              OutFiles& files, BlobSource& inputs) {
   const LineSearch::Findings found = TRY(SearchLogs(setup, logs.found, rules_version, files));
-  const bool is_told_by_line = found.simulator_error && failure == abi::kCountedErrorReason;
-  if (failure && !is_told_by_line) return TRY(ExplainFailure(*failure, found, rules_version, files));
-  if (found.simulator_error) return WithPlace(found.simulator_error->text, *found.simulator_error);
-  if (found.fail) return WithPlace("a line matches fail: " + found.fail->text, *found.fail);
-  if (found.error_count) return WithPlace("UVM's summary has " + found.error_count->text, *found.error_count);
-  if (setup.pass && !found.has_pass) return TRY(ExplainNoPass(*setup.pass, logs, rules_version, files));
-  if (rules_version >= kRulesOfEvidence && !logs.unwritten.empty()) {
-    return fmt::format("it did not write {}, which logs names", logs.unwritten.front());
-  }
-  if (found.too_long) {
-    return WithPlace(
-        fmt::format("a line of over {} MiB cannot be searched for a fail that has *, + or {{; print shorter lines",
-                    LineSearch::kMostLineBytes >> 20),
-        *found.too_long);
-  }
-  for (const auto& [name, expected] : setup.expect) {
-    if (std::optional<std::string> reason = TRY(Compare(name, expected, files, inputs))) return reason;
-  }
-  return std::nullopt;
+  std::optional<std::string> reason = TRY(FindFirstFailure(setup, logs, failure, found, rules_version, files, inputs));
+  if (!reason || FindWaiver(setup.waivers, name, *reason) == nullptr) return reason;
+
+  // A known error must not hide another that comes after it. Verilator follows each with a $stop of its own.
+  const auto is_known = [&](std::string_view line) {
+    const auto matches = [&](const Waiver& waiver) { return waiver.Covers(name) && waiver.Matches(line); };
+    return line.ends_with(": Verilog $stop") || std::ranges::any_of(setup.waivers, matches);
+  };
+  const std::optional<std::string> other =
+      DescribeBadLine(TRY(SearchLogs(setup, logs.found, rules_version, files, is_known)));
+  return other ? other : reason;
 }
 
 }  // namespace tine

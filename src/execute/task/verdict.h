@@ -18,8 +18,9 @@ struct TestLogs {
 };
 
 // `files` are those of a test that has ended, with its text. `failure` is what rule 7 has against it. The result is
-// nothing if it has passed, or else a reason whose first line stands alone.
-Result<std::optional<std::string>> JudgeTest(const TestSetup& setup, const TestLogs& logs,
+// nothing if it has passed, or else a reason whose first line stands alone. If a waiver matches that, waivers also
+// match every later error.
+Result<std::optional<std::string>> JudgeTest(const TestSetup& setup, std::string_view name, const TestLogs& logs,
                                              const std::optional<std::string>& failure, std::uint64_t rules_version,
                                              OutFiles& files, BlobSource& inputs);
 

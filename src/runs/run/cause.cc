@@ -20,7 +20,8 @@ Cause FindCulprit(std::string_view reason, const std::vector<Step>& steps) {
   }
   if (!cause.task.is_root() || !IsExit(cause.reason)) return cause;
   // A test may pass although a child of its has failed.
-  auto first = std::ranges::find_if(steps, [](const Step& step) { return step.failure && step.test; });
+  auto first =
+      std::ranges::find_if(steps, [](const Step& step) { return step.failure && step.test && !step.test->is_waived; });
   if (first == steps.end())
     first = std::ranges::find_if(steps, [](const Step& step) { return step.failure.has_value(); });
   return first == steps.end() ? cause : Cause{first->task, *first->failure};

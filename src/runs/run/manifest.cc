@@ -16,7 +16,10 @@ RunSummary RunSummary::Of(RunId id, const RunSpec& spec, RunStatus status, bool 
           .night = spec.night,
           .test_count = spec.test_count,
           .choice = spec.choice,
-          .groups = spec.groups};
+          .groups = spec.groups,
+          .labels = spec.labels,
+          .baseline = spec.baseline,
+          .has_waivers = spec.has_waivers};
 }
 
 JobKey RunSummary::job_key() const { return JobKey{std::hash<Hash>()(HashValues("job", user, name, choice))}; }

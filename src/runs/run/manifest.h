@@ -26,8 +26,11 @@ struct RunSummary {
   std::string choice;
   std::optional<std::vector<std::string>> groups;
   std::chrono::milliseconds start_time{};  // When `gist.wall_time` began, if a cluster ran it. Otherwise zero.
+  Labels labels;
+  std::optional<RunId> baseline;
+  bool has_waivers = false;
   TINE_FIELDS(id, name, user, priority, submit_time, status, acknowledged, gist)
-  TINE_ADDED_FIELDS(night, test_count, choice, groups, start_time)
+  TINE_ADDED_FIELDS(night, test_count, choice, groups, start_time, labels, baseline, has_waivers)
 
   static RunSummary Of(RunId id, const RunSpec& spec, RunStatus status, bool acknowledged, Gist gist);
   JobKey job_key() const;
@@ -88,7 +91,7 @@ struct Manifest {
   bool files_expired = false;
   std::optional<Unfinished> unfinished;
   std::chrono::milliseconds start_time{};  // Never stored. On a cluster, when its first lead began it.
-  std::vector<NodeId> input_replicas;  // Never stored. Together they have its program and its inputs.
+  std::vector<NodeId> input_replicas;      // Never stored. Together they have its program and its inputs.
   TINE_FIELDS(id, epoch, spec, record, input_log, trail, acknowledged, replicas, share)
   TINE_ADDED_FIELDS(unfinished)
 

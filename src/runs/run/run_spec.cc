@@ -10,6 +10,11 @@ std::vector<FileRef> RunSpec::Files() const {
 }
 
 Result<> RunSpec::CheckName() const {
+  std::size_t label_bytes = 0;
+  for (const auto& [key, value] : labels) label_bytes += key.size() + 1 + value.size();
+  if (label_bytes > kMaxLabelBytes) {
+    return Fail(ErrorKind::kBadInput, "the run's labels pass {} bytes; give fewer or shorter --label", kMaxLabelBytes);
+  }
   if (night.size() > kMaxNameBytes) {
     return Fail(ErrorKind::kBadInput, "the night's name passes {} bytes; give a shorter --night", kMaxNameBytes);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -38,9 +39,13 @@ struct Provenance {
   TINE_ADDED_FIELDS()
 };
 
+// What --label gave, such as the commit.
+using Labels = std::map<std::string, std::string>;
+
 // All that a client says when it submits a run. Only `job` and `given_log` can affect the answer.
 struct RunSpec {
-  static constexpr std::size_t kMaxNameBytes = 256;  // Every list of runs has it.
+  static constexpr std::size_t kMaxNameBytes = 256;    // Every list of runs has it.
+  static constexpr std::size_t kMaxLabelBytes = 1024;  // Of all its labels, with one byte more for each.
 
   JobSpec job;
   // With --input-log: the other run's InputLog, from which every logged value is taken. `job.seed` is that run's too.
@@ -67,6 +72,9 @@ struct RunSpec {
   std::string night;
   std::uint32_t test_count = 0;  // 0 unless the job is a list of tests.
   std::string choice;            // The flags that chose among the list's tests, cut to kMaxNameBytes.
+  Labels labels;
+  std::optional<RunId> baseline;  // What its failures are compared with, in place of its job's last run.
+  bool has_waivers = false;
 
   // Whose members may read it, besides its `user` and the administrator. The cluster sets it. Nothing, as in a run of
   // an earlier level, which is in no group.
@@ -75,7 +83,7 @@ struct RunSpec {
 
   TINE_FIELDS(job, given_log, name, user, priority, weight, submit_time, timeout, attended, live_names, trail_bytes,
               excerpt)
-  TINE_ADDED_FIELDS(verify, night, test_count, choice, groups, provenance)
+  TINE_ADDED_FIELDS(verify, night, test_count, choice, groups, provenance, labels, baseline, has_waivers)
 
   // What must be stored before the run can start: the program, the inputs and the given log.
   std::vector<FileRef> Files() const;

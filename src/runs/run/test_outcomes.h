@@ -13,6 +13,7 @@ struct TestOutcome {
   Verdict verdict = Verdict::kUnfinished;
   std::string reason;  // Its first line stands alone, and has the simulator's first error if there was one.
   std::chrono::nanoseconds cpu_time{};
+  bool is_repeat = false;  // See TestEnd.
 };
 
 // One for each of `list.tests`.

@@ -22,6 +22,10 @@ namespace {
 using enum abi::Test::Role;
 static_assert(abi::kNoLimit == kNever);
 
+constexpr std::string_view kSeedsRanAlike =
+    "its seeds all ran alike, since none reached the bench; put {seed} in an argument or variable that it reads, as in "
+    "args = [\"+verilator+seed+{seed}\"]";
+
 constinit RandomnessUsed in_boot;
 
 void Branch();
@@ -123,14 +127,21 @@ void BeforePassing() {
   }
   if (HasSeedArrived(in_test)) return;
   if (IsOnlyRepeated(in_test)) {
-    Warn("its seeds only repeat one and the same run, since no argument or variable has {seed}");
+    Warn("its seeds only repeat one and the same run, since no argument or variable has {seed}",
+         abi::Warn::Kind::kRepeat);
   } else {
     FailTask(
-        "its seeds all ran alike, since none reached the bench; put {seed} in an argument or variable that it reads, "
-        "as "
-        "in args = [\"+verilator+seed+{seed}\"]\n"
-        "Verilator's seed must be given to the model's own context, by commandArgs, and it does not seed rand or "
+        PrivateString(kSeedsRanAlike) +
+        "\nVerilator's seed must be given to the model's own context, by commandArgs, and it does not seed rand or "
         "<random>; a test that needs no seed needs no seeds");
+  }
+}
+
+void BeforeStopping() {
+  if (!task.is_root() || IsFailing() || ThisTest().role != kTest || ThisTest().has_other_seeds == 0) return;
+  const RandomnessUsed in_test = TakeRandomnessUsed();
+  if ((in_test.gave_unknown_seed && BootHadItsSeed()) || HaveSeedsRunAlike(in_test) || !HasSeedArrived(in_test)) {
+    Warn(kSeedsRanAlike, abi::Warn::Kind::kSeeds);
   }
 }
 

@@ -10,4 +10,7 @@ void BeforeSimulating();
 // When a test or a boot exits with status 0. Fails it if that would hide a limit or a seed that had no effect.
 void BeforePassing();
 
+// When a task exits with another status, or aborts. Its list may excuse that, so this tells the node of such seeds.
+void BeforeStopping();
+
 }  // namespace tine::guest

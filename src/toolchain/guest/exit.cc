@@ -151,6 +151,7 @@ void OnFault() { FailTask(""); }
 
 void ExitWithStatus(int status) {
   if (status != 0 || IsFailing() || HasAborted()) {
+    BeforeStopping();
     const int low_byte = status & 0xFF;
     Fail("exit with status " + NumberText(status), low_byte == 0 ? status : low_byte);
   }

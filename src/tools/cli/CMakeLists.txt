@@ -1,5 +1,6 @@
 add_executable(tine
   backup.cc
+  baseline.cc
   bin_commands.cc
   cause_text.cc
   cluster_change_commands.cc
@@ -17,11 +18,13 @@ add_executable(tine
   folder_changes.cc
   folder_delivery.cc
   folder_plan.cc
+  history_command.cc
   image_command.cc
   inspect_commands.cc
   job.cc
   job_commands.cc
   json_log.cc
+  labels.cc list_waivers.cc
   list_command.cc
   list_compiler.cc
   list_file.cc

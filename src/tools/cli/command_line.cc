@@ -93,6 +93,11 @@ CLI::Option* AddNightOption(CLI::App& command, std::string& night, const std::st
   });
 }
 
+void AddBaselineOption(CLI::App& command, std::optional<std::string>& baseline) {
+  command.add_option("--baseline", baseline, "Judge which failures are new by that, and not by the job's last run")
+      ->type_name("RUN|NIGHT");
+}
+
 void AddRunOrNight(CLI::App& command, std::string& run, std::string& night) {
   AddRunArgument(command, run);
   command.get_option("RUN")->required(false);

@@ -41,6 +41,8 @@ CLI::Option* AddClusterOption(CLI::App& command, std::string& folder);
 void AddRunArgument(CLI::App& command, std::string& run);
 // Adds --night NAME.
 CLI::Option* AddNightOption(CLI::App& command, std::string& night, const std::string& description);
+// Adds --baseline RUN|NIGHT.
+void AddBaselineOption(CLI::App& command, std::optional<std::string>& baseline);
 // Adds RUN and --night, of which the action must check that it has one.
 void AddRunOrNight(CLI::App& command, std::string& run, std::string& night);
 Result<> CheckRunOrNight(const std::string& run, const std::string& night);
@@ -66,6 +68,7 @@ void AddDashboardCommand(CommandLine& command_line);
 void AddDebugCommand(CommandLine& command_line);
 void AddDoctorCommand(CommandLine& command_line);
 void AddExportCommands(CommandLine& command_line);
+void AddHistoryCommand(CommandLine& command_line);
 void AddImageCommand(CommandLine& command_line);
 void AddInspectCommands(CommandLine& command_line);
 void AddJobCommands(CommandLine& command_line);

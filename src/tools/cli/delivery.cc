@@ -35,15 +35,16 @@ Result<> WriteJunitFile(const fs::path& path, const FillFile& write_suites) {
 
 // They are read only if they will be shown.
 Result<RunTests> ReadTests(RunService& service, const Manifest& manifest, const Destinations& destinations,
-                           BlobSource& blobs) {
+                           BlobSource& blobs, bool is_alone) {
   if (!manifest.spec.job.tests && destinations.junit_file.empty()) return RunTests();
   const RunRecord& record = manifest.record;
   const bool is_only_counted = record.status == RunStatus::kOk && record.failed_step_count == 0 &&
-                               record.warnings.empty() && destinations.junit_file.empty();
+                               record.warnings.empty() && !manifest.spec.has_waivers && destinations.junit_file.empty();
   if (const std::uint32_t count = manifest.spec.test_count; count > 0 && is_only_counted) {
     return RunTests{manifest.Summary(), {TestCase{TaskId::Root().Child(0), count}}};
   }
   RunTests run{manifest.Summary(), TRY(ListTestCases(manifest, blobs))};
+  destinations.baseline.Apply(run.run, is_alone);
   std::ignore = MarkNewFailures(service, {&run, 1});  // A result must not depend on other runs being at hand.
   return run;
 }
@@ -66,6 +67,7 @@ void SaySummary(const RunTests& run, const std::string& cluster, Console& consol
   if (groups.size() > kMostGroups) {
     console.Say(fmt::format("and {}; {}", Counted(groups.size() - kMostGroups, "other error"), see));
   }
+  for (const std::string& line : DescribeWaivers(run.tests)) console.Say(line);
   if (const std::string names = NameUnfinished(run.tests); !names.empty()) console.Say(names);
   console.Say(CountTests(run.tests));
 }
@@ -125,6 +127,25 @@ ExitCode ExitCodeFor(RunStatus status) {
   }
 }
 
+// The same, but by --fail-on. Only a list's failures can be old, since another root may have failed for itself too.
+ExitCode ExitCodeFor(const Manifest& manifest, const RunTests& run, const Destinations& destinations,
+                     Console& console) {
+  const RunStatus status = manifest.record.status;
+  if (status != RunStatus::kFailed || destinations.fail_on != "new") return ExitCodeFor(status);
+  const auto is_no_news = [](const TestCase& test) {
+    return !test.error && (!test.failure || test.novelty == Novelty::kOld);
+  };
+  const auto is_unjudged = [](const TestCase& test) { return test.failure && test.novelty == Novelty::kUnknown; };
+  if (manifest.spec.job.tests && std::ranges::all_of(run.tests, is_no_news)) {
+    console.Say("tine: no failure is new, so with --fail-on new this counts as a success");
+    return ExitCode::kOk;
+  }
+  if (!manifest.spec.job.tests || std::ranges::any_of(run.tests, is_unjudged)) {
+    console.Say("tine: some failures have no earlier test to be compared with, so they count as new; see --baseline");
+  }
+  return ExitCode::kFailed;
+}
+
 // One run at a time, since a night's records may not fit in memory together.
 struct NightDelivery {
   RunService& service;
@@ -147,7 +168,7 @@ struct NightDelivery {
     const Manifest manifest = TRY(service.Wait(id, {.on_progress = WatchOn(console).on_progress}));
     const RunRecord& record = manifest.record;
     const std::shared_ptr<BlobSource> blobs = TRY(service.OpenBlobs(manifest));
-    const RunTests run = TRY(ReadTests(service, manifest, destinations, *blobs));
+    const RunTests run = TRY(ReadTests(service, manifest, destinations, *blobs, /*is_alone=*/false));
     console.Say(fmt::format("{}{}'s {}:", results.empty() ? "" : "\n", OneLine(manifest.spec.user),
                             OneLine(manifest.spec.name)));
     TRY(SayWhatHappened(manifest, run, cluster, *blobs, console));
@@ -158,7 +179,7 @@ struct NightDelivery {
     if (!destinations.out_folder.empty()) TRY(WriteOutputsOf(manifest, *blobs));
     results.push_back(ResultJson(manifest));
     ok_count += record.status == RunStatus::kOk;
-    code = std::max(code, ExitCodeFor(record.status));
+    code = std::max(code, ExitCodeFor(manifest, run, destinations, console));
     return {};
   }
 
@@ -211,7 +232,7 @@ Result<ExitCode> Deliver(RunService& service, const std::string& cluster, const 
   const RunRecord& record = manifest.record;
   const std::shared_ptr<BlobSource> blobs = TRY(service.OpenBlobs(manifest));
   TRY(console.PrintRestOfJobText(record, *blobs));
-  const RunTests run = TRY(ReadTests(service, manifest, destinations, *blobs));
+  const RunTests run = TRY(ReadTests(service, manifest, destinations, *blobs, /*is_alone=*/true));
   for (const Warning& warning : record.warnings) {
     console.Say(fmt::format("tine: warning: {}: {}", NameTask(warning.task, run.tests), OneLine(warning.text)));
   }
@@ -221,10 +242,11 @@ Result<ExitCode> Deliver(RunService& service, const std::string& cluster, const 
   if (NeedsCause(manifest, run) && !destinations.no_backtrace) {
     console.Say(LocateCause(service, manifest, cluster, memory_bytes));
   }
+  const ExitCode code = ExitCodeFor(manifest, run, destinations, console);
   console.Say(console.Paint(abi::Stream::kStderr, record.status, DescribeOutcome(manifest)));
   TRY(written);
   TRY(console.status());
-  return ExitCodeFor(record.status);
+  return code;
 }
 
 Result<ExitCode> DeliverNight(RunService& service, const std::string& cluster, std::span<const RunSummary> runs,

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "tools/cli/baseline.h"
 #include "tools/cli/console.h"
 #include "tools/cli/exit_code.h"
 #include "tools/client/run_service.h"
@@ -19,6 +20,8 @@ struct Destinations {
   std::shared_ptr<Mirrors> mirrors;  // In `out_folder`. May be null.
   // The job's own, which may lie there too. Empty unless this command made the job.
   std::vector<std::filesystem::path> source_paths;
+  Baseline baseline;
+  std::string fail_on = "any";  // Or "new".
 };
 
 // For a command that has been checked. Makes the folders that they need, so that a bad path is found before the run

@@ -15,8 +15,11 @@
 #include "runs/run/log_by_name.h"
 #include "runs/run/replay_name.h"
 #include "runs/run/run_id.h"
+#include "tools/cli/baseline.h"
 #include "tools/cli/environment_flag.h"
+#include "tools/cli/labels.h"
 #include "tools/cli/list_kinds.h"
+#include "tools/cli/list_waivers.h"
 #include "tools/cli/named_paths.h"
 #include "tools/cli/open_service.h"
 #include "tools/cli/provenance.h"
@@ -36,6 +39,7 @@ Result<> CheckProgram(const fs::path& path, const FileRef& file, BlobSource& sou
   const bool has_variables = !flags.environment.empty() || (list && list->HasVariables());
   if (verdict && list) verdict = CheckRulesHaveLists(descriptor->rules_version);
   if (verdict && has_variables) verdict = CheckRulesHaveVariables(descriptor->rules_version);
+  if (verdict && list && PardonsAny(*list)) verdict = CheckRulesHaveWaivers(descriptor->rules_version);
   if (verdict && list && list->HasCommands() && descriptor->rules_version < kRulesOfCommands) {
     verdict = Fail(ErrorKind::kBadInput, "the program was built before a list could have commands; build it again");
   }
@@ -83,7 +87,9 @@ Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
   RunSpec& spec = job.spec_;
   spec.name = flags.name.empty() ? DefaultNameOf(flags) : flags.name;
   spec.night = flags.night;
+  spec.labels = TRY(ParseLabels(flags.labels));
   TRY(spec.CheckName());
+  const Baseline baseline = TRY(Baseline::Find(saved_runs, flags.baseline));
   spec.user = UserName();
   spec.priority = flags.priority;
   spec.trail_bytes = flags.trail_bytes;
@@ -114,6 +120,9 @@ Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
   spec.job.submitters_variables = DigestOwnEnvironment();
   if (flags.stack_bytes) spec.job.stack_bytes = (*flags.stack_bytes + abi::kMiB - 1) / abi::kMiB * abi::kMiB;
   spec.provenance = ProvenanceOf(flags, job.source_paths_);
+  RunSummary summary = RunSummary::Of({}, spec, RunStatus::kQueued, /*acknowledged=*/false, {});
+  baseline.Apply(summary, /*is_alone=*/true);
+  spec.baseline = summary.baseline;
   return job;
 }
 
@@ -172,6 +181,7 @@ Result<> Job::AddTests(ListFile file, const JobFlags& flags, RunService& saved_r
   const TestList list = TRY(CompileList(file, choice, spec_.job.seed, spec_.job.inputs,
                                         std::bind_front(&Job::AddFile, this), images_.emplace(flags.destinations)));
   spec_.test_count = list.tests.size();
+  spec_.has_waivers = std::ranges::any_of(list.setups, [](const TestSetup& setup) { return !setup.waivers.empty(); });
   const auto blobs = std::make_shared<MemoryBlobs>();
   TRY(AddTestList(list, *blobs, spec_.job));
   other_files_.emplace_back(*spec_.job.tests, blobs);

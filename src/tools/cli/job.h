@@ -27,6 +27,8 @@ struct JobFlags {
   std::optional<std::string> failed_in;  // A run.
   std::string name;
   std::string night;
+  std::vector<std::string> labels;      // NAME=VALUE.
+  std::optional<std::string> baseline;  // A run or a night.
   std::int32_t priority = 0;
   std::optional<double> timeout_seconds;
   bool verify = false;

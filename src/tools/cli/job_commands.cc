@@ -141,10 +141,11 @@ Result<Manifest> AwaitWhatIsWanted(RunService& service, RunId run, const Destina
   return service.Wait(run, WatchOn(console));  // The refusal counts them all.
 }
 
-Result<ExitCode> Wait(const Flags& flags) {
+Result<ExitCode> Wait(Flags flags) {
   TRY(DiscardEarlierReports(flags.destinations, flags.job));
   TRY(CheckRunOrNight(flags.run, flags.night));
   const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster));
+  flags.destinations.baseline = TRY(Baseline::Find(*service, flags.job.baseline));
   if (!flags.night.empty()) return WaitForNight(*service, flags);
   const RunId run = TRY(ResolveRun(*service, flags.run));
   TRY(PrepareDestinations(flags.destinations));
@@ -199,6 +200,10 @@ void AddJobOptions(CLI::App& command, Flags& flags) {
   command.add_option("--name", job.name,
                      "Shown by `tine ls`, and matches a job from night to night; by default the program's");
   AddNightOption(command, job.night, "Group it with other runs, for ls, wait, cancel and export");
+  command.add_option("--label", job.labels, "Kept with the run, such as commit=7f3a9c; it may be given again")
+      ->type_name("NAME=VALUE")
+      ->allow_extra_args(false);
+  AddBaselineOption(command, job.baseline);
   command.add_option("--priority", job.priority, "Among your own runs on a cluster, higher goes first; by default 0")
       ->type_name("N")
       ->check(CLI::Range(-kMaxPriority, kMaxPriority));
@@ -226,6 +231,11 @@ void AddDestinationOptions(CLI::App& command, Destinations& destinations) {
   command
       .add_option("--junit", destinations.junit_file, "Write one JUnit test case for each test, or child of the root")
       ->type_name("FILE");
+  // It lets CI pass a change while older failures are open; there is no gain to measure. It is off because a failure
+  // should fail the command. Give it in a gate before a merge, with --baseline. See journal/waivers.md.
+  command.add_option("--fail-on", destinations.fail_on, "With new, exit with 0 if the baseline had every failure too")
+      ->type_name("any|new")
+      ->check(CLI::IsMember({"any", "new"}).description(""));
   // It gains up to 5 s after a failure or a conflict; the usual gain was not measured. It is off because the source
   // lines are what one wants next. Turn it on in a script that reads only the result. See journal/debugger.md.
   command.add_flag("--no-backtrace", destinations.no_backtrace,
@@ -255,6 +265,7 @@ void AddJobCommands(CommandLine& command_line) {
   CLI::App& wait = add("wait", "Wait for a run, or fetch a finished one, and print its text", Wait);
   AddRunOrNight(wait, flags->run, flags->night);
   AddDestinationOptions(wait, flags->destinations);
+  AddBaselineOption(wait, flags->job.baseline);
   wait.add_option("--only", flags->destinations.only, "Write only the files whose test, folder or name matches this")
       ->type_name("GLOB")
       ->needs("--out");

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "runs/run/run_id.h"
+#include "tools/cli/baseline.h"
 #include "tools/cli/command_line.h"
 #include "tools/cli/console.h"
 #include "tools/cli/open_service.h"
@@ -27,6 +28,7 @@ struct Flags {
   std::optional<std::string> since;
   std::string user;
   std::string night;
+  std::optional<std::string> baseline;
   bool failed = false;
   bool json = false;
 };
@@ -53,6 +55,9 @@ std::string Title(const RunSummary& run, const TestCases& tests, bool is_unread)
   if (run.test_count > 0) notes.push_back(Counted(run.test_count, "test"));
   if (run.test_count > 0 && failed > 0) notes.push_back(fmt::format("{} failed", failed));
   if (run.test_count > 0 && is_unread) notes.emplace_back("verdicts unknown");
+  const auto waived = std::ranges::count(tests, TestVerdict::kWaived, &TestCase::verdict);
+  if (waived > 0) notes.push_back(fmt::format("{} waived", waived));
+  if (!run.labels.empty()) notes.push_back(DescribeLabels(run.labels));
   if (!run.choice.empty()) notes.push_back(run.choice);
   if (!run.night.empty()) notes.push_back("--night " + run.night);
   return OneLine(notes.empty() ? run.name : fmt::format("{} ({})", run.name, fmt::join(notes, ", ")));
@@ -128,7 +133,8 @@ bool HasGone(RunService& service, RunId run, std::optional<Result<std::vector<Ru
   return *listed_again && std::ranges::count(**listed_again, run, &RunSummary::id) == 0;
 }
 
-Findings ReadFailures(RunService& service, std::span<const RunSummary> runs, const Flags& flags, Console& console) {
+Findings ReadFailures(RunService& service, std::span<const RunSummary> runs, const Baseline& baseline,
+                      const Flags& flags, Console& console) {
   constexpr unsigned kMostUnavailable = 3;  // Each may have taken many seconds.
   std::vector<std::optional<Result<RunTests>>> read(runs.size());
   std::vector<std::string> warnings(runs.size());
@@ -156,6 +162,7 @@ Findings ReadFailures(RunService& service, std::span<const RunSummary> runs, con
     found.unread.insert(run.id);
   }
   if (flags.failed) std::erase_if(found.runs, [&](const RunTests& one) { return !found.HasGoneWrong(one); });
+  for (RunTests& one : found.runs) baseline.Apply(one.run, /*is_alone=*/false);
   const Result<> marked = unavailable < kMostUnavailable
                               ? MarkNewFailures(service, found.runs)
                               : Fail(ErrorKind::kUnavailable, "too many runs cannot be read");
@@ -193,6 +200,9 @@ std::string Report(const Findings& found, const Flags& flags, const Console& con
   for (const TestGroup& group : GroupFailedTests(failures)) text += Describe(group, flags, console);
   for (const FailureGroup& group : GroupFailures(untold)) text += Describe(group, flags, console);
   for (const auto& [run, tests, time_left] : failures) {
+    for (const std::string& line : DescribeWaivers(tests)) {
+      text += fmt::format("\n{}, {}, has {}\n", ToString(run.id), Whose(run), line);
+    }
     const std::string names = NameUnfinished(tests);
     if (!names.empty()) text += fmt::format("\n{}, {}, left {}\n", ToString(run.id), Whose(run), names);
     if (found.unread.contains(run.id)) {
@@ -224,6 +234,7 @@ Result<ExitCode> List(const Flags& flags) {
   const std::string age = flags.since.value_or(flags.json || !flags.night.empty() ? "all" : "24h");
   const RunFilter filter{TRY(ParseSince(age)), flags.user, flags.night};
   const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster));
+  const Baseline baseline = TRY(Baseline::Find(*service, flags.baseline));
   RunService::Listing listing =
       TRY(service->ListSome({.since = filter.since, .user = filter.user, .night = filter.night}));
   const std::vector<RunSummary> all = RunFilter{.user = flags.user}.Apply(std::move(listing.runs));
@@ -231,7 +242,8 @@ Result<ExitCode> List(const Flags& flags) {
   const std::size_t older = flags.night.empty() ? listing.left_out + all.size() - runs.size() : 0;
 
   Console console;
-  const Findings found = flags.json && !flags.failed ? Findings() : ReadFailures(*service, runs, flags, console);
+  const Findings found =
+      flags.json && !flags.failed ? Findings() : ReadFailures(*service, runs, baseline, flags, console);
   if (flags.json) {
     console.Print(kStdout, Dump(flags.failed ? ReportJson(found) : RunsJson(runs), 2));
   } else {
@@ -258,6 +270,7 @@ void AddListCommand(CommandLine& command_line) {
       ->type_name("AGE");
   command.add_option("--user", flags->user, "Only that user's")->type_name("NAME");
   AddNightOption(command, flags->night, "Only those that were submitted with this --night, however old");
+  AddBaselineOption(command, flags->baseline);
   command.add_flag("--failed", flags->failed, "Only those that went wrong, and every one of them");
   command.add_flag("--json", flags->json, "As a JSON array, oldest first");
   AddClusterOption(command, flags->cluster);

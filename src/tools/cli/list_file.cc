@@ -11,6 +11,7 @@
 #include "execute/task/pass_pattern.h"
 #include "execute/task/variables.h"
 #include "tools/cli/list_kinds.h"
+#include "tools/cli/list_waivers.h"
 
 namespace tine {
 namespace {
@@ -169,6 +170,7 @@ const std::map<std::string_view, std::string_view>& Examples() {
       {"cost", "cost = 120"},
       {"cpus", "cpus = 4"},
       {"env", R"(env = { SUITE = "floating", SEED = "{seed}" })"},
+      {"excuse", R"(excuse = 'tb.sv:\d+: Verilog \$stop')"},
       {"expect", R"(expect = { "signature.txt" = "golden/add.txt" })"},
       {"fail", R"(fail = "MISMATCH|TIMEOUT")"},
       {"files", R"(files = { "program.hex" = "tests/add.hex" })"},
@@ -207,6 +209,7 @@ Result<> Set(std::string_view key, const Value& value, ListFile::Section& sectio
   if (key == "cost") setup.cost_seconds = TRY(value.Seconds(0));
   if (key == "cpus") section.command.cpus = TRY(value.Whole(1, CommandSetup::kMostCpus));
   if (key == "env") setup.environment = TRY(value.Environment());
+  if (key == "excuse") setup.excuse = TRY(value.Pattern(CheckErrorPattern));
   if (key == "expect") section.expect = std::make_shared<std::vector<ListFile::NamedPath>>(TRY(value.Paths()));
   if (key == "fail") setup.fail = TRY(value.Pattern(CheckPattern));
   if (key == "files") section.files = TRY(value.Paths());
@@ -230,7 +233,7 @@ Result<> ReadSection(const toml::table& table, ListFile::Section& section, ListF
   const bool is_top = &section == &file.top;
   section.line = (table.contains("name") ? *table.get("name") : table).source().begin.line;
   for (const auto& [key, node] : table) {
-    if (is_top && key == "test") continue;
+    if (is_top && (key == "test" || key == "waive")) continue;
     const std::uint32_t line = key.source().begin.line;
     const auto example = Examples().find(key.str());
     if (example == Examples().end()) {
@@ -271,6 +274,7 @@ Result<ListFile> ListFile::Read(const std::filesystem::path& path) {
     TRY(ReadSection(*test.as_table(), section, file));
     TRY(file.CheckSize(section.line, bytes += Encode(section.setup, section.command).size()));
   }
+  TRY(ReadWaivers(toml.root(), file));
   TRY(CheckKindsOfKeys(file));
   return file;
 }

@@ -94,6 +94,7 @@ ExitCode Main(int argc, char** argv) {
   AddImageCommand(command_line);
   AddListCommand(command_line);
   AddTestsCommand(command_line);
+  AddHistoryCommand(command_line);
   AddDashboardCommand(command_line);
   AddSavedRunCommands(command_line);
   AddBinCommands(command_line);

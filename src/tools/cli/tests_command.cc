@@ -1,4 +1,5 @@
 // `tine tests`.
+#include "tools/cli/baseline.h"
 #include "tools/cli/command_line.h"
 #include "tools/cli/console.h"
 #include "tools/cli/open_service.h"
@@ -15,11 +16,14 @@ using abi::Stream::kStdout;
 struct Flags {
   std::string cluster;
   std::string run;
+  std::optional<std::string> baseline;
   bool json = false;
 };
 
 std::string NoteOn(const TestCase& test) {
   if (test.running_for) return "for " + DescribeDuration(*test.running_for);
+  if (test.waived) return OneLine(fmt::format("{}: {}", test.waived->reason, FirstErrorOf(test)));
+  if (!test.unneeded_waiver.empty()) return "no longer needs its waiver: " + OneLine(test.unneeded_waiver);
   return (test.is_new() ? "new: " : "") + OneLine(FirstErrorOf(test));
 }
 
@@ -45,11 +49,17 @@ Result<ExitCode> ListTests(const Flags& flags) {
   const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster));
   const LiveRun live = TRY(ReadLiveRun(*service, TRY(ResolveRun(*service, flags.run))));
   RunTests run = TRY(ReadCurrentTests(*service, live));
+  TRY(Baseline::Find(*service, flags.baseline)).Apply(run.run, /*is_alone=*/true);
   Console console;
   if (live.may_have_gone_back()) console.Say(WarnOfNewLead(run.run.id));
   if (flags.json) {
     std::string lines;
-    for (const TestCase& test : run.tests) lines += Dump(TestJson(test));
+    if (flags.baseline) TRY(MarkNewFailures(*service, {&run, 1}));
+    Signatures signatures;
+    if (flags.baseline) AddFirstErrors(run.tests, signatures);
+    for (const TestCase& test : run.tests) {
+      lines += Dump(flags.baseline ? MorningTestJson(test, signatures) : TestJson(test));
+    }
     console.Print(kStdout, lines);
   } else {
     CompareWithLastRun(*service, live, run);
@@ -67,6 +77,7 @@ void AddTestsCommand(CommandLine& command_line) {
   CLI::App& command = command_line.Add(command_line.root(), "tests", "List a run's tests, and how each stands",
                                        [flags] { return ListTests(*flags); });
   AddRunArgument(command, flags->run);
+  AddBaselineOption(command, flags->baseline);
   command.add_flag("--json", flags->json, "One JSON object a line");
   AddClusterOption(command, flags->cluster);
 }

@@ -380,7 +380,8 @@ class ClusterService : public RunService {
   Result<std::vector<RunSummary>> List() override { return TRY(ListSome({})).runs; }
 
   Result<Listing> ListSome(const Wanted& wanted) override {
-    const RunQuery::Recent only{wanted.since, wanted.user, wanted.id_prefix, wanted.night, wanted.last_before};
+    const RunQuery::Recent only{wanted.since,       wanted.user, wanted.id_prefix, wanted.night,
+                                wanted.last_before, {},          wanted.name};
     Listing listing;
     for (std::optional<RunId> next = RunId{}; next;) {
       // A job's earlier runs only say which failures are new, and its result must be fetched even without etcd.

@@ -104,6 +104,7 @@ class RunService {
     std::string night;  // If there is one, it may also leave out those of other nights.
     // If there are any, it may leave out all but each of these jobs' last finished runs before those times.
     std::vector<std::pair<JobKey, std::chrono::milliseconds>> last_before;
+    std::string name;  // If there is one, it may also leave out runs of other names.
   };
   struct Listing {
     std::vector<RunSummary> runs;

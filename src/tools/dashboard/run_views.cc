@@ -219,6 +219,7 @@ Result<Json> RunView(RunService& service, RunId run) {
   view["result"] = ResultJson(manifest);
   view["arguments"] = service.JobOf(manifest).value_or(JobSpec()).arguments;
   view["choice"] = manifest.spec.choice;
+  if (const auto baseline = manifest.spec.baseline; baseline > RunId{}) view["baseline"] = ToString(*baseline);
   const Result<> counted = [&]() -> Result<> {
     view["failed_tasks"] = TRY(CountFailedTasks(service, live));
     view["tests"] = TRY(TestsView(service, live));
@@ -303,7 +304,8 @@ Result<Json> TestView(RunService& service, RunId run, const TaskId& task) {
   view["word"] = test->task_word();
   view["new"] = test->is_new();
   view["verbs"] = TRY(VerbsFor(manifest, task, *blobs));
-  if (!IsFinished(manifest.record.status) && test->seed && !test->is_pending) view["verbs"].push_back("logs");
+  const bool is_listed = manifest.spec.job.tests && task.depth() == 1;
+  if (!IsFinished(manifest.record.status) && is_listed && !test->is_pending) view["verbs"].push_back("logs");
   const Result<Json> logs = LogsOf(service, manifest, task, *blobs);
   view["logs"] = logs ? *logs : Json::array({{{"name", "text"}, {"error", logs.error().message}}});
   return view;

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "runs/run/run_id.h"
+#include "tools/dashboard/history_view.h"
 #include "tools/dashboard/run_views.h"
 #include "tools/report/morning.h"
 
@@ -53,6 +54,7 @@ Result<Json> AboutRun(std::span<const std::string> words, RunService& service) {
   const std::optional<RunId> run = ParseRunId(words[1]);
   if (!run) return NoSuchRun(words[1]);
   if (words[0] == "run" && words.size() == 2) return RunView(service, *run);
+  if (words[0] == "history" && words.size() == 2) return HistoryView(service, *run, std::nullopt);
   if (words[0] == "wave") {
     TRY(service.Describe(*run));
     return Json{{"state", "failed"}, {"message", "only `tine dashboard`, from release 0.5.0 on, makes one"}};
@@ -62,6 +64,7 @@ Result<Json> AboutRun(std::span<const std::string> words, RunService& service) {
     return StepsView(service, *run, words[0] != "steps", std::strtoull(words[2].c_str(), nullptr, 10));
   }
   const std::optional<TaskId> task = TaskId::Parse(words[2]);
+  if (words[0] == "history" && task) return HistoryView(service, *run, task);
   if (words[0] == "verbs" && task) return VerbsView(service, *run, *task);
   if (words[0] == "test" && task) return TestView(service, *run, *task);
   return words[0] == "text" && task ? TextView(service, *run, *task) : NoSuchPage();

@@ -67,6 +67,12 @@ Json GroupsJson(std::span<const TestGroup> groups) {
   return list;
 }
 
+Json WaiversJson(const TestCases& tests) {
+  std::vector<std::string> lines = DescribeWaivers(tests);
+  lines.resize(std::min(lines.size(), kMostGroups));
+  return lines;
+}
+
 // For the list of runs: its groups, and all that a search should find it by, though those leave it out.
 Json FailuresJson(const RunTests& run) {
   const std::vector<TestGroup> groups = GroupFailedTests({&run, 1});
@@ -79,7 +85,10 @@ Json FailuresJson(const RunTests& run) {
   }
   Json list = GroupsJson(groups);
   for (std::size_t i = 0; i < list.size(); ++i) AddEvidence(groups[i], list[i]);
-  return {{"groups", std::move(list)}, {"words", words}, {"has_all_words", words.size() < kMostBytesOfReasons}};
+  return {{"groups", std::move(list)},
+          {"words", words},
+          {"has_all_words", words.size() < kMostBytesOfReasons},
+          {"waivers", WaiversJson(run.tests)}};
 }
 
 // One string, which takes a fraction of the memory of arrays. Each line has a test's fields, between tabs.
@@ -135,6 +144,7 @@ Result<Json> TestsView(RunService& service, const LiveRun& live) {
   if (run.tests.empty()) return Json();
   return Json{{"rows", RowsOf(run.tests)},
               {"groups", GroupsJson(GroupFailedTests({&run, 1}))},
+              {"waivers", WaiversJson(run.tests)},
               {"seconds_left", SecondsLeft(run)}};
 }
 

@@ -64,6 +64,7 @@ Json ResultJson(const Manifest& manifest) {
   }
   return {{"run", ToString(manifest.id)},
           {"name", manifest.spec.name},
+          {"labels", manifest.spec.labels},
           {"seed", manifest.spec.job.seed},
           {"status", ToString(record.status)},
           {"exit_code", is_answer ? Json(record.exit_code) : Json()},
@@ -92,6 +93,7 @@ Json RunJson(const RunSummary& run) {
           {"name", run.name},
           {"user", run.user},
           {"night", TextOrNull(run.night)},
+          {"labels", run.labels},
           {"priority", run.priority},
           {"submitted", fmt::format("{:%FT%TZ}", fmt::gmtime(run.submit_time / 1s))},
           {"status", ToString(run.status)},
@@ -116,12 +118,16 @@ Json RunsJson(std::span<const RunSummary> runs) {
 }
 
 Json TestJson(const TestCase& test) {
-  return {{"name", test.label()},
-          {"task", test.task.ToString()},
-          {"seed", test.seed ? Json(*test.seed) : Json()},
-          {"verdict", ToString(test.verdict())},
-          {"reason", TextOrNull(test.reason())},
-          {"cpu_seconds", test.cpu_time ? Json(*test.cpu_time / Seconds(1)) : Json()}};
+  Json json = {{"name", test.label()},
+               {"task", test.task.ToString()},
+               {"seed", test.seed ? Json(*test.seed) : Json()},
+               {"verdict", ToString(test.verdict())},
+               {"reason", TextOrNull(test.reason())},
+               {"cpu_seconds", test.cpu_time ? Json(*test.cpu_time / Seconds(1)) : Json()}};
+  if (test.waived) json["waiver"] = test.waived->reason;
+  if (!test.unneeded_waiver.empty()) json["unneeded_waiver"] = test.unneeded_waiver;
+  if (test.is_repeat) json["repeat"] = true;
+  return json;
 }
 
 Json MorningTestJson(const TestCase& test, const Signatures& signatures) {

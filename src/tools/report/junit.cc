@@ -6,7 +6,7 @@
 #include "execute/task/test_list.h"
 #include "runs/run/run_id.h"
 #include "tools/report/json.h"
-#include "tools/report/test_groups.h"
+#include "tools/report/test_text.h"
 
 namespace tine {
 namespace {
@@ -113,9 +113,14 @@ void WriteProperties(std::ostream& xml, std::string_view indent,
 void WriteVerdict(std::ostream& xml, const TestCase& test, const Signatures& signatures, const std::string& where) {
   WriteProperties(xml, "      ",
                   {{"seed", test.seed ? std::to_string(*test.seed) : ""},
-                   {"new", test.novelty == Novelty::kUnknown ? "" : fmt::to_string(test.is_new())}});
+                   {"new", test.novelty == Novelty::kUnknown ? "" : fmt::to_string(test.is_new())},
+                   {"unneeded_waiver", test.unneeded_waiver}});
   if (test.is_green()) return;
   const std::string advice = XmlText("to look: tine debug " + where, /*is_attribute=*/false);
+  if (test.waived) {
+    xml << fmt::format("      <skipped message=\"waived: {}\">{}\n{}</skipped>\n", XmlText(test.waived->reason),
+                       XmlText(test.waived->failure, /*is_attribute=*/false), advice);
+  }
   if (test.failure) {
     xml << fmt::format("      <failure message=\"{}\" type=\"{}\">{}{}</failure>\n", XmlText(*test.failure),
                        XmlText(signatures.Of(FirstErrorOf(test))),
@@ -130,24 +135,26 @@ Result<> WriteJunitSuite(const Manifest& manifest, const std::string& suite, con
                          std::string_view cluster_flag, BlobSource& blobs, std::ostream& xml) {
   const RunRecord& record = manifest.record;
   const std::string name = suite.empty() ? ToString(manifest.id) : XmlText(suite);
+  const auto waived = std::ranges::count(cases, TestVerdict::kWaived, &TestCase::verdict);
 
-  xml << fmt::format("  <testsuite name=\"{}\" tests=\"{}\" failures=\"{}\" errors=\"{}\" time=\"{:.3f}\">\n", name,
-                     cases.size(),
-                     std::ranges::count_if(cases, [](const TestCase& test) { return test.failure.has_value(); }),
-                     std::ranges::count_if(cases, [](const TestCase& test) { return test.error.has_value(); }),
-                     Seconds(record.stats.wall_time).count());
+  xml << fmt::format(
+      "  <testsuite name=\"{}\" tests=\"{}\" failures=\"{}\" errors=\"{}\"{} time=\"{:.3f}\">\n", name, cases.size(),
+      std::ranges::count_if(cases, [](const TestCase& test) { return test.failure.has_value(); }),
+      std::ranges::count_if(cases, [](const TestCase& test) { return test.error.has_value(); }),
+      waived == 0 ? "" : fmt::format(" skipped=\"{}\"", waived), Seconds(record.stats.wall_time).count());
   WriteProperties(xml, "    ",
                   {{"run", ToString(manifest.id)},
                    {"seed", std::to_string(manifest.spec.job.seed)},
                    {"status", std::string(ToString(record.status))},
                    {"reason", record.reason},
-                   {"night", manifest.spec.night}});
+                   {"night", manifest.spec.night},
+                   {"labels", DescribeLabels(manifest.spec.labels)}});
   Signatures signatures;
   AddFirstErrors(cases, signatures);
   FileCursor out(blobs, record.stdout_text);
   FileCursor err(blobs, record.stderr_text);
   for (const TestCase& test : cases) {
-    const bool is_empty = test.is_green() && test.text.empty() && !test.seed;
+    const bool is_empty = test.is_green() && test.text.empty() && !test.seed && test.unneeded_waiver.empty();
     xml << fmt::format("    <testcase classname=\"{}\" name=\"{}\"{}{}>\n", name, XmlText(test.label()),
                        test.cpu_time ? fmt::format(" time=\"{:.3f}\"", Seconds(*test.cpu_time).count()) : "",
                        is_empty ? " /" : "");

@@ -22,7 +22,7 @@ void AddStates(std::vector<ChildState> states, bool is_list, TestCases& tests) {
     test->is_pending = !state.has_ended;
     test->running_for = state.has_ended ? std::nullopt : std::optional(state.time.value_or(0s));
     if (state.has_ended) test->cpu_time = state.time;
-    test->failure = std::move(state.failure);
+    test->SetFailure(std::move(state.failure));
     test->is_reason_partial = test->failure && !is_list;
     test->timed_out = state.timed_out;
   }
@@ -34,7 +34,7 @@ void HoldBack(std::span<const std::uint32_t> unsaved, TestCases& tests) {
     if (test.is_pending || !std::ranges::binary_search(unsaved, test.task.number())) continue;
     test.is_pending = true;
     test.running_for = std::exchange(test.cpu_time, std::nullopt).value_or(0s);
-    test.failure.reset();
+    test.SetFailure(std::nullopt);
   }
 }
 

@@ -124,24 +124,54 @@ TestCase CaseOfRoot(const RunRecord& record) {
   return {.task = TaskId::Root(), .failure = record.conflict ? DescribeCause(record) : record.cause.reason};
 }
 
+// A waiver is unneeded once all the tests that it covers have ended, and none with its error.
+void MarkUnneededWaivers(TestCases& cases) {
+  const auto visit_covered = [&](const auto& visit) {
+    for (TestCase& test : cases) {
+      if (!test.waivers) continue;
+      for (const Waiver& waiver : *test.waivers) {
+        if (waiver.Covers(test.name)) visit(test, waiver, std::tuple(waiver.test, waiver.error, waiver.reason));
+      }
+    }
+  };
+  std::set<std::tuple<std::string, std::string, std::string>> needed;
+  visit_covered([&](const TestCase& test, const Waiver& waiver, const auto& key) {
+    if (test.error || test.is_pending || (test.waived && FindWaiver({&waiver, 1}, test.name, test.reason()))) {
+      needed.insert(key);
+    }
+  });
+  visit_covered([&](TestCase& test, const Waiver& waiver, const auto& key) {
+    if (test.is_green() && !needed.contains(key)) test.unneeded_waiver = waiver.reason;
+  });
+}
+
 Result<TestCases> CasesOfList(const Manifest& manifest, BlobSource& blobs) {
   using enum TestOutcome::Verdict;
   const RunRecord& record = manifest.record;
   TestList list = TRY(ReadTestList(manifest.spec.job, blobs));
+  std::vector<std::shared_ptr<const std::vector<Waiver>>> waivers;
+  for (TestSetup& setup : list.setups) {
+    waivers.push_back(setup.waivers.empty() ? nullptr
+                                            : std::make_shared<std::vector<Waiver>>(std::move(setup.waivers)));
+  }
+  std::set<std::uint32_t> repeated_setups;
   TestCases cases;
   for (TestOutcome& outcome : TRY(ReadTestOutcomes(record, list, blobs))) {
     ListedTest& listed = list.tests[cases.size()];
     TestCase& test = cases.emplace_back(TaskId::Root().Child(cases.size()));
     test.name = std::move(listed.name);
-    test.seed = listed.seed;
+    if (!outcome.is_repeat) test.seed = listed.seed;
+    test.is_repeat = outcome.is_repeat && !repeated_setups.insert(listed.setup).second;
+    test.waivers = waivers[listed.setup];
     test.is_numbered =
         list.setups[listed.setup].has_several_seeds || test.name.ends_with(fmt::format("-{}", listed.seed));
     test.timed_out = outcome.verdict == kTimeout;
     test.is_pending = outcome.verdict == kUnfinished && !IsFinished(record.status);
     if (outcome.verdict != kUnfinished) test.cpu_time = outcome.cpu_time;
     if (outcome.verdict == kUnfinished && !test.is_pending) test.error = WhyUnfinished(outcome.reason, record);
-    if (outcome.verdict == kFailed || test.timed_out) test.failure = std::move(outcome.reason);
+    if (outcome.verdict == kFailed || test.timed_out) test.SetFailure(std::move(outcome.reason));
   }
+  MarkUnneededWaivers(cases);
   return cases;
 }
 
@@ -175,11 +205,20 @@ Result<TestCases> CasesOfForks(const RunRecord& record, BlobSource& blobs) {
 }  // namespace
 
 std::string_view ToString(TestVerdict verdict) {
-  constexpr std::array kWords = {"passed", "failed", "timeout", "running", "waiting", "unfinished"};
+  constexpr std::array kWords = {"passed", "failed", "timeout", "running", "waiting", "unfinished", "waived"};
   return kWords.at(std::to_underlying(verdict));
 }
 
+void TestCase::SetFailure(std::optional<std::string> why) {
+  failure = std::move(why);
+  waived.reset();
+  if (const Waiver* waiver = failure && waivers ? FindWaiver(*waivers, name, *failure) : nullptr) {
+    waived = {*std::exchange(failure, std::nullopt), waiver->reason};
+  }
+}
+
 TestVerdict TestCase::verdict() const {
+  if (waived) return TestVerdict::kWaived;
   if (failure) return timed_out ? TestVerdict::kTimeout : TestVerdict::kFailed;
   if (is_pending) return running_for ? TestVerdict::kRunning : TestVerdict::kWaiting;
   return error ? TestVerdict::kUnfinished : TestVerdict::kPassed;
@@ -234,7 +273,7 @@ Result<TestCases> ListTestCases(const Manifest& manifest, BlobSource& blobs) {
     for (TestCase& test : cases) test.is_left_over = !joined.contains(test.task);
   }
   // An aborted run must show an error even beside failures, since more tests might have come.
-  const auto tells = [&](const TestCase& test) { return IsAnswer(record.status) ? !test.is_green() : !!test.error; };
+  const auto tells = [&](const TestCase& test) { return test.error || (IsAnswer(record.status) && test.failure); };
   if (record.status != RunStatus::kOk && std::ranges::none_of(cases, tells)) cases.push_back(CaseOfRoot(record));
   return cases;
 }

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "execute/task/waivers.h"
 #include "runs/run/manifest.h"
 
 namespace tine {
@@ -14,7 +15,7 @@ struct Stretch {
   std::uint64_t end = 0;
 };
 
-enum class TestVerdict : std::uint8_t { kPassed, kFailed, kTimeout, kRunning, kWaiting, kUnfinished };
+enum class TestVerdict : std::uint8_t { kPassed, kFailed, kTimeout, kRunning, kWaiting, kUnfinished, kWaived };
 std::string_view ToString(TestVerdict verdict);
 
 // How a failure compares with its job's last run.
@@ -44,10 +45,22 @@ struct TestCase {
   std::optional<std::chrono::nanoseconds> running_for;
   Novelty novelty = Novelty::kUnknown;
 
-  bool is_green() const { return !failure && !error; }
+  // In place of `failure`, if its list expects that.
+  struct Waived {
+    std::string failure;
+    std::string reason;  // The waiver's.
+  };
+  std::optional<Waived> waived;
+  std::shared_ptr<const std::vector<Waiver>> waivers;  // Those of its section. May be null.
+  std::string unneeded_waiver;  // The reason of one that covers it, if it has passed and no test needed that.
+  bool is_repeat = false;       // It has passed, but only as a copy of an earlier test of its section.
+
+  // Sets `failure` or `waived`, or clears both.
+  void SetFailure(std::optional<std::string> why);
+  bool is_green() const { return !failure && !error && !waived; }
   bool is_new() const { return novelty > Novelty::kOld; }
   TestVerdict verdict() const;
-  std::string reason() const { return failure.value_or(error.value_or("")); }
+  std::string reason() const { return waived ? waived->failure : failure.value_or(error.value_or("")); }
   // What it has in common with the other seeds of its section, from night to night: "random-". Or else its name.
   std::string_view section() const;
   // Its name, or else its id.

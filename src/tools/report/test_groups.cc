@@ -24,8 +24,10 @@ Result<TestCases> ReadEndedTests(RunService& service, const RunSummary& run) {
 // Compares one run's failures with its job's earlier runs, from the last one backwards.
 class Comparison {
  public:
-  explicit Comparison(RunTests& run) : job_(run.run.job_key()), back_to_(run.run.submit_time) {
+  explicit Comparison(RunTests& run)
+      : job_(run.run.job_key()), back_to_(run.run.submit_time), own_(run.run.id), baseline_(run.run.baseline) {
     for (TestCase& test : run.tests) {
+      test.novelty = Novelty::kUnknown;
       if (test.failure && !test.name.empty() && !test.is_reason_partial) open_.push_back(&test);
     }
     if (!open_.empty()) AddFirstErrors(run.tests, signatures_);
@@ -38,13 +40,21 @@ class Comparison {
   void PassOver(const RunSummary& run) { back_to_ = run.submit_time; }
   void Stop() { open_.clear(); }
 
+  // If the run has a baseline, this is all that it needs. One that has been removed or hidden tells nothing.
+  Result<> UseBaseline(RunService& service) {
+    if (!baseline_ || is_done()) return {};
+    const Result<> added = *baseline_ == RunId{} || *baseline_ == own_ ? Result<>() : AddRun(service, *baseline_);
+    Stop();
+    return added || added.error().kind == ErrorKind::kUnavailable ? added : Result<>();
+  }
+
   void Add(const RunSummary& run, const TestCases& tests) {
     back_to_ = run.submit_time;
     AddFirstErrors(tests, signatures_);
     std::unordered_map<std::string_view, Earlier> by_section;
     for (const TestCase* test : open_) by_section[test->section()];
     for (const TestCase& test : tests) {
-      const std::string* error = test.failure ? &*errors_.insert(SignatureFor(test)).first : nullptr;
+      const std::string* error = test.failure || test.waived ? &*errors_.insert(SignatureFor(test)).first : nullptr;
       const auto earlier = by_section.find(test.section());
       if (earlier == by_section.end()) continue;
       earlier->second.was_there = true;
@@ -71,10 +81,18 @@ class Comparison {
     std::set<std::string_view> errors;
   };
 
+  Result<> AddRun(RunService& service, RunId id) {
+    const RunSummary run = TRY(service.Describe(id)).Summary();
+    if (run.has_named_tests()) Add(run, TRY(ReadEndedTests(service, run)));
+    return {};
+  }
+
   std::string SignatureFor(const TestCase& test) const { return signatures_.Of(FirstErrorOf(test)); }
 
   JobKey job_;
   LastRuns::Time back_to_;
+  RunId own_;
+  std::optional<RunId> baseline_;
   std::vector<TestCase*> open_;
   Signatures signatures_;
   std::unordered_set<std::string> errors_;  // Of all the runs that have been added.
@@ -84,12 +102,12 @@ class Comparison {
 
 bool MayHaveUnpassedTests(const RunSummary& run) {
   if (!IsFinished(run.status) || !run.has_named_tests()) return false;
-  return run.status != RunStatus::kOk || (run.test_count == 0 && run.gist.failed_tasks > 0);
+  return run.status != RunStatus::kOk || run.has_waivers || (run.test_count == 0 && run.gist.failed_tasks > 0);
 }
 
 Result<RunTests> ReadUnpassedTests(RunService& service, const RunSummary& run) {
   TestCases tests = TRY(ReadEndedTests(service, run));
-  std::erase_if(tests, [](const TestCase& test) { return test.is_green(); });
+  std::erase_if(tests, [](const TestCase& test) { return test.is_green() && test.unneeded_waiver.empty(); });
   return RunTests{run, std::move(tests)};
 }
 
@@ -108,6 +126,7 @@ const RunSummary* LastRuns::Find(JobKey job, Time before) const {
 
 Result<> MarkNewFailures(RunService& service, std::span<RunTests> runs) {
   std::list<Comparison> open(runs.begin(), runs.end());
+  for (Comparison& one : open) TRY(one.UseBaseline(service));
   for (unsigned back = 0; back < kMostRunsBack; ++back) {
     open.remove_if([](const Comparison& one) { return one.is_done(); });
     if (open.empty()) break;
@@ -166,7 +185,7 @@ std::string FirstErrorOf(const TestCase& test) {
 
 void AddFirstErrors(const TestCases& tests, Signatures& signatures) {
   for (const TestCase& test : tests) {
-    if (test.failure) signatures.Add(FirstErrorOf(test));
+    if (test.failure || test.waived) signatures.Add(FirstErrorOf(test));
   }
 }
 

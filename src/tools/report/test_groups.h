@@ -16,7 +16,7 @@ struct RunTests {
 
 // Whether it has ended, and has tests with names, of which some may not have passed. A run that is ok can have.
 bool MayHaveUnpassedTests(const RunSummary& run);
-// Only those.
+// Only those, and any that no longer need their waivers.
 Result<RunTests> ReadUnpassedTests(RunService& service, const RunSummary& run);
 
 // Some jobs' last finished runs before some times.
@@ -32,8 +32,8 @@ class LastRuns {
   std::map<std::pair<JobKey, Time>, RunSummary, std::greater<>> runs_;
 };
 
-// Sets each failure's `novelty`, by the last earlier run of its job that did not leave its section unfinished, or end
-// before forking it. If there is none, or on an error, it stays unknown.
+// Sets each failure's `novelty`, by its run's baseline, or else by the last earlier run of its job that did not leave
+// its section unfinished, or end before forking it. If there is none, or on an error, it stays unknown.
 Result<> MarkNewFailures(RunService& service, std::span<RunTests> runs);
 
 struct TestGroup {

@@ -8,10 +8,21 @@
 #include "tools/report/outcome_text.h"
 
 namespace tine {
+namespace {
+
+std::string NameSome(std::span<const TestCase* const> tests) {
+  constexpr std::size_t kMostNamed = 20;
+  std::vector<std::string> names;
+  for (const TestCase* test : tests.first(std::min(tests.size(), kMostNamed))) names.push_back(OneLine(test->label()));
+  if (tests.size() > kMostNamed) names.push_back(fmt::format("and {} more", tests.size() - kMostNamed));
+  return fmt::to_string(fmt::join(names, ", "));
+}
+
+}  // namespace
 
 RunStatus StatusLike(TestVerdict verdict) {
   using enum RunStatus;
-  constexpr std::array kByVerdict = {kOk, kFailed, kFailed, kRunning, kQueued, kAborted};
+  constexpr std::array kByVerdict = {kOk, kFailed, kFailed, kRunning, kQueued, kAborted, kAborted};
   return kByVerdict.at(std::to_underlying(verdict));
 }
 
@@ -20,11 +31,15 @@ std::string CountTests(const TestCases& tests) {
   for (const TestCase& test : tests) {
     if (!test.task.is_root()) counts[test.verdict()] += test.count;
   }
+  const std::size_t repeats = std::ranges::count(tests, true, &TestCase::is_repeat);
   std::size_t total = 0;
   std::vector<std::string> parts;
   for (const auto& [verdict, count] : counts) {
     total += count;
     parts.push_back(fmt::format("{} {}", count, ToString(verdict)));
+    if (verdict == TestVerdict::kPassed && repeats > 0) {
+      parts.back() += fmt::format(" ({} different, and {} only repeated)", count - repeats, repeats);
+    }
   }
   return total == 0 ? "no tests" : fmt::format("{}: {}", Counted(total, "test"), fmt::join(parts, ", "));
 }
@@ -69,15 +84,35 @@ std::string WarnOfNewLead(RunId run) {
 }
 
 std::string NameUnfinished(const TestCases& tests) {
-  constexpr std::size_t kMostNamed = 20;
-  std::size_t count = 0;
-  std::vector<std::string> names;
+  std::vector<const TestCase*> unfinished;
   for (const TestCase& test : tests) {
-    if (test.verdict() != TestVerdict::kUnfinished || test.task.is_root()) continue;
-    if (++count <= kMostNamed) names.push_back(OneLine(test.label()));
+    if (test.verdict() == TestVerdict::kUnfinished && !test.task.is_root()) unfinished.push_back(&test);
   }
-  if (count > kMostNamed) names.push_back(fmt::format("and {} more", count - kMostNamed));
-  return count == 0 ? "" : fmt::format("{} unfinished: {}", count, fmt::join(names, ", "));
+  return unfinished.empty() ? "" : fmt::format("{} unfinished: {}", unfinished.size(), NameSome(unfinished));
+}
+
+std::vector<std::string> DescribeWaivers(const TestCases& tests) {
+  std::map<std::string_view, std::vector<const TestCase*>> waived;
+  std::map<std::string_view, std::vector<const TestCase*>> passed;
+  for (const TestCase& test : tests) {
+    if (test.waived) waived[test.waived->reason].push_back(&test);
+    if (!test.unneeded_waiver.empty()) passed[test.unneeded_waiver].push_back(&test);
+  }
+  std::vector<std::string> lines;
+  for (const auto& [reason, some] : waived) {
+    lines.push_back(OneLine(fmt::format("{} waived, for {}: {}", some.size(), reason, NameSome(some))));
+  }
+  for (const auto& [reason, some] : passed) {
+    lines.push_back(OneLine(
+        fmt::format("{} passed, and no longer in need of the waiver for {}: {}", some.size(), reason, NameSome(some))));
+  }
+  return lines;
+}
+
+std::string DescribeLabels(const Labels& labels) {
+  std::string text;
+  for (const auto& [name, value] : labels) text += fmt::format("{}{}={}", text.empty() ? "" : " ", name, value);
+  return OneLine(text);
 }
 
 }  // namespace tine

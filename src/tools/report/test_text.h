@@ -27,6 +27,12 @@ std::string DescribeTimeLeft(std::chrono::nanoseconds time);
 // "2 unfinished: add-3, add-7". Empty if there are none.
 std::string NameUnfinished(const TestCases& tests);
 
+// A line for each waiver's reason: "2 waived, for BUG-12: uart-1, uart-7", or "1 passed that no longer needs ...".
+std::vector<std::string> DescribeWaivers(const TestCases& tests);
+
+// "branch=main commit=7f3a9c".
+std::string DescribeLabels(const Labels& labels);
+
 // See LiveRun::may_have_gone_back.
 std::string WarnOfNewLead(RunId run);
 

@@ -7,6 +7,7 @@
 #include <cerrno>
 #include <cstring>
 
+#include "toolchain/guest/branching.h"
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/floating_point.h"
 #include "toolchain/guest/linux/identity.h"
@@ -65,7 +66,10 @@ void SetHandler(int signal, sighandler_t handler) {
 }
 
 [[noreturn]] void EndTask(const siginfo_t& info) {
-  if (info.si_signo == SIGABRT) FailTask("abort was called");
+  if (info.si_signo == SIGABRT) {
+    BeforeStopping();
+    FailTask("abort was called");
+  }
   const char* name = sigabbrev_np(info.si_signo);
   const bool is_timers = info.si_code == SI_KERNEL || info.si_code == SI_TIMER;
   FailTask((is_timers ? "a timer sent signal " : "raised signal ") +

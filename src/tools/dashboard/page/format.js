@@ -21,6 +21,8 @@ export function bytes(size) {
   return `${Number((size / 1024 ** power).toFixed(1))} ${['B', 'KiB', 'MiB', 'GiB', 'TiB', 'PiB'][power]}`;
 }
 
+export const labelsOf = (run) => Object.entries(run.labels ?? {}).map(([name, value]) => `${name}=${value}`).join(' ');
+
 export const momentIn = (seconds) => moment(Date.now() + 1000 * seconds);
 
 export function moment(iso) {

@@ -1,6 +1,8 @@
-// Shows the view that the address names: #runs, #nodes, #run/ID, #run/ID/TASK or #test/ID/TASK.
+// Shows the view that the address names: #runs, #nodes, #run/ID, #run/ID/TASK, #test/ID/TASK, #history/ID or
+// #history/ID/TASK.
 
 import {get, pause, showTrouble} from './api.js';
+import {showHistory} from './history.js';
 import {showNodes} from './nodes.js';
 import {showRun} from './run.js';
 import {showRuns} from './runs.js';
@@ -13,11 +15,11 @@ function route() {
   leaving = new AbortController();
   showTrouble('');
   const main = document.querySelector('main');
-  const [, view, run, task] = location.hash.match(/^#(run|test)\/(\w+)(?:\/([\d.]+))?$/) ?? [];
+  const [, view, run, task] = location.hash.match(/^#(run|test|history)\/(\w+)(?:\/([\d.]+))?$/) ?? [];
   const tab = location.hash === '#nodes' ? '#nodes' : '#runs';
   for (const link of document.querySelectorAll('nav a')) link.ariaCurrent = link.hash === tab ? 'page' : null;
   document.title = run ? `${run} - Tine` : 'Tine';
-  const views = {run: showRun, test: showTest, '#nodes': showNodes, '#runs': showRuns};
+  const views = {run: showRun, test: showTest, history: showHistory, '#nodes': showNodes, '#runs': showRuns};
   views[view ?? tab](main, leaving.signal, run, task);
 }
 

@@ -1,11 +1,11 @@
 // One run: its progress or its outcome, its tests, timeline and profile, the task that was picked, and its steps.
 
 import {get, pause, poll} from './api.js';
-import {count, duration, moment, momentIn} from './format.js';
+import {count, duration, labelsOf, moment, momentIn} from './format.js';
 import {badge, command, fill, h, meter, pager, table, testLink, tile} from './parts.js';
 import {Plot} from './plot.js';
 import {profileCard} from './profile.js';
-import {FailedTests, TestsCard, VERDICTS, readTests} from './tests.js';
+import {FailedTests, TestsCard, VERDICTS, readTests, waiversCard} from './tests.js';
 import {Timeline} from './timeline.js';
 
 const taskLink = (task, pick) => h('a.mono', {onclick: () => pick(task)}, task);
@@ -32,13 +32,15 @@ function heading(run) {
     run.user,
     run.night && `night ${run.night}`,
     run.choice,
+    labelsOf(run),
+    run.baseline && `compared with run ${run.baseline}`,
     moment(run.submitted),
     output_hash && `output hash ${output_hash.slice(0, 12)}`,
     acknowledged && `acknowledged ${replicas.length > 3 ? 'in parts on' : 'on'} ${replicas.join(', ')}`,
   ];
   return [
     h('div.row', h('h1', run.name), badge(run.status), h('code.faint.rest', run.arguments.join(' ').slice(0, 200))),
-    h('p.faint', facts.filter(Boolean).join(' · ')),
+    h('p.faint', `${facts.filter(Boolean).join(' · ')} · `, h('a', {href: `#history/${run.run}`}, 'history')),
   ];
 }
 
@@ -193,7 +195,7 @@ export function showRun(main, signal, id, firstPick) {
     fill(tiles, run.tests ? totalsOfTests(run, tests) : totals(run, timeline));
     failedTests.show([[run, run.tests?.groups ?? []]]);
     testsCard.show(tests);
-    fill(news, outcome(run, tests, pick, nameOf));
+    fill(news, outcome(run, tests, pick, nameOf), waiversCard([[run, run.tests?.waivers]], false));
     plot.show(timeline, run.epoch > 1 ? 'The run changed its lead, and this is what the last one saw.' : '');
     fill(profile, profileCard(run, (task) => taskLink(task, pick)));
     steps.show();

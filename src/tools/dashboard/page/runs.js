@@ -1,9 +1,9 @@
 // The morning report: the night's runs, their failed tests and other failures by error, and the queue.
 
 import {poll} from './api.js';
-import {count, counted, duration, moment, momentIn} from './format.js';
+import {count, counted, duration, labelsOf, moment, momentIn} from './format.js';
 import {PagedTable, badge, command, fill, h, meter, runLink, testLink, tile, titled} from './parts.js';
-import {FailedTests, isActive} from './tests.js';
+import {FailedTests, isActive, waiversCard} from './tests.js';
 
 const AGES = {'12h': 'Last 12 hours', '24h': 'Last 24 hours', '3d': 'Last 3 days', '7d': 'Last week', all: 'All time'};
 const STATUSES = ['ok', 'failed', 'conflict', 'aborted', 'refused', 'running', 'queued'];
@@ -48,7 +48,7 @@ const FINISHED_COLUMNS = [
 ];
 
 function matches(run, ofTests) {
-  const words = [run.run, run.name, run.status, run.first_error?.reason, ofTests].join(' ').toLowerCase();
+  const words = [run.run, run.name, run.status, run.first_error?.reason, labelsOf(run), ofTests].join(' ').toLowerCase();
   const has = (field) => !chosen[field] || run[field] === chosen[field];
   return has('user') && has('night') && words.includes(chosen.search.toLowerCase());
 }
@@ -83,6 +83,7 @@ class RunsView {
   #shares = h('div');
   #unread = h('p.card.toned.unfinished', {id: 'unread'});
   #failures = h('section.card', {id: 'failures'});
+  #waivers = h('div');
   #queueCard = h('section.card', {id: 'queue'});
   #queue = new PagedTable(QUEUE_COLUMNS, 10);
   #finished = new PagedTable(FINISHED_COLUMNS, 25);
@@ -99,6 +100,7 @@ class RunsView {
       this.#unread,
       this.#failedTests.element,
       this.#failures,
+      this.#waivers,
       this.#queueCard,
       h('section.card', {id: 'finished'}, h('h2', 'Finished'), this.#finished.element),
     );
@@ -137,6 +139,7 @@ class RunsView {
     fill(this.#totals, tile('runs', count(runs.length)), tiles);
     fill(this.#shares, meter(runs.length, counts));
     this.#failedTests.show(runs.map((run) => [run, groupsOf(run)]));
+    fill(this.#waivers, waiversCard(runs.map((run) => [run, failuresOf(run)?.waivers]), true));
     const untold = runs.filter((run) => run.status !== 'failed' || groupsOf(run).length === 0);
     this.#drawGroups(new Map(untold.map((run) => [run.run, run])));
 

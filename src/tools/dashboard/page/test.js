@@ -15,9 +15,10 @@ function heading(test) {
   ];
   const name = test.name === test.task ? `Task ${test.task}` : test.name;
   const attempts = h('a', {href: `#run/${run.run}/${test.task}`}, 'where it ran');
+  const history = test.name !== test.task && [' · ', h('a', {href: `#history/${run.run}/${test.task}`}, 'history')];
   return [
     h('div.row', h('h1', name), badge(test.verdict), test.new && badge('new')),
-    h('p.faint', 'run ', runLink(run), ` · ${facts.filter(Boolean).join(' · ')} · `, attempts),
+    h('p.faint', 'run ', runLink(run), ` · ${facts.filter(Boolean).join(' · ')} · `, attempts, history),
   ];
 }
 
@@ -27,6 +28,8 @@ function outcome(test) {
   return h(
     `section.card.toned.${test.verdict}`,
     {id: 'outcome'},
+    test.waiver ? h('p', h('b', 'Waived: '), test.waiver) : null,
+    test.unneeded_waiver ? h('p', h('b', 'It no longer needs its waiver: '), test.unneeded_waiver) : null,
     test.reason ? h('pre', test.reason) : null,
     h('div.row', forms.map(([verb, rest]) => command(`tine ${verb} ${test.run.run} --task ${test.word}${rest}`))),
   );

@@ -1,9 +1,9 @@
 // Tests that have names: their failures in groups, and all those of one run.
 
 import {count, counted, duration} from './format.js';
-import {PagedTable, badge, command, fill, h, titled} from './parts.js';
+import {PagedTable, badge, command, fill, h, runLink, titled} from './parts.js';
 
-export const VERDICTS = ['failed', 'timeout', 'unfinished', 'running', 'waiting', 'passed'];
+export const VERDICTS = ['failed', 'timeout', 'unfinished', 'running', 'waiting', 'waived', 'passed'];
 const MOST_GROUPS = 100;
 
 export const isActive = (run) => run.status === 'running' || run.status === 'queued';
@@ -89,6 +89,13 @@ export class FailedTests {
     const rest = elements.length === MOST_GROUPS && h('p.faint', 'There may be more; `tine ls --failed` has them all.');
     fill(this.element, groups.length > 0 && h('h2', 'Failed tests, by error'), elements, rest);
   }
+}
+
+// `runs` are pairs of a run and the server's sentences on its waivers.
+export function waiversCard(runs, namesJobs) {
+  const lines = runs.flatMap(([run, sentences = []]) => sentences.map((text) => h('p', namesJobs && [runLink(run), ` ${run.user}'s ${run.name}: `], text)));
+  const rest = lines.length > MOST_GROUPS && h('p.faint', 'There are more; `tine ls` has them all.');
+  return lines.length > 0 && h('section.card', {id: 'waivers'}, h('h2', 'Waivers'), lines.slice(0, MOST_GROUPS), rest);
 }
 
 export class TestsCard {

@@ -1,0 +1,36 @@
+#include "execute/task/waivers.h"
+
+#include <re2/re2.h>
+
+#include <map>
+
+#include "base/glob.h"
+#include "execute/task/result.h"
+
+namespace tine {
+
+bool Waiver::Covers(std::string_view name) const { return is_for_section || test == name || MatchesGlob(test, name); }
+
+bool Waiver::Matches(std::string_view line) const {
+  // A few expressions are tried on many lines, and compiling one costs far more than that.
+  constexpr std::size_t kMostKept = 64;
+  thread_local std::map<std::string, RE2> compiled;
+  if (compiled.size() > kMostKept) compiled.clear();
+  return RE2::PartialMatch(line, compiled.try_emplace(error, error, RE2::Quiet).first->second);
+}
+
+const Waiver* FindWaiver(std::span<const Waiver> waivers, std::string_view name, std::string_view reason) {
+  // No more than a step keeps, so that a report agrees with the root.
+  const std::string_view line = reason.substr(0, std::min(reason.find('\n'), Step::kMostFailureBytes));
+  const auto found =
+      std::ranges::find_if(waivers, [&](const Waiver& waiver) { return waiver.Covers(name) && waiver.Matches(line); });
+  return found == waivers.end() ? nullptr : &*found;
+}
+
+Result<> CheckRulesHaveWaivers(std::uint64_t rules_version) {
+  constexpr std::uint64_t kRulesOfWaivers = 15;
+  if (rules_version >= kRulesOfWaivers) return {};
+  return Fail(ErrorKind::kBadInput, "the program was built before there was excuse or [[waive]]; build it again");
+}
+
+}  // namespace tine

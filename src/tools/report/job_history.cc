@@ -1,0 +1,116 @@
+#include "tools/report/job_history.h"
+
+#include <ranges>
+#include <set>
+
+#include "base/glob.h"
+#include "tools/report/test_groups.h"
+
+namespace tine {
+namespace {
+
+using enum TestVerdict;
+
+int BadnessOf(TestVerdict verdict) {
+  constexpr std::array kWorstLast = {kUnfinished, kWaived, kTimeout, kFailed};
+  return static_cast<int>(std::ranges::find(kWorstLast, verdict) - kWorstLast.begin());
+}
+
+bool IsAskedFor(const TestCase& test, const std::string& word) {
+  const bool names_section = test.is_numbered && test.section() == word + "-";
+  return word.empty() || test.label() == word || names_section || MatchesGlob(word, test.name);
+}
+
+void Add(const TestCase& test, const std::string& word, RunTally& past) {
+  past.counts[test.verdict()] += test.count;
+  if (!word.empty()) {
+    past.cpu_time += test.cpu_time.value_or(std::chrono::seconds());
+    past.seed = past.test_count() == 1 ? test.seed : std::nullopt;
+  }
+  if (test.is_green()) return;
+  const bool is_one_of_seeds = test.is_numbered && test.name != word;
+  const auto [known, is_new] =
+      past.unpassed.try_emplace(is_one_of_seeds ? fmt::format("{}*", test.section()) : test.label());
+  if (is_new || BadnessOf(test.verdict()) > BadnessOf(known->second.verdict)) {
+    known->second = {test.verdict(), FirstErrorOf(test)};
+  }
+}
+
+Result<> AddTests(RunService& service, const std::string& word, RunTally& past) {
+  const Manifest manifest = TRY(service.Describe(past.run.id));
+  for (const TestCase& test : TRY(ListTestCases(manifest, *TRY(service.OpenBlobs(manifest))))) {
+    if (!test.task.is_root() && IsAskedFor(test, word)) Add(test, word, past);
+  }
+  return {};
+}
+
+// Whether a test that is not among its `unpassed` can be said not to have failed there.
+bool TellsOfAll(const RunTally& past) { return past.why_unread.empty() && past.test_count() > 0; }
+
+std::optional<Streak> FindStreak(const std::string& test, std::span<const RunTally> runs) {
+  Streak streak{test};
+  for (const RunTally& past : runs | std::views::reverse) {
+    const auto found = past.unpassed.find(test);
+    if (found == past.unpassed.end() && TellsOfAll(past)) {
+      streak.before = &past;
+      break;
+    }
+    if (found == past.unpassed.end() || found->second.verdict == kUnfinished) continue;
+    if (streak.run_count++ == 0) streak.latest = &found->second;
+    streak.since = &past;
+  }
+  return streak.run_count == 0 ? std::nullopt : std::optional(streak);
+}
+
+}  // namespace
+
+std::size_t RunTally::test_count() const {
+  std::size_t total = 0;
+  for (const auto& [verdict, some] : counts) total += some;
+  return total;
+}
+
+const RunTally::Unpassed* RunTally::worst() const {
+  const auto found =
+      std::ranges::max_element(unpassed, {}, [](const auto& one) { return BadnessOf(one.second.verdict); });
+  return found == unpassed.end() ? nullptr : &found->second;
+}
+
+RunTally ReadRunTally(RunService& service, const RunSummary& run, const std::string& test) {
+  RunTally past{run};
+  if (!IsFinished(run.status) || !run.has_named_tests()) return past;
+  if (test.empty() && run.test_count > 0 && !MayHaveUnpassedTests(run)) {
+    past.counts[kPassed] = run.test_count;
+  } else if (const Result<> added = AddTests(service, test, past); !added) {
+    return {.run = run, .why_unread = added.error().message};
+  }
+  return past;
+}
+
+std::vector<Streak> FindStreaks(std::span<const RunTally> runs) {
+  const auto last = std::ranges::find_if(runs | std::views::reverse, TellsOfAll);
+  std::vector<Streak> streaks;
+  if (last == (runs | std::views::reverse).end()) return streaks;
+  for (const auto& [test, unpassed] : last->unpassed) {
+    if (std::optional<Streak> streak = FindStreak(test, runs)) streaks.push_back(*std::move(streak));
+  }
+  std::ranges::sort(streaks, [](const Streak& one, const Streak& other) {
+    return std::tie(other.since, one.test) < std::tie(one.since, other.test);
+  });
+  return streaks;
+}
+
+std::vector<std::vector<RunSummary>> SplitIntoJobs(std::span<const RunSummary> runs) {
+  std::map<JobKey, std::vector<RunSummary>> by_key;
+  for (const RunSummary& run : runs) by_key[run.job_key()].push_back(run);
+  std::vector<std::vector<RunSummary>> jobs;
+  for (auto& [key, its_runs] : by_key) jobs.push_back(std::move(its_runs));
+  const auto is_one_off = [](const std::vector<RunSummary>& job) { return job.size() == 1 && !job[0].choice.empty(); };
+  if (!std::ranges::all_of(jobs, is_one_off)) std::erase_if(jobs, is_one_off);
+  std::ranges::sort(jobs, std::greater(), [](const std::vector<RunSummary>& job) {
+    return std::tuple(job.size(), job.back().submit_time, job.back().id);
+  });
+  return jobs;
+}
+
+}  // namespace tine
