@@ -27,9 +27,12 @@ struct RunSummary {
   std::string choice;
   std::optional<std::vector<std::string>> groups;
   std::chrono::milliseconds start_time{};  // When `gist.wall_time` began, if a cluster ran it. Otherwise zero.
+  Labels labels;
+  std::optional<RunId> baseline;
+  bool has_waivers = false;
   std::vector<Diagnosis> diagnoses;
   TINE_FIELDS(id, name, user, priority, submit_time, status, acknowledged, gist)
-  TINE_ADDED_FIELDS(night, test_count, choice, groups, start_time, diagnoses)
+  TINE_ADDED_FIELDS(night, test_count, choice, groups, start_time, labels, baseline, has_waivers, diagnoses)
 
   static RunSummary Of(RunId id, const RunSpec& spec, RunStatus status, bool acknowledged, Gist gist);
   JobKey job_key() const;
