@@ -8,10 +8,12 @@
 
 **Cause:** A bench's runtime sees whether its seed was read. The kernel cannot tell: a command's seed also sets its clock and the order of its threads, and cocotb rightly takes its seed from the clock.
 
-**Fix:** With several seeds and no `{seed}`, a command fails if it started `vvp` or `ghdl`, and none of its processes asked for entropy. As for a bench, the clock is no seed. Any other command without `{seed}` gets a warning.
+**Fix:** One rule, which names no program. With several seeds, a command passes only if its seed reached it: by `{seed}` in an argument or variable, by entropy that it asked for, or by a slice whose end
+switched between two threads of one process. As for a bench, the clock is no seed, and nor is the word that the C library draws for itself.
 
-Refusing every such list would have refused those that vary only the interleavings or the entropy. Failing whatever asked for no entropy would have failed a race among threads, which the seed does reach.
+The first fix knew `vvp` and `ghdl` by name, and gave any other command only a warning. So a model that g++ had built, or a renamed simulator, still counted as many passes. Refusing every list without
+`{seed}` would have refused those that vary only the interleavings or the entropy. Counting switches between processes would have passed any simulator in a pipe or under `make -j`.
 
-**Test:** `test_one_simulation_does_not_count_as_many_seeds` in `tests/linux_commands/test_lists_of_commands.py`.
+**Test:** `test_one_simulation_does_not_count_as_many_seeds` and `test_any_command_with_seeds_passes_only_if_its_seed_reached_it` in `tests/linux_commands/test_lists_of_commands.py`.
 
-**Cost:** Two simulators are known by name. A command that ignores the entropy which it asked for, as a Python script may, or that runs another simulator, still passes, with the warning. [limits.md](../../docs/limits.md#what-tine-cannot-rule-out) says so.
+**Cost:** As with a bench, Tine does not follow what a command does with a seed that reached it. Python and Perl ask for entropy as they start, to seed their hash tables, and that counts.

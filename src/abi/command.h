@@ -123,8 +123,8 @@ struct End {
   std::uint64_t calls = 0;
   std::uint64_t ticks = 0;
   std::uint64_t digest = 0;  // Of each call's thread, number, result and time.
-  // 1 if it started a simulator whose default seed is fixed, and none of its processes asked for entropy.
-  std::uint64_t simulated_without_entropy = 0;
+  // 1 if it asked for entropy, or if the end of a slice switched between the threads of one process.
+  std::uint64_t has_met_chance = 0;
 };
 
 }  // namespace tine::abi::command

@@ -105,7 +105,34 @@ def test_one_simulation_does_not_count_as_many_seeds(tine, folder):
         seeds = [f"{name}-{number}" for number in (1, 2, 3)]
         differ = len({text(ran, seed) for seed in seeds}) > 1
         assert differ == (name != "unseeded"), ran
-        assert all(told[seed]["verdict"] == "passed" if differ else "none reached the simulator" in told[seed]["reason"] for seed in seeds)
+        assert all(told[seed]["verdict"] == "passed" if differ else "put {seed} in" in told[seed]["reason"] for seed in seeds)
+
+
+THREADS = """
+#include <pthread.h>
+#include <stdlib.h>
+void* count(void* steps) { for (volatile long i = 0; i < (long)steps; ++i) {} return 0; }
+int main(int argc, char** argv) {
+  pthread_t thread;
+  pthread_create(&thread, 0, count, (void*)atol(argv[1]));
+  count((void*)atol(argv[2]));
+  return pthread_join(thread, 0);
+}
+"""
+
+
+def test_any_command_with_seeds_passes_only_if_its_seed_reached_it(tine, folder):
+    subprocess.run(["gcc", "-O1", "-static", "-xc", "-", "-o", folder / "threads"], input=THREADS, text=True, check=True)
+    spin = "i=0; while [ $i -lt 3000 ]; do i=$((i+1)); done"
+    reached = {"word": "echo {seed}", "device": "od -N4 /dev/urandom", "uuid": "cat /proc/sys/kernel/random/uuid",
+               "race": "./threads 1000000 1000000"}
+    unreached = {"plain": "echo same", "clock": ": >f; stat -c %y f", "zeros": "od -N4 /dev/zero", "allocates": "ls -R . | cat",
+                 "processes": f"({spin}) & {spin}; wait", "joined": "./threads 1000000 0"}
+    tests = {name: {"command": command, "seeds": [11, 12, 13]} for name, command in (reached | unreached).items()}
+    ran = run_list(tine, folder, tests | {"once": {"command": "echo same"}})
+    told = by_name(tine, ran.result["run"])
+    assert {name.split("-")[0] for name in told if told[name]["verdict"] != "passed"} == set(unreached), ran
+    assert all("put {seed} in" in told[f"{name}-{seed}"]["reason"] for name in unreached for seed in (11, 12, 13))
 
 
 def draw_script(draw):

@@ -56,7 +56,7 @@ struct CommandOutcome {
   std::uint64_t calls = 0;   // Log this for kTimedOut.
   std::uint64_t ticks = 0;   // Those that were counted. Without `max_ticks`, a thread that is alone has none counted.
   std::uint64_t digest = 0;  // Of all its system calls, for comparing two runs.
-  bool simulated_without_entropy = false;  // See abi::command::End.
+  bool has_met_chance = false;  // See abi::command::End.
   CommandUsage usage;
 };
 

@@ -150,7 +150,7 @@ bool KernelMessages::End(ByteView payload) {
   outcome_.calls = end->calls;
   outcome_.ticks = end->ticks;
   outcome_.digest = end->digest;
-  outcome_.simulated_without_entropy = end->simulated_without_entropy != 0;
+  outcome_.has_met_chance = end->has_met_chance != 0;
   return true;
 }
 

@@ -129,15 +129,12 @@ Result<TaskResult> CommandAttempt::Conclude(const CommandOutcome& outcome) {
     for (const std::string& text : texts) test_.AddWarning(kind, text.substr(0, Warning::kMostBytes));
   };
   warn(abi::Warn::Kind::kCall, outcome.warnings);
-  if (result.outcome == Outcome::kOk && LacksItsSeed(test_)) {
-    if (outcome.simulated_without_entropy) {
-      result.outcome = Outcome::kFailed;
-      result.reason =
-          R"(its seeds all ran alike, since none reached the simulator; pass it, as in args = ["+seed={seed}"])";
-    } else {
-      warn(abi::Warn::Kind::kCall,
-           {"no argument or variable has {seed}, so its seeds vary only entropy, the clock and the order of threads"});
-    }
+  if (result.outcome == Outcome::kOk && LacksItsSeed(test_) && !outcome.has_met_chance) {
+    result.outcome = Outcome::kFailed;
+    result.reason =
+        R"(its seed did not reach the command; put {seed} in `command`, `args` or `env`, as in args = ["+seed={seed}"])"
+        "\nit asked for no entropy, and no thread was preempted by another of its process; a test that needs no seed "
+        "needs no seeds";
   }
   TRY(test_.Conclude(result, blobs_));
   if (result.outcome != Outcome::kOk) warn(abi::Warn::Kind::kFile, outcome.missing_files);

@@ -19,7 +19,7 @@ using abi::command::Ending;
   SendOutputs(/*without_mapped=*/has_timed_out);
   const abi::command::End end = {ending,       status,
                                  tally.calls,  has_timed_out ? tally.ticks_at_last_call : tally.ticks,
-                                 tally.digest, tally.has_started_simulator && !tally.has_asked_for_entropy};
+                                 tally.digest, tally.has_met_chance};
   SendToNode(MessageKind::kEnd, Text(BytesOf(end), reason.substr(0, 4096)));
   AwaitDeath();
 }

@@ -13,8 +13,8 @@ struct Tally {
   std::uint64_t ticks = 0;
   std::uint64_t ticks_at_last_call = 0;
   std::uint64_t digest = 0;
-  bool has_asked_for_entropy = false;  // What the loader and the C library take for themselves does not count.
-  bool has_started_simulator = false;  // Icarus's or GHDL's.
+  // See abi::command::End. The entropy that the loader and the C library take for themselves does not count.
+  bool has_met_chance = false;
 
   void CountCall() {
     ++calls;

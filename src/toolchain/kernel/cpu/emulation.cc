@@ -5,6 +5,7 @@
 #include <cstring>
 #include "execute/program/processor.h"
 #include "toolchain/kernel/core/clock.h"
+#include "toolchain/kernel/core/ending.h"
 #include "toolchain/kernel/core/random.h"
 #include "toolchain/kernel/cpu/x87.h"
 #include "toolchain/kernel/memory/user.h"
@@ -103,6 +104,7 @@ class Emulator {
   Access Draw() {
     std::uint64_t& result = registers_[instruction_.rm()];
     const std::uint64_t value = entropy.Next();
+    tally.has_met_chance = true;
     if ((instruction_.rex & DecodedInstruction::kRexW) != 0) {
       result = value;
     } else {

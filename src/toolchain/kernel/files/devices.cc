@@ -21,7 +21,7 @@ class MemoryDevice : public File {
     const std::uint64_t count = minor() == kNull ? 0 : TRY(to.Limit(to.wanted()));
     for (std::uint64_t done = 0; done < count;) {
       const std::span<char> piece = to.NextPiece(count - done);
-      tally.has_asked_for_entropy |= minor() >= kRandom;
+      tally.has_met_chance |= minor() >= kRandom;
       minor() >= kRandom ? entropy.Fill(piece) : std::fill(piece.begin(), piece.end(), 0);
       done += piece.size();
     }

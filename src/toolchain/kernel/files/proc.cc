@@ -1,5 +1,6 @@
 #include "toolchain/kernel/files/proc.h"
 
+#include "toolchain/kernel/core/ending.h"
 #include "toolchain/kernel/core/node.h"
 #include "toolchain/kernel/core/random.h"
 #include "toolchain/kernel/core/text.h"
@@ -47,6 +48,7 @@ std::string Statistics() {
 }
 
 std::string Uuid() {
+  tally.has_met_chance = true;
   const std::string digits = Hex(entropy.Next(), 16) + Hex(entropy.Next() >> 2 | std::uint64_t{1} << 63, 16);
   return Text(digits.substr(0, 8), "-", digits.substr(8, 4), "-4", digits.substr(13, 3), "-", digits.substr(16, 4), "-",
               digits.substr(20), "\n");

@@ -1,6 +1,5 @@
 #include "toolchain/kernel/process/exec.h"
 
-#include "toolchain/kernel/core/ending.h"
 #include "toolchain/kernel/core/text.h"
 #include "toolchain/kernel/files/paths.h"
 #include "toolchain/kernel/process/calls.h"
@@ -112,7 +111,6 @@ Result<> Exec(int folder, const std::string& path, int flags, std::vector<std::s
   LeaveOldProgram(process, ThisThread());
   process.program = next->program.file;
   process.name = ThisThread().name = BaseName(next->path).substr(0, kNameBytes);
-  tally.has_started_simulator |= process.name == "vvp" || process.name.starts_with("ghdl");
   process.next_program = std::move(next);
   return {};
 }

@@ -32,7 +32,7 @@ CallResult Getrandom(Address address, std::uint64_t size, unsigned flags) {
   Buffers buffers = TRY(Buffers::Of(address, size, PROT_WRITE));
   const std::uint64_t count = TRY(buffers.Limit(size));
   // The C library asks for just one word, without blocking, for malloc and for mkstemp.
-  tally.has_asked_for_entropy |= size != sizeof(std::uint64_t) || flags != GRND_NONBLOCK;
+  tally.has_met_chance |= count > 0 && (size != sizeof(std::uint64_t) || flags != GRND_NONBLOCK);
   if (count > 0) entropy.Fill(buffers.NextPiece(count));
   return count;
 }

@@ -16,6 +16,7 @@ constexpr std::uint64_t kUsualSlice = 1 << 16;
 
 constinit Random slices;
 constinit std::uint64_t slice_left = 0;
+constinit bool has_given_up_turn = false;
 
 // One slice in four is shorter, by up to 512 times, so that even a brief race has several outcomes.
 std::uint64_t DrawSlice() {
@@ -29,6 +30,13 @@ bool CanRun(Thread& thread) {
   if (thread.process->is_stopped) return (thread.process->pending.set() & SetOf(SIGKILL)) != 0;
   const Call& call = thread.call;
   return !call.is_repeated || Now() >= call.deadline || WakesForSignal(thread) || (call.is_ready && call.is_ready());
+}
+
+// Whether the end of its slice, which the seed chose, lets another thread of its process run in the midst of its work.
+bool IsPreemptedBySibling(Thread& thread) {
+  return !has_given_up_turn && CanRun(thread) && std::ranges::any_of(thread.process->threads, [&](Thread* other) {
+    return other != &thread && CanRun(*other);
+  });
 }
 
 void Spend(std::uint64_t ticks, Nanoseconds time) {
@@ -76,6 +84,8 @@ void SeedScheduler(std::uint64_t seed) {
 void Schedule() {
   Timer::FireThoseDue();
   if (slice_left > 0 && CanRun(ThisThread())) return;
+  tally.has_met_chance = tally.has_met_chance || IsPreemptedBySibling(ThisThread());
+  has_given_up_turn = false;
   auto& threads = AllThreads();
   std::size_t next = 0;  // Where the one after this will be.
   for (const auto& thread : threads) {
@@ -93,7 +103,10 @@ void Schedule() {
   }
 }
 
-void EndTurn() { slice_left = 0; }
+void EndTurn() {
+  slice_left = 0;
+  has_given_up_turn = true;
+}
 
 bool IsAlone() {
   return !Timer::AnyIsSet() && std::ranges::none_of(AllThreads(), [](const auto& thread) {
