@@ -8,7 +8,7 @@ namespace tine {
 namespace {
 
 // On a cluster they are in the run's entry, which etcd holds, and in each list of runs.
-constexpr std::size_t kMostBytesOfOne = 8 << 10;
+constexpr std::size_t kMostBytesOfOne = 12 << 10;
 constexpr std::size_t kMostBytesOfAll = 32 << 10;
 
 void Shorten(std::string& text, std::size_t most_bytes) {
@@ -23,7 +23,9 @@ void KeepFirst(auto& items, std::size_t count) { items.resize(std::min(items.siz
 
 Diagnosis Shortened(Diagnosis diagnosis) {
   constexpr std::size_t kMostItems = 5;
-  Shorten(diagnosis.summary, 800);
+  Shorten(diagnosis.name, 300);
+  Shorten(diagnosis.error, 200);
+  Shorten(diagnosis.summary, 1200);
   if (std::vector<RunId>& runs = diagnosis.suspects; runs.size() > kMostItems)
     runs.erase(runs.begin() + kMostItems - 1, runs.end() - 1);
   KeepFirst(diagnosis.signals, kMostItems);

@@ -2,6 +2,7 @@
 // hash and no export, and may be lost, since it can be found again. See docs/formats/run.md.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -29,20 +30,24 @@ struct Diagnosis {
   };
 
   TaskId task;
+  std::string name;   // The test's.
+  std::string error;  // Its first.
   Kind kind = Kind::kUnknown;
   std::string summary;  // For people.
   // With what this run had, the test passes. With what the last of the `suspects` had, it fails as it does now. Any
   // others lie between those two, and could not tell.
   std::optional<RunId> last_good;
   std::vector<RunId> suspects;
-  std::optional<std::uint64_t> time;  // At which those two first differ,
-  std::vector<Signal> signals;        // in these and perhaps more, drivers first.
+  std::map<std::string, std::string> labels;  // Of the suspect, if there is only one.
+  std::optional<std::uint64_t> time;          // At which those two first differ,
+  std::vector<Signal> signals;                // in these and perhaps more, drivers first.
   std::uint64_t signal_count = 0;
   std::vector<std::string> changes;  // Some of the files and keys in which they differ.
   std::uint64_t change_count = 0;
   std::vector<std::string> notes;
   std::string user;  // Who saved it. The keeper of the run sets this.
-  TINE_FIELDS(task, kind, summary, last_good, suspects, time, signals, signal_count, changes, change_count, notes, user)
+  TINE_FIELDS(task, name, error, kind, summary, last_good, suspects, labels, time, signals, signal_count, changes,
+              change_count, notes, user)
   TINE_ADDED_FIELDS()
 };
 

@@ -63,10 +63,11 @@ Result<> PrintTextOfTest(RunService& service, const Manifest& manifest, Console&
   });
 }
 
-Result<Json> RerunJson(RunService& service, RunId run) {
-  const std::shared_ptr<const SavedJob> saved = TRY(SavedJob::Read(service, run));
-  Json json = ResultJson(saved->manifest);
-  json["test"] = saved->list ? TestJson(saved->tests.front()) : Json();
+Result<Json> RerunJson(RunService& service, const Manifest& manifest) {
+  Json json = ResultJson(manifest);
+  json["test"] = manifest.spec.job.tests
+                     ? TestJson(TRY(ListTestCases(manifest, *TRY(service.OpenBlobs(manifest)))).front())
+                     : Json();
   return json;
 }
 
@@ -97,7 +98,7 @@ Result<ExitCode> Rerun(const Flags& flags) {
   watcher.stop = interruption.token();
   watcher.on_outage = SayOutagesOn(console);
   const Manifest manifest = TRY(StayWith(*service, run, watcher, console));
-  if (flags.json) console.Print(abi::Stream::kStdout, Dump(TRY(RerunJson(*service, run))));
+  if (flags.json) console.Print(abi::Stream::kStdout, Dump(TRY(RerunJson(*service, manifest))));
   if (flags.is_trial) return ExitCode::kOk;
   if (!flags.json) TRY(PrintTextOfTest(*service, manifest, console));
   return Deliver(*service, flags.cluster, manifest, flags.destinations, console, flags.resources.memory_bytes);

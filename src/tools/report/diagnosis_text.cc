@@ -6,12 +6,14 @@
 
 #include "runs/run/run_id.h"
 #include "tools/report/outcome_text.h"
+#include "tools/report/test_text.h"
 
 namespace tine {
 
 std::string NameRun(const RunSummary& run) {
   std::vector<std::string> notes;
   if (!run.night.empty()) notes.push_back("night " + run.night);
+  if (!run.labels.empty()) notes.push_back(DescribeLabels(run.labels));
   const std::string name = "run " + ToString(run.id);
   return notes.empty() ? name : fmt::format("{} ({})", name, fmt::join(notes, ", "));
 }
@@ -47,10 +49,13 @@ Json DiagnosisJson(const Diagnosis& diagnosis) {
   for (const auto& [name, good_value, bad_value, lines] : diagnosis.signals)
     signals.push_back({{"name", name}, {"good", good_value}, {"bad", bad_value}, {"lines", lines}});
   return {{"task", diagnosis.task.ToString()},
+          {"name", diagnosis.name},
+          {"error", diagnosis.error},
           {"cause", kCauses.at(std::to_underlying(diagnosis.kind))},
           {"summary", diagnosis.summary},
           {"last_good", diagnosis.last_good ? Json(ToString(*diagnosis.last_good)) : Json()},
           {"first_bad", suspects.size() == 1 ? suspects.front() : Json()},
+          {"labels", diagnosis.labels},
           {"suspects", suspects},
           {"time", diagnosis.time ? Json(*diagnosis.time) : Json()},
           {"signals", std::move(signals)},
@@ -59,6 +64,16 @@ Json DiagnosisJson(const Diagnosis& diagnosis) {
           {"change_count", diagnosis.change_count},
           {"notes", diagnosis.notes},
           {"by", diagnosis.user.empty() ? Json() : Json(diagnosis.user)}};
+}
+
+const Diagnosis* DiagnosisFor(const TestGroup& group) {
+  const Diagnosis* best = nullptr;
+  for (const auto& [run, test] : group.members) {
+    const Diagnosis* its = DiagnosisFor(*run, test->task);
+    if (its != nullptr && its->kind != Diagnosis::Kind::kUnknown) return its;
+    if (best == nullptr) best = its;
+  }
+  return best;
 }
 
 const Diagnosis* DiagnosisFor(const RunSummary& run, const TaskId& task) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "tools/report/json.h"
+#include "tools/report/test_groups.h"
 
 namespace tine {
 
@@ -14,5 +15,7 @@ Json DiagnosisJson(const Diagnosis& diagnosis);
 
 // Null if the run keeps none about that task.
 const Diagnosis* DiagnosisFor(const RunSummary& run, const TaskId& task);
+// That of its first member with a known cause, or else with any.
+const Diagnosis* DiagnosisFor(const TestGroup& group);
 
 }  // namespace tine

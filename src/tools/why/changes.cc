@@ -119,11 +119,17 @@ std::map<std::string, Bytes> KeysOf(const RerunJob& rerun) {
   const TestSetup& setup = rerun.setup();
   const CommandSetup command = setup.command.value_or(CommandSetup());
   const std::optional<SharedBoot>& boot = rerun.list()->boot;
-  return {{"pass", Encode(setup.pass)},         {"fail", Encode(setup.fail)},
-          {"logs", Encode(setup.logs)},         {"clock", Encode(setup.clock)},
-          {"max_time", Encode(setup.max_time)}, {"max_ticks", Encode(setup.max_ticks)},
-          {"timeout", Encode(setup.timeout)},   {"branch_at", boot ? Encode(boot->until_time) : Bytes()},
-          {"command", Encode(command.words)},   {"cpus", Encode(command.cpus)}};
+  return {{"pass", Encode(setup.pass)},
+          {"fail", Encode(setup.fail)},
+          {"excuse", Encode(setup.excuse)},
+          {"logs", Encode(setup.logs)},
+          {"clock", Encode(setup.clock)},
+          {"max_time", Encode(setup.max_time)},
+          {"max_ticks", Encode(setup.max_ticks)},
+          {"timeout", Encode(setup.timeout)},
+          {"branch_at", boot ? Encode(boot->until_time) : Bytes()},
+          {"command", Encode(command.words)},
+          {"cpus", Encode(command.cpus)}};
 }
 
 }  // namespace

@@ -22,11 +22,22 @@ constexpr std::size_t kMostChanges = 100;
 
 // The job's runs, oldest first, up to that one. A run of some of a job's tests has the whole runs too.
 Result<std::vector<RunSummary>> ListHistory(RunService& service, const RunSummary& last) {
-  std::vector<RunSummary> runs = RunFilter{.user = last.user}.Apply(TRY(service.ListSome({.user = last.user})).runs);
+  std::vector<RunSummary> runs =
+      RunFilter{.user = last.user}.Apply(TRY(service.ListSome({.user = last.user, .name = last.name})).runs);
   std::erase_if(runs, [&](const RunSummary& run) {
     return run.name != last.name || (run.choice != last.choice && !run.choice.empty()) ||
            run.submit_time >= last.submit_time;
   });
+  runs.push_back(last);
+  return runs;
+}
+
+// A run that is judged against another job's, as a change is against the night, goes on from that one.
+Result<std::vector<RunSummary>> ListHistoryOrBaselines(RunService& service, const RunSummary& last) {
+  const Result<Manifest> baseline = last.baseline ? service.Describe(*last.baseline) : NoSuchRun("");
+  if (!baseline && baseline.error().kind != ErrorKind::kNotFound) return std::unexpected(baseline.error());
+  if (!baseline || baseline->Summary().job_key() == last.job_key()) return ListHistory(service, last);
+  std::vector<RunSummary> runs = TRY(ListHistory(service, baseline->Summary()));
   runs.push_back(last);
   return runs;
 }
@@ -57,7 +68,7 @@ class Inquiry {
         history_(std::move(history)),
         trials_(service, failure, options),
         own_{history_.back().id, failure.task},
-        explanation_{failure, {failure.task}} {}
+        explanation_{failure, {failure.task, failure.label(), FirstErrorOf(failure)}} {}
 
   Result<Explanation> Make() && {
     TRY(FindCause());
@@ -211,6 +222,7 @@ class Inquiry {
     Diagnosis& diagnosis = explanation_.diagnosis;
     diagnosis.last_good = history_[good].id;
     for (std::size_t place = good + 1; place <= bad; ++place) diagnosis.suspects.push_back(history_[place].id);
+    if (bad == good + 1) diagnosis.labels = history_[bad].labels;
     explanation_.passing = series.At(history_[good]);
     const Trial& passing = *TRY(trials_.Run(*explanation_.passing));
     const Trial& failing = *TRY(trials_.Run(series.At(history_[bad])));
@@ -252,7 +264,7 @@ Result<Explanation> Explain(RunService& service, RunId run, const std::string& t
     return Fail(ErrorKind::kBadInput, "the test {} of run {} has not failed: its verdict is {}",
                 Quoted(failure.label()), ToString(run), ToString(failure.verdict()));
   }
-  return Inquiry(service, TRY(ListHistory(service, saved->manifest.Summary())), failure, options).Make();
+  return Inquiry(service, TRY(ListHistoryOrBaselines(service, saved->manifest.Summary())), failure, options).Make();
 }
 
 }  // namespace tine

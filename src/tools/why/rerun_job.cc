@@ -62,6 +62,9 @@ Result<std::shared_ptr<const SavedJob>> SavedJob::Read(RunService& service, RunI
   if (saved.manifest.spec.job.tests) saved.list = TRY(ReadTestList(saved.manifest.spec.job, *blobs));
   saved.tests = TRY(ListTestCases(saved.manifest, *blobs));
   std::erase_if(saved.tests, [](const TestCase& test) { return test.task.is_root(); });
+  for (TestCase& test : saved.tests) {
+    if (test.waived) test.failure = std::exchange(test.waived, std::nullopt)->failure;
+  }
   if (!saved.list) saved.tests.push_back(CaseOfWholeJob(saved.manifest.record));
   return std::make_shared<const SavedJob>(std::move(saved));
 }
@@ -219,11 +222,15 @@ Result<bool> RerunJob::NeedsInputLog(RunService& service) const {
   return false;
 }
 
-// A program of earlier rules would ignore them.
-Result<> RerunJob::CheckProgramTakesVariables(BlobSource& source) const {
-  if (is_command() || (job_.environment.empty() && (!list_ || setup().environment.empty()))) return {};
+// A program of earlier rules would ignore variables and waivers.
+Result<> RerunJob::CheckRulesOfProgram(BlobSource& source) const {
+  const bool has_variables = !job_.environment.empty() || (list_ && !setup().environment.empty());
+  const bool pardons = list_ && (setup().excuse || !setup().waivers.empty());
+  if (is_command() || (!has_variables && !pardons)) return {};
   const Result<abi::Descriptor> descriptor = Program::Check(TRY(FileReader(source, job_.program).ReadAll()));
-  return descriptor ? CheckRulesHaveVariables(descriptor->rules_version) : Result<>();  // Its run will be refused.
+  if (!descriptor) return {};  // Its run will be refused.
+  if (has_variables) TRY(CheckRulesHaveVariables(descriptor->rules_version));
+  return pardons ? CheckRulesHaveWaivers(descriptor->rules_version) : Result<>();
 }
 
 Result<RunId> RerunJob::Submit(RunService& keeper, RunService& service, RunSpec spec) const {
@@ -232,6 +239,7 @@ Result<RunId> RerunJob::Submit(RunService& keeper, RunService& service, RunSpec 
   if (list_) TRY(AddTestList(*list_, made, spec.job));
   if (log_) spec.given_log = TRY(WriteFile(made, *log_));
   spec.test_count = list_ ? 1 : 0;
+  spec.has_waivers = list_ && !setup().waivers.empty();
   spec.groups = sources_.front()->manifest.spec.groups.value_or(Words());
   const std::vector<FileRef> files = spec.Files();
   std::set<FileRef> lacking(files.begin(), files.end());
@@ -243,7 +251,7 @@ Result<RunId> RerunJob::Submit(RunService& keeper, RunService& service, RunSpec 
     std::vector<FileRef> its = saved.Files();
     std::erase_if(its, [&](const FileRef& file) { return lacking.erase(file) == 0; });
     BlobSource& blobs = *open.emplace_back(TRY(keeper.OpenBlobs(source->manifest)));
-    if (std::ranges::count(its, job_.program) > 0) TRY(CheckProgramTakesVariables(blobs));
+    if (std::ranges::count(its, job_.program) > 0) TRY(CheckRulesOfProgram(blobs));
     const Result<> stored = service.StoreAll(spec, its, blobs);
     if (!stored) {
       return Fail(stored.error().kind, "cannot take the files of run {}: {}", ToString(source->manifest.id),

@@ -7,7 +7,7 @@
 
 namespace tine {
 
-// A run's job and its tests' verdicts.
+// A run's job and its tests' verdicts. A failure that was waived is a failure here.
 struct SavedJob {
   static Result<std::shared_ptr<const SavedJob>> Read(RunService& service, RunId run);
 
@@ -62,7 +62,7 @@ class RerunJob {
  private:
   Result<RerunJob> CounterpartIn(std::shared_ptr<const SavedJob> other) const;
   void CopyProgram(const RerunJob& from);
-  Result<> CheckProgramTakesVariables(BlobSource& source) const;
+  Result<> CheckRulesOfProgram(BlobSource& source) const;
 
   TestCase test_;
   JobSpec job_;                   // Without its list.

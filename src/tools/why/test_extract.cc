@@ -33,7 +33,8 @@ Result<RunId> MakeRunOfOneTest(RunService& keeper, RunId run, const std::string&
                                        .user = whole.user,
                                        .submit_time = whole.submit_time,
                                        .attended = true,
-                                       .choice = ChoiceOf(recorded)}));
+                                       .choice = ChoiceOf(recorded),
+                                       .labels = whole.labels}));
   const RunRecord record = TRY(home.Wait(made, {.world = TRY(OpenLocalWorld({})), .stop = stop})).record;
   if (!IsAnswer(record.status))
     return Fail(ErrorKind::kAbort, "the test could not be run by itself: {}", record.reason);

@@ -2,8 +2,9 @@
 
 import {get, pause} from './api.js';
 import {count, counted} from './format.js';
-import {command, fill, h, runLink, table, titled} from './parts.js';
+import {command, fill, h, runLink, table, testLink, titled} from './parts.js';
 
+const MOST_CAUSES = 100;
 const SIGNAL_COLUMNS = [
   ['Signal', (signal) => h('code', signal.name)],
   ['Passing', (signal) => h('code', signal.good)],
@@ -16,7 +17,7 @@ const withLinks = (text) => text.split(/(?<=\brun )([0-9a-f]{12,16})\b/).map((pa
 
 const rest = (shown, total) => total > shown && h('p.faint', `And ${count(total - shown)} more.`);
 
-export function diagnosisParts(found) {
+function diagnosisParts(found) {
   return [
     h('p', withLinks(found.summary)),
     found.changes.length > 0 && h('p', `The two differ in ${found.changes.join('; ')}.`),
@@ -27,6 +28,26 @@ export function diagnosisParts(found) {
     ...found.notes.map((note) => h('p.faint', `Note: ${note}`)),
     found.by && h('p.faint', `Found by ${found.by}.`),
   ];
+}
+
+// For the morning report. Its element lasts, and is drawn again only when there is news.
+export class CausesCard {
+  #shown;
+  element = h('section.card', {id: 'causes'});
+
+  show(runs) {
+    const all = runs.flatMap((run) => (run.why ?? []).map((found) => [run, found])).reverse();
+    const news = JSON.stringify(all.map(([, found]) => found));
+    if (news === this.#shown) return;
+    this.#shown = news;
+    const entry = ([run, found], position) => h(
+      'details',
+      {open: position === 0},
+      h('summary', testLink(run.run, found), h('code', found.error), h('span.faint', `${run.user}'s ${run.name}`)),
+      h('div.stack', diagnosisParts(found)),
+    );
+    fill(this.element, all.length > 0 && h('h2', 'Causes that have been found'), all.slice(0, MOST_CAUSES).map(entry), rest(MOST_CAUSES, all.length));
+  }
 }
 
 export function whyCard(test, signal) {
@@ -55,6 +76,6 @@ export function whyCard(test, signal) {
   };
   const button = h('button', {onclick: search});
   show(diagnosisIn(test.run));
-  const title = h('div.row', h('h2.rest', 'Cause'), command(`tine why ${run} --task ${test.word}`), button);
+  const title = h('div.row', h('h2.rest', 'Cause'), command(`tine why ${run} --task ${test.word}`), test.has_run_ended && button);
   return h('section.card', {id: 'why'}, title, body);
 }
