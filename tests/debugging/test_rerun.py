@@ -130,7 +130,7 @@ def test_an_exported_test_has_its_logged_values_and_nothing_of_the_others(tine, 
 
 
 def test_a_test_after_a_shared_boot_is_exported_and_rerun_as_it_was(tine, tmp_path):
-    bench = verilate_text({"tb.sv": """module tb; int value, boots = 1;
+    bench = verilate_text({"tb.sv": """module tb; int value /*verilator public*/, boots = 1;
       initial begin void'($value$plusargs("boots=%d", boots)); #100 value = $urandom; #1 $display("%0d %0d", boots, value); $finish; end
     endmodule"""})
     ran = run_and_forget(tine, tmp_path / "job", {"t": {"seeds": 3}}, build=bench, branch_at=50, max_time=1000)

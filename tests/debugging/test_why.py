@@ -6,11 +6,12 @@ import signal
 
 import pytest
 
+from harness.browser import Browser, start_dashboard
 from harness.images import shell_image
 from harness.listed import write_list
 from harness.processes import wait_until
 from harness.saved_builds import ALSO_BAD, ALSO_GOOD, BAD, BROKEN, GOOD, build_of, runs_of, why
-from harness.users import add_user
+from harness.users import add_user, get_page
 
 SEED = 13  # The bad builds fail with it, and with no other.
 
@@ -140,3 +141,31 @@ def test_a_nights_new_errors_are_explained_once_for_all_who_may_read_them(start_
     assert (cause(again), again["by"], again["trials"]) == (cause(answer), "bob", [])
     assert [each["run"] for each in runs_of(cluster)] == [good, bad] and json.loads(cluster.check("bin", "list", "--json")) == []
     assert runs_of(dave) == []
+    assert f"why random-13 failed, as bob found:\n    {answer['summary']}\n" in carol.check("ls", "--night", "tuesday")
+    assert [cause(each) for each in runs_of(alice)[-1]["why"]] == [cause(answer)]
+    status, text = get_page(carol, cluster.nodes()[0]["address"], "/api/night/24h")
+    assert status == 200 and answer["summary"] in text
+
+
+def test_a_change_is_compared_with_its_baseline(tine, tmp_path):
+    good = night(tine, tmp_path, GOOD)
+    tests = tmp_path / "tests.toml"
+    tine.run("--tests", tests, "--name", "ci", build_of(BAD))
+    change = tine.run("--tests", tests, "--name", "ci", "--baseline", good, "--label", "commit=abc", build_of(ALSO_BAD)).result["run"]
+    answer = why(tine, change, "random-13")
+    assert cause(answer) == ("program", good, change) and answer["labels"] == {"commit": "abc"} and "commit=abc" in answer["summary"]
+
+
+def test_the_page_finds_a_cause_and_then_shows_it_in_the_morning_report(tine, tmp_path):
+    hostile = "<img src=x onerror=alert(1)>"
+    good, bad = (night(tine, tmp_path, build, "--label", f"commit={hostile}") for build in (GOOD, BAD))
+    with Browser(tmp_path / "browser") as browser:
+        address = start_dashboard(tine)[1]
+        browser.open(f"{address}#test/{bad}/0.1")
+        browser.click("Find the cause")
+        browser.await_text("#why", "Search again")
+        assert f"It came with the program of run {bad} (commit={hostile})" in browser.texts("#why")[0]
+        assert browser.texts("#why p a") == [bad, good] and f"tine rerun {bad} --task random-13" in browser.texts("#outcome .command")
+        browser.open(f"{address}#runs")
+        assert "random-13" in browser.await_text("#causes", f"passes with the program of run {good}")
+        assert browser.complaints() == [] and len(runs_of(tine)) == 2

@@ -6,6 +6,7 @@ import random
 
 import pytest
 
+from harness.browser import Browser, start_dashboard
 from harness.listed import write_list
 from harness.saved_builds import why
 from harness.verilated import verilate_text
@@ -85,3 +86,8 @@ def test_why_names_the_build_and_the_signal_and_puts_drivers_first(tine, tmp_pat
     assert list(signals)[-1] == "tb.got"
     line = texts[bad].splitlines().index(design.statement(design.bug, True)) + 1
     assert f"tb.sv:{line}" in signals[f"tb.dut.{design.bug}"]["lines"].split(", "), answer
+    if seed == 0:
+        with Browser(tmp_path / "browser") as browser:
+            browser.open(f"{start_dashboard(tine)[1]}#test/{runs[-1]}/0.1")
+            browser.await_text("#why", "drivers first")
+            assert browser.texts("#why td:first-child") == list(signals)[:5]

@@ -106,7 +106,7 @@ Result<GdbSessionEnd> DebugAfterEvaluation(const TaskMoment& moment, TaskTimelin
 }
 
 Result<GdbSessionEnd> DebugAt(const WhenFlags& flags, PastRun& past, GdbSession session, Console& console) {
-  const std::optional<When> when = flags.when();
+  std::optional<When> when = flags.when();
   const TaskId id = session.target.task;
   const auto debug = [&](PastTask& task) {
     session.target.at_end = when.has_value();
@@ -122,6 +122,7 @@ Result<GdbSessionEnd> DebugAt(const WhenFlags& flags, PastRun& past, GdbSession 
   TaskTimeline& timeline = **opened;
   SignalCommands signals(timeline, id, flags.evaluations);
   session.signals = &signals;
+  if (flags.end) when = TRY(WhereItFailed(past.saved(), id, timeline, flags, console));
 
   // Only a Verilated model is gone by the time that its task ends.
   const bool has_models = !ModelClassesOf(timeline.program().elf()).value_or(abi::Range()).empty();

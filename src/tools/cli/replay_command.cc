@@ -9,6 +9,7 @@
 #include "tools/client/interruption.h"
 #include "tools/client/private_cluster.h"
 #include "tools/replay/rerun.h"
+#include "tools/report/outcome_text.h"
 #include "tools/report/test_cases.h"
 
 namespace tine {
@@ -61,11 +62,21 @@ Result<RerunOutcome> ReplayTask(SavedRun& saved, const TaskId& task, StepNumber 
   return RerunOutcome{.mismatch = std::move(mismatch), .omissions = std::move(omissions)};
 }
 
+// A report offers this command for a failure.
+void SayFailure(const SavedRun& saved, const TaskId& task, const std::string& reason, const Flags& flags,
+                Console& console) {
+  console.Say(fmt::format("tine: it failed again: {}\n  to read its text: tine logs {} --task {}{}",
+                          OneLine(reason.substr(0, reason.find('\n'))), ToString(saved.manifest().id),
+                          IsPlainWord(flags.task) ? flags.task : task.ToString(), ClusterFlag(flags.cluster)));
+}
+
 Result<ExitCode> ReplayUnjoined(SavedRun& saved, const Leftover& child, const Flags& flags) {
   const auto [mismatch, omissions] =
       TRY(TRY(PastRun::Open(saved, {}, flags.resources.memory_bytes))->VerifyUnjoined(child));
   const char* const matching = omissions.empty() ? "its verdict, text and files match" : "its verdict matches";
   Console console;
+  if (!mismatch && child.verdict == Leftover::Verdict::kFailed)
+    SayFailure(saved, TaskId::Root().Child(child.first), child.reason, flags, console);
   console.Say(fmt::format("tine: replay of {}: {}", ToString(saved.manifest().id),
                           mismatch.value_or(fmt::format("the task was not joined; {} the record", matching))));
   return Conclude(mismatch ? ExitCode::kFailed : ExitCode::kOk, omissions, console);
@@ -85,6 +96,12 @@ Result<ExitCode> Replay(const Flags& flags) {
   const auto [mismatch, kept, omissions] =
       TRY(task.is_root() ? ReplayAll(*saved, *service, flags, console) : ReplayTask(*saved, task, steps.last, flags));
 
+  const RunRecord& record = saved->manifest().record;
+  std::optional<std::string> failure;
+  if (task.is_root() && IsAnswer(record.status))
+    failure = record.gist().cause.transform([](const Cause& cause) { return cause.reason; });
+  if (const std::optional<StepNumber> step = saved->StepOf(task)) failure = TRY(saved->StepAt(*step)).failure;
+  if (failure && !mismatch && !flags.rerun.last_step) SayFailure(*saved, task, *failure, flags, console);
   const std::string matching = steps.count == 1 ? "1 step matches" : fmt::format("all {} steps match", steps.count);
   console.Say(fmt::format("tine: replay of {}: {}", ToString(saved->manifest().id),
                           mismatch.value_or(matching + " the record")));

@@ -26,6 +26,11 @@ struct OpenTask {
   std::unique_ptr<PastRun> past;
   std::unique_ptr<TaskTimeline> timeline;
   std::unique_ptr<TaskSignals> signals;
+  TaskId id;
+
+  Result<When> TimeOrFailure(std::optional<std::uint64_t> time, const SignalFlags& flags, Console& console) const {
+    return time ? When{time} : WhereItFailed(past->saved(), id, *timeline, flags, console);
+  }
 };
 
 Result<OpenTask> Open(SavedRun& saved, const SignalFlags& flags, Console& console) {
@@ -34,6 +39,7 @@ Result<OpenTask> Open(SavedRun& saved, const SignalFlags& flags, Console& consol
     return Fail(ErrorKind::kBadInput, "give --task; `tine tests {}` lists them", ToString(saved.manifest().id));
   }
   OpenTask task = {TRY(OpenPast(saved, flags.here ? "" : flags.cluster, {id}, console))};
+  task.id = id;
   task.timeline = TRY(TaskTimeline::Open(*task.past, id, flags.evaluations));
   task.signals = std::make_unique<TaskSignals>(*task.timeline);
   return task;
@@ -125,8 +131,9 @@ bool AreOneExecution(const Manifest& one, const Manifest& other) {
 
 Result<ExitCode> PeekInTask(SavedRun& saved, const SignalFlags& flags, Console& console) {
   const OpenTask task = TRY(Open(saved, flags, console));
-  const auto [moment, text] = TRY(task.signals->Peek(flags.place, *flags.when(), flags.raw));
-  if (!flags.raw && moment.evaluation > 0 && flags.time != moment.time) {
+  const When when = TRY(task.TimeOrFailure(flags.time, flags, console));
+  const auto [moment, text] = TRY(task.signals->Peek(flags.place, when, flags.raw));
+  if (!flags.raw && moment.evaluation > 0 && when.time != moment.time) {
     console.Say(fmt::format("tine: at time {}", moment.time));
   }
   console.Print(kStdout, flags.raw ? text : text + "\n");
@@ -136,7 +143,7 @@ Result<ExitCode> PeekInTask(SavedRun& saved, const SignalFlags& flags, Console& 
 Result<ExitCode> BlameInTask(SavedRun& saved, const SignalFlags& flags, Console& console) {
   const OpenTask task = TRY(Open(saved, flags, console));
   const auto [time, old_value, new_value, assignments, code, omissions] =
-      TRY(task.signals->Blame(flags.place, *flags.when()));
+      TRY(task.signals->Blame(flags.place, TRY(task.TimeOrFailure(flags.time, flags, console))));
   std::vector<std::string> source;
   if (!assignments.empty()) source.push_back("assigned at " + assignments);
   if (!code.empty()) source.push_back("stored by " + code);
@@ -161,7 +168,8 @@ Result<ExitCode> WriteWave(SavedRun& saved, const SignalFlags& flags, Console& c
     return Fail(ErrorKind::kBadInput, "{}: the name must end in .vcd or .fst", flags.output.native());
   if (flags.to && flags.from > flags.to) return Fail(ErrorKind::kBadInput, "--from is after --to");
   const OpenTask task = TRY(Open(saved, flags, console));
-  const ChosenModel model = TRY(task.signals->ModelWith(flags.scope, {flags.to}));
+  const When to = flags.from ? When{flags.to} : TRY(task.TimeOrFailure(flags.to, flags, console));
+  const ChosenModel model = TRY(task.signals->ModelWith(flags.scope, to));
   const SignalList list = ListSignals(*model.model, flags.scope, kMostWordsInWave);
   if (list.signals.empty())
     return Fail(ErrorKind::kBadInput, "there are no signals there, but for memories of over {} words",
@@ -173,7 +181,7 @@ Result<ExitCode> WriteWave(SavedRun& saved, const SignalFlags& flags, Console& c
   const std::filesystem::path draft = scratch.path() / flags.output.filename();
   const auto file = TRY(WaveFile::Create(draft, ending == ".vcd" ? WaveFile::Format::kVcd : WaveFile::Format::kFst,
                                          list.signals, model.model->time_exponent));
-  const TimeSpan covered = TRY(RecordWave(*task.timeline, model, list.signals, flags.from, flags.to, *file));
+  const TimeSpan covered = TRY(RecordWave(*task.timeline, model, list.signals, flags.from, to.time, *file));
   TRY(file->Close());
   if (std::rename(draft.c_str(), flags.output.c_str()) != 0) return FailWithErrno(flags.output.native());
 

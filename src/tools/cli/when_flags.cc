@@ -2,7 +2,17 @@
 
 #include <charconv>
 
+#include "tools/signals/first_error.h"
+
 namespace tine {
+
+Result<When> WhereItFailed(SavedRun& saved, const TaskId& task, TaskTimeline& timeline, const WhenFlags& flags,
+                           Console& console) {
+  const When when{flags.evaluations ? std::nullopt : TRY(TimeOfEarlyError(saved, task, timeline))};
+  if (when.time)
+    console.Say(fmt::format("tine: its first error was at time {}, and it went on after that", *when.time));
+  return when;
+}
 
 CLI::Option* AddTimeOption(CLI::App& command, const std::string& name, std::optional<std::uint64_t>& time,
                            const std::string& description) {
@@ -24,7 +34,8 @@ CLI::Option* AddEvaluationsFlag(CLI::App& command, bool& evaluations) {
 void AddWhenOptions(CLI::App& command, WhenFlags& flags) {
   CLI::Option* time =
       AddTimeOption(command, "--time", flags.time, "After the task's last evaluation at or before this time");
-  command.add_flag("--end", flags.end, "Where the task failed, or else after its last evaluation")->excludes(time);
+  command.add_flag("--end", flags.end, "Where the task first failed, or else after its last evaluation")
+      ->excludes(time);
   AddEvaluationsFlag(command, flags.evaluations);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "tools/cli/command_line.h"
+#include "tools/cli/console.h"
 #include "tools/signals/timeline.h"
 
 namespace tine {
@@ -12,6 +13,10 @@ struct WhenFlags {
 
   std::optional<When> when() const { return time || end ? std::optional(When{time}) : std::nullopt; }
 };
+
+// What --end means: the time of the task's first error if it went on after that, which is then said; or else its end.
+Result<When> WhereItFailed(SavedRun& saved, const TaskId& task, TaskTimeline& timeline, const WhenFlags& flags,
+                           Console& console);
 
 // Adds --time T, --end and --evaluations.
 void AddWhenOptions(CLI::App& command, WhenFlags& flags);

@@ -109,7 +109,8 @@ export class WaveCard {
 
   #goTo(time) {
     const offset = Number(time - this.#data.from);
-    if (offset < 0 || (offset > this.#data.length && this.#to !== 'end')) this.#load(time);
+    const hasMore = this.#to !== 'end' || this.#data.message.includes('it went on after that');
+    if (offset < 0 || (offset > this.#data.length && hasMore)) this.#load(time);
     else this.#plot?.moveCursor(offset);
   }
 

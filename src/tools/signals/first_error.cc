@@ -1,0 +1,66 @@
+#include "tools/signals/first_error.h"
+
+#include <re2/re2.h>
+
+#include "execute/task/simulator_error.h"
+#include "execute/task/test_list.h"
+#include "runs/run/text_of_task.h"
+
+namespace tine {
+namespace {
+
+// With its time stamp, which the reason for the failure lacks. If the text has none, that reason may have a log's.
+Result<std::string> FirstErrorLineOf(SavedRun& saved, const TaskId& task, const std::string& reason) {
+  SimulatorErrorFinder finder([](std::string_view line) { return SimulatorErrorWithin(line).empty() ? "" : line; });
+  const auto add = [&](const TaskId& /*task*/, abi::Stream stream, ByteView text) -> Result<> {
+    finder.Add(stream, AsText(text));
+    return finder.is_decided() ? Fail(ErrorKind::kCancelled, "that is enough") : Result<>();
+  };
+  if (const Result<> read = ReadTextOfTask(saved.manifest(), saved, task, add); !finder.is_decided()) TRY(read);
+  const std::string line = std::move(finder).Finish();
+  // One that the list excuses is not why it failed.
+  return !line.empty() && reason.contains(SimulatorErrorWithin(line).substr(0, 100)) ? line : reason;
+}
+
+// With `clock`, its time is not the simulator's.
+Result<bool> HasOwnClock(SavedRun& saved, const TaskId& task) {
+  const JobSpec& job = saved.manifest().spec.job;
+  if (!job.tests || task.is_root()) return false;
+  const TestList list = TRY(ReadTestList(job, saved));
+  const std::uint32_t number = task.AncestorAt(1).number();
+  return number < list.tests.size() && !list.setups[list.tests[number].setup].clock.empty();
+}
+
+}  // namespace
+
+std::optional<std::uint64_t> TimeInError(std::string_view line, std::int32_t time_exponent) {
+  static const RE2 kTime(R"((?:^ *[[@]?|UVM_(?:ERROR|FATAL)[^@\n]*@) *(\d{1,19})(?:\.(\d+))? *([munpf]?s)? *[\]:])",
+                         RE2::Latin1);
+  constexpr auto kUnits = std::to_array<std::string_view>({"s", "ms", "us", "ns", "ps", "fs"});
+  std::string whole, fraction, unit;
+  if (!RE2::PartialMatch(line, kTime, &whole, &fraction, &unit) || (unit.empty() && !fraction.empty()))
+    return std::nullopt;
+  const std::int64_t shift = unit.empty() ? 0 : -3 * (std::ranges::find(kUnits, unit) - kUnits.begin()) - time_exponent;
+  std::string digits = "0" + whole + fraction;
+  digits.resize(std::clamp<std::int64_t>(1 + std::ssize(whole) + shift, 1, 64), '0');
+  std::uint64_t time = 0;
+  return RE2::FullMatch(digits, R"((\d+))", &time) && time != probe::kNever ? std::optional(time) : std::nullopt;
+}
+
+Result<std::optional<std::uint64_t>> TimeOfEarlyError(SavedRun& saved, const TaskId& task, TaskTimeline& timeline) {
+  const RunRecord& record = saved.manifest().record;
+  std::optional<std::string> reason;
+  if (const std::optional<StepNumber> step = saved.StepOf(task)) reason = TRY(saved.StepAt(*step)).failure;
+  if (task.is_root() && record.status == RunStatus::kFailed) reason = record.cause.reason;
+  if (!reason || TRY(HasOwnClock(saved, task))) return std::nullopt;
+  const Result<RtlDesign> design = ReadDesign(timeline.program().elf());
+  if (!design || design->models.empty()) return std::nullopt;
+  const std::optional<std::uint64_t> time =
+      TimeInError(TRY(FirstErrorLineOf(saved, task, *reason)), design->models.front().time_exponent);
+  // A bench that never advances the simulator's time has every error at 0.
+  if (time.value_or(0) == 0) return std::nullopt;
+  const Halt halt = TRY(timeline.Replay(TRY(timeline.StretchesUntil(*time)).back(), {.orders = {.until_time = *time}}));
+  return halt.is_end_of_task() ? std::nullopt : time;
+}
+
+}  // namespace tine
