@@ -187,6 +187,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [W440](W440-blame-of-a-two-way-port.md) | `blame` of an `inout` or `ref` port left out the lines outside its module | fixed |
 | [W441](W441-blame-of-files-of-one-name.md) | `blame` did not tell apart files of one name | fixed |
 | [W450](W450-tests-takes-verdicts-back.md) | `tine tests` took back verdicts that it had shown | fixed |
+| [W660](W660-copies-count-as-seeds.md) | Copies of one run were reported as different seeds | fixed |
 | [S1](S1-forged-excerpt.md) | Any user chose what gdb showed for another's run | fixed |
 | [S2](S2-chosen-ids-replace-results.md) | After a loss of etcd, any user could replace another's result | fixed |
 | [S3](S3-line-table-swells-the-node.md) | A small program file made libdw, inside the node, ask for 64 GiB | fixed |

@@ -25,7 +25,7 @@ def expected_verdict(name, lines, exit_code, waivers, excuse):
     if not bad and exit_code == 0:
         return "passed"
     covering = [waiver["error"] for waiver in waivers if fnmatch.fnmatch(name, waiver["test"])]
-    reason = (bad + lines[-1:] + [""])[0] + (" exit with status" if exit_code else "")
+    reason = (bad + [""])[0] + (" exit with status" if exit_code else "")
     return "waived" if all(any(words in text for words in covering) for text in [reason, *bad]) else "failed"
 
 
@@ -92,7 +92,7 @@ def test_the_same_holds_on_a_cluster(start_cluster, compile_program, tmp_path):
 
 def test_a_running_job_shows_it_too(tine, compile_program, tmp_path):
     listed = write_list(tmp_path, {"soak": [f"spin={10**18}"], "uart": [f"say={PARITY}"]}, [KNOWN])
-    run = tine.start_run("--slots", 2, "--tests", listed, compile_program(SUBJECT)).run_id()
+    run = wait_until(tine.start_run("--slots", 2, "--tests", listed, compile_program(SUBJECT)).run_id, "the run has begun")
     wait_until(lambda: verdicts(tine, run)["uart"] not in ("waiting", "running"), "uart has ended")
     assert verdicts(tine, run)["uart"] == "waived"
     tine.check("cancel", run)
