@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include "tools/client/image_hashes.h"
+
 namespace tine {
 namespace {
 
@@ -50,8 +52,13 @@ Result<LocalFile> LocalFile::Open(const std::filesystem::path& path) {
 Result<> LocalFile::Scan() {
   const bool can_read_again = lseek(fd_.get(), 0, SEEK_CUR) == 0;
   can_reopen_ = can_read_again;
-  std::vector<Hash> chunks;
+  const std::optional<ImageHashes> image = ImageHashes::Of(path_, fd_);
+  const std::optional<std::vector<Hash>> recalled = image ? image->Recall() : std::nullopt;
+  std::vector<Hash> chunks = recalled.value_or(std::vector<Hash>());
   std::uint64_t size = 0;
+  for (const Hash& hash : chunks) offsets_.emplace(hash, std::exchange(size, size + kChunkBytes));
+  if (recalled && lseek(fd_.get(), static_cast<off_t>(size), SEEK_SET) < 0) return FailWithErrno("cannot read it");
+  if (image && !recalled) image->BeforeReading();
   Bytes buffer(kChunkBytes);
   Fd copy;
   while (size % kChunkBytes == 0) {
@@ -65,6 +72,8 @@ Result<> LocalFile::Scan() {
     }
     size += chunk.size();
   }
+  if (image && !recalled)
+    image->Remember({chunks.begin(), chunks.begin() + static_cast<std::ptrdiff_t>(size / kChunkBytes)});
   if (copy) fd_ = std::move(copy);
   ref_ = TRY(IndexChunks(*this, std::move(chunks), size));
   return {};

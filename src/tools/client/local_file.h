@@ -13,7 +13,7 @@ namespace tine {
 // may be far larger than memory. What comes from a pipe is read again from a nameless copy in $TMPDIR.
 class LocalFile : public BlobSource, private BlobSink {
  public:
-  // Reads all of it, to hash it. Every error is kBadInput.
+  // Reads all of it, to hash it, unless it is an image whose hashes are remembered. Every error is kBadInput.
   static Result<LocalFile> Open(const std::filesystem::path& path);
 
   const FileRef& ref() const { return ref_; }
