@@ -55,6 +55,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [What reaches a test: variables, plusargs and seeds](what-reaches-a-test.md)
 - [How a command joins a list](commands-in-lists.md)
 - [A kernel for commands](command-kernel.md)
+- [Commands on a cluster: long files, checkpoints and large images](commands-on-a-cluster.md)
 
 **Memory and joins**
 

@@ -63,8 +63,6 @@ they print natively, but that `tail -f` says it has no inotify.
 
 ## What is left
 
-- Nothing has run on an AMD processor, or on Linux 6.1.
+- Its tests have passed on Intel and on AMD, but no hash has been compared between the two. Nothing has run on Linux 6.1.
 - A test's processes are not kept on one core, which may be much of the cost of `-j 2`.
 - The node counts a test's processes ten times a second. A hostile kernel can fork freely in between.
-- For checkpoints, all of the kernel's state is in the shared file but for the variables marked `PER_PROCESS`, which are disposable. A region does not yet record whether it was mapped from an image
-  or from the file's own copy, and resuming will need that.

@@ -29,7 +29,4 @@ A second path for lists would have needed its own verdicts, packs, timeouts, rep
 | `PWD` | Set | cocotb's makefiles use `$(PWD)`, which only a shell sets |
 | cocotb's, Icarus's and GHDL's errors | Searched for in a command's text alone | A bench that prints `ERROR: x.v:1:` on purpose passes today, and must go on passing |
 
-## Not done
-
-A command is not parked by preemption, takes no checkpoint, and keeps its files in memory until it ends. The client hashes each image at every submission. The morning report still offers
-`tine debug` for a failed command, which refuses it.
+Long files, checkpoints and large images are in [commands-on-a-cluster.md](commands-on-a-cluster.md).

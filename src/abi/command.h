@@ -37,6 +37,26 @@ inline constexpr std::uint64_t kKernelBytes = 16 << 20;
 inline constexpr std::uint64_t kLaunchBytes = 16 << 20;
 inline constexpr std::uint64_t kStarterAddress = kKernelAddress + kKernelBytes + kLaunchBytes;
 
+// Each file that the command writes has a slot of the shared file: kMostFileBytes, from a multiple of that. The kernel
+// may have the node keep pieces of a slot, which then take no memory there.
+inline constexpr std::uint64_t kPieceBytes = 256 << 10;
+
+// A checkpoint has the shared file, without the Launch and the Exchange, and the pages that each process has to itself.
+// Those pass through the Exchange, which is at kExchangeOffset in the shared file. The bytes of its runs follow it, end
+// to end.
+struct Pages {
+  std::uint64_t address = 0;
+  std::uint64_t size = 0;
+};
+struct Exchange {
+  static constexpr std::uint64_t kMostBytes = 2 << 20;  // Of its runs.
+
+  std::uint64_t run_count = 0;  // Zero, once there are no more for that process.
+  std::array<Pages, kMostBytes / 4096> runs{};
+};
+inline constexpr std::uint64_t kExchangeOffset = kKernelBytes + kLaunchBytes;
+inline constexpr std::uint64_t kExchangeEnd = kExchangeOffset + 2 * Exchange::kMostBytes;
+
 // The first bytes at kKernelAddress.
 struct KernelHeader {
   std::array<char, 12> magic = {'t', 'i', 'n', 'e', '-', 'k', 'e', 'r', 'n', 'e', 'l', '\n'};
@@ -72,9 +92,13 @@ struct Launch {
   std::uint64_t stop_at_call = kNoLimit;  // It ends as kTimedOut once that many calls have been made.
   std::array<std::uint8_t, 32> entropy{};
   std::uint64_t options = 0;
-  // The only field that changes. The node sets it, and then sends kInterruptSignal to every process, again and again,
-  // until the kernel has ended the test.
+  // Only these two change. The node sets one, and then sends kInterruptSignal to every process, again and again, until
+  // the kernel has ended the test or sent kPaused.
   std::uint64_t time_is_up = 0;
+  std::uint64_t pause_is_wanted = 0;
+  // 1 if the shared file is a checkpoint's. The kernel then has each process's pages put back, and sends kPaused.
+  std::uint64_t is_resumed = 0;
+  std::uint64_t may_store_pieces = 0;
 };
 inline constexpr int kInterruptSignal = 10;  // SIGUSR1.
 
@@ -90,11 +114,29 @@ struct Message {
     kEnd = 7,          // An End, and the reason if it has one. The node then kills every process.
     kHostRefused = 8,  // What the host would not do. It is no answer, and the test is run again.
     kTrace = 9,
+    // Each of these three has an offset in the shared file. The node replies to the first two.
+    kStorePiece = 10,    // The node keeps the piece that starts there, and leaves a hole.
+    kFetchPiece = 11,    // It puts that back.
+    kForgetPieces = 12,  // It drops those from there to the end of the slot.
+    kPaused = 13,        // The count of calls. No thread runs until the reply is Reply::kGoOn.
+    kOwnPages = 14,      // Pages that the sending process may have written, for its next kExchange. They ascend.
+    kExchange = 15,      // A Space. It has copied the last runs to or from the Exchange. The reply comes with the next.
   };
   static constexpr std::uint32_t kMostPayloadBytes = 64 << 10;
 
   Kind kind{};
   std::uint32_t payload_bytes = 0;
+};
+
+enum class Reply : std::uint8_t {
+  kGoOn = 0,
+  kSave =
+      1,  // To kPaused: each process is to hand over its pages, in ascending order of Space::id. Then it pauses again.
+};
+
+struct Space {
+  std::uint64_t id = 0;
+  std::uint64_t host_process = 0;  // Zero for the one that the node started.
 };
 
 struct LoadImage {

@@ -39,12 +39,33 @@ def conda_image() -> Path:
         return image
 
 
-def end_of_run(images: list[Path], folder: Path, path: str, *words: str) -> str:
-    """Its outputs' hashes and its digest. `words` are run_command's options, `--`, and the command."""
+def report_of_run(images: list[Path], folder: Path, path: str, *words: str) -> str:
+    """All that run_command says. `words` are its options, `--`, and the command."""
     own = folder.with_suffix(".img")
     if not own.exists():
         subprocess.run([TINE, "image", "-o", own, folder], check=True)
     options = [f"--image={image}" for image in (*images, own)]
     done = subprocess.run([RUN_COMMAND, *options, f"--in={folder}", f"--env=PATH={path}", *words], capture_output=True, text=True)
     assert done.returncode == 0, done.stderr
-    return "\n".join(line for line in done.stderr.splitlines() if line.startswith(("output:", "ended:")))
+    return done.stderr
+
+
+def end_in(report: str) -> str:
+    """Its outputs' hashes and its digest."""
+    return "\n".join(line for line in report.splitlines() if line.startswith(("output:", "ended:")))
+
+
+def end_of_run(images: list[Path], folder: Path, path: str, *words: str) -> str:
+    return end_in(report_of_run(images, folder, path, *words))
+
+
+def check_hops(plain_report: str, images: list[Path], folder: Path, path: str, *words: str) -> None:
+    """It ends the same if it goes on in new processes from checkpoints at random instructions: at least ten of them."""
+    hops, hop_ms = 0, int(re.findall(r"^used: (\d+) ms", plain_report, re.MULTILINE)[-1]) / 12
+    for _ in range(10):
+        report = report_of_run(images, folder, path, f"--hop-ms={hop_ms}", *words)
+        assert end_in(report) == end_in(plain_report), report
+        hops, hop_ms = hops + report.count("hop: at call"), hop_ms / 2
+        if hops >= 10:
+            return
+    raise AssertionError(f"it took only {hops} checkpoints")

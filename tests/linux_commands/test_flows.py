@@ -1,4 +1,4 @@
-"""Real flows print what they print natively, and give the same bytes on every run and in both of the kernel's engines."""
+"""Real flows print what they print natively, and give the same bytes on every run, in both of the kernel's engines and from checkpoints."""
 
 import re
 import shutil
@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.kernel import CONDA, conda_image, end_of_run, tools_image
+from harness.kernel import CONDA, check_hops, conda_image, end_in, end_of_run, report_of_run, tools_image
 from harness.listed import write_list
 
 FLOWS = Path(__file__).parent / "flows"
@@ -54,9 +54,10 @@ def test_a_flow_prints_what_it_does_natively_and_repeats(flow, command, last_wor
 
     first, second = (tine.run("--tests", listed, "--seed", 1) for _ in range(2))
     assert first.code == 0 and first.answer == second.answer, first
-    native_engine, translator = (end_of_run(images, folder, path, "--cpus=2", "--hash-memory", engine, "--", "sh", "-c", command)
-                                 for engine in ("--check-sweep", "--translate-only"))
-    assert native_engine == translator
+    words = "--cpus=2", "--hash-memory", "--", "sh", "-c", command
+    report = report_of_run(images, folder, path, "--check-sweep", *words)
+    assert end_of_run(images, folder, path, "--translate-only", *words) == end_in(report)
+    check_hops(report, images, folder, path, *words)
     text = comparable(first.files["t/stdout.log"].decode())
     assert last_words in text and text == comparable(run_natively(command))
 

@@ -6,7 +6,7 @@ target_link_options(tine_starter PRIVATE -fuse-ld=lld -static -nostdlib LINKER:-
 set_target_properties(tine_starter PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 
 tine_library(command SOURCES command_processes.cc command_run.cc image_index.cc image_memory.cc kernel_file.cc kernel_messages.cc
-                             starter_binary.S
+                             saved_pages.cc slot_files.cc starter_binary.S supervisor.cc
              LINKS tine_sandbox tine_tool)
 target_sources(tine_command PRIVATE image_layout.cc)
 add_dependencies(tine_command tine_starter)

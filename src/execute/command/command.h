@@ -9,9 +9,16 @@
 
 #include "abi/calls.h"
 #include "abi/command.h"
+#include "execute/command/command_state.h"
 #include "execute/command/image_memory.h"
 
 namespace tine {
+
+// Where a command goes on from. Its spec must be as it was then, and so must its LongFiles.
+struct CommandResumption {
+  CommandState state;
+  ReadSavedBlob read;  // It is done with before the first call of CommandHost::WantsPause.
+};
 
 // A command's text, files and outcome are a function of these and of its entropy. Only `timeout` lets the world in.
 struct CommandSpec {
@@ -32,13 +39,17 @@ struct CommandSpec {
   // The `calls` of a run that timed out. This one then ends with the same text, files and outcome.
   std::optional<std::uint64_t> stop_at_call;
 
+  std::shared_ptr<const CommandResumption> from;  // Null for its start. Its `calls` are at most `stop_at_call`.
+
   std::uint64_t options = 0;  // See abi::command::kTraceCalls.
 };
 
 // These depend on the host.
 struct CommandUsage {
-  std::chrono::nanoseconds processor_time{};  // Of all its processes. Without that of the caller's thread.
-  std::uint64_t memory_bytes = 0;             // Its processes' own pages and the files it wrote. Without its images.
+  // Of all its processes, and of those that it went on from. Without that of the caller's thread.
+  std::chrono::nanoseconds processor_time{};
+  std::uint64_t memory_bytes = 0;  // Its processes' own pages and the files it wrote, but not its LongFiles.
+  std::uint64_t long_file_bytes = 0;
   std::uint64_t peak_memory_bytes = 0;
 };
 
@@ -58,6 +69,26 @@ struct CommandOutcome {
   std::uint64_t digest = 0;  // Of all its system calls, for comparing two runs.
   bool has_met_chance = false;  // See abi::command::End.
   CommandUsage usage;
+};
+
+// Where a command's long files are, out of its memory, while it runs. Each has a number, and starts as empty.
+class LongFiles {
+ public:
+  virtual ~LongFiles() = default;
+  virtual Result<> Write(std::uint64_t file, std::uint64_t offset, ByteView bytes) = 0;
+  // What is past its end reads as zeros.
+  virtual Result<> Read(std::uint64_t file, std::uint64_t offset, MutableByteView bytes) = 0;
+  virtual Result<> Remove(std::uint64_t file) = 0;
+  // In place of CommandHost::StartOutput and the bytes. That is the end of the number.
+  virtual Result<> MakeOutput(std::uint64_t file, const std::string& name, std::uint64_t size) = 0;
+};
+
+// A command that stands still.
+class PausedCommand {
+ public:
+  virtual ~PausedCommand() = default;
+  // It may be called again. An error of `save`'s, or a host that cannot list pages, does the command no harm.
+  virtual Result<CommandState> Save(const SaveBlob& save) = 0;
 };
 
 // The caller's side. Every call comes from the thread that is in CommandRun::Run. An error ends the run and is returned
@@ -82,6 +113,13 @@ class CommandHost {
 
   // About ten times a second. The caller enforces its limit on memory here, by an error: that is never a test's answer.
   virtual Result<> Observe(const CommandUsage& /*usage*/) { return {}; }
+
+  // Without them, all of its files stay in its memory until it ends.
+  virtual LongFiles* long_files() { return nullptr; }
+
+  // Asked about every 10 ms. Soon after a yes, unless the command ends first, it stands still for the next call.
+  virtual bool WantsPause() { return false; }
+  virtual Result<> WhilePaused(PausedCommand& /*command*/) { return {}; }
 
   // A line for each system call, with abi::command::kTraceCalls.
   virtual void Trace(std::string_view /*line*/) {}

@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <iterator>
 #include <thread>
 
 #include "execute/sandbox/spawn.h"
@@ -33,6 +34,16 @@ std::uint64_t OwnMemoryBytes(pid_t pid) {
   std::uint64_t mapped = 0, resident = 0, of_files = 0;
   std::ifstream(fmt::format("/proc/{}/statm", pid)) >> mapped >> resident >> of_files;
   return (resident - std::min(resident, of_files)) * getpagesize();
+}
+
+// They are all children of the thread that started the first. Some kernels do not list those, and all of /proc is read.
+std::vector<pid_t> AllInGroup(pid_t leader) {
+  std::ifstream children("/proc/thread-self/children");
+  std::vector<pid_t> pids =
+      children ? std::vector<pid_t>(std::istream_iterator<pid_t>(children), {}) : OthersInGroup(leader);
+  std::erase_if(pids, [&](pid_t pid) { return pid == leader || getpgid(pid) != leader; });
+  pids.push_back(leader);  // If it has been reaped, no other process can have its number while the group lasts.
+  return pids;
 }
 
 }  // namespace
@@ -65,9 +76,13 @@ bool CommandProcesses::Receive(Bytes& to, std::chrono::milliseconds patience) co
   return count > 0;
 }
 
-void CommandProcesses::Reply() const {
-  const char byte = 0;
-  std::ignore = write(replies_.get(), &byte, 1);
+void CommandProcesses::Reply(abi::command::Reply reply) const {
+  std::ignore = write(replies_.get(), &reply, sizeof reply);
+}
+
+std::optional<pid_t> CommandProcesses::Find(std::uint64_t host_process) const {
+  const pid_t pid = host_process == 0 ? group_ : static_cast<pid_t>(host_process);
+  return pid > 0 && getpgid(pid) == group_ ? std::optional(pid) : std::nullopt;
 }
 
 void CommandProcesses::Signal(int number) const {
@@ -100,8 +115,7 @@ bool CommandProcesses::ReapOne(int options) {
 CommandProcesses::Census CommandProcesses::TakeCensus() const {
   Census census{.processor_time = time_of_reaped_};
   if (group_ == 0) return census;
-  std::vector<pid_t> pids = OthersInGroup(group_);
-  pids.push_back(group_);  // If it has been reaped, no other process can have its number while the group lasts.
+  const std::vector<pid_t> pids = AllInGroup(group_);
   census.processes = pids.size();
   for (const pid_t pid : pids) {
     census.own_memory_bytes += OwnMemoryBytes(pid);

@@ -19,7 +19,9 @@ class CommandProcesses {
 
   // Appends what the kernel has sent, having waited at most `patience` for any. False if there was none.
   bool Receive(Bytes& to, std::chrono::milliseconds patience) const;
-  void Reply() const;
+  void Reply(abi::command::Reply reply) const;
+  // The process that a kernel means by abi::command::Space::host_process, if that is one of these.
+  std::optional<pid_t> Find(std::uint64_t host_process) const;
   void Signal(int number) const;
   void KillAll();
 
@@ -34,7 +36,7 @@ class CommandProcesses {
     std::uint64_t own_memory_bytes = 0;         // What is not mapped from a file.
     std::chrono::nanoseconds processor_time{};  // With that of those which have ended.
   };
-  // It reads all of /proc, unless all have ended.
+  // From the thread that called Start.
   Census TakeCensus() const;
 
  private:

@@ -169,6 +169,12 @@ TEST_F(HostileKernel, FailsOnlyItsTestByAMalformedMessage) {
       {Sending(kOutput, Raw(Output{.size = kMostFileBytes + 1}) + "long")},
       {Sending(kOutput, Raw(Output{}) + "a"), Sending(kOutput, Raw(Output{}) + "a/b")},
       {Sending(kOutput, Raw(Output{}) + "a"), Sending(kOutput, Raw(Output{}) + "a")},
+      {Sending(kStorePiece, Raw(kMostFileBytes))},  // This host keeps no long files.
+      {Sending(kFetchPiece, Raw(kMostFileBytes))},
+      {Sending(kForgetPieces, "short")},
+      {Sending(kPaused, "")},
+      {Sending(kOwnPages, Raw(Pages{kFreeAddress, kPage}))},  // Nobody has asked for these two.
+      {Sending(kExchange, Raw(Space{.id = 1}))},
       {Sending(kEnd, Raw(End{Ending::kExited, 256}) + "why")},
       {Sending(kEnd, Raw(End{Ending::kFailed}))},
       {Sending(kEnd, Raw(End{Ending::kTimedOut}) + "with no timeout")},

@@ -46,6 +46,18 @@ bool AddSentence(std::vector<std::string>& sentences, ByteView text) {
 
 }  // namespace
 
+KernelMessages::KernelMessages(const CommandSpec& spec, CommandHost& host, const CommandProcesses& processes,
+                               SlotFiles& files)
+    : spec_(spec), host_(host), processes_(processes), files_(files) {
+  if (spec.from) outcome_.warnings = spec.from->state.warnings;
+}
+
+void KernelMessages::Reply(abi::command::Reply reply, PageExchange* exchange) {
+  paused_at_.reset();
+  exchange_ = exchange;
+  processes_.Reply(reply);
+}
+
 Result<> KernelMessages::Take(Bytes& received) {
   ByteView left = received;
   while (!has_ended_) {
@@ -96,6 +108,20 @@ Result<bool> KernelMessages::Obey(Message::Kind kind, ByteView payload) {
     case kTrace:
       host_.Trace(OneLine(payload));
       return true;
+    case kStorePiece:
+    case kFetchPiece:
+    case kForgetPieces:
+      return UsePieces(kind, payload);
+    case kPaused:
+      exchange_ = nullptr;
+      paused_at_ = TakeFront<std::uint64_t>(payload);
+      return paused_at_.has_value();
+    case kOwnPages: {
+      const auto pages = TakeFront<abi::command::Pages>(payload);
+      return pages && exchange_ != nullptr && exchange_->OnOwnPages(*pages);
+    }
+    case kExchange:
+      return Exchange(payload);
   }
   return false;
 }
@@ -108,7 +134,26 @@ Result<bool> KernelMessages::Load(ByteView payload) {
   TRY(image.Load(load->offset, load->size, [&](std::uint64_t offset, MutableByteView bytes) {
     return host_.ReadImage(load->image, offset, bytes);
   }));
-  reply_();
+  processes_.Reply(abi::command::Reply::kGoOn);
+  return true;
+}
+
+Result<bool> KernelMessages::UsePieces(Message::Kind kind, ByteView payload) {
+  const auto offset = TakeFront<std::uint64_t>(payload);
+  if (!offset) return false;
+  if (kind == Message::Kind::kForgetPieces) return files_.ForgetFrom(*offset);
+  if (!TRY(kind == Message::Kind::kStorePiece ? files_.Store(*offset) : files_.Fetch(*offset))) return false;
+  processes_.Reply(abi::command::Reply::kGoOn);
+  return true;
+}
+
+Result<bool> KernelMessages::Exchange(ByteView payload) {
+  const auto space = TakeFront<abi::command::Space>(payload);
+  if (!space || exchange_ == nullptr) return false;
+  const std::optional<pid_t> process = processes_.Find(space->host_process);
+  if (!process) return Fail(ErrorKind::kUnavailable, "a command's process ended while its pages were being moved");
+  if (!TRY(exchange_->OnExchange(space->id, *process))) return false;
+  processes_.Reply(abi::command::Reply::kGoOn);
   return true;
 }
 

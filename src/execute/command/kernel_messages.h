@@ -1,9 +1,10 @@
 #pragma once
 
-#include <functional>
 #include <map>
 
-#include "execute/command/command.h"
+#include "execute/command/command_processes.h"
+#include "execute/command/saved_pages.h"
+#include "execute/command/slot_files.h"
 
 namespace tine {
 
@@ -11,16 +12,21 @@ namespace tine {
 // kFailed. See abi::command::Message.
 class KernelMessages {
  public:
-  KernelMessages(const CommandSpec& spec, CommandHost& host, std::function<void()> reply)
-      : spec_(spec), host_(host), reply_(std::move(reply)) {}
+  KernelMessages(const CommandSpec& spec, CommandHost& host, const CommandProcesses& processes, SlotFiles& files);
 
   // Removes the whole messages at the start of `received`, up to the one that ends the command.
   Result<> Take(Bytes& received);
   // Ends the command, with no outputs.
   void FailKernel(std::string_view what_it_did);
 
+  // The count of its calls, if it is waiting for the reply to kPaused.
+  std::optional<std::uint64_t> paused_at() const { return paused_at_; }
+  // Until it pauses again, `exchange` serves its pages. That may be null.
+  void Reply(abi::command::Reply reply, PageExchange* exchange);
+  void set_exchange(PageExchange* exchange) { exchange_ = exchange; }
+
   bool has_ended() const { return has_ended_; }
-  // These are for when it has.
+  // Until then, it has only warnings.
   const CommandOutcome& outcome() const { return outcome_; }
   const std::map<std::string, abi::command::Output>& outputs() const { return outputs_; }
 
@@ -28,12 +34,17 @@ class KernelMessages {
   // Each is false if the message is malformed.
   Result<bool> Obey(abi::command::Message::Kind kind, ByteView payload);
   Result<bool> Load(ByteView payload);
+  Result<bool> UsePieces(abi::command::Message::Kind kind, ByteView payload);
+  Result<bool> Exchange(ByteView payload);
   bool AddOutput(ByteView payload);
   bool End(ByteView payload);
 
   const CommandSpec& spec_;
   CommandHost& host_;
-  const std::function<void()> reply_;
+  const CommandProcesses& processes_;
+  SlotFiles& files_;
+  PageExchange* exchange_ = nullptr;
+  std::optional<std::uint64_t> paused_at_;
   bool has_ended_ = false;
   CommandOutcome outcome_;
   std::map<std::string, abi::command::Output> outputs_;

@@ -4,6 +4,8 @@
 
 #include <CLI/CLI.hpp>
 #include <fstream>
+#include <random>
+#include <thread>
 
 #include "base/hash.h"
 #include "execute/command/command_run.h"
@@ -11,9 +13,14 @@
 namespace tine {
 namespace {
 
+// With `hop_ms`, a command is saved at random times that far apart on average, and goes on in new processes.
 class Terminal : public CommandHost {
  public:
-  Terminal(std::vector<Fd> images, std::uint64_t seed) : images_(std::move(images)), seed_(seed) {}
+  Terminal(std::vector<Fd> images, std::uint64_t seed, std::optional<double> hop_ms)
+      : images_(std::move(images)), seed_(seed), hop_ms_(hop_ms) {}
+
+  // Null unless the run has ended for that.
+  std::shared_ptr<const CommandResumption> TakeHop() { return std::move(hop_); }
 
   Result<> ReadImage(std::size_t image, std::uint64_t offset, MutableByteView bytes) override {
     return images_[image].ReadAt(offset, bytes);
@@ -35,6 +42,26 @@ class Terminal : public CommandHost {
   }
   void Trace(std::string_view line) override { fmt::print(stderr, "trace: {}\n", line); }
 
+  bool WantsPause() override {
+    if (!hop_ms_ || hops_ == kMostHops) return false;
+    const auto now = std::chrono::steady_clock::now();
+    if (!next_hop_)
+      next_hop_ = now + std::chrono::microseconds(std::random_device()() % std::lround(2000 * *hop_ms_ + 1));
+    if (*next_hop_ > now + std::chrono::milliseconds(10)) return false;  // It will be asked again by then.
+    std::this_thread::sleep_until(*next_hop_);
+    return true;
+  }
+  Result<> WhilePaused(PausedCommand& command) override {
+    const auto blobs = std::make_shared<std::map<Hash, Bytes>>();
+    const auto save = [&](ByteView bytes) { return blobs->emplace(HashBytes(bytes), ToBytes(bytes)).first->first; };
+    hop_ = std::make_shared<CommandResumption>(TRY(command.Save(save)),
+                                               [blobs](const Hash& hash) { return blobs->at(hash); });
+    next_hop_.reset();
+    ++hops_;
+    fmt::print(stderr, "hop: at call {}, with {} processes\n", hop_->state.calls, hop_->state.spaces.size());
+    return Fail(ErrorKind::kCancelled, "it has hopped");
+  }
+
   void Print(const CommandOutcome& outcome) const {
     for (const auto& [name, hash] : outputs_) fmt::print(stderr, "output: {} {:.16}\n", name, hash.Hex());
     for (const std::string& warning : outcome.warnings) fmt::print(stderr, "warning: {}\n", warning);
@@ -47,24 +74,34 @@ class Terminal : public CommandHost {
   }
 
  private:
+  static constexpr int kMostHops = 12;
+
   std::vector<Fd> images_;
   std::uint64_t seed_;
+  std::optional<double> hop_ms_;
+  int hops_ = 0;
+  std::optional<std::chrono::steady_clock::time_point> next_hop_;
+  std::shared_ptr<const CommandResumption> hop_;
   std::vector<std::pair<std::string, Hash>> outputs_;
 };
 
-Result<bool> Run(CommandSpec spec, const std::string& kernel_path, const std::vector<std::string>& image_paths) {
+Result<bool> Run(CommandSpec spec, const std::string& kernel_path, const std::vector<std::string>& image_paths,
+                 std::optional<double> hop_ms) {
   std::ifstream kernel_file(kernel_path);
   const Bytes kernel(std::istreambuf_iterator<char>(kernel_file), {});
   spec.kernel = kernel;
   std::vector<Fd> images;
-  for (const std::string& path : image_paths) {
-    images.push_back(TRY(Fd::Open(path, O_RDONLY)));
-    spec.images.push_back(TRY(ImageMemory::Make(std::filesystem::file_size(path))));
+  for (const std::string& path : image_paths) images.push_back(TRY(Fd::Open(path, O_RDONLY)));
+  Terminal terminal(std::move(images), spec.seed, hop_ms);
+  for (;;) {
+    spec.images.clear();  // As on another node, nothing of them has been loaded.
+    for (const std::string& path : image_paths)
+      spec.images.push_back(TRY(ImageMemory::Make(std::filesystem::file_size(path))));
+    const Result<CommandOutcome> outcome = CommandRun(spec, terminal).Run();
+    if (spec.from = terminal.TakeHop(); spec.from) continue;
+    terminal.Print(TRY(outcome));
+    return outcome->reason.empty();
   }
-  Terminal terminal(std::move(images), spec.seed);
-  const CommandOutcome outcome = TRY(CommandRun(spec, terminal).Run());
-  terminal.Print(outcome);
-  return outcome.reason.empty();
 }
 
 }  // namespace
@@ -75,6 +112,7 @@ int main(int argc, char** argv) {
   std::string kernel = KERNEL_PATH;
   std::vector<std::string> images;
   std::optional<std::uint64_t> timeout_ms;
+  std::optional<double> hop_ms;
   CLI::App app("Runs one command on Tine's kernel, with no node");
   app.add_option("--kernel", kernel);
   app.add_option("--image", images)->allow_extra_args(false);
@@ -84,6 +122,7 @@ int main(int argc, char** argv) {
   app.add_option("--cpus", spec.cpus);
   app.add_option("--max-ticks", spec.max_ticks);
   app.add_option("--timeout-ms", timeout_ms);
+  app.add_option("--hop-ms", hop_ms);
   app.add_option("--stop-at-call", spec.stop_at_call);
   using namespace tine::abi::command;
   for (const auto& [flag, option] : {std::pair("--trace", kTraceCalls),
@@ -95,7 +134,7 @@ int main(int argc, char** argv) {
   app.add_option("command", spec.arguments)->required();
   CLI11_PARSE(app, argc, argv);
   if (timeout_ms) spec.timeout = std::chrono::milliseconds(*timeout_ms);
-  const tine::Result<bool> has_passed = tine::Run(spec, kernel, images);
+  const tine::Result<bool> has_passed = tine::Run(spec, kernel, images, hop_ms);
   if (!has_passed) fmt::print(stderr, "error: {}\n", has_passed.error().message);
   return !has_passed ? 2 : *has_passed ? 0 : 1;
 }

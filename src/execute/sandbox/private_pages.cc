@@ -114,8 +114,15 @@ std::optional<PrivatePages> PrivatePages::Of(pid_t pid, std::uint64_t most_bytes
   limit.rlim_cur = most_bytes + kMonitorsOwnBytes;
   if (prlimit(pid, RLIMIT_DATA, &limit, nullptr) != 0) return std::nullopt;
 
-  static const bool host_is_fit = IsProcOurs() && HostOvercommits();
-  if (!host_is_fit) return std::nullopt;
+  static const bool host_overcommits = HostOvercommits();
+  std::optional<PrivatePages> pages = host_overcommits ? OnlyToList(pid) : std::nullopt;
+  if (pages && pages->can_scan_) pages->faults_ = TakeFaultsFile(pid);
+  return pages;
+}
+
+std::optional<PrivatePages> PrivatePages::OnlyToList(pid_t pid) {
+  static const bool is_proc_ours = IsProcOurs();
+  if (!is_proc_ours) return std::nullopt;
   Fd page_map(open(fmt::format("/proc/{}/pagemap", pid).c_str(), O_RDONLY | O_CLOEXEC));
   Fd status(open(fmt::format("/proc/{}/status", pid).c_str(), O_RDONLY | O_CLOEXEC));
   if (!page_map || !status) return std::nullopt;
@@ -123,8 +130,11 @@ std::optional<PrivatePages> PrivatePages::Of(pid_t pid, std::uint64_t most_bytes
   std::vector<abi::Address> none;
   static const bool host_can_scan = Scan(pages.page_map_, {.range = {0, kPageBytes}}, none).has_value();
   pages.can_scan_ = host_can_scan;
-  if (host_can_scan) pages.faults_ = TakeFaultsFile(pid);
   return pages;
+}
+
+Result<> PrivatePages::FindWithoutMarks(abi::Range range, std::vector<abi::Address>& pages) const {
+  return can_scan_ ? Scan(page_map_, {.range = range}, pages) : FindByReading(range, /*has_marks=*/false, pages);
 }
 
 bool PrivatePages::AllowAnyBytes() {
@@ -141,7 +151,7 @@ bool PrivatePages::AllowAnyBytes() {
 }
 
 Result<> PrivatePages::Find(abi::Range range, std::vector<abi::Address>& pages) const {
-  if (!can_scan_ || range.size() <= kEntriesAtOnce * kPageBytes) return FindByReading(range, pages);
+  if (!can_scan_ || range.size() <= kEntriesAtOnce * kPageBytes) return FindByReading(range, /*has_marks=*/true, pages);
   std::vector<abi::Address> contents;
   std::vector<abi::Address> marks;
   TRY(Scan(page_map_, {.range = range}, contents));
@@ -167,10 +177,11 @@ Result<> PrivatePages::ForgetWrites(abi::Range range) const {
   return {};
 }
 
-Result<> PrivatePages::FindByReading(abi::Range range, std::vector<abi::Address>& pages) const {
+Result<> PrivatePages::FindByReading(abi::Range range, bool has_marks, std::vector<abi::Address>& pages) const {
   using Entries = std::array<std::uint64_t, kEntriesAtOnce>;
   Entries contents;
   Entries marks;
+  if (!has_marks) marks.fill(0);
   for (abi::Address begin = range.begin; begin < range.end; begin += kEntriesAtOnce * kPageBytes) {
     const std::size_t count = std::min(kEntriesAtOnce, (range.end - begin) / kPageBytes);
     const auto read = [&](abi::Address first, Entries& entries) {
@@ -179,7 +190,7 @@ Result<> PrivatePages::FindByReading(abi::Range range, std::vector<abi::Address>
       return pread(page_map_.get(), entries.data(), size_bytes, offset) == size_bytes;
     };
     // Marks alone can have a copy, if the page was mapped anew between a store and its mark.
-    if (!read(begin, contents) || !read(begin + abi::kMarksOffset, marks)) return FailToList();
+    if (!read(begin, contents) || (has_marks && !read(begin + abi::kMarksOffset, marks))) return FailToList();
     for (std::size_t i = 0; i < count; ++i) {
       if (((contents[i] | marks[i]) & (kPresent | kSwapped)) == 0) continue;
       if (IsCopy(contents[i]) || IsCopy(marks[i])) pages.push_back(begin + i * kPageBytes);

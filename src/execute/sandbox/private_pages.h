@@ -18,6 +18,11 @@ class PrivatePages {
   // private and writable. Nothing, if this host would not say, or might refuse that much.
   static std::optional<PrivatePages> Of(pid_t pid, std::uint64_t most_bytes);
 
+  // For any such child, which is left as it is. Only the two calls below may be made.
+  static std::optional<PrivatePages> OnlyToList(pid_t pid);
+  bool can_skip_holes() const { return can_scan_; }
+  Result<> FindWithoutMarks(abi::Range range, std::vector<abi::Address>& pages) const;
+
   // Lifts that limit, if Find can skip what was never touched (Linux 6.7) and the host sets no limit of its own.
   bool AllowAnyBytes();
 
@@ -43,7 +48,7 @@ class PrivatePages {
   PrivatePages(pid_t pid, Fd page_map, Fd status)
       : pid_(pid), page_map_(std::move(page_map)), status_(std::move(status)) {}
 
-  Result<> FindByReading(abi::Range range, std::vector<abi::Address>& pages) const;
+  Result<> FindByReading(abi::Range range, bool has_marks, std::vector<abi::Address>& pages) const;
 
   pid_t pid_;
   Fd page_map_;

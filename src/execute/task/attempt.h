@@ -71,7 +71,6 @@ class Attempt {
   Result<> TakeCheckpoint(const Stop& stop, bool is_failing);
   std::optional<TaskPosition> FindPosition(bool is_failing);
   // Ties a checkpoint's contents to its head, and to this task of this run.
-  Hash LabelOf(const Checkpoint& head) const;
   bool RestoreRest(CheckpointReader& reader) const;
 
   // Each lets the task go on to its next stop, unless it has ended.

@@ -92,7 +92,8 @@ Result<> Attempt::TakeCheckpoint(const Stop& stop, bool is_failing) {
     processor_clock_.BeforeCheckpoint();
     head.position = FindPosition(is_failing);
     const LogCursor cursor = TRY(host_.log().Tell());
-    writer.Put(LabelOf(head), processor, cursor, stage_.thread_pointer, stage_.map.stack_bytes(), *this);
+    writer.Put(LabelOf(head, stage_.context, task_), processor, cursor, stage_.thread_pointer, stage_.map.stack_bytes(),
+               *this);
     head.contents = TRY(writer.Finish());
     return head;
   };
@@ -115,22 +116,11 @@ Result<Stop> Attempt::StandStill(Stop stop) {
   return std::holds_alternative<PageFault>(stop) ? stage_.sandbox->Continue() : std::move(stop);
 }
 
-Hash Attempt::LabelOf(const Checkpoint& head) const {
-  const RunContext& run = stage_.context;
-  JobSpec job = run.job;
-  job.test_files = {};  // The list names them, and a cluster's nodes are not told.
-  return HashWithAddedFields("checkpoint", head.build, head.heap_grants, head.work, run.cache.account().run(), job,
-                             HashValues("task", task_.fork, task_.index));
-}
-
 Result<Stop> Attempt::Resume(const Resumption& from) {
   const Checkpoint& head = from.checkpoint;
-  if (head.build != OwnBuild()) return std::unexpected(BadCheckpoint("was taken by another build of Tine"));
   stage_.blobs.set_earlier_chunks(from.chunks);
   CheckpointReader reader(stage_.blobs, from.blobs);
-  Hash label;
-  if (!reader.Open(head.contents) || !reader.Get(label)) return std::unexpected(reader.error());
-  if (label != LabelOf(head) || head.work.count() < 0) return std::unexpected(BadCheckpoint("is another task's"));
+  TRY(reader.OpenAs(head, LabelOf(head, stage_.context, task_)));
 
   ProcessorState processor;
   LogCursor cursor;

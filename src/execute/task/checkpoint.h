@@ -48,6 +48,9 @@ class CheckpointKeeper {
 
   virtual ~CheckpointKeeper() = default;
 
+  // The part of it that serves later attempts, and not replays. Null if there is none.
+  virtual CheckpointKeeper* ForLosses() { return this; }
+
   // Asked at each of the task's faults and calls, before TaskHost::AwaitTurn, and every 10 ms while it computes. So it
   // must be quick. A yes may not be acted on at once: go on saying it until Finish.
   virtual bool IsDue(const Occasion& occasion) = 0;

@@ -1,6 +1,7 @@
 #include "execute/task/checkpoint_codec.h"
 
 #include "base/error_code.h"
+#include "execute/task/runner.h"
 
 namespace tine {
 namespace {
@@ -21,6 +22,13 @@ void ForEachPiece(ByteView bytes, std::size_t most_bytes, auto visit) {
 
 Error BadCheckpoint(std::string_view why) {
   return Fail(ErrorKind::kBadInput, ErrorCode::kBadCheckpoint, "its checkpoint {}", why).error();
+}
+
+Hash LabelOf(const Checkpoint& head, const RunContext& run, const TaskSpec& task) {
+  JobSpec job = run.job;
+  job.test_files = {};  // The list names them, and a cluster's nodes are not told.
+  return HashWithAddedFields("checkpoint", head.build, head.heap_grants, head.work, run.cache.account().run(), job,
+                             HashValues("task", task.fork, task.index));
 }
 
 Hash CheckpointWriter::AddBlob(ByteView bytes) {
@@ -85,6 +93,14 @@ Result<Hash> CheckpointWriter::Finish() {
 
 CheckpointReader::CheckpointReader(AttemptBlobs& blobs, BlobSource& source)
     : blobs_(blobs), source_(source), room_bytes_(blobs.cache().account().budget().limit_bytes() / 4) {}
+
+Result<> CheckpointReader::OpenAs(const Checkpoint& head, const Hash& label) {
+  if (head.build != OwnBuild()) return std::unexpected(BadCheckpoint("was taken by another build of Tine"));
+  Hash found;
+  if (!Open(head.contents) || !Get(found)) return std::unexpected(error());
+  if (found != label || head.work.count() < 0) return std::unexpected(BadCheckpoint("is another task's"));
+  return {};
+}
 
 bool CheckpointReader::Open(const Hash& contents) {
   const auto read = [this](ByteView hashes) { return ReadListed(hashes); };

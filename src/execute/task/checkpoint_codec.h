@@ -127,6 +127,9 @@ class CheckpointReader {
  public:
   CheckpointReader(AttemptBlobs& blobs, BlobSource& source);
 
+  // Opens it, if it is of this build and begins with that label.
+  Result<> OpenAs(const Checkpoint& head, const Hash& label);
+
   // All of these return false, or nothing, if they fail.
   bool Open(const Hash& contents);
   // Each must be as it was constructed.
@@ -242,5 +245,9 @@ class CheckpointReader {
 };
 
 Error BadCheckpoint(std::string_view why);
+
+// What a checkpoint's tables begin with. It ties them to their head, their run and their task.
+struct RunContext;
+Hash LabelOf(const Checkpoint& head, const RunContext& run, const TaskSpec& task);
 
 }  // namespace tine

@@ -45,10 +45,14 @@ CommandAttempt::CommandAttempt(const RunContext& context, const TaskSpec& task, 
       files_(task.fork.get(), blobs, context.program->descriptor().rules_version, context.file_tables.get(),
              context.cache.spool()) {}
 
-Result<TaskResult> CommandAttempt::Run(const std::stop_token& stop) {
+Result<TaskResult> CommandAttempt::Run(const std::stop_token& stop, CommandCheckpoints* checkpoints) {
+  checkpoints_ = checkpoints;
+  const auto from = checkpoints != nullptr ? TRY(checkpoints->Resume(files_, transcriber_)) : nullptr;
+  if (from) usage_.processor_time = earlier_time_ = from->state.processor_time;
   TRY(test_.Find(blobs_));
-  TRY(test_.Start());
+  if (!from) TRY(test_.Start());
   CommandSpec spec = TRY(Describe());
+  spec.from = from;
   TRY(PlanTimeout(spec));
   const CommandOutcome outcome = TRY(RunToEnd(std::move(spec), stop));
   TRY(LogTimeout(outcome));
@@ -107,6 +111,9 @@ Result<> CommandAttempt::PlanTimeout(CommandSpec& spec) {
   is_timeout_open_ = !logged;
   if (is_timeout_open_) spec.timeout = *test_.setup().timeout;
   if (logged && logged->stops_at_next) spec.stop_at_call = logged->slices;
+  if (spec.from && spec.from->state.calls > spec.stop_at_call.value_or(abi::kNoLimit)) {
+    return std::unexpected(BadCheckpoint("is past the call at which the input log has it time out"));
+  }
   return {};
 }
 
@@ -172,6 +179,14 @@ Result<> CommandAttempt::Observe(const CommandUsage& usage) {
   memory_.Resize(usage.memory_bytes + (files_memory_ ? files_memory_->loaded_bytes() : 0));
   TRY(MakeRoom());
   return host_.AwaitTurn();
+}
+
+Result<> CommandAttempt::WhilePaused(PausedCommand& command) {
+  const auto save_if_due = [&] {
+    return IsCheckpointDue() ? checkpoints_->Take(command, files_, transcriber_) : Result<>();
+  };
+  TRY(save_if_due());
+  return host_.IsParked() ? host_.AwaitSlot(save_if_due) : Result<>();
 }
 
 }  // namespace tine

@@ -1,6 +1,8 @@
 #pragma once
 
 #include "execute/command/command.h"
+#include "execute/task/command_checkpoints.h"
+#include "execute/task/command_files.h"
 #include "execute/task/files_image.h"
 #include "execute/task/test_part.h"
 
@@ -11,10 +13,12 @@ class CommandAttempt final : private CommandHost {
  public:
   CommandAttempt(const RunContext& context, const TaskSpec& task, TaskBlobs& blobs, TaskHost& host);
 
-  // Call it once.
-  Result<TaskResult> Run(const std::stop_token& stop);
+  // Call it once. Without `checkpoints` it takes none, but still stands still while it is parked.
+  Result<TaskResult> Run(const std::stop_token& stop, CommandCheckpoints* checkpoints = nullptr);
 
   const CommandUsage& usage() const { return usage_; }
+  // Without that of the attempts that it went on from.
+  std::chrono::nanoseconds own_processor_time() const { return usage_.processor_time - earlier_time_; }
   // Of images, which no test on this node had needed before.
   std::uint64_t loaded_bytes() const { return loaded_bytes_; }
 
@@ -35,6 +39,10 @@ class CommandAttempt final : private CommandHost {
   Result<> StartOutput(const std::string& name, std::uint64_t size) override;
   Result<> AddToOutput(ByteView bytes) override;
   Result<> Observe(const CommandUsage& usage) override;
+  LongFiles* long_files() override { return &long_files_; }
+  bool WantsPause() override { return IsCheckpointDue() || host_.IsParked(); }
+  Result<> WhilePaused(PausedCommand& command) override;
+  bool IsCheckpointDue() { return checkpoints_ != nullptr && checkpoints_->IsDue(usage_); }
 
   const RunContext& context_;
   const TaskId id_;
@@ -43,6 +51,8 @@ class CommandAttempt final : private CommandHost {
   OutFiles files_;
   Transcriber transcriber_{blobs_, host_};
   TestPart test_{context_, id_, files_, transcriber_};
+  CommandFiles long_files_{files_, context_.cache.spool()};
+  CommandCheckpoints* checkpoints_ = nullptr;
 
   std::shared_ptr<const Bytes> kernel_;
   std::optional<FilesImage> files_image_;  // It comes after those of the list.
@@ -50,6 +60,7 @@ class CommandAttempt final : private CommandHost {
   bool is_timeout_open_ = false;  // The log does not yet say whether it is stopped.
   DraftFile* output_ = nullptr;
   CommandUsage usage_;
+  std::chrono::nanoseconds earlier_time_{};
   std::uint64_t loaded_bytes_ = 0;
   ledger::Charge memory_{ledger::CurrentTag()};
 };

@@ -1,6 +1,5 @@
 #include "execute/task/command_runner.h"
 
-#include "base/error_code.h"
 #include "base/memory/account.h"
 #include "execute/task/command_attempt.h"
 
@@ -20,12 +19,12 @@ Result<bool> CommandRunner::CanRun(const TaskSpec& task, TaskHost& host) {
 
 Result<TaskResult> CommandRunner::Run(const TaskSpec& task, TaskHost& host, const std::stop_token& stop,
                                       const Resumption* from) {
-  if (from != nullptr) return Fail(ErrorKind::kBadInput, ErrorCode::kBadCheckpoint, "a command has no checkpoints");
   const Account::Scope scope(&context_.cache.account());
   blobs_.Begin(task.id(), host);
   CommandAttempt attempt(context_, task, blobs_, host);
-  Result<TaskResult> result = attempt.Run(stop);
-  processor_time_ += attempt.usage().processor_time;
+  CommandCheckpoints checkpoints(context_, task, blobs_, host, from);
+  Result<TaskResult> result = attempt.Run(stop, &checkpoints);
+  processor_time_ += attempt.own_processor_time();
   peak_bytes_ = attempt.usage().peak_memory_bytes;
   faulted_bytes_ = attempt.loaded_bytes();
   if (stop.stop_requested()) return Fail(ErrorKind::kCancelled, "task {} was stopped", task.id().ToString());

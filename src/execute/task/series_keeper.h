@@ -26,6 +26,7 @@ class SeriesKeeper : public CheckpointKeeper {
   // Null if the last one was not kept.
   const std::shared_ptr<CheckpointSeries::Entry>& last() const { return last_; }
 
+  CheckpointKeeper* ForLosses() override { return leader_; }
   bool IsDue(const Occasion& occasion) override;
   bool Retain(const Hash& hash) override;
   Result<> Add(const Hash& hash, Blob blob) override;

@@ -13,6 +13,7 @@
 #include "toolchain/kernel/process/dispatch.h"
 #include "toolchain/kernel/process/exec.h"
 #include "toolchain/kernel/process/main_loop.h"
+#include "toolchain/kernel/process/pauses.h"
 #include "toolchain/kernel/process/scheduler.h"
 
 namespace tine::kernel {
@@ -93,7 +94,6 @@ void Boot() {
   const std::vector<std::string> environment = take(launch().environment_count);
 
   FillCallTable();
-  MapImages();
   StartClock();
   entropy.Seed(std::bit_cast<std::array<std::uint64_t, 4>>(launch().entropy));
   SeedScheduler(launch().seed);
@@ -121,7 +121,8 @@ extern "C" [[noreturn, gnu::used]] void Start() {
   HostCall(SYS_mprotect, data, abi::command::kStarterAddress - data, PROT_READ | PROT_WRITE);
   PrepareHostProcess();
   RestartStack([] {
-    Boot();
+    MapImages();
+    launch().is_resumed != 0 ? Resume() : Boot();
     RunMainLoop();
   });
 }

@@ -24,12 +24,13 @@ void SendToNode(MessageKind kind, std::string_view payload) {
   } while (!payload.empty());
 }
 
-void AwaitReply() {
-  char byte = 0;
+abi::command::Reply AwaitReply() {
+  abi::command::Reply byte{};
   for (long count = 0; count != 1;) {
     count = HostCall(SYS_read, abi::command::kRepliesPipe, &byte, 1);
     if (count == 0) HostCall(SYS_exit_group, 0);  // The node is gone.
   }
+  return byte;
 }
 
 void AwaitDeath() {
@@ -46,6 +47,13 @@ long MustSucceed(long result, std::string_view what) {
   if (result >= 0) return result;
   SendToNode(MessageKind::kHostRefused, what);
   AwaitDeath();
+}
+
+void Transfer(long number, int file, const void* bytes, std::uint64_t count, std::uint64_t offset) {
+  for (std::uint64_t done = 0; done < count;) {
+    const long moved = HostCall(number, file, static_cast<const char*>(bytes) + done, count - done, offset + done);
+    if (moved != -EINTR) done += MustSucceed(moved == 0 ? -1 : moved, "have more memory for its files");
+  }
 }
 
 void MapOnHost(Address address, std::uint64_t size, int protection, bool is_shared, int file, std::uint64_t offset) {

@@ -58,6 +58,10 @@ bool RunInPlace(Registers& registers) {
   for (const OpenedCode& code = ThisSpace().opened_code(); code.RunsInPlace(registers.rip);) {
     const HostFault fault = EnterCommand(registers, registers.rip);
     const auto* const bytes = reinterpret_cast<const std::uint8_t*>(registers.rip);
+    if (fault.signal == abi::command::kInterruptSignal) {
+      ThisSpace().OpenCode(registers.rip);
+      return false;
+    }
     if (fault.signal == SIGSYS && fault.address >= kUserEnd) {  // Linux has returned from its vsyscall page.
       registers[kRsp] -= sizeof(Address);
       registers.rip = fault.address;
@@ -89,7 +93,7 @@ PER_PROCESS std::uint64_t changes = 0;
 PER_PROCESS std::uint64_t ticks_to_stay = 0;
 
 Stop RunAlone(Registers& registers) {
-  for (;;) {
+  while (!PauseIsWanted()) {
     ThisSpace().OpenCode(registers.rip);
     if (ticks_to_stay == 0 && ThisSpace().opened_code().RunsInPlace(registers.rip)) {
       if (RunInPlace(registers)) return {Stop::Kind::kInstruction};
@@ -100,6 +104,7 @@ Stop RunAlone(Registers& registers) {
     ticks_to_stay -= std::min(ticks_to_stay, allowed - cpu.ticks_left);
     if (stop && stop->kind != Stop::Kind::kOutOfTicks) return *stop;
   }
+  return {Stop::Kind::kOutOfTicks};
 }
 
 }  // namespace
@@ -108,7 +113,7 @@ Stop RunCommand(Registers& registers, std::uint64_t* ticks_left) {
   DropChangedCode();
   if (ticks_left == nullptr && (launch().options & abi::command::kTranslateOnly) == 0) return RunAlone(registers);
   ThisSpace().OpenCode(registers.rip);
-  cpu.ticks_left = ticks_left != nullptr ? *ticks_left : ~std::uint64_t{0};
+  cpu.ticks_left = ticks_left != nullptr ? *ticks_left : kTicksOfStay;
   const Stop stop = *RunTranslated(registers, /*may_leave=*/false);
   if (ticks_left != nullptr) *ticks_left = cpu.ticks_left;
   return stop;

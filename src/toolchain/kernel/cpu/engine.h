@@ -7,7 +7,7 @@ namespace tine::kernel {
 // Why the command's code has stopped. The registers are exactly as they are before the instruction at `rip`.
 struct Stop {
   enum class Kind : std::uint8_t {
-    kOutOfTicks,
+    kOutOfTicks,   // If they are not counted, it may come at any time, and must change nothing.
     kInstruction,  // That instruction is for the kernel.
     kFault,        // It has faulted.
   };

@@ -28,7 +28,7 @@ bool MayShowHost(std::span<const std::uint8_t> code) {
 
 class Sweeper {
  public:
-  Sweeper(const Contents& file, std::uint64_t offset)
+  Sweeper(Contents& file, std::uint64_t offset)
       : file_(file), begin_(offset), end_(std::min(offset + kSweepBytes, file_.size())) {}
 
   SweptChunk Run() && {

@@ -56,9 +56,10 @@ void OnSignal(int signal, siginfo_t* info, ucontext_t* context) {
     // Only the process whose turn it is can be outside the kernel. The result is as of the last call, so the command's
     // registers are of no use.
     if (!is_in_kernel && TimeIsUp()) EndAsTimedOut();
-    return;
+    if (rip >= kUserEnd || !PauseIsWanted()) return;  // Translated code soon comes back by itself.
+  } else if (info->si_code <= 0) {
+    MustSucceed(-1, "run without signals from other processes");
   }
-  if (info->si_code <= 0) MustSucceed(-1, "run without signals from other processes");
   if (is_in_kernel && signal == SIGBUS) MustSucceed(-1, "have more memory");
   if (is_in_kernel) Crash(Text("signal ", signal, " at 0x", Hex(rip)));
 

@@ -20,7 +20,7 @@ struct Cpu {
 };
 PER_PROCESS extern Cpu cpu;  // NOLINT(bugprone-dynamic-static-initializers): it is constinit.
 
-// A signal of the host's that the command's own instruction raised.
+// A signal of the host's that the command's own instruction raised; or kInterruptSignal, for a pause.
 struct HostFault {
   int signal = 0;  // Zero if there was none.
   int code = 0;

@@ -5,11 +5,13 @@
 #include "toolchain/kernel/core/ending.h"
 #include "toolchain/kernel/core/node.h"
 #include "toolchain/kernel/files/images.h"
+#include "toolchain/kernel/files/pieces.h"
 
 namespace tine::kernel {
 namespace {
 
 using abi::command::kMostFileBytes;
+using abi::command::kPieceBytes;
 using abi::command::kSharedFile;
 using abi::command::kSharedFileBytes;
 
@@ -28,13 +30,15 @@ std::uint64_t TakeSlot() {
   return slot;
 }
 
-// `number` is that of pread or pwrite.
-void Transfer(long number, int file, const char* bytes, std::uint64_t count, std::uint64_t offset) {
-  for (std::uint64_t done = 0; done < count;) {
-    const long moved = HostCall(number, file, bytes + done, count - done, offset + done);
-    if (moved != -EINTR) done += MustSucceed(moved == 0 ? -1 : moved, "have more memory for its files");
+// Calls `use(done, count)` for each stretch of that range of the shared file that lies within one piece.
+void ForEachPiece(std::uint64_t offset, std::uint64_t size, auto use) {
+  for (std::uint64_t done = 0, count = 0; done < size; done += count) {
+    count = std::min(size - done, kPieceBytes - (offset + done) % kPieceBytes);
+    use(done, count);
   }
 }
+
+std::uint64_t StartOfPiece(std::uint64_t offset) { return offset - offset % kPieceBytes; }
 
 std::shared_ptr<void> Share(std::weak_ptr<void>& sharers) {
   std::shared_ptr<void> sharer = sharers.lock();
@@ -46,6 +50,7 @@ std::shared_ptr<void> Share(std::weak_ptr<void>& sharers) {
 
 Contents::~Contents() {
   if (image_ != kOwn || offset_ == 0) return;
+  ForgetPiecesFrom(offset_);
   Punch(0, kMostFileBytes);
   free_slots.push_back(offset_);
 }
@@ -57,15 +62,24 @@ void Contents::SetFromImage(int image, std::uint64_t offset, std::uint64_t size)
   size_ = size;
 }
 
-Contents::Place Contents::place() const {
+Contents::Place Contents::PlaceForViewing() {
+  KeepInMemory();
   return {image_ == kOwn ? kSharedFile : abi::command::kFirstImageFile + image_, offset_, size_};
 }
 
 std::uint64_t Contents::Read(std::uint64_t offset, std::span<char> bytes) const {
   if (offset >= size_) return 0;
   const std::uint64_t count = std::min(bytes.size(), size_ - offset);
-  if (image_ != kOwn) LoadFromImage(image_, offset_ + offset, count);
-  Transfer(SYS_pread64, place().file, bytes.data(), count, offset_ + offset);
+  const std::uint64_t start = offset_ + offset;
+  if (image_ != kOwn) {
+    LoadFromImage(image_, start, count);
+    Transfer(SYS_pread64, abi::command::kFirstImageFile + image_, bytes.data(), count, start);
+    return count;
+  }
+  ForEachPiece(start, count, [&](std::uint64_t done, std::uint64_t some) {
+    BeforeReadingPiece(StartOfPiece(start + done));
+    Transfer(SYS_pread64, kSharedFile, bytes.data() + done, some, start + done);
+  });
   return count;
 }
 
@@ -79,8 +93,8 @@ Result<> Contents::Write(std::uint64_t offset, std::string_view bytes) {
   if (offset > kMostFileBytes || bytes.size() > kMostFileBytes - offset) return Error(EFBIG);
   BeforeChange();
   Grow(offset);
-  Transfer(SYS_pwrite64, kSharedFile, bytes.data(), bytes.size(), offset_ + offset);
   size_ = std::max(size_, offset + bytes.size());
+  WriteToSlot(offset_, offset, bytes);
   return {};
 }
 
@@ -89,7 +103,10 @@ Result<> Contents::Resize(std::uint64_t size) {
   const bool shrinks = size < size_;
   size_ = std::min(size_, size);
   BeforeChange();
-  if (shrinks) Punch(size, kMostFileBytes - size);
+  if (shrinks) {
+    ForgetPiecesFrom(offset_ + size);
+    Punch(size, kMostFileBytes - size);
+  }
   Grow(size);
   return {};
 }
@@ -97,7 +114,10 @@ Result<> Contents::Resize(std::uint64_t size) {
 void Contents::Zero(std::uint64_t offset, std::uint64_t count) {
   if (offset >= size_) return;
   BeforeChange();
-  Punch(offset, std::min(count, size_ - offset));
+  ForEachPiece(offset, std::min(count, size_ - offset), [&](std::uint64_t done, std::uint64_t some) {
+    BeforeReadingPiece(StartOfPiece(offset_ + offset + done));
+    Punch(offset + done, some);
+  });
 }
 
 Contents::Place Contents::PlaceForMapping(std::uint64_t offset, std::uint64_t size) {
@@ -105,18 +125,16 @@ Contents::Place Contents::PlaceForMapping(std::uint64_t offset, std::uint64_t si
   const std::uint64_t end = image_ == kOwn ? kMostFileBytes : PageEnd(size_);
   if (offset >= end) return {kSharedFile, kSharedFileBytes, 0};
   size = std::min(size, end - offset);
+  KeepInMemory();
   if (image_ == kOwn) return {kSharedFile, OwnOffset() + offset, size};
   LoadFromImage(image_, offset_ + offset, size);
-  return {place().file, offset_ + offset, size};
+  return {abi::command::kFirstImageFile + image_, offset_ + offset, size};
 }
 
 std::uint64_t Contents::OwnOffset() {
   if (image_ == kOwn && offset_ != 0) return offset_;
   const std::uint64_t slot = TakeSlot();
-  for (std::uint64_t done = 0; done < size_; done += kMiB) {
-    const std::string piece = Read(done, kMiB);
-    Transfer(SYS_pwrite64, kSharedFile, piece.data(), piece.size(), slot + done);
-  }
+  for (std::uint64_t done = 0; done < size_; done += kMiB) WriteToSlot(slot, done, Read(done, kMiB));
   image_ = kOwn;
   return offset_ = slot;
 }
@@ -139,6 +157,18 @@ void Contents::BeforeChange() {
   has_changed_ = true;
   swept_chunks_.clear();
   if (std::exchange(has_run_, false)) ++code_write_count;
+}
+
+void Contents::WriteToSlot(std::uint64_t slot, std::uint64_t offset, std::string_view bytes) const {
+  ForEachPiece(offset, bytes.size(), [&](std::uint64_t done, std::uint64_t some) {
+    const std::uint64_t piece = StartOfPiece(offset + done);
+    if (!stays_in_memory_ && piece + kPieceBytes <= size_) BeforeWritingPiece(slot + piece);
+    Transfer(SYS_pwrite64, kSharedFile, bytes.data() + done, some, slot + offset + done);
+  });
+}
+
+void Contents::KeepInMemory() {
+  if (image_ == kOwn && !std::exchange(stays_in_memory_, true) && offset_ != 0) FetchAllPieces(offset_);
 }
 
 void Contents::Grow(std::uint64_t size) {

@@ -27,7 +27,7 @@ class Contents {
   void SetFromImage(int image, std::uint64_t offset, std::uint64_t size);
   std::uint64_t size() const { return size_; }
   // Of all its bytes. Those of an image may not have been loaded.
-  Place place() const;
+  Place PlaceForViewing();
 
   // These stop at the end.
   std::uint64_t Read(std::uint64_t offset, std::span<char> bytes) const;
@@ -59,12 +59,16 @@ class Contents {
   static constexpr int kOwn = -1;
 
   void BeforeChange();
+  void WriteToSlot(std::uint64_t slot, std::uint64_t offset, std::string_view bytes) const;
+  // From now on, if it is an own one.
+  void KeepInMemory();
   void Grow(std::uint64_t size);
   void Punch(std::uint64_t offset, std::uint64_t count) const;
 
   int image_ = kOwn;
   bool has_changed_ = false;
   bool has_run_ = false;
+  bool stays_in_memory_ = false;  // It has been mapped. Otherwise, see pieces.h.
   bool may_have_bytes_past_end_ = false;
   std::uint64_t offset_ = 0;  // Zero until an own one needs a slot.
   std::uint64_t size_ = 0;

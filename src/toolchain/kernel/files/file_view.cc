@@ -6,7 +6,7 @@
 
 namespace tine::kernel {
 
-FileView::FileView(const Contents& file) : place_(file.place()) {
+FileView::FileView(Contents& file) : place_(file.PlaceForViewing()) {
   place_.size = std::min(place_.size, kFileViewBytes);
   if (size() > 0) MapOnHost(kFileView, size(), PROT_READ, true, place_.file, place_.offset);
 }

@@ -9,7 +9,7 @@ namespace tine::kernel {
 class FileView {
  public:
   // A file of more than kFileViewBytes seems to end there.
-  explicit FileView(const Contents& file);
+  explicit FileView(Contents& file);
 
   std::uint64_t size() const { return place_.size; }
   // It stops at the end.

@@ -46,7 +46,8 @@ void LoadFromImage(int image, std::uint64_t offset, std::uint64_t size) {
     if (__atomic_load_n(&presence[chunk], __ATOMIC_ACQUIRE) != 0) continue;
     SendToNode(MessageKind::kLoadImage,
                BytesOf(abi::command::LoadImage{static_cast<std::uint64_t>(image), offset, size}));
-    return AwaitReply();
+    AwaitReply();
+    return;
   }
 }
 

@@ -3,6 +3,7 @@
 #include "toolchain/kernel/core/node.h"
 #include "toolchain/kernel/core/random.h"
 #include "toolchain/kernel/core/text.h"
+#include "toolchain/kernel/files/images.h"
 
 namespace tine::kernel {
 
@@ -15,12 +16,16 @@ constinit std::uint64_t space_count = 0;
 // Nothing can be run until it has been opened.
 int OnHost(int protection) { return protection == PROT_NONE ? PROT_NONE : PROT_READ | (protection & PROT_WRITE); }
 
+void ProtectOnHost(Address begin, Address end, int protection) {
+  MustSucceed(HostCall(SYS_mprotect, begin, end - begin, OnHost(protection)), "protect memory");
+}
+
 bool Continues(const std::pair<const Address, Region>& first, const std::pair<const Address, Region>& second) {
   const Region& a = first.second;
   const Region& b = second.second;
   return a.end == second.first && a.protection == b.protection && a.is_shared == b.is_shared &&
          a.may_write == b.may_write && (!a.file || a.was_writable == b.was_writable) &&
-         a.is_past_end == b.is_past_end && a.file == b.file &&
+         a.is_past_end == b.is_past_end && a.file == b.file && a.host_file == b.host_file &&
          (!a.file || a.offset + (a.end - first.first) == b.offset);
 }
 
@@ -71,6 +76,8 @@ void AddressSpace::Map(Address begin, Region region) {
       Map(region.end, std::move(rest));
     }
     region.is_past_end = place.size == 0;
+    region.host_file = place.file;
+    region.host_start = place.offset - region.offset;
   }
   Forget(begin, region.end);
   MapOnHost(begin, region.end - begin, OnHost(region.protection), region.is_shared, place.file, place.offset);
@@ -94,7 +101,7 @@ Result<> AddressSpace::Protect(Address begin, Address end, int protection) {
     CloseCode(entry->first, region.end);
     region.protection = protection;
     region.was_writable |= (protection & PROT_WRITE) != 0;
-    MustSucceed(HostCall(SYS_mprotect, entry->first, region.end - entry->first, OnHost(protection)), "protect memory");
+    ProtectOnHost(entry->first, region.end, protection);
   }
   MergeAround(begin, end);
   if (is_refused) return Error(EACCES);
@@ -125,6 +132,35 @@ void AddressSpace::Clear() {
   hidden_flags.clear();
   stack_bottom = kStackTop;
   has_code_changed_ = true;
+}
+
+void AddressSpace::WithOwnPagesReadable(void (*use)()) {
+  const auto protect_hidden = [this](int protection) {
+    for (const auto& [begin, region] : regions_) {
+      if (region.MayHaveOwnPages() && region.protection == PROT_NONE) ProtectOnHost(begin, region.end, protection);
+    }
+  };
+  protect_hidden(PROT_READ);
+  use();
+  protect_hidden(PROT_NONE);
+}
+
+void AddressSpace::Restore(void (*fill)()) {
+  for (const auto& [begin, region] : regions_) {
+    const std::uint64_t size = region.end - begin;
+    const std::uint64_t offset =
+        region.is_past_end ? abi::command::kSharedFileBytes : region.host_start + region.offset;
+    if (const int image = region.host_file - abi::command::kFirstImageFile; image >= 0)
+      LoadFromImage(image, offset, size);
+    MapOnHost(begin, size, OnHost(region.MayHaveOwnPages() ? PROT_WRITE : region.protection), region.is_shared,
+              region.host_file, offset);
+  }
+  fill();
+  for (const auto& [begin, region] : regions_) {
+    if (region.MayHaveOwnPages() && (region.protection & PROT_WRITE) == 0)
+      ProtectOnHost(begin, region.end, region.protection);
+  }
+  opened_code_.OpenAgain();
 }
 
 Region* AddressSpace::Find(Address address) {
@@ -258,6 +294,7 @@ void AddressSpace::MergeAround(Address begin, Address end) {
     }
     entry->second.end = next->second.end;
     entry->second.has_run |= next->second.has_run;
+    entry->second.was_writable |= next->second.was_writable;
     regions_.erase(next);
   }
 }

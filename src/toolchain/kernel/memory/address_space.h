@@ -20,6 +20,8 @@ struct Region {
   bool MayChange() const {
     return is_shared || (protection & PROT_WRITE) != 0 || (file && file->contents.has_shared_writer());
   }
+  // Whether its process may have pages of it that are in no file.
+  bool MayHaveOwnPages() const { return !is_shared && was_writable; }
   void NoteRun();
 
   Address end = 0;
@@ -31,6 +33,10 @@ struct Region {
   bool has_run = false;       // The code cache may have some of it.
   InodePointer file;          // Null for private zeros.
   std::uint64_t offset = 0;
+  // What the host has mapped: a descriptor, or -1; and where the file starts in that. A file may since have left its
+  // image.
+  int host_file = -1;
+  std::uint64_t host_start = 0;
   std::shared_ptr<void> writer;  // See Contents::NoteSharedWriter.
 };
 
@@ -54,6 +60,11 @@ class AddressSpace {
   void Move(Address from, std::uint64_t size, Address to);
   // For exec.
   void Clear();
+
+  // For a checkpoint. `use` is called while the host lets all own pages be read.
+  void WithOwnPagesReadable(void (*use)());
+  // In a process that has nothing of the command's: maps every region again, and has `fill` write their own pages.
+  void Restore(void (*fill)());
 
   Region* Find(Address address);
   // The part of a region that starts at that page, which must be mapped.
@@ -85,7 +96,8 @@ class AddressSpace {
   // The flags of each interrupted thread, by the address of its signal's frame. Some are undefined, so memory never
   // holds them.
   std::map<Address, std::uint64_t> hidden_flags;
-  int turn = 0;  // The futex on which its process waits.
+  int turn = 0;          // The futex on which its process waits.
+  int host_process = 0;  // See abi::command::Space.
 
  private:
   using Iterator = std::map<Address, Region>::iterator;

@@ -25,6 +25,10 @@ void OpenedCode::Open(Address begin, Address end, Address chunk, std::shared_ptr
   }
 }
 
+void OpenedCode::OpenAgain() {
+  for (const auto& [end, part] : parts_) Open(part.begin, end, part.chunk, part.swept);
+}
+
 bool OpenedCode::Close(Address begin, Address end) {
   const std::size_t count = parts_.size();
   for (auto part = parts_.upper_bound(begin); part != parts_.end() && part->second.begin < end;

@@ -13,6 +13,8 @@ class OpenedCode {
  public:
   // From `begin` to `end` is a private mapping of some of the chunk that is at `chunk`, or would be.
   void Open(Address begin, Address end, Address chunk, std::shared_ptr<const SweptChunk> swept);
+  // All of them, once they have been mapped anew.
+  void OpenAgain();
   // Puts back every part that overlaps that range. False if there was none.
   bool Close(Address begin, Address end);
 

@@ -5,8 +5,8 @@
 #include "toolchain/kernel/process/calls.h"
 #include "toolchain/kernel/process/futex.h"
 #include "toolchain/kernel/process/loader.h"
-#include "toolchain/kernel/process/main_loop.h"
 #include "toolchain/kernel/process/signals.h"
+#include "toolchain/kernel/process/turns.h"
 
 namespace tine::kernel {
 namespace {

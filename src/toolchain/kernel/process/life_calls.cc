@@ -6,8 +6,8 @@
 #include "toolchain/kernel/core/ending.h"
 #include "toolchain/kernel/core/text.h"
 #include "toolchain/kernel/process/calls.h"
-#include "toolchain/kernel/process/main_loop.h"
 #include "toolchain/kernel/process/scheduler.h"
+#include "toolchain/kernel/process/turns.h"
 
 namespace tine::kernel {
 namespace {

@@ -1,7 +1,5 @@
 #include "toolchain/kernel/process/main_loop.h"
 
-#include <linux/futex.h>
-#include <sched.h>
 #include "toolchain/kernel/core/ending.h"
 #include "toolchain/kernel/core/node.h"
 #include "toolchain/kernel/core/text.h"
@@ -11,26 +9,15 @@
 #include "toolchain/kernel/cpu/fetch.h"
 #include "toolchain/kernel/process/dispatch.h"
 #include "toolchain/kernel/process/loader.h"
+#include "toolchain/kernel/process/pauses.h"
 #include "toolchain/kernel/process/scheduler.h"
 #include "toolchain/kernel/process/signals.h"
+#include "toolchain/kernel/process/turns.h"
 
 namespace tine::kernel {
 namespace {
 
 using Kind = DecodedInstruction::Kind;
-
-void AwaitTurn() {
-  int& turn = ThisSpace().turn;
-  while (__atomic_exchange_n(&turn, 0, __ATOMIC_ACQUIRE) == 0) HostCall(SYS_futex, &turn, FUTEX_WAIT, 0);
-}
-
-// From the store on, all that is shared is the other process's.
-void PassTurn(AddressSpace& to) {
-  __atomic_store_n(&to.turn, 1, __ATOMIC_RELEASE);
-  HostCall(SYS_futex, &to.turn, FUTEX_WAKE, 1);
-  if (this_space == nullptr) HostCall(SYS_exit_group, 0);
-  AwaitTurn();
-}
 
 void RaiseBadAccess(Address address) {
   const Region* const region = ThisSpace().Find(address);
@@ -103,8 +90,10 @@ void RunThread(Thread& thread) {
   if (stop.kind == Stop::Kind::kInstruction) OnInstruction(thread.registers, counts_ticks);
 }
 
+// A thread that is alone may stop anywhere, for a pause. So nothing may be left to do by the time that one is run.
 void Step() {
   EndIfAtLimit();
+  if (PauseIsWanted() && this_space != nullptr) Pause();
   Schedule();
   Thread& thread = ThisThread();
   if (thread.process->space.get() != this_space) return PassTurn(*thread.process->space);
@@ -112,25 +101,14 @@ void Step() {
   if (TakeUnhandledSignals(thread)) return;
   if (thread.call.is_repeated) return MakeCall();
   if (const int signal = NextHandledSignal(thread)) return StartHandler(thread, signal);
-  if (thread.mask_after_call) thread.mask = *std::exchange(thread.mask_after_call, std::nullopt);
-  RunThread(thread);
+  if (!thread.mask_after_call) return RunThread(thread);
+  thread.mask = *std::exchange(thread.mask_after_call, std::nullopt);
 }
 
 }  // namespace
 
 void RunMainLoop() {
   for (;;) Step();
-}
-
-void ForkHostProcess(AddressSpace& space) {
-  if (MustSucceed(HostCall(SYS_clone, CLONE_PARENT | SIGCHLD), "start another process") != 0) return;
-  this_space = &space;
-  TrapEveryCall();
-  // What is on this stack belongs to the parent.
-  RestartStack([] {
-    AwaitTurn();
-    RunMainLoop();
-  });
 }
 
 }  // namespace tine::kernel
