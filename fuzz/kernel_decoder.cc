@@ -6,7 +6,7 @@
 #include "base/hash.h"
 #include "execute/program/instruction.h"
 #include "target.h"
-#include "toolchain/kernel/cpu/decoder.h"
+#include "toolchain/kernel/cpu/usual_lengths.h"
 
 namespace tine::fuzz {
 namespace {
@@ -87,6 +87,10 @@ void Try(ByteView given) {
       if (!Agree(code)) fmt::print(stderr, "{:02x} {}\n", fmt::join(code, " "), Instruction::Decode(code).name());
       CHECK(Agree(code));
       const kernel::DecodedInstruction whole = kernel::Decode(code);
+      static kernel::UsualLengths usual_lengths;
+      code.resize(std::max(code.size(), kernel::UsualLengths::kLookedAtBytes));
+      const std::size_t length = usual_lengths.Of(code.data());
+      CHECK(length == 0 || (length == whole.length && whole.kind < Ours::kSystemCall));
       if (whole.kind < Ours::kBreakpoint)
         CHECK(kernel::Decode(ByteView(code).first(whole.length - 1)).kind == Ours::kCutShort);
     }

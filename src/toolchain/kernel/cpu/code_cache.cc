@@ -41,6 +41,7 @@ bool CodeCache::MakeRoom() {
   cold_end_ = kCold;
   slots_ = reinterpret_cast<Slot*>(kSlots);
   slot_count_ = kFirstSlotCount;
+  std::fill_n(slots_, slot_count_, Slot());
 
   leave_ = cold_end_;
   cold().Bytes(0xff, 0x25, 0, 0, 0, 0);  // jmp *(%rip)
@@ -70,6 +71,7 @@ void CodeCache::StartBlock(Address pc) {
     const std::span old(slots_, slot_count_);
     slots_ += slot_count_;
     slot_count_ *= 4;
+    std::fill_n(slots_, slot_count_, Slot());  // Otherwise each page faults twice: when it is read, and then written.
     for (const Slot& slot : old) {
       if (slot.code != 0) SlotFor(slot.pc) = slot;
     }

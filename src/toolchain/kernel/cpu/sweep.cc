@@ -4,11 +4,14 @@
 #include "toolchain/kernel/core/layout.h"
 #include "toolchain/kernel/cpu/decoder.h"
 #include "toolchain/kernel/cpu/function_table.h"
+#include "toolchain/kernel/cpu/usual_lengths.h"
 
 namespace tine::kernel {
 namespace {
 
 using Kind = DecodedInstruction::Kind;
+
+constinit UsualLengths usual_lengths;
 
 // The rest raise a signal by themselves, or do nothing in a thread that is alone.
 bool MustTrap(Kind kind) {
@@ -59,6 +62,11 @@ class Sweeper {
     decltype(swept_.traps) traps;
     std::uint64_t at = 0;
     while (at < size) {
+      if (const std::size_t length =
+              at + UsualLengths::kLookedAtBytes <= code.size() ? usual_lengths.Of(&code[at]) : 0) {
+        at += length;
+        continue;
+      }
       const DecodedInstruction instruction = Decode(code.subspan(at));
       if (MustTrap(instruction.kind) && IsInChunk(start + at)) traps[start + at - begin_] = code[at];
       if (instruction.kind == Kind::kCutShort) return false;
