@@ -190,4 +190,5 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [The real night on separate machines, and on hundreds of nodes](night-at-scale.md)
 - [The night's traffic, its nodes' work, and first nights](night-traffic.md)
 - [A failed test's page](test-page.md)
+- [Naming a failure's cause by trials](why.md)
 - [What a task that forks costs](trees.md)

@@ -55,6 +55,7 @@ def check_reruns_of_a_bench(tine, tmp_path):
 def test_a_bench_runs_again_with_one_thing_changed(tine, tmp_path):
     run = check_reruns_of_a_bench(tine, tmp_path)
     assert [each["run"] for each in json.loads(tine.check("ls", "--night", "monday", "--json"))] == [run]
+    assert "with a new error" in tine.check("ls")
     # The last rerun that passed must not make tonight's failure new.
     tine.check("rerun", run, "--task", "random-13", "--replace-args")
     tonight = run_bench(tine, tmp_path / "tonight", BAD, "--night", "tuesday")

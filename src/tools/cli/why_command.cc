@@ -53,20 +53,23 @@ class Asker {
   }
 
   Result<ExitCode> AboutNight() {
+    Result<> last_error;  // One damaged run must not keep back the others' causes.
+    const auto note = [&](const std::string& what, const Error& error) {
+      if (!last_error) console_.Say("tine: " + last_error.error().message);
+      last_error = Fail(ErrorKind::kAbort, "{}: {}", what, error.message);
+    };
     std::vector<RunTests> runs;
     for (const RunSummary& run : TRY(ResolveNight(service_, flags_.night))) {
       if (!IsFinished(run.status))
         console_.Say(fmt::format("tine: run {} is left out, since it has not ended", ToString(run.id)));
-      runs.push_back(TRY(ReadUnpassedTests(service_, run)));
+      Result<RunTests> read = ReadUnpassedTests(service_, run);
+      read ? runs.push_back(*std::move(read)) : note("cannot read run " + ToString(run.id), read.error());
     }
     TRY(MarkNewFailures(service_, runs));
-    Result<> last_error;
     for (const TestGroup& group : GroupFailedTests(runs)) {
       const Result<> asked = group.is_new_error ? AboutGroup(group) : Result<>();
-      if (asked) continue;
-      if (asked.error().kind == ErrorKind::kCancelled) return std::unexpected(asked.error());
-      if (!last_error) console_.Say("tine: " + last_error.error().message);
-      last_error = Fail(ErrorKind::kAbort, "{}", asked.error().message);
+      if (!asked && asked.error().kind == ErrorKind::kCancelled) return std::unexpected(asked.error());
+      if (!asked) note("cannot look into " + OneLine(FirstErrorOf(*group.members.front().test)), asked.error());
     }
     if (answers_.empty() && last_error) console_.Say("tine: the night has no new error");
     const Result<ExitCode> code = Finish(answers_);
@@ -82,10 +85,7 @@ class Asker {
       if (kept != nullptr && kept->kind != Diagnosis::Kind::kUnknown) return Show(*run, {*test, *kept});
     }
     const auto [run, test] = std::ranges::min(group.members, {}, [](const auto& each) { return each.test->cpu_time; });
-    const Result<> asked = Ask(*run, test->task.ToString());
-    if (asked) return {};
-    return Fail(asked.error().kind, "{} of run {}: {}", OneLine(test->label()), ToString(run->id),
-                asked.error().message);
+    return Ask(*run, test->task.ToString());
   }
 
   Result<> Ask(const RunSummary& run, const std::string& test) {

@@ -5,6 +5,7 @@
 #include <unordered_map>
 #include <unordered_set>
 
+#include "runs/run/replay_name.h"
 #include "tools/report/outcome_text.h"
 
 namespace tine {
@@ -26,9 +27,11 @@ class Comparison {
  public:
   explicit Comparison(RunTests& run)
       : job_(run.run.job_key()), back_to_(run.run.submit_time), own_(run.run.id), baseline_(run.run.baseline) {
+    // A second rerun would be old beside the first, and so its group's error would be new no more.
+    const bool is_rerun = RunNamedBy(run.run.name, kRerunPrefix) || RunNamedBy(run.run.name, kTrialPrefix);
     for (TestCase& test : run.tests) {
       test.novelty = Novelty::kUnknown;
-      if (test.failure && !test.name.empty() && !test.is_reason_partial) open_.push_back(&test);
+      if (!is_rerun && test.failure && !test.name.empty() && !test.is_reason_partial) open_.push_back(&test);
     }
     if (!open_.empty()) AddFirstErrors(run.tests, signatures_);
   }
