@@ -143,8 +143,22 @@ Result<> Authority::IssueToNode(NodeId node, const std::string& host, const fs::
 }
 
 Result<> Authority::IssueToUser(const User& user, const fs::path& folder) const {
-  TRY(CheckUserName(user.name));
   TRY(CheckGroups(user.groups));
+  return WriteUser(user, folder);
+}
+
+Result<> Authority::IssueToPool(User user, const Pool& pool, const fs::path& folder) const {
+  user.groups = {pool.Group()};
+  TRY(WriteUser(user, folder));
+  for (std::uint32_t turn = 0; turn < pool.size; ++turn) {
+    const Signer identity(CommonName(pool.At(turn)), {{NID_ext_key_usage, "serverAuth,clientAuth"}}, users_.get());
+    TRY(WriteSmallFile(folder / Pool::IdentityFile(pool.At(turn)), identity.Pem(), kPrivate));
+  }
+  return {};
+}
+
+Result<> Authority::WriteUser(const User& user, const fs::path& folder) const {
+  TRY(CheckUserName(user.name));
   std::vector<Attribute> attributes;
   for (const std::string& group : user.groups) attributes.push_back({kGroupAttribute, group});
   if (user.revocations > 0) attributes.push_back({kRevocationsAttribute, std::to_string(user.revocations)});

@@ -6,7 +6,7 @@
 
 #include "base/error.h"
 #include "base/ids.h"
-#include "net/user.h"
+#include "net/pool.h"
 
 namespace tine {
 
@@ -20,6 +20,9 @@ class Authority {
   // `host` is how others reach the node. etcd's members check it.
   Result<> IssueToNode(NodeId node, const std::string& host, const std::filesystem::path& folder) const;
   Result<> IssueToUser(const User& user, const std::filesystem::path& folder) const;
+  // `user` gets the pool as its one group. Its nodes' identities go in the same folder. The users' key signs them, so
+  // that etcd admits none.
+  Result<> IssueToPool(User user, const Pool& pool, const std::filesystem::path& folder) const;
 
   // Whether `user` can be a user's name, and so a folder's.
   static Result<> CheckUserName(const std::string& user);
@@ -28,6 +31,7 @@ class Authority {
  private:
   class Signer;
 
+  Result<> WriteUser(const User& user, const std::filesystem::path& folder) const;
   Result<> WriteCredentials(const std::string& identity_pem, const std::filesystem::path& folder) const;
 
   std::shared_ptr<const Signer> nodes_;

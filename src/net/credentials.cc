@@ -28,13 +28,13 @@ std::shared_ptr<SSL_CTX> NewContext() {
 
 }  // namespace
 
-Result<Credentials> Credentials::Load(const std::filesystem::path& folder) {
+Result<Credentials> Credentials::Load(const std::filesystem::path& folder, const std::string& identity_file) {
   Credentials credentials;
   credentials.folder_ = folder;
   credentials.context_ = NewContext();
   SSL_CTX* context = credentials.context();
 
-  const std::filesystem::path file = folder / kIdentityFile;
+  const std::filesystem::path file = folder / identity_file;
   if (SSL_CTX_use_certificate_file(context, file.c_str(), SSL_FILETYPE_PEM) != 1 ||
       SSL_CTX_use_PrivateKey_file(context, file.c_str(), SSL_FILETYPE_PEM) != 1) {
     return Unusable(file);

@@ -25,7 +25,8 @@ class Credentials {
   static constexpr const char* kNodeAuthorityFile = "node-authority.pem";
   static constexpr const char* kUserAuthorityFile = "user-authority.pem";
 
-  static Result<Credentials> Load(const std::filesystem::path& folder);
+  static Result<Credentials> Load(const std::filesystem::path& folder,
+                                  const std::string& identity_file = kIdentityFile);
 
   const Identity& identity() const { return identity_; }
   const User& user() const { return user_; }  // Empty for a node.

@@ -101,6 +101,21 @@ bool HasBytesWaiting(int socket) {
   return recv(socket, &byte, 1, MSG_PEEK | MSG_DONTWAIT) > 0;
 }
 
+Result<std::string> OwnAddressTowards(const HostPort& peer) {
+  const Resolved resolved = TRY(Resolve(peer));
+  const Fd socket(::socket(resolved->ai_family, SOCK_DGRAM | kSocketFlags, 0));
+  sockaddr_storage own{};
+  socklen_t size = sizeof own;
+  auto* address = reinterpret_cast<sockaddr*>(&own);
+  char text[NI_MAXHOST];
+  if (!socket || connect(socket.get(), resolved->ai_addr, resolved->ai_addrlen) != 0 ||
+      getsockname(socket.get(), address, &size) != 0 ||
+      getnameinfo(address, size, text, sizeof text, nullptr, 0, NI_NUMERICHOST) != 0) {
+    return FailWithErrno("no route to " + peer.host);
+  }
+  return text;
+}
+
 Result<Fd> BeginConnect(const HostPort& address) {
   const Resolved resolved = TRY(Resolve(address));
   Fd socket = TRY(SocketFor(*resolved));

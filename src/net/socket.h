@@ -17,6 +17,9 @@ Result<Fd> Accept(const Fd& listener);
 // Gives the IP address of a host, and blocks.
 Result<std::string> LookUpHost(const std::string& host);
 
+// The IP address from which this host would dial `peer`. It sends nothing, but may block to look a name up.
+Result<std::string> OwnAddressTowards(const HostPort& peer);
+
 // Blocks only to look a name up. The socket becomes writable once connected; a refusal shows when it is first used.
 Result<Fd> BeginConnect(const HostPort& address);
 // Dials the first address and, after each `stagger` in which nothing has been heard, the next as well. Gives the

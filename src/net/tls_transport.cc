@@ -10,6 +10,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "base/transient.h"
 #include "net/blocking_stream.h"
 #include "net/handshake.h"
 #include "net/link.h"
@@ -111,6 +112,17 @@ class LinkedTransport final : public TlsTransport {
     }
   }
 
+  void SetTransients(std::map<NodeId, HostPort> transients) override {
+    const std::lock_guard lock(mutex_);
+    const std::map<NodeId, HostPort> before = std::exchange(transients_, std::move(transients));
+    for (const std::shared_ptr<Link>& link : links_) {
+      const NodeId* node = std::get_if<NodeId>(&link->peer());
+      if (node && before.contains(*node) && !(IsKnownLocked(*node) && AddressLocked(*node) == before.at(*node))) {
+        link->Abort({ErrorKind::kUnavailable, "it has left"});
+      }
+    }
+  }
+
   void SetRevocations(Revocations revocations) override {
     const std::lock_guard lock(mutex_);
     revocations_ = std::move(revocations);
@@ -162,7 +174,7 @@ class LinkedTransport final : public TlsTransport {
   void TestDial(NodeId node, Deadline deadline, std::function<void(Result<>)> done) override {
     std::unique_lock lock(mutex_);
     if (stopped_) return;
-    const std::optional address = IsKnownLocked(node) ? std::optional(nodes_[std::to_underlying(node)]) : std::nullopt;
+    const std::optional address = IsKnownLocked(node) ? std::optional(AddressLocked(node)) : std::nullopt;
     lock.unlock();
     if (node == self()) return done({});
     if (!address) return done(Fail(ErrorKind::kUnavailable, "{} is not in the cluster", ToString(node)));
@@ -189,7 +201,12 @@ class LinkedTransport final : public TlsTransport {
     std::uint64_t last_use = 0;
   };
 
-  bool IsKnownLocked(NodeId node) const { return std::to_underlying(node) < nodes_.size() && !banned_.contains(node); }
+  bool IsKnownLocked(NodeId node) const {
+    return std::to_underlying(node) < nodes_.size() ? !banned_.contains(node) : transients_.contains(node);
+  }
+  const HostPort& AddressLocked(NodeId known) const {
+    return std::to_underlying(known) < nodes_.size() ? nodes_[std::to_underlying(known)] : transients_.at(known);
+  }
   bool Bans(NodeId node) {
     const std::lock_guard lock(mutex_);
     return banned_.contains(node);
@@ -212,15 +229,14 @@ class LinkedTransport final : public TlsTransport {
     const std::shared_ptr<Link> link = NewLinkLocked(to, key.second);
     RouteLocked(key, link);
     const Link::Queued queued = link->Enqueue(frame);
-    dial_loop_.Post(
-        [this, link, address = nodes_[std::to_underlying(to)], channel = frame.channel, when = redial_after_[to]] {
-          const auto alarm = std::make_shared<Alarm>(dial_loop_);
-          alarm->Set(when, [this, alarm, link, address, channel] {
-            resolver_.Resolve(address, [=, this](const Result<HostPort>& numeric) {
-              dial_loop_.Post([=, this] { Dial(link, numeric, channel); });
-            });
-          });
+    dial_loop_.Post([this, link, address = AddressLocked(to), channel = frame.channel, when = redial_after_[to]] {
+      const auto alarm = std::make_shared<Alarm>(dial_loop_);
+      alarm->Set(when, [this, alarm, link, address, channel] {
+        resolver_.Resolve(address, [=, this](const Result<HostPort>& numeric) {
+          dial_loop_.Post([=, this] { Dial(link, numeric, channel); });
         });
+      });
+    });
     return queued;
   }
 
@@ -248,7 +264,7 @@ class LinkedTransport final : public TlsTransport {
         dial_loop_, options_, std::make_unique<TlsStream>(*std::move(socket), credentials_, node, &traffic_), channel,
         std::bind_front(&LinkedTransport::BansPeerOf, this),
         [this, link, node](Result<Connection> made) {
-          if (!made && made.error().kind == ErrorKind::kAbort && !Bans(node)) is_banned_ = true;
+          if (!made && made.error().kind == ErrorKind::kAbort && !Bans(node) && !IsTransient(node)) is_banned_ = true;
           made ? link->Attach(std::move(made->stream)) : link->Abort(made.error());
         },
         [this, node] { HintLoss(node); });
@@ -426,6 +442,7 @@ class LinkedTransport final : public TlsTransport {
   std::mutex mutex_;
   std::vector<HostPort> nodes_ = options_.nodes;
   std::set<NodeId> banned_;
+  std::map<NodeId, HostPort> transients_;
   Revocations revocations_;
   std::set<std::shared_ptr<Link>> links_;
   std::map<RouteKey, Route> routes_;

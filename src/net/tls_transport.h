@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <functional>
+#include <map>
 #include <memory>
 #include <set>
 #include <string>
@@ -79,6 +80,8 @@ class TlsTransport : public Transport {
 
   // Replaces TransportOptions::nodes, of which none is dropped. The `banned` are hung up on, and never spoken to again.
   virtual void SetNodes(std::vector<HostPort> nodes, std::set<NodeId> banned) = 0;
+  // The transient nodes that it talks to. It hangs up on one that is no longer listed, or is at another address.
+  virtual void SetTransients(std::map<NodeId, HostPort> transients) = 0;
 
   // Hangs up on the users whom these cover, and turns them away from now on.
   virtual void SetRevocations(Revocations revocations) = 0;

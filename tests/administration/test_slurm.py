@@ -153,3 +153,19 @@ def test_a_warning_signal_ends_no_node_and_no_task_in_a_folder_of_any_name(slurm
     ticks = busy_sandboxes()[sandbox]
     wait_until(lambda: busy_sandboxes()[sandbox] > ticks + 50, "the task has gone on")
     assert slurm("tine", "cluster", "status", "--cluster", folder / "cluster").returncode == 0
+
+
+def test_an_allocation_joins_a_standing_cluster_and_leaves_it_at_its_end(slurm, tmp_path):
+    def transients():
+        return json.loads(slurm("tine", "cluster", "status", "--cluster", "farm", "--json").stdout)["transient_nodes"]
+
+    assert slurm("tine", "cluster", "up", "--cluster", "farm", "--nodes", 3, "--slots", 1, "--memory", "256M").returncode == 0
+    assert slurm("tine", "cluster", "add-pool", "--cluster", "farm", "--pool", "spot", "--size", 4).returncode == 0
+    wrap = "exec tine-slurm --join farm/users/spot --data-dir scratch"
+    job = slurm("sbatch", "--parsable", "--nodes", 3, "--exclusive", "--mem", 600, "--output", "log", "--wrap", wrap)
+    wait_until(lambda: [node["slots"] for node in transients() or []] == [2, 2, 2], "the hosts have joined")
+    assert slurm("tine", "run", "--cluster", "farm", EXAMPLES / "hello").returncode == 0
+    slurm("scancel", job.stdout.strip())
+    wait_until(lambda: not slurm("squeue", "--noheader").stdout, "the job has ended")
+    assert "".join(log.read_text() for log in tmp_path.glob("farm/nodes/*/log")).count("of the pool spot leaves") == 3
+    assert not list((tmp_path / "scratch").iterdir())

@@ -11,6 +11,7 @@
 
 #include "base/ids.h"
 #include "base/simulation/dice.h"
+#include "base/transient.h"
 
 namespace tine::simulation {
 
@@ -121,8 +122,10 @@ class World {
   void ServeNextStep();
   bool PassesFirewalls(NodeId from, NodeId to, Line line);
 
-  Host& host(NodeId node) { return hosts_[std::to_underlying(node)]; }
-  const Host& host(NodeId node) const { return hosts_[std::to_underlying(node)]; }
+  Host& host(NodeId node) { return IsTransient(node) ? transient_hosts_[node] : hosts_[std::to_underlying(node)]; }
+  const Host& host(NodeId node) const {
+    return IsTransient(node) ? transient_hosts_[node] : hosts_[std::to_underlying(node)];
+  }
 
   Dice dice_;
   Time now_{};
@@ -130,6 +133,7 @@ class World {
   std::uint64_t messages_sent_ = 0;
   std::multimap<Time, Action> events_;
   std::vector<Host> hosts_;
+  mutable std::map<NodeId, Host> transient_hosts_;  // One is there as soon as it is named.
   std::set<NodeId> gone_;
   std::list<Cut> cuts_;
   std::map<NodeId, ClosedPort> closed_ports_;

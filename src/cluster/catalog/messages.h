@@ -12,6 +12,7 @@
 #include "cluster/catalog/ownership.h"
 #include "cluster/catalog/pack_ledger.h"
 #include "cluster/catalog/run_entry.h"
+#include "cluster/catalog/transient_messages.h"
 #include "cluster/catalog/weight_table.h"
 #include "cluster/config/config.h"
 #include "cluster/etcd/survivor.h"
@@ -739,6 +740,6 @@ using UserRequest =
     std::variant<Relay, PlaceFile, SubmitRun, FindRun, ListRuns, StopRun, WeighUsers, SurveyNodes, ReadConfig,
                  WriteConfig, RecoverEtcd, CountShortRuns, CountDuties, ListBin, RestoreRun, PurgeRuns, ShowCandidate,
                  ReadEra, ReadWeightsRevision, ListRunsFrom, ListBinFrom, SearchForRun, SpreadRemoval, NoteRetention,
-                 ChangeConfig, ListUnheard, AssignRuns, ShowUsage>;
+                 ChangeConfig, ListUnheard, AssignRuns, ShowUsage, ReportTransient, FindHolders, ListTransients>;
 
 }  // namespace tine

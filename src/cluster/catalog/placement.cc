@@ -108,6 +108,18 @@ std::vector<NodeId> ClusterView::LiveNodes() const {
   return nodes;
 }
 
+std::vector<NodeId> ClusterView::ComputingNodes() const {
+  std::vector<NodeId> nodes = LiveNodes();
+  for (const auto& [node, life] : transient) nodes.push_back(node);
+  return nodes;
+}
+
+std::optional<etcd::Incarnation> ClusterView::LifeOf(NodeId node) const {
+  const etcd::LiveNodes& nodes = IsTransient(node) ? transient : live;
+  const auto found = nodes.find(node);
+  return found == nodes.end() ? std::nullopt : std::optional(found->second);
+}
+
 std::vector<NodeId> ClusterView::LiveFirst(std::vector<NodeId> nodes, std::span<const NodeId> more) const {
   std::ranges::copy_if(more, std::back_inserter(nodes),
                        [&](NodeId node) { return std::ranges::count(nodes, node) == 0; });

@@ -43,6 +43,8 @@ struct ClusterView {
   std::set<NodeId> inactive;         // Those that are being drained, or have been removed. They are given no copy.
   std::set<NodeId> removed;
   std::set<NodeId> failed;  // Registered, but not live.
+  // They only compute, and are in none of the above but `silent`. So no choice here can fall on one.
+  etcd::LiveNodes transient;
 
   bool operator==(const ClusterView&) const = default;
   std::size_t copies() const { return std::min(kCopies, hosts.size()); }
@@ -52,7 +54,10 @@ struct ClusterView {
   bool ShareHost(NodeId a, NodeId b) const { return hosts[std::to_underlying(a)] == hosts[std::to_underlying(b)]; }
   bool ShareRack(NodeId a, NodeId b) const;
   bool IsLive(const Member& member) const;
+  // Of a node that is live or transient.
+  std::optional<etcd::Incarnation> LifeOf(NodeId node) const;
   std::vector<NodeId> LiveNodes() const;
+  std::vector<NodeId> ComputingNodes() const;  // The live, and then the transient.
   // The nodes of both lists, once each, in their order but for those that are not willing, which come last.
   std::vector<NodeId> LiveFirst(std::vector<NodeId> nodes, std::span<const NodeId> more = {}) const;
 };

@@ -14,9 +14,18 @@ namespace {
 
 namespace fs = std::filesystem;
 
-HostPort ListenAddress(const HostPort& address) {
-  if (IsIpAddress(address.host)) return address;
-  return {address.host == "localhost" ? "127.0.0.1" : "0.0.0.0", address.port};
+constexpr const char* kNextTransientFile = "next-transient-id";
+
+// No id is given out twice, or a key of a pool that has been revoked would pass for a node of another.
+Result<std::uint32_t> TakeTransientIds(const fs::path& file, std::uint32_t count) {
+  const Result<std::string> text = ReadSmallFile(file);
+  const bool is_first = !text && text.error().kind == ErrorKind::kNotFound;
+  const std::optional<NodeId> first = is_first ? NodeId{kFirstTransientId} : ParseNodeId(TRY(text));
+  if (!first || !IsTransient(*first) || std::to_underlying(*first) > UINT32_MAX - count) {
+    return Fail(ErrorKind::kBadInput, "{} is damaged; restore it from your copy of that folder", file.native());
+  }
+  TRY(WriteSyncedFile(file, ToString(NodeId{std::to_underlying(*first) + count})));
+  return std::to_underlying(*first);
 }
 
 struct NewNode {
@@ -126,7 +135,31 @@ Result<> ClusterFolder::Update(const ClusterConfig& cluster) const {
   return WriteSyncedFile(path_ / kClusterFile, cluster_toml);
 }
 
+Result<> ClusterFolder::AddPool(const std::string& name, std::uint32_t size) const {
+  TRY(Authority::CheckUserName(name));
+  if (const std::optional<User> earlier = FindUser(name); name == kAdministrator || (earlier && !Pool::Of(*earlier))) {
+    return Fail(ErrorKind::kBadInput, "{} is a user; give the pool another name", name);
+  }
+  const Fd lock = TRY(TryLockConfig());
+  const ClusterConfig cluster = TRY(ClientConfig::Load(path_)).cluster;
+  const Authority authority = TRY(Authority::Load(authority_folder()));
+  const Pool pool{TRY(TakeTransientIds(authority_folder() / kNextTransientFile, size)), size};
+  const fs::path credentials = user_folder(name) / kCredentialsFolder;
+  TRY(authority.IssueToPool({name, {}, cluster.revocations.contains(name) ? cluster.revocations.at(name) : 0}, pool,
+                            credentials));
+  std::error_code error;
+  for (fs::directory_iterator entry(credentials, error); entry != end(entry); entry.increment(error)) {
+    const std::optional<NodeId> node = ParseNodeId(entry->path().stem().native());
+    if (node && !pool.Contains(*node)) unlink(entry->path().c_str());
+  }
+  TRY(WriteSmallFile(user_folder(name) / kClusterFile, cluster.ToToml()));
+  return SyncTree(user_folder(name));
+}
+
 Result<> ClusterFolder::AddUser(const std::string& user, const Groups& groups) const {
+  if (const std::optional<User> earlier = FindUser(user); earlier && Pool::Of(*earlier)) {
+    return Fail(ErrorKind::kBadInput, "{} is a pool of transient nodes; give the user another name", user);
+  }
   const ClusterConfig cluster = TRY(ClientConfig::Load(path_)).cluster;
   const User certified{user, groups, cluster.revocations.contains(user) ? cluster.revocations.at(user) : 0};
   TRY(TRY(Authority::Load(authority_folder())).IssueToUser(certified, user_folder(user) / kCredentialsFolder));

@@ -4,7 +4,7 @@
 //   cluster.toml  credentials/                            the administrator's, who is the user "admin"
 //   authority/                                            the keys that issue credentials
 //   nodes/n3/     node.toml  cluster.toml  credentials/   and by default data/; for a local node, log and pid
-//   users/NAME/   cluster.toml  credentials/
+//   users/NAME/   cluster.toml  credentials/                a user's, or a pool's
 #pragma once
 
 #include <filesystem>
@@ -41,6 +41,9 @@ class ClusterFolder {
   Result<> Update(const ClusterConfig& cluster) const;
   // Running nodes accept the new credential at once, even if the user's earlier ones have been revoked.
   Result<> AddUser(const std::string& user, const Groups& groups = {}) const;
+  // Writes the folder from which up to `size` transient nodes can run at once. It is a user's, by that name. Each call
+  // gives out new ids.
+  Result<> AddPool(const std::string& name, std::uint32_t size) const;
   // What the credential that was last issued to that user says, if it is still here.
   std::optional<User> FindUser(const std::string& user) const;
 

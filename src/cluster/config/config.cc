@@ -459,6 +459,11 @@ Result<NodeResources> NodeResources::OnThisHost(unsigned nodes) const {
   return NodeResources{slots.value_or(std::min((cores + nodes - 1) / nodes, MostSlotsWithin(bytes))), bytes};
 }
 
+HostPort ListenAddress(const HostPort& address) {
+  if (IsIpAddress(address.host)) return address;
+  return {address.host == "localhost" ? "127.0.0.1" : "0.0.0.0", address.port};
+}
+
 Result<> WriteNodeFile(const fs::path& file, NodeId id, const HostPort& listen, const fs::path& data_dir,
                        const NodeResources& resources) {
   const toml::table table{{"id", ToString(id)}, {"listen", listen.ToString()}, {"data_dir", data_dir.string()}};

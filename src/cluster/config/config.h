@@ -159,6 +159,9 @@ struct NodeResources {
   Result<NodeResources> OnThisHost(unsigned nodes = 1) const;
 };
 
+// Where a node listens that others reach at `address`.
+HostPort ListenAddress(const HostPort& address);
+
 Result<> WriteNodeFile(const std::filesystem::path& file, NodeId id, const HostPort& listen,
                        const std::filesystem::path& data_dir, const NodeResources& resources);
 // Changes what `resources` gives, and keeps the rest.

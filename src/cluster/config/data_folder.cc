@@ -17,20 +17,6 @@ using namespace std::chrono_literals;
 
 constexpr std::string_view kMarkPrefix = "cluster-";
 
-// One wrong byte in `data_dir` can name a neighbour's folder, and two nodes in one folder ruin its vault in turn.
-Result<Fd> Lock(const fs::path& folder) {
-  TRY(MakePrivateFolder(folder));
-  Fd lock = TRY(Fd::Open(folder, O_RDONLY | O_DIRECTORY));
-  // The children of this node's last process may still be ending. A file system that has no locks is taken on trust.
-  for (const Deadline give_up = After(5s); flock(lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK;) {
-    if (Passed(give_up)) {
-      return Fail(ErrorKind::kBadInput, "another node is using {}; check data_dir in node.toml", folder.native());
-    }
-    std::this_thread::sleep_for(20ms);
-  }
-  return lock;
-}
-
 // Whether `folder` has this node's mark. An error if it has any other.
 Result<bool> IsMarked(const fs::path& folder, const NodeConfig& config) {
   bool is_marked = false;
@@ -76,6 +62,20 @@ Result<bool> IsOwn(const NodeConfig& config) {
 
 }  // namespace
 
+// One wrong byte in `data_dir` can name a neighbour's folder, and two nodes in one folder ruin its vault in turn.
+Result<Fd> LockDataFolder(const fs::path& folder) {
+  TRY(MakePrivateFolder(folder));
+  Fd lock = TRY(Fd::Open(folder, O_RDONLY | O_DIRECTORY));
+  // The children of this node's last process may still be ending. A file system that has no locks is taken on trust.
+  for (const Deadline give_up = After(5s); flock(lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK;) {
+    if (Passed(give_up)) {
+      return Fail(ErrorKind::kBadInput, "another node is using {}; check data_dir in node.toml", folder.native());
+    }
+    std::this_thread::sleep_for(20ms);
+  }
+  return lock;
+}
+
 std::string MarkOf(const NodeConfig& config) {
   return fmt::format("{}{}-{}", kMarkPrefix, ToString(config.cluster.id), ToString(config.id));
 }
@@ -93,7 +93,7 @@ Result<> CheckDataFolder(const NodeConfig& config) {
 }
 
 Result<Fd> OpenDataFolder(const NodeConfig& config) {
-  Fd lock = TRY(Lock(config.data_dir));
+  Fd lock = TRY(LockDataFolder(config.data_dir));
   TRY(CheckDataFolder(config));
   TRY(MakeSyncedFolder(config.data_dir / MarkOf(config)));
   return lock;

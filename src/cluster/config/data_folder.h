@@ -9,10 +9,15 @@
 
 namespace tine {
 
-inline constexpr const char* kVaultFolder = "vault";  // In a data folder.
+inline constexpr const char* kVaultFolder = "vault";  // These are in a data folder.
+inline constexpr const char* kSpillFolder = "spill";
+inline constexpr const char* kCheckpointFolder = "checkpoints";
 
 // The name of this node's.
 std::string MarkOf(const NodeConfig& config);
+
+// Makes a private folder, and keeps other processes out for as long as the result is open.
+Result<Fd> LockDataFolder(const std::filesystem::path& folder);
 
 // Makes the data folder and its mark if need be, and keeps other processes out for as long as the result is open.
 // kBadInput, with nothing changed, if the folder is another node's, another cluster's, or of an earlier format; or if

@@ -53,6 +53,23 @@ std::set<NodeId> Removed(const ClusterConfig& cluster) {
 
 }  // namespace
 
+TransportOptions TransportOptionsFor(const NodeConfig& config, const std::atomic<Level>& level) {
+  TransportOptions options{config.listen, config.cluster.nodes, BulkThreads(config.slots)};
+  options.greeting = config.cluster.Greeting();
+  options.levels = [&level] { return LevelRange{level, OwnLevels().newest}; };
+  options.max_queued_bytes_per_connection = std::min(options.max_queued_bytes_per_connection, config.memory_bytes / 8);
+  options.max_queued_bytes = std::min(options.max_queued_bytes, config.memory_bytes / 4);
+  options.max_handshakes = std::min(options.max_handshakes, config.memory_bytes / 8 / (256 << 10));
+  // A request is copied several times on its way.
+  options.max_request_bytes_at_once = std::min(options.max_request_bytes_at_once, config.memory_bytes / 16);
+  return options;
+}
+
+void ApplyToTransport(const ClusterConfig& cluster, TlsTransport& transport) {
+  transport.SetNodes(cluster.nodes, Removed(cluster));
+  transport.SetRevocations(cluster.revocations);
+}
+
 NodeNetwork::NodeNetwork(NodeConfig config, Credentials credentials)
     : credentials_(std::move(credentials)),
       level_(config.cluster.level),
@@ -72,15 +89,7 @@ Result<std::unique_ptr<NodeNetwork>> NodeNetwork::Open(const NodeConfig& config)
   const ClusterConfig& cluster = config.cluster;
   std::unique_ptr<NodeNetwork> network(new NodeNetwork(config, credentials));
   TRY(cluster.CheckLevel());
-  TransportOptions options{config.listen, cluster.nodes, BulkThreads(config.slots)};
-  options.greeting = cluster.Greeting();
-  options.levels = [&level = network->level_] { return LevelRange{level, OwnLevels().newest}; };
-  options.max_queued_bytes_per_connection = std::min(options.max_queued_bytes_per_connection, config.memory_bytes / 8);
-  options.max_queued_bytes = std::min(options.max_queued_bytes, config.memory_bytes / 4);
-  options.max_handshakes = std::min(options.max_handshakes, config.memory_bytes / 8 / (256 << 10));
-  // A request is copied several times on its way.
-  options.max_request_bytes_at_once = std::min(options.max_request_bytes_at_once, config.memory_bytes / 16);
-  network->transport_ = TRY(TlsTransport::Open(std::move(options), credentials));
+  network->transport_ = TRY(TlsTransport::Open(TransportOptionsFor(config, network->level_), credentials));
   network->data_lock_ = TRY(OpenDataFolder(config));
   network->cluster_file_is_fixed_ = access(config.cluster_file.parent_path().c_str(), W_OK) != 0;
   KeepClusterFileCurrent(config, cluster);
@@ -88,13 +97,13 @@ Result<std::unique_ptr<NodeNetwork>> NodeNetwork::Open(const NodeConfig& config)
   network->Connect(cluster);
   network->transport_->Listen(Channel::kEtcd, [self = network.get()](NodeId from, const Bytes& message) {
     const std::shared_ptr<etcd::Member> member = self->member();
-    if (member) message.empty() ? member->AuditSoon() : member->OnMessage(from, message);
+    if (member && !IsTransient(from)) message.empty() ? member->AuditSoon() : member->OnMessage(from, message);
   });
   network->membership_ = std::make_unique<etcd::Membership>(
       *network->store_, etcd::MembershipOptions{config.id, cluster.lease, cluster.PublishesRoster(config.id)});
   network->membership_->OnConfig(std::bind_front(&NodeNetwork::OnConfig, network.get()));
-  network->transport_->SetNodes(cluster.nodes, Removed(cluster));
-  network->transport_->SetRevocations(cluster.revocations);
+  network->membership_->OnTransients(std::bind_front(&NodeNetwork::OnTransients, network.get()));
+  ApplyToTransport(cluster, *network->transport_);
   TRY(network->TakeSeat(cluster));
   return network;
 }
@@ -124,12 +133,16 @@ void NodeNetwork::OnConfig(std::string_view value) {
   heard_.Adopt(*std::move(later));
   latest_generation_ = heard_.generation;
   level_ = heard_.level;
-  transport_->SetNodes(heard_.nodes, Removed(heard_));
-  transport_->SetRevocations(heard_.revocations);
+  ApplyToTransport(heard_, *transport_);
+  OnTransients({});
   if (const Result<> listed = revoked_->Extend(Removed(heard_)); !listed) spdlog::error("{}", listed.error().message);
   if (!heard_.site_etcd) client_->SetMembers(heard_.etcd);
   membership_->SetPublishing(heard_.PublishesRoster(config_.id));
   adopter_.Post(std::bind_front(&NodeNetwork::Adopt, this, heard_));
+}
+
+void NodeNetwork::OnTransients(const etcd::Transients& registered) {
+  transport_->SetTransients(transients_.Update(registered, heard_.revocations));
 }
 
 void NodeNetwork::Adopt(const ClusterConfig& cluster) {

@@ -8,6 +8,7 @@
 #include "base/fd.h"
 #include "base/worker_pool.h"
 #include "cluster/config/config.h"
+#include "cluster/config/transient_addresses.h"
 #include "cluster/etcd/allegiance.h"
 #include "cluster/etcd/key_value_store.h"
 #include "cluster/etcd/membership.h"
@@ -23,6 +24,10 @@ namespace etcd {
 class Client;
 class Member;
 }  // namespace etcd
+
+// `level` is the cluster's, and must outlive the transport.
+TransportOptions TransportOptionsFor(const NodeConfig& config, const std::atomic<Level>& level);
+void ApplyToTransport(const ClusterConfig& cluster, TlsTransport& transport);
 
 // All that ties one node to its cluster: its port, its etcd member if it has one, its client of etcd, and its
 // registration. It follows changes of the configuration.
@@ -70,6 +75,7 @@ class NodeNetwork {
   NodeNetwork(NodeConfig config, Credentials credentials);
   void Connect(const ClusterConfig& cluster);
   void OnConfig(std::string_view value);
+  void OnTransients(const etcd::Transients& registered);
   // The part of a change that needs the disk: saving it, and then moving etcd's member.
   void Adopt(const ClusterConfig& cluster);
   Result<> Apply(const ClusterConfig& cluster);
@@ -92,6 +98,7 @@ class NodeNetwork {
   std::string trouble_;
 
   ClusterConfig heard_;  // These belong to the membership's handlers.
+  TransientAddresses transients_;
   etcd::Unfit unfit_;
   std::jthread avoider_;
 

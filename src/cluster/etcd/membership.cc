@@ -51,6 +51,10 @@ void Membership::OnHealthReports(std::function<void(const HealthReports&)> handl
   report_handler_ = std::move(handler);
 }
 
+void Membership::OnTransients(std::function<void(const Transients&)> handler) {
+  transient_handlers_.push_back(std::move(handler));
+}
+
 void Membership::SetPublishing(bool publishes) {
   if (publishes && !publisher_) publisher_ = std::make_unique<RosterPublisher>(store_);
   if (!publishes) publisher_.reset();
@@ -226,6 +230,10 @@ void Membership::OnRoster(const Changes& changes) {
   NoteHealthReports(changes);
   if (const std::optional<std::string_view> config = NewValue(changes, kConfigKey)) {
     for (const auto& handler : config_handlers_) handler(*config);
+  }
+  if (const std::optional<std::string_view> listed = NewValue(changes, kTransientRosterKey);
+      listed && std::exchange(transients_, DecodeTransientRoster(*listed)) != transients_) {
+    for (const auto& handler : transient_handlers_) handler(transients_);
   }
   const std::optional<std::string_view> roster = NewValue(changes, kRosterKey);
   if (!roster) return;

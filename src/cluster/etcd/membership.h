@@ -12,6 +12,7 @@
 #include "base/ids.h"
 #include "base/mutex.h"
 #include "cluster/etcd/key_value_store.h"
+#include "cluster/etcd/transient.h"
 
 namespace tine::etcd {
 
@@ -53,6 +54,8 @@ class Membership {
   void OnConfig(std::function<void(std::string_view value)> handler);
   // Likewise, with all of them.
   void OnHealthReports(std::function<void(const HealthReports&)> handler);
+  // Likewise, with the transient nodes that are registered.
+  void OnTransients(std::function<void(const Transients&)> handler);
   void Start();
   // Calls the handlers of OnConfig, on this thread, with a value that etcd is known to have had.
   void OfferConfig(std::string_view value);
@@ -90,6 +93,8 @@ class Membership {
   std::vector<std::function<void(const LiveNodes&)>> handlers_;
   std::vector<std::function<void(std::string_view)>> config_handlers_;
   std::function<void(const HealthReports&)> report_handler_;
+  std::vector<std::function<void(const Transients&)>> transient_handlers_;
+  Transients transients_;  // Like the next.
   HealthReports reports_;  // It belongs to the watch's thread.
 
   Mutex handling_;  // Held while handlers run.

@@ -50,7 +50,7 @@ void LogStrain(double& logged, double now) {
 
 }  // namespace
 
-Monitor::Monitor(Options options, Transport& transport, etcd::KeyValueStore& store, etcd::Membership& membership)
+Monitor::Monitor(Options options, Transport& transport, etcd::KeyValueStore* store, etcd::Membership* membership)
     : transport_(transport),
       store_(store),
       membership_(membership),
@@ -88,7 +88,7 @@ etcd::LiveNodes Monitor::WithHeldNodes(const etcd::LiveNodes& roster) {
 }
 
 bool Monitor::SuspectsOverload() const {
-  if (!membership_.is_renewed()) return true;
+  if (membership_ != nullptr && !membership_->is_renewed()) return true;
   const MutexLock lock(mutex_);
   return judge_.strain().is_high() || brake_.holds_any() || brake_.HaveManyLapsed(After(0s));
 }
@@ -107,7 +107,7 @@ void Monitor::CheckHeld(NodeId node) {
 }
 
 void Monitor::RepeatRoster() {
-  repeater_.Post([this] { membership_.Repeat(); });
+  repeater_.Post([this] { membership_->Repeat(); });
 }
 
 Verdicts Monitor::Update(const etcd::LiveNodes& live, const etcd::HealthReports& reports, std::size_t spare,
@@ -195,8 +195,10 @@ void Monitor::Run(const Handlers& handlers, const std::stop_token& stop) {
       }
       dozing_ = due.sleep > judge_.strain()(Judge::kTick);
       silent = judge_.silent();
-      PublishIfChanged({judge_.Complaints(now), DiskFailure(disk, timeout_scale_)}, now);
-      CheckEtcdIfDue(now);
+      if (store_ != nullptr) {
+        PublishIfChanged({judge_.Complaints(now), DiskFailure(disk, timeout_scale_)}, now);
+        CheckEtcdIfDue(now);
+      }
       disk_.Refresh(timeout_scale_(RoutineAge(live_nodes_)));
     }
     if (timeout_scale_.factor() != last_strain) handlers.on_strain(timeout_scale_.factor());
@@ -246,13 +248,13 @@ void Monitor::Answer(const Bytes& request, const Rpc::Reply& reply) {
 void Monitor::PublishIfChanged(Report report, Time now) {
   const auto published = judge_.reports().find(transport_.self());
   if (now < next_publication_ || report == (published == judge_.reports().end() ? Report() : published->second)) return;
-  const std::optional<etcd::Registration> registration = membership_.registration();
+  const std::optional<etcd::Registration> registration = membership_->registration();
   if (!registration) return;
   next_publication_ = Time::max();
   etcd_calls_.Post([this, report = std::move(report), lease = registration->lease] {
     const std::string key = etcd::HealthReportKey(transport_.self());
-    std::ignore = store_.Commit({.then = {report == Report() ? etcd::Operation(etcd::Delete{key})
-                                                             : etcd::Put{key, EncodeReport(report), lease}}});
+    std::ignore = store_->Commit({.then = {report == Report() ? etcd::Operation(etcd::Delete{key})
+                                                              : etcd::Put{key, EncodeReport(report), lease}}});
     const MutexLock lock(mutex_);
     next_publication_ = After(timeout_scale_(kPublicationPause));
   });
@@ -264,7 +266,7 @@ void Monitor::CheckEtcdIfDue(Time now) {
   if (now < next_etcd_check_ || live_nodes_ == 0) return;
   next_etcd_check_ = Time::max();
   etcd_calls_.Post([this] {
-    is_out_of_touch_ = !store_.Read(etcd::HealthReportKey(transport_.self()));
+    is_out_of_touch_ = !store_->Read(etcd::HealthReportKey(transport_.self()));
     const MutexLock lock(mutex_);
     next_etcd_check_ = After(timeout_scale_(RoutineAge(live_nodes_)));
   });

@@ -25,7 +25,8 @@ class Monitor {
     std::function<void(double factor)> on_strain;
   };
 
-  Monitor(Options options, Transport& transport, etcd::KeyValueStore& store, etcd::Membership& membership);
+  // A transient node has neither a store nor a membership. It keeps its findings to itself, and has no brake.
+  Monitor(Options options, Transport& transport, etcd::KeyValueStore* store, etcd::Membership* membership);
 
   void Start(Handlers handlers);
   // Once it returns, no handler runs.
@@ -68,8 +69,8 @@ class Monitor {
   void WakeIfDozing() REQUIRES(mutex_);
 
   Transport& transport_;
-  etcd::KeyValueStore& store_;
-  etcd::Membership& membership_;
+  etcd::KeyValueStore* const store_;
+  etcd::Membership* const membership_;
   const TimeoutScale timeout_scale_ = transport_.timeout_scale();
   const Duration lease_;
   DiskProbe disk_;

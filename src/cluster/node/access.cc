@@ -3,6 +3,7 @@
 #include <set>
 
 #include "cluster/config/config_table.h"
+#include "net/pool.h"
 
 namespace tine {
 namespace {
@@ -24,7 +25,7 @@ bool IsForAnybody(const UserRequest& request) {
   if (const auto* weigh = std::get_if<WeighUsers>(&request)) return weigh->changes.empty();
   if (const auto* retain = std::get_if<NoteRetention>(&request)) return retain->asked.empty();
   const bool tells_of_no_run = IsAnyOf<PlaceFile, ReadEra, ReadConfig, ReadWeightsRevision, SurveyNodes, ListUnheard,
-                                       CountShortRuns, CountDuties>(request);
+                                       CountShortRuns, CountDuties, ListTransients>(request);
   return tells_of_no_run ||
          IsAnyOf<Relay, SubmitRun, FindRun, SearchForRun, ListRuns, ListRunsFrom, StopRun, SpreadRemoval, ShowUsage>(
              request);
@@ -42,6 +43,10 @@ std::string_view DeedOf(const UserRequest& request) {
 Result<> CheckMayAsk(const User& user, const UserRequest& request) {
   if (const auto* relay = std::get_if<Relay>(&request); relay != nullptr && !MayRelay(*relay)) {
     return Fail(ErrorKind::kBadInput, "a user may not make that request");
+  }
+  if (Pool::Of(user)) {
+    if (IsAnyOf<ReportTransient, FindHolders, ReadConfig>(request)) return {};
+    return Fail(ErrorKind::kBadInput, "that folder is a pool's, for `tine node --transient`; name a user's");
   }
   if (IsAdministrator(user) || IsForAnybody(request)) return {};
   return Fail(ErrorKind::kBadInput, "only the administrator can {}; ask them, or use the cluster's own folder",

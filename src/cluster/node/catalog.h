@@ -46,6 +46,9 @@ struct Catalog {
   };
   Copies RecallFromAll(RunId run) const;
 
+  // Those that etcd now names.
+  Result<std::vector<NodeId>> FindHolders(RunId run) const { return TRY(table.Read(run)).entry.Holders(); }
+
   // For a change that leaves runs short of copies, with no change of view to show it.
   void AskForRepair() const;
   // Sends the entry to the node that it names as lead.

@@ -23,6 +23,15 @@ std::uint64_t ResidentBytes() {
 
 }  // namespace
 
+NodeLoad ReadWorkload(Engine& engine, const Peers& peers, std::uint64_t memory_budget_bytes) {
+  return {.host = HostName(),
+          .work = engine.workload(),
+          .live_nodes = peers.view()->live.size(),
+          .memory_budget_bytes = memory_budget_bytes,
+          .resident_bytes = ResidentBytes(),
+          .disk_wait = peers.health().disk_wait()};
+}
+
 NodeLoad Gauge::Read() const {
   const auto [led, queued] = leads.Count();
   const health::Verdicts verdicts = catalog.peers.health().verdicts();
@@ -40,22 +49,18 @@ NodeLoad Gauge::Read() const {
                         .damaged_copies = mender.damaged_copies(),
                         .mended_copies = mender.mended_copies(),
                         .runs_short_of_copies = repairer.short_runs()};
-  return {.host = HostName(),
-          .vault = vault,
-          .work = engine.workload(),
-          .runs_led = led,
-          .runs_queued = queued,
-          .runs_to_repair = repairer.backlog(),
-          .live_nodes = catalog.peers.view()->live.size(),
-          .memory_budget_bytes = memory_budget_bytes,
-          .resident_bytes = ResidentBytes(),
-          .free_disk_bytes = catalog.vault.FreeBytes(),
-          .disk_wait = catalog.peers.health().disk_wait(),
-          .slow_nodes = count(health::Standing::kSlow),
-          .failed_nodes = count(health::Standing::kFailed),
-          .runs_in_bin = catalog.bin.size().runs,
-          .bytes_in_bin = catalog.bin.size().bytes,
-          .unreadable_entries = catalog.table.unreadable_count()};
+  NodeLoad load = ReadWorkload(engine, catalog.peers, memory_budget_bytes);
+  load.vault = vault;
+  load.runs_led = led;
+  load.runs_queued = queued;
+  load.runs_to_repair = repairer.backlog();
+  load.free_disk_bytes = catalog.vault.FreeBytes();
+  load.slow_nodes = count(health::Standing::kSlow);
+  load.failed_nodes = count(health::Standing::kFailed);
+  load.runs_in_bin = catalog.bin.size().runs;
+  load.bytes_in_bin = catalog.bin.size().bytes;
+  load.unreadable_entries = catalog.table.unreadable_count();
+  return load;
 }
 
 }  // namespace tine

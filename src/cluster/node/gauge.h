@@ -8,6 +8,9 @@
 
 namespace tine {
 
+// The part of its load that a transient node has too.
+NodeLoad ReadWorkload(Engine& engine, const Peers& peers, std::uint64_t memory_budget_bytes);
+
 // Measures a node's load, for people and their monitoring. Thread-safe.
 struct Gauge {
   const Catalog& catalog;

@@ -14,7 +14,6 @@ constexpr std::size_t kWebThreads = 4;
 constexpr std::size_t kMostWebRequestsQueued = 64;
 constexpr std::chrono::seconds kWebPatience{5};
 constexpr std::chrono::seconds kLongestWebRequest{60};
-constexpr std::chrono::seconds kLongestSaving{10};  // The systemd unit kills the node after 20 s, and Slurm after 30.
 
 }  // namespace
 

@@ -19,6 +19,9 @@ class Roles;
 // Destroying it stops it, and other nodes take over what it led.
 class Node {
  public:
+  // Of its tasks, as it stops. The systemd unit kills the node after 20 s, and Slurm after 30.
+  static constexpr std::chrono::seconds kLongestSaving{10};
+
   // Answers a user who speaks HTTP to the node's port. Called from a few threads, and may block.
   using Web = std::function<void(Node& node, BlockingStream& stream)>;
 

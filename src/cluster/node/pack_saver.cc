@@ -45,8 +45,8 @@ Result<Failures> Keep(Errand& errand, const PlacePack::Reply& place, const FileR
 
 }  // namespace
 
-PackSaver::PackSaver(const Catalog& catalog, unsigned slots, std::filesystem::path scratch_folder)
-    : catalog_(catalog),
+PackSaver::PackSaver(Peers& peers, unsigned slots, std::filesystem::path scratch_folder)
+    : peers_(peers),
       most_threads_(std::min(slots + 2, 12U)),  // They mostly wait for other nodes' disks.
       scratch_folder_(std::move(scratch_folder)),
       pool_(most_threads_),
@@ -126,6 +126,11 @@ bool PackSaver::HasDealtWith(RunId run, std::chrono::nanoseconds age) {
   });
 }
 
+bool PackSaver::is_idle() {
+  const MutexLock lock(mutex_);
+  return batches_.empty() && awaited_checkpoints_.empty();
+}
+
 void PackSaver::Stop() {
   {
     const MutexLock lock(mutex_);
@@ -168,7 +173,7 @@ void PackSaver::Work() {
     // Full disks would stop the lead too.
     if (!saved)
       batch->is_stuck =
-          lead != catalog_.peers.self() && batch->looks >= kLooksUntilStuck && saved.error().kind != ErrorKind::kAbort;
+          lead != peers_.self() && batch->looks >= kLooksUntilStuck && saved.error().kind != ErrorKind::kAbort;
     if (is_over || is_last_try) {
       std::list<Batch> done;
       done.splice(done.end(), batches_, batch);
@@ -210,7 +215,7 @@ Result<> PackSaver::Save(const EndedCheckpoints& ended, std::stop_source enough)
 
 Result<> PackSaver::Send(PlacePack request, bool is_needed, NodeId lead, BlobSource& blobs,
                          const std::function<Result<PackContents>()>& write) {
-  Errand errand(catalog_.peers, stop_.get_token());
+  Errand errand(peers_, stop_.get_token());
   std::optional<PackContents> contents;
   for (unsigned placings = 0; placings < kMostPlacings; ++placings) {
     const PlacePack::Reply place = TRY(errand.Ask(lead, request));
@@ -227,7 +232,7 @@ Result<> PackSaver::Send(PlacePack request, bool is_needed, NodeId lead, BlobSou
     }
     if (failures.empty()) failures = TRY(Keep(errand, place, contents->pack.file, blobs));
     if (failures.empty()) {
-      contents->maker = catalog_.peers.self();
+      contents->maker = peers_.self();
       contents->pack.group = place.group;
       TRY(errand.Ask(lead, NotePack{request.run, *std::move(contents), place.holders}));
       return {};

@@ -14,7 +14,7 @@ namespace tine {
 // fails to save, the lead fetches from the engine, or has made again. Thread-safe.
 class PackSaver {
  public:
-  PackSaver(const Catalog& catalog, unsigned slots, std::filesystem::path scratch_folder);
+  PackSaver(Peers& peers, unsigned slots, std::filesystem::path scratch_folder);
   ~PackSaver() { Stop(); }
 
   const std::filesystem::path& scratch_folder() const { return scratch_folder_; }
@@ -27,6 +27,11 @@ class PackSaver {
   bool Flush(RunId run);
   // Whether each task of the run that was added so long ago is saved, or had better be saved by another node.
   bool HasDealtWith(RunId run, std::chrono::nanoseconds age);
+  bool Serve(const FlushPacks& request) {
+    return request.age ? HasDealtWith(request.run, *request.age) : Flush(request.run);
+  }
+  // Whether no ended task of any run waits to be saved.
+  bool is_idle();
   // For before the engine goes.
   void Stop();
 
@@ -56,7 +61,7 @@ class PackSaver {
   Result<> Send(PlacePack request, bool is_needed, NodeId lead, BlobSource& blobs,
                 const std::function<Result<PackContents>()>& write);
 
-  const Catalog& catalog_;
+  Peers& peers_;
   const std::size_t most_threads_;
   const std::filesystem::path scratch_folder_;
   std::stop_source stop_;

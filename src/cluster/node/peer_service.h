@@ -45,9 +45,7 @@ class PeerService {
   void Serve(KeepPacks request, Respond<KeepPacks> respond);
   void Serve(const PlacePack& request, const Respond<PlacePack>& respond);
   void Serve(const NotePack& request, const Respond<NotePack>& respond);
-  void Serve(FlushPacks request, const Respond<FlushPacks>& respond) {
-    respond(request.age ? pack_saver_.HasDealtWith(request.run, *request.age) : pack_saver_.Flush(request.run));
-  }
+  void Serve(FlushPacks request, const Respond<FlushPacks>& respond) { respond(pack_saver_.Serve(request)); }
   void Serve(PrepareAbort request, const Respond<PrepareAbort>& respond) {
     respond(leads_.engine().PrepareForAbort(request.run, request.is_first));
   }

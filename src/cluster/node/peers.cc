@@ -13,6 +13,12 @@ bool IsOneOf(const PeerRequest& request) {
   return (std::holds_alternative<Requests>(request) || ...);
 }
 
+// All that running a task calls for. A pool's key lies on hosts that come and go, so it can remove and replace nothing.
+bool MayTransientAsk(const PeerRequest& request) {
+  return IsOneOf<Ping, GetBlobs, OfferFiles, OfferBlobs, PutBlobs, MeasureRoom, PlacePack, KeepPacks, NotePack,
+                 ReadChain, AppendChain, SampleWorld, DoubtLead>(request);
+}
+
 // How long a lead may take to answer on purpose, beyond which its silence is looked into.
 std::chrono::milliseconds Hold(const PeerRequest& request) {
   if (IsOneOf<ReadChain, AppendChain, SampleWorld, ShowRun, ShowTest>(request)) return 2s;
@@ -74,9 +80,12 @@ Peers::Peers(Transport& transport, health::Monitor& health, ClusterView view, Ha
       bulk_(transport, Channel::kCatalogBulk, Decoding()) {}
 
 Rpc::Handler Peers::Decoding() {
-  return [this](NodeId /*from*/, const Bytes& bytes, Rpc::Reply reply) {
+  return [this](NodeId from, const Bytes& bytes, Rpc::Reply reply) {
     Result<PeerRequest> request = DecodeRequest<PeerRequest>(bytes);
     if (!request) return reply(EncodeError(request.error()));
+    if (IsTransient(from) && from != self_ && !MayTransientAsk(*request)) {
+      return reply(EncodeError({ErrorKind::kBadInput, "a transient node may not make that request"}));
+    }
     handler_(*std::move(request), std::move(reply));
   };
 }

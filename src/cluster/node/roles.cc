@@ -5,6 +5,7 @@
 #include "base/small_file.h"
 #include "cluster/config/data_folder.h"
 #include "cluster/config/plan.h"
+#include "cluster/node/view_of.h"
 
 namespace tine {
 namespace {
@@ -15,32 +16,8 @@ constexpr const char* kHomeFile = "etcd-home";
 constexpr const char* kSettingsFile = "settings";
 constexpr const char* kProgramFolder = "programs";
 constexpr const char* kHistoryFolder = "history";
-constexpr const char* kSpillFolder = "spill";
-constexpr const char* kCheckpointFolder = "checkpoints";
 constexpr std::chrono::seconds kTimeToOrder{
     20};  // Enough for `recover` to ask four more members, of which each is slow.
-
-ClusterView ViewOf(const ClusterConfig& cluster, const etcd::LiveNodes& registered,
-                   const health::Verdicts& verdicts = {}) {
-  ClusterView view{.live = registered};
-  std::erase_if(view.live, [&](const auto& node) { return !cluster.CheckHas(node.first); });
-  std::map<std::string, std::uint32_t> numbers;
-  for (const HostPort& node : cluster.nodes)
-    view.hosts.push_back(numbers.try_emplace(node.host, numbers.size()).first->second);
-  // Those that have no rack each get a number of their own, above all the others.
-  std::map<std::string, std::uint32_t> racks;
-  for (std::uint32_t id = 0; id < cluster.nodes.size() && !cluster.racks.empty(); ++id) {
-    const std::string rack = cluster.rack(NodeId{id});
-    view.racks.push_back(rack.empty() ? UINT32_MAX - id : racks.try_emplace(rack, racks.size()).first->second);
-  }
-  for (const auto& [node, state] : cluster.inactive) view.inactive.insert(node);
-  for (const NodeId node : cluster.NodesIn(NodeState::kRemoved)) view.removed.insert(node);
-  for (const auto& [node, verdict] : verdicts) {
-    if (verdict.standing == health::Standing::kSlow) view.slow.insert(node);
-    if (verdict.standing == health::Standing::kFailed && view.live.erase(node) > 0) view.failed.insert(node);
-  }
-  return view;
-}
 
 // The marks are first, so that a data folder or a vault which has vanished is never made again without its own.
 std::vector<std::filesystem::path> FoldersBesideVault(const NodeConfig& config) {
@@ -93,6 +70,11 @@ std::set<NodeId> MembersOutOfReach(const ClusterConfig& cluster, const etcd::Liv
   return members;
 }
 
+TaskServices::Records RecordsOf(const Catalog& catalog, ConfigTable& configs) {
+  return {[&catalog](const Hash& hash) { return catalog.vault.Get({hash}); },
+          [&catalog](RunId run) { return catalog.FindHolders(run); }, [&configs] { return configs.Read(); }};
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Roles>> Roles::Start(const NodeConfig& config, const Surroundings& surroundings) {
@@ -104,6 +86,7 @@ Result<std::unique_ptr<Roles>> Roles::Start(const NodeConfig& config, const Surr
   surroundings.membership.OnConfig(std::bind_front(&Roles::OnConfig, roles.get()));
   surroundings.membership.OnConfig([&relay = roles->config_relay_](std::string_view /*value*/) { relay.NoteHeard(); });
   surroundings.membership.OnHealthReports(std::bind_front(&Roles::OnHealthReports, roles.get()));
+  surroundings.membership.OnTransients(std::bind_front(&Roles::OnTransients, roles.get()));
   roles->health_.Start({std::bind_front(&Peers::SetSilent, &roles->peers_),
                         std::bind_front(&Engine::ScaleTimeouts, roles->engine_.get())});
   return roles;
@@ -133,11 +116,13 @@ Roles::Roles(const NodeConfig& config, const Surroundings& surroundings, std::un
       configs_(surroundings.store, config.cluster),
       settings_(eras_, proved_, configs_, config.data_dir / kSettingsFile),
       health_({config.data_dir, config.cluster.lease, surroundings.disk_usage}, surroundings.transport,
-              surroundings.store, surroundings.membership),
+              &surroundings.store, &surroundings.membership),
       peers_(surroundings.transport, health_, ViewOf(config.cluster, {}),
              std::bind_front(&PeerService::Handle, &peer_service_)),
       config_relay_(peers_, surroundings.membership, config.cluster),
-      pack_saver_(catalog_, config.slots, config.data_dir / kSpillFolder),
+      transient_registry_(surroundings.store, config_relay_),
+      pack_saver_(peers_, config.slots, config.data_dir / kSpillFolder),
+      task_services_(peers_, pack_saver_, RecordsOf(catalog_, configs_), cluster_),
       engine_(surroundings.start_engine(
           {config.id, config.slots, config.memory_bytes, config.data_dir / kSpillFolder,
            config.data_dir / kCheckpointFolder, config.data_dir / kProgramFolder, config.data_dir / kHistoryFolder},
@@ -152,7 +137,7 @@ Roles::Roles(const NodeConfig& config, const Surroundings& surroundings, std::un
       gauge_{catalog_, *engine_, leads_, repairer_, disk_watcher_, scrubber_, mender_, config.memory_bytes},
       peer_service_(catalog_, logs_, leads_, collector_, repairer_, gauge_, config_relay_, witness_,
                     surroundings.membership, eras_, pack_saver_),
-      user_service_(catalog_, weights_, configs_, config_relay_, tombstone_mover_,
+      user_service_(catalog_, weights_, configs_, config_relay_, tombstone_mover_, transient_registry_,
                     std::bind_front(&Roles::Recover, this), std::bind_front(&Roles::DescribeMember, this),
                     std::bind_front(&CensusTaker::AwaitAdmission, &census_taker_)) {}
 
@@ -207,6 +192,25 @@ void Roles::OnMembership(const etcd::LiveNodes& live) {
   ApplyView();
 }
 
+// Nothing is kept on them, so only the engine needs to know.
+void Roles::OnTransients(const etcd::Transients& transients) {
+  transients_ = transients;
+  peers_.SetView(CurrentView());
+  TellWorkers();
+}
+
+ClusterView Roles::CurrentView() {
+  std::erase_if(transients_, [&](const auto& one) { return IsRevoked(one.second.pool, cluster_.revocations); });
+  return ViewOf(cluster_, registered_, verdicts_, transients_);
+}
+
+void Roles::TellWorkers() {
+  const std::shared_ptr<const ClusterView> view = peers_.view();
+  engine_->SetPeers(view->ComputingNodes(), distrusted_);
+  transient_registry_.SetNeighbourhood(
+      {view->live, {view->slow.begin(), view->slow.end()}, {distrusted_.begin(), distrusted_.end()}, transients_});
+}
+
 void Roles::OnHealthReports(const etcd::HealthReports& reports) {
   reports_ = reports;
   if (WeighHealth()) ApplyView();
@@ -228,7 +232,7 @@ bool Roles::WeighHealth() {
 void Roles::ApplyView() {
   const NodeId self = peers_.self();
   const std::shared_ptr<const ClusterView> before = peers_.view();
-  const ClusterView view = ViewOf(cluster_, registered_, verdicts_);
+  const ClusterView view = CurrentView();
   peers_.SetView(view);
   // One that loses its lease as well has no verdict any more, but may go on saying that it is running its tasks.
   std::erase_if(failed_, [&](NodeId node) { return registered_.contains(node); });
@@ -249,14 +253,14 @@ void Roles::ApplyView() {
   for (const auto& [node, incarnation] : before->live) lapsed_.insert(node);
   std::erase_if(lapsed_, [&](NodeId node) { return registered_.contains(node); });
   if (!view.live.contains(self) || !before->IsLive({self, view.live.at(self)})) lapsed_.clear();
-  std::set<NodeId> distrusted = lapsed_;
-  distrusted.insert(failed_.begin(), failed_.end());
+  distrusted_ = lapsed_;
+  distrusted_.insert(failed_.begin(), failed_.end());
   // Likewise one that left before this process started, which may inherit its tasks.
   for (const auto& [node, incarnation] : registered_) ever_registered_.insert(node);
   for (const NodeId node : cluster_.AllNodes()) {
-    if (!registered_.empty() && !ever_registered_.contains(node)) distrusted.insert(node);
+    if (!registered_.empty() && !ever_registered_.contains(node)) distrusted_.insert(node);
   }
-  engine_->SetPeers(view.LiveNodes(), std::move(distrusted));
+  TellWorkers();
   indexer_.OnViewChanged();
   steward_.OnViewChanged();
   repairer_.OnViewChanged();

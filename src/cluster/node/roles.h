@@ -59,10 +59,13 @@ class Roles {
   Roles(const NodeConfig& config, const Surroundings& surroundings, std::unique_ptr<Vault> vault);
   void OnConfig(std::string_view value);
   void OnMembership(const etcd::LiveNodes& live);
+  void OnTransients(const etcd::Transients& transients);
   void OnHealthReports(const etcd::HealthReports& reports);
   // False if the verdicts, and who is out of reach, are as they were.
   bool WeighHealth();
+  ClusterView CurrentView();
   void ApplyView();
+  void TellWorkers();
   Result<> ConfirmConfig();
   Result<etcd::Candidate> DescribeMember();
   Result<NodeId> Recover(bool needs_log);
@@ -76,12 +79,14 @@ class Roles {
   std::atomic<std::uint64_t> config_confirmed_at_ = 0;  // By the count of its connections' breaks.
   ClusterConfig cluster_;                               // These belong to those handlers.
   etcd::LiveNodes registered_;                          // With those that the health::Brake holds.
+  etcd::Transients transients_;
   etcd::HealthReports reports_;
   health::Verdicts verdicts_;
   std::set<NodeId> failed_;
   std::set<NodeId> out_of_reach_;  // Members that another is cut off from; but none, unless this node's is among them.
   std::set<NodeId> lapsed_;        // They have left the roster while this node stayed in it.
   std::set<NodeId> ever_registered_;
+  std::set<NodeId> distrusted_;  // See Engine::SetPeers.
 
   // Each uses only those above it, but for the handlers, which run only while the network does.
   std::unique_ptr<Vault> vault_;
@@ -103,8 +108,9 @@ class Roles {
   Bin bin_{table_, peers_, configs_, settings_, cluster_.retention};
   const Catalog catalog_{table_,  peers_, *vault_,   holdings_, tombstones_,
                          census_, bin_,   settings_, indexer_,  config_relay_};
+  TransientRegistry transient_registry_;
   PackSaver pack_saver_;
-  TaskServices task_services_{catalog_, pack_saver_, configs_, cluster_};
+  TaskServices task_services_;
   std::unique_ptr<Engine> engine_;
   Leads leads_;
   Steward steward_{catalog_};

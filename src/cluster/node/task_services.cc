@@ -172,7 +172,7 @@ Result<> TaskServices::ConfirmListedTools(RunId run, const std::stop_token& stop
   constexpr std::size_t kMostRuns = 4096;
   do {
     if (const MutexLock lock(tools_mutex_); confirmed_for_.contains(run)) return {};
-    if (const Result<ClusterConfig> cluster = configs_.Read()) {
+    if (const Result<ClusterConfig> cluster = records_.read_config()) {
       SetListedTools(*cluster);
       const MutexLock lock(tools_mutex_);
       if (confirmed_for_.size() == kMostRuns) confirmed_for_.clear();
@@ -189,23 +189,23 @@ ListedTools TaskServices::listed_tools() const {
 }
 
 Result<Blob> TaskServices::FindSaved(const RunTicket& /*ticket*/, const Hash& hash) {
-  if (catalog_.peers.health().StandingOf(catalog_.peers.self()) != health::Standing::kOk) {
+  if (peers_.health().StandingOf(peers_.self()) != health::Standing::kOk) {
     return Fail(ErrorKind::kNotFound, "this node is not healthy, so its own disk is the last place to look");
   }
-  return catalog_.vault.Get({hash});
+  return records_.find_here(hash);
 }
 
 Result<Blob> TaskServices::FetchSaved(const RunTicket& ticket, const Hash& hash, const std::stop_token& stop) {
-  Errand errand(catalog_.peers, stop);
+  Errand errand(peers_, stop);
   const auto fetch = [&](std::vector<NodeId> holders) {
-    return RemoteBlobs(errand, catalog_.peers.view()->LiveFirst(std::move(holders))).Get({hash});
+    return RemoteBlobs(errand, peers_.view()->LiveFirst(std::move(holders))).Get({hash});
   };
   if (Result<Blob> blob = fetch(TRY(Decode<TicketContext>(ticket.context, "ticket")).holders)) return blob;
   // Repair may have moved the file since.
   while (Sleep(kRetryPause, stop)) {
-    const Result<StoredEntry> current = catalog_.table.Read(ticket.run);
-    if (!current) continue;
-    Result<Blob> blob = fetch(current->entry.Holders());
+    const Result<std::vector<NodeId>> holders = records_.find_holders(ticket.run);
+    if (!holders) continue;
+    Result<Blob> blob = fetch(*holders);
     if (blob) return blob;
     if (blob.error().kind == ErrorKind::kNotFound) {
       return Fail(ErrorKind::kAbort, "every copy of the program or of an input is lost; run the job again");
@@ -216,7 +216,7 @@ Result<Blob> TaskServices::FetchSaved(const RunTicket& ticket, const Hash& hash,
 
 Result<std::unique_ptr<TaskLog>> TaskServices::OpenLog(const RunTicket& ticket, const TaskId& task, FindLead find_lead,
                                                        std::stop_token stop) {
-  auto log = std::make_unique<AttemptLog>(catalog_.peers, ticket, std::move(find_lead), std::move(stop));
+  auto log = std::make_unique<AttemptLog>(peers_, ticket, std::move(find_lead), std::move(stop));
   if (TRY(Decode<TicketContext>(ticket.context, "ticket")).log_is_given) {
     log->Replay(task);
   } else {
@@ -226,7 +226,7 @@ Result<std::unique_ptr<TaskLog>> TaskServices::OpenLog(const RunTicket& ticket, 
 }
 
 void TaskServices::DoubtLead(const RunTicket& ticket) {
-  Succession::Raise(catalog_.peers, {ticket.run, ticket.epoch, ticket.lead});
+  Succession::Raise(peers_, {ticket.run, ticket.epoch, ticket.lead});
 }
 
 }  // namespace tine

@@ -16,10 +16,17 @@ Result<JobSpec> FetchJob(const Catalog& catalog, const RunEntry& entry, const st
 // Gives this node's engine the programs, inputs and input logs of the runs that it works on.
 class TaskServices : public RunServices {
  public:
-  TaskServices(const Catalog& catalog, PackSaver& pack_saver, ConfigTable& configs, const ClusterConfig& cluster)
-      : catalog_(catalog),
+  // What a standing node has from its vault and from etcd. Each may block.
+  struct Records {
+    std::function<Result<Blob>(const Hash&)> find_here;
+    std::function<Result<std::vector<NodeId>>(RunId)> find_holders;
+    std::function<Result<ClusterConfig>()> read_config;
+  };
+
+  TaskServices(Peers& peers, PackSaver& pack_saver, Records records, const ClusterConfig& cluster)
+      : peers_(peers),
         pack_saver_(pack_saver),
-        configs_(configs),
+        records_(std::move(records)),
         tools_(cluster.tools),
         tools_generation_(cluster.generation) {}
 
@@ -39,9 +46,9 @@ class TaskServices : public RunServices {
   void SaveCheckpoints(EndedCheckpoints ended) override { pack_saver_.Add(std::move(ended)); }
 
  private:
-  const Catalog& catalog_;
+  Peers& peers_;
   PackSaver& pack_saver_;
-  ConfigTable& configs_;
+  const Records records_;
   mutable Mutex tools_mutex_;
   ListedTools tools_ GUARDED_BY(tools_mutex_);
   decltype(ClusterConfig::generation) tools_generation_ GUARDED_BY(tools_mutex_);

@@ -149,12 +149,14 @@ Bytes EncodeListing(const Catalog& catalog, const User& user, const std::optiona
 }  // namespace
 
 UserService::UserService(const Catalog& catalog, WeightTable& weights, ConfigTable& configs, ConfigRelay& applied,
-                         TombstoneMover& tombstones, Recover recover, Describe describe, Admit admit)
+                         TombstoneMover& tombstones, TransientRegistry& transients, Recover recover, Describe describe,
+                         Admit admit)
     : catalog_(catalog),
       weights_(weights),
       configs_(configs),
       applied_(applied),
       tombstones_(tombstones),
+      transients_(transients),
       recover_(std::move(recover)),
       describe_(std::move(describe)),
       admit_(std::move(admit)),
@@ -455,12 +457,13 @@ Result<SurveyNodes::Reply> UserService::Serve(const User& /*user*/, SurveyNodes 
   for (std::uint32_t id = 0; id < view->hosts.size(); ++id) {
     nodes.push_back({NodeId{id}, view->live.contains(NodeId{id}), view->inactive.contains(NodeId{id})});
   }
-  const std::vector<NodeId> live = view->LiveNodes();
+  for (const auto& [node, life] : view->transient) nodes.push_back({node, /*live=*/true});
+  const std::vector<NodeId> live = view->ComputingNodes();
   for (std::span<const NodeId> rest = live; !rest.empty();) {
     const std::span<const NodeId> some = rest.first(std::min(rest.size(), kNodesSurveyedAtOnce));
     const auto loads = Errand(catalog_.peers).AskAll(some, ShowLoad());
     for (std::size_t i = 0; i < some.size(); ++i) {
-      if (loads[i]) nodes[std::to_underlying(some[i])].load = *loads[i];
+      if (loads[i]) std::ranges::lower_bound(nodes, some[i], {}, &SurveyedNode::id)->load = *loads[i];
     }
     rest = rest.subspan(some.size());
   }

@@ -10,6 +10,7 @@
 #include "cluster/node/config_relay.h"
 #include "cluster/node/run_finder.h"
 #include "cluster/node/tombstone_mover.h"
+#include "cluster/node/transient_registry.h"
 #include "net/tls_transport.h"
 
 namespace tine {
@@ -22,7 +23,8 @@ class UserService {
   using Admit = std::function<Result<>(etcd::Era)>;               // Fails while no run may be accepted in that era.
 
   UserService(const Catalog& catalog, WeightTable& weights, ConfigTable& configs, ConfigRelay& applied,
-              TombstoneMover& tombstones, Recover recover, Describe describe, Admit admit);
+              TombstoneMover& tombstones, TransientRegistry& transients, Recover recover, Describe describe,
+              Admit admit);
 
   // Call it before any request comes. `check` is asked before each new run is stored.
   using CheckRoom = std::function<Result<>()>;
@@ -73,6 +75,13 @@ class UserService {
   Result<CountDuties::Reply> Serve(const User& user, CountDuties request);
   Result<AssignRuns::Reply> Serve(const User& user, AssignRuns request);
   Result<ShowUsage::Reply> Serve(const User& user, ShowUsage request);
+  Result<ReportTransient::Reply> Serve(const User& user, ReportTransient request) {
+    return transients_.Serve(user, std::move(request));
+  }
+  Result<FindHolders::Reply> Serve(const User& /*user*/, FindHolders request) {
+    return catalog_.FindHolders(request.run);
+  }
+  Result<etcd::Transients> Serve(const User& /*user*/, ListTransients /*request*/) { return transients_.transients(); }
 
   Result<> NameExcerpt(const User& user, const SubmitRun& request);
   Result<> RemoveExcerptOf(const RunEntry& entry);
@@ -83,6 +92,7 @@ class UserService {
   ConfigTable& configs_;
   ConfigRelay& applied_;
   TombstoneMover& tombstones_;
+  TransientRegistry& transients_;
   const Recover recover_;
   const Describe describe_;
   const Admit admit_;

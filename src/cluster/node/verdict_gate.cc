@@ -24,8 +24,8 @@ void VerdictGate::Tick() {
   const std::shared_ptr<const ClusterView> before = std::exchange(last_view_, peers_.view());
   if (before == last_view_) return;
   std::set<NodeId> lost;
-  for (const auto& [node, incarnation] : before->live) {
-    if (!last_view_->IsLive({node, incarnation})) lost.insert(node);
+  for (const NodeId node : before->ComputingNodes()) {
+    if (last_view_->LifeOf(node) != before->LifeOf(node)) lost.insert(node);
   }
   if (lost.empty()) return;
   RemakeLost(FindHeldBack(run_.Observe()), [&](NodeId node) { return lost.contains(node); });
@@ -54,7 +54,7 @@ void VerdictGate::HoldBack(Activity& activity) {
         fmt::format("room on {} nodes for the tasks that have ended, whose verdicts are not shown until then",
                     peers_.view()->copies());
   }
-  RemakeLost(held, [view = peers_.view()](NodeId node) { return !view->live.contains(node); });
+  RemakeLost(held, [view = peers_.view()](NodeId node) { return !view->LifeOf(node); });
 }
 
 void VerdictGate::RemakeLost(const schedule::Indexes& unsaved, const std::function<bool(NodeId)>& is_lost) {

@@ -72,7 +72,7 @@ void CheckpointCopies::OnDrop(const DropCheckpoint& drop) {
 void CheckpointCopies::ChooseHolder() {
   next_choice_ = link_.now() + kBetweenChoices;
   std::erase_if(refused_until_, [&](const auto& entry) { return link_.now() >= entry.second; });
-  std::vector<NodeId> nodes = link_.Helpers();
+  std::vector<NodeId> nodes = link_.Keepers();
   std::erase_if(nodes, [&](NodeId node) { return refused_until_.contains(node); });
   const auto is_near = [&](NodeId node) { return link_.node().SharesRackWith(node); };
   if (!std::ranges::all_of(nodes, is_near)) std::erase_if(nodes, is_near);

@@ -96,7 +96,7 @@ void CheckpointIndex::CopyIfOnOneNode(const TaskId& task, Known& known) {
   if (nodes.front() != link_.self()) return link_.Emit(CopyCheckpoint{link_.run(), task, nodes.front(), work});
   // Another each minute, since one may refuse.
   const PlacementKey key{std::to_underlying(link_.run()) + static_cast<std::uint64_t>(link_.now() / 1min)};
-  if (const auto holder = First(key, link_.Helpers())) link_.Tell(*holder, KeepCheckpoint{*link_.ticket(), task, work});
+  if (const auto holder = First(key, link_.Keepers())) link_.Tell(*holder, KeepCheckpoint{*link_.ticket(), task, work});
 }
 
 void CheckpointIndex::Tick(const std::function<bool(const TaskId&)>& is_expected) {

@@ -89,6 +89,12 @@ class Link {
     std::erase_if(nodes, [&](NodeId node) { return !ticket_->Admits(node); });
     return nodes;
   }
+  // Those of them that may keep a copy of something.
+  std::vector<NodeId> Keepers() const {
+    std::vector<NodeId> nodes = Helpers();
+    std::erase_if(nodes, IsTransient);
+    return nodes;
+  }
   void SetTicket(RunTicket ticket) { ticket_ = std::make_shared<const RunTicket>(std::move(ticket)); }
 
   void Emit(Effect effect) {

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "base/transient.h"
 #include "compute/schedule/messages.h"
 
 namespace tine::schedule {
@@ -19,6 +20,10 @@ class Peers {
   void SetLive(std::vector<NodeId> live, std::set<NodeId> failed = {});
   // Sorted, and without this node.
   const std::vector<NodeId>& live() const { return live_; }
+  // Those of them that are not transient.
+  std::span<const NodeId> standing() const {
+    return {live_.begin(), std::ranges::lower_bound(live_, NodeId{kFirstTransientId})};
+  }
   // Those of them that are not suspects.
   std::vector<NodeId> Trusted() const;
 

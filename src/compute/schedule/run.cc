@@ -125,7 +125,7 @@ void Run::GiveUpRoot(std::string why, ErrorCode code) {
 bool Run::IsRootWorthMoving() const {
   return root_crawled_ > kTimeToNoticeCrawling + kLongestGapInCrawling &&
          2 * (root_crawled_ + kTimeToNoticeCrawling) > link_.now() - root_saved_ &&
-         ticket().epoch <= kLastEpochToMoveRoot && !link_.Helpers().empty();
+         ticket().epoch <= kLastEpochToMoveRoot && !link_.Keepers().empty();
 }
 
 // The first telling may have been lost.

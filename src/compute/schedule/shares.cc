@@ -106,13 +106,15 @@ void Shares::Tick() {
   Fade();
   const std::vector<NodeId>& live = node_.peers.live();
   const Duration period = std::max<Duration>(kTellingPeriod, kTellingPeriodPerNode * std::ssize(live));
-  const bool is_accountant = live.empty() || live.back() < node_.options.self;
+  const std::span<const NodeId> standing = node_.peers.standing();
+  const bool is_accountant =
+      standing.empty() || (standing.back() < node_.options.self && !IsTransient(node_.options.self));
   if (is_accountant) AddUpLoads();
   if ((untold_.empty() && work_ == 0s && remainder_.work == 0s) || node_.now - untold_since_ < period) return;
   if (is_accountant) {
     grant_ = Grant(wish_, own_held_);
   } else {
-    node_.Tell(live.back(), Spent{untold_, OwnLoad(), own_held_, wish_});
+    node_.Tell(standing.back(), Spent{untold_, OwnLoad(), own_held_, wish_});
   }
   untold_.clear();
   untold_since_ = node_.now;

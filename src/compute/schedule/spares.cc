@@ -79,7 +79,7 @@ void Spares::SendBatchIfDue() {
     keep.spares.push_back(std::move(unsent_.front()));
   }
   if (unsent_.empty()) unsent_time_ = {};
-  if (!keeper_) keeper_ = First(PlacementKey{std::to_underlying(link_.run())}, link_.Helpers());
+  if (!keeper_) keeper_ = First(PlacementKey{std::to_underlying(link_.run())}, link_.Keepers());
   if (keeper_) link_.Emit(SendSpares{*keeper_, std::move(keep)});
 }
 

@@ -34,6 +34,8 @@ struct Flags {
   std::string cluster_id;
   std::vector<std::string> users;
   Groups groups;
+  std::string pool;
+  std::uint32_t pool_size = 1000;
   std::uint32_t weight = 0;
   std::vector<std::string> etcd_urls;
   etcd::SiteEtcd site{.prefix = "/tine/"};
@@ -141,21 +143,48 @@ std::string_view Name(NodeReport::State state) {
   return state == NodeReport::State::kUp ? "up" : state == NodeReport::State::kDown ? "down" : "unresponsive";
 }
 
-// Nothing if no node can tell in time.
+// Of the first node that is fit to say. Nothing if none can tell in time.
+template <class Request>
+std::optional<typename Request::Reply> AskOne(const ClientConfig& client, const std::vector<NodeReport>& reports,
+                                              const Request& request) {
+  const auto asked = std::ranges::find_if(
+      reports, [](const NodeReport& one) { return one.status.ready && one.status.health == "ok"; });
+  if (asked == reports.end()) return std::nullopt;
+  const Deadline deadline = After(kCountingTime);
+  const auto reply = [&]() -> Result<typename Request::Reply> {
+    auto connection =
+        TRY(ClientConnection::Open(asked->id, client.cluster.address(asked->id), client.credentials, deadline));
+    return DecodeReply<typename Request::Reply>(TRY(connection.Call(EncodeRequest(UserRequest(request)), deadline)));
+  }();
+  return reply ? std::optional(*reply) : std::nullopt;
+}
+
 std::optional<std::uint64_t> AskForShortRuns(const ClientConfig& client, const std::vector<NodeReport>& reports) {
   CountShortRuns request;
-  std::optional<NodeId> asked;
   for (const NodeReport& report : reports) {
     if (report.state != NodeReport::State::kUp || report.status.health == "failed") request.absent.push_back(report.id);
-    if (!asked && report.status.ready && report.status.health == "ok") asked = report.id;
   }
-  if (!asked) return std::nullopt;
-  const Deadline deadline = After(kCountingTime);
-  const Result<std::uint64_t> count = [&]() -> Result<std::uint64_t> {
-    auto connection = TRY(ClientConnection::Open(*asked, client.cluster.address(*asked), client.credentials, deadline));
-    return DecodeReply<std::uint64_t>(TRY(connection.Call(EncodeRequest(UserRequest(request)), deadline)));
-  }();
-  return count ? std::optional(*count) : std::nullopt;
+  return AskOne(client, reports, request);
+}
+
+Json TransientsJson(const etcd::Transients& transients) {
+  Json nodes = Json::array();
+  for (const auto& [id, node] : transients) {
+    nodes.push_back(
+        {{"id", ToString(id)}, {"pool", node.pool.name}, {"address", node.address.ToString()}, {"slots", node.slots}});
+  }
+  return nodes;
+}
+
+void PrintPools(const etcd::Transients& transients) {
+  std::map<std::string, std::pair<std::size_t, std::uint64_t>> pools;
+  for (const auto& [id, node] : transients) {
+    ++pools[node.pool.name].first;
+    pools[node.pool.name].second += node.slots;
+  }
+  for (const auto& [name, counts] : pools) {
+    std::cout << fmt::format("transient nodes of the pool {}: {}; slots: {}\n", name, counts.first, counts.second);
+  }
 }
 
 Json LevelsJson(const NodeReport& report) {
@@ -179,7 +208,7 @@ void PrintLevel(const ClusterConfig& cluster, const std::vector<NodeReport>& rep
 }
 
 void PrintJson(const ClusterFolder& folder, const ClusterConfig& cluster, const std::vector<NodeReport>& reports,
-               std::optional<std::uint64_t> short_runs) {
+               std::optional<std::uint64_t> short_runs, const std::optional<etcd::Transients>& transients) {
   Json nodes = Json::array();
   for (const NodeReport& report : reports) {
     const Result<std::filesystem::path> data_dir = DataDirIn(folder.node_file(report.id));
@@ -206,6 +235,7 @@ void PrintJson(const ClusterFolder& folder, const ClusterConfig& cluster, const 
                      {"etcd", cluster.EtcdPosition(report.id).has_value()}});
   }
   std::cout << Dump({{"nodes", nodes},
+                     {"transient_nodes", transients ? TransientsJson(*transients) : Json()},
                      {"level", std::to_underlying(cluster.level)},
                      {"runs_short_of_copies", short_runs ? Json(*short_runs) : Json()},
                      {"site_etcd", cluster.site_etcd ? SiteEtcdJson(*cluster.site_etcd) : Json()}});
@@ -248,11 +278,13 @@ Result<> Status(const Flags& flags) {
     return std::unexpected(*rejected->problem);
   }
   const std::optional<std::uint64_t> short_runs = AskForShortRuns(client, reports);
+  const std::optional<etcd::Transients> transients = AskOne(client, reports, ListTransients());
   if (flags.json) {
-    PrintJson(folder, client.cluster, reports, short_runs);
+    PrintJson(folder, client.cluster, reports, short_runs, transients);
     return {};
   }
   PrintTable(client.cluster, reports);
+  if (transients) PrintPools(*transients);
   std::cout << fmt::format("runs short of copies: {}\n", short_runs ? std::to_string(*short_runs) : "unknown");
   if (std::ranges::count(reports, NodeReport::State::kUp, &NodeReport::state) > 0) return {};
   return Fail(ErrorKind::kUnavailable, "no node is up");
@@ -273,6 +305,16 @@ Result<> AddUsers(const Flags& flags) {
     }
     std::cerr << fmt::format("give {} to {}, for use with --cluster\n", folder.user_folder(user).string(), user);
   }
+  return {};
+}
+
+Result<> AddPool(const Flags& flags) {
+  const ClusterFolder folder(flags.folder);
+  std::ignore = Administrator::Open(folder, [](const std::string& /*line*/) {});  // As for a user.
+  TRY(folder.AddPool(flags.pool, flags.pool_size));
+  std::cerr << fmt::format(
+      "copy {} to each host that is to lend its slots, and there run `tine node --transient FOLDER`\n",
+      folder.user_folder(flags.pool).string());
   return {};
 }
 
@@ -373,6 +415,14 @@ void AddClusterCommands(CommandLine& command_line) {
   add_user.add_option("--group", flags->groups, "A group's members can read each other's runs")
       ->delimiter(',')
       ->type_name("GROUP,...");
+
+  CLI::App& add_pool = add("add-pool", "Issue a credential with which transient nodes join by themselves", AddPool);
+  add_pool.add_option("--pool", flags->pool, "Its name, by which `revoke --user` ends it")
+      ->type_name("NAME")
+      ->required();
+  add_pool.add_option("--size", flags->pool_size, "How many of its nodes may run at once")
+      ->check(CLI::Range(1U, Pool::kMostNodes))
+      ->capture_default_str();
 
   CLI::App& weights =
       add("weights", "Show the users' shares of a busy cluster, or set some for their later runs", Weigh);

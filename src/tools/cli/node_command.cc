@@ -11,6 +11,7 @@
 #include "base/wakeup.h"
 #include "cluster/config/data_folder.h"
 #include "cluster/node/node.h"
+#include "cluster/node/transient_node.h"
 #include "tools/cli/command_line.h"
 #include "tools/cli/json_log.h"
 #include "tools/cli/log_sink.h"
@@ -29,6 +30,11 @@ struct Flags {
   std::string log_format = "text";
   bool found = false;
   bool until_sigint = false;
+  std::string pool;
+  std::string address;
+  std::uint16_t port = 0;
+  std::string data_dir = "/var/tmp";
+  NodeResources resources;
 };
 
 // As the kernel or SQLite words it. SQLite takes some failed reads for damage, and the next try salvages any real
@@ -48,8 +54,38 @@ Result<std::unique_ptr<Node>> StartOnceTheDiskWorks(const NodeConfig& config, co
   }
 }
 
+void LogAs(const std::string& name, const Flags& flags) {
+  spdlog::set_default_logger(spdlog::create<LogSink>(name));
+  if (flags.log_format == "json") spdlog::set_formatter(std::make_unique<JsonLogFormatter>());
+}
+
+// Until it is stopped or refused. After any other trouble it leaves, and joins as another node; later each time.
+Result<ExitCode> RunTransient(const Flags& flags) {
+  constexpr std::chrono::seconds kFirstPause{2};
+  constexpr std::chrono::seconds kLongestPause{600};
+  const TransientNode::Options options{flags.pool, {flags.address, flags.port}, flags.data_dir, flags.resources};
+  const Interruption interruption;
+  LogAs("transient", flags);
+  for (std::chrono::seconds pause = kFirstPause;; pause = std::min(2 * pause, kLongestPause)) {
+    Result<std::unique_ptr<TransientNode>> node = TransientNode::Join(options, interruption.token());
+    if (!node && interruption.token().stop_requested()) return ExitCode::kOk;
+    if (!node) return std::unexpected(node.error());
+    const Deadline proved = After(kLongestPause);
+    Result<> state;
+    while ((state = (*node)->Check()) && Sleep(std::chrono::seconds(1), interruption.token())) malloc_trim(0);
+    if (!state && state.error().kind == ErrorKind::kBadInput) return std::unexpected(state.error());
+    if (Passed(proved)) pause = kFirstPause;
+    if (state) spdlog::info("stopping");
+    if (!state) spdlog::warn("leaving, to join again in {} s: {}", pause.count(), state.error().message);
+    node->reset();
+    if (!Sleep(pause, interruption.token())) return ExitCode::kOk;
+  }
+}
+
 Result<ExitCode> RunNode(const Flags& flags) {
   SetGivingUpOnThreads(nullptr);
+  if (!flags.pool.empty()) return RunTransient(flags);
+  if (flags.config_file.empty()) return Fail(ErrorKind::kBadInput, "--config is required, unless you give --transient");
   const NodeConfig config = TRY(NodeConfig::Load(flags.config_file));
   if (flags.found) {
     TRY(FoundDataFolder(config));
@@ -60,8 +96,7 @@ Result<ExitCode> RunNode(const Flags& flags) {
   if (flags.until_sigint) {
     for (const int number : {SIGTERM, SIGHUP}) std::signal(number, SIG_IGN);
   }
-  spdlog::set_default_logger(spdlog::create<LogSink>(ToString(config.id)));
-  if (flags.log_format == "json") spdlog::set_formatter(std::make_unique<JsonLogFormatter>());
+  LogAs(ToString(config.id), flags);
   if (config.cluster.state(config.id) == NodeState::kRemoved) {
     std::cerr << fmt::format("tine: {} has been removed; `tine cluster add` makes a new node\n", ToString(config.id));
     return kWasRemoved;
@@ -84,9 +119,23 @@ void AddNodeCommand(CommandLine& command_line) {
   CLI::App& command =
       command_line.Add(command_line.root(), "node", "Run one node of a cluster, until it is sent SIGTERM",
                        [flags] { return RunNode(*flags); });
-  command.add_option("--config", flags->config_file, "A node.toml, as written by `tine cluster init`")
-      ->required()
-      ->type_name("FILE");
+  CLI::Option* config =
+      command.add_option("--config", flags->config_file, "A node.toml, as written by `tine cluster init`")
+          ->type_name("FILE");
+  CLI::Option* transient =
+      command.add_option("--transient", flags->pool, "Only compute, as a node of a pool from `tine cluster add-pool`")
+          ->type_name("DIR");
+  command.add_option("--address", flags->address, "Where others reach it; by default, the one that reaches them")
+      ->type_name("HOST");
+  command.add_option("--port", flags->port, "By default, that of the cluster's first node")
+      ->check(CLI::Range(1, 65535));
+  command.add_option("--data-dir", flags->data_dir, "It spills into a folder there, and deletes that as it stops")
+      ->type_name("DIR")
+      ->capture_default_str();
+  AddResourceOptions(command, flags->resources);
+  for (const char* name : {"--address", "--port", "--data-dir", "--slots", "--memory"}) {
+    command.get_option(name)->needs(transient);
+  }
   // It lets a cluster of one or two nodes begin; there is no gain to measure. It is off because n0 cannot tell a first
   // start from a lost disk, and would deny the runs of a cluster that has since grown. Give it at the first start, or
   // after n0 lost its disk if the cluster never grew. See journal/bugs/L10-emptied-first-node-founds-a-cluster.md.
@@ -95,6 +144,7 @@ void AddNodeCommand(CommandLine& command_line) {
   // For nodes that serve one command, which needs them to save its run when a batch system signals all of the job.
   // Any other node must obey its service manager. See journal/bugs/L108-a-signal-loses-finished-tests.md.
   command.add_flag("--until-sigint", flags->until_sigint, "Ignore SIGTERM and hang-ups");
+  transient->excludes(config, command.get_option("--found"), command.get_option("--until-sigint"));
   command.add_option("--log-format", flags->log_format, "Of what it writes to stderr")
       ->check(CLI::IsMember({"text", "json"}))
       ->envname("TINE_LOG_FORMAT")

@@ -78,12 +78,17 @@ class Scenario {
 };
 
 inline void CheckScenario(std::uint64_t seeds, std::uint32_t nodes,
-                          const std::function<void(SimulatedCluster&, Scenario&)>& script) {
+                          const std::function<void(SimulatedCluster&, Scenario&)>& script,
+                          std::optional<std::uint32_t> slots = {}) {
   ForEachSeed(seeds, [&](std::uint64_t seed) {
-    const auto breach = RunTrial(seed, nodes, [&](SimulatedCluster& cluster) {
-                          Scenario scenario(cluster);
-                          script(cluster, scenario);
-                        }).breach;
+    const auto breach = RunTrial(
+                            seed, nodes,
+                            [&](SimulatedCluster& cluster) {
+                              Scenario scenario(cluster);
+                              script(cluster, scenario);
+                            },
+                            slots)
+                            .breach;
     if (breach) ADD_FAILURE() << *breach;
   });
 }

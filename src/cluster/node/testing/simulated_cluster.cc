@@ -60,6 +60,15 @@ std::string_view FaultOf(NodeId writer, const RunEntry& before, const RunEntry& 
   return {};
 }
 
+bool NamesTransientNode(const RunEntry& entry) {
+  std::vector<NodeId> nodes = entry.Holders();
+  const auto add = [&](const std::vector<NodeId>& more) { nodes.insert(nodes.end(), more.begin(), more.end()); };
+  add({entry.lead.node});
+  if (entry.log) add(NodesOf(entry.log->replicas));
+  if (entry.progress) add(entry.progress->holders), add(entry.progress->pack_holders);
+  return std::ranges::any_of(nodes, IsTransient);
+}
+
 // A holder cannot know whether etcd has forgotten choosing its proposal. It must never replace a result that was
 // chosen.
 bool PutsBackProposal(NodeId writer, const RunEntry& before, const RunEntry& after) {
@@ -119,7 +128,7 @@ NodeId SimulatedCluster::AnyNode() {
 
 Roles* SimulatedCluster::roles(NodeId node) { return process(node) != nullptr ? &process(node)->roles() : nullptr; }
 
-Result<Bytes> SimulatedCluster::Ask(NodeId node, const Bytes& request, const std::string& user) {
+Result<Bytes> SimulatedCluster::Ask(NodeId node, const Bytes& request, const User& user) {
   const auto served_by = std::make_shared<SimulatedProcess*>();
   const auto serve = [=, this](const auto& reply) {
     if (process(node) == nullptr) return reply(Fail(ErrorKind::kUnavailable, "connection refused"));
@@ -128,10 +137,11 @@ Result<Bytes> SimulatedCluster::Ask(NodeId node, const Bytes& request, const std
       *served_by = nullptr;
       reply(std::move(bytes));
     };
-    threads_.Start(node, [=, this] { roles(node)->Serve({{user}, request, finish, [] { return true; }}); });
+    threads_.Start(node, [=, this] { roles(node)->Serve({user, request, finish, [] { return true; }}); });
   };
+  const NodeId asker = threads_.current()->node;
   const auto is_being_served = [&] {
-    return *served_by != nullptr && *served_by == process(node) && !paused(node) && Reaches(node, client_host());
+    return *served_by != nullptr && *served_by == process(node) && !paused(node) && Reaches(node, asker);
   };
   return RoundTrip<Bytes>(threads_, node, Line::kBulk, up(node) ? kClientPatience : 0s, serve, is_being_served);
 }
@@ -155,6 +165,10 @@ void SimulatedCluster::OnRestored() {
 
 void SimulatedCluster::OnCrash(NodeId node) {
   ComputeWorld::OnCrash(node);
+  if (IsTransient(node)) {
+    transients_[node] = nullptr;
+    return checkpoints(node).clear();
+  }
   processes_[std::to_underlying(node)] = nullptr;
   for (SimulatedProcess* other : processes_) {
     if (other != nullptr) other->wire().Hint(node, dice().OneIn(4) ? Wire::kConnectionPatience : 2ms);
@@ -163,7 +177,36 @@ void SimulatedCluster::OnCrash(NodeId node) {
 
 void SimulatedCluster::OnRestart(NodeId node) {
   ComputeWorld::OnRestart(node);
-  Boot(node);
+  IsTransient(node) ? BootTransient(node) : Boot(node);
+}
+
+NodeId SimulatedCluster::AddTransient() {
+  const NodeId node{kFirstTransientId + static_cast<std::uint32_t>(transients_.size())};
+  transients_[node] = nullptr;
+  OnRestart(node);
+  return node;
+}
+
+void SimulatedCluster::BootTransient(NodeId id) {
+  threads_.Start(id, [=, this] {
+    const User pool{"spot", {Pool{std::to_underlying(id), 1}.Group()}};
+    auto* started = new TransientProcess(
+        threads_, {.id = id, .data_dir = ScratchFolder(), .slots = slots(), .cluster = config_},
+        std::bind_front(&SimulatedCluster::WireOf, this),
+        [=, this](NodeId node, const HostPort& /*address*/, const Bytes& request) { return Ask(node, request, pool); });
+    started->Join(node(id));
+    transients_[id] = started;
+  });
+}
+
+Wire* SimulatedCluster::WireOf(NodeId node) {
+  if (IsTransient(node)) return transient(node) != nullptr ? &transient(node)->wire() : nullptr;
+  return process(node) != nullptr ? &process(node)->wire() : nullptr;
+}
+
+ModelEngine* SimulatedCluster::EngineOf(NodeId node) {
+  if (IsTransient(node)) return transient(node) != nullptr ? &transient(node)->engine() : nullptr;
+  return process(node) != nullptr ? &process(node)->engine() : nullptr;
 }
 
 void SimulatedCluster::Boot(NodeId id) {
@@ -174,9 +217,8 @@ void SimulatedCluster::Boot(NodeId id) {
                             .data_dir = folder,
                             .slots = slots(),
                             .cluster = ClusterConfig::Load(folder / kClusterFile).value_or(config_)};
-    auto* started = new SimulatedProcess(
-        etcd_, config, has_site_etcd_ ? std::optional(etcd_host()) : std::nullopt,
-        [this](NodeId node) { return process(node) != nullptr ? &process(node)->wire() : nullptr; });
+    auto* started = new SimulatedProcess(etcd_, config, has_site_etcd_ ? std::optional(etcd_host()) : std::nullopt,
+                                         std::bind_front(&SimulatedCluster::WireOf, this));
     if (const Result<> opened = started->Open(node(id)); !opened) {
       const DiskTrouble* trouble = disk_trouble(id);
       // Only a disk that is failing, or that lost files or rotted during this very start, is an excuse.
@@ -192,8 +234,8 @@ void SimulatedCluster::Boot(NodeId id) {
 
 void SimulatedCluster::WithEngine(NodeId node, std::function<void(ModelEngine&)> use) {
   threads_.Start(node, [this, node, use = std::move(use)] {
-    while (process(node) == nullptr) threads_.Sleep(10ms);
-    use(process(node)->engine());
+    while (EngineOf(node) == nullptr) threads_.Sleep(10ms);
+    use(*EngineOf(node));
   });
 }
 
@@ -219,7 +261,7 @@ void SimulatedCluster::OnTaskEnded(NodeId node, RunId run, const schedule::Finis
 }
 
 bool SimulatedCluster::MayBePacked(NodeId node, RunId run, const Ref& ref) {
-  const std::shared_ptr<SavedTasks> saved = process(node) != nullptr ? process(node)->engine().saved(run) : nullptr;
+  const std::shared_ptr<SavedTasks> saved = EngineOf(node) != nullptr ? EngineOf(node)->saved(run) : nullptr;
   return saved && saved->MayHave(ref);
 }
 
@@ -258,6 +300,7 @@ void SimulatedCluster::CheckWrite(NodeId writer, const etcd::Put& put) {
   const std::optional<RunEntry> written = EntryIn(put.key, put.value);
   if (!written) return;
   const RunEntry& entry = *written;
+  if (NamesTransientNode(entry)) Breach(fmt::format("run {}: it depends on a transient node", ToString(entry.id)));
   RunEntry& known = entries_.try_emplace(entry.id, entry).first->second;
   spdlog::debug("run {}: {} writes stage {} after {}, in version {:x} after {:x}", ToString(entry.id), ToString(writer),
                 std::to_underlying(entry.stage), std::to_underlying(known.stage), entry.version, known.version);

@@ -2,6 +2,7 @@
 
 #include "base/simulation/disk.h"
 #include "cluster/node/testing/simulated_process.h"
+#include "cluster/node/testing/transient_process.h"
 #include "compute/schedule/testing/compute_world.h"
 
 namespace tine::simulation {
@@ -19,6 +20,11 @@ class SimulatedCluster : public schedule::testing::ComputeWorld {
   void RunEtcdOnNodes() { has_site_etcd_ = false; }
   // The last nodes are not in the configuration, and start when they are added to it.
   void KeepSpares(std::uint32_t count);
+
+  // It starts at once, and with an empty disk after each crash. It is the only node of its pool.
+  NodeId AddTransient();
+  // Null until it has joined.
+  TransientProcess* transient(NodeId node) { return transients_.at(node); }
 
   // From now on each ModelClient's job is kept as a file, and its inputs in groups.
   void MakeJobsLarge() { has_large_jobs_ = true; }
@@ -53,7 +59,10 @@ class SimulatedCluster : public schedule::testing::ComputeWorld {
   // Every node has taken up a configuration of three or more.
   void OnGrown() { fewest_nodes_ = kCopies; }
   // A UserRequest and its reply, encoded. Like a real client, it waits for as long as the node shows signs of life.
-  Result<Bytes> Ask(NodeId node, const Bytes& request, const std::string& user = "ann");
+  Result<Bytes> Ask(NodeId node, const Bytes& request, const std::string& user = "ann") {
+    return Ask(node, request, User{user});
+  }
+  Result<Bytes> Ask(NodeId node, const Bytes& request, const User& user);
   // The administrator's copy, from which a node starts unless it has saved one of its own.
   ClusterConfig& config() { return config_; }
   // That, or a later one that a running node has. The nodes move seats by themselves.
@@ -77,7 +86,7 @@ class SimulatedCluster : public schedule::testing::ComputeWorld {
   void OnCrash(NodeId node) override;
   void OnRestart(NodeId node) override;
   void OnRootEnded(NodeId lead, const schedule::RootEnded& ended) override;
-  bool IsListening(NodeId node) override { return process(node) != nullptr; }
+  bool IsListening(NodeId node) override { return WireOf(node) != nullptr; }
   void OnTaskEnded(NodeId node, RunId run, const schedule::Finished& finished) override;
   bool MayBePacked(NodeId node, RunId run, const Ref& ref) override;
   void Unpack(NodeId node, const schedule::LoadPacked& load, std::function<void(const Bytes&)> then) override;
@@ -87,6 +96,10 @@ class SimulatedCluster : public schedule::testing::ComputeWorld {
                  std::function<void(Result<Duration>)> then) override;
 
   void Boot(NodeId node);
+  void BootTransient(NodeId node);
+  // Both are null until the node has started.
+  Wire* WireOf(NodeId node);
+  ModelEngine* EngineOf(NodeId node);
   // On a new thread, once the node has started.
   void WithEngine(NodeId node, std::function<void(ModelEngine&)> use);
   void CheckWrite(NodeId writer, const etcd::Put& put);
@@ -113,6 +126,7 @@ class SimulatedCluster : public schedule::testing::ComputeWorld {
   std::map<RunId, std::size_t> copies_due_;
   std::deque<Disk> disks_;
   std::vector<SimulatedProcess*> processes_;  // Null until it has started. One that crashes is left as it was.
+  std::map<NodeId, TransientProcess*> transients_;
   std::map<RunId, RunEntry> entries_;
   std::optional<tine::Census> census_;
   std::map<std::tuple<RunId, TaskId, std::uint32_t>, Duration> used_readings_;

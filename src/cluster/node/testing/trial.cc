@@ -46,7 +46,8 @@ void PrepareProcess(std::uint32_t nodes) {
 
 }  // namespace
 
-Finding RunTrial(std::uint64_t seed, std::uint32_t nodes, const std::function<void(SimulatedCluster&)>& script) {
+Finding RunTrial(std::uint64_t seed, std::uint32_t nodes, const std::function<void(SimulatedCluster&)>& script,
+                 std::optional<std::uint32_t> slots) {
   std::string folder = "/dev/shm/tine-simulation-XXXXXX";
   std::array<int, 2> ends{};
   CHECK(mkdtemp(folder.data()) != nullptr && pipe(ends.data()) == 0);
@@ -54,7 +55,7 @@ Finding RunTrial(std::uint64_t seed, std::uint32_t nodes, const std::function<vo
   CHECK(child >= 0);
   if (child == 0) {
     PrepareProcess(nodes);
-    SimulatedCluster cluster(seed, nodes, /*slots=*/1 + seed % 3, folder);
+    SimulatedCluster cluster(seed, nodes, slots.value_or(1 + seed % 3), folder);
     script(cluster);
     const Bytes finding = Encode(Finding{cluster.breach(), cluster.trace()});
     _exit(write(ends[1], finding.data(), finding.size()) < 0);

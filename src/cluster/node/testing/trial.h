@@ -11,6 +11,7 @@ struct Finding {
 };
 
 // Makes a cluster in a process of its own, and has `script` drive it. With TINE_TRACE set, the nodes log to stderr.
-Finding RunTrial(std::uint64_t seed, std::uint32_t nodes, const std::function<void(SimulatedCluster&)>& script);
+Finding RunTrial(std::uint64_t seed, std::uint32_t nodes, const std::function<void(SimulatedCluster&)>& script,
+                 std::optional<std::uint32_t> slots = {});
 
 }  // namespace tine::simulation

@@ -106,10 +106,13 @@ class ComputeWorld : public simulation::World {
   bool SandboxFails() { return dice().Chance(weather().sandbox_failure); }
   int slowness(NodeId node) { return machine(node).slowness; }
   Job& job(RunId run) { return jobs_.at(run); }
-  Machine& machine(NodeId node) { return machines_[std::to_underlying(node)]; }
+  Machine& machine(NodeId node) {
+    return IsTransient(node) ? transient_machines_[node] : machines_[std::to_underlying(node)];
+  }
 
   std::uint32_t slots_;
   std::vector<Machine> machines_;
+  std::map<NodeId, Machine> transient_machines_;
   bool shares_cores_ = false;
   std::size_t most_attempts_ = 0;
   Duration checkpoint_interval_ = std::chrono::milliseconds(200);
