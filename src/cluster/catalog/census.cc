@@ -22,6 +22,9 @@ constexpr const char* kCannotTell =
     "left has its result; submit it again";
 constexpr const char* kOnlyProposed = "etcd went back to an earlier state, and a node has a result that was proposed";
 
+// As many as are left when two members are away.
+std::size_t FewestInformed(const ClusterConfig& cluster) { return std::max(cluster.etcd.size(), kCopies + 2) - 2; }
+
 void NoteLoss(Census& census, NodeId node) {
   if (!census.has_lost_three() && std::ranges::count(census.lost, node) == 0) census.lost.push_back(node);
 }
@@ -137,7 +140,8 @@ Result<Census> CensusTable::Update(const ClusterConfig& cluster, const std::func
     if (is_new && !before.unheard.empty()) {
       census.seated = before.seated;
       // Members will speak of the latest history from now on. What is not yet known of the one before never will be.
-      census.most_away = std::min(before.most_away, before.informed < kCopies ? kMostAwayOfThreeVoters : UINT32_MAX);
+      census.most_away =
+          std::min(before.most_away, before.informed < FewestInformed(cluster) ? kMostAwayOfThreeVoters : UINT32_MAX);
     }
     // The last census is lost, and it may have been waiting for the members of an etcd before the last.
     if (before.era == etcd::Era::kUnknown && !store_.is_first_era()) census.most_away = kMostAwayOfThreeVoters;
@@ -221,7 +225,7 @@ Result<> CensusTable::CheckAdmits(const ClusterConfig& cluster, const Census& ce
       const bool is_heard = std::ranges::count(census.unheard, node) == 0 && !census.AwaitsMemberOf(node);
       return is_heard || cluster.state(node) == NodeState::kRemoved;
     });
-    const bool may_have_had_three_voters = census.informed < kCopies;
+    const bool may_have_had_three_voters = census.informed < FewestInformed(cluster);
     if (awaited.size() <= std::min(census.most_away, may_have_had_three_voters ? kMostAwayOfThreeVoters : UINT32_MAX))
       awaited.clear();
   }

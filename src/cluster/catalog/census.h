@@ -23,7 +23,7 @@ struct Census {
   std::vector<NodeId> seated;    // They may have a seat in the history before, whatever has become of it since.
   std::vector<NodeId> rejoined;  // Of those, the ones whose members are known to have no log of that history any more.
   std::uint32_t most_away = 2;   // So many of the others are no quorum there, whatever seats it had.
-  std::uint32_t informed = 0;    // How many that rejoined would know if it had only three voters. It takes three.
+  std::uint32_t informed = 0;    // How many that rejoined would know if it had only three voters. It takes all but two.
   TINE_FIELDS(era, unheard, listed, lost, has_removed_unheard, home, seated, rejoined, most_away, informed)
   TINE_ADDED_FIELDS()
   bool operator==(const Census&) const = default;

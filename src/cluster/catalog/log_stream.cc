@@ -115,14 +115,16 @@ Result<std::vector<LogAppend>> AdoptLog(const LogName& name, std::size_t replica
                                         std::span<const SealedCopy> copies, std::chrono::nanoseconds waited) {
   ByteView longest;
   Survey all;
+  std::size_t present = 0;
   for (const SealedCopy& copy : copies) {
     const Survey survey = SurveyOf(name, copy);
     if (survey.appends > all.appends) longest = *copy.stream;
+    present += survey.present;
     all = {std::max(all.appends, survey.appends), all.present || survey.present, all.certain || survey.certain};
   }
-  // A restarted replica may have come back with an old disk, and so may two. It takes all the others to vouch for it.
+  // A restarted replica may have come back with an old disk, and so may two. So it takes three, or else all.
   const bool heard_all = copies.size() == replica_count;
-  if (all.certain || (heard_all && all.present)) {
+  if (all.certain || present >= kCopies || (heard_all && all.present)) {
     std::vector<LogAppend> appends;
     Parse(longest, {name}, [&](LogAppend append) { appends.push_back(std::move(append)); });
     return appends;

@@ -15,6 +15,13 @@ bool IsCrowded(std::span<const Member> replicas, const ClusterView& view) {
   return CouldUseAnotherRack(replicas, view) || CouldUseAnotherHost(replicas, view);
 }
 
+bool LacksFourth(std::span<const Member> replicas, const ClusterView& view) {
+  const auto could_be = [&](const auto& live) {
+    return view.IsWilling(live.first) && std::ranges::count(replicas, live.first, &Member::node) == 0;
+  };
+  return view.can_spare_one_host && replicas.size() <= kCopies && std::ranges::any_of(view.live, could_be);
+}
+
 }  // namespace
 
 LogWriter::LogWriter(RunId run, Epoch epoch, std::vector<LogAppend> adopted) : run_(run), epoch_(epoch) {
@@ -44,6 +51,7 @@ Result<LogWriter::Step> LogWriter::Next(const ClusterView& view) {
   if (appends_.empty()) return Idle();
   if (NeedsNewGeneration(view)) TRY(StartGeneration(view));
   generation_->was_crowded = IsCrowded(generation_->place.replicas, view);
+  generation_->lacked_fourth = LacksFourth(generation_->place.replicas, view);
   // An earlier lead may have called any of the adopted appends safe.
   const Position owed = std::max({safe_, adopted_, Position{1}});
   if (!generation_->named && generation_->written >= owed) return Name{generation_->place};
@@ -73,13 +81,14 @@ bool LogWriter::NeedsNewGeneration(const ClusterView& view) const {
   // The cluster may have grown from one node or two. Until enough of the new ones have started, the log stays.
   const bool can_have_more = replicas.size() < view.copies() && view.live.size() >= view.copies();
   const bool can_be_spread = !generation_->was_crowded && IsCrowded(replicas, view);
-  return can_have_more || can_be_spread || CountUnwanted(replicas, view) > generation_->unwanted ||
+  const bool can_have_fourth = !generation_->lacked_fourth && LacksFourth(replicas, view);
+  return can_have_more || can_have_fourth || can_be_spread || CountUnwanted(replicas, view) > generation_->unwanted ||
          !std::ranges::all_of(replicas, [&](const Member& replica) { return view.IsLive(replica); });
 }
 
 Result<> LogWriter::StartGeneration(const ClusterView& view) {
   generation_.reset();
-  std::vector<Member> replicas = Place(view, KeyOf(run_), {}, failures_);
+  std::vector<Member> replicas = PlaceLog(view, KeyOf(run_), failures_);
   if (replicas.size() < view.copies()) return std::unexpected(ExplainShortage(view, std::exchange(failures_, {})));
   generation_ = Generation{.place = {{epoch_, ++generations_}, replicas}, .unwanted = CountUnwanted(replicas, view)};
   return {};

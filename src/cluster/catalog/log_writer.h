@@ -54,8 +54,9 @@ class LogWriter {
  private:
   struct Generation {
     LogPlace place;
-    std::size_t unwanted = 0;  // How many replicas were being drained already, and were chosen for want of others.
-    bool was_crowded = false;  // They could have been further apart then and ever since, had all nodes taken a copy.
+    std::size_t unwanted = 0;    // How many replicas were being drained already, and were chosen for want of others.
+    bool was_crowded = false;    // They could have been further apart then and ever since, had all nodes taken a copy.
+    bool lacked_fourth = false;  // Likewise, there could have been one more.
     bool named = false;
     Position written = 0;
     Position writing = 0;

@@ -151,6 +151,22 @@ std::vector<Member> Place(const ClusterView& view, PlacementKey key, std::span<c
   return std::move(choice).Take();
 }
 
+std::vector<Member> PlaceLog(const ClusterView& view, PlacementKey key, const Failures& failures) {
+  std::vector<Member> replicas = Place(view, key, {}, failures);
+  if (!view.can_spare_one_host || replicas.size() < kCopies) return replicas;
+  std::vector<NodeId> others = Rank(PlacementGroupOf(key), view.LiveNodes());
+  std::erase_if(others, [&](NodeId node) {
+    return !view.IsWilling(node) || failures.contains(node) || std::ranges::count(replicas, node, &Member::node) > 0;
+  });
+  if (others.empty()) return replicas;
+  const NodeId fourth = std::ranges::min(others, {}, [&](NodeId node) {
+    return std::pair(std::ranges::any_of(replicas, [&](const Member& one) { return view.ShareRack(one.node, node); }),
+                     std::ranges::any_of(replicas, [&](const Member& one) { return view.ShareHost(one.node, node); }));
+  });
+  replicas.push_back({fourth, view.live.at(fourth)});
+  return replicas;
+}
+
 std::vector<Member> TopUp(const ClusterView& view, PlacementKey key, std::vector<Member> chosen,
                           std::span<const Member> current, const Failures& failures) {
   Choice choice(view, failures, std::move(chosen));

@@ -45,6 +45,7 @@ struct ClusterView {
   std::set<NodeId> failed;  // Registered, but not live.
   // They only compute, and are in none of the above but `silent`. So no choice here can fall on one.
   etcd::LiveNodes transient;
+  bool can_spare_one_host = false;  // See CanSpareOneHost.
 
   bool operator==(const ClusterView&) const = default;
   std::size_t copies() const { return std::min(kCopies, hosts.size()); }
@@ -80,6 +81,9 @@ using Failures = std::map<NodeId, Error>;
 // all the same, so then this gives too few.
 std::vector<Member> Place(const ClusterView& view, PlacementKey key, std::span<const Member> current = {},
                           const Failures& failures = {});
+
+// Place, and where the cluster can spare one host, a fourth if there is any: apart from the others, if it can be.
+std::vector<Member> PlaceLog(const ClusterView& view, PlacementKey key, const Failures& failures = {});
 
 // For what cannot wait until Place gives enough, and is acknowledged by none of this. Adds to `chosen` any of `current`
 // that is live and has not failed, and then active nodes, as long as those do not put all three copies in one rack.

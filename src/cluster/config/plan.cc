@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/etcd/restart_rule.h"
+
 namespace tine {
 namespace {
 
@@ -10,14 +12,17 @@ constexpr std::size_t kLargeCluster = 200;
 constexpr std::chrono::seconds kLeaseInLargeCluster{10};
 constexpr std::size_t kNodesPerLeaseSecond = 50;  // Beyond that, so that etcd's load stays as it is.
 constexpr std::size_t kFewestToAcknowledge = 3;
-constexpr std::size_t kMostSeats = 5;
+constexpr std::size_t kUsualSeats = 5;
+// Five are left over, to take the seats of members that die.
+constexpr std::size_t kFewestToSpareOne = etcd::kSeatsToSpareOne + 5;
 
 std::size_t SeatsFor(const ClusterConfig& cluster) {
   if (cluster.site_etcd) return 0;
   const std::size_t active = cluster.NodesIn(NodeState::kActive).size();
+  if (cluster.etcd.size() > kUsualSeats && active >= etcd::kSeatsToSpareOne) return cluster.etcd.size();
   // Not three of four: two old disks would be a majority, and could forget a run whose third copy is on the fourth
   // node.
-  return IsSmall(cluster) ? 1 : std::clamp(active, kFewestToAcknowledge, kMostSeats);
+  return IsSmall(cluster) ? 1 : std::clamp(active, kFewestToAcknowledge, kUsualSeats);
 }
 
 Result<HostPort> TakeFreePort(HostPort address, std::set<HostPort>& taken) {
@@ -77,6 +82,10 @@ bool LacksNodes(const ClusterConfig& cluster) {
   return !IsSmall(cluster) && cluster.NodesIn(NodeState::kActive).size() < kFewestToAcknowledge;
 }
 
+bool CanSpareOneHost(const ClusterConfig& cluster) {
+  return cluster.level >= kLevelOfCommands && cluster.nodes.size() - cluster.inactive.size() >= kFewestToSpareOne;
+}
+
 Result<ClusterConfig> PlanCluster(std::vector<HostPort> nodes, std::optional<etcd::SiteEtcd> site_etcd,
                                   std::span<const std::string> racks) {
   TRY(CheckRacks(racks, nodes.size()));
@@ -91,7 +100,9 @@ Result<ClusterConfig> PlanCluster(std::vector<HostPort> nodes, std::optional<etc
   if (cluster.nodes.size() > kLargeCluster) {
     cluster.lease = std::max(kLeaseInLargeCluster, std::chrono::seconds(cluster.nodes.size() / kNodesPerLeaseSecond));
   }
-  while (cluster.etcd.size() < SeatsFor(cluster)) cluster.etcd.push_back(TRY(NewSeat(cluster, cluster.AllNodes())));
+  while (cluster.etcd.size() < SeatsFor(cluster) || WantsAnotherSeat(cluster)) {
+    TRY(AddSeat(cluster, cluster.AllNodes(), {}));
+  }
   return cluster;
 }
 
@@ -174,7 +185,8 @@ ClusterConfig Latest(const ClusterConfig& own, const std::optional<ClusterConfig
 }
 
 std::vector<NodeId> WitnessesOf(const ClusterConfig& cluster) {
-  if (cluster.etcd.size() >= kMostSeats) return {};
+  // While the sixth has no vote, a quorum is smaller than the members reckon.
+  if (cluster.etcd.size() == kUsualSeats || cluster.etcd.size() >= etcd::kSeatsToSpareOne) return {};
   std::vector<NodeId> nodes = cluster.AllNodes();
   if (IsSmall(cluster)) std::erase_if(nodes, [&](NodeId node) { return !cluster.EtcdPosition(node); });
   return nodes;
@@ -183,6 +195,17 @@ std::vector<NodeId> WitnessesOf(const ClusterConfig& cluster) {
 bool IsWellSeated(const ClusterConfig& cluster) {
   const auto is_leaving = [&](const etcd::MemberAddress& member) { return cluster.inactive.contains(member.node); };
   return cluster.etcd.size() == SeatsFor(cluster) && std::ranges::none_of(cluster.etcd, is_leaving);
+}
+
+bool WantsAnotherSeat(const ClusterConfig& cluster) {
+  const std::size_t seats = cluster.etcd.size();
+  const bool is_due = seats > kUsualSeats || (seats == kUsualSeats && CanSpareOneHost(cluster));
+  return is_due && seats < etcd::kSeatsToSpareOne && IsWellSeated(cluster);
+}
+
+Result<> AddSeat(ClusterConfig& cluster, std::vector<NodeId> candidates, const UnfitToSeat& unfit) {
+  cluster.etcd.push_back(TRY(NewSeat(cluster, std::move(candidates), unfit)));
+  return {};
 }
 
 Result<> MoveSeat(ClusterConfig& cluster, std::size_t seat, std::vector<NodeId> candidates, const UnfitToSeat& unfit) {

@@ -14,9 +14,13 @@ bool IsSmall(const ClusterConfig& cluster);
 // Whether nodes that were removed by force have left it too few to take a job.
 bool LacksNodes(const ClusterConfig& cluster);
 
-// etcd has a member on each active node, up to five; but only one in a small cluster. They go in different
-// racks and on different hosts where there are enough, at the first ports above their nodes' that the cluster leaves
-// free. With a `site_etcd` it has none.
+// Whether it has nodes enough to spend some on going on without one host after a power cut: etcd then has seven
+// members, and an input log four copies. See journal/one-absent-host.md.
+bool CanSpareOneHost(const ClusterConfig& cluster);
+
+// etcd has a member on each active node, up to five or those seven; but only one in a small cluster. They go in
+// different racks and on different hosts where there are enough, at the first ports above their nodes' that the cluster
+// leaves free. With a `site_etcd` it has none.
 Result<ClusterConfig> PlanCluster(std::vector<HostPort> nodes, std::optional<etcd::SiteEtcd> site_etcd = {},
                                   std::span<const std::string> racks = {});
 
@@ -40,11 +44,11 @@ std::optional<ClusterConfig> MergeHistories(const ClusterConfig& own, const Clus
 // That, or else the newer.
 ClusterConfig Latest(const ClusterConfig& own, const std::optional<ClusterConfig>& found);
 
-// Whether etcd has as many members as it should, all on active nodes.
+// Whether etcd has as many members as it must, all on active nodes. From five on, the nodes see to any more.
 bool IsWellSeated(const ClusterConfig& cluster);
 // The nodes that must find their runs in the cluster's own etcd, once its members have lost their quorum by restarting.
-// With five seats none need: two old disks are too few to mislead the members (etcd/restart_rule.h). Where no run can
-// be acknowledged, only the member's node is asked, in case it knows that the cluster has grown.
+// With five or seven seats none need: two old disks are too few to mislead the members (etcd/restart_rule.h). Where no
+// run can be acknowledged, only the member's node is asked, in case it knows that the cluster has grown.
 std::vector<NodeId> WitnessesOf(const ClusterConfig& cluster);
 // Nodes that may be ready, but would make poor members.
 struct UnfitToSeat {
@@ -55,6 +59,9 @@ struct UnfitToSeat {
 inline constexpr std::uint64_t kSeatBytes = 192 << 20;
 // Gives that seat to the best of `candidates`, as ChangeOneSeat would if its node were leaving. That one stays active.
 Result<> MoveSeat(ClusterConfig& cluster, std::size_t seat, std::vector<NodeId> candidates, const UnfitToSeat& unfit);
+// Whether it is well seated, and would be better with one more seat; and that step.
+bool WantsAnotherSeat(const ClusterConfig& cluster);
+Result<> AddSeat(ClusterConfig& cluster, std::vector<NodeId> candidates, const UnfitToSeat& unfit);
 // One step towards IsWellSeated: a seat is moved, or the last is added or dropped. Most members are always among the
 // `ready` nodes and untouched, so that etcd keeps its quorum. kUnavailable if there is no such step. etcd does not
 // count the `vacant` seats: see Member::vacant_seats.

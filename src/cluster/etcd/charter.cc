@@ -74,6 +74,7 @@ Charter Council::Restoring(std::uint64_t now_us) const {
     charter = WithKnownStamps(charter);
   }
   charter.lacks_two_voters = charters_.size() > 2;
+  charter.can_spare_one = false;
   // Two that start over from one history must not get the same number, even if a clock that was ahead gave the last.
   constexpr std::uint64_t kSecondUs = 1'000'000;
   charter.lineage.restorations = std::max(charter.lineage.restorations + 1 + now_us % kSecondUs, now_us);

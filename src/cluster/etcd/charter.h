@@ -43,8 +43,10 @@ struct Charter {
   std::vector<Stamp> stamps;      // The latest that it knows of for each member, itself included.
   Revision revision = 0;          // The latest that it is known to have applied. 0: it has not voted with this log.
   bool lacks_two_voters = false;  // Two seats have no vote, or are about to lose it. Saved before that is so.
+  // It has seen seven voters, and six or more ever since; so each later commit is on four disks. Likewise unset first.
+  bool can_spare_one = false;
   TINE_FIELDS(phase, nonce, lineage, stamps, revision, lacks_two_voters)
-  TINE_ADDED_FIELDS()
+  TINE_ADDED_FIELDS(can_spare_one)
   bool operator==(const Charter&) const = default;
 
   static Charter Empty(std::size_t members, std::uint64_t nonce);

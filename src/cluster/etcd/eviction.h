@@ -20,12 +20,18 @@ inline Transaction Notices(std::span<const std::string> voters, std::span<const 
 
 // So many voters must be left by an eviction, unless etcd has fewer already, or a quorum has saved that it will.
 struct Floor {
-  std::size_t voters = 0;
-  Revision saved_at = 0;  // A quorum has it saved, and knows of every notice up to this revision.
+  struct Count {
+    std::size_t voters = 0;
+    Revision saved_at = 0;  // A quorum has it saved, and knows of every notice up to this revision.
+  };
+  std::vector<Count> counts;
 
   Result<> Check(std::size_t before, std::span<const Entry> notices) const {
-    const auto is_known = [&](const Entry& notice) { return notice.created <= saved_at; };
-    if (before < voters || before >= voters + notices.size() || std::ranges::all_of(notices, is_known)) return {};
+    const auto allows = [&](const Count& count) {
+      const auto is_known = [&](const Entry& notice) { return notice.created <= count.saved_at; };
+      return before < count.voters || before >= count.voters + notices.size() || std::ranges::all_of(notices, is_known);
+    };
+    if (std::ranges::all_of(counts, allows)) return {};
     return Fail(ErrorKind::kUnavailable, "the other members have yet to save that two seats will have no vote");
   }
 };

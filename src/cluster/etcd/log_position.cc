@@ -1,6 +1,8 @@
 #include "cluster/etcd/log_position.h"
 
+#include <fcntl.h>
 #include <nmmintrin.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -8,6 +10,8 @@
 #include <fstream>
 #include <optional>
 #include <string>
+
+#include "base/fd.h"
 
 namespace tine::etcd {
 namespace {
@@ -32,6 +36,12 @@ std::optional<std::uint64_t> TakeVarint(std::string_view& text) {
     if (byte < 0x80) return number;
   }
   return std::nullopt;
+}
+
+void AppendField(std::string& text, std::uint8_t tag, std::uint64_t number) {
+  text.push_back(static_cast<char>(tag));
+  for (; number >= 0x80; number >>= 7) text.push_back(static_cast<char>(number | 0x80));
+  text.push_back(static_cast<char>(number));
 }
 
 std::optional<Message> Parse(std::string_view text) {
@@ -79,6 +89,16 @@ bool HasOnlyZerosLeft(std::ifstream& file) {
   return file.eof() && !file.bad();
 }
 
+// By etcd's own test: some sector of it was never written.
+bool IsTorn(std::string_view frame, std::int64_t offset) {
+  constexpr std::size_t kSectorBytes = 512;
+  for (std::size_t size = kSectorBytes - offset % kSectorBytes; !frame.empty(); size = kSectorBytes) {
+    if (frame.substr(0, size).find_first_not_of('\0') == std::string_view::npos) return true;
+    frame.remove_prefix(std::min(size, frame.size()));
+  }
+  return false;
+}
+
 class LogReader {
  public:
   // Up to the mark of its end. False if the file has a bad record.
@@ -90,7 +110,10 @@ class LogReader {
       const std::uint64_t size = word << 8 >> 8;
       if (size > kLargestRecordBytes) return false;
       frame.resize(size + (word >> 56 & 7));
-      if (!file.read(frame.data(), std::ssize(frame)) || !Take(std::string_view(frame).substr(0, size))) return false;
+      if (!file.read(frame.data(), std::ssize(frame)) || !Take(std::string_view(frame).substr(0, size))) {
+        is_torn_ = !file.bad() && (file.eof() || IsTorn(frame, end_ + std::int64_t{sizeof word}));
+        return false;
+      }
       end_ += std::ssize(frame) + std::int64_t{sizeof word};
     }
     return true;
@@ -98,6 +121,26 @@ class LogReader {
 
   // Of the records that were read from the last file.
   std::int64_t end() const { return end_; }
+
+  // Of the bad record.
+  bool is_torn() const { return is_torn_; }
+  std::uint64_t term() const { return term_; }
+
+  // To follow the last good record. It has no vote in that term.
+  std::string FrameOfHardState(std::uint64_t term) const {
+    std::string state;
+    AppendField(state, 1 << 3, term);
+    AppendField(state, 2 << 3, 0);
+    AppendField(state, 3 << 3, committed_);
+    std::string record;
+    AppendField(record, 1 << 3, kHardState);
+    AppendField(record, 2 << 3, ExtendCrc32c(checksum_, state));
+    AppendField(record, 3 << 3 | 2, state.size());
+    record += state;
+    const std::uint64_t padding = -record.size() % 8;
+    const std::uint64_t word = record.size() | (padding == 0 ? 0 : (0x80 | padding) << 56);
+    return std::string(AsText(BytesOf(word))) + record + std::string(padding, '\0');
+  }
 
   // etcd ignores a snapshot that it has not also recorded as committed.
   LogPosition position() const { return snapshot_.index <= committed_ ? std::max(snapshot_, entry_) : entry_; }
@@ -107,13 +150,14 @@ class LogReader {
     const std::optional<Message> record = Parse(bytes);
     if (!record) return false;
     const std::uint64_t type = record->numbers[1];
-    checksum_ = type == kChecksumSeed ? record->numbers[2] : ExtendCrc32c(checksum_, record->bytes);
+    const std::uint32_t checksum = type == kChecksumSeed ? record->numbers[2] : ExtendCrc32c(checksum_, record->bytes);
     const std::optional<Message> body = Parse(record->bytes);
-    if (!body || checksum_ != record->numbers[2] || !HasShapeOf(type, *body)) return false;
+    if (!body || checksum != record->numbers[2] || !HasShapeOf(type, *body)) return false;
+    checksum_ = checksum;
     // A later entry replaces any that had its index or a higher one.
     if (type == kEntry) entry_ = {.term = body->numbers[2], .index = body->numbers[3]};
     if (type == kSnapshot) snapshot_ = {.term = body->numbers[2], .index = body->numbers[1]};
-    if (type == kHardState) committed_ = body->numbers[3];
+    if (type == kHardState) std::tie(term_, committed_) = std::pair(body->numbers[1], body->numbers[3]);
     return true;
   }
 
@@ -121,7 +165,9 @@ class LogReader {
   std::uint32_t checksum_ = 0;
   LogPosition entry_;
   LogPosition snapshot_;
+  std::uint64_t term_ = 0;
   std::uint64_t committed_ = 0;
+  bool is_torn_ = false;
 };
 
 }  // namespace
@@ -150,6 +196,30 @@ std::optional<std::int64_t> FindEndOfWholeLog(const fs::path& folder) {
     if (std::ifstream file(path, std::ios::binary); !reader.Read(file) || !HasOnlyZerosLeft(file)) return std::nullopt;
   }
   return reader.end();
+}
+
+Result<std::uint64_t> RaiseTermInLog(const fs::path& folder, std::uint64_t by, std::uint64_t at_least) {
+  const std::vector<fs::path> files = ListLogFiles(folder);
+  LogReader reader;
+  for (const fs::path& path : files) {
+    std::ifstream file(path, std::ios::binary);
+    const bool is_sound = file && (reader.Read(file) || (path == files.back() && reader.is_torn())) && !file.bad();
+    if (!is_sound) return Fail(ErrorKind::kUnavailable, "{} is damaged", path.native());
+  }
+  if (reader.term() == 0) return Fail(ErrorKind::kUnavailable, "{} has no term", folder.native());
+  const std::uint64_t term = std::max(reader.term() + by, at_least);
+  if (term == reader.term()) return term;
+  const Fd file = TRY(Fd::Open(files.back(), O_WRONLY));
+  // What followed the end must be gone first. The file keeps its size, so that etcd's writes change no metadata.
+  const off_t size = lseek(file.get(), 0, SEEK_END);
+  if (size < 0 || ftruncate(file.get(), reader.end()) != 0 || fsync(file.get()) != 0 ||
+      ftruncate(file.get(), size) != 0) {
+    return FailWithErrno(files.back().native());
+  }
+  std::ignore = fallocate(file.get(), 0, 0, size);
+  TRY(file.WriteAt(reader.end(), AsBytes(reader.FrameOfHardState(term))));
+  if (fsync(file.get()) != 0) return FailWithErrno(files.back().native());
+  return term;
 }
 
 }  // namespace tine::etcd

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/error.h"
 #include "base/fields.h"
 
 namespace tine::etcd {
@@ -25,6 +26,11 @@ LogPosition ReadLogPosition(const std::filesystem::path& folder);
 // Where the records of its newest file end; but nothing unless all are sound, and only zeros follow the last. etcd
 // itself takes some damage for the log's end, and silently drops the rest. It must not be running.
 std::optional<std::int64_t> FindEndOfWholeLog(const std::filesystem::path& folder);
+
+// Adds and syncs the record that etcd would, had it heard of a later term: `by` more than its own, or `at_least`.
+// Returns that term. It must not be running. Like etcd, this drops a last write that a power cut has torn; with any
+// other damage it fails, and changes nothing.
+Result<std::uint64_t> RaiseTermInLog(const std::filesystem::path& folder, std::uint64_t by, std::uint64_t at_least);
 
 // Oldest first.
 std::vector<std::filesystem::path> ListLogFiles(const std::filesystem::path& folder);

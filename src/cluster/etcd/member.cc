@@ -199,8 +199,10 @@ void Member::Report() {
   withholds_report_ = false;
   if (!state_.IsReportDue()) return;
   LogReport report = state_.BeginReport(Now());
+  const std::optional<std::uint64_t> fence =
+      state_.is_doing_without_one() ? std::optional(state_.HighestFence()) : std::nullopt;
   lock.unlock();
-  withholds_report_ = !EndAnyElection();
+  withholds_report_ = fence ? !RaiseFence(report, *fence) : !EndAnyElection();
   if (withholds_report_) return;
   if (state_.charter().phase != Phase::kEmpty && server_.HasLog() && failures_with_log_ < kFailuresBeforeRejoining) {
     report.log = server_.ReadPosition();
@@ -229,6 +231,26 @@ bool Member::EndAnyElection() {
   last_election_ended_ = Now();
   server_.Interrupt();
   return true;
+}
+
+// The member that is done without may be paused, with votes or acknowledgements that old disks have forgotten. So ours
+// leaves every term in which that one could make use of them, and the rounds go on until all have come to the same.
+bool Member::RaiseFence(LogReport& report, std::uint64_t highest) {
+  if (report.cleared) {
+    if (seat_->CheckVoting() || !Passed(state_.last_hopeful() + 2 * kMissedAfter)) return false;
+    server_.Kill();
+    voting_ = false;
+    SetCleared(false);  // As safe as a restart.
+    return false;
+  }
+  server_.Kill();
+  // Once in a round, it leaps further than any run of failed elections could have taken the absent member.
+  constexpr std::uint64_t kLeap = 1 << 20;
+  const Result<std::uint64_t> term = server_.RaiseTerm(/*by=*/report.fence == 0 ? kLeap : 0, /*at_least=*/highest);
+  if (!term) spdlog::debug("etcd's member cannot do without the one that is absent: {}", term.error().message);
+  if (term && report.fence == 0) spdlog::info("one member of etcd is absent, and the others' logs will do");
+  report.fence = term.value_or(0);
+  return term.has_value();
 }
 
 Result<> Member::Step() {
@@ -523,7 +545,10 @@ Result<> Member::NoteVoters(const std::vector<MemberAddress>& staying) {
   const bool may_lack = (seats >= MemberState::kSeatsWithoutWitnesses && options_.generation > 0) ||
                         state_.charter().lineage.restorations > 0;
   Charter charter = state_.charter();
-  charter.lacks_two_voters = may_lack && TRY(seat_->CountVotersAt(staying)) + 2 <= seats;
+  const std::size_t voters = may_lack || seats >= kSeatsToSpareOne ? TRY(seat_->CountVotersAt(staying)) : seats;
+  charter.lacks_two_voters = may_lack && voters + 2 <= seats;
+  // The seventh was promoted by a leader that already counted six, and this log has all that came before.
+  charter.can_spare_one = seats >= kSeatsToSpareOne && voters + (charter.can_spare_one ? 1 : 0) >= seats;
   return charter == state_.charter() ? Result<>() : Adopt(charter);
 }
 

@@ -80,6 +80,7 @@ class Member {
   bool is_stalled() const;
   void Report();
   bool EndAnyElection();
+  bool RaiseFence(LogReport& report, std::uint64_t highest);
   Result<> Step();
   bool ListenAwake();
   bool IsSuperseded() const;

@@ -12,6 +12,8 @@ static_assert(MemberState::kMissedAfter > 2 * MemberState::kBeat && MemberState:
 // How long one that lags may run without a quorum while it keeps another out. It grows, in case etcd starts slowly.
 constexpr std::chrono::seconds kTurn{10};
 static_assert(kTurn > 2 * MemberState::kMissedAfter, "`recover` is refused for kMissedAfter of each turn");
+// After a power cut, the last member has this long to start before the others do without it.
+constexpr std::chrono::seconds kWaitForLast{10};
 
 bool MayBeLearner(const Charter& charter, std::size_t seat) {
   return charter.stamps[seat].rejoinings > 0 && charter.revision == 0;
@@ -41,6 +43,7 @@ std::size_t MemberState::CountHeard(const auto& test) const {
 void MemberState::SetSeats(std::vector<MemberAddress> members) {
   const std::vector<MemberAddress> earlier = std::exchange(members_, std::move(members));
   const std::size_t seats = members_.size();
+  if (members_ != earlier) absent_.reset();
   charter_.stamps.resize(seats);
   heard_.resize(seats);
   for (std::size_t seat = 0; seat < seats; ++seat) {
@@ -90,6 +93,17 @@ void MemberState::OnVoted(std::uint64_t cluster) {
 void MemberState::OnStep(bool voting, Deadline now) {
   if (voting || CountOtherVoters(now) > 0) last_quorum_ = now;
   if (voting) last_hopeful_ = now;
+  absent_ = FindAbsentSeat(now);
+}
+
+std::optional<std::size_t> MemberState::FindAbsentSeat(Deadline now) const {
+  const bool may_spare = heard_.size() >= kSeatsToSpareOne && charter_.can_spare_one && charter_.revision > 0;
+  if (!may_spare || now < last_quorum_ + kWaitForLast) return std::nullopt;
+  std::vector<std::size_t> silent;
+  for (std::size_t seat = 0; seat < heard_.size(); ++seat) {
+    if (seat != self_ && (!heard_[seat] || now >= heard_[seat]->at + kWaitForLast)) silent.push_back(seat);
+  }
+  return silent.size() == 1 ? std::optional(silent[0]) : std::nullopt;
 }
 
 bool MemberState::Hear(NodeId from, const Announcement& announcement, const Bytes& message, Deadline now) {
@@ -99,6 +113,7 @@ bool MemberState::Hear(NodeId from, const Announcement& announcement, const Byte
   std::optional<Heard>& heard = heard_[seat];
   const bool direct = from == announcement.author;
   if (!direct && heard && heard->IsDirectAndFresh(now)) return false;
+  if (absent_ == seat) absent_.reset();
   if (heard) charter.LearnStamps(heard->charter);  // If its disk is old, we may be the only witness.
   const bool is_joining = announcement.report.cleared && charter.has_log() && MayBeLearner(charter, seat);
   const Deadline was_hopeful_at = heard ? heard->hopeful_at : Deadline();
@@ -114,15 +129,26 @@ bool MemberState::Hear(NodeId from, const Announcement& announcement, const Byte
 
 bool MemberState::IsReportDue() const {
   const std::vector<Life> lives = Lives();
-  if (lives == report_.lives || std::ranges::count(lives, Life::kUnknown) > 0) return false;
+  if (lives == report_.lives) return HighestFence() > report_.fence;
+  if (std::ranges::count(lives, Life::kUnknown) > (absent_ ? 1 : 0)) return false;
   return !report_.cleared || CountHeard([](const Heard& one) { return !one.report.cleared; }) > 0;
+}
+
+std::uint64_t MemberState::HighestFence() const {
+  const std::vector<Life> lives = Lives();
+  std::uint64_t fence = 0;
+  for (const std::optional<Heard>& one : heard_) {
+    if (one && one->report.lives == lives) fence = std::max(fence, one->report.fence);
+  }
+  return fence;
 }
 
 // A founder needs no clearance, so the others must reckon with its vote.
 LogReport MemberState::BeginReport(Deadline now) const {
   return {.lives = Lives(),
           .cleared = report_.cleared || council(now).NextStep() == Council::Step::kFound,
-          .has_voted = report_.has_voted};
+          .has_voted = report_.has_voted,
+          .fence = report_.lives == Lives() ? report_.fence : 0};
 }
 
 void MemberState::EndReport(LogReport report, bool is_failing, Deadline now) {
@@ -242,16 +268,22 @@ MemberState::Departures MemberState::FindDepartures(Deadline now) const {
   return departures;
 }
 
-// Five seats are left with three voters only once all three have saved that. So two old disks cannot hide it.
+// Five seats are left with three voters only once all three have saved that, so two old disks cannot hide it. Likewise
+// six voters become five only once four have saved that, so an absent member cannot either.
 Floor MemberState::FewestVotersToLeave(Deadline now) const {
   if (heard_.size() < kSeatsWithoutWitnesses) return {};
-  const auto saved_at = [](const Charter& charter) { return charter.lacks_two_voters ? charter.revision : 0; };
-  std::vector<Revision> saved;
-  saved.reserve(heard_.size());
-  for (const std::optional<Heard>& one : heard_) saved.push_back(one && one->IsVoter(now) ? saved_at(one->charter) : 0);
-  saved[self_] = saved_at(charter_);
-  std::ranges::sort(saved, std::greater());
-  return {heard_.size() - 1, saved[QuorumOf(heard_.size()) - 1]};
+  const auto saved_at = [&](std::size_t members, const auto& has_saved) {
+    const auto revision = [&](const Charter& charter) { return has_saved(charter) ? charter.revision : 0; };
+    std::vector<Revision> saved;
+    saved.reserve(heard_.size());
+    for (const std::optional<Heard>& one : heard_)
+      saved.push_back(one && one->IsVoter(now) ? revision(one->charter) : 0);
+    saved[self_] = revision(charter_);
+    std::ranges::sort(saved, std::greater());
+    return saved[QuorumOf(members) - 1];
+  };
+  return {{{heard_.size() - 1, saved_at(heard_.size(), [](const Charter& one) { return one.lacks_two_voters; })},
+           {kSeatsToSpareOne - 1, saved_at(kSeatsToSpareOne, [](const Charter& one) { return !one.can_spare_one; })}}};
 }
 
 MemberState::Wait MemberState::Explain(Deadline now) const {
@@ -341,7 +373,8 @@ std::size_t MemberState::CountCleared() const {
 }
 
 bool MemberState::IsAnyMissed(Deadline now) const {
-  return CountHeard([&](const Heard& one) { return one.IsMissed(now); }) > 0;
+  const bool is_absent_among_them = absent_ && heard_[*absent_];
+  return CountHeard([&](const Heard& one) { return one.IsMissed(now); }) > (is_absent_among_them ? 1 : 0);
 }
 
 std::vector<Life> MemberState::Lives() const {
@@ -349,6 +382,7 @@ std::vector<Life> MemberState::Lives() const {
   lives.reserve(heard_.size());
   for (const std::optional<Heard>& heard : heard_) lives.push_back(heard ? heard->life : Life::kUnknown);
   lives[self_] = life_;
+  if (absent_) lives[*absent_] = Life::kUnknown;
   return lives;
 }
 
@@ -361,6 +395,7 @@ std::vector<LogReport> MemberState::Reports() const {
     if (heard && heard->charter.lineage != charter_.lineage) reports.back().log.reset();
   }
   reports[self_] = report_;
+  if (absent_) reports[*absent_] = {};
   return reports;
 }
 

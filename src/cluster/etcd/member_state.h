@@ -51,6 +51,10 @@ class MemberState {
   bool Hear(NodeId from, const Announcement& announcement, const Bytes& message, Deadline now);
 
   [[nodiscard]] bool IsReportDue() const;
+  // Whether reports now do without a member. Only one that is not cleared makes such a report, with a fence.
+  [[nodiscard]] bool is_doing_without_one() const { return absent_.has_value(); }
+  // The highest fence that any member has raised in this round. 0 if none has.
+  [[nodiscard]] std::uint64_t HighestFence() const;
   // The log is read between these two. `is_failing`: our etcd keeps ending.
   [[nodiscard]] LogReport BeginReport(Deadline now) const;
   void EndReport(LogReport report, bool is_failing, Deadline now);
@@ -84,7 +88,7 @@ class MemberState {
   [[nodiscard]] std::size_t CountOtherVoters(Deadline now) const;
   // Of the others, by their last reports.
   [[nodiscard]] std::size_t CountCleared() const;
-  // Whether one that has been heard has since been silent for long.
+  // Whether one that has been heard has since been silent for long, and is not done without.
   [[nodiscard]] bool IsAnyMissed(Deadline now) const;
 
   [[nodiscard]] const Charter& charter() const { return charter_; }
@@ -107,6 +111,7 @@ class MemberState {
   };
 
   [[nodiscard]] std::size_t CountHeard(const auto& test) const;
+  [[nodiscard]] std::optional<std::size_t> FindAbsentSeat(Deadline now) const;
   [[nodiscard]] std::vector<Life> Lives() const;
   // All are empty if ours is out of date.
   [[nodiscard]] std::vector<LogReport> Reports() const;
@@ -122,6 +127,7 @@ class MemberState {
   std::vector<NodeId> leaving_;
   Deadline leaving_set_at_;
   std::vector<std::optional<Heard>> heard_;  // By seat.
+  std::optional<std::size_t> absent_;        // The seat that reports do without.
   Allegiance allegiance_;                    // But for `has_log`.
 };
 

@@ -8,6 +8,10 @@
 //
 // Both hold while a minority of the disks at most are old or empty. journal/forgetting.md has the argument. Where two
 // disks may be more than that, the nodes prove etcd as well: see proved_store.h.
+//
+// With seven members a commit is on four disks, so the second proof can do without one member's report, while two disks
+// at most are old. That member may still be leading, or counting votes, so the others first move on to a term that it
+// has never seen. See journal/one-absent-host.md.
 #pragma once
 
 #include <optional>
@@ -24,7 +28,7 @@ enum class Life : std::uint64_t { kUnknown = 0 };
 // What one member tells the others.
 struct LogReport {
   // The life of each member, by position, as it knew them *before* it read its log. So a report that was made before
-  // somebody restarted is never taken for one made since.
+  // somebody restarted is never taken for one made since. That of a member which is done without is kUnknown.
   std::vector<Life> lives;
   std::optional<LogPosition> log;  // Nothing if it has none that etcd can run with.
   bool cleared = false;
@@ -32,16 +36,20 @@ struct LogReport {
   // affects only progress.
   bool dependable = true;
   bool has_voted = false;  // Since it was cleared. So it has had every commit, whatever its disk was like before.
+  // Where one is done without: the term that it has saved, which is far beyond any that it had heard of.
+  std::uint64_t fence = 0;
   TINE_FIELDS(lives, log, cleared, dependable, has_voted)
-  TINE_ADDED_FIELDS()
+  TINE_ADDED_FIELDS(fence)
 };
 
 constexpr std::size_t QuorumOf(std::size_t members) { return members / 2 + 1; }
+inline constexpr std::size_t kSeatsToSpareOne = 7;
 
 // By the second proof. `reports` has the latest from each member, by position, and an empty one if there is none.
 //
 // Every commit is on a sound disk, so the greatest log has them all, and a member with that log is cleared. Those that
 // lag are cleared only while they are too few to be a quorum by themselves. The rest wait for the first proof.
+// A member that is done without may vote too. If it lacks a commit, then two of the reports have that one.
 bool IsClearedByReports(std::size_t self, std::span<const LogReport> reports);
 
 // For three seats that have long had no quorum. etcd may still count a fourth, which was being dropped, and then it

@@ -112,6 +112,66 @@ TEST(RestartRule, AQuorumRunsOnceAllAreUp) {
   }
 }
 
+// Seven members, of which the first is not heard, but may be running. Two others may have old disks.
+void ForEachModelOfSeven(const std::function<void(const Model&)>& check, Model model = {}) {
+  const auto lags = [](const ModelMember& one) { return one.accepted < kCommit; };
+  if (std::ranges::count(model, Fate::kOld, &ModelMember::fate) > 2 || std::ranges::count_if(model, lags) > 3) return;
+  if (model.size() == kSeatsToSpareOne) return check(model);
+  model.emplace_back();
+  for (const std::uint64_t accepted : {0, 1, 2, 3}) {
+    for (const Fate fate : model.size() == 1 ? std::vector{Fate::kDown} : std::vector{Fate::kRestarted, Fate::kOld}) {
+      if (fate == Fate::kOld && accepted != kCommit) continue;
+      model.back() = {accepted, fate};
+      ForEachModelOfSeven(check, model);
+    }
+  }
+}
+
+Rule WithoutFirst(Rule rule, std::uint64_t fence = 9) {
+  return [=](std::size_t self, std::span<const LogReport> given) {
+    std::vector<LogReport> reports(given.begin(), given.end());
+    for (LogReport& report : std::span(reports).subspan(1))
+      std::tie(report.lives[0], report.fence) = std::pair(Life(), fence);
+    return self != 0 && rule(self, reports);
+  };
+}
+
+TEST(RestartRule, SixOfSevenMakeAQuorumThatLacksNoCommit) {
+  ForEachModelOfSeven([](const Model& model) {
+    ASSERT_FALSE(CanForget(model, WithoutFirst(IsClearedByReports)));
+    ASSERT_GE(std::ranges::count(WhoRuns(model, WithoutFirst(IsClearedByReports)), true), 1 + QuorumOf(model.size()));
+  });
+}
+
+TEST(RestartRule, SixOfSevenMustReckonWithTheSeventh) {
+  const auto as_if_it_were_empty = [](std::size_t self, std::span<const LogReport> given) {
+    std::vector<LogReport> reports(given.begin(), given.end());
+    reports[0].lives = reports[1].lives;
+    return self != 0 && IsClearedByReports(self, reports);
+  };
+  std::size_t forgetful = 0;
+  ForEachModelOfSeven(
+      [&](const Model& model) { forgetful += forgetful == 0 && CanForget(model, as_if_it_were_empty); });
+  EXPECT_GT(forgetful, 0);
+}
+
+TEST(RestartRule, NoMemberIsDoneWithoutUnlessThereAreSevenAndOneFence) {
+  const auto cleared = [](std::size_t size, const Rule& rule) {
+    Model model(size, {kCommit, Fate::kRestarted});
+    model[0].fate = Fate::kDown;
+    return rule(1, ReportsOf(model));
+  };
+  const auto with_another_fence = [](std::size_t self, std::span<const LogReport> given) {
+    std::vector<LogReport> reports(given.begin(), given.end());
+    ++reports.back().fence;
+    return IsClearedByReports(self, reports);
+  };
+  EXPECT_TRUE(cleared(7, WithoutFirst(IsClearedByReports)));
+  EXPECT_FALSE(cleared(5, WithoutFirst(IsClearedByReports)));
+  EXPECT_FALSE(cleared(7, WithoutFirst(IsClearedByReports, /*fence=*/0)));
+  EXPECT_FALSE(cleared(7, WithoutFirst(with_another_fence)));
+}
+
 TEST(RestartRule, AReportFromBeforeARestartProvesNothing) {
   std::vector<LogReport> reports = ReportsOf(Model(3, {kCommit, Fate::kRestarted}));
   EXPECT_TRUE(IsClearedByReports(0, reports));

@@ -251,6 +251,11 @@ bool ServerProcess::HasLog() const {
 
 LogPosition ServerProcess::ReadPosition() const { return ReadLogPosition(data_folder() / kLogFolder); }
 
+Result<std::uint64_t> ServerProcess::RaiseTerm(std::uint64_t by, std::uint64_t at_least) {
+  ForgetLogFile();
+  return RaiseTermInLog(data_folder() / kLogFolder, by, at_least);
+}
+
 Result<> ServerProcess::SetLogAside() const {
   std::error_code error;
   if (!fs::exists(data_folder(), error)) return {};

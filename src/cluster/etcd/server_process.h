@@ -82,6 +82,8 @@ class ServerProcess {
   // up to the very byte at which etcd would have gone on.
   bool HasLeftWholeLog() const;
   LogPosition ReadPosition() const;
+  // See RaiseTermInLog. It is not started.
+  Result<std::uint64_t> RaiseTerm(std::uint64_t by, std::uint64_t at_least);
   // Moves the log and the database aside, in place of those that were moved last time.
   Result<> SetLogAside() const;
 

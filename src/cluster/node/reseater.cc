@@ -16,10 +16,16 @@ constexpr std::string_view kVoteless = "has long had no vote";
 constexpr std::string_view kCrowded = "shares its rack or host needlessly";
 constexpr std::uint64_t kBeforeAnyGeneration = UINT64_MAX;  // See ConfigRelay::LaterThan.
 
-// Then a seat is moved only to spread them.
+// Then a seat is moved only to spread them, or is added.
 bool DoAllVote(const etcd::Votes& votes) {
   return !votes.empty() &&
          std::ranges::all_of(votes, [](const auto& one) { return one.second == etcd::Vote::kVoting; });
+}
+
+std::string WhyDue(const ClusterConfig& cluster, std::size_t seat, bool do_all_vote) {
+  if (seat >= cluster.etcd.size()) return "etcd has room for another member";
+  return fmt::format("the member of etcd on {} {}", ToString(cluster.etcd[seat].node),
+                     do_all_vote ? kCrowded : kVoteless);
 }
 
 std::vector<NodeId> SoundNodes(const ClusterView& view) {
@@ -59,40 +65,44 @@ void Reseater::Run(const std::stop_token& stop) {
   std::string last_obstacle;
   SpreadDelay spread_delay;
   for (std::chrono::seconds pause = kInterval; Sleep(pause, stop);) {
-    std::optional<NodeId> due = FindDueSeat();
+    std::optional<std::size_t> due = FindDueSeat();
     const bool is_crowded = due && DoAllVote(ask_member_());
     const bool may_spread =
         spread_delay.Observe(is_crowded, applied_.config().generation, After(std::chrono::seconds(0)));
     if (is_crowded && !may_spread) due.reset();
     pause = due ? kRetryInterval : kInterval;
     if (!due) continue;
-    const Result<> moved = MoveSeatOf(*due, stop);
+    const Result<> moved = Fill(*due, stop);
     const std::string obstacle = moved ? "" : moved.error().message;
     if (std::exchange(last_obstacle, obstacle) != obstacle && !moved && !stop.stop_requested()) {
-      spdlog::warn("the member of etcd on {} {}, and cannot be replaced yet: {}", ToString(*due),
-                   is_crowded ? kCrowded : kVoteless, obstacle);
+      const ClusterConfig cluster = applied_.config();
+      spdlog::warn("{}, and {} yet: {}", WhyDue(cluster, *due, is_crowded),
+                   *due < cluster.etcd.size() ? "cannot be replaced" : "none can be added", obstacle);
     }
   }
 }
 
-std::optional<NodeId> Reseater::FindDueSeat() {
+std::optional<std::size_t> Reseater::FindDueSeat() {
   const etcd::Votes votes = ask_member_();
-  if (votes.empty()) return watch_.Observe({}, {}, After(std::chrono::seconds(0)));
   const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
   std::set<NodeId> live;
   for (const auto& [node, vote] : votes) {
     if (view->live.contains(node)) live.insert(node);
   }
   const std::optional<NodeId> voteless = watch_.Observe(votes, live, After(std::chrono::seconds(0)));
-  return DoAllVote(votes) ? FindCrowdedSeat(applied_.config(), SoundNodes(*view)) : voteless;
+  if (!voteless && !DoAllVote(votes)) return std::nullopt;
+  const ClusterConfig cluster = applied_.config();
+  if (DoAllVote(votes) && WantsAnotherSeat(cluster)) return cluster.etcd.size();
+  const std::optional<NodeId> due = DoAllVote(votes) ? FindCrowdedSeat(cluster, SoundNodes(*view)) : voteless;
+  return due ? cluster.EtcdPosition(*due) : std::nullopt;
 }
 
-Result<> Reseater::MoveSeatOf(NodeId node, const std::stop_token& stop) {
+Result<> Reseater::Fill(std::size_t seat, const std::stop_token& stop) {
   const ClusterConfig cluster = applied_.config();
   if (catalog_.peers.health().SuspectsOverload()) return Fail(ErrorKind::kUnavailable, "the cluster may be overloaded");
   if (!IsWellSeated(cluster)) return Fail(ErrorKind::kUnavailable, "an administrator's command is moving seats");
   Errand errand(catalog_.peers, stop);
-  ClusterConfig next = TRY(PlanMove(cluster, node, errand));
+  ClusterConfig next = TRY(PlanMove(cluster, seat, errand));
 
   // A change must be made with knowledge of all before it. See journal/one-history.md.
   TRY(proved_.Check());
@@ -103,32 +113,31 @@ Result<> Reseater::MoveSeatOf(NodeId node, const std::stop_token& stop) {
   }
   TRY(CheckMostAgree(cluster, voters, errand));
   if (2 * voters.size() <= cluster.etcd.size() || !HaveApplied(cluster, voters, errand) ||
-      TRY(configs_.Read()).generation != cluster.generation || FindDueSeat() != node) {
+      TRY(configs_.Read()).generation != cluster.generation || FindDueSeat() != seat) {
     return Fail(ErrorKind::kUnavailable, "the members are changing");
   }
   const bool is_spreading = DoAllVote(ask_member_());
-  if (is_spreading && !IsBetterSpread(next, cluster)) {
+  if (is_spreading && seat < cluster.etcd.size() && !IsBetterSpread(next, cluster)) {
     return Fail(ErrorKind::kUnavailable, "no node elsewhere answers and has room");
   }
   ++next.generation;
   TRY(configs_.Write(next));
-  const NodeId heir = next.etcd[*cluster.EtcdPosition(node)].node;
-  spdlog::warn("the member of etcd on {} {}, so {} takes its seat", ToString(node), is_spreading ? kCrowded : kVoteless,
-               ToString(heir));
+  spdlog::warn("{}, so {} takes {} seat", WhyDue(cluster, seat, is_spreading), ToString(next.etcd[seat].node),
+               seat < cluster.etcd.size() ? "its" : "a");
   return {};
 }
 
-Result<ClusterConfig> Reseater::PlanMove(const ClusterConfig& cluster, NodeId node, Errand& errand) {
-  const std::optional<std::size_t> seat = cluster.EtcdPosition(node);
-  if (!seat) return Fail(ErrorKind::kUnavailable, "the members are changing");
+Result<ClusterConfig> Reseater::PlanMove(const ClusterConfig& cluster, std::size_t seat, Errand& errand) {
+  if (seat > cluster.etcd.size()) return Fail(ErrorKind::kUnavailable, "the members are changing");
   const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
   UnfitToSeat unfit{.failed = view->silent};
   if (!DoAllVote(ask_member_())) unfit.slow = watch_.unseated();
   unfit.slow.insert(view->slow.begin(), view->slow.end());
   for (int asked = 0; asked < kMostCandidatesAsked; ++asked) {
     ClusterConfig next = cluster;
-    TRY(MoveSeat(next, *seat, view->LiveNodes(), unfit));
-    const NodeId heir = next.etcd[*seat].node;
+    TRY(seat < cluster.etcd.size() ? MoveSeat(next, seat, view->LiveNodes(), unfit)
+                                   : AddSeat(next, view->LiveNodes(), unfit));
+    const NodeId heir = next.etcd[seat].node;
     const Result<NodeLoad> load = errand.Ask(heir, ShowLoad());
     if (load && load->free_disk_bytes >= kSeatBytes) return next;
     unfit.failed.insert(heir);

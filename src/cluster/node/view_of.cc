@@ -1,10 +1,12 @@
 #include "cluster/node/view_of.h"
 
+#include "cluster/config/plan.h"
+
 namespace tine {
 
 ClusterView ViewOf(const ClusterConfig& cluster, const etcd::LiveNodes& registered, const health::Verdicts& verdicts,
                    const etcd::Transients& transients) {
-  ClusterView view{.live = registered};
+  ClusterView view{.live = registered, .can_spare_one_host = CanSpareOneHost(cluster)};
   std::erase_if(view.live, [&](const auto& node) { return !cluster.CheckHas(node.first); });
   std::map<std::string, std::uint32_t> numbers;
   for (const HostPort& node : cluster.nodes)

@@ -72,6 +72,13 @@ LogPosition SimulatedEtcd::PositionOf(NodeId host) const {
   return {term, index};
 }
 
+std::uint64_t SimulatedEtcd::RaiseTerm(NodeId host, std::uint64_t by, std::uint64_t at_least) {
+  CHECK(!IsRunning(host));
+  Log& log = std::any_cast<Log&>(hooks_.disk(host).model_state());
+  log.has_voted_in_stalled_election = true;
+  return log.fence = std::max(std::max(log.fence, Standing(log.last).first) + by, at_least);
+}
+
 void SimulatedEtcd::Join(NodeId host, MemberId id) { hooks_.disk(host).model_state() = Log{learners_.at(id), id}; }
 
 void SimulatedEtcd::Restore(NodeId host) {
@@ -147,6 +154,7 @@ void SimulatedEtcd::StallElection(NodeId candidate, const std::vector<NodeId>& v
     Save(servers_.at(host));
   };
   for (auto& [host, server] : servers_) server.state.reset();
+  is_stalled_election_outdated_ = false;
   vote(candidate);
   std::ranges::for_each(voters, vote);
   servers_.at(candidate).is_stopped = true;

@@ -30,6 +30,8 @@ class SimulatedEtcd {
   // What a member does with its log and its process. Without a log, it must be founding or joining.
   bool HasLog(NodeId host) const { return hooks_.disk(host).model_state().has_value(); }
   etcd::LogPosition PositionOf(NodeId host) const;
+  // The model has no terms but those of entries. So this only makes it remember any stalled election.
+  std::uint64_t RaiseTerm(NodeId host, std::uint64_t by, std::uint64_t at_least);
   void DropLog(NodeId host) const { hooks_.disk(host).model_state().reset(); }
   void Found(NodeId host, const std::string& token, const std::vector<NodeId>& founders);
   void Join(NodeId host, MemberId id);
@@ -82,6 +84,7 @@ class SimulatedEtcd {
     const EtcdLogEntry* last = nullptr;
     std::optional<Flip> flip;
     bool has_voted_in_stalled_election = false;
+    std::uint64_t fence = 0;
   };
   struct Server {
     NodeId host{};

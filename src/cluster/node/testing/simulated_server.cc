@@ -114,6 +114,11 @@ bool ServerProcess::HasLog() const { return Etcd().HasLog(options_.own().node); 
 
 LogPosition ServerProcess::ReadPosition() const { return Etcd().PositionOf(options_.own().node); }
 
+Result<std::uint64_t> ServerProcess::RaiseTerm(std::uint64_t by, std::uint64_t at_least) {
+  if (!HasLog()) return Fail(ErrorKind::kUnavailable, "the log is gone");
+  return Etcd().RaiseTerm(options_.own().node, by, at_least);
+}
+
 Result<> ServerProcess::SetLogAside() const {
   Etcd().DropLog(options_.own().node);
   return {};
