@@ -14,7 +14,7 @@ tine_library(node
 if(NOT TINE_SANITIZE)
   tine_test(node SHARDS 8
     SOURCES etcd_members_test.cc packs_test.cc peers_test.cc recovery_test.cc restart_test.cc room_test.cc shown_test.cc simulation_test.cc stuck_nodes_test.cc
-            overload_test.cc reseater_test.cc transient_test.cc testing/transient_process.cc
+            overload_test.cc power_cut_test.cc reseater_test.cc transient_test.cc testing/transient_process.cc
             testing/administration.cc testing/catastrophe.cc
             forgetting_test.cc rights_test.cc
             testing/census.cc testing/etcd_connection.cc testing/etcd_log.cc testing/fault_budget.cc
