@@ -46,11 +46,12 @@ void CheckTheNightGoesOn(std::uint64_t seeds, std::uint32_t nodes, std::uint32_t
     AwaitSevenVoters(cluster, scenario);
     std::deque<ModelClient> night;
     for (std::uint32_t job = 0; job < jobs; ++job) {
-      ModelClient& client = night.emplace_back(cluster, WithLoggedCalls(ByDepth({{{Op::kCompute, 1}, {Op::kCompute, 20'000}}})));
+      ModelClient& client = night.emplace_back(cluster, ByDepth({{{Op::kReadClock}, {Op::kCompute, 20'000}}}));
       scenario.Finish("a job is taken", [&] { client.Submit(); });
     }
     scenario.Await("each has a log", [&] {
-      return std::ranges::all_of(night, [&](const ModelClient& client) { return scenario.EntryOf(client).log.has_value(); });
+      return std::ranges::all_of(night,
+                                 [&](const ModelClient& client) { return scenario.EntryOf(client).log.has_value(); });
     });
     const std::vector<NodeId> replicas = NodesOf(scenario.EntryOf(night.back()).log->replicas);
     if (replicas.size() != 4) cluster.Breach("the log has not four copies");
@@ -136,7 +137,8 @@ TEST(PowerCut, NobodyIsDoneWithoutOnceEtcdHasHadOnlyFiveVoters) {
     const std::vector<NodeId> members = Members(cluster);
     const Time they_return = cluster.now() + 60s;
     ClusterConfig& config = cluster.config();
-    for (const NodeId node : {members[5], members[6]}) cluster.Crash(node, 60s), config.inactive[node] = NodeState::kDraining;
+    for (const NodeId node : {members[5], members[6]})
+      cluster.Crash(node, 60s), config.inactive[node] = NodeState::kDraining;
     ++config.generation;
     scenario.Finish("a drain is begun", [&] {
       std::ignore = cluster.Ask(members[0], EncodeRequest(UserRequest(WriteConfig{config})), kAdministrator);
@@ -159,7 +161,7 @@ TEST(PowerCut, AClusterThatHasGrownGetsSevenMembersByItself) {
     cluster.KeepSpares(1);
     ModelClient& client = scenario.SaveRun();
     if (Members(cluster).size() != 5) cluster.Breach("eleven nodes have not five members");
-    scenario.Finish("a node is added", [&] { scenario.administrator().Add({NodeId{11}}); });
+    scenario.Finish("a node is added", [&] { scenario.administrator().Add(); });
     cluster.RunFor(60s);
     AwaitSevenVoters(cluster, scenario);
     CutPower(cluster, Shuffled(cluster, Members(cluster)).front());
