@@ -105,7 +105,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Putting runs back](putting-back.md)
 - [Nodes that do not know what they have missed](stale-nodes.md)
 - [Four rules against stale state](stale-state.md)
-- [Why a power cut needs every host back](one-absent-host.md)
+- [A power cut after which one host stays down](one-absent-host.md)
 - [When the cluster may say that there is no such run](denials.md)
 - [A disk that lacks a run proves nothing](absence.md)
 - [When etcd restarts, and nobody asks what it forgot](hidden-restarts.md)
@@ -138,6 +138,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [What was shown is never replaced by less](shown.md)
 - [Never trust an absence in etcd, and check rights in the write that acts](absences-and-rights.md)
 - [Overload must not feed itself](overload.md)
+- [Transient nodes](transient-nodes.md)
 - [The nodes replace a dead member of etcd](replacing-members.md)
 
 **Looking back at a run**

@@ -1,4 +1,4 @@
-# Why a power cut needs every host back
+# A power cut after which one host stays down
 
 **The problem.** After a power cut, four members of five with whole disks take no job, and two whole copies of an input log are not believed ([H108](bugs/H108-one-dead-host-after-a-power-cut.md)).
 Two promises meet here: jobs go on while two nodes are down, and no acknowledged run is denied or answered twice while two disks are old.
@@ -17,7 +17,7 @@ used, and shown, a value that only the third has.
 
 Each past is within one of the promises, so no rule keeps both. We keep the answer.
 
-## Options
+## Options for five members
 
 All were judged by argument, and none was built.
 
@@ -33,7 +33,32 @@ All were judged by argument, and none was built.
 | `recover` by itself after a time | Safe, and new jobs would run. But it aborts every job in flight because one host boots slowly, so it stays the administrator's choice |
 | The same, but hold those jobs until e shows that nothing was lost | The most promising: new jobs would run. The old ones and `ls` would still wait for e, and it needs a proof that joins two eras |
 
-## What a user sees
+## What was built: a write on four disks
+
+The argument is about three disks. A write that is on four outlasts two old ones and one that is absent. So from twelve nodes up etcd has seven members, and an input log four replicas, of which any three that are whole are believed.
+Twelve leaves five nodes to take the seats of members that die. The members add the sixth and the seventh seat themselves. While there are six, every node is a witness, as with four.
+
+For the logs that was all. For etcd, "six reports will do" was our first guess, and was wrong in three ways. Each was found by argument, before any code.
+
+| Fault | Rule |
+|---|---|
+| The absent member may be running, and lag. With three laggards that are cleared, it is a quorum | It counts as a laggard. But then only two others could be cleared, and if one log is longer than all the rest, as the last leader's often is, three make no quorum. So there are two bars: if the absent member lacks a commit, two reports have it. Three may lag the greatest log, and two the second greatest |
+| It may be paused, as a candidate or a leader, with votes or acknowledgements that old disks have since forgotten. The usual round ends each member's election, and cannot end that one's | Each of the six stops its etcd, and saves a term 2^20 beyond any that one of them has seen. They repeat that until all have the same. etcd has no command for it, so the node adds the one record to its log |
+| Seven seats need not have had seven voters | A member's charter says that it has seen seven, and six ever since. No eviction leaves five until four members have saved the opposite |
+
+| Not taken | Why |
+|---|---|
+| Refusing the absent member's certificate, as a fence | It writes on streams that the others dial, which etcd does not check against the list |
+| Starting over from the greatest log, under a new cluster id | That is a new era, which aborts the jobs in flight |
+| Six members | They also commit on four disks, but not while one is being replaced |
+| Seven from seven nodes up | No node would be left to take a seat, and every small cluster would pay for two more members |
+
+`restart_rule_test.cc` checks the two bars for seven logs in each of three or four positions, with any two old. It also shows that leaving the absent member out of the count forgets a commit.
+The simulated etcd has no terms, so the simulator shows only that the fence is raised when it must be. That real etcd goes on from the raised term is a test of its own.
+
+Below twelve nodes nothing has changed. Letting new jobs run there, while only the doubtful ones wait, still needs the proof that joins two eras, and was not tried.
+
+## What a user sees while it waits
 
 A command that needs etcd exits with 4, names the member, and says to start it or to `recover`. `tine run` of a job that was accepted says the same, and stays.
 If a job waits for a copy of its log, `run`, `wait` and `logs` name the node, and say to start it, remove it, or cancel the run.

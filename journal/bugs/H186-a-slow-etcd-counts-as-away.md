@@ -1,6 +1,6 @@
 # H186: a submission is refused while etcd is only slow
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** [the night on 400 nodes](../night-at-scale.md) (A37, A61), and a reader of the journal's admitted holes (NPH2, K58)
 
@@ -14,12 +14,10 @@ Overload alone did not show it at a small size. 60 nodes without `CAP_SYS_NICE`,
 
 **Test:** `tests/progress/test_etcd_out_of_order.py::test_a_submission_waits_for_an_etcd_that_is_slow`, and `src/cluster/etcd/gateway_test.cc`.
 
-**Cost:** one more thread in each node. For 10 s after an answer that took over 0.4 s, a node makes only two calls at once for its users.
+**Cost:** one more thread in each node, and up to four more connections while etcd is slow. For 10 s after an answer that took over 0.4 s, a node makes only two calls at once for its users.
 
-**What is left:** With each reply 3 s late and a lease of 5 s, a node's lease may still run out. It then loses each new one too, and the submission is refused. That test failed once in CI, and is again expected to fail, though not on every run.
-Renewing a new lease while its claim is unanswered left 9 failures in 20 runs under load. With a longer wait for the roster as well, 4 of 20 failed. Neither was kept, and the cause was not traced.
-A burst of 900 submissions on three cores was not shown to be mended: 193 were accepted in 150 s, against 184 under 0.6.0, before users' calls were queued.
+**A second cause:** with each reply 3 s late and a lease of 5 s, the lease still ran out, and the test failed 4 to 9 times in 20. A renewal was sent only after a call had taken a connection from the pool, and so after it had
+waited for the late answers to other calls. And a new lease was not renewed until its claim had been answered, which at a site's etcd is three calls. That is from reading the code, and not from a trace. Renewing the new lease alone had not helped.
+Now a renewal goes out each half of a lease while none is confirmed, on connections of its own, and waits for no answer (`etcd/renewal_poster.h`). The test then passed 20 times of 20, at a load of about 90.
 
-**Breaks:** P64, P81.
-
-**Known issue:** While etcd takes seconds over each answer, a node may lose its lease again and again, and a submission is then refused. Submit it again, or raise `lease_seconds`.
+**Not shown:** a burst of 900 submissions on three cores. 193 were accepted in 150 s, against 184 under 0.6.0, before users' calls were queued.

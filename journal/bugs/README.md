@@ -253,7 +253,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H105](H105-time-stamp-called-too-early.md) | A sound bench crashed in its `sc_time_stamp()` | open |
 | [H106](H106-unjoined-children-starve-a-join.md) | Children that are never joined starve the one that is | fixed |
 | [H107](H107-end-of-a-hung-test.md) | `wave` and `peek --end` of a hung test never returned | fixed |
-| [H108](H108-one-dead-host-after-a-power-cut.md) | After a power cut, one host that stays down stops the cluster, or its jobs | open |
+| [H108](H108-one-dead-host-after-a-power-cut.md) | After a power cut, one host that stays down stops the cluster, or its jobs | partly fixed |
 | [H109](H109-little-room.md) | With little room, a repair fills every disk, a purge frees nothing, and one wrong bit ends a node | fixed |
 | [H110](H110-each-slot-copies-the-list.md) | Long lists and many files abort a job, or take a node past its memory | open |
 | [H111](H111-listings-queue-without-a-quorum.md) | Without a quorum, commands queue for minutes | fixed |
@@ -274,7 +274,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H161](H161-local-run-froze.md) | A local run froze, twice in one loaded run of the suite | dismissed |
 | [H184](H184-hung-nodes-hide-the-holder.md) | A client did not reach the last holder among nodes that hang | fixed |
 | [H185](H185-sigterm-frees-etcds-next-log.md) | A member that got SIGTERM lost the room for etcd's next log file | fixed |
-| [H186](H186-a-slow-etcd-counts-as-away.md) | A submission is refused while etcd is only slow | partly fixed |
+| [H186](H186-a-slow-etcd-counts-as-away.md) | A submission is refused while etcd is only slow | fixed |
 | [H187](H187-four-damaged-members.md) | Runs are not listed once four of etcd's five members are damaged | open |
 | [H188](H188-room-that-others-can-take.md) | The room that etcd counts on can be taken | open |
 | [H189](H189-smaller-stalls.md) | A stopped reader fails a save, and other stalls | open |

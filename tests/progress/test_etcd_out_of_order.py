@@ -11,7 +11,6 @@ HELLO = BUILD / "examples/hello"
 SMALL = "--slots", 1, "--memory", "256M"
 
 
-@pytest.mark.xfail(reason="H186: a node whose lease runs out meanwhile keeps no new one", strict=False, raises=AssertionError)
 def test_a_submission_waits_for_an_etcd_that_is_slow(start_cluster, tmp_path):
     with SiteEtcd(tmp_path / "etcd") as site, HidingProxy(site.urls[0]) as proxy:
         cluster = start_cluster(1, *SMALL, "--etcd", proxy.url)

@@ -1,5 +1,6 @@
 """Transient nodes join and leave by themselves, and nothing is lost with them."""
 
+import contextlib
 import json
 import os
 import signal
@@ -35,10 +36,6 @@ class Pool:
         wait_until(lambda: (nodes := self.listed()) is not None and len(nodes) == count, f"{count} transient nodes are listed")
 
 
-def tasks_saved_in(folder, pattern, run):
-    return {file.name.removeprefix(f"{run}.") for file in folder.glob(f"{pattern}/checkpoints/{run}.0.*")}
-
-
 @pytest.mark.parametrize("end", [signal.SIGTERM, signal.SIGKILL], ids=["warned", "killed"])
 def test_all_leave_at_once_and_their_tests_go_on_from_checkpoints(start_cluster, compile_program, end):
     cluster = start_cluster(3, *FLAGS)
@@ -47,9 +44,18 @@ def test_all_leave_at_once_and_their_tests_go_on_from_checkpoints(start_cluster,
     pool.await_count(2)
     job = GatedJob(cluster, compile_program(GATED_TESTS), tests=5)
 
+    first_written = {}
+
     def copied():
-        theirs = tasks_saved_in(pool.scratch, "*", job.run)
-        return len(theirs) >= 2 and theirs <= tasks_saved_in(cluster.dir, "nodes/*/data", job.run) and theirs
+        """A copy's file appears as it is begun. It is whole, and known to the lead, by the time that the next one comes."""
+        theirs = {file.name for file in pool.scratch.glob(f"*/checkpoints/{job.run}.0.*")}
+        renewed = set()
+        for file in cluster.dir.glob(f"nodes/*/data/checkpoints/{job.run}.0.*"):
+            with contextlib.suppress(FileNotFoundError):
+                written = file.stat().st_mtime
+                if written > first_written.setdefault(file, written) + 2:
+                    renewed.add(file.name)
+        return len(theirs) >= 2 and theirs <= renewed and {name.removeprefix(f"{job.run}.") for name in theirs}
 
     tasks = wait_until(copied, "standing nodes have the checkpoints of the transient nodes' tests")
     for node in nodes:

@@ -6,6 +6,7 @@
 #include "cluster/etcd/gateway_json.h"
 #include "cluster/etcd/prefix_watch.h"
 #include "cluster/etcd/queued_request.h"
+#include "cluster/etcd/renewal_poster.h"
 #include "cluster/etcd/space.h"
 
 namespace tine::etcd {
@@ -25,7 +26,8 @@ Client::Client(const std::vector<MemberAddress>& members, const Credentials& cre
       renewal_patience_(std::chrono::milliseconds(lease) / 4),
       gateway_(std::make_unique<Gateway>(members, FirstMember(members, self_), credentials,
                                          GatewayOptions{nodes, lease, timeout_scale})),
-      check_(std::make_unique<CrossCheck>(*gateway_, std::move(on_disagreement))) {}
+      check_(std::make_unique<CrossCheck>(*gateway_, std::move(on_disagreement))),
+      poster_(std::make_unique<RenewalPoster>(*gateway_)) {}
 
 Client::Client(const SiteEtcd& site, NodeId self, std::chrono::seconds lease, std::size_t nodes,
                std::function<void(NodeId)> on_disagreement, const TimeoutScale& timeout_scale)
@@ -36,7 +38,8 @@ Client::Client(const SiteEtcd& site, NodeId self, std::chrono::seconds lease, st
       gateway_(std::make_unique<Gateway>(
           site.Members(), std::to_underlying(self), site,
           GatewayOptions{nodes, lease, timeout_scale, site.prefix + "marks/" + ToString(self)})),
-      check_(std::make_unique<CrossCheck>(*gateway_, std::move(on_disagreement))) {}
+      check_(std::make_unique<CrossCheck>(*gateway_, std::move(on_disagreement))),
+      poster_(std::make_unique<RenewalPoster>(*gateway_)) {}
 
 void Client::SetMembers(const std::vector<MemberAddress>& members) {
   gateway_->SetMembers(members, FirstMember(members, self_));
@@ -69,7 +72,12 @@ Result<> Client::RenewLease(LeaseId lease) {
   const Json response = TRY(gateway_->Call("lease/keepalive", {{"ID", std::to_underlying(lease)}},
                                            Gateway::Repeat::kAlways, {}, renewal_patience_));
   if (NumberField(Field(response, "result"), "TTL") == 0) return Fail(ErrorKind::kNotFound, "the lease has expired");
+  poster_->CloseIfIdle();
   return {};
+}
+
+void Client::PostRenewal(LeaseId lease) {
+  if (!check_->lacks_second_member()) poster_->Post(lease, renewal_patience_);
 }
 
 std::unique_ptr<Watch> Client::WatchPrefix(std::string prefix, std::function<void(const Changes&)> handler) {

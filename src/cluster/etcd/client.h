@@ -15,6 +15,7 @@ namespace tine::etcd {
 
 class CrossCheck;
 class Gateway;
+class RenewalPoster;
 struct Space;
 
 // The KeyValueStore of a real node: etcd 3.4, through its JSON gateway, over mutual TLS. Nodes spread themselves over
@@ -34,6 +35,7 @@ class Client final : public KeyValueStore {
   Result<Outcome> Commit(const Transaction& transaction) override;
   Result<LeaseId> GrantLease(std::chrono::seconds time_to_live) override;
   Result<> RenewLease(LeaseId lease) override;
+  void PostRenewal(LeaseId lease) override;
   std::unique_ptr<Watch> WatchPrefix(std::string prefix, std::function<void(const Changes&)> handler) override;
 
   void SetMembers(const std::vector<MemberAddress>& members);
@@ -51,6 +53,7 @@ class Client final : public KeyValueStore {
   const std::chrono::milliseconds renewal_patience_;
   std::unique_ptr<Gateway> gateway_;
   std::unique_ptr<CrossCheck> check_;
+  std::unique_ptr<RenewalPoster> poster_;
 
   Mutex mutex_;
   std::unique_ptr<Space> space_ GUARDED_BY(mutex_);

@@ -266,6 +266,14 @@ Result<Gateway::Line> Gateway::Connect(const std::stop_token& stop, milliseconds
   return line;
 }
 
+Result<std::unique_ptr<GatewayConnection>> Gateway::DialFirst() {
+  std::unique_lock lock(mutex_);
+  const MemberAddress member = members_.front();
+  if (!pools_[member.node].MayDial()) return Fail(ErrorKind::kUnavailable, "a handshake with it is late");
+  lock.unlock();
+  return GatewayConnection::Dial(member, access_);
+}
+
 void Gateway::GiveBack(Line line) {
   const std::lock_guard lock(mutex_);
   GiveBackLocked(std::move(line));

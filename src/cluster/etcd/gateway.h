@@ -69,6 +69,8 @@ class Gateway {
   // For a stream. Tries one member.
   Result<Line> Open(const std::stop_token& stop, std::chrono::milliseconds patience = kPatience,
                     std::span<const NodeId> except = {});
+  // To the member that is tried first. The connection is the caller's alone, and needs CatchUp.
+  Result<std::unique_ptr<GatewayConnection>> DialFirst();
   // For another call to use.
   void GiveBack(Line line);
   // Puts the member last, unless someone already has, and drops the connections to it. The more fail in a row, the
@@ -95,6 +97,7 @@ class Gateway {
 
   // Fails every call, now and from now on, with kCancelled.
   void Cancel() { cancel_.request_stop(); }
+  std::stop_token cancel_token() const { return cancel_.get_token(); }
   bool cancelled() const { return cancel_.stop_requested(); }
 
  private:

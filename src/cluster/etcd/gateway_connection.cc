@@ -84,7 +84,6 @@ Result<> GatewayConnection::NoteIfLate(std::chrono::milliseconds patience, const
 Result<nlohmann::json> GatewayConnection::Call(std::string_view method, const nlohmann::json& request,
                                                std::chrono::milliseconds patience, const std::stop_token& stop) {
   const std::stop_callback interrupt(stop, [&] { stream_->Interrupt(); });
-  asked_ = std::chrono::steady_clock::now();
   TRY(Begin(method, request, patience));
   TRY(NoteIfLate(patience, [&] { return ReadAll(); }));
   const std::unique_ptr<Response> response = std::move(response_);
@@ -101,6 +100,7 @@ Result<std::string> GatewayConnection::Get(std::string_view path, std::chrono::m
 
 Result<> GatewayConnection::Begin(std::string_view method, const nlohmann::json& request,
                                   std::chrono::milliseconds patience) {
+  asked_ = std::chrono::steady_clock::now();
   response_ = std::make_unique<Response>();
   response_->method = method;
   stream_->Limit(patience);

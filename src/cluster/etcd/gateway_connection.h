@@ -42,7 +42,7 @@ class GatewayConnection {
   bool HasNews() const { return !stream_->Quiet(); }
   // Finishes the handshake, or reads and drops the answer that is owed. Returns whether that was a success.
   Result<bool> CatchUp(std::chrono::milliseconds patience, const std::stop_token& stop);
-  // When it was dialled, or its last Call began.
+  // When it was dialled, or its last request began.
   Deadline asked() const { return asked_; }
 
   bool is_open() const { return opened_ != Deadline::max(); }  // Its handshake is done.

@@ -100,6 +100,8 @@ class KeyValueStore {
   virtual Result<LeaseId> GrantLease(std::chrono::seconds time_to_live) = 0;
   // kNotFound if it has expired.
   virtual Result<> RenewLease(LeaseId lease) = 0;
+  // The same, for when answers are late: it need wait for none, nor behind any other call.
+  virtual void PostRenewal(LeaseId lease) { std::ignore = RenewLease(lease); }
 
   // Returns at once, and outlasts any fault. The handler is called on the watch's own thread, and may use the store.
   virtual std::unique_ptr<Watch> WatchPrefix(std::string prefix, std::function<void(const Changes&)> handler) = 0;

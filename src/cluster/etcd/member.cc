@@ -204,9 +204,11 @@ void Member::Report() {
   lock.unlock();
   withholds_report_ = fence ? !RaiseFence(report, *fence) : !EndAnyElection();
   if (withholds_report_) return;
-  if (state_.charter().phase != Phase::kEmpty && server_.HasLog() && failures_with_log_ < kFailuresBeforeRejoining) {
+  if (state_.charter().phase != Phase::kEmpty && server_.HasLog() && failures_with_log_ < kFailuresBeforeRejoining &&
+      (!fence || report.fence != 0)) {
     report.log = server_.ReadPosition();
   }
+  report.fence = std::max(report.fence, fence.value_or(0));  // If it has no log, it only passes that on.
   lock.lock();
   state_.EndReport(std::move(report), /*is_failing=*/failures_ >= kFailuresBeforeRejoining, Now());
   if (state_.MayReportsRevivePast(Now())) ++lost_quorums_;
@@ -235,6 +237,7 @@ bool Member::EndAnyElection() {
 
 // The member that is done without may be paused, with votes or acknowledgements that old disks have forgotten. So ours
 // leaves every term in which that one could make use of them, and the rounds go on until all have come to the same.
+// False if it must not report yet. If its log cannot be used, the report gets no fence.
 bool Member::RaiseFence(LogReport& report, std::uint64_t highest) {
   if (report.cleared) {
     if (seat_->CheckVoting() || !Passed(state_.last_hopeful() + 2 * kMissedAfter)) return false;
@@ -246,11 +249,13 @@ bool Member::RaiseFence(LogReport& report, std::uint64_t highest) {
   server_.Kill();
   // Once in a round, it leaps further than any run of failed elections could have taken the absent member.
   constexpr std::uint64_t kLeap = 1 << 20;
-  const Result<std::uint64_t> term = server_.RaiseTerm(/*by=*/report.fence == 0 ? kLeap : 0, /*at_least=*/highest);
-  if (!term) spdlog::debug("etcd's member cannot do without the one that is absent: {}", term.error().message);
-  if (term && report.fence == 0) spdlog::info("one member of etcd is absent, and the others' logs will do");
+  const Result<std::uint64_t> term = state_.charter().can_spare_one
+                                         ? server_.RaiseTerm(/*by=*/report.fence == 0 ? kLeap : 0, /*at_least=*/highest)
+                                         : Fail(ErrorKind::kUnavailable, "it has none in which it has voted");
+  if (!term) spdlog::info("one member of etcd is absent, and this one's log is of no use: {}", term.error().message);
+  if (term && report.fence == 0) spdlog::info("one member of etcd is absent, so this one offers its log without it");
   report.fence = term.value_or(0);
-  return term.has_value();
+  return true;
 }
 
 Result<> Member::Step() {

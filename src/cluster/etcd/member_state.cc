@@ -97,7 +97,8 @@ void MemberState::OnStep(bool voting, Deadline now) {
 }
 
 std::optional<std::size_t> MemberState::FindAbsentSeat(Deadline now) const {
-  const bool may_spare = heard_.size() >= kSeatsToSpareOne && charter_.can_spare_one && charter_.revision > 0;
+  // One that has never voted with its log knows nothing of that. It reports none, and leaves it to the others.
+  const bool may_spare = heard_.size() >= kSeatsToSpareOne && (charter_.can_spare_one || charter_.revision == 0);
   if (!may_spare || now < last_quorum_ + kWaitForLast) return std::nullopt;
   std::vector<std::size_t> silent;
   for (std::size_t seat = 0; seat < heard_.size(); ++seat) {
@@ -148,7 +149,7 @@ LogReport MemberState::BeginReport(Deadline now) const {
   return {.lives = Lives(),
           .cleared = report_.cleared || council(now).NextStep() == Council::Step::kFound,
           .has_voted = report_.has_voted,
-          .fence = report_.lives == Lives() ? report_.fence : 0};
+          .fence = report_.lives == Lives() && report_.log ? report_.fence : 0};
 }
 
 void MemberState::EndReport(LogReport report, bool is_failing, Deadline now) {

@@ -122,6 +122,33 @@ TEST_F(MemberTest, ItsLogIsReadAsFarAsItIsSound) {
   EXPECT_LE(ReadLogPosition(folder).index, after.index - 2);
 }
 
+TEST_F(MemberTest, EtcdGoesOnFromATermThatWasRaisedInItsLog) {
+  const fs::path folder = etcd_.folder(0) / "data/member/wal";
+  PutSurely(client_, "k", "before");
+  etcd_.Stop(0);
+  const LogPosition before = ReadLogPosition(folder);
+  const std::uint64_t term = Must(RaiseTermInLog(folder, /*by=*/1000, /*at_least=*/0));
+  EXPECT_GE(term, before.term + 1000);
+  EXPECT_EQ(Must(RaiseTermInLog(folder, 0, term - 1)), term);
+  EXPECT_EQ(Must(RaiseTermInLog(folder, 0, term + 100'000)), term + 100'000);
+  EXPECT_EQ(ReadLogPosition(folder), before);
+  EXPECT_TRUE(FindEndOfWholeLog(folder));
+  etcd_.Start(0);
+  EXPECT_TRUE(Eventually([&] { return ReadLogPosition(folder).term > term + 100'000 && etcd_.member(0).voting(); }));
+  EXPECT_FALSE(fs::exists(etcd_.folder(0) / "discarded"));
+
+  PutSurely(client_, "k", "damaged");
+  ASSERT_TRUE(Eventually(
+      [&] { return Client({etcd_.addresses()[0]}, etcd_.ClientCredentials(), kTestPatience).Read("k").has_value(); }));
+  etcd_.Stop(0);
+  const fs::path file = ListLogFiles(folder).back();
+  std::ifstream log(file);
+  std::string bytes(std::istreambuf_iterator<char>(log), {});
+  bytes[bytes.find("damaged")] ^= 1;
+  Must(WriteSmallFile(file, bytes));
+  EXPECT_FALSE(RaiseTermInLog(folder, 1000, 0));
+}
+
 TEST_F(MemberTest, AnOldDiskIsGivenUp) {
   const fs::path copy = etcd_.folder(0).native() + ".old";
   etcd_.Stop(0);

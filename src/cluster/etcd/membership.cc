@@ -122,6 +122,7 @@ bool Membership::EndOutdatedRegistration() {
   const bool suspended = suspended_;
   if (!std::exchange(registration_is_outdated_, false)) return suspended;
   const std::optional<Registration> outdated = std::exchange(registration_, std::nullopt);
+  kept_.reset();
   lock.unlock();
   // If this fails, its lease runs out, or the next registration replaces it.
   const std::string key = RegistrationKey(options_.self);
@@ -169,11 +170,12 @@ void Membership::RenewWhileAnswerIsLate(const std::stop_token& stop) {
   const std::chrono::milliseconds half_lease = std::chrono::milliseconds(options_.lease) / 2;
   for (Deadline next = After(half_lease); PauseUntil(next, stop);) {
     std::unique_lock lock(mutex_);
-    next = renewing_since_ ? *renewing_since_ + half_lease : After(half_lease);
+    const auto kept = registration_is_outdated_ ? std::nullopt : kept_;
     lock.unlock();
-    if (!Passed(next)) continue;
+    next = kept ? kept->second + half_lease : After(half_lease / kRenewalsPerLease);
+    if (!kept || !Passed(next)) continue;
     next = After(half_lease);
-    if (const std::optional<Registration> current = registration()) std::ignore = store_.RenewLease(current->lease);
+    store_.PostRenewal(kept->first);
   }
 }
 
@@ -187,17 +189,22 @@ bool Membership::IsRegistrationDamaged(const Registration& current) {
 }
 
 Result<> Membership::RegisterOrRenew() {
+  const auto keep = [this](decltype(kept_) kept) {
+    const std::lock_guard lock(mutex_);
+    kept_ = kept;
+  };
   if (const std::optional<Registration> current = registration()) {
-    std::unique_lock lock(mutex_);
-    renewing_since_ = std::chrono::steady_clock::now();
-    lock.unlock();
-    Result<> renewed = store_.RenewLease(current->lease);
-    lock.lock();
-    renewing_since_.reset();
+    const Deadline sent = std::chrono::steady_clock::now();
+    const Result<> renewed = store_.RenewLease(current->lease);
+    if (renewed) keep({{current->lease, sent}});
     if (renewed || renewed.error().kind != ErrorKind::kNotFound) return renewed;
+    const std::lock_guard lock(mutex_);
     registration_.reset();
   }
+  keep({});
+  const Deadline sent = std::chrono::steady_clock::now();
   const LeaseId lease = TRY(store_.GrantLease(options_.lease));
+  keep({{lease, sent}});
   // The condition keeps an attempt that we gave up on from landing on top of a later one.
   const std::string key = RegistrationKey(options_.self);
   const std::string nonce = NewNonce(lease);

@@ -79,7 +79,7 @@ class Membership {
 
  private:
   void StayRegistered(const std::stop_token& stop);
-  // An etcd that is slow to answer a renewal has had it all the same, and needs the next on time.
+  // An etcd that is slow to answer has had each request all the same, and needs the next renewal on time.
   void RenewWhileAnswerIsLate(const std::stop_token& stop);
   Result<> RegisterOrRenew();
   bool IsRegistrationDamaged(const Registration& current);
@@ -104,7 +104,9 @@ class Membership {
   LiveNodes live_;
   std::optional<Registration> registration_;
   std::chrono::steady_clock::time_point renewed_until_;
-  std::optional<std::chrono::steady_clock::time_point> renewing_since_;
+  // The lease that it holds, or is about to register under; and when a request was sent that is known to have begun its
+  // time afresh.
+  std::optional<std::pair<LeaseId, std::chrono::steady_clock::time_point>> kept_;
   bool suspended_ = false;
   bool registration_is_outdated_ = false;
 

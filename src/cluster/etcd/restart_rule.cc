@@ -14,11 +14,13 @@ bool HaveAllReported(std::size_t self, std::span<const LogReport> reports) {
 
 bool HaveAllButOneFenced(std::size_t self, std::span<const LogReport> reports) {
   const LogReport& own = reports[self];
+  // One that has no log does not run. It is one of the two disks that may be bad.
+  const auto has_none = [&](const LogReport& report) { return report.lives == own.lives && !report.log; };
   const auto has_fenced = [&](const LogReport& report) {
-    return report.lives == own.lives && report.log && report.fence == own.fence;
+    return report.lives == own.lives && (!report.log || report.fence == own.fence);
   };
   return own.fence != 0 && reports.size() >= kSeatsToSpareOne && own.lives.size() == reports.size() &&
-         std::ranges::count(own.lives, Life::kUnknown) == 1 &&
+         std::ranges::count(own.lives, Life::kUnknown) == 1 && std::ranges::count_if(reports, has_none) <= 2 &&
          std::ranges::count_if(reports, has_fenced) + 1 == std::ssize(reports);
 }
 

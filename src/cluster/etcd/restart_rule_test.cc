@@ -112,15 +112,20 @@ TEST(RestartRule, AQuorumRunsOnceAllAreUp) {
   }
 }
 
-// Seven members, of which the first is not heard, but may be running. Two others may have old disks.
+// Seven members, of which the first is not heard, but may be running. Two others may have old or empty disks.
 void ForEachModelOfSeven(const std::function<void(const Model&)>& check, Model model = {}) {
   const auto lags = [](const ModelMember& one) { return one.accepted < kCommit; };
-  if (std::ranges::count(model, Fate::kOld, &ModelMember::fate) > 2 || std::ranges::count_if(model, lags) > 3) return;
+  const auto is_bad = [](const ModelMember& one) { return one.fate == Fate::kOld || one.fate == Fate::kEmpty; };
+  if (std::ranges::count_if(model, is_bad) > 2 || std::ranges::count_if(model, lags) > 3) return;
   if (model.size() == kSeatsToSpareOne) return check(model);
   model.emplace_back();
   for (const std::uint64_t accepted : {0, 1, 2, 3}) {
-    for (const Fate fate : model.size() == 1 ? std::vector{Fate::kDown} : std::vector{Fate::kRestarted, Fate::kOld}) {
-      if (fate == Fate::kOld && accepted != kCommit) continue;
+    for (const Fate fate :
+         model.size() == 1 ? std::vector{Fate::kDown} : std::vector{Fate::kRestarted, Fate::kOld, Fate::kEmpty}) {
+      // Only the last lags further, which keeps the count of models down.
+      if ((fate != Fate::kRestarted && fate != Fate::kDown && accepted != kCommit) ||
+          (accepted == 0 && model.size() < kSeatsToSpareOne))
+        continue;
       model.back() = {accepted, fate};
       ForEachModelOfSeven(check, model);
     }

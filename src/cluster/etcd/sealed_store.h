@@ -17,6 +17,7 @@ class SealedStore final : public KeyValueStore {
   Result<Outcome> Commit(const Transaction& transaction) override;
   Result<LeaseId> GrantLease(std::chrono::seconds time_to_live) override { return store_.GrantLease(time_to_live); }
   Result<> RenewLease(LeaseId lease) override { return store_.RenewLease(lease); }
+  void PostRenewal(LeaseId lease) override { store_.PostRenewal(lease); }
   std::unique_ptr<Watch> WatchPrefix(std::string prefix, std::function<void(const Changes&)> handler) override;
   Result<Correction> Correct(const std::string& key, Strays strays) override;
 

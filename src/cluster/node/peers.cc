@@ -13,7 +13,7 @@ bool IsOneOf(const PeerRequest& request) {
   return (std::holds_alternative<Requests>(request) || ...);
 }
 
-// All that running a task calls for. A pool's key lies on hosts that come and go, so it can remove and replace nothing.
+// All that running a task calls for. A pool's key lies on hosts that come and go, so it can remove no copy or log.
 bool MayTransientAsk(const PeerRequest& request) {
   return IsOneOf<Ping, GetBlobs, OfferFiles, OfferBlobs, PutBlobs, MeasureRoom, PlacePack, KeepPacks, NotePack,
                  ReadChain, AppendChain, SampleWorld, DoubtLead>(request);

@@ -1,4 +1,6 @@
 // Scenarios on whole nodes: a power cut after which one host stays down. See journal/one-absent-host.md.
+#include <spdlog/spdlog.h>
+
 #include "cluster/node/testing/scenario.h"
 
 namespace tine::simulation {
@@ -30,9 +32,13 @@ void AwaitSevenVoters(SimulatedCluster& cluster, Scenario& scenario) {
 
 // The hosts go one by one within a moment, so their logs differ, and come back one by one.
 void CutPower(SimulatedCluster& cluster, NodeId absent, const std::set<NodeId>& old = {}) {
+  std::ptrdiff_t members_left = std::ranges::count_if(Members(cluster), [&](NodeId node) { return cluster.up(node); });
+  const std::vector<NodeId> members = Members(cluster);
   for (const NodeId node : Shuffled(cluster, cluster.config().AllNodes())) {
     if (!cluster.up(node)) continue;
-    if (Votes(cluster, node) && cluster.dice().OneIn(3)) cluster.etcd().AppendUncommitted(node);
+    // The last leader has often written more than any other.
+    const bool is_last = std::ranges::count(members, node) > 0 && --members_left == 0;
+    if (is_last && cluster.etcd().IsRunning(node) && cluster.dice().OneIn(2)) cluster.etcd().AppendUncommitted(node);
     node == absent ? cluster.Destroy(node) : cluster.Crash(node, 2s + cluster.dice().Below(3'000'000us));
     old.contains(node) ? cluster.disk(node).RollBack() : cluster.disk(node).LoseUnsyncedWrites();
     cluster.RunFor(cluster.dice().Below(Duration(1s) / cluster.node_count()));
@@ -99,7 +105,6 @@ TEST(PowerCut, OneSoundLogOutweighsTwoOldOnesAndThreeThatLag) {
     if (cluster.now() > they_return - 2s) return cluster.Breach("the scenario is too slow");
     CutPower(cluster, members[2], {members[0], members[1]});
     cluster.threads().Start(cluster.client_host(), [&] { client.KeepAsking(200ms); });
-    // If a member's stamp rose after its copy, the sound one has seen that it is old. Then it may take the absent one.
     cluster.RunFor(60s);
     if (cluster.has_forgotten()) cluster.Breach("etcd has forgotten something");
     scenario.SaveRun();

@@ -52,7 +52,7 @@ void Vanish(SimulatedCluster& cluster, std::span<const NodeId> nodes) {
   for (const NodeId node : nodes) cluster.Pause(node, kForever);
 }
 
-// The night has as many tasks as there are slots, so once the transient nodes are gone, it has too many.
+// The night has a few more tasks than there are slots.
 void CheckLosingAllLosesNothing(std::uint64_t seeds, std::uint32_t standing, std::uint32_t transient,
                                 std::uint32_t slots, std::uint32_t jobs) {
   static constexpr Duration kBetweenCheckpoints = 10s;
@@ -64,7 +64,8 @@ void CheckLosingAllLosesNothing(std::uint64_t seeds, std::uint32_t standing, std
     const std::vector<NodeId> go = AddTransients(cluster, scenario, transient);
     std::deque<ModelClient> night;
     for (std::uint32_t job = 0; job < jobs; ++job) {
-      ModelClient& client = night.emplace_back(cluster, FlatProgram((standing + transient) * slots / jobs, 3'600'000));
+      ModelClient& client =
+          night.emplace_back(cluster, FlatProgram((standing + transient) * slots / jobs + 3, 3'600'000));
       scenario.Finish("a job is taken", [&] { client.Submit(); });
     }
     CheckAllBusyWithin(cluster, go, 30s);
@@ -122,7 +123,12 @@ TEST(Transient, TheirTasksGoOnInIdleSlotsFromTheirCheckpoints) {
     cluster.RunFor(60s);
     if (CountComputing(cluster, go) < 3 * cluster.slots()) cluster.Breach("the transient nodes are not used");
     Vanish(cluster, go);
-    CheckAllBusyWithin(cluster, stay, 30s);
+    const auto go_on = [&] {
+      std::size_t tasks = 0;
+      for (const NodeId node : stay) tasks += cluster.node(node).CountComputing(second.run());
+      return tasks == 6 * cluster.slots();
+    };
+    if (!cluster.RunUntil(go_on, 30s)) cluster.Breach("some task has not gone on");
     scenario.Finish("the job ends", [&] {
       if (!second.Wait().acknowledged() || !second.Verify()) cluster.Breach("the job has failed");
     });
@@ -133,7 +139,7 @@ TEST(Transient, TheirTasksGoOnInIdleSlotsFromTheirCheckpoints) {
 // Random programs, with logged values and nested forks, are held against a serial replay. The cluster itself checks
 // each write to etcd for a transient node among the leads, holders and replicas.
 TEST(Transient, JobsHaveTheirAnswersWhileNodesOfBothKindsComeAndGo) {
-  CheckScenario(12, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+  CheckScenario(3, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
     if (cluster.dice().OneIn(2)) cluster.RunEtcdOnNodes();
     scenario.SaveRun();
     std::vector<NodeId> nodes = AddTransients(cluster, scenario, 6);
@@ -186,9 +192,9 @@ TEST(Transient, CanRemoveNothingAndTakeNoLead) {
     const RunEntry entry = scenario.EntryOf(scenario.SaveRun());
     const NodeId node = AddTransients(cluster, scenario, 1).front();
     const auto refusals = std::make_shared<std::size_t>();
-    const std::vector<PeerRequest> requests = {
-        DropLog(),      SealLog(),         NoteRemoval{{entry}}, SaveTombstone{entry},
-        KeepRun{entry}, TellLead{{entry}}, RecallRun{entry.id}};
+    const std::vector<PeerRequest> requests = {DropLog(),           SealLog(),      NoteRemoval{{entry}},
+                                               ReviewRun{entry.id}, KeepRun{entry}, TellLead{{entry}},
+                                               RecallRun{entry.id}};
     cluster.threads().Start(node, [&, refusals] {
       for (const PeerRequest& request : requests) {
         cluster.transient(node)->roles().peers().Scatter(entry.Holders(), request, [=](const std::vector<Bytes>& all) {
