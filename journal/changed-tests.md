@@ -838,10 +838,11 @@ The reader did not write dcfcb3c2, and compared `test_room_for_a_local_answer.py
 | `test_an_answer_that_fits_the_disk_is_given[append]` is now expected to fail | **Weaker.** It passed, and such a run is now aborted: a step back that [H462](bugs/H462-an-answer-has-no-room-beside-its-saved-tasks.md) and the changelog admit. Its input and demand are the same. The mark also covered a crash, or an abort for any other reason; it has since been narrowed to a full disk |
 | The test of a signal at the freeing became `test_saved_children_never_give_their_room_to_the_answer` | **Weaker, though its moment is gone.** It demands the same 10 MiB, but sends no signal, and the old code would pass it by giving the answer. So nothing would notice if the freeing came back, as L462's page says. It does show that an abort for a full disk keeps saved children |
 
-## Release 0.7.0: three changes that have had no second reader
+## Release 0.7.0: changes that have had no second reader
 
 | Change | Why |
 |---|---|
 | `test_the_maker_of_a_file_that_was_appended_to_replays` expects 2 from the appender's replay, with its step matched | What it appended is not compared, and an incomplete answer now exits with 2 |
 | The first run of `test_a_rerun_is_aborted_if_it_needs_a_timeout_that_its_log_lacks` has no `timeout` | Every test that has one now logs its end, so its log would lack nothing. A rerun from such a log is never timed out, as was already so for a test of over 8,192 ticks |
 | The two tests of aborts in 7cd102ed wait for another sign | See that commit |
+| `Racks.NoneHasMostOfEtcdIfThereAreThree` expects seven seats of twelve and of fifteen nodes, and keeps its two old answers for eleven | Such clusters now have [seven members](one-absent-host.md) |

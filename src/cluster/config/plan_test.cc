@@ -193,8 +193,10 @@ std::string RacksOfSeats(const ClusterConfig& cluster) {
 }
 
 TEST(Racks, NoneHasMostOfEtcdIfThereAreThree) {
-  EXPECT_EQ(RacksOfSeats(PlanInRacks("aaaaabbbbbccccc")), "aabbc");
-  EXPECT_EQ(RacksOfSeats(PlanInRacks("aabbccddeeff")), "abcde");
+  EXPECT_EQ(RacksOfSeats(PlanInRacks("aaaaabbbbbccccc")), "aaabbcc");
+  EXPECT_EQ(RacksOfSeats(PlanInRacks("aabbccddeeff")), "aabcdef");
+  EXPECT_EQ(RacksOfSeats(PlanInRacks("aaaabbbbccc")), "aabbc");
+  EXPECT_EQ(RacksOfSeats(PlanInRacks("aabbccddeef")), "abcde");
 }
 
 TEST(Racks, SeatsMoveToNewOnesOneAtATimeAndOnlyWhileEveryMemberIsReady) {
