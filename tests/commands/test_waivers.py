@@ -32,15 +32,17 @@ def expected_verdict(name, lines, exit_code, waivers, excuse):
 @pytest.mark.parametrize("seed", range(8))
 def test_generated_lists_agree_with_a_plain_model(seed, tine, compile_program, tmp_path):
     draw = random.Random(seed)
+    excuses = ["", "", *WORDS[:4]]
     plans = {
-        f"{draw.choice('abc')}{number}": (draw.choices(LINES, k=draw.randrange(4)), draw.choice([0, 0, 3]), draw.choice(["", "", *WORDS[:4]]))
+        f"{draw.choice('abc')}{number}": (draw.choices(LINES, k=draw.randrange(4)), draw.choice([0, 0, 3]), draw.choice(excuses))
         for number in range(120)
     }
     waivers = [{"test": draw.choice(["a*", "b*", "*", "[bc]*"]), "error": draw.choice(WORDS), "reason": f"R{i}"} for i in range(seed + 1)]
     expected = {name: expected_verdict(name, lines, code, waivers, excuse) for name, (lines, code, excuse) in plans.items()}
     assert "waived" in expected.values()
     tests = {
-        name: {"args": [*(f"say={line}" for line in lines), f"exit={code}"], "excuse": excuse} for name, (lines, code, excuse) in plans.items()
+        name: {"args": [*(f"say={line}" for line in lines), f"exit={code}"], "excuse": excuse}
+        for name, (lines, code, excuse) in plans.items()
     }
     listed = write_list(tmp_path, tests, waivers, fail="MISMATCH")
     ran = tine.run("--tests", listed, compile_program(SUBJECT))

@@ -27,7 +27,9 @@ struct PassRate {
   }
   // Rounded down, so that 100% means all.
   std::string Text() const {
-    return ended == 0 ? "" : fmt::format("{:g}%", static_cast<double>(1000 * passed / ended) / 10);
+    if (ended == 0) return "";
+    const std::size_t per_mille = 1000 * passed / ended;
+    return fmt::format("{:g}%", static_cast<double>(per_mille) / 10);
   }
   Json ToJson() const { return ended == 0 ? Json() : Json(static_cast<double>(passed) / static_cast<double>(ended)); }
 };
