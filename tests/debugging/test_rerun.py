@@ -70,7 +70,8 @@ def test_on_a_cluster_a_rerun_reaches_and_shows_only_what_its_user_may_read(star
     again = json.loads(bob("rerun", run, "--task", "random-13", "--json").stdout)["run"]
     assert again in [each["run"] for each in runs_of(alice)] and runs_of(carol) == []
     own = run_bench(carol, tmp_path / "carols").result["run"]
-    for words in (["rerun", run], ["rerun", own, "--program-of", run], ["rerun", own, "--inputs-of", run], ["export", run, tmp_path / "x"], ["why", run]):
+    mixed = [["rerun", own, flag, run] for flag in ("--program-of", "--inputs-of")]
+    for words in (["rerun", run], *mixed, ["export", run, tmp_path / "x"], ["why", run]):
         refused = carol(*words, "--task", "random-13")
         assert refused.code == 2 and run in refused.stderr, refused
     bob.check("export", run, "--task", "random-13", tmp_path / "one.tine")
@@ -81,7 +82,8 @@ def test_on_a_cluster_a_rerun_reaches_and_shows_only_what_its_user_may_read(star
 @pytest.mark.parametrize("seed", range(6))
 def test_a_new_plusarg_is_the_first_match_and_the_last_and_no_argument_is_lost(tine, tmp_path, seed):
     draw = random.Random(seed)
-    line, top, own, new = ([f"+{name}={draw.randrange(4)}" for name in draw.sample("abcd", draw.randrange(4))] + [f"word{i}"] for i in range(4))
+    plusargs = [[f"+{name}={draw.randrange(4)}" for name in draw.sample("abcd", draw.randrange(4))] for _ in range(4)]
+    line, top, own, new = ([*some, f"word{i}"] for i, some in enumerate(plusargs))
     ran = run_and_forget(tine, tmp_path / "job", {"t": own}, "--", *line, build=build_of(GOOD), args=top)
     before = shown(ran.files["t/stdout.log"].decode())["args"][1:-1].split("][")
     after = shown(tine.check("rerun", ran.result["run"], "--task", "t", "--", *new))["args"][1:-1].split("][")
@@ -110,7 +112,8 @@ def test_a_command_runs_again_with_other_images_also_after_an_export(tine, tmp_p
 
 
 def test_a_run_with_no_list_runs_again_whole_with_its_stdin(tine, compile_program):
-    program = compile_program('#include <iostream>\nint main(int n, char** a) { std::string s; std::cin >> s; std::cout << s << a[n - 1]; }')
+    program = compile_program("""#include <iostream>
+    int main(int count, char** words) { std::string typed; std::cin >> typed; std::cout << typed << words[count - 1]; }""")
     run = tine.run(program, "--", "-one", stdin="typed").result["run"]
     assert tine.check("rerun", run) == "typed-one" and tine.check("rerun", run, "--", "-two") == "typed-two"
     assert json.loads(tine.check("rerun", run, "--json"))["status"] == "ok"
@@ -146,11 +149,16 @@ def test_a_test_after_a_shared_boot_is_exported_and_rerun_as_it_was(tine, tmp_pa
 def test_an_unknown_run_or_test_is_named(tine, tmp_path):
     run = run_bench(tine, tmp_path / "job").result["run"]
     for verb in ["rerun"], ["why"], ["export", tmp_path / "x"]:
-        for word, words in ("abc123", ["abc123", *verb[1:], "--task", "first"]), ("frist", [run, *verb[1:], "--task", "frist"]), ("0.9", [run, *verb[1:], "--task", "0.9"]):
-            refused = tine(verb[0], *words)
+        for word, whose, test in ("abc123", "abc123", "first"), ("frist", run, "frist"), ("0.9", run, "0.9"):
+            refused = tine(verb[0], whose, *verb[1:], "--task", test)
             assert refused.code == 2 and word in refused.stderr, refused
-    for words, said in (["rerun", run], "--task"), (["why", run], "--task"), (["rerun", run, "--task", "first", "--program-of", "abc123"], "abc123"), (
-            ["why", run, "--task", "first"], "has not failed"), (["why", "--night", "never"], "never"):
+    for words, said in (
+        (["rerun", run], "--task"),
+        (["why", run], "--task"),
+        (["rerun", run, "--task", "first", "--program-of", "abc123"], "abc123"),
+        (["why", run, "--task", "first"], "has not failed"),
+        (["why", "--night", "never"], "never"),
+    ):
         refused = tine(*words)
         assert refused.code == 2 and said in refused.stderr, refused
     assert len(runs_of(tine)) == 1 and not (tmp_path / "x").exists()

@@ -110,16 +110,18 @@ def test_generated_histories_of_a_command(tine, tmp_path, seed):
     first = min(i for i in range(bad, count) if i not in broken)
     was_missed = any(i >= bad for i in lucky - broken)
     assert answer["cause"] == ("inputs" if is_in_stimulus else "old_bug" if was_missed else "program"), answer
-    assert (answer["last_good"], answer["suspects"]) == (runs[good], runs[good + 1 : first + 1]), answer
+    assert (answer["last_good"], answer["suspects"]) == (runs[good], runs[good + 1:first + 1]), answer
     assert answer["first_bad"] == (runs[bad] if first == good + 1 else None)
     files = ["stimulus"] if is_in_stimulus else ["dut.sh"] + ["notes"] * (good // 3 != first // 3)
-    assert [each for each in answer["changes"] if "tests.toml" not in each and "folder" not in each] == [f"the file {name}" for name in files]
+    changes = [each for each in answer["changes"] if "tests.toml" not in each and "folder" not in each]
+    assert changes == [f"the file {name}" for name in files]
 
 
 def test_an_interrupted_why_leaves_no_trial(tine, tmp_path, compile_program):
     source = "int main(int count, char**) { for (volatile int turn = HANGS && count > 1; turn;) {} return !HANGS; }"
     for hangs, arguments in (1, []), (0, ["more"]):
-        run = tine.run("--tests", write_list(tmp_path, {"t": arguments}), "--name", "job", compile_program(source, f"-DHANGS={hangs}")).result["run"]
+        program = compile_program(source, f"-DHANGS={hangs}")
+        run = tine.run("--tests", write_list(tmp_path, {"t": arguments}), "--name", "job", program).result["run"]
     asking = tine.start("why", run, "--task", "t")
     wait_until(lambda: any(each["name"] == f"trial for {run}" for each in runs_of(tine)), "a trial has begun")
     asking.process.send_signal(signal.SIGINT)

@@ -81,7 +81,8 @@ def test_why_names_the_build_and_the_signal_and_puts_drivers_first(tine, tmp_pat
     signals = {each["name"]: each for each in answer["signals"]}
     order = [name.removeprefix("tb.dut.") for name in signals if name.removeprefix("tb.dut.") in design.names]
     drivers = design.driven_at_once()
-    assert next(iter(signals)) == (f"tb.dut.to_{design.bug}.b" if design.kinds[design.bug] == "instance" else f"tb.dut.{design.bug}"), answer
+    first = f"to_{design.bug}.b" if design.kinds[design.bug] == "instance" else design.bug
+    assert next(iter(signals)) == f"tb.dut.{first}", answer
     assert all(name in drivers and not drivers[name] & set(order[i:]) for i, name in enumerate(order)), (drivers, order)
     assert list(signals)[-1] == "tb.got"
     line = texts[bad].splitlines().index(design.statement(design.bug, True)) + 1
