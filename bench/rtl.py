@@ -3,12 +3,16 @@
 Each bench is built from one output of Verilator by each compiler. It then runs natively, alone under each Tine, and from a
 list, all at once on one processor, so that the same noise meets them all. That charges Tine for its timers several times
 over, so on a quiet machine use --in-turn. A run's cost is the processor time of all its processes, start-up included.
+
+With --skipping, it is also built to skip idle logic, and times are given over those of Verilator's default build: g++ -Os.
 """
 
 import argparse
 import dataclasses
 import json
 import os
+import re
+import resource
 import shlex
 import shutil
 import statistics
@@ -29,6 +33,9 @@ class Toolchain:
     compiler: str
     tine: Path | None = None
     has_lists: bool = False
+
+
+DEFAULT = Toolchain("default", "g++")
 
 
 @dataclasses.dataclass
@@ -79,9 +86,18 @@ def build(bench: Bench, toolchain: Toolchain, folder: Path, jobs: int) -> Path:
     if toolchain.tine and not toolchain.has_lists:
         extra = f"{BENCH}/plain/for_first_release.cc -Wl,--wrap=fopen"
     # Verilator may have been configured for g++.
-    for_clang = ["AR=ar", "CFG_CXXFLAGS_COROUTINES=-std=gnu++20", "CFG_GCH_IF_CLANG=.gch", "CFG_CXXFLAGS_PCH_I=-include-pch"]
-    quietly(*make, "-C", folder, "-f", f"{name}.mk", f"LINK={toolchain.compiler} {extra}", *for_clang, *bench.make_flags)
+    for_clang = ["CFG_CXXFLAGS_COROUTINES=-std=gnu++20", "CFG_GCH_IF_CLANG=.gch", "CFG_CXXFLAGS_PCH_I=-include-pch"]
+    flags = ["CXXFLAGS=-std=gnu++20"] if toolchain == DEFAULT else [*for_clang, *bench.make_flags]
+    quietly(*make, "-C", folder, "-f", f"{name}.mk", f"LINK={toolchain.compiler} {extra}", "AR=ar", "OBJCACHE=", *flags)
     return folder / name
+
+
+def timed_build(bench: Bench, toolchain: Toolchain, folder: Path, jobs: int) -> Path:
+    before_s = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
+    program = build(bench, toolchain, folder, jobs)
+    cpu_s = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]) - before_s
+    print(f"{bench.name}, {toolchain.name}: built in {cpu_s:.0f} processor seconds", file=sys.stderr)
+    return program
 
 
 class Run:
@@ -111,7 +127,8 @@ class Run:
         _, status, usage = os.wait4(self._process.pid, 0)
         if status != 0:
             sys.exit(f"{self._process.args!r} failed:\n{(self._folder / 'errors').read_text()}")
-        text = self._text.read_bytes()
+        # Later Verilators end by saying how long they took.
+        text = re.sub(rb"(?m)^- Verilator: .*\n", b"", self._text.read_bytes())
         shutil.rmtree(self._folder)
         return usage.ru_utime + usage.ru_stime, text
 
@@ -144,10 +161,14 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="for building")
     parser.add_argument("--in-turn", action="store_true")
+    parser.add_argument("--skipping", action="store_true")
     options = parser.parse_args()
 
     earlier = [tine_in("earlier", options.against)] if options.against else []
     toolchains = [Toolchain("native", PLAIN), *earlier, tine_in("now", options.build)]
+    if options.skipping:
+        now = toolchains[-1]
+        toolchains = [DEFAULT, *earlier, now, dataclasses.replace(now, name="skipping", compiler=f"{now.compiler} -ftine-skip")]
     medians: dict[str, list[float]] = defaultdict(list)
     print("| Bench | Native, s | Run | Times native: median (range) |\n|---|---|---|---|")
     with tempfile.TemporaryDirectory() as scratch:
@@ -156,15 +177,15 @@ def main() -> None:
         for bench in own_benches(folder, options.scale) + others:
             if options.only and bench.name not in options.only:
                 continue
-            programs = {one: build(bench, one, folder / f"{bench.name}-{one.name}", options.jobs) for one in toolchains}
+            programs = {one: timed_build(bench, one, folder / f"{bench.name}-{one.name}", options.jobs) for one in toolchains}
             seconds = measure(bench, programs, folder, options.repeats, options.in_turn)
-            native = seconds.pop("native, alone")
+            native = seconds.pop(f"{toolchains[0].name}, alone")
             for way, times in seconds.items():
                 ratios = [time / plain for time, plain in zip(times, native)]
                 medians[way].append(statistics.median(ratios))
                 summary = f"{medians[way][-1]:.3f} ({min(ratios):.3f} to {max(ratios):.3f})"
                 print(f"| {bench.name} | {statistics.median(native):.1f} | {way} | {summary} |", flush=True)
-    print("\nThe target is a geometric mean of 1.05, and none over 1.10.")
+    print("\nThe target is a geometric mean of", "0.40 with skipping." if options.skipping else "1.05, and none over 1.10.")
     for way, ratios in medians.items():
         print(f"{way}: geometric mean {statistics.geometric_mean(ratios):.3f} of {len(ratios)}, worst {max(ratios):.3f}")
 

@@ -14,6 +14,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Marks](marks.md)
 - [No marks where nothing is kept](two-bodies.md)
 - [Ticks](ticks.md)
+- [Skipping idle logic](skipping.md)
 - [Signals and limits between whole operations](whole-operations.md)
 - [When a tool's reply may be believed](last-words-of-tools.md)
 - [Wild addresses above the task's memory](wild-addresses.md)

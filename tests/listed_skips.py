@@ -14,6 +14,8 @@ LISTED = {
     "test_diff_drops_nothing.py": "this Verilator cannot build that; set VERILATOR to a current one",
     "test_simulated_time.py": "SYSTEMC_LIBDIR has no libsystemc.a: see docs/building.md",
     "test_newest_verilator.py": "`make test-packages` needs micromamba to install the newest Verilator",
+    "test_random_chips.py": "`make test-packages` needs micromamba to install the newest Verilator",
+    "test_as_ordinary.py": "`make test-packages` needs micromamba to install the newest Verilator",
     "test_flows.py": "`make test-packages` needs micromamba to install cocotb",
     "test_wild_addresses.py": "the doorbell holds the number of a core",
 }

@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "abi/skipping.h"
 #include "execute/program/instruction.h"
 #include "execute/task/tool_calls.h"
 
@@ -369,6 +370,11 @@ void Attempt::SetThreadPointer(Address address) {
 }
 
 Result<> Attempt::Exit(const abi::Exit& exit) {
+  if (exit.failed == abi::skip::kWrongSkip && rules_version() >= 15) {
+    return Fail(
+        ErrorKind::kAbort, "task {} skipped logic that was not idle, in {}; build with -fno-tine-skip, and report this",
+        id_.ToString(), TRY(guest_.ReadText({exit.reason.address, std::min(exit.reason.size, kMostReasonBytes)})));
+  }
   // After a crash or a timeout, the runtime gives a reason only if the task had failed before.
   const bool had_failed = rules_version() >= 14 && exit.failed != 0 && exit.reason.size != 0;
   if (result_.outcome == Outcome::kFailed && !had_failed) {

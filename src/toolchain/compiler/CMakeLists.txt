@@ -1,6 +1,6 @@
 set(SUPPORT_DIR ${PROJECT_BINARY_DIR}/lib/tine)
 
-tine_library(compiler SOURCES clang_command.cc link_command.cc namesakes.cc old_constructors.cc response_files.cc shared_libraries.cc toolchain.cc
+tine_library(compiler SOURCES clang_command.cc link_command.cc namesakes.cc old_constructors.cc response_files.cc shared_libraries.cc skip_flags.cc toolchain.cc
              LINKS tine_base ${LLVM_DIR}/lib/libLLVMSupport.a ${LLVM_DIR}/lib/libLLVMDemangle.a)
 target_include_directories(tine_compiler SYSTEM PUBLIC ${LLVM_DIR}/include)
 target_compile_definitions(tine_compiler PRIVATE TINE_LLVM_DIR="${LLVM_DIR}")
@@ -12,8 +12,10 @@ target_sources(tine_pass PRIVATE pass/mark_checks.cc pass/narrow_loads.cc pass/n
 target_include_directories(tine_pass PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_sources(tine_pass PRIVATE pass/fewer_spills.cc pass/model_functions.cc pass/signal_accesses.cc pass/debug_notes.cc pass/idle_plusargs.cc)
 target_sources(tine_pass PRIVATE pass/arguments.cc pass/counted_errors.cc pass/waveform_calls.cc pass/reseeding.cc pass/simulated_time.cc pass/time_stamp.cc)
+target_sources(tine_pass PRIVATE skip/activity.cc skip/cells.cc skip/dispatch.cc skip/effects.cc skip/exposure.cc skip/grouping.cc skip/handles.cc
+               skip/helpers.cc skip/modules.cc skip/outline.cc skip/plan.cc skip/segments.cc skip/settings.cc skip/skip_idle_logic.cc skip/statements.cc)
 target_include_directories(tine_pass SYSTEM PRIVATE ${LLVM_DIR}/include)
-target_compile_options(tine_pass PRIVATE -Wall -Wextra -Werror)
+target_compile_options(tine_pass PRIVATE -Wall -Wextra -Werror -Wno-missing-field-initializers)
 set_target_properties(tine_pass PROPERTIES PREFIX "" OUTPUT_NAME pass LIBRARY_OUTPUT_DIRECTORY ${SUPPORT_DIR}
                       CXX_STANDARD 20)
 
@@ -37,7 +39,7 @@ set_target_properties(tine-cxx PROPERTIES OUTPUT_NAME tine-c++ RUNTIME_OUTPUT_DI
 add_dependencies(tine-cxx tine_pass tine-ld)
 add_custom_command(TARGET tine-cxx POST_BUILD COMMAND ln -sf tine-c++ ${PROJECT_BINARY_DIR}/bin/tine-cc)
 
-tine_test(compiler SOURCES clang_command_test.cc link_command_test.cc)
+tine_test(compiler SOURCES clang_command_test.cc link_command_test.cc skip/grouping.cc skip/grouping_test.cc)
 
 add_library(tine_test_bed STATIC pass/test_bed.cc)
 target_include_directories(tine_test_bed PRIVATE ${PROJECT_SOURCE_DIR}/src)

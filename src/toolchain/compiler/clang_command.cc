@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <string_view>
 
+#include "toolchain/compiler/skip_flags.h"
+
 namespace tine {
 namespace {
 
@@ -137,8 +139,10 @@ Result<ClangCommand> MakeClangCommand(const Toolchain& toolchain, const Argument
   ClangCommand command{.arguments = {Toolchain::Clang()}};
   Arguments kept;
   bool marks = true;
+  SkipFlags skipping;
   for (auto it = given.begin(); it != given.end(); ++it) {
     TRY(CheckAllowed(*it));
+    if (TRY(skipping.Take(*it))) continue;
     if (it->starts_with("-mavx512") || it->starts_with("-mavx10") || it->starts_with("-mamx")) {
       command.warnings.push_back(*it + " goes beyond x86-64-v3: a task that reaches such an instruction fails");
     }
@@ -162,6 +166,7 @@ Result<ClangCommand> MakeClangCommand(const Toolchain& toolchain, const Argument
   // Clang looks there anyway. Named, it would come before the C++ library's headers, and break their #include_next.
   if (toolchain.include_dir() != "/usr/include") AddQuietly(command.arguments, {"-isystem", toolchain.include_dir()});
   AddQuietly(command.arguments, Requirements(toolchain, marks));
+  if (const Arguments flags = skipping.ForClang(kept); !flags.empty()) AddQuietly(command.arguments, flags);
   command.arguments.insert(command.arguments.end(), kept.begin(), kept.end());
   return command;
 }

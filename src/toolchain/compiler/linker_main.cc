@@ -9,7 +9,9 @@
 #include <array>
 #include <cstdio>
 #include <fstream>
+#include <set>
 
+#include "abi/skipping.h"
 #include "abi/user_folder.h"
 #include "base/fd.h"
 #include "base/scratch_folder.h"
@@ -80,6 +82,25 @@ Arguments WithSameShuffle(const Arguments& given) {
   return result;
 }
 
+// Code that the pass has not read may write any signal of a model that skips idle logic, so the runtime must be told.
+std::string ScriptForUnseenCode(std::span<const LinkedSection> sections, const Toolchain& toolchain) {
+  if (std::ranges::count(sections, abi::skip::kLastInstanceSection, &LinkedSection::name) == 0) return "";
+  std::set<std::string_view> seen;
+  for (const LinkedSection& section : sections) {
+    if (section.name == abi::skip::kExposedSection) seen.insert(section.file);
+  }
+  for (const LinkedSection& section : sections) {
+    if (!section.name.starts_with(".text") || section.range.empty() || !seen.insert(section.file).second) continue;
+    if (!TrustedRanges({&section, 1}, toolchain.SupportFile(""), {}).empty()) continue;
+    fmt::print(stderr,
+               "tine-ld: note: this tine-c++ did not compile {}, so the model will compare all its signals, and "
+               "gain less from skipping idle logic\n",
+               ShortNameOf(section));
+    return fmt::format("{} = 1;\n", abi::skip::kUnseenCodeSymbol);
+  }
+  return "";
+}
+
 Result<int> Link(std::span<const char* const> arguments) {
   const Toolchain toolchain = Toolchain::AroundThisExecutable(2);
   Arguments given, trusted;
@@ -121,7 +142,8 @@ Result<int> Link(std::span<const char* const> arguments) {
   const std::string aside = "--dependency-file=" + (scratch.path() / "dependencies").string();
   const Result<Bytes> layout = Inspect(*command.program, [&](const ElfFile& program) -> Result<Bytes> {
     const auto traps = FindTrapsAtLink(program, sections, TrustedRanges(sections, toolchain.SupportFile(""), trusted));
-    if (!(std::ofstream(script) << TRY(ScriptForTraps(TRY(traps))) << std::flush)) return FailWithErrno(script);
+    const std::string text = TRY(ScriptForTraps(TRY(traps))) + ScriptForUnseenCode(sections, toolchain);
+    if (!(std::ofstream(script) << text << std::flush)) return FailWithErrno(script);
     return LayoutOf(program);
   });
   unlink(command.program->c_str());  // It would pass for up to date, should the next link fail.

@@ -30,6 +30,9 @@ SECTIONS {
     __tine_models_begin = .;  /* See abi/simulator.h. */
     *(.tine.models)
     __tine_models_end = .;
+    __tine_exposed_begin = .;  /* See abi/skipping.h. */
+    KEEP(*(.tine.exposed))
+    __tine_exposed_end = .;
   }
   /* Nothing is relocated at run time, so these are constant. Only libc writes to its own, while it starts. */
   .data.rel.ro : { *(EXCLUDE_FILE(@libc@:*) .data.rel.ro .data.rel.ro.*) }
@@ -101,6 +104,7 @@ SECTIONS {
   .tine.private.bss : {
     */lib/tine/libtine_guest.a:*(.bss .bss.* COMMON)
     */lib/tine/libtine_support.a:*(.bss .bss.* COMMON)
+    *(.bss.tine.skip)
 @private_bss@    /* Two function-local statics, and their guards, which <regex> and <atomic> put in the program's own files. */
     *(.bss._ZZNKSt8__detail11_AnyMatcher* .bss._ZGVZNKSt8__detail11_AnyMatcher*)
     *(.bss._ZZNSt8__detail18__waiter_pool_base* .bss._ZGVZNSt8__detail18__waiter_pool_base*)

@@ -22,6 +22,7 @@
 #include "toolchain/guest/locales.h"
 #include "toolchain/guest/numbers.h"
 #include "toolchain/guest/options.h"
+#include "toolchain/guest/skip/skipping.h"
 #include "toolchain/guest/stream_indices.h"
 #include "toolchain/guest/task.h"
 #include "toolchain/guest/tests.h"
@@ -159,6 +160,7 @@ PrivateVector<char> CallJoin(abi::Join join) {
   SendFrees();
   ForgetStoredFiles();
   const std::uint64_t size_bytes = CallNode(Call::kJoin, join);
+  WakeAllLogic();
   if (size_bytes > room.size()) return TakeAnswer(size_bytes);
   return PrivateVector<char>(room.begin(), room.begin() + size_bytes);
 }

@@ -7,6 +7,7 @@
 #include "toolchain/guest/gate.h"
 #include "toolchain/guest/linux/protections.h"
 #include "toolchain/guest/numbers.h"
+#include "toolchain/guest/skip/skipping.h"
 #include "toolchain/guest/tests.h"
 
 constinit std::uint64_t __tine_work_left = tine::guest::WorkWithin(tine::guest::kNoTickCap);
@@ -76,6 +77,7 @@ void BecomeChild(const Fork& origin, std::uint64_t index) {
           .heap = Heap(heap_host, origin.loan.SliceOf(index), borrowed, origin.heap_budget_bytes)};
   task.common_cursor.random = task.identity;
   UpdateMarkedPlaces();
+  WakeAllLogic();
 }
 
 std::uint32_t DepthInRun() { return task.depth + (IsWithinTest() ? 1 : 0); }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "abi/skipping.h"
 #include "base/error_code.h"
 #include "execute/task/outbox.h"
 #include "tools/debug/altered_host.h"
@@ -108,6 +109,12 @@ std::chrono::nanoseconds Debuggee::checkpoint_cost() const {
 
 Result<bool> Debuggee::Write(abi::Address address, ByteView bytes) try {
   TRY(subject_->memory.Write(address, bytes));
+  // That may have been a signal which sleeping logic uses.
+  const auto& symbols = program_.elf().symbols;
+  const auto epoch = std::ranges::find(symbols, abi::skip::kEpochSymbol, &ElfFile::Symbol::name);
+  if (epoch == symbols.end()) return true;
+  const std::uint64_t next = TRY(subject_->memory.Read<std::uint64_t>(epoch->address)) + 1;
+  TRY(subject_->memory.Write(epoch->address, {reinterpret_cast<const std::uint8_t*>(&next), sizeof next}));
   return true;
 } catch (const TaskFault&) {
   return false;

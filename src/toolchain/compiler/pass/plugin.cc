@@ -28,11 +28,17 @@
 #include "toolchain/compiler/pass/visible_stores.h"
 #include "toolchain/compiler/pass/waveform_calls.h"
 #include "toolchain/compiler/pass/whole_variables.h"
+#include "toolchain/compiler/skip/outline.h"
+#include "toolchain/compiler/skip/skip_idle_logic.h"
 
 namespace tine {
 namespace {
 
 llvm::cl::opt<bool> with_marks("tine-marks", llvm::cl::desc("Mark every store"), llvm::cl::init(true));
+llvm::cl::opt<bool> with_skipping("tine-skip", llvm::cl::desc("Skip a model's idle logic"));
+llvm::cl::opt<std::string> skip_obstacle("tine-skip-obstacle", llvm::cl::desc("Why that is off, against the wish"));
+llvm::cl::opt<unsigned> audit_period("tine-skip-audit", llvm::cl::desc("Audit one evaluation of this many"),
+                                     llvm::cl::init(2039));
 
 // Runs before inlining, while functions still have their names.
 struct PreparePass : llvm::PassInfoMixin<PreparePass> {
@@ -63,6 +69,16 @@ struct PreparePass : llvm::PassInfoMixin<PreparePass> {
   }
 };
 
+struct SkipPass : llvm::PassInfoMixin<SkipPass> {
+  static bool isRequired() { return true; }
+
+  static llvm::PreservedAnalyses run(llvm::Module& module, llvm::ModuleAnalysisManager& analyses) {
+    SkipIdleLogic(module, analyses.getResult<llvm::FunctionAnalysisManagerModuleProxy>(module).getManager(),
+                  {.is_on = with_skipping, .obstacle = skip_obstacle, .audit_period = audit_period});
+    return llvm::PreservedAnalyses::none();
+  }
+};
+
 struct KeepWholePass : llvm::PassInfoMixin<KeepWholePass> {
   static bool isRequired() { return true; }
 
@@ -87,7 +103,7 @@ struct InstrumentPass : llvm::PassInfoMixin<InstrumentPass> {
   static llvm::PreservedAnalyses run(llvm::Module& module, llvm::ModuleAnalysisManager& analyses) {
     auto& function_analyses = analyses.getResult<llvm::FunctionAnalysisManagerModuleProxy>(module).getManager();
     for (llvm::Function& function : module) {
-      if (EvaluatedModuleOf(function) == nullptr) continue;
+      if (EvaluatedModuleOf(function) == nullptr && !skip::IsChunk(function)) continue;
       KeepSignalsInModule(function, function_analyses.getResult<llvm::AAManager>(function));
       function_analyses.invalidate(function, llvm::PreservedAnalyses::none());
     }
@@ -123,6 +139,7 @@ void AddIfOptimised(llvm::ModulePassManager& passes, llvm::OptimizationLevel lev
 extern "C" llvm::PassPluginLibraryInfo llvmGetPassPluginInfo() {
   return {LLVM_PLUGIN_API_VERSION, "tine", "1", [](llvm::PassBuilder& builder) {
             builder.registerPipelineStartEPCallback(tine::Add<tine::PreparePass>);
+            builder.registerPipelineStartEPCallback(tine::Add<tine::SkipPass>);
             builder.registerPipelineStartEPCallback(tine::AddIfOptimised<tine::KeepWholePass>);
             builder.registerOptimizerLastEPCallback(tine::AddIfOptimised<tine::HidePass>);
             builder.registerOptimizerLastEPCallback(tine::Add<tine::InstrumentPass>);

@@ -196,13 +196,12 @@ void AddNoKeyWhileLooking(llvm::Function& at) {
   }
 }
 
-// A bench's own class may have a function of that name too.
+}  // namespace
+
 bool IsModelsEvalStep(const llvm::Function& function) {
   const llvm::StringRef owner = MangledOwnerOf(function);
   return !owner.empty() && function.getParent()->getFunction(("_ZNK" + owner + "9modelNameEv").str()) != nullptr;
 }
-
-}  // namespace
 
 void ReportSimulatedTime(llvm::Module& module) {
   constexpr llvm::StringLiteral kFlag = "__tine_has_simulator";

@@ -1,0 +1,101 @@
+#include "toolchain/compiler/skip/skip_idle_logic.h"
+
+#include <llvm/IR/DebugInfo.h>
+#include <llvm/IR/InstIterator.h>
+#include <llvm/IR/Verifier.h>
+#include <llvm/Support/FileSystem.h>
+#include <llvm/Support/MemoryBuffer.h>
+#include <llvm/Support/Path.h>
+
+#include "toolchain/compiler/pass/runtime_calls.h"
+#include "toolchain/compiler/pass/simulated_time.h"
+#include "toolchain/compiler/skip/dispatch.h"
+#include "toolchain/compiler/skip/exposure.h"
+#include "toolchain/compiler/skip/handles.h"
+#include "toolchain/compiler/skip/segments.h"
+
+namespace tine {
+namespace {
+
+using namespace skip;
+
+bool HasLogic(const llvm::Function& function) { return !function.isDeclaration() && MayHoldLogic(function); }
+
+bool IsRoots(const llvm::Function& function) { return function.getName().contains("___024root___"); }
+
+void NoteAccesses(const std::vector<Segment>& segments, KnownAccesses& known) {
+  for (const Segment& segment : segments) {
+    for (const Chunk& chunk : segment.chunks) {
+      for (const Step& step : chunk) known.writers.insert(step.effects.writers.begin(), step.effects.writers.end());
+    }
+  }
+}
+
+void NoteReadArguments(llvm::Function& function, Helpers& helpers, KnownAccesses& known) {
+  for (const llvm::Instruction& instruction : llvm::instructions(function)) {
+    const auto* call = llvm::dyn_cast<llvm::CallBase>(&instruction);
+    const Helper* helper = call == nullptr ? nullptr : helpers.Find(*call);
+    if (helper == nullptr) continue;
+    for (const auto [argument, access] : llvm::zip(call->args(), helper->arguments)) {
+      if (!isModSet(access)) known.read_arguments.insert(&argument);
+    }
+  }
+}
+
+// Another model may come to lie at the same address.
+void ForgetAtDestruction(llvm::Function& function) {
+  if (function.isDeclaration() || !function.getName().ends_with("__SymsD2Ev")) return;
+  llvm::Value* size_bytes = llvm::IRBuilder<>(function.getContext()).getInt64(function.getParamDereferenceableBytes(0));
+  CallRuntime(StartOf(function), abi::skip::kForgetSymbol, {function.getArg(0), size_bytes});
+}
+
+llvm::StringRef ObstacleIn(const llvm::Function& eval_step) {
+  if (eval_step.hasOptNone()) return "it is not optimised";
+  const llvm::DISubprogram* definition = eval_step.getSubprogram();
+  if (definition == nullptr || definition->getUnit()->getEmissionKind() != llvm::DICompileUnit::FullDebug) {
+    return "it has no debug information";
+  }
+  return llvm::any_of(*eval_step.getParent(), IsRoots) ? "" : "its functions' names are not known";
+}
+
+// Once for each model.
+void ExplainOrdinaryBuild(const llvm::Module& module, SkipOptions options) {
+  for (const llvm::Function& function : module) {
+    if (function.isDeclaration() || !IsModelsEvalStep(function)) continue;
+    const llvm::StringRef obstacle = options.is_on ? ObstacleIn(function) : options.obstacle;
+    if (!obstacle.empty()) llvm::errs() << "tine-c++: note: this model will not skip idle logic: " << obstacle << '\n';
+  }
+}
+
+}  // namespace
+
+void SkipIdleLogic(llvm::Module& module, llvm::FunctionAnalysisManager& analyses, SkipOptions options) {
+  ExplainOrdinaryBuild(module, options);
+  llvm::for_each(module, ForgetAtDestruction);
+  if (!options.is_on && llvm::any_of(module, [&](auto& one) { return HasLogic(one) || IsRoots(one); })) {
+    return ExposeEverything(module);
+  }
+  Modules modules;
+  Helpers helpers(analyses);
+  ActivityProfile profile;
+  KnownAccesses known;
+  for (llvm::Function* function : llvm::to_vector(llvm::make_pointer_range(module))) {
+    if (!HasLogic(*function) || function->hasOptNone() || function->isPresplitCoroutine()) continue;
+    const llvm::DICompositeType* own_module = modules.ModuleOf(*function);
+    if (own_module == nullptr) continue;
+    Cells cells(*function, *own_module, modules);
+    std::vector<Segment> segments = TakeSegments(*function, helpers, cells);
+    if (segments.empty()) continue;
+    NoteReadArguments(*function, helpers, known);
+    PlanChunks(segments, helpers, cells, profile);
+    NoteAccesses(segments, known);
+    Dispatch(*function, segments, cells, options.audit_period);
+  }
+  ListExposedSignals(module, modules, known);
+  // Clang's own check is left out of its releases.
+  if (!known.writers.empty() && options.audit_period == 1 && llvm::verifyModule(module, &llvm::errs())) {
+    llvm::report_fatal_error("Tine's pass broke this model; build it with -fno-tine-skip");
+  }
+}
+
+}  // namespace tine

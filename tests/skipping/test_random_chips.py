@@ -1,0 +1,132 @@
+"""A model that skips idle logic has the plain build's value in every signal, after every evaluation.
+
+TINE_SKIPPING_SEEDS=FIRST:END tries other designs.
+"""
+
+import os
+import struct
+from pathlib import Path
+
+import pytest
+from random_chips import random_chip
+from skipping_builds import PLAIN, VERILATORS, Model, call
+
+from harness.build import shared_folder
+
+SEEDS = range(*map(int, os.environ.get("TINE_SKIPPING_SEEDS", "0:2").split(":")))
+BENCH = Path(__file__).with_name("random_bench.cpp")
+STIMULI = range(3)
+NEVER = 10**9
+
+
+class Chip:
+    """Its audit comes too late to matter, unless a test asks otherwise."""
+
+    def __init__(self, verilator, seed):
+        timing = seed % 2 == 1
+        with shared_folder("random chip", verilator, random_chip(seed, timing), BENCH.read_text()) as folder:
+            self.folder = folder
+            flags = ["--vpi", "--assert", "--timing" if timing else "--savable"]
+            flags += ["--output-split-cfuncs", "150"] if seed % 3 == 0 else []
+            self.model = Model(verilator, folder, random_chip(seed, timing), *flags)
+
+    def build(self, name, make):
+        with shared_folder("random chip", self.folder, name):
+            return self.folder / name if (self.folder / name).exists() else make(name)
+
+    def plain(self, *defines):
+        logic = self.build("plain.o", lambda name: self.model.compile("model.cpp", name, compiler=PLAIN))
+        return self.build(f"plain{''.join(defines)}", lambda name: self.model.link(
+            name, logic, self.model.compile(BENCH, f"{name}-bench.o", *defines, compiler=PLAIN), compiler=PLAIN))
+
+    def logic(self, audit=NEVER):
+        flags = ["-O1", "-fno-tine-marks", "-ftine-skip", f"-ftine-skip-audit={audit}"]
+        return self.build(f"logic{audit}.o", lambda name: self.model.compile("model.cpp", name, *flags))
+
+    def bench(self, *flags):
+        return self.build(f"bench{''.join(flags)}.o", lambda name: self.model.compile(BENCH, name, *flags))
+
+
+def first_difference(tine, program, plain, stimulus):
+    """None, or the signals that first differ."""
+    def texts(evaluation):
+        outcome = tine.run(program, "--", stimulus, evaluation)
+        assert outcome.code == 0, outcome
+        return outcome.stdout.splitlines(), call(plain, stimulus, evaluation, cwd=tine.new_folder()).stdout.splitlines()
+
+    own, expected = texts(-1)
+    assert sum(line.startswith("evaluation") for line in expected) == 6300
+    if own == expected:
+        return None
+    at = next(i for i, pair in enumerate(zip(own, expected)) if pair[0] != pair[1])
+    evaluation = sum(line.startswith("evaluation") for line in expected[:at])
+    own, expected = texts(evaluation)
+    signals = [line for line in expected if line.startswith("TOP") and line not in own]
+    return f"{program} {stimulus} {evaluation}: {signals or expected[at]}"
+
+
+def exposes_everything(file):
+    """Then all is compared, and no chunk has to wake another."""
+    call("llvm-objcopy-19", "-O", "binary", "--only-section=.tine.exposed", file, f"{file}.exposed", cwd="/")
+    return any(module_class == 0 for module_class, _, _ in struct.iter_unpack("<3Q", Path(f"{file}.exposed").read_bytes()))
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("verilator", VERILATORS)
+def test_every_signal_agrees_with_the_plain_build(tine, verilator, seed):
+    chip = Chip(verilator, seed)
+    program = chip.model.link("skipping", chip.logic(), chip.bench())
+    assert not exposes_everything(chip.logic()) and not exposes_everything(chip.bench())
+    for stimulus in STIMULI:
+        assert first_difference(tine, program, chip.plain(), stimulus) is None
+
+
+def test_a_bench_may_copy_a_whole_module(tine):
+    chip = Chip("verilator", 0)
+    program = chip.model.link("copying", chip.logic(), chip.bench("-DCOPIES"))
+    assert first_difference(tine, program, chip.plain("-DCOPIES"), 0) is None
+
+
+def test_another_compiler_may_build_the_bench(tine):
+    chip = Chip("verilator", 0)
+    chip.plain()
+    program = chip.model.link("foreign", chip.logic(), chip.folder / "plain-bench.o")
+    assert first_difference(tine, program, chip.plain(), 0) is None
+
+
+# Each stands between the model and one function of the runtime's. See abi/skipping.h, and ChunkState.
+DROP_EVENT = "void REAL(void*, int); void WRAPPED(void* chunk, int events) { REAL(chunk, events & ~%d); }"
+PLANTED = {
+    "setting up wakes nothing": ("wake_all", "void WRAPPED(void) {}"),
+    "a call counts as pure": ("after", DROP_EVENT % 1),
+    "a changed memory wakes nothing": ("after", DROP_EVENT % 2),
+    "a memory is never exposed": ("after", DROP_EVENT % 4),
+    "the first reader is not woken": ("after", "void REAL(void*, int); void WRAPPED(char** chunk, int events) {"
+                                      " char* all = chunk[2]; chunk[2] += 16 * (all < chunk[3]); REAL(chunk, events); chunk[2] = all; }"),
+    "exposed signals are not compared": ("before", "_Bool REAL(void*); _Bool WRAPPED(char** c) { return *c[4] != 4 && REAL(c); }"),
+}
+
+
+def planted(chip, bug, audit):
+    function, text = f"__tine_skip_{PLANTED[bug][0]}", PLANTED[bug][1]
+    name = f"{bug.replace(' ', '_')}{audit}"
+    (chip.folder / f"{name}.c").write_text(text.replace("WRAPPED", f"__wrap_{function}").replace("REAL", f"__real_{function}"))
+    return chip.model.link(name, chip.logic(audit), chip.bench(), "-xc", f"{name}.c", "-xnone", f"-Wl,--wrap={function}", "-std=c11")
+
+
+@pytest.mark.parametrize("bug", PLANTED)
+def test_the_comparison_catches_a_planted_bug(tine, bug):
+    chip = Chip("verilator", 0)
+    program = planted(chip, bug, NEVER)
+    assert any(first_difference(tine, program, chip.plain(), stimulus) for stimulus in STIMULI)
+
+
+def test_a_sound_model_passes_an_audit_of_every_evaluation(tine):
+    chip = Chip("verilator", 0)
+    assert first_difference(tine, chip.model.link("audited", chip.logic(1), chip.bench()), chip.plain(), 0) is None
+
+
+@pytest.mark.parametrize("bug", ["a changed memory wakes nothing", "a call counts as pure", "the first reader is not woken"])
+def test_the_audit_aborts_the_job_at_a_planted_bug(tine, bug):
+    outcome = tine.run(planted(Chip("verilator", 0), bug, 1), "--", 0, -1)
+    assert outcome.result["status"] == "aborted" and "-fno-tine-skip" in outcome.stderr, outcome
