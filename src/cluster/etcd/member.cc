@@ -199,12 +199,16 @@ void Member::Report() {
   withholds_report_ = false;
   if (!state_.IsReportDue()) return;
   LogReport report = state_.BeginReport(Now());
+  const std::optional<std::uint64_t> fence =
+      state_.is_doing_without_one() ? std::optional(state_.HighestFence()) : std::nullopt;
   lock.unlock();
-  withholds_report_ = !EndAnyElection();
+  withholds_report_ = fence ? !RaiseFence(report, *fence) : !EndAnyElection();
   if (withholds_report_) return;
-  if (state_.charter().phase != Phase::kEmpty && server_.HasLog() && failures_with_log_ < kFailuresBeforeRejoining) {
+  if (state_.charter().phase != Phase::kEmpty && server_.HasLog() && failures_with_log_ < kFailuresBeforeRejoining &&
+      (!fence || report.fence != 0)) {
     report.log = server_.ReadPosition();
   }
+  report.fence = std::max(report.fence, fence.value_or(0));  // If it has no log, it only passes that on.
   lock.lock();
   state_.EndReport(std::move(report), /*is_failing=*/failures_ >= kFailuresBeforeRejoining, Now());
   if (state_.MayReportsRevivePast(Now())) ++lost_quorums_;
@@ -228,6 +232,29 @@ bool Member::EndAnyElection() {
   elections_ended_ += may_elect;
   last_election_ended_ = Now();
   server_.Interrupt();
+  return true;
+}
+
+// The member that is done without may be paused, with votes or acknowledgements that old disks have forgotten. So ours
+// leaves every term in which that one could make use of them, and the rounds go on until all have come to the same.
+// False if it must not report yet. If its log cannot be used, the report gets no fence.
+bool Member::RaiseFence(LogReport& report, std::uint64_t highest) {
+  if (report.cleared) {
+    if (seat_->CheckVoting() || !Passed(state_.last_hopeful() + 2 * kMissedAfter)) return false;
+    server_.Kill();
+    voting_ = false;
+    SetCleared(false);  // As safe as a restart.
+    return false;
+  }
+  server_.Kill();
+  // Once in a round, it leaps further than any run of failed elections could have taken the absent member.
+  constexpr std::uint64_t kLeap = 1 << 20;
+  const Result<std::uint64_t> term = state_.charter().can_spare_one
+                                         ? server_.RaiseTerm(/*by=*/report.fence == 0 ? kLeap : 0, /*at_least=*/highest)
+                                         : Fail(ErrorKind::kUnavailable, "it has none in which it has voted");
+  if (!term) spdlog::info("one member of etcd is absent, and this one's log is of no use: {}", term.error().message);
+  if (term && report.fence == 0) spdlog::info("one member of etcd is absent, so this one offers its log without it");
+  report.fence = term.value_or(0);
   return true;
 }
 
@@ -523,7 +550,10 @@ Result<> Member::NoteVoters(const std::vector<MemberAddress>& staying) {
   const bool may_lack = (seats >= MemberState::kSeatsWithoutWitnesses && options_.generation > 0) ||
                         state_.charter().lineage.restorations > 0;
   Charter charter = state_.charter();
-  charter.lacks_two_voters = may_lack && TRY(seat_->CountVotersAt(staying)) + 2 <= seats;
+  const std::size_t voters = may_lack || seats >= kSeatsToSpareOne ? TRY(seat_->CountVotersAt(staying)) : seats;
+  charter.lacks_two_voters = may_lack && voters + 2 <= seats;
+  // The seventh was promoted by a leader that already counted six, and this log has all that came before.
+  charter.can_spare_one = seats >= kSeatsToSpareOne && voters + (charter.can_spare_one ? 1 : 0) >= seats;
   return charter == state_.charter() ? Result<>() : Adopt(charter);
 }
 

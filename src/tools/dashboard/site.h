@@ -10,6 +10,8 @@
 //   /api/test/RUN/TASK
 //   /api/verbs/RUN/TASK
 //   /api/wave/RUN/...              only whether the viewer may have it; see waveforms.h
+//
+// `tine dashboard` adds /api/why/RUN/TASK; see inquiries.h.
 #pragma once
 
 #include <mutex>
