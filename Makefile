@@ -31,7 +31,7 @@ bench-packages test-packages:
 $(BUILD)/build.ninja: | packages
 	cmake --preset $(PRESET)
 
-EXAMPLES := store_buffer hello race regression fault_campaign
+EXAMPLES := store_buffer steps hello race regression fault_campaign
 PLAIN_CXX := clang++-19 -std=gnu++20 -march=x86-64-v3 -ffp-contract=off -static -fno-pic
 
 # Their own makefiles do not know that the compiler may change, so start afresh when it has.

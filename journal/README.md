@@ -57,6 +57,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [A trial of speed](trial-of-speed.md)
 - [What reaches a test: variables, plusargs and seeds](what-reaches-a-test.md)
 - [How a command joins a list](commands-in-lists.md)
+- [Steps around a bench](steps-around-a-bench.md)
 - [A kernel for commands](command-kernel.md)
 - [Commands on a cluster: long files, checkpoints and large images](commands-on-a-cluster.md)
 

@@ -103,7 +103,8 @@ enum class Call : std::uint64_t {
   kTakeHeldTime,
 
   kEnvironment,  // Nothing. The answer: the variables that cover the fixed ones, as NAME=VALUE, each ending in NUL.
-  kSeededTexts,  // Nothing. The answer: those of kArguments and kEnvironment in which the test's seed was filled in.
+  kSeededTexts,  // Nothing. The answer: those of kArguments and kEnvironment in which the test's seed was filled in,
+                 // and the names of the inputs that it chose.
 };
 
 inline constexpr std::uint64_t kMostStoredZeros = 256 * kMiB;

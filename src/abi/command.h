@@ -78,6 +78,10 @@ inline constexpr std::uint64_t kTranslateOnly = 2;  // No code is run where it l
 inline constexpr std::uint64_t kHashMemory = 4;     // The digest has each process's memory, as it ends.
 inline constexpr std::uint64_t kCheckSweep = 8;     // Where `cpuid` can fault, one that runs where it lies is a crash.
 
+// The option for a step of a test. Its outputs are all the files that it wrote, named from the root, with a copy for
+// each new link to a file. A kPassedName tells of each other change.
+inline constexpr std::uint64_t kPassesFilesOn = 1 << 16;
+
 // At kStringsOffset from it come the folder, the arguments and the environment's entries, each ended by a NUL.
 struct Launch {
   static constexpr std::uint64_t kStringsOffset = 4096;
@@ -121,6 +125,7 @@ struct Message {
     kPaused = 13,        // The count of calls. No thread runs until the reply is Reply::kGoOn.
     kOwnPages = 14,      // Pages that the sending process may have written, for its next kExchange. They ascend.
     kExchange = 15,      // A Space. It has copied the last runs to or from the Exchange. The reply comes with the next.
+    kPassedName = 16,    // An abi::PassedName. Sent at the end.
   };
   static constexpr std::uint32_t kMostPayloadBytes = 64 << 10;
 

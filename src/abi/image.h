@@ -32,6 +32,9 @@ struct ImageHeader {
   std::uint64_t newest_time_ns = 0;  // The greatest `time_ns` of any entry. A test's clock starts after it.
 };
 
+// An entry of this mode removes what earlier images have of its name. Only a node makes those, for a test's `after`.
+inline constexpr std::uint16_t kImageModeOfGone = 0160000;
+
 // Entry 0 is the root folder, whose name is empty. The rest follow breadth first: the entries of the first folder, then
 // those of the second, and so on. Within a folder they are in ascending order of their names' bytes.
 struct ImageEntry {

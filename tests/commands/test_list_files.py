@@ -86,7 +86,7 @@ def test_a_list_saved_on_windows_reads_the_same(tine, bench, listed):
 # Each follows the two lines that begin a test named "a". The last line is the bad one.
 MISTAKES = {
     'pass = "open': "TOML",
-    "seed = 3": 'unknown key "seed"; each test begins with [[test]], and the keys are args, ',
+    "seed = 3": 'unknown key "seed"; each test begins with [[test]], and the keys are after, args, ',
     "[[tests]]": 'unknown key "tests"',
     'args = "+a +b"': "'args' needs a list, in brackets; write it as in args = [",
     'args = ["a",\n 3]': "'args' needs text, in quotes",

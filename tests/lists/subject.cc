@@ -98,6 +98,10 @@ void AwaitAlarm(const Order& /*order*/) {
   while (has_rung == 0) Spin(1);
 }
 
+void AwaitLiveFile(const Order& order) {
+  while (tine::io::read(order.word, 0, 1).at(0) == std::byte{'0'}) Spin(100'000'000);
+}
+
 void Obey(const std::string& argument) {
   const std::map<std::string, void (*)(const Order&)> verbs = {
       {"say", [](const Order& order) { std::cout << order.word << '\n'; }},
@@ -121,6 +125,7 @@ void Obey(const std::string& argument) {
       {"spin", [](const Order& order) { Spin(std::stoul(order.word)); }},
       {"hang", CountForEver},
       {"alarm", AwaitAlarm},
+      {"await", AwaitLiveFile},
       {"fork", ObeyInChildren},
       {"child", [](const Order&) { std::cout << tine::fork([] { return std::string(40, 'x'); }).join() << '\n'; }},
       {"clash", [](const Order&) { tine::parallel_for(2, [](std::size_t) { turns = 1; }); }},

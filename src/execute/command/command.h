@@ -64,6 +64,7 @@ struct CommandOutcome {
   // Warnings that name the files that it looked for last, and never found. They are worth showing only if the test
   // fails, which the caller may decide by its text.
   std::vector<std::string> missing_files;
+  std::string passed_names;  // With abi::command::kPassesFilesOn: encoded abi::PassedNames.
   std::uint64_t calls = 0;   // Log this for kTimedOut.
   std::uint64_t ticks = 0;   // Those that were counted. Without `max_ticks`, a thread that is alone has none counted.
   std::uint64_t digest = 0;  // Of all its system calls, for comparing two runs.

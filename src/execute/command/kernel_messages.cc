@@ -4,6 +4,7 @@
 #include <csignal>
 #include <cstring>
 
+#include "abi/passed_names.h"
 #include "base/glob.h"
 #include "base/relative_name.h"
 
@@ -98,6 +99,8 @@ Result<bool> KernelMessages::Obey(Message::Kind kind, ByteView payload) {
       return AddSentence(outcome_.missing_files, payload);
     case kOutput:
       return AddOutput(payload);
+    case kPassedName:
+      return AddPassedName(payload);
     case kEnd:
       return End(payload);
     case kHostRefused:
@@ -167,15 +170,28 @@ bool KernelMessages::AddOutput(ByteView payload) {
   }
   const auto matches = [&](const std::string& glob) { return MatchesGlob(glob, name); };
   if (spec_.outputs && std::ranges::none_of(*spec_.outputs, matches)) return true;
-  output_name_bytes_ += name.size() + kBytesPerOutput;
   outputs_.emplace(name, *output);
+  CountName(name.size());
+  return true;
+}
+
+bool KernelMessages::AddPassedName(ByteView payload) {
+  std::string_view rest = AsText(payload);
+  const std::optional<abi::PassedName> name = abi::PassedName::TakeFrom(rest);
+  if (!name || !rest.empty() || !IsPlainRelativeName(name->path.substr(1))) return false;
+  outcome_.passed_names += AsText(payload);
+  CountName(payload.size());
+  return true;
+}
+
+void KernelMessages::CountName(std::size_t size_bytes) {
+  output_name_bytes_ += size_bytes + kBytesPerOutput;
   if (output_name_bytes_ > kMostOutputListBytes) {
     has_ended_ = true;
     outputs_.clear();
     outcome_.ending = Ending::kFailed;
     outcome_.reason = "the command left too many files to deliver; choose some with `outputs`";
   }
-  return true;
 }
 
 bool KernelMessages::End(ByteView payload) {

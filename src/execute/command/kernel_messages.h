@@ -37,6 +37,8 @@ class KernelMessages {
   Result<bool> UsePieces(abi::command::Message::Kind kind, ByteView payload);
   Result<bool> Exchange(ByteView payload);
   bool AddOutput(ByteView payload);
+  bool AddPassedName(ByteView payload);
+  void CountName(std::size_t size_bytes);
   bool End(ByteView payload);
 
   const CommandSpec& spec_;

@@ -55,9 +55,11 @@ Result<TaskResult> Attempt::Run(CheckpointKeeper* keeper, const Resumption* from
   TRY(FindTestPart());
   if (test_.sums_coverage()) return SumShareOfCoverage();
   SetThreadPointer(task_.fork ? task_.fork->thread_pointer : 0);
+  if (from == nullptr) TRY(StartTest());
   if (from == nullptr) BeginInspection(/*is_resumed=*/false);
   stage_.sandbox->set_wants_stop([this] { return IsCheckpointDue(/*is_last=*/false) || host_.IsParked(); });
-  std::optional<Stop> stop = TRY(from != nullptr ? Resume(*from) : Enter());
+  std::optional<Stop> stop;
+  if (!ended_) stop = TRY(from != nullptr ? Resume(*from) : Enter());
   while (stop) {
     if (host_.IsParked()) stop = TRY(StandStill(*std::move(stop)));
     stop = TRY(Dispatch(TRY(CheckpointIfDue(*std::move(stop)))));
@@ -82,7 +84,6 @@ Attempt::~Attempt() {
 }
 
 Result<Stop> Attempt::Enter() {
-  TRY(test_.Start());
   const abi::Descriptor& program = stage_.context.program->descriptor();
   const Address stack_top = abi::StackAt(id_.depth()).end;
   return task_.fork ? stage_.sandbox->Enter(program.start_child, stack_top, task_.fork->argument,

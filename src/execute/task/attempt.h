@@ -43,6 +43,8 @@ struct Stage {
   Pager pager;
   std::uint64_t thread_pointer = 0;      // The sandbox's.
   std::chrono::nanoseconds tool_time{};  // Of the tools of attempts that have ended, until it is taken.
+  std::stop_token stop;                  // These two are for the steps of the present task.
+  std::uint64_t peak_bytes_of_steps = 0;
 };
 
 // One execution of one task: runs its code, and answers its faults and its calls (abi/calls.h) until it ends.
@@ -124,6 +126,7 @@ class Attempt {
 
   // In attempt_tests.cc.
   Result<> FindTestPart();
+  Result<> StartTest();
   Result<std::uint64_t> DescribeTest(Address arguments);
   Result<> RunTests(std::uint64_t argument);
   void ExplainFailedBoot();

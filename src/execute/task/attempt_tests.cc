@@ -2,8 +2,18 @@
 #include <csignal>
 
 #include "execute/task/attempt.h"
+#include "execute/task/test_steps.h"
 
 namespace tine {
+namespace {
+
+std::chrono::nanoseconds Charge(const TestSteps& steps, Stage& stage) {
+  stage.tool_time += steps.usage().processor_time;
+  stage.peak_bytes_of_steps = std::max(stage.peak_bytes_of_steps, steps.usage().peak_bytes);
+  return steps.usage().processor_time;
+}
+
+}  // namespace
 
 Result<> Attempt::FindTestPart() {
   TRY(test_.Find(stage_.blobs));
@@ -14,8 +24,22 @@ Result<> Attempt::FindTestPart() {
   return changed.empty() ? Result<>() : stage_.pager.Evict(changed);
 }
 
+Result<> Attempt::StartTest() {
+  TRY(test_.Start());
+  if (!test_.has_steps()) return {};
+  TestSteps steps(stage_.context, task_, stage_.blobs, host_, files_, test_, stage_.stop);
+  const std::optional<std::string> failure = TRY(steps.Begin());
+  cpu_time_then_ += Charge(steps, stage_);
+  ended_ = failure.has_value();
+  if (!failure || inspector_ == nullptr) return {};
+  return Fail(ErrorKind::kBadInput, "the bench of task {} never ran, since its {}; `tine logs` gives that step's text",
+              id_.ToString(), failure->substr(0, failure->find('\n')));
+}
+
 Result<std::uint64_t> Attempt::DescribeTest(Address arguments) {
-  TRY(guest_.Write(arguments, BytesOf(test_.Describe())));
+  abi::Test test = test_.Describe();
+  if (test_.setup().before && TRY(BeforeHadSeed(files_))) test.has_other_seeds = 0;
+  TRY(guest_.Write(arguments, BytesOf(test)));
   return Answer(ToBytes(AsBytes(test_.setup().clock)));
 }
 
@@ -83,7 +107,13 @@ Result<> Attempt::PrepareTestForCheckpoint() {
 
 Result<> Attempt::ConcludeTest() {
   result_.test = {.timed_out = result_.test && result_.test->timed_out, .cpu_time = CpuTime()};
-  TRY(test_.Conclude(result_, stage_.blobs));
+  if (test_.has_steps()) {
+    TestSteps steps(stage_.context, task_, stage_.blobs, host_, files_, test_, stage_.stop);
+    TRY(steps.Conclude(result_, CpuTime()));
+    result_.test->cpu_time += Charge(steps, stage_);
+  } else {
+    TRY(test_.Conclude(result_, stage_.blobs));
+  }
   if (result_.test) result_.test->cpu_time += node_time_then_ + ThreadCpuTime() - thread_clock_then_;
   return {};
 }

@@ -11,6 +11,7 @@
 namespace tine {
 namespace {
 
+using namespace std::chrono_literals;
 using abi::command::Ending;
 
 static_assert(CommandSetup::kMostImages < abi::command::kMostImages);
@@ -37,19 +38,22 @@ std::int32_t ExitCodeOf(const CommandOutcome& outcome) {
 
 }  // namespace
 
-CommandAttempt::CommandAttempt(const RunContext& context, const TaskSpec& task, TaskBlobs& blobs, TaskHost& host)
+CommandAttempt::CommandAttempt(const RunContext& context, const TaskSpec& task, TaskBlobs& blobs, TaskHost& host,
+                               const CommandStep* step)
     : context_(context),
       id_(task.id()),
       blobs_(blobs),
       host_(host),
-      files_(task.fork.get(), blobs, context.program->descriptor().rules_version, context.file_tables.get(),
-             context.cache.spool()) {}
+      step_(step),
+      files_(/*fork=*/nullptr, blobs, context.program->descriptor().rules_version, /*tables=*/nullptr,
+             step == nullptr ? context.cache.spool() : nullptr) {}
 
 Result<TaskResult> CommandAttempt::Run(const std::stop_token& stop, CommandCheckpoints* checkpoints) {
   checkpoints_ = checkpoints;
   const auto from = checkpoints != nullptr ? TRY(checkpoints->Resume(files_, transcriber_)) : nullptr;
   if (from) usage_.processor_time = earlier_time_ = from->state.processor_time;
   TRY(test_.Find(blobs_));
+  if (step_ != nullptr) test_.Become(*step_);
   if (!from) TRY(test_.Start());
   CommandSpec spec = TRY(Describe());
   spec.from = from;
@@ -71,7 +75,8 @@ Result<CommandSpec> CommandAttempt::Describe() {
                       .seed = test_.Describe().seed,
                       .cpus = command().cpus,
                       .max_ticks = test_.setup().max_ticks,
-                      .outputs = OutputGlobsOf(test_)};
+                      .outputs = OutputGlobsOf(test_, command())};
+  if (step_ != nullptr) spec.options = abi::command::kPassesFilesOn;
   TRY(AddImages(spec));
   return spec;
 }
@@ -80,7 +85,7 @@ Result<> CommandAttempt::AddImages(CommandSpec& spec) {
   for (const FileRef& image : command().images) spec.images.push_back(TRY(context_.images->MemoryOf(image)));
   std::vector<const FileSet*> sets = test_.FileSets();
   if (!context_.job.inputs.empty()) sets.insert(sets.begin(), &context_.job.inputs);
-  if (sets.empty()) return {};
+  if (sets.empty() && step_ == nullptr) return {};
   // They are the newest, so that make builds again whatever the images have that was made from others of their names.
   std::uint64_t newest_ns = 0;
   for (const FileRef& image : command().images) {
@@ -88,7 +93,8 @@ Result<> CommandAttempt::AddImages(CommandSpec& spec) {
     const Result<abi::ImageHeader> header = ReadImageHeader(start.bytes(), image.size);
     if (header) newest_ns = std::max(newest_ns, header->newest_time_ns);  // CommandRun refuses a bad one.
   }
-  files_image_ = TRY(FilesImage::Make(sets, spec.folder, newest_ns + kNsPerSecond));
+  files_image_ = TRY(
+      FilesImage::Make(sets, spec.folder, newest_ns + kNsPerSecond, step_ != nullptr ? step_->earlier : PassedFiles()));
   files_memory_ = spec.images.emplace_back(TRY(ImageMemory::Make(files_image_->image_bytes())));
   return {};
 }
@@ -109,7 +115,7 @@ Result<> CommandAttempt::PlanTimeout(CommandSpec& spec) {
   if (!test_.setup().timeout) return {};
   const std::optional<TimeoutMark> logged = TRY(host_.log().NextTimeout([] { return std::optional<TimeoutMark>(); }));
   is_timeout_open_ = !logged;
-  if (is_timeout_open_) spec.timeout = *test_.setup().timeout;
+  if (is_timeout_open_) spec.timeout = *test_.setup().timeout - (step_ != nullptr ? step_->spent : 0ns);
   if (logged && logged->stops_at_next) spec.stop_at_call = logged->slices;
   if (spec.from && spec.from->state.calls > spec.stop_at_call.value_or(abi::kNoLimit)) {
     return std::unexpected(BadCheckpoint("is past the call at which the input log has it time out"));
@@ -136,7 +142,9 @@ Result<TaskResult> CommandAttempt::Conclude(const CommandOutcome& outcome) {
     for (const std::string& text : texts) test_.AddWarning(kind, text.substr(0, Warning::kMostBytes));
   };
   warn(abi::Warn::Kind::kCall, outcome.warnings);
-  if (result.outcome == Outcome::kOk && LacksItsSeed(test_) && !outcome.has_met_chance) {
+  passed_names_ = outcome.passed_names;
+  has_met_seed_ = !LacksItsSeed(test_) || outcome.has_met_chance;
+  if (result.outcome == Outcome::kOk && !has_met_seed_ && step_ == nullptr) {
     result.outcome = Outcome::kFailed;
     result.reason =
         R"(its seed did not reach the command; put {seed} in `command`, `args` or `env`, as in args = ["+seed={seed}"])"

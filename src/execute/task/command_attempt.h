@@ -11,7 +11,8 @@ namespace tine {
 // One execution of a test that is a command. Its text and files are kept and judged just as a bench's are.
 class CommandAttempt final : private CommandHost {
  public:
-  CommandAttempt(const RunContext& context, const TaskSpec& task, TaskBlobs& blobs, TaskHost& host);
+  CommandAttempt(const RunContext& context, const TaskSpec& task, TaskBlobs& blobs, TaskHost& host,
+                 const CommandStep* step = nullptr);
 
   // Call it once. Without `checkpoints` it takes none, but still stands still while it is parked.
   Result<TaskResult> Run(const std::stop_token& stop, CommandCheckpoints* checkpoints = nullptr);
@@ -21,6 +22,9 @@ class CommandAttempt final : private CommandHost {
   std::chrono::nanoseconds own_processor_time() const { return usage_.processor_time - earlier_time_; }
   // Of images, which no test on this node had needed before.
   std::uint64_t loaded_bytes() const { return loaded_bytes_; }
+  // These two are for a step.
+  const std::string& passed_names() const { return passed_names_; }
+  bool has_met_seed() const { return has_met_seed_; }
 
  private:
   const CommandSetup& command() const { return *test_.setup().command; }
@@ -48,16 +52,19 @@ class CommandAttempt final : private CommandHost {
   const TaskId id_;
   TaskBlobs& blobs_;
   TaskHost& host_;
+  const CommandStep* const step_;
   OutFiles files_;
   Transcriber transcriber_{blobs_, host_};
   TestPart test_{context_, id_, files_, transcriber_};
-  CommandFiles long_files_{files_, context_.cache.spool()};
+  CommandFiles long_files_{files_, step_ == nullptr ? context_.cache.spool() : nullptr};
   CommandCheckpoints* checkpoints_ = nullptr;
 
   std::shared_ptr<const Bytes> kernel_;
   std::optional<FilesImage> files_image_;  // It comes after those of the list.
   std::shared_ptr<ImageMemory> files_memory_;
   bool is_timeout_open_ = false;  // The log does not yet say whether it is stopped.
+  std::string passed_names_;
+  bool has_met_seed_ = false;
   DraftFile* output_ = nullptr;
   CommandUsage usage_;
   std::chrono::nanoseconds earlier_time_{};

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "execute/task/placeholders.h"
 #include "execute/task/variables.h"
 
 namespace tine {
@@ -19,7 +20,8 @@ std::string GlobOfJust(std::string_view name) {
 std::vector<std::string> CommandLineOf(const TestPart& test) {
   const CommandSetup& command = *test.setup().command;
   const std::vector<std::string> arguments = test.Arguments();
-  std::vector<std::string> words = test.FillInSeed(command.words);
+  std::vector<std::string> words = command.words;
+  for (std::string& word : words) word = FillIn(word, kSeedPlaceholder, std::to_string(test.Describe().seed));
   if (command.is_script) {
     std::string script = words.front();
     if (!arguments.empty()) script.erase(script.find_last_not_of(" \t\n") + 1).append(R"( "$@")");
@@ -39,14 +41,15 @@ std::vector<std::string> EnvironmentOf(const TestPart& test, const std::string& 
 }
 
 bool LacksItsSeed(const TestPart& test) {
-  const std::vector<std::string>& words = test.setup().command->words;
-  return test.setup().has_several_seeds && test.SeededTexts().empty() && test.FillInSeed(words) == words;
+  const auto has_seed = [](const std::string& word) { return HasPlaceholder(word, kSeedPlaceholder); };
+  return test.setup().has_several_seeds && test.SeededTexts().empty() &&
+         std::ranges::none_of(test.setup().command->words, has_seed);
 }
 
-std::optional<std::vector<std::string>> OutputGlobsOf(const TestPart& test) {
+std::optional<std::vector<std::string>> OutputGlobsOf(const TestPart& test, const CommandSetup& command) {
   const TestSetup& setup = test.setup();
-  if (!setup.command->outputs) return std::nullopt;
-  std::vector<std::string> globs = test.FillInSeed(*setup.command->outputs);
+  if (!command.outputs) return std::nullopt;
+  std::vector<std::string> globs = test.FillInSeed(*command.outputs);
   for (const std::string& log : test.FillInSeed(setup.logs)) globs.insert(globs.end(), {log, GlobOfJust(log)});
   for (const std::string& name : setup.expect | std::views::keys) globs.push_back(GlobOfJust(name));
   return globs;

@@ -15,6 +15,6 @@ std::vector<std::string> EnvironmentOf(const TestPart& test, const std::string& 
 bool LacksItsSeed(const TestPart& test);
 
 // Its `outputs`, with the files by which it is judged.
-std::optional<std::vector<std::string>> OutputGlobsOf(const TestPart& test);
+std::optional<std::vector<std::string>> OutputGlobsOf(const TestPart& test, const CommandSetup& command);
 
 }  // namespace tine

@@ -5,34 +5,61 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "abi/image.h"
+
 namespace tine {
 namespace {
 
 // A list's files have no modes, and any may be a script.
 constexpr std::uint16_t kPermissions = 0755;
 
+// What had gone from a folder of that name stays so.
+void MakeFolder(ImageNode& node) {
+  if (!S_ISDIR(node.mode)) node = {.mode = S_IFDIR | kPermissions, .entries = std::move(node.entries)};
+}
+
 ImageNode& MakeWayTo(const std::filesystem::path& path, ImageNode& root) {
   ImageNode* node = &root;
   for (const std::filesystem::path& part : path.relative_path()) {
-    if (!S_ISDIR(node->mode)) *node = {.mode = S_IFDIR | kPermissions};
+    MakeFolder(*node);
     node = &node->entries[part];
   }
   return *node;
 }
 
+// It brings no folder back.
+void MarkGone(const std::filesystem::path& path, ImageNode& root) {
+  ImageNode* node = &root;
+  for (const std::filesystem::path& part : path.relative_path()) {
+    if (node->mode == 0) MakeFolder(*node);
+    node = &node->entries[part];
+  }
+  *node = {.mode = abi::kImageModeOfGone, .entries = std::move(node->entries)};
+}
+
 }  // namespace
 
 Result<FilesImage> FilesImage::Make(std::span<const FileSet* const> sets, const std::string& folder,
-                                    std::uint64_t time_ns) {
+                                    std::uint64_t time_ns, const PassedFiles& passed) {
   FilesImage image;
   ImageNode root = {.mode = S_IFDIR | kPermissions};
+  const auto add = [&](const std::filesystem::path& path, const OutputFile& file) {
+    MakeWayTo(path, root) = {.mode = S_IFREG | kPermissions,
+                             .time_ns = time_ns,
+                             .size = file.contents.size,
+                             .contents = image.files_.size()};
+    image.files_.push_back(file);
+  };
   for (const FileSet* set : sets) {
-    for (const auto& [name, file] : *set) {
-      MakeWayTo(std::filesystem::path(folder) / name, root) = {
-          .mode = S_IFREG | kPermissions, .time_ns = time_ns, .size = file.size, .contents = image.files_.size()};
-      image.files_.push_back(file);
-    }
+    for (const auto& [name, file] : *set) add(std::filesystem::path(folder) / name, {.contents = file});
   }
+  ForEachPassedName(passed.names, [&](const abi::PassedName& name) {
+    if (name.kind == abi::PassedName::Kind::kGone) return MarkGone(name.path, root);
+    ImageNode& node = MakeWayTo(name.path, root);
+    if (name.kind == abi::PassedName::Kind::kFolder) return MakeFolder(node);
+    node = {.mode = S_IFLNK | ACCESSPERMS, .time_ns = time_ns, .target = std::string(name.target)};
+  });
+  for (const auto& [path, file] : passed.files) add(path, file);
   image.layout_ = TRY(ImageLayout::Of(root));
   return image;
 }
@@ -47,7 +74,8 @@ Result<> FilesImage::Read(std::uint64_t offset, MutableByteView bytes, BlobSourc
   auto piece = std::ranges::upper_bound(layout_.pieces, offset, {}, end_of);
   for (; piece != layout_.pieces.end() && piece->start < end; ++piece) {
     const std::uint64_t from = std::max(offset, piece->start);
-    const FileReader reader(source, files_[piece->contents]);
+    const OutputFile& file = files_[piece->contents];
+    const FileReader reader(source, file.contents, file.maker);
     std::ranges::copy(TRY(reader.ReadRange(from - piece->start, std::min(end, end_of(*piece)) - from)),
                       bytes.subspan(from - offset).begin());
   }

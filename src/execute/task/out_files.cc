@@ -336,10 +336,20 @@ void OutFiles::MoveAtEnd(const std::string& from, const std::string& to) {
   move_in(tails_);
 }
 
-Result<FileRef> OutFiles::Seal(const std::string& name) {
-  if (const auto draft = drafts_.find(name); draft != drafts_.end()) return draft->second.Seal();
-  if (const auto tail = tails_.find(name); tail != tails_.end()) return TRY(SealWhole(name, tail->second)).contents;
-  return TRY(FindOthers(name))->contents;
+void OutFiles::Forget(const std::string& name) {
+  last_written_ = nullptr;
+  drafts_.erase(name);
+  joined_.erase(name);
+  joined_first_makers_.erase(name);
+  tails_.erase(name);
+}
+
+Result<OutputFile> OutFiles::SealWithMaker(const std::string& name) {
+  if (const auto draft = drafts_.find(name); draft != drafts_.end()) {
+    return OutputFile{blobs_.task(), TRY(draft->second.Seal())};
+  }
+  if (const auto tail = tails_.find(name); tail != tails_.end()) return SealWhole(name, tail->second);
+  return *TRY(FindOthers(name));
 }
 
 Result<> OutFiles::Finish(TaskResult& result) && {

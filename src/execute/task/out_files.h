@@ -63,8 +63,11 @@ class OutFiles {
   void ForgetJoined(std::string_view prefix);
   // Once the task has ended: gives a file or a folder a name that is free, whoever made it.
   void MoveAtEnd(const std::string& from, const std::string& to);
+  // Likewise: removes a file, if there is one.
+  void Forget(const std::string& name);
   // The contents of a file that exists.
-  Result<FileRef> Seal(const std::string& name);
+  Result<OutputFile> SealWithMaker(const std::string& name);
+  Result<FileRef> Seal(const std::string& name) { return TRY(SealWithMaker(name)).contents; }
   const std::optional<Conflict>& remade() const { return remade_; }
 
   // Sets the result's files, and its conflict if it has none and the task made a file a second time.

@@ -28,6 +28,8 @@ Result<TaskResult> ProgramRunner::Run(const TaskSpec& task, TaskHost& host, cons
   const Account::Scope scope(&state_->context.cache.account());
   const auto run = [&]() -> Result<TaskResult> {
     const std::stop_callback interrupt(stop, [&] { state_->sandbox->Kill(); });
+    state_->stop = stop;
+    state_->peak_bytes_of_steps = 0;
     state_->blobs.Begin(task.id(), host);
     const Ref snapshot =
         task.fork ? task.fork->snapshot : TRY(InitialSnapshot(*state_->context.program, state_->trees, state_->blobs));
@@ -49,7 +51,10 @@ ProcessorTime ProgramRunner::TakeProcessorTime() {
   return used;
 }
 
-std::uint64_t ProgramRunner::MeasurePeakBytes() { return state_->pager.MeasurePeakBytes(); }
+std::uint64_t ProgramRunner::MeasurePeakBytes() {
+  // The bench's memory is held while its `after` runs.
+  return state_->pager.MeasurePeakBytes() + state_->peak_bytes_of_steps;
+}
 
 std::uint64_t ProgramRunner::faulted_bytes() const { return state_->pager.faulted_bytes(); }
 

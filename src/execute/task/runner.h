@@ -30,6 +30,8 @@ struct RunContext {
   std::shared_ptr<SharedTestList> test_list = std::make_shared<SharedTestList>();
   CheckpointKeeper* checkpoint_keeper = nullptr;  // In place of the host's.
   std::shared_ptr<SharedImages> images = MakeSharedImages();
+  // In a replay: an output of that test's that the run still has, by its name in the record.
+  std::function<std::optional<FileRef>(const TaskId&, const std::string&)> saved_output = nullptr;
 };
 
 // Runs one run's tasks, one at a time. Reuse it: a sibling of the last task may then start in microseconds, with its

@@ -39,7 +39,9 @@ std::vector<FileRef> FilesNamedBy(const TestList& list) {
   std::ranges::for_each(list.setups, note, &TestSetup::expect);
   if (list.commands) named.insert(list.commands->kernel);
   for (const TestSetup& setup : list.setups) {
-    if (setup.command) named.insert(setup.command->images.begin(), setup.command->images.end());
+    for (const auto* command : {&setup.command, &setup.before, &setup.after}) {
+      if (*command) named.insert((*command)->images.begin(), (*command)->images.end());
+    }
   }
   return {named.begin(), named.end()};
 }
@@ -71,7 +73,11 @@ Result<> TestList::Check() const {
   for (const TestSetup& setup : setups) {
     for (const std::uint32_t place : setup.file_sets) TRY(CheckPlace(place, file_sets));
     TRY(CheckFileNames(setup.expect));
-    if (setup.command && (!commands || boot)) return Fail(ErrorKind::kBadInput, "malformed list of tests");
+    const bool has_steps = setup.before || setup.after;
+    if (((setup.command || has_steps) && !commands) || ((setup.command || setup.before) && boot) ||
+        (setup.command && has_steps)) {
+      return Fail(ErrorKind::kBadInput, "malformed list of tests");
+    }
     if (setup.own_argument_count > 0) TRY(CheckPlace(setup.own_argument_count - 1, setup.arguments));
     for (const std::string& log : setup.logs) TRY(CheckFileName(log));
   }

@@ -22,6 +22,8 @@ inline std::string LogOf(abi::Stream stream) {
   return JobStreamOf(stream) == abi::Stream::kStdout ? kStdoutLog : kStderrLog;
 }
 
+using LineCounts = std::map<std::string, std::uint64_t>;  // By one of those two names.
+
 // By their names in a test's working folder, such as "rom.hex" or "data/a.bin".
 using FileSet = std::map<std::string, FileRef>;
 
@@ -43,13 +45,22 @@ struct TestSetup {
   std::optional<CommandSetup> command;             // It runs in place of the job's program.
   std::optional<std::string> excuse;               // A line that matches it is no simulator's error.
   std::vector<Waiver> waivers;                     // Those that cover any of its tests.
+  std::optional<CommandSetup> before, after;       // They run around it. See test_steps.h.
+  std::vector<std::string> seeded_files;           // The names of those of its files that its seed has chosen.
   // These two are only for the scheduler, and are in no hash.
   std::optional<double> cost_seconds;
   std::optional<std::uint64_t> memory_bytes;
   TINE_FIELDS(arguments, file_sets, expect, pass, fail, logs, clock, max_time, max_ticks, timeout)
   TINE_ADDED_FIELDS(has_several_seeds, cost_seconds, memory_bytes, environment, own_argument_count, command, excuse,
-                    waivers)
+                    waivers, before, after, seeded_files)
 };
+
+// By that, only errors fail a test.
+inline TestSetup WithoutEvidence(TestSetup setup) {
+  setup.pass.reset();
+  setup.expect.clear();
+  return setup;
+}
 
 struct ListedTest {
   std::string name;
@@ -77,9 +88,10 @@ struct TestList {
   std::vector<TestSetup> setups;
   std::vector<ListedTest> tests;
   std::optional<SharedBoot> boot;
-  std::optional<CommandPlace> commands;  // If any test is one.
+  std::optional<CommandPlace> commands;   // If any test is one, or has steps.
+  std::optional<double> seed_multiplier;  // Only so that --failed-in finds the same tests.
   TINE_FIELDS(file_sets, setups, tests, boot)
-  TINE_ADDED_FIELDS(commands)
+  TINE_ADDED_FIELDS(commands, seed_multiplier)
 
   // kBadInput if it has no test, two of one name, a name that no folder or file can have, or a place that is empty.
   Result<> Check() const;

@@ -48,6 +48,12 @@ Result<> TestPart::Find(BlobSource& source) {
   return {};
 }
 
+void TestPart::Become(const CommandStep& step) {
+  setup_ = &step.setup;
+  step_ = step.name;
+  lines_before_ = step.lines_before;
+}
+
 Result<> TestPart::Start() {
   if (!is_test()) return {};
   TRY(files_.CopyInherited());
@@ -84,6 +90,7 @@ std::vector<const FileSet*> TestPart::FileSets() const {
 }
 
 std::vector<std::string> TestPart::WrittenArguments() const {
+  if (!step_.empty()) return {};  // They are the bench's.
   std::vector<std::string> arguments = context_.job.arguments;
   const std::span listed(setup().arguments);
   if (setup_ != nullptr && rules_version() >= kRulesOfOwnInputs) {
@@ -112,7 +119,9 @@ std::vector<std::string> TestPart::SeededTexts() const {
   std::vector<std::string> texts = WrittenArguments();
   std::ranges::move(WrittenEnvironment(), std::back_inserter(texts));
   std::erase_if(texts, [](const std::string& text) { return !text.contains(kSeed); });
-  return FillInSeed(std::move(texts));
+  texts = FillInSeed(std::move(texts));
+  texts.insert(texts.end(), setup().seeded_files.begin(), setup().seeded_files.end());
+  return texts;
 }
 
 bool TestPart::AddWarning(abi::Warn::Kind kind, std::string text) {
@@ -125,6 +134,7 @@ bool TestPart::AddWarning(abi::Warn::Kind kind, std::string text) {
 Hash TestPart::RandomSource(std::uint64_t calls) const {
   const TaskId name = task_.Name();
   if (test_ == nullptr) return HashValues("random", context_.job.seed, name, calls);
+  if (!step_.empty()) return HashValues("random in a step", context_.job.seed, test_->name, std::string(step_));
   std::vector<std::uint32_t> path;
   for (std::size_t depth = 2; depth <= name.depth(); ++depth) path.push_back(name.AncestorAt(depth).number());
   return HashValues("random in a test", context_.job.seed, test_->name, path, calls);
@@ -162,14 +172,31 @@ std::size_t TestPart::CountUnwaivedFailures(ByteView reports) const {
   return count;
 }
 
-Result<> TestPart::Conclude(TaskResult& result, TaskBlobs& blobs) {
-  const bool has_run_away = TRY(text_.IsTooLong());
+Result<std::optional<std::string>> TestPart::FailureIn(const TaskResult& result) {
   std::optional<std::string> failure;
-  if (has_run_away) failure = TestText::DescribeLimit();
+  if (TRY(text_.IsTooLong())) failure = TestText::DescribeLimit();
   if (const auto& conflict = result.conflict ? result.conflict : files_.remade()) failure = DescribeConflict(*conflict);
   if (result.outcome == Outcome::kFailed) failure = result.reason;
+  return failure;
+}
 
-  TestLogs logs = {.named = FillInSeed(setup().logs)};
+Result<std::optional<std::string>> TestPart::FindErrors(const TaskResult& result, TaskBlobs& blobs) {
+  std::optional<std::string> failure = TRY(FailureIn(result));
+  TestLogs logs = {.named = FillInSeed(setup().logs), .lines_before = lines_before_};
+  TRY(logs.Find(files_));
+  logs.unwritten.clear();
+  const auto moved = TRY(text_.MakeOutputs());
+  for (const auto& [log, kept_as] : moved) logs.FollowMove(log, kept_as);
+  failure = TRY(JudgeTest(WithoutEvidence(setup()), test_->name, logs, failure, rules_version(), files_, blobs));
+  text_.TakeBackOutputs(moved);
+  return failure;
+}
+
+Result<> TestPart::Conclude(TaskResult& result, TaskBlobs& blobs, const std::optional<std::string>& settled) {
+  const bool has_run_away = TRY(text_.IsTooLong());
+  std::optional<std::string> failure = TRY(FailureIn(result));
+
+  TestLogs logs = {.named = FillInSeed(setup().logs), .lines_before = lines_before_};
   const bool needs_evidence = rules_version() >= kRulesOfEvidence;
   // Before the text is among the files, where *.log would match it.
   if (needs_evidence) TRY(logs.Find(files_));
@@ -179,7 +206,7 @@ Result<> TestPart::Conclude(TaskResult& result, TaskBlobs& blobs) {
     logs.FollowMove(log, kept_as);
   }
   if (!needs_evidence) TRY(logs.Find(files_));
-  failure = TRY(JudgeTest(setup(), test_->name, logs, failure, rules_version(), files_, blobs));
+  failure = settled ? settled : TRY(JudgeTest(setup(), test_->name, logs, failure, rules_version(), files_, blobs));
   if (const Warning* seeds = transcriber_.FindWarning(abi::Warn::Kind::kSeeds); seeds != nullptr && !failure) {
     failure = seeds->text;
   }
@@ -205,7 +232,7 @@ Result<> TestPart::Conclude(TaskResult& result, TaskBlobs& blobs) {
             .reason = failure.value_or(""),
             .test = result.test};
   for (auto& [name, file] : made.files) result.files.emplace(test_->name + "/" + name, std::move(file));
-  return TellRootOfCoverage(result, blobs);
+  return step_.empty() ? TellRootOfCoverage(result, blobs) : Result<>();
 }
 
 }  // namespace tine

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "abi/tests.h"
+#include "execute/task/command_step.h"
 #include "execute/task/runner.h"
 #include "execute/task/test_list.h"
 #include "execute/task/test_text.h"
@@ -16,11 +17,15 @@ class TestPart {
 
   // Finds it in the list. That depends only on the job and the task's id.
   Result<> Find(BlobSource& source);
+  // After that, for a step of the test. It must outlive this.
+  void Become(const CommandStep& step);
   // For a task that starts from its snapshot.
   Result<> Start();
 
   const TestList* list() const { return list_; }  // Null if the job has none.
   bool is_test() const { return test_ != nullptr && task_.depth() == 1; }
+  bool has_steps() const { return is_test() && (setup_->before || setup_->after); }
+  const std::string& name() const { return test_->name; }
   bool sums_coverage() const { return list_ != nullptr && test_ == nullptr && !task_.is_root(); }
 
   // A test's descendants have these from the test, and a root that boots has the list's top's.
@@ -53,11 +58,17 @@ class TestPart {
   // For the root, from the reports of its join of all the tests.
   std::size_t CountUnwaivedFailures(ByteView reports) const;
 
+  // Why a bench that has ended has failed, whatever its `after` may add.
+  Result<std::optional<std::string>> FindErrors(const TaskResult& result, TaskBlobs& blobs);
+  void set_lines_before(LineCounts lines) { lines_before_ = std::move(lines); }  // See TestLogs.
+
   // For a test that has ended, a bench or a command: makes `result` its verdict, with its text and files in its folder.
-  Result<> Conclude(TaskResult& result, TaskBlobs& blobs);
+  // With `settled`, it has failed for that reason.
+  Result<> Conclude(TaskResult& result, TaskBlobs& blobs, const std::optional<std::string>& settled = {});
 
  private:
   std::uint64_t rules_version() const { return context_.program->descriptor().rules_version; }
+  Result<std::optional<std::string>> FailureIn(const TaskResult& result);
   std::vector<std::string> WrittenArguments() const;
   std::vector<std::string> WrittenEnvironment() const;
 
@@ -70,6 +81,8 @@ class TestPart {
   const ListedTest* test_ = nullptr;
   const TestSetup* setup_ = nullptr;
   std::uint32_t seed_ = 0;
+  std::string_view step_;  // Its name, if this is for one.
+  LineCounts lines_before_;
 };
 
 }  // namespace tine

@@ -44,6 +44,11 @@ Result<std::vector<std::pair<std::string, std::string>>> TestText::MakeOutputs()
   return moved;
 }
 
+void TestText::TakeBackOutputs(std::span<const std::pair<std::string, std::string>> moved) {
+  for (const abi::Stream stream : {kStdout, kStderr}) files_.MoveAtEnd(LogOf(stream), ScratchFileOf(stream));
+  for (const auto& [log, kept_as] : moved) files_.MoveAtEnd(kept_as, log);
+}
+
 Result<> TestText::CutMiddles() {
   for (const abi::Stream stream : {kStdout, kStderr}) TRY(CutMiddle(LogOf(stream)));
   return {};

@@ -23,7 +23,10 @@ class TestText {
   // Makes them the outputs kStdoutLog and kStderrLog. If the test has made a file of either name, that gets another,
   // and the result has both names.
   Result<std::vector<std::pair<std::string, std::string>>> MakeOutputs();
-  // After that, for text that was too long. Whole, a few such would fill the disks that the rest of the night needs.
+  // Undoes that, given its result.
+  void TakeBackOutputs(std::span<const std::pair<std::string, std::string>> moved);
+  // After MakeOutputs, for text that was too long. Whole, a few such would fill the disks that the rest of the night
+  // needs.
   Result<> CutMiddles();
 
  private:

@@ -31,13 +31,12 @@ auto ChunksOf(OutFiles& files, const std::string& name) {
   return [&files, &name](std::uint64_t index) { return files.ReadSome(name, index * kChunkBytes); };
 }
 
-Result<LineSearch::Findings> SearchLogs(const TestSetup& setup, const std::vector<std::string>& named,
-                                        std::uint64_t rules_version, OutFiles& files,
-                                        LineSearch::IsKnown is_known = nullptr) {
+Result<LineSearch::Findings> SearchLogs(const TestSetup& setup, const TestLogs& named, std::uint64_t rules_version,
+                                        OutFiles& files, LineSearch::IsKnown is_known = nullptr) {
   std::vector<std::string> logs;
   // A test may have sent its text to a file of just that name.
   for (const std::string log : {kStdoutLog, kStderrLog}) logs.insert(logs.end(), {log, log + TestText::kOwnSuffix});
-  logs.insert(logs.end(), named.begin(), named.end());
+  logs.insert(logs.end(), named.found.begin(), named.found.end());
   LineSearch search(setup.pass, setup.fail, rules_version);
   if (setup.command) search.KnowOtherSimulators();
   search.Excuse(setup.excuse);
@@ -50,7 +49,11 @@ Result<LineSearch::Findings> SearchLogs(const TestSetup& setup, const std::vecto
     }
     search.EndFile();
   }
-  return search.findings();
+  LineSearch::Findings found = search.findings();
+  for (auto* line : {&found.simulator_error, &found.fail, &found.error_count, &found.too_long}) {
+    if (*line && named.lines_before.contains((*line)->file)) (*line)->number += named.lines_before.at((*line)->file);
+  }
+  return found;
 }
 
 Result<std::string> LastLineOf(const std::string& log, std::uint64_t rules_version, OutFiles& files) {
@@ -209,7 +212,7 @@ void TestLogs::FollowMove(const std::string& from, const std::string& to) {
 Result<std::optional<std::string>> JudgeTest(const TestSetup& setup, std::string_view name, const TestLogs& logs,
                                              const std::optional<std::string>& failure, std::uint64_t rules_version,
                                              OutFiles& files, BlobSource& inputs) {
-  const LineSearch::Findings found = TRY(SearchLogs(setup, logs.found, rules_version, files));
+  const LineSearch::Findings found = TRY(SearchLogs(setup, logs, rules_version, files));
   std::optional<std::string> reason = TRY(FindFirstFailure(setup, logs, failure, found, rules_version, files, inputs));
   if (!reason || FindWaiver(setup.waivers, name, *reason) == nullptr) return reason;
 
@@ -219,7 +222,7 @@ Result<std::optional<std::string>> JudgeTest(const TestSetup& setup, std::string
     return line.ends_with(": Verilog $stop") || std::ranges::any_of(setup.waivers, matches);
   };
   const std::optional<std::string> other =
-      DescribeBadLine(TRY(SearchLogs(setup, logs.found, rules_version, files, is_known)));
+      DescribeBadLine(TRY(SearchLogs(setup, logs, rules_version, files, is_known)));
   return other ? other : reason;
 }
 

@@ -11,6 +11,7 @@ struct TestLogs {
   std::vector<std::string> named;  // With its seed filled in.
   std::vector<std::string> found;
   std::vector<std::string> unwritten;  // Those of `named` that stand for no file.
+  LineCounts lines_before;             // The text of an earlier step is yet to be put before the test's.
 
   Result<> Find(OutFiles& files);
   // For a file or a folder that has since been given another name.

@@ -9,6 +9,7 @@
 #include "toolchain/guest/environment.h"
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/gate.h"
+#include "toolchain/guest/linux/passed_names.h"
 #include "toolchain/guest/linux/timers.h"
 #include "toolchain/guest/numbers.h"
 #include "toolchain/guest/reseeding.h"
@@ -96,6 +97,7 @@ void Branch() {
 
 void BeforeSimulating() {
   if (ThisTest().role == kNone) return;
+  TakePassedNames();
   if (ThisTest().role == kBoot) {
     NoteArgumentsFromNow();
     NoteRandomnessFromNow();
@@ -106,6 +108,7 @@ void BeforeSimulating() {
 }
 
 void BeforePassing() {
+  if (ThisTest().role == kTest) PassNamesOn();
   CheckNoErrorWasCounted();
   CheckTimeAdvanced();
   if (ThisTest().role == kBoot) {
@@ -138,7 +141,9 @@ void BeforePassing() {
 }
 
 void BeforeStopping() {
-  if (!task.is_root() || IsFailing() || ThisTest().role != kTest || ThisTest().has_other_seeds == 0) return;
+  if (!task.is_root() || IsFailing() || ThisTest().role != kTest) return;
+  PassNamesOn();
+  if (ThisTest().has_other_seeds == 0) return;
   const RandomnessUsed in_test = TakeRandomnessUsed();
   if ((in_test.gave_unknown_seed && BootHadItsSeed()) || HaveSeedsRunAlike(in_test) || !HasSeedArrived(in_test)) {
     Warn(kSeedsRanAlike, abi::Warn::Kind::kSeeds);

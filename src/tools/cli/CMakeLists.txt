@@ -25,11 +25,14 @@ add_executable(tine
   job_commands.cc
   json_log.cc
   labels.cc list_waivers.cc
+  list_choice.cc
   list_command.cc
   list_compiler.cc
   list_file.cc
   list_images.cc
+  list_includes.cc
   list_kinds.cc
+  list_placeholders.cc
   log_sink.cc
   main.cc
   memory_text.cc

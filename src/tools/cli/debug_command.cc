@@ -2,6 +2,7 @@
 #include <ranges>
 
 #include "execute/task/coverage_sum.h"
+#include "execute/task/step_record.h"
 #include "execute/task/test_list.h"
 #include "tools/cli/command_line.h"
 #include "tools/cli/delivery.h"
@@ -44,7 +45,7 @@ Result<> WriteFilesOf(const TaskResult& result, PastRun& past, const std::filesy
   const auto& recorded = past.saved().manifest().record.files;
   std::vector<Output> outputs;
   for (const auto& [name, file] : result.files) {
-    if (IsCoverageWork(name)) continue;
+    if (IsCoverageWork(name) || IsKeptForReplay(name)) continue;
     const bool is_saved = recorded.contains(name) && recorded.at(name) == file.contents;
     outputs.push_back({name, file.contents, is_saved ? TaskId() : file.maker});
   }

@@ -32,12 +32,14 @@ void AddFilesOfList(const fs::path& path, std::vector<fs::path>& paths) {
   const Result<ListFile> list = ListFile::Read(path);
   if (!list) return;
   std::set<fs::path> named;
+  for (const ListFile::Source& source : list->sources) named.insert(source.path);
+  std::set<const void*> seen;  // Tests share their top's.
   const auto add = [&](const ListFile::Section& section) {
     for (const ListFile::NamedPath& file : section.files) named.insert(file.path);
-    if (!section.expect || (&section != &list->top && section.expect == list->top.expect)) return;
+    if (!section.expect || !seen.insert(section.expect.get()).second) return;
     for (const ListFile::NamedPath& file : *section.expect) named.insert(file.path);
   };
-  add(list->top);
+  std::ranges::for_each(list->tops, add);
   std::ranges::for_each(list->tests, add);
   paths.insert(paths.end(), named.begin(), named.end());
 }

@@ -83,7 +83,7 @@ Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
   if (flags.tests) list = TRY(ListFile::Read(*flags.tests));
   Job job;
   for (const auto& [name, path] : live_files) job.source_paths_.push_back(path);
-  if (flags.tests) job.source_paths_.push_back(*flags.tests);
+  if (list) std::ranges::transform(list->sources, std::back_inserter(job.source_paths_), &ListFile::Source::path);
   RunSpec& spec = job.spec_;
   spec.name = flags.name.empty() ? DefaultNameOf(flags) : flags.name;
   spec.night = flags.night;
@@ -165,18 +165,26 @@ Result<> Job::AddProgram(const JobFlags& flags, const std::optional<ListFile>& l
 }
 
 Result<> Job::AddTests(ListFile file, const JobFlags& flags, RunService& saved_runs) {
-  TestChoice choice{.globs = flags.only};
+  if (flags.seed_multiplier && !(*flags.seed_multiplier > 0)) {
+    return Fail(ErrorKind::kBadInput, "--seed-multiplier must be more than 0, such as 0.1 or 5");
+  }
+  TestChoice choice{.globs = flags.only, .tags = flags.tags};
   std::vector<std::string> words;
   if (flags.failed_in) {
     choice.failed = TRY(TakeFailuresFrom(saved_runs, flags));
     words.push_back("--failed-in " + *flags.failed_in);
   }
   choice.seeds = std::move(repeated_seeds_);
+  choice.seed_multiplier = flags.seed_multiplier.value_or(repeated_multiplier_.value_or(1));
   for (const std::string& glob : flags.only) words.push_back("--only " + glob);
+  for (const std::string& tag : flags.tags) words.push_back("--tag " + tag);
+  if (choice.seed_multiplier < 1) words.push_back(fmt::format("--seed-multiplier {}", choice.seed_multiplier));
   spec_.choice = fmt::to_string(fmt::join(words, " ")).substr(0, RunSpec::kMaxNameBytes);
 
   // --env covers the top's, and a test's own covers both.
-  for (const auto& [name, value] : spec_.job.environment) file.top.setup.environment.erase(name);
+  for (ListFile::Section& top : file.tops) {
+    for (const auto& [name, value] : spec_.job.environment) top.setup.environment.erase(name);
+  }
   const TestList list = TRY(CompileList(file, choice, spec_.job.seed, spec_.job.inputs,
                                         std::bind_front(&Job::AddFile, this), images_.emplace(flags.destinations)));
   spec_.test_count = list.tests.size();
@@ -202,6 +210,7 @@ Result<> Job::Repeat(RunService& saved_runs, const Manifest& other) {
   if (!other.spec.job.tests) return {};
   const TestList list = TRY(ReadTestList(other.spec.job, *TRY(saved_runs.OpenBlobs(other))));
   for (const ListedTest& test : list.tests) repeated_seeds_[test.name] = test.seed;
+  repeated_multiplier_ = list.seed_multiplier;
   return {};
 }
 

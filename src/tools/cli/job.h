@@ -23,7 +23,9 @@ struct JobFlags {
   std::optional<std::uint64_t> seed;
   std::optional<std::string> input_log;  // A run.
   std::optional<std::filesystem::path> tests;
-  std::vector<std::string> only;         // Globs.
+  std::vector<std::string> only;  // Globs.
+  std::vector<std::string> tags;
+  std::optional<double> seed_multiplier;
   std::optional<std::string> failed_in;  // A run.
   std::string name;
   std::string night;
@@ -75,6 +77,7 @@ class Job {
   std::vector<std::pair<FileRef, std::shared_ptr<BlobSource>>> other_files_;  // A given log is the first.
   std::optional<TestList> given_logs_list_;
   std::map<std::string, std::uint32_t> repeated_seeds_;  // By the test's name.
+  std::optional<double> repeated_multiplier_;
   std::shared_ptr<World> world_;
 };
 

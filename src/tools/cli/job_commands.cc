@@ -179,6 +179,13 @@ void AddJobOptions(CLI::App& command, Flags& flags) {
       ->type_name("GLOB")
       ->allow_extra_args(false)
       ->needs("--tests");
+  command.add_option("--tag", job.tags, "Only the tests that have this tag; it may be given again, for either")
+      ->type_name("TAG")
+      ->allow_extra_args(false)
+      ->needs("--tests");
+  command.add_option("--seed-multiplier", job.seed_multiplier, "Multiply each count of seeds in the list by this")
+      ->type_name("X")
+      ->needs("--tests");
   command.add_option("--failed-in", job.failed_in, "Only the tests that did not pass in that run, and with its seed")
       ->type_name("RUN")
       ->needs("--tests");

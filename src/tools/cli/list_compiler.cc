@@ -1,11 +1,12 @@
 #include "tools/cli/list_compiler.h"
 
+#include <ranges>
 #include <unordered_map>
 
-#include "base/glob.h"
 #include "base/quoted.h"
 #include "base/relative_name.h"
 #include "tools/cli/list_images.h"
+#include "tools/cli/list_placeholders.h"
 #include "tools/cli/named_paths.h"
 
 namespace tine {
@@ -15,157 +16,75 @@ using Section = ListFile::Section;
 
 constexpr std::size_t kMostFiles = 100'000;  // With more, a job is too large a request for a node.
 
-struct Test {
-  std::string name;
-  std::uint32_t seed = 0;
-  const Section* section = nullptr;
-};
-
-// Users note these seeds down, and --failed-in counts on them, so this must never change.
-std::uint32_t SeedOf(std::uint64_t run_seed, const std::string& name) {
-  std::uint64_t bits = 0;
-  std::memcpy(&bits, HashValues("seed of a test", run_seed, name).bytes.data(), sizeof bits);
-  return 1 + bits % ListFile::kHighestSeed;
-}
-
-Result<std::vector<Test>> ExpandSeeds(const ListFile& file, std::uint64_t run_seed) {
-  std::vector<Test> tests;
-  for (const Section& section : file.tests) {
-    const auto numbered = [&](std::uint32_t number) { return fmt::format("{}-{}", section.name, number); };
-    const auto draw = [&](const std::string& name) { tests.push_back({name, SeedOf(run_seed, name), &section}); };
-    if (const auto* count = std::get_if<std::uint32_t>(&section.seeds)) {
-      for (std::uint32_t number = 1; number <= *count; ++number) draw(numbered(number));
-    } else if (const auto* seeds = std::get_if<std::vector<std::uint32_t>>(&section.seeds)) {
-      for (const std::uint32_t seed : *seeds) tests.push_back({numbered(seed), seed, &section});
-    } else {
-      draw(section.name);
-    }
-    if (tests.size() <= ListFile::kMostTests) continue;
-    return file.Complain(section.line,
-                         fmt::format("here the list passes {} tests; split it into jobs", ListFile::kMostTests));
-  }
-  return tests;
-}
-
-Result<> CheckNames(const ListFile& file, const std::vector<Test>& tests) {
-  std::unordered_map<std::string_view, const Section*> sections(tests.size());
-  for (const auto& [name, seed, section] : tests) {
-    TRY(file.At(section->line, CheckTestName(name)));
-    const auto [first, is_new] = sections.emplace(name, section);
-    if (is_new) continue;
-    const std::string remedy = first->second == section
-                                   ? "list each of its seeds once"
-                                   : fmt::format("rename this one, or that of line {}", first->second->line);
-    return file.Complain(section->line, fmt::format("two tests are named {}; {}", Quoted(name), remedy));
-  }
-  return {};
-}
-
-bool Matches(const std::string& glob, const std::string& name) { return glob == name || MatchesGlob(glob, name); }
-
-Result<> Choose(const ListFile& file, const TestChoice& choice, std::vector<Test>& tests) {
-  const auto is_matched = [&](const std::string& name) {
-    return choice.globs.empty() ||
-           std::ranges::any_of(choice.globs, [&](const std::string& glob) { return Matches(glob, name); });
-  };
-  for (const std::string& glob : choice.globs) {
-    if (std::ranges::any_of(tests, [&](const Test& test) { return Matches(glob, test.name); })) continue;
-    const auto near = std::ranges::find_if(tests, [&](const Test& test) { return test.name.contains(glob); });
-    return Fail(ErrorKind::kBadInput, "{}: no test matches --only {}; give a whole name, such as {}, or use *",
-                file.path.native(), Quoted(glob), Quoted((near == tests.end() ? tests.front() : *near).name));
-  }
-  std::erase_if(tests, [&](const Test& test) { return !is_matched(test.name); });
-  if (!choice.failed) return {};
-  std::set<std::string> missing = *choice.failed;
-  std::erase_if(tests, [&](const Test& test) { return missing.erase(test.name) == 0; });
-  if (const auto gone = std::ranges::find_if(missing, is_matched); gone != missing.end()) {
-    return Fail(ErrorKind::kBadInput, "{} lacks the test {}, which --failed-in chooses; put it back, or add --only",
-                file.path.native(), Quoted(*gone));
-  }
-  if (!tests.empty()) return {};
-  return Fail(ErrorKind::kBadInput, "--failed-in chooses no test: none{} failed in that run; leave the flag out",
-              choice.globs.empty() ? "" : " that matches --only");
-}
-
-std::vector<std::string> TextsOf(std::span<const ListFile::NamedPath> paths) {
-  std::vector<std::string> texts;
-  for (const auto& named : paths) texts.insert(texts.end(), {named.name, named.path.native()});
-  return texts;
-}
-
-// What it runs, and how that is judged. Not `timeout`, `cost` or `memory`, which a script may estimate for each seed.
-auto IdentityOf(const Section& section) {
-  const TestSetup& setup = section.setup;
-  return std::tuple(setup.arguments, setup.environment, TextsOf(section.files), setup.pass, setup.fail, setup.logs,
-                    setup.max_time, setup.max_ticks,
-                    section.expect ? TextsOf(*section.expect) : std::vector<std::string>());
-}
-
-// A generated list may give each seed of one test a section of its own, so those are taken together.
-std::set<const Section*> SectionsWithSeveralSeeds(const std::vector<Test>& tests) {
-  struct Alike {
-    std::set<const Section*> sections;
-    std::set<std::uint32_t> seeds;
-  };
-  std::map<decltype(IdentityOf({})), Alike> groups;
-  Alike* group = nullptr;
-  for (const auto& [name, seed, section] : tests) {
-    if (name == section->name) continue;  // It has no `seeds`.
-    if (group == nullptr || !group->sections.contains(section)) {
-      group = &groups[IdentityOf(*section)];
-      group->sections.insert(section);
-    }
-    group->seeds.insert(seed);
-  }
-  std::set<const Section*> sections;
-  for (auto& [key, alike] : groups) {
-    if (alike.seeds.size() > 1) sections.merge(alike.sections);
-  }
-  return sections;
-}
-
 class Compiler {
  public:
   Compiler(const ListFile& file, const FileSet& inputs, const AddListedFile& add_file, ListImages& images)
       : file_(file), inputs_(inputs), add_file_(add_file), images_(images) {}
 
-  Result<TestList> Compile(std::vector<Test> tests, std::uint64_t run_seed,
-                           const std::set<const Section*>& with_several_seeds) && {
-    if (!file_.top.files.empty()) top_sets_.push_back(AddSet(TRY(ReadFiles(file_.top.files, CoversNothing()))));
-    if (file_.boot) list_.boot = {file_.boot->until_time, SeedOf(run_seed, ""), TRY(AddSetup(file_.top))};
+  Result<TestList> Compile(std::vector<ChosenTest> tests, std::uint64_t run_seed) && {
+    if (file_.boot) {
+      const Section& top = file_.tops.front();
+      Section boot{.line = top.line, .setup = top.setup};
+      list_.boot = {file_.boot->until_time, SeedOf(run_seed, ""), TRY(AddSetup(boot, /*seed=*/0))};
+    }
     const Section* last = nullptr;
+    Section filled;
     std::uint32_t setup = 0;
-    for (auto& [name, seed, section] : tests) {
-      if (std::exchange(last, section) != section) setup = TRY(AddSetup(*section));
-      list_.setups[setup].has_several_seeds = with_several_seeds.contains(section);
+    for (auto& [name, seed, section, has_several_seeds] : tests) {
+      const bool is_first = std::exchange(last, section) != section;
+      if (is_first) filled = TRY(WithTopAndName(file_, *section));
+      if (is_first || HasSeededPaths(filled)) setup = TRY(AddSetup(filled, seed));
+      list_.setups[setup].has_several_seeds = has_several_seeds;
       list_.tests.push_back({std::move(name), seed, setup});
     }
     return std::move(list_);
   }
 
  private:
-  Result<std::uint32_t> AddSetup(const Section& section) {
+  Result<std::uint32_t> AddSetup(const Section& section, std::uint32_t seed) {
     TestSetup setup = section.setup;
+    TRY(UseTop(section.top));
     setup.file_sets = top_sets_;
-    if (section.expect)
-      setup.expect = TRY(ReadFiles(*section.expect, [](const std::string& /*name*/) { return false; }));
-    if (&section != &file_.top) {
-      const std::vector<std::string>& first = file_.top.setup.arguments;
-      setup.own_argument_count = setup.arguments.size();
-      setup.arguments.insert(setup.arguments.begin(), first.begin(), first.end());
-      setup.environment.insert(file_.top.setup.environment.begin(), file_.top.setup.environment.end());
-      for (const ListFile::NamedPath& named : section.files) TRY(AddOwnFiles(named, setup));
+    if (section.expect) {
+      std::vector<ListFile::NamedPath> expect;
+      for (const ListFile::NamedPath& named : *section.expect) expect.push_back(WithSeed(named, seed));
+      setup.expect = TRY(ReadFiles(expect, [](const std::string& /*name*/) { return false; }));
     }
-    if (!section.command.words.empty()) setup.command = TRY(AddCommand(section));
+    for (const ListFile::NamedPath& named : section.files) {
+      const ListFile::NamedPath seeded = WithSeed(named, seed);
+      TRY(AddOwnFiles(seeded, setup));
+      const FileSet& files = list_.file_sets[setup.file_sets.back()];
+      std::erase_if(setup.seeded_files, [&](const std::string& name) { return files.contains(name); });
+      if (seeded.path != named.path) std::ranges::copy(std::views::keys(files), std::back_inserter(setup.seeded_files));
+    }
+    if (!section.command.words.empty()) setup.command = TRY(AddCommand(section, section.command));
+    if (!section.before.words.empty()) setup.before = TRY(AddCommand(section, section.before));
+    if (!section.after.words.empty()) setup.after = TRY(AddCommand(section, section.after));
     bytes_ += Encode(setup).size();
     TRY(file_.CheckSize(section.line, bytes_));
     list_.setups.push_back(std::move(setup));
     return list_.setups.size() - 1;
   }
 
-  Result<CommandSetup> AddCommand(const Section& section) {
+  // Sets `top_sets_` to those of its files that all its tests share.
+  Result<> UseTop(std::uint32_t top) {
+    const auto [known, is_new] = sets_by_top_.try_emplace(top);
+    if (is_new) {
+      top_sets_.clear();
+      std::vector<ListFile::NamedPath> shared = file_.tops[top].files;
+      std::erase_if(shared, VariesByTest);
+      if (!shared.empty()) known->second = {AddSet(TRY(ReadFiles(shared, CoversNothing())))};
+    }
+    top_sets_ = known->second;
+    return {};
+  }
+
+  // `written` has the words. The section's `command` has the keys that all of a test's commands share.
+  Result<CommandSetup> AddCommand(const Section& section, const CommandSetup& written) {
     if (!list_.commands) list_.commands = TRY(images_.AddPlace(file_, add_file_));
     CommandSetup command = section.command;
+    command.words = written.words;
+    command.is_script = written.is_script;
     for (const auto& [name, path, line] : section.images) {
       command.images.push_back(TRY(file_.At(line, images_.Add(path, add_file_))));
     }
@@ -231,6 +150,7 @@ class Compiler {
   TestList list_;
   std::uint64_t bytes_ = 0;
   std::vector<std::uint32_t> top_sets_;
+  std::map<std::uint32_t, std::vector<std::uint32_t>> sets_by_top_;
   std::map<std::pair<std::string, std::string>, std::uint32_t> sets_;  // By name and path.
   std::set<std::pair<std::uint32_t, std::uint32_t>> compared_;
   std::unordered_map<std::string, FileRef> files_;  // By path.
@@ -240,14 +160,10 @@ class Compiler {
 
 Result<TestList> CompileList(const ListFile& file, const TestChoice& choice, std::uint64_t run_seed,
                              const FileSet& inputs, const AddListedFile& add_file, ListImages& images) {
-  std::vector<Test> tests = TRY(ExpandSeeds(file, run_seed));
-  TRY(CheckNames(file, tests));
-  const std::set<const Section*> with_several_seeds = SectionsWithSeveralSeeds(tests);
-  TRY(Choose(file, choice, tests));
-  for (Test& test : tests) {
-    if (const auto earlier = choice.seeds.find(test.name); earlier != choice.seeds.end()) test.seed = earlier->second;
-  }
-  return Compiler(file, inputs, add_file, images).Compile(std::move(tests), run_seed, with_several_seeds);
+  std::vector<ChosenTest> tests = TRY(ChooseTests(file, choice, run_seed));
+  TestList list = TRY(Compiler(file, inputs, add_file, images).Compile(std::move(tests), run_seed));
+  if (choice.seed_multiplier != 1) list.seed_multiplier = choice.seed_multiplier;
+  return list;
 }
 
 }  // namespace tine

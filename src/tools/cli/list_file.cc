@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <CLI/App.hpp>
+#include <deque>
 #include <ranges>
 
 #include "base/quoted.h"
@@ -10,6 +11,7 @@
 #include "cluster/config/toml_file.h"
 #include "execute/task/pass_pattern.h"
 #include "execute/task/variables.h"
+#include "tools/cli/list_includes.h"
 #include "tools/cli/list_kinds.h"
 #include "tools/cli/list_waivers.h"
 
@@ -31,8 +33,8 @@ Result<> AnyText(std::string_view /*text*/) { return {}; }
 // One value of the file. Whatever is wrong with it, the remedy is to write it like the example.
 class Value {
  public:
-  Value(const ListFile& file, const toml::node& node, std::string_view example)
-      : file_(file), node_(node), example_(example) {}
+  Value(const ListFile& file, const ListFile::Source& source, const toml::node& node, std::string_view example)
+      : file_(file), source_(source), node_(node), example_(example) {}
 
   Result<std::string> Text() const {
     if (!node_.is_string()) return Needs("text, in quotes");
@@ -74,7 +76,7 @@ class Value {
   Result<std::vector<Value>> Elements() const {
     if (!node_.is_array()) return Needs("a list, in brackets");
     std::vector<Value> elements;
-    for (const toml::node& element : *node_.as_array()) elements.emplace_back(file_, element, example_);
+    for (const toml::node& element : *node_.as_array()) elements.emplace_back(file_, source_, element, example_);
     return elements;
   }
 
@@ -88,7 +90,7 @@ class Value {
     if (!node_.is_table()) return Needs("names and paths, in braces");
     std::vector<ListFile::NamedPath> paths;
     for (const auto& [name, node] : *node_.as_table()) {
-      const Value value(file_, node, example_);
+      const Value value(file_, source_, node, example_);
       if (node.is_table()) return value.Needs("quotes around a name that has a dot");
       TRY(file_.At(value.line(), CheckFileName(name.str())));
       paths.push_back({std::string(name.str()), TRY(value.Path()), value.line()});
@@ -104,20 +106,28 @@ class Value {
     return Needs("a program to run");
   }
 
-  Result<std::vector<ListFile::NamedPath>> Images() const {
+  // An empty one is none, so that a test can do without the top's.
+  Result<> Step(CommandSetup& step) const {
+    step = {};
+    const bool is_empty = node_.is_array() ? node_.as_array()->empty() : node_.value_exact<std::string>() == "";
+    return is_empty ? Result<>() : Command(step);
+  }
+
+  // One path, or a list of them.
+  Result<std::vector<ListFile::NamedPath>> PathList(std::size_t most) const {
     std::vector<ListFile::NamedPath> paths;
     for (const Value& value : node_.is_string() ? std::vector{*this} : TRY(Elements())) {
       paths.push_back({.path = TRY(value.Path()), .line = value.line()});
     }
-    if (paths.size() < CommandSetup::kMostImages) return paths;
-    return Needs(fmt::format("at most {} paths", CommandSetup::kMostImages - 1));
+    if (paths.size() <= most) return paths;
+    return Needs(fmt::format("at most {} paths", most));
   }
 
   Result<Variables> Environment() const {
     if (!node_.is_table()) return Needs("names and values, in braces");
     Variables variables;
     for (const auto& [name, node] : *node_.as_table()) {
-      const Value value(file_, node, example_);
+      const Value value(file_, source_, node, example_);
       TRY(file_.At(value.line(), CheckVariableName(name.str())));
       variables.emplace(name.str(), TRY(value.Text()));
     }
@@ -145,11 +155,11 @@ class Value {
   }
 
  private:
-  std::uint32_t line() const { return node_.source().begin.line; }
+  std::uint32_t line() const { return source_.lines_before + node_.source().begin.line; }
   Result<std::filesystem::path> Path() const {
     const std::string path = TRY(Text());
     if (path.empty()) return Needs("a path that is not empty");
-    return file_.path.parent_path() / path;
+    return source_.path.parent_path() / path;
   }
   std::unexpected<Error> Needs(std::string_view what) const {
     const std::string_view key = example_.substr(0, example_.find(' '));
@@ -157,13 +167,16 @@ class Value {
   }
 
   const ListFile& file_;
+  const ListFile::Source& source_;
   const toml::node& node_;
   std::string_view example_;
 };
 
 const std::map<std::string_view, std::string_view>& Examples() {
   static const std::map<std::string_view, std::string_view> kByKey = {
+      {"after", R"(after = "./compare.py trace.log")"},
       {"args", R"(args = ["+cycles=100", "+verbose"])"},
+      {"before", R"(before = ["./generate.py", "--seed", "{seed}"])"},
       {"branch_at", "branch_at = 1000"},
       {"clock", R"(clock = "tb.clk")"},
       {"command", R"(command = ["make", "SIM=icarus"])"},
@@ -175,6 +188,7 @@ const std::map<std::string_view, std::string_view>& Examples() {
       {"fail", R"(fail = "MISMATCH|TIMEOUT")"},
       {"files", R"(files = { "program.hex" = "tests/add.hex" })"},
       {"image", R"(image = ["tools.img", "../rtl"])"},
+      {"include", R"(include = ["common.toml", "alu/tests.toml"])"},
       {"logs", R"(logs = ["sim.log"])"},
       {"max_ticks", "max_ticks = 1_000_000_000"},
       {"max_time", "max_time = 5_000_000"},
@@ -183,6 +197,7 @@ const std::map<std::string_view, std::string_view>& Examples() {
       {"outputs", R"(outputs = ["results.xml", "*.fst"])"},
       {"pass", R"(pass = "TEST PASSED")"},
       {"seeds", "seeds = 20, or seeds = [7, 99]"},
+      {"tags", R"(tags = ["smoke", "alu"])"},
       {"timeout", "timeout = 3600"}};
   return kByKey;
 }
@@ -190,6 +205,13 @@ const std::map<std::string_view, std::string_view>& Examples() {
 Result<> CheckName(const std::string& name) {
   if (!TaskId::Parse(name)) return CheckTestName(name);
   return Fail(ErrorKind::kBadInput, "--task would take the name {} for a task's id; put a letter in it", Quoted(name));
+}
+
+Result<> CheckTag(const std::string& tag) {
+  const auto is_plain = [](unsigned char byte) { return byte > ' ' && byte != ',' && byte != 0x7f; };
+  if (!tag.empty() && std::ranges::all_of(tag, is_plain)) return {};
+  return Fail(ErrorKind::kBadInput, R"({} is not one tag; give each its own quotes, as in tags = ["smoke", "alu"])",
+              Quoted(tag));
 }
 
 // At the end it does no harm, since a glob also matches all that is in a folder.
@@ -202,7 +224,9 @@ Result<> CheckLog(const std::string& log) {
 
 Result<> Set(std::string_view key, const Value& value, ListFile::Section& section, std::optional<SharedBoot>& boot) {
   TestSetup& setup = section.setup;
+  if (key == "after") TRY(value.Step(section.after));
   if (key == "args") setup.arguments = TRY(value.Texts(AnyText));
+  if (key == "before") TRY(value.Step(section.before));
   if (key == "branch_at") boot = TRY(value.Boot());
   if (key == "clock") setup.clock = TRY(value.Text());
   if (key == "command") TRY(value.Command(section.command));
@@ -213,7 +237,7 @@ Result<> Set(std::string_view key, const Value& value, ListFile::Section& sectio
   if (key == "expect") section.expect = std::make_shared<std::vector<ListFile::NamedPath>>(TRY(value.Paths()));
   if (key == "fail") setup.fail = TRY(value.Pattern(CheckPattern));
   if (key == "files") section.files = TRY(value.Paths());
-  if (key == "image") section.images = TRY(value.Images());
+  if (key == "image") section.images = TRY(value.PathList(CommandSetup::kMostImages - 1));
   if (key == "logs") setup.logs = TRY(value.Texts(CheckLog));
   if (key == "max_ticks") setup.max_ticks = TRY(value.Whole(1));
   if (key == "max_time") setup.max_time = TRY(value.Whole(1));
@@ -222,6 +246,7 @@ Result<> Set(std::string_view key, const Value& value, ListFile::Section& sectio
   if (key == "outputs") section.command.outputs = TRY(value.Texts(CheckLog));
   if (key == "pass") setup.pass = TRY(value.Pattern(CheckPassPattern));
   if (key == "seeds") section.seeds = TRY(value.Seeds());
+  if (key == "tags") std::ranges::copy(TRY(value.Texts(CheckTag)), std::inserter(section.tags, section.tags.end()));
   if (key == "timeout") {
     const std::chrono::duration<double> time(TRY(value.Seconds(0.001)));
     setup.timeout = std::chrono::round<std::chrono::milliseconds>(time);
@@ -229,63 +254,138 @@ Result<> Set(std::string_view key, const Value& value, ListFile::Section& sectio
   return {};
 }
 
-Result<> ReadSection(const toml::table& table, ListFile::Section& section, ListFile& file) {
-  const bool is_top = &section == &file.top;
-  section.line = (table.contains("name") ? *table.get("name") : table).source().begin.line;
-  for (const auto& [key, node] : table) {
-    if (is_top && (key == "test" || key == "waive")) continue;
-    const std::uint32_t line = key.source().begin.line;
-    const auto example = Examples().find(key.str());
-    if (example == Examples().end()) {
-      return file.Complain(line, fmt::format("unknown key {}; each test begins with [[test]], and the keys are {}",
-                                             Quoted(key.str()), fmt::join(Examples() | std::views::keys, ", ")));
-    }
-    if (is_top && key == "name") return file.Complain(line, "'name' belongs to one test; put [[test]] above it");
-    if (!is_top && key == "branch_at") {
-      return file.Complain(line, "'branch_at' is for the whole list; move it above the first [[test]]");
-    }
-    section.key_lines[example->first] = line;
-    TRY(Set(key.str(), Value(file, node, example->second), section, file.boot));
+// Reads a list, and the files that it includes.
+class Reader {
+ public:
+  explicit Reader(ListFile& file) : file_(file) {}
+
+  Result<> ReadAll() {
+    const File& list = *TRY(Open(file_.path, "check --tests"));
+    TRY(ReadWithTests(list, ListFile::Section()));
+    if (file_.tests.empty()) return ComplainOfTests(1);
+    for (const File& each : files_) TRY(ReadWaivers(each.toml.root(), each.source.lines_before, file_));
+    return {};
   }
-  if (is_top || !section.name.empty()) return {};
-  return file.Complain(section.line, R"(this test has no 'name'; add one, as in name = "add")");
-}
+
+ private:
+  static constexpr std::size_t kMostFiles = 10'000;
+
+  struct File {
+    ListFile::Source source;
+    TomlFile toml;
+    const File* includer = nullptr;
+
+    std::uint32_t LineOf(const auto& part) const { return source.lines_before + part.source().begin.line; }
+  };
+
+  Result<File*> Open(const std::filesystem::path& path, std::string_view remedy) {
+    if (files_.size() == kMostFiles) {
+      return Fail(ErrorKind::kBadInput, "here the list has included {} files; split it into jobs", kMostFiles);
+    }
+    File& opened = files_.emplace_back(ListFile::Source{path, lines_}, TRY(TomlFile::Parse(path, remedy)));
+    file_.sources.push_back(opened.source);
+    lines_ += std::max(1U, opened.toml.root().source().end.line);
+    return &opened;
+  }
+
+  Result<const File*> Include(const ListFile::NamedPath& named, const File& includer) {
+    for (const File* above = &includer; above != nullptr; above = above->includer) {
+      if (std::error_code ignored; !std::filesystem::equivalent(above->source.path, named.path, ignored)) continue;
+      return file_.Complain(named.line, fmt::format("with this, {} includes itself", named.path.native()));
+    }
+    File* included = TRY(file_.At(named.line, Open(named.path, "check this 'include'")));
+    included->includer = &includer;
+    return included;
+  }
+
+  // The top of a file lies over `top`, and over those of the files that it includes which have no tests. It adds the
+  // others to `lists`.
+  Result<ListFile::Section> ReadTop(const File& from, ListFile::Section top, std::vector<const File*>& lists) {
+    if (const toml::node* names = from.toml.root().get("include")) {
+      const Value value(file_, from.source, *names, Examples().at("include"));
+      for (const ListFile::NamedPath& named : TRY(value.PathList(kMostFiles))) {
+        const File* included = TRY(Include(named, from));
+        if (included->toml.root().contains("test")) {
+          lists.push_back(included);
+        } else {
+          top = TRY(ReadTop(*included, std::move(top), lists));
+        }
+      }
+    }
+    ListFile::Section own = DefaultsFrom(top);
+    TRY(ReadSection(from, from.toml.root(), own));
+    AddLowerTop(top, own);
+    return own;
+  }
+
+  Result<> ReadWithTests(const File& from, const ListFile::Section& lower) {
+    std::vector<const File*> lists;
+    ListFile::Section top = TRY(ReadTop(from, lower, lists));
+    top.top = file_.tops.size();
+    file_.tops.push_back(top);
+    for (const File* list : lists) TRY(ReadWithTests(*list, top));
+
+    const toml::node* tests = from.toml.root().get("test");
+    if (tests == nullptr) return {};
+    if (!tests->is_array_of_tables()) return ComplainOfTests(from.LineOf(*tests));
+    const ListFile::Section defaults = DefaultsFrom(top);
+    if (file_.tests.empty()) file_.tests.reserve(tests->as_array()->size());
+    for (const toml::node& test : *tests->as_array()) {
+      ListFile::Section& section = file_.tests.emplace_back(defaults);
+      TRY(ReadSection(from, *test.as_table(), section));
+      bytes_ += Encode(section.setup, section.command, section.before.words, section.after.words).size();
+      TRY(file_.CheckSize(section.line, bytes_));
+    }
+    return {};
+  }
+
+  Result<> ReadSection(const File& from, const toml::table& table, ListFile::Section& section) {
+    const bool is_top = &table == &from.toml.root();
+    section.line = from.LineOf(table.contains("name") ? *table.get("name") : table);
+    for (const auto& [key, node] : table) {
+      if (is_top && (key == "test" || key == "waive")) continue;
+      const std::uint32_t line = from.LineOf(key);
+      const auto example = Examples().find(key.str());
+      if (example == Examples().end()) {
+        return file_.Complain(line, fmt::format("unknown key {}; each test begins with [[test]], and the keys are {}",
+                                                Quoted(key.str()), fmt::join(Examples() | std::views::keys, ", ")));
+      }
+      if (is_top && key == "name") return file_.Complain(line, "'name' belongs to one test; put [[test]] above it");
+      if (!is_top && (key == "branch_at" || key == "include")) {
+        return file_.Complain(line,
+                              fmt::format("'{}' is for the whole list; move it above the first [[test]]", key.str()));
+      }
+      section.key_lines[example->first] = line;
+      TRY(Set(key.str(), Value(file_, from.source, node, example->second), section, file_.boot));
+    }
+    if (is_top || !section.name.empty()) return {};
+    return file_.Complain(section.line, R"(this test has no 'name'; add one, as in name = "add")");
+  }
+
+  std::unexpected<Error> ComplainOfTests(std::uint32_t line) const {
+    return file_.Complain(line, "the list has no tests; begin each with the line [[test]], in two pairs of brackets");
+  }
+
+  ListFile& file_;
+  std::deque<File> files_;
+  std::uint32_t lines_ = 0;
+  std::uint64_t bytes_ = 0;
+};
 
 }  // namespace
 
 Result<ListFile> ListFile::Read(const std::filesystem::path& path) {
-  const TomlFile toml = TRY(TomlFile::Parse(path, "check --tests"));
   ListFile file{.path = path};
-  TRY(ReadSection(toml.root(), file.top, file));
-  const toml::node* tests = toml.root().get("test");
-  if (tests == nullptr || !tests->is_array_of_tables()) {
-    return file.Complain(tests == nullptr ? 1 : tests->source().begin.line,
-                         "the list has no tests; begin each with the line [[test]], in two pairs of brackets");
-  }
-  Section defaults = file.top;
-  defaults.setup.arguments.clear();
-  defaults.setup.environment.clear();
-  defaults.files.clear();
-  defaults.key_lines.clear();
-  file.tests.reserve(tests->as_array()->size());
-  std::uint64_t bytes = 0;
-  for (const toml::node& test : *tests->as_array()) {
-    Section& section = file.tests.emplace_back(defaults);
-    TRY(ReadSection(*test.as_table(), section, file));
-    TRY(file.CheckSize(section.line, bytes += Encode(section.setup, section.command).size()));
-  }
-  TRY(ReadWaivers(toml.root(), file));
+  TRY(Reader(file).ReadAll());
   TRY(CheckKindsOfKeys(file));
   return file;
 }
 
-bool ListFile::HasCommands() const {
-  return std::ranges::any_of(tests, [](const Section& test) { return !test.command.words.empty(); });
-}
+bool ListFile::HasCommands() const { return std::ranges::any_of(tests, &Section::has_commands); }
 
 bool ListFile::HasVariables() const {
   const auto has_any = [](const Section& section) { return !section.setup.environment.empty(); };
-  return has_any(top) || std::ranges::any_of(tests, has_any);
+  return std::ranges::any_of(tops, has_any) || std::ranges::any_of(tests, has_any);
 }
 
 Result<> ListFile::CheckSize(std::uint32_t line, std::uint64_t bytes) const {
@@ -295,7 +395,18 @@ Result<> ListFile::CheckSize(std::uint32_t line, std::uint64_t bytes) const {
 }
 
 std::unexpected<Error> ListFile::Complain(std::uint32_t line, std::string_view problem) const {
-  return Fail(ErrorKind::kBadInput, "{}:{}: {}", path.native(), line, problem);
+  const Source& source = SourceOf(line);
+  return Fail(ErrorKind::kBadInput, "{}:{}: {}", source.path.native(), line - source.lines_before, problem);
+}
+
+std::string ListFile::DescribeLine(std::uint32_t line, std::uint32_t seen_from) const {
+  const Source& source = SourceOf(line);
+  const std::string text = fmt::format("line {}", line - source.lines_before);
+  return &source == &SourceOf(seen_from) ? text : fmt::format("{} of {}", text, source.path.native());
+}
+
+const ListFile::Source& ListFile::SourceOf(std::uint32_t line) const {
+  return *std::prev(std::ranges::lower_bound(sources, std::max(line, 1U), {}, &Source::lines_before));
 }
 
 }  // namespace tine

@@ -19,7 +19,56 @@ Result<> RefuseKeys(const ListFile& file, const Section& section, std::initializ
 }
 
 Result<> RefuseKeysOfCommands(const ListFile& file, const Section& section) {
-  return RefuseKeys(file, section, {"image", "outputs", "cpus"}, "is for a test that has a 'command'; add one");
+  return RefuseKeys(file, section, {"image", "outputs", "cpus"},
+                    "is for a test that has a 'command', a 'before' or an 'after'; add one");
+}
+
+// The line of the key that the test has, its own or its top's.
+std::uint32_t LineOf(const ListFile& file, const Section& test, std::string_view key) {
+  return (test.key_lines.contains(key) ? test : file.TopOf(test)).key_lines.at(key);
+}
+
+Result<> CheckSteps(const ListFile& file, const Section& test) {
+  if (!IsBench(test) && test.has_steps()) {
+    const std::string_view key = test.before.words.empty() ? "after" : "before";
+    return file.Complain(
+        LineOf(file, test, key),
+        fmt::format(R"('{0}' is for a bench that `tine c++` built, and the test {1} is a command; make )"
+                    R"(it a part of that, with &&, and give the test {0} = "")",
+                    key, Quoted(test.name)));
+  }
+  if (!file.boot || test.before.words.empty()) return {};
+  return file.Complain(LineOf(file, test, "before"),
+                       "'before' cannot run before a boot that all tests share; leave out 'branch_at', or move this "
+                       "test to a list without it");
+}
+
+// Those of an included list that has another folder would not find what lies beside that list.
+Result<> CheckFolderOfCommands(const ListFile& file, const Section& test) {
+  const std::filesystem::path& own = file.SourceOf(test.line).path;
+  for (const auto& [key, command] :
+       {std::pair("command", &test.command), {"before", &test.before}, {"after", &test.after}}) {
+    if (command->words.empty() || own == file.path) continue;
+    const std::uint32_t line = LineOf(file, test, key);
+    std::error_code ignored;
+    if (file.SourceOf(line).path != own ||
+        std::filesystem::equivalent(own.parent_path() / ".", file.folder(), ignored)) {
+      continue;
+    }
+    return file.Complain(line, fmt::format("this '{}' would start in the folder of {}, which includes it; put the two "
+                                           "lists in one folder, or run this one as a job of its own",
+                                           key, file.path.native()));
+  }
+  return {};
+}
+
+// The boot runs with the first top's keys, so any other's would be ignored.
+Result<> CheckBootIsOfWholeList(const ListFile& file, const Section& top) {
+  const auto& first = file.tops.front().key_lines;
+  const auto line = top.key_lines.find("branch_at");
+  if (line == top.key_lines.end() || (first.contains("branch_at") && first.at("branch_at") == line->second)) return {};
+  return file.Complain(line->second,
+                       fmt::format("'branch_at' is for the whole list; move it to {}", file.path.native()));
 }
 
 Result<> RefuseKeysOfBenches(const ListFile& file, const Section& section, const Section& test) {
@@ -38,10 +87,17 @@ bool MayEndInComment(std::string_view script) {
 }  // namespace
 
 Result<> CheckKindsOfKeys(const ListFile& file) {
-  if (!file.HasCommands()) TRY(RefuseKeysOfCommands(file, file.top));
+  const bool has_commands = file.HasCommands();
+  for (const Section& top : file.tops) {
+    if (!has_commands) TRY(RefuseKeysOfCommands(file, top));
+    TRY(CheckBootIsOfWholeList(file, top));
+  }
   for (const Section& test : file.tests) {
-    TRY(IsBench(test) ? RefuseKeysOfCommands(file, test) : RefuseKeysOfBenches(file, test, test));
-    if (!IsBench(test)) TRY(RefuseKeysOfBenches(file, file.top, test));
+    if (!test.has_commands()) TRY(RefuseKeysOfCommands(file, test));
+    if (!IsBench(test)) TRY(RefuseKeysOfBenches(file, test, test));
+    if (!IsBench(test)) TRY(RefuseKeysOfBenches(file, file.TopOf(test), test));
+    TRY(CheckSteps(file, test));
+    TRY(CheckFolderOfCommands(file, test));
   }
   return {};
 }
@@ -57,7 +113,7 @@ Result<> CheckFitsCommandLine(const ListFile& file, bool has_program, bool has_a
                 file.path.native());
   }
   for (const Section& test : file.tests) {
-    const bool gets_any = has_arguments || !file.top.setup.arguments.empty() || !test.setup.arguments.empty();
+    const bool gets_any = has_arguments || !file.TopOf(test).setup.arguments.empty() || !test.setup.arguments.empty();
     if (!test.command.is_script || !gets_any || !MayEndInComment(test.command.words.front())) continue;
     return file.Complain(test.line,
                          "this test's arguments would follow a # in the last line of its 'command', and a comment "

@@ -12,12 +12,12 @@ constexpr std::size_t kMostReasonBytes = 300;
 constexpr std::string_view kExample =
     R"(write [[waive]], and below it test = "uart-*", error = 'parity differs' and reason = "BUG-123")";
 
-Result<Waiver> ReadWaiver(const toml::table& table, const ListFile& file) {
+Result<Waiver> ReadWaiver(const toml::table& table, std::uint32_t lines_before, const ListFile& file) {
   Waiver waiver;
   const std::map<std::string_view, std::string*> fields = {
       {"test", &waiver.test}, {"error", &waiver.error}, {"reason", &waiver.reason}};
   for (const auto& [key, node] : table) {
-    const std::uint32_t line = key.source().begin.line;
+    const std::uint32_t line = lines_before + key.source().begin.line;
     const auto field = fields.find(key.str());
     if (field == fields.end()) {
       return file.Complain(line, fmt::format("a waiver has no key {}; {}", Quoted(key.str()), kExample));
@@ -27,11 +27,11 @@ Result<Waiver> ReadWaiver(const toml::table& table, const ListFile& file) {
   }
   for (const auto& [key, text] : fields) {
     if (text->find_first_not_of(" \t\r\n") != std::string::npos) continue;
-    return file.Complain(table.source().begin.line,
+    return file.Complain(lines_before + table.source().begin.line,
                          fmt::format("this waiver needs '{}', as text in quotes; {}", key, kExample));
   }
   if (waiver.reason.size() <= kMostReasonBytes) return waiver;
-  return file.Complain(table.source().begin.line,
+  return file.Complain(lines_before + table.source().begin.line,
                        fmt::format("this waiver's reason passes {} bytes; name a ticket instead", kMostReasonBytes));
 }
 
@@ -49,17 +49,17 @@ bool CoversAny(const Waiver& waiver, const ListFile::Section& section) {
 
 }  // namespace
 
-Result<> ReadWaivers(const toml::table& root, ListFile& file) {
+Result<> ReadWaivers(const toml::table& root, std::uint32_t lines_before, ListFile& file) {
   const toml::node* tables = root.get("waive");
   if (tables == nullptr) return {};
-  if (!tables->is_array_of_tables()) return file.Complain(tables->source().begin.line, kExample);
+  if (!tables->is_array_of_tables()) return file.Complain(lines_before + tables->source().begin.line, kExample);
   std::uint64_t bytes = 0;
   for (std::size_t count = 0; const toml::node& table : *tables->as_array()) {
-    const std::uint32_t line = table.source().begin.line;
+    const std::uint32_t line = lines_before + table.source().begin.line;
     if (++count > kMostWaivers) {
       return file.Complain(line, fmt::format("here the list passes {} waivers; join some with a glob", kMostWaivers));
     }
-    Waiver waiver = TRY(ReadWaiver(*table.as_table(), file));
+    Waiver waiver = TRY(ReadWaiver(*table.as_table(), lines_before, file));
     const std::uint64_t before = bytes;
     for (ListFile::Section& section : file.tests) {
       waiver.is_for_section = waiver.test == section.name;

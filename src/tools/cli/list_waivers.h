@@ -7,7 +7,7 @@
 namespace tine {
 
 // Gives each section of `file` those waivers of `root` that cover any of its tests. Every error is kBadInput.
-Result<> ReadWaivers(const toml::table& root, ListFile& file);
+Result<> ReadWaivers(const toml::table& root, std::uint32_t lines_before, ListFile& file);
 
 // kBadInput unless it is an expression that tells some lines from others, or empty.
 Result<> CheckErrorPattern(const std::string& pattern);

@@ -13,6 +13,7 @@
 #include "base/threads.h"
 #include "base/worker_pool.h"
 #include "data/store/memory_blobs.h"
+#include "execute/task/step_record.h"
 #include "runs/run/outputs.h"
 #include "tools/cli/user_file.h"
 
@@ -215,6 +216,7 @@ bool IsChosen(const std::string& name, const std::string& glob) {
 std::vector<Output> ChooseOutputs(const RunRecord& record, const std::string& glob) {
   std::vector<Output> outputs;
   for (const RunRecord::NamedFile* file : InReadingOrder(record)) {
+    if (IsKeptForReplay(file->first)) continue;
     if (IsChosen(file->first, glob) || file->first.ends_with(abi::user_folder::kUnstoredSuffix)) {
       outputs.push_back({file->first, file->second});
     }

@@ -57,8 +57,17 @@ Result<RerunOutcome> ReplayAll(SavedRun& saved, RunService& keeper, const Flags&
                {.on_progress = std::bind_front(&Console::ShowProgress, &console), .stop = interruption.token()});
 }
 
+Result<ReplayComparison> Compare(SavedRun& saved, const Flags& flags, const auto& verify) {
+  const std::unique_ptr<PastRun> past = TRY(PastRun::Open(saved, {}, flags.resources.memory_bytes));
+  ReplayComparison comparison = TRY(verify(*past));
+  if (past->has_spared_before()) {
+    Console().Say("tine: `before` was not run again, since the run has what it left; without --task, it is");
+  }
+  return comparison;
+}
+
 Result<RerunOutcome> ReplayTask(SavedRun& saved, const TaskId& task, StepNumber last, const Flags& flags) {
-  auto [mismatch, omissions] = TRY(TRY(PastRun::Open(saved, {}, flags.resources.memory_bytes))->Verify(task, last));
+  auto [mismatch, omissions] = TRY(Compare(saved, flags, [&](PastRun& past) { return past.Verify(task, last); }));
   return RerunOutcome{.mismatch = std::move(mismatch), .omissions = std::move(omissions)};
 }
 
@@ -72,7 +81,7 @@ void SayFailure(const SavedRun& saved, const TaskId& task, const std::string& re
 
 Result<ExitCode> ReplayUnjoined(SavedRun& saved, const Leftover& child, const Flags& flags) {
   const auto [mismatch, omissions] =
-      TRY(TRY(PastRun::Open(saved, {}, flags.resources.memory_bytes))->VerifyUnjoined(child));
+      TRY(Compare(saved, flags, [&](PastRun& past) { return past.VerifyUnjoined(child); }));
   const char* const matching = omissions.empty() ? "its verdict, text and files match" : "its verdict matches";
   Console console;
   if (!mismatch && child.verdict == Leftover::Verdict::kFailed)

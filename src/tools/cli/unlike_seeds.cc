@@ -43,9 +43,10 @@ Result<SeedsUsed> SeedsUsed::Of(RunService& service, SavedRun& saved, const std:
     const bool is_compared = TaskId::Root().Child(number++).Contains(id) || id.is_root();
     const TestSetup& setup = list.setups[test.setup];
     // After a shared boot, its seed is mixed into each number that it draws.
-    const bool is_given = list.boot || has_seed(job.arguments) || has_seed(setup.arguments) ||
-                          has_seed(std::views::values(job.environment)) ||
+    const bool is_given = list.boot || setup.before || !setup.seeded_files.empty() || has_seed(job.arguments) ||
+                          has_seed(setup.arguments) || has_seed(std::views::values(job.environment)) ||
                           has_seed(std::views::values(setup.environment));
+    used.drew_entropy |= is_compared && setup.before;
     if (is_compared && is_given) used.tests[test.name] = test.seed;
   }
   return used;

@@ -25,6 +25,15 @@ std::filesystem::path SpillFolder() {
   return error ? "/tmp" : folder;
 }
 
+// One that has expired would be made again by executing that very task.
+std::optional<FileRef> FindUnexpiredOutput(const SavedRun& saved, const TaskId& task, const std::string& name) {
+  const Manifest& manifest = saved.manifest();
+  const std::optional<StepNumber> step = saved.StepOf(task);
+  const auto file = manifest.record.files.find(name);
+  if (manifest.files_expired && !(step && saved.steps()[*step - 1].failure)) return std::nullopt;
+  return file == manifest.record.files.end() ? std::nullopt : std::optional(file->second);
+}
+
 enum class TextMatch : std::uint8_t { kDiffers, kSomeStreams, kWhole };
 
 // An ancestor may have sent any of the task's streams, as a whole, to another stream, a file or nowhere.
@@ -147,6 +156,7 @@ struct PastRun::State {
   Cache cache{memory_bytes.value_or(*NodeResources().OnThisHost()->memory_bytes), SpillFolder()};
   std::unique_ptr<RunCache> run_cache;
   std::optional<RunContext> context;
+  std::atomic<bool> has_spared_before = false;
   Ref first_snapshot;
   std::optional<Executions> executions;
   std::optional<Executions> executions_apart;
@@ -169,8 +179,12 @@ Result<std::unique_ptr<PastRun>> PastRun::Open(std::unique_ptr<State> state) {
   state->log = TRY(saved.Explained(manifest.input_log, GivenLog::Load(saved, manifest.input_log)));
   state->run_cache = TRY(state->cache.OpenRun(manifest.id));
   auto program = TRY(Program::Load(TRY(saved.Read(manifest.spec.job.program))));
-  const RunContext& context =
-      state->context.emplace(manifest.spec.job, std::move(program), *state->run_cache, kWindowBytes);
+  RunContext& context = state->context.emplace(manifest.spec.job, std::move(program), *state->run_cache, kWindowBytes);
+  context.saved_output = [&s = *state](const TaskId& task, const std::string& name) {
+    const std::optional<FileRef> file = FindUnexpiredOutput(s.saved, task, name);
+    if (file) s.has_spared_before = true;
+    return file;
+  };
   state->executions.emplace(saved, context, state->trail.ReadJournal(),
                             [&s = *state](const TaskId& task, const Executions::Caller& caller) {
                               return std::make_unique<PastHost>(s.past(), task, caller);
@@ -195,6 +209,7 @@ SavedRun& PastRun::saved() const { return state_->saved; }
 const RunContext& PastRun::context() const { return *state_->context; }
 const Ref& PastRun::first_snapshot() const { return state_->first_snapshot; }
 BlobSource& PastRun::blobs() const { return *state_->blobs; }
+bool PastRun::has_spared_before() const { return state_->has_spared_before; }
 const GivenLog& PastRun::log() const { return state_->log; }
 
 Result<TaskSpec> PastRun::Reach(const TaskId& task) { return state_->executions->SpecOf(task, state_->caller); }

@@ -65,6 +65,9 @@ class PastRun {
   // The same for one that has no step. See FindUnjoined.
   Result<ReplayComparison> VerifyUnjoined(const Leftover& child);
 
+  // Whether an execution has taken what a test's `before` left from the record.
+  bool has_spared_before() const;
+
   // See Executions::Ration and Executions::EndRation.
   void Ration(std::size_t count, TaskId exempt);
   bool EndRation();

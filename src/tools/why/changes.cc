@@ -22,6 +22,12 @@ struct PackedFile {
 };
 using PackedFiles = std::map<std::string, PackedFile>;
 
+// The test's own, or else one of its steps, which have the same images.
+const CommandSetup& CommandOf(const TestSetup& setup) {
+  static const CommandSetup kNone;
+  return setup.command ? *setup.command : setup.before ? *setup.before : setup.after ? *setup.after : kNone;
+}
+
 struct Side {
   static Result<Side> Of(RunService& service, const Trial& trial) {
     const std::shared_ptr<const SavedJob> saved = TRY(SavedJob::Read(service, *trial.run));
@@ -62,8 +68,9 @@ struct Side {
   // Of the images that the other does not have.
   Result<PackedFiles> FilesApartFrom(const Side& other) const {
     PackedFiles files;
-    for (const FileRef& image : rerun.setup().command->images) {
-      if (std::ranges::count(other.rerun.setup().command->images, image) == 0) TRY(AddFilesOf(image, files));
+    const std::vector<FileRef> others = CommandOf(other.rerun.setup()).images;
+    for (const FileRef& image : CommandOf(rerun.setup()).images) {
+      if (std::ranges::count(others, image) == 0) TRY(AddFilesOf(image, files));
     }
     return files;
   }
@@ -117,7 +124,9 @@ std::string ArgumentsOf(const RerunJob& rerun) {
 
 std::map<std::string, Bytes> KeysOf(const RerunJob& rerun) {
   const TestSetup& setup = rerun.setup();
-  const CommandSetup command = setup.command.value_or(CommandSetup());
+  const auto words_of = [](const std::optional<CommandSetup>& command) {
+    return Encode(command ? command->words : Words());
+  };
   const std::optional<SharedBoot>& boot = rerun.list()->boot;
   return {{"pass", Encode(setup.pass)},
           {"fail", Encode(setup.fail)},
@@ -128,8 +137,10 @@ std::map<std::string, Bytes> KeysOf(const RerunJob& rerun) {
           {"max_ticks", Encode(setup.max_ticks)},
           {"timeout", Encode(setup.timeout)},
           {"branch_at", boot ? Encode(boot->until_time) : Bytes()},
-          {"command", Encode(command.words)},
-          {"cpus", Encode(command.cpus)}};
+          {"command", words_of(setup.command)},
+          {"before", words_of(setup.before)},
+          {"after", words_of(setup.after)},
+          {"cpus", Encode(CommandOf(setup).cpus)}};
 }
 
 }  // namespace
@@ -145,7 +156,7 @@ Result<Words> ListChanges(RunService& service, const Trial& one, const Trial& ot
   if (!first.list()) return changes;
   TRY(AddUnlike("expected file", first.setup().expect, second.setup().expect, std::equal_to(), changes));
   TRY(AddUnlike("key", KeysOf(first), KeysOf(second), std::equal_to(), changes));
-  if (!first.is_command()) return changes;
+  if (CommandOf(first.setup()).images.empty() || CommandOf(second.setup()).images.empty()) return changes;
   const auto are_alike = [&](const PackedFile& a, const PackedFile& b) { return AreAlike(before, a, after, b); };
   TRY(AddUnlike("file", TRY(before.FilesApartFrom(after)), TRY(after.FilesApartFrom(before)), are_alike, changes));
   const CommandPlace &was = *first.list()->commands, &is = *second.list()->commands;

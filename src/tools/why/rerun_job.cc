@@ -222,13 +222,17 @@ Result<bool> RerunJob::NeedsInputLog(RunService& service) const {
   return false;
 }
 
-// A program of earlier rules would ignore variables and waivers.
+// A program of earlier rules would ignore variables, waivers and steps.
 Result<> RerunJob::CheckRulesOfProgram(BlobSource& source) const {
   const bool has_variables = !job_.environment.empty() || (list_ && !setup().environment.empty());
   const bool pardons = list_ && (setup().excuse || !setup().waivers.empty());
-  if (is_command() || (!has_variables && !pardons)) return {};
+  const bool has_steps = list_ && (setup().before || setup().after);
+  if (is_command() || (!has_variables && !pardons && !has_steps)) return {};
   const Result<abi::Descriptor> descriptor = Program::Check(TRY(FileReader(source, job_.program).ReadAll()));
   if (!descriptor) return {};  // Its run will be refused.
+  if (has_steps && descriptor->rules_version < kRulesOfCommands) {
+    return Fail(kBadInput, "the program was built before a test could have `before` or `after`; build it again");
+  }
   if (has_variables) TRY(CheckRulesHaveVariables(descriptor->rules_version));
   return pardons ? CheckRulesHaveWaivers(descriptor->rules_version) : Result<>();
 }

@@ -20,6 +20,7 @@
 #include "toolchain/guest/linux/mappings.h"
 #include "toolchain/guest/linux/scratch_files.h"
 #include "toolchain/guest/linux/system_call.h"
+#include "toolchain/guest/linux/terminals.h"
 #include "toolchain/guest/linux/tools.h"
 #include "toolchain/guest/linux/user_folder.h"
 #include "toolchain/guest/numbers.h"
@@ -198,13 +199,13 @@ long Lock(int descriptor, int operation) {
   return 0;
 }
 
-// Nothing is a terminal.
 long ControlDevice(int descriptor, unsigned request, int* result) {
   const OpenFile& open = *FileOf(descriptor);
   if (request == FIOCLEX || request == FIONCLEX)
     return Control(descriptor, F_SETFD, request == FIOCLEX ? FD_CLOEXEC : 0);
   if (request == FIONBIO)
     return Control(descriptor, F_SETFL, (open.flags() & ~O_NONBLOCK) | (*result != 0 ? O_NONBLOCK : 0));
+  if (IsTerminal(open.file())) return ControlTerminal(open.file(), request, static_cast<long>(AddressOf(result)));
   if (request != FIONREAD || !open.file().is_regular()) return -ENOTTY;
   open.CheckHasPosition();
   CheckSizeIsKnown(open.file());

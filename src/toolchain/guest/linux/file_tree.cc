@@ -8,12 +8,15 @@
 #include "toolchain/guest/linux/attributes.h"
 #include "toolchain/guest/linux/identity.h"
 #include "toolchain/guest/linux/mappings.h"
+#include "toolchain/guest/linux/named_pipes.h"
 #include "toolchain/guest/linux/scratch_files.h"
 #include "toolchain/guest/linux/stored_files.h"
+#include "toolchain/guest/linux/terminals.h"
 #include "toolchain/guest/linux/unstored_bytes.h"
 #include "toolchain/guest/linux/user_folder.h"
 #include "toolchain/guest/linux/working_folder.h"
 #include "toolchain/guest/numbers.h"
+#include "toolchain/guest/reseeding.h"
 
 namespace tine::guest {
 namespace {
@@ -116,6 +119,11 @@ struct stat File::Status() const {
                              : is_regular()            ? S_IFREG
                              : is_pipe()               ? S_IFIFO
                                                        : S_IFCHR);
+  if (IsNamedPipe(*this)) status.st_mode = Mode();
+  if (IsTerminal(*this)) {
+    status.st_mode = Mode() | S_IFCHR;
+    status.st_rdev = DeviceOf(*this);
+  }
   if (const abi::user_folder::Entry users = UsersEntryAt(path); users.mode != 0) {
     status.st_ino = users.identity;
     if (kind == FileKind::kInput) status.st_mode = Mode() | (users.mode & S_IFMT);
@@ -150,6 +158,7 @@ File FindFile(const PrivateString& path) {
     if (path == fixed_path)
       return {kind, path, {}, path == "/dev/stderr" ? abi::Stream::kStderr : abi::Stream::kStdout};
   }
+  if (std::optional<File> terminal = FindTerminal(path)) return *std::move(terminal);
   if (const std::string_view name = StoredNameOf(path); !name.empty()) {
     StoreAdoptedFile(name);
     // A join may have brought a file where this task had a folder or a link.
@@ -200,6 +209,8 @@ void MakeFolder(const PrivateString& path) {
   if (!StoredNameOf(path).empty() && made_names->emplace(path, "").second) MakeFolder(AbsolutePath(path, ".."));
 }
 
+const PrivateMap<PrivateString, PrivateString>& MadeNames() { return *made_names; }
+
 void MakeLink(const PrivateString& path, const PrivateString& target) {
   MakeFolder(path);
   made_names->at(path) = target;
@@ -234,6 +245,7 @@ bool IsStored(std::string_view name) { return LookUp(abi::Folder::kStored, name)
 
 std::optional<abi::Range> FindInput(std::string_view name) {
   NoteInputUse(name, InputUse::kLookUp);
+  NoteRead(name);
   abi::FindInput find = {.name = ArrayOf(name)};
   if (CallNode(Call::kFindInput, find) == 0) return std::nullopt;
   return find.bytes;

@@ -60,6 +60,8 @@ FolderEntries ListFolder(const PrivateString& path);
 
 // The node knows nothing of empty folders and symbolic links: see name_changes.h. A link with no target is a folder.
 void MakeFolder(const PrivateString& path);
+// The folders and links that have been made, by path. A folder has no target.
+const PrivateMap<PrivateString, PrivateString>& MadeNames();
 void MakeLink(const PrivateString& path, const PrivateString& target);
 std::string_view LinkAt(const PrivateString& path);  // Empty if it is no link.
 // Takes away a folder, a link or an input that shows under /out. The folder above it stays.

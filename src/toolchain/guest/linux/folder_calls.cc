@@ -12,6 +12,7 @@
 #include "toolchain/guest/linux/attributes.h"
 #include "toolchain/guest/linux/host_paths.h"
 #include "toolchain/guest/linux/name_changes.h"
+#include "toolchain/guest/linux/named_pipes.h"
 #include "toolchain/guest/linux/paths.h"
 #include "toolchain/guest/linux/system_call.h"
 #include "toolchain/guest/linux/user_folder.h"
@@ -183,6 +184,10 @@ Answer AnswerFolderCall(const SystemCall& call) {
       return call(MakeFolderAt);
     case SYS_mkdir:
       return here(a, b)(MakeFolderAt);
+    case SYS_mknodat:
+      return call(MakeNamedPipeAt);
+    case SYS_mknod:
+      return here(a, b)(MakeNamedPipeAt);
     case SYS_symlinkat:
       return call(MakeLinkAt);
     case SYS_symlink:

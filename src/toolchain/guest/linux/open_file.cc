@@ -16,9 +16,11 @@
 #include "toolchain/guest/kept_readers.h"
 #include "toolchain/guest/linux/attributes.h"
 #include "toolchain/guest/linux/detached_files.h"
+#include "toolchain/guest/linux/named_pipes.h"
 #include "toolchain/guest/linux/pipes.h"
 #include "toolchain/guest/linux/scratch_files.h"
 #include "toolchain/guest/linux/stored_files.h"
+#include "toolchain/guest/linux/terminals.h"
 #include "toolchain/guest/linux/user_folder.h"
 #include "toolchain/guest/numbers.h"
 #include "toolchain/guest/reseeding.h"
@@ -155,7 +157,7 @@ long OpenFile::WriteAt(std::uint64_t offset, std::span<const char> bytes) const 
   const UncountedWork paid_for;
   if ((flags_ & O_APPEND) != 0) offset = file_.Size();  // Even for pwrite, as on Linux.
   if (bytes.empty()) return 0;
-  if (file_.kind == FileKind::kPipe) return AddToPipe(file_, bytes);
+  if (file_.kind == FileKind::kPipe) return (IsTerminal(file_) ? WriteToTerminal : AddToPipe)(file_, bytes);
   if ((flags_ & O_APPEND) == 0) TellOfWrite(file_.path, HowWritten::kUpdate);
   if (file_.kind == FileKind::kStored) WriteFile(StoredNameOf(file_.path), offset, bytes);
   NoteWritten(file_.path);
@@ -215,8 +217,10 @@ long OpenFile::ReadEntries(std::span<char> bytes) {
     const std::size_t entry_bytes = RoundUp(kHeaderBytes + name.size() + 1, alignof(dirent64));
     if (entry_bytes > bytes.size() - used_bytes) break;
     ++position_;
-    const dirent64 header = {InodeAt(AbsolutePath(file_.path, name)), static_cast<off64_t>(position_),
-                             static_cast<unsigned short>(entry_bytes), EntryTypeOf(kind)};
+    const File entry = {kind, AbsolutePath(file_.path, name)};
+    const dirent64 header = {InodeAt(entry.path), static_cast<off64_t>(position_),
+                             static_cast<unsigned short>(entry_bytes),
+                             EntryTypeOf(IsNamedPipe(entry) ? FileKind::kPipe : kind)};
     std::memcpy(&bytes[used_bytes], &header, kHeaderBytes);
     std::memcpy(&bytes[used_bytes + kHeaderBytes], name.c_str(), name.size() + 1);
     used_bytes += entry_bytes;

@@ -16,9 +16,11 @@
 #include "toolchain/guest/linux/host_paths.h"
 #include "toolchain/guest/linux/identity.h"
 #include "toolchain/guest/linux/name_changes.h"
+#include "toolchain/guest/linux/named_pipes.h"
 #include "toolchain/guest/linux/paths.h"
 #include "toolchain/guest/linux/scratch_files.h"
 #include "toolchain/guest/linux/system_call.h"
+#include "toolchain/guest/linux/terminals.h"
 #include "toolchain/guest/linux/user_folder.h"
 
 namespace tine::guest {
@@ -74,6 +76,8 @@ long Open(int folder, const char* path, int flags, mode_t mode) {
     TellIfOutOfReach(abi::user_folder::kNotFound, file, path);
     return -EACCES;  // Or it would seem to be empty.
   }
+  if (IsTerminal(file)) return OpenTerminal(file, flags);
+  if (IsNamedPipe(file)) return OpenNamedPipe(file, flags);
   CheckIsOrdinary(file);
   if (writing) CopyIfInput(file, truncating ? 0 : UINT64_MAX, /*only_appends=*/(flags & O_APPEND) != 0);
   if (truncating && file.kind == FileKind::kStored) OpenFile(file, O_WRONLY).Resize(0);
@@ -98,6 +102,7 @@ long Truncate(const char* path, off_t size_bytes) {
   File file = Find(AT_FDCWD, path);
   if (!file.exists()) return -file.error;
   if (file.kind == FileKind::kFolder) return -EISDIR;
+  if (IsNamedPipe(file)) return -EINVAL;
   if (file.is_read_only()) return -EROFS;
   if (!IsPermitted(file.path, W_OK)) return -EACCES;
   CopyIfInput(file, size_bytes);
@@ -153,6 +158,10 @@ long AccessAt(int folder, const char* path, int wanted, int flags) {
 long ReadLinkAt(int folder, const char* path, char* result, int room_bytes) {
   if (room_bytes <= 0) return -EINVAL;
   const File file = Find(folder, path, AT_SYMLINK_NOFOLLOW);
+  if (file.path.starts_with("/proc/self/fd/")) {  // As ttyname asks.
+    const File open = Find(folder, path);
+    if (IsTerminal(open)) return static_cast<long>(NameOfTerminal(open).copy(result, room_bytes));
+  }
   if (!file.exists()) return -file.error;
   return file.kind == FileKind::kLink ? static_cast<long>(LinkAt(file.path).copy(result, room_bytes)) : -EINVAL;
 }
@@ -168,7 +177,7 @@ long ChangeModeAt(int folder, const char* path, mode_t mode, int flags) {
   const File file = Find(folder, path, flags);
   if (const long error = CheckIsOwn(file); error != 0) return error;
   if ((UsersEntryAt(file.path).denied & abi::user_folder::Entry::kChangeMode) != 0) return -EPERM;
-  ChangeAttributesAt(file.path).mode = mode & ALLPERMS;
+  ChangeAttributesAt(file.path).mode = (file.Mode() & S_IFMT) | (mode & ALLPERMS);
   NoteNameChange(file.path, NameChange::kMode);
   TellOfMode(file, mode & ALLPERMS);
   return 0;

@@ -56,13 +56,19 @@ long MakePipe(int* descriptors, int flags) {
   if (descriptors == nullptr) return -EFAULT;
   if (OpenFiles().size() + 2 > kMaxDescriptors) return -EMFILE;
   std::erase_if(*contents, [](const auto& pipe) {
-    return !IsOpen(pipe.first, &OpenFile::can_read) && !changed->contains(pipe.first);
+    return !IsOpen(pipe.first, &OpenFile::can_read) && !IsOpen(pipe.first, &OpenFile::can_write) &&
+           !changed->contains(pipe.first);
   });
   const File pipe{FileKind::kPipe, "pipe:" + NumberText(++pipes_made)};
-  (*contents)[pipe.path].shared_from_depth = task.depth;
+  BeginPipe(pipe);
   descriptors[0] = static_cast<int>(AddDescriptor({pipe, O_RDONLY | flags}));
   descriptors[1] = static_cast<int>(AddDescriptor({pipe, O_WRONLY | flags}));
   return 0;
+}
+
+void BeginPipe(const File& pipe) {
+  (*contents)[pipe.path] = {.shared_from_depth = task.depth};
+  if (changed.made()) changed->erase(pipe.path);
 }
 
 std::size_t BytesIn(const File& pipe) {

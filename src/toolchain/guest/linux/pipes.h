@@ -12,6 +12,7 @@ inline constexpr std::size_t kPipeBytes = 64 << 10;
 long MakePipe(int* descriptors, int flags);
 
 // Each takes a file of FileKind::kPipe.
+void BeginPipe(const File& pipe);       // Before its first end is opened.
 std::size_t BytesIn(const File& pipe);  // Fails the task if it has no position there.
 bool HasRoomIn(const File& pipe);
 bool HasReader(const File& pipe);

@@ -16,8 +16,10 @@
 #include "toolchain/guest/linux/clock.h"
 #include "toolchain/guest/linux/descriptors.h"
 #include "toolchain/guest/linux/identity.h"
+#include "toolchain/guest/linux/named_pipes.h"
 #include "toolchain/guest/linux/pipes.h"
 #include "toolchain/guest/linux/system_call.h"
+#include "toolchain/guest/linux/terminals.h"
 #include "toolchain/guest/linux/timers.h"
 #include "toolchain/guest/linux/tools.h"
 #include "toolchain/guest/task.h"
@@ -52,8 +54,11 @@ bool IsPipe(const OpenFile* open) { return open != nullptr && open->file().kind 
 // As poll has them.
 int EventsOfPipe(const OpenFile& end) {
   const File& pipe = end.file();
-  if (end.can_read()) return (BytesIn(pipe) != 0 ? POLLIN | POLLRDNORM : 0) | (HasWriter(pipe) ? 0 : POLLHUP);
-  return (HasRoomIn(pipe) ? POLLOUT | POLLWRNORM : 0) | (HasReader(pipe) ? 0 : POLLERR);
+  if (IsTerminal(pipe)) return EventsOfTerminal(pipe);
+  int events = 0;
+  if (end.can_read()) events |= (BytesIn(pipe) != 0 ? POLLIN | POLLRDNORM : 0) | (HasWriter(pipe) ? 0 : POLLHUP);
+  if (end.can_write()) events |= (HasRoomIn(pipe) ? POLLOUT | POLLWRNORM : 0) | (HasReader(pipe) ? 0 : POLLERR);
+  return events;
 }
 
 struct Awaited {
@@ -175,7 +180,7 @@ long LookAtFiles(std::span<pollfd> files, int unasked_events, Awaited& awaited) 
       ready = input == 0 ? 0 : input == 1 ? kIn | POLLHUP : kIn;
       awaited.input |= (file.events & kIn) != 0;
     } else if (IsPipe(open)) {
-      ready = EventsOfPipe(*open);
+      ready = EventsOfPipe(*open) & ~(AwaitsFirstWriter(*open) ? POLLHUP : 0);
       awaited.tool = std::max(awaited.tool, UseToolAcross(*open));
     }
     ready &= file.events | unasked_events;
@@ -262,10 +267,12 @@ Answer BeforeUsingPipe(int descriptor, bool (OpenFile::*can)() const) {
     const OpenFile* end = FileOf(descriptor);
     if (!IsPipe(end) || !(end->*can)()) return std::nullopt;
     const pid_t tool = UseToolAcross(*end);
-    if (EventsOfPipe(*end) != 0) return std::nullopt;
+    const int awaited = can == &OpenFile::can_read ? POLLIN | POLLHUP : POLLOUT | POLLERR;
+    const int events = EventsOfPipe(*end) & awaited;
+    if (events != 0) return events == POLLHUP && IsTerminal(end->file()) ? Answer(-EIO) : std::nullopt;
     if ((end->flags() & O_NONBLOCK) != 0) {
       ServeTools();
-      return EventsOfPipe(*end) == 0 ? Answer(-EAGAIN) : std::nullopt;
+      return (EventsOfPipe(*end) & awaited) == 0 ? Answer(-EAGAIN) : std::nullopt;
     }
     if (AwaitEvent({.name = "on a pipe", .tool = tool}, never) == -EINTR && !DeliverSignals()) return -EINTR;
   }

@@ -24,5 +24,6 @@ std::optional<PrivateString> InputNameAt(std::string_view path) {
 }
 
 void HideInput(const PrivateString& path) { folder->hidden.insert(path); }
+const PrivateSet<PrivateString>& HiddenInputs() { return folder->hidden; }
 
 }  // namespace tine::guest

@@ -16,5 +16,6 @@ void ChangeWorkingFolder(const PrivateString& path);
 std::optional<PrivateString> InputNameAt(std::string_view path);
 // For one under /out that the task has removed, or has replaced with a file of its own.
 void HideInput(const PrivateString& path);
+const PrivateSet<PrivateString>& HiddenInputs();
 
 }  // namespace tine::guest

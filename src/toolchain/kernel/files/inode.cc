@@ -58,6 +58,10 @@ const std::map<std::string, InodePointer>& Inode::entries() {
     for (std::uint64_t i = folder.start; i < folder.start + folder.size; ++i) {
       const abi::ImageEntry& entry = EntryOf(image, i);
       const std::string entry_name(TextOf(image, entry.name_offset, entry.name_bytes));
+      if (entry.mode == abi::kImageModeOfGone) {
+        entries_.erase(entry_name);
+        continue;
+      }
       InodePointer& inode = entries_[entry_name];
       if (!inode || !inode->is_folder() || !S_ISDIR(entry.mode)) {
         inode = Make(entry.mode);

@@ -2,6 +2,7 @@
 
 #include "toolchain/kernel/core/node.h"
 #include "toolchain/kernel/core/text.h"
+#include "toolchain/kernel/files/passed_names.h"
 #include "toolchain/kernel/files/paths.h"
 
 namespace tine::kernel {
@@ -9,13 +10,18 @@ namespace {
 
 constexpr std::size_t kMostNameBytes = 4095;
 
-const char* StartingFolder() { return reinterpret_cast<const char*>(&launch()) + abi::command::Launch::kStringsOffset; }
+bool IsStep() { return (launch().options & abi::command::kPassesFilesOn) != 0; }
 
-// A symbolic link stands for the file that it leads to, if that is one that the test wrote. Otherwise it is null.
-InodePointer WrittenFileBehind(const std::string& link) {
-  const Result<Entry> entry = Resolve(AT_FDCWD, Text(StartingFolder(), "/", link), LastLink::kFollowed);
+const char* TopFolder() {
+  return IsStep() ? "/" : reinterpret_cast<const char*>(&launch()) + abi::command::Launch::kStringsOffset;
+}
+
+// A symbolic link stands for the file that it leads to, if that is one that the test wrote, or if `is_any`.
+// Otherwise it is null.
+InodePointer FileBehind(const std::string& link, bool is_any) {
+  const Result<Entry> entry = Resolve(AT_FDCWD, Text(TopFolder(), "/", link), LastLink::kFollowed);
   return entry && entry->inode && S_ISREG(entry->inode->mode) &&
-                 (entry->inode->is_new || entry->inode->contents.has_changed())
+                 (is_any || entry->inode->is_new || entry->inode->contents.has_changed())
              ? entry->inode
              : nullptr;
 }
@@ -24,9 +30,11 @@ InodePointer WrittenFileBehind(const std::string& link) {
 void SendUnder(Inode& folder, const std::string& prefix, bool is_all_new, bool without_mapped) {
   if (folder.is_unread() && !is_all_new) return;
   for (const auto& [name, named] : folder.entries()) {
-    const InodePointer inode = S_ISLNK(named->mode) ? WrittenFileBehind(prefix + name) : named;
+    if (IsStep() && IsKernelsOwn(prefix + name)) continue;
+    const bool is_passed_on = IsStep() && (is_all_new || named->is_new);
+    const InodePointer inode = S_ISLNK(named->mode) ? FileBehind(prefix + name, is_passed_on) : named;
     if (!inode) continue;
-    const bool is_new = is_all_new || inode->is_new;
+    const bool is_new = is_all_new || is_passed_on || inode->is_new;
     if (inode->behaviour ||
         !(inode->is_folder() || (S_ISREG(inode->mode) && (is_new || inode->contents.has_changed()))))
       continue;
@@ -46,7 +54,8 @@ void SendUnder(Inode& folder, const std::string& prefix, bool is_all_new, bool w
 }  // namespace
 
 void SendOutputs(bool without_mapped) {
-  const Result<Entry> entry = Resolve(AT_FDCWD, StartingFolder(), LastLink::kFollowed);
+  if (IsStep()) SendPassedNames();
+  const Result<Entry> entry = Resolve(AT_FDCWD, TopFolder(), LastLink::kFollowed);
   if (entry && entry->inode && entry->inode->is_folder())
     SendUnder(*entry->inode, "", entry->inode->is_new, without_mapped);
 }

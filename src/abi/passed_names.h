@@ -1,0 +1,47 @@
+// What the parts of a test that has steps tell each other of the file system, besides the contents of files.
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+namespace tine::abi {
+
+// It is encoded as its kind, its path, a NUL, its target and a NUL.
+struct PassedName {
+  enum class Kind : char {
+    kGone = '-',  // Each name in a folder that has gone has a change of its own. Another change may use the name again.
+    kFolder = 'd',
+    kLink = 'l',
+  };
+
+  Kind kind{};
+  std::string_view path;    // Absolute.
+  std::string_view target;  // Of a link.
+
+  void AppendTo(auto& text) const {
+    text.push_back(static_cast<char>(kind));
+    text.append(path).push_back('\0');
+    text.append(target).push_back('\0');
+  }
+
+  // Removes it from the start of `text`. Nothing, if that does not start with one.
+  static std::optional<PassedName> TakeFrom(std::string_view& text) {
+    const std::size_t middle = text.find('\0');
+    const std::size_t end = text.find('\0', middle + 1);
+    if (middle == 0 || end == std::string_view::npos) return std::nullopt;
+    const PassedName change = {static_cast<Kind>(text[0]), text.substr(1, middle - 1),
+                               text.substr(middle + 1, end - middle - 1)};
+    const bool is_known = change.kind == Kind::kGone || change.kind == Kind::kFolder || change.kind == Kind::kLink;
+    if (!is_known || !change.path.starts_with('/') || change.target.empty() == (change.kind == Kind::kLink)) {
+      return std::nullopt;
+    }
+    text.remove_prefix(end + 1);
+    return change;
+  }
+};
+
+// A scratch file that only a bench with steps has: changes below /out. It starts with those of `before`. If the bench
+// passes, it leaves all that then hold.
+inline constexpr std::string_view kPassedNamesFile = "/passed-names";
+
+}  // namespace tine::abi

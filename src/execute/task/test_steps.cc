@@ -1,0 +1,227 @@
+#include "execute/task/test_steps.h"
+
+#include <ranges>
+
+#include "base/glob.h"
+#include "execute/task/command_attempt.h"
+#include "execute/task/command_line.h"
+#include "execute/task/task_fault.h"
+
+namespace tine {
+namespace {
+
+using enum abi::PassedName::Kind;
+using enum abi::Stream;
+
+constexpr std::size_t kMostFilesOfStep = 100'000;
+
+const FileRef& TextOf(const StepRecord& step, abi::Stream stream) {
+  return stream == kStdout ? step.stdout_text : step.stderr_text;
+}
+
+// Each part's text starts on a line of its own.
+Result<> AppendPart(DraftFile& text, const OutputFile& part, BlobSource& blobs) {
+  if (part.contents.size == 0) return {};
+  if (text.size() > 0 && TRY(text.Chunk((text.size() - 1) / kChunkBytes)).bytes().back() != '\n') {
+    TRY(text.Write(text.size(), AsBytes("\n")));
+  }
+  return FileReader(blobs, part.contents, part.maker).ForEachChunk([&](ByteView chunk) {
+    return text.Write(text.size(), chunk);
+  });
+}
+
+Result<std::uint64_t> CountLines(const OutputFile& text, BlobSource& blobs) {
+  std::uint64_t count = 0;
+  bool is_ended = true;
+  TRY(FileReader(blobs, text.contents, text.maker).ForEachChunk([&](ByteView chunk) -> Result<> {
+    count += std::ranges::count(chunk, '\n');
+    is_ended = chunk.back() == '\n';
+    return {};
+  }));
+  return count + (is_ended ? 0 : 1);
+}
+
+StepFailure FailureOf(std::string_view step, std::string_view reason) {
+  return {.reason = fmt::format("{} failed: {}", step, reason)};
+}
+
+}  // namespace
+
+TestSteps::TestSteps(const RunContext& context, const TaskSpec& task, TaskBlobs& blobs, TaskHost& host, OutFiles& files,
+                     TestPart& test, std::stop_token stop)
+    : context_(context),
+      task_(task),
+      blobs_(blobs),
+      host_(host),
+      files_(files),
+      test_(test),
+      stop_(std::move(stop)),
+      folder_(test.list()->commands->folder) {}
+
+Result<std::optional<std::string>> TestSteps::Begin() {
+  TRY(files_.AddText(std::string(abi::kPassedNamesFile), {}));
+  if (!test_.setup().before) return std::nullopt;
+  std::optional<StepRecord> before = TRY(RestoreKept());
+  if (!before) {
+    before = TRY(Run({.name = "before"}, *test_.setup().before));
+    TRY(SaveBefore(*before, files_, blobs_, blobs_.task()));
+  }
+  TRY(Adopt(*before));
+  TRY(files_.AddText(std::string(abi::kPassedNamesFile), AsBytes(folder_.ForBench(before->names))));
+  return before->failure ? std::optional(before->failure->reason) : std::nullopt;
+}
+
+Result<std::optional<StepRecord>> TestSteps::RestoreKept() {
+  const std::optional<FileRef> file =
+      context_.saved_output ? context_.saved_output(task_.id(), NameOfBeforeRecord(test_.name())) : std::nullopt;
+  if (!file) return std::nullopt;
+  const auto restore = [&]() -> Result<StepRecord> {
+    StepRecord before = TRY(DecodeStepRecord(TRY(FileReader(blobs_, *file).ReadAll())));
+    TRY(SaveBefore(before, files_, blobs_, TaskId()));
+    return before;
+  };
+  // It only saves time, so whatever is wrong with it, the step can run again.
+  Result<StepRecord> before = restore();
+  if (!before) return std::nullopt;
+  while (test_.setup().timeout) {
+    const std::optional<TimeoutMark> mark = TRY(host_.log().NextTimeout([] { return std::optional<TimeoutMark>(); }));
+    if (!mark || mark->slices == abi::kNoLimit) break;
+  }
+  return *std::move(before);
+}
+
+Result<StepRecord> TestSteps::Run(CommandStep step, const CommandSetup& command) {
+  step.setup = WithoutEvidence(test_.setup());
+  step.setup.logs.clear();
+  step.setup.command = command;
+  step.setup.command->outputs.reset();
+  step.lines_before = lines_;
+  CommandAttempt attempt(context_, task_, blobs_, host_, &step);
+  TaskResult result = TRY(attempt.Run(stop_));
+  usage_.processor_time += attempt.usage().processor_time;
+  usage_.peak_bytes = std::max(usage_.peak_bytes, attempt.usage().peak_memory_bytes);
+
+  StepRecord record = {.names = attempt.passed_names(), .has_seed = attempt.has_met_seed()};
+  for (const auto& [name, file] : result.files) {
+    record.files[name.substr(test_.name().size())] = file.contents;
+  }
+  record.stdout_text = record.files.extract(TestText::ScratchFileOf(kStdout)).mapped();
+  record.stderr_text = record.files.extract(TestText::ScratchFileOf(kStderr)).mapped();
+  for (Warning& warning : record.warnings = std::move(result.transcript.warnings)) {
+    warning.task = {};  // Its outputs must not depend on the test's place in the list.
+    warning.text = fmt::format("{}: {}", step.name, warning.text).substr(0, Warning::kMostBytes);
+  }
+  if (result.outcome != Outcome::kOk) {
+    record.failure = {FailureOf(step.name, result.reason).reason, result.exit_code, result.test->timed_out};
+  }
+  if (record.files.size() <= kMostFilesOfStep) return record;
+  record.files.clear();
+  const std::string reason =
+      fmt::format("it left more than {} files; remove those that are not needed", kMostFilesOfStep);
+  if (!record.failure) record.failure = FailureOf(step.name, reason);
+  return record;
+}
+
+Result<> TestSteps::Adopt(const StepRecord& step) {
+  for (const Warning& warning : step.warnings) test_.AddWarning(warning.kind, warning.text);
+  ForEachPassedName(step.names, [&](const abi::PassedName& changed) {
+    if (const auto name = folder_.NameOf(changed.path); name && changed.kind == kGone) files_.Forget(*name);
+  });
+  for (const auto& [path, contents] : step.files) {
+    const std::optional<std::string> name = folder_.NameOf(path);
+    if (!name) continue;
+    files_.Forget(*name);
+    TRY(CopyInto(files_, *name, {blobs_.task(), contents}, blobs_));
+  }
+  return {};
+}
+
+Result<> TestSteps::Conclude(TaskResult& result, std::chrono::nanoseconds spent) {
+  const std::optional<StepRecord> kept = TRY(LoadBefore(files_, blobs_));
+  const StepRecord& before = kept ? *kept : StepRecord();
+  for (const abi::Stream stream : {kStdout, kStderr}) {
+    lines_[LogOf(stream)] = TRY(CountLines({blobs_.task(), TextOf(before, stream)}, blobs_));
+  }
+  test_.set_lines_before(lines_);
+  std::optional<StepFailure> failure = before.failure;
+  std::optional<std::string> settled;
+  if (!failure && test_.setup().after && !(settled = TRY(test_.FindErrors(result, blobs_)))) {
+    result = {.test = result.test};
+    failure = TRY(RunAfter(before, spent));
+  }
+  if (failure) {
+    settled = failure->reason;
+    result.exit_code = failure->exit_code;
+    result.test->timed_out = failure->timed_out;
+  }
+  TRY(DropUnlistedOutputs());
+  TRY(test_.Conclude(result, blobs_, settled));
+  TRY(PutTextFirst(before, result));
+  return kept && !kept->failure ? KeepBefore(*kept, test_.name(), result.files, blobs_) : Result<>();
+}
+
+Result<std::optional<StepFailure>> TestSteps::RunAfter(const StepRecord& before, std::chrono::nanoseconds spent) try {
+  PassedFiles earlier = TRY(FilesForAfter(before));
+  for (const abi::Stream stream : {kStdout, kStderr}) {
+    const OutputFile text = TRY(files_.SealWithMaker(TestText::ScratchFileOf(stream)));
+    lines_[LogOf(stream)] += TRY(CountLines(text, blobs_));
+    if (RivalIn(earlier.files, folder_.PathOf(LogOf(stream))) == nullptr)
+      earlier.files[folder_.PathOf(LogOf(stream))] = text;
+  }
+  const StepRecord after =
+      TRY(Run({.name = "after", .earlier = std::move(earlier), .spent = spent}, *test_.setup().after));
+  for (const abi::Stream stream : {kStdout, kStderr}) {
+    DraftFile* text = TRY(files_.Make(TestText::ScratchFileOf(stream), /*size=*/0));
+    TRY(AppendPart(*text, {blobs_.task(), TextOf(after, stream)}, blobs_));
+  }
+  TRY(Adopt(after));
+  return after.failure;
+} catch (const TaskFault& fault) {
+  return FailureOf("after", fault.reason);
+}
+
+// Of the working folder, the bench has the last word: all that `before` made there has gone, unless the bench has it.
+Result<PassedFiles> TestSteps::FilesForAfter(const StepRecord& before) {
+  PassedFiles passed;
+  std::string outside;
+  const auto mark_gone = [&](std::string_view path) { abi::PassedName{kGone, path, ""}.AppendTo(passed.names); };
+  ForEachPassedName(before.names, [&](const abi::PassedName& name) {
+    folder_.NameOf(name.path) ? mark_gone(name.path) : name.AppendTo(outside);
+  });
+  for (const auto& [path, contents] : before.files) {
+    folder_.NameOf(path) ? mark_gone(path) : void(passed.files[path] = {blobs_.task(), contents});
+  }
+  const std::string names_file(abi::kPassedNamesFile);
+  const FileRef names = TRY(files_.Size(names_file)) ? TRY(files_.Seal(names_file)) : FileRef();
+  passed.names += outside + folder_.FromBench(AsText(TRY(FileReader(blobs_, names, blobs_.task()).ReadAll())));
+  for (const std::string& name : TRY(files_.Names())) {
+    if (!name.starts_with('/')) passed.files[folder_.PathOf(name)] = TRY(files_.SealWithMaker(name));
+  }
+  return passed;
+}
+
+Result<> TestSteps::DropUnlistedOutputs() {
+  const TestSetup& setup = test_.setup();
+  const std::optional<std::vector<std::string>> globs =
+      OutputGlobsOf(test_, setup.before ? *setup.before : *setup.after);
+  if (!globs) return {};
+  for (const std::string& name : TRY(files_.Names())) {
+    const auto matches = [&](const std::string& glob) { return MatchesGlob(glob, name); };
+    if (!name.starts_with('/') && std::ranges::none_of(*globs, matches)) files_.Forget(name);
+  }
+  return {};
+}
+
+Result<> TestSteps::PutTextFirst(const StepRecord& before, TaskResult& result) {
+  for (const abi::Stream stream : {kStdout, kStderr}) {
+    if (TextOf(before, stream).size == 0) continue;
+    OutputFile& log = result.files.at(fmt::format("{}/{}", test_.name(), LogOf(stream)));
+    DraftFile text(blobs_);
+    TRY(AppendPart(text, {blobs_.task(), TextOf(before, stream)}, blobs_));
+    TRY(AppendPart(text, log, blobs_));
+    log = {blobs_.task(), TRY(text.Seal())};
+  }
+  return {};
+}
+
+}  // namespace tine

@@ -1,0 +1,71 @@
+#include "toolchain/kernel/files/passed_names.h"
+
+#include <algorithm>
+#include <array>
+
+#include "abi/passed_names.h"
+#include "toolchain/kernel/core/node.h"
+#include "toolchain/kernel/core/text.h"
+#include "toolchain/kernel/files/paths.h"
+
+namespace tine::kernel {
+namespace {
+
+using enum abi::PassedName::Kind;
+
+constexpr std::size_t kMostPathBytes = 4095;
+
+void Send(abi::PassedName::Kind kind, const std::string& path, std::string_view target = "") {
+  std::string text;
+  abi::PassedName{kind, "/" + path, target}.AppendTo(text);
+  SendToNode(MessageKind::kPassedName, text);
+}
+
+bool IsPassedOn(const std::string& path) { return path.size() <= kMostPathBytes && !IsKernelsOwn(path); }
+
+// `was` is a folder as the images have it, and `now` the one that has its name, if any.
+void SendGone(Inode& was, Inode* now, const std::string& prefix, bool is_all_new) {
+  if (now != nullptr && now->is_unread() && !is_all_new) return;
+  for (const auto& [name, old] : was.entries()) {
+    if (!IsPassedOn(prefix + name)) continue;
+    const InodePointer present = now != nullptr ? now->Find(name) : nullptr;
+    const bool stays = present && (present->mode & S_IFMT) == (old->mode & S_IFMT);
+    if (!stays) Send(kGone, prefix + name);
+    if (!old->is_folder()) continue;
+    SendGone(*old, stays ? present.get() : nullptr, Text(prefix, name, "/"), is_all_new || (stays && present->is_new));
+  }
+}
+
+bool LeadsToFile(const std::string& path) {
+  const Result<Entry> entry = Resolve(AT_FDCWD, "/" + path, LastLink::kFollowed);
+  return entry && entry->inode && S_ISREG(entry->inode->mode) && !entry->inode->behaviour;
+}
+
+void SendMade(Inode& folder, const std::string& prefix, bool is_all_new) {
+  if (folder.is_unread() && !is_all_new) return;
+  for (const auto& [name, inode] : folder.entries()) {
+    const std::string path = prefix + name;
+    const bool is_new = is_all_new || inode->is_new;
+    if (inode->behaviour || !IsPassedOn(path)) continue;
+    if (is_new && S_ISLNK(inode->mode) && !LeadsToFile(path)) Send(kLink, path, inode->target);
+    if (is_new && inode->is_folder()) Send(kFolder, path);
+    if (inode->is_folder()) SendMade(*inode, path + "/", is_new);
+  }
+}
+
+}  // namespace
+
+bool IsKernelsOwn(const std::string& path) {
+  constexpr auto kPaths =
+      std::to_array<std::string_view>({"dev", "proc", "sys", "etc/group", "etc/hosts", "etc/passwd", "etc/protocols"});
+  return std::ranges::count(kPaths, path) > 0;
+}
+
+void SendPassedNames() {
+  const InodePointer images = Inode::Make(S_IFDIR);
+  for (std::uint64_t image = 0; image < launch().image_count; ++image) images->AddImageFolder(image, 0);
+  SendGone(*images, RootFolder().get(), "", /*is_all_new=*/false);
+  SendMade(*RootFolder(), "", /*is_all_new=*/false);
+}
+
+}  // namespace tine::kernel
