@@ -14,6 +14,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Marks](marks.md)
 - [No marks where nothing is kept](two-bodies.md)
 - [Ticks](ticks.md)
+- [Skipping idle logic](skipping.md)
 - [Signals and limits between whole operations](whole-operations.md)
 - [When a tool's reply may be believed](last-words-of-tools.md)
 - [Wild addresses above the task's memory](wild-addresses.md)
@@ -56,6 +57,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [A trial of speed](trial-of-speed.md)
 - [What reaches a test: variables, plusargs and seeds](what-reaches-a-test.md)
 - [How a command joins a list](commands-in-lists.md)
+- [Steps around a bench](steps-around-a-bench.md)
 - [A kernel for commands](command-kernel.md)
 - [Commands on a cluster: long files, checkpoints and large images](commands-on-a-cluster.md)
 
