@@ -29,6 +29,10 @@ The unit test finds every first bad run of 10 in two rounds, and of 365 in six.
 
 Each trial is a process. Threads were the first plan, but a process's memory budget is its only one, so it cannot host two runs. Detached runs would have had to fork a process that already had threads from comparing signals.
 
+On VeeR EH1 and Hummingbird E203, one round decided, and the whole search took about three times as long as the test ([the figures](../docs/why.md#how-long-it-takes)). The builds before the bug differed in comments,
+and those after its first only in a symbol of the link. Neither design was built for tracing, so Verilator had optimised the faulty wire away. The first signal was the nearest that it kept, and its lines lead to the ALU but do not include the faulty one.
+Two earlier bugs in E203's shifter never made CoreMark fail, and were replaced.
+
 ## Drivers first
 
 | Option | Why not, or why |
