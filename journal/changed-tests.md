@@ -846,3 +846,4 @@ The reader did not write dcfcb3c2, and compared `test_room_for_a_local_answer.py
 | The first run of `test_a_rerun_is_aborted_if_it_needs_a_timeout_that_its_log_lacks` has no `timeout` | Every test that has one now logs its end, so its log would lack nothing. A rerun from such a log is never timed out, as was already so for a test of over 8,192 ticks |
 | The two tests of aborts in 7cd102ed wait for another sign | See that commit |
 | `Racks.NoneHasMostOfEtcdIfThereAreThree` expects seven seats of twelve and of fifteen nodes, and keeps its two old answers for eleven | Such clusters now have [seven members](one-absent-host.md) |
+| `test_the_last_holder_serves_a_run_that_was_placed_while_most_nodes_were_down` leaves a bare quorum of etcd and one more node, which is now five of 48 and was four | Likewise |

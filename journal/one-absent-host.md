@@ -56,6 +56,14 @@ For the logs that was all. For etcd, "six reports will do" was our first guess, 
 `restart_rule_test.cc` checks the two bars for seven logs in each of three or four positions, with any two old. It also shows that leaving the absent member out of the count forgets a commit.
 The simulated etcd has no terms, so the simulator shows only that the fence is raised when it must be. That real etcd goes on from the raised term is a test of its own.
 
+| Measured, with one member absent | From the cut until jobs go on |
+|---|---|
+| The simulator, twelve nodes, six seeds | 15 to 20 s, of which 2 to 5 are the hosts' start and 10 the wait for the last |
+| The simulator, 200 nodes with a lease of 20 s, one seed | 15 s. A run that the absent host led waits for its lease as well |
+| Twelve real nodes that had grown from five members to seven, once, at a load of about 110 | 13 s from their start to the end of a job |
+
+On 16 real nodes with 32 lists that log values, none was waiting after 75 s, whether the absent host was a member or not; once each. The simulator cannot cut the power of 400 nodes: it needs more stacks than Linux lets one process map.
+
 Below twelve nodes nothing has changed. Letting new jobs run there, while only the doubtful ones wait, still needs the proof that joins two eras, and was not tried.
 
 ## What a user sees while it waits

@@ -28,3 +28,9 @@ All but the last were judged by argument, and not built.
 A task that forks on a transient node lends its children like any other. If that node goes, the task is run again, and gets back the children that had ended; those that were running elsewhere may be lost with it. To lend only
 to other transient nodes would tie a large subtree to the smallest pool. The tests of a list are the root's children, which belong to a standing node.
 Hosts in one pool have no racks, and a replay on "other nodes" cannot tell that two ids were one host.
+
+## Measured
+
+In the simulator, once: 200 standing and 800 transient nodes of 16 slots ran 100 jobs, with half as many tasks again as slots. All 800 went at once. After 30 s every slot that was left was busy, no task had gone back by more than one
+interval between checkpoints, no lead had changed, and nor had the configuration.
+Our first scenario had only 2% more tasks than slots, and never came to the loss: 30 s after the jobs were submitted, 287 of the 12,800 transient slots were still idle. We did not trace why.

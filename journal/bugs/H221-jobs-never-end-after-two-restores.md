@@ -8,7 +8,9 @@
 
 **Cause:** Not traced. It has not been shown on real nodes.
 
-**Fix:** None was tried, for lack of time.
+The seed passes at 2ce7573b, where it may tell another story. So did 200 more from 6109000, with just those three kinds of fault, once transient nodes and seven members had been added.
+
+**Fix:** None was tried.
 
 **Test:** `test_jobs_end_after_a_cut_changes_and_two_restores` in `tests/progress/test_restores_amid_changes.py` is expected to fail. It is only that seed, which any change to the nodes may turn into another story.
 

@@ -15,14 +15,15 @@ def test_the_last_holder_serves_a_run_that_was_placed_while_most_nodes_were_down
     cluster = start_cluster(48, *SMALL)
     *others, last = cluster.nodes()
     wait_until(lambda: cluster("ls").code == 0, "every node has been heard", timeout_s=90)
-    for node in others[3:]:
+    quorum = sum(node["etcd"] for node in others) // 2 + 1
+    for node in others[quorum:]:
         os.killpg(node["pid"], signal.SIGKILL)
-    wait_until(lambda: cluster.run(HELLO).code == 0, "the four that are left take jobs", timeout_s=90)
+    wait_until(lambda: cluster.run(HELLO).code == 0, "the few that are left take jobs", timeout_s=90)
     jobs = [cluster.run(*new_job(f"job{i}")) for i in range(24)]
     assert [job.stderr for job in jobs if not (job.result and job.result["acknowledged"])] == []
     kept = [job.result["run"] for job in jobs if last["id"] in job.result["replicas"]]
     assert kept
-    for node in others[:3]:
+    for node in others[:quorum]:
         os.killpg(node["pid"], signal.SIGKILL)
     waits = [cluster.start("wait", run) for run in kept]
     assert [outcome.stderr for outcome in (wait.wait(90) for wait in waits) if outcome.code != 0] == []

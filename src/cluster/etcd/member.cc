@@ -8,6 +8,7 @@
 #include "base/small_file.h"
 #include "base/threads.h"
 #include "base/wakeup.h"
+#include "cluster/etcd/charter_file.h"
 #include "cluster/etcd/seat.h"
 
 namespace tine::etcd {
@@ -38,32 +39,11 @@ constexpr std::chrono::seconds kPauseBeforeTryingLog{30};
 constexpr unsigned kFailuresBeforeRejoining = 3;
 constexpr unsigned kFailuresBeforeTrouble = 5;
 
-constexpr const char* kCharterFile = "charter";
-
 Deadline Now() { return std::chrono::steady_clock::now(); }
 
 Life NewLife() {
   std::random_device entropy;
   return Life{std::uniform_int_distribution<std::uint64_t>(1)(entropy)};
-}
-
-Charter NewEmptyCharter(const MemberOptions& options) {
-  std::random_device entropy;
-  return Charter::Empty(options.members.size(), std::uniform_int_distribution<std::uint64_t>()(entropy));
-}
-
-Result<Charter> LoadCharter(const MemberOptions& options, bool has_log) {
-  const Result<std::string> file = ReadSmallFile(options.folder / kCharterFile);
-  if (!file && file.error().kind != ErrorKind::kNotFound) return std::unexpected(file.error());
-  const Result<SealedCharter> sealed = Decode<SealedCharter>(AsBytes(file.value_or("")), "charter");
-  // An empty member draws a new nonce at each start: this disk may be a copy from before it became a founder.
-  if (!sealed || sealed->charter.phase == Phase::kEmpty) return NewEmptyCharter(options);
-  // So does a founder that got no further. A lone one does not trust a log that it may not have finished making.
-  if (sealed->charter.phase == Phase::kFounding && (!has_log || sealed->charter.founds_alone()))
-    return NewEmptyCharter(options);
-  Charter charter = sealed->charter;
-  charter.stamps.resize(options.members.size());
-  return charter;
 }
 
 }  // namespace
@@ -618,8 +598,7 @@ Result<> Member::StartEmpty(std::uint64_t now_us) {
 }
 
 Result<> Member::Adopt(const Charter& charter) {
-  const Result<> saved =
-      WriteSyncedFile(options_.folder / kCharterFile, AsText(Encode(SealedCharter{.charter = charter})));
+  const Result<> saved = SaveCharter(options_, charter);
   if (!saved && !state_.charter().has_log()) SetTrouble(saved.error().message);
   if (!saved) return saved;
   {

@@ -48,6 +48,7 @@ void CutPower(SimulatedCluster& cluster, NodeId absent, const std::set<NodeId>& 
 void CheckTheNightGoesOn(std::uint64_t seeds, std::uint32_t nodes, std::uint32_t jobs, bool is_member) {
   CheckScenario(seeds, nodes, [&](SimulatedCluster& cluster, Scenario& scenario) {
     cluster.RunEtcdOnNodes();
+    if (nodes >= 200) cluster.config().lease = 20s;  // That of a thousand nodes.
     scenario.SaveRun();
     AwaitSevenVoters(cluster, scenario);
     std::deque<ModelClient> night;
@@ -86,8 +87,8 @@ void CheckTheNightGoesOn(std::uint64_t seeds, std::uint32_t nodes, std::uint32_t
 
 TEST(PowerCut, TheNightGoesOnWithoutAMemberOfEtcd) { CheckTheNightGoesOn(6, 12, 4, /*is_member=*/true); }
 TEST(PowerCut, TheNightGoesOnWithoutAReplicaOfALog) { CheckTheNightGoesOn(4, 12, 4, /*is_member=*/false); }
-// Minutes, and several GB.
-TEST(PowerCut, DISABLED_TheNightGoesOnOnAThousandNodes) { CheckTheNightGoesOn(1, 1000, 100, /*is_member=*/true); }
+// A minute. With 400 nodes the simulator needs more stacks than Linux lets one process map.
+TEST(PowerCut, DISABLED_TheNightGoesOnOnTwoHundredNodes) { CheckTheNightGoesOn(1, 200, 50, /*is_member=*/true); }
 
 // Four members commit a run while the other three are down. Of those four, two get old disks and one is absent.
 TEST(PowerCut, OneSoundLogOutweighsTwoOldOnesAndThreeThatLag) {
@@ -108,6 +109,39 @@ TEST(PowerCut, OneSoundLogOutweighsTwoOldOnesAndThreeThatLag) {
     cluster.RunFor(60s);
     if (cluster.has_forgotten()) cluster.Breach("etcd has forgotten something");
     scenario.SaveRun();
+  });
+}
+
+// Members lag, and have old or empty disks, at random within what is promised. The simulated etcd tells if it forgets.
+TEST(PowerCut, NothingIsForgottenWhicheverMembersLagOrLoseTheirDisks) {
+  CheckScenario(4, 12, [](SimulatedCluster& cluster, Scenario& scenario) {
+    cluster.RunEtcdOnNodes();
+    scenario.SaveRun();
+    AwaitSevenVoters(cluster, scenario);
+    for (int cut = 0; cut < 2 && !cluster.breach(); ++cut) {
+      const std::vector<NodeId> members = Shuffled(cluster, Members(cluster));
+      const std::vector<NodeId> bad = Shuffled(cluster, members);
+      const Time they_return = cluster.now() + 28s;
+      for (const NodeId node : std::span(members).first(cluster.Below(4))) {
+        cluster.Crash(node, they_return - cluster.now());
+        cluster.RunFor(cluster.dice().Below(2'000'000us));
+      }
+      cluster.RunFor(they_return - 12s - cluster.now());
+      std::set<NodeId> old;
+      for (const NodeId node : std::span(bad).first(cluster.Below(3))) {
+        if (cluster.up(node)) cluster.disk(*old.insert(node).first).TakeCopy();
+      }
+      cluster.threads().Start(cluster.client_host(),
+                              [&client = scenario.NewClient()] { client.Submit(), client.KeepAsking(500ms); });
+      cluster.RunFor(cluster.dice().Below(9'000'000us));
+      CutPower(cluster, bad.back(), old);
+      if (!old.empty() && cluster.dice().OneIn(3)) cluster.disk(*old.begin()).Empty();
+      cluster.Destroy(bad.back());
+      scenario.SaveRun();
+      if (cluster.has_forgotten()) cluster.Breach("etcd has forgotten something");
+      AwaitSevenVoters(cluster, scenario);
+      cluster.RunFor(20s);
+    }
   });
 }
 

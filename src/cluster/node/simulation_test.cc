@@ -41,6 +41,11 @@ TEST(WholeNodes, KeepThemUnderFurtherFaults) {
   ForEachSeed(40, [](std::uint64_t seed) { Check(seed, NodesForUnclean(seed), RunFurtherOrdeal); });
 }
 
+TEST(WholeNodes, KeepThemWithSevenMembers) {
+  ForEachSeed(
+      6, [](std::uint64_t seed) { Check(seed, 12 + seed % 3, seed % 2 == 0 ? RunUncleanOrdeal : RunFurtherOrdeal); });
+}
+
 TEST(WholeNodes, KeepThemBesideAnOldConfiguration) {
   ForEachSeed(10, [](std::uint64_t seed) { Check(seed, 4 + seed % 3, RunOldConfigurationOrdeal); });
 }

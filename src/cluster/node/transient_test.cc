@@ -52,7 +52,7 @@ void Vanish(SimulatedCluster& cluster, std::span<const NodeId> nodes) {
   for (const NodeId node : nodes) cluster.Pause(node, kForever);
 }
 
-// The night has a few more tasks than there are slots.
+// The night has half as many tasks again as there are slots.
 void CheckLosingAllLosesNothing(std::uint64_t seeds, std::uint32_t standing, std::uint32_t transient,
                                 std::uint32_t slots, std::uint32_t jobs) {
   static constexpr Duration kBetweenCheckpoints = 10s;
@@ -65,7 +65,7 @@ void CheckLosingAllLosesNothing(std::uint64_t seeds, std::uint32_t standing, std
     std::deque<ModelClient> night;
     for (std::uint32_t job = 0; job < jobs; ++job) {
       ModelClient& client =
-          night.emplace_back(cluster, FlatProgram((standing + transient) * slots / jobs + 3, 3'600'000));
+          night.emplace_back(cluster, FlatProgram((standing + transient) * slots * 3 / 2 / jobs, 3'600'000));
       scenario.Finish("a job is taken", [&] { client.Submit(); });
     }
     CheckAllBusyWithin(cluster, go, 30s);
