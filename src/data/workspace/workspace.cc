@@ -14,6 +14,9 @@ constexpr std::size_t kMostEdits = 128;
 constexpr std::ptrdiff_t kMostOwnEdits = 4;
 constexpr std::size_t kMostWearBytes = kBlockBytes;
 constexpr std::size_t kMostBlocksWatchedForWear = 32;
+// A join with a reducer reads each block that it then edits. Without these it would apply all earlier joins' edits.
+constexpr std::size_t kFewestEditsToKeepRead = 8;
+constexpr std::size_t kMostReadsKept = 64;
 static_assert(2 * kMostRecipeBytes <= kMaxBlobBytes);
 // Of overlays on top of each other: 32 slight ones, or four that each change nearly all.
 constexpr std::uint32_t kLeastOverlayWeight = 2;
@@ -87,12 +90,32 @@ Result<Recipe> Workspace::RecipeOf(BlockIndex block) const {
 
 Result<> Workspace::Read(BlockIndex block, Block& out) const {
   if (const auto found = edited_.find(block); found != edited_.end()) {
-    TRY(found->second.recipe.Materialize(blobs_, out));
+    TRY(Read(found->second, out));
   } else if (const Leaf leaf = TRY(trees_.Find(snapshot_, block)); !blobs_.CopyIfMerged(leaf, out)) {
     TRY(TRY(ReadRecipe(blobs_, leaf)).Materialize(blobs_, out));
   }
   const PendingPatches* pending = PendingIn(block);
   return pending != nullptr ? pending->ApplyTo(block, out, blobs_) : Result<>();
+}
+
+Result<> Workspace::Read(const Edited& edited, Block& out) const {
+  const std::vector<Edit>& edits = edited.recipe.edits;
+  if (edited.last_read.empty()) {
+    if (edits.size() < kFewestEditsToKeepRead || reads_kept_ >= kMostReadsKept) {
+      return edited.recipe.Materialize(blobs_, out);
+    }
+    ++reads_kept_;
+    edited.last_read.resize(1);
+  }
+  Block& contents = edited.last_read.front();
+  if (const std::size_t done = std::exchange(edited.edits_read, 0); done == 0) {
+    TRY(edited.recipe.Materialize(blobs_, contents));
+  } else {
+    for (const Edit& edit : std::span(edits).subspan(done)) TRY(edit.ApplyTo(contents, blobs_));
+  }
+  edited.edits_read = edits.size();
+  out = contents;
+  return {};
 }
 
 const PendingPatches* Workspace::PendingIn(BlockIndex block) const {
@@ -214,6 +237,7 @@ Result<Workspace::Edited*> Workspace::Append(Edit edit) {
     found = edited_.emplace(block, Edited{std::move(recipe), size_bytes}).first;
   }
   found->second.size_bytes += SizeOf(edit);
+  if (edit.mask.full()) found->second.edits_read = 0;
   found->second.recipe.Add(std::move(edit));
   return &found->second;
 }
@@ -225,10 +249,11 @@ Result<> Workspace::Apply(Edit edit) {
 
 Result<> Workspace::ApplyBesidePatches(Edit edit) {
   const BlockIndex block = edit.block;
-  auto& [recipe, size_bytes] = *TRY(Append(std::move(edit)));
-  if (size_bytes > kMostRecipeBytes) {
-    TRY(Shorten(block, recipe));
-    size_bytes = SizeOf(recipe);
+  Edited& edited = *TRY(Append(std::move(edit)));
+  if (edited.size_bytes > kMostRecipeBytes) {
+    edited.edits_read = 0;
+    TRY(Shorten(block, edited.recipe));
+    edited.size_bytes = SizeOf(edited.recipe);
   }
   return {};
 }
@@ -275,12 +300,14 @@ Result<Ref> Workspace::TakeSnapshot() {
   Wear wear;
   for (auto& [block, edited] : edited_) {
     Recipe& recipe = edited.recipe;
+    edited.edits_read = 0;
     TRY(Shorten(block, recipe));
     if (edited_.size() <= kMostBlocksWatchedForWear && IsWorn(block, recipe, wear)) TRY(Flatten(block, recipe));
     leaves.emplace_hint(leaves.end(), block, TRY(LeafFor(recipe, blobs_)));
   }
   snapshot_ = TRY(trees_.Update(snapshot_, leaves));
   edited_.clear();
+  reads_kept_ = 0;
   wear_ = std::move(wear);
   return snapshot_;
 }

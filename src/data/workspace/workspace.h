@@ -70,12 +70,16 @@ class Workspace {
   struct Edited {
     Recipe recipe;
     std::size_t size_bytes = 0;  // Roughly, of its edits when encoded.
-    TINE_CHECKPOINTED((recipe, size_bytes), ())
+    // What Read last made of a long recipe, and how many of its edits that has. None, once they have been rewritten.
+    mutable std::vector<Block> last_read;
+    mutable std::size_t edits_read = 0;
+    TINE_CHECKPOINTED((recipe, size_bytes), (last_read, edits_read))
   };
 
   bool RestoreRest(CheckpointReader& /*reader*/) const {
     return edited_.lower_bound(BlockOf(abi::kMemoryLimit)) == edited_.end();
   }
+  Result<> Read(const Edited& edited, Block& out) const;
   const PendingPatches* PendingIn(BlockIndex block) const;
   Result<> Seal(std::span<const SectionIndex> sections);
   // What an overlay of that shape is to have under it in this block, and the weight of that.
@@ -95,7 +99,8 @@ class Workspace {
   std::unordered_map<SectionIndex, PendingPatches> pending_;  // They lie over `edited_`.
   PendingPatches::LastList last_list_;
   Wear wear_;  // Of the blocks that the last snapshot changed, if they were few.
-  TINE_CHECKPOINTED((edited_), (trees_, blobs_, snapshot_, pending_, last_list_, wear_))
+  mutable std::size_t reads_kept_ = 0;  // Since the last snapshot. See Edited::last_read.
+  TINE_CHECKPOINTED((edited_), (trees_, blobs_, snapshot_, pending_, last_list_, wear_, reads_kept_))
 };
 
 }  // namespace tine

@@ -47,6 +47,44 @@ TEST_F(WorkspaceTest, EverySnapshotKeepsWhatAPlainMemoryHeldThen) {
   }
 }
 
+TEST_F(WorkspaceTest, ReadingBetweenEditsGivesWhatAPlainMemoryHoldsAndChangesNoSnapshot) {
+  for (const std::uint32_t blocks : {1, 3, 100}) {
+    std::mt19937 random(blocks);
+    Workspace read = workspace_.Branch();
+    Workspace unread = workspace_.Branch();
+    std::vector<Block> plain(blocks);
+    for (int round = 0; round < 20000; ++round) {
+      const std::uint32_t index = random() % blocks;
+      const BlockIndex block = BlockOf(abi::kHeap.begin) + index;
+      const std::uint32_t size = random() % 2000 == 0 ? kBlockBytes : 1 + random() % (1U << random() % 13);
+      const std::uint32_t offset = random() % (kBlockBytes - size + 1);
+      const auto value = static_cast<std::uint8_t>(random() % 4);
+      const Edit edit = blobs_.Fill({StartOf(block) + offset, StartOf(block) + offset + size}, value);
+      ASSERT_TRUE(read.Apply(edit) && unread.Apply(edit));
+      std::fill_n(&plain[index][offset], size, value);
+      if (random() % 3000 == 0) {
+        ASSERT_TRUE(read.Zero(RangeOf(block)) && unread.Zero(RangeOf(block)));
+        plain[index].fill(0);
+      }
+      if (random() % 4000 == 0) ASSERT_EQ(read.TakeSnapshot().value(), unread.TakeSnapshot().value());
+      if (random() % 3 == 0) continue;
+      Block contents;
+      ASSERT_TRUE(read.Read(block, contents));
+      ASSERT_TRUE(contents == plain[index]) << blocks << " blocks, round " << round;
+    }
+  }
+}
+
+TEST_F(WorkspaceTest, ReadingAfterEachEditDoesNotApplyTheEarlierOnesAgain) {
+  constexpr int kEdits = 1000;
+  for (Address at = abi::kHeap.begin; at < abi::kHeap.begin + kEdits; ++at) {
+    ASSERT_TRUE(workspace_.Apply(blobs_.Fill({at, at + 2 * Payload::kMostInlineBytes}, at)));
+    Block contents;
+    ASSERT_TRUE(workspace_.Read(BlockOf(at), contents));
+  }
+  EXPECT_LT(blobs_.reads, 2 * kEdits);
+}
+
 TEST_F(WorkspaceTest, FindsAndListsTheLatestLeavesWhetherInTheHeadOrTheTree) {
   std::mt19937 random(3);
   std::map<BlockIndex, Leaf> plain;
