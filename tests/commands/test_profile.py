@@ -52,6 +52,8 @@ def test_a_tasks_processor_time_includes_what_its_node_does_for_it(tine, slow):
     check_sums(profile, result)
     assert profile["split"]["paging"] > 0 and profile["split"]["merging"] > 0
     assert profile["split"]["program"] < 0.5 * result["stats"]["task_cpu_seconds"]
+    assert profile["counts"]["faults"] > 0 and profile["counts"]["fresh_bytes"] > 0
+    assert profile["counts"]["moved_bytes"] == 0
 
 
 def test_a_clusters_profile_outlives_a_restart_and_is_on_the_page(start_cluster, slow, tmp_path):

@@ -88,6 +88,8 @@ void Attempt::StopTiming(Outcome& outcome) {
   outcome.cost.data = {static_cast<std::uint32_t>(std::min<std::uint64_t>(bytes, UINT32_MAX)), read[Phase::kData],
                        reads_.source()};
   outcome.cost.cpu = used_.total();
+  outcome.cost.faults = used_.faults;
+  outcome.cost.fresh_bytes = site_->cache->fresh_bytes();
   outcome.cost.phases = Apportion(read, read, used_);
   if (auto* answer = std::get_if<schedule::Answer>(&outcome.ending)) {
     answer->path = std::make_shared<const CriticalPath>(std::move(path_).Finish(read, used_));

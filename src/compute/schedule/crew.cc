@@ -75,6 +75,7 @@ Progress Crew::Total() const {
     total.retried += share.retried;
     total.attempts += share.attempts;
     total.usage += share.usage;
+    total.counts += share.counts;
     if (link_.peers().HeardSince(node, link_.now() - kIdlePulse)) total.running += share.running;
   }
   return total;

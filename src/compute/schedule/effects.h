@@ -44,6 +44,8 @@ struct Cost {
   std::uint64_t faulted_bytes = 0;  // What a node with a cold cache would have had to fetch, at least.
   MadeBlobs made;
   DataUse data;
+  std::uint64_t faults = 0;
+  std::uint64_t fresh_bytes = 0;  // Of all the run's attempts on this node, so far. See Counts.
 };
 
 // The scheduler has already forgotten the attempt, and given its slot away.

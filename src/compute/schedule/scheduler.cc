@@ -303,6 +303,10 @@ void Scheduler::Finish(const AttemptId& id, Ending ending, const Cost& cost) {
   if (run == nullptr) return;
   run->link().progress().task_cpu += cost.cpu;
   run->link().progress().usage.Count(id.task, cost.phases, node_.options.slots);
+  Counts& counts = run->link().progress().counts;
+  counts.faults += cost.faults;
+  counts.fresh_bytes = std::max(counts.fresh_bytes, cost.fresh_bytes);
+  counts.moved_bytes = node_.options.traffic(id.run).received_bytes;
   run->tasks().Finish(id, std::move(ending), cost);
 }
 

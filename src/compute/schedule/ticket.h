@@ -70,8 +70,9 @@ struct Progress {
   TimeLeft left;  // Only from the lead.
   // Only of one node's share: when it began to count, by its own clock. One that restarts begins again.
   std::chrono::nanoseconds counted_since{};
+  Counts counts;
   TINE_FIELDS(forked, done, running, retried, attempts, task_cpu, usage)
-  TINE_ADDED_FIELDS(left, counted_since)
+  TINE_ADDED_FIELDS(left, counted_since, counts)
   bool operator==(const Progress&) const = default;
 };
 
@@ -112,7 +113,7 @@ struct Activity {
   TINE_FIELDS(progress, timeline, waiting_for, path)
   TINE_ADDED_FIELDS(children, unsaved)
 
-  Profile profile() const { return {progress.usage, path}; }
+  Profile profile() const { return {progress.usage, path, progress.counts}; }
 };
 
 // One node's work on all runs.

@@ -205,6 +205,7 @@ Result<> Arena::Populate(std::unique_lock<std::mutex>& lock, SlabIndex index, Fr
   resident_frames_ += std::popcount(frames) + spares * kFramesPerSlab;
   lock.unlock();
   budget_.AddFrames(BytesOf(frames) + spares * BytesOf(kAllFrames));
+  fresh_bytes_ += BytesOf(frames) + spares * BytesOf(kAllFrames);
   if (frames == kAllFrames)
     huge_pages_.TryFill(mapping_.bytes().subspan(index * kSlabBytes, (1 + spares) * kSlabBytes));
   // One call instead of a fault for each page, and an error instead of SIGBUS. pwrite would take the whole file's lock.

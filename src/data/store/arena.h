@@ -48,6 +48,8 @@ class Arena {
   // the account that the thread works for, and returns whether there are any to speak of.
   bool ChargeForStrays();
 
+  // How much it has had to take from the host so far, counting again what it had given back.
+  std::uint64_t fresh_bytes() const { return fresh_bytes_; }
   const Fd& read_only_file() const { return read_only_file_; }
   MemoryBudget& budget() const { return budget_; }
 
@@ -93,6 +95,7 @@ class Arena {
   Fd read_only_file_;
   Mapping mapping_;
   std::atomic<bool> closed_ = false;
+  std::atomic<std::uint64_t> fresh_bytes_ = 0;
   HugePages huge_pages_;
 
   std::mutex mutex_;

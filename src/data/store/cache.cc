@@ -422,6 +422,8 @@ std::uint32_t RunCache::spill_faults() const { return state_->shelf->spill->faul
 
 bool RunCache::IsCramped() const { return state_->shelf->spill->IsCramped(); }
 
+std::uint64_t RunCache::fresh_bytes() const { return state_->shelf->arena->fresh_bytes(); }
+
 bool RunCache::ChargeForStrays() { return state_->shelf->arena->ChargeForStrays(); }
 
 const Fd& RunCache::arena() const { return state_->shelf->arena->read_only_file(); }

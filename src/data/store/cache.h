@@ -103,6 +103,8 @@ class RunCache : public BlobSink {
   const Fd& arena() const;
   // See Arena::ChargeForStrays.
   bool ChargeForStrays();
+  // See Arena::fresh_bytes.
+  std::uint64_t fresh_bytes() const;
   // For all else that the node keeps for the run.
   Account& account() const;
 

@@ -89,11 +89,19 @@ std::string PathText(const ProfileReport& report, const CriticalPath& path) {
   return text + ".\n";
 }
 
+Json CountsJson(const Counts& counts) {
+  if (counts == Counts()) return {};
+  return {{"faults", counts.faults},
+          {"fresh_bytes", counts.fresh_bytes},
+          {"moved_bytes", counts.moved_bytes},
+          {"scouts", counts.scouts}};
+}
+
 }  // namespace
 
 ProfileReport MakeProfileReport(const RunStats& stats, Epoch epoch) {
   ProfileReport report{
-      .wall = stats.wall_time, .tasks = stats.tasks, .usage = stats.profile.usage, .path = stats.profile.path};
+      .wall = stats.wall_time, .tasks = stats.tasks, .usage = stats.profile.usage, .counts = stats.profile.counts, .path = stats.profile.path};
   ShareOutSlots(report);
   Advice advice = Advise(report);
   report.cause = std::move(advice.cause);
@@ -121,6 +129,10 @@ std::string ProfileText(const ProfileReport& report) {
   }
   text += fmt::format("  {:22}{}\n\n", "idle", Cell(report.idle, report.core_time()));
   if (report.path) text += PathText(report, *report.path);
+  if (const Counts& counts = report.counts; counts != Counts()) {
+    text += fmt::format("Its tasks took {} and {:.0f} MB of fresh memory, and {:.0f} MB went between nodes.\n",
+                        count(counts.faults, "fault"), static_cast<double>(counts.fresh_bytes) / 1e6, static_cast<double>(counts.moved_bytes) / 1e6);
+  }
   if (!report.caveat.empty()) text += report.caveat + "\n";
   return text + report.advice + "\n";
 }
@@ -136,6 +148,7 @@ Json ProfileJson(const ProfileReport& report) {
           {"split", std::move(split)},
           {"root", TimesJson(report.usage.root)},
           {"other_tasks", TimesJson(report.usage.others)},
+          {"counts", CountsJson(report.counts)},
           {"critical_path", report.path ? PathJson(*report.path) : Json()},
           {"cause", report.cause},
           {"advice", report.advice},

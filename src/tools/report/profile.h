@@ -11,6 +11,7 @@ struct ProfileReport {
   Seconds wall{};
   std::uint64_t tasks = 0;
   Usage usage;
+  Counts counts;
   // What every slot of the run's nodes did throughout the run. Here kData and kJoin are slots that stood empty for that
   // reason, which is less than the tasks' own waits, since a slot goes to another task if there is one.
   PhaseTimes slot_times;
