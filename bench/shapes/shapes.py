@@ -20,6 +20,7 @@ from pathlib import Path
 from harness import build
 from harness.cluster import Cluster, ClusterClient
 from harness.command import Tine
+from harness.processes import descendants
 
 HERE = Path(__file__).resolve().parent
 THREADS_FLAGS = ("-march=x86-64-v3", "-ffp-contract=off", "-pthread", "-DON_THREADS", "-Ithreads")  # Beside the source.
@@ -41,6 +42,8 @@ READERS = ("alike", "pieces", "sparse", "scans", "rounds")
 WRITES = ("fill", "update", "product", "visit", "count", "prepare")
 SHUFFLES = ("cyclic", "tiles", "permute", "frontier", "halves")
 STORMS = ("slices", "records", "copies")
+READBACKS = ("fields", "traces", "waves", "refine")
+HELD_OUT = ("chiplets", "diffs", "lanes", "logs")  # More of those, on which nothing is tuned.
 TABLE_MB = (100, 300, 1000, 3000, 6000, 12000)
 DEPTHS = (13, 25, 50, 100, 200, 250)  # Forks nest at most 255 deep.
 NESTED = ("sort", "loops", "rounds", "fibonacci", "queens")
@@ -55,6 +58,9 @@ def families(scale):
         "writes": [Case(name, "writes.cc", (name,)) for name in WRITES],
         "shuffles": [Case(name, "shuffles.cc", (name,)) for name in SHUFFLES],
         "storms": [Case(name, "storms.cc", (name,)) for name in STORMS],
+        "readbacks": [Case(name, "readbacks.cc", (name, scale)) for name in READBACKS],
+        "held-out": [Case(name, "readbacks.cc", (name, scale)) for name in HELD_OUT],
+        "reducers": [Case("progress", "progress.cc", ())],
         "tables": [Case(f"table-{mb}", "shapes.cc", ("lookup", mb / 6000), {"table_mb": mb}) for mb in TABLE_MB],
         "depths": [Case(f"depth-{depth}", "lopsided.cc", (depth,), {"depth": depth}) for depth in DEPTHS],
         "nested": [Case(name, "nested.cc", (name, scale)) for name in NESTED],
@@ -100,6 +106,15 @@ def children_cpu_s():
     return usage.ru_utime + usage.ru_stime
 
 
+def nodes_cpu_s(nodes: list[dict]) -> float:
+    """Of nodes on this host, with their sandboxes and etcd, living or not."""
+    ticks = 0
+    for pid in (pid for node in nodes for pid in (node["pid"], *descendants(node["pid"]))):
+        with contextlib.suppress(OSError):
+            ticks += sum(map(int, Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:15]))
+    return ticks / os.sysconf("SC_CLK_TCK")
+
+
 def run_on_threads(case):
     """Its output, and its wall and CPU seconds."""
     command = [build.compile_tool(HERE / case.source, *THREADS_FLAGS), *map(str, case.arguments)]
@@ -115,9 +130,11 @@ def measure(tine, case, options):
     list_nodes = tine.nodes if isinstance(tine, ClusterClient) else list
     memory = ("--memory", options.memory) if options.memory else ()
 
-    before, began = list_nodes(), time.monotonic()
+    before = list_nodes()
+    cpu_s = (lambda: nodes_cpu_s(before)) if options.nodes else children_cpu_s
+    cpu_before_s, began = cpu_s(), time.monotonic()
     outcome = tine.run("--timeout", options.limit, *memory, program, "--", *case.arguments, timeout_s=options.limit + 60)
-    seconds, after = time.monotonic() - began, list_nodes()
+    seconds, core_s, after = time.monotonic() - began, cpu_s() - cpu_before_s, list_nodes()
     finished = outcome.result is not None and outcome.result["status"] != "aborted"
     if finished and (outcome.code, outcome.stdout) != (0, expected):
         sys.exit(f"{case.name} should have printed {expected}{outcome}")
@@ -131,6 +148,9 @@ def measure(tine, case, options):
     row |= {"seconds": None, "ratio": None}
     if finished:
         row |= {"seconds": round(seconds, 2), "ratio": round(seconds / yardstick_s, 2)}
+        row |= json.loads(tine.check("profile", outcome.result["run"], "--json")).get("counts") or {}
+    if not options.cluster:
+        row["core_s"] = round(core_s, 1)
     if after:
         row["received_mb"] = [round((new["bytes_received"] - old["bytes_received"]) / MB) for old, new in zip(before, after)]
     return row
@@ -139,6 +159,8 @@ def measure(tine, case, options):
 def show(row):
     tine = f"{row['seconds']:6.2f} s, ratio {row['ratio']:5.2f}" if row["seconds"] else "did not finish"
     traffic = f"; MB received: {' '.join(map(str, row['received_mb']))}" if "received_mb" in row else ""
+    tine += f", {row['core_s']} core-s" if "core_s" in row else ""
+    tine += f", {row['faults']} faults, {row['fresh_bytes'] / MB:.0f} MB fresh, {row['scouts']} scouts" if "faults" in row else ""
     print(f"{row['case']:14} threads {row['threads_s']:6.2f} s ({row['work_s']:.0f} core-s); Tine {tine}{traffic}", flush=True)
 
 
