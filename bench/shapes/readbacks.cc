@@ -127,7 +127,7 @@ Word Refine(double scale) {
   const size_t count = scale * 1000;
   std::vector<Word> rules(2 * kRule), tiles(count * kWords), errors(count);
   tine::parallel_for(2, [&](size_t i) {
-    for (size_t k = 0; k < kRule; ++k) rules[i * kRule + k] = Mix(i * kRule + k);
+    for (size_t k = 0; k < kRule; ++k) rules[i * kRule + k] = Mix(i * kRule + k) | 1;
   });
   std::vector<size_t> order = Shuffled(count, 2);
   for (int round = 0; round < 3; ++round) {
@@ -228,8 +228,8 @@ Word Logs(double scale) {
 }  // namespace
 
 int main(int argc, char** argv) {
-  const std::map<std::string, Word (*)(double)> storms = {
-      {"fields", Fields},     {"traces", Traces}, {"waves", Waves}, {"refine", Refine},
-      {"chiplets", Chiplets}, {"diffs", Diffs},   {"lanes", Lanes}, {"logs", Logs}};
+  const std::map<std::string, Word (*)(double)> storms = {{"fields", Fields}, {"traces", Traces},     {"waves", Waves},
+                                                          {"refine", Refine}, {"chiplets", Chiplets}, {"diffs", Diffs},
+                                                          {"lanes", Lanes},   {"logs", Logs}};
   std::printf("%016lx\n", storms.at(argv[1])(argc > 2 ? std::atof(argv[2]) : 1));
 }

@@ -84,9 +84,9 @@ void Attempt::StopTiming(Outcome& outcome) {
   used_.node = stopwatch_->TakeProcessorTime(used_.total());
   stopwatch_.reset();
   outcome.cost.wall = read.own() + read[Phase::kJoin] - parked_for_;  // Or its node would look slow.
-  const std::uint64_t bytes = reads_.bytes() + outcome.cost.made.size_bytes;
+  const std::uint64_t bytes = read_bytes_ + outcome.cost.made.size_bytes;
   outcome.cost.data = {static_cast<std::uint32_t>(std::min<std::uint64_t>(bytes, UINT32_MAX)), read[Phase::kData],
-                       reads_.source()};
+                       2 * read_of_parent_bytes_ > read_bytes_ ? id().task.Parent() : TaskId()};
   outcome.cost.cpu = used_.total();
   outcome.cost.faults = used_.faults;
   outcome.cost.fresh_bytes = site_->cache->fresh_bytes();
@@ -193,7 +193,9 @@ void Attempt::OnMade(const Hash& hash, std::size_t size_bytes) {
 void Attempt::OnRead(const Ref& ref, std::size_t size_bytes) {
   if (!start_.remake) site_->cache->KeepEvenIfFull(ref.hash);  // If it was remade, it is what the remakes were for.
   if (driver_.alone() || !start_.spec.fork || id().task.Contains(ref.origin)) return;
-  if (site_->recent_reads.Add(ref.hash, start_.spec.fork->first_child)) reads_.Add(ref.origin, size_bytes);
+  if (!site_->recent_reads.Add(ref.hash, start_.spec.fork->first_child)) return;
+  read_bytes_ += size_bytes;
+  if (ref.origin == start_.spec.fork->parent) read_of_parent_bytes_ += size_bytes;
 }
 
 std::uint32_t Attempt::SiblingsHere() const {

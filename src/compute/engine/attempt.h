@@ -162,7 +162,8 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   bool is_in_last_commits_ = false;
   std::vector<Hash> remade_;  // All that it has made, if it is a remake.
   CompanionChooser fresh_;
-  ReadTally reads_;
+  std::uint64_t read_bytes_ = 0;  // See schedule::DataUse.
+  std::uint64_t read_of_parent_bytes_ = 0;
   std::optional<Stopwatch> stopwatch_;  // While it runs.
   ProcessorTime used_;
   CriticalPathFinder path_;

@@ -89,6 +89,7 @@ Driver::Driver(const Options& options, RunServices& services, Transport* transpo
           },
           checkpoints_.store())),
       task_threads_(options.slots),
+      scouts_(*this, options.slots),
       timer_(StartThread([this](const std::stop_token& stop) { KeepTime(stop); })) {
   cache_.budget().set_shed([this] { ShedResults(); });
   cache_.budget().set_spare(std::bind_front(&Driver::EndAttemptsToSpare, this));
@@ -117,6 +118,7 @@ Driver::~Driver() {
   lock.unlock();
   for (const auto& [run, site] : sites) site->ended.request_stop();
   for (const auto& [serial, attempt] : attempts) attempt->Stop();
+  scouts_.Stop();
   transfers_.Stop();
   checkpoints_.Stop();
   task_threads_.Stop();
@@ -308,6 +310,12 @@ void Driver::Apply(const schedule::ParkAttempt& park) {
   if (const auto attempt = attempts_.find(park.serial); attempt != attempts_.end()) {
     attempt->second->SetParked(park.is_parked);
   }
+}
+
+void Driver::Apply(schedule::ScoutChildren& order) {
+  const auto site = SiteOf(order.run);
+  if (!site) return;
+  deferred_.emplace_back([this, site, order = std::move(order)]() mutable { scouts_.Post(site, std::move(order)); });
 }
 
 void Driver::Apply(const schedule::SendBlob& send) { blob_outbox_[{send.to, send.run}].push_back(send.hash); }

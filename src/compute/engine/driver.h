@@ -9,6 +9,7 @@
 #include "compute/engine/lane.h"
 #include "compute/engine/leadership.h"
 #include "compute/engine/runners.h"
+#include "compute/engine/scouts.h"
 #include "compute/engine/task_threads.h"
 #include "compute/engine/transfers.h"
 #include "compute/schedule/scheduler.h"
@@ -89,6 +90,7 @@ class Driver final : public Engine {
   void Apply(const schedule::StopAttempt& stop);
   void Apply(const schedule::WakeAttempt& wake);
   void Apply(const schedule::ParkAttempt& park);
+  void Apply(schedule::ScoutChildren& order);
   void Apply(const schedule::SendBlob& send);
   void Apply(schedule::SendSpares& send);
   void Apply(schedule::StoreSpares& store);
@@ -148,6 +150,7 @@ class Driver final : public Engine {
   bool closing_ = false;
 
   TaskThreads task_threads_;
+  Scouts scouts_;
   WorkerPool purger_{SIZE_MAX};  // Ends the sandboxes of runs that are over.
   std::jthread timer_;
 };

@@ -9,7 +9,7 @@
 #include "compute/engine/companions.h"
 #include "compute/engine/fold_tree.h"
 #include "compute/engine/last_commits.h"
-#include "compute/engine/read_tally.h"
+#include "compute/engine/recent_reads.h"
 #include "compute/engine/saved_tasks.h"
 #include "compute/schedule/ticket.h"
 #include "execute/task/runner.h"

@@ -1,6 +1,6 @@
 tine_library(schedule
   SOURCES claims.cc crew.cc directory.cc fetches.cc forks.cc forks_estimates.cc forks_lending.cc homes.cc invitations.cc layout.cc lineage.cc longest_first.cc pace.cc payoff.cc
-          peers.cc placement.cc recalls.cc reports.cc rounds.cc run.cc scheduler.cc shares.cc slots.cc source_line.cc
+          peers.cc placement.cc recalls.cc reports.cc rounds.cc run.cc scheduler.cc shares.cc slots.cc scouting.cc
           spares.cc spread.cc started_children.cc tasks.cc tasks_checkpoints.cc checkpoint_copies.cc checkpoint_index.cc timeline.cc
           holdings.cc slots_preemption.cc tasks_parking.cc
   LINKS tine_workspace)
@@ -14,4 +14,4 @@ tine_test(schedule SHARDS 4
           shares_test.cc spread_test.cc
           preemption_test.cc timeline_test.cc
   LINKS tine_schedule_testing)
-target_sources(schedule_test PRIVATE subtrees_test.cc)
+target_sources(schedule_test PRIVATE scouting_test.cc subtrees_test.cc)

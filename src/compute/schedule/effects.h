@@ -2,6 +2,7 @@
 #pragma once
 
 #include "compute/schedule/messages.h"
+#include "execute/task/first_touch.h"
 
 namespace tine::schedule {
 
@@ -63,6 +64,15 @@ struct WakeAttempt {
 struct ParkAttempt {
   std::uint64_t serial = 0;
   bool is_parked = false;
+};
+
+// Follow each of these children to its first touch, and answer with OnScouted. It may give up at any of them.
+struct ScoutChildren {
+  RunId run{};
+  std::uint64_t serial = 0;
+  std::shared_ptr<const ForkSpec> fork;
+  std::vector<std::uint32_t> indexes;
+  Distractions distractions;
 };
 
 struct SendBlob {
@@ -148,6 +158,6 @@ struct ForgetRun {
 
 using Effect = std::variant<Send, StartAttempt, StopAttempt, WakeAttempt, SendBlob, SendSpares, StoreSpares, LoadSaved,
                             LoadPacked, FetchEnded, RootEnded, DoubtLead, Stalled, TakeCheckpoint, CopyCheckpoint,
-                            RemoveCheckpoint, ForgetRun, ParkAttempt>;
+                            RemoveCheckpoint, ForgetRun, ParkAttempt, ScoutChildren>;
 
 }  // namespace tine::schedule

@@ -84,7 +84,8 @@ void Forks::Open(const Lineage::Family& family, bool held, std::uint64_t fresh_b
     fork.order = LongestFirst(std::move(forecast), fork.pending, link_.options().task_bytes / link_.options().slots);
   }
   UpdateBacklog(fork);
-  if (family.spec && !fork.unfinished.empty() && !link_.peers().live().empty()) BeginPlacing(fork, fresh_bytes);
+  const bool has_choices = !link_.peers().live().empty() || count >= Scouting::kFewestChildren;
+  if (family.spec && !fork.unfinished.empty() && has_choices) BeginPlacing(fork, fresh_bytes);
 }
 
 void Forks::BeginPlacing(Fork& fork, std::uint64_t fresh_bytes) {
@@ -92,8 +93,9 @@ void Forks::BeginPlacing(Fork& fork, std::uint64_t fresh_bytes) {
   if (const Fork* before = id.first_child > 0 ? Find(id.parent.Child(id.first_child - 1)) : nullptr) {
     if (!before->unfinished.empty() || !before->ready.empty()) fork.rank = before->rank + 1;
   }
-  fork.placement = std::make_unique<Placement>(link_, lineage_, *fork.family->spec, fork.pending);
+  fork.placement = std::make_unique<Placement>(link_, lineage_, fork.family->spec, fork.pending);
   rounds_.Guide(id.parent, {fork.count, fork.rank}, fresh_bytes, *fork.placement);
+  fork.placement->ScoutIfWorthIt();
   fork.pace.Expect(fork.placement->each());
 }
 
@@ -184,6 +186,7 @@ std::vector<Ending> Forks::Take(const TaskId& parent, const Join& join) {
   Fork& fork = open_.at({parent, join.first_child});
   if (const std::uint32_t end = std::max(join.end, join.ahead.end); end > fork.asked_end) {
     fork.asked_end = end;
+    if (fork.placement) fork.placement->OnJoin(/*wants_all=*/end == fork.count);
     ready_bytes_ -= std::exchange(fork.shed_bytes, 0);
   }
   auto& ready = fork.ready;

@@ -19,7 +19,7 @@ struct Preview {
 
 // The root's children, joined or not, but for those of forks that it has abandoned.
 struct RootsChildren {
-  Indexes forked;  // By number.
+  Indexes forked;                  // By number.
   std::map<TaskId, Answer> ended;  // Those whose answers are at hand.
   Indexes dropped;
   Indexes retried;  // Only their second tries count.
@@ -96,8 +96,8 @@ class Forks {
   void ForgetFailures() { failures_.clear(); }
   // And a task that has got further than ever deserves them afresh.
   void ForgetFailures(const TaskId& task) { failures_.erase(task); }
-  // It is pending, but had better wait for another node.
-  bool IsMeantForAnother(const TaskId& task) const;
+  // It is pending, but had better wait for another node, or for its turn by address.
+  bool IsMeantForLater(const TaskId& task) const;
   // The other nodes that children are waiting for.
   std::vector<NodeId> Hosts() const;
   // How many other nodes the pending children could keep busy.
@@ -113,6 +113,7 @@ class Forks {
   // Whether a pending child had better wait, although it is the next of that join.
   bool IsBehindLonger(const TaskId& task, const Join& join) const;
   void OnCheckpoint(const TaskId& task, Duration done);
+  void OnScouted(const ScoutChildren& order, std::span<const FirstTouch> touches);
 
   // To this node. There must be such a child. If slots `may_spread`, each stays with the family that gave it up, since
   // a parent's own thread can run the child that it awaits; or else it takes the largest subtree, so as to be left
@@ -181,7 +182,7 @@ class Forks {
     LongestFirst order;
     Time opened{};
     Time joined{};                         // When a join last took a child, or else when it was opened.
-    std::unique_ptr<Placement> placement;  // Null once all have finished, and on a node that is alone.
+    std::unique_ptr<Placement> placement;  // Null once all have finished, and for a narrow one on a node that is alone.
 
     std::uint32_t IndexOf(const TaskId& task) const { return task.number() - family->id.first_child; }
     std::vector<Range> GrantsOf(std::uint32_t index) const;

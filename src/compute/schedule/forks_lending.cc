@@ -106,9 +106,9 @@ bool Forks::IsBehindLonger(const TaskId& task, const Join& join) const {
          link_.now() - fork.opened < kStrictlyByLength || (link_.now() - fork.joined) / kWaitPerLength < expected.time;
 }
 
-bool Forks::IsMeantForAnother(const TaskId& task) const {
+bool Forks::IsMeantForLater(const TaskId& task) const {
   const Fork* fork = Find(task);
-  return fork != nullptr && fork->placement && fork->placement->IsMeantForAnother(fork->IndexOf(task));
+  return fork != nullptr && fork->placement && fork->placement->IsMeantForLater(fork->IndexOf(task));
 }
 
 std::vector<NodeId> Forks::Hosts() const {
@@ -237,10 +237,17 @@ std::optional<Forks::Lent> Forks::LendOutOfTurn(const TaskId& task, NodeId to) {
   return Lent{fork.family, {Lend(fork, fork.IndexOf(task), to)}};
 }
 
+void Forks::OnScouted(const ScoutChildren& order, std::span<const FirstTouch> touches) {
+  const auto fork = open_.find(ForkId::Of(order.fork));
+  if (fork != open_.end() && fork->second.placement) fork->second.placement->OnScouted(order, touches);
+  link_.Stir();
+}
+
 // One that dies with nothing on loan is never late, and its children would wait to be stolen.
 void Forks::DropSuspectHomes() {
   for (const auto& [depth, id] : backlog_ | std::views::take(kMostPassedOver)) {
     Placement* placement = open_.at(id).placement.get();
+    if (placement != nullptr) placement->Tick([&](NodeId node) { return !IsUnfit(node) && !IsKnownSlow(node); });
     for (const NodeId host : placement != nullptr ? placement->Hosts() : std::vector<NodeId>()) {
       if (link_.peers().IsSuspect(host) || IsUnfit(host)) placement->Avoid(host);
     }
@@ -260,10 +267,9 @@ void Forks::NoteCrowding(Time since) {
 Forks::Lent Forks::LendNext(Fork& fork, std::uint64_t most, NodeId to, std::uint32_t slots) {
   Lent lent{fork.family};
   if (most == 0) return lent;
-  for (const Interval& stretch : fork.placement ? fork.placement->Take(to, slots, most) : Indexes()) {
-    for (std::uint32_t index = stretch.lower(); index < stretch.upper(); ++index) {
-      lent.children.push_back(Lend(fork, index, to));
-    }
+  for (const std::uint32_t index :
+       fork.placement ? fork.placement->Take(to, slots, most) : std::vector<std::uint32_t>()) {
+    lent.children.push_back(Lend(fork, index, to));
   }
   if (!lent.children.empty()) return lent;
   while (lent.children.size() < most && !fork.pending.empty()) {

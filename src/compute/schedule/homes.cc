@@ -1,5 +1,7 @@
 #include "compute/schedule/homes.h"
 
+#include <ranges>
+
 namespace tine::schedule {
 namespace {
 
@@ -15,26 +17,56 @@ constexpr int kLatenessPerDelay = 4;
 
 }  // namespace
 
+std::vector<Homes::Place> Homes::PlacesOf(const Indexes& children) const {
+  std::vector<Place> places;
+  if (icl::length(children) > places_.size()) {
+    for (const auto& [index, place] : places_) {
+      if (icl::contains(children, index)) places.push_back(place);
+    }
+  } else {
+    for (const std::uint32_t index : ListOf(children)) {
+      if (const auto place = places_.find(index); place != places_.end()) places.push_back(place->second);
+    }
+  }
+  std::ranges::sort(places);
+  return places;
+}
+
 void Homes::Add(NodeId node, const Indexes& children, Time now) {
   Home& home = homes_[node];
   if (home.children.empty()) home.due = std::max(home.due, now);
   home.children += children;
+  home.count += icl::length(children);
+  for (const Place& place : PlacesOf(children)) home.sorted.insert(place);
   all_ += children;
+  count_ += icl::length(children);
+}
+
+void Homes::Remove(Home& home, const Indexes& children) {
+  home.children -= children;
+  home.count -= icl::length(children);
+  for (const Place& place : PlacesOf(children)) home.sorted.erase(place);
+  all_ -= children;
+  count_ -= icl::length(children);
 }
 
 void Homes::Remove(std::uint32_t index) {
   if (!icl::contains(all_, index)) return;
-  all_.subtract(index);
-  for (auto& [node, home] : homes_) home.children.subtract(index);
+  for (auto& [node, home] : homes_) {
+    if (icl::contains(home.children, index)) Remove(home, Indexes(Interval(index, index + 1)));
+  }
 }
 
-void Homes::Drop(NodeId node) {
-  if (const auto home = homes_.extract(node)) all_ -= home.mapped().children;
+Indexes Homes::Drop(NodeId node) {
+  auto home = homes_.extract(node);
+  const Indexes children = home ? home.mapped().children : Indexes();
+  if (home) Remove(home.mapped(), children);
+  return children;
 }
 
 std::uint64_t Homes::CountOf(NodeId node) const {
   const auto home = homes_.find(node);
-  return home == homes_.end() ? 0 : icl::length(home->second.children);
+  return home == homes_.end() ? 0 : home->second.count;
 }
 
 bool Homes::Has(NodeId node, std::uint32_t index) const {
@@ -50,12 +82,14 @@ std::vector<NodeId> Homes::Nodes() const {
   return nodes;
 }
 
-Indexes Homes::Take(NodeId node, std::uint64_t most, const Times& times, Time now) {
+std::vector<std::uint32_t> Homes::Take(NodeId node, std::uint64_t most, const Times& times, Time now) {
   Home& home = homes_[node];
-  const Indexes taken = FirstOf(home.children, most);
-  home.children -= taken;
-  all_ -= taken;
-  const std::int64_t turns = (icl::length(taken) + times.slots - 1) / times.slots;
+  std::vector<std::uint32_t> taken;
+  Indexes all_taken;
+  for (const Place& place : home.sorted | std::views::take(most)) all_taken.add(taken.emplace_back(place.index));
+  if (taken.empty()) taken = ListOf(all_taken = FirstOf(home.children, most));
+  Remove(home, all_taken);
+  const std::int64_t turns = (std::ssize(taken) + times.slots - 1) / times.slots;
   home.due = now + (home.each > 0s ? home.each : times.each) * turns;
   return taken;
 }
@@ -69,7 +103,7 @@ std::optional<Homes::Theft> Homes::BestTheft(const Times& times, Time now) const
   std::optional<Theft> best;
   Duration best_gain{};
   for (const auto& [node, home] : homes_) {
-    const std::int64_t count = icl::length(home.children);
+    const std::int64_t count = static_cast<std::int64_t>(home.count);
     if (count == 0) continue;
     const Duration each = home.each > 0s ? home.each : times.each;
     const Duration back_in =
@@ -87,9 +121,17 @@ std::optional<Homes::Theft> Homes::BestTheft(const Times& times, Time now) const
 }
 
 Indexes Homes::Steal(const Theft& theft, NodeId thief, Time now) {
-  Indexes& victims = homes_.at(theft.victim).children;
-  const Indexes stolen = LastOf(victims, theft.count);
-  victims -= stolen;
+  Home& victim = homes_.at(theft.victim);
+  Indexes stolen = victim.sorted.empty() ? LastOf(victim.children, theft.count) : Indexes();
+  std::uint64_t count = 0;
+  BlockIndex last{};
+  for (const Place& place : victim.sorted | std::views::reverse) {
+    const bool is_with_last = BlockOf(place.address) == std::exchange(last, BlockOf(place.address));
+    if (count >= (is_with_last ? std::min(2 * theft.count, victim.count * 2 / 3) : 0) && count >= theft.count) break;
+    stolen.add(place.index);
+    ++count;
+  }
+  Remove(victim, stolen);
   Add(thief, stolen, now);
   return stolen;
 }

@@ -3,6 +3,7 @@
 #include <boost/icl/interval_set.hpp>
 #include <boost/icl/right_open_interval.hpp>
 #include <cstdint>
+#include <vector>
 
 namespace tine::schedule {
 
@@ -29,6 +30,14 @@ inline Indexes LastOf(const Indexes& all, std::uint64_t count) {
     count -= length;
   }
   return last;
+}
+
+inline std::vector<std::uint32_t> ListOf(const Indexes& all) {
+  std::vector<std::uint32_t> list;
+  for (const Interval& interval : all) {
+    for (std::uint32_t index = interval.lower(); index < interval.upper(); ++index) list.push_back(index);
+  }
+  return list;
 }
 
 }  // namespace tine::schedule

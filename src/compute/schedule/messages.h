@@ -126,8 +126,8 @@ struct Lease {
 struct DataUse {
   std::uint32_t bytes = 0;  // That it made, or read and no sibling on its node had just read.
   Duration waited{};        // For other nodes.
-  TaskId source;            // The task that made most of what it read, if any did.
-  TINE_FIELDS(bytes, waited, source)
+  TaskId parent;            // Its own, if that made most of what it read. A node of level 9 may name another task.
+  TINE_FIELDS(bytes, waited, parent)
 };
 
 struct Finished {

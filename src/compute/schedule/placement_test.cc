@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "compute/schedule/source_line.h"
 #include "compute/schedule/testing/simulation.h"
 
 namespace tine::schedule::testing {
@@ -160,17 +159,6 @@ TEST(Placement, ARoundThatWaitedForOtherJobsDoesNotKeepTheNextAtHome) {
   cluster.Submit(FlatProgram(kNodes * kSlots * 100, 200), {.lead = NodeId{1}, .priority = 1});
   ASSERT_TRUE(cluster.RunUntil([&] { return cluster.AllEnded(); }, 1000s));
   EXPECT_LT(Seconds(job.ended_at), 25);  // Both jobs have work for 22.5 s, and a round on one node takes 10.
-}
-
-TEST(SourceLine, IgnoresAFewStraysAndRefusesNoise) {
-  std::vector<SourceLine::Sample> line;
-  std::vector<SourceLine::Sample> noise;
-  for (std::uint32_t i = 0; i < 32; ++i) {
-    line.push_back({10 * i, i % 8 == 3 ? 7 : 5000 - 40 * i});
-    noise.push_back({10 * i, i * i * 7919 % 1000});
-  }
-  EXPECT_NEAR(SourceLine::Fit(line).value().SourceOf(1000), 1000, 2);
-  EXPECT_FALSE(SourceLine::Fit(noise));
 }
 
 }  // namespace

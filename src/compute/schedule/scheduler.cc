@@ -318,6 +318,13 @@ void Scheduler::PutBack(const AttemptId& id) {
   if (Run* run = Find(id.run)) run->tasks().PutBack(id);
 }
 
+void Scheduler::OnScouted(const ScoutChildren& order, std::span<const FirstTouch> touches) {
+  Run* run = Find(order.run);
+  if (run == nullptr) return;
+  run->link().progress().counts.scouts += touches.size();
+  run->tasks().OnScouted(order, touches);
+}
+
 bool Scheduler::IsSaving() const {
   return node_.draining &&
          std::ranges::any_of(runs_, [](const auto& entry) { return entry.second->tasks().IsSaving(); });

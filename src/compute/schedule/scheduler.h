@@ -103,6 +103,9 @@ class Scheduler {
   void Promote(const AttemptId& id);
   void PutBack(const AttemptId& id);
 
+  // With a touch for each of the order's first children.
+  void OnScouted(const ScoutChildren& order, std::span<const FirstTouch> touches);
+
   // Not while its last one is being copied.
   bool MayCheckpoint(const AttemptId& id) const;
   // It is on this node's disk.

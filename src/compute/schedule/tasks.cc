@@ -492,7 +492,7 @@ bool Tasks::IsUnstarted(const TaskId& task) const {
 }
 
 bool Tasks::HadBetterWait(const TaskId& critical) const {
-  if (forks_.IsMeantForAnother(critical)) return true;
+  if (forks_.IsMeantForLater(critical)) return true;
   const Claim* parent = forks_.IsPending(critical) ? FindClaim(critical.Parent()) : nullptr;
   return parent != nullptr && forks_.IsBehindLonger(critical, parent->join);
 }

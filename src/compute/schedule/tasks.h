@@ -53,6 +53,11 @@ class Tasks {
   // It takes a checkpoint, and the node then asks for backups as one that crawls does.
   void OnSlow(const TaskId& task);
 
+  void OnScouted(const ScoutChildren& order, std::span<const FirstTouch> touches) {
+    forks_.OnScouted(order, touches);
+    if (forks_.MayLendToOthers()) recruiter_.Summon(forks_.Hosts());
+  }
+
   // From owners.
   void On(NodeId from, const Invite& invite) { offers_.OnInvite(from, invite.urgent, invite.outlook); }
   void On(NodeId from, const NoWork&) { offers_.OnNoWork(from); }

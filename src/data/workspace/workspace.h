@@ -98,7 +98,7 @@ class Workspace {
   std::map<BlockIndex, Edited> edited_;
   std::unordered_map<SectionIndex, PendingPatches> pending_;  // They lie over `edited_`.
   PendingPatches::LastList last_list_;
-  Wear wear_;  // Of the blocks that the last snapshot changed, if they were few.
+  Wear wear_;                           // Of the blocks that the last snapshot changed, if they were few.
   mutable std::size_t reads_kept_ = 0;  // Since the last snapshot. See Edited::last_read.
   TINE_CHECKPOINTED((edited_), (trees_, blobs_, snapshot_, pending_, last_list_, wear_, reads_kept_))
 };

@@ -16,6 +16,9 @@ tine_test(task
           pager_test.cc private_blocks_test.cc simulator_error_test.cc
   LINKS tine_specimen)
 
+# Finding where children should run.
+target_sources(tine_task PRIVATE scout.cc)
+
 # Lists of tests.
 target_sources(tine_task PRIVATE attempt_tests.cc line_search.cc test_list.cc test_part.cc test_text.cc timeout.cc verdict.cc)
 target_sources(tine_task PRIVATE attempt_coverage.cc coverage_report.cc coverage_sum.cc)

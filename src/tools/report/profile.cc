@@ -100,8 +100,11 @@ Json CountsJson(const Counts& counts) {
 }  // namespace
 
 ProfileReport MakeProfileReport(const RunStats& stats, Epoch epoch) {
-  ProfileReport report{
-      .wall = stats.wall_time, .tasks = stats.tasks, .usage = stats.profile.usage, .counts = stats.profile.counts, .path = stats.profile.path};
+  ProfileReport report{.wall = stats.wall_time,
+                       .tasks = stats.tasks,
+                       .usage = stats.profile.usage,
+                       .counts = stats.profile.counts,
+                       .path = stats.profile.path};
   ShareOutSlots(report);
   Advice advice = Advise(report);
   report.cause = std::move(advice.cause);
@@ -131,7 +134,8 @@ std::string ProfileText(const ProfileReport& report) {
   if (report.path) text += PathText(report, *report.path);
   if (const Counts& counts = report.counts; counts != Counts()) {
     text += fmt::format("Its tasks took {} and {:.0f} MB of fresh memory, and {:.0f} MB went between nodes.\n",
-                        count(counts.faults, "fault"), static_cast<double>(counts.fresh_bytes) / 1e6, static_cast<double>(counts.moved_bytes) / 1e6);
+                        count(counts.faults, "fault"), static_cast<double>(counts.fresh_bytes) / 1e6,
+                        static_cast<double>(counts.moved_bytes) / 1e6);
   }
   if (!report.caveat.empty()) text += report.caveat + "\n";
   return text + report.advice + "\n";

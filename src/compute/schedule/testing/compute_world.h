@@ -20,6 +20,7 @@ struct Job {
   Duration computed{};  // By all attempts, lost ones too, if the job has checkpoints.
   int resumed = 0;      // Attempts that went on from a checkpoint.
   int parkings = 0;
+  std::uint64_t scouts = 0;
   // Bulk data: where each task last made some, and how often it has; and how much has moved for each task.
   std::map<TaskId, std::pair<NodeId, std::uint32_t>> made_on;
   std::map<TaskId, std::uint64_t> moved_bytes;

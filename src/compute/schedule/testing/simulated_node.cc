@@ -123,6 +123,27 @@ void SimulatedNode::Apply(const ParkAttempt& park) {
   attempts_.at(park.serial).parked_since = park.is_parked ? std::optional(world_.now()) : std::nullopt;
 }
 
+// Sibling number k made the k-th megabyte. In bad weather scouts also give up, fall silent or are wrong.
+void SimulatedNode::Apply(const ScoutChildren& order) {
+  Job& job = world_.job(order.run);
+  std::vector<FirstTouch> touches;
+  for (const std::uint32_t index : order.indexes) {
+    if (world_.SandboxFails()) break;
+    const Script script = job.program(order.fork->ChildId(index));
+    const Op first = script.empty() ? Op{Op::kCompute} : script.front();
+    const auto piece = world_.SandboxFails() ? static_cast<std::uint32_t>(world_.Below(UINT32_MAX)) : first.piece;
+    const Address address = abi::kHeap.begin + piece % (1 << 20) * abi::kMiB + 100;
+    using enum FirstTouch::Kind;
+    touches.push_back(first.kind == Op::kUseSiblings ? FirstTouch{kData, address, piece}
+                      : first.kind == Op::kMake      ? FirstTouch{kZeros, address}
+                                                     : FirstTouch());
+  }
+  job.scouts += touches.size();
+  if (world_.SandboxFails()) return;
+  Later(50us * std::ssize(touches),
+        [=, this] { Tell([&](Scheduler& scheduler) { scheduler.OnScouted(order, touches); }); });
+}
+
 void SimulatedNode::Apply(const SendBlob& send) {
   ++world_.traffic(id_).copies_sent[send.hash];
   const Bytes& blob = blobs_.at(send.run).at(send.hash);
@@ -210,7 +231,7 @@ void SimulatedNode::Serve(Attempt& attempt, const ModelTask::Use& use) {
     job.moved_bytes[attempt.id.task] += use.size_bytes;
   }
   const Duration wait = std::max(here->second - world_.now(), Duration());
-  if (attempt.data.source.empty()) attempt.data.source = use.origin;
+  if (use.origin == attempt.id.task.Parent()) attempt.data.parent = use.origin;
   attempt.data.bytes += use.size_bytes;
   attempt.data.waited += wait;
   ContinueAfter(wait, attempt.id.serial);

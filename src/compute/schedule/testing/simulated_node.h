@@ -90,6 +90,7 @@ class SimulatedNode {
   void Apply(const StopAttempt& stop) { attempts_.erase(stop.serial); }
   void Apply(const WakeAttempt& wake) { ContinueAfter({}, wake.serial); }
   void Apply(const ParkAttempt& park);
+  void Apply(const ScoutChildren& order);
   void Apply(const SendBlob& send);
   void Apply(const SendSpares& send);
   void Apply(const StoreSpares& store);
