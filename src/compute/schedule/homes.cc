@@ -109,10 +109,11 @@ std::optional<Homes::Theft> Homes::BestTheft(const Times& times, Time now) const
     const Duration back_in =
         home.due > now ? home.due - now : (now - home.due) / (times.move > 0s ? kLatenessPerDelay : 1);
     const Duration last_starts_in = back_in + each * ((count - 1) / times.slots);
-    const Duration gain = last_starts_in - kMovesPerTheft * times.move - kLeastGain;
+    const Duration gain =
+        last_starts_in - std::max(home.sent - now, Duration()) - kMovesPerTheft * times.move - kLeastGain;
     if (gain <= best_gain) continue;
     // So many that both nodes end together.
-    const Duration both = each + times.each + times.move;
+    const Duration both = each + std::max(times.each + times.move, times.sending * times.slots);
     const std::int64_t stolen = times.each > 0s ? (gain + kLeastGain) * times.slots / both : count / 2;
     best = {node, static_cast<std::uint64_t>(std::clamp<std::int64_t>(stolen, 1, (count + 1) / 2))};
     best_gain = gain;
@@ -120,17 +121,20 @@ std::optional<Homes::Theft> Homes::BestTheft(const Times& times, Time now) const
   return best;
 }
 
-Indexes Homes::Steal(const Theft& theft, NodeId thief, Time now) {
+Indexes Homes::Steal(const Theft& theft, NodeId thief, const Times& times, Time now) {
   Home& victim = homes_.at(theft.victim);
   Indexes stolen = victim.sorted.empty() ? LastOf(victim.children, theft.count) : Indexes();
   std::uint64_t count = 0;
+  auto pieces = static_cast<std::int64_t>(icl::length(stolen));
   BlockIndex last{};
   for (const Place& place : victim.sorted | std::views::reverse) {
     const bool is_with_last = BlockOf(place.address) == std::exchange(last, BlockOf(place.address));
     if (count >= (is_with_last ? std::min(2 * theft.count, victim.count * 2 / 3) : 0) && count >= theft.count) break;
     stolen.add(place.index);
     ++count;
+    pieces += is_with_last ? 0 : 1;
   }
+  victim.sent = std::max(victim.sent, now) + times.sending * pieces;
   Remove(victim, stolen);
   Add(thief, stolen, now);
   return stolen;

@@ -20,6 +20,7 @@ class Homes {
     Duration each{};  // At home. Zero if unknown.
     Duration move{};  // What one waits for its data anywhere else.
     std::uint32_t slots = 1;
+    Duration sending{};  // What one's data takes its home to send. All thieves share that link.
   };
   struct Theft {
     NodeId victim{};
@@ -62,13 +63,14 @@ class Homes {
   // is expected to stay away for a part as long again, so in the end they are all worth stealing.
   std::optional<Theft> BestTheft(const Times& times, Time now) const;
   // Returns the children that have changed homes. It does not part a few that begin in the same block.
-  Indexes Steal(const Theft& theft, NodeId thief, Time now);
+  Indexes Steal(const Theft& theft, NodeId thief, const Times& times, Time now);
 
  private:
   struct Home {
     Indexes children;
     std::uint64_t count = 0;
     std::set<Place> sorted;  // Those of them that have one.
+    Time sent{};             // When it should have sent the data of all that have been stolen.
     Time due{};              // When it should be back for more.
     Duration each{};         // Its recent children's time. Zero until one has ended.
   };

@@ -163,7 +163,7 @@ std::vector<std::uint32_t> Placement::Take(NodeId node, std::uint32_t slots, std
     if (const Indexes homeless = pending_ - homes_.all() - scouting_.unseen(); !homeless.empty()) {
       GiveStretch(node, slots, homeless);
     } else if (const std::optional<Homes::Theft> theft = BestTheft()) {
-      stolen_ += homes_.Steal(*theft, node, link_.now());
+      stolen_ += homes_.Steal(*theft, node, times(), link_.now());
     }
   }
   // What has been lent cannot be stolen, or sorted.
@@ -272,7 +272,8 @@ Homes::Times Placement::times() const {
   const Duration least = placed_.empty() ? 0s : std::min(TimeToMove(BytesEach()), kDearestGuessedMove);
   const std::int64_t others = std::max<std::int64_t>(static_cast<std::int64_t>(finished_) - stolen_finished_, 1);
   const Duration measured = stolen_finished_ > 0 ? waits_of_stolen_ / stolen_finished_ - waits_at_home_ / others : 0s;
-  return {each_, std::max({least, measured, earlier_move_, balance_.moving_time()}), link_.options().slots};
+  return {each_, std::max({least, measured, earlier_move_, balance_.moving_time()}), link_.options().slots,
+          scouting_.has_sorted() ? least : 0s};
 }
 
 std::optional<NodeId> Placement::HolderOf(std::optional<std::uint32_t> sibling) const {
