@@ -7,6 +7,8 @@ the parent more than running them.
 All times are **single runs** on eight virtual machines of 4 cores, whose traffic goes through tunnels that use those cores. The machines
 stall for 100 ms now and then. Paging and merging were being made faster meanwhile, so trust the bytes more than the seconds.
 
+[Scouts](scouting.md) have since replaced `SourceLine`.
+
 ## What was chosen
 
 | Part | Does |

@@ -39,6 +39,19 @@ The edit that reaches the parent's memory is the bytes that differ from before, 
 1.7 to 2.3 s, and with one paused for good 3.0 to 4.1 s (four runs each). Between 150 and 500 children ran again, of that node's
 2,000, and every sum was right. The other figures are in [docs/performance.md](../docs/performance.md).
 
+## Joining one at a time
+
+`progress` in `bench/shapes` joins 20,000 children singly, and reads a reducer of 1 KiB after each. Every join read that block twice, and each read applied the edits of all earlier joins, up to 256 KiB of them.
+
+| Option | Verdict |
+|---|---|
+| Shorten the recipe every eight edits | A prototype took 6.5 s to 2.4. It changes snapshots, so it needs new rules, and old runs stay slow |
+| Read the pager's copy | There is none unless the parent touches the block between joins |
+| **Keep what `Workspace::Read` last made, and apply only later edits** | Chosen. No snapshot changes. It costs up to 64 blocks for each task, until its next fork |
+
+On a host with three times as many threads as cores, one run each: 7.5 s and 15.1 core-seconds fell to 2.7 and 8.7 on 8 nodes, and 9.3 and 13.7 to 4.8 and 9.3 standalone. The target of 1.5 s was not seen there.
+By `perf` a join now takes the root about 50 µs, of which a third is sealing its own writes and a fifth is the reducer.
+
 ## What it does not help
 
 - `join_next` must show the sum after each child, so the parent reads each bundle: all the bytes, and now a round trip too.

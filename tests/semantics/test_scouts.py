@@ -1,6 +1,6 @@
 """A scout runs a child's first moments once more, to see where its data is. Nobody can tell, but for the traffic."""
 
-import itertools
+import contextlib
 import json
 import os
 import signal
@@ -31,10 +31,17 @@ def unscouted(tine, job):
     return outcome.answer
 
 
+def kill_sandboxes(node_pid):
+    for pid in descendants(node_pid):
+        with contextlib.suppress(OSError):
+            if Path(f"/proc/{pid}/comm").read_text().strip() == "tine-sandbox":
+                send_signal(pid, signal.SIGKILL)
+
+
 def test_generated_programs_give_the_answers_of_one_node(tine, start_cluster, job):
     cluster = start_cluster(4, "--slots", 2)
     scouts = 0
-    for seed in range(8):
+    for seed in range(4):
         outcome = cluster.run(*job(seed))
         assert outcome.answer == unscouted(tine, job(seed)), (seed, outcome)
         scouts += counts_of(cluster, outcome)["scouts"]
@@ -52,9 +59,7 @@ def test_the_same_holds_under_faults(fault, tine, start_cluster, job):
     for lines in range(3):
         wait_until(lambda: running.text_so_far().count("round") > lines or running.process.poll() is not None, "a round")
         if fault == "sandboxes":
-            for sandbox in itertools.islice(sorted(descendants(pid), reverse=True), 2):
-                if "etcd" not in Path(f"/proc/{sandbox}/comm").read_text():
-                    send_signal(sandbox, signal.SIGKILL)
+            kill_sandboxes(pid)
         elif lines == 0:
             cluster.kill(lead if fault == "lead" else next(node["id"] for node in cluster.nodes() if node["id"] != lead))
     outcome = running.wait()

@@ -76,8 +76,6 @@ void Placement::ScoutIfWorthIt() {
   if (scouting_.stage() != Scouting::Stage::kNotBegun || in_order_ || link_.ticket()->job.tests) return;
   const Duration astray = TimeAstray();
   if (astray < kLeastGainOfScout || astray * kTimePerMove <= each_ || IsKeptHere()) return;
-  // Children that are being moved on purpose look misplaced.
-  if (balance_.moving_time() > 0s) return;
   if (blind_rounds_ > 1 && waits_at_home_ * kWorkPerTellingWait <= each_ * static_cast<std::int64_t>(finished_)) return;
   // Scouts must stay ahead of all the nodes that are at work on the fork.
   if (kTimeOfScout * std::ssize(homes_.Nodes()) > each_ + astray) return;
@@ -87,6 +85,7 @@ void Placement::ScoutIfWorthIt() {
 
 void Placement::OnScouted(const ScoutChildren& order, std::span<const FirstTouch> touches) {
   const auto is_misplaced = [&](const Scouting::Sighting& sighting) {
+    if (balance_.moving_time() > 0s) return false;  // They are being moved on purpose.
     const std::optional<NodeId> holder = link_.peers().live().empty() ? std::nullopt : HolderOf(sighting.touch.sibling);
     return holder && IsWell(*holder) && icl::contains(pending_, sighting.index) && !homes_.Has(*holder, sighting.index);
   };
@@ -97,6 +96,7 @@ void Placement::OnScouted(const ScoutChildren& order, std::span<const FirstTouch
   if (!had_sorted && scouting_.has_sorted()) {
     homes_.Clear();
     orphans_.clear();
+    balance_ = {};
     placed_ -= pending_;
     stolen_ -= pending_;
   }

@@ -142,7 +142,6 @@ TEST(Scouting, APausedNodeCostsUnderATenth) {
     Simulation cluster(1, kNodes, kSlots);
     cluster.At(when, [&] { cluster.Pause(NodeId{5}, 1s); });
     const Job& job = RunToEnd(cluster, program);
-    printf("%ld %ld moved %ld scouts %ld\n", usual.count() / 1000000, job.ended_at.count() / 1000000, MovedMegabytes(job), job.scouts);  // DBG
     EXPECT_LT(job.ended_at, usual * 11 / 10);
   }
 }
