@@ -1,5 +1,5 @@
 // Storms with uneven traffic that are read back in another order. Each prints one checksum.   readbacks NAME [SCALE]
-// Placement was tuned on fields, traces, waves and refine. The other four are held out, to check it.
+// Placement was tuned on fields, traces, waves, refine and chiplets. The other three are held out, to check it.
 #include <tine/tine.h>
 
 #include <algorithm>

@@ -47,15 +47,16 @@ ModelProgram ReadBack(std::uint32_t pieces, const std::vector<Order>& rounds, st
   };
 }
 
-const Job& Finish(Simulation& cluster, const Job& job) {
+void Finish(Simulation& cluster, const Job& job) {
   EXPECT_TRUE(cluster.RunUntil([&] { return job.ending.has_value(); }, 1000s));
   EXPECT_EQ(job.stalls, 0);
   EXPECT_EQ(*std::get<Answer>(job.ending.value()).bytes, *RunSerially(job.program).bytes);
-  return job;
 }
 
 const Job& RunToEnd(Simulation& cluster, ModelProgram program) {
-  return Finish(cluster, cluster.Submit(std::move(program), kLead));
+  const Job& job = cluster.Submit(std::move(program), kLead);
+  Finish(cluster, job);
+  return job;
 }
 
 std::uint64_t MovedMegabytes(const Job& job) {
@@ -104,7 +105,9 @@ TEST(Scouting, NoneIsSentForChildrenThatAreLongOrHaveLittleDataOrAreTests) {
   EXPECT_EQ(RunToEnd(cluster, FlatProgram(5000, 1)).scouts, 0);
   EXPECT_EQ(RunToEnd(cluster, ReadBack(500, {Shuffled(500)}, /*milliseconds=*/2000)).scouts, 0);
   const RunTicket list{.lead = kLead, .job = {.tests = FileRef()}};
-  EXPECT_EQ(Finish(cluster, cluster.Submit(ReadBack(500, {Shuffled(500)}), list)).scouts, 0);
+  const Job& tests = cluster.Submit(ReadBack(500, {Shuffled(500)}), list);
+  Finish(cluster, tests);
+  EXPECT_EQ(tests.scouts, 0);
 }
 
 TEST(Scouting, ScoutsThatFindNothingAreNotSentEveryRound) {
@@ -168,7 +171,8 @@ TEST(Scouting, EveryJobFinishesWithTheSerialAnswerUnderFaults) {
       cluster.InjectFault(nodes);
     }
     cluster.SetWeather({});
-    scouts += Finish(cluster, job).scouts;
+    Finish(cluster, job);
+    scouts += job.scouts;
     EXPECT_TRUE(cluster.RunUntil([&] { return cluster.AllForgotten(); }, 300s));
   });
   EXPECT_GT(scouts, 0);

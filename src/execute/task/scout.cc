@@ -17,7 +17,7 @@ constexpr std::uint32_t kMostStops = 64;
 constexpr std::uint64_t kMostCopies = 48;
 constexpr std::uint64_t kMarksOffset = kMostCopies * kBlockBytes;  // In the scratch file. All copies share this block.
 constexpr std::uint64_t kScratchBytes = kMarksOffset + kBlockBytes;
-constexpr std::uint64_t kUsualBytes = 1 << 20;
+constexpr std::uint64_t kProcessBytes = 256 << 10;
 constexpr std::uint64_t kMostOwnBytes = 64 << 20;  // Of a child's first allocations, which follow one another.
 
 Range MarksOf(BlockIndex block) { return {StartOf(block) + abi::kMarksOffset, StartOf(block + 1) + abi::kMarksOffset}; }
@@ -69,7 +69,7 @@ Scout::Scout(const RunContext& context, BlobSource& source, AddressMap map, std:
     : context_(context),
       map_(std::move(map)),
       sandbox_(std::move(sandbox)),
-      charge_(ledger::CurrentTag(), kUsualBytes),
+      charge_(ledger::CurrentTag(), kProcessBytes + kScratchBytes),
       blobs_(context.cache, source) {
   for (std::uint64_t offset = kMarksOffset; offset > 0;) free_offsets_.push_back(offset -= kBlockBytes);
   sandbox_->set_audit([this](bool /*is_settled*/) { return Audit(); });
