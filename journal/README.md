@@ -14,6 +14,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Marks](marks.md)
 - [No marks where nothing is kept](two-bodies.md)
 - [Ticks](ticks.md)
+- [Skipping idle logic](skipping.md)
 - [Signals and limits between whole operations](whole-operations.md)
 - [When a tool's reply may be believed](last-words-of-tools.md)
 - [Wild addresses above the task's memory](wild-addresses.md)
@@ -56,6 +57,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [A trial of speed](trial-of-speed.md)
 - [What reaches a test: variables, plusargs and seeds](what-reaches-a-test.md)
 - [How a command joins a list](commands-in-lists.md)
+- [Steps around a bench](steps-around-a-bench.md)
 - [A kernel for commands](command-kernel.md)
 - [Commands on a cluster: long files, checkpoints and large images](commands-on-a-cluster.md)
 
@@ -109,7 +111,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Putting runs back](putting-back.md)
 - [Nodes that do not know what they have missed](stale-nodes.md)
 - [Four rules against stale state](stale-state.md)
-- [Why a power cut needs every host back](one-absent-host.md)
+- [A power cut after which one host stays down](one-absent-host.md)
 - [When the cluster may say that there is no such run](denials.md)
 - [A disk that lacks a run proves nothing](absence.md)
 - [When etcd restarts, and nobody asks what it forgot](hidden-restarts.md)
@@ -142,6 +144,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [What was shown is never replaced by less](shown.md)
 - [Never trust an absence in etcd, and check rights in the write that acts](absences-and-rights.md)
 - [Overload must not feed itself](overload.md)
+- [Transient nodes](transient-nodes.md)
 - [The nodes replace a dead member of etcd](replacing-members.md)
 
 **Looking back at a run**
@@ -191,4 +194,5 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [The real night on separate machines, and on hundreds of nodes](night-at-scale.md)
 - [The night's traffic, its nodes' work, and first nights](night-traffic.md)
 - [A failed test's page](test-page.md)
+- [Naming a failure's cause by trials](why.md)
 - [What a task that forks costs](trees.md)

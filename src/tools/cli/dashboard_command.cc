@@ -9,6 +9,7 @@
 #include "tools/cli/open_service.h"
 #include "tools/client/interruption.h"
 #include "tools/dashboard/gateway.h"
+#include "tools/dashboard/inquiries.h"
 #include "tools/dashboard/site.h"
 #include "tools/dashboard/waveforms.h"
 
@@ -76,8 +77,13 @@ Result<ExitCode> Show(const Flags& flags) {
   const HttpResponse flag{.content_type = "application/json", .body = Dump(ClusterFlagForAnyShell(flags.cluster))};
   const HttpResponse home{.content_type = "application/json", .body = Dump(TRY(HomeSettingForAnyShell(flags.cluster)))};
   Waveforms waveforms({ThisProgram(), "wave", "--here", "--cluster", flags.cluster}, {});
+  Inquiries inquiries({ThisProgram(), "why", "--cluster", flags.cluster});
   const auto serve = [&](std::string_view path) {
     constexpr std::string_view kWave = "/api/wave/";
+    if (constexpr std::string_view kWhy = "/api/why/"; path.starts_with(kWhy)) {
+      Result<HttpResponse> state = inquiries.Get(path.substr(kWhy.size()));
+      return state ? *std::move(state) : HttpResponse::For(state.error());
+    }
     HttpResponse page = path == "/api/cluster-flag" ? flag : path == "/api/home-setting" ? home : pages(path);
     // That was asked each time, so a waveform that is kept here is lost with the right to read its run.
     if (!path.starts_with(kWave) || page.status != HttpResponse().status) return page;
