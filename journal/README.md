@@ -14,6 +14,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Marks](marks.md)
 - [No marks where nothing is kept](two-bodies.md)
 - [Ticks](ticks.md)
+- [Skipping idle logic](skipping.md)
 - [Signals and limits between whole operations](whole-operations.md)
 - [When a tool's reply may be believed](last-words-of-tools.md)
 - [Wild addresses above the task's memory](wild-addresses.md)
@@ -56,6 +57,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [A trial of speed](trial-of-speed.md)
 - [What reaches a test: variables, plusargs and seeds](what-reaches-a-test.md)
 - [How a command joins a list](commands-in-lists.md)
+- [Steps around a bench](steps-around-a-bench.md)
 - [A kernel for commands](command-kernel.md)
 - [Commands on a cluster: long files, checkpoints and large images](commands-on-a-cluster.md)
 
@@ -83,6 +85,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [The transport](transport.md)
 - [Scheduling: owners lend, idle nodes pull](scheduling.md)
 - [Placement: children run where their data is](placement.md)
+- [Scouting: run a child for a moment, to see where its data is](scouting.md)
 - [Fair share, priorities, and starting at once](fair-share.md)
 - [Finding blobs: ask down the fork tree](finding-blobs.md)
 - [Fetching over real links](fetching.md)
@@ -191,4 +194,5 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [The real night on separate machines, and on hundreds of nodes](night-at-scale.md)
 - [The night's traffic, its nodes' work, and first nights](night-traffic.md)
 - [A failed test's page](test-page.md)
+- [Naming a failure's cause by trials](why.md)
 - [What a task that forks costs](trees.md)

@@ -847,3 +847,4 @@ The reader did not write dcfcb3c2, and compared `test_room_for_a_local_answer.py
 | The two tests of aborts in 7cd102ed wait for another sign | See that commit |
 | `Racks.NoneHasMostOfEtcdIfThereAreThree` expects seven seats of twelve and of fifteen nodes, and keeps its two old answers for eleven | Such clusters now have [seven members](one-absent-host.md) |
 | `test_the_last_holder_serves_a_run_that_was_placed_while_most_nodes_were_down` leaves a bare quorum of etcd and one more node, which is now five of 48 and was four | Likewise |
+| `test_a_mistake_gets_its_file_line_and_remedy_and_makes_no_run` expects the keys to begin with `after, args` | A list has a new key, and the message names them in order |

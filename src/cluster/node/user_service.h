@@ -75,6 +75,7 @@ class UserService {
   Result<CountDuties::Reply> Serve(const User& user, CountDuties request);
   Result<AssignRuns::Reply> Serve(const User& user, AssignRuns request);
   Result<ShowUsage::Reply> Serve(const User& user, ShowUsage request);
+  Result<Done> Serve(const User& user, SaveDiagnosis request);
   Result<ReportTransient::Reply> Serve(const User& user, ReportTransient request) {
     return transients_.Serve(user, std::move(request));
   }

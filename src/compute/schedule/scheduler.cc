@@ -303,6 +303,10 @@ void Scheduler::Finish(const AttemptId& id, Ending ending, const Cost& cost) {
   if (run == nullptr) return;
   run->link().progress().task_cpu += cost.cpu;
   run->link().progress().usage.Count(id.task, cost.phases, node_.options.slots);
+  Counts& counts = run->link().progress().counts;
+  counts.faults += cost.faults;
+  counts.fresh_bytes = std::max(counts.fresh_bytes, cost.fresh_bytes);
+  counts.moved_bytes = node_.options.traffic(id.run).received_bytes;
   run->tasks().Finish(id, std::move(ending), cost);
 }
 
@@ -312,6 +316,13 @@ void Scheduler::Promote(const AttemptId& id) {
 
 void Scheduler::PutBack(const AttemptId& id) {
   if (Run* run = Find(id.run)) run->tasks().PutBack(id);
+}
+
+void Scheduler::OnScouted(const ScoutChildren& order, std::span<const FirstTouch> touches) {
+  Run* run = Find(order.run);
+  if (run == nullptr) return;
+  run->link().progress().counts.scouts += touches.size();
+  run->tasks().OnScouted(order, touches);
 }
 
 bool Scheduler::IsSaving() const {

@@ -16,6 +16,9 @@ tine_test(task
           pager_test.cc private_blocks_test.cc simulator_error_test.cc
   LINKS tine_specimen)
 
+# Finding where children should run.
+target_sources(tine_task PRIVATE scout.cc)
+
 # Lists of tests.
 target_sources(tine_task PRIVATE attempt_tests.cc line_search.cc test_list.cc test_part.cc test_text.cc timeout.cc verdict.cc)
 target_sources(tine_task PRIVATE attempt_coverage.cc coverage_report.cc coverage_sum.cc)
@@ -24,6 +27,7 @@ target_link_libraries(tine_task PRIVATE ${RE2_ARCHIVE})
 
 # Tests that are commands.
 target_sources(tine_task PRIVATE command_attempt.cc command_checkpoints.cc command_files.cc command_line.cc command_runner.cc files_image.cc other_simulators.cc shared_images.cc)
+target_sources(tine_task PRIVATE passed_files.cc step_record.cc test_steps.cc)
 target_link_libraries(tine_task PRIVATE tine_command)
 
 tine_library(scripted_task SOURCES testing/scripted_task.cc LINKS tine_task)

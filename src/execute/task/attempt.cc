@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "abi/skipping.h"
 #include "execute/program/instruction.h"
 #include "execute/task/tool_calls.h"
 
@@ -54,9 +55,11 @@ Result<TaskResult> Attempt::Run(CheckpointKeeper* keeper, const Resumption* from
   TRY(FindTestPart());
   if (test_.sums_coverage()) return SumShareOfCoverage();
   SetThreadPointer(task_.fork ? task_.fork->thread_pointer : 0);
+  if (from == nullptr) TRY(StartTest());
   if (from == nullptr) BeginInspection(/*is_resumed=*/false);
   stage_.sandbox->set_wants_stop([this] { return IsCheckpointDue(/*is_last=*/false) || host_.IsParked(); });
-  std::optional<Stop> stop = TRY(from != nullptr ? Resume(*from) : Enter());
+  std::optional<Stop> stop;
+  if (!ended_) stop = TRY(from != nullptr ? Resume(*from) : Enter());
   while (stop) {
     if (host_.IsParked()) stop = TRY(StandStill(*std::move(stop)));
     stop = TRY(Dispatch(TRY(CheckpointIfDue(*std::move(stop)))));
@@ -81,7 +84,6 @@ Attempt::~Attempt() {
 }
 
 Result<Stop> Attempt::Enter() {
-  TRY(test_.Start());
   const abi::Descriptor& program = stage_.context.program->descriptor();
   const Address stack_top = abi::StackAt(id_.depth()).end;
   return task_.fork ? stage_.sandbox->Enter(program.start_child, stack_top, task_.fork->argument,
@@ -369,6 +371,11 @@ void Attempt::SetThreadPointer(Address address) {
 }
 
 Result<> Attempt::Exit(const abi::Exit& exit) {
+  if (exit.failed == abi::skip::kWrongSkip && rules_version() >= 15) {
+    return Fail(
+        ErrorKind::kAbort, "task {} skipped logic that was not idle, in {}; build with -fno-tine-skip, and report this",
+        id_.ToString(), TRY(guest_.ReadText({exit.reason.address, std::min(exit.reason.size, kMostReasonBytes)})));
+  }
   // After a crash or a timeout, the runtime gives a reason only if the task had failed before.
   const bool had_failed = rules_version() >= 14 && exit.failed != 0 && exit.reason.size != 0;
   if (result_.outcome == Outcome::kFailed && !had_failed) {

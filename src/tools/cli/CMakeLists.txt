@@ -25,11 +25,14 @@ add_executable(tine
   job_commands.cc
   json_log.cc
   labels.cc list_waivers.cc
+  list_choice.cc
   list_command.cc
   list_compiler.cc
   list_file.cc
   list_images.cc
+  list_includes.cc
   list_kinds.cc
+  list_placeholders.cc
   log_sink.cc
   main.cc
   memory_text.cc
@@ -40,6 +43,7 @@ add_executable(tine
   open_service.cc
   output_files.cc
   replay_command.cc
+  rerun_command.cc
   saved_run_commands.cc
   signal_commands.cc
   stepper.cc
@@ -48,6 +52,7 @@ add_executable(tine
   user_commands.cc
   user_file.cc
   when_flags.cc
+  why_command.cc
 )
 target_link_libraries(tine PRIVATE
   tine_client
@@ -63,6 +68,7 @@ target_link_libraries(tine PRIVATE
   tine_replay
   tine_report
   tine_signals
+  tine_why
 )
 set_source_files_properties(old_processor.cc PROPERTIES COMPILE_OPTIONS "-march=x86-64;-fno-sanitize=all")
 set_target_properties(tine PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)

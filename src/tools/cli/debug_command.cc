@@ -2,6 +2,7 @@
 #include <ranges>
 
 #include "execute/task/coverage_sum.h"
+#include "execute/task/step_record.h"
 #include "execute/task/test_list.h"
 #include "tools/cli/command_line.h"
 #include "tools/cli/delivery.h"
@@ -44,7 +45,7 @@ Result<> WriteFilesOf(const TaskResult& result, PastRun& past, const std::filesy
   const auto& recorded = past.saved().manifest().record.files;
   std::vector<Output> outputs;
   for (const auto& [name, file] : result.files) {
-    if (IsCoverageWork(name)) continue;
+    if (IsCoverageWork(name) || IsKeptForReplay(name)) continue;
     const bool is_saved = recorded.contains(name) && recorded.at(name) == file.contents;
     outputs.push_back({name, file.contents, is_saved ? TaskId() : file.maker});
   }
@@ -106,7 +107,7 @@ Result<GdbSessionEnd> DebugAfterEvaluation(const TaskMoment& moment, TaskTimelin
 }
 
 Result<GdbSessionEnd> DebugAt(const WhenFlags& flags, PastRun& past, GdbSession session, Console& console) {
-  const std::optional<When> when = flags.when();
+  std::optional<When> when = flags.when();
   const TaskId id = session.target.task;
   const auto debug = [&](PastTask& task) {
     session.target.at_end = when.has_value();
@@ -122,6 +123,7 @@ Result<GdbSessionEnd> DebugAt(const WhenFlags& flags, PastRun& past, GdbSession 
   TaskTimeline& timeline = **opened;
   SignalCommands signals(timeline, id, flags.evaluations);
   session.signals = &signals;
+  if (flags.end) when = TRY(WhereItFailed(past.saved(), id, timeline, flags, console));
 
   // Only a Verilated model is gone by the time that its task ends.
   const bool has_models = !ModelClassesOf(timeline.program().elf()).value_or(abi::Range()).empty();

@@ -32,12 +32,14 @@ void AddFilesOfList(const fs::path& path, std::vector<fs::path>& paths) {
   const Result<ListFile> list = ListFile::Read(path);
   if (!list) return;
   std::set<fs::path> named;
+  for (const ListFile::Source& source : list->sources) named.insert(source.path);
+  std::set<const void*> seen;  // Tests share their top's.
   const auto add = [&](const ListFile::Section& section) {
     for (const ListFile::NamedPath& file : section.files) named.insert(file.path);
-    if (!section.expect || (&section != &list->top && section.expect == list->top.expect)) return;
+    if (!section.expect || !seen.insert(section.expect.get()).second) return;
     for (const ListFile::NamedPath& file : *section.expect) named.insert(file.path);
   };
-  add(list->top);
+  std::ranges::for_each(list->tops, add);
   std::ranges::for_each(list->tests, add);
   paths.insert(paths.end(), named.begin(), named.end());
 }
@@ -69,7 +71,7 @@ Result<> DiscardEarlierReports(const Destinations& destinations, const JobFlags&
 
 Result<> DiscardReportsOfRefusedCommand(std::span<char* const> words) {
   const std::vector<std::string_view> all(words.begin(), words.end());
-  if (all.empty() || (all[0] != "run" && all[0] != "wait")) return {};
+  if (all.empty() || (all[0] != "run" && all[0] != "wait" && all[0] != "rerun")) return {};
   // Not by the parser, which takes `--junit` for the seed in `--seed $UNSET --junit FILE`.
   std::vector<fs::path> reports;
   std::vector<fs::path> others;

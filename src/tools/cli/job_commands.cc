@@ -1,4 +1,6 @@
 // `tine run`, `submit` and `wait`.
+#include "tools/cli/job_commands.h"
+
 #include <thread>
 
 #include "data/store/mirrors.h"
@@ -67,10 +69,7 @@ Result<Manifest> Attend(Job& job, RunService& service, std::optional<Interruptio
   watcher.world = job.world();
   watcher.stop = interruption->token();
   if (own_nodes == nullptr) watcher.on_outage = SayOutagesOn(console);  // Nobody would start our own again.
-  Result<Manifest> manifest = service.Wait(run, watcher);
-  if (manifest || !watcher.stop.stop_requested()) return manifest;
-  TRY(CancelPatiently(service, run, console));
-  return service.Wait(run, WatchOn(console));
+  return StayWith(service, run, watcher, console);
 }
 
 // Leaves the run in TINE_HOME, and no node behind.
@@ -180,6 +179,13 @@ void AddJobOptions(CLI::App& command, Flags& flags) {
       ->type_name("GLOB")
       ->allow_extra_args(false)
       ->needs("--tests");
+  command.add_option("--tag", job.tags, "Only the tests that have this tag; it may be given again, for either")
+      ->type_name("TAG")
+      ->allow_extra_args(false)
+      ->needs("--tests");
+  command.add_option("--seed-multiplier", job.seed_multiplier, "Multiply each count of seeds in the list by this")
+      ->type_name("X")
+      ->needs("--tests");
   command.add_option("--failed-in", job.failed_in, "Only the tests that did not pass in that run, and with its seed")
       ->type_name("RUN")
       ->needs("--tests");
@@ -224,6 +230,15 @@ void AddJobOptions(CLI::App& command, Flags& flags) {
   AddClusterOption(command, flags.cluster);
 }
 
+}  // namespace
+
+Result<Manifest> StayWith(RunService& service, RunId run, const Watcher& watcher, Console& console) {
+  Result<Manifest> manifest = service.Wait(run, watcher);
+  if (manifest || !watcher.stop.stop_requested()) return manifest;
+  TRY(CancelPatiently(service, run, console));
+  return service.Wait(run, WatchOn(console));
+}
+
 void AddDestinationOptions(CLI::App& command, Destinations& destinations) {
   command.add_option("--out", destinations.out_folder, "Write the run's /out files here")->type_name("DIR");
   command.add_option("--result", destinations.result_file, "Write the status, hashes and statistics, as JSON")
@@ -241,8 +256,6 @@ void AddDestinationOptions(CLI::App& command, Destinations& destinations) {
   command.add_flag("--no-backtrace", destinations.no_backtrace,
                    "After a failure or a conflict, do not run tasks again to find source lines");
 }
-
-}  // namespace
 
 void AddJobCommands(CommandLine& command_line) {
   const auto flags = std::make_shared<Flags>();

@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 
 #include "runs/run/run_id.h"
+#include "tools/report/diagnosis_text.h"
 #include "tools/report/morning.h"
 #include "tools/report/outcome_text.h"
 #include "tools/report/test_groups.h"
@@ -89,6 +90,8 @@ Json ResultJson(const Manifest& manifest) {
 }
 
 Json RunJson(const RunSummary& run) {
+  Json diagnoses = Json::array();
+  std::ranges::transform(run.diagnoses, std::back_inserter(diagnoses), DiagnosisJson);
   return {{"run", ToString(run.id)},
           {"name", run.name},
           {"user", run.user},
@@ -101,7 +104,8 @@ Json RunJson(const RunSummary& run) {
           {"tasks", run.gist.tasks},
           {"failed_tasks", run.gist.failed_tasks},
           {"wall_seconds", run.gist.wall_time / Seconds(1)},
-          {"first_error", run.gist.cause ? CauseJson(run) : Json()}};
+          {"first_error", run.gist.cause ? CauseJson(run) : Json()},
+          {"why", std::move(diagnoses)}};
 }
 
 Json RunsJson(std::span<const RunSummary> runs) {

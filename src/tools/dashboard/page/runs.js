@@ -4,6 +4,7 @@ import {poll} from './api.js';
 import {count, counted, duration, labelsOf, moment, momentIn} from './format.js';
 import {PagedTable, badge, command, fill, h, meter, runLink, testLink, tile, titled} from './parts.js';
 import {FailedTests, isActive, waiversCard} from './tests.js';
+import {CausesCard} from './why_card.js';
 
 const AGES = {'12h': 'Last 12 hours', '24h': 'Last 24 hours', '3d': 'Last 3 days', '7d': 'Last week', all: 'All time'};
 const STATUSES = ['ok', 'failed', 'conflict', 'aborted', 'refused', 'running', 'queued'];
@@ -79,6 +80,7 @@ class RunsView {
   #users = h('select', {ariaLabel: 'User', onchange: () => this.#choose({user: this.#users.value})});
   #nights = h('select', {ariaLabel: 'Night', onchange: () => this.#choose({night: this.#nights.value})});
   #failedTests = new FailedTests((test) => testLink(test.run.run, test), [USER, name('name')]);
+  #causes = new CausesCard();
   #totals = h('div.tiles');
   #shares = h('div');
   #unread = h('p.card.toned.unfinished', {id: 'unread'});
@@ -99,6 +101,7 @@ class RunsView {
       this.#shares,
       this.#unread,
       this.#failedTests.element,
+      this.#causes.element,
       this.#failures,
       this.#waivers,
       this.#queueCard,
@@ -140,6 +143,7 @@ class RunsView {
     fill(this.#shares, meter(runs.length, counts));
     this.#failedTests.show(runs.map((run) => [run, groupsOf(run)]));
     fill(this.#waivers, waiversCard(runs.map((run) => [run, failuresOf(run)?.waivers]), true));
+    this.#causes.show(runs);
     const untold = runs.filter((run) => run.status !== 'failed' || groupsOf(run).length === 0);
     this.#drawGroups(new Map(untold.map((run) => [run.run, run])));
 
