@@ -188,6 +188,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [W441](W441-blame-of-files-of-one-name.md) | `blame` did not tell apart files of one name | fixed |
 | [W450](W450-tests-takes-verdicts-back.md) | `tine tests` took back verdicts that it had shown | fixed |
 | [W660](W660-copies-count-as-seeds.md) | Copies of one run were reported as different seeds | fixed |
+| [W661](W661-an-excuse-hides-a-stop.md) | An excused line made a test pass whatever else Verilator had counted | fixed |
 | [S1](S1-forged-excerpt.md) | Any user chose what gdb showed for another's run | fixed |
 | [S2](S2-chosen-ids-replace-results.md) | After a loss of etcd, any user could replace another's result | fixed |
 | [S3](S3-line-table-swells-the-node.md) | A small program file made libdw, inside the node, ask for 64 GiB | fixed |
@@ -296,6 +297,7 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [H472](H472-drain-takes-a-hung-members-ports.md) | Drain gave away the ports of a hung member that had been replaced | fixed |
 | [H473](H473-up-believes-nodes-with-old-seats.md) | `cluster up` called for `recover` on the word of nodes with old seats | fixed |
 | [H480](H480-an-audits-first-page-swelled-a-node.md) | The first page of an audit swelled a node | fixed |
+| [H666](H666-why-waits-for-old-inputs.md) | `why` waited for ever for a trial of old inputs | fixed |
 | [B1](B1-long-output-name.md) | One long name withheld the other outputs | fixed |
 | [B2](B2-logs-calls-a-run-lost.md) | `logs` said that a sound run was lost | fixed |
 | [B3](B3-aborted-replay-is-a-mismatch.md) | An aborted replay was called a mismatch | fixed |
@@ -343,6 +345,10 @@ admitted at that release: A1 to A28 are losses or wrong answers, and A29 to A36 
 | [B390](B390-a-sound-seed-is-refused-after-a-branch.md) | A sound seed is refused after a shared boot | open |
 | [B440](B440-cached-objects-of-an-earlier-driver.md) | The tests' cache of objects outlived a change to `tine-c++`'s flags | fixed |
 | [B450](B450-a-run-that-fits-passes-its-quota.md) | A run that fits its user's quota was aborted for passing it | fixed |
+| [B662](B662-the-first-error-is-missed.md) | `--end` went to a test's end, and not to its error | fixed |
+| [B663](B663-why-gives-up-on-a-night.md) | `why --night` found no cause, although another test with the error had one | fixed |
+| [B664](B664-why-ignores-a-failed-boot.md) | `why` could not be asked about a shared boot that failed | fixed |
+| [B665](B665-a-failed-boot-quotes-an-excused-line.md) | The reason for a failed shared boot quotes a line that the list excuses | open |
 | [NA1](NA1-damaged-entry-hides-the-last-holder.md) | A damaged entry hid a run from `replace` and `remove`, which removed its last holder | fixed |
 | [NB1](NB1-blocked-stdout.md) | A job was aborted if its client's stdout was not being read | fixed |
 | [NC1](NC1-restart-after-recover.md) | A restart soon after `recover` stops the cluster until a second one | fixed |

@@ -183,3 +183,32 @@ def test_a_bench_may_end_at_an_excused_stop(tine, tmp_path):
     found = by_name(tine, ran.result["run"])
     assert {name for name, test in found.items() if test["verdict"] == "passed"} == {"ends", "injects", "seeded-1", "seeded-2"}, found
     assert "its seeds all ran alike" in found["alike-1"]["reason"] and found["known"]["verdict"] == "waived"
+
+
+GOES_ON = """
+module tb;
+  int errors;
+  initial begin
+    void'($value$plusargs("errors=%d", errors));
+    repeat (errors) #1 $error("injected");
+    if ($test$plusargs("uvm")) $display("UVM_ERROR a.sv(3) @ 5: env [SB] injected");
+    if ($test$plusargs("stop")) $stop;
+    $finish;
+  end
+endmodule
+"""
+
+
+def test_an_excused_line_does_not_hide_a_stop_that_printed_no_error(tine, tmp_path):
+    kinds = {"one": ["+errors=1"], "three": ["+errors=3"], "uvm": ["+uvm"]}
+    tests = kinds | {f"{name}-stop": [*arguments, "+stop"] for name, arguments in kinds.items()}
+    listed = write_list(tmp_path, tests, excuse="injected", args=["+verilator+error+limit+9"])
+    ran = tine.run("--tests", listed, verilate_text({"tb.sv": GOES_ON}))
+    assert verdicts(tine, ran.result["run"]) == {name: "passed" if name in kinds else "failed" for name in tests}
+
+
+@pytest.mark.xfail(strict=True, reason="B665: the cause of a run does not know its list")
+def test_a_failed_boot_is_not_blamed_on_an_excused_line(tine, tmp_path):
+    listed = write_list(tmp_path, {"t": []}, excuse="injected", args=["+uvm", "+stop"], branch_at=50)
+    ran = tine.run("--tests", listed, verilate_text({"tb.sv": GOES_ON}))
+    assert "Verilog $stop" in ran.result["first_error"]["reason"], ran

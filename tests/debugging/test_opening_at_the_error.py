@@ -44,6 +44,31 @@ def test_wave_peek_blame_and_gdb_are_at_the_first_error_in_any_format_of_time(ti
     assert int(tine.check("peek", run, "--task", name, "--time", 10**18, "tb.count"), 16) == 30_000
 
 
+LATER = """`timescale 1ns/1ns
+module tb; int count /*verilator public*/;
+  always #10 count <= count + 1;
+  initial begin
+    #15 $error("injected");
+    #10 if ($test$plusargs("known")) $error("known");
+    #10 if ($test$plusargs("error")) $error("real");
+    if ($test$plusargs("stamp")) $display("[%0t] MISMATCH", $time);
+    if ($test$plusargs("unit")) $display("MISMATCH @ %0t ns: no", $time);
+    if ($test$plusargs("index")) $display("12: MISMATCH");
+    #60 $finish;
+  end
+endmodule
+"""
+
+
+def test_the_first_error_is_the_one_that_failed_the_test(tine, tmp_path):
+    tests = {"excused": ["+error"], "waived": ["+known", "+error"], "stamp": ["+stamp"], "unit": ["+unit"], "index": ["+index"]}
+    waiver = {"test": "waived", "error": "known", "reason": "BUG-1"}
+    listed = write_list(tmp_path, tests, [waiver], excuse="injected", fail="MISMATCH", args=["+verilator+error+limit+9"])
+    run = tine.run("--tests", listed, verilate_text({"tb.sv": LATER})).result["run"]
+    counts = {name: int(tine.check("peek", run, "--task", name, "--end", "tb.count"), 16) for name in tests}
+    assert counts == dict.fromkeys(tests, 3) | {"index": 9}
+
+
 def test_a_test_that_stops_at_its_error_is_still_debugged_in_the_call_that_failed(tine, tmp_path):
     run = run_list(tine, tmp_path, {"t": ["+at=77"]})
     assert "abort" in tine.check("debug", run, "--task", "t", "--end", "--", "-batch", "-ex", "backtrace")

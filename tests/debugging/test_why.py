@@ -1,8 +1,10 @@
 """`tine why` names the run and the part that broke a test, and only a cause that it has shown."""
 
+import contextlib
 import json
 import random
 import signal
+from pathlib import Path
 
 import pytest
 
@@ -12,6 +14,7 @@ from harness.listed import write_list
 from harness.processes import wait_until
 from harness.saved_builds import ALSO_BAD, ALSO_GOOD, BAD, BROKEN, GOOD, build_of, runs_of, why
 from harness.users import add_user, get_page
+from harness.verilated import verilate_text
 
 SEED = 13  # The bad builds fail with it, and with no other.
 
@@ -171,3 +174,59 @@ def test_the_page_finds_a_cause_and_then_shows_it_in_the_morning_report(tine, tm
         browser.open(f"{address}#runs")
         assert "random-13" in browser.await_text("#causes", f"passes with the program of run {good}")
         assert browser.complaints() == [] and len(runs_of(tine)) == 2
+
+
+def test_a_night_is_explained_by_another_test_if_one_was_failing_already(tine, tmp_path, compile_program):
+    # The one that was failing ends sooner, and so is tried first.
+    source = """#include <cstdio>
+    int main(int argc, char**) {
+      for (volatile int i = 0; argc == 1 && i < 100'000'000;) i = i + 1;
+      if (BUILD == 1 || argc > 1) std::puts(BUILD == 1 ? "%Error: overflow" : "%Error: never worked");
+    }"""
+    listed = write_list(tmp_path, {"sore": ["+sore"], "sound": []})
+    ran = [tine.run("--tests", listed, "--name", "job", "--night", f"n{i}", compile_program(source, f"-DBUILD={i}")) for i in range(2)]
+    good, bad = (each.result["run"] for each in ran)
+    [answer] = json.loads(tine.check("why", "--night", "n1", "--json"))
+    assert (answer["name"], *cause(answer)) == ("sound", "program", good, bad), answer
+    assert "free of this error" not in why(tine, bad, "sore", code=1)["summary"]
+
+
+BOOT = """
+module tb; int sum /*verilator public*/;
+  always #10 sum <= sum + STEP;
+  initial begin #35 if (sum != 3) $fatal(1, "the boot is stuck"); #100 $finish; end
+endmodule
+"""
+
+
+def test_the_build_that_broke_a_shared_boot_is_named(tine, tmp_path):
+    listed = write_list(tmp_path, {"one": [], "two": {"pass": "never printed"}}, branch_at=50)
+    builds = [verilate_text({"tb.sv": BOOT.replace("STEP", step)}) for step in "122"]
+    runs = [tine.run("--tests", listed, "--name", "job", "--night", f"n{i}", build).result["run"] for i, build in enumerate(builds)]
+    for answer in why(tine, runs[2], None), why(tine, runs[2], "two"), *json.loads(tine.check("why", "--night", "n1", "--json")):
+        assert cause(answer) == ("program", runs[0], runs[1]) and "the boot is stuck" in answer["error"], answer
+        assert (answer["time"], [signal["name"] for signal in answer["signals"]]) == (10, ["tb.sum"]), answer["notes"]
+    tine.check(*answer["passes_with"].split()[1:])
+    assert f"It came with the program of run {runs[1]}" in tine.check("ls", "--night", "n1")
+    assert "tried" not in tine("why", "--night", "n1").stderr
+
+
+def test_a_trial_of_old_inputs_that_have_no_limit_is_given_one(tine, tmp_path, compile_program):
+    program = compile_program("int main(int argc, char**) { for (volatile int i = argc; i > 1;) i = 2; }")
+    tine.check("run", "--tests", write_list(tmp_path, {"t": []}), "--name", "job", program)
+    hung = tine.check("submit", "--tests", write_list(tmp_path, {"t": ["+hang"]}), "--name", "job", program).strip()
+    tine.check("cancel", hung)
+    limited = tine.run("--tests", write_list(tmp_path, {"t": ["+hang"]}, max_ticks=10**6), "--name", "job", program)
+    asking = tine.start("why", limited.result["run"], "--task", "t")
+
+    def flags_of_trial():
+        for path in Path("/proc").glob("[0-9]*/cmdline"):
+            with contextlib.suppress(OSError):
+                if f"--inputs-of\0{hung}".encode() in (flags := path.read_bytes()):
+                    return flags
+        return None
+
+    flags = wait_until(flags_of_trial, "the inputs that hang are tried")
+    asking.process.send_signal(signal.SIGINT)
+    asking.wait()
+    assert b"--timeout-ms" in flags

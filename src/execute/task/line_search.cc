@@ -2,6 +2,7 @@
 
 #include <re2/re2.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "execute/task/other_simulators.h"
@@ -151,8 +152,9 @@ bool LineSearch::IsExcused(std::string_view part, std::string_view error) {
   if (!excuse_.in_line || !RE2::PartialMatch(AsShown(std::string(part), has_old_rules_), *excuse_.in_line)) {
     return false;
   }
-  findings_.has_excused = true;
   if (std::exchange(excused_.last_line, line_number_) == line_number_) return true;
+  excused_.of_verilator += error.starts_with('%') ? 1 : 0;
+  findings_.excused_of_verilator = std::max(findings_.excused_of_verilator, excused_.of_verilator);
   excused_.uvm_errors += error.starts_with("UVM_ERROR") ? 1 : 0;
   excused_.uvm_fatals += error.starts_with("UVM_FATAL") ? 1 : 0;
   return true;

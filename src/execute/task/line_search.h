@@ -42,7 +42,7 @@ class LineSearch {
         error_count;               // UVM's summary, unless it says 0. The messages may be elsewhere, or in any format.
     std::optional<Line> too_long;  // It may have a match of `fail` that none of its parts has whole.
     bool has_pass = false;
-    bool has_excused = false;
+    std::uint64_t excused_of_verilator = 0;    // The most in any one file, since a log may repeat the text.
     std::set<std::string> ends_after_excused;  // The files in which just one line follows the last excused one.
   };
 
@@ -99,6 +99,7 @@ class LineSearch {
   // Of this file.
   struct Excused {
     std::uint64_t last_line = 0;
+    std::uint64_t of_verilator = 0;
     std::uint64_t uvm_errors = 0;
     std::uint64_t uvm_fatals = 0;
   } excused_;

@@ -1,6 +1,7 @@
 // Rule 16 of the contract: what counts as a simulator's error.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
 #include <string_view>
@@ -20,8 +21,8 @@ class SimulatorErrorFinder {
  public:
   static constexpr std::size_t kMostLineBytes = 2048;  // The rest of a line is dropped.
 
-  using Find = std::string_view (*)(std::string_view line);
-  explicit SimulatorErrorFinder(Find find = SimulatorErrorWithin) : find_(find) {}
+  using Find = std::function<std::string_view(std::string_view line)>;
+  explicit SimulatorErrorFinder(Find find = SimulatorErrorWithin) : find_(std::move(find)) {}
 
   void Add(abi::Stream stream, std::string_view text);
   // No more text can change the answer.

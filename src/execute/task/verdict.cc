@@ -1,6 +1,7 @@
 #include "execute/task/verdict.h"
 
 #include <algorithm>
+#include <charconv>
 
 #include "abi/tests.h"
 #include "base/glob.h"
@@ -147,11 +148,21 @@ Result<bool> HasEndedAtExcusedLine(const std::string& failure, const LineSearch:
   return TRY(ReadPart(ChunksOf(files, log), size, size - kLastLine.size(), kLastLine.size())) == kLastLine;
 }
 
+// How many errors Verilator counted, if the task failed only for those. The second line has any number above 1.
+std::optional<std::uint64_t> CountedErrorsIn(const std::string& failure) {
+  if (!failure.starts_with(abi::kCountedErrorReason)) return std::nullopt;
+  std::uint64_t count = 1;
+  std::from_chars(failure.data() + (failure.find('\n') + 1), failure.data() + failure.size(), count);
+  return count;
+}
+
 // Whether the task failed only because its simulator took excused lines for errors.
 Result<bool> IsExcused(const TestSetup& setup, const std::string& failure, const LineSearch::Findings& found,
                        OutFiles& files) {
-  if (!found.has_excused || found.simulator_error || setup.command) return false;
-  return failure == abi::kCountedErrorReason || TRY(HasEndedAtExcusedLine(failure, found, files));
+  if (found.simulator_error || setup.command) return false;
+  // Below +verilator+error+limit, a $stop prints no error, so only the count shows it.
+  if (const std::optional<std::uint64_t> count = CountedErrorsIn(failure)) return *count <= found.excused_of_verilator;
+  return HasEndedAtExcusedLine(failure, found, files);
 }
 
 std::optional<std::string> DescribeBadLine(const LineSearch::Findings& found) {
@@ -164,7 +175,7 @@ Result<std::optional<std::string>> FindFirstFailure(const TestSetup& setup, cons
                                                     const std::optional<std::string>& failure,
                                                     const LineSearch::Findings& found, std::uint64_t rules_version,
                                                     OutFiles& files, BlobSource& inputs) {
-  const bool is_told_by_line = found.simulator_error && failure == abi::kCountedErrorReason;
+  const bool is_told_by_line = found.simulator_error && failure && CountedErrorsIn(*failure);
   if (failure && !is_told_by_line && !TRY(IsExcused(setup, *failure, found, files))) {
     return TRY(ExplainFailure(*failure, found, rules_version, files));
   }

@@ -1,6 +1,7 @@
 #include "toolchain/guest/counted_errors.h"
 
 #include "toolchain/guest/exit.h"
+#include "toolchain/guest/numbers.h"
 #include "toolchain/guest/task.h"
 #include "toolchain/guest/tests.h"
 
@@ -10,8 +11,8 @@ namespace {
 // What a context's errorCount() and gotError() say, or last said before it was destroyed.
 struct Errors {
   std::uint64_t task = 0;  // The identity of the last to have had one.
-  bool has_count = false;
-  bool got_error = false;
+  std::uint64_t count = 0;
+  std::uint64_t got_error = 0;
 };
 
 struct Contexts {
@@ -21,31 +22,37 @@ struct Contexts {
 constinit Lazy<Contexts> contexts;
 
 // A harness that expects an error can take it back, as it would for its own verdict.
-void Note(void* context, bool Errors::* field, bool is_set) {
-  if (is_set) contexts->living[context].task = task.identity;
-  if (contexts.made() && contexts->living.contains(context)) contexts->living[context].*field = is_set;
+// Both errorCountInc() and errorCount(1) come as 1, so the count may be too high, and never too low.
+void Note(void* context, std::uint64_t Errors::* field, unsigned value) {
+  if (value != 0) contexts->living[context].task = task.identity;
+  if (!contexts.made() || !contexts->living.contains(context)) return;
+  std::uint64_t& noted = contexts->living[context].*field;
+  noted = value == 1 ? noted + 1 : value;
 }
 
 // A test answers for its boot too. A child leaves its parent's errors to the parent.
-void Check(const Errors& errors) {
-  if ((errors.has_count || errors.got_error) && (task.is_root() || errors.task == task.identity)) {
-    FailTask(abi::kCountedErrorReason);
-  }
+std::uint64_t OwnCount(const Errors& errors) {
+  if (!task.is_root() && errors.task != task.identity) return 0;
+  return errors.count == 0 && errors.got_error != 0 ? 1 : errors.count;
 }
 
 }  // namespace
 
 void CheckNoErrorWasCounted() {
   if (!IsWithinTest() || !contexts.made()) return;
-  for (const auto& [context, errors] : contexts->living) Check(errors);
-  for (const Errors& errors : contexts->destroyed) Check(errors);
+  std::uint64_t count = 0;
+  for (const auto& [context, errors] : contexts->living) count += OwnCount(errors);
+  for (const Errors& errors : contexts->destroyed) count += OwnCount(errors);
+  if (count == 1) FailTask(abi::kCountedErrorReason);
+  // The verdict reads this number, to see whether the list's `excuse` covers them all.
+  if (count > 1) FailTask(PrivateString(abi::kCountedErrorReason) + "\n" + NumberText(count) + " in all");
 }
 
 // NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)
 extern "C" {
 
-void __tine_on_error_count(void* context, int count) { Note(context, &Errors::has_count, count != 0); }
-void __tine_on_got_error(void* context, int flag) { Note(context, &Errors::got_error, flag != 0); }
+void __tine_on_error_count(void* context, int count) { Note(context, &Errors::count, count); }
+void __tine_on_got_error(void* context, int flag) { Note(context, &Errors::got_error, flag); }
 
 // The next context may have the same address, and cannot take back this one's.
 void __tine_on_errors_end(void* context) {

@@ -1,4 +1,6 @@
 // `tine why`.
+#include <set>
+
 #include "base/process.h"
 #include "tools/cli/command_line.h"
 #include "tools/cli/console.h"
@@ -15,6 +17,8 @@ namespace {
 using abi::Stream::kStdout;
 
 constexpr std::size_t kMostShownItems = 12;
+constexpr std::size_t kMostSectionsTried = 3;
+constexpr const char* kFirstTest = "0.0";  // It stands for a shared boot that failed.
 
 struct Flags {
   std::string cluster;
@@ -46,9 +50,9 @@ class Asker {
   Result<ExitCode> AboutRun() {
     const RunId run = TRY(ResolveRun(service_, flags_.run));
     const RunSummary summary = TRY(service_.Describe(run)).Summary();
-    if (summary.test_count > 0 && !flags_.task)
+    if (summary.test_count > 0 && !flags_.task && !HasFailedBoot(summary))
       return Fail(ErrorKind::kBadInput, "give --task; `tine tests {}` lists them", ToString(run));
-    TRY(Ask(summary, flags_.task.value_or("0")));
+    TRY(Show(summary, TRY(Ask(summary, flags_.task.value_or(summary.test_count > 0 ? kFirstTest : "0")))));
     return Finish(answers_.front());
   }
 
@@ -71,6 +75,11 @@ class Asker {
       if (!asked && asked.error().kind == ErrorKind::kCancelled) return std::unexpected(asked.error());
       if (!asked) note("cannot look into " + OneLine(FirstErrorOf(*group.members.front().test)), asked.error());
     }
+    for (const RunTests& each : runs) {
+      const Result<> asked = HasFailedBoot(each.run) ? AboutBoot(each.run) : Result<>();
+      if (!asked && asked.error().kind == ErrorKind::kCancelled) return std::unexpected(asked.error());
+      if (!asked) note("cannot look into the boot of run " + ToString(each.run.id), asked.error());
+    }
     if (answers_.empty() && last_error) console_.Say("tine: the night has no new error");
     const Result<ExitCode> code = Finish(answers_);
     TRY(last_error);
@@ -78,17 +87,33 @@ class Asker {
   }
 
  private:
-  // By the member that failed soonest, unless the cause of one is known.
+  // By the member that failed soonest, unless the cause of one is known. If that shows none, as when it was already
+  // failing for another reason, a member of another section may.
   Result<> AboutGroup(const TestGroup& group) {
     for (const auto& [run, test] : group.members) {
       const Diagnosis* kept = DiagnosisFor(*run, test->task);
       if (kept != nullptr && kept->kind != Diagnosis::Kind::kUnknown) return Show(*run, {*test, *kept});
     }
-    const auto [run, test] = std::ranges::min(group.members, {}, [](const auto& each) { return each.test->cpu_time; });
-    return Ask(*run, test->task.ToString());
+    std::vector members = group.members;
+    std::ranges::stable_sort(members, {}, [](const auto& each) { return each.test->cpu_time; });
+    std::set<std::pair<RunId, std::string_view>> sections;
+    std::optional<std::pair<const RunSummary*, Explanation>> last;
+    for (const auto& [run, test] : members) {
+      if (!sections.emplace(run->id, test->section()).second) continue;
+      last.emplace(run, TRY(Ask(*run, test->task.ToString())));
+      if (last->second.diagnosis.kind != Diagnosis::Kind::kUnknown || sections.size() == kMostSectionsTried) break;
+    }
+    return Show(*last->first, last->second);
   }
 
-  Result<> Ask(const RunSummary& run, const std::string& test) {
+  Result<> AboutBoot(const RunSummary& run) {
+    const auto is_known = [](const Diagnosis& kept) { return kept.kind != Diagnosis::Kind::kUnknown; };
+    const auto kept = std::ranges::find_if(run.diagnoses, is_known);
+    if (kept == run.diagnoses.end()) return Show(run, TRY(Ask(run, kFirstTest)));
+    return Show(run, {TRY(TRY(SavedJob::Read(service_, run.id))->Find(kept->task.ToString())), *kept});
+  }
+
+  Result<Explanation> Ask(const RunSummary& run, const std::string& test) {
     const auto say = [&](const Trial& trial) {
       const Variant& variant = trial.variant;
       const std::string how = variant.run != run.id      ? " as in run " + ToString(variant.run)
@@ -96,11 +121,11 @@ class Asker {
                                                          : " with" + FlagsOf(variant);
       console_.Say(OneLine(fmt::format("tine: tried{}, it {}", how, DescribeVerdict(trial))));
     };
-    const Explanation explanation = TRY(Explain(
+    Explanation explanation = TRY(Explain(
         service_, run.id, test, {{ThisProgram(), "rerun", "--cluster", flags_.cluster}, interruption_.token(), say}));
     if (const Result<> kept = service_.Keep(run.id, Shortened(explanation.diagnosis)); !kept)
       console_.Say("tine: warning: the morning report will not show this: " + kept.error().message);
-    return Show(run, explanation);
+    return explanation;
   }
 
   Result<> Show(const RunSummary& run, const Explanation& explanation) {

@@ -9,17 +9,32 @@
 namespace tine {
 namespace {
 
-// With its time stamp, which the reason for the failure lacks. If the text has none, that reason may have a log's.
+// The line that a reason quotes, which is a log's or one that matches `fail`.
+std::string LineQuotedBy(const std::string& reason) {
+  static const RE2 kQuote(R"(^(?:a line matches fail: |.*?, for )(.*))", RE2::Latin1);
+  std::string line = reason;
+  RE2::PartialMatch(reason, kQuote, &line);
+  // A bench's own line that starts with a bare number may well mean an index.
+  static const RE2 kBareNumber(R"(^ *\d+ *[\]:])", RE2::Latin1);
+  return RE2::PartialMatch(line, kBareNumber) ? reason : line;
+}
+
+// With its time stamp, which the reason for the failure lacks.
 Result<std::string> FirstErrorLineOf(SavedRun& saved, const TaskId& task, const std::string& reason) {
-  SimulatorErrorFinder finder([](std::string_view line) { return SimulatorErrorWithin(line).empty() ? "" : line; });
+  constexpr std::size_t kBytesInAnyReason = 1000;
+  // A listed test's reason quotes its error, which may follow some that are excused or waived.
+  const bool is_quoted = saved.manifest().spec.job.tests.has_value();
+  SimulatorErrorFinder finder([&](std::string_view line) {
+    const std::string_view error = SimulatorErrorWithin(line).substr(0, kBytesInAnyReason);
+    return error.empty() || (is_quoted && !reason.contains(error)) ? "" : line;
+  });
   const auto add = [&](const TaskId& /*task*/, abi::Stream stream, ByteView text) -> Result<> {
     finder.Add(stream, AsText(text));
     return finder.is_decided() ? Fail(ErrorKind::kCancelled, "that is enough") : Result<>();
   };
   if (const Result<> read = ReadTextOfTask(saved.manifest(), saved, task, add); !finder.is_decided()) TRY(read);
   const std::string line = std::move(finder).Finish();
-  // One that the list excuses is not why it failed.
-  return !line.empty() && reason.contains(SimulatorErrorWithin(line).substr(0, 100)) ? line : reason;
+  return line.empty() ? LineQuotedBy(reason) : line;
 }
 
 // With `clock`, its time is not the simulator's.
@@ -36,10 +51,11 @@ Result<bool> HasOwnClock(SavedRun& saved, const TaskId& task) {
 std::optional<std::uint64_t> TimeInError(std::string_view line, std::int32_t time_exponent) {
   static const RE2 kTime(R"((?:^ *[[@]?|UVM_(?:ERROR|FATAL)[^@\n]*@) *(\d{1,19})(?:\.(\d+))? *([munpf]?s)? *[\]:])",
                          RE2::Latin1);
+  static const RE2 kTimeWithUnit(R"(@ *(\d{1,19})(?:\.(\d+))? *([munpf]?s):)", RE2::Latin1);
   constexpr auto kUnits = std::to_array<std::string_view>({"s", "ms", "us", "ns", "ps", "fs"});
   std::string whole, fraction, unit;
-  if (!RE2::PartialMatch(line, kTime, &whole, &fraction, &unit) || (unit.empty() && !fraction.empty()))
-    return std::nullopt;
+  const auto has = [&](const RE2& time) { return RE2::PartialMatch(line, time, &whole, &fraction, &unit); };
+  if ((!has(kTime) && !has(kTimeWithUnit)) || (unit.empty() && !fraction.empty())) return std::nullopt;
   const std::int64_t shift = unit.empty() ? 0 : -3 * (std::ranges::find(kUnits, unit) - kUnits.begin()) - time_exponent;
   std::string digits = "0" + whole + fraction;
   digits.resize(std::clamp<std::int64_t>(1 + std::ssize(whole) + shift, 1, 64), '0');

@@ -17,9 +17,9 @@ struct Side {
   std::unique_ptr<TaskSignals> signals;
 };
 
-Result<Side> Open(SavedRun& saved, const Trial& trial, bool counts_evaluations) {
+Result<Side> Open(SavedRun& saved, const TaskId& task, bool counts_evaluations) {
   Side side = {TRY(PastRun::Open(saved))};
-  side.timeline = TRY(TaskTimeline::Open(*side.past, saved.TaskNamed(trial.test->task), counts_evaluations));
+  side.timeline = TRY(TaskTimeline::Open(*side.past, saved.TaskNamed(task), counts_evaluations));
   side.signals = std::make_unique<TaskSignals>(*side.timeline);
   return side;
 }
@@ -54,7 +54,10 @@ Result<> Compare(RunService& service, const Trial& good, const Trial& bad, bool 
       !design || design->models.empty()) {
     return {};
   }
-  const Side one = TRY(Open(*bad_run, bad, counts_evaluations)), other = TRY(Open(*good_run, good, counts_evaluations));
+  // The past of the test that passes includes its boot.
+  const bool is_boot = HasFailedBoot(bad_run->manifest().Summary());
+  const Side one = TRY(Open(*bad_run, is_boot ? TaskId::Root() : bad.test->task, counts_evaluations));
+  const Side other = TRY(Open(*good_run, good.test->task, counts_evaluations));
   const std::array tests = {ComparedTest{*one.timeline, TRY(one.signals->ModelWith("", {}))},
                             ComparedTest{*other.timeline, TRY(other.signals->ModelWith("", {}))}};
   Parting parting = TRY(FindParting(tests, "", 0, /*are_one_execution=*/false, [](std::uint64_t) {}));

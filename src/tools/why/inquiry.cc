@@ -103,14 +103,11 @@ class Inquiry {
     return std::nullopt;
   }
 
-  // An old program may hang with a test that has no limit of its own.
-  Result<> LimitTrials(const std::optional<GoodRun>& good) {
-    const RerunJob rerun = TRY(trials_.JobOf(own_));
-    if (rerun.list() && (rerun.setup().timeout || rerun.setup().max_ticks)) return {};
+  // An old program or old inputs may hang.
+  void LimitTrials(const std::optional<GoodRun>& good) {
     std::chrono::nanoseconds longest = failure().cpu_time.value_or(history_.back().gist.wall_time);
     if (good) longest = std::max(longest, history_[good->place].gist.wall_time);
     trials_.set_timeout(std::chrono::ceil<std::chrono::milliseconds>(5min + 10 * longest));
-    return {};
   }
 
   Result<> Try(Series& series, std::span<const std::size_t> places, std::vector<Variant> beside = {}) {
@@ -143,7 +140,7 @@ class Inquiry {
     if (history_.size() == 1)
       return Conclude(Kind::kUnknown, "No earlier run of this job is saved, so there is nothing to compare it with.");
     const std::optional<GoodRun> good = FindGoodRun();
-    TRY(LimitTrials(good));
+    LimitTrials(good);
     Series programs = SeriesOf(&Variant::program_of, own_);
     // Most often the bug came with the run after the last good one, and then one round decides.
     TRY(Try(programs, good ? std::vector{good->place, good->place + 1} : programs.search.Next(kTrialsAtOnce), {own_}));
@@ -157,7 +154,8 @@ class Inquiry {
     }
     if (good && !programs.search.last_good()) return ExplainWhyOldProgramFails(*good, programs);
     if (TRY(Search(programs))) return Conclude(Kind::kProgram, TRY(NameFirstBad(programs)));
-    return Conclude(Kind::kUnknown, "No saved run of this job was free of this error. " + TRY(NameOldest(programs)));
+    return Conclude(Kind::kUnknown, "In each saved run of this job, the test had this error or did not pass. " +
+                                        TRY(NameOldest(programs)));
   }
 
   Result<> ExplainWhyOldProgramFails(const GoodRun& good, Series& programs) {

@@ -55,6 +55,10 @@ TestCase CaseOfWholeJob(const RunRecord& record) {
 
 }  // namespace
 
+bool HasFailedBoot(const RunSummary& run) {
+  return run.test_count > 0 && run.status == RunStatus::kFailed && run.gist.failed_tasks == 0;
+}
+
 Result<std::shared_ptr<const SavedJob>> SavedJob::Read(RunService& service, RunId run) {
   SavedJob saved{TRY(service.Describe(run))};
   saved.manifest.spec.job = TRY(service.JobOf(saved.manifest));
@@ -64,6 +68,13 @@ Result<std::shared_ptr<const SavedJob>> SavedJob::Read(RunService& service, RunI
   std::erase_if(saved.tests, [](const TestCase& test) { return test.task.is_root(); });
   for (TestCase& test : saved.tests) {
     if (test.waived) test.failure = std::exchange(test.waived, std::nullopt)->failure;
+  }
+  // Each test begins with the boot, and so can stand for its failure.
+  if (saved.list && saved.list->boot && HasFailedBoot(saved.manifest.Summary())) {
+    for (TestCase& test : saved.tests) {
+      test.failure = saved.manifest.record.cause.reason;
+      test.error.reset();
+    }
   }
   if (!saved.list) saved.tests.push_back(CaseOfWholeJob(saved.manifest.record));
   return std::make_shared<const SavedJob>(std::move(saved));

@@ -23,6 +23,9 @@ struct SavedJob {
   TestCases tests;  // With no list, the root is the last, and stands for the whole job.
 };
 
+// SavedJob then gives that failure to each of its tests.
+bool HasFailedBoot(const RunSummary& run);
+
 // For RunSpec::choice, in a run of only that test.
 std::string ChoiceOf(const TestCase& test);
 

@@ -106,7 +106,10 @@ std::vector<std::string> Trials::CommandFor(const Variant& variant) {
   if (saved_.at(variant.run)->list) words.insert(words.end(), {"--task", variant.task.ToString()});
   if (variant.program_of) words.insert(words.end(), {"--program-of", ToString(*variant.program_of)});
   if (variant.inputs_of) words.insert(words.end(), {"--inputs-of", ToString(*variant.inputs_of)});
-  if (timeout_) words.insert(words.end(), {"--timeout-ms", std::to_string(timeout_->count())});
+  // Old inputs bring their own keys, so this is decided for each trial.
+  const Result<RerunJob> rerun = JobOf(variant);
+  const bool has_limit = rerun && rerun->list() && (rerun->setup().timeout || rerun->setup().max_ticks);
+  if (timeout_ && !has_limit) words.insert(words.end(), {"--timeout-ms", std::to_string(timeout_->count())});
   return words;
 }
 
@@ -130,7 +133,12 @@ Result<> Trials::Judge(Trial& trial, const std::string& said) {
   if (test.error) return Fail(ErrorKind::kAbort, "{}", *test.error);
   trial.test = test;
   trial.error = FirstErrorOf(test);
-  if (!test.failure) trial.verdict = TrialVerdict::kPasses;
+  const auto has_failed_boot = [](const SavedJob& job) { return HasFailedBoot(job.manifest.Summary()); };
+  // If the question is about a boot, it does not matter how the test then fared.
+  if (!test.failure || (has_failed_boot(*saved_.at(trial.variant.run)) && !has_failed_boot(*ended))) {
+    trial.verdict = TrialVerdict::kPasses;
+    return {};
+  }
   trial.likeness = CompareErrors(test, failure_);
   if (trial.likeness != Likeness::kNone) trial.verdict = TrialVerdict::kFails;
   return {};

@@ -1,0 +1,19 @@
+# B665: the reason for a failed shared boot quotes a line that the list excuses
+
+**Status:** open
+
+**Found by:** trying waivers and `tine why` together with other features, from the manual.
+
+**Showed:** a boot printed an excused `UVM_ERROR`, and later reached a `$fatal`. The run's first error was the excused line.
+
+**Cause:** a boot is the root, whose error `FindCause` takes from its text without knowing the list.
+
+**Fix:** None was tried.
+
+**Test:** `test_a_failed_boot_is_not_blamed_on_an_excused_line` in `tests/commands/test_waivers.py` is expected to fail.
+
+**Cost:** None.
+
+**Breaks:** P92.
+
+**Known issue:** If a shared boot prints an excused error and then fails, the run's reason quotes the excused line, and `tine why` takes any two such failures for one. `tine logs` has the real error.
