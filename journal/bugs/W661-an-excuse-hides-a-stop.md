@@ -12,4 +12,4 @@
 
 **Test:** `test_an_excused_line_does_not_hide_a_stop_that_printed_no_error` in `tests/commands/test_waivers.py`.
 
-**Cost:** A bench that Verilator itself ends, at an excused line that reaches the limit, reports no count. A quiet `$stop` before that is still not seen.
+**Cost:** The reason of a test that aborts or exits after several counted errors has a second line, with their number.

@@ -193,6 +193,7 @@ module tb;
     repeat (errors) #1 $error("injected");
     if ($test$plusargs("uvm")) $display("UVM_ERROR a.sv(3) @ 5: env [SB] injected");
     if ($test$plusargs("stop")) $stop;
+    if ($test$plusargs("last")) $error("injected at last");
     $finish;
   end
 endmodule
@@ -202,7 +203,10 @@ endmodule
 def test_an_excused_line_does_not_hide_a_stop_that_printed_no_error(tine, tmp_path):
     kinds = {"one": ["+errors=1"], "three": ["+errors=3"], "uvm": ["+uvm"]}
     tests = kinds | {f"{name}-stop": [*arguments, "+stop"] for name, arguments in kinds.items()}
-    listed = write_list(tmp_path, tests, excuse="injected", args=["+verilator+error+limit+9"])
+    # Verilator ends these two itself, at the ninth error.
+    kinds["limit"] = tests["limit"] = ["+errors=8", "+last"]
+    tests["limit-stop"] = ["+errors=7", "+stop", "+last"]
+    listed = write_list(tmp_path, tests, excuse=r"injected|tb.sv:9: Verilog \$stop", args=["+verilator+error+limit+9"])
     ran = tine.run("--tests", listed, verilate_text({"tb.sv": GOES_ON}))
     assert verdicts(tine, ran.result["run"]) == {name: "passed" if name in kinds else "failed" for name in tests}
 

@@ -153,7 +153,11 @@ bool LineSearch::IsExcused(std::string_view part, std::string_view error) {
     return false;
   }
   if (std::exchange(excused_.last_line, line_number_) == line_number_) return true;
-  excused_.of_verilator += error.starts_with('%') ? 1 : 0;
+  const bool is_stop = error.ends_with(": Verilog $stop");
+  if (error.starts_with('%') && !(is_stop && line_number_ == excused_.line_of_own_stop)) {
+    ++excused_.of_verilator;
+    if (!is_stop) excused_.line_of_own_stop = line_number_ + 1;
+  }
   findings_.excused_of_verilator = std::max(findings_.excused_of_verilator, excused_.of_verilator);
   excused_.uvm_errors += error.starts_with("UVM_ERROR") ? 1 : 0;
   excused_.uvm_fatals += error.starts_with("UVM_FATAL") ? 1 : 0;

@@ -100,6 +100,7 @@ class LineSearch {
   struct Excused {
     std::uint64_t last_line = 0;
     std::uint64_t of_verilator = 0;
+    std::uint64_t line_of_own_stop = 0;  // Where Verilator would print the $stop that belongs to its last error.
     std::uint64_t uvm_errors = 0;
     std::uint64_t uvm_fatals = 0;
   } excused_;

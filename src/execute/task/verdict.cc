@@ -1,7 +1,8 @@
 #include "execute/task/verdict.h"
 
+#include <re2/re2.h>
+
 #include <algorithm>
-#include <charconv>
 
 #include "abi/tests.h"
 #include "base/glob.h"
@@ -15,6 +16,8 @@ namespace {
 
 constexpr std::size_t kMostBytesOfLastLine = 300;
 constexpr std::size_t kMostBytesAroundDifference = 60;
+// The runtime ends a reason with this and a number, if that is above 1.
+constexpr const char* kCountOfErrors = "\nerrors that Verilator counted: ";
 
 // Up to `size` bytes of a file that is read a chunk at a time.
 Result<std::string> ReadPart(const auto& chunk_at, std::uint64_t file_size, std::uint64_t offset, std::size_t size) {
@@ -77,7 +80,9 @@ Result<std::string> ExplainFailure(const std::string& failure, const LineSearch:
   if (!failure.starts_with("exit with status") && !failure.starts_with("abort")) return failure;
   for (const char* log : {kStderrLog, kStdoutLog}) {
     const std::string words = TRY(LastLineOf(log, rules_version, files));
-    if (!words.empty()) return fmt::format("{}, after: {}", failure, words);
+    if (words.empty()) continue;
+    const std::size_t count_at = std::min(failure.find(kCountOfErrors), failure.size());
+    return std::string(failure).insert(count_at, ", after: " + words);
   }
   return failure;
 }
@@ -148,21 +153,17 @@ Result<bool> HasEndedAtExcusedLine(const std::string& failure, const LineSearch:
   return TRY(ReadPart(ChunksOf(files, log), size, size - kLastLine.size(), kLastLine.size())) == kLastLine;
 }
 
-// How many errors Verilator counted, if the task failed only for those. The second line has any number above 1.
-std::optional<std::uint64_t> CountedErrorsIn(const std::string& failure) {
-  if (!failure.starts_with(abi::kCountedErrorReason)) return std::nullopt;
-  std::uint64_t count = 1;
-  std::from_chars(failure.data() + (failure.find('\n') + 1), failure.data() + failure.size(), count);
-  return count;
-}
-
 // Whether the task failed only because its simulator took excused lines for errors.
 Result<bool> IsExcused(const TestSetup& setup, const std::string& failure, const LineSearch::Findings& found,
                        OutFiles& files) {
   if (found.simulator_error || setup.command) return false;
   // Below +verilator+error+limit, a $stop prints no error, so only the count shows it.
-  if (const std::optional<std::uint64_t> count = CountedErrorsIn(failure)) return *count <= found.excused_of_verilator;
-  return HasEndedAtExcusedLine(failure, found, files);
+  static const RE2 kCounted(fmt::format(R"((.*){}(\d+))", kCountOfErrors));
+  std::string ending = failure;
+  std::uint64_t count = 1;
+  RE2::FullMatch(failure, kCounted, &ending, &count);
+  if (count > found.excused_of_verilator) return false;
+  return ending == abi::kCountedErrorReason || TRY(HasEndedAtExcusedLine(ending, found, files));
 }
 
 std::optional<std::string> DescribeBadLine(const LineSearch::Findings& found) {
@@ -175,7 +176,7 @@ Result<std::optional<std::string>> FindFirstFailure(const TestSetup& setup, cons
                                                     const std::optional<std::string>& failure,
                                                     const LineSearch::Findings& found, std::uint64_t rules_version,
                                                     OutFiles& files, BlobSource& inputs) {
-  const bool is_told_by_line = found.simulator_error && failure && CountedErrorsIn(*failure);
+  const bool is_told_by_line = found.simulator_error && failure && failure->starts_with(abi::kCountedErrorReason);
   if (failure && !is_told_by_line && !TRY(IsExcused(setup, *failure, found, files))) {
     return TRY(ExplainFailure(*failure, found, rules_version, files));
   }

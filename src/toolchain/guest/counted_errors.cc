@@ -36,16 +36,24 @@ std::uint64_t OwnCount(const Errors& errors) {
   return errors.count == 0 && errors.got_error != 0 ? 1 : errors.count;
 }
 
-}  // namespace
-
-void CheckNoErrorWasCounted() {
-  if (!IsWithinTest() || !contexts.made()) return;
+std::uint64_t CountErrors() {
+  if (!IsWithinTest() || !contexts.made()) return 0;
   std::uint64_t count = 0;
   for (const auto& [context, errors] : contexts->living) count += OwnCount(errors);
   for (const Errors& errors : contexts->destroyed) count += OwnCount(errors);
-  if (count == 1) FailTask(abi::kCountedErrorReason);
-  // The verdict reads this number, to see whether the list's `excuse` covers them all.
-  if (count > 1) FailTask(PrivateString(abi::kCountedErrorReason) + "\n" + NumberText(count) + " in all");
+  return count;
+}
+
+}  // namespace
+
+void CheckNoErrorWasCounted() {
+  if (CountErrors() > 0) FailTask(WithErrorCount(abi::kCountedErrorReason));
+}
+
+PrivateString WithErrorCount(PrivateString reason) {
+  if (const std::uint64_t count = CountErrors(); count > 1)
+    reason += "\nerrors that Verilator counted: " + NumberText(count);
+  return reason;
 }
 
 // NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)

@@ -153,7 +153,7 @@ void ExitWithStatus(int status) {
   if (status != 0 || IsFailing() || HasAborted()) {
     BeforeStopping();
     const int low_byte = status & 0xFF;
-    Fail("exit with status " + NumberText(status), low_byte == 0 ? status : low_byte);
+    Fail(WithErrorCount("exit with status " + NumberText(status)), low_byte == 0 ? status : low_byte);
   }
   if (task.is_root()) {
     CheckTimeoutNow();

@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "toolchain/guest/branching.h"
+#include "toolchain/guest/counted_errors.h"
 #include "toolchain/guest/exit.h"
 #include "toolchain/guest/floating_point.h"
 #include "toolchain/guest/linux/identity.h"
@@ -68,7 +69,7 @@ void SetHandler(int signal, sighandler_t handler) {
 [[noreturn]] void EndTask(const siginfo_t& info) {
   if (info.si_signo == SIGABRT) {
     BeforeStopping();
-    FailTask("abort was called");
+    FailTask(WithErrorCount("abort was called"));
   }
   const char* name = sigabbrev_np(info.si_signo);
   const bool is_timers = info.si_code == SI_KERNEL || info.si_code == SI_TIMER;
